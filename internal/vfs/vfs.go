@@ -1,0 +1,133 @@
+// Package vfs is the small file-system interface under everything that Lacuna stores, so that
+// tests can cut the power, fill the disk and damage files.
+package vfs
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// FS is a file system. A file's bytes are durable after File.Sync. Its creation, renaming or
+// removal is durable after SyncDir on its folder. Absent files give fs.ErrNotExist.
+type FS interface {
+	// Create makes or empties a file, for appending and reading.
+	Create(name string) (File, error)
+	// Open opens a file for reading and syncing. It stays readable after it is removed.
+	Open(name string) (File, error)
+	Rename(from, to string) error
+	// RemoveAll removes a file or a folder. An absent one is no error.
+	RemoveAll(name string) error
+	// MkdirAll makes a folder and its parents, durably.
+	MkdirAll(dir string) error
+	// List returns the sorted names in a folder.
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+}
+
+// File is an open file. ReadAt may be called concurrently.
+type File interface {
+	io.Writer
+	io.ReaderAt
+	io.Closer
+	Sync() error
+	Size() (int64, error)
+}
+
+// ReadFile returns the whole of a file.
+func ReadFile(fs FS, name string) ([]byte, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(f, 0, size), data)
+	return data, err
+}
+
+// WriteFile replaces a file durably. After a crash it has its old content or its new one.
+func WriteFile(fs FS, name string, data []byte) error {
+	temp := name + ".tmp"
+	f, err := fs.Create(temp)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fs.Rename(temp, name)
+	}
+	if err != nil {
+		return errors.Join(err, fs.RemoveAll(temp))
+	}
+	return fs.SyncDir(filepath.Dir(name))
+}
+
+// OS is the operating system's file system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+type osFile struct{ *os.File }
+
+func openFile(name string, flag int) (File, error) {
+	f, err := os.OpenFile(name, flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (osFS) Create(name string) (File, error) {
+	return openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+func (osFS) Open(name string) (File, error) { return openFile(name, os.O_RDONLY) }
+func (osFS) Rename(from, to string) error   { return os.Rename(from, to) }
+func (osFS) RemoveAll(name string) error    { return os.RemoveAll(name) }
+
+func (fs osFS) MkdirAll(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(dir))
+	if err := fs.MkdirAll(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return fs.SyncDir(parent)
+}
+
+func (osFS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+func (osFS) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
