@@ -1,0 +1,25 @@
+package client
+
+// Cluster is the reply to GET /v1/cluster.
+type Cluster struct {
+	Nodes  []Node  `json:"nodes"`
+	Shards []Shard `json:"shards"`
+}
+
+// Node is one archive process, as the node that was asked sees it.
+type Node struct {
+	Name  string `json:"name"`
+	State string `json:"state"`
+	Zone  string `json:"zone,omitempty"`
+	// Reason says what a node that is not ready waits for.
+	Reason string `json:"reason,omitempty"`
+}
+
+// Shard is a share of the machines, kept by three nodes.
+type Shard struct {
+	ID       int      `json:"id"`
+	Sites    []string `json:"sites"`
+	Replicas []string `json:"replicas"`
+	// Short names the replicas that do not serve the shard at the moment.
+	Short []string `json:"short,omitempty"`
+}

@@ -1,0 +1,79 @@
+// Package cli holds the commands of the lacuna program, one to a file. A command
+// is a struct of flags with a Run method, which may ask for a [context.Context]
+// and a *[Console].
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/alecthomas/kong"
+)
+
+// root lists the commands.
+type root struct {
+	// Asking.
+
+	// Running an archive.
+
+	// Feeding it.
+
+	// Testing it.
+
+	Version versionCmd `cmd:"" help:"Print the version of this program."`
+}
+
+// Console is a command's standard streams. Results go to Out; notes and progress go to Err.
+type Console struct {
+	In       io.Reader
+	Out, Err io.Writer
+}
+
+// Exit codes.
+const (
+	exitFailed     = 1
+	exitUsage      = 2
+	exitIncomplete = 3
+)
+
+// exitError is an error with an exit code of its own.
+type exitError struct {
+	error
+	code int
+}
+
+// Main runs the command that args name, and returns the exit code. Ending ctx
+// asks the command to stop cleanly.
+func Main(ctx context.Context, args []string, console *Console) int {
+	helped := false
+	parser := kong.Must(&root{},
+		kong.Name("lacuna"),
+		kong.Description("A replicated monitoring archive that says what it is missing."),
+		kong.Writers(console.Out, console.Err),
+		kong.Exit(func(int) { helped = true }),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(console),
+	)
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if helped {
+		return 0
+	}
+	if err != nil {
+		fmt.Fprintf(console.Err, "lacuna: %s (see --help)\n", printableLines(err.Error()))
+		return exitUsage
+	}
+	if err := command.Run(); err != nil {
+		fmt.Fprintf(console.Err, "lacuna: %s\n", printableLines(err.Error()))
+		if exit := (exitError{}); errors.As(err, &exit) {
+			return exit.code
+		}
+		return exitFailed
+	}
+	return 0
+}
