@@ -1,0 +1,230 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+)
+
+const (
+	// maxQueued bounds the bytes that wait for one connection. Beyond it,
+	// messages are dropped and calls fail.
+	maxQueued = 128 << 20
+	// frameCost is charged for every queued frame, so that empty ones count too.
+	frameCost = 128
+	// maxHandlers bounds the calls that one connection has running.
+	maxHandlers = 8192
+	bufferSize  = 64 << 10
+)
+
+var errCongested = errors.New("too much is waiting for it already")
+
+// conn multiplexes calls and messages on one socket. The side that dialed
+// sends them, and the other side replies.
+type conn struct {
+	t     *Transport
+	node  string
+	ctx   context.Context
+	close context.CancelCauseFunc
+	wake  chan struct{}
+
+	mu      sync.Mutex
+	whole   []frame // to be written in one piece each, in order
+	large   []frame // to be split
+	queued  int
+	lastID  uint64
+	waiting map[uint64]chan frame         // our calls
+	running map[uint64]context.CancelFunc // their calls
+}
+
+func newConn(ctx context.Context, t *Transport, node string) *conn {
+	c := &conn{
+		t: t, node: node, wake: make(chan struct{}, 1),
+		waiting: map[uint64]chan frame{}, running: map[uint64]context.CancelFunc{},
+	}
+	c.ctx, c.close = context.WithCancelCause(ctx)
+	return c
+}
+
+// run serves the socket until either side closes it and the handlers have returned.
+func (c *conn) run(socket net.Conn) {
+	var tasks sync.WaitGroup
+	context.AfterFunc(c.ctx, func() { socket.Close() })
+	tasks.Go(func() { c.close(c.writeLoop(bufio.NewWriterSize(socket, bufferSize))) })
+	c.close(c.readLoop(&frameReader{r: bufio.NewReaderSize(socket, bufferSize), limit: MaxPayload}, &tasks))
+	tasks.Wait()
+}
+
+// enqueue reports whether the frame was queued. Only new work is ever refused:
+// replies and cancellations are bounded by the calls that they belong to.
+func (c *conn) enqueue(f frame) bool {
+	c.mu.Lock()
+	if c.queued > maxQueued && (f.kind == kindMessage || f.kind == kindCall) {
+		c.mu.Unlock()
+		return false
+	}
+	c.queued += frameCost + len(f.payload)
+	// Messages keep their order, and a cancellation must not overtake its call.
+	if len(f.payload) > pieceSize && f.kind != kindMessage || f.kind == kindCancel && len(c.large) > 0 {
+		c.large = append(c.large, f)
+	} else {
+		c.whole = append(c.whole, f)
+	}
+	c.mu.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// writeLoop alternates between all waiting whole frames and one piece of a large one.
+func (c *conn) writeLoop(w *bufio.Writer) error {
+	var (
+		batch         []frame
+		large         frame
+		offset, freed int
+	)
+	for {
+		c.mu.Lock()
+		c.queued -= freed
+		batch, c.whole = c.whole, batch[:0]
+		if large.kind != 0 && offset == len(large.payload) {
+			c.queued -= frameCost + offset
+			c.large[0] = frame{}
+			c.large, large, offset = c.large[1:], frame{}, 0
+		}
+		if len(c.large) > 0 {
+			large = c.large[0]
+		}
+		c.mu.Unlock()
+
+		freed = 0
+		if len(batch) == 0 && large.kind == 0 {
+			select {
+			case <-c.wake:
+				continue
+			case <-c.ctx.Done():
+				return nil
+			}
+		}
+		for _, f := range batch {
+			writePiece(w, f, 0, len(f.payload))
+			freed += frameCost + len(f.payload)
+		}
+		clear(batch)
+		if large.kind != 0 {
+			end := min(offset+pieceSize, len(large.payload))
+			writePiece(w, large, offset, end)
+			offset = end
+		}
+		if err := w.Flush(); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) readLoop(r *frameReader, handlers *sync.WaitGroup) error {
+	for {
+		f, err := r.next()
+		if err != nil {
+			return err
+		}
+		switch f.kind {
+		case kindMessage:
+			if receive, ok := c.t.receivers.Load(f.method); ok {
+				receive.(Receiver)(c.node, f.payload)
+			}
+		case kindCall:
+			c.answer(f, handlers)
+		case kindCancel:
+			c.finish(f.id)
+		case kindReply, kindFailure:
+			if reply := c.forget(f.id); reply != nil {
+				reply <- f
+			}
+		default:
+			return fmt.Errorf("damaged frame: unknown kind %d", f.kind)
+		}
+	}
+}
+
+// answer starts the handler of a call.
+func (c *conn) answer(call frame, handlers *sync.WaitGroup) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.mu.Lock()
+	c.running[call.id] = cancel
+	congested := len(c.running) > maxHandlers
+	c.mu.Unlock()
+	if congested {
+		c.reply(call, nil, unreachable(c.t.cfg.Name, errCongested))
+		return
+	}
+	handlers.Go(func() {
+		payload, err := c.t.dispatch(ctx, c.node, call.method, call.payload)
+		if ctx.Err() == nil {
+			c.reply(call, payload, err)
+		}
+	})
+}
+
+func (c *conn) reply(call frame, payload []byte, err error) {
+	c.finish(call.id)
+	if len(payload) > MaxPayload {
+		err = errTooLarge(call.method, len(payload))
+	}
+	if err != nil {
+		c.enqueue(frame{kind: kindFailure, id: call.id, payload: encodeFailure(err)})
+		return
+	}
+	c.enqueue(frame{kind: kindReply, id: call.id, payload: payload})
+}
+
+// finish ends the context of one of their calls.
+func (c *conn) finish(id uint64) {
+	c.mu.Lock()
+	cancel := c.running[id]
+	delete(c.running, id)
+	c.mu.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+// forget removes one of our calls, and returns where its reply was to go.
+func (c *conn) forget(id uint64) chan frame {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reply := c.waiting[id]
+	delete(c.waiting, id)
+	return reply
+}
+
+func (c *conn) call(ctx context.Context, method string, payload []byte) ([]byte, error) {
+	reply := make(chan frame, 1)
+	c.mu.Lock()
+	c.lastID++
+	id := c.lastID
+	c.waiting[id] = reply
+	c.mu.Unlock()
+	if !c.enqueue(frame{kindCall, id, method, payload}) {
+		c.forget(id)
+		return nil, unreachable(c.node, errCongested)
+	}
+	select {
+	case f := <-reply:
+		if f.kind == kindFailure {
+			return nil, decodeFailure(f.payload)
+		}
+		return f.payload, nil
+	case <-c.ctx.Done():
+		return nil, unreachable(c.node, context.Cause(c.ctx))
+	case <-ctx.Done():
+		c.forget(id)
+		c.enqueue(frame{kind: kindCancel, id: id})
+		return nil, ctx.Err()
+	}
+}

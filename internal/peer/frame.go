@@ -1,0 +1,147 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// A frame travels as one or more pieces, each with this header (big-endian):
+//
+//	kind     1  the kind, plus flagSplit if the frame has several pieces
+//	id       8  pairs a call with its reply or cancellation
+//	total    4  the size of the whole payload
+//	size     4  the size of this piece's share
+//	checksum 4  CRC-32C of this piece's share
+//	method   1  the length of the method's name, which follows
+//
+// Whole frames may come between the pieces of a split one, so that a large
+// answer does not hold up small ones. Only one frame is split at a time.
+const (
+	headerSize = 22
+	flagSplit  = 0x80
+	pieceSize  = 128 << 10
+)
+
+const (
+	kindMessage = iota + 1
+	kindCall
+	kindCancel
+	kindReply
+	kindFailure
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+type frame struct {
+	kind    byte
+	id      uint64
+	method  string
+	payload []byte
+}
+
+// writePiece writes f.payload[from:to]. Errors stick to w and show at its Flush.
+func writePiece(w *bufio.Writer, f frame, from, to int) {
+	kind, share := f.kind, f.payload[from:to]
+	if len(share) < len(f.payload) {
+		kind |= flagSplit
+	}
+	head := append(w.AvailableBuffer(), kind)
+	head = binary.BigEndian.AppendUint64(head, f.id)
+	head = binary.BigEndian.AppendUint32(head, uint32(len(f.payload)))
+	head = binary.BigEndian.AppendUint32(head, uint32(len(share)))
+	head = binary.BigEndian.AppendUint32(head, crc32.Checksum(share, castagnoli))
+	head = append(append(head, byte(len(f.method))), f.method...)
+	_, _ = w.Write(head)
+	_, _ = w.Write(share)
+}
+
+// frameReader puts frames together again.
+type frameReader struct {
+	r     *bufio.Reader
+	limit int    // of a payload's size
+	split []byte // what has arrived of the split frame's payload
+	head  [headerSize + 255]byte
+}
+
+func (fr *frameReader) next() (frame, error) {
+	for {
+		head := fr.head[:headerSize]
+		if _, err := io.ReadFull(fr.r, head); err != nil {
+			return frame{}, err
+		}
+		method := fr.head[headerSize:][:head[21]]
+		if _, err := io.ReadFull(fr.r, method); err != nil {
+			return frame{}, err
+		}
+		total, size := int(binary.BigEndian.Uint32(head[9:])), int(binary.BigEndian.Uint32(head[13:]))
+		isSplit := head[0]&flagSplit != 0
+		var payload []byte
+		if isSplit {
+			payload = fr.split
+		}
+		if total < 0 || total > fr.limit || size < 0 || size > total-len(payload) ||
+			!isSplit && size != total || payload != nil && cap(payload) != total {
+			return frame{}, fmt.Errorf("damaged frame: a piece of %d bytes in a payload of %d", size, total)
+		}
+		if payload == nil {
+			payload = make([]byte, 0, total)
+		}
+		payload = payload[:len(payload)+size]
+		share := payload[len(payload)-size:]
+		if _, err := io.ReadFull(fr.r, share); err != nil {
+			return frame{}, err
+		}
+		if crc32.Checksum(share, castagnoli) != binary.BigEndian.Uint32(head[17:]) {
+			return frame{}, errors.New("damaged frame: wrong checksum")
+		}
+		if len(payload) < total {
+			fr.split = payload
+			continue
+		}
+		if isSplit {
+			fr.split = nil
+		}
+		return frame{head[0] &^ flagSplit, binary.BigEndian.Uint64(head[1:]), string(method), payload}, nil
+	}
+}
+
+// failure is a handler's error on its way to the caller.
+type failure struct {
+	Text        string
+	Unreachable bool          `json:",omitempty"`
+	Status      int           `json:",omitempty"`
+	Code        string        `json:",omitempty"`
+	RetryAfter  time.Duration `json:",omitempty"`
+}
+
+func (f *failure) Error() string { return f.Text }
+
+func (f *failure) Is(target error) bool { return f.Unreachable && target == ErrUnreachable }
+
+func encodeFailure(err error) []byte {
+	f := failure{Text: err.Error(), Unreachable: errors.Is(err, ErrUnreachable)}
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		f = failure{Text: e.Message, Status: e.Status, Code: e.Code, RetryAfter: e.RetryAfter}
+	}
+	payload, _ := json.Marshal(f) // strings and numbers always encode
+	return payload
+}
+
+func decodeFailure(payload []byte) error {
+	f := new(failure)
+	if err := json.Unmarshal(payload, f); err != nil {
+		return fmt.Errorf("damaged error reply: %w", err)
+	}
+	if f.Code != "" {
+		return &client.Error{Status: f.Status, Code: f.Code, Message: f.Text, RetryAfter: f.RetryAfter}
+	}
+	return f
+}

@@ -1,0 +1,162 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A node sends a heartbeat to each peer every beatEvery, but no more than
+	// one every beatSpacing in all, so that large clusters pay no more for them.
+	beatEvery   = 30 * time.Millisecond
+	beatSpacing = 3 * time.Millisecond
+	// suspectAfter is how much longer than usual a heartbeat may take.
+	suspectAfter = 100 * time.Millisecond
+	// giveUpAfter is the silence after which a link's connections are closed.
+	// Dialing afresh recovers sooner than TCP's own back-off does.
+	giveUpAfter = 4 * time.Second
+	redialEvery = 200 * time.Millisecond
+)
+
+var processStart = time.Now()
+
+// uptime is a monotonic clock that fits in an atomic integer.
+func uptime() int64 { return int64(time.Since(processStart)) }
+
+// link is the outgoing half of the relation with one peer.
+type link struct {
+	t             *Transport
+	node, address string
+	ctx           context.Context
+	stop          context.CancelFunc
+
+	down      atomic.Pointer[error] // why the last dial or heartbeat failed
+	suspectAt atomic.Int64          // the uptime from which the peer is suspected
+	seen      chan struct{}         // the peer has dialed us
+
+	mu    sync.Mutex
+	conns [laneCount]*conn
+}
+
+func newLink(t *Transport, node, address string) *link {
+	l := &link{t: t, node: node, address: address, seen: make(chan struct{}, 1)}
+	l.ctx, l.stop = context.WithCancel(t.ctx)
+	return l
+}
+
+func (l *link) healthy() bool { return uptime() < l.suspectAt.Load() }
+
+// revive notes that the peer has just dialed us, so that the answer to its
+// first message is not refused on the strength of an older failure.
+func (l *link) revive() {
+	l.down.Store(nil)
+	select {
+	case l.seen <- struct{}{}:
+	default:
+	}
+}
+
+// conn returns the lane's connection, which queues frames while it is dialed.
+func (l *link) conn(lane Lane) *conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c := l.conns[lane]; c != nil && c.ctx.Err() == nil {
+		return c
+	}
+	c := newConn(l.ctx, l.t, l.node)
+	l.conns[lane] = c
+	l.t.spawn(func() {
+		socket, err := l.t.dial(c.ctx, l.node, l.address, purposeFrames)
+		if err != nil {
+			c.close(err)
+			return
+		}
+		c.run(socket)
+	})
+	return c
+}
+
+// watch keeps a heartbeat going until the link is stopped.
+func (l *link) watch() {
+	log := l.t.cfg.Logger.With("peer", l.node, "address", l.address)
+	reported := ""
+	for {
+		socket, err := l.t.dial(l.ctx, l.node, l.address, purposeHeartbeat)
+		if err == nil {
+			log.Info("peer is reachable")
+			reported = ""
+			l.down.Store(nil)
+			err = l.beat(socket)
+			l.suspectAt.Store(0)
+			l.closeConns(err)
+		}
+		if l.ctx.Err() != nil {
+			return
+		}
+		l.down.Store(&err)
+		// One line an outage, and one more if the peer turns out to be misconfigured.
+		if reported == "" || errors.As(err, new(refusal)) && reported != err.Error() {
+			reported = err.Error()
+			log.Warn("peer is unreachable", "error", err)
+		}
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-l.seen:
+			l.down.Store(nil)
+		case <-time.After(redialEvery):
+		}
+	}
+}
+
+// beat sends one byte at a time for the peer to echo, until that fails.
+func (l *link) beat(socket net.Conn) error {
+	defer socket.Close()
+	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
+	var beat [1]byte
+	var usual time.Duration
+	for {
+		sent := time.Now()
+		if err := socket.SetDeadline(sent.Add(giveUpAfter)); err != nil {
+			return err
+		}
+		if _, err := socket.Write(beat[:]); err != nil {
+			return err
+		}
+		if _, err := io.ReadFull(socket, beat[:]); err != nil {
+			return err
+		}
+		usual += (time.Since(sent) - usual) / 16
+		pause := max(beatEvery, beatSpacing*time.Duration(len(*l.t.links.Load())))
+		l.suspectAt.Store(uptime() + int64(pause+usual+suspectAfter))
+		time.Sleep(pause)
+	}
+}
+
+// echo is the other end of beat.
+func echo(socket net.Conn) {
+	var beat [1]byte
+	for socket.SetDeadline(time.Now().Add(2*giveUpAfter)) == nil {
+		if _, err := io.ReadFull(socket, beat[:]); err != nil {
+			return
+		}
+		if _, err := socket.Write(beat[:]); err != nil {
+			return
+		}
+	}
+}
+
+func (l *link) closeConns(cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.conns {
+		if c != nil {
+			c.close(cause)
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+func start(t *testing.T, cfg Config, address string) *Transport {
+	t.Helper()
+	var err error
+	if cfg.Listener, err = net.Listen("tcp", address); err != nil {
+		t.Fatal(err)
+	}
+	tr := New(cfg)
+	tr.Handle("echo", func(_ context.Context, _ string, p []byte) ([]byte, error) { return p, nil })
+	t.Cleanup(func() { tr.Close() })
+	return tr
+}
+
+func addressOf(tr *Transport) string { return tr.cfg.Listener.Addr().String() }
+
+func pair(t *testing.T) (a, b *Transport) {
+	a, b = start(t, Config{Name: "a"}, "127.0.0.1:0"), start(t, Config{Name: "b"}, "127.0.0.1:0")
+	a.SetPeers(map[string]string{"b": addressOf(b)})
+	return a, b
+}
+
+func eventually(t *testing.T, what string, ok func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(10 * time.Second); !ok(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never happened: " + what)
+		}
+	}
+}
+
+func TestConcurrentCallsOfEverySizeGetTheirOwnReply(t *testing.T) {
+	a, _ := pair(t)
+	var calls sync.WaitGroup
+	for i, size := range []int{0, 1, 100, pieceSize - 1, pieceSize, pieceSize + 1, 2 * pieceSize, 3 << 20, 5 << 20} {
+		calls.Go(func() {
+			payload := make([]byte, size)
+			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(payload)
+			for range 5 {
+				if got, err := a.Call(t.Context(), "b", Query, "echo", payload); err != nil || !bytes.Equal(got, payload) {
+					t.Errorf("%d bytes: got %d back, error %v", size, len(got), err)
+				}
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestMessagesKeepTheirOrder(t *testing.T) {
+	a, b := pair(t)
+	got := make(chan string, 1000)
+	b.Receive("note", func(from string, p []byte) { got <- from + string(bytes.TrimSpace(p)) })
+	for i := range cap(got) {
+		padding := strings.Repeat(" ", i%100/99*2*pieceSize)
+		if !a.Send("b", Live, "note", []byte(strconv.Itoa(i)+padding)) {
+			t.Fatal("dropped", i)
+		}
+	}
+	for i := range cap(got) {
+		if m := <-got; m != "a"+strconv.Itoa(i) {
+			t.Fatalf("message %d is %q", i, m)
+		}
+	}
+}
+
+func TestSendDropsRatherThanQueueWithoutBound(t *testing.T) {
+	a, b := pair(t)
+	b.Receive("note", func(string, []byte) { <-t.Context().Done() })
+	payload := make([]byte, 8<<20)
+	for sent := 0; a.Send("b", Bulk, "note", payload); sent += len(payload) {
+		if sent > 2*maxQueued {
+			t.Fatal("the queue has no bound")
+		}
+	}
+	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); err != nil {
+		t.Fatal("a blocked lane holds up another:", err)
+	}
+}
+
+func TestCancellationReachesTheHandler(t *testing.T) {
+	a, b := pair(t)
+	ended := make(chan struct{})
+	b.Handle("wait", func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+		<-ctx.Done()
+		ended <- struct{}{}
+		return nil, ctx.Err()
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, size := range []int{0, 10 * pieceSize} {
+		if _, err := a.Call(ctx, "b", Query, "wait", make([]byte, size)); !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+		<-ended
+	}
+}
+
+func TestErrorsKeepTheirMeaning(t *testing.T) {
+	a, b := pair(t)
+	b.Handle("refuse", func(context.Context, string, []byte) ([]byte, error) {
+		return nil, fmt.Errorf("wrapped: %w", &client.Error{Status: 429, Code: "busy", Message: "wait"})
+	})
+	_, err := a.Call(t.Context(), "b", Live, "refuse", nil)
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Status != 429 || e.Code != "busy" || e.Message != "wait" {
+		t.Errorf("got %#v", err)
+	}
+	for node, method := range map[string]string{"b": "unknown", "stranger": "echo"} {
+		if _, err := a.Call(t.Context(), node, Live, method, nil); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("%s of %s: got %v", method, node, err)
+		}
+	}
+}
+
+func TestMisconfiguredNodesRefuseEachOther(t *testing.T) {
+	a, b := start(t, Config{Name: "a"}, "127.0.0.1:0"), start(t, Config{Name: "b"}, "127.0.0.1:0")
+	a.SetCluster("red")
+	b.SetCluster("blue")
+	a.SetPeers(map[string]string{"b": addressOf(b), "c": addressOf(b)})
+	for node, want := range map[string]string{"b": `to cluster "blue"`, "c": `belongs to node "b"`} {
+		if _, err := a.Call(t.Context(), node, Live, "echo", nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("calling %s: got %v, want %s", node, err, want)
+		}
+	}
+}
+
+func TestARestartedPeerIsFoundAgain(t *testing.T) {
+	a, b := pair(t)
+	eventually(t, "healthy", func() bool { return a.Healthy("b") })
+	b.Close()
+	eventually(t, "known down", func() bool { return !a.Healthy("b") && a.Trouble("b") != nil })
+	start(t, Config{Name: "b"}, addressOf(b))
+	eventually(t, "healthy again", func() bool { return a.Healthy("b") })
+	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
+type muted struct {
+	net.Conn
+	mute *atomic.Bool
+}
+
+func (m muted) Write(p []byte) (int, error) {
+	if m.mute.Load() {
+		return len(p), nil
+	}
+	return m.Conn.Write(p)
+}
+
+func TestASilentPeerIsSuspectedAndItsCallsEnd(t *testing.T) {
+	var mute atomic.Bool
+	a := start(t, Config{Name: "a", Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+		c, err := net.Dial("tcp", address)
+		return muted{c, &mute}, err
+	}}, "127.0.0.1:0")
+	a.SetPeers(map[string]string{"b": addressOf(start(t, Config{Name: "b"}, "127.0.0.1:0"))})
+	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "healthy", func() bool { return a.Healthy("b") })
+	mute.Store(true)
+	eventually(t, "suspected", func() bool { return !a.Healthy("b") })
+	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); !errors.Is(err, ErrUnreachable) {
+		t.Fatal(err)
+	}
+}
+
+func TestStreamsShareThePort(t *testing.T) {
+	a, b := pair(t)
+	listener := b.Streams()
+	go func() {
+		if c, err := listener.Accept(); err == nil {
+			_, _ = io.WriteString(c, "hello")
+			c.Close()
+		}
+	}()
+	c, err := a.DialStream(t.Context(), "b")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if got, _ := io.ReadAll(c); string(got) != "hello" {
+		t.Fatalf("got %q", got)
+	}
+	listener.Close()
+	if _, err := listener.Accept(); !errors.Is(err, net.ErrClosed) {
+		t.Fatal(err)
+	}
+}
+
+func FuzzWire(f *testing.F) {
+	var wire bytes.Buffer
+	w := bufio.NewWriter(&wire)
+	split := frame{kindReply, 1, "", []byte("a split payload")}
+	writePiece(w, split, 0, 4)
+	writePiece(w, frame{kindCall, 2, "echo", []byte("whole")}, 0, 5)
+	writePiece(w, split, 4, len(split.payload))
+	w.Flush()
+	f.Add(wire.Bytes())
+	f.Add([]byte(magic + "\x00\x02{}"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = readHello(bytes.NewReader(data))
+		r := frameReader{r: bufio.NewReader(bytes.NewReader(data)), limit: 1 << 16}
+		received := 0
+		for fr, err := r.next(); err == nil; fr, err = r.next() {
+			received += headerSize + len(fr.payload)
+		}
+		if received > len(data) {
+			t.Fatalf("%d bytes came out of %d", received, len(data))
+		}
+	})
+}
