@@ -1,0 +1,200 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Timeline is all that is known of one source's history, apart from the readings themselves: its
+// holes, in time order. Whatever lies between two holes is stored readings and pauses, so neither
+// costs anything here. Each epoch has exactly one tail, which may be empty. The same facts give the
+// same holes in any order of arrival.
+//
+// The zero Timeline knows nothing. A copy is a snapshot: later changes do not show in it.
+type Timeline struct {
+	period int64
+	closed *holeTree // every hole but the last
+	// The last hole, an endless tail. Epoch and end are held plus one, so that zero means none.
+	epoch1, from, before int64
+	end1                 int64
+}
+
+// NewTimeline returns the timeline of stretches that do not conflict or overlap, which it sorts.
+// End is Forever unless an End fact is known.
+func NewTimeline(period, end int64, known []Known) (Timeline, error) {
+	t := Timeline{period: period}
+	if end != Forever {
+		t.end1 = end + 1
+	}
+	slices.SortFunc(known, func(a, b Known) int {
+		if a.From != b.From {
+			return cmp.Compare(a.From, b.From)
+		}
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.To, b.To))
+	})
+	holes := make([]Hole, 1, len(known)+2)
+	holes[0] = t.Tail()
+	for _, k := range known {
+		last := len(holes) - 1
+		if k.Count == 0 && k.To < holes[last].From {
+			continue // a mark among readings
+		}
+		var err error
+		if holes, err = holes[last].split(holes[:last], k, period); err != nil {
+			return Timeline{}, err
+		}
+	}
+	t.replace(t.Tail(), holes)
+	return t, nil
+}
+
+// Period returns the source's period, or 0 if the timeline knows nothing.
+func (t *Timeline) Period() int64 { return t.period }
+
+// Tail returns the last hole, whatever the source's start and end.
+func (t *Timeline) Tail() Hole {
+	return Hole{Epoch: t.epoch1 - 1, From: t.from, To: Forever, Before: t.before}
+}
+
+// End returns the time of the earliest End fact, or Forever.
+func (t *Timeline) End() int64 {
+	if t.end1 == 0 {
+		return Forever
+	}
+	return t.end1 - 1
+}
+
+// Add takes in a fact that conflicts with no earlier one. It calls added for each part of the fact
+// that is new, with the span in which readings or counts have changed.
+func (t *Timeline) Add(f *Fact, added func(part Fact, changed Span)) {
+	t.period = f.Period
+	switch f.Kind {
+	case End:
+		if f.Time < t.End() {
+			t.end1 = f.Time + 1
+			added(*f, Span{})
+		}
+	case Mark:
+		if h, inside := t.locateMark(f); inside {
+			t.fill(h, f, added)
+		}
+	case Run:
+		for i := 0; i < f.Len(); {
+			h, j, inside := t.locate(f, i)
+			if inside {
+				part := f.Slice(i, j)
+				t.fill(h, &part, added)
+			}
+			i = j
+		}
+	}
+}
+
+func (t *Timeline) fill(h Hole, f *Fact, added func(Fact, Span)) {
+	var room [3]Hole
+	k := f.Known()
+	left, err := h.split(room[:0], k, t.period)
+	if err != nil || len(left) == 1 && left[0] == h {
+		return
+	}
+	t.replace(h, left)
+	changed := h.Span()
+	if h.IsTail() {
+		changed = Span{max(h.From, k.Epoch), k.To}
+	}
+	added(*f, changed)
+}
+
+func (t *Timeline) replace(h Hole, with []Hole) {
+	if h.To != Forever {
+		t.closed = t.closed.replace(h, with, t.period)
+		return
+	}
+	last := len(with) - 1
+	t.epoch1, t.from, t.before = with[last].Epoch+1, with[last].From, with[last].Before
+	if last > 0 {
+		t.closed = t.closed.replace(h, with[:last], t.period)
+	}
+}
+
+// After returns the first hole that ends after a time.
+func (t *Timeline) After(time int64) Hole {
+	if t.closed == nil || time >= t.closed.to {
+		return t.Tail()
+	}
+	return t.closed.after(time, t.period)
+}
+
+// locate returns the readings from i to j-1 of a run that lie all inside h, or all before it.
+func (t *Timeline) locate(f *Fact, i int) (h Hole, j int, inside bool) {
+	at := f.At(i)
+	h = t.After(at)
+	if at < h.From {
+		return h, f.Before(h.From), false
+	}
+	return h, f.Before(h.To), true
+}
+
+// locateMark returns the hole in which a mark lies, edges included, or else the next hole. Where
+// holes meet at the mark, it picks the one that the mark's epoch can belong to.
+func (t *Timeline) locateMark(f *Fact) (h Hole, inside bool) {
+	h = t.After(f.Time)
+	if h.Epoch != f.Epoch && (h.From > f.Time || h.Epoch > f.Epoch) {
+		h = t.After(f.Time - 1)
+	}
+	return h, h.From <= f.Time
+}
+
+// Holes appends the holes that touch a window, whole and in time order. Life is the source's start
+// and end, to which tails are cut.
+func (t *Timeline) Holes(dst []Hole, life, window Span) []Hole {
+	window = window.Intersect(life)
+	if window.Empty() {
+		return dst
+	}
+	first := len(dst)
+	dst = t.closed.collect(dst, window, t.period)
+	if t.from < window.To {
+		dst = append(dst, t.Tail())
+	}
+	if len(dst) > first {
+		if h := &dst[first]; h.Epoch == NoEpoch {
+			h.Epoch, h.From = life.From, life.From
+		}
+		last := &dst[len(dst)-1]
+		last.To = min(last.To, life.To)
+	}
+	return dst
+}
+
+// Counts returns what the holes may hide in a window, at a cost that does not grow with their number.
+func (t *Timeline) Counts(period int64, life, window Span) Counts {
+	window = window.Intersect(life)
+	c := t.Tail().Counts(period, window)
+	t.closed.count(&c, window, period)
+	return c
+}
+
+// Stretch appends every hole that ends after from and begins no later than to, as the timeline
+// holds it: empty tails too, and nothing cut. Replicas compare these.
+func (t *Timeline) Stretch(dst []Hole, from, to int64) []Hole {
+	dst = t.closed.stretch(dst, from, to, t.period)
+	if t.from <= to {
+		dst = append(dst, t.Tail())
+	}
+	return dst
+}
+
+// Digest returns a checksum of the holes that end after from and no later than to.
+func (t *Timeline) Digest(from, to int64) uint64 {
+	sum := t.closed.digestTo(to, t.period) - t.closed.digestTo(min(from, to), t.period)
+	if to == Forever {
+		sum += t.Tail().digest()
+	}
+	return sum
+}
+
+// Needs tells whether a mark that was added still bounds a hole. Any other says nothing more.
+func (t *Timeline) Needs(mark *Fact) bool {
+	return t.After(mark.Time-1).From <= mark.Time
+}
