@@ -1,0 +1,184 @@
+package model
+
+import "math"
+
+// Cell gathers the sources of one group in one bucket. Cells over disjoint
+// sets of sources merge in any order. The zero Cell holds no source.
+//
+// Complete sources are kept apart from those that a hole touches: they are
+// the common case and cost one addition, and a cell of only complete sources
+// has exactly equal observed, lower and upper figures.
+type Cell struct {
+	Stored int64
+	// Exact combines the figures of the Complete sources.
+	Exact    float64
+	Complete int32
+
+	// The rest is about sources that a hole touches, and is zero if Missing is.
+	// Seen of them have a stored reading. Each is Certain or Optional.
+	Seen, Certain, Optional int32
+	Missing, InTail         int64
+	// Observed combines the figures of the Seen sources.
+	Observed float64
+	// Lower and Upper combine the bounds of the Certain sources.
+	Lower, Upper float64
+	// Least and Greatest are the extreme bounds of the Optional sources. For
+	// AcrossSum they are the sums of their negative and their positive bounds.
+	Least, Greatest float64
+}
+
+// Reduction is the arithmetic of a query: over time, then across sources.
+type Reduction struct {
+	Over   Over
+	Across Across
+}
+
+// combine joins figure x of nx sources with figure y of ny others.
+func (a Across) combine(x float64, nx int32, y float64, ny int32) float64 {
+	switch {
+	case ny == 0:
+		return x
+	case nx == 0:
+		return y
+	case a == AcrossMin:
+		return min(x, y)
+	case a == AcrossMax:
+		return max(x, y)
+	}
+	return x + y
+}
+
+// AddComplete adds one source to a row of cells that none of its holes touch,
+// given its Stored and Value (see [Bucket]) for each.
+func (r Reduction) AddComplete(cells []Cell, stored []int64, values []float64) {
+	stored, values = stored[:len(cells)], values[:len(cells)]
+	adds := r.Across != AcrossMin && r.Across != AcrossMax
+	for i, n := range stored {
+		if n == 0 {
+			continue
+		}
+		c, v := &cells[i], r.Over.Observed(n, values[i])
+		if adds {
+			c.Exact += v
+		} else {
+			c.Exact = r.Across.combine(c.Exact, c.Complete, v, 1)
+		}
+		c.Stored += n
+		c.Complete++
+	}
+}
+
+// Add adds one source to a cell.
+func (r Reduction) Add(c *Cell, b *Bucket, l Limits) {
+	a := r.Across
+	c.Stored += b.Stored
+	if b.Missing == 0 {
+		if b.Stored > 0 {
+			c.Exact = a.combine(c.Exact, c.Complete, r.Over.Observed(b.Stored, b.Value), 1)
+			c.Complete++
+		}
+		return
+	}
+	c.Missing += b.Missing
+	c.InTail += b.InTail
+	if b.Stored > 0 {
+		c.Observed = a.combine(c.Observed, c.Seen, r.Over.Observed(b.Stored, b.Value), 1)
+		c.Seen++
+	}
+	lower, upper := r.Over.Bounds(b, l)
+	switch {
+	case b.Certain():
+		c.Lower = a.combine(c.Lower, c.Certain, lower, 1)
+		c.Upper = a.combine(c.Upper, c.Certain, upper, 1)
+		c.Certain++
+	case a == AcrossSum:
+		a.addOptional(c, min(0, lower), max(0, upper), 1)
+	default:
+		a.addOptional(c, lower, upper, 1)
+	}
+}
+
+func (a Across) addOptional(c *Cell, least, greatest float64, n int32) {
+	if a == AcrossSum {
+		c.Least += least
+		c.Greatest += greatest
+	} else {
+		c.Least = AcrossMin.combine(c.Least, c.Optional, least, n)
+		c.Greatest = AcrossMax.combine(c.Greatest, c.Optional, greatest, n)
+	}
+	c.Optional += n
+}
+
+// Merge adds the sources of each cell in from to its counterpart in cells.
+func (a Across) Merge(cells, from []Cell) {
+	cells = cells[:len(from)]
+	for i := range from {
+		c, d := &cells[i], &from[i]
+		c.Stored += d.Stored
+		c.Exact = a.combine(c.Exact, c.Complete, d.Exact, d.Complete)
+		c.Complete += d.Complete
+		if d.Missing == 0 {
+			continue
+		}
+		c.Missing += d.Missing
+		c.InTail += d.InTail
+		c.Observed = a.combine(c.Observed, c.Seen, d.Observed, d.Seen)
+		c.Seen += d.Seen
+		c.Lower = a.combine(c.Lower, c.Certain, d.Lower, d.Certain)
+		c.Upper = a.combine(c.Upper, c.Certain, d.Upper, d.Certain)
+		c.Certain += d.Certain
+		a.addOptional(c, d.Least, d.Greatest, d.Optional)
+	}
+}
+
+// Figures returns a cell's result on the stored readings, and the bounds of
+// its true value. Observed is NaN if nothing is stored; the bounds are NaN if
+// nothing is missing either.
+func (a Across) Figures(c *Cell) (observed, lower, upper float64) {
+	observed = a.combine(c.Exact, c.Complete, c.Observed, c.Seen)
+	switch seen := c.Complete + c.Seen; {
+	case seen == 0:
+		observed = math.NaN()
+	case a == AcrossCount:
+		observed = float64(seen)
+	case a == AcrossAvg:
+		observed /= float64(seen)
+	}
+	switch {
+	case c.Missing > 0:
+		lower, upper = a.bounds(c)
+	case c.Stored == 0:
+		return observed, observed, observed
+	default:
+		lower, upper = observed, observed
+	}
+	// A sum that has left the range of float64 says nothing about that side.
+	if !(lower <= math.MaxFloat64) {
+		lower = math.Inf(-1)
+	}
+	if !(upper >= -math.MaxFloat64) {
+		upper = math.Inf(1)
+	}
+	return observed, lower, upper
+}
+
+func (a Across) bounds(c *Cell) (lower, upper float64) {
+	certain := c.Complete + c.Certain
+	lower = a.combine(c.Exact, c.Complete, c.Lower, c.Certain)
+	upper = a.combine(c.Exact, c.Complete, c.Upper, c.Certain)
+	switch {
+	case a == AcrossCount:
+		return float64(certain), float64(certain + c.Optional)
+	case a == AcrossSum:
+		return lower + c.Least, upper + c.Greatest
+	case certain == 0:
+		return c.Least, c.Greatest
+	case a == AcrossMin:
+		return a.combine(lower, certain, c.Least, c.Optional), upper
+	case a == AcrossMax:
+		return lower, a.combine(upper, certain, c.Greatest, c.Optional)
+	}
+	// The mean is most extreme with none of the optional sources, or with all.
+	n, p := float64(certain), float64(c.Optional)
+	return min(lower/n, (lower+p*c.Least)/(n+p)), max(upper/n, (upper+p*c.Greatest)/(n+p))
+}
