@@ -4,6 +4,8 @@ package client
 type Cluster struct {
 	Nodes  []Node  `json:"nodes"`
 	Shards []Shard `json:"shards"`
+	// Horizon is the beginning of the oldest kept day; zero if nothing expires.
+	Horizon int64 `json:"horizon,omitempty"`
 }
 
 // Node is one archive process, as the node that was asked sees it.

@@ -30,6 +30,9 @@ type Stream struct {
 	Max *Float `json:"max,omitempty"`
 	// Start defaults to a new machine's start, and later to the next slot.
 	Start *int64 `json:"start,omitempty"`
+	// History lets the source have readings from this time on, before its start, in epochs
+	// of their own. The first epoch stays Start. It needs Backdate, and only moves earlier.
+	History *int64 `json:"history,omitempty"`
 }
 
 // Declared is the reply to a [Declaration].
