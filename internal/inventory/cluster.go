@@ -1,0 +1,81 @@
+package inventory
+
+import (
+	"slices"
+	"strings"
+)
+
+// Replicas is the number of seats of a shard.
+const Replicas = 3
+
+// Cluster is the nodes, and the shards' placement on them. Snapshots share a *Cluster until it
+// changes, so comparing pointers tells whether it has.
+type Cluster struct {
+	ID     string
+	Nodes  []Node  // sorted by name
+	Shards []Shard // by id; their number is fixed at formation
+}
+
+// NodeState says what is to become of a node.
+type NodeState string
+
+// The states of a node.
+const (
+	// Active nodes take their share of seats.
+	Active NodeState = "active"
+	// Draining nodes give up their seats and stay members.
+	Draining NodeState = "draining"
+	// Leaving nodes give up their seats and are then removed.
+	Leaving NodeState = "leaving"
+)
+
+// Node is a member of the cluster.
+type Node struct {
+	Name  string
+	Addr  string // where peers reach it
+	Zone  string // empty: a zone of its own
+	State NodeState
+	// FoundingDisk names the empty disk with which the node took part in formation, if it did.
+	FoundingDisk string
+}
+
+// Shard is where one shard's replicas are.
+type Shard struct {
+	ID    int
+	Seats [Replicas]Seat
+	// Learner is the node that is copying the shard in order to take seat LearnerSeat, if any.
+	Learner     string
+	LearnerSeat int
+	// Former is the node that last gave up a seat. It keeps its data while it is named here,
+	// which is until the new holder serves.
+	Former string
+}
+
+// Seat is one replica of a shard. Generation is 0 at formation, and grows by one with each holder.
+type Seat struct {
+	Node       string
+	Generation uint64
+}
+
+// Node returns the member of that name.
+func (c *Cluster) Node(name string) (Node, bool) {
+	i, ok := c.nodeIndex(name)
+	if !ok {
+		return Node{}, false
+	}
+	return c.Nodes[i], true
+}
+
+func (c *Cluster) nodeIndex(name string) (int, bool) {
+	return slices.BinarySearchFunc(c.Nodes, name, func(n Node, name string) int { return strings.Compare(n.Name, name) })
+}
+
+// SeatOf returns the index of the seat that a node holds, or -1.
+func (s *Shard) SeatOf(node string) int {
+	return slices.IndexFunc(s.Seats[:], func(seat Seat) bool { return seat.Node == node })
+}
+
+// Holders returns the nodes in the seats.
+func (s *Shard) Holders() []string {
+	return []string{s.Seats[0].Node, s.Seats[1].Node, s.Seats[2].Node}
+}

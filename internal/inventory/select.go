@@ -1,0 +1,189 @@
+package inventory
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Selected is what a selection matches in one slice.
+type Selected struct {
+	Slice *Slice
+	// Sources is sorted by machine, and never empty.
+	Sources []Source
+	// Whole says that Sources is all of the slice's sources of the metric.
+	Whole bool
+}
+
+// Select returns the sources of a metric whose machines match, in order of slice id. Equal
+// revisions give equal results on all nodes.
+func (s *Snapshot) Select(metric string, matchers Matchers) []Selected {
+	id, ok := s.metricIDs[metric]
+	if !ok {
+		return nil
+	}
+	var found []Selected
+	s.match(matchers, func(slice *Slice, matched members) {
+		if selected := selectIn(slice, id, matched); len(selected.Sources) > 0 {
+			found = append(found, selected)
+		}
+	})
+	return found
+}
+
+// SelectIn is Select within the slice with that id. Sources is empty if nothing matches there.
+func (s *Snapshot) SelectIn(slice uint32, metric string, matchers Matchers) Selected {
+	in := s.slices[slice]
+	return selectIn(in, s.metricIDs[metric], newFilter(matchers).apply(in, firstMembers(len(in.Machines))))
+}
+
+func selectIn(slice *Slice, metric uint32, matched members) Selected {
+	all := slice.column(metric)
+	left := all.members
+	left.subtract(&matched)
+	if left == (members{}) {
+		return Selected{Slice: slice, Sources: all.sources, Whole: true}
+	}
+	sources := make([]Source, 0, len(all.sources)-left.count())
+	next := 0
+	for i := range slice.Machines {
+		if all.members.has(i) {
+			if matched.has(i) {
+				sources = append(sources, all.sources[next])
+			}
+			next++
+		}
+	}
+	return Selected{Slice: slice, Sources: sources}
+}
+
+// SelectMachines returns the machines that match, sorted by name.
+func (s *Snapshot) SelectMachines(matchers Matchers) []*Machine {
+	var found []*Machine
+	s.match(matchers, func(slice *Slice, matched members) {
+		for i, m := range slice.Machines {
+			if matched.has(i) {
+				found = append(found, m)
+			}
+		}
+	})
+	slices.SortFunc(found, byName)
+	return found
+}
+
+func byName(a, b *Machine) int { return strings.Compare(a.Name, b.Name) }
+
+// position returns the index of one of the slice's machines.
+func (s *Slice) position(m *Machine) (int, bool) {
+	return slices.BinarySearchFunc(s.Machines, m, byName)
+}
+
+// match visits each slice in which machines match, in order of id.
+func (s *Snapshot) match(matchers Matchers, visit func(*Slice, members)) {
+	f := newFilter(matchers)
+	try := func(slice *Slice, candidates members) {
+		if matched := f.apply(slice, candidates); matched != (members{}) {
+			visit(slice, matched)
+		}
+	}
+	if names := matchers.only(MachineLabel); names != nil {
+		var named []*Machine
+		for _, name := range names {
+			if m := s.Machine(name); m != nil {
+				named = append(named, m)
+			}
+		}
+		slices.SortFunc(named, func(a, b *Machine) int { return cmp.Compare(a.Slice, b.Slice) })
+		for len(named) > 0 {
+			slice := s.slices[named[0].Slice]
+			var candidates members
+			for ; len(named) > 0 && named[0].Slice == slice.ID; named = named[1:] {
+				i, _ := slice.position(named[0])
+				candidates.add(i)
+			}
+			try(slice, candidates)
+		}
+		return
+	}
+	if sites := matchers.only(SiteLabel); sites != nil {
+		var ids []uint32
+		for _, site := range sites {
+			ids = append(ids, s.sites[site]...)
+		}
+		slices.Sort(ids)
+		for _, id := range slices.Compact(ids) {
+			try(s.slices[id], firstMembers(len(s.slices[id].Machines)))
+		}
+		return
+	}
+	for _, slice := range s.slices {
+		try(slice, firstMembers(len(slice.Machines)))
+	}
+}
+
+// filter applies matchers to slices. It runs a regular expression once for each distinct value.
+type filter []test
+
+type test struct {
+	*labels.Matcher
+	verdicts map[string]bool
+}
+
+func newFilter(matchers Matchers) filter {
+	f := make(filter, 0, len(matchers))
+	// Machine names come last: each costs a test, so let the others thin them out.
+	for _, names := range []bool{false, true} {
+		for _, m := range matchers {
+			if (m.Name == MachineLabel) == names {
+				f = append(f, test{Matcher: m})
+			}
+		}
+	}
+	return f
+}
+
+func (t *test) passes(value string) bool {
+	if t.Type == labels.MatchEqual || t.Type == labels.MatchNotEqual {
+		return t.Matches(value)
+	}
+	verdict, ok := t.verdicts[value]
+	if !ok {
+		if t.verdicts == nil {
+			t.verdicts = map[string]bool{}
+		}
+		verdict = t.Matches(value)
+		t.verdicts[value] = verdict
+	}
+	return verdict
+}
+
+// apply returns those of the candidates that match.
+func (f filter) apply(slice *Slice, left members) members {
+	for i := 0; i < len(f) && left != (members{}); i++ {
+		switch t := &f[i]; t.Name {
+		case SiteLabel:
+			if !t.passes(slice.Site) {
+				return members{}
+			}
+		case MachineLabel:
+			for j, m := range slice.Machines {
+				if left.has(j) && !t.Matches(m.Name) {
+					left.remove(j)
+				}
+			}
+		default:
+			postings := slice.postings(t.Name)
+			if len(postings) == 0 && !t.passes("") {
+				return members{}
+			}
+			for j := range postings {
+				if !t.passes(postings[j].value) {
+					left.subtract(&postings[j].members)
+				}
+			}
+		}
+	}
+	return left
+}

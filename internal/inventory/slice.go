@@ -1,0 +1,124 @@
+package inventory
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+// SliceSize is the most machines in a slice.
+const SliceSize = 256
+
+// Slice is some machines of one site, which live together on one shard. Snapshots share a *Slice
+// until one of its machines changes, so the pointer can key a cache.
+type Slice struct {
+	ID       uint32
+	Site     string
+	Shard    int
+	Machines []*Machine // sorted by name
+
+	indexOnce sync.Once
+	index     map[string][]posting
+	columns   atomic.Pointer[[]*column]
+}
+
+// members is a set of indexes into Slice.Machines.
+type members [SliceSize / 64]uint64
+
+func firstMembers(n int) (m members) {
+	for i := range m {
+		m[i] = 1<<min(max(n-64*i, 0), 64) - 1
+	}
+	return m
+}
+
+func (m *members) add(i int)      { m[i/64] |= 1 << (i % 64) }
+func (m *members) remove(i int)   { m[i/64] &^= 1 << (i % 64) }
+func (m *members) has(i int) bool { return m[i/64]&(1<<(i%64)) != 0 }
+
+func (m *members) subtract(other *members) {
+	for i := range m {
+		m[i] &^= other[i]
+	}
+}
+
+func (m *members) count() (n int) {
+	for _, word := range m {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// posting is the machines of a slice that share one value of a label.
+type posting struct {
+	value   string
+	members members
+}
+
+// postings returns the values of a label in the slice, the empty one included. It returns
+// nothing if no machine has the label.
+func (s *Slice) postings(label string) []posting {
+	s.indexOnce.Do(s.buildIndex)
+	return s.index[label]
+}
+
+func (s *Slice) buildIndex() {
+	s.index = map[string][]posting{}
+	place := map[Label]int{}
+	for i, m := range s.Machines {
+		for _, l := range m.Labels {
+			at, ok := place[l]
+			if !ok {
+				at = len(s.index[l.Name])
+				place[l] = at
+				s.index[l.Name] = append(s.index[l.Name], posting{value: l.Value})
+			}
+			s.index[l.Name][at].members.add(i)
+		}
+	}
+	for name, list := range s.index {
+		without := firstMembers(len(s.Machines))
+		for i := range list {
+			without.subtract(&list[i].members)
+		}
+		if without != (members{}) {
+			s.index[name] = append(list, posting{members: without})
+		}
+	}
+}
+
+// column is a slice's sources of one metric.
+type column struct {
+	metric  uint32
+	members members
+	sources []Source
+}
+
+// Sources returns the slice's sources of the metric with that id, sorted by machine.
+func (s *Slice) Sources(metric uint32) []Source { return s.column(metric).sources }
+
+func (s *Slice) column(metric uint32) *column {
+	for {
+		var known []*column
+		old := s.columns.Load()
+		if old != nil {
+			known = *old
+		}
+		for _, c := range known {
+			if c.metric == metric {
+				return c
+			}
+		}
+		c := &column{metric: metric}
+		for i, m := range s.Machines {
+			if source, ok := m.Source(metric); ok {
+				c.members.add(i)
+				c.sources = append(c.sources, source)
+			}
+		}
+		known = append(known[:len(known):len(known)], c)
+		if s.columns.CompareAndSwap(old, &known) {
+			return c
+		}
+	}
+}
