@@ -33,11 +33,12 @@ type Label struct{ Name, Value string }
 
 // Stream is what is declared about one metric of a machine. Times are in milliseconds.
 type Stream struct {
-	Metric   uint32
-	Period   int64
-	Start    int64   // a slot boundary, and the first epoch
-	End      int64   // a slot boundary, or NoEnd
-	Min, Max float64 // infinite where undeclared
+	Metric     uint32
+	Period     int64
+	Start      int64   // a slot boundary: FirstEpoch, or earlier if history was declared
+	FirstEpoch int64   // the declared start, rounded down
+	End        int64   // a slot boundary, or NoEnd
+	Min, Max   float64 // infinite where undeclared
 }
 
 // Source is one metric of one machine.
@@ -67,7 +68,7 @@ func (m *Machine) Label(name string) string {
 func (m *Machine) Source(metric uint32) (Source, bool) {
 	for i := range m.Streams {
 		if m.Streams[i].Metric == metric {
-			id := model.SourceID(metric)<<32 | model.SourceID(m.ID)
+			id := model.NewSourceID(metric, m.ID)
 			return Source{ID: id, Machine: m, Stream: &m.Streams[i]}, true
 		}
 	}
