@@ -1,0 +1,212 @@
+// Package sched shares a node's cores and memory between queries.
+//
+// Work comes as jobs of short tasks. Light jobs have workers of their own, and the workers for
+// heavy jobs run at a lower priority of the operating system, so that a heavy job gets only the
+// time that light jobs and the rest of the node leave. Within each class, clients get equal shares,
+// and each client's cheap jobs pass its costly ones.
+package sched
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+// LightCost is the most processor time that a light job is expected to take.
+const LightCost = 20 * time.Millisecond
+
+// patience is how many times its own cost a job lets later, cheaper jobs pass.
+const patience = 4
+
+// ErrClosed is the result of a job that a closed Scheduler did not finish.
+var ErrClosed = errors.New("the node is shutting down")
+
+// Job is a number of independent tasks.
+type Job struct {
+	Client string
+	// Cost is the expected processor time of all the tasks together.
+	Cost  time.Duration
+	Tasks int
+	// Run does one task. It is called from many goroutines at once.
+	Run func(task int) error
+}
+
+// Scheduler runs jobs. It is safe for concurrent use.
+type Scheduler struct{ light, heavy *pool }
+
+// New starts a scheduler that keeps up to the given number of cores busy.
+func New(cores int) *Scheduler {
+	return &Scheduler{light: newPool(cores, func() {}), heavy: newPool(cores, lowerPriority)}
+}
+
+// Close ends the jobs that are left, and waits for the workers.
+func (s *Scheduler) Close() {
+	s.light.close()
+	s.heavy.close()
+}
+
+// Run does a job. After a task fails or ctx ends, no further task begins. No task is running when
+// Run returns.
+func (s *Scheduler) Run(ctx context.Context, j Job) error {
+	switch {
+	case j.Tasks == 0:
+		return nil
+	case j.Cost > LightCost:
+		return s.heavy.run(ctx, j)
+	case j.Tasks == 1:
+		return j.Run(0)
+	}
+	return s.light.run(ctx, j)
+}
+
+type pool struct {
+	mu      sync.Mutex
+	work    sync.Cond
+	queues  []*queue // one for each client with a task that has not begun
+	closed  bool
+	workers sync.WaitGroup
+}
+
+// queue holds one client's jobs, the most urgent first.
+type queue struct {
+	client string
+	served time.Duration
+	jobs   []*job
+}
+
+type job struct {
+	Job
+	queue         *queue
+	due           time.Time
+	next, running int
+	err           error
+	done          chan struct{}
+}
+
+func newPool(workers int, prepare func()) *pool {
+	p := &pool{}
+	p.work.L = &p.mu
+	for range workers {
+		p.workers.Go(func() {
+			prepare()
+			p.serve()
+		})
+	}
+	return p
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	p.closed = true
+	for len(p.queues) > 0 {
+		p.stop(p.queues[0].jobs[0], ErrClosed)
+	}
+	p.work.Broadcast()
+	p.mu.Unlock()
+	p.workers.Wait()
+}
+
+func (p *pool) run(ctx context.Context, spec Job) error {
+	j := &job{Job: spec, due: time.Now().Add(patience * spec.Cost), done: make(chan struct{})}
+	if !p.add(j) {
+		return ErrClosed
+	}
+	select {
+	case <-j.done:
+	case <-ctx.Done():
+		p.mu.Lock()
+		p.stop(j, ctx.Err())
+		p.mu.Unlock()
+		<-j.done
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return j.err
+}
+
+func (p *pool) add(j *job) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return false
+	}
+	if i := slices.IndexFunc(p.queues, func(q *queue) bool { return q.client == j.Client }); i >= 0 {
+		j.queue = p.queues[i]
+	} else {
+		// A newcomer starts level with the least served: idle time earns no credit.
+		j.queue = &queue{client: j.Client}
+		if least := p.leastServed(); least != nil {
+			j.queue.served = least.served
+		}
+		p.queues = append(p.queues, j.queue)
+	}
+	at, _ := slices.BinarySearchFunc(j.queue.jobs, j.due, func(o *job, due time.Time) int { return o.due.Compare(due) })
+	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
+	p.work.Signal()
+	return true
+}
+
+func (p *pool) leastServed() (least *queue) {
+	for _, q := range p.queues {
+		if least == nil || q.served < least.served {
+			least = q
+		}
+	}
+	return least
+}
+
+// stop lets no further task of j begin.
+func (p *pool) stop(j *job, err error) {
+	if j.err == nil {
+		j.err = err
+	}
+	if j.next < j.Tasks {
+		j.next = j.Tasks
+		p.dequeue(j)
+		if j.running == 0 {
+			close(j.done)
+		}
+	}
+}
+
+func (p *pool) dequeue(j *job) {
+	q := j.queue
+	if q.jobs = slices.DeleteFunc(q.jobs, func(o *job) bool { return o == j }); len(q.jobs) == 0 {
+		p.queues = slices.DeleteFunc(p.queues, func(o *queue) bool { return o == q })
+	}
+}
+
+func (p *pool) serve() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for !p.closed {
+		q := p.leastServed()
+		if q == nil {
+			p.work.Wait()
+			continue
+		}
+		j := q.jobs[0]
+		task := j.next
+		j.running++
+		if j.next++; j.next == j.Tasks {
+			p.dequeue(j)
+		}
+		if len(p.queues) > 0 {
+			p.work.Signal()
+		}
+		p.mu.Unlock()
+		began := time.Now()
+		err := j.Run(task)
+		took := time.Since(began)
+		p.mu.Lock()
+		q.served += took
+		if err != nil {
+			p.stop(j, err)
+		}
+		if j.running--; j.running == 0 && j.next == j.Tasks {
+			close(j.done)
+		}
+	}
+}
