@@ -47,3 +47,13 @@ func (g Grid) Bucket(i int) Span {
 	from := g.From + int64(i)*g.Step
 	return Span{from, from + min(g.Step, g.To-from)}
 }
+
+// Edges returns the beginning of each bucket, and then the end of the last.
+func (g Grid) Edges() []int64 {
+	edges := make([]int64, g.Len()+1)
+	for i := range edges {
+		edges[i] = g.From + int64(i)*g.Step
+	}
+	edges[len(edges)-1] = g.To
+	return edges
+}

@@ -1,0 +1,126 @@
+// Package codec holds Lacuna's binary encodings of numbers, facts and blocks, and the kernels that
+// aggregate a block without expanding it. Encoders append to the caller's buffer. Decoders accept
+// any bytes: they return ErrMalformed or meaningless numbers, and leave checksums to their callers.
+// docs/storage.md describes the bytes.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+)
+
+// ErrMalformed reports bytes that no encoder wrote.
+var ErrMalformed = errors.New("malformed binary data")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC-32C of b.
+func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// Reader takes numbers from the front of B. After a failure it gives zeros, and Err reports it.
+type Reader struct {
+	B      []byte
+	failed bool
+}
+
+// Err returns ErrMalformed if any read has failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.B, r.failed = nil, true }
+
+// Uvarint reads what binary.AppendUvarint wrote.
+func (r *Reader) Uvarint() uint64 {
+	v, n := uvarint(r.B, 0)
+	if n > len(r.B) {
+		r.Fail()
+		return 0
+	}
+	r.B = r.B[n:]
+	return v
+}
+
+// Varint reads what binary.AppendVarint wrote.
+func (r *Reader) Varint() int64 { return unzigzag(r.Uvarint()) }
+
+// Int reads a uvarint that must not exceed limit.
+func (r *Reader) Int(limit int) int {
+	v := r.Uvarint()
+	if v > uint64(max(limit, 0)) {
+		r.Fail()
+		return 0
+	}
+	return int(v)
+}
+
+// Bytes reads n bytes, without copying them.
+func (r *Reader) Bytes(n int) []byte {
+	if n < 0 || n > len(r.B) {
+		r.Fail()
+		return nil
+	}
+	b := r.B[:n]
+	r.B = r.B[n:]
+	return b
+}
+
+// Sized reads what AppendSized wrote, without copying it.
+func (r *Reader) Sized() []byte { return r.Bytes(r.Int(len(r.B))) }
+
+// AppendSized appends the length of b, then b.
+func AppendSized(dst, b []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Bytes(1); len(b) == 1 {
+		return b[0]
+	}
+	return 0
+}
+
+// Uint32 reads four little-endian bytes.
+func (r *Reader) Uint32() uint32 {
+	if b := r.Bytes(4); len(b) == 4 {
+		return binary.LittleEndian.Uint32(b)
+	}
+	return 0
+}
+
+// Uint64 reads eight little-endian bytes.
+func (r *Reader) Uint64() uint64 { return word(r.Bytes(8), 0) }
+
+// uvarint reads at b[at:] and returns the next position, which is past len(b) if b ends too soon.
+// Unlike binary.Uvarint it is small enough to inline into the kernels.
+func uvarint(b []byte, at int) (v uint64, next int) {
+	for shift := 0; at < len(b); shift += 7 {
+		c := b[at]
+		at++
+		v |= uint64(c&0x7f) << (shift & 63)
+		if c < 0x80 {
+			return v, at
+		}
+	}
+	return 0, len(b) + 1
+}
+
+// word returns the eight little-endian bytes at b[at:], with zeros past the end.
+func word(b []byte, at int) (v uint64) {
+	if at+8 <= len(b) {
+		return binary.LittleEndian.Uint64(b[at:])
+	}
+	for i := len(b) - 1; i >= at; i-- {
+		v = v<<8 | uint64(b[i])
+	}
+	return v
+}
+
+func zigzag(v int64) uint64   { return uint64(v<<1 ^ v>>63) }
+func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }

@@ -1,0 +1,195 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+)
+
+// A column of values begins with a byte that holds its number of decimal places, or rawPlaces.
+const (
+	rawPlaces = 15     // the values are not short decimals, and are kept as they are
+	hasFactor = 1 << 4 // a common factor of the integers follows
+	maxInt    = 1 << 52
+)
+
+var powers = [16]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1}
+
+var intPool = sync.Pool{New: func() any { return new([]int64) }}
+
+// scale turns a column's integers back into values, with one rounding.
+type scale struct{ factor, power float64 }
+
+func (s scale) apply(v float64) float64 {
+	if s.power == 1 {
+		return v * s.factor
+	}
+	return v * s.factor / s.power
+}
+
+func readScale(r *Reader) (s scale, raw bool) {
+	form := r.Byte()
+	s = scale{1, powers[form&15]}
+	if form&hasFactor != 0 {
+		s.factor = float64(r.Uvarint())
+	}
+	return s, form == rawPlaces
+}
+
+// scaled returns v times 10^places, if that is an integer which gives v back bit for bit.
+func scaled(v float64, places int) (int64, bool) {
+	i := int64(v)
+	back := float64(i)
+	if places > 0 {
+		i = int64(math.RoundToEven(v * powers[places&15]))
+		back = float64(i) / powers[places&15]
+	}
+	return i, math.Float64bits(back) == math.Float64bits(v) && uint64(i+maxInt) < 2*maxInt
+}
+
+// decimal returns v as an integer with the fewest decimal places from places on, or rawPlaces.
+func decimal(v float64, places int) (int64, int) {
+	for ; places < rawPlaces; places++ {
+		if i, ok := scaled(v, places); ok {
+			return i, places
+		}
+	}
+	return 0, rawPlaces
+}
+
+// toInts scales all values alike. It returns rawPlaces if it cannot, or if their sum could overflow.
+func toInts(ints []int64, values []float64) (places int) {
+	var union int64
+	for i := 0; i < len(values); i++ {
+		v, ok := scaled(values[i], places)
+		if !ok {
+			if _, places = decimal(values[i], places+1); places == rawPlaces {
+				return rawPlaces
+			}
+			i = -1
+			continue
+		}
+		ints[i] = v
+		union |= v ^ v>>63
+	}
+	if union > math.MaxInt64/2/int64(len(values)) {
+		return rawPlaces
+	}
+	return places
+}
+
+// takeFactor divides the integers by their greatest common divisor, and returns it.
+func takeFactor(ints []int64) int64 {
+	var g int64
+	for _, v := range ints {
+		for v != 0 && g != 1 {
+			g, v = v, g%v
+		}
+		if g = max(g, -g); g == 1 {
+			return 1
+		}
+	}
+	if g == 0 {
+		return 1
+	}
+	for i := range ints {
+		ints[i] /= g
+	}
+	return g
+}
+
+// AppendValues packs values so that they come back bit for bit. Their number is not recorded.
+func AppendValues(dst []byte, values []float64) []byte {
+	switch len(values) {
+	case 0:
+		return dst
+	case 1:
+		if v, places := decimal(values[0], 0); places != rawPlaces {
+			return binary.AppendVarint(append(dst, byte(places)), v)
+		}
+		return appendRaw(dst, values)
+	}
+	room := intPool.Get().(*[]int64)
+	defer intPool.Put(room)
+	*room = slices.Grow((*room)[:0], len(values))
+	ints := (*room)[:len(values)]
+	places := toInts(ints, values)
+	if places == rawPlaces {
+		return appendRaw(dst, values)
+	}
+	if factor := takeFactor(ints); factor > 1 {
+		return appendInts(binary.AppendUvarint(append(dst, byte(places|hasFactor)), uint64(factor)), ints)
+	}
+	return appendInts(append(dst, byte(places)), ints)
+}
+
+// appendRaw writes, for every eight values, a byte that marks those that differ from the one
+// before, and then their bits.
+func appendRaw(dst []byte, values []float64) []byte {
+	dst = append(dst, rawPlaces)
+	var prev uint64
+	for group := range slices.Chunk(values, 8) {
+		marks := len(dst)
+		dst = append(dst, 0)
+		for i, v := range group {
+			if b := math.Float64bits(v); b != prev {
+				dst[marks] |= 1 << i
+				dst, prev = binary.LittleEndian.AppendUint64(dst, b), b
+			}
+		}
+	}
+	return dst
+}
+
+// Values appends the n values that AppendValues wrote. One byte can hold 128 of them.
+func (r *Reader) Values(dst []float64, n int) []float64 {
+	if n <= 0 {
+		return dst
+	}
+	s, raw := readScale(r)
+	if raw {
+		var v float64
+		for ; n > 0 && !r.failed; n -= 8 {
+			marks := r.Byte()
+			for i := range min(n, 8) {
+				if marks>>i&1 != 0 {
+					v = math.Float64frombits(r.Uint64())
+				}
+				dst = append(dst, v)
+			}
+		}
+		return dst
+	}
+	first := len(dst)
+	dst = readInts(dst, r, n)
+	if s != (scale{1, 1}) {
+		for i, v := range dst[first:] {
+			dst[first+i] = s.apply(v)
+		}
+	}
+	return dst
+}
+
+// DecodeValues appends the n values at the front of b, and returns the bytes after them.
+func DecodeValues(dst []float64, b []byte, n int) (values []float64, rest []byte, err error) {
+	r := Reader{B: b}
+	values = r.Values(dst, n)
+	return values, r.B, r.Err()
+}
+
+// appendFloat writes one number, briefly if it is a short decimal.
+func appendFloat(dst []byte, v float64) []byte {
+	if i, places := decimal(v, 0); places != rawPlaces {
+		return binary.AppendUvarint(dst, zigzag(i)<<4|uint64(places))
+	}
+	return binary.LittleEndian.AppendUint64(append(dst, rawPlaces), math.Float64bits(v))
+}
+
+func (r *Reader) float() float64 {
+	u := r.Uvarint()
+	if u == rawPlaces {
+		return math.Float64frombits(r.Uint64())
+	}
+	return scale{1, powers[u&15]}.apply(float64(unzigzag(u >> 4)))
+}
