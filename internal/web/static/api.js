@@ -1,0 +1,72 @@
+// Requests to the node that served the page.
+
+import { askForToken, token } from "./token.js";
+
+/** @import { Answer, Chart, ChartRequest, Cluster } from "./types.js" */
+
+// Ranges that end now follow the node's clock, to the second, when the browser's is far from it.
+let clockError = 0;
+
+export const now = () => Date.now() - clockError;
+
+/**
+ * @param {string} path
+ * @param {RequestInit} init
+ * @returns {Promise<any>}
+ */
+async function request(path, init = {}) {
+  const headers = new Headers(init.headers);
+  if (token()) headers.set("Authorization", `Bearer ${token()}`);
+  const sent = Date.now();
+  const response = await fetch(path, { ...init, headers, cache: "no-store" }).catch((cause) => {
+    throw new Error("this node does not answer; it may be down, and any other node serves the same page", { cause });
+  });
+  const stamped = Date.parse(response.headers.get("Date") ?? "");
+  if (stamped) clockError = stamped < sent - 2000 || stamped > Date.now() + 2000 ? Date.now() - stamped : 0;
+  if (response.ok) return response.json();
+  if (response.status === 401) askForToken();
+  const body = await response.json().catch(() => null);
+  throw new Error(body?.error?.message ?? body?.error ?? `the node answered ${response.status} ${response.statusText}`);
+}
+
+/**
+ * Asks a question. Empty parameters are left out.
+ * @param {Record<string, string | number>} parameters
+ * @param {AbortSignal} signal
+ * @returns {Promise<Answer>}
+ */
+export function query(parameters, signal) {
+  const given = Object.entries(parameters).filter(([, value]) => value !== "");
+  return request(`v1/query?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`, { signal });
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<Cluster>}
+ */
+export const cluster = (signal) => request("v1/cluster", { signal });
+
+/**
+ * @param {ChartRequest} what
+ * @param {AbortSignal} signal
+ * @returns {Promise<Chart>}
+ */
+export const draw = (what, signal) =>
+  request("ui/charts", { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(what), signal });
+
+/** @returns {Promise<string[]>} */
+export const metrics = async () => (await request("api/v1/label/__name__/values")).data;
+
+/** @returns {Promise<string[]>} */
+export const labels = async () => (await request("api/v1/labels")).data.filter((/** @type {string} */ name) => !name.startsWith("__"));
+
+/**
+ * Gives the longest period at which a metric is declared, or undefined for an unknown metric.
+ * @param {string} metric
+ * @param {AbortSignal} signal
+ * @returns {Promise<string | undefined>}
+ */
+export async function period(metric, signal) {
+  const { data } = await request(`api/v1/metadata?${new URLSearchParams({ metric })}`, { signal });
+  return Object.values(data)[0]?.[0].period;
+}

@@ -1,0 +1,65 @@
+// Figures, times and labels as people read them.
+
+const whole = new Intl.NumberFormat("en");
+const significant = new Intl.NumberFormat("en", { maximumSignificantDigits: 6 });
+// Bounds round outward, so that what is shown still contains the true value.
+const downward = new Intl.NumberFormat("en", { maximumSignificantDigits: 6, roundingMode: "floor" });
+const upward = new Intl.NumberFormat("en", { maximumSignificantDigits: 6, roundingMode: "ceil" });
+
+/** @param {number} n */
+export const count = (n) => whole.format(n);
+
+/**
+ * @param {number} n
+ * @param {string} noun
+ */
+export const counted = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+/** @param {number} ms */
+export const iso = (ms) => new Date(ms).toISOString().replace(".000Z", "Z");
+
+/** @param {number} ms */
+export const time = (ms) => iso(ms).replace("T", " ").replace(/(:00)?Z$/, "");
+
+/**
+ * Writes a range, with the date once if both ends share it.
+ * @param {number} from
+ * @param {number} to
+ */
+export function range(from, to) {
+  const [a, b] = [time(from), time(to)];
+  return `${a} to ${a.slice(0, 11) === b.slice(0, 11) ? b.slice(11) : b}`;
+}
+
+/**
+ * Names a group.
+ * @param {Record<string, string>} labels
+ */
+export function group(labels) {
+  return Object.entries(labels).map(([name, value]) => value || `no ${name}`).join(" · ") || "all machines";
+}
+
+/**
+ * Says how many readings are absent, by kind of hole.
+ * @param {number} missing
+ * @param {number} inTail
+ */
+export function absent(missing, inTail) {
+  const kinds = [];
+  if (missing > inTail) kinds.push(`${count(missing - inTail)} in gaps`);
+  if (inTail > 0) kinds.push(`${count(inTail)} in tails`);
+  return missing === 0 ? "none missing" : `up to ${count(missing)} missing (${kinds.join(", ")})`;
+}
+
+/**
+ * Describes one cell. An incomplete one leads with its bounds.
+ * @param {import("./types.js").Series} s
+ * @param {number} i
+ */
+export function cell(s, i) {
+  const observed = s.stored[i] > 0 ? significant.format(Number(s.observed[i])) : "none";
+  const counts = `${count(s.stored[i])} stored, ${absent(s.missing[i], s.in_tail[i])}`;
+  if (s.missing[i] === 0) return [s.stored[i] > 0 ? `${observed}, complete` : "no reading was taken", counts];
+  const bounds = `between ${downward.format(Number(s.lower[i]))} and ${upward.format(Number(s.upper[i]))}`;
+  return [bounds, `from stored readings only: ${observed}`, counts];
+}

@@ -1,0 +1,70 @@
+// A part of the page that loads by itself, shows its own errors and refreshes while live.
+
+import { find } from "./dom.js";
+
+/** The shortest wait between refreshes. */
+const refreshMs = 2000;
+/** A slow panel waits this many times as long as it took, so an open page never loads a node. */
+const restFactor = 5;
+const timeoutMs = 60_000;
+
+export class Panel {
+  #section;
+  #error;
+  #load;
+  #onFailure;
+  #current = new AbortController();
+  #timer = 0;
+
+  /**
+   * @param {string} selector
+   * @param {(signal: AbortSignal) => Promise<void>} load
+   * @param {() => void} onFailure takes back whatever the panel claimed about the present
+   */
+  constructor(selector, load, onFailure = () => {}) {
+    this.#section = find(selector, HTMLElement);
+    this.#error = find(".error", HTMLElement, this.#section);
+    this.#load = load;
+    this.#onFailure = onFailure;
+  }
+
+  /**
+   * Abandons any load under way and starts another.
+   * @param {boolean} live whether to go on refreshing
+   */
+  async refresh(live) {
+    clearTimeout(this.#timer);
+    this.#current.abort();
+    const { signal } = (this.#current = new AbortController());
+    const deadline = AbortSignal.timeout(timeoutMs);
+    const began = performance.now();
+    this.#section.ariaBusy = "true";
+    let failure = "";
+    try {
+      await this.#load(AbortSignal.any([signal, deadline]));
+    } catch (error) {
+      failure = error instanceof Error ? error.message : String(error);
+      if (deadline.aborted) failure = `no answer in ${timeoutMs / 1000} s; choose a shorter range or fewer machines`;
+    }
+    if (signal.aborted) return;
+    this.#showError(failure);
+    this.#section.ariaBusy = "false";
+    if (live) this.#schedule(Math.max(refreshMs, restFactor * (performance.now() - began)));
+  }
+
+  /**
+   * Shows a message and dims what the panel showed before. An empty message undoes that.
+   * @param {string} message
+   */
+  #showError(message) {
+    if (this.#error.textContent !== message) this.#error.textContent = message;
+    this.#error.hidden = !message;
+    this.#section.classList.toggle("failed", message !== "");
+    if (message) this.#onFailure();
+  }
+
+  /** @param {number} ms */
+  #schedule(ms) {
+    this.#timer = setTimeout(() => (document.hidden ? this.#schedule(refreshMs) : this.refresh(true)), Math.min(ms, timeoutMs));
+  }
+}

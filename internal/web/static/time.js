@@ -1,0 +1,63 @@
+// Durations, ranges and buckets.
+
+/** @type {Record<string, number>} */
+const units = { y: 31536e6, w: 6048e5, d: 864e5, h: 36e5, m: 6e4, s: 1e3, ms: 1 };
+
+export const hour = units.h;
+export const day = units.d;
+
+/**
+ * Reads a duration such as 1h30m.
+ * @param {string} text
+ */
+export function parseDuration(text) {
+  let ms = 0;
+  const rest = text.replace(/(\d+)(ms|[smhdwy])/g, (_, n, unit) => ((ms += Number(n) * units[unit]), ""));
+  if (rest !== "" || ms === 0) throw new Error(`"${text}" is not a duration; write one such as 30s, 1h30m or 7d`);
+  return ms;
+}
+
+/**
+ * Reads a time: now, now-7d, Unix milliseconds, or a date with an optional time, in UTC unless it
+ * names a zone.
+ * @param {string} text
+ * @param {number} now
+ */
+export function parseTime(text, now) {
+  if (text === "now") return now;
+  if (text.startsWith("now-")) return now - parseDuration(text.slice(4));
+  if (/^\d+$/.test(text)) return Number(text);
+  const parts = /^(\d{4}-\d\d-\d\d)(?:[T ]([\d:.]+)(Z|[+-]\d\d:\d\d)?)?$/.exec(text);
+  // Date.parse takes 30 February for 2 March, so the date must survive a round trip.
+  const real = parts && new Date(parts[1]).toJSON()?.startsWith(parts[1]);
+  const ms = real ? Date.parse(`${parts[1]}T${parts[2] ?? "00:00"}${parts[3] ?? "Z"}`) : NaN;
+  if (Number.isNaN(ms)) throw new Error(`"${text}" is not a time; write now, now-7d, 2027-01-05 14:00 or Unix milliseconds`);
+  return ms;
+}
+
+/**
+ * @param {number} ms
+ * @param {number} step
+ */
+export const floor = (ms, step) => Math.floor(ms / step) * step;
+
+const roundSteps = "1s 2s 5s 10s 15s 30s 1m 2m 5m 10m 15m 30m 1h 2h 3h 6h 12h 1d 2d 7d".split(" ");
+
+/**
+ * Chooses the shortest round step of at least the given length.
+ * @param {number} least
+ */
+export function roundStep(least) {
+  return roundSteps.find((step) => parseDuration(step) >= least) ?? `${Math.ceil(least / day)}d`;
+}
+
+/**
+ * Gives the range of bucket i of an answer.
+ * @param {import("./types.js").Answer} answer
+ * @param {number} i
+ * @returns {[number, number]}
+ */
+export function bucket(answer, i) {
+  const step = parseDuration(answer.step);
+  return [answer.from + i * step, Math.min(answer.from + (i + 1) * step, answer.to)];
+}
