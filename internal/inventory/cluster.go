@@ -14,6 +14,8 @@ type Cluster struct {
 	ID     string
 	Nodes  []Node  // sorted by name
 	Shards []Shard // by id; their number is fixed at formation
+	// Voters is the sorted members of the Raft group, as of its last finished change.
+	Voters []string
 }
 
 // NodeState says what is to become of a node.
@@ -78,4 +80,39 @@ func (s *Shard) SeatOf(node string) int {
 // Holders returns the nodes in the seats.
 func (s *Shard) Holders() []string {
 	return []string{s.Seats[0].Node, s.Seats[1].Node, s.Seats[2].Node}
+}
+
+// Clone returns a copy that may be modified.
+func (c *Cluster) Clone() *Cluster {
+	return &Cluster{ID: c.ID, Nodes: slices.Clone(c.Nodes), Shards: slices.Clone(c.Shards), Voters: slices.Clone(c.Voters)}
+}
+
+// Names returns the names of the members, sorted.
+func (c *Cluster) Names() []string {
+	names := make([]string, len(c.Nodes))
+	for i, n := range c.Nodes {
+		names[i] = n.Name
+	}
+	return names
+}
+
+// Keeps reports whether a node has reason to keep the shard's data.
+func (s *Shard) Keeps(node string) bool {
+	return s.SeatOf(node) >= 0 || s.Learner == node || s.Former == node
+}
+
+// Quorums returns the number of shards in which at least two holders pass a test.
+func (c *Cluster) Quorums(passes func(node string) bool) (shards int) {
+	for i := range c.Shards {
+		n := 0
+		for _, seat := range c.Shards[i].Seats {
+			if passes(seat.Node) {
+				n++
+			}
+		}
+		if n > Replicas/2 {
+			shards++
+		}
+	}
+	return shards
 }

@@ -1,13 +1,9 @@
 package inventory
 
-import (
-	"math"
-
-	"github.com/lacuna-archive/lacuna/model"
-)
+import "github.com/lacuna-archive/lacuna/model"
 
 // NoEnd is the End of a machine or stream that has not been retired.
-const NoEnd = math.MaxInt64
+const NoEnd = model.Forever
 
 // The labels that every machine has.
 const (

@@ -1,6 +1,11 @@
 package inventory
 
-import "slices"
+import (
+	"net/http"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
 
 // Role is what a token allows.
 type Role string
@@ -11,6 +16,8 @@ const (
 	Write Role = "write" // writes and declarations, for the token's sites
 	Admin Role = "admin" // everything
 )
+
+const maxTokens = 10_000
 
 // Token is a client's credential. The inventory holds only the hash of its secret.
 type Token struct {
@@ -25,11 +32,74 @@ type Token struct {
 // Tokens returns every token, revoked ones included.
 func (s *Snapshot) Tokens() []Token { return s.tokens }
 
-// Token returns the token whose secret has that hash.
+// Token returns the token whose secret has that hash, even if it is revoked.
 func (s *Snapshot) Token(hash [32]byte) (Token, bool) {
-	i := slices.IndexFunc(s.tokens, func(t Token) bool { return t.Hash == hash })
-	if i < 0 {
-		return Token{}, false
+	if i := s.tokenIndex(hash); i >= 0 {
+		return s.tokens[i], true
 	}
-	return s.tokens[i], true
+	return Token{}, false
+}
+
+func (s *Snapshot) tokenIndex(hash [32]byte) int {
+	for i := range s.tokens {
+		if s.tokens[i].Hash == hash {
+			return i
+		}
+	}
+	return -1
+}
+
+// AddToken returns the change that adds a token, or nil if it was added before.
+func (s *Snapshot) AddToken(t Token) (*Change, error) {
+	if err := t.validate(); err != nil {
+		return nil, err
+	}
+	switch {
+	case s.tokenIndex(t.Hash) >= 0:
+		return nil, nil
+	case slices.ContainsFunc(s.tokens, func(o Token) bool { return o.Name == t.Name && !o.Revoked }):
+		return nil, conflictf("a token named %q exists; revoke it, or choose another name", t.Name)
+	case len(s.tokens) >= maxTokens:
+		return nil, conflictf("the cluster has issued its limit of %d tokens; let a site's machines share one", maxTokens)
+	}
+	c := s.Next()
+	c.Tokens = []Token{t}
+	return c, nil
+}
+
+func (t *Token) validate() error {
+	err := CheckName("the token's name", t.Name)
+	for _, site := range t.Sites {
+		err = firstError(err, CheckName("a site", site))
+	}
+	switch {
+	case err != nil:
+		return client.Invalidf("%v", err)
+	case t.Role != Read && t.Role != Write && t.Role != Admin:
+		return client.Invalidf("%.60q is no role; choose read, write or admin", t.Role)
+	case t.Role == Write && (len(t.Sites) == 0 || len(t.Sites) > maxSites):
+		return client.Invalidf("a write token is for named sites; name from 1 to %d", maxSites)
+	case t.Role != Write && len(t.Sites) > 0:
+		return client.Invalidf("a token with role %s covers every site; leave the sites out, or choose the role write", t.Role)
+	}
+	return nil
+}
+
+// RevokeToken returns the change that revokes the token of a name, or nil if it is revoked already.
+func (s *Snapshot) RevokeToken(name string) (*Change, error) {
+	if !slices.ContainsFunc(s.tokens, func(t Token) bool { return t.Name == name }) {
+		return nil, client.Errorf(http.StatusNotFound, client.CodeNotFound, "no token is named %.60q; see lacuna token list", name)
+	}
+	i := slices.IndexFunc(s.tokens, func(t Token) bool { return t.Name == name && !t.Revoked })
+	if i < 0 {
+		return nil, nil
+	}
+	t := s.tokens[i]
+	if t.Role == Admin && !slices.ContainsFunc(s.tokens, func(o Token) bool { return o.Role == Admin && !o.Revoked && o.Name != name }) {
+		return nil, conflictf("%q is the only admin token; create another first", name)
+	}
+	t.Revoked = true
+	c := s.Next()
+	c.Tokens = []Token{t}
+	return c, nil
 }

@@ -1,0 +1,139 @@
+package inventory
+
+import (
+	"maps"
+	"slices"
+)
+
+// Change leads from one snapshot to the next. It holds results, not requests, so applying it
+// decides nothing and gives the same snapshot in every version of the program.
+type Change struct {
+	// Revision is that of the resulting snapshot.
+	Revision uint64
+	// Whole says that the change starts from nothing, not from the revision before.
+	Whole bool
+
+	// These four always replace the snapshot's.
+	Version     uint64
+	Horizon     int64
+	LastMachine uint32
+	Intent      *Intent
+
+	Cluster  *Cluster    // nil: unchanged
+	Tokens   []Token     // added, or replacing those with the same hash
+	Metrics  []string    // added
+	Slices   []SlicePlan // added
+	Machines []*Machine  // added, or replacing those with the same id
+	Dropped  []uint32    // ids of machines
+}
+
+// SlicePlan is a slice without its machines.
+type SlicePlan struct {
+	Site  string
+	Shard int
+}
+
+// Next returns a change that only raises the revision and ends any intent, for the caller to fill in.
+func (s *Snapshot) Next() *Change {
+	return &Change{Revision: s.Revision + 1, Version: s.Version, Horizon: s.Horizon, LastMachine: s.lastMachine}
+}
+
+// Whole returns the change that makes this snapshot from nothing.
+func (s *Snapshot) Whole() *Change {
+	c := s.Next()
+	c.Revision, c.Whole = s.Revision, true
+	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
+	for _, slice := range s.slices {
+		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard})
+		c.Machines = append(c.Machines, slice.Machines...)
+	}
+	return c
+}
+
+// Apply returns the snapshot after a change, which must be whole or made for this revision. The
+// change must not be modified afterwards.
+func (s *Snapshot) Apply(c *Change) *Snapshot {
+	if c.Whole {
+		s = Empty()
+	}
+	next := *s
+	next.Revision, next.Version, next.Horizon = c.Revision, c.Version, c.Horizon
+	next.lastMachine, next.intent = c.LastMachine, c.Intent
+	if c.Cluster != nil {
+		next.Cluster = c.Cluster
+	}
+	next.putTokens(c.Tokens)
+	next.addMetrics(c.Metrics)
+	if len(c.Slices)+len(c.Machines)+len(c.Dropped) > 0 {
+		next.slices = slices.Clone(s.slices)
+		next.addSlices(c.Slices)
+		next.putMachines(s, c.Machines, c.Dropped)
+	}
+	return &next
+}
+
+func (s *Snapshot) putTokens(tokens []Token) {
+	if len(tokens) == 0 {
+		return
+	}
+	s.tokens = slices.Clone(s.tokens)
+	for _, t := range tokens {
+		if i := s.tokenIndex(t.Hash); i >= 0 {
+			s.tokens[i] = t
+		} else {
+			s.tokens = append(s.tokens, t)
+		}
+	}
+}
+
+func (s *Snapshot) addMetrics(names []string) {
+	if len(names) == 0 {
+		return
+	}
+	s.metrics = slices.Concat(s.metrics, names)
+	s.metricIDs = make(map[string]uint32, len(s.metrics))
+	for i, name := range s.metrics {
+		s.metricIDs[name] = uint32(i + 1)
+	}
+}
+
+func (s *Snapshot) addSlices(plans []SlicePlan) {
+	if len(plans) == 0 {
+		return
+	}
+	sites := make(map[string][]uint32, len(s.sites)+1)
+	maps.Copy(sites, s.sites)
+	for _, p := range plans {
+		id := uint32(len(s.slices))
+		s.slices = append(s.slices, &Slice{ID: id, Site: p.Site, Shard: p.Shard})
+		sites[p.Site] = append(slices.Clip(sites[p.Site]), id)
+	}
+	s.sites = sites
+}
+
+func (s *Snapshot) putMachines(parent *Snapshot, put []*Machine, dropped []uint32) {
+	s.byName, s.byID = parent.byName.clone(), parent.byID.clone(s.lastMachine)
+	touched := map[uint32][]*Machine{} // by slice: what is put into it
+	for _, id := range dropped {
+		if m := s.byID.get(id); m != nil {
+			s.byName.put(parent.byName, m.Name, nil)
+			s.byID.put(parent.byID, id, nil)
+			touched[m.Slice] = nil
+		}
+	}
+	for _, m := range put {
+		s.byName.put(parent.byName, m.Name, m)
+		s.byID.put(parent.byID, m.ID, m)
+		touched[m.Slice] = append(touched[m.Slice], m)
+	}
+	for id, machines := range touched {
+		old := s.slices[id]
+		for _, m := range old.Machines {
+			if s.byID.get(m.ID) == m {
+				machines = append(machines, m)
+			}
+		}
+		slices.SortFunc(machines, byName)
+		s.slices[id] = &Slice{ID: id, Site: old.Site, Shard: old.Shard, Machines: machines}
+	}
+}

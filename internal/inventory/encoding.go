@@ -1,0 +1,165 @@
+package inventory
+
+import (
+	"bytes"
+	"compress/flate"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+)
+
+// Record is an encoded Change, as it is stored and sent:
+//
+//	4 bytes  CRC-32C of all that follows
+//	1 byte   format, 1
+//	1 byte   1 if the change is whole, else 0
+//	8 bytes  revision
+//	the rest DEFLATE of the gob of a packedChange
+//
+// Integers are big-endian.
+type Record []byte
+
+const (
+	recordFormat = 1
+	recordHeader = 14
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ErrNewerFormat is wrapped by the error for data that a later version of the program wrote.
+var ErrNewerFormat = errors.New("it was written by a newer version of lacuna; run that version")
+
+// Check verifies the record's checksum and format. The other methods need a record that passed.
+func (r Record) Check() error {
+	if len(r) < recordHeader || binary.BigEndian.Uint32(r) != crc32.Checksum(r[4:], castagnoli) {
+		return errors.New("an inventory record is damaged")
+	}
+	if r[4] != recordFormat {
+		return fmt.Errorf("an inventory record has format %d: %w", r[4], ErrNewerFormat)
+	}
+	return nil
+}
+
+// Whole returns Change.Whole.
+func (r Record) Whole() bool { return r[5] == 1 }
+
+// Revision returns Change.Revision.
+func (r Record) Revision() uint64 { return binary.BigEndian.Uint64(r[6:]) }
+
+// packedChange is a Change with its machines in a form that does not repeat itself. Unpacked
+// machines share their equal lists, which saves most of their memory too.
+type packedChange struct {
+	Change    Change
+	Machines  packedMachines
+	Announced packedMachines
+}
+
+type packedMachines struct {
+	Machines []packedMachine
+	Sites    []string
+	Labels   [][]Label
+	Streams  [][]Stream
+}
+
+type packedMachine struct {
+	Name                  string
+	ID, Slice             uint32
+	Shard                 int
+	Start, End            int64
+	Site, Labels, Streams uint32 // indexes into packedMachines
+}
+
+// Encode returns the record of a change.
+func (c *Change) Encode() Record {
+	p := packedChange{Change: *c, Machines: pack(c.Machines)}
+	p.Change.Machines = nil
+	if c.Intent != nil {
+		p.Change.Intent, p.Announced = &Intent{Metrics: c.Intent.Metrics}, pack(c.Intent.Machines)
+	}
+	header := []byte{0, 0, 0, 0, recordFormat, 0}
+	if c.Whole {
+		header[5] = 1
+	}
+	out := bytes.NewBuffer(binary.BigEndian.AppendUint64(header, c.Revision))
+	w, err := flate.NewWriter(out, flate.BestSpeed)
+	if err == nil {
+		err = errors.Join(gob.NewEncoder(w).Encode(&p), w.Close())
+	}
+	if err != nil {
+		panic(fmt.Sprintf("encoding an inventory change in memory: %v", err))
+	}
+	r := out.Bytes()
+	binary.BigEndian.PutUint32(r, crc32.Checksum(r[4:], castagnoli))
+	return r
+}
+
+// Decode returns the change of a record.
+func (r Record) Decode() (*Change, error) {
+	var p packedChange
+	err := gob.NewDecoder(flate.NewReader(bytes.NewReader(r[recordHeader:]))).Decode(&p)
+	c := p.Change
+	if err == nil {
+		c.Machines, err = p.Machines.unpack()
+	}
+	if err == nil && c.Intent != nil {
+		c.Intent.Machines, err = p.Announced.unpack()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("inventory revision %d cannot be read: %w", r.Revision(), err)
+	}
+	return &c, nil
+}
+
+// intern returns the index of a value in a list, adding it if its key is new.
+func intern[T any](list *[]T, indexes map[string]uint32, key []byte, value T) uint32 {
+	i, ok := indexes[string(key)]
+	if !ok {
+		i = uint32(len(*list))
+		indexes[string(key)] = i
+		*list = append(*list, value)
+	}
+	return i
+}
+
+func pack(machines []*Machine) packedMachines {
+	p := packedMachines{Machines: make([]packedMachine, len(machines))}
+	sites, labels, streams := map[string]uint32{}, map[string]uint32{}, map[string]uint32{}
+	var key []byte
+	for i, m := range machines {
+		out := packedMachine{Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End}
+		key = append(key[:0], m.Site...)
+		out.Site = intern(&p.Sites, sites, key, m.Site)
+		key = key[:0]
+		for _, l := range m.Labels {
+			key = append(append(key, l.Name...), 0xff) // UTF-8 never holds this byte
+			key = append(append(key, l.Value...), 0xff)
+		}
+		out.Labels = intern(&p.Labels, labels, key, m.Labels)
+		key = key[:0]
+		for _, s := range m.Streams {
+			for _, n := range [...]int64{int64(s.Metric), s.Period, s.Start, s.FirstEpoch, s.End, int64(math.Float64bits(s.Min)), int64(math.Float64bits(s.Max))} {
+				key = binary.BigEndian.AppendUint64(key, uint64(n))
+			}
+		}
+		out.Streams = intern(&p.Streams, streams, key, m.Streams)
+		p.Machines[i] = out
+	}
+	return p
+}
+
+func (p *packedMachines) unpack() ([]*Machine, error) {
+	var machines []*Machine
+	for _, m := range p.Machines {
+		if int(m.Site) >= len(p.Sites) || int(m.Labels) >= len(p.Labels) || int(m.Streams) >= len(p.Streams) {
+			return nil, fmt.Errorf("machine %d refers to a list that is absent", m.ID)
+		}
+		machines = append(machines, &Machine{
+			ID: m.ID, Slice: m.Slice, Shard: m.Shard, Name: m.Name, Start: m.Start, End: m.End,
+			Site: p.Sites[m.Site], Labels: p.Labels[m.Labels], Streams: p.Streams[m.Streams],
+		})
+	}
+	return machines, nil
+}

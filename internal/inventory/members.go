@@ -1,0 +1,125 @@
+package inventory
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// The number of shards is fixed at formation.
+const (
+	shardsPerFounder = 12
+	minShards        = 48
+)
+
+var nodeName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
+
+// CheckNodeName checks the name of a node or zone.
+func CheckNodeName(name string) error {
+	if !nodeName.MatchString(name) {
+		return fmt.Errorf("%.70q is no name for a node or zone; use up to 63 letters, digits, dots, dashes and _, starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// Validate checks a node's name, zone and address.
+func (n Node) Validate() error {
+	if _, _, err := net.SplitHostPort(n.Addr); err != nil {
+		return fmt.Errorf("node %.70q needs an address of the form HOST:PORT: %w", n.Name, err)
+	}
+	return firstError(CheckNodeName(n.Name), CheckNodeName(cmp.Or(n.Zone, n.Name)))
+}
+
+// domain names the node's failure zone. No zone's name can be that of a node without a zone.
+func (n Node) domain() string { return cmp.Or(n.Zone, "/"+n.Name) }
+
+// Found returns the first revision of a cluster of at least three founders.
+func Found(id string, founders []Node, horizon int64) *Change {
+	c := &Cluster{ID: id, Nodes: slices.Clone(founders)}
+	slices.SortFunc(c.Nodes, func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
+	for i := range c.Nodes {
+		c.Nodes[i].State = Active
+	}
+	// Each seat goes to the node with the fewest, outside the shard's zones if possible. Ties go
+	// to a node that shares few shards with the others, so a failed node's load falls on many.
+	seats, shared := make([]int, len(c.Nodes)), map[[2]int]int{}
+	for id := range max(minShards, shardsPerFounder*len(founders)) {
+		shard, chosen := Shard{ID: id}, []int(nil)
+		for seat := range Replicas {
+			best, bestCost := -1, []int(nil)
+			for i, n := range c.Nodes {
+				cost := []int{0, seats[i], 0}
+				for _, j := range chosen {
+					cost[0] += one(c.Nodes[j].domain() == n.domain())
+					cost[2] += shared[[2]int{i, j}] + shared[[2]int{j, i}]
+				}
+				if !slices.Contains(chosen, i) && (best < 0 || slices.Compare(cost, bestCost) < 0) {
+					best, bestCost = i, cost
+				}
+			}
+			for _, j := range chosen {
+				shared[[2]int{best, j}]++
+			}
+			chosen = append(chosen, best)
+			seats[best]++
+			shard.Seats[(seat+id)%Replicas].Node = c.Nodes[best].Name
+		}
+		c.Shards = append(c.Shards, shard)
+	}
+	for len(c.Voters) < c.WantedVoters() {
+		c.Voters = append(c.Voters, c.nextVoter(c.Voters, func(string) bool { return true }))
+	}
+	slices.Sort(c.Voters)
+	return &Change{Revision: 1, Whole: true, Horizon: horizon, Cluster: c}
+}
+
+func one(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// Join returns the cluster with a node added, or with its address and zone brought up to date.
+func (c *Cluster) Join(n Node) (*Cluster, error) {
+	if err := n.Validate(); err != nil {
+		return nil, client.Invalidf("%v", err)
+	}
+	next := c.Clone()
+	if i, ok := c.nodeIndex(n.Name); ok {
+		next.Nodes[i].Addr, next.Nodes[i].Zone = n.Addr, n.Zone
+	} else {
+		next.Nodes = slices.Insert(next.Nodes, i, Node{Name: n.Name, Addr: n.Addr, Zone: n.Zone, State: Active})
+	}
+	return next, nil
+}
+
+// SetState returns the cluster with a node's state changed.
+func (c *Cluster) SetState(name string, state NodeState) (*Cluster, error) {
+	i, ok := c.nodeIndex(name)
+	if !ok {
+		return nil, client.Errorf(http.StatusNotFound, client.CodeNotFound, "no node is named %.70q; see lacuna node list", name)
+	}
+	if state != Active && state != Draining && state != Leaving {
+		return nil, client.Invalidf("%.60q is no state of a node; choose active, draining or leaving", state)
+	}
+	next := c.Clone()
+	next.Nodes[i].State = state
+	if next.activeCount() < Replicas {
+		return nil, conflictf("without %s, fewer than %d nodes would be left to hold each shard's replicas; add a node first", name, Replicas)
+	}
+	return next, nil
+}
+
+func (c *Cluster) activeCount() (n int) {
+	for _, node := range c.Nodes {
+		n += one(node.State == Active)
+	}
+	return n
+}

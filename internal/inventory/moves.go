@@ -1,0 +1,172 @@
+package inventory
+
+import "slices"
+
+// learnersPerNode paces moves: it is how many shards a node takes in at a time.
+const learnersPerNode = 2
+
+// ShardReport is what a node says about its copy of a shard.
+type ShardReport struct {
+	// Serving says that it votes and answers, in a seat of that Generation.
+	Serving    bool   `json:"serving,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
+	// Copied says that a learner has the bulk of the shard. Until then, Progress runs from 0 to 1.
+	Copied   bool    `json:"copied,omitempty"`
+	Progress float64 `json:"progress,omitempty"`
+}
+
+// Survey is what the nodes have just said.
+type Survey struct {
+	// Shards holds the reports of each node that answered.
+	Shards map[string]map[int]ShardReport
+	// Lost nodes have been silent for some seconds, and Dead ones long enough to be replaced.
+	Lost, Dead map[string]bool
+}
+
+func (v *Survey) up(node string) bool {
+	_, ok := v.Shards[node]
+	return ok
+}
+
+func (v *Survey) serves(s *Shard, seat int) bool {
+	r := v.Shards[s.Seats[seat].Node][s.ID]
+	return r.Serving && r.Generation == s.Seats[seat].Generation
+}
+
+// othersServe reports whether a seat may change hands: the other two then hold everything saved.
+func (v *Survey) othersServe(s *Shard, seat int) bool {
+	return v.serves(s, (seat+1)%Replicas) && v.serves(s, (seat+2)%Replicas)
+}
+
+// Rebalance returns the cluster one step nearer to its goal, or nil if there is no step to take.
+// The goal is that only live, active nodes hold seats, each shard in three zones, each node its share.
+//
+// A move has three steps, each a revision of its own: a learner is named and copies the bulk; it
+// takes the seat, with the next generation; and once it serves, the former holder is released.
+func (c *Cluster) Rebalance(v *Survey) *Cluster {
+	m := mover{Cluster: c.Clone(), Survey: v, seats: map[string]int{}, learning: map[string]int{}}
+	for i := range m.Cluster.Shards {
+		m.advance(&m.Cluster.Shards[i])
+	}
+	for _, s := range m.Cluster.Shards {
+		for seat, holder := range s.Holders() {
+			if s.Learner != "" && seat == s.LearnerSeat {
+				holder = s.Learner
+				m.learning[holder]++
+			}
+			m.seats[holder]++
+		}
+	}
+	for m.begin() {
+	}
+	m.Nodes = slices.DeleteFunc(m.Nodes, func(n Node) bool {
+		return n.State == Leaving && !slices.Contains(c.Voters, n.Name) &&
+			!slices.ContainsFunc(m.Cluster.Shards, func(s Shard) bool { return s.Keeps(n.Name) })
+	})
+	if slices.Equal(m.Cluster.Shards, c.Shards) && len(m.Nodes) == len(c.Nodes) {
+		return nil
+	}
+	return m.Cluster
+}
+
+type mover struct {
+	*Cluster
+	*Survey
+	seats    map[string]int // by node, once the moves under way are done
+	learning map[string]int
+}
+
+func (m *mover) node(name string) Node {
+	n, _ := m.Node(name)
+	return n
+}
+
+// evicts reports whether a node must give up its seats.
+func (m *mover) evicts(node string) bool { return m.Dead[node] || m.node(node).State != Active }
+
+// advance takes a shard's move one step further, or abandons it.
+func (m *mover) advance(s *Shard) {
+	if m.serves(s, 0) && m.othersServe(s, 0) {
+		s.Former = ""
+	}
+	if s.Learner == "" {
+		return
+	}
+	seat := &s.Seats[s.LearnerSeat]
+	blocked := slices.ContainsFunc(s.Holders(), func(node string) bool { return node != seat.Node && m.Lost[node] })
+	switch {
+	case m.Lost[s.Learner] || m.evicts(s.Learner) || blocked:
+		s.Learner, s.LearnerSeat = "", 0
+	case m.Survey.Shards[s.Learner][s.ID].Copied && m.othersServe(s, s.LearnerSeat) && m.calm(seat.Node):
+		if s.Former == "" || s.Former == s.Learner {
+			s.Former = seat.Node
+		}
+		*seat = Seat{Node: s.Learner, Generation: seat.Generation + 1}
+		s.Learner, s.LearnerSeat = "", 0
+	}
+}
+
+// calm reports whether a holder either answers or is known to be gone.
+func (m *mover) calm(node string) bool { return m.up(node) || m.Lost[node] }
+
+// begin starts the most useful move, and reports whether there was one.
+func (m *mover) begin() bool {
+	var takers []Node
+	for _, n := range m.Nodes {
+		if m.up(n.Name) && !m.evicts(n.Name) {
+			takers = append(takers, n)
+		}
+	}
+	var best *Shard
+	var bestSeat int
+	var bestTaker string
+	var bestGain [4]int
+	for i := range m.Cluster.Shards {
+		s := &m.Cluster.Shards[i]
+		for seat := range s.Seats {
+			if s.Learner != "" || !m.othersServe(s, seat) {
+				continue
+			}
+			taker, gain := m.bestTaker(s, seat, takers)
+			// The move waits for the best taker rather than go to a worse one that is idle.
+			if taker != "" && m.learning[taker] < learnersPerNode && (best == nil || slices.Compare(gain[:], bestGain[:]) > 0) {
+				best, bestSeat, bestTaker, bestGain = s, seat, taker, gain
+			}
+		}
+	}
+	if best == nil {
+		return false
+	}
+	best.Learner, best.LearnerSeat = bestTaker, bestSeat
+	m.seats[best.Seats[bestSeat].Node]--
+	m.seats[bestTaker]++
+	m.learning[bestTaker]++
+	return true
+}
+
+// bestTaker returns the node that should take a seat, if any, and what that gains, most
+// important first: a missing copy, an eviction, a zone, balance.
+func (m *mover) bestTaker(s *Shard, seat int, takers []Node) (taker string, gain [4]int) {
+	holder := m.node(s.Seats[seat].Node)
+	evicted := m.evicts(holder.Name)
+	if !evicted && (s.Former != "" || !m.serves(s, seat)) {
+		return "", gain
+	}
+	a, b := m.node(s.Seats[(seat+1)%Replicas].Node), m.node(s.Seats[(seat+2)%Replicas].Node)
+	clashes := func(n Node) int {
+		return one(n.Zone != "" && n.Zone == a.Zone) + one(n.Zone != "" && n.Zone == b.Zone)
+	}
+	held := m.seats[holder.Name]
+	var best [3]int
+	for _, n := range takers {
+		if s.SeatOf(n.Name) >= 0 {
+			continue
+		}
+		merit := [3]int{clashes(holder) - clashes(n), held - m.seats[n.Name] - 1, -m.learning[n.Name]}
+		useful := evicted || merit[0] > 0 || merit[0] == 0 && merit[1] > 0
+		if useful && (taker == "" || slices.Compare(merit[:], best[:]) > 0) {
+			taker, best = n.Name, merit
+		}
+	}
+	return taker, [4]int{one(evicted && !m.up(holder.Name)), one(evicted), best[0], best[1]}
+}

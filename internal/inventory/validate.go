@@ -1,0 +1,137 @@
+package inventory
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Limits on what may be declared.
+const (
+	maxNameBytes  = 255
+	maxValueBytes = 1024
+	maxLabels     = 64
+	maxStreams    = 1024
+	maxMetrics    = 100_000
+	maxSites      = 20_000
+	maxPeriod     = 366 * client.Day
+)
+
+var labelName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]{0,254}$`)
+
+// Validate checks all of a declaration that does not depend on the inventory.
+func Validate(d *client.Declaration) error {
+	if d.Machines == nil {
+		return client.Invalidf(`the declaration has no "machines" list`)
+	}
+	seen := make(map[string]bool, len(d.Machines))
+	for i := range d.Machines {
+		m := &d.Machines[i]
+		if err := CheckName("name", m.Name); err != nil {
+			return client.Invalidf("machine at index %d: %v", i, err)
+		}
+		if seen[m.Name] {
+			return client.Invalidf("machine %q is declared twice; merge its entries", m.Name)
+		}
+		seen[m.Name] = true
+		if err := validateMachine(m); err != nil {
+			return client.Invalidf("machine %q: %v", m.Name, err)
+		}
+	}
+	return nil
+}
+
+// CheckName checks the name of a machine, site, metric or token. What names the thing in the error.
+func CheckName(what, name string) error {
+	if name == "" {
+		return fmt.Errorf("%s is empty; give one", what)
+	}
+	return checkText(what, name, maxNameBytes)
+}
+
+func checkText(what, text string, limit int) error {
+	if len(text) > limit {
+		return fmt.Errorf("%s has %d bytes, limit %d; shorten it", what, len(text), limit)
+	}
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return fmt.Errorf("%s %q has control characters or is not UTF-8; use printable text", what, text)
+	}
+	return nil
+}
+
+func validateMachine(m *client.Machine) error {
+	if len(m.Labels) > maxLabels {
+		return fmt.Errorf("it has %d labels, limit %d; drop some", len(m.Labels), maxLabels)
+	}
+	if err := firstError(checkText("site", m.Site, maxNameBytes), checkTime("start", m.Start), checkTime("end", m.End)); err != nil {
+		return err
+	}
+	for name, value := range m.Labels {
+		switch {
+		case name == SiteLabel || name == MachineLabel || strings.HasPrefix(name, "__"):
+			return fmt.Errorf("the label name %.60q is reserved; choose another", name)
+		case !labelName.MatchString(name):
+			return fmt.Errorf("%.60q is no label name; use up to %d letters, digits and _, not starting with a digit", name, maxNameBytes)
+		}
+		if err := checkText("the value", value, maxValueBytes); err != nil {
+			return fmt.Errorf("label %s: %w", name, err)
+		}
+	}
+	for metric, s := range m.Streams {
+		if err := firstError(CheckName("the metric's name", metric), validateStream(s)); err != nil {
+			return fmt.Errorf("stream %.60q: %w", metric, err)
+		}
+	}
+	return nil
+}
+
+func validateStream(s client.Stream) error {
+	lo, hi := limits(s, math.Inf(-1), math.Inf(1))
+	switch {
+	case s.Period < 0 || s.Period > maxPeriod:
+		return fmt.Errorf("period must be from 1ms to %v", maxPeriod)
+	case math.IsNaN(lo) || math.IsNaN(hi) || math.IsInf(lo, 1) || math.IsInf(hi, -1):
+		return errors.New("its limits allow no finite value; give numbers, or leave a side out")
+	case lo > hi:
+		return fmt.Errorf("min %v is above max %v", lo, hi)
+	}
+	return firstError(checkTime("start", s.Start), checkTime("history", s.History))
+}
+
+// limits returns a stream's declared limits, or the given ones where it has none.
+func limits(s client.Stream, lo, hi float64) (float64, float64) {
+	if s.Min != nil {
+		lo = float64(*s.Min)
+	}
+	if s.Max != nil {
+		hi = float64(*s.Max)
+	}
+	return lo, hi
+}
+
+func checkTime(what string, t *int64) error {
+	switch {
+	case t == nil:
+	case *t < 0 || *t > model.MaxTime:
+		return fmt.Errorf("%s %d is outside the years 1970 to 9999; send Unix milliseconds", what, *t)
+	case *t >= 1e9 && *t < 1e10:
+		return fmt.Errorf("%s %d looks like seconds; send Unix milliseconds", what, *t)
+	}
+	return nil
+}
+
+func firstError(errs ...error) error {
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
