@@ -102,6 +102,9 @@ type Tail struct {
 	From int64 `json:"from"`
 	// To is zero if the tail is endless.
 	To int64 `json:"to,omitempty"`
+	// Epoch had taken Seq readings before From. A [Mark] with both closes the tail.
+	Epoch int64 `json:"epoch,omitempty"`
+	Seq   int64 `json:"seq,omitempty"`
 }
 
 // Readings is the reply to GET /v1/readings.

@@ -1,28 +1,45 @@
-// Package client talks to a Lacuna archive.
+// Package client talks to a Lacuna archive, and defines what travels over its
+// HTTP API.
+//
+// A [Client] declares machines, writes numbered readings and asks questions.
+// Give it several nodes: it moves on from one that is dead, frozen or not ready.
+// A [Producer] numbers readings and delivers them in the background. To keep
+// them on disk instead, combine a [Counter], a [Queue] and [Client.Drain].
+//
+// All times are Unix milliseconds. What the archive turns down comes back as an *[Error].
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
+	"strings"
+	"sync/atomic"
 	"time"
 )
 
 // MediaType names the binary encoding in Content-Type and Accept.
 const MediaType = "application/x-lacuna"
 
+const jsonType = "application/json"
+
 // Config says how to reach an archive.
 type Config struct {
 	// URLs are the addresses of one or more nodes. Any node takes any request.
 	URLs []string
-	// Token is sent as a bearer token.
+	// Token is sent as a bearer token; beyond loopback, only over TLS.
 	Token string
 	// TLS, if set, replaces the default settings, usually to trust the cluster's own CA.
 	TLS *tls.Config
 	// Patience is how long a call keeps trying while no node will take it. Zero means
-	// 30 seconds. If it is negative, a call tries each node once.
+	// 30 seconds. If it is negative, a call tries each node once. It does not limit
+	// a call that a living node is working on: the context does.
 	Patience time.Duration
 	// JSON makes the client use JSON where it would use the binary encoding.
 	JSON bool
@@ -31,110 +48,72 @@ type Config struct {
 }
 
 // Client is safe for use by many goroutines.
-type Client struct{}
-
-var errPending = errors.New("client: not built yet")
+type Client struct {
+	http     *http.Client
+	nodes    []*node
+	turn     atomic.Uint64
+	token    string
+	patience time.Duration
+	// format is the media type of writes, answers and readings.
+	format string
+	// life ends with Close, and with it any probe.
+	life context.Context
+	end  context.CancelFunc
+}
 
 // New returns a client. It connects when it is first used.
-func New(cfg Config) (*Client, error) { return &Client{}, nil }
+func New(cfg Config) (*Client, error) {
+	if len(cfg.URLs) == 0 {
+		return nil, errors.New("no node is named: give an address such as http://127.0.0.1:7700")
+	}
+	if strings.ContainsFunc(cfg.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return nil, errors.New("the token holds a space or an unprintable character: give it exactly as it was issued")
+	}
+	c := &Client{token: cfg.Token, patience: cmp.Or(cfg.Patience, 30*time.Second), format: MediaType}
+	if cfg.JSON {
+		c.format = jsonType
+	}
+	for _, address := range cfg.URLs {
+		base, err := parseAddress(strings.TrimSpace(address), cfg.Token != "")
+		if err != nil {
+			return nil, err
+		}
+		c.nodes = append(c.nodes, &node{client: c, base: base})
+	}
+	c.turn.Store(rand.Uint64N(uint64(len(c.nodes))))
+	c.http = &http.Client{
+		Transport:     cfg.Transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	if cfg.Transport == nil {
+		// HTTP/1.1 gives each call a connection, so a backlog never queues ahead of a live reading.
+		c.http.Transport = &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			DialContext:         (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 5 * time.Second}).DialContext,
+			TLSClientConfig:     cfg.TLS,
+			TLSHandshakeTimeout: 10 * time.Second,
+			MaxIdleConnsPerHost: 256,
+			IdleConnTimeout:     90 * time.Second,
+		}
+	}
+	c.life, c.end = context.WithCancel(context.Background())
+	return c, nil
+}
+
+func parseAddress(address string, hasToken bool) (string, error) {
+	u, err := url.Parse(address)
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.User != nil || u.RawQuery != "" || u.Fragment != "" {
+		return "", fmt.Errorf("%q is not a node's address: write http://HOST:PORT or https://HOST:PORT", address)
+	}
+	loopback := u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
+	if hasToken && u.Scheme == "http" && !loopback {
+		return "", fmt.Errorf("%s would carry the token in the clear: use https", address)
+	}
+	return strings.TrimSuffix(u.String(), "/"), nil
+}
 
 // Close releases the client's connections.
-func (c *Client) Close() {}
-
-// Declare applies a declaration and returns the inventory's version.
-func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) { return 0, errPending }
-
-// Machines lists the machines that match; all of them if match is empty.
-func (c *Client) Machines(ctx context.Context, match string) (*Listing, error) {
-	return nil, errPending
+func (c *Client) Close() {
+	c.end()
+	c.http.CloseIdleConnections()
 }
-
-// Write sends facts. Refusals are in the result, not the error.
-func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
-	return WriteResult{}, errPending
-}
-
-// Query asks for figures with bounds.
-func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) { return nil, errPending }
-
-// Readings returns the stored readings of a selection.
-func (c *Client) Readings(ctx context.Context, s Selection) (*Readings, error) {
-	return nil, errPending
-}
-
-// StreamReadings calls each for every source, and returns the totals.
-func (c *Client) StreamReadings(ctx context.Context, s Selection, each func(*SourceReadings) error) (*Readings, error) {
-	return nil, errPending
-}
-
-// Cluster describes the nodes and shards.
-func (c *Client) Cluster(ctx context.Context) (*Cluster, error) { return nil, errPending }
-
-// Ready returns nil if every node in the configuration is ready.
-func (c *Client) Ready(ctx context.Context) error { return errPending }
-
-// Call sends in, if not nil, as JSON to any endpoint, and decodes the reply into out, if not nil.
-func (c *Client) Call(ctx context.Context, method, path string, params url.Values, in, out any) error {
-	return errPending
-}
-
-// Lane tells fresh facts from old ones.
-type Lane int
-
-// The lanes.
-const (
-	Live Lane = iota
-	Backlog
-)
-
-// Queue holds numbered facts until they are saved.
-type Queue interface {
-	// Take waits until the lane has facts, and lends a batch of them.
-	Take(ctx context.Context, lane Lane) (Batch, error)
-}
-
-// Batch is facts lent by a Queue.
-type Batch struct {
-	Write
-	// Done is called once every fact is saved or refused.
-	Done func(WriteResult) error
-}
-
-// Drain sends what q holds until ctx ends.
-func (c *Client) Drain(ctx context.Context, q Queue, trouble func(error)) error { return errPending }
-
-// MaxWriteReadings is the most readings in one binary write.
-const MaxWriteReadings = 1 << 24
-
-// AppendBinary appends the binary form of w.
-func (w *Write) AppendBinary(b []byte) ([]byte, error) { return b, errPending }
-
-// WriteDecoder reads binary writes, reusing its memory.
-type WriteDecoder struct{}
-
-// Decode returns a write that is valid until the next call.
-func (d *WriteDecoder) Decode(b []byte) (*Write, error) { return nil, errPending }
-
-// AppendAnswerHead appends everything of a but Series and Sources.
-func AppendAnswerHead(b []byte, a *Answer, series, reports int) []byte { return b }
-
-// AppendSeries appends one self-contained series.
-func AppendSeries(b []byte, s *Series) []byte { return b }
-
-// AppendReport appends one self-contained report.
-func AppendReport(b []byte, r *Report) []byte { return b }
-
-// AppendBinary appends the binary form of a.
-func (a *Answer) AppendBinary(b []byte) ([]byte, error) { return b, errPending }
-
-// UnmarshalBinary reads an answer.
-func (a *Answer) UnmarshalBinary(b []byte) error { return errPending }
-
-// AppendSourceReadings appends one self-contained source of a binary readings stream.
-func AppendSourceReadings(b []byte, s *SourceReadings) []byte { return b }
-
-// AppendReadingsEnd ends a binary readings stream with everything of r but Sources.
-func AppendReadingsEnd(b []byte, r *Readings) []byte { return b }
-
-// DecodeSourceReadings reads what AppendSourceReadings wrote, and returns the rest of b.
-func DecodeSourceReadings(b []byte, s *SourceReadings) ([]byte, error) { return b, errPending }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	prom "github.com/prometheus/common/model"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Duration is a span in milliseconds. As text it is spelled as in Prometheus:
@@ -26,6 +28,11 @@ const (
 
 // ParseDuration reads a duration such as 83s or 1h30m.
 func ParseDuration(s string) (Duration, error) {
+	if digits, ok := strings.CutSuffix(s, "ms"); ok {
+		if ms, err := strconv.ParseUint(digits, 10, 48); err == nil {
+			return Duration(ms), nil
+		}
+	}
 	d, err := prom.ParseDuration(s)
 	if err != nil {
 		return 0, fmt.Errorf("%.60q is not a duration: write whole numbers with units, largest first, such as 500ms, 83s, 1h30m or 7d", s)
@@ -37,7 +44,12 @@ func ParseDuration(s string) (Duration, error) {
 func (d Duration) Std() time.Duration { return time.Duration(d) * time.Millisecond }
 
 // String spells d as [ParseDuration] reads it.
-func (d Duration) String() string { return prom.Duration(d.Std()).String() }
+func (d Duration) String() string {
+	if d < 0 || d > math.MaxInt64/Duration(time.Millisecond) { // a single bucket may be longer than a time.Duration
+		return strconv.FormatInt(int64(d), 10) + "ms"
+	}
+	return prom.Duration(d.Std()).String()
+}
 
 // MarshalText implements [encoding.TextMarshaler].
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
@@ -49,7 +61,7 @@ func (d *Duration) UnmarshalText(b []byte) (err error) {
 }
 
 // MaxTime is the latest time that a request may name: the end of the year 9999.
-const MaxTime int64 = 253402300800000
+const MaxTime int64 = model.MaxTime
 
 // ParseTime reads Unix milliseconds, RFC 3339, "now", or "now" with an offset
 // such as now-7d, and returns Unix milliseconds.

@@ -1,0 +1,219 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// watchEvery is how often a waiting call looks at its nodes' health.
+	watchEvery = 20 * time.Millisecond
+	// leastSilence is how long even an impatient call waits for a node that says nothing.
+	leastSilence = 5 * time.Second
+	firstBackoff = 25 * time.Millisecond
+	lastBackoff  = 2 * time.Second
+)
+
+// call takes one request from node to node until one serves it. A node that
+// turns it down is not asked again before its Retry-After. A node that stops
+// answering keeps its attempt, which may yet win, and another node gets one too.
+type call struct {
+	client   *Client
+	req      *request
+	began    time.Time
+	first    int
+	attempts []attempt // by node
+	outcomes chan outcome
+	// paused holds back all nodes, when the archive paces writes.
+	paused time.Time
+	// failure is what the call reports if it gives up.
+	failure error
+}
+
+// attempt is a call's dealings with one node.
+type attempt struct {
+	began time.Time
+	// cancel is set while the attempt is in flight.
+	cancel   context.CancelFunc
+	failures int
+	// next is the earliest time of the next attempt. There is none if final is set.
+	next  time.Time
+	final bool
+}
+
+type outcome struct {
+	node  int
+	reply *reply
+	err   error
+}
+
+// do returns the first good reply to req. The caller closes it.
+func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
+	k := &call{
+		client: c, req: req, began: time.Now(),
+		first:    int(c.turn.Add(1) % uint64(len(c.nodes))),
+		attempts: make([]attempt, len(c.nodes)),
+		outcomes: make(chan outcome, len(c.nodes)),
+	}
+	defer k.abandon()
+	timer := time.NewTimer(quietLimit)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		wait, err := k.advance(ctx, time.Now())
+		if err != nil {
+			return nil, err
+		}
+		timer.Reset(wait)
+		select {
+		case o := <-k.outcomes:
+			a := &k.attempts[o.node]
+			cancel := a.cancel
+			a.cancel = nil
+			if o.err == nil {
+				o.reply.cancel = cancel
+				return o.reply, nil
+			}
+			cancel()
+			if ctx.Err() == nil && !k.note(o.node, o.err, time.Now()) {
+				return nil, o.err
+			}
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	if k.failure != nil {
+		return nil, fmt.Errorf("%w, after: %w", ctx.Err(), k.failure)
+	}
+	return nil, ctx.Err()
+}
+
+// advance starts an attempt if one is needed and allowed. It returns how long to
+// wait before looking again, or the error with which the call gives up.
+func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error) {
+	flying, hopeful := false, false
+	for i := range k.attempts {
+		a, n := &k.attempts[i], k.client.nodes[i]
+		if a.cancel == nil {
+			continue
+		}
+		suspect, heard := n.watch(now)
+		if limit := max(k.client.patience, leastSilence); now.Sub(heard) > limit && now.Sub(a.began) > limit {
+			k.failure = fmt.Errorf("%s has not answered for %v: check the node, or name others too", n.base, limit)
+			a.cancel()
+			a.final = true
+		}
+		flying, hopeful = true, hopeful || !suspect
+	}
+	if hopeful || (flying && k.req.once) {
+		return watchEvery, nil
+	}
+	i, at := k.choose(now, flying)
+	switch {
+	case i >= 0 && !at.After(now):
+		k.start(ctx, i, now)
+		return quietLimit, nil
+	case flying:
+		return watchEvery, nil
+	case i < 0:
+		return 0, k.failure
+	}
+	return at.Sub(now), nil
+}
+
+// choose returns the node to ask next and when, or -1. It prefers nodes in good
+// health, and a hedge goes to no other.
+func (k *call) choose(now time.Time, hedge bool) (best int, when time.Time) {
+	best = -1
+	for step := range k.attempts {
+		i := (k.first + step) % len(k.attempts)
+		a := &k.attempts[i]
+		at := later(later(a.next, k.paused), now)
+		again := a.failures > 0 || !k.paused.IsZero()
+		if a.cancel != nil || a.final || (again && at.Sub(k.began) > k.client.patience) {
+			continue
+		}
+		usable := k.client.nodes[i].usable(now)
+		if usable && !at.After(now) {
+			return i, now
+		}
+		if (usable || !hedge) && (best < 0 || at.Before(when)) {
+			best, when = i, at
+		}
+	}
+	return best, when
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func (k *call) start(ctx context.Context, i int, now time.Time) {
+	a := &k.attempts[i]
+	ctx, a.cancel = context.WithCancel(ctx)
+	a.began = now
+	go func() {
+		reply, err := k.client.exchange(ctx, k.client.nodes[i], k.req)
+		k.outcomes <- outcome{i, reply, err}
+	}()
+}
+
+// note records a failed attempt, and reports whether the call may go on.
+func (k *call) note(i int, err error, now time.Time) bool {
+	a := &k.attempts[i]
+	if a.final { // cancelled for its silence, which k.failure already tells
+		return !k.req.once
+	}
+	backoff := min(firstBackoff<<min(a.failures, 10), lastBackoff)
+	a.failures++
+
+	var refusal *Error
+	if !errors.As(err, &refusal) {
+		k.client.nodes[i].failed()
+		a.next, a.final = now.Add(jitter(backoff)), untrusted(err)
+		// What a living node said explains more than a dead node's silence.
+		if !errors.As(k.failure, &refusal) {
+			k.failure = err
+		}
+		var op *net.OpError
+		return !k.req.once || (errors.As(err, &op) && op.Op == "dial")
+	}
+	k.failure = err
+	a.next, a.final = now.Add(jitter(max(backoff, refusal.RetryAfter))), !refusal.Temporary()
+	if refusal.Status == http.StatusTooManyRequests && k.req.paced {
+		k.paused = a.next
+	}
+	if refusal.Status >= http.StatusInternalServerError {
+		k.client.nodes[i].failed()
+	}
+	if k.req.once {
+		return refusal.Status == http.StatusTooManyRequests || refusal.Status == http.StatusServiceUnavailable
+	}
+	return refusal.Temporary() || refusal.Status >= http.StatusInternalServerError
+}
+
+// jitter lengthens d by up to a quarter, so that producers do not return in step.
+func jitter(d time.Duration) time.Duration { return d + rand.N(d/4+1) }
+
+// untrusted reports whether err is a TLS failure that asking again cannot mend.
+func untrusted(err error) bool {
+	var certificate *tls.CertificateVerificationError
+	return errors.As(err, &certificate) || errors.Is(err, http.ErrSchemeMismatch)
+}
+
+// abandon cancels the attempts that lost, which also closes their connections.
+func (k *call) abandon() {
+	for _, a := range k.attempts {
+		if a.cancel != nil {
+			a.cancel()
+		}
+	}
+}

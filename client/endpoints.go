@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+)
+
+// Declare applies a declaration, and returns the inventory's version.
+func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) {
+	var out Declared
+	err := c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/machines"}, d, &out)
+	return out.Inventory, err
+}
+
+// Machines lists the machines that match, or all of them if match is empty.
+func (c *Client) Machines(ctx context.Context, match string) (*Listing, error) {
+	params := url.Values{}
+	setUnlessEmpty(params, "match", match)
+	var out Listing
+	if err := c.Call(ctx, http.MethodGet, "/v1/machines", params, nil, &out); err != nil {
+		return nil, err
+	}
+	return &out, nil
+}
+
+// Query asks for figures with bounds.
+func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
+	req := &request{method: http.MethodGet, target: withParams("/v1/query", q.Values()), accept: c.format}
+	if len(req.target) > 4096 { // longer than proxies take in an address
+		req.method, req.target = http.MethodPost, "/v1/query"
+		req.contentType, req.body = "application/x-www-form-urlencoded", []byte(q.Values().Encode())
+	}
+	r, err := c.do(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	var a Answer
+	if r.binary {
+		err = a.UnmarshalBinary(r.body.Bytes())
+	} else if err = r.decodeJSON(&a); err == nil && a.Metric == "" {
+		err = fmt.Errorf("%s did not reply with an answer: check the address", r.node.base)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &a, nil
+}
+
+// Cluster describes the nodes and shards.
+func (c *Client) Cluster(ctx context.Context) (*Cluster, error) {
+	var out Cluster
+	if err := c.Call(ctx, http.MethodGet, "/v1/cluster", nil, nil, &out); err != nil {
+		return nil, err
+	}
+	return &out, nil
+}
+
+// Ready asks every node in the configuration, once, and returns nil if all are ready.
+func (c *Client) Ready(ctx context.Context) error {
+	for _, n := range c.nodes {
+		if _, err := c.exchange(ctx, n, &request{method: http.MethodGet, target: "/v1/ready"}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Call sends in, unless it is nil, as JSON to any endpoint, and decodes the reply
+// into out, unless that is nil. A request other than GET is sent again only if it
+// cannot have taken effect.
+func (c *Client) Call(ctx context.Context, method, path string, params url.Values, in, out any) error {
+	return c.callJSON(ctx, &request{method: method, target: withParams(path, params), once: method != http.MethodGet}, in, out)
+}
+
+func (c *Client) callJSON(ctx context.Context, req *request, in, out any) (err error) {
+	if in != nil {
+		req.contentType = jsonType
+		if req.body, err = json.Marshal(in); err != nil {
+			return err
+		}
+	}
+	r, err := c.do(ctx, req)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	if out == nil {
+		return nil
+	}
+	return r.decodeJSON(out)
+}
+
+func withParams(path string, params url.Values) string {
+	if len(params) == 0 {
+		return path
+	}
+	return path + "?" + params.Encode()
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// maxErrorBytes is the most that is read of a reply that is not the archive's own.
+const maxErrorBytes = 64 << 10
+
+// request is an HTTP request that can be sent to any node, any number of times.
+type request struct {
+	method, target      string
+	contentType, accept string
+	body                []byte
+	// once forbids sending the request again when it may have taken effect.
+	once bool
+	// paced makes a 429 from one node hold the request back from all.
+	paced bool
+	// stream leaves the reply's body unread.
+	stream bool
+	// verdicts makes a 422 that lists refusals a good reply.
+	verdicts bool
+}
+
+// reply is a good reply: whole in body, or to be read from stream.
+type reply struct {
+	node   *node
+	binary bool
+	body   *bytes.Buffer
+	stream io.ReadCloser
+	cancel context.CancelFunc
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (r *reply) close() {
+	if r.stream != nil {
+		r.stream.Close()
+	} else {
+		r.body.Reset()
+		buffers.Put(r.body)
+	}
+	r.cancel()
+}
+
+// decodeJSON reads a whole reply into out.
+func (r *reply) decodeJSON(out any) error {
+	if err := json.Unmarshal(r.body.Bytes(), out); err != nil {
+		return fmt.Errorf("%s did not reply as a Lacuna node does: %w", r.node.base, err)
+	}
+	return nil
+}
+
+// send makes one HTTP request to one node.
+func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, req.method, n.base+req.target, bytes.NewReader(req.body))
+	if err != nil {
+		return nil, err
+	}
+	if c.token != "" {
+		r.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if req.contentType != "" {
+		r.Header.Set("Content-Type", req.contentType)
+	}
+	if req.accept != "" {
+		r.Header.Set("Accept", req.accept)
+	}
+	if req.accept == MediaType {
+		r.Header.Set("Accept-Encoding", "identity")
+	}
+	resp, err := c.http.Do(r)
+	if wrapped := (*url.Error)(nil); errors.As(err, &wrapped) {
+		remedy := "check the address, and that the node is running"
+		if certificate := (*tls.CertificateVerificationError)(nil); errors.As(err, &certificate) {
+			remedy = "check the address, and give the cluster's CA certificate"
+		}
+		return nil, fmt.Errorf("cannot reach %s: %w: %s", n.base, wrapped.Err, remedy)
+	}
+	return resp, err
+}
+
+// exchange is one attempt. Unless the request streams, it reads the whole reply,
+// so that a node that dies half way through is failed over like any other.
+func (c *Client) exchange(ctx context.Context, n *node, req *request) (*reply, error) {
+	resp, err := c.send(ctx, n, req) //nolint:bodyclose // a stream is closed with its reply
+	if err != nil {
+		return nil, err
+	}
+	n.replied()
+	r := &reply{node: n, binary: strings.HasPrefix(resp.Header.Get("Content-Type"), MediaType)}
+	good := resp.StatusCode/100 == 2
+	if good && req.stream {
+		r.stream = resp.Body
+		return r, nil
+	}
+	defer resp.Body.Close()
+	verdicts := req.verdicts && resp.StatusCode == http.StatusUnprocessableEntity
+	var body io.Reader = resp.Body
+	if !good && !verdicts {
+		body = io.LimitReader(body, maxErrorBytes)
+	}
+	r.body = buffers.Get().(*bytes.Buffer)
+	if _, err := r.body.ReadFrom(body); err != nil {
+		return nil, fmt.Errorf("the reply from %s broke off: %w", n.base, err)
+	}
+	if good || verdicts {
+		return r, nil
+	}
+	return nil, refusalOf(n, resp, r.body.Bytes())
+}
+
+// refusalOf reads the error in a reply, which may also come from a proxy.
+func refusalOf(n *node, resp *http.Response, body []byte) *Error {
+	var doc ErrorBody
+	if json.Unmarshal(body, &doc) != nil || doc.Error == nil {
+		doc.Error = Errorf(0, "http_"+strconv.Itoa(resp.StatusCode), "%s replied %.200q", n.base, bytes.TrimSpace(body))
+	}
+	doc.Error.Status = resp.StatusCode
+	after := resp.Header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(after, 10, 24); err == nil {
+		doc.Error.RetryAfter = time.Duration(seconds) * time.Second
+	} else if date, err := http.ParseTime(after); err == nil {
+		doc.Error.RetryAfter = time.Until(date)
+	}
+	return doc.Error
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// ErrBrokenOff marks a stream that ended early, after some sources may have been
+// handed over. Asking again is safe.
+var ErrBrokenOff = errors.New("the stream of readings broke off")
+
+// Readings returns the stored readings of a selection, all in memory. If the
+// stream breaks off, it asks again, once for each node.
+func (c *Client) Readings(ctx context.Context, s Selection) (*Readings, error) {
+	for tries := 0; ; tries++ {
+		var sources []SourceReadings
+		all, err := c.StreamReadings(ctx, s, func(source *SourceReadings) error {
+			for i, run := range source.Runs {
+				source.Runs[i].Times, source.Runs[i].Values = slices.Clone(run.Times), slices.Clone(run.Values)
+			}
+			sources = append(sources, *source)
+			return nil
+		})
+		if err == nil {
+			all.Sources = sources
+		}
+		if !errors.Is(err, ErrBrokenOff) || tries == len(c.nodes) {
+			return all, err
+		}
+	}
+}
+
+// StreamReadings calls each for every source of a selection, in the order of their
+// machines, and returns the totals. A source is valid only during its call.
+func (c *Client) StreamReadings(ctx context.Context, s Selection, each func(*SourceReadings) error) (*Readings, error) {
+	r, err := c.do(ctx, &request{method: http.MethodGet, target: withParams("/v1/readings", s.Values()), accept: c.format, stream: true})
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	stream := &watchedStream{reply: r, done: make(chan struct{})}
+	go stream.watch()
+	defer close(stream.done)
+
+	decode := decodeJSONReadings
+	if r.binary {
+		decode = DecodeReadings
+	}
+	var refused error
+	totals, err := decode(bufio.NewReaderSize(stream, 32<<10), func(source *SourceReadings) error {
+		refused = each(source)
+		return refused
+	})
+	switch {
+	case err == nil:
+		// Reading to the end lets the connection serve again.
+		_, _ = io.CopyN(io.Discard, stream, maxErrorBytes)
+		return totals, nil
+	case refused != nil:
+		return nil, refused
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case stream.silent.Load():
+		err = errors.New("the node stopped answering")
+	}
+	r.node.failed()
+	return nil, fmt.Errorf("%w at %s: %w: ask again", ErrBrokenOff, r.node.base, err)
+}
+
+// watchedStream ends a read whose node has stopped answering.
+type watchedStream struct {
+	*reply
+	reads  atomic.Int64
+	silent atomic.Bool
+	done   chan struct{}
+}
+
+// Read keeps the count of reads odd while it waits.
+func (s *watchedStream) Read(b []byte) (int, error) {
+	s.reads.Add(1)
+	defer s.reads.Add(1)
+	return s.stream.Read(b)
+}
+
+func (s *watchedStream) watch() {
+	ticker := time.NewTicker(recheckEvery)
+	defer ticker.Stop()
+	progressed, seen := time.Now(), int64(0)
+	for {
+		select {
+		case <-s.done:
+			return
+		case now := <-ticker.C:
+			if reads := s.reads.Load(); reads != seen || reads%2 == 0 {
+				progressed, seen = now, reads
+			} else if _, heard := s.node.watch(now); now.Sub(later(heard, progressed)) > leastSilence {
+				s.silent.Store(true)
+				s.cancel()
+				return
+			}
+		}
+	}
+}
+
+// decodeJSONReadings is [DecodeReadings] for JSON.
+func decodeJSONReadings(stream io.Reader, each func(*SourceReadings) error) (*Readings, error) {
+	d := json.NewDecoder(stream)
+	if err := expect(d, '{'); err != nil {
+		return nil, err
+	}
+	others := map[string]json.RawMessage{}
+	for d.More() {
+		key, err := d.Token()
+		if err != nil {
+			return nil, err
+		}
+		if name, _ := key.(string); name == "sources" {
+			err = decodeJSONSources(d, each)
+		} else {
+			var value json.RawMessage
+			err = d.Decode(&value)
+			others[name] = value
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := expect(d, '}'); err != nil {
+		return nil, err
+	}
+	if others["complete"] == nil {
+		return nil, errors.New("it has no totals")
+	}
+	text, err := json.Marshal(others)
+	if err != nil {
+		return nil, err
+	}
+	var totals Readings
+	return &totals, json.Unmarshal(text, &totals)
+}
+
+func decodeJSONSources(d *json.Decoder, each func(*SourceReadings) error) error {
+	if err := expect(d, '['); err != nil {
+		return err
+	}
+	for d.More() {
+		var source SourceReadings
+		if err := d.Decode(&source); err != nil {
+			return err
+		}
+		if err := each(&source); err != nil {
+			return err
+		}
+	}
+	return expect(d, ']')
+}
+
+func expect(d *json.Decoder, want json.Delim) error {
+	got, err := d.Token()
+	if err == nil && got != want {
+		err = fmt.Errorf("found %.40v where %v belongs", got, want)
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+// Write sends facts. If the error is nil, every fact is saved unless the result
+// names it as refused. After an error nothing is promised: send them again. A
+// write that is too large for one request is sent in several.
+func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
+	result, err := c.writeWhole(ctx, w)
+	var e *Error
+	if !errors.As(err, &e) || e.Status != http.StatusRequestEntityTooLarge {
+		return result, err
+	}
+	facts := len(w.Runs) + len(w.Marks)
+	if facts < 2 {
+		if len(w.Runs) == 0 {
+			return result, err
+		}
+		return WriteResult{Refused: []Refusal{{Run: new(0), Code: CodeTooLarge, Message: e.Message}}}, nil
+	}
+
+	runs := min(facts/2, len(w.Runs))
+	marks := facts/2 - runs
+	if result, err = c.Write(ctx, &Write{w.Runs[:runs], w.Marks[:marks]}); err != nil {
+		return WriteResult{}, err
+	}
+	rest, err := c.Write(ctx, &Write{w.Runs[runs:], w.Marks[marks:]})
+	if err != nil {
+		return WriteResult{}, err
+	}
+	for _, r := range rest.Refused {
+		if r.Run != nil {
+			*r.Run += runs
+		} else {
+			*r.Mark += marks
+		}
+	}
+	return WriteResult{result.Saved + rest.Saved, append(result.Refused, rest.Refused...)}, nil
+}
+
+func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, err error) {
+	req := &request{method: http.MethodPost, target: "/v1/write", contentType: c.format, paced: true, verdicts: true}
+	if c.format == MediaType {
+		req.body, err = w.AppendBinary(make([]byte, 0, 64+24*(len(w.Runs)+len(w.Marks))+w.Readings()/2))
+	} else {
+		req.body, err = json.Marshal(w)
+	}
+	if err != nil {
+		return result, err
+	}
+	r, err := c.do(ctx, req)
+	if err != nil {
+		return result, err
+	}
+	defer r.close()
+	result.Saved = -1
+	if err := r.decodeJSON(&result); err != nil {
+		return WriteResult{}, err
+	}
+	if !result.accountsFor(w) {
+		return WriteResult{}, fmt.Errorf("the reply from %s does not account for the readings sent: check the address", r.node.base)
+	}
+	return result, nil
+}
+
+// accountsFor reports whether every reading of w is either saved or refused, so
+// that no other server's 200 passes for an acknowledgement.
+func (r WriteResult) accountsFor(w *Write) bool {
+	readings := r.Saved
+	for _, refusal := range r.Refused {
+		switch run, mark := refusal.Run, refusal.Mark; {
+		case run != nil && *run >= 0 && *run < len(w.Runs):
+			readings += int64(len(w.Runs[*run].Values))
+		case run != nil || mark == nil || *mark < 0 || *mark >= len(w.Marks):
+			return false
+		}
+	}
+	return readings == int64(w.Readings())
+}
