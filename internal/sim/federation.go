@@ -210,3 +210,13 @@ func (f *Federation) Share(index, hosts int) []*Site {
 	}
 	return share
 }
+
+// Stream returns the federation's stream of a metric.
+func (f *Federation) Stream(m Metric) (s Stream, found bool) {
+	for _, s := range f.Streams {
+		if s.Metric == m {
+			return s, true
+		}
+	}
+	return Stream{}, false
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"iter"
 	"math"
 )
 
@@ -117,4 +118,15 @@ type Source struct {
 func (m *Machine) Source(s Stream) (src Source, exists bool) {
 	src = Source{Machine: m, Metric: s.Metric, Start: max(m.Start, s.Start)}
 	return src, src.Start < m.End
+}
+
+// sourcesOf yields every source of a machine.
+func (f *Federation) sourcesOf(m *Machine) iter.Seq[Source] {
+	return func(yield func(Source) bool) {
+		for _, stream := range f.Streams {
+			if src, exists := m.Source(stream); exists && !yield(src) {
+				return
+			}
+		}
+	}
 }

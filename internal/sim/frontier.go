@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// Frontier returns a time, no later than limit, before which the archive holds
+// every reading that is not lost. It judges by the first machine of each site
+// in the last week, and allows an hour for the others being behind.
+func (f *Federation) Frontier(ctx context.Context, c *client.Client, limit int64) (int64, error) {
+	const step = 10 * Minute
+	stream := f.Streams[0]
+	q := client.Query{
+		Metric: string(stream.Metric), Match: `{machine=~"n0000\\..*"}`, Detail: client.DetailSummary,
+		From: max(stream.Start, limit/Hour*Hour-Week), To: limit / Period * Period, Step: client.Duration(step),
+	}
+	if q.From >= q.To {
+		return limit, nil
+	}
+	groups, err := f.Select(q)
+	if err != nil {
+		return 0, err
+	}
+	answer, err := c.Query(ctx, q)
+	if err != nil {
+		return 0, fmt.Errorf("finding how far the archive is loaded: %w", err)
+	}
+	var oracle Oracle
+	for b, stored := range answer.Series[0].Stored {
+		from := q.From + int64(b)*step
+		if stored >= oracle.Cell(groups[0].Sources, from, min(from+step, q.To), "", "").Delivered {
+			continue
+		}
+		if b == 0 {
+			return f.Start, nil
+		}
+		return max(f.Start, from-Hour), nil
+	}
+	return q.To, nil
+}
