@@ -51,17 +51,23 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 	return data, err
 }
 
-// WriteFile replaces a file durably. After a crash it has its old content or its new one.
-func WriteFile(fs FS, name string, data []byte) error {
-	temp := name + ".tmp"
-	f, err := fs.Create(temp)
+// WriteSynced writes a file and syncs its content. Its name is durable only after SyncDir.
+func WriteSynced(fs FS, name string, data []byte) error {
+	f, err := fs.Create(name)
 	if err != nil {
 		return err
 	}
 	if _, err = f.Write(data); err == nil {
 		err = f.Sync()
 	}
-	if err = errors.Join(err, f.Close()); err == nil {
+	return errors.Join(err, f.Close())
+}
+
+// WriteFile replaces a file durably. After a crash it has its old content or its new one.
+func WriteFile(fs FS, name string, data []byte) error {
+	temp := name + ".tmp"
+	err := WriteSynced(fs, temp, data)
+	if err == nil {
 		err = fs.Rename(temp, name)
 	}
 	if err != nil {

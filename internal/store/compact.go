@@ -1,0 +1,104 @@
+package store
+
+import (
+	"iter"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	// Newer files are merged into an older one once they hold a 1/mergeRatio of its size.
+	mergeRatio = 4
+	// A day to which nothing has come for this long becomes one file, however small the newer ones are.
+	quietTime = model.Hour
+)
+
+// Compact merges some files of one day, if that is worth its cost, and tells whether it did.
+// Call it until it does not. Now is the time, in Unix milliseconds.
+func (s *Shard) Compact(now int64) (bool, error) {
+	s.work.Lock()
+	defer s.work.Unlock()
+	if err := s.usable(); err != nil {
+		return false, err
+	}
+	var best []*part
+	for parts := range byDay(s.parts) {
+		if due := dueForMerge(parts, now); len(due) > max(1, len(best)) {
+			best = due
+		}
+	}
+	if best == nil {
+		return false, nil
+	}
+	content, err := s.merge(best)
+	if err != nil {
+		return false, s.note(err)
+	}
+	err = s.commit(change{add: []draft{{best[0].day, content}}, remove: best})
+	return err == nil, err
+}
+
+// byDay yields the parts of each day.
+func byDay(parts []*part) iter.Seq[[]*part] {
+	return func(yield func([]*part) bool) {
+		for from, to := 0, 0; from < len(parts); from = to {
+			for to < len(parts) && parts[to].day == parts[from].day {
+				to++
+			}
+			if !yield(parts[from:to]) {
+				return
+			}
+		}
+	}
+}
+
+// dueForMerge returns the newest of one day's parts, as many as should become one.
+func dueForMerge(parts []*part, now int64) []*part {
+	first := len(parts) - 1
+	newest := parts[first]
+	if newest.seen == 0 {
+		newest.seen = now
+	}
+	if now-newest.seen >= quietTime {
+		return parts
+	}
+	newer := newest.size
+	for i := first - 1; i >= 0; i-- {
+		if newer*mergeRatio >= parts[i].size {
+			first = i
+		}
+		newer += parts[i].size
+	}
+	return parts[first:]
+}
+
+// merge joins parts of one day. A source that is in only one of them is copied without decoding.
+func (s *Shard) merge(parts []*part) ([]byte, error) {
+	w := newPartWriter(parts[0].day)
+	var runs, marks []model.Fact
+	err := eachSource(parts, func(id model.SourceID, blocks []*cursor) (err error) {
+		if len(blocks) == 1 {
+			return w.addFrom(blocks[0])
+		}
+		runs, marks = runs[:0], marks[:0]
+		for _, c := range blocks {
+			if runs, marks, err = c.decode(runs, marks, id+1); err != nil {
+				return err
+			}
+		}
+		sortByTime(runs)
+		timeline := s.timeline(id)
+		w.add(id, runs, neededMarks(marks, &timeline))
+		return nil
+	})
+	return w.finish(), err
+}
+
+func (s *Shard) timeline(id model.SourceID) model.Timeline {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if src := s.sources[id]; src != nil {
+		return src.timeline
+	}
+	return model.Timeline{}
+}

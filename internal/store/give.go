@@ -1,0 +1,194 @@
+package store
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// giveReadings is roughly the most readings in one reply. A fact counts as giveFactCost more.
+const (
+	giveReadings = 1 << 20
+	giveFactCost = 16
+)
+
+// Give answers one request of another replica's Pull.
+func (s *Shard) Give(request []byte) ([]byte, error) {
+	in := codec.Reader{B: request}
+	kind := in.Byte()
+	if kind == askTails || kind == askHoles {
+		return s.giveFacts(kind, &in)
+	}
+	r, err := s.snapshot(nil, model.Always)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	if kind == askFiles {
+		return manifestOf(r.horizon, r.parts).encode(), nil
+	}
+	name, offset := partName{in.Varint(), in.Uvarint(), int64(in.Uvarint())}, int64(in.Uvarint())
+	if kind != askBytes || in.Err() != nil || offset < 0 || offset >= name.size {
+		return nil, codec.ErrMalformed
+	}
+	i := slices.IndexFunc(r.parts, func(p *part) bool { return p.partName == name })
+	if i < 0 {
+		return []byte{}, nil
+	}
+	if offset == 0 {
+		if err := s.verify(name); err != nil && s.holds(r.parts[i]) {
+			return nil, s.note(err)
+		}
+	}
+	piece, err := r.parts[i].read(nil, offset, min(pullBytes, name.size-offset))
+	return piece, s.note(err)
+}
+
+// wants is what a request says of one source.
+type wants struct {
+	end    int64
+	tail   model.Hole
+	digest uint64
+	holes  []byte
+}
+
+func (s *Shard) giveFacts(kind byte, in *codec.Reader) ([]byte, error) {
+	horizon, from, upTo := int64(in.Uvarint()), model.SourceID(in.Uvarint()), model.SourceID(in.Uvarint())
+	asked := map[model.SourceID]wants{}
+	for id := model.SourceID(0); len(in.B) > 0; {
+		id += model.SourceID(in.Uvarint())
+		w := wants{end: int64(in.Uvarint())}
+		w.tail = model.Hole{Epoch: int64(in.Uvarint()) - 1, From: int64(in.Uvarint()), To: model.Forever, Before: int64(in.Uvarint())}
+		if kind == askTails {
+			w.digest = in.Uint64()
+		} else {
+			w.holes = in.Sized()
+		}
+		asked[id] = w
+	}
+	if in.Err() != nil {
+		return nil, in.Err()
+	}
+	ids := slices.Sorted(maps.Keys(asked))
+	if kind == askTails {
+		ids = slices.DeleteFunc(s.Sources(), func(id model.SourceID) bool { return id < from || id >= upTo })
+	}
+	r, err := s.snapshot(ids, model.Always)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	g := gift{reader: r, room: giveReadings}
+	next := noSource
+	var differing []byte
+	count := 0
+	for i, id := range ids {
+		w, listed := asked[id]
+		t := r.Timeline(i)
+		switch {
+		case t.Period() == 0 || t.End() <= max(horizon, r.horizon):
+			continue
+		case !listed:
+			w.tail = new(model.Timeline).Tail()
+		case kind == askTails && w.digest != t.Digest(horizon, w.tail.From):
+			differing, count = binary.AppendUvarint(differing, uint64(id)), count+1
+			continue
+		}
+		if err := g.addSource(i, w); err != nil {
+			return nil, err
+		}
+		if g.room < 0 {
+			next = id
+			break
+		}
+	}
+	reply := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.horizon)), uint64(next))
+	return codec.AppendFacts(append(binary.AppendUvarint(reply, uint64(count)), differing...), g.facts), nil
+}
+
+// gift gathers the facts of one reply, until it has no room left.
+type gift struct {
+	reader *Reader
+	facts  []model.Fact
+	room   int
+}
+
+func (g *gift) add(f model.Fact) {
+	g.facts, g.room = append(g.facts, f), g.room-f.Len()-giveFactCost
+}
+
+func (g *gift) addSource(i int, w wants) error {
+	t, id := g.reader.Timeline(i), g.reader.sources[i].id
+	if end := t.End(); end != model.Forever && (w.end == 0 || end < w.end) {
+		g.add(model.Fact{Source: id, Kind: model.End, Period: t.Period(), Step: t.Period(), Time: end})
+	}
+	for _, h := range append(model.UnpackHoles(nil, w.holes, t.Period(), model.Forever), w.tail) {
+		if g.room < 0 {
+			break
+		}
+		if err := g.addHole(i, h); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addHole adds what this replica knows inside a hole of the other: readings, and then a mark for
+// each of its own anchors that those readings do not imply.
+func (g *gift) addHole(i int, h model.Hole) error {
+	t, id := g.reader.Timeline(i), g.reader.sources[i].id
+	own := t.Stretch(nil, h.From-1, h.To)
+	if slices.Contains(own, h) {
+		return nil
+	}
+	var sent model.Timeline
+	for span := h.Span().Intersect(model.Span{To: t.Tail().From}); !span.Empty(); {
+		span.From = max(span.From, skipHole(t, span.From))
+		week := span.Intersect(model.Span{To: span.From + min(7*model.Day, giveReadings*min(t.Period(), model.Day))})
+		runs, err := g.reader.Runs(i, week)
+		if err != nil {
+			return err
+		}
+		for j := range runs {
+			sent.Add(&runs[j], func(f model.Fact, _ model.Span) { g.add(f) })
+		}
+		if span.From = week.To; g.room < 0 {
+			return nil
+		}
+	}
+	anchor := func(epoch, at, count int64) {
+		if epoch != model.NoEpoch && h.From <= at && at <= h.To && (epoch != h.Epoch || at != h.From) {
+			mark := markAt(id, t.Period(), epoch, at, count)
+			sent.Add(&mark, func(f model.Fact, _ model.Span) { g.add(f) })
+		}
+	}
+	for _, o := range own {
+		if anchor(o.Epoch, o.From, o.Before); !o.IsTail() {
+			anchor(o.Epoch, o.To, o.Before+o.Count)
+		}
+	}
+	return nil
+}
+
+// skipHole returns the end of the hole that holds a time, or 0 if none does.
+func skipHole(t *model.Timeline, time int64) int64 {
+	if h := t.After(time); h.From <= time && h.To != model.Forever {
+		return h.To
+	}
+	return 0
+}
+
+// Digest returns a checksum of all that the shard knows since its horizon. Replicas with the same
+// facts and horizon have the same digest, however their files are arranged.
+func (s *Shard) Digest() (sum uint64) {
+	horizon := s.keptFrom()
+	for _, id := range s.Sources() {
+		if t := s.timeline(id); t.End() > horizon {
+			sum += (t.Digest(horizon, model.Forever) + uint64(t.End())) * (2*uint64(id) + 1)
+		}
+	}
+	return sum
+}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// load reads the manifest and the headers of every file. It keeps damage in s.failure.
+func (s *Shard) load() error {
+	if err := s.fs.MkdirAll(s.dir); err != nil {
+		return err
+	}
+	// A process that was killed may have left a manifest that is visible but not yet durable.
+	if err := s.fs.SyncDir(s.dir); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var day, serial uint64
+		if _, err := fmt.Sscanf(name, "%d-%d", &day, &serial); err == nil {
+			s.serial = max(s.serial, serial)
+		}
+	}
+	if !slices.ContainsFunc(names, func(name string) bool { return name == manifestFile || strings.HasSuffix(name, ".part") }) {
+		return s.commit(change{})
+	}
+	err = s.openParts()
+	var index sourceIndex
+	if err == nil {
+		index, err = buildIndex(s.parts)
+	}
+	if errors.Is(s.note(err), ErrDamaged) {
+		return nil
+	}
+	if err == nil {
+		s.adopt(index)
+		s.sweep()
+	}
+	return err
+}
+
+// openParts opens every part that it can, and returns what was wrong with the others.
+func (s *Shard) openParts() error {
+	m, err := s.readManifest()
+	s.horizon = m.horizon
+	for _, name := range m.parts {
+		s.serial = max(s.serial, name.serial)
+		p, failure := openPart(s.fs, s.dir, name)
+		switch {
+		case failure == nil:
+			s.parts = append(s.parts, p)
+		case errors.Is(failure, ErrDamaged):
+			err = failure
+		default:
+			return failure
+		}
+	}
+	return err
+}
+
+// sourceIndex holds the sources as the files alone show them.
+type sourceIndex map[model.SourceID]*source
+
+// anchors is what the headers of one source's blocks say.
+type anchors struct {
+	period, end int64
+	known       []model.Known
+	marks       []model.Fact
+}
+
+// read gathers the anchors of some blocks, and widens src's extremes to cover their values.
+func (a *anchors) read(blocks []*cursor, src *source) (err error) {
+	a.end, a.known, a.marks = model.Forever, a.known[:0], a.marks[:0]
+	for _, c := range blocks {
+		var h codec.Header
+		if err := c.parse(&h); err != nil {
+			return err
+		}
+		if a.known, err = h.Known(a.known); err == nil {
+			a.marks, err = h.Marks(a.marks)
+		}
+		if err != nil {
+			return c.malformed(err)
+		}
+		if a.period = h.Period; h.Count > 0 {
+			src.least, src.top = min(src.least, h.Stat(codec.Min)), max(src.top, h.Stat(codec.Max))
+		}
+	}
+	for i := range a.marks {
+		if m := &a.marks[i]; m.Kind == model.End {
+			a.end = min(a.end, m.Time)
+		} else {
+			a.known = append(a.known, m.Known())
+		}
+	}
+	return nil
+}
+
+// buildIndex works out every timeline from the headers. No file holds one.
+func buildIndex(parts []*part) (sourceIndex, error) {
+	index := sourceIndex{}
+	var a anchors
+	return index, eachSource(parts, func(id model.SourceID, blocks []*cursor) error {
+		src := newSource(id)
+		index[id] = src
+		err := a.read(blocks, src)
+		if err != nil {
+			return err
+		}
+		if src.timeline, err = model.NewTimeline(a.period, a.end, a.known); err != nil {
+			return damaged(blocks[0].part.path, "the facts of source %d contradict each other: %v", id, err)
+		}
+		return nil
+	})
+}
+
+// adopt replaces the sources with those of the files, and applies the head to them again.
+func (s *Shard) adopt(index sourceIndex) {
+	head := s.dirty
+	s.sources, s.dirty, s.headBytes = index, nil, 0
+	clear(s.headDays)
+	s.stamps.reset()
+	for _, src := range head {
+		for f := range src.head() {
+			s.apply(f, s.stamps.all)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+)
+
+const (
+	manifestFile  = "manifest"
+	manifestMagic = "LCNSHRD"
+	formatVersion = 1
+	asideSuffix   = ".damaged"
+)
+
+// manifest says which files make up a shard. Replacing it is what commits a change.
+type manifest struct {
+	horizon int64
+	parts   []partName
+}
+
+func (m manifest) encode() []byte {
+	b := binary.AppendUvarint(append([]byte(manifestMagic), formatVersion), uint64(m.horizon))
+	b = binary.AppendUvarint(b, uint64(len(m.parts)))
+	for _, p := range m.parts {
+		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendVarint(b, p.day), p.serial), uint64(p.size))
+	}
+	return binary.LittleEndian.AppendUint32(b, codec.Checksum(b))
+}
+
+func decodeManifest(path string, b []byte) (m manifest, err error) {
+	n := len(b) - 4
+	if n <= len(manifestMagic) || codec.Checksum(b[:n]) != binary.LittleEndian.Uint32(b[n:]) || !strings.HasPrefix(string(b), manifestMagic) {
+		return m, damaged(path, "it fails its checksum")
+	}
+	r := codec.Reader{B: b[len(manifestMagic):n]}
+	if version := r.Byte(); version != formatVersion {
+		return m, fmt.Errorf("%s has format version %d, and this program reads version %d; run a newer Lacuna", path, version, formatVersion)
+	}
+	m.horizon = int64(r.Uvarint())
+	m.parts = make([]partName, r.Int(len(r.B)))
+	for i := range m.parts {
+		m.parts[i] = partName{r.Varint(), r.Uvarint(), int64(r.Uvarint())}
+	}
+	if r.Err() != nil {
+		return manifest{}, damaged(path, "it is malformed")
+	}
+	return m, nil
+}
+
+func manifestOf(horizon int64, parts []*part) manifest {
+	m := manifest{horizon: horizon}
+	for _, p := range parts {
+		m.parts = append(m.parts, p.partName)
+	}
+	return m
+}
+
+func (s *Shard) manifestPath() string { return filepath.Join(s.dir, manifestFile) }
+
+func (s *Shard) readManifest() (manifest, error) {
+	b, err := vfs.ReadFile(s.fs, s.manifestPath())
+	if err != nil {
+		return manifest{}, asDamage(s.manifestPath(), err)
+	}
+	return decodeManifest(s.manifestPath(), b)
+}
+
+// asDamage turns the failure to open a file that must exist into damage, if the file is at fault.
+func asDamage(path string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return damaged(path, "%v", err)
+	}
+	return err
+}
+
+// draft is a file that is yet to be written.
+type draft struct {
+	day     int64
+	content []byte
+}
+
+// write makes new files durable, and opens them. They belong to the shard only after commit.
+func (s *Shard) write(drafts []draft) (parts []*part, err error) {
+	var paths []string
+	defer func() {
+		if err != nil {
+			release(parts)
+			for _, path := range paths {
+				_ = s.fs.RemoveAll(path) // or else the next sweep does
+			}
+		}
+	}()
+	for _, d := range drafts {
+		if d.content == nil {
+			continue
+		}
+		s.serial++
+		name := partName{d.day, s.serial, int64(len(d.content))}
+		paths = append(paths, filepath.Join(s.dir, name.fileName()))
+		if err := vfs.WriteSynced(s.fs, paths[len(paths)-1], d.content); err != nil {
+			return parts, err
+		}
+		p, err := openPart(s.fs, s.dir, name)
+		if err != nil {
+			return parts, fmt.Errorf("reading back a new file: %s", err.Error())
+		}
+		parts = append(parts, p)
+	}
+	return parts, s.fs.SyncDir(s.dir)
+}
+
+// change is a change to the set of files.
+type change struct {
+	add     []draft
+	remove  []*part
+	reindex bool   // the facts in the files change, and not only their arrangement
+	atomic  func() // runs under the lock, as the new files take effect
+}
+
+// commit makes a change durable, and then visible. The caller holds s.work.
+func (s *Shard) commit(c change) error {
+	added, err := s.write(c.add)
+	if err != nil {
+		return err
+	}
+	parts := slices.DeleteFunc(slices.Concat(s.parts, added), func(p *part) bool { return slices.Contains(c.remove, p) })
+	slices.SortFunc(parts, func(a, b *part) int { return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.serial, b.serial)) })
+	var index sourceIndex
+	if c.reindex {
+		index, err = buildIndex(parts)
+	}
+	if err == nil {
+		err = vfs.WriteFile(s.fs, s.manifestPath(), manifestOf(s.keptFrom(), parts).encode())
+	}
+	if err != nil {
+		release(added) // the files stay, because the new manifest may yet prove durable
+		return s.note(err)
+	}
+	s.mu.Lock()
+	s.parts = parts
+	if c.reindex {
+		s.adopt(index)
+	}
+	if c.atomic != nil {
+		c.atomic()
+	}
+	s.mu.Unlock()
+	release(c.remove)
+	s.sweep()
+	return nil
+}
+
+// sweep removes what the manifest does not name. What it cannot remove waits for the next sweep.
+func (s *Shard) sweep() {
+	named := map[string]bool{manifestFile: true}
+	for _, p := range s.parts {
+		named[p.fileName()] = true
+	}
+	names, _ := s.fs.List(s.dir)
+	for _, name := range names {
+		if !named[name] && !strings.HasSuffix(name, asideSuffix) {
+			_ = s.fs.RemoveAll(filepath.Join(s.dir, name))
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// The kinds of request, in the order in which a pull makes them.
+const (
+	askFiles  = iota + 1 // which files do you have?
+	askBytes             // send this piece of this file
+	askTails             // for a range of sources: my last hole, and a digest of the others
+	askHoles             // for sources whose digests differed: all my holes
+	pullEnded = 0
+)
+
+const (
+	pullSources  = 1024     // in one request
+	pullBytes    = 1 << 20  // roughly, in one request or one piece of a file
+	installBytes = 32 << 20 // of files are gathered before they are installed
+)
+
+// Pull fetches what another replica of the shard holds and this one lacks, at a cost that follows the
+// difference. Days of which this replica has nothing come as whole files. For the rest, confirmed
+// facts never conflict, so holes alone say what is missing, and no value is compared.
+//
+// Send Request to the other replica's Give, pass the reply to Take, apply the facts that it returns,
+// and repeat. When Request returns nil, this shard holds all that the other held at its first Give.
+// A request may be sent again if its reply is lost. The giver keeps no state.
+type Pull struct {
+	shard *Shard
+	kind  byte
+
+	files       []partName // still to fetch
+	content     []byte     // of the first of them, so far
+	fetched     []draft
+	done, total int64 // bytes of files
+
+	from, upTo model.SourceID // the range of the current askTails
+	walked     bool           // askTails has covered every source
+	differing  []model.SourceID
+	asked      int // how many of differing are in the current askHoles
+}
+
+// NewPull begins a pull. Two at once into one shard are safe, but fetch the same things twice.
+func (s *Shard) NewPull() *Pull { return &Pull{shard: s, kind: askFiles} }
+
+// Progress returns how many bytes of whole files have come, and how many will.
+func (p *Pull) Progress() (done, total int64) { return p.done, p.total }
+
+// Request returns the next request, or nil when the pull is complete.
+func (p *Pull) Request() []byte {
+	b := []byte{p.kind}
+	switch p.kind {
+	case pullEnded:
+		return nil
+	case askBytes:
+		b = binary.AppendUvarint(binary.AppendVarint(b, p.files[0].day), p.files[0].serial)
+		return binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.files[0].size)), uint64(len(p.content)))
+	case askTails:
+		ids := p.shard.Sources()
+		first, _ := slices.BinarySearch(ids, p.from)
+		if ids, p.upTo = ids[first:], noSource; len(ids) > pullSources {
+			ids, p.upTo = ids[:pullSources], ids[pullSources]
+		}
+		b, _ = p.describe(b, ids)
+	case askHoles:
+		b, p.asked = p.describe(b, p.differing[:min(len(p.differing), pullSources)])
+	}
+	return b
+}
+
+// describe appends what this replica knows of some sources, and returns how many it had room for.
+func (p *Pull) describe(b []byte, ids []model.SourceID) ([]byte, int) {
+	horizon := p.shard.keptFrom()
+	b = binary.AppendUvarint(b, uint64(horizon))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.from)), uint64(p.upTo))
+	var prev model.SourceID
+	for i, id := range ids {
+		if len(b) > pullBytes {
+			return b, i
+		}
+		t := p.shard.timeline(id)
+		tail := t.Tail()
+		for _, v := range [...]int64{int64(id - prev), t.End() % model.Forever, tail.Epoch + 1, tail.From, tail.Before} {
+			b = binary.AppendUvarint(b, uint64(v))
+		}
+		if prev = id; p.kind == askTails {
+			b = binary.LittleEndian.AppendUint64(b, t.Digest(horizon, tail.From))
+			continue
+		}
+		holes := t.Stretch(nil, horizon, model.Forever)
+		b = codec.AppendSized(b, model.AppendHoles(nil, holes[:len(holes)-1], t.Period()))
+	}
+	return b, len(ids)
+}
+
+// Take handles the reply to the last request. It installs whole files itself, durably. The caller
+// must apply the facts that it returns before the next Request.
+func (p *Pull) Take(reply []byte) ([]model.Fact, error) {
+	if err := p.shard.usable(); err != nil {
+		return nil, err
+	}
+	switch p.kind {
+	case askFiles:
+		m, err := decodeManifest("", reply)
+		if err != nil {
+			return nil, codec.ErrMalformed
+		}
+		p.shard.raiseHorizon(m.horizon)
+		for _, name := range m.parts {
+			if p.shard.lacks(name.day) {
+				p.files, p.total = append(p.files, name), p.total+name.size
+			}
+		}
+		return nil, p.nextFile()
+	case askBytes:
+		p.content, p.done = append(p.content, reply...), p.done+int64(len(reply))
+		if name := p.files[0]; int64(len(p.content)) >= name.size {
+			p.fetched = append(p.fetched, draft{name.day, p.content})
+		} else if len(reply) > 0 {
+			return nil, nil
+		} // else the giver has merged the file away, and its facts will come one by one
+		day := p.files[0].day
+		if p.files, p.content = p.files[1:], nil; len(p.files) > 0 && p.files[0].day == day {
+			return nil, nil
+		}
+		return nil, p.nextFile()
+	}
+	return p.takeFacts(reply)
+}
+
+// nextFile runs between days. It installs what has come, if that is enough or all.
+func (p *Pull) nextFile() error {
+	for len(p.files) > 0 && !p.shard.lacks(p.files[0].day) {
+		p.files, p.done = p.files[1:], p.done+p.files[0].size
+	}
+	if p.kind = askBytes; len(p.files) == 0 {
+		p.kind = askTails
+	}
+	size := 0
+	for _, d := range p.fetched {
+		size += len(d.content)
+	}
+	if size == 0 || p.kind == askBytes && size < installBytes {
+		return nil
+	}
+	drafts := p.fetched
+	p.fetched = nil
+	return p.shard.install(drafts)
+}
+
+func (p *Pull) takeFacts(reply []byte) ([]model.Fact, error) {
+	r := codec.Reader{B: reply}
+	horizon, next := int64(r.Uvarint()), model.SourceID(r.Uvarint())
+	differing := make([]model.SourceID, r.Int(len(r.B)))
+	for i := range differing {
+		differing[i] = model.SourceID(r.Uvarint())
+	}
+	facts := r.Facts()
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	for i := range facts {
+		if err := facts[i].Validate(); err != nil {
+			return nil, fmt.Errorf("a peer sent a bad fact: %s", err.Error())
+		}
+	}
+	p.shard.raiseHorizon(horizon)
+	if p.kind == askTails {
+		p.from = min(next, p.upTo)
+		p.walked, p.differing = p.from == noSource, differing
+	} else {
+		handled, _ := slices.BinarySearch(p.differing[:p.asked], next)
+		p.differing = p.differing[handled:]
+	}
+	switch {
+	case len(p.differing) > 0:
+		p.kind = askHoles
+	case p.walked:
+		p.kind = pullEnded
+	default:
+		p.kind = askTails
+	}
+	return facts, nil
+}
+
+// lacks tells whether a day is kept, and the shard has nothing of it.
+func (s *Shard) lacks(day int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	from, to := overlapping(s.parts, model.Span{From: day * model.Day, To: (day + 1) * model.Day})
+	return day*model.Day >= s.horizon && from == to && !s.headDays[day]
+}
+
+// install adds another replica's files, for the days of which this one still has none. Files of one
+// day from one replica never overlap, and reindexing takes any overlap out of the head.
+func (s *Shard) install(drafts []draft) error {
+	s.work.Lock()
+	defer s.work.Unlock()
+	if err := s.usable(); err != nil {
+		return err
+	}
+	drafts = slices.DeleteFunc(drafts, func(d draft) bool {
+		return slices.ContainsFunc(s.parts, func(p *part) bool { return p.day == d.day })
+	})
+	for _, d := range drafts {
+		if err := d.verify(); err != nil {
+			return errors.New("a file from a peer fails its checksums")
+		}
+	}
+	return s.commit(change{add: drafts, reindex: true})
+}

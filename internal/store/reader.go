@@ -1,0 +1,178 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Reader is a snapshot of some sources. Its methods take the index of a source, are quickest when
+// indexes rise, and see readings only within the span that was asked for. It is for one goroutine.
+type Reader struct {
+	shard   *Shard
+	horizon int64
+	sources []source
+	parts   []*part
+	cursors []cursor
+	stamps  stampView
+	counts  codec.Buckets
+	edges   [2]int64
+}
+
+var readers = sync.Pool{New: func() any { return new(Reader) }}
+
+// Read takes a snapshot of sources, which are in rising order, for a span. Close it after use.
+func (s *Shard) Read(sources []model.SourceID, span model.Span) (*Reader, error) {
+	r, err := s.snapshot(sources, span)
+	if err == nil && r.horizon > 0 && span.From < r.horizon {
+		r.Close()
+		return nil, ErrExpired
+	}
+	return r, err
+}
+
+func (s *Shard) snapshot(ids []model.SourceID, span model.Span) (*Reader, error) {
+	r := readers.Get().(*Reader)
+	r.sources = slices.Grow(r.sources[:0], len(ids))
+	if err := r.capture(s, ids, span); err != nil {
+		readers.Put(r)
+		return nil, err
+	}
+	r.cursors = slices.Grow(r.cursors[:0], len(r.parts))[:len(r.parts)]
+	for i, p := range r.parts {
+		r.cursors[i].reset(p)
+	}
+	return r, nil
+}
+
+func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.failure != nil {
+		return s.failure
+	}
+	for _, id := range ids {
+		if src := s.sources[id]; src != nil {
+			r.sources = append(r.sources, *src)
+		} else {
+			r.sources = append(r.sources, *newSource(id))
+		}
+	}
+	if len(ids) > 0 {
+		r.stamps.copyFrom(&s.stamps, ids[0].Metric(), span)
+	}
+	from, to := overlapping(s.parts, span)
+	r.shard, r.horizon, r.parts = s, s.horizon, s.parts[from:to]
+	retain(r.parts)
+	return nil
+}
+
+// overlapping returns the indexes of the parts whose days overlap a span.
+func overlapping(parts []*part, span model.Span) (from, to int) {
+	first, last := day(max(span.From, 0)), day(span.To-1)
+	from = sort.Search(len(parts), func(i int) bool { return parts[i].day >= first })
+	return from, from + sort.Search(len(parts)-from, func(i int) bool { return parts[from+i].day > last })
+}
+
+// Close ends the snapshot. Nothing that it returned by pointer may be used afterwards.
+func (r *Reader) Close() {
+	release(r.parts)
+	clear(r.sources)
+	r.shard, r.parts = nil, nil
+	readers.Put(r)
+}
+
+// Timeline returns the holes of source i, for all time.
+func (r *Reader) Timeline(i int) *model.Timeline { return &r.sources[i].timeline }
+
+// Extremes returns the least and the greatest stored value of source i, at any time: +Inf and -Inf if there is none.
+func (r *Reader) Extremes(i int) (least, greatest float64) {
+	return r.sources[i].least, r.sources[i].top
+}
+
+// Stamp returns a number for the hour that holds t. If two snapshots of a shard give the same
+// number, they agree on that hour's readings and counts, for every source of the first source's metric.
+func (r *Reader) Stamp(t int64) uint64 { return r.stamps.at(t) }
+
+func (r *Reader) next(i int) model.SourceID {
+	if i+1 < len(r.sources) {
+		return r.sources[i+1].id
+	}
+	return noSource
+}
+
+// Fold resets out, and gathers in it the readings of source i, for the buckets between edges.
+func (r *Reader) Fold(i int, edges []int64, stat codec.Stat, out *codec.Buckets) error {
+	out.Reset(edges, stat)
+	src, next := &r.sources[i], r.next(i)
+	from, to := overlapping(r.parts, model.Span{From: edges[0], To: edges[len(edges)-1]})
+	var h codec.Header
+	for j := from; j < to; j++ {
+		c := &r.cursors[j]
+		found, err := c.find(src.id)
+		if found {
+			if err = c.parse(&h); err == nil {
+				err = c.malformed(out.AddBlock(&h, func() ([]byte, error) { return c.body(next) }))
+			}
+		}
+		if err != nil {
+			return r.shard.note(err)
+		}
+	}
+	for f := range src.head() {
+		if f.Kind == model.Run {
+			out.AddRun(f)
+		}
+	}
+	return nil
+}
+
+// Count returns the number of readings of source i in a span. It decodes no values.
+func (r *Reader) Count(i int, span model.Span) (int64, error) {
+	if span.Empty() {
+		return 0, nil
+	}
+	r.edges = [2]int64{span.From, span.To}
+	err := r.Fold(i, r.edges[:], codec.Count, &r.counts)
+	return r.counts.Count[0], err
+}
+
+// Runs returns the readings of source i in a span, in time order. No run crosses midnight, and one
+// may follow on from the one before. They stay valid after Close, and must not be changed.
+func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
+	src := &r.sources[i]
+	var runs []model.Fact
+	from, to := overlapping(r.parts, span)
+	for j := from; j < to; j++ {
+		c := &r.cursors[j]
+		found, err := c.find(src.id)
+		if found {
+			runs, _, err = c.decode(runs, nil, r.next(i))
+		}
+		if err != nil {
+			return nil, r.shard.note(err)
+		}
+	}
+	for f := range src.head() {
+		if f.Kind == model.Run && f.Time < span.To && f.Last() >= span.From {
+			runs = append(runs, *f)
+		}
+	}
+	kept := runs[:0]
+	for j := range runs {
+		if f, ok := runs[j].Within(span); ok {
+			f.Source = src.id
+			kept = append(kept, f)
+		}
+	}
+	sortByTime(kept)
+	return kept, nil
+}
+
+func sortByTime(facts []model.Fact) {
+	slices.SortFunc(facts, func(a, b model.Fact) int { return cmp.Compare(a.Time, b.Time) })
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Scrub reads every file afresh and verifies it. After each it calls pace, which may wait, or stop
+// the scrub with an error.
+func (s *Shard) Scrub(pace func(bytes int) error) error {
+	s.work.Lock()
+	parts, err := s.parts, s.usable()
+	if err == nil {
+		_, err = s.readManifest()
+	}
+	s.work.Unlock()
+	for _, p := range parts {
+		if err != nil {
+			break
+		}
+		if err = s.verify(p.partName); err != nil && !s.holds(p) {
+			err = nil // merged or expired meanwhile
+		}
+		if err == nil {
+			err = pace(int(p.size))
+		}
+	}
+	return s.note(err)
+}
+
+func (s *Shard) holds(p *part) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Contains(s.parts, p)
+}
+
+func (s *Shard) verify(name partName) error {
+	p, err := openPart(s.fs, s.dir, name)
+	if err != nil {
+		return err
+	}
+	defer release([]*part{p})
+	return p.verify()
+}
+
+func (p *part) verify() error {
+	return eachSource([]*part{p}, func(id model.SourceID, at []*cursor) error {
+		_, err := at[0].body(id + 1)
+		return err
+	})
+}
+
+// verify checks a file that has come from a peer.
+func (d draft) verify() error {
+	p := &part{partName: partName{day: d.day, size: int64(len(d.content))}, file: memoryFile{bytes.NewReader(d.content)}}
+	if err := p.readIndex(); err != nil {
+		return err
+	}
+	return p.verify()
+}
+
+type memoryFile struct{ *bytes.Reader }
+
+func (memoryFile) Close() error { return nil }
+
+// Salvage makes a damaged shard usable, with the blocks that are still sound. It then lacks facts,
+// and must not vote or answer until it has pulled them from its peers. Damaged files are set aside
+// until DropDamaged.
+func (s *Shard) Salvage() error {
+	s.work.Lock()
+	defer s.work.Unlock()
+	if err := s.usable(); errors.Is(err, ErrClosed) {
+		return err
+	}
+	c := change{reindex: true, atomic: func() { s.failure = nil }}
+	sound := map[string]bool{}
+	for _, p := range s.parts {
+		if err := s.verify(p.partName); errors.Is(err, ErrDamaged) {
+			c.add, c.remove = append(c.add, draft{p.day, p.rescue()}), append(c.remove, p)
+		} else if err != nil {
+			return err
+		} else {
+			sound[p.fileName()] = true
+		}
+	}
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if path := filepath.Join(s.dir, name); strings.HasSuffix(name, ".part") && !sound[name] {
+			if err := s.fs.Rename(path, path+asideSuffix); err != nil {
+				return err
+			}
+		}
+	}
+	return s.commit(c)
+}
+
+// rescue returns a part of the blocks that pass their checksums.
+func (p *part) rescue() []byte {
+	w := newPartWriter(p.day)
+	var c cursor
+	c.reset(p)
+	for from := model.SourceID(0); ; {
+		switch err := c.seek(from, false); {
+		case err != nil:
+			from = c.page.last + 1
+		case c.id == noSource:
+			return w.finish()
+		default:
+			_ = w.addFrom(&c) // a damaged block is left out
+			from = c.id + 1
+		}
+	}
+}
+
+// DropDamaged deletes the files that Salvage set aside. Call it once the shard is whole again.
+func (s *Shard) DropDamaged() error {
+	names, err := s.fs.List(s.dir)
+	for _, name := range names {
+		if strings.HasSuffix(name, asideSuffix) {
+			err = errors.Join(err, s.fs.RemoveAll(filepath.Join(s.dir, name)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,206 @@
+// Package store keeps one replica's confirmed facts for one shard: a head in memory, over immutable,
+// checksummed files that each cover one day. A reading is in exactly one of them, so late data is
+// just another small file, and scans add files up in any order.
+//
+// The store has no log, clock or goroutine of its own. Its owner logs facts before it applies them,
+// and may forget them once Flush has returned. docs/storage.md describes the files.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+var (
+	// ErrDamaged is wrapped by every error that says a file cannot be trusted. The shard then
+	// refuses all reads until Salvage.
+	ErrDamaged = errors.New("stored data is damaged")
+	// ErrExpired refuses a read that begins before the oldest kept day.
+	ErrExpired = errors.New("the range begins before the oldest kept day")
+	// ErrClosed refuses the use of a closed shard.
+	ErrClosed = errors.New("the shard is closed")
+)
+
+// Shard is the store of one shard. Its methods may be called concurrently.
+type Shard struct {
+	fs  vfs.FS
+	dir string
+
+	work   sync.Mutex // held while the set of files changes; taken before mu
+	serial uint64     // of the newest file
+
+	mu        sync.RWMutex
+	sources   map[model.SourceID]*source
+	dirty     []*source // those with facts in the head
+	headBytes int64
+	headDays  map[int64]bool
+	parts     []*part // by day, then age; replaced, never changed
+	horizon   int64
+	stamps    stamps
+	failure   error // damage, or ErrClosed
+}
+
+// Open opens the shard in a folder, or begins one. Damage is no error here: Damage reports it.
+func Open(fs vfs.FS, dir string) (*Shard, error) {
+	s := &Shard{fs: fs, dir: dir, sources: map[model.SourceID]*source{}, headDays: map[int64]bool{}}
+	s.stamps.reset()
+	if err := s.load(); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("opening %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+// Close releases the files once their readers are done. It does not flush.
+func (s *Shard) Close() {
+	s.work.Lock()
+	defer s.work.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	release(s.parts)
+	s.parts, s.failure = nil, ErrClosed
+}
+
+// Damage returns the first damage found since the last Salvage, or nil.
+func (s *Shard) Damage() error {
+	if err := s.usable(); errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return nil
+}
+
+func (s *Shard) usable() error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.failure
+}
+
+// note remembers err if it reports damage, and returns it.
+func (s *Shard) note(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		s.mu.Lock()
+		if s.failure == nil {
+			s.failure = err
+		}
+		s.mu.Unlock()
+	}
+	return err
+}
+
+// Check tells whether a valid fact says anything new. It returns a *model.Conflict if the fact
+// contradicts the stored ones. Only a fact that repeats stored readings costs a read of the files.
+func (s *Shard) Check(f *model.Fact) (news bool, err error) {
+	var timeline model.Timeline
+	s.mu.RLock()
+	if src := s.sources[f.Source]; src != nil {
+		timeline = src.timeline
+	}
+	err = s.failure
+	s.mu.RUnlock()
+	if err != nil {
+		return false, err
+	}
+	if news, err = timeline.Check(f, unread{}); !errors.Is(err, errUnread) {
+		return news, err
+	}
+	known := f.Known()
+	span := model.Span{From: known.From, To: known.To}
+	if f.Kind == model.Mark {
+		span.To = model.Forever
+	}
+	r, err := s.snapshot([]model.SourceID{f.Source}, span)
+	if err != nil {
+		return false, err
+	}
+	defer r.Close()
+	return r.Timeline(0).Check(f, firstSource{r})
+}
+
+var errUnread = errors.New("the check needs stored readings")
+
+// unread stands in for the readings in the common case, in which a check does not need them.
+type unread struct{}
+
+func (unread) Count(model.Span) (int64, error)       { return 0, errUnread }
+func (unread) Runs(model.Span) ([]model.Fact, error) { return nil, errUnread }
+
+type firstSource struct{ r *Reader }
+
+func (f firstSource) Count(s model.Span) (int64, error)       { return f.r.Count(0, s) }
+func (f firstSource) Runs(s model.Span) ([]model.Fact, error) { return f.r.Runs(0, s) }
+
+// Apply takes in confirmed facts, and shows them all at once. It copies what it keeps, and ignores
+// what it holds already.
+func (s *Shard) Apply(facts []model.Fact) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stamp := newStamp()
+	for i := range facts {
+		s.apply(&facts[i], stamp)
+	}
+}
+
+func (s *Shard) apply(f *model.Fact, stamp uint64) {
+	src := s.sources[f.Source]
+	if src == nil {
+		src = newSource(f.Source)
+		s.sources[f.Source] = src
+	}
+	src.timeline.Add(f, func(part model.Fact, changed model.Span) {
+		if !src.dirty {
+			src.dirty, s.dirty = true, append(s.dirty, src)
+		}
+		s.stamps.touch(f.Source.Metric(), changed, stamp)
+		for part.Kind == model.Run && day(part.Last()) > day(part.Time) {
+			n := part.Before((day(part.Time) + 1) * model.Day)
+			first := part.Slice(0, n)
+			s.keep(src, &first)
+			part = part.Slice(n, part.Len())
+		}
+		s.keep(src, &part)
+	})
+}
+
+func (s *Shard) keep(src *source, f *model.Fact) {
+	if src.extend(f) {
+		s.headBytes += int64(12 * (f.Len() + len(f.Times)))
+		return
+	}
+	src.begin(f)
+	s.headDays[day(f.Time)] = true
+	s.headBytes += factBytes + int64(8*(f.Len()+len(f.Times)))
+}
+
+func day(t int64) int64 { return t / model.Day }
+
+// HeadBytes returns roughly how much memory a Flush would free.
+func (s *Shard) HeadBytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.headBytes
+}
+
+// Usage returns the number of the shard's files and their size.
+func (s *Shard) Usage() (files int, bytes int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, p := range s.parts {
+		bytes += p.size
+	}
+	return len(s.parts), bytes
+}
+
+// Sources returns, in order, every source of which the shard knows anything.
+func (s *Shard) Sources() []model.SourceID {
+	s.mu.RLock()
+	ids := slices.AppendSeq(make([]model.SourceID, 0, len(s.sources)), maps.Keys(s.sources))
+	s.mu.RUnlock()
+	slices.Sort(ids)
+	return ids
+}

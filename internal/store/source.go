@@ -1,0 +1,106 @@
+package store
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	factBytes = 160 // the memory of a fact in the head, with slack for growing slices
+	shortRun  = 32  // a run of up to this many readings is joined to the one before
+)
+
+// source is what memory holds of one source. Its slices only grow, so a copy is a snapshot.
+// Each fact of the head lies within one day.
+type source struct {
+	id         model.SourceID
+	timeline   model.Timeline
+	least, top float64      // of every stored value
+	frozen     []model.Fact // being written to files
+	closed     []model.Fact
+	open       model.Fact // the newest run, if it has readings
+	dirty      bool
+}
+
+func newSource(id model.SourceID) *source {
+	return &source{id: id, least: math.Inf(1), top: math.Inf(-1)}
+}
+
+// extend joins a short run to the open one, if it follows on.
+func (s *source) extend(f *model.Fact) bool {
+	o := &s.open
+	n := o.Len()
+	if n == 0 || f.Kind != model.Run || f.Len() > shortRun ||
+		f.Epoch != o.Epoch || f.Seq != o.Seq+int64(n) || day(f.Time) != day(o.Time) {
+		return false
+	}
+	if n == 1 && o.Times == nil {
+		o.Step = f.Time - o.Time
+	}
+	for i := range f.Len() {
+		t := f.At(i)
+		if o.Times == nil && t != o.At(n+i) {
+			times := make([]int64, n+i, 2*(n+i))
+			for j := range times {
+				times[j] = o.At(j)
+			}
+			o.Times = times
+		}
+		if o.Times != nil {
+			o.Times = append(o.Times, t)
+		}
+	}
+	o.Values = append(o.Values, f.Values...)
+	s.least, s.top = codec.Extremes(f.Values, s.least, s.top)
+	return true
+}
+
+// begin adds a fact of its own to the head.
+func (s *source) begin(f *model.Fact) {
+	kept := *f
+	kept.Values, kept.Times = slices.Clone(f.Values), slices.Clone(f.Times)
+	if f.Kind != model.Run {
+		s.closed = append(s.closed, kept)
+		return
+	}
+	s.close()
+	s.open = kept
+	s.least, s.top = codec.Extremes(f.Values, s.least, s.top)
+}
+
+func (s *source) close() {
+	if s.open.Len() > 0 {
+		s.closed, s.open = append(s.closed, s.open), model.Fact{}
+	}
+}
+
+// freeze moves the whole head to frozen, where an earlier flush that failed may have left some.
+func (s *source) freeze() {
+	s.close()
+	if s.frozen == nil {
+		s.frozen = s.closed
+	} else {
+		s.frozen = append(s.frozen, s.closed...)
+	}
+	s.closed = nil
+}
+
+// head yields every fact that is in no file yet.
+func (s *source) head() iter.Seq[*model.Fact] {
+	return func(yield func(*model.Fact) bool) {
+		for _, facts := range [...][]model.Fact{s.frozen, s.closed} {
+			for i := range facts {
+				if !yield(&facts[i]) {
+					return
+				}
+			}
+		}
+		if s.open.Len() > 0 {
+			yield(&s.open)
+		}
+	}
+}
