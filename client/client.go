@@ -86,18 +86,24 @@ func New(cfg Config) (*Client, error) {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	if cfg.Transport == nil {
-		// HTTP/1.1 gives each call a connection, so a backlog never queues ahead of a live reading.
-		c.http.Transport = &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 5 * time.Second}).DialContext,
-			TLSClientConfig:     cfg.TLS,
-			TLSHandshakeTimeout: 10 * time.Second,
-			MaxIdleConnsPerHost: 256,
-			IdleConnTimeout:     90 * time.Second,
-		}
+		c.http.Transport = NewTransport(cfg.TLS)
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
+}
+
+// NewTransport returns the transport that a client uses by default, for
+// programs that want to wrap it in [Config.Transport].
+func NewTransport(config *tls.Config) *http.Transport {
+	// HTTP/1.1 gives each call a connection, so a backlog never queues ahead of a live reading.
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 5 * time.Second}).DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: 10 * time.Second,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     90 * time.Second,
+	}
 }
 
 func parseAddress(address string, hasToken bool) (string, error) {

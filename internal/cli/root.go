@@ -21,6 +21,8 @@ type root struct {
 	// Feeding it.
 
 	// Testing it.
+	Sim   simCmd   `cmd:"" help:"Feed an archive from a simulated federation, and verify its answers."`
+	Bench benchCmd `cmd:"" help:"Measure an archive under a simulated federation's load."`
 
 	Version versionCmd `cmd:"" help:"Print the version of this program."`
 }

@@ -10,7 +10,15 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
-const demoMachines = 1200
+// DemoSite is the site to watch in a Demo: from the moment that it is ready,
+// its link is down for 90 seconds and up for 90, in turn.
+const DemoSite = "site009"
+
+const (
+	demoMachines = 1200
+	demoTurn     = 90_000
+	demoPace     = 2 // slow enough to see a tail turn into a gap before that closes
+)
 
 // Demo declares a small federation in the archive at urls and loads its last
 // week, drawing progress on out. It then calls ready, and feeds the archive
@@ -35,7 +43,10 @@ func Demo(ctx context.Context, urls []string, out io.Writer, ready func()) error
 		return fmt.Errorf("loading the demonstration's history: %w", err)
 	}
 	ready()
-	err = f.Run(ctx, Feed{From: now, Send: Persistently(c)})
+	began := time.Now().UnixMilli()
+	err = f.Run(ctx, Feed{From: now, Pace: demoPace, Send: Persistently(c), LinkDown: func(site *Site, t int64) bool {
+		return site.LinkDown(t) || site.Name == DemoSite && t >= began && (t-began)/demoTurn%2 == 0
+	}})
 	if ctx.Err() != nil {
 		return nil
 	}

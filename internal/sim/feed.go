@@ -43,6 +43,8 @@ type Feed struct {
 	OwedFrom, OwedTo int64
 	// Pace defaults to DefaultPace.
 	Pace int64
+	// LinkDown defaults to [Site.LinkDown].
+	LinkDown func(site *Site, t int64) bool
 	// Send is called from a goroutine for each write. An error ends the feed.
 	Send func(context.Context, Delivery) error
 }
@@ -54,6 +56,9 @@ func (f *Federation) Run(ctx context.Context, feed Feed) error {
 	}
 	if feed.Pace == 0 {
 		feed.Pace = DefaultPace
+	}
+	if feed.LinkDown == nil {
+		feed.LinkDown = (*Site).LinkDown
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, site := range feed.Sites {
@@ -89,7 +94,7 @@ func (feed Feed) run(ctx context.Context, group *errgroup.Group, r *relay) error
 		if len(backlog) == backlogInFlight {
 			pace = 0
 		}
-		fresh, old := r.tick(now, pace)
+		fresh, old := r.tick(now, pace, feed.LinkDown(r.site, now))
 		d := Delivery{Write: fresh, Site: r.site, Due: due}
 		switch hash(r.site.key, saltDelivery, now/tickEvery) % 100 {
 		case 0:
@@ -143,9 +148,8 @@ func (r *relay) owe(machine int, slots interval) {
 
 // tick returns the readings taken before now and since the last tick, and up
 // to pace slots of the backlog of the machines that took them.
-func (r *relay) tick(now, pace int64) (fresh, old *client.Write) {
+func (r *relay) tick(now, pace int64, down bool) (fresh, old *client.Write) {
 	var live, backlog Batch
-	down := r.site.LinkDown(now)
 	for i, m := range r.site.Machines {
 		taken := interval{r.next[i], m.SlotAt(now)}
 		if taken.from >= taken.to {

@@ -3,18 +3,24 @@ package sim
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
 
 // Frontier returns a time, no later than limit, before which the archive holds
-// every reading that is not lost. It judges by the first machine of each site
+// every reading of some sites that is not lost. It judges by the first machine of each
 // in the last week, and allows an hour for the others being behind.
-func (f *Federation) Frontier(ctx context.Context, c *client.Client, limit int64) (int64, error) {
+func (f *Federation) Frontier(ctx context.Context, c *client.Client, sites []*Site, limit int64) (int64, error) {
 	const step = 10 * Minute
 	stream := f.Streams[0]
+	names := make([]string, len(sites))
+	for i, site := range sites {
+		names[i] = regexp.QuoteMeta(site.Machines[0].Name)
+	}
 	q := client.Query{
-		Metric: string(stream.Metric), Match: `{machine=~"n0000\\..*"}`, Detail: client.DetailSummary,
+		Metric: string(stream.Metric), Match: fmt.Sprintf("{machine=~%q}", strings.Join(names, "|")), Detail: client.DetailSummary,
 		From: max(stream.Start, limit/Hour*Hour-Week), To: limit / Period * Period, Step: client.Duration(step),
 	}
 	if q.From >= q.To {

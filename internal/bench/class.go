@@ -1,0 +1,49 @@
+// Package bench measures an archive that holds a simulated federation, and
+// checks its answers against the simulator's truth.
+package bench
+
+import "time"
+
+// Class is a kind of request that has a goal of its own.
+type Class string
+
+// The classes of question, and of live write.
+const (
+	Light      Class = "light"
+	SiteWeek   Class = "site-week"
+	WeekHourly Class = "week-hourly"
+	WeekOffset Class = "week-offset"
+	Labels     Class = "labels"
+	Everything Class = "everything"
+
+	Saved        Class = "saved"
+	Visible      Class = "visible"
+	VisibleSmall Class = "visible-small"
+)
+
+type classInfo struct {
+	class Class
+	share int // of a hundred questions
+	goal  time.Duration
+	about string
+}
+
+var classes = []classInfo{
+	{Light, 70, 25 * time.Millisecond, "one site or machine, up to 24 hours"},
+	{SiteWeek, 10, 150 * time.Millisecond, "one site, a week, or its holes"},
+	{WeekHourly, 5, 100 * time.Millisecond, "every site, hourly, a week, on the hour"},
+	{WeekOffset, 5, 400 * time.Millisecond, "every site, hourly, a week, until now"},
+	{Labels, 8, time.Second, "any labels, range and step"},
+	{Everything, 2, time.Second, "every source, all history"},
+	{Saved, 0, 100 * time.Millisecond, "live write, sent to saved"},
+	{Visible, 0, 100 * time.Millisecond, "live write, sent to saved and visible"},
+	{VisibleSmall, 0, 100 * time.Millisecond, "the same, smallest tenth of sites"},
+}
+
+// Goals that belong to no class.
+const (
+	stallGoal       = 250 * time.Millisecond
+	worstWindowGoal = 3 // times each class's goal
+	unpacedGoal     = 5 * time.Second
+	readyGoal       = 10 * time.Second
+)

@@ -1,0 +1,69 @@
+package bench
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+)
+
+// CPUs is a range of CPU numbers, written 0-23. The zero value pins nothing.
+type CPUs struct{ first, count int }
+
+// UnmarshalText reads a range such as 0-23.
+func (c *CPUs) UnmarshalText(text []byte) error {
+	a, b, _ := strings.Cut(string(text), "-")
+	first, errFirst := strconv.Atoi(a)
+	last, errLast := strconv.Atoi(b)
+	if errFirst != nil || errLast != nil || last < first {
+		return fmt.Errorf("%q is not a range of CPUs; write one such as 0-23", text)
+	}
+	*c = CPUs{first, last - first + 1}
+	return nil
+}
+
+func (c CPUs) String() string { return fmt.Sprintf("%d-%d", c.first, c.first+c.count-1) }
+
+// Wrap returns the command prefix that confines a program to c.
+func (c CPUs) Wrap() []string {
+	if c.count == 0 {
+		return nil
+	}
+	return []string{"taskset", "-c", c.String()}
+}
+
+// Count returns how many CPUs a program confined to c can use.
+func (c CPUs) Count() int {
+	if c.count == 0 {
+		return runtime.NumCPU()
+	}
+	return c.count
+}
+
+// share returns process i's own part of c, or all of c if it does not divide by n.
+func (c CPUs) share(i, n int) CPUs {
+	if c.count%n != 0 {
+		return c
+	}
+	return CPUs{c.first + i*c.count/n, c.count / n}
+}
+
+// Avoid moves this process to the CPUs outside c, if there are any.
+func (c CPUs) Avoid() error {
+	var rest []string
+	for cpu := range runtime.NumCPU() {
+		if cpu < c.first || cpu >= c.first+c.count {
+			rest = append(rest, strconv.Itoa(cpu))
+		}
+	}
+	if c.count == 0 || len(rest) == 0 {
+		return nil
+	}
+	out, err := exec.Command("taskset", "-a", "-p", "-c", strings.Join(rest, ","), strconv.Itoa(os.Getpid())).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("--cpus needs Linux and taskset: %w: %s", err, out)
+	}
+	return nil
+}

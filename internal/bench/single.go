@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/sim"
+)
+
+// singleTimeout is generous, because these figures are wanted even when they are bad.
+const singleTimeout = 2 * time.Minute
+
+// Single asks new questions of each class one at a time, with nothing else going on.
+type Single struct {
+	Archive    client.Config
+	Federation *sim.Federation
+	// Each is the number of questions in each class.
+	Each int
+	Seed uint64
+	// Local, if set, is the archive, and is also asked with a node killed, and
+	// straight after every node has been killed and started again.
+	Local *Local
+}
+
+// Run prints a table of waits, and returns the record of all of them.
+func (s Single) Run(ctx context.Context, out io.Writer) (*Record, error) {
+	c, err := newMeteredClient(s.Archive)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	f := s.Federation
+	settled, err := f.Frontier(ctx, c, f.AllSites, time.Now().UnixMilli())
+	if err != nil {
+		return nil, err
+	}
+	a := asking{Single: s, client: c, questions: newQuestioner(f, s.Seed), record: &Record{Federation: describe(f)}}
+	states := []string{"every node up"}
+	a.round(ctx, 0)
+	if s.Local != nil {
+		s.Local.victim().Kill()
+		a.round(ctx, 1)
+		ready, err := s.Local.Restart(ctx, s.Local.Nodes...)
+		if err != nil {
+			return nil, err
+		}
+		a.round(ctx, 2)
+		states = append(states, "one node killed", fmt.Sprintf("all restarted, ready in %.1f s", ready.Seconds()))
+	}
+	if err := a.record.verify(ctx, f, settled, a.samples); err != nil {
+		return nil, err
+	}
+	return a.record, a.print(out, states)
+}
+
+type asking struct {
+	Single
+	client    *client.Client
+	questions *questioner
+	record    *Record // in which At is the number of the round
+	samples   []sampled
+}
+
+// round asks the heaviest class first, so that it meets the coldest archive.
+// The first question of a class has the default over and across.
+func (a *asking) round(ctx context.Context, round time.Duration) {
+	for _, class := range []Class{Everything, WeekHourly, WeekOffset, Labels, SiteWeek, Light} {
+		for i := range a.Each {
+			began := time.Now()
+			q := a.questions.question(class, began.UnixMilli())
+			if i == 0 {
+				q.Metric, q.Over, q.Across = string(a.Federation.Streams[0].Metric), "avg", "sum"
+			}
+			answer, end, err := query(ctx, a.client, q, singleTimeout)
+			if err == nil {
+				var sample *sim.Sample
+				sample, err = a.Federation.Sample(q, answer, sampleLimit, a.questions.rng)
+				if err = wrong(err); err == nil {
+					a.samples = append(a.samples, sampled{sample, len(a.record.Waits)})
+				}
+			}
+			a.record.add(class, round, end.Sub(began), q.Values().Encode(), err)
+		}
+	}
+}
+
+func (a *asking) print(out io.Writer, states []string) error {
+	var b, last strings.Builder
+	fmt.Fprintf(&b, "%s\n%d questions a class, one at a time, in %s; first / median / max ms\n\n", a.record.Federation, a.Each, encoding(a.Archive.JSON))
+	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "class\t"+strings.Join(states, "\t"))
+	var logSum, measured float64
+	for _, c := range classes {
+		if c.share == 0 {
+			continue
+		}
+		fmt.Fprint(table, c.class)
+		for round := range time.Duration(len(states)) {
+			ws := a.record.waits(round, round+1, c.class)
+			fmt.Fprintf(table, "\t%.1f / %.1f / %.1f", a.first(round, c.class), ws.quantile(0.5), ws.quantile(1))
+		}
+		fmt.Fprintln(table)
+		median := a.record.waits(0, 1, c.class).quantile(0.5)
+		fmt.Fprintf(&last, "%s=%.1f ", c.class, median)
+		logSum, measured = logSum+math.Log(median/millis(c.goal)), measured+1
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	b.WriteByte('\n')
+	failed := a.record.printChecks(&b)
+	fmt.Fprintf(&b, "median %sfailed=%d wrong=%d score=%.3f\n", last.String(), failed, a.record.Wrong(), math.Exp(logSum/measured))
+	_, err := io.WriteString(out, b.String())
+	return err
+}
+
+func (a *asking) first(round time.Duration, class Class) float64 {
+	for _, w := range a.record.Waits {
+		if w.At == round && w.Class == class {
+			return w.millis()
+		}
+	}
+	return 0
+}
