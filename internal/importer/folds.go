@@ -1,0 +1,68 @@
+package importer
+
+import (
+	"fmt"
+	"time"
+)
+
+// folds holds back the rows of a file whose times the clocks showed twice, because they were put
+// back. Only the order of a machine's rows can tell which time is meant.
+type folds map[*series]*foldedSeries
+
+type foldedSeries struct {
+	last     int64
+	unsorted bool
+	rows     []foldedRow
+}
+
+type foldedRow struct {
+	row
+	again int64
+}
+
+// hold notes a row, and keeps it if it could also be at the time again.
+func (f folds) hold(of *series, r row, again int64) bool {
+	s := f[of]
+	if s == nil {
+		s = &foldedSeries{}
+		f[of] = s
+	}
+	if again != 0 {
+		s.rows = append(s.rows, foldedRow{r, again})
+		return true
+	}
+	s.unsorted = s.unsorted || r.time < s.last
+	s.last = r.time
+	return false
+}
+
+// resolve passes the rows on. They must go through each repeated stretch twice, in order.
+func (f folds) resolve(to *sorter, zone *time.Location) error {
+	for _, one := range to.series {
+		s := f[one]
+		for s != nil && len(s.rows) > 0 {
+			first := s.rows[0]
+			shift := first.again - first.time
+			end, turns, turn := 1, 0, 0
+			for ; end < len(s.rows) && max(s.rows[end].time-first.time, first.time-s.rows[end].time) < shift; end++ {
+				if s.rows[end].time <= s.rows[end-1].time {
+					turns, turn = turns+1, end
+				}
+			}
+			if s.unsorted || turns != 1 {
+				return fmt.Errorf("line %d: the time %s is ambiguous: clocks in %s showed it twice, and the order of the rows does not tell which is meant: add the offset from UTC to the times of that hour",
+					first.origin.line(), time.UnixMilli(first.time).In(zone).Format(time.DateTime), zone)
+			}
+			for i, r := range s.rows[:end] {
+				if i >= turn {
+					r.time = r.again
+				}
+				if err := to.add(one, r.row); err != nil {
+					return err
+				}
+			}
+			s.rows = s.rows[end:]
+		}
+	}
+	return nil
+}

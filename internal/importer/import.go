@@ -1,0 +1,203 @@
+// Package importer loads history from CSV files.
+//
+// An import reads every file and sorts its rows, on disk if there are many. It then surveys each
+// machine's rows for conflicts and for their usual interval, and checks them against what the
+// archive holds. Only then does it declare and write. It writes only into holes, so running it
+// again changes nothing, and finishes an import that was cut short.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// Values of [Options.OnConflict].
+const (
+	Stop      = "stop"
+	KeepFirst = "first"
+	KeepLast  = "last"
+	Skip      = "skip"
+)
+
+// Options says what to load, and how to read it.
+type Options struct {
+	Files        []string
+	Metric, Site string
+	// Machine names the machine of every row, unless MachineColumn does.
+	Machine string
+	// Columns are given by name, or by position from 1. TimeColumns may be a date and a time of day.
+	MachineColumn, ValueColumn string
+	TimeColumns                []string
+	Min, Max                   *client.Float
+	// Interval is the usual time between readings. Zero means that the rows tell.
+	Interval client.Duration
+	// Resolution is the period declared for a new source. Zero means that the rows tell.
+	Resolution client.Duration
+	// Zone applies to times that name none.
+	Zone *time.Location
+	// DateOrder is "dmy" or "mdy", and Decimal is "point" or "comma". If empty, each file tells.
+	DateOrder, Decimal string
+	// OnConflict says what becomes of two values for one time.
+	OnConflict string
+	// Progress is told of each stage and its size, and returns a function to call as work gets
+	// done, which must be safe for concurrent use.
+	Progress func(stage string, size int64) (advance func(int64))
+}
+
+// Summary tells what an import did.
+type Summary struct {
+	Machines int
+	// From and To are the times of the first and the last row.
+	From, To int64
+	// Intervals counts the machines by their usual interval.
+	Intervals map[client.Duration]int
+	// Saved readings are new to the archive, and Known ones were there already.
+	Saved, Known int64
+	// Empty rows are gaps, and Silences are tails.
+	Empty, Silences int64
+	// Repeats counts rows identical to another, and Conflicts the times with several values.
+	Repeats, Conflicts int64
+	// Expired rows are older than the archive keeps. LeftOut rows contradict what it holds.
+	Expired, LeftOut int64
+	// BeyondLimits counts the values outside Min and Max.
+	BeyondLimits int64
+	// Notes counts the lines among the rows that hold only words, or a total.
+	Notes int64
+}
+
+// workers is how many machines are worked on at once.
+const workers = 4
+
+// job is one import.
+type job struct {
+	Options
+	archive *client.Client
+	rows    *sorter
+	sources []*source
+	horizon int64
+}
+
+// Import loads the files into the archive.
+func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, error) {
+	cluster, err := archive.Cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon}
+	defer j.rows.close()
+	notes, err := readFiles(ctx, &j.Options, j.rows)
+	if err != nil {
+		return nil, err
+	}
+	for _, stage := range []func(context.Context) error{j.survey, j.lookUp, j.check} {
+		if err := stage(ctx); err != nil {
+			return nil, fmt.Errorf("%w\nnothing was written", err)
+		}
+	}
+	if err := j.declare(ctx); err != nil {
+		return nil, err
+	}
+	if err := j.write(ctx); err != nil {
+		return nil, fmt.Errorf("%w\nsome rows may be saved: run the same import again to finish it", err)
+	}
+	return j.summary(notes), nil
+}
+
+// inParallel shares the sources out to the workers.
+func (j *job) inParallel(ctx context.Context, work func(context.Context, <-chan *source) error) error {
+	queue := make(chan *source, len(j.sources))
+	for _, s := range j.sources {
+		queue <- s
+	}
+	close(queue)
+	group, ctx := errgroup.WithContext(ctx)
+	for range workers {
+		group.Go(func() error { return work(ctx, queue) })
+	}
+	return group.Wait()
+}
+
+// stage calls visit for every source, and shows progress.
+func (j *job) stage(ctx context.Context, name string, visit func(context.Context, *source, func(int64)) error) error {
+	advance := j.Progress(name, j.rows.total)
+	return j.inParallel(ctx, func(ctx context.Context, queue <-chan *source) error {
+		for s := range queue {
+			if err := visit(ctx, s, advance); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (j *job) summary(notes int64) *Summary {
+	sum := &Summary{From: client.MaxTime, Notes: notes, Intervals: map[client.Duration]int{}}
+	for _, s := range j.sources {
+		sum.Expired += s.expired
+		if s.count == 0 {
+			continue
+		}
+		sum.Machines++
+		sum.From, sum.To = min(sum.From, s.first), max(sum.To, s.last)
+		sum.Intervals[client.Duration(s.interval)]++
+		sum.Saved += s.saved
+		sum.Known += s.known
+		sum.LeftOut += s.misfits.count
+		sum.Empty += s.empty
+		sum.Silences += s.silences
+		sum.Repeats += s.repeats
+		sum.Conflicts += s.conflicts.count
+		sum.BeyondLimits += s.beyondLimits
+	}
+	return sum
+}
+
+// complaints counts rows that have something wrong with them, and describes the first few.
+type complaints struct {
+	count int64
+	first []string
+}
+
+const complaintsShown = 10
+
+func (c *complaints) add(describe func() string) {
+	if c.count++; len(c.first) < complaintsShown {
+		c.first = append(c.first, describe())
+	}
+}
+
+// complain joins the complaints of all sources into one error, if there are any.
+func (j *job) complain(of func(*source) *complaints, what, remedy string) error {
+	var count int64
+	var lines string
+	shown := int64(0)
+	for _, s := range j.sources {
+		count += of(s).count
+		for _, line := range of(s).first {
+			if shown < complaintsShown {
+				lines += "\n  " + line
+				shown++
+			}
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	if count > shown {
+		lines += fmt.Sprintf("\n  and %d more", count-shown)
+	}
+	return errors.New(what + ":" + lines + "\n" + remedy)
+}
+
+// place names the file and line of a row.
+func (j *job) place(r row) string {
+	return fmt.Sprintf("%s line %d", j.Files[r.origin.file()], r.origin.line())
+}
+
+func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }

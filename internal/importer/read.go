@@ -1,0 +1,140 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// futureSlack is how far ahead of its clock the archive takes a reading.
+const futureSlack = 10 * time.Minute
+
+// readFiles hands every row of the files to the sorter. It returns the number of notes among them.
+func readFiles(ctx context.Context, o *Options, rows *sorter) (notes int64, err error) {
+	var size int64
+	for _, name := range o.Files {
+		info, err := os.Stat(name)
+		if err != nil {
+			return 0, err
+		}
+		size += info.Size()
+	}
+	advance := o.Progress("reading", size)
+	for i, name := range o.Files {
+		f := &fileReader{
+			Options: o, index: i, rows: rows, latest: time.Now().Add(futureSlack).UnixMilli(),
+			times:   timeReader{zone: o.Zone, order: o.DateOrder},
+			numbers: numberReader{decimal: map[string]byte{"point": '.', "comma": ','}[o.Decimal]},
+			folds:   folds{},
+		}
+		if err := f.read(ctx, advance); err != nil {
+			return 0, fmt.Errorf("%s: %w", name, err)
+		}
+		notes += f.table.notes
+	}
+	if rows.total == 0 {
+		return 0, errors.New("the files have no rows")
+	}
+	return notes, nil
+}
+
+// fileReader turns the text of one file into rows.
+type fileReader struct {
+	*Options
+	index   int
+	table   *table
+	rows    *sorter
+	latest  int64
+	times   timeReader
+	numbers numberReader
+	folds   folds
+	// current is the machine of the last row.
+	current *series
+}
+
+func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) {
+	if f.table, err = openTable(ctx, f.Files[f.index], f.Options, advance); err != nil {
+		return err
+	}
+	defer f.table.close()
+	for {
+		c, err := f.table.next()
+		if errors.Is(err, io.EOF) {
+			return f.folds.resolve(f.rows, f.Zone)
+		} else if err != nil {
+			return err
+		}
+		if err = f.add(c); errors.Is(err, errUndecided) {
+			f.lookAhead(ctx, c)
+			err = f.add(c)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", c.line, err)
+		}
+	}
+}
+
+func (f *fileReader) add(c cells) error {
+	when, err := f.times.read(c.time)
+	if err != nil {
+		return err
+	}
+	if when.at <= 0 || when.at > f.latest {
+		return fmt.Errorf("time %.40q is %s, which is not between 1970 and now: check --time-column and --timezone", c.time, formatTime(when.at))
+	}
+	r := row{time: when.at, origin: newOrigin(f.index, c.line)}
+	if r.value, err = f.numbers.read(c.value); err != nil {
+		return err
+	}
+	if f.table.machine < 0 {
+		c.machine = f.Machine
+	}
+	if f.current == nil || f.current.machine != c.machine {
+		if c.machine == "" || !utf8.ValidString(c.machine) {
+			return fmt.Errorf("machine name %.40q is empty or not UTF-8: correct it, or save the file as UTF-8", c.machine)
+		}
+		if f.current, err = f.rows.seriesOf(c.machine); err != nil {
+			return err
+		}
+	}
+	if f.Zone != time.UTC && f.folds.hold(f.current, r, when.again) {
+		return nil
+	}
+	return f.rows.add(f.current, r)
+}
+
+// lookAhead reads the file a second time, for dates and numbers that settle what a row leaves
+// open. Whatever goes wrong here, the row stays ambiguous and is reported as that.
+func (f *fileReader) lookAhead(ctx context.Context, open cells) {
+	undecided := func() (date, number bool) {
+		_, timeErr := f.times.read(open.time)
+		_, numberErr := f.numbers.read(open.value)
+		return errors.Is(timeErr, errUndecided), errors.Is(numberErr, errUndecided)
+	}
+	date, number := undecided()
+	if info, err := f.table.file.Stat(); err == nil && info.Mode().IsRegular() {
+		if again, err := openTable(ctx, f.Files[f.index], f.Options, func(int64) {}); err == nil {
+			defer again.close()
+			for date && f.times.order == "" || number && f.numbers.decimal == 0 {
+				c, err := again.next()
+				if err != nil {
+					break
+				}
+				// Reading a cell that has only one meaning teaches the reader.
+				if date && f.times.order == "" {
+					_, _ = f.times.read(c.time)
+				}
+				_, _ = f.numbers.read(c.value)
+			}
+		}
+	}
+	// Where commas separate the cells, 1.234 is no thousand.
+	if f.table.separator == ',' && f.numbers.decimal == 0 && !strings.Contains(open.value, ",") && number {
+		f.numbers.decimal = '.'
+	}
+}

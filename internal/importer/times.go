@@ -1,0 +1,215 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Orders of a date such as 01/02/2024.
+const (
+	dayFirst   = "dmy"
+	monthFirst = "mdy"
+)
+
+// spelling is one way to write a time.
+type spelling struct {
+	layout string
+	// order is set if the same text could be read with day and month swapped.
+	order string
+	zoned bool
+}
+
+// dateSpellings and clockSpellings combine to all that is understood.
+var dateSpellings, clockSpellings = spellings()
+
+func spellings() (dates, clocks []spelling) {
+	for _, layout := range []string{
+		"2006-01-02", "2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2.1.2006", "2. 1. 2006", "2.1.06",
+		"2 Jan 2006", "2 January 2006", "2. Jan 2006", "2. January 2006", "2-Jan-2006", "2-Jan-06", "2/Jan/2006",
+		"Jan 2 2006", "January 2 2006", "Jan. 2 2006", "2006-Jan-2",
+	} {
+		dates = append(dates, spelling{layout: layout})
+	}
+	for _, layout := range []string{"2/1/2006", "2-1-2006", "2/1/06"} {
+		dates = append(dates, spelling{layout: layout, order: dayFirst}, spelling{layout: "1" + layout[1:2] + "2" + layout[3:], order: monthFirst})
+	}
+	for _, clock := range []string{
+		" 15:04:05", "T15:04:05", " 15:04", "T15:04", " 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", "T150405", ":15:04:05", " 15.04.05", "",
+	} {
+		clocks = append(clocks, spelling{layout: clock})
+		for _, zone := range []string{"Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " Z07"} {
+			clocks = append(clocks, spelling{layout: clock + zone, zoned: true})
+		}
+	}
+	return dates, clocks
+}
+
+var (
+	weekday   = regexp.MustCompile(`^(MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*\.?,? `)
+	ordinal   = regexp.MustCompile(`(\d)(ST|ND|RD|TH)\b`)
+	unixDate  = regexp.MustCompile(`^([A-Z]{3} \d\d?) (\d\d:\S+(?: \S+)?) (\d{4})$`)
+	zoneName  = regexp.MustCompile(` \(?([A-Z]{3,5})\)?$`)
+	offsetEnd = regexp.MustCompile(`:\d\d(\.\d+)? ?[-+]\d\d:?\d\d$`)
+	filler    = strings.NewReplacer(", ", " ", " AT ", " ", "A.M.", "AM", "P.M.", "PM", "UTC+", "+", "UTC-", "-", "GMT+", "+", "GMT-", "-")
+)
+
+// timeReader reads the times of one file, whose dates all have the same order.
+type timeReader struct {
+	zone *time.Location
+	// order is dayFirst or monthFirst, or empty while that is not known.
+	order string
+	// used holds the spellings met so far.
+	used []spelling
+	// Clock times in [steadyFrom, steadyTo) are far from any change of the zone's offset.
+	steadyFrom, steadyTo, offset int64
+}
+
+// instant is a time in Unix milliseconds. If the clock showed it twice, because it was put back,
+// again is the second time.
+type instant struct{ at, again int64 }
+
+func (r *timeReader) read(cell string) (instant, error) {
+	if whole, fraction, _ := strings.Cut(strings.Replace(cell, ",", ".", 1), "."); allDigits(whole) && allDigits(fraction) {
+		if n, err := strconv.ParseInt(whole, 10, 64); err == nil {
+			return r.fromNumber(whole, n, fraction)
+		}
+	}
+	for _, s := range r.used {
+		if t, err := time.Parse(s.layout, cell); err == nil {
+			return r.locate(cell, t, s.zoned, "")
+		}
+	}
+	text, name := tidy(cell)
+	for _, s := range r.used {
+		if t, err := time.Parse(s.layout, text); err == nil {
+			return r.locate(cell, t, s.zoned, name)
+		}
+	}
+	found, t, err := r.recognise(cell, text)
+	if err != nil {
+		return instant{}, err
+	}
+	r.used = append(r.used, found)
+	return r.locate(cell, t, found.zoned, name)
+}
+
+func allDigits(text string) bool {
+	for i := range len(text) {
+		if !isDigit(text[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// tidy takes out of a time what does not bear on its meaning, and splits off the name of a zone.
+func tidy(cell string) (text, zone string) {
+	text = strings.Join(strings.Fields(strings.ToUpper(cell)), " ")
+	text = filler.Replace(weekday.ReplaceAllString(text, ""))
+	text = unixDate.ReplaceAllString(ordinal.ReplaceAllString(text, "$1"), "$1 $3 $2")
+	if m := zoneName.FindStringSubmatch(text); m != nil {
+		text, zone = strings.TrimSuffix(text, m[0]), m[1]
+		if offsetEnd.MatchString(text) {
+			zone = ""
+		}
+	}
+	return text, zone
+}
+
+// recognise finds the spelling of a time, and learns the file's order of dates from it if it can.
+func (r *timeReader) recognise(cell, text string) (found spelling, t time.Time, err error) {
+	var orders []string
+	for _, date := range dateSpellings {
+		if !beginsWith(text, date.layout) {
+			continue
+		}
+		for _, clock := range clockSpellings {
+			s := spelling{date.layout + clock.layout, date.order, clock.zoned}
+			parsed, err := time.Parse(s.layout, text)
+			if err != nil {
+				continue
+			}
+			if s.order == "" || s.order == r.order {
+				return s, parsed, nil
+			}
+			found, t, orders = s, parsed, append(orders, s.order)
+			break
+		}
+	}
+	switch {
+	case len(orders) == 0:
+		return found, t, fmt.Errorf("%.40q is not a date and time that is understood: write it like 2024-01-31 14:30:00 or as Unix time, or choose another --time-column", cell)
+	case r.order != "":
+		return found, t, fmt.Errorf("date %.40q does not fit the order %s of the other dates or of --date-order: spell all dates one way", cell, r.order)
+	case len(orders) > 1:
+		return found, t, fmt.Errorf("date %.40q %w: the day or the month may come first, and no other date in the file tells: give --date-order dmy or --date-order mdy", cell, errUndecided)
+	}
+	r.order = found.order
+	return found, t, nil
+}
+
+// beginsWith tells whether text begins with a date of the given layout.
+func beginsWith(text, layout string) bool {
+	_, err := time.Parse(layout, text)
+	var stopped *time.ParseError
+	return err == nil || errors.As(err, &stopped) && stopped.LayoutElem == ""
+}
+
+// fromNumber reads a time that is all digits. Its size tells its unit, for the years 1973 to 5138.
+func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instant, error) {
+	if size := len(digits); slices.Contains([]int{8, 12, 14}, size) && fraction == "" && (digits[:2] == "19" || digits[:2] == "20") {
+		if t, err := time.Parse("20060102150405"[:size], digits); err == nil {
+			return r.locate(digits, t, false, "")
+		}
+	}
+	switch {
+	case n < 1e8:
+		return instant{}, fmt.Errorf("time %s is too small to be Unix time: it may count a spreadsheet's days, or seconds from an unknown start: write dates, or choose another --time-column", digits)
+	case n < 1e11:
+		ms, _ := strconv.Atoi((fraction + "000")[:3])
+		return instant{at: n*1000 + int64(ms)}, nil
+	case n < 1e14:
+		return instant{at: n}, nil
+	case n < 1e17:
+		return instant{at: n / 1e3}, nil
+	}
+	return instant{at: n / 1e6}, nil
+}
+
+// locate finds when the zone's clocks showed a time, which was parsed as UTC unless it is zoned.
+func (r *timeReader) locate(cell string, t time.Time, zoned bool, name string) (instant, error) {
+	clock := t.UnixMilli()
+	switch {
+	case zoned || name == "UTC" || name == "GMT" || r.zone == time.UTC && name == "":
+		return instant{at: clock}, nil
+	case name == "" && r.steadyFrom <= clock && clock < r.steadyTo:
+		return instant{at: clock - r.offset}, nil
+	}
+	const day = 24 * time.Hour
+	var found []int64
+	for _, near := range []time.Time{t.Add(-day), t.Add(day)} {
+		_, offset := near.In(r.zone).Zone()
+		at := t.Add(-time.Duration(offset) * time.Second)
+		if called, actual := at.In(r.zone).Zone(); actual == offset && (name == "" || name == called) {
+			found = append(found, at.UnixMilli())
+		}
+	}
+	switch {
+	case len(found) == 0 && name != "":
+		return instant{}, fmt.Errorf("time %.40q names its zone as %s, and such names mean different zones in different countries: give the place with --timezone, such as America/New_York", cell, name)
+	case len(found) == 0:
+		return instant{}, fmt.Errorf("clocks in %s skipped the time %.40q when they were put forward: check --timezone", r.zone, cell)
+	case len(found) == 1:
+		return instant{at: found[0]}, nil
+	case found[0] != found[1]:
+		return instant{found[0], found[1]}, nil
+	}
+	const hour = 3_600_000
+	r.steadyFrom, r.steadyTo, r.offset = clock-6*hour, clock+6*hour, clock-found[0]
+	return instant{at: found[0]}, nil
+}

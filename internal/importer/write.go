@@ -1,0 +1,175 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	// chunkRows is how many of a machine's rows are placed at a time.
+	chunkRows = 1 << 18
+	// A write is sent once it has this many readings, or this many facts.
+	writeReadings = 1 << 17
+	writeFacts    = 1 << 14
+)
+
+// check places every row without writing, to find those that the archive could not take.
+func (j *job) check(ctx context.Context) error {
+	err := j.stage(ctx, "checking", func(ctx context.Context, s *source, advance func(int64)) error {
+		s.nothingNew = true
+		return j.chunks(ctx, s, advance, func(c *chunk) error {
+			view := &client.SourceReadings{}
+			if s.stream != nil {
+				var err error
+				if view, err = j.fetch(ctx, s, c); err != nil {
+					return err
+				}
+			}
+			// The declaration will turn all that lies before the start into a tail.
+			view.Tails = append([]client.Tail{{To: min(s.start, s.end)}}, view.Tails...)
+			if facts := j.placeChunk(s, c, view); len(facts.Runs)+len(facts.Marks) > 0 {
+				s.nothingNew = false
+			}
+			return nil
+		})
+	})
+	if err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
+		return err
+	}
+	return j.complain(func(s *source) *complaints { return &s.misfits }, "rows do not fit what the archive holds",
+		"what is saved never changes: load these under another machine or metric, or leave them out with --on-conflict first or skip")
+}
+
+// write places every row again, and sends the facts.
+func (j *job) write(ctx context.Context) error {
+	advance := j.Progress("writing", j.rows.total)
+	return j.inParallel(ctx, func(ctx context.Context, queue <-chan *source) error {
+		out := &sender{archive: j.archive}
+		for s := range queue {
+			if s.nothingNew {
+				continue
+			}
+			s.saved, s.known, s.silences, s.misfits = 0, 0, 0, complaints{}
+			err := j.chunks(ctx, s, advance, func(c *chunk) error {
+				view := &client.SourceReadings{Report: client.Report{Tails: []client.Tail{{From: s.start}}}}
+				if s.stream != nil || c.before != noRow {
+					err := out.flush(ctx)
+					if err == nil {
+						view, err = j.fetch(ctx, s, c)
+					}
+					if err != nil {
+						return err
+					}
+				}
+				return out.add(ctx, j.placeChunk(s, c, view))
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return out.flush(ctx)
+	})
+}
+
+// noRow stands for the time of a row that does not exist.
+const noRow = -1
+
+// chunk is consecutive rows of a source, each in a slot of its own.
+type chunk struct {
+	rows []row
+	// before is the time of the row before the first.
+	before int64
+}
+
+func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit func(*chunk) error) error {
+	c := chunk{rows: make([]row, 0, min(s.count, chunkRows)), before: noRow}
+	free := int64(0)
+	_, err := j.distinct(ctx, s, advance, func(r row) error {
+		switch {
+		case r.time >= s.end:
+			j.misfit(s, r, func() string { return "the machine was retired at " + formatTime(s.end) })
+			return nil
+		case r.time < free:
+			j.misfit(s, r, func() string {
+				return fmt.Sprintf("it shares a slot of %v, the declared period, with %s (a source's first import can declare a finer one with --resolution)",
+					client.Duration(s.period), j.place(c.rows[len(c.rows)-1]))
+			})
+			return nil
+		case len(c.rows) == chunkRows:
+			if err := visit(&c); err != nil {
+				return err
+			}
+			c.before, c.rows = c.rows[len(c.rows)-1].time, c.rows[:0]
+		}
+		c.rows = append(c.rows, r)
+		free = model.Floor(r.time, s.period) + s.period
+		return nil
+	})
+	if err != nil || len(c.rows) == 0 {
+		return err
+	}
+	return visit(&c)
+}
+
+// fetch returns what the archive holds of a source in and around a chunk.
+func (j *job) fetch(ctx context.Context, s *source, c *chunk) (*client.SourceReadings, error) {
+	margin := neighbourhood*s.interval + s.period
+	held, err := j.archive.Readings(ctx, client.Selection{
+		Metric: j.Metric, Match: fmt.Sprintf("{machine=%q}", s.machine),
+		From: max(c.rows[0].time-margin, j.horizon), To: c.rows[len(c.rows)-1].time + margin,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading what the archive holds of %s: %w", s.machine, err)
+	}
+	if len(held.Sources) != 1 {
+		return nil, fmt.Errorf("the archive answered with %d sources for machine %s", len(held.Sources), s.machine)
+	}
+	return &held.Sources[0], nil
+}
+
+// sender gathers facts into writes of a good size.
+type sender struct {
+	archive  *client.Client
+	write    client.Write
+	readings int
+}
+
+func (s *sender) add(ctx context.Context, facts *client.Write) error {
+	// Marks go first, so that what an interrupted import lacks is a gap that the next one fills.
+	for _, mark := range facts.Marks {
+		s.write.Marks = append(s.write.Marks, mark)
+		if err := s.flushIfFull(ctx); err != nil {
+			return err
+		}
+	}
+	for _, run := range facts.Runs {
+		s.write.Runs = append(s.write.Runs, run)
+		s.readings += len(run.Values)
+		if err := s.flushIfFull(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sender) flushIfFull(ctx context.Context) error {
+	if s.readings < writeReadings && len(s.write.Runs)+len(s.write.Marks) < writeFacts {
+		return nil
+	}
+	return s.flush(ctx)
+}
+
+func (s *sender) flush(ctx context.Context) error {
+	if len(s.write.Runs)+len(s.write.Marks) == 0 {
+		return nil
+	}
+	result, err := s.archive.Write(ctx, &s.write)
+	s.write, s.readings = client.Write{}, 0
+	if err != nil {
+		return err
+	}
+	return result.Err()
+}

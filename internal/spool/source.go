@@ -1,0 +1,88 @@
+package spool
+
+import (
+	"math"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// Source is the numbering of one metric of one machine.
+type Source struct {
+	client.Counter
+	// Broken is set while the source has no numbering that can be trusted. Whoever takes its
+	// readings must then call [Tx.Restart] before the next one.
+	Broken bool
+	// Memo is kept for the caller, who replaces it and never changes it in place.
+	Memo []byte
+	// Start is when the archive says that the source began; zero until it has been asked.
+	Start int64
+
+	id uint64
+	// first is the epoch with which the spool began to number the source.
+	first int64
+	// claims are the pauses that the archive has not confirmed yet, oldest first. The readings
+	// after one are held back.
+	claims []anchor
+	// shifts are the claims that the archive refused, oldest first. The readings after one are
+	// sent in an epoch that begins there.
+	shifts []anchor
+	// retry is the earliest time at which to try again what the archive turned down.
+	retry time.Time
+}
+
+// anchor says that an epoch took seq readings before a slot boundary.
+type anchor struct{ epoch, seq, through int64 }
+
+// maxClaims bounds the claims of a source that keeps restarting without a link.
+const maxClaims = 64
+
+// entry is a reading, or a mark through its time if its value is NaN.
+type entry struct {
+	source           uint64
+	epoch, seq, time int64
+	value            float64
+	// rescued is set on a reading that was refused under its first number, and has a new one.
+	rescued bool
+}
+
+func (e entry) isMark() bool { return math.IsNaN(e.value) }
+
+// follows tells whether the entry's number counts on from an anchor.
+func (e entry) follows(a anchor) bool {
+	return !e.rescued && e.epoch == a.epoch && (e.time > a.through || e.time == a.through && !e.isMark())
+}
+
+// held tells whether an entry must wait for a declaration or a proof.
+func (s *Source) held(e entry) bool {
+	if s.Start == 0 {
+		return true
+	}
+	for _, claim := range s.claims {
+		if e.follows(claim) {
+			return true
+		}
+	}
+	return false
+}
+
+// due tells whether it is time to try again what the archive turned down.
+func (s *Source) due() bool { return time.Now().After(s.retry) }
+
+// shifted returns an entry with the numbers under which the archive knows it.
+func (s *Source) shifted(e entry) entry {
+	for i := len(s.shifts) - 1; i >= 0; i-- {
+		if shift := s.shifts[i]; e.follows(shift) {
+			e.epoch, e.seq = shift.through, e.seq-shift.seq
+			break
+		}
+	}
+	return e
+}
+
+// mark returns the mark that an entry stands for.
+func (s *Source) mark(e entry) client.Mark {
+	e = s.shifted(e)
+	// The entry may have been made before the archive told of a different period.
+	return client.Mark{Machine: s.Machine, Metric: s.Metric, Epoch: e.epoch, Seq: e.seq, Through: s.Tick(e.time)}
+}
