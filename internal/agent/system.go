@@ -18,7 +18,7 @@ import (
 // The metrics that an agent publishes.
 const (
 	FreeCPUs    = "free_cpus"
-	FreeDisk    = "free_disk"
+	DiskFree    = "disk_free"
 	Load        = "load"
 	RunningJobs = "running_jobs"
 	QueueLength = "queue_length"
@@ -49,12 +49,12 @@ func System(ctx context.Context, path string, period time.Duration) ([]Collector
 		{FreeCPUs, upTo(new(client.Float(cpus))), func(ctx context.Context) (float64, error) {
 			return idleCPUs(ctx, cpus, min(time.Second, period/4))
 		}},
-		{FreeDisk, upTo(new(client.Float(math.Ceil(float64(space.Total) / 1e9)))), func(ctx context.Context) (float64, error) {
+		{DiskFree, upTo(new(client.Float(space.Total))), func(ctx context.Context) (float64, error) {
 			space, err := disk.UsageWithContext(ctx, path)
 			if err != nil {
 				return 0, err
 			}
-			return hundredths(float64(space.Free) / 1e9), nil
+			return float64(space.Free), nil
 		}},
 		{Load, upTo(nil), func(ctx context.Context) (float64, error) {
 			average, err := load.AvgWithContext(ctx)

@@ -19,6 +19,9 @@ type root struct {
 	// Running an archive.
 
 	// Feeding it.
+	Agent  agentCmd  `cmd:"" help:"Publish this machine's readings, through a spool on disk."`
+	Relay  relayCmd  `cmd:"" help:"Take Prometheus remote write at a site, and pass it on."`
+	Import importCmd `cmd:"" help:"Load history from CSV files."`
 
 	// Testing it.
 	Sim   simCmd   `cmd:"" help:"Feed an archive from a simulated federation, and verify its answers."`

@@ -8,7 +8,6 @@ import (
 	"os"
 	"strings"
 	"time"
-	"unicode/utf8"
 )
 
 // futureSlack is how far ahead of its clock the archive takes a reading.
@@ -95,9 +94,6 @@ func (f *fileReader) add(c cells) error {
 		c.machine = f.Machine
 	}
 	if f.current == nil || f.current.machine != c.machine {
-		if c.machine == "" || !utf8.ValidString(c.machine) {
-			return fmt.Errorf("machine name %.40q is empty or not UTF-8: correct it, or save the file as UTF-8", c.machine)
-		}
 		if f.current, err = f.rows.seriesOf(c.machine); err != nil {
 			return err
 		}

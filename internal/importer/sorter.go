@@ -11,6 +11,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
 // row is one line of a file. Its value is NaN if the line has none.
@@ -69,6 +71,9 @@ func newSorter(limit int) *sorter { return &sorter{byName: map[string]*series{},
 func (s *sorter) seriesOf(machine string) (*series, error) {
 	found := s.byName[machine]
 	if found == nil {
+		if err := inventory.CheckName("machine", machine); err != nil {
+			return nil, err
+		}
 		if len(s.series) == maxMachines {
 			return nil, fmt.Errorf("there are more than %d machines: check --machine-column, or split the import", maxMachines)
 		}

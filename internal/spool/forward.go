@@ -43,8 +43,6 @@ type queue struct{ *Spool }
 
 // Take implements [client.Queue].
 func (q queue) Take(ctx context.Context, lane client.Lane) (client.Batch, error) {
-	retry := time.NewTicker(retryAfter)
-	defer retry.Stop()
 	for {
 		q.mu.Lock()
 		l, err := q.lend(lane)
@@ -64,10 +62,7 @@ func (q queue) Take(ctx context.Context, lane client.Lane) (client.Batch, error)
 		case <-ctx.Done():
 			return client.Batch{}, ctx.Err()
 		case <-changed:
-		case <-retry.C:
-			q.mu.Lock()
-			q.sweptTo = 0
-			q.mu.Unlock()
+		case <-time.After(retryAfter):
 		}
 	}
 }
@@ -123,6 +118,9 @@ func (s *Spool) lend(lane client.Lane) (*loan, error) {
 				s.wake()
 			}
 			return nil
+		}
+		if found, _ := c.Seek(key(s.sweptTo)); (found == nil || binary.BigEndian.Uint64(found) >= s.liveFrom) && time.Since(s.sweptAt) >= retryAfter {
+			s.sweptTo, s.sweptAt = 0, time.Now()
 		}
 		for k, record := c.Seek(key(s.sweptTo)); k != nil && binary.BigEndian.Uint64(k) < s.liveFrom && read < backlogEntries; k, record = c.Next() {
 			id := binary.BigEndian.Uint64(k)

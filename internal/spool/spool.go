@@ -66,8 +66,9 @@ type Spool struct {
 	// unsettled holds the sources that are not declared yet, or have claims to prove.
 	unsettled map[*Source]bool
 	// Batches are keyed by a growing id. Those from liveFrom on belong to the live lane. The
-	// backlog lane sweeps over the others, and has got to sweptTo.
+	// backlog lane sweeps over the others, and has got to sweptTo in the sweep begun at sweptAt.
 	nextID, liveFrom, sweptTo uint64
+	sweptAt                   time.Time
 	lent                      map[uint64]bool
 
 	warnFull, warnRefused, warnLink rate.Sometimes

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/agent"
+	"github.com/lacuna-archive/lacuna/internal/spool"
+)
+
+type agentCmd struct {
+	Spooling
+	Machine        string          `help:"This machine's name (default: its host name)."`
+	Period         client.Duration `default:"30s" help:"Time between readings."`
+	Disk           string          `default:"/" placeholder:"DIR" help:"A folder on the file system whose free space is published (default: ${default})."`
+	RunningJobs    string          `placeholder:"COMMAND" help:"A bash command that prints the number of running jobs."`
+	MaxRunningJobs *float64        `placeholder:"N" help:"The most jobs that can run. Without it, holes have no upper bound."`
+	QueueLength    string          `placeholder:"COMMAND" help:"A bash command that prints the number of waiting jobs."`
+	MaxQueueLength *float64        `placeholder:"N" help:"The most jobs that can wait."`
+}
+
+func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
+	if c.Period < 100*client.Millisecond {
+		return errors.New("--period must be at least 100ms")
+	}
+	if c.Machine == "" {
+		if c.Machine, err = os.Hostname(); err != nil {
+			return fmt.Errorf("%w: name the machine with --machine", err)
+		}
+	}
+	collectors, err := agent.System(ctx, c.Disk, c.Period.Std())
+	if err != nil {
+		return err
+	}
+	if c.RunningJobs != "" {
+		collectors = append(collectors, agent.Command(agent.RunningJobs, c.RunningJobs, (*client.Float)(c.MaxRunningJobs)))
+	}
+	if c.QueueLength != "" {
+		collectors = append(collectors, agent.Command(agent.QueueLength, c.QueueLength, (*client.Float)(c.MaxQueueLength)))
+	}
+	limits := map[string]spool.Limits{}
+	var metrics []string
+	for _, collector := range collectors {
+		limits[collector.Metric], metrics = collector.Limits, append(metrics, collector.Metric)
+	}
+	if err := checkNames(c.Site, c.Machine, c.Label, limits); err != nil {
+		return err
+	}
+	log := slog.New(slog.NewTextHandler(console.Err, nil))
+	return c.spoolWhile(ctx, "agent", limits, log, func(ctx context.Context, readings *spool.Spool) error {
+		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)
+		(&agent.Agent{Machine: c.Machine, Period: c.Period, Collectors: collectors, Spool: readings, Log: log}).Run(ctx)
+		return nil
+	})
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+	_ "time/tzdata" // --timezone must work on a machine without a zone database
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/importer"
+	"github.com/lacuna-archive/lacuna/internal/spool"
+)
+
+type importCmd struct {
+	Connection
+	Files         []string        `arg:"" name:"file" help:"CSV files, plain or gzipped."`
+	Metric        string          `required:"" help:"The metric that the values belong to."`
+	Site          string          `required:"" help:"The site to which the machines belong."`
+	Machine       string          `xor:"machine" required:"" placeholder:"NAME" help:"The machine of every row."`
+	MachineColumn string          `xor:"machine" required:"" placeholder:"COLUMN" help:"The column that names each row's machine: its name, or its position from 1."`
+	TimeColumn    []string        `sep:"none" placeholder:"COLUMN" help:"The column of times, if there is doubt. Give it twice for a date and a time of day."`
+	ValueColumn   string          `placeholder:"COLUMN" help:"The column of values, if there is doubt."`
+	Min           *float64        `placeholder:"X" help:"The least possible value. Without it, holes have no lower bound."`
+	Max           *float64        `placeholder:"X" help:"The greatest possible value. Without it, holes have no upper bound."`
+	Period        client.Duration `placeholder:"DURATION" help:"The usual time between readings; a longer silence is unknown (default: the most common step)."`
+	Resolution    client.Duration `placeholder:"DURATION" help:"The least time between two readings, also in files still to come (default: half the period, or less if the rows need it)."`
+	Timezone      string          `default:"UTC" placeholder:"ZONE" help:"The zone of times that name none, such as Europe/London (default: ${default})."`
+	DateOrder     string          `enum:",dmy,mdy" default:"" placeholder:"dmy|mdy" help:"How to read 01/02/2024, if the file does not tell."`
+	Decimal       string          `enum:",point,comma" default:"" placeholder:"point|comma" help:"The decimal sign, if the file does not tell."`
+	OnConflict    string          `enum:"stop,first,last,skip" default:"stop" help:"Given two values for one time: stop before writing, keep the first, keep the last, or skip both and leave a gap."`
+}
+
+func (c *importCmd) Run(ctx context.Context, console *Console) error {
+	zone, err := time.LoadLocation(c.Timezone)
+	if err != nil {
+		return fmt.Errorf("--timezone: %w: give a name such as UTC, Local or America/New_York", err)
+	}
+	if len(c.TimeColumn) > 2 {
+		return errors.New("--time-column may be given twice at most: for a date and a time of day")
+	}
+	limits := spool.Limits{Min: (*client.Float)(c.Min), Max: (*client.Float)(c.Max)}
+	if err := checkNames(c.Site, cmp.Or(c.Machine, "any"), nil, map[string]spool.Limits{c.Metric: limits}); err != nil {
+		return err
+	}
+	archive, err := c.Client()
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	bar := &stageBar{out: console.Err}
+	summary, err := importer.Import(ctx, archive, importer.Options{
+		Files: c.Files, Metric: c.Metric, Site: c.Site, Machine: c.Machine,
+		MachineColumn: c.MachineColumn, TimeColumns: c.TimeColumn, ValueColumn: c.ValueColumn,
+		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution,
+		Zone: zone, DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
+	})
+	bar.end()
+	if err == nil {
+		c.report(console.Out, summary)
+	}
+	return err
+}
+
+func (c *importCmd) report(out io.Writer, s *importer.Summary) {
+	utc := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+	fmt.Fprintf(out, "%s at %s, from %s to %s\n", printable(c.Metric), printable(c.Site), utc(s.From), utc(s.To))
+	line := func(n int64, what string) { fmt.Fprintf(out, "%14s  %s\n", humanize.Comma(n), what) }
+	intervals := slices.SortedFunc(maps.Keys(s.Intervals), func(a, b client.Duration) int {
+		return cmp.Or(s.Intervals[b]-s.Intervals[a], cmp.Compare(a, b))
+	})
+	for _, interval := range intervals {
+		line(int64(s.Intervals[interval]), fmt.Sprintf("machines that usually report every %v", interval))
+	}
+	line(s.Saved, "readings saved")
+	for _, figure := range []struct {
+		n    int64
+		what string
+	}{
+		{s.Known, "readings that the archive held already"},
+		{s.Empty, "times without a value, which are gaps"},
+		{s.Silences, "silences, which are unknown"},
+		{s.Repeats, "repeated rows, counted once"},
+		{s.Conflicts, "times with several values, settled by --on-conflict " + c.OnConflict},
+		{s.LeftOut, "rows left out, because they do not fit what the archive holds"},
+		{s.Expired, "rows left out, because they are older than the archive keeps"},
+		{s.BeyondLimits, "values beyond --min or --max, which no longer bound their sources"},
+		{s.Notes, "lines of words or totals, passed over"},
+	} {
+		if figure.n > 0 {
+			line(figure.n, figure.what)
+		}
+	}
+}
+
+// stageBar shows the progress of one stage after another, on a terminal.
+type stageBar struct {
+	out io.Writer
+	bar *progressbar.ProgressBar
+}
+
+func (s *stageBar) begin(stage string, size int64) func(int64) {
+	s.end()
+	if file, ok := s.out.(*os.File); !ok || !term.IsTerminal(int(file.Fd())) {
+		return func(int64) {}
+	}
+	bar := progressbar.NewOptions64(cmp.Or(size, -1), progressbar.OptionSetWriter(s.out),
+		progressbar.OptionSetDescription(stage), progressbar.OptionThrottle(time.Second/10), progressbar.OptionClearOnFinish())
+	s.bar = bar
+	// A bar that cannot be drawn is no reason to stop.
+	return func(done int64) { _ = bar.Add64(done) }
+}
+
+func (s *stageBar) end() {
+	if s.bar != nil {
+		_ = s.bar.Finish()
+	}
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/spool"
+)
+
+// Spooling holds the flags that the agent and the relay share.
+type Spooling struct {
+	Connection
+	Site      string            `required:"" help:"The site to which the machines belong."`
+	Label     map[string]string `placeholder:"NAME=VALUE" help:"A label for each machine that is declared. May be repeated."`
+	Spool     string            `type:"path" placeholder:"DIR" help:"Folder for unsent readings (default: under $STATE_DIRECTORY, or else ~/.local/state/lacuna)."`
+	SpoolSize string            `default:"1GiB" help:"The most to keep unsent. Beyond it, the oldest readings become a gap."`
+}
+
+// checkNames refuses at once what the archive would refuse to declare.
+func checkNames(site, machine string, labels map[string]string, limits map[string]spool.Limits) error {
+	streams := map[string]client.Stream{}
+	for metric, l := range limits {
+		streams[metric] = client.Stream{Period: client.Second, Min: l.Min, Max: l.Max}
+	}
+	return inventory.Validate(&client.Declaration{Machines: []client.Machine{{Name: machine, Site: site, Labels: labels, Streams: streams}}})
+}
+
+// spoolWhile opens the spool, and forwards what produce puts into it until either of them ends.
+func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[string]spool.Limits, log *slog.Logger,
+	produce func(context.Context, *spool.Spool) error) error {
+	size, err := humanize.ParseBytes(f.SpoolSize)
+	if err != nil || size < 1024 || size > math.MaxInt64 {
+		return fmt.Errorf("--spool-size %q: give a size of at least 1KiB, such as 100MiB or 2GB", f.SpoolSize)
+	}
+	dir, err := f.folder(role)
+	if err != nil {
+		return err
+	}
+	archive, err := f.Client()
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	readings, err := spool.Open(spool.Config{Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, Log: log})
+	if err != nil {
+		return err
+	}
+	defer readings.Close()
+	waiting, _ := readings.Status()
+	log.Info("opened the spool", "folder", dir, "unsent", humanize.IBytes(uint64(waiting)))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return readings.Forward(ctx, archive) })
+	group.Go(func() error { return produce(ctx, readings) })
+	return group.Wait()
+}
+
+func (f *Spooling) folder(role string) (string, error) {
+	if f.Spool != "" {
+		return f.Spool, nil
+	}
+	if dir := os.Getenv("STATE_DIRECTORY"); dir != "" {
+		return filepath.Join(dir, role), nil
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("%w: name a folder with --spool", err)
+	}
+	return filepath.Join(home, ".local", "state", "lacuna", role), nil
+}
