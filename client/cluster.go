@@ -15,6 +15,8 @@ type Node struct {
 	Zone  string `json:"zone,omitempty"`
 	// Reason says what a node that is not ready waits for.
 	Reason string `json:"reason,omitempty"`
+	// Bytes is the size of the node's shards on disk.
+	Bytes int64 `json:"bytes,omitempty"`
 }
 
 // Shard is a share of the machines, kept by three nodes.
@@ -24,4 +26,14 @@ type Shard struct {
 	Replicas []string `json:"replicas"`
 	// Short names the replicas that do not serve the shard at the moment.
 	Short []string `json:"short,omitempty"`
+	// Move is set while a replica is being moved to another node.
+	Move *Move `json:"move,omitempty"`
+}
+
+// Move is the copying of a shard to a node that will then take over one replica.
+type Move struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+	// Progress runs from 0 to 1.
+	Progress float64 `json:"progress"`
 }
