@@ -100,7 +100,7 @@ func (t *Timeline) fill(h Hole, f *Fact, added func(Fact, Span)) {
 	t.replace(h, left)
 	changed := h.Span()
 	if h.IsTail() {
-		changed = Span{max(h.From, k.Epoch), k.To}
+		changed = Span{max(h.From, k.Epoch), max(k.To, k.Epoch+1)}
 	}
 	added(*f, changed)
 }

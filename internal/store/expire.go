@@ -31,6 +31,9 @@ func (s *Shard) Expire(horizon int64) error {
 		// A reading's slot reaches past the horizon. Without the reading, that slot would be a gap.
 		old = old[:slices.IndexFunc(old, func(p *part) bool { return p.day == old[len(old)-1].day })]
 	}
+	if horizon > s.savedHorizon {
+		return s.commit(change{})
+	}
 	return nil
 }
 

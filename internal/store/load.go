@@ -50,7 +50,7 @@ func (s *Shard) load() error {
 // openParts opens every part that it can, and returns what was wrong with the others.
 func (s *Shard) openParts() error {
 	m, err := s.readManifest()
-	s.horizon = m.horizon
+	s.horizon, s.savedHorizon = m.horizon, m.horizon
 	for _, name := range m.parts {
 		s.serial = max(s.serial, name.serial)
 		p, failure := openPart(s.fs, s.dir, name)

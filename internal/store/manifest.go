@@ -139,15 +139,16 @@ func (s *Shard) commit(c change) error {
 	if c.reindex {
 		index, err = buildIndex(parts)
 	}
+	horizon := s.keptFrom()
 	if err == nil {
-		err = vfs.WriteFile(s.fs, s.manifestPath(), manifestOf(s.keptFrom(), parts).encode())
+		err = vfs.WriteFile(s.fs, s.manifestPath(), manifestOf(horizon, parts).encode())
 	}
 	if err != nil {
 		release(added) // the files stay, because the new manifest may yet prove durable
 		return s.note(err)
 	}
 	s.mu.Lock()
-	s.parts = parts
+	s.parts, s.savedHorizon = parts, horizon
 	if c.reindex {
 		s.adopt(index)
 	}

@@ -32,8 +32,9 @@ type Shard struct {
 	fs  vfs.FS
 	dir string
 
-	work   sync.Mutex // held while the set of files changes; taken before mu
-	serial uint64     // of the newest file
+	work         sync.Mutex // held while the set of files changes; taken before mu
+	serial       uint64     // of the newest file
+	savedHorizon int64
 
 	mu        sync.RWMutex
 	sources   map[model.SourceID]*source

@@ -1,0 +1,386 @@
+package store_test
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	origin = 20_000 * model.Day
+	days   = 4
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// unsynced is the real file system without the waits.
+type unsynced struct{ vfs.FS }
+
+type unsyncedFile struct{ vfs.File }
+
+func (unsynced) SyncDir(string) error { return nil }
+func (unsyncedFile) Sync() error      { return nil }
+
+func (u unsynced) Create(name string) (vfs.File, error) {
+	f, err := u.FS.Create(name)
+	return unsyncedFile{f}, err
+}
+
+// replica is a shard, with every fact that it was given.
+type replica struct {
+	*store.Shard
+	t     testing.TB
+	dir   string
+	facts []model.Fact
+}
+
+func newReplica(t testing.TB) *replica {
+	r := &replica{t: t, dir: t.TempDir()}
+	r.open()
+	t.Cleanup(func() { r.Close() })
+	return r
+}
+
+func (r *replica) open() {
+	var err error
+	r.Shard, err = store.Open(unsynced{vfs.OS}, r.dir)
+	must(r.t, err)
+}
+
+// feed applies facts, with flushes, merges and restarts at random moments.
+func (r *replica) feed(rng *rand.Rand, facts []model.Fact) {
+	for _, f := range facts {
+		_, err := r.Check(&f)
+		must(r.t, err)
+		r.Apply([]model.Fact{f})
+		r.facts = append(r.facts, f)
+		switch rng.IntN(len(facts)/3 + 3) {
+		case 0:
+			must(r.t, r.Flush())
+		case 1:
+			_, err := r.Compact(1 + rng.Int64N(2*model.Hour))
+			must(r.t, err)
+		case 2:
+			must(r.t, r.Flush())
+			r.Close()
+			r.open()
+		}
+	}
+}
+
+func (r *replica) pull(from *replica) (bytes int) {
+	p := r.NewPull()
+	for request := p.Request(); request != nil; request = p.Request() {
+		reply, err := from.Give(request)
+		must(r.t, err)
+		facts, err := p.Take(reply)
+		must(r.t, err)
+		r.Apply(facts)
+		bytes += len(request) + len(reply)
+	}
+	r.facts = append(r.facts, from.facts...)
+	return bytes
+}
+
+func histories(rng *rand.Rand, sources int) (facts []model.Fact) {
+	for i := range sources {
+		period := []int64{30_000, 83_000, 600_000, 7 * model.Hour}[rng.IntN(4)]
+		id := model.NewSourceID(uint32(i%2), uint32(i))
+		facts = append(facts, facttest.History(rng, id, period, model.Ceil(origin, period), int(days*model.Day/period), 1+int(rng.Int64N(model.Day/period)))...)
+	}
+	return facts
+}
+
+// verify compares every source, from a time on, with the slow twin.
+func (r *replica) verify(rng *rand.Rand, from int64) {
+	r.t.Helper()
+	bySource := map[model.SourceID][]model.Fact{}
+	for _, f := range r.facts {
+		bySource[f.Source] = append(bySource[f.Source], f)
+	}
+	ids, span := r.Sources(), model.Span{From: from, To: origin + (days+1)*model.Day}
+	if len(ids) != len(bySource) {
+		r.t.Fatalf("%d sources, want %d", len(ids), len(bySource))
+	}
+	reader, err := r.Read(ids, span)
+	must(r.t, err)
+	defer reader.Close()
+	for i, id := range ids {
+		facts := bySource[id]
+		life := model.Span{From: model.Ceil(origin, facts[0].Period), To: model.Forever}
+		holes, _ := facttest.Holes(facts, facts[0].Period, life)
+		holes = slices.DeleteFunc(holes, func(h model.Hole) bool { return h.To <= from })
+		if got := reader.Timeline(i).Holes(nil, life, span); !slices.Equal(got, holes) {
+			r.t.Fatalf("source %d: holes\n%v, want\n%v", id, got, holes)
+		}
+		runs, err := reader.Runs(i, span)
+		must(r.t, err)
+		readings := facttest.Readings(facts, span)
+		if !slices.Equal(facttest.Readings(runs, span), readings) {
+			r.t.Fatalf("source %d: the readings differ", id)
+		}
+		for stat := codec.Count; stat <= codec.Last; stat++ {
+			grid := model.Grid{From: from + rng.Int64N(model.Day), Step: 20_000<<rng.IntN(15) + rng.Int64N(999)}
+			grid.To = min(span.To, grid.From+1+rng.Int64N(days*model.Day))
+			var got codec.Buckets
+			must(r.t, reader.Fold(i, grid.Edges(), stat, &got))
+			r.verifyBuckets(&got, grid, readings)
+		}
+	}
+}
+
+func (r *replica) verifyBuckets(got *codec.Buckets, grid model.Grid, readings []facttest.Reading) {
+	values := make([][]float64, grid.Len())
+	last := make([]int64, grid.Len())
+	for _, x := range readings {
+		if x.Time >= grid.From && x.Time < grid.To {
+			b := grid.Index(x.Time)
+			values[b], last[b] = append(values[b], math.Float64frombits(x.Bits)), x.Time
+		}
+	}
+	for b, v := range values {
+		if got.Count[b] != int64(len(v)) {
+			r.t.Fatalf("bucket %d of %v counts %d, want %d", b, grid, got.Count[b], len(v))
+		}
+		if len(v) == 0 || got.Stat == codec.Count {
+			continue
+		}
+		var sum, slack float64
+		for _, x := range v {
+			sum, slack = sum+x, slack+1e-12*math.Abs(x)
+		}
+		want := [...]float64{codec.Sum: sum, codec.Min: slices.Min(v), codec.Max: slices.Max(v), codec.Last: v[len(v)-1]}[got.Stat]
+		if got.Stat != codec.Sum {
+			slack = 0
+		}
+		if !(math.Abs(got.Value[b]-want) <= slack) || got.Stat == codec.Last && got.Time[b] != last[b] {
+			r.t.Fatalf("statistic %d in bucket %d of %v is %v, want %v", got.Stat, b, grid, got.Value[b], want)
+		}
+	}
+}
+
+func eachSeed(t *testing.T, n uint64, test func(*testing.T, *rand.Rand)) {
+	for seed := range n {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			test(t, rand.New(rand.NewPCG(seed, 9)))
+		})
+	}
+}
+
+func TestAnyOrderAndAnyFlushesGiveTheSameAnswers(t *testing.T) {
+	eachSeed(t, 40, func(t *testing.T, rng *rand.Rand) {
+		r := newReplica(t)
+		r.feed(rng, facttest.Scatter(rng, histories(rng, []int{6, 6, 6, 140}[rng.IntN(4)])))
+		r.verify(rng, origin)
+	})
+}
+
+func TestLiveReadingsJoinInTheHead(t *testing.T) {
+	eachSeed(t, 10, func(t *testing.T, rng *rand.Rand) {
+		var single []model.Fact
+		for _, f := range histories(rng, 4) {
+			for i := 0; i < f.Len(); i += 2 {
+				single = append(single, f.Slice(i, min(i+2, f.Len())))
+			}
+		}
+		r := newReplica(t)
+		r.feed(rng, single)
+		r.verify(rng, origin)
+	})
+}
+
+func TestAReadingThatDiffersFromAStoredOneConflicts(t *testing.T) {
+	r := newReplica(t)
+	run := model.Fact{Source: 1, Period: 1000, Step: 1000, Epoch: origin, Seq: 1, Time: origin, Values: []float64{1, 2, 3}}
+	r.Apply([]model.Fact{run})
+	must(t, r.Flush())
+	if news, err := r.Check(&run); news || err != nil {
+		t.Fatalf("a resend gave %v, %v", news, err)
+	}
+	run.Values = []float64{1, 2, 4}
+	var conflict *model.Conflict
+	if _, err := r.Check(&run); !errors.As(err, &conflict) {
+		t.Fatalf("another value gave %v", err)
+	}
+}
+
+func TestPullMakesTheUnion(t *testing.T) {
+	eachSeed(t, 30, func(t *testing.T, rng *rand.Rand) {
+		truth := histories(rng, 8)
+		a, b, empty := newReplica(t), newReplica(t), newReplica(t)
+		a.feed(rng, facttest.Scatter(rng, truth))
+		b.feed(rng, facttest.Scatter(rng, truth[:rng.IntN(len(truth))]))
+		b.pull(a)
+		a.pull(b)
+		empty.pull(a)
+		for _, r := range []*replica{a, b, empty} {
+			if r.verify(rng, origin); r.Digest() != a.Digest() {
+				t.Fatal("equal replicas have different digests")
+			}
+		}
+		if bytes := b.pull(a); bytes > 1000 {
+			t.Fatalf("a pull between equal replicas moved %d bytes", bytes)
+		}
+	})
+}
+
+func TestPullTakesManyPages(t *testing.T) {
+	a, b := newReplica(t), newReplica(t)
+	values := make([]float64, 1500)
+	for id := range model.SourceID(2500) {
+		f := model.Fact{Source: id, Period: 1000, Step: 1000, Epoch: origin, Seq: 1, Time: origin, Values: values}
+		a.Apply([]model.Fact{f})
+		b.Apply([]model.Fact{f.Slice(int(id%2), 2)})
+	}
+	if b.pull(a); b.Digest() != a.Digest() {
+		t.Fatal("the replicas still differ")
+	}
+}
+
+func TestExpiryChangesNothingThatIsKept(t *testing.T) {
+	eachSeed(t, 30, func(t *testing.T, rng *rand.Rand) {
+		r, fresh := newReplica(t), newReplica(t)
+		r.feed(rng, facttest.Scatter(rng, histories(rng, 8)))
+		must(t, r.Flush())
+		_, before := r.Usage()
+		for _, horizon := range []int64{origin + model.Day, origin + 3*model.Day} {
+			must(t, r.Expire(horizon))
+			r.Close()
+			r.open()
+			r.verify(rng, horizon)
+			fresh.pull(r)
+			fresh.verify(rng, horizon)
+			if _, err := fresh.Read(nil, model.Span{From: horizon - 1, To: horizon + 1}); !errors.Is(err, store.ErrExpired) {
+				t.Fatalf("a read before the horizon gave %v", err)
+			}
+		}
+		if _, after := r.Usage(); after >= before {
+			t.Fatalf("expiry left %d of %d bytes", after, before)
+		}
+	})
+}
+
+func TestDamageIsFoundNeverServedAndRepaired(t *testing.T) {
+	eachSeed(t, 60, func(t *testing.T, rng *rand.Rand) {
+		r, peer := newReplica(t), newReplica(t)
+		r.feed(rng, facttest.Scatter(rng, histories(rng, 5)))
+		must(t, r.Flush())
+		peer.pull(r)
+		paths, _ := filepath.Glob(filepath.Join(r.dir, "*"))
+		path := paths[rng.IntN(len(paths))]
+		content, err := os.ReadFile(path)
+		must(t, err)
+		switch at := rng.IntN(len(content)); rng.IntN(4) {
+		case 0:
+			must(t, os.Truncate(path, int64(at)))
+		case 1:
+			must(t, os.Remove(path))
+		default:
+			content[at] ^= 1 << rng.IntN(8)
+			must(t, os.WriteFile(path, content, 0o600))
+		}
+		if rng.IntN(2) == 0 {
+			r.Close()
+			r.open()
+		}
+		if err := readAll(r.Shard); err == nil {
+			r.verify(rng, origin)
+		} else if !errors.Is(err, store.ErrDamaged) {
+			t.Fatal(err)
+		}
+		if err := r.Scrub(func(int) error { return nil }); !errors.Is(err, store.ErrDamaged) || r.Damage() == nil {
+			t.Fatalf("the scrub gave %v", err)
+		}
+		must(t, r.Salvage())
+		r.pull(peer)
+		r.verify(rng, origin)
+		must(t, r.Scrub(func(int) error { return nil }))
+	})
+}
+
+func readAll(s *store.Shard) error {
+	ids := s.Sources()
+	r, err := s.Read(ids, model.Span{From: origin, To: model.Forever})
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	for i := range ids {
+		if _, err := r.Runs(i, model.Always); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestStampsChangeWhereverCountsDo(t *testing.T) {
+	eachSeed(t, 10, func(t *testing.T, rng *rand.Rand) {
+		const period = 700_000
+		r, start := newReplica(t), model.Ceil(origin, period)
+		type state struct {
+			stamp  uint64
+			stored int64
+			counts model.Counts
+		}
+		var hours [days * 24]state
+		kept := 0
+		for _, f := range facttest.Scatter(rng, facttest.History(rng, 1, period, start, days*model.Day/period, 9)) {
+			r.Apply([]model.Fact{f})
+			reader, err := r.Read([]model.SourceID{1}, model.Span{From: origin, To: origin + days*model.Day})
+			must(t, err)
+			for i, old := range hours {
+				hour := model.Span{From: origin + int64(i)*model.Hour, To: origin + int64(i+1)*model.Hour}
+				stored, _ := reader.Count(0, hour)
+				hours[i] = state{reader.Stamp(hour.From), stored, reader.Timeline(0).Counts(period, model.Span{From: start, To: model.Forever}, hour)}
+				if hours[i].stamp == old.stamp {
+					if kept++; hours[i] != old {
+						t.Fatalf("hour %d went from %+v to %+v", i, old, hours[i])
+					}
+				}
+			}
+			reader.Close()
+		}
+		if kept == 0 {
+			t.Fatal("every fact changed every stamp")
+		}
+	})
+}
+
+func FuzzPull(f *testing.F) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	giver := newReplica(f)
+	giver.feed(rng, facttest.Scatter(rng, histories(rng, 3)))
+	p := newReplica(f).NewPull()
+	for range 12 {
+		if request := p.Request(); request != nil {
+			reply, _ := giver.Give(request)
+			_, _ = p.Take(reply)
+			f.Add(request, reply)
+		}
+	}
+	f.Fuzz(func(t *testing.T, request, reply []byte) {
+		if _, _ = giver.Give(request); giver.Damage() != nil {
+			t.Fatal("a request made the giver call itself damaged")
+		}
+		p := newReplica(t).NewPull()
+		for i := 0; i < 3 && p.Request() != nil; i++ {
+			_, _ = p.Take(reply)
+		}
+	})
+}
