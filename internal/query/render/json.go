@@ -1,0 +1,158 @@
+package render
+
+import (
+	"encoding/json"
+	"strconv"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+func appendString(b []byte, s string) []byte {
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
+			return appendMarshaled(b, s)
+		}
+	}
+	return append(append(append(b, '"'), s...), '"')
+}
+
+// appendMarshaled is for the rare parts of an answer. They are made of strings, so it cannot fail.
+func appendMarshaled(b []byte, v any) []byte {
+	text, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return append(b, text...)
+}
+
+func appendInt(b []byte, before string, v int64) []byte {
+	b = append(b, before...)
+	if uint64(v) < 10 {
+		return append(b, byte('0'+v))
+	}
+	return strconv.AppendInt(b, v, 10)
+}
+
+func appendInts(b []byte, name string, column []int64) []byte {
+	b = append(b, name...)
+	b = append(b, '[')
+	for _, v := range column {
+		b = append(appendInt(b, "", v), ',')
+	}
+	return closeList(b)
+}
+
+// closeList ends a list in which every item was followed by a comma.
+func closeList(b []byte) []byte {
+	if last := len(b) - 1; b[last] == ',' {
+		b = b[:last]
+	}
+	return append(b, ']')
+}
+
+func appendCounts(b []byte, c *client.Counts) []byte {
+	b = appendInt(b, `,"stored":`, c.Stored)
+	b = appendInt(b, `,"missing":`, c.Missing)
+	b = appendInt(b, `,"at_least":`, c.AtLeast)
+	b = appendInt(b, `,"in_gaps":`, c.InGaps)
+	return appendInt(b, `,"in_tail":`, c.InTail)
+}
+
+func appendHead(b []byte, a *client.Answer) []byte {
+	b = appendString(append(b, `{"metric":`...), a.Metric)
+	b = appendInt(b, `,"from":`, a.From)
+	b = appendInt(b, `,"to":`, a.To)
+	b = appendString(append(b, `,"step":`...), a.Step.String())
+	b = appendString(append(b, `,"over":`...), a.Over)
+	b = appendString(append(b, `,"across":`...), a.Across)
+	b = appendInt(b, `,"inventory":`, int64(a.Inventory))
+	b = strconv.AppendBool(append(b, `,"complete":`...), a.Complete)
+	if len(a.Unavailable) == 0 {
+		b = appendCounts(b, &a.Counts)
+	} else {
+		b = appendMarshaled(append(b, `,"unavailable":`...), a.Unavailable)
+	}
+	b = appendInt(b, `,"source_count":`, a.SourceCount)
+	b = strconv.AppendBool(append(b, `,"holes_listed":`...), a.HolesListed)
+	return append(b, `,"series":[`...)
+}
+
+func (w *SeriesWriter) appendJSON(b []byte, by []string, member *inventory.Machine) []byte {
+	b = append(b, `{"labels":{`...)
+	for i, name := range by {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendString(append(appendString(b, name), ':'), member.Label(name))
+	}
+	s := &w.series
+	b = append(b, `},"observed":[`...)
+	w.ends = append(w.ends[:0], len(b)-1)
+	for _, v := range s.Observed {
+		b = client.AppendFloat(b, v)
+		w.ends = append(w.ends, len(b))
+		b = append(b, ',')
+	}
+	b = w.appendBounds(closeList(b), `,"lower":[`, s.Lower)
+	b = w.appendBounds(b, `,"upper":[`, s.Upper)
+	b = appendInts(b, `,"stored":`, s.Stored)
+	b = appendInts(b, `,"missing":`, s.Missing)
+	b = appendInts(b, `,"in_tail":`, s.InTail)
+	return append(b, '}')
+}
+
+// appendBounds copies the text of the observed figure wherever a bound equals it, as in every
+// complete cell. Finding the digits of a float is the costliest step of writing an answer.
+func (w *SeriesWriter) appendBounds(b []byte, name string, column []float64) []byte {
+	b = append(b, name...)
+	for i, v := range column {
+		if v == w.series.Observed[i] {
+			b = append(b, b[w.ends[i]+1:w.ends[i+1]]...)
+		} else {
+			b = client.AppendFloat(b, v)
+		}
+		b = append(b, ',')
+	}
+	return closeList(b)
+}
+
+// appendReport leaves the object open for its holes.
+func appendReport(b []byte, r *client.Report) []byte {
+	b = appendString(append(b, `{"machine":`...), r.Machine)
+	b = appendCounts(b, &r.Counts)
+	b = appendInt(b, `,"gap_count":`, r.GapCount)
+	b = appendInt(b, `,"tail_count":`, r.TailCount)
+	if r.LimitsBroken {
+		b = append(b, `,"limits_broken":true`...)
+	}
+	return b
+}
+
+func appendHoles(b []byte, r *client.Report) []byte {
+	b = append(b, `,"gaps":[`...)
+	var epoch []byte // its text, which is nearly always that of the gap before
+	for i := range r.Gaps {
+		g := &r.Gaps[i]
+		if start := len(b); i == 0 || g.Epoch != r.Gaps[i-1].Epoch {
+			b = appendInt(b, `{"epoch":`, g.Epoch)
+			epoch = b[start:]
+		} else {
+			b = append(b, epoch...)
+		}
+		b = appendInt(b, `,"first":`, g.First)
+		b = appendInt(b, `,"last":`, g.Last)
+		b = appendInt(b, `,"from":`, g.From)
+		b = appendInt(b, `,"to":`, g.To)
+		b = append(b, "},"...)
+	}
+	b = append(closeList(b), `,"tails":[`...)
+	for _, t := range r.Tails {
+		b = appendInt(b, `{"from":`, t.From)
+		if t.To != 0 {
+			b = appendInt(b, `,"to":`, t.To)
+		}
+		b = append(b, "},"...)
+	}
+	return closeList(b)
+}

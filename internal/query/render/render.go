@@ -1,0 +1,121 @@
+// Package render writes the pieces of answers, in JSON or in the binary encoding. Each series and
+// each report is a self-contained piece, so replicas can write them and the node that was asked has
+// only to put them in order.
+package render
+
+import (
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Format is an encoding of answers.
+type Format uint8
+
+// The formats.
+const (
+	JSON Format = iota
+	Binary
+)
+
+// Layout is the text that joins the pieces of an answer, after its head.
+type Layout struct {
+	Between       string // two series, or two reports
+	BeforeReports string
+	EndReport     string // after a report and its holes
+	End           string
+}
+
+// Layout returns how the format joins pieces.
+func (f Format) Layout() Layout {
+	if f == Binary {
+		return Layout{}
+	}
+	return Layout{Between: ",", BeforeReports: `],"sources":[`, EndReport: "}", End: "]}\n"}
+}
+
+// Head appends all that comes before the first series. It ignores a's series and reports.
+func (f Format) Head(b []byte, a *client.Answer, series, reports int) []byte {
+	if f == Binary {
+		return client.AppendAnswerHead(b, a, series, reports)
+	}
+	return appendHead(b, a)
+}
+
+// Report appends a report without its holes.
+func (f Format) Report(b []byte, r *client.Report) []byte {
+	if f == Binary {
+		return client.AppendReport(b, r)
+	}
+	return appendReport(b, r)
+}
+
+// Holes appends the lists of a report's holes.
+func (f Format) Holes(b []byte, r *client.Report) []byte {
+	if f == Binary {
+		return client.AppendHoles(b, r)
+	}
+	return appendHoles(b, r)
+}
+
+// SeriesWriter turns rows of cells into series. It reuses its memory, and its zero value is ready.
+type SeriesWriter struct {
+	series client.Series
+	ends   []int
+}
+
+// Append appends the series of the group to which a machine belongs.
+func (w *SeriesWriter) Append(b []byte, f Format, by []string, member *inventory.Machine, across model.Across, cells []model.Cell) []byte {
+	s, n := &w.series, len(cells)
+	s.Observed, s.Lower, s.Upper = resize(s.Observed, n), resize(s.Lower, n), resize(s.Upper, n)
+	s.Stored, s.Missing, s.InTail = resize(s.Stored, n), resize(s.Missing, n), resize(s.InTail, n)
+	for i := range cells {
+		c := &cells[i]
+		s.Observed[i], s.Lower[i], s.Upper[i] = across.Figures(c)
+		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
+	}
+	if f == JSON {
+		return w.appendJSON(b, by, member)
+	}
+	s.Labels = Labels(s.Labels, by, member)
+	return client.AppendSeries(b, s)
+}
+
+// Labels returns the labels of the group to which a machine belongs. It reuses labels, if not nil.
+func Labels(labels map[string]string, by []string, member *inventory.Machine) map[string]string {
+	if labels == nil {
+		labels = make(map[string]string, len(by))
+	}
+	clear(labels)
+	for _, name := range by {
+		labels[name] = member.Label(name)
+	}
+	return labels
+}
+
+func resize[S ~[]T, T any](s S, n int) S {
+	if cap(s) < n {
+		return make(S, n)
+	}
+	return s[:n]
+}
+
+// Counts joins the number of stored readings with what holes may hide.
+func Counts(stored int64, c model.Counts) client.Counts {
+	return client.Counts{Stored: stored, Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail}
+}
+
+// ListHoles replaces the gaps and tails of a report.
+func ListHoles(r *client.Report, holes []model.Hole) {
+	r.Gaps, r.Tails = r.Gaps[:0], r.Tails[:0]
+	for _, h := range holes {
+		switch {
+		case !h.IsTail():
+			r.Gaps = append(r.Gaps, client.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
+		case h.To == model.Forever:
+			r.Tails = append(r.Tails, client.Tail{From: h.From})
+		default:
+			r.Tails = append(r.Tails, client.Tail{From: h.From, To: h.To})
+		}
+	}
+}
