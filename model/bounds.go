@@ -31,6 +31,13 @@ type Bucket struct {
 	OpenEnd bool
 }
 
+// AddCounts adds what some holes may hide in the window.
+func (b *Bucket) AddCounts(c Counts) {
+	b.AtLeast += c.AtLeast
+	b.Missing += c.Missing()
+	b.InTail += c.InTail
+}
+
 // Certain reports whether the source surely took a reading in the window.
 func (b *Bucket) Certain() bool { return b.Stored+b.AtLeast > 0 }
 

@@ -1,6 +1,9 @@
 package sched
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
 
 // Budget bounds how much of something, such as memory, the queries in progress hold together.
 //
@@ -70,10 +73,14 @@ func (c *Claim) Grow(by int64) bool {
 	return fits || alone
 }
 
-// Release gives back all that the claim holds.
-func (c *Claim) Release() {
+// Shrink gives back part of the claim.
+func (c *Claim) Shrink(by int64) {
 	c.budget.mu.Lock()
 	defer c.budget.mu.Unlock()
 	c.record(-1)
-	c.amount = 0
+	c.amount = max(0, c.amount-by)
+	c.record(+1)
 }
+
+// Release gives back all that the claim holds.
+func (c *Claim) Release() { c.Shrink(math.MaxInt64) }

@@ -1,0 +1,104 @@
+// Package scan works out one replica's part of an answer from its own stores.
+//
+// The sources are cut into tasks of about a millisecond. A task reads one snapshot of its sources,
+// and makes their cells, reports and totals from it, so these always agree. Whoever finishes the
+// last task of a group writes that group out.
+package scan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// MaxListed is the most holes that an answer lists without being asked to.
+const MaxListed = 10_000
+
+// Question is a query, checked and with its defaults filled in, apart from its selection.
+type Question struct {
+	Grid
+	model.Reduction
+	By     []string
+	Detail string
+	Format render.Format
+}
+
+// Lists tells whether an answer that has so many holes lists them.
+func (q *Question) Lists(holes int64) bool {
+	return q.Detail == client.DetailHoles || q.Detail == client.DetailSources && holes <= MaxListed
+}
+
+// ByMachine tells whether each source is a group of its own.
+func (q *Question) ByMachine() bool { return slices.Contains(q.By, inventory.MachineLabel) }
+
+// BySliceAlone tells whether the sources of a slice are always in one group.
+func (q *Question) BySliceAlone() bool {
+	return len(q.By) == 0 || len(q.By) == 1 && q.By[0] == inventory.SiteLabel
+}
+
+// AppendKey appends bytes that are equal for two machines exactly if they are in one group.
+func (q *Question) AppendKey(key []byte, m *inventory.Machine) []byte {
+	for _, name := range q.By {
+		key = append(append(key, m.Label(name)...), 0xff) // a byte that UTF-8 never has
+	}
+	return key
+}
+
+// Grid is the buckets of a question. Bucket i begins at From + i·Step and lasts for Width, but ends
+// at To at the latest. Unless Width is Step, buckets overlap or leave time out.
+type Grid struct {
+	model.Span
+	Step, Width int64
+	Buckets     int
+}
+
+// tiles tells whether each time in the range lies in exactly one bucket.
+func (g *Grid) tiles() bool { return g.Width == g.Step && g.bucket(g.Buckets-1).To == g.To }
+
+func (g *Grid) bucket(i int) model.Span {
+	from := g.From + int64(i)*g.Step
+	return model.Span{From: from, To: min(from+g.Width, g.To)}
+}
+
+// firstAfter returns the first bucket that ends after t, which must be before To.
+func (g *Grid) firstAfter(t int64) int {
+	if t < g.From+g.Width {
+		return 0
+	}
+	return int((t-g.From-g.Width)/g.Step) + 1
+}
+
+// cut returns the grid of buckets i to j-1.
+func (g *Grid) cut(i, j int) Grid {
+	span := model.Span{From: g.bucket(i).From, To: g.bucket(j - 1).To}
+	return Grid{Span: span, Step: g.Step, Width: g.Width, Buckets: j - i}
+}
+
+// Rough processor times, by which work is cut into tasks, ordered and spread over nodes.
+const (
+	sourceCost  = 1000 * time.Nanosecond // its snapshot, totals and report
+	dayCost     = 150 * time.Nanosecond  // one source's block and holes
+	bucketCost  = 12 * time.Nanosecond
+	edgeCost    = 60 * time.Nanosecond  // a bucket's edge that no summary lines up with
+	valuesCost  = 500 * time.Nanosecond // reading one source's values for a day
+	renderCost  = 120 * time.Nanosecond // writing one cell
+	summaryCost = 10 * time.Nanosecond  // taking one cell from a summary
+)
+
+// Cost estimates the processor time for scanning one source.
+func (q *Question) Cost() time.Duration {
+	days, buckets := time.Duration((q.To-q.From)/model.Day+1), time.Duration(q.Buckets)
+	days = min(days, 400) // a longer range is mostly empty
+	cost := sourceCost + days*dayCost + buckets*bucketCost
+	if q.From%model.Hour != 0 || q.Step%model.Hour != 0 || q.Width%model.Hour != 0 {
+		cost += min(buckets+1, days*24)*edgeCost + min(buckets+1, days)*valuesCost
+	}
+	if q.ByMachine() {
+		cost += buckets * renderCost
+	}
+	return cost
+}

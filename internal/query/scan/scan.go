@@ -1,0 +1,269 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/part"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// CellSize is the memory that a cell takes.
+const CellSize = int64(unsafe.Sizeof(model.Cell{}))
+
+// stretch is the most buckets that a task folds at a time.
+const stretch = 8192
+
+// Why a scan may be refused.
+var (
+	ErrNoRoom   = errors.New("no room for the query")
+	ErrTooLarge = errors.New("the part is too large")
+)
+
+// Input is what a replica is to scan.
+type Input struct {
+	Inventory *inventory.Snapshot
+	// Shards is indexed by shard, and nil where the replica is not to answer.
+	Shards []Shard
+	// Selected is all that matches on those shards. Sole tells that nothing matches elsewhere.
+	Selected []inventory.Selected
+	Sole     bool
+
+	Asker string
+	// Memory grows by what the scan holds, and Work by its expected processor time.
+	Memory, Work *sched.Claim
+	// Prefix begins the result, which may have at most MaxBytes.
+	Prefix   []byte
+	MaxBytes int64
+}
+
+// Scanner scans for one node. It is safe for concurrent use.
+type Scanner struct {
+	scheduler *sched.Scheduler
+	summaries *summaries
+}
+
+// New returns a scanner that works on the given scheduler.
+func New(scheduler *sched.Scheduler) *Scanner {
+	return &Scanner{scheduler: scheduler, summaries: newSummaries()}
+}
+
+// scan is one question in progress.
+type scan struct {
+	*Question
+	*Input
+	summaries *summaries
+	tasks     []task
+	holes     atomic.Int64 // counted so far
+	bytes     atomic.Int64 // written so far
+}
+
+// worker is the memory of a running task.
+type worker struct {
+	folder
+	cells  []model.Cell
+	stamps []uint64
+	series render.SeriesWriter
+	report client.Report
+	out    []byte
+}
+
+var (
+	workers = sync.Pool{New: func() any { return new(worker) }}
+	buffers = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// maxWorkClaim is the most that one scan counts for, so that a vast one does not shut out others.
+const maxWorkClaim = 5 * time.Second
+
+// Scan returns the replica's part of the answer, encoded as package part says.
+func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
+	s := &scan{Question: q, Input: in, summaries: sc.summaries}
+	cost := s.divide(in)
+	if !in.Work.Grow(int64(min(cost, maxWorkClaim))) {
+		return nil, ErrNoRoom
+	}
+	written := make([]*[]byte, len(s.tasks))
+	err := sc.scheduler.Run(ctx, sched.Job{Client: in.Asker, Cost: cost, Tasks: len(s.tasks), Run: func(i int) error {
+		w := workers.Get().(*worker)
+		defer w.recycle()
+		w.out = w.out[:0]
+		if err := s.run(ctx, &s.tasks[i], w); err != nil {
+			return err
+		}
+		written[i] = buffers.Get().(*[]byte)
+		*written[i] = append((*written[i])[:0], w.out...)
+		return s.account(len(w.out))
+	}})
+	if err != nil {
+		return nil, err
+	}
+	pieces := append(make([][]byte, 0, 1+len(written)), in.Prefix)
+	for _, b := range written {
+		pieces = append(pieces, *b)
+	}
+	result := bytes.Join(pieces, nil)
+	for _, b := range written {
+		if cap(*b) <= maxPooled {
+			buffers.Put(b)
+		}
+	}
+	return result, nil
+}
+
+// maxPooled is the size of the largest buffer that is kept for later queries.
+const maxPooled = 4 << 20
+
+func (w *worker) recycle() {
+	if cap(w.out) <= maxPooled {
+		workers.Put(w)
+	}
+}
+
+// account claims the memory for written bytes, which are held twice in the end.
+func (s *scan) account(written int) error {
+	if s.bytes.Add(int64(written)) > s.MaxBytes {
+		return ErrTooLarge
+	}
+	if !s.Memory.Grow(2 * int64(written)) {
+		return ErrNoRoom
+	}
+	return nil
+}
+
+func (s *scan) run(ctx context.Context, t *task, w *worker) error {
+	if err := w.open(t.shard, t.sources, s.Span); err != nil {
+		return err
+	}
+	defer w.close()
+	w.count(s.Span)
+	var totals part.Totals
+	var err error
+	if t.summarized != nil {
+		totals.Stored, err = s.foldSummarized(t, w)
+	} else {
+		err = s.foldGroups(ctx, t, w)
+	}
+	if err != nil {
+		return err
+	}
+	for i := range w.sources {
+		totals.Counts.Add(w.sources[i].counts)
+	}
+	list := s.Lists(s.holes.Add(totals.Gaps + totals.Tails))
+	for i := range w.sources {
+		src := &w.sources[i]
+		reported := s.Detail != client.DetailSummary && (src.broken || src.counts.Missing() > 0)
+		if reported && t.summarized != nil || !s.tiles() {
+			if src.stored, err = w.reader.Count(src.index, s.Span); err != nil {
+				return err
+			}
+		}
+		if t.summarized == nil {
+			totals.Stored += src.stored
+		}
+		if reported {
+			s.writeReport(w, src, list)
+		}
+	}
+	w.out = part.AppendTotals(w.out, totals)
+	return nil
+}
+
+func (s *scan) foldSummarized(t *task, w *worker) (stored int64, err error) {
+	if err := s.summaries.fill(s.Question, t.summarized, w); err != nil {
+		return 0, err
+	}
+	for i := range w.cells {
+		stored += w.cells[i].Stored
+	}
+	return stored, s.deliver(w, t.groups[0], 0)
+}
+
+func (s *scan) foldGroups(ctx context.Context, t *task, w *worker) error {
+	for i := 0; i < len(t.sources); {
+		end, g := t.groupEnd(i), &group{member: t.sources[i].Machine, whole: true, pending: 1}
+		if len(t.groups) > 0 {
+			g = t.groups[i]
+		}
+		for first := 0; first < s.Buckets; first += stretch {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			grid := s.cut(first, min(first+stretch, s.Buckets))
+			w.use(grid)
+			w.cells = sized(w.cells, grid.Buckets)
+			clear(w.cells)
+			if err := w.fold(w.cells, w.sources[i:end], s.Reduction); err != nil {
+				return err
+			}
+			if err := s.deliver(w, g, first); err != nil {
+				return err
+			}
+		}
+		i = end
+	}
+	return nil
+}
+
+// deliver adds the worker's cells to a group's, from bucket first on. If that completes the group,
+// it writes the group out.
+func (s *scan) deliver(w *worker, g *group, first int) error {
+	if !g.shared && len(w.cells) == s.Buckets {
+		s.writeGroup(w, g, w.cells)
+		return nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	size := int64(s.Buckets) * CellSize
+	if g.cells == nil {
+		if !s.Memory.Grow(size) {
+			return ErrNoRoom
+		}
+		g.cells = make([]model.Cell, s.Buckets)
+	}
+	s.Across.Merge(g.cells[first:], w.cells)
+	if first+len(w.cells) < s.Buckets {
+		return nil
+	}
+	if g.pending--; g.pending == 0 {
+		s.writeGroup(w, g, g.cells)
+		g.cells = nil
+		s.Memory.Shrink(size)
+	}
+	return nil
+}
+
+func (s *scan) writeGroup(w *worker, g *group, cells []model.Cell) {
+	if !g.whole {
+		w.out = part.AppendCells(w.out, g.member.ID, cells)
+		return
+	}
+	w.out = part.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
+		return w.series.Append(b, s.Format, s.By, g.member, s.Across, cells)
+	})
+}
+
+func (s *scan) writeReport(w *worker, src *source, list bool) {
+	r := &w.report
+	r.Machine, r.Counts, r.LimitsBroken = src.Machine.Name, render.Counts(src.stored, src.counts), src.broken
+	r.GapCount, r.TailCount = src.counts.Gaps, src.counts.Tails
+	counts := func(b []byte) []byte { return s.Format.Report(b, r) }
+	w.out = part.AppendReport(w.out, src.Machine.ID, counts, func(b []byte) []byte {
+		if !list {
+			return b
+		}
+		w.holes = src.timeline.Holes(w.holes[:0], src.life(), s.Span)
+		render.ListHoles(r, w.holes)
+		return s.Format.Holes(b, r)
+	})
+}
