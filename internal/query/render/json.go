@@ -148,7 +148,9 @@ func appendHoles(b []byte, r *client.Report) []byte {
 	}
 	b = append(closeList(b), `,"tails":[`...)
 	for _, t := range r.Tails {
-		b = appendInt(b, `{"from":`, t.From)
+		b = appendInt(b, `{"epoch":`, t.Epoch)
+		b = appendInt(b, `,"seq":`, t.Seq)
+		b = appendInt(b, `,"from":`, t.From)
 		if t.To != 0 {
 			b = appendInt(b, `,"to":`, t.To)
 		}

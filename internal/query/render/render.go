@@ -113,9 +113,9 @@ func ListHoles(r *client.Report, holes []model.Hole) {
 		case !h.IsTail():
 			r.Gaps = append(r.Gaps, client.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
 		case h.To == model.Forever:
-			r.Tails = append(r.Tails, client.Tail{From: h.From})
+			r.Tails = append(r.Tails, client.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From})
 		default:
-			r.Tails = append(r.Tails, client.Tail{From: h.From, To: h.To})
+			r.Tails = append(r.Tails, client.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To})
 		}
 	}
 }

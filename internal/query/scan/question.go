@@ -57,7 +57,7 @@ type Grid struct {
 }
 
 // tiles tells whether each time in the range lies in exactly one bucket.
-func (g *Grid) tiles() bool { return g.Width == g.Step && g.bucket(g.Buckets-1).To == g.To }
+func (g *Grid) tiles() bool { return g.Width == g.Step }
 
 func (g *Grid) bucket(i int) model.Span {
 	from := g.From + int64(i)*g.Step

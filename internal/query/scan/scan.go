@@ -32,8 +32,8 @@ var (
 // Input is what a replica is to scan.
 type Input struct {
 	Inventory *inventory.Snapshot
-	// Shards is indexed by shard, and nil where the replica is not to answer.
-	Shards []Shard
+	// Shards has the shards that the replica is to answer for.
+	Shards map[int]Shard
 	// Selected is all that matches on those shards. Sole tells that nothing matches elsewhere.
 	Selected []inventory.Selected
 	Sole     bool
@@ -72,6 +72,7 @@ type worker struct {
 	folder
 	cells  []model.Cell
 	stamps []uint64
+	stale  []bool
 	series render.SeriesWriter
 	report client.Report
 	out    []byte

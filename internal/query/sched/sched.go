@@ -17,6 +17,9 @@ import (
 // LightCost is the most processor time that a light job is expected to take.
 const LightCost = 20 * time.Millisecond
 
+// Background is the cost to state for a job that nobody waits for.
+const Background = time.Second
+
 // patience is how many times its own cost a job lets later, cheaper jobs pass.
 const patience = 4
 

@@ -1,0 +1,117 @@
+// Package query answers questions about the archive.
+//
+// The node that is asked plans on its own inventory, and sends one request to each of a few nodes
+// that together hold the shards. Each of those passes the read barrier, makes sure that the plan is
+// on the newest inventory, scans its stores, and replies with its part: finished series and reports,
+// and cells for the groups that it shares with others. The asked node merges those cells and puts
+// the pieces in order. No two replicas' figures for one shard are ever combined.
+package query
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+)
+
+// Format is an encoding of answers.
+type Format = render.Format
+
+// The formats.
+const (
+	JSON   = render.JSON
+	Binary = render.Binary
+)
+
+// Inventory is the node's copy of the inventory.
+type Inventory interface {
+	Current() *inventory.Snapshot
+	// Decided returns a snapshot in which no half-made declaration could change an answer.
+	Decided(ctx context.Context, metric string, matchers inventory.Matchers, to int64) (*inventory.Snapshot, error)
+	// Refresh returns a snapshot with every declaration that had returned before the call.
+	Refresh(ctx context.Context) (*inventory.Snapshot, error)
+	// At returns the snapshot of a revision that the named node has.
+	At(ctx context.Context, revision uint64, node string) (*inventory.Snapshot, error)
+	// Durable returns the newest revision on this node's disk.
+	Durable() uint64
+	// SyncWith returns once this node and another both hold the newer of their revisions durably.
+	SyncWith(ctx context.Context, node string) error
+}
+
+// Config is what an [Engine] is made of.
+type Config struct {
+	Transport *peer.Transport
+	Inventory Inventory
+	Replica   *replica.Node
+	// Memory bounds the bytes that large queries hold. Default: 2 GiB.
+	Memory     int64
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Engine answers the questions put to this node, and does its share for those put to others. It
+// is safe for concurrent use.
+type Engine struct {
+	Config
+	scheduler    *sched.Scheduler
+	scanner      *scan.Scanner
+	memory, work *sched.Budget
+	router       *router
+	order        machineOrder
+	hedges       prometheus.Counter
+
+	stop    context.CancelFunc
+	warming sync.WaitGroup
+}
+
+// maxBacklog is how long the scans that a node has accepted may keep all its cores busy.
+const maxBacklog = 20 * time.Second
+
+var cores = runtime.GOMAXPROCS(0)
+
+// ReserveThreads lets Go run more threads than there are cores. Go polls the network, and starts a
+// goroutine that has become ready, promptly only if it has a thread to spare. With spare threads
+// the operating system does the choosing, and it prefers everything else to heavy queries.
+func ReserveThreads() { runtime.GOMAXPROCS(2*cores + 2) }
+
+// New starts an engine.
+func New(cfg Config) *Engine {
+	cfg.Memory, cfg.Logger = cmp.Or(cfg.Memory, 2<<30), cmp.Or(cfg.Logger, slog.Default())
+	e := &Engine{
+		Config:    cfg,
+		scheduler: sched.New(cores),
+		memory:    sched.NewBudget(cfg.Memory),
+		work:      sched.NewBudget(int64(maxBacklog) * int64(cores)),
+		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy),
+		hedges: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "lacuna_query_hedges_total",
+			Help: "Parts of queries that were also asked of other replicas, because the first was slow or silent.",
+		}),
+	}
+	e.scanner = scan.New(e.scheduler)
+	cfg.Transport.Handle(methodScan, e.serveScan)
+	cfg.Transport.Handle(methodPage, e.servePage)
+	var ctx context.Context
+	ctx, e.stop = context.WithCancel(context.Background())
+	e.warming.Go(func() { e.keepWarm(ctx) })
+	return e
+}
+
+// Close ends the work in progress.
+func (e *Engine) Close() {
+	e.stop()
+	e.warming.Wait()
+	e.scheduler.Close()
+}

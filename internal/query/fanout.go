@@ -1,0 +1,186 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+const (
+	// patience is how long a barrier, or a node that misses heartbeats, is waited for.
+	patience = 3 * time.Second
+	// slowAfter is how much longer than its expected cost a request may take before it is hedged.
+	slowAfter = 10 * time.Millisecond
+	// checkEvery is how often the health of a node that owes a reply is looked at.
+	checkEvery = 5 * time.Millisecond
+)
+
+// call gets each of some shards answered by exactly one of its replicas.
+type call struct {
+	engine *Engine
+	plan   *plan
+	asker  string
+	method string
+	// costs has the expected processor time for each shard.
+	costs map[int]time.Duration
+	// body returns the request for some of the shards.
+	body func(shards []int) any
+}
+
+func (e *Engine) newCall(p *plan, asker, method string) *call {
+	return &call{engine: e, plan: p, asker: asker, method: method, costs: map[int]time.Duration{}}
+}
+
+// outcome is what came of asking for some shards.
+type outcome struct {
+	replies [][]byte
+	failed  []int
+	cause   error // why one of those failed
+	fatal   error // ends the call, since no other replica would do better
+}
+
+func (o *outcome) add(more outcome) {
+	o.replies = append(o.replies, more.replies...)
+	o.failed = append(o.failed, more.failed...)
+	o.fatal = cmp.Or(o.fatal, more.fatal)
+	if len(more.failed) > 0 && !client.HasCode(o.cause, client.CodeOverloaded) {
+		o.cause = cmp.Or(more.cause, o.cause)
+	}
+}
+
+// failure returns the error for the user, if the outcome makes no answer.
+func (o *outcome) failure(partial bool) error {
+	switch {
+	case o.fatal != nil || len(o.failed) == 0:
+		return o.fatal
+	case client.HasCode(o.cause, client.CodeOverloaded):
+		return overloaded()
+	case partial:
+		return nil
+	}
+	return unavailablef("%d of the shards that the question needs cannot be read, shard %d among them (%v): each needs two of its three replicas; "+
+		"try again, see /v1/cluster, or query with partial=true for the other groups", len(o.failed), slices.Min(o.failed), o.cause)
+}
+
+func (c *call) run(ctx context.Context) outcome {
+	return c.ask(ctx, slices.Collect(maps.Keys(c.costs)), nil)
+}
+
+// ask gets shards answered by replicas that have not been tried.
+func (c *call) ask(ctx context.Context, shards []int, tried []string) (all outcome) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chosen, left := c.engine.router.assign(c.plan.snapshot.Cluster, shards, c.costs, tried)
+	all.failed = left
+	outcomes := make(chan outcome, len(chosen))
+	for i, a := range chosen {
+		work := func() { outcomes <- c.askNode(ctx, a, append(slices.Clip(tried), a.node)) }
+		if i == 0 && len(chosen) == 1 {
+			work()
+		} else {
+			go work()
+		}
+	}
+	for range chosen {
+		if all.add(<-outcomes); all.fatal != nil {
+			break
+		}
+	}
+	return all
+}
+
+// askNode gets an assignment answered: by its node, or else by the other replicas. If the node is
+// slow or falls silent, they race it.
+func (c *call) askNode(ctx context.Context, a *assignment, tried []string) outcome {
+	router, badly := c.engine.router, false
+	defer func() { router.finished(a, badly) }()
+	race, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first := make(chan outcome, 1)
+	go func() { first <- c.send(race, a) }()
+	var hedge chan outcome
+	var second *outcome // a hedge that fell short
+	began, tick := time.Now(), time.NewTicker(checkEvery)
+	defer tick.Stop()
+	for heard := began; ; {
+		select {
+		case <-ctx.Done():
+			return outcome{fatal: ctx.Err()}
+		case o := <-first:
+			if o.fatal != nil || len(o.failed) == 0 {
+				return o
+			}
+			badly = true
+			switch all := len(o.failed) == len(a.shards); {
+			case all && second != nil:
+				return o.retried(*second)
+			case all && hedge != nil:
+				return o.retried(<-hedge)
+			}
+			cancel()
+			return o.retried(c.ask(ctx, o.failed, tried))
+		case o := <-hedge:
+			if o.fatal != nil || len(o.failed) == 0 {
+				badly = true
+				return o
+			}
+			second = &o
+		case now := <-tick.C:
+			up := router.up(a.node)
+			if up {
+				heard = now
+			}
+			switch {
+			case second != nil && now.Sub(heard) > patience:
+				return outcome{failed: a.shards, cause: fmt.Errorf("%s does not answer", a.node)}.retried(*second)
+			case hedge == nil && (!up || now.Sub(began) > slowAfter+a.cost && router.mayHedge(a)):
+				c.engine.hedges.Inc()
+				hedge = make(chan outcome, 1)
+				go func(hedge chan<- outcome) { hedge <- c.ask(race, a.shards, tried) }(hedge)
+			}
+		}
+	}
+}
+
+// retried returns the outcome once the failed shards have been asked of others.
+func (o outcome) retried(again outcome) outcome {
+	o.failed = nil
+	o.add(again)
+	return o
+}
+
+// send makes one request.
+func (c *call) send(ctx context.Context, a *assignment) outcome {
+	payload, err := json.Marshal(request[any]{
+		Revision: c.plan.snapshot.Revision, Final: c.plan.final, Asker: c.asker, Shards: a.shards, Body: c.body(a.shards),
+	})
+	if err != nil {
+		return outcome{fatal: err}
+	}
+	reply, err := c.engine.Transport.Call(ctx, a.node, peer.Query, c.method, payload)
+	var refusal *client.Error
+	switch {
+	case errors.As(err, &refusal) && !refusal.Temporary():
+		return outcome{fatal: refusal}
+	case err != nil:
+		return outcome{failed: a.shards, cause: fmt.Errorf("%s: %w", a.node, err)}
+	}
+	v, body, err := decodeVerdict(reply)
+	switch {
+	case err != nil:
+		return outcome{fatal: internalError(err)}
+	case v.stale:
+		return outcome{fatal: &staleError{a.node}}
+	case len(v.failed) > 0:
+		return outcome{replies: [][]byte{body}, failed: v.failed, cause: fmt.Errorf("%s: %s", a.node, v.cause)}
+	}
+	return outcome{replies: [][]byte{body}}
+}

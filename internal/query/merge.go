@@ -1,0 +1,156 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/part"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// mergeCost is the rough processor time for merging and writing one replica's cell.
+const mergeCost = 80 * time.Nanosecond
+
+// merger makes one answer of the replicas' parts.
+type merger struct {
+	*Engine
+	*scan.Question
+	snapshot *inventory.Snapshot
+	asker    string
+	claim    *sched.Claim
+	parts    []*part.Part
+	// unavailable has a member of each group that needs a shard which nobody answered for, by key.
+	unavailable map[string]*inventory.Machine
+}
+
+func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error) {
+	var totals part.Totals
+	var groups []*part.Group
+	var reports []*part.Report
+	for _, p := range m.parts {
+		totals.Add(p.Totals)
+		groups, reports = slices.Grow(groups, len(p.Groups)), slices.Grow(reports, len(p.Reports))
+		for i := range p.Groups {
+			if m.available(p.Groups[i].Machine) {
+				groups = append(groups, &p.Groups[i])
+			}
+		}
+		for i := range p.Reports {
+			if m.available(p.Reports[i].Machine) {
+				reports = append(reports, &p.Reports[i])
+			}
+		}
+	}
+	series, err := m.series(ctx, groups)
+	if err != nil {
+		return nil, err
+	}
+	head.HolesListed = m.Lists(totals.Gaps + totals.Tails)
+	if len(m.unavailable) == 0 {
+		head.Counts, head.Complete = render.Counts(totals.Stored, totals.Counts), totals.Missing() == 0
+	}
+	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.compare) {
+		head.Unavailable = append(head.Unavailable, client.Group{Labels: render.Labels(nil, m.By, member)})
+	}
+	return &Result{
+		layout:  m.Format.Layout(),
+		head:    m.Format.Head(nil, head, len(series), len(reports)),
+		series:  series,
+		reports: byName(&m.order, m.snapshot, reports, func(r *part.Report) uint32 { return r.Machine }),
+		holes:   head.HolesListed,
+	}, nil
+}
+
+func (m *merger) available(machine uint32) bool {
+	return len(m.unavailable) == 0 || m.unavailable[string(m.AppendKey(nil, m.snapshot.MachineByID(machine)))] == nil
+}
+
+// compare orders the groups of two machines.
+func (m *merger) compare(a, b *inventory.Machine) int {
+	for _, name := range m.By {
+		if c := strings.Compare(a.Label(name), b.Label(name)); c != 0 {
+			return c
+		}
+	}
+	return 0
+}
+
+// series returns the finished series in order.
+func (m *merger) series(ctx context.Context, groups []*part.Group) ([][]byte, error) {
+	series := make([][]byte, 0, len(groups))
+	if len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
+		for _, g := range byName(&m.order, m.snapshot, groups, func(g *part.Group) uint32 { return g.Machine }) {
+			series = append(series, g.Data)
+		}
+		return series, nil
+	}
+	shares := make([]share, len(groups))
+	for i, g := range groups {
+		shares[i] = share{g, m.snapshot.MachineByID(g.Machine)}
+	}
+	slices.SortFunc(shares, func(a, b share) int { return m.compare(a.member, b.member) })
+	var split []splitGroup
+	job := sched.Job{Client: m.asker}
+	for len(shares) > 0 {
+		n := 1
+		if !shares[0].Whole {
+			for n < len(shares) && m.compare(shares[0].member, shares[n].member) == 0 {
+				n++
+			}
+			split = append(split, splitGroup{len(series), shares[:n]})
+			job.Cost += time.Duration(n*m.Buckets) * mergeCost
+		}
+		series, shares = append(series, shares[0].Data), shares[n:]
+	}
+	job.Tasks = min(len(split), int(job.Cost/(time.Millisecond/2))+1)
+	job.Run = func(task int) error {
+		return m.finish(series, split[task*len(split)/job.Tasks:(task+1)*len(split)/job.Tasks])
+	}
+	err := m.scheduler.Run(ctx, job)
+	if errors.Is(err, sched.ErrClosed) {
+		err = unavailablef("%v: ask another node", err)
+	}
+	return series, err
+}
+
+// share is one replica's sources of a group.
+type share struct {
+	*part.Group
+	member *inventory.Machine
+}
+
+// splitGroup is a group whose cells came from several replicas.
+type splitGroup struct {
+	index  int // of its series
+	shares []share
+}
+
+func (m *merger) finish(series [][]byte, groups []splitGroup) error {
+	size := int64(m.Buckets) * scan.CellSize
+	if !m.claim.Grow(size) {
+		return overloaded()
+	}
+	defer m.claim.Shrink(size)
+	cells := make([]model.Cell, m.Buckets)
+	var w render.SeriesWriter
+	for _, g := range groups {
+		clear(cells)
+		for _, s := range g.shares {
+			if err := part.MergeCells(cells, m.Across, s.Data); err != nil {
+				return internalError(err)
+			}
+		}
+		text := make([]byte, 0, 128+m.Buckets*cellBytes*3/2)
+		series[g.index] = w.Append(text, m.Format, m.By, g.shares[0].member, m.Across, cells)
+	}
+	return nil
+}

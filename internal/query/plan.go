@@ -1,0 +1,223 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	// MaxCells is the most cells, series times buckets, that an answer may have.
+	MaxCells = 10_000_000
+	// maxRange keeps every step within what a duration can spell.
+	maxRange = 250 * 365 * model.Day
+)
+
+// Request is a query and who asks it.
+type Request struct {
+	client.Query
+	// Asker is the unit of fair sharing, such as a token's name or an address.
+	Asker string
+	// Window, if set, is the width of a bucket, and Step only the distance from one to the next.
+	// There are as many buckets as end no later than To.
+	Window client.Duration
+}
+
+func checkRange(s client.Selection) error {
+	if s.From < 0 || s.To > client.MaxTime || s.From >= s.To {
+		return client.Invalidf("the range from %d to %d is empty or outside the years 1970 to 9999: give Unix milliseconds, with from before to", s.From, s.To)
+	}
+	return nil
+}
+
+// question checks a request, and fills in its defaults.
+func (r *Request) question(format Format) (*scan.Question, error) {
+	if err := checkRange(r.Selection()); err != nil {
+		return nil, err
+	}
+	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, client.DetailSources), Format: format}
+	var errs [2]error
+	q.Over, errs[0] = model.ParseOver(r.Over)
+	q.Across, errs[1] = model.ParseAcross(r.Across)
+	length := r.To - r.From
+	q.Span, q.Step = model.Span{From: r.From, To: r.To}, cmp.Or(int64(r.Step), length)
+	q.Width = cmp.Or(int64(r.Window), q.Step)
+	switch err := cmp.Or(errs[:]...); {
+	case err != nil:
+		return nil, client.Invalidf("%v", err)
+	case q.Detail != client.DetailSources && q.Detail != client.DetailHoles && q.Detail != client.DetailSummary:
+		return nil, client.Invalidf("detail is %.60q: use sources, holes or summary", q.Detail)
+	case length > maxRange:
+		return nil, client.Invalidf("the range from %d to %d is longer than 250 years: times are Unix milliseconds", r.From, r.To)
+	case q.Step < 1 || q.Step > client.MaxTime:
+		return nil, client.Invalidf("a step of %d ms is out of range: give at least 1ms, or none for one bucket", q.Step)
+	case r.Window < 0 || int64(r.Window) > length:
+		return nil, client.Invalidf("a window of %d ms does not fit in the range: shorten it", r.Window)
+	}
+	buckets := (length-1)/q.Step + 1
+	if r.Window != 0 {
+		buckets = (length-q.Width)/q.Step + 1
+		q.To = q.From + (buckets-1)*q.Step + q.Width
+	}
+	if buckets > MaxCells {
+		return nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+			"the query has %d buckets, and an answer may have %d cells: lengthen the step or shorten the range", buckets, MaxCells)
+	}
+	q.Buckets = int(buckets)
+	return q, nil
+}
+
+// plan is a selection on one snapshot of the inventory.
+type plan struct {
+	snapshot *inventory.Snapshot
+	selected []inventory.Selected
+	sources  int
+	// final tells replicas to answer even if they know a newer inventory.
+	final bool
+}
+
+// staleError says that a replica knows a newer inventory than a plan's.
+type staleError struct{ node string }
+
+func (e *staleError) Error() string { return e.node + " has a newer inventory" }
+
+// withPlan calls run with a plan for a selection. If a replica knows a newer inventory, it learns
+// that and calls run once more. Every declaration that returned before the query began is in that
+// one, so whatever is newer still may be ignored.
+func (e *Engine) withPlan(ctx context.Context, s client.Selection, run func(*plan) error) error {
+	matchers, err := inventory.ParseMatchers(s.Match)
+	if err != nil {
+		return client.Invalidf("match: %v", err)
+	}
+	for round := 0; ; round++ {
+		p, err := e.plan(ctx, s, matchers)
+		if err != nil {
+			return err
+		}
+		p.final = round > 0
+		var stale *staleError
+		if err := run(p); !errors.As(err, &stale) {
+			return err
+		}
+		if err := e.catchUp(ctx, stale.node); err != nil {
+			return err
+		}
+	}
+}
+
+// catchUp learns the inventory of a node, or, should that fail just now, of a quorum.
+func (e *Engine) catchUp(ctx context.Context, node string) error {
+	quick, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	if e.Inventory.SyncWith(quick, node) == nil {
+		return nil
+	}
+	return e.refresh(ctx)
+}
+
+func (e *Engine) refresh(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := e.Inventory.Refresh(limited)
+	return inventoryError(ctx, err)
+}
+
+func inventoryError(ctx context.Context, err error) error {
+	var known *client.Error
+	if err == nil || errors.As(err, &known) || ctx.Err() != nil {
+		return err
+	}
+	return unavailablef("this node cannot confirm that its inventory is current (%v): try again, or ask another node", err)
+}
+
+func (e *Engine) plan(ctx context.Context, s client.Selection, matchers inventory.Matchers) (*plan, error) {
+	for refreshed := false; ; refreshed = true {
+		snapshot, err := e.Inventory.Decided(ctx, s.Metric, matchers, s.To)
+		if err != nil {
+			return nil, inventoryError(ctx, err)
+		}
+		if err := checkKept(s.From, snapshot); err != nil {
+			return nil, err
+		}
+		p := &plan{snapshot: snapshot, selected: snapshot.Select(s.Metric, matchers)}
+		for _, selected := range p.selected {
+			p.sources += len(selected.Sources)
+		}
+		switch {
+		case p.sources > 0:
+			return p, nil
+		case refreshed:
+			return nil, noMatch(s, snapshot)
+		}
+		if err := e.refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func checkKept(from int64, snapshot *inventory.Snapshot) error {
+	if from >= snapshot.Horizon {
+		return nil
+	}
+	day := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+	return client.Errorf(http.StatusUnprocessableEntity, client.CodeExpired,
+		"the range begins at %s, before the oldest kept day: begin at %s (%d in Unix milliseconds) or later",
+		day(from), day(snapshot.Horizon), snapshot.Horizon)
+}
+
+func noMatch(s client.Selection, snapshot *inventory.Snapshot) error {
+	if _, declared := snapshot.MetricID(s.Metric); !declared {
+		return client.Errorf(http.StatusNotFound, client.CodeNoMatch,
+			"no machine declares the metric %.100q: check its spelling against /v1/machines", s.Metric)
+	}
+	return client.Errorf(http.StatusNotFound, client.CodeNoMatch,
+		"no source of %.100q matches %.200q: check the labels against /v1/machines", s.Metric, s.Match)
+}
+
+// groups counts the groups. It may count a site's slices apart, as long as that stays within the
+// limit on cells.
+func (p *plan) groups(q *scan.Question) int {
+	switch {
+	case len(q.By) == 0:
+		return 1
+	case q.ByMachine():
+		return p.sources
+	case q.BySliceAlone() && len(p.selected)*q.Buckets <= MaxCells:
+		return len(p.selected)
+	}
+	return len(representatives(q, p.selected))
+}
+
+// representatives returns one machine of each group among some sources, by the group's key.
+func representatives(q *scan.Question, selected []inventory.Selected) map[string]*inventory.Machine {
+	found := map[string]*inventory.Machine{}
+	var key []byte
+	for _, s := range selected {
+		for _, src := range s.Sources {
+			if key = q.AppendKey(key[:0], src.Machine); found[string(key)] == nil {
+				found[string(key)] = src.Machine
+			}
+		}
+	}
+	return found
+}
+
+func unavailablef(format string, args ...any) *client.Error {
+	err := client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, format, args...)
+	err.RetryAfter = time.Second
+	return err
+}
+
+func overloaded() *client.Error {
+	err := client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded,
+		"the archive is at its limit for queries in progress, or for yours: wait for some to finish and ask again")
+	err.RetryAfter = time.Second
+	return err
+}

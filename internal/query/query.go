@@ -1,0 +1,118 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/part"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+)
+
+// What a query is expected to hold on the node that is asked, until it is known.
+const (
+	queryBytes  = 64 << 10
+	cellBytes   = 50
+	reportBytes = 200
+)
+
+// Query answers a request. The caller must close the result. Errors are of type *[client.Error],
+// or are those of ctx.
+func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, error) {
+	q, err := r.question(format)
+	if err != nil {
+		return nil, err
+	}
+	claim := e.memory.Claim(r.Asker)
+	var result *Result
+	err = e.withPlan(ctx, r.Selection(), func(p *plan) (err error) {
+		claim.Release()
+		result, err = e.run(ctx, &r, q, p, claim)
+		return err
+	})
+	if err != nil {
+		claim.Release()
+		return nil, err
+	}
+	result.claim = claim
+	return result, nil
+}
+
+// Answer is [Engine.Query] for callers that want the figures rather than their encoding.
+func (e *Engine) Answer(ctx context.Context, r Request) (*client.Answer, error) {
+	result, err := e.Query(ctx, r, Binary)
+	if err != nil {
+		return nil, err
+	}
+	defer result.Close()
+	buf := bytes.NewBuffer(make([]byte, 0, result.Len()))
+	if _, err := result.WriteTo(buf); err != nil {
+		return nil, err
+	}
+	return client.DecodeAnswer(buf.Bytes())
+}
+
+func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan, claim *sched.Claim) (*Result, error) {
+	groups := p.groups(q)
+	cells := int64(groups) * int64(q.Buckets)
+	if cells > MaxCells {
+		return nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+			"the query has %d series of %d buckets, and an answer may have %d cells: lengthen the step, shorten the range, or match or group fewer sources",
+			groups, q.Buckets, MaxCells)
+	}
+	expected := queryBytes + cells*cellBytes + int64(p.sources)*reportBytes
+	if !claim.Grow(expected) {
+		return nil, overloaded()
+	}
+	call := e.newCall(p, r.Asker, methodScan)
+	cost := q.Cost()
+	for _, s := range p.selected {
+		call.costs[s.Slice.Shard] += cost * time.Duration(len(s.Sources))
+	}
+	call.body = func(shards []int) any {
+		body := scanRequest{Question: q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
+		for _, s := range p.selected {
+			if slices.Contains(shards, s.Slice.Shard) {
+				body.Slices = append(body.Slices, s.Slice.ID)
+			}
+		}
+		return body
+	}
+	got := call.run(ctx)
+	if err := got.failure(r.Partial); err != nil {
+		return nil, err
+	}
+	m := &merger{Engine: e, Question: q, snapshot: p.snapshot, asker: r.Asker, claim: claim}
+	received := int64(0)
+	for _, reply := range got.replies {
+		decoded, err := part.Decode(reply)
+		if err != nil {
+			return nil, internalError(err)
+		}
+		m.parts = append(m.parts, decoded)
+		received += int64(len(reply))
+	}
+	if received > expected && !claim.Grow(received-expected) {
+		return nil, overloaded()
+	}
+	if len(got.failed) > 0 {
+		m.unavailable = representatives(q, slices.DeleteFunc(slices.Clone(p.selected), func(s inventory.Selected) bool {
+			return !slices.Contains(got.failed, s.Slice.Shard)
+		}))
+	}
+	return m.merge(ctx, &client.Answer{
+		Metric: r.Metric, From: r.From, To: r.To, Step: client.Duration(q.Step),
+		Over: q.Over.String(), Across: q.Across.String(),
+		Inventory: p.snapshot.Version, SourceCount: int64(p.sources),
+	})
+}
+
+func internalError(err error) error {
+	return client.Errorf(http.StatusInternalServerError, client.CodeInternal,
+		"a replica's reply could not be read (%v): check that all nodes run the same version", err)
+}

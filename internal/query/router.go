@@ -1,0 +1,157 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+// What choosing a node costs, in the same coin as the work that it has in hand.
+const (
+	// remoteCost makes a small query stay on the node that was asked.
+	remoteCost = 500 * time.Microsecond
+	// requestCost is for involving one more node.
+	requestCost = 300 * time.Microsecond
+	// suspectCost puts a node that misses heartbeats last.
+	suspectCost = time.Hour
+	// failureCost is added for each refusal, and for each race lost to a hedge. It then fades.
+	failureCost     = 100 * time.Millisecond
+	failureHalfLife = 500 * time.Millisecond
+)
+
+// Hedges against slow nodes may add a tenth to the work, and a second's worth at once. Without a
+// limit they would double the load just when every node is slow because of it.
+const (
+	hedgeShare = 10
+	hedgeBurst = time.Second
+)
+
+// router chooses replicas. It is safe for concurrent use.
+type router struct {
+	self    string
+	healthy func(node string) bool
+
+	mu          sync.Mutex
+	nodes       map[string]*nodeLoad
+	hedgeCredit time.Duration
+}
+
+// nodeLoad is what this node knows of another's state.
+type nodeLoad struct {
+	busy     time.Duration // the expected cost of our requests that it has not answered
+	penalty  time.Duration
+	punished time.Time
+}
+
+func (l *nodeLoad) penaltyAt(now time.Time) time.Duration {
+	return time.Duration(float64(l.penalty) * math.Exp2(-float64(now.Sub(l.punished))/float64(failureHalfLife)))
+}
+
+func newRouter(self string, healthy func(string) bool) *router {
+	return &router{self: self, healthy: healthy, nodes: map[string]*nodeLoad{}, hedgeCredit: hedgeBurst}
+}
+
+func (r *router) up(node string) bool { return node == r.self || r.healthy(node) }
+
+func (r *router) load(node string) *nodeLoad {
+	l := r.nodes[node]
+	if l == nil {
+		l = &nodeLoad{}
+		r.nodes[node] = l
+	}
+	return l
+}
+
+// assignment is the shards that one node is to answer for.
+type assignment struct {
+	node   string
+	shards []int
+	cost   time.Duration
+}
+
+// assign spreads shards over the replicas that have not been tried, the costliest first, each to
+// the node that would finish soonest. It also returns the shards that have no replica left.
+func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, tried []string) (chosen []*assignment, left []int) {
+	shards = slices.Clone(shards)
+	slices.SortFunc(shards, func(a, b int) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), a-b) })
+	type candidate struct {
+		assignment
+		wait time.Duration
+	}
+	candidates, now := map[string]*candidate{}, time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, shard := range shards {
+		var best *candidate
+		for _, seat := range cluster.Shards[shard].Seats {
+			if slices.Contains(tried, seat.Node) {
+				continue
+			}
+			c := candidates[seat.Node]
+			if c == nil {
+				c = &candidate{assignment{node: seat.Node}, r.wait(seat.Node, now)}
+				candidates[seat.Node] = c
+			}
+			if best == nil || c.wait < best.wait {
+				best = c
+			}
+		}
+		if best == nil {
+			left = append(left, shard)
+			continue
+		}
+		if len(best.shards) == 0 {
+			chosen = append(chosen, &best.assignment)
+			best.wait -= 2 * requestCost
+		}
+		best.shards = append(best.shards, shard)
+		best.cost += costs[shard]
+		best.wait += costs[shard]
+	}
+	for _, a := range chosen {
+		r.load(a.node).busy += a.cost
+		r.hedgeCredit = min(hedgeBurst, r.hedgeCredit+a.cost/hedgeShare)
+	}
+	return chosen, left
+}
+
+// wait estimates how much stands before a new request to a node. A little chance breaks ties.
+func (r *router) wait(node string, now time.Time) time.Duration {
+	l := r.load(node)
+	wait := l.busy + l.penaltyAt(now) + rand.N(requestCost)
+	if node != r.self {
+		wait += remoteCost
+	}
+	if !r.up(node) {
+		wait += suspectCost
+	}
+	return wait
+}
+
+// finished records the end of an assignment, and whether the node let us down.
+func (r *router) finished(a *assignment, badly bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l := r.load(a.node)
+	l.busy -= a.cost
+	if badly {
+		now := time.Now()
+		l.penalty, l.punished = l.penaltyAt(now)+failureCost, now
+	}
+}
+
+// mayHedge reports whether a slow assignment may be given to others too.
+func (r *router) mayHedge(a *assignment) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.hedgeCredit <= 0 {
+		return false
+	}
+	r.hedgeCredit -= a.cost
+	return true
+}

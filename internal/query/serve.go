@@ -1,0 +1,159 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+)
+
+// The methods that nodes call on each other.
+const (
+	methodScan = "query.scan"
+	methodPage = "query.page"
+)
+
+// request asks a node to answer for some shards. It travels as JSON.
+type request[Body any] struct {
+	// Revision is that of the inventory on which the query was planned.
+	Revision uint64
+	Final    bool
+	Asker    string
+	Shards   []int
+	Body     Body
+}
+
+type scanRequest struct {
+	Question      *scan.Question
+	Metric, Match string
+	Slices        []uint32
+	// Sole tells that the query needs no other shards.
+	Sole bool
+}
+
+// verdict begins every reply.
+type verdict struct {
+	// stale tells that the node has a newer inventory than the plan, and so has done nothing.
+	stale bool
+	// failed are the shards that the rest of the reply leaves out, one of them for this cause.
+	failed []int
+	cause  string
+}
+
+func (v *verdict) encode() []byte {
+	b := []byte{0}
+	if v.stale {
+		b[0] = 1
+	}
+	b = binary.AppendUvarint(b, uint64(len(v.failed)))
+	for _, shard := range v.failed {
+		b = binary.AppendUvarint(b, uint64(shard))
+	}
+	return codec.AppendSized(b, []byte(v.cause))
+}
+
+func decodeVerdict(b []byte) (v verdict, rest []byte, err error) {
+	r := codec.Reader{B: b}
+	v.stale = r.Byte() == 1
+	for range r.Int(len(b)) {
+		v.failed = append(v.failed, r.Int(math.MaxInt32))
+	}
+	v.cause = string(r.Sized())
+	return v, r.B, r.Err()
+}
+
+func (e *Engine) barrier(ctx context.Context, shards []int) []replica.View {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return e.Replica.Barrier(ctx, shards)
+}
+
+// admit passes the read barrier for a request, and returns the stores that may be read, by shard.
+//
+// An inventory that an answer was about must never be missed by a later one. So two replicas of
+// each shard hold the plan's revision before the shard is read, and a newer one on either of them
+// sends the plan back.
+func admit[Body any](ctx context.Context, e *Engine, from string, r *request[Body]) (map[int]scan.Shard, verdict, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	if e.Inventory.Durable() < r.Revision {
+		if err := e.Inventory.SyncWith(ctx, from); err != nil {
+			return nil, verdict{}, err
+		}
+	}
+	var v verdict
+	shards := make(map[int]scan.Shard, len(r.Shards))
+	synced := map[string]error{}
+	views := e.barrier(ctx, r.Shards)
+	for i := range views {
+		view := &views[i]
+		err := view.Err
+		if err == nil && (view.Revision < r.Revision || view.Revision > e.Inventory.Durable() && !r.Final) {
+			var done bool
+			if err, done = synced[view.Peer]; !done {
+				err = e.Inventory.SyncWith(ctx, view.Peer)
+				synced[view.Peer] = err
+			}
+		}
+		if err != nil {
+			v.failed, v.cause = append(v.failed, r.Shards[i]), err.Error()
+		} else {
+			shards[r.Shards[i]] = view
+		}
+	}
+	v.stale = !r.Final && e.Inventory.Durable() > r.Revision
+	return shards, v, nil
+}
+
+func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]byte, error) {
+	var r request[scanRequest]
+	if err := json.Unmarshal(payload, &r); err != nil {
+		return nil, err
+	}
+	shards, v, err := admit(ctx, e, from, &r)
+	if err != nil || v.stale || len(shards) == 0 {
+		return v.encode(), err
+	}
+	in := &scan.Input{
+		Shards: shards, Sole: r.Body.Sole && len(v.failed) == 0,
+		Asker: r.Asker, Memory: e.memory.Claim(r.Asker), Work: e.work.Claim(r.Asker),
+		Prefix: v.encode(), MaxBytes: peer.MaxPayload - 1<<20,
+	}
+	defer in.Memory.Release()
+	defer in.Work.Release()
+	if in.Inventory, err = e.Inventory.At(ctx, r.Revision, from); err != nil {
+		return nil, err
+	}
+	matchers, err := inventory.ParseMatchers(r.Body.Match)
+	if err != nil {
+		return nil, err
+	}
+	in.Selected = slices.Grow(in.Selected, len(r.Body.Slices))
+	for _, id := range r.Body.Slices {
+		if s := in.Inventory.SelectIn(id, r.Body.Metric, matchers); shards[s.Slice.Shard] != nil {
+			in.Selected = append(in.Selected, s)
+		}
+	}
+	reply, err := e.scanner.Scan(ctx, r.Body.Question, in)
+	switch {
+	case errors.Is(err, scan.ErrNoRoom):
+		return nil, overloaded()
+	case errors.Is(err, scan.ErrTooLarge):
+		return nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, or for less detail", peer.MaxPayload>>20)
+	case err != nil:
+		return nil, err
+	}
+	// The beginning of the range may have expired during the scan.
+	return reply, checkKept(r.Body.Question.From, e.Inventory.Current())
+}
