@@ -29,6 +29,7 @@ type call struct {
 	plan   *plan
 	asker  string
 	method string
+	final  bool
 	// costs has the expected processor time for each shard.
 	costs map[int]time.Duration
 	// body returns the request for some of the shards.
@@ -36,7 +37,7 @@ type call struct {
 }
 
 func (e *Engine) newCall(p *plan, asker, method string) *call {
-	return &call{engine: e, plan: p, asker: asker, method: method, costs: map[int]time.Duration{}}
+	return &call{engine: e, plan: p, asker: asker, method: method, final: p.final, costs: map[int]time.Duration{}}
 }
 
 // outcome is what came of asking for some shards.
@@ -160,7 +161,7 @@ func (o outcome) retried(again outcome) outcome {
 // send makes one request.
 func (c *call) send(ctx context.Context, a *assignment) outcome {
 	payload, err := json.Marshal(request[any]{
-		Revision: c.plan.snapshot.Revision, Final: c.plan.final, Asker: c.asker, Shards: a.shards, Body: c.body(a.shards),
+		Revision: c.plan.snapshot.Revision, Final: c.final, Asker: c.asker, Shards: a.shards, Body: c.body(a.shards),
 	})
 	if err != nil {
 		return outcome{fatal: err}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -15,6 +16,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // The methods that nodes call on each other.
@@ -145,15 +148,19 @@ func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]
 		}
 	}
 	reply, err := e.scanner.Scan(ctx, r.Body.Question, in)
+	return reply, e.explain(err, r.Body.Question.Span)
+}
+
+// explain turns the errors of a scan that concern the user into refusals.
+func (e *Engine) explain(err error, span model.Span) error {
 	switch {
 	case errors.Is(err, scan.ErrNoRoom):
-		return nil, overloaded()
+		return overloaded()
 	case errors.Is(err, scan.ErrTooLarge):
-		return nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+		return client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
 			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, or for less detail", peer.MaxPayload>>20)
-	case err != nil:
-		return nil, err
+	case errors.Is(err, store.ErrExpired):
+		return cmp.Or(checkKept(span.From, e.Inventory.Current()), err)
 	}
-	// The beginning of the range may have expired during the scan.
-	return reply, checkKept(r.Body.Question.From, e.Inventory.Current())
+	return err
 }

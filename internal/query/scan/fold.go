@@ -100,8 +100,7 @@ func (f *folder) fold(cells []model.Cell, sources []source, r model.Reduction) e
 		if s.life().Intersect(f.grid.Span).Empty() {
 			continue
 		}
-		f.buckets.Reset(f.panes.edges, stats[r.Over])
-		if err := f.reader.Fold(s.index, &f.buckets); err != nil {
+		if err := f.reader.Fold(s.index, f.panes.edges, stats[r.Over], &f.buckets); err != nil {
 			return err
 		}
 		for _, n := range f.buckets.Count {

@@ -1,0 +1,141 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// pageRequest asks for readings. It says all that the replica needs of the inventory, because a
+// long stream outlives the snapshots that other nodes keep.
+type pageRequest struct {
+	Span model.Span
+	// Sources has a list for each of the request's shards.
+	Sources [][]pageSource
+	Cost    time.Duration
+}
+
+type pageSource struct {
+	ID         model.SourceID
+	Start, End int64
+}
+
+// pageEntry is one state of one source. The runs stop at until; the rest is for the whole span.
+type pageEntry struct {
+	stored, until   int64
+	least, greatest float64
+	holes           []model.Hole
+	runs            []model.Fact
+}
+
+func holeFields(h *model.Hole) [5]*int64 {
+	return [...]*int64{&h.Epoch, &h.From, &h.To, &h.Before, &h.Count}
+}
+
+func (p *pageEntry) append(b []byte, id model.SourceID) []byte {
+	for _, v := range [...]uint64{uint64(id), uint64(p.stored), uint64(p.until), math.Float64bits(p.least), math.Float64bits(p.greatest)} {
+		b = binary.LittleEndian.AppendUint64(b, v)
+	}
+	b = binary.AppendUvarint(b, uint64(len(p.holes)))
+	for i := range p.holes {
+		for _, v := range holeFields(&p.holes[i]) {
+			b = binary.AppendVarint(b, *v)
+		}
+	}
+	return codec.AppendFacts(b, p.runs)
+}
+
+func decodePage(entries map[model.SourceID]*pageEntry, b []byte) error {
+	r := codec.Reader{B: b}
+	for len(r.B) > 0 && r.Err() == nil {
+		id := model.SourceID(r.Uint64())
+		p := &pageEntry{
+			stored: int64(r.Uint64()), until: int64(r.Uint64()),
+			least: math.Float64frombits(r.Uint64()), greatest: math.Float64frombits(r.Uint64()),
+		}
+		p.holes = make([]model.Hole, r.Int(len(r.B)/5))
+		for i := range p.holes {
+			for _, v := range holeFields(&p.holes[i]) {
+				*v = r.Varint()
+			}
+		}
+		p.runs, entries[id] = r.Facts(), p
+	}
+	return r.Err()
+}
+
+func (e *Engine) servePage(ctx context.Context, from string, payload []byte) ([]byte, error) {
+	var r request[pageRequest]
+	if err := json.Unmarshal(payload, &r); err != nil {
+		return nil, err
+	}
+	shards, v, err := admit(ctx, e, from, &r)
+	if err != nil || v.stale {
+		return v.encode(), err
+	}
+	pieces := make([][]byte, 1+len(r.Shards))
+	pieces[0] = v.encode()
+	err = e.scheduler.Run(ctx, sched.Job{Client: r.Asker, Cost: r.Body.Cost, Tasks: len(r.Shards), Run: func(i int) (err error) {
+		if shard := shards[r.Shards[i]]; shard != nil {
+			pieces[1+i], err = readPage(shard, r.Body.Sources[i], r.Body.Span)
+		}
+		return err
+	}})
+	if err != nil {
+		return nil, e.explain(err, r.Body.Span)
+	}
+	return bytes.Join(pieces, nil), nil
+}
+
+func readPage(shard scan.Shard, sources []pageSource, span model.Span) (b []byte, err error) {
+	slices.SortFunc(sources, func(a, b pageSource) int { return cmp.Compare(a.ID, b.ID) })
+	ids := make([]model.SourceID, len(sources))
+	for i, s := range sources {
+		ids[i] = s.ID
+	}
+	reader, err := shard.Read(ids, span)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	var p pageEntry
+	for i, s := range sources {
+		if p.stored, err = reader.Count(i, span); err != nil {
+			return nil, err
+		}
+		if p.until = span.To; p.stored > pageReadings {
+			if p.until, err = pageEnd(reader, i, span); err != nil {
+				return nil, err
+			}
+		}
+		if p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until}); err != nil {
+			return nil, err
+		}
+		p.least, p.greatest = reader.Extremes(i)
+		p.holes = reader.Timeline(i).Holes(p.holes[:0], model.Span{From: s.Start, To: s.End}, span)
+		b = p.append(b, s.ID)
+	}
+	return b, nil
+}
+
+// pageEnd returns the time before which a source has a page's worth of readings in a span.
+func pageEnd(reader *store.Reader, source int, span model.Span) (until int64, err error) {
+	length := sort.Search(int(span.To-span.From), func(length int) bool {
+		n, failure := reader.Count(source, model.Span{From: span.From, To: span.From + int64(length)})
+		err = cmp.Or(err, failure)
+		return n >= pageReadings
+	})
+	return span.From + int64(length), err
+}

@@ -1,0 +1,234 @@
+package query
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	// A page has at most so many sources and, unless one source has more, readings.
+	pageSources  = 2048
+	pageReadings = 1 << 19
+	// pagesAhead is how many pages are fetched while one is written.
+	pagesAhead = 3
+
+	readingBytes = 24
+	readingCost  = 10 * time.Nanosecond
+)
+
+// WriteReadings streams the readings of a selection. It writes nothing before the first page has
+// arrived. After an error, what it has written is no valid document.
+func (e *Engine) WriteReadings(ctx context.Context, asker string, s client.Selection, format Format, w io.Writer) error {
+	out := render.ReadingsWriter{W: w, Format: format}
+	totals, err := e.Readings(ctx, asker, s, out.Source)
+	if err != nil {
+		return err
+	}
+	return out.End(totals)
+}
+
+// Readings calls each with every matched source in order, and returns the totals. A source with
+// very many readings comes in several calls, of which only the first has its report. The argument
+// is valid until each returns.
+func (e *Engine) Readings(ctx context.Context, asker string, s client.Selection, each func(*client.SourceReadings) error) (*client.Readings, error) {
+	if err := checkRange(s); err != nil {
+		return nil, err
+	}
+	totals := &client.Readings{Metric: s.Metric, From: s.From, To: s.To}
+	err := e.withPlan(ctx, s, func(p *plan) error {
+		stream := &readingsStream{Engine: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each}
+		err := stream.run(ctx)
+		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	totals.Complete = totals.Missing == 0
+	return totals, nil
+}
+
+// readingsStream fetches sources a page at a time, so that its memory does not grow with the answer.
+type readingsStream struct {
+	*Engine
+	plan  *plan
+	asker string
+	span  model.Span
+	each  func(*client.SourceReadings) error
+
+	stored int64
+	counts model.Counts
+	out    client.SourceReadings
+	times  []int64
+	values []float64
+}
+
+// slots returns the most readings that one page can hold of a source.
+func (r *readingsStream) slots(s *inventory.Source, now int64) int64 {
+	life := r.span.Intersect(model.Span{From: s.Start, To: min(s.End, now+model.Hour)})
+	return min(max(0, life.To-life.From)/s.Period+1, pageReadings)
+}
+
+// pages cuts the sources, in order, into pages. It also returns the sum of their slots.
+func (r *readingsStream) pages() (pages [][]*inventory.Source, total int64) {
+	sources := make([]*inventory.Source, 0, r.plan.sources)
+	for _, s := range r.plan.selected {
+		for i := range s.Sources {
+			sources = append(sources, &s.Sources[i])
+		}
+	}
+	sources = byName(&r.order, r.plan.snapshot, sources, func(s *inventory.Source) uint32 { return s.Machine.ID })
+	now, first, inPage := time.Now().UnixMilli(), 0, int64(0)
+	for i, s := range sources {
+		slots := r.slots(s, now)
+		if inPage+slots > pageReadings || i-first == pageSources {
+			pages, first, inPage = append(pages, sources[first:i]), i, 0
+		}
+		inPage, total = inPage+slots, total+slots
+	}
+	return append(pages, sources[first:]), total
+}
+
+func (r *readingsStream) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages, slots := r.pages()
+	claim := r.memory.Claim(r.asker)
+	defer claim.Release()
+	if !claim.Grow(queryBytes + min(slots, (pagesAhead+1)*pageReadings)*readingBytes) {
+		return overloaded()
+	}
+	type fetched struct {
+		entries map[model.SourceID]*pageEntry
+		err     error
+	}
+	var coming []chan fetched
+	for i, page := range pages {
+		for next := i + len(coming); len(coming) <= pagesAhead && next < len(pages); next++ {
+			result := make(chan fetched, 1)
+			coming = append(coming, result)
+			go func(next int) {
+				// Only the first page may send the plan back: nothing has been written yet.
+				entries, err := r.fetch(ctx, pages[next], r.span, next > 0)
+				result <- fetched{entries, err}
+			}(next)
+		}
+		got := <-coming[0]
+		if coming = coming[1:]; got.err != nil {
+			return got.err
+		}
+		for _, s := range page {
+			if err := r.write(ctx, s, got.entries[s.ID]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source, span model.Span, final bool) (map[model.SourceID]*pageEntry, error) {
+	call, now := r.newCall(r.plan, r.asker, methodPage), time.Now().UnixMilli()
+	call.final = call.final || final
+	wanted := map[int][]pageSource{}
+	for _, s := range sources {
+		shard := s.Machine.Shard
+		wanted[shard] = append(wanted[shard], pageSource{s.ID, s.Start, s.End})
+		call.costs[shard] += time.Microsecond + time.Duration(r.slots(s, now))*readingCost
+	}
+	call.body = func(shards []int) any {
+		body := pageRequest{Span: span}
+		for _, shard := range shards {
+			body.Sources = append(body.Sources, wanted[shard])
+			body.Cost += call.costs[shard]
+		}
+		return body
+	}
+	got := call.run(ctx)
+	if err := got.failure(false); err != nil {
+		return nil, err
+	}
+	entries := make(map[model.SourceID]*pageEntry, len(sources))
+	for _, reply := range got.replies {
+		if err := decodePage(entries, reply); err != nil {
+			return nil, internalError(err)
+		}
+	}
+	return entries, nil
+}
+
+// write passes on one source, and fetches the rest of its readings if a page could not hold them.
+func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *pageEntry) error {
+	var counts model.Counts
+	for _, h := range first.holes {
+		counts.Add(h.Counts(s.Period, r.span))
+	}
+	r.stored += first.stored
+	r.counts.Add(counts)
+	report := &r.out.Report
+	report.Machine, report.Counts = s.Machine.Name, render.Counts(first.stored, counts)
+	report.GapCount, report.TailCount = counts.Gaps, counts.Tails
+	_, report.LimitsBroken = model.Limits{Min: s.Min, Max: s.Max}.Effective(first.least, first.greatest)
+	render.ListHoles(report, first.holes)
+	for entry := first; ; {
+		r.setRuns(outside(entry.runs, first.holes))
+		if err := r.each(&r.out); err != nil || entry.until >= r.span.To {
+			return err
+		}
+		more, err := r.fetch(ctx, []*inventory.Source{s}, model.Span{From: entry.until, To: r.span.To}, true)
+		if err != nil {
+			return err
+		}
+		entry, r.out.Report = more[s.ID], client.Report{Machine: s.Machine.Name}
+	}
+}
+
+// outside returns the readings that lie in none of some holes. Readings arrive only in holes, so
+// this turns a later state of a source back into the state that had those holes.
+func outside(runs []model.Fact, holes []model.Hole) (kept []model.Fact) {
+	for _, run := range runs {
+		for len(holes) > 0 && holes[0].To <= run.Time {
+			holes = holes[1:]
+		}
+		free := model.Span{From: run.Time, To: run.Last() + 1}
+		for i := 0; i < len(holes) && holes[i].From < free.To; i++ {
+			if before, ok := run.Within(model.Span{From: free.From, To: holes[i].From}); ok {
+				kept = append(kept, before)
+			}
+			free.From = holes[i].To
+		}
+		if rest, ok := run.Within(free); ok {
+			kept = append(kept, rest)
+		}
+	}
+	return kept
+}
+
+// setRuns spells out the times of runs, and joins those whose numbers follow on, so that the answer
+// does not show how the readings arrived or are filed.
+func (r *readingsStream) setRuns(runs []model.Fact) {
+	n := 0
+	for i := range runs {
+		n += runs[i].Len()
+	}
+	times, values := slices.Grow(r.times[:0], n), slices.Grow(r.values[:0], n)
+	out, start := r.out.Runs[:0], 0
+	for i := range runs {
+		f := &runs[i]
+		if last := len(out) - 1; last < 0 || out[last].Epoch != f.Epoch || out[last].Seq+int64(len(out[last].Times)) != f.Seq {
+			out, start = append(out, client.StoredRun{Epoch: f.Epoch, Seq: f.Seq}), len(times)
+		}
+		for j := range f.Len() {
+			times = append(times, f.At(j))
+		}
+		values = append(values, f.Values...)
+		out[len(out)-1].Times, out[len(out)-1].Values = times[start:], values[start:]
+	}
+	r.out.Runs, r.times, r.values = out, times, values
+}
