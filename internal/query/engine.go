@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,7 +24,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
-	"github.com/lacuna-archive/lacuna/internal/replica"
 )
 
 // Format is an encoding of answers.
@@ -50,11 +50,23 @@ type Inventory interface {
 	SyncWith(ctx context.Context, node string) error
 }
 
+// View is what a read barrier found for one shard.
+type View struct {
+	// Shard holds all that was acknowledged or shown before the barrier began, unless Err is set.
+	Shard scan.Shard
+	Err   error
+	// Peer is the replica that the barrier was run with, and Revision its durable inventory.
+	Peer     string
+	Revision uint64
+}
+
+// Barrier runs the read barrier for shards of this node, and returns a view of each.
+type Barrier func(ctx context.Context, shards []int) []View
+
 // Config is what an [Engine] is made of.
 type Config struct {
 	Transport *peer.Transport
 	Inventory Inventory
-	Replica   *replica.Node
 	// Memory bounds the bytes that large queries hold. Default: 2 GiB.
 	Memory     int64
 	Logger     *slog.Logger
@@ -65,6 +77,7 @@ type Config struct {
 // is safe for concurrent use.
 type Engine struct {
 	Config
+	barrier      atomic.Pointer[Barrier]
 	scheduler    *sched.Scheduler
 	scanner      *scan.Scanner
 	memory, work *sched.Budget
@@ -108,6 +121,9 @@ func New(cfg Config) *Engine {
 	e.warming.Go(func() { e.keepWarm(ctx) })
 	return e
 }
+
+// Serve makes the engine answer for this node's own shards. Until then it asks only other nodes.
+func (e *Engine) Serve(barrier Barrier) { e.barrier.Store(&barrier) }
 
 // Close ends the work in progress.
 func (e *Engine) Close() {

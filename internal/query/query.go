@@ -54,7 +54,8 @@ func (e *Engine) Answer(ctx context.Context, r Request) (*client.Answer, error) 
 	if _, err := result.WriteTo(buf); err != nil {
 		return nil, err
 	}
-	return client.DecodeAnswer(buf.Bytes())
+	answer := new(client.Answer)
+	return answer, answer.UnmarshalBinary(buf.Bytes())
 }
 
 func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan, claim *sched.Claim) (*Result, error) {

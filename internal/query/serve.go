@@ -15,7 +15,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
-	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -75,10 +74,16 @@ func decodeVerdict(b []byte) (v verdict, rest []byte, err error) {
 	return v, r.B, r.Err()
 }
 
-func (e *Engine) barrier(ctx context.Context, shards []int) []replica.View {
+var errStarting = errors.New("the node is still reading its disk")
+
+func (e *Engine) views(ctx context.Context, shards []int) []View {
+	barrier := e.barrier.Load()
+	if barrier == nil {
+		return slices.Repeat([]View{{Err: errStarting}}, len(shards))
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return e.Replica.Barrier(ctx, shards)
+	return (*barrier)(ctx, shards)
 }
 
 // admit passes the read barrier for a request, and returns the stores that may be read, by shard.
@@ -97,9 +102,7 @@ func admit[Body any](ctx context.Context, e *Engine, from string, r *request[Bod
 	var v verdict
 	shards := make(map[int]scan.Shard, len(r.Shards))
 	synced := map[string]error{}
-	views := e.barrier(ctx, r.Shards)
-	for i := range views {
-		view := &views[i]
+	for i, view := range e.views(ctx, r.Shards) {
 		err := view.Err
 		if err == nil && (view.Revision < r.Revision || view.Revision > e.Inventory.Durable() && !r.Final) {
 			var done bool
@@ -111,7 +114,7 @@ func admit[Body any](ctx context.Context, e *Engine, from string, r *request[Bod
 		if err != nil {
 			v.failed, v.cause = append(v.failed, r.Shards[i]), err.Error()
 		} else {
-			shards[r.Shards[i]] = view
+			shards[r.Shards[i]] = view.Shard
 		}
 	}
 	v.stale = !r.Final && e.Inventory.Durable() > r.Revision

@@ -34,19 +34,19 @@ func (e *Engine) warm(ctx context.Context, now int64) {
 	slices := snapshot.ShardSlices()
 	var shards []int
 	for shard := range slices {
-		if len(slices[shard]) > 0 && e.Replica.Serving(shard) {
+		if len(slices[shard]) > 0 && snapshot.Shards[shard].SeatOf(e.Transport.Name()) >= 0 {
 			shards = append(shards, shard)
 		}
 	}
 	if hours.Empty() || len(shards) == 0 {
 		return
 	}
-	for i, view := range e.barrier(ctx, shards) {
+	for i, view := range e.views(ctx, shards) {
 		for metric := range snapshot.Metrics() {
 			if view.Err != nil || ctx.Err() != nil {
 				break
 			}
-			if err := e.scanner.Warm(ctx, &view, slices[shards[i]], uint32(metric+1), hours); err != nil {
+			if err := e.scanner.Warm(ctx, view.Shard, slices[shards[i]], uint32(metric+1), hours); err != nil {
 				e.Logger.Debug("summaries were not brought up to date", "shard", shards[i], "error", err)
 			}
 		}
