@@ -12,6 +12,8 @@ import (
 // and no colours: the page's style sheet paints them.
 type band struct {
 	*chartRequest
+	// grid has the values at which to rule lines.
+	grid []chartdraw.Tick
 	// area is where the library put the plot. Render fills it in.
 	area chartdraw.Box
 }
@@ -34,7 +36,7 @@ func (b *band) extent() (lo, hi float64) {
 	return lo, hi
 }
 
-// Render draws the shading, the band and the line, in that order.
+// Render draws the grid, the shading, the band and the line, in that order.
 func (b *band) Render(r chartdraw.Renderer, area chartdraw.Box, xs, ys chartdraw.Range, _ chartdraw.Style) {
 	b.area = area
 	s := b.Series
@@ -51,6 +53,11 @@ func (b *band) Render(r chartdraw.Renderer, area chartdraw.Box, xs, ys chartdraw
 	lower := func(i int) float64 { return s.Lower[i] }
 	upper := func(i int) float64 { return s.Upper[i] }
 
+	r.SetClassName("grid")
+	for _, tick := range b.grid {
+		p.trace([]point{{area.Left, p.y(tick.Value)}, {area.Right, p.y(tick.Value)}})
+	}
+	r.Stroke()
 	p.fill("gap", bottom, top, func(i int) bool { return s.Missing[i] > s.InTail[i] })
 	p.fill("tail", bottom, top, func(i int) bool { return s.InTail[i] > 0 })
 	p.fill("band", lower, upper, func(i int) bool { return s.Missing[i] > 0 && !math.IsNaN(lower(i)) && !math.IsNaN(upper(i)) })

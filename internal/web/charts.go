@@ -93,20 +93,21 @@ func (c *chartRequest) check() *client.Error {
 
 func (c *chartRequest) draw() (chart, error) {
 	// Room for each tick's label, in pixels.
-	const tickWidth, tickHeight = 80, 36
+	const tickWidth, tickHeight = 80, 28
 	b := &band{chartRequest: c}
 	lo, hi := b.extent()
-	times, values := timeAxis(c.From, c.To, max(2, c.Width/tickWidth)), valueAxis(lo, hi, c.Height/tickHeight)
+	times, values := timeAxis(c.From, c.To, max(2, c.Width/tickWidth)), valueAxis(lo, hi, min(c.Height/tickHeight, 8))
+	b.grid = values.ticks
+	// The library gives its grid lines inline styles, which the page's policy forbids.
+	hidden := chartdraw.Hidden()
 	labels := chartdraw.Style{ClassName: "axis", FontStyle: chartdraw.FontStyle{FontSize: 9}}
 	var svg strings.Builder
 	err := chartdraw.Chart{
 		Width: c.Width, Height: c.Height,
-		Background: chartdraw.Style{ClassName: "background", Padding: chartdraw.Box{Top: 4, Left: 1, Right: 6, Bottom: 4, IsSet: true}},
-		Canvas:     chartdraw.Style{ClassName: "background"},
-		XAxis:      chartdraw.XAxis{Range: times, Style: labels, GridMajorStyle: chartdraw.Hidden(), GridMinorStyle: chartdraw.Hidden()},
-		YAxis: chartdraw.YAxis{
-			Range: values, Style: labels, GridLines: values.gridLines(), Zero: chartdraw.GridLine{Style: chartdraw.Hidden()},
-		},
+		Background:     chartdraw.Style{ClassName: "background", Padding: chartdraw.Box{Top: 4, Left: 1, Right: 6, Bottom: 4, IsSet: true}},
+		Canvas:         chartdraw.Style{ClassName: "background"},
+		XAxis:          chartdraw.XAxis{Range: times, Style: labels, GridMajorStyle: hidden, GridMinorStyle: hidden},
+		YAxis:          chartdraw.YAxis{Range: values, Style: labels, GridMajorStyle: hidden, GridMinorStyle: hidden, Zero: chartdraw.GridLine{Style: hidden}},
 		YAxisSecondary: chartdraw.HideYAxis(),
 		Series:         []chartdraw.Series{b},
 	}.Render(chartdraw.SVG, &svg)

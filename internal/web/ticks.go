@@ -18,15 +18,6 @@ type axis struct {
 
 func (a *axis) GetTicks(chartdraw.ValueFormatter) []chartdraw.Tick { return a.ticks }
 
-// gridLines has a line at every tick.
-func (a *axis) gridLines() []chartdraw.GridLine {
-	lines := make([]chartdraw.GridLine, len(a.ticks))
-	for i, t := range a.ticks {
-		lines[i].Value = t.Value
-	}
-	return lines
-}
-
 const day = 24 * time.Hour
 
 var timeSteps = []time.Duration{

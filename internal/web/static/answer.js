@@ -101,7 +101,7 @@ async function load(signal) {
   const relative = view.from.startsWith("now") || view.to.startsWith("now");
   asked.textContent = `${format.range(answer.from, answer.to)}, ${relative ? "rounded to " : "in "}steps of ${answer.step}`;
   more.hidden = shown.length === answer.series.length;
-  more.textContent = `Least complete ${shown.length} of ${format.count(answer.series.length)}: show more`;
+  more.textContent = `These are the ${shown.length} least complete of ${format.count(answer.series.length)} groups. Show more`;
   csv.disabled = false;
   csv.onclick = () => download(answer);
 }

@@ -27,7 +27,7 @@ let shown;
 /** @param {AbortSignal} signal */
 async function load(signal) {
   const view = currentView();
-  const now = api.now();
+  const now = floor(api.now(), 1000);
   const to = parseTime(view.to, now);
   // The last day is always kept, so a live map may reach back that far.
   const from = Math.min(parseTime(view.from, now), view.to === "now" ? now - day + hour : Infinity);

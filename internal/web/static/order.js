@@ -9,13 +9,17 @@ export const total = (counts) => counts.reduce((a, b) => a + b, 0);
 export const keyOf = (s) => JSON.stringify(Object.entries(s.labels).sort());
 
 /**
- * Puts the least complete series first. Places then stay as they are until the question changes,
- * so that a series does not move away while someone watches its holes fill.
+ * Puts the least complete series first. Places then stay as they are until the question changes
+ * or is submitted again, so that a series does not move away while someone watches its holes fill.
  */
 export class Order {
   #question = "";
   /** @type {Map<string, number>} */
   #places = new Map();
+
+  constructor() {
+    addEventListener("submit", () => this.#places.clear());
+  }
 
   /**
    * @param {Series[]} series

@@ -5,7 +5,7 @@ import * as api from "./api.js";
 import { find, h, link, row, span } from "./dom.js";
 import * as format from "./format.js";
 import { Panel } from "./panel.js";
-import { parseTime } from "./time.js";
+import { floor, parseTime } from "./time.js";
 
 /** @import { Answer, Report } from "./types.js" */
 
@@ -80,14 +80,15 @@ async function load(signal) {
     list.replaceChildren();
   }
   shownCell = cell;
-  if (!view.site) {
+  if (!view.site || !view.metric) {
     list.replaceChildren(h("p", { className: "note" }, "Choose a cell or a site in the heat map to see its sources and their holes."));
     return;
   }
 
   const match = narrow(view.match, "site", view.site);
   chartSite.onclick = () => go({ match, by: "site" });
-  const [from, to] = [view.since || view.from, view.until || view.to].map((t) => parseTime(t, api.now()));
+  const now = floor(api.now(), 1000);
+  const [from, to] = [view.since || view.from, view.until || view.to].map((t) => parseTime(t, now));
   const answer = await api.query({ metric: view.metric, match, from, to, over: "count", detail: "holes" }, signal);
 
   const reports = (answer.sources ?? []).sort((a, b) => b.missing - a.missing);
@@ -99,7 +100,7 @@ async function load(signal) {
     return isOpen ? [line, holeList(r)] : [line];
   });
   const next = h("div", {},
-    h("p", { className: "note" }, `${format.range(from, to - (to % 1000))}: ${format.count(incomplete)} of ${format.counted(answer.source_count, "source")} incomplete`),
+    h("p", { className: "note" }, `${format.range(from, to)}: ${format.count(incomplete)} of ${format.counted(answer.source_count, "source")} incomplete`),
     rows.length > 0 ? h("table", {}, row("th", "machine", "", "stored", "in gaps", "in tail"), ...rows) : "",
     showMore("sources", reports.length));
   // A refresh that changes nothing leaves the keyboard's focus and any selected text alone.

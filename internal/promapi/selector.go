@@ -1,0 +1,75 @@
+package promapi
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+const (
+	nameLabel = "__name__"
+	// partLabel marks a companion series. Its values are the parts other than plainPart.
+	partLabel = "__lacuna__"
+)
+
+// part is one of the series into which a group's cells are split.
+type part string
+
+const (
+	plainPart   part = ""
+	lowerPart   part = "lower"
+	upperPart   part = "upper"
+	missingPart part = "missing"
+)
+
+// selector is a PromQL selector's matchers, sorted by what they choose.
+type selector struct {
+	names, parts []*labels.Matcher
+	machines     inventory.Matchers
+}
+
+func newSelector(matchers []*labels.Matcher) (s selector) {
+	for _, m := range matchers {
+		switch m.Name {
+		case nameLabel:
+			s.names = append(s.names, m)
+		case partLabel:
+			s.parts = append(s.parts, m)
+		default:
+			s.machines = append(s.machines, m)
+		}
+	}
+	return s
+}
+
+// metric returns the one metric that the selector names, or "".
+func (s selector) metric() string {
+	if len(s.names) != 1 || s.names[0].Type != labels.MatchEqual {
+		return ""
+	}
+	return s.names[0].Value
+}
+
+// wanted returns the parts that the selector chooses.
+func (s selector) wanted() []part {
+	return slices.DeleteFunc([]part{plainPart, lowerPart, upperPart, missingPart}, func(p part) bool {
+		return !matchAll(s.parts, string(p))
+	})
+}
+
+func matchAll(matchers []*labels.Matcher, value string) bool {
+	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(value) })
+}
+
+// eachLabel calls visit for every label of a machine that is not empty, site and machine included.
+func eachLabel(m *inventory.Machine, visit func(name, value string)) {
+	visit(inventory.MachineLabel, m.Name)
+	visit(inventory.SiteLabel, m.Site)
+	for _, l := range m.Labels {
+		if l.Value != "" {
+			visit(l.Name, l.Value)
+		}
+	}
+}
