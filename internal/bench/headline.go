@@ -75,11 +75,11 @@ func (h *Headline) backlog() (from, to int64, reconnect time.Time) {
 func (h Headline) Run(ctx context.Context) (*Record, error) {
 	r := &run{Headline: h, sampling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
 	var err error
-	if r.askers, err = newMeteredClient(h.Archive); err != nil {
+	if r.askers, err = NewMeteredClient(h.Archive); err != nil {
 		return nil, err
 	}
 	defer r.askers.Close()
-	if r.sources, err = newMeteredClient(h.Archive); err != nil {
+	if r.sources, err = NewMeteredClient(h.Archive); err != nil {
 		return nil, err
 	}
 	defer r.sources.Close()
@@ -219,7 +219,7 @@ func (r *run) askOne(ctx context.Context, class Class, q client.Query, due time.
 }
 
 func query(ctx context.Context, c *client.Client, q client.Query, limit time.Duration) (answer *client.Answer, end time.Time, err error) {
-	end, err = measure(ctx, limit, func(ctx context.Context) (err error) {
+	end, err = Measure(ctx, limit, func(ctx context.Context) (err error) {
 		answer, err = c.Query(ctx, q)
 		return err
 	})

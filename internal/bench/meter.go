@@ -14,8 +14,8 @@ import (
 // timeout is when a request counts as never answered.
 const timeout = 10 * time.Second
 
-// newMeteredClient returns a client whose calls can be measured with measure.
-func newMeteredClient(cfg client.Config) (*client.Client, error) {
+// NewMeteredClient returns a client whose calls can be measured with Measure.
+func NewMeteredClient(cfg client.Config) (*client.Client, error) {
 	cfg.Transport = meter{client.NewTransport(cfg.TLS)}
 	return client.New(cfg)
 }
@@ -28,9 +28,9 @@ type trace struct {
 
 type traceKey struct{}
 
-// measure makes one call of a metered client and returns when the last byte of
+// Measure makes one call of a metered client and returns when the last byte of
 // its reply came. A refusal is an error, even if the client then got through.
-func measure(ctx context.Context, limit time.Duration, call func(context.Context) error) (time.Time, error) {
+func Measure(ctx context.Context, limit time.Duration, call func(context.Context) error) (time.Time, error) {
 	var t trace
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, traceKey{}, &t), limit)
 	defer cancel()

@@ -30,7 +30,7 @@ type Single struct {
 
 // Run prints a table of waits, and returns the record of all of them.
 func (s Single) Run(ctx context.Context, out io.Writer) (*Record, error) {
-	c, err := newMeteredClient(s.Archive)
+	c, err := NewMeteredClient(s.Archive)
 	if err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func (r *run) deliver(ctx context.Context, d sim.Delivery) error {
 		})
 		return nil
 	}
-	end, err := measure(ctx, timeout, write)
+	end, err := Measure(ctx, timeout, write)
 	r.update(func(rec *Record) { rec.add(Saved, at, end.Sub(d.Due), d.Site.Name, err) })
 
 	class := Visible

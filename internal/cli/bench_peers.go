@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/bench"
+	"github.com/lacuna-archive/lacuna/internal/bench/peers"
+	"github.com/lacuna-archive/lacuna/internal/sim"
+)
+
+type benchPeersCmd struct {
+	VictoriaMetrics string       `name:"victoriametrics" placeholder:"PROGRAM|URL" group:"Peers" help:"A single-node VictoriaMetrics."`
+	Prometheus      string       `placeholder:"PROGRAM|URL" group:"Peers" help:"Prometheus. A running one must take remote write."`
+	ClickHouse      string       `name:"clickhouse" placeholder:"PROGRAM|URL" group:"Peers" help:"A ClickHouse server. A running one gets tables named lacuna_*."`
+	DuckDB          string       `name:"duckdb" placeholder:"PROGRAM" group:"Peers" help:"DuckDB's command-line program."`
+	JSON            bool         `name:"json" group:"Peers" help:"Measure Lacuna through JSON too."`
+	Seed            uint64       `default:"1" help:"Determines every reading and every loss (default: ${default})."`
+	Machines        int          `default:"4000" help:"Number of machines (default: ${default})."`
+	Metrics         []sim.Metric `default:"running_jobs" help:"Metrics to compare on, each in a table of its own (default: ${default})."`
+	LoadOnly        bool         `help:"Measure only the backlog and the bytes."`
+	CPUs            bench.CPUs   `name:"cpus" placeholder:"0-7" help:"Confine each store to these CPUs, and this program to the others."`
+	Data            string       `type:"existingdir" placeholder:"DIR" help:"Where each store keeps its data while it is measured (default: the temporary folder)."`
+	Port            uint16       `default:"7800" help:"First of the six ports that the stores take (default: ${default})."`
+	Program         string       `type:"existingfile" placeholder:"FILE" help:"The lacuna program that the nodes run (default: this one)."`
+}
+
+func (b *benchPeersCmd) stores() ([]peers.Peer, error) {
+	stores := []peers.Peer{peers.Lacuna(b.Program, false)}
+	if b.JSON {
+		stores = append(stores, peers.Lacuna(b.Program, true))
+	}
+	for _, p := range []struct {
+		target string
+		peer   func(string) peers.Peer
+	}{
+		{b.VictoriaMetrics, peers.VictoriaMetrics}, {b.ClickHouse, peers.ClickHouse}, {b.DuckDB, peers.DuckDB}, {b.Prometheus, peers.Prometheus},
+	} {
+		switch {
+		case p.target == "":
+			continue
+		case strings.Contains(p.target, "://") && len(b.Metrics) > 1:
+			return nil, fmt.Errorf("%s would keep one metric while the next is measured; name one in --metrics", p.target)
+		case !strings.Contains(p.target, "://"):
+			found, err := exec.LookPath(p.target)
+			if err != nil {
+				return nil, fmt.Errorf("%w; name an installed program or a server's address", err)
+			}
+			if p.target, err = filepath.Abs(found); err != nil {
+				return nil, err
+			}
+		}
+		stores = append(stores, p.peer(p.target))
+	}
+	return stores, nil
+}
+
+func (b *benchPeersCmd) Run(ctx context.Context, console *Console) (differences error) {
+	stores, err := b.stores()
+	if err != nil {
+		return err
+	}
+	if err := b.CPUs.Avoid(); err != nil {
+		return err
+	}
+	start := time.Now().UnixMilli()/sim.Day*sim.Day - sim.Week - sim.Day
+	for _, metric := range b.Metrics {
+		f, err := sim.New(sim.Config{Seed: b.Seed, Machines: b.Machines, Streams: []sim.Stream{{Metric: metric, Start: start}}})
+		if err != nil {
+			return err
+		}
+		table, err := peers.Comparison{
+			Federation: f, Peers: stores, CPUs: b.CPUs, Dir: b.Data, Port: int(b.Port), LoadOnly: b.LoadOnly, Log: benchLog(console),
+		}.Run(ctx)
+		if err != nil {
+			return err
+		}
+		differences = errors.Join(differences, table.Print(console.Out), table.Err())
+	}
+	return differences
+}
