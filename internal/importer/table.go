@@ -16,6 +16,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 )
 
@@ -72,13 +73,14 @@ func openTable(ctx context.Context, name string, o *Options, advance func(int64)
 	}
 	text := bufio.NewReaderSize(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), maxLine)
 	top, err := text.Peek(maxLine)
+	if !bytes.ContainsRune(top, '\n') && bytes.ContainsRune(top, '\r') { // the line ends of old Macs
+		text = bufio.NewReaderSize(transform.NewReader(text, runes.Map(returnToNewline)), maxLine)
+		top, err = text.Peek(maxLine)
+	}
 	if err == nil {
 		top = top[:bytes.LastIndexByte(top, '\n')+1]
 	} else if !errors.Is(err, io.EOF) {
 		return nil, err
-	}
-	if at := bytes.IndexByte(top, '\r'); at >= 0 && !bytes.Contains(top[:len(top)-1], []byte("\n")) && at < len(top)-2 {
-		return nil, errors.New("its lines end in a bare carriage return: save it with Unix or Windows line ends")
 	}
 	if t.layout, err = sniff(string(top), o); err != nil {
 		return nil, err
@@ -94,6 +96,13 @@ func openTable(ctx context.Context, name string, o *Options, advance func(int64)
 		return nil
 	}}, t.separator)
 	return t, nil
+}
+
+func returnToNewline(r rune) rune {
+	if r == '\r' {
+		return '\n'
+	}
+	return r
 }
 
 func (t *table) close() { t.file.Close() }
