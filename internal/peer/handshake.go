@@ -37,6 +37,9 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
+// ErrOtherCluster is wrapped by the error about a node that belongs to another cluster.
+const ErrOtherCluster = refusal("wrong cluster")
+
 func writeHello(w io.Writer, h hello) error {
 	body, err := json.Marshal(h)
 	if err != nil {
@@ -67,8 +70,8 @@ func mismatch(dialer, listener hello) error {
 		return refusal(fmt.Sprintf("the address given for node %q belongs to node %q; correct --peers", dialer.To, listener.From))
 	}
 	if dialer.Cluster != "" && listener.Cluster != "" && dialer.Cluster != listener.Cluster {
-		return refusal(fmt.Sprintf("node %q belongs to cluster %q and node %q to cluster %q; check their --data and --peers",
-			dialer.From, dialer.Cluster, listener.From, listener.Cluster))
+		return fmt.Errorf("%w: node %q belongs to cluster %q and node %q to cluster %q; check their --data and --peers",
+			ErrOtherCluster, dialer.From, dialer.Cluster, listener.From, listener.Cluster)
 	}
 	return nil
 }

@@ -238,6 +238,9 @@ func (t *Transport) dispatch(ctx context.Context, from, method string, payload [
 }
 
 func unreachable(node string, cause error) error {
+	if errors.Is(cause, ErrOtherCluster) {
+		return fmt.Errorf("node %s is %w: %w", node, ErrUnreachable, cause)
+	}
 	return fmt.Errorf("node %s is %w: %s", node, ErrUnreachable, cause.Error())
 }
 

@@ -1,0 +1,135 @@
+package keeper
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+// Formation has one step, so a crash cannot leave it half done. Each founder first saves an id for
+// its empty disk. The founder whose name sorts first waits until all say that they are empty, and
+// writes revision 1, which names those disks. The others take it like any other revision, before
+// or after a restart. A disk that is emptied later has another id, and so is no founder's.
+
+const helloTimeout = time.Second
+
+// hello is what a node says about itself.
+type hello struct {
+	Node     inventory.Node
+	Life     string
+	Disk     string
+	Cluster  string // empty if the node is
+	Founders []string
+	Clock    inventory.Clock
+}
+
+func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peers)) }
+
+func (k *Keeper) ownClock() inventory.Clock {
+	return inventory.Clock{Now: k.cfg.Now().UnixMilli(), Retention: k.cfg.Retention.Milliseconds()}
+}
+
+func (k *Keeper) tellHello(context.Context, struct{}) (hello, error) {
+	id := k.identity.Load()
+	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Cluster: id.Cluster, Founders: k.founders(), Clock: k.ownClock()}
+	if s := k.Current(); s.ID != "" {
+		h.Cluster = s.ID
+	}
+	return h, nil
+}
+
+// findCluster returns once the ledger holds a cluster, founded here or taken from a peer.
+func (k *Keeper) findCluster() error {
+	for wait := 5 * time.Millisecond; k.Current().ID == ""; wait = min(2*wait, 200*time.Millisecond) {
+		if err := k.lookAround(); err != nil {
+			return err
+		}
+		_, changed := k.ledger.Watch()
+		if k.Current().ID != "" {
+			break
+		}
+		select {
+		case <-changed:
+		case <-time.After(wait):
+		case <-k.ctx.Done():
+			return k.ctx.Err()
+		}
+	}
+	cluster := k.Current().ID
+	if known := k.identity.Load().Cluster; known != "" && known != cluster {
+		return fmt.Errorf("%s mixes files of the clusters %s and %s; start this node on an empty --data folder", k.cfg.Dir, known, cluster)
+	}
+	k.peers.SetCluster(cluster)
+	k.setPeers(k.Current().Cluster)
+	return k.remember(func(id *identity) { id.Cluster = cluster })
+}
+
+// lookAround takes the cluster from a peer that has it, or founds it if the time has come.
+func (k *Keeper) lookAround() error {
+	ctx, cancel := context.WithTimeout(k.ctx, helloTimeout)
+	defer cancel()
+	founders := k.founders()
+	_, founder := k.cfg.Peers[k.cfg.Name]
+	// Of many founders, only the first asks them all. It brings the others its result.
+	asked := founders
+	if founder && founders[0] != k.cfg.Name && len(founders) > 5 {
+		asked = append(slices.Clone(founders[:4]), founders[time.Now().UnixNano()%int64(len(founders))])
+	}
+	hellos := callAll[hello](ctx, k, asked, methodHello)
+	var obstacles []string
+	for _, name := range asked {
+		switch h, answered := hellos[name]; {
+		case !answered:
+			obstacles = append(obstacles, fmt.Sprintf("%s does not answer (%v)", name, k.peers.Trouble(name)))
+		case h.Cluster != "":
+			if k.SyncWith(k.ctx, name) == nil && k.Current().ID != "" {
+				return nil
+			}
+			obstacles = append(obstacles, name+" is a member of a cluster, but has not supplied its inventory")
+		case founder && !slices.Equal(h.Founders, founders):
+			obstacles = append(obstacles, fmt.Sprintf("%s was given other --peers (%s)", name, strings.Join(h.Founders, ", ")))
+		}
+	}
+	switch {
+	case len(obstacles) > 0:
+		k.waitFor("it waits to form or join a cluster: " + strings.Join(obstacles[:min(len(obstacles), 5)], "; "))
+	case !founder:
+		k.waitFor("it waits to join, but the nodes in --peers have not formed a cluster")
+	case len(founders) < inventory.Replicas:
+		return fmt.Errorf("a new cluster needs at least %d nodes, and --peers names %d", inventory.Replicas, len(founders))
+	case founders[0] != k.cfg.Name:
+		k.waitFor("it waits for " + founders[0] + " to hear from every founding node")
+	default:
+		return k.found(hellos)
+	}
+	return nil
+}
+
+func (k *Keeper) found(hellos map[string]hello) error {
+	var nodes []inventory.Node
+	var clocks []inventory.Clock
+	for _, h := range hellos {
+		h.Node.FoundingDisk = h.Disk
+		nodes, clocks = append(nodes, h.Node), append(clocks, h.Clock)
+	}
+	first := inventory.Found(randomID(), nodes, inventory.AgreedHorizon(clocks, len(nodes)))
+	if admin := k.firstAdmin(); admin != nil {
+		first.Tokens = []inventory.Token{*admin}
+	}
+	k.log.Info("founding a cluster", "cluster", first.Cluster.ID, "nodes", len(nodes), "shards", len(first.Cluster.Shards))
+	return k.ledger.Take(first.Encode())
+}
+
+func (k *Keeper) firstAdmin() *inventory.Token {
+	if k.cfg.FirstAdmin == nil {
+		return nil
+	}
+	admin := *k.cfg.FirstAdmin
+	admin.Created = k.now()
+	return &admin
+}

@@ -1,0 +1,86 @@
+package keeper
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+)
+
+const identityFormat = 1
+
+// identity says whose disk this is. Its file is a line of JSON and a line with that line's CRC-32.
+type identity struct {
+	Format int    `json:"format"`
+	Node   string `json:"node"`
+	// Disk is drawn when the folder is first used.
+	Disk    string `json:"disk"`
+	Cluster string `json:"cluster,omitempty"`
+	// MemberAt is a revision at which the node was a member.
+	MemberAt uint64 `json:"member_at,omitempty"`
+}
+
+func randomID() string { return strings.ToLower(rand.Text()[:16]) }
+
+func identityPath(dir string) string { return filepath.Join(dir, "identity") }
+
+func identitySum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }
+
+func loadIdentity(dir, node string) (*identity, error) {
+	path := identityPath(dir)
+	data, err := vfs.ReadFile(vfs.OS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		id := &identity{Format: identityFormat, Node: node, Disk: randomID()}
+		if err := vfs.OS.MkdirAll(dir); err != nil {
+			return nil, err
+		}
+		return id, id.save(dir)
+	} else if err != nil {
+		return nil, err
+	}
+	var id identity
+	line, sum, _ := bytes.Cut(data, []byte("\n"))
+	switch {
+	case !bytes.Equal(sum, identitySum(line)) || json.Unmarshal(line, &id) != nil:
+		return nil, fmt.Errorf("%s is damaged; if this is the folder of node %s, remove that file and start again", path, node)
+	case id.Format != identityFormat:
+		return nil, fmt.Errorf("%s: %w", path, inventory.ErrNewerFormat)
+	case id.Node != node:
+		return nil, fmt.Errorf("%s belongs to node %q, not %q; correct --name or --data", dir, id.Node, node)
+	}
+	return &id, nil
+}
+
+func (id *identity) save(dir string) error {
+	line, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(vfs.OS, identityPath(dir), fmt.Appendf(nil, "%s\n%s", line, identitySum(line)))
+}
+
+// removedBy reports whether absence from a snapshot means that the node was removed.
+func (id *identity) removedBy(s *inventory.Snapshot) bool {
+	return id.MemberAt > 0 && s.Revision > id.MemberAt
+}
+
+// remember saves an amended identity, if it differs.
+func (k *Keeper) remember(amend func(*identity)) error {
+	id := *k.identity.Load()
+	if amend(&id); id == *k.identity.Load() {
+		return nil
+	}
+	if err := id.save(k.cfg.Dir); err != nil {
+		return err
+	}
+	k.identity.Store(&id)
+	return nil
+}

@@ -1,0 +1,320 @@
+// Package keeper keeps a node's inventory current, and changes it.
+//
+// Changes are planned by the Raft leader and committed in one order. Every node then takes them
+// into its own ledger, from Raft or from any peer, so reads, writes and restarts need no leader.
+// A change is acknowledged once it is spread: durable on two holders of every shard. Any barrier
+// therefore meets a node that has it.
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
+	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// DefaultReplaceAfter is how long a node may be silent before its seats go to others.
+const DefaultReplaceAfter = 10 * time.Minute
+
+// EndsFunc handles End facts, and returns a verdict on each: nil, or a *model.Conflict. Any other
+// error means that nothing is known.
+type EndsFunc func(context.Context, *inventory.Snapshot, []model.Fact) ([]error, error)
+
+// Config describes a node.
+type Config struct {
+	Name string
+	Zone string
+	// Addr is where peers reach this node, if Peers does not say.
+	Addr string
+	// Dir is the folder for the inventory.
+	Dir string
+	// Peers gives nodes' addresses by name, and overrides those in the inventory. If it names this
+	// node and all of them are empty, they found a cluster. Otherwise this node joins theirs.
+	Peers map[string]string
+	// Retention is how long readings are kept. Zero means for ever.
+	Retention time.Duration
+	// ReplaceAfter overrides DefaultReplaceAfter.
+	ReplaceAfter time.Duration
+	// TrustDisk vouches that the disk is current, for this start.
+	TrustDisk bool
+	// FirstAdmin, if set, is added to the tokens unless the inventory has ever held it.
+	FirstAdmin *inventory.Token
+
+	Transport *peer.Transport
+	// CheckEnds judges End facts and saves none. SaveEnds saves them.
+	CheckEnds, SaveEnds EndsFunc
+	// Shards reports on the shards that this node holds or is copying.
+	Shards func() map[int]inventory.ShardReport
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	// Now replaces the wall clock.
+	Now func() time.Time
+
+	lostAfter time.Duration // replaces defaultLostAfter
+}
+
+// Keeper is a node's inventory service. It is safe for concurrent use.
+type Keeper struct {
+	cfg      Config
+	log      *slog.Logger
+	peers    *peer.Transport
+	ledger   *ledger.Ledger
+	group    *raftgroup.Group
+	identity atomic.Pointer[identity]
+	life     string // tells this process from others of the same name
+
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	admitted chan struct{} // closed once the node is a member
+	failed   chan error
+	waiting  atomic.Pointer[string]
+	caughtUp atomic.Bool
+	ready    atomic.Bool
+
+	clock     clock
+	links     sync.Map // node → *rounds[probeReply]
+	refreshes rounds[*inventory.Snapshot]
+
+	leader       atomic.Pointer[leader] // while this node leads
+	lastLeader   atomic.Pointer[string]
+	declarations chan struct{} // holds a token for each declaration under way here
+}
+
+// Open reads the node's copy, and begins to form, join or catch up in the background.
+func Open(cfg Config) (*Keeper, error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	k := &Keeper{
+		cfg: cfg, log: cfg.Logger, peers: cfg.Transport, life: randomID(), clock: clock{local: cfg.Now},
+		admitted: make(chan struct{}), failed: make(chan error, 1), declarations: make(chan struct{}, maxDeclarations),
+	}
+	id, err := loadIdentity(cfg.Dir, cfg.Name)
+	if err != nil {
+		return nil, err
+	}
+	k.identity.Store(id)
+	k.peers.SetCluster(id.Cluster)
+	if k.ledger, err = ledger.Open(vfs.OS, cfg.Dir, k.log); err != nil {
+		return nil, err
+	}
+	k.group, err = raftgroup.Open(raftgroup.Config{
+		Dir: filepath.Join(cfg.Dir, "raft"), Transport: k.peers, Ledger: k.ledger, TrustDisk: cfg.TrustDisk, Logger: k.log,
+	})
+	if err != nil {
+		return nil, errors.Join(err, k.ledger.Close())
+	}
+	k.ctx, k.stop = context.WithCancel(context.Background())
+	k.waitFor("it is starting")
+	k.lastLeader.Store(new(""))
+	k.setPeers(k.Current().Cluster)
+	k.serve()
+	k.registerMetrics()
+	k.tasks.Go(k.followCluster)
+	k.tasks.Go(k.run)
+	return k, nil
+}
+
+func (cfg *Config) complete() error {
+	if addr, ok := cfg.Peers[cfg.Name]; ok {
+		cfg.Addr = addr
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.ReplaceAfter == 0 {
+		cfg.ReplaceAfter = DefaultReplaceAfter
+	}
+	if cfg.lostAfter == 0 {
+		cfg.lostAfter = min(defaultLostAfter, cfg.ReplaceAfter)
+	}
+	err := cfg.self().Validate()
+	for name, addr := range cfg.Peers {
+		if err == nil {
+			err = inventory.Node{Name: name, Addr: addr}.Validate()
+		}
+	}
+	return err
+}
+
+func (cfg *Config) self() inventory.Node {
+	return inventory.Node{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone}
+}
+
+// Close stops the service.
+func (k *Keeper) Close() error {
+	if l := k.leader.Load(); l != nil {
+		l.abdicate()
+	}
+	k.stop()
+	k.tasks.Wait()
+	return k.ledger.Close()
+}
+
+// Await returns once the node is a member of a formed cluster and has synced with the peers that
+// it can reach.
+func (k *Keeper) Await(ctx context.Context) error {
+	select {
+	case <-k.admitted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-k.ctx.Done():
+		return errStopped
+	}
+}
+
+// Ready returns nil once the node has done its part in starting, and else what it waits for.
+func (k *Keeper) Ready() error {
+	if k.ready.Load() {
+		return nil
+	}
+	return errors.New(k.Waiting())
+}
+
+// Waiting returns what Await, and after it Ready, waits for.
+func (k *Keeper) Waiting() string { return *k.waiting.Load() }
+
+// Failed delivers the reason why the node cannot go on, such as ErrRemoved.
+func (k *Keeper) Failed() <-chan error { return k.failed }
+
+// ErrRemoved says that the node is no longer a member.
+var ErrRemoved = errors.New("this node has been removed from the cluster, and its data is no longer needed; to join again, start it on an empty --data folder")
+
+var errStopped = unavailablef("this node is stopping; ask another")
+
+func (k *Keeper) fail(err error) {
+	k.waitFor(err.Error())
+	k.ready.Store(false)
+	select {
+	case k.failed <- err:
+	default:
+	}
+}
+
+func (k *Keeper) waitFor(reason string) { k.waiting.Store(&reason) }
+
+// Founding reports whether this very disk was counted as empty when the cluster formed.
+func (k *Keeper) Founding() bool {
+	n, _ := k.Current().Node(k.cfg.Name)
+	return n.FoundingDisk == k.identity.Load().Disk
+}
+
+// Current returns this node's latest snapshot, which may be stale.
+func (k *Keeper) Current() *inventory.Snapshot { return k.ledger.Current() }
+
+// Durable returns the latest revision on this node's disk.
+func (k *Keeper) Durable() uint64 { return k.ledger.Durable() }
+
+// Watch yields the current snapshot, and then the latest after each change, until ctx ends.
+func (k *Keeper) Watch(ctx context.Context) iter.Seq[*inventory.Snapshot] {
+	return func(yield func(*inventory.Snapshot) bool) {
+		for {
+			s, changed := k.ledger.Watch()
+			if !yield(s) {
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			case <-k.ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// At returns the snapshot of exactly one revision, which the node named from holds.
+func (k *Keeper) At(ctx context.Context, revision uint64, from string) (*inventory.Snapshot, error) {
+	if k.Current().Revision < revision {
+		if err := k.SyncWith(ctx, from); err != nil {
+			return nil, err
+		}
+	}
+	if s := k.ledger.At(revision); s != nil {
+		return s, nil
+	}
+	return nil, unavailablef("node %s is at inventory revision %d and does not hold revision %d; try again", k.cfg.Name, k.Current().Revision, revision)
+}
+
+// Decided returns the snapshot on which to plan a query whose range ends at to. That is the current
+// one, unless a half-done declaration could add a source to the answer; then it waits for the outcome.
+func (k *Keeper) Decided(ctx context.Context, metric string, matchers inventory.Matchers, to int64) (*inventory.Snapshot, error) {
+	if s := k.Current(); !s.Undecided(metric, matchers, to) {
+		return s, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	for s := range k.Watch(ctx) {
+		if !s.Undecided(metric, matchers, to) {
+			return s, nil
+		}
+	}
+	return nil, unavailablef("a declaration that adds sources to this selection is half done, and the inventory has no leader to finish it; try again, or ask about an earlier range")
+}
+
+// followCluster tells the transport of changes in membership.
+func (k *Keeper) followCluster() {
+	var last *inventory.Cluster
+	for s := range k.Watch(k.ctx) {
+		if s.Cluster != last {
+			last = s.Cluster
+			k.setPeers(last)
+		}
+		if _, member := s.Node(k.cfg.Name); !member && k.identity.Load().removedBy(s) {
+			k.fail(ErrRemoved)
+		}
+	}
+}
+
+func (k *Keeper) setPeers(c *inventory.Cluster) {
+	addresses := map[string]string{}
+	if c.ID == "" {
+		maps.Copy(addresses, k.cfg.Peers)
+	}
+	for _, n := range c.Nodes {
+		addresses[n.Name] = n.Addr
+		if addr, ok := k.cfg.Peers[n.Name]; ok {
+			addresses[n.Name] = addr
+		}
+	}
+	k.peers.SetPeers(addresses)
+}
+
+// pause waits, and reports whether ctx lasted.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func unavailablef(format string, args ...any) *client.Error {
+	return &client.Error{Status: http.StatusServiceUnavailable, Code: client.CodeUnavailable, Message: fmt.Sprintf(format, args...), RetryAfter: time.Second}
+}

@@ -1,0 +1,180 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+const (
+	// leaderPatience is how long a request waits for a leader to be elected.
+	leaderPatience = 5 * time.Second
+	// requestTimeout leaves time for the largest declaration.
+	requestTimeout = time.Minute
+	// silentLeader is how long a request waits for a leader that has stopped answering heartbeats.
+	silentLeader = 400 * time.Millisecond
+	// codeNotLeader marks an error after which a request should go to another voter.
+	codeNotLeader = "not_leader"
+)
+
+// request asks the leader for one change. Each is idempotent, so it may be sent again at any time.
+type request struct {
+	Declare     *declareRequest  `json:",omitempty"`
+	Join        *joinRequest     `json:",omitempty"`
+	SetState    *inventory.Node  `json:",omitempty"`
+	AddToken    *inventory.Token `json:",omitempty"`
+	RevokeToken *string          `json:",omitempty"`
+}
+
+type joinRequest struct {
+	Node inventory.Node
+	Life string
+}
+
+// outcome names a snapshot that holds the change.
+type outcome struct{ Revision, Version uint64 }
+
+func outcomeOf(s *inventory.Snapshot) outcome { return outcome{s.Revision, s.Version} }
+
+func notLeader(cause any) error {
+	return client.Errorf(http.StatusServiceUnavailable, codeNotLeader, "%v", cause)
+}
+
+// AddToken returns once a token is valid on every node.
+func (k *Keeper) AddToken(ctx context.Context, t inventory.Token) error {
+	t.Created = k.now()
+	_, err := k.request(ctx, request{AddToken: &t})
+	return err
+}
+
+// RevokeToken returns once the revocation is spread.
+func (k *Keeper) RevokeToken(ctx context.Context, name string) error {
+	_, err := k.request(ctx, request{RevokeToken: &name})
+	return err
+}
+
+// SetState begins to drain or remove a node, or makes it active again.
+func (k *Keeper) SetState(ctx context.Context, node string, state inventory.NodeState) error {
+	_, err := k.request(ctx, request{SetState: &inventory.Node{Name: node, State: state}})
+	return err
+}
+
+// request finds the leader, and returns once the change is spread and in this node's ledger.
+func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	deadline := time.Now().Add(leaderPatience)
+	for attempt := 0; ; attempt++ {
+		node := k.guessLeader(attempt)
+		out, err := k.forward(ctx, node, r)
+		var refusal *client.Error
+		switch {
+		case err == nil:
+			k.lastLeader.Store(&node)
+			if k.Current().Revision < out.Revision && k.SyncWith(ctx, node) != nil {
+				_, err = k.Refresh(ctx)
+			}
+			return out, err
+		case errors.As(err, &refusal) && refusal.Code != codeNotLeader:
+			return out, err
+		case time.Now().After(deadline) || !pause(ctx, retryEvery):
+			return out, k.noLeader()
+		}
+	}
+}
+
+func (k *Keeper) noLeader() error {
+	message := "the inventory has no leader that node %s can reach, so it cannot change; a majority of its voters %v must be up"
+	if waiting := k.group.Waiting(); waiting != "" {
+		return unavailablef(message+", and this node has restarted: %s, unless it is started with --trust-disk", k.cfg.Name, k.Current().Voters, waiting)
+	}
+	return unavailablef(message, k.cfg.Name, k.Current().Voters)
+}
+
+// guessLeader tries what is known first, and then each voter in turn.
+func (k *Keeper) guessLeader(attempt int) string {
+	voters := k.Current().Voters
+	known := k.group.Leader()
+	if known == "" || !slices.Contains(voters, k.cfg.Name) {
+		known = *k.lastLeader.Load()
+	}
+	if known != "" && attempt%2 == 0 {
+		return known
+	}
+	return voters[attempt/2%len(voters)]
+}
+
+// forward makes one attempt, which it abandons if the node falls silent.
+func (k *Keeper) forward(ctx context.Context, node string, r request) (outcome, error) {
+	if node == k.cfg.Name {
+		return k.takeRequest(ctx, r)
+	}
+	if !k.peers.Healthy(node) {
+		return outcome{}, notLeader(node + " does not answer")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for heard := time.Now(); time.Since(heard) < silentLeader && pause(ctx, silentLeader/4); {
+			if k.peers.Healthy(node) {
+				heard = time.Now()
+			}
+		}
+	}()
+	return call[outcome](ctx, k, node, peer.Query, methodRequest, r)
+}
+
+// takeRequest is the leader's end of request.
+func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
+	l := k.leader.Load()
+	if l == nil {
+		return outcome{}, notLeader(k.cfg.Name + " does not lead")
+	}
+	var s *inventory.Snapshot
+	var err error
+	switch {
+	case r.Declare != nil:
+		return l.declare(ctx, r.Declare)
+	case r.Join != nil:
+		// Joining waits for no shard, since the newcomer may be what a shard lacks.
+		if s, err = l.join(ctx, r.Join); err != nil {
+			return outcome{}, err
+		}
+		return outcomeOf(s), nil
+	case r.SetState != nil:
+		s, err = l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+			return c.SetState(r.SetState.Name, r.SetState.State)
+		})
+	case r.AddToken != nil:
+		s, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.AddToken(*r.AddToken) })
+	case r.RevokeToken != nil:
+		s, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.RevokeToken(*r.RevokeToken) })
+	default:
+		err = client.Invalidf("the leader %s does not know this kind of change; run the same version on every node", k.cfg.Name)
+	}
+	if err != nil {
+		return outcome{}, err
+	}
+	// A revoked token must fail on every node at once, not only after a barrier.
+	k.reachHealthy(ctx)
+	return outcomeOf(s), l.spread(s)
+}
+
+// join adds a node or moves it, unless another process of that name answers at the known address.
+func (l *leader) join(ctx context.Context, j *joinRequest) (*inventory.Snapshot, error) {
+	if known, member := l.Current().Node(j.Node.Name); member {
+		ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+		defer cancel()
+		if h, err := call[hello](ctx, l.Keeper, known.Name, peer.Live, methodHello, struct{}{}); err == nil && h.Life != j.Life {
+			return nil, client.Errorf(http.StatusConflict, client.CodeConflict, "a node named %s is already running at %s; choose another --name", known.Name, known.Addr)
+		}
+	}
+	return l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) { return c.Join(j.Node) })
+}

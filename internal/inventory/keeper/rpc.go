@@ -1,0 +1,71 @@
+package keeper
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+// The methods that keepers call on each other. All speak JSON, apart from records.
+const (
+	methodHello   = "inventory.hello"
+	methodProbe   = "inventory.probe"
+	methodPull    = "inventory.pull"
+	methodPush    = "inventory.push"
+	methodReport  = "inventory.report"
+	methodRequest = "inventory.request"
+)
+
+func (k *Keeper) serve() {
+	handle(k, methodHello, k.tellHello)
+	handle(k, methodProbe, k.tellProbe)
+	handle(k, methodReport, k.tellReport)
+	handle(k, methodRequest, k.takeRequest)
+	k.peers.Handle(methodPull, k.givePull)
+	k.peers.Handle(methodPush, k.takePush)
+}
+
+func handle[In, Out any](k *Keeper, method string, answer func(context.Context, In) (Out, error)) {
+	k.peers.Handle(method, func(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+		var in In
+		if err := json.Unmarshal(payload, &in); err != nil {
+			return nil, err
+		}
+		out, err := answer(ctx, in)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(out)
+	})
+}
+
+func call[Out any](ctx context.Context, k *Keeper, node string, lane peer.Lane, method string, in any) (out Out, err error) {
+	payload, err := json.Marshal(in)
+	if err == nil {
+		payload, err = k.peers.Call(ctx, node, lane, method, payload)
+	}
+	if err == nil {
+		err = json.Unmarshal(payload, &out)
+	}
+	return out, err
+}
+
+// callAll asks nodes at once, and returns the answers of those that gave one.
+func callAll[Out any](ctx context.Context, k *Keeper, nodes []string, method string) map[string]Out {
+	answers := map[string]Out{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			if out, err := call[Out](ctx, k, node, peer.Live, method, struct{}{}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[node] = out
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}

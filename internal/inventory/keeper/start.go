@@ -1,0 +1,161 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+// raftPatience is how long readiness waits for a node to get its vote back. The wait lets the next
+// node of a rolling restart stop without costing the group its quorum.
+const raftPatience = 3 * time.Second
+
+// run takes the node through its start, and then keeps it going.
+func (k *Keeper) run() {
+	defer func() {
+		<-k.ctx.Done()
+		if err := k.group.Close(); err != nil {
+			k.log.Warn("closing the Raft stores", "error", err)
+		}
+	}()
+	if err := k.findCluster(); err != nil {
+		k.failUnlessStopped(err)
+		return
+	}
+	k.tasks.Go(k.gossip)
+	k.tasks.Go(func() { k.failUnlessStopped(k.enter()) })
+	if err := k.group.Start(k.ctx); err != nil {
+		k.failUnlessStopped(err)
+		return
+	}
+	k.tasks.Go(k.leadWhenElected)
+}
+
+func (k *Keeper) failUnlessStopped(err error) {
+	if err != nil && k.ctx.Err() == nil {
+		k.fail(err)
+	}
+}
+
+// enter makes the node a member that has caught up.
+func (k *Keeper) enter() error {
+	k.waitFor("it is catching up with the inventory")
+	if err := k.meetPeers(); err != nil {
+		return err
+	}
+	if err := k.register(); err != nil {
+		return err
+	}
+	s := k.Current()
+	k.setPeers(s.Cluster)
+	close(k.admitted)
+	k.tasks.Go(k.catchUp)
+	k.waitFor("it is rejoining the inventory's Raft group")
+	// A cluster that has just formed elects its first leader in the background.
+	for deadline := time.Now().Add(raftPatience); s.Revision > 1 && !k.voteRestored() && time.Now().Before(deadline); {
+		if !pause(k.ctx, retryEvery) {
+			return nil
+		}
+	}
+	k.ready.Store(true)
+	return nil
+}
+
+// meetPeers syncs with the members that answer promptly. It fails if they are another cluster's.
+func (k *Keeper) meetPeers() error {
+	ctx, cancel := context.WithTimeout(k.ctx, helloTimeout)
+	defer cancel()
+	s := k.Current()
+	var strangers []error
+	k.canvass(ctx, s.Cluster, anyReply, func(replies map[string]probeReply) bool {
+		strangers = nil
+		open := 0
+		for _, n := range s.Nodes {
+			trouble := k.peers.Trouble(n.Name)
+			if _, replied := replies[n.Name]; !replied && trouble == nil {
+				open++
+			} else if errors.Is(trouble, peer.ErrOtherCluster) {
+				strangers = append(strangers, trouble)
+			}
+		}
+		return k.noteCaughtUp(replies) || open == 0
+	})
+	if len(strangers) > len(s.Nodes)/2 {
+		return fmt.Errorf("%s is from another cluster; correct --data, or start on an empty folder: %w", k.cfg.Dir, strangers[0])
+	}
+	return nil
+}
+
+// register joins the cluster, or corrects the node's address and zone.
+func (k *Keeper) register() error {
+	self := k.cfg.self()
+	for {
+		s := k.Current()
+		n, member := s.Node(self.Name)
+		switch {
+		case member && n.Addr == self.Addr && n.Zone == self.Zone:
+			return k.rememberMembership(s)
+		case !member && k.identity.Load().removedBy(s):
+			return ErrRemoved
+		}
+		_, err := k.request(k.ctx, request{Join: &joinRequest{Node: self, Life: k.life}})
+		var refusal *client.Error
+		if errors.As(err, &refusal) && !refusal.Temporary() || k.ctx.Err() != nil {
+			return err
+		} else if err != nil {
+			k.waitFor("it waits to register with the cluster: " + err.Error())
+			pause(k.ctx, retryEvery)
+		}
+	}
+}
+
+func (k *Keeper) rememberMembership(s *inventory.Snapshot) error {
+	return k.remember(func(id *identity) {
+		if id.MemberAt == 0 {
+			id.MemberAt = s.Revision
+		}
+	})
+}
+
+// catchUp lasts until the node's replies may count in a Refresh.
+func (k *Keeper) catchUp() {
+	for !k.caughtUp.Load() && k.ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(k.ctx, helloTimeout)
+		k.canvass(ctx, k.Current().Cluster, anyReply, k.noteCaughtUp)
+		cancel()
+	}
+}
+
+// noteCaughtUp decides whether syncing with some nodes has restored every revision that was spread.
+// This node's disk may be old, but each such revision is on a second holder of every shard.
+func (k *Keeper) noteCaughtUp(replies map[string]probeReply) bool {
+	s, self := k.Current(), k.cfg.Name
+	led := false
+	for _, r := range replies {
+		led = led || r.Leads
+	}
+	replied := func(node string) bool { _, ok := replies[node]; return ok || node == self }
+	if k.cfg.TrustDisk || led ||
+		s.Quorums(func(node string) bool { return node != self && replies[node].CaughtUp }) > 0 ||
+		slices.ContainsFunc(s.Shards, func(shard inventory.Shard) bool {
+			return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })
+		}) {
+		k.caughtUp.Store(true)
+	}
+	return k.caughtUp.Load()
+}
+
+// voteRestored reports whether the Raft group is as strong as this node can make it.
+func (k *Keeper) voteRestored() bool {
+	s := k.Current()
+	if !slices.Contains(s.Voters, k.cfg.Name) {
+		return len(s.Voters) >= s.WantedVoters()
+	}
+	return k.group.Current() && slices.Contains(k.group.Voters(), k.cfg.Name)
+}

@@ -1,0 +1,179 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+const (
+	// defaultLostAfter is the silence after which a node loses its vote and its unfinished moves.
+	defaultLostAfter = 10 * time.Second
+	surveyIdle       = 500 * time.Millisecond
+	surveyBusy       = 100 * time.Millisecond
+)
+
+// report is what a node tells the leader.
+type report struct {
+	Clock  inventory.Clock
+	Shards map[int]inventory.ShardReport
+	// NoVote says why the node could not vote in Raft, if it could not.
+	NoVote   string
+	Leads    bool
+	Revision uint64
+}
+
+func (k *Keeper) tellReport(context.Context, struct{}) (report, error) {
+	r := report{Clock: k.ownClock(), NoVote: k.group.Waiting(), Leads: k.leader.Load() != nil, Revision: k.Current().Revision}
+	if k.cfg.Shards != nil {
+		r.Shards = k.cfg.Shards()
+	}
+	return r, nil
+}
+
+func (k *Keeper) gatherReports(ctx context.Context, c *inventory.Cluster) map[string]report {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	healthy := slices.DeleteFunc(c.Names(), func(name string) bool { return !k.peers.Healthy(name) })
+	return callAll[report](ctx, k, healthy, methodReport)
+}
+
+// supervise heals the Raft group, moves seats and advances the horizon, for as long as the reign
+// lasts. Silence is timed from the start of the reign, so a change of leader only delays a replacement.
+func (l *leader) supervise() {
+	heard := map[string]time.Time{}
+	for {
+		c := l.Current().Cluster
+		reports := l.gatherReports(l.lasting, c)
+		heard = stillSilent(c, reports, heard)
+		survey := &inventory.Survey{Shards: map[string]map[int]inventory.ShardReport{}, Lost: map[string]bool{}, Dead: map[string]bool{}}
+		for name, r := range reports {
+			survey.Shards[name] = r.Shards
+		}
+		for name, since := range heard {
+			survey.Lost[name], survey.Dead[name] = time.Since(since) > l.cfg.lostAfter, time.Since(since) > l.cfg.ReplaceAfter
+		}
+		for _, err := range []error{l.healVoters(reports, survey), l.rebalance(survey), l.expire(reports), l.seedAdmin()} {
+			if err != nil && l.lasting.Err() == nil {
+				l.log.Warn("cannot change the cluster yet", "error", err)
+			}
+		}
+		l.updateStragglers(reports)
+		wait := surveyIdle
+		if len(c.Voters) < c.WantedVoters() || slices.ContainsFunc(c.Shards, func(s inventory.Shard) bool { return s.Learner != "" || s.Former != "" }) {
+			wait = surveyBusy
+		}
+		select {
+		case <-l.lasting.Done():
+			return
+		case <-l.nudge:
+		case <-time.After(wait):
+		}
+	}
+}
+
+// stillSilent returns since when each member without a report has been silent.
+func stillSilent(c *inventory.Cluster, reports map[string]report, before map[string]time.Time) map[string]time.Time {
+	silent := map[string]time.Time{}
+	for _, name := range c.Names() {
+		if _, reported := reports[name]; reported {
+			continue
+		}
+		if silent[name] = before[name]; silent[name].IsZero() {
+			silent[name] = time.Now()
+		}
+	}
+	return silent
+}
+
+// updateStragglers begins a sync with each node that is behind.
+func (l *leader) updateStragglers(reports map[string]report) {
+	for name, r := range reports {
+		if r.Revision < l.Current().Revision {
+			go l.SyncWith(l.lasting, name) //nolint:errcheck // the next survey tries again
+		}
+	}
+}
+
+func (l *leader) healVoters(reports map[string]report, survey *inventory.Survey) error {
+	fit := func(node string) bool { r, ok := reports[node]; return ok && r.NoVote == "" }
+	var err error
+	switch add, remove := l.Current().HealVoters(l.group.Voters(), fit, func(node string) bool { return survey.Lost[node] }); {
+	case add != "":
+		l.log.Info("adding a voter", "voter", add)
+		err = l.reign.AddVoter(add)
+	case remove != "":
+		l.log.Info("removing a voter", "voter", remove)
+		err = l.reign.RemoveVoter(remove)
+	}
+	if voters := l.group.Voters(); err == nil && l.reign.Lasts() && !slices.Equal(voters, l.Current().Voters) {
+		_, err = l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+			next := c.Clone()
+			next.Voters = voters
+			return next, nil
+		})
+	}
+	return err
+}
+
+func (l *leader) rebalance(survey *inventory.Survey) error {
+	before := l.Current().Cluster
+	next := before.Rebalance(survey)
+	if next == nil {
+		return nil
+	}
+	s, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+		if c != before {
+			return nil, nil // plan again after the next survey
+		}
+		return next, nil
+	})
+	if err == nil {
+		l.logMoves(before, s.Cluster)
+	}
+	return err
+}
+
+func (l *leader) logMoves(before, after *inventory.Cluster) {
+	for i, shard := range after.Shards {
+		for seat, now := range shard.Seats {
+			if was := before.Shards[i].Seats[seat]; was != now {
+				l.log.Info("moved a replica", "shard", i, "from", was.Node, "to", now.Node)
+			}
+		}
+	}
+	for _, name := range before.Names() {
+		if _, member := after.Node(name); !member {
+			l.log.Info("removed a node", "removed", name)
+		}
+	}
+}
+
+func (l *leader) expire(reports map[string]report) error {
+	var clocks []inventory.Clock
+	for _, r := range reports {
+		clocks = append(clocks, r.Clock)
+	}
+	horizon := inventory.AgreedHorizon(clocks, len(l.Current().Nodes))
+	if horizon <= l.Current().Horizon {
+		return nil
+	}
+	l.log.Info("advancing the retention horizon", "oldest_day", time.UnixMilli(horizon).UTC().Format(time.DateOnly))
+	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Expire(horizon), nil })
+	return err
+}
+
+// seedAdmin gives a cluster that got its credentials after formation their admin token.
+func (l *leader) seedAdmin() error {
+	admin := l.firstAdmin()
+	if admin == nil {
+		return nil
+	}
+	if _, known := l.Current().Token(admin.Hash); known {
+		return nil
+	}
+	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.AddToken(*admin) })
+	return err
+}

@@ -1,0 +1,239 @@
+package keeper
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+const (
+	syncTimeout    = 30 * time.Second // leaves time for a whole inventory on a slow link
+	refreshTimeout = 3 * time.Second
+	gossipEvery    = 500 * time.Millisecond
+	retryEvery     = 25 * time.Millisecond
+)
+
+type probe struct {
+	// Starting asks a leader to confirm that it still leads.
+	Starting bool
+}
+
+type probeReply struct {
+	Cluster           string
+	Revision, Durable uint64
+	// CaughtUp says that the node has recovered every spread revision that its disk may have lost.
+	CaughtUp bool
+	// Leads says, to a starting node, that this one has everything committed.
+	Leads  bool
+	Leader string
+	Now    int64
+}
+
+func (k *Keeper) tellProbe(_ context.Context, p probe) (probeReply, error) {
+	l := k.leader.Load()
+	return probeReply{
+		Leads: p.Starting && l != nil && l.reign.Verify(), CaughtUp: k.caughtUp.Load(), Leader: k.group.Leader(),
+		Cluster: k.Current().ID, Revision: k.Current().Revision, Durable: k.Durable(), Now: k.cfg.Now().UnixMilli(),
+	}, nil
+}
+
+func (k *Keeper) givePull(_ context.Context, _ string, payload []byte) ([]byte, error) {
+	revision, err := strconv.ParseUint(string(payload), 10, 64)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.AppendRecords(nil, k.ledger.Since(revision)), nil
+}
+
+func (k *Keeper) takePush(_ context.Context, _ string, payload []byte) ([]byte, error) {
+	if err := k.take(payload); err != nil {
+		return nil, err
+	}
+	return strconv.AppendUint(nil, k.Durable(), 10), nil
+}
+
+func (k *Keeper) take(payload []byte) error {
+	records, err := ledger.SplitRecords(payload)
+	if err != nil {
+		return err
+	}
+	return k.ledger.Take(records...)
+}
+
+// SyncWith returns once this node and another both hold every revision that either held before.
+func (k *Keeper) SyncWith(ctx context.Context, node string) error {
+	_, err := k.sync(ctx, node)
+	return err
+}
+
+func (k *Keeper) sync(ctx context.Context, node string) (probeReply, error) {
+	if node == k.cfg.Name {
+		return k.tellProbe(ctx, probe{Starting: !k.caughtUp.Load()})
+	}
+	link, ok := k.links.Load(node)
+	if !ok {
+		link, _ = k.links.LoadOrStore(node, new(rounds[probeReply]))
+	}
+	return link.(*rounds[probeReply]).do(ctx, func() (probeReply, error) { return k.exchange(node) })
+}
+
+func (k *Keeper) exchange(node string) (probeReply, error) {
+	ctx, cancel := context.WithTimeout(k.ctx, syncTimeout)
+	defer cancel()
+	sent := k.cfg.Now()
+	reply, err := call[probeReply](ctx, k, node, peer.Live, methodProbe, probe{Starting: !k.caughtUp.Load()})
+	if err != nil {
+		return reply, err
+	}
+	if own := k.Current().ID; own != reply.Cluster && own != "" && reply.Cluster != "" {
+		return reply, peer.ErrOtherCluster
+	}
+	k.clock.heard(node, reply.Now, sent)
+	if reply.Leader == node {
+		k.lastLeader.Store(&node)
+	}
+	// Records may be large, so they stay off the lane of barriers, and out of the way of backlog.
+	var payload []byte
+	switch own := k.Current().Revision; {
+	case own < reply.Revision:
+		if payload, err = k.peers.Call(ctx, node, peer.Query, methodPull, strconv.AppendUint(nil, own, 10)); err == nil {
+			err = k.take(payload)
+		}
+	case own > reply.Revision:
+		if payload, err = k.peers.Call(ctx, node, peer.Query, methodPush, ledger.AppendRecords(nil, k.ledger.Since(reply.Revision))); err == nil {
+			reply.Durable, err = strconv.ParseUint(string(payload), 10, 64)
+		}
+	}
+	return reply, err
+}
+
+// canvass syncs with every member of a cluster at once, until the replies are enough. It asks
+// again those that fail or whose reply does not count, so that no slow node holds it up.
+func (k *Keeper) canvass(ctx context.Context, c *inventory.Cluster, counts func(probeReply) bool, enough func(replies map[string]probeReply) bool) (map[string]probeReply, bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		node  string
+		reply probeReply
+	}
+	answers := make(chan answer)
+	for _, n := range c.Nodes {
+		go func() {
+			for {
+				if reply, err := k.sync(ctx, n.Name); err == nil {
+					select {
+					case answers <- answer{n.Name, reply}:
+					case <-ctx.Done():
+					}
+					if counts(reply) {
+						return
+					}
+				}
+				if !pause(ctx, retryEvery) {
+					return
+				}
+			}
+		}()
+	}
+	replies := map[string]probeReply{}
+	recheck := time.NewTicker(retryEvery) // enough may depend on who is healthy
+	defer recheck.Stop()
+	for !enough(replies) {
+		select {
+		case a := <-answers:
+			replies[a.node] = a.reply
+		case <-recheck.C:
+		case <-ctx.Done():
+			return replies, false
+		case <-k.ctx.Done():
+			return replies, false
+		}
+	}
+	return replies, true
+}
+
+// allHealthyIn reports whether every healthy member has replied.
+func (k *Keeper) allHealthyIn(c *inventory.Cluster, replies map[string]probeReply) bool {
+	return !slices.ContainsFunc(c.Nodes, func(n inventory.Node) bool {
+		_, replied := replies[n.Name]
+		return !replied && k.peers.Healthy(n.Name)
+	})
+}
+
+// spread returns once a snapshot is durable on two holders of every shard.
+func (k *Keeper) spread(ctx context.Context, s *inventory.Snapshot) error {
+	holds := func(r probeReply) bool { return r.Durable >= s.Revision }
+	replies, ok := k.canvass(ctx, s.Cluster, holds, func(replies map[string]probeReply) bool {
+		return s.Quorums(func(node string) bool { return holds(replies[node]) }) == len(s.Shards)
+	})
+	if !ok {
+		return unavailablef("a change to the inventory must reach two replicas of every shard, and %s did not save it; try again once they are back", absent(s.Cluster, replies, holds))
+	}
+	return nil
+}
+
+func absent(c *inventory.Cluster, replies map[string]probeReply, counts func(probeReply) bool) string {
+	return strings.Join(slices.DeleteFunc(c.Names(), func(name string) bool { return counts(replies[name]) }), ", ")
+}
+
+// reachHealthy syncs with every healthy member, for as long as that is quick.
+func (k *Keeper) reachHealthy(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	c := k.Current().Cluster
+	k.canvass(ctx, c, anyReply, func(replies map[string]probeReply) bool { return k.allHealthyIn(c, replies) })
+}
+
+func anyReply(probeReply) bool { return true }
+
+// Refresh is the inventory's barrier. Its snapshot holds every change that was acknowledged before
+// the call, and what it holds, later barriers find.
+func (k *Keeper) Refresh(ctx context.Context) (*inventory.Snapshot, error) {
+	select {
+	case <-k.admitted:
+		return k.refreshes.do(ctx, k.refresh)
+	default:
+		return nil, unavailablef("node %s is not ready: %v", k.cfg.Name, k.Ready())
+	}
+}
+
+func (k *Keeper) refresh() (*inventory.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(k.ctx, refreshTimeout)
+	defer cancel()
+	counts := func(r probeReply) bool { return r.CaughtUp }
+	// The first round learns what is new. If there is any, a second passes it on to the others.
+	for round := 1; ; round++ {
+		s := k.Current()
+		replies, ok := k.canvass(ctx, s.Cluster, counts, func(replies map[string]probeReply) bool {
+			// One shard's quorum has all that was acknowledged. The rest have what a query has seen.
+			quorums := s.Quorums(func(node string) bool { return counts(replies[node]) })
+			return quorums == len(s.Shards) || quorums > 0 && k.allHealthyIn(s.Cluster, replies)
+		})
+		if !ok {
+			return nil, unavailablef("node %s cannot tell whether its inventory is current, since %s cannot be reached or have just started; ask another node, or try again", k.cfg.Name, absent(s.Cluster, replies, counts))
+		}
+		if round == 2 || k.Current() == s {
+			return s, nil
+		}
+	}
+}
+
+// gossip brings changes to nodes that missed them, and keeps the ledger's file short.
+func (k *Keeper) gossip() {
+	for pause(k.ctx, gossipEvery) {
+		k.ledger.Tidy()
+		healthy := slices.DeleteFunc(k.Current().Names(), func(name string) bool { return name == k.cfg.Name || !k.peers.Healthy(name) })
+		if len(healthy) > 0 {
+			ctx, cancel := context.WithTimeout(k.ctx, gossipEvery)
+			_ = k.SyncWith(ctx, healthy[rand.IntN(len(healthy))]) // the next turn makes up for a failure
+			cancel()
+		}
+	}
+}

@@ -1,0 +1,218 @@
+// Package ledger is one node's copy of the inventory: the current snapshot, recent ones, and the
+// file that outlives the process.
+//
+// It holds committed changes only, so it takes them from anyone, and a copy that is old or damaged
+// is merely behind. A change is synced before it is shown. If the disk fails, the change is shown
+// all the same, so that reads go on, and Durable stays behind until the disk works again.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+)
+
+// How much of the past stays in memory.
+const (
+	keptSnapshots   = 256
+	keptRecords     = 4096
+	keptRecordBytes = 16 << 20
+)
+
+// ErrGap says that a record cannot be taken before earlier ones.
+var ErrGap = errors.New("earlier inventory changes are missing")
+
+// Ledger is safe for concurrent use. Reading it never waits for the disk.
+type Ledger struct {
+	log     *slog.Logger
+	state   atomic.Pointer[state]
+	durable atomic.Uint64
+
+	mu   sync.Mutex // orders writers, and guards file
+	file *file
+
+	wholeMu sync.Mutex
+	whole   inventory.Record // of the latest snapshot that was asked for whole
+}
+
+// state is replaced with each change.
+type state struct {
+	snapshots []*inventory.Snapshot // of consecutive revisions, up to the current one
+	records   []inventory.Record    // likewise
+	bytes     int                   // of records
+	replaced  chan struct{}
+}
+
+func (s *state) current() *inventory.Snapshot { return s.snapshots[len(s.snapshots)-1] }
+
+// Open reads the ledger in a folder, or begins an empty one.
+func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
+	l := &Ledger{log: log, file: newFile(fs, dir)}
+	records, damage, err := l.file.read()
+	if err != nil {
+		return nil, err
+	}
+	if damage != nil {
+		log.Warn("the end of the inventory file is torn or damaged; taking it from peers again", "error", damage)
+	}
+	s := &state{snapshots: []*inventory.Snapshot{inventory.Empty()}, replaced: make(chan struct{})}
+	if _, err := s.apply(records); err != nil {
+		return nil, fmt.Errorf("%s: %w", l.file.path, err)
+	}
+	l.state.Store(s)
+	l.saved(s, l.file.replace(records))
+	return l, nil
+}
+
+// Close releases the file.
+func (l *Ledger) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.file.close()
+}
+
+// Current returns the latest snapshot.
+func (l *Ledger) Current() *inventory.Snapshot { return l.state.Load().current() }
+
+// Durable returns the latest revision that is on the disk.
+func (l *Ledger) Durable() uint64 { return l.durable.Load() }
+
+// Watch returns the latest snapshot, and a channel that is closed when there is a later one.
+func (l *Ledger) Watch() (*inventory.Snapshot, <-chan struct{}) {
+	s := l.state.Load()
+	return s.current(), s.replaced
+}
+
+// At returns the snapshot of a recent revision, or nil.
+func (l *Ledger) At(revision uint64) *inventory.Snapshot {
+	s := l.state.Load()
+	if i := revision - s.snapshots[0].Revision; i < uint64(len(s.snapshots)) {
+		return s.snapshots[i]
+	}
+	return nil
+}
+
+// Since returns the records that bring a copy at some revision up to date.
+func (l *Ledger) Since(revision uint64) []inventory.Record {
+	s := l.state.Load()
+	if records, ok := s.since(revision); ok {
+		return records
+	}
+	return l.encode(s, 0)
+}
+
+func (s *state) since(revision uint64) ([]inventory.Record, bool) {
+	behind := s.current().Revision - min(revision, s.current().Revision)
+	if behind > uint64(len(s.records)) {
+		return nil, false
+	}
+	return slices.Clip(s.records[len(s.records)-int(behind):]), true
+}
+
+// Whole returns records that make the current snapshot from nothing.
+func (l *Ledger) Whole() []inventory.Record {
+	s := l.state.Load()
+	return l.encode(s, s.current().Revision)
+}
+
+// encode returns a whole record of at least some revision, and what follows it up to s. Encoding
+// is slow, so the last result is used again where it will do.
+func (l *Ledger) encode(s *state, least uint64) []inventory.Record {
+	l.wholeMu.Lock()
+	defer l.wholeMu.Unlock()
+	if l.whole != nil && l.whole.Revision() >= least {
+		if rest, ok := s.since(l.whole.Revision()); ok {
+			return append([]inventory.Record{l.whole}, rest...)
+		}
+	}
+	l.whole = s.current().Whole().Encode()
+	return []inventory.Record{l.whole}
+}
+
+// Take applies committed records, skipping those that it has.
+func (l *Ledger) Take(records ...inventory.Record) error {
+	for _, r := range records {
+		if err := r.Check(); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.state.Load()
+	next := *old
+	next.snapshots, next.replaced = slices.Clone(old.snapshots), make(chan struct{})
+	taken, err := next.apply(records)
+	if len(taken) > 0 {
+		// A file that has fallen behind is left to Tidy.
+		if l.Durable() == old.current().Revision {
+			l.saved(&next, l.file.append(taken))
+		}
+		l.state.Store(&next)
+		close(old.replaced)
+	}
+	return err
+}
+
+// apply advances a state that nobody reads yet, and returns the records that were new.
+func (s *state) apply(records []inventory.Record) (taken []inventory.Record, err error) {
+	for _, r := range records {
+		current := s.current()
+		if r.Revision() <= current.Revision {
+			continue
+		}
+		follows := r.Revision() == current.Revision+1
+		if !follows && !r.Whole() {
+			return taken, fmt.Errorf("revision %d after %d: %w", r.Revision(), current.Revision, ErrGap)
+		}
+		change, err := r.Decode()
+		if err != nil {
+			return taken, err
+		}
+		next := current.Apply(change)
+		if next.ID != current.ID && current.ID != "" {
+			return taken, fmt.Errorf("inventory revision %d is of cluster %s, not %s", r.Revision(), next.ID, current.ID)
+		}
+		if !follows {
+			s.snapshots, s.records, s.bytes = nil, nil, 0
+		}
+		s.snapshots, s.records, s.bytes = append(s.snapshots, next), append(s.records, r), s.bytes+len(r)
+		s.snapshots = s.snapshots[max(0, len(s.snapshots)-keptSnapshots):]
+		for len(s.records) > keptRecords || s.bytes > keptRecordBytes && len(s.records) > 1 {
+			s.records, s.bytes = s.records[1:], s.bytes-len(s.records[0])
+		}
+		taken = append(taken, r)
+	}
+	return taken, nil
+}
+
+// saved notes the outcome of writing a state.
+func (l *Ledger) saved(s *state, err error) {
+	if err != nil {
+		l.log.Error("cannot save the inventory; it is served from memory until the disk works again", "error", err)
+		return
+	}
+	l.durable.Store(s.current().Revision)
+}
+
+// Tidy rewrites the file if it has grown long or a write has failed. Call it now and then.
+func (l *Ledger) Tidy() {
+	l.mu.Lock()
+	due := l.file.long() || l.Durable() < l.Current().Revision
+	l.mu.Unlock()
+	if !due {
+		return
+	}
+	records := l.Whole() // slow, so changes go on meanwhile
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.state.Load()
+	if rest, ok := s.since(records[len(records)-1].Revision()); ok {
+		l.saved(s, l.file.replace(append(records, rest...)))
+	}
+}

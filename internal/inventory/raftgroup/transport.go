@@ -1,0 +1,146 @@
+package raftgroup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+const ioTimeout = 10 * time.Second
+
+var errBelowFloor = errors.New("this node restarted, and may have known a later term or log than the candidate's")
+
+// transport is Raft's own network transport, less the votes that the floor forbids.
+type transport struct {
+	*raft.NetworkTransport
+	floor    position
+	incoming chan raft.RPC
+	stop     context.CancelFunc
+}
+
+func newTransport(peers *peer.Transport, floor position, log *slog.Logger) *transport {
+	ctx, stop := context.WithCancel(context.Background())
+	t := &transport{floor: floor, incoming: make(chan raft.RPC), stop: stop}
+	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream:                  streams{Listener: peers.Streams(), ctx: ctx, peers: peers},
+		MaxPool:                 2,
+		Timeout:                 ioTimeout,
+		Logger:                  newLogger(log),
+		MsgpackUseNewTimeFormat: true,
+	})
+	go t.screen(ctx)
+	return t
+}
+
+func (p position) allowsVote(term, lastTerm, lastIndex uint64) bool {
+	return term > p.Term && !entryID{lastTerm, lastIndex}.before(p.Last)
+}
+
+func (p position) allows(command any) bool {
+	switch r := command.(type) {
+	case *raft.RequestVoteRequest:
+		return p.allowsVote(r.Term, r.LastLogTerm, r.LastLogIndex)
+	case *raft.RequestPreVoteRequest:
+		return p.allowsVote(r.Term, r.LastLogTerm, r.LastLogIndex)
+	}
+	return true
+}
+
+func (t *transport) screen(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case rpc := <-t.NetworkTransport.Consumer():
+			if !t.floor.allows(rpc.Command) {
+				t.refuse(rpc)
+				continue
+			}
+			select {
+			case <-ctx.Done():
+			case t.incoming <- rpc:
+			}
+		}
+	}
+}
+
+// refuse says no, with the term, which a candidate that is behind needs in order to catch up.
+func (t *transport) refuse(rpc raft.RPC) {
+	if _, ok := rpc.Command.(*raft.RequestPreVoteRequest); ok {
+		rpc.Respond(&raft.RequestPreVoteResponse{Term: t.floor.Term + 1}, nil)
+	} else {
+		rpc.Respond(&raft.RequestVoteResponse{Term: t.floor.Term}, nil)
+	}
+}
+
+func (t *transport) Consumer() <-chan raft.RPC { return t.incoming }
+
+func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
+	if !t.floor.allows(r) {
+		return errBelowFloor
+	}
+	return t.NetworkTransport.RequestVote(id, to, r, reply)
+}
+
+func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
+	if !t.floor.allows(r) {
+		return errBelowFloor
+	}
+	return t.NetworkTransport.RequestPreVote(id, to, r, reply)
+}
+
+// Close is called by Raft's Shutdown.
+func (t *transport) Close() error {
+	t.stop()
+	return t.NetworkTransport.Close()
+}
+
+// streams is the raft.StreamLayer.
+type streams struct {
+	net.Listener
+	ctx   context.Context
+	peers *peer.Transport
+}
+
+type nodeAddr string
+
+func (nodeAddr) Network() string  { return "lacuna" }
+func (a nodeAddr) String() string { return string(a) }
+
+func (s streams) Addr() net.Addr { return nodeAddr(s.peers.Name()) }
+
+// Dial waits a while for a node that is down. Raft doubles its pause after each failure, up to ten
+// seconds, so failing at once would leave a node that returns without entries for that long.
+func (s streams) Dial(node raft.ServerAddress, _ time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	defer cancel()
+	for {
+		conn, err := s.peers.DialStream(ctx, string(node))
+		if err == nil {
+			return closingConn{conn, context.AfterFunc(s.ctx, func() { conn.Close() })}, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(askEvery):
+		}
+	}
+}
+
+// closingConn is a connection that ends with the transport, so that a frozen peer cannot hold up
+// a shutdown.
+type closingConn struct {
+	net.Conn
+	release func() bool
+}
+
+func (c closingConn) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
