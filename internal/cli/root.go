@@ -15,6 +15,15 @@ import (
 // root lists the commands.
 type root struct {
 	// Asking.
+	Query    queryCmd    `cmd:"" help:"Ask for figures, with bounds where readings are missing."`
+	Readings readingsCmd `cmd:"" help:"Print the stored readings."`
+	Holes    holesCmd    `cmd:"" help:"List the gaps and unknown tails."`
+	Machines machinesCmd `cmd:"" help:"List, declare and retire machines."`
+	Status   statusCmd   `cmd:"" help:"Show the nodes, and any shard that is short of a copy."`
+
+	// Keeping a copy.
+	Backup  backupCmd  `cmd:"" help:"Copy a running archive into a file."`
+	Restore restoreCmd `cmd:"" help:"Load a backup into an archive of any size."`
 
 	// Running an archive.
 

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/mattn/go-isatty"
+	"github.com/schollz/progressbar/v3"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/backup"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+)
+
+// copyingPatience lets a backup or restore outlast a restart of several nodes.
+const copyingPatience = 5 * time.Minute
+
+// copier returns a patient client, once the archive has answered an impatient one.
+func (c *Connection) copier(ctx context.Context) (*client.Client, error) {
+	asker, err := c.asker()
+	if err != nil {
+		return nil, err
+	}
+	defer asker.Close()
+	if _, err := asker.Cluster(ctx); err != nil {
+		return nil, err
+	}
+	cfg, err := c.Config()
+	if err != nil {
+		return nil, err
+	}
+	cfg.Patience = copyingPatience
+	return client.New(cfg)
+}
+
+type backupCmd struct {
+	File      string `arg:"" help:"The file to write, or - for standard output."`
+	Overwrite bool   `help:"Replace the file if it exists, once the new backup is whole."`
+	Connection
+}
+
+func (c *backupCmd) Run(ctx context.Context, console *Console) error {
+	if info, err := os.Lstat(c.File); c.File != "-" && err == nil {
+		if !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a regular file: name a file, or - for standard output", c.File)
+		} else if !c.Overwrite {
+			return fmt.Errorf("%s exists: choose another name, or add --overwrite", c.File)
+		}
+	}
+	if c.File == "-" && isTerminal(console.Out) {
+		return usageError(errors.New("a backup is not text: redirect the output, or name a file"))
+	}
+	archive, err := c.copier(ctx)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+
+	var totals backup.Totals
+	write := func(out io.Writer) (err error) {
+		buffered := bufio.NewWriterSize(out, 1<<20)
+		if totals, err = backup.Write(ctx, archive, buffered, sourceProgress(console, "Backing up")); err != nil {
+			return err
+		}
+		return buffered.Flush()
+	}
+	if c.File == "-" {
+		err = write(console.Out)
+	} else {
+		err = writeWhole(c.File, write)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(console.Err, "Backed up %s.\n", describeTotals(totals))
+	return err
+}
+
+// writeWhole makes a file appear under its name only once it is whole and durable.
+func writeWhole(name string, write func(io.Writer) error) error {
+	file, err := renameio.NewPendingFile(name, renameio.WithTempDir(filepath.Dir(name)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return vfs.OS.SyncDir(filepath.Dir(name))
+}
+
+type restoreCmd struct {
+	File  string `arg:"" help:"The backup to read, or - for standard input."`
+	Check bool   `help:"Only verify the backup's checksums. This needs no archive."`
+	Connection
+}
+
+func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
+	in, rereadable := console.In, false
+	if c.File != "-" {
+		file, err := os.Open(c.File)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		if in, rereadable = file, info.Mode().IsRegular(); rereadable {
+			in = io.NewSectionReader(file, 0, info.Size())
+		}
+	}
+	// A damaged file is found before anything is changed, unless it comes down a pipe.
+	if c.Check || rereadable {
+		header, totals, err := backup.Check(in)
+		if err != nil {
+			return fmt.Errorf("%s: %w", c.File, err)
+		}
+		fmt.Fprintf(console.Out, "The backup of %s is whole: %s.\n", clock(header.Began), describeTotals(totals))
+		if c.Check {
+			return nil
+		}
+		if _, err := in.(io.Seeker).Seek(0, io.SeekStart); err != nil {
+			return err
+		}
+	}
+
+	archive, err := c.copier(ctx)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	restored, err := backup.Restore(ctx, archive, in, sourceProgress(console, "Restoring"))
+	if err != nil {
+		return fmt.Errorf("%w\nWhat is restored so far is correct, and it is safe to run the restore again", err)
+	}
+	fmt.Fprintf(console.Out, "Restored %s of %s.\n", plural(restored.Saved, "reading"), plural(restored.Held.Sources, "source"))
+	if restored.Expired > 0 {
+		fmt.Fprintf(console.Out, "LEFT OUT %s older than this archive's retention. To keep them, restore into an archive with a longer --retention.\n", plural(restored.Expired, "reading"))
+	}
+	return nil
+}
+
+func describeTotals(t backup.Totals) string {
+	return plural(t.Readings, "reading") + " and " + plural(t.Holes, "hole") + " of " + plural(t.Sources, "source")
+}
+
+func isTerminal(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	return ok && isatty.IsTerminal(file.Fd())
+}
+
+// sourceProgress draws a bar on a terminal. Elsewhere it writes a line every ten seconds.
+func sourceProgress(console *Console, what string) backup.Progress {
+	var bar *progressbar.ProgressBar
+	logged := time.Now()
+	return func(done, total int64) {
+		if !isTerminal(console.Err) {
+			if time.Since(logged) >= 10*time.Second {
+				logged = time.Now()
+				fmt.Fprintf(console.Err, "%s: %d of %d sources\n", what, done, total)
+			}
+			return
+		}
+		if bar == nil {
+			bar = progressbar.NewOptions64(max(total, 1), progressbar.OptionSetWriter(console.Err), progressbar.OptionSetDescription(what),
+				progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
+		}
+		_ = bar.Set64(done)
+	}
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+type holesCmd struct {
+	selectionFlags
+	formatFlag
+	Connection
+}
+
+func (c *holesCmd) Run(ctx context.Context, console *Console) error {
+	s, err := c.selection()
+	if err != nil {
+		return err
+	}
+	archive, err := c.asker()
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	answer, err := askHoles(ctx, archive, s)
+	if err != nil {
+		return err
+	}
+	switch c.Format {
+	case formatJSON:
+		err = writeJSON(console.Out, answer)
+	case formatCSV:
+		err = writeHolesCSV(console.Out, answer)
+	default:
+		err = writeHolesTable(console.Out, answer)
+	}
+	if err != nil {
+		return err
+	}
+	return c.conclude(answer.Complete)
+}
+
+// askHoles asks the cheapest question that lists every hole of a selection.
+func askHoles(ctx context.Context, archive *client.Client, s client.Selection) (*client.Answer, error) {
+	return archive.Query(ctx, client.Query{Metric: s.Metric, From: s.From, To: s.To, Match: s.Match, Over: "count", Detail: client.DetailHoles})
+}
+
+func writeHolesTable(out io.Writer, a *client.Answer) error {
+	if !a.Complete {
+		s := newSheet(out, "", "machine", "hole", "from", "to", "readings", "numbers", "epoch")
+		for _, r := range a.Sources {
+			machine := s.text(r.Machine)
+			for _, h := range holesOf(&r) {
+				switch {
+				case !h.isTail():
+					s.row(machine, "gap", clock(h.From), clock(h.To), itoa(h.Last-h.First+1), h.numbers(), clock(h.Epoch))
+				case h.To == 0:
+					s.row(machine, "tail", clock(h.From), "(open)", "unknown", "-", "-")
+				default:
+					s.row(machine, "tail", clock(h.From), clock(h.To), "unknown", "-", "-")
+				}
+			}
+		}
+		if err := s.flush(); err != nil {
+			return err
+		}
+		fmt.Fprintln(out)
+	}
+	writeVerdict(out, a.Counts, a.SourceCount)
+	return nil
+}
+
+func writeHolesCSV(out io.Writer, a *client.Answer) error {
+	s := newSheet(out, formatCSV, "machine", "hole", "from", "to", "readings", "first", "last", "epoch")
+	for _, r := range a.Sources {
+		machine := s.text(r.Machine)
+		for _, h := range holesOf(&r) {
+			switch {
+			case !h.isTail():
+				s.row(machine, "gap", itoa(h.From), itoa(h.To), itoa(h.Last-h.First+1), itoa(h.First), itoa(h.Last), itoa(h.Epoch))
+			case h.To == 0:
+				s.row(machine, "tail", itoa(h.From), "", "", "", "", "")
+			default:
+				s.row(machine, "tail", itoa(h.From), itoa(h.To), "", "", "", "")
+			}
+		}
+	}
+	return s.flush()
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// Values of --format, beside the table.
+const (
+	formatJSON = "json"
+	formatCSV  = "csv"
+)
+
+// formatFlag chooses between output for people and for programs. Embed it.
+type formatFlag struct {
+	Format string `enum:"table,json,csv" default:"table" help:"table (default) for people; json or csv for programs."`
+}
+
+// sheet writes rows as an aligned table or as CSV. The first error sticks until flush.
+type sheet struct {
+	out   *bufio.Writer
+	table *tabwriter.Writer
+	csv   *csv.Writer
+}
+
+// newSheet begins a sheet with its header.
+func newSheet(out io.Writer, format string, header ...string) *sheet {
+	s := &sheet{out: bufio.NewWriterSize(out, 64<<10)}
+	if format == formatCSV {
+		s.csv = csv.NewWriter(s.out)
+	} else {
+		s.table = tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
+	}
+	for i, name := range header {
+		if header[i] = s.text(name); s.csv == nil {
+			header[i] = strings.ToUpper(header[i])
+		}
+	}
+	s.row(header...)
+	return s
+}
+
+// text makes a cell of a user's text. A spreadsheet will not take it for a formula.
+func (s *sheet) text(text string) string {
+	text = printable(text)
+	if trimmed := strings.TrimSpace(text); s.csv != nil && trimmed != "" && strings.ContainsRune("=+-@", rune(trimmed[0])) {
+		return "'" + text
+	}
+	return text
+}
+
+// time makes a cell of a time: UTC for people, Unix milliseconds for programs.
+func (s *sheet) time(ms int64) string {
+	if s.csv != nil {
+		return itoa(ms)
+	}
+	return clock(ms)
+}
+
+func (s *sheet) row(cells ...string) {
+	if s.csv != nil {
+		_ = s.csv.Write(cells)
+		return
+	}
+	_, _ = io.WriteString(s.table, strings.TrimRight(strings.Join(cells, "\t"), "\t")+"\n")
+}
+
+// flush writes out the rows so far. In a table, later rows are aligned afresh.
+func (s *sheet) flush() error {
+	if s.csv != nil {
+		s.csv.Flush()
+	} else if err := s.table.Flush(); err != nil {
+		return err
+	}
+	return s.out.Flush()
+}
+
+func writeJSON(out io.Writer, v any) error { return json.NewEncoder(out).Encode(v) }
+
+func itoa(n int64) string { return strconv.FormatInt(n, 10) }
+
+// clock spells a time in RFC 3339, so that it can be given back as --from or --to.
+func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.999Z") }
+
+// plural counts things whose name takes an s.
+func plural[N int | int64](n N, thing string) string {
+	if n == 1 {
+		return "1 " + thing
+	}
+	return fmt.Sprintf("%d %ss", n, thing)
+}
+
+// Directions in which a figure may be rounded.
+const (
+	roundDown    = -1
+	roundNearest = 0
+	roundUp      = 1
+)
+
+// figure spells f with six significant digits, or all of its whole part. A bound
+// is rounded outward, so that it still contains the true value.
+func figure(f float64, direction int) string {
+	switch {
+	case math.IsInf(f, 1):
+		return "+inf"
+	case math.IsInf(f, -1):
+		return "-inf"
+	case math.IsNaN(f) || f == math.Trunc(f):
+		return client.Float(f).String()
+	}
+	places := max(0, 5-int(math.Floor(math.Log10(math.Abs(f)))))
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(f, 'f', places, 64), 64)
+	if (rounded-f)*float64(direction) < 0 {
+		rounded, _ = strconv.ParseFloat(strconv.FormatFloat(rounded+float64(direction)*math.Pow10(-places), 'f', places, 64), 64)
+	}
+	return client.Float(rounded).String()
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+type queryCmd struct {
+	selectionFlags
+	Step    string   `placeholder:"DURATION" help:"Width of a bucket, such as 5m (default: one bucket)."`
+	By      []string `placeholder:"LABEL" help:"Labels to group by (default: one group)."`
+	Over    string   `placeholder:"avg" help:"How to reduce a source's readings in a bucket: avg, sum, count, min, max or last."`
+	Across  string   `placeholder:"sum" help:"How to reduce the sources of a group: sum, count, min, max or avg."`
+	Detail  string   `placeholder:"sources" help:"sources reports on each incomplete source, holes also lists every hole, summary does neither."`
+	Partial bool     `help:"Leave out groups that need an unreachable shard, instead of failing."`
+	Exact   bool     `help:"Do not round a range that is relative to now."`
+	formatFlag
+	Connection
+}
+
+func (c *queryCmd) Run(ctx context.Context, console *Console) error {
+	v := c.values()
+	for name, value := range map[string]string{
+		"step": c.Step, "by": strings.Join(c.By, ","), "over": c.Over, "across": c.Across,
+		"detail": c.Detail, "partial": strconv.FormatBool(c.Partial),
+	} {
+		v.Set(name, value)
+	}
+	q, err := client.ParseQuery(v, time.Now())
+	if err != nil {
+		return usageError(err)
+	}
+	if c.Format == formatCSV {
+		q.Detail = client.DetailSummary
+	}
+	if !c.Exact && roundRange(&q, c.From, c.To) {
+		fmt.Fprintf(console.Err, "Rounded the range to whole steps of %s: %s to %s. --exact keeps it as given.\n", q.Step, clock(q.From), clock(q.To))
+	}
+
+	archive, err := c.asker()
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	answer, err := archive.Query(ctx, q)
+	if err != nil {
+		return err
+	}
+	switch c.Format {
+	case formatJSON:
+		err = writeJSON(console.Out, answer)
+	case formatCSV:
+		err = writeAnswerCSV(console.Out, answer, q.By)
+	default:
+		err = writeAnswerTable(console.Out, answer, q.By)
+	}
+	if err != nil {
+		return err
+	}
+	return c.conclude(answer.Complete)
+}

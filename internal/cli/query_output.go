@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// worstShown is how many sources the table reports on.
+const worstShown = 10
+
+func bucket(a *client.Answer, i int) (from, to int64) {
+	step := cmp.Or(int64(a.Step), a.To-a.From)
+	from = a.From + int64(i)*step
+	return from, min(from+step, a.To)
+}
+
+func labelCells(s *sheet, labels map[string]string, by []string) []string {
+	cells := make([]string, len(by), len(by)+len(cellColumns))
+	for i, name := range by {
+		cells[i] = s.text(labels[name])
+	}
+	return cells
+}
+
+// writeAnswerTable prints a row for each cell. Only a complete cell shows a plain
+// number as its value; any other shows its bounds, and says INCOMPLETE.
+func writeAnswerTable(out io.Writer, a *client.Answer, by []string) error {
+	fmt.Fprintf(out, "%s: %s across sources of the %s over time, %s to %s\n\n", printable(a.Metric), a.Across, a.Over, clock(a.From), clock(a.To))
+	s := newSheet(out, "", slices.Concat(by, []string{"from", "value", "stored", "state"})...)
+	for _, series := range a.Series {
+		labels := labelCells(s, series.Labels, by)
+		for i, stored := range series.Stored {
+			from, _ := bucket(a, i)
+			value, state := describeCell(&series, i)
+			s.row(append(labels, clock(from), value, itoa(stored), state)...)
+		}
+	}
+	for _, group := range a.Unavailable {
+		s.row(append(labelCells(s, group.Labels, by), clock(a.From), "?", "?", "UNAVAILABLE: its shard cannot be reached")...)
+	}
+	if err := s.flush(); err != nil {
+		return err
+	}
+
+	fmt.Fprintln(out)
+	if len(a.Unavailable) > 0 {
+		fmt.Fprintf(out, "PARTIAL: %s left out, so there are no totals. See lacuna status.\n", plural(len(a.Unavailable), "group"))
+	} else {
+		writeVerdict(out, a.Counts, a.SourceCount)
+	}
+	return writeWorstSources(out, a.Sources)
+}
+
+func describeCell(s *client.Series, i int) (value, state string) {
+	switch {
+	case s.Missing[i] == 0 && s.Stored[i] == 0:
+		return "-", "complete: no reading was taken"
+	case s.Missing[i] == 0:
+		return figure(s.Observed[i], roundNearest), "complete"
+	}
+	state = fmt.Sprintf("INCOMPLETE: up to %d missing", s.Missing[i])
+	if s.InTail[i] > 0 {
+		state += fmt.Sprintf(", %d in tails", s.InTail[i])
+	}
+	if s.Stored[i] > 0 {
+		state += "; the stored give " + figure(s.Observed[i], roundNearest)
+	}
+	return "[" + figure(s.Lower[i], roundDown) + " .. " + figure(s.Upper[i], roundUp) + "]", state
+}
+
+func writeWorstSources(out io.Writer, reports []client.Report) error {
+	if len(reports) == 0 {
+		return nil
+	}
+	fmt.Fprintln(out)
+	slices.SortStableFunc(reports, func(a, b client.Report) int { return cmp.Compare(b.Missing, a.Missing) })
+	s := newSheet(out, "", "machine", "stored", "gaps", "tails", "lacks")
+	var broken []string
+	for i, r := range reports {
+		if i < worstShown {
+			s.row(s.text(r.Machine), itoa(r.Stored), itoa(r.GapCount), itoa(r.TailCount), lacks(r.Counts))
+		}
+		if r.LimitsBroken {
+			broken = append(broken, r.Machine)
+		}
+	}
+	if err := s.flush(); err != nil {
+		return err
+	}
+	if len(reports) > worstShown {
+		fmt.Fprintf(out, "... and %s. lacuna holes lists every hole.\n", plural(len(reports)-worstShown, "more source"))
+	}
+	if len(broken) > 0 {
+		fmt.Fprintf(out, "\nLIMITS BROKEN on %s, the first %s: a stored value lies outside the declared limits, so that side counts as infinite. Widen them with lacuna machines apply.\n",
+			plural(len(broken), "source"), printable(broken[0]))
+	}
+	return nil
+}
+
+// cellColumns follow the labels in CSV.
+var cellColumns = []string{"from", "to", "complete", "value", "observed", "lower", "upper", "stored", "missing", "in_tail"}
+
+// writeAnswerCSV prints a row for each cell. Its value is empty unless it is complete.
+func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
+	header := slices.Concat(by, cellColumns)
+	for i := range by {
+		for slices.Contains(header[i+1:], header[i]) || slices.Contains(header[:i], header[i]) {
+			header[i] = "label_" + header[i]
+		}
+	}
+	s := newSheet(out, formatCSV, header...)
+	for _, series := range a.Series {
+		labels := labelCells(s, series.Labels, by)
+		for i, stored := range series.Stored {
+			from, to := bucket(a, i)
+			complete, observed, value := series.Missing[i] == 0, client.Float(series.Observed[i]).String(), ""
+			if complete && stored > 0 {
+				value = observed
+			}
+			s.row(append(labels, itoa(from), itoa(to), strconv.FormatBool(complete), value, observed,
+				client.Float(series.Lower[i]).String(), client.Float(series.Upper[i]).String(),
+				itoa(stored), itoa(series.Missing[i]), itoa(series.InTail[i]))...)
+		}
+	}
+	for _, group := range a.Unavailable {
+		s.row(append(labelCells(s, group.Labels, by), itoa(a.From), itoa(a.To), "false", "", "", "", "", "", "", "")...)
+	}
+	return s.flush()
+}

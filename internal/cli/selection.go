@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// askingPatience is how long a command that only asks goes on trying. A person is waiting.
+const askingPatience = 2 * time.Second
+
+// asker returns a client for a command that only asks.
+func (c *Connection) asker() (*client.Client, error) {
+	cfg, err := c.Config()
+	if err != nil {
+		return nil, err
+	}
+	cfg.Patience = askingPatience
+	return client.New(cfg)
+}
+
+// selectionFlags are shared by the commands that ask about a metric. Embed them.
+type selectionFlags struct {
+	Metric          string `arg:"" help:"The metric to ask about."`
+	From            string `default:"now-1h" placeholder:"TIME" help:"Beginning of the range: Unix ms, RFC 3339, now or now-7d (default: ${default})."`
+	To              string `default:"now" placeholder:"TIME" help:"End of the range, not included (default: ${default})."`
+	Match           string `placeholder:"MATCHERS" help:"Label matchers, such as '{site=\"ayr\",gpu=~\"a.*\"}'."`
+	RequireComplete bool   `help:"Exit with status 3 unless the answer is complete."`
+}
+
+func (f *selectionFlags) values() url.Values {
+	return url.Values{"metric": {f.Metric}, "from": {f.From}, "to": {f.To}, "match": {f.Match}}
+}
+
+func (f *selectionFlags) selection() (client.Selection, error) {
+	s, err := client.ParseSelection(f.values(), time.Now())
+	return s, usageError(err)
+}
+
+// conclude gives the exit status that --require-complete asks for.
+func (f *selectionFlags) conclude(complete bool) error {
+	if f.RequireComplete && !complete {
+		return exitError{errors.New("the answer is not complete"), exitIncomplete}
+	}
+	return nil
+}
+
+// usageError marks err, unless it is nil, as a mistake on the command line.
+func usageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{err, exitUsage}
+}
+
+// roundRange moves the relative ends of q's range to whole steps, and reports
+// whether that changed it. The end moves back, so that the last bucket is not
+// still filling, and a relative beginning keeps the range at least as long.
+func roundRange(q *client.Query, from, to string) bool {
+	relativeFrom, relativeTo := strings.HasPrefix(from, "now"), strings.HasPrefix(to, "now")
+	step, before := int64(q.Step), *q
+	if step == 0 {
+		return false
+	}
+	whole := (q.To - q.From + step - 1) / step * step
+	switch {
+	case relativeFrom && relativeTo:
+		q.To -= q.To % step
+		q.From = q.To - whole
+	case relativeFrom:
+		q.From = q.To - whole
+	case relativeTo:
+		q.To -= (q.To - q.From) % step
+	}
+	if q.From < 0 || q.From >= q.To {
+		*q = before
+	}
+	return q.From != before.From || q.To != before.To
+}
+
+// lacks says what the holes of a range may hide.
+func lacks(c client.Counts) string {
+	text := fmt.Sprintf("up to %d missing (%d in gaps, %d in unknown tails)", c.Missing, c.InGaps, c.InTail)
+	if c.AtLeast > 0 {
+		text += fmt.Sprintf(", at least %d", c.AtLeast)
+	}
+	return text
+}
+
+// writeVerdict sums up a range in one line.
+func writeVerdict(out io.Writer, c client.Counts, sources int64) {
+	stored := plural(c.Stored, "reading") + " stored from " + plural(sources, "source")
+	if c.Missing == 0 {
+		fmt.Fprintf(out, "Complete: %s.\n", stored)
+	} else {
+		fmt.Fprintf(out, "INCOMPLETE: %s; %s.\n", stored, lacks(c))
+	}
+}
+
+// hole is a gap, or a tail if it has no numbers.
+type hole struct{ client.Gap }
+
+// holesOf lists a report's gaps and tails in time order.
+func holesOf(r *client.Report) []hole {
+	holes := make([]hole, 0, len(r.Gaps)+len(r.Tails))
+	for _, g := range r.Gaps {
+		holes = append(holes, hole{g})
+	}
+	for _, t := range r.Tails {
+		holes = append(holes, hole{client.Gap{From: t.From, To: t.To}})
+	}
+	slices.SortFunc(holes, func(a, b hole) int { return cmp.Compare(a.From, b.From) })
+	return holes
+}
+
+func (h hole) isTail() bool { return h.First == 0 }
+
+func (h hole) numbers() string {
+	if h.First == h.Last {
+		return itoa(h.First)
+	}
+	return itoa(h.First) + "-" + itoa(h.Last)
+}

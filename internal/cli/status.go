@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+type statusCmd struct {
+	Shards bool `help:"List every shard, not only those that are short of a copy. In CSV, list shards instead of nodes."`
+	formatFlag
+	Connection
+}
+
+func (c *statusCmd) Run(ctx context.Context, console *Console) error {
+	archive, err := c.asker()
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	cluster, err := archive.Cluster(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.Format == formatJSON:
+		return writeJSON(console.Out, cluster)
+	case c.Format == formatCSV && c.Shards:
+		return writeShards(console.Out, c.Format, cluster.Shards)
+	}
+	if err := writeNodes(console.Out, c.Format, cluster); err != nil || c.Format == formatCSV {
+		return err
+	}
+
+	var short []client.Shard
+	stopped := 0
+	for _, shard := range cluster.Shards {
+		if len(shard.Short) > 0 {
+			short = append(short, shard)
+		}
+		if len(shard.Short) > 1 {
+			stopped++
+		}
+	}
+	listed := short
+	if c.Shards {
+		listed = cluster.Shards
+	}
+	if len(listed) > 0 {
+		fmt.Fprintln(console.Out)
+		if err := writeShards(console.Out, c.Format, listed); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(console.Out, "\n%s: ", plural(len(cluster.Shards), "shard"))
+	if len(short) == 0 {
+		fmt.Fprintln(console.Out, "each has all its copies.")
+	} else {
+		fmt.Fprintf(console.Out, "%d SHORT of a copy, %d of them too short to serve.\n", len(short), stopped)
+	}
+	if cluster.Horizon != 0 {
+		fmt.Fprintf(console.Out, "Readings are kept from %s.\n", clock(cluster.Horizon))
+	}
+	return nil
+}
+
+func writeNodes(out io.Writer, format string, cluster *client.Cluster) error {
+	held, short := map[string]int64{}, map[string]int64{}
+	for _, shard := range cluster.Shards {
+		for _, name := range shard.Replicas {
+			held[name]++
+		}
+		for _, name := range shard.Short {
+			short[name]++
+		}
+	}
+	s := newSheet(out, format, "node", "state", "zone", "shards", "serving", "reason")
+	for _, n := range cluster.Nodes {
+		s.row(s.text(n.Name), s.text(n.State), s.text(n.Zone), itoa(held[n.Name]), itoa(held[n.Name]-short[n.Name]), s.text(n.Reason))
+	}
+	return s.flush()
+}
+
+func writeShards(out io.Writer, format string, shards []client.Shard) error {
+	s := newSheet(out, format, "shard", "replicas", "short", "sites")
+	for _, shard := range shards {
+		sites := strings.Join(shard.Sites, " ")
+		if n := len(shard.Sites); n > 4 && format != formatCSV {
+			sites = fmt.Sprintf("%s and %d more", strings.Join(shard.Sites[:3], " "), n-3)
+		}
+		s.row(strconv.Itoa(shard.ID), s.text(strings.Join(shard.Replicas, " ")), s.text(strings.Join(shard.Short, " ")), s.text(sites))
+	}
+	return s.flush()
+}
