@@ -8,6 +8,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -41,7 +42,7 @@ type Config struct {
 	Machines int
 	// Sites defaults to one for every 133 machines, and at least 3.
 	Sites int
-	// Streams are the metrics that every machine publishes.
+	// Streams are the metrics that every machine publishes. New puts the oldest first.
 	Streams []Stream
 	// GapsPerWeek is the mean number of stretches that a source loses for
 	// good in a week. It defaults to DefaultGapsPerWeek.
@@ -110,7 +111,7 @@ func New(cfg Config) (*Federation, error) {
 		return nil, fmt.Errorf("nothing to simulate; name at least one of the metrics %v", Metrics)
 	}
 	cfg.Streams = slices.Clone(cfg.Streams)
-	f := &Federation{Config: cfg, Start: math.MaxInt64, byName: make(map[string]*Machine, cfg.Machines)}
+	f := &Federation{Config: cfg, byName: make(map[string]*Machine, cfg.Machines)}
 	for i := range f.Streams {
 		s := &f.Streams[i]
 		if s.Start < 365*Day {
@@ -120,8 +121,9 @@ func New(cfg Config) (*Federation, error) {
 			return nil, fmt.Errorf("%s is named twice; name each metric once", s.Metric)
 		}
 		s.Start -= s.Start % Period
-		f.Start = min(f.Start, s.Start)
 	}
+	slices.SortStableFunc(f.Streams, func(a, b Stream) int { return cmp.Compare(a.Start, b.Start) })
+	f.Start = f.Streams[0].Start
 	for i, size := range siteSizes(cfg.Machines, cfg.Sites) {
 		f.addSite(i, size)
 	}
