@@ -65,7 +65,7 @@ func TestARefusalCountsEvenIfTheClientGetsThrough(t *testing.T) {
 		if r.URL.Path == "/v1/cluster" && calls.Add(1) == 1 {
 			w.WriteHeader(http.StatusTooManyRequests)
 		}
-		w.Write([]byte("{}"))
+		_, _ = w.Write([]byte("{}"))
 	}))
 	defer server.Close()
 	c, err := NewMeteredClient(client.Config{URLs: []string{server.URL}})
