@@ -1,0 +1,177 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// testCluster is engines with real transports and stores. It stands in for replication by giving
+// a shard's replicas one store, and for the inventory's keeper by a shared list of revisions.
+type testCluster struct {
+	t      testing.TB
+	nodes  []*testNode
+	stores []*store.Shard
+
+	mu        sync.Mutex
+	revisions []*inventory.Snapshot
+	facts     map[model.SourceID][]model.Fact
+}
+
+type testNode struct {
+	*Engine
+	cluster  *testCluster
+	name     string
+	revision atomic.Uint64
+	// fault, if set, runs in the barrier of each shard, and may fail or hold it.
+	fault atomic.Pointer[func(ctx context.Context, shard int) error]
+}
+
+func newCluster(t testing.TB, nodes int) *testCluster {
+	return newClusterOn(t, nodes, memfs.New(), "/data")
+}
+
+func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
+	c := &testCluster{t: t, revisions: []*inventory.Snapshot{inventory.Empty()}, facts: map[model.SourceID][]model.Fact{}}
+	var founders []inventory.Node
+	addresses := map[string]string{}
+	for i := range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		n := &testNode{cluster: c, name: fmt.Sprint("n", i)}
+		logger := slog.New(slog.DiscardHandler)
+		transport := peer.New(peer.Config{Name: n.name, Listener: listener, Logger: logger})
+		n.Engine = New(Config{Transport: transport, Inventory: n, Logger: logger})
+		t.Cleanup(func() {
+			transport.Close()
+			n.Close()
+		})
+		c.nodes, addresses[n.name] = append(c.nodes, n), listener.Addr().String()
+		founders = append(founders, inventory.Node{Name: n.name, Addr: addresses[n.name], State: inventory.Active})
+	}
+	for shard := range c.change(inventory.Found("test", founders, inventory.NoHorizon)).Shards {
+		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard))
+		must(t, err)
+		t.Cleanup(s.Close)
+		c.stores = append(c.stores, s)
+	}
+	for _, n := range c.nodes {
+		n.Transport.SetPeers(addresses)
+		n.Serve(n.runBarrier)
+	}
+	return c
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c *testCluster) latest() *inventory.Snapshot {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.revisions[len(c.revisions)-1]
+}
+
+// change brings a new revision to every node.
+func (c *testCluster) change(change *inventory.Change) *inventory.Snapshot {
+	s := c.latest().Apply(change)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.revisions = append(c.revisions, s)
+	for _, n := range c.nodes {
+		n.revision.Store(s.Revision)
+	}
+	return s
+}
+
+func (c *testCluster) declare(machines ...client.Machine) {
+	draft := c.latest().Draft(0)
+	must(c.t, draft.Declare(&client.Declaration{Backdate: true, Machines: machines}))
+	c.change(draft.Change())
+}
+
+func (c *testCluster) source(machine string) inventory.Source {
+	s, _ := c.latest().Source(machine, "load")
+	return s
+}
+
+func (c *testCluster) save(facts ...model.Fact) {
+	for _, f := range facts {
+		c.stores[c.latest().MachineByID(f.Source.Machine()).Shard].Apply([]model.Fact{f})
+		c.mu.Lock()
+		c.facts[f.Source] = append(c.facts[f.Source], f)
+		c.mu.Unlock()
+	}
+}
+
+func (c *testCluster) node(name string) *testNode {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.name == name })]
+}
+
+func (n *testNode) setFault(fault func(ctx context.Context, shard int) error) { n.fault.Store(&fault) }
+
+func (n *testNode) runBarrier(ctx context.Context, shards []int) (views []View) {
+	for _, shard := range shards {
+		placed := &n.Current().Shards[shard]
+		other := n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+1)%inventory.Replicas].Node)
+		view := View{Shard: n.cluster.stores[shard], Peer: other.name, Revision: other.Durable()}
+		if placed.SeatOf(n.name) < 0 {
+			view.Err = errors.New("not a replica")
+		} else if fault := n.fault.Load(); fault != nil {
+			view.Err = (*fault)(ctx, shard)
+		}
+		views = append(views, view)
+	}
+	return views
+}
+
+func (n *testNode) Durable() uint64 { return n.revision.Load() }
+
+func (n *testNode) Current() *inventory.Snapshot {
+	s, _ := n.At(context.Background(), n.Durable(), n.name)
+	return s
+}
+
+func (n *testNode) At(_ context.Context, revision uint64, _ string) (*inventory.Snapshot, error) {
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	return n.cluster.revisions[revision], nil
+}
+
+func (n *testNode) Decided(context.Context, string, inventory.Matchers, int64) (*inventory.Snapshot, error) {
+	return n.Current(), nil
+}
+
+func (n *testNode) Refresh(ctx context.Context) (*inventory.Snapshot, error) {
+	for _, other := range n.cluster.nodes {
+		_ = n.SyncWith(ctx, other.name)
+	}
+	return n.Current(), nil
+}
+
+func (n *testNode) SyncWith(_ context.Context, node string) error {
+	other := n.cluster.node(node)
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	newer := max(n.Durable(), other.Durable())
+	n.revision.Store(newer)
+	other.revision.Store(newer)
+	return nil
+}

@@ -1,0 +1,204 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func (c *testCluster) forbidBarriers() {
+	for _, n := range c.nodes {
+		n.stop() // no warming
+		n.setFault(func(context.Context, int) error {
+			c.t.Error("a barrier ran")
+			return nil
+		})
+	}
+}
+
+func hang(ctx context.Context, _ int) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAnswersSurviveOneReplicaInTrouble(t *testing.T) {
+	for name, harm := range map[string]func(*testNode){
+		"dead":     func(n *testNode) { n.Transport.Close() },
+		"stuck":    func(n *testNode) { n.setFault(hang) },
+		"starting": func(n *testNode) { n.barrier.Store(nil) },
+		"half rebuilt": func(n *testNode) {
+			n.setFault(func(_ context.Context, shard int) error {
+				return []error{nil, errors.New("rebuilding")}[shard%2]
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(1, 3))
+			c := newCluster(t, 4)
+			c.save(c.randomFederation(rng, model.Day)...)
+			harm(c.nodes[1])
+			tw := c.twin()
+			for i := range 30 {
+				r, asked := randomRequest(rng, model.Day), c.nodes[i%2]
+				if name == "dead" {
+					asked = c.nodes[0]
+				}
+				if d := difference(asked.answer(t, r, Binary), tw.answer(r)); d != "" {
+					t.Fatalf("%+v: %s", r, d)
+				}
+			}
+		})
+	}
+}
+
+func TestAnUnreadableShardRefusesOrLeavesItsGroupsOut(t *testing.T) {
+	c := newCluster(t, 3)
+	var machines []client.Machine
+	for i := range 600 {
+		machines = append(machines, machine(fmt.Sprint("m", i), []string{"ayr", "bude"}[i/590], minute, 0, 9))
+	}
+	c.declare(machines...)
+	lost := c.source("m0").Machine.Shard
+	for _, n := range c.nodes {
+		n.setFault(func(_ context.Context, shard int) error {
+			if shard == lost {
+				return errors.New("no second replica")
+			}
+			return nil
+		})
+	}
+	r := hours(1)
+	r.By = []string{"site"}
+	if _, err := c.nodes[0].Query(t.Context(), r, JSON); !client.HasCode(err, client.CodeUnavailable) || !strings.Contains(err.Error(), "no second replica") {
+		t.Fatalf("without partial: %v", err)
+	}
+	r.Partial = true
+	for _, format := range []Format{JSON, Binary} {
+		a := c.nodes[0].answer(t, r, format)
+		if a.Complete || a.Counts != (client.Counts{}) || len(a.Unavailable) != 1 || a.Unavailable[0].Labels["site"] != "ayr" ||
+			len(a.Series) != 1 || a.Series[0].Labels["site"] != "bude" || a.Series[0].Missing[0] != 600 || len(a.Sources) != 10 {
+			t.Errorf("with partial: %+v", a)
+		}
+	}
+	if head, _, _ := strings.Cut(c.nodes[0].text(t, r), `"series"`); strings.Contains(head, `"missing"`) {
+		t.Errorf("a partial answer has totals: %s", head)
+	}
+}
+
+func TestAStaleNodeAnswersOnTheNewestInventory(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 9))
+	old := c.latest().Revision
+	c.declare(machine("b", "bude", minute, 0, 9))
+	for _, match := range []string{"", `{site="bude"}`} {
+		c.nodes[0].revision.Store(old)
+		r := hours(1)
+		r.Match = match
+		c.expectTwin(r)
+	}
+}
+
+func TestAnAnswerSpreadsItsInventoryToAQuorum(t *testing.T) {
+	c := newCluster(t, 3)
+	old := c.latest().Revision
+	c.declare(machine("a", "ayr", minute, 0, 9))
+	c.nodes[1].revision.Store(old)
+	c.nodes[2].revision.Store(old)
+	c.expectTwin(hours(1))
+	if c.nodes[1].Durable() == old && c.nodes[2].Durable() == old {
+		t.Error("only the node that answered holds the revision")
+	}
+}
+
+func TestWorkStopsWhenTheAskerLeaves(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 9))
+	ctx, leave := context.WithCancel(t.Context())
+	stopped := make(chan error, 16)
+	for _, n := range c.nodes {
+		n.stop()
+		n.setFault(func(ctx context.Context, shard int) error {
+			leave()
+			stopped <- hang(ctx, shard)
+			return ctx.Err()
+		})
+	}
+	if _, err := c.nodes[0].Query(ctx, hours(1), JSON); !errors.Is(err, context.Canceled) {
+		t.Errorf("the query ended with %v", err)
+	}
+	if err := <-stopped; !errors.Is(err, context.Canceled) {
+		t.Errorf("the replica's work ended with %v", err)
+	}
+}
+
+func TestOneAskerCannotTakeAllTheMemory(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 9))
+	n := c.nodes[0]
+	n.memory = sched.NewBudget(64 << 20)
+	large := hours(1)
+	large.Step, large.Asker = 20, "greedy"
+	var held []*Result
+	var err error
+	for err == nil && len(held) < 10 {
+		var result *Result
+		if result, err = n.Query(t.Context(), large, Binary); err == nil {
+			held = append(held, result)
+		}
+	}
+	if !client.HasCode(err, client.CodeOverloaded) {
+		t.Fatalf("after %d unread answers: %v", len(held), err)
+	}
+	other := large
+	other.Asker = "other"
+	n.answer(t, other, Binary)
+	for _, result := range held {
+		result.Close()
+	}
+	n.answer(t, large, Binary)
+}
+
+// While facts arrive, each answer's cells, reports and totals agree, and answers only improve.
+func TestAnAnswerShowsOneStateOfEachSource(t *testing.T) {
+	c := newCluster(t, 3)
+	facts := c.randomFederation(rand.New(rand.NewPCG(1, 4)), model.Day)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	r := hours(30) // into every source's tail, unless it is retired
+	r.Detail = client.DetailHoles
+	last := client.Counts{Missing: 1 << 62}
+	for i, batch := range slices.Collect(slices.Chunk(facts, len(facts)/100)) {
+		writer.Wait()
+		writer.Go(func() { c.save(batch...) })
+		r.By = [][]string{{"site"}, {"machine"}}[i%2]
+		a := c.nodes[i%3].answer(t, r, Binary)
+		var inCells int64
+		var inReports client.Counts
+		byMachine := map[string]int64{}
+		for _, s := range a.Series {
+			for _, n := range s.Stored {
+				inCells += n
+				byMachine[s.Labels["machine"]] += n
+			}
+		}
+		for _, s := range a.Sources {
+			addCounts(&inReports, s.Counts)
+			if i%2 == 1 && byMachine[s.Machine] != s.Stored || int64(len(s.Gaps)) != s.GapCount {
+				t.Fatalf("%+v, but its cells hold %d", s, byMachine[s.Machine])
+			}
+		}
+		if inReports.Stored = inCells; inReports != a.Counts || a.Stored < last.Stored || a.Missing > last.Missing {
+			t.Fatalf("totals %+v after %+v; cells and reports say %+v", a.Counts, last, inReports)
+		}
+		last = a.Counts
+	}
+}

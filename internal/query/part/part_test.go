@@ -1,0 +1,53 @@
+package part
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+var someCells = []model.Cell{
+	{},
+	{Stored: 240, Exact: 16.5, Complete: 2},
+	{Stored: 3, Missing: 9, InTail: 4, Seen: 1, Observed: 2, Certain: 1, Lower: -1, Upper: 7, Optional: 2, Least: -3, Greatest: 8},
+}
+
+func somePart() []byte {
+	text := func(s string) func([]byte) []byte { return func(b []byte) []byte { return append(b, s...) } }
+	b := AppendTotals(AppendCells(nil, 1, someCells), Totals{Stored: 5})
+	b = AppendReport(AppendSeries(b, 2, text("series")), 3, text("counts"), text("holes"))
+	return AppendTotals(b, Totals{Stored: 6, Counts: model.Counts{Tails: 1}})
+}
+
+func TestAPartComesBack(t *testing.T) {
+	p, err := Decode(somePart())
+	if err != nil || p.Stored != 11 || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" || string(p.Reports[0].Holes) != "holes" {
+		t.Fatalf("got %+v, %v", p, err)
+	}
+	cells := make([]model.Cell, len(someCells))
+	if err := MergeCells(cells, model.AcrossMin, p.Groups[0].Data); err != nil || !slices.Equal(cells, someCells) {
+		t.Errorf("got %+v, %v", cells, err)
+	}
+	for _, n := range []int{2, 4} {
+		if MergeCells(make([]model.Cell, n), model.AcrossSum, p.Groups[0].Data) == nil {
+			t.Errorf("3 cells passed for %d", n)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(somePart())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		p, err := Decode(b)
+		if err != nil {
+			return
+		}
+		for _, g := range p.Groups {
+			if len(g.Data) >= len(b) {
+				t.Fatalf("a group of %d bytes in a part of %d", len(g.Data), len(b))
+			}
+			_ = MergeCells(make([]model.Cell, 3), model.AcrossAvg, g.Data)
+		}
+	})
+}

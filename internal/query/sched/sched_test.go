@@ -1,0 +1,113 @@
+package sched
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// order runs jobs on one core, each arriving a moment after the one before, and returns the names
+// of their tasks as they ran. Each task takes a millisecond.
+func order(t *testing.T, jobs map[int]Job, names string) (ran string) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		defer s.Close()
+		var askers sync.WaitGroup
+		var mu sync.Mutex
+		for i := range len(jobs) {
+			j := jobs[i]
+			j.Run = func(int) error {
+				time.Sleep(time.Millisecond)
+				mu.Lock()
+				defer mu.Unlock()
+				ran += names[i : i+1]
+				return nil
+			}
+			askers.Go(func() {
+				if err := s.Run(t.Context(), j); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Microsecond)
+		}
+		askers.Wait()
+	})
+	return ran
+}
+
+func TestCheapJobsPassCostlyOnes(t *testing.T) {
+	got := order(t, map[int]Job{0: {Cost: time.Minute, Tasks: 5}, 1: {Cost: time.Second, Tasks: 2}}, "Hm")
+	if got != "HmmHHHH" {
+		t.Errorf("ran %s", got)
+	}
+}
+
+func TestLightJobsNeverWaitForHeavyOnes(t *testing.T) {
+	got := order(t, map[int]Job{0: {Client: "a", Cost: time.Second, Tasks: 4}, 1: {Client: "b", Cost: time.Millisecond, Tasks: 2}}, "Hl")
+	if got != "HlHlHH" {
+		t.Errorf("ran %s", got)
+	}
+}
+
+func TestClientsGetEqualShares(t *testing.T) {
+	greedy, modest := Job{Client: "a", Cost: time.Second, Tasks: 10}, Job{Client: "b", Cost: time.Minute, Tasks: 5}
+	got := order(t, map[int]Job{0: greedy, 1: greedy, 2: greedy, 3: modest}, "aaab")
+	if strings.Count(got[:11], "b") != 5 {
+		t.Errorf("ran %s", got)
+	}
+}
+
+func TestAJobStopsEarly(t *testing.T) {
+	s := New(2)
+	failure := errors.New("failure")
+	for _, want := range []error{failure, context.Canceled, ErrClosed} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var running atomic.Int32
+		err := s.Run(ctx, Job{Cost: time.Hour, Tasks: 1 << 60, Run: func(task int) error {
+			running.Add(1)
+			defer running.Add(-1)
+			switch {
+			case task != 10:
+			case errors.Is(want, failure):
+				return failure
+			case errors.Is(want, ErrClosed):
+				go s.Close()
+			default:
+				cancel()
+			}
+			return nil
+		}})
+		if cancel(); !errors.Is(err, want) || running.Load() != 0 {
+			t.Errorf("got %v with %d tasks running, want %v", err, running.Load(), want)
+		}
+	}
+}
+
+func TestBudget(t *testing.T) {
+	b := NewBudget(1000 * smallShare)
+	claim := func(client string, thousandths int64, want bool) *Claim {
+		t.Helper()
+		c := b.Claim(client)
+		if c.Grow(thousandths*smallShare) != want {
+			t.Fatalf("%s claims %d thousandths: granted is not %v", client, thousandths, want)
+		}
+		return c
+	}
+	first := claim("a", 400, true)
+	claim("a", 200, false) // over one client's half
+	second := claim("b", 300, true)
+	claim("c", 400, false) // over the whole
+	claim("a", 3, true)    // small
+	second.Release()
+	vast := claim("c", 5000, true) // alone, and half is free
+	claim("d", 100, false)
+	claim("d", 3, true)
+	vast.Release()
+	first.Shrink(100 * smallShare)
+	claim("a", 200, true)
+}

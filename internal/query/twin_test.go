@@ -1,0 +1,197 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// twinSource is a source as a plain list of readings and a plain list of holes.
+type twinSource struct {
+	inventory.Source
+	readings []facttest.Reading
+	holes    []model.Hole
+	limits   model.Limits
+	broken   bool
+}
+
+// twin answers the slow way: one source and one bucket at a time, straight from the saved facts.
+// The arithmetic of a cell, which it shares with the engine, has tests of its own.
+type twin struct {
+	version uint64
+	sources []*twinSource // by name
+}
+
+func (c *testCluster) twin() *twin {
+	snapshot := c.latest()
+	tw := &twin{version: snapshot.Version}
+	for _, m := range snapshot.SelectMachines(nil) {
+		s := &twinSource{Source: c.source(m.Name)}
+		s.readings = facttest.Readings(c.facts[s.ID], model.Always)
+		s.holes, _ = facttest.Holes(c.facts[s.ID], s.Period, model.Span{From: s.Start, To: s.End})
+		s.limits = model.Limits{Min: s.Min, Max: s.Max}
+		if values := facttest.ValuesOf(s.readings, model.Always); len(values) > 0 {
+			s.limits, s.broken = s.limits.Effective(slices.Min(values), slices.Max(values))
+		}
+		tw.sources = append(tw.sources, s)
+	}
+	return tw
+}
+
+func (tw *twin) matching(match string) []*twinSource {
+	matchers, _ := inventory.ParseMatchers(match)
+	return slices.DeleteFunc(slices.Clone(tw.sources), func(s *twinSource) bool { return !matchers.Match(s.Machine) })
+}
+
+func (s *twinSource) within(w model.Span) []facttest.Reading {
+	at := func(t int64) int {
+		i, _ := slices.BinarySearchFunc(s.readings, t, func(r facttest.Reading, t int64) int { return cmp.Compare(r.Time, t) })
+		return i
+	}
+	return s.readings[at(w.From):at(w.To)]
+}
+
+func (s *twinSource) report(w model.Span) client.Report {
+	r := client.Report{Machine: s.Machine.Name, LimitsBroken: s.broken}
+	r.Stored = int64(len(s.within(w)))
+	for _, h := range s.holes {
+		if h.To <= w.From || h.From >= w.To {
+			continue
+		}
+		c := h.Counts(s.Period, w)
+		addCounts(&r.Counts, client.Counts{Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail})
+		if h.IsTail() {
+			r.Tails = append(r.Tails, client.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To % model.Forever})
+		} else {
+			r.Gaps = append(r.Gaps, client.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
+		}
+	}
+	r.GapCount, r.TailCount = int64(len(r.Gaps)), int64(len(r.Tails))
+	return r
+}
+
+func addCounts(sum *client.Counts, c client.Counts) {
+	*sum = client.Counts{
+		Stored: sum.Stored + c.Stored, Missing: sum.Missing + c.Missing, AtLeast: sum.AtLeast + c.AtLeast,
+		InGaps: sum.InGaps + c.InGaps, InTail: sum.InTail + c.InTail,
+	}
+}
+
+func (s *twinSource) bucket(w model.Span, over model.Over) *model.Bucket {
+	readings := s.within(w)
+	b := &model.Bucket{Stored: int64(len(readings))}
+	b.Value = facttest.Reduce(strings.Replace(over.String(), "avg", "sum", 1), facttest.ValuesOf(readings, w))
+	for _, h := range s.holes {
+		if h.To > w.From && h.From < w.To {
+			b.AddCounts(h.Counts(s.Period, w))
+			b.OpenEnd = len(readings) == 0 || h.From > readings[len(readings)-1].Time
+		}
+	}
+	return b
+}
+
+func (tw *twin) answer(r Request) *client.Answer {
+	var reduction model.Reduction
+	reduction.Over, _ = model.ParseOver(r.Over)
+	reduction.Across, _ = model.ParseAcross(r.Across)
+	a := &client.Answer{
+		Metric: r.Metric, From: r.From, To: r.To, Step: cmp.Or(r.Step, client.Duration(r.To-r.From)),
+		Over: reduction.Over.String(), Across: reduction.Across.String(), Inventory: tw.version,
+	}
+	var windows []model.Span
+	for from := r.From; from < r.To && from+int64(r.Window) <= r.To; from += int64(a.Step) {
+		windows = append(windows, model.Span{From: from, To: min(r.To, from+int64(cmp.Or(r.Window, a.Step)))})
+	}
+	sources := tw.matching(r.Match)
+	var holes int64
+	for _, s := range sources {
+		report := s.report(model.Span{From: r.From, To: windows[len(windows)-1].To})
+		addCounts(&a.Counts, report.Counts)
+		holes += report.GapCount + report.TailCount
+		if r.Detail != client.DetailSummary && (report.Missing > 0 || s.broken) {
+			a.Sources = append(a.Sources, report)
+		}
+	}
+	a.SourceCount, a.Complete = int64(len(sources)), holes == 0
+	a.HolesListed = r.Detail == client.DetailHoles || r.Detail != client.DetailSummary && holes <= 10_000
+	for i := range a.Sources {
+		if !a.HolesListed {
+			a.Sources[i].Gaps, a.Sources[i].Tails = nil, nil
+		}
+	}
+	labels := func(s *twinSource) (values []string) {
+		for _, name := range r.By {
+			values = append(values, s.Machine.Label(name))
+		}
+		return values
+	}
+	slices.SortStableFunc(sources, func(a, b *twinSource) int { return slices.Compare(labels(a), labels(b)) })
+	for len(sources) > 0 {
+		n := 1
+		for n < len(sources) && slices.Equal(labels(sources[0]), labels(sources[n])) {
+			n++
+		}
+		series := twinSeries(sources[:n], windows, reduction)
+		for i, value := range labels(sources[0]) {
+			series.Labels[r.By[i]] = value
+		}
+		a.Series, sources = append(a.Series, series), sources[n:]
+	}
+	return a
+}
+
+func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) client.Series {
+	s := client.Series{Labels: map[string]string{}}
+	for _, w := range windows {
+		var cell model.Cell
+		for _, source := range sources {
+			r.Add(&cell, source.bucket(w, r.Over), source.limits)
+		}
+		observed, lower, upper := r.Across.Figures(&cell)
+		s.Observed, s.Lower, s.Upper = append(s.Observed, observed), append(s.Lower, lower), append(s.Upper, upper)
+		s.Stored, s.Missing, s.InTail = append(s.Stored, cell.Stored), append(s.Missing, cell.Missing), append(s.InTail, cell.InTail)
+	}
+	return s
+}
+
+func sameReport(a, b client.Report) bool {
+	lists := slices.Equal(a.Gaps, b.Gaps) && slices.Equal(a.Tails, b.Tails)
+	a.Gaps, a.Tails, b.Gaps, b.Tails = nil, nil, nil, nil
+	return lists && reflect.DeepEqual(a, b)
+}
+
+// difference describes the first way in which two answers differ, beyond rounding.
+func difference(got, want *client.Answer) string {
+	head := func(a client.Answer) string {
+		series, reports := len(a.Series), len(a.Sources)
+		a.Series, a.Sources = nil, nil
+		return fmt.Sprintf("%+v with %d series and %d reports", a, series, reports)
+	}
+	if head(*got) != head(*want) {
+		return fmt.Sprintf("got\n%s, want\n%s", head(*got), head(*want))
+	}
+	near := func(a, b float64) bool {
+		return a == b || math.IsNaN(a) && math.IsNaN(b) || !math.IsInf(b, 0) && math.Abs(a-b) <= 1e-9*(1+math.Abs(b))
+	}
+	for i, w := range want.Series {
+		g := got.Series[i]
+		if !reflect.DeepEqual([]any{g.Labels, g.Stored, g.Missing, g.InTail}, []any{w.Labels, w.Stored, w.Missing, w.InTail}) ||
+			!slices.EqualFunc(slices.Concat(g.Observed, g.Lower, g.Upper), slices.Concat(w.Observed, w.Lower, w.Upper), near) {
+			return fmt.Sprintf("series %d is\n%.2000s, want\n%.2000s", i, fmt.Sprint(g), fmt.Sprint(w))
+		}
+	}
+	for i, w := range want.Sources {
+		if !sameReport(got.Sources[i], w) {
+			return fmt.Sprintf("report %d is\n%+v, want\n%+v", i, got.Sources[i], w)
+		}
+	}
+	return ""
+}
