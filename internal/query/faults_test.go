@@ -123,6 +123,7 @@ func TestWorkStopsWhenTheAskerLeaves(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 9))
 	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
 	stopped := make(chan error, 16)
 	for _, n := range c.nodes {
 		n.stop()

@@ -61,7 +61,12 @@ func TestReadingsMatchTheSlowTwin(t *testing.T) {
 			var sources []client.SourceReadings
 			var err error
 			got, err = client.DecodeReadings(&text, func(s *client.SourceReadings) error {
-				sources = append(sources, *s)
+				kept := client.SourceReadings{Report: s.Report}
+				for _, run := range s.Runs {
+					run.Times, run.Values = slices.Clone(run.Times), slices.Clone(run.Values)
+					kept.Runs = append(kept.Runs, run)
+				}
+				sources = append(sources, kept)
 				return nil
 			})
 			must(t, err)

@@ -1,0 +1,139 @@
+package query
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"io"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+var (
+	benchMachines = flag.Int("machines", 2000, "machines in the benchmarks' federation")
+	benchDays     = flag.Int64("days", 8, "days of history for the benchmarks")
+	benchMetric   = flag.String("metric", "running_jobs", "the simulated metric of the benchmarks")
+	benchDir      = flag.String("dir", "", "where the benchmarks keep their history between runs")
+)
+
+// simulated returns three engines over files that hold a simulated history.
+func simulated(b *testing.B) *testCluster {
+	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/", *benchMetric, "-", *benchMachines, "-", *benchDays)
+	c, stream := newClusterOn(b, 3, vfs.OS, dir), sim.Stream{Metric: sim.Metric(*benchMetric), Start: start}
+	f, err := sim.New(sim.Config{Seed: 1, Machines: *benchMachines, Streams: []sim.Stream{stream}})
+	must(b, err)
+	var machines []client.Machine
+	for _, m := range f.AllMachines {
+		src, _ := m.Source(stream)
+		lo, hi := src.Limits()
+		declared := machine(m.Name, m.Site.Name, sim.Period, lo, hi)
+		declared.Start, declared.Labels = &src.Start, map[string]string{"os": m.Label("os"), "region": m.Label("region")}
+		machines = append(machines, declared)
+	}
+	c.declare(machines...)
+	var loading errgroup.Group
+	loading.SetLimit(runtime.GOMAXPROCS(0))
+	for shard, slices := range c.latest().ShardSlices() {
+		loading.Go(func() error {
+			if files, _ := c.stores[shard].Usage(); files > 0 {
+				return nil
+			}
+			var batch sim.Batch
+			for day := start; day < start+*benchDays*model.Day; day += model.Day {
+				for _, slice := range slices {
+					for _, s := range slice.Sources(1) {
+						src, _ := f.Machine(s.Machine.Name).Source(stream)
+						batch.Reset()
+						batch.Add(src, day/sim.Period, (day+model.Day)/sim.Period)
+						for _, r := range batch.Runs {
+							c.stores[shard].Apply([]model.Fact{{
+								Source: s.ID, Period: s.Period, Step: s.Period, Epoch: cmp.Or(r.Epoch, s.Start),
+								Seq: r.Seq, Time: sim.ReadingTime(&r, 0), Times: r.Times, Values: r.Values,
+							}})
+						}
+					}
+				}
+				if err := c.stores[shard].Flush(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	must(b, loading.Wait())
+	return c
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkQuestions reports the processor time of each kind of question, beside the estimate by
+// which it is scheduled. Run it with, say, -args -machines 40000 -dir DIR.
+func BenchmarkQuestions(b *testing.B) {
+	c, end := simulated(b), start+*benchDays*model.Day-model.Hour
+	const odd, week = 1_234_567, 7 * model.Day
+	site, all := []string{"site"}, *benchDays*model.Day-2*model.Hour
+	for _, bench := range []struct {
+		name           string
+		offset, length int64
+		client.Query
+	}{
+		{"week/summary", 0, week, client.Query{Step: client.Hour, By: site, Detail: client.DetailSummary}},
+		{"week/reports", 0, week, client.Query{Step: client.Hour, By: site}},
+		{"week/offset", odd, week, client.Query{Step: client.Hour, By: site}},
+		{"week/offset-max", odd, week, client.Query{Step: client.Hour, By: site, Over: "max", Across: "max"}},
+		{"week/offset-last", odd, week, client.Query{Step: client.Hour, By: site, Over: "last"}},
+		{"week/offset-count", odd, week, client.Query{Step: client.Hour, By: site, Over: "count"}},
+		{"week/by-label", 0, week, client.Query{Step: client.Hour, By: []string{"os"}}},
+		{"week/held", 0, week, client.Query{By: []string{"machine"}, Over: "count", Detail: client.DetailSummary}},
+		{"week/holes", 0, week, client.Query{Detail: client.DetailHoles}},
+		{"site/5m", 0, model.Day, client.Query{Match: `{site="site000"}`, Step: 5 * client.Minute}},
+		{"site/83s", odd, model.Day, client.Query{Match: `{site="site000"}`, Step: 83 * client.Second}},
+		{"site/hour", odd, model.Hour, client.Query{Match: `{site="site000"}`, Step: 31 * client.Second}},
+		{"site/week", odd, week, client.Query{Match: `{site="site000"}`, Step: 1201 * client.Second}},
+		{"machine/day", odd, model.Day, client.Query{Match: `{machine="n0001.site000"}`, Step: 83 * client.Second}},
+		{"all/days", 0, all + model.Hour, client.Query{Step: client.Day, By: []string{"os"}}},
+		{"all/odd", odd, all, client.Query{Step: client.Duration(all/70/2000*2000 + 1000), By: site}},
+	} {
+		b.Run(bench.name, func(b *testing.B) {
+			r := Request{Query: bench.Query}
+			r.Metric, r.From, r.To = "load", end-bench.offset-bench.length, end-bench.offset
+			var bytes int64
+			ask := func() {
+				result, err := c.nodes[0].Query(b.Context(), r, JSON)
+				must(b, err)
+				defer result.Close()
+				bytes, err = result.WriteTo(io.Discard)
+				must(b, err)
+			}
+			began := processorTime()
+			ask()
+			first := processorTime() - began
+			for range 6 { // until each replica has made its summaries
+				ask()
+			}
+			began = processorTime()
+			for b.Loop() {
+				ask()
+			}
+			q, _ := r.question(JSON)
+			sources := c.nodes[0].answer(b, Request{Query: client.Query{Metric: "load", Match: r.Match, From: r.From, To: r.From + 1, Detail: client.DetailSummary}}, Binary).SourceCount
+			b.ReportMetric((processorTime()-began).Seconds()*1000/float64(b.N), "cpu-ms")
+			b.ReportMetric(first.Seconds()*1000, "first-cpu-ms")
+			b.ReportMetric(q.Cost().Seconds()*1000*float64(sources), "estimate-ms")
+			b.ReportMetric(float64(bytes)/1e6, "MB")
+		})
+	}
+}
