@@ -1,0 +1,111 @@
+package store_test
+
+import (
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const benchMachines = 500
+
+// simulated returns one metric of a simulated federation, a slice of facts for each machine.
+func simulated(b *testing.B, metric sim.Metric, days int64) (sources [][]model.Fact, readings int) {
+	stream := sim.Stream{Metric: metric, Start: origin}
+	f, err := sim.New(sim.Config{Seed: 7, Machines: benchMachines, Streams: []sim.Stream{stream}})
+	must(b, err)
+	for i, m := range f.AllMachines {
+		src, exists := m.Source(stream)
+		if !exists {
+			continue
+		}
+		var facts []model.Fact
+		for _, s := range src.AppendSpans(nil, origin/sim.Period, (origin+days*model.Day)/sim.Period) {
+			run := model.Fact{Source: model.SourceID(i), Period: sim.Period, Step: sim.Period, Epoch: s.Epoch, Seq: s.Seq, Time: src.Time(s.Slot)}
+			for slot := s.Slot; m.Jitters && slot < s.End(); slot++ {
+				run.Times = append(run.Times, src.Time(slot))
+			}
+			if !s.Lost {
+				run.Values = src.AppendValues(nil, s.Slot, s.N)
+				facts, readings = append(facts, run), readings+run.Len()
+			}
+		}
+		sources = append(sources, facts)
+	}
+	return sources, readings
+}
+
+func loaded(b *testing.B, sources [][]model.Fact) *replica {
+	r := newReplica(b)
+	for _, facts := range sources {
+		r.Apply(facts)
+	}
+	must(b, r.Flush())
+	return r
+}
+
+func perUnit(b *testing.B, units int, name string) {
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*units), name)
+}
+
+// BenchmarkWrite applies and flushes a week, and reports the size of the files.
+func BenchmarkWrite(b *testing.B) {
+	for _, metric := range sim.Metrics {
+		b.Run(string(metric), func(b *testing.B) {
+			sources, readings := simulated(b, metric, 7)
+			var bytes int64
+			for b.Loop() {
+				_, bytes = loaded(b, sources).Usage()
+			}
+			perUnit(b, readings, "ns/reading")
+			b.ReportMetric(float64(bytes)/float64(readings), "bytes/reading")
+		})
+	}
+}
+
+// BenchmarkFold scans a week from the files, on grids that fit no boundary.
+func BenchmarkFold(b *testing.B) {
+	for _, metric := range []sim.Metric{sim.RunningJobs, sim.LoadAverage} {
+		sources, _ := simulated(b, metric, 7)
+		r := loaded(b, sources)
+		ids := r.Sources()
+		for _, c := range []struct {
+			name string
+			step int64
+			stat codec.Stat
+		}{
+			{"sum-83s", 83_000, codec.Sum}, {"sum-5m", 300_000, codec.Sum}, {"sum-1h", model.Hour, codec.Sum}, {"sum-1d", model.Day, codec.Sum},
+			{"max-83s", 83_000, codec.Max}, {"max-1h", model.Hour, codec.Max}, {"last-1h", model.Hour, codec.Last},
+			{"count-1h", model.Hour, codec.Count}, {"count-7d", 7 * model.Day, codec.Count},
+		} {
+			b.Run(string(metric)+"/"+c.name, func(b *testing.B) {
+				grid := model.Grid{From: origin + 1_234_567, To: origin + 7*model.Day - 765_432, Step: c.step}
+				edges := grid.Edges()
+				var out codec.Buckets
+				for b.Loop() {
+					reader, err := r.Read(ids, grid.Span())
+					must(b, err)
+					for i := range ids {
+						if err := reader.Fold(i, edges, c.stat, &out); err != nil {
+							b.Fatal(err)
+						}
+					}
+					reader.Close()
+				}
+				perUnit(b, len(ids)*7, "ns/source-day")
+			})
+		}
+	}
+}
+
+// BenchmarkOpen rebuilds the timelines of 90 days from the files.
+func BenchmarkOpen(b *testing.B) {
+	sources, _ := simulated(b, sim.RunningJobs, 90)
+	r := loaded(b, sources)
+	for b.Loop() {
+		r.Close()
+		r.open()
+	}
+	perUnit(b, len(sources)*90, "ns/source-day")
+}
