@@ -32,11 +32,13 @@ type Buckets struct {
 	Time  []int64   // for Last alone: the time of that reading
 
 	// The readings being added: bucket first+i gets those from index cuts[i] to cuts[i+1]-1.
-	first  int
-	cuts   []int
-	segs   []segment
-	values []float64
-	times  []int64
+	first               int
+	cuts                []int
+	segs                []segment
+	clocks              []clock // one for each uneven segment
+	column              column
+	values              []float64
+	times, ints, totals []int64
 }
 
 // Reset empties the buckets. Edges must rise, and are not copied.
@@ -74,9 +76,9 @@ func (b *Buckets) seek(first, last int64) bool {
 }
 
 // cut finds the index of the first reading at or after each edge, from the current bucket on.
-// The segments lie within one day. Times holds the times of the uneven ones.
-func (b *Buckets) cut(segs []segment, times []int64) {
-	edges, cuts := b.Edges[b.first:], b.cuts[:0]
+// The segments lie within one day.
+func (b *Buckets) cut(segs []segment) {
+	edges, cuts, clocks := b.Edges[b.first:], b.cuts[:0], b.clocks
 	e, base := 0, 0
 	for i := range segs {
 		s := &segs[i]
@@ -85,12 +87,10 @@ func (b *Buckets) cut(segs []segment, times []int64) {
 		}
 		if s.step == 0 {
 			for j := 0; e < len(edges) && edges[e] <= s.last; e++ {
-				for j < s.n && times[j] < edges[e] {
-					j++
-				}
+				j = clocks[0].search(edges[e], j, s.n)
 				cuts = append(cuts, base+j)
 			}
-			times = times[s.n:]
+			clocks = clocks[1:]
 		} else if e < len(edges) && edges[e] <= s.last {
 			// Multiplying by this divides by twice the step, exactly, for numbers below 2^32.
 			inverse := math.MaxUint64/uint64(2*s.step) + 1
@@ -113,20 +113,20 @@ func (b *Buckets) cut(segs []segment, times []int64) {
 
 // later calls take, in order, with the index of each cut bucket's last reading, unless the bucket
 // has a later one already.
-func (b *Buckets) later(segs []segment, times []int64, take func(bucket, index int)) {
-	base := 0
+func (b *Buckets) later(segs []segment, take func(bucket, index int)) {
+	base, clocks := 0, b.clocks
 	for i, end := range b.cuts[1:] {
 		if end == b.cuts[i] {
 			continue
 		}
 		for ; end > base+segs[0].n; base, segs = base+segs[0].n, segs[1:] {
 			if segs[0].step == 0 {
-				times = times[segs[0].n:]
+				clocks = clocks[1:]
 			}
 		}
 		t := segs[0].first + int64(end-1-base)*segs[0].step
 		if segs[0].step == 0 {
-			t = times[end-1-base]
+			t = clocks[0].at(end - 1 - base)
 		}
 		if bucket := b.first + i; t >= b.Time[bucket] {
 			b.Time[bucket] = t
@@ -142,17 +142,17 @@ func (b *Buckets) AddRun(f *model.Fact) {
 		return
 	}
 	if f.Times != nil {
-		segs[0].step = 0
+		segs[0].step, b.clocks = 0, append(b.clocks[:0], clock{times: f.Times})
 	}
-	b.cut(segs[:], f.Times)
-	b.addValues(segs[:], f.Times, f.Values)
+	b.cut(segs[:])
+	b.addValues(segs[:], f.Values)
 }
 
-func (b *Buckets) addValues(segs []segment, times []int64, values []float64) {
+func (b *Buckets) addValues(segs []segment, values []float64) {
 	switch b.Stat {
 	case Count:
 	case Last:
-		b.later(segs, times, func(bucket, index int) { b.Value[bucket] = values[index] })
+		b.later(segs, func(bucket, index int) { b.Value[bucket] = values[index] })
 	default:
 		out := b.Value[b.first:][:len(b.cuts)-1]
 		for i := range out {
@@ -162,7 +162,7 @@ func (b *Buckets) addValues(segs []segment, times []int64, values []float64) {
 }
 
 // reduce combines acc with values by Sum, Min or Max.
-func reduce[T int64 | float64](stat Stat, acc T, values []T) T {
+func reduce(stat Stat, acc float64, values []float64) float64 {
 	switch stat {
 	case Min:
 		for _, v := range values {
@@ -173,7 +173,7 @@ func reduce[T int64 | float64](stat Stat, acc T, values []T) T {
 			acc = max(acc, v)
 		}
 	default:
-		var sum T
+		var sum float64
 		for _, v := range values {
 			sum += v
 		}

@@ -1,235 +1,191 @@
 package codec
 
-import (
-	"encoding/binary"
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
-// chunkLen is the number of integers in a full chunk: about an hour at a period of 30 s.
-const chunkLen = 128
+// The fields of chunk k's row. Each takes one load.
 
-// The ways to pack a chunk. The encoder takes the smallest.
-const (
-	modeSame   = iota // every value equals the one before the chunk; nothing follows
-	modeList          // the positions of the changes, then their sizes
-	modeMask          // a bit for each position that changes, then the sizes
-	modeOffset        // every value, less the least
-)
-
-// chunk is a parsed chunk. Its summary lets a scan pass over it without unpacking.
-type chunk struct {
-	n                     int
-	mode, width           uint8
-	prev                  int64 // the value before the chunk
-	last, sum, least, top int64
-	changes               [2]uint64 // in modeList and modeMask, a bit for each position that changes
-	data                  int       // where the packed numbers begin
+func (c *column) form(k int) (width uint, dense bool) {
+	form := uint(bitsAt(c.b, uint(k)*c.row)) & (1<<formBits - 1)
+	return form >> 1, form&1 != 0
 }
 
-// appendChunk packs up to chunkLen integers of at most 53 bits.
-func appendChunk(dst []byte, prev int64, v []int64) []byte {
-	var (
-		sizes    [chunkLen + 1]uint64
-		changes  [2]uint64
-		count    uint
-		sum      int64
-		before   = prev
-		lo, high = v[0], v[0]
-	)
-	for i, x := range v {
-		z := zigzag(x - before)
-		changed := (z | -z) >> 63
-		sizes[count%(chunkLen+1)] = z - 1
-		count += uint(changed)
-		changes[i>>6&1] |= changed << (i & 63)
-		sum, lo, high, before = sum+x, min(lo, x), max(high, x), x
-	}
-	if count == 0 {
-		return append(dst, modeSame)
-	}
-	var union uint64
-	for _, z := range sizes[:count] {
-		union |= z
-	}
-	mode, width, where := modeMask, bits.Len64(union), (len(v)+7)/8
-	if int(count)+1 < where {
-		mode, where = modeList, int(count)+1
-	}
-	if span := bits.Len64(uint64(high - lo)); span*len(v) <= 8*where+width*int(count) {
-		mode, width = modeOffset, span
-	}
-	dst = append(dst, byte(width<<2|mode))
-	dst = binary.AppendVarint(dst, before-prev)
-	dst = binary.AppendVarint(dst, lo-prev)
-	dst = binary.AppendUvarint(dst, uint64(high-lo))
-	dst = binary.AppendUvarint(dst, uint64(sum-lo*int64(len(v))))
-	switch mode {
-	case modeOffset:
-		for i, x := range v {
-			sizes[i] = uint64(x - lo)
-		}
-		count = uint(len(v))
-	case modeList:
-		dst = append(dst, byte(count))
-		for half, m := range changes {
-			for ; m != 0; m &= m - 1 {
-				dst = append(dst, byte(half<<6+bits.TrailingZeros64(m)))
-			}
-		}
-	case modeMask:
-		end := len(dst) + where
-		dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, changes[0]), changes[1])[:end]
-	}
-	return appendPacked(dst, sizes[:count], uint(width))
+func (c *column) value(k int, field uint) int64 {
+	return c.base + int64(bitsAt(c.b, uint(k)*c.row+formBits+c.offsetBits+field*c.valueBits)&c.valueMask)
 }
 
-func appendPacked(dst []byte, v []uint64, width uint) []byte {
-	end := len(dst) + (len(v)*int(width)+7)/8
-	var pending uint64
-	var used uint
-	for _, x := range v {
-		pending |= x << (used & 63)
-		if used += width; used >= 64 {
-			dst = binary.LittleEndian.AppendUint64(dst, pending)
-			used -= 64
-			pending = x >> ((width - used) & 63)
-		}
+func (c *column) last(k int) int64  { return c.value(k, 0) }
+func (c *column) least(k int) int64 { return c.value(k, 1) }
+func (c *column) top(k int) int64   { return c.value(k, 2) }
+
+// start returns where chunk k begins, in bits.
+func (c *column) start(k int) uint {
+	if k == 0 {
+		return c.data
 	}
-	return binary.LittleEndian.AppendUint64(dst, pending)[:end]
+	return c.data + uint(bitsAt(c.b, uint(k-1)*c.row+formBits)&c.offsetMask)*8
 }
 
-// next parses the chunk of n integers at b[at:], which follows c, and returns where it ends.
-func (c *chunk) next(b []byte, at, n int) int {
-	if at >= len(b) {
-		return len(b) + 1
+// before returns the integer before chunk k. The first integer counts as unchanged.
+func (c *column) before(k int) int64 {
+	if k == 0 {
+		return c.first
 	}
-	prev := c.last
-	c.n, c.prev, c.mode, c.width = n, prev, b[at]&3, b[at]>>2
-	if c.mode == modeSame {
-		c.sum, c.least, c.top, c.changes = prev*int64(n), prev, prev, [2]uint64{}
-		return at + 1
-	}
-	last, at := uvarint(b, at+1)
-	least, at := uvarint(b, at)
-	span, at := uvarint(b, at)
-	sum, at := uvarint(b, at)
-	c.last, c.least = prev+unzigzag(last), prev+unzigzag(least)
-	c.top, c.sum = c.least+int64(span), c.least*int64(n)+int64(sum)
-	count := n
-	switch c.mode {
-	case modeList:
-		count, c.changes = int(word(b, at)&0xff), [2]uint64{}
-		for _, p := range b[min(at+1, len(b)):min(at+1+count, len(b))] {
-			c.changes[p>>6&1] |= 1 << (p & 63)
-		}
-		at += 1 + count
-	case modeMask:
-		c.changes = [2]uint64{word(b, at), word(b, at+8)}
-		if n < chunkLen {
-			c.changes = c.changesBefore(n)
-		}
-		count = bits.OnesCount64(c.changes[0]) + bits.OnesCount64(c.changes[1])
-		at += (n + 7) / 8
-	}
-	c.data = at
-	return at + (count*int(c.width)+7)/8
+	return c.last(k - 1)
 }
 
-func (c *chunk) changesBefore(k int) [2]uint64 {
-	return [2]uint64{c.changes[0] & (1<<uint(k) - 1), c.changes[1] & (1<<uint(max(k-64, 0)) - 1)}
+// totalBefore returns the sum of the integers in the chunks before k.
+func (c *column) totalBefore(k int) int64 {
+	if k == 0 {
+		return 0
+	}
+	return c.base*int64(min(k*chunkLen, c.n)) + int64(bitsAt(c.b, uint(k-1)*c.row+formBits+c.offsetBits+3*c.valueBits)&c.total)
 }
 
-// expand writes out the chunk's values.
-func (c *chunk) expand(b []byte, out *[chunkLen]int64) {
-	bit, width := c.data*8, int(c.width)
-	mask := uint64(1)<<c.width - 1
-	if c.mode == modeOffset {
-		for i := range out[:c.n] {
-			out[i] = c.least + int64(word(b, bit>>3)>>(bit&7)&mask)
-			bit += width
+// expand writes out the integers of chunk k, and returns their number.
+func (c *column) expand(k int, out *[chunkLen]int64) int {
+	n, at := min(c.n-k*chunkLen, chunkLen), c.start(k)
+	width, dense := c.form(k)
+	b, mask := c.b, lowBits(width)
+	if dense {
+		least := c.least(k)
+		for i := range out[:n] {
+			out[i] = least + int64(bitsAt(b, at)&mask)
+			at += width
 		}
-		return
+		return n
 	}
 	clear(out[:])
-	for half, m := range c.changes {
+	changed := [2]uint64{word(b, at>>3), word(b, at>>3+8)}
+	at += chunkLen
+	for half, m := range changed {
 		for ; m != 0; m &= m - 1 {
-			out[(half<<6+bits.TrailingZeros64(m))%chunkLen] = unzigzag(word(b, bit>>3)>>(bit&7)&mask + 1)
-			bit += width
+			out[uint(half<<6+bits.TrailingZeros64(m))%chunkLen] = unzigzag(bitsAt(b, at)&mask + 1)
+			at += width
 		}
 	}
-	v := c.prev
-	for i, d := range out[:c.n] {
+	v := c.before(k)
+	for i, d := range out {
 		v += d
 		out[i] = v
 	}
+	return n
 }
 
-// prefix returns the sum of the first k values, and the last of them. K must be at least 1.
-func (c *chunk) prefix(b []byte, k int) (sum, last int64) {
-	bit, width := c.data*8, int(c.width)
-	mask := uint64(1)<<c.width - 1
-	if c.mode == modeOffset {
-		for range k {
-			last = int64(word(b, bit>>3) >> (bit & 7) & mask)
-			sum += last
-			bit += width
+// changes returns the sum of the changes at the positions in m, whose sizes begin at bit at, and
+// their sum weighted by position.
+func changes(b []byte, m uint64, at, width uint) (moved, weighted int64) {
+	mask := lowBits(width)
+	if uint(bits.OnesCount64(m))*width <= maxWidth {
+		for sizes := bitsAt(b, at); m != 0; m, sizes = m&(m-1), sizes>>(width&63) {
+			d := unzigzag(sizes&mask + 1)
+			moved, weighted = moved+d, weighted+d*int64(bits.TrailingZeros64(m))
 		}
-		return c.least*int64(k) + sum, c.least + last
+		return moved, weighted
 	}
-	// A change of d at position p adds d to each of the k-p values from there on.
-	var moved, weighted int64
-	for half, m := range c.changesBefore(k) {
-		for ; m != 0; m &= m - 1 {
-			d := unzigzag(word(b, bit>>3)>>(bit&7)&mask + 1)
-			moved += d
-			weighted += d * int64(half<<6+bits.TrailingZeros64(m))
-			bit += width
-		}
+	for ; m != 0; m, at = m&(m-1), at+width {
+		d := unzigzag(bitsAt(b, at)&mask + 1)
+		moved, weighted = moved+d, weighted+d*int64(bits.TrailingZeros64(m))
 	}
-	last = c.prev + moved
-	return last*int64(k) - weighted, last
+	return moved, weighted
 }
 
-// appendInts packs integers of at most 53 bits: the first, then, if there are more, their chunks.
-func appendInts(dst []byte, v []int64) []byte {
-	prev := v[0]
-	dst = binary.AppendVarint(dst, prev)
-	if len(v) == 1 {
-		return dst
+// sumPacked returns the sum of n packed numbers. It takes as many from each load as that holds.
+func sumPacked(b []byte, at, width uint, n int) (sum int64) {
+	mask := lowBits(width)
+	if width == 0 {
+		return 0
 	}
-	for len(v) > 0 {
-		n := min(len(v), chunkLen)
-		dst = appendChunk(dst, prev, v[:n])
-		prev, v = v[n-1], v[n:]
+	if width <= maxWidth/4 {
+		for ; n >= 4; n, at = n-4, at+4*width {
+			w := bitsAt(b, at)
+			pairs := w&(mask|mask<<(2*width&63)) + w>>(width&63)&(mask|mask<<(2*width&63))
+			sum += int64(pairs&lowBits(2*width) + pairs>>(2*width&63))
+		}
 	}
-	return dst
+	for ; n > 0; n, at = n-1, at+width {
+		sum += int64(bitsAt(b, at) & mask)
+	}
+	return sum
 }
 
-// readInts appends the n integers that appendInts wrote.
-func readInts[T int64 | float64](dst []T, r *Reader, n int) []T {
-	c := chunk{last: r.Varint()}
-	if n == 1 {
-		return append(dst, T(c.last))
+// prefix returns the sum of the first i integers. It works from the nearer end of i's chunk.
+func (c *column) prefix(i int) int64 {
+	k, j := i/chunkLen, i%chunkLen
+	if j == 0 {
+		return c.totalBefore(k)
 	}
-	if n > len(r.B)*chunkLen {
-		r.Fail()
-		return dst
-	}
-	dst = slices.Grow(dst, n)
-	var values [chunkLen]int64
-	at := 0
-	for ; n > 0; n -= c.n {
-		if at = c.next(r.B, at, min(n, chunkLen)); at > len(r.B) {
-			break
+	at := c.start(k)
+	width, dense := c.form(k)
+	if j < 64 {
+		if dense {
+			return c.totalBefore(k) + c.least(k)*int64(j) + sumPacked(c.b, at, width, j)
 		}
-		c.expand(r.B, &values)
-		out := dst[len(dst) : len(dst)+c.n]
-		for i, v := range values[:c.n] {
-			out[i] = T(v)
-		}
-		dst = dst[:len(dst)+c.n]
+		// A change of d at position p adds d to each of the j-p integers from there on.
+		moved, weighted := changes(c.b, word(c.b, at>>3)&lowBits(uint(j)), at+chunkLen, width)
+		return c.totalBefore(k) + (c.before(k)+moved)*int64(j) - weighted
 	}
-	r.Bytes(at)
-	return dst
+	rest := min(c.n-k*chunkLen, chunkLen) - j
+	if dense {
+		return c.totalBefore(k+1) - c.least(k)*int64(rest) - sumPacked(c.b, at+uint(j)*width, width, rest)
+	}
+	m := word(c.b, at>>3+8)
+	skipped := bits.OnesCount64(word(c.b, at>>3)) + bits.OnesCount64(m&lowBits(uint(j)))
+	_, weighted := changes(c.b, m>>(j&63), at+chunkLen+uint(skipped)*width, width)
+	return c.totalBefore(k+1) - c.last(k)*int64(rest) + weighted
+}
+
+// at returns integer i.
+func (c *column) at(i int) int64 {
+	k, j := i/chunkLen, uint(i%chunkLen)
+	at := c.start(k)
+	width, dense := c.form(k)
+	if dense {
+		return c.least(k) + int64(bitsAt(c.b, at+j*width)&lowBits(width))
+	}
+	low := word(c.b, at>>3)
+	if j < 64 {
+		moved, _ := changes(c.b, low<<(63-j), at+chunkLen, width)
+		return c.before(k) + moved
+	}
+	m := word(c.b, at>>3+8)
+	skipped := bits.OnesCount64(low) + bits.OnesCount64(m<<(127-j))
+	moved, _ := changes(c.b, m>>(j-63), at+chunkLen+uint(skipped)*width, width)
+	return c.last(k) - moved
+}
+
+// greatest returns the greatest of acc and sign times the integers from index i to j-1. It looks
+// inside a chunk only where the range cuts it, and its row shows that it could matter.
+func (c *column) greatest(acc, sign int64, i, j int) int64 {
+	for ; i < j; i += chunkLen - i%chunkLen {
+		k := i / chunkLen
+		best := sign * c.value(k, uint(3+sign)/2)
+		from, to := i%chunkLen, min(j-k*chunkLen, chunkLen)
+		if best <= acc || from == 0 && (to == chunkLen || j == c.n) {
+			acc = max(acc, best)
+			continue
+		}
+		b, at := c.b, c.start(k)
+		width, dense := c.form(k)
+		mask := lowBits(width)
+		if dense {
+			least := c.least(k)
+			for at += uint(from) * width; from < to; from, at = from+1, at+width {
+				acc = max(acc, sign*(least+int64(bitsAt(b, at)&mask)))
+			}
+			continue
+		}
+		v := c.at(i)
+		acc = max(acc, sign*v)
+		changed := [2]uint64{word(b, at>>3), word(b, at>>3+8)}
+		at += chunkLen
+		for half, m := range changed {
+			passed := m & (1<<uint(max(from+1-64*half, 0)) - 1)
+			at += uint(bits.OnesCount64(passed)) * width
+			for m = (m ^ passed) & (1<<uint(max(to-64*half, 0)) - 1); m != 0; m, at = m&(m-1), at+width {
+				v += unzigzag(bitsAt(b, at)&mask + 1)
+				acc = max(acc, sign*v)
+			}
+		}
+	}
+	return acc
 }

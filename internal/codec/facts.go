@@ -71,7 +71,7 @@ func DecodeFacts(b []byte) ([]model.Fact, error) {
 // Facts reads what AppendFacts wrote.
 func (r *Reader) Facts() []model.Fact {
 	facts := make([]model.Fact, r.Int(len(r.B)/6))
-	values := make([]float64, 0, r.Int(len(r.B)*chunkLen))
+	values := make([]float64, 0, r.Int(len(r.B)*Expansion))
 	var times []int64
 	prev := &model.Fact{}
 	for i := range facts {

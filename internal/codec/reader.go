@@ -110,17 +110,3 @@ func uvarint(b []byte, at int) (v uint64, next int) {
 	}
 	return 0, len(b) + 1
 }
-
-// word returns the eight little-endian bytes at b[at:], with zeros past the end.
-func word(b []byte, at int) (v uint64) {
-	if at+8 <= len(b) {
-		return binary.LittleEndian.Uint64(b[at:])
-	}
-	for i := len(b) - 1; i >= at; i-- {
-		v = v<<8 | uint64(b[i])
-	}
-	return v
-}
-
-func zigzag(v int64) uint64   { return uint64(v<<1 ^ v>>63) }
-func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }

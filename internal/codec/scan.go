@@ -2,6 +2,9 @@ package codec
 
 import "math"
 
+// Buckets of fewer readings than this, on average, are quicker to take from expanded chunks.
+const fineBucket = 12
+
 // AddBlock adds a block's readings. It calls body only if the header cannot tell.
 func (b *Buckets) AddBlock(h *Header, body func() ([]byte, error)) error {
 	if h.Count == 0 || !b.seek(h.First, h.Last) {
@@ -27,140 +30,154 @@ func (b *Buckets) AddBlock(h *Header, body func() ([]byte, error)) error {
 			return err
 		}
 	}
-	if b.times = readUneven(b.times[:0], &r, b.segs); r.failed {
-		return ErrMalformed
-	}
-	b.cut(b.segs, b.times)
-	if b.Stat == Count {
-		return nil
-	}
-	column := r
-	s, raw := readScale(&column)
-	if raw || h.Count == 1 {
-		if b.values = r.Values(b.values[:0], h.Count); r.failed {
+	if b.clocks = b.clocks[:0]; uneven > 0 {
+		if b.readClocks(&r, uneven); r.failed {
 			return ErrMalformed
 		}
-		b.addValues(b.segs, b.times, b.values)
+	}
+	if b.cut(b.segs); b.Stat == Count {
 		return nil
 	}
-	c := cursor{count: h.Count}
-	c.last = column.Varint()
-	c.b = column.B
-	switch b.Stat {
-	case Sum:
-		b.addSums(&c, s)
-	case Last:
-		b.later(b.segs, b.times, func(bucket, index int) { b.Value[bucket] = s.apply(float64(c.value(index))) })
-	default:
-		b.addExtremes(&c, s)
+	values := r
+	s, raw := readScale(&r)
+	if raw {
+		if b.values = values.Values(b.values[:0], h.Count); values.failed {
+			return ErrMalformed
+		}
+		b.addValues(b.segs, b.values)
+		return nil
 	}
-	if c.at > len(c.b) {
+	if b.column.read(&r, h.Count); r.failed {
 		return ErrMalformed
 	}
+	b.addColumn(&b.column, s)
 	return nil
 }
 
-// cursor walks forward over the chunks of a column of integers.
-type cursor struct {
-	chunk
-	b        []byte
-	at       int   // where the next chunk begins
-	count    int   // integers in the column
-	from, to int   // the indexes of the current chunk
-	before   int64 // the sum of all earlier chunks
-	touched  bool  // value has unpacked part of the current chunk
-	expanded bool
-	values   [chunkLen]int64
-}
-
-// seek moves to the chunk that holds index i.
-func (c *cursor) seek(i int) {
-	for c.to <= i {
-		c.before += c.sum
-		c.from, c.to = c.to, min(c.to+chunkLen, c.count)
-		c.at = c.next(c.b, c.at, c.to-c.from)
-		c.touched, c.expanded = false, false
+// readClocks reads the times of the uneven segments. It decodes them all only where that is quicker.
+func (b *Buckets) readClocks(r *Reader, uneven int) {
+	b.clocks, b.times = sized(b.clocks, uneven), b.times[:0]
+	clocks := b.clocks
+	for i := range b.segs {
+		if s := &b.segs[i]; s.step == 0 && !r.failed {
+			c := &clocks[0]
+			c.read(r, s.n)
+			if !r.failed && c.times == nil && (!c.offsets.chunked || b.Edges[b.first+1]-b.Edges[b.first] < 8*c.step) {
+				b.times = c.decode(b.times)
+				c.times = b.times[len(b.times)-s.n:]
+			}
+			clocks = clocks[1:]
+		}
 	}
 }
 
-func (c *cursor) all() *[chunkLen]int64 {
-	if !c.expanded {
-		c.expand(c.b, &c.values)
-		c.expanded = true
+func (b *Buckets) addColumn(c *column, s scale) {
+	cuts := b.cuts
+	fine := cuts[len(cuts)-1]-cuts[0] < fineBucket*(len(cuts)-1)
+	switch {
+	case b.Stat == Last && c.chunked && !fine:
+		b.later(b.segs, func(bucket, index int) { b.Value[bucket] = s.apply(float64(c.at(index))) })
+	case b.Stat == Last:
+		values, from := b.expandCut(c)
+		b.later(b.segs, func(bucket, index int) { b.Value[bucket] = s.apply(float64(values[index-from])) })
+	case b.Stat == Sum:
+		b.addSums(c, s, fine)
+	default:
+		b.addExtremes(c, s, fine)
 	}
-	return &c.values
 }
 
-func (c *cursor) value(i int) int64 {
-	c.seek(i)
-	if c.touched {
-		return c.all()[i-c.from]
+// expandCut returns the integers from index from on, which cover every cut.
+func (b *Buckets) expandCut(c *column) (values []int64, from int) {
+	if !c.chunked {
+		b.ints = decode(b.ints[:0], c)
+		return b.ints, 0
 	}
-	c.touched = true
-	_, v := c.prefix(c.b, i-c.from+1)
-	return v
+	first, end := b.cuts[0]/chunkLen, (b.cuts[len(b.cuts)-1]+chunkLen-1)/chunkLen
+	b.ints = sized(b.ints, (end-first)*chunkLen)
+	for k := first; k < end; k++ {
+		c.expand(k, (*[chunkLen]int64)(b.ints[(k-first)*chunkLen:]))
+	}
+	return b.ints, first * chunkLen
 }
 
 // addSums takes each bucket's sum as the difference of two exact running totals.
-func (b *Buckets) addSums(c *cursor, s scale) {
-	cuts, out := b.cuts, b.Value[b.first:]
-	var prev int64
-	put := func(i int, total int64) {
-		if i > 0 {
-			out[i-1] += s.apply(float64(total - prev))
-		}
-		prev = total
-	}
-	i := 0
-	for i < len(cuts) && cuts[i] == 0 {
-		i++
-	}
-	for i < len(cuts) {
-		c.seek(cuts[i] - 1)
-		switch {
-		case cuts[i] == c.to:
-			put(i, c.before+c.sum)
-			i++
-		case i+2 >= len(cuts) || cuts[i+2] >= c.to:
-			sum, _ := c.prefix(c.b, cuts[i]-c.from)
-			put(i, c.before+sum)
-			i++
-		default:
-			totals, total := c.all(), c.before
-			for j, v := range totals {
-				total += v
-				totals[j] = total
+func (b *Buckets) addSums(c *column, s scale, fine bool) {
+	cuts := b.cuts
+	b.totals = sized(b.totals, len(cuts))
+	totals := b.totals
+	switch {
+	case !c.chunked:
+		step, before := c.steps(), int64(0)
+		for i, cut := range cuts {
+			for step.to < cut {
+				before += step.value * int64(step.to-step.from)
+				step.next()
 			}
-			for ; i < len(cuts) && cuts[i] <= c.to; i++ {
-				put(i, totals[uint(cuts[i]-c.from-1)%chunkLen])
+			totals[i] = before + step.value*int64(cut-step.from)
+		}
+	case fine:
+		values, from := b.expandCut(c)
+		var total int64
+		for i, v := range values {
+			values[i], total = total, total+v
+		}
+		values = append(values, total)
+		for i, cut := range cuts {
+			totals[i] = values[cut-from]
+		}
+		b.ints = values
+	default:
+		for i, cut := range cuts {
+			if cut == c.n {
+				totals[i] = c.totalBefore((cut + chunkLen - 1) / chunkLen)
+			} else {
+				totals[i] = c.prefix(cut)
 			}
 		}
+	}
+	out := b.Value[b.first:][:len(totals)-1]
+	for i := range out {
+		out[i] += s.apply(float64(totals[i+1] - totals[i]))
 	}
 }
 
-// addExtremes unpacks a chunk only where an edge cuts it and its summary could change the result.
-func (b *Buckets) addExtremes(c *cursor, s scale) {
-	for i, end := range b.cuts[1:] {
-		at := b.cuts[i]
-		if at == end {
+// addExtremes finds the least as the greatest of the negated integers.
+func (b *Buckets) addExtremes(c *column, s scale, fine bool) {
+	sign := int64(1)
+	if b.Stat == Min {
+		sign = -1
+	}
+	var values []int64
+	var from int
+	var step stepper
+	if fine {
+		values, from = b.expandCut(c)
+	} else if !c.chunked {
+		step = c.steps()
+	}
+	out := b.Value[b.first:][:len(b.cuts)-1]
+	for i := range out {
+		at, end, acc := b.cuts[i], b.cuts[i+1], int64(math.MinInt64)
+		switch {
+		case at == end:
 			continue
-		}
-		acc := int64(math.MaxInt64)
-		if b.Stat == Max {
-			acc = math.MinInt64
-		}
-		for ; at < end; at = c.to {
-			c.seek(at)
-			best := min(acc, c.least)
-			if b.Stat == Max {
-				best = max(acc, c.top)
+		case fine:
+			for _, v := range values[at-from : end-from] {
+				acc = max(acc, sign*v)
 			}
-			if best == acc || c.least == c.top || at == c.from && end >= c.to {
-				acc = best
-			} else {
-				acc = reduce(b.Stat, acc, c.all()[at-c.from:min(end, c.to)-c.from])
+		case c.chunked:
+			acc = c.greatest(acc, sign, at, end)
+		default:
+			for step.to <= at {
+				step.next()
+			}
+			for acc = sign * step.value; step.to < end; acc = max(acc, sign*step.value) {
+				step.next()
 			}
 		}
-		b.merge(b.first+i, s.apply(float64(acc)))
+		if v := s.apply(float64(sign * acc)); (v > out[i]) == (sign > 0) {
+			out[i] = v
+		}
 	}
 }

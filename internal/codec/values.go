@@ -58,23 +58,24 @@ func decimal(v float64, places int) (int64, int) {
 	return 0, rawPlaces
 }
 
-// toInts scales all values alike. It returns rawPlaces if it cannot, or if their sum could overflow.
+// toInts scales all values alike. It returns rawPlaces if it cannot.
 func toInts(ints []int64, values []float64) (places int) {
-	var union int64
-	for i := 0; i < len(values); i++ {
-		v, ok := scaled(values[i], places)
-		if !ok {
+	ints = ints[:len(values)]
+	var differs uint64
+	for i, v := range values {
+		ints[i] = int64(v)
+		if differs |= math.Float64bits(float64(ints[i])) ^ math.Float64bits(v); differs != 0 {
+			break
+		}
+	}
+	for i := 0; differs != 0 && i < len(values); i++ {
+		var ok bool
+		if ints[i], ok = scaled(values[i], places); !ok {
 			if _, places = decimal(values[i], places+1); places == rawPlaces {
-				return rawPlaces
+				break
 			}
 			i = -1
-			continue
 		}
-		ints[i] = v
-		union |= v ^ v>>63
-	}
-	if union > math.MaxInt64/2/int64(len(values)) {
-		return rawPlaces
 	}
 	return places
 }
@@ -82,19 +83,26 @@ func toInts(ints []int64, values []float64) (places int) {
 // takeFactor divides the integers by their greatest common divisor, and returns it.
 func takeFactor(ints []int64) int64 {
 	var g int64
+	var prev int64
 	for _, v := range ints {
-		for v != 0 && g != 1 {
-			g, v = v, g%v
+		if v <= -maxInt || v >= maxInt {
+			return 1
 		}
-		if g = max(g, -g); g == 1 {
+		if v == prev {
+			continue
+		}
+		for prev = v; g != 0; {
+			v, g = g, v%g
+		}
+		if g = max(v, -v); g == 1 {
 			return 1
 		}
 	}
 	if g == 0 {
 		return 1
 	}
-	for i := range ints {
-		ints[i] /= g
+	for i, v := range ints {
+		ints[i] = int64(float64(v) / float64(g)) // exact, and quicker than dividing integers
 	}
 	return g
 }
@@ -118,10 +126,14 @@ func AppendValues(dst []byte, values []float64) []byte {
 	if places == rawPlaces {
 		return appendRaw(dst, values)
 	}
+	head := append(dst, byte(places))
 	if factor := takeFactor(ints); factor > 1 {
-		return appendInts(binary.AppendUvarint(append(dst, byte(places|hasFactor)), uint64(factor)), ints)
+		head = binary.AppendUvarint(append(dst, byte(places|hasFactor)), uint64(factor))
 	}
-	return appendInts(append(dst, byte(places)), ints)
+	if packed, ok := appendColumn(head, ints); ok {
+		return packed
+	}
+	return appendRaw(dst, values)
 }
 
 // appendRaw writes, for every eight values, a byte that marks those that differ from the one
@@ -142,7 +154,7 @@ func appendRaw(dst []byte, values []float64) []byte {
 	return dst
 }
 
-// Values appends the n values that AppendValues wrote. One byte can hold 128 of them.
+// Values appends the n values that AppendValues wrote.
 func (r *Reader) Values(dst []float64, n int) []float64 {
 	if n <= 0 {
 		return dst
@@ -161,8 +173,15 @@ func (r *Reader) Values(dst []float64, n int) []float64 {
 		}
 		return dst
 	}
+	if n == 1 {
+		return append(dst, s.apply(float64(r.Varint())))
+	}
+	var c column
+	if c.read(r, n); r.failed {
+		return dst
+	}
 	first := len(dst)
-	dst = readInts(dst, r, n)
+	dst = decode(dst, &c)
 	if s != (scale{1, 1}) {
 		for i, v := range dst[first:] {
 			dst[first+i] = s.apply(v)
