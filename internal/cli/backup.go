@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
-	"github.com/mattn/go-isatty"
 	"github.com/schollz/progressbar/v3"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -154,11 +153,6 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 
 func describeTotals(t backup.Totals) string {
 	return plural(t.Readings, "reading") + " and " + plural(t.Holes, "hole") + " of " + plural(t.Sources, "source")
-}
-
-func isTerminal(w io.Writer) bool {
-	file, ok := w.(*os.File)
-	return ok && isatty.IsTerminal(file.Fd())
 }
 
 // sourceProgress draws a bar on a terminal. Elsewhere it writes a line every ten seconds.

@@ -67,6 +67,14 @@ func (s *sheet) time(ms int64) string {
 	return clock(ms)
 }
 
+// size makes a cell of a number of bytes: megabytes for people.
+func (s *sheet) size(bytes int64) string {
+	if s.csv != nil {
+		return itoa(bytes)
+	}
+	return fmt.Sprintf("%.1f MB", float64(bytes)/1e6)
+}
+
 func (s *sheet) row(cells ...string) {
 	if s.csv != nil {
 		_ = s.csv.Write(cells)

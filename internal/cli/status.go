@@ -11,7 +11,7 @@ import (
 )
 
 type statusCmd struct {
-	Shards bool `help:"List every shard, not only those that are short of a copy. In CSV, list shards instead of nodes."`
+	Shards bool `help:"List every shard, not only those that are short of a copy or moving. In CSV, list shards instead of nodes."`
 	formatFlag
 	Connection
 }
@@ -35,19 +35,18 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 
-	var short []client.Shard
-	stopped := 0
+	var listed []client.Shard
+	var short, stopped int
 	for _, shard := range cluster.Shards {
+		if c.Shards || len(shard.Short) > 0 || shard.Move != nil {
+			listed = append(listed, shard)
+		}
 		if len(shard.Short) > 0 {
-			short = append(short, shard)
+			short++
 		}
 		if len(shard.Short) > 1 {
 			stopped++
 		}
-	}
-	listed := short
-	if c.Shards {
-		listed = cluster.Shards
 	}
 	if len(listed) > 0 {
 		fmt.Fprintln(console.Out)
@@ -56,10 +55,10 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 		}
 	}
 	fmt.Fprintf(console.Out, "\n%s: ", plural(len(cluster.Shards), "shard"))
-	if len(short) == 0 {
+	if short == 0 {
 		fmt.Fprintln(console.Out, "each has all its copies.")
 	} else {
-		fmt.Fprintf(console.Out, "%d SHORT of a copy, %d of them too short to serve.\n", len(short), stopped)
+		fmt.Fprintf(console.Out, "%d SHORT of a copy, %d of them too short to serve.\n", short, stopped)
 	}
 	if cluster.Horizon != 0 {
 		fmt.Fprintf(console.Out, "Readings are kept from %s.\n", clock(cluster.Horizon))
@@ -77,21 +76,22 @@ func writeNodes(out io.Writer, format string, cluster *client.Cluster) error {
 			short[name]++
 		}
 	}
-	s := newSheet(out, format, "node", "state", "zone", "shards", "serving", "reason")
+	s := newSheet(out, format, "node", "state", "zone", "shards", "serving", "disk", "reason")
 	for _, n := range cluster.Nodes {
-		s.row(s.text(n.Name), s.text(n.State), s.text(n.Zone), itoa(held[n.Name]), itoa(held[n.Name]-short[n.Name]), s.text(n.Reason))
+		s.row(s.text(n.Name), s.text(n.State), s.text(n.Zone), itoa(held[n.Name]), itoa(held[n.Name]-short[n.Name]), s.size(n.Bytes), s.text(n.Reason))
 	}
 	return s.flush()
 }
 
 func writeShards(out io.Writer, format string, shards []client.Shard) error {
-	s := newSheet(out, format, "shard", "replicas", "short", "sites")
+	s := newSheet(out, format, "shard", "replicas", "short", "move", "sites")
 	for _, shard := range shards {
 		sites := strings.Join(shard.Sites, " ")
 		if n := len(shard.Sites); n > 4 && format != formatCSV {
 			sites = fmt.Sprintf("%s and %d more", strings.Join(shard.Sites[:3], " "), n-3)
 		}
-		s.row(strconv.Itoa(shard.ID), s.text(strings.Join(shard.Replicas, " ")), s.text(strings.Join(shard.Short, " ")), s.text(sites))
+		move := optional(shard.Move, func(m client.Move) string { return fmt.Sprintf("%s to %s: %.0f%%", m.From, m.To, 100*m.Progress) })
+		s.row(strconv.Itoa(shard.ID), s.text(strings.Join(shard.Replicas, " ")), s.text(strings.Join(shard.Short, " ")), s.text(move), s.text(sites))
 	}
 	return s.flush()
 }

@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"io"
+	"os"
 	"strconv"
 	"strings"
+
+	"golang.org/x/term"
 )
 
 // printable spells out the characters in a user's text that a terminal would act on.
@@ -28,4 +32,10 @@ func printableLines(s string) string {
 		lines[i] = printable(line)
 	}
 	return strings.Join(lines, "\n")
+}
+
+// isTerminal reports whether a person is watching w.
+func isTerminal(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
 }
