@@ -51,7 +51,7 @@ type Group struct {
 
 type running struct {
 	*raft.Raft
-	floor position
+	transport *transport
 }
 
 // Open opens the stores. The node takes no part until Start.
@@ -87,7 +87,7 @@ func (g *Group) Start(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("starting Raft in %s (removing that folder is safe): %w", g.cfg.Dir, err), transport.Close())
 	}
-	g.running.Store(&running{r, floor})
+	g.running.Store(&running{r, transport})
 	return nil
 }
 
@@ -95,7 +95,9 @@ func (g *Group) Start(ctx context.Context) error {
 func (g *Group) Close() error {
 	var err error
 	if r := g.running.Load(); r != nil {
-		err = r.Shutdown().Error()
+		// Raft waits for its calls before it closes the transport, and a call to a dead node is slow.
+		stopped := r.Shutdown()
+		err = errors.Join(r.transport.Close(), stopped.Error())
 	}
 	return errors.Join(err, g.stores.bolt.Close())
 }
@@ -115,7 +117,7 @@ func (g *Group) Current() bool {
 		return false
 	}
 	own, err := g.stores.position()
-	return err == nil && !own.Last.before(r.floor.Last)
+	return err == nil && !own.Last.before(r.transport.floor.Last)
 }
 
 // Leader returns the name of the leader as this node knows it, or "".

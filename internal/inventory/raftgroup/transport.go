@@ -95,7 +95,7 @@ func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *r
 	return t.NetworkTransport.RequestPreVote(id, to, r, reply)
 }
 
-// Close is called by Raft's Shutdown.
+// Close may be called twice.
 func (t *transport) Close() error {
 	t.stop()
 	return t.NetworkTransport.Close()
