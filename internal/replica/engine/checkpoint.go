@@ -1,0 +1,154 @@
+package engine
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/store"
+)
+
+// sync makes the log durable, and tells the replicas that wait for it. After a failure it tries
+// again only now and then.
+func (e *Engine) sync() {
+	if e.logError.Load() != nil && e.now.Load() < e.nextSync {
+		return
+	}
+	position, err := e.log.Sync()
+	if err != nil {
+		e.Counters.SyncFailures.Add(1)
+		e.nextSync = e.now.Load() + int64(e.cfg.Resend)
+		if e.logError.Swap(&err) == nil {
+			e.cfg.Logger.Error("the log cannot be written, so this node takes no readings until it can; make room on the disk, or replace it", "error", err)
+		}
+		return
+	}
+	if e.logError.Swap(nil) != nil {
+		e.cfg.Logger.Info("the log can be written again")
+	}
+	if e.synced.Swap(uint64(position)) != uint64(position) {
+		e.Counters.Syncs.Add(1)
+	}
+	for _, r := range e.all() {
+		if r.told < min(r.awaited.Load(), uint64(position)) {
+			r.told = uint64(position)
+			r.mail.queue(false, func() { r.core.Synced(uint64(position)) })
+		}
+	}
+}
+
+func (e *Engine) headsFull() bool { return e.headBytes.Load() > 2*e.cfg.HeadBytes }
+
+// diskError tells why the node can take no more facts, if so.
+func (e *Engine) diskError() error {
+	if err := e.logError.Load(); err != nil {
+		return *err
+	}
+	if err := e.flushError.Load(); err != nil && e.headsFull() {
+		return *err
+	}
+	return nil
+}
+
+func (e *Engine) checkpointDue() bool {
+	if e.flushError.Load() != nil {
+		return e.now.Load() >= e.nextCheckpoint.Load()
+	}
+	return e.logDamaged.Load() || e.log.Size() >= e.cfg.LogBytes || e.headBytes.Load() >= e.cfg.HeadBytes ||
+		e.now.Load() >= e.nextCheckpoint.Load() && e.headBytes.Load() > 0
+}
+
+// checkpoint frees the log's segments and the stores' heads. It starts a segment; each replica
+// restates its votes there and then flushes its store; after which no older record is needed.
+func (e *Engine) checkpoint() {
+	segment, err := e.log.Rotate()
+	if err != nil {
+		e.endCheckpoint(err)
+		return
+	}
+	replicas := e.all()
+	var mu sync.Mutex
+	var failure error
+	left := len(replicas) + 1
+	done := func(err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if failure == nil && !errors.Is(err, store.ErrClosed) {
+			failure = err
+		}
+		if left--; left == 0 {
+			e.flushes.add(func() { e.endCheckpoint(e.dropLog(segment, failure)) })
+		}
+	}
+	for _, r := range replicas {
+		r.mail.queue(false, func() {
+			r.core.Restate()
+			r.Flush(func(err error) {
+				r.headBytes.Store(r.store.HeadBytes())
+				done(err)
+			})
+		})
+	}
+	done(nil)
+}
+
+func (e *Engine) dropLog(segment uint64, failure error) error {
+	if failure != nil {
+		return failure
+	}
+	if _, err := e.log.Sync(); err != nil {
+		return err
+	}
+	return e.log.DropBefore(segment)
+}
+
+func (e *Engine) endCheckpoint(err error) {
+	defer e.inCheckpoint.Store(false)
+	if err != nil {
+		e.nextCheckpoint.Store(e.now.Load() + int64(e.cfg.Silence))
+		if e.flushError.Swap(&err) == nil {
+			e.cfg.Logger.Error("a checkpoint failed, and will be tried again", "error", err)
+		}
+		return
+	}
+	e.nextCheckpoint.Store(e.now.Load() + int64(e.cfg.CheckpointEvery))
+	e.flushError.Store(nil)
+	e.logDamaged.Store(false)
+	e.countHeads()
+	e.Counters.Checkpoints.Add(1)
+	e.housekeeping.kick()
+}
+
+func (e *Engine) countHeads() {
+	var bytes int64
+	for _, r := range e.all() {
+		bytes += r.headBytes.Load()
+	}
+	e.headBytes.Store(bytes)
+}
+
+// housekeep expires and compacts the stores, one step each, and goes on while there is more to do.
+// It deletes what was set aside as damaged once the replicas are whole again.
+func (e *Engine) housekeep() {
+	whole := e.Ready() == nil
+	for _, r := range e.all() {
+		if !r.serving.Load() || e.closed.Load() {
+			continue
+		}
+		err := r.store.Expire(e.horizon.Load())
+		if err == nil && !r.tidy.Swap(true) {
+			err = r.store.DropDamaged()
+		}
+		more := false
+		if err == nil {
+			more, err = r.store.Compact(e.clock.Load())
+		}
+		if err != nil && !errors.Is(err, store.ErrClosed) {
+			r.logger.Warn("housekeeping failed, and will be tried again", "error", err)
+		} else if more {
+			e.housekeeping.kick()
+		}
+	}
+	if whole && e.log.Damage() != nil {
+		_ = e.log.DiscardDamaged() // tried again next time
+	}
+}

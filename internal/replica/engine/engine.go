@@ -1,0 +1,282 @@
+// Package engine runs all the replicas of one node over one log: it restores them, routes their
+// messages, syncs and trims the log, and copies, flushes and compacts their stores.
+//
+// It has no clock or socket, and runs all that is concurrent through Config.Go, so that a
+// simulation can replay it exactly. Shards run in parallel; each handles one event at a time.
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/internal/wal"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Config is what an engine is made of. Its functions must be safe for concurrent use.
+type Config struct {
+	Name                string
+	FS                  vfs.FS
+	Dir                 string
+	Founding, TrustDisk bool
+	Tuning
+
+	// Go runs a function later, or concurrently.
+	Go func(func())
+	// Send sends a frame to a node's Receive, or loses it. It never blocks, and may keep the frame.
+	Send func(node string, bulk bool, frame []byte)
+	// Revision returns the durable revision of the node's inventory.
+	Revision func() uint64
+	Random   func() uint64
+	Logger   *slog.Logger
+}
+
+// Tuning holds the times, in ticks, and the sizes, in bytes.
+type Tuning struct {
+	protocol.Timing
+	protocol.Limits
+	// A checkpoint begins when the log has grown by LogBytes, the stores' heads hold HeadBytes, or
+	// CheckpointEvery has passed. At twice HeadBytes backlog is refused.
+	LogBytes, HeadBytes int64
+	CheckpointEvery     int
+	HousekeepEvery      int
+	CopyBytesPerTick    int64
+	Workers             int // for each kind of background job
+}
+
+// Counters only grow.
+type Counters struct {
+	Dropped, Salvages, Syncs, SyncFailures, Checkpoints, PulledBytes atomic.Int64
+}
+
+// Engine is safe for concurrent use.
+type Engine struct {
+	Counters Counters
+
+	cfg      Config
+	log      *wal.Log
+	replicas atomic.Pointer[roster]
+	outboxes outboxes
+	now      atomic.Int64 // ticks
+	closed   atomic.Bool
+
+	syncing, noting, placing, checkpointing, housekeeping solo
+	flushes, gives, takes                                 pool
+
+	synced               atomic.Uint64
+	nextSync             int64 // the tick at which a failed sync is tried again
+	logError, flushError atomic.Pointer[error]
+	logDamaged           atomic.Bool // until a checkpoint has replaced the damaged segments
+	inCheckpoint         atomic.Bool
+	nextCheckpoint       atomic.Int64
+	headBytes            atomic.Int64
+	clock, horizon       atomic.Int64 // Unix milliseconds
+	copyBudget, copying  atomic.Int64
+
+	mu         sync.Mutex
+	placements []protocol.Placement
+	placeError error
+	placed     bool // the roster follows placements
+}
+
+// roster is the replicas that are open. It is replaced, never changed.
+type roster struct {
+	byShard map[int]*replica
+	sorted  []*replica
+}
+
+func (e *Engine) setRoster(byShard map[int]*replica) {
+	sorted := slices.SortedFunc(maps.Values(byShard), func(a, b *replica) int { return a.shard - b.shard })
+	e.replicas.Store(&roster{byShard, sorted})
+}
+
+func (e *Engine) all() []*replica           { return e.replicas.Load().sorted }
+func (e *Engine) find(shard int) *replica   { return e.replicas.Load().byShard[shard] }
+func (e *Engine) shardsDir() string         { return filepath.Join(e.cfg.Dir, "shards") }
+func (e *Engine) shardDir(shard int) string { return filepath.Join(e.shardsDir(), strconv.Itoa(shard)) }
+
+// maxShard bounds the shard numbers that are read from disks and frames.
+const maxShard = 1 << 30
+
+// Open restores the replicas in a folder. They stay idle until SetPlacement.
+func Open(cfg Config) (*Engine, error) {
+	e := &Engine{cfg: cfg}
+	e.setRoster(map[int]*replica{})
+	e.syncing.init(e, e.sync)
+	e.noting.init(e, func() { _ = e.log.NoteLength() }) // a disk that fails shows in sync
+	e.placing.init(e, e.place)
+	e.checkpointing.init(e, e.checkpoint)
+	e.housekeeping.init(e, e.housekeep)
+	e.flushes.engine, e.gives.engine, e.takes.engine = e, e, e
+	e.nextCheckpoint.Store(int64(cfg.CheckpointEvery))
+
+	log, records, err := wal.Open(cfg.FS, filepath.Join(cfg.Dir, "log"))
+	if err != nil {
+		return nil, fmt.Errorf("opening the log: %w", err)
+	}
+	if e.log = log; log.Damage() != nil {
+		cfg.Logger.Error("the log is damaged; every shard of this node will be rebuilt from its peers", "error", log.Damage())
+		e.logDamaged.Store(true)
+	}
+	if err := e.restore(records); err != nil {
+		return nil, err
+	}
+	for _, r := range e.all() {
+		r.mail.release()
+	}
+	return e, nil
+}
+
+func (e *Engine) restore(records [][]byte) error {
+	if err := e.cfg.FS.MkdirAll(e.shardsDir()); err != nil {
+		return err
+	}
+	folders, err := e.cfg.FS.List(e.shardsDir())
+	if err != nil {
+		return err
+	}
+	byShard := map[int][][]byte{}
+	for _, name := range folders {
+		if shard, err := strconv.Atoi(name); err == nil && shard >= 0 {
+			byShard[shard] = nil
+		}
+	}
+	for _, record := range records {
+		r := codec.Reader{B: record}
+		shard := r.Int(maxShard)
+		byShard[shard] = append(byShard[shard], r.B)
+	}
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(2 * e.cfg.Workers)
+	restored := map[int]*replica{}
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		group.Go(func() error {
+			r, err := e.openReplica(shard)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			restored[shard] = r
+			mu.Unlock()
+			intact := !e.logDamaged.Load() && slices.Contains(folders, strconv.Itoa(shard))
+			if err := r.core.Restore(byShard[shard], intact); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	e.setRoster(restored)
+	if err != nil {
+		e.Stop()
+		return errors.Join(err, e.Close())
+	}
+	e.syncing.kick()
+	return nil
+}
+
+// ErrNotHere is the error for a shard of which this node has no replica.
+var ErrNotHere = fmt.Errorf("%w: this node has no replica of it; try again shortly", protocol.ErrUnavailable)
+
+// Write is protocol.Shard.Write for a shard. Done must not block.
+func (e *Engine) Write(shard int, facts []model.Fact, payload []byte, bulk bool, done func([]error)) {
+	refuse := func(err error) { done(slices.Repeat([]error{err}, len(facts))) }
+	switch r := e.find(shard); {
+	case r == nil:
+		refuse(ErrNotHere)
+	case bulk && e.headsFull():
+		refuse(protocol.ErrBusy)
+	default:
+		r.mail.queue(bulk, func() { r.core.Write(facts, payload, bulk, done) })
+	}
+}
+
+// Barrier runs a barrier on each shard, and calls done once for each index. Done must not block.
+func (e *Engine) Barrier(shards []int, done func(i int, view View)) {
+	for i, shard := range shards {
+		r := e.find(shard)
+		if r == nil {
+			done(i, View{Err: ErrNotHere})
+			continue
+		}
+		r.mail.run(func() {
+			r.core.Barrier(func(p protocol.Passed, err error) {
+				done(i, View{Err: err, Peer: p.Peer, Revision: p.Revision, replica: r, life: p.Life})
+			})
+		})
+	}
+	e.flushOutboxes()
+}
+
+// Serving tells whether this node's replica of a shard votes and answers.
+func (e *Engine) Serving(shard int) bool {
+	r := e.find(shard)
+	return r != nil && r.serving.Load()
+}
+
+// Expire has the days before a horizon dropped, in the background.
+func (e *Engine) Expire(horizon int64) {
+	if e.horizon.Load() < horizon {
+		e.horizon.Store(horizon)
+		e.housekeeping.kick()
+	}
+}
+
+// Tick moves time on by one tick. The clock, in Unix milliseconds, only guides compaction.
+func (e *Engine) Tick(clock int64) {
+	e.clock.Store(clock)
+	now := int(e.now.Add(1))
+	if e.copyBudget.Add(e.cfg.CopyBytesPerTick) > e.cfg.CopyBytesPerTick {
+		e.copyBudget.Store(e.cfg.CopyBytesPerTick)
+	}
+	for _, r := range e.all() {
+		if !r.ticking.Swap(true) {
+			r.mail.run(r.tick)
+		}
+	}
+	e.countHeads()
+	e.flushOutboxes()
+
+	if now%e.cfg.Resend == 0 {
+		e.syncing.kick() // for records that were not urgent, and after a failure
+		e.placing.kick()
+	}
+	if now%e.cfg.Patience == 0 {
+		e.noting.kick()
+	}
+	if now%e.cfg.HousekeepEvery == 0 {
+		e.housekeeping.kick()
+	}
+	if e.checkpointDue() && !e.inCheckpoint.Swap(true) {
+		e.checkpointing.kick()
+	}
+}
+
+// Stop ends every wait, and lets no further background job begin.
+func (e *Engine) Stop() {
+	e.closed.Store(true)
+	for _, r := range e.all() {
+		r.mail.queue(false, r.close)
+	}
+}
+
+// Close closes the files. It follows Stop, once all that was passed to Go has returned.
+func (e *Engine) Close() error {
+	for _, r := range e.all() {
+		r.store.Close()
+	}
+	return e.log.Close()
+}

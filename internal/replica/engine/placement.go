@@ -1,0 +1,129 @@
+package engine
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+)
+
+// SetPlacement says where every shard of the cluster is. In the background, the node then opens
+// the shards that name it, and deletes those that do not.
+func (e *Engine) SetPlacement(placements []protocol.Placement) {
+	e.mu.Lock()
+	if !slices.Equal(placements, e.placements) {
+		e.placements, e.placed = slices.Clone(placements), false
+	}
+	e.mu.Unlock()
+	e.placing.kick()
+}
+
+func (e *Engine) wants(p protocol.Placement) bool {
+	return p.SeatOf(e.cfg.Name) >= 0 || p.Learner == e.cfg.Name || p.Former == e.cfg.Name
+}
+
+// place makes the roster follow the placements. Only it changes the roster.
+func (e *Engine) place() {
+	if e.logDamaged.Load() {
+		return
+	}
+	e.mu.Lock()
+	placements, placed := e.placements, e.placed
+	e.placed = true
+	e.mu.Unlock()
+	if placed && !slices.ContainsFunc(e.all(), func(r *replica) bool { return r.closed.Load() }) {
+		return
+	}
+	for _, p := range placements {
+		if r := e.find(p.Shard); r != nil {
+			r.mail.queue(false, func() { r.place(p) })
+		}
+	}
+	var failure error
+	for _, p := range placements {
+		if !e.closed.Load() {
+			failure = errors.Join(failure, e.replace(p))
+		}
+	}
+	e.mu.Lock()
+	e.placeError, e.placed = failure, e.placed && failure == nil
+	e.mu.Unlock()
+}
+
+// replace deletes a replica that has closed itself, and opens one that is wanted.
+func (e *Engine) replace(p protocol.Placement) error {
+	r := e.find(p.Shard)
+	if r != nil && r.closed.Load() && !e.closed.Load() {
+		r.store.Close()
+		if err := e.cfg.FS.RemoveAll(e.shardDir(p.Shard)); err != nil {
+			return err
+		}
+		r.logger.Info("deleted a shard that has moved to other nodes")
+		byShard := maps.Clone(e.replicas.Load().byShard)
+		delete(byShard, p.Shard)
+		e.setRoster(byShard)
+		r = nil
+	}
+	if r != nil || !e.wants(p) {
+		return nil
+	}
+	r, err := e.openReplica(p.Shard)
+	if err != nil {
+		return err
+	}
+	byShard := maps.Clone(e.replicas.Load().byShard)
+	byShard[p.Shard] = r
+	e.setRoster(byShard)
+	r.mail.queue(false, func() { r.place(p) })
+	r.mail.release()
+	return nil
+}
+
+func (r *replica) place(p protocol.Placement) {
+	switch {
+	case r.closed.Load() || r.core.Outdated(p):
+	case !r.engine.wants(p):
+		r.close()
+		r.endPulls()
+	default:
+		if err := r.store.Damage(); err != nil {
+			r.core.Damaged(err)
+		}
+		if r.placement = p; p.Learner != r.engine.cfg.Name {
+			r.learner = learner{}
+		}
+		r.core.Place(p)
+		r.publish()
+	}
+}
+
+// learner is the progress of a node that copies a shard ahead of taking a seat.
+type learner struct {
+	copied  bool
+	busy    bool
+	next    int // tick
+	failure int // counts them, so as to turn to another seat
+}
+
+// tickLearner copies the shard, and then keeps up with it, so that little is left for the move.
+func (r *replica) tickLearner() {
+	l := &r.learner
+	if r.placement.Learner != r.engine.cfg.Name || l.busy || r.now < l.next {
+		return
+	}
+	l.busy = true
+	end := func(err error) {
+		if l.busy, l.next = false, r.now+r.engine.cfg.Silence; err != nil {
+			l.failure++
+		}
+		l.copied = (l.copied || err == nil) && r.placement.Learner == r.engine.cfg.Name
+	}
+	r.Pull(r.placement.Seats[(r.shard+l.failure)%protocol.Seats].Node, anyLife, func(err error) {
+		if err != nil {
+			end(err)
+		} else {
+			r.Flush(end)
+		}
+	})
+}

@@ -1,0 +1,191 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/store"
+)
+
+const (
+	// anyLife lets a pull take from a replica in any state: what a store holds is always true.
+	anyLife = 0
+	// maxCopying is how many shards of a node fetch whole files at once.
+	maxCopying = 4
+	// maxGives is how many requests of peers wait to be answered. Further ones are sent again.
+	maxGives = 1024
+	// pullTries is how often a request is sent before its pull fails.
+	pullTries = 4
+)
+
+var errPull = errors.New("the peer did not answer, or has restarted")
+
+// pull drives one store.Pull over the network. Its steps that touch the store run in the background.
+type pull struct {
+	node     string
+	life     uint64 // the giver's
+	own      uint64 // this replica's
+	store    *store.Pull
+	done     func(error)
+	progress float64
+
+	request   pullItem
+	state     pullState
+	sent      int
+	tries     int
+	wantsSlot bool // it fetches whole files
+	hasSlot   bool
+}
+
+type pullState int
+
+const (
+	pullWorking pullState = iota
+	pullHeld
+	pullAsked
+)
+
+// pullItem is the body of a request, a reply or a refusal.
+type pullItem struct {
+	id, life uint64
+	data     []byte
+}
+
+func (p pullItem) append(dst []byte) []byte {
+	return codec.AppendSized(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, p.id), p.life), p.data)
+}
+
+func readPullItem(r *codec.Reader) pullItem { return pullItem{r.Uint64(), r.Uint64(), r.Sized()} }
+
+func (r *replica) Pull(node string, life uint64, done func(error)) {
+	p := &pull{node: node, life: life, own: r.life.Load(), store: r.store.NewPull(), done: done}
+	r.pulls = append(r.pulls, p)
+	r.step(p, nil)
+}
+
+// step applies a reply, if there is one, and makes the next request.
+func (r *replica) step(p *pull, reply []byte) {
+	p.state = pullWorking
+	var request []byte
+	r.background(&r.engine.takes, func() error {
+		if reply != nil {
+			facts, err := p.store.Take(reply)
+			if err != nil {
+				return err
+			}
+			for some := range slices.Chunk(facts, protocol.MaxFacts) {
+				r.store.Apply(some)
+			}
+		}
+		request = p.store.Request()
+		return nil
+	}, func(err error) {
+		if err != nil || request == nil {
+			r.endPull(p, err)
+			return
+		}
+		done, total := p.store.Progress()
+		if p.wantsSlot = done < total; total > 0 {
+			p.progress = 0.99 * float64(done) / float64(total)
+		}
+		p.request, p.state, p.tries = pullItem{r.engine.cfg.Random(), p.life, request}, pullHeld, 0
+		r.ask(p)
+	})
+}
+
+// ask sends a held request, unless the node has no room or budget for the reply.
+func (r *replica) ask(p *pull) {
+	e := r.engine
+	if !p.wantsSlot {
+		r.freeSlot(p)
+	}
+	if e.copyBudget.Load() <= 0 || e.headsFull() || r.closed.Load() {
+		return
+	}
+	if p.wantsSlot && !p.hasSlot {
+		if slices.ContainsFunc(r.pulls, func(o *pull) bool { return o.hasSlot }) {
+			return // the other peer's files are coming, and these would repeat them
+		}
+		if p.hasSlot = e.copying.Add(1) <= maxCopying; !p.hasSlot {
+			e.copying.Add(-1)
+			return
+		}
+	}
+	p.state, p.sent = pullAsked, r.now
+	p.tries++
+	e.send(p.node, true, r.shard, itemPullRequest, p.request.append)
+}
+
+func (r *replica) freeSlot(p *pull) {
+	if p.hasSlot {
+		p.hasSlot = false
+		r.engine.copying.Add(-1)
+	}
+}
+
+func (r *replica) endPull(p *pull, err error) {
+	r.freeSlot(p)
+	if i := slices.Index(r.pulls, p); i >= 0 {
+		r.pulls = slices.Delete(r.pulls, i, i+1)
+		p.done(err)
+	}
+}
+
+func (r *replica) endPulls() {
+	for _, p := range slices.Clone(r.pulls) {
+		r.endPull(p, store.ErrClosed)
+	}
+}
+
+func (r *replica) tickPulls() {
+	for _, p := range slices.Clone(r.pulls) {
+		switch {
+		case p.state == pullWorking:
+		case p.own != r.life.Load():
+			r.endPull(p, errPull)
+		case p.state == pullHeld:
+			r.ask(p)
+		case r.now-p.sent < r.engine.cfg.Silence:
+		case p.tries < pullTries:
+			r.ask(p)
+		default:
+			r.endPull(p, errPull)
+		}
+	}
+}
+
+func (r *replica) deliverPull(from string, kind int, item pullItem) {
+	e := r.engine
+	if kind == itemPullRequest {
+		if e.gives.waiting() < maxGives {
+			e.gives.add(func() { r.give(from, item) })
+		}
+		return
+	}
+	r.mail.run(func() {
+		i := slices.IndexFunc(r.pulls, func(p *pull) bool { return p.state == pullAsked && p.request.id == item.id })
+		switch {
+		case i < 0:
+		case kind == itemPullRefusal:
+			r.endPull(r.pulls[i], errPull)
+		default:
+			e.copyBudget.Add(-int64(len(item.data)))
+			e.Counters.PulledBytes.Add(int64(len(item.data)))
+			r.step(r.pulls[i], append([]byte{}, item.data...))
+		}
+	})
+}
+
+// give answers a request. A store loses facts only between lives, so the life is checked afterwards.
+func (r *replica) give(to string, request pullItem) {
+	kind := byte(itemPullReply)
+	reply, err := r.store.Give(request.data)
+	if err != nil || request.life != anyLife && request.life != r.life.Load() {
+		kind, reply = itemPullRefusal, nil
+	}
+	r.engine.send(to, true, r.shard, kind, pullItem{id: request.id, data: reply}.append)
+	r.engine.flushOutboxes()
+}

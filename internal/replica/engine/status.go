@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/store"
+)
+
+// Status describes this node's copy of one shard, as of the last tick.
+type Status struct {
+	Shard int
+	protocol.Status
+	// Copied says that this node, as the shard's learner, has all but the latest facts.
+	Copied bool
+	// Progress is the part, from 0 to 1, of a copy or rebuild that is done.
+	Progress float64
+	// Bytes is the size of the shard's files.
+	Bytes int64
+}
+
+func (r *replica) publish() {
+	st := &Status{Shard: r.shard, Status: r.core.Status(), Copied: r.learner.copied}
+	for _, p := range r.pulls {
+		st.Progress = max(st.Progress, p.progress)
+	}
+	if st.Serving || st.Copied {
+		st.Progress = 1
+	} else if st.Progress > 0 {
+		st.Waiting += fmt.Sprintf(" (%.0f%% copied)", 100*st.Progress)
+	}
+	r.status.Store(st)
+}
+
+// Status describes every shard of which the node has a copy, in order.
+func (e *Engine) Status() []Status {
+	var all []Status
+	for _, r := range e.all() {
+		st := *r.status.Load()
+		st.Serving = st.Serving && r.serving.Load()
+		_, st.Bytes = r.store.Usage()
+		all = append(all, st)
+	}
+	return all
+}
+
+// Stores returns the store of every shard of which the node has a copy, in order. They are for
+// maintenance: a query reads through a View.
+func (e *Engine) Stores() []*store.Shard {
+	var all []*store.Shard
+	for _, r := range e.all() {
+		all = append(all, r.store)
+	}
+	return all
+}
+
+// Lag returns the age, in ticks, of the oldest batch that a peer which is present still lacks.
+func (e *Engine) Lag() (ticks int) {
+	for _, r := range e.all() {
+		ticks = max(ticks, r.status.Load().Lag)
+	}
+	return ticks
+}
+
+// Ready returns nil if the node votes and answers for all its seats, and otherwise the reason.
+func (e *Engine) Ready() error {
+	if err := e.diskError(); err != nil {
+		return fmt.Errorf("%w: %w", protocol.ErrDisk, err)
+	}
+	e.mu.Lock()
+	placements, err := e.placements, e.placeError
+	e.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if placements == nil {
+		return errors.New("the placement of the shards is not known yet")
+	}
+	seats, waiting, reason := 0, 0, ""
+	for _, p := range placements {
+		if p.SeatOf(e.cfg.Name) < 0 {
+			continue
+		}
+		if seats++; e.Serving(p.Shard) {
+			continue
+		}
+		if waiting++; reason != "" {
+			continue
+		}
+		reason = fmt.Sprintf("shard %d is starting", p.Shard)
+		if r := e.find(p.Shard); r != nil && r.status.Load().Waiting != "" {
+			reason = fmt.Sprintf("shard %d is %s", p.Shard, r.status.Load().Waiting)
+		}
+	}
+	if waiting > 0 {
+		return fmt.Errorf("%d of this node's %d shards are not serving: %s", waiting, seats, reason)
+	}
+	return nil
+}

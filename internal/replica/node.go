@@ -1,0 +1,243 @@
+// Package replica keeps a node's replicas of its shards, and replicates them without a leader.
+// A fact is written, synced on two of three disks, known to be so, and only then acknowledged or
+// shown. docs/replication.md has the rules.
+//
+// This package is the shell: it gives the deterministic engine a clock, goroutines and a network,
+// and callers a blocking interface.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/replica/engine"
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
+)
+
+type (
+	// Placement says which nodes hold a shard.
+	Placement = protocol.Placement
+	// Seat is one replica's place in a shard.
+	Seat = protocol.Seat
+	// View is the result of a barrier on one shard.
+	View = engine.View
+	// ShardStatus describes this node's copy of one shard.
+	ShardStatus = engine.Status
+)
+
+// Every error of Write or Barrier that is no *model.Conflict wraps one of these, and promises nothing.
+var (
+	ErrUnavailable = protocol.ErrUnavailable
+	ErrBusy        = protocol.ErrBusy
+	ErrDisk        = protocol.ErrDisk
+)
+
+// Inventory is what the replicas need of the node's inventory.
+type Inventory interface {
+	// Durable returns the revision that is on this node's disk. It must be quick.
+	Durable() uint64
+	// SyncWith brings this node and another to the newer of their revisions.
+	SyncWith(ctx context.Context, node string) error
+}
+
+// Config is what a Node is made of.
+type Config struct {
+	Name      string
+	Dir       string
+	FS        vfs.FS // nil means the operating system's
+	Transport *peer.Transport
+	Inventory Inventory
+	// Founding says that this disk was empty when the cluster formed, and has been kept since.
+	Founding bool
+	// TrustDisk is the operator's word that the disk is current. It lets each shard's first start
+	// finish without peers that are absent or rebuilding.
+	TrustDisk  bool
+	Logger     *slog.Logger          // nil discards
+	Registerer prometheus.Registerer // may be nil
+}
+
+const (
+	method = "replica"
+	tick   = 20 * time.Millisecond
+	second = int(time.Second / tick)
+
+	// The scrub reads every file at this pace, and then rests.
+	scrubBytesPerSecond = 16 << 20
+	scrubRest           = time.Minute
+	scrubEvery          = 24 * time.Hour
+)
+
+func tuning() engine.Tuning {
+	return engine.Tuning{
+		Timing:           protocol.Timing{Resend: second / 10, Status: second / 4, Silence: 3 * second / 2, Patience: 5 * second, FenceOut: 30 * second},
+		Limits:           protocol.Limits{OpenBytes: 8 << 20, QueueBytes: 4 << 20, QueueBatches: 2048, Recent: 512, Barriers: 4096},
+		LogBytes:         128 << 20,
+		HeadBytes:        512 << 20,
+		CheckpointEvery:  600 * second,
+		HousekeepEvery:   60 * second,
+		CopyBytesPerTick: 128 << 20 / int64(second),
+		Workers:          max(2, runtime.GOMAXPROCS(0)/2),
+	}
+}
+
+// Node is the replicas of one node. It is safe for concurrent use.
+type Node struct {
+	cfg     Config
+	engine  *engine.Engine
+	ctx     context.Context
+	cancel  context.CancelFunc
+	syncing sync.Map // of the nodes whose inventory is being fetched
+
+	// Calls from outside hold open for reading while they enter the engine, so that none starts
+	// work once Close waits for it.
+	open sync.RWMutex
+	work sync.WaitGroup
+}
+
+// Open restores the replicas in cfg.Dir. They start once SetPlacement has been called.
+func Open(cfg Config) (*Node, error) { return open(cfg, tuning()) }
+
+func open(cfg Config, tuning engine.Tuning) (*Node, error) {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{cfg: cfg}
+	var err error
+	n.engine, err = engine.Open(engine.Config{
+		Name: cfg.Name, FS: cmp.Or(cfg.FS, vfs.OS), Dir: cfg.Dir, Founding: cfg.Founding, TrustDisk: cfg.TrustDisk, Tuning: tuning,
+		Go: n.work.Go, Send: n.send, Revision: cfg.Inventory.Durable, Random: rand.Uint64, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	if cfg.Registerer != nil {
+		cfg.Registerer.MustRegister(n.metrics()...)
+	}
+	cfg.Transport.Receive(method, n.receive)
+	n.work.Go(n.keepTime)
+	n.work.Go(n.scrub)
+	return n, nil
+}
+
+// enter runs a call into the engine, and reports whether the node was still open for it.
+func (n *Node) enter(call func()) bool {
+	n.open.RLock()
+	defer n.open.RUnlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	call()
+	return true
+}
+
+func (n *Node) send(node string, bulk bool, frame []byte) {
+	lane := peer.Live
+	if bulk {
+		lane = peer.Bulk
+	}
+	n.cfg.Transport.Send(node, lane, method, frame)
+}
+
+func (n *Node) receive(from string, frame []byte) {
+	n.enter(func() {
+		revision, err := n.engine.Receive(from, frame)
+		if err != nil {
+			n.cfg.Logger.Warn("a peer's message cannot be read", "peer", from, "error", err)
+		} else if revision > n.cfg.Inventory.Durable() {
+			n.syncInventory(from)
+		}
+	})
+}
+
+// syncInventory catches up with a peer, since a start does not finish on an older inventory.
+func (n *Node) syncInventory(node string) {
+	if _, busy := n.syncing.LoadOrStore(node, true); busy {
+		return
+	}
+	n.work.Go(func() {
+		defer n.syncing.Delete(node)
+		ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
+		defer cancel()
+		_ = n.cfg.Inventory.SyncWith(ctx, node) // the peer's next message tries again
+	})
+}
+
+func (n *Node) keepTime() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case now := <-ticker.C:
+			n.engine.Tick(now.UnixMilli())
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// scrub looks for damage that no query has met. The engine repairs whatever a store has noticed.
+// It rests in proportion to its work, so a small archive is checked often and a large one daily.
+func (n *Node) scrub() {
+	for rest := scrubRest; sleep(n.ctx, rest) == nil; {
+		began := time.Now()
+		for _, s := range n.engine.Stores() {
+			_ = s.Scrub(func(bytes int) error {
+				return sleep(n.ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond)
+			})
+		}
+		rest = min(scrubRest+100*time.Since(began), scrubEvery)
+	}
+}
+
+// SetPlacement says where every shard of the cluster is. In the background, the node then opens
+// the shards that name it, and deletes those that do not.
+func (n *Node) SetPlacement(placements []Placement) {
+	n.enter(func() { n.engine.SetPlacement(placements) })
+}
+
+// Expire has the days before a horizon dropped, in the background.
+func (n *Node) Expire(horizon int64) { n.enter(func() { n.engine.Expire(horizon) }) }
+
+// Serving tells whether this node's replica of a shard votes and answers.
+func (n *Node) Serving(shard int) bool { return n.engine.Serving(shard) }
+
+// Ready returns nil if the node votes and answers for all its seats, and otherwise the reason.
+func (n *Node) Ready() error { return n.engine.Ready() }
+
+// Status describes every shard of which the node has a copy, in order.
+func (n *Node) Status() []ShardStatus { return n.engine.Status() }
+
+// Lag returns how far the slowest peer that is present is behind this node. Backlog should wait
+// while it is high.
+func (n *Node) Lag() time.Duration { return time.Duration(n.engine.Lag()) * tick }
+
+// Close stops the replicas. Writes and barriers that are waiting fail.
+func (n *Node) Close() error {
+	n.open.Lock()
+	first := n.ctx.Err() == nil
+	n.cancel()
+	n.open.Unlock()
+	if !first {
+		return nil
+	}
+	n.engine.Stop()
+	n.work.Wait()
+	return n.engine.Close()
+}

@@ -1,0 +1,178 @@
+package protocol
+
+import (
+	"container/list"
+	"errors"
+	"iter"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// batch is facts that travel and are logged together. Each has its own fate.
+type batch struct {
+	id      id
+	bulk    bool
+	payload []byte       // the encoded facts; nil if a peer's HAVE has overtaken them
+	facts   []model.Fact // decoded, while any is open
+	count   int
+	weight  int // of facts, as counted in Shard.weight
+
+	pending   mask // our votes
+	offered   mask // votes that were durable
+	doomed    mask // votes that are being withdrawn
+	settled   mask
+	durable   mask // settled, and synced
+	confirmed mask // in the store
+	has       [Seats]mask
+	refused   [Seats]mask
+
+	logged     bool // the payload is in the log, since the last checkpoint
+	born, sent int  // ticks
+	write      *write
+	place      *list.Element
+}
+
+// open returns the facts that have a claim.
+func (b *batch) open() mask { return b.pending.or(b.settled).without(b.confirmed) }
+
+func (b *batch) decode() (err error) {
+	if b.facts == nil {
+		b.facts, err = codec.DecodeFacts(b.payload)
+		if b.count = len(b.facts); err != nil || b.count > MaxFacts {
+			b.facts, b.count = nil, 0
+			return errors.Join(codec.ErrMalformed, err)
+		}
+	}
+	return nil
+}
+
+func (b *batch) pick(m mask) []model.Fact {
+	if m = m.and(firstFacts(b.count)); m.count() == b.count {
+		return b.facts
+	}
+	facts := make([]model.Fact, 0, m.count())
+	for i := range m.all() {
+		facts = append(facts, b.facts[i])
+	}
+	return facts
+}
+
+// Weight returns roughly the bytes of memory that a fact takes while it is voted on.
+func Weight(f *model.Fact) int { return 160 + 8*(len(f.Values)+len(f.Times)) }
+
+// weigh loads a batch with its decoded facts, unless it is loaded.
+func (s *Shard) weigh(b *batch, facts []model.Fact) {
+	if b.weight > 0 {
+		return
+	}
+	b.facts, b.count = facts, len(facts)
+	for i := range facts {
+		b.weight += Weight(&facts[i])
+	}
+	s.weight[boolByte(b.bulk)] += b.weight
+}
+
+func (s *Shard) unload(b *batch) {
+	s.weight[boolByte(b.bulk)] -= b.weight
+	b.facts, b.weight = nil, 0
+}
+
+// batch finds or makes a batch.
+func (s *Shard) batch(id id, bulk bool) *batch {
+	b := s.byID[id]
+	if b == nil {
+		b = &batch{id: id, bulk: bulk, born: s.now, sent: s.now}
+		s.byID[id], b.place = b, s.queue.PushBack(b)
+	}
+	return b
+}
+
+// batches yields the batches, oldest first. The one just yielded may be forgotten.
+func (s *Shard) batches() iter.Seq[*batch] {
+	return func(yield func(*batch) bool) {
+		for e := s.queue.Front(); e != nil; {
+			b := e.Value.(*batch)
+			if e = e.Next(); !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+// review follows any change to a batch. It answers the writer, and frees what is no longer needed.
+func (s *Shard) review(b *batch) {
+	if w := b.write; w != nil && !w.waiting.and(b.open()).any() {
+		b.endWrite(ErrContested)
+	}
+	if b.open().any() {
+		return
+	}
+	s.unload(b)
+	if !b.confirmed.any() {
+		return // its bytes may yet be needed; Tick forgets it
+	}
+	for _, p := range s.peers {
+		if !b.has[p.seat].covers(b.confirmed) && s.follows(p) {
+			return
+		}
+	}
+	s.forget(b)
+}
+
+// forget drops a batch with no open facts. A peer that may lack some must pull them from the store.
+func (s *Shard) forget(b *batch) {
+	if s.byID[b.id] != b {
+		return
+	}
+	for _, p := range s.peers {
+		if !b.has[p.seat].covers(b.confirmed) {
+			p.owes++
+		}
+	}
+	s.unload(b)
+	s.held -= len(b.payload)
+	s.queue.Remove(b.place)
+	delete(s.byID, b.id)
+	if b.confirmed.any() {
+		s.recent.add(b.id, b.confirmed, s.cfg.Limits.Recent)
+	}
+}
+
+// trim forgets the oldest batches that are kept only for a slow peer, while there are too many.
+func (s *Shard) trim() {
+	for b := range s.batches() {
+		if s.held <= s.cfg.Limits.QueueBytes && s.queue.Len() <= s.cfg.Limits.QueueBatches {
+			return
+		}
+		if !b.open().any() {
+			s.forget(b)
+		}
+	}
+}
+
+// isConfirmed tells whether facts are known to be in the store.
+func (s *Shard) isConfirmed(h holding) bool {
+	done := s.recent.confirmed[h.id]
+	if b := s.byID[h.id]; b != nil {
+		done = done.or(b.confirmed)
+	}
+	return done.covers(h.facts)
+}
+
+// recent remembers the batches that were last forgotten, for messages that are still on their way.
+type recent struct {
+	confirmed map[id]mask
+	order     []id
+}
+
+func (r *recent) add(i id, m mask, limit int) {
+	if r.confirmed == nil {
+		r.confirmed = map[id]mask{}
+	}
+	r.confirmed[i], r.order = r.confirmed[i].or(m), append(r.order, i)
+	if len(r.order) > limit {
+		delete(r.confirmed, r.order[0])
+		r.order = r.order[1:]
+	}
+}

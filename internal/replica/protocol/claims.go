@@ -1,0 +1,119 @@
+package protocol
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// claim is a fact that is pending here, or settled and not yet in the store.
+type claim struct {
+	batch *batch
+	i     int
+}
+
+func (c claim) fact() *model.Fact { return &c.batch.facts[c.i] }
+
+// claims finds the rivals of a fact. No two facts in it are rivals.
+type claims map[model.SourceID]sourceClaims
+
+// sourceClaims is one claim, which is usual, or else a crowd.
+type sourceClaims struct {
+	only  claim
+	crowd *crowd
+}
+
+// crowd is the claims of one source, by time. Since they agree with each other, a fact that agrees
+// with those that it overlaps, and with its neighbours, agrees with all.
+type crowd struct {
+	sorted []claim
+	reach  int64 // no claim goes on for longer
+}
+
+// add adds a claim, unless it has a rival.
+func (cs claims) add(c claim) bool {
+	f := c.fact()
+	of, ok := cs[f.Source]
+	switch {
+	case !ok:
+		cs[f.Source] = sourceClaims{only: c}
+		return true
+	case of.crowd == nil:
+		if model.Rivals(f, of.only.fact()) {
+			return false
+		}
+		of.crowd = &crowd{}
+		of.crowd.insert(of.only)
+		cs[f.Source] = sourceClaims{crowd: of.crowd}
+	case slices.ContainsFunc(of.crowd.near(f), func(o claim) bool { return model.Rivals(f, o.fact()) }):
+		return false
+	}
+	of.crowd.insert(c)
+	return true
+}
+
+// rivals returns every rival of a fact.
+func (cs claims) rivals(f *model.Fact) (found []claim) {
+	of, ok := cs[f.Source]
+	if !ok {
+		return nil
+	}
+	all := []claim{of.only}
+	if of.crowd != nil {
+		all = of.crowd.sorted
+	}
+	for _, o := range all {
+		if model.Rivals(f, o.fact()) {
+			found = append(found, o)
+		}
+	}
+	return found
+}
+
+// remove removes a claim that was added.
+func (cs claims) remove(c claim) {
+	f := c.fact()
+	cr := cs[f.Source].crowd
+	if cr == nil || len(cr.sorted) == 1 {
+		delete(cs, f.Source)
+		return
+	}
+	i := cr.from(f.Time)
+	i += slices.Index(cr.sorted[i:], c)
+	if i < len(cr.sorted)/2 { // facts tend to leave in time order, so move the shorter side
+		copy(cr.sorted[1:], cr.sorted[:i])
+		cr.sorted[0], cr.sorted = claim{}, cr.sorted[1:]
+	} else {
+		cr.sorted = slices.Delete(cr.sorted, i, i+1)
+	}
+}
+
+// from returns the index of the first claim that begins at or after t.
+func (cr *crowd) from(t int64) int {
+	return sort.Search(len(cr.sorted), func(i int) bool { return cr.sorted[i].fact().Time >= t })
+}
+
+func (cr *crowd) insert(c claim) {
+	f := c.fact()
+	cr.sorted = slices.Insert(cr.sorted, cr.from(f.Time+1), c)
+	cr.reach = max(cr.reach, f.Last()-f.Time+f.Period)
+	if f.Kind == model.End { // it is no anchor, so it shields nothing behind it
+		cr.reach = 2 * model.MaxTime
+	}
+}
+
+// near returns the claims that a fact must be compared with.
+func (cr *crowd) near(f *model.Fact) []claim {
+	if f.Kind == model.End {
+		return cr.sorted
+	}
+	from, to := cr.from(f.Time-f.Period), cr.from(f.Last()+2*f.Period)
+	if from > 0 {
+		from = cr.from(cr.sorted[from-1].fact().Time - cr.reach)
+	}
+	if to < len(cr.sorted) {
+		to = cr.from(cr.sorted[to].fact().Time + cr.reach + 1)
+	}
+	return cr.sorted[from:to]
+}

@@ -1,0 +1,264 @@
+package protocol
+
+import "slices"
+
+// exchange is a wait until this replica has confirmed all that peers had settled when they answered.
+// A barrier needs that of either peer; a start, a withdrawal and an exclusion need copies.
+type exchange struct {
+	id          id
+	began, sent int
+	answers     [Seats]*answer
+}
+
+// answer is what a peer had settled: some batches, and its store as of a number of debts.
+type answer struct {
+	*Message
+	needs []holding
+	debts uint64
+}
+
+// barrier is an exchange with the queries that wait for it.
+type barrier struct {
+	exchange
+	own  []holding // settled here, and not confirmed when it began
+	done func(Passed, error)
+}
+
+// Passed is the result of a barrier.
+type Passed struct {
+	Peer     string
+	Revision uint64 // of the peer's inventory
+	Life     uint64 // the store holds all that it must for as long as Life returns this
+}
+
+func (s *Shard) newExchange() exchange { return exchange{id: s.newID(), began: s.now, sent: s.now} }
+
+// Barrier calls done once the store holds every fact that was acknowledged or shown anywhere
+// before this call. Rules 6 to 8.
+func (s *Shard) Barrier(done func(Passed, error)) {
+	if err := s.unavailable(); err != nil {
+		done(Passed{}, err)
+		return
+	}
+	if len(s.barriers) >= s.cfg.Limits.Barriers {
+		done(Passed{}, ErrBusy)
+		return
+	}
+	bar := &barrier{exchange: s.newExchange(), done: done}
+	for b := range s.batches() {
+		if m := b.durable.without(b.confirmed); m.any() {
+			bar.own = append(bar.own, holding{b.id, m})
+		}
+	}
+	s.barriers = append(s.barriers, bar)
+	s.sendBarrier(bar)
+}
+
+// sendBarrier asks both peers. It lists the facts that wait for a second disk.
+func (s *Shard) sendBarrier(bar *barrier) {
+	bar.sent = s.now
+	for _, p := range s.peers {
+		if s.hears(p) {
+			s.send(p, &Message{kind: kindBarrier, holding: holding{id: bar.id}, listing: bar.own})
+		}
+	}
+}
+
+// takeListing treats each entry as a HAVE. Bytes that are missing are wanted at once.
+func (s *Shard) takeListing(p *peer, listing []holding) {
+	for _, h := range listing {
+		s.onHave(p, &Message{flags: flagAsk, holding: h})
+	}
+}
+
+func (s *Shard) onBarrier(p *peer, m *Message) {
+	s.takeListing(p, m.listing)
+	s.list(p, m.id)
+}
+
+// list tells a peer what is settled here and not known to be there.
+func (s *Shard) list(p *peer, request id) {
+	var listing []holding
+	for b := range s.batches() {
+		if m := b.durable.without(b.has[p.seat]); m.any() {
+			listing = append(listing, holding{b.id, m})
+		}
+	}
+	s.send(p, &Message{kind: kindListing, holding: holding{id: request}, listing: listing})
+}
+
+// onListing takes the answer to a barrier, which also serves all earlier ones, or a copy.
+func (s *Shard) onListing(p *peer, m *Message) {
+	if m.id.life != s.life {
+		return
+	}
+	used := false
+	take := func(e *exchange) {
+		if e.answers[p.seat] == nil {
+			e.answers[p.seat], used = &answer{m, m.listing, m.owed}, true
+		}
+	}
+	if e := s.copyFor(m.id); e != nil {
+		if s.onFenced(p, m); s.mode < joining {
+			return
+		}
+		s.record(p, m.ticket) // rule 10
+		s.record(s.other(p), m.third)
+		p.vouched = true
+		take(e)
+	} else if m.mode == serving {
+		for _, bar := range s.barriers {
+			if bar.id.n <= m.id.n {
+				take(&bar.exchange)
+			}
+		}
+	}
+	if used {
+		s.takeListing(p, m.listing)
+	}
+}
+
+// copies returns the exchanges that wait for copies.
+func (s *Shard) copies() (all []*exchange) {
+	for _, e := range []*exchange{s.start.copies, s.withdrawal, s.exclusion} {
+		if e != nil {
+			all = append(all, e)
+		}
+	}
+	return all
+}
+
+func (s *Shard) copyFor(request id) *exchange {
+	for _, e := range s.copies() {
+		if e.id == request {
+			return e
+		}
+	}
+	return nil
+}
+
+func (s *Shard) exchanges() []*exchange {
+	all := s.copies()
+	for _, bar := range s.barriers {
+		all = append(all, &bar.exchange)
+	}
+	return all
+}
+
+// onGone turns a need for facts that the peer no longer has at hand into a need for its store.
+func (s *Shard) onGone(p *peer, m *Message) {
+	for _, e := range s.exchanges() {
+		a := e.answers[p.seat]
+		if a == nil || a.life != m.life || a.serial > m.serial {
+			continue
+		}
+		if i := slices.IndexFunc(a.needs, func(h holding) bool { return h.id == m.id }); i >= 0 {
+			a.needs, a.debts = slices.Clone(a.needs), max(a.debts, m.owed)
+			a.needs[i].facts = a.needs[i].facts.without(m.facts)
+		}
+	}
+}
+
+// dropAnswers forgets what a peer said in a life that has ended.
+func (s *Shard) dropAnswers(p *peer, stale func(*answer) bool) {
+	for _, e := range s.exchanges() {
+		if a := e.answers[p.seat]; a != nil && stale(a) {
+			e.answers[p.seat] = nil
+		}
+	}
+}
+
+func (s *Shard) unconfirmed(needs []holding) []holding {
+	for len(needs) > 0 && s.isConfirmed(needs[0]) {
+		needs = needs[1:]
+	}
+	return needs
+}
+
+// met tells whether the store holds all that a peer had settled when it answered.
+func (s *Shard) met(e *exchange, p *peer) bool {
+	a := e.answers[p.seat]
+	if a == nil {
+		return false
+	}
+	a.needs = s.unconfirmed(a.needs)
+	return len(a.needs) == 0 && p.pulled.covers(debt{a.life, a.debts})
+}
+
+func (s *Shard) advanceBarriers() {
+	s.barriers = slices.DeleteFunc(s.barriers, func(bar *barrier) bool {
+		if bar.own = s.unconfirmed(bar.own); len(bar.own) > 0 {
+			return false
+		}
+		for _, p := range s.peers {
+			if s.met(&bar.exchange, p) {
+				bar.done(Passed{p.Node, bar.answers[p.seat].revision, s.life}, nil)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// failBarriers ends the barriers that began at or before a tick.
+func (s *Shard) failBarriers(began int, why error) {
+	for len(s.barriers) > 0 && s.barriers[0].began <= began {
+		s.barriers[0].done(Passed{}, why)
+		s.barriers = s.barriers[1:]
+	}
+}
+
+func (s *Shard) tickBarriers() {
+	s.failBarriers(s.now-s.cfg.Timing.Patience, ErrBehind)
+	if len(s.barriers) == 0 || !s.due(&s.barriers[0].sent) {
+		return
+	}
+	s.sendBarrier(s.barriers[len(s.barriers)-1])
+	for _, p := range s.peers {
+		s.chase(&s.barriers[0].exchange, p)
+	}
+}
+
+// chase asks again for the batches that an answer still waits for.
+func (s *Shard) chase(e *exchange, p *peer) {
+	a := e.answers[p.seat]
+	switch {
+	case a == nil || s.met(e, p):
+	case a.life != p.owed.life:
+		e.answers[p.seat] = nil
+	case s.hears(p):
+		s.takeListing(p, a.needs)
+	}
+}
+
+// debt counts how often one life of a peer has left facts in its store for this replica to pull.
+// Its start counts as once, since it does not remember what it owed before.
+type debt struct{ life, count uint64 }
+
+func (d debt) covers(o debt) bool { return d.life == o.life && d.count >= o.count }
+
+// pull fetches what a peer's store has and this one lacks, if the peer has said that there is any.
+func (s *Shard) pull(p *peer) {
+	wanted := s.mode == serving && p.mode == serving || s.mode == joining && s.start.copies.answers[p.seat] != nil
+	if !wanted || p.pulling || s.now < p.pullAfter || p.pulled.covers(p.owed) || !s.hears(p) {
+		return
+	}
+	// A start owes the peer only what its copy held. It catches up on the rest while it serves.
+	if a := s.start.copies; s.mode == joining && p.pulled.covers(debt{a.answers[p.seat].life, a.answers[p.seat].debts}) {
+		return
+	}
+	p.pulling = true
+	owed, life := p.owed, s.life
+	s.env.Pull(p.Node, owed.life, func(err error) {
+		if s.life != life {
+			return
+		}
+		if p.pulling = false; err == nil {
+			p.pulled = owed
+		} else {
+			p.pullAfter = s.now + s.cfg.Timing.Resend
+		}
+		s.recheckPending()
+		s.advance()
+	})
+}

@@ -1,0 +1,174 @@
+package protocol
+
+// record raises the ticket below which a peer is ignored. Rule 9.
+func (s *Shard) record(p *peer, t ticket) {
+	if !s.state.known[p.seat].less(t) {
+		return
+	}
+	s.state.known[p.seat] = t
+	if s.state.excluded == p.seat {
+		s.state.excluded = -1
+	}
+	s.logState()
+	s.forgetWords(p, func(a *answer) bool { return a.ticket.less(t) })
+}
+
+// forgetWords drops what a peer has said and this replica has not yet acted on.
+func (s *Shard) forgetWords(p *peer, stale func(*answer) bool) {
+	s.dropAnswers(p, stale)
+	for b := range s.batches() {
+		b.has[p.seat] = b.has[p.seat].and(b.settled)
+	}
+}
+
+// onFence records a ticket, and then gives a copy if it may. Rules 9, 10, 12 and 17.
+func (s *Shard) onFence(p *peer, m *Message) {
+	if s.mode < fencing || s.env.DiskError() != nil {
+		return
+	}
+	// While the other survivor is not serving, it may need this replica's word to start, and the
+	// returning peer could not finish without it anyway. Rule 21.
+	if s.state.excluded == p.seat && !s.serves(s.other(p)) && m.flags&flagForce == 0 {
+		return
+	}
+	s.record(p, m.ticket)
+	var reply func()
+	reply = func() {
+		switch {
+		case s.synced < s.stateLogged:
+			s.afterSyncInThisLife(reply)
+		case m.ticket != s.state.known[p.seat]:
+		case s.mode == serving,
+			s.mode == joining && m.mode != serving && (!s.state.rebuilding || m.flags&flagForce != 0):
+			s.list(p, m.id)
+		default:
+			s.send(p, &Message{kind: kindFenced, holding: holding{id: m.id}})
+		}
+	}
+	s.afterSyncInThisLife(reply)
+}
+
+// fence asks a peer for its copy, or chases the one that it gave.
+func (s *Shard) fence(e *exchange, p *peer) {
+	if s.chase(e, p); e.answers[p.seat] == nil {
+		s.send(p, &Message{kind: kindFence, flags: flagIf(s.trusted && s.state.rebuilding, flagForce), holding: holding{id: e.id}})
+	}
+}
+
+func (s *Shard) fenceBoth(e *exchange) {
+	for _, p := range s.peers {
+		s.fence(e, p)
+	}
+}
+
+// tickWithdrawal withdraws the votes that both peers have refused for a while. The seats wait for
+// different times, so that one withdrawal usually lets another rival win. Rule 11.
+func (s *Shard) tickWithdrawal() {
+	if e := s.withdrawal; e != nil {
+		if s.due(&e.sent) {
+			s.fenceBoth(e)
+		}
+		return
+	}
+	if s.speaks != s.state.ticket {
+		return // one is about to begin
+	}
+	found := false
+	for b := range s.batches() {
+		if s.now-b.born >= 2*(s.state.seat+1)*s.cfg.Timing.Resend {
+			b.doomed = b.pending.and(b.refused[s.peers[0].seat]).and(b.refused[s.peers[1].seat])
+			found = found || b.doomed.any()
+		}
+	}
+	if !found {
+		return
+	}
+	s.state.ticket.round++
+	s.logState()
+	s.afterSyncInThisLife(func() {
+		e := s.newExchange()
+		s.speaks, s.withdrawal = s.state.ticket, &e
+		s.fenceBoth(&e)
+	})
+}
+
+func (s *Shard) advanceWithdrawal() {
+	if e := s.withdrawal; e == nil || !s.met(e, s.peers[0]) || !s.met(e, s.peers[1]) {
+		return
+	}
+	s.withdrawal = nil
+	s.recheckPending()
+	for b := range s.batches() {
+		if lost := b.doomed.and(b.pending); lost.any() {
+			for i := range lost.all() {
+				s.env.Dropped(&b.facts[i], "both peers hold rivals")
+				s.dropVote(claim{b, i})
+			}
+			s.logBatch(b, true)
+			s.review(b)
+		}
+		b.doomed = mask{}
+	}
+}
+
+// suspects tells whether a peer has been silent for so long that it should be fenced out.
+func (s *Shard) suspects(p *peer) bool {
+	return s.mode == serving && s.now-max(p.heard, s.servingSince) > s.cfg.Timing.FenceOut
+}
+
+// onStatus fences the third seat out, if the sender has not heard from it for long either. Rule 18.
+func (s *Shard) onStatus(p *peer, m *Message) {
+	if s.mode != serving || m.mode != serving {
+		return
+	}
+	s.record(p, m.ticket)
+	if dead := s.other(p); s.suspects(dead) && m.flags&flagSuspects != 0 {
+		own := s.state.known[dead.seat].max(ticket{generation: dead.Generation})
+		s.record(dead, own.out().max(m.third.out()))
+	}
+}
+
+// tickExclusion copies from the other survivor, once it has fenced the same peer out. Rule 19.
+func (s *Shard) tickExclusion() {
+	for _, p := range s.peers {
+		dead := s.other(p)
+		if !s.state.known[dead.seat].isOut() || s.state.excluded == dead.seat || !s.serves(p) || s.flushing {
+			continue
+		}
+		if s.exclusion == nil {
+			e := s.newExchange()
+			s.exclusion = &e
+		}
+		if e := s.exclusion; s.met(e, p) {
+			s.exclusion = nil
+			s.flush(func() { s.exclude(p, e.answers[p.seat]) })
+		} else if s.due(&e.sent) {
+			s.fence(e, p)
+		}
+	}
+}
+
+// exclude notes that this replica is complete without the third seat, if p's copy proves it.
+func (s *Shard) exclude(p *peer, a *answer) {
+	dead := s.other(p)
+	if a.third.isOut() && a.third == s.state.known[dead.seat] && s.state.excluded != dead.seat {
+		s.state.excluded = dead.seat
+		s.logState()
+		s.cfg.Logger.Info("a silent peer is fenced out, so the other two can restart without it", "peer", dead.Node)
+	}
+}
+
+// flush makes the store durable, and then runs do. After a failure the caller will try again.
+func (s *Shard) flush(do func()) {
+	s.flushing = true
+	life := s.life
+	s.env.Flush(func(err error) {
+		if s.life != life {
+			return
+		}
+		if s.flushing = false; err == nil {
+			do()
+			s.advance()
+		}
+	})
+}

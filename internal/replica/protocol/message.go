@@ -1,0 +1,96 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+)
+
+type kind uint8
+
+const (
+	kindStatus  kind = iota // sent regularly; the header is all that it says
+	kindProbe               // which ticket have you recorded for me?
+	kindProbed              // the answer, which is in the header
+	kindFence               // record my ticket, and give me a copy if you may
+	kindFenced              // recorded
+	kindBarrier             // what have you settled that I may lack?
+	kindListing             // the answer to a barrier or, as a copy, to a fence
+	kindOffer               // these facts of a batch are pending here
+	kindRefuse              // I hold rivals of these
+	kindHave                // these are settled and durable here
+	kindWant                // send me the batch's bytes
+	kindGone                // too late: take these from my store
+	kindClaim               // I hold your seat now; hand over your votes
+	kindVotes               // the answer, as log records
+	kinds
+)
+
+type flags uint8
+
+const (
+	flagRebuilding flags = 1 << iota // the sender's disk was empty, old or damaged
+	flagSuspects                     // the sender has long not heard from the third seat
+	flagAlone                        // the third seat is fenced out, and the sender holds all that was confirmed
+	flagAsk                          // have: say whether you have them too
+	flagForce                        // fence: the operator wants a copy even from a replica that is rebuilding
+	flagBulk                         // the batch is backlog
+)
+
+// Message goes from one replica of a shard to another. It may be lost, repeated or overtaken.
+type Message struct {
+	kind     kind
+	flags    flags
+	mode     mode
+	seat     int    // the sender's
+	ticket   ticket // the sender's, and durable there
+	life     uint64 // the sender's
+	serial   uint64 // orders the messages of one life
+	target   uint64 // the generation of the seat that the message is for
+	known    ticket // the receiver's, as the sender has recorded it
+	third    ticket // the third seat's, likewise
+	owed     uint64 // how often the sender has left facts for the receiver to pull from its store
+	revision uint64 // of the sender's inventory
+
+	holding
+	listing []holding
+	payload []byte
+}
+
+// holding names some facts of a batch.
+type holding struct {
+	id    id
+	facts mask
+}
+
+// Heavy tells whether the message carries facts, and so takes more than a moment to handle.
+func (m *Message) Heavy() bool { return len(m.payload) > 0 }
+
+// Bulk tells whether the message belongs to backlog, which may wait behind other messages.
+func (m *Message) Bulk() bool { return m.flags&flagBulk != 0 }
+
+// Append encodes the message.
+func (m *Message) Append(dst []byte) []byte {
+	dst = append(dst, byte(m.kind), byte(m.flags), byte(m.mode), byte(m.seat))
+	dst = appendTicket(appendTicket(appendTicket(dst, m.ticket), m.known), m.third)
+	dst = appendNumbers(appendID(dst, id{m.life, m.serial}), m.target, m.owed, m.revision)
+	dst = appendMask(appendID(dst, m.id), m.facts)
+	dst = binary.AppendUvarint(dst, uint64(len(m.listing)))
+	for _, h := range m.listing {
+		dst = appendMask(appendID(dst, h.id), h.facts)
+	}
+	return codec.AppendSized(dst, m.payload)
+}
+
+// ReadMessage decodes what Append wrote. The message refers to r's bytes. The caller checks r.Err.
+func ReadMessage(r *codec.Reader) *Message {
+	m := &Message{kind: kind(r.Int(int(kinds) - 1)), flags: flags(r.Byte()), mode: mode(r.Int(int(serving))), seat: r.Int(Seats - 1)}
+	m.ticket, m.known, m.third = readTicket(r), readTicket(r), readTicket(r)
+	m.life, m.serial, m.target, m.owed, m.revision = r.Uint64(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	m.holding = holding{readID(r), readMask(r)}
+	for n := r.Int(len(r.B)); n > 0 && r.Err() == nil; n-- {
+		m.listing = append(m.listing, holding{readID(r), readMask(r)})
+	}
+	m.payload = r.Sized()
+	return m
+}

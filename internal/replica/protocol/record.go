@@ -1,0 +1,248 @@
+package protocol
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// The kinds of log record. Each restates its subject whole, so the last one read counts.
+const (
+	recordState = iota + 1
+	recordBatch
+)
+
+// state is all that a replica keeps durably, besides facts.
+type state struct {
+	seat       int
+	ticket     ticket
+	rebuilding bool
+	known      [Seats]ticket // messages from a peer with a lower ticket are ignored
+	// excluded is the seat, or -1, that both others have fenced out. This replica has since copied
+	// from the other, so it holds every fact that was ever confirmed.
+	excluded int
+}
+
+func blankState(seat int, generation uint64) state {
+	return state{seat: seat, ticket: ticket{generation: generation}, excluded: -1}
+}
+
+func (st *state) blank() bool { return st.ticket.incarnation == 0 }
+
+func (st *state) append(dst []byte) []byte {
+	dst = appendTicket(append(dst, recordState, byte(st.seat), byte(st.excluded+1), boolByte(st.rebuilding)), st.ticket)
+	for _, t := range st.known {
+		dst = appendTicket(dst, t)
+	}
+	return dst
+}
+
+func readState(r *codec.Reader) state {
+	st := state{seat: r.Int(Seats - 1), excluded: r.Int(Seats) - 1, rebuilding: r.Byte() != 0, ticket: readTicket(r)}
+	for i := range st.known {
+		st.known[i] = readTicket(r)
+	}
+	return st
+}
+
+func boolByte(b bool) byte {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// appendRecord writes all of a batch's record but its facts, which follow unless they were logged.
+func (b *batch) appendRecord(dst []byte) []byte {
+	dst = appendID(append(dst, recordBatch, boolByte(b.bulk)), b.id)
+	return appendMask(appendMask(appendMask(dst, b.pending), b.settled), b.confirmed)
+}
+
+// history is what a run of records comes to.
+type history struct {
+	state   *state
+	batches []*batch // those with open facts, decoded, in the order of their first records
+}
+
+// readHistory reads records, and passes facts to confirmed once they are.
+func readHistory(records [][]byte, confirmed func([]model.Fact)) (h history, err error) {
+	byID := map[id]*batch{}
+	for _, record := range records {
+		r := &codec.Reader{B: record}
+		switch r.Byte() {
+		case recordState:
+			st := readState(r)
+			h.state = &st
+		case recordBatch:
+			bulk, id := r.Byte() != 0, readID(r)
+			b := byID[id]
+			if b == nil {
+				b = &batch{id: id, bulk: bulk}
+				byID[id], h.batches = b, append(h.batches, b)
+			}
+			before := b.confirmed
+			b.pending, b.settled, b.confirmed = readMask(r), readMask(r), readMask(r)
+			if len(r.B) > 0 {
+				b.payload = r.B
+			}
+			// Without facts, the record continues one from before a checkpoint, which restates it.
+			if fresh := b.confirmed.without(before); fresh.any() && b.payload != nil {
+				if err := b.decode(); err != nil {
+					return h, err
+				}
+				confirmed(b.pick(fresh))
+				b.facts = nil
+			}
+		default:
+			r.Fail()
+		}
+		if r.Err() != nil {
+			return h, fmt.Errorf("a log record of this shard cannot be read: %w", r.Err())
+		}
+	}
+	h.batches = slices.DeleteFunc(h.batches, func(b *batch) bool { return b.payload == nil || !b.open().any() })
+	for _, b := range h.batches {
+		if err := b.decode(); err != nil {
+			return h, err
+		}
+	}
+	return h, nil
+}
+
+// Restore reads the shard's log records. It comes before every other call. If intact is false,
+// records or stored facts are missing, so the replica forgets its votes and rebuilds.
+func (s *Shard) Restore(records [][]byte, intact bool) error {
+	h, err := readHistory(records, s.cfg.Store.Apply)
+	if err != nil {
+		return err
+	}
+	if h.state != nil {
+		s.state = *h.state
+	}
+	s.adoptBatches(h.batches)
+	if !intact {
+		s.discardVotes("the disk was damaged")
+		s.state.ticket.incarnation, s.state.ticket.round = 0, 0
+	}
+	return nil
+}
+
+// adoptBatches makes the votes in a history this replica's own.
+func (s *Shard) adoptBatches(batches []*batch) {
+	own := func(old *batch) *batch {
+		b := s.batch(old.id, old.bulk)
+		if b.payload == nil {
+			b.payload = bytes.Clone(old.payload)
+			s.held += len(b.payload)
+		}
+		s.weigh(b, old.facts)
+		return b
+	}
+	for _, old := range batches {
+		s.settle(own(old), old.settled.without(old.confirmed).and(firstFacts(old.count)))
+	}
+	for _, old := range batches {
+		b := own(old)
+		for i := range old.pending.without(b.settled.or(b.pending)).and(firstFacts(b.count)).all() {
+			if s.claims.add(claim{b, i}) {
+				b.pending.set(i)
+			}
+		}
+		s.logPending(b)
+		s.learn(b)
+	}
+	s.recheckPending()
+}
+
+// Restate logs the replica's state and votes afresh. Once they are durable and the store has been
+// flushed, no earlier record is needed.
+func (s *Shard) Restate() {
+	s.logState()
+	for b := range s.batches() {
+		if b.logged = false; b.open().any() {
+			s.logBatch(b, true)
+		}
+	}
+}
+
+// votes returns the replica's state and votes as a run of records.
+func (s *Shard) votes() []byte {
+	records := codec.AppendSized(nil, s.state.append(nil))
+	for b := range s.batches() {
+		if b.open().any() {
+			records = codec.AppendSized(records, append(b.appendRecord(nil), b.payload...))
+		}
+	}
+	return records
+}
+
+func readVotes(payload []byte) (history, error) {
+	var records [][]byte
+	r := &codec.Reader{B: payload}
+	for len(r.B) > 0 && r.Err() == nil {
+		records = append(records, r.Sized())
+	}
+	h, err := readHistory(records, func([]model.Fact) {}) // the store has those
+	if err = errors.Join(err, r.Err()); err == nil && h.state == nil {
+		err = codec.ErrMalformed
+	}
+	return h, err
+}
+
+func (s *Shard) logState() {
+	s.scratch = s.state.append(s.scratch[:0])
+	s.logged = s.env.Log(s.scratch, nil, true)
+	s.stateLogged = s.logged
+}
+
+// logBatch restates a batch. A record that is not urgent waits for the next sync.
+func (s *Shard) logBatch(b *batch, urgent bool) {
+	var facts []byte
+	if !b.logged {
+		facts, b.logged = b.payload, true
+	}
+	s.scratch = b.appendRecord(s.scratch[:0])
+	if position := s.env.Log(s.scratch, facts, urgent); urgent {
+		s.logged = position
+	}
+}
+
+// step is something to do once the log is durable up to a position.
+type step struct {
+	position uint64
+	do       func()
+}
+
+// afterSync runs do once all urgent records so far are durable, and after earlier steps.
+func (s *Shard) afterSync(do func()) {
+	if len(s.steps) == 0 && s.logged <= s.synced {
+		do()
+		return
+	}
+	s.steps = append(s.steps, step{s.logged, do})
+}
+
+// afterSyncInThisLife is afterSync for a step that a restart of the replica cancels.
+func (s *Shard) afterSyncInThisLife(do func()) {
+	life := s.life
+	s.afterSync(func() {
+		if s.life == life {
+			do()
+		}
+	})
+}
+
+// Synced says that the log is durable up to a position.
+func (s *Shard) Synced(position uint64) {
+	s.synced = max(s.synced, position)
+	for len(s.steps) > 0 && s.steps[0].position <= s.synced {
+		do := s.steps[0].do
+		s.steps[0], s.steps = step{}, s.steps[1:]
+		do()
+	}
+	s.advance()
+}

@@ -1,0 +1,211 @@
+package protocol
+
+// start is the progress of a replica towards serving. Rules 13 to 17, 20 and 22.
+type start struct {
+	began, sent int
+	probed      [Seats]*Message
+	ticketed    bool // the ticket of this life is chosen
+	recorded    [Seats]bool
+	copies      *exchange
+	finishing   bool
+	retryAfter  int
+
+	former   *history // the votes that the seat's former holder handed over
+	claiming bool     // its store is being pulled
+}
+
+// begin ends the replica's present life, and begins the next with a full start.
+func (s *Shard) begin() {
+	s.stop()
+	s.start = start{began: s.now, sent: s.now}
+	if !s.salvaging {
+		s.mode = probing
+		s.askAround()
+	}
+}
+
+// stop ends the replica's present life.
+func (s *Shard) stop() {
+	s.mode, s.life, s.speaks = idle, s.cfg.Random(), s.state.ticket
+	s.env.Living(s.life)
+	s.failWaits(ErrUnavailable)
+	s.start, s.withdrawal, s.exclusion, s.flushing, s.heir = start{}, nil, nil, false, nil
+	for i := range s.peers {
+		seat := (s.state.seat + 1 + i) % Seats
+		s.peers[i] = s.newPeer(seat)
+	}
+	for b := range s.batches() {
+		if b.has, b.refused, b.doomed = [Seats]mask{}, [Seats]mask{}, (mask{}); !b.open().any() {
+			s.forget(b)
+		}
+	}
+	s.recent = recent{}
+}
+
+// askAround sends whatever the start is waiting on an answer to.
+func (s *Shard) askAround() {
+	if s.state.ticket.generation > 0 && s.placement.Former != "" && s.start.former == nil && !s.start.claiming {
+		s.sendTo(s.placement.Former, &Message{kind: kindClaim})
+	}
+	for _, p := range s.peers {
+		if s.start.probed[p.seat] == nil {
+			s.send(p, &Message{kind: kindProbe, holding: holding{id: id{life: s.life}}})
+		}
+	}
+	if s.mode >= fencing {
+		s.fenceBoth(s.start.copies)
+	}
+}
+
+func (s *Shard) tickStart() {
+	if s.start.finishing {
+		return
+	}
+	if s.due(&s.start.sent) {
+		s.askAround()
+	}
+	// The operator's word stands in for peers that cannot give theirs, unless one knows better.
+	if !s.trusted || s.state.blank() || s.state.rebuilding || s.now-s.start.began < s.cfg.Timing.Silence {
+		return
+	}
+	stuck := false
+	for _, p := range s.peers {
+		if m := s.start.probed[p.seat]; m != nil && s.state.ticket.less(m.known) {
+			return
+		}
+		stuck = stuck || !s.hears(p) || p.rebuilding || p.mode < joining
+	}
+	if stuck && s.speaks == s.state.ticket {
+		s.cfg.Logger.Warn("serving without a copy from both peers, on the operator's word that the disk is current")
+		s.serve()
+	}
+}
+
+func (s *Shard) advanceStart() {
+	switch st := &s.start; {
+	case st.finishing || s.flushing || s.now < st.retryAfter:
+	case !st.ticketed:
+		s.takeTicket()
+	case s.mode >= fencing && s.inherits():
+		s.finish(s.inherit)
+	case s.mode == joining:
+		s.finishWithCopies()
+	}
+}
+
+// takeTicket examines the disk and takes a new incarnation, once enough peers have answered.
+func (s *Shard) takeTicket() {
+	st, answers, enough := &s.start, 0, s.witness() != nil
+	var highest ticket
+	for _, p := range s.peers {
+		if m := st.probed[p.seat]; m != nil {
+			answers, highest, enough = answers+1, highest.max(m.known), enough || s.suffices(p, m)
+		}
+	}
+	if answers < len(s.peers) && !enough {
+		return
+	}
+	own := s.state.ticket
+	switch {
+	case own.less(highest):
+		s.discardVotes("the peers have gone on from a later state than this disk's")
+	case s.state.blank():
+		// Nothing was ever confirmed if neither peer has recorded this seat.
+		s.state.rebuilding = !s.cfg.Founding || own.generation > 0
+	}
+	highest = highest.max(ticket{generation: own.generation})
+	s.state.ticket = ticket{own.generation, max(own.incarnation, highest.incarnation+1), 0}
+	s.logState()
+	st.ticketed = true
+	s.afterSyncInThisLife(func() {
+		e := s.newExchange()
+		s.mode, s.speaks, s.start.copies = fencing, s.state.ticket, &e
+		s.fenceBoth(&e)
+	})
+}
+
+// suffices tells whether a peer's word is enough without the third seat's. A peer that is starting
+// may be on an old disk, so this one must then say the same. Rule 20.
+func (s *Shard) suffices(p *peer, m *Message) bool {
+	dead := s.other(p).seat
+	return m.flags&flagAlone != 0 &&
+		(m.mode == serving || s.state.excluded == dead && s.state.known[dead] == m.third)
+}
+
+func (s *Shard) onFenced(p *peer, m *Message) {
+	if s.mode != fencing || m.id != s.start.copies.id {
+		return
+	}
+	s.start.recorded[p.seat] = true
+	if s.start.recorded[s.other(p).seat] || s.suffices(p, m) {
+		s.mode = joining
+		s.fence(s.start.copies, s.other(p))
+		s.sendStatus()
+	}
+}
+
+func (s *Shard) finishWithCopies() {
+	e, copies := s.start.copies, 0
+	for _, p := range s.peers {
+		a := e.answers[p.seat]
+		if !s.met(e, p) || s.env.Revision() < a.revision {
+			continue
+		}
+		if copies++; s.suffices(p, a.Message) && a.third == s.state.known[s.other(p).seat] {
+			s.finish(func() { s.exclude(p, a) })
+			return
+		}
+	}
+	if copies == len(s.peers) {
+		s.finish(func() {})
+	}
+}
+
+// finish makes all that was copied durable, and then serves.
+func (s *Shard) finish(last func()) {
+	s.start.retryAfter = s.now + s.cfg.Timing.Resend
+	s.flush(func() {
+		s.start.finishing = true
+		last()
+		s.state.rebuilding = false
+		s.logState()
+		s.afterSyncInThisLife(s.serve)
+	})
+}
+
+func (s *Shard) serve() {
+	s.stopStarting()
+	s.mode, s.trusted, s.servingSince = serving, false, s.now
+	s.env.Serving()
+	s.sendStatus()
+	for b := range s.batches() {
+		s.resend(b) // rule 16
+	}
+}
+
+func (s *Shard) stopStarting() {
+	s.start = start{}
+	for _, p := range s.peers {
+		p.owes++ // what this replica copied from one peer, the other may lack
+		p.vouched = true
+	}
+}
+
+// Damaged says that the store has lost facts. The replica rebuilds as if its disk were empty, but
+// keeps its votes, which are in the log. It must be called again if the damage stays.
+func (s *Shard) Damaged(why error) {
+	if s.salvaging {
+		return
+	}
+	s.cfg.Logger.Error("stored data is damaged; setting it aside and copying it from the peers", "error", why)
+	s.state.rebuilding, s.state.excluded, s.salvaging = true, -1, true
+	s.logState()
+	s.stop()
+	s.afterSync(func() {
+		s.env.Salvage(func(err error) {
+			if s.salvaging = false; s.seated() && err == nil {
+				s.begin()
+			}
+		})
+	})
+}

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Status is a replica's view of its shard.
+type Status struct {
+	Seated, Serving, Rebuilding bool
+	Generation                  uint64
+	// Waiting says what a seated replica that does not serve is waiting for, and what may help.
+	Waiting string
+	// Short names the replicas, this one included, that are absent or lack facts.
+	Short []string
+	// FencedOut names the peer that this replica has fenced out, or is about to.
+	FencedOut string
+	// Alone says that the other peer could start from this replica without that one.
+	Alone bool
+	// Open counts the facts that are pending, or settled and not confirmed.
+	Open int
+	// Lag is the age, in ticks, of the oldest batch that a peer which is present still lacks.
+	Lag int
+}
+
+// Status describes the replica.
+func (s *Shard) Status() Status {
+	st := Status{
+		Seated: s.seated(), Serving: s.mode == serving, Rebuilding: s.state.rebuilding,
+		Generation: s.state.ticket.generation, Alone: s.state.excluded >= 0,
+	}
+	if !st.Seated {
+		return st
+	}
+	behind := !st.Serving
+	for _, p := range s.peers {
+		if !s.serves(p) {
+			st.Short = append(st.Short, p.Node)
+		} else if !p.pulled.covers(p.owed) {
+			behind = true
+		}
+		if s.suspects(p) || s.state.known[p.seat].isOut() {
+			st.FencedOut = p.Node
+		}
+	}
+	if behind {
+		st.Short = append(st.Short, s.cfg.Node)
+	}
+	if !st.Serving {
+		st.Waiting = s.waiting()
+	}
+	for b := range s.batches() {
+		st.Open += b.open().count()
+		for _, p := range s.peers {
+			if s.serves(p) && !b.has[p.seat].covers(b.durable) {
+				st.Lag = max(st.Lag, s.now-b.born)
+			}
+		}
+	}
+	return st
+}
+
+func (s *Shard) waiting() string {
+	var absent, rebuilding []string
+	for _, p := range s.peers {
+		if !s.hears(p) {
+			absent = append(absent, p.Node)
+		} else if p.rebuilding && p.mode != serving {
+			rebuilding = append(rebuilding, p.Node)
+		}
+	}
+	switch {
+	case s.env.DiskError() != nil:
+		return fmt.Sprintf("waiting for its disk: %v", s.env.DiskError())
+	case s.mode == idle:
+		return "setting damaged files aside"
+	case len(absent) > 0 && (s.state.blank() || s.state.rebuilding):
+		return fmt.Sprintf("waiting for %s to return, since this disk may lack facts that are saved there", strings.Join(absent, " and "))
+	case len(absent) > 0:
+		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
+			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk", strings.Join(absent, " and "))
+	case len(rebuilding) > 0 && s.state.rebuilding:
+		return fmt.Sprintf("this replica and the one on %s have both lost data, so saved readings may be gone; "+
+			"to go on with all that the three still hold, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
+	case len(rebuilding) > 0:
+		return fmt.Sprintf("waiting for %s to rebuild", strings.Join(rebuilding, " and "))
+	case s.state.rebuilding:
+		return "rebuilding from its peers"
+	}
+	return "catching up with its peers"
+}

@@ -1,0 +1,84 @@
+package protocol
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+)
+
+// Seats is the number of replicas of a shard.
+const Seats = 3
+
+// Seat is one replica's place. Generation is 0 when the cluster forms, and grows with each holder.
+type Seat struct {
+	Node       string
+	Generation uint64
+}
+
+// Placement says which nodes hold a shard.
+type Placement struct {
+	Shard int
+	Seats [Seats]Seat
+	// Learner, if set, copies the shard ahead of taking a seat.
+	Learner string
+	// Former, if set, has given up a seat whose new holder does not serve yet.
+	Former string
+}
+
+// SeatOf returns the index of a node's seat, or -1.
+func (p *Placement) SeatOf(node string) int {
+	return slices.IndexFunc(p.Seats[:], func(s Seat) bool { return s.Node == node })
+}
+
+// ticket orders the lives of a seat. A new holder raises the generation, a start the incarnation,
+// and a withdrawal the round. A disk that has never started has incarnation 0.
+type ticket struct{ generation, incarnation, round uint64 }
+
+// outRound marks a ticket that no replica holds: its peers made it up to fence that replica out.
+const outRound = 1 << 62
+
+func (t ticket) less(o ticket) bool {
+	return cmp.Or(cmp.Compare(t.generation, o.generation), cmp.Compare(t.incarnation, o.incarnation),
+		cmp.Compare(t.round, o.round)) < 0
+}
+
+func (t ticket) max(o ticket) ticket {
+	if t.less(o) {
+		return o
+	}
+	return t
+}
+
+func (t ticket) isOut() bool { return t.round == outRound }
+
+// out returns a ticket above any that the seat can take while its peers know no more than t.
+func (t ticket) out() ticket {
+	if t.isOut() {
+		return t
+	}
+	return ticket{t.generation, t.incarnation + 1, outRound}
+}
+
+func appendTicket(dst []byte, t ticket) []byte {
+	return appendNumbers(dst, t.generation, t.incarnation, t.round)
+}
+
+func readTicket(r *codec.Reader) ticket { return ticket{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
+
+// id names a batch or a request: the random life of the replica that made it, and a counter.
+type id struct{ life, n uint64 }
+
+func appendID(dst []byte, i id) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, i.life), i.n)
+}
+
+func readID(r *codec.Reader) id { return id{r.Uint64(), r.Uvarint()} }
+
+func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
