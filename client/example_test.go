@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"runtime"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+func ExampleClient_Query() {
+	c, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7700", "http://127.0.0.1:7701"}})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	to := time.Now().Truncate(time.Hour)
+	answer, err := c.Query(context.Background(), client.Query{
+		Metric: "running_jobs", From: to.Add(-24 * time.Hour).UnixMilli(), To: to.UnixMilli(),
+		Step: client.Hour, By: []string{"site"},
+	})
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	for _, s := range answer.Series {
+		for hour, missing := range s.Missing {
+			if missing == 0 {
+				fmt.Println(s.Labels["site"], hour, s.Observed[hour])
+			} else {
+				fmt.Println(s.Labels["site"], hour, "between", s.Lower[hour], "and", s.Upper[hour])
+			}
+		}
+	}
+}
+
+func ExampleProducer() {
+	c, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7700", "http://127.0.0.1:7701"}})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+
+	_, err = c.Declare(ctx, client.Declaration{Machines: []client.Machine{{
+		Name: "app1", Site: "ayr",
+		Streams: map[string]client.Stream{"goroutines": {Period: client.Second, Min: new(client.Float(0))}},
+	}}})
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	producer := c.NewProducer(client.ProducerConfig{Trouble: func(err error) { log.Print(err) }})
+	source, err := producer.Source("app1", "goroutines", client.Second)
+	if err == nil {
+		err = source.Sample(ctx, func(context.Context) (float64, error) { return float64(runtime.NumGoroutine()), nil })
+	}
+	log.Print("stopped sampling: ", err)
+
+	closing, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	if err := producer.Close(closing); err != nil {
+		log.Print(err)
+	}
+}
