@@ -1,0 +1,217 @@
+package inventory
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// now is 7 seconds into a slot of 30.
+const now = 1798761607000
+
+func founded(zones ...string) *Snapshot {
+	var nodes []Node
+	for i, zone := range zones {
+		nodes = append(nodes, Node{Name: fmt.Sprintf("n%02d", i), Addr: "host:1", Zone: zone})
+	}
+	return Empty().Apply(Found("test", nodes, NoHorizon))
+}
+
+// declare takes a declaration all the way, through its encoding.
+func declare(t testing.TB, s *Snapshot, d *client.Declaration) (*Snapshot, error) {
+	draft := s.Draft(now)
+	if err := Validate(d); err != nil {
+		return s, err
+	}
+	if err := draft.Declare(d); err != nil {
+		return s, err
+	}
+	change, err := draft.Change().Encode().Decode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s.Apply(change), nil
+}
+
+func declareJSON(t testing.TB, s *Snapshot, text string) (*Snapshot, error) {
+	var d client.Declaration
+	if err := json.Unmarshal([]byte(text), &d); err != nil {
+		t.Fatal(err)
+	}
+	return declare(t, s, &d)
+}
+
+const first = `{"machines": [{"name": "a", "site": "ayr", "labels": {"gpu": "a100"}, "streams": {"jobs": {"period": "30s", "min": 0, "max": 64}}}]}`
+
+func TestDeclaringAgain(t *testing.T) {
+	base, err := declareJSON(t, founded("", "", ""), first)
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, _ := base.Source("a", "jobs")
+	if want := (Stream{Metric: 1, Period: 30000, Start: 1798761630000, FirstEpoch: 1798761630000, End: NoEnd, Max: 64}); *source.Stream != want {
+		t.Fatalf("got %+v, want %+v", *source.Stream, want)
+	}
+	const same, changed = "the same version", "a new version"
+	const b = `"name": "b", "site": "ayr", `
+	const load = `"streams": {"load": {"period": "30s"}}`
+	for entry, want := range map[string]string{
+		`"name": "a"`: same,
+		`"name": "a", "site": "ayr", "labels": {"gpu": "a100"}`:          same,
+		`"name": "a", "start": 1798761631000`:                            same,
+		`"name": "a", "streams": {"jobs": {"min": 0}}`:                   same,
+		`"name": "a", "streams": {"jobs": {"max": 65}}`:                  changed,
+		`"name": "a", "streams": {"jobs": {"min": "-Infinity"}}`:         changed,
+		`"name": "a", ` + load:                                           changed,
+		`"name": "a", "end": 1798761607000`:                              changed,
+		b + `"start": 1798761630000, ` + load:                            changed,
+		`"name": "a", "streams": {"jobs": {"max": 63}}`:                  client.CodeConflict,
+		`"name": "a", "streams": {"jobs": {"period": "1m"}}`:             client.CodeConflict,
+		`"name": "a", "streams": {"jobs": {"start": 1798761660000}}`:     client.CodeConflict,
+		`"name": "a", "site": "troon"`:                                   client.CodeConflict,
+		`"name": "a", "labels": {"gpu": "h100"}`:                         client.CodeConflict,
+		`"name": "a", "start": 1798761660000`:                            client.CodeConflict,
+		`"name": "a", "streams": {"jobs": {"history": 1798000000000}}`:   client.CodeBackdated,
+		`"name": "a", "streams": {"load": {"period": "1s", "start": 0}}`: client.CodeBackdated,
+		b + `"start": 1798761620000, ` + load:                            client.CodeBackdated, // its slot has begun
+		`"name": "a", "end": 1798000000000`:                              client.CodeInvalid,
+		`"name": "a", "streams": {"load": {}}`:                           client.CodeInvalid,
+		`"name": "a", "streams": {"jobs": {"min": "NaN"}}`:               client.CodeInvalid,
+		`"name": "a", "streams": {"jobs": {"min": 2, "max": 1}}`:         client.CodeInvalid,
+		`"name": "a"}, {"name": "a"`:                                     client.CodeInvalid,
+		`"name": "b", "end": 1798761660000`:                              client.CodeInvalid,
+		`"name": "b\n", "site": "ayr", ` + load:                          client.CodeInvalid,
+		b + `"start": 1798761630, ` + load:                               client.CodeInvalid,
+		b + `"labels": {"site": "x"}, ` + load:                           client.CodeInvalid,
+		b + `"labels": {"a,b": "x"}, ` + load:                            client.CodeInvalid,
+	} {
+		s, err := declareJSON(t, base, `{"machines": [{`+entry+`}]}`)
+		got := map[bool]string{true: same, false: changed}[s.Version == base.Version]
+		if e, ok := errors.AsType[*client.Error](err); ok {
+			got = e.Code
+		}
+		if got != want {
+			t.Errorf("{%s}: got %s (%v), want %s", entry, got, err, want)
+		}
+	}
+	if after, _ := base.Source("a", "jobs"); *after.Stream != *source.Stream || after.Max != 64 || len(base.Metrics()) != 1 {
+		t.Error("an old snapshot changed")
+	}
+}
+
+func TestRefusedDeclarationLeavesNothingInTheDraft(t *testing.T) {
+	draft := founded("", "", "").Draft(now)
+	err := draft.Declare(&client.Declaration{Machines: []client.Machine{
+		{Name: "good", Site: "ayr", Streams: map[string]client.Stream{"load": {Period: 1}}},
+		{Name: "bad"},
+	}})
+	if c := draft.Change(); err == nil || c.Version != 0 || len(draft.newMetrics) > 0 {
+		t.Fatalf("error %v, change %+v", err, c)
+	}
+}
+
+func TestHistoryRetirementAndExpiry(t *testing.T) {
+	s, _ := declareJSON(t, founded("", "", ""), first)
+	s, err := declareJSON(t, s, `{"backdate": true, "machines": [{"name": "a", "streams": {"jobs": {"history": 1798000001000}, "load": {"period": "1m"}}}]}`)
+	jobs, _ := s.Source("a", "jobs")
+	if err != nil || jobs.Start != 1797999990000 || jobs.FirstEpoch != 1798761630000 {
+		t.Fatalf("%+v, %v", jobs.Stream, err)
+	}
+	retire := &client.Declaration{Machines: []client.Machine{{Name: "a", End: new(int64(1798761661000))}}}
+	draft := s.Draft(now)
+	if err := draft.Declare(retire); err != nil {
+		t.Fatal(err)
+	}
+	if ends := draft.Ends(); len(ends) != 2 || ends[0].Time != 1798761690000 || ends[1].Time != 1798761720000 || ends[0].Validate() != nil {
+		t.Fatalf("ends %+v", ends)
+	}
+	s = s.Apply(draft.Change())
+	if again, err := declare(t, s, &client.Declaration{Machines: s.Listing(nil).Machines}); err != nil || again.Version != s.Version {
+		t.Errorf("declaring the listing: %v", err)
+	}
+	for _, entry := range []string{`"end": 1798769999000`, `"streams": {"disk": {"period": "1s"}}`} {
+		if _, err := declareJSON(t, s, `{"machines": [{"name": "a", `+entry+`}]}`); !client.HasCode(err, client.CodeConflict) {
+			t.Errorf("%s on a retired machine: %v", entry, err)
+		}
+	}
+	today := model.Floor(now, model.Day)
+	if s = s.Apply(s.Expire(today)); s.Machine("a") == nil || s.Expire(today) != nil {
+		t.Fatal("the machine left before its data")
+	}
+	if s = s.Apply(s.Expire(today + model.Day)); s.Machine("a") != nil || s.MachineByID(1) != nil || s.Select("jobs", nil) != nil {
+		t.Fatal("the machine outlived its data")
+	}
+	if s, _ = declareJSON(t, s, first); s.Machine("a").ID != 2 {
+		t.Errorf("id %d was used again", s.Machine("a").ID)
+	}
+}
+
+func TestAgreedHorizon(t *testing.T) {
+	const week, year = 7 * model.Day, 365 * model.Day
+	right := model.Floor(now, model.Day) - week - model.Day
+	for name, c := range map[string]struct {
+		clocks []Clock
+		want   int64
+	}{
+		"all agree":                    {[]Clock{{now, week}, {now, week}, {now, week}}, right},
+		"one is ahead":                 {[]Clock{{now + year, week}, {now, week}, {now, week}}, right},
+		"one is ahead and one is down": {[]Clock{{now + year, week}, {now, week}}, right},
+		"one is behind":                {[]Clock{{now - year, week}, {now, week}, {now, week}}, right},
+		"one keeps less":               {[]Clock{{now, 1}, {now, week}, {now, week}}, right},
+		"one keeps everything":         {[]Clock{{now, 0}, {now, week}, {now, week}}, NoHorizon},
+		"one is alone":                 {[]Clock{{now, week}}, NoHorizon},
+	} {
+		if got := AgreedHorizon(c.clocks, 3); got != c.want {
+			t.Errorf("%s: got %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func FuzzDeclare(f *testing.F) {
+	f.Add(first)
+	f.Add(`{"backdate": true, "machines": [{"name": "a", "end": 1798761661000, "streams": {"x": {"period": "7s", "start": 5, "history": 1}}}]}`)
+	base, _ := declareJSON(f, founded("", "", ""), first)
+	f.Fuzz(func(t *testing.T, text string) {
+		var d client.Declaration
+		if json.NewDecoder(strings.NewReader(text)).Decode(&d) != nil {
+			return
+		}
+		s, err := declare(t, base, &d)
+		if err != nil {
+			return
+		}
+		for m := range s.Machines() {
+			for _, st := range m.Streams {
+				if st.Start%st.Period != 0 || st.Start > st.FirstEpoch || st.End < st.Start || !(st.Min <= st.Max) || math.IsInf(st.Min, 1) {
+					t.Fatalf("%+v", st)
+				}
+			}
+		}
+		for _, again := range []*client.Declaration{&d, {Machines: s.Listing(nil).Machines}} {
+			if next, err := declare(t, s, again); err != nil || next.Version != s.Version {
+				t.Fatalf("declaring again: %v", err)
+			}
+		}
+	})
+}
+
+func FuzzRecord(f *testing.F) {
+	s, _ := declareJSON(f, founded("", "", ""), first)
+	f.Add([]byte(s.Whole().Encode()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if len(data) < recordHeader {
+			return
+		}
+		if change, err := Record(data).Decode(); err == nil {
+			if err := change.Encode().Check(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
