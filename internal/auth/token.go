@@ -26,6 +26,9 @@ type Principal struct{ token inventory.Token }
 // Operator is whoever reaches a node that has no credentials, and so listens on loopback alone.
 var Operator = Principal{inventory.Token{Role: inventory.Admin}}
 
+// Name returns the name of the principal's token, if it has one.
+func (p Principal) Name() string { return p.token.Name }
+
 // IsAdmin reports whether the principal may do everything.
 func (p Principal) IsAdmin() bool { return p.token.Role == inventory.Admin }
 

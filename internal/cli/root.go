@@ -26,6 +26,8 @@ type root struct {
 	Restore restoreCmd `cmd:"" help:"Load a backup into an archive of any size."`
 
 	// Running an archive.
+	Up    upCmd    `cmd:"" help:"Run a cluster on this machine, one process a node."`
+	Serve serveCmd `cmd:"" help:"Run one node."`
 
 	// Feeding it.
 	Agent  agentCmd  `cmd:"" help:"Publish this machine's readings, through a spool on disk."`

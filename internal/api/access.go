@@ -1,0 +1,72 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/auth"
+)
+
+// access is what a route requires of its caller.
+type access int
+
+const (
+	admin access = iota
+	// writer and reader include administrators. Which sites a writer may touch is up to the endpoint.
+	writer
+	reader
+	anyToken
+	// probe needs no token, so that load balancers and clients can watch a node.
+	probe
+	// anyone is for what holds no data, and may be linked to from elsewhere.
+	anyone
+)
+
+type callerKey struct{}
+
+// authorize returns the request with its caller attached, or why it is refused.
+func (s *server) authorize(r *http.Request, need access) (*http.Request, error) {
+	caller := auth.Operator
+	var err error
+	switch {
+	case !s.Tokens && need == anyone:
+		return r, checkHost(r)
+	case !s.Tokens:
+		err = cmp.Or(checkHost(r), checkOrigin(r))
+	case need >= probe:
+		return r, nil
+	default:
+		caller, err = auth.Identify(s.Keeper, r)
+	}
+	switch {
+	case err != nil:
+		return r, err
+	case caller.IsAdmin():
+	case need == admin:
+		return r, forbidden("this needs an administrator's token")
+	case need == reader && !caller.CanRead():
+		return r, forbidden("this token may only write: use a read token")
+	case need == writer && caller.CanRead():
+		return r, forbidden("this token may only read: use a write token for the site")
+	}
+	return r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)), nil
+}
+
+// callerOf returns who an authorized request is from.
+func callerOf(r *http.Request) auth.Principal {
+	caller, _ := r.Context().Value(callerKey{}).(auth.Principal)
+	return caller
+}
+
+// asker names the sender of a query, so that nodes can share their time fairly.
+func asker(r *http.Request) string {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return callerOf(r).Name() + "@" + host
+}
+
+func forbidden(format string, args ...any) error {
+	return client.Errorf(http.StatusForbidden, client.CodeForbidden, format, args...)
+}

@@ -1,0 +1,167 @@
+// Package api is a node's HTTP interface: routing, access, limits and errors.
+// openapi.yaml describes it, and docs/api.md explains it.
+package api
+
+import (
+	"context"
+	_ "embed"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/ingest"
+	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
+	"github.com/lacuna-archive/lacuna/internal/promapi"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/web"
+)
+
+// OpenAPI is the description of the API that a node serves at /v1/openapi.yaml.
+//
+//go:embed openapi.yaml
+var OpenAPI []byte
+
+// Node tells how the node behind the API is doing.
+type Node interface {
+	// Member returns nil once the node has an inventory to serve requests by.
+	Member() error
+	// Ready returns nil if the node may vote and answer for all its shards. It never waits.
+	Ready() error
+	// Cluster asks every node how it is doing.
+	Cluster(ctx context.Context) *client.Cluster
+}
+
+// Config holds the parts of a node that the API exposes.
+type Config struct {
+	Node     Node
+	Keeper   *keeper.Keeper
+	Ingest   *ingest.Service
+	Engine   *query.Engine
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+	// Tokens says that callers need a token. Without it, the node must listen
+	// on loopback alone, and every local program is an administrator.
+	Tokens bool
+}
+
+type server struct {
+	Config
+	metrics      *metrics
+	machineBytes *semaphore.Weighted
+}
+
+// endpoint serves a request. If it returns an error before it has written
+// anything, that becomes the reply.
+type endpoint func(w http.ResponseWriter, r *http.Request) error
+
+// methods holds a path's endpoints, and what each requires, by HTTP method.
+type methods map[string]route
+
+type route struct {
+	need  access
+	serve endpoint
+}
+
+// New returns the handler of a node's HTTP port.
+func New(cfg Config) http.Handler {
+	s := &server{Config: cfg, metrics: newMetrics(cfg.Registry), machineBytes: semaphore.NewWeighted(2 * maxBody)}
+	mux := http.NewServeMux()
+	for path, m := range s.routes() {
+		mux.Handle(path, s.handler(path, m))
+	}
+	return compressed(mux)
+}
+
+func (s *server) routes() map[string]methods {
+	const get, post = http.MethodGet, http.MethodPost
+	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.Engine, s.Keeper, asker)))}
+	page := route{anyone, plain(web.Page())}
+	return map[string]methods{
+		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},
+		"/v1/write":        {post: {writer, s.joined(s.write)}},
+		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
+		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
+		"/v1/ready":        {get: {probe, s.ready}},
+		"/v1/cluster":      {get: {reader, s.cluster}},
+		"/v1/openapi.yaml": {get: {anyone, openAPI}},
+		"/metrics":         {get: {reader, plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))}},
+
+		"/api/v1/": {get: prometheusAPI, post: prometheusAPI},
+
+		"/{$}":       {get: page},
+		"/ui/":       {get: page},
+		"/ui/charts": {post: {reader, plain(web.Charts())}},
+
+		"/debug/pprof/":        {get: {admin, plain(http.HandlerFunc(pprof.Index))}},
+		"/debug/pprof/profile": {get: {admin, plain(http.HandlerFunc(pprof.Profile))}},
+		"/debug/pprof/trace":   {get: {admin, plain(http.HandlerFunc(pprof.Trace))}},
+
+		"/": nil,
+	}
+}
+
+// pick returns the route for a request's method.
+func (m methods) pick(w http.ResponseWriter, r *http.Request) (route, error) {
+	method := r.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	if found, ok := m[method]; ok {
+		return found, nil
+	}
+	if len(m) == 0 {
+		return route{}, client.Errorf(http.StatusNotFound, client.CodeNotFound, "there is nothing at %.100q: /v1/openapi.yaml lists the endpoints", r.URL.Path)
+	}
+	allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
+	w.Header().Set("Allow", allowed)
+	return route{}, client.Errorf(http.StatusMethodNotAllowed, client.CodeInvalid, "%.100q does not take %.20s: use %s", r.URL.Path, r.Method, allowed)
+}
+
+func plain(h http.Handler) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		h.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// joined refuses requests until the node is a member of its cluster. From then
+// on it takes them, ready or not, and leaves to others the shards that it cannot serve.
+func (s *server) joined(serve endpoint) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.Node.Member(); err != nil {
+			return unavailable("%v: try again, or ask another node", err)
+		}
+		return serve(w, r)
+	}
+}
+
+func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	if err := s.Node.Ready(); err != nil {
+		return unavailable("%v", err)
+	}
+	return writeJSON(w, http.StatusOK, map[string]bool{"ready": true})
+}
+
+func (s *server) cluster(w http.ResponseWriter, r *http.Request) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, s.Node.Cluster(r.Context()))
+}
+
+func openAPI(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, err := w.Write(OpenAPI)
+	return err
+}

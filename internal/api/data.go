@@ -1,0 +1,74 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/ingest"
+	"github.com/lacuna-archive/lacuna/internal/query"
+)
+
+func (s *server) write(w http.ResponseWriter, r *http.Request) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	body, size, err := requestBody(w, r, maxBody)
+	if err != nil {
+		return err
+	}
+	result, err := s.Ingest.Write(r.Context(), ingest.Request{
+		Body: body, Size: size, Binary: contentType(r) == client.MediaType, MayWrite: callerOf(r).CanWrite,
+	})
+	if err != nil {
+		return err
+	}
+	if len(result.Refused) > 0 {
+		return writeJSON(w, http.StatusUnprocessableEntity, result)
+	}
+	return writeJSON(w, http.StatusOK, result)
+}
+
+func (s *server) query(w http.ResponseWriter, r *http.Request) error {
+	v, err := formParameters(w, r)
+	if err != nil {
+		return err
+	}
+	q, err := client.ParseQuery(v, time.Now())
+	if err != nil {
+		return err
+	}
+	result, err := s.Engine.Query(r.Context(), query.Request{Query: q, Asker: asker(r)}, negotiate(w, r))
+	if err != nil {
+		return err
+	}
+	defer result.Close()
+	w.Header().Set("Content-Length", strconv.FormatInt(result.Len(), 10))
+	_, err = result.WriteTo(w)
+	return err
+}
+
+func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
+	v, err := formParameters(w, r)
+	if err != nil {
+		return err
+	}
+	selection, err := client.ParseSelection(v, time.Now())
+	if err != nil {
+		return err
+	}
+	return s.Engine.WriteReadings(r.Context(), asker(r), selection, negotiate(w, r), w)
+}
+
+// negotiate picks the encoding of an answer, and announces it.
+func negotiate(w http.ResponseWriter, r *http.Request) query.Format {
+	w.Header().Set("Cache-Control", "no-store")
+	if strings.Contains(r.Header.Get("Accept"), client.MediaType) {
+		w.Header().Set("Content-Type", client.MediaType)
+		return query.Binary
+	}
+	w.Header().Set("Content-Type", "application/json")
+	return query.JSON
+}

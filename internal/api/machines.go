@@ -1,0 +1,147 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+// roomWait is how long a large declaration or listing waits for memory before it gets 429.
+const roomWait = 5 * time.Second
+
+// reserve bounds the bytes of declarations and listings that are in progress.
+func (s *server) reserve(ctx context.Context, size int64) (release func(), err error) {
+	size = min(size, maxBody)
+	ctx, cancel := context.WithTimeout(ctx, roomWait)
+	defer cancel()
+	if s.machineBytes.Acquire(ctx, size) != nil {
+		return nil, client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded, "this node is busy with other declarations and listings: wait as Retry-After says, and send the request again")
+	}
+	return func() { s.machineBytes.Release(size) }, nil
+}
+
+func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	body, size, err := requestBody(w, r, maxBody)
+	if err != nil {
+		return err
+	}
+	if size < 0 {
+		size = maxBody / 4 // a guess, so that a few streamed bodies can be read at once
+	}
+	release, err := s.reserve(r.Context(), size)
+	if err != nil {
+		return err
+	}
+	defer release()
+	var d client.Declaration
+	if err := readJSON(body, &d); err != nil {
+		return err
+	}
+	if err := s.mayDeclare(r, &d); err != nil {
+		return err
+	}
+	version, err := s.Keeper.Declare(r.Context(), d)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, client.Declared{Inventory: version})
+}
+
+// readJSON refuses unknown and repeated fields, and anything after the document.
+func readJSON(body io.Reader, into any) error {
+	text, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	err = json.Unmarshal(text, into, json.RejectUnknownMembers(true))
+	if err == nil {
+		return nil
+	}
+	const remedy = "/v1/openapi.yaml describes the body"
+	wrong, wellFormed := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !wellFormed:
+		return client.Invalidf("malformed JSON (%.300s): %s", err, remedy)
+	case errors.Is(err, json.ErrUnknownName):
+		return client.Invalidf("unknown field %.200q: %s", wrong.JSONPointer, remedy)
+	case wrong.Err != nil:
+		return client.Invalidf("at %.200q: %.300s; %s", wrong.JSONPointer, wrong.Err, remedy)
+	}
+	return client.Invalidf("at %.200q: the value has the wrong type; %s", wrong.JSONPointer, remedy)
+}
+
+// mayDeclare checks the caller's rights. A machine never changes its site, so
+// one that exists is checked by the site that it has, and a new one by the site that it names.
+func (s *server) mayDeclare(r *http.Request, d *client.Declaration) error {
+	caller := callerOf(r)
+	if caller.IsAdmin() {
+		return nil
+	}
+	if d.Backdate {
+		return forbidden("backdating changes answers already given: it needs an administrator's token")
+	}
+	snapshot := s.Keeper.Current()
+	if slices.ContainsFunc(d.Machines, func(m client.Machine) bool { return m.Site == "" && snapshot.Machine(m.Name) == nil }) {
+		var err error
+		if snapshot, err = s.Keeper.Refresh(r.Context()); err != nil {
+			return err
+		}
+	}
+	for _, m := range d.Machines {
+		site := m.Site
+		if known := snapshot.Machine(m.Name); known != nil {
+			site = known.Site
+		}
+		if !caller.CanWrite(site) {
+			return forbidden("this token may not declare machine %.100q: name one of the token's sites, or use a token for the machine's site", m.Name)
+		}
+	}
+	return nil
+}
+
+// listedBytes is about the size of one machine in a listing.
+const listedBytes = 512
+
+func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
+	v, err := formParameters(w, r)
+	if err != nil {
+		return err
+	}
+	if err := client.CheckParameters(v, "match"); err != nil {
+		return err
+	}
+	matchers, err := inventory.ParseMatchers(v.Get("match"))
+	if err != nil {
+		return client.Invalidf("match: %v", err)
+	}
+	snapshot, err := s.Keeper.Refresh(r.Context())
+	if err != nil {
+		return err
+	}
+	machines := snapshot.SelectMachines(matchers)
+	release, err := s.reserve(r.Context(), int64(len(machines))*listedBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	caller := callerOf(r)
+	listing := client.Listing{Inventory: snapshot.Version}
+	for _, m := range machines {
+		// A producer needs to see its own sources, and no others.
+		if caller.CanRead() || caller.CanWrite(m.Site) {
+			listing.Machines = append(listing.Machines, snapshot.Describe(m))
+		}
+	}
+	return writeJSON(w, http.StatusOK, listing)
+}

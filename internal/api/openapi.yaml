@@ -1,0 +1,474 @@
+openapi: 3.0.3
+info:
+  title: Lacuna
+  version: "1"
+  description: >
+    A replicated monitoring archive that says what it is missing. Any node takes any request.
+    Unknown parameters and fields are refused. 429 and 503 carry Retry-After and are always safe to
+    retry. Bodies may be 64 MiB, and may be sent with Content-Encoding gzip. Every node also serves
+    the Prometheus query API under /api/v1/.
+security:
+  - token: []
+  - {}
+paths:
+  /v1/machines:
+    post:
+      operationId: declare
+      summary: Declare machines and their streams, all or nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Declaration"}
+      responses:
+        "200":
+          description: The version that holds the declaration. Every later request to any node sees it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [inventory]
+                properties:
+                  inventory: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listMachines
+      summary: List machines; a write token sees only those of its sites
+      parameters:
+        - $ref: "#/components/parameters/match"
+      responses:
+        "200":
+          description: The machines, sorted by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [inventory, machines]
+                properties:
+                  inventory: {$ref: "#/components/schemas/Count"}
+                  machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/write:
+    post:
+      operationId: write
+      summary: Save runs and marks, in any order and any number of times
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Write"}
+          application/x-lacuna:
+            schema: {$ref: "#/components/schemas/Binary"}
+      responses:
+        "200":
+          description: Every run and mark is saved on two of three replicas, now or earlier.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WriteResult"}
+        "422":
+          description: The runs and marks that are named are refused, and all others are saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WriteResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/query:
+    get:
+      operationId: query
+      summary: Figures with bounds, and a report on each incomplete source
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/match"
+        - name: step
+          in: query
+          description: The width of a bucket; the last is cut at `to`. By default there is one bucket.
+          schema: {$ref: "#/components/schemas/Duration"}
+        - name: by
+          in: query
+          description: Comma-separated labels to group by. By default there is one group.
+          schema: {type: string}
+        - name: over
+          in: query
+          description: Reduces one source's readings in a bucket.
+          schema: {type: string, enum: [avg, sum, count, min, max, last], default: avg}
+        - name: across
+          in: query
+          description: Reduces the sources of a group.
+          schema: {type: string, enum: [sum, count, min, max, avg], default: sum}
+        - name: detail
+          in: query
+          description: >
+            `sources` reports on each incomplete source, and lists holes if there are at most
+            10,000. `holes` always lists them. `summary` waives the reports.
+          schema: {type: string, enum: [sources, holes, summary], default: sources}
+        - name: partial
+          in: query
+          description: Leave out, and name, the groups that need an unreachable shard, instead of replying 503.
+          schema: {type: boolean, default: false}
+      responses: &queryResponses
+        "200":
+          description: The answer, of at most 10 million cells.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+            application/x-lacuna:
+              schema: {$ref: "#/components/schemas/Binary"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: queryByForm
+      summary: The same as GET, for parameters that are too long for a URL
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses: *queryResponses
+  /v1/readings:
+    get:
+      operationId: readings
+      summary: The stored readings of every matched source, with its holes
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/match"
+      responses: &readingsResponses
+        "200":
+          description: One streamed document. If a failure cuts it short, the connection is broken.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Readings"}
+            application/x-lacuna:
+              schema: {$ref: "#/components/schemas/Binary"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: readingsByForm
+      summary: The same as GET, for parameters that are too long for a URL
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses: *readingsResponses
+  /v1/ready:
+    get:
+      operationId: ready
+      summary: Whether this node may vote and answer for all its shards
+      security: []
+      responses:
+        "200":
+          description: It may. Otherwise the reply is 503, and says what the node waits for.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  ready: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: The nodes and shards, as this node finds them now
+      responses:
+        "200":
+          description: The cluster.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/openapi.yaml:
+    get:
+      operationId: openapi
+      summary: This file
+      security: []
+      responses:
+        "200": {description: This file.}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's own metrics
+      responses:
+        "200": {description: Metrics in a Prometheus exposition format.}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Needed unless the node has no credentials and listens on loopback alone.
+  parameters:
+    metric: {name: metric, in: query, required: true, schema: {type: string}}
+    from:
+      name: from
+      in: query
+      required: true
+      description: The beginning of the range, as Unix milliseconds, RFC 3339, `now` or `now-7d`.
+      schema: {type: string}
+    to:
+      name: to
+      in: query
+      required: true
+      description: The end of the range, which is not part of it. Spelled like `from`.
+      schema: {type: string}
+    match:
+      name: match
+      in: query
+      description: Prometheus label matchers over `site`, `machine` and labels.
+      example: '{site="ayr",gpu=~"a.*"}'
+      schema: {type: string}
+  requestBodies:
+    Form:
+      description: The parameters of the GET request, in at most 1 MiB.
+      content:
+        application/x-www-form-urlencoded:
+          schema: {type: object, additionalProperties: {type: string}}
+  responses:
+    Error:
+      description: The request was turned down.
+      headers:
+        Retry-After:
+          description: With 429 and 503, the seconds to wait before sending the request again.
+          schema: {type: integer}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties:
+                  code:
+                    type: string
+                    enum: [invalid, unauthorized, forbidden, not_found, no_match, conflict, backdated, expired, too_large, overloaded, unavailable, internal]
+                  message: {type: string, description: The cause and the remedy.}
+  schemas:
+    Time: {type: integer, format: int64, description: Unix milliseconds.}
+    Duration: {type: string, example: 1h30m, description: A duration as Prometheus spells it.}
+    Count: {type: integer, format: int64, minimum: 0}
+    Counts: {type: array, items: {$ref: "#/components/schemas/Count"}}
+    Figure:
+      oneOf:
+        - {type: number, format: double}
+        - {type: string, enum: [Infinity, -Infinity, NaN]}
+    Figures: {type: array, items: {$ref: "#/components/schemas/Figure"}}
+    Labels: {type: object, additionalProperties: {type: string}}
+    Names: {type: array, items: {type: string}}
+    Binary: {type: string, format: binary, description: The Go client's compact encoding.}
+    Declaration:
+      type: object
+      additionalProperties: false
+      required: [machines]
+      properties:
+        backdate: {type: boolean, description: Lets a new source start in the past. For administrators.}
+        machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
+    Machine:
+      type: object
+      description: In a declaration, omitted fields stay as they are.
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+        site: {type: string}
+        labels: {$ref: "#/components/schemas/Labels"}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        streams:
+          type: object
+          description: The machine's sources, by metric.
+          additionalProperties:
+            type: object
+            additionalProperties: false
+            properties:
+              period: {$ref: "#/components/schemas/Duration"}
+              min: {$ref: "#/components/schemas/Figure"}
+              max: {$ref: "#/components/schemas/Figure"}
+              start: {$ref: "#/components/schemas/Time"}
+              history: {$ref: "#/components/schemas/Time"}
+    Write:
+      type: object
+      additionalProperties: false
+      properties:
+        runs:
+          type: array
+          items:
+            type: object
+            description: Consecutively numbered readings from `seq`, with either `times`, or `time` and `step`.
+            additionalProperties: false
+            required: [machine, metric, seq, values]
+            properties:
+              machine: {type: string}
+              metric: {type: string}
+              epoch: {$ref: "#/components/schemas/Time"}
+              seq: {type: integer, format: int64, minimum: 1}
+              time: {$ref: "#/components/schemas/Time"}
+              step: {$ref: "#/components/schemas/Duration"}
+              times: {type: array, items: {$ref: "#/components/schemas/Time"}}
+              values: {type: array, minItems: 1, items: {type: number, format: double}}
+        marks:
+          type: array
+          items:
+            type: object
+            description: Before the slot boundary `through`, the epoch took exactly `seq` readings.
+            additionalProperties: false
+            required: [machine, metric, seq, through]
+            properties:
+              machine: {type: string}
+              metric: {type: string}
+              epoch: {$ref: "#/components/schemas/Time"}
+              seq: {$ref: "#/components/schemas/Count"}
+              through: {$ref: "#/components/schemas/Time"}
+    WriteResult:
+      type: object
+      required: [saved]
+      properties:
+        saved: {$ref: "#/components/schemas/Count"}
+        refused:
+          type: array
+          items:
+            type: object
+            description: Names a run or a mark by its index in the request.
+            required: [code, message]
+            properties:
+              run: {type: integer}
+              mark: {type: integer}
+              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden]}
+              message: {type: string}
+    Totals:
+      type: object
+      description: >
+        `missing` is `in_gaps` plus `in_tail`, the most that can be absent; `at_least` are certainly
+        absent. A partial answer has no totals.
+      properties:
+        stored: {$ref: "#/components/schemas/Count"}
+        missing: {$ref: "#/components/schemas/Count"}
+        at_least: {$ref: "#/components/schemas/Count"}
+        in_gaps: {$ref: "#/components/schemas/Count"}
+        in_tail: {$ref: "#/components/schemas/Count"}
+    Head:
+      allOf:
+        - $ref: "#/components/schemas/Totals"
+        - type: object
+          required: [metric, from, to, inventory, complete]
+          properties:
+            metric: {type: string}
+            from: {$ref: "#/components/schemas/Time"}
+            to: {$ref: "#/components/schemas/Time"}
+            inventory: {$ref: "#/components/schemas/Count"}
+            complete: {type: boolean}
+    Answer:
+      allOf:
+        - $ref: "#/components/schemas/Head"
+        - type: object
+          required: [step, over, across, series, source_count, holes_listed]
+          properties:
+            step: {$ref: "#/components/schemas/Duration"}
+            over: {type: string}
+            across: {type: string}
+            series: {type: array, items: {$ref: "#/components/schemas/Series"}}
+            source_count: {$ref: "#/components/schemas/Count"}
+            holes_listed: {type: boolean}
+            sources: {type: array, items: {$ref: "#/components/schemas/Report"}}
+            unavailable:
+              type: array
+              items:
+                type: object
+                properties:
+                  labels: {$ref: "#/components/schemas/Labels"}
+    Series:
+      type: object
+      description: One group, with an entry in each array for each bucket. The true value lies from `lower` to `upper`.
+      required: [labels, observed, lower, upper, stored, missing, in_tail]
+      properties:
+        labels: {$ref: "#/components/schemas/Labels"}
+        observed: {$ref: "#/components/schemas/Figures"}
+        lower: {$ref: "#/components/schemas/Figures"}
+        upper: {$ref: "#/components/schemas/Figures"}
+        stored: {$ref: "#/components/schemas/Counts"}
+        missing: {$ref: "#/components/schemas/Counts"}
+        in_tail: {$ref: "#/components/schemas/Counts"}
+    Report:
+      allOf:
+        - $ref: "#/components/schemas/Totals"
+        - type: object
+          required: [machine, gap_count, tail_count]
+          properties:
+            machine: {type: string}
+            gap_count: {$ref: "#/components/schemas/Count"}
+            tail_count: {$ref: "#/components/schemas/Count"}
+            limits_broken: {type: boolean}
+            gaps:
+              type: array
+              items:
+                type: object
+                description: Readings `first` to `last` were taken from `from` to `to`, and are not stored.
+                required: [epoch, first, last, from, to]
+                properties:
+                  epoch: {$ref: "#/components/schemas/Time"}
+                  first: {$ref: "#/components/schemas/Count"}
+                  last: {$ref: "#/components/schemas/Count"}
+                  from: {$ref: "#/components/schemas/Time"}
+                  to: {$ref: "#/components/schemas/Time"}
+            tails:
+              type: array
+              items:
+                type: object
+                description: Nothing is known from `from` to `to`, or for ever. The epoch had taken `seq` readings before.
+                required: [from]
+                properties:
+                  from: {$ref: "#/components/schemas/Time"}
+                  to: {$ref: "#/components/schemas/Time"}
+                  epoch: {$ref: "#/components/schemas/Time"}
+                  seq: {$ref: "#/components/schemas/Count"}
+    Readings:
+      allOf:
+        - $ref: "#/components/schemas/Head"
+        - type: object
+          required: [sources]
+          properties:
+            sources:
+              type: array
+              items:
+                allOf:
+                  - $ref: "#/components/schemas/Report"
+                  - type: object
+                    required: [runs]
+                    properties:
+                      runs:
+                        type: array
+                        items:
+                          type: object
+                          required: [epoch, seq, times, values]
+                          properties:
+                            epoch: {$ref: "#/components/schemas/Time"}
+                            seq: {$ref: "#/components/schemas/Count"}
+                            times: {type: array, items: {$ref: "#/components/schemas/Time"}}
+                            values: {type: array, items: {type: number, format: double}}
+    Cluster:
+      type: object
+      required: [nodes, shards]
+      properties:
+        horizon: {$ref: "#/components/schemas/Time"}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, state]
+            properties:
+              name: {type: string}
+              state: {type: string, enum: [ready, starting, down, draining, leaving]}
+              zone: {type: string}
+              reason: {type: string, description: What a node that is not ready waits for.}
+              bytes: {$ref: "#/components/schemas/Count"}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [id, sites, replicas]
+            properties:
+              id: {type: integer}
+              sites: {$ref: "#/components/schemas/Names"}
+              replicas: {$ref: "#/components/schemas/Names"}
+              short: {$ref: "#/components/schemas/Names"}
+              move:
+                type: object
+                required: [from, to, progress]
+                properties:
+                  from: {type: string}
+                  to: {type: string}
+                  progress: {type: number, minimum: 0, maximum: 1}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+const (
+	// A client must take each writeChunk of a reply within writeTimeout, because
+	// an answer holds memory until it is sent.
+	writeChunk   = 1 << 20
+	writeTimeout = 30 * time.Second
+	// compressFrom is the size from which a reply is worth compressing.
+	compressFrom = 16 << 10
+	// statusClientGone is what the metrics call a request whose client has left.
+	statusClientGone = 499
+)
+
+// handler serves one path: it checks access, runs the endpoint and reports its error.
+func (s *server) handler(path string, m methods) http.Handler {
+	measure := s.metrics.forPath(path)
+	return http.HandlerFunc(func(plain http.ResponseWriter, r *http.Request) {
+		w := &responseWriter{ResponseWriter: plain}
+		defer func(began time.Time) { measure(w.status, time.Since(began)) }(time.Now())
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		found, err := m.pick(w, r)
+		if err == nil {
+			r, err = s.authorize(r, found.need)
+		}
+		if err == nil {
+			err = found.serve(w, r)
+		}
+		if err != nil {
+			s.fail(w, r, err)
+		}
+	})
+}
+
+func (s *server) fail(w *responseWriter, r *http.Request, err error) {
+	if w.status != 0 {
+		// Breaking the connection is the only way left to say that the reply is not whole.
+		s.Logger.Debug("a reply was cut short", "path", r.URL.Path, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	e, known := errors.AsType[*client.Error](err)
+	switch {
+	case r.Context().Err() != nil:
+		e = unavailable("the request was given up before it was done: send it again")
+		defer func() { w.status = statusClientGone }()
+	case known:
+	case errors.Is(err, context.DeadlineExceeded):
+		e = unavailable("the cluster did not reply in time (%v): try again, and see lacuna status if this lasts", err)
+	default:
+		s.Logger.Error("a request failed", "path", r.URL.Path, "error", err)
+		e = client.Errorf(http.StatusInternalServerError, client.CodeInternal, "%v: see this node's log", err)
+	}
+	if e.Temporary() {
+		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(e.RetryAfter.Round(time.Second).Seconds()))))
+	}
+	if e.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	// Many clients read no reply until they have sent their body, and would see only a broken connection.
+	sending := r.Header.Get("Expect") == "" || e.Temporary()
+	if sending && r.ContentLength <= 2*maxBody {
+		_, _ = io.CopyN(io.Discard, r.Body, 2*maxBody)
+	}
+	_ = writeJSON(w, e.Status, client.ErrorBody{Error: e}) // nobody is left to tell
+}
+
+func unavailable(format string, args ...any) *client.Error {
+	return client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, format, args...)
+}
+
+func writeJSON(w http.ResponseWriter, status int, document any) error {
+	body, err := json.Marshal(document, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	w.WriteHeader(status)
+	_, err = w.Write(append(body, '\n'))
+	return err
+}
+
+// responseWriter remembers the status, and gives up on a client that stops reading.
+type responseWriter struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *responseWriter) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *responseWriter) Write(b []byte) (written int, err error) {
+	if w.status == 0 {
+		w.status = http.StatusOK
+	}
+	for written < len(b) && err == nil {
+		// This fails only on a closed connection, and then so does the write.
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout))
+		var n int
+		n, err = w.ResponseWriter.Write(b[written:min(written+writeChunk, len(b))])
+		written += n
+	}
+	return written, err
+}
+
+// compressed compresses large text replies, except on loopback, where sending
+// them as they are takes far less time.
+func compressed(h http.Handler) http.Handler {
+	wrap, err := gzhttp.NewWrapper(gzhttp.MinSize(compressFrom), gzhttp.CompressionLevel(gzip.BestSpeed),
+		gzhttp.ExceptContentTypes([]string{client.MediaType, "application/octet-stream"}))
+	if err != nil {
+		panic(err) // the options are constant
+	}
+	compressing := wrap(h)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isLoopback(r.RemoteAddr) {
+			h.ServeHTTP(w, r)
+		} else {
+			compressing.ServeHTTP(w, r)
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/auth"
+	"github.com/lacuna-archive/lacuna/internal/node"
+)
+
+type serveCmd struct {
+	Name         string          `required:"" help:"This node's name, which never changes."`
+	Data         string          `required:"" placeholder:"DIR" help:"Folder for this node's data. It is made if it is missing."`
+	Listen       string          `required:"" placeholder:"HOST:PORT" help:"Address to listen on for clients."`
+	PeerListen   string          `required:"" placeholder:"HOST:PORT" help:"Address to listen on for other nodes."`
+	Peers        []string        `required:"" placeholder:"NAME=HOST:PORT" help:"Where the founding nodes reach each other; the same at every start. A node that is not a founder joins their cluster."`
+	Zone         string          `help:"Failure zone, such as a rack. A shard's replicas go to different zones."`
+	Retention    retention       `default:"90d" help:"How long to keep readings, or forever (default: ${default})."`
+	ReplaceAfter client.Duration `default:"10m" help:"How long a node may be silent before its shards are copied to others (default: ${default})."`
+	Credentials  string          `env:"LACUNA_CREDENTIALS" placeholder:"DIR" help:"Folder that lacuna init made. Needed to listen beyond loopback."`
+	TrustDisk    bool            `help:"For this start, vouch that the data folder is this node's latest, and serve without hearing from both peers. An older copy can lose readings."`
+	LogFormat    string          `enum:"text,json" default:"text" help:"Format of the log on standard error: text or json."`
+	LogLevel     string          `enum:"debug,info,warn,error" default:"info" help:"Least level to log: debug, info, warn or error."`
+	// StopWithStdin ties a node to the process that started it; see package localcluster.
+	StopWithStdin bool `hidden:"" env:"LACUNA_STOP_WITH_STDIN"`
+}
+
+// retention is a duration, or zero for "forever".
+type retention time.Duration
+
+func (r *retention) UnmarshalText(text []byte) error {
+	if string(text) == "forever" {
+		*r = 0
+		return nil
+	}
+	d, err := client.ParseDuration(string(text))
+	if err != nil || d == 0 {
+		return fmt.Errorf("%.60q is not a retention: write a duration such as 90d, or forever", text)
+	}
+	*r = retention(d.Std())
+	return nil
+}
+
+// Run serves until ctx ends.
+func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
+	cfg := node.Config{
+		Name: c.Name, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, PeerListen: c.PeerListen,
+		ReplaceAfter: c.ReplaceAfter.Std(), Retention: time.Duration(c.Retention), TrustDisk: c.TrustDisk,
+	}
+	if cfg.Logger, err = c.logger(console.Err); err != nil {
+		return err
+	}
+	if cfg.Peers, err = parsePeers(c.Peers); err != nil {
+		return err
+	}
+	if c.Credentials != "" {
+		if cfg.Credentials, err = auth.Load(c.Credentials); err != nil {
+			return fmt.Errorf("--credentials: %w", err)
+		}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if c.StopWithStdin {
+		go func() {
+			_, _ = io.Copy(io.Discard, console.In) // an error is an end too
+			stop()
+		}()
+	}
+	if cfg.Resources, err = node.TuneProcess(); err != nil {
+		return err
+	}
+	n, err := node.Start(cfg)
+	if err != nil {
+		return err
+	}
+	return n.Run(ctx)
+}
+
+func (c *serveCmd) logger(out io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(c.LogLevel)); err != nil {
+		return nil, err
+	}
+	options := &slog.HandlerOptions{Level: level}
+	var handler slog.Handler = slog.NewTextHandler(out, options)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(out, options)
+	}
+	return slog.New(handler).With("node", c.Name), nil
+}
+
+func parsePeers(entries []string) (map[string]string, error) {
+	peers := map[string]string{}
+	for _, entry := range entries {
+		name, address, ok := strings.Cut(strings.TrimSpace(entry), "=")
+		if _, _, err := net.SplitHostPort(address); !ok || name == "" || err != nil {
+			return nil, fmt.Errorf("--peers: %q is not NAME=HOST:PORT", entry)
+		}
+		if _, twice := peers[name]; twice {
+			return nil, fmt.Errorf("--peers names %q twice: give each node a name of its own", name)
+		}
+		peers[name] = address
+	}
+	return peers, nil
+}

@@ -1,0 +1,207 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+const (
+	// liveAge is the age up to which a reading is live.
+	liveAge = 2 * time.Minute
+	// laneRoom bounds the bytes of the bodies that wait or run in one lane.
+	laneRoom = 256 << 20
+	// bodyOverhead is charged for each request, for its connection and goroutine.
+	bodyOverhead = 32 << 10
+	// A request's cost is its readings, plus factCost for each run or mark.
+	factCost = 24
+	// The windows bound the cost in progress, for each core. The backlog's is
+	// small, because live readings and queries wait behind what it has started.
+	liveWindow    = 2 << 20
+	backlogWindow = 128 << 10
+	// maxWait is how long a request waits for its turn before it gets 429.
+	maxWait = 5 * time.Second
+	// headSize is how much of a body is read before it is admitted.
+	headSize = 4 << 10
+)
+
+// lane is a class of writes that does not wait for the other.
+type lane struct {
+	name string
+	peer peer.Lane
+	gate *gate
+	// hedgeAfter is the least time that an origin which seems healthy gets to itself.
+	hedgeAfter time.Duration
+	usual      atomic.Int64 // a moving average of origins' time to reply
+}
+
+// patience returns how long to wait for a healthy origin before asking another
+// too. It grows with the load, which a second copy of the work only adds to.
+func (l *lane) patience() time.Duration {
+	return max(l.hedgeAfter, 4*time.Duration(l.usual.Load()))
+}
+
+func (l *lane) observe(took time.Duration) {
+	l.usual.Add((int64(took) - l.usual.Load()) / 16)
+}
+
+// admission takes one request through a lane's gate.
+type admission struct {
+	service *Service
+	lane    *lane
+	site    string
+	ticket  *ticket
+}
+
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
+
+// admit reads a request, waits for its turn, and decodes it.
+func (a *admission) admit(ctx context.Context, req Request) (*client.Write, error) {
+	head, err := readUpTo(req.Body, make([]byte, 0, headSize))
+	if err != nil {
+		return nil, err
+	}
+	size := req.Size
+	if len(head) < headSize {
+		size = int64(len(head))
+	}
+	first := peek(head, req.Binary)
+	if m := a.service.inventory.Current().Machine(first.Machine); m != nil {
+		a.site = m.Site
+	}
+	lane, liveSince := a.service.backlog, time.Now().Add(-liveAge).UnixMilli()
+	if first.Time >= liveSince {
+		lane = a.service.live
+	}
+	if err := a.enter(lane, max(size, headSize)); err != nil {
+		return nil, err
+	}
+
+	body := bodies.Get().(*[]byte)
+	defer bodies.Put(body)
+	if *body, err = a.readBody(req.Body, append((*body)[:0], head...), size); err != nil {
+		return nil, err
+	}
+	cost := int64(first.Readings + factCost*first.Facts)
+	if !req.Binary {
+		cost = int64(len(*body) / 4) // four bytes a reading, or a hundred a run
+	}
+	if err := a.wait(ctx, cost); err != nil {
+		return nil, err
+	}
+	w, err := decode(*body, req.Binary)
+	if err != nil || lane != a.service.live || !mostlyBacklog(w, liveSince) {
+		return w, err
+	}
+	// A live reading in front does not buy a backlog its way past the queue.
+	if err := a.enter(a.service.backlog, int64(len(*body))+16*cost); err != nil {
+		return nil, err
+	}
+	return w, a.wait(ctx, cost)
+}
+
+func peek(head []byte, binary bool) (first client.WriteHead) {
+	if binary {
+		first, _ = client.PeekWrite(head) // decode says what is wrong with it
+	} else {
+		first.Machine, first.Time = peekJSON(head)
+	}
+	return first
+}
+
+func decode(body []byte, binary bool) (*client.Write, error) {
+	if binary {
+		return new(client.WriteDecoder).Decode(body)
+	}
+	return decodeJSON(body)
+}
+
+func mostlyBacklog(w *client.Write, liveSince int64) bool {
+	old := 0
+	for i := range w.Runs {
+		if r := &w.Runs[i]; firstTime(r) < liveSince {
+			old += len(r.Values)
+		}
+	}
+	return old > 10_000 && old > w.Readings()/2
+}
+
+func firstTime(r *client.Run) int64 {
+	if len(r.Times) > 0 {
+		return r.Times[0]
+	}
+	return r.Time
+}
+
+// readBody appends the rest of a body. If the size is unknown, it takes more room as it goes.
+func (a *admission) readBody(r io.Reader, body []byte, size int64) ([]byte, error) {
+	for room := int(max(size, headSize)) + 1; ; room *= 2 {
+		body = slices.Grow(body, room-len(body))
+		read, err := readUpTo(r, body[:len(body):room])
+		body = body[:len(read)]
+		if err != nil || len(body) < room {
+			return body, err
+		}
+		if err := a.enter(a.lane, 2*int64(room)); err != nil {
+			return body, err
+		}
+	}
+}
+
+// readUpTo appends to b until it is full or r ends.
+func readUpTo(r io.Reader, b []byte) ([]byte, error) {
+	for len(b) < cap(b) {
+		n, err := r.Read(b[len(b):cap(b)])
+		b = b[:len(b)+n]
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return b, err
+		}
+	}
+	return b, nil
+}
+
+// enter takes room in a lane, in place of any that the request has.
+func (a *admission) enter(l *lane, size int64) error {
+	a.leave()
+	a.lane = l
+	if a.ticket = l.gate.enter(a.site, size+bodyOverhead); a.ticket == nil {
+		return a.busy()
+	}
+	return nil
+}
+
+func (a *admission) wait(ctx context.Context, cost int64) error {
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	if a.ticket.wait(ctx, max(cost, factCost)) != nil {
+		return a.busy()
+	}
+	return nil
+}
+
+func (a *admission) leave() {
+	if a.ticket != nil {
+		a.ticket.leave()
+		a.ticket = nil
+	}
+}
+
+func (a *admission) busy() error {
+	a.service.metrics.pushedBack.WithLabelValues(a.lane.name).Inc()
+	return overloaded("this node has all the " + a.lane.name + " writes that it can queue")
+}
+
+func overloaded(cause string) error {
+	return client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded, "%s: wait as Retry-After says, and send the request again", cause)
+}

@@ -1,0 +1,158 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// fakeReplica gives each fact the verdict that a function picks.
+type fakeReplica struct {
+	Replica
+	verdict func(ctx context.Context, f model.Fact) error
+	lag     time.Duration
+	calls   atomic.Int32
+}
+
+func (r *fakeReplica) Serving(int) bool   { return true }
+func (r *fakeReplica) Lag() time.Duration { return r.lag }
+
+func (r *fakeReplica) Write(ctx context.Context, _ peer.Lane, parts []replica.ShardFacts) [][]error {
+	r.calls.Add(1)
+	verdicts := make([][]error, len(parts))
+	for i, p := range parts {
+		for _, f := range p.Facts {
+			verdicts[i] = append(verdicts[i], r.verdict(ctx, f))
+		}
+	}
+	return verdicts
+}
+
+func saves(context.Context, model.Fact) error { return nil }
+func fails(context.Context, model.Fact) error { return replica.ErrUnavailable }
+
+func hangs(ctx context.Context, _ model.Fact) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// send has node n0 dispatch three marks for each of two shards, which live on n0, n1 and n2.
+func send(t *testing.T, backlog bool, replicas ...*fakeReplica) ([]part, error) {
+	t.Helper()
+	addresses := map[string]string{}
+	var services []*Service
+	var seats [3]inventory.Seat
+	for i, r := range replicas {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		seats[i].Node = fmt.Sprint("n", i)
+		addresses[seats[i].Node] = listener.Addr().String()
+		transport := peer.New(peer.Config{Name: seats[i].Node, Listener: listener})
+		t.Cleanup(func() { transport.Close() })
+		services = append(services, New(Config{Transport: transport, Cores: 1}))
+		if r != nil {
+			services[i].SetReplica(r)
+		}
+	}
+	s := services[0]
+	s.transport.SetPeers(addresses)
+	snapshot := &inventory.Snapshot{Cluster: &inventory.Cluster{Shards: []inventory.Shard{{ID: 0, Seats: seats}, {ID: 1, Seats: seats}}}}
+	var facts []model.Fact
+	for seq := range int64(6) {
+		facts = append(facts, model.Fact{Kind: model.Mark, Period: 10, Seq: seq, Time: 100})
+	}
+	parts, lane := split(facts, []int{0, 1, 0, 1, 0, 1}, 2), s.live
+	if backlog {
+		lane = s.backlog
+	}
+	return parts, s.dispatch(t.Context(), opSave, lane, func() *inventory.Snapshot { return snapshot }, parts)
+}
+
+func TestOneWorkingOriginIsEnough(t *testing.T) {
+	for name, replicas := range map[string][]*fakeReplica{
+		"this node is starting": {nil, {verdict: saves}, {verdict: saves}},
+		"this node hangs":       {{verdict: hangs}, {verdict: saves}, {verdict: saves}},
+		"two hang":              {{verdict: hangs}, {verdict: hangs}, {verdict: saves}},
+		"one fails, one hangs":  {{verdict: fails}, {verdict: saves}, {verdict: hangs}},
+	} {
+		if _, err := send(t, false, replicas...); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAFailedOriginIsTriedAgainWhileAnotherHangs(t *testing.T) {
+	recovers := &fakeReplica{}
+	recovers.verdict = func(context.Context, model.Fact) error {
+		if recovers.calls.Load() == 1 {
+			return replica.ErrUnavailable
+		}
+		return nil
+	}
+	if _, err := send(t, false, recovers, &fakeReplica{verdict: hangs}, nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestConflictsComeBackFromAnotherNodeByIndex(t *testing.T) {
+	picky := func(_ context.Context, f model.Fact) error {
+		if f.Seq == 3 {
+			return &model.Conflict{Reason: "three is taken"}
+		}
+		return nil
+	}
+	parts, err := send(t, false, nil, &fakeReplica{verdict: picky}, &fakeReplica{verdict: picky})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := batch{write: &client.Write{Marks: make([]client.Mark, 6)}, parts: parts}
+	if r := b.result().Refused; len(r) != 1 || *r[0].Mark != 3 || r[0].Code != client.CodeConflict || !strings.HasPrefix(r[0].Message, "three is taken") {
+		t.Fatalf("refused: %+v", r)
+	}
+}
+
+func TestWithNoOriginNothingIsPromised(t *testing.T) {
+	_, err := send(t, false, &fakeReplica{verdict: fails}, &fakeReplica{verdict: fails}, nil)
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Status != 503 || !strings.Contains(e.Message, replica.ErrUnavailable.Error()) {
+		t.Fatal(err)
+	}
+}
+
+func TestLagPushesBackOnBacklogAlone(t *testing.T) {
+	lagging, other := &fakeReplica{verdict: saves, lag: time.Second}, &fakeReplica{verdict: saves, lag: time.Second}
+	if _, err := send(t, true, lagging, other, other); !client.HasCode(err, client.CodeOverloaded) || lagging.calls.Load()+other.calls.Load() != 0 {
+		t.Errorf("backlog: %v", err)
+	}
+	if _, err := send(t, false, lagging, other, other); err != nil {
+		t.Errorf("live: %v", err)
+	}
+}
+
+func FuzzWire(f *testing.F) {
+	parts := []replica.ShardFacts{{Shard: 7, Facts: []model.Fact{{Period: 10, Seq: 1, Time: 100, Step: 10, Values: []float64{1, 2}}}}, {}}
+	f.Add(encodeForward(opSave, peer.Bulk, parts))
+	f.Add(encodeOutcomes([]outcome{{verdicts: []error{&model.Conflict{Reason: "no"}}}, {err: overloaded("busy")}}))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if op, lane, got, err := decodeForward(b); err == nil {
+			if _, _, again, err := decodeForward(encodeForward(op, lane, got)); err != nil || fmt.Sprint(again) != fmt.Sprint(got) {
+				t.Fatalf("%v became %v, error %v", got, again, err)
+			}
+		}
+		if outcomes, err := decodeOutcomes(b, parts); err == nil && len(outcomes) != len(parts) {
+			t.Fatalf("%d outcomes for %d parts", len(outcomes), len(parts))
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// CheckEnds returns, for each End fact, a *model.Conflict if a saved fact lies
+// beyond it. It saves nothing. The snapshot must know the facts' machines.
+func (s *Service) CheckEnds(ctx context.Context, snapshot *inventory.Snapshot, ends []model.Fact) ([]error, error) {
+	return s.ends(ctx, opCheck, snapshot, ends)
+}
+
+// SaveEnds is CheckEnds, but saves each fact that is in no conflict.
+func (s *Service) SaveEnds(ctx context.Context, snapshot *inventory.Snapshot, ends []model.Fact) ([]error, error) {
+	return s.ends(ctx, opSave, snapshot, ends)
+}
+
+func (s *Service) ends(ctx context.Context, op operation, snapshot *inventory.Snapshot, ends []model.Fact) ([]error, error) {
+	shards := make([]int, len(ends))
+	for i := range ends {
+		shards[i] = snapshot.MachineByID(ends[i].Source.Machine()).Shard
+	}
+	parts := split(ends, shards, len(snapshot.Shards))
+	if err := s.dispatch(ctx, op, s.live, func() *inventory.Snapshot { return snapshot }, parts); err != nil {
+		return nil, err
+	}
+	verdicts := make([]error, len(ends))
+	for _, p := range parts {
+		for i, verdict := range p.verdicts {
+			verdicts[p.index[i]] = verdict
+		}
+	}
+	return verdicts, nil
+}
+
+// checkEnds compares End facts with this replica's timelines, after a barrier.
+func checkEnds(ctx context.Context, r Replica, parts []replica.ShardFacts) []outcome {
+	shards := make([]int, len(parts))
+	for i, p := range parts {
+		shards[i] = p.Shard
+	}
+	outcomes := make([]outcome, len(parts))
+	for i, view := range r.Barrier(ctx, shards) {
+		verdicts := make([]error, len(parts[i].Facts))
+		for j := range verdicts {
+			verdicts[j] = checkEnd(&view, &parts[i].Facts[j])
+		}
+		outcomes[i] = judge(shards[i], verdicts)
+	}
+	return outcomes
+}
+
+func checkEnd(view *replica.View, end *model.Fact) error {
+	if view.Err != nil {
+		return view.Err
+	}
+	reader, err := view.Read([]model.SourceID{end.Source}, model.Span{From: end.Time, To: end.Time + 1})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	_, err = reader.Timeline(0).Check(end, nil)
+	return err
+}

@@ -1,0 +1,148 @@
+package ingest
+
+import (
+	"container/heap"
+	"context"
+	"sync"
+)
+
+// gate admits the requests of one lane. A request first takes room, which
+// bounds the memory of all that wait or run, and then waits for its turn.
+// Turns go by self-clocked fair queueing: sites that have work waiting get
+// equal shares, and a small request overtakes large ones.
+type gate struct {
+	room   int64 // bytes of bodies
+	window int64 // cost of the requests that run at once
+
+	mu       sync.Mutex
+	occupied int64
+	running  int64
+	clock    int64 // the finish tag of the latest request to get its turn
+	sites    map[string]*siteShare
+	waiting  ticketHeap
+}
+
+type siteShare struct {
+	tickets  int
+	occupied int64
+	finish   int64 // the finish tag of the site's latest request
+}
+
+// ticket is one request's place in a gate.
+type ticket struct {
+	gate       *gate
+	site       string
+	size, cost int64
+	finish     int64
+	index      int // in the heap, while it waits
+	turn       chan struct{}
+	running    bool
+}
+
+func newGate(room, window int64) *gate {
+	return &gate{room: room, window: window, sites: map[string]*siteShare{}}
+}
+
+// enter takes room for a body, or returns nil. The second half of the room is
+// only for sites below their share of the first, so that a large site cannot
+// keep a small one out. A request that is alone always fits.
+func (g *gate) enter(site string, size int64) *ticket {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.sites[site]
+	if s == nil {
+		s = &siteShare{}
+	}
+	if after := g.occupied + size; g.occupied > 0 && after > g.room/2 {
+		if after > g.room || s.occupied >= g.room/2/int64(len(g.sites)+1) {
+			return nil
+		}
+	}
+	g.sites[site] = s
+	g.occupied += size
+	s.occupied += size
+	s.tickets++
+	return &ticket{gate: g, site: site, size: size, index: -1, turn: make(chan struct{})}
+}
+
+// wait waits for the ticket's turn.
+func (t *ticket) wait(ctx context.Context, cost int64) error {
+	g := t.gate
+	g.mu.Lock()
+	s := g.sites[t.site]
+	s.finish = max(s.finish, g.clock) + cost
+	t.cost, t.finish = cost, s.finish
+	heap.Push(&g.waiting, t)
+	g.admit()
+	g.mu.Unlock()
+	select {
+	case <-t.turn:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// leave gives back all that the ticket holds. It must be called exactly once.
+func (t *ticket) leave() {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.sites[t.site]
+	if t.index >= 0 {
+		heap.Remove(&g.waiting, t.index)
+		s.finish -= t.cost // a site does not pay for a turn that it never had
+	}
+	if t.running {
+		g.running -= t.cost
+	}
+	g.occupied -= t.size
+	s.occupied -= t.size
+	if s.tickets--; s.tickets == 0 {
+		delete(g.sites, t.site)
+	}
+	g.admit()
+}
+
+// admit gives turns while the window has space. The last may overfill it, so
+// that a request larger than the window runs too.
+func (g *gate) admit() {
+	for len(g.waiting) > 0 && g.running < g.window {
+		t := heap.Pop(&g.waiting).(*ticket)
+		g.clock = max(g.clock, t.finish)
+		g.running += t.cost
+		t.running = true
+		close(t.turn)
+	}
+}
+
+// heldBytes returns the room that is taken.
+func (g *gate) heldBytes() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return float64(g.occupied)
+}
+
+type ticketHeap []*ticket
+
+func (h ticketHeap) Len() int           { return len(h) }
+func (h ticketHeap) Less(i, j int) bool { return h[i].finish < h[j].finish }
+
+func (h ticketHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *ticketHeap) Push(x any) {
+	t := x.(*ticket)
+	t.index = len(*h)
+	*h = append(*h, t)
+}
+
+func (h *ticketHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	t.index = -1
+	return t
+}

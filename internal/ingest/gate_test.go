@@ -1,0 +1,72 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// queue puts a request in line without waiting for its turn.
+func queue(g *gate, site string, cost int64) *ticket {
+	gone, cancel := context.WithCancel(context.Background())
+	cancel()
+	t := g.enter(site, 1)
+	_ = t.wait(gone, cost)
+	return t
+}
+
+func TestSitesTakeTurnsHoweverMuchOneHasQueued(t *testing.T) {
+	g := newGate(1000, 1)
+	var tickets []*ticket
+	for _, site := range strings.Fields("A A A A A A B B") {
+		tickets = append(tickets, queue(g, site, 100))
+	}
+	tickets = append(tickets, queue(g, "small", 1))
+	var order []string
+	for len(tickets) > 0 {
+		i := slices.IndexFunc(tickets, func(t *ticket) bool { return t.running })
+		order = append(order, tickets[i].site)
+		tickets[i].leave()
+		tickets = slices.Delete(tickets, i, i+1)
+	}
+	// A and B tie in each round, so their order within it is free.
+	slices.Sort(order[2:4])
+	slices.Sort(order[4:6])
+	if got, want := strings.Join(order, " "), "A small A B A B A A A"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	if g.occupied != 0 || g.running != 0 || len(g.sites) != 0 {
+		t.Errorf("the empty gate still holds %d bytes, cost %d, %d sites", g.occupied, g.running, len(g.sites))
+	}
+}
+
+func TestRoomIsBoundedAndOneSiteCannotTakeItAll(t *testing.T) {
+	g := newGate(1000, 1)
+	for g.enter("large", 100) != nil {
+	}
+	if g.occupied != 500 {
+		t.Fatalf("one site took %d of 1000", g.occupied)
+	}
+	for i := range 10_000 {
+		if g.enter(string(rune(i)), 10) == nil && i < 50 {
+			t.Fatalf("small site %d was kept out with %d taken", i, g.occupied)
+		}
+	}
+	if g.occupied > 1000 {
+		t.Fatalf("%d taken of 1000", g.occupied)
+	}
+}
+
+func TestARequestThatGivesUpHoldsNothing(t *testing.T) {
+	g := newGate(1000, 1)
+	first, second, third := queue(g, "A", 5000), queue(g, "A", 10), queue(g, "A", 10)
+	if !first.running || second.running {
+		t.Fatal("a request larger than the window must run, and alone")
+	}
+	second.leave()
+	first.leave()
+	if !third.running || g.running != 10 {
+		t.Fatalf("cost %d is running", g.running)
+	}
+}

@@ -1,0 +1,112 @@
+// Package ingest is the write path above the replicas. For each request it
+//
+//  1. tells live readings from backlog by the head of the body, and admits the
+//     request to that lane, fairly between sites and within a bound on memory;
+//  2. decodes it, resolves names through the inventory, and validates each fact;
+//  3. splits it by shard and hands each part to one replica, the origin, which
+//     replicates it. An origin that fails, falls silent or is slow is joined by
+//     another, which is safe because saving a fact twice changes nothing.
+package ingest
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+)
+
+// Inventory is this node's copy of the inventory.
+type Inventory interface {
+	Current() *inventory.Snapshot
+	// Refresh returns a snapshot that holds every declaration that has returned.
+	Refresh(ctx context.Context) (*inventory.Snapshot, error)
+}
+
+// Replica is this node's share of the shards; see [replica.Node].
+type Replica interface {
+	Write(ctx context.Context, lane peer.Lane, parts []replica.ShardFacts) [][]error
+	Barrier(ctx context.Context, shards []int) []replica.View
+	Serving(shard int) bool
+	Lag() time.Duration
+}
+
+// Config connects a Service to the rest of its node.
+type Config struct {
+	Transport *peer.Transport
+	// Cores is how many cores the node has; the work in progress grows with it.
+	Cores      int
+	Registerer prometheus.Registerer
+}
+
+// Service takes writes. It forwards all of them to other nodes until it is given a Replica.
+type Service struct {
+	transport     *peer.Transport
+	inventory     Inventory
+	origin        *origin
+	live, backlog *lane
+	metrics       *metrics
+}
+
+// New returns a service, which also answers the writes that other nodes forward.
+func New(cfg Config) *Service {
+	cores := int64(cfg.Cores)
+	s := &Service{
+		transport: cfg.Transport,
+		origin:    newOrigin(cfg.Transport),
+		live:      &lane{name: "live", peer: peer.Live, gate: newGate(laneRoom, cores*liveWindow), hedgeAfter: 120 * time.Millisecond},
+		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(laneRoom, cores*backlogWindow), hedgeAfter: time.Second},
+	}
+	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)
+	return s
+}
+
+// SetInventory must be called before the first Write. It comes after New because
+// the inventory in turn needs CheckEnds and SaveEnds.
+func (s *Service) SetInventory(i Inventory) { s.inventory = i }
+
+// SetReplica lets this node be the origin for the shards that it serves.
+func (s *Service) SetReplica(r Replica) { s.origin.replica.Store(&r) }
+
+// Request is a write as it comes off the network.
+type Request struct {
+	// Body must end within the API's limit. Its errors are returned as they are.
+	Body io.Reader
+	// Size is the body's length, or -1 if that is unknown.
+	Size int64
+	// Binary is true for the binary encoding, and false for JSON.
+	Binary bool
+	// MayWrite tells whether the sender may write for a site.
+	MayWrite func(site string) bool
+}
+
+// Write saves what it can of a request. After an error, nothing is promised.
+func (s *Service) Write(ctx context.Context, req Request) (client.WriteResult, error) {
+	began := time.Now()
+	a := admission{service: s}
+	defer a.leave()
+	w, err := a.admit(ctx, req)
+	if err != nil {
+		return client.WriteResult{}, err
+	}
+	b, err := s.resolve(ctx, w, req.MayWrite)
+	if err != nil {
+		return client.WriteResult{}, err
+	}
+	if err := s.dispatch(ctx, opSave, a.lane, s.inventory.Current, b.parts); err != nil {
+		return client.WriteResult{}, err
+	}
+	result := b.result()
+	s.metrics.observe(a.lane, result, time.Since(began))
+	return result, nil
+}
+
+func unavailable(format string, args ...any) error {
+	return client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, format, args...)
+}

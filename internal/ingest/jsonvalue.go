@@ -1,0 +1,122 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// text returns the content of a JSON string.
+func text(v jsontext.Value) ([]byte, error) {
+	if v[0] != '"' {
+		return nil, fmt.Errorf("expected a string, found %.60q", []byte(v))
+	}
+	if bytes.IndexByte(v, '\\') < 0 {
+		return v[1 : len(v)-1], nil
+	}
+	return jsontext.AppendUnquote(nil, v)
+}
+
+// arena hands out slices from a few large allocations.
+type arena[T any] struct {
+	free  []T
+	taken int
+}
+
+func (a *arena[T]) take(n int) []T {
+	if n > len(a.free) {
+		a.free = make([]T, max(n, min(a.taken, 32<<10)))
+	}
+	s := a.free[:n:n]
+	a.free, a.taken = a.free[n:], a.taken+n
+	return s
+}
+
+// parseArray reads a well-formed array of numbers. Anything else in it, even if
+// it holds commas, fails in parse at its first piece.
+func parseArray[T any](v jsontext.Value, from *arena[T], parse func([]byte) (T, error)) ([]T, error) {
+	if v[0] != '[' {
+		return nil, fmt.Errorf("expected an array of numbers, found %.60q", []byte(v))
+	}
+	rest := bytes.TrimSpace(v[1 : len(v)-1])
+	if len(rest) == 0 {
+		return []T{}, nil
+	}
+	items := from.take(bytes.Count(rest, []byte(",")) + 1)
+	for i := range items {
+		for rest[0] <= ' ' {
+			rest = rest[1:]
+		}
+		end := 0
+		for end < len(rest) && rest[end] != ',' {
+			end++
+		}
+		var err error
+		if items[i], err = parse(rest[:end]); err != nil {
+			return nil, fmt.Errorf("item %d: %w", i, err)
+		}
+		rest = rest[min(end+1, len(rest)):]
+	}
+	return items, nil
+}
+
+// parseValue reads a reading's value. It lets the spelled-out non-finite
+// figures through, so that only their run is refused.
+func parseValue(item []byte) (float64, error) {
+	if digits, decimals, ok := shortDecimal(item); ok {
+		// Both operands are exact, so the quotient is correctly rounded.
+		return float64(digits) / powersOfTen[decimals], nil
+	}
+	item = bytes.TrimSpace(item)
+	if isNumber(item) {
+		value, _ := strconv.ParseFloat(string(item), 64) // out of range gives an infinity
+		return value, nil
+	}
+	var figure client.Float
+	if figure.UnmarshalJSON(item) != nil {
+		return 0, fmt.Errorf("%.60s is not a number: %s", item, leaveOut)
+	}
+	return float64(figure), nil
+}
+
+// parseInteger reads a whole number, also as languages with only floats write it.
+func parseInteger(item []byte) (int64, error) {
+	if digits, decimals, ok := shortDecimal(item); ok && decimals == 0 {
+		return digits, nil
+	}
+	item = bytes.TrimSpace(item)
+	if n, err := strconv.ParseInt(string(item), 10, 64); err == nil {
+		return n, nil
+	}
+	if f, err := strconv.ParseFloat(string(item), 64); err == nil && f == math.Trunc(f) && math.Abs(f) < 1<<53 {
+		return int64(f), nil
+	}
+	return 0, fmt.Errorf("%.60s is not a whole number of at most 18 digits; times are Unix milliseconds", item)
+}
+
+func isNumber(item []byte) bool { return item[0] == '-' || item[0]-'0' <= 9 }
+
+var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14}
+
+// shortDecimal reads the common kind of well-formed number: at most 15 digits, no sign or exponent.
+func shortDecimal(item []byte) (digits int64, decimals int, ok bool) {
+	if len(item) > len(powersOfTen) {
+		return 0, 0, false
+	}
+	for i, c := range item {
+		switch {
+		case c-'0' <= 9:
+			digits = digits*10 + int64(c-'0')
+		case c == '.':
+			decimals = len(item) - 1 - i
+		default:
+			return 0, 0, false
+		}
+	}
+	return digits, decimals, true
+}

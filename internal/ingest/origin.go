@@ -1,0 +1,127 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	methodForward = "ingest.forward"
+	// Backlog waits while replication lags by more than maxLag, because lag is
+	// what a query's barrier waits for. After lagWait it is pushed back.
+	maxLag  = 100 * time.Millisecond
+	lagWait = 500 * time.Millisecond
+)
+
+// operation is what an origin is asked to do with facts.
+type operation byte
+
+const (
+	opSave operation = iota
+	// opCheck finds the End facts that are in conflict, and saves nothing.
+	opCheck
+)
+
+// outcome is an origin's reply about one part: verdicts as in part, or an
+// error, after which nothing is promised.
+type outcome struct {
+	verdicts []error
+	err      error
+}
+
+// origin hands facts to a replica, on this node or another.
+type origin struct {
+	transport *peer.Transport
+	replica   atomic.Pointer[Replica]
+}
+
+func newOrigin(t *peer.Transport) *origin {
+	o := &origin{transport: t}
+	t.Handle(methodForward, func(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+		op, lane, parts, err := decodeForward(payload)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, dispatchTimeout)
+		defer cancel()
+		return encodeOutcomes(o.local(ctx, op, lane, parts)), nil
+	})
+	return o
+}
+
+func (o *origin) serving(shard int) bool {
+	r := o.replica.Load()
+	return r != nil && (*r).Serving(shard)
+}
+
+// ask returns one outcome for each part.
+func (o *origin) ask(ctx context.Context, node string, op operation, lane peer.Lane, parts []replica.ShardFacts) []outcome {
+	if node == o.transport.Name() {
+		return o.local(ctx, op, lane, parts)
+	}
+	reply, err := o.transport.Call(ctx, node, lane, methodForward, encodeForward(op, lane, parts))
+	if err != nil {
+		return allFailed(parts, err)
+	}
+	outcomes, err := decodeOutcomes(reply, parts)
+	if err != nil {
+		return allFailed(parts, err)
+	}
+	return outcomes
+}
+
+func allFailed(parts []replica.ShardFacts, err error) []outcome {
+	return slices.Repeat([]outcome{{err: err}}, len(parts))
+}
+
+func (o *origin) local(ctx context.Context, op operation, lane peer.Lane, parts []replica.ShardFacts) []outcome {
+	loaded := o.replica.Load()
+	if loaded == nil {
+		return allFailed(parts, errors.New("node "+o.transport.Name()+" is starting"))
+	}
+	r := *loaded
+	if op == opCheck {
+		return checkEnds(ctx, r, parts)
+	}
+	if lane == peer.Bulk && !caughtUp(ctx, r) {
+		return allFailed(parts, overloaded("replication is behind, and backlog has to wait for it"))
+	}
+	outcomes := make([]outcome, len(parts))
+	for i, verdicts := range r.Write(ctx, lane, parts) {
+		outcomes[i] = judge(parts[i].Shard, verdicts)
+	}
+	return outcomes
+}
+
+func caughtUp(ctx context.Context, r Replica) bool {
+	for deadline := time.Now().Add(lagWait); r.Lag() > maxLag; time.Sleep(watchEvery / 2) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// judge fails a whole part if the fate of any fact is open. Sending the others again is harmless.
+func judge(shard int, verdicts []error) (o outcome) {
+	for _, verdict := range verdicts {
+		if verdict == nil {
+			continue
+		}
+		if errors.Is(verdict, replica.ErrBusy) {
+			return outcome{err: overloaded(verdict.Error())}
+		}
+		if _, conflict := errors.AsType[*model.Conflict](verdict); !conflict {
+			return outcome{err: shardUnavailable(shard, verdict.Error())}
+		}
+		o.verdicts = verdicts
+	}
+	return o
+}

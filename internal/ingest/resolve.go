@@ -1,0 +1,250 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// maxAhead is how far ahead of this node's clock a fact may lie.
+const maxAhead = 10 * time.Minute
+
+// part is the facts of one request that belong to one shard.
+type part struct {
+	shard int
+	facts []model.Fact
+	index []int32 // of each fact in the request: runs first, then marks
+	// verdicts is set by dispatch. It is nil if every fact is saved, and
+	// otherwise holds nil or a *model.Conflict for each.
+	verdicts []error
+}
+
+// batch is a write whose facts are either refused or ready for the replicas.
+type batch struct {
+	write   *client.Write
+	parts   []part
+	refused []refusal
+	// doubtful says that a newer inventory might take a refused fact.
+	doubtful bool
+}
+
+type refusal struct {
+	index         int
+	code, message string
+}
+
+// resolve turns a write into facts. It denies a source, or a time before its
+// start, only on an inventory that is certain to be current.
+func (s *Service) resolve(ctx context.Context, w *client.Write, mayWrite func(string) bool) (*batch, error) {
+	snapshot := s.inventory.Current()
+	b := resolveOn(snapshot, w, mayWrite, time.Now())
+	if !b.doubtful {
+		return b, nil
+	}
+	fresh, err := s.inventory.Refresh(ctx)
+	if err != nil {
+		return nil, unavailable("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
+	}
+	if fresh.Revision != snapshot.Revision {
+		b = resolveOn(fresh, w, mayWrite, time.Now())
+	}
+	return b, nil
+}
+
+// resolver checks the facts of one write against one inventory.
+type resolver struct {
+	*batch
+	snapshot *inventory.Snapshot
+	mayWrite func(site string) bool
+	latest   int64
+
+	// Consecutive facts mostly repeat the machine, and use few metrics.
+	machine *inventory.Machine
+	allowed bool
+	metrics []metricID
+}
+
+type metricID struct {
+	name string
+	id   uint32
+}
+
+func resolveOn(snapshot *inventory.Snapshot, w *client.Write, mayWrite func(string) bool, now time.Time) *batch {
+	r := resolver{batch: &batch{write: w}, snapshot: snapshot, mayWrite: mayWrite, latest: now.Add(maxAhead).UnixMilli()}
+	facts := make([]model.Fact, len(w.Runs)+len(w.Marks))
+	shards := make([]int, len(facts))
+	for i := range w.Runs {
+		run := &w.Runs[i]
+		facts[i] = model.Fact{Kind: model.Run, Epoch: run.Epoch, Seq: run.Seq, Time: firstTime(run), Step: int64(run.Step), Values: run.Values}
+		if len(run.Times) > 0 {
+			facts[i].Times = run.Times
+			if run.Time != 0 || run.Step != 0 {
+				shards[i] = r.refuse(i, client.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
+				continue
+			}
+		}
+		shards[i] = r.place(i, run.Machine, run.Metric, &facts[i])
+	}
+	for j, mark := range w.Marks {
+		i := len(w.Runs) + j
+		facts[i] = model.Fact{Kind: model.Mark, Epoch: mark.Epoch, Seq: mark.Seq, Time: mark.Through}
+		shards[i] = r.place(i, mark.Machine, mark.Metric, &facts[i])
+	}
+	r.parts = split(facts, shards, len(snapshot.Shards))
+	return r.batch
+}
+
+// noShard stands for the shard of a refused fact.
+const noShard = -1
+
+func (r *resolver) refuse(index int, code, format string, args ...any) int {
+	r.refused = append(r.refused, refusal{index, code, fmt.Sprintf(format, args...)})
+	return noShard
+}
+
+// place completes a fact from its source's declaration, checks it, and returns its shard.
+func (r *resolver) place(i int, machine, metric string, f *model.Fact) int {
+	if r.machine == nil || r.machine.Name != machine {
+		if r.machine = r.snapshot.Machine(machine); r.machine == nil {
+			r.doubtful = true
+			return r.refuse(i, client.CodeUnknownSource, "machine %.100q is not declared: declare it with POST /v1/machines first", machine)
+		}
+		r.allowed = r.mayWrite(r.machine.Site)
+	}
+	if !r.allowed {
+		return r.refuse(i, client.CodeForbidden, "this token may not write for the site of machine %q: use a token that names its site", machine)
+	}
+	source, ok := r.machine.Source(r.metricID(metric))
+	if !ok {
+		r.doubtful = true
+		return r.refuse(i, client.CodeUnknownSource, "machine %q has no stream %.100q: declare it with POST /v1/machines first", machine, metric)
+	}
+
+	f.Source, f.Period = source.ID, source.Period
+	if f.Kind == model.Run && f.Times == nil {
+		f.Step = cmp.Or(f.Step, source.Period)
+	}
+	if f.Epoch = cmp.Or(f.Epoch, source.FirstEpoch); f.Epoch > 0 {
+		f.Epoch = model.Floor(f.Epoch, source.Period)
+	}
+	if f.Time < source.Start || f.Epoch < source.Start {
+		r.doubtful = true
+		return r.refuse(i, client.CodeInvalid, "%s", tooEarly(f, source.Start))
+	}
+	// A time that is both ahead and in conflict with its number is first of all ahead.
+	err := f.Validate()
+	if _, conflict := errors.AsType[*model.Conflict](err); err != nil && !conflict {
+		return r.refuse(i, client.CodeInvalid, "%v", err)
+	}
+	switch last := f.Last(); {
+	case last > r.latest:
+		return r.refuse(i, client.CodeFuture, "time %s is over 10 minutes ahead of this node's clock: correct the producer's clock, or send it when it is due", stamp(last))
+	case last > source.End || last == source.End && f.Kind == model.Run:
+		return r.refuse(i, client.CodeInvalid, "time %s lies beyond the machine's end, %s: a retired machine takes nothing more, so declare it under a new name", stamp(last), stamp(source.End))
+	case f.Time < r.snapshot.Horizon:
+		return r.refuse(i, client.CodeExpired, "time %s lies before the oldest kept day, %s: send only what lies from then on", stamp(f.Time), stamp(r.snapshot.Horizon))
+	case err != nil:
+		return r.refuse(i, client.CodeConflict, "%v", err)
+	}
+	return r.machine.Shard
+}
+
+// metricID returns 0 for a metric that no machine has.
+func (r *resolver) metricID(name string) uint32 {
+	for _, m := range r.metrics {
+		if m.name == name {
+			return m.id
+		}
+	}
+	id, _ := r.snapshot.MetricID(name)
+	if len(r.metrics) < 16 {
+		r.metrics = append(r.metrics, metricID{name, id})
+	}
+	return id
+}
+
+func tooEarly(f *model.Fact, start int64) string {
+	what, t := "time", f.Time
+	if t >= start {
+		what, t = "epoch", f.Epoch
+	}
+	remedy := "send only what lies from then on, or have an administrator declare its history"
+	if t < start/100 && t > 0 {
+		remedy = "it looks like seconds, but times are Unix milliseconds, so multiply by 1000"
+	}
+	return fmt.Sprintf("%s %s lies before the source's start, %s: %s", what, stamp(t), stamp(start), remedy)
+}
+
+// stamp spells a time both as it was sent and as people read it.
+func stamp(ms int64) string {
+	return fmt.Sprintf("%d (%s)", ms, time.UnixMilli(ms).UTC().Format(time.RFC3339))
+}
+
+// split groups facts by their shards, in order, and leaves out those of noShard.
+func split(facts []model.Fact, shards []int, shardCount int) []part {
+	sizes := make([]int32, shardCount)
+	for _, shard := range shards {
+		if shard != noShard {
+			sizes[shard]++
+		}
+	}
+	// Producers send site by site, so a shard's facts are often in one piece already.
+	var parts []part
+	place := make([]int32, shardCount) // in parts, plus one
+	indexes := make([]int32, len(facts))
+	for i := 0; i < len(facts); {
+		shard, j := shards[i], i+1
+		for j < len(facts) && shards[j] == shard {
+			j++
+		}
+		if shard != noShard {
+			size := int(sizes[shard])
+			if place[shard] == 0 {
+				parts = append(parts, part{shard: shard, index: indexes[:0:size]})
+				place[shard], indexes = int32(len(parts)), indexes[size:]
+			}
+			p := &parts[place[shard]-1]
+			if j-i == size {
+				p.facts = facts[i:j:j]
+			} else {
+				p.facts = append(slices.Grow(p.facts, size-len(p.facts)), facts[i:j]...)
+			}
+			for k := i; k < j; k++ {
+				p.index = append(p.index, int32(k))
+			}
+		}
+		i = j
+	}
+	return parts
+}
+
+// result puts the reply together, once every part has its verdicts.
+func (b *batch) result() client.WriteResult {
+	for _, p := range b.parts {
+		for i, verdict := range p.verdicts {
+			if verdict != nil {
+				b.refused = append(b.refused, refusal{int(p.index[i]), client.CodeConflict, verdict.Error()})
+			}
+		}
+	}
+	slices.SortFunc(b.refused, func(x, y refusal) int { return x.index - y.index })
+	result := client.WriteResult{Saved: int64(b.write.Readings())}
+	for _, r := range b.refused {
+		named := client.Refusal{Code: r.code, Message: r.message}
+		if runs := b.write.Runs; r.index < len(runs) {
+			named.Run = new(r.index)
+			result.Saved -= int64(len(runs[r.index].Values))
+		} else {
+			named.Mark = new(r.index - len(runs))
+		}
+		result.Refused = append(result.Refused, named)
+	}
+	return result
+}

@@ -1,0 +1,102 @@
+package ingest
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A forwarded write is its operation, its lane, and then each part's shard and facts.
+func encodeForward(op operation, lane peer.Lane, parts []replica.ShardFacts) []byte {
+	b := []byte{byte(op), byte(lane)}
+	for _, p := range parts {
+		b = codec.AppendFacts(binary.AppendUvarint(b, uint64(p.Shard)), p.Facts)
+	}
+	return b
+}
+
+func decodeForward(b []byte) (op operation, lane peer.Lane, parts []replica.ShardFacts, err error) {
+	r := codec.Reader{B: b}
+	op, lane = operation(r.Int(int(opCheck))), peer.Lane(r.Int(int(peer.Bulk)))
+	for len(r.B) > 0 && r.Err() == nil {
+		p := replica.ShardFacts{Shard: r.Int(math.MaxInt32), Facts: r.Facts()}
+		for i := range p.Facts {
+			if err := p.Facts[i].Validate(); err != nil {
+				return op, lane, nil, fmt.Errorf("a forwarded fact is invalid: %w", err)
+			}
+			if op == opCheck && p.Facts[i].Kind != model.End {
+				r.Fail()
+			}
+		}
+		parts = append(parts, p)
+	}
+	return op, lane, parts, r.Err()
+}
+
+// The reply has one of these for each part. A failure is followed by its
+// message; verdicts by the number of conflicts, and each one's index and reason.
+const (
+	replyVerdicts = iota
+	replyOverloaded
+	replyUnavailable
+	replyFailed
+)
+
+func encodeOutcomes(outcomes []outcome) []byte {
+	var b []byte
+	for _, o := range outcomes {
+		if o.err != nil {
+			kind, message := byte(replyFailed), o.err.Error()
+			if e, ok := errors.AsType[*client.Error](o.err); ok {
+				kind, message = replyUnavailable, e.Message
+				if e.Code == client.CodeOverloaded {
+					kind = replyOverloaded
+				}
+			}
+			b = codec.AppendSized(append(b, kind), []byte(message))
+			continue
+		}
+		var conflicts []byte
+		count := uint64(0)
+		for i, verdict := range o.verdicts {
+			if c, ok := errors.AsType[*model.Conflict](verdict); ok {
+				conflicts = codec.AppendSized(binary.AppendUvarint(conflicts, uint64(i)), []byte(c.Reason))
+				count++
+			}
+		}
+		b = append(binary.AppendUvarint(append(b, replyVerdicts), count), conflicts...)
+	}
+	return b
+}
+
+func decodeOutcomes(b []byte, parts []replica.ShardFacts) ([]outcome, error) {
+	r := codec.Reader{B: b}
+	outcomes := make([]outcome, len(parts))
+	for i, p := range parts {
+		switch o := &outcomes[i]; r.Int(replyFailed) {
+		case replyOverloaded:
+			o.err = client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded, "%s", r.Sized())
+		case replyUnavailable:
+			o.err = unavailable("%s", r.Sized())
+		case replyFailed:
+			o.err = errors.New(string(r.Sized()))
+		case replyVerdicts:
+			for range r.Int(len(p.Facts)) {
+				if o.verdicts == nil {
+					o.verdicts = make([]error, len(p.Facts))
+				}
+				at := r.Int(len(p.Facts) - 1)
+				o.verdicts[at] = &model.Conflict{Reason: string(r.Sized())}
+			}
+		}
+	}
+	return outcomes, r.Err()
+}

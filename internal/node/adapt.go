@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+)
+
+// follower tells the replicas what the inventory has decided about them.
+type follower struct {
+	replica *replica.Node
+	cluster *inventory.Cluster
+	horizon int64
+}
+
+func (f *follower) update(s *inventory.Snapshot) {
+	if s.Cluster != f.cluster {
+		f.cluster = s.Cluster
+		f.replica.SetPlacement(placements(s.Shards))
+	}
+	if s.Horizon > f.horizon {
+		f.horizon = s.Horizon
+		f.replica.Expire(s.Horizon)
+	}
+}
+
+func placements(shards []inventory.Shard) []replica.Placement {
+	all := make([]replica.Placement, len(shards))
+	for i, shard := range shards {
+		all[i] = replica.Placement{Shard: shard.ID, Learner: shard.Learner, Former: shard.Former}
+		for j, seat := range shard.Seats {
+			all[i].Seats[j] = replica.Seat(seat)
+		}
+	}
+	return all
+}
+
+// shardReports tells the inventory how far this node has come with its shards, which paces moves.
+func (n *Node) shardReports() map[int]inventory.ShardReport {
+	reports := map[int]inventory.ShardReport{}
+	for _, s := range n.shardStatus() {
+		reports[s.Shard] = inventory.ShardReport{Serving: s.Serving, Generation: s.Generation, Copied: s.Copied, Progress: s.Progress}
+	}
+	return reports
+}
+
+// barrier lets the query engine read the replicas.
+func barrier(r *replica.Node) query.Barrier {
+	return func(ctx context.Context, shards []int) []query.View {
+		found := r.Barrier(ctx, shards)
+		views := make([]query.View, len(found))
+		for i, v := range found {
+			views[i] = query.View{Shard: &found[i], Err: v.Err, Peer: v.Peer, Revision: v.Revision}
+		}
+		return views
+	}
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/auth"
+)
+
+// Config describes a node. Its errors speak of the flags of "lacuna serve".
+type Config struct {
+	Name, Zone string
+	// Dir is the data folder.
+	Dir string
+	// Listen and PeerListen are the addresses to listen on, for clients and for peers.
+	Listen, PeerListen string
+	// Peers holds the addresses at which the founding nodes reach each other, by
+	// name. A node that is no founder joins the cluster of those that it names.
+	Peers map[string]string
+	// ReplaceAfter is how long a node may be silent before its shards are copied to others.
+	ReplaceAfter time.Duration
+	// Retention is how long readings are kept. Zero keeps them for ever.
+	Retention time.Duration
+	// TrustDisk vouches that the data folder is current, for this start.
+	TrustDisk bool
+	// Credentials turn on TLS and tokens. Without them the node listens only on loopback.
+	Credentials *auth.Credentials
+	Resources
+	Logger *slog.Logger
+
+	// Tests replace the network with these. The defaults are plain TCP.
+	Bind func(address string) (net.Listener, error)
+	Dial func(ctx context.Context, node, address string) (net.Conn, error)
+}
+
+func (cfg *Config) check() error {
+	owners := map[string]string{}
+	for name, address := range cfg.Peers {
+		if other, taken := owners[address]; taken {
+			return fmt.Errorf("--peers gives %q and %q the same address, %s: each node needs its own", min(name, other), max(name, other), address)
+		}
+		owners[address] = name
+	}
+	_, listed := cfg.Peers[cfg.Name]
+	if len(cfg.Peers) == 0 || len(cfg.Peers) == 1 && listed {
+		return errors.New("--peers names no other node, but every reading is kept on three: name them all, or try lacuna up")
+	}
+	if host, _, err := net.SplitHostPort(cfg.PeerListen); err == nil && !listed && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("other nodes cannot dial %s: add %s=HOST:PORT to --peers, to say where they reach this node", cfg.PeerListen, cfg.Name)
+	}
+	return nil
+}
+
+func (cfg *Config) listen() (clients, peers net.Listener, err error) {
+	if clients, err = cfg.bind("--listen", cfg.Listen); err != nil {
+		return nil, nil, err
+	}
+	if peers, err = cfg.bind("--peer-listen", cfg.PeerListen); err != nil {
+		return nil, nil, errors.Join(err, clients.Close())
+	}
+	return clients, peers, nil
+}
+
+func (cfg *Config) bind(flag, address string) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s must be HOST:PORT: %w", flag, err)
+	}
+	if cfg.Credentials == nil && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("%s %s can be reached from other machines, so the node needs credentials: make them with lacuna init and pass --credentials, or listen on 127.0.0.1", flag, address)
+	}
+	if cfg.Bind != nil {
+		return cfg.Bind(address)
+	}
+	l, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: stop what uses the address, or choose another", flag, err)
+	}
+	return l, nil
+}

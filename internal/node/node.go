@@ -1,0 +1,219 @@
+// Package node puts one archive node together: the transport to its peers, its
+// copy of the inventory, its replicas, the query engine and the HTTP API.
+//
+// A node starts in three stages. It listens at once, and says what it waits
+// for. Once it has an inventory it takes every request, and passes on what it
+// cannot serve. Once its replicas have caught up, it is ready.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lacuna-archive/lacuna/internal/api"
+	"github.com/lacuna-archive/lacuna/internal/ingest"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+)
+
+// drainTimeout is how long a stopping node waits for the requests in progress.
+const drainTimeout = 20 * time.Second
+
+// Node is a running archive node.
+type Node struct {
+	cfg      Config
+	log      *slog.Logger
+	registry *prometheus.Registry
+	lock     *flock.Flock
+
+	transport *peer.Transport
+	keeper    *keeper.Keeper
+	ingest    *ingest.Service
+	engine    *query.Engine
+	http      *http.Server
+	// replica is set once the node has an inventory and has read its disk.
+	replica atomic.Pointer[replica.Node]
+
+	member, stopping atomic.Bool
+	// ctx ends when the node stops; its cause is the failure, if there was one.
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+}
+
+// Start starts a node, without waiting for its peers.
+func Start(cfg Config) (_ *Node, err error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, log: cfg.Logger, registry: prometheus.NewRegistry()}
+	if n.lock, err = lockFolder(cfg.Dir); err != nil {
+		return nil, err
+	}
+	clients, peers, err := cfg.listen()
+	if err != nil {
+		return nil, errors.Join(err, n.lock.Unlock())
+	}
+	var peerTLS *tls.Config
+	if cfg.Credentials != nil {
+		peerTLS, clients = cfg.Credentials.PeerTLS(), tls.NewListener(clients, cfg.Credentials.ServerTLS())
+	}
+	n.transport = peer.New(peer.Config{Name: cfg.Name, Listener: peers, TLS: peerTLS, Dial: cfg.Dial, Logger: n.log})
+	if err := n.assemble(); err != nil {
+		return nil, errors.Join(err, clients.Close(), n.transport.Close(), n.lock.Unlock())
+	}
+	n.log.Info("listening", "clients", clients.Addr(), "peers", peers.Addr(), "tls", cfg.Credentials != nil, "data", cfg.Dir)
+
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.spawn(func() error { return n.http.Serve(clients) })
+	n.spawn(n.run)
+	n.spawn(n.logReadiness)
+	n.spawn(func() error {
+		select {
+		case err := <-n.keeper.Failed():
+			return err
+		case <-n.ctx.Done():
+			return nil
+		}
+	})
+	return n, nil
+}
+
+// lockFolder keeps other processes out of a data folder, until this one unlocks it or dies.
+func lockFolder(dir string) (*flock.Flock, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("cannot make the data folder: %w", err)
+	}
+	lock := flock.New(filepath.Join(dir, "lock"))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock the data folder: %w", err)
+	}
+	if !locked {
+		return nil, fmt.Errorf("another process is using the data folder %s: stop it, or give each node its own --data", dir)
+	}
+	return lock, nil
+}
+
+// assemble builds every part that needs no inventory to exist.
+func (n *Node) assemble() (err error) {
+	cfg := n.cfg
+	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Registerer: n.registry})
+	var firstAdmin *inventory.Token
+	if cfg.Credentials != nil {
+		firstAdmin = cfg.Credentials.FirstAdmin()
+	}
+	n.keeper, err = keeper.Open(keeper.Config{
+		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
+		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
+		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry,
+		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Shards: n.shardReports,
+	})
+	if err != nil {
+		return err
+	}
+	n.ingest.SetInventory(n.keeper)
+	n.engine = query.New(query.Config{Transport: n.transport, Inventory: n.keeper, Memory: cfg.Memory / 4, Logger: n.log, Registerer: n.registry})
+	n.transport.Handle(methodStatus, n.serveStatus)
+	n.registerMetrics()
+	n.http = &http.Server{
+		Handler: api.New(api.Config{
+			Node: n, Keeper: n.keeper, Ingest: n.ingest, Engine: n.engine,
+			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil,
+		}),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       2 * time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+	}
+	return nil
+}
+
+// spawn runs a task whose failure stops the node.
+func (n *Node) spawn(task func() error) {
+	n.tasks.Go(func() {
+		if err := task(); err != nil && !n.stopping.Load() {
+			n.stop(err)
+		}
+	})
+}
+
+// run opens the replicas once there is an inventory, and keeps them in step with it.
+func (n *Node) run() error {
+	if err := n.keeper.Await(n.ctx); err != nil {
+		return err
+	}
+	n.member.Store(true)
+	r, err := replica.Open(replica.Config{
+		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
+		Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, Logger: n.log, Registerer: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	follow := follower{replica: r}
+	follow.update(n.keeper.Current())
+	n.replica.Store(r)
+	n.ingest.SetReplica(r)
+	n.engine.Serve(barrier(r))
+	for snapshot := range n.keeper.Watch(n.ctx) {
+		follow.update(snapshot)
+	}
+	return nil
+}
+
+// Run waits until ctx ends or the node fails, and then closes it.
+func (n *Node) Run(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return n.Close()
+	case <-n.ctx.Done():
+		cause := context.Cause(n.ctx)
+		if errors.Is(cause, keeper.ErrRemoved) {
+			// That is no failure, and a supervisor should not start the node again.
+			n.log.Warn("this node has no more to do", "reason", cause)
+			cause = nil
+		}
+		return errors.Join(cause, n.Close())
+	}
+}
+
+// Close finishes the requests in progress, and then stops every part.
+// It must be called once.
+func (n *Node) Close() error {
+	n.stopping.Store(true)
+	n.log.Info("stopping")
+	drain, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if n.http.Shutdown(drain) != nil {
+		n.log.Warn("cutting off requests that did not finish in time", "waited", drainTimeout)
+	}
+	errs := []error{n.http.Close()}
+	n.stop(nil)
+	n.tasks.Wait()
+	// The keeper needs the transport to hand over the lead. With that gone next,
+	// peers turn to others at once, and no handler runs on a closed replica.
+	errs = append(errs, n.keeper.Close(), n.transport.Close())
+	n.engine.Close()
+	if r := n.replica.Load(); r != nil {
+		errs = append(errs, r.Close())
+	}
+	errs = append(errs, n.lock.Unlock())
+	n.log.Info("stopped")
+	return errors.Join(errs...)
+}

@@ -1,0 +1,194 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+)
+
+const (
+	methodStatus = "node.status"
+	// How long a node has to report before it is shown as down, if it seems healthy and if not.
+	statusTimeout        = 2 * time.Second
+	suspectStatusTimeout = 300 * time.Millisecond
+)
+
+// Member returns nil once the node has an inventory, and until then what it waits for.
+func (n *Node) Member() error {
+	if n.member.Load() {
+		return nil
+	}
+	return fmt.Errorf("%s is not in service yet: %s", n.cfg.Name, n.keeper.Waiting())
+}
+
+// Ready returns nil if the node may vote and answer for all its shards, and otherwise why not.
+func (n *Node) Ready() error {
+	if n.stopping.Load() {
+		return errors.New(n.cfg.Name + " is stopping")
+	}
+	if err := n.Member(); err != nil {
+		return err
+	}
+	r := n.replica.Load()
+	if r == nil {
+		return errors.New(n.cfg.Name + " is reading its data folder")
+	}
+	return cmp.Or(r.Ready(), n.keeper.Ready())
+}
+
+// logReadiness logs each change of readiness, and what a node waits for every ten seconds.
+func (n *Node) logReadiness() error {
+	wasReady, said := false, time.Now()
+	for tick := time.Tick(100 * time.Millisecond); n.ctx.Err() == nil; {
+		switch err := n.Ready(); {
+		case n.stopping.Load():
+		case err == nil && !wasReady:
+			n.log.Info("ready")
+			wasReady = true
+		case err != nil && (wasReady || time.Since(said) > 10*time.Second):
+			n.log.Warn("not ready", "reason", err)
+			wasReady, said = false, time.Now()
+		}
+		select {
+		case <-tick:
+		case <-n.ctx.Done():
+		}
+	}
+	return nil
+}
+
+// report is what a node says of itself.
+type report struct {
+	NotReady string
+	Shards   map[int]replica.ShardStatus
+}
+
+func (n *Node) shardStatus() []replica.ShardStatus {
+	if r := n.replica.Load(); r != nil {
+		return r.Status()
+	}
+	return nil
+}
+
+func (n *Node) serveStatus(context.Context, string, []byte) ([]byte, error) {
+	r := report{Shards: map[int]replica.ShardStatus{}}
+	if err := n.Ready(); err != nil {
+		r.NotReady = err.Error()
+	}
+	for _, s := range n.shardStatus() {
+		r.Shards[s.Shard] = s
+	}
+	return json.Marshal(r)
+}
+
+func (n *Node) askStatus(ctx context.Context, name string) (r report, err error) {
+	timeout := statusTimeout
+	if !n.transport.Healthy(name) {
+		timeout = suspectStatusTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := n.transport.Call(ctx, name, peer.Live, methodStatus, nil)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return r, errors.New("it did not reply within " + timeout.String())
+	}
+	if err != nil {
+		return r, err
+	}
+	return r, json.Unmarshal(reply, &r)
+}
+
+// Cluster asks every node how it is doing, and describes the nodes and the shards.
+func (n *Node) Cluster(ctx context.Context) *client.Cluster {
+	snapshot := n.keeper.Current()
+	members := snapshot.Nodes
+	if len(members) == 0 {
+		members = n.expectedMembers()
+	}
+	c := &client.Cluster{Nodes: make([]client.Node, len(members)), Shards: []client.Shard{}, Horizon: max(snapshot.Horizon, 0)}
+	reports := make([]report, len(members))
+	var asking sync.WaitGroup
+	for i, member := range members {
+		asking.Go(func() {
+			var err error
+			reports[i], err = n.askStatus(ctx, member.Name)
+			c.Nodes[i] = describeNode(member, reports[i], err)
+		})
+	}
+	asking.Wait()
+	byName := make(map[string]report, len(members))
+	for i, member := range members {
+		byName[member.Name] = reports[i]
+	}
+	slicesOf := snapshot.ShardSlices()
+	for i := range snapshot.Shards {
+		c.Shards = append(c.Shards, describeShard(&snapshot.Shards[i], slicesOf[i], byName))
+	}
+	return c
+}
+
+// expectedMembers stands in for the inventory's list before the cluster has formed.
+func (n *Node) expectedMembers() []inventory.Node {
+	names := []string{n.cfg.Name}
+	for name := range n.cfg.Peers {
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	var members []inventory.Node
+	for _, name := range slices.Compact(names) {
+		members = append(members, inventory.Node{Name: name, State: inventory.Active})
+	}
+	return members
+}
+
+func describeNode(member inventory.Node, r report, unreachable error) client.Node {
+	node := client.Node{Name: member.Name, Zone: member.Zone, State: "ready", Reason: r.NotReady}
+	switch {
+	case unreachable != nil:
+		node.State, node.Reason = "down", unreachable.Error()
+	case r.NotReady != "":
+		node.State = "starting"
+	case member.State != inventory.Active:
+		node.State = string(member.State)
+	}
+	for _, s := range r.Shards {
+		node.Bytes += s.Bytes
+	}
+	return node
+}
+
+func describeShard(shard *inventory.Shard, held []*inventory.Slice, reports map[string]report) client.Shard {
+	d := client.Shard{ID: shard.ID, Sites: []string{}, Replicas: shard.Holders()}
+	for _, slice := range held {
+		d.Sites = append(d.Sites, slice.Site)
+	}
+	slices.Sort(d.Sites)
+	d.Sites = slices.Compact(d.Sites)
+	for _, holder := range d.Replicas {
+		// A replica that serves may still be short in the eyes of the others.
+		short := !reports[holder].Shards[shard.ID].Serving
+		for _, other := range d.Replicas {
+			short = short || slices.Contains(reports[other].Shards[shard.ID].Short, holder)
+		}
+		if short {
+			d.Short = append(d.Short, holder)
+		}
+	}
+	if shard.Learner != "" {
+		d.Move = &client.Move{
+			From: shard.Seats[shard.LearnerSeat].Node, To: shard.Learner,
+			Progress: reports[shard.Learner].Shards[shard.ID].Progress,
+		}
+	}
+	return d
+}
