@@ -52,19 +52,22 @@ func (a Across) combine(x float64, nx int32, y float64, ny int32) float64 {
 // given its Stored and Value (see [Bucket]) for each.
 func (r Reduction) AddComplete(cells []Cell, stored []int64, values []float64) {
 	stored, values = stored[:len(cells)], values[:len(cells)]
-	adds := r.Across != AcrossMin && r.Across != AcrossMax
+	if r.Across == AcrossMin || r.Across == AcrossMax {
+		for i, n := range stored {
+			if c := &cells[i]; n > 0 {
+				c.Exact = r.Across.combine(c.Exact, c.Complete, r.Over.Observed(n, values[i]), 1)
+				c.Stored += n
+				c.Complete++
+			}
+		}
+		return
+	}
 	for i, n := range stored {
-		if n == 0 {
-			continue
-		}
-		c, v := &cells[i], r.Over.Observed(n, values[i])
-		if adds {
-			c.Exact += v
-		} else {
-			c.Exact = r.Across.combine(c.Exact, c.Complete, v, 1)
-		}
+		// Which buckets are empty is hard to predict, so they add a zero instead of branching.
+		c, some := &cells[i], -n>>63
+		c.Exact += math.Float64frombits(math.Float64bits(r.Over.Observed(n, values[i])) & uint64(some))
 		c.Stored += n
-		c.Complete++
+		c.Complete -= int32(some)
 	}
 }
 

@@ -165,10 +165,7 @@ func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source,
 
 // write passes on one source, and fetches the rest of its readings if a page could not hold them.
 func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *pageEntry) error {
-	var counts model.Counts
-	for _, h := range first.holes {
-		counts.Add(h.Counts(s.Period, r.span))
-	}
+	counts := model.CountHoles(first.holes, s.Period, r.span)
 	r.stored += first.stored
 	r.counts.Add(counts)
 	report := &r.out.Report

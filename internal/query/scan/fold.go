@@ -18,12 +18,13 @@ type Shard interface {
 // source is one source in a snapshot.
 type source struct {
 	inventory.Source
-	index    int // in the reader
-	timeline model.Timeline
+	timeline *model.Timeline
 	limits   model.Limits // those that still hold
 	broken   bool
-	counts   model.Counts // for the whole range
-	stored   int64        // in the buckets folded so far
+	stored   int64 // in the buckets folded so far
+	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
+	counts  model.Counts
+	counted bool
 }
 
 func (s *source) life() model.Span { return model.Span{From: s.Start, To: s.End} }
@@ -31,9 +32,9 @@ func (s *source) life() model.Span { return model.Span{From: s.Start, To: s.End}
 // folder adds sources to cells. It reuses its memory from one snapshot to the next.
 type folder struct {
 	reader  *store.Reader
+	span    model.Span
 	sources []source
 
-	order   []*source
 	ids     []model.SourceID
 	grid    Grid
 	panes   panes
@@ -46,22 +47,27 @@ var stats = [...]codec.Stat{
 	model.OverMin: codec.Min, model.OverMax: codec.Max, model.OverLast: codec.Last,
 }
 
-// open takes a snapshot of some sources of one shard. The caller must call close.
-func (f *folder) open(shard Shard, sources []inventory.Source, span model.Span) (err error) {
-	f.sources, f.order, f.ids = sized(f.sources, len(sources)), f.order[:0], f.ids[:0]
-	for i := range sources {
-		f.sources[i] = source{Source: sources[i]}
-		f.order = append(f.order, &f.sources[i])
+// inStoreOrder returns sources in the order of their IDs, in which the store files them.
+func inStoreOrder(sources []inventory.Source) []inventory.Source {
+	byID := func(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }
+	if slices.IsSortedFunc(sources, byID) {
+		return sources
 	}
-	slices.SortFunc(f.order, func(a, b *source) int { return cmp.Compare(a.ID, b.ID) })
-	for _, s := range f.order {
-		f.ids = append(f.ids, s.ID)
+	return slices.SortedFunc(slices.Values(sources), byID)
+}
+
+// open takes a snapshot of some sources of one shard, in store order. The caller must call close.
+func (f *folder) open(shard Shard, sources []inventory.Source, span model.Span) (err error) {
+	f.span, f.sources, f.ids = span, sized(f.sources, len(sources)), sized(f.ids, len(sources))
+	for i := range sources {
+		f.ids[i] = sources[i].ID
 	}
 	if f.reader, err = shard.Read(f.ids, span); err != nil {
 		return err
 	}
-	for i, s := range f.order {
-		s.index, s.timeline = i, *f.reader.Timeline(i)
+	for i := range sources {
+		s := &f.sources[i]
+		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
 		s.limits, s.broken = model.Limits{Min: s.Min, Max: s.Max}.Effective(f.reader.Extremes(i))
 	}
 	return nil
@@ -73,12 +79,12 @@ func (f *folder) close() {
 	clear(f.sources)
 }
 
-// count fills in what each source's holes may hide in a range.
-func (f *folder) count(span model.Span) {
-	for i := range f.sources {
-		s := &f.sources[i]
-		s.counts = s.timeline.Counts(s.Period, s.life(), span)
+// count returns what a source's holes may hide in the snapshot's span.
+func (f *folder) count(s *source) *model.Counts {
+	if !s.counted {
+		s.counts, s.counted = s.timeline.Counts(s.Period, s.life(), f.span), true
 	}
+	return &s.counts
 }
 
 // use sets the grid for fold.
@@ -89,61 +95,61 @@ func (f *folder) use(g Grid) {
 	}
 }
 
-// manyHoles is the number of holes in a bucket from which the timeline's running totals are faster
-// than visiting each.
-const manyHoles = 48
+// Where buckets are wider than wideBucket, and have over manyHoles each, the timeline's running
+// totals are faster than a visit to each hole.
+const (
+	wideBucket = 2 * model.Day
+	manyHoles  = 48
+)
 
-// fold adds sources to a row of cells, one for each bucket of the grid.
-func (f *folder) fold(cells []model.Cell, sources []source, r model.Reduction) error {
-	for i := range sources {
-		s := &sources[i]
-		if s.life().Intersect(f.grid.Span).Empty() {
-			continue
-		}
-		if err := f.reader.Fold(s.index, f.panes.edges, stats[r.Over], &f.buckets); err != nil {
-			return err
-		}
-		for _, n := range f.buckets.Count {
-			s.stored += n
-		}
-		b := f.panes.join(&f.buckets)
-		if s.counts.Gaps > manyHoles*int64(len(cells)) {
-			f.addByTotals(cells, s, b, r)
-		} else {
-			f.addByHoles(cells, s, b, r)
-		}
+// fold adds source i to a row of cells, one for each bucket of the grid.
+func (f *folder) fold(cells []model.Cell, i int, r model.Reduction) error {
+	s, g := &f.sources[i], &f.grid
+	if s.life().Intersect(g.Span).Empty() {
+		return nil
 	}
+	if err := f.reader.Fold(i, f.panes.edges, stats[r.Over], &f.buckets); err != nil {
+		return err
+	}
+	var stored int64
+	for _, n := range f.buckets.Count {
+		stored += n
+	}
+	s.stored += stored
+	b := f.panes.join(&f.buckets)
+	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(len(cells)) {
+		f.addByTotals(cells, s, b, r)
+		return nil
+	}
+	f.holes = s.timeline.Holes(f.holes[:0], s.life(), g.Span)
+	if !s.counted && g.Span == f.span {
+		s.counts, s.counted = model.CountHoles(f.holes, s.Period, f.span), true
+	}
+	f.addTouched(cells, s, b, r)
+	r.AddComplete(cells, b.Count, b.Value)
 	return nil
 }
 
-// addByHoles walks the holes, and adds the complete buckets between them in bulk.
-func (f *folder) addByHoles(cells []model.Cell, s *source, b *codec.Buckets, r model.Reduction) {
+// addTouched adds the buckets that holes touch, and empties them in b.
+func (f *folder) addTouched(cells []model.Cell, s *source, b *codec.Buckets, r model.Reduction) {
 	g := &f.grid
-	f.holes = s.timeline.Holes(f.holes[:0], s.life(), g.Span)
-	holes, done := f.holes, 0
-	for len(holes) > 0 && done < len(cells) {
-		i, window := done, g.bucket(done)
-		if holes[0].To <= window.From {
-			holes = holes[1:]
-			continue
+	for holes, i := f.holes, 0; len(holes) > 0; i++ {
+		if i = max(i, g.firstAfter(holes[0].From)); i >= len(cells) {
+			return
 		}
-		if holes[0].From >= window.To {
-			if i = g.firstAfter(holes[0].From); i >= len(cells) {
-				break
-			}
-			window = g.bucket(i)
-			r.AddComplete(cells[done:i], b.Count[done:], b.Value[done:])
+		window, touching := g.bucket(i), 0
+		for touching < len(holes) && holes[touching].From < window.To {
+			touching++
 		}
 		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i]}
-		for j := 0; j < len(holes) && holes[j].From < window.To; j++ {
-			c := holes[j].Counts(s.Period, window)
-			bucket.AddCounts(c)
-			bucket.OpenEnd = r.Over == model.OverLast && c.Missing() > 0 && holes[j].From > b.Time[i]
-		}
+		bucket.AddCounts(model.CountHoles(holes[:touching], s.Period, window))
+		bucket.OpenEnd = r.Over == model.OverLast && bucket.Missing > 0 && holes[touching-1].From > b.Time[i]
 		r.Add(&cells[i], &bucket, s.limits)
-		done = i + 1
+		b.Count[i] = 0
+		for len(holes) > 0 && holes[0].To <= window.From+g.Step {
+			holes = holes[1:]
+		}
 	}
-	r.AddComplete(cells[done:], b.Count[done:], b.Value[done:])
 }
 
 // addByTotals asks the timeline about each bucket.
@@ -151,8 +157,12 @@ func (f *folder) addByTotals(cells []model.Cell, s *source, b *codec.Buckets, r 
 	for i := range cells {
 		window := f.grid.bucket(i)
 		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i]}
-		bucket.AddCounts(s.timeline.Counts(s.Period, s.life(), window))
-		if r.Over == model.OverLast && bucket.Stored > 0 {
+		if window == f.span {
+			bucket.AddCounts(*f.count(s))
+		} else {
+			bucket.AddCounts(s.timeline.Counts(s.Period, s.life(), window))
+		}
+		if r.Over == model.OverLast && bucket.Stored > 0 && bucket.Missing > 0 {
 			window.From = b.Time[i]
 			bucket.OpenEnd = s.timeline.Counts(s.Period, s.life(), window).Missing() > 0
 		}

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -11,14 +10,13 @@ import (
 )
 
 // taskCost is the processor time that a task aims at.
-const taskCost = time.Millisecond
+const taskCost = 1500 * time.Microsecond
 
-// minTaskSources keeps the merging of a task's cells cheap beside making them.
-const minTaskSources = 8
+// minTaskSources keeps opening each day's file, and merging cells, cheap beside a task's work.
+const minTaskSources = 32
 
 // group is the sources with equal labels, among those that this replica scans.
 type group struct {
-	order  int // among the scan's groups
 	member *inventory.Machine
 	whole  bool // no other replica scans sources of it
 	shared bool // more than one task does
@@ -32,9 +30,10 @@ type group struct {
 type task struct {
 	shard   Shard
 	sources []inventory.Source
-	// groups names the group of each source, and is sorted. It has a single entry if the sources
-	// are all in one, and none if each is a group of its own.
+	// groups are those of the sources, and rows has each source's index there. There are no groups
+	// if each source is one of its own.
 	groups []*group
+	rows   []uint8
 	// summarized is the slice, if the task has all its sources and can use its summaries.
 	summarized *inventory.Slice
 }
@@ -48,30 +47,26 @@ func (s *scan) divide(in *Input) (total time.Duration) {
 		key = s.AppendKey(key[:0], m)
 		g := groups[string(key)]
 		if g == nil {
-			g = &group{order: len(groups), member: m, whole: in.holdsGroupOf(s.Question, m)}
+			g = &group{member: m, whole: in.holdsGroupOf(s.Question, m)}
 			groups[string(key)] = g
 		}
 		return g
 	}
 	for _, selected := range in.Selected {
-		all := task{shard: in.Shards[selected.Slice.Shard], sources: selected.Sources}
-		switch {
-		case s.BySliceAlone():
-			all.groups = []*group{groupOf(all.sources[0].Machine)}
-		case !s.ByMachine():
-			all.sortBy(groupOf)
-		}
+		sources := inStoreOrder(selected.Sources)
+		all := s.newTask(in.Shards[selected.Slice.Shard], sources, groupOf)
+		pieces := (len(sources) + size - 1) / size
+		expected := time.Duration(len(sources)) * cost
 		if selected.Whole && len(all.groups) == 1 && s.summarizable() {
-			all.summarized = selected.Slice
-			s.add(all)
+			all.summarized, pieces = selected.Slice, 1
 			if s.summaries.has(s.Question, selected) {
-				total += time.Duration(len(all.sources))*sourceCost + time.Duration(s.Buckets)*summaryCost
-				continue
+				expected = time.Duration(len(sources))*sourceCost + time.Duration(s.Buckets)*summaryCost
 			}
-		} else {
-			s.addInPieces(all, size)
 		}
-		total += time.Duration(len(all.sources)) * cost
+		for p := range pieces {
+			s.add(all.piece(p*len(sources)/pieces, (p+1)*len(sources)/pieces))
+		}
+		total += expected
 	}
 	return total + time.Duration(len(groups)*s.Buckets)*renderCost
 }
@@ -82,56 +77,49 @@ func (in *Input) holdsGroupOf(q *Question, m *inventory.Machine) bool {
 		!slices.ContainsFunc(in.Inventory.SiteSlices(m.Site), func(s *inventory.Slice) bool { return in.Shards[s.Shard] == nil })
 }
 
-// sortBy puts the sources of each group together.
-func (t *task) sortBy(groupOf func(*inventory.Machine) *group) {
-	type member struct {
-		*group
-		at int
+// firstRow is the rows of sources that are all in one group.
+var firstRow [inventory.SliceSize]uint8
+
+// A row's number must fit in a byte.
+const _ = uint8(inventory.SliceSize - 1)
+
+func (s *scan) newTask(shard Shard, sources []inventory.Source, groupOf func(*inventory.Machine) *group) task {
+	t := task{shard: shard, sources: sources, rows: firstRow[:len(sources)]}
+	switch {
+	case s.BySliceAlone():
+		t.groups = []*group{groupOf(sources[0].Machine)}
+	case !s.ByMachine():
+		t.place(func(i int) *group { return groupOf(sources[i].Machine) })
 	}
-	members := make([]member, len(t.sources))
-	for i, src := range t.sources {
-		members[i] = member{groupOf(src.Machine), i}
-	}
-	slices.SortFunc(members, func(a, b member) int { return cmp.Or(a.order-b.order, a.at-b.at) })
-	sources, groups := make([]inventory.Source, len(members)), make([]*group, len(members))
-	for i, m := range members {
-		sources[i], groups[i] = t.sources[m.at], m.group
-	}
-	if groups[0] == groups[len(groups)-1] {
-		groups = groups[:1]
-	}
-	t.sources, t.groups = sources, groups
+	return t
 }
 
-// addInPieces adds tasks of equal size, with at most so many sources each.
-func (s *scan) addInPieces(all task, size int) {
-	n := len(all.sources)
-	pieces := (n + size - 1) / size
-	for p := range pieces {
-		t, from, to := all, p*n/pieces, (p+1)*n/pieces
-		if t.sources = all.sources[from:to]; len(all.groups) > 1 {
-			t.groups = all.groups[from:to]
+// place gives a row to each group that has a source in the task.
+func (t *task) place(groupOf func(source int) *group) {
+	t.groups, t.rows = nil, make([]uint8, len(t.sources))
+	for i := range t.sources {
+		g := groupOf(i)
+		row := slices.Index(t.groups, g)
+		if row < 0 {
+			row, t.groups = len(t.groups), append(t.groups, g)
 		}
-		s.add(t)
+		t.rows[i] = uint8(row)
 	}
+}
+
+// piece returns the task for sources i to j-1.
+func (t task) piece(i, j int) task {
+	groups, rows := t.groups, t.rows[i:j]
+	if t.sources, t.rows = t.sources[i:j], rows; len(groups) > 1 {
+		t.place(func(i int) *group { return groups[rows[i]] })
+	}
+	return t
 }
 
 func (s *scan) add(t task) {
-	for i, g := range t.groups {
-		if i == 0 || g != t.groups[i-1] {
-			g.pending++
-			g.shared = g.pending > 1
-		}
+	for _, g := range t.groups {
+		g.pending++
+		g.shared = g.pending > 1
 	}
 	s.tasks = append(s.tasks, t)
-}
-
-// groupEnd returns the index after the last source that is in one group with source i.
-func (t *task) groupEnd(i int) int {
-	if len(t.groups) == 1 {
-		return len(t.sources)
-	}
-	for i++; i < len(t.groups) && t.groups[i] == t.groups[i-1]; i++ {
-	}
-	return i
 }

@@ -20,8 +20,8 @@ import (
 // CellSize is the memory that a cell takes.
 const CellSize = int64(unsafe.Sizeof(model.Cell{}))
 
-// stretch is the most buckets that a task folds at a time.
-const stretch = 8192
+// taskCells is the most cells that a task folds into at a time.
+const taskCells = 16 << 10
 
 // Why a scan may be refused.
 var (
@@ -73,6 +73,7 @@ type worker struct {
 	cells  []model.Cell
 	stamps []uint64
 	stale  []bool
+	alone  group
 	series render.SeriesWriter
 	report client.Report
 	out    []byte
@@ -146,26 +147,31 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 		return err
 	}
 	defer w.close()
-	w.count(s.Span)
 	var totals part.Totals
 	var err error
-	if t.summarized != nil {
+	switch {
+	case t.summarized != nil:
 		totals.Stored, err = s.foldSummarized(t, w)
-	} else {
-		err = s.foldGroups(ctx, t, w)
+	case len(t.groups) > 0:
+		err = s.foldGroups(ctx, w, t.groups, 0, t.rows)
+	default:
+		for i := 0; i < len(t.sources) && err == nil; i++ {
+			w.alone = group{member: t.sources[i].Machine, whole: true, pending: 1}
+			err = s.foldGroups(ctx, w, []*group{&w.alone}, i, firstRow[:1])
+		}
 	}
 	if err != nil {
 		return err
 	}
 	for i := range w.sources {
-		totals.Counts.Add(w.sources[i].counts)
+		totals.Counts.Add(*w.count(&w.sources[i]))
 	}
 	list := s.Lists(s.holes.Add(totals.Gaps + totals.Tails))
 	for i := range w.sources {
 		src := &w.sources[i]
 		reported := s.Detail != client.DetailSummary && (src.broken || src.counts.Missing() > 0)
 		if reported && t.summarized != nil || !s.tiles() {
-			if src.stored, err = w.reader.Count(src.index, s.Span); err != nil {
+			if src.stored, err = w.reader.Count(i, s.Span); err != nil {
 				return err
 			}
 		}
@@ -187,40 +193,39 @@ func (s *scan) foldSummarized(t *task, w *worker) (stored int64, err error) {
 	for i := range w.cells {
 		stored += w.cells[i].Stored
 	}
-	return stored, s.deliver(w, t.groups[0], 0)
+	return stored, s.deliver(w, t.groups[0], 0, w.cells)
 }
 
-func (s *scan) foldGroups(ctx context.Context, t *task, w *worker) error {
-	for i := 0; i < len(t.sources); {
-		end, g := t.groupEnd(i), &group{member: t.sources[i].Machine, whole: true, pending: 1}
-		if len(t.groups) > 0 {
-			g = t.groups[i]
+// foldGroups adds the worker's sources from some index on to groups, each to that of its row.
+func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, source int, rows []uint8) error {
+	stretch := taskCells / len(groups)
+	for first := 0; first < s.Buckets; first += stretch {
+		if first > 0 && ctx.Err() != nil {
+			return ctx.Err()
 		}
-		for first := 0; first < s.Buckets; first += stretch {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			grid := s.cut(first, min(first+stretch, s.Buckets))
-			w.use(grid)
-			w.cells = sized(w.cells, grid.Buckets)
-			clear(w.cells)
-			if err := w.fold(w.cells, w.sources[i:end], s.Reduction); err != nil {
-				return err
-			}
-			if err := s.deliver(w, g, first); err != nil {
+		n := min(stretch, s.Buckets-first)
+		w.use(s.cut(first, first+n))
+		w.cells = sized(w.cells, n*len(groups))
+		clear(w.cells)
+		for i, row := range rows {
+			if err := w.fold(w.cells[int(row)*n:][:n], source+i, s.Reduction); err != nil {
 				return err
 			}
 		}
-		i = end
+		for row, g := range groups {
+			if err := s.deliver(w, g, first, w.cells[row*n:][:n]); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// deliver adds the worker's cells to a group's, from bucket first on. If that completes the group,
+// deliver adds cells to a group's, from bucket first on. If that completes the group,
 // it writes the group out.
-func (s *scan) deliver(w *worker, g *group, first int) error {
-	if !g.shared && len(w.cells) == s.Buckets {
-		s.writeGroup(w, g, w.cells)
+func (s *scan) deliver(w *worker, g *group, first int, cells []model.Cell) error {
+	if !g.shared && len(cells) == s.Buckets {
+		s.writeGroup(w, g, cells)
 		return nil
 	}
 	g.mu.Lock()
@@ -232,8 +237,8 @@ func (s *scan) deliver(w *worker, g *group, first int) error {
 		}
 		g.cells = make([]model.Cell, s.Buckets)
 	}
-	s.Across.Merge(g.cells[first:], w.cells)
-	if first+len(w.cells) < s.Buckets {
+	s.Across.Merge(g.cells[first:], cells)
+	if first+len(cells) < s.Buckets {
 		return nil
 	}
 	if g.pending--; g.pending == 0 {

@@ -161,8 +161,10 @@ func (w *worker) foldStale(q *Question) error {
 		}
 		w.use(q.cut(i, end))
 		clear(w.cells[i:end])
-		if err := w.fold(w.cells[i:end], w.sources, q.Reduction); err != nil {
-			return err
+		for source := range w.sources {
+			if err := w.fold(w.cells[i:end], source, q.Reduction); err != nil {
+				return err
+			}
 		}
 		i = end
 	}
@@ -174,7 +176,7 @@ func (sc *Scanner) Warm(ctx context.Context, shard Shard, slices []*inventory.Sl
 	grid := Grid{Span: hours, Step: model.Hour, Width: model.Hour, Buckets: int((hours.To - hours.From) / model.Hour)}
 	q := &Question{Grid: grid, Detail: client.DetailSummary}
 	return sc.scheduler.Run(ctx, sched.Job{Cost: sched.Background, Tasks: len(slices), Run: func(i int) error {
-		sources := slices[i].Sources(metric)
+		sources := inStoreOrder(slices[i].Sources(metric))
 		if len(sources) == 0 {
 			return nil
 		}
