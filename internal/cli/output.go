@@ -123,7 +123,7 @@ func figure(f float64, direction int) string {
 		return "+inf"
 	case math.IsInf(f, -1):
 		return "-inf"
-	case math.IsNaN(f) || f == math.Trunc(f):
+	case math.IsNaN(f) || f == math.Trunc(f) || math.Abs(f) < 1e-300:
 		return client.Float(f).String()
 	}
 	places := max(0, 5-int(math.Floor(math.Log10(math.Abs(f)))))
