@@ -148,13 +148,13 @@ func (o *Oracle) Report(src Source, from, to int64) (Census, *client.Report) {
 		c.Delivered += n
 		c.Settled += max(0, min(s.End(), end, settled)-max(s.Slot, first))
 		if s.Epoch != last.Epoch {
-			addTail(r, interval{last.End(), s.Epoch / Period}, touched)
+			addTail(r, last, s.Epoch, touched)
 			last = Span{Slot: s.Epoch / Period, Epoch: s.Epoch, Seq: 1}
 		}
 		addGap(r, last, s, from, to)
 		last = s
 	}
-	addTail(r, interval{last.End(), src.End / Period}, touched)
+	addTail(r, last, src.End, touched)
 	r.Stored, r.Missing = c.Delivered, r.InGaps+r.InTail
 	r.GapCount, r.TailCount = int64(len(r.Gaps)), int64(len(r.Tails))
 	c.Counts = r.Counts
@@ -187,10 +187,11 @@ func (o *Oracle) surround(src Source, w interval) bool {
 
 func overlap(a, b interval) int64 { return max(0, min(a.to, b.to)-max(a.from, b.from)) }
 
-func addTail(r *client.Report, tail, touched interval) {
-	if n := overlap(tail, touched); n > 0 {
+// addTail records the unknown stretch from a span until a time.
+func addTail(r *client.Report, last Span, until int64, touched interval) {
+	if n := overlap(interval{last.End(), until / Period}, touched); n > 0 {
 		r.InTail += n
-		r.Tails = append(r.Tails, client.Tail{From: tail.from * Period, To: tail.to * Period % Never})
+		r.Tails = append(r.Tails, client.Tail{From: last.End() * Period, To: until % Never, Epoch: last.Epoch, Seq: last.Seq + last.N - 1})
 	}
 }
 
