@@ -1,23 +1,25 @@
 package model
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sort"
 )
 
-// fanout is the most holes in a leaf, and the most children of any other node.
-const fanout = 32
+// The most holes in a leaf, and the most children of any other node.
+const (
+	leafHoles = 48
+	fanout    = 16
+)
 
 // holeTree is an immutable B-tree of holes. A change copies one path, so it costs the same wherever
-// it lands, and old roots stay valid. Leaves are packed, at about three bytes a gap.
+// it lands, and old roots stay valid. Children lie side by side, so a search touches little memory.
 type holeTree struct {
-	from, to int64  // of the first and the last hole
-	total    Counts // for a window that covers every hole
-	digest   uint64
-	packed   []byte
-	children []*holeTree
+	from, to       int64 // of the first and the last hole
+	inGaps, inTail int64 // with gaps and tails, the counts for a window that covers every hole
+	gaps, tails    uint32
+	digest         uint64
+	packed         []byte
+	children       []holeTree
 }
 
 func (h Hole) digest() uint64 {
@@ -29,92 +31,38 @@ func (h Hole) digest() uint64 {
 	return sum
 }
 
-// AppendHoles packs holes that are in time order and end before Forever. A gap that fills its slots
-// and follows an unbroken run takes two numbers: the slots before it and the slots in it.
-func AppendHoles(dst []byte, holes []Hole, period int64) []byte {
-	var prev Hole
+func newLeaf(holes []Hole, period int64) holeTree {
+	var room [8 * leafHoles]byte
+	n := holeTree{from: holes[0].From, to: holes[len(holes)-1].To, packed: slices.Clone(AppendHoles(room[:0], holes, period))}
 	for _, h := range holes {
-		skip, slots := (h.From-prev.To)/period, (h.To-h.From)/period
-		dst = binary.AppendUvarint(dst, uint64(skip))
-		if h.Epoch == prev.Epoch && h.Count == slots && h.Before == prev.Before+prev.Count+skip {
-			dst = binary.AppendUvarint(dst, uint64(slots)<<1)
-		} else {
-			dst = binary.AppendUvarint(dst, uint64(slots)<<1|1)
-			dst = binary.AppendUvarint(dst, uint64(h.Epoch-prev.Epoch))
-			dst = binary.AppendUvarint(dst, uint64(h.Before))
-			dst = binary.AppendUvarint(dst, uint64(h.Count))
+		if n.digest += h.digest(); !h.IsTail() {
+			n.inGaps, n.gaps = n.inGaps+h.Count, n.gaps+1
+		} else if h.To > h.From {
+			n.inTail, n.tails = n.inTail+(h.To-h.From)/period, n.tails+1
 		}
-		prev = h
-	}
-	return dst
-}
-
-// UnpackHoles appends the holes that AppendHoles packed, up to the first that begins after limit.
-// Other bytes give meaningless holes.
-func UnpackHoles(dst []Hole, b []byte, period, limit int64) []Hole {
-	var h Hole
-	at := 0
-	next := func() (v int64) {
-		for shift := 0; at < len(b); shift += 7 {
-			c := b[at]
-			at++
-			v |= int64(c&0x7f) << (shift & 63)
-			if c < 0x80 {
-				break
-			}
-		}
-		return v
-	}
-	for at < len(b) {
-		skip := next()
-		if h.From = h.To + skip*period; h.From > limit {
-			break
-		}
-		slots := next()
-		h.To = h.From + slots>>1*period
-		if slots&1 == 0 {
-			h.Before, h.Count = h.Before+h.Count+skip, slots>>1
-		} else {
-			h.Epoch += next()
-			h.Before = next()
-			h.Count = next()
-		}
-		dst = append(dst, h)
-	}
-	return dst
-}
-
-func newLeaf(holes []Hole, period int64) *holeTree {
-	var room [8 * fanout]byte
-	last := holes[len(holes)-1]
-	n := &holeTree{from: holes[0].From, to: last.To}
-	n.packed = slices.Clone(AppendHoles(room[:0], holes, period))
-	for _, h := range holes {
-		n.total.Add(h.Counts(period, h.Span()))
-		n.digest += h.digest()
 	}
 	return n
 }
 
-func newBranch(children []*holeTree) *holeTree {
-	last := children[len(children)-1]
-	n := &holeTree{from: children[0].from, to: last.to, children: children}
-	for _, c := range children {
-		n.total.Add(c.total)
+func newBranch(children []holeTree) holeTree {
+	n := holeTree{from: children[0].from, to: children[len(children)-1].to, children: children}
+	for i := range children {
+		c := &children[i]
+		n.inGaps, n.inTail, n.gaps, n.tails = n.inGaps+c.inGaps, n.inTail+c.inTail, n.gaps+c.gaps, n.tails+c.tails
 		n.digest += c.digest
 	}
 	return n
 }
 
-// share returns the size of the next node when n items remain to be spread evenly.
-func share(n int) int { return n / ((n + fanout - 1) / fanout) }
+// share returns the size of the next node, when n items remain to be spread evenly over nodes of at most limit.
+func share(n, limit int) int { return n / ((n + limit - 1) / limit) }
 
-func branches(nodes []*holeTree) (parents []*holeTree) {
+func appendBranches(dst, nodes []holeTree) []holeTree {
 	for len(nodes) > 0 {
-		n := share(len(nodes))
-		parents, nodes = append(parents, newBranch(nodes[:n:n])), nodes[n:]
+		n := share(len(nodes), fanout)
+		dst, nodes = append(dst, newBranch(slices.Clone(nodes[:n]))), nodes[n:]
 	}
-	return parents
+	return dst
 }
 
 // replace returns a tree that has other holes in place of h, which must not be empty. If h is the
@@ -123,48 +71,61 @@ func (n *holeTree) replace(h Hole, with []Hole, period int64) *holeTree {
 	if n == nil {
 		n = &holeTree{}
 	}
-	nodes := n.splice(h, with, period)
+	nodes := n.splice(make([]holeTree, 0, 1), h, with, period)
 	for len(nodes) > 1 {
-		nodes = branches(nodes)
+		nodes = appendBranches(nil, nodes)
 	}
 	if len(nodes) == 0 {
 		return nil
 	}
-	return nodes[0]
+	return &nodes[0]
 }
 
-func (n *holeTree) splice(h Hole, with []Hole, period int64) (nodes []*holeTree) {
+// splice appends the nodes that take the place of n.
+func (n *holeTree) splice(dst []holeTree, h Hole, with []Hole, period int64) []holeTree {
 	if n.children != nil {
-		i := sort.Search(len(n.children)-1, func(i int) bool { return n.children[i].to >= h.To })
-		return branches(slices.Concat(n.children[:i], n.children[i].splice(h, with, period), n.children[i+1:]))
+		i := min(len(n.children)-len(n.endingAfter(h.To-1)), len(n.children)-1)
+		children := append(make([]holeTree, 0, len(n.children)), n.children[:i]...)
+		children = append(n.children[i].splice(children, h, with, period), n.children[i+1:]...)
+		if len(children) > 0 && len(children) <= fanout {
+			return append(dst, newBranch(children))
+		}
+		return appendBranches(dst, children)
 	}
-	var room [fanout + 3]Hole
-	holes := UnpackHoles(room[:0], n.packed, period, Forever)
-	if i := slices.Index(holes, h); i >= 0 {
-		holes = slices.Replace(holes, i, i+1, with...)
-	} else {
+	var room [leafHoles + 3]Hole
+	holes := UnpackHoles(room[:0], n.packed, period, -1, Forever)
+	if h.To == Forever {
 		holes = append(holes, with...)
+	} else {
+		i := slices.Index(holes, h)
+		holes = slices.Replace(holes, i, i+1, with...)
 	}
 	for len(holes) > 0 {
-		size := share(len(holes))
-		nodes, holes = append(nodes, newLeaf(holes[:size], period)), holes[size:]
+		size := share(len(holes), leafHoles)
+		if h.To == Forever {
+			size = min(len(holes), leafHoles) // a tree that grows at its end keeps its leaves full
+		}
+		dst, holes = append(dst, newLeaf(holes[:size], period)), holes[size:]
 	}
-	return nodes
+	return dst
 }
 
 // endingAfter returns the children that end after t.
-func (n *holeTree) endingAfter(t int64) []*holeTree {
-	return n.children[sort.Search(len(n.children), func(i int) bool { return n.children[i].to > t }):]
+func (n *holeTree) endingAfter(t int64) []holeTree {
+	i := len(n.children)
+	for i > 0 && n.children[i-1].to > t {
+		i--
+	}
+	return n.children[i:]
 }
 
 // after returns the first hole that ends after t. There must be one.
 func (n *holeTree) after(t, period int64) Hole {
 	for n.children != nil {
-		n = n.endingAfter(t)[0]
+		n = &n.endingAfter(t)[0]
 	}
-	var room [fanout]Hole
-	holes := UnpackHoles(room[:0], n.packed, period, Forever)
-	return holes[slices.IndexFunc(holes, func(h Hole) bool { return h.To > t })]
+	var room [leafHoles]Hole
+	return UnpackHoles(room[:0], n.packed, period, t, Forever)[0]
 }
 
 // stretch appends the holes that end after from and begin no later than to.
@@ -172,19 +133,11 @@ func (n *holeTree) stretch(dst []Hole, from, to, period int64) []Hole {
 	if n == nil || n.to <= from || n.from > to {
 		return dst
 	}
-	if n.children != nil {
-		for _, c := range n.endingAfter(from) {
-			dst = c.stretch(dst, from, to, period)
-		}
-		return dst
+	children := n.endingAfter(from)
+	for i := 0; i < len(children) && children[i].from <= to; i++ {
+		dst = children[i].stretch(dst, from, to, period)
 	}
-	first := len(dst)
-	dst = UnpackHoles(dst, n.packed, period, to)
-	keep := first
-	for keep < len(dst) && dst[keep].To <= from {
-		keep++
-	}
-	return slices.Delete(dst, first, keep)
+	return UnpackHoles(dst, n.packed, period, from, to)
 }
 
 // collect appends the holes that touch a window.
@@ -198,17 +151,25 @@ func (n *holeTree) count(c *Counts, w Span, period int64) {
 	switch {
 	case n == nil || n.to <= w.From || n.from >= w.To:
 	case w.From <= n.from && n.to <= w.To:
-		c.Add(n.total)
+		c.Add(Counts{InGaps: n.inGaps, AtLeast: n.inGaps, InTail: n.inTail, Gaps: int64(n.gaps), Tails: int64(n.tails)})
 	case n.children != nil:
-		for _, child := range n.endingAfter(w.From) {
-			child.count(c, w, period)
+		children := n.endingAfter(w.From)
+		for i := 0; i < len(children) && children[i].from < w.To; i++ {
+			children[i].count(c, w, period)
 		}
 	default:
-		var room [fanout]Hole
-		for _, h := range UnpackHoles(room[:0], n.packed, period, w.To-1) {
-			if h.To > w.From {
-				c.Add(h.Counts(period, w))
-			}
+		n.countLeaf(c, w, period)
+	}
+}
+
+func (n *holeTree) countLeaf(c *Counts, w Span, period int64) {
+	var room [leafHoles]Hole
+	holes := UnpackHoles(room[:0], n.packed, period, w.From, w.To-1)
+	for i := range holes {
+		if h := &holes[i]; h.Count > 0 && h.From >= w.From && h.To <= w.To {
+			c.InGaps, c.AtLeast, c.Gaps = c.InGaps+h.Count, c.AtLeast+h.Count, c.Gaps+1
+		} else {
+			c.Add(h.Counts(period, w))
 		}
 	}
 }
@@ -221,11 +182,10 @@ func (n *holeTree) digestTo(t, period int64) (sum uint64) {
 	if n.to <= t {
 		return n.digest
 	}
-	for _, c := range n.children {
-		sum += c.digestTo(t, period)
+	for i := range n.children {
+		sum += n.children[i].digestTo(t, period)
 	}
-	var room [fanout]Hole
-	for _, h := range UnpackHoles(room[:0], n.packed, period, t) {
+	for _, h := range UnpackHoles(nil, n.packed, period, -1, t) {
 		if h.To <= t {
 			sum += h.digest()
 		}

@@ -26,18 +26,30 @@ func (w *bitWriter) finish() []byte {
 	return binary.LittleEndian.AppendUint64(w.b, w.pending)[:len(w.b)+int(w.used+7)/8]
 }
 
-// bitsAt returns at least maxWidth bits of b, from a position on. Those past the end are zeros.
+// padding follows packed numbers, so that a load at the last of them stays within the bytes.
+var padding [7]byte
+
+// bitsAt returns at least maxWidth bits of padded bytes, from a position on.
 func bitsAt(b []byte, position uint) uint64 { return word(b, position>>3) >> (position & 7) }
 
-// word returns the eight little-endian bytes at b[at:], with zeros past the end.
-func word(b []byte, at uint) (v uint64) {
-	if at < uint(len(b)) && len(b[at:]) >= 8 {
-		return binary.LittleEndian.Uint64(b[at:])
+// word returns the eight little-endian bytes at b[at:], or zero if b ends before them.
+func word(b []byte, at uint) uint64 {
+	if at+8 > uint(len(b)) {
+		return 0
 	}
-	for i := uint(len(b)); i > at; i-- {
-		v = v<<8 | uint64(b[i-1])
+	return binary.LittleEndian.Uint64(b[at : at+8])
+}
+
+// fourAt returns four packed numbers, from one load if they fit in it.
+func fourAt(b []byte, at, width uint, mask uint64) (v0, v1, v2, v3 int64) {
+	w0 := bitsAt(b, at)
+	w1 := w0 >> (width & 63)
+	w2 := w1 >> (width & 63)
+	w3 := w2 >> (width & 63)
+	if width > maxWidth/4 {
+		w1, w2, w3 = bitsAt(b, at+width), bitsAt(b, at+2*width), bitsAt(b, at+3*width)
 	}
-	return v
+	return int64(w0 & mask), int64(w1 & mask), int64(w2 & mask), int64(w3 & mask)
 }
 
 func lowBits(width uint) uint64 { return 1<<(width&63) - 1 }

@@ -36,6 +36,7 @@ type Buckets struct {
 	cuts                []int
 	segs                []segment
 	clocks              []clock // one for each uneven segment
+	room                chunkRoom
 	column              column
 	values              []float64
 	times, ints, totals []int64

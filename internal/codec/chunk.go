@@ -48,9 +48,9 @@ func (c *column) expand(k int, out *[chunkLen]int64) int {
 	b, mask := c.b, lowBits(width)
 	if dense {
 		least := c.least(k)
-		for i := range out[:n] {
-			out[i] = least + int64(bitsAt(b, at)&mask)
-			at += width
+		for i := 0; i < n && i <= chunkLen-4; i, at = i+4, at+4*width {
+			v0, v1, v2, v3 := fourAt(b, at, width, mask)
+			out[i], out[i+1], out[i+2], out[i+3] = least+v0, least+v1, least+v2, least+v3
 		}
 		return n
 	}
@@ -92,9 +92,6 @@ func changes(b []byte, m uint64, at, width uint) (moved, weighted int64) {
 // sumPacked returns the sum of n packed numbers. It takes as many from each load as that holds.
 func sumPacked(b []byte, at, width uint, n int) (sum int64) {
 	mask := lowBits(width)
-	if width == 0 {
-		return 0
-	}
 	if width <= maxWidth/4 {
 		for ; n >= 4; n, at = n-4, at+4*width {
 			w := bitsAt(b, at)
@@ -108,9 +105,75 @@ func sumPacked(b []byte, at, width uint, n int) (sum int64) {
 	return sum
 }
 
-// prefix returns the sum of the first i integers. It works from the nearer end of i's chunk.
+// chunkRoom is scratch space for one chunk. Its length spares bounds checks.
+type chunkRoom [2 * chunkLen]struct{ value, offset int64 }
+
+// prefixes sets each total to the sum of the integers before its cut. The cuts rise.
+func (c *column) prefixes(cuts []int, totals []int64, room *chunkRoom) {
+	for i := 0; i < len(cuts); {
+		k := int(uint(cuts[i]) / chunkLen)
+		end, j := min(k*chunkLen+chunkLen, c.n), i+1
+		for j < len(cuts) && cuts[j] < end {
+			j++
+		}
+		switch {
+		case cuts[i] == c.n:
+			totals[i] = c.totalBefore((c.n + chunkLen - 1) / chunkLen)
+			j = i + 1
+		case j-i <= 2:
+			totals[i] = c.prefix(cuts[i])
+			j = i + 1
+		default:
+			c.chunkPrefixes(k, cuts[i:j], totals[i:j], room)
+		}
+		i = j
+	}
+}
+
+// chunkPrefixes serves many cuts in one chunk. After r changes the running total is a straight
+// line, value times position plus offset, so a cut only has to count the changes before it.
+func (c *column) chunkPrefixes(k int, cuts []int, totals []int64, room *chunkRoom) {
+	b, at, total := c.b, c.start(k), c.totalBefore(k)
+	width, dense := c.form(k)
+	mask := lowBits(width)
+	totals = totals[:len(cuts)]
+	if dense {
+		least, sum := c.least(k), int64(0)
+		room[0].offset = 0
+		for j, n := uint8(0), uint8(cuts[len(cuts)-1]%chunkLen); j < n; j, at = j+4, at+4*width {
+			v0, v1, v2, v3 := fourAt(b, at, width, mask)
+			room[j+1].offset, room[j+2].offset, room[j+3].offset = sum+v0, sum+v0+v1, sum+v0+v1+v2
+			sum += v0 + v1 + v2 + v3
+			room[j+4].offset = sum
+		}
+		for i, cut := range cuts {
+			j := uint(cut) % chunkLen
+			totals[i] = total + least*int64(j) + room[j].offset
+		}
+		return
+	}
+	changed := [2]uint64{word(b, at>>3), word(b, at>>3+8)}
+	at += chunkLen
+	value, r := c.before(k), uint8(0)
+	room[0].value, room[0].offset = value, total
+	for half, m := range changed {
+		for ; m != 0; m, at = m&(m-1), at+width {
+			d := unzigzag(bitsAt(b, at)&mask + 1)
+			value, total, r = value+d, total-d*int64(half<<6+bits.TrailingZeros64(m)), r+1
+			room[r].value, room[r].offset = value, total
+		}
+	}
+	passed := [2]int{0, bits.OnesCount64(changed[0])}
+	for i, cut := range cuts {
+		j := uint(cut) % chunkLen
+		line := &room[uint8(passed[j>>6]+bits.OnesCount64(changed[j>>6]&lowBits(j)))]
+		totals[i] = line.value*int64(j) + line.offset
+	}
+}
+
+// prefix returns the sum of the integers before index i. It works from the nearer end of i's chunk.
 func (c *column) prefix(i int) int64 {
-	k, j := i/chunkLen, i%chunkLen
+	k, j := int(uint(i)/chunkLen), uint(i)%chunkLen
 	if j == 0 {
 		return c.totalBefore(k)
 	}
@@ -118,18 +181,18 @@ func (c *column) prefix(i int) int64 {
 	width, dense := c.form(k)
 	if j < 64 {
 		if dense {
-			return c.totalBefore(k) + c.least(k)*int64(j) + sumPacked(c.b, at, width, j)
+			return c.totalBefore(k) + c.least(k)*int64(j) + sumPacked(c.b, at, width, int(j))
 		}
 		// A change of d at position p adds d to each of the j-p integers from there on.
-		moved, weighted := changes(c.b, word(c.b, at>>3)&lowBits(uint(j)), at+chunkLen, width)
+		moved, weighted := changes(c.b, word(c.b, at>>3)&lowBits(j), at+chunkLen, width)
 		return c.totalBefore(k) + (c.before(k)+moved)*int64(j) - weighted
 	}
-	rest := min(c.n-k*chunkLen, chunkLen) - j
+	rest := min(c.n-k*chunkLen, chunkLen) - int(j)
 	if dense {
-		return c.totalBefore(k+1) - c.least(k)*int64(rest) - sumPacked(c.b, at+uint(j)*width, width, rest)
+		return c.totalBefore(k+1) - c.least(k)*int64(rest) - sumPacked(c.b, at+j*width, width, rest)
 	}
 	m := word(c.b, at>>3+8)
-	skipped := bits.OnesCount64(word(c.b, at>>3)) + bits.OnesCount64(m&lowBits(uint(j)))
+	skipped := bits.OnesCount64(word(c.b, at>>3)) + bits.OnesCount64(m&lowBits(j))
 	_, weighted := changes(c.b, m>>(j&63), at+chunkLen+uint(skipped)*width, width)
 	return c.totalBefore(k+1) - c.last(k)*int64(rest) + weighted
 }

@@ -104,7 +104,7 @@ func appendChunks(dst []byte, v []int64, base, top int64) []byte {
 		w.put(uint64(r.top-base), valueBits)
 		w.put(uint64(r.total), totalBits)
 	}
-	return slices.Insert(dst, begin, w.finish()...)
+	return slices.Insert(append(dst, padding[:]...), begin, w.finish()...)
 }
 
 // appendChunk packs a chunk in the smaller form, and returns its own summary.
@@ -172,8 +172,7 @@ func (c *column) read(r *Reader, n int) {
 		r.Fail()
 		return
 	}
-	// What follows the column only spares the loads at its end from taking a slower path.
-	c.b, c.offsetBits, c.valueBits = in.B[:len(in.B)+len(r.B)], uint(widths[0]), uint(widths[1])
+	c.b, c.offsetBits, c.valueBits = in.B, uint(widths[0]), uint(widths[1])
 	c.row = formBits + c.offsetBits + 3*c.valueBits + uint(widths[2])
 	c.offsetMask, c.valueMask, c.total = lowBits(c.offsetBits), lowBits(c.valueBits), lowBits(uint(widths[2]))
 	c.data = (uint((n+chunkLen-1)/chunkLen)*c.row + 7) &^ 7

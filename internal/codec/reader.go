@@ -36,14 +36,15 @@ func (r *Reader) Err() error {
 func (r *Reader) Fail() { r.B, r.failed = nil, true }
 
 // Uvarint reads what binary.AppendUvarint wrote.
-func (r *Reader) Uvarint() uint64 {
-	v, n := uvarint(r.B, 0)
-	if n > len(r.B) {
-		r.Fail()
-		return 0
+func (r *Reader) Uvarint() (v uint64) {
+	for i, c := range r.B {
+		if v |= uint64(c&0x7f) << (7 * i & 63); c < 0x80 {
+			r.B = r.B[i+1:]
+			return v
+		}
 	}
-	r.B = r.B[n:]
-	return v
+	r.B, r.failed = nil, true
+	return 0
 }
 
 // Varint reads what binary.AppendVarint wrote.
@@ -98,9 +99,9 @@ func (r *Reader) Uint32() uint32 {
 func (r *Reader) Uint64() uint64 { return word(r.Bytes(8), 0) }
 
 // uvarint reads at b[at:] and returns the next position, which is past len(b) if b ends too soon.
-// Unlike binary.Uvarint it is small enough to inline into the kernels.
+// It keeps the position in a register, which a Reader cannot.
 func uvarint(b []byte, at int) (v uint64, next int) {
-	for shift := 0; at < len(b); shift += 7 {
+	for shift := 0; uint(at) < uint(len(b)); shift += 7 {
 		c := b[at]
 		at++
 		v |= uint64(c&0x7f) << (shift & 63)

@@ -81,7 +81,7 @@ func (b *Buckets) addColumn(c *column, s scale) {
 		values, from := b.expandCut(c)
 		b.later(b.segs, func(bucket, index int) { b.Value[bucket] = s.apply(float64(values[index-from])) })
 	case b.Stat == Sum:
-		b.addSums(c, s, fine)
+		b.addSums(c, s)
 	default:
 		b.addExtremes(c, s, fine)
 	}
@@ -102,12 +102,13 @@ func (b *Buckets) expandCut(c *column) (values []int64, from int) {
 }
 
 // addSums takes each bucket's sum as the difference of two exact running totals.
-func (b *Buckets) addSums(c *column, s scale, fine bool) {
+func (b *Buckets) addSums(c *column, s scale) {
 	cuts := b.cuts
 	b.totals = sized(b.totals, len(cuts))
 	totals := b.totals
-	switch {
-	case !c.chunked:
+	if c.chunked {
+		c.prefixes(cuts, totals, &b.room)
+	} else {
 		step, before := c.steps(), int64(0)
 		for i, cut := range cuts {
 			for step.to < cut {
@@ -116,29 +117,12 @@ func (b *Buckets) addSums(c *column, s scale, fine bool) {
 			}
 			totals[i] = before + step.value*int64(cut-step.from)
 		}
-	case fine:
-		values, from := b.expandCut(c)
-		var total int64
-		for i, v := range values {
-			values[i], total = total, total+v
-		}
-		values = append(values, total)
-		for i, cut := range cuts {
-			totals[i] = values[cut-from]
-		}
-		b.ints = values
-	default:
-		for i, cut := range cuts {
-			if cut == c.n {
-				totals[i] = c.totalBefore((cut + chunkLen - 1) / chunkLen)
-			} else {
-				totals[i] = c.prefix(cut)
-			}
-		}
 	}
-	out := b.Value[b.first:][:len(totals)-1]
-	for i := range out {
-		out[i] += s.apply(float64(totals[i+1] - totals[i]))
+	prev, totals := totals[0], totals[1:]
+	out := b.Value[b.first:][:len(totals)]
+	for i, total := range totals {
+		out[i] += s.apply(float64(total - prev))
+		prev = total
 	}
 }
 

@@ -74,7 +74,7 @@ func dueForMerge(parts []*part, now int64) []*part {
 
 // merge joins parts of one day. A source that is in only one of them is copied without decoding.
 func (s *Shard) merge(parts []*part) ([]byte, error) {
-	w := newPartWriter(parts[0].day)
+	w := newPartWriter(parts[0].day, sizeOf(parts))
 	var runs, marks []model.Fact
 	err := eachSource(parts, func(id model.SourceID, blocks []*cursor) (err error) {
 		if len(blocks) == 1 {

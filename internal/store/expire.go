@@ -39,7 +39,7 @@ func (s *Shard) Expire(horizon int64) error {
 
 // makeFloor returns the part that stands in for old ones, and the latest anchor in it.
 func makeFloor(old []*part, horizon int64) (content []byte, reach int64, err error) {
-	w := newPartWriter(floorDay)
+	w := newPartWriter(floorDay, 0)
 	var a anchors
 	err = eachSource(old, func(id model.SourceID, blocks []*cursor) error {
 		if err := a.read(blocks, newSource(id)); err != nil || len(a.known) == 0 || a.end <= horizon {

@@ -52,7 +52,7 @@ func encodeHeads(heads []frozenHead) (drafts []draft) {
 			}
 			if d := day(f.Time); i+1 == len(facts) || day(facts[i+1].Time) != d {
 				if writers[d] == nil {
-					writers[d] = newPartWriter(d)
+					writers[d] = newPartWriter(d, 0)
 				}
 				writers[d].add(head.id, runs, neededMarks(marks, &head.timeline))
 				runs, marks = runs[:0], marks[:0]

@@ -125,7 +125,7 @@ func (g *gift) addSource(i int, w wants) error {
 	if end := t.End(); end != model.Forever && (w.end == 0 || end < w.end) {
 		g.add(model.Fact{Source: id, Kind: model.End, Period: t.Period(), Step: t.Period(), Time: end})
 	}
-	for _, h := range append(model.UnpackHoles(nil, w.holes, t.Period(), model.Forever), w.tail) {
+	for _, h := range append(model.UnpackHoles(nil, w.holes, t.Period(), -1, model.Forever), w.tail) {
 		if g.room < 0 {
 			break
 		}

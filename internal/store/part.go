@@ -127,6 +127,13 @@ func (p *part) read(buf []byte, offset, size int64) ([]byte, error) {
 	return buf[:size], nil
 }
 
+func sizeOf(parts []*part) (bytes int64) {
+	for _, p := range parts {
+		bytes += p.size
+	}
+	return bytes
+}
+
 func retain(parts []*part) {
 	for _, p := range parts {
 		p.refs.Add(1)
@@ -152,7 +159,10 @@ type partWriter struct {
 	header  []byte
 }
 
-func newPartWriter(day int64) *partWriter { return &partWriter{day: day, bodies: []byte(partMagic)} }
+// newPartWriter begins a part, with room for about size bytes.
+func newPartWriter(day, size int64) *partWriter {
+	return &partWriter{day: day, bodies: append(make([]byte, 0, size), partMagic...)}
+}
 
 // add encodes a block from runs in time order, and marks.
 func (w *partWriter) add(id model.SourceID, runs, marks []model.Fact) {

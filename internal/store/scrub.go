@@ -104,7 +104,7 @@ func (s *Shard) Salvage() error {
 
 // rescue returns a part of the blocks that pass their checksums.
 func (p *part) rescue() []byte {
-	w := newPartWriter(p.day)
+	w := newPartWriter(p.day, p.size)
 	var c cursor
 	c.reset(p)
 	for from := model.SourceID(0); ; {

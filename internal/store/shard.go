@@ -191,10 +191,7 @@ func (s *Shard) HeadBytes() int64 {
 func (s *Shard) Usage() (files int, bytes int64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, p := range s.parts {
-		bytes += p.size
-	}
-	return len(s.parts), bytes
+	return len(s.parts), sizeOf(s.parts)
 }
 
 // Sources returns, in order, every source of which the shard knows anything.
