@@ -28,6 +28,9 @@ type root struct {
 	// Running an archive.
 	Up    upCmd    `cmd:"" help:"Run a cluster on this machine, one process a node."`
 	Serve serveCmd `cmd:"" help:"Run one node."`
+	Init  initCmd  `cmd:"" help:"Make a cluster's credentials."`
+	Token tokenCmd `cmd:"" help:"Create, list and revoke tokens."`
+	Node  nodeCmd  `cmd:"" help:"List, drain and remove nodes."`
 
 	// Feeding it.
 	Agent  agentCmd  `cmd:"" help:"Publish this machine's readings, through a spool on disk."`

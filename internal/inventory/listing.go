@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -44,4 +45,18 @@ func finite(limit float64) *client.Float {
 		return nil
 	}
 	return new(client.Float(limit))
+}
+
+// Members describes the nodes.
+func (c *Cluster) Members() client.Members {
+	members := make([]client.Member, len(c.Nodes))
+	for i, n := range c.Nodes {
+		m := client.Member{Name: n.Name, Address: n.Addr, Zone: n.Zone, State: string(n.State), Voter: slices.Contains(c.Voters, n.Name)}
+		for _, s := range c.Shards {
+			m.Replicas += one(s.SeatOf(n.Name) >= 0)
+			m.Moving += one(s.Learner == n.Name || s.Former == n.Name)
+		}
+		members[i] = m
+	}
+	return client.Members{Nodes: members}
 }

@@ -286,6 +286,7 @@ func (k *Keeper) followCluster() {
 			k.setPeers(last)
 		}
 		if _, member := s.Node(k.cfg.Name); !member && k.identity.Load().removedBy(s) {
+			pause(k.ctx, time.Second) // so that whoever follows the removal through this node sees it end
 			k.fail(ErrRemoved)
 		}
 	}
