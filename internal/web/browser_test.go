@@ -1,0 +1,115 @@
+package web_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// tab is a page open in Chromium. Its test fails if the page throws, or breaks its own policy.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func openBrowser(t *testing.T) *tab {
+	t.Helper()
+	program, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	options := []chromedp.ExecAllocatorOption{
+		chromedp.ExecPath(program), chromedp.Headless, chromedp.DisableGPU, chromedp.NoFirstRun, chromedp.WindowSize(1400, 1400),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium does not start as root otherwise
+	}
+	for _, flag := range []string{"disable-quic", "disable-background-networking", "disable-component-update", "disable-sync", "disable-dev-shm-usage"} {
+		options = append(options, chromedp.Flag(flag, true))
+	}
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	messages := chromedp.Console(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for m, err := range messages {
+			if err != nil {
+				return
+			}
+			if m.Source != "network" && (m.IsException() || m.Type == chromedp.ConsoleError) {
+				t.Errorf("the page's console: %s", m)
+			}
+		}
+	})
+	t.Cleanup(func() {
+		closeTab()
+		stopBrowser()
+		watching.Wait()
+	})
+	return &tab{t, ctx}
+}
+
+func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, 30*time.Second)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		b.t.Fatalf("%v; the page says:\n%s", err, evaluate[string](b, "document.body.innerText"))
+	}
+}
+
+func evaluate[T any](b *tab, expression string) T {
+	b.t.Helper()
+	v, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](expression))
+	if err != nil {
+		b.t.Fatalf("%s: %v", expression, err)
+	}
+	return v
+}
+
+// until waits for a JavaScript condition to hold.
+func (b *tab) until(condition string) {
+	b.t.Helper()
+	deadline, ticks := time.Now().Add(30*time.Second), time.Tick(20*time.Millisecond)
+	for !evaluate[bool](b, "Boolean("+condition+")") {
+		if now := <-ticks; now.After(deadline) {
+			b.t.Fatalf("never true: %s; the page says:\n%s", condition, evaluate[string](b, "document.body.innerText"))
+		}
+	}
+}
+
+// shows waits until the first element that matches has some text.
+func (b *tab) shows(selector, text string) {
+	b.t.Helper()
+	b.until(fmt.Sprintf("document.querySelector(%q)?.innerText.includes(%q)", selector, text))
+}
+
+// counts waits until a number of elements match.
+func (b *tab) counts(selector string, n int) {
+	b.t.Helper()
+	b.until(fmt.Sprintf("document.querySelectorAll(%q).length === %d", selector, n))
+}
+
+// place returns the point at the given fractions of an element's width and height.
+func (b *tab) place(selector string, across, down float64) (x, y float64) {
+	b.t.Helper()
+	box := evaluate[[4]float64](b, fmt.Sprintf(
+		"[document.querySelector(%q).getBoundingClientRect()].flatMap(r => [r.x, r.y, r.width, r.height])", selector))
+	return box[0] + across*box[2], box[1] + down*box[3]
+}
+
+func (b *tab) click(selector string) {
+	b.t.Helper()
+	b.do(chromedp.MouseClickXY(b.place(selector, 0.5, 0.5)))
+}
+
+// enter replaces what a field holds, and presses Enter.
+func (b *tab) enter(selector, text string) {
+	b.t.Helper()
+	evaluate[bool](b, fmt.Sprintf("(document.querySelector(%q).value = '', true)", selector))
+	b.do(chromedp.SendKeys(chromedp.CSS(selector), text+"\r"))
+}
