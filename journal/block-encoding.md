@@ -1,0 +1,59 @@
+# Block encoding: scan speed against bytes
+
+## The problem
+
+Half of all questions use bucket edges that no summary lines up with. "Every site, hourly, a week"
+at an odd offset has 6.7 million edges, and at each the store must know the sum of a source's
+readings so far. Ten such questions a second on 24 cores leave well under 100 ns an edge. The other
+goal, fewer bytes than any peer, pulls the opposite way.
+
+## Options
+
+Values only, 2,000 readings a source from the simulator, 500 sources, hourly sums at an offset, one core of a
+shared AMD EPYC (Zen 4). Each cell is bytes a reading / ns an hourly bucket. The rivals are
+`BenchmarkRivalEncodings` in commit e8669a3.
+
+| | running_jobs | free_cpus | queue_length | load | disk_free |
+|---|---|---|---|---|---|
+| A. delta varints under zstd | 0.250 / 855 | 0.322 / 960 | 0.196 / 983 | 1.135 / 1,360 | 0.434 / 1,184 |
+| B. run lengths, summed without expanding | 0.208 / 123 | 0.359 / 252 | 0.232 / 175 | 1.939 / 786 | 0.671 / 497 |
+| C. chunks of 128, each with a varint summary (product in e8669a3) | 0.275 / 69 | 0.353 / 85 | 0.242 / 72 | 1.246 / 155 | 0.787 / 127 |
+| D. chunks under a table of fixed-width rows (chosen) | 0.285 / 67 | 0.366 / 63 | 0.263 / 73 | 1.251 / 60 | 0.814 / 62 |
+
+Row D was timed later, with the machine busier: A then took 861 to 1,261 ns.
+
+A is smallest on four metrics of five and 12 to 19 times slower than D: one weekly question would cost six
+core-seconds. B is attractive on the one metric that the headline names and falls apart on noisy
+ones. It survives as the "steps" form, for columns in which at most one value in 16 changes.
+
+C and D look alike here, and differ through the whole store (`BenchmarkFold`, ns a source-day, with reading,
+checksums, gaps, and 5% of machines jittering):
+
+| running_jobs | 83 s | 5 min | 1 h | 1 day | count of a week |
+|---|---|---|---|---|---|
+| C | 12,502 | 9,082 | 2,670 | 1,206 | 237 |
+| D | 10,124 | 4,662 | 1,366 | 452 | 119 |
+
+With C an edge late in the day walks 20 chunk summaries first, which is most of the cost of a 90-day
+question. D reaches any chunk in one step.
+
+## Wrong guesses
+
+- We expected 30 ns an edge from C and measured 110 through the store. A mispredicted loop exit and bounds checks cost more
+  than the arithmetic.
+- We thought that jittered times were a corner. Decoding a whole day of them for 5% of the sources
+  was half the cost of a daily scan. Times are now distances from a schedule in the same column
+  form, so an edge reads two of them.
+- D's first version was slower than C on 83-second buckets (15,300 to 22,000 ns), because it expanded every
+  chunk and then summed it again. Between two changes the running total is a straight line, so a
+  fine scan now visits each change once and finds an edge's line with a population count.
+
+## What it costs
+
+Bytes. We give up 10 to 35% against zstd on four metrics, and nearly half on `disk_free`, where
+one large jump widens a whole chunk. One value that is no short decimal makes its block raw
+floats. Questions are the main job and disk is the cheaper resource, so speed won.
+
+Chunks follow reading indexes and not the hours. Hour-aligned chunks would make uncached on-the-hour
+questions a few times quicker, but those are the ones that summaries already serve, and a period of
+five minutes or one second would need another rule. We did not build that.

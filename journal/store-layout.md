@@ -1,0 +1,37 @@
+# The store: day files without a log of their own
+
+## The problem
+
+A node holds 26 billion readings. Late data lands anywhere in 90 days. A flipped bit must never be
+served, also one that flips after the file was opened. The whole thing has to run inside a seeded
+simulation, and a 90-day question visits 3.6 million source-days in under a second.
+
+## Decisions
+
+**Our own files, not an embedded key-value store.** Pebble would have given us a log, merges and
+checksums. We did not measure it. We set it aside because it runs its own goroutines and clock, which a seed cannot replay, and
+because a block is most useful in two pieces: the small headers together, for counts and starts, and the bodies apart.
+
+**Only confirmed facts.** Pending and settled facts stay in the replica and its log. Whatever the store holds is
+therefore true for ever, can be copied from any replica at any time with no fence, and need not be thrown
+away when a disk turns out to be old. The store has no goroutine, so the simulation drives the real code.
+
+**A reading is in exactly one place.** Duplicates are cut out when a fact is applied, by the timeline.
+Scans then never merge or sort: count, sum, least and greatest add up over files in any order. It also
+makes copying simple. Files of one day from one replica never overlap, so a replica that has none for that day installs them as they are.
+
+**`pread`, not `mmap`.** With a mapping, a truncated file is a signal, and checking a page once would miss
+later damage, so each read must run the checksum anyway. On the scan that suffers most (daily buckets
+at an offset, one edge a block) the system call was 10% of the profile and checksums 12%. We accept that
+for a file-system interface that the simulated disk can implement.
+
+**Expiry keeps one anchor.** Deleting a day deletes anchors, and then a machine that was switched off for
+a month across the edge would look like a month-long gap. Each source's last anchor therefore stays as a mark. Our first
+plan missed periods that do not divide a day: the last expired reading's slot can reach past
+midnight, and without the reading that slot is a false gap. Such a day now waits. The test uses periods of 83 s and 7 h.
+
+The same test showed that a horizon which deleted no file was never written down, so after a restart the replica
+did not pass it on to one that copied from it. It is now committed by itself.
+
+**Salvage by block.** Dropping a damaged file whole would lose data for good if two replicas were hit in the same
+day. Keeping its sound blocks narrows that to the same source and day.
