@@ -73,6 +73,9 @@ func ParseTime(s string, now time.Time) (int64, error) {
 	if ms < 0 || ms > MaxTime {
 		return 0, fmt.Errorf("%.60q is outside the years 1970 to 9999: times are Unix milliseconds", s)
 	}
+	if ms >= 1e9 && ms < 1e10 { // as seconds, the years 2001 to 2286
+		return 0, fmt.Errorf("%.60q is in early 1970, and looks like seconds: times are Unix milliseconds", s)
+	}
 	return ms, nil
 }
 

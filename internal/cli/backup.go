@@ -13,31 +13,12 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/backup"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 )
 
 // copyingPatience lets a backup or restore outlast a restart of several nodes.
 const copyingPatience = 5 * time.Minute
-
-// copier returns a patient client, once the archive has answered an impatient one.
-func (c *Connection) copier(ctx context.Context) (*client.Client, error) {
-	asker, err := c.asker()
-	if err != nil {
-		return nil, err
-	}
-	defer asker.Close()
-	if _, err := asker.Cluster(ctx); err != nil {
-		return nil, err
-	}
-	cfg, err := c.Config()
-	if err != nil {
-		return nil, err
-	}
-	cfg.Patience = copyingPatience
-	return client.New(cfg)
-}
 
 type backupCmd struct {
 	File      string `arg:"" help:"The file to write, or - for standard output."`
@@ -56,7 +37,7 @@ func (c *backupCmd) Run(ctx context.Context, console *Console) error {
 	if c.File == "-" && isTerminal(console.Out) {
 		return usageError(errors.New("a backup is not text: redirect the output, or name a file"))
 	}
-	archive, err := c.copier(ctx)
+	archive, err := c.changer(ctx, copyingPatience)
 	if err != nil {
 		return err
 	}
@@ -86,7 +67,7 @@ func (c *backupCmd) Run(ctx context.Context, console *Console) error {
 func writeWhole(name string, write func(io.Writer) error) error {
 	file, err := renameio.NewPendingFile(name, renameio.WithTempDir(filepath.Dir(name)), renameio.WithPermissions(0o600))
 	if err != nil {
-		return err
+		return fmt.Errorf("cannot write %s: %w", name, err)
 	}
 	defer func() { _ = file.Cleanup() }()
 	if err := write(file); err != nil {
@@ -116,6 +97,9 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
+		if info.IsDir() {
+			return fmt.Errorf("%s is a folder: give a file that lacuna backup wrote", c.File)
+		}
 		if in, rereadable = file, info.Mode().IsRegular(); rereadable {
 			in = io.NewSectionReader(file, 0, info.Size())
 		}
@@ -135,7 +119,7 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		}
 	}
 
-	archive, err := c.copier(ctx)
+	archive, err := c.changer(ctx, copyingPatience)
 	if err != nil {
 		return err
 	}

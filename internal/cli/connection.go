@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -47,5 +50,38 @@ func (c *Connection) Client() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	return client.New(cfg)
+}
+
+// How long commands go on trying while no node will serve them.
+const (
+	// askingPatience is short, because a person is waiting, but it allows for one Retry-After.
+	askingPatience = 1500 * time.Millisecond
+	// changingPatience outlasts the election of a leader for the inventory.
+	changingPatience = 30 * time.Second
+)
+
+// asker returns a client for a command that only asks.
+func (c *Connection) asker() (*client.Client, error) { return c.withPatience(askingPatience) }
+
+// changer returns a patient client, but fails quickly if no node is there at all.
+func (c *Connection) changer(ctx context.Context, patience time.Duration) (*client.Client, error) {
+	asker, err := c.asker()
+	if err != nil {
+		return nil, err
+	}
+	defer asker.Close()
+	if _, err := asker.Cluster(ctx); err != nil && !errors.As(err, new(*client.Error)) {
+		return nil, err
+	}
+	return c.withPatience(patience)
+}
+
+func (c *Connection) withPatience(patience time.Duration) (*client.Client, error) {
+	cfg, err := c.Config()
+	if err != nil {
+		return nil, err
+	}
+	cfg.Patience = patience
 	return client.New(cfg)
 }

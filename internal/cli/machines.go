@@ -119,7 +119,7 @@ func (c *machinesApplyCmd) Run(ctx context.Context, console *Console) error {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	declaration.Backdate = declaration.Backdate || c.Backdate
-	archive, err := c.Client()
+	archive, err := c.changer(ctx, changingPatience)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ type closing struct {
 }
 
 func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
-	archive, err := c.Client()
+	archive, err := c.changer(ctx, changingPatience)
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil && c.At != "last" {
 		return usageError(fmt.Errorf("--at: %w, or last", err))
 	}
-	archive, err := c.Client()
+	archive, err := c.changer(ctx, changingPatience)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -31,6 +32,7 @@ type sheet struct {
 	out   *bufio.Writer
 	table *tabwriter.Writer
 	csv   *csv.Writer
+	line  []byte
 }
 
 // newSheet begins a sheet with its header.
@@ -69,18 +71,29 @@ func (s *sheet) time(ms int64) string {
 
 // size makes a cell of a number of bytes: megabytes for people.
 func (s *sheet) size(bytes int64) string {
-	if s.csv != nil {
+	switch {
+	case bytes == 0: // not known of a node that is down
+		return ""
+	case s.csv != nil:
 		return itoa(bytes)
 	}
 	return fmt.Sprintf("%.1f MB", float64(bytes)/1e6)
 }
 
+// row adds a row. In a table, an empty cell shows as a dash.
 func (s *sheet) row(cells ...string) {
 	if s.csv != nil {
 		_ = s.csv.Write(cells)
 		return
 	}
-	_, _ = io.WriteString(s.table, strings.TrimRight(strings.Join(cells, "\t"), "\t")+"\n")
+	s.line = s.line[:0]
+	for i, cell := range cells {
+		if i > 0 {
+			s.line = append(s.line, '\t')
+		}
+		s.line = append(s.line, cmp.Or(cell, "-")...)
+	}
+	_, _ = s.table.Write(append(s.line, '\n'))
 }
 
 // flush writes out the rows so far. In a table, later rows are aligned afresh.

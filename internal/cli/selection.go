@@ -13,19 +13,6 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
-// askingPatience is how long a command that only asks goes on trying. A person is waiting.
-const askingPatience = 2 * time.Second
-
-// asker returns a client for a command that only asks.
-func (c *Connection) asker() (*client.Client, error) {
-	cfg, err := c.Config()
-	if err != nil {
-		return nil, err
-	}
-	cfg.Patience = askingPatience
-	return client.New(cfg)
-}
-
 // selectionFlags are shared by the commands that ask about a metric. Embed them.
 type selectionFlags struct {
 	Metric          string `arg:"" help:"The metric to ask about."`
