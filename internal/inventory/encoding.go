@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"sync"
 )
 
 // Record is an encoded Change, as it is stored and sent:
@@ -28,6 +29,12 @@ const (
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// compressors are kept because each takes a megabyte, far more than most changes.
+var compressors = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.BestSpeed) // fails only for a wrong level
+	return w
+}}
 
 // ErrNewerFormat is wrapped by the error for data that a later version of the program wrote.
 var ErrNewerFormat = errors.New("it was written by a newer version of lacuna; run that version")
@@ -84,11 +91,10 @@ func (c *Change) Encode() Record {
 		header[5] = 1
 	}
 	out := bytes.NewBuffer(binary.BigEndian.AppendUint64(header, c.Revision))
-	w, err := flate.NewWriter(out, flate.BestSpeed)
-	if err == nil {
-		err = errors.Join(gob.NewEncoder(w).Encode(&p), w.Close())
-	}
-	if err != nil {
+	w := compressors.Get().(*flate.Writer)
+	defer compressors.Put(w)
+	w.Reset(out)
+	if err := errors.Join(gob.NewEncoder(w).Encode(&p), w.Close()); err != nil {
 		panic(fmt.Sprintf("encoding an inventory change in memory: %v", err))
 	}
 	r := out.Bytes()

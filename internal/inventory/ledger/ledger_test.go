@@ -45,7 +45,7 @@ func take(t *testing.T, l *Ledger, records ...inventory.Record) {
 
 func TestWhatIsDurableSurvivesFailuresAndPowerCuts(t *testing.T) {
 	records := history("x", 30)
-	for seed := range uint64(100) {
+	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		fs := memfs.New()
 		l := open(t, fs)

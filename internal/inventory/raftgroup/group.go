@@ -97,7 +97,9 @@ func (g *Group) Close() error {
 	if r := g.running.Load(); r != nil {
 		// Raft waits for its calls before it closes the transport, and a call to a dead node is slow.
 		stopped := r.Shutdown()
-		err = errors.Join(r.transport.Close(), stopped.Error())
+		err = r.transport.Close()
+		close(g.stores.bolt.stopping)
+		err = errors.Join(err, stopped.Error())
 	}
 	return errors.Join(err, g.stores.bolt.Close())
 }
@@ -136,7 +138,11 @@ func (g *Group) Voters() []string {
 	if r == nil {
 		return g.stores.voters
 	}
-	return voterNames(r.GetConfiguration().Configuration())
+	latest := r.GetConfiguration()
+	if latest.Error() != nil {
+		return g.stores.voters
+	}
+	return voterNames(latest.Configuration())
 }
 
 func voterNames(c raft.Configuration) (names []string) {

@@ -3,11 +3,11 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/go-hclog"
@@ -24,7 +24,7 @@ var termKey = []byte("CurrentTerm")
 
 // stores is what Raft keeps on disk.
 type stores struct {
-	bolt      *raftbolt.BoltStore
+	bolt      *boltStore
 	snapshots *raft.FileSnapshotStore
 	voters    []string // as found at opening
 }
@@ -36,7 +36,7 @@ func openStores(dir string, log *slog.Logger) (*stores, error) {
 	if err == nil {
 		return s, nil
 	}
-	if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, new(*fs.PathError)) {
+	if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, new(syscall.Errno)) {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
 	aside := dir + ".damaged"
@@ -65,7 +65,7 @@ func (s *stores) open(dir string, log *slog.Logger) (err error) {
 	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, newLogger(log)); err != nil {
 		return err
 	}
-	s.bolt, err = raftbolt.New(raftbolt.Options{
+	db, err := raftbolt.New(raftbolt.Options{
 		Path:                    filepath.Join(dir, "raft.db"),
 		BoltOptions:             &bbolt.Options{Timeout: time.Second},
 		MsgpackUseNewTimeFormat: true,
@@ -73,6 +73,7 @@ func (s *stores) open(dir string, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
+	s.bolt = &boltStore{BoltStore: db, log: log, stopping: make(chan struct{})}
 	config := raft.DefaultConfig()
 	config.LocalID, config.Logger = "reader", hclog.NewNullLogger()
 	_, transport := raft.NewInmemTransport("")
@@ -82,6 +83,38 @@ func (s *stores) open(dir string, log *slog.Logger) (err error) {
 	}
 	s.voters = voterNames(found)
 	return vfs.OS.SyncDir(dir)
+}
+
+// boltStore is the log store and the stable store.
+type boltStore struct {
+	*raftbolt.BoltStore
+	log      *slog.Logger
+	stopping chan struct{}
+}
+
+// IsMonotonic makes Raft drop its log when it installs a snapshot. Otherwise the entries of an old
+// disk stay behind, and could be sent to a follower as if they were committed.
+func (*boltStore) IsMonotonic() bool { return true }
+
+// SetUint64 waits for a disk that is full or failing. Raft panics if it cannot save its term, which
+// would take the node's readings down with it. Once the node stops, the value may be lost, since
+// Raft can no longer speak and the next start recovers.
+func (s *boltStore) SetUint64(key []byte, value uint64) error {
+	if old, _ := s.GetUint64(key); old == value { // an absent key reads as 0
+		return nil
+	}
+	for {
+		err := s.BoltStore.SetUint64(key, value)
+		if err == nil {
+			return nil
+		}
+		s.log.Error("cannot save the Raft term; this node does not vote until its disk works", "error", err)
+		select {
+		case <-s.stopping:
+			return nil
+		case <-time.After(5 * time.Second):
+		}
+	}
 }
 
 // entryID names an entry of the log.

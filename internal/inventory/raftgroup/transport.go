@@ -38,18 +38,19 @@ func newTransport(peers *peer.Transport, floor position, log *slog.Logger) *tran
 	return t
 }
 
-func (p position) allowsVote(term, lastTerm, lastIndex uint64) bool {
-	return term > p.Term && !entryID{lastTerm, lastIndex}.before(p.Last)
-}
-
-func (p position) allows(command any) bool {
+// refusal returns the reply to a request that the floor forbids, or nil.
+func (p position) refusal(command any) any {
 	switch r := command.(type) {
 	case *raft.RequestVoteRequest:
-		return p.allowsVote(r.Term, r.LastLogTerm, r.LastLogIndex)
-	case *raft.RequestPreVoteRequest:
-		return p.allowsVote(r.Term, r.LastLogTerm, r.LastLogIndex)
+		if r.Term <= p.Term || (entryID{r.LastLogTerm, r.LastLogIndex}).before(p.Last) {
+			return &raft.RequestVoteResponse{Term: p.Term}
+		}
+	case *raft.RequestPreVoteRequest: // binds nobody, so its term does not matter
+		if (entryID{r.LastLogTerm, r.LastLogIndex}).before(p.Last) {
+			return &raft.RequestPreVoteResponse{Term: p.Term}
+		}
 	}
-	return true
+	return nil
 }
 
 func (t *transport) screen(ctx context.Context) {
@@ -58,8 +59,8 @@ func (t *transport) screen(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case rpc := <-t.NetworkTransport.Consumer():
-			if !t.floor.allows(rpc.Command) {
-				t.refuse(rpc)
+			if no := t.floor.refusal(rpc.Command); no != nil {
+				rpc.Respond(no, nil)
 				continue
 			}
 			select {
@@ -70,26 +71,17 @@ func (t *transport) screen(ctx context.Context) {
 	}
 }
 
-// refuse says no, with the term, which a candidate that is behind needs in order to catch up.
-func (t *transport) refuse(rpc raft.RPC) {
-	if _, ok := rpc.Command.(*raft.RequestPreVoteRequest); ok {
-		rpc.Respond(&raft.RequestPreVoteResponse{Term: t.floor.Term + 1}, nil)
-	} else {
-		rpc.Respond(&raft.RequestVoteResponse{Term: t.floor.Term}, nil)
-	}
-}
-
 func (t *transport) Consumer() <-chan raft.RPC { return t.incoming }
 
 func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
-	if !t.floor.allows(r) {
+	if t.floor.refusal(r) != nil {
 		return errBelowFloor
 	}
 	return t.NetworkTransport.RequestVote(id, to, r, reply)
 }
 
 func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
-	if !t.floor.allows(r) {
+	if t.floor.refusal(r) != nil {
 		return errBelowFloor
 	}
 	return t.NetworkTransport.RequestPreVote(id, to, r, reply)
