@@ -60,6 +60,10 @@ func (b *band) Render(r chartdraw.Renderer, area chartdraw.Box, xs, ys chartdraw
 	r.Stroke()
 	p.fill("gap", bottom, top, func(i int) bool { return s.Missing[i] > s.InTail[i] })
 	p.fill("tail", bottom, top, func(i int) bool { return s.InTail[i] > 0 })
+	// In a large group nearly every bucket lacks something, so the shading is faint unless much is absent.
+	much := func(i int, absent int64) bool { return absent > 0 && 10*absent >= s.Stored[i]+s.Missing[i] }
+	p.fill("wide-gap", bottom, top, func(i int) bool { return much(i, s.Missing[i]-s.InTail[i]) })
+	p.fill("wide-tail", bottom, top, func(i int) bool { return much(i, s.InTail[i]) })
 	p.fill("band", lower, upper, func(i int) bool { return s.Missing[i] > 0 && !math.IsNaN(lower(i)) && !math.IsNaN(upper(i)) })
 	p.stroke("unbounded", top, func(i int) bool { return math.IsInf(upper(i), 1) })
 	p.stroke("unbounded", bottom, func(i int) bool { return math.IsInf(lower(i), -1) })

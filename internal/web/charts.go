@@ -83,7 +83,7 @@ func (c *chartRequest) check() *client.Error {
 	if n > maxBuckets {
 		return client.Invalidf("the chart has %d buckets, limit %d: choose a longer step", n, maxBuckets)
 	}
-	for _, length := range []int{len(s.Observed), len(s.Lower), len(s.Upper), len(s.Missing), len(s.InTail)} {
+	for _, length := range []int{len(s.Observed), len(s.Lower), len(s.Upper), len(s.Stored), len(s.Missing), len(s.InTail)} {
 		if length != n {
 			return client.Invalidf("the range has %d buckets and a column of the series has %d: send one series of one answer", n, length)
 		}

@@ -84,8 +84,9 @@ export function paintHeatMap() {
       const [stored, missing] = [s.stored[i], s.missing[i]];
       if (stored + missing === 0) continue;
       context.fillStyle = missing === 0 ? whole : 2 * s.in_tail[i] > missing ? tails : gaps;
-      // Even one absent reading among thousands must look unlike a complete cell.
-      context.globalAlpha = missing === 0 ? 1 : 0.25 + 0.75 * Math.sqrt(missing / (stored + missing));
+      // Most cells lack a fraction of a percent, so the scale is logarithmic, from 0.1% to all.
+      const strength = Math.max(0, 1 + Math.log10(missing / (stored + missing)) / 3);
+      context.globalAlpha = missing === 0 ? 1 : 0.16 + 0.84 * strength ** 2;
       context.fillRect(x(i), y(row), x(i + 1) - x(i) - seam, y(row + 1) - y(row) - 1);
     }
   });

@@ -42,8 +42,14 @@ export interface Answer extends Counts {
 }
 
 export interface Cluster {
-  nodes: { name: string; state: string; zone?: string; reason?: string }[];
-  shards: { id: number; sites: string[] | null; replicas: string[]; short?: string[] }[];
+  nodes: { name: string; state: string; zone?: string; reason?: string; bytes?: number }[];
+  shards: {
+    id: number;
+    sites: string[] | null;
+    replicas: string[];
+    short?: string[];
+    move?: { from: string; to: string; progress: number };
+  }[];
   horizon?: number;
 }
 
