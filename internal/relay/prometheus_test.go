@@ -1,0 +1,123 @@
+package relay_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+)
+
+func TestRealPrometheus(t *testing.T) {
+	program, err := exec.LookPath("prometheus")
+	if err != nil {
+		t.Skip("prometheus is not installed")
+	}
+	cluster := nodetest.Start(t, 3)
+	archive, dir, began := cluster.Client(), t.TempDir(), time.Now().UnixMilli()
+
+	// The target counts its scrapes, and fails the eighth to the tenth.
+	var scrapes atomic.Int64
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if n := scrapes.Add(1); n < 8 || n > 10 {
+			w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+			fmt.Fprintf(w, "scrapes %d\nunwanted 1\n", n)
+		} else {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	}))
+	defer target.Close()
+
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	free.Close()
+	startRelay := func() (stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		done := make(chan int)
+		go func() {
+			done <- cli.Main(ctx, []string{
+				"relay", "--url", cluster.URL(0), "--site", "ayr", "--spool", filepath.Join(dir, "spool"), "--listen", free.Addr().String(),
+				"--interval", "500ms", "--metric", "scrapes,as=jobs,min=0,max=1000",
+			}, &cli.Console{Out: t.Output(), Err: t.Output()})
+		}()
+		return func() {
+			if cancel(); <-done != 0 {
+				t.Error("the relay failed")
+			}
+		}
+	}
+	stopRelay := startRelay()
+	defer func() { stopRelay() }()
+
+	config := fmt.Sprintf(`
+global: {scrape_interval: 500ms}
+scrape_configs: [{job_name: test, static_configs: [{targets: [%q]}]}]
+remote_write: [{url: "http://%s/api/v1/write", queue_config: {batch_send_deadline: 100ms, max_backoff: 200ms}}]
+`, target.Listener.Addr(), free.Addr())
+	if err := os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	prometheus := exec.Command(program, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0", "--log.level=error")
+	prometheus.Dir, prometheus.Stderr = dir, t.Output()
+	if err := prometheus.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer prometheus.Wait()
+	defer prometheus.Process.Kill()
+
+	// Prometheus must repeat what it could not deliver while the relay was away.
+	feedtest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 12 })
+	stopRelay()
+	feedtest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 16 })
+	stopRelay = startRelay()
+
+	times := map[int]int64{}
+	feedtest.Eventually(t, "every good scrape", func() bool {
+		if held := feedtest.Held(t, archive, "127.0.0.1", "jobs", began, time.Now().UnixMilli()); held != nil {
+			for _, run := range held.Runs {
+				for i, value := range run.Values {
+					times[int(value)] = run.Times[i]
+				}
+			}
+		}
+		return times[18] != 0 && len(times) >= 15
+	})
+	for n, last := 2, 1; n <= 18; n++ {
+		if failed := n >= 8 && n <= 10; failed != (times[n] == 0) {
+			t.Fatalf("scrape %d: got the times %v", n, times)
+		} else if failed {
+			continue
+		}
+		// On a busy machine Prometheus may be late, and then a hole is right.
+		between := feedtest.Held(t, archive, "127.0.0.1", "jobs", times[last], times[n])
+		if silent := times[n]-times[last] > 750; silent && between.InTail == 0 || n == 11 && !silent || !silent && times[n]-times[last] >= 250 && between.Missing > 0 {
+			t.Errorf("between scrapes %d and %d, %d ms apart: %+v", last, n, times[n]-times[last], between.Report)
+		}
+		last = n
+	}
+	if feedtest.Held(t, archive, "127.0.0.1", "unwanted", began, began+1) != nil {
+		t.Error("a metric that was not asked for was declared")
+	}
+}
+
+func TestListensBeyondLoopbackOnlyWithCredentials(t *testing.T) {
+	var complaint strings.Builder
+	code := cli.Main(t.Context(), []string{"relay", "--site", "ayr", "--interval", "1m", "--metric", "up", "--spool", t.TempDir(), "--listen", ":0"},
+		&cli.Console{Out: &complaint, Err: &complaint})
+	if code == 0 || !strings.Contains(complaint.String(), "--secret-file") {
+		t.Errorf("got exit code %d and %q", code, complaint.String())
+	}
+}

@@ -1,0 +1,127 @@
+package spool
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+const origin = 1_700_000_010_000
+
+func open(t *testing.T, dir string) *Spool {
+	t.Helper()
+	s, err := Open(Config{Dir: dir, Limit: 1 << 30, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+// take gives each of some machines a reading in a slot, as if they were declared. It tells whether
+// their numbering was broken.
+func take(s *Spool, machines int, slot int64) (broken bool, err error) {
+	err = s.Update(func(tx *Tx) {
+		for i := range machines {
+			source, _ := tx.Source(fmt.Sprint("n", i), "load", 30_000)
+			if broken = source.Broken; broken {
+				tx.Restart(source, origin+slot*30_000)
+			}
+			source.Start = origin
+			_ = tx.Take(source, origin+slot*30_000, 1)
+		}
+	})
+	return broken, err
+}
+
+func TestOneProcessAtATime(t *testing.T) {
+	dir := t.TempDir()
+	open(t, dir)
+	if _, err := Open(Config{Dir: dir}); err == nil || !strings.Contains(err.Error(), "another process") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestDamagedSpoolIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	if _, err := take(s, 5000, 0); err != nil {
+		t.Fatal(err)
+	}
+	s.Close()
+	if err := os.Truncate(filepath.Join(dir, fileName), 20_000); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(Config{Dir: dir}); err == nil || !strings.Contains(err.Error(), "move the folder away") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFailedWriteNeverPassesForAPause(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	for slot := range int64(2) {
+		if broken, err := take(s, 1, slot); err != nil || broken != (slot == 0) {
+			t.Fatalf("slot %d: broken is %v, error %v", slot, broken, err)
+		}
+	}
+	s.db.Close()
+	if _, err := take(s, 2, 2); err == nil || !s.sources[0].Broken || s.sources[0].Seq != 2 || len(s.sources) != 1 {
+		t.Fatalf("after a failed write: %+v, error %v", s.sources[0], err)
+	}
+	if broken, err := take(open(t, dir), 1, 3); err != nil || !broken {
+		t.Errorf("after a restart: broken is %v, error %v", broken, err)
+	}
+}
+
+func TestLiveReadingsGoAheadOfTheBacklog(t *testing.T) {
+	s := open(t, t.TempDir())
+	const slots = 3 * liveEntries / 1000
+	for slot := range int64(slots) {
+		if _, err := take(s, 1000, slot); err != nil {
+			t.Fatal(err)
+		}
+	}
+	live, err := queue{s}.Take(t.Context(), client.Live)
+	if err != nil {
+		t.Fatal(err)
+	}
+	backlog, err := queue{s}.Take(t.Context(), client.Backlog)
+	if err != nil {
+		t.Fatal(err)
+	}
+	newer, older := live.Runs[0], backlog.Runs[0]
+	if older.Seq != 1 || newer.Seq != 1+int64(len(older.Values)) || live.Readings() > liveEntries || live.Readings()+backlog.Readings() != slots*1000 {
+		t.Errorf("live has %d readings from number %d, and backlog %d from %d", live.Readings(), newer.Seq, backlog.Readings(), older.Seq)
+	}
+}
+
+func TestReadingsStayUntilSaved(t *testing.T) {
+	s := open(t, t.TempDir())
+	if _, err := take(s, 3, 0); err != nil {
+		t.Fatal(err)
+	}
+	batch, err := queue{s}.Take(t.Context(), client.Live)
+	if err != nil {
+		t.Fatal(err)
+	}
+	refused := []client.Refusal{{Run: new(1), Code: client.CodeForbidden}, {Run: new(2), Code: client.CodeExpired}}
+	if err := batch.Done(client.WriteResult{Refused: refused}); err != nil {
+		t.Fatal(err)
+	}
+	again, err := queue{s}.Take(t.Context(), client.Backlog)
+	if _, dropped := s.Status(); err != nil || len(again.Runs) != 1 || again.Runs[0].Machine != "n1" || dropped != 1 {
+		t.Fatalf("got %+v, %v, with %d dropped; want only the forbidden reading", again.Runs, err, dropped)
+	}
+	if err := again.Done(client.WriteResult{}); err != nil {
+		t.Fatal(err)
+	}
+	if waiting, _ := s.Status(); waiting != 0 {
+		t.Errorf("%d bytes still wait", waiting)
+	}
+}
