@@ -218,7 +218,7 @@ func TestStories(t *testing.T) {
 }
 
 func TestRowsBeyondRetention(t *testing.T) {
-	archive := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 10 * client.Day }).Client()
+	archive := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 10 * 24 * time.Hour }).Client()
 	feedtest.Eventually(t, "a horizon", func() bool { c, err := archive.Cluster(t.Context()); return err == nil && c.Horizon > 0 })
 	h := &history{t: t, archive: archive}
 	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "--retention") {

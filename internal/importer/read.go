@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -52,8 +51,10 @@ type fileReader struct {
 	times   timeReader
 	numbers numberReader
 	folds   folds
-	// current is the machine of the last row.
-	current *series
+	// These are of the last row.
+	current      *series
+	lastTimeText string
+	lastTime     instant
 }
 
 func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) {
@@ -61,27 +62,40 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 		return err
 	}
 	defer f.table.close()
-	for {
-		c, err := f.table.next()
-		if errors.Is(err, io.EOF) {
-			return f.folds.resolve(f.rows, f.Zone)
-		} else if err != nil {
-			return err
-		}
-		if err = f.add(c); errors.Is(err, errUndecided) {
-			f.lookAhead(ctx, c)
-			err = f.add(c)
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", c.line, err)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	// One goroutine cuts the text into cells while this one reads them.
+	ahead := make(chan []cells, 4)
+	var splitErr error
+	go func() {
+		defer close(ahead)
+		splitErr = f.table.split(ctx, ahead)
+	}()
+	for batch := range ahead {
+		for _, c := range batch {
+			if err = f.add(c); errors.Is(err, errUndecided) {
+				f.lookAhead(ctx, c)
+				err = f.add(c)
+			}
+			if err != nil {
+				return fmt.Errorf("line %d: %w", c.line, err)
+			}
 		}
 	}
+	if splitErr != nil {
+		return splitErr
+	}
+	return f.folds.resolve(f.rows, f.Zone)
 }
 
-func (f *fileReader) add(c cells) error {
-	when, err := f.times.read(c.time)
-	if err != nil {
-		return err
+func (f *fileReader) add(c cells) (err error) {
+	// Where many machines share a file, a time usually repeats.
+	when := f.lastTime
+	if c.time != f.lastTimeText || c.time == "" {
+		if when, err = f.times.read(c.time); err != nil {
+			return err
+		}
+		f.lastTimeText, f.lastTime = c.time, when
 	}
 	if when.at <= 0 || when.at > f.latest {
 		return fmt.Errorf("time %.40q is %s, which is not between 1970 and now: check --time-column and --timezone", c.time, formatTime(when.at))

@@ -110,6 +110,7 @@ func (s *sorter) spill() (err error) {
 	var b [rowBytes]byte
 	for _, one := range s.series {
 		if len(one.held) == 0 {
+			one.held = nil
 			continue
 		}
 		slices.SortFunc(one.held, compareRows)
@@ -120,8 +121,13 @@ func (s *sorter) spill() (err error) {
 			_, _ = out.Write(b[:]) // Flush reports any error
 		}
 		size := int64(len(one.held)) * rowBytes
-		one.pieces, one.held = append(one.pieces, piece{s.size, size}), nil
+		one.pieces = append(one.pieces, piece{s.size, size})
 		s.size += size
+		// Room that was well used will probably be needed again.
+		if len(one.held) < cap(one.held)/2 {
+			one.held = nil
+		}
+		one.held = one.held[:0]
 	}
 	s.held = 0
 	return out.Flush()

@@ -107,6 +107,29 @@ func returnToNewline(r rune) rune {
 
 func (t *table) close() { t.file.Close() }
 
+// split sends the rows in batches, up to the end of the file or the first error.
+func (t *table) split(ctx context.Context, out chan<- []cells) (err error) {
+	for err == nil {
+		batch, limit := make([]cells, 0, 1024), t.records.InputOffset()+maxLine
+		for len(batch) < cap(batch) && t.records.InputOffset() < limit {
+			var c cells
+			if c, err = t.next(); err != nil {
+				break
+			}
+			batch = append(batch, c)
+		}
+		select {
+		case out <- batch:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
 // next returns the next row, or io.EOF.
 func (t *table) next() (cells, error) {
 	for {
