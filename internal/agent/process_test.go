@@ -38,8 +38,7 @@ func TestKilledAgentLosesNothingSpooled(t *testing.T) {
 		if err := cmd.Start(); err != nil {
 			t.Fatal(err)
 		}
-		defer cmd.Wait()
-		defer cmd.Process.Kill()
+		defer feedtest.Kill(cmd)
 		before := called()
 		feedtest.Eventually(t, "readings", func() bool { return called() >= before+4 && done() })
 	}
@@ -52,7 +51,7 @@ func TestKilledAgentLosesNothingSpooled(t *testing.T) {
 		}
 	}
 	live(cluster.URL(0), caughtUp(agent.RunningJobs))
-	// The second life reaches no archive: its readings exist only in the spool.
+	// The second life reaches no archive, so its readings exist only in the spool.
 	for i := range 3 {
 		cluster.Stop(i)
 	}

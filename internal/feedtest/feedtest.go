@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os/exec"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,6 +27,12 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 			t.Fatalf("gave up waiting for %s", what)
 		}
 	}
+}
+
+// Kill ends a process as kill -9 does, and waits until it is gone.
+func Kill(cmd *exec.Cmd) {
+	_ = cmd.Process.Kill() // fails only if it is gone already
+	_ = cmd.Wait()         // reports the kill
 }
 
 // Link is the way from a producer to an archive.

@@ -63,7 +63,7 @@ func TestLayouts(t *testing.T) {
 	const want = "m 2024-01-31T14:30:00Z 1.5; m 2024-01-31T14:35:00Z NaN; m 2024-01-31T14:40:00Z 2000"
 	var zipped bytes.Buffer
 	w := gzip.NewWriter(&zipped)
-	w.Write([]byte(plain))
+	fmt.Fprint(w, plain)
 	w.Close()
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)
 	swap := strings.ReplaceAll

@@ -97,7 +97,9 @@ func (s *series) number(tx *spool.Tx, interval int64, count *tally) {
 			continue
 		}
 		joined := m.joins(t, interval)
-		m.unbroken = t
+		if m.unbroken = t; !joined && m.repeats == steadySteps && cadence.Silent(m.pace, interval) {
+			count.slowPace = client.Duration(m.pace)
+		}
 		switch {
 		case t < source.Start:
 			count.samples[old]++

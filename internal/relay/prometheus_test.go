@@ -75,8 +75,7 @@ remote_write: [{url: "http://%s/api/v1/write", queue_config: {batch_send_deadlin
 	if err := prometheus.Start(); err != nil {
 		t.Fatal(err)
 	}
-	defer prometheus.Wait()
-	defer prometheus.Process.Kill()
+	defer feedtest.Kill(prometheus)
 
 	// Prometheus must repeat what it could not deliver while the relay was away.
 	feedtest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 12 })

@@ -14,10 +14,12 @@ import (
 	"mime"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/spool"
@@ -48,13 +50,14 @@ const (
 
 type relay struct {
 	Config
-	turns   chan struct{}
-	samples *prometheus.CounterVec
+	turns    chan struct{}
+	samples  *prometheus.CounterVec
+	warnSlow rate.Sometimes
 }
 
 // New returns the handler of a relay. It also serves the relay's own figures at /metrics.
 func New(cfg Config) http.Handler {
-	r := &relay{Config: cfg, turns: make(chan struct{}, maxRequests)}
+	r := &relay{Config: cfg, turns: make(chan struct{}, maxRequests), warnSlow: rate.Sometimes{Interval: time.Minute}}
 	r.samples = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_relay_samples_total", Help: "Samples received, by what became of them.",
 	}, []string{"outcome"})
@@ -125,6 +128,11 @@ func (r *relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 		r.Log.Error("asking the sender to try again", "error", err)
 		// Not 429, which senders may give up on.
 		return http.StatusServiceUnavailable, err
+	}
+	if count.slowPace > 0 {
+		r.warnSlow.Do(func() {
+			r.Log.Warn("a series is slower than --interval, so all between its samples is unknown: give the scrape interval", "interval", interval, "seen", count.slowPace)
+		})
 	}
 	for outcome, n := range count.samples {
 		r.samples.WithLabelValues(outcomeNames[outcome]).Add(float64(n))
@@ -199,6 +207,8 @@ var outcomeNames = [...]string{"taken", "ignored", "stale", "old", "refused"}
 type tally struct {
 	samples [len(outcomeNames)]int
 	reason  error
+	// slowPace is the step of a series that is steadily slower than the interval, if there is one.
+	slowPace client.Duration
 }
 
 func (t *tally) refuse(n int, format string, args ...any) {

@@ -89,10 +89,12 @@ func encodeBatch(entries []entry) []byte {
 	b := binary.AppendUvarint(make([]byte, 0, 24*len(entries)), uint64(len(entries)))
 	var last int64
 	for _, e := range entries {
-		b = appendInts(b, int64(e.source)<<1|flag(e.rescued), e.time-last, e.time-e.epoch, e.seq)
+		b = appendInts(b, int64(e.source)<<2|int64(e.attempt), e.time-last, e.time-e.epoch, e.seq)
 		// With its bytes reversed, a short number is a short varint.
 		b = binary.AppendUvarint(b, bits.ReverseBytes64(math.Float64bits(e.value)))
-		last = e.time
+		if last = e.time; e.attempt == inOwnEpoch {
+			b = appendInts(b, e.ownEpoch)
+		}
 	}
 	return seal(b)
 }
@@ -109,8 +111,11 @@ func decodeBatch(record []byte, sources int) ([]entry, error) {
 		id := uint64(r.Varint())
 		last += r.Varint()
 		entries[i] = entry{
-			source: id >> 1, rescued: id&1 != 0, time: last, epoch: last - r.Varint(), seq: r.Varint(),
+			source: id >> 2, attempt: attempt(id & 3), time: last, epoch: last - r.Varint(), seq: r.Varint(),
 			value: math.Float64frombits(bits.ReverseBytes64(r.Uvarint())),
+		}
+		if entries[i].attempt == inOwnEpoch {
+			entries[i].ownEpoch = r.Varint()
 		}
 		if r.Err() != nil || entries[i].source >= uint64(sources) {
 			return nil, errDamaged

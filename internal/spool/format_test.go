@@ -14,7 +14,7 @@ var (
 		Counter: client.Counter{Machine: "n1", Metric: "load", Period: 30_000, Epoch: 60_000, Seq: 7, Next: 900_000},
 		Broken:  true, Memo: []byte{1, 2}, first: 30_000, claims: []anchor{{60_000, 3, 300_000}}, shifts: []anchor{{60_000, 1, 90_000}},
 	}
-	sampleEntries = []entry{{0, 60_000, 7, 870_004, 0.1, false}, {2, 30_000, 1, 30_000, -math.MaxFloat64, true}}
+	sampleEntries = []entry{{0, 60_000, 7, 870_004, 0.1, inRun, 0}, {2, 30_000, 1, 30_000, -math.MaxFloat64, inOwnEpoch, 30_000}}
 )
 
 func TestRecordsComeBackOrAreFoundDamaged(t *testing.T) {

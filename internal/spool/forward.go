@@ -149,7 +149,7 @@ func (l *loan) compose(sources []*Source, sent []lentEntry) {
 		end := i
 		for ; end < len(sent) && sent[end].source == first.source; end++ {
 			e := source.shifted(sent[end].entry)
-			if end > i && e.rescued || e.isMark() || e.epoch != first.epoch || e.seq != first.seq+int64(end-i) || e.time/model.Day != first.time/model.Day {
+			if end > i && (e.attempt != inRun || first.attempt != inRun) || e.isMark() || e.epoch != first.epoch || e.seq != first.seq+int64(end-i) || e.time/model.Day != first.time/model.Day {
 				break
 			}
 			run.Times, run.Values = append(run.Times, e.time), append(run.Values, e.value)
@@ -210,7 +210,7 @@ func final(code string) bool {
 // handleRefusal keeps, renumbers or drops the entries of a refused fact. It tells whether the
 // source's present numbering is at fault.
 func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refusal client.Refusal) (broken bool) {
-	fate := "they stay in the spool"
+	fate, warn := "they stay in the spool", &s.warnRefused
 	epoch := entries[0].time
 	for _, e := range entries {
 		switch {
@@ -219,19 +219,19 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 			l.kept[e.batch] = append(l.kept[e.batch], e.entry)
 		case e.isMark():
 			fate = "what they said stays unknown"
-		case e.rescued || refusal.Code == client.CodeExpired || e.time < source.Start:
-			fate = "they are dropped"
+		case e.attempt == alone || refusal.Code == client.CodeExpired || e.time < source.Start:
+			fate, warn = "they are dropped", &s.warnDropped
 			s.dropped++
 		default:
-			// The value may still have a place, if it does not rest on any other reading's number.
-			fate = "they are sent again in epochs of their own"
-			rescued := entry{source: e.source, epoch: max(source.Tick(min(epoch, e.time)), source.Start), seq: 1, time: e.time, value: e.value, rescued: true}
-			l.kept[e.batch] = append(l.kept[e.batch], rescued)
+			fate = "they are sent again one by one"
+			e.attempt++
+			e.ownEpoch = max(source.Tick(min(epoch, e.time)), source.Start)
+			l.kept[e.batch] = append(l.kept[e.batch], e.entry)
 		}
 		epoch = e.time + int64(source.Period)
 	}
-	s.warnRefused.Do(func() {
+	warn.Do(func() {
 		s.cfg.Log.Warn("the archive refused readings: "+fate, "machine", source.Machine, "metric", source.Metric, "code", refusal.Code, "reason", refusal.Message)
 	})
-	return final(refusal.Code) && refusal.Code != client.CodeExpired && !entries[0].rescued && entries[0].epoch == source.Epoch
+	return final(refusal.Code) && refusal.Code != client.CodeExpired && entries[0].attempt == inRun && entries[0].epoch == source.Epoch
 }

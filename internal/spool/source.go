@@ -42,15 +42,28 @@ type entry struct {
 	source           uint64
 	epoch, seq, time int64
 	value            float64
-	// rescued is set on a reading that was refused under its first number, and has a new one.
-	rescued bool
+	attempt          attempt
+	// ownEpoch is where the reading's epoch begins if it gets one of its own.
+	ownEpoch int64
 }
+
+// attempt is a way to send a reading. After a refusal, it is sent the next way.
+type attempt int64
+
+const (
+	// inRun sends it with its neighbours.
+	inRun attempt = iota
+	// inOwnEpoch does not rest on any other reading's number.
+	inOwnEpoch
+	// alone keeps its number, which fits if only its neighbours were at fault.
+	alone
+)
 
 func (e entry) isMark() bool { return math.IsNaN(e.value) }
 
 // follows tells whether the entry's number counts on from an anchor.
 func (e entry) follows(a anchor) bool {
-	return !e.rescued && e.epoch == a.epoch && (e.time > a.through || e.time == a.through && !e.isMark())
+	return e.epoch == a.epoch && (e.time > a.through || e.time == a.through && !e.isMark())
 }
 
 // held tells whether an entry must wait for a declaration or a proof.
@@ -71,6 +84,10 @@ func (s *Source) due() bool { return time.Now().After(s.retry) }
 
 // shifted returns an entry with the numbers under which the archive knows it.
 func (s *Source) shifted(e entry) entry {
+	if e.attempt == inOwnEpoch {
+		e.epoch, e.seq = e.ownEpoch, 1
+		return e
+	}
 	for i := len(s.shifts) - 1; i >= 0; i-- {
 		if shift := s.shifts[i]; e.follows(shift) {
 			e.epoch, e.seq = shift.through, e.seq-shift.seq

@@ -71,7 +71,7 @@ type Spool struct {
 	sweptAt                   time.Time
 	lent                      map[uint64]bool
 
-	warnFull, warnRefused, warnLink rate.Sometimes
+	warnFull, warnRefused, warnDropped, warnLink rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -85,7 +85,9 @@ func Open(cfg Config) (*Spool, error) {
 		cfg: cfg, byName: map[name]*Source{}, unsettled: map[*Source]bool{}, lent: map[uint64]bool{},
 		changed: make(chan struct{}),
 	}
-	s.warnFull.Interval, s.warnRefused.Interval, s.warnLink.Interval = time.Minute, time.Minute, time.Minute
+	for _, warn := range []*rate.Sometimes{&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink} {
+		warn.Interval = time.Minute
+	}
 	err := s.load()
 	if err == nil {
 		return s, vfs.OS.SyncDir(cfg.Dir)

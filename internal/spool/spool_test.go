@@ -101,6 +101,33 @@ func TestLiveReadingsGoAheadOfTheBacklog(t *testing.T) {
 	}
 }
 
+// A run is refused whole, so one bad reading must not take its neighbours with it.
+func TestRefusedRunIsSentAgainOneByOne(t *testing.T) {
+	s := open(t, t.TempDir())
+	for slot := range int64(2) {
+		if _, err := take(s, 1, slot); err != nil {
+			t.Fatal(err)
+		}
+	}
+	lane := client.Live
+	for _, want := range []string{"0/1x2 ", "0/1x1 30000/1x1 ", "0/1x1 0/2x1 "} {
+		batch, err := queue{s}.Take(t.Context(), lane)
+		var got string
+		var result client.WriteResult
+		for i, run := range batch.Runs {
+			got += fmt.Sprintf("%d/%dx%d ", run.Epoch-origin, run.Seq, len(run.Values))
+			result.Refused = append(result.Refused, client.Refusal{Run: &i, Code: client.CodeConflict})
+		}
+		if err != nil || got != want || batch.Done(result) != nil {
+			t.Fatalf("got the runs %q, %v; want %q", got, err, want)
+		}
+		lane = client.Backlog
+	}
+	if waiting, dropped := s.Status(); waiting != 0 || dropped != 2 || !s.sources[0].Broken {
+		t.Errorf("%d bytes wait, %d readings were dropped, and the source is %+v", waiting, dropped, s.sources[0])
+	}
+}
+
 func TestReadingsStayUntilSaved(t *testing.T) {
 	s := open(t, t.TempDir())
 	if _, err := take(s, 3, 0); err != nil {

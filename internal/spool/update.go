@@ -89,7 +89,7 @@ func (tx *Tx) Source(machine, metric string, period client.Duration) (*Source, e
 
 // Restart begins a new epoch at the slot of t, or at the first free slot if that is later.
 func (tx *Tx) Restart(s *Source, t int64) {
-	s.Counter.Restart(t)
+	s.Restart(t)
 	s.Broken = false
 	if s.first == 0 {
 		s.first = s.Epoch
