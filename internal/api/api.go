@@ -94,6 +94,9 @@ func (s *server) routes() map[string]methods {
 		"/v1/openapi.yaml": {get: {anyone, openAPI}},
 		"/metrics":         {get: {reader, plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))}},
 
+		"/v1/nodes":  {get: {reader, s.joined(s.listNodes)}, post: {admin, s.joined(s.setNodeState)}},
+		"/v1/tokens": {get: {admin, s.joined(s.listTokens)}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
+
 		"/api/v1/": {get: prometheusAPI, post: prometheusAPI},
 
 		"/{$}":       {get: page},

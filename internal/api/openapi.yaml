@@ -169,6 +169,70 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The members of the cluster, by this node's inventory
+      responses:
+        "200":
+          description: The members.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Members"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: setNodeState
+      summary: Begin to drain or remove a node, or make it active again (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MemberState"}
+      responses:
+        "200":
+          description: The members. The moves follow in the background.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Members"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: The tokens that are not revoked (administrators)
+      responses:
+        "200":
+          description: The tokens, without their secrets.
+          content:
+            application/json:
+              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createToken
+      summary: Make a token (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Token"}
+      responses:
+        "200":
+          description: The token, with its secret.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Token"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token (administrators)
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It is revoked.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/openapi.yaml:
     get:
       operationId: openapi
@@ -472,3 +536,38 @@ components:
                   from: {type: string}
                   to: {type: string}
                   progress: {type: number, minimum: 0, maximum: 1}
+    NodeState: {type: string, enum: [active, draining, leaving]}
+    MemberState:
+      type: object
+      required: [name, state]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        state: {$ref: "#/components/schemas/NodeState"}
+    Members:
+      type: object
+      required: [nodes]
+      properties:
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, address, state, voter, replicas, moving]
+            properties:
+              name: {type: string}
+              address: {type: string}
+              zone: {type: string}
+              state: {$ref: "#/components/schemas/NodeState"}
+              voter: {type: boolean, description: It votes on changes to the inventory.}
+              replicas: {type: integer}
+              moving: {type: integer, description: Shards that it is taking in or has yet to let go of.}
+    Token:
+      type: object
+      required: [name, role]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [read, write, admin]}
+        sites: {$ref: "#/components/schemas/Names"}
+        created: {type: integer, format: int64, readOnly: true}
+        secret: {type: string, readOnly: true, description: Shown only when the token is made.}

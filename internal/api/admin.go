@@ -1,0 +1,93 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/auth"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+// readSmallJSON reads the body of a request that takes no parameters.
+func readSmallJSON(w http.ResponseWriter, r *http.Request, into any) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	body, _, err := requestBody(w, r, maxForm)
+	if err != nil {
+		return err
+	}
+	return readJSON(body, into)
+}
+
+func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	snapshot, err := s.Keeper.Refresh(r.Context())
+	if err != nil {
+		return err
+	}
+	var list client.Tokens
+	for _, t := range snapshot.Tokens() {
+		if !t.Revoked {
+			list.Tokens = append(list.Tokens, client.Token{Name: t.Name, Role: string(t.Role), Sites: t.Sites, Created: t.Created})
+		}
+	}
+	return writeJSON(w, http.StatusOK, list)
+}
+
+func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
+	var t client.Token
+	if err := readSmallJSON(w, r, &t); err != nil {
+		return err
+	}
+	switch {
+	case !s.Tokens:
+		return client.Invalidf("this node has no credentials, so it would ignore a token: run lacuna init, and start the nodes with --credentials")
+	case t.Secret != "" || t.Created != 0:
+		return client.Invalidf("the archive chooses a token's secret and time: send only name, role and sites")
+	}
+	t.Secret = auth.NewSecret()
+	if err := s.Keeper.AddToken(r.Context(), inventory.Token{Name: t.Name, Hash: auth.Hash(t.Secret), Role: inventory.Role(t.Role), Sites: t.Sites}); err != nil {
+		return err
+	}
+	s.Logger.Info("created a token", "token", t.Name, "role", t.Role, "by", callerOf(r).Name())
+	w.Header().Set("Cache-Control", "no-store")
+	return writeJSON(w, http.StatusOK, t)
+}
+
+func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
+	params, err := urlParameters(r)
+	if err == nil {
+		err = client.CheckParameters(params, "name")
+	}
+	if err == nil {
+		err = s.Keeper.RevokeToken(r.Context(), params.Get("name"))
+	}
+	if err != nil {
+		return err
+	}
+	s.Logger.Info("revoked a token", "token", params.Get("name"), "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, struct{}{})
+}
+
+// listNodes needs no barrier, so that it works when an operator needs it most.
+func (s *server) listNodes(w http.ResponseWriter, r *http.Request) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, s.Keeper.Current().Members())
+}
+
+func (s *server) setNodeState(w http.ResponseWriter, r *http.Request) error {
+	var change client.MemberState
+	if err := readSmallJSON(w, r, &change); err != nil {
+		return err
+	}
+	if err := s.Keeper.SetState(r.Context(), change.Name, inventory.NodeState(change.State)); err != nil {
+		return err
+	}
+	s.Logger.Info("changed a node's state", "member", change.Name, "state", change.State, "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, s.Keeper.Current().Members())
+}
