@@ -12,5 +12,8 @@ const niceness = 10
 // thread's priority. If the system refuses, heavy work merely competes on equal terms.
 func lowerPriority() {
 	runtime.LockOSThread()
-	_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), niceness)
+	thread := syscall.Gettid()
+	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, thread); err == nil {
+		_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread, 20-priority+niceness) // the system call reports 20 − nice
+	}
 }
