@@ -84,9 +84,9 @@ type archive struct {
 	sources []*source
 }
 
-func startArchive(t *testing.T) *archive {
+func startArchive(t *testing.T, options ...nodetest.Option) *archive {
 	t.Helper()
-	cluster := nodetest.Start(t, 3)
+	cluster := nodetest.Start(t, 3, options...)
 	a := &archive{url: cluster.URL(0), native: cluster.Client(), sources: history()}
 	a.API = connect(t, a.url)
 	declaration := client.Declaration{Backdate: true}

@@ -3,6 +3,7 @@ package promapi
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -89,7 +90,7 @@ func (s *server) evaluate(r *http.Request, f *form, at instants, instant bool) (
 	switch {
 	case client.HasCode(err, client.CodeNoMatch):
 		return reply{
-			data:     &result{kind: resultType(instant, expr.Type()), series: func(func(*series) bool) {}},
+			data:     &result{kind: resultType(instant, expr.Type())},
 			warnings: []string{"no declared source matches the selector, so this empty result says nothing about completeness"},
 		}, nil
 	case err != nil && ctx.Err() != nil:
@@ -111,7 +112,7 @@ func constantReply(e parser.Expr, at instants, kind parser.ValueType) (reply, er
 	for i := range at.count {
 		s.add(at.at(i), v)
 	}
-	return reply{data: &result{kind: kind, series: slices.Values([]*series{s})}}, err
+	return reply{data: &result{kind: kind, pieces: inPieces([]*series{s}, 1, slices.Values)}}, err
 }
 
 // span returns the native range [from, to) that holds the same milliseconds as PromQL's window
@@ -163,7 +164,8 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 			`the series labelled %s="lower", "upper" and "missing" give their bounds and how many readings may be absent`,
 			incomplete, cells, partLabel)
 	}
-	answer.data = &result{kind: kind, series: p.split(truncate(groups, limit, &answer), at)}
+	split := func(groups []group) iter.Seq[*series] { return p.split(groups, at) }
+	answer.data = &result{kind: kind, pieces: inPieces(truncate(groups, limit, &answer), pointsInPiece/at.count, split)}
 	return answer, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/node"
 )
 
 // expressions covers every function under every aggregation, and each rule about labels.
@@ -61,8 +62,26 @@ func TestCompleteDataEqualsPrometheus(t *testing.T) {
 			check(expr, r)
 		}
 	}
+	check(`load`, v1.Range{Start: begin, End: begin.Add(3 * time.Hour), Step: time.Second}) // a reply in several pieces
 	check(`load[10m]`, v1.Range{Start: begin.Add(time.Hour)})
 	check(`load{site="ayr"}[1m] offset 1h`, v1.Range{Start: begin.Add(2*time.Hour + time.Millisecond)})
+}
+
+func TestStepsBeyondRetentionAreLeftOut(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t, func(cfg *node.Config) { cfg.Retention = 7 * 24 * time.Hour })
+	a.fill(t)
+	const expr = "sum(avg_over_time(load[1h]))"
+	r := v1.Range{Start: begin.AddDate(0, 0, -30), End: begin.Add(3 * time.Hour), Step: time.Hour}
+	value, warnings := ask(t, a, expr, r)
+	truth, _ := oracle(t, a.sources, expr, r)
+	pointsOf(value).mustEqual(t, expr, truth)
+	if len(warnings) != 1 || !strings.Contains(warnings[0], "oldest kept day") {
+		t.Errorf("warnings %q, want one about retention", warnings)
+	}
+	if _, _, _, err := a.Query(t.Context(), expr, r.Start); err == nil || !strings.HasPrefix(err.Error(), "execution") {
+		t.Errorf("a query that lies wholly beyond retention gives %v, want a refusal", err)
+	}
 }
 
 func TestIncompleteCellsAreNeverPlainNumbers(t *testing.T) {

@@ -71,6 +71,6 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 			all = append(all, companion)
 		}
 	}
-	answer.data = &result{kind: parser.ValueTypeMatrix, series: slices.Values(all)}
+	answer.data = &result{kind: parser.ValueTypeMatrix, pieces: inPieces(all, pointsInPiece*len(all)/int(stored+1), slices.Values)}
 	return answer, nil
 }

@@ -7,16 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
-	"math"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
-
-	"github.com/go-json-experiment/json/jsontext"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -86,98 +79,3 @@ func writeError(w http.ResponseWriter, err error) {
 type plain struct{ value any }
 
 func (p plain) encode(w *bufio.Writer) { _ = json.NewEncoder(w).Encode(p.value) }
-
-// labelSets is the data of the series endpoint.
-type labelSets []labels.Labels
-
-func (sets labelSets) encode(w *bufio.Writer) {
-	encodeArray(w, slices.Values(sets), func(b []byte, set labels.Labels) []byte { return appendLabels(b, set, plainPart) })
-}
-
-func encodeArray[T any](w *bufio.Writer, items iter.Seq[T], appendItem func([]byte, T) []byte) {
-	_ = w.WriteByte('[')
-	var b []byte
-	for item := range items {
-		b = appendItem(b, item)
-		if _, err := w.Write(b); err != nil {
-			return
-		}
-		b = append(b[:0], ',')
-	}
-	_ = w.WriteByte(']')
-}
-
-// series is one series of a result.
-type series struct {
-	labels labels.Labels
-	part   part
-	times  []int64
-	values []float64
-}
-
-func (s *series) reset(l labels.Labels, p part) { *s = series{l, p, s.times[:0], s.values[:0]} }
-
-func (s *series) add(t int64, v float64) { s.times, s.values = append(s.times, t), append(s.values, v) }
-
-// result is the data of a query. No series is empty, and in a scalar or a vector each has one point.
-type result struct {
-	kind   parser.ValueType
-	series iter.Seq[*series]
-}
-
-func (r *result) encode(w *bufio.Writer) {
-	_, _ = fmt.Fprintf(w, `{"resultType":"%s","result":`, r.kind)
-	if r.kind == parser.ValueTypeScalar {
-		for s := range r.series {
-			_, _ = w.Write(appendPoint(nil, s.times[0], s.values[0]))
-		}
-	} else {
-		encodeArray(w, r.series, r.appendSeries)
-	}
-	_ = w.WriteByte('}')
-}
-
-func (r *result) appendSeries(b []byte, s *series) []byte {
-	b = appendLabels(append(b, `{"metric":`...), s.labels, s.part)
-	if r.kind == parser.ValueTypeVector {
-		return append(appendPoint(append(b, `,"value":`...), s.times[0], s.values[0]), '}')
-	}
-	b = append(b, `,"values":[`...)
-	for i, t := range s.times {
-		b = append(appendPoint(b, t, s.values[i]), ',')
-	}
-	return append(b[:len(b)-1], "]}"...)
-}
-
-func appendLabels(b []byte, set labels.Labels, p part) []byte {
-	b = append(b, '{')
-	empty := len(b)
-	add := func(l labels.Label) {
-		if len(b) > empty {
-			b = append(b, ',')
-		}
-		// Quoting fails only on bytes that are not UTF-8, and has replaced them by then.
-		b, _ = jsontext.AppendQuote(b, l.Name)
-		b, _ = jsontext.AppendQuote(append(b, ':'), l.Value)
-	}
-	if p != plainPart {
-		add(labels.Label{Name: partLabel, Value: string(p)})
-	}
-	set.Range(add)
-	return append(b, '}')
-}
-
-// appendPoint writes [seconds,"value"] as Prometheus does.
-func appendPoint(b []byte, ms int64, v float64) []byte {
-	b = append(b, '[')
-	if ms%1000 == 0 {
-		b = strconv.AppendInt(b, ms/1000, 10)
-	} else {
-		b = strconv.AppendFloat(b, float64(ms)/1000, 'f', 3, 64)
-	}
-	format := byte('f')
-	if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
-		format = 'e'
-	}
-	return append(strconv.AppendFloat(append(b, `,"`...), v, format, -1, 64), `"]`...)
-}

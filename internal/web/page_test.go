@@ -122,7 +122,14 @@ func TestPageFollowsAnOutage(t *testing.T) {
 	b.shows("#health", "2 of 3 nodes ready")
 	b.shows("#cluster-summary", "short of a copy")
 
-	// A page that has lost its node does not go on saying "Complete".
+	// With two of three nodes out, a partial answer names what it lacks.
+	cluster.Stop(0)
+	b.shows("#verdict", "No answer")
+	b.click("[name=partial]")
+	b.shows("#totals", "2 groups unavailable: ayr, bern")
+	b.counts(".plot", 0)
+
+	// A page that has lost its node says so.
 	cluster.Stop(1)
 	b.shows("#verdict", "No answer")
 	b.shows("#answer .error", "does not answer")

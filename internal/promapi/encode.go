@@ -1,0 +1,152 @@
+package promapi
+
+import (
+	"bufio"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+const (
+	// pointsInPiece is about a millisecond of encoding.
+	pointsInPiece = 4096
+	// piecesAhead is how many pieces of one reply are encoded at once, and held in memory.
+	piecesAhead = 6
+)
+
+// inPieces cuts inputs into runs of a given length, each of which yields items by itself.
+func inPieces[In, Item any](inputs []In, length int, items func([]In) iter.Seq[Item]) (pieces []iter.Seq[Item]) {
+	for run := range slices.Chunk(inputs, max(1, length)) {
+		pieces = append(pieces, items(run))
+	}
+	return pieces
+}
+
+// encodeArray writes the items of all pieces, in order, as one JSON array. Printing figures takes
+// longer than finding them, so it encodes several pieces at once.
+func encodeArray[Item any](w *bufio.Writer, pieces []iter.Seq[Item], appendItem func([]byte, Item) []byte) {
+	var done [piecesAhead]chan []byte
+	start := func(i int, b []byte) {
+		if i >= len(pieces) {
+			return
+		}
+		encoded := make(chan []byte, 1)
+		done[i%piecesAhead] = encoded
+		go func() {
+			for item := range pieces[i] {
+				b = appendItem(append(b, ','), item)
+			}
+			encoded <- b
+		}()
+	}
+	for i := range piecesAhead {
+		start(i, nil)
+	}
+	_ = w.WriteByte('[')
+	comma := 1 // the first item's is left out
+	for i := range pieces {
+		b := <-done[i%piecesAhead]
+		if len(b) > 0 {
+			if _, err := w.Write(b[comma:]); err != nil {
+				return
+			}
+			comma = 0
+		}
+		start(i+piecesAhead, b[:0])
+	}
+	_ = w.WriteByte(']')
+}
+
+// labelSets is the data of the series endpoint.
+type labelSets []labels.Labels
+
+func (sets labelSets) encode(w *bufio.Writer) {
+	encodeArray(w, inPieces(sets, pointsInPiece/4, slices.Values), func(b []byte, set labels.Labels) []byte {
+		return appendLabels(b, set, plainPart)
+	})
+}
+
+// series is one series of a result.
+type series struct {
+	labels labels.Labels
+	part   part
+	times  []int64
+	values []float64
+}
+
+func (s *series) reset(l labels.Labels, p part) { *s = series{l, p, s.times[:0], s.values[:0]} }
+
+func (s *series) add(t int64, v float64) { s.times, s.values = append(s.times, t), append(s.values, v) }
+
+// result is the data of a query. No series is empty, and in a scalar or a vector each has one point.
+type result struct {
+	kind   parser.ValueType
+	pieces []iter.Seq[*series]
+}
+
+func (r *result) encode(w *bufio.Writer) {
+	_, _ = fmt.Fprintf(w, `{"resultType":"%s","result":`, r.kind)
+	if r.kind == parser.ValueTypeScalar {
+		for s := range r.pieces[0] {
+			_, _ = w.Write(appendPoint(nil, s.times[0], s.values[0]))
+		}
+	} else {
+		encodeArray(w, r.pieces, r.appendSeries)
+	}
+	_ = w.WriteByte('}')
+}
+
+func (r *result) appendSeries(b []byte, s *series) []byte {
+	b = appendLabels(append(b, `{"metric":`...), s.labels, s.part)
+	if r.kind == parser.ValueTypeVector {
+		return append(appendPoint(append(b, `,"value":`...), s.times[0], s.values[0]), '}')
+	}
+	b = append(b, `,"values":[`...)
+	for i, t := range s.times {
+		b = append(appendPoint(b, t, s.values[i]), ',')
+	}
+	return append(b[:len(b)-1], "]}"...)
+}
+
+func appendLabels(b []byte, set labels.Labels, p part) []byte {
+	b = append(b, '{')
+	empty := len(b)
+	add := func(l labels.Label) {
+		if len(b) > empty {
+			b = append(b, ',')
+		}
+		// Quoting fails only on bytes that are not UTF-8, and has replaced them by then.
+		b, _ = jsontext.AppendQuote(b, l.Name)
+		b, _ = jsontext.AppendQuote(append(b, ':'), l.Value)
+	}
+	if p != plainPart {
+		add(labels.Label{Name: partLabel, Value: string(p)})
+	}
+	set.Range(add)
+	return append(b, '}')
+}
+
+// appendPoint writes [seconds,"value"] as Prometheus does.
+func appendPoint(b []byte, ms int64, v float64) []byte {
+	b = append(b, '[')
+	if ms%1000 == 0 {
+		b = strconv.AppendInt(b, ms/1000, 10)
+	} else {
+		b = strconv.AppendFloat(b, float64(ms)/1000, 'f', 3, 64)
+	}
+	b = append(b, `,"`...)
+	if whole := int32(v); float64(whole) == v && (whole != 0 || !math.Signbit(v)) {
+		return append(strconv.AppendInt(b, int64(whole), 10), `"]`...)
+	}
+	format := byte('f')
+	if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
+		format = 'e'
+	}
+	return append(strconv.AppendFloat(b, v, format, -1, 64), `"]`...)
+}
