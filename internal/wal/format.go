@@ -112,37 +112,53 @@ func frameAt(data []byte, number uint64, offset int64) (body []byte, synced int6
 	return body, int64(before), le.Uint32(b[12:]) == checksum(body)
 }
 
-// scan returns the records of a segment and where they end. A bad frame is an unfinished write only
-// if neither the manifest nor any later frame says that it was synced. Otherwise it is damage, and
-// the records are all that can still be read.
-func scan(data []byte, s segment) (records [][]byte, end int64, damage error) {
+// contents is what a segment holds.
+type contents struct {
+	records [][]byte
+	synced  int64  // the length that is proven to have been synced
+	beyond  []byte // the bodies of the whole frames after that
+}
+
+// scan reads a segment. A bad frame is an unfinished write only if neither the manifest nor any
+// later frame says that it was synced. Otherwise it is damage, and the records are all that can
+// still be read.
+func scan(data []byte, s segment) (c contents, damage error) {
 	size := int64(len(data))
 	header, damage := unwrap(segmentMagic, data[:min(size, segmentHeader)])
 	if damage == nil && (len(header) != 8 || le.Uint64(header) != s.number) {
 		damage = errors.New("it is another segment's file")
 	}
-	synced, whole := s.length, 0
-	end = segmentHeader
+	type frame struct {
+		offset int64
+		body   []byte
+	}
+	var frames []frame
+	end := int64(segmentHeader) // of the unbroken run of frames
+	c.synced = max(s.length, end)
 	for offset := end; offset < size; {
 		body, before, ok := frameAt(data, s.number, offset)
 		if !ok {
 			offset++
 			continue
 		}
-		synced, records = max(synced, before), appendRecords(records, body)
+		c.synced, frames = max(c.synced, before), append(frames, frame{offset, body})
 		next := offset + frameHeader + int64(len(body))
 		if offset == end {
-			end, whole = next, len(records)
+			end = next
 		}
 		offset = next
 	}
-	if damage == nil && end < synced {
-		damage = fmt.Errorf("%d bytes were synced, but only the first %d are intact", synced, end)
+	if damage == nil && end < c.synced {
+		damage = fmt.Errorf("%d bytes were synced, but only the first %d are intact", c.synced, end)
 	}
-	if damage != nil {
-		return records, max(size, synced), damage
+	for _, f := range frames {
+		if f.offset < end || damage != nil {
+			if c.records = appendRecords(c.records, f.body); f.offset >= c.synced {
+				c.beyond = append(c.beyond, f.body...)
+			}
+		}
 	}
-	return records[:whole], end, nil
+	return c, damage
 }
 
 func appendRecords(records [][]byte, body []byte) [][]byte {

@@ -11,7 +11,8 @@ import (
 )
 
 // Open reads the log in a folder, which it makes if need be, and returns its records in order.
-// They are durable. If synced bytes were damaged, Damage says so and some records are missing.
+// The last few may not be durable until a later record is. If synced bytes were damaged, Damage
+// says so and some records are missing.
 func Open(fsys vfs.FS, dir string) (*Log, [][]byte, error) {
 	if err := fsys.MkdirAll(dir); err != nil {
 		return nil, nil, err
@@ -106,34 +107,22 @@ func (l *Log) readSegment(s *segment, open bool) ([][]byte, error) {
 		l.damaged(name, errors.New("it is missing"))
 		return nil, nil
 	}
-	if err == nil && open {
-		err = l.syncFile(name)
-	}
 	if err != nil {
 		return nil, err
 	}
 	if !open {
 		data = data[:min(int64(len(data)), s.length)]
 	}
-	records, end, damage := scan(data, *s)
+	found, damage := scan(data, *s)
 	if errors.Is(damage, ErrVersion) {
 		return nil, fmt.Errorf("%s: %w", l.path(name), damage)
 	}
 	if damage != nil {
 		l.damaged(name, damage)
 	}
-	s.length = end
-	l.size.Add(end)
-	return records, nil
-}
-
-// syncFile makes durable what a process that was killed had written.
-func (l *Log) syncFile(name string) error {
-	f, err := l.fs.Open(l.path(name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	s.length, l.unproven = found.synced, append(l.unproven, found.beyond...)
+	l.size.Add(int64(len(data)))
+	return found.records, nil
 }
 
 func (l *Log) damaged(name string, why error) {

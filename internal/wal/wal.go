@@ -45,6 +45,9 @@ type Log struct {
 	offset  int64
 	spare   []byte
 	synced  Position
+	// unproven is records that Open read from the end of the log, where they may be only in memory:
+	// their sync may have failed, or never come. The first new segment begins with them.
+	unproven []byte
 
 	listing    sync.Mutex // held while the manifest is being saved; after writing
 	lastNumber uint64
@@ -157,7 +160,12 @@ func (l *Log) begin() error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(wrap(segmentMagic, le.AppendUint64(nil, l.lastNumber))); err == nil {
+	content := wrap(segmentMagic, le.AppendUint64(nil, l.lastNumber))
+	if len(l.unproven) > 0 {
+		content = append(append(content, make([]byte, frameHeader)...), l.unproven...)
+		finishFrame(content[segmentHeader:], segment{l.lastNumber, segmentHeader}, segmentHeader)
+	}
+	if _, err = f.Write(content); err == nil {
 		err = f.Sync()
 	}
 	if err == nil {
@@ -168,11 +176,11 @@ func (l *Log) begin() error {
 	}
 	if err = l.save(func(m *manifest) {
 		m.segments = slices.DeleteFunc(m.segments, func(s segment) bool { return s.length == segmentHeader })
-		m.segments = append(m.segments, segment{l.lastNumber, segmentHeader})
+		m.segments = append(m.segments, segment{l.lastNumber, int64(len(content))})
 	}); err != nil {
 		return errors.Join(err, f.Close())
 	}
-	l.file, l.offset = f, segmentHeader
+	l.file, l.offset, l.unproven = f, int64(len(content)), nil
 	_ = l.sweep() // DropBefore tries again, and reports it
 	return nil
 }

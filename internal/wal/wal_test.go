@@ -143,6 +143,25 @@ func TestDamageIsRememberedUntilDroppedAndThenSetAside(t *testing.T) {
 	}
 }
 
+// The bytes of a failed sync can be read by the next process, but no sync will ever save them.
+func TestRecordsOfAFailedSyncAreWrittenAgainAfterARestart(t *testing.T) {
+	fs := memfs.New()
+	l, _ := open(t, fs)
+	write(t, l, "one")
+	fs.SetFault(func(op memfs.Op, _ string) error { return map[memfs.Op]error{memfs.OpSync: syscall.EIO}[op] })
+	l.Append([]byte("two"))
+	if _, err := l.Sync(); err == nil {
+		t.Fatal("the sync did not fail")
+	}
+	fs.SetFault(nil)
+	l, _ = open(t, fs)
+	write(t, l, "three")
+	l, got := open(t, fs.PowerCut(rand.New(rand.NewPCG(1, 1))))
+	if l.Damage() != nil || !slices.Equal(got, []string{"one", "two", "three"}) {
+		t.Fatalf("got %q, %v", got, l.Damage())
+	}
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	fs := memfs.New()
 	must(t, fs.MkdirAll("log"))

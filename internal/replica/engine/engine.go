@@ -54,6 +54,7 @@ type Tuning struct {
 	HousekeepEvery      int
 	CopyBytesPerTick    int64
 	Workers             int // for each kind of background job
+	Restorers           int // shards that Open restores at once
 }
 
 // Counters only grow.
@@ -160,7 +161,7 @@ func (e *Engine) restore(records [][]byte) error {
 	}
 	var mu sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(2 * e.cfg.Workers)
+	group.SetLimit(e.cfg.Restorers)
 	restored := map[int]*replica{}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		group.Go(func() error {

@@ -26,9 +26,7 @@ func (s *Shard) onFence(p *peer, m *Message) {
 	if s.mode < fencing || s.env.DiskError() != nil {
 		return
 	}
-	// While the other survivor is not serving, it may need this replica's word to start, and the
-	// returning peer could not finish without it anyway. Rule 21.
-	if s.state.excluded == p.seat && !s.serves(s.other(p)) && m.flags&flagForce == 0 {
+	if s.keepsOut(p) && m.flags&flagForce == 0 {
 		return
 	}
 	s.record(p, m.ticket)
@@ -46,6 +44,14 @@ func (s *Shard) onFence(p *peer, m *Message) {
 		}
 	}
 	s.afterSyncInThisLife(reply)
+}
+
+// keepsOut tells whether a peer that was fenced out must wait for the other survivor to start. It
+// has to rebuild, so it cannot help, and letting it in would void this replica's word. If that word
+// is of no use, the survivors need the peer, and let it in. Rule 21.
+func (s *Shard) keepsOut(p *peer) bool {
+	o := s.other(p)
+	return s.state.excluded == p.seat && !s.serves(o) && (s.mode == serving || !s.hears(o) || o.rebuilding || o.alone)
 }
 
 // fence asks a peer for its copy, or chases the one that it gave.

@@ -128,6 +128,7 @@ func (s *Shard) Restore(records [][]byte, intact bool) error {
 		s.discardVotes("the disk was damaged")
 		s.state.ticket.incarnation, s.state.ticket.round = 0, 0
 	}
+	s.logState() // the end of the log is durable only once this is
 	return nil
 }
 

@@ -155,6 +155,7 @@ type peer struct {
 	serial        uint64
 	mode          mode
 	rebuilding    bool
+	alone         bool // its word would be enough for this replica to start
 	vouched       bool // its ticket is known, so its HAVEs count
 
 	owes         uint64 // how often this replica has left facts for the peer to pull
@@ -307,11 +308,11 @@ func (s *Shard) dispatch(p *peer, m *Message) {
 	fenced := m.ticket.less(s.state.known[p.seat])
 	switch {
 	case m.kind == kindProbe:
-		p.heard = s.now
+		s.hear(p, m)
 		s.send(p, &Message{kind: kindProbed, holding: m.holding})
 		return
 	case m.kind == kindProbed:
-		if m.id.life == s.life && s.mode != serving && s.start.probed[p.seat] == nil {
+		if m.id.life == s.life && s.mode != serving && (!s.start.ticketed || s.start.probed[p.seat] == nil) {
 			s.start.probed[p.seat] = m
 		}
 		return
@@ -354,7 +355,7 @@ func (s *Shard) hear(p *peer, m *Message) {
 		return
 	}
 	p.serial, p.owed, p.mode, p.rebuilding = m.serial, debt{m.life, m.owed}, m.mode, m.flags&flagRebuilding != 0
-	if m.mode == serving {
+	if p.alone = s.suffices(p, m); m.mode == serving {
 		p.served = s.now
 	}
 }

@@ -48,7 +48,10 @@ func (s *Shard) askAround() {
 		s.sendTo(s.placement.Former, &Message{kind: kindClaim})
 	}
 	for _, p := range s.peers {
-		if s.start.probed[p.seat] == nil {
+		if e := s.start.copies; e != nil && p.alone && s.met(e, p) && !s.suffices(p, e.answers[p.seat].Message) {
+			e.answers[p.seat] = nil // a new copy from this peer would be enough
+		}
+		if !s.start.ticketed || s.start.probed[p.seat] == nil {
 			s.send(p, &Message{kind: kindProbe, holding: holding{id: id{life: s.life}}})
 		}
 	}
@@ -75,7 +78,7 @@ func (s *Shard) tickStart() {
 		}
 		stuck = stuck || !s.hears(p) || p.rebuilding || p.mode < joining
 	}
-	if stuck && s.speaks == s.state.ticket {
+	if stuck && s.synced >= s.stateLogged {
 		s.cfg.Logger.Warn("serving without a copy from both peers, on the operator's word that the disk is current")
 		s.serve()
 	}
@@ -151,7 +154,7 @@ func (s *Shard) finishWithCopies() {
 		if !s.met(e, p) || s.env.Revision() < a.revision {
 			continue
 		}
-		if copies++; s.suffices(p, a.Message) && a.third == s.state.known[s.other(p).seat] {
+		if copies++; s.suffices(p, a.Message) {
 			s.finish(func() { s.exclude(p, a) })
 			return
 		}

@@ -266,16 +266,15 @@ func (s *Shard) confirm(b *batch) {
 	s.review(b)
 }
 
-// onWant sends a batch's bytes, with what this replica says of them.
+// onWant sends a batch's bytes, with what this replica says of them. Every answer has the bytes,
+// since one without could be met with another WANT, and that with two more answers.
 func (s *Shard) onWant(p *peer, m *Message) {
 	gone := m.facts
 	if b := s.byID[m.id]; b != nil {
-		payload := b.payload
 		if gone = gone.without(b.durable); b.durable.any() {
-			s.have(p, b, flagAsk|m.flags&flagBulk, payload)
-			payload = nil
+			s.have(p, b, flagAsk|m.flags&flagBulk, b.payload)
 		}
-		s.offer(p, b, payload)
+		s.offer(p, b, b.payload)
 	}
 	if gone.any() {
 		s.send(p, &Message{kind: kindGone, holding: holding{m.id, gone}})

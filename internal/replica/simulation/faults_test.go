@@ -1,0 +1,305 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/replica/engine"
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+)
+
+// hazards keeps the faults within the promises: any number of nodes may be down or cut off, but
+// only one at a time has lost data.
+type hazards struct {
+	// hurt is the node that has lost data, or taken a seat, and is not yet whole.
+	hurt *node
+	// outcast is the nodes that their peers are fencing out, and so will have to rebuild.
+	outcast map[*node]bool
+	// needsOperator says that a node was hurt while another was fenced out. The shard is then
+	// safe, but if the third node restarts too it waits for an operator's word.
+	needsOperator bool
+}
+
+// watch runs every tick. It follows the hazards, and plays the inventory.
+func (w *world) watch() {
+	suspected := map[*node]bool{}
+	for _, n := range w.nodes {
+		for _, st := range n.statuses() {
+			if st.FencedOut != "" {
+				suspected[w.node(st.FencedOut)] = true
+			}
+		}
+		if n.revision < len(w.history)-1 && w.chance(0.05) {
+			n.later(0, func() { n.learn(len(w.history) - 1) })
+		}
+	}
+	if len(suspected) == 0 && len(w.outcast) > 0 && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.ready() != nil }) {
+		w.outcast, w.needsOperator = nil, false
+	}
+	for n := range w.outcast {
+		suspected[n] = true
+	}
+	w.outcast = suspected
+	if w.hurt != nil && w.chance(0.2) && w.hurt.whole() {
+		w.tell("%s is whole again", w.hurt.name)
+		w.hurt = nil
+	}
+	w.advanceMoves()
+}
+
+func (n *node) whole() bool {
+	if n.ready() != nil || n.now < n.frozenUntil {
+		return false
+	}
+	for _, s := range n.engine.Stores() {
+		if s.Scrub(func(int) error { return nil }) != nil {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(n.statuses(), func(s engine.Status) bool { return s.Rebuilding && s.Seated })
+}
+
+// mayHurt tells whether a node may lose data now, and if so notes that it does.
+func (w *world) mayHurt(n *node) bool {
+	if w.hurt != nil && w.hurt != n {
+		return false
+	}
+	alone := false
+	for _, out := range w.nodes {
+		if !w.outcast[out] || out == n {
+			continue
+		}
+		for shard, p := range w.placements() {
+			if p.SeatOf(n.name) < 0 || p.SeatOf(out.name) < 0 {
+				continue
+			}
+			for _, survivor := range w.holders(shard) {
+				if st := survivor.status(shard); survivor != out && (!st.Alone || st.FencedOut != out.name) {
+					return false
+				}
+			}
+			alone = true
+		}
+	}
+	w.hurt, w.needsOperator = n, w.needsOperator || alone
+	return true
+}
+
+func (n *node) wipe() {
+	n.note("wiped", n)
+	n.kill()
+	n.disk = newDisk(false)
+	n.revision = pick(n.world, n.nodes...).revision
+}
+
+// backUp copies the disk of a node that is serving. One taken in the middle of a start is beyond
+// the promises.
+func (n *node) backUp() {
+	if n.ready() == nil && n.hurt != n {
+		n.tell("%s is backed up", n.name)
+		n.backups = append(n.backups, disk{n.fs.Clone(), n.founding, n.revision})
+	}
+}
+
+func (n *node) rollBack() {
+	n.note("rolled back", n)
+	n.kill()
+	n.disk = pick(n.world, n.backups[len(n.backups)-1], pick(n.world, n.backups...))
+	n.fs = n.fs.Clone()
+}
+
+// spoil flips a bit in a file, cuts it short or removes it. Damage to the log shows only at a start.
+func (n *node) spoil() {
+	dir := pick(n.world, "data/log", "data/shards", "data/shards")
+	if dir == "data/log" {
+		n.kill()
+	}
+	files := n.fs.Files(dir)
+	if len(files) == 0 {
+		return
+	}
+	name, how := pick(n.world, files...), pick(n.world, "flipped", "flipped", "cut short")
+	n.note(how+" in "+dir, n)
+	n.tell("the file is %s", name)
+	_ = n.fs.Damage(name, func(data []byte) []byte {
+		if len(data) == 0 {
+			return data
+		}
+		at := n.IntN(len(data))
+		if how == "cut short" {
+			return data[:at]
+		}
+		data[at] ^= 1 << n.IntN(8)
+		return data
+	})
+}
+
+// faults lists all that can happen to a node, or to its links, for some ticks.
+var faults = []func(w *world, n *node, ticks int){
+	func(_ *world, n *node, _ int) { n.kill() },
+	func(_ *world, n *node, _ int) { n.cutPower() },
+	func(w *world, n *node, _ int) { n.fuse = 1 + w.IntN(pick(w, 4, 40)) },
+	func(w *world, _ *node, _ int) {
+		for _, n := range w.nodes {
+			n.cutPower()
+			w.after(w.IntN(20*tick), n.start)
+		}
+	},
+	func(w *world, n *node, _ int) {
+		if n.cutPower(); w.hurt != n {
+			n.trust = true
+			n.start()
+		}
+	},
+	func(w *world, n *node, ticks int) { n.frozenUntil = w.now + ticks*tick },
+	func(w *world, n *node, ticks int) { n.slowUntil = w.now + ticks*tick },
+	func(w *world, n *node, ticks int) { n.failUntil = w.now + ticks*tick },
+	func(w *world, n *node, ticks int) {
+		n.note("disk full", n)
+		fs := n.fs
+		fs.SetRoom(int64(w.IntN(500)))
+		w.after(ticks*tick, func() { fs.SetRoom(-1) })
+	},
+	func(w *world, n *node, ticks int) { w.isolate(n, ticks, w.chance(0.5)) },
+	func(w *world, n *node, ticks int) { w.cut(n, pick(w, w.nodes...), ticks, w.chance(0.5)) },
+	func(w *world, n *node, ticks int) {
+		o := pick(w, w.nodes...)
+		w.cut(n, o, ticks, false)
+		w.cut(o, n, ticks, false)
+	},
+	func(w *world, _ *node, _ int) {
+		for range min(len(w.echoes), 30) {
+			pick(w, w.echoes[max(0, len(w.echoes)-200):]...)()
+		}
+	},
+	func(w *world, n *node, _ int) {
+		if w.mayHurt(n) {
+			n.wipe()
+		}
+	},
+	func(w *world, n *node, _ int) {
+		if len(n.backups) > 0 && w.mayHurt(n) {
+			n.rollBack()
+		}
+	},
+	// A node loses what it has just told only one peer, or told late.
+	func(w *world, n *node, ticks int) {
+		n.backUp()
+		for range 1 + w.IntN(3) {
+			from, to := pick(w, w.nodes...), pick(w, w.nodes...)
+			w.cut(pick(w, n, from), to, pick(w, 5, 10, ticks), w.chance(0.5))
+		}
+		w.after(w.IntN(8*tick), func() {
+			if len(n.backups) > 0 && w.mayHurt(n) {
+				pick(w, n.wipe, n.rollBack)()
+				n.start()
+			}
+		})
+	},
+	func(w *world, n *node, _ int) {
+		if w.mayHurt(n) {
+			n.spoil()
+		}
+	},
+	func(w *world, n *node, _ int) { w.beginMove(w.IntN(len(w.sources)), n) },
+}
+
+// storm runs clients and a random choice of the faults for some ticks.
+func (w *world) storm(ticks int) {
+	w.loss, w.repeats, w.delays = pick(w, 0, 0.02, 0.15), pick(w, 0, 0.05, 0.3), pick(w, 0, 0.02, 0.2)
+	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*world, *node, int)) bool { return w.chance(0.5) })
+	gap, longest := pick(w, 8.0, 20, 50), pick(w, 10, 40, 150)
+	for range ticks {
+		w.load()
+		if n := pick(w, w.nodes...); w.chance(0.03) {
+			n.backUp()
+		} else if len(chosen) > 0 && w.chance(1/gap) {
+			lasts := 1 + w.IntN(longest)
+			pick(w, chosen...)(w, n, lasts)
+			w.after(lasts*tick, n.start)
+		}
+		w.passTo(w.now + tick/2 + w.IntN(tick))
+	}
+}
+
+// load is the clients' work for one tick.
+func (w *world) load() {
+	if w.chance(0.3) {
+		w.produce(w.IntN(len(w.sources)))
+	}
+	if w.chance(0.5) {
+		w.after(w.IntN(tick), func() { pick(w, w.nodes...).query(w.IntN(len(w.sources)), false) })
+	}
+}
+
+// heal ends every fault, and waits for three equal replicas of each shard.
+func (w *world) heal() {
+	w.tell("the faults end")
+	w.pass(8) // for those that are under way
+	w.loss, w.repeats, w.delays = 0, 0, 0
+	clear(w.links)
+	for _, n := range w.nodes {
+		n.fuse, n.failUntil, n.slowUntil = 0, 0, 0
+		n.fs.SetRoom(-1)
+		n.start()
+	}
+	for _, n := range w.nodes {
+		if w.needsOperator && w.within(deadline, w.mended) != nil && n != w.hurt {
+			w.note("restarted by the operator", n)
+			n.kill()
+			n.trust = true
+			n.start()
+		}
+	}
+	w.await("the cluster does not heal", w.mended)
+}
+
+func (w *world) mended() error {
+	if err := w.converged(); err != nil || w.hurt == nil {
+		return err
+	}
+	return failure(w.hurt.name + " is not whole")
+}
+
+func (f failure) Error() string { return string(f) }
+
+func (w *world) change(p protocol.Placement) {
+	next := slices.Clone(w.placements())
+	next[p.Shard] = p
+	w.tell("revision %d: %v", len(w.history), p)
+	w.history = append(w.history, next)
+}
+
+func (w *world) beginMove(shard int, to *node) {
+	if p := w.placements()[shard]; p.SeatOf(to.name) < 0 && p.Former == "" {
+		p.Learner = to.name
+		w.change(p)
+	}
+}
+
+// advanceMoves swaps a seat once its learner has copied and the other two serve, and releases the
+// former holder once the new one serves.
+func (w *world) advanceMoves() {
+	for shard, p := range w.placements() {
+		holders := w.holders(shard)
+		serves := func(seat int) bool {
+			st := holders[seat].status(shard)
+			return st.Serving && st.Generation == p.Seats[seat].Generation
+		}
+		switch {
+		case p.Former != "":
+			if serves(0) && serves(1) && serves(2) {
+				p.Former = ""
+				w.change(p)
+			}
+		case p.Learner != "" && w.node(p.Learner).status(shard).Copied:
+			seat, to := w.IntN(protocol.Seats), w.node(p.Learner)
+			a, b := (seat+1)%protocol.Seats, (seat+2)%protocol.Seats
+			if serves(a) && serves(b) && !w.outcast[holders[a]] && !w.outcast[holders[b]] && w.hurt == nil {
+				w.note("takes a seat", to)
+				p.Former, p.Learner, w.hurt = p.Seats[seat].Node, "", to
+				p.Seats[seat] = protocol.Seat{Node: to.name, Generation: p.Seats[seat].Generation + 1}
+				w.change(p)
+			}
+		}
+	}
+}

@@ -1,0 +1,229 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/lacuna-archive/lacuna/internal/replica/engine"
+	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// disk is all that a node keeps: the engine's files, and what stands in for the inventory.
+type disk struct {
+	fs       *memfs.FS
+	founding bool
+	revision int
+}
+
+func newDisk(founding bool) disk { return disk{fs: memfs.New(), founding: founding} }
+
+// node is a machine. Its engine is nil while it is down.
+type node struct {
+	*world
+	name string
+	disk
+	backups []disk
+
+	engine      *engine.Engine
+	life        int
+	trust       bool // for the next start
+	frozenUntil int
+	slowUntil   int
+	failUntil   int
+	fuse        int // operations that change the disk before the power fails; 0 means no limit
+	dark        bool
+}
+
+var errPower = errors.New("the power is off")
+
+func (n *node) fault(op memfs.Op, _ string) error {
+	if op == memfs.OpRead {
+		return nil
+	}
+	if n.fuse > 0 {
+		n.fuse--
+		n.dark = n.fuse == 0
+	}
+	switch {
+	case n.dark:
+		return errPower
+	case n.now < n.failUntil && n.chance(0.4):
+		n.seen["failed "+string(op)]++
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (n *node) start() {
+	if n.engine != nil {
+		return
+	}
+	n.tell("%s starts (trusted: %v)", n.name, n.trust)
+	n.life++
+	n.fs.SetFault(n.fault)
+	e, err := engine.Open(engine.Config{
+		Name: n.name, FS: n.fs, Dir: "data", Founding: n.founding, TrustDisk: n.trust, Tuning: n.tuning,
+		Go: n.spawn, Random: n.Uint64, Logger: slog.New(listener{node: n}),
+		Revision: func() uint64 { return uint64(n.revision) },
+		Send: func(to string, _ bool, frame []byte) {
+			if !n.dark {
+				n.send(n, n.node(to), frame)
+			}
+		},
+	})
+	switch n.trust = false; {
+	case n.dark:
+		n.losePower()
+	case errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC):
+		n.kill()
+		n.after(10*tick, n.start)
+	case err != nil:
+		n.failf("%s cannot start: %v", n.name, err)
+	default:
+		n.engine = e
+		e.SetPlacement(n.history[n.revision])
+		n.keepTime(tick/2 + n.IntN(tick)) // clocks run at different speeds
+	}
+}
+
+func (n *node) keepTime(period int) {
+	n.later(period, func() {
+		n.engine.Tick(int64(n.now) * model.Day / (10 * tick))
+		n.keepTime(period)
+	})
+}
+
+// later runs something in the node's present life, once it is not frozen.
+func (n *node) later(delay int, do func()) {
+	life := n.life
+	n.after(delay, func() {
+		switch {
+		case n.life != life || n.engine == nil:
+		case n.now < n.frozenUntil:
+			n.later(n.frozenUntil-n.now+n.IntN(tick), do)
+		default:
+			if do(); n.dark {
+				n.losePower()
+			}
+		}
+	})
+}
+
+func (n *node) spawn(job func()) {
+	if n.now < n.slowUntil && n.chance(0.3) {
+		n.later(n.IntN(8*tick), job)
+	} else {
+		n.later(n.IntN(150), job)
+	}
+}
+
+func (n *node) receive(from *node, frame []byte) {
+	n.later(0, func() {
+		revision, err := n.engine.Receive(from.name, frame)
+		if err != nil {
+			n.failf("%s cannot read a frame: %v", n.name, err)
+		}
+		if int(revision) > n.revision && n.chance(0.2) {
+			n.later(n.IntN(3*tick), func() { n.learn(int(revision)) })
+		}
+	})
+}
+
+func (n *node) learn(revision int) {
+	if revision > n.revision {
+		n.tell("%s learns revision %d", n.name, revision)
+		n.revision = revision
+		n.engine.SetPlacement(n.history[revision])
+	}
+}
+
+// kill ends the process. What it wrote stays in the system's memory.
+func (n *node) kill() {
+	n.tell("%s stops", n.name)
+	n.life++
+	n.engine, n.frozenUntil = nil, 0
+}
+
+func (n *node) cutPower() {
+	n.kill()
+	n.fs, n.fuse, n.dark = n.fs.PowerCut(n.Rand), 0, false
+}
+
+func (n *node) losePower() {
+	n.note("power lost in mid-operation", n)
+	n.cutPower()
+	n.after(n.IntN(30*tick), n.start)
+}
+
+func (n *node) ready() error {
+	if n.engine == nil {
+		return fmt.Errorf("%s is down", n.name)
+	}
+	if n.revision < len(n.history)-1 {
+		return fmt.Errorf("%s has an old inventory", n.name)
+	}
+	if err := n.engine.Ready(); err != nil {
+		return fmt.Errorf("%s: %w", n.name, err)
+	}
+	for _, p := range n.placements() {
+		if seat := p.SeatOf(n.name); seat >= 0 && n.status(p.Shard).Generation != p.Seats[seat].Generation {
+			return fmt.Errorf("%s has yet to take its seat", n.name)
+		}
+	}
+	return nil
+}
+
+func (n *node) statuses() []engine.Status {
+	if n.engine == nil {
+		return nil
+	}
+	return n.engine.Status()
+}
+
+func (n *node) status(shard int) engine.Status {
+	all := n.statuses()
+	if i := slices.IndexFunc(all, func(s engine.Status) bool { return s.Shard == shard }); i >= 0 {
+		return all[i]
+	}
+	return engine.Status{}
+}
+
+// listener reads a node's log, for the story and for things that must never be said.
+type listener struct {
+	node *node
+	with string
+}
+
+func (listener) Enabled(context.Context, slog.Level) bool { return true }
+func (l listener) WithGroup(string) slog.Handler          { return l }
+
+func (l listener) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return listener{l.node, l.with + fmt.Sprint(attrs)}
+}
+
+func (l listener) Handle(_ context.Context, r slog.Record) error {
+	n, text := l.node, r.Message
+	r.Attrs(func(a slog.Attr) bool {
+		text += " " + a.String()
+		if a.Key == "why" {
+			n.seen["dropped: "+a.Value.String()]++
+		}
+		return true
+	})
+	n.seen[r.Message]++
+	n.tell("%s %s %s", n.name, l.with, text)
+	switch {
+	case n.dark:
+	case strings.Contains(text, "a rival is settled too"), strings.Contains(text, "cannot be read"),
+		strings.Contains(r.Message, "is damaged") && n.hurt != n:
+		// Restore runs on another goroutine, so the failure is raised from the next event.
+		n.after(0, func() { n.failf("%s logged: %s", n.name, text) })
+	}
+	return nil
+}

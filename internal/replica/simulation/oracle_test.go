@@ -1,0 +1,343 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/replica/engine"
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	period          = model.Day / 16
+	sourcesPerShard = 2
+)
+
+// oracle knows what clients have sent and been told, and checks every answer against that.
+type oracle struct {
+	sources [][]*source // by shard
+}
+
+// atom is a fact of at most one reading, in a form that can be compared.
+type atom struct {
+	kind             model.Kind
+	epoch, seq, time int64
+	value            float64
+}
+
+type source struct {
+	id    model.SourceID
+	taken []atom // the readings so far, before any is made into a rival
+
+	sent      map[atom]bool
+	promised  []atom // acknowledged or shown, in that order
+	isPromise map[atom]bool
+	refused   []model.Fact
+}
+
+func (w *world) makeSources(shards int) {
+	w.sources = make([][]*source, shards)
+	for shard := range shards {
+		for i := range sourcesPerShard {
+			w.sources[shard] = append(w.sources[shard], &source{
+				id: model.NewSourceID(1, uint32(shard*sourcesPerShard+i)), sent: map[atom]bool{}, isPromise: map[atom]bool{},
+			})
+		}
+	}
+}
+
+func (s *source) fact(a atom) model.Fact {
+	f := model.Fact{Source: s.id, Kind: a.kind, Period: period, Step: period, Epoch: a.epoch, Seq: a.seq, Time: a.time}
+	if a.kind == model.Run {
+		f.Values = []float64{a.value}
+	}
+	return f
+}
+
+func atoms(f model.Fact) (all []atom) {
+	if f.Kind != model.Run {
+		return []atom{{f.Kind, f.Epoch, f.Seq, f.Time, 0}}
+	}
+	for i, v := range f.Values {
+		all = append(all, atom{model.Run, f.Epoch, f.Seq + int64(i), f.At(i), v})
+	}
+	return all
+}
+
+// take adds a reading, perhaps after a pause or in a new epoch.
+func (w *world) take(s *source) {
+	last := atom{epoch: 100 * model.Day, time: 100*model.Day - period}
+	if len(s.taken) > 0 {
+		last = s.taken[len(s.taken)-1]
+	}
+	next := atom{model.Run, last.epoch, last.seq + 1, last.time + period*pick[int64](w, 1, 1, 1, 1, 3), 0}
+	if w.chance(0.03) {
+		next.epoch, next.seq = next.time, 1
+	}
+	s.taken = append(s.taken, next)
+}
+
+// invent returns a fact about readings from the ith on. Facts of different variants conflict.
+func (w *world) invent(s *source, i, variant int) model.Fact {
+	first := s.taken[i]
+	switch {
+	case w.chance(0.1):
+		return s.fact(atom{model.Mark, first.epoch, max(first.seq-1-int64(variant), 0), first.time, 0})
+	case w.chance(0.002):
+		return s.fact(atom{kind: model.End, time: first.time})
+	}
+	f := s.fact(first)
+	f.Values = nil
+	for _, a := range s.taken[i:min(i+1+w.IntN(3), len(s.taken))] {
+		if a.epoch == first.epoch {
+			f.Times, f.Values = append(f.Times, a.time), append(f.Values, float64(variant))
+		}
+	}
+	return f
+}
+
+// produce sends new or late facts through one replica, and often rivals of them through others.
+func (w *world) produce(shard int) {
+	type choice struct {
+		source *source
+		at     int
+	}
+	var choices []choice
+	for range 1 + w.IntN(3) {
+		s := pick(w, w.sources[shard]...)
+		at := len(s.taken)
+		for range 1 + w.IntN(3) {
+			w.take(s)
+		}
+		if w.chance(0.25) {
+			at = max(0, at-w.IntN(pick(w, 8, 100)))
+		}
+		choices = append(choices, choice{s, at})
+	}
+	holders, rivals := w.holders(shard), pick(w, 1, 1, 1, 2, 3, 3)
+	for variant, seat := range w.Perm(protocol.Seats)[:rivals] {
+		var facts []model.Fact
+		for _, c := range choices {
+			facts = append(facts, w.invent(c.source, c.at, variant*min(w.IntN(8), 1)))
+		}
+		n := holders[seat]
+		if w.chance(0.1) {
+			n = pick(w, w.nodes...) // it may believe that it still has a seat
+		}
+		w.after(pick(w, 0, 0, w.IntN(tick), w.IntN(100*tick)), func() { n.write(shard, facts) })
+		for w.chance(0.25) {
+			w.after(w.IntN(pick(w, 3, 100)*tick), func() { pick(w, w.nodes...).write(shard, facts) })
+		}
+	}
+}
+
+func (w *world) source(id model.SourceID) *source {
+	return w.sources[id.Machine()/sourcesPerShard][id.Machine()%sourcesPerShard]
+}
+
+var errNoReply = errors.New("no reply")
+
+// write sends facts. Its result turns nil if each of them gets a final verdict.
+func (n *node) write(shard int, facts []model.Fact) *error {
+	result := new(errNoReply)
+	n.later(0, func() {
+		for _, f := range facts {
+			for _, a := range atoms(f) {
+				n.source(f.Source).sent[a] = true
+			}
+		}
+		n.tell("%s is sent %v", n.name, facts)
+		n.engine.Write(shard, facts, codec.AppendFacts(nil, facts), n.chance(0.3), func(verdicts []error) {
+			if !n.dark {
+				n.tell("%s replies %q to %v", n.name, verdicts, facts)
+				*result = n.judge(facts, verdicts)
+			}
+		})
+	})
+	return result
+}
+
+func (n *node) judge(facts []model.Fact, verdicts []error) (undecided error) {
+	for i, err := range verdicts {
+		s := n.source(facts[i].Source)
+		switch _, conflict := errors.AsType[*model.Conflict](err); {
+		case err == nil:
+			n.seen["saved"]++
+			n.promise(s, "acknowledged", atoms(facts[i])...)
+		case conflict:
+			n.seen["conflict"]++
+			s.refused = append(s.refused, facts[i])
+		case errors.Is(err, protocol.ErrUnavailable), errors.Is(err, protocol.ErrBusy), errors.Is(err, protocol.ErrDisk):
+			undecided = err
+		default:
+			n.failf("%s gave an unknown verdict: %v", n.name, err)
+		}
+	}
+	return undecided
+}
+
+// promise notes what a client has been told, which must not contradict anything told before.
+func (n *node) promise(s *source, how string, told ...atom) {
+	for _, a := range told {
+		if s.isPromise[a] {
+			continue
+		}
+		f := s.fact(a)
+		for _, b := range s.promised {
+			if g := s.fact(b); model.Rivals(&f, &g) {
+				n.failf("%s %s %v of source %d, a rival of %v", n.name, how, a, s.id.Machine(), b)
+			}
+		}
+		s.promised, s.isPromise[a] = append(s.promised, a), true
+	}
+}
+
+// query reads a shard. Its result turns nil if it is answered. With final set, every fact that was
+// refused must conflict with the answer.
+func (n *node) query(shard int, final bool) *error {
+	result := new(errNoReply)
+	n.later(0, func() {
+		var ids []model.SourceID
+		var owed [][]atom
+		for _, s := range n.sources[shard] {
+			ids, owed = append(ids, s.id), append(owed, s.promised)
+		}
+		n.tell("%s is asked about shard %d", n.name, shard)
+		n.engine.Barrier([]int{shard}, func(_ int, view engine.View) {
+			n.spawn(func() {
+				reader, err := view.Read(ids, model.Always)
+				for i := 0; i < len(ids) && err == nil; i++ {
+					err = n.checkAnswer(n.sources[shard][i], answer{reader, i}, owed[i], final)
+				}
+				if reader != nil {
+					reader.Close()
+				}
+				n.tell("%s answers about shard %d, with %s: %v", n.name, shard, view.Peer, err)
+				*result = err
+			})
+		})
+	})
+	return result
+}
+
+// answer is one source of a snapshot.
+type answer struct {
+	reader *store.Reader
+	i      int
+}
+
+func (a answer) Count(s model.Span) (int64, error)       { return a.reader.Count(a.i, s) }
+func (a answer) Runs(s model.Span) ([]model.Fact, error) { return a.reader.Runs(a.i, s) }
+
+func (n *node) checkAnswer(s *source, got answer, owed []atom, final bool) error {
+	runs, err := got.Runs(model.Always)
+	if err != nil {
+		return err
+	}
+	var shown []atom
+	holds := map[atom]bool{}
+	for _, run := range runs {
+		for _, a := range atoms(run) {
+			if !s.sent[a] || len(shown) > 0 && a.time <= shown[len(shown)-1].time {
+				n.failf("%s showed %v of source %d, which is invented or repeated", n.name, a, s.id.Machine())
+			}
+			shown, holds[a] = append(shown, a), true
+		}
+	}
+	timeline := got.reader.Timeline(got.i)
+	for _, h := range timeline.Stretch(nil, 0, model.Forever) {
+		if h.Epoch != model.NoEpoch {
+			shown = append(shown, atom{model.Mark, h.Epoch, h.Before, h.From, 0})
+		}
+	}
+	if end := timeline.End(); end != model.Forever {
+		shown = append(shown, atom{kind: model.End, time: end})
+	}
+	for _, a := range owed {
+		lacks := !holds[a]
+		if f := s.fact(a); a.kind != model.Run {
+			if lacks, err = timeline.Check(&f, got); errors.Is(err, store.ErrDamaged) {
+				return err
+			}
+		}
+		if lacks || err != nil {
+			n.failf("%s's answer lacks %v of source %d, which was acknowledged or shown before (%v)", n.name, a, s.id.Machine(), err)
+		}
+	}
+	n.promise(s, "showed", shown...)
+	n.seen["answers"]++
+	if i := slices.IndexFunc(s.refused, func(f model.Fact) bool {
+		if !final {
+			return false
+		}
+		_, err := timeline.Check(&f, got)
+		return err == nil
+	}); i >= 0 {
+		n.failf("%v was refused, but conflicts with nothing that %s holds", s.refused[i], n.name)
+	}
+	return nil
+}
+
+// insist repeats a request until it succeeds.
+func (w *world) insist(what string, request func() *error) {
+	result := request()
+	w.await(what, func() error {
+		err := *result
+		if err != nil && !errors.Is(err, errNoReply) {
+			result = request()
+		}
+		return err
+	})
+}
+
+// mustServe has each running replica save a new reading and answer a query.
+func (w *world) mustServe() {
+	for shard := range w.sources {
+		for _, n := range w.holders(shard) {
+			if n.engine == nil {
+				continue
+			}
+			s := pick(w, w.sources[shard]...)
+			w.take(s)
+			facts := []model.Fact{s.fact(s.taken[len(s.taken)-1])}
+			w.insist(fmt.Sprintf("%s takes no write to shard %d", n.name, shard), func() *error { return n.write(shard, facts) })
+			w.insist(fmt.Sprintf("%s answers no query of shard %d", n.name, shard), func() *error { return n.query(shard, false) })
+		}
+	}
+}
+
+// converged tells whether every shard has three equal replicas, and nothing is undecided.
+func (w *world) converged() error {
+	for _, n := range w.nodes {
+		if err := n.ready(); err != nil {
+			return err
+		}
+	}
+	for shard, p := range w.placements() {
+		if p.Learner != "" || p.Former != "" {
+			return fmt.Errorf("shard %d is still moving: %v", shard, p)
+		}
+		var digests []uint64
+		for _, n := range w.nodes {
+			i := slices.IndexFunc(n.statuses(), func(s engine.Status) bool { return s.Shard == shard })
+			if p.SeatOf(n.name) < 0 {
+				if i >= 0 {
+					return fmt.Errorf("%s has not deleted shard %d", n.name, shard)
+				}
+				continue
+			}
+			if st := n.status(shard); st.Open > 0 || len(st.Short) > 0 || st.FencedOut != "" {
+				return fmt.Errorf("%s has not settled down: %+v", n.name, st)
+			}
+			digests = append(digests, n.engine.Stores()[i].Digest())
+		}
+		if len(slices.Compact(digests)) > 1 {
+			return fmt.Errorf("the replicas of shard %d differ", shard)
+		}
+	}
+	return nil
+}

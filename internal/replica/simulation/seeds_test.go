@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 300, "how many seeds to run")
+	first = flag.Uint64("first", 1, "the first of them")
+	only  = flag.Uint64("seed", 0, "run this seed alone, and tell its story")
+)
+
+// try returns why a run failed, if it did.
+func try(run func()) (err error) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case failure:
+			err = r
+		default:
+			err = fmt.Errorf("%v\n%s", r, debug.Stack())
+		}
+	}()
+	run()
+	return nil
+}
+
+func runSeed(seed uint64, story io.Writer) (*world, error) {
+	w := newWorld(seed, 3+int(seed%3), 1+int(seed/3%2), story)
+	return w, try(func() {
+		w.storm(400)
+		w.heal()
+		w.pass(200) // for the last requests, frames and restarts of the storm
+		w.heal()
+		pick(w, w.loseOneNode, w.loseOneNodeInAMove, w.restartBesideADeadPeer)()
+		w.heal()
+		for shard := range w.sources {
+			for _, n := range w.holders(shard) {
+				w.insist("the last query fails", func() *error { return n.query(shard, true) })
+			}
+		}
+	})
+}
+
+// loseOneNode shows that two replicas are enough.
+func (w *world) loseOneNode() {
+	pick(w, w.nodes...).cutPower()
+	w.mustServe()
+}
+
+// loseOneNodeInAMove kills any node at about the moment when a seat changes hands.
+func (w *world) loseOneNodeInAMove() {
+	w.beginMove(0, pick(w, w.nodes...))
+	_ = w.within(deadline, func() error {
+		if w.placements()[0].Learner != "" {
+			return failure("still copying")
+		}
+		return nil
+	})
+	w.passTo(w.now + w.IntN(pick(w, 3, 30)*tick))
+	pick(w, w.nodes...).cutPower()
+	w.mustServe()
+}
+
+// restartBesideADeadPeer loses one replica for long, and then the process or disk of another.
+func (w *world) restartBesideADeadPeer() {
+	if w.tuning.FenceOut > deadline {
+		return
+	}
+	holders, order := w.holders(0), w.Perm(3)
+	dead, a, b := holders[order[0]], holders[order[1]], holders[order[2]]
+	dead.kill()
+	w.mustServe()
+	w.await("the dead peer is not fenced out", func() error {
+		for _, n := range w.nodes {
+			for _, st := range n.statuses() {
+				if st.Seated && w.placements()[st.Shard].SeatOf(dead.name) >= 0 && !st.Alone {
+					return failure(n.name + " is not complete without it")
+				}
+			}
+		}
+		return nil
+	})
+	a.backUp()
+	w.mustServe()
+	if a.cutPower(); w.chance(0.3) {
+		b.cutPower()
+	} else if w.mayHurt(a) {
+		pick(w, a.wipe, a.rollBack, func() {})()
+	}
+	w.note("restarts beside a dead peer", a)
+	a.start()
+	b.start()
+	w.mustServe()
+}
+
+func TestSeeds(t *testing.T) {
+	if *only != 0 {
+		if _, err := runSeed(*only, t.Output()); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var next, failures atomic.Uint64
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	seen := map[string]int{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *seeds && failures.Load() < 10; i = next.Add(1) - 1 {
+				w, err := runSeed(*first+i, nil)
+				if err != nil {
+					failures.Add(1)
+					t.Errorf("%v\nreplay: go test ./internal/replica/simulation -run Seeds -v -seed %d", err, *first+i)
+				}
+				mu.Lock()
+				for what, count := range w.seen {
+					seen[what] += count
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, what := range []string{
+		"saved", "conflict", "answers", "wiped", "rolled back", "disk full", "failed sync", "failed rename", "power lost in mid-operation",
+		"flipped in data/log", "flipped in data/shards", "cut short in data/shards", "takes a seat", "restarts beside a dead peer",
+		"dropped: both peers hold rivals", "a peer has fenced this replica out; starting again",
+	} {
+		if t.Logf("%9d %s", seen[what], what); seen[what] == 0 && *seeds >= 300 && !t.Failed() {
+			t.Errorf("no seed reached: %s", what)
+		}
+	}
+	t.Logf("%9d restarted by the operator", seen["restarted by the operator"])
+}
+
+func TestASeedAlwaysRunsTheSame(t *testing.T) {
+	for seed := range uint64(10) {
+		a, _ := runSeed(seed, nil)
+		if b, _ := runSeed(seed, nil); a.trace != b.trace {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}
