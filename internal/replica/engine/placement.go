@@ -91,6 +91,9 @@ func (r *replica) place(p protocol.Placement) {
 			r.core.Damaged(err)
 		}
 		if r.placement = p; p.Learner != r.engine.cfg.Name {
+			if r.learner.copied {
+				r.takingOverUntil = r.now + r.engine.cfg.Patience
+			}
 			r.learner = learner{}
 		}
 		r.core.Place(p)

@@ -30,11 +30,12 @@ type replica struct {
 	status                   atomic.Pointer[Status]
 
 	// The rest belongs to the mailbox's events.
-	core      *protocol.Shard
-	placement protocol.Placement
-	now       int
-	pulls     []*pull
-	learner   learner
+	core            *protocol.Shard
+	placement       protocol.Placement
+	now             int
+	pulls           []*pull
+	learner         learner
+	takingOverUntil int // tick
 }
 
 func (e *Engine) openReplica(shard int) (*replica, error) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -18,10 +19,12 @@ type Status struct {
 	Progress float64
 	// Bytes is the size of the shard's files.
 	Bytes int64
+
+	takingOver bool // it has just turned from the learner into a holder
 }
 
 func (r *replica) publish() {
-	st := &Status{Shard: r.shard, Status: r.core.Status(), Copied: r.learner.copied}
+	st := &Status{Shard: r.shard, Status: r.core.Status(), Copied: r.learner.copied, takingOver: r.now < r.takingOverUntil}
 	for _, p := range r.pulls {
 		st.Progress = max(st.Progress, p.progress)
 	}
@@ -64,6 +67,7 @@ func (e *Engine) Lag() (ticks int) {
 }
 
 // Ready returns nil if the node votes and answers for all its seats, and otherwise the reason.
+// The moment that it takes to assume a seat which it has copied does not count.
 func (e *Engine) Ready() error {
 	if err := e.diskError(); err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrDisk, err)
@@ -82,15 +86,15 @@ func (e *Engine) Ready() error {
 		if p.SeatOf(e.cfg.Name) < 0 {
 			continue
 		}
-		if seats++; e.Serving(p.Shard) {
+		st := &Status{}
+		if r := e.find(p.Shard); r != nil {
+			st = r.status.Load()
+		}
+		if seats++; e.Serving(p.Shard) || st.Copied || st.takingOver {
 			continue
 		}
-		if waiting++; reason != "" {
-			continue
-		}
-		reason = fmt.Sprintf("shard %d is starting", p.Shard)
-		if r := e.find(p.Shard); r != nil && r.status.Load().Waiting != "" {
-			reason = fmt.Sprintf("shard %d is %s", p.Shard, r.status.Load().Waiting)
+		if waiting++; reason == "" {
+			reason = fmt.Sprintf("shard %d is %s", p.Shard, cmp.Or(st.Waiting, "starting"))
 		}
 	}
 	if waiting > 0 {

@@ -53,6 +53,7 @@ func (s *Shard) witness() *peer {
 		case m == nil || s.start.former == nil:
 		case s.start.former.state.ticket.less(m.known):
 			return nil
+		case m.ticket.less(s.start.former.state.known[p.seat]): // it has been fenced out
 		case m.mode == serving && (found == nil || s.start.recorded[p.seat]):
 			found = p
 		}

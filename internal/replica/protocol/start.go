@@ -51,12 +51,12 @@ func (s *Shard) askAround() {
 		if e := s.start.copies; e != nil && p.alone && s.met(e, p) && !s.suffices(p, e.answers[p.seat].Message) {
 			e.answers[p.seat] = nil // a new copy from this peer would be enough
 		}
-		if !s.start.ticketed || s.start.probed[p.seat] == nil {
+		// A peer is fenced only once it has answered, so that its answer tells of earlier lives alone.
+		if s.mode >= fencing && s.start.probed[p.seat] != nil {
+			s.fence(s.start.copies, p)
+		} else {
 			s.send(p, &Message{kind: kindProbe, holding: holding{id: id{life: s.life}}})
 		}
-	}
-	if s.mode >= fencing {
-		s.fenceBoth(s.start.copies)
 	}
 }
 
@@ -123,7 +123,7 @@ func (s *Shard) takeTicket() {
 	s.afterSyncInThisLife(func() {
 		e := s.newExchange()
 		s.mode, s.speaks, s.start.copies = fencing, s.state.ticket, &e
-		s.fenceBoth(&e)
+		s.askAround()
 	})
 }
 
@@ -142,8 +142,10 @@ func (s *Shard) onFenced(p *peer, m *Message) {
 	s.start.recorded[p.seat] = true
 	if s.start.recorded[s.other(p).seat] || s.suffices(p, m) {
 		s.mode = joining
-		s.fence(s.start.copies, s.other(p))
 		s.sendStatus()
+		if o := s.other(p); s.start.recorded[o.seat] {
+			s.fence(s.start.copies, o)
+		}
 	}
 }
 

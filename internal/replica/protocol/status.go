@@ -80,10 +80,11 @@ func (s *Shard) waiting() string {
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
 			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk", strings.Join(absent, " and "))
 	case len(rebuilding) > 0 && s.state.rebuilding:
-		return fmt.Sprintf("this replica and the one on %s have both lost data, so saved readings may be gone; "+
+		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
 			"to go on with all that the three still hold, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
 	case len(rebuilding) > 0:
-		return fmt.Sprintf("waiting for %s to rebuild", strings.Join(rebuilding, " and "))
+		return fmt.Sprintf("waiting for %s to rebuild; if that cannot finish without this node, and this disk is "+
+			"certainly current, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
 	case s.state.rebuilding:
 		return "rebuilding from its peers"
 	}

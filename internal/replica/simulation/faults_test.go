@@ -14,8 +14,8 @@ type hazards struct {
 	hurt *node
 	// outcast is the nodes that their peers are fencing out, and so will have to rebuild.
 	outcast map[*node]bool
-	// needsOperator says that a node was hurt while another was fenced out. The shard is then
-	// safe, but if the third node restarts too it waits for an operator's word.
+	// needsOperator says that a node was hurt while another was fenced out. Two replicas then
+	// have to rebuild, and the shard may wait for an operator's word. It must still lose nothing.
 	needsOperator bool
 }
 
@@ -39,6 +39,9 @@ func (w *world) watch() {
 		suspected[n] = true
 	}
 	w.outcast = suspected
+	for out := range suspected {
+		w.needsOperator = w.needsOperator || w.hurt != nil && w.hurt != out
+	}
 	if w.hurt != nil && w.chance(0.2) && w.hurt.whole() {
 		w.tell("%s is whole again", w.hurt.name)
 		w.hurt = nil
@@ -63,7 +66,6 @@ func (w *world) mayHurt(n *node) bool {
 	if w.hurt != nil && w.hurt != n {
 		return false
 	}
-	alone := false
 	for _, out := range w.nodes {
 		if !w.outcast[out] || out == n {
 			continue
@@ -77,10 +79,9 @@ func (w *world) mayHurt(n *node) bool {
 					return false
 				}
 			}
-			alone = true
 		}
 	}
-	w.hurt, w.needsOperator = n, w.needsOperator || alone
+	w.hurt = n
 	return true
 }
 
@@ -281,10 +282,7 @@ func (w *world) beginMove(shard int, to *node) {
 func (w *world) advanceMoves() {
 	for shard, p := range w.placements() {
 		holders := w.holders(shard)
-		serves := func(seat int) bool {
-			st := holders[seat].status(shard)
-			return st.Serving && st.Generation == p.Seats[seat].Generation
-		}
+		serves := func(seat int) bool { return holders[seat].serves(p, seat) }
 		switch {
 		case p.Former != "":
 			if serves(0) && serves(1) && serves(2) {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -172,11 +173,16 @@ func (n *node) ready() error {
 		return fmt.Errorf("%s: %w", n.name, err)
 	}
 	for _, p := range n.placements() {
-		if seat := p.SeatOf(n.name); seat >= 0 && n.status(p.Shard).Generation != p.Seats[seat].Generation {
+		if seat := p.SeatOf(n.name); seat >= 0 && !n.serves(p, seat) {
 			return fmt.Errorf("%s has yet to take its seat", n.name)
 		}
 	}
 	return nil
+}
+
+func (n *node) serves(p protocol.Placement, seat int) bool {
+	st := n.status(p.Shard)
+	return st.Serving && st.Generation == p.Seats[seat].Generation
 }
 
 func (n *node) statuses() []engine.Status {
