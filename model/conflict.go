@@ -43,6 +43,9 @@ func (t *Timeline) Check(f *Fact, stored Readings) (news bool, err error) {
 	if end := t.End(); end != Forever && f.Known().To > end {
 		return false, conflictf("the source ended at %d", end)
 	}
+	if t.continuedBy(f) {
+		return true, nil
+	}
 	var room [3]Hole
 	if f.Kind == Mark {
 		h, inside := t.locateMark(f)

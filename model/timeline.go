@@ -79,6 +79,12 @@ func (t *Timeline) Add(f *Fact, added func(part Fact, changed Span)) {
 			t.fill(h, f, added)
 		}
 	case Run:
+		if t.continuedBy(f) {
+			changed := Span{t.from, Floor(f.Last(), f.Period) + f.Period}
+			t.from, t.before = changed.To, t.before+int64(f.Len())
+			added(*f, changed)
+			return
+		}
 		for i := 0; i < f.Len(); {
 			h, j, inside := t.locate(f, i)
 			if inside {
@@ -88,6 +94,12 @@ func (t *Timeline) Add(f *Fact, added func(part Fact, changed Span)) {
 			i = j
 		}
 	}
+}
+
+// continuedBy tells whether a fact is the usual one: a run that takes up where the last anchor
+// leaves off. It only moves the tail, so it needs no look at the other holes.
+func (t *Timeline) continuedBy(f *Fact) bool {
+	return f.Kind == Run && f.Epoch+1 == t.epoch1 && f.Seq-1 == t.before && f.Time >= t.from
 }
 
 func (t *Timeline) fill(h Hole, f *Fact, added func(Fact, Span)) {

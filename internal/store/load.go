@@ -126,6 +126,8 @@ func buildIndex(parts []*part) (sourceIndex, error) {
 func (s *Shard) adopt(index sourceIndex) {
 	head := s.dirty
 	s.sources, s.dirty, s.headBytes = index, nil, 0
+	s.checked.Store(nil)
+	s.applied = nil
 	clear(s.headDays)
 	s.stamps.reset()
 	for _, src := range head {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 	"github.com/lacuna-archive/lacuna/model"
@@ -38,7 +39,9 @@ type Shard struct {
 
 	mu        sync.RWMutex
 	sources   map[model.SourceID]*source
-	dirty     []*source // those with facts in the head
+	applied   *source                // the last that Apply met
+	checked   atomic.Pointer[source] // and the last that Check met
+	dirty     []*source              // those with facts in the head
 	headBytes int64
 	headDays  map[int64]bool
 	parts     []*part // by day, then age; replaced, never changed
@@ -94,13 +97,23 @@ func (s *Shard) note(err error) error {
 	return err
 }
 
+// find returns a source, or nil. Producers send their sources in the same order at every tick, so
+// the one that followed last time usually saves a look-up in the map, and its two cache misses.
+func (s *Shard) find(previous *source, id model.SourceID) *source {
+	if previous != nil && previous.next != nil && previous.next.id == id {
+		return previous.next
+	}
+	return s.sources[id]
+}
+
 // Check tells whether a valid fact says anything new. It returns a *model.Conflict if the fact
 // contradicts the stored ones. Only a fact that repeats stored readings costs a read of the files.
 func (s *Shard) Check(f *model.Fact) (news bool, err error) {
 	var timeline model.Timeline
 	s.mu.RLock()
-	if src := s.sources[f.Source]; src != nil {
+	if src := s.find(s.checked.Load(), f.Source); src != nil {
 		timeline = src.timeline
+		s.checked.Store(src)
 	}
 	err = s.failure
 	s.mu.RUnlock()
@@ -148,11 +161,15 @@ func (s *Shard) Apply(facts []model.Fact) {
 }
 
 func (s *Shard) apply(f *model.Fact, stamp uint64) {
-	src := s.sources[f.Source]
+	src := s.find(s.applied, f.Source)
 	if src == nil {
 		src = newSource(f.Source)
 		s.sources[f.Source] = src
 	}
+	if s.applied != nil {
+		s.applied.next = src
+	}
+	s.applied = src
 	src.timeline.Add(f, func(part model.Fact, changed model.Span) {
 		if !src.dirty {
 			src.dirty, s.dirty = true, append(s.dirty, src)

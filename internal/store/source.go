@@ -18,6 +18,7 @@ const (
 // Each fact of the head lies within one day.
 type source struct {
 	id         model.SourceID
+	next       *source // the source that was written after this one last time; see Shard.find
 	timeline   model.Timeline
 	least, top float64      // of every stored value
 	frozen     []model.Fact // being written to files

@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -16,7 +17,19 @@ type claim struct {
 func (c claim) fact() *model.Fact { return &c.batch.facts[c.i] }
 
 // claims finds the rivals of a fact. No two facts in it are rivals.
-type claims map[model.SourceID]sourceClaims
+//
+// Sources with neighbouring ids share a page. A batch is mostly about neighbours, so this keeps the
+// map small and the memory warm, where an entry for each source would miss the cache at every fact.
+type claims map[model.SourceID]*claimPage
+
+const pageSources = 32
+
+type claimPage struct {
+	used    int
+	sources [pageSources]sourceClaims
+}
+
+var emptyPages = sync.Pool{New: func() any { return new(claimPage) }}
 
 // sourceClaims is one claim, which is usual, or else a crowd.
 type sourceClaims struct {
@@ -34,10 +47,16 @@ type crowd struct {
 // add adds a claim, unless it has a rival.
 func (cs claims) add(c claim) bool {
 	f := c.fact()
-	of, ok := cs[f.Source]
+	page := cs[f.Source/pageSources]
+	if page == nil {
+		page = emptyPages.Get().(*claimPage)
+		cs[f.Source/pageSources] = page
+	}
+	of := &page.sources[f.Source%pageSources]
 	switch {
-	case !ok:
-		cs[f.Source] = sourceClaims{only: c}
+	case *of == sourceClaims{}:
+		of.only = c
+		page.used++
 		return true
 	case of.crowd == nil:
 		if model.Rivals(f, of.only.fact()) {
@@ -45,7 +64,7 @@ func (cs claims) add(c claim) bool {
 		}
 		of.crowd = &crowd{}
 		of.crowd.insert(of.only)
-		cs[f.Source] = sourceClaims{crowd: of.crowd}
+		of.only = claim{}
 	case slices.ContainsFunc(of.crowd.near(f), func(o claim) bool { return model.Rivals(f, o.fact()) }):
 		return false
 	}
@@ -55,10 +74,11 @@ func (cs claims) add(c claim) bool {
 
 // rivals returns every rival of a fact.
 func (cs claims) rivals(f *model.Fact) (found []claim) {
-	of, ok := cs[f.Source]
-	if !ok {
+	page := cs[f.Source/pageSources]
+	if page == nil || page.sources[f.Source%pageSources] == (sourceClaims{}) {
 		return nil
 	}
+	of := page.sources[f.Source%pageSources]
 	all := []claim{of.only}
 	if of.crowd != nil {
 		all = of.crowd.sorted
@@ -74,9 +94,15 @@ func (cs claims) rivals(f *model.Fact) (found []claim) {
 // remove removes a claim that was added.
 func (cs claims) remove(c claim) {
 	f := c.fact()
-	cr := cs[f.Source].crowd
+	page := cs[f.Source/pageSources]
+	of := &page.sources[f.Source%pageSources]
+	cr := of.crowd
 	if cr == nil || len(cr.sorted) == 1 {
-		delete(cs, f.Source)
+		*of = sourceClaims{}
+		if page.used--; page.used == 0 {
+			delete(cs, f.Source/pageSources)
+			emptyPages.Put(page)
+		}
 		return
 	}
 	i := cr.from(f.Time)
