@@ -28,8 +28,10 @@ func newMetrics(r prometheus.Registerer) *metrics {
 
 // forPath returns a function that records a request of one route.
 func (m *metrics) forPath(path string) func(status int, took time.Duration) {
+	duration := m.duration.WithLabelValues(path)
+	m.requests.WithLabelValues(path, "200") // so that rate() sees the first request
 	return func(status int, took time.Duration) {
 		m.requests.WithLabelValues(path, strconv.Itoa(cmp.Or(status, http.StatusOK))).Inc()
-		m.duration.WithLabelValues(path).Observe(took.Seconds())
+		duration.Observe(took.Seconds())
 	}
 }

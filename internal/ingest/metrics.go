@@ -37,6 +37,7 @@ func newMetrics(r prometheus.Registerer, lanes ...*lane) *metrics {
 	}
 	for _, l := range lanes {
 		m.saved.WithLabelValues(l.name)
+		m.duration.WithLabelValues(l.name)
 		m.pushedBack.WithLabelValues(l.name)
 		with.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "lacuna_write_queue_bytes", Help: "Bytes of the writes that wait or run.", ConstLabels: prometheus.Labels{"lane": l.name},

@@ -32,5 +32,6 @@ func TuneProcess() (Resources, error) {
 	}
 	ballast = make([]byte, min(r.Memory/32, 256<<20))
 	runtime.KeepAlive(ballast)
+	preferHugePages(min(r.Memory/2, 4<<30))
 	return r, nil
 }

@@ -1,0 +1,66 @@
+# Prometheus alert rules for a cluster that is scraped as job "lacuna".
+# docs/operations.md says what to do about each.
+groups:
+  - name: lacuna
+    rules:
+      - alert: LacunaNodeDown
+        expr: up{job="lacuna"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. One more failure may stop some shards."
+      - alert: LacunaNodeNotReady
+        expr: lacuna_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /v1/ready says what it waits for."
+      - alert: LacunaPeerUnreachable
+        expr: count by (job, peer) (max_over_time(lacuna_peer_up[2m]) == 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes cannot reach {{ $labels.peer }}."
+      - alert: LacunaShardsShort
+        expr: max by (job) (lacuna_replica_shards_short) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: Some shards have long been short of a copy. See lacuna status.
+      - alert: LacunaRequestsFailing
+        expr: |
+          sum by (job, route) (rate(lacuna_http_requests_total{status=~"5..", route!="/v1/ready"}[5m]))
+            / sum by (job, route) (rate(lacuna_http_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests to {{ $labels.route }} fail."
+      - alert: LacunaDiskFailing
+        expr: increase(lacuna_replica_log_sync_failures_total[5m]) > 0 or lacuna_inventory_unsaved_revisions > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk. Make room, or replace the disk."
+      - alert: LacunaDamageFound
+        expr: increase(lacuna_replica_salvages_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged files, and copies them anew from its peers. Check the disk."
+      - alert: LacunaNoInventoryLeader
+        expr: sum by (job) (lacuna_inventory_leader) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Machines, tokens and nodes cannot be changed. Reads and writes carry on.
+      - alert: LacunaLiveWritesSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(lacuna_write_duration_seconds_bucket{lane="live"}[5m]))) > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest 1% of live writes take {{ $value | humanizeDuration }}. Look for a slow disk, or add nodes."
+      - alert: LacunaFactsRefused
+        expr: sum by (job, code) (increase(lacuna_write_refused_total[15m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Producers keep sending facts that are refused as {{ $labels.code }}. Their logs name the sources."

@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+)
+
+const alertRules = "../deploy/alerts.yml"
+
+func scrape(t *testing.T) []byte {
+	resp, err := http.Get(nodetest.Start(t, 3).URL(0) + "/metrics")
+	must(t, err)
+	defer resp.Body.Close()
+	metrics, err := io.ReadAll(resp.Body)
+	must(t, err)
+	return metrics
+}
+
+func TestAlertsAndTheManualNameMetricsThatExist(t *testing.T) {
+	metrics := scrape(t)
+	for _, file := range []string{alertRules, "../docs/operations.md"} {
+		text, err := os.ReadFile(file)
+		must(t, err)
+		for _, name := range regexp.MustCompile(`\blacuna_[a-z_]+`).FindAll(text, -1) {
+			if !regexp.MustCompile(`(?m)^(# TYPE )?` + string(name) + `\b`).Match(metrics) {
+				t.Errorf("%s names %s, which a new node does not export", file, name)
+			}
+		}
+	}
+}
+
+func TestPromtoolAcceptsTheRulesAndTheMetrics(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not installed")
+	}
+	lint := exec.Command("promtool", "check", "metrics")
+	lint.Stdin = bytes.NewReader(scrape(t))
+	for _, cmd := range []*exec.Cmd{lint, exec.Command("promtool", "check", "rules", alertRules)} {
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("%v: %v\n%s", cmd.Args, err, out)
+		}
+	}
+}
