@@ -128,7 +128,7 @@ func (s *server) series(r *http.Request) (reply, error) {
 		found = append(found, b.Labels())
 	})
 	slices.SortFunc(found, labels.Compare)
-	var answer reply
+	answer := reply{cells: labelCells * len(found)}
 	answer.data = labelSets(truncate(found, limit, &answer))
 	return answer, err
 }

@@ -12,6 +12,8 @@ import (
 	"maps"
 	"net/http"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
@@ -34,6 +36,13 @@ type Inventory interface {
 // maxFormBytes leaves room for a selector that lists some thousands of machines.
 const maxFormBytes = 1 << 20
 
+// A reply stays in memory until its asker has read it. Large ones share a budget, counted in cells
+// of about 50 bytes, so that slow readers can neither exhaust memory nor keep small replies waiting.
+const (
+	largeReply  = 100_000
+	replyBudget = 2 * query.MaxCells
+)
+
 // semantics is the Prometheus release whose behaviour this package follows. Grafana reads it to
 // learn which parameters it may send.
 const semantics = "3.0.0"
@@ -42,6 +51,7 @@ type server struct {
 	archive   Archive
 	inventory Inventory
 	asker     func(*http.Request) string
+	budget    *semaphore.Weighted
 }
 
 // endpoint answers one request, whose form is parsed.
@@ -50,7 +60,7 @@ type endpoint func(r *http.Request) (reply, error)
 // New returns the handler for everything under /api/v1/. It only reads, whatever the method.
 // asker names who sent a request, so that the archive is shared fairly.
 func New(archive Archive, inventory Inventory, asker func(*http.Request) string) http.Handler {
-	s := &server{archive, inventory, asker}
+	s := &server{archive, inventory, asker, semaphore.NewWeighted(replyBudget)}
 	mux := http.NewServeMux()
 	for path, e := range map[string]endpoint{
 		"query":               taking(s.instant, "query", "time", "timeout", "lookback_delta", "limit", "stats"),
@@ -64,8 +74,8 @@ func New(archive Archive, inventory Inventory, asker func(*http.Request) string)
 		"rules":            always(map[string][]any{"groups": {}}),
 		"status/buildinfo": always(map[string]string{"version": semantics, "application": "Lacuna"}),
 	} {
-		mux.Handle("GET /api/v1/"+path, e)
-		mux.Handle("POST /api/v1/"+path, e)
+		mux.Handle("GET /api/v1/"+path, s.handle(e))
+		mux.Handle("POST /api/v1/"+path, s.handle(e))
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, client.Errorf(http.StatusNotFound, client.CodeNotFound,
@@ -74,23 +84,36 @@ func New(archive Archive, inventory Inventory, asker func(*http.Request) string)
 	return mux
 }
 
-func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (s *server) handle(e endpoint) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := s.serve(e, w, r); err != nil {
+			writeError(w, err)
+		}
+	}
+}
+
+func (s *server) serve(e endpoint, w http.ResponseWriter, r *http.Request) error {
 	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
 	if err := r.ParseForm(); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {
-			writeError(w, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
-				"the form is over %d bytes: select by site or label instead of listing machines", maxFormBytes))
-			return
+			return client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+				"the form is over %d bytes: select by site or label instead of listing machines", maxFormBytes)
 		}
-		writeError(w, client.Invalidf("the parameters are not form-encoded: %v", err))
-		return
+		return client.Invalidf("the parameters are not form-encoded: %v", err)
 	}
 	answer, err := e(r)
 	if err != nil {
-		writeError(w, err)
-		return
+		return err
+	}
+	if held := min(int64(answer.cells), replyBudget); held > largeReply {
+		if !s.budget.TryAcquire(held) {
+			return client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded,
+				"this node is still sending other large replies: try again, or ask for fewer series or steps")
+		}
+		defer s.budget.Release(held)
 	}
 	answer.write(w)
+	return nil
 }
 
 // taking refuses parameters other than the known ones, so that a typing mistake never widens a

@@ -3,6 +3,7 @@ package promapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"net/http"
@@ -93,6 +94,10 @@ func (s *server) evaluate(r *http.Request, f *form, at instants, instant bool) (
 			data:     &result{kind: resultType(instant, expr.Type())},
 			warnings: []string{"no declared source matches the selector, so this empty result says nothing about completeness"},
 		}, nil
+	case client.HasCode(err, client.CodeTooLarge):
+		// Prometheus gives 422 for this, and its clients show no message with a 413.
+		refusal, _ := errors.AsType[*client.Error](err)
+		return reply{}, client.Errorf(http.StatusUnprocessableEntity, refusal.Code, "%s", refusal.Message)
 	case err != nil && ctx.Err() != nil:
 		return reply{}, ctx.Err()
 	}
@@ -164,6 +169,7 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 			`the series labelled %s="lower", "upper" and "missing" give their bounds and how many readings may be absent`,
 			incomplete, cells, partLabel)
 	}
+	answer.cells = len(native.Series) * (at.count + labelCells)
 	split := func(groups []group) iter.Seq[*series] { return p.split(groups, at) }
 	answer.data = &result{kind: kind, pieces: inPieces(truncate(groups, limit, &answer), pointsInPiece/at.count, split)}
 	return answer, nil

@@ -52,7 +52,7 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 		return reply{}, err
 	}
 
-	var answer reply
+	answer := reply{cells: int(stored) + labelCells*len(sources)}
 	if incomplete > 0 {
 		answer.warn(`%d of %d sources have holes in the range; the series labelled %s="missing" say how many readings may be absent`,
 			incomplete, len(sources), partLabel)

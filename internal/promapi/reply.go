@@ -14,11 +14,16 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
+// labelCells is what a series' labels weigh, in cells.
+const labelCells = 4
+
 // reply is a successful response.
 type reply struct {
 	// data writes itself as JSON, and stops early once the writer has failed.
 	data     interface{ encode(w *bufio.Writer) }
 	warnings []string
+	// cells measures the memory that data holds.
+	cells int
 }
 
 func (r *reply) warn(format string, args ...any) {

@@ -1,0 +1,65 @@
+# The Prometheus API: one native query, and companion series
+
+**The problem.** Operators already have Grafana, and Prometheus's result format has room for one
+number a point. With half a site's machines missing, a Prometheus server answers with half the sum.
+The API had to work with the built-in data source and never do that.
+
+## Where the bounds go
+
+| option | why not, or why |
+|---|---|
+| The observed value, with a warning | A warning is a small icon. The wrong number is what gets drawn and alerted on. |
+| Metrics such as `load:lower` | `sum(load:lower)` reads as a sum of lower bounds, which is not the lower bound of a sum when a source may be absent. Most functions also drop the name. |
+| **Companions in the same result, labelled `__lacuna__`** | Chosen. The plain series breaks at a hole, and the bounds appear without anybody asking for them. |
+
+Companions have only the incomplete points, so that on complete data the result equals that of
+Prometheus. That leaves a dashboard's band in pieces, so a matcher that excludes the plain series
+gets every point.
+
+## How an expression runs
+
+Running Prometheus's engine on stored readings would support all of PromQL, but it gives no bounds,
+and would move 806 million readings to one node for the weekly question. It was not built. Instead an
+expression compiles to one native query, or is refused by name. Arithmetic with a constant is allowed
+because it keeps or reverses the order of the bounds.
+
+Prometheus's parser makes an empty program 9.3 MB, and `metricsql` makes it 5.6 MB. The larger one was
+chosen: it checks types, it reads exactly the language that we claim, and the inventory uses its matchers.
+
+Windows that overlap or leave time out cannot be put together from native buckets after `across`,
+because an average is taken for each source first. So the query engine takes a window's width apart
+from its step. PromQL's (t − r, t] is our [t − r + 1, t + 1), so hourly windows are always a millisecond
+off the hour, and the summaries serve that offset too: 29 ms against 27 ms for the weekly question.
+
+A bare selector is `last` over the lookback, and any hole in the lookback makes it incomplete. That
+is stricter than it need be when the hole lies before the last reading, but it keeps one meaning of
+"complete" in every API, and the two bounds are then equal.
+
+## Equality
+
+Prometheus 2.42 counts a reading on a window's left edge, and Prometheus 3 does not. The tests compare
+edges with Prometheus 3's engine as a library, on readings that lie on the edge and a millisecond to
+each side. They compare with the installed server and `promtool` at times clear of any reading. The
+dashboard's queries are run by a test, but it has not been opened in a real Grafana.
+
+## Speed
+
+The first version printed all points on the request's goroutine (commit d515d92), whereas native answers
+are printed by the replicas in parallel. Commit f2a43b0 prints six pieces at once, and whole numbers
+as integers.
+
+Six nodes on one 32-core machine that was busy with other work (load average about 100), 40,000
+machines, 300 sites, a week of `running_jobs`. Two nodes of one cluster ran the two versions and were
+asked in turn; median of 15 in milliseconds, uncompressed. The native query has `detail=summary`.
+
+| question | one goroutine | six pieces | native |
+|---|---|---|---|
+| every site, hourly, a week | 59 | 40 | 27 |
+| the same, off the hour | 128 | 104 | 100 |
+| the largest site, a day, 5-minute steps | 6.7 | 3.5 | 4.1 |
+| the same for each of its 3,173 machines (20 MB) | 228 | 178 | 88 |
+| the largest site, `[1h]` at 5-minute steps | 20 | 19 | 3.9 with 5-minute buckets |
+| every site, a bare selector, hourly, a week | 204 | 189 | 26 with hourly buckets |
+
+What remained: the answer is decoded from the binary form and printed again on the asked node, and in
+this run windows that do not tile were read from the blocks, never from summaries.

@@ -1,0 +1,46 @@
+# The web page: charts drawn on the node
+
+**The problem.** The page has to be inside the program, with no network and no build step, use a
+well-kept chart library, and leave no copied or generated JavaScript in the repository.
+
+## The chart library
+
+| option | result |
+|---|---|
+| uPlot or ECharts, through a Go module that embeds it | The first choice. None was found for uPlot, and the three modules found that carry ECharts could not be fetched at the time. |
+| `gonum.org/v1/plot`, on the node | Makes an empty program 9.8 MB, from 11 modules. |
+| **`go-analyze/charts`, on the node** | 3.8 MB, from 4 modules. Its SVG can carry class names instead of styles, so the style sheet paints it in both themes and the policy needs no `unsafe-inline`. |
+
+The page asks `/v1/query` and posts each series that it shows back to be drawn. Letting the drawing
+endpoint run the query would save that round trip, but the charts, the totals and the CSV could then
+come from different states of the archive. The cost is that hovering and zooming are our own code.
+The library's ticks divide a range evenly and its grid lines have inline styles, so we supply those too.
+
+The heat map is a canvas of rectangles: 50,400 for a week of 300 sites.
+
+## What looking at it changed
+
+The first shading was designed on invented data, in which holes were rare. On the simulated federation
+nearly every site-hour has some gap, so the charts were amber from end to end and the heat map was one
+tint. Shading is now faint unless a tenth of a bucket may be absent, and the heat map's scale is
+logarithmic. A translucent blue band over amber came out grey, so the band is nearly opaque.
+
+Groups get a chart each, because gaps and tails of several series cannot be shaded in one. They are
+sorted least complete first, and keep their places while live: otherwise a site would move out of
+sight just as its backlog arrived.
+
+## Speed
+
+Six nodes on one busy 32-core machine (load average up to 120), 40,000 machines, 300 sites. Headless
+Chromium without a GPU, a new tab each time, from navigation until charts, heat map and sources are
+all shown; median of five.
+
+| view | ms |
+|---|---|
+| every site, the last hour | 476 |
+| every site, hourly, a week | 481 |
+| the same, with the holes of the largest site (3,173 sources) | 504 |
+| all 40,000 machines by machine, the last hour | 1,560 |
+
+Only six charts are drawn at first, and fifty sources listed. The last row is the worst, because the
+page fetches all 4.8 million cells to choose the six.
