@@ -167,6 +167,12 @@ func TestBoundsAreTheExtremesOfEveryPossibleHistory(t *testing.T) {
 			for _, across := range facttest.Acrosses {
 				cell := cellOf(sources, model.Reduction{Over: over, Across: across}, w)
 				_, lower, upper := across.Figures(cell)
+				part := func(i int) *model.Cell {
+					return cellOf(sources, model.Reduction{Over: over, Across: model.TallyParts[i]}, w)
+				}
+				if tally := model.NewTally(part(0), part(1), part(2)); tally.Cell(across) != *cell {
+					t.Fatalf("seed %d, %v/%v: a tally gives %+v, want %+v", seed, over, across, tally.Cell(across), cell)
+				}
 				if empty := cell.Stored+cell.Missing == 0; empty != math.IsNaN(lower) || empty != math.IsNaN(upper) {
 					t.Fatalf("seed %d, %v/%v: bounds [%v, %v] for %+v", seed, over, across, lower, upper, cell)
 				} else if empty {

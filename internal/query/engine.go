@@ -67,7 +67,8 @@ type Barrier func(ctx context.Context, shards []int) []View
 type Config struct {
 	Transport *peer.Transport
 	Inventory Inventory
-	// Memory bounds the bytes that large queries hold. Default: 2 GiB.
+	// Memory bounds the bytes that large queries hold. Summaries take up to a third as much again.
+	// Default: 2 GiB.
 	Memory     int64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -113,7 +114,7 @@ func New(cfg Config) *Engine {
 			Help: "Parts of queries that were also asked of other replicas, because the first was slow or silent.",
 		}),
 	}
-	e.scanner = scan.New(e.scheduler)
+	e.scanner = scan.New(e.scheduler, cfg.Memory/3)
 	cfg.Transport.Handle(methodScan, e.serveScan)
 	cfg.Transport.Handle(methodPage, e.servePage)
 	var ctx context.Context

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -31,24 +32,22 @@ func (e *Engine) keepWarm(ctx context.Context) {
 func (e *Engine) warm(ctx context.Context, now int64) {
 	snapshot := e.Inventory.Current()
 	hours := model.Span{From: max(snapshot.Horizon, model.Floor(now-warmDays*model.Day, model.Hour)), To: model.Floor(now, model.Hour)}
-	slices := snapshot.ShardSlices()
-	var shards []int
-	for shard := range slices {
-		if len(slices[shard]) > 0 && snapshot.Shards[shard].SeatOf(e.Transport.Name()) >= 0 {
-			shards = append(shards, shard)
+	var seated []int
+	for i := range snapshot.Shards {
+		if snapshot.Shards[i].SeatOf(e.Transport.Name()) >= 0 {
+			seated = append(seated, i)
 		}
 	}
-	if hours.Empty() || len(shards) == 0 {
+	if hours.Empty() || len(seated) == 0 {
 		return
 	}
-	for i, view := range e.views(ctx, shards) {
-		for metric := range snapshot.Metrics() {
-			if view.Err != nil || ctx.Err() != nil {
-				break
-			}
-			if err := e.scanner.Warm(ctx, view.Shard, slices[shards[i]], uint32(metric+1), hours); err != nil {
-				e.Logger.Debug("summaries were not brought up to date", "shard", shards[i], "error", err)
-			}
+	shards := map[int]scan.Shard{}
+	for i, view := range e.views(ctx, seated) {
+		if view.Err == nil {
+			shards[seated[i]] = view.Shard
 		}
+	}
+	if err := e.scanner.Warm(ctx, snapshot, shards, hours); err != nil {
+		e.Logger.Debug("summaries were not brought up to date", "error", err)
 	}
 }

@@ -102,13 +102,23 @@ const (
 	manyHoles  = 48
 )
 
-// fold adds source i to a row of cells, one for each bucket of the grid.
-func (f *folder) fold(cells []model.Cell, i int, r model.Reduction) error {
+// row is a cell for each bucket of the grid, and how sources are combined in it.
+type row struct {
+	cells  []model.Cell
+	across model.Across
+}
+
+func (r *row) reduction(over model.Over) model.Reduction {
+	return model.Reduction{Over: over, Across: r.across}
+}
+
+// fold adds source i to some rows.
+func (f *folder) fold(i int, over model.Over, rows ...row) error {
 	s, g := &f.sources[i], &f.grid
 	if s.life().Intersect(g.Span).Empty() {
 		return nil
 	}
-	if err := f.reader.Fold(i, f.panes.edges, stats[r.Over], &f.buckets); err != nil {
+	if err := f.reader.Fold(i, f.panes.edges, stats[over], &f.buckets); err != nil {
 		return err
 	}
 	var stored int64
@@ -117,24 +127,32 @@ func (f *folder) fold(cells []model.Cell, i int, r model.Reduction) error {
 	}
 	s.stored += stored
 	b := f.panes.join(&f.buckets)
-	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(len(cells)) {
-		f.addByTotals(cells, s, b, r)
+	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
+		f.addByTotals(rows, s, b, over)
 		return nil
 	}
 	f.holes = s.timeline.Holes(f.holes[:0], s.life(), g.Span)
 	if !s.counted && g.Span == f.span {
 		s.counts, s.counted = model.CountHoles(f.holes, s.Period, f.span), true
 	}
-	f.addTouched(cells, s, b, r)
-	r.AddComplete(cells, b.Count, b.Value)
+	f.addTouched(rows, s, b, over)
+	for i := range rows {
+		rows[i].reduction(over).AddComplete(rows[i].cells, b.Count, b.Value)
+	}
 	return nil
 }
 
+func (s *source) add(rows []row, i int, b *model.Bucket, over model.Over) {
+	for j := range rows {
+		rows[j].reduction(over).Add(&rows[j].cells[i], b, s.limits)
+	}
+}
+
 // addTouched adds the buckets that holes touch, and empties them in b.
-func (f *folder) addTouched(cells []model.Cell, s *source, b *codec.Buckets, r model.Reduction) {
+func (f *folder) addTouched(rows []row, s *source, b *codec.Buckets, over model.Over) {
 	g := &f.grid
 	for holes, i := f.holes, 0; len(holes) > 0; i++ {
-		if i = max(i, g.firstAfter(holes[0].From)); i >= len(cells) {
+		if i = max(i, g.firstAfter(holes[0].From)); i >= g.Buckets {
 			return
 		}
 		window, touching := g.bucket(i), 0
@@ -143,8 +161,8 @@ func (f *folder) addTouched(cells []model.Cell, s *source, b *codec.Buckets, r m
 		}
 		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i]}
 		bucket.AddCounts(model.CountHoles(holes[:touching], s.Period, window))
-		bucket.OpenEnd = r.Over == model.OverLast && bucket.Missing > 0 && holes[touching-1].From > b.Time[i]
-		r.Add(&cells[i], &bucket, s.limits)
+		bucket.OpenEnd = over == model.OverLast && bucket.Missing > 0 && holes[touching-1].From > b.Time[i]
+		s.add(rows, i, &bucket, over)
 		b.Count[i] = 0
 		for len(holes) > 0 && holes[0].To <= window.From+g.Step {
 			holes = holes[1:]
@@ -153,8 +171,8 @@ func (f *folder) addTouched(cells []model.Cell, s *source, b *codec.Buckets, r m
 }
 
 // addByTotals asks the timeline about each bucket.
-func (f *folder) addByTotals(cells []model.Cell, s *source, b *codec.Buckets, r model.Reduction) {
-	for i := range cells {
+func (f *folder) addByTotals(rows []row, s *source, b *codec.Buckets, over model.Over) {
+	for i := range f.grid.Buckets {
 		window := f.grid.bucket(i)
 		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i]}
 		if window == f.span {
@@ -162,10 +180,10 @@ func (f *folder) addByTotals(cells []model.Cell, s *source, b *codec.Buckets, r 
 		} else {
 			bucket.AddCounts(s.timeline.Counts(s.Period, s.life(), window))
 		}
-		if r.Over == model.OverLast && bucket.Stored > 0 && bucket.Missing > 0 {
+		if over == model.OverLast && bucket.Stored > 0 && bucket.Missing > 0 {
 			window.From = b.Time[i]
 			bucket.OpenEnd = s.timeline.Counts(s.Period, s.life(), window).Missing() > 0
 		}
-		r.Add(&cells[i], &bucket, s.limits)
+		s.add(rows, i, &bucket, over)
 	}
 }

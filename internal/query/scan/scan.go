@@ -52,9 +52,9 @@ type Scanner struct {
 	summaries *summaries
 }
 
-// New returns a scanner that works on the given scheduler.
-func New(scheduler *sched.Scheduler) *Scanner {
-	return &Scanner{scheduler: scheduler, summaries: newSummaries()}
+// New returns a scanner that works on the given scheduler, and keeps so many bytes of summaries.
+func New(scheduler *sched.Scheduler, summaryBytes int64) *Scanner {
+	return &Scanner{scheduler: scheduler, summaries: newSummaries(summaryBytes)}
 }
 
 // scan is one question in progress.
@@ -71,8 +71,7 @@ type scan struct {
 type worker struct {
 	folder
 	cells  []model.Cell
-	stamps []uint64
-	stale  []bool
+	pages  pageWork
 	alone  group
 	series render.SeriesWriter
 	report client.Report
@@ -207,13 +206,13 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 		w.use(s.cut(first, first+n))
 		w.cells = sized(w.cells, n*len(groups))
 		clear(w.cells)
-		for i, row := range rows {
-			if err := w.fold(w.cells[int(row)*n:][:n], source+i, s.Reduction); err != nil {
+		for i, r := range rows {
+			if err := w.fold(source+i, s.Over, row{w.cells[int(r)*n:][:n], s.Across}); err != nil {
 				return err
 			}
 		}
-		for row, g := range groups {
-			if err := s.deliver(w, g, first, w.cells[row*n:][:n]); err != nil {
+		for r, g := range groups {
+			if err := s.deliver(w, g, first, w.cells[r*n:][:n]); err != nil {
 				return err
 			}
 		}

@@ -1,23 +1,19 @@
 package scan
 
 import (
-	"context"
 	"math"
 	"slices"
+	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 const (
 	// pageSize is the number of cells in a page: for hourly cells, a day.
 	pageSize = 24
-	// maxPages bounds the summaries' memory to about 160 MB.
-	maxPages = 64 << 10
 	// Grids that are finer or longer than this would only push the others out.
 	minSummaryStep    = 5 * 60_000
 	maxSummaryBuckets = 100 * pageSize
@@ -25,14 +21,18 @@ const (
 	maxSummaryRange = 400 * model.Day
 )
 
-// summaries keeps the finished cells of whole slices, for grids that questions have in common.
+// summaries keeps the finished cells of whole slices, for grids that questions have in common. One
+// cell serves every reduction across sources.
 // They are made when first asked for, and checked against the store's stamps at each use, so late
 // data costs just the buckets that it changed.
-type summaries struct{ pages *lru.Cache[pageKey, *page] }
+type summaries struct {
+	pages *lru.Cache[pageKey, *page]
+	room  int // in pages
+}
 
 type pageKey struct {
 	slice, metric uint32
-	reduction     model.Reduction
+	over          model.Over
 	step, from    int64
 }
 
@@ -43,15 +43,24 @@ type page struct {
 	limits uint64
 	// stamps holds the state of each cell's hours, or 0 if there is no cell.
 	stamps [pageSize]uint64
-	cells  [pageSize]model.Cell
+	cells  [pageSize]model.Tally
 }
 
-func newSummaries() *summaries {
-	pages, err := lru.New[pageKey, *page](maxPages)
+// pageWork is a worker's memory for making pages.
+type pageWork struct {
+	stamps []uint64
+	stale  []bool
+	rows   [len(model.TallyParts)]row
+	made   []model.Tally
+}
+
+func newSummaries(bytes int64) *summaries {
+	room := int(bytes/int64(unsafe.Sizeof(page{}))) + 1
+	pages, err := lru.New[pageKey, *page](room)
 	if err != nil {
 		panic(err) // the size is positive
 	}
-	return &summaries{pages}
+	return &summaries{pages, room}
 }
 
 // summarizable tells whether the buckets begin on multiples of the step, or, as those of
@@ -65,7 +74,7 @@ func (g *Grid) summarizable() bool {
 func locate(q *Question, slice *inventory.Slice, metric uint32, i int) (pageKey, int) {
 	from := q.From + int64(i)*q.Step
 	at := from / q.Step % pageSize
-	return pageKey{slice.ID, metric, q.Reduction, q.Step, from - at*q.Step}, int(at)
+	return pageKey{slice.ID, metric, q.Over, q.Step, from - at*q.Step}, int(at)
 }
 
 // has guesses whether most of a question's cells are there.
@@ -103,8 +112,8 @@ func (f *folder) stamp(bucket model.Span, step int64) (sum uint64) {
 
 // fill sets the worker's cells to those of the slice whose sources it has open.
 func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
-	metric, limits := w.sources[0].Metric, w.brokenLimits()
-	w.cells, w.stamps, w.stale = sized(w.cells, q.Buckets), sized(w.stamps, q.Buckets), sized(w.stale, q.Buckets)
+	metric, limits, work := w.sources[0].Metric, w.brokenLimits(), &w.pages
+	w.cells, work.stamps, work.stale = sized(w.cells, q.Buckets), sized(work.stamps, q.Buckets), sized(work.stale, q.Buckets)
 	current := func(key pageKey) *page {
 		if p, ok := m.pages.Get(key); ok && p.slice == slice && p.limits == limits {
 			return p
@@ -115,77 +124,68 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 		key, at := locate(q, slice, metric, i)
 		for p := current(key); at < pageSize && i < q.Buckets; at, i = at+1, i+1 {
 			stamp := w.stamp(q.bucket(i), q.Step)
-			w.stamps[i], w.stale[i] = stamp, p == nil || stamp == 0 || p.stamps[at] != stamp
-			if !w.stale[i] {
-				w.cells[i] = p.cells[at]
+			work.stamps[i], work.stale[i] = stamp, p == nil || stamp == 0 || p.stamps[at] != stamp
+			if !work.stale[i] {
+				w.cells[i] = p.cells[at].Cell(q.Across)
 			}
 		}
 	}
-	if err := w.foldStale(q); err != nil {
-		return err
-	}
-	for i := 0; i < q.Buckets; {
-		key, at := locate(q, slice, metric, i)
-		end := min(i+pageSize-at, q.Buckets)
-		whole := end
-		if w.stamps[end-1] == 0 {
-			whole--
+	for from, to := work.nextStale(0); from < to; from, to = work.nextStale(to) {
+		if err := w.tally(q.cut(from, to), q.Over); err != nil {
+			return err
 		}
-		if slices.Contains(w.stale[i:whole], true) {
+		for i := from; i < to; {
+			key, at := locate(q, slice, metric, i)
 			p := &page{slice: slice, limits: limits}
 			if old := current(key); old != nil {
 				*p = *old
 			}
-			copy(p.stamps[at:], w.stamps[i:whole])
-			copy(p.cells[at:], w.cells[i:whole])
+			for ; at < pageSize && i < to; at, i = at+1, i+1 {
+				made := &work.made[i-from]
+				if w.cells[i] = made.Cell(q.Across); work.stamps[i] != 0 {
+					p.stamps[at], p.cells[at] = work.stamps[i], *made
+				}
+			}
 			m.pages.Add(key, p)
 		}
-		i = end
 	}
 	return nil
 }
 
-// foldStale makes the stale cells again. It takes in the few good ones between two stale ones,
-// since each pass over the sources has a cost of its own.
-func (w *worker) foldStale(q *Question) error {
+// nextStale returns the next range of stale cells from some index on. It takes in a few good ones
+// between two stale ones, since each pass over the sources has a cost of its own.
+func (p *pageWork) nextStale(start int) (from, to int) {
 	const few = 8
-	for i := 0; i < q.Buckets; i++ {
-		if !w.stale[i] {
-			continue
-		}
-		end := i + 1
-		for j := end; j < min(q.Buckets, end+few); j++ {
-			if w.stale[j] {
-				end = j + 1
-			}
-		}
-		w.use(q.cut(i, end))
-		clear(w.cells[i:end])
-		for source := range w.sources {
-			if err := w.fold(w.cells[i:end], source, q.Reduction); err != nil {
-				return err
-			}
-		}
-		i = end
+	skip := slices.Index(p.stale[start:], true)
+	if skip < 0 {
+		return 0, 0
 	}
-	return nil
+	from = start + skip
+	to = from + 1
+	for i := to; i < min(len(p.stale), to+few); i++ {
+		if p.stale[i] {
+			to = i + 1
+		}
+	}
+	return from, to
 }
 
-// Warm brings the summaries for a metric's default hourly question up to date, over whole hours.
-func (sc *Scanner) Warm(ctx context.Context, shard Shard, slices []*inventory.Slice, metric uint32, hours model.Span) error {
-	grid := Grid{Span: hours, Step: model.Hour, Width: model.Hour, Buckets: int((hours.To - hours.From) / model.Hour)}
-	q := &Question{Grid: grid, Detail: client.DetailSummary}
-	return sc.scheduler.Run(ctx, sched.Job{Cost: sched.Background, Tasks: len(slices), Run: func(i int) error {
-		sources := inStoreOrder(slices[i].Sources(metric))
-		if len(sources) == 0 {
-			return nil
-		}
-		w := workers.Get().(*worker)
-		defer w.recycle()
-		if err := w.open(shard, sources, hours); err != nil {
+// tally makes the cells of the open sources for a grid.
+func (w *worker) tally(g Grid, over model.Over) error {
+	w.use(g)
+	rows := &w.pages.rows
+	for i, across := range model.TallyParts {
+		rows[i] = row{sized(rows[i].cells, g.Buckets), across}
+		clear(rows[i].cells)
+	}
+	for source := range w.sources {
+		if err := w.fold(source, over, rows[:]...); err != nil {
 			return err
 		}
-		defer w.close()
-		return sc.summaries.fill(q, slices[i], w)
-	}})
+	}
+	w.pages.made = sized(w.pages.made, g.Buckets)
+	for i := range w.pages.made {
+		w.pages.made[i] = model.NewTally(&rows[0].cells[i], &rows[1].cells[i], &rows[2].cells[i])
+	}
+	return nil
 }
