@@ -10,9 +10,12 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 const slots = 40
@@ -149,4 +152,42 @@ func FuzzCheck(f *testing.F) {
 			t.Errorf("the end of the input passed for the end of the backup: %v", err)
 		}
 	})
+}
+
+func TestRestoreIntoShorterRetention(t *testing.T) {
+	old := nodetest.Start(t, 3).Client()
+	today := model.Floor(time.Now().UnixMilli(), model.Day)
+	start, streams := today-6*model.Day, map[string]client.Stream{"load": {Period: client.Hour}}
+	_, err := old.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: "busy", Site: "ayr", Start: &start, Streams: streams},
+		{Name: "resting", Site: "ayr", Start: &start, Streams: streams},
+		{Name: "gone", Site: "ayr", Start: &start, End: new(start + model.Day), Streams: streams},
+	}})
+	check(t, err)
+	result, err := old.Write(t.Context(), &client.Write{Runs: []client.Run{
+		{Machine: "busy", Metric: "load", Seq: 1, Time: start, Values: make([]float64, 6*24)},
+		{Machine: "resting", Metric: "load", Seq: 1, Time: start, Values: make([]float64, 5)},
+		{Machine: "resting", Metric: "load", Seq: 6, Time: today - model.Hour, Values: make([]float64, 1)},
+		{Machine: "gone", Metric: "load", Seq: 1, Time: start, Values: make([]float64, 24)},
+	}})
+	check(t, errors.Join(err, result.Err()))
+
+	// The second round backs up an archive that has a horizon itself.
+	for round := range 2 {
+		var file bytes.Buffer
+		totals, err := Write(t.Context(), old, &file, quietly)
+		check(t, err)
+		fresh := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 24 * time.Hour }).Client()
+		restored, err := Restore(t.Context(), fresh, &file, quietly)
+		check(t, err)
+		cluster, err := fresh.Cluster(t.Context())
+		check(t, err)
+		answer, err := fresh.Query(t.Context(), client.Query{Metric: "load", From: cluster.Horizon, To: today})
+		check(t, err)
+		kept := (today-cluster.Horizon)/model.Hour + 1
+		if !answer.Complete || answer.Stored != kept || restored.Saved != kept || restored.Expired != totals.Readings-kept {
+			t.Errorf("round %d: %+v gives %+v, want %d readings and no hole", round, restored, answer.Counts, kept)
+		}
+		old = fresh
+	}
 }

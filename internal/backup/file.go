@@ -36,9 +36,9 @@ const maxFrame = 1 << 30
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Without options of their own that could be wrong, neither constructor can fail.
+// The options are constant and valid, so neither constructor can fail.
 var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderCRC(false))
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(workers), zstd.WithWindowSize(1<<20))
 	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFrame))
 )
 

@@ -88,6 +88,9 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		return exitUsage
 	}
 	if err := command.Run(); err != nil {
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			err = errors.New("interrupted")
+		}
 		fmt.Fprintf(console.Err, "lacuna: %s\n", printableLines(err.Error()))
 		if exit := (exitError{}); errors.As(err, &exit) {
 			return exit.code
