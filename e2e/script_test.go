@@ -45,6 +45,7 @@ var commands = map[string]command{
 	"write":   (*world).write,
 	"mark":    (*world).mark,
 	"ask":     (*world).ask,
+	"token":   (*world).token,
 	"http":    (*world).http,
 	"lacuna":  (*world).lacuna,
 }

@@ -112,3 +112,18 @@ func spell(a *client.Answer) string {
 	}
 	return out.String()
 }
+
+func (w *world) token(args []string) error {
+	body, err := json.Marshal(client.Token{Name: args[0], Role: args[1], Sites: args[2:]})
+	if err != nil {
+		return err
+	}
+	status, reply, err := w.exchange("n1", http.MethodPost, "/v1/tokens", http.Header{}, string(body))
+	if err != nil || status != http.StatusOK {
+		return fmt.Errorf("status %d: %s: %w", status, reply, err)
+	}
+	var token client.Token
+	err = json.Unmarshal(reply, &token)
+	w.ts.Setenv(args[0], token.Secret)
+	return err
+}

@@ -22,11 +22,16 @@ type fakeReplica struct {
 	Replica
 	verdict func(ctx context.Context, f model.Fact) error
 	lag     time.Duration
-	calls   atomic.Int32
+
+	calls, lagChecks atomic.Int32
 }
 
-func (r *fakeReplica) Serving(int) bool   { return true }
-func (r *fakeReplica) Lag() time.Duration { return r.lag }
+func (r *fakeReplica) Serving(int) bool { return true }
+
+func (r *fakeReplica) Lag() time.Duration {
+	r.lagChecks.Add(1)
+	return r.lag
+}
 
 func (r *fakeReplica) Write(ctx context.Context, _ peer.Lane, parts []replica.ShardFacts) [][]error {
 	r.calls.Add(1)
@@ -131,13 +136,24 @@ func TestWithNoOriginNothingIsPromised(t *testing.T) {
 	}
 }
 
-func TestLagPushesBackOnBacklogAlone(t *testing.T) {
-	lagging, other := &fakeReplica{verdict: saves, lag: time.Second}, &fakeReplica{verdict: saves, lag: time.Second}
-	if _, err := send(t, true, lagging, other, other); !client.HasCode(err, client.CodeOverloaded) || lagging.calls.Load()+other.calls.Load() != 0 {
-		t.Errorf("backlog: %v", err)
+// A frozen peer looks like lag until the replica gives up on it. That must not refuse a write.
+func TestLagSlowsBacklogAloneAndRefusesNothing(t *testing.T) {
+	for _, backlog := range []bool{false, true} {
+		lagging := &fakeReplica{verdict: saves, lag: time.Second}
+		if _, err := send(t, backlog, lagging, nil, nil); err != nil {
+			t.Errorf("backlog %v: %v", backlog, err)
+		}
+		if waited := lagging.lagChecks.Load() > 1; waited != backlog {
+			t.Errorf("backlog %v: waited %v", backlog, waited)
+		}
 	}
-	if _, err := send(t, false, lagging, other, other); err != nil {
-		t.Errorf("live: %v", err)
+}
+
+func TestABusyOriginPushesBackWithoutLoadingOthers(t *testing.T) {
+	busy := &fakeReplica{verdict: func(context.Context, model.Fact) error { return replica.ErrBusy }}
+	other := &fakeReplica{verdict: saves}
+	if _, err := send(t, true, busy, other, other); !client.HasCode(err, client.CodeOverloaded) || other.calls.Load() != 0 {
+		t.Errorf("%d calls of others, error %v", other.calls.Load(), err)
 	}
 }
 

@@ -15,9 +15,11 @@ import (
 const (
 	methodForward = "ingest.forward"
 	// Backlog waits while replication lags by more than maxLag, because lag is
-	// what a query's barrier waits for. After lagWait it is pushed back.
+	// what a query's barrier waits for. It waits no longer than lagWait, so that
+	// one slow or frozen peer slows backlog down but does not stop it. What then
+	// piles up in the gate gets 429 there.
 	maxLag  = 100 * time.Millisecond
-	lagWait = 500 * time.Millisecond
+	lagWait = 150 * time.Millisecond
 )
 
 // operation is what an origin is asked to do with facts.
@@ -90,8 +92,8 @@ func (o *origin) local(ctx context.Context, op operation, lane peer.Lane, parts 
 	if op == opCheck {
 		return checkEnds(ctx, r, parts)
 	}
-	if lane == peer.Bulk && !caughtUp(ctx, r) {
-		return allFailed(parts, overloaded("replication is behind, and backlog has to wait for it"))
+	if lane == peer.Bulk {
+		awaitPeers(r)
 	}
 	outcomes := make([]outcome, len(parts))
 	for i, verdicts := range r.Write(ctx, lane, parts) {
@@ -100,13 +102,10 @@ func (o *origin) local(ctx context.Context, op operation, lane peer.Lane, parts 
 	return outcomes
 }
 
-func caughtUp(ctx context.Context, r Replica) bool {
-	for deadline := time.Now().Add(lagWait); r.Lag() > maxLag; time.Sleep(watchEvery / 2) {
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return false
-		}
+func awaitPeers(r Replica) {
+	for deadline := time.Now().Add(lagWait); r.Lag() > maxLag && time.Now().Before(deadline); {
+		time.Sleep(watchEvery)
 	}
-	return true
 }
 
 // judge fails a whole part if the fate of any fact is open. Sending the others again is harmless.

@@ -43,7 +43,14 @@ func (n *Node) Ready() error {
 	if r == nil {
 		return errors.New(n.cfg.Name + " is reading its data folder")
 	}
-	return cmp.Or(r.Ready(), n.keeper.Ready())
+	if err := cmp.Or(r.Ready(), n.keeper.Ready()); err != nil {
+		return err
+	}
+	// The replicas take longer to conclude this, and meanwhile clients would wait here in vain.
+	if n.transport.Alone() {
+		return errors.New(n.cfg.Name + " cannot reach any other node: check the network, and whether they run")
+	}
+	return nil
 }
 
 // logReadiness logs each change of readiness, and what a node waits for every ten seconds.

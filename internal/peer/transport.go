@@ -180,6 +180,17 @@ func (t *Transport) Healthy(node string) bool {
 	return l != nil && l.healthy()
 }
 
+// Alone reports whether this node has peers, and has suspected all of them for a while.
+func (t *Transport) Alone() bool {
+	links := *t.links.Load()
+	for _, l := range links {
+		if uptime() < l.suspectAt.Load()+int64(suspectAfter) {
+			return false
+		}
+	}
+	return len(links) > 0
+}
+
 // Trouble returns why a node cannot be called, or nil if no reason is known.
 func (t *Transport) Trouble(node string) error {
 	if node == t.cfg.Name {

@@ -178,7 +178,7 @@ func TestASilentPeerIsSuspectedAndItsCallsEnd(t *testing.T) {
 	}
 	eventually(t, "healthy", func() bool { return a.Healthy("b") })
 	mute.Store(true)
-	eventually(t, "suspected", func() bool { return !a.Healthy("b") })
+	eventually(t, "suspected", func() bool { return !a.Healthy("b") && a.Alone() })
 	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); !errors.Is(err, ErrUnreachable) {
 		t.Fatal(err)
 	}

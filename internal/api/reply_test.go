@@ -1,0 +1,61 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+func serving(e endpoint) http.Handler {
+	s := &server{Config: Config{Logger: slog.New(slog.DiscardHandler)}, metrics: newMetrics(prometheus.NewRegistry())}
+	return compressed(s.handler("/", methods{http.MethodGet: {reader, e}}))
+}
+
+func TestOnlyLargeTextForOtherMachinesIsCompressed(t *testing.T) {
+	for _, c := range []struct {
+		from, kind string
+		size       int
+		want       string
+	}{
+		{"192.0.2.1:9", "application/json", compressFrom, "gzip"},
+		{"192.0.2.1:9", "application/json", 100, ""},
+		{"192.0.2.1:9", client.MediaType, compressFrom, ""},
+		{"127.0.0.1:9", "application/json", compressFrom, ""},
+	} {
+		r, w := httptest.NewRequest(http.MethodGet, "http://localhost/", nil), httptest.NewRecorder()
+		r.RemoteAddr = c.from
+		r.Header.Set("Accept-Encoding", "gzip")
+		serving(func(w http.ResponseWriter, _ *http.Request) error {
+			w.Header().Set("Content-Type", c.kind)
+			_, err := io.WriteString(w, strings.Repeat("0", c.size))
+			return err
+		}).ServeHTTP(w, r)
+		if got := w.Header().Get("Content-Encoding"); got != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
+
+func TestAReplyThatFailsHalfWayDoesNotEndCleanly(t *testing.T) {
+	server := httptest.NewServer(serving(func(w http.ResponseWriter, _ *http.Request) error {
+		_, _ = w.Write(make([]byte, 1<<16))
+		return errors.New("a shard went away")
+	}))
+	defer server.Close()
+	resp, err := http.Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if _, err := io.ReadAll(resp.Body); err == nil {
+		t.Fatal("the client took a part for the whole")
+	}
+}
