@@ -40,7 +40,7 @@ func (s Single) Run(ctx context.Context, out io.Writer) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := asking{Single: s, client: c, questions: newQuestioner(f, s.Seed), record: &Record{Federation: describe(f)}}
+	a := asking{Single: s, client: c, questions: newQuestioner(f, s.Seed), record: &Record{Federation: describe(f)}, cost: map[Class]float64{}}
 	states := []string{"every node up"}
 	a.round(ctx, 0)
 	if s.Local != nil {
@@ -65,37 +65,52 @@ type asking struct {
 	questions *questioner
 	record    *Record // in which At is the number of the round
 	samples   []sampled
+	cost      map[Class]float64 // CPU seconds a question in the first round, if Local
 }
 
 // round asks the heaviest class first, so that it meets the coldest archive.
-// The first question of a class has the default over and across.
 func (a *asking) round(ctx context.Context, round time.Duration) {
+	var pids []int
+	if a.Local != nil && round == 0 {
+		pids = a.Local.PIDs()
+	}
+	var used usage
 	for _, class := range []Class{Everything, WeekHourly, WeekOffset, Labels, SiteWeek, Light} {
+		before := used.sample(pids)
 		for i := range a.Each {
-			began := time.Now()
-			q := a.questions.question(class, began.UnixMilli())
-			if i == 0 {
+			q := a.questions.question(class, time.Now().UnixMilli())
+			if i == 0 { // the same kind in every round, so that the first askings compare
 				q.Metric, q.Over, q.Across = string(a.Federation.Streams[0].Metric), "avg", "sum"
 			}
-			answer, end, err := query(ctx, a.client, q, singleTimeout)
-			if err == nil {
-				var sample *sim.Sample
-				sample, err = a.Federation.Sample(q, answer, sampleLimit, a.questions.rng)
-				if err = wrong(err); err == nil {
-					a.samples = append(a.samples, sampled{sample, len(a.record.Waits)})
-				}
-			}
-			a.record.add(class, round, end.Sub(began), q.Values().Encode(), err)
+			a.ask(ctx, round, class, q)
+		}
+		a.cost[class] += (used.sample(pids) - before) / float64(a.Each)
+	}
+}
+
+func (a *asking) ask(ctx context.Context, round time.Duration, class Class, q client.Query) {
+	began := time.Now()
+	answer, end, err := query(ctx, a.client, q, singleTimeout)
+	if err == nil {
+		var sample *sim.Sample
+		sample, err = a.Federation.Sample(q, answer, sampleLimit, a.questions.rng)
+		if err = wrong(err); err == nil {
+			a.samples = append(a.samples, sampled{sample, len(a.record.Waits)})
 		}
 	}
+	a.record.add(class, round, end.Sub(began), q.Values().Encode(), err)
 }
 
 func (a *asking) print(out io.Writer, states []string) error {
 	var b, last strings.Builder
 	fmt.Fprintf(&b, "%s\n%d questions a class, one at a time, in %s; first / median / max ms\n\n", a.record.Federation, a.Each, encoding(a.Archive.JSON))
 	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(table, "class\t"+strings.Join(states, "\t"))
-	var logSum, measured float64
+	fmt.Fprint(table, "class\t"+strings.Join(states, "\t"))
+	if a.Local != nil {
+		fmt.Fprint(table, "\tmean CPU ms")
+	}
+	fmt.Fprintln(table)
+	var logSum, measured, mixCost float64
 	for _, c := range classes {
 		if c.share == 0 {
 			continue
@@ -104,6 +119,10 @@ func (a *asking) print(out io.Writer, states []string) error {
 		for round := range time.Duration(len(states)) {
 			ws := a.record.waits(round, round+1, c.class)
 			fmt.Fprintf(table, "\t%.1f / %.1f / %.1f", a.first(round, c.class), ws.quantile(0.5), ws.quantile(1))
+		}
+		if a.Local != nil {
+			fmt.Fprintf(table, "\t%.1f", 1000*a.cost[c.class])
+			mixCost += float64(c.share) * a.cost[c.class]
 		}
 		fmt.Fprintln(table)
 		median := a.record.waits(0, 1, c.class).quantile(0.5)
@@ -114,6 +133,9 @@ func (a *asking) print(out io.Writer, states []string) error {
 		return err
 	}
 	b.WriteByte('\n')
+	if a.Local != nil {
+		fmt.Fprintf(&b, "100 questions a second of the mix need %.1f cores\n", mixCost)
+	}
 	failed := a.record.printChecks(&b)
 	fmt.Fprintf(&b, "median %sfailed=%d wrong=%d score=%.3f\n", last.String(), failed, a.record.Wrong(), math.Exp(logSum/measured))
 	_, err := io.WriteString(out, b.String())
