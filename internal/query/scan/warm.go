@@ -31,7 +31,7 @@ func (sc *Scanner) Warm(ctx context.Context, snapshot *inventory.Snapshot, shard
 	}
 	grid := Grid{Span: hours, Step: model.Hour, Width: model.Hour, Buckets: int((hours.To - hours.From) / model.Hour)}
 	tasks := min(len(warmOvers)*len(columns), sc.summaries.room*2/3/(grid.Buckets/pageSize+1))
-	return sc.scheduler.Run(ctx, sched.Job{Cost: sched.Background, Tasks: tasks, Run: func(i int) error {
+	return sc.scheduler.Run(ctx, sched.Job{Background: true, Tasks: tasks, Run: func(i int) error {
 		c, q := columns[i%len(columns)], Question{Grid: grid, Reduction: model.Reduction{Over: warmOvers[i/len(columns)]}}
 		w := workers.Get().(*worker)
 		defer w.recycle()

@@ -17,9 +17,6 @@ import (
 // LightCost is the most processor time that a light job is expected to take.
 const LightCost = 20 * time.Millisecond
 
-// Background is the cost to state for a job that nobody waits for.
-const Background = time.Second
-
 // patience is how many times its own cost a job lets later, cheaper jobs pass.
 const patience = 4
 
@@ -30,8 +27,10 @@ var ErrClosed = errors.New("the node is shutting down")
 type Job struct {
 	Client string
 	// Cost is the expected processor time of all the tasks together.
-	Cost  time.Duration
-	Tasks int
+	Cost time.Duration
+	// Background is for a job that nobody waits for. It runs only while no other heavy job does.
+	Background bool
+	Tasks      int
 	// Run does one task. It is called from many goroutines at once.
 	Run func(task int) error
 }
@@ -56,7 +55,7 @@ func (s *Scheduler) Run(ctx context.Context, j Job) error {
 	switch {
 	case j.Tasks == 0:
 		return nil
-	case j.Cost > LightCost:
+	case j.Cost > LightCost || j.Background:
 		return s.heavy.run(ctx, j)
 	case j.Tasks == 1:
 		return j.Run(0)
@@ -74,9 +73,10 @@ type pool struct {
 
 // queue holds one client's jobs, the most urgent first.
 type queue struct {
-	client string
-	served time.Duration
-	jobs   []*job
+	client     string
+	background bool
+	served     time.Duration
+	jobs       []*job
 }
 
 type job struct {
@@ -135,11 +135,11 @@ func (p *pool) add(j *job) bool {
 	if p.closed {
 		return false
 	}
-	if i := slices.IndexFunc(p.queues, func(q *queue) bool { return q.client == j.Client }); i >= 0 {
+	if i := slices.IndexFunc(p.queues, func(q *queue) bool { return q.client == j.Client && q.background == j.Background }); i >= 0 {
 		j.queue = p.queues[i]
 	} else {
 		// A newcomer starts level with the least served: idle time earns no credit.
-		j.queue = &queue{client: j.Client}
+		j.queue = &queue{client: j.Client, background: j.Background}
 		if least := p.leastServed(); least != nil {
 			j.queue.served = least.served
 		}
@@ -153,7 +153,7 @@ func (p *pool) add(j *job) bool {
 
 func (p *pool) leastServed() (least *queue) {
 	for _, q := range p.queues {
-		if least == nil || q.served < least.served {
+		if least == nil || least.background || !q.background && q.served < least.served {
 			least = q
 		}
 	}

@@ -54,6 +54,13 @@ func TestLightJobsNeverWaitForHeavyOnes(t *testing.T) {
 	}
 }
 
+func TestBackgroundJobsGiveWay(t *testing.T) {
+	got := order(t, map[int]Job{0: {Background: true, Tasks: 3}, 1: {Client: "a", Cost: time.Hour, Tasks: 3}}, "bH")
+	if got != "bHHHbb" {
+		t.Errorf("ran %s", got)
+	}
+}
+
 func TestClientsGetEqualShares(t *testing.T) {
 	greedy, modest := Job{Client: "a", Cost: time.Second, Tasks: 10}, Job{Client: "b", Cost: time.Minute, Tasks: 5}
 	got := order(t, map[int]Job{0: greedy, 1: greedy, 2: greedy, 3: modest}, "aaab")
