@@ -31,7 +31,6 @@ func TuneProcess() (Resources, error) {
 		return r, fmt.Errorf("cannot tell how much memory there is; set GOMEMLIMIT: %w", err)
 	}
 	ballast = make([]byte, min(r.Memory/32, 256<<20))
-	runtime.KeepAlive(ballast)
-	preferHugePages(min(r.Memory/2, 4<<30))
+
 	return r, nil
 }
