@@ -31,16 +31,16 @@ sight just as its backlog arrived.
 
 ## Speed
 
-Six nodes on one busy 32-core machine (load average up to 120), 40,000 machines, 300 sites. Headless
+Six nodes on one 32-core machine that was busy with other work, 40,000 machines, 300 sites. Headless
 Chromium without a GPU, a new tab each time, from navigation until charts, heat map and sources are
-all shown; median of five.
+all shown; median of five, in two runs.
 
-| view | ms |
-|---|---|
-| every site, the last hour | 476 |
-| every site, hourly, a week | 481 |
-| the same, with the holes of the largest site (3,173 sources) | 504 |
-| all 40,000 machines by machine, the last hour | 1,560 |
+| view | ms, load average about 120 | ms, about 65 |
+|---|---|---|
+| every site, the last hour | 476 | 305 |
+| every site, hourly, a week | 481 | 387 |
+| the same, with the holes of the largest site (3,173 sources) | 504 | 473 |
+| all 40,000 machines by machine, the last hour | 1,560 | 1,282 |
 
 Only six charts are drawn at first, and fifty sources listed. The last row is the worst, because the
 page fetches all 4.8 million cells to choose the six.

@@ -70,7 +70,9 @@ export function paintHeatMap() {
   if (!shown || !context) return;
   const { answer, rows } = shown;
   const columns = rows[0]?.stored.length ?? 0;
-  const height = rows.length * parseFloat(getComputedStyle(canvas).getPropertyValue("--row"));
+  const rowHeight = Math.max(16, Math.min(Math.floor(384 / rows.length), 32)); // a few sites fill the panel
+  const height = rows.length * rowHeight;
+  sites.style.setProperty("--row", `${rowHeight}px`);
   canvas.style.height = `${height}px`;
   canvas.width = Math.round(canvas.clientWidth * devicePixelRatio);
   canvas.height = Math.round(Math.min(height * devicePixelRatio, tallestCanvas));
