@@ -26,7 +26,7 @@ type benchPeersCmd struct {
 	LoadOnly        bool         `help:"Measure only the backlog and the bytes."`
 	CPUs            bench.CPUs   `name:"cpus" placeholder:"0-7" help:"Confine each store to these CPUs, and this program to the others."`
 	Data            string       `type:"existingdir" placeholder:"DIR" help:"Where each store keeps its data while it is measured (default: the temporary folder)."`
-	Port            uint16       `default:"7800" help:"First of the six ports that the stores take (default: ${default})."`
+	Port            uint16       `default:"7800" help:"First of the six ports that the stores take; 0 for any (default: ${default})."`
 	Program         string       `type:"existingfile" placeholder:"FILE" help:"The lacuna program that the nodes run (default: this one)."`
 }
 

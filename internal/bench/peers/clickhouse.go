@@ -29,9 +29,9 @@ func ClickHouse(target string) Peer {
 	return Peer{Name: "clickhouse", copies: copiesOf(target), open: func(ctx context.Context, s setting) (store, error) {
 		c := &clickHouse{setting: s, base: target}
 		if !isAddress(target) {
-			c.base = "http://" + s.address(0)
+			c.base = "http://" + s.address.String()
 			config := s.dir + ".xml"
-			if err := os.WriteFile(config, fmt.Appendf(nil, clickHouseConfig, s.port, html.EscapeString(s.dir), s.cpus.Count()), 0o600); err != nil {
+			if err := os.WriteFile(config, fmt.Appendf(nil, clickHouseConfig, s.address.Port, html.EscapeString(s.dir), s.cpus.Count()), 0o600); err != nil {
 				return nil, err
 			}
 			if err := c.start(ctx, s, c.base+"/ping", target, "--config-file="+config); err != nil {

@@ -75,6 +75,9 @@ func (c Comparison) measure(ctx context.Context, peer Peer, reference map[questi
 	}
 	defer os.RemoveAll(home)
 	s := setting{f: f, metric: string(f.Streams[0].Metric), dir: filepath.Join(home, "data"), cpus: c.CPUs, port: c.Port}
+	if s.address, err = freeAddress(c.Port); err != nil {
+		return r, err
+	}
 	if err := os.Mkdir(s.dir, 0o700); err != nil {
 		return r, err
 	}

@@ -6,6 +6,7 @@ package peers
 import (
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -26,11 +27,12 @@ type Peer struct {
 
 // setting is where and on what a store runs.
 type setting struct {
-	f      *sim.Federation
-	metric string
-	dir    string
-	cpus   bench.CPUs
-	port   int // the first of those that it may take
+	f       *sim.Federation
+	metric  string
+	dir     string
+	cpus    bench.CPUs
+	port    int          // the first of a cluster's ports, or 0 for any
+	address *net.TCPAddr // a single server's
 }
 
 // store is a running Peer.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -33,7 +34,15 @@ func copiesOf(target string) int {
 	return 1
 }
 
-func (s setting) address(i int) string { return fmt.Sprintf("127.0.0.1:%d", s.port+i) }
+// freeAddress returns a loopback address with that port, or any port if it is 0,
+// having made sure that no other server would be measured by mistake.
+func freeAddress(port int) (*net.TCPAddr, error) {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another --port", err)
+	}
+	return l.Addr().(*net.TCPAddr), l.Close()
+}
 
 func (s setting) command(ctx context.Context, args ...string) *exec.Cmd {
 	args = append(s.cpus.Wrap(), args...)

@@ -25,9 +25,9 @@ func Prometheus(target string) Peer {
 		if isAddress(target) {
 			return p, nil
 		}
-		p.base = "http://" + s.address(0)
+		p.base = "http://" + s.address.String()
 		return p, p.start(ctx, s, p.base+"/-/ready", target, "--config.file="+os.DevNull, "--storage.tsdb.path="+s.dir,
-			"--web.listen-address="+s.address(0), "--web.enable-remote-write-receiver", "--storage.tsdb.retention.time=1y",
+			"--web.listen-address="+s.address.String(), "--web.enable-remote-write-receiver", "--storage.tsdb.retention.time=1y",
 			"--query.max-samples=2000000000", "--query.timeout=1h")
 	}}
 }
@@ -39,8 +39,8 @@ func VictoriaMetrics(target string) Peer {
 		if isAddress(target) {
 			return p, nil
 		}
-		p.base = "http://" + s.address(0)
-		return p, p.start(ctx, s, p.base+"/health", target, "-storageDataPath="+s.dir, "-httpListenAddr="+s.address(0),
+		p.base = "http://" + s.address.String()
+		return p, p.start(ctx, s, p.base+"/health", target, "-storageDataPath="+s.dir, "-httpListenAddr="+s.address.String(),
 			"-retentionPeriod=1y", "-search.maxSamplesPerQuery=0", "-search.maxQueryDuration=1h", "-search.maxUniqueTimeseries=10000000")
 	}}
 }

@@ -1,0 +1,72 @@
+package e2e
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+)
+
+// expectOutput runs a command, which must succeed and print something that matches want.
+// These tests check that the benchmarks work and find no wrong answer, never how fast.
+func expectOutput(t *testing.T, command, want string) {
+	t.Helper()
+	var out, notes strings.Builder
+	code := cli.Main(t.Context(), strings.Fields(command), &cli.Console{Out: &out, Err: &notes})
+	if code != 0 || !regexp.MustCompile(want).MatchString(out.String()) {
+		t.Errorf("%s exited with %d, and should print %s:\n%s%s", command, code, want, &out, &notes)
+	}
+}
+
+func TestBenchOnItsOwnCluster(t *testing.T) {
+	t.Parallel()
+	flags := " --nodes 3 --port 0 --machines 200 --days 2 --other-days 1 --data " + t.TempDir()
+	expectOutput(t, "bench --runs kill,unpaced --duration 2s --warmup 0s --rate 50"+flags,
+		`(?s)kill of one node in 3.*to ready.* wrong=0 .*unpaced backlog: \d{6} readings.*checked \d+ answers: \d{3,} cells.*\np99 light=\S+ .*saved=.* wrong=0 score=\S+\n$`)
+	expectOutput(t, "bench single --each 2"+flags, `(?s)one node killed.*all restarted.*checked 36 answers.*failed=0 wrong=0`)
+}
+
+func TestSimAndBenchFromSeveralHosts(t *testing.T) {
+	t.Parallel()
+	url := " --url " + strings.Join(nodetest.Start(t, 3).URLs(), ",")
+	for _, host := range []string{"1", "0"} {
+		expectOutput(t, "sim load --machines 200 --days 1 --to now-2h --hosts 2 --host "+host+url, `^saved \d{7} readings`)
+	}
+	expectOutput(t, "sim verify load --by site --step 17m"+url, `200 sources agree with the truth`)
+
+	dir, begin := t.TempDir(), time.Now().Add(8*time.Second).Format(time.RFC3339)
+	roles := map[string]string{"askers": "--rate 50 --no-sources", "even": "--rate 0 --hosts 2 --host 0", "odd": "--rate 0 --hosts 2 --host 1"}
+	done, merge := make(chan struct{}), "bench merge"
+	for name, role := range roles {
+		record := filepath.Join(dir, name)
+		merge += " " + record
+		go func() {
+			expectOutput(t, "bench --duration 3s --warmup 0s --begin "+begin+" --record "+record+" "+role+url, ` wrong=0 `)
+			done <- struct{}{}
+		}()
+	}
+	for range roles {
+		<-done
+	}
+	expectOutput(t, merge, `(?s)\n50 questions a second.*\np99 light=.* saved=.* wrong=0 `)
+}
+
+// Peers that are not installed are left out; Lacuna through JSON is always there to agree with.
+func TestPeersAgreeOnCompleteCells(t *testing.T) {
+	for flag, program := range map[string]string{
+		"--json": "", "--victoriametrics": "victoria-metrics", "--prometheus": "prometheus", "--clickhouse": "clickhouse-server", "--duckdb": "duckdb",
+	} {
+		t.Run(flag[2:], func(t *testing.T) {
+			t.Parallel()
+			if _, err := exec.LookPath(program); program != "" && err != nil {
+				t.Skip(err)
+			}
+			expectOutput(t, "bench peers --port 0 --machines 5 --metrics load "+flag+" "+program, `figures that agree +- +\d{5}\n`)
+		})
+	}
+}
