@@ -26,7 +26,7 @@ const (
 	// The windows bound the cost in progress, for each core. The backlog's is
 	// small, because live readings and queries wait behind what it has started.
 	liveWindow    = 2 << 20
-	backlogWindow = 128 << 10
+	backlogWindow = 48 << 10
 	// maxWait is how long a request waits for its turn before it gets 429.
 	maxWait = 5 * time.Second
 	// headSize is how much of a body is read before it is admitted.
