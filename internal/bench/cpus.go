@@ -2,11 +2,12 @@ package bench
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
 	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // CPUs is a range of CPU numbers, written 0-23. The zero value pins nothing.
@@ -50,20 +51,31 @@ func (c CPUs) share(i, n int) CPUs {
 	return CPUs{c.first + i*c.count/n, c.count / n}
 }
 
-// Avoid moves this process to the CPUs outside c, if there are any.
+// Avoid moves this process to those of its CPUs that are outside c, if there are any.
 func (c CPUs) Avoid() error {
-	var rest []string
-	for cpu := range runtime.NumCPU() {
-		if cpu < c.first || cpu >= c.first+c.count {
-			rest = append(rest, strconv.Itoa(cpu))
-		}
-	}
-	if c.count == 0 || len(rest) == 0 {
+	if c.count == 0 {
 		return nil
 	}
-	out, err := exec.Command("taskset", "-a", "-p", "-c", strings.Join(rest, ","), strconv.Itoa(os.Getpid())).CombinedOutput()
+	self, err := procfs.Self()
 	if err != nil {
-		return fmt.Errorf("--cpus needs Linux and taskset: %w: %s", err, out)
+		return fmt.Errorf("--cpus needs Linux: %w", err)
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return err
+	}
+	var rest []string
+	for _, cpu := range status.CpusAllowedList {
+		if int(cpu) < c.first || int(cpu) >= c.first+c.count {
+			rest = append(rest, strconv.Itoa(int(cpu)))
+		}
+	}
+	if len(rest) == 0 {
+		return nil
+	}
+	out, err := exec.Command("taskset", "-a", "-p", "-c", strings.Join(rest, ","), strconv.Itoa(self.PID)).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("--cpus needs taskset: %w: %s", err, out)
 	}
 	return nil
 }
