@@ -90,8 +90,9 @@ type Engine struct {
 	warming sync.WaitGroup
 }
 
-// maxBacklog is how long the scans that a node has accepted may keep all its cores busy.
-const maxBacklog = 20 * time.Second
+// maxBacklog is how long the heavy scans that a node has accepted may keep all its cores busy.
+// Light ones have half as much again.
+const maxBacklog = 10 * time.Second
 
 var cores = runtime.GOMAXPROCS(0)
 
@@ -106,8 +107,8 @@ func New(cfg Config) *Engine {
 	e := &Engine{
 		Config:    cfg,
 		scheduler: sched.New(cores),
-		memory:    sched.NewBudget(cfg.Memory),
-		work:      sched.NewBudget(int64(maxBacklog) * int64(cores)),
+		memory:    sched.NewBudget(cfg.Memory, cfg.Memory/256),
+		work:      sched.NewBudget(int64(maxBacklog)*int64(cores), int64(sched.LightCost)),
 		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy),
 		hedges: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "lacuna_query_hedges_total",

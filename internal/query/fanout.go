@@ -57,12 +57,16 @@ func (o *outcome) add(more outcome) {
 	}
 }
 
+func (o *outcome) overloaded() bool {
+	return len(o.failed) > 0 && client.HasCode(o.cause, client.CodeOverloaded)
+}
+
 // failure returns the error for the user, if the outcome makes no answer.
 func (o *outcome) failure(partial bool) error {
 	switch {
 	case o.fatal != nil || len(o.failed) == 0:
 		return o.fatal
-	case client.HasCode(o.cause, client.CodeOverloaded):
+	case o.overloaded():
 		return overloaded()
 	case partial:
 		return nil
@@ -91,7 +95,8 @@ func (c *call) ask(ctx context.Context, shards []int, tried []string) (all outco
 		}
 	}
 	for range chosen {
-		if all.add(<-outcomes); all.fatal != nil {
+		// If every replica of a shard is too busy, work on the others would be wasted.
+		if all.add(<-outcomes); all.fatal != nil || all.overloaded() && len(tried) == 0 {
 			break
 		}
 	}

@@ -145,7 +145,7 @@ func TestOneAskerCannotTakeAllTheMemory(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 9))
 	n := c.nodes[0]
-	n.memory = sched.NewBudget(64 << 20)
+	n.memory = sched.NewBudget(64<<20, 1<<20)
 	large := hours(1)
 	large.Step, large.Asker = 20, "greedy"
 	var held []*Result

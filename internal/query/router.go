@@ -17,6 +17,8 @@ const (
 	remoteCost = 500 * time.Microsecond
 	// requestCost is for involving one more node.
 	requestCost = 300 * time.Microsecond
+	// From homeFrom on, a shard leans to one of its replicas, which then has its summaries.
+	homeFrom = 2 * time.Millisecond
 	// suspectCost puts a node that misses heartbeats last.
 	suspectCost = time.Hour
 	// failureCost is added for each refusal, and for each race lost to a hedge. It then fades.
@@ -88,7 +90,8 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 	defer r.mu.Unlock()
 	for _, shard := range shards {
 		var best *candidate
-		for _, seat := range cluster.Shards[shard].Seats {
+		var soonest time.Duration
+		for i, seat := range cluster.Shards[shard].Seats {
 			if slices.Contains(tried, seat.Node) {
 				continue
 			}
@@ -97,8 +100,12 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 				c = &candidate{assignment{node: seat.Node}, r.wait(seat.Node, now)}
 				candidates[seat.Node] = c
 			}
-			if best == nil || c.wait < best.wait {
-				best = c
+			wait := c.wait
+			if i == shard%inventory.Replicas && costs[shard] > homeFrom {
+				wait -= 2 * costs[shard]
+			}
+			if best == nil || wait < soonest {
+				best, soonest = c, wait
 			}
 		}
 		if best == nil {

@@ -84,7 +84,7 @@ var (
 )
 
 // maxWorkClaim is the most that one scan counts for, so that a vast one does not shut out others.
-const maxWorkClaim = 5 * time.Second
+const maxWorkClaim = 2 * time.Second
 
 // Scan returns the replica's part of the answer, encoded as package part says.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {

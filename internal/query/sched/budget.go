@@ -11,7 +11,7 @@ import (
 // that is granted while its client holds nothing else and half of the budget is free: every legal
 // query can run, if only one at a time. Small claims have a reserve that large ones cannot take.
 type Budget struct {
-	limit int64
+	limit, small int64
 
 	mu    sync.Mutex
 	books [2]book // of large and of small claims
@@ -22,12 +22,10 @@ type book struct {
 	byClient map[string]int64
 }
 
-// smallShare is the part of the limit up to which a claim is small.
-const smallShare = 256
-
-// NewBudget returns a budget for large claims, with half as much again in reserve for small ones.
-func NewBudget(limit int64) *Budget {
-	return &Budget{limit: limit, books: [2]book{{byClient: map[string]int64{}}, {byClient: map[string]int64{}}}}
+// NewBudget returns a budget for large claims, with half as much again in reserve for claims of
+// up to small.
+func NewBudget(limit, small int64) *Budget {
+	return &Budget{limit: limit, small: small, books: [2]book{{byClient: map[string]int64{}}, {byClient: map[string]int64{}}}}
 }
 
 // Claim is one query's part of a [Budget]. It is safe for concurrent use.
@@ -42,7 +40,7 @@ func (b *Budget) Claim(client string) *Claim { return &Claim{budget: b, client: 
 
 // book returns where a claim of some amount is recorded, and the limit there.
 func (b *Budget) book(amount int64) (*book, int64) {
-	if amount <= b.limit/smallShare {
+	if amount <= b.small {
 		return &b.books[1], b.limit / 2
 	}
 	return &b.books[0], b.limit

@@ -15,10 +15,10 @@ import (
 )
 
 // LightCost is the most processor time that a light job is expected to take.
-const LightCost = 20 * time.Millisecond
+const LightCost = 60 * time.Millisecond
 
 // patience is how many times its own cost a job lets later, cheaper jobs pass.
-const patience = 4
+const patience = 30
 
 // ErrClosed is the result of a job that a closed Scheduler did not finish.
 var ErrClosed = errors.New("the node is shutting down")

@@ -96,11 +96,11 @@ func TestAJobStopsEarly(t *testing.T) {
 }
 
 func TestBudget(t *testing.T) {
-	b := NewBudget(1000 * smallShare)
+	b := NewBudget(1000, 4)
 	claim := func(client string, thousandths int64, want bool) *Claim {
 		t.Helper()
 		c := b.Claim(client)
-		if c.Grow(thousandths*smallShare) != want {
+		if c.Grow(thousandths) != want {
 			t.Fatalf("%s claims %d thousandths: granted is not %v", client, thousandths, want)
 		}
 		return c
@@ -115,6 +115,6 @@ func TestBudget(t *testing.T) {
 	claim("d", 100, false)
 	claim("d", 3, true)
 	vast.Release()
-	first.Shrink(100 * smallShare)
+	first.Shrink(100)
 	claim("a", 200, true)
 }
