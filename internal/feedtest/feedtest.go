@@ -36,21 +36,12 @@ func Kill(cmd *exec.Cmd) {
 }
 
 // Link is the way from a producer to an archive.
-type Link struct {
-	Down atomic.Bool
-	// Intercept, if set, may answer a request in the archive's place.
-	Intercept func(*http.Request) *http.Response
-}
+type Link struct{ Down atomic.Bool }
 
 // RoundTrip implements [http.RoundTripper].
 func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
 	if l.Down.Load() {
 		return nil, errors.New("the link is down")
-	}
-	if l.Intercept != nil {
-		if reply := l.Intercept(r); reply != nil {
-			return reply, nil
-		}
 	}
 	return http.DefaultTransport.RoundTrip(r)
 }

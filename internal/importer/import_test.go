@@ -90,6 +90,9 @@ var stories = map[string]func(*history){
 	"an empty value is a gap, and a silence unknown": func(h *history) {
 		s := h.load(rows(0, "e12e34  567e"))
 		h.expect("#12#34??567#", 3+4)
+		if before := h.held(begin+interval, begin+3*interval); before.Missing != 0 {
+			h.t.Errorf("the gap spreads to the readings before it: %+v", before.Report)
+		}
 		if s.Saved != 7 || s.Empty != 3 || s.Silences != 1 || s.Intervals[interval] != 1 {
 			h.t.Errorf("got %+v", s)
 		}

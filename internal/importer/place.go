@@ -132,9 +132,7 @@ func (p *placer) fillTail(tail client.Tail, i, j int) {
 		}
 
 		p.number(epoch, 1, rows[i:end])
-		p.facts.Marks = append(p.facts.Marks, client.Mark{
-			Machine: s.machine, Metric: p.Metric, Epoch: epoch, Seq: int64(end - i), Through: through,
-		})
+		p.mark(epoch, int64(end-i), through)
 		i, tail.From = end, through
 	}
 }
@@ -168,7 +166,14 @@ func (p *placer) number(epoch, seq int64, rows []row) {
 			end++
 		}
 		if end == i {
-			i++
+			for end < len(rows) && rows[end].empty() {
+				end++
+			}
+			// Marks keep the gap to where the empty rows are, away from the readings beside it.
+			period := p.source.period
+			p.mark(epoch, seq+int64(i)-1, model.Floor(rows[i].time, period))
+			p.mark(epoch, seq+int64(end)-1, model.Floor(rows[end-1].time, period)+period)
+			i = end
 			continue
 		}
 		run := client.Run{
@@ -182,6 +187,10 @@ func (p *placer) number(epoch, seq int64, rows []row) {
 		p.source.saved += int64(end - i)
 		i = end
 	}
+}
+
+func (p *placer) mark(epoch, seq, through int64) {
+	p.facts.Marks = append(p.facts.Marks, client.Mark{Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq, Through: through})
 }
 
 // misfit notes a row that the archive cannot take.

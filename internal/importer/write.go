@@ -167,6 +167,10 @@ func (s *sender) flush(ctx context.Context) error {
 		return nil
 	}
 	result, err := s.archive.Write(ctx, &s.write)
+	// Backlog may be told to wait for longer than the client's patience.
+	for client.HasCode(err, client.CodeOverloaded) && ctx.Err() == nil {
+		result, err = s.archive.Write(ctx, &s.write)
+	}
 	s.write, s.readings = client.Write{}, 0
 	if err != nil {
 		return err

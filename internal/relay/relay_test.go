@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -108,6 +107,9 @@ var stories = map[string]func(*site){
 	"a stale marker is no reading, and NaN is a gap": func(s *site) {
 		s.send(s.series(0, "12s3n4s"))
 		s.expect("12?3#4??")
+		if before := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+3*interval, s.origin+4*interval); before.Missing != 0 {
+			s.t.Errorf("the gap spreads to the reading before it: %+v", before.Report)
+		}
 	},
 	"retries and restarts change nothing": func(s *site) {
 		s.link.Down.Store(true)
@@ -190,28 +192,6 @@ var stories = map[string]func(*site){
 			s.t.Errorf("%d bytes wait and %d readings were dropped; the foreign machine's should wait", waiting, dropped)
 		}
 	},
-	"without the right to backdate, a source starts now": func(s *site) {
-		s.Stop()
-		s.link.Intercept = func(r *http.Request) *http.Response {
-			if r.Method != http.MethodPost || r.URL.Path != "/v1/machines" {
-				return nil
-			}
-			body, _ := io.ReadAll(r.Body)
-			if r.Body = io.NopCloser(bytes.NewReader(body)); !bytes.Contains(body, []byte(`"backdate":true`)) {
-				return nil
-			}
-			return &http.Response{StatusCode: http.StatusForbidden, Body: io.NopCloser(strings.NewReader(`{"error":{"code":"forbidden","message":"no"}}`))}
-		}
-		s.start()
-		s.origin = model.Floor(time.Now().UnixMilli(), interval) - 2*interval
-		s.send(s.series(0, "99"))
-		s.Drained()
-		s.send(s.series(2, "99912"))
-		held := s.held(6)
-		if held.Missing != 0 || held.Stored < 1 || held.Runs[0].Times[0] < s.origin+2*interval {
-			s.t.Errorf("got %+v, want every sample since the declaration, and no hole", held)
-		}
-	},
 }
 
 func TestStories(t *testing.T) {
@@ -223,6 +203,33 @@ func TestStories(t *testing.T) {
 			s.start()
 			story(s)
 		})
+	}
+}
+
+func TestWriteTokenCannotBackdate(t *testing.T) {
+	secured, settings := nodetest.Secured(t)
+	settings.URLs = nodetest.Start(t, 3, secured).URLs()
+	admin, err := client.New(settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if settings.Token, err = admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}}); err != nil {
+		t.Fatal(err)
+	}
+	writer, err := client.New(settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &site{t: t, origin: model.Floor(time.Now().UnixMilli(), interval) - 2*interval}
+	s.Forwarder = feedtest.Forward(t, spool.Config{Dir: t.TempDir()}, writer)
+	s.handler = New(config(t, s.Spool))
+	s.send(s.series(0, "99"))
+	s.Drained()
+	s.send(s.series(2, "99912"))
+	s.Drained()
+	held := feedtest.Held(t, admin, t.Name(), "load", s.origin, s.origin+6*interval)
+	if held.Missing != 0 || held.Stored < 1 || held.Runs[0].Times[0] < s.origin+2*interval {
+		t.Errorf("got %+v, want every sample since the declaration, and no hole", held)
 	}
 }
 

@@ -113,12 +113,17 @@ func (tx *Tx) Pause(s *Source, t int64) {
 // Take numbers a reading. If its value is not finite, it shows as a gap. The only error is
 // [client.ErrSlotUsed].
 func (tx *Tx) Take(s *Source, t int64, value float64) error {
+	lost := math.IsNaN(value) || math.IsInf(value, 0)
+	if lost && s.Tick(t) > s.Next { // keep the gap to its own slot
+		mark := s.Mark(t)
+		tx.entries = append(tx.entries, entry{source: s.id, epoch: mark.Epoch, seq: mark.Seq, time: mark.Through, value: math.NaN()})
+	}
 	// Every reading is numbered as one that is lost; those with a value then go to the archive.
 	mark, err := s.Lose(t)
 	if err != nil {
 		return err
 	}
-	if math.IsNaN(value) || math.IsInf(value, 0) {
+	if lost {
 		t, value = mark.Through, math.NaN()
 	}
 	tx.entries = append(tx.entries, entry{source: s.id, epoch: mark.Epoch, seq: mark.Seq, time: t, value: value})

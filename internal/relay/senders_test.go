@@ -2,6 +2,10 @@ package relay_test
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,11 +24,51 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
 )
 
+const (
+	scrapeConfig = `
+global: {scrape_interval: 500ms, scrape_timeout: 500ms}
+scrape_configs: [{job_name: test, static_configs: [{targets: [TARGET]}]}]
+`
+	remoteWriteConfig = `
+remote_write:
+  - url: https://RELAY/api/v1/write
+    authorization: {credentials_file: secret}
+    tls_config: {ca_file: relay.crt}
+    queue_config: {batch_send_deadline: 100ms, max_backoff: 200ms}
+`
+)
+
 func TestRealPrometheus(t *testing.T) {
-	program, err := exec.LookPath("prometheus")
+	testSender(t, scrapeConfig+remoteWriteConfig,
+		"prometheus --config.file=config.yml --storage.tsdb.path=data --web.listen-address=127.0.0.1:0 --log.level=error")
+}
+
+func TestRealVmagent(t *testing.T) {
+	testSender(t, scrapeConfig, "vmagent -promscrape.config=config.yml -httpListenAddr=127.0.0.1:0 -loggerLevel=ERROR -remoteWrite.tmpDataPath=data"+
+		" -remoteWrite.url=https://RELAY/api/v1/write -remoteWrite.bearerTokenFile=secret -remoteWrite.tlsCAFile=relay.crt -remoteWrite.queues=1")
+}
+
+// writeCredentials puts a secret, and a certificate for loopback with its key, in a folder.
+func writeCredentials(t *testing.T, dir string) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	err = errors.Join(err,
+		os.WriteFile(filepath.Join(dir, "secret"), []byte(rand.Text()+"\n"), 0o600),
+		os.WriteFile(filepath.Join(dir, "relay.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600),
+		os.WriteFile(filepath.Join(dir, "relay.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	if err != nil {
-		t.Skip("prometheus is not installed")
+		t.Fatal(err)
 	}
+}
+
+// testSender has a real program scrape a target that fails for a while, and send to a relay that
+// goes away for a while.
+func testSender(t *testing.T, config, command string) {
+	if _, err := exec.LookPath(strings.Fields(command)[0]); err != nil {
+		t.Skip(err)
+	}
+	t.Parallel()
 	cluster := nodetest.Start(t, 3)
 	archive, dir, began := cluster.Client(), t.TempDir(), time.Now().UnixMilli()
 
@@ -44,13 +89,15 @@ func TestRealPrometheus(t *testing.T) {
 		t.Fatal(err)
 	}
 	free.Close()
+	writeCredentials(t, dir)
 	startRelay := func() (stop func()) {
 		ctx, cancel := context.WithCancel(t.Context())
 		done := make(chan int)
 		go func() {
 			done <- cli.Main(ctx, []string{
 				"relay", "--url", cluster.URL(0), "--site", "ayr", "--spool", filepath.Join(dir, "spool"), "--listen", free.Addr().String(),
-				"--interval", "500ms", "--metric", "scrapes,as=jobs,min=0,max=1000",
+				"--interval", "500ms", "--metric", "scrapes,as=jobs,min=0,max=1000", "--secret-file", filepath.Join(dir, "secret"),
+				"--tls-cert", filepath.Join(dir, "relay.crt"), "--tls-key", filepath.Join(dir, "relay.key"),
 			}, &cli.Console{Out: t.Output(), Err: t.Output()})
 		}()
 		return func() {
@@ -62,22 +109,19 @@ func TestRealPrometheus(t *testing.T) {
 	stopRelay := startRelay()
 	defer func() { stopRelay() }()
 
-	config := fmt.Sprintf(`
-global: {scrape_interval: 500ms}
-scrape_configs: [{job_name: test, static_configs: [{targets: [%q]}]}]
-remote_write: [{url: "http://%s/api/v1/write", queue_config: {batch_send_deadline: 100ms, max_backoff: 200ms}}]
-`, target.Listener.Addr(), free.Addr())
-	if err := os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600); err != nil {
+	fill := strings.NewReplacer("TARGET", strconv.Quote(target.Listener.Addr().String()), "RELAY", free.Addr().String()).Replace
+	if err := os.WriteFile(filepath.Join(dir, "config.yml"), []byte(fill(config)), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	prometheus := exec.Command(program, "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0", "--log.level=error")
-	prometheus.Dir, prometheus.Stderr = dir, t.Output()
-	if err := prometheus.Start(); err != nil {
+	args := strings.Fields(fill(command))
+	sender := exec.Command(args[0], args[1:]...)
+	sender.Dir, sender.Stderr = dir, t.Output()
+	if err := sender.Start(); err != nil {
 		t.Fatal(err)
 	}
-	defer feedtest.Kill(prometheus)
+	defer feedtest.Kill(sender)
 
-	// Prometheus must repeat what it could not deliver while the relay was away.
+	// The sender must repeat what it could not deliver while the relay was away.
 	feedtest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 12 })
 	stopRelay()
 	feedtest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 16 })
@@ -100,7 +144,7 @@ remote_write: [{url: "http://%s/api/v1/write", queue_config: {batch_send_deadlin
 		} else if failed {
 			continue
 		}
-		// On a busy machine Prometheus may be late, and then a hole is right.
+		// On a busy machine a scrape may be late, and then a hole is right.
 		between := feedtest.Held(t, archive, "127.0.0.1", "jobs", times[last], times[n])
 		if silent := times[n]-times[last] > 750; silent && between.InTail == 0 || n == 11 && !silent || !silent && times[n]-times[last] >= 250 && between.Missing > 0 {
 			t.Errorf("between scrapes %d and %d, %d ms apart: %+v", last, n, times[n]-times[last], between.Report)
