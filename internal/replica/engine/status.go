@@ -72,6 +72,9 @@ func (e *Engine) Ready() error {
 	if err := e.diskError(); err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrDisk, err)
 	}
+	if e.logDamaged.Load() {
+		return errors.New("the log is damaged, and is being set aside")
+	}
 	e.mu.Lock()
 	placements, err := e.placements, e.placeError
 	e.mu.Unlock()

@@ -135,7 +135,7 @@ func (s *Shard) forget(b *batch) {
 	s.queue.Remove(b.place)
 	delete(s.byID, b.id)
 	if b.confirmed.any() {
-		s.recent.add(b.id, b.confirmed, s.cfg.Limits.Recent)
+		s.recent.add(b.id, b.confirmed)
 	}
 }
 
@@ -166,12 +166,17 @@ type recent struct {
 	order     []id
 }
 
-func (r *recent) add(i id, m mask, limit int) {
+func (r *recent) add(i id, m mask) {
 	if r.confirmed == nil {
 		r.confirmed = map[id]mask{}
 	}
 	r.confirmed[i], r.order = r.confirmed[i].or(m), append(r.order, i)
-	if len(r.order) > limit {
+}
+
+// trim comes only after the waits have been looked at. Otherwise one sync could confirm a batch
+// that is waited for and push it out again, every time that it is sent.
+func (r *recent) trim(limit int) {
+	for len(r.order) > limit {
 		delete(r.confirmed, r.order[0])
 		r.order = r.order[1:]
 	}

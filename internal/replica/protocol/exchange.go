@@ -120,12 +120,11 @@ func (s *Shard) onListing(p *peer, m *Message) {
 
 // copies returns the exchanges that wait for copies.
 func (s *Shard) copies() (all []*exchange) {
-	for _, e := range []*exchange{s.start.copies, s.withdrawal, s.exclusion} {
-		if e != nil {
-			all = append(all, e)
-		}
+	all = append(all, s.start.copies, s.withdrawal)
+	if s.suspicion != nil {
+		all = append(all, s.suspicion.exchange)
 	}
-	return all
+	return slices.DeleteFunc(all, func(e *exchange) bool { return e == nil })
 }
 
 func (s *Shard) copyFor(request id) *exchange {
@@ -187,11 +186,9 @@ func (s *Shard) met(e *exchange, p *peer) bool {
 
 func (s *Shard) advanceBarriers() {
 	s.barriers = slices.DeleteFunc(s.barriers, func(bar *barrier) bool {
-		if bar.own = s.unconfirmed(bar.own); len(bar.own) > 0 {
-			return false
-		}
+		bar.own = s.unconfirmed(bar.own)
 		for _, p := range s.peers {
-			if s.met(&bar.exchange, p) {
+			if s.met(&bar.exchange, p) && len(bar.own) == 0 {
 				bar.done(Passed{p.Node, bar.answers[p.seat].revision, s.life}, nil)
 				return true
 			}
@@ -210,6 +207,9 @@ func (s *Shard) failBarriers(began int, why error) {
 
 func (s *Shard) tickBarriers() {
 	s.failBarriers(s.now-s.cfg.Timing.Patience, ErrBehind)
+	if s.env.DiskError() != nil { // what has not passed by now needs a sync
+		s.failBarriers(s.now-s.cfg.Timing.Resend, errCannotSync)
+	}
 	if len(s.barriers) == 0 || !s.due(&s.barriers[0].sent) {
 		return
 	}

@@ -46,14 +46,6 @@ func (s *Shard) onFence(p *peer, m *Message) {
 	s.afterSyncInThisLife(reply)
 }
 
-// keepsOut tells whether a peer that was fenced out must wait for the other survivor to start. It
-// has to rebuild, so it cannot help, and letting it in would void this replica's word. If that word
-// is of no use, the survivors need the peer, and let it in. Rule 21.
-func (s *Shard) keepsOut(p *peer) bool {
-	o := s.other(p)
-	return s.state.excluded == p.seat && !s.serves(o) && (s.mode == serving || !s.hears(o) || o.rebuilding || o.alone)
-}
-
 // fence asks a peer for its copy, or chases the one that it gave.
 func (s *Shard) fence(e *exchange, p *peer) {
 	if s.chase(e, p); e.answers[p.seat] == nil {
@@ -114,53 +106,6 @@ func (s *Shard) advanceWithdrawal() {
 			s.review(b)
 		}
 		b.doomed = mask{}
-	}
-}
-
-// suspects tells whether a peer has been silent for so long that it should be fenced out.
-func (s *Shard) suspects(p *peer) bool {
-	return s.mode == serving && s.now-max(p.heard, s.servingSince) > s.cfg.Timing.FenceOut
-}
-
-// onStatus fences the third seat out, if the sender has not heard from it for long either. Rule 18.
-func (s *Shard) onStatus(p *peer, m *Message) {
-	if s.mode != serving || m.mode != serving {
-		return
-	}
-	s.record(p, m.ticket)
-	if dead := s.other(p); s.suspects(dead) && m.flags&flagSuspects != 0 {
-		own := s.state.known[dead.seat].max(ticket{generation: dead.Generation})
-		s.record(dead, own.out().max(m.third.out()))
-	}
-}
-
-// tickExclusion copies from the other survivor, once it has fenced the same peer out. Rule 19.
-func (s *Shard) tickExclusion() {
-	for _, p := range s.peers {
-		dead := s.other(p)
-		if !s.state.known[dead.seat].isOut() || s.state.excluded == dead.seat || !s.serves(p) || s.flushing {
-			continue
-		}
-		if s.exclusion == nil {
-			e := s.newExchange()
-			s.exclusion = &e
-		}
-		if e := s.exclusion; s.met(e, p) {
-			s.exclusion = nil
-			s.flush(func() { s.exclude(p, e.answers[p.seat]) })
-		} else if s.due(&e.sent) {
-			s.fence(e, p)
-		}
-	}
-}
-
-// exclude notes that this replica is complete without the third seat, if p's copy proves it.
-func (s *Shard) exclude(p *peer, a *answer) {
-	dead := s.other(p)
-	if a.third.isOut() && a.third == s.state.known[dead.seat] && s.state.excluded != dead.seat {
-		s.state.excluded = dead.seat
-		s.logState()
-		s.cfg.Logger.Info("a silent peer is fenced out, so the other two can restart without it", "peer", dead.Node)
 	}
 }
 

@@ -30,7 +30,7 @@ type flags uint8
 
 const (
 	flagRebuilding flags = 1 << iota // the sender's disk was empty, old or damaged
-	flagSuspects                     // the sender has long not heard from the third seat
+	flagSuspects                     // the sender consents to fencing the third seat out
 	flagAlone                        // the third seat is fenced out, and the sender holds all that was confirmed
 	flagAsk                          // have: say whether you have them too
 	flagForce                        // fence: the operator wants a copy even from a replica that is rebuilding

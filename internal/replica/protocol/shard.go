@@ -26,10 +26,11 @@ var (
 	ErrBusy        = errors.New("the shard has too much work in flight; try again shortly")
 	ErrDisk        = errors.New("this node's disk is full or failing; make room on it, or replace it")
 
-	ErrContested = unavailable("a conflicting fact is being decided; send it again")
-	ErrBehind    = unavailable("this replica is catching up with its peers; try again shortly")
-	errNoPeer    = unavailable("neither of its other two replicas is serving; bring one of them back")
-	errStarting  = unavailable("its replica on this node is not serving; see /v1/ready")
+	ErrContested  = unavailable("a conflicting fact is being decided; send it again")
+	ErrBehind     = unavailable("this replica is catching up with its peers; try again shortly")
+	errCannotSync = unavailable("this node's disk is full or failing, so it cannot catch up; ask another node")
+	errNoPeer     = unavailable("neither of its other two replicas is serving; bring one of them back")
+	errStarting   = unavailable("its replica on this node is not serving; see /v1/ready")
 )
 
 type unavailable string
@@ -140,11 +141,12 @@ type Shard struct {
 	steps                       []step
 	scratch                     []byte
 
-	barriers              []*barrier
-	start                 start
-	withdrawal, exclusion *exchange
-	heir                  *heir
-	flushing, salvaging   bool
+	barriers            []*barrier
+	start               start
+	withdrawal          *exchange
+	suspicion           *suspicion
+	heir                *heir
+	flushing, salvaging bool
 }
 
 // peer is what one life of a replica remembers of another seat.
@@ -365,7 +367,6 @@ func (s *Shard) advance() {
 	s.trim()
 	switch s.mode {
 	case idle:
-		return
 	case serving:
 		s.advanceBarriers()
 		s.advanceWithdrawal()
@@ -375,6 +376,7 @@ func (s *Shard) advance() {
 	for _, p := range s.peers {
 		s.pull(p)
 	}
+	s.recent.trim(s.cfg.Limits.Recent)
 }
 
 // Tick moves the replica's time on.

@@ -29,7 +29,7 @@ func (s *Shard) stop() {
 	s.mode, s.life, s.speaks = idle, s.cfg.Random(), s.state.ticket
 	s.env.Living(s.life)
 	s.failWaits(ErrUnavailable)
-	s.start, s.withdrawal, s.exclusion, s.flushing, s.heir = start{}, nil, nil, false, nil
+	s.start, s.withdrawal, s.suspicion, s.flushing, s.heir = start{}, nil, nil, false, nil
 	for i := range s.peers {
 		seat := (s.state.seat + 1 + i) % Seats
 		s.peers[i] = s.newPeer(seat)

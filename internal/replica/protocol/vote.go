@@ -98,7 +98,9 @@ func (s *Shard) offer(p *peer, b *batch, payload []byte) {
 // still to come, or there is no room for them.
 func (s *Shard) receiveBatch(p *peer, m *Message, ask bool) *batch {
 	b := s.batch(m.id, m.Bulk())
-	if b.weight == 0 && (s.env.DiskError() != nil || s.weight[boolByte(b.bulk)] >= 3*s.cfg.Limits.OpenBytes) {
+	// Only a sync is sure to end what is open here, so there is always room while none is awaited.
+	full := s.weight[boolByte(b.bulk)] >= 3*s.cfg.Limits.OpenBytes && (len(s.steps) > 0 || m.kind == kindOffer)
+	if b.weight == 0 && (full || s.env.DiskError() != nil) {
 		return nil
 	}
 	if b.payload == nil && m.Heavy() {

@@ -166,6 +166,9 @@ const deadline = 1000
 
 func (w *world) await(what string, condition func() error) {
 	if err := w.within(deadline, condition); err != nil {
+		for _, n := range w.nodes {
+			w.tell("%s: %+v", n.name, n.statuses())
+		}
 		w.failf("%s: %v", what, err)
 	}
 }

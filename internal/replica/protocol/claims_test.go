@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// randomFact is near one true history, so that it agrees with many others and conflicts with some.
+func randomFact(random *rand.Rand) model.Fact {
+	const period = 10
+	for {
+		slot := random.Int64N(120)
+		f := model.Fact{Source: model.SourceID(random.IntN(2)), Period: period, Step: period, Epoch: slot / 40 * 40 * period, Time: slot * period}
+		if f.Seq = slot%40/2 + 1; random.IntN(5) == 0 {
+			f.Seq += random.Int64N(7) - 3
+		}
+		switch n := random.IntN(100); {
+		case n == 0:
+			f.Kind, f.Epoch, f.Seq = model.End, 0, 0
+		case n < 20:
+			f.Kind, f.Seq = model.Mark, f.Seq-1
+		default:
+			f.Time, f.Step, f.Values = f.Time+3, 2*period, make([]float64, 1+random.IntN(1+random.IntN(8)))
+		}
+		if f.Validate() == nil {
+			return f
+		}
+	}
+}
+
+func TestClaimsAgreeWithComparingEveryPair(t *testing.T) {
+	for seed := range uint64(2000) {
+		random, cs := rand.New(rand.NewPCG(seed, 0)), claims{}
+		var held []claim
+		for range 100 {
+			c := claim{&batch{facts: []model.Fact{randomFact(random)}}, 0}
+			rivals := slices.DeleteFunc(slices.Clone(held), func(o claim) bool { return !model.Rivals(c.fact(), o.fact()) })
+			if got := cs.rivals(c.fact()); len(got) != len(rivals) {
+				t.Fatalf("seed %d: %+v has %d rivals, not %d", seed, c.fact(), len(rivals), len(got))
+			}
+			if added := cs.add(c); added != (len(rivals) == 0) {
+				t.Fatalf("seed %d: %+v has %d rivals, but added is %v", seed, c.fact(), len(rivals), added)
+			} else if added {
+				held = append(held, c)
+			}
+			if len(held) > 0 && random.IntN(6) == 0 {
+				i := random.IntN(len(held))
+				cs.remove(held[i])
+				held = slices.Delete(held, i, i+1)
+			}
+		}
+		for _, c := range held {
+			cs.remove(c)
+		}
+		if len(cs) > 0 {
+			t.Fatalf("seed %d: claims are left", seed)
+		}
+	}
+}

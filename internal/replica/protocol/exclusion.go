@@ -1,0 +1,94 @@
+package protocol
+
+// Two replicas fence a long-silent third out and copy from each other. Everything confirmed is then
+// on both, so either can start from the other alone. Rules 18 to 21.
+
+// suspicion is this replica's consent to fencing one peer out. The other peer may act on it at any
+// later time, so it is taken back only with that peer's answer. Since a replica holds one at a time
+// and it takes two, partitions alone never make two replicas rebuild at once.
+type suspicion struct {
+	seat      int
+	retracted bool
+	exchange  *exchange // for a copy, or for the answer to the retraction
+}
+
+func (s *Shard) longSilent(p *peer) bool {
+	return s.now-max(p.heard, s.servingSince) > s.cfg.Timing.FenceOut
+}
+
+func (s *Shard) suspects(p *peer) bool {
+	return s.suspicion != nil && s.suspicion.seat == p.seat && !s.suspicion.retracted
+}
+
+// onStatus fences the third seat out, if the sender consents too. Rule 18.
+func (s *Shard) onStatus(p *peer, m *Message) {
+	if s.mode != serving || m.mode != serving {
+		return
+	}
+	s.record(p, m.ticket)
+	if dead := s.other(p); s.suspects(dead) && s.longSilent(dead) && m.flags&flagSuspects != 0 && m.serial == p.serial {
+		own := s.state.known[dead.seat].max(ticket{generation: dead.Generation})
+		s.record(dead, own.out().max(m.third.out()))
+	}
+}
+
+func (s *Shard) tickExclusion() {
+	for _, p := range s.peers {
+		dead := s.other(p)
+		out := s.state.known[dead.seat].isOut()
+		if s.suspicion == nil && (out || s.longSilent(dead) && s.serves(p)) {
+			s.suspicion = &suspicion{seat: dead.seat}
+		}
+		c := s.suspicion
+		if c == nil || c.seat != dead.seat {
+			continue
+		}
+		if back := s.serves(dead) && !out; back != c.retracted {
+			c.retracted, c.exchange = back, nil
+		}
+		if (c.retracted || out && s.state.excluded != dead.seat) && s.serves(p) && !s.flushing {
+			s.consult(c, p)
+		}
+	}
+}
+
+// consult gets a copy from the other survivor. It says whether that has fenced the suspect out, and
+// holds all that the two of them ever confirmed. Rule 19.
+func (s *Shard) consult(c *suspicion, p *peer) {
+	if c.exchange == nil {
+		e := s.newExchange()
+		c.exchange = &e
+	}
+	e := c.exchange
+	if !s.met(e, p) {
+		if s.due(&e.sent) {
+			s.fence(e, p)
+		}
+		return
+	}
+	switch a := e.answers[p.seat]; {
+	case a.third.isOut():
+		s.flush(func() { s.exclude(p, a) })
+	case c.retracted:
+		s.suspicion = nil
+	}
+	c.exchange = nil
+}
+
+// exclude notes that this replica is complete without the third seat, if p's copy proves it.
+func (s *Shard) exclude(p *peer, a *answer) {
+	dead := s.other(p)
+	if a.third.isOut() && a.third == s.state.known[dead.seat] && s.state.excluded != dead.seat {
+		s.state.excluded = dead.seat
+		s.logState()
+		s.cfg.Logger.Info("a silent peer is fenced out, so the other two can restart without it", "peer", dead.Node)
+	}
+}
+
+// keepsOut tells whether a peer that was fenced out must wait for the other survivor to start. It
+// has to rebuild, so it cannot help, and letting it in would void this replica's word. If that word
+// is of no use, the survivors need the peer, and let it in. Rule 21.
+func (s *Shard) keepsOut(p *peer) bool {
+	o := s.other(p)
+	return s.state.excluded == p.seat && !s.serves(o) && (s.mode == serving || !s.hears(o) || o.rebuilding || o.alone)
+}

@@ -1,0 +1,285 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const never = 1 << 30
+
+// story runs a script, with several seeds, on a healthy shard at A, B and C, and a spare node D.
+// Every answer is checked against all that was acknowledged, and the cluster must heal afterwards.
+func story(t *testing.T, fenceOut int, script func(w *world, a, b, c *node)) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		var told strings.Builder
+		w := newWorld(seed, 4, 1, &told)
+		w.tuning.FenceOut = fenceOut
+		if err := try(func() {
+			w.heal()
+			script(w, w.nodes[0], w.nodes[1], w.nodes[2])
+			w.heal()
+			w.mustServe()
+		}); err != nil {
+			t.Fatalf("seed %d, %v\n%s", seed, err, told.String())
+		}
+	}
+}
+
+// readings returns the next n readings of a source.
+func (w *world) readings(n int) (facts []model.Fact) {
+	s := w.sources[0][0]
+	for range n {
+		w.take(s)
+		facts = append(facts, s.fact(s.taken[len(s.taken)-1]))
+	}
+	return facts
+}
+
+func (n *node) save(readings int) {
+	facts := n.readings(readings)
+	n.insist(n.name+" takes no write", func() *error { return n.write(0, facts) })
+}
+
+func (n *node) mustAnswer() {
+	n.insist(n.name+" answers no query", func() *error { return n.query(0, false) })
+}
+
+// mustRefuse checks that a request fails, and how.
+func (w *world) mustRefuse(result *error, want error) {
+	if w.pass(100); !errors.Is(*result, want) {
+		w.failf("got %v, not %v", *result, want)
+	}
+}
+
+// mustWait checks that a node does not come into service, and what it tells the operator.
+func (n *node) mustWait(words ...string) {
+	n.pass(200)
+	for _, word := range words {
+		if err := n.ready(); err == nil || !strings.Contains(err.Error(), word) {
+			n.failf("%s should be waiting, and say %q: %v", n.name, word, err)
+		}
+	}
+}
+
+func (n *node) restart(trust bool) {
+	n.kill()
+	n.trust = trust
+	n.start()
+}
+
+func (w *world) awaitAlone(nodes ...*node) {
+	for _, n := range nodes {
+		w.await("no peer is fenced out", func() error {
+			if !n.status(0).Alone {
+				return failure(n.name)
+			}
+			return nil
+		})
+	}
+}
+
+func TestAnyTwoReplicasWithDifferentHolesAnswerWithTheUnion(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		// Each in turn misses some readings, and is then kept from catching up with one of its peers.
+		w.isolate(a, never, false)
+		b.save(5)
+		w.pass(30)
+		clear(w.links)
+		for _, n := range []*node{b, c} {
+			w.isolate(n, never, false)
+			a.save(5)
+			w.pass(30)
+			clear(w.links)
+		}
+		pick(w, a, b, c).kill()
+		w.mustServe()
+	})
+}
+
+func TestRepairCostsWhatDiffers(t *testing.T) {
+	story(t, never, func(w *world, a, _, c *node) {
+		for range 20 {
+			a.save(200)
+		}
+		pulled := func(fault func()) int64 {
+			fault()
+			a.save(3)
+			w.pass(30)
+			if short := a.status(0).Short; !slices.Contains(short, c.name) {
+				w.failf("A reports %v as short of a copy", short)
+			}
+			w.heal()
+			return c.engine.Counters.PulledBytes.Load()
+		}
+		if some, all := pulled(c.kill), pulled(func() { w.mayHurt(c); c.wipe() }); some*3 > all {
+			w.failf("3 readings took %d bytes, and all 4,000 took %d", some, all)
+		}
+	})
+}
+
+func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
+	story(t, never, func(w *world, a, b, _ *node) {
+		a.fs.SetRoom(10)
+		w.mustRefuse(a.write(0, w.readings(1)), protocol.ErrDisk)
+		a.mustWait("no space left")
+		b.save(1)
+		a.fs.SetRoom(-1)
+		a.save(1)
+	})
+}
+
+func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		for _, n := range []*node{b, c} {
+			n.fs.SetFault(func(op memfs.Op, _ string) error { return map[memfs.Op]error{memfs.OpSync: syscall.EIO}[op] })
+		}
+		w.mustRefuse(a.write(0, w.readings(1)), errNoReply)
+		b.fs.SetFault(nil)
+		a.save(1)
+		c.fs.SetFault(nil)
+	})
+}
+
+func TestDamagedFileIsRepairedFromPeers(t *testing.T) {
+	story(t, never, func(w *world, a, _, _ *node) {
+		a.save(100)
+		a.restart(false) // a start flushes the store
+		w.heal()
+		w.mayHurt(a)
+		name := a.fs.Files("data/shards")[0]
+		_ = a.fs.Damage(name, func(data []byte) []byte { data[w.IntN(len(data))] ^= 4; return data })
+		w.heal()
+		if a.engine.Counters.Salvages.Load() != 1 {
+			w.failf("the damage to %s was not found", name)
+		}
+	})
+}
+
+func TestRestartSoonAfterAPeerDiedNeedsTheOperator(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		c.kill()
+		b.save(1)
+		a.restart(false)
+		a.mustWait("waiting for C", "--trust-disk")
+		w.mustRefuse(b.query(0, false), protocol.ErrUnavailable)
+		a.restart(true)
+		w.mustServe()
+	})
+}
+
+func TestOperatorCannotVouchForADiskThatIsKnownToBeOld(t *testing.T) {
+	story(t, never, func(w *world, a, _, c *node) {
+		a.backUp()
+		a.restart(false)
+		w.heal()
+		c.kill()
+		w.mayHurt(a)
+		a.rollBack()
+		a.restart(true)
+		a.mustWait("waiting for C")
+	})
+}
+
+func TestTwoWipesStopTheShardUntilTheOperatorAccepts(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		c.save(3)
+		w.heal()
+		a.wipe()
+		b.wipe()
+		a.start()
+		b.start()
+		a.mustWait("both lost data", "--trust-disk")
+		w.mustRefuse(c.query(0, false), protocol.ErrUnavailable)
+		a.restart(true)
+	})
+}
+
+func TestWipedNodeRebuildsBesideALongDeadPeer(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		a.save(3)
+		w.mayHurt(a)
+		a.wipe()
+		a.start()
+		w.mustServe()
+	})
+}
+
+// The survivors once deadlocked here: one let the returning peer in, and the other kept it out.
+func TestSurvivorRestartsJustAsTheDeadPeerReturns(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		a.kill()
+		w.pass(30)
+		c.start()
+		w.pass(w.IntN(10))
+		a.start()
+		w.await("A does not start", a.ready)
+	})
+}
+
+// A replica that heard nobody once consented to fencing out both its peers. Both then discarded
+// their votes, which can lose a saved reading.
+func TestPartitionsNeverFenceOutTwo(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		w.cut(a, b, 100, false)
+		w.cut(b, a, 100, false)
+		w.cut(a, c, 100, false)
+		w.cut(b, c, 100, false)
+		w.pass(100)
+		if rebuilt := w.within(100, w.converged); rebuilt != nil {
+			w.failf("%v", rebuilt)
+		}
+	})
+}
+
+func TestMoveFinishesThoughAPeerDiesInIt(t *testing.T) {
+	story(t, never, func(w *world, a, _, _ *node) {
+		a.save(50)
+		to := w.nodes[3]
+		w.beginMove(0, to)
+		w.await("no seat changes hands", func() error {
+			if p := w.placements()[0]; p.Former == "" {
+				return fmt.Errorf("%v", p)
+			}
+			return nil
+		})
+		w.holders(0)[(w.placements()[0].SeatOf(to.name)+1+w.IntN(2))%protocol.Seats].kill()
+		w.mustServe()
+	})
+}
+
+func TestFrozenPeerCostsNoTime(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		c.frozenUntil = w.now + 100*tick
+		for range 30 {
+			saved, answered := a.write(0, w.readings(1)), b.query(0, false)
+			if w.pass(3); errors.Join(*saved, *answered) != nil {
+				w.failf("write: %v; query: %v", *saved, *answered)
+			}
+		}
+	})
+}
+
+func TestBarrierOfEqualReplicasNeedsNoSync(t *testing.T) {
+	story(t, never, func(w *world, a, b, _ *node) {
+		a.save(3)
+		w.pass(200)
+		before := a.engine.Counters.Syncs.Load() + b.engine.Counters.Syncs.Load()
+		a.mustAnswer()
+		if after := a.engine.Counters.Syncs.Load() + b.engine.Counters.Syncs.Load(); after != before {
+			w.failf("%d syncs", after-before)
+		}
+	})
+}

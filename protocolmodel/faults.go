@@ -1,0 +1,61 @@
+package main
+
+// mayLoseData keeps to one damaged replica at a time. One that is fenced out counts as damaged,
+// unless the other survivor has excluded it.
+func (x *stepper) mayLoseData() bool {
+	for k := range x.old.links {
+		j, p := x.peer(k)
+		if (p.damaged || x.before.outcast(j)) && !x.before.linkBack(j, k).excluded {
+			return x.twoAtOnce
+		}
+	}
+	return true
+}
+
+func (x *stepper) fail() {
+	s, o := x.before, x.old
+	if o.mode == serving { // any number of crashes, after which the disk is current and trusted
+		x.try()
+		x.r.crash()
+		x.announce(x.after, x.i, o.pending, 0)
+		if x.variant == fenceNotDurable {
+			x.r.links[0].known, x.r.links[1].known = 0, 0
+		}
+		x.may("crashes, resumes on its disk", nobody, 0)
+	}
+	if s.used.restarts < x.restarts && o.mode != started {
+		x.try()
+		x.after.used.restarts++
+		x.r.crash()
+		x.r.mode = started
+		x.may("crashes, must rejoin", nobody, 0)
+	}
+	if s.used.wipes < x.wipes && x.mayLoseData() {
+		x.try()
+		x.after.used.wipes++
+		x.r.crash()
+		x.r.erase()
+		x.r.mode, x.r.damaged = started, true
+		x.may("IS WIPED", nobody, 0)
+	}
+	backedUp := s.replicas[0].hasBackup || s.replicas[1].hasBackup || s.replicas[2].hasBackup
+	if s.used.rollbacks < x.rollbacks && !backedUp && (o.mode == serving || x.variant == backupMidStart) {
+		x.try()
+		x.r.hasBackup, x.r.backup = true, o.disk
+		for k, l := range o.links {
+			x.r.links[k].backup = l.linkDisk
+		}
+		x.may("has its disk copied", nobody, 0)
+	}
+	if o.hasBackup && x.mayLoseData() {
+		x.try()
+		x.after.used.rollbacks++
+		x.r.crash()
+		x.r.disk, x.r.backup, x.r.hasBackup = o.backup, disk{}, false
+		for k, l := range o.links {
+			x.r.links[k].linkDisk, x.r.links[k].backup = l.backup, linkDisk{}
+		}
+		x.r.mode, x.r.damaged = started, true
+		x.may("STARTS ON THE OLD COPY", nobody, 0)
+	}
+}

@@ -1,0 +1,35 @@
+// Command protocolmodel checks the replication rules of docs/replication.md on one shard of three
+// replicas and up to three facts. It visits every state within a budget of faults, with unlimited
+// loss, duplication and reordering of messages, and compares states by 64-bit fingerprints.
+//
+//	go run . -run '^without/'          # each broken rule, with its counterexample
+//	go run . -run '^holds/' -bits 28   # the rules as documented; needs about 20 GB
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+)
+
+func main() {
+	pattern := flag.String("run", ".", "regular expression for the cases to run")
+	bits := flag.Int("bits", 26, "log2 of the state table's size, at 16 bytes an entry")
+	flag.Parse()
+	match, err := regexp.Compile(*pattern)
+	if err != nil || *bits < 20 || *bits > 36 {
+		fmt.Fprintln(os.Stderr, "-run takes a regular expression, and -bits a number from 20 to 36")
+		os.Exit(2)
+	}
+	code := 0
+	for _, c := range cases() {
+		if match.MatchString(c.name) {
+			result := c.explore(*bits)
+			if fmt.Println(result); !result.asExpected() {
+				code = 1
+			}
+		}
+	}
+	os.Exit(code)
+}

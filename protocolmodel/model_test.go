@@ -1,0 +1,29 @@
+package main
+
+import (
+	"slices"
+	"testing"
+)
+
+// quick names the cases that take a second or two. Run the program for the rest.
+var quick = []string{
+	"holds/pair+reads-W2-O0-R0-X0-F0", "holds/out-comes-back-W0-O0-R0-X0-F2",
+	"without/1-check-against-pending", "without/8-confirm-before-show", "without/9-fencing-haves", "without/11-withdrawal",
+	"without/15-copy-from-both", "without/18-one-suspect-at-a-time", "without/19-copy-before-excluding", "without/20-starting-alone",
+}
+
+func TestQuickCases(t *testing.T) {
+	found := 0
+	for _, c := range cases() {
+		if !slices.Contains(quick, c.name) {
+			continue
+		}
+		found++
+		if result := c.explore(23); !result.asExpected() {
+			t.Error(result)
+		}
+	}
+	if found != len(quick) {
+		t.Errorf("only %d of the %d cases exist", found, len(quick))
+	}
+}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+const chunkStates = 256
+
+// search explores a case breadth first, so that a counterexample is a shortest one.
+type search struct {
+	*config
+	table  table
+	states atomic.Uint64
+	depth  int
+
+	mu        sync.Mutex
+	next      [][]state
+	violation violation
+	culprit   uint64
+	stopped   atomic.Bool
+}
+
+// explore searches with room for 2^bits states, until it finds a violation or runs out of room.
+func (c *config) explore(bits int) *search {
+	s := &search{config: c, table: make(table, 1<<bits), next: [][]state{{{}}}}
+	s.table.add(fingerprint(&state{}), 0)
+	s.states.Store(1)
+	for ; len(s.next) > 0 && !s.stopped.Load(); s.depth++ {
+		level := s.next
+		s.next = nil
+		var taken atomic.Int64
+		var workers sync.WaitGroup
+		for range runtime.GOMAXPROCS(0) {
+			workers.Go(func() {
+				var found []state
+				for i := taken.Add(1) - 1; int(i) < len(level) && !s.stopped.Load(); i = taken.Add(1) - 1 {
+					found, level[i] = s.expand(level[i], found), nil
+				}
+				s.queue(found)
+			})
+		}
+		workers.Wait()
+	}
+	return s
+}
+
+func (s *search) expand(chunk, found []state) []state {
+	next := new(state)
+	for i := range chunk {
+		from, quiet := fingerprint(&chunk[i]), true
+		s.steps(&chunk[i], next, func(a action) {
+			quiet = quiet && !a.fair
+			key := fingerprint(next)
+			if _, fresh := s.table.add(key, from); !fresh {
+				return
+			}
+			if next.violation != none {
+				s.report(next.violation, key)
+			}
+			if found = append(found, *next); len(found) == chunkStates {
+				s.queue(found)
+				found = make([]state, 0, chunkStates)
+			}
+		})
+		if quiet && !s.safetyOnly && s.isStuck(chunk[i]) {
+			s.report(stuck, from)
+		}
+	}
+	return found
+}
+
+func (s *search) queue(chunk []state) {
+	if s.states.Add(uint64(len(chunk))) > uint64(len(s.table))/10*8 {
+		s.stopped.Store(true)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(chunk) > 0 {
+		s.next = append(s.next, chunk)
+	}
+}
+
+func (s *search) report(v violation, key uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped.Store(true); s.violation == none {
+		s.violation, s.culprit = v, key
+	}
+}
+
+func (s *search) asExpected() bool {
+	if s.fails {
+		return s.violation != none
+	}
+	return !s.stopped.Load()
+}
+
+// String gives the verdict, and the steps of a counterexample.
+func (s *search) String() string {
+	verdict := s.violation.String()
+	if s.violation == none && s.stopped.Load() {
+		verdict = "UNFINISHED; raise -bits"
+	}
+	if !s.asExpected() {
+		verdict += "  (NOT AS EXPECTED)"
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "%-48s %10d states, depth %2d: %s", s.name, s.states.Load(), s.depth, verdict)
+	var path []uint64
+	for key := s.culprit; key != 0; {
+		path = append(path, key)
+		slot, _ := s.table.add(key, 0)
+		key = s.table[slot].parent
+	}
+	var at, next state
+	for _, key := range slices.Backward(path[:max(len(path)-1, 0)]) {
+		before, found := at, false
+		s.steps(&before, &next, func(a action) {
+			if found || fingerprint(&next) != key {
+				return
+			}
+			at, found = next, true
+			fmt.Fprintf(&text, "\n      %c %s", 'A'+a.replica, a.name)
+			if a.peer != nobody {
+				fmt.Fprintf(&text, " %c", 'A'+a.peer)
+			}
+			text.WriteString(spell(" ", a.facts) + spell("  => acked ", next.acked&^before.acked))
+		})
+	}
+	return text.String()
+}
+
+func spell(prefix string, m facts) string {
+	if m == 0 {
+		return ""
+	}
+	for f := range 4 {
+		if m>>f&1 != 0 {
+			prefix += string(rune('f' + f))
+		}
+	}
+	return prefix
+}

@@ -1,0 +1,154 @@
+package main
+
+// facts is a set of facts, one bit each.
+type facts = uint8
+
+// A ticket is incarnation*rounds + round. A start takes a new incarnation, and a withdrawal a new
+// round. The last round is never taken: it marks a ticket that fences a replica out.
+type ticket = uint8
+
+const rounds, tickets = 4, 32
+
+func isOut(t ticket) bool { return t%rounds == rounds-1 }
+
+// The modes of a replica.
+const (
+	serving = iota
+	started // has not yet asked its peers which ticket they know
+	fencing // waits for its peers to record its new incarnation
+	joining // copies from them
+)
+
+// What a peer's word is worth without the third replica's.
+const (
+	notAlone      = iota
+	aloneServing  // it has excluded the third, and serves
+	aloneStarting // its disk says that it has, but may be old
+)
+
+// Every struct of the state consists of bytes, and fills whole words, so that it can be hashed as such.
+
+// linkDisk is what a replica keeps durably about one peer.
+type linkDisk struct {
+	known    ticket // the peer's lowest valid ticket
+	excluded bool   // the peer is fenced out, and this replica has since copied from the other
+}
+
+// reply is a copy or a barrier's answer. A request uses only one, so one slot for each link, which
+// a repeated request may overwrite, covers every choice.
+type reply struct {
+	present bool
+	ticket  ticket
+	settled facts
+	third   ticket
+	alone   uint8
+}
+
+// link is what concerns one peer.
+type link struct {
+	linkDisk
+	backup linkDisk
+
+	recorded      bool  // it has recorded our new incarnation
+	copy, barrier reply // on their way to us
+	taken         reply // the copy that we have synced
+	// Facts that we named only in messages which also told the peer that it is fenced out.
+	lateOffers, lateHaves facts
+	_                     [2]uint8
+}
+
+type disk struct {
+	pending, settled facts
+	ticket           ticket
+	rebuilding       bool
+}
+
+type core struct {
+	disk
+	backup    disk
+	hasBackup bool
+
+	mode                      uint8
+	confirmed, doomed         facts
+	unsynced                  facts // settled in memory only, in one broken variant
+	query                     uint8
+	owesAcked, owesShown, own facts // what the answer must hold, and what the barrier pushes
+
+	// The network is the set of all that was sent. Delivery consumes nothing, so a message can
+	// arrive never, late, out of order or many times.
+	offers, haves [tickets]facts
+	fences        [tickets / 8]uint8
+
+	// Only the checker knows these.
+	highest       ticket
+	damaged, dead bool
+}
+
+// The phases of a query.
+const (
+	noQuery = iota
+	inBarrier
+	pastBarrier
+)
+
+type replica struct {
+	core
+	links [2]link // to replicas i+1 and i+2
+}
+
+type ghost struct {
+	acked, shown, everSettled facts
+	used                      budget
+	violation                 violation
+	_                         [7]uint8
+}
+
+// state is one shard. Each step is one atomic durable write, and a replica that is down is one
+// that takes no steps.
+type state struct {
+	replicas [3]replica
+	ghost
+}
+
+func peerOf(i, k int) int { return (i + 1 + k) % 3 }
+
+// linkBack returns the link to replica i, at its kth peer.
+func (s *state) linkBack(i, k int) *link { return &s.replicas[peerOf(i, k)].links[1-k] }
+
+// knownOf returns the highest ticket of replica i that a peer has recorded.
+func (s *state) knownOf(i int) ticket { return max(s.linkBack(i, 0).known, s.linkBack(i, 1).known) }
+
+func (s *state) suspected(i int) bool {
+	return isOut(s.linkBack(i, 0).known) || isOut(s.linkBack(i, 1).known)
+}
+
+// outcast tells whether a peer has fenced out the present life of replica i.
+func (s *state) outcast(i int) bool {
+	return isOut(s.knownOf(i)) && s.knownOf(i) > s.replicas[i].ticket
+}
+
+func (r *replica) sentFence(t ticket) bool { return r.fences[t/8]>>(t%8)&1 != 0 }
+func (r *replica) sendFence()              { r.fences[r.ticket/8] |= 1 << (r.ticket % 8) }
+
+func (r *replica) endFence() {
+	for k := range r.links {
+		l := &r.links[k]
+		l.recorded, l.copy, l.taken = false, reply{}, reply{}
+	}
+}
+
+func (r *replica) endQuery() {
+	r.query, r.owesAcked, r.owesShown, r.own = noQuery, 0, 0, 0
+	r.links[0].barrier, r.links[1].barrier = reply{}, reply{}
+}
+
+func (r *replica) crash() {
+	r.unsynced, r.confirmed, r.doomed = 0, 0, 0
+	r.endFence()
+	r.endQuery()
+}
+
+func (r *replica) erase() {
+	r.disk = disk{rebuilding: true}
+	r.links[0].linkDisk, r.links[1].linkDisk = linkDisk{}, linkDisk{}
+}

@@ -1,0 +1,102 @@
+package main
+
+// action describes a step, for a counterexample.
+type action struct {
+	name          string
+	replica, peer int
+	facts         facts
+	fair          bool // running replicas on a fair network must take it
+}
+
+const nobody = -1
+
+// stepper makes the successors of a state. Each rule looks at old, and changes the copy that try makes.
+type stepper struct {
+	*config
+	before, after *state
+	emit          func(action)
+
+	i      int
+	old, r *replica // replica i, before and after
+}
+
+// steps calls emit for each successor of s, which is then in next.
+func (c *config) steps(s, next *state, emit func(action)) {
+	x := stepper{config: c, before: s, after: next, emit: emit}
+	for x.i = range s.replicas {
+		if x.old, x.r = &s.replicas[x.i], &next.replicas[x.i]; x.old.dead {
+			continue
+		}
+		x.write()
+		for k := range x.old.links {
+			x.takeOffersAndHaves(k)
+			x.recordFence(k)
+			x.takeCopy(k)
+			x.barrier(k)
+			x.fenceOut(k)
+		}
+		x.withdraw()
+		x.start()
+		x.query()
+		x.fail()
+	}
+}
+
+func (x *stepper) try() { *x.after = *x.before }
+
+// may ends a step that need never happen, and must one that will.
+func (x *stepper) may(name string, peer int, m facts)  { x.end(action{name, x.i, peer, m, false}) }
+func (x *stepper) must(name string, peer int, m facts) { x.end(action{name, x.i, peer, m, true}) }
+
+func (x *stepper) end(a action) {
+	x.forgetDeadMessages(x.after)
+	if x.check(x.after); *x.after != *x.before {
+		x.emit(a)
+	}
+}
+
+func (x *stepper) peer(k int) (int, *replica) {
+	j := peerOf(x.i, k)
+	return j, &x.before.replicas[j]
+}
+
+func (x *stepper) voting() bool {
+	return x.old.mode == serving || x.variant == voteWhileStarting && x.old.mode != started
+}
+
+// announce has replica i send offers and HAVEs under its present ticket.
+func (c *config) announce(s *state, i int, offers, haves facts) {
+	r := &s.replicas[i]
+	var offered, had facts
+	for t := range r.highest + 1 {
+		offered, had = offered|r.offers[t], had|r.haves[t]
+	}
+	for k := range r.links {
+		// Rule 18: a message that names a ticket above its receiver's only makes it start again.
+		if l := &r.links[k]; isOut(l.known) && l.known > s.replicas[peerOf(i, k)].ticket && c.variant != talkToOutcast {
+			l.lateOffers, l.lateHaves = l.lateOffers|offers&^offered, l.lateHaves|haves&^had
+		} else {
+			l.lateOffers, l.lateHaves = l.lateOffers&^offers, l.lateHaves&^haves
+		}
+	}
+	r.offers[r.ticket] |= offers
+	r.haves[r.ticket] |= haves
+}
+
+// forgetDeadMessages drops what both peers have fenced, since it can never be taken again.
+func (c *config) forgetDeadMessages(s *state) {
+	switch c.variant {
+	case keepDeadMessages, unfencedOffers, unfencedHaves, copyWithoutTicket, fenceNotDurable:
+		return
+	}
+	if c.fenceOuts > 0 { // a start from one peer might forget a fence; that is what is being checked
+		return
+	}
+	for i := range s.replicas {
+		r := &s.replicas[i]
+		for t := range min(s.linkBack(i, 0).known, s.linkBack(i, 1).known) {
+			r.offers[t], r.haves[t] = 0, 0
+			r.fences[t/8] &^= 1 << (t % 8)
+		}
+	}
+}

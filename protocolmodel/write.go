@@ -1,0 +1,96 @@
+package main
+
+func (x *stepper) all() facts { return 1<<len(x.rivals) - 1 }
+
+// write takes a fact from a producer. Rules 1 and 2.
+func (x *stepper) write() {
+	held := x.old.settled | x.old.pending
+	for f := facts(1); f <= x.all() && x.old.mode == serving; f <<= 1 {
+		if f&(held|x.rivalsOf(held)) != 0 {
+			continue
+		}
+		x.try()
+		x.r.pending |= f
+		x.announce(x.after, x.i, f, 0)
+		x.may("takes as pending and offers", nobody, f)
+		if x.variant == offerBeforeSync {
+			x.try()
+			x.announce(x.after, x.i, f, 0)
+			x.r.crash()
+			x.may("offers, and crashes before syncing", nobody, f)
+		}
+	}
+	if x.old.unsynced != 0 {
+		x.try()
+		x.settle(x.old.unsynced)
+		x.must("syncs as settled", nobody, x.old.unsynced)
+	}
+}
+
+// takeOffersAndHaves is rules 3, 4 and 9.
+func (x *stepper) takeOffersAndHaves(k int) {
+	if !x.voting() {
+		return
+	}
+	j, p := x.peer(k)
+	var offers, haves facts
+	for t := range p.highest + 1 {
+		valid := t >= x.old.links[k].known
+		if valid || x.variant == unfencedOffers {
+			offers |= p.offers[t] &^ p.links[1-k].lateOffers
+		}
+		if valid || x.variant == unfencedHaves {
+			haves |= p.haves[t] &^ p.links[1-k].lateHaves
+		}
+	}
+	barred := x.old.settled | x.rivalsOf(x.old.settled)
+	if x.variant != ignorePending {
+		barred |= x.rivalsOf(x.old.pending)
+	}
+	for f := facts(1); f <= x.all(); f <<= 1 {
+		if offers&f&^barred != 0 {
+			x.try()
+			x.settle(f)
+			x.must("settles an offer from", j, f)
+		}
+		if haves&f&^x.old.confirmed != 0 {
+			x.try()
+			x.confirm(f)
+			x.must("takes HAVE from", j, f)
+		}
+	}
+}
+
+func (x *stepper) settle(m facts) {
+	r := x.r
+	r.settled, r.unsynced, r.pending = r.settled|m, r.unsynced&^m, r.pending&^m
+	if x.variant != keepRivals {
+		r.pending &^= x.rivalsOf(m)
+	}
+	if r.mode == serving {
+		x.announce(x.after, x.i, 0, r.settled)
+		if x.variant == ackSettled {
+			x.after.acked |= r.settled
+		}
+	}
+	if r.doomed != 0 {
+		if r.doomed &= r.pending; r.doomed == 0 {
+			r.endFence()
+		}
+	}
+}
+
+// confirm takes facts that are settled on a peer's disk. Rule 5: a producer may send them again
+// here at any time, so they count as acknowledged.
+func (x *stepper) confirm(m facts) {
+	if x.variant == confirmBeforeSync {
+		x.r.unsynced |= m & x.r.pending
+		x.settle(m &^ x.r.pending)
+	} else {
+		x.settle(m)
+	}
+	if x.reads || !x.safetyOnly { // otherwise nothing depends on it, and it would only multiply states
+		x.r.confirmed |= m
+	}
+	x.after.acked |= m
+}
