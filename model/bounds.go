@@ -31,20 +31,6 @@ type Bucket struct {
 	OpenEnd bool
 }
 
-// CountHoles returns what some holes of one source may hide in a window.
-func CountHoles(holes []Hole, period int64, window Span) (c Counts) {
-	var inside, gaps int64
-	for i := range holes {
-		if h := &holes[i]; h.Count > 0 && h.From >= window.From && h.To <= window.To {
-			inside, gaps = inside+h.Count, gaps+1
-		} else {
-			c.Add(h.Counts(period, window))
-		}
-	}
-	c.Add(Counts{InGaps: inside, AtLeast: inside, Gaps: gaps})
-	return c
-}
-
 // AddCounts adds what some holes may hide in the window.
 func (b *Bucket) AddCounts(c Counts) {
 	b.AtLeast += c.AtLeast

@@ -27,28 +27,16 @@ type merger struct {
 	snapshot *inventory.Snapshot
 	asker    string
 	claim    *sched.Claim
-	parts    []*part.Part
+	parts    part.Part
 	// unavailable has a member of each group that needs a shard which nobody answered for, by key.
 	unavailable map[string]*inventory.Machine
 }
 
 func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error) {
-	var totals part.Totals
-	var groups []*part.Group
-	var reports []*part.Report
-	for _, p := range m.parts {
-		totals.Add(p.Totals)
-		groups, reports = slices.Grow(groups, len(p.Groups)), slices.Grow(reports, len(p.Reports))
-		for i := range p.Groups {
-			if m.available(p.Groups[i].Machine) {
-				groups = append(groups, &p.Groups[i])
-			}
-		}
-		for i := range p.Reports {
-			if m.available(p.Reports[i].Machine) {
-				reports = append(reports, &p.Reports[i])
-			}
-		}
+	totals, groups, reports := m.parts.Totals, m.parts.Groups, m.parts.Reports
+	if len(m.unavailable) > 0 {
+		groups = slices.DeleteFunc(groups, func(g part.Group) bool { return m.leftOut(g.Machine) })
+		reports = slices.DeleteFunc(reports, func(r part.Report) bool { return m.leftOut(r.Machine) })
 	}
 	series, err := m.series(ctx, groups)
 	if err != nil {
@@ -70,8 +58,8 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 	}, nil
 }
 
-func (m *merger) available(machine uint32) bool {
-	return len(m.unavailable) == 0 || m.unavailable[string(m.AppendKey(nil, m.snapshot.MachineByID(machine)))] == nil
+func (m *merger) leftOut(machine uint32) bool {
+	return m.unavailable[string(m.AppendKey(nil, m.snapshot.MachineByID(machine)))] != nil
 }
 
 // compare orders the groups of two machines.
@@ -85,7 +73,7 @@ func (m *merger) compare(a, b *inventory.Machine) int {
 }
 
 // series returns the finished series in order.
-func (m *merger) series(ctx context.Context, groups []*part.Group) ([][]byte, error) {
+func (m *merger) series(ctx context.Context, groups []part.Group) ([][]byte, error) {
 	series := make([][]byte, 0, len(groups))
 	if len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
 		for _, g := range byName(&m.order, m.snapshot, groups, func(g *part.Group) uint32 { return g.Machine }) {
@@ -94,8 +82,8 @@ func (m *merger) series(ctx context.Context, groups []*part.Group) ([][]byte, er
 		return series, nil
 	}
 	shares := make([]share, len(groups))
-	for i, g := range groups {
-		shares[i] = share{g, m.snapshot.MachineByID(g.Machine)}
+	for i := range groups {
+		shares[i] = share{&groups[i], m.snapshot.MachineByID(groups[i].Machine)}
 	}
 	slices.SortFunc(shares, func(a, b share) int { return m.compare(a.member, b.member) })
 	var split []splitGroup

@@ -27,26 +27,36 @@ func compareNames(a, b namedMachine) int { return strings.Compare(a.name, b.name
 
 func hasPlace(places []uint32, id uint32) bool { return int(id) < len(places) && places[id] != 0 }
 
-// byName returns items in the order of their machines' names. No two may have the same machine.
-func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []*T, machine func(*T) uint32) []*T {
-	if len(items) < 2 {
-		return items
-	}
+// byName returns pointers to items, in the order of their machines' names. No two may have the
+// same machine.
+func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []*T {
 	o.mu.Lock()
 	places, known := o.places, len(o.sorted)
 	o.mu.Unlock()
-	if slices.ContainsFunc(items, func(item *T) bool { return !hasPlace(places, machine(item)) }) {
-		places, known = o.learn(snapshot)
+	for i := range items {
+		if !hasPlace(places, machine(&items[i])) {
+			places, known = o.learn(snapshot)
+			break
+		}
 	}
+	sorted := make([]*T, 0, len(items))
 	if len(items) < known/32 {
-		slices.SortFunc(items, func(a, b *T) int { return cmp.Compare(places[machine(a)], places[machine(b)]) })
-		return items
+		for i := range items {
+			sorted = append(sorted, &items[i])
+		}
+		slices.SortFunc(sorted, func(a, b *T) int { return cmp.Compare(places[machine(a)], places[machine(b)]) })
+		return sorted
 	}
-	slots := make([]*T, known+1)
-	for _, item := range items {
-		slots[places[machine(item)]] = item
+	slots := make([]int32, known+1) // an item's index plus one
+	for i := range items {
+		slots[places[machine(&items[i])]] = int32(i + 1)
 	}
-	return slices.DeleteFunc(slots, func(item *T) bool { return item == nil })
+	for _, slot := range slots {
+		if slot > 0 {
+			sorted = append(sorted, &items[slot-1])
+		}
+	}
+	return sorted
 }
 
 // learn adds the machines of a snapshot, and returns the places and their number.

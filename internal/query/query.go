@@ -89,13 +89,15 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 		return nil, err
 	}
 	m := &merger{Engine: e, Question: q, snapshot: p.snapshot, asker: r.Asker, claim: claim}
+	m.parts.Groups = make([]part.Group, 0, groups)
+	if q.Detail != client.DetailSummary {
+		m.parts.Reports = make([]part.Report, 0, p.sources)
+	}
 	received := int64(0)
 	for _, reply := range got.replies {
-		decoded, err := part.Decode(reply)
-		if err != nil {
+		if err := m.parts.Decode(reply); err != nil {
 			return nil, internalError(err)
 		}
-		m.parts = append(m.parts, decoded)
 		received += int64(len(reply))
 	}
 	if received > expected && !claim.Grow(received-expected) {

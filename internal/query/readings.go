@@ -78,13 +78,11 @@ func (r *readingsStream) slots(s *inventory.Source, now int64) int64 {
 
 // pages cuts the sources, in order, into pages. It also returns the sum of their slots.
 func (r *readingsStream) pages() (pages [][]*inventory.Source, total int64) {
-	sources := make([]*inventory.Source, 0, r.plan.sources)
+	all := make([]inventory.Source, 0, r.plan.sources)
 	for _, s := range r.plan.selected {
-		for i := range s.Sources {
-			sources = append(sources, &s.Sources[i])
-		}
+		all = append(all, s.Sources...)
 	}
-	sources = byName(&r.order, r.plan.snapshot, sources, func(s *inventory.Source) uint32 { return s.Machine.ID })
+	sources := byName(&r.order, r.plan.snapshot, all, func(s *inventory.Source) uint32 { return s.Machine.ID })
 	now, first, inPage := time.Now().UnixMilli(), 0, int64(0)
 	for i, s := range sources {
 		slots := r.slots(s, now)
@@ -165,7 +163,10 @@ func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source,
 
 // write passes on one source, and fetches the rest of its readings if a page could not hold them.
 func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *pageEntry) error {
-	counts := model.CountHoles(first.holes, s.Period, r.span)
+	var counts model.Counts
+	for _, h := range first.holes {
+		counts.Add(h.Counts(s.Period, r.span))
+	}
 	r.stored += first.stored
 	r.counts.Add(counts)
 	report := &r.out.Report

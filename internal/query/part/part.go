@@ -19,7 +19,7 @@ const (
 	tagTotals
 )
 
-// Part is a decoded part. It shares the bytes that it was decoded from.
+// Part is some decoded parts, added up. It shares the bytes that it was decoded from.
 type Part struct {
 	Groups  []Group
 	Reports []Report
@@ -90,9 +90,9 @@ func appendSized(b []byte, write func([]byte) []byte) []byte {
 	return b
 }
 
-// Decode reads a part.
-func Decode(b []byte) (*Part, error) {
-	p, r := &Part{}, codec.Reader{B: b}
+// Decode adds a part.
+func (p *Part) Decode(b []byte) error {
+	r := codec.Reader{B: b}
 	sized := func() []byte { return r.Bytes(int(r.Uint32())) }
 	for len(r.B) > 0 && r.Err() == nil {
 		switch tag := r.Byte(); tag {
@@ -110,7 +110,7 @@ func Decode(b []byte) (*Part, error) {
 			r.Fail()
 		}
 	}
-	return p, r.Err()
+	return r.Err()
 }
 
 // AppendCells appends the cells of a group that has other sources elsewhere. A figure is written

@@ -21,7 +21,8 @@ func somePart() []byte {
 }
 
 func TestAPartComesBack(t *testing.T) {
-	p, err := Decode(somePart())
+	var p Part
+	err := p.Decode(somePart())
 	if err != nil || p.Stored != 11 || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" || string(p.Reports[0].Holes) != "holes" {
 		t.Fatalf("got %+v, %v", p, err)
 	}
@@ -39,8 +40,8 @@ func TestAPartComesBack(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(somePart())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		p, err := Decode(b)
-		if err != nil {
+		var p Part
+		if p.Decode(b) != nil {
 			return
 		}
 		for _, g := range p.Groups {

@@ -40,6 +40,7 @@ type folder struct {
 	panes   panes
 	buckets codec.Buckets
 	holes   []model.Hole
+	touched touched
 }
 
 var stats = [...]codec.Stat{
@@ -132,10 +133,16 @@ func (f *folder) fold(i int, over model.Over, rows ...row) error {
 		return nil
 	}
 	f.holes = s.timeline.Holes(f.holes[:0], s.life(), g.Span)
-	if !s.counted && g.Span == f.span {
-		s.counts, s.counted = model.CountHoles(f.holes, s.Period, f.span), true
+	if counts := f.touched.spread(g, f.holes, s.Period); g.Span == f.span {
+		s.counts, s.counted = counts, true
 	}
-	f.addTouched(rows, s, b, over)
+	for _, i := range f.touched.buckets {
+		t := &f.touched.hidden[i]
+		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i], AtLeast: t.atLeast, Missing: t.missing, InTail: t.inTail}
+		bucket.OpenEnd = over == model.OverLast && t.lastFrom > b.Time[i]
+		s.add(rows, int(i), &bucket, over)
+		b.Count[i], *t = 0, hidden{}
+	}
 	for i := range rows {
 		rows[i].reduction(over).AddComplete(rows[i].cells, b.Count, b.Value)
 	}
@@ -145,28 +152,6 @@ func (f *folder) fold(i int, over model.Over, rows ...row) error {
 func (s *source) add(rows []row, i int, b *model.Bucket, over model.Over) {
 	for j := range rows {
 		rows[j].reduction(over).Add(&rows[j].cells[i], b, s.limits)
-	}
-}
-
-// addTouched adds the buckets that holes touch, and empties them in b.
-func (f *folder) addTouched(rows []row, s *source, b *codec.Buckets, over model.Over) {
-	g := &f.grid
-	for holes, i := f.holes, 0; len(holes) > 0; i++ {
-		if i = max(i, g.firstAfter(holes[0].From)); i >= g.Buckets {
-			return
-		}
-		window, touching := g.bucket(i), 0
-		for touching < len(holes) && holes[touching].From < window.To {
-			touching++
-		}
-		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i]}
-		bucket.AddCounts(model.CountHoles(holes[:touching], s.Period, window))
-		bucket.OpenEnd = over == model.OverLast && bucket.Missing > 0 && holes[touching-1].From > b.Time[i]
-		s.add(rows, i, &bucket, over)
-		b.Count[i] = 0
-		for len(holes) > 0 && holes[0].To <= window.From+g.Step {
-			holes = holes[1:]
-		}
 	}
 }
 
