@@ -20,6 +20,9 @@ import (
 // mergeCost is the rough processor time for merging and writing one replica's cell.
 const mergeCost = 80 * time.Nanosecond
 
+// errUnlisted says that a replica guessed wrongly, as when one site has nearly all the holes.
+var errUnlisted = errors.New("a replica left out holes that the answer must list")
+
 // merger makes one answer of the replicas' parts.
 type merger struct {
 	*Engine
@@ -38,11 +41,14 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 		groups = slices.DeleteFunc(groups, func(g part.Group) bool { return m.leftOut(g.Machine) })
 		reports = slices.DeleteFunc(reports, func(r part.Report) bool { return m.leftOut(r.Machine) })
 	}
+	head.HolesListed = m.Lists(totals.Gaps + totals.Tails)
+	if head.HolesListed && slices.ContainsFunc(reports, func(r part.Report) bool { return len(r.Holes) == 0 }) {
+		return nil, errUnlisted
+	}
 	series, err := m.series(ctx, groups)
 	if err != nil {
 		return nil, err
 	}
-	head.HolesListed = m.Lists(totals.Gaps + totals.Tails)
 	if len(m.unavailable) == 0 {
 		head.Counts, head.Complete = render.Counts(totals.Stored, totals.Counts), totals.Missing() == 0
 	}

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -31,8 +32,11 @@ func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, 
 	claim := e.memory.Claim(r.Asker)
 	var result *Result
 	err = e.withPlan(ctx, r.Selection(), func(p *plan) (err error) {
-		claim.Release()
-		result, err = e.run(ctx, &r, q, p, claim)
+		guessing := *q
+		guessing.Sources = int64(p.sources)
+		if result, err = e.run(ctx, &r, &guessing, p, claim); errors.Is(err, errUnlisted) {
+			result, err = e.run(ctx, &r, q, p, claim)
+		}
 		return err
 	})
 	if err != nil {
@@ -59,6 +63,7 @@ func (e *Engine) Answer(ctx context.Context, r Request) (*client.Answer, error) 
 }
 
 func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan, claim *sched.Claim) (*Result, error) {
+	claim.Release()
 	groups := p.groups(q)
 	cells := int64(groups) * int64(q.Buckets)
 	if cells > MaxCells {

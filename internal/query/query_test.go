@@ -231,6 +231,23 @@ func TestHolesAreListedUpToTenThousand(t *testing.T) {
 	}
 }
 
+func TestHolesAreListedWhenOneSourceHasThemAll(t *testing.T) {
+	c := newCluster(t, 3)
+	machines := []client.Machine{machine("a", "ayr", second, 0, 9)}
+	for i := range 20 {
+		m := machine(fmt.Sprint("b", i), "bude", second, 0, 9)
+		m.Start = new(start + model.Day)
+		machines = append(machines, m)
+	}
+	c.declare(machines...)
+	for seq := int64(2); seq <= 9000; seq += 2 {
+		c.save(c.run("a", seq, seq, 1))
+	}
+	if a := c.expectTwin(hours(3)); len(a.Sources[0].Gaps) != 4500 {
+		t.Errorf("%d gaps are listed", len(a.Sources[0].Gaps))
+	}
+}
+
 func TestBadQueriesAreRefusedBeforeAnyWork(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", second, 0, 9), machine("b", "bude", second, 0, 9))

@@ -40,7 +40,7 @@ type Group struct {
 type Report struct {
 	Machine uint32
 	Counts  []byte
-	// Holes is empty if the replica knew that the answer would not list them.
+	// Holes is empty if the replica expected that the answer would not list them.
 	Holes []byte
 }
 

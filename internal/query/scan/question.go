@@ -25,11 +25,20 @@ type Question struct {
 	By     []string
 	Detail string
 	Format render.Format
+	// Sources, if set, is the number of matched sources. It lets a replica guess that the answer
+	// will have too many holes to list, and so leave its own out.
+	Sources int64
 }
 
 // Lists tells whether an answer that has so many holes lists them.
 func (q *Question) Lists(holes int64) bool {
 	return q.Detail == client.DetailHoles || q.Detail == client.DetailSources && holes <= MaxListed
+}
+
+// mayList is Lists for a replica that has found so many holes in its first few sources.
+func (q *Question) mayList(holes, sources int64) bool {
+	const sample, margin = MaxListed / 10, 4
+	return q.Lists(holes) && (holes <= sample || q.Lists(holes*q.Sources/sources/margin))
 }
 
 // ByMachine tells whether each source is a group of its own.

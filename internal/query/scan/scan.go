@@ -64,6 +64,7 @@ type scan struct {
 	summaries *summaries
 	tasks     []task
 	holes     atomic.Int64 // counted so far
+	sources   atomic.Int64 // likewise
 	bytes     atomic.Int64 // written so far
 }
 
@@ -165,7 +166,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	for i := range w.sources {
 		totals.Counts.Add(*w.count(&w.sources[i]))
 	}
-	list := s.Lists(s.holes.Add(totals.Gaps + totals.Tails))
+	list := s.mayList(s.holes.Add(totals.Gaps+totals.Tails), s.sources.Add(int64(len(w.sources))))
 	for i := range w.sources {
 		src := &w.sources[i]
 		reported := s.Detail != client.DetailSummary && (src.broken || src.counts.Missing() > 0)
