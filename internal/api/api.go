@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -31,8 +32,9 @@ var OpenAPI []byte
 
 // Node tells how the node behind the API is doing.
 type Node interface {
-	// Member returns nil once the node has an inventory to serve requests by.
-	Member() error
+	// AwaitMember returns nil once the node has an inventory to serve requests
+	// by. If ctx ends first, it returns what the node waits for.
+	AwaitMember(ctx context.Context) error
 	// Ready returns nil if the node may vote and answer for all its shards. It never waits.
 	Ready() error
 	// Cluster asks every node how it is doing.
@@ -135,11 +137,16 @@ func plain(h http.Handler) endpoint {
 	}
 }
 
-// joined refuses requests until the node is a member of its cluster. From then
+// startGrace is how long a request waits for a node that has only just started.
+const startGrace = 2 * time.Second
+
+// joined holds requests back until the node is a member of its cluster. From then
 // on it takes them, ready or not, and leaves to others the shards that it cannot serve.
 func (s *server) joined(serve endpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.Node.Member(); err != nil {
+		grace, cancel := context.WithTimeout(r.Context(), startGrace)
+		defer cancel()
+		if err := s.Node.AwaitMember(grace); err != nil {
 			return unavailable("%v: try again, or ask another node", err)
 		}
 		return serve(w, r)

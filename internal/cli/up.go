@@ -76,7 +76,7 @@ func (c *upCmd) checkData() error {
 }
 
 func (c *upCmd) attend(ctx context.Context, console *Console, cluster *localcluster.Cluster) error {
-	if err := cluster.WaitReady(ctx); err != nil {
+	if err := awaitNodes(ctx, console, cluster); err != nil {
 		return err
 	}
 	exited := make(chan *localcluster.Node, c.Nodes)
@@ -111,6 +111,19 @@ func (c *upCmd) attend(ctx context.Context, console *Console, cluster *localclus
 		}
 	}
 	return errors.New("every node has exited")
+}
+
+// awaitNodes waits until the nodes are ready, and says now and then what they wait for.
+func awaitNodes(ctx context.Context, console *Console, cluster *localcluster.Cluster) error {
+	for {
+		patience, cancel := context.WithTimeout(ctx, 15*time.Second)
+		err := cluster.WaitReady(patience)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		fmt.Fprintln(console.Err, printableLines(err.Error()))
+	}
 }
 
 func (c *upCmd) suggest(console *Console, cluster *localcluster.Cluster, command, page string) {

@@ -21,8 +21,9 @@ const (
 	laneRoom = 256 << 20
 	// bodyOverhead is charged for each request, for its connection and goroutine.
 	bodyOverhead = 32 << 10
-	// A request's cost is its readings, plus factCost for each run or mark.
-	factCost = 24
+	// A request's cost is its readings, plus factCost for each run or mark, plus requestCost.
+	factCost    = 24
+	requestCost = 2000
 	// The windows bound the cost in progress, for each core. The backlog's is
 	// small, because live readings and queries wait behind what it has started.
 	liveWindow    = 2 << 20
@@ -74,7 +75,7 @@ func (a *admission) admit(ctx context.Context, req Request) (*client.Write, erro
 		size = int64(len(head))
 	}
 	first := peek(head, req.Binary)
-	if m := a.service.inventory.Current().Machine(first.Machine); m != nil {
+	if m := a.service.inventory.Current().Machine(first.Machine); m != nil && req.MayWrite(m.Site) {
 		a.site = m.Site
 	}
 	lane, liveSince := a.service.backlog, time.Now().Add(-liveAge).UnixMilli()
@@ -87,6 +88,9 @@ func (a *admission) admit(ctx context.Context, req Request) (*client.Write, erro
 
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
+	if int64(cap(*body)) > 4*size+bodyOverhead {
+		*body = nil // it would hold far more than the room that was taken
+	}
 	if *body, err = a.readBody(req.Body, append((*body)[:0], head...), size); err != nil {
 		return nil, err
 	}
@@ -184,7 +188,7 @@ func (a *admission) enter(l *lane, size int64) error {
 func (a *admission) wait(ctx context.Context, cost int64) error {
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	if a.ticket.wait(ctx, max(cost, factCost)) != nil {
+	if a.ticket.wait(ctx, cost+requestCost) != nil {
 		return a.busy()
 	}
 	return nil

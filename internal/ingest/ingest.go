@@ -99,7 +99,7 @@ func (s *Service) Write(ctx context.Context, req Request) (client.WriteResult, e
 	if err != nil {
 		return client.WriteResult{}, err
 	}
-	if err := s.dispatch(ctx, opSave, a.lane, s.inventory.Current, b.parts); err != nil {
+	if err := s.save(ctx, a.lane, b); err != nil {
 		return client.WriteResult{}, err
 	}
 	result := b.result()

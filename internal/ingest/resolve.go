@@ -16,11 +16,19 @@ import (
 // maxAhead is how far ahead of this node's clock a fact may lie.
 const maxAhead = 10 * time.Minute
 
+// Every refusal is named, but only so many are explained, so that a reply is
+// never much larger than its request.
+const (
+	maxExplained = 10_000
+	unexplained  = "send it alone to learn why"
+)
+
 // part is the facts of one request that belong to one shard.
 type part struct {
 	shard int
 	facts []model.Fact
 	index []int32 // of each fact in the request: runs first, then marks
+	cost  int64   // set by cut
 	// verdicts is set by dispatch. It is nil if every fact is saved, and
 	// otherwise holds nil or a *model.Conflict for each.
 	verdicts []error
@@ -104,8 +112,12 @@ func resolveOn(snapshot *inventory.Snapshot, w *client.Write, mayWrite func(stri
 // noShard stands for the shard of a refused fact.
 const noShard = -1
 
-func (r *resolver) refuse(index int, code, format string, args ...any) int {
-	r.refused = append(r.refused, refusal{index, code, fmt.Sprintf(format, args...)})
+func (b *batch) refuse(index int, code, format string, args ...any) int {
+	message := unexplained
+	if len(b.refused) < maxExplained {
+		message = fmt.Sprintf(format, args...)
+	}
+	b.refused = append(b.refused, refusal{index, code, message})
 	return noShard
 }
 
@@ -230,7 +242,7 @@ func (b *batch) result() client.WriteResult {
 	for _, p := range b.parts {
 		for i, verdict := range p.verdicts {
 			if verdict != nil {
-				b.refused = append(b.refused, refusal{int(p.index[i]), client.CodeConflict, verdict.Error()})
+				b.refuse(int(p.index[i]), client.CodeConflict, "%v", verdict)
 			}
 		}
 	}

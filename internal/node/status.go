@@ -23,11 +23,16 @@ const (
 	suspectStatusTimeout = 300 * time.Millisecond
 )
 
-// Member returns nil once the node has an inventory, and until then what it waits for.
-func (n *Node) Member() error {
-	if n.member.Load() {
+// AwaitMember returns nil once the node has an inventory. If ctx ends first, it
+// returns what the node waits for.
+func (n *Node) AwaitMember(ctx context.Context) error {
+	if n.member.Load() || n.keeper.Await(ctx) == nil {
 		return nil
 	}
+	return n.notMember()
+}
+
+func (n *Node) notMember() error {
 	return fmt.Errorf("%s is not in service yet: %s", n.cfg.Name, n.keeper.Waiting())
 }
 
@@ -36,8 +41,8 @@ func (n *Node) Ready() error {
 	if n.stopping.Load() {
 		return errors.New(n.cfg.Name + " is stopping")
 	}
-	if err := n.Member(); err != nil {
-		return err
+	if !n.member.Load() {
+		return n.notMember()
 	}
 	r := n.replica.Load()
 	if r == nil {

@@ -1,0 +1,44 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+)
+
+// partsAtOnce is the least number of parts in a full round, so that it keeps several shards busy.
+const partsAtOnce = 4
+
+// save dispatches a batch in rounds no larger than its lane's window. The gate
+// lets a request of any size through, and one of millions of readings would
+// otherwise land on the replicas all at once, in front of every live reading.
+func (s *Service) save(ctx context.Context, l *lane, b *batch) error {
+	b.parts = cut(b.parts, l.gate.window/partsAtOnce)
+	for rest := b.parts; len(rest) > 0; {
+		n := 0
+		for cost := int64(0); n < len(rest) && cost < l.gate.window; n++ {
+			cost += rest[n].cost
+		}
+		if err := s.dispatch(ctx, opSave, l, s.inventory.Current, rest[:n]); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
+
+// cut divides parts into pieces of about the given cost, and has the shards take turns.
+func cut(parts []part, limit int64) []part {
+	pieces := make([]part, 0, len(parts))
+	for len(parts) > 0 {
+		for i := range parts {
+			p, n, cost := &parts[i], 0, int64(0)
+			for ; n < len(p.facts) && cost < limit; n++ {
+				cost += factCost + int64(p.facts[n].Len())
+			}
+			pieces = append(pieces, part{shard: p.shard, facts: p.facts[:n], index: p.index[:n], cost: cost})
+			p.facts, p.index = p.facts[n:], p.index[n:]
+		}
+		parts = slices.DeleteFunc(parts, func(p part) bool { return len(p.facts) == 0 })
+	}
+	return pieces
+}
