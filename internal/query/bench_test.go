@@ -29,9 +29,6 @@ var (
 func simulated(b *testing.B) *testCluster {
 	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/", *benchMetric, "-", *benchMachines, "-", *benchDays)
 	c, stream := newClusterOn(b, 3, vfs.OS, dir), sim.Stream{Metric: sim.Metric(*benchMetric), Start: start}
-	for _, n := range c.nodes {
-		n.stop() // no warming in the background
-	}
 	f, err := sim.New(sim.Config{Seed: 1, Machines: *benchMachines, Streams: []sim.Stream{stream}})
 	must(b, err)
 	var machines []client.Machine

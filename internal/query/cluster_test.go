@@ -56,6 +56,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 		logger := slog.New(slog.DiscardHandler)
 		transport := peer.New(peer.Config{Name: n.name, Listener: listener, Logger: logger})
 		n.Engine = New(Config{Transport: transport, Inventory: n, Logger: logger})
+		n.stop() // tests warm the summaries themselves
 		t.Cleanup(func() {
 			transport.Close()
 			n.Close()

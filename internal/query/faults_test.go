@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -17,7 +18,6 @@ import (
 
 func (c *testCluster) forbidBarriers() {
 	for _, n := range c.nodes {
-		n.stop() // no warming
 		n.setFault(func(context.Context, int) error {
 			c.t.Error("a barrier ran")
 			return nil
@@ -94,6 +94,33 @@ func TestAnUnreadableShardRefusesOrLeavesItsGroupsOut(t *testing.T) {
 	}
 }
 
+func TestAFrozenLastReplicaEndsInARefusal(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 9))
+	asked, frozen := c.nodes[0], c.nodes[1]
+	asked.router.healthy = func(node string) bool { return node != frozen.name }
+	asked.barrier.Store(nil)
+	c.nodes[2].barrier.Store(nil)
+	frozen.Transport.Handle(methodScan, func(ctx context.Context, _ string, _ []byte) ([]byte, error) { return nil, hang(ctx, 0) })
+	if _, err := asked.Query(t.Context(), hours(1), JSON); !client.HasCode(err, client.CodeUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestReplicasWithoutRoomRefuseHeavyQueriesOnly(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 9))
+	for _, n := range c.nodes {
+		n.work.Claim("other").Grow(math.MaxInt64 / 2)
+	}
+	heavy := hours(2)
+	heavy.Step, heavy.Partial = 1, true
+	if _, err := c.nodes[0].Query(t.Context(), heavy, JSON); !client.HasCode(err, client.CodeOverloaded) {
+		t.Errorf("got %v", err)
+	}
+	c.expectTwin(hours(2))
+}
+
 func TestAStaleNodeAnswersOnTheNewestInventory(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 9))
@@ -126,7 +153,6 @@ func TestWorkStopsWhenTheAskerLeaves(t *testing.T) {
 	defer leave()
 	stopped := make(chan error, 16)
 	for _, n := range c.nodes {
-		n.stop()
 		n.setFault(func(ctx context.Context, shard int) error {
 			leave()
 			stopped <- hang(ctx, shard)

@@ -2,7 +2,9 @@ package query
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -193,6 +196,41 @@ func TestMoreBucketsThanATaskFoldsAtOnce(t *testing.T) {
 	}
 }
 
+func TestWideBucketsWithManyHoles(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", 10*minute, 0, 9))
+	for seq := int64(1); seq < 1500; seq += 3 {
+		c.save(c.run("a", seq, seq+1, float64(seq%7)))
+	}
+	for _, over := range facttest.Overs {
+		for _, from := range []int64{start + 7, start + 10*minute + 7} {
+			c.expectTwin(Request{Query: client.Query{Metric: "load", From: from, To: from + 11*model.Day, Step: 3 * client.Day, Over: over.String()}})
+		}
+	}
+}
+
+// With the disk failing, only an answer that needs no file can be given.
+func TestWarmSummariesAnswerAFirstAsking(t *testing.T) {
+	fs := memfs.New()
+	c := newClusterOn(t, 3, fs, "/data")
+	facts := c.randomFederation(rand.New(rand.NewPCG(1, 6)), model.Day)
+	for _, batch := range [][]model.Fact{facts[20:], facts[:20], nil} {
+		c.save(batch...)
+		for _, s := range c.stores {
+			must(t, s.Flush())
+		}
+		for _, n := range c.nodes {
+			n.warm(t.Context(), start+model.Day+minute)
+		}
+	}
+	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
+	for i, over := range facttest.Overs {
+		r := hours(24)
+		r.Over, r.Across, r.By, r.Detail = over.String(), facttest.Acrosses[i%5].String(), []string{"site"}, client.DetailSummary
+		c.expectTwin(r)
+	}
+}
+
 func TestSummariesFollowTheLimits(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 64))
@@ -242,6 +280,14 @@ func TestHolesAreListedWhenOneSourceHasThemAll(t *testing.T) {
 	c.declare(machines...)
 	for seq := int64(2); seq <= 9000; seq += 2 {
 		c.save(c.run("a", seq, seq, 1))
+	}
+	for i, n := range c.nodes { // the node that scans a sees no other source
+		n.setFault(func(_ context.Context, shard int) error {
+			if (i == 0) != (shard == c.source("a").Machine.Shard) {
+				return errors.New("ask another")
+			}
+			return nil
+		})
 	}
 	if a := c.expectTwin(hours(3)); len(a.Sources[0].Gaps) != 4500 {
 		t.Errorf("%d gaps are listed", len(a.Sources[0].Gaps))
