@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
 
 // What choosing a node costs, in the same coin as the work that it has in hand.
@@ -27,7 +28,8 @@ const (
 )
 
 // Hedges against slow nodes may add a tenth to the work, and a second's worth at once. Without a
-// limit they would double the load just when every node is slow because of it.
+// limit they would double the load just when every node is slow because of it. Light and heavy
+// requests have a credit each.
 const (
 	hedgeShare = 10
 	hedgeBurst = time.Second
@@ -38,9 +40,9 @@ type router struct {
 	self    string
 	healthy func(node string) bool
 
-	mu          sync.Mutex
-	nodes       map[string]*nodeLoad
-	hedgeCredit time.Duration
+	mu                       sync.Mutex
+	nodes                    map[string]*nodeLoad
+	lightCredit, heavyCredit time.Duration
 }
 
 // nodeLoad is what this node knows of another's state.
@@ -55,7 +57,7 @@ func (l *nodeLoad) penaltyAt(now time.Time) time.Duration {
 }
 
 func newRouter(self string, healthy func(string) bool) *router {
-	return &router{self: self, healthy: healthy, nodes: map[string]*nodeLoad{}, hedgeCredit: hedgeBurst}
+	return &router{self: self, healthy: healthy, nodes: map[string]*nodeLoad{}, lightCredit: hedgeBurst, heavyCredit: hedgeBurst}
 }
 
 func (r *router) up(node string) bool { return node == r.self || r.healthy(node) }
@@ -122,7 +124,7 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 	}
 	for _, a := range chosen {
 		r.load(a.node).busy += a.cost
-		r.hedgeCredit = min(hedgeBurst, r.hedgeCredit+a.cost/hedgeShare)
+		*r.credit(a) = min(hedgeBurst, *r.credit(a)+a.cost/hedgeShare)
 	}
 	return chosen, left
 }
@@ -152,13 +154,20 @@ func (r *router) finished(a *assignment, badly bool) {
 	}
 }
 
+func (r *router) credit(a *assignment) *time.Duration {
+	if a.cost <= sched.LightCost {
+		return &r.lightCredit
+	}
+	return &r.heavyCredit
+}
+
 // mayHedge reports whether a slow assignment may be given to others too.
 func (r *router) mayHedge(a *assignment) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.hedgeCredit <= 0 {
+	if *r.credit(a) <= 0 {
 		return false
 	}
-	r.hedgeCredit -= a.cost
+	*r.credit(a) -= a.cost
 	return true
 }

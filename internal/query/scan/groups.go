@@ -12,8 +12,12 @@ import (
 // taskCost is the processor time that a task aims at.
 const taskCost = 1500 * time.Microsecond
 
-// minTaskSources keeps opening each day's file, and merging cells, cheap beside a task's work.
-const minTaskSources = 32
+// A task has at least minTaskSources, so that opening each day's file and merging cells are cheap
+// beside its work, unless that would make it longer than maxTaskCost.
+const (
+	minTaskSources = 32
+	maxTaskCost    = 10 * time.Millisecond
+)
 
 // group is the sources with equal labels, among those that this replica scans.
 type group struct {
@@ -41,7 +45,7 @@ type task struct {
 // divide sorts the sources into groups, and cuts them into tasks. It returns their expected cost.
 func (s *scan) divide(in *Input) (total time.Duration) {
 	cost, groups := s.Cost(), map[string]*group{}
-	size := max(int(taskCost/cost), minTaskSources)
+	size := max(int(taskCost/cost), min(minTaskSources, int(maxTaskCost/cost)), 1)
 	var key []byte
 	groupOf := func(m *inventory.Machine) *group {
 		key = s.AppendKey(key[:0], m)
