@@ -1,58 +1,111 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // maxWidth is the most bits in a packed number, so that one eight-byte load holds any.
 const maxWidth = 56
 
-// bitWriter appends numbers of any width, lowest bits first.
-type bitWriter struct {
-	b       []byte
-	pending uint64
-	used    uint
-}
-
-func (w *bitWriter) put(v uint64, width uint) {
-	w.pending |= v << (w.used & 63)
-	if w.used += width; w.used >= 64 {
-		w.b = binary.LittleEndian.AppendUint64(w.b, w.pending)
-		w.used -= 64
-		w.pending = v >> ((width - w.used) & 63)
+// appendBits packs each number less least in width bits, lowest bits first.
+func appendBits(dst []byte, numbers []int64, least int64, width uint) []byte {
+	if width == 0 {
+		return dst
 	}
+	var pending uint64
+	var used uint
+	for _, x := range numbers {
+		v := uint64(x - least)
+		pending |= v << (used & 63)
+		if used += width; used >= 64 {
+			dst = binary.LittleEndian.AppendUint64(dst, pending)
+			used -= 64
+			pending = v >> ((width - used) & 63)
+		}
+	}
+	return binary.LittleEndian.AppendUint64(dst, pending)[:len(dst)+int(used+7)/8]
 }
 
-// finish pads the last byte, and returns all of them.
-func (w *bitWriter) finish() []byte {
-	return binary.LittleEndian.AppendUint64(w.b, w.pending)[:len(w.b)+int(w.used+7)/8]
-}
-
-// padding follows packed numbers, so that a load at the last of them stays within the bytes.
-var padding [7]byte
-
-// bitsAt returns at least maxWidth bits of padded bytes, from a position on.
+// bitsAt returns at least maxWidth bits of b, from a position on. Those past the end are zeros.
 func bitsAt(b []byte, position uint) uint64 { return word(b, position>>3) >> (position & 7) }
 
-// word returns the eight little-endian bytes at b[at:], or zero if b ends before them.
-func word(b []byte, at uint) uint64 {
-	if at+8 > uint(len(b)) {
-		return 0
+// word returns the eight little-endian bytes at b[at:], with zeros past the end.
+func word(b []byte, at uint) (v uint64) {
+	if at+8 <= uint(len(b)) {
+		return binary.LittleEndian.Uint64(b[at : at+8])
 	}
-	return binary.LittleEndian.Uint64(b[at : at+8])
+	for i := uint(len(b)); i > at; i-- {
+		v = v<<8 | uint64(b[i-1])
+	}
+	return v
 }
 
-// fourAt returns four packed numbers, from one load if they fit in it.
-func fourAt(b []byte, at, width uint, mask uint64) (v0, v1, v2, v3 int64) {
-	w0 := bitsAt(b, at)
-	w1 := w0 >> (width & 63)
-	w2 := w1 >> (width & 63)
-	w3 := w2 >> (width & 63)
-	if width > maxWidth/4 {
-		w1, w2, w3 = bitsAt(b, at+width), bitsAt(b, at+2*width), bitsAt(b, at+3*width)
+// unpack fills out with packed numbers plus least. It takes four from each load where they fit.
+func unpack(out []int64, b []byte, at, width uint, least int64) {
+	mask := lowBits(width)
+	if width <= maxWidth/4 {
+		for ; len(out) >= 4; out, at = out[4:], at+4*width {
+			w0 := bitsAt(b, at)
+			w1 := w0 >> (width & 63)
+			w2 := w1 >> (width & 63)
+			out[0], out[1] = least+int64(w0&mask), least+int64(w1&mask)
+			out[2], out[3] = least+int64(w2&mask), least+int64(w2>>(width&63)&mask)
+		}
 	}
-	return int64(w0 & mask), int64(w1 & mask), int64(w2 & mask), int64(w3 & mask)
+	for i := range out {
+		out[i], at = least+int64(bitsAt(b, at)&mask), at+width
+	}
+}
+
+// sumBits returns the sum of n packed numbers. It adds four at a time where they fit in a load.
+func sumBits(b []byte, at, width uint, n int) (sum int64) {
+	mask := lowBits(width)
+	if width <= maxWidth/4 {
+		alternate := mask | mask<<(2*width&63)
+		for ; n >= 4; n, at = n-4, at+4*width {
+			w := bitsAt(b, at)
+			pairs := w&alternate + w>>(width&63)&alternate
+			sum += int64(pairs&lowBits(2*width) + pairs>>(2*width&63))
+		}
+	}
+	for ; n > 0; n, at = n-1, at+width {
+		sum += int64(bitsAt(b, at) & mask)
+	}
+	return sum
 }
 
 func lowBits(width uint) uint64 { return 1<<(width&63) - 1 }
 
 func zigzag(v int64) uint64   { return uint64(v<<1 ^ v>>63) }
 func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
+
+// list is numbers packed at one width as distances from the least, so that any is one load away
+// and equal ones take no room.
+type list struct {
+	b     []byte
+	width uint
+	least int64
+	mask  uint64
+}
+
+func appendList(dst []byte, numbers []int64) []byte {
+	var least, top int64
+	if len(numbers) > 0 {
+		least, top = numbers[0], numbers[0]
+	}
+	for _, v := range numbers {
+		least, top = min(least, v), max(top, v)
+	}
+	width := bits.Len64(uint64(top - least))
+	return appendBits(append(binary.AppendVarint(dst, least), byte(width)), numbers, least, uint(width))
+}
+
+// read parses a list of n numbers, and passes over it.
+func (l *list) read(r *Reader, n int) {
+	l.least, l.width = r.Varint(), uint(r.Byte())
+	l.b, l.mask = r.B, lowBits(l.width)
+	r.Bytes((n*int(l.width) + 7) / 8)
+}
+
+func (l *list) at(i uint) int64 { return l.least + int64(bitsAt(l.b, i*l.width)&l.mask) }

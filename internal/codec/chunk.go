@@ -1,74 +1,130 @@
 package codec
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
 
-// The fields of chunk k's row. Each takes one load.
+const (
+	// chunkLen is the most integers in a chunk: an hour's at a period of 30 s.
+	chunkLen = 128
+	// Expansion is the most numbers that one encoded byte can hold.
+	Expansion = chunkLen
+)
 
-func (c *column) form(k int) (width uint, dense bool) {
-	form := uint(bitsAt(c.b, uint(k)*c.row)) & (1<<formBits - 1)
-	return form >> 1, form&1 != 0
-}
+// A chunk begins with a byte for its form, which has the width of its numbers in the low bits.
+const (
+	formSame   = 0      // every integer equals the one before the chunk; nothing follows
+	formSparse = 1 << 6 // a bit for each position, set where the integer changes; then the changes
+	formDense  = 2 << 6 // the least integer; then each one's distance from it
+)
 
-func (c *column) value(k int, field uint) int64 {
-	return c.base + int64(bitsAt(c.b, uint(k)*c.row+formBits+c.offsetBits+field*c.valueBits)&c.valueMask)
-}
+// summary describes the integers of a chunk.
+type summary struct{ sum, least, top, last int64 }
 
-func (c *column) last(k int) int64  { return c.value(k, 0) }
-func (c *column) least(k int) int64 { return c.value(k, 1) }
-func (c *column) top(k int) int64   { return c.value(k, 2) }
-
-// start returns where chunk k begins, in bits.
-func (c *column) start(k int) uint {
-	if k == 0 {
-		return c.data
+// appendChunk packs from 1 to chunkLen integers that follow prev, in the smallest form.
+func appendChunk(dst []byte, prev int64, v []int64) ([]byte, summary) {
+	var changed [2]uint64
+	s := summary{least: v[0], top: v[0], last: prev}
+	for half := range (len(v) + 63) / 64 {
+		changed[half] = s.scan(v[half*64 : min(half*64+64, len(v))])
 	}
-	return c.data + uint(bitsAt(c.b, uint(k-1)*c.row+formBits)&c.offsetMask)*8
-}
-
-// before returns the integer before chunk k. The first integer counts as unchanged.
-func (c *column) before(k int) int64 {
-	if k == 0 {
-		return c.first
+	count := bits.OnesCount64(changed[0]) + bits.OnesCount64(changed[1])
+	if count == 0 {
+		return append(dst, formSame), s
 	}
-	return c.last(k - 1)
-}
-
-// totalBefore returns the sum of the integers in the chunks before k.
-func (c *column) totalBefore(k int) int64 {
-	if k == 0 {
-		return 0
-	}
-	return c.base*int64(min(k*chunkLen, c.n)) + int64(bitsAt(c.b, uint(k-1)*c.row+formBits+c.offsetBits+3*c.valueBits)&c.total)
-}
-
-// expand writes out the integers of chunk k, and returns their number.
-func (c *column) expand(k int, out *[chunkLen]int64) int {
-	n, at := min(c.n-k*chunkLen, chunkLen), c.start(k)
-	width, dense := c.form(k)
-	b, mask := c.b, lowBits(width)
-	if dense {
-		least := c.least(k)
-		for i := 0; i < n && i <= chunkLen-4; i, at = i+4, at+4*width {
-			v0, v1, v2, v3 := fourAt(b, at, width, mask)
-			out[i], out[i+1], out[i+2], out[i+3] = least+v0, least+v1, least+v2, least+v3
+	width := bits.Len64(uint64(s.top - s.least))
+	// Narrow integers that change nearly everywhere are not worth trying sparse.
+	if width > 1 && (count < len(v)*7/8 || width > 12) {
+		var sizes [chunkLen]int64
+		union, before, n := int64(0), prev, uint(0)
+		for half, m := range changed {
+			for ; m != 0; m, n = m&(m-1), n+1 {
+				x := v[half<<6+bits.TrailingZeros64(m)]
+				size := int64(zigzag(x-before) - 1)
+				sizes[n%chunkLen], union, before = size, union|size, x
+			}
 		}
-		return n
-	}
-	clear(out[:])
-	changed := [2]uint64{word(b, at>>3), word(b, at>>3+8)}
-	at += chunkLen
-	for half, m := range changed {
-		for ; m != 0; m &= m - 1 {
-			out[uint(half<<6+bits.TrailingZeros64(m))%chunkLen] = unzigzag(bitsAt(b, at)&mask + 1)
-			at += width
+		if narrow := bits.Len64(uint64(union)); len(v)+narrow*count < width*len(v) {
+			end := len(dst) + 1 + (len(v)+7)/8
+			dst = binary.LittleEndian.AppendUint64(append(dst, byte(formSparse|narrow)), changed[0])
+			return appendBits(binary.LittleEndian.AppendUint64(dst, changed[1])[:end], sizes[:count], 0, uint(narrow)), s
 		}
 	}
-	v := c.before(k)
+	return appendBits(binary.AppendVarint(append(dst, byte(formDense|width)), s.least-prev), v, s.least, uint(width)), s
+}
+
+// scan adds up to 64 integers to the summary, and returns a bit for each that is a change.
+func (s *summary) scan(v []int64) (changed uint64) {
+	sum, least, top, last := s.sum, s.least, s.top, s.last
+	for _, x := range v {
+		d := uint64(x ^ last)
+		changed = changed>>1 | (d|-d)&(1<<63)
+		sum, least, top, last = sum+x, min(least, x), max(top, x), x
+	}
+	*s = summary{sum, least, top, last}
+	return changed >> (64 - len(v))
+}
+
+// chunk is a parsed chunk. One in which nothing changes is sparse, with no bit set.
+type chunk struct {
+	b       []byte
+	at      uint // where the numbers begin, in bits
+	n       int
+	width   uint
+	dense   bool
+	ref     int64 // the integer before a sparse chunk, or the least of a dense one
+	changed [2]uint64
+}
+
+// parse reads the chunk of n integers at b[at:].
+func (c *chunk) parse(b []byte, at uint, n int, prev int64) {
+	form := byte(word(b, at))
+	c.b, c.n, c.width, c.dense, c.ref = b, n, uint(form&63), form&formDense != 0, prev
+	switch at++; {
+	case c.dense:
+		least, end := uvarint(b, int(at))
+		c.ref, at = prev+unzigzag(least), uint(end)
+	case form == formSame:
+		c.changed = [2]uint64{}
+	default:
+		c.changed[0] = word(b, at) & (1<<uint(n) - 1)
+		c.changed[1] = word(b, at+8) & (1<<uint(max(n-64, 0)) - 1)
+		at += uint(n+7) / 8
+	}
+	c.at = at * 8
+}
+
+// end returns the offset of the byte after the chunk.
+func (c *chunk) end() int {
+	n := c.n
+	if !c.dense {
+		n = bits.OnesCount64(c.changed[0]) + bits.OnesCount64(c.changed[1])
+	}
+	return int(c.at+uint(n)*c.width+7) / 8
+}
+
+// expand returns the chunk's integers, in room.
+func (c *chunk) expand(room *[chunkLen]int64) []int64 {
+	out := room[:c.n]
+	if c.dense {
+		unpack(out, c.b, c.at, c.width, c.ref)
+		return out
+	}
+	clear(out)
+	b, at, width, mask := c.b, c.at, c.width, lowBits(c.width)
+	for half, m := range c.changed {
+		for ; m != 0; m, at = m&(m-1), at+width {
+			room[uint(half<<6+bits.TrailingZeros64(m))%chunkLen] = unzigzag(bitsAt(b, at)&mask + 1)
+		}
+	}
+	v := c.ref
 	for i, d := range out {
 		v += d
 		out[i] = v
 	}
-	return n
+	return out
 }
 
 // changes returns the sum of the changes at the positions in m, whose sizes begin at bit at, and
@@ -89,166 +145,118 @@ func changes(b []byte, m uint64, at, width uint) (moved, weighted int64) {
 	return moved, weighted
 }
 
-// sumPacked returns the sum of n packed numbers. It takes as many from each load as that holds.
-func sumPacked(b []byte, at, width uint, n int) (sum int64) {
-	mask := lowBits(width)
-	if width <= maxWidth/4 {
-		for ; n >= 4; n, at = n-4, at+4*width {
-			w := bitsAt(b, at)
-			pairs := w&(mask|mask<<(2*width&63)) + w>>(width&63)&(mask|mask<<(2*width&63))
-			sum += int64(pairs&lowBits(2*width) + pairs>>(2*width&63))
-		}
+// front returns the sum of the first j integers, for j from 1 to 63, and the last of them.
+func (c *chunk) front(j uint) (sum, last int64) {
+	if c.dense {
+		return c.ref*int64(j) + sumBits(c.b, c.at, c.width, int(j)), c.denseAt(j - 1)
 	}
-	for ; n > 0; n, at = n-1, at+width {
-		sum += int64(bitsAt(b, at) & mask)
-	}
-	return sum
+	// A change of d at position p adds d to each of the j-p integers from there on.
+	moved, weighted := changes(c.b, c.changed[0]&lowBits(j), c.at, c.width)
+	return (c.ref+moved)*int64(j) - weighted, c.ref + moved
 }
 
-// chunkRoom is scratch space for one chunk. Its length spares bounds checks.
-type chunkRoom [2 * chunkLen]struct{ value, offset int64 }
-
-// prefixes sets each total to the sum of the integers before its cut. The cuts rise.
-func (c *column) prefixes(cuts []int, totals []int64, room *chunkRoom) {
-	for i := 0; i < len(cuts); {
-		k := int(uint(cuts[i]) / chunkLen)
-		end, j := min(k*chunkLen+chunkLen, c.n), i+1
-		for j < len(cuts) && cuts[j] < end {
-			j++
-		}
-		switch {
-		case cuts[i] == c.n:
-			totals[i] = c.totalBefore((c.n + chunkLen - 1) / chunkLen)
-			j = i + 1
-		case j-i <= 2:
-			totals[i] = c.prefix(cuts[i])
-			j = i + 1
-		default:
-			c.chunkPrefixes(k, cuts[i:j], totals[i:j], room)
-		}
-		i = j
+// back returns the sum of the integers from j on, for j of 64 or more, and the one before them.
+// Last is the chunk's last integer.
+func (c *chunk) back(j uint, last int64) (sum, before int64) {
+	rest := c.n - int(j)
+	if c.dense {
+		return c.ref*int64(rest) + sumBits(c.b, c.at+j*c.width, c.width, rest), c.denseAt(j - 1)
 	}
+	passed := bits.OnesCount64(c.changed[0]) + bits.OnesCount64(c.changed[1]&lowBits(j))
+	moved, weighted := changes(c.b, c.changed[1]>>(j&63), c.at+uint(passed)*c.width, c.width)
+	return last*int64(rest) - weighted, last - moved
 }
 
-// chunkPrefixes serves many cuts in one chunk. After r changes the running total is a straight
-// line, value times position plus offset, so a cut only has to count the changes before it.
-func (c *column) chunkPrefixes(k int, cuts []int, totals []int64, room *chunkRoom) {
-	b, at, total := c.b, c.start(k), c.totalBefore(k)
-	width, dense := c.form(k)
-	mask := lowBits(width)
-	totals = totals[:len(cuts)]
-	if dense {
-		least, sum := c.least(k), int64(0)
-		room[0].offset = 0
-		for j, n := uint8(0), uint8(cuts[len(cuts)-1]%chunkLen); j < n; j, at = j+4, at+4*width {
-			v0, v1, v2, v3 := fourAt(b, at, width, mask)
-			room[j+1].offset, room[j+2].offset, room[j+3].offset = sum+v0, sum+v0+v1, sum+v0+v1+v2
-			sum += v0 + v1 + v2 + v3
-			room[j+4].offset = sum
-		}
-		for i, cut := range cuts {
-			j := uint(cut) % chunkLen
-			totals[i] = total + least*int64(j) + room[j].offset
+func (c *chunk) denseAt(i uint) int64 {
+	return c.ref + int64(bitsAt(c.b, c.at+i*c.width)&lowBits(c.width))
+}
+
+// unfolded is a chunk made ready for many cuts. After r changes the running total is a straight
+// line, values[r] times the position plus offsets[r], so a cut only counts the changes before it.
+// In a dense chunk every position counts as a change. The lengths spare bounds checks.
+type unfolded struct {
+	values, offsets [2 * chunkLen]int64
+	changed         [2]uint64
+	passed          [2]int
+}
+
+// unfold prepares the values, and with totals the offsets too.
+func (u *unfolded) unfold(c *chunk, totals bool) {
+	if c.dense {
+		values := u.values[1 : c.n+1]
+		unpack(values, c.b, c.at, c.width, c.ref)
+		u.changed, u.passed = [2]uint64{1<<64 - 1, 1<<64 - 1}, [2]int{0, 64}
+		if totals {
+			offsets, total := u.offsets[1:][:len(values)], int64(0)
+			for i, v := range values {
+				offsets[i] = total - v*int64(i)
+				total += v
+			}
 		}
 		return
 	}
-	changed := [2]uint64{word(b, at>>3), word(b, at>>3+8)}
-	at += chunkLen
-	value, r := c.before(k), uint8(0)
-	room[0].value, room[0].offset = value, total
-	for half, m := range changed {
+	b, at, width, mask := c.b, c.at, c.width, lowBits(c.width)
+	value, offset, r := c.ref, int64(0), uint8(0)
+	u.values[0] = value
+	for half, m := range c.changed {
+		u.passed[half] = int(r)
 		for ; m != 0; m, at = m&(m-1), at+width {
 			d := unzigzag(bitsAt(b, at)&mask + 1)
-			value, total, r = value+d, total-d*int64(half<<6+bits.TrailingZeros64(m)), r+1
-			room[r].value, room[r].offset = value, total
+			value, offset, r = value+d, offset-d*int64(half<<6+bits.TrailingZeros64(m)), r+1
+			u.values[r], u.offsets[r] = value, offset
 		}
 	}
-	passed := [2]int{0, bits.OnesCount64(changed[0])}
-	for i, cut := range cuts {
-		j := uint(cut) % chunkLen
-		line := &room[uint8(passed[j>>6]+bits.OnesCount64(changed[j>>6]&lowBits(j)))]
-		totals[i] = line.value*int64(j) + line.offset
-	}
+	u.changed = c.changed
 }
 
-// prefix returns the sum of the integers before index i. It works from the nearer end of i's chunk.
-func (c *column) prefix(i int) int64 {
-	k, j := int(uint(i)/chunkLen), uint(i)%chunkLen
-	if j == 0 {
-		return c.totalBefore(k)
-	}
-	at := c.start(k)
-	width, dense := c.form(k)
-	if j < 64 {
-		if dense {
-			return c.totalBefore(k) + c.least(k)*int64(j) + sumPacked(c.b, at, width, int(j))
-		}
-		// A change of d at position p adds d to each of the j-p integers from there on.
-		moved, weighted := changes(c.b, word(c.b, at>>3)&lowBits(j), at+chunkLen, width)
-		return c.totalBefore(k) + (c.before(k)+moved)*int64(j) - weighted
-	}
-	rest := min(c.n-k*chunkLen, chunkLen) - int(j)
-	if dense {
-		return c.totalBefore(k+1) - c.least(k)*int64(rest) - sumPacked(c.b, at+j*width, width, rest)
-	}
-	m := word(c.b, at>>3+8)
-	skipped := bits.OnesCount64(word(c.b, at>>3)) + bits.OnesCount64(m&lowBits(j))
-	_, weighted := changes(c.b, m>>(j&63), at+chunkLen+uint(skipped)*width, width)
-	return c.totalBefore(k+1) - c.last(k)*int64(rest) + weighted
+// rank returns the number of changes up to and including position i: the index of its value.
+func (u *unfolded) rank(i uint) uint8 {
+	half := i >> 6 & 1
+	return uint8(u.passed[half] + bits.OnesCount64(u.changed[half]<<(^i&63)))
 }
 
-// at returns integer i.
-func (c *column) at(i int) int64 {
-	k, j := i/chunkLen, uint(i%chunkLen)
-	at := c.start(k)
-	width, dense := c.form(k)
-	if dense {
-		return c.least(k) + int64(bitsAt(c.b, at+j*width)&lowBits(width))
+// greatest returns the greatest of sign times the integers from i to j-1.
+func (u *unfolded) greatest(sign int64, i, j uint) int64 {
+	r, last := u.rank(i), u.rank(j-1)
+	best := sign * u.values[r]
+	for ; r < last; r++ {
+		best = max(best, sign*u.values[r+1])
 	}
-	low := word(c.b, at>>3)
-	if j < 64 {
-		moved, _ := changes(c.b, low<<(63-j), at+chunkLen, width)
-		return c.before(k) + moved
-	}
-	m := word(c.b, at>>3+8)
-	skipped := bits.OnesCount64(low) + bits.OnesCount64(m<<(127-j))
-	moved, _ := changes(c.b, m>>(j-63), at+chunkLen+uint(skipped)*width, width)
-	return c.last(k) - moved
+	return best
 }
 
-// greatest returns the greatest of acc and sign times the integers from index i to j-1. It looks
-// inside a chunk only where the range cuts it, and its row shows that it could matter.
-func (c *column) greatest(acc, sign int64, i, j int) int64 {
-	for ; i < j; i += chunkLen - i%chunkLen {
-		k := i / chunkLen
-		best := sign * c.value(k, uint(3+sign)/2)
-		from, to := i%chunkLen, min(j-k*chunkLen, chunkLen)
-		if best <= acc || from == 0 && (to == chunkLen || j == c.n) {
-			acc = max(acc, best)
-			continue
-		}
-		b, at := c.b, c.start(k)
-		width, dense := c.form(k)
-		mask := lowBits(width)
-		if dense {
-			least := c.least(k)
-			for at += uint(from) * width; from < to; from, at = from+1, at+width {
-				acc = max(acc, sign*(least+int64(bitsAt(b, at)&mask)))
-			}
-			continue
-		}
-		v := c.at(i)
-		acc = max(acc, sign*v)
-		changed := [2]uint64{word(b, at>>3), word(b, at>>3+8)}
-		at += chunkLen
-		for half, m := range changed {
-			passed := m & (1<<uint(max(from+1-64*half, 0)) - 1)
-			at += uint(bits.OnesCount64(passed)) * width
-			for m = (m ^ passed) & (1<<uint(max(to-64*half, 0)) - 1); m != 0; m, at = m&(m-1), at+width {
-				v += unzigzag(bitsAt(b, at)&mask + 1)
-				acc = max(acc, sign*v)
-			}
-		}
+// appendInts packs integers below maxInt in size: the first, then, if there are more, their chunks.
+func appendInts(dst []byte, v []int64) []byte {
+	s := summary{last: v[0]}
+	if dst = binary.AppendVarint(dst, v[0]); len(v) == 1 {
+		return dst
 	}
-	return acc
+	for ; len(v) > 0; v = v[min(len(v), chunkLen):] {
+		dst, s = appendChunk(dst, s.last, v[:min(len(v), chunkLen)])
+	}
+	return dst
+}
+
+// readInts appends the n integers that appendInts wrote.
+func readInts[T int64 | float64](dst []T, r *Reader, n int) []T {
+	prev := r.Varint()
+	if n == 1 {
+		return append(dst, T(prev))
+	}
+	if n > len(r.B)*Expansion {
+		r.Fail()
+		return dst
+	}
+	begin := len(dst)
+	dst = slices.Grow(dst, n)[:begin+n]
+	var room [chunkLen]int64
+	var c chunk
+	for out := dst[begin:]; len(out) > 0 && !r.failed; out = out[c.n:] {
+		c.parse(r.B, 0, min(len(out), chunkLen), prev)
+		for i, v := range c.expand(&room) {
+			out[i], prev = T(v), v
+		}
+		r.Bytes(c.end())
+	}
+	return dst
 }

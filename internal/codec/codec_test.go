@@ -1,6 +1,8 @@
 package codec_test
 
 import (
+	"errors"
+	"io"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -67,26 +69,45 @@ func FuzzFacts(f *testing.F) {
 	})
 }
 
-func FuzzBlock(f *testing.F) {
-	for seed := range uint64(8) {
-		facts := facttest.History(rand.New(rand.NewPCG(seed, 3)), 1, 1000, 0, 400, 200)
-		runs := slices.DeleteFunc(facts, func(f model.Fact) bool { return f.Kind != model.Run })
-		header, body := new(codec.Encoder).Block(nil, nil, 0, 1000, runs, nil)
-		f.Add(header, body)
+type memory []byte
+
+func (m memory) Read(_ []byte, offset, size int64) ([]byte, error) {
+	if offset < 0 || size < 0 || size > int64(len(m))-offset {
+		return nil, io.EOF
 	}
-	f.Fuzz(func(t *testing.T, header, body []byte) {
-		var h codec.Header
-		if h.Parse(header, 0) != nil || h.Count > 1e5 {
-			return
+	return m[offset : offset+size], nil
+}
+
+// FuzzPage changes a page, and mends the checksums so that the change reaches the decoders.
+func FuzzPage(f *testing.F) {
+	var w codec.PageWriter
+	var ids []model.SourceID
+	for id := range model.SourceID(12) {
+		facts := facttest.History(rand.New(rand.NewPCG(uint64(id), 3)), id, 1000, 0, 400, 200)
+		marks := slices.DeleteFunc(slices.Clone(facts), func(f model.Fact) bool { return f.Kind == model.Run })
+		if w.Add(id, slices.DeleteFunc(facts, func(f model.Fact) bool { return f.Kind != model.Run }), marks) {
+			ids = append(ids, id)
 		}
-		_, _ = h.Marks(nil)
-		if runs, err := h.Runs(nil, body); err == nil && len(runs) > h.Count {
-			t.Fatalf("%d runs for %d readings", len(runs), h.Count)
+	}
+	page, at := w.Finish(nil)
+	f.Add(uint16(0), []byte{})
+	f.Add(uint16(at.Directory+500), []byte{0xff, 0x80, 0x7f})
+	f.Fuzz(func(t *testing.T, offset uint16, change []byte) {
+		b := slices.Clone(page)
+		copy(b[int(offset)%len(b):], change)
+		codec.MendChecksums(b, at)
+		var p codec.Page
+		err := p.Open(memory(b), at, 0)
+		for slot := 0; slot < p.Len() && err == nil; slot++ {
+			_, _, err = p.Facts(nil, nil, slot, model.Always)
 		}
-		var b codec.Buckets
-		for stat := codec.Count; stat <= codec.Last; stat++ {
-			b.Reset([]int64{500, 7000, 7001, 9000, 12000, 150_000, 390_000}, stat)
-			_ = b.AddBlock(&h, func() ([]byte, error) { return body, nil })
+		var table codec.Table
+		for stat := codec.Count; stat <= codec.Last && p.Len() > 0; stat++ {
+			table.Reset(len(ids), []int64{500, 7000, 7001, 9000, 12000, 150_000, 390_000}, stat)
+			err = errors.Join(err, table.AddPage(&p, ids, 0))
+		}
+		if err != nil && slices.Equal(b, page) {
+			t.Fatal(err)
 		}
 	})
 }

@@ -1,6 +1,6 @@
-// Package codec holds Lacuna's binary encodings of numbers, facts and blocks, and the kernels that
-// aggregate a block without expanding it. Encoders append to the caller's buffer. Decoders accept
-// any bytes: they return ErrMalformed or meaningless numbers, and leave checksums to their callers.
+// Package codec holds Lacuna's binary encodings of numbers, facts and pages, and the kernels that
+// aggregate a page without expanding it. Encoders append to the caller's buffer. Decoders accept
+// any bytes: they return an error or meaningless numbers. Only pages carry checksums of their own.
 // docs/storage.md describes the bytes.
 package codec
 

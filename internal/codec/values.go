@@ -58,13 +58,14 @@ func decimal(v float64, places int) (int64, int) {
 	return 0, rawPlaces
 }
 
-// toInts scales all values alike. It returns rawPlaces if it cannot.
-func toInts(ints []int64, values []float64) (places int) {
+// toInts scales all values alike, and divides out their common factor. It returns rawPlaces if it cannot.
+func toInts(ints []int64, values []float64) (places int, factor int64) {
 	ints = ints[:len(values)]
 	var differs uint64
 	for i, v := range values {
-		ints[i] = int64(v)
-		if differs |= math.Float64bits(float64(ints[i])) ^ math.Float64bits(v); differs != 0 {
+		x := int64(v)
+		ints[i] = x
+		if differs = (math.Float64bits(float64(x)) ^ math.Float64bits(v)) | uint64(x+maxInt)/(2*maxInt); differs != 0 {
 			break
 		}
 	}
@@ -72,12 +73,12 @@ func toInts(ints []int64, values []float64) (places int) {
 		var ok bool
 		if ints[i], ok = scaled(values[i], places); !ok {
 			if _, places = decimal(values[i], places+1); places == rawPlaces {
-				break
+				return rawPlaces, 1
 			}
 			i = -1
 		}
 	}
-	return places
+	return places, takeFactor(ints)
 }
 
 // takeFactor divides the integers by their greatest common divisor, and returns it.
@@ -85,9 +86,6 @@ func takeFactor(ints []int64) int64 {
 	var g int64
 	var prev int64
 	for _, v := range ints {
-		if v <= -maxInt || v >= maxInt {
-			return 1
-		}
 		if v == prev {
 			continue
 		}
@@ -120,20 +118,15 @@ func AppendValues(dst []byte, values []float64) []byte {
 	}
 	room := intPool.Get().(*[]int64)
 	defer intPool.Put(room)
-	*room = slices.Grow((*room)[:0], len(values))
-	ints := (*room)[:len(values)]
-	places := toInts(ints, values)
-	if places == rawPlaces {
+	*room = sized(*room, len(values))
+	switch places, factor := toInts(*room, values); {
+	case places == rawPlaces:
 		return appendRaw(dst, values)
+	case factor > 1:
+		return appendInts(binary.AppendUvarint(append(dst, byte(places|hasFactor)), uint64(factor)), *room)
+	default:
+		return appendInts(append(dst, byte(places)), *room)
 	}
-	head := append(dst, byte(places))
-	if factor := takeFactor(ints); factor > 1 {
-		head = binary.AppendUvarint(append(dst, byte(places|hasFactor)), uint64(factor))
-	}
-	if packed, ok := appendColumn(head, ints); ok {
-		return packed
-	}
-	return appendRaw(dst, values)
 }
 
 // appendRaw writes, for every eight values, a byte that marks those that differ from the one
@@ -176,12 +169,8 @@ func (r *Reader) Values(dst []float64, n int) []float64 {
 	if n == 1 {
 		return append(dst, s.apply(float64(r.Varint())))
 	}
-	var c column
-	if c.read(r, n); r.failed {
-		return dst
-	}
 	first := len(dst)
-	dst = decode(dst, &c)
+	dst = readInts(dst, r, n)
 	if s != (scale{1, 1}) {
 		for i, v := range dst[first:] {
 			dst[first+i] = s.apply(v)
@@ -197,18 +186,17 @@ func DecodeValues(dst []float64, b []byte, n int) (values []float64, rest []byte
 	return values, r.B, r.Err()
 }
 
-// appendFloat writes one number, briefly if it is a short decimal.
-func appendFloat(dst []byte, v float64) []byte {
-	if i, places := decimal(v, 0); places != rawPlaces {
-		return binary.AppendUvarint(dst, zigzag(i)<<4|uint64(places))
+// Extremes widens least and top to cover some finite values.
+func Extremes(values []float64, least, top float64) (float64, float64) {
+	for _, v := range values {
+		if v < least {
+			least = v
+		}
+		if v > top {
+			top = v
+		}
 	}
-	return binary.LittleEndian.AppendUint64(append(dst, rawPlaces), math.Float64bits(v))
+	return least, top
 }
 
-func (r *Reader) float() float64 {
-	u := r.Uvarint()
-	if u == rawPlaces {
-		return math.Float64frombits(r.Uint64())
-	}
-	return scale{1, powers[u&15]}.apply(float64(unzigzag(u >> 4)))
-}
+func sized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -72,17 +73,25 @@ func dueForMerge(parts []*part, now int64) []*part {
 	return parts[first:]
 }
 
-// merge joins parts of one day. A source that is in only one of them is copied without decoding.
+// merge joins parts of one day. A page that no other overlaps is copied without decoding.
 func (s *Shard) merge(parts []*part) ([]byte, error) {
 	w := newPartWriter(parts[0].day, sizeOf(parts))
 	var runs, marks []model.Fact
-	err := eachSource(parts, func(id model.SourceID, blocks []*cursor) (err error) {
-		if len(blocks) == 1 {
-			return w.addFrom(blocks[0])
+	var copied model.SourceID // every source below this
+	err := eachSource(parts, func(id model.SourceID, at []*cursor) (err error) {
+		if id < copied {
+			return nil
+		}
+		if c := at[0]; c.slot == 0 && !slices.ContainsFunc(parts, func(p *part) bool {
+			i := p.pageFor(id)
+			return p != c.part && i < len(p.pages) && p.pages[i].First <= c.page.Last
+		}) {
+			copied = c.page.Last + 1
+			return w.copyPage(c)
 		}
 		runs, marks = runs[:0], marks[:0]
-		for _, c := range blocks {
-			if runs, marks, err = c.decode(runs, marks, id+1); err != nil {
+		for _, c := range at {
+			if runs, marks, err = c.facts(runs, marks, model.Always); err != nil {
 				return err
 			}
 		}

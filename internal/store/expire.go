@@ -41,8 +41,8 @@ func (s *Shard) Expire(horizon int64) error {
 func makeFloor(old []*part, horizon int64) (content []byte, reach int64, err error) {
 	w := newPartWriter(floorDay, 0)
 	var a anchors
-	err = eachSource(old, func(id model.SourceID, blocks []*cursor) error {
-		if err := a.read(blocks, newSource(id)); err != nil || len(a.known) == 0 || a.end <= horizon {
+	err = eachSource(old, func(id model.SourceID, at []*cursor) error {
+		if err := a.read(at, newSource(id)); err != nil || len(a.known) == 0 || a.end <= horizon {
 			return err
 		}
 		last := slices.MaxFunc(a.known, func(x, y model.Known) int {

@@ -43,7 +43,7 @@ func (s *Shard) Give(request []byte) ([]byte, error) {
 			return nil, s.note(err)
 		}
 	}
-	piece, err := r.parts[i].read(nil, offset, min(pullBytes, name.size-offset))
+	piece, err := r.parts[i].Read(nil, offset, min(pullBytes, name.size-offset))
 	return piece, s.note(err)
 }
 

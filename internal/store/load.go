@@ -6,11 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// load reads the manifest and the headers of every file. It keeps damage in s.failure.
+// load reads the manifest and the anchors in every file. It keeps damage in s.failure.
 func (s *Shard) load() error {
 	if err := s.fs.MkdirAll(s.dir); err != nil {
 		return err
@@ -69,30 +68,22 @@ func (s *Shard) openParts() error {
 // sourceIndex holds the sources as the files alone show them.
 type sourceIndex map[model.SourceID]*source
 
-// anchors is what the headers of one source's blocks say.
+// anchors is what some parts say of one source's numbering.
 type anchors struct {
 	period, end int64
 	known       []model.Known
 	marks       []model.Fact
 }
 
-// read gathers the anchors of some blocks, and widens src's extremes to cover their values.
-func (a *anchors) read(blocks []*cursor, src *source) (err error) {
+// read gathers the anchors at some cursors, and widens src's extremes to cover their values.
+func (a *anchors) read(at []*cursor, src *source) (err error) {
 	a.end, a.known, a.marks = model.Forever, a.known[:0], a.marks[:0]
-	for _, c := range blocks {
-		var h codec.Header
-		if err := c.parse(&h); err != nil {
-			return err
+	for _, c := range at {
+		if a.known, a.marks, err = c.page.Anchors(a.known, a.marks, c.slot); err != nil {
+			return c.damage(err)
 		}
-		if a.known, err = h.Known(a.known); err == nil {
-			a.marks, err = h.Marks(a.marks)
-		}
-		if err != nil {
-			return c.malformed(err)
-		}
-		if a.period = h.Period; h.Count > 0 {
-			src.least, src.top = min(src.least, h.Stat(codec.Min)), max(src.top, h.Stat(codec.Max))
-		}
+		least, top := c.page.Extremes(c.slot)
+		a.period, src.least, src.top = c.page.Period(c.slot), min(src.least, least), max(src.top, top)
 	}
 	for i := range a.marks {
 		if m := &a.marks[i]; m.Kind == model.End {
@@ -104,19 +95,19 @@ func (a *anchors) read(blocks []*cursor, src *source) (err error) {
 	return nil
 }
 
-// buildIndex works out every timeline from the headers. No file holds one.
+// buildIndex works out every timeline from the anchors. No file holds one.
 func buildIndex(parts []*part) (sourceIndex, error) {
 	index := sourceIndex{}
 	var a anchors
-	return index, eachSource(parts, func(id model.SourceID, blocks []*cursor) error {
+	return index, eachSource(parts, func(id model.SourceID, at []*cursor) error {
 		src := newSource(id)
 		index[id] = src
-		err := a.read(blocks, src)
+		err := a.read(at, src)
 		if err != nil {
 			return err
 		}
 		if src.timeline, err = model.NewTimeline(a.period, a.end, a.known); err != nil {
-			return damaged(blocks[0].part.path, "the facts of source %d contradict each other: %v", id, err)
+			return damaged(at[0].part.path, "the facts of source %d contradict each other: %v", id, err)
 		}
 		return nil
 	})

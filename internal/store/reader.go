@@ -6,22 +6,26 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Reader is a snapshot of some sources. Its methods take the index of a source, are quickest when
 // indexes rise, and see readings only within the span that was asked for. It is for one goroutine.
 type Reader struct {
-	shard   *Shard
-	horizon int64
-	sources []source
-	parts   []*part
-	cursors []cursor
-	stamps  stampView
-	counts  codec.Buckets
-	edges   [2]int64
+	shard           *Shard
+	horizon         int64
+	span            model.Span
+	ids             []model.SourceID
+	sources         []source
+	parts           []*part
+	cursors         []cursor // for Runs, one for each part
+	stamps          stampView
+	scanner         cursor
+	folded, counted batch
 }
+
+// Each cursor may hold a page's tiles, so only a few are kept for the next reader.
+const pooledCursors = 8
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
 
@@ -42,10 +46,8 @@ func (s *Shard) snapshot(ids []model.SourceID, span model.Span) (*Reader, error)
 		readers.Put(r)
 		return nil, err
 	}
-	r.cursors = slices.Grow(r.cursors[:0], len(r.parts))[:len(r.parts)]
-	for i, p := range r.parts {
-		r.cursors[i].reset(p)
-	}
+	r.span, r.ids, r.cursors = span, append(r.ids[:0], ids...), r.cursors[:0]
+	r.folded.to, r.counted.to = 0, 0
 	return r, nil
 }
 
@@ -82,7 +84,9 @@ func overlapping(parts []*part, span model.Span) (from, to int) {
 func (r *Reader) Close() {
 	release(r.parts)
 	clear(r.sources)
-	r.shard, r.parts = nil, nil
+	if r.shard, r.parts = nil, nil; cap(r.cursors) > pooledCursors {
+		r.cursors = nil
+	}
 	readers.Put(r)
 }
 
@@ -98,60 +102,23 @@ func (r *Reader) Extremes(i int) (least, greatest float64) {
 // number, they agree on that hour's readings and counts, for every source of the first source's metric.
 func (r *Reader) Stamp(t int64) uint64 { return r.stamps.at(t) }
 
-func (r *Reader) next(i int) model.SourceID {
-	if i+1 < len(r.sources) {
-		return r.sources[i+1].id
-	}
-	return noSource
-}
-
-// Fold resets out, and gathers in it the readings of source i, for the buckets between edges.
-func (r *Reader) Fold(i int, edges []int64, stat codec.Stat, out *codec.Buckets) error {
-	out.Reset(edges, stat)
-	src, next := &r.sources[i], r.next(i)
-	from, to := overlapping(r.parts, model.Span{From: edges[0], To: edges[len(edges)-1]})
-	var h codec.Header
-	for j := from; j < to; j++ {
-		c := &r.cursors[j]
-		found, err := c.find(src.id)
-		if found {
-			if err = c.parse(&h); err == nil {
-				err = c.malformed(out.AddBlock(&h, func() ([]byte, error) { return c.body(next) }))
-			}
-		}
-		if err != nil {
-			return r.shard.note(err)
-		}
-	}
-	for f := range src.head() {
-		if f.Kind == model.Run {
-			out.AddRun(f)
-		}
-	}
-	return nil
-}
-
-// Count returns the number of readings of source i in a span. It decodes no values.
-func (r *Reader) Count(i int, span model.Span) (int64, error) {
-	if span.Empty() {
-		return 0, nil
-	}
-	r.edges = [2]int64{span.From, span.To}
-	err := r.Fold(i, r.edges[:], codec.Count, &r.counts)
-	return r.counts.Count[0], err
-}
-
 // Runs returns the readings of source i in a span, in time order. No run crosses midnight, and one
 // may follow on from the one before. They stay valid after Close, and must not be changed.
 func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
 	src := &r.sources[i]
 	var runs []model.Fact
+	if len(r.cursors) == 0 {
+		r.cursors = slices.Grow(r.cursors, len(r.parts))[:len(r.parts)]
+		for j, p := range r.parts {
+			r.cursors[j].reset(p)
+		}
+	}
 	from, to := overlapping(r.parts, span)
 	for j := from; j < to; j++ {
 		c := &r.cursors[j]
-		found, err := c.find(src.id)
-		if found {
-			runs, _, err = c.decode(runs, nil, r.next(i))
+		err := c.seek(src.id)
+		if c.id == src.id {
+			runs, _, err = c.facts(runs, nil, span)
 		}
 		if err != nil {
 			return nil, r.shard.note(err)

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Scrub reads every file afresh and verifies it. After each it calls pace, which may wait, or stop
@@ -48,11 +46,16 @@ func (s *Shard) verify(name partName) error {
 	return p.verify()
 }
 
-func (p *part) verify() error {
-	return eachSource([]*part{p}, func(id model.SourceID, at []*cursor) error {
-		_, err := at[0].body(id + 1)
-		return err
-	})
+func (p *part) verify() (err error) {
+	var c cursor
+	var content []byte
+	c.reset(p)
+	for i := 0; i < len(p.pages) && err == nil; i++ {
+		if err = c.openPage(i); err == nil {
+			content, err = c.page.Verify(content[:0])
+		}
+	}
+	return c.damage(err)
 }
 
 // verify checks a file that has come from a peer.
@@ -68,7 +71,7 @@ type memoryFile struct{ *bytes.Reader }
 
 func (memoryFile) Close() error { return nil }
 
-// Salvage makes a damaged shard usable, with the blocks that are still sound. It then lacks facts,
+// Salvage makes a damaged shard usable, with the pages that are still sound. It then lacks facts,
 // and must not vote or answer until it has pulled them from its peers. Damaged files are set aside
 // until DropDamaged.
 func (s *Shard) Salvage() error {
@@ -102,22 +105,17 @@ func (s *Shard) Salvage() error {
 	return s.commit(c)
 }
 
-// rescue returns a part of the blocks that pass their checksums.
+// rescue returns a part of the pages that pass their checksums.
 func (p *part) rescue() []byte {
 	w := newPartWriter(p.day, p.size)
 	var c cursor
 	c.reset(p)
-	for from := model.SourceID(0); ; {
-		switch err := c.seek(from, false); {
-		case err != nil:
-			from = c.page.last + 1
-		case c.id == noSource:
-			return w.finish()
-		default:
-			_ = w.addFrom(&c) // a damaged block is left out
-			from = c.id + 1
+	for i := range p.pages {
+		if c.openPage(i) == nil {
+			_ = w.copyPage(&c) // a damaged page is left out
 		}
 	}
+	return w.finish()
 }
 
 // DropDamaged deletes the files that Salvage set aside. Call it once the shard is whole again.

@@ -100,6 +100,9 @@ func (r *replica) pull(from *replica) (bytes int) {
 func histories(rng *rand.Rand, sources int) (facts []model.Fact) {
 	for i := range sources {
 		period := []int64{30_000, 83_000, 600_000, 7 * model.Hour}[rng.IntN(4)]
+		if i%4 < 2 {
+			period = 30_000
+		}
 		id := model.NewSourceID(uint32(i%2), uint32(i))
 		facts = append(facts, facttest.History(rng, id, period, model.Ceil(origin, period), int(days*model.Day/period), 1+int(rng.Int64N(model.Day/period)))...)
 	}
@@ -120,6 +123,7 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 	reader, err := r.Read(ids, span)
 	must(r.t, err)
 	defer reader.Close()
+	var all [][]facttest.Reading
 	for i, id := range ids {
 		facts := bySource[id]
 		life := model.Span{From: model.Ceil(origin, facts[0].Period), To: model.Forever}
@@ -134,12 +138,22 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		if !slices.Equal(facttest.Readings(runs, span), readings) {
 			r.t.Fatalf("source %d: the readings differ", id)
 		}
-		for stat := codec.Count; stat <= codec.Last; stat++ {
-			grid := model.Grid{From: from + rng.Int64N(model.Day), Step: 20_000<<rng.IntN(15) + rng.Int64N(999)}
-			grid.To = min(span.To, grid.From+1+rng.Int64N(days*model.Day))
+		if n, err := reader.Count(i, span); err != nil || n != int64(len(readings)) {
+			r.t.Fatalf("source %d: counted %d (%v), want %d", id, n, err, len(readings))
+		}
+		all = append(all, readings)
+	}
+	for try := range 15 {
+		grid := model.Grid{From: from + rng.Int64N(model.Day), Step: 20_000<<rng.IntN(15) + rng.Int64N(999)}
+		if rng.IntN(3) == 0 {
+			grid.From, grid.Step = model.Floor(grid.From, model.Hour), model.Hour<<rng.IntN(6)/4
+		}
+		grid.To = min(span.To, grid.From+1+rng.Int64N(days*model.Day))
+		edges := grid.Edges()
+		for i := range ids {
 			var got codec.Buckets
-			must(r.t, reader.Fold(i, grid.Edges(), stat, &got))
-			r.verifyBuckets(&got, grid, readings)
+			must(r.t, reader.Fold(i, edges, codec.Stat(try%5), &got))
+			r.verifyBuckets(&got, grid, all[i])
 		}
 	}
 }
@@ -324,6 +338,11 @@ func readAll(s *store.Shard) error {
 	for i := range ids {
 		if _, err := r.Runs(i, model.Always); err != nil {
 			return err
+		}
+		for _, stat := range []codec.Stat{codec.Min, codec.Max} { // these have sections of their own
+			if err := r.Fold(i, model.Grid{From: origin, To: origin + days*model.Day, Step: model.Hour / 2}.Edges(), stat, new(codec.Buckets)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
