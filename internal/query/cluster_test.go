@@ -37,6 +37,8 @@ type testNode struct {
 	cluster  *testCluster
 	name     string
 	revision atomic.Uint64
+	// dying makes a sync with this node hang. From then on, barriers choose the other peer.
+	dying, dead atomic.Bool
 	// fault, if set, runs in the barrier of each shard, and may fail or hold it.
 	fault atomic.Pointer[func(ctx context.Context, shard int) error]
 }
@@ -132,6 +134,9 @@ func (n *testNode) runBarrier(ctx context.Context, shards []int) (views []View) 
 	for _, shard := range shards {
 		placed := &n.Current().Shards[shard]
 		other := n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+1)%inventory.Replicas].Node)
+		if other.dead.Load() {
+			other = n.cluster.node(placed.Seats[(placed.SeatOf(n.name)+2)%inventory.Replicas].Node)
+		}
 		view := View{Shard: n.cluster.stores[shard], Peer: other.name, Revision: other.Durable()}
 		if placed.SeatOf(n.name) < 0 {
 			view.Err = errors.New("not a replica")
@@ -167,8 +172,12 @@ func (n *testNode) Refresh(ctx context.Context) (*inventory.Snapshot, error) {
 	return n.Current(), nil
 }
 
-func (n *testNode) SyncWith(_ context.Context, node string) error {
+func (n *testNode) SyncWith(ctx context.Context, node string) error {
 	other := n.cluster.node(node)
+	if other.dying.Load() {
+		other.dead.Store(true)
+		return hang(ctx, 0)
+	}
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
 	newer := max(n.Durable(), other.Durable())

@@ -60,6 +60,20 @@ func TestAnswersSurviveOneReplicaInTrouble(t *testing.T) {
 	}
 }
 
+func TestPeerThatDiesAfterTheBarrierIsReplaced(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("m", "ayr", minute, 0, 9))
+	shard := c.source("m").Machine.Shard
+	holders := c.latest().Shards[shard].Holders()
+	asked, peer := c.node(holders[0]), c.node(holders[1])
+	peer.revision.Add(^uint64(0))
+	peer.dying.Store(true)
+	shards, v, err := admit(t.Context(), asked.Engine, asked.name, &request[any]{Revision: asked.Durable(), Shards: []int{shard}})
+	if err != nil || shards[shard] == nil || !peer.dead.Load() {
+		t.Fatalf("verdict %+v, error %v", v, err)
+	}
+}
+
 func TestAnUnreadableShardRefusesOrLeavesItsGroupsOut(t *testing.T) {
 	c := newCluster(t, 3)
 	var machines []client.Machine

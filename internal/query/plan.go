@@ -114,7 +114,7 @@ func (e *Engine) withPlan(ctx context.Context, s client.Selection, run func(*pla
 
 // catchUp learns the inventory of a node, or, should that fail just now, of a quorum.
 func (e *Engine) catchUp(ctx context.Context, node string) error {
-	quick, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	quick, cancel := context.WithTimeout(ctx, quickSync)
 	defer cancel()
 	if e.Inventory.SyncWith(quick, node) == nil {
 		return nil

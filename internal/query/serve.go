@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/codec"
@@ -23,6 +24,12 @@ import (
 const (
 	methodScan = "query.scan"
 	methodPage = "query.page"
+)
+
+const (
+	// quickSync is how long a query waits for one node's inventory before it turns elsewhere.
+	quickSync    = 100 * time.Millisecond
+	syncAttempts = 3
 )
 
 // request asks a node to answer for some shards. It travels as JSON.
@@ -101,24 +108,42 @@ func admit[Body any](ctx context.Context, e *Engine, from string, r *request[Bod
 	}
 	var v verdict
 	shards := make(map[int]scan.Shard, len(r.Shards))
-	synced := map[string]error{}
-	for i, view := range e.views(ctx, r.Shards) {
-		err := view.Err
-		if err == nil && (view.Revision < r.Revision || view.Revision > e.Inventory.Durable() && !r.Final) {
-			var done bool
-			if err, done = synced[view.Peer]; !done {
-				err = e.Inventory.SyncWith(ctx, view.Peer)
-				synced[view.Peer] = err
+	// A peer may die between the barrier and the sync. A new barrier then finds the other one.
+	for attempt, left := 1, r.Shards; len(left) > 0; attempt++ {
+		var again []int
+		synced := map[string]error{}
+		for i, view := range e.views(ctx, left) {
+			err := view.Err
+			if err == nil && (view.Revision < r.Revision || view.Revision > e.Inventory.Durable() && !r.Final) {
+				var done bool
+				if err, done = synced[view.Peer]; !done {
+					err = e.syncPeer(ctx, view.Peer, attempt)
+					synced[view.Peer] = err
+				}
+			}
+			switch {
+			case err == nil:
+				shards[left[i]] = view.Shard
+			case view.Err == nil && attempt < syncAttempts:
+				again = append(again, left[i])
+			default:
+				v.failed, v.cause = append(v.failed, left[i]), err.Error()
 			}
 		}
-		if err != nil {
-			v.failed, v.cause = append(v.failed, r.Shards[i]), err.Error()
-		} else {
-			shards[r.Shards[i]] = view.Shard
-		}
+		left = again
 	}
 	v.stale = !r.Final && e.Inventory.Durable() > r.Revision
 	return shards, v, nil
+}
+
+// syncPeer syncs the inventory with a barrier's peer. Only the last attempt waits for a slow one.
+func (e *Engine) syncPeer(ctx context.Context, node string, attempt int) error {
+	if attempt < syncAttempts {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, quickSync)
+		defer cancel()
+	}
+	return e.Inventory.SyncWith(ctx, node)
 }
 
 func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]byte, error) {

@@ -113,7 +113,7 @@ func open(cfg Config, tuning engine.Tuning) (*Node, error) {
 	var err error
 	n.engine, err = engine.Open(engine.Config{
 		Name: cfg.Name, FS: cmp.Or(cfg.FS, vfs.OS), Dir: cfg.Dir, Founding: cfg.Founding, TrustDisk: cfg.TrustDisk, Tuning: tuning,
-		Go: n.work.Go, Send: n.send, Revision: cfg.Inventory.Durable, Random: rand.Uint64, Logger: cfg.Logger,
+		Go: n.work.Go, Send: n.send, Healthy: cfg.Transport.Healthy, Revision: cfg.Inventory.Durable, Random: rand.Uint64, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -37,6 +37,8 @@ type Config struct {
 	Go func(func())
 	// Send sends a frame to a node's Receive, or loses it. It never blocks, and may keep the frame.
 	Send func(node string, bulk bool, frame []byte)
+	// Healthy hints that a node answers.
+	Healthy func(node string) bool
 	// Revision returns the durable revision of the node's inventory.
 	Revision func() uint64
 	Random   func() uint64

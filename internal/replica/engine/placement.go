@@ -122,7 +122,11 @@ func (r *replica) tickLearner() {
 		}
 		l.copied = (l.copied || err == nil) && r.placement.Learner == r.engine.cfg.Name
 	}
-	r.Pull(r.placement.Seats[(r.shard+l.failure)%protocol.Seats].Node, anyLife, func(err error) {
+	source := func() string { return r.placement.Seats[(r.shard+l.failure)%protocol.Seats].Node }
+	for tried := 0; tried < protocol.Seats && !r.engine.cfg.Healthy(source()); tried++ {
+		l.failure++
+	}
+	r.Pull(source(), anyLife, func(err error) {
 		if err != nil {
 			end(err)
 		} else {

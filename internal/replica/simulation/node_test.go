@@ -69,7 +69,8 @@ func (n *node) start() {
 	n.life++
 	n.fs.SetFault(n.fault)
 	e, err := engine.Open(engine.Config{
-		Name: n.name, FS: n.fs, Dir: "data", Founding: n.founding, TrustDisk: n.trust, Tuning: n.tuning,
+		Healthy: func(string) bool { return true },
+		Name:    n.name, FS: n.fs, Dir: "data", Founding: n.founding, TrustDisk: n.trust, Tuning: n.tuning,
 		Go: n.spawn, Random: n.Uint64, Logger: slog.New(listener{node: n}),
 		Revision: func() uint64 { return uint64(n.revision) },
 		Send: func(to string, _ bool, frame []byte) {

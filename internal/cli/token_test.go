@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/auth"
+	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+)
+
+func TestTokensFromInitToRevocation(t *testing.T) {
+	dir := t.TempDir()
+	var out strings.Builder
+	if code := Main(t.Context(), []string{"init", dir}, &Console{Out: &out, Err: &out}); code != 0 {
+		t.Fatal(&out)
+	}
+	credentials, err := auth.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("LACUNA_CA", filepath.Join(dir, auth.CAFile))
+	o := operator{t, nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Credentials = credentials })}
+	admin := " --token-file " + filepath.Join(dir, auth.AdminTokenFile)
+	create := func(command string) string {
+		secret, _ := o.run(0, "", strings.Fields("token create "+command+admin)...)
+		return " --token " + secret
+	}
+	reader, ayr := create("grafana --role read"), create("ayr --role write --site ayr")
+	apply := func(code int, site, token string) {
+		t.Helper()
+		o.run(code, `{"machines": [{"name": "m.`+site+`", "site": "`+site+`", "streams": {"jobs": {"period": "30s"}}}]}`, strings.Fields("machines apply -"+token)...)
+	}
+	apply(0, "ayr", ayr)
+	apply(exitFailed, "bude", ayr)
+	apply(exitFailed, "bude", reader)
+	o.expectNote(exitFailed, "status", "needs a token")
+	o.expectNote(0, "status"+reader, "")
+	o.expectNote(exitFailed, "status"+ayr, "forbidden")
+	o.expectNote(exitFailed, "token create mine --role admin"+ayr, "forbidden")
+	o.expectNote(exitFailed, "node drain n1"+reader, "forbidden")
+	o.expectNote(exitFailed, "token create grafana --role read"+admin, "exists")
+	o.expectNote(exitFailed, "token create all --role write"+admin, "named sites")
+	o.expectNote(exitFailed, "token revoke "+credentials.FirstAdmin().Name+admin, "only admin token")
+
+	o.expectNote(0, "token revoke grafana"+admin, "Revoked")
+	o.expectNote(exitFailed, "status"+reader, "revoked")
+	if list, _ := o.run(0, "", strings.Fields("token list"+admin)...); strings.Contains(list, "grafana") || !strings.Contains(list, "ayr") || strings.Contains(list, "lacuna_") {
+		t.Errorf("token list printed:\n%s", list)
+	}
+}
