@@ -10,7 +10,7 @@ simulation, and a 90-day question visits 3.6 million source-days in under a seco
 
 **Our own files, not an embedded key-value store.** Pebble would have given us a log, merges and
 checksums. We did not measure it. We set it aside because it runs its own goroutines and clock, which a seed cannot replay, and
-because a block is most useful in two pieces: the small headers together, for counts and starts, and the bodies apart.
+because a scan wants to read small, separately checksummed pieces of a day ([block-encoding.md](block-encoding.md)).
 
 **Only confirmed facts.** Pending and settled facts stay in the replica and its log. Whatever the store holds is
 therefore true for ever, can be copied from any replica at any time with no fence, and need not be thrown
@@ -21,8 +21,8 @@ Scans then never merge or sort: count, sum, least and greatest add up over files
 makes copying simple. Files of one day from one replica never overlap, so a replica that has none for that day installs them as they are.
 
 **`pread`, not `mmap`.** With a mapping, a truncated file is a signal, and checking a page once would miss
-later damage, so each read must run the checksum anyway. On the scan that suffers most (daily buckets
-at an offset, one edge a block) the system call was 10% of the profile and checksums 12%. We accept that
+later damage, so each read must run the checksum anyway. On hourly sums at an
+offset the system call is 5% of the profile and checksums 2%. We accept that
 for a file-system interface that the simulated disk can implement.
 
 **Expiry keeps one anchor.** Deleting a day deletes anchors, and then a machine that was switched off for
@@ -33,5 +33,5 @@ midnight, and without the reading that slot is a false gap. Such a day now waits
 The same test showed that a horizon which deleted no file was never written down, so after a restart the replica
 did not pass it on to one that copied from it. It is now committed by itself.
 
-**Salvage by block.** Dropping a damaged file whole would lose data for good if two replicas were hit in the same
-day. Keeping its sound blocks narrows that to the same source and day.
+**Salvage by page.** Dropping a damaged file whole would lose data for good if two replicas were hit in the same
+day. Keeping its sound pages narrows that to the same 64 sources.

@@ -218,9 +218,10 @@ func (u *unfolded) rank(i uint) uint8 {
 // greatest returns the greatest of sign times the integers from i to j-1.
 func (u *unfolded) greatest(sign int64, i, j uint) int64 {
 	r, last := u.rank(i), u.rank(j-1)
-	best := sign * u.values[r]
-	for ; r < last; r++ {
-		best = max(best, sign*u.values[r+1])
+	// Most small buckets hold three values or fewer, and take no branch that is hard to predict.
+	best := max(sign*u.values[r], sign*u.values[min(r+1, last)], sign*u.values[last])
+	for r += 2; r < last; r++ {
+		best = max(best, sign*u.values[r])
 	}
 	return best
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-const benchMachines = 500
+const benchMachines = 2000
 
 // simulated returns one metric of a simulated federation, a slice of facts for each machine.
 func simulated(b *testing.B, metric sim.Metric, days int64) (sources [][]model.Fact, readings int) {
@@ -81,6 +81,7 @@ func BenchmarkFold(b *testing.B) {
 		} {
 			b.Run(string(metric)+"/"+c.name, func(b *testing.B) {
 				grid := model.Grid{From: origin + 1_234_567, To: origin + 7*model.Day - 765_432, Step: c.step}
+				grid.To = min(grid.To, grid.From+1000*c.step)
 				edges := grid.Edges()
 				var out codec.Buckets
 				for b.Loop() {
@@ -93,7 +94,7 @@ func BenchmarkFold(b *testing.B) {
 					}
 					reader.Close()
 				}
-				perUnit(b, len(ids)*7, "ns/source-day")
+				perUnit(b, len(ids)*int(grid.To-grid.From)/model.Day, "ns/source-day")
 			})
 		}
 	}

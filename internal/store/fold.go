@@ -44,7 +44,7 @@ func (r *Reader) Count(i int, span model.Span) (int64, error) {
 }
 
 func (r *Reader) fold(b *batch, i, upTo int, edges []int64, stat codec.Stat, out *codec.Buckets) error {
-	if i < b.next || i >= b.to || stat != b.stat || !slices.Equal(edges, b.edges) {
+	if i < b.next || i >= b.to || stat != b.stat || !sameEdges(edges, b.edges) {
 		b.edges, b.stat, b.first, b.to = append(b.edges[:0], edges...), stat, i, r.batchEnd(i, upTo, len(edges))
 		if err := r.scan(b); err != nil {
 			b.to = 0
@@ -54,6 +54,16 @@ func (r *Reader) fold(b *batch, i, upTo int, edges []int64, stat codec.Stat, out
 	b.next = i + 1
 	b.table.Row(i-b.first, out)
 	return nil
+}
+
+// sameEdges compares in blocks, as memory, because it runs for every source.
+func sameEdges(a, b []int64) bool {
+	for ; len(a) >= 32 && len(b) >= 32; a, b = a[32:], b[32:] {
+		if *(*[32]int64)(a) != *(*[32]int64)(b) {
+			return false
+		}
+	}
+	return slices.Equal(a, b)
 }
 
 // batchEnd returns where a batch that begins at source i ends: with a page of the oldest part, if it can.
