@@ -15,12 +15,14 @@ type answer struct {
 	*Message
 	needs []holding
 	debts uint64
+	// own is what was settled here and unconfirmed when the answer to a barrier came. The peer does
+	// not list what it has had a HAVE for, even one that was sent after the barrier began.
+	own []holding
 }
 
 // barrier is an exchange with the queries that wait for it.
 type barrier struct {
 	exchange
-	own  []holding // settled here, and not confirmed when it began
 	done func(Passed, error)
 }
 
@@ -45,21 +47,29 @@ func (s *Shard) Barrier(done func(Passed, error)) {
 		return
 	}
 	bar := &barrier{exchange: s.newExchange(), done: done}
-	for b := range s.batches() {
-		if m := b.durable.without(b.confirmed); m.any() {
-			bar.own = append(bar.own, holding{b.id, m})
-		}
-	}
 	s.barriers = append(s.barriers, bar)
 	s.sendBarrier(bar)
 }
 
+// durableBut lists the facts that are settled and durable here, except for some of each batch.
+func (s *Shard) durableBut(except func(*batch) mask) (listing []holding) {
+	for b := range s.batches() {
+		if m := b.durable.without(except(b)); m.any() {
+			listing = append(listing, holding{b.id, m})
+		}
+	}
+	return listing
+}
+
+func confirmed(b *batch) mask { return b.confirmed }
+
 // sendBarrier asks both peers. It lists the facts that wait for a second disk.
 func (s *Shard) sendBarrier(bar *barrier) {
 	bar.sent = s.now
+	own := s.durableBut(confirmed)
 	for _, p := range s.peers {
 		if s.hears(p) {
-			s.send(p, &Message{kind: kindBarrier, holding: holding{id: bar.id}, listing: bar.own})
+			s.send(p, &Message{kind: kindBarrier, holding: holding{id: bar.id}, listing: own})
 		}
 	}
 }
@@ -78,12 +88,7 @@ func (s *Shard) onBarrier(p *peer, m *Message) {
 
 // list tells a peer what is settled here and not known to be there.
 func (s *Shard) list(p *peer, request id) {
-	var listing []holding
-	for b := range s.batches() {
-		if m := b.durable.without(b.has[p.seat]); m.any() {
-			listing = append(listing, holding{b.id, m})
-		}
-	}
+	listing := s.durableBut(func(b *batch) mask { return b.has[p.seat] })
 	s.send(p, &Message{kind: kindListing, holding: holding{id: request}, listing: listing})
 }
 
@@ -93,9 +98,9 @@ func (s *Shard) onListing(p *peer, m *Message) {
 		return
 	}
 	used := false
-	take := func(e *exchange) {
+	take := func(e *exchange, own []holding) {
 		if e.answers[p.seat] == nil {
-			e.answers[p.seat], used = &answer{m, m.listing, m.owed}, true
+			e.answers[p.seat], used = &answer{m, m.listing, m.owed, own}, true
 		}
 	}
 	if e := s.copyFor(m.id); e != nil {
@@ -105,11 +110,12 @@ func (s *Shard) onListing(p *peer, m *Message) {
 		s.record(p, m.ticket) // rule 10
 		s.record(s.other(p), m.third)
 		p.vouched = true
-		take(e)
-	} else if m.mode == serving {
+		take(e, nil)
+	} else if m.mode == serving && len(s.barriers) > 0 {
+		own := s.durableBut(confirmed)
 		for _, bar := range s.barriers {
 			if bar.id.n <= m.id.n {
-				take(&bar.exchange)
+				take(&bar.exchange, own)
 			}
 		}
 	}
@@ -146,6 +152,10 @@ func (s *Shard) exchanges() []*exchange {
 
 // onGone turns a need for facts that the peer no longer has at hand into a need for its store.
 func (s *Shard) onGone(p *peer, m *Message) {
+	gone := m.facts
+	if b := s.byID[m.id]; b != nil {
+		gone = gone.without(b.settled) // the peer owes nothing for what it has had a HAVE for
+	}
 	for _, e := range s.exchanges() {
 		a := e.answers[p.seat]
 		if a == nil || a.life != m.life || a.serial > m.serial {
@@ -153,7 +163,7 @@ func (s *Shard) onGone(p *peer, m *Message) {
 		}
 		if i := slices.IndexFunc(a.needs, func(h holding) bool { return h.id == m.id }); i >= 0 {
 			a.needs, a.debts = slices.Clone(a.needs), max(a.debts, m.owed)
-			a.needs[i].facts = a.needs[i].facts.without(m.facts)
+			a.needs[i].facts = a.needs[i].facts.without(gone)
 		}
 	}
 }
@@ -180,15 +190,14 @@ func (s *Shard) met(e *exchange, p *peer) bool {
 	if a == nil {
 		return false
 	}
-	a.needs = s.unconfirmed(a.needs)
-	return len(a.needs) == 0 && p.pulled.covers(debt{a.life, a.debts})
+	a.needs, a.own = s.unconfirmed(a.needs), s.unconfirmed(a.own)
+	return len(a.needs)+len(a.own) == 0 && p.pulled.covers(debt{a.life, a.debts})
 }
 
 func (s *Shard) advanceBarriers() {
 	s.barriers = slices.DeleteFunc(s.barriers, func(bar *barrier) bool {
-		bar.own = s.unconfirmed(bar.own)
 		for _, p := range s.peers {
-			if s.met(&bar.exchange, p) && len(bar.own) == 0 {
+			if s.met(&bar.exchange, p) {
 				bar.done(Passed{p.Node, bar.answers[p.seat].revision, s.life}, nil)
 				return true
 			}

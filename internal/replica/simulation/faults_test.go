@@ -17,6 +17,7 @@ type hazards struct {
 	// needsOperator says that a node was hurt while another was fenced out. Two replicas then
 	// have to rebuild, and the shard may wait for an operator's word. It must still lose nothing.
 	needsOperator bool
+	stormy        bool
 }
 
 // watch runs every tick. It follows the hazards, and plays the inventory.
@@ -134,6 +135,19 @@ func (n *node) spoil() {
 	})
 }
 
+// resume cuts the power, and has the operator vouch for the disk if it deserves that.
+func (n *node) resume() {
+	n.cutPower()
+	n.trust = n.hurt != n
+	n.start()
+}
+
+func (w *world) mute(n *node, ticks int) {
+	for _, o := range w.nodes {
+		w.cut(n, o, ticks, false)
+	}
+}
+
 // faults lists all that can happen to a node, or to its links, for some ticks.
 var faults = []func(w *world, n *node, ticks int){
 	func(_ *world, n *node, _ int) { n.kill() },
@@ -145,12 +159,7 @@ var faults = []func(w *world, n *node, ticks int){
 			w.after(w.IntN(20*tick), n.start)
 		}
 	},
-	func(w *world, n *node, _ int) {
-		if n.cutPower(); w.hurt != n {
-			n.trust = true
-			n.start()
-		}
-	},
+	func(_ *world, n *node, _ int) { n.resume() },
 	func(w *world, n *node, ticks int) { n.frozenUntil = w.now + ticks*tick },
 	func(w *world, n *node, ticks int) { n.slowUntil = w.now + ticks*tick },
 	func(w *world, n *node, ticks int) { n.failUntil = w.now + ticks*tick },
@@ -196,6 +205,28 @@ var faults = []func(w *world, n *node, ticks int){
 			}
 		})
 	},
+	// A node settles facts that nobody hears of, is wiped, and later gets that disk back.
+	func(w *world, n *node, ticks int) {
+		w.mute(n, 8)
+		w.after(7*tick, func() {
+			if n.backUp(); w.mayHurt(n) {
+				n.wipe()
+				n.start()
+			}
+		})
+		w.after((30+ticks)*tick, func() {
+			if w.stormy && len(n.backups) > 0 && w.mayHurt(n) {
+				n.rollBack()
+				n.start()
+			}
+		})
+	},
+	// A node with a slow disk loses power, and is vouched for while a peer cannot be heard.
+	func(w *world, n *node, _ int) {
+		n.slowUntil = w.now + 8*tick
+		w.mute(pick(w, w.nodes...), 100)
+		w.after(w.IntN(8*tick), n.resume)
+	},
 	func(w *world, n *node, _ int) {
 		if w.mayHurt(n) {
 			n.spoil()
@@ -207,6 +238,9 @@ var faults = []func(w *world, n *node, ticks int){
 // storm runs clients and a random choice of the faults for some ticks.
 func (w *world) storm(ticks int) {
 	w.loss, w.repeats, w.delays = pick(w, 0, 0.02, 0.15), pick(w, 0, 0.05, 0.3), pick(w, 0, 0.02, 0.2)
+	w.stormy = true
+	defer func() { w.stormy = false }()
+	w.jitter = pick(w, 0, tick/2, 2*tick)
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*world, *node, int)) bool { return w.chance(0.5) })
 	gap, longest := pick(w, 8.0, 20, 50), pick(w, 10, 40, 150)
 	for range ticks {
@@ -236,7 +270,7 @@ func (w *world) load() {
 func (w *world) heal() {
 	w.tell("the faults end")
 	w.pass(8) // for those that are under way
-	w.loss, w.repeats, w.delays = 0, 0, 0
+	w.loss, w.repeats, w.delays, w.jitter = 0, 0, 0, 0
 	clear(w.links)
 	for _, n := range w.nodes {
 		n.fuse, n.failUntil, n.slowUntil = 0, 0, 0

@@ -31,6 +31,7 @@ type world struct {
 	history [][]protocol.Placement
 
 	loss, repeats, delays float64 // chances for each frame
+	jitter                int
 	links                 map[[2]*node]link
 	echoes                []func()
 
@@ -187,7 +188,7 @@ func (w *world) send(from, to *node, frame []byte) {
 		}
 		delay += l.until - w.now
 	}
-	if w.chance(w.delays) {
+	if delay += w.IntN(1 + w.jitter); w.chance(w.delays) {
 		delay += w.IntN(pick(w, 3, 30, 200) * tick)
 	}
 	if !w.chance(w.loss) {

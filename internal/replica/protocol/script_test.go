@@ -1,0 +1,216 @@
+package protocol
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// stage is three replicas whose every sync and delivery a script chooses. Each fact is about a
+// source of its own, so there are no rivals.
+type stage struct {
+	t       *testing.T
+	actors  map[string]*actor
+	letters []letter
+	jobs    []func()
+}
+
+type letter struct {
+	from, to string
+	*Message
+}
+
+type actor struct {
+	*Shard
+	stage  *stage
+	name   string
+	facts  map[model.SourceID]bool
+	logEnd uint64
+}
+
+func (a *actor) Check(f *model.Fact) (bool, error) { return !a.facts[f.Source], nil }
+
+func (a *actor) Apply(facts []model.Fact) {
+	for _, f := range facts {
+		a.facts[f.Source] = true
+	}
+}
+
+// world is an actor's Env.
+type world struct{ a *actor }
+
+func (w world) Send(node string, m *Message) {
+	w.a.stage.letters = append(w.a.stage.letters, letter{w.a.name, node, ReadMessage(&codec.Reader{B: m.Append(nil)})})
+}
+
+func (w world) Pull(node string, _ uint64, done func(error)) {
+	for source := range w.a.stage.actors[node].facts {
+		w.a.facts[source] = true
+	}
+	w.Flush(done)
+}
+
+func (w world) Log([]byte, []byte, bool) uint64 { w.a.logEnd++; return w.a.logEnd }
+func (w world) Flush(done func(error))          { w.a.stage.jobs = append(w.a.stage.jobs, func() { done(nil) }) }
+func (w world) Salvage(done func(error))        { w.Flush(done) }
+func (world) DiskError() error                  { return nil }
+func (world) Revision() uint64                  { return 0 }
+func (world) Living(uint64)                     {}
+func (world) Serving()                          {}
+func (world) Dropped(*model.Fact, string)       {}
+
+func newStage(t *testing.T) (s *stage, a, b, c *actor) {
+	s = &stage{t: t, actors: map[string]*actor{}}
+	for _, name := range []string{"A", "B", "C"} {
+		a := &actor{stage: s, name: name, facts: map[model.SourceID]bool{}}
+		a.Shard = New(Config{
+			Node: name, Founding: true, Store: a, Env: world{a}, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler),
+			Timing: Timing{Resend: 1, Status: 1, Silence: 50, Patience: 50, FenceOut: 1000},
+			Limits: Limits{OpenBytes: 1 << 20, QueueBytes: 1 << 20, QueueBatches: 100, Recent: 1, Barriers: 10},
+		})
+		a.Place(Placement{Seats: [Seats]Seat{{Node: "A"}, {Node: "B"}, {Node: "C"}}})
+		s.actors[name] = a
+	}
+	s.run(5)
+	return s, s.actors["A"], s.actors["B"], s.actors["C"]
+}
+
+// run lets ticks pass, with every message delivered and every log synced.
+func (s *stage) run(ticks int) {
+	for range ticks {
+		for _, name := range []string{"A", "B", "C"} {
+			s.actors[name].Tick()
+		}
+		for len(s.letters)+len(s.jobs) > 0 {
+			letters, jobs := s.letters, s.jobs
+			s.letters, s.jobs = nil, nil
+			for _, l := range letters {
+				s.actors[l.to].Receive(l.from, l.Message)
+			}
+			for _, job := range jobs {
+				job()
+			}
+			for _, name := range []string{"A", "B", "C"} {
+				s.actors[name].sync()
+			}
+		}
+	}
+}
+
+func (a *actor) sync() { a.Synced(a.logEnd) }
+
+// takes delivers the oldest message of a kind from a peer.
+func (a *actor) takes(k kind, from *actor) {
+	s := a.stage
+	s.t.Helper()
+	i := slices.IndexFunc(s.letters, func(l letter) bool { return l.from == from.name && l.to == a.name && l.kind == k })
+	if i < 0 {
+		s.t.Fatalf("%s has sent %s no message of kind %d", from.name, a.name, k)
+	}
+	m := s.letters[i].Message
+	s.letters = slices.Delete(s.letters, i, i+1)
+	a.Receive(from.name, m)
+}
+
+// offers has a fact written, synced and offered.
+func (a *actor) offers(source model.SourceID) {
+	facts := []model.Fact{{Source: source, Period: 1, Seq: 1, Step: 1, Values: []float64{1}}}
+	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error) {})
+	a.sync()
+}
+
+// saves has a fact confirmed with one peer's vote.
+func (a *actor) saves(source model.SourceID, with *actor) {
+	a.offers(source)
+	with.takes(kindOffer, a)
+	with.sync()
+	a.takes(kindHave, with)
+	if a.sync(); !a.facts[source] {
+		a.stage.t.Fatal("the fact was not confirmed")
+	}
+}
+
+// asks begins a barrier, which must pass by the end of the test, and only with the fact in the store.
+func (a *actor) asks(source model.SourceID) {
+	t, passed := a.stage.t, false
+	a.Barrier(func(_ Passed, err error) {
+		if passed = true; err != nil || !a.facts[source] {
+			t.Errorf("the barrier ended without an acknowledged fact: %v", err)
+		}
+	})
+	t.Cleanup(func() {
+		if a.stage.run(5); !passed {
+			t.Error("the barrier never passed")
+		}
+	})
+}
+
+func TestHaveThatOvertakesABarrierHidesNothing(t *testing.T) {
+	_, a, b, c := newStage(t)
+	a.saves(1, c)
+	b.asks(1)
+	b.takes(kindOffer, a)
+	b.sync()
+	a.takes(kindHave, b)
+	a.takes(kindBarrier, b) // A lists nothing, since B has the fact
+	b.takes(kindListing, a) // but B has seen no HAVE, so it has not confirmed it
+}
+
+func TestGoneDoesNotExcuseAFactThatIsSettledHere(t *testing.T) {
+	_, a, b, c := newStage(t)
+	a.saves(1, c)
+	b.cfg.Limits.QueueBatches = 0 // so B forgets at once what A lists
+	b.asks(1)
+	a.takes(kindBarrier, b)
+	b.takes(kindListing, a)
+	b.takes(kindOffer, a)
+	b.sync()
+	a.takes(kindHave, b)
+	a.takes(kindWant, b) // too late: both peers have the batch, so A has forgotten it
+	b.takes(kindGone, a)
+}
+
+func TestEveryAnswerToAWantHasTheBytes(t *testing.T) {
+	s, a, b, c := newStage(t)
+	facts := []model.Fact{{Source: 1, Period: 1, Seq: 1, Step: 1, Values: []float64{1}}, {Source: 2, Period: 1, Seq: 1, Step: 1, Values: []float64{1}}}
+	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error) {})
+	a.sync()
+	s.letters[1].facts.clear(1) // C is offered only the first fact
+	c.takes(kindOffer, a)
+	c.sync()
+	a.takes(kindHave, c)
+	a.sync()
+	s.letters = nil
+	a.Tick()
+	b.takes(kindOffer, a)
+	s.letters = slices.DeleteFunc(s.letters, func(l letter) bool { return l.kind != kindWant })
+	a.takes(kindWant, b)
+	for _, l := range s.letters {
+		if l.kind != kindGone && !l.Heavy() {
+			t.Errorf("a message of kind %d could be met with another WANT", l.kind)
+		}
+	}
+}
+
+func TestOneSyncThatConfirmsMoreThanIsRememberedPassesABarrier(t *testing.T) {
+	s, a, b, c := newStage(t)
+	for source := range model.SourceID(3) {
+		a.saves(source, c)
+	}
+	passed := false
+	b.Barrier(func(Passed, error) { passed = true })
+	a.takes(kindBarrier, b)
+	b.takes(kindListing, a)
+	for range 3 {
+		b.takes(kindOffer, a)
+		b.takes(kindHave, c)
+	}
+	if b.sync(); !passed {
+		t.Error("the barrier has lost track of what it waited for")
+	}
+	s.run(1)
+}
