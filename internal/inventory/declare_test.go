@@ -156,18 +156,20 @@ func TestAgreedHorizon(t *testing.T) {
 	const week, year = 7 * model.Day, 365 * model.Day
 	right := model.Floor(now, model.Day) - week - model.Day
 	for name, c := range map[string]struct {
-		clocks []Clock
-		want   int64
+		clocks    []int64
+		retention int64 // of the last member; the others keep a week
+		want      int64
 	}{
-		"all agree":                    {[]Clock{{now, week}, {now, week}, {now, week}}, right},
-		"one is ahead":                 {[]Clock{{now + year, week}, {now, week}, {now, week}}, right},
-		"one is ahead and one is down": {[]Clock{{now + year, week}, {now, week}}, right},
-		"one is behind":                {[]Clock{{now - year, week}, {now, week}, {now, week}}, right},
-		"one keeps less":               {[]Clock{{now, 1}, {now, week}, {now, week}}, right},
-		"one keeps everything":         {[]Clock{{now, 0}, {now, week}, {now, week}}, NoHorizon},
-		"one is alone":                 {[]Clock{{now, week}}, NoHorizon},
+		"all agree":                    {[]int64{now, now, now}, week, right},
+		"one is ahead":                 {[]int64{now + year, now, now}, week, right},
+		"one is ahead and one is down": {[]int64{now + year, now}, week, right},
+		"one is behind":                {[]int64{now - year, now, now}, week, right},
+		"one keeps less":               {[]int64{now, now, now}, 1, right},
+		"a silent one keeps more":      {[]int64{now, now}, 2 * week, right - week},
+		"one keeps everything":         {[]int64{now, now, now}, 0, NoHorizon},
+		"one is alone":                 {[]int64{now}, week, NoHorizon},
 	} {
-		if got := AgreedHorizon(c.clocks, 3); got != c.want {
+		if got := AgreedHorizon([]Node{{Retention: week}, {Retention: week}, {Retention: c.retention}}, c.clocks); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}

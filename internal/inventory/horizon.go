@@ -6,30 +6,22 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Clock is one node's view of time and retention, in milliseconds.
-type Clock struct {
-	Now       int64
-	Retention int64 // 0: for ever
-}
-
-// AgreedHorizon returns the oldest day to keep, given the clocks of those of a cluster's members
-// that answered. A majority of all members must have passed the time, and the longest retention
-// counts, so no single clock or flag can make data expire early.
-func AgreedHorizon(clocks []Clock, members int) int64 {
-	majority := members/2 + 1
+// AgreedHorizon returns the oldest day to keep, given the clocks of those members that answered.
+// A majority of all members must have passed the time, and the longest retention of any member
+// counts, even a silent one's. So no single clock or flag can make data expire early.
+func AgreedHorizon(members []Node, clocks []int64) int64 {
+	majority := len(members)/2 + 1
 	if len(clocks) < majority {
 		return NoHorizon
 	}
-	var times []int64
 	var retention int64
-	for _, c := range clocks {
-		if c.Retention == 0 {
+	for _, n := range members {
+		if n.Retention == 0 {
 			return NoHorizon
 		}
-		times, retention = append(times, c.Now), max(retention, c.Retention)
+		retention = max(retention, n.Retention)
 	}
-	slices.Sort(times)
-	oldest := times[len(times)-majority] - retention - model.Day
+	oldest := slices.Sorted(slices.Values(clocks))[len(clocks)-majority] - retention - model.Day
 	if oldest < model.Day {
 		return NoHorizon
 	}

@@ -95,7 +95,7 @@ func (c *Cluster) Join(n Node) (*Cluster, error) {
 	if i, ok := c.nodeIndex(n.Name); ok {
 		next.Nodes[i].Addr, next.Nodes[i].Zone = n.Addr, n.Zone
 	} else {
-		next.Nodes = slices.Insert(next.Nodes, i, Node{Name: n.Name, Addr: n.Addr, Zone: n.Zone, State: Active})
+		next.Nodes = slices.Insert(next.Nodes, i, Node{Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: n.Retention, State: Active})
 	}
 	return next, nil
 }

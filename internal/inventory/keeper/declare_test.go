@@ -213,3 +213,19 @@ func TestOneWrongClockMovesNeitherStartNorHorizon(t *testing.T) {
 		}
 	}
 }
+
+func TestRetentionShortensOnceEveryNodeSaysSo(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 3, nil)
+	c.adjust = func(cfg *Config) { cfg.Retention = time.Hour }
+	for _, name := range c.running() {
+		if c.node(name).Current().Horizon != inventory.NoHorizon {
+			t.Fatalf("data expired while %s kept everything", name)
+		}
+		c.kill(name)
+		c.start(name)
+		c.awaitReady(name)
+		c.await("its setting is known", func() bool { n, _ := c.node(name).Current().Node(name); return n.Retention > 0 })
+	}
+	c.await("there is a horizon", func() bool { return c.node("n1").Current().Horizon > 0 })
+}

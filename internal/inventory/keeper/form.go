@@ -25,18 +25,14 @@ type hello struct {
 	Disk     string
 	Cluster  string // empty if the node is
 	Founders []string
-	Clock    inventory.Clock
+	Now      int64
 }
 
 func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peers)) }
 
-func (k *Keeper) ownClock() inventory.Clock {
-	return inventory.Clock{Now: k.cfg.Now().UnixMilli(), Retention: k.cfg.Retention.Milliseconds()}
-}
-
 func (k *Keeper) tellHello(context.Context, struct{}) (hello, error) {
 	id := k.identity.Load()
-	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Cluster: id.Cluster, Founders: k.founders(), Clock: k.ownClock()}
+	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Cluster: id.Cluster, Founders: k.founders(), Now: k.cfg.Now().UnixMilli()}
 	if s := k.Current(); s.ID != "" {
 		h.Cluster = s.ID
 	}
@@ -112,12 +108,12 @@ func (k *Keeper) lookAround() error {
 
 func (k *Keeper) found(hellos map[string]hello) error {
 	var nodes []inventory.Node
-	var clocks []inventory.Clock
+	var clocks []int64
 	for _, h := range hellos {
 		h.Node.FoundingDisk = h.Disk
-		nodes, clocks = append(nodes, h.Node), append(clocks, h.Clock)
+		nodes, clocks = append(nodes, h.Node), append(clocks, h.Now)
 	}
-	first := inventory.Found(randomID(), nodes, inventory.AgreedHorizon(clocks, len(nodes)))
+	first := inventory.Found(randomID(), nodes, inventory.AgreedHorizon(nodes, clocks))
 	if admin := k.firstAdmin(); admin != nil {
 		first.Tokens = []inventory.Token{*admin}
 	}

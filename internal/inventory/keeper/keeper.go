@@ -161,7 +161,7 @@ func (cfg *Config) complete() error {
 }
 
 func (cfg *Config) self() inventory.Node {
-	return inventory.Node{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone}
+	return inventory.Node{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Retention: cfg.Retention.Milliseconds()}
 }
 
 // Close stops the service.

@@ -17,16 +17,15 @@ const (
 
 // report is what a node tells the leader.
 type report struct {
-	Clock  inventory.Clock
-	Shards map[int]inventory.ShardReport
+	Now, Retention int64
+	Shards         map[int]inventory.ShardReport
 	// NoVote says why the node could not vote in Raft, if it could not.
 	NoVote   string
-	Leads    bool
 	Revision uint64
 }
 
 func (k *Keeper) tellReport(context.Context, struct{}) (report, error) {
-	r := report{Clock: k.ownClock(), NoVote: k.group.Waiting(), Leads: k.leader.Load() != nil, Revision: k.Current().Revision}
+	r := report{Now: k.cfg.Now().UnixMilli(), Retention: k.cfg.self().Retention, NoVote: k.group.Waiting(), Revision: k.Current().Revision}
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -152,16 +151,37 @@ func (l *leader) logMoves(before, after *inventory.Cluster) {
 }
 
 func (l *leader) expire(reports map[string]report) error {
-	var clocks []inventory.Clock
-	for _, r := range reports {
-		clocks = append(clocks, r.Clock)
+	if err := l.recordRetention(reports); err != nil {
+		return err
 	}
-	horizon := inventory.AgreedHorizon(clocks, len(l.Current().Nodes))
+	var clocks []int64
+	for _, r := range reports {
+		clocks = append(clocks, r.Now)
+	}
+	horizon := inventory.AgreedHorizon(l.Current().Nodes, clocks)
 	if horizon <= l.Current().Horizon {
 		return nil
 	}
 	l.log.Info("advancing the retention horizon", "oldest_day", time.UnixMilli(horizon).UTC().Format(time.DateOnly))
 	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Expire(horizon), nil })
+	return err
+}
+
+// recordRetention notes the nodes' settings, so that they count while a node is silent.
+func (l *leader) recordRetention(reports map[string]report) error {
+	outdated := func(n inventory.Node) bool { r, ok := reports[n.Name]; return ok && r.Retention != n.Retention }
+	if !slices.ContainsFunc(l.Current().Nodes, outdated) {
+		return nil
+	}
+	_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+		next := c.Clone()
+		for i, n := range next.Nodes {
+			if outdated(n) {
+				next.Nodes[i].Retention = reports[n.Name].Retention
+			}
+		}
+		return next, nil
+	})
 	return err
 }
 
