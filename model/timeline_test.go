@@ -88,7 +88,7 @@ func TestTimelineMatchesItsSlowTwin(t *testing.T) {
 		for range 30 {
 			from := start - 50 + rng.Int64N(int64(slots)*period+100)
 			w := model.Span{From: from, To: from + 1 + rng.Int64N(int64(slots)*period)}
-			if got, want := kept.Timeline.Counts(period, life, w), countBySlot(want, period, w); got != want {
+			if got, want := kept.Counts(period, life, w), countBySlot(want, period, w); got != want {
 				t.Fatalf("seed %d: counts in %v are %+v, want %+v", seed, w, got, want)
 			}
 			if rebuilt.Digest(w.From, w.To) != kept.Digest(w.From, w.To) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -107,7 +108,7 @@ func (p *part) Read(buf []byte, offset, size int64) ([]byte, error) {
 		buf = make([]byte, size, size+size/4)
 	}
 	if n, err := p.file.ReadAt(buf[:size], offset); int64(n) < size {
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return nil, damaged(p.path, "the file is cut short")
 		}
 		return nil, damaged(p.path, "%v", err)
