@@ -40,6 +40,7 @@ type root struct {
 	// Testing it.
 	Sim   simCmd   `cmd:"" help:"Feed an archive from a simulated federation, and verify its answers."`
 	Bench benchCmd `cmd:"" help:"Measure an archive under a simulated federation's load."`
+	Check checkCmd `cmd:"" help:"Record real clients while nodes fail, and check the promises."`
 
 	Version versionCmd `cmd:"" help:"Print the version of this program."`
 }

@@ -1,0 +1,113 @@
+package judge
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/check/record"
+)
+
+// relaySilence is the longest time between samples, a second apart, that a relay calls complete.
+const relaySilence = 1500
+
+// fedSource is what an agent or a relay was given for one machine.
+type fedSource struct {
+	way record.Way
+	// samples are in the order of their times.
+	samples []record.Sample
+	// shown has the first answer that showed each value.
+	shown map[float64]*record.Event
+}
+
+// fedBy returns the fed source that a question is about, if any.
+func (j *judge) fedBy(e *record.Event) *fedSource {
+	if e.Kind != record.Readings {
+		return nil
+	}
+	return j.fed[e.Query.Match]
+}
+
+func (j *judge) readFeeds() {
+	finish := never
+	for _, e := range j.events {
+		if e.Kind == record.Finish {
+			finish = e.End
+		}
+		if e.Kind != record.Fed {
+			continue
+		}
+		if e.Decided() && e.Status >= 300 {
+			j.fail(Feeds, e, "status %d: %s", e.Status, e.Error)
+			continue
+		}
+		for _, s := range e.Samples {
+			match := client.MatchMachines(s.Machine)
+			if j.fed[match] == nil {
+				j.fed[match] = &fedSource{way: e.Way, shown: map[float64]*record.Event{}}
+			}
+			if f := j.fed[match]; len(f.samples) == 0 || f.samples[len(f.samples)-1].Time < s.Time {
+				f.samples = append(f.samples, s)
+				j.count(Feeds, "samples by "+string(e.Way), 1)
+			}
+		}
+	}
+	for match, f := range j.fed {
+		readBack := false
+		for _, e := range j.events {
+			if answered(e, record.Readings) && e.Query.Match == match && len(e.Readings.Sources) == 1 {
+				j.checkFed(e, f, finish)
+				readBack = readBack || e.Begin >= finish
+			}
+		}
+		if !readBack {
+			j.fail(Feeds, j.events[0], "%s was never read back at the end", match)
+		}
+	}
+}
+
+// checkFed checks one answer about a fed source. One that began after finish must have everything.
+func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
+	j.count(Feeds, "answers", 1)
+	got := &e.Readings.Sources[0]
+	first, last := f.samples[0].Time, f.samples[len(f.samples)-1].Time
+	given := map[float64]int64{}
+	for _, s := range f.samples {
+		given[float64(s.Value)] = s.Time
+	}
+	stored := map[float64]bool{}
+	for _, a := range storedAtoms(got.Runs) {
+		v := a.value()
+		if f.way == record.Agent && (v < float64(first) || v > float64(last)) {
+			continue // The agent ran before the check, and goes on after it.
+		}
+		if t, ok := given[v]; !ok || stored[v] || f.way == record.Relay && t != a.time {
+			j.fail(Feeds, e, "%s: %v is repeated, or was never given to the %s", got.Machine, a, f.way)
+			return
+		}
+		if stored[v] = true; f.shown[v] == nil {
+			f.shown[v] = e
+		}
+	}
+	inHole := func(t int64) bool {
+		return slices.ContainsFunc(got.Gaps, func(g client.Gap) bool { return g.From <= t && t < g.To }) ||
+			slices.ContainsFunc(got.Tails, func(h client.Tail) bool { return h.From <= t && (h.To == 0 || t < h.To) })
+	}
+	for i, s := range f.samples {
+		v := float64(s.Value)
+		switch earlier := f.shown[v]; {
+		case !stored[v] && earlier != nil && earlier.End < e.Begin:
+			j.fail(Feeds, e, "%s: the sample at %d is absent, but line %d showed it", got.Machine, s.Time, earlier.Line)
+		case !stored[v] && !math.IsNaN(v) && e.Begin >= finish:
+			j.fail(Feeds, e, "%s: the sample at %d never arrived", got.Machine, s.Time)
+		case !stored[v] && !inHole(s.Time):
+			j.fail(Feeds, e, "%s: the sample at %d is absent, and no hole says so", got.Machine, s.Time)
+		case f.way == record.Relay && i > 0 && s.Time-f.samples[i-1].Time > relaySilence && !inHole((s.Time+f.samples[i-1].Time)/2):
+			j.fail(Feeds, e, "%s: the silence before %d is no hole", got.Machine, s.Time)
+		default:
+			continue
+		}
+		return
+	}
+}
