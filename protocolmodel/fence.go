@@ -142,6 +142,9 @@ func (x *stepper) fenceOut(k int) {
 	if x.old.mode != serving || other.mode != serving || x.before.used.fenceOuts >= x.fenceOuts || t == x.old.links[k].known {
 		return
 	}
+	if x.before.used.fenceOuts > 0 && !x.before.suspected(j) && x.variant != twoOutAtOnce {
+		return // the budget is for one absence
+	}
 	// It takes the consent of both, which each gives about one peer at a time.
 	if x.variant != twoOutAtOnce && (x.before.suspected(x.i) || x.before.suspected(peerOf(x.i, 1-k))) {
 		return

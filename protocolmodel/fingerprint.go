@@ -1,6 +1,8 @@
 package main
 
 import (
+	"math/bits"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 )
@@ -36,6 +38,37 @@ func fingerprint(s *state) uint64 {
 		least = min(least, mix(mix(mix(g, forward[i]), forward[j]), forward[k]), mix(mix(mix(g, mirrored[i]), mirrored[k]), mirrored[j]))
 	}
 	return mix(least, 7) | 1
+}
+
+func (s *state) bytes() *[unsafe.Sizeof(state{})]byte {
+	return (*[unsafe.Sizeof(state{})]byte)(unsafe.Pointer(s))
+}
+
+// pack appends a state, which is mostly zeros: for each word, which bytes are not, and then those.
+func (s *state) pack(dst []byte) []byte {
+	for word := range slices.Chunk(s.bytes()[:], 8) {
+		at := len(dst)
+		dst = append(dst, 0)
+		for i, b := range word {
+			if b != 0 {
+				dst[at] |= 1 << i
+				dst = append(dst, b)
+			}
+		}
+	}
+	return dst
+}
+
+// unpack reads what pack wrote, and returns the rest.
+func (s *state) unpack(src []byte) []byte {
+	*s = state{}
+	for word := range slices.Chunk(s.bytes()[:], 8) {
+		present := src[0]
+		for src = src[1:]; present != 0; present &= present - 1 {
+			word[bits.TrailingZeros8(present)], src = src[0], src[1:]
+		}
+	}
+	return src
 }
 
 // table holds each state's fingerprint, and that of the state from which it was first reached.

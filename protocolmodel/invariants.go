@@ -45,7 +45,7 @@ func (c *config) check(s *state) {
 		s.violation = rivalsSettled
 	case told&^held != 0 && (!c.twoAtOnce || !c.safetyOnly):
 		s.violation = lost
-	case pairLacks && !c.fails && !c.twoAtOnce: // a broken variant must show a harm that users see
+	case pairLacks && !c.twoAtOnce && (!c.fails || c.fenceOuts > 0): // small cases go on to a wrong answer
 		s.violation = pairLacksAcked
 	}
 }

@@ -3,7 +3,7 @@
 // loss, duplication and reordering of messages, and compares states by 64-bit fingerprints.
 //
 //	go run . -run '^without/'          # each broken rule, with its counterexample
-//	go run . -run '^holds/' -bits 28   # the rules as documented; needs about 20 GB
+//	go run . -run '^holds/' -bits 28   # the rules as documented; takes up to 20 GB
 package main
 
 import (
@@ -11,17 +11,19 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"runtime/debug"
 )
 
 func main() {
 	pattern := flag.String("run", ".", "regular expression for the cases to run")
-	bits := flag.Int("bits", 26, "log2 of the state table's size, at 16 bytes an entry")
+	bits := flag.Int("bits", 26, "log2 of the state table's size, at 16 bytes an entry; the search takes up to five times that")
 	flag.Parse()
 	match, err := regexp.Compile(*pattern)
 	if err != nil || *bits < 20 || *bits > 36 {
 		fmt.Fprintln(os.Stderr, "-run takes a regular expression, and -bits a number from 20 to 36")
 		os.Exit(2)
 	}
+	debug.SetMemoryLimit(80 << *bits)
 	code := 0
 	for _, c := range cases() {
 		if match.MatchString(c.name) {

@@ -9,7 +9,8 @@ import (
 	"sync/atomic"
 )
 
-const chunkStates = 256
+// chunkBytes of packed states are one piece of work.
+const chunkBytes = 32 << 10
 
 // search explores a case breadth first, so that a counterexample is a shortest one.
 type search struct {
@@ -19,25 +20,27 @@ type search struct {
 	depth  int
 
 	mu        sync.Mutex
-	next      [][]state
+	next      [][]byte
+	queued    int // bytes in next
 	violation violation
 	culprit   uint64
 	stopped   atomic.Bool
 }
 
 // explore searches with room for 2^bits states, until it finds a violation or runs out of room.
+// One level of the search may take twice the table's memory.
 func (c *config) explore(bits int) *search {
-	s := &search{config: c, table: make(table, 1<<bits), next: [][]state{{{}}}}
+	s := &search{config: c, table: make(table, 1<<bits), next: [][]byte{new(state).pack(nil)}}
 	s.table.add(fingerprint(&state{}), 0)
 	s.states.Store(1)
 	for ; len(s.next) > 0 && !s.stopped.Load(); s.depth++ {
 		level := s.next
-		s.next = nil
+		s.next, s.queued = nil, 0
 		var taken atomic.Int64
 		var workers sync.WaitGroup
 		for range runtime.GOMAXPROCS(0) {
 			workers.Go(func() {
-				var found []state
+				var found []byte
 				for i := taken.Add(1) - 1; int(i) < len(level) && !s.stopped.Load(); i = taken.Add(1) - 1 {
 					found, level[i] = s.expand(level[i], found), nil
 				}
@@ -49,39 +52,43 @@ func (c *config) explore(bits int) *search {
 	return s
 }
 
-func (s *search) expand(chunk, found []state) []state {
-	next := new(state)
-	for i := range chunk {
-		from, quiet := fingerprint(&chunk[i]), true
-		s.steps(&chunk[i], next, func(a action) {
+func (s *search) expand(chunk, found []byte) []byte {
+	at, next, count := new(state), new(state), uint64(0)
+	for len(chunk) > 0 {
+		chunk = at.unpack(chunk)
+		from, quiet := fingerprint(at), true
+		s.steps(at, next, func(a action) {
 			quiet = quiet && !a.fair
 			key := fingerprint(next)
 			if _, fresh := s.table.add(key, from); !fresh {
 				return
 			}
-			if next.violation != none {
+			if count++; next.violation != none {
 				s.report(next.violation, key)
 			}
-			if found = append(found, *next); len(found) == chunkStates {
+			if found = next.pack(found); len(found) >= chunkBytes {
 				s.queue(found)
-				found = make([]state, 0, chunkStates)
+				found = found[:0]
 			}
 		})
-		if quiet && !s.safetyOnly && s.isStuck(chunk[i]) {
+		if quiet && !s.safetyOnly && s.isStuck(*at) {
 			s.report(stuck, from)
 		}
+	}
+	if s.states.Add(count) > uint64(len(s.table))/10*8 {
+		s.stopped.Store(true)
 	}
 	return found
 }
 
-func (s *search) queue(chunk []state) {
-	if s.states.Add(uint64(len(chunk))) > uint64(len(s.table))/10*8 {
-		s.stopped.Store(true)
-	}
+func (s *search) queue(chunk []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(chunk) > 0 {
-		s.next = append(s.next, chunk)
+		s.next = append(s.next, slices.Clone(chunk))
+	}
+	if s.queued += len(chunk); s.queued > 32*len(s.table) {
+		s.stopped.Store(true)
 	}
 }
 

@@ -86,10 +86,7 @@ func (c *config) announce(s *state, i int, offers, haves facts) {
 // forgetDeadMessages drops what both peers have fenced, since it can never be taken again.
 func (c *config) forgetDeadMessages(s *state) {
 	switch c.variant {
-	case keepDeadMessages, unfencedOffers, unfencedHaves, copyWithoutTicket, fenceNotDurable:
-		return
-	}
-	if c.fenceOuts > 0 { // a start from one peer might forget a fence; that is what is being checked
+	case keepDeadMessages, unfencedOffers, unfencedHaves, copyWithoutTicket, copyWithoutThird, fenceNotDurable:
 		return
 	}
 	for i := range s.replicas {

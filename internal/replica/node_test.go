@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,6 +123,10 @@ func TestWritesSurviveAStopAWipeAndARestartOfAll(t *testing.T) {
 		n.Close()
 	}
 	for i := range c.nodes {
+		segments, _ := filepath.Glob(filepath.Join(c.configs[i].Dir, "log", "*.log"))
+		if data, err := os.ReadFile(segments[0]); err != nil || len(segments) > 1 || len(data) > 500 {
+			t.Errorf("a clean stop left %d bytes in %v; %v", len(data), segments, err)
+		}
 		c.start(i)
 	}
 	c.awaitReady(0, 1, 2)

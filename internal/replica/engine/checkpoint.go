@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lacuna-archive/lacuna/internal/store"
 )
 
@@ -50,10 +52,14 @@ func (e *Engine) diskError() error {
 }
 
 func (e *Engine) checkpointDue() bool {
+	if size := e.log.Size(); size != e.logSize {
+		e.logSize, e.logGrew = size, e.now.Load()
+	}
 	if e.flushError.Load() != nil {
 		return e.now.Load() >= e.nextCheckpoint.Load()
 	}
-	return e.logDamaged.Load() || e.log.Size() >= e.cfg.LogBytes || e.headBytes.Load() >= e.cfg.HeadBytes ||
+	idle := e.now.Load()-e.logGrew >= int64(e.cfg.Patience) && e.logSize >= e.cfg.LogBytes/128
+	return idle && e.headBytes.Load() > 0 || e.logDamaged.Load() || e.logSize >= e.cfg.LogBytes || e.headBytes.Load() >= e.cfg.HeadBytes ||
 		e.now.Load() >= e.nextCheckpoint.Load() && e.headBytes.Load() > 0
 }
 
@@ -89,6 +95,21 @@ func (e *Engine) checkpoint() {
 		})
 	}
 	done(nil)
+}
+
+// lastCheckpoint is checkpoint for an engine in which nothing else runs.
+func (e *Engine) lastCheckpoint() error {
+	segment, err := e.log.Rotate()
+	if err != nil {
+		return err
+	}
+	var flushes errgroup.Group
+	flushes.SetLimit(e.cfg.Restorers)
+	for _, r := range e.all() {
+		r.core.Restate()
+		flushes.Go(r.store.Flush)
+	}
+	return e.dropLog(segment, flushes.Wait())
 }
 
 func (e *Engine) dropLog(segment uint64, failure error) error {

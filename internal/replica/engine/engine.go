@@ -50,7 +50,7 @@ type Tuning struct {
 	protocol.Timing
 	protocol.Limits
 	// A checkpoint begins when the log has grown by LogBytes, the stores' heads hold HeadBytes, or
-	// CheckpointEvery has passed. At twice HeadBytes backlog is refused.
+	// CheckpointEvery has passed, or once a sizeable log has stopped growing. At twice HeadBytes backlog is refused.
 	LogBytes, HeadBytes int64
 	CheckpointEvery     int
 	HousekeepEvery      int
@@ -84,6 +84,7 @@ type Engine struct {
 	logDamaged           atomic.Bool // until a checkpoint has replaced the damaged segments
 	inCheckpoint         atomic.Bool
 	nextCheckpoint       atomic.Int64
+	logSize, logGrew     int64 // the log's size at the last tick, and the tick at which it last changed
 	headBytes            atomic.Int64
 	clock, horizon       atomic.Int64 // Unix milliseconds
 	copyBudget, copying  atomic.Int64
@@ -185,7 +186,7 @@ func (e *Engine) restore(records [][]byte) error {
 	e.setRoster(restored)
 	if err != nil {
 		e.Stop()
-		return errors.Join(err, e.Close())
+		return errors.Join(err, e.closeFiles())
 	}
 	e.syncing.kick()
 	return nil
@@ -276,8 +277,16 @@ func (e *Engine) Stop() {
 	}
 }
 
-// Close closes the files. It follows Stop, once all that was passed to Go has returned.
+// Close empties the log into the stores, and closes the files. It follows Stop, once all that was
+// passed to Go has returned.
 func (e *Engine) Close() error {
+	if err := e.lastCheckpoint(); err != nil {
+		e.cfg.Logger.Warn("the log could not be emptied; the next start will read it", "error", err)
+	}
+	return e.closeFiles()
+}
+
+func (e *Engine) closeFiles() error {
 	for _, r := range e.all() {
 		r.store.Close()
 	}

@@ -84,6 +84,7 @@ func (r *replica) place(p protocol.Placement) {
 	switch {
 	case r.closed.Load() || r.core.Outdated(p):
 	case !r.engine.wants(p):
+		r.core.Leave()
 		r.close()
 		r.endPulls()
 	default:

@@ -137,7 +137,7 @@ func (s *solo) init(e *Engine, job func()) { s.engine, s.job = e, job }
 
 func (s *solo) kick() {
 	s.mu.Lock()
-	wake := !s.running
+	wake := !s.running && !s.engine.closed.Load()
 	s.running, s.again = true, true
 	s.mu.Unlock()
 	if wake {

@@ -317,14 +317,24 @@ func (s *Shard) resend(b *batch) {
 	}
 }
 
-// discardVotes forgets every fact that is not confirmed, and marks the replica as rebuilding.
+// discardVotes reports and forgets every fact that is not confirmed.
 func (s *Shard) discardVotes(why string) {
+	for b := range s.batches() {
+		for i := range b.open().all() {
+			s.env.Dropped(&b.facts[i], why)
+		}
+	}
+	s.Leave()
+}
+
+// Leave forgets every fact that is not confirmed, and marks the replica as rebuilding. It comes
+// before the deletion of a shard whose seat has passed on, with the votes.
+func (s *Shard) Leave() {
 	s.state.rebuilding, s.state.excluded = true, -1
 	s.logState()
 	for b := range s.batches() {
 		if open := b.open(); open.any() {
 			for i := range open.all() {
-				s.env.Dropped(&b.facts[i], why)
 				s.claims.remove(claim{b, i})
 			}
 			b.endWrite(ErrUnavailable)
