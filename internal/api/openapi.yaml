@@ -515,7 +515,7 @@ components:
             required: [name, state]
             properties:
               name: {type: string}
-              state: {type: string, enum: [ready, starting, down, draining, leaving]}
+              state: {type: string, enum: [ready, unready, down, draining, leaving]}
               zone: {type: string}
               reason: {type: string, description: What a node that is not ready waits for.}
               bytes: {$ref: "#/components/schemas/Count"}

@@ -169,7 +169,7 @@ func describeNode(member inventory.Node, r report, unreachable error) client.Nod
 	case unreachable != nil:
 		node.State, node.Reason = "down", unreachable.Error()
 	case r.NotReady != "":
-		node.State = "starting"
+		node.State = "unready"
 	case member.State != inventory.Active:
 		node.State = string(member.State)
 	}

@@ -2,7 +2,10 @@ package node
 
 import (
 	"fmt"
+	"os"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -15,13 +18,8 @@ type Resources struct {
 	Memory int64 // in bytes
 }
 
-// ballast is never touched, so it takes no real memory. It makes a small heap
-// look larger to the collector, which would otherwise run hundreds of times a
-// second while writes pour in.
-var ballast []byte
-
-// TuneProcess sets up the Go runtime of a process that runs one node. It
-// respects the variables GOMAXPROCS and GOMEMLIMIT, and a container's limits.
+// TuneProcess sets up the Go runtime of a process that runs one node. It respects
+// the variables GOMAXPROCS, GOMEMLIMIT and GOGC, and a container's limits.
 func TuneProcess() (Resources, error) {
 	r := Resources{Cores: runtime.GOMAXPROCS(0)}
 	query.ReserveThreads()
@@ -30,7 +28,19 @@ func TuneProcess() (Resources, error) {
 	if err != nil {
 		return r, fmt.Errorf("cannot tell how much memory there is; set GOMEMLIMIT: %w", err)
 	}
-	ballast = make([]byte, min(r.Memory/32, 256<<20))
-
+	if os.Getenv("GOGC") == "" {
+		keepHeadroom(uint64(min(r.Memory/32, 256<<20)))
+	}
 	return r, nil
+}
+
+// keepHeadroom lets the heap grow by at least so many bytes between collections.
+// By default it may only double, so a small heap is collected all the time while
+// writes pour in. It runs again after every collection.
+func keepHeadroom(headroom uint64) {
+	const leastHeap = 4 << 20 // the runtime treats a smaller heap as this large
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(int(100 + 100*headroom/max(live[0].Value.Uint64(), leastHeap)))
+	runtime.AddCleanup(new([64]byte), keepHeadroom, headroom)
 }

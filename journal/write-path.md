@@ -1,0 +1,41 @@
+# The write path: forwarding, hedging and where the time goes
+
+## A failed node must cost a moment
+
+Any replica can be a write's origin, so the node that takes a request uses itself where it can, and makes one call to each other
+origin. The question was when to ask a second one.
+
+A timer alone must be short, or the stall is long; but under overload a short timer doubles the work just when there is
+none to spare. So there are two triggers. Heartbeats, on a connection of their own, suspect a silent peer in about 130 ms however
+busy the other connections are. A timer of at least 120 ms, or four times the recent reply time, covers a node that answers
+heartbeats but has a stuck disk. An origin that says it is busy is not hedged at all.
+
+With six nodes and live writes sent to five of them, the longest write took 30 ms when the sixth was killed and 84 ms when it
+was frozen. During an unpaced storm it took 159 and 123 ms. Each is one run.
+
+Heartbeats are not free. With the replicas' own ticks, an idle node in a cluster of twelve used 13 to 17% of a core on a
+virtual machine, mostly in system calls and wake-ups. Sending all of a node's heartbeats at the same instant changed nothing, and we dropped it.
+Their rate is capped for each node, so in large clusters suspicion comes later and the timer matters more.
+
+## The profile
+
+We expected HTTP and parsing to matter most. They were 4% of the time for binary backlog, and 13% for live readings. These
+figures are from three nodes on eight cores of a busy machine, so processor time says more than rates do.
+
+**Live readings were waiting for memory.** Each touches another source, on three nodes, and look-ups in two large maps
+took 40% of the time. The store now remembers which source followed which, claims are kept in pages of neighbouring sources, and
+a run that continues its source skips the tree of holes (d0e0021). A live reading cost 5.7 µs over all three nodes before, and
+2.3 to 3.6 µs afterwards, though the machine's load differed too. Back to back under the same load, the first two changes alone gave 6.0 and 4.7 µs. What is
+left is spread thin. Three million a second needs 2.7 µs with every core busy; the best run was 2.15 million.
+
+**Backlog is encoding and copying.** It costs 100 to 130 ns a reading over the three nodes. In a long load, a quarter
+is encoding files, a fifth copying into the head, and a tenth each decoding batches and warming summaries. The copy could go if each long run owned its
+memory; today runs share their request's, and keeping one would keep it all.
+
+**Huge pages lost.** Asking the kernel for them under the Go heap (5d679fc) made live writes 0 to 26% cheaper in four
+pairs of runs, and backlog anything from 27% cheaper to 48% dearer. We removed it.
+
+**Headroom for the collector.** A node that has just started has a small heap, and a storm allocates hundreds of megabytes a
+second. With 256 MiB of headroom a live reading cost 3.0, 2.3 and 3.0 µs, and without it 3.3, 2.9 and 3.1. We first got that from an
+untouched block of ballast (3d07ef8), but in one of twelve idle nodes the block was resident all the same. The collector's
+percentage is now set after each collection.
