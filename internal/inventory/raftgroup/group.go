@@ -104,6 +104,18 @@ func (g *Group) Close() error {
 	return errors.Join(err, g.stores.bolt.Close())
 }
 
+// await returns a future's outcome. Raft never resolves those that its queues hold at shutdown.
+func (g *Group) await(future raft.Future) error {
+	outcome := make(chan error, 1)
+	go func() { outcome <- future.Error() }()
+	select {
+	case err := <-outcome:
+		return err
+	case <-g.stores.bolt.stopping:
+		return raft.ErrRaftShutdown
+	}
+}
+
 // Waiting returns what keeps the node from taking part, or "" once it does.
 func (g *Group) Waiting() string {
 	if g.running.Load() != nil {
@@ -167,7 +179,7 @@ func (g *Group) Lead() (*Reign, error) {
 		return nil, raft.ErrNotLeader
 	}
 	reign := &Reign{group: g, raft: r.Raft, term: r.CurrentTerm()}
-	if err := r.Barrier(enqueueTimeout).Error(); err != nil {
+	if err := g.await(r.Barrier(enqueueTimeout)); err != nil {
 		return nil, err
 	}
 	if !reign.Lasts() {
@@ -184,14 +196,14 @@ func (g *Group) Committed() uint64 { return g.machine.latest.Load() }
 func (r *Reign) Lasts() bool { return r.raft.State() == raft.Leader && r.raft.CurrentTerm() == r.term }
 
 // Verify confirms with a quorum that the reign lasts.
-func (r *Reign) Verify() bool { return r.raft.VerifyLeader().Error() == nil && r.Lasts() }
+func (r *Reign) Verify() bool { return r.group.await(r.raft.VerifyLeader()) == nil && r.Lasts() }
 
 // Commit returns once a change is in this node's ledger. The caller plans one change at a time,
 // each on the ledger's current snapshot. After an error the change may yet be committed, so the
 // caller must plan no more in this Reign.
 func (r *Reign) Commit(change *inventory.Change) error {
 	future := r.raft.Apply(encodeEntry(r.term, change.Encode()), enqueueTimeout)
-	if err := future.Error(); err != nil {
+	if err := r.group.await(future); err != nil {
 		return err
 	}
 	err, _ := future.Response().(error)
@@ -200,7 +212,7 @@ func (r *Reign) Commit(change *inventory.Change) error {
 
 // AddVoter adds a node to the configuration.
 func (r *Reign) AddVoter(name string) error {
-	return r.raft.AddVoter(raft.ServerID(name), raft.ServerAddress(name), 0, enqueueTimeout).Error()
+	return r.group.await(r.raft.AddVoter(raft.ServerID(name), raft.ServerAddress(name), 0, enqueueTimeout))
 }
 
 // RemoveVoter takes a node out of the configuration. The leader hands over first, and leaves its
@@ -209,8 +221,8 @@ func (r *Reign) RemoveVoter(name string) error {
 	if name == r.group.name {
 		return r.Abdicate()
 	}
-	return r.raft.RemoveServer(raft.ServerID(name), 0, enqueueTimeout).Error()
+	return r.group.await(r.raft.RemoveServer(raft.ServerID(name), 0, enqueueTimeout))
 }
 
 // Abdicate hands the lead to another voter, which spares the group an election timeout.
-func (r *Reign) Abdicate() error { return r.raft.LeadershipTransfer().Error() }
+func (r *Reign) Abdicate() error { return r.group.await(r.raft.LeadershipTransfer()) }

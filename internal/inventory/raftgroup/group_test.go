@@ -216,3 +216,18 @@ func TestChangePlannedInAnEarlierTermIsVoid(t *testing.T) {
 	c.commit(reign, "fresh")
 	c.awaitMetrics("fresh")
 }
+
+func TestNothingHangsAtShutdown(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	reign := c.lead()
+	if _, err := reign.group.running.Load().transport.AppendEntriesPipeline("b", "b"); !errors.Is(err, raft.ErrPipelineReplicationNotSupported) {
+		t.Errorf("pipelining, which can deadlock, is on: %v", err)
+	}
+	c.stop("a", "b", "c")
+	for range 20 { // each has an even chance of entering a queue that nobody reads
+		if reign.Verify() {
+			t.Fatal("a stopped node leads")
+		}
+	}
+}

@@ -28,7 +28,10 @@ func newTransport(peers *peer.Transport, floor position, log *slog.Logger) *tran
 	ctx, stop := context.WithCancel(context.Background())
 	t := &transport{floor: floor, incoming: make(chan raft.RPC), stop: stop}
 	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream:                  streams{Listener: peers.Streams(), ctx: ctx, peers: peers},
+		Stream: streams{Listener: peers.Streams(), ctx: ctx, peers: peers},
+		// No pipelining: a refused append ends the library's reader of replies, and its sender may
+		// then block for ever, leaving that follower without entries and the node unable to stop.
+		MaxRPCsInFlight:         1,
 		MaxPool:                 2,
 		Timeout:                 ioTimeout,
 		Logger:                  newLogger(log),
