@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -52,7 +51,7 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 	if len(m.unavailable) == 0 {
 		head.Counts, head.Complete = render.Counts(totals.Stored, totals.Counts), totals.Missing() == 0
 	}
-	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.compare) {
+	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.Compare) {
 		head.Unavailable = append(head.Unavailable, client.Group{Labels: render.Labels(nil, m.By, member)})
 	}
 	return &Result{
@@ -68,16 +67,6 @@ func (m *merger) leftOut(machine uint32) bool {
 	return m.unavailable[string(m.AppendKey(nil, m.snapshot.MachineByID(machine)))] != nil
 }
 
-// compare orders the groups of two machines.
-func (m *merger) compare(a, b *inventory.Machine) int {
-	for _, name := range m.By {
-		if c := strings.Compare(a.Label(name), b.Label(name)); c != 0 {
-			return c
-		}
-	}
-	return 0
-}
-
 // series returns the finished series in order.
 func (m *merger) series(ctx context.Context, groups []part.Group) ([][]byte, error) {
 	series := make([][]byte, 0, len(groups))
@@ -91,13 +80,13 @@ func (m *merger) series(ctx context.Context, groups []part.Group) ([][]byte, err
 	for i := range groups {
 		shares[i] = share{&groups[i], m.snapshot.MachineByID(groups[i].Machine)}
 	}
-	slices.SortFunc(shares, func(a, b share) int { return m.compare(a.member, b.member) })
+	slices.SortFunc(shares, func(a, b share) int { return m.Compare(a.member, b.member) })
 	var split []splitGroup
 	job := sched.Job{Client: m.asker}
 	for len(shares) > 0 {
 		n := 1
 		if !shares[0].Whole {
-			for n < len(shares) && m.compare(shares[0].member, shares[n].member) == 0 {
+			for n < len(shares) && m.Compare(shares[0].member, shares[n].member) == 0 {
 				n++
 			}
 			split = append(split, splitGroup{len(series), shares[:n]})

@@ -116,9 +116,6 @@ func (r *row) reduction(over model.Over) model.Reduction {
 // fold adds source i to some rows.
 func (f *folder) fold(i int, over model.Over, rows ...row) error {
 	s, g := &f.sources[i], &f.grid
-	if s.life().Intersect(g.Span).Empty() {
-		return nil
-	}
 	if err := f.reader.Fold(i, f.panes.edges, stats[over], &f.buckets); err != nil {
 		return err
 	}

@@ -9,14 +9,18 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// taskCost is the processor time that a task aims at.
-const taskCost = 1500 * time.Microsecond
-
-// A task has at least minTaskSources, so that opening each day's file and merging cells are cheap
-// beside its work, unless that would make it longer than maxTaskCost.
+// A scan is cut into about tasksWanted tasks, of minTaskCost to maxTaskCost each.
 const (
-	minTaskSources = 32
-	maxTaskCost    = 10 * time.Millisecond
+	tasksWanted = 8
+	minTaskCost = time.Millisecond
+	maxTaskCost = 10 * time.Millisecond
+)
+
+// The store reads sources by the page, so a task has whole pages' worth unless that takes too long.
+// With at most maxTaskSources, the number of a row fits in a byte.
+const (
+	pageSources    = 64
+	maxTaskSources = 256
 )
 
 // group is the sources with equal labels, among those that this replica scans.
@@ -30,7 +34,7 @@ type group struct {
 	cells   []model.Cell
 }
 
-// task is some sources of one slice.
+// task is some sources of one shard, in store order.
 type task struct {
 	shard   Shard
 	sources []inventory.Source
@@ -42,88 +46,87 @@ type task struct {
 	summarized *inventory.Slice
 }
 
+// taskSize returns the number of sources in a task.
+func taskSize(sources int, each time.Duration) int {
+	if fit := int(2 * maxTaskCost / each); fit < pageSources {
+		return max(fit, 1)
+	}
+	target := min(max(time.Duration(sources)*each/tasksWanted, minTaskCost), maxTaskCost)
+	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
+}
+
 // divide sorts the sources into groups, and cuts them into tasks. It returns their expected cost.
-func (s *scan) divide(in *Input) (total time.Duration) {
-	cost, groups := s.Cost(), map[string]*group{}
-	size := max(int(taskCost/cost), min(minTaskSources, int(maxTaskCost/cost)), 1)
-	var key []byte
-	groupOf := func(m *inventory.Machine) *group {
-		key = s.AppendKey(key[:0], m)
-		g := groups[string(key)]
-		if g == nil {
-			g = &group{member: m, whole: in.holdsGroupOf(s.Question, m)}
-			groups[string(key)] = g
+func (s *scan) divide() (total time.Duration) {
+	cost, scanned, byShard := s.Cost(), 0, map[int][]inventory.Source{}
+	for _, selected := range s.Selected {
+		shard, n := selected.Slice.Shard, time.Duration(len(selected.Sources))
+		if !selected.Whole || !s.summarizable() || !s.inOneGroup(selected.Sources) {
+			byShard[shard] = append(byShard[shard], selected.Sources...)
+			scanned += len(selected.Sources)
+			continue
 		}
-		return g
+		s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
+		if s.summaries.has(s.Question, selected) {
+			total += n*sourceCost + time.Duration(s.Buckets)*summaryCost
+		} else {
+			total += n * cost
+		}
 	}
-	for _, selected := range in.Selected {
-		sources := inStoreOrder(selected.Sources)
-		all := s.newTask(in.Shards[selected.Slice.Shard], sources, groupOf)
-		pieces := (len(sources) + size - 1) / size
-		expected := time.Duration(len(sources)) * cost
-		if selected.Whole && len(all.groups) == 1 && s.summarizable() {
-			all.summarized, pieces = selected.Slice, 1
-			if s.summaries.has(s.Question, selected) {
-				expected = time.Duration(len(sources))*sourceCost + time.Duration(s.Buckets)*summaryCost
-			}
+	for shard, sources := range byShard {
+		for some := range slices.Chunk(inStoreOrder(sources), taskSize(scanned, cost)) {
+			s.addTask(shard, some, nil)
 		}
-		for p := range pieces {
-			s.add(all.piece(p*len(sources)/pieces, (p+1)*len(sources)/pieces))
-		}
-		total += expected
 	}
-	return total + time.Duration(len(groups)*s.Buckets)*renderCost
+	return total + time.Duration(scanned)*cost + time.Duration(len(s.groups)*s.Buckets)*renderCost
 }
 
-// holdsGroupOf tells whether the input has every matched source of a machine's group.
-func (in *Input) holdsGroupOf(q *Question, m *inventory.Machine) bool {
-	return in.Sole || slices.Contains(q.By, inventory.SiteLabel) &&
-		!slices.ContainsFunc(in.Inventory.SiteSlices(m.Site), func(s *inventory.Slice) bool { return in.Shards[s.Shard] == nil })
-}
-
-// firstRow is the rows of sources that are all in one group.
-var firstRow [inventory.SliceSize]uint8
-
-// A row's number must fit in a byte.
-const _ = uint8(inventory.SliceSize - 1)
-
-func (s *scan) newTask(shard Shard, sources []inventory.Source, groupOf func(*inventory.Machine) *group) task {
-	t := task{shard: shard, sources: sources, rows: firstRow[:len(sources)]}
-	switch {
-	case s.BySliceAlone():
-		t.groups = []*group{groupOf(sources[0].Machine)}
-	case !s.ByMachine():
-		t.place(func(i int) *group { return groupOf(sources[i].Machine) })
+func (s *scan) groupOf(m *inventory.Machine) *group {
+	s.key = s.AppendKey(s.key[:0], m)
+	g := s.groups[string(s.key)]
+	if g == nil {
+		g = &group{member: m, whole: s.holdsGroupOf(m)}
+		s.groups[string(s.key)] = g
 	}
-	return t
+	return g
 }
 
-// place gives a row to each group that has a source in the task.
-func (t *task) place(groupOf func(source int) *group) {
-	t.groups, t.rows = nil, make([]uint8, len(t.sources))
-	for i := range t.sources {
-		g := groupOf(i)
+// inOneGroup tells whether the sources of one slice are.
+func (s *scan) inOneGroup(sources []inventory.Source) bool {
+	first := sources[0].Machine
+	return !s.ByMachine() && (s.BySliceAlone() || !slices.ContainsFunc(sources, func(src inventory.Source) bool {
+		return s.Compare(first, src.Machine) != 0
+	}))
+}
+
+// holdsGroupOf tells whether the scan has every matched source of a machine's group.
+func (s *scan) holdsGroupOf(m *inventory.Machine) bool {
+	return s.Sole || slices.Contains(s.By, inventory.SiteLabel) &&
+		!slices.ContainsFunc(s.Inventory.SiteSlices(m.Site), func(slice *inventory.Slice) bool { return s.Shards[slice.Shard] == nil })
+}
+
+// addTask gives a row to each group among some sources, and adds a task for them.
+func (s *scan) addTask(shard int, sources []inventory.Source, summarized *inventory.Slice) {
+	t := task{shard: s.Shards[shard], sources: sources, summarized: summarized}
+	if summarized != nil {
+		sources = sources[:1]
+	}
+	if !s.ByMachine() {
+		t.rows = make([]uint8, len(sources))
+	}
+	bySlice := s.BySliceAlone()
+	for i := range t.rows {
+		if bySlice && i > 0 && sources[i].Machine.Slice == sources[i-1].Machine.Slice {
+			t.rows[i] = t.rows[i-1]
+			continue
+		}
+		g := s.groupOf(sources[i].Machine)
 		row := slices.Index(t.groups, g)
 		if row < 0 {
 			row, t.groups = len(t.groups), append(t.groups, g)
+			g.pending++
+			g.shared = g.pending > 1
 		}
 		t.rows[i] = uint8(row)
-	}
-}
-
-// piece returns the task for sources i to j-1.
-func (t task) piece(i, j int) task {
-	groups, rows := t.groups, t.rows[i:j]
-	if t.sources, t.rows = t.sources[i:j], rows; len(groups) > 1 {
-		t.place(func(i int) *group { return groups[rows[i]] })
-	}
-	return t
-}
-
-func (s *scan) add(t task) {
-	for _, g := range t.groups {
-		g.pending++
-		g.shared = g.pending > 1
 	}
 	s.tasks = append(s.tasks, t)
 }

@@ -7,6 +7,7 @@ package scan
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -55,6 +56,16 @@ func (q *Question) AppendKey(key []byte, m *inventory.Machine) []byte {
 		key = append(append(key, m.Label(name)...), 0xff) // a byte that UTF-8 never has
 	}
 	return key
+}
+
+// Compare orders the groups of two machines.
+func (q *Question) Compare(a, b *inventory.Machine) int {
+	for _, name := range q.By {
+		if c := strings.Compare(a.Label(name), b.Label(name)); c != 0 {
+			return c
+		}
+	}
+	return 0
 }
 
 // Grid is the buckets of a question. Bucket i begins at From + i·Step and lasts for Width, but ends

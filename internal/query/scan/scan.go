@@ -62,6 +62,8 @@ type scan struct {
 	*Question
 	*Input
 	summaries *summaries
+	groups    map[string]*group // by key
+	key       []byte
 	tasks     []task
 	holes     atomic.Int64 // counted so far
 	sources   atomic.Int64 // likewise
@@ -89,8 +91,8 @@ const maxWorkClaim = 2 * time.Second
 
 // Scan returns the replica's part of the answer, encoded as package part says.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
-	s := &scan{Question: q, Input: in, summaries: sc.summaries}
-	cost := s.divide(in)
+	s := &scan{Question: q, Input: in, summaries: sc.summaries, groups: map[string]*group{}}
+	cost := s.divide()
 	if !in.Work.Grow(int64(min(cost, maxWorkClaim))) {
 		return nil, ErrNoRoom
 	}
@@ -157,7 +159,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	default:
 		for i := 0; i < len(t.sources) && err == nil; i++ {
 			w.alone = group{member: t.sources[i].Machine, whole: true, pending: 1}
-			err = s.foldGroups(ctx, w, []*group{&w.alone}, i, firstRow[:1])
+			err = s.foldGroups(ctx, w, []*group{&w.alone}, i, []uint8{0})
 		}
 	}
 	if err != nil {
