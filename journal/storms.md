@@ -42,6 +42,6 @@ was refused. Lag now holds each round back by at most 150 ms (1f9181e), and refu
 
 ## What still misses
 
-Live p99 was 100 to 140 ms when a load went on long enough for flushes and merges to run beside it, and 140 ms when the
+Live p99 was 100 to 140 ms when a load went on long enough for flushes and merges to run beside it, and 140 to 170 ms when the
 storm came as 40,000 small requests on 3,000 connections. Charging each request a fixed cost lowered the median there from 34 to
-22 ms, and left the p99 as it was.
+about 20 ms, and did not help the p99.

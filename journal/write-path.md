@@ -32,7 +32,7 @@ left is spread thin. Three million a second needs 2.7 µs with every core busy; 
 is encoding files, a fifth copying into the head, and a tenth each decoding batches and warming summaries. The copy could go if each long run owned its
 memory; today runs share their request's, and keeping one would keep it all.
 
-**Huge pages lost.** Asking the kernel for them under the Go heap (5d679fc) made live writes 0 to 26% cheaper in four
+**Huge pages lost.** Asking the kernel for them under the Go heap (5d679fc) made live writes 7 to 26% cheaper in four
 pairs of runs, and backlog anything from 27% cheaper to 48% dearer. We removed it.
 
 **Headroom for the collector.** A node that has just started has a small heap, and a storm allocates hundreds of megabytes a
