@@ -48,26 +48,48 @@ func (a Across) combine(x float64, nx int32, y float64, ny int32) float64 {
 	return x + y
 }
 
-// AddComplete adds one source to a row of cells that none of its holes touch,
-// given its Stored and Value (see [Bucket]) for each.
-func (r Reduction) AddComplete(cells []Cell, stored []int64, values []float64) {
-	stored, values = stored[:len(cells)], values[:len(cells)]
-	if r.Across == AcrossMin || r.Across == AcrossMax {
+// Observe turns the Value of each of a source's buckets (see [Bucket]) into its observed figure.
+// That of an empty bucket is meaningless.
+func (o Over) Observe(stored []int64, values []float64) {
+	values = values[:len(stored)]
+	switch o {
+	case OverAvg:
 		for i, n := range stored {
-			if c := &cells[i]; n > 0 {
-				c.Exact = r.Across.combine(c.Exact, c.Complete, r.Over.Observed(n, values[i]), 1)
-				c.Stored += n
-				c.Complete++
-			}
+			values[i] = OverAvg.Observed(n, values[i])
+		}
+	case OverCount:
+		for i, n := range stored {
+			values[i] = OverCount.Observed(n, 0)
+		}
+	}
+}
+
+// AddComplete adds one source to a row of cells that none of its holes touch, given the number of
+// its readings and their observed figure for each.
+func (a Across) AddComplete(cells []Cell, stored []int64, figures []float64) {
+	stored, figures = stored[:len(cells)], figures[:len(cells)]
+	if a != AcrossMin && a != AcrossMax {
+		for i, n := range stored {
+			// Which buckets are empty is hard to predict, so they add a zero instead of branching.
+			c, some := &cells[i], -n>>63
+			c.Exact += math.Float64frombits(math.Float64bits(figures[i]) & uint64(some))
+			c.Stored += n
+			c.Complete -= int32(some)
 		}
 		return
 	}
+	sign := 1.0
+	if a == AcrossMin {
+		sign = -1
+	}
 	for i, n := range stored {
-		// Which buckets are empty is hard to predict, so they add a zero instead of branching.
-		c, some := &cells[i], -n>>63
-		c.Exact += math.Float64frombits(math.Float64bits(r.Over.Observed(n, values[i])) & uint64(some))
+		// After the first few sources, a new extreme is rare.
+		c, v := &cells[i], figures[i]
+		if (sign*v > sign*c.Exact || c.Complete == 0) && n > 0 {
+			c.Exact = v
+		}
 		c.Stored += n
-		c.Complete -= int32(some)
+		c.Complete -= int32(-n >> 63)
 	}
 }
 

@@ -53,7 +53,9 @@ func cellOf(sources []*archived, r model.Reduction, w model.Span) *model.Cell {
 			b.OpenEnd = s.timeline.Counts(shortPeriod, s.life, model.Span{From: readings[b.Stored-1].Time, To: w.To}).Missing() > 0
 		}
 		if b.Missing == 0 && i%2 == 0 {
-			r.AddComplete(direct[:], []int64{b.Stored}, []float64{b.Value})
+			stored, values := []int64{b.Stored}, []float64{b.Value}
+			r.Over.Observe(stored, values)
+			r.Across.AddComplete(direct[:], stored, values)
 		} else {
 			r.Add(&direct[0], &b, s.limits)
 		}

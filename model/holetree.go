@@ -144,7 +144,12 @@ func (n *holeTree) stretch(dst []Hole, from, to, period int64) []Hole {
 func (n *holeTree) collect(dst []Hole, w Span, period int64) []Hole {
 	first := len(dst)
 	dst = n.stretch(dst, w.From, w.To-1, period)
-	return dst[:first+len(slices.DeleteFunc(dst[first:], func(h Hole) bool { return h.From == h.To }))]
+	for i := first; i < len(dst); i++ {
+		if dst[i].From == dst[i].To { // an empty tail, which is rare
+			return dst[:i+len(slices.DeleteFunc(dst[i:], func(h Hole) bool { return h.From == h.To }))]
+		}
+	}
+	return dst
 }
 
 func (n *holeTree) count(c *Counts, w Span, period int64) {

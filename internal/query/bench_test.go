@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/sim"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 	"github.com/lacuna-archive/lacuna/model"
@@ -97,6 +98,7 @@ func BenchmarkQuestions(b *testing.B) {
 		{"week/offset-last", odd, week, client.Query{Step: client.Hour, By: site, Over: "last"}},
 		{"week/offset-count", odd, week, client.Query{Step: client.Hour, By: site, Over: "count"}},
 		{"week/by-label", 0, week, client.Query{Step: client.Hour, By: []string{"os"}}},
+		{"week/first", 0, week, client.Query{Step: client.Hour, By: site}},
 		{"week/held", 0, week, client.Query{By: []string{"machine"}, Over: "count", Detail: client.DetailSummary}},
 		{"week/holes", 0, week, client.Query{Detail: client.DetailHoles}},
 		{"site/5m", 0, model.Day, client.Query{Match: `{site="site000"}`, Step: 5 * client.Minute}},
@@ -112,6 +114,11 @@ func BenchmarkQuestions(b *testing.B) {
 			r.Metric, r.From, r.To = "load", end-bench.offset-bench.length, end-bench.offset
 			var bytes int64
 			ask := func() {
+				if bench.name == "week/first" {
+					for _, n := range c.nodes {
+						n.scanner = scan.New(n.scheduler, 1<<30)
+					}
+				}
 				result, err := c.nodes[0].Query(b.Context(), r, JSON)
 				must(b, err)
 				defer result.Close()

@@ -94,6 +94,8 @@ type Engine struct {
 // Light ones have half as much again.
 const maxBacklog = 10 * time.Second
 
+const maxSummaryBytes = 768 << 20
+
 var cores = runtime.GOMAXPROCS(0)
 
 // ReserveThreads lets Go run more threads than there are cores. Go polls the network, and starts a
@@ -115,7 +117,7 @@ func New(cfg Config) *Engine {
 			Help: "Parts of queries that were also asked of other replicas, because the first was slow or silent.",
 		}),
 	}
-	e.scanner = scan.New(e.scheduler, cfg.Memory/3)
+	e.scanner = scan.New(e.scheduler, min(cfg.Memory/3, maxSummaryBytes))
 	cfg.Transport.Handle(methodScan, e.serveScan)
 	cfg.Transport.Handle(methodPage, e.servePage)
 	var ctx context.Context

@@ -109,21 +109,13 @@ type row struct {
 	across model.Across
 }
 
-func (r *row) reduction(over model.Over) model.Reduction {
-	return model.Reduction{Over: over, Across: r.across}
-}
-
 // fold adds source i to some rows.
 func (f *folder) fold(i int, over model.Over, rows ...row) error {
 	s, g := &f.sources[i], &f.grid
 	if err := f.reader.Fold(i, f.panes.edges, stats[over], &f.buckets); err != nil {
 		return err
 	}
-	var stored int64
-	for _, n := range f.buckets.Count {
-		stored += n
-	}
-	s.stored += stored
+	s.stored += sum(f.buckets.Count)
 	b := f.panes.join(&f.buckets)
 	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
 		f.addByTotals(rows, s, b, over)
@@ -140,15 +132,30 @@ func (f *folder) fold(i int, over model.Over, rows ...row) error {
 		s.add(rows, int(i), &bucket, over)
 		b.Count[i], *t = 0, hidden{}
 	}
+	over.Observe(b.Count, b.Value)
 	for i := range rows {
-		rows[i].reduction(over).AddComplete(rows[i].cells, b.Count, b.Value)
+		rows[i].across.AddComplete(rows[i].cells, b.Count, b.Value)
 	}
 	return nil
 }
 
+// sum is kept out of line, where its loop has the registers to itself.
+//
+//go:noinline
+func sum(counts []int64) int64 {
+	var even, odd int64
+	for ; len(counts) >= 2; counts = counts[2:] {
+		even, odd = even+counts[0], odd+counts[1]
+	}
+	if len(counts) > 0 {
+		even += counts[0]
+	}
+	return even + odd
+}
+
 func (s *source) add(rows []row, i int, b *model.Bucket, over model.Over) {
 	for j := range rows {
-		rows[j].reduction(over).Add(&rows[j].cells[i], b, s.limits)
+		model.Reduction{Over: over, Across: rows[j].across}.Add(&rows[j].cells[i], b, s.limits)
 	}
 }
 

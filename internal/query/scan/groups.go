@@ -67,7 +67,7 @@ func (s *scan) divide() (total time.Duration) {
 		}
 		s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
 		if s.summaries.has(s.Question, selected) {
-			total += n*sourceCost + time.Duration(s.Buckets)*summaryCost
+			total += n*s.summarizedCost() + time.Duration(s.Buckets)*bucketCost
 		} else {
 			total += n * cost
 		}

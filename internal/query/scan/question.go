@@ -99,23 +99,34 @@ func (g *Grid) cut(i, j int) Grid {
 }
 
 // Rough processor times, by which work is cut into tasks, ordered and spread over nodes.
+// BenchmarkQuestions prints them beside the real ones.
 const (
-	sourceCost  = 1000 * time.Nanosecond // its snapshot, totals and report
-	dayCost     = 150 * time.Nanosecond  // one source's block and holes
-	bucketCost  = 12 * time.Nanosecond
-	edgeCost    = 60 * time.Nanosecond  // a bucket's edge that no summary lines up with
-	valuesCost  = 500 * time.Nanosecond // reading one source's values for a day
-	renderCost  = 120 * time.Nanosecond // writing one cell
-	summaryCost = 10 * time.Nanosecond  // taking one cell from a summary
+	sourceCost = 1200 * time.Nanosecond // its snapshot, totals and report
+	dayCost    = 170 * time.Nanosecond  // one source's totals and holes for a day
+	hourCost   = 35 * time.Nanosecond   // the same for an hour with an edge
+	cutCost    = 50 * time.Nanosecond   // and more if the edge lies inside the hour
+	bucketCost = 12 * time.Nanosecond
+	renderCost = 120 * time.Nanosecond // writing one cell
 )
+
+func (g *Grid) days() time.Duration {
+	return time.Duration(min((g.To-g.From)/model.Day+1, 400)) // a longer range is mostly empty
+}
+
+// summarizedCost estimates the processor time for a source whose cells are in the summaries.
+func (g *Grid) summarizedCost() time.Duration { return sourceCost + g.days()*dayCost/2 }
 
 // Cost estimates the processor time for scanning one source.
 func (q *Question) Cost() time.Duration {
-	days, buckets := time.Duration((q.To-q.From)/model.Day+1), time.Duration(q.Buckets)
-	days = min(days, 400) // a longer range is mostly empty
-	cost := sourceCost + days*dayCost + buckets*bucketCost
-	if q.From%model.Hour != 0 || q.Step%model.Hour != 0 || q.Width%model.Hour != 0 {
-		cost += min(buckets+1, days*24)*edgeCost + min(buckets+1, days)*valuesCost
+	buckets := time.Duration(q.Buckets)
+	hours := min(buckets+1, 24*q.days())
+	cost := sourceCost + q.days()*dayCost + hours*hourCost + buckets*bucketCost
+	switch {
+	case q.From%model.Hour == 0 && q.Step%model.Hour == 0 && q.Width%model.Hour == 0:
+	case q.Over == model.OverMin || q.Over == model.OverMax:
+		cost += 4 * hours * cutCost
+	default:
+		cost += hours * cutCost
 	}
 	if q.ByMachine() {
 		cost += buckets * renderCost

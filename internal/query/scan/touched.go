@@ -19,10 +19,13 @@ func (t *touched) spread(g *Grid, holes []model.Hole, period int64) (total model
 	}
 	buckets, n := t.buckets[:cap(t.buckets)], 0
 	var inside, gaps int64
+	from, to, step, tiles := g.From, g.To, g.Step, g.tiles()
+	perStep := 1 / float64(step)
 	for j := range holes {
 		h := &holes[j]
-		// Nearly every hole is a short gap within one bucket.
-		if i := (h.From - g.From) / g.Step; h.Count > 0 && h.From >= g.From && h.To <= min(g.From+(i+1)*g.Step, g.To) && g.tiles() {
+		// Nearly every hole is a short gap within one bucket, which a multiplication finds.
+		i := int64(float64(max(h.From-from, 0)+1) * perStep)
+		if begin := from + i*step; h.Count > 0 && h.From >= begin && h.To <= min(begin+step, to) && tiles {
 			b := &t.hidden[i]
 			buckets[n] = int32(i)
 			n += int(uint64(b.missing-1) >> 63) // if it is the bucket's first, without a branch

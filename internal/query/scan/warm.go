@@ -17,6 +17,7 @@ func (sc *Scanner) Warm(ctx context.Context, snapshot *inventory.Snapshot, shard
 	type column struct {
 		slice   *inventory.Slice
 		sources []inventory.Source
+		hours   model.Span // from the first source's start on
 	}
 	var columns []column
 	for metric := range snapshot.Metrics() {
@@ -24,26 +25,31 @@ func (sc *Scanner) Warm(ctx context.Context, snapshot *inventory.Snapshot, shard
 			if shards[slice.Shard] == nil {
 				continue
 			}
-			if sources := slice.Sources(uint32(metric + 1)); len(sources) > 0 {
-				columns = append(columns, column{slice, sources})
+			sources, first := slice.Sources(uint32(metric+1)), hours.To
+			for i := 0; i < len(sources) && first > hours.From; i++ {
+				first = min(first, model.Floor(sources[i].Start, model.Hour))
+			}
+			if first < hours.To {
+				columns = append(columns, column{slice, sources, model.Span{From: max(first, hours.From), To: hours.To}})
 			}
 		}
 	}
-	grid := Grid{Span: hours, Step: model.Hour, Width: model.Hour, Buckets: int((hours.To - hours.From) / model.Hour)}
-	tasks := min(len(warmOvers)*len(columns), sc.summaries.room*2/3/(grid.Buckets/pageSize+1))
+	tasks := min(len(warmOvers)*len(columns), sc.summaries.room*2/3/int((hours.To-hours.From)/model.Day+1))
 	return sc.scheduler.Run(ctx, sched.Job{Background: true, Tasks: tasks, Run: func(i int) error {
-		c, q := columns[i%len(columns)], Question{Grid: grid, Reduction: model.Reduction{Over: warmOvers[i/len(columns)]}}
+		c := columns[i%len(columns)]
+		grid := Grid{Span: c.hours, Step: model.Hour, Width: model.Hour, Buckets: int((c.hours.To - c.hours.From) / model.Hour)}
+		q := Question{Grid: grid, Reduction: model.Reduction{Over: warmOvers[i/len(columns)]}}
 		w := workers.Get().(*worker)
 		defer w.recycle()
 		// A snapshot of one source has the stamps of them all.
-		if err := w.open(shards[c.slice.Shard], c.sources[:1], hours); err != nil {
+		if err := w.open(shards[c.slice.Shard], c.sources[:1], c.hours); err != nil {
 			return err
 		}
 		current := sc.summaries.current(&q, c.slice, w)
 		if w.close(); current {
 			return nil
 		}
-		if err := w.open(shards[c.slice.Shard], inStoreOrder(c.sources), hours); err != nil {
+		if err := w.open(shards[c.slice.Shard], inStoreOrder(c.sources), c.hours); err != nil {
 			return err
 		}
 		defer w.close()
