@@ -23,13 +23,14 @@ const (
 	// slowAsking is a wait after which a question is not asked again.
 	slowAsking = 10 * time.Second
 
-	liveTicks   = 240
+	// Readings count as live only from a minute or so ago to ten minutes ahead.
+	liveTicks   = 20
 	liveWriters = 16
 )
 
 // Comparison measures stores on a week of one metric.
 type Comparison struct {
-	// Federation has one stream, which began more than a week and two hours ago.
+	// Federation has one stream, which began more than a week ago.
 	Federation *sim.Federation
 	// Peers begins with the one whose answers the others must agree with.
 	Peers []Peer
@@ -114,7 +115,12 @@ func (c Comparison) measure(ctx context.Context, peer Peer, reference map[questi
 		return r, nil
 	}
 	err = with(func(st store) (err error) {
-		r.live, err = c.sendLive(ctx, st)
+		// The first tick, which meets cold caches after the restart, is not measured.
+		slot := time.Now().UnixMilli()/sim.Period - 1
+		if _, err := c.sendLive(ctx, st, slot, slot+1); err != nil {
+			return err
+		}
+		r.live, err = c.sendLive(ctx, st, slot+1, slot+liveTicks)
 		return err
 	})
 	return r, err
@@ -188,9 +194,9 @@ func (r *result) compare(q question, reply reply, reference map[question]cells) 
 	return nil
 }
 
-// sendLive sends the two hours after the week one tick at a time, each write
-// holding one reading from each of a sixteenth of the machines.
-func (c Comparison) sendLive(ctx context.Context, st store) (rate float64, err error) {
+// sendLive sends the slots [from, to) one at a time, each write holding one
+// reading from each of a sixteenth of the machines.
+func (c Comparison) sendLive(ctx context.Context, st store, from, to int64) (rate float64, err error) {
 	f := c.Federation
 	var readings atomic.Int64
 	began := time.Now()
@@ -198,8 +204,7 @@ func (c Comparison) sendLive(ctx context.Context, st store) (rate float64, err e
 	for machines := range slices.Chunk(f.AllMachines, (f.Machines+liveWriters-1)/liveWriters) {
 		group.Go(func() error {
 			var b sim.Batch
-			for tick := range int64(liveTicks) {
-				slot := (f.Start+sim.Week)/sim.Period + tick
+			for slot := from; slot < to; slot++ {
 				b.Reset()
 				for _, m := range machines {
 					if src, exists := m.Source(f.Streams[0]); exists {
