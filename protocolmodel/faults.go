@@ -5,6 +5,9 @@ package main
 func (x *stepper) mayLoseData() bool {
 	for k := range x.old.links {
 		j, p := x.peer(k)
+		if x.staysDead && !p.dead && x.before.suspected(j) {
+			return false // it may come back, and then two have to rebuild
+		}
 		if (p.damaged || x.before.outcast(j)) && !x.before.linkBack(j, k).excluded {
 			return x.twoAtOnce
 		}

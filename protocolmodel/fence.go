@@ -108,7 +108,9 @@ func (x *stepper) takeCopy(k int) {
 		x.exclude(k, got)
 	} else {
 		l.taken = got
-		l.taken.settled = 0
+		if l.taken.settled = 0; !isOut(got.third) {
+			l.taken.third = 0
+		}
 	}
 	x.settle(got.settled)
 	x.must("takes the copy from", peerOf(x.i, k), got.settled)
@@ -119,7 +121,7 @@ func (x *stepper) exclude(k int, got reply) {
 		third.excluded = true
 	}
 	j := peerOf(x.i, 1-k)
-	if x.staysDead && x.after.linkBack(j, 0).excluded && x.after.linkBack(j, 1).excluded {
+	if x.staysDead && x.after.outcast(j) && x.after.linkBack(j, 0).excluded && x.after.linkBack(j, 1).excluded {
 		x.after.replicas[j].dead = true
 	}
 }

@@ -76,8 +76,8 @@ func (x *stepper) rejoin(alone int) {
 		r.pending = 0
 	}
 	for k := range r.links {
-		if back := x.after.linkBack(x.i, k); back.known <= r.ticket {
-			back.lateOffers, back.lateHaves = 0, 0
+		if back := x.after.linkBack(x.i, k); back.lateTicket <= r.ticket {
+			back.lateOffers, back.lateHaves, back.lateTicket = 0, 0, 0
 		}
 	}
 	r.endFence()

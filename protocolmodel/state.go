@@ -54,7 +54,8 @@ type link struct {
 	taken         reply // the copy that we have synced
 	// Facts that we named only in messages which also told the peer that it is fenced out.
 	lateOffers, lateHaves facts
-	_                     [2]uint8
+	lateTicket            ticket // the highest that they named
+	_                     uint8
 }
 
 type disk struct {

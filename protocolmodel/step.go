@@ -75,8 +75,12 @@ func (c *config) announce(s *state, i int, offers, haves facts) {
 		// Rule 18: a message that names a ticket above its receiver's only makes it start again.
 		if l := &r.links[k]; isOut(l.known) && l.known > s.replicas[peerOf(i, k)].ticket && c.variant != talkToOutcast {
 			l.lateOffers, l.lateHaves = l.lateOffers|offers&^offered, l.lateHaves|haves&^had
+			l.lateTicket = max(l.lateTicket, l.known)
 		} else {
 			l.lateOffers, l.lateHaves = l.lateOffers&^offers, l.lateHaves&^haves
+		}
+		if l := &r.links[k]; l.lateOffers|l.lateHaves == 0 {
+			l.lateTicket = 0
 		}
 	}
 	r.offers[r.ticket] |= offers

@@ -58,14 +58,16 @@ func (w *world) loseOneNode() {
 // loseOneNodeInAMove kills any node at about the moment when a seat changes hands.
 func (w *world) loseOneNodeInAMove() {
 	w.beginMove(0, pick(w, w.nodes...))
-	_ = w.within(deadline, func() error {
-		if w.placements()[0].Learner != "" {
-			return failure("still copying")
+	holders := w.holders(0)
+	origin := pick(w, holders...)
+	w.cut(origin, pick(w, holders...), 150, false)
+	for left, ticks := w.IntN(pick(w, 3, 30)), 0; left >= 0 && ticks < deadline; ticks++ {
+		origin.write(0, w.readings(1))
+		if w.pass(1); w.placements()[0].Learner == "" {
+			left--
 		}
-		return nil
-	})
-	w.passTo(w.now + w.IntN(pick(w, 3, 30)*tick))
-	pick(w, w.nodes...).cutPower()
+	}
+	pick(w, origin, pick(w, w.nodes...)).cutPower()
 	w.mustServe()
 }
 

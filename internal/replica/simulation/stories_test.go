@@ -220,7 +220,8 @@ func TestSurvivorRestartsJustAsTheDeadPeerReturns(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
 		c.kill()
 		w.awaitAlone(a, b)
-		a.kill()
+		w.mayHurt(a)
+		pick(w, a.kill, a.wipe)()
 		w.pass(30)
 		c.start()
 		w.pass(w.IntN(10))
