@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 )
 
 const (
@@ -74,10 +75,7 @@ func (c *conn) enqueue(f frame) bool {
 		c.whole = append(c.whole, f)
 	}
 	c.mu.Unlock()
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	signal(c.wake)
 	return true
 }
 
@@ -203,7 +201,8 @@ func (c *conn) forget(id uint64) chan frame {
 	return reply
 }
 
-func (c *conn) call(ctx context.Context, method string, payload []byte) ([]byte, error) {
+// call signals overdue for as long as the reply is late, and if the caller gives up on it.
+func (c *conn) call(ctx context.Context, method string, payload []byte, overdue chan<- struct{}) ([]byte, error) {
 	reply := make(chan frame, 1)
 	c.mu.Lock()
 	c.lastID++
@@ -214,17 +213,22 @@ func (c *conn) call(ctx context.Context, method string, payload []byte) ([]byte,
 		c.forget(id)
 		return nil, unreachable(c.node, errCongested)
 	}
-	select {
-	case f := <-reply:
-		if f.kind == kindFailure {
-			return nil, decodeFailure(f.payload)
+	for tick := time.Tick(beatEvery); ; {
+		select {
+		case f := <-reply:
+			if f.kind == kindFailure {
+				return nil, decodeFailure(f.payload)
+			}
+			return f.payload, nil
+		case <-tick:
+			signal(overdue)
+		case <-c.ctx.Done():
+			return nil, unreachable(c.node, context.Cause(c.ctx))
+		case <-ctx.Done():
+			signal(overdue)
+			c.forget(id)
+			c.enqueue(frame{kind: kindCancel, id: id})
+			return nil, ctx.Err()
 		}
-		return f.payload, nil
-	case <-c.ctx.Done():
-		return nil, unreachable(c.node, context.Cause(c.ctx))
-	case <-ctx.Done():
-		c.forget(id)
-		c.enqueue(frame{kind: kindCancel, id: id})
-		return nil, ctx.Err()
 	}
 }

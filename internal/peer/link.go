@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// A node sends a heartbeat to each peer every beatEvery, but no more than
-	// one every beatSpacing in all, so that large clusters pay no more for them.
+	// A peer that owes a reply gets a heartbeat every beatEvery. The others
+	// take turns, one every beatSpacing, but none waits longer than longestRest.
+	// So a failure is found as quickly, and as cheaply, in a cluster of any size.
 	beatEvery   = 30 * time.Millisecond
-	beatSpacing = 3 * time.Millisecond
+	beatSpacing = 50 * time.Millisecond
+	longestRest = 1500 * time.Millisecond
 	// suspectAfter is how much longer than usual a heartbeat may take.
 	suspectAfter = 100 * time.Millisecond
 	// giveUpAfter is the silence after which a link's connections are closed.
@@ -38,13 +40,14 @@ type link struct {
 	down      atomic.Pointer[error] // why the last dial or heartbeat failed
 	suspectAt atomic.Int64          // the uptime from which the peer is suspected
 	seen      chan struct{}         // the peer has dialed us
+	overdue   chan struct{}         // a call has waited for it
 
 	mu    sync.Mutex
 	conns [laneCount]*conn
 }
 
 func newLink(t *Transport, node, address string) *link {
-	l := &link{t: t, node: node, address: address, seen: make(chan struct{}, 1)}
+	l := &link{t: t, node: node, address: address, seen: make(chan struct{}, 1), overdue: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancel(t.ctx)
 	return l
 }
@@ -55,8 +58,13 @@ func (l *link) healthy() bool { return uptime() < l.suspectAt.Load() }
 // first message is not refused on the strength of an older failure.
 func (l *link) revive() {
 	l.down.Store(nil)
+	signal(l.seen)
+}
+
+// signal leaves a mark in a channel that has room for one.
+func signal(c chan<- struct{}) {
 	select {
-	case l.seen <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -122,6 +130,7 @@ func (l *link) beat(socket net.Conn) error {
 	var usual time.Duration
 	for {
 		sent := time.Now()
+		l.suspectAt.Store(min(l.suspectAt.Load(), uptime()+int64(usual+suspectAfter)))
 		if err := socket.SetDeadline(sent.Add(giveUpAfter)); err != nil {
 			return err
 		}
@@ -132,9 +141,15 @@ func (l *link) beat(socket net.Conn) error {
 			return err
 		}
 		usual += (time.Since(sent) - usual) / 16
-		pause := max(beatEvery, beatSpacing*time.Duration(len(*l.t.links.Load())))
-		l.suspectAt.Store(uptime() + int64(pause+usual+suspectAfter))
-		time.Sleep(pause)
+		rest := min(longestRest, beatSpacing*time.Duration(max(1, len(*l.t.links.Load()))))
+		l.suspectAt.Store(uptime() + int64(rest+usual+suspectAfter))
+		select {
+		case <-time.After(rest):
+		case <-l.overdue:
+			time.Sleep(beatEvery - time.Since(sent))
+		case <-l.ctx.Done():
+			return l.ctx.Err()
+		}
 	}
 }
 

@@ -153,25 +153,25 @@ func (t *Transport) Call(ctx context.Context, node string, lane Lane, method str
 	if len(payload) > MaxPayload {
 		return nil, errTooLarge(method, len(payload))
 	}
-	c, err := t.connTo(node, lane)
+	l, err := t.linkTo(node)
 	if err != nil {
 		return nil, err
 	}
-	return c.call(ctx, method, payload)
+	return l.conn(lane).call(ctx, method, payload, l.overdue)
 }
 
 // Send queues a one-way message for another node, and never blocks. Messages
 // of one lane arrive in order, but any may be lost. It returns false if the
 // message was dropped already: the node is down, or the lane's queue is full.
 func (t *Transport) Send(node string, lane Lane, method string, payload []byte) bool {
-	c, err := t.connTo(node, lane)
+	l, err := t.linkTo(node)
 	return err == nil && len(payload) <= MaxPayload &&
-		c.enqueue(frame{kind: kindMessage, method: method, payload: payload})
+		l.conn(lane).enqueue(frame{kind: kindMessage, method: method, payload: payload})
 }
 
-// Healthy reports whether a node answers heartbeats. A dead node is suspected
-// at once, and a frozen or cut-off one within about 130 ms. It is a hint for
-// choosing whom to ask first, never a reason not to ask.
+// Healthy reports whether a node answers heartbeats. A dead, frozen or cut-off
+// node is suspected about 130 ms into a Call to it, and within 1.6 s without one.
+// It is a hint for choosing whom to ask first, never a reason not to ask.
 func (t *Transport) Healthy(node string) bool {
 	if node == t.cfg.Name {
 		return true
@@ -230,14 +230,6 @@ func (t *Transport) linkTo(node string) (*link, error) {
 		return nil, unreachable(node, *down)
 	}
 	return l, nil
-}
-
-func (t *Transport) connTo(node string, lane Lane) (*conn, error) {
-	l, err := t.linkTo(node)
-	if err != nil {
-		return nil, err
-	}
-	return l.conn(lane), nil
 }
 
 func (t *Transport) dispatch(ctx context.Context, from, method string, payload []byte) ([]byte, error) {

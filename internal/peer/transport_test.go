@@ -229,3 +229,28 @@ func FuzzWire(f *testing.F) {
 		}
 	})
 }
+
+func TestAWaitingCallHurriesTheHeartbeat(t *testing.T) {
+	var mute atomic.Bool
+	a := start(t, Config{Name: "a", Dial: func(_ context.Context, node, address string) (net.Conn, error) {
+		if node != "b" {
+			return nil, errors.New("absent")
+		}
+		c, err := net.Dial("tcp", address)
+		return muted{c, &mute}, err
+	}}, "127.0.0.1:0")
+	peers := map[string]string{"b": addressOf(start(t, Config{Name: "b"}, "127.0.0.1:0"))}
+	for i := range 95 {
+		peers[strconv.Itoa(i)] = ""
+	}
+	a.SetPeers(peers)
+	eventually(t, "healthy", func() bool { return a.Healthy("b") })
+	mute.Store(true)
+	b := (*a.links.Load())["b"]
+	resting := b.suspectAt.Load()
+	go a.Call(t.Context(), "b", Live, "echo", nil) //nolint:errcheck // it ends with the test
+	eventually(t, "suspected", func() bool { return !a.Healthy("b") })
+	if b.suspectAt.Load() > resting-int64(longestRest/10) {
+		t.Fatal("the peer was suspected only after the usual rest")
+	}
+}
