@@ -158,3 +158,6 @@ func (g *questioner) between(lo, hi int64) int64 {
 }
 
 func oneOf[T any](g *questioner, from ...T) T { return from[g.rng.IntN(len(from))] }
+
+// fork returns a source of chance for another goroutine.
+func (g *questioner) fork() *rand.Rand { return rand.New(rand.NewPCG(g.rng.Uint64(), 2)) }

@@ -19,6 +19,7 @@ import (
 type benchCmd struct {
 	Headline benchHeadlineCmd `cmd:"" default:"withargs" help:"Ask the mix of questions during a storm and a node's failure (the default)."`
 	Single   benchSingleCmd   `cmd:"" help:"Ask each class of question one at a time, also with a node killed and after a restart."`
+	Growth   benchGrowthCmd   `cmd:"" help:"Measure the CPU that each kind of work costs, and its spread over the nodes."`
 	Peers    benchPeersCmd    `cmd:"" help:"Run other stores beside Lacuna, on the same readings and CPUs."`
 	Merge    benchMergeCmd    `cmd:"" help:"Print one table from the records of several hosts."`
 }

@@ -46,31 +46,8 @@ func Found(id string, founders []Node, horizon int64) *Change {
 	for i := range c.Nodes {
 		c.Nodes[i].State = Active
 	}
-	// Each seat goes to the node with the fewest, outside the shard's zones if possible. Ties go
-	// to a node that shares few shards with the others, so a failed node's load falls on many.
-	seats, shared := make([]int, len(c.Nodes)), map[[2]int]int{}
-	for id := range max(minShards, shardsPerFounder*len(founders)) {
-		shard, chosen := Shard{ID: id}, []int(nil)
-		for seat := range Replicas {
-			best, bestCost := -1, []int(nil)
-			for i, n := range c.Nodes {
-				cost := []int{0, seats[i], 0}
-				for _, j := range chosen {
-					cost[0] += one(c.Nodes[j].domain() == n.domain())
-					cost[2] += shared[[2]int{i, j}] + shared[[2]int{j, i}]
-				}
-				if !slices.Contains(chosen, i) && (best < 0 || slices.Compare(cost, bestCost) < 0) {
-					best, bestCost = i, cost
-				}
-			}
-			for _, j := range chosen {
-				shared[[2]int{best, j}]++
-			}
-			chosen = append(chosen, best)
-			seats[best]++
-			shard.Seats[(seat+id)%Replicas].Node = c.Nodes[best].Name
-		}
-		c.Shards = append(c.Shards, shard)
+	for _, group := range foundingGroups(c.Nodes) {
+		c.addShards(group, max(minShards, shardsPerFounder*len(group)))
 	}
 	for len(c.Voters) < c.WantedVoters() {
 		c.Voters = append(c.Voters, c.nextVoter(c.Voters, func(string) bool { return true }))

@@ -130,6 +130,34 @@ func TestFoundingPlacementNeedsNoMoves(t *testing.T) {
 	}
 }
 
+func TestALargeClusterKeepsItsShardsWithinGroups(t *testing.T) {
+	for _, zones := range [][]string{make([]string, 96), make([]string, 47), slices.Repeat([]string{"a", "b", "c"}, 32), slices.Repeat([]string{"a", "b", "c", "d", "e"}, 10)} {
+		w := newWorld(t, 1, zones...)
+		if w.wantEven(len(zones)); w.moves > 0 {
+			t.Errorf("%d nodes made %d moves", len(zones), w.moves)
+		}
+		if zones[0] != "" {
+			w.wantThreeZones()
+		}
+		partners := map[string]map[string]bool{}
+		for _, s := range w.cluster.Shards {
+			for _, a := range s.Holders() {
+				if partners[a] == nil {
+					partners[a] = map[string]bool{}
+				}
+				for _, b := range s.Holders() {
+					partners[a][b] = true
+				}
+			}
+		}
+		for node, with := range partners {
+			if len(with) > 2*groupSize {
+				t.Fatalf("%s of %d nodes shares shards with %d", node, len(zones), len(with)-1)
+			}
+		}
+	}
+}
+
 func TestGrowingMovesOnlyTheNewcomersShare(t *testing.T) {
 	w := newWorld(t, 1, "a", "b", "c")
 	for _, zone := range []string{"a", "b", "c"} {

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/bench"
+)
+
+type benchGrowthCmd struct {
+	BenchTarget
+	Count     int           `default:"2000" help:"Questions in all, in the shares of the mix (default: ${default})."`
+	Askers    int           `default:"16" help:"Requests in flight (default: ${default})."`
+	Duration  time.Duration `default:"10s" help:"Length of the idle, live and churn steps (default: ${default})."`
+	Churn     float64       `help:"At the end, add and retire this many machines a second. Answers can no longer be verified afterwards."`
+	Questions uint64        `help:"Seed of the questions (default: from the clock)."`
+}
+
+func (b *benchGrowthCmd) Validate() error {
+	if b.Count < 1 || b.Askers < 1 || b.Duration < time.Second || !(b.Churn == 0 || b.Churn >= 0.01 && b.Churn <= 1000) {
+		return errors.New("--count and --askers must be at least 1, --duration at least 1s, and --churn 0 or from 0.01 to 1000")
+	}
+	return nil
+}
+
+func (b *benchGrowthCmd) Run(ctx context.Context, console *Console) error {
+	return b.with(ctx, console, time.Hour, func(a benchArchive) error {
+		record, err := bench.Growth{
+			Archive: a.config, Federation: a.federation, Questions: b.Count, Askers: b.Askers,
+			Seed: questionSeed(b.Questions), Duration: b.Duration, Churn: b.Churn,
+		}.Run(ctx, console.Out)
+		if err != nil {
+			return err
+		}
+		return wrongAnswers(record)
+	})
+}

@@ -1,0 +1,76 @@
+package inventory
+
+import (
+	"slices"
+	"strings"
+)
+
+// groupSize is the fewest nodes that are given shards of their own. A larger group spreads a failed
+// node's load wider, but has more pairs of nodes whose failure stops a shard, and more messages.
+const groupSize = 8
+
+// foundingGroups deals the founders into as many groups as can each keep a shard's zones apart.
+func foundingGroups(founders []Node) [][]Node {
+	byZone := slices.SortedStableFunc(slices.Values(founders), func(a, b Node) int { return strings.Compare(a.domain(), b.domain()) })
+	wanted := min(Replicas, countZones(founders))
+	for n := len(founders) / groupSize; n > 1; n-- {
+		groups := make([][]Node, n)
+		for i, node := range byZone {
+			groups[i%n] = append(groups[i%n], node)
+		}
+		if !slices.ContainsFunc(groups, func(g []Node) bool { return countZones(g) < wanted || crowded(g) && !crowded(founders) }) {
+			return groups
+		}
+	}
+	return [][]Node{founders}
+}
+
+func zoneSizes(nodes []Node) map[string]int {
+	sizes := map[string]int{}
+	for _, n := range nodes {
+		sizes[n.domain()]++
+	}
+	return sizes
+}
+
+func countZones(nodes []Node) int { return len(zoneSizes(nodes)) }
+
+// crowded reports whether a zone has so many of the nodes that they cannot all get their share.
+func crowded(nodes []Node) bool {
+	for _, size := range zoneSizes(nodes) {
+		if size*Replicas > len(nodes) {
+			return true
+		}
+	}
+	return false
+}
+
+// addShards places new shards on a group of nodes. Each seat goes to the node with the fewest,
+// outside the shard's zones if possible. Ties go to a node that shares few shards with the others,
+// so a failed node's load falls on many.
+func (c *Cluster) addShards(group []Node, count int) {
+	seats, shared := make([]int, len(group)), map[[2]int]int{}
+	for range count {
+		shard, chosen := Shard{ID: len(c.Shards)}, []int(nil)
+		for seat := range Replicas {
+			best, bestCost := -1, []int(nil)
+			for i, n := range group {
+				cost := []int{0, seats[i], 0}
+				for _, j := range chosen {
+					cost[0] += one(group[j].domain() == n.domain())
+					cost[2] += shared[[2]int{i, j}] + shared[[2]int{j, i}]
+				}
+				if !slices.Contains(chosen, i) && (best < 0 || slices.Compare(cost, bestCost) < 0) {
+					best, bestCost = i, cost
+				}
+			}
+			for _, j := range chosen {
+				shared[[2]int{best, j}]++
+			}
+			chosen = append(chosen, best)
+			seats[best]++
+			shard.Seats[(seat+shard.ID)%Replicas].Node = group[best].Name
+		}
+		c.Shards = append(c.Shards, shard)
+	}
+}
