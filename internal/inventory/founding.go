@@ -46,19 +46,23 @@ func crowded(nodes []Node) bool {
 }
 
 // addShards places new shards on a group of nodes. Each seat goes to the node with the fewest,
-// outside the shard's zones if possible. Ties go to a node that shares few shards with the others,
-// so a failed node's load falls on many.
+// outside the shard's zones if possible. Ties go to the zone with the most seats still to fill, and
+// then to a node that shares few shards with the others, so a failed node's load falls on many.
 func (c *Cluster) addShards(group []Node, count int) {
 	seats, shared := make([]int, len(group)), map[[2]int]int{}
+	unfilled := map[string]int{} // in seats times the group's size
+	for _, n := range group {
+		unfilled[n.domain()] += count * Replicas
+	}
 	for range count {
 		shard, chosen := Shard{ID: len(c.Shards)}, []int(nil)
 		for seat := range Replicas {
 			best, bestCost := -1, []int(nil)
 			for i, n := range group {
-				cost := []int{0, seats[i], 0}
+				cost := []int{0, seats[i], -unfilled[n.domain()], 0}
 				for _, j := range chosen {
 					cost[0] += one(group[j].domain() == n.domain())
-					cost[2] += shared[[2]int{i, j}] + shared[[2]int{j, i}]
+					cost[3] += shared[[2]int{i, j}] + shared[[2]int{j, i}]
 				}
 				if !slices.Contains(chosen, i) && (best < 0 || slices.Compare(cost, bestCost) < 0) {
 					best, bestCost = i, cost
@@ -69,6 +73,7 @@ func (c *Cluster) addShards(group []Node, count int) {
 			}
 			chosen = append(chosen, best)
 			seats[best]++
+			unfilled[group[best].domain()] -= len(group)
 			shard.Seats[(seat+shard.ID)%Replicas].Node = group[best].Name
 		}
 		c.Shards = append(c.Shards, shard)
