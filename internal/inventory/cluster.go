@@ -118,3 +118,11 @@ func (c *Cluster) Quorums(passes func(node string) bool) (shards int) {
 	}
 	return shards
 }
+
+// Moves returns the number of shards in which a replica is moving.
+func (c *Cluster) Moves() (n int) {
+	for i := range c.Shards {
+		n += one(c.Shards[i].Learner != "" || c.Shards[i].Former != "")
+	}
+	return n
+}

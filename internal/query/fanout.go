@@ -11,12 +11,15 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
 const (
 	// patience is how long a barrier, or a node that misses heartbeats, is waited for.
 	patience = 3 * time.Second
+	// movePatience is how long shards that failed are asked for again while seats move.
+	movePatience = time.Second
 	// slowAfter is how much longer than its expected cost a request may take before it is hedged.
 	slowAfter = 10 * time.Millisecond
 	// checkEvery is how often the health of a node that owes a reply is looked at.
@@ -75,19 +78,35 @@ func (o *outcome) failure(partial bool) error {
 		"try again, see /v1/cluster, or query with partial=true for the other groups", len(o.failed), slices.Min(o.failed), o.cause)
 }
 
+// run asks each replica once, unless seats are moving. A node that loses a seat then fails the
+// whole request in hand, and one that gains a seat is about to serve, so they are asked again.
 func (c *call) run(ctx context.Context) outcome {
-	return c.ask(ctx, slices.Collect(maps.Keys(c.costs)), nil)
+	cluster := c.plan.snapshot.Cluster
+	got := c.ask(ctx, cluster, slices.Collect(maps.Keys(c.costs)), nil)
+	for until := time.Now().Add(movePatience); len(got.failed) > 0 && got.fatal == nil && !got.overloaded() && time.Now().Before(until); {
+		if cluster == c.engine.Inventory.Current().Cluster && cluster.Moves() == 0 {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return outcome{fatal: ctx.Err()}
+		case <-time.After(checkEvery):
+		}
+		cluster = c.engine.Inventory.Current().Cluster
+		got = got.retried(c.ask(ctx, cluster, got.failed, nil))
+	}
+	return got
 }
 
 // ask gets shards answered by replicas that have not been tried.
-func (c *call) ask(ctx context.Context, shards []int, tried []string) (all outcome) {
+func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chosen, left := c.engine.router.assign(c.plan.snapshot.Cluster, shards, c.costs, tried)
+	chosen, left := c.engine.router.assign(cluster, shards, c.costs, tried)
 	all.failed = left
 	outcomes := make(chan outcome, len(chosen))
 	for i, a := range chosen {
-		work := func() { outcomes <- c.askNode(ctx, a, append(slices.Clip(tried), a.node)) }
+		work := func() { outcomes <- c.askNode(ctx, cluster, a, append(slices.Clip(tried), a.node)) }
 		if i == 0 && len(chosen) == 1 {
 			work()
 		} else {
@@ -105,7 +124,7 @@ func (c *call) ask(ctx context.Context, shards []int, tried []string) (all outco
 
 // askNode gets an assignment answered: by its node, or else by the other replicas. If the node is
 // slow or falls silent, they race it.
-func (c *call) askNode(ctx context.Context, a *assignment, tried []string) outcome {
+func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, a *assignment, tried []string) outcome {
 	router, badly := c.engine.router, false
 	defer func() { router.finished(a, badly) }()
 	race, cancel := context.WithCancel(ctx)
@@ -132,7 +151,7 @@ func (c *call) askNode(ctx context.Context, a *assignment, tried []string) outco
 				return o.retried(<-hedge)
 			}
 			cancel()
-			return o.retried(c.ask(ctx, o.failed, tried))
+			return o.retried(c.ask(ctx, cluster, o.failed, tried))
 		case o := <-hedge:
 			if o.fatal != nil || len(o.failed) == 0 {
 				badly = true
@@ -150,7 +169,7 @@ func (c *call) askNode(ctx context.Context, a *assignment, tried []string) outco
 			case hedge == nil && (!up || now.Sub(began) > slowAfter+a.cost && router.mayHedge(a)):
 				c.engine.hedges.Inc()
 				hedge = make(chan outcome, 1)
-				go func(hedge chan<- outcome) { hedge <- c.ask(race, a.shards, tried) }(hedge)
+				go func(hedge chan<- outcome) { hedge <- c.ask(race, cluster, a.shards, tried) }(hedge)
 			}
 		}
 	}

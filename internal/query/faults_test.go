@@ -74,6 +74,25 @@ func TestPeerThatDiesAfterTheBarrierIsReplaced(t *testing.T) {
 	}
 }
 
+func TestReplicasAreAskedAgainWhileASeatMoves(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("m", "ayr", minute, 0, 9))
+	moving := c.latest().Next()
+	moving.Cluster = c.latest().Clone()
+	moving.Cluster.Shards[0].Former = "gone"
+	c.change(moving)
+	for _, n := range c.nodes {
+		var once sync.Once
+		n.setFault(func(context.Context, int) (err error) {
+			once.Do(func() { err = errors.New("not serving just now") })
+			return err
+		})
+	}
+	if a := c.nodes[0].answer(t, hours(1), Binary); a.SourceCount != 1 {
+		t.Fatalf("%+v", a)
+	}
+}
+
 func TestAnUnreadableShardRefusesOrLeavesItsGroupsOut(t *testing.T) {
 	c := newCluster(t, 3)
 	var machines []client.Machine

@@ -23,12 +23,5 @@ func (k *Keeper) registerMetrics() {
 		}
 		return 1
 	})
-	gauge("moves", "Shards whose replicas are moving.", func() (n int64) {
-		for _, s := range k.Current().Shards {
-			if s.Learner != "" || s.Former != "" {
-				n++
-			}
-		}
-		return n
-	})
+	gauge("moves", "Shards whose replicas are moving.", func() int64 { return int64(k.Current().Moves()) })
 }

@@ -61,7 +61,7 @@ func (l *leader) supervise() {
 		}
 		l.updateStragglers(reports)
 		wait := surveyIdle
-		if len(c.Voters) < c.WantedVoters() || slices.ContainsFunc(c.Shards, func(s inventory.Shard) bool { return s.Learner != "" || s.Former != "" }) {
+		if len(c.Voters) < c.WantedVoters() || c.Moves() > 0 {
 			wait = surveyBusy
 		}
 		select {
