@@ -145,85 +145,35 @@ func changes(b []byte, m uint64, at, width uint) (moved, weighted int64) {
 	return moved, weighted
 }
 
-// front returns the sum of the first j integers, for j from 1 to 63, and the last of them.
-func (c *chunk) front(j uint) (sum, last int64) {
-	if c.dense {
-		return c.ref*int64(j) + sumBits(c.b, c.at, c.width, int(j)), c.denseAt(j - 1)
+// front returns the sum of the first j integers of the chunk of n at b[at:], and the last of them.
+// J is from 1 to 63.
+func front(b []byte, at, n, j uint, prev int64) (sum, last int64) {
+	form := uint(word(b, at))
+	if form&formSparse == 0 {
+		return plainRange(b, at, n, 0, j, j-1, prev)
 	}
 	// A change of d at position p adds d to each of the j-p integers from there on.
-	moved, weighted := changes(c.b, c.changed[0]&lowBits(j), c.at, c.width)
-	return (c.ref+moved)*int64(j) - weighted, c.ref + moved
+	moved, weighted := changes(b, word(b, at+1)&lowBits(j), (at+1+(n+7)/8)*8, form&63)
+	return (prev+moved)*int64(j) - weighted, prev + moved
 }
 
-// back returns the sum of the integers from j on, for j of 64 or more, and the one before them.
-// Last is the chunk's last integer.
-func (c *chunk) back(j uint, last int64) (sum, before int64) {
-	rest := c.n - int(j)
-	if c.dense {
-		return c.ref*int64(rest) + sumBits(c.b, c.at+j*c.width, c.width, rest), c.denseAt(j - 1)
+// back returns the sum of that chunk's integers from j on, and the one before them. J is from 64 to n-1.
+func back(b []byte, at, n, j uint, prev, last int64) (sum, before int64) {
+	form := uint(word(b, at))
+	if form&formSparse == 0 {
+		return plainRange(b, at, n, j, n, j-1, prev)
 	}
-	passed := bits.OnesCount64(c.changed[0]) + bits.OnesCount64(c.changed[1]&lowBits(j))
-	moved, weighted := changes(c.b, c.changed[1]>>(j&63), c.at+uint(passed)*c.width, c.width)
-	return last*int64(rest) - weighted, last - moved
+	high := word(b, at+9)
+	passed := uint(bits.OnesCount64(word(b, at+1)) + bits.OnesCount64(high&lowBits(j)))
+	moved, weighted := changes(b, high>>(j&63)&(2<<((n-j-1)&63)-1), (at+1+(n+7)/8)*8+passed*(form&63), form&63)
+	return last*int64(n-j) - weighted, last - moved
 }
 
-func (c *chunk) denseAt(i uint) int64 {
-	return c.ref + int64(bitsAt(c.b, c.at+i*c.width)&lowBits(c.width))
-}
-
-// unfolded is a chunk made ready for many cuts. After r changes the running total is a straight
-// line, values[r] times the position plus offsets[r], so a cut only counts the changes before it.
-// In a dense chunk every position counts as a change. The lengths spare bounds checks.
-type unfolded struct {
-	values, offsets [2 * chunkLen]int64
-	changed         [2]uint64
-	passed          [2]int
-}
-
-// unfold prepares the values, and with totals the offsets too.
-func (u *unfolded) unfold(c *chunk, totals bool) {
-	if c.dense {
-		values := u.values[1 : c.n+1]
-		unpack(values, c.b, c.at, c.width, c.ref)
-		u.changed, u.passed = [2]uint64{1<<64 - 1, 1<<64 - 1}, [2]int{0, 64}
-		if totals {
-			offsets, total := u.offsets[1:][:len(values)], int64(0)
-			for i, v := range values {
-				offsets[i] = total - v*int64(i)
-				total += v
-			}
-		}
-		return
-	}
-	b, at, width, mask := c.b, c.at, c.width, lowBits(c.width)
-	value, offset, r := c.ref, int64(0), uint8(0)
-	u.values[0] = value
-	for half, m := range c.changed {
-		u.passed[half] = int(r)
-		for ; m != 0; m, at = m&(m-1), at+width {
-			d := unzigzag(bitsAt(b, at)&mask + 1)
-			value, offset, r = value+d, offset-d*int64(half<<6+bits.TrailingZeros64(m)), r+1
-			u.values[r], u.offsets[r] = value, offset
-		}
-	}
-	u.changed = c.changed
-}
-
-// rank returns the number of changes up to and including position i: the index of its value.
-func (u *unfolded) rank(i uint) uint8 {
-	half := i >> 6 & 1
-	return uint8(u.passed[half] + bits.OnesCount64(u.changed[half]<<(^i&63)))
-}
-
-// greatest returns the greatest of sign times the integers from i to j-1.
-func (u *unfolded) greatest(sign int64, i, j uint) int64 {
-	r, last := u.rank(i), u.rank(j-1)
-	// Most small buckets hold three values or fewer, and take no branch that is hard to predict.
-	best := max(sign*u.values[r], sign*u.values[min(r+1, last)], sign*u.values[last])
-	for r += 2; r < last; r++ {
-		best = max(best, sign*u.values[r])
-	}
-	return best
+// plainRange returns the sum of integers i to j-1 of a chunk that is not sparse, and integer k.
+func plainRange(b []byte, at, n, i, j, k uint, prev int64) (sum, one int64) {
+	var c chunk
+	c.parse(b, at, int(n), prev)
+	return c.ref*int64(j-i) + sumBits(b, c.at+i*c.width, c.width, int(j-i)), c.ref + int64(bitsAt(b, c.at+k*c.width)&lowBits(c.width))
 }
 
 // appendInts packs integers below maxInt in size: the first, then, if there are more, their chunks.

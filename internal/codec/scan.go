@@ -11,6 +11,7 @@ type scratch struct {
 	clock    clock
 	chunk    chunk
 	unfolded unfolded
+	places   []place
 	cuts     []uint8
 }
 

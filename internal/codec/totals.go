@@ -9,9 +9,13 @@ func (t *Table) scanTotals(p *Page, from, to int) error {
 		}
 		switch {
 		case t.all.Stat == Count:
-			t.tileCounts(p, e, next)
+			for ; e < next; e++ {
+				t.tileCounts(p, e)
+			}
 		case t.all.Stat == Sum && next-e <= fewEdges:
-			t.tileSums(p, e, next)
+			for ; e < next; e++ {
+				t.tileSums(p, e)
+			}
 		case t.all.Stat == Sum:
 			t.tileFineSums(p, e, next)
 		default:
@@ -22,19 +26,14 @@ func (t *Table) scanTotals(p *Page, from, to int) error {
 	return nil
 }
 
-func (t *Table) tileCounts(p *Page, from, to int) {
-	times := &t.clock
-	for i := range t.lanes {
+func (t *Table) tileCounts(p *Page, e int) {
+	for i, at := range t.locate(p, t.all.Edges[e]) {
 		l := &t.lanes[i]
-		p.cell(times, l.slot, &l.rhythm)
-		before := p.rows[rowCount].at(l.slot)
-		for e := from; e < to; e++ {
-			count := before + int64(times.before(t.all.Edges[e]))
-			if e > 0 {
-				t.all.Count[l.row+e-1] += count - l.count
-			}
-			l.count = count
+		count := p.rows[rowCount].at(l.slot) + int64(at.j)
+		if e > 0 {
+			t.all.Count[l.row+e-1] += count - l.count
 		}
+		l.count = count
 	}
 }
 
@@ -47,37 +46,58 @@ func (t *Table) addSum(l *lane, e int, count, total int64) {
 	l.count, l.total = count, total
 }
 
-// prefix returns the sum of the first j integers of a lane's cell, whose values are at an offset,
-// and the last of them. J must not be 0.
-func (t *Table) prefix(p *Page, slot, at uint, j int) (sum, last int64) {
-	c := &t.chunk
-	if j < 64 {
-		c.parse(p.cells, at, t.clock.n, p.rows[rowPrev].at(slot))
-		return c.front(uint(j))
+// place is where an edge cuts a lane's cell.
+type place struct {
+	j, n int32 // readings before the edge, and in the cell
+	at   uint32
+}
+
+// locate finds where an edge cuts each lane's cell in the loaded tile. Standard cells with one step
+// differ only in their phase, so they share one division.
+func (t *Table) locate(p *Page, edge int64) []place {
+	t.places = sized(t.places, len(t.lanes))
+	places, offsets := t.places, &p.rows[rowOffset]
+	var step, whole, part int64
+	for i := range places {
+		l := &t.lanes[i]
+		offset := offsets.at(l.slot)
+		if offset&1 != 0 {
+			at := p.cell(&t.clock, l.slot, &l.rhythm)
+			places[i] = place{int32(t.clock.before(edge)), int32(t.clock.n), uint32(at)}
+			continue
+		}
+		if l.step != step {
+			step = l.step
+			whole, part = max(edge-p.start, 0)/step, max(edge-p.start, 0)%step
+		}
+		places[i] = place{int32(min(whole-(l.phase-part)>>63, int64(l.full))), int32(l.full), uint32(offset >> 1)}
+	}
+	return places
+}
+
+// prefix returns the sum of a cell's integers before a place, which is not its beginning, and the last of them.
+func (p *Page) prefix(slot uint, at place) (sum, last int64) {
+	if at.j < 64 {
+		return front(p.cells, uint(at.at), uint(at.n), uint(at.j), p.rows[rowPrev].at(slot))
 	}
 	sum, last = p.rows[rowSum].at(slot), p.rows[rowLast].at(slot)
-	if j == t.clock.n {
+	if at.j == at.n {
 		return sum, last
 	}
-	c.parse(p.cells, at, t.clock.n, p.rows[rowPrev].at(slot))
-	rest, last := c.back(uint(j), last)
+	rest, last := back(p.cells, uint(at.at), uint(at.n), uint(at.j), p.rows[rowPrev].at(slot), last)
 	return sum - rest, last
 }
 
-func (t *Table) tileSums(p *Page, from, to int) {
-	times := &t.clock
-	for i := range t.lanes {
+func (t *Table) tileSums(p *Page, e int) {
+	counts, totals := &p.rows[rowCount], &p.rows[rowTotal]
+	for i, at := range t.locate(p, t.all.Edges[e]) {
 		l := &t.lanes[i]
-		at := p.cell(times, l.slot, &l.rhythm)
-		count, total := p.rows[rowCount].at(l.slot), p.rows[rowTotal].at(l.slot)
-		for e := from; e < to; e++ {
-			var sum int64
-			j := times.before(t.all.Edges[e])
-			if j > 0 {
-				sum, _ = t.prefix(p, l.slot, at, j)
-			}
-			t.addSum(l, e, count+int64(j), total+sum)
+		total := totals.at(l.slot)
+		if at.j > 0 {
+			sum, _ := p.prefix(l.slot, at)
+			total += sum
 		}
+		t.addSum(l, e, counts.at(l.slot)+int64(at.j), total)
 	}
 }
 
@@ -87,17 +107,13 @@ func (t *Table) tileFineSums(p *Page, from, to int) {
 		l := &t.lanes[i]
 		cuts := t.unfold(p, l, from, to)
 		count, total := p.rows[rowCount].at(l.slot), p.rows[rowTotal].at(l.slot)
-		sumBefore := func(j uint8) int64 {
-			r := u.rank(uint(max(j, 1)) - 1)
-			return u.values[r]*int64(j) + u.offsets[r]
-		}
-		prev, prevSum := cuts[0], sumBefore(cuts[0])
+		prev, prevSum := cuts[0], u.total(cuts[0])
 		t.addSum(l, from, count+int64(prev), total+prevSum)
 		cuts = cuts[1:]
 		counts, values := t.all.Count[l.row+from:][:len(cuts)], t.all.Value[l.row+from:][:len(cuts)]
 		base, s := l.base, l.scale
 		for k, j := range cuts {
-			n, sum := int64(j-prev), sumBefore(j)
+			n, sum := int64(j-prev), u.total(j)
 			counts[k] += n
 			values[k] += s.apply(float64(sum - prevSum + base*n))
 			prev, prevSum = j, sum
@@ -133,7 +149,7 @@ func (t *Table) tileLasts(p *Page, from, to int) {
 			if j := times.before(t.all.Edges[e]); j == 0 {
 				t.reach(l, e, count, p.rows[rowPrev].at(l.slot), times.previous)
 			} else {
-				_, last := t.prefix(p, l.slot, at, j)
+				_, last := p.prefix(l.slot, place{int32(j), int32(times.n), uint32(at)})
 				t.reach(l, e, count+int64(j), last, times.at(j-1))
 			}
 		}
@@ -146,7 +162,7 @@ func (t *Table) fineLasts(p *Page, l *lane, count int64, from, to int) {
 		if j == 0 {
 			t.reach(l, from+k, count, p.rows[rowPrev].at(l.slot), t.clock.previous)
 		} else {
-			t.reach(l, from+k, count+int64(j), u.values[u.rank(uint(j-1))], t.clock.at(int(j-1)))
+			t.reach(l, from+k, count+int64(j), u.values[u.rank(j)], t.clock.at(int(j-1)))
 		}
 	}
 }

@@ -7,8 +7,12 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// batchCells is about how many buckets of a table fit in a core's cache.
-const batchCells = 48 << 10
+// A batch is a page's worth of sources, or more while their buckets fit in a core's fastest caches,
+// or fewer if they would outgrow all its caches.
+const (
+	smallBatch = 8 << 10
+	largeBatch = 96 << 10
+)
 
 // batch is a table for the sources of a reader from first to to-1. A page holds many sources side
 // by side, so they are scanned together, and handed out one by one.
@@ -68,7 +72,7 @@ func sameEdges(a, b []int64) bool {
 
 // batchEnd returns where a batch that begins at source i ends: with a page of the oldest part, if it can.
 func (r *Reader) batchEnd(i, upTo, edges int) int {
-	to := i + max(1, batchCells/edges)
+	to := i + max(smallBatch/edges, min(codec.PageSources, largeBatch/edges), 1)
 	if to >= upTo || len(r.parts) == 0 {
 		return min(to, upTo)
 	}
