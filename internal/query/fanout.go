@@ -35,6 +35,8 @@ type call struct {
 	final  bool
 	// costs has the expected processor time for each shard.
 	costs map[int]time.Duration
+	// summarizable tells that a shard's home is likely to need much less.
+	summarizable bool
 	// body returns the request for some of the shards.
 	body func(shards []int) any
 }
@@ -102,7 +104,7 @@ func (c *call) run(ctx context.Context) outcome {
 func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chosen, left := c.engine.router.assign(cluster, shards, c.costs, tried)
+	chosen, left := c.engine.router.assign(cluster, shards, c.costs, c.summarizable, tried)
 	all.failed = left
 	outcomes := make(chan outcome, len(chosen))
 	for i, a := range chosen {

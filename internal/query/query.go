@@ -76,6 +76,7 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 		return nil, overloaded()
 	}
 	call := e.newCall(p, r.Asker, methodScan)
+	call.summarizable = q.Summarizable() && !q.ByMachine()
 	cost := q.Cost()
 	for _, s := range p.selected {
 		call.costs[s.Slice.Shard] += cost * time.Duration(len(s.Sources))

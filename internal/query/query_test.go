@@ -149,10 +149,10 @@ func randomRequest(rng *rand.Rand, length int64) Request {
 	}}
 	r.To = r.From + 1 + rng.Int64N(length)
 	if r.Step != 0 && rng.IntN(2) == 0 {
-		r.From = model.Floor(r.From, int64(r.Step)) + rng.Int64N(2)
+		r.From = model.Floor(r.From, pick(rng, int64(r.Step), model.Hour, minute)) + rng.Int64N(2)
 	}
 	if r.Step != 0 && rng.IntN(5) == 0 {
-		r.Window = min(pick(rng, r.Step, r.Step*3, 1+client.Duration(rng.Int64N(3*int64(r.Step)))), client.Duration(r.To-r.From))
+		r.Window = min(pick(rng, r.Step, r.Step*3, 5*client.Minute, 1+client.Duration(rng.Int64N(3*int64(r.Step)))), client.Duration(r.To-r.From))
 	}
 	return r
 }
@@ -225,6 +225,14 @@ func TestWarmSummariesAnswerAFirstAsking(t *testing.T) {
 	}
 	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
 	for i, over := range facttest.Overs {
+		for _, n := range c.nodes { // only a shard's home has every reduction
+			n.setFault(func(_ context.Context, shard int) error {
+				if over != model.OverAvg && home(&c.latest().Shards[shard]) != n.name {
+					return errors.New("ask another")
+				}
+				return nil
+			})
+		}
 		r := hours(24)
 		r.Over, r.Across, r.By, r.Detail = over.String(), facttest.Acrosses[i%5].String(), []string{"site"}, client.DetailSummary
 		c.expectTwin(r)

@@ -55,7 +55,9 @@ func BenchmarkRivalSummaries(b *testing.B) {
 					began := processorTime()
 					for range load.writes {
 						if shard, changed := late(); design == "on-write" {
-							must(b, n.scanner.Warm(b.Context(), snapshot, map[int]scan.Shard{shard: c.stores[shard]}, changed))
+							must(b, n.scanner.Warm(b.Context(), &scan.Warming{
+								Inventory: snapshot, Shards: map[int]scan.Shard{shard: c.stores[shard]}, Home: func(int) bool { return true }, Recent: changed,
+							}))
 						}
 					}
 					wrote := processorTime()

@@ -18,8 +18,10 @@ const (
 	remoteCost = 500 * time.Microsecond
 	// requestCost is for involving one more node.
 	requestCost = 300 * time.Microsecond
-	// From homeFrom on, a shard leans to one of its replicas, which then has its summaries.
-	homeFrom = 2 * time.Millisecond
+	// homeBonus is how many times a shard's cost its summaries are worth waiting for.
+	homeBonus = 25
+	// heavyWeight divides the heavy work in hand for a light request, which runs ahead of it.
+	heavyWeight = 20
 	// suspectCost puts a node that misses heartbeats last.
 	suspectCost = time.Hour
 	// failureCost is added for each refusal, and for each race lost to a hedge. It then fades.
@@ -47,9 +49,16 @@ type router struct {
 
 // nodeLoad is what this node knows of another's state.
 type nodeLoad struct {
-	busy     time.Duration // the expected cost of our requests that it has not answered
-	penalty  time.Duration
-	punished time.Time
+	light, heavy time.Duration // the expected cost of our requests that it has not answered
+	penalty      time.Duration
+	punished     time.Time
+}
+
+func (l *nodeLoad) inHand(a *assignment) *time.Duration {
+	if a.cost <= sched.LightCost {
+		return &l.light
+	}
+	return &l.heavy
 }
 
 func (l *nodeLoad) penaltyAt(now time.Time) time.Duration {
@@ -71,6 +80,9 @@ func (r *router) load(node string) *nodeLoad {
 	return l
 }
 
+// home returns the replica that keeps the most summaries of a shard.
+func home(shard *inventory.Shard) string { return shard.Seats[shard.ID%inventory.Replicas].Node }
+
 // assignment is the shards that one node is to answer for.
 type assignment struct {
 	node   string
@@ -80,9 +92,13 @@ type assignment struct {
 
 // assign spreads shards over the replicas that have not been tried, the costliest first, each to
 // the node that would finish soonest. It also returns the shards that have no replica left.
-func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, tried []string) (chosen []*assignment, left []int) {
+func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, summarizable bool, tried []string) (chosen []*assignment, left []int) {
 	shards = slices.Clone(shards)
 	slices.SortFunc(shards, func(a, b int) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), a-b) })
+	var total time.Duration
+	for _, shard := range shards {
+		total += costs[shard]
+	}
 	type candidate struct {
 		assignment
 		wait time.Duration
@@ -93,18 +109,18 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 	for _, shard := range shards {
 		var best *candidate
 		var soonest time.Duration
-		for i, seat := range cluster.Shards[shard].Seats {
+		for _, seat := range cluster.Shards[shard].Seats {
 			if slices.Contains(tried, seat.Node) {
 				continue
 			}
 			c := candidates[seat.Node]
 			if c == nil {
-				c = &candidate{assignment{node: seat.Node}, r.wait(seat.Node, now)}
+				c = &candidate{assignment{node: seat.Node}, r.wait(seat.Node, total <= sched.LightCost, now)}
 				candidates[seat.Node] = c
 			}
 			wait := c.wait
-			if i == shard%inventory.Replicas && costs[shard] > homeFrom {
-				wait -= 2 * costs[shard]
+			if summarizable && seat.Node == home(&cluster.Shards[shard]) {
+				wait -= homeBonus * costs[shard]
 			}
 			if best == nil || wait < soonest {
 				best, soonest = c, wait
@@ -123,16 +139,20 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 		best.wait += costs[shard]
 	}
 	for _, a := range chosen {
-		r.load(a.node).busy += a.cost
+		*r.load(a.node).inHand(a) += a.cost
 		*r.credit(a) = min(hedgeBurst, *r.credit(a)+a.cost/hedgeShare)
 	}
 	return chosen, left
 }
 
 // wait estimates how much stands before a new request to a node. A little chance breaks ties.
-func (r *router) wait(node string, now time.Time) time.Duration {
+func (r *router) wait(node string, light bool, now time.Time) time.Duration {
 	l := r.load(node)
-	wait := l.busy + l.penaltyAt(now) + rand.N(requestCost)
+	wait := l.heavy
+	if light {
+		wait /= heavyWeight
+	}
+	wait += l.light + l.penaltyAt(now) + rand.N(requestCost)
 	if node != r.self {
 		wait += remoteCost
 	}
@@ -147,7 +167,7 @@ func (r *router) finished(a *assignment, badly bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l := r.load(a.node)
-	l.busy -= a.cost
+	*l.inHand(a) -= a.cost
 	if badly {
 		now := time.Now()
 		l.penalty, l.punished = l.penaltyAt(now)+failureCost, now

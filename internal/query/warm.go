@@ -9,12 +9,13 @@ import (
 )
 
 const (
-	// warmDays covers "the last week" whenever in the day it is asked.
-	warmDays  = 8
-	warmEvery = 5 * time.Second
+	// recentDays covers "the last week", up to any hour of the last day.
+	recentDays = 8
+	olderDays  = 92
+	warmEvery  = 5 * time.Second
 )
 
-// keepWarm keeps the summaries of recent hours current, so that neither a first asking nor the
+// keepWarm keeps the hourly summaries current, so that neither a first asking nor the
 // query after late data has to make them. Answers never depend on it. It rests for most of the time.
 func (e *Engine) keepWarm(ctx context.Context) {
 	for rest := time.Second; ; {
@@ -31,23 +32,28 @@ func (e *Engine) keepWarm(ctx context.Context) {
 
 func (e *Engine) warm(ctx context.Context, now int64) {
 	snapshot := e.Inventory.Current()
-	hours := model.Span{From: max(snapshot.Horizon, model.Floor(now-warmDays*model.Day, model.Hour)), To: model.Floor(now, model.Hour)}
+	back := func(days int64) int64 { return max(snapshot.Horizon, model.Floor(now, model.Day)-days*model.Day) }
+	warming := &scan.Warming{
+		Inventory: snapshot, Shards: map[int]scan.Shard{},
+		Home:   func(shard int) bool { return home(&snapshot.Shards[shard]) == e.Transport.Name() },
+		Recent: model.Span{From: back(recentDays), To: model.Floor(now, model.Hour)},
+		Older:  model.Span{From: back(olderDays), To: back(recentDays)},
+	}
 	var seated []int
 	for i := range snapshot.Shards {
 		if snapshot.Shards[i].SeatOf(e.Transport.Name()) >= 0 {
 			seated = append(seated, i)
 		}
 	}
-	if hours.Empty() || len(seated) == 0 {
+	if len(seated) == 0 {
 		return
 	}
-	shards := map[int]scan.Shard{}
 	for i, view := range e.views(ctx, seated) {
 		if view.Err == nil {
-			shards[seated[i]] = view.Shard
+			warming.Shards[seated[i]] = view.Shard
 		}
 	}
-	if err := e.scanner.Warm(ctx, snapshot, shards, hours); err != nil {
+	if err := e.scanner.Warm(ctx, warming); err != nil {
 		e.Logger.Debug("summaries were not brought up to date", "error", err)
 	}
 }

@@ -60,7 +60,7 @@ func (s *scan) divide() (total time.Duration) {
 	cost, scanned, byShard := s.Cost(), 0, map[int][]inventory.Source{}
 	for _, selected := range s.Selected {
 		shard, n := selected.Slice.Shard, time.Duration(len(selected.Sources))
-		if !selected.Whole || !s.summarizable() || !s.inOneGroup(selected.Sources) {
+		if !selected.Whole || !s.Summarizable() || !s.inOneGroup(selected.Sources) {
 			byShard[shard] = append(byShard[shard], selected.Sources...)
 			scanned += len(selected.Sources)
 			continue

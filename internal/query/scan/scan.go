@@ -150,10 +150,11 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	}
 	defer w.close()
 	var totals part.Totals
+	var inCells int64
 	var err error
 	switch {
 	case t.summarized != nil:
-		totals.Stored, err = s.foldSummarized(t, w)
+		inCells, err = s.foldSummarized(t, w)
 	case len(t.groups) > 0:
 		err = s.foldGroups(ctx, w, t.groups, 0, t.rows)
 	default:
@@ -177,12 +178,13 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 				return err
 			}
 		}
-		if t.summarized == nil {
-			totals.Stored += src.stored
-		}
+		totals.Stored += src.stored
 		if reported {
 			s.writeReport(w, src, list)
 		}
+	}
+	if t.summarized != nil && s.tiles() {
+		totals.Stored = inCells // not every source was counted
 	}
 	w.out = part.AppendTotals(w.out, totals)
 	return nil

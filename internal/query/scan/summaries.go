@@ -12,10 +12,11 @@ import (
 )
 
 const (
+	minute = 60_000
 	// pageSize is the number of cells in a page: for hourly cells, a day.
 	pageSize = 24
 	// Grids that are finer or longer than this would only push the others out.
-	minSummaryStep    = 5 * 60_000
+	minSummaryStep    = 5 * minute
 	maxSummaryBuckets = 100 * pageSize
 	// maxSummaryRange bounds the number of hours whose stamps a question reads.
 	maxSummaryRange = 400 * model.Day
@@ -31,9 +32,9 @@ type summaries struct {
 }
 
 type pageKey struct {
-	slice, metric uint32
-	over          model.Over
-	step, from    int64
+	slice, metric     uint32
+	over              model.Over
+	step, width, from int64
 }
 
 // page is consecutive cells of one slice. It never changes once it is in the cache.
@@ -63,18 +64,18 @@ func newSummaries(bytes int64) *summaries {
 	return &summaries{pages, room}
 }
 
-// summarizable tells whether the buckets begin on multiples of the step, or, as those of
-// Prometheus do, a millisecond later.
-func (g *Grid) summarizable() bool {
-	return g.tiles() && g.Step >= minSummaryStep && g.From%g.Step <= 1 && g.From+g.Step <= g.To &&
-		g.Buckets <= maxSummaryBuckets && g.To-g.From <= maxSummaryRange
+// Summarizable tells whether other questions are likely to have the same buckets: those that begin
+// on whole minutes or, as those of Prometheus do, a millisecond later.
+func (g *Grid) Summarizable() bool {
+	return g.Step >= minSummaryStep && g.Step%minute == 0 && g.Width%minute == 0 && g.From%minute <= 1 &&
+		g.Buckets > 1 && g.Buckets <= maxSummaryBuckets && g.To-g.From <= maxSummaryRange && g.Width <= pageSize*g.Step
 }
 
 // locate returns the page that has bucket i of a question, and the bucket's place there.
 func locate(q *Question, slice *inventory.Slice, metric uint32, i int) (pageKey, int) {
 	from := q.From + int64(i)*q.Step
 	at := from / q.Step % pageSize
-	return pageKey{slice.ID, metric, q.Over, q.Step, from - at*q.Step}, int(at)
+	return pageKey{slice.ID, metric, q.Over, q.Step, q.Width, from - at*q.Step}, int(at)
 }
 
 // has guesses whether most of a question's cells are there.
@@ -100,8 +101,8 @@ func (f *folder) brokenLimits() (sum uint64) {
 }
 
 // stamp returns the state of the hours that a bucket touches. A bucket that is cut short has none.
-func (f *folder) stamp(bucket model.Span, step int64) (sum uint64) {
-	if bucket.To-bucket.From < step {
+func (f *folder) stamp(bucket model.Span, width int64) (sum uint64) {
+	if bucket.To-bucket.From < width {
 		return 0
 	}
 	for hour := model.Floor(bucket.From, model.Hour); hour < bucket.To; hour += model.Hour {
@@ -123,7 +124,7 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 	for i := 0; i < q.Buckets; {
 		key, at := locate(q, slice, metric, i)
 		for p := current(key); at < pageSize && i < q.Buckets; at, i = at+1, i+1 {
-			stamp := w.stamp(q.bucket(i), q.Step)
+			stamp := w.stamp(q.bucket(i), q.Width)
 			work.stamps[i], work.stale[i] = stamp, p == nil || stamp == 0 || p.stamps[at] != stamp
 			if !work.stale[i] {
 				w.cells[i] = p.cells[at].Cell(q.Across)
