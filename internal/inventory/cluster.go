@@ -37,6 +37,8 @@ type Node struct {
 	Addr  string // where peers reach it
 	Zone  string // empty: a zone of its own
 	State NodeState
+	// OldAddr is the address that it had before Addr, if any.
+	OldAddr string
 	// Retention is the node's setting when it last reported, in milliseconds. Zero means for ever.
 	Retention int64
 	// FoundingDisk names the empty disk with which the node took part in formation, if it did.

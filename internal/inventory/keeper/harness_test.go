@@ -96,9 +96,9 @@ func (c *cluster) open(name, dir string) (*testNode, error) {
 	}
 	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
 	n := &testNode{addr: listener.Addr().String()}
-	n.transport = peer.New(peer.Config{Name: name, Listener: listener, Dial: func(ctx context.Context, to, _ string) (net.Conn, error) {
+	n.transport = peer.New(peer.Config{Name: name, Listener: listener, Dial: func(ctx context.Context, to, address string) (net.Conn, error) {
 		target := c.node(to)
-		if target == nil {
+		if target == nil || target.cfg.Addr != address {
 			return nil, errors.New("it is not running")
 		}
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", target.addr)

@@ -299,7 +299,8 @@ func (k *Keeper) setPeers(c *inventory.Cluster) {
 	}
 	for _, n := range c.Nodes {
 		addresses[n.Name] = n.Addr
-		if addr, ok := k.cfg.Peers[n.Name]; ok {
+		// The command line wins, unless it names the address that the node has left.
+		if addr, ok := k.cfg.Peers[n.Name]; ok && addr != n.OldAddr {
 			addresses[n.Name] = addr
 		}
 	}

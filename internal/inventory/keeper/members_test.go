@@ -94,6 +94,19 @@ func TestRestartAfterAVoterWasDropped(t *testing.T) {
 	c.declare("n1", "b")
 }
 
+func TestFounderComesBackOnAnotherMachine(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 3, nil)
+	c.kill("n3")
+	c.wipe("n3")
+	c.adjust = func(cfg *Config) { cfg.Peers = map[string]string{"n1": "n1:1", "n2": "n2:1", "n3": "elsewhere:1"} }
+	c.start("n3")
+	c.awaitReady("n3")
+	c.await("n2 reaches it", func() bool { return c.node("n2").peers.Healthy("n3") })
+	c.kill("n1")
+	c.declare("n2", "a")
+}
+
 func TestNameInUseIsRefused(t *testing.T) {
 	t.Parallel()
 	c := formed(t, 3, nil)
