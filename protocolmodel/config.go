@@ -8,13 +8,11 @@ type budget struct {
 	fenceOuts        uint8 // it takes two for both survivors
 }
 
-// variant breaks one rule of docs/replication.md, or goes beyond what the rules promise.
+// variant breaks one rule of docs/replication.md, or goes beyond what the rules promise. Zero is neither.
 type variant uint8
 
 const (
-	asDocumented variant = iota
-
-	ignorePending
+	ignorePending variant = iota + 1
 	offerBeforeSync
 	keepRivals
 	confirmBeforeSync

@@ -61,10 +61,10 @@ func TestFailuresAtEveryOperation(t *testing.T) {
 			case 0:
 				if number, err := l.Rotate(); err == nil && random.IntN(2) == 0 {
 					dropped = durable
-					l.DropBefore(number)
+					_ = l.DropBefore(number) // it may be made to fail
 				}
 			case 1:
-				l.NoteLength()
+				_ = l.NoteLength()
 			default:
 				durable, _ = l.Sync()
 			}

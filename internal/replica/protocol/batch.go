@@ -27,8 +27,9 @@ type batch struct {
 	has       [Seats]mask
 	refused   [Seats]mask
 
-	logged     bool // the payload is in the log, since the last checkpoint
-	born, sent int  // ticks
+	logged     bool       // the payload is in the log, since the last checkpoint
+	born, sent int        // ticks
+	wanted     [Seats]int // the tick before which that peer is not asked for the bytes again
 	write      *write
 	place      *list.Element
 }
@@ -86,6 +87,12 @@ func (s *Shard) batch(id id, bulk bool) *batch {
 		s.byID[id], b.place = b, s.queue.PushBack(b)
 	}
 	return b
+}
+
+// pause returns the ticks to leave before a message about a batch is repeated. It grows with the
+// batch's age, so that repeats do not add to the load of a peer or link that is merely slow.
+func (s *Shard) pause(b *batch) int {
+	return max(s.cfg.Timing.Resend, min((s.now-b.born)/2, s.cfg.Timing.Silence/2))
 }
 
 // batches yields the batches, oldest first. The one just yielded may be forgotten.

@@ -196,6 +196,19 @@ func TestEveryAnswerToAWantHasTheBytes(t *testing.T) {
 	}
 }
 
+func TestManyBarriersAskForABatchOnce(t *testing.T) {
+	s, a, b, c := newStage(t)
+	a.saves(1, c)
+	for range 5 {
+		b.asks(1)
+		a.takes(kindBarrier, b)
+		b.takes(kindListing, a)
+	}
+	if wants := slices.DeleteFunc(slices.Clone(s.letters), func(l letter) bool { return l.kind != kindWant }); len(wants) != 1 {
+		t.Errorf("the bytes were asked for %d times", len(wants))
+	}
+}
+
 func TestOneSyncThatConfirmsMoreThanIsRememberedPassesABarrier(t *testing.T) {
 	s, a, b, c := newStage(t)
 	for source := range model.SourceID(3) {

@@ -15,93 +15,7 @@ package protocol
 import (
 	"container/list"
 	"errors"
-	"log/slog"
-
-	"github.com/lacuna-archive/lacuna/model"
 )
-
-// The errors of a write or barrier that promise nothing. It is always safe to try again.
-var (
-	ErrUnavailable = errors.New("the shard is unavailable")
-	ErrBusy        = errors.New("the shard has too much work in flight; try again shortly")
-	ErrDisk        = errors.New("this node's disk is full or failing; make room on it, or replace it")
-
-	ErrContested  = unavailable("a conflicting fact is being decided; send it again")
-	ErrBehind     = unavailable("this replica is catching up with its peers; try again shortly")
-	errCannotSync = unavailable("this node's disk is full or failing, so it cannot catch up; ask another node")
-	errNoPeer     = unavailable("neither of its other two replicas is serving; bring one of them back")
-	errStarting   = unavailable("its replica on this node is not serving; see /v1/ready")
-)
-
-type unavailable string
-
-func (u unavailable) Error() string { return ErrUnavailable.Error() + ": " + string(u) }
-func (u unavailable) Unwrap() error { return ErrUnavailable }
-
-// Store holds the confirmed facts.
-type Store interface {
-	Check(f *model.Fact) (news bool, err error)
-	Apply(facts []model.Fact)
-}
-
-// Env is the world around a replica. No method calls the replica back at once: each done is
-// called later, one at a time with all other calls.
-type Env interface {
-	// Send sends a message, or loses it. It does not keep m.
-	Send(node string, m *Message)
-	// Log appends a record, in two parts, and returns its position. Synced follows an urgent one.
-	Log(head, tail []byte, urgent bool) uint64
-	// DiskError tells why the log cannot be synced just now, if so.
-	DiskError() error
-	// Pull gives the store all that a node's store holds. It fails unless that replica is in the
-	// given life throughout.
-	Pull(node string, life uint64, done func(error))
-	// Flush makes the store durable.
-	Flush(done func(error))
-	// Salvage sets the store's damaged parts aside.
-	Salvage(done func(error))
-	// Revision returns the revision of the node's inventory.
-	Revision() uint64
-	// Living says that a life has begun, in which the replica does not serve yet.
-	Living(life uint64)
-	// Serving says that the replica serves for the rest of its life.
-	Serving()
-	// Dropped reports a fact that was never confirmed, and is now forgotten.
-	Dropped(f *model.Fact, why string)
-}
-
-// Timing is in ticks. Safety depends on none of it.
-type Timing struct {
-	Resend   int // between repeats of an unanswered message
-	Status   int // between messages that say that the replica is alive
-	Silence  int // after which a peer is taken for absent
-	Patience int // after which a barrier fails
-	FenceOut int // after which an absent peer is fenced out
-}
-
-// Limits bound a replica's memory.
-type Limits struct {
-	OpenBytes    int // Weight of undecided facts, live and backlog each, at which writes get ErrBusy
-	QueueBytes   int // of batches kept for a slow peer, beyond which it must pull from the store
-	QueueBatches int
-	Recent       int // forgotten batches whose names are remembered
-	Barriers     int
-}
-
-// Config is what a replica is made of.
-type Config struct {
-	Node string
-	// Founding says that this disk was empty when the cluster formed, and has been kept since.
-	Founding bool
-	// TrustDisk lets the first start finish without peers that are absent or rebuilding.
-	TrustDisk bool
-	Timing    Timing
-	Limits    Limits
-	Store     Store
-	Env       Env
-	Random    func() uint64
-	Logger    *slog.Logger
-}
 
 type mode uint8
 
@@ -253,115 +167,6 @@ func (s *Shard) replacePeers() {
 	}
 }
 
-func flagIf(condition bool, f flags) flags {
-	if condition {
-		return f
-	}
-	return 0
-}
-
-func (s *Shard) send(p *peer, m *Message) {
-	third := s.other(p)
-	m.target, m.known, m.third, m.owed = p.Generation, s.state.known[p.seat], s.state.known[third.seat], p.owes
-	m.flags |= flagIf(s.suspects(third), flagSuspects) | flagIf(s.state.excluded == third.seat, flagAlone)
-	if s.mode != idle {
-		s.sendTo(p.Node, m)
-	}
-}
-
-func (s *Shard) sendTo(node string, m *Message) {
-	m.mode, m.seat, m.ticket, m.life, m.serial = s.mode, s.state.seat, s.speaks, s.life, s.newID().n
-	m.flags |= flagIf(s.state.rebuilding, flagRebuilding)
-	m.revision = s.env.Revision()
-	s.env.Send(node, m)
-}
-
-func (s *Shard) sendStatus() {
-	s.statusSent = s.now
-	for _, p := range s.peers {
-		s.send(p, &Message{kind: kindStatus})
-	}
-}
-
-// Receive takes a message from a node.
-func (s *Shard) Receive(from string, m *Message) {
-	switch m.kind {
-	case kindClaim:
-		s.onClaim(from, m)
-	case kindVotes:
-		s.onVotes(from, m)
-	default:
-		for _, p := range s.peers {
-			if p.seat == m.seat && p.Seat == (Seat{from, m.ticket.generation}) && s.addressed(m) {
-				s.dispatch(p, m)
-			}
-		}
-	}
-	s.advance()
-}
-
-// addressed tells whether a message is for this holder of the seat.
-func (s *Shard) addressed(m *Message) bool {
-	generation := s.state.ticket.generation
-	return s.mode != idle && m.target == generation && m.known.generation <= generation
-}
-
-func (s *Shard) dispatch(p *peer, m *Message) {
-	fenced := m.ticket.less(s.state.known[p.seat])
-	switch {
-	case m.kind == kindProbe:
-		s.hear(p, m)
-		s.send(p, &Message{kind: kindProbed, holding: m.holding})
-		return
-	case m.kind == kindProbed:
-		if m.id.life == s.life && s.mode != serving && (!s.start.ticketed || s.start.probed[p.seat] == nil) {
-			s.start.probed[p.seat] = m
-		}
-		return
-	case fenced: // rule 9
-		return
-	case (s.mode > probing || s.start.ticketed) && s.state.ticket.less(m.known):
-		s.cfg.Logger.Warn("a peer has fenced this replica out; starting again", "peer", p.Node)
-		s.begin()
-		return
-	}
-	s.hear(p, m)
-	switch learns := s.mode >= joining && p.vouched; {
-	case m.kind == kindStatus:
-		s.onStatus(p, m)
-	case m.kind == kindFence:
-		s.onFence(p, m)
-	case m.kind == kindFenced:
-		s.onFenced(p, m)
-	case m.kind == kindListing:
-		s.onListing(p, m)
-	case m.kind == kindWant && s.mode >= joining:
-		s.onWant(p, m)
-	case m.kind == kindGone:
-		s.onGone(p, m)
-	case m.kind == kindOffer && learns:
-		s.onOffer(p, m)
-	case m.kind == kindHave && learns:
-		s.onHave(p, m)
-	case m.kind == kindBarrier && s.mode == serving:
-		s.onBarrier(p, m)
-	case m.kind == kindRefuse && s.byID[m.id] != nil:
-		b := s.byID[m.id]
-		b.refused[p.seat] = b.refused[p.seat].or(m.facts)
-	}
-}
-
-// hear notes what a message's header says of its sender.
-func (s *Shard) hear(p *peer, m *Message) {
-	if p.heard = s.now; m.life == p.owed.life && m.serial < p.serial {
-		return
-	}
-	p.serial, p.owed, p.mode, p.rebuilding = m.serial, debt{m.life, m.owed}, m.mode, m.flags&flagRebuilding != 0
-	if p.alone = s.suffices(p, m); m.mode == serving {
-		p.served = s.now
-	}
-}
-
 // advance does whatever the last event has made possible.
 func (s *Shard) advance() {
 	s.trim()
@@ -391,7 +196,7 @@ func (s *Shard) Tick() {
 			if s.now-b.born > s.cfg.Timing.Silence {
 				s.forget(b)
 			}
-		case s.mode == serving && s.due(&b.sent):
+		case s.mode == serving && s.now-b.sent >= s.pause(b):
 			s.resend(b)
 			s.review(b)
 		}

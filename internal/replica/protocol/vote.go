@@ -108,7 +108,8 @@ func (s *Shard) receiveBatch(p *peer, m *Message, ask bool) *batch {
 		s.held += len(b.payload)
 	}
 	if b.payload == nil {
-		if ask {
+		if ask && s.now >= b.wanted[p.seat] {
+			b.wanted[p.seat] = s.now + s.pause(b)
 			s.send(p, &Message{kind: kindWant, flags: m.flags & flagBulk, holding: m.holding})
 		}
 		return nil

@@ -19,6 +19,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
+func write(t *testing.T, f vfs.File, text string) {
+	t.Helper()
+	_, err := f.Write([]byte(text))
+	must(t, err)
+}
+
 // outcomes returns every content that a file was seen to have after a power cut.
 func outcomes(m *FS, name string) []string {
 	seen := map[string]bool{}
@@ -36,13 +42,13 @@ func TestPowerCutKeepsTheSyncedAndSomeOfTheRest(t *testing.T) {
 	m := New()
 	f, err := m.Create("a")
 	must(t, err)
-	f.Write([]byte("old"))
+	write(t, f, "old")
 	must(t, f.Sync())
 	if got := outcomes(m, "a"); !slices.Equal(got, []string{"absent", "old"}) {
 		t.Errorf("before the folder is synced: %q", got)
 	}
 	must(t, m.SyncDir("."))
-	f.Write([]byte("new"))
+	write(t, f, "new")
 	got := outcomes(m, "a")
 	for _, want := range []string{"old", "oldn", "oldnew", "old\x00ew"} {
 		if !slices.Contains(got, want) {
@@ -75,7 +81,7 @@ func TestFailedSyncLosesBytesForGood(t *testing.T) {
 	m := New()
 	f, err := m.Create("a")
 	must(t, errors.Join(err, m.SyncDir(".")))
-	f.Write([]byte("xy"))
+	write(t, f, "xy")
 	m.SetFault(func(Op, string) error { return syscall.EIO })
 	if f.Sync() == nil {
 		t.Fatal("the sync did not fail")

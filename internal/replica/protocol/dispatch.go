@@ -1,0 +1,110 @@
+package protocol
+
+func flagIf(condition bool, f flags) flags {
+	if condition {
+		return f
+	}
+	return 0
+}
+
+func (s *Shard) send(p *peer, m *Message) {
+	third := s.other(p)
+	m.target, m.known, m.third, m.owed = p.Generation, s.state.known[p.seat], s.state.known[third.seat], p.owes
+	m.flags |= flagIf(s.suspects(third), flagSuspects) | flagIf(s.state.excluded == third.seat, flagAlone)
+	if s.mode != idle {
+		s.sendTo(p.Node, m)
+	}
+}
+
+func (s *Shard) sendTo(node string, m *Message) {
+	m.mode, m.seat, m.ticket, m.life, m.serial = s.mode, s.state.seat, s.speaks, s.life, s.newID().n
+	m.flags |= flagIf(s.state.rebuilding, flagRebuilding)
+	m.revision = s.env.Revision()
+	s.env.Send(node, m)
+}
+
+func (s *Shard) sendStatus() {
+	s.statusSent = s.now
+	for _, p := range s.peers {
+		s.send(p, &Message{kind: kindStatus})
+	}
+}
+
+// Receive takes a message from a node.
+func (s *Shard) Receive(from string, m *Message) {
+	switch m.kind {
+	case kindClaim:
+		s.onClaim(from, m)
+	case kindVotes:
+		s.onVotes(from, m)
+	default:
+		for _, p := range s.peers {
+			if p.seat == m.seat && p.Seat == (Seat{from, m.ticket.generation}) && s.addressed(m) {
+				s.dispatch(p, m)
+			}
+		}
+	}
+	s.advance()
+}
+
+// addressed tells whether a message is for this holder of the seat.
+func (s *Shard) addressed(m *Message) bool {
+	generation := s.state.ticket.generation
+	return s.mode != idle && m.target == generation && m.known.generation <= generation
+}
+
+func (s *Shard) dispatch(p *peer, m *Message) {
+	fenced := m.ticket.less(s.state.known[p.seat])
+	switch {
+	case m.kind == kindProbe:
+		s.hear(p, m)
+		s.send(p, &Message{kind: kindProbed, holding: m.holding})
+		return
+	case m.kind == kindProbed:
+		if m.id.life == s.life && s.mode != serving && (!s.start.ticketed || s.start.probed[p.seat] == nil) {
+			s.start.probed[p.seat] = m
+		}
+		return
+	case fenced: // rule 9
+		return
+	case (s.mode > probing || s.start.ticketed) && s.state.ticket.less(m.known):
+		s.cfg.Logger.Warn("a peer has fenced this replica out; starting again", "peer", p.Node)
+		s.begin()
+		return
+	}
+	s.hear(p, m)
+	switch learns := s.mode >= joining && p.vouched; {
+	case m.kind == kindStatus:
+		s.onStatus(p, m)
+	case m.kind == kindFence:
+		s.onFence(p, m)
+	case m.kind == kindFenced:
+		s.onFenced(p, m)
+	case m.kind == kindListing:
+		s.onListing(p, m)
+	case m.kind == kindWant && s.mode >= joining:
+		s.onWant(p, m)
+	case m.kind == kindGone:
+		s.onGone(p, m)
+	case m.kind == kindOffer && learns:
+		s.onOffer(p, m)
+	case m.kind == kindHave && learns:
+		s.onHave(p, m)
+	case m.kind == kindBarrier && s.mode == serving:
+		s.onBarrier(p, m)
+	case m.kind == kindRefuse && s.byID[m.id] != nil:
+		b := s.byID[m.id]
+		b.refused[p.seat] = b.refused[p.seat].or(m.facts)
+	}
+}
+
+// hear notes what a message's header says of its sender.
+func (s *Shard) hear(p *peer, m *Message) {
+	if p.heard = s.now; m.life == p.owed.life && m.serial < p.serial {
+		return
+	}
+	p.serial, p.owed, p.mode, p.rebuilding = m.serial, debt{m.life, m.owed}, m.mode, m.flags&flagRebuilding != 0
+	if p.alone = s.suffices(p, m); m.mode == serving {
+		p.served = s.now
+	}
+}
