@@ -3,12 +3,23 @@ package codec
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // segment is consecutively numbered readings, from time first to time last.
-type segment struct{ epoch, seq, n, first, last int64 }
+type segment struct {
+	epoch, seq, n, first, last int64
+	before                     int64 // the source's readings in the page that come before it
+}
+
+// numbering is what a page says of one source's numbers.
+type numbering struct {
+	slot  int // or -1
+	segs  []segment
+	marks []model.Fact
+}
 
 // appendNumbers describes how runs are numbered. A segment is written as its difference from what
 // the one before and the step would suggest, so a plain gap takes about five bytes.
@@ -35,11 +46,16 @@ func appendNumbers(dst []byte, runs, marks []model.Fact, day, period, step int64
 	return AppendFacts(append(dst, 1), marks)
 }
 
-// segments appends a source's segments, and its marks and ends.
-func (p *Page) segments(segs []segment, marks []model.Fact, slot int) (_ []segment, _ []model.Fact, err error) {
+// number sets p.numbering to a source's. A day may have millions of segments, so the last is kept.
+func (p *Page) number(slot int) (err error) {
+	if p.numbering.slot == slot {
+		return nil
+	}
+	p.numbering.slot = -1
+	segs, marks := p.numbering.segs[:0], p.numbering.marks[:0]
 	if !p.hasNumbers {
 		if p.numbers, err = p.read(p.numbers, sectionNumbers, sectionNumbers+1); err != nil {
-			return nil, nil, err
+			return err
 		}
 		p.hasNumbers = true
 	}
@@ -63,55 +79,65 @@ func (p *Page) segments(segs []segment, marks []model.Fact, slot int) (_ []segme
 		if tag&1 != 0 {
 			s.seq = ahead + (s.first-s.epoch)/period
 		}
+		s.before = total
 		segs, total = append(segs, s), total+s.n
 	}
 	if tag == 1 {
 		marks = append(marks, r.Facts()...)
 	}
 	if r.failed || total != p.dir[dirCount].at(uint(slot)) {
-		return nil, nil, p.failure(ErrMalformed)
+		return p.failure(ErrMalformed)
 	}
-	return segs, marks, nil
+	p.numbering = numbering{slot, segs, marks}
+	return nil
 }
 
 // Anchors appends the stretches that a source's runs cover, and its marks and ends. It reads no tile.
 func (p *Page) Anchors(known []model.Known, marks []model.Fact, slot int) (_ []model.Known, _ []model.Fact, err error) {
-	var room [16]segment
-	segs, marks, err := p.segments(room[:0], marks, slot)
+	if err := p.number(slot); err != nil {
+		return nil, nil, err
+	}
 	period := p.Period(slot)
-	for _, s := range segs {
+	for _, s := range p.numbering.segs {
 		known = append(known, model.RunKnown(period, s.epoch, s.seq, s.n, s.first, s.last))
 	}
-	return known, marks, err
+	return known, append(marks, p.numbering.marks...), nil
 }
 
-// Facts appends, in time order, a source's runs in the tiles that overlap a span, and all its
-// marks and ends. They share no memory with the page.
+// Facts appends what Runs does, and all the source's marks and ends.
 func (p *Page) Facts(runs, marks []model.Fact, slot int, span model.Span) (_, _ []model.Fact, err error) {
-	var room [16]segment
-	segs, marks, err := p.segments(room[:0], marks, slot)
-	if err != nil {
+	if runs, err = p.Runs(runs, slot, span); err != nil {
 		return nil, nil, err
 	}
-	skip, values, err := p.readings(uint(slot), span)
-	if err != nil {
-		return nil, nil, err
+	return runs, append(marks, p.numbering.marks...), nil
+}
+
+// Runs appends, in time order, those of a source's runs that reach into a span, cut to the tiles
+// that overlap it. They share no memory with the page.
+func (p *Page) Runs(runs []model.Fact, slot int, span model.Span) ([]model.Fact, error) {
+	if err := p.number(slot); err != nil {
+		return nil, err
 	}
-	times := p.times
-	for _, s := range segs {
-		n := int(min(s.n-skip, int64(len(values))))
-		if n > 0 {
-			f := model.Fact{Source: p.Source(slot), Period: p.Period(slot), Epoch: s.epoch, Seq: s.seq + skip, Values: values[:n:n]}
+	at, values, err := p.readings(uint(slot), span)
+	if err != nil {
+		return nil, err
+	}
+	segs, times := p.numbering.segs, p.times
+	for i := sort.Search(len(segs), func(i int) bool { return segs[i].before+segs[i].n > at }); i < len(segs) && len(values) > 0; i++ {
+		s := &segs[i]
+		n := int(min(s.before+s.n-at, int64(len(values))))
+		if times[0] < span.To && times[n-1] >= span.From {
+			f := model.Fact{Source: p.Source(slot), Period: p.Period(slot), Epoch: s.epoch, Seq: s.seq + at - s.before, Values: values[:n:n]}
 			if f.Time, f.Step = times[0], evenStep(times[:n]); f.Step <= 0 {
 				if f.Step = f.Period; n > 1 {
 					f.Times = slices.Clone(times[:n])
 				}
 			}
-			runs, values, times = append(runs, f), values[n:], times[n:]
+			runs = append(runs, f)
 		}
-		skip = max(skip-s.n, 0)
+		at, values, times = at+int64(n), values[n:], times[n:]
 	}
-	return runs, marks, nil
+	return runs, nil
 }
 
 // evenStep returns the distance between times, or 0 if it varies or there is only one.

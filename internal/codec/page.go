@@ -96,12 +96,14 @@ type Page struct {
 	windowTo          int
 	numbers, extremes []byte
 	hasNumbers        bool
+	numbering         numbering
 	times             []int64
 }
 
 // Open reads a page's directory. Day is the time at which its day begins.
 func (p *Page) Open(storage Storage, at Location, day int64) (err error) {
 	p.Location, p.storage, p.day, p.n, p.windowTo, p.hasNumbers = at, storage, day, 0, 0, false
+	p.numbering.slot = -1
 	b, err := storage.Read(p.directory, at.Offset, at.Directory)
 	if err != nil {
 		return err

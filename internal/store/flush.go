@@ -27,7 +27,7 @@ func (s *Shard) Flush() error {
 	heads := make([]frozenHead, len(s.dirty))
 	for i, src := range s.dirty {
 		src.freeze()
-		heads[i] = frozenHead{src.id, src.timeline, src.frozen}
+		heads[i] = frozenHead{src.id, src.timeline, src.frozen.facts}
 	}
 	frozenBytes := s.headBytes
 	s.mu.Unlock()
@@ -74,7 +74,7 @@ func (s *Shard) dropFrozen(bytes int64) {
 	s.headBytes -= bytes
 	clear(s.headDays)
 	s.dirty = slices.DeleteFunc(s.dirty, func(src *source) bool {
-		src.frozen, src.dirty = nil, false
+		src.frozen, src.dirty = pile{}, false
 		for f := range src.head() {
 			src.dirty, s.headDays[day(f.Time)] = true, true
 		}

@@ -87,18 +87,15 @@ func (r *Reader) batchEnd(i, upTo, edges int) int {
 
 func (r *Reader) scan(b *batch) error {
 	b.table.Reset(b.to-b.first, b.edges, b.stat)
-	from, to := overlapping(r.parts, model.Span{From: b.edges[0], To: b.edges[len(b.edges)-1]})
+	span := model.Span{From: b.edges[0], To: b.edges[len(b.edges)-1]}
+	from, to := overlapping(r.parts, span)
 	for _, p := range r.parts[from:to] {
 		if err := r.scanPart(b, p); err != nil {
 			return err
 		}
 	}
 	for i := b.first; i < b.to; i++ {
-		for f := range r.sources[i].head() {
-			if f.Kind == model.Run {
-				b.table.AddRun(i-b.first, f)
-			}
-		}
+		r.sources[i].eachRun(span, func(f *model.Fact) { b.table.AddRun(i-b.first, f) })
 	}
 	return nil
 }

@@ -91,12 +91,13 @@ type draft struct {
 
 // write makes new files durable, and opens them. They belong to the shard only after commit.
 func (s *Shard) write(drafts []draft) (parts []*part, err error) {
-	var paths []string
+	var names []partName
+	var files []vfs.Content
 	defer func() {
 		if err != nil {
 			release(parts)
-			for _, path := range paths {
-				_ = s.fs.RemoveAll(path) // or else the next sweep does
+			for _, f := range files {
+				_ = s.fs.RemoveAll(f.Name) // or else the next sweep does
 			}
 		}
 	}()
@@ -106,10 +107,12 @@ func (s *Shard) write(drafts []draft) (parts []*part, err error) {
 		}
 		s.serial++
 		name := partName{d.day, s.serial, int64(len(d.content))}
-		paths = append(paths, filepath.Join(s.dir, name.fileName()))
-		if err := vfs.WriteSynced(s.fs, paths[len(paths)-1], d.content); err != nil {
-			return parts, err
-		}
+		names, files = append(names, name), append(files, vfs.Content{Name: filepath.Join(s.dir, name.fileName()), Data: d.content})
+	}
+	if err := vfs.WriteAllSynced(s.fs, files); err != nil {
+		return nil, err
+	}
+	for _, name := range names {
 		p, err := openPart(s.fs, s.dir, name)
 		if err != nil {
 			return parts, fmt.Errorf("reading back a new file: %s", err.Error())

@@ -105,30 +105,30 @@ func (r *Reader) Stamp(t int64) uint64 { return r.stamps.at(t) }
 // Runs returns the readings of source i in a span, in time order. No run crosses midnight, and one
 // may follow on from the one before. They stay valid after Close, and must not be changed.
 func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
-	src := &r.sources[i]
-	var runs []model.Fact
 	if len(r.cursors) == 0 {
 		r.cursors = slices.Grow(r.cursors, len(r.parts))[:len(r.parts)]
 		for j, p := range r.parts {
 			r.cursors[j].reset(p)
 		}
 	}
+	return r.runs(i, span, func(j int) *cursor { return &r.cursors[j] })
+}
+
+// runs is Runs, given a cursor for each part by its index.
+func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs []model.Fact, _ error) {
+	src := &r.sources[i]
 	from, to := overlapping(r.parts, span)
 	for j := from; j < to; j++ {
-		c := &r.cursors[j]
+		c := cursorOf(j)
 		err := c.seek(src.id)
 		if c.id == src.id {
-			runs, _, err = c.facts(runs, nil, span)
+			runs, err = c.page.Runs(runs, c.slot, span)
 		}
 		if err != nil {
-			return nil, r.shard.note(err)
+			return nil, r.shard.note(c.damage(err))
 		}
 	}
-	for f := range src.head() {
-		if f.Kind == model.Run && f.Time < span.To && f.Last() >= span.From {
-			runs = append(runs, *f)
-		}
-	}
+	src.eachRun(span, func(f *model.Fact) { runs = append(runs, *f) })
 	kept := runs[:0]
 	for j := range runs {
 		if f, ok := runs[j].Within(span); ok {

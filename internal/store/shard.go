@@ -106,49 +106,6 @@ func (s *Shard) find(previous *source, id model.SourceID) *source {
 	return s.sources[id]
 }
 
-// Check tells whether a valid fact says anything new. It returns a *model.Conflict if the fact
-// contradicts the stored ones. Only a fact that repeats stored readings costs a read of the files.
-func (s *Shard) Check(f *model.Fact) (news bool, err error) {
-	var timeline model.Timeline
-	s.mu.RLock()
-	if src := s.find(s.checked.Load(), f.Source); src != nil {
-		timeline = src.timeline
-		s.checked.Store(src)
-	}
-	err = s.failure
-	s.mu.RUnlock()
-	if err != nil {
-		return false, err
-	}
-	if news, err = timeline.Check(f, unread{}); !errors.Is(err, errUnread) {
-		return news, err
-	}
-	known := f.Known()
-	span := model.Span{From: known.From, To: known.To}
-	if f.Kind == model.Mark {
-		span.To = model.Forever
-	}
-	r, err := s.snapshot([]model.SourceID{f.Source}, span)
-	if err != nil {
-		return false, err
-	}
-	defer r.Close()
-	return r.Timeline(0).Check(f, firstSource{r})
-}
-
-var errUnread = errors.New("the check needs stored readings")
-
-// unread stands in for the readings in the common case, in which a check does not need them.
-type unread struct{}
-
-func (unread) Count(model.Span) (int64, error)       { return 0, errUnread }
-func (unread) Runs(model.Span) ([]model.Fact, error) { return nil, errUnread }
-
-type firstSource struct{ r *Reader }
-
-func (f firstSource) Count(s model.Span) (int64, error)       { return f.r.Count(0, s) }
-func (f firstSource) Runs(s model.Span) ([]model.Fact, error) { return f.r.Runs(0, s) }
-
 // Apply takes in confirmed facts, and shows them all at once. It copies what it keeps, and ignores
 // what it holds already.
 func (s *Shard) Apply(facts []model.Fact) {

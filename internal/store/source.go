@@ -20,9 +20,9 @@ type source struct {
 	id         model.SourceID
 	next       *source // the source that was written after this one last time; see Shard.find
 	timeline   model.Timeline
-	least, top float64      // of every stored value
-	frozen     []model.Fact // being written to files
-	closed     []model.Fact
+	least, top float64 // of every stored value
+	frozen     pile    // being written to files
+	closed     pile
 	open       model.Fact // the newest run, if it has readings
 	dirty      bool
 }
@@ -65,7 +65,7 @@ func (s *source) begin(f *model.Fact) {
 	kept := *f
 	kept.Values, kept.Times = slices.Clone(f.Values), slices.Clone(f.Times)
 	if f.Kind != model.Run {
-		s.closed = append(s.closed, kept)
+		s.closed.add(&kept)
 		return
 	}
 	s.close()
@@ -75,25 +75,28 @@ func (s *source) begin(f *model.Fact) {
 
 func (s *source) close() {
 	if s.open.Len() > 0 {
-		s.closed, s.open = append(s.closed, s.open), model.Fact{}
+		s.closed.add(&s.open)
+		s.open = model.Fact{}
 	}
 }
 
 // freeze moves the whole head to frozen, where an earlier flush that failed may have left some.
 func (s *source) freeze() {
 	s.close()
-	if s.frozen == nil {
+	if s.frozen.facts == nil {
 		s.frozen = s.closed
 	} else {
-		s.frozen = append(s.frozen, s.closed...)
+		for i := range s.closed.facts {
+			s.frozen.add(&s.closed.facts[i])
+		}
 	}
-	s.closed = nil
+	s.closed = pile{}
 }
 
 // head yields every fact that is in no file yet.
 func (s *source) head() iter.Seq[*model.Fact] {
 	return func(yield func(*model.Fact) bool) {
-		for _, facts := range [...][]model.Fact{s.frozen, s.closed} {
+		for _, facts := range [...][]model.Fact{s.frozen.facts, s.closed.facts} {
 			for i := range facts {
 				if !yield(&facts[i]) {
 					return
@@ -103,5 +106,14 @@ func (s *source) head() iter.Seq[*model.Fact] {
 		if s.open.Len() > 0 {
 			yield(&s.open)
 		}
+	}
+}
+
+// eachRun visits, in no order, the head's runs that reach into a span.
+func (s *source) eachRun(span model.Span, visit func(*model.Fact)) {
+	s.frozen.eachRun(span, visit)
+	s.closed.eachRun(span, visit)
+	if reaches(&s.open, span) {
+		visit(&s.open)
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // FS is a file system. A file's bytes are durable after File.Sync. Its creation, renaming or
@@ -24,6 +27,8 @@ type FS interface {
 	// List returns the sorted names in a folder.
 	List(dir string) ([]string, error)
 	SyncDir(dir string) error
+	// SyncAll syncs files of this file system, in any order or all at once.
+	SyncAll(files []File) error
 }
 
 // File is an open file. ReadAt may be called concurrently.
@@ -53,14 +58,46 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 
 // WriteSynced writes a file and syncs its content. Its name is durable only after SyncDir.
 func WriteSynced(fs FS, name string, data []byte) error {
-	f, err := fs.Create(name)
-	if err != nil {
-		return err
+	return writeGroup(fs, []Content{{name, data}})
+}
+
+// Content is a file that is yet to be written.
+type Content struct {
+	Name string
+	Data []byte
+}
+
+// syncGroup is how many files are synced together. A disk serves many syncs in the time of one.
+const syncGroup = 64
+
+// WriteAllSynced is WriteSynced for many files.
+func WriteAllSynced(fs FS, contents []Content) error {
+	for group := range slices.Chunk(contents, syncGroup) {
+		if err := writeGroup(fs, group); err != nil {
+			return err
+		}
 	}
-	if _, err = f.Write(data); err == nil {
-		err = f.Sync()
+	return nil
+}
+
+func writeGroup(fs FS, contents []Content) (err error) {
+	var files []File
+	defer func() {
+		for _, f := range files {
+			err = errors.Join(err, f.Close())
+		}
+	}()
+	for _, c := range contents {
+		f, err := fs.Create(c.Name)
+		if err != nil {
+			return err
+		}
+		files = append(files, f)
+		if _, err := f.Write(c.Data); err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, f.Close())
+	return fs.SyncAll(files)
 }
 
 // WriteFile replaces a file durably. After a crash it has its old content or its new one.
@@ -128,6 +165,14 @@ func (osFS) SyncDir(dir string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
+}
+
+func (osFS) SyncAll(files []File) error {
+	var syncs errgroup.Group
+	for _, f := range files {
+		syncs.Go(f.Sync)
+	}
+	return syncs.Wait()
 }
 
 func (f osFile) Size() (int64, error) {

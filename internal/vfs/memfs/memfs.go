@@ -282,3 +282,13 @@ func (f *file) Close() error {
 	f.closed = true
 	return nil
 }
+
+// SyncAll syncs one file after another, so that a test's seed decides what a power cut leaves.
+func (m *FS) SyncAll(files []vfs.File) error {
+	for _, f := range files {
+		if err := f.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

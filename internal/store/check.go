@@ -1,0 +1,92 @@
+package store
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Check tells whether a valid fact says anything new. It returns a *model.Conflict if the fact
+// contradicts the stored ones. Only a fact that repeats stored readings costs a read of the files.
+func (s *Shard) Check(f *model.Fact) (news bool, err error) {
+	var timeline model.Timeline
+	s.mu.RLock()
+	if src := s.find(s.checked.Load(), f.Source); src != nil {
+		timeline = src.timeline
+		s.checked.Store(src)
+	}
+	err = s.failure
+	s.mu.RUnlock()
+	if err != nil {
+		return false, err
+	}
+	if news, err = timeline.Check(f, unread{}); !errors.Is(err, errUnread) {
+		return news, err
+	}
+	known := f.Known()
+	span := model.Span{From: known.From, To: known.To}
+	if f.Kind == model.Mark {
+		span.To = model.Forever
+	}
+	r, err := s.snapshot([]model.SourceID{f.Source}, span)
+	if err != nil {
+		return false, err
+	}
+	defer r.Close()
+	c := checkers.Get().(*checker)
+	defer checkers.Put(c)
+	c.reader = r
+	return r.Timeline(0).Check(f, c)
+}
+
+var errUnread = errors.New("the check needs stored readings")
+
+// unread stands in for the readings in the common case, in which a check does not need them.
+type unread struct{}
+
+func (unread) Count(model.Span) (int64, error)       { return 0, errUnread }
+func (unread) Runs(model.Span) ([]model.Fact, error) { return nil, errUnread }
+
+// checkedPages is how many pages a checker keeps open.
+const checkedPages = 128
+
+// checker gives a check the stored readings of its reader's one source. A request that is sent
+// again may repeat thousands of facts from a few pages, so it keeps those open for the next check.
+// The pool lets go of them when no more come.
+type checker struct {
+	reader  *Reader
+	cursors map[pageID]*cursor
+}
+
+type pageID struct {
+	part  *part
+	index int
+}
+
+var checkers = sync.Pool{New: func() any { return &checker{cursors: map[pageID]*cursor{}} }}
+
+func (c *checker) Count(s model.Span) (int64, error)       { return c.reader.Count(0, s) }
+func (c *checker) Runs(s model.Span) ([]model.Fact, error) { return c.reader.runs(0, s, c.cursorOf) }
+
+func (c *checker) cursorOf(j int) *cursor {
+	p := c.reader.parts[j]
+	id := pageID{p, p.pageFor(c.reader.ids[0])}
+	if c.cursors[id] == nil {
+		spare := c.spare()
+		spare.reset(p)
+		c.cursors[id] = spare
+	}
+	return c.cursors[id]
+}
+
+// spare returns a new cursor or, if there are enough, takes away any one.
+func (c *checker) spare() *cursor {
+	if len(c.cursors) >= checkedPages {
+		for id, old := range c.cursors {
+			delete(c.cursors, id)
+			return old
+		}
+	}
+	return new(cursor)
+}
