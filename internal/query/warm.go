@@ -12,11 +12,12 @@ const (
 	// recentDays covers "the last week", up to any hour of the last day.
 	recentDays = 8
 	olderDays  = 92
-	warmEvery  = 5 * time.Second
+	// Between two passes lies twice the length of the first, within these limits.
+	leastRest, mostRest = 2 * time.Second, 5 * time.Second
 )
 
 // keepWarm keeps the hourly summaries current, so that neither a first asking nor the
-// query after late data has to make them. Answers never depend on it. It rests for most of the time.
+// query after late data has to make them. Answers never depend on it.
 func (e *Engine) keepWarm(ctx context.Context) {
 	for rest := time.Second; ; {
 		select {
@@ -26,7 +27,7 @@ func (e *Engine) keepWarm(ctx context.Context) {
 		}
 		began := time.Now()
 		e.warm(ctx, began.UnixMilli())
-		rest = max(warmEvery, 4*time.Since(began))
+		rest = min(max(leastRest, 2*time.Since(began)), mostRest)
 	}
 }
 
