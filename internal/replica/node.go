@@ -86,7 +86,7 @@ func tuning() engine.Tuning {
 		HousekeepEvery:   60 * second,
 		CopyBytesPerTick: 128 << 20 / int64(second),
 		Workers:          max(2, runtime.GOMAXPROCS(0)/2),
-		Restorers:        runtime.GOMAXPROCS(0),
+		AtOnce:           max(8, runtime.GOMAXPROCS(0)),
 	}
 }
 

@@ -104,7 +104,7 @@ func (e *Engine) lastCheckpoint() error {
 		return err
 	}
 	var flushes errgroup.Group
-	flushes.SetLimit(e.cfg.Restorers)
+	flushes.SetLimit(e.cfg.AtOnce)
 	for _, r := range e.all() {
 		r.core.Restate()
 		flushes.Go(r.store.Flush)

@@ -56,7 +56,7 @@ type Tuning struct {
 	HousekeepEvery      int
 	CopyBytesPerTick    int64
 	Workers             int // for each kind of background job
-	Restorers           int // shards that Open restores at once
+	AtOnce              int // shards that are opened, or flushed at a stop, at once
 }
 
 // Counters only grow.
@@ -101,7 +101,11 @@ type roster struct {
 	sorted  []*replica
 }
 
-func (e *Engine) setRoster(byShard map[int]*replica) {
+func (e *Engine) changeRoster(change func(byShard map[int]*replica)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	byShard := maps.Clone(e.replicas.Load().byShard)
+	change(byShard)
 	sorted := slices.SortedFunc(maps.Values(byShard), func(a, b *replica) int { return a.shard - b.shard })
 	e.replicas.Store(&roster{byShard, sorted})
 }
@@ -117,7 +121,7 @@ const maxShard = 1 << 30
 // Open restores the replicas in a folder. They stay idle until SetPlacement.
 func Open(cfg Config) (*Engine, error) {
 	e := &Engine{cfg: cfg}
-	e.setRoster(map[int]*replica{})
+	e.replicas.Store(&roster{byShard: map[int]*replica{}})
 	e.syncing.init(e, e.sync)
 	e.noting.init(e, func() { _ = e.log.NoteLength() }) // a disk that fails shows in sync
 	e.placing.init(e, e.place)
@@ -162,19 +166,15 @@ func (e *Engine) restore(records [][]byte) error {
 		shard := r.Int(maxShard)
 		byShard[shard] = append(byShard[shard], r.B)
 	}
-	var mu sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(e.cfg.Restorers)
-	restored := map[int]*replica{}
+	group.SetLimit(e.cfg.AtOnce)
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		group.Go(func() error {
 			r, err := e.openReplica(shard)
 			if err != nil {
 				return err
 			}
-			mu.Lock()
-			restored[shard] = r
-			mu.Unlock()
+			e.changeRoster(func(byShard map[int]*replica) { byShard[shard] = r })
 			intact := !e.logDamaged.Load() && slices.Contains(folders, strconv.Itoa(shard))
 			if err := r.core.Restore(byShard[shard], intact); err != nil {
 				return fmt.Errorf("shard %d: %w", shard, err)
@@ -182,9 +182,7 @@ func (e *Engine) restore(records [][]byte) error {
 			return nil
 		})
 	}
-	err = group.Wait()
-	e.setRoster(restored)
-	if err != nil {
+	if err := group.Wait(); err != nil {
 		e.Stop()
 		return errors.Join(err, e.closeFiles())
 	}

@@ -1,9 +1,9 @@
 package engine
 
 import (
-	"errors"
-	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 )
@@ -40,12 +40,14 @@ func (e *Engine) place() {
 			r.mail.queue(false, func() { r.place(p) })
 		}
 	}
-	var failure error
+	var group errgroup.Group
+	group.SetLimit(e.cfg.AtOnce)
 	for _, p := range placements {
-		if !e.closed.Load() {
-			failure = errors.Join(failure, e.replace(p))
+		if e.find(p.Shard) != nil || e.wants(p) {
+			group.Go(func() error { return e.replace(p) })
 		}
 	}
+	failure := group.Wait()
 	e.mu.Lock()
 	e.placeError, e.placed = failure, e.placed && failure == nil
 	e.mu.Unlock()
@@ -54,27 +56,23 @@ func (e *Engine) place() {
 // replace deletes a replica that has closed itself, and opens one that is wanted.
 func (e *Engine) replace(p protocol.Placement) error {
 	r := e.find(p.Shard)
-	if r != nil && r.closed.Load() && !e.closed.Load() {
+	if r != nil && r.closed.Load() && !e.closed.Load() { // in this order: Stop closes replicas too
 		r.store.Close()
 		if err := e.cfg.FS.RemoveAll(e.shardDir(p.Shard)); err != nil {
 			return err
 		}
 		r.logger.Info("deleted a shard that has moved to other nodes")
-		byShard := maps.Clone(e.replicas.Load().byShard)
-		delete(byShard, p.Shard)
-		e.setRoster(byShard)
+		e.changeRoster(func(byShard map[int]*replica) { delete(byShard, p.Shard) })
 		r = nil
 	}
-	if r != nil || !e.wants(p) {
+	if r != nil || !e.wants(p) || e.closed.Load() {
 		return nil
 	}
 	r, err := e.openReplica(p.Shard)
 	if err != nil {
 		return err
 	}
-	byShard := maps.Clone(e.replicas.Load().byShard)
-	byShard[p.Shard] = r
-	e.setRoster(byShard)
+	e.changeRoster(func(byShard map[int]*replica) { byShard[p.Shard] = r })
 	r.mail.queue(false, func() { r.place(p) })
 	r.mail.release()
 	return nil

@@ -79,7 +79,7 @@ func newWorld(seed uint64, nodes, shards int, story io.Writer) *world {
 		},
 		LogBytes: pick[int64](w, 1000, 5000, 1<<30), HeadBytes: pick[int64](w, 5000, 1<<30),
 		CheckpointEvery: pick(w, 100, 1<<30), HousekeepEvery: 100, CopyBytesPerTick: pick[int64](w, 300, 1<<20),
-		Workers: pick(w, 1, 2), Restorers: 1,
+		Workers: pick(w, 1, 2), AtOnce: 1,
 	}
 	for i := range nodes {
 		w.nodes = append(w.nodes, &node{world: w, name: string(rune('A' + i)), disk: newDisk(true)})
