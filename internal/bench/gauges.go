@@ -27,7 +27,12 @@ func (s spread) sum() (total float64) {
 func (s spread) mean() float64 { return s.sum() / float64(len(s)) }
 
 // peak returns the largest figure as a multiple of the mean.
-func (s spread) peak() float64 { return slices.Max(s) / s.mean() }
+func (s spread) peak() float64 {
+	if s.sum() == 0 {
+		return 1
+	}
+	return slices.Max(s) / s.mean()
+}
 
 func (s spread) minus(earlier spread) spread {
 	s = slices.Clone(s)

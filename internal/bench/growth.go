@@ -96,7 +96,7 @@ func (r *growing) measureAll(ctx context.Context) (err error) {
 			measure(string(c.class), "question", asking(c, true))
 		}
 	}
-	measure("live", "1,000 readings", r.live)
+	measure("live", "write", r.live)
 	measure("backlog", "1,000 readings", r.backlog)
 	if r.Churn > 0 {
 		measure("churn", "declaration", func(ctx context.Context, s *step) (err error) {
@@ -171,18 +171,18 @@ func (r *growing) ask(ctx context.Context, s *step, questions *questioner, class
 
 // live has every site send its readings as it takes them.
 func (r *growing) live(ctx context.Context, s *step) error {
-	var readings atomic.Int64
+	var writes atomic.Int64
 	from := time.Now()
 	err := r.Federation.Run(ctx, sim.Feed{
 		From: from, Until: from.Add(r.Duration), LinkDown: func(*sim.Site, int64) bool { return false },
 		Send: func(ctx context.Context, d sim.Delivery) error {
 			end, err := Measure(ctx, timeout, func(ctx context.Context) error { return sim.ClientSink(r.client)(ctx, d.Write) })
 			r.note(Saved, end.Sub(d.Due), d.Site.Name, nil, err)
-			readings.Add(int64(d.Readings()))
+			writes.Add(1)
 			return nil
 		},
 	})
-	s.count = max(1, readings.Load()/1000)
+	s.count = max(1, writes.Load())
 	return err
 }
 
@@ -207,17 +207,19 @@ func (r *growing) print(ctx context.Context, out io.Writer) error {
 	fmt.Fprintf(&b, "%s\n%d nodes, %d of them measured; %d shards; %d requests at once\n\n",
 		r.record.Federation, len(cluster.Nodes), len(r.Archive.URLs), len(cluster.Shards), r.Askers)
 	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(table, "step\tunit\tcount\ta second\tCPU ms each\tµs a source\tbusiest node\tp50 ms\tp99 ms")
+	fmt.Fprintln(table, "step\tunit\tcount\ta second\tCPU ms each\tless idle\tµs a source\tbusiest node\tp50 ms\tp99 ms")
+	idleCores := r.steps[0].cpu.sum() / r.steps[0].took.Seconds()
 	for i, s := range r.steps {
+		net := max(0, s.cpu.sum()-idleCores*s.took.Seconds())
 		perSource, p50, p99 := "-", "-", "-"
 		if s.sources > 0 {
-			perSource = fmt.Sprintf("%.1f", 1e6*s.cpu.sum()/float64(s.sources))
+			perSource = fmt.Sprintf("%.1f", 1e6*net/float64(s.sources))
 		}
 		if ws := r.stepWaits(i); len(ws) > 0 {
 			p50, p99 = fmt.Sprintf("%.1f", ws.quantile(0.5)), fmt.Sprintf("%.1f", ws.quantile(0.99))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.2f\t%s\t%.2f\t%s\t%s\n", s.name, s.unit, s.count,
-			float64(s.count)/s.took.Seconds(), 1000*s.cpu.sum()/float64(s.count), perSource, s.cpu.peak(), p50, p99)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.2f\t%.2f\t%s\t%.2f\t%s\t%s\n", s.name, s.unit, s.count,
+			float64(s.count)/s.took.Seconds(), 1000*s.cpu.sum()/float64(s.count), 1000*net/float64(s.count), perSource, s.cpu.peak(), p50, p99)
 	}
 	if err := table.Flush(); err != nil {
 		return err

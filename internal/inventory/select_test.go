@@ -126,6 +126,19 @@ func TestSlicesAreSpread(t *testing.T) {
 	}
 }
 
+func TestFewerSlicesThanShardsFillTheNodesEvenly(t *testing.T) {
+	s, err := declare(t, founded(make([]string, 96)...), machines(0, 40000))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const share = 40000 * Replicas / 96
+	for i, n := range s.loads().nodes {
+		if n < share*8/10 || n > share*12/10 {
+			t.Errorf("%s has %d machines, and its share is %d", s.Nodes[i].Name, n, share)
+		}
+	}
+}
+
 func BenchmarkSelect(b *testing.B) {
 	s := federation(b, 40000, 40000)
 	for _, text := range append(selections[1:], fmt.Sprintf(`{machine=%q}`, s.MachineByID(5).Name)) {

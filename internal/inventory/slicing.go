@@ -10,7 +10,7 @@ import (
 // What it costs, counted in machines, to put a site's slice beside another of the same site.
 const (
 	sameShardCost = 4 * SliceSize
-	sameNodeCost  = SliceSize / 8
+	sameNodeCost  = SliceSize / 2
 )
 
 // place gives each new machine of a change its id and slice, adding slices as needed.
@@ -21,10 +21,7 @@ func (s *Snapshot) place(c *Change) {
 			bySite[m.Site] = append(bySite[m.Site], m)
 		}
 	}
-	load := make([]int, len(s.Shards))
-	for _, slice := range s.slices {
-		load[slice.Shard] += len(slice.Machines)
-	}
+	load := s.loads()
 	// Large sites go first, so that small ones can level what they leave.
 	for _, site := range slices.SortedFunc(maps.Keys(bySite), func(a, b string) int {
 		return cmp.Or(len(bySite[b])-len(bySite[a]), strings.Compare(a, b))
@@ -36,17 +33,17 @@ func (s *Snapshot) place(c *Change) {
 				m.ID, m.Slice, m.Shard = c.LastMachine, slice, shard
 			}
 			left = left[n:]
-			load[shard] += n
+			load.add(shard, n)
 		}
 		existing := s.SiteSlices(site)
-		slices.SortStableFunc(existing, func(a, b *Slice) int { return load[a.Shard] - load[b.Shard] })
+		slices.SortStableFunc(existing, func(a, b *Slice) int { return load.shards[a.Shard] - load.shards[b.Shard] })
 		var used []int
 		for _, slice := range existing {
 			fill(slice.ID, slice.Shard, min(len(left), SliceSize-len(slice.Machines)))
 			used = append(used, slice.Shard)
 		}
 		for n := (len(left) + SliceSize - 1) / SliceSize; n > 0; n-- {
-			shard := s.shardForSlice(load, used)
+			shard := load.shardForSlice(used)
 			used = append(used, shard)
 			fill(uint32(len(s.slices)+len(c.Slices)), shard, len(left)/n)
 			c.Slices = append(c.Slices, SlicePlan{site, shard})
@@ -54,19 +51,47 @@ func (s *Snapshot) place(c *Change) {
 	}
 }
 
-// shardForSlice returns a lightly loaded shard, away from those that hold the site already.
-func (c *Cluster) shardForSlice(load, used []int) int {
-	cost := slices.Clone(load)
-	onNode := map[string]int{}
-	for _, shard := range used {
-		cost[shard] += sameShardCost
-		for _, seat := range c.Shards[shard].Seats {
-			onNode[seat.Node] += sameNodeCost
+// loads counts the machines on each shard and node.
+type loads struct {
+	shards, nodes []int
+	seats         []int           // by node
+	holders       [][Replicas]int // by shard
+}
+
+func (s *Snapshot) loads() *loads {
+	l := &loads{make([]int, len(s.Shards)), make([]int, len(s.Nodes)), make([]int, len(s.Nodes)), make([][Replicas]int, len(s.Shards))}
+	for i := range s.Shards {
+		for j, seat := range s.Shards[i].Seats {
+			l.holders[i][j], _ = s.nodeIndex(seat.Node)
+			l.seats[l.holders[i][j]]++
 		}
 	}
-	for i := range c.Shards {
-		for _, seat := range c.Shards[i].Seats {
-			cost[i] += onNode[seat.Node]
+	for _, slice := range s.slices {
+		l.add(slice.Shard, len(slice.Machines))
+	}
+	return l
+}
+
+func (l *loads) add(shard, machines int) {
+	l.shards[shard] += machines
+	for _, node := range l.holders[shard] {
+		l.nodes[node] += machines
+	}
+}
+
+// shardForSlice returns a lightly loaded shard on lightly loaded nodes, away from the shards that
+// hold the site already. A node's load counts by the seat, since moves even out the seats.
+func (l *loads) shardForSlice(used []int) int {
+	cost, onNode := slices.Clone(l.shards), make([]int, len(l.nodes))
+	for _, shard := range used {
+		cost[shard] += sameShardCost
+		for _, node := range l.holders[shard] {
+			onNode[node] += sameNodeCost
+		}
+	}
+	for i, holders := range l.holders {
+		for _, node := range holders {
+			cost[i] += onNode[node] + l.nodes[node]*shardsPerFounder/l.seats[node]
 		}
 	}
 	return slices.Index(cost, slices.Min(cost))

@@ -5,17 +5,26 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
 // machineOrder knows each machine's place in the order of names, so that putting an answer's
 // reports in order compares no strings. A machine's name never changes, so new machines are merged
-// in as answers meet them. The zero value is ready.
+// in as large answers meet them. The zero value is ready.
 type machineOrder struct {
-	mu     sync.Mutex
+	known atomic.Pointer[ranking]
+
+	mu     sync.Mutex // held while learning
 	sorted []namedMachine
-	places []uint32 // by machine ID, from 1; replaced, never changed
+	places []uint32
+}
+
+// ranking has the places of so many machines, by ID and from 1. It never changes.
+type ranking struct {
+	places []uint32
+	count  int
 }
 
 type namedMachine struct {
@@ -30,26 +39,35 @@ func hasPlace(places []uint32, id uint32) bool { return int(id) < len(places) &&
 // byName returns pointers to items, in the order of their machines' names. No two may have the
 // same machine.
 func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []*T {
-	o.mu.Lock()
-	places, known := o.places, len(o.sorted)
-	o.mu.Unlock()
-	for i := range items {
-		if !hasPlace(places, machine(&items[i])) {
-			places, known = o.learn(snapshot)
-			break
-		}
+	var known ranking
+	if r := o.known.Load(); r != nil {
+		known = *r
+	}
+	placed := true
+	for i := 0; i < len(items) && placed; i++ {
+		placed = hasPlace(known.places, machine(&items[i]))
 	}
 	sorted := make([]*T, 0, len(items))
-	if len(items) < known/32 {
+	compare := func(a, b *T) int { return cmp.Compare(known.places[machine(a)], known.places[machine(b)]) }
+	switch {
+	case placed:
+	case len(items) < snapshot.MachineCount()/32: // cheaper than a pass over every machine
+		compare = func(a, b *T) int {
+			return strings.Compare(snapshot.MachineByID(machine(a)).Name, snapshot.MachineByID(machine(b)).Name)
+		}
+	default:
+		known, placed = o.learn(snapshot), true
+	}
+	if !placed || len(items) < known.count/32 {
 		for i := range items {
 			sorted = append(sorted, &items[i])
 		}
-		slices.SortFunc(sorted, func(a, b *T) int { return cmp.Compare(places[machine(a)], places[machine(b)]) })
+		slices.SortFunc(sorted, compare)
 		return sorted
 	}
-	slots := make([]int32, known+1) // an item's index plus one
+	slots := make([]int32, known.count+1) // an item's index plus one
 	for i := range items {
-		slots[places[machine(&items[i])]] = int32(i + 1)
+		slots[known.places[machine(&items[i])]] = int32(i + 1)
 	}
 	for _, slot := range slots {
 		if slot > 0 {
@@ -59,8 +77,8 @@ func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []T, mac
 	return sorted
 }
 
-// learn adds the machines of a snapshot, and returns the places and their number.
-func (o *machineOrder) learn(snapshot *inventory.Snapshot) ([]uint32, int) {
+// learn adds the machines of a snapshot, and returns the new ranking.
+func (o *machineOrder) learn(snapshot *inventory.Snapshot) ranking {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.sorted) > 2*snapshot.MachineCount() {
@@ -84,5 +102,7 @@ func (o *machineOrder) learn(snapshot *inventory.Snapshot) ([]uint32, int) {
 	for i, m := range o.sorted {
 		o.places[m.id] = uint32(i + 1)
 	}
-	return o.places, len(o.sorted)
+	r := ranking{o.places, len(o.sorted)}
+	o.known.Store(&r)
+	return r
 }

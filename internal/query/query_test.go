@@ -239,6 +239,32 @@ func TestWarmSummariesAnswerAFirstAsking(t *testing.T) {
 	}
 }
 
+func TestSummariesOutliveChangesAfterTheirTime(t *testing.T) {
+	fs := memfs.New()
+	c := newClusterOn(t, 3, fs, "/data")
+	c.declare(machine("a", "ayr", minute, 0, 64))
+	c.save(c.run("a", 1, 30, 8), c.run("a", 61, 180, 8))
+	for _, s := range c.stores {
+		must(t, s.Flush())
+	}
+	for _, n := range c.nodes {
+		n.warm(t.Context(), start+model.Day+minute)
+	}
+	late := machine("b", "ayr", minute, 0, 64)
+	late.Start = new(start + model.Day)
+	c.declare(late, client.Machine{Name: "a", End: new(start + 2*model.Day)})
+	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
+	r := hours(24)
+	r.Detail = client.DetailSummary
+	c.expectTwin(r)
+
+	fs.SetFault(nil)
+	c.declare(machine("c", "ayr", minute, 0, 64))
+	c.expectTwin(r)
+	c.declare(client.Machine{Name: "c", End: new(start + 5*model.Hour)})
+	c.expectTwin(r)
+}
+
 func TestSummariesFollowTheLimits(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 64))

@@ -39,9 +39,9 @@ type pageKey struct {
 
 // page is consecutive cells of one slice. It never changes once it is in the cache.
 type page struct {
-	// The cells hold for these sources, with these limits broken.
-	slice  *inventory.Slice
-	limits uint64
+	// The cells hold for this slice, or a later one with the same members, with these limits broken.
+	slice           *inventory.Slice
+	members, limits uint64
 	// stamps holds the state of each cell's hours, or 0 if there is no cell.
 	stamps [pageSize]uint64
 	cells  [pageSize]model.Tally
@@ -81,8 +81,36 @@ func locate(q *Question, slice *inventory.Slice, metric uint32, i int) (pageKey,
 // has guesses whether most of a question's cells are there.
 func (m *summaries) has(q *Question, selected inventory.Selected) bool {
 	key, _ := locate(q, selected.Slice, selected.Sources[0].Metric, 0)
-	p, ok := m.pages.Peek(key)
-	return ok && p.slice == selected.Slice
+	return m.get(key, selected.Slice) != nil
+}
+
+// get returns a page, if there is one that holds for a slice. Machines that come and go after the
+// page's time make no difference to it.
+func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
+	p, ok := m.pages.Get(key)
+	switch {
+	case !ok || p.slice == slice:
+		return p
+	case p.members != members(key, slice):
+		return nil
+	}
+	renewed := *p
+	renewed.slice = slice
+	m.pages.Add(key, &renewed)
+	return &renewed
+}
+
+// members returns a checksum of what a slice declares about the time of a page.
+func members(key pageKey, slice *inventory.Slice) (sum uint64) {
+	to := key.from + pageSize*key.step
+	for _, s := range slice.Sources(key.metric) {
+		if s.Start < to && s.End > key.from {
+			for _, v := range [...]uint64{uint64(s.ID), uint64(s.Start), uint64(min(s.End, to)), math.Float64bits(s.Min), math.Float64bits(s.Max)} {
+				sum = mix(sum, v)
+			}
+		}
+	}
+	return sum
 }
 
 func mix(sum, v uint64) uint64 {
@@ -116,7 +144,7 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 	metric, limits, work := w.sources[0].Metric, w.brokenLimits(), &w.pages
 	w.cells, work.stamps, work.stale = sized(w.cells, q.Buckets), sized(work.stamps, q.Buckets), sized(work.stale, q.Buckets)
 	current := func(key pageKey) *page {
-		if p, ok := m.pages.Get(key); ok && p.slice == slice && p.limits == limits {
+		if p := m.get(key, slice); p != nil && p.limits == limits {
 			return p
 		}
 		return nil
@@ -140,6 +168,8 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 			p := &page{slice: slice, limits: limits}
 			if old := current(key); old != nil {
 				*p = *old
+			} else {
+				p.members = members(key, slice)
 			}
 			for ; at < pageSize && i < to; at, i = at+1, i+1 {
 				made := &work.made[i-from]

@@ -86,9 +86,9 @@ func (sc *Scanner) Warm(ctx context.Context, warming *Warming) error {
 func (m *summaries) current(q *Question, slice *inventory.Slice, w *worker) bool {
 	for i := 0; i < q.Buckets; {
 		key, at := locate(q, slice, w.sources[0].Metric, i)
-		p, ok := m.pages.Get(key)
+		p := m.get(key, slice)
 		for ; at < pageSize && i < q.Buckets; at, i = at+1, i+1 {
-			if !ok || p.slice != slice || p.stamps[at] != w.stamp(q.bucket(i), q.Width) {
+			if p == nil || p.stamps[at] != w.stamp(q.bucket(i), q.Width) {
 				return false
 			}
 		}
