@@ -61,6 +61,9 @@ func (e *Engine) replace(p protocol.Placement) error {
 		if err := e.cfg.FS.RemoveAll(e.shardDir(p.Shard)); err != nil {
 			return err
 		}
+		if err := e.cfg.FS.SyncDir(e.shardsDir()); err != nil {
+			return err
+		}
 		r.logger.Info("deleted a shard that has moved to other nodes")
 		e.changeRoster(func(byShard map[int]*replica) { delete(byShard, p.Shard) })
 		r = nil

@@ -13,7 +13,7 @@ type suspicion struct {
 }
 
 func (s *Shard) longSilent(p *peer) bool {
-	return s.now-max(p.heard, s.servingSince) > s.cfg.Timing.FenceOut
+	return s.now-max(p.heard, p.met, s.servingSince) > s.cfg.Timing.FenceOut
 }
 
 func (s *Shard) suspects(p *peer) bool {

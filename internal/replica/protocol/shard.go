@@ -66,13 +66,13 @@ type Shard struct {
 // peer is what one life of a replica remembers of another seat.
 type peer struct {
 	Seat
-	seat          int
-	heard, served int // ticks
-	serial        uint64
-	mode          mode
-	rebuilding    bool
-	alone         bool // its word would be enough for this replica to start
-	vouched       bool // its ticket is known, so its HAVEs count
+	seat               int
+	met, heard, served int // ticks
+	serial             uint64
+	mode               mode
+	rebuilding         bool
+	alone              bool // its word would be enough for this replica to start
+	vouched            bool // its ticket is known, so its HAVEs count
 
 	owes         uint64 // how often this replica has left facts for the peer to pull
 	owed, pulled debt
@@ -89,7 +89,7 @@ func New(cfg Config) *Shard {
 
 func (s *Shard) newPeer(seat int) *peer {
 	never := s.now - s.cfg.Timing.Silence - 1
-	return &peer{Seat: s.placement.Seats[seat], seat: seat, heard: never, served: never, owes: 1}
+	return &peer{Seat: s.placement.Seats[seat], seat: seat, met: s.now, heard: never, served: never, owes: 1}
 }
 
 func (s *Shard) other(p *peer) *peer {

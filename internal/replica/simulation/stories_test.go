@@ -87,6 +87,15 @@ func (w *world) awaitAlone(nodes ...*node) {
 	}
 }
 
+func (w *world) awaitSwap() {
+	w.await("no seat changes hands", func() error {
+		if p := w.placements()[0]; p.Former == "" {
+			return fmt.Errorf("%v", p)
+		}
+		return nil
+	})
+}
+
 func TestAnyTwoReplicasWithDifferentHolesAnswerWithTheUnion(t *testing.T) {
 	story(t, never, func(w *world, a, b, c *node) {
 		// Each in turn misses some readings, and is then kept from catching up with one of its peers.
@@ -250,14 +259,23 @@ func TestMoveFinishesThoughAPeerDiesInIt(t *testing.T) {
 		a.save(50)
 		to := w.nodes[3]
 		w.beginMove(0, to)
-		w.await("no seat changes hands", func() error {
-			if p := w.placements()[0]; p.Former == "" {
-				return fmt.Errorf("%v", p)
-			}
-			return nil
-		})
+		w.awaitSwap()
 		w.holders(0)[(w.placements()[0].SeatOf(to.name)+1+w.IntN(2))%protocol.Seats].kill()
 		w.mustServe()
+	})
+}
+
+// A new holder once counted as silent since its peers' start, and was fenced out at once.
+func TestNewHolderIsGivenTimeToSpeak(t *testing.T) {
+	story(t, 40, func(w *world, _, _, _ *node) {
+		w.pass(50)
+		to := w.nodes[3]
+		w.beginMove(0, to)
+		w.awaitSwap()
+		to.frozenUntil = w.now + 35*tick
+		if w.pass(35); w.outcast[to] {
+			w.failf("the new holder is being fenced out")
+		}
 	})
 }
 
