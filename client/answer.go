@@ -84,8 +84,9 @@ type Report struct {
 	// LimitsBroken is set while a stored value lies outside the declared limits.
 	LimitsBroken bool `json:"limits_broken,omitempty"`
 	// Gaps and Tails touch the range. They are in time order and whole, not cut to it.
-	Gaps  []Gap  `json:"gaps,omitempty"`
-	Tails []Tail `json:"tails,omitempty"`
+	// They are nil unless the holes are listed.
+	Gaps  []Gap  `json:"gaps,omitzero"`
+	Tails []Tail `json:"tails,omitzero"`
 }
 
 // Gap is readings First to Last of an epoch: they were taken in [From, To) and are not stored.

@@ -188,6 +188,7 @@ func (d *recordDecoder) report(r *Report) {
 
 func (d *recordDecoder) holes(r *Report) {
 	r.Gaps, r.Tails = d.gaps.take(d.length(5)), d.tails.take(d.length(4))
+	r.Gaps, r.Tails = listed(r.Gaps), listed(r.Tails)
 	var g Gap
 	for i := range r.Gaps {
 		if moved := d.number(); moved != 0 {
@@ -202,4 +203,12 @@ func (d *recordDecoder) holes(r *Report) {
 	for i := range r.Tails {
 		r.Tails[i] = Tail{From: d.number(), To: d.number(), Epoch: d.number(), Seq: d.number()}
 	}
+}
+
+// listed keeps an empty list of holes apart from none, as JSON does.
+func listed[T any](holes []T) []T {
+	if holes == nil {
+		return []T{}
+	}
+	return holes
 }

@@ -118,6 +118,10 @@ func sampleReport(machine string) Report {
 	}
 }
 
+func withoutHoles(machine string) Report {
+	return Report{Machine: machine, Gaps: []Gap{}, Tails: []Tail{}}
+}
+
 func sampleAnswer() *Answer {
 	nan := math.NaN()
 	return &Answer{
@@ -127,7 +131,7 @@ func sampleAnswer() *Answer {
 			Observed: Floats{8, 8, nan}, Lower: Floats{8, 16.0 / 3, nan}, Upper: Floats{8, math.Inf(1), nan},
 			Stored: []int64{120, 80, 0}, Missing: []int64{0, 40, 0}, InTail: []int64{0, 10, 0},
 		}},
-		SourceCount: 9, HolesListed: true, Sources: []Report{sampleReport("a"), {Machine: "b"}},
+		SourceCount: 9, HolesListed: true, Sources: []Report{sampleReport("a"), withoutHoles("b")},
 	}
 }
 
@@ -168,8 +172,8 @@ func sampleReadings(long int) *Readings {
 	}
 	return &Readings{Metric: "jobs", From: t0, To: MaxTime, Inventory: 3, Counts: Counts{Stored: 5, Missing: 1}, Sources: []SourceReadings{
 		{sampleReport("a"), []StoredRun{{t0, 1, []int64{t0, t0 + 7}, []float64{0.1, 2}}, run}},
-		{Report{Machine: "b"}, []StoredRun{}},
-		{Report{Machine: "c"}, []StoredRun{{t0, 7, []int64{t0}, []float64{3}}}},
+		{withoutHoles("b"), []StoredRun{}},
+		{withoutHoles("c"), []StoredRun{{t0, 7, []int64{t0}, []float64{3}}}},
 	}}
 }
 

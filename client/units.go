@@ -43,12 +43,19 @@ func ParseDuration(s string) (Duration, error) {
 // Std returns d as a [time.Duration].
 func (d Duration) Std() time.Duration { return time.Duration(d) * time.Millisecond }
 
-// String spells d as [ParseDuration] reads it.
+// String spells d as [ParseDuration] reads it, in units of at most a day.
 func (d Duration) String() string {
 	if d < 0 || d > math.MaxInt64/Duration(time.Millisecond) { // a single bucket may be longer than a time.Duration
 		return strconv.FormatInt(int64(d), 10) + "ms"
 	}
-	return prom.Duration(d.Std()).String()
+	days, rest := strconv.FormatInt(int64(d/Day), 10)+"d", prom.Duration((d % Day).Std()).String()
+	switch {
+	case d < Day:
+		return rest
+	case d%Day == 0:
+		return days
+	}
+	return days + rest
 }
 
 // MarshalText implements [encoding.TextMarshaler].
@@ -93,7 +100,7 @@ func parseTime(s string, now time.Time) (int64, bool) {
 	if ms, err := strconv.ParseInt(s, 10, 64); err == nil {
 		return ms, true
 	}
-	t, err := time.Parse(time.RFC3339, s)
+	t, err := time.Parse(time.RFC3339, strings.ToUpper(s)) // the standard allows t and z
 	return t.UnixMilli(), err == nil
 }
 

@@ -17,6 +17,7 @@ func TestParseTime(t *testing.T) {
 		"now":                          noon,
 		"now-7d":                       noon.AddDate(0, 0, -7),
 		"now+1h30m":                    noon.Add(90 * time.Minute),
+		"2027-01-05t12:00:00z":         noon,
 		"1799150400000":                noon,
 		"2027-01-05T13:00:00.25+01:00": noon.Add(250 * time.Millisecond),
 	} {
@@ -35,6 +36,14 @@ func TestDurationsComeBack(t *testing.T) {
 	for _, d := range []Duration{0, 1, 83 * Second, 90 * Minute, 7 * Day, 400*Day + 1, Duration(MaxTime)} {
 		if got, err := ParseDuration(d.String()); err != nil || got != d {
 			t.Errorf("%d is spelled %q, which reads as %d, %v", int64(d), d, int64(got), err)
+		}
+	}
+}
+
+func TestLongDurationsAreSpelledInDays(t *testing.T) {
+	for _, want := range []string{"7d", "365d", "14d1h30m", "23h59m"} {
+		if got := must(ParseDuration(want)).String(); got != want {
+			t.Errorf("%s is spelled %s", want, got)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -75,6 +76,8 @@ func readJSON(body io.Reader, into any) error {
 		return client.Invalidf("malformed JSON (%.300s): %s", err, remedy)
 	case errors.Is(err, json.ErrUnknownName):
 		return client.Invalidf("unknown field %.200q: %s", wrong.JSONPointer, remedy)
+	case errors.Is(err, strconv.ErrSyntax), errors.Is(err, strconv.ErrRange):
+		return client.Invalidf("at %.200q: %.60s is not a whole number in plain digits; times are Unix milliseconds", wrong.JSONPointer, []byte(wrong.JSONValue))
 	case wrong.Err != nil:
 		return client.Invalidf("at %.200q: %.300s; %s", wrong.JSONPointer, wrong.Err, remedy)
 	}

@@ -18,7 +18,7 @@ const (
 	// maxBody is the size of the largest body, after any decompression.
 	maxBody = 64 << 20
 	// maxForm is the size of the largest form.
-	maxForm = 1 << 20
+	maxForm = 4 << 20
 )
 
 // requestBody returns a request's body and its size, or -1. Whatever goes wrong in

@@ -156,10 +156,10 @@ func (r *resolver) place(i int, machine, metric string, f *model.Fact) int {
 		return r.refuse(i, client.CodeInvalid, "%v", err)
 	}
 	switch last := f.Last(); {
-	case last > r.latest:
-		return r.refuse(i, client.CodeFuture, "time %s is over 10 minutes ahead of this node's clock: correct the producer's clock, or send it when it is due", stamp(last))
 	case last > source.End || last == source.End && f.Kind == model.Run:
 		return r.refuse(i, client.CodeInvalid, "time %s lies beyond the machine's end, %s: a retired machine takes nothing more, so declare it under a new name", stamp(last), stamp(source.End))
+	case last > r.latest:
+		return r.refuse(i, client.CodeFuture, "time %s is over 10 minutes ahead of this node's clock: correct the producer's clock, or send it when it is due", stamp(last))
 	case f.Time < r.snapshot.Horizon:
 		return r.refuse(i, client.CodeExpired, "time %s lies before the oldest kept day, %s: send only what lies from then on", stamp(f.Time), stamp(r.snapshot.Horizon))
 	case err != nil:

@@ -81,7 +81,7 @@ func checkUnchanged(old *Machine, in *client.Machine) error {
 	case in.Site != "" && in.Site != old.Site:
 		known = fmt.Sprintf("site %q", old.Site)
 	case len(in.Labels) > 0 && !slices.Equal(sortedLabels(in.Labels), old.Labels):
-		known = fmt.Sprintf("labels %q", old.Labels)
+		known = "labels " + spellLabels(old.Labels)
 	case differs(in.Start, old.Start, model.Floor):
 		known = "start " + spell(old.Start)
 	case old.End != NoEnd && differs(in.End, old.End, model.Ceil):
@@ -162,6 +162,14 @@ func retire(m *Machine, end int64) error {
 
 func spell(t int64) string {
 	return fmt.Sprintf("%d (%s)", t, time.UnixMilli(t).UTC().Format(time.RFC3339Nano))
+}
+
+func spellLabels(labels []Label) string {
+	pairs := make([]string, len(labels))
+	for i, l := range labels {
+		pairs[i] = fmt.Sprintf("%s=%q", l.Name, l.Value)
+	}
+	return "{" + strings.Join(pairs, ",") + "}"
 }
 
 func conflictf(format string, args ...any) *client.Error {

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
-// maxMatchBytes leaves room for a list of some thousands of machines.
-const maxMatchBytes = 256 << 10
+// maxMatchBytes leaves room for a list of all the machines of a large federation.
+const maxMatchBytes = 1 << 20
 
 // Matchers select machines by site, name and labels. None at all select every machine.
 type Matchers []*labels.Matcher

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"time"
 
@@ -13,12 +14,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-const (
-	// MaxCells is the most cells, series times buckets, that an answer may have.
-	MaxCells = 10_000_000
-	// maxRange keeps every step within what a duration can spell.
-	maxRange = 250 * 365 * model.Day
-)
+// MaxCells is the most cells, series times buckets, that an answer may have.
+const MaxCells = 10_000_000
 
 // Request is a query and who asks it.
 type Request struct {
@@ -54,8 +51,6 @@ func (r *Request) question(format Format) (*scan.Question, error) {
 		return nil, client.Invalidf("%v", err)
 	case q.Detail != client.DetailSources && q.Detail != client.DetailHoles && q.Detail != client.DetailSummary:
 		return nil, client.Invalidf("detail is %.60q: use sources, holes or summary", q.Detail)
-	case length > maxRange:
-		return nil, client.Invalidf("the range from %d to %d is longer than 250 years: times are Unix milliseconds", r.From, r.To)
 	case q.Step < 1 || q.Step > client.MaxTime:
 		return nil, client.Invalidf("a step of %d ms is out of range: give at least 1ms, or none for one bucket", q.Step)
 	case r.Window < 0 || int64(r.Window) > length:
@@ -151,6 +146,9 @@ func (e *Engine) plan(ctx context.Context, s client.Selection, matchers inventor
 			p.sources += len(selected.Sources)
 		}
 		switch {
+		case int64(p.sources) > math.MaxInt64/(s.To-s.From+1): // a source may have a slot for each millisecond
+			return nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources, s.From, s.To)
 		case p.sources > 0:
 			return p, nil
 		case refreshed:

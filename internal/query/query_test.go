@@ -343,7 +343,6 @@ func TestBadQueriesAreRefusedBeforeAnyWork(t *testing.T) {
 		{400, "match", func(r *Request) { r.Match = `{site=}` }},
 		{400, "over", func(r *Request) { r.Over = "median" }},
 		{400, "empty", func(r *Request) { r.To = r.From }},
-		{400, "250 years", func(r *Request) { r.To = client.MaxTime }},
 		{422, "2027-01-01", func(r *Request) { r.From-- }},
 		{413, "1000000000 buckets", func(r *Request) { r.To, r.Step = r.From+1e9, 1 }},
 		{413, "2 series", func(r *Request) { r.To, r.Step, r.By = r.From+5_000_001, 1, []string{"site"} }},

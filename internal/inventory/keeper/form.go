@@ -76,7 +76,7 @@ func (k *Keeper) lookAround() error {
 	if founder && founders[0] != k.cfg.Name && len(founders) > 5 {
 		asked = append(slices.Clone(founders[:4]), founders[time.Now().UnixNano()%int64(len(founders))])
 	}
-	hellos := callAll[hello](ctx, k, asked, methodHello)
+	hellos := callAll[hello](ctx, k, asked, methodHello, struct{}{})
 	var obstacles []string
 	for _, name := range asked {
 		switch h, answered := hellos[name]; {

@@ -30,6 +30,7 @@ type cluster struct {
 	mu     sync.Mutex
 	nodes  map[string]*testNode
 	frozen map[string]chan struct{} // closed at the thaw
+	cuts   sync.Map                 // of caller and callee, between which no connection works
 }
 
 type testNode struct {
@@ -177,6 +178,9 @@ type freezableConn struct {
 }
 
 func (f *freezableConn) Write(b []byte) (int, error) {
+	if _, cut := f.c.cuts.Load(f.ends); cut {
+		return 0, errors.New("the link is cut")
+	}
 	for _, end := range f.ends {
 		f.c.mu.Lock()
 		gate := f.c.frozen[end]

@@ -30,6 +30,8 @@ type request struct {
 	SetState    *inventory.Node  `json:",omitempty"`
 	AddToken    *inventory.Token `json:",omitempty"`
 	RevokeToken *string          `json:",omitempty"`
+	// Relay asks a node that does not lead to pass the request to the one that does.
+	Relay bool `json:",omitempty"`
 }
 
 type joinRequest struct {
@@ -72,12 +74,14 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 	deadline := time.Now().Add(leaderPatience)
 	for attempt := 0; ; attempt++ {
 		node := k.guessLeader(attempt)
+		r.Relay = attempt >= 2*len(k.Current().Voters) // each was tried, so the link to the leader may be cut
 		out, err := k.forward(ctx, node, r)
 		var refusal *client.Error
 		switch {
 		case err == nil:
 			k.lastLeader.Store(&node)
-			if k.Current().Revision < out.Revision && k.SyncWith(ctx, node) != nil {
+			behind := func() bool { return k.Current().Revision < out.Revision }
+			if behind() && (k.SyncWith(ctx, node) != nil || behind()) {
 				_, err = k.Refresh(ctx)
 			}
 			return out, err
@@ -135,6 +139,10 @@ func (k *Keeper) forward(ctx context.Context, node string, r request) (outcome, 
 func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	l := k.leader.Load()
 	if l == nil {
+		if leader := k.group.Leader(); r.Relay && leader != "" {
+			r.Relay = false
+			return k.forward(ctx, leader, r)
+		}
 		return outcome{}, notLeader(k.cfg.Name + " does not lead")
 	}
 	var s *inventory.Snapshot

@@ -53,13 +53,13 @@ func call[Out any](ctx context.Context, k *Keeper, node string, lane peer.Lane, 
 }
 
 // callAll asks nodes at once, and returns the answers of those that gave one.
-func callAll[Out any](ctx context.Context, k *Keeper, nodes []string, method string) map[string]Out {
+func callAll[Out any](ctx context.Context, k *Keeper, nodes []string, method string, in any) map[string]Out {
 	answers := map[string]Out{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			if out, err := call[Out](ctx, k, node, peer.Live, method, struct{}{}); err == nil {
+			if out, err := call[Out](ctx, k, node, peer.Live, method, in); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[node] = out

@@ -13,6 +13,8 @@ const (
 	defaultLostAfter = 10 * time.Second
 	surveyIdle       = 500 * time.Millisecond
 	surveyBusy       = 100 * time.Millisecond
+	// cutOffPatience is how long a leader stays while no request can get to it.
+	cutOffPatience = 1200 * time.Millisecond
 )
 
 // report is what a node tells the leader.
@@ -22,10 +24,13 @@ type report struct {
 	// NoVote says why the node could not vote in Raft, if it could not.
 	NoVote   string
 	Revision uint64
+	// CutOff says that the node cannot call the leader, although the leader can call it.
+	CutOff bool
 }
 
-func (k *Keeper) tellReport(context.Context, struct{}) (report, error) {
+func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	r := report{Now: k.cfg.Now().UnixMilli(), Retention: k.cfg.self().Retention, NoVote: k.group.Waiting(), Revision: k.Current().Revision}
+	r.CutOff = !k.peers.Healthy(leader)
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -36,17 +41,24 @@ func (k *Keeper) gatherReports(ctx context.Context, c *inventory.Cluster) map[st
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	healthy := slices.DeleteFunc(c.Names(), func(name string) bool { return !k.peers.Healthy(name) })
-	return callAll[report](ctx, k, healthy, methodReport)
+	return callAll[report](ctx, k, healthy, methodReport, k.cfg.Name)
 }
 
 // supervise heals the Raft group, moves seats and advances the horizon, for as long as the reign
 // lasts. Silence is timed from the start of the reign, so a change of leader only delays a replacement.
 func (l *leader) supervise() {
-	heard := map[string]time.Time{}
+	heard, inReach := map[string]time.Time{}, time.Now()
 	for {
 		c := l.Current().Cluster
 		reports := l.gatherReports(l.lasting, c)
 		heard = stillSilent(c, reports, heard)
+		if !outOfReach(reports) {
+			inReach = time.Now()
+		} else if time.Since(inReach) > cutOffPatience {
+			l.log.Warn("giving up the lead, since no other node can call this one; check its address in --peers, and any firewall")
+			l.abdicate()
+			inReach = time.Now()
+		}
 		survey := &inventory.Survey{Shards: map[string]map[int]inventory.ShardReport{}, Lost: map[string]bool{}, Dead: map[string]bool{}}
 		for name, r := range reports {
 			survey.Shards[name] = r.Shards
@@ -71,6 +83,18 @@ func (l *leader) supervise() {
 		case <-time.After(wait):
 		}
 	}
+}
+
+// outOfReach tells whether others report, and only the leader can call itself. Raft is content
+// with that, since a leader makes all the calls.
+func outOfReach(reports map[string]report) bool {
+	callers := 0
+	for _, r := range reports {
+		if !r.CutOff {
+			callers++
+		}
+	}
+	return len(reports) > 1 && callers <= 1
 }
 
 // stillSilent returns since when each member without a report has been silent.

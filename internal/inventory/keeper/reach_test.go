@@ -1,0 +1,30 @@
+package keeper
+
+import "testing"
+
+// cut breaks the connections that one node dials to another, and none of the others.
+func (c *cluster) cut(from, to string) {
+	c.cuts.Store([2]string{from, to}, true)
+	c.await(from+" misses "+to, func() bool { return !c.node(from).transport.Healthy(to) })
+}
+
+func TestDeclaringWhileNobodyCanCallTheLeader(t *testing.T) {
+	c := formed(t, 3, nil)
+	leader := c.leader()
+	others := c.others(leader)
+	for _, name := range others {
+		c.cut(name, leader)
+	}
+	c.declare(others[0], "a")
+	c.knows(others[1], "a")
+}
+
+func TestDeclaringAcrossACutLinkToTheLeader(t *testing.T) {
+	c := formed(t, 3, nil)
+	leader := c.leader()
+	other := c.others(leader)[0]
+	c.cut(other, leader)
+	c.cut(leader, other)
+	c.declare(other, "a")
+	c.knows(leader, "a")
+}
