@@ -72,6 +72,12 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	return &next
 }
 
+// Copies estimates how many entries of the index of names Apply copies for a change. That is what
+// keeping this snapshot beside the next one costs.
+func (s *Snapshot) Copies(c *Change) int {
+	return min(len(c.Machines)+len(c.Dropped), namePages) * s.MachineCount() / namePages
+}
+
 func (s *Snapshot) putTokens(tokens []Token) {
 	if len(tokens) == 0 {
 		return

@@ -21,6 +21,8 @@ import (
 // How much of the past stays in memory.
 const (
 	keptSnapshots   = 256
+	fewestSnapshots = 4
+	keptCopies      = 2_000_000 // entries that the snapshots do not share, at about 40 bytes each
 	keptRecords     = 4096
 	keptRecordBytes = 16 << 20
 )
@@ -44,7 +46,8 @@ type Ledger struct {
 // state is replaced with each change.
 type state struct {
 	snapshots []*inventory.Snapshot // of consecutive revisions, up to the current one
-	records   []inventory.Record    // likewise
+	copies    []int                 // for each snapshot, the entries copied up to it
+	records   []inventory.Record    // likewise consecutive
 	bytes     int                   // of records
 	replaced  chan struct{}
 }
@@ -61,7 +64,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 	if damage != nil {
 		log.Warn("the end of the inventory file is torn or damaged; taking it from peers again", "error", damage)
 	}
-	s := &state{snapshots: []*inventory.Snapshot{inventory.Empty()}, replaced: make(chan struct{})}
+	s := &state{snapshots: []*inventory.Snapshot{inventory.Empty()}, copies: []int{0}, replaced: make(chan struct{})}
 	if _, err := s.apply(records); err != nil {
 		return nil, fmt.Errorf("%s: %w", l.file.path, err)
 	}
@@ -178,11 +181,16 @@ func (s *state) apply(records []inventory.Record) (taken []inventory.Record, err
 		if next.ID != current.ID && current.ID != "" {
 			return taken, fmt.Errorf("inventory revision %d is of cluster %s, not %s", r.Revision(), next.ID, current.ID)
 		}
+		copies := s.copies[len(s.copies)-1] + current.Copies(change)
 		if !follows {
-			s.snapshots, s.records, s.bytes = nil, nil, 0
+			s.snapshots, s.copies, s.records, s.bytes = nil, nil, nil, 0
 		}
-		s.snapshots, s.records, s.bytes = append(s.snapshots, next), append(s.records, r), s.bytes+len(r)
-		s.snapshots = s.snapshots[max(0, len(s.snapshots)-keptSnapshots):]
+		s.snapshots, s.copies = append(s.snapshots, next), append(s.copies, copies)
+		for len(s.snapshots) > keptSnapshots || len(s.snapshots) > fewestSnapshots && copies-s.copies[0] > keptCopies {
+			s.snapshots[0] = nil // the list is this state's own
+			s.snapshots, s.copies = s.snapshots[1:], s.copies[1:]
+		}
+		s.records, s.bytes = append(s.records, r), s.bytes+len(r)
 		for len(s.records) > keptRecords || s.bytes > keptRecordBytes && len(s.records) > 1 {
 			s.records, s.bytes = s.records[1:], s.bytes-len(s.records[0])
 		}

@@ -145,3 +145,34 @@ func FuzzSplitRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeChangesAreKeptForLessLongThanSmallOnes(t *testing.T) {
+	l := open(t, memfs.New())
+	take(t, l, history("x", 1)...)
+	add := func(machines int) {
+		c := l.Current().Next()
+		for i := range machines {
+			if i%inventory.SliceSize == 0 {
+				c.Slices = append(c.Slices, inventory.SlicePlan{Site: "ayr"})
+			}
+			c.LastMachine++
+			slice := uint32(len(l.Current().Slices()) + len(c.Slices) - 1)
+			c.Machines = append(c.Machines, &inventory.Machine{ID: c.LastMachine, Slice: slice, Name: fmt.Sprint(c.LastMachine), Site: "ayr"})
+		}
+		take(t, l, c.Encode())
+	}
+	add(100_000)
+	for range 30 {
+		add(1024)
+	}
+	large := l.Current().Revision
+	if l.At(large-25) != nil || l.At(large-10) == nil {
+		t.Error("of 30 changes that each copy the whole index, 10 to 25 should be kept")
+	}
+	for range 100 {
+		add(1)
+	}
+	if l.At(large) == nil {
+		t.Error("small changes pushed a snapshot out")
+	}
+}
