@@ -213,8 +213,13 @@ func TestWideBucketsWithManyHoles(t *testing.T) {
 func TestWarmSummariesAnswerAFirstAsking(t *testing.T) {
 	fs := memfs.New()
 	c := newClusterOn(t, 3, fs, "/data")
-	facts := c.randomFederation(rand.New(rand.NewPCG(1, 6)), model.Day)
-	for _, batch := range [][]model.Fact{facts[20:], facts[:20], nil} {
+	var first, late []model.Fact
+	for i, name := range []string{"a", "b", "c", "d"} {
+		c.declare(machine(name, []string{"ayr", "bude"}[i%2], minute, 0, 9))
+		first = append(first, c.run(name, 1, 100, float64(i)), c.run(name, 400, 1000, 5))
+		late = append(late, c.run(name, 200, 230+int64(i), 7))
+	}
+	for _, batch := range [][]model.Fact{first, late, nil} {
 		c.save(batch...)
 		for _, s := range c.stores {
 			must(t, s.Flush())
@@ -263,6 +268,31 @@ func TestSummariesOutliveChangesAfterTheirTime(t *testing.T) {
 	c.expectTwin(r)
 	c.declare(client.Machine{Name: "c", End: new(start + 5*model.Hour)})
 	c.expectTwin(r)
+}
+
+func TestSummariesOfOverlappingWindowsSeeANewMachine(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 64))
+	r := hours(27)
+	r.Window = 3 * client.Hour // the first day's last windows reach into the second
+	c.expectTwin(r)
+	late := machine("b", "ayr", minute, 0, 64)
+	late.Start = new(start + model.Day + minute)
+	c.declare(late)
+	c.expectTwin(r)
+}
+
+func TestTotalsCountAHoleOnceHoweverManyBucketsShareIt(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("full", "ayr", minute, 0, 9), machine("sparse", "bude", minute, 0, 9), machine("odd", "cork", 7*minute, 0, 9))
+	sparse := c.run("sparse", 60, 70, 1)
+	sparse.Time += 30 * minute
+	c.save(c.run("full", 1, 50, 1), c.run("full", 70, 150, 1), c.run("sparse", 1, 50, 1), sparse)
+	for _, offset := range []int64{0, 1, 0, 1} { // the second time from summaries
+		r := hours(4)
+		r.From, r.Detail = r.From+offset, client.DetailSummary
+		c.expectTwin(r)
+	}
 }
 
 func TestSummariesFollowTheLimits(t *testing.T) {

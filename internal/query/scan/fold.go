@@ -41,6 +41,9 @@ type folder struct {
 	buckets codec.Buckets
 	holes   []model.Hole
 	touched touched
+	// shared marks the buckets whose absent readings may also count in a neighbour. The counts of
+	// all other buckets add up to those of their range, and what their gaps hide is certain.
+	shared []bool
 }
 
 var stats = [...]codec.Stat{
@@ -94,6 +97,8 @@ func (f *folder) use(g Grid) {
 		f.grid = g
 		f.panes.reset(&g)
 	}
+	f.shared = sized(f.shared, g.Buckets)
+	clear(f.shared)
 }
 
 // Where buckets are wider than wideBucket, and have over manyHoles each, the timeline's running
@@ -129,7 +134,7 @@ func (f *folder) fold(i int, over model.Over, rows ...row) error {
 		t := &f.touched.hidden[i]
 		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i], AtLeast: t.atLeast, Missing: t.missing, InTail: t.inTail}
 		bucket.OpenEnd = over == model.OverLast && t.lastFrom > b.Time[i]
-		s.add(rows, int(i), &bucket, over)
+		f.add(rows, int(i), s, &bucket, over)
 		b.Count[i], *t = 0, hidden{}
 	}
 	over.Observe(b.Count, b.Value)
@@ -153,7 +158,10 @@ func sum(counts []int64) int64 {
 	return even + odd
 }
 
-func (s *source) add(rows []row, i int, b *model.Bucket, over model.Over) {
+func (f *folder) add(rows []row, i int, s *source, b *model.Bucket, over model.Over) {
+	if b.AtLeast+b.InTail < b.Missing || b.InTail > 0 && (f.grid.From%s.Period != 0 || f.grid.Step%s.Period != 0) {
+		f.shared[i] = true
+	}
 	for j := range rows {
 		model.Reduction{Over: over, Across: rows[j].across}.Add(&rows[j].cells[i], b, s.limits)
 	}
@@ -173,6 +181,6 @@ func (f *folder) addByTotals(rows []row, s *source, b *codec.Buckets, over model
 			window.From = b.Time[i]
 			bucket.OpenEnd = s.timeline.Counts(s.Period, s.life(), window).Missing() > 0
 		}
-		s.add(rows, i, &bucket, over)
+		f.add(rows, i, s, &bucket, over)
 	}
 }

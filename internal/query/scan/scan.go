@@ -149,12 +149,12 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 		return err
 	}
 	defer w.close()
-	var totals part.Totals
-	var inCells int64
 	var err error
 	switch {
 	case t.summarized != nil:
-		inCells, err = s.foldSummarized(t, w)
+		if err = s.summaries.fill(s.Question, t.summarized, w); err == nil {
+			err = s.deliver(w, t.groups[0], 0, w.cells)
+		}
 	case len(t.groups) > 0:
 		err = s.foldGroups(ctx, w, t.groups, 0, t.rows)
 	default:
@@ -166,38 +166,45 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	if err != nil {
 		return err
 	}
+	if t.summarized != nil && w.pages.additive && s.Detail == client.DetailSummary {
+		w.out = part.AppendTotals(w.out, totalsOf(w.cells))
+		return nil
+	}
+	return s.writeReports(w, t.summarized == nil && s.tiles())
+}
+
+// totalsOf adds up cells that share no absent readings. It leaves out the number of holes.
+func totalsOf(cells []model.Cell) (t part.Totals) {
+	for i := range cells {
+		c := &cells[i]
+		t.Stored, t.InGaps, t.InTail = t.Stored+c.Stored, t.InGaps+c.Missing-c.InTail, t.InTail+c.InTail
+	}
+	t.AtLeast = t.InGaps
+	return t
+}
+
+// writeReports writes the reports and totals of the worker's sources. Folded tells that each of
+// their readings has been folded once, and so counted.
+func (s *scan) writeReports(w *worker, folded bool) (err error) {
+	var totals part.Totals
 	for i := range w.sources {
 		totals.Counts.Add(*w.count(&w.sources[i]))
 	}
 	list := s.mayList(s.holes.Add(totals.Gaps+totals.Tails), s.sources.Add(int64(len(w.sources))))
 	for i := range w.sources {
 		src := &w.sources[i]
-		reported := s.Detail != client.DetailSummary && (src.broken || src.counts.Missing() > 0)
-		if reported && t.summarized != nil || !s.tiles() {
+		if !folded {
 			if src.stored, err = w.reader.Count(i, s.Span); err != nil {
 				return err
 			}
 		}
 		totals.Stored += src.stored
-		if reported {
+		if s.Detail != client.DetailSummary && (src.broken || src.counts.Missing() > 0) {
 			s.writeReport(w, src, list)
 		}
 	}
-	if t.summarized != nil && s.tiles() {
-		totals.Stored = inCells // not every source was counted
-	}
 	w.out = part.AppendTotals(w.out, totals)
 	return nil
-}
-
-func (s *scan) foldSummarized(t *task, w *worker) (stored int64, err error) {
-	if err := s.summaries.fill(s.Question, t.summarized, w); err != nil {
-		return 0, err
-	}
-	for i := range w.cells {
-		stored += w.cells[i].Stored
-	}
-	return stored, s.deliver(w, t.groups[0], 0, w.cells)
 }
 
 // foldGroups adds the worker's sources from some index on to groups, each to that of its row.

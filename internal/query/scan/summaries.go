@@ -45,14 +45,17 @@ type page struct {
 	// stamps holds the state of each cell's hours, or 0 if there is no cell.
 	stamps [pageSize]uint64
 	cells  [pageSize]model.Tally
+	shared [pageSize]bool // see folder.shared
 }
 
 // pageWork is a worker's memory for making pages.
 type pageWork struct {
 	stamps []uint64
 	stale  []bool
-	rows   [len(model.TallyParts)]row
-	made   []model.Tally
+	// additive tells that none of the cells shares absent readings with another.
+	additive bool
+	rows     [len(model.TallyParts)]row
+	made     []model.Tally
 }
 
 func newSummaries(bytes int64) *summaries {
@@ -102,7 +105,7 @@ func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
 
 // members returns a checksum of what a slice declares about the time of a page.
 func members(key pageKey, slice *inventory.Slice) (sum uint64) {
-	to := key.from + pageSize*key.step
+	to := key.from + (pageSize-1)*key.step + key.width
 	for _, s := range slice.Sources(key.metric) {
 		if s.Start < to && s.End > key.from {
 			for _, v := range [...]uint64{uint64(s.ID), uint64(s.Start), uint64(min(s.End, to)), math.Float64bits(s.Min), math.Float64bits(s.Max)} {
@@ -143,6 +146,7 @@ func (f *folder) stamp(bucket model.Span, width int64) (sum uint64) {
 func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 	metric, limits, work := w.sources[0].Metric, w.brokenLimits(), &w.pages
 	w.cells, work.stamps, work.stale = sized(w.cells, q.Buckets), sized(work.stamps, q.Buckets), sized(work.stale, q.Buckets)
+	work.additive = q.tiles()
 	current := func(key pageKey) *page {
 		if p := m.get(key, slice); p != nil && p.limits == limits {
 			return p
@@ -156,6 +160,7 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 			work.stamps[i], work.stale[i] = stamp, p == nil || stamp == 0 || p.stamps[at] != stamp
 			if !work.stale[i] {
 				w.cells[i] = p.cells[at].Cell(q.Across)
+				work.additive = work.additive && !p.shared[at]
 			}
 		}
 	}
@@ -172,9 +177,10 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 				p.members = members(key, slice)
 			}
 			for ; at < pageSize && i < to; at, i = at+1, i+1 {
-				made := &work.made[i-from]
+				made, shared := &work.made[i-from], w.shared[i-from]
+				work.additive = work.additive && !shared
 				if w.cells[i] = made.Cell(q.Across); work.stamps[i] != 0 {
-					p.stamps[at], p.cells[at] = work.stamps[i], *made
+					p.stamps[at], p.cells[at], p.shared[at] = work.stamps[i], *made, shared
 				}
 			}
 			m.pages.Add(key, p)
