@@ -1,0 +1,20 @@
+# Credentials in one step
+
+## The problem
+
+A cluster must be safe across machines by default. If that takes more than one command, operators look for
+the flag that turns it off, and a node must still join with one command.
+
+## Choices
+
+| question | rejected | chosen |
+|---|---|---|
+| Node certificates | One for each node. Joining would need the CA's key or an enrolment protocol, and without revocation it buys little, since any node can rewrite the inventory. | One `node.pem` for all, verified by the CA and a fixed name. A removed node's key stays valid. |
+| Host names for clients | The CA's key on every node, which then certifies its own addresses. A browser that trusts the CA would trust any node for any site. | `lacuna init --host`, which can be run again. |
+| Tokens | Signed tokens, which need no lookup but a list of revoked ones anyway. | Random secrets whose hashes are in the inventory. With 130 random bits, one SHA-256 is enough. |
+| The first admin token | A secret in the nodes' configuration, which could not be revoked. | Its hash is in `node.pem`, and the leader enters it in the inventory unless it has ever been there. So revoked tokens are remembered. |
+
+A token that a node does not know may be new, so the node runs the inventory's barrier before it says 401.
+All waiting requests share one barrier, which keeps a flood of bad tokens from becoming a flood between nodes.
+
+These were settled by argument, not by measurement.
