@@ -272,8 +272,8 @@ func TestNewHolderIsGivenTimeToSpeak(t *testing.T) {
 		to := w.nodes[3]
 		w.beginMove(0, to)
 		w.awaitSwap()
-		to.frozenUntil = w.now + 35*tick
-		if w.pass(35); w.outcast[to] {
+		to.frozenUntil = w.now + 18*tick // under 40 ticks of the fastest clock
+		if w.pass(18); w.outcast[to] {
 			w.failf("the new holder is being fenced out")
 		}
 	})
