@@ -14,7 +14,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -78,21 +77,17 @@ type Config struct {
 // is safe for concurrent use.
 type Engine struct {
 	Config
-	barrier      atomic.Pointer[Barrier]
-	scheduler    *sched.Scheduler
-	scanner      *scan.Scanner
-	memory, work *sched.Budget
-	router       *router
-	order        machineOrder
-	hedges       prometheus.Counter
+	barrier   atomic.Pointer[Barrier]
+	scheduler *sched.Scheduler
+	scanner   *scan.Scanner
+	memory    *sched.Budget
+	router    *router
+	order     machineOrder
+	hedges    prometheus.Counter
 
 	stop    context.CancelFunc
 	warming sync.WaitGroup
 }
-
-// maxBacklog is how long the heavy scans that a node has accepted may keep all its cores busy.
-// Light ones have half as much again.
-const maxBacklog = 10 * time.Second
 
 const maxSummaryBytes = 768 << 20
 
@@ -110,7 +105,6 @@ func New(cfg Config) *Engine {
 		Config:    cfg,
 		scheduler: sched.New(cores),
 		memory:    sched.NewBudget(cfg.Memory, cfg.Memory/256),
-		work:      sched.NewBudget(int64(maxBacklog)*int64(cores), int64(sched.LightCost)),
 		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy),
 		hedges: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "lacuna_query_hedges_total",

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -144,7 +143,18 @@ func TestReplicasWithoutRoomRefuseHeavyQueriesOnly(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 9))
 	for _, n := range c.nodes {
-		n.work.Claim("other").Grow(math.MaxInt64 / 2)
+		jobs := 60 * cores // more than the backlog that a node accepts
+		refused, release := make(chan error, jobs), make(chan bool)
+		defer close(release)
+		for range jobs {
+			go func() {
+				refused <- n.scheduler.Run(t.Context(), sched.Job{Cost: sched.LightCost + 1, Tasks: 10_000, Run: func(int) error {
+					<-release
+					return context.Canceled
+				}})
+			}()
+		}
+		<-refused
 	}
 	heavy := hours(2)
 	heavy.Step, heavy.Partial = 1, true

@@ -98,11 +98,14 @@ func (m *merger) series(ctx context.Context, groups []part.Group) ([][]byte, err
 	job.Run = func(task int) error {
 		return m.finish(series, split[task*len(split)/job.Tasks:(task+1)*len(split)/job.Tasks])
 	}
-	err := m.scheduler.Run(ctx, job)
-	if errors.Is(err, sched.ErrClosed) {
-		err = unavailablef("%v: ask another node", err)
+	switch err := m.scheduler.Run(ctx, job); {
+	case errors.Is(err, sched.ErrBusy):
+		return nil, overloaded()
+	case errors.Is(err, sched.ErrClosed):
+		return nil, unavailablef("%v: ask another node", err)
+	default:
+		return series, err
 	}
-	return series, err
 }
 
 // share is one replica's sources of a group.

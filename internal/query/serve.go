@@ -16,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -157,11 +158,10 @@ func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]
 	}
 	in := &scan.Input{
 		Shards: shards, Sole: r.Body.Sole && len(v.failed) == 0,
-		Asker: r.Asker, Memory: e.memory.Claim(r.Asker), Work: e.work.Claim(r.Asker),
+		Asker: r.Asker, Memory: e.memory.Claim(r.Asker),
 		Prefix: v.encode(), MaxBytes: peer.MaxPayload - 1<<20,
 	}
 	defer in.Memory.Release()
-	defer in.Work.Release()
 	if in.Inventory, err = e.Inventory.At(ctx, r.Revision, from); err != nil {
 		return nil, err
 	}
@@ -182,7 +182,7 @@ func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]
 // explain turns the errors of a scan that concern the user into refusals.
 func (e *Engine) explain(err error, span model.Span) error {
 	switch {
-	case errors.Is(err, scan.ErrNoRoom):
+	case errors.Is(err, scan.ErrNoRoom), errors.Is(err, sched.ErrBusy):
 		return overloaded()
 	case errors.Is(err, scan.ErrTooLarge):
 		return client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,

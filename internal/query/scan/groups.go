@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// A scan is cut into about tasksWanted tasks, of minTaskCost to maxTaskCost each.
+// A job waits for at most one task of its class, so those of light scans are the shorter.
 const (
-	tasksWanted = 8
-	minTaskCost = time.Millisecond
-	maxTaskCost = 10 * time.Millisecond
+	lightTaskCost = 1500 * time.Microsecond
+	maxTaskCost   = 10 * time.Millisecond
 )
 
 // The store reads sources by the page, so a task has whole pages' worth unless that takes too long.
@@ -51,7 +51,10 @@ func taskSize(sources int, each time.Duration) int {
 	if fit := int(2 * maxTaskCost / each); fit < pageSources {
 		return max(fit, 1)
 	}
-	target := min(max(time.Duration(sources)*each/tasksWanted, minTaskCost), maxTaskCost)
+	target := lightTaskCost
+	if total := time.Duration(sources) * each; total > sched.LightCost {
+		target = maxTaskCost
+	}
 	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
 }
 

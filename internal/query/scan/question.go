@@ -1,6 +1,6 @@
 // Package scan works out one replica's part of an answer from its own stores.
 //
-// The sources are cut into tasks of about a millisecond. A task reads one snapshot of its sources,
+// The sources are cut into tasks of a few milliseconds at most. A task reads one snapshot of its sources,
 // and makes their cells, reports and totals from it, so these always agree. Whoever finishes the
 // last task of a group writes that group out.
 package scan

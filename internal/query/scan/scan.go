@@ -6,7 +6,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -39,8 +38,8 @@ type Input struct {
 	Sole     bool
 
 	Asker string
-	// Memory grows by what the scan holds, and Work by its expected processor time.
-	Memory, Work *sched.Claim
+	// Memory grows by what the scan holds.
+	Memory *sched.Claim
 	// Prefix begins the result, which may have at most MaxBytes.
 	Prefix   []byte
 	MaxBytes int64
@@ -86,14 +85,14 @@ var (
 	buffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-// maxWorkClaim is the most that one scan counts for, so that a vast one does not shut out others.
-const maxWorkClaim = 2 * time.Second
+// taskBytes is roughly what a task holds while it waits.
+const taskBytes = 8 << 10
 
 // Scan returns the replica's part of the answer, encoded as package part says.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
 	s := &scan{Question: q, Input: in, summaries: sc.summaries, groups: map[string]*group{}}
 	cost := s.divide()
-	if !in.Work.Grow(int64(min(cost, maxWorkClaim))) {
+	if !in.Memory.Grow(int64(len(s.tasks)) * taskBytes) {
 		return nil, ErrNoRoom
 	}
 	written := make([]*[]byte, len(s.tasks))

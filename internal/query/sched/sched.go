@@ -18,10 +18,20 @@ import (
 const LightCost = 60 * time.Millisecond
 
 // patience is how many times its own cost a job lets later, cheaper jobs pass.
-const patience = 30
+const patience = 100
 
-// ErrClosed is the result of a job that a closed Scheduler did not finish.
-var ErrClosed = errors.New("the node is shutting down")
+// A job is refused if the jobs of its client that would run before it need all cores for this long.
+const (
+	maxLightWait = time.Second
+	maxHeavyWait = 3 * time.Second
+)
+
+var (
+	// ErrBusy refuses a job that would wait too long.
+	ErrBusy = errors.New("too much work is waiting")
+	// ErrClosed is the result of a job that a closed Scheduler did not finish.
+	ErrClosed = errors.New("the node is shutting down")
+)
 
 // Job is a number of independent tasks.
 type Job struct {
@@ -40,7 +50,7 @@ type Scheduler struct{ light, heavy *pool }
 
 // New starts a scheduler that keeps up to the given number of cores busy.
 func New(cores int) *Scheduler {
-	return &Scheduler{light: newPool(cores, func() {}), heavy: newPool(cores, lowerPriority)}
+	return &Scheduler{light: newPool(cores, maxLightWait, func() {}), heavy: newPool(cores, maxHeavyWait, lowerPriority)}
 }
 
 // Close ends the jobs that are left, and waits for the workers.
@@ -64,6 +74,8 @@ func (s *Scheduler) Run(ctx context.Context, j Job) error {
 }
 
 type pool struct {
+	maxAhead time.Duration
+
 	mu      sync.Mutex
 	work    sync.Cond
 	queues  []*queue // one for each client with a task that has not begun
@@ -88,8 +100,8 @@ type job struct {
 	done          chan struct{}
 }
 
-func newPool(workers int, prepare func()) *pool {
-	p := &pool{}
+func newPool(workers int, maxWait time.Duration, prepare func()) *pool {
+	p := &pool{maxAhead: maxWait * time.Duration(workers)}
 	p.work.L = &p.mu
 	for range workers {
 		p.workers.Go(func() {
@@ -112,9 +124,9 @@ func (p *pool) close() {
 }
 
 func (p *pool) run(ctx context.Context, spec Job) error {
-	j := &job{Job: spec, due: time.Now().Add(patience * spec.Cost), done: make(chan struct{})}
-	if !p.add(j) {
-		return ErrClosed
+	j := &job{Job: spec, due: time.Now().Add(patience * min(spec.Cost, time.Hour)), done: make(chan struct{})}
+	if err := p.add(j); err != nil {
+		return err
 	}
 	select {
 	case <-j.done:
@@ -129,11 +141,11 @@ func (p *pool) run(ctx context.Context, spec Job) error {
 	return j.err
 }
 
-func (p *pool) add(j *job) bool {
+func (p *pool) add(j *job) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
-		return false
+		return ErrClosed
 	}
 	if i := slices.IndexFunc(p.queues, func(q *queue) bool { return q.client == j.Client && q.background == j.Background }); i >= 0 {
 		j.queue = p.queues[i]
@@ -146,9 +158,16 @@ func (p *pool) add(j *job) bool {
 		p.queues = append(p.queues, j.queue)
 	}
 	at, _ := slices.BinarySearchFunc(j.queue.jobs, j.due, func(o *job, due time.Time) int { return o.due.Compare(due) })
+	var ahead time.Duration
+	for _, o := range j.queue.jobs[:at] {
+		ahead += o.Cost / time.Duration(o.Tasks) * time.Duration(o.Tasks-o.next)
+	}
+	if ahead > p.maxAhead {
+		return ErrBusy
+	}
 	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
 	p.work.Signal()
-	return true
+	return nil
 }
 
 func (p *pool) leastServed() (least *queue) {

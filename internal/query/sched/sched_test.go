@@ -62,7 +62,7 @@ func TestBackgroundJobsGiveWay(t *testing.T) {
 }
 
 func TestClientsGetEqualShares(t *testing.T) {
-	greedy, modest := Job{Client: "a", Cost: time.Second, Tasks: 10}, Job{Client: "b", Cost: time.Minute, Tasks: 5}
+	greedy, modest := Job{Client: "a", Cost: time.Second / 2, Tasks: 10}, Job{Client: "b", Cost: time.Minute, Tasks: 5}
 	got := order(t, map[int]Job{0: greedy, 1: greedy, 2: greedy, 3: modest}, "aaab")
 	if strings.Count(got[:11], "b") != 5 {
 		t.Errorf("ran %s", got)
@@ -93,6 +93,27 @@ func TestAJobStopsEarly(t *testing.T) {
 			t.Errorf("got %v with %d tasks running, want %v", err, running.Load(), want)
 		}
 	}
+}
+
+func TestOnlyJobsThatWouldWaitLongAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		defer s.Close()
+		run := func(client string, cost time.Duration) error {
+			return s.Run(t.Context(), Job{Client: client, Cost: cost, Tasks: int(cost / time.Second), Run: func(int) error {
+				time.Sleep(time.Second)
+				return nil
+			}})
+		}
+		go func() { _ = run("a", time.Minute) }()
+		time.Sleep(time.Millisecond)
+		if err := run("a", time.Minute); !errors.Is(err, ErrBusy) {
+			t.Errorf("a second vast job: %v", err)
+		}
+		if err := errors.Join(run("a", time.Second), run("b", 10*time.Second)); err != nil {
+			t.Errorf("a cheaper job, and another client's: %v", err)
+		}
+	})
 }
 
 func TestBudget(t *testing.T) {
