@@ -66,11 +66,12 @@ func (j *judge) checkRepeat(earlier, later showing) bool {
 	if narrows {
 		j.count(Narrowing, "pairs of series", 1)
 	}
+	monotonic := true
 	for i := range a.Missing {
-		if b.Missing[i] > a.Missing[i] || a.Stored != nil && (b.Stored[i] < a.Stored[i] || b.InTail[i] > a.InTail[i]) {
+		if monotonic && (b.Missing[i] > a.Missing[i] || a.Stored != nil && (b.Stored[i] < a.Stored[i] || b.InTail[i] > a.InTail[i])) {
 			j.fail(Monotonic, later.e, "%q, bucket %d: stored %v and missing %v, after line %d had %v and %v",
 				later.where, i, b.Stored, b.Missing, earlier.e.Line, a.Stored, a.Missing)
-			return false
+			monotonic = false
 		}
 		if !narrows {
 			continue
@@ -82,5 +83,5 @@ func (j *judge) checkRepeat(earlier, later showing) bool {
 			return false
 		}
 	}
-	return true
+	return monotonic
 }

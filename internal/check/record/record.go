@@ -106,7 +106,7 @@ type Writer struct {
 
 // NewWriter begins a record of requests to the named nodes.
 func NewWriter(out io.Writer, nodes []string) *Writer {
-	w := &Writer{origin: time.Now(), out: bufio.NewWriterSize(out, 1<<20)}
+	w := &Writer{origin: time.Now(), out: bufio.NewWriterSize(out, 1<<18)}
 	w.Add(&Event{Kind: Start, Wall: w.origin, Nodes: nodes})
 	return w
 }
