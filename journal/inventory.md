@@ -55,3 +55,14 @@ it now waits for a snapshot with no intent that concerns it.
 Declaring twenty times a second during a crash made queries fail on 37 of 48 shards. Both survivors had passed
 their barrier with the dying node, found its inventory behind, and waited to sync with it. Without declarations
 there is no such sync, so no earlier test had met it. A replica now gives the sync 100 ms and runs the barrier again.
+
+## Retirements that lose a race
+
+The first version checked every end, saved them as facts, and replied 409 if one lost a race in between. I took that
+race to be too rare to matter. The first run of `lacuna check` across moves, 35 seconds long, lost it: a retirement was
+refused for one stream, and the machine's other stream kept its End fact and refused readings for ever.
+
+Holding writes back through the inventory before the check would have made the race rare, but not closed it, and would
+not have helped when the leader dies after saving. Instead an End fact now has an attempt number and can be lifted,
+which still merges in any order. One rule of replication had to yield: a lagging replica may hold an End and a later run
+as settled at the same time. Without the fix, `TestRetirementThatLosesARaceLeavesNothingBehind` failed on its first machine.

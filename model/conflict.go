@@ -35,13 +35,13 @@ type Readings interface {
 // anything new, or returns a *Conflict, or an error of stored.
 func (t *Timeline) Check(f *Fact, stored Readings) (news bool, err error) {
 	if f.Kind == End {
-		if last := t.Tail().From; last > f.Time {
+		if last := t.Tail().From; last > f.Ending().End() {
 			return false, conflictf("the source has facts up to %d, after the end at %d", last, f.Time)
 		}
-		return f.Time < t.End(), nil
+		return f.Ending().Supersedes(t.ending), nil
 	}
 	if end := t.End(); end != Forever && f.Known().To > end {
-		return false, conflictf("the source ended at %d", end)
+		return false, &Conflict{ReasonEnded}
 	}
 	if t.continuedBy(f) {
 		return true, nil

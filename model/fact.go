@@ -31,7 +31,8 @@ const (
 	Run Kind = iota
 	// Mark says that the epoch took exactly Seq readings before Time.
 	Mark
-	// End says that the source takes nothing at or after Time. It has no epoch or number.
+	// End says that the source takes nothing at or after Time. It has no epoch. Its Seq is
+	// that of an Ending.
 	End
 )
 
@@ -156,7 +157,7 @@ func (f *Fact) Validate() error {
 	if f.Time < f.Epoch {
 		return fmt.Errorf("time %d lies before its epoch, %d", f.Time, f.Epoch)
 	}
-	if k := f.Known(); k.Before > (k.From-k.Epoch)/f.Period {
+	if k := f.Known(); f.Kind != End && k.Before > (k.From-k.Epoch)/f.Period {
 		return tooMany(k.Before, k.Epoch, k.From, f.Period)
 	}
 	return nil

@@ -14,18 +14,14 @@ import (
 type Timeline struct {
 	period int64
 	closed *holeTree // every hole but the last
-	// The last hole, an endless tail. Epoch and end are held plus one, so that zero means none.
+	// The last hole, an endless tail. The epoch is held plus one, so that zero means none.
 	epoch1, from, before int64
-	end1                 int64
+	ending               Ending
 }
 
 // NewTimeline returns the timeline of stretches that do not conflict or overlap, which it sorts.
-// End is Forever unless an End fact is known.
-func NewTimeline(period, end int64, known []Known) (Timeline, error) {
-	t := Timeline{period: period}
-	if end != Forever {
-		t.end1 = end + 1
-	}
+func NewTimeline(period int64, ending Ending, known []Known) (Timeline, error) {
+	t := Timeline{period: period, ending: ending}
 	slices.SortFunc(known, func(a, b Known) int {
 		if a.From != b.From {
 			return cmp.Compare(a.From, b.From)
@@ -56,13 +52,11 @@ func (t *Timeline) Tail() Hole {
 	return Hole{Epoch: t.epoch1 - 1, From: t.from, To: Forever, Before: t.before}
 }
 
-// End returns the time of the earliest End fact, or Forever.
-func (t *Timeline) End() int64 {
-	if t.end1 == 0 {
-		return Forever
-	}
-	return t.end1 - 1
-}
+// Ending returns the End fact that counts.
+func (t *Timeline) Ending() Ending { return t.ending }
+
+// End returns the time from which the source takes nothing, or Forever.
+func (t *Timeline) End() int64 { return t.ending.End() }
 
 // Add takes in a fact that conflicts with no earlier one. It calls added for each part of the fact
 // that is new, with the span in which readings or counts have changed.
@@ -70,8 +64,8 @@ func (t *Timeline) Add(f *Fact, added func(part Fact, changed Span)) {
 	t.period = f.Period
 	switch f.Kind {
 	case End:
-		if f.Time < t.End() {
-			t.end1 = f.Time + 1
+		if f.Ending().Supersedes(t.ending) {
+			t.ending = f.Ending()
 			added(*f, Span{})
 		}
 	case Mark:

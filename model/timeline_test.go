@@ -81,7 +81,7 @@ func TestTimelineMatchesItsSlowTwin(t *testing.T) {
 		if got := kept.Holes(nil, life, model.Always); !slices.Equal(got, want) {
 			t.Fatalf("seed %d: holes\n%v, want\n%v", seed, got, want)
 		}
-		rebuilt, err := model.NewTimeline(period, model.Forever, known)
+		rebuilt, err := model.NewTimeline(period, model.Ending{}, known)
 		if err != nil || !slices.Equal(rebuilt.Stretch(nil, 0, model.Forever), kept.Stretch(nil, 0, model.Forever)) {
 			t.Fatalf("seed %d: the rebuilt timeline differs (%v)", seed, err)
 		}

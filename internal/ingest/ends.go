@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
@@ -64,5 +66,38 @@ func checkEnd(view *replica.View, end *model.Fact) error {
 	}
 	defer reader.Close()
 	_, err = reader.Timeline(0).Check(end, nil)
+	return err
+}
+
+// How long a write waits for a retirement to be decided, and how often it tries meanwhile.
+const (
+	retirementPatience = 2 * time.Second
+	retirementPoll     = 20 * time.Millisecond
+)
+
+// metAnEnd reports whether an End fact that the inventory did not show stopped one of the facts.
+// That is no verdict: either the inventory follows, or the End is lifted.
+func (b *batch) metAnEnd() bool {
+	for _, p := range b.parts {
+		for _, verdict := range p.verdicts {
+			if c, ok := errors.AsType[*model.Conflict](verdict); ok && c.Reason == model.ReasonEnded {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// awaitRetirement returns when a write that met an end should be tried again.
+func (s *Service) awaitRetirement(ctx context.Context, began time.Time) error {
+	if time.Since(began) > retirementPatience {
+		return unavailable("a machine in the request is being retired, and the outcome is not yet known: send the request again")
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(retirementPoll):
+	}
+	_, err := s.inventory.Refresh(ctx)
 	return err
 }

@@ -95,16 +95,23 @@ func (s *Service) Write(ctx context.Context, req Request) (client.WriteResult, e
 	if err != nil {
 		return client.WriteResult{}, err
 	}
-	b, err := s.resolve(ctx, w, req.MayWrite)
-	if err != nil {
-		return client.WriteResult{}, err
+	for {
+		b, err := s.resolve(ctx, w, req.MayWrite)
+		if err == nil {
+			err = s.save(ctx, a.lane, b)
+		}
+		if err != nil {
+			return client.WriteResult{}, err
+		}
+		if !b.metAnEnd() {
+			result := b.result()
+			s.metrics.observe(a.lane, result, time.Since(began))
+			return result, nil
+		}
+		if err := s.awaitRetirement(ctx, began); err != nil {
+			return client.WriteResult{}, err
+		}
 	}
-	if err := s.save(ctx, a.lane, b); err != nil {
-		return client.WriteResult{}, err
-	}
-	result := b.result()
-	s.metrics.observe(a.lane, result, time.Since(began))
-	return result, nil
 }
 
 func unavailable(format string, args ...any) error {

@@ -3,6 +3,8 @@ package inventory
 import (
 	"maps"
 	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Change leads from one snapshot to the next. It holds results, not requests, so applying it
@@ -13,11 +15,12 @@ type Change struct {
 	// Whole says that the change starts from nothing, not from the revision before.
 	Whole bool
 
-	// These four always replace the snapshot's.
+	// These five always replace the snapshot's.
 	Version     uint64
 	Horizon     int64
 	LastMachine uint32
 	Intent      *Intent
+	Ending      []model.Fact
 
 	Cluster  *Cluster    // nil: unchanged
 	Tokens   []Token     // added, or replacing those with the same hash
@@ -35,7 +38,7 @@ type SlicePlan struct {
 
 // Next returns a change that only raises the revision and ends any intent, for the caller to fill in.
 func (s *Snapshot) Next() *Change {
-	return &Change{Revision: s.Revision + 1, Version: s.Version, Horizon: s.Horizon, LastMachine: s.lastMachine}
+	return &Change{Revision: s.Revision + 1, Version: s.Version, Horizon: s.Horizon, LastMachine: s.lastMachine, Ending: s.Ending}
 }
 
 // Whole returns the change that makes this snapshot from nothing.
@@ -58,7 +61,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	}
 	next := *s
 	next.Revision, next.Version, next.Horizon = c.Revision, c.Version, c.Horizon
-	next.lastMachine, next.intent = c.LastMachine, c.Intent
+	next.lastMachine, next.intent, next.Ending = c.LastMachine, c.Intent, c.Ending
 	if c.Cluster != nil {
 		next.Cluster = c.Cluster
 	}

@@ -93,7 +93,7 @@ func (d *Draft) Empty() bool { return len(d.changed) == 0 }
 func (d *Draft) sorted() []*Machine { return slices.SortedFunc(maps.Values(d.changed), byName) }
 
 // Ends returns the End facts that must be saved before the draft may be applied: one for each
-// existing source that it retires.
+// existing source that it retires. Their attempt is numbered by the next revision.
 func (d *Draft) Ends() []model.Fact {
 	var ends []model.Fact
 	for _, m := range d.sorted() {
@@ -103,7 +103,7 @@ func (d *Draft) Ends() []model.Fact {
 		}
 		for _, s := range old.Streams {
 			source, _ := m.Source(s.Metric)
-			ends = append(ends, model.Fact{Source: source.ID, Kind: model.End, Period: s.Period, Time: source.End})
+			ends = append(ends, model.Fact{Source: source.ID, Kind: model.End, Period: s.Period, Seq: 2 * int64(d.base.Revision+1), Time: source.End})
 		}
 	}
 	return ends

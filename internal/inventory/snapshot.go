@@ -10,6 +10,8 @@ package inventory
 import (
 	"iter"
 	"math"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // NoHorizon is the Horizon of a cluster in which nothing has expired.
@@ -24,6 +26,8 @@ type Snapshot struct {
 	Version uint64
 	// Horizon is the start of the oldest kept UTC day, in Unix milliseconds. It only grows.
 	Horizon int64
+	// Ending holds the End facts that may have been saved for retirements that have not taken effect.
+	Ending []model.Fact
 	*Cluster
 
 	tokens      []Token

@@ -42,7 +42,7 @@ func makeFloor(old []*part, horizon int64) (content []byte, reach int64, err err
 	w := newPartWriter(floorDay, 0)
 	var a anchors
 	err = eachSource(old, func(id model.SourceID, at []*cursor) error {
-		if err := a.read(at, newSource(id)); err != nil || len(a.known) == 0 || a.end <= horizon {
+		if err := a.read(at, newSource(id)); err != nil || len(a.known) == 0 || a.ending.End() <= horizon {
 			return err
 		}
 		last := slices.MaxFunc(a.known, func(x, y model.Known) int {

@@ -49,7 +49,7 @@ func (s *Shard) Give(request []byte) ([]byte, error) {
 
 // wants is what a request says of one source.
 type wants struct {
-	end    int64
+	ending model.Ending
 	tail   model.Hole
 	digest uint64
 	holes  []byte
@@ -60,7 +60,7 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader) ([]byte, error) {
 	asked := map[model.SourceID]wants{}
 	for id := model.SourceID(0); len(in.B) > 0; {
 		id += model.SourceID(in.Uvarint())
-		w := wants{end: int64(in.Uvarint())}
+		w := wants{ending: model.NewEnding(int64(in.Uvarint()), int64(in.Uvarint())-1)}
 		w.tail = model.Hole{Epoch: int64(in.Uvarint()) - 1, From: int64(in.Uvarint()), To: model.Forever, Before: int64(in.Uvarint())}
 		if kind == askTails {
 			w.digest = in.Uint64()
@@ -122,8 +122,8 @@ func (g *gift) add(f model.Fact) {
 
 func (g *gift) addSource(i int, w wants) error {
 	t, id := g.reader.Timeline(i), g.reader.sources[i].id
-	if end := t.End(); end != model.Forever && (w.end == 0 || end < w.end) {
-		g.add(model.Fact{Source: id, Kind: model.End, Period: t.Period(), Step: t.Period(), Time: end})
+	if ending := t.Ending(); ending.Supersedes(w.ending) {
+		g.add(model.Fact{Source: id, Kind: model.End, Period: t.Period(), Step: t.Period(), Seq: ending.Seq, Time: ending.Time()})
 	}
 	for _, h := range append(model.UnpackHoles(nil, w.holes, t.Period(), -1, model.Forever), w.tail) {
 		if g.room < 0 {

@@ -70,14 +70,15 @@ type sourceIndex map[model.SourceID]*source
 
 // anchors is what some parts say of one source's numbering.
 type anchors struct {
-	period, end int64
-	known       []model.Known
-	marks       []model.Fact
+	period int64
+	ending model.Ending
+	known  []model.Known
+	marks  []model.Fact
 }
 
 // read gathers the anchors at some cursors, and widens src's extremes to cover their values.
 func (a *anchors) read(at []*cursor, src *source) (err error) {
-	a.end, a.known, a.marks = model.Forever, a.known[:0], a.marks[:0]
+	a.ending, a.known, a.marks = model.Ending{}, a.known[:0], a.marks[:0]
 	for _, c := range at {
 		if a.known, a.marks, err = c.page.Anchors(a.known, a.marks, c.slot); err != nil {
 			return c.damage(err)
@@ -86,10 +87,10 @@ func (a *anchors) read(at []*cursor, src *source) (err error) {
 		a.period, src.least, src.top = c.page.Period(c.slot), min(src.least, least), max(src.top, top)
 	}
 	for i := range a.marks {
-		if m := &a.marks[i]; m.Kind == model.End {
-			a.end = min(a.end, m.Time)
-		} else {
+		if m := &a.marks[i]; m.Kind != model.End {
 			a.known = append(a.known, m.Known())
+		} else if m.Ending().Supersedes(a.ending) {
+			a.ending = m.Ending()
 		}
 	}
 	return nil
@@ -106,7 +107,7 @@ func buildIndex(parts []*part) (sourceIndex, error) {
 		if err != nil {
 			return err
 		}
-		if src.timeline, err = model.NewTimeline(a.period, a.end, a.known); err != nil {
+		if src.timeline, err = model.NewTimeline(a.period, a.ending, a.known); err != nil {
 			return damaged(at[0].part.path, "the facts of source %d contradict each other: %v", id, err)
 		}
 		return nil

@@ -87,7 +87,7 @@ func (p *Pull) describe(b []byte, ids []model.SourceID) ([]byte, int) {
 		}
 		t := p.shard.timeline(id)
 		tail := t.Tail()
-		for _, v := range [...]int64{int64(id - prev), t.End() % model.Forever, tail.Epoch + 1, tail.From, tail.Before} {
+		for _, v := range [...]int64{int64(id - prev), t.Ending().Seq, t.Ending().Time() + 1, tail.Epoch + 1, tail.From, tail.Before} {
 			b = binary.AppendUvarint(b, uint64(v))
 		}
 		if prev = id; p.kind == askTails {

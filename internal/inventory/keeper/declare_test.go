@@ -83,8 +83,8 @@ func TestDelayedDeclarationFalsifiesNothing(t *testing.T) {
 	soon := model.Ceil(time.Now().UnixMilli()+300, 10)
 	fast := map[string]client.Stream{"load": {Period: 10}}
 	batch := []*queued{
-		{done: make(chan struct{}), declareRequest: &declareRequest{Declaration: client.Declaration{Machines: []client.Machine{{Name: "default", Site: "ayr", Streams: fast}}}}},
-		{done: make(chan struct{}), declareRequest: &declareRequest{Declaration: client.Declaration{Machines: []client.Machine{{Name: "explicit", Site: "ayr", Streams: fast, Start: &soon}}}}},
+		{done: make(chan struct{}), Declaration: &client.Declaration{Machines: []client.Machine{{Name: "default", Site: "ayr", Streams: fast}}}},
+		{done: make(chan struct{}), Declaration: &client.Declaration{Machines: []client.Machine{{Name: "explicit", Site: "ayr", Streams: fast, Start: &soon}}}},
 	}
 	explicit := batch[1]
 	c.await("all are healthy", func() bool { return n.Current().Quorums(n.peers.Healthy) == len(n.Current().Shards) })
@@ -176,6 +176,65 @@ func TestEndsAreAllCheckedBeforeAnyIsSaved(t *testing.T) {
 	if _, err := c.node("n2").Declare(t.Context(), d); err != nil || saved.Load() != 1 || c.node("n2").Current().Machine("a").End != end {
 		t.Fatalf("saved %d ends, error %v", saved.Load(), err)
 	}
+}
+
+func TestEndsOfAFailedRetirementAreLifted(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	endings := map[string]model.Ending{}
+	var hang atomic.Bool
+	c := formed(t, 3, func(cfg *Config) {
+		cfg.SaveEnds = func(ctx context.Context, s *inventory.Snapshot, ends []model.Fact) ([]error, error) {
+			verdicts := make([]error, len(ends))
+			mu.Lock()
+			for i, end := range ends {
+				if name := s.MachineByID(end.Source.Machine()).Name; name == "busy" && end.Ending().End() != model.Forever {
+					verdicts[i] = new(model.Conflict)
+				} else if end.Ending().Supersedes(endings[name]) {
+					endings[name] = end.Ending()
+				}
+			}
+			mu.Unlock()
+			if hang.Swap(false) {
+				<-ctx.Done()
+			}
+			return verdicts, ctx.Err()
+		}
+	})
+	awaitEnd := func(attemptAfter, want int64) int64 {
+		var got model.Ending
+		c.await(fmt.Sprint("the end is ", want), func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			got = endings["a"]
+			return got.Seq > attemptAfter && got.End() == want
+		})
+		return got.Seq
+	}
+	c.declare("n1", "a", "busy")
+	end := model.Ceil(time.Now().Add(time.Hour).UnixMilli(), model.Hour)
+	d := client.Declaration{Machines: []client.Machine{{Name: "a", End: &end}, {Name: "busy", End: &end}}}
+	if _, err := c.node("n2").Declare(t.Context(), d); !client.HasCode(err, client.CodeConflict) {
+		t.Fatal(err)
+	}
+	attempt := awaitEnd(0, model.Forever)
+
+	// The leader dies with the end saved, and nobody asks again.
+	d.Machines = d.Machines[:1]
+	leader := c.node(c.leader())
+	c.await("the list is empty", func() bool { return len(leader.Current().Ending) == 0 })
+	hang.Store(true)
+	go leader.takeRequest(t.Context(), request{Declare: &d}) //nolint:errcheck // it dies
+	attempt = awaitEnd(attempt, end)
+	c.kill(leader.cfg.Name)
+	attempt = awaitEnd(attempt, model.Forever)
+
+	n := c.node(c.running()[0])
+	if _, err := n.Declare(t.Context(), d); err != nil {
+		t.Fatal(err)
+	}
+	c.await("the list is empty", func() bool { return len(n.Current().Ending) == 0 })
+	awaitEnd(attempt, end)
 }
 
 func TestOneWrongClockMovesNeitherStartNorHorizon(t *testing.T) {

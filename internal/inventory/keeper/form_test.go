@@ -119,7 +119,7 @@ func TestVoterThatForgotCannotLoseAChange(t *testing.T) {
 			}
 			c.start("n2")
 			c.awaitReady("n2")
-			if _, err := c.node("n3").request(t.Context(), request{Declare: &declareRequest{Declaration: declaration("c")}}); err == nil {
+			if _, err := c.node("n3").request(t.Context(), request{Declare: new(declaration("c"))}); err == nil {
 				t.Fatal("two voters without the latest change made another")
 			}
 			if _, err := c.node("n2").Refresh(t.Context()); err == nil {

@@ -60,6 +60,7 @@ func (k *Keeper) lead(reign *raftgroup.Reign) {
 	var jobs sync.WaitGroup
 	jobs.Go(l.declareQueued)
 	jobs.Go(l.supervise)
+	jobs.Go(l.liftFailedEnds)
 	for reign.Lasts() && pause(l.lasting, retryEvery) {
 	}
 	k.leader.Store(nil)

@@ -25,11 +25,11 @@ const (
 
 // request asks the leader for one change. Each is idempotent, so it may be sent again at any time.
 type request struct {
-	Declare     *declareRequest  `json:",omitempty"`
-	Join        *joinRequest     `json:",omitempty"`
-	SetState    *inventory.Node  `json:",omitempty"`
-	AddToken    *inventory.Token `json:",omitempty"`
-	RevokeToken *string          `json:",omitempty"`
+	Declare     *client.Declaration `json:",omitempty"`
+	Join        *joinRequest        `json:",omitempty"`
+	SetState    *inventory.Node     `json:",omitempty"`
+	AddToken    *inventory.Token    `json:",omitempty"`
+	RevokeToken *string             `json:",omitempty"`
 	// Relay asks a node that does not lead to pass the request to the one that does.
 	Relay bool `json:",omitempty"`
 }

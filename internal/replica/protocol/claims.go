@@ -45,7 +45,17 @@ type crowd struct {
 }
 
 // add adds a claim, unless it has a rival.
-func (cs claims) add(c claim) bool {
+func (cs claims) add(c claim) bool { return cs.addUnless(c, model.Rivals) }
+
+// addSettled is add for a fact that has two votes. That may stand beside an End fact that is its
+// rival, since the End may have been lifted in between.
+func (cs claims) addSettled(c claim) bool {
+	return cs.addUnless(c, func(a, b *model.Fact) bool {
+		return a.Kind != model.End && b.Kind != model.End && model.Rivals(a, b)
+	})
+}
+
+func (cs claims) addUnless(c claim, rivals func(a, b *model.Fact) bool) bool {
 	f := c.fact()
 	page := cs[f.Source/pageSources]
 	if page == nil {
@@ -59,13 +69,13 @@ func (cs claims) add(c claim) bool {
 		page.used++
 		return true
 	case of.crowd == nil:
-		if model.Rivals(f, of.only.fact()) {
+		if rivals(f, of.only.fact()) {
 			return false
 		}
 		of.crowd = &crowd{}
 		of.crowd.insert(of.only)
 		of.only = claim{}
-	case slices.ContainsFunc(of.crowd.near(f), func(o claim) bool { return model.Rivals(f, o.fact()) }):
+	case slices.ContainsFunc(of.crowd.near(f), func(o claim) bool { return rivals(f, o.fact()) }):
 		return false
 	}
 	of.crowd.insert(c)

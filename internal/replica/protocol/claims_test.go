@@ -60,3 +60,16 @@ func TestClaimsAgreeWithComparingEveryPair(t *testing.T) {
 		}
 	}
 }
+
+// A replica that lags may hear of an End, and of a run from after its lifting, at the same time.
+func TestSettledRunMayStandBesideAnEnd(t *testing.T) {
+	b := &batch{facts: []model.Fact{
+		{Kind: model.End, Period: 10, Time: 50},
+		{Period: 10, Step: 10, Seq: 1, Time: 60, Values: []float64{1}},
+		{Period: 10, Step: 10, Seq: 1, Time: 60, Values: []float64{2}},
+	}}
+	cs := claims{}
+	if !cs.add(claim{b, 0}) || cs.add(claim{b, 1}) || !cs.addSettled(claim{b, 1}) || cs.addSettled(claim{b, 2}) {
+		t.Fatal("only the settled run that is no other run's rival may join the End")
+	}
+}

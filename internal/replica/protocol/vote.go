@@ -216,7 +216,7 @@ func (s *Shard) settle(b *batch, m mask) {
 				}
 			}
 		}
-		if !s.claims.add(c) {
+		if !s.claims.addSettled(c) {
 			m.clear(i)
 			s.env.Dropped(c.fact(), "a rival is settled too, which takes two lost or old disks at once")
 		}
