@@ -137,7 +137,7 @@ func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, a *assig
 	var second *outcome // a hedge that fell short
 	began, tick := time.Now(), time.NewTicker(checkEvery)
 	defer tick.Stop()
-	for heard := began; ; {
+	for silent := time.Duration(0); ; { // counted in ticks, since this node may itself be frozen for a while
 		select {
 		case <-ctx.Done():
 			return outcome{fatal: ctx.Err()}
@@ -162,11 +162,11 @@ func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, a *assig
 			second = &o
 		case now := <-tick.C:
 			up := router.up(a.node)
-			if up {
-				heard = now
+			if silent += checkEvery; up {
+				silent = 0
 			}
 			switch {
-			case second != nil && now.Sub(heard) > patience:
+			case second != nil && silent > patience:
 				return outcome{failed: a.shards, cause: fmt.Errorf("%s does not answer", a.node)}.retried(*second)
 			case hedge == nil && (!up || now.Sub(began) > slowAfter+a.cost && router.mayHedge(a)):
 				c.engine.hedges.Inc()
@@ -204,6 +204,8 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	switch {
 	case err != nil:
 		return outcome{fatal: internalError(err)}
+	case v.stale && len(v.failed) == len(a.shards):
+		return outcome{fatal: &staleError{}}
 	case v.stale:
 		return outcome{fatal: &staleError{a.node}}
 	case len(v.failed) > 0:

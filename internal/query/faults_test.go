@@ -177,6 +177,33 @@ func TestAStaleNodeAnswersOnTheNewestInventory(t *testing.T) {
 	}
 }
 
+func TestAPartialAnswerIsOnTheNewestInventory(t *testing.T) {
+	for _, replicaRevision := range []uint64{0, 1} { // the replicas are as stale as the asked node, or less
+		c := newCluster(t, 4)
+		c.declare(machine("a", "ayr", minute, 0, 9))
+		old, shard := c.latest().Revision, c.source("a").Machine.Shard
+		c.declare(machine("a", "ayr", minute, 0, 10))
+		c.declare(machine("b", "bude", minute, 0, 9))
+		holders := c.latest().Shards[shard].Holders()
+		for _, name := range holders {
+			c.node(name).revision.Store(old + replicaRevision)
+			c.node(name).setFault(func(_ context.Context, failing int) error {
+				if failing == shard {
+					return errors.New("no second replica")
+				}
+				return nil
+			})
+		}
+		asked := c.node(holders[0])
+		asked.revision.Store(old)
+		r := hours(1)
+		r.By, r.Partial = []string{"site"}, true
+		if a := asked.answer(t, r, Binary); a.Inventory != c.latest().Version || len(a.Series) != 1 || len(a.Unavailable) != 1 {
+			t.Errorf("got %+v", a)
+		}
+	}
+}
+
 func TestAnAnswerSpreadsItsInventoryToAQuorum(t *testing.T) {
 	c := newCluster(t, 3)
 	old := c.latest().Revision

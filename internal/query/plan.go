@@ -78,10 +78,14 @@ type plan struct {
 	final bool
 }
 
-// staleError says that a replica knows a newer inventory than a plan's.
-type staleError struct{ node string }
+// staleError says that a plan's inventory may not be the newest.
+type staleError struct {
+	// node has a newer one, and has passed a barrier since the query began. Without such a node,
+	// only a quorum can tell.
+	node string
+}
 
-func (e *staleError) Error() string { return e.node + " has a newer inventory" }
+func (e *staleError) Error() string { return "the inventory may have changed" }
 
 // withPlan calls run with a plan for a selection. If a replica knows a newer inventory, it learns
 // that and calls run once more. Every declaration that returned before the query began is in that
@@ -107,11 +111,11 @@ func (e *Engine) withPlan(ctx context.Context, s client.Selection, run func(*pla
 	}
 }
 
-// catchUp learns the inventory of a node, or, should that fail just now, of a quorum.
+// catchUp learns the inventory of a node, or, without one or should that fail, of a quorum.
 func (e *Engine) catchUp(ctx context.Context, node string) error {
 	quick, cancel := context.WithTimeout(ctx, quickSync)
 	defer cancel()
-	if e.Inventory.SyncWith(quick, node) == nil {
+	if node != "" && e.Inventory.SyncWith(quick, node) == nil {
 		return nil
 	}
 	return e.refresh(ctx)

@@ -94,6 +94,9 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 	if err := got.failure(r.Partial); err != nil {
 		return nil, err
 	}
+	if len(got.failed) == len(call.costs) && !p.final {
+		return nil, &staleError{} // no barrier has vouched for the plan
+	}
 	m := &merger{Engine: e, Question: q, snapshot: p.snapshot, asker: r.Asker, claim: claim}
 	m.parts.Groups = make([]part.Group, 0, groups)
 	if q.Detail != client.DetailSummary {
