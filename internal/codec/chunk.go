@@ -127,55 +127,6 @@ func (c *chunk) expand(room *[chunkLen]int64) []int64 {
 	return out
 }
 
-// changes returns the sum of the changes at the positions in m, whose sizes begin at bit at, and
-// their sum weighted by position.
-func changes(b []byte, m uint64, at, width uint) (moved, weighted int64) {
-	mask := lowBits(width)
-	if uint(bits.OnesCount64(m))*width <= maxWidth {
-		for sizes := bitsAt(b, at); m != 0; m, sizes = m&(m-1), sizes>>(width&63) {
-			d := unzigzag(sizes&mask + 1)
-			moved, weighted = moved+d, weighted+d*int64(bits.TrailingZeros64(m))
-		}
-		return moved, weighted
-	}
-	for ; m != 0; m, at = m&(m-1), at+width {
-		d := unzigzag(bitsAt(b, at)&mask + 1)
-		moved, weighted = moved+d, weighted+d*int64(bits.TrailingZeros64(m))
-	}
-	return moved, weighted
-}
-
-// front returns the sum of the first j integers of the chunk of n at b[at:], and the last of them.
-// J is from 1 to 63.
-func front(b []byte, at, n, j uint, prev int64) (sum, last int64) {
-	form := uint(word(b, at))
-	if form&formSparse == 0 {
-		return plainRange(b, at, n, 0, j, j-1, prev)
-	}
-	// A change of d at position p adds d to each of the j-p integers from there on.
-	moved, weighted := changes(b, word(b, at+1)&lowBits(j), (at+1+(n+7)/8)*8, form&63)
-	return (prev+moved)*int64(j) - weighted, prev + moved
-}
-
-// back returns the sum of that chunk's integers from j on, and the one before them. J is from 64 to n-1.
-func back(b []byte, at, n, j uint, prev, last int64) (sum, before int64) {
-	form := uint(word(b, at))
-	if form&formSparse == 0 {
-		return plainRange(b, at, n, j, n, j-1, prev)
-	}
-	high := word(b, at+9)
-	passed := uint(bits.OnesCount64(word(b, at+1)) + bits.OnesCount64(high&lowBits(j)))
-	moved, weighted := changes(b, high>>(j&63)&(2<<((n-j-1)&63)-1), (at+1+(n+7)/8)*8+passed*(form&63), form&63)
-	return last*int64(n-j) - weighted, last - moved
-}
-
-// plainRange returns the sum of integers i to j-1 of a chunk that is not sparse, and integer k.
-func plainRange(b []byte, at, n, i, j, k uint, prev int64) (sum, one int64) {
-	var c chunk
-	c.parse(b, at, int(n), prev)
-	return c.ref*int64(j-i) + sumBits(b, c.at+i*c.width, c.width, int(j-i)), c.ref + int64(bitsAt(b, c.at+k*c.width)&lowBits(c.width))
-}
-
 // appendInts packs integers below maxInt in size: the first, then, if there are more, their chunks.
 func appendInts(dst []byte, v []int64) []byte {
 	s := summary{last: v[0]}

@@ -33,15 +33,14 @@ func (t *Table) tileExtremes(p *Page, ranks *list, from, to int) {
 	if t.all.Stat == Min {
 		sign = -1
 	}
+	if to-from == 1 {
+		t.splitExtremes(p, ranks, sign, from)
+		return
+	}
 	u := &t.unfolded
 	for i := range t.lanes {
 		l := &t.lanes[i]
 		count, best := p.rows[rowCount].at(l.slot), ranks.at(l.slot)
-		if to-from == 1 && t.all.Edges[from] <= p.start {
-			t.reach(l, from, count, 0, 0)
-			l.best = best
-			continue
-		}
 		cuts := t.unfold(p, l, from, to)
 		done := uint(cuts[0])
 		if done > 0 && best > l.best {
@@ -55,6 +54,36 @@ func (t *Table) tileExtremes(p *Page, ranks *list, from, to int) {
 		if n := uint(t.clock.n); done < n {
 			l.best = l.bias + u.greatest(sign, done, n)
 		}
+	}
+}
+
+// splitExtremes serves a tile with one edge. A cell's extreme lies on one side of the edge or the
+// other, so if the shorter side lacks it, the longer one needs no visit.
+func (t *Table) splitExtremes(p *Page, ranks *list, sign int64, e int) {
+	c, counts := &t.chunk, p.row(rowCount)
+	for i, at := range t.locate(p, t.all.Edges[e]) {
+		l := &t.lanes[i]
+		slot, j := l.slot%PageSources, uint(at.j)
+		best := ranks.at(slot)
+		before, after := best, best
+		switch {
+		case j == 0:
+			before = 0
+		case at.j >= at.n:
+			after = 0
+		default:
+			c.parse(p.cells, uint(at.at), int(at.n), p.row(rowPrev)[slot])
+			if at.j <= at.n/2 {
+				if before = l.bias + c.greatestBefore(sign, j); before == best {
+					after = l.bias + c.greatestFrom(sign, j, p.row(rowLast)[slot])
+				}
+			} else if after = l.bias + c.greatestFrom(sign, j, p.row(rowLast)[slot]); after == best && best > l.best {
+				before = l.bias + c.greatestBefore(sign, j)
+			}
+		}
+		l.best = max(l.best, before)
+		t.reach(l, e, counts[slot]+int64(j), 0, 0)
+		l.best = after
 	}
 }
 

@@ -86,9 +86,11 @@ type Page struct {
 	floats      []byte // the sum, least, greatest and last value of each source that has no integers
 
 	// The loaded tile.
-	start int64
-	rows  [rowLists]list
-	cells []byte
+	start      int64
+	rows       [rowLists]list
+	cells      []byte
+	unpacked   [rowLists][PageSources]int64
+	isUnpacked [rowLists]bool
 
 	directory         []byte
 	window            []byte // sections from windowFrom to windowTo-1
@@ -204,11 +206,26 @@ func (p *Page) load(t, upTo int) error {
 	r := Reader{B: p.window[p.sectionStart(i)-p.sectionStart(p.windowFrom):]}
 	for k := range p.rows {
 		p.rows[k].read(&r, p.n)
+		p.isUnpacked[k] = false
 	}
 	if p.start, p.cells = p.tileStart(t), r.B; r.failed {
 		return p.failure(ErrMalformed)
 	}
 	return nil
+}
+
+// row returns one of the loaded tile's lists, for a scan that wants it for most sources.
+func (p *Page) row(k int) *[PageSources]int64 {
+	if !p.isUnpacked[k] {
+		p.unpackRow(k)
+	}
+	return &p.unpacked[k]
+}
+
+func (p *Page) unpackRow(k int) {
+	l := &p.rows[k]
+	unpack(p.unpacked[k][:p.n], l.b, 0, l.width, l.least)
+	p.isUnpacked[k] = true
 }
 
 func (p *Page) tileStart(t int) int64 { return p.day + p.tile.at(uint(t))*p.width }

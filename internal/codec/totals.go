@@ -27,9 +27,10 @@ func (t *Table) scanTotals(p *Page, from, to int) error {
 }
 
 func (t *Table) tileCounts(p *Page, e int) {
+	counts := p.row(rowCount)
 	for i, at := range t.locate(p, t.all.Edges[e]) {
 		l := &t.lanes[i]
-		count := p.rows[rowCount].at(l.slot) + int64(at.j)
+		count := counts[l.slot%PageSources] + int64(at.j)
 		if e > 0 {
 			t.all.Count[l.row+e-1] += count - l.count
 		}
@@ -46,58 +47,53 @@ func (t *Table) addSum(l *lane, e int, count, total int64) {
 	l.count, l.total = count, total
 }
 
-// place is where an edge cuts a lane's cell.
-type place struct {
-	j, n int32 // readings before the edge, and in the cell
-	at   uint32
-}
-
 // locate finds where an edge cuts each lane's cell in the loaded tile. Standard cells with one step
 // differ only in their phase, so they share one division.
 func (t *Table) locate(p *Page, edge int64) []place {
 	t.places = sized(t.places, len(t.lanes))
-	places, offsets := t.places, &p.rows[rowOffset]
+	places, offsets := t.places, p.row(rowOffset)
 	var step, whole, part int64
 	for i := range places {
 		l := &t.lanes[i]
-		offset := offsets.at(l.slot)
+		offset := offsets[l.slot%PageSources]
 		if offset&1 != 0 {
-			at := p.cell(&t.clock, l.slot, &l.rhythm)
-			places[i] = place{int32(t.clock.before(edge)), int32(t.clock.n), uint32(at)}
+			t.clock.step = l.step
+			at := t.clock.parse(p.cells, uint(offset>>1), p.start)
+			places[i] = place{uint8(t.clock.before(edge)), uint8(t.clock.n), uint32(at)}
 			continue
 		}
 		if l.step != step {
 			step = l.step
 			whole, part = max(edge-p.start, 0)/step, max(edge-p.start, 0)%step
 		}
-		places[i] = place{int32(min(whole-(l.phase-part)>>63, int64(l.full))), int32(l.full), uint32(offset >> 1)}
+		places[i] = place{uint8(min(whole-(l.phase-part)>>63, int64(l.full))), uint8(l.full), uint32(offset >> 1)}
 	}
 	return places
 }
 
 // prefix returns the sum of a cell's integers before a place, which is not its beginning, and the last of them.
 func (p *Page) prefix(slot uint, at place) (sum, last int64) {
+	slot %= PageSources
 	if at.j < 64 {
-		return front(p.cells, uint(at.at), uint(at.n), uint(at.j), p.rows[rowPrev].at(slot))
+		return at.front(p.cells, p.row(rowPrev)[slot])
 	}
-	sum, last = p.rows[rowSum].at(slot), p.rows[rowLast].at(slot)
-	if at.j == at.n {
+	if sum, last = p.row(rowSum)[slot], p.row(rowLast)[slot]; at.j >= at.n {
 		return sum, last
 	}
-	rest, last := back(p.cells, uint(at.at), uint(at.n), uint(at.j), p.rows[rowPrev].at(slot), last)
+	rest, last := at.back(p.cells, p.row(rowPrev)[slot], last)
 	return sum - rest, last
 }
 
 func (t *Table) tileSums(p *Page, e int) {
-	counts, totals := &p.rows[rowCount], &p.rows[rowTotal]
+	counts, totals := p.row(rowCount), p.row(rowTotal)
 	for i, at := range t.locate(p, t.all.Edges[e]) {
 		l := &t.lanes[i]
-		total := totals.at(l.slot)
+		total := totals[l.slot%PageSources]
 		if at.j > 0 {
 			sum, _ := p.prefix(l.slot, at)
 			total += sum
 		}
-		t.addSum(l, e, counts.at(l.slot)+int64(at.j), total)
+		t.addSum(l, e, counts[l.slot%PageSources]+int64(at.j), total)
 	}
 }
 
@@ -149,7 +145,7 @@ func (t *Table) tileLasts(p *Page, from, to int) {
 			if j := times.before(t.all.Edges[e]); j == 0 {
 				t.reach(l, e, count, p.rows[rowPrev].at(l.slot), times.previous)
 			} else {
-				_, last := p.prefix(l.slot, place{int32(j), int32(times.n), uint32(at)})
+				_, last := p.prefix(l.slot, place{uint8(j), uint8(times.n), uint32(at)})
 				t.reach(l, e, count+int64(j), last, times.at(j-1))
 			}
 		}

@@ -47,6 +47,8 @@ type replica struct {
 	t     testing.TB
 	dir   string
 	facts []model.Fact
+	// mayRefuse lets each read of verify report damage. One that does not must still be right.
+	mayRefuse bool
 }
 
 func newReplica(t testing.TB) *replica {
@@ -109,6 +111,16 @@ func histories(rng *rand.Rand, sources int) (facts []model.Fact) {
 	return facts
 }
 
+// refused tells whether a read reported damage, and may.
+func (r *replica) refused(err error) bool {
+	r.t.Helper()
+	if r.mayRefuse && errors.Is(err, store.ErrDamaged) {
+		return true
+	}
+	must(r.t, err)
+	return false
+}
+
 // verify compares every source, from a time on, with the slow twin.
 func (r *replica) verify(rng *rand.Rand, from int64) {
 	r.t.Helper()
@@ -117,12 +129,14 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		bySource[f.Source] = append(bySource[f.Source], f)
 	}
 	ids, span := r.Sources(), model.Span{From: from, To: origin + (days+1)*model.Day}
+	reader, err := r.Read(ids, span)
+	if r.refused(err) {
+		return
+	}
+	defer reader.Close()
 	if len(ids) != len(bySource) {
 		r.t.Fatalf("%d sources, want %d", len(ids), len(bySource))
 	}
-	reader, err := r.Read(ids, span)
-	must(r.t, err)
-	defer reader.Close()
 	var all [][]facttest.Reading
 	for i, id := range ids {
 		facts := bySource[id]
@@ -133,12 +147,11 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 			r.t.Fatalf("source %d: holes\n%v, want\n%v", id, got, holes)
 		}
 		runs, err := reader.Runs(i, span)
-		must(r.t, err)
 		readings := facttest.Readings(facts, span)
-		if !slices.Equal(facttest.Readings(runs, span), readings) {
+		if !r.refused(err) && !slices.Equal(facttest.Readings(runs, span), readings) {
 			r.t.Fatalf("source %d: the readings differ", id)
 		}
-		if n, err := reader.Count(i, span); err != nil || n != int64(len(readings)) {
+		if n, err := reader.Count(i, span); !r.refused(err) && n != int64(len(readings)) {
 			r.t.Fatalf("source %d: counted %d (%v), want %d", id, n, err, len(readings))
 		}
 		all = append(all, readings)
@@ -152,8 +165,9 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		edges := grid.Edges()
 		for i := range ids {
 			var got codec.Buckets
-			must(r.t, reader.Fold(i, edges, codec.Stat(try%5), &got))
-			r.verifyBuckets(&got, grid, all[i])
+			if !r.refused(reader.Fold(i, edges, codec.Stat(try%5), &got)) {
+				r.verifyBuckets(&got, grid, all[i])
+			}
 		}
 	}
 }
@@ -313,11 +327,9 @@ func TestDamageIsFoundNeverServedAndRepaired(t *testing.T) {
 			r.Close()
 			r.open()
 		}
-		if err := readAll(r.Shard); err == nil {
-			r.verify(rng, origin)
-		} else if !errors.Is(err, store.ErrDamaged) {
-			t.Fatal(err)
-		}
+		r.mayRefuse = true
+		r.verify(rng, origin)
+		r.mayRefuse = false
 		if err := r.Scrub(func(int) error { return nil }); !errors.Is(err, store.ErrDamaged) || r.Damage() == nil {
 			t.Fatalf("the scrub gave %v", err)
 		}
@@ -326,26 +338,6 @@ func TestDamageIsFoundNeverServedAndRepaired(t *testing.T) {
 		r.verify(rng, origin)
 		must(t, r.Scrub(func(int) error { return nil }))
 	})
-}
-
-func readAll(s *store.Shard) error {
-	ids := s.Sources()
-	r, err := s.Read(ids, model.Span{From: origin, To: model.Forever})
-	if err != nil {
-		return err
-	}
-	defer r.Close()
-	for i := range ids {
-		if _, err := r.Runs(i, model.Always); err != nil {
-			return err
-		}
-		for _, stat := range []codec.Stat{codec.Min, codec.Max} { // these have sections of their own
-			if err := r.Fold(i, model.Grid{From: origin, To: origin + days*model.Day, Step: model.Hour / 2}.Edges(), stat, new(codec.Buckets)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func TestStampsChangeWhereverCountsDo(t *testing.T) {
