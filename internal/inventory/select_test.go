@@ -174,3 +174,16 @@ func BenchmarkLargeInventory(b *testing.B) {
 		}
 	})
 }
+
+// Otherwise memory and time grow with the product of slices and metrics.
+func TestSliceKeepsNothingForMetricsThatItLacks(t *testing.T) {
+	slice := federation(t, 10, 10).Slices()[0]
+	for metric := range uint32(1000) {
+		if has := len(slice.Sources(metric)) > 0; has != slices.Contains(slice.Metrics(), metric) {
+			t.Errorf("metric %d has sources: %v, but the list is %v", metric, has, slice.Metrics())
+		}
+	}
+	if kept := len(*slice.columns.Load()); kept != len(slice.Metrics()) {
+		t.Errorf("it keeps %d columns for %d metrics", kept, len(slice.Metrics()))
+	}
+}

@@ -1,7 +1,9 @@
 package inventory
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -17,9 +19,11 @@ type Slice struct {
 	Shard    int
 	Machines []*Machine // sorted by name
 
-	indexOnce sync.Once
-	index     map[string][]posting
-	columns   atomic.Pointer[[]*column]
+	indexOnce   sync.Once
+	index       map[string][]posting
+	metricsOnce sync.Once
+	metrics     []uint32
+	columns     atomic.Pointer[[]*column]
 }
 
 // members is a set of indexes into Slice.Machines.
@@ -87,6 +91,23 @@ func (s *Slice) buildIndex() {
 	}
 }
 
+// Metrics returns, in order, the ids of the metrics that any of the slice's machines has.
+func (s *Slice) Metrics() []uint32 {
+	s.metricsOnce.Do(func() {
+		seen := map[uint32]bool{}
+		for _, m := range s.Machines {
+			for i := range m.Streams {
+				seen[m.Streams[i].Metric] = true
+			}
+		}
+		s.metrics = slices.Sorted(maps.Keys(seen))
+	})
+	return s.metrics
+}
+
+// noColumn is the column of every metric that a slice lacks.
+var noColumn column
+
 // column is a slice's sources of one metric.
 type column struct {
 	metric  uint32
@@ -108,6 +129,9 @@ func (s *Slice) column(metric uint32) *column {
 			if c.metric == metric {
 				return c
 			}
+		}
+		if _, has := slices.BinarySearch(s.Metrics(), metric); !has {
+			return &noColumn
 		}
 		c := &column{metric: metric}
 		for i, m := range s.Machines {

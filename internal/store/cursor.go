@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"math"
 	"sort"
 
@@ -59,13 +58,7 @@ func (c *cursor) seek(id model.SourceID) error {
 	return nil
 }
 
-// damage names the file in an error of its page.
-func (c *cursor) damage(err error) error {
-	if err == nil || errors.Is(err, ErrDamaged) {
-		return err
-	}
-	return damaged(c.part.path, "%v", err)
-}
+func (c *cursor) damage(err error) error { return c.part.damage(err) }
 
 // facts appends the current source's runs around a span, and its marks.
 func (c *cursor) facts(runs, marks []model.Fact, span model.Span) (_, _ []model.Fact, err error) {

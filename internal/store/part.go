@@ -111,9 +111,17 @@ func (p *part) Read(buf []byte, offset, size int64) ([]byte, error) {
 		if errors.Is(err, io.EOF) {
 			return nil, damaged(p.path, "the file is cut short")
 		}
-		return nil, damaged(p.path, "%v", err)
+		return nil, p.damage(err)
 	}
 	return buf[:size], nil
+}
+
+// damage names the file in an error of reading it, unless the file is not the cause.
+func (p *part) damage(err error) error {
+	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, vfs.ErrNoDescriptor) {
+		return err
+	}
+	return damaged(p.path, "%v", err)
 }
 
 func sizeOf(parts []*part) (bytes int64) {

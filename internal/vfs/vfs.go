@@ -5,11 +5,8 @@ package vfs
 import (
 	"errors"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // FS is a file system. A file's bytes are durable after File.Sync. Its creation, renaming or
@@ -111,74 +108,4 @@ func WriteFile(fs FS, name string, data []byte) error {
 		return errors.Join(err, fs.RemoveAll(temp))
 	}
 	return fs.SyncDir(filepath.Dir(name))
-}
-
-// OS is the operating system's file system.
-var OS FS = osFS{}
-
-type osFS struct{}
-
-type osFile struct{ *os.File }
-
-func openFile(name string, flag int) (File, error) {
-	f, err := os.OpenFile(name, flag, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return osFile{f}, nil
-}
-
-func (osFS) Create(name string) (File, error) {
-	return openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
-}
-
-func (osFS) Open(name string) (File, error) { return openFile(name, os.O_RDONLY) }
-func (osFS) Rename(from, to string) error   { return os.Rename(from, to) }
-func (osFS) RemoveAll(name string) error    { return os.RemoveAll(name) }
-
-func (fs osFS) MkdirAll(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(dir))
-	if err := fs.MkdirAll(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return fs.SyncDir(parent)
-}
-
-func (osFS) List(dir string) ([]string, error) {
-	entries, err := os.ReadDir(dir)
-	names := make([]string, len(entries))
-	for i, e := range entries {
-		names[i] = e.Name()
-	}
-	return names, err
-}
-
-func (osFS) SyncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
-func (osFS) SyncAll(files []File) error {
-	var syncs errgroup.Group
-	for _, f := range files {
-		syncs.Go(f.Sync)
-	}
-	return syncs.Wait()
-}
-
-func (f osFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
 }

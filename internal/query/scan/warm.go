@@ -32,9 +32,15 @@ type warmTask struct {
 // plan lists what is worth warming, the most useful first, up to a number of pages: the default
 // reduction of recent hours for every shard, and the rest for home shards alone.
 func (w *Warming) plan(pages int) (tasks []warmTask) {
+	holders := map[uint32][]*inventory.Slice{} // most slices may lack most metrics
+	for _, slice := range w.Inventory.Slices() {
+		for _, metric := range slice.Metrics() {
+			holders[metric] = append(holders[metric], slice)
+		}
+	}
 	add := func(hours model.Span, over model.Over, homeOnly bool) {
 		for metric := range w.Inventory.Metrics() {
-			for _, slice := range w.Inventory.Slices() {
+			for _, slice := range holders[uint32(metric+1)] {
 				if pages <= 0 || w.Shards[slice.Shard] == nil || homeOnly && !w.Home(slice.Shard) {
 					continue
 				}

@@ -120,6 +120,9 @@ func (s *Shard) flush(do func()) {
 		if s.flushing = false; err == nil {
 			do()
 			s.advance()
+		} else if !s.flushFailed {
+			s.cfg.Logger.Error("a copy from a peer cannot be made durable, and will be tried again", "error", err)
 		}
+		s.flushFailed = err != nil
 	})
 }

@@ -61,6 +61,7 @@ type Shard struct {
 	suspicion           *suspicion
 	heir                *heir
 	flushing, salvaging bool
+	flushFailed         bool // so that a run of failures is logged once
 }
 
 // peer is what one life of a replica remembers of another seat.

@@ -1,0 +1,138 @@
+package vfs
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// OS is the operating system's file system.
+var OS FS = newOS(descriptorLimit() / 2)
+
+// osFS keeps a bounded number of files open for reading, since an archive of many years has more
+// files than a process may have descriptors. The others are parked.
+type osFS struct {
+	room atomic.Int64 // for more open files
+
+	mu     sync.Mutex
+	parked map[string][]*parkedFile // by clean name
+}
+
+func newOS(openFiles int64) *osFS {
+	fs := &osFS{parked: map[string][]*parkedFile{}}
+	fs.room.Store(openFiles)
+	return fs
+}
+
+func descriptorLimit() int64 {
+	limit := unix.Rlimit{Cur: 1024}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // the usual limit serves if this fails
+	return int64(min(limit.Cur, math.MaxInt32))
+}
+
+type osFile struct{ *os.File }
+
+func openFile(name string, flag int) (File, error) {
+	f, err := os.OpenFile(name, flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (*osFS) Create(name string) (File, error) {
+	return openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+func (fs *osFS) Open(name string) (File, error) {
+	f, err := openFile(name, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	if fs.room.Add(-1) >= 0 {
+		return &countedFile{File: f, fs: fs}, nil
+	}
+	fs.room.Add(1)
+	return fs.park(name, f)
+}
+
+// countedFile gives its room back when it is closed.
+type countedFile struct {
+	File
+	fs *osFS
+}
+
+func (f *countedFile) Close() error {
+	err := f.File.Close()
+	if !errors.Is(err, os.ErrClosed) {
+		f.fs.room.Add(1)
+	}
+	return err
+}
+
+func (fs *osFS) Rename(from, to string) error {
+	if err := errors.Join(fs.unpark(from), fs.unpark(to)); err != nil {
+		return err
+	}
+	return os.Rename(from, to)
+}
+
+func (fs *osFS) RemoveAll(name string) error {
+	if err := fs.unpark(name); err != nil {
+		return err
+	}
+	return os.RemoveAll(name)
+}
+
+func (fs *osFS) MkdirAll(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(dir))
+	if err := fs.MkdirAll(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return fs.SyncDir(parent)
+}
+
+func (*osFS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+func (*osFS) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (*osFS) SyncAll(files []File) error {
+	var syncs errgroup.Group
+	for _, f := range files {
+		syncs.Go(f.Sync)
+	}
+	return syncs.Wait()
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
