@@ -171,7 +171,8 @@ func (x *stepper) withdraw() {
 		x.beginWithdrawal(x.after, x.i, m)
 		x.may("begins to withdraw", nobody, m)
 	}
-	if o.copiesDone(x.variant == withdrawAtOne) {
+	alone := o.links[0].taken.present && o.links[1].excluded || o.links[1].taken.present && o.links[0].excluded
+	if alone || o.copiesDone(x.variant == withdrawAtOne) {
 		x.try()
 		x.r.pending, x.r.doomed = o.pending&^o.doomed, 0
 		x.r.endFence()

@@ -73,12 +73,13 @@ func (memoryFile) Close() error { return nil }
 
 // Salvage makes a damaged shard usable, with the pages that are still sound. It then lacks facts,
 // and must not vote or answer until it has pulled them from its peers. Damaged files are set aside
-// until DropDamaged.
-func (s *Shard) Salvage() error {
+// until DropDamaged. It returns the days, counted from 1970, to which the loss is confined, or nil
+// if it cannot tell.
+func (s *Shard) Salvage() (days []int64, err error) {
 	s.work.Lock()
 	defer s.work.Unlock()
 	if err := s.usable(); errors.Is(err, ErrClosed) {
-		return err
+		return nil, err
 	}
 	c := change{reindex: true, atomic: func() { s.failure = nil }}
 	sound := map[string]bool{}
@@ -86,23 +87,37 @@ func (s *Shard) Salvage() error {
 		if err := s.verify(p.partName); errors.Is(err, ErrDamaged) {
 			c.add, c.remove = append(c.add, draft{p.day, p.rescue()}), append(c.remove, p)
 		} else if err != nil {
-			return err
+			return nil, err
 		} else {
 			sound[p.fileName()] = true
 		}
 	}
 	names, err := s.fs.List(s.dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, name := range names {
 		if path := filepath.Join(s.dir, name); strings.HasSuffix(name, ".part") && !sound[name] {
 			if err := s.fs.Rename(path, path+asideSuffix); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return s.commit(c)
+	days = s.daysOfUnsound(sound)
+	return days, s.commit(c)
+}
+
+func (s *Shard) daysOfUnsound(sound map[string]bool) (days []int64) {
+	m, err := s.readManifest()
+	for _, name := range append(m.parts, manifestOf(0, s.parts).parts...) {
+		if !sound[name.fileName()] {
+			days = append(days, name.day)
+		}
+	}
+	if err != nil || slices.Contains(days, floorDay) {
+		return nil
+	}
+	return days
 }
 
 // rescue returns a part of the pages that pass their checksums.

@@ -333,7 +333,8 @@ func TestDamageIsFoundNeverServedAndRepaired(t *testing.T) {
 		if err := r.Scrub(func(int) error { return nil }); !errors.Is(err, store.ErrDamaged) || r.Damage() == nil {
 			t.Fatalf("the scrub gave %v", err)
 		}
-		must(t, r.Salvage())
+		_, err = r.Salvage()
+		must(t, err)
 		r.pull(peer)
 		r.verify(rng, origin)
 		must(t, r.Scrub(func(int) error { return nil }))

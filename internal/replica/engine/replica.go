@@ -101,11 +101,15 @@ func (r *replica) Revision() uint64 { return r.engine.cfg.Revision() }
 
 func (r *replica) Flush(done func(error)) { r.background(&r.engine.flushes, r.store.Flush, done) }
 
-func (r *replica) Salvage(done func(error)) {
+func (r *replica) Salvage(done func([]int64, error)) {
 	r.engine.Counters.Salvages.Add(1)
 	r.learner.copied = false
 	r.tidy.Store(false)
-	r.background(&r.engine.flushes, r.store.Salvage, done)
+	var days []int64
+	r.background(&r.engine.flushes, func() (err error) {
+		days, err = r.store.Salvage()
+		return err
+	}, func(err error) { done(days, err) })
 }
 
 func (r *replica) Living(life uint64) {

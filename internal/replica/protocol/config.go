@@ -45,8 +45,8 @@ type Env interface {
 	Pull(node string, life uint64, done func(error))
 	// Flush makes the store durable.
 	Flush(done func(error))
-	// Salvage sets the store's damaged parts aside.
-	Salvage(done func(error))
+	// Salvage sets the store's damaged parts aside, and names their days if it can.
+	Salvage(done func(days []int64, err error))
 	// Revision returns the revision of the node's inventory.
 	Revision() uint64
 	// Living says that a life has begun, in which the replica does not serve yet.

@@ -18,8 +18,7 @@ func (s *Shard) send(p *peer, m *Message) {
 
 func (s *Shard) sendTo(node string, m *Message) {
 	m.mode, m.seat, m.ticket, m.life, m.serial = s.mode, s.state.seat, s.speaks, s.life, s.newID().n
-	m.flags |= flagIf(s.state.rebuilding, flagRebuilding)
-	m.revision = s.env.Revision()
+	m.lost, m.revision = s.state.lost, s.env.Revision()
 	s.env.Send(node, m)
 }
 
@@ -103,7 +102,7 @@ func (s *Shard) hear(p *peer, m *Message) {
 	if p.heard = s.now; m.life == p.owed.life && m.serial < p.serial {
 		return
 	}
-	p.serial, p.owed, p.mode, p.rebuilding = m.serial, debt{m.life, m.owed}, m.mode, m.flags&flagRebuilding != 0
+	p.serial, p.owed, p.mode, p.lost = m.serial, debt{m.life, m.owed}, m.mode, m.lost
 	if p.alone = s.suffices(p, m); m.mode == serving {
 		p.served = s.now
 	}

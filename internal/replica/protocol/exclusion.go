@@ -12,8 +12,18 @@ type suspicion struct {
 	exchange  *exchange // for a copy, or for the answer to the retraction
 }
 
+// longSilent tells whether it is time to fence a peer out. That comes sooner if the other two hold
+// rivals, since neither can withdraw its own while the silent one might have settled it.
 func (s *Shard) longSilent(p *peer) bool {
-	return s.now-max(p.heard, p.met, s.servingSince) > s.cfg.Timing.FenceOut
+	silence := s.now - max(p.heard, p.met, s.servingSince)
+	if silence > 2*s.cfg.Timing.Silence {
+		for b := range s.batches() {
+			if s.now-b.born > s.cfg.Timing.Silence && b.pending.and(b.refused[s.other(p).seat]).any() {
+				return true
+			}
+		}
+	}
+	return silence > s.cfg.Timing.FenceOut
 }
 
 func (s *Shard) suspects(p *peer) bool {
@@ -26,7 +36,7 @@ func (s *Shard) onStatus(p *peer, m *Message) {
 		return
 	}
 	s.record(p, m.ticket)
-	if dead := s.other(p); s.suspects(dead) && s.longSilent(dead) && m.flags&flagSuspects != 0 && m.serial == p.serial {
+	if dead := s.other(p); s.suspects(dead) && !s.hears(dead) && m.flags&flagSuspects != 0 && m.serial == p.serial {
 		own := s.state.known[dead.seat].max(ticket{generation: dead.Generation})
 		s.record(dead, own.out().max(m.third.out()))
 	}
@@ -90,5 +100,5 @@ func (s *Shard) exclude(p *peer, a *answer) {
 // is of no use, the survivors need the peer, and let it in. Rule 21.
 func (s *Shard) keepsOut(p *peer) bool {
 	o := s.other(p)
-	return s.state.excluded == p.seat && !s.serves(o) && (s.mode == serving || !s.hears(o) || o.rebuilding || o.alone)
+	return s.state.excluded == p.seat && !s.serves(o) && (s.mode == serving || !s.hears(o) || o.lost != 0 || o.alone)
 }

@@ -1,5 +1,7 @@
 package protocol
 
+import "slices"
+
 // record raises the ticket below which a peer is ignored. Rule 9.
 func (s *Shard) record(p *peer, t ticket) {
 	if !s.state.known[p.seat].less(t) {
@@ -37,7 +39,7 @@ func (s *Shard) onFence(p *peer, m *Message) {
 			s.afterSyncInThisLife(reply)
 		case m.ticket != s.state.known[p.seat]:
 		case s.mode == serving,
-			s.mode == joining && m.mode != serving && (!s.state.rebuilding || m.flags&flagForce != 0):
+			s.mode == joining && m.mode != serving && (s.state.lost.canRebuild(m.lost) || m.flags&flagForce != 0):
 			s.list(p, m.id)
 		default:
 			s.send(p, &Message{kind: kindFenced, holding: holding{id: m.id}})
@@ -49,7 +51,7 @@ func (s *Shard) onFence(p *peer, m *Message) {
 // fence asks a peer for its copy, or chases the one that it gave.
 func (s *Shard) fence(e *exchange, p *peer) {
 	if s.chase(e, p); e.answers[p.seat] == nil {
-		s.send(p, &Message{kind: kindFence, flags: flagIf(s.trusted && s.state.rebuilding, flagForce), holding: holding{id: e.id}})
+		s.send(p, &Message{kind: kindFence, flags: flagIf(s.trusted && s.state.rebuilding(), flagForce), holding: holding{id: e.id}})
 	}
 }
 
@@ -59,7 +61,17 @@ func (s *Shard) fenceBoth(e *exchange) {
 	}
 }
 
-// tickWithdrawal withdraws the votes that both peers have refused for a while. The seats wait for
+// voters returns the peers whose votes can still count. One that is excluded will forget its own.
+func (s *Shard) voters() []*peer {
+	for i, p := range s.peers {
+		if s.state.excluded == p.seat {
+			return s.peers[1-i : 2-i]
+		}
+	}
+	return s.peers[:]
+}
+
+// tickWithdrawal withdraws the votes that the peers have refused for a while. The seats wait for
 // different times, so that one withdrawal usually lets another rival win. Rule 11.
 func (s *Shard) tickWithdrawal() {
 	if e := s.withdrawal; e != nil {
@@ -74,7 +86,10 @@ func (s *Shard) tickWithdrawal() {
 	found := false
 	for b := range s.batches() {
 		if s.now-b.born >= 2*(s.state.seat+1)*s.cfg.Timing.Resend {
-			b.doomed = b.pending.and(b.refused[s.peers[0].seat]).and(b.refused[s.peers[1].seat])
+			b.doomed = b.pending
+			for _, p := range s.voters() {
+				b.doomed = b.doomed.and(b.refused[p.seat])
+			}
 			found = found || b.doomed.any()
 		}
 	}
@@ -91,7 +106,7 @@ func (s *Shard) tickWithdrawal() {
 }
 
 func (s *Shard) advanceWithdrawal() {
-	if e := s.withdrawal; e == nil || !s.met(e, s.peers[0]) || !s.met(e, s.peers[1]) {
+	if e := s.withdrawal; e == nil || slices.ContainsFunc(s.voters(), func(p *peer) bool { return !s.met(e, p) }) {
 		return
 	}
 	s.withdrawal = nil
@@ -99,7 +114,7 @@ func (s *Shard) advanceWithdrawal() {
 	for b := range s.batches() {
 		if lost := b.doomed.and(b.pending); lost.any() {
 			for i := range lost.all() {
-				s.env.Dropped(&b.facts[i], "both peers hold rivals")
+				s.env.Dropped(&b.facts[i], "the peers hold rivals")
 				s.dropVote(claim{b, i})
 			}
 			s.logBatch(b, true)

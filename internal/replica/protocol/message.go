@@ -29,12 +29,11 @@ const (
 type flags uint8
 
 const (
-	flagRebuilding flags = 1 << iota // the sender's disk was empty, old or damaged
-	flagSuspects                     // the sender consents to fencing the third seat out
-	flagAlone                        // the third seat is fenced out, and the sender holds all that was confirmed
-	flagAsk                          // have: say whether you have them too
-	flagForce                        // fence: the operator wants a copy even from a replica that is rebuilding
-	flagBulk                         // the batch is backlog
+	flagSuspects flags = 1 << iota // the sender consents to fencing the third seat out
+	flagAlone                      // the third seat is fenced out, and the sender holds all that was confirmed
+	flagAsk                        // have: say whether you have them too
+	flagForce                      // fence: the operator wants a copy even from a replica that is rebuilding
+	flagBulk                       // the batch is backlog
 )
 
 // Message goes from one replica of a shard to another. It may be lost, repeated or overtaken.
@@ -51,6 +50,7 @@ type Message struct {
 	third    ticket // the third seat's, likewise
 	owed     uint64 // how often the sender has left facts for the receiver to pull from its store
 	revision uint64 // of the sender's inventory
+	lost     loss   // by the sender
 
 	holding
 	listing []holding
@@ -73,7 +73,7 @@ func (m *Message) Bulk() bool { return m.flags&flagBulk != 0 }
 func (m *Message) Append(dst []byte) []byte {
 	dst = append(dst, byte(m.kind), byte(m.flags), byte(m.mode), byte(m.seat))
 	dst = appendTicket(appendTicket(appendTicket(dst, m.ticket), m.known), m.third)
-	dst = appendNumbers(appendID(dst, id{m.life, m.serial}), m.target, m.owed, m.revision)
+	dst = appendNumbers(appendID(dst, id{m.life, m.serial}), m.target, m.owed, m.revision, uint64(m.lost))
 	dst = appendMask(appendID(dst, m.id), m.facts)
 	dst = binary.AppendUvarint(dst, uint64(len(m.listing)))
 	for _, h := range m.listing {
@@ -87,6 +87,7 @@ func ReadMessage(r *codec.Reader) *Message {
 	m := &Message{kind: kind(r.Int(int(kinds) - 1)), flags: flags(r.Byte()), mode: mode(r.Int(int(serving))), seat: r.Int(Seats - 1)}
 	m.ticket, m.known, m.third = readTicket(r), readTicket(r), readTicket(r)
 	m.life, m.serial, m.target, m.owed, m.revision = r.Uint64(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	m.lost = loss(r.Uvarint())
 	m.holding = holding{readID(r), readMask(r)}
 	for n := r.Int(len(r.B)); n > 0 && r.Err() == nil; n-- {
 		m.listing = append(m.listing, holding{readID(r), readMask(r)})

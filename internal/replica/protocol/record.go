@@ -18,10 +18,10 @@ const (
 
 // state is all that a replica keeps durably, besides facts.
 type state struct {
-	seat       int
-	ticket     ticket
-	rebuilding bool
-	known      [Seats]ticket // messages from a peer with a lower ticket are ignored
+	seat   int
+	ticket ticket
+	lost   loss
+	known  [Seats]ticket // messages from a peer with a lower ticket are ignored
 	// excluded is the seat, or -1, that both others have fenced out. This replica has since copied
 	// from the other, so it holds every fact that was ever confirmed.
 	excluded int
@@ -34,7 +34,7 @@ func blankState(seat int, generation uint64) state {
 func (st *state) blank() bool { return st.ticket.incarnation == 0 }
 
 func (st *state) append(dst []byte) []byte {
-	dst = appendTicket(append(dst, recordState, byte(st.seat), byte(st.excluded+1), boolByte(st.rebuilding)), st.ticket)
+	dst = appendTicket(appendNumbers(dst, recordState, uint64(st.seat), uint64(st.excluded+1), uint64(st.lost)), st.ticket)
 	for _, t := range st.known {
 		dst = appendTicket(dst, t)
 	}
@@ -42,7 +42,7 @@ func (st *state) append(dst []byte) []byte {
 }
 
 func readState(r *codec.Reader) state {
-	st := state{seat: r.Int(Seats - 1), excluded: r.Int(Seats) - 1, rebuilding: r.Byte() != 0, ticket: readTicket(r)}
+	st := state{seat: r.Int(Seats - 1), excluded: r.Int(Seats) - 1, lost: loss(r.Uvarint()), ticket: readTicket(r)}
 	for i := range st.known {
 		st.known[i] = readTicket(r)
 	}

@@ -71,7 +71,7 @@ type peer struct {
 	met, heard, served int // ticks
 	serial             uint64
 	mode               mode
-	rebuilding         bool
+	lost               loss
 	alone              bool // its word would be enough for this replica to start
 	vouched            bool // its ticket is known, so its HAVEs count
 
@@ -145,7 +145,7 @@ func (s *Shard) Place(p Placement) {
 		s.stop()
 		s.discardVotes("the seat is new")
 		s.state = blankState(seat, p.Seats[seat].Generation)
-		s.state.rebuilding = true
+		s.state.lost = lostAnywhere
 		s.logState()
 		s.begin()
 	case was:

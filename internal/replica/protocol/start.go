@@ -68,7 +68,7 @@ func (s *Shard) tickStart() {
 		s.askAround()
 	}
 	// The operator's word stands in for peers that cannot give theirs, unless one knows better.
-	if !s.trusted || s.state.blank() || s.state.rebuilding || s.now-s.start.began < s.cfg.Timing.Silence {
+	if !s.trusted || s.state.blank() || s.state.rebuilding() || s.now-s.start.began < s.cfg.Timing.Silence {
 		return
 	}
 	stuck := false
@@ -76,7 +76,7 @@ func (s *Shard) tickStart() {
 		if m := s.start.probed[p.seat]; m != nil && s.state.ticket.less(m.known) {
 			return
 		}
-		stuck = stuck || !s.hears(p) || p.rebuilding || p.mode < joining
+		stuck = stuck || !s.hears(p) || p.lost != 0 || p.mode < joining
 	}
 	if stuck && s.synced >= s.stateLogged {
 		s.cfg.Logger.Warn("serving without a copy from both peers, on the operator's word that the disk is current")
@@ -114,7 +114,9 @@ func (s *Shard) takeTicket() {
 		s.discardVotes("the peers have gone on from a later state than this disk's")
 	case s.state.blank():
 		// Nothing was ever confirmed if neither peer has recorded this seat.
-		s.state.rebuilding = !s.cfg.Founding || own.generation > 0
+		if s.state.lost = lostAnywhere; s.cfg.Founding && own.generation == 0 {
+			s.state.lost = 0
+		}
 	}
 	highest = highest.max(ticket{generation: own.generation})
 	s.state.ticket = ticket{own.generation, max(own.incarnation, highest.incarnation+1), 0}
@@ -172,7 +174,7 @@ func (s *Shard) finish(last func()) {
 	s.flush(func() {
 		s.start.finishing = true
 		last()
-		s.state.rebuilding = false
+		s.state.lost = 0
 		s.logState()
 		s.afterSyncInThisLife(s.serve)
 	})
@@ -203,12 +205,18 @@ func (s *Shard) Damaged(why error) {
 		return
 	}
 	s.cfg.Logger.Error("stored data is damaged; setting it aside and copying it from the peers", "error", why)
-	s.state.rebuilding, s.state.excluded, s.salvaging = true, -1, true
+	before := s.state.lost
+	s.state.lost, s.state.excluded, s.salvaging = lostAnywhere, -1, true
 	s.logState()
 	s.stop()
+	life := s.life
 	s.afterSync(func() {
-		s.env.Salvage(func(err error) {
+		s.env.Salvage(func(days []int64, err error) {
 			if s.salvaging = false; s.seated() && err == nil {
+				if s.life == life { // else the seat has changed
+					s.state.lost = before | lossOfDays(days)
+					s.logState()
+				}
 				s.begin()
 			}
 		})

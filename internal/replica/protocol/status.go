@@ -26,7 +26,7 @@ type Status struct {
 // Status describes the replica.
 func (s *Shard) Status() Status {
 	st := Status{
-		Seated: s.seated(), Serving: s.mode == serving, Rebuilding: s.state.rebuilding,
+		Seated: s.seated(), Serving: s.mode == serving, Rebuilding: s.state.rebuilding(),
 		Generation: s.state.ticket.generation, Alone: s.state.excluded >= 0,
 	}
 	if !st.Seated {
@@ -65,7 +65,7 @@ func (s *Shard) waiting() string {
 	for _, p := range s.peers {
 		if !s.hears(p) {
 			absent = append(absent, p.Node)
-		} else if p.rebuilding && p.mode != serving {
+		} else if !p.lost.canRebuild(s.state.lost) && p.mode != serving {
 			rebuilding = append(rebuilding, p.Node)
 		}
 	}
@@ -74,18 +74,18 @@ func (s *Shard) waiting() string {
 		return fmt.Sprintf("waiting for its disk: %v", s.env.DiskError())
 	case s.mode == idle:
 		return "setting damaged files aside"
-	case len(absent) > 0 && (s.state.blank() || s.state.rebuilding):
+	case len(absent) > 0 && (s.state.blank() || s.state.rebuilding()):
 		return fmt.Sprintf("waiting for %s to return, since this disk may lack facts that are saved there", strings.Join(absent, " and "))
 	case len(absent) > 0:
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
 			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk", strings.Join(absent, " and "))
-	case len(rebuilding) > 0 && s.state.rebuilding:
+	case len(rebuilding) > 0 && s.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
 			"to go on with all that the three still hold, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
 	case len(rebuilding) > 0:
 		return fmt.Sprintf("waiting for %s to rebuild; if that cannot finish without this node, and this disk is "+
 			"certainly current, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
-	case s.state.rebuilding:
+	case s.state.rebuilding():
 		return "rebuilding from its peers"
 	}
 	return "catching up with its peers"

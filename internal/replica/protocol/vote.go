@@ -331,7 +331,7 @@ func (s *Shard) discardVotes(why string) {
 // Leave forgets every fact that is not confirmed, and marks the replica as rebuilding. It comes
 // before the deletion of a shard whose seat has passed on, with the votes.
 func (s *Shard) Leave() {
-	s.state.rebuilding, s.state.excluded = true, -1
+	s.state.lost, s.state.excluded = lostAnywhere, -1
 	s.logState()
 	for b := range s.batches() {
 		if open := b.open(); open.any() {

@@ -17,6 +17,7 @@ type hazards struct {
 	// needsOperator says that a node was hurt while another was fenced out. Two replicas then
 	// have to rebuild, and the shard may wait for an operator's word. It must still lose nothing.
 	needsOperator bool
+	anyMayBeHurt  bool // set by scripts that go beyond the promises
 	stormy        bool
 }
 

@@ -228,7 +228,7 @@ func (l listener) Handle(_ context.Context, r slog.Record) error {
 	switch {
 	case n.dark:
 	case strings.Contains(text, "a rival is settled too"), strings.Contains(text, "cannot be read"),
-		strings.Contains(r.Message, "is damaged") && n.hurt != n:
+		strings.Contains(r.Message, "is damaged") && n.hurt != n && !n.anyMayBeHurt:
 		// Restore runs on another goroutine, so the failure is raised from the next event.
 		n.after(0, func() { n.failf("%s logged: %s", n.name, text) })
 	}

@@ -310,6 +310,27 @@ func (w *world) mustServe() {
 	}
 }
 
+// mustDecideRivals sends rivals through each running replica at once. Each must get a verdict.
+func (w *world) mustDecideRivals() {
+	f := w.readings(1)[0]
+	var results []*error
+	var requests []func() *error
+	for variant, n := range w.holders(0) {
+		if f.Values = []float64{float64(variant)}; n.engine != nil {
+			facts := []model.Fact{f}
+			requests, results = append(requests, func() *error { return n.write(0, facts) }), append(results, n.write(0, facts))
+		}
+	}
+	w.await("rivals are not decided", func() (undecided error) {
+		for i, result := range results {
+			if undecided = errors.Join(undecided, *result); *result != nil && !errors.Is(*result, errNoReply) {
+				results[i] = requests[i]()
+			}
+		}
+		return undecided
+	})
+}
+
 // converged tells whether every shard has three equal replicas, and nothing is undecided.
 func (w *world) converged() error {
 	for _, n := range w.nodes {

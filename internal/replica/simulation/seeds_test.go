@@ -53,6 +53,7 @@ func runSeed(seed uint64, story io.Writer) (*world, error) {
 func (w *world) loseOneNode() {
 	pick(w, w.nodes...).cutPower()
 	w.mustServe()
+	w.mustDecideRivals()
 }
 
 // loseOneNodeInAMove kills any node at about the moment when a seat changes hands.
@@ -134,7 +135,7 @@ func TestSeeds(t *testing.T) {
 	for _, what := range []string{
 		"saved", "conflict", "answers", "wiped", "rolled back", "disk full", "failed sync", "failed rename", "power lost in mid-operation",
 		"flipped in data/log", "flipped in data/shards", "cut short in data/shards", "takes a seat", "restarts beside a dead peer",
-		"dropped: both peers hold rivals", "a peer has fenced this replica out; starting again",
+		"dropped: the peers hold rivals", "a peer has fenced this replica out; starting again",
 	} {
 		if t.Logf("%9d %s", seen[what], what); seen[what] == 0 && *seeds >= 300 && !t.Failed() {
 			t.Errorf("no seed reached: %s", what)

@@ -173,6 +173,48 @@ func TestDamagedFileIsRepairedFromPeers(t *testing.T) {
 	})
 }
 
+// A rebuild reads its peers' files, and so is just what finds their damage.
+func TestReplicasDamagedOnDifferentDaysRepairEachOther(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.spoilDays([]*node{a, b, c}, 101, 102, 103)
+	})
+}
+
+func TestReplicasDamagedOnTheSameDayWaitForTheOperator(t *testing.T) {
+	story(t, never, func(w *world, a, b, _ *node) {
+		w.spoilDays([]*node{a, b}, 101, 101)
+		a.mustWait("both lost data")
+		a.restart(true)
+	})
+}
+
+// spoilDays saves some days, and then damages one of them at each node, at once.
+func (w *world) spoilDays(nodes []*node, days ...int) {
+	nodes[0].save(100)
+	for _, n := range nodes {
+		n.restart(false) // a start flushes the store
+		w.heal()
+	}
+	w.anyMayBeHurt = true
+	for i, n := range nodes {
+		files := n.fs.Files("data/shards")
+		name := files[slices.IndexFunc(files, func(name string) bool { return strings.Contains(name, fmt.Sprintf("/%d-", days[i])) })]
+		_ = n.fs.Damage(name, func(data []byte) []byte { return data[:len(data)/2] })
+		if n.engine.Stores()[0].Scrub(func(int) error { return nil }) == nil {
+			w.failf("the damage to %s was not found", name)
+		}
+	}
+	w.pass(10)
+}
+
+func TestRivalsAreDecidedWithAReplicaDead(t *testing.T) {
+	story(t, never, func(w *world, _, _, c *node) {
+		c.kill()
+		w.mustDecideRivals()
+		w.mustDecideRivals()
+	})
+}
+
 func TestRestartSoonAfterAPeerDiedNeedsTheOperator(t *testing.T) {
 	story(t, never, func(w *world, a, b, c *node) {
 		c.kill()
