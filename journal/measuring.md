@@ -49,6 +49,12 @@ Each was made before the first measurement, and has not been changed to meet a g
 | how a backlog is paced | 20 readings a source with each tick, which is 6,667 short runs a second, rather than whole machines one after another |
 | the stall | the longest wait of any light request around the fault, not a gap in completions |
 
+## Compiler settings that did not pay
+
+With 8,000 machines at 400 questions a second on 8f8a86c, the nodes used 12.4 and 11.8 cores as usually
+built, 12.0 and 11.4 when built with a profile of that same run (`-pgo`), and 11.8 with `GOAMD64=v3`.
+Three percent is within the difference between runs, so no profile is committed.
+
 ## Mistakes
 
 - The first "live readings" row beside other stores sent week-old times, one tick at a time. Lacuna tells

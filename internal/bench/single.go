@@ -86,6 +86,7 @@ func (a *asking) round(ctx context.Context, round time.Duration) {
 		}
 		a.cost[class] += (used.sample(pids) - before) / float64(a.Each)
 	}
+	a.record.Memory = max(a.record.Memory, used.memory)
 }
 
 func (a *asking) ask(ctx context.Context, round time.Duration, class Class, q client.Query) {
@@ -134,7 +135,7 @@ func (a *asking) print(out io.Writer, states []string) error {
 	}
 	b.WriteByte('\n')
 	if a.Local != nil {
-		fmt.Fprintf(&b, "100 questions a second of the mix need %.1f cores\n", mixCost)
+		fmt.Fprintf(&b, "100 questions a second of the mix need %.1f cores; the nodes held %.1f GiB\n", mixCost, float64(a.record.Memory)/(1<<30))
 	}
 	failed := a.record.printChecks(&b)
 	fmt.Fprintf(&b, "median %sfailed=%d wrong=%d score=%.3f\n", last.String(), failed, a.record.Wrong(), math.Exp(logSum/measured))
