@@ -94,8 +94,10 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 	if err := got.failure(r.Partial); err != nil {
 		return nil, err
 	}
-	if len(got.failed) == len(call.costs) && !p.final {
-		return nil, &staleError{} // no barrier has vouched for the plan
+	// If no shard answered, no barrier has vouched for the plan. If no quorum can either, the answer
+	// holds nothing, and names the groups that this node knows of.
+	if len(got.failed) == len(call.costs) && !p.final && e.refresh(ctx) == nil && e.Inventory.Current().Revision > p.snapshot.Revision {
+		return nil, &staleError{}
 	}
 	m := &merger{Engine: e, Question: q, snapshot: p.snapshot, asker: r.Asker, claim: claim}
 	m.parts.Groups = make([]part.Group, 0, groups)
