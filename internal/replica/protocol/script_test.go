@@ -149,6 +149,25 @@ func (a *actor) asks(source model.SourceID) {
 	})
 }
 
+func TestNothingIsSaidOfAFactBeforeItIsSynced(t *testing.T) {
+	s, a, b, _ := newStage(t)
+	silent := func() {
+		t.Helper()
+		if slices.ContainsFunc(s.letters, func(l letter) bool { return l.facts.any() }) {
+			t.Fatal("a message names a fact that is not durable")
+		}
+	}
+	facts := []model.Fact{{Period: 1, Seq: 1, Step: 1, Values: []float64{1}}}
+	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error) {})
+	a.Tick()
+	silent()
+	a.sync()
+	s.letters = slices.DeleteFunc(s.letters, func(l letter) bool { return l.to != b.name })
+	b.takes(kindOffer, a)
+	b.Tick()
+	silent()
+}
+
 func TestHaveThatOvertakesABarrierHidesNothing(t *testing.T) {
 	_, a, b, c := newStage(t)
 	a.saves(1, c)

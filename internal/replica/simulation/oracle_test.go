@@ -33,8 +33,8 @@ type source struct {
 	id    model.SourceID
 	taken []atom // the readings so far, before any is made into a rival
 
-	sent      map[atom]bool
-	promised  []atom // acknowledged or shown, in that order
+	sent      map[atom][]model.Fact // the facts of which it was part
+	promised  []atom                // acknowledged or shown, in that order
 	isPromise map[atom]bool
 	refused   []model.Fact
 }
@@ -44,7 +44,7 @@ func (w *world) makeSources(shards int) {
 	for shard := range shards {
 		for i := range sourcesPerShard {
 			w.sources[shard] = append(w.sources[shard], &source{
-				id: model.NewSourceID(1, uint32(shard*sourcesPerShard+i)), sent: map[atom]bool{}, isPromise: map[atom]bool{},
+				id: model.NewSourceID(1, uint32(shard*sourcesPerShard+i)), sent: map[atom][]model.Fact{}, isPromise: map[atom]bool{},
 			})
 		}
 	}
@@ -147,7 +147,8 @@ func (n *node) write(shard int, facts []model.Fact) *error {
 	n.later(0, func() {
 		for _, f := range facts {
 			for _, a := range atoms(f) {
-				n.source(f.Source).sent[a] = true
+				sent := n.source(f.Source).sent
+				sent[a] = append(sent[a], f)
 			}
 		}
 		n.tell("%s is sent %v", n.name, facts)
@@ -196,8 +197,7 @@ func (n *node) promise(s *source, how string, told ...atom) {
 	}
 }
 
-// query reads a shard. Its result turns nil if it is answered. With final set, every fact that was
-// refused must conflict with the answer.
+// query reads a shard. Its result turns nil if it is answered. Final says that nothing is undecided.
 func (n *node) query(shard int, final bool) *error {
 	result := new(errNoReply)
 	n.later(0, func() {
@@ -242,7 +242,7 @@ func (n *node) checkAnswer(s *source, got answer, owed []atom, final bool) error
 	holds := map[atom]bool{}
 	for _, run := range runs {
 		for _, a := range atoms(run) {
-			if !s.sent[a] || len(shown) > 0 && a.time <= shown[len(shown)-1].time {
+			if s.sent[a] == nil || len(shown) > 0 && a.time <= shown[len(shown)-1].time {
 				n.failf("%s showed %v of source %d, which is invented or repeated", n.name, a, s.id.Machine())
 			}
 			shown, holds[a] = append(shown, a), true
@@ -270,16 +270,28 @@ func (n *node) checkAnswer(s *source, got answer, owed []atom, final bool) error
 	}
 	n.promise(s, "showed", shown...)
 	n.seen["answers"]++
-	if i := slices.IndexFunc(s.refused, func(f model.Fact) bool {
-		if !final {
-			return false
-		}
-		_, err := timeline.Check(&f, got)
-		return err == nil
-	}); i >= 0 {
-		n.failf("%v was refused, but conflicts with nothing that %s holds", s.refused[i], n.name)
+	if final {
+		n.checkWhole(s, got, shown)
 	}
 	return nil
+}
+
+// checkWhole checks, once all is decided, that each fact was saved or refused whole, and rightly.
+func (n *node) checkWhole(s *source, got answer, shown []atom) {
+	conflicts := func(f model.Fact) bool {
+		_, err := got.reader.Timeline(got.i).Check(&f, got)
+		return err != nil
+	}
+	for _, f := range s.refused {
+		if !conflicts(f) {
+			n.failf("%v was refused, but conflicts with nothing that %s holds", f, n.name)
+		}
+	}
+	for _, a := range shown {
+		if a.kind == model.Run && !slices.ContainsFunc(s.sent[a], func(f model.Fact) bool { return !conflicts(f) }) {
+			n.failf("%s showed %v, which came only in runs that have lost", n.name, a)
+		}
+	}
 }
 
 // insist repeats a request until it succeeds.

@@ -61,7 +61,9 @@ func (w *world) loseOneNodeInAMove() {
 	w.beginMove(0, pick(w, w.nodes...))
 	holders := w.holders(0)
 	origin := pick(w, holders...)
-	w.cut(origin, pick(w, holders...), 150, false)
+	if w.tuning.FenceOut > deadline { // otherwise the cut could fence out a second replica
+		w.cut(origin, pick(w, holders...), 150, false)
+	}
 	for left, ticks := w.IntN(pick(w, 3, 30)), 0; left >= 0 && ticks < deadline; ticks++ {
 		origin.write(0, w.readings(1))
 		if w.pass(1); w.placements()[0].Learner == "" {
