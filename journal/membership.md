@@ -37,3 +37,8 @@ That was too gentle. A test that asks every 5 ms through clients that never retr
 
 Every node also turned unready for a moment at each seat that it took, which would have made a load balancer drop
 them all during a drain. A seat that is being handed over no longer counts against readiness.
+
+`lacuna check`, over TLS, found every promise that it tests kept through growing and shrinking with a node killed in a
+move (4,139 requests, none refused). In two more runs a leaving node also stayed dead, and two and three writes got 503
+after ten seconds. Four were told that a rival was being decided, and the fifth was sent together with one of those:
+two rivals cannot be decided while the third replica is away.
