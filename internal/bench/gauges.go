@@ -43,12 +43,12 @@ func (s spread) minus(earlier spread) spread {
 }
 
 // gauges is what the nodes' processes say of themselves.
-type gauges struct{ cpuSeconds, resident, files spread }
+type gauges struct{ cpuSeconds, resident, files, hedges spread }
 
 // scrape reads /metrics at every address of an archive.
 func scrape(ctx context.Context, web *http.Client, archive client.Config) (gauges, error) {
 	n := len(archive.URLs)
-	g := gauges{make(spread, n), make(spread, n), make(spread, n)}
+	g := gauges{make(spread, n), make(spread, n), make(spread, n), make(spread, n)}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, url := range archive.URLs {
 		group.Go(func() error {
@@ -72,6 +72,9 @@ func scrape(ctx context.Context, web *http.Client, archive client.Config) (gauge
 			}
 			g.cpuSeconds[i] = cpu.Metric[0].GetCounter().GetValue()
 			g.resident[i], g.files[i] = resident.Metric[0].GetGauge().GetValue(), files.Metric[0].GetGauge().GetValue()
+			for _, m := range families["lacuna_query_hedges_total"].GetMetric() {
+				g.hedges[i] += m.GetCounter().GetValue()
+			}
 			return nil
 		})
 	}

@@ -42,6 +42,7 @@ type step struct {
 	sources    int64 // matched by its questions, in all
 	took       time.Duration
 	cpu        spread
+	hedges     float64
 }
 
 type growing struct {
@@ -124,7 +125,7 @@ func (r *growing) measure(ctx context.Context, s step, work func(context.Context
 	if err != nil {
 		return err
 	}
-	s.cpu = after.cpuSeconds.minus(before.cpuSeconds)
+	s.cpu, s.hedges = after.cpuSeconds.minus(before.cpuSeconds), after.hedges.sum()-before.hedges.sum()
 	r.steps = append(r.steps, s)
 	return nil
 }
@@ -207,7 +208,7 @@ func (r *growing) print(ctx context.Context, out io.Writer) error {
 	fmt.Fprintf(&b, "%s\n%d nodes, %d of them measured; %d shards; %d requests at once\n\n",
 		r.record.Federation, len(cluster.Nodes), len(r.Archive.URLs), len(cluster.Shards), r.Askers)
 	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(table, "step\tunit\tcount\ta second\tCPU ms each\tless idle\tµs a source\tbusiest node\tp50 ms\tp99 ms")
+	fmt.Fprintln(table, "step\tunit\tcount\ta second\tCPU ms each\tless idle\tµs a source\tbusiest node\thedges\tp50 ms\tp99 ms")
 	idleCores := r.steps[0].cpu.sum() / r.steps[0].took.Seconds()
 	for i, s := range r.steps {
 		net := max(0, s.cpu.sum()-idleCores*s.took.Seconds())
@@ -218,8 +219,8 @@ func (r *growing) print(ctx context.Context, out io.Writer) error {
 		if ws := r.stepWaits(i); len(ws) > 0 {
 			p50, p99 = fmt.Sprintf("%.1f", ws.quantile(0.5)), fmt.Sprintf("%.1f", ws.quantile(0.99))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.2f\t%.2f\t%s\t%.2f\t%s\t%s\n", s.name, s.unit, s.count,
-			float64(s.count)/s.took.Seconds(), 1000*s.cpu.sum()/float64(s.count), 1000*net/float64(s.count), perSource, s.cpu.peak(), p50, p99)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.2f\t%.2f\t%s\t%.2f\t%.0f\t%s\t%s\n", s.name, s.unit, s.count,
+			float64(s.count)/s.took.Seconds(), 1000*s.cpu.sum()/float64(s.count), 1000*net/float64(s.count), perSource, s.cpu.peak(), s.hedges, p50, p99)
 	}
 	if err := table.Flush(); err != nil {
 		return err

@@ -1,6 +1,9 @@
 package inventory
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // learnersPerNode paces moves: it is how many shards a node takes in at a time.
 const learnersPerNode = 2
@@ -44,7 +47,7 @@ func (v *Survey) othersServe(s *Shard, seat int) bool {
 // A move has three steps, each a revision of its own: a learner is named and copies the bulk; it
 // takes the seat, with the next generation; and once it serves, the former holder is released.
 func (c *Cluster) Rebalance(v *Survey) *Cluster {
-	m := mover{Cluster: c.Clone(), Survey: v, seats: map[string]int{}, learning: map[string]int{}}
+	m := mover{Cluster: c.Clone(), Survey: v, seats: map[string]int{}, learning: map[string]int{}, partners: map[[2]string]bool{}}
 	for i := range m.Cluster.Shards {
 		m.advance(&m.Cluster.Shards[i])
 	}
@@ -55,6 +58,7 @@ func (c *Cluster) Rebalance(v *Survey) *Cluster {
 				m.learning[holder]++
 			}
 			m.seats[holder]++
+			m.pair(holder, &s, seat)
 		}
 	}
 	for m.begin() {
@@ -74,6 +78,16 @@ type mover struct {
 	*Survey
 	seats    map[string]int // by node, once the moves under way are done
 	learning map[string]int
+	partners map[[2]string]bool // nodes that will share a shard
+}
+
+// pair notes that a node will share a shard with the holders of its other seats.
+func (m *mover) pair(node string, s *Shard, seat int) {
+	for i, other := range s.Seats {
+		if i != seat {
+			m.partners[[2]string{node, other.Node}] = true
+		}
+	}
 }
 
 func (m *mover) node(name string) Node {
@@ -112,22 +126,23 @@ func (m *mover) calm(node string) bool { return m.up(node) || m.Lost[node] }
 // begin starts the most useful move, and reports whether there was one.
 func (m *mover) begin() bool {
 	var takers []Node
+	fewest := math.MaxInt
 	for _, n := range m.Nodes {
 		if m.up(n.Name) && !m.evicts(n.Name) {
-			takers = append(takers, n)
+			takers, fewest = append(takers, n), min(fewest, m.seats[n.Name])
 		}
 	}
 	var best *Shard
 	var bestSeat int
 	var bestTaker string
-	var bestGain [4]int
+	var bestGain [5]int
 	for i := range m.Cluster.Shards {
 		s := &m.Cluster.Shards[i]
 		for seat := range s.Seats {
 			if s.Learner != "" || !m.othersServe(s, seat) {
 				continue
 			}
-			taker, gain := m.bestTaker(s, seat, takers)
+			taker, gain := m.bestTaker(s, seat, takers, fewest)
 			// The move waits for the best taker rather than go to a worse one that is idle.
 			if taker != "" && m.learning[taker] < learnersPerNode && (best == nil || slices.Compare(gain[:], bestGain[:]) > 0) {
 				best, bestSeat, bestTaker, bestGain = s, seat, taker, gain
@@ -141,12 +156,14 @@ func (m *mover) begin() bool {
 	m.seats[best.Seats[bestSeat].Node]--
 	m.seats[bestTaker]++
 	m.learning[bestTaker]++
+	m.pair(bestTaker, best, bestSeat)
 	return true
 }
 
 // bestTaker returns the node that should take a seat, if any, and what that gains, most
-// important first: a missing copy, an eviction, a zone, balance.
-func (m *mover) bestTaker(s *Shard, seat int, takers []Node) (taker string, gain [4]int) {
+// important first: a missing copy, an eviction, a zone, balance, and partners that it has
+// already. No taker has fewer seats than fewest.
+func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, gain [5]int) {
 	holder := m.node(s.Seats[seat].Node)
 	evicted := m.evicts(holder.Name)
 	if !evicted && (s.Former != "" || !m.serves(s, seat)) {
@@ -157,16 +174,20 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node) (taker string, gain
 		return one(n.Zone != "" && n.Zone == a.Zone) + one(n.Zone != "" && n.Zone == b.Zone)
 	}
 	held := m.seats[holder.Name]
-	var best [3]int
+	if !evicted && clashes(holder) == 0 && held-1 <= fewest {
+		return "", gain
+	}
+	var best [4]int
 	for _, n := range takers {
 		if s.SeatOf(n.Name) >= 0 {
 			continue
 		}
-		merit := [3]int{clashes(holder) - clashes(n), held - m.seats[n.Name] - 1, -m.learning[n.Name]}
+		known := one(m.partners[[2]string{n.Name, a.Name}]) + one(m.partners[[2]string{n.Name, b.Name}])
+		merit := [4]int{clashes(holder) - clashes(n), held - m.seats[n.Name] - 1, -m.learning[n.Name], known}
 		useful := evicted || merit[0] > 0 || merit[0] == 0 && merit[1] > 0
 		if useful && (taker == "" || slices.Compare(merit[:], best[:]) > 0) {
 			taker, best = n.Name, merit
 		}
 	}
-	return taker, [4]int{one(evicted && !m.up(holder.Name)), one(evicted), best[0], best[1]}
+	return taker, [5]int{one(evicted && !m.up(holder.Name)), one(evicted), best[0], best[1], best[3]}
 }

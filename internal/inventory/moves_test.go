@@ -139,22 +139,30 @@ func TestALargeClusterKeepsItsShardsWithinGroups(t *testing.T) {
 		if zones[0] != "" {
 			w.wantThreeZones()
 		}
-		partners := map[string]map[string]bool{}
-		for _, s := range w.cluster.Shards {
-			for _, a := range s.Holders() {
-				if partners[a] == nil {
-					partners[a] = map[string]bool{}
-				}
-				for _, b := range s.Holders() {
-					partners[a][b] = true
-				}
-			}
+		w.wantFewPartners()
+	}
+}
+
+func TestNewcomersKeepToFewPartners(t *testing.T) {
+	w := newWorld(t, 1, make([]string, 16)...)
+	for i := range 32 {
+		w.join(fmt.Sprint("new", i), "")
+	}
+	w.wantEven(48)
+	w.wantFewPartners()
+}
+
+func (w *world) wantFewPartners() {
+	w.t.Helper()
+	pairs := map[[2]string]bool{}
+	for _, s := range w.cluster.Shards {
+		for i, seat := range s.Seats {
+			next := s.Seats[(i+1)%Replicas].Node
+			pairs[[2]string{seat.Node, next}], pairs[[2]string{next, seat.Node}] = true, true
 		}
-		for node, with := range partners {
-			if len(with) > 2*groupSize {
-				t.Fatalf("%s of %d nodes shares shards with %d", node, len(zones), len(with)-1)
-			}
-		}
+	}
+	if nodes := len(w.cluster.Nodes); len(pairs) > nodes*(groupSize+1) {
+		w.t.Errorf("each of %d nodes shares shards with %d others on average", nodes, len(pairs)/nodes)
 	}
 }
 
