@@ -79,7 +79,7 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 	call.summarizable = q.Summarizable() && !q.ByMachine()
 	cost := q.Cost()
 	for _, s := range p.selected {
-		call.costs[s.Slice.Shard] += cost * time.Duration(len(s.Sources))
+		call.costs[s.Slice.Shard] += cost*time.Duration(len(s.Sources)) + q.GroupCost()
 	}
 	call.body = func(shards []int) any {
 		body := scanRequest{Question: q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}

@@ -80,7 +80,7 @@ func (s *scan) divide() (total time.Duration) {
 			s.addTask(shard, some, nil)
 		}
 	}
-	return total + time.Duration(scanned)*cost + time.Duration(len(s.groups)*s.Buckets)*renderCost
+	return total + time.Duration(scanned)*cost + time.Duration(len(s.groups))*s.GroupCost()
 }
 
 func (s *scan) groupOf(m *inventory.Machine) *group {

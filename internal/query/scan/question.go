@@ -116,6 +116,15 @@ func (g *Grid) days() time.Duration {
 // summarizedCost estimates the processor time for a source whose cells are in the summaries.
 func (g *Grid) summarizedCost() time.Duration { return sourceCost + g.days()*dayCost/2 }
 
+// GroupCost estimates the processor time for writing a group. Very long rows of cells fit neither
+// a core's cache nor a worker's own memory.
+func (g *Grid) GroupCost() time.Duration {
+	if g.Buckets > taskCells {
+		return time.Duration(g.Buckets) * 4 * renderCost
+	}
+	return time.Duration(g.Buckets) * renderCost
+}
+
 // Cost estimates the processor time for scanning one source.
 func (q *Question) Cost() time.Duration {
 	buckets := time.Duration(q.Buckets)
@@ -129,7 +138,7 @@ func (q *Question) Cost() time.Duration {
 		cost += hours * cutCost
 	}
 	if q.ByMachine() {
-		cost += buckets * renderCost
+		cost += q.GroupCost()
 	}
 	return cost
 }

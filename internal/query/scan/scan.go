@@ -16,8 +16,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// CellSize is the memory that a cell takes.
-const CellSize = int64(unsafe.Sizeof(model.Cell{}))
+// CellSize is the memory that a cell takes, with the six columns from which it is written.
+const CellSize = int64(unsafe.Sizeof(model.Cell{})) + 6*8
 
 // taskCells is the most cells that a task folds into at a time.
 const taskCells = 16 << 10
@@ -103,8 +103,12 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 		if err := s.run(ctx, &s.tasks[i], w); err != nil {
 			return err
 		}
-		written[i] = buffers.Get().(*[]byte)
-		*written[i] = append((*written[i])[:0], w.out...)
+		if out := w.out; cap(out) > maxPooled {
+			written[i] = &out // the worker is not used again
+		} else {
+			written[i] = buffers.Get().(*[]byte)
+			*written[i] = append((*written[i])[:0], out...)
+		}
 		return s.account(len(w.out))
 	}})
 	if err != nil {
