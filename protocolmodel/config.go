@@ -45,6 +45,7 @@ const (
 	excludeWithoutCopy
 	excludeForGood
 	copyWithoutThird
+	copyWhileFencing
 	trustStartingPeer
 	neverAlone
 

@@ -1,12 +1,13 @@
 package main
 
 // record raises the ticket that is known of the kth peer. A copy from an earlier life no longer counts.
-func (x *stepper) record(k int, t ticket) {
-	l := &x.r.links[k]
+func (x *stepper) record(k int, t ticket) { x.recordAt(&x.r.links[k], t) }
+
+func (c *config) recordAt(l *link, t ticket) {
 	if t <= l.known {
 		return
 	}
-	l.known, l.excluded = t, l.excluded && x.variant == excludeForGood
+	l.known, l.excluded = t, l.excluded && c.variant == excludeForGood
 	if l.taken.ticket < t {
 		l.taken = reply{}
 	}
@@ -75,7 +76,9 @@ func (x *stepper) recordFence(k int) {
 		if back := x.after.linkBack(x.i, k); t == p.ticket {
 			word := x.word(x.r, k)
 			if p.mode == fencing {
-				back.recorded = true
+				if back.recorded = true; x.variant != copyWithoutThird {
+					x.recordAt(&x.after.replicas[j].links[k], word.third)
+				}
 				if suffices(p, 1-k, word) {
 					x.after.replicas[j].join()
 				}
@@ -93,7 +96,7 @@ func (r *replica) join() { r.mode, r.links[0].recorded, r.links[1].recorded = jo
 // takeCopy is rule 10, at the requester, and rule 19.
 func (x *stepper) takeCopy(k int) {
 	got := x.old.links[k].copy
-	if !x.valid(got, &x.old.links[k]) {
+	if !x.valid(got, &x.old.links[k]) || x.old.mode == fencing && x.variant != copyWhileFencing {
 		return
 	}
 	x.try()

@@ -215,6 +215,30 @@ func TestEveryAnswerToAWantHasTheBytes(t *testing.T) {
 	}
 }
 
+func TestStartTakesNoCopyFromAPeerThatIsFencedOutUnawares(t *testing.T) {
+	s, a, b, c := newStage(t)
+	a.offers(1)
+	b.takes(kindOffer, a)
+	b.sync()
+	s.letters = nil
+	c.begin()
+	for _, p := range []*actor{a, b} {
+		p.takes(kindProbe, c)
+		c.takes(kindProbed, p)
+	}
+	c.sync()
+	a.record(a.peers[0], a.state.known[1].out()) // only A knows that B is out
+	a.mode = fencing                             // and it gives no copy
+	for _, p := range []*actor{a, b} {
+		p.takes(kindFence, c)
+		p.sync()
+	}
+	c.takes(kindFenced, a)
+	if c.takes(kindListing, b); c.queue.Len() > 0 {
+		t.Error("C has taken what B settled")
+	}
+}
+
 func TestManyBarriersAskForABatchOnce(t *testing.T) {
 	s, a, b, c := newStage(t)
 	a.saves(1, c)

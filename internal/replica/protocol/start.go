@@ -141,6 +141,8 @@ func (s *Shard) onFenced(p *peer, m *Message) {
 	if s.mode != fencing || m.id != s.start.copies.id {
 		return
 	}
+	// The third seat may be fenced out and not know it, so no copy is taken before this is known.
+	s.record(s.other(p), m.third)
 	s.start.recorded[p.seat] = true
 	if s.start.recorded[s.other(p).seat] || s.suffices(p, m) {
 		s.mode = joining
