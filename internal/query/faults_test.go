@@ -73,6 +73,25 @@ func TestPeerThatDiesAfterTheBarrierIsReplaced(t *testing.T) {
 	}
 }
 
+// A node whose disk hangs still wins barriers, since those need no write while replicas agree.
+func TestAPeerThatCannotSaveTheInventoryIsPassedOver(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("m", "ayr", minute, 0, 9))
+	shard := c.source("m").Machine.Shard
+	holders := c.latest().Shards[shard].Holders()
+	asked, hung, third := c.node(holders[0]), c.node(holders[1]), c.node(holders[2])
+	old := asked.Durable() - 1
+	third.revision.Store(old)
+	hung.dying.Store(true)
+	asked.Serve(func(context.Context, []int) []View {
+		return []View{{Shard: c.stores[shard], Peer: hung.name, Revision: old}}
+	})
+	shards, v, err := admit(t.Context(), asked.Engine, asked.name, &request[any]{Revision: asked.Durable(), Shards: []int{shard}})
+	if err != nil || shards[shard] == nil || third.Durable() == old {
+		t.Fatalf("verdict %+v, error %v; the third replica has revision %d", v, err, third.Durable())
+	}
+}
+
 func TestReplicasAreAskedAgainWhileASeatMoves(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("m", "ayr", minute, 0, 9))

@@ -112,14 +112,19 @@ func admit[Body any](ctx context.Context, e *Engine, from string, r *request[Bod
 	// A peer may die between the barrier and the sync. A new barrier then finds the other one.
 	for attempt, left := 1, r.Shards; len(left) > 0; attempt++ {
 		var again []int
-		synced := map[string]error{}
+		synced := map[[2]string]error{}
 		for i, view := range e.views(ctx, left) {
 			err := view.Err
 			if err == nil && (view.Revision < r.Revision || view.Revision > e.Inventory.Durable() && !r.Final) {
+				// A newer revision must come from the peer, but any replica can hold the plan's.
+				nodes := [2]string{view.Peer}
+				if view.Revision < r.Revision {
+					nodes[1] = e.thirdReplica(left[i], view.Peer)
+				}
 				var done bool
-				if err, done = synced[view.Peer]; !done {
-					err = e.syncPeer(ctx, view.Peer, attempt)
-					synced[view.Peer] = err
+				if err, done = synced[nodes]; !done {
+					err = e.syncEither(ctx, nodes, attempt)
+					synced[nodes] = err
 				}
 			}
 			switch {
@@ -137,14 +142,36 @@ func admit[Body any](ctx context.Context, e *Engine, from string, r *request[Bod
 	return shards, v, nil
 }
 
-// syncPeer syncs the inventory with a barrier's peer. Only the last attempt waits for a slow one.
-func (e *Engine) syncPeer(ctx context.Context, node string, attempt int) error {
-	if attempt < syncAttempts {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, quickSync)
-		defer cancel()
+// thirdReplica returns the holder of a shard that is neither this node nor a peer.
+func (e *Engine) thirdReplica(shard int, peer string) string {
+	for _, node := range e.Inventory.Current().Shards[shard].Holders() {
+		if node != peer && node != e.Transport.Name() {
+			return node
+		}
 	}
-	return e.Inventory.SyncWith(ctx, node)
+	return ""
+}
+
+// syncEither syncs the inventory with the first node or, if that is slow, the second, if there is
+// one. Only the last attempt waits long.
+func (e *Engine) syncEither(ctx context.Context, nodes [2]string, attempt int) error {
+	wait := quickSync
+	if attempt == syncAttempts {
+		wait = patience
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	if nodes[1] == "" {
+		return e.Inventory.SyncWith(ctx, nodes[0])
+	}
+	results := make(chan error, 2)
+	go func() { results <- e.Inventory.SyncWith(ctx, nodes[0]) }()
+	second := time.AfterFunc(slowAfter, func() { results <- e.Inventory.SyncWith(ctx, nodes[1]) })
+	defer second.Stop()
+	if <-results == nil {
+		return nil
+	}
+	return <-results
 }
 
 func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]byte, error) {
