@@ -144,3 +144,18 @@ func BenchmarkQuestions(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkReadings streams a day of one machine, and of the largest site.
+func BenchmarkReadings(b *testing.B) {
+	c, from := simulated(b), start+model.Day+5*model.Hour
+	for name, match := range map[string]string{"machine": `{machine="n0001.site000"}`, "site": `{site="site000"}`} {
+		for format, encoding := range map[Format]string{JSON: "json", Binary: "binary"} {
+			b.Run(name+"/"+encoding, func(b *testing.B) {
+				s := client.Selection{Metric: "load", Match: match, From: from, To: from + model.Day}
+				for b.Loop() {
+					must(b, c.nodes[0].WriteReadings(b.Context(), "", s, format, io.Discard))
+				}
+			})
+		}
+	}
+}
