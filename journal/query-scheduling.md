@@ -7,9 +7,9 @@ writes. Cheap questions have a goal of 25 ms at the 99th percentile, whatever el
 
 ## What was built
 
-Scans are cut into tasks of about 1.5 ms. A job is light (up to 60 ms expected on this node) or heavy,
-and each class has its own workers. Within a class the least served client goes next, and within a
-client the job with the earliest deadline, which is its arrival plus 30 times its cost.
+A job is light (up to 60 ms expected on this node) or heavy, and each class has its own workers. Light
+scans are cut into tasks of about 1.5 ms, and heavy ones of up to 10. Within a class the least served client goes next, and within a
+client the job with the earliest deadline, which is its arrival plus 100 times its cost.
 
 Ordering our own tasks turned out to be the smaller part. When every one of Go's processors is busy,
 the runtime polls the network only about every 10 ms, and a goroutine that becomes ready waits behind
@@ -46,6 +46,11 @@ Under overload the p99 of light questions was 1.9 s, and some got 429. Reading t
   first served.
 - The reserve for small claims on the work budget reached up to 300 ms, so heavy jobs used it up.
 
+The second version let a job be passed for 30 times its cost, and admitted by a budget for all the heavy
+work in hand. In a saturated real-size run, light questions were down to 43 ms, but the weekly question on
+the hour (20 ms when idle) had a p99 of 3.2 s: deadlines had passed again. Now the factor is 100, and a job
+is admitted by the work that would run *ahead* of it, so the costliest questions are the ones refused.
+
 A refused query also ran to its end on the replicas that had accepted their part. Now one shard that
 no replica has room for cancels the rest.
 
@@ -53,10 +58,9 @@ no replica has room for cancels the rest.
 
 Each shard goes to the replica with the least expected wait: the work that this node has outstanding
 there, plus a fading penalty for refusals and lost races. A small query stays on the node that was asked.
-A costly shard leans to one fixed replica, so that summaries made on demand are made once and not
-three times.
+A question that summaries can serve leans to the shard's home replica, which [has them](summaries.md).
 
 A request is hedged when its node misses heartbeats, or has taken 10 ms longer than its whole expected
-cost. Hedges for slowness may add a tenth to the work, with separate credit for light and heavy requests:
+cost. Hedges for slowness may add a tenth to the light work and a fortieth to the heavy:
 under overload every node is slow, and unlimited hedging would double the load. A hedge wins only as a
 whole, because a replica's reply is already merged over its shards.

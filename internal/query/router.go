@@ -29,12 +29,13 @@ const (
 	failureHalfLife = 500 * time.Millisecond
 )
 
-// Hedges against slow nodes may add a tenth to the work, and a second's worth at once. Without a
-// limit they would double the load just when every node is slow because of it. Light and heavy
-// requests have a credit each.
+// Hedges against slow nodes may add a tenth to the light work and a fortieth to the heavy, and a
+// second's worth of either at once. Without a limit they would double the load just when every node
+// is slow because of it.
 const (
-	hedgeShare = 10
-	hedgeBurst = time.Second
+	lightHedgeShare = 10
+	heavyHedgeShare = 40
+	hedgeBurst      = time.Second
 )
 
 // router chooses replicas. It is safe for concurrent use.
@@ -140,7 +141,8 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 	}
 	for _, a := range chosen {
 		*r.load(a.node).inHand(a) += a.cost
-		*r.credit(a) = min(hedgeBurst, *r.credit(a)+a.cost/hedgeShare)
+		credit, share := r.credit(a)
+		*credit = min(hedgeBurst, *credit+a.cost/share)
 	}
 	return chosen, left
 }
@@ -174,20 +176,21 @@ func (r *router) finished(a *assignment, badly bool) {
 	}
 }
 
-func (r *router) credit(a *assignment) *time.Duration {
+func (r *router) credit(a *assignment) (credit *time.Duration, share time.Duration) {
 	if a.cost <= sched.LightCost {
-		return &r.lightCredit
+		return &r.lightCredit, lightHedgeShare
 	}
-	return &r.heavyCredit
+	return &r.heavyCredit, heavyHedgeShare
 }
 
 // mayHedge reports whether a slow assignment may be given to others too.
 func (r *router) mayHedge(a *assignment) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if *r.credit(a) <= 0 {
+	credit, _ := r.credit(a)
+	if *credit <= 0 {
 		return false
 	}
-	*r.credit(a) -= a.cost
+	*credit -= a.cost
 	return true
 }

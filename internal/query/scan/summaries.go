@@ -27,8 +27,9 @@ const (
 // They are made when first asked for, and checked against the store's stamps at each use, so late
 // data costs just the buckets that it changed.
 type summaries struct {
-	pages *lru.Cache[pageKey, *page]
-	room  int // in pages
+	// Pages of whole hours have a cache of their own, so that rarer grids cannot push them out.
+	hourly, others *lru.Cache[pageKey, *page]
+	hourlyRoom     int
 }
 
 type pageKey struct {
@@ -59,12 +60,22 @@ type pageWork struct {
 }
 
 func newSummaries(bytes int64) *summaries {
-	room := int(bytes/int64(unsafe.Sizeof(page{}))) + 1
-	pages, err := lru.New[pageKey, *page](room)
-	if err != nil {
-		panic(err) // the size is positive
+	cache := func(pages int) *lru.Cache[pageKey, *page] {
+		c, err := lru.New[pageKey, *page](pages + 1)
+		if err != nil {
+			panic(err) // the size is positive
+		}
+		return c
 	}
-	return &summaries{pages, room}
+	room := int(bytes / int64(unsafe.Sizeof(page{})))
+	return &summaries{hourly: cache(room - room/5), others: cache(room / 5), hourlyRoom: room - room/5}
+}
+
+func (m *summaries) cache(key pageKey) *lru.Cache[pageKey, *page] {
+	if key.step == model.Hour && key.width == model.Hour && key.from%model.Hour == 0 {
+		return m.hourly
+	}
+	return m.others
 }
 
 // Summarizable tells whether other questions are likely to have the same buckets: those that begin
@@ -90,7 +101,7 @@ func (m *summaries) has(q *Question, selected inventory.Selected) bool {
 // get returns a page, if there is one that holds for a slice. Machines that come and go after the
 // page's time make no difference to it.
 func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
-	p, ok := m.pages.Get(key)
+	p, ok := m.cache(key).Get(key)
 	switch {
 	case !ok || p.slice == slice:
 		return p
@@ -99,7 +110,7 @@ func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
 	}
 	renewed := *p
 	renewed.slice = slice
-	m.pages.Add(key, &renewed)
+	m.cache(key).Add(key, &renewed)
 	return &renewed
 }
 
@@ -183,7 +194,7 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 					p.stamps[at], p.cells[at], p.shared[at] = work.stamps[i], *made, shared
 				}
 			}
-			m.pages.Add(key, p)
+			m.cache(key).Add(key, p)
 		}
 	}
 	return nil

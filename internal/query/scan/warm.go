@@ -63,10 +63,10 @@ func (w *Warming) plan(pages int) (tasks []warmTask) {
 	return tasks
 }
 
-// Warm brings hourly summaries up to date, as many as fit in three quarters of their room. The rest
+// Warm brings hourly summaries up to date, as many as fit in nine tenths of their room. The rest
 // is left for what questions bring.
 func (sc *Scanner) Warm(ctx context.Context, warming *Warming) error {
-	tasks := warming.plan(sc.summaries.room * 3 / 4)
+	tasks := warming.plan(sc.summaries.hourlyRoom * 9 / 10)
 	return sc.scheduler.Run(ctx, sched.Job{Background: true, Tasks: len(tasks), Run: func(i int) error {
 		t, w := &tasks[i], workers.Get().(*worker)
 		defer w.recycle()
