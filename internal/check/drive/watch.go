@@ -57,6 +57,7 @@ func (r *run) followLayout(ctx context.Context) {
 		ours[s.name] = true
 	}
 	var last *client.Cluster
+	var since time.Duration
 	for ok := true; ok; ok = pause(ctx, layoutEvery) {
 		begin := r.log.Now()
 		cluster, err := r.failover.Cluster(ctx)
@@ -78,7 +79,8 @@ func (r *run) followLayout(ctx context.Context) {
 		}
 		if !reflect.DeepEqual(layout, last) {
 			last = layout
-			r.log.Add(&record.Event{Kind: record.Layout, Begin: begin, End: r.log.Now(), Cluster: layout})
+			r.log.Add(&record.Event{Kind: record.Layout, Begin: since, End: r.log.Now(), Cluster: layout})
 		}
+		since = begin
 	}
 }

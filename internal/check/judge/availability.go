@@ -184,8 +184,8 @@ func (j *judge) lacksQuorum(e *record.Event, down []string, layouts []*record.Ev
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return !slices.Contains(down, n) })) > 1
 	}
 	for i, l := range layouts {
-		// A layout may have held since the one before it was seen, and until the next one was.
-		if i > 0 && layouts[i-1].Begin > e.End || i+1 < len(layouts) && layouts[i+1].End < e.Begin {
+		// A layout may have held until the next one was seen.
+		if l.Begin > e.End || i+1 < len(layouts) && layouts[i+1].End < e.Begin {
 			continue
 		}
 		var members []string

@@ -23,7 +23,7 @@ type Kind string
 const (
 	Start    Kind = "start"    // Wall and Nodes; the first event
 	Probe    Kind = "probe"    // Node's readiness changed to Status between Begin and End
-	Layout   Kind = "layout"   // Cluster
+	Layout   Kind = "layout"   // the placement changed to Cluster between Begin and End
 	Taken    Kind = "taken"    // Write holds readings that were taken, and may never be sent
 	Write    Kind = "write"    // Write and Result
 	Declare  Kind = "declare"  // Declaration and Version
