@@ -10,14 +10,17 @@ import (
 )
 
 // Frontier returns a time, no later than limit, before which the archive holds
-// every reading of some sites that is not lost. It judges by the first machine of each
+// every reading of some sites that is not lost. It judges by the first machines of each
 // in the last week, and allows an hour for the others being behind.
 func (f *Federation) Frontier(ctx context.Context, c *client.Client, sites []*Site, limit int64) (int64, error) {
 	const step = 10 * Minute
+	const witnesses = 32 // so that some are not silent
 	stream := f.Streams[0]
-	names := make([]string, len(sites))
-	for i, site := range sites {
-		names[i] = regexp.QuoteMeta(site.Machines[0].Name)
+	var names []string
+	for _, site := range sites {
+		for _, m := range site.Machines[:min(len(site.Machines), 1+witnesses/len(sites))] {
+			names = append(names, regexp.QuoteMeta(m.Name))
+		}
 	}
 	q := client.Query{
 		Metric: string(stream.Metric), Match: fmt.Sprintf("{machine=~%q}", strings.Join(names, "|")), Detail: client.DetailSummary,
