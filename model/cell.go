@@ -123,6 +123,17 @@ func (r Reduction) Add(c *Cell, b *Bucket, l Limits) {
 	}
 }
 
+// AddSilent adds n sources to a cell, each of which has nothing there but so many slots of a tail.
+func (r Reduction) AddSilent(c *Cell, slots int64, l Limits, n int) {
+	c.Missing += slots * int64(n)
+	c.InTail += slots * int64(n)
+	lower, upper := r.Over.Bounds(&Bucket{Missing: slots, InTail: slots}, l)
+	if r.Across == AcrossSum {
+		lower, upper = float64(n)*min(0, lower), float64(n)*max(0, upper)
+	}
+	r.Across.addOptional(c, lower, upper, int32(n))
+}
+
 func (a Across) addOptional(c *Cell, least, greatest float64, n int32) {
 	if a == AcrossSum {
 		c.Least += least

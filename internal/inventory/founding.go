@@ -48,15 +48,16 @@ func crowded(nodes []Node) bool {
 // addShards places new shards on a group of nodes. Each seat goes to the node with the fewest,
 // outside the shard's zones if possible. Ties go to the zone with the most seats still to fill, and
 // then to a node that shares few shards with the others, so a failed node's load falls on many.
+// First seats, which do more of the work of queries, are spread evenly too.
 func (c *Cluster) addShards(group []Node, count int) {
-	seats, shared := make([]int, len(group)), map[[2]int]int{}
+	seats, firsts, shared := make([]int, len(group)), make([]int, len(group)), map[[2]int]int{}
 	unfilled := map[string]int{} // in seats times the group's size
 	for _, n := range group {
 		unfilled[n.domain()] += count * Replicas
 	}
 	for range count {
 		shard, chosen := Shard{ID: len(c.Shards)}, []int(nil)
-		for seat := range Replicas {
+		for range Replicas {
 			best, bestCost := -1, []int(nil)
 			for i, n := range group {
 				cost := []int{0, seats[i], -unfilled[n.domain()], 0}
@@ -74,7 +75,11 @@ func (c *Cluster) addShards(group []Node, count int) {
 			chosen = append(chosen, best)
 			seats[best]++
 			unfilled[group[best].domain()] -= len(group)
-			shard.Seats[(seat+shard.ID)%Replicas].Node = group[best].Name
+		}
+		first := slices.MinFunc(chosen, func(a, b int) int { return firsts[a] - firsts[b] })
+		firsts[first]++
+		for seat := range Replicas {
+			shard.Seats[seat].Node = group[chosen[(slices.Index(chosen, first)+seat)%Replicas]].Name
 		}
 		c.Shards = append(c.Shards, shard)
 	}

@@ -82,7 +82,7 @@ func (r *router) load(node string) *nodeLoad {
 }
 
 // home returns the replica that keeps the most summaries of a shard.
-func home(shard *inventory.Shard) string { return shard.Seats[shard.ID%inventory.Replicas].Node }
+func home(shard *inventory.Shard) string { return shard.Seats[0].Node }
 
 // assignment is the shards that one node is to answer for.
 type assignment struct {

@@ -221,10 +221,8 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 		w.use(s.cut(first, first+n))
 		w.cells = sized(w.cells, n*len(groups))
 		clear(w.cells)
-		for i, r := range rows {
-			if err := w.fold(source+i, s.Over, row{w.cells[int(r)*n:][:n], s.Across}); err != nil {
-				return err
-			}
+		if err := w.foldRows(source, rows, s.Reduction, w.cells); err != nil {
+			return err
 		}
 		for r, g := range groups {
 			if err := s.deliver(w, g, first, w.cells[r*n:][:n]); err != nil {
