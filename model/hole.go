@@ -27,19 +27,35 @@ func (h Hole) Counts(period int64, window Span) Counts {
 	if w == h.Span() && !h.IsTail() {
 		return Counts{InGaps: h.Count, AtLeast: h.Count, Gaps: 1}
 	}
+	atLeast, missing := h.Hide((h.To-h.From)/period, SlotsOf(w, period))
+	if h.IsTail() {
+		return Counts{InTail: missing, Tails: 1}
+	}
+	return Counts{InGaps: missing, AtLeast: atLeast, Gaps: 1}
+}
+
+// Slots says how many slots overlap a window, and how many lie wholly in it.
+type Slots struct{ Touch, Inside int64 }
+
+// SlotsOf returns the slots of a window that is not empty.
+func SlotsOf(w Span, period int64) Slots {
 	first, last := w.From/period, (w.To-1)/period
 	touch := last - first + 1
-	if h.IsTail() {
-		return Counts{InTail: touch, Tails: 1}
-	}
 	if first*period < w.From {
 		first++
 	}
 	if (last+1)*period > w.To {
 		last--
 	}
-	outside := (h.To-h.From)/period - max(0, last-first+1)
-	return Counts{InGaps: min(h.Count, touch), AtLeast: max(0, h.Count-outside), Gaps: 1}
+	return Slots{Touch: touch, Inside: max(0, last-first+1)}
+}
+
+// Hide returns the fewest and the most readings that a hole with a length in slots may hide in some of them.
+func (h *Hole) Hide(length int64, s Slots) (fewest, most int64) {
+	if h.Count == 0 {
+		return 0, s.Touch
+	}
+	return max(0, h.Count-(length-s.Inside)), min(h.Count, s.Touch)
 }
 
 // Counts says what holes may hide in a window.

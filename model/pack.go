@@ -48,7 +48,10 @@ func UnpackHoles(dst []Hole, b []byte, period, from, to int64) []Hole {
 			break
 		}
 		if end > from {
-			dst = append(dst, Hole{epoch, begin, end, before, count})
+			// Field by field: copying a literal stalls on its fresh stores.
+			dst = append(dst, Hole{})
+			h := &dst[len(dst)-1]
+			h.Epoch, h.From, h.To, h.Before, h.Count = epoch, begin, end, before, count
 		}
 	}
 	return dst

@@ -105,6 +105,7 @@ func BenchmarkQuestions(b *testing.B) {
 		{"site/83s", odd, model.Day, client.Query{Match: `{site="site000"}`, Step: 83 * client.Second}},
 		{"site/hour", odd, model.Hour, client.Query{Match: `{site="site000"}`, Step: 31 * client.Second}},
 		{"site/week", odd, week, client.Query{Match: `{site="site000"}`, Step: 1201 * client.Second}},
+		{"site/silent", -5 * model.Hour, 4 * model.Hour, client.Query{Match: `{site="site000"}`, Step: 31 * client.Second}},
 		{"machine/day", odd, model.Day, client.Query{Match: `{machine="n0001.site000"}`, Step: 83 * client.Second}},
 		{"all/days", 0, all + model.Hour, client.Query{Step: client.Day, By: []string{"os"}}},
 		{"all/odd", odd, all, client.Query{Step: client.Duration(all/70/2000*2000 + 1000), By: site}},

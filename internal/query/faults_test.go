@@ -173,7 +173,9 @@ func TestReplicasWithoutRoomRefuseHeavyQueriesOnly(t *testing.T) {
 				}})
 			}()
 		}
-		<-refused
+		if err := <-refused; !errors.Is(err, sched.ErrBusy) {
+			t.Fatal(err)
+		}
 	}
 	heavy := hours(2)
 	heavy.Step, heavy.Partial = 1, true

@@ -44,6 +44,8 @@ type folder struct {
 	// shared marks the buckets whose absent readings may also count in a neighbour. The counts of
 	// all other buckets add up to those of their range, and what their gaps hide is certain.
 	shared []bool
+	// cutsSlots tells that edges of the grid lie inside slots of the source being folded.
+	cutsSlots bool
 }
 
 var stats = [...]codec.Stat{
@@ -122,6 +124,7 @@ func (f *folder) fold(i int, over model.Over, rows ...row) error {
 	}
 	s.stored += sum(f.buckets.Count)
 	b := f.panes.join(&f.buckets)
+	f.cutsSlots = g.From%s.Period != 0 || g.Step%s.Period != 0
 	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
 		f.addByTotals(rows, s, b, over)
 		return nil
@@ -130,9 +133,11 @@ func (f *folder) fold(i int, over model.Over, rows ...row) error {
 	if counts := f.touched.spread(g, f.holes, s.Period); g.Span == f.span {
 		s.counts, s.counted = counts, true
 	}
+	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
 	for _, i := range f.touched.buckets {
 		t := &f.touched.hidden[i]
-		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i], AtLeast: t.atLeast, Missing: t.missing, InTail: t.inTail}
+		bucket.Stored, bucket.Value = b.Count[i], b.Value[i]
+		bucket.AtLeast, bucket.Missing, bucket.InTail = t.atLeast, t.missing, t.inTail
 		bucket.OpenEnd = over == model.OverLast && t.lastFrom > b.Time[i]
 		f.add(rows, int(i), s, &bucket, over)
 		b.Count[i], *t = 0, hidden{}
@@ -159,7 +164,7 @@ func sum(counts []int64) int64 {
 }
 
 func (f *folder) add(rows []row, i int, s *source, b *model.Bucket, over model.Over) {
-	if b.AtLeast+b.InTail < b.Missing || b.InTail > 0 && (f.grid.From%s.Period != 0 || f.grid.Step%s.Period != 0) {
+	if b.AtLeast+b.InTail < b.Missing || b.InTail > 0 && f.cutsSlots {
 		f.shared[i] = true
 	}
 	for j := range rows {

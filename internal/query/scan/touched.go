@@ -6,6 +6,23 @@ import "github.com/lacuna-archive/lacuna/model"
 type touched struct {
 	buckets []int32
 	hidden  []hidden // by bucket
+	known   []knownSlots
+}
+
+// knownSlots remembers a bucket's slots. When a site is cut off, a long hole covers the same
+// buckets in source after source.
+type knownSlots struct {
+	window model.Span
+	period int64
+	slots  model.Slots
+}
+
+func (t *touched) slotsOf(i int, window model.Span, period int64) model.Slots {
+	k := &t.known[i]
+	if k.window != window || k.period != period {
+		k.window, k.period, k.slots = window, period, model.SlotsOf(window, period)
+	}
+	return k.slots
 }
 
 // hidden is what holes may hide in one bucket, and where the last of them begins.
@@ -15,7 +32,7 @@ type hidden struct{ atLeast, missing, inTail, lastFrom int64 }
 // whole grid.
 func (t *touched) spread(g *Grid, holes []model.Hole, period int64) (total model.Counts) {
 	if len(t.hidden) < g.Buckets {
-		t.buckets, t.hidden = make([]int32, 0, g.Buckets+1), make([]hidden, g.Buckets)
+		t.buckets, t.hidden, t.known = make([]int32, 0, g.Buckets+1), make([]hidden, g.Buckets), make([]knownSlots, g.Buckets)
 	}
 	buckets, n := t.buckets[:cap(t.buckets)], 0
 	var inside, gaps int64
@@ -34,12 +51,20 @@ func (t *touched) spread(g *Grid, holes []model.Hole, period int64) (total model
 			continue
 		}
 		total.Add(h.Counts(period, g.Span))
-		for i := g.firstAfter(h.From); i < g.Buckets && g.bucket(i).From < h.To; i++ {
-			b, c := &t.hidden[i], h.Counts(period, g.bucket(i))
+		length := (h.To - h.From) / period
+		for i := g.firstAfter(h.From); i < g.Buckets; i++ {
+			b, w := &t.hidden[i], g.bucket(i)
+			if w.From >= h.To {
+				break
+			}
 			if b.missing == 0 {
 				buckets[n], n = int32(i), n+1
 			}
-			*b = hidden{b.atLeast + c.AtLeast, b.missing + c.Missing(), b.inTail + c.InTail, h.From}
+			fewest, most := h.Hide(length, t.slotsOf(i, w.Intersect(model.Span{From: h.From, To: h.To}), period))
+			b.atLeast, b.missing, b.lastFrom = b.atLeast+fewest, b.missing+most, h.From
+			if h.Count == 0 {
+				b.inTail += most
+			}
 		}
 	}
 	t.buckets = buckets[:n]
