@@ -257,3 +257,20 @@ func TestHealVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestGrowthSpreadsFirstSeats(t *testing.T) {
+	for _, size := range [][2]int{{3, 4}, {3, 6}, {6, 8}, {6, 12}} {
+		w := newWorld(t, 1, make([]string, size[0])...)
+		for i := size[0]; i < size[1]; i++ {
+			w.join(fmt.Sprint("new", i), "")
+		}
+		w.wantEven(size[1])
+		firsts := map[string]int{}
+		for _, s := range w.cluster.Shards {
+			firsts[s.Seats[0].Node]++
+		}
+		if fair := len(w.cluster.Shards) / size[1]; 2*slices.Max(slices.Collect(maps.Values(firsts))) > 3*fair {
+			t.Errorf("from %d nodes to %d, the first seats are %v", size[0], size[1], firsts)
+		}
+	}
+}

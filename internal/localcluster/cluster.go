@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -78,20 +79,32 @@ func Start(cfg Config) (*Cluster, error) {
 // Name returns the name of the node with index i.
 func Name(i int) string { return "n" + strconv.Itoa(i+1) }
 
+// Free ports are sought below those that systems give to outgoing connections, which could
+// otherwise take one while its node starts or is down.
+const lowestPort, highestPort, portTries = 12_000, 32_000, 50
+
 // freeAddresses finds out now, rather than from a node's log, whether ports are taken.
-func freeAddresses(base, n int) ([]string, error) {
+func freeAddresses(base, n int) (addresses []string, err error) {
+	if base != 0 {
+		return addressesFrom(base, n)
+	}
+	for range portTries {
+		if addresses, err = addressesFrom(lowestPort+rand.IntN(highestPort-lowestPort), n); err == nil {
+			break
+		}
+	}
+	return addresses, err
+}
+
+func addressesFrom(base, n int) ([]string, error) {
 	addresses := make([]string, n)
 	for i := range addresses {
-		port := 0
-		if base != 0 {
-			port = base + i
-		}
-		l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		addresses[i] = "127.0.0.1:" + strconv.Itoa(base+i)
+		l, err := net.Listen("tcp", addresses[i])
 		if err != nil {
 			return nil, fmt.Errorf("the cluster needs ports %d to %d; stop what uses them, or choose another --port: %w", base, base+n-1, err)
 		}
-		defer l.Close()
-		addresses[i] = l.Addr().String()
+		l.Close()
 	}
 	return addresses, nil
 }
