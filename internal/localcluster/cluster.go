@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/vfs"
 )
 
 // Config describes a local cluster.
@@ -47,7 +49,7 @@ func Start(cfg Config) (*Cluster, error) {
 		}
 		cfg.Program = self
 	}
-	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+	if err := vfs.OS.MkdirAll(cfg.Dir); err != nil {
 		return nil, err
 	}
 	addresses, err := freeAddresses(cfg.BasePort, 2*cfg.Nodes)

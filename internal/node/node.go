@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -29,6 +28,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/internal/vfs"
 )
 
 // drainTimeout is how long a stopping node waits for the requests in progress.
@@ -96,7 +96,7 @@ func Start(cfg Config) (_ *Node, err error) {
 
 // lockFolder keeps other processes out of a data folder, until this one unlocks it or dies.
 func lockFolder(dir string) (*flock.Flock, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := vfs.OS.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("cannot make the data folder: %w", err)
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))
