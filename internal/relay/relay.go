@@ -95,6 +95,8 @@ func (r *relay) write(w http.ResponseWriter, req *http.Request) {
 	case r.turns <- struct{}{}:
 		defer func() { <-r.turns }()
 	case <-req.Context().Done():
+		// The sender may have closed only its own side, and would take an empty reply for success.
+		http.Error(w, "the request was given up before its turn: send it again", http.StatusServiceUnavailable)
 		return
 	}
 	w.Header().Set("X-Prometheus-Remote-Write-Version", "0.1.0")

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -280,4 +281,17 @@ func FuzzSelectSeries(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestARequestThatIsGivenUpIsNeverAcknowledged(t *testing.T) {
+	handler := New(Config{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 50 { // it may or may not get its turn
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, WritePath, nil))
+		if w.Code < 400 {
+			t.Fatalf("status %d, and nothing was saved", w.Code)
+		}
+	}
 }
