@@ -30,6 +30,9 @@ import (
 //go:embed openapi.yaml
 var OpenAPI []byte
 
+// prometheusPath is where the Prometheus API lies. Errors under it take that API's form.
+const prometheusPath = "/api/v1/"
+
 // Node tells how the node behind the API is doing.
 type Node interface {
 	// AwaitMember returns nil once the node has an inventory to serve requests
@@ -99,7 +102,7 @@ func (s *server) routes() map[string]methods {
 		"/v1/nodes":  {get: {reader, s.joined(s.listNodes)}, post: {admin, s.joined(s.setNodeState)}},
 		"/v1/tokens": {get: {admin, s.joined(s.listTokens)}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
 
-		"/api/v1/": {get: prometheusAPI, post: prometheusAPI},
+		prometheusPath: {get: prometheusAPI, post: prometheusAPI},
 
 		"/{$}":       {get: page},
 		"/ui/":       {get: page},

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -14,6 +15,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/promapi"
 )
 
 const (
@@ -76,7 +78,11 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 	if sending && r.ContentLength <= 2*maxBody {
 		_, _ = io.CopyN(io.Discard, r.Body, 2*maxBody)
 	}
-	_ = writeJSON(w, e.Status, client.ErrorBody{Error: e}) // nobody is left to tell
+	var body any = client.ErrorBody{Error: e}
+	if strings.HasPrefix(r.URL.Path, prometheusPath) {
+		body = promapi.ErrorBody(e)
+	}
+	_ = writeJSON(w, e.Status, body) // nobody is left to tell
 }
 
 func unavailable(format string, args ...any) *client.Error {

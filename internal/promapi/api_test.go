@@ -68,6 +68,8 @@ func TestEndpoints(t *testing.T) {
 			{"query", "query=lod[1m]" + at, 200, `"resultType":"matrix","result":[]}`},
 			{"status/buildinfo", "", 200, `"version":"3.0.0"`},
 			{"metadata", "metric=load", 200, `"period":"30s"`},
+			{"metadata", "limit=1&limit_per_metric=1", 200, `"load":[`},
+			{"labels", "start=-292273086-05-16T16:47:06Z&end=292277025-08-18T07:12:54.999999999Z", 200, `"site"`},
 			{"rules", "", 200, `"groups":[]`},
 			{"query_exemplars", "query=load", 200, `"data":[]`},
 			{"label/absent/values", "", 200, `"data":[]`},

@@ -143,12 +143,20 @@ type description struct {
 }
 
 func (s *server) metadata(r *http.Request) (reply, error) {
+	f := &form{Values: r.Form}
+	limit := f.limit() // a metric has one description, so limit_per_metric never cuts anything
+	if f.err != nil {
+		return reply{}, f.err
+	}
 	snapshot, err := s.inventory.Refresh(r.Context())
 	if err != nil {
 		return reply{}, err
 	}
 	described := map[string][]description{}
 	for _, metric := range snapshot.Metrics() {
+		if limit > 0 && len(described) == limit {
+			break
+		}
 		if only := r.Form.Get("metric"); only != "" && only != metric {
 			continue
 		}

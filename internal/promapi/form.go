@@ -29,11 +29,22 @@ func (f *form) require(names ...string) {
 	}
 }
 
+// The beginning and end of all time, which some of Prometheus's clients send for an open range.
+const (
+	minTime = "-292273086-05-16T16:47:06Z"
+	maxTime = "292277025-08-18T07:12:54.999999999Z"
+)
+
 // time reads Unix seconds or RFC 3339, and returns Unix milliseconds.
 func (f *form) time(name string, absent int64) int64 {
 	text := f.Get(name)
-	if text == "" {
+	switch text {
+	case "":
 		return absent
+	case minTime:
+		return 0
+	case maxTime:
+		return client.MaxTime
 	}
 	if t, err := time.Parse(time.RFC3339Nano, text); err == nil {
 		return t.UnixMilli()

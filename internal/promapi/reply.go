@@ -63,21 +63,28 @@ var errorTypes = map[int]string{
 	http.StatusServiceUnavailable:    "unavailable",
 }
 
+// ErrorBody returns the JSON document that Prometheus's clients expect for an error. One for which
+// Prometheus has no type, such as a refused token, goes by its own code.
+func ErrorBody(e *client.Error) map[string]string {
+	return map[string]string{"status": "error", "errorType": cmp.Or(errorTypes[e.Status], e.Code), "error": e.Message}
+}
+
 func writeError(w http.ResponseWriter, err error) {
 	e, ok := errors.AsType[*client.Error](err)
 	if !ok {
 		e = client.Errorf(http.StatusInternalServerError, client.CodeInternal, "%v", err)
 	}
-	kind := cmp.Or(errorTypes[e.Status], "internal")
+	body := ErrorBody(e)
 	if errors.Is(err, context.DeadlineExceeded) {
-		kind, e = "timeout", client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, "the query ran out of time: narrow it, or raise timeout")
+		e = client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, "the query ran out of time: narrow it, or raise timeout")
+		body["errorType"], body["error"] = "timeout", e.Message
 	}
 	if e.Temporary() {
 		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(e.RetryAfter/time.Second))))
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(e.Status)
-	_ = json.NewEncoder(w).Encode(map[string]string{"status": "error", "errorType": kind, "error": e.Message})
+	_ = json.NewEncoder(w).Encode(body)
 }
 
 // plain is data of modest size, which the standard library encodes.
