@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -218,4 +220,32 @@ func TestPageAsksForAToken(t *testing.T) {
 	if address := evaluate[string](b, "location.href"); strings.Contains(address, admin.Token) {
 		t.Errorf("the address %s gives the token away", address)
 	}
+}
+
+func TestPageNoticesAFrozenNode(t *testing.T) {
+	t.Parallel()
+	b := openBrowser(t)
+	cluster := nodetest.Start(t, 3)
+	node, err := url.Parse(cluster.URL(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var frozen atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(node)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for frozen.Load() && r.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	defer frozen.Store(false)
+
+	b.do(chromedp.Navigate(front.URL + populate(t, cluster.Client())))
+	b.shows("#health", "3 of 3 nodes ready")
+	frozen.Store(true)
+	b.shows("#health", "Cluster unknown")
+	b.shows("#cluster .error", "may be frozen")
+	frozen.Store(false)
+	b.shows("#health", "3 of 3 nodes ready")
 }

@@ -45,4 +45,7 @@ async function load(signal) {
   ].filter(Boolean).join(", ");
 }
 
-export const clusterPanel = new Panel("#cluster", load, () => setPill(health, "bad", "Cluster unknown"));
+// A node waits two seconds at most for the others, so a longer silence is its own.
+const patience = { seconds: 6, advice: "this node may be frozen or cut off, and any other node serves the same page" };
+
+export const clusterPanel = new Panel("#cluster", load, () => setPill(health, "bad", "Cluster unknown"), patience);

@@ -6,13 +6,14 @@ import { find } from "./dom.js";
 const refreshMs = 2000;
 /** A slow panel waits this many times as long as it took, so an open page never loads a node. */
 const restFactor = 5;
-const timeoutMs = 60_000;
+const forQuestions = { seconds: 60, advice: "choose a shorter range or fewer machines" };
 
 export class Panel {
   #section;
   #error;
   #load;
   #onFailure;
+  #patience;
   #current = new AbortController();
   #timer = 0;
 
@@ -20,12 +21,14 @@ export class Panel {
    * @param {string} selector
    * @param {(signal: AbortSignal) => Promise<void>} load
    * @param {() => void} onFailure takes back whatever the panel claimed about the present
+   * @param {typeof forQuestions} patience how long a load may take, and what to say after that
    */
-  constructor(selector, load, onFailure = () => {}) {
+  constructor(selector, load, onFailure = () => {}, patience = forQuestions) {
     this.#section = find(selector, HTMLElement);
     this.#error = find(".error", HTMLElement, this.#section);
     this.#load = load;
     this.#onFailure = onFailure;
+    this.#patience = patience;
   }
 
   /**
@@ -36,7 +39,8 @@ export class Panel {
     clearTimeout(this.#timer);
     this.#current.abort();
     const { signal } = (this.#current = new AbortController());
-    const deadline = AbortSignal.timeout(timeoutMs);
+    const { seconds, advice } = this.#patience;
+    const deadline = AbortSignal.timeout(1000 * seconds);
     const began = performance.now();
     this.#section.ariaBusy = "true";
     let failure = "";
@@ -44,12 +48,12 @@ export class Panel {
       await this.#load(AbortSignal.any([signal, deadline]));
     } catch (error) {
       failure = error instanceof Error ? error.message : String(error);
-      if (deadline.aborted) failure = `no answer in ${timeoutMs / 1000} s; choose a shorter range or fewer machines`;
+      if (deadline.aborted) failure = `no answer in ${seconds} s; ${advice}`;
     }
     if (signal.aborted) return;
     this.#showError(failure);
     this.#section.ariaBusy = "false";
-    if (live) this.#schedule(Math.max(refreshMs, restFactor * (performance.now() - began)));
+    if (live) this.#schedule(Math.min(1000 * seconds, Math.max(refreshMs, restFactor * (performance.now() - began))));
   }
 
   /**
@@ -65,6 +69,6 @@ export class Panel {
 
   /** @param {number} ms */
   #schedule(ms) {
-    this.#timer = setTimeout(() => (document.hidden ? this.#schedule(refreshMs) : this.refresh(true)), Math.min(ms, timeoutMs));
+    this.#timer = setTimeout(() => (document.hidden ? this.#schedule(refreshMs) : this.refresh(true)), ms);
   }
 }
