@@ -47,7 +47,7 @@ func (v *Survey) othersServe(s *Shard, seat int) bool {
 // A move has three steps, each a revision of its own: a learner is named and copies the bulk; it
 // takes the seat, with the next generation; and once it serves, the former holder is released.
 func (c *Cluster) Rebalance(v *Survey) *Cluster {
-	m := mover{Cluster: c.Clone(), Survey: v, seats: map[string]int{}, learning: map[string]int{}, partners: map[[2]string]bool{}}
+	m := mover{Cluster: c.Clone(), Survey: v, seats: map[string]int{}, firsts: map[string]int{}, learning: map[string]int{}, partners: map[[2]string]bool{}}
 	for i := range m.Cluster.Shards {
 		m.advance(&m.Cluster.Shards[i])
 	}
@@ -58,6 +58,7 @@ func (c *Cluster) Rebalance(v *Survey) *Cluster {
 				m.learning[holder]++
 			}
 			m.seats[holder]++
+			m.firsts[holder] += one(seat == 0)
 			m.pair(holder, &s, seat)
 		}
 	}
@@ -77,6 +78,7 @@ type mover struct {
 	*Cluster
 	*Survey
 	seats    map[string]int // by node, once the moves under way are done
+	firsts   map[string]int // likewise, first seats alone
 	learning map[string]int
 	partners map[[2]string]bool // nodes that will share a shard
 }
@@ -135,7 +137,7 @@ func (m *mover) begin() bool {
 	var best *Shard
 	var bestSeat int
 	var bestTaker string
-	var bestGain [5]int
+	var bestGain [6]int
 	for i := range m.Cluster.Shards {
 		s := &m.Cluster.Shards[i]
 		for seat := range s.Seats {
@@ -155,15 +157,17 @@ func (m *mover) begin() bool {
 	best.Learner, best.LearnerSeat = bestTaker, bestSeat
 	m.seats[best.Seats[bestSeat].Node]--
 	m.seats[bestTaker]++
+	m.firsts[best.Seats[bestSeat].Node] -= one(bestSeat == 0)
+	m.firsts[bestTaker] += one(bestSeat == 0)
 	m.learning[bestTaker]++
 	m.pair(bestTaker, best, bestSeat)
 	return true
 }
 
 // bestTaker returns the node that should take a seat, if any, and what that gains, most
-// important first: a missing copy, an eviction, a zone, balance, and partners that it has
-// already. No taker has fewer seats than fewest.
-func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, gain [5]int) {
+// important first: a missing copy, an eviction, a zone, balance, partners that it has
+// already, and balance of first seats. No taker has fewer seats than fewest.
+func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, gain [6]int) {
 	holder := m.node(s.Seats[seat].Node)
 	evicted := m.evicts(holder.Name)
 	if !evicted && (s.Former != "" || !m.serves(s, seat)) {
@@ -189,5 +193,6 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker 
 			taker, best = n.Name, merit
 		}
 	}
-	return taker, [5]int{one(evicted && !m.up(holder.Name)), one(evicted), best[0], best[1], best[3]}
+	evener := one(seat == 0) * (m.firsts[holder.Name] - m.firsts[taker] - 1)
+	return taker, [6]int{one(evicted && !m.up(holder.Name)), one(evicted), best[0], best[1], best[3], evener}
 }
