@@ -3,9 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // Lane tells fresh facts from old ones. Each lane has a request of its own in
@@ -75,9 +76,7 @@ func (c *Client) deliver(ctx context.Context, w *Write, trouble func(error)) (Wr
 		if e := (*Error)(nil); errors.As(err, &e) {
 			wait = max(wait, e.RetryAfter)
 		}
-		select {
-		case <-time.After(jitter(wait)):
-		case <-ctx.Done():
+		if sleep.For(ctx, jitter(wait)) != nil {
 			return result, ctx.Err()
 		}
 	}

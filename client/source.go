@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 var errDropped = errors.New("the buffer was full, so the oldest readings were dropped and will show as a gap: flush more often, or raise Buffer")
@@ -87,10 +89,7 @@ func (s *Source) Sample(ctx context.Context, measure func(context.Context) (floa
 	for ctx.Err() == nil {
 		now := time.Now()
 		if wait := time.UnixMilli(s.Counter().Next).Sub(now); wait > 0 {
-			select {
-			case <-time.After(min(wait, time.Second)): // the wall clock may step meanwhile
-			case <-ctx.Done():
-			}
+			_ = sleep.For(ctx, min(wait, time.Second)) // the wall clock may step meanwhile
 			continue
 		}
 		value, err := measure(ctx)

@@ -19,13 +19,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/localcluster"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 )
 
 // TestMain lets the test binary stand in for the lacuna program.
@@ -41,15 +41,6 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-func waitFor(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !ok(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never happened: " + what)
-		}
 	}
 }
 
@@ -93,7 +84,7 @@ func TestNoRequestIsRefusedWhileOtherNodesComeAndGo(t *testing.T) {
 	})
 	carryOn := func() {
 		target := saved.Load() + 20
-		waitFor(t, "more writes", func() bool { return saved.Load() >= target || t.Failed() })
+		waittest.Eventually(t, "more writes", func() bool { return saved.Load() >= target || t.Failed() })
 	}
 	for _, n := range c.Nodes[1:] {
 		for _, end := range []func(){func() { must(t, n.Stop()) }, n.Kill} {
@@ -189,7 +180,7 @@ func TestUpOutlivesANodeAndLeavesNoOrphans(t *testing.T) {
 
 	must(t, up.Process.Kill())
 	for _, n := range nodes[1:] {
-		waitFor(t, "the nodes stop", func() bool {
+		waittest.Eventually(t, "the nodes stop", func() bool {
 			state, err := (&process.Process{Pid: int32(number(n[2]))}).Status()
 			return err != nil || slices.Contains(state, process.Zombie)
 		})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/internal/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -47,10 +48,8 @@ func (a *Agent) Run(ctx context.Context) {
 	phase := int64(name.Sum32()) % max(period/4, 1)
 	for {
 		tick := model.Floor(time.Now().UnixMilli(), period) + period + phase
-		select {
-		case <-ctx.Done():
+		if sleep.Until(ctx, time.UnixMilli(tick)) != nil {
 			return
-		case <-time.After(time.Until(time.UnixMilli(tick))):
 		}
 		// The clock may have been set, or the machine suspended, during the wait.
 		a.Tick(ctx, model.Floor(time.Now().UnixMilli(), period)+phase)

@@ -14,6 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 )
 
 // TestMain lets the test program stand in for lacuna, so that there is a process to kill.
@@ -40,7 +41,7 @@ func TestKilledAgentLosesNothingSpooled(t *testing.T) {
 		}
 		defer feedtest.Kill(cmd)
 		before := called()
-		feedtest.Eventually(t, "readings", func() bool { return called() >= before+4 && done() })
+		waittest.Eventually(t, "readings", func() bool { return called() >= before+4 && done() })
 	}
 	// caughtUp holds once every number up to a reading taken since it was made is accounted for.
 	caughtUp := func(metric string) func() bool {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // checkedPerStep is how many answers of each class are compared with the truth.
@@ -142,7 +143,7 @@ func (r *growing) note(class Class, took time.Duration, what string, sample *sim
 
 func (r *growing) idle(ctx context.Context, s *step) error {
 	s.count = int64(r.Duration / time.Second)
-	return sim.SleepUntil(ctx, time.Now().Add(time.Duration(s.count)*time.Second))
+	return sleep.For(ctx, time.Duration(s.count)*time.Second)
 }
 
 func (r *growing) ask(ctx context.Context, s *step, questions *questioner, class Class, n int, checked bool) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const (
@@ -153,14 +154,14 @@ func catchUp(ctx context.Context, c *client.Client, f *sim.Federation, sites []*
 
 // direct watches the archive and causes the fault.
 func (r *run) direct(ctx context.Context) error {
-	if err := sim.SleepUntil(ctx, r.Begin); err != nil {
+	if err := sleep.Until(ctx, r.Begin); err != nil {
 		return err
 	}
 	if r.Watch != nil {
 		defer r.update(r.Watch())
 	}
 	if r.Fault != nil {
-		if err := sim.SleepUntil(ctx, r.Begin.Add(r.Duration/2)); err != nil {
+		if err := sleep.Until(ctx, r.Begin.Add(r.Duration/2)); err != nil {
 			return err
 		}
 		r.update(func(rec *Record) { rec.FaultAt = time.Since(r.Begin) })
@@ -168,7 +169,7 @@ func (r *run) direct(ctx context.Context) error {
 			return err
 		}
 	}
-	return sim.SleepUntil(ctx, r.Begin.Add(r.Duration))
+	return sleep.Until(ctx, r.Begin.Add(r.Duration))
 }
 
 func (r *run) update(change func(*Record)) {
@@ -188,7 +189,7 @@ func (r *run) ask(ctx context.Context) error {
 	for due := r.Begin.Add(-r.Warmup); due.Before(r.Begin.Add(r.Duration)); {
 		class, sendAt := g.nextClass(), due
 		q, seed := g.question(class, due.UnixMilli()), g.rng.Uint64()
-		if err := sim.SleepUntil(ctx, due); err != nil {
+		if err := sleep.Until(ctx, due); err != nil {
 			return err
 		}
 		asking.Go(func() { r.askOne(ctx, class, q, sendAt, seed) })

@@ -12,6 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/localcluster"
 	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // readyTimeout is how long a node of a local cluster may take to become ready.
@@ -176,7 +177,7 @@ func WaitQuiet(ctx context.Context, pids ...int) error {
 	var u usage
 	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); {
 		before := u.sample(pids)
-		if err := sim.SleepUntil(ctx, time.Now().Add(interval)); err != nil {
+		if err := sleep.For(ctx, interval); err != nil {
 			return err
 		}
 		if u.sample(pids)-before < interval.Seconds()*float64(len(pids))/5 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // feed sends live readings from the reconnection on and, if paced, the backlog.
@@ -30,7 +31,7 @@ func (r *run) flush(ctx context.Context) error {
 		return nil
 	}
 	from, to, reconnect := r.backlog()
-	if err := sim.SleepUntil(ctx, reconnect); err != nil {
+	if err := sleep.Until(ctx, reconnect); err != nil {
 		return err
 	}
 	history := sim.History{From: from, To: to, Sites: r.Sites, Writers: len(r.Sites)}

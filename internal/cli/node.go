@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 type nodeCmd struct {
@@ -103,10 +104,8 @@ func (c *nodeChange) run(ctx context.Context, console *Console, state inventory.
 			fmt.Fprintf(console.Err, "%s: %s left to move\n", name, plural(m.Replicas+m.Moving, "replica"))
 			said = time.Now()
 		}
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, 200*time.Millisecond) != nil {
 			return fmt.Errorf("stopped watching; %s is still %s, until lacuna node activate", name, state)
-		case <-time.After(200 * time.Millisecond):
 		}
 	}
 	return nil

@@ -13,21 +13,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/spool"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 )
-
-// Eventually waits until a condition holds.
-func Eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
-	}
-}
 
 // Kill ends a process as kill -9 does, and waits until it is gone.
 func Kill(cmd *exec.Cmd) {
@@ -91,7 +81,7 @@ func Forward(t testing.TB, cfg spool.Config, archive *client.Client) *Forwarder 
 // Drained waits until the spool is empty.
 func (f *Forwarder) Drained() {
 	f.t.Helper()
-	Eventually(f.t, "the spool to drain", func() bool { waiting, _ := f.Status(); return waiting == 0 })
+	waittest.Eventually(f.t, "the spool to drain", func() bool { waiting, _ := f.Status(); return waiting == 0 })
 }
 
 // Log returns a logger that writes to the test's output.

@@ -14,6 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -222,7 +223,7 @@ func TestStories(t *testing.T) {
 
 func TestRowsBeyondRetention(t *testing.T) {
 	archive := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 10 * 24 * time.Hour }).Client()
-	feedtest.Eventually(t, "a horizon", func() bool { c, err := archive.Cluster(t.Context()); return err == nil && c.Horizon > 0 })
+	waittest.Eventually(t, "a horizon", func() bool { c, err := archive.Cluster(t.Context()); return err == nil && c.Horizon > 0 })
 	h := &history{t: t, archive: archive}
 	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "--retention") {
 		t.Errorf("got %v", err)

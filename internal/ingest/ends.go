@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -93,10 +94,8 @@ func (s *Service) awaitRetirement(ctx context.Context, began time.Time) error {
 	if time.Since(began) > retirementPatience {
 		return unavailable("a machine in the request is being retired, and the outcome is not yet known: send the request again")
 	}
-	select {
-	case <-ctx.Done():
+	if sleep.For(ctx, retirementPoll) != nil {
 		return ctx.Err()
-	case <-time.After(retirementPoll):
 	}
 	_, err := s.inventory.Refresh(ctx)
 	return err

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 )
 
 func start(t *testing.T, cfg Config, address string) *Transport {
@@ -37,15 +38,6 @@ func pair(t *testing.T) (a, b *Transport) {
 	a, b = start(t, Config{Name: "a"}, "127.0.0.1:0"), start(t, Config{Name: "b"}, "127.0.0.1:0")
 	a.SetPeers(map[string]string{"b": addressOf(b)})
 	return a, b
-}
-
-func eventually(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(10 * time.Second); !ok(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never happened: " + what)
-		}
-	}
 }
 
 func TestConcurrentCallsOfEverySizeGetTheirOwnReply(t *testing.T) {
@@ -144,11 +136,11 @@ func TestMisconfiguredNodesRefuseEachOther(t *testing.T) {
 
 func TestARestartedPeerIsFoundAgain(t *testing.T) {
 	a, b := pair(t)
-	eventually(t, "healthy", func() bool { return a.Healthy("b") })
+	waittest.Within(t, 10*time.Second, "healthy", func() bool { return a.Healthy("b") })
 	b.Close()
-	eventually(t, "known down", func() bool { return !a.Healthy("b") && a.Trouble("b") != nil })
+	waittest.Within(t, 10*time.Second, "known down", func() bool { return !a.Healthy("b") && a.Trouble("b") != nil })
 	start(t, Config{Name: "b"}, addressOf(b))
-	eventually(t, "healthy again", func() bool { return a.Healthy("b") })
+	waittest.Within(t, 10*time.Second, "healthy again", func() bool { return a.Healthy("b") })
 	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); err != nil {
 		t.Fatal(err)
 	}
@@ -176,9 +168,9 @@ func TestASilentPeerIsSuspectedAndItsCallsEnd(t *testing.T) {
 	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, "healthy", func() bool { return a.Healthy("b") })
+	waittest.Within(t, 10*time.Second, "healthy", func() bool { return a.Healthy("b") })
 	mute.Store(true)
-	eventually(t, "suspected", func() bool { return !a.Healthy("b") && a.Alone() })
+	waittest.Within(t, 10*time.Second, "suspected", func() bool { return !a.Healthy("b") && a.Alone() })
 	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); !errors.Is(err, ErrUnreachable) {
 		t.Fatal(err)
 	}
@@ -244,12 +236,12 @@ func TestAWaitingCallHurriesTheHeartbeat(t *testing.T) {
 		peers[strconv.Itoa(i)] = ""
 	}
 	a.SetPeers(peers)
-	eventually(t, "healthy", func() bool { return a.Healthy("b") })
+	waittest.Within(t, 10*time.Second, "healthy", func() bool { return a.Healthy("b") })
 	mute.Store(true)
 	b := (*a.links.Load())["b"]
 	resting := b.suspectAt.Load()
 	go a.Call(t.Context(), "b", Live, "echo", nil) //nolint:errcheck // it ends with the test
-	eventually(t, "suspected", func() bool { return !a.Healthy("b") })
+	waittest.Within(t, 10*time.Second, "suspected", func() bool { return !a.Healthy("b") })
 	if b.suspectAt.Load() > resting-int64(longestRest/10) {
 		t.Fatal("the peer was suspected only after the usual rest")
 	}

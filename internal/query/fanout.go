@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const (
@@ -89,10 +90,8 @@ func (c *call) run(ctx context.Context) outcome {
 		if cluster == c.engine.Inventory.Current().Cluster && cluster.Moves() == 0 {
 			break
 		}
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, checkEvery) != nil {
 			return outcome{fatal: ctx.Err()}
-		case <-time.After(checkEvery):
 		}
 		cluster = c.engine.Inventory.Current().Cluster
 		got = got.retried(c.ask(ctx, cluster, got.failed, nil))

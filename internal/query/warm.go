@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -20,10 +21,8 @@ const (
 // query after late data has to make them. Answers never depend on it.
 func (e *Engine) keepWarm(ctx context.Context) {
 	for rest := time.Second; ; {
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, rest) != nil {
 			return
-		case <-time.After(rest):
 		}
 		began := time.Now()
 		e.warm(ctx, began.UnixMilli())

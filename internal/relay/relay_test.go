@@ -20,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/spool"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -185,7 +186,7 @@ var stories = map[string]func(*site){
 			s.t.Fatal(err)
 		}
 		s.send(foreign, s.series(0, "12"))
-		feedtest.Eventually(s.t, "the other machine's samples", func() bool {
+		waittest.Eventually(s.t, "the other machine's samples", func() bool {
 			held := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin, s.origin+model.Hour)
 			return held != nil && held.Stored == 2
 		})

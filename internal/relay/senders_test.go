@@ -22,6 +22,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 )
 
 const (
@@ -122,13 +123,13 @@ func testSender(t *testing.T, config, command string) {
 	defer feedtest.Kill(sender)
 
 	// The sender must repeat what it could not deliver while the relay was away.
-	feedtest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 12 })
+	waittest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 12 })
 	stopRelay()
-	feedtest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 16 })
+	waittest.Eventually(t, "scrapes", func() bool { return scrapes.Load() >= 16 })
 	stopRelay = startRelay()
 
 	times := map[int]int64{}
-	feedtest.Eventually(t, "every good scrape", func() bool {
+	waittest.Eventually(t, "every good scrape", func() bool {
 		if held := feedtest.Held(t, archive, "127.0.0.1", "jobs", began, time.Now().UnixMilli()); held != nil {
 			for _, run := range held.Runs {
 				for i, value := range run.Values {

@@ -20,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 )
 
@@ -184,23 +185,14 @@ func (n *Node) keepTime() {
 	}
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // scrub looks for damage that no query has met. The engine repairs whatever a store has noticed.
 // It rests in proportion to its work, so a small archive is checked often and a large one daily.
 func (n *Node) scrub() {
-	for rest := scrubRest; sleep(n.ctx, rest) == nil; {
+	for rest := scrubRest; sleep.For(n.ctx, rest) == nil; {
 		began := time.Now()
 		for _, s := range n.engine.Stores() {
 			_ = s.Scrub(func(bytes int) error {
-				return sleep(n.ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond)
+				return sleep.For(n.ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond)
 			})
 		}
 		rest = min(scrubRest+100*time.Since(began), scrubEvery)

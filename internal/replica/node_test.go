@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -71,7 +72,7 @@ func (c *trio) awaitReady(nodes ...int) {
 	defer cancel()
 	for _, i := range nodes {
 		for c.nodes[i].Ready() != nil {
-			if sleep(ctx, time.Millisecond) != nil {
+			if sleep.For(ctx, time.Millisecond) != nil {
 				c.t.Fatal(c.nodes[i].Ready())
 			}
 		}

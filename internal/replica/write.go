@@ -11,6 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -97,7 +98,7 @@ func (n *Node) writeBatch(ctx context.Context, w ShardFacts, bulk bool) []error 
 		if first.IsZero() {
 			first = time.Now()
 		}
-		if time.Since(first) > retryFor || sleep(ctx, pause) != nil {
+		if time.Since(first) > retryFor || sleep.For(ctx, pause) != nil {
 			return verdicts
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // DemoSite is the site to watch in a Demo: from the moment that it is ready,
@@ -63,7 +64,7 @@ func Persistently(c *client.Client) func(context.Context, Delivery) error {
 			if refusal, ok := errors.AsType[*client.Error](err); err == nil || ok && !refusal.Temporary() {
 				return err
 			}
-			if err := SleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+			if err := sleep.For(ctx, time.Second); err != nil {
 				return err
 			}
 		}

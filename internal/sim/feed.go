@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // DefaultPace is how many times faster than it was taken a backlog is flushed.
@@ -76,7 +77,7 @@ func (feed Feed) run(ctx context.Context, group *errgroup.Group, r *relay) error
 		room <- struct{}{}
 		group.Go(func() error {
 			defer func() { <-room }()
-			if err := SleepUntil(ctx, d.Due); err != nil {
+			if err := sleep.Until(ctx, d.Due); err != nil {
 				return err
 			}
 			return feed.Send(ctx, d)
@@ -87,7 +88,7 @@ func (feed Feed) run(ctx context.Context, group *errgroup.Group, r *relay) error
 		if !feed.Until.IsZero() && due.After(feed.Until) {
 			return nil
 		}
-		if err := SleepUntil(ctx, due); err != nil {
+		if err := sleep.Until(ctx, due); err != nil {
 			return err
 		}
 		pace := feed.Pace
@@ -104,16 +105,6 @@ func (feed Feed) run(ctx context.Context, group *errgroup.Group, r *relay) error
 		}
 		send(live, d)
 		send(backlog, Delivery{Write: old, Site: r.site, Due: due, Backlog: true})
-	}
-}
-
-// SleepUntil returns at t, or with ctx's error if that ends first.
-func SleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-time.After(time.Until(t)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

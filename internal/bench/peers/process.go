@@ -17,7 +17,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/bench"
-	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // patience is how long a server has to start or to stop.
@@ -82,7 +82,7 @@ func (v *servers) start(ctx context.Context, s setting, ready string, args ...st
 
 	starting, cancel := context.WithTimeout(life, patience)
 	defer cancel()
-	for sim.SleepUntil(starting, time.Now().Add(100*time.Millisecond)) == nil {
+	for sleep.For(starting, 100*time.Millisecond) == nil {
 		if _, err := fetch(starting, http.MethodGet, ready, nil, nil); err == nil {
 			return nil
 		}

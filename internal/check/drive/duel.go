@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // race runs two requests at nearly the same moment, the second up to lead later.
 func race(ctx context.Context, lead time.Duration, first, second func() bool) (firstWon, secondWon bool) {
 	var wg sync.WaitGroup
 	wg.Go(func() { firstWon = first() })
-	pause(ctx, oneOf(0, rand.N(lead)))
+	_ = sleep.For(ctx, oneOf(0, rand.N(lead)))
 	secondWon = second()
 	wg.Wait()
 	return firstWon, secondWon

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/check/record"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const (
@@ -61,11 +62,11 @@ func (f *feed) work(running, requests context.Context) {
 	asked := make(chan struct{})
 	go func() {
 		defer close(asked)
-		for pause(running, 3*time.Second) {
+		for sleep.For(running, 3*time.Second) == nil {
 			f.send(requests, record.Event{Kind: record.Readings, Query: new(f.question())})
 		}
 	}()
-	for pause(running, time.Second) {
+	for sleep.For(running, time.Second) == nil {
 		f.give(requests)
 	}
 	<-asked
@@ -73,7 +74,7 @@ func (f *feed) work(running, requests context.Context) {
 
 // await waits until the archive shows the feed's last value, and no gap that may be backlog.
 func (f *feed) await(ctx context.Context) {
-	for stored := int64(-1); f.last != 0 && pause(ctx, time.Second); {
+	for stored := int64(-1); f.last != 0 && sleep.For(ctx, time.Second) == nil; {
 		e := f.send(ctx, record.Event{Kind: record.Readings, Query: new(f.question())})
 		if e.Readings == nil || len(e.Readings.Sources) == 0 {
 			continue
@@ -123,7 +124,7 @@ func (f *feed) scrape(ctx context.Context) {
 		f.log.Add(&e)
 		if e.Decided() {
 			copies--
-		} else if !pause(ctx, 500*time.Millisecond) {
+		} else if sleep.For(ctx, 500*time.Millisecond) != nil {
 			return
 		}
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/check/record"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const (
@@ -137,22 +138,13 @@ func pace(ctx context.Context, rate int, job func()) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	room := make(chan struct{}, maxPending)
-	for pause(ctx, time.Second/time.Duration(rate)) {
+	for sleep.For(ctx, time.Second/time.Duration(rate)) == nil {
 		select {
 		case room <- struct{}{}:
 			jobs.Go(func() { job(); <-room })
 		default:
 		}
 	}
-}
-
-// pause waits for d, and reports whether ctx is still alive.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
 
 // readBack asks for every reading that the run has sent.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/check/record"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const (
@@ -36,7 +37,7 @@ func (r *run) pick() *node {
 // probe records each change in a node's readiness.
 func (r *run) probe(ctx context.Context, n *node) {
 	status, since := -1, time.Duration(0)
-	for ok := true; ok; ok = pause(ctx, probeEvery) {
+	for ok := true; ok; ok = sleep.For(ctx, probeEvery) == nil {
 		e := record.Event{Kind: record.Probe, Node: n.name, Begin: since}
 		since = r.log.Now()
 		probing, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -58,7 +59,7 @@ func (r *run) followLayout(ctx context.Context) {
 	}
 	var last *client.Cluster
 	var since time.Duration
-	for ok := true; ok; ok = pause(ctx, layoutEvery) {
+	for ok := true; ok; ok = sleep.For(ctx, layoutEvery) == nil {
 		begin := r.log.Now()
 		cluster, err := r.failover.Cluster(ctx)
 		if err != nil {

@@ -18,13 +18,14 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/check/record"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // insist sends a request until it gets a verdict, and returns the last try. The waits
 // between tries leave askers time to see a fact whose fate is open.
 func (r *run) insist(ctx context.Context, e record.Event) *record.Event {
 	for {
-		if try := r.send(ctx, e); try.Decided() || !pause(ctx, 200*time.Millisecond+rand.N(2*time.Second)) {
+		if try := r.send(ctx, e); try.Decided() || sleep.For(ctx, 200*time.Millisecond+rand.N(2*time.Second)) != nil {
 			return try
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -59,7 +60,7 @@ func (f failedEnds) against(d *client.Declaration) error {
 // liftFailedEnds lets the sources of failed retirements take readings again.
 func (l *leader) liftFailedEnds() {
 	for range l.Watch(l.lasting) {
-		for len(l.Current().Ending) > 0 && !l.lift() && pause(l.lasting, surveyBusy) {
+		for len(l.Current().Ending) > 0 && !l.lift() && sleep.For(l.lasting, surveyBusy) == nil {
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -215,13 +216,7 @@ func (c *cluster) wipe(name string) {
 
 func (c *cluster) await(what string, condition func() bool) {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), 30*time.Second)
-	defer cancel()
-	for !condition() {
-		if !pause(ctx, 2*time.Millisecond) {
-			c.t.Fatalf("gave up waiting until %s", what)
-		}
-	}
+	waittest.Within(c.t, 30*time.Second, what, condition)
 }
 
 func (c *cluster) awaitReady(names ...string) {

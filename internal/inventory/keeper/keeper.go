@@ -26,6 +26,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -286,7 +287,7 @@ func (k *Keeper) followCluster() {
 			k.setPeers(last)
 		}
 		if _, member := s.Node(k.cfg.Name); !member && k.identity.Load().removedBy(s) {
-			pause(k.ctx, time.Second) // so that whoever follows the removal through this node sees it end
+			_ = sleep.For(k.ctx, time.Second) // so that whoever follows the removal through this node sees it end
 			k.fail(ErrRemoved)
 		}
 	}
@@ -305,16 +306,6 @@ func (k *Keeper) setPeers(c *inventory.Cluster) {
 		}
 	}
 	k.peers.SetPeers(addresses)
-}
-
-// pause waits, and reports whether ctx lasted.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
 
 func unavailablef(format string, args ...any) *client.Error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const spreadTimeout = 5 * time.Second
@@ -25,7 +26,7 @@ type leader struct {
 }
 
 func (k *Keeper) leadWhenElected() {
-	for pause(k.ctx, retryEvery/2) {
+	for sleep.For(k.ctx, retryEvery/2) == nil {
 		if k.group.Leader() != k.cfg.Name {
 			continue
 		}
@@ -61,7 +62,7 @@ func (k *Keeper) lead(reign *raftgroup.Reign) {
 	jobs.Go(l.declareQueued)
 	jobs.Go(l.supervise)
 	jobs.Go(l.liftFailedEnds)
-	for reign.Lasts() && pause(l.lasting, retryEvery) {
+	for reign.Lasts() && sleep.For(l.lasting, retryEvery) == nil {
 	}
 	k.leader.Store(nil)
 	l.end()

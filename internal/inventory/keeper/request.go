@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const (
@@ -87,7 +88,7 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 			return out, err
 		case errors.As(err, &refusal) && refusal.Code != codeNotLeader:
 			return out, err
-		case time.Now().After(deadline) || !pause(ctx, retryEvery):
+		case time.Now().After(deadline) || sleep.For(ctx, retryEvery) != nil:
 			return out, k.noLeader()
 		}
 	}
@@ -126,7 +127,7 @@ func (k *Keeper) forward(ctx context.Context, node string, r request) (outcome, 
 	defer cancel()
 	go func() {
 		defer cancel()
-		for heard := time.Now(); time.Since(heard) < silentLeader && pause(ctx, silentLeader/4); {
+		for heard := time.Now(); time.Since(heard) < silentLeader && sleep.For(ctx, silentLeader/4) == nil; {
 			if k.peers.Healthy(node) {
 				heard = time.Now()
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // raftPatience is how long readiness waits for a node to get its vote back. The wait lets the next
@@ -59,7 +60,7 @@ func (k *Keeper) enter() error {
 	k.waitFor("it is rejoining the inventory's Raft group")
 	// A cluster that has just formed elects its first leader in the background.
 	for deadline := time.Now().Add(raftPatience); s.Revision > 1 && !k.voteRestored() && time.Now().Before(deadline); {
-		if !pause(k.ctx, retryEvery) {
+		if sleep.For(k.ctx, retryEvery) != nil {
 			return nil
 		}
 	}
@@ -110,7 +111,7 @@ func (k *Keeper) register() error {
 			return err
 		} else if err != nil {
 			k.waitFor("it waits to register with the cluster: " + err.Error())
-			pause(k.ctx, retryEvery)
+			_ = sleep.For(k.ctx, retryEvery)
 		}
 	}
 }

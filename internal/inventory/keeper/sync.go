@@ -11,6 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const (
@@ -136,7 +137,7 @@ func (k *Keeper) canvass(ctx context.Context, c *inventory.Cluster, counts func(
 						return
 					}
 				}
-				if !pause(ctx, retryEvery) {
+				if sleep.For(ctx, retryEvery) != nil {
 					return
 				}
 			}
@@ -227,7 +228,7 @@ func (k *Keeper) refresh() (*inventory.Snapshot, error) {
 
 // gossip brings changes to nodes that missed them, and keeps the ledger's file short.
 func (k *Keeper) gossip() {
-	for pause(k.ctx, gossipEvery) {
+	for sleep.For(k.ctx, gossipEvery) == nil {
 		k.ledger.Tidy()
 		healthy := slices.DeleteFunc(k.Current().Names(), func(name string) bool { return name == k.cfg.Name || !k.peers.Healthy(name) })
 		if len(healthy) > 0 {

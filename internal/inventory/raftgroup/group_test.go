@@ -20,6 +20,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 )
 
 // trio is three groups whose ledgers are lost at each stop, so that only Raft can fill them.
@@ -87,11 +88,7 @@ func (c *trio) stop(names ...string) {
 
 func (c *trio) await(what string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); <-time.After(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("gave up waiting until %s", what)
-		}
-	}
+	waittest.Within(c.t, 30*time.Second, what, condition)
 }
 
 func (c *trio) lead() (reign *Reign) {

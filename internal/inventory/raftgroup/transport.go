@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const ioTimeout = 10 * time.Second
@@ -120,10 +121,8 @@ func (s streams) Dial(node raft.ServerAddress, _ time.Duration) (net.Conn, error
 		if err == nil {
 			return closingConn{conn, context.AfterFunc(s.ctx, func() { conn.Close() })}, nil
 		}
-		select {
-		case <-ctx.Done():
+		if sleep.For(ctx, askEvery) != nil {
 			return nil, err
-		case <-time.After(askEvery):
 		}
 	}
 }
