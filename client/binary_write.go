@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/binary"
-	"net/http"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/codec"
@@ -89,7 +88,7 @@ type writeHeader struct{ runs, marks, values, times uint64 }
 
 func (h writeHeader) check() error {
 	if readings := max(h.values, h.times); h.runs > MaxWriteFacts || h.marks > MaxWriteFacts-h.runs || readings > MaxWriteReadings {
-		return Errorf(http.StatusRequestEntityTooLarge, CodeTooLarge,
+		return TooLargef(
 			"the write has %d runs, %d marks and %d readings, limit %d runs and marks and %d readings: send it in parts",
 			h.runs, h.marks, readings, MaxWriteFacts, MaxWriteReadings)
 	}

@@ -51,6 +51,26 @@ func Invalidf(format string, args ...any) *Error {
 	return Errorf(http.StatusBadRequest, CodeInvalid, format, args...)
 }
 
+// TooLargef returns the [Error] for a request that is over a limit.
+func TooLargef(format string, args ...any) *Error {
+	return Errorf(http.StatusRequestEntityTooLarge, CodeTooLarge, format, args...)
+}
+
+// Overloadedf returns the [Error] for a request that must wait a second and come again.
+func Overloadedf(format string, args ...any) *Error {
+	return Errorf(http.StatusTooManyRequests, CodeOverloaded, format, args...).retryable()
+}
+
+// Unavailablef returns the [Error] for a request that another node may take, or this one later.
+func Unavailablef(format string, args ...any) *Error {
+	return Errorf(http.StatusServiceUnavailable, CodeUnavailable, format, args...).retryable()
+}
+
+func (e *Error) retryable() *Error {
+	e.RetryAfter = time.Second
+	return e
+}
+
 // Error returns the message, followed by the code.
 func (e *Error) Error() string { return e.Message + " (" + e.Code + ")" }
 

@@ -150,7 +150,7 @@ func (s *server) joined(serve endpoint) endpoint {
 		grace, cancel := context.WithTimeout(r.Context(), startGrace)
 		defer cancel()
 		if err := s.Node.AwaitMember(grace); err != nil {
-			return unavailable("%v: try again, or ask another node", err)
+			return client.Unavailablef("%v: try again, or ask another node", err)
 		}
 		return serve(w, r)
 	}
@@ -161,7 +161,7 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if err := s.Node.Ready(); err != nil {
-		return unavailable("%v", err)
+		return client.Unavailablef("%v", err)
 	}
 	return writeJSON(w, http.StatusOK, map[string]bool{"ready": true})
 }

@@ -24,7 +24,7 @@ func (s *server) reserve(ctx context.Context, size int64) (release func(), err e
 	ctx, cancel := context.WithTimeout(ctx, roomWait)
 	defer cancel()
 	if s.machineBytes.Acquire(ctx, size) != nil {
-		return nil, client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded, "this node is busy with other declarations and listings: wait as Retry-After says, and send the request again")
+		return nil, client.Overloadedf("this node is busy with other declarations and listings: wait as Retry-After says, and send the request again")
 	}
 	return func() { s.machineBytes.Release(size) }, nil
 }

@@ -58,11 +58,11 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 	e, known := errors.AsType[*client.Error](err)
 	switch {
 	case r.Context().Err() != nil:
-		e = unavailable("the request was given up before it was done: send it again")
+		e = client.Unavailablef("the request was given up before it was done: send it again")
 		defer func() { w.status = statusClientGone }()
 	case known:
 	case errors.Is(err, context.DeadlineExceeded):
-		e = unavailable("the cluster did not reply in time (%v): try again, and see lacuna status if this lasts", err)
+		e = client.Unavailablef("the cluster did not reply in time (%v): try again, and see lacuna status if this lasts", err)
 	default:
 		s.Logger.Error("a request failed", "path", r.URL.Path, "error", err)
 		e = client.Errorf(http.StatusInternalServerError, client.CodeInternal, "%v: see this node's log", err)
@@ -83,10 +83,6 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 		body = promapi.ErrorBody(e)
 	}
 	_ = writeJSON(w, e.Status, body) // nobody is left to tell
-}
-
-func unavailable(format string, args ...any) *client.Error {
-	return client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, format, args...)
 }
 
 func writeJSON(w http.ResponseWriter, status int, document any) error {

@@ -57,13 +57,13 @@ func explainRead(err error) error {
 		return tooLarge(over.Limit)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return unavailable("the body took too long to arrive: send it again, in smaller requests if the link is slow")
+		return client.Unavailablef("the body took too long to arrive: send it again, in smaller requests if the link is slow")
 	}
 	return client.Invalidf("the body cannot be read (%v): check its Content-Length and Content-Encoding", err)
 }
 
 func tooLarge(limit int64) error {
-	return client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge, "the body is over the limit of %d MiB: split it into smaller requests", limit>>20)
+	return client.TooLargef("the body is over the limit of %d MiB: split it into smaller requests", limit>>20)
 }
 
 func contentType(r *http.Request) string {

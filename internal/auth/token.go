@@ -58,10 +58,7 @@ func Identify(tokens Inventory, r *http.Request) (Principal, error) {
 	if !known && strings.HasPrefix(secret, secretPrefix) {
 		fresh, err := tokens.Refresh(r.Context())
 		if err != nil {
-			return Principal{}, &client.Error{
-				Status: http.StatusServiceUnavailable, Code: client.CodeUnavailable, RetryAfter: client.Second.Std(),
-				Message: "this node cannot check the token while it is starting or cut off; ask another node, or try again",
-			}
+			return Principal{}, client.Unavailablef("this node cannot check the token while it is starting or cut off; ask another node, or try again")
 		}
 		token, known = fresh.Token(hash)
 	}

@@ -26,8 +26,9 @@ func TestValuesComeBackBitForBit(t *testing.T) {
 		if len(values) > 0 && seed%50 == 0 {
 			values[0] = []float64{math.NaN(), math.Inf(-1), math.MaxFloat64, -1 << 63}[seed/50%4]
 		}
-		got, rest, err := codec.DecodeValues(nil, append(codec.AppendValues(nil, values), 0xff), len(values))
-		if err != nil || len(rest) != 1 || !slices.EqualFunc(got, values, sameBits) {
+		r := codec.Reader{B: append(codec.AppendValues(nil, values), 0xff)}
+		got := r.Values(nil, len(values))
+		if err := r.Err(); err != nil || len(r.B) != 1 || !slices.EqualFunc(got, values, sameBits) {
 			t.Fatalf("seed %d: got %v (%v), want %v", seed, got, err, values)
 		}
 	}
@@ -35,7 +36,9 @@ func TestValuesComeBackBitForBit(t *testing.T) {
 
 func TestTimesComeBack(t *testing.T) {
 	for _, times := range [][]int64{nil, {5}, {5, 3}, {1000, 2001, 2999, 4000}, {math.MinInt64, math.MaxInt64, 0, 7}} {
-		if got, _, err := codec.DecodeTimes(nil, codec.AppendTimes(nil, times), len(times)); err != nil || !slices.Equal(got, times) {
+		r := codec.Reader{B: codec.AppendTimes(nil, times)}
+		got := r.Times(nil, len(times))
+		if err := r.Err(); err != nil || !slices.Equal(got, times) {
 			t.Errorf("got %v (%v), want %v", got, err, times)
 		}
 	}

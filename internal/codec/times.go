@@ -52,10 +52,3 @@ func (r *Reader) Times(dst []int64, n int) []int64 {
 	}
 	return dst
 }
-
-// DecodeTimes appends the n times at the front of b, and returns the bytes after them.
-func DecodeTimes(dst []int64, b []byte, n int) (times []int64, rest []byte, err error) {
-	r := Reader{B: b}
-	times = r.Times(dst, n)
-	return times, r.B, r.Err()
-}

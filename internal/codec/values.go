@@ -179,13 +179,6 @@ func (r *Reader) Values(dst []float64, n int) []float64 {
 	return dst
 }
 
-// DecodeValues appends the n values at the front of b, and returns the bytes after them.
-func DecodeValues(dst []float64, b []byte, n int) (values []float64, rest []byte, err error) {
-	r := Reader{B: b}
-	values = r.Values(dst, n)
-	return values, r.B, r.Err()
-}
-
 // Extremes widens least and top to cover some finite values.
 func Extremes(values []float64, least, top float64) (float64, float64) {
 	for _, v := range values {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -207,5 +206,5 @@ func (a *admission) busy() error {
 }
 
 func overloaded(cause string) error {
-	return client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded, "%s: wait as Retry-After says, and send the request again", cause)
+	return client.Overloadedf("%s: wait as Retry-After says, and send the request again", cause)
 }

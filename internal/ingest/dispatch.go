@@ -196,5 +196,5 @@ func (t *task) failure() error {
 }
 
 func shardUnavailable(shard int, cause string) error {
-	return unavailable("shard %d cannot save on two of its three replicas now (%s): send the request again, and see lacuna status if this lasts", shard, cause)
+	return client.Unavailablef("shard %d cannot save on two of its three replicas now (%s): send the request again, and see lacuna status if this lasts", shard, cause)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/internal/sleep"
@@ -92,7 +93,7 @@ func (b *batch) metAnEnd() bool {
 // awaitRetirement returns when a write that met an end should be tried again.
 func (s *Service) awaitRetirement(ctx context.Context, began time.Time) error {
 	if time.Since(began) > retirementPatience {
-		return unavailable("a machine in the request is being retired, and the outcome is not yet known: send the request again")
+		return client.Unavailablef("a machine in the request is being retired, and the outcome is not yet known: send the request again")
 	}
 	if sleep.For(ctx, retirementPoll) != nil {
 		return ctx.Err()

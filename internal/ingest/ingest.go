@@ -11,7 +11,6 @@ package ingest
 import (
 	"context"
 	"io"
-	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -112,8 +111,4 @@ func (s *Service) Write(ctx context.Context, req Request) (client.WriteResult, e
 			return client.WriteResult{}, err
 		}
 	}
-}
-
-func unavailable(format string, args ...any) error {
-	return client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, format, args...)
 }

@@ -58,7 +58,7 @@ func (s *Service) resolve(ctx context.Context, w *client.Write, mayWrite func(st
 	}
 	fresh, err := s.inventory.Refresh(ctx)
 	if err != nil {
-		return nil, unavailable("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
+		return nil, client.Unavailablef("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
 	}
 	if fresh.Revision != snapshot.Revision {
 		b = resolveOn(fresh, w, mayWrite, time.Now())

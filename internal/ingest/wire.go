@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/codec"
@@ -83,9 +82,9 @@ func decodeOutcomes(b []byte, parts []replica.ShardFacts) ([]outcome, error) {
 	for i, p := range parts {
 		switch o := &outcomes[i]; r.Int(replyFailed) {
 		case replyOverloaded:
-			o.err = client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded, "%s", r.Sized())
+			o.err = client.Overloadedf("%s", r.Sized())
 		case replyUnavailable:
-			o.err = unavailable("%s", r.Sized())
+			o.err = client.Unavailablef("%s", r.Sized())
 		case replyFailed:
 			o.err = errors.New(string(r.Sized()))
 		case replyVerdicts:

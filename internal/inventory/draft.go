@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"maps"
-	"net/http"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -63,7 +62,7 @@ func (d *Draft) resolve(declaration *client.Declaration) (changed []*Machine, si
 			sites[m.Site] = true
 		}
 		if len(d.base.sites)+len(d.newSites)+len(sites) > maxSites || len(d.base.metrics)+len(d.newMetrics) > maxMetrics {
-			return nil, nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+			return nil, nil, client.TooLargef(
 				"machine %q would take the inventory past %d sites or %d metrics; use labels to tell machines apart", in.Name, maxSites, maxMetrics)
 		}
 	}

@@ -7,9 +7,10 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
 )
 
 // Record is an encoded Change, as it is stored and sent:
@@ -28,8 +29,6 @@ const (
 	recordHeader = 14
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // compressors are kept because each takes a megabyte, far more than most changes.
 var compressors = sync.Pool{New: func() any {
 	w, _ := flate.NewWriter(nil, flate.BestSpeed) // fails only for a wrong level
@@ -41,7 +40,7 @@ var ErrNewerFormat = errors.New("it was written by a newer version of lacuna; ru
 
 // Check verifies the record's checksum and format. The other methods need a record that passed.
 func (r Record) Check() error {
-	if len(r) < recordHeader || binary.BigEndian.Uint32(r) != crc32.Checksum(r[4:], castagnoli) {
+	if len(r) < recordHeader || binary.BigEndian.Uint32(r) != codec.Checksum(r[4:]) {
 		return errors.New("an inventory record is damaged")
 	}
 	if r[4] != recordFormat {
@@ -98,7 +97,7 @@ func (c *Change) Encode() Record {
 		panic(fmt.Sprintf("encoding an inventory change in memory: %v", err))
 	}
 	r := out.Bytes()
-	binary.BigEndian.PutUint32(r, crc32.Checksum(r[4:], castagnoli))
+	binary.BigEndian.PutUint32(r, codec.Checksum(r[4:]))
 	return r
 }
 

@@ -6,11 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/codec"
 )
 
 // A frame travels as one or more pieces, each with this header (big-endian):
@@ -38,8 +38,6 @@ const (
 	kindFailure
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 type frame struct {
 	kind    byte
 	id      uint64
@@ -57,7 +55,7 @@ func writePiece(w *bufio.Writer, f frame, from, to int) {
 	head = binary.BigEndian.AppendUint64(head, f.id)
 	head = binary.BigEndian.AppendUint32(head, uint32(len(f.payload)))
 	head = binary.BigEndian.AppendUint32(head, uint32(len(share)))
-	head = binary.BigEndian.AppendUint32(head, crc32.Checksum(share, castagnoli))
+	head = binary.BigEndian.AppendUint32(head, codec.Checksum(share))
 	head = append(append(head, byte(len(f.method))), f.method...)
 	_, _ = w.Write(head)
 	_, _ = w.Write(share)
@@ -99,7 +97,7 @@ func (fr *frameReader) next() (frame, error) {
 		if _, err := io.ReadFull(fr.r, share); err != nil {
 			return frame{}, err
 		}
-		if crc32.Checksum(share, castagnoli) != binary.BigEndian.Uint32(head[17:]) {
+		if codec.Checksum(share) != binary.BigEndian.Uint32(head[17:]) {
 			return frame{}, errors.New("damaged frame: wrong checksum")
 		}
 		if len(payload) < total {

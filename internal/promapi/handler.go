@@ -96,7 +96,7 @@ func (s *server) serve(e endpoint, w http.ResponseWriter, r *http.Request) error
 	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
 	if err := r.ParseForm(); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {
-			return client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+			return client.TooLargef(
 				"the form is over %d bytes: select by site or label instead of listing machines", maxFormBytes)
 		}
 		return client.Invalidf("the parameters are not form-encoded: %v", err)
@@ -107,7 +107,7 @@ func (s *server) serve(e endpoint, w http.ResponseWriter, r *http.Request) error
 	}
 	if held := min(int64(answer.cells), replyBudget); held > largeReply {
 		if !s.budget.TryAcquire(held) {
-			return client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded,
+			return client.Overloadedf(
 				"this node is still sending other large replies: try again, or ask for fewer series or steps")
 		}
 		defer s.budget.Release(held)

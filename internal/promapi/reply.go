@@ -76,7 +76,7 @@ func writeError(w http.ResponseWriter, err error) {
 	}
 	body := ErrorBody(e)
 	if errors.Is(err, context.DeadlineExceeded) {
-		e = client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, "the query ran out of time: narrow it, or raise timeout")
+		e = client.Unavailablef("the query ran out of time: narrow it, or raise timeout")
 		body["errorType"], body["error"] = "timeout", e.Message
 	}
 	if e.Temporary() {

@@ -77,7 +77,7 @@ func (o *outcome) failure(partial bool) error {
 	case partial:
 		return nil
 	}
-	return unavailablef("%d of the shards that the question needs cannot be read, shard %d among them (%v): each needs two of its three replicas; "+
+	return client.Unavailablef("%d of the shards that the question needs cannot be read, shard %d among them (%v): each needs two of its three replicas; "+
 		"try again, see /v1/cluster, or query with partial=true for the other groups", len(o.failed), slices.Min(o.failed), o.cause)
 }
 

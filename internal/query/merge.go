@@ -102,7 +102,7 @@ func (m *merger) series(ctx context.Context, groups []part.Group) ([][]byte, err
 	case errors.Is(err, sched.ErrBusy):
 		return nil, overloaded()
 	case errors.Is(err, sched.ErrClosed):
-		return nil, unavailablef("%v: ask another node", err)
+		return nil, client.Unavailablef("%v: ask another node", err)
 	default:
 		return series, err
 	}

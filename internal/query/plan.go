@@ -62,7 +62,7 @@ func (r *Request) question(format Format) (*scan.Question, error) {
 		q.To = q.From + (buckets-1)*q.Step + q.Width
 	}
 	if buckets > MaxCells {
-		return nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+		return nil, client.TooLargef(
 			"the query has %d buckets, and an answer may have %d cells: lengthen the step or shorten the range", buckets, MaxCells)
 	}
 	q.Buckets = int(buckets)
@@ -133,7 +133,7 @@ func inventoryError(ctx context.Context, err error) error {
 	if err == nil || errors.As(err, &known) || ctx.Err() != nil {
 		return err
 	}
-	return unavailablef("this node cannot confirm that its inventory is current (%v): try again, or ask another node", err)
+	return client.Unavailablef("this node cannot confirm that its inventory is current (%v): try again, or ask another node", err)
 }
 
 func (e *Engine) plan(ctx context.Context, s client.Selection, matchers inventory.Matchers) (*plan, error) {
@@ -151,7 +151,7 @@ func (e *Engine) plan(ctx context.Context, s client.Selection, matchers inventor
 		}
 		switch {
 		case int64(p.sources) > math.MaxInt64/(s.To-s.From+1): // a source may have a slot for each millisecond
-			return nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+			return nil, client.TooLargef(
 				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources, s.From, s.To)
 		case p.sources > 0:
 			return p, nil
@@ -211,15 +211,7 @@ func representatives(q *scan.Question, selected []inventory.Selected) map[string
 	return found
 }
 
-func unavailablef(format string, args ...any) *client.Error {
-	err := client.Errorf(http.StatusServiceUnavailable, client.CodeUnavailable, format, args...)
-	err.RetryAfter = time.Second
-	return err
-}
-
 func overloaded() *client.Error {
-	err := client.Errorf(http.StatusTooManyRequests, client.CodeOverloaded,
+	return client.Overloadedf(
 		"the archive is at its limit for queries in progress, or for yours: wait for some to finish and ask again")
-	err.RetryAfter = time.Second
-	return err
 }

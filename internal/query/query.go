@@ -67,7 +67,7 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 	groups := p.groups(q)
 	cells := int64(groups) * int64(q.Buckets)
 	if cells > MaxCells {
-		return nil, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+		return nil, client.TooLargef(
 			"the query has %d series of %d buckets, and an answer may have %d cells: lengthen the step, shorten the range, or match or group fewer sources",
 			groups, q.Buckets, MaxCells)
 	}

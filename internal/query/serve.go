@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
-	"net/http"
 	"slices"
 	"time"
 
@@ -212,7 +211,7 @@ func (e *Engine) explain(err error, span model.Span) error {
 	case errors.Is(err, scan.ErrNoRoom), errors.Is(err, sched.ErrBusy):
 		return overloaded()
 	case errors.Is(err, scan.ErrTooLarge):
-		return client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+		return client.TooLargef(
 			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, or for less detail", peer.MaxPayload>>20)
 	case errors.Is(err, store.ErrExpired):
 		return cmp.Or(checkKept(span.From, e.Inventory.Current()), err)

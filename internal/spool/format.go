@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"math"
 	"math/bits"
 
@@ -17,16 +16,13 @@ import (
 // Every value in the database is varints and length-prefixed bytes, in the order written below,
 // followed by their CRC-32C.
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged = errors.New("a record is damaged")
-)
+var errDamaged = errors.New("a record is damaged")
 
-func seal(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
+func seal(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, codec.Checksum(b)) }
 
 func unseal(b []byte) (*codec.Reader, error) {
 	end := len(b) - 4
-	if end < 0 || binary.LittleEndian.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
+	if end < 0 || binary.LittleEndian.Uint32(b[end:]) != codec.Checksum(b[:end]) {
 		return nil, errDamaged
 	}
 	return &codec.Reader{B: b[:end]}, nil

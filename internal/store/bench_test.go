@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/facttest"
 	"github.com/lacuna-archive/lacuna/internal/sim"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -80,7 +81,7 @@ func BenchmarkFold(b *testing.B) {
 			{"count-1h", model.Hour, codec.Count}, {"count-7d", 7 * model.Day, codec.Count},
 		} {
 			b.Run(string(metric)+"/"+c.name, func(b *testing.B) {
-				grid := model.Grid{From: origin + 1_234_567, To: origin + 7*model.Day - 765_432, Step: c.step}
+				grid := facttest.Grid{From: origin + 1_234_567, To: origin + 7*model.Day - 765_432, Step: c.step}
 				grid.To = min(grid.To, grid.From+1000*c.step)
 				edges := grid.Edges()
 				var out codec.Buckets

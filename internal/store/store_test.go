@@ -157,7 +157,7 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		all = append(all, readings)
 	}
 	for try := range 15 {
-		grid := model.Grid{From: from + rng.Int64N(model.Day), Step: 20_000<<rng.IntN(15) + rng.Int64N(999)}
+		grid := facttest.Grid{From: from + rng.Int64N(model.Day), Step: 20_000<<rng.IntN(15) + rng.Int64N(999)}
 		if rng.IntN(3) == 0 {
 			grid.From, grid.Step = model.Floor(grid.From, model.Hour), model.Hour<<rng.IntN(6)/4
 		}
@@ -172,7 +172,7 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 	}
 }
 
-func (r *replica) verifyBuckets(got *codec.Buckets, grid model.Grid, readings []facttest.Reading) {
+func (r *replica) verifyBuckets(got *codec.Buckets, grid facttest.Grid, readings []facttest.Reading) {
 	values := make([][]float64, grid.Len())
 	last := make([]int64, grid.Len())
 	for _, x := range readings {

@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
+
+	"github.com/lacuna-archive/lacuna/internal/codec"
 )
 
 // Version is the format of the log's files. It is described in docs/replication.md.
@@ -20,22 +21,17 @@ const (
 // ErrVersion is wrapped by the error for a log that a later release wrote.
 var ErrVersion = errors.New("written in a newer format; run the release of lacuna that wrote it, or a later one")
 
-var (
-	le         = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
-
-func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+var le = binary.LittleEndian
 
 // wrap puts a magic number and the version before a body, and a checksum after it.
 func wrap(magic string, body []byte) []byte {
 	b := append(le.AppendUint32([]byte(magic), Version), body...)
-	return le.AppendUint32(b, checksum(b))
+	return le.AppendUint32(b, codec.Checksum(b))
 }
 
 func unwrap(magic string, b []byte) ([]byte, error) {
 	end := len(b) - 4
-	if end < 8 || string(b[:4]) != magic || le.Uint32(b[end:]) != checksum(b[:end]) {
+	if end < 8 || string(b[:4]) != magic || le.Uint32(b[end:]) != codec.Checksum(b[:end]) {
 		return nil, errors.New("its header fails its checksum")
 	}
 	if v := le.Uint32(b[4:]); v != Version {
@@ -87,14 +83,14 @@ func decodeManifest(data []byte) (manifest, error) {
 func finishFrame(frame []byte, at segment, offset int64) {
 	le.PutUint32(frame, uint32(len(frame)-frameHeader))
 	le.PutUint64(frame[4:], uint64(at.length))
-	le.PutUint32(frame[12:], checksum(frame[frameHeader:]))
+	le.PutUint32(frame[12:], codec.Checksum(frame[frameHeader:]))
 	le.PutUint32(frame[16:], headerChecksum(frame, at.number, offset))
 }
 
 // headerChecksum covers a frame's place too, so that bytes inside a record never pass for a frame.
 func headerChecksum(frame []byte, number uint64, offset int64) uint32 {
 	b := le.AppendUint64(le.AppendUint64(make([]byte, 0, 32), number), uint64(offset))
-	return checksum(append(b, frame[:16]...))
+	return codec.Checksum(append(b, frame[:16]...))
 }
 
 // frameAt returns the body of the frame at an offset, if a whole one stands there.
@@ -109,7 +105,7 @@ func frameAt(data []byte, number uint64, offset int64) (body []byte, synced int6
 		return nil, 0, false
 	}
 	body = b[frameHeader : frameHeader+length]
-	return body, int64(before), le.Uint32(b[12:]) == checksum(body)
+	return body, int64(before), le.Uint32(b[12:]) == codec.Checksum(body)
 }
 
 // contents is what a segment holds.

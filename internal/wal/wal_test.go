@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 )
@@ -166,7 +167,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	fs := memfs.New()
 	must(t, fs.MkdirAll("log"))
 	b := le.AppendUint32([]byte(manifestMagic), Version+1)
-	must(t, vfs.WriteFile(fs, "log/"+manifestName, le.AppendUint32(b, checksum(b))))
+	must(t, vfs.WriteFile(fs, "log/"+manifestName, le.AppendUint32(b, codec.Checksum(b))))
 	if _, _, err := Open(fs, "log"); !errors.Is(err, ErrVersion) {
 		t.Fatal(err)
 	}

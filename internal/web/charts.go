@@ -9,7 +9,6 @@ import (
 	"github.com/go-analyze/charts/chartdraw"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Limits of one chart.
@@ -58,7 +57,7 @@ func drawRequested(w http.ResponseWriter, r *http.Request) (chart, *client.Error
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&c); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {
-			return chart{}, client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge, "the series is over %d bytes: choose a longer step", maxChartBytes)
+			return chart{}, client.TooLargef("the series is over %d bytes: choose a longer step", maxChartBytes)
 		}
 		return chart{}, client.Invalidf("the body is not a series to draw: %.200s", err.Error())
 	}
@@ -79,7 +78,7 @@ func (c *chartRequest) check() *client.Error {
 	if c.From < 0 || c.From >= c.To || c.To > client.MaxTime || c.Step < 1 || c.Step > client.MaxTime {
 		return client.Invalidf("from, to and step must be milliseconds, with from before to")
 	}
-	n, s := model.Grid{From: c.From, To: c.To, Step: c.Step}.Len(), c.Series
+	n, s := int((c.To-c.From-1)/c.Step+1), c.Series
 	if n > maxBuckets {
 		return client.Invalidf("the chart has %d buckets, limit %d: choose a longer step", n, maxBuckets)
 	}

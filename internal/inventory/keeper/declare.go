@@ -2,9 +2,7 @@ package keeper
 
 import (
 	"context"
-	"net/http"
 	"slices"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -17,10 +15,7 @@ const (
 	batchMachines = 20_000
 )
 
-var errManyDeclarations = &client.Error{
-	Status: http.StatusTooManyRequests, Code: client.CodeOverloaded, RetryAfter: time.Second,
-	Message: "too many declarations are waiting; try again, or declare many machines in one request",
-}
+var errManyDeclarations = client.Overloadedf("too many declarations are waiting; try again, or declare many machines in one request")
 
 // Declare applies a declaration, whole or not at all, and returns an inventory version that holds
 // it and that every later request sees. The caller checks permissions.

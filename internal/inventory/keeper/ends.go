@@ -41,7 +41,7 @@ func judgeEnds(ctx context.Context, step EndsFunc, s *inventory.Snapshot, ends [
 			failed[machine] = client.Errorf(http.StatusConflict, client.CodeConflict,
 				"machine %q, stream %q: %s; give a later end", machine, metric, conflict.Reason)
 		} else if verdict != nil {
-			failed[machine] = unavailablef("the end of machine %q cannot be saved now (%v); send the declaration again", machine, verdict)
+			failed[machine] = client.Unavailablef("the end of machine %q cannot be saved now (%v); send the declaration again", machine, verdict)
 		}
 	}
 	return failed

@@ -9,11 +9,9 @@ package keeper
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"log/slog"
 	"maps"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -205,7 +203,7 @@ func (k *Keeper) Failed() <-chan error { return k.failed }
 // ErrRemoved says that the node is no longer a member.
 var ErrRemoved = errors.New("this node has been removed from the cluster, and its data is no longer needed; to join again, start it on an empty --data folder")
 
-var errStopped = unavailablef("this node is stopping; ask another")
+var errStopped = client.Unavailablef("this node is stopping; ask another")
 
 func (k *Keeper) fail(err error) {
 	k.waitFor(err.Error())
@@ -259,7 +257,7 @@ func (k *Keeper) At(ctx context.Context, revision uint64, from string) (*invento
 	if s := k.ledger.At(revision); s != nil {
 		return s, nil
 	}
-	return nil, unavailablef("node %s is at inventory revision %d and does not hold revision %d; try again", k.cfg.Name, k.Current().Revision, revision)
+	return nil, client.Unavailablef("node %s is at inventory revision %d and does not hold revision %d; try again", k.cfg.Name, k.Current().Revision, revision)
 }
 
 // Decided returns the snapshot on which to plan a query whose range ends at to. That is the current
@@ -275,7 +273,7 @@ func (k *Keeper) Decided(ctx context.Context, metric string, matchers inventory.
 			return s, nil
 		}
 	}
-	return nil, unavailablef("a declaration that adds sources to this selection is half done, and the inventory has no leader to finish it; try again, or ask about an earlier range")
+	return nil, client.Unavailablef("a declaration that adds sources to this selection is half done, and the inventory has no leader to finish it; try again, or ask about an earlier range")
 }
 
 // followCluster tells the transport of changes in membership.
@@ -306,8 +304,4 @@ func (k *Keeper) setPeers(c *inventory.Cluster) {
 		}
 	}
 	k.peers.SetPeers(addresses)
-}
-
-func unavailablef(format string, args ...any) *client.Error {
-	return &client.Error{Status: http.StatusServiceUnavailable, Code: client.CodeUnavailable, Message: fmt.Sprintf(format, args...), RetryAfter: time.Second}
 }

@@ -97,9 +97,9 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 func (k *Keeper) noLeader() error {
 	message := "the inventory has no leader that node %s can reach, so it cannot change; a majority of its voters %v must be up"
 	if waiting := k.group.Waiting(); waiting != "" {
-		return unavailablef(message+", and this node has restarted: %s, unless it is started with --trust-disk", k.cfg.Name, k.Current().Voters, waiting)
+		return client.Unavailablef(message+", and this node has restarted: %s, unless it is started with --trust-disk", k.cfg.Name, k.Current().Voters, waiting)
 	}
-	return unavailablef(message, k.cfg.Name, k.Current().Voters)
+	return client.Unavailablef(message, k.cfg.Name, k.Current().Voters)
 }
 
 // guessLeader tries what is known first, and then each voter in turn.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/peer"
@@ -175,7 +176,7 @@ func (k *Keeper) spread(ctx context.Context, s *inventory.Snapshot) error {
 		return s.Quorums(func(node string) bool { return holds(replies[node]) }) == len(s.Shards)
 	})
 	if !ok {
-		return unavailablef("a change to the inventory must reach two replicas of every shard, and %s did not save it; try again once they are back", absent(s.Cluster, replies, holds))
+		return client.Unavailablef("a change to the inventory must reach two replicas of every shard, and %s did not save it; try again once they are back", absent(s.Cluster, replies, holds))
 	}
 	return nil
 }
@@ -201,7 +202,7 @@ func (k *Keeper) Refresh(ctx context.Context) (*inventory.Snapshot, error) {
 	case <-k.admitted:
 		return k.refreshes.do(ctx, k.refresh)
 	default:
-		return nil, unavailablef("node %s is not ready: %v", k.cfg.Name, k.Ready())
+		return nil, client.Unavailablef("node %s is not ready: %v", k.cfg.Name, k.Ready())
 	}
 }
 
@@ -218,7 +219,7 @@ func (k *Keeper) refresh() (*inventory.Snapshot, error) {
 			return quorums == len(s.Shards) || quorums > 0 && k.allHealthyIn(s.Cluster, replies)
 		})
 		if !ok {
-			return nil, unavailablef("node %s cannot tell whether its inventory is current, since %s cannot be reached or have just started; ask another node, or try again", k.cfg.Name, absent(s.Cluster, replies, counts))
+			return nil, client.Unavailablef("node %s cannot tell whether its inventory is current, since %s cannot be reached or have just started; ask another node, or try again", k.cfg.Name, absent(s.Cluster, replies, counts))
 		}
 		if round == 2 || k.Current() == s {
 			return s, nil
