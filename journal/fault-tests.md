@@ -1,0 +1,40 @@
+# Checking the promises from the outside
+
+## The problem
+
+The simulation tests the replicas, and the slow twins test the arithmetic. Neither sees HTTP, the
+inventory, the planner and the replicas fail together. `lacuna check` was written from the promises and
+the manual alone, to see what a client sees.
+
+## How an answer is judged
+
+Comparing answers with the full truth only shows that bounds contain it, which infinite bounds do too.
+Comparing them with the acknowledged facts fails whenever a write is in flight. So the producer sends
+every fact until it has a verdict, and the judge, afterwards, knows which facts were saved. An answer must
+then equal that of the acknowledged facts plus some subset of those in flight. There are seldom more than
+two of them for a source, so trying every subset is cheap: over 99% of cells are matched exactly, and the
+rest are bracketed. No other design was built.
+
+Rivals make the truth depend on who wins. The producer therefore forks a source, sends one fact from each
+future, and goes on with the winner.
+
+## What it found
+
+| what broke | under which fault | why nothing else had seen it |
+|---|---|---|
+| A retirement that lost a race on one stream left its End fact on the machine's other stream. That stream was then refused for ever, although the machine was not retired. Fixed in f4f790d. | none | It needs two streams, a race, and more writes after the 409. The judge saw a `conflict` with no saved cause. |
+| Two rivals, sent through the two survivors, both got 503 until the third replica returned. Fixed in c4c9965. | one node dead | Nothing is lost or wrong, and all converges after healing. Only a check of availability during the fault shows it. |
+| A partial answer was planned on an old inventory, and left a new machine's group out without naming it. Fixed in dcd98f4, but see below. | a node frozen, or cut off | Replicas correct an old plan, and here none was reached. |
+| One bad block on each replica, in different days, stopped a shard although together they held everything. Fixed in c4c9965. | flipped bits on three nodes in turn | It was an accident: the script took a node for repaired once it was ready, but damage lies hidden until it is read, and a peer's rebuild is what reads it. |
+| About 7% of the queries at healthy nodes waited for as long as another node's disk hung. Fixed in 3b1aeb0. | `fsfreeze` while machines were being declared | The node still sent heartbeats, and a barrier alone needs no disk. Taking a newer inventory does. |
+
+No run showed a lost, repeated or invented reading, or a wrong figure.
+
+## Mistakes in the test itself
+
+- A node's folder was restored with `cp` and not synced. The next power loss left its files damaged, and the
+  node rightly refused to start.
+- The judge let a placement of shards count from when the one before it was first seen. A node that joined
+  late thus counted as a dead member for the whole run, and excused declarations that had no excuse.
+- The simulator's large sites were declared first, so the check's own went to the emptier shards and
+  reached only 36 of 48. The verdict prints that number, and the check now starts first.
