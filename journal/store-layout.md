@@ -35,3 +35,20 @@ did not pass it on to one that copied from it. It is now committed by itself.
 
 **Salvage by page.** Dropping a damaged file whole would lose data for good if two replicas were hit in the same
 day. Keeping its sound pages narrows that to the same 64 sources.
+
+## What untuned inputs showed
+
+The layout was measured on the federation: 30 s periods, 90 days, long runs. Scripts that used only the
+HTTP API, on a busy machine, found two places where that had hidden a cliff.
+
+**Sending again.** One source had over a million one-reading gaps, and a request of 50,000 small runs came a
+second time. Each check of a repeated fact scanned the source's whole head or, once that was flushed, decoded all the
+segments of its day. The request got 503 after 10 s, and held up the shard for longer. The head now has an index by
+time, in levels that merge like a binary counter, so that a snapshot is still a plain copy. Checks keep their last
+128 pages open. The request now takes 0.7 s from the head and 0.2 to 0.4 s from files.
+
+**One file a day.** A source with 20,000 days of history was not serving 40 s after a restart. Our first guess was the
+20,000 fsyncs in a row, and they now go in groups of 64; the shard still never came up. The cause was the limit of 20,000 open
+files, and a failed flush that was tried again without a word. With 48 shards, 420 days reach that limit too. Files beyond
+half of it are now opened for each read, which needs no eviction and leaves the store unchanged. That start takes 5 s.
+Copying the 20,000 files to a wiped node still takes 28 s, since each is a request of its own.

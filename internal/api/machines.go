@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -59,19 +60,38 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, client.Declared{Inventory: version})
 }
 
+// maxDeclared is the most machines in a declaration. No body has room for as many new ones, but it
+// has for twenty times as many empty entries, which would take gigabytes to decode.
+const maxDeclared = 1_000_000
+
+var errManyMachines = client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+	"the declaration has over %d machines: split it into smaller ones", maxDeclared)
+
+func limitMachines() json.Options {
+	count := 0
+	return json.WithUnmarshalers(json.UnmarshalFromFunc(func(*jsontext.Decoder, *client.Machine) error {
+		if count++; count > maxDeclared {
+			return errManyMachines
+		}
+		return errors.ErrUnsupported // which has the library decode it as usual
+	}))
+}
+
 // readJSON refuses unknown and repeated fields, and anything after the document.
 func readJSON(body io.Reader, into any) error {
 	text, err := io.ReadAll(body)
 	if err != nil {
 		return err
 	}
-	err = json.Unmarshal(text, into, json.RejectUnknownMembers(true))
+	err = json.Unmarshal(text, into, json.RejectUnknownMembers(true), limitMachines())
 	if err == nil {
 		return nil
 	}
 	const remedy = "/v1/openapi.yaml describes the body"
 	wrong, wellFormed := errors.AsType[*json.SemanticError](err)
 	switch {
+	case errors.Is(err, errManyMachines):
+		return errManyMachines
 	case !wellFormed:
 		return client.Invalidf("malformed JSON (%.300s): %s", err, remedy)
 	case errors.Is(err, json.ErrUnknownName):

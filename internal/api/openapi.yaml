@@ -276,7 +276,7 @@ components:
       schema: {type: string}
   requestBodies:
     Form:
-      description: The parameters of the GET request, in at most 1 MiB.
+      description: The parameters of the GET request, in at most 4 MiB.
       content:
         application/x-www-form-urlencoded:
           schema: {type: object, additionalProperties: {type: string}}
