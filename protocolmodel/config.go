@@ -46,7 +46,6 @@ const (
 	excludeForGood
 	copyWithoutThird
 	copyWhileFencing
-	trustStartingPeer
 	neverAlone
 
 	backupMidStart

@@ -18,7 +18,7 @@ func (c *config) alone(r *replica, k int) uint8 {
 	switch {
 	case !r.links[1-k].excluded || c.variant == neverAlone:
 		return notAlone
-	case r.mode == serving || c.variant == trustStartingPeer:
+	case r.mode == serving:
 		return aloneServing
 	}
 	return aloneStarting

@@ -27,7 +27,7 @@ func FuzzMessage(f *testing.F) {
 }
 
 func FuzzRecords(f *testing.F) {
-	st := state{seat: 1, ticket: ticket{1, 2, 3}, lost: 1 << 40, known: [Seats]ticket{{4, 5, 6}}, excluded: 2}
+	st := state{seat: 1, ticket: ticket{1, 2, 3}, lost: 1 << 40, known: [Seats]ticket{{4, 5, 6}}, excluded: 2, suspect: 2}
 	b := batch{id: id{1, 2}, pending: mask{1}, settled: mask{6}, confirmed: mask{4}}
 	fact := model.Fact{Period: 10, Seq: 1, Step: 10, Values: []float64{1}}
 	votes := codec.AppendSized(nil, st.append(nil))

@@ -125,11 +125,8 @@ func (s *Shard) onListing(p *peer, m *Message) {
 }
 
 // copies returns the exchanges that wait for copies.
-func (s *Shard) copies() (all []*exchange) {
-	all = append(all, s.start.copies, s.withdrawal)
-	if s.suspicion != nil {
-		all = append(all, s.suspicion.exchange)
-	}
+func (s *Shard) copies() []*exchange {
+	all := []*exchange{s.start.copies, s.withdrawal, s.suspicion.exchange}
 	return slices.DeleteFunc(all, func(e *exchange) bool { return e == nil })
 }
 

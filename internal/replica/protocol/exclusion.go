@@ -7,7 +7,7 @@ package protocol
 // later time, so it is taken back only with that peer's answer. Since a replica holds one at a time
 // and it takes two, partitions alone never make two replicas rebuild at once.
 type suspicion struct {
-	seat      int
+	durable   bool // state.suspect is, so the consent may be given
 	retracted bool
 	exchange  *exchange // for a copy, or for the answer to the retraction
 }
@@ -27,7 +27,7 @@ func (s *Shard) longSilent(p *peer) bool {
 }
 
 func (s *Shard) suspects(p *peer) bool {
-	return s.suspicion != nil && s.suspicion.seat == p.seat && !s.suspicion.retracted
+	return s.state.suspect == p.seat && s.suspicion.durable && !s.suspicion.retracted
 }
 
 // onStatus fences the third seat out, if the sender consents too. Rule 18.
@@ -42,15 +42,23 @@ func (s *Shard) onStatus(p *peer, m *Message) {
 	}
 }
 
+// suspect chooses the seat, or -1, that this replica consents about. A start that fences both peers
+// voids the consent; one on the operator's word, or by a handover, must keep to it.
+func (s *Shard) suspect(seat int) {
+	s.state.suspect, s.suspicion = seat, suspicion{}
+	s.logState()
+	s.afterSyncInThisLife(func() { s.suspicion.durable = s.state.suspect == seat })
+}
+
 func (s *Shard) tickExclusion() {
 	for _, p := range s.peers {
 		dead := s.other(p)
 		out := s.state.known[dead.seat].isOut()
-		if s.suspicion == nil && (out || s.longSilent(dead) && s.serves(p)) {
-			s.suspicion = &suspicion{seat: dead.seat}
+		if s.state.suspect < 0 && (out || s.longSilent(dead) && s.serves(p)) {
+			s.suspect(dead.seat)
 		}
-		c := s.suspicion
-		if c == nil || c.seat != dead.seat {
+		c := &s.suspicion
+		if s.state.suspect != dead.seat || !c.durable {
 			continue
 		}
 		if back := s.serves(dead) && !out; back != c.retracted {
@@ -80,7 +88,7 @@ func (s *Shard) consult(c *suspicion, p *peer) {
 	case a.third.isOut():
 		s.flush(func() { s.exclude(p, a) })
 	case c.retracted:
-		s.suspicion = nil
+		s.suspect(-1)
 	}
 	c.exchange = nil
 }

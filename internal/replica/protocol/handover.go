@@ -71,5 +71,6 @@ func (s *Shard) inherit() {
 	for _, p := range s.peers {
 		s.record(p, former.state.known[p.seat])
 	}
+	s.state.suspect = former.state.suspect
 	s.adoptBatches(former.batches)
 }

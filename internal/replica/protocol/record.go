@@ -25,16 +25,18 @@ type state struct {
 	// excluded is the seat, or -1, that both others have fenced out. This replica has since copied
 	// from the other, so it holds every fact that was ever confirmed.
 	excluded int
+	// suspect is the seat, or -1, to whose fencing out this replica may have consented.
+	suspect int
 }
 
 func blankState(seat int, generation uint64) state {
-	return state{seat: seat, ticket: ticket{generation: generation}, excluded: -1}
+	return state{seat: seat, ticket: ticket{generation: generation}, excluded: -1, suspect: -1}
 }
 
 func (st *state) blank() bool { return st.ticket.incarnation == 0 }
 
 func (st *state) append(dst []byte) []byte {
-	dst = appendTicket(appendNumbers(dst, recordState, uint64(st.seat), uint64(st.excluded+1), uint64(st.lost)), st.ticket)
+	dst = appendTicket(appendNumbers(dst, recordState, uint64(st.seat), uint64(st.excluded+1+4*(st.suspect+1)), uint64(st.lost)), st.ticket)
 	for _, t := range st.known {
 		dst = appendTicket(dst, t)
 	}
@@ -42,7 +44,8 @@ func (st *state) append(dst []byte) []byte {
 }
 
 func readState(r *codec.Reader) state {
-	st := state{seat: r.Int(Seats - 1), excluded: r.Int(Seats) - 1, lost: loss(r.Uvarint()), ticket: readTicket(r)}
+	seat, others := r.Int(Seats-1), r.Int(15)
+	st := state{seat: seat, excluded: others%4 - 1, suspect: others/4 - 1, lost: loss(r.Uvarint()), ticket: readTicket(r)}
 	for i := range st.known {
 		st.known[i] = readTicket(r)
 	}

@@ -239,6 +239,19 @@ func TestStartTakesNoCopyFromAPeerThatIsFencedOutUnawares(t *testing.T) {
 	}
 }
 
+func TestConsentToAFenceOutOutlivesATrustedRestart(t *testing.T) {
+	_, a, _, _ := newStage(t)
+	a.suspect(1)
+	restarted := New(a.cfg)
+	if err := restarted.Restore([][]byte{a.state.append(nil)}, true); err != nil {
+		t.Fatal(err)
+	}
+	restarted.Place(a.placement)
+	if restarted.serve(); !restarted.suspects(restarted.peers[0]) {
+		t.Error("the replica is free to consent about its other peer too")
+	}
+}
+
 func TestManyBarriersAskForABatchOnce(t *testing.T) {
 	s, a, b, c := newStage(t)
 	a.saves(1, c)

@@ -58,7 +58,7 @@ type Shard struct {
 	barriers            []*barrier
 	start               start
 	withdrawal          *exchange
-	suspicion           *suspicion
+	suspicion           suspicion
 	heir                *heir
 	flushing, salvaging bool
 	flushFailed         bool // so that a run of failures is logged once

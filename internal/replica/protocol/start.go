@@ -29,7 +29,7 @@ func (s *Shard) stop() {
 	s.mode, s.life, s.speaks = idle, s.cfg.Random(), s.state.ticket
 	s.env.Living(s.life)
 	s.failWaits(ErrUnavailable)
-	s.start, s.withdrawal, s.suspicion, s.flushing, s.heir = start{}, nil, nil, false, nil
+	s.start, s.withdrawal, s.suspicion, s.flushing, s.heir = start{}, nil, suspicion{}, false, nil
 	for i := range s.peers {
 		seat := (s.state.seat + 1 + i) % Seats
 		s.peers[i] = s.newPeer(seat)
@@ -174,7 +174,7 @@ func (s *Shard) finishWithCopies() {
 func (s *Shard) finish(last func()) {
 	s.start.retryAfter = s.now + s.cfg.Timing.Resend
 	s.flush(func() {
-		s.start.finishing = true
+		s.start.finishing, s.state.suspect = true, -1
 		last()
 		s.state.lost = 0
 		s.logState()
@@ -185,6 +185,7 @@ func (s *Shard) finish(last func()) {
 func (s *Shard) serve() {
 	s.stopStarting()
 	s.mode, s.trusted, s.servingSince = serving, false, s.now
+	s.suspicion.durable = true
 	s.env.Serving()
 	s.sendStatus()
 	for b := range s.batches() {

@@ -39,7 +39,7 @@ func (s *Shard) Status() Status {
 		} else if !p.pulled.covers(p.owed) {
 			behind = true
 		}
-		if s.suspicion != nil && s.suspicion.seat == p.seat || s.state.known[p.seat].isOut() {
+		if s.state.suspect == p.seat || s.state.known[p.seat].isOut() {
 			st.FencedOut = p.Node
 		}
 	}
