@@ -2,7 +2,7 @@
 
 ## The problem
 
-The weekly question over 40,000 sources has 50,400 cells and about 38,000 reports: 8.2 MB of JSON, of
+The weekly question over 40,000 sources has 50,400 cells and nearly 40,000 reports: 8.2 MB of JSON, of
 which 5 MB is reports. Once its cells come from summaries, writing it is a large part of the work. On the
 node that was asked, that work would be serial, while 23 other cores stood idle.
 

@@ -53,9 +53,12 @@ question of its own shards, with time that no query wants.
 
 | Version | Result |
 |---|---|
-| A cell for each pair of reductions; the default pair warm for 8 days (up to commit 78d1687). | Half of the benchmark's hourly questions use another of the 30 pairs, and a quarter begin further back. Making cells was 35% of a real-size run's profile. |
+| A cell for each pair of reductions; the default pair warm for 8 days (up to commit 78d1687). | Half of the benchmark's hourly questions use another of the 30 pairs, and half of them all end on any hour of the history. Making cells was 35% of a real-size run's profile. |
 | One `Tally` serves every `across`; all six `over` warm for 8 days on all replicas. | 168 bytes a cell instead of 5 × 88. With 400,000 machines and no limit but the node's memory, it took 1.9 GB a node, mostly for hours before any source began. |
 | Each shard has a home replica, where such questions go first. All replicas keep the default for 8 days; the home keeps the rest, then older days, as far as the room goes. | Chosen. When a node dies, its share is made on read elsewhere. |
+
+The home was first taken to be seat number shard mod 3. Founding rotates the seats in just the same way, so
+one node of three was home to every shard. It is now the first seat, which founding spreads evenly.
 
 ## Totals
 
