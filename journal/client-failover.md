@@ -35,9 +35,10 @@ No call failed. The longest waits include the archive's own discovery of the fau
 
 ## What it does not cover
 
-The client is only as quick as `/v1/ready` is honest. When this was measured, a node cut off from its peers
-but not from clients went on saying that it was ready for over 3 s, and the first question sent to it
-waited 3.1 s for its 503.
+The client is only as quick as `/v1/ready` is honest. At first, a node cut off from its peers but not
+from clients went on saying that it was ready until its replicas gave up, and a question sent to it waited
+3.1 s for its 503. So readiness now also asks the heartbeats, and a node that suspects every peer says no.
+A node that still reaches one peer, but no second replica of some shard, is found out only by its replicas.
 
 A 429 to a write holds the write back from every node, because resending a large body to each would feed
 the storm that the 429 is about. A 429 to a question moves on at once.

@@ -61,5 +61,16 @@ asked in turn; median of 15 in milliseconds, uncompressed. The native query has 
 | the largest site, `[1h]` at 5-minute steps | 20 | 19 | 3.9 with 5-minute buckets |
 | every site, a bare selector, hourly, a week | 204 | 189 | 26 with hourly buckets |
 
-What remained: the answer is decoded from the binary form and printed again on the asked node, and in
-this run windows that do not tile were read from the blocks, never from summaries.
+In that run, windows that do not tile were read from the blocks. The summaries have since learnt them,
+which removed most of the difference in the last two rows. Three nodes with `GOMAXPROCS=4`, 4,000 machines,
+load average about 250, median of 31 in milliseconds:
+
+| question | Prometheus API | native, a millisecond off the hour | native |
+|---|---|---|---|
+| every site, hourly, six days | 12.1 | 10.7 | 7.6 |
+| each of the largest site's 576 machines, a day, 5-minute steps | 35 | 21 | 23 |
+| the largest site, `[1h]` at 5-minute steps | 2.8 | 2.6 | 1.8 |
+| every site, a bare selector, hourly, six days | 10.9 | 10.5 | 5.9 |
+
+What remains in the second row: the answer is decoded from the binary form and printed again on the asked
+node. Replicas could print it, at the price of a third format in the query engine. That was not built.

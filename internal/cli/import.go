@@ -26,7 +26,7 @@ type importCmd struct {
 	Files         []string        `arg:"" name:"file" help:"CSV files, plain or gzipped."`
 	Metric        string          `required:"" help:"The metric that the values belong to."`
 	Site          string          `required:"" help:"The site to which the machines belong."`
-	Machine       string          `xor:"machine" required:"" placeholder:"NAME" help:"The machine of every row."`
+	Machine       string          `xor:"machine" required:"" placeholder:"NAME" help:"The machine of every row. Give this or --machine-column."`
 	MachineColumn string          `xor:"machine" required:"" placeholder:"COLUMN" help:"The column that names each row's machine: its name, or its position from 1."`
 	TimeColumn    []string        `sep:"none" placeholder:"COLUMN" help:"The column of times, if there is doubt. Give it twice for a date and a time of day."`
 	ValueColumn   string          `placeholder:"COLUMN" help:"The column of values, if there is doubt."`

@@ -1,0 +1,14 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, and why one won. Figures here
+are those of their time; [docs/performance.md](../docs/performance.md) has the current ones.
+
+| area | decisions |
+|---|---|
+| goals | [the main job](main-job.md); [the baseline](baseline.md); [how it is measured](measuring.md); [how the promises are checked](fault-tests.md) |
+| the model | [anchors, holes and bounds](model.md); [numbering data that has no numbers](unnumbered-data.md) |
+| storage | [day files](store-layout.md); [block encoding](block-encoding.md); [the gap structure](gap-structure.md) |
+| writing | [forwarding and hedging](write-path.md); [admission in a storm](storms.md); [parsing JSON](json-parsing.md) |
+| asking | [summaries](summaries.md); [scheduling](query-scheduling.md); [who writes the answer](answer-encoding.md); [the Prometheus API](prometheus-api.md); [the page](web-page.md) |
+| the cluster | [the inventory](inventory.md); [a Raft voter on an old disk](raft-recovery.md); [moving replicas](membership.md); [credentials](credentials.md); [backups](backup.md) |
+| clients | [the binary encoding](binary-encoding.md); [failover](client-failover.md); [the producer](producer.md); [the spool](spool.md) |
