@@ -38,3 +38,10 @@ No run showed a lost, repeated or invented reading, or a wrong figure.
   late thus counted as a dead member for the whole run, and excused declarations that had no excuse.
 - The simulator's large sites were declared first, so the check's own went to the emptier shards and
   reached only 36 of 48. The verdict prints that number, and the check now starts first.
+
+## Two promises that cannot both hold
+
+A node that reaches no quorum cannot know whether its inventory is current. If it refuses `partial=true`, a
+cluster of three with two down never gives a partial answer. If it answers, then not every request sees the
+latest declaration. The first fix refused. Since 518ddbb the node answers, with no figures, about the version
+that it names, and the manual says so. The judge was changed to match, for such answers alone, and counts them.

@@ -121,6 +121,9 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{Conflicts, "nothing saved stands against it", func(l lines) { l[lineRival].Write.Runs[0].Values[0] = 8 }},
 		{Conflicts, "but line 5 saved it", func(l lines) { l[lineRival].Write.Runs = l[lineWrite].Write.Runs[:1] }},
 		{Inventory, "names version 6", func(l lines) { l[lineQuery].Answer.Inventory = 6 }},
+		{Inventory, "names version 6", func(l lines) {
+			l[lineQuery].Answer.Inventory, l[lineQuery].Answer.Unavailable = 6, []client.Group{{}} // It has a figure.
+		}},
 		{Inventory, "not listed as it was declared", func(l lines) { l[lineListing].Listing.Machines = nil }},
 		{Inventory, "no_match", func(l lines) { l[lineQuery].Status, l[lineQuery].Code = 404, "no_match" }},
 		{Inventory, "source_count is 0", func(l lines) { l[lineQuery].Answer.SourceCount = 0 }},
