@@ -363,7 +363,7 @@ func (w *world) converged() error {
 				}
 				continue
 			}
-			if st := n.status(shard); st.Open > 0 || len(st.Short) > 0 || st.FencedOut != "" {
+			if st := n.status(shard); st.Open > 0 || len(st.Short) > 0 || st.FencedOut != "" || st.Alone {
 				return fmt.Errorf("%s has not settled down: %+v", n.name, st)
 			}
 			digests = append(digests, n.engine.Stores()[i].Digest())
