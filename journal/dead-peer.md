@@ -46,11 +46,11 @@ any moment, and unlimited loss, duplication and reordering. All hold.
 |---|---|---|---|
 | two rivals | nothing; the peer comes back | safety, progress | 0.7 |
 | one | one restart; two restarts; a wipe; an old disk. The peer stays dead | safety, progress | 3.9; 38; 2.1; 6.0 |
-| two rivals | a withdrawal. The peer stays dead | safety, progress | STAYS |
+| two rivals | a withdrawal. The peer stays dead | safety, progress | 12 |
 | one, with queries | a wipe | safety | 82 |
 | two rivals | a wipe, keeping fenced messages | safety | 52 |
 | two rivals | an old disk; a withdrawal; a wipe and a withdrawal | safety | 9.9; 6.1; 66 |
-| one | two wipes; an old disk and a restart | safety | 7.0; LAST |
+| one | two wipes; an old disk and a restart | safety | 7.0; 100 |
 
 The model treats consent as one step, and does not have moves or damage to single days. Only the
 simulation covers those. Its first search with fence-outs kept whole states in an unbounded queue, and

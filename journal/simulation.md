@@ -1,0 +1,72 @@
+# The seeded simulation
+
+## The problem
+
+The model checks rules, not code. It has no batches, log, store, queues or timeouts, and those are
+where the rest of the bugs would be.
+
+## The design
+
+The simulation could have driven the protocol's core alone, with a fake log and store. It runs the
+whole engine instead: everything concurrent goes through one `Go` function, which the simulation
+replaces with its event queue. Log replay, checkpoints, pulls, salvage and placement are thus the
+production code, on a disk that keeps a random part of what was not synced. Only the shell is left
+out. One job runs at a time, so data races are left to `go test -race ./internal/replica`.
+
+Each seed draws three to five nodes, tiny queues and logs, and a random half of the kinds of fault.
+It runs 400 ticks of faults under writes, rivals and queries, checking every answer against all that
+was acknowledged or shown before. Then it heals, requires three equal replicas, and shows that the
+shard serves with a node dead, in mid-move, or after a restart beside a dead peer.
+
+Faults stay within the promises: one replica at a time loses data. Where a second is fenced out at
+the same time, the simulation plays the operator with `--trust-disk`, and still allows no loss.
+
+## What it found
+
+Those about a dead peer are in [dead-peer.md](dead-peer.md).
+
+| bug | how it showed | test |
+|---|---|---|
+| A HAVE overtook a barrier. The peer then left the fact out of its answer, while the asker had not confirmed it. An answer lacked an acknowledged reading, with no fault but reordering. The model cannot have this bug: its barriers carry whole sets. | 2 of 40,000 seeds | `TestHaveThatOvertakesABarrierHidesNothing` |
+| A late request for a batch's bytes was answered "take it from my store", which excused the barrier in the same way. | reading the code after the above | `TestGoneDoesNotExcuseAFactThatIsSettledHere` |
+| One request for bytes got two answers, one without the bytes, which drew another request. Messages multiplied. | 300 seeds passed, but took two minutes | a limit on frames in every seed; `TestEveryAnswerToAWantHasTheBytes` |
+| One sync confirmed more batches than are remembered, so a start forgot each time what it had waited for. | 1 of 20,000 seeds | `TestOneSyncThatConfirmsMoreThanIsRememberedPassesABarrier` |
+| After a failed fsync and a restart, the log took bytes in the page cache for durable. | designing the simulated disk | `TestRecordsOfAFailedSyncAreWrittenAgainAfterARestart` |
+| A move stalled if a peer learnt of it late and the other died; a node was ready before its damaged log was set aside; a deleted shard came back after a power cut. | single seeds | the seeds only |
+
+Twice the simulation itself asked too much, and was changed. It demanded recovery without an operator
+when a move and a fence-out overlapped. And it demanded service with one node dead while a cut link
+had fenced out a second; that link is now cut only in seeds without timed fence-outs.
+
+## Can it fail?
+
+Each line was removed in a scratch copy, and up to 2,000 seeds were run with the scripted tests.
+The seed is the lowest that failed, at the commit of that run; later changes move the numbers.
+
+| removed | seed | what was seen |
+|---|---|---|
+| the log's fsync | 1 | synced bytes were missing |
+| the fsync before a file is renamed into place | 1 | a damaged manifest |
+| 1: checking an offer against the store | 1 | rivals acknowledged |
+| 2: the sync before an offer | none | only `TestNothingIsSaidOfAFactBeforeItIsSynced` |
+| 3: the sync before HAVE | 6 | an answer lacks a saved reading |
+| 4: the sync before confirming | 89 | the same |
+| 5: the second disk | 13 | the same |
+| 6: a barrier begun after the query | 2 | the same |
+| 7: waiting for the own facts; for the peer's; for those left in its store | 2; 6; 1 | the same |
+| 9: ignoring fenced messages | 35 | rivals both settled |
+| 10: learning tickets from a copy | none | **not caught**; only the model shows that it is needed |
+| 11: withdrawing; the copies before dropping | 1; 3 | never heals; rivals both settled |
+| 13: emptying an old disk | 548 | part of a refused run was shown |
+| 15: the second copy; the flush before serving | 30; 105 | rivals acknowledged; an answer lacks a saved reading |
+| 16: keeping pending facts | 406 | rivals both settled |
+| 17: no copies while rebuilding | none | only `TestTwoWipesStopTheShardUntilTheOperatorAccepts` |
+| 18: one suspect at a time | 1,530 | the shard stops |
+| 19: the copy before excluding; ending it on the peer's return | 3; 3 | no service; never heals |
+| 21: keeping the returning peer out | none | only `TestSurvivorRestartsJustAsTheDeadPeerReturns` |
+| 22: handing over the votes | 989 | an answer lacks a saved reading |
+| restating votes at a checkpoint | 17 | the shard stops |
+
+Rules 13, 19 and 22 were missed at first. The simulation gained a check that runs are saved or refused
+whole, one that no exclusion is left after healing, and writes during moves. Rule 10 is probably
+masked because serving peers also record each other's tickets from their regular messages.
