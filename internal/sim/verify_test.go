@@ -75,7 +75,7 @@ func TestTheArchiveAgreesWithTheTruth(t *testing.T) {
 
 func TestTheFrontierOfOneSiteIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
 	cfg := Config{Seed: 4, Machines: 60, GapsPerWeek: 100, Streams: []Stream{{RunningJobs, past}}}
-	f, oracle, settled := newFederation(t, cfg), Oracle{}, int64(past+2*Hour)
+	f, oracle, settled := newFederation(t, cfg), Oracle{}, past+2*Hour
 	first := slices.Collect(f.sourcesOf(f.AllSites[0].Machines[0]))
 	for oracle.Cell(first, settled, settled+2*Minute, "", "").Delivered > 0 {
 		settled += Period
