@@ -89,7 +89,9 @@ func (t *Transport) dial(ctx context.Context, node, address, purpose string) (ne
 	if t.cfg.TLS != nil {
 		socket = tls.Client(raw, t.cfg.TLS)
 	}
-	err = greet(socket, hello{From: t.cfg.Name, To: node, Cluster: *t.cluster.Load(), Purpose: purpose})
+	if err = limitRetransmission(raw); err == nil {
+		err = greet(socket, hello{From: t.cfg.Name, To: node, Cluster: *t.cluster.Load(), Purpose: purpose})
+	}
 	if !keep() {
 		return nil, fmt.Errorf("%s does not answer: %w", address, ctx.Err())
 	}
@@ -135,6 +137,9 @@ func (t *Transport) serve(raw net.Conn) {
 		socket = tls.Server(raw, t.cfg.TLS)
 	}
 	theirs, err := t.welcome(socket)
+	if err == nil {
+		err = limitRetransmission(raw)
+	}
 	if err != nil {
 		t.cfg.Logger.Debug("refused a connection on the peer port", "from", raw.RemoteAddr(), "error", err)
 		raw.Close()

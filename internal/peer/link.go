@@ -22,7 +22,9 @@ const (
 	// giveUpAfter is the silence after which a link's connections are closed.
 	// Dialing afresh recovers sooner than TCP's own back-off does.
 	giveUpAfter = 4 * time.Second
-	redialEvery = 200 * time.Millisecond
+	// stalledAfter is the same for one connection, while heartbeats still pass.
+	stalledAfter = 2500 * time.Millisecond
+	redialEvery  = 200 * time.Millisecond
 )
 
 var processStart = time.Now()

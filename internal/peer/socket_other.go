@@ -1,0 +1,8 @@
+//go:build !linux
+
+package peer
+
+import "net"
+
+// limitRetransmission does nothing: only Linux can bound TCP's back-off for one connection.
+func limitRetransmission(net.Conn) error { return nil }
