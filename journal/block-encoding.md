@@ -70,6 +70,15 @@ questions. That was the wrong way to see it: the gain is that time picks the byt
 We also hoped that tiles would bring an hourly edge from 57 ns to 35. They did not. What is left is spread thin: a
 fifth in the loop over a chunk's changes, a fifth in reading and checksums, the rest in list look-ups and the write to the table.
 
+A last round took hourly sums to 1,216 ns a source-day and hourly maxima to 1,884 (best of 30 runs, beside 1,415 and 3,498
+before). Standard cells share one division for the whole tile. A cell's extreme is known and lies on one side of the edge, so
+the shorter side is scanned first, and if it lacks the extreme the longer needs no visit. The profile is now flat.
+
+Three larger ideas were costed and not built. A running total for each slice cannot serve an edge inside a slot, where
+each machine's phase decides its side, and 15% of source-hours have a hole and need their own sum. Expanded totals
+in memory would take gigabytes a node and help only sums. Reusing the last question's cells helps only
+dashboards that slide one step size, and not a question that was never asked.
+
 ## What it costs
 
 Bytes, twice. Whole parts, with numbering, jitter and checksums (`BenchmarkWrite`, bytes a reading):
