@@ -80,7 +80,7 @@ const (
 func tuning() engine.Tuning {
 	return engine.Tuning{
 		Timing:           protocol.Timing{Resend: second / 10, Status: second / 4, Silence: 3 * second / 2, Patience: 5 * second, FenceOut: 30 * second},
-		Limits:           protocol.Limits{OpenBytes: 8 << 20, QueueBytes: 4 << 20, QueueBatches: 2048, Recent: 512, Barriers: 4096},
+		Limits:           protocol.Limits{OpenBytes: 8 << 20, QueueBytes: 4 << 20, QueueBatches: 2048, Recent: 512, Barriers: 4096, BarriersAtOnce: 4},
 		LogBytes:         128 << 20,
 		HeadBytes:        512 << 20,
 		CheckpointEvery:  600 * second,

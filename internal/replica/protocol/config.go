@@ -72,7 +72,10 @@ type Limits struct {
 	QueueBytes   int // of batches kept for a slow peer, beyond which it must pull from the store
 	QueueBatches int
 	Recent       int // forgotten batches whose names are remembered
-	Barriers     int
+	Barriers     int // queries that wait
+	// BarriersAtOnce are asked before queries begin to share one. Each lists the open batches, and
+	// every message is held against each, so without a limit a slow replica would only get slower.
+	BarriersAtOnce int
 }
 
 // Config is what a replica is made of.

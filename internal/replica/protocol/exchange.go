@@ -20,10 +20,18 @@ type answer struct {
 	own []holding
 }
 
-// barrier is an exchange with the queries that wait for it.
+// barrier is an exchange with the queries that wait for it. Only the last may not have been
+// asked yet. Queries join it until it is, and it gets its id then.
 type barrier struct {
 	exchange
-	done func(Passed, error)
+	asked   bool
+	waiting []func(Passed, error)
+}
+
+func (bar *barrier) done(p Passed, err error) {
+	for _, done := range bar.waiting {
+		done(p, err)
+	}
 }
 
 // Passed is the result of a barrier.
@@ -42,13 +50,27 @@ func (s *Shard) Barrier(done func(Passed, error)) {
 		done(Passed{}, err)
 		return
 	}
-	if len(s.barriers) >= s.cfg.Limits.Barriers {
+	waiting := 0
+	for _, bar := range s.barriers {
+		waiting += len(bar.waiting)
+	}
+	if waiting >= s.cfg.Limits.Barriers {
 		done(Passed{}, ErrBusy)
 		return
 	}
-	bar := &barrier{exchange: s.newExchange(), done: done}
-	s.barriers = append(s.barriers, bar)
-	s.sendBarrier(bar)
+	if waiting == 0 || s.lastBarrier().asked {
+		s.barriers = append(s.barriers, &barrier{exchange: exchange{began: s.now, sent: s.now}})
+	}
+	s.lastBarrier().waiting = append(s.lastBarrier().waiting, done)
+	s.askNextBarrier()
+}
+
+func (s *Shard) lastBarrier() *barrier { return s.barriers[len(s.barriers)-1] }
+
+func (s *Shard) askNextBarrier() {
+	if n := len(s.barriers); n > 0 && n <= s.cfg.Limits.BarriersAtOnce && !s.lastBarrier().asked {
+		s.sendBarrier(s.lastBarrier())
+	}
 }
 
 // durableBut lists the facts that are settled and durable here, except for some of each batch.
@@ -65,7 +87,9 @@ func confirmed(b *batch) mask { return b.confirmed }
 
 // sendBarrier asks both peers. It lists the facts that wait for a second disk.
 func (s *Shard) sendBarrier(bar *barrier) {
-	bar.sent = s.now
+	if bar.sent = s.now; !bar.asked {
+		bar.id, bar.asked = s.newID(), true
+	}
 	own := s.durableBut(confirmed)
 	for _, p := range s.peers {
 		if s.hears(p) {
@@ -114,7 +138,7 @@ func (s *Shard) onListing(p *peer, m *Message) {
 	} else if m.mode == serving && len(s.barriers) > 0 {
 		own := s.durableBut(confirmed)
 		for _, bar := range s.barriers {
-			if bar.id.n <= m.id.n {
+			if bar.asked && bar.id.n <= m.id.n {
 				take(&bar.exchange, own)
 			}
 		}
@@ -201,6 +225,7 @@ func (s *Shard) advanceBarriers() {
 		}
 		return false
 	})
+	s.askNextBarrier()
 }
 
 // failBarriers ends the barriers that began at or before a tick.
@@ -219,7 +244,7 @@ func (s *Shard) tickBarriers() {
 	if len(s.barriers) == 0 || !s.due(&s.barriers[0].sent) {
 		return
 	}
-	s.sendBarrier(s.barriers[len(s.barriers)-1])
+	s.sendBarrier(s.lastBarrier())
 	for _, p := range s.peers {
 		s.chase(&s.barriers[0].exchange, p)
 	}

@@ -70,7 +70,7 @@ func newStage(t *testing.T) (s *stage, a, b, c *actor) {
 		a.Shard = New(Config{
 			Node: name, Founding: true, Store: a, Env: world{a}, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler),
 			Timing: Timing{Resend: 1, Status: 1, Silence: 50, Patience: 50, FenceOut: 1000},
-			Limits: Limits{OpenBytes: 1 << 20, QueueBytes: 1 << 20, QueueBatches: 100, Recent: 1, Barriers: 10},
+			Limits: Limits{OpenBytes: 1 << 20, QueueBytes: 1 << 20, QueueBatches: 100, Recent: 1, Barriers: 10, BarriersAtOnce: 10},
 		})
 		a.Place(Placement{Seats: [Seats]Seat{{Node: "A"}, {Node: "B"}, {Node: "C"}}})
 		s.actors[name] = a
@@ -191,6 +191,31 @@ func TestGoneDoesNotExcuseAFactThatIsSettledHere(t *testing.T) {
 	a.takes(kindHave, b)
 	a.takes(kindWant, b) // too late: both peers have the batch, so A has forgotten it
 	b.takes(kindGone, a)
+}
+
+func TestQueriesShareABarrierThatBeginsAfterThemAll(t *testing.T) {
+	s, a, b, c := newStage(t)
+	const barriersAtOnce = 4
+	b.cfg.Limits.BarriersAtOnce = barriersAtOnce
+	a.saves(1, c)
+	for range barriersAtOnce + 1 {
+		b.asks(1)
+	}
+	for range barriersAtOnce {
+		a.takes(kindBarrier, b)
+	}
+	a.saves(2, c)
+	for range 4 {
+		b.asks(2)
+	}
+	if slices.ContainsFunc(s.letters, func(l letter) bool { return l.kind == kindBarrier && l.to == a.name }) {
+		t.Fatal("every query that waits sends a barrier of its own")
+	}
+	b.takes(kindOffer, a)
+	b.sync()
+	for range barriersAtOnce {
+		b.takes(kindListing, a) // these know only of the first fact
+	}
 }
 
 func TestEveryAnswerToAWantHasTheBytes(t *testing.T) {

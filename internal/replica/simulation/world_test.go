@@ -75,7 +75,7 @@ func newWorld(seed uint64, nodes, shards int, story io.Writer) *world {
 		Timing: protocol.Timing{Resend: 3, Status: 5, Silence: 20, Patience: 60, FenceOut: pick(w, 40, 80, 1<<30)},
 		Limits: protocol.Limits{
 			OpenBytes: pick(w, 2000, 1<<20), QueueBytes: pick(w, 100, 1<<20), QueueBatches: pick(w, 2, 8, 100),
-			Recent: pick(w, 1, 50), Barriers: 8,
+			Recent: pick(w, 1, 50), Barriers: 8, BarriersAtOnce: 1 << (seed / 6 % 4),
 		},
 		LogBytes: pick[int64](w, 1000, 5000, 1<<30), HeadBytes: pick[int64](w, 5000, 1<<30),
 		CheckpointEvery: pick(w, 100, 1<<30), HousekeepEvery: 100, CopyBytesPerTick: pick[int64](w, 300, 1<<20),
