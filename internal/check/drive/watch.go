@@ -67,7 +67,7 @@ func (r *run) followLayout(ctx context.Context) {
 		}
 		layout := &client.Cluster{}
 		for _, n := range cluster.Nodes {
-			layout.Nodes = append(layout.Nodes, client.Node{Name: n.Name})
+			layout.Nodes = append(layout.Nodes, client.Node{Name: n.Name, Zone: n.Zone})
 		}
 		for _, s := range cluster.Shards {
 			shard := client.Shard{ID: s.ID, Replicas: s.Replicas}

@@ -177,7 +177,7 @@ func (j *judge) backlog(e *record.Event) bool {
 }
 
 // lacksQuorum reports whether two of the nodes that a request needs were down: two replicas of one
-// of its shards or, if it depends on the inventory, any two members.
+// of its shards or, if it depends on the inventory, members in two zones.
 func (j *judge) lacksQuorum(e *record.Event, down []string, layouts []*record.Event) bool {
 	sites, settled := j.sitesOf(e)
 	two := func(nodes []string) bool {
@@ -188,11 +188,13 @@ func (j *judge) lacksQuorum(e *record.Event, down []string, layouts []*record.Ev
 		if l.Begin > e.End || i+1 < len(layouts) && layouts[i+1].End < e.Begin {
 			continue
 		}
-		var members []string
+		zones := map[string]bool{}
 		for _, n := range l.Cluster.Nodes {
-			members = append(members, n.Name)
+			if slices.Contains(down, n.Name) {
+				zones[cmp.Or(n.Zone, n.Name)] = true
+			}
 		}
-		if !settled && two(members) || slices.ContainsFunc(l.Cluster.Shards, func(s client.Shard) bool {
+		if !settled && len(zones) > 1 || slices.ContainsFunc(l.Cluster.Shards, func(s client.Shard) bool {
 			return slices.ContainsFunc(s.Sites, func(site string) bool { return sites[site] }) && two(s.Replicas)
 		}) {
 			return true
