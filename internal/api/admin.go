@@ -72,12 +72,11 @@ func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, struct{}{})
 }
 
-// listNodes needs no barrier, so that it works when an operator needs it most.
 func (s *server) listNodes(w http.ResponseWriter, r *http.Request) error {
 	if err := noParameters(r); err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, s.Keeper.Current().Members())
+	return writeJSON(w, http.StatusOK, s.Keeper.Members(r.Context()))
 }
 
 func (s *server) setNodeState(w http.ResponseWriter, r *http.Request) error {

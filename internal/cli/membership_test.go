@@ -171,3 +171,17 @@ func TestDeadNodeIsReplacedUnderLoad(t *testing.T) {
 	o.crash(3)
 	o.expectStored(stop())
 }
+
+// A node without a vote or a replica hears of changes last, and must not show the past meanwhile.
+func TestEveryNodeListsWhatOneHasListed(t *testing.T) {
+	o := operator{t, nodetest.Start(t, 4)}
+	if err := o.cluster.Client(0).SetMemberState(t.Context(), "n4", "leaving"); err != nil {
+		t.Fatal(err)
+	}
+	o.awaitShares(48, 48, 48)
+	for _, i := range []int{3, 2, 0} {
+		if members, err := o.cluster.Client(i).Members(t.Context()); err != nil || len(members) != 3 {
+			t.Errorf("n%d lists %+v, %v", i+1, members, err)
+		}
+	}
+}

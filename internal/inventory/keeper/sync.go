@@ -193,6 +193,13 @@ func (k *Keeper) reachHealthy(ctx context.Context) {
 	k.canvass(ctx, c, anyReply, func(replies map[string]probeReply) bool { return k.allHealthyIn(c, replies) })
 }
 
+// Members lists the nodes as the most current healthy member knows them. It needs no quorum, so
+// that it works when an operator needs it most.
+func (k *Keeper) Members(ctx context.Context) client.Members {
+	k.reachHealthy(ctx)
+	return k.Current().Members()
+}
+
 func anyReply(probeReply) bool { return true }
 
 // Refresh is the inventory's barrier. Its snapshot holds every change that was acknowledged before
