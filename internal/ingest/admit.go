@@ -27,6 +27,9 @@ const (
 	// small, because live readings and queries wait behind what it has started.
 	liveWindow    = 2 << 20
 	backlogWindow = 48 << 10
+	// laneSlots bounds the requests in progress, for each core. Each keeps timers and makes
+	// messages however small it is, while one that waits for its turn costs nothing.
+	laneSlots = 64
 	// maxWait is how long a request waits for its turn before it gets 429.
 	maxWait = 5 * time.Second
 	// headSize is how much of a body is read before it is admitted.

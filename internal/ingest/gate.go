@@ -13,10 +13,12 @@ import (
 type gate struct {
 	room   int64 // bytes of bodies
 	window int64 // cost of the requests that run at once
+	slots  int   // their number
 
 	mu       sync.Mutex
 	occupied int64
 	running  int64
+	runners  int
 	clock    int64 // the finish tag of the latest request to get its turn
 	sites    map[string]*siteShare
 	waiting  ticketHeap
@@ -39,8 +41,8 @@ type ticket struct {
 	running    bool
 }
 
-func newGate(room, window int64) *gate {
-	return &gate{room: room, window: window, sites: map[string]*siteShare{}}
+func newGate(room, window int64, slots int) *gate {
+	return &gate{room: room, window: window, slots: slots, sites: map[string]*siteShare{}}
 }
 
 // enter takes room for a body, or returns nil. The second half of the room is
@@ -95,6 +97,7 @@ func (t *ticket) leave() {
 	}
 	if t.running {
 		g.running -= t.cost
+		g.runners--
 	}
 	g.occupied -= t.size
 	s.occupied -= t.size
@@ -107,10 +110,11 @@ func (t *ticket) leave() {
 // admit gives turns while the window has space. The last may overfill it, so
 // that a request larger than the window runs too.
 func (g *gate) admit() {
-	for len(g.waiting) > 0 && g.running < g.window {
+	for len(g.waiting) > 0 && g.running < g.window && g.runners < g.slots {
 		t := heap.Pop(&g.waiting).(*ticket)
 		g.clock = max(g.clock, t.finish)
 		g.running += t.cost
+		g.runners++
 		t.running = true
 		close(t.turn)
 	}

@@ -17,7 +17,7 @@ func queue(g *gate, site string, cost int64) *ticket {
 }
 
 func TestSitesTakeTurnsHoweverMuchOneHasQueued(t *testing.T) {
-	g := newGate(1000, 1)
+	g := newGate(1000, 1, 1)
 	var tickets []*ticket
 	for _, site := range strings.Fields("A A A A A A B B") {
 		tickets = append(tickets, queue(g, site, 100))
@@ -42,7 +42,7 @@ func TestSitesTakeTurnsHoweverMuchOneHasQueued(t *testing.T) {
 }
 
 func TestRoomIsBoundedAndOneSiteCannotTakeItAll(t *testing.T) {
-	g := newGate(1000, 1)
+	g := newGate(1000, 1, 1)
 	for g.enter("large", 100) != nil {
 	}
 	if g.occupied != 500 {
@@ -59,7 +59,7 @@ func TestRoomIsBoundedAndOneSiteCannotTakeItAll(t *testing.T) {
 }
 
 func TestARequestThatGivesUpHoldsNothing(t *testing.T) {
-	g := newGate(1000, 1)
+	g := newGate(1000, 1, 1)
 	first, second, third := queue(g, "A", 5000), queue(g, "A", 10), queue(g, "A", 10)
 	if !first.running || second.running {
 		t.Fatal("a request larger than the window must run, and alone")
@@ -68,5 +68,16 @@ func TestARequestThatGivesUpHoldsNothing(t *testing.T) {
 	first.leave()
 	if !third.running || g.running != 10 {
 		t.Fatalf("cost %d is running", g.running)
+	}
+}
+
+func TestOnlySoManyRequestsRunHoweverSmallTheyAre(t *testing.T) {
+	g := newGate(1000, 1<<20, 2)
+	first, second, third := queue(g, "A", 1), queue(g, "B", 1), queue(g, "C", 1)
+	if !first.running || !second.running || third.running {
+		t.Fatalf("running: %v, %v, %v", first.running, second.running, third.running)
+	}
+	if first.leave(); !third.running {
+		t.Error("the freed slot went to nobody")
 	}
 }

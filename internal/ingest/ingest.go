@@ -59,8 +59,8 @@ func New(cfg Config) *Service {
 	s := &Service{
 		transport: cfg.Transport,
 		origin:    newOrigin(cfg.Transport),
-		live:      &lane{name: "live", peer: peer.Live, gate: newGate(laneRoom, cores*liveWindow), hedgeAfter: 120 * time.Millisecond},
-		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(laneRoom, cores*backlogWindow), hedgeAfter: time.Second},
+		live:      &lane{name: "live", peer: peer.Live, gate: newGate(laneRoom, cores*liveWindow, int(cores)*laneSlots), hedgeAfter: 120 * time.Millisecond},
+		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(laneRoom, cores*backlogWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
 	}
 	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)
 	return s
