@@ -21,6 +21,21 @@ shard serves with a node dead, in mid-move, or after a restart beside a dead pee
 Faults stay within the promises: one replica at a time loses data. Where a second is fenced out at
 the same time, the simulation plays the operator with `--trust-disk`, and still allows no loss.
 
+## The long run
+
+`go test ./internal/replica/simulation -run Seeds -seeds 100000 -timeout 0` passed at commit `84874e6`,
+in 12 minutes and 81 minutes of processor time. Earlier attempts stopped at the bugs below.
+
+| in those seeds | times |
+|---|---|
+| facts saved; refused as conflicts; withdrawn | 16.3 million; 6.0 million; 751,000 |
+| answers checked | 15.2 million |
+| disks wiped; rolled back; filled | 151,000; 87,000; 125,000 |
+| failed fsyncs; power cuts in the middle of an operation | 119,000; 88,000 |
+| files with a flipped bit; stored files cut short | 38,000; 12,000 |
+| seats moved; restarts beside a dead peer | 27,000; 22,000 |
+| restarts with `--trust-disk` that a shard needed | 246 |
+
 ## What it found
 
 Those about a dead peer are in [dead-peer.md](dead-peer.md).
@@ -67,6 +82,6 @@ The seed is the lowest that failed, at the commit of that run; later changes mov
 | 22: handing over the votes | 989 | an answer lacks a saved reading |
 | restating votes at a checkpoint | 17 | the shard stops |
 
-Rules 13, 19 and 22 were missed at first. The simulation gained a check that runs are saved or refused
+Rules 13, 19 and 22 were missed in earlier runs. The simulation gained a check that runs are saved or refused
 whole, one that no exclusion is left after healing, and writes during moves. Rule 10 is probably
 masked because serving peers also record each other's tickets from their regular messages.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
@@ -123,6 +124,11 @@ func (n *node) spoil() {
 	name, how := pick(n.world, files...), pick(n.world, "flipped", "flipped", "cut short")
 	n.note(how+" in "+dir, n)
 	n.tell("the file is %s", name)
+	if dir != "data/log" {
+		// The store pools pages that it has read. Whether one hides the damage must not be up to chance.
+		runtime.GC()
+		runtime.GC()
+	}
 	_ = n.fs.Damage(name, func(data []byte) []byte {
 		if len(data) == 0 {
 			return data
