@@ -15,7 +15,7 @@ was frozen. During an unpaced storm it took 159 and 123 ms. Each is one run.
 
 Heartbeats are not free. With the replicas' own ticks, an idle node in a cluster of twelve used 13 to 17% of a core on a
 virtual machine, mostly in system calls and wake-ups. Sending all of a node's heartbeats at the same instant changed nothing, and we dropped it.
-Their rate is capped for each node, so in large clusters suspicion comes later and the timer matters more.
+They are now quick only towards a peer that owes a reply; see [scaling](scaling.md).
 
 ## The profile
 
