@@ -73,7 +73,7 @@ func checkEnd(view *replica.View, end *model.Fact) error {
 
 // How long a write waits for a retirement to be decided, and how often it tries meanwhile.
 const (
-	retirementPatience = 2 * time.Second
+	retirementPatience = dispatchTimeout // long enough for a new leader of the inventory to decide
 	retirementPoll     = 20 * time.Millisecond
 )
 
