@@ -27,6 +27,11 @@ future, and goes on with the winner.
 | A partial answer was planned on an old inventory, and left a new machine's group out without naming it. Fixed in dcd98f4, but see below. | a node frozen, or cut off | Replicas correct an old plan, and here none was reached. |
 | One bad block on each replica, in different days, stopped a shard although together they held everything. Fixed in c4c9965. | flipped bits on three nodes in turn | It was an accident: the script took a node for repaired once it was ready, but damage lies hidden until it is read, and a peer's rebuild is what reads it. |
 | About 7% of the queries at healthy nodes waited for as long as another node's disk hung. Fixed in 3b1aeb0. | `fsfreeze` while machines were being declared | The node still sent heartbeats, and a barrier alone needs no disk. Taking a newer inventory does. |
+| A healthy node refused declarations for 10 s, well after packet loss at it had ended. Peer sockets now have `TCP_USER_TIMEOUT`. | 30% loss at one node, then another cut off | Heartbeats were fine. The likely cause, not proved, is another lane's connection sitting in TCP's back-off. Seen once. |
+| A write beyond an open retirement got 503 after 2.5 s, before the election was over. Fixed in 4fa083c. | the inventory's leader fails | It happened once in about 100,000 requests, in two runs. |
+
+One finding is not fixed: rivals get 503 while the third replica sends heartbeats but cannot write. The first
+runs missed it, because the disk was full for 8 s and a write waits for 10.
 
 No run showed a lost, repeated or invented reading, or a wrong figure.
 
@@ -36,6 +41,8 @@ No run showed a lost, repeated or invented reading, or a wrong figure.
   node rightly refused to start.
 - The judge let a placement of shards count from when the one before it was first seen. A node that joined
   late thus counted as a dead member for the whole run, and excused declarations that had no excuse.
+- The agent under check publishes the same metrics as the simulator. `lacuna bench`, which supplied the load,
+  therefore found 10,001 sources for 10,000, and called its archive-wide answers wrong.
 - The simulator's large sites were declared first, so the check's own went to the emptier shards and
   reached only 36 of 48. The verdict prints that number, and the check now starts first.
 
