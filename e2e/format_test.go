@@ -1,0 +1,152 @@
+package e2e
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+var newSample = flag.String("sample", "", "write the data folders of this version to a zip file, such as testdata/format-2.zip")
+
+var sampleSpan = model.Span{From: 20_000 * model.Day, To: 20_002 * model.Day}
+
+// contents is all that a sample archive says of itself.
+type contents struct {
+	Machines *client.Listing
+	Readings *client.Readings
+	Series   map[string][]client.Series // by over
+}
+
+func contentsOf(t *testing.T, c *client.Client) (got contents) {
+	var err error
+	got.Machines, err = c.Machines(t.Context(), "")
+	must(t, err)
+	got.Readings, err = c.Readings(t.Context(), client.Selection{Metric: "m", From: sampleSpan.From, To: sampleSpan.To})
+	must(t, err)
+	got.Series = map[string][]client.Series{}
+	for _, over := range []string{"sum", "min", "max", "last"} {
+		a, err := c.Query(t.Context(), client.Query{Metric: "m", From: sampleSpan.From, To: sampleSpan.To,
+			Step: 17_000_000, By: []string{"machine"}, Over: over})
+		must(t, err)
+		got.Series[over] = a.Series
+	}
+	return got
+}
+
+// Each file in testdata holds the folders of three nodes as a released version left them, with
+// day files, a log that is not yet flushed, and what that version answered. Never replace one.
+func TestEveryReleasedFormatOpensWhole(t *testing.T) {
+	samples, _ := filepath.Glob("testdata/format-*.zip")
+	if len(samples) == 0 {
+		t.Fatal("there is no sample")
+	}
+	for _, path := range samples {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			sample, err := zip.OpenReader(path)
+			must(t, err)
+			defer sample.Close()
+			cluster := nodetest.Start(t, 3, func(cfg *node.Config) {
+				folder, err := fs.Sub(sample, cfg.Name)
+				must(t, err)
+				must(t, os.CopyFS(cfg.Dir, folder))
+			})
+			text, err := fs.ReadFile(sample, "contents.json")
+			must(t, err)
+			var want, got contents
+			must(t, json.Unmarshal(text, &want))
+			text, err = json.Marshal(contentsOf(t, cluster.Client()))
+			must(t, err)
+			must(t, json.Unmarshal(text, &got))
+			if !reflect.DeepEqual(got.Machines, want.Machines) || !reflect.DeepEqual(got.Readings, want.Readings) {
+				t.Error("the machines, readings or holes differ")
+			}
+			for over, series := range want.Series {
+				if !slices.EqualFunc(got.Series[over], series, sameSeries) {
+					t.Errorf("the answers for %s differ", over)
+				}
+			}
+		})
+	}
+}
+
+func sameSeries(a, b client.Series) bool {
+	near := func(x, y float64) bool {
+		return x == y || math.IsNaN(x) && math.IsNaN(y) || math.Abs(x-y) <= 1e-9*math.Abs(y)
+	}
+	return slices.Equal(a.Stored, b.Stored) && slices.Equal(a.Missing, b.Missing) && slices.EqualFunc(a.Observed, b.Observed, near)
+}
+
+func TestWriteASample(t *testing.T) {
+	if *newSample == "" {
+		t.Skip("runs only with -sample")
+	}
+	cluster, rng := nodetest.Start(t, 3), rand.New(rand.NewPCG(1, 1))
+	c := cluster.Client()
+	var writes [2]client.Write
+	distinct := 0
+	for i := range 24 {
+		name, period := fmt.Sprint("n", i), []int64{60_000, 300_000, 3_600_000}[i%3]
+		machine := client.Machine{Name: name, Site: fmt.Sprint("s", i%2), Start: &sampleSpan.From,
+			Streams: map[string]client.Stream{"m": {Period: client.Duration(period), Min: new(client.Float(-100))}}}
+		if i%5 == 0 {
+			machine.End, machine.Labels = &sampleSpan.To, map[string]string{"state": "retired"}
+		}
+		_, err := c.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{machine}})
+		must(t, err)
+		facts := facttest.Scatter(rng, facttest.History(rng, 0, period, sampleSpan.From, int(2*model.Day/period), int(model.Day/4/period)))
+		for _, f := range facts {
+			w := &writes[rng.IntN(4)/3]
+			if f.Kind == model.Mark {
+				w.Marks = append(w.Marks, client.Mark{Machine: name, Metric: "m", Epoch: f.Epoch, Seq: f.Seq, Through: f.Time})
+				continue
+			}
+			run := client.Run{Machine: name, Metric: "m", Epoch: f.Epoch, Seq: f.Seq, Values: f.Values}
+			for _, r := range facttest.Readings([]model.Fact{f}, model.Always) {
+				run.Times = append(run.Times, r.Time)
+			}
+			w.Runs = append(w.Runs, run)
+		}
+		distinct += len(facttest.Readings(facts, model.Always))
+	}
+	_, err := c.Write(t.Context(), &writes[0])
+	must(t, err)
+	for i := range 3 { // a clean stop moves the log into day files
+		cluster.Stop(i)
+		cluster.Start(i)
+		cluster.WaitReady()
+	}
+	_, err = c.Write(t.Context(), &writes[1])
+	must(t, err)
+	got := contentsOf(t, c)
+	if got.Readings.Stored != int64(distinct) {
+		t.Fatalf("%d readings are stored, of %d", got.Readings.Stored, distinct)
+	}
+	staged := t.TempDir()
+	for i := range 3 {
+		must(t, os.CopyFS(filepath.Join(staged, cluster.Config(i).Name), os.DirFS(cluster.Config(i).Dir)))
+	}
+	text, err := json.Marshal(got)
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(staged, "contents.json"), text, 0o600))
+	file, err := os.OpenFile(*newSample, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	must(t, err)
+	w := zip.NewWriter(file)
+	must(t, w.AddFS(os.DirFS(staged)))
+	must(t, w.Close())
+	must(t, file.Close())
+}
