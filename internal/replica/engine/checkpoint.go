@@ -15,7 +15,9 @@ func (e *Engine) sync() {
 	if e.logError.Load() != nil && e.now.Load() < e.nextSync {
 		return
 	}
+	e.syncBegan.Store(e.now.Load() + 1)
 	position, err := e.log.Sync()
+	e.syncBegan.Store(0)
 	if err != nil {
 		e.Counters.SyncFailures.Add(1)
 		e.nextSync = e.now.Load() + int64(e.cfg.Resend)

@@ -79,7 +79,8 @@ type Engine struct {
 	flushes, gives, takes                                 pool
 
 	synced               atomic.Uint64
-	nextSync             int64 // the tick at which a failed sync is tried again
+	syncBegan            atomic.Int64 // one more than the tick at which the running sync began, or 0
+	nextSync             int64        // the tick at which a failed sync is tried again
 	logError, flushError atomic.Pointer[error]
 	logDamaged           atomic.Bool // until a checkpoint has replaced the damaged segments
 	inCheckpoint         atomic.Bool

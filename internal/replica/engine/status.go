@@ -72,6 +72,9 @@ func (e *Engine) Ready() error {
 	if err := e.diskError(); err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrDisk, err)
 	}
+	if began := e.syncBegan.Load(); began > 0 && e.now.Load()-began > int64(e.cfg.Silence) {
+		return errors.New("the disk has not finished a sync for over a second; check it, or replace it")
+	}
 	if e.logDamaged.Load() {
 		return errors.New("the log is damaged, and is being set aside")
 	}
