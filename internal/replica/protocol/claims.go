@@ -16,7 +16,7 @@ type claim struct {
 
 func (c claim) fact() *model.Fact { return &c.batch.facts[c.i] }
 
-// claims finds the rivals of a fact. No two facts in it are rivals.
+// claims finds the rivals of a fact. No two facts in it are rivals, unless one is an End.
 //
 // Sources with neighbouring ids share a page. A batch is mostly about neighbours, so this keeps the
 // map small and the memory warm, where an entry for each source would miss the cache at every fact.
@@ -53,6 +53,11 @@ func (cs claims) addSettled(c claim) bool {
 	return cs.addUnless(c, func(a, b *model.Fact) bool {
 		return a.Kind != model.End && b.Kind != model.End && model.Rivals(a, b)
 	})
+}
+
+// addBesideEnds is add for a vote that was given before, which no End fact takes away.
+func (cs claims) addBesideEnds(c claim) bool {
+	return cs.addUnless(c, func(a, b *model.Fact) bool { return b.Kind != model.End && model.Rivals(a, b) })
 }
 
 func (cs claims) addUnless(c claim, rivals func(a, b *model.Fact) bool) bool {

@@ -152,7 +152,7 @@ func (s *Shard) adoptBatches(batches []*batch) {
 	for _, old := range batches {
 		b := own(old)
 		for i := range old.pending.without(b.settled.or(b.pending)).and(firstFacts(b.count)).all() {
-			if s.claims.add(claim{b, i}) {
+			if s.claims.addBesideEnds(claim{b, i}) {
 				b.pending.set(i)
 			}
 		}

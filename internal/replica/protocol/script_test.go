@@ -11,7 +11,7 @@ import (
 )
 
 // stage is three replicas whose every sync and delivery a script chooses. Each fact is about a
-// source of its own, so there are no rivals.
+// source of its own, so there are no rivals but End facts.
 type stage struct {
 	t       *testing.T
 	actors  map[string]*actor
@@ -30,9 +30,15 @@ type actor struct {
 	name   string
 	facts  map[model.SourceID]bool
 	logEnd uint64
+	ended  bool // its store holds an End of every source
 }
 
-func (a *actor) Check(f *model.Fact) (bool, error) { return !a.facts[f.Source], nil }
+func (a *actor) Check(f *model.Fact) (bool, error) {
+	if a.ended {
+		return false, &model.Conflict{Reason: model.ReasonEnded}
+	}
+	return !a.facts[f.Source], nil
+}
 
 func (a *actor) Apply(facts []model.Fact) {
 	for _, f := range facts {
@@ -275,6 +281,41 @@ func TestConsentToAFenceOutOutlivesATrustedRestart(t *testing.T) {
 	if restarted.serve(); !restarted.suspects(restarted.peers[0]) {
 		t.Error("the replica is free to consent about its other peer too")
 	}
+}
+
+// A peer that has seen the End lifted may count the vote, so A must not give it to a rival.
+func TestAnEndTakesNoVoteAway(t *testing.T) {
+	_, a, b, c := newStage(t)
+	mustKeep := func(s *Shard, when string) {
+		t.Helper()
+		for b := range s.batches() {
+			if b.pending.any() {
+				return
+			}
+		}
+		t.Fatalf("the vote is gone once the End is %s", when)
+	}
+	a.offers(1)
+	end := []model.Fact{{Source: 1, Kind: model.End, Period: 1, Seq: 2, Step: 1}}
+	b.Write(end, codec.AppendFacts(nil, end), false, func([]error) {})
+	b.sync()
+	c.takes(kindOffer, b)
+	c.sync()
+	a.takes(kindOffer, b)
+	a.takes(kindHave, c)
+	mustKeep(a.Shard, "settled")
+
+	votes, err := readVotes(a.votes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	restarted := New(a.cfg)
+	restarted.adoptBatches(votes.batches)
+	mustKeep(restarted, "read from the log")
+
+	a.ended = true
+	a.recheckPending()
+	mustKeep(a.Shard, "stored")
 }
 
 func TestManyBarriersAskForABatchOnce(t *testing.T) {

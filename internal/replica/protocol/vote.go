@@ -200,7 +200,8 @@ func (s *Shard) learn(b *batch) {
 
 func (s *Shard) elsewhere(b *batch) mask { return b.has[s.peers[0].seat].or(b.has[s.peers[1].seat]) }
 
-// settle takes facts that have two votes, and drops the pending rivals, which have lost.
+// settle takes facts that have two votes, and drops the pending rivals, which have lost. An End
+// defeats nobody: a peer that has seen it lifted may have counted the vote, which must be withdrawn.
 func (s *Shard) settle(b *batch, m mask) {
 	m = m.without(b.settled)
 	for i := range m.without(b.pending).all() {
@@ -209,7 +210,7 @@ func (s *Shard) settle(b *batch, m mask) {
 			continue
 		}
 		for _, loser := range s.claims.rivals(c.fact()) {
-			if loser.batch.pending.has(loser.i) {
+			if loser.batch.pending.has(loser.i) && c.fact().Kind != model.End {
 				s.dropVote(loser)
 				if loser.batch != b {
 					s.review(loser.batch)
@@ -293,7 +294,7 @@ func (s *Shard) recheckPending() {
 			if news, err := s.check(&b.facts[i]); err == nil && !news {
 				stored.set(i)
 				s.dropVote(claim{b, i})
-			} else if isConflict(err) {
+			} else if c, ok := errors.AsType[*model.Conflict](err); ok && c.Reason != model.ReasonEnded { // as in settle
 				s.dropVote(claim{b, i})
 			}
 		}
