@@ -47,6 +47,7 @@ const (
 	copyWithoutThird
 	copyWhileFencing
 	neverAlone
+	trustStartingPeer
 
 	backupMidStart
 	countDestroyedDisks

@@ -18,7 +18,7 @@ func (c *config) alone(r *replica, k int) uint8 {
 	switch {
 	case !r.links[1-k].excluded || c.variant == neverAlone:
 		return notAlone
-	case r.mode == serving:
+	case r.mode == serving || c.variant == trustStartingPeer:
 		return aloneServing
 	}
 	return aloneStarting
@@ -76,7 +76,8 @@ func (x *stepper) recordFence(k int) {
 		if back := x.after.linkBack(x.i, k); t == p.ticket {
 			word := x.word(x.r, k)
 			if p.mode == fencing {
-				if back.recorded = true; x.variant != copyWithoutThird {
+				keeps := x.old.rebuilding && p.links[k].excluded && !isOut(word.third)
+				if back.recorded = true; x.variant != copyWithoutThird && !keeps {
 					x.recordAt(&x.after.replicas[j].links[k], word.third)
 				}
 				if suffices(p, 1-k, word) {

@@ -24,7 +24,9 @@ func (x *stepper) start() {
 			x.rejoin(nobody)
 		}
 		for k, l := range o.links {
-			if suffices(o, k, l.taken) {
+			_, third := x.peer(1 - k)
+			lastWhole := l.taken.alone != notAlone && o.rebuilding && third.rebuilding
+			if suffices(o, k, l.taken) || lastWhole {
 				x.try()
 				x.exclude(k, l.taken)
 				x.rejoin(peerOf(x.i, k))

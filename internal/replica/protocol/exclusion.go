@@ -105,8 +105,10 @@ func (s *Shard) exclude(p *peer, a *answer) {
 
 // keepsOut tells whether a peer that was fenced out must wait for the other survivor to start. It
 // has to rebuild, so it cannot help, and letting it in would void this replica's word. If that word
-// is of no use, the survivors need the peer, and let it in. Rule 21.
+// is of no use, the survivors need the peer, and let it in. A survivor that has yet to examine its
+// disk cannot tell. Rule 21.
 func (s *Shard) keepsOut(p *peer) bool {
 	o := s.other(p)
-	return s.state.excluded == p.seat && !s.serves(o) && (s.mode == serving || !s.hears(o) || o.lost != 0 || o.alone)
+	needed := s.mode == serving || !s.hears(o) || o.mode == probing || o.lost != 0 || o.alone
+	return s.state.excluded == p.seat && !s.serves(o) && needed
 }

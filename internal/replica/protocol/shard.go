@@ -161,7 +161,7 @@ func (s *Shard) replacePeers() {
 	for i, old := range s.peers {
 		if old.Seat != s.placement.Seats[old.seat] {
 			s.forgetWords(old, func(*answer) bool { return true })
-			s.start.probed[old.seat], s.start.recorded[old.seat] = nil, false
+			s.start.probed[old.seat], s.start.recorded[old.seat], s.start.rebuilding[old.seat] = nil, false, false
 			s.peers[i] = s.newPeer(old.seat)
 			s.peers[i].vouched = s.mode == serving
 		}

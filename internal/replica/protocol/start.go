@@ -6,6 +6,7 @@ type start struct {
 	probed      [Seats]*Message
 	ticketed    bool // the ticket of this life is chosen
 	recorded    [Seats]bool
+	rebuilding  [Seats]bool // the peer said so in its last answer to this life's fence
 	copies      *exchange
 	finishing   bool
 	retryAfter  int
@@ -137,12 +138,25 @@ func (s *Shard) suffices(p *peer, m *Message) bool {
 		(m.mode == serving || s.state.excluded == dead && s.state.known[dead] == m.third)
 }
 
+// isLastWhole tells whether a starting peer's copy is enough, because it excludes the third and both
+// others rebuild. Only one of those can be fenced out, so the other is the one replica that may
+// lose data, and the peer's disk is not an old one. Rule 20.
+func (s *Shard) isLastWhole(p *peer, m *Message) bool {
+	return m.flags&flagAlone != 0 && s.state.rebuilding() && s.start.rebuilding[s.other(p).seat]
+}
+
 func (s *Shard) onFenced(p *peer, m *Message) {
-	if s.mode != fencing || m.id != s.start.copies.id {
+	if s.start.copies == nil || m.id != s.start.copies.id {
+		return
+	}
+	if s.start.rebuilding[p.seat] = m.lost != 0; s.mode != fencing {
 		return
 	}
 	// The third seat may be fenced out and not know it, so no copy is taken before this is known.
-	s.record(s.other(p), m.third)
+	// But a peer that rebuilds needs this replica's exclusion, and so does not end it.
+	if o := s.other(p); m.third.isOut() || m.lost == 0 || s.state.excluded != o.seat {
+		s.record(o, m.third)
+	}
 	s.start.recorded[p.seat] = true
 	if s.start.recorded[s.other(p).seat] || s.suffices(p, m) {
 		s.mode = joining
@@ -160,7 +174,7 @@ func (s *Shard) finishWithCopies() {
 		if !s.met(e, p) || s.env.Revision() < a.revision {
 			continue
 		}
-		if copies++; s.suffices(p, a.Message) {
+		if copies++; s.suffices(p, a.Message) || s.isLastWhole(p, a.Message) {
 			s.finish(func() { s.exclude(p, a) })
 			return
 		}

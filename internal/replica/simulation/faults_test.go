@@ -14,12 +14,9 @@ type hazards struct {
 	// hurt is the node that has lost data, or taken a seat, and is not yet whole.
 	hurt *node
 	// outcast is the nodes that their peers are fencing out, and so will have to rebuild.
-	outcast map[*node]bool
-	// needsOperator says that a node was hurt while another was fenced out. Two replicas then
-	// have to rebuild, and the shard may wait for an operator's word. It must still lose nothing.
-	needsOperator bool
-	anyMayBeHurt  bool // set by scripts that go beyond the promises
-	stormy        bool
+	outcast      map[*node]bool
+	anyMayBeHurt bool // set by scripts that go beyond the promises
+	stormy       bool
 }
 
 // watch runs every tick. It follows the hazards, and plays the inventory.
@@ -36,15 +33,12 @@ func (w *world) watch() {
 		}
 	}
 	if len(suspected) == 0 && len(w.outcast) > 0 && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.ready() != nil }) {
-		w.outcast, w.needsOperator = nil, false
+		w.outcast = nil
 	}
 	for n := range w.outcast {
 		suspected[n] = true
 	}
 	w.outcast = suspected
-	for out := range suspected {
-		w.needsOperator = w.needsOperator || w.hurt != nil && w.hurt != out
-	}
 	if w.hurt != nil && w.chance(0.2) && w.hurt.whole() {
 		w.tell("%s is whole again", w.hurt.name)
 		w.hurt = nil
@@ -268,6 +262,9 @@ func (w *world) load() {
 	if w.chance(0.3) {
 		w.produce(w.IntN(len(w.sources)))
 	}
+	if w.retires && w.chance(0.04) {
+		w.retire(w.IntN(len(w.sources)))
+	}
 	if w.chance(0.5) {
 		w.after(w.IntN(tick), func() { pick(w, w.nodes...).query(w.IntN(len(w.sources)), false) })
 	}
@@ -284,15 +281,35 @@ func (w *world) heal() {
 		n.fs.SetRoom(-1)
 		n.start()
 	}
-	for _, n := range w.nodes {
-		if w.needsOperator && w.within(deadline, w.mended) != nil && n != w.hurt {
-			w.note("restarted by the operator", n)
-			n.kill()
-			n.trust = true
-			n.start()
+	if w.within(deadline, w.mended) == nil {
+		return
+	}
+	ticks := 0
+	for shard := range w.sources {
+		if out := w.stranded(shard); out != nil {
+			w.note("stopped until the operator's word", out)
+			out.restart(true)
+			ticks = deadline
 		}
 	}
-	w.await("the cluster does not heal", w.mended)
+	w.awaitFor(ticks, "the cluster does not heal", w.mended)
+}
+
+// stranded recognises the one stop that docs/replication.md admits with a single disk lost: a replica
+// that was fenced out rebuilds beside the one that lost data, and the third does not exclude
+// either. It returns the first of them. The operator's word must then end the stop, and lose nothing.
+func (w *world) stranded(shard int) *node {
+	holders := w.holders(shard)
+	if !slices.Contains(holders, w.hurt) || !w.hurt.status(shard).Rebuilding ||
+		slices.ContainsFunc(holders, func(n *node) bool { return n.status(shard).Alone }) {
+		return nil
+	}
+	for _, n := range holders {
+		if n != w.hurt && w.outcast[n] && n.status(shard).Rebuilding {
+			return n
+		}
+	}
+	return nil
 }
 
 func (w *world) mended() error {

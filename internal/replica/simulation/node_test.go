@@ -33,6 +33,7 @@ type node struct {
 
 	engine      *engine.Engine
 	life        int
+	period      int  // of its clock
 	trust       bool // for the next start
 	frozenUntil int
 	slowUntil   int
@@ -90,14 +91,15 @@ func (n *node) start() {
 	default:
 		n.engine = e
 		e.SetPlacement(n.history[n.revision])
-		n.keepTime(tick/2 + n.IntN(tick)) // clocks run at different speeds
+		n.period = tick/2 + n.IntN(tick) // clocks run at different speeds
+		n.keepTime()
 	}
 }
 
-func (n *node) keepTime(period int) {
-	n.later(period, func() {
+func (n *node) keepTime() {
+	n.later(n.period, func() {
 		n.engine.Tick(int64(n.now) * model.Day / (10 * tick))
-		n.keepTime(period)
+		n.keepTime()
 	})
 }
 

@@ -20,6 +20,7 @@ const (
 // oracle knows what clients have sent and been told, and checks every answer against that.
 type oracle struct {
 	sources [][]*source // by shard
+	retires bool        // the clients also try retirements, and lift them
 }
 
 // atom is a fact of at most one reading, in a form that can be compared.
@@ -37,7 +38,14 @@ type source struct {
 	promised  []atom                // acknowledged or shown, in that order
 	isPromise map[atom]bool
 	refused   []model.Fact
+	metAnEnd  []int // those of refused that are free again if the End is lifted
+
+	attempts int64        // to retire it
+	ending   model.Ending // the highest that was sent
 }
+
+// binds tells whether an atom still rules out its rivals. An End need not, once a later one is sent.
+func (s *source) binds(a atom) bool { return a.kind != model.End || a.seq >= s.ending.Seq }
 
 func (w *world) makeSources(shards int) {
 	w.sources = make([][]*source, shards)
@@ -135,6 +143,22 @@ func (w *world) produce(shard int) {
 	}
 }
 
+// retire ends a source near its last reading, and lifts that end a little later. Either fact may
+// be lost, be sent again, or overtake the other.
+func (w *world) retire(shard int) {
+	s := pick(w, w.sources[shard]...)
+	w.take(s)
+	s.attempts++
+	end := s.fact(atom{kind: model.End, seq: 2 * s.attempts, time: s.taken[len(s.taken)-1].time + period*int64(w.IntN(4))})
+	send := func(f model.Fact, within int) {
+		w.after(w.IntN(within), func() { pick(w, w.holders(shard)...).write(shard, []model.Fact{f}) })
+	}
+	send(end, tick)
+	for range 3 {
+		send(pick(w, end, end.Lift(), end.Lift()), pick(w, 2, 10, 40)*tick)
+	}
+}
+
 func (w *world) source(id model.SourceID) *source {
 	return w.sources[id.Machine()/sourcesPerShard][id.Machine()%sourcesPerShard]
 }
@@ -146,6 +170,9 @@ func (n *node) write(shard int, facts []model.Fact) *error {
 	result := new(errNoReply)
 	n.later(0, func() {
 		for _, f := range facts {
+			if s := n.source(f.Source); f.Kind == model.End && f.Ending().Supersedes(s.ending) {
+				s.ending = f.Ending()
+			}
 			for _, a := range atoms(f) {
 				sent := n.source(f.Source).sent
 				sent[a] = append(sent[a], f)
@@ -165,13 +192,18 @@ func (n *node) write(shard int, facts []model.Fact) *error {
 func (n *node) judge(facts []model.Fact, verdicts []error) (undecided error) {
 	for i, err := range verdicts {
 		s := n.source(facts[i].Source)
-		switch _, conflict := errors.AsType[*model.Conflict](err); {
+		switch c, conflict := errors.AsType[*model.Conflict](err); {
 		case err == nil:
+			if facts[i].Kind == model.End && facts[i].Seq%2 == 1 {
+				n.seen["ends lifted"]++
+			}
 			n.seen["saved"]++
 			n.promise(s, "acknowledged", atoms(facts[i])...)
 		case conflict:
 			n.seen["conflict"]++
-			s.refused = append(s.refused, facts[i])
+			if s.refused = append(s.refused, facts[i]); c.Reason == model.ReasonEnded {
+				s.metAnEnd = append(s.metAnEnd, len(s.refused)-1)
+			}
 		case errors.Is(err, protocol.ErrUnavailable), errors.Is(err, protocol.ErrBusy), errors.Is(err, protocol.ErrDisk):
 			undecided = err
 		default:
@@ -189,7 +221,7 @@ func (n *node) promise(s *source, how string, told ...atom) {
 		}
 		f := s.fact(a)
 		for _, b := range s.promised {
-			if g := s.fact(b); model.Rivals(&f, &g) {
+			if g := s.fact(b); s.binds(a) && s.binds(b) && model.Rivals(&f, &g) {
 				n.failf("%s %s %v of source %d, a rival of %v", n.name, how, a, s.id.Machine(), b)
 			}
 		}
@@ -254,12 +286,14 @@ func (n *node) checkAnswer(s *source, got answer, owed []atom, final bool) error
 			shown = append(shown, atom{model.Mark, h.Epoch, h.Before, h.From, 0})
 		}
 	}
-	if end := timeline.End(); end != model.Forever {
-		shown = append(shown, atom{kind: model.End, time: end})
+	if e := timeline.Ending(); e.Time() >= 0 {
+		shown = append(shown, atom{kind: model.End, seq: e.Seq, time: e.Time()})
 	}
 	for _, a := range owed {
 		lacks := !holds[a]
-		if f := s.fact(a); a.kind != model.Run {
+		if f := s.fact(a); !s.binds(a) {
+			lacks = f.Ending().Supersedes(timeline.Ending())
+		} else if a.kind != model.Run {
 			if lacks, err = timeline.Check(&f, got); errors.Is(err, store.ErrDamaged) {
 				return err
 			}
@@ -282,8 +316,9 @@ func (n *node) checkWhole(s *source, got answer, shown []atom) {
 		_, err := got.reader.Timeline(got.i).Check(&f, got)
 		return err != nil
 	}
-	for _, f := range s.refused {
-		if !conflicts(f) {
+	lifted := got.reader.Timeline(got.i).Ending().Seq > 0
+	for i, f := range s.refused {
+		if !conflicts(f) && (!lifted || !slices.Contains(s.metAnEnd, i)) {
 			n.failf("%v was refused, but conflicts with nothing that %s holds", f, n.name)
 		}
 	}

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,8 +24,8 @@ func try(run func()) (err error) {
 	defer func() {
 		switch r := recover().(type) {
 		case nil:
-		case failure:
-			err = r
+		case failure, stall:
+			err = r.(error)
 		default:
 			err = fmt.Errorf("%v\n%s", r, debug.Stack())
 		}
@@ -35,6 +37,7 @@ func try(run func()) (err error) {
 func runSeed(seed uint64, story io.Writer) (*world, error) {
 	w := newWorld(seed, 3+int(seed%3), 1+int(seed/3%2), story)
 	return w, try(func() {
+		w.retires = seed%5 == 0
 		w.storm(400)
 		w.heal()
 		w.pass(200) // for the last requests, frames and restarts of the storm
@@ -61,17 +64,35 @@ func (w *world) loseOneNodeInAMove() {
 	w.beginMove(0, pick(w, w.nodes...))
 	holders := w.holders(0)
 	origin := pick(w, holders...)
-	if w.tuning.FenceOut > deadline { // otherwise the cut could fence out a second replica
-		w.cut(origin, pick(w, holders...), 150, false)
-	}
+	w.cut(origin, pick(w, holders...), 150, false)
 	for left, ticks := w.IntN(pick(w, 3, 30)), 0; left >= 0 && ticks < deadline; ticks++ {
 		origin.write(0, w.readings(1))
 		if w.pass(1); w.placements()[0].Learner == "" {
 			left--
 		}
 	}
-	pick(w, origin, pick(w, w.nodes...)).cutPower()
-	w.mustServe()
+	dead := pick(w, origin, pick(w, w.nodes...))
+	dead.cutPower()
+	switch err := try(w.mustServe); {
+	case errors.As(err, new(stall)) && w.outcastWaitsFor(dead):
+		w.note("stopped until a dead node returns", dead)
+	case err != nil:
+		panic(failure(err.Error()))
+	}
+}
+
+// outcastWaitsFor recognises the one stop that docs/replication.md admits with a single node dead:
+// another replica of its shard was fenced out, and cannot start again without it.
+func (w *world) outcastWaitsFor(dead *node) bool {
+	for shard := range w.sources {
+		holders := w.holders(shard)
+		if slices.Contains(holders, dead) && slices.ContainsFunc(holders, func(n *node) bool {
+			return n != dead && w.outcast[n] && !n.status(shard).Serving
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // restartBesideADeadPeer loses one replica for long, and then the process or disk of another.
@@ -135,7 +156,7 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	for _, what := range []string{
-		"saved", "conflict", "answers", "wiped", "rolled back", "disk full", "failed sync", "failed rename", "power lost in mid-operation",
+		"saved", "conflict", "ends lifted", "answers", "wiped", "rolled back", "disk full", "failed sync", "failed rename", "power lost in mid-operation",
 		"flipped in data/log", "flipped in data/shards", "cut short in data/shards", "takes a seat", "restarts beside a dead peer",
 		"dropped: the peers hold rivals", "a peer has fenced this replica out; starting again",
 	} {
@@ -143,7 +164,9 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("no seed reached: %s", what)
 		}
 	}
-	t.Logf("%9d restarted by the operator", seen["restarted by the operator"])
+	for _, stop := range []string{"stopped until the operator's word", "stopped until a dead node returns"} {
+		t.Logf("%9d %s", seen[stop], stop)
+	}
 }
 
 func TestASeedAlwaysRunsTheSame(t *testing.T) {

@@ -129,7 +129,8 @@ func TestRepairCostsWhatDiffers(t *testing.T) {
 			w.heal()
 			return c.engine.Counters.PulledBytes.Load()
 		}
-		if some, all := pulled(c.kill), pulled(func() { w.mayHurt(c); c.wipe() }); some*3 > all {
+		// Days are tiny here, so the peers' lists of files alone can come to an eighth of everything.
+		if some, all := pulled(c.kill), pulled(func() { w.mayHurt(c); c.wipe() }); some*6 > all {
 			w.failf("3 readings took %d bytes, and all 4,000 took %d", some, all)
 		}
 	})
@@ -281,6 +282,23 @@ func TestSurvivorRestartsJustAsTheDeadPeerReturns(t *testing.T) {
 	})
 }
 
+// With only one disk lost, all three once waited for the operator here.
+func TestOutcastReturnsToAWipedAndARestartedSurvivor(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		a.save(3)
+		w.mayHurt(a)
+		a.wipe()
+		b.cutPower()
+		for _, i := range w.Perm(3) {
+			w.nodes[i].start()
+			w.pass(w.IntN(30))
+		}
+		w.mustServe()
+	})
+}
+
 // A replica that heard nobody once consented to fencing out both its peers. Both then discarded
 // their votes, which can lose a saved reading.
 func TestPartitionsNeverFenceOutTwo(t *testing.T) {
@@ -314,8 +332,9 @@ func TestNewHolderIsGivenTimeToSpeak(t *testing.T) {
 		to := w.nodes[3]
 		w.beginMove(0, to)
 		w.awaitSwap()
-		to.frozenUntil = w.now + 18*tick // under 40 ticks of the fastest clock
-		if w.pass(18); w.outcast[to] {
+		fastest := slices.MinFunc(w.nodes, func(a, b *node) int { return a.period - b.period })
+		to.frozenUntil = w.now + 35*fastest.period
+		if w.passTo(to.frozenUntil); w.outcast[to] {
 			w.failf("the new holder is being fenced out")
 		}
 	})

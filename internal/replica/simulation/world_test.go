@@ -48,6 +48,9 @@ type link struct {
 // failure ends a run.
 type failure string
 
+// stall is a failure to make progress. Nothing wrong was said or lost.
+type stall struct{ failure }
+
 func (w *world) failf(format string, args ...any) {
 	panic(failure(fmt.Sprintf("at tick %d: ", w.now/tick) + fmt.Sprintf(format, args...)))
 }
@@ -165,12 +168,14 @@ func (w *world) within(ticks int, condition func() error) error {
 // deadline is the ticks in which a cluster without faults must do anything.
 const deadline = 1000
 
-func (w *world) await(what string, condition func() error) {
-	if err := w.within(deadline, condition); err != nil {
+func (w *world) await(what string, condition func() error) { w.awaitFor(deadline, what, condition) }
+
+func (w *world) awaitFor(ticks int, what string, condition func() error) {
+	if err := w.within(ticks, condition); err != nil {
 		for _, n := range w.nodes {
 			w.tell("%s: %+v", n.name, n.statuses())
 		}
-		w.failf("%s: %v", what, err)
+		panic(stall{failure(fmt.Sprintf("at tick %d: %s: %v", w.now/tick, what, err))})
 	}
 }
 
