@@ -55,3 +55,11 @@ CPU time for one question, summed over the nodes, with nothing else asked:
 That adds up to about 50 cores for the mix. In the profile, 46% was reducing blocks, 12% reading them from
 files, 11% finding them, and 20% listing and counting holes. Even `count`, which needs no value, cost
 200 ns for each of the 13 million gaps.
+
+## Against it
+
+Three more kill runs of the baseline, alternating with three of 84874e6, are in
+[docs/performance.md](../docs/performance.md). In between, f00bb7d, the first measured with time-major tiles,
+brought the mix from about 50 cores to 28, with 78 failed requests and a `light` p99 of 43 ms. The work from there
+to 84874e6 ordered heavy scans by cost, which brought the on-the-hour p99 from 3,233 ms to between 321 and 551,
+but failures rose to about 180, and the mix still needs 27 cores.
