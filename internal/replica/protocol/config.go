@@ -11,7 +11,7 @@ import (
 var (
 	ErrUnavailable = errors.New("the shard is unavailable")
 	ErrBusy        = errors.New("the shard has too much work in flight; try again shortly")
-	ErrDisk        = errors.New("this node's disk is full or failing; make room on it, or replace it")
+	ErrDisk        = errors.New("a replica's disk is full or failing; make room on it, or replace it")
 
 	ErrContested  = unavailable("a conflicting fact is being decided; send it again")
 	ErrBehind     = unavailable("this replica is catching up with its peers; try again shortly")
