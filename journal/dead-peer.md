@@ -29,6 +29,7 @@ before the model was extended, and it had these faults.
 | A new holder of a seat counted as silent since its peers' start, and was fenced out at once. | the simulation, once in about 10,000 seeds | silence counts from the change of seat |
 | Two rivals at the two survivors were never decided, since a withdrawal asked both peers. | `lacuna check` on real processes | an excluded peer is not asked, and rivals bring the fence-out forward to 3 s |
 | With that change, a wiped survivor could copy a withdrawn fact from the peer that did not know it was out. | the model, in 16 steps; no seed had found it | every answer to a fence names the third seat's ticket, and no copy is taken before |
+| The dead peer returned while one survivor was wiped and the other restarted. All three waited for the operator. | the simulation without its excuse for that, 6 stops in 3,000 seeds; 1 in 8,000 after the remedy | if two rebuild, one has lost data, so the third's disk is not old; and a replica that rebuilds does not end the exclusion that it needs |
 
 One guess was wrong the other way. I expected a counterexample if a starting peer's word were taken
 without the asker's own disk agreeing. With one old disk and one restart, 99.6 million states held
@@ -36,6 +37,10 @@ without that condition. It stays, since larger budgets were not searched.
 
 Still open: if the third replica is heard but cannot sync, two rivals wait for its disk. Fencing out a
 peer that is merely slow would force rebuilds under load.
+
+Also open: a fence-out costs its replica the unconfirmed facts, so a real loss while nobody excludes it
+stops the shard. The replica would have to keep those facts, and rank them below its peers'. That was
+not built.
 
 ## What the model covers
 
@@ -50,8 +55,8 @@ any moment, and unlimited loss, duplication and reordering. All hold.
 | one, with queries | a wipe | safety | 82 |
 | two rivals | a wipe, keeping fenced messages | safety | 52 |
 | two rivals | an old disk; a withdrawal; a wipe and a withdrawal | safety | 9.9; 6.1; 66 |
-| one | two wipes; an old disk and a restart | safety | 7.0; 100 |
+| one | two wipes; a wipe and a restart; an old disk and a restart | safety | 7.0; 26; 100 |
 
-The model treats consent as one step, and does not have moves or damage to single days. Only the
-simulation covers those. Its first search with fence-outs kept whole states in an unbounded queue, and
+The model treats consent as one step, and does not have moves, damage to single days, lifted ends or a
+second absence. Only the simulation covers those. Its first search with fence-outs kept whole states in an unbounded queue, and
 took all 125 GB of the machine; states are now packed, and the queue has a limit.

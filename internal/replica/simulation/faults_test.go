@@ -287,13 +287,15 @@ func (w *world) heal() {
 	ticks := 0
 	for shard := range w.sources {
 		if out := w.stranded(shard); out != nil {
-			w.note("stopped until the operator's word", out)
+			w.note(stopped, out)
 			out.restart(true)
 			ticks = deadline
 		}
 	}
 	w.awaitFor(ticks, "the cluster does not heal", w.mended)
 }
+
+const stopped = "stopped until the operator's word"
 
 // stranded recognises the one stop that docs/replication.md admits with a single disk lost: a replica
 // that was fenced out rebuilds beside the one that lost data, and the third does not exclude

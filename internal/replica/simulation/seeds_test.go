@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,8 +22,8 @@ func try(run func()) (err error) {
 	defer func() {
 		switch r := recover().(type) {
 		case nil:
-		case failure, stall:
-			err = r.(error)
+		case failure:
+			err = r
 		default:
 			err = fmt.Errorf("%v\n%s", r, debug.Stack())
 		}
@@ -71,28 +69,8 @@ func (w *world) loseOneNodeInAMove() {
 			left--
 		}
 	}
-	dead := pick(w, origin, pick(w, w.nodes...))
-	dead.cutPower()
-	switch err := try(w.mustServe); {
-	case errors.As(err, new(stall)) && w.outcastWaitsFor(dead):
-		w.note("stopped until a dead node returns", dead)
-	case err != nil:
-		panic(failure(err.Error()))
-	}
-}
-
-// outcastWaitsFor recognises the one stop that docs/replication.md admits with a single node dead:
-// another replica of its shard was fenced out, and cannot start again without it.
-func (w *world) outcastWaitsFor(dead *node) bool {
-	for shard := range w.sources {
-		holders := w.holders(shard)
-		if slices.Contains(holders, dead) && slices.ContainsFunc(holders, func(n *node) bool {
-			return n != dead && w.outcast[n] && !n.status(shard).Serving
-		}) {
-			return true
-		}
-	}
-	return false
+	pick(w, origin, pick(w, w.nodes...)).cutPower()
+	w.mustServe()
 }
 
 // restartBesideADeadPeer loses one replica for long, and then the process or disk of another.
@@ -164,9 +142,7 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("no seed reached: %s", what)
 		}
 	}
-	for _, stop := range []string{"stopped until the operator's word", "stopped until a dead node returns"} {
-		t.Logf("%9d %s", seen[stop], stop)
-	}
+	t.Logf("%9d %s", seen[stopped], stopped)
 }
 
 func TestASeedAlwaysRunsTheSame(t *testing.T) {

@@ -299,6 +299,18 @@ func TestOutcastReturnsToAWipedAndARestartedSurvivor(t *testing.T) {
 	})
 }
 
+func TestOutcastWaitsForADeadSurvivor(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		a.save(3)
+		b.kill()
+		c.start()
+		c.mustWait("waiting for")
+		w.mustRefuse(a.query(0, false), protocol.ErrUnavailable)
+	})
+}
+
 // A replica that heard nobody once consented to fencing out both its peers. Both then discarded
 // their votes, which can lose a saved reading.
 func TestPartitionsNeverFenceOutTwo(t *testing.T) {

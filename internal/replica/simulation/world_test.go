@@ -48,9 +48,6 @@ type link struct {
 // failure ends a run.
 type failure string
 
-// stall is a failure to make progress. Nothing wrong was said or lost.
-type stall struct{ failure }
-
 func (w *world) failf(format string, args ...any) {
 	panic(failure(fmt.Sprintf("at tick %d: ", w.now/tick) + fmt.Sprintf(format, args...)))
 }
@@ -175,7 +172,7 @@ func (w *world) awaitFor(ticks int, what string, condition func() error) {
 		for _, n := range w.nodes {
 			w.tell("%s: %+v", n.name, n.statuses())
 		}
-		panic(stall{failure(fmt.Sprintf("at tick %d: %s: %v", w.now/tick, what, err))})
+		w.failf("%s: %v", what, err)
 	}
 }
 
