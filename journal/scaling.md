@@ -21,9 +21,9 @@ queue, so none did. More slowness brought more barriers.
 |---|---|---|
 | as it was (load average 160 to 230) | for over five minutes | not seen |
 | beyond four barriers a shard, queries share the next (f379744) | 133 of the checkers' requests, and ours for 20 s | 21 s |
-| and for each core, 64 writes at a time and 400 handshakes a second (2f6f6cd) | none | 98% in 4 s |
+| and for each core, 64 writes at a time and 400 handshakes a second (2f6f6cd) | none | 97% in 4 s |
 
-Each row is one run, and the last two had a quieter machine (load average 30 to 60). After the first fix, a node spent 25% of its time on handshakes
+The last row is two runs and the others one. The last two rows had a quieter machine (load average 20 to 60). After the first fix, a node spent 25% of its time on handshakes
 and 21% on timers, which every write in progress keeps; so the first guess was the second bottleneck. The last two
 limits went in together, and we do not know each one's part. Their price is that a client that needs a new
 connection in those seconds waits behind the crowd.
@@ -74,7 +74,8 @@ A slice went to the emptiest shard, and ties to the lowest number. With fewer sl
 nodes' loads counted too (c6565a3), 40,000 machines gave 1.07 for the disk.
 
 We expected the largest site, which is also the most popular, to make a hot node. It is cut into slices on different nodes, each with three
-replicas to choose from, and in proportion to the cluster it does not.
+replicas to choose from. In small questions the busiest node did 1.1 times the mean on 6 nodes, 1.3 on 24 and 1.6 on 96. The last
+was a run of seconds with only eight askers, so chance and the leader's work are part of it.
 
 ## 400,000 machines, coming and going
 
@@ -91,4 +92,11 @@ replicas to choose from, and in proportion to the cluster it does not.
   times the work, so that reading of the goal cannot be met by any number of nodes near 100. We compare the cost for each source asked about.
 - The node that is asked puts the whole answer together, however many others scan.
 - Every node holds the whole inventory, and connections to all others: about 60 MB of buffers at 96 nodes.
-- Each node may spend a second on hedges at once. In a short, saturated run on 24 nodes that added a third to the heaviest class.
+
+## The next bottleneck
+
+The goal of 80% is missed, and 96 nodes on 32 cores collapsed under 100 questions a second. Part of that is the method, since
+the idle nodes alone took 12 cores. But a saturated question about every site made 0.9 hedges on 6 nodes, 21 on 24 and 141 on 96, and
+cost 1, 1.25 and 1.6 times as much. Each node may spend a second on hedges at once, a hedge against a suspected node has no limit, and
+hedges are hedged in turn. We would first try hedging a slow part only once half of the others have answered. That is not built, and
+we have not shown that hedges are the cause.
