@@ -63,3 +63,14 @@ Three more kill runs of the baseline, alternating with three of 84874e6, are in
 brought the mix from about 50 cores to 28, with 78 failed requests and a `light` p99 of 43 ms. The work from there
 to 84874e6 ordered heavy scans by cost, which brought the on-the-hour p99 from 3,233 ms to between 321 and 551,
 but failures rose to about 180, and the mix still needs 27 cores.
+
+## What still stands in the way
+
+A bucket edge that no summary lines up with costs about 50 ns in the store on an idle core, and about 145 ns all told
+under load. The mix has some 100 million of them a second. The profiles are flat. In the 90-day class a quarter is
+system calls, two for each page and day; keeping verified directories in memory would save half of those, about one core of the seven
+that we lack, and was not built. A real gain needs fewer instructions an edge, by vector code over a tile's 64 sources, or
+fewer edges, by reusing the cells of a dashboard that slides.
+
+The full 52 billion readings on separate machines were worse than the one-machine figures at every rate. We did not profile that
+run. Tunnels, TLS and files that outgrow the cache are the suspects, in no known order.
