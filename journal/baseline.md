@@ -67,7 +67,7 @@ but failures rose to about 180, and the mix still needs 27 cores.
 ## What still stands in the way
 
 A bucket edge that no summary lines up with costs about 50 ns in the store on an idle core, and about 145 ns all told
-under load. The mix has some 100 million of them a second. The profiles are flat. In the 90-day class a quarter is
+under load. The mix has over 100 million of them a second. The profiles are flat. In the 90-day class a quarter is
 system calls, two for each page and day; keeping verified directories in memory would save half of those, about one core of the seven
 that we lack, and was not built. A real gain needs fewer instructions an edge, by vector code over a tile's 64 sources, or
 fewer edges, by reusing the cells of a dashboard that slides.
