@@ -52,3 +52,33 @@ A node that reaches no quorum cannot know whether its inventory is current. If i
 cluster of three with two down never gives a partial answer. If it answers, then not every request sees the
 latest declaration. The first fix refused. Since 518ddbb the node answers, with no figures, about the version
 that it names, and the manual says so. The judge was changed to match, for such answers alone, and counts them.
+
+## The last runs
+
+All are of 5f6705a, with the judge unchanged. On one machine, five clusters ran side by side, once each:
+
+| nodes | faults | requests | while a node was down | facts acknowledged | violations |
+|---|---|---|---|---|---|
+| 3 | kill, freeze, power loss, rolling restart; wiped, old, slow, hung and full disks; damaged files; agent and relay killed | 75,661 | 19,336 | 71,895 | 16 of P7 |
+| 6, then 7 | kill, freeze, power loss, two down, quick restarts, a long-dead peer, join, drain | 50,882 | 42,134 | 47,057 | none |
+| 6 | seven partitions, packet loss, clocks | 57,678 | 31,384 | 52,101 | none |
+| 6 | slow, hung and full disks; a node gone for good | 27,358 | 17,282 | 25,210 | 8 of P7 |
+| 6 | kills and a partition, around tokens and a backup | 12,789 | 2,878 | 11,247 | none |
+
+The 24 violations are the finding that is not fixed. Each is a write that got 503 after 10 s while one disk was
+hung or full, and each had a rival sent within 100 ms of it. A trial on 96f22a0 had 24 of the same kind. It
+also showed a healthy node calling another replica's full disk its own, which 475099d rewords.
+
+The last row adds two promises of the manual that the check does not judge, tested by a script beside it. 32 tokens were
+made and revoked, with all nodes up, one dead, and one cut off. In 379 uses, no new token was refused, and no revoked one
+got an answer. A backup went on across a node's death, and was restored into three nodes. The 1,066,754 readings
+that were compared came back the same.
+
+On virtual machines, six nodes had a host each, with the clients 40 ms away. One record of 7 minutes holds 124,908
+requests, 33,902 of them while a node was down, and 118,586 acknowledged facts. Every promise was kept, and no request
+was refused that should have been served. The longest wait was 5.4 s, and 9.8 s for a declaration beside the slow disk.
+No disk was hung or full in this run.
+
+`lacuna bench` was given too early a `--begin`, and exited. So the planned faults ran over 513 million stored readings
+with only the check's own requests, about 290 a second. Five were then repeated under the storm and 60 more questions a
+second: kill, freeze, a node cut off from its peers, and power loss on one host and on all.
