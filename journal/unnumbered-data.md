@@ -38,6 +38,30 @@ A wrong guess: that skipping a number is enough for an empty value. The gap then
 half-slot before it, and made the previous bucket incomplete. An end-to-end script showed it. Two marks
 now pin each stretch of empty values.
 
+### Why the default stays
+
+`missing` in a tail counts slots, and a slot holds one reading. So the two complaints pull against each other: a period
+that makes `missing` exact refuses any later row that comes early, and one that takes any later row makes `missing` large.
+We looked for a way round, on the same 33 files.
+
+| idea | result |
+|---|---|
+| the usual interval as the period, where the first file allows it | 28 files allow it, and get a `missing` of 1 for one absent reading. But any later step that is a second short can then be refused, and six of the 28 have such steps |
+| the widest slot that happens to part every pair of rows | changes only the two worst files, from 1 s to 6 s and 1.5 s. It rests on where their stray rows fell, so their next month would probably be refused |
+| a gap of n in place of the tail | claims that the readings were taken, and for the relay could not be corrected |
+| marks that leave one unknown slot for each absent reading | claims to know within a slot when a reading that nobody saw would have been taken |
+
+The first two trade a refused file for a tighter bound, and the last two give wrong answers. `missing` is an upper
+bound, and a source that has been seen to report twice in a second could have done so in a silence too.
+
+## Readings from before a source's start
+
+A write token cannot backdate, so these cannot be saved at once. They used to be dropped. With the link up that was the first
+reading of every agent, which declared its sources only after taking it; without a link, all that it took until the link came.
+The agent now declares ahead of its first tick. What is still too early stays in the spool for a week, while the spool asks
+now and then whether an administrator has declared the history. Keeping it for ever was not chosen, because the relay's first sample of every
+source would be read again in each sweep of the spool.
+
 ## The usual interval
 
 In the worst file, extra rows lie between the regular ones. Its median step is 162 s, which would make

@@ -46,14 +46,26 @@ func (a *Agent) Run(ctx context.Context) {
 	name := fnv.New32a()
 	name.Write([]byte(a.Machine))
 	phase := int64(name.Sum32()) % max(period/4, 1)
-	for {
-		tick := model.Floor(time.Now().UnixMilli(), period) + period + phase
-		if sleep.Until(ctx, time.UnixMilli(tick)) != nil {
-			return
-		}
+	next := func() int64 { return model.Floor(time.Now().UnixMilli(), period) + period + phase }
+	tick := next()
+	a.Announce(tick)
+	for ; sleep.Until(ctx, time.UnixMilli(tick)) == nil; tick = next() {
 		// The clock may have been set, or the machine suspended, during the wait.
 		a.Tick(ctx, model.Floor(time.Now().UnixMilli(), period)+phase)
 	}
+}
+
+// Announce has new sources declared ahead of their first reading, which is due at time t. Afterwards
+// only an administrator could declare them from that reading on.
+func (a *Agent) Announce(t int64) {
+	// If the spool cannot be written, the first tick says so.
+	_ = a.Spool.Update(func(tx *spool.Tx) {
+		for _, collector := range a.Collectors {
+			if source, err := tx.Source(a.Machine, collector.Metric, a.Period); err == nil && source.Epoch == 0 {
+				tx.Restart(source, t)
+			}
+		}
+	})
 }
 
 // Tick takes the readings scheduled for time t, and makes them durable.

@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/spool"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -229,10 +230,31 @@ var stories = map[string]func(*machine){
 		m.link.Down.Store(true)
 		m.take(0, "1234")
 		m.link.Down.Store(false)
-		m.Drained()
+		m.awaitStored(2)
 		m.take(4, "56")
-		m.expect("..3456?")
+		m.awaitStored(4)
+		feedtest.Expect(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, period, "..3456?")
+		_, err := m.cluster.Client().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+			{Name: m.t.Name(), Streams: map[string]client.Stream{"jobs": {History: &m.origin}}},
+		}})
+		m.must(err)
+		m.expect("123456?")
 	},
+	"a new source is declared ahead of its first reading": func(m *machine) {
+		m.origin = model.Floor(time.Now().UnixMilli(), period) + 2*period
+		m.agent.Announce(m.origin + 4000)
+		m.awaitStored(0)
+		m.take(0, "12")
+		m.expect("12?")
+	},
+}
+
+// awaitStored waits until the source is declared, and has n readings.
+func (m *machine) awaitStored(n int64) {
+	waittest.Eventually(m.t, "the readings to be saved", func() bool {
+		held := feedtest.Held(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, m.origin+model.Hour)
+		return held != nil && held.Stored == n
+	})
 }
 
 func (m *machine) declare(period client.Duration, start int64) {

@@ -101,9 +101,6 @@ func (s *series) number(tx *spool.Tx, interval int64, count *tally) {
 			count.slowPace = client.Duration(m.pace)
 		}
 		switch {
-		case t < source.Start:
-			count.samples[old]++
-			continue
 		case t < source.Next:
 			m.unbroken = 0
 			count.refuse(1, "%s of %s has two samples in one slot of %v, its declared period: --interval must be the scrape interval", s.metric, s.machine, source.Period)

@@ -198,7 +198,7 @@ const (
 	// ignored samples belong to a metric that is not relayed.
 	ignored
 	stale
-	// old samples are no later than one already taken, as in a retry, or than their source's start.
+	// old samples are no later than one already taken, as in a retry.
 	old
 	refused
 )

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -208,7 +209,7 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func TestWriteTokenCannotBackdate(t *testing.T) {
+func TestSamplesFromBeforeTheStartWaitForAnAdministrator(t *testing.T) {
 	secured, settings := nodetest.Secured(t)
 	settings.URLs = nodetest.Start(t, 3, secured).URLs()
 	admin, err := client.New(settings)
@@ -226,13 +227,26 @@ func TestWriteTokenCannotBackdate(t *testing.T) {
 	s.Forwarder = feedtest.Forward(t, spool.Config{Dir: t.TempDir()}, writer)
 	s.handler = New(config(t, s.Spool))
 	s.send(s.series(0, "99"))
-	s.Drained()
-	s.send(s.series(2, "99912"))
-	s.Drained()
-	held := feedtest.Held(t, admin, t.Name(), "load", s.origin, s.origin+6*interval)
-	if held.Missing != 0 || held.Stored < 1 || held.Runs[0].Times[0] < s.origin+2*interval {
-		t.Errorf("got %+v, want every sample since the declaration, and no hole", held)
+	held := func() *client.SourceReadings {
+		return feedtest.Held(t, admin, t.Name(), "load", s.origin, s.origin+7*interval)
 	}
+	waittest.Eventually(t, "the declaration", func() bool { return held() != nil })
+	s.send(s.series(2, "99912"))
+	waittest.Eventually(t, "every sample since the declaration", func() bool {
+		runs := held().Runs
+		return len(runs) > 0 && slices.Contains(runs[len(runs)-1].Values, 2)
+	})
+	if first := held().Runs[0].Times[0]; first < s.origin+2*interval {
+		t.Errorf("a write token saved a sample at %d, from before the declaration", first)
+	}
+	_, err = admin.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: t.Name(), Streams: map[string]client.Stream{"load": {History: &s.origin}}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Drained()
+	feedtest.Expect(t, admin, t.Name(), "load", s.origin, interval, "9999912")
 }
 
 func openSpool(t testing.TB) *spool.Spool {

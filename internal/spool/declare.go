@@ -35,15 +35,18 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 			source.retry = time.Now().Add(retryAfter)
 			return
 		}
-		source.Start = max(model.Floor(*cmp.Or(stream.Start, machine.Start), int64(stream.Period)), 1)
+		source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start, machine.Start), int64(stream.Period)), 1)
 		if stream.Period != source.Period {
 			s.warnRefused.Do(func() {
 				s.cfg.Log.Warn("the source was declared with another period, which holds", "machine", source.Machine, "metric", source.Metric, "period", stream.Period)
 			})
 			source.Period, source.Next, source.Broken = stream.Period, model.Ceil(source.Next, int64(stream.Period)), true
 		}
-		if source.Epoch < source.Start {
-			source.Next, source.Broken = max(source.Next, source.Start), true
+		if source.keepsEarly() {
+			s.warnEarly.Do(func() {
+				s.cfg.Log.Warn("readings from before the source's start stay in the spool for a week: to have them saved, an administrator declares the stream's history with lacuna machines apply --backdate",
+					"machine", source.Machine, "metric", source.Metric, "start", source.Start, "history", source.first)
+			})
 		}
 	})
 }

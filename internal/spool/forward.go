@@ -28,6 +28,7 @@ func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return archive.Drain(running, queue{s}, s.linkTrouble) })
 	group.Go(func() error { return s.settle(running, archive) })
+	group.Go(func() error { return s.awaitHistory(running, archive) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

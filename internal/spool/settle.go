@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 // settleAtOnce is the most sources that are declared or proved in one request.
@@ -35,6 +36,26 @@ func (s *Spool) settle(ctx context.Context, archive *client.Client) error {
 		case <-time.After(time.Second):
 		}
 	}
+}
+
+// awaitHistory asks, ever more rarely, whether the sources that keep early readings now begin earlier.
+func (s *Spool) awaitHistory(ctx context.Context, archive *client.Client) error {
+	for pause := time.Second; sleep.For(ctx, pause) == nil; pause = min(2*pause, 5*time.Minute) {
+		var early []Source
+		s.mu.Lock()
+		for _, source := range s.sources {
+			if source.keepsEarly() {
+				early = append(early, *source)
+			}
+		}
+		s.mu.Unlock()
+		for some := range slices.Chunk(early, settleAtOnce) {
+			if err := s.declare(ctx, archive, some); err != nil && ctx.Err() == nil {
+				s.linkTrouble(err)
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 // unsettledSources returns copies of the sources that wait for a declaration or a proof.

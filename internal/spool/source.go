@@ -66,9 +66,17 @@ func (e entry) follows(a anchor) bool {
 	return e.epoch == a.epoch && (e.time > a.through || e.time == a.through && !e.isMark())
 }
 
+// keepEarly is how long after a source's start the readings from before it wait for an administrator.
+const keepEarly = 7 * 24 * time.Hour
+
+// keepsEarly tells whether readings from before the source's start may be waiting.
+func (s *Source) keepsEarly() bool {
+	return s.first != 0 && s.first < s.Start && time.Since(time.UnixMilli(s.Start)) < keepEarly
+}
+
 // held tells whether an entry must wait for a declaration or a proof.
 func (s *Source) held(e entry) bool {
-	if s.Start == 0 {
+	if s.Start == 0 || e.time < s.Start && s.keepsEarly() {
 		return true
 	}
 	for _, claim := range s.claims {

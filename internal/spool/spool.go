@@ -71,7 +71,7 @@ type Spool struct {
 	sweptAt                   time.Time
 	lent                      map[uint64]bool
 
-	warnFull, warnRefused, warnDropped, warnLink rate.Sometimes
+	warnFull, warnRefused, warnDropped, warnLink, warnEarly rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -88,6 +88,7 @@ func Open(cfg Config) (*Spool, error) {
 	for _, warn := range []*rate.Sometimes{&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink} {
 		warn.Interval = time.Minute
 	}
+	s.warnEarly.Interval = 24 * time.Hour
 	err := s.load()
 	if err == nil {
 		return s, vfs.OS.SyncDir(cfg.Dir)

@@ -113,6 +113,9 @@ func (tx *Tx) Pause(s *Source, t int64) {
 // Take numbers a reading. If its value is not finite, it shows as a gap. The only error is
 // [client.ErrSlotUsed].
 func (tx *Tx) Take(s *Source, t int64, value float64) error {
+	if s.Epoch < s.Start && t >= s.Start { // the archive takes no epoch from before the start
+		s.Restart(s.Start)
+	}
 	lost := math.IsNaN(value) || math.IsInf(value, 0)
 	if lost && s.Tick(t) > s.Next { // keep the gap to its own slot
 		mark := s.Mark(t)
