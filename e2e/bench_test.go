@@ -67,7 +67,7 @@ func TestPeersAgreeOnCompleteCells(t *testing.T) {
 			if _, err := exec.LookPath(program); program != "" && err != nil {
 				t.Skip(err)
 			}
-			expectOutput(t, "bench peers --port 0 --machines 5 --metrics load "+flag+" "+program, `figures that agree +- +\d{5}\n`)
+			expectOutput(t, "bench peers --port 0 --machines 5 --live-for 200ms --metrics load "+flag+" "+program, `figures that agree +- +\d{5}\n`)
 		})
 	}
 }

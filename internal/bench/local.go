@@ -148,6 +148,9 @@ func (u *usage) sample(pids []int) (seconds float64) {
 	return seconds
 }
 
+// CPUSeconds returns the processor time that some processes have used.
+func CPUSeconds(pids []int) float64 { return new(usage).sample(pids) }
+
 // watch samples processes until the function that it returns is called.
 func watch(pids []int) func(*Record) {
 	var u usage

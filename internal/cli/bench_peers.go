@@ -15,19 +15,21 @@ import (
 )
 
 type benchPeersCmd struct {
-	VictoriaMetrics string       `name:"victoriametrics" placeholder:"PROGRAM|URL" group:"Peers" help:"A single-node VictoriaMetrics."`
-	Prometheus      string       `placeholder:"PROGRAM|URL" group:"Peers" help:"Prometheus. A running one must take remote write."`
-	ClickHouse      string       `name:"clickhouse" placeholder:"PROGRAM|URL" group:"Peers" help:"A ClickHouse server. A running one gets tables named lacuna_*."`
-	DuckDB          string       `name:"duckdb" placeholder:"PROGRAM" group:"Peers" help:"DuckDB's command-line program."`
-	JSON            bool         `name:"json" group:"Peers" help:"Measure Lacuna through JSON too."`
-	Seed            uint64       `default:"1" help:"Determines every reading and every loss (default: ${default})."`
-	Machines        int          `default:"4000" help:"Number of machines (default: ${default})."`
-	Metrics         []sim.Metric `default:"running_jobs" help:"Metrics to compare on, each in a table of its own (default: ${default})."`
-	LoadOnly        bool         `help:"Measure only the backlog and the bytes."`
-	CPUs            bench.CPUs   `name:"cpus" placeholder:"0-7" help:"Confine each store to these CPUs, and this program to the others."`
-	Data            string       `type:"existingdir" placeholder:"DIR" help:"Where each store keeps its data while it is measured (default: the temporary folder)."`
-	Port            uint16       `default:"7800" help:"First of the six ports that the stores take; 0 for any (default: ${default})."`
-	Program         string       `type:"existingfile" placeholder:"FILE" help:"The lacuna program that the nodes run (default: this one)."`
+	VictoriaMetrics string        `name:"victoriametrics" placeholder:"PROGRAM|URL" group:"Peers" help:"A single-node VictoriaMetrics."`
+	Prometheus      string        `placeholder:"PROGRAM|URL" group:"Peers" help:"Prometheus. A running one must take remote write."`
+	ClickHouse      string        `name:"clickhouse" placeholder:"PROGRAM|URL" group:"Peers" help:"A ClickHouse server. A running one gets tables named lacuna_*."`
+	DuckDB          string        `name:"duckdb" placeholder:"PROGRAM" group:"Peers" help:"DuckDB's command-line program."`
+	JSON            bool          `name:"json" group:"Peers" help:"Measure Lacuna through JSON too."`
+	Seed            uint64        `default:"1" help:"Determines every reading and every loss (default: ${default})."`
+	Machines        int           `default:"4000" help:"Number of machines (default: ${default})."`
+	Metrics         []sim.Metric  `default:"running_jobs" help:"Metrics to compare on, each in a table of its own (default: ${default})."`
+	LoadOnly        bool          `xor:"only" help:"Measure only the backlog and the bytes."`
+	LiveOnly        bool          `xor:"only" help:"Measure only the live readings."`
+	LiveFor         time.Duration `default:"10s" help:"How long live readings are timed, after half as long to warm up (default: ${default})."`
+	CPUs            bench.CPUs    `name:"cpus" placeholder:"0-7" help:"Confine each store to these CPUs, and this program to the others."`
+	Data            string        `type:"existingdir" placeholder:"DIR" help:"Where each store keeps its data while it is measured (default: the temporary folder)."`
+	Port            uint16        `default:"7800" help:"First of the six ports that the stores take; 0 for any (default: ${default})."`
+	Program         string        `type:"existingfile" placeholder:"FILE" help:"The lacuna program that the nodes run (default: this one)."`
 }
 
 func (b *benchPeersCmd) stores() ([]peers.Peer, error) {
@@ -75,7 +77,8 @@ func (b *benchPeersCmd) Run(ctx context.Context, console *Console) (differences 
 			return err
 		}
 		table, err := peers.Comparison{
-			Federation: f, Peers: stores, CPUs: b.CPUs, Dir: b.Data, Port: int(b.Port), LoadOnly: b.LoadOnly, Log: benchLog(console),
+			Federation: f, Peers: stores, CPUs: b.CPUs, Dir: b.Data, Port: int(b.Port), Log: benchLog(console),
+			LoadOnly: b.LoadOnly, LiveOnly: b.LiveOnly, LiveFor: b.LiveFor,
 		}.Run(ctx)
 		if err != nil {
 			return err

@@ -8,11 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/bench"
 	"github.com/lacuna-archive/lacuna/internal/sim"
@@ -22,10 +18,6 @@ const (
 	askings = 5
 	// slowAsking is a wait after which a question is not asked again.
 	slowAsking = 10 * time.Second
-
-	// Readings count as live only from a minute or so ago to ten minutes ahead.
-	liveTicks   = 20
-	liveWriters = 16
 )
 
 // Comparison measures stores on a week of one metric.
@@ -40,6 +32,9 @@ type Comparison struct {
 	Port int
 	// LoadOnly leaves out the questions and the live readings.
 	LoadOnly bool
+	// LiveOnly leaves out all but the live readings, which are timed for LiveFor.
+	LiveOnly bool
+	LiveFor  time.Duration
 	Log      bench.Log
 }
 
@@ -47,7 +42,9 @@ type Comparison struct {
 type result struct {
 	name             string
 	waits            map[row][]time.Duration
-	backlog, live    float64 // million readings a second
+	backlog          float64 // million readings a second
+	backlogCPU       float64 // microseconds a reading
+	live             liveFigures
 	bytes            float64 // a reading, in one replica
 	agreed, differed int
 	example          string // of a difference
@@ -82,48 +79,40 @@ func (c Comparison) measure(ctx context.Context, peer Peer, reference map[questi
 	if err := os.Mkdir(s.dir, 0o700); err != nil {
 		return r, err
 	}
-	with := func(use func(store) error) error {
-		st, err := peer.open(ctx, s)
-		if err != nil {
-			return err
+	if !c.LiveOnly {
+		if err := c.measureHistory(ctx, peer, s, &r, reference); err != nil || c.LoadOnly {
+			return r, err
 		}
-		return errors.Join(use(st), st.close())
 	}
+	s.live = true
+	err = peer.with(ctx, s, func(st store) (err error) {
+		r.live, err = c.measureLive(ctx, s, st)
+		return err
+	})
+	return r, err
+}
+
+func (c Comparison) measureHistory(ctx context.Context, peer Peer, s setting, r *result, reference map[question]cells) error {
+	f := c.Federation
 	var sent sim.Sent
-	err = with(func(st store) (err error) {
+	err := peer.with(ctx, s, func(st store) (err error) {
+		used := bench.CPUSeconds(st.processes())
 		if sent, err = f.Load(ctx, sim.History{From: f.Start, To: f.Start + sim.Week, Window: peer.window, Progress: c.Log.Bar}, st.write); err != nil {
 			return err
 		}
-		r.backlog = sent.Rate()
+		r.backlog, r.backlogCPU = sent.Rate(), 1e6*(bench.CPUSeconds(st.processes())-used)/float64(sent.Readings)
 		fmt.Fprintf(c.Log.Notes, "%s took %s\n", peer.Name, sent)
 		if err := st.settle(ctx); err != nil || c.LoadOnly {
 			return err
 		}
-		return c.askAll(ctx, st, &r, reference)
+		return c.askAll(ctx, st, r, reference)
 	})
-	if err != nil {
-		return r, err
-	}
-	if peer.copies > 0 {
-		size, err := sizeOf(s.dir)
-		if err != nil {
-			return r, err
-		}
-		r.bytes = float64(size) / float64(peer.copies) / float64(sent.Readings)
-	}
-	if c.LoadOnly {
-		return r, nil
-	}
-	err = with(func(st store) (err error) {
-		// The first tick, which meets cold caches after the restart, is not measured.
-		slot := time.Now().UnixMilli()/sim.Period - 1
-		if _, err := c.sendLive(ctx, st, slot, slot+1); err != nil {
-			return err
-		}
-		r.live, err = c.sendLive(ctx, st, slot+1, slot+liveTicks)
+	if err != nil || peer.copies == 0 {
 		return err
-	})
-	return r, err
+	}
+	size, err := sizeOf(s.dir)
+	r.bytes = float64(size) / float64(peer.copies) / float64(sent.Readings)
+	return err
 }
 
 // question returns asking number i of a row. Where the week has room, each is new.
@@ -192,38 +181,6 @@ func (r *result) compare(q question, reply reply, reference map[question]cells) 
 		r.example = fmt.Sprintf("%s: %d figures, not %d", q.row, len(got), len(want))
 	}
 	return nil
-}
-
-// sendLive sends the slots [from, to) one at a time, each write holding one
-// reading from each of a sixteenth of the machines.
-func (c Comparison) sendLive(ctx context.Context, st store, from, to int64) (rate float64, err error) {
-	f := c.Federation
-	var readings atomic.Int64
-	began := time.Now()
-	group, ctx := errgroup.WithContext(ctx)
-	for machines := range slices.Chunk(f.AllMachines, (f.Machines+liveWriters-1)/liveWriters) {
-		group.Go(func() error {
-			var b sim.Batch
-			for slot := from; slot < to; slot++ {
-				b.Reset()
-				for _, m := range machines {
-					if src, exists := m.Source(f.Streams[0]); exists {
-						b.Add(src, slot, slot+1)
-					}
-				}
-				if len(b.Runs) == 0 {
-					continue
-				}
-				readings.Add(int64(len(b.Runs)))
-				if err := st.write(ctx, &b.Write); err != nil {
-					return fmt.Errorf("live readings: %w", err)
-				}
-			}
-			return nil
-		})
-	}
-	err = group.Wait()
-	return sim.Sent{Readings: readings.Load(), Took: time.Since(began)}.Rate(), err
 }
 
 func sizeOf(dir string) (size int64, err error) {

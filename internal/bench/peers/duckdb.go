@@ -93,6 +93,8 @@ func (d *duckDB) ask(ctx context.Context, q question) (reply, error) {
 	return d.askSQL(ctx, q, duckDBGaps, d.execute)
 }
 
+func (d *duckDB) processes() []int { return []int{d.cmd.Process.Pid} }
+
 func (d *duckDB) close() error {
 	d.in.Close()
 	return d.wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -28,7 +29,7 @@ func Lacuna(program string, json bool) Peer {
 		if l.client, err = bench.NewMeteredClient(client.Config{URLs: local.URLs(), JSON: json}); err != nil {
 			return nil, errors.Join(err, local.Stop())
 		}
-		if err := s.f.Declare(ctx, l.client, s.f.AllSites); err != nil {
+		if err := l.declare(ctx); err != nil {
 			return nil, errors.Join(err, l.close())
 		}
 		return l, nil
@@ -40,6 +41,25 @@ type lacuna struct {
 	local  *bench.Local
 	client *client.Client
 }
+
+func (l *lacuna) declare(ctx context.Context) error {
+	if err := l.f.Declare(ctx, l.client, l.f.AllSites); err != nil || !l.live {
+		return err
+	}
+	streams := map[string]client.Stream{l.liveMetric(): {Period: livePeriod, Start: &l.f.Start}}
+	for machines := range slices.Chunk(l.liveMachines(), 10_000) {
+		d := client.Declaration{Backdate: true}
+		for _, m := range machines {
+			d.Machines = append(d.Machines, client.Machine{Name: m.Name, Streams: streams})
+		}
+		if _, err := l.client.Declare(ctx, d); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lacuna) processes() []int { return l.local.PIDs() }
 
 func (l *lacuna) write(ctx context.Context, w *client.Write) error {
 	return sim.ClientSink(l.client)(ctx, w)

@@ -25,6 +25,15 @@ type Peer struct {
 	open func(context.Context, setting) (store, error)
 }
 
+// with starts the store, uses it, and stops it.
+func (p Peer) with(ctx context.Context, s setting, use func(store) error) error {
+	st, err := p.open(ctx, s)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(st), st.close())
+}
+
 // setting is where and on what a store runs.
 type setting struct {
 	f       *sim.Federation
@@ -33,6 +42,7 @@ type setting struct {
 	cpus    bench.CPUs
 	port    int          // the first of a cluster's ports, or 0 for any
 	address *net.TCPAddr // a single server's
+	live    bool         // it is started for the live readings
 }
 
 // store is a running Peer.
@@ -42,6 +52,8 @@ type store interface {
 	settle(context.Context) error
 	// ask returns errNoSuchThing if the store cannot answer that kind of question.
 	ask(context.Context, question) (reply, error)
+	// processes returns the ids of its processes, if it runs here.
+	processes() []int
 	close() error
 }
 

@@ -91,6 +91,8 @@ func (v *servers) start(ctx context.Context, s setting, ready string, args ...st
 	return errors.Join(fmt.Errorf("%s did not start; its log ends with: %s", filepath.Base(args[0]), written[max(0, len(written)-600):]), err, v.close())
 }
 
+func (v *servers) processes() []int { return v.pids }
+
 func (v *servers) quiet(ctx context.Context) error {
 	if len(v.pids) == 0 {
 		return nil

@@ -35,7 +35,9 @@ func (t *Table) Print(out io.Writer) error {
 		line(string(row), func(r result) string { return spellWaits(r.waits[row]) })
 	}
 	line("backlog, million/s", func(r result) string { return spell("%.1f", r.backlog) })
-	line("live, million/s", func(r result) string { return spell("%.2f", r.live) })
+	line("backlog, µs of CPU each", func(r result) string { return spell("%.3f", r.backlogCPU) })
+	line("live, million/s", func(r result) string { return spell("%.2f", r.live.rate) })
+	line("live, µs of CPU each", func(r result) string { return spell("%.2f", r.live.cpu) })
 	line("bytes a reading", func(r result) string { return spell("%.3f", r.bytes) })
 	line("figures that agree", func(r result) string { return spell("%.0f", float64(r.agreed)) })
 	line("figures that differ", func(r result) string { return spell("%.0f", float64(r.differed)) })
