@@ -10,7 +10,7 @@ func flagIf(condition bool, f flags) flags {
 func (s *Shard) send(p *peer, m *Message) {
 	third := s.other(p)
 	m.target, m.known, m.third, m.owed = p.Generation, s.state.known[p.seat], s.state.known[third.seat], p.owes
-	m.flags |= flagIf(s.suspects(third), flagSuspects) | flagIf(s.state.excluded == third.seat, flagAlone)
+	m.flags |= flagIf(s.suspects(third), flagSuspects) | flagIf(s.state.excluded == third.seat, flagAlone) | flagIf(s.stalled(), flagStalled)
 	if s.mode != idle {
 		s.sendTo(p.Node, m)
 	}
@@ -103,6 +103,7 @@ func (s *Shard) hear(p *peer, m *Message) {
 		return
 	}
 	p.serial, p.owed, p.mode, p.lost = m.serial, debt{m.life, m.owed}, m.mode, m.lost
+	p.stalled, p.suspects = m.flags&flagStalled != 0, m.flags&flagSuspects != 0
 	if p.alone = s.suffices(p, m); m.mode == serving {
 		p.served = s.now
 	}

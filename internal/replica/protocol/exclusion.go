@@ -1,6 +1,6 @@
 package protocol
 
-// Two replicas fence a long-silent third out and copy from each other. Everything confirmed is then
+// Two replicas fence an absent third out and copy from each other. Everything confirmed is then
 // on both, so either can start from the other alone. Rules 18 to 21.
 
 // suspicion is this replica's consent to fencing one peer out. The other peer may act on it at any
@@ -12,18 +12,28 @@ type suspicion struct {
 	exchange  *exchange // for a copy, or for the answer to the retraction
 }
 
-// longSilent tells whether it is time to fence a peer out. That comes sooner if the other two hold
-// rivals, since neither can withdraw its own while the silent one might have settled it.
-func (s *Shard) longSilent(p *peer) bool {
+// absent tells whether a peer can record no fence just now: it is silent, or its disk takes nothing.
+func (s *Shard) absent(p *peer) bool { return !s.hears(p) || p.stalled }
+
+// overdue tells whether it is time to fence a peer out. That comes sooner if the other two hold
+// rivals, since neither can withdraw its own while the absent one might have settled it. A peer that
+// is heard is fenced out for nothing else, so a slow disk alone never costs a replica its place.
+func (s *Shard) overdue(p *peer) bool {
 	silence := s.now - max(p.heard, p.met, s.servingSince)
-	if silence > 2*s.cfg.Timing.Silence {
-		for b := range s.batches() {
-			if s.now-b.born > s.cfg.Timing.Silence && b.pending.and(b.refused[s.other(p).seat]).any() {
-				return true
-			}
-		}
+	if silence > 2*s.cfg.Timing.Silence || s.hears(p) && p.stalled {
+		return silence > s.cfg.Timing.FenceOut || s.other(p).suspects || s.isRefusedBy(s.other(p))
 	}
 	return silence > s.cfg.Timing.FenceOut
+}
+
+// isRefusedBy tells whether a peer has long held a rival of a fact that is pending here.
+func (s *Shard) isRefusedBy(p *peer) bool {
+	for b := range s.batches() {
+		if s.now-b.born > s.cfg.Timing.Silence && b.pending.and(b.refused[p.seat]).any() {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Shard) suspects(p *peer) bool {
@@ -36,7 +46,7 @@ func (s *Shard) onStatus(p *peer, m *Message) {
 		return
 	}
 	s.record(p, m.ticket)
-	if dead := s.other(p); s.suspects(dead) && !s.hears(dead) && m.flags&flagSuspects != 0 && m.serial == p.serial {
+	if dead := s.other(p); s.suspects(dead) && s.absent(dead) && p.suspects && m.serial == p.serial {
 		own := s.state.known[dead.seat].max(ticket{generation: dead.Generation})
 		s.record(dead, own.out().max(m.third.out()))
 	}
@@ -54,14 +64,14 @@ func (s *Shard) tickExclusion() {
 	for _, p := range s.peers {
 		dead := s.other(p)
 		out := s.state.known[dead.seat].isOut()
-		if s.state.suspect < 0 && (out || s.longSilent(dead) && s.serves(p)) {
+		if s.state.suspect < 0 && (out || s.overdue(dead) && s.canVote(p) && !s.stalled()) {
 			s.suspect(dead.seat)
 		}
 		c := &s.suspicion
 		if s.state.suspect != dead.seat || !c.durable {
 			continue
 		}
-		if back := s.serves(dead) && !out; back != c.retracted {
+		if back := s.canVote(dead) && !out; back != c.retracted {
 			c.retracted, c.exchange = back, nil
 		}
 		if (c.retracted || out && s.state.excluded != dead.seat) && s.serves(p) && !s.flushing {
@@ -99,7 +109,7 @@ func (s *Shard) exclude(p *peer, a *answer) {
 	if a.third.isOut() && a.third == s.state.known[dead.seat] && s.state.excluded != dead.seat {
 		s.state.excluded = dead.seat
 		s.logState()
-		s.cfg.Logger.Info("a silent peer is fenced out, so the other two can restart without it", "peer", dead.Node)
+		s.cfg.Logger.Info("an absent peer is fenced out, so the other two can restart without it", "peer", dead.Node)
 	}
 }
 

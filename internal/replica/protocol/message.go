@@ -34,6 +34,7 @@ const (
 	flagAsk                        // have: say whether you have them too
 	flagForce                      // fence: the operator wants a copy even from a replica that is rebuilding
 	flagBulk                       // the batch is backlog
+	flagStalled                    // the sender's disk is full, fails or hangs
 )
 
 // Message goes from one replica of a shard to another. It may be lost, repeated or overtaken.

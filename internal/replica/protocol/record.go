@@ -218,6 +218,7 @@ func (s *Shard) logBatch(b *batch, urgent bool) {
 // step is something to do once the log is durable up to a position.
 type step struct {
 	position uint64
+	born     int // tick
 	do       func()
 }
 
@@ -227,7 +228,12 @@ func (s *Shard) afterSync(do func()) {
 		do()
 		return
 	}
-	s.steps = append(s.steps, step{s.logged, do})
+	s.steps = append(s.steps, step{s.logged, s.now, do})
+}
+
+// stalled tells whether the log cannot be synced, or has not been for as long as makes a peer absent.
+func (s *Shard) stalled() bool {
+	return s.env.DiskError() != nil || len(s.steps) > 0 && s.now-s.steps[0].born > s.cfg.Timing.Silence
 }
 
 // afterSyncInThisLife is afterSync for a step that a restart of the replica cancels.

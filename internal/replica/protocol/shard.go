@@ -73,6 +73,8 @@ type peer struct {
 	mode               mode
 	lost               loss
 	alone              bool // its word would be enough for this replica to start
+	stalled            bool // its disk takes nothing
+	suspects           bool // it consents to fencing the third seat out
 	vouched            bool // its ticket is known, so its HAVEs count
 
 	owes         uint64 // how often this replica has left facts for the peer to pull
@@ -102,6 +104,8 @@ func (s *Shard) other(p *peer) *peer {
 
 func (s *Shard) hears(p *peer) bool  { return s.now-p.heard <= s.cfg.Timing.Silence }
 func (s *Shard) serves(p *peer) bool { return s.hears(p) && p.mode == serving }
+
+func (s *Shard) canVote(p *peer) bool { return s.serves(p) && !p.stalled }
 
 // follows tells whether a peer takes batches, so that it is worth keeping them for it.
 func (s *Shard) follows(p *peer) bool { return s.hears(p) && p.mode >= joining }

@@ -357,13 +357,14 @@ func (w *world) mustServe() {
 	}
 }
 
-// mustDecideRivals sends rivals through each running replica at once. Each must get a verdict.
-func (w *world) mustDecideRivals() {
+// mustDecideRivals sends rivals through each running replica at once, apart from some. Each must
+// get a verdict.
+func (w *world) mustDecideRivals(apart ...*node) {
 	f := w.readings(1)[0]
 	var results []*error
 	var requests []func() *error
 	for variant, n := range w.holders(0) {
-		if f.Values = []float64{float64(variant)}; n.engine != nil {
+		if f.Values = []float64{float64(variant)}; n.engine != nil && !slices.Contains(apart, n) {
 			facts := []model.Fact{f}
 			requests, results = append(requests, func() *error { return n.write(0, facts) }), append(results, n.write(0, facts))
 		}

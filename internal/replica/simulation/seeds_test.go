@@ -42,6 +42,10 @@ func runSeed(seed uint64, story io.Writer) (*world, error) {
 		w.heal()
 		pick(w, w.loseOneNode, w.loseOneNodeInAMove, w.restartBesideADeadPeer)()
 		w.heal()
+		if seed%4 == 0 {
+			w.fillOneDisk()
+			w.heal()
+		}
 		for shard := range w.sources {
 			for _, n := range w.holders(shard) {
 				w.insist("the last query fails", func() *error { return n.query(shard, true) })
@@ -55,6 +59,13 @@ func (w *world) loseOneNode() {
 	pick(w, w.nodes...).cutPower()
 	w.mustServe()
 	w.mustDecideRivals()
+}
+
+// fillOneDisk shows that a replica which is heard, but cannot sync, holds up no rivals.
+func (w *world) fillOneDisk() {
+	full := pick(w, w.holders(0)...)
+	full.fs.SetRoom(0)
+	w.mustDecideRivals(full)
 }
 
 // loseOneNodeInAMove kills any node at about the moment when a seat changes hands.

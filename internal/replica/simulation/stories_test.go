@@ -216,6 +216,30 @@ func TestRivalsAreDecidedWithAReplicaDead(t *testing.T) {
 	})
 }
 
+func TestRivalsAreDecidedWithADiskFull(t *testing.T) {
+	story(t, never, func(w *world, _, _, c *node) {
+		c.fs.SetRoom(0)
+		w.mustDecideRivals(c)
+		w.mustDecideRivals(c)
+	})
+}
+
+func TestFullDisksFenceNobodyOutAndStillAnswer(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		a.save(3)
+		w.heal()
+		for _, n := range []*node{c, b, a} {
+			n.fs.SetRoom(0)
+			w.mustRefuse(n.write(0, w.readings(1)), protocol.ErrDisk)
+		}
+		for _, n := range []*node{a, b, c} {
+			if n.mustAnswer(); n.status(0).FencedOut != "" {
+				w.failf("%s fences a peer out, though there are no rivals", n.name)
+			}
+		}
+	})
+}
+
 func TestRestartSoonAfterAPeerDiedNeedsTheOperator(t *testing.T) {
 	story(t, never, func(w *world, a, b, c *node) {
 		c.kill()
