@@ -90,7 +90,7 @@ func (r *growing) measureAll(ctx context.Context) (err error) {
 	questions := newQuestioner(r.Federation, r.Seed)
 	asking := func(c classInfo, checked bool) func(context.Context, *step) error {
 		return func(ctx context.Context, s *step) error {
-			return r.ask(ctx, s, questions, c.class, (r.Questions*c.share+99)/100, checked)
+			return r.ask(ctx, s, questions, func() Class { return c.class }, (r.Questions*c.share+99)/100, checked)
 		}
 	}
 	for _, c := range classes {
@@ -98,6 +98,9 @@ func (r *growing) measureAll(ctx context.Context) (err error) {
 			measure(string(c.class), "question", asking(c, true))
 		}
 	}
+	measure("mix", "question", func(ctx context.Context, s *step) error {
+		return r.ask(ctx, s, questions, questions.nextClass, r.Questions, true)
+	})
 	measure("live", "write", r.live)
 	measure("backlog", "1,000 readings", r.backlog)
 	if r.Churn > 0 {
@@ -146,11 +149,12 @@ func (r *growing) idle(ctx context.Context, s *step) error {
 	return sleep.For(ctx, time.Duration(s.count)*time.Second)
 }
 
-func (r *growing) ask(ctx context.Context, s *step, questions *questioner, class Class, n int, checked bool) error {
+func (r *growing) ask(ctx context.Context, s *step, questions *questioner, next func() Class, n int, checked bool) error {
 	var sources atomic.Int64
 	var askers errgroup.Group
 	askers.SetLimit(r.Askers)
 	for i := 0; i < n && ctx.Err() == nil; i++ {
+		class := next()
 		q, rng := questions.question(class, time.Now().UnixMilli()), questions.fork()
 		askers.Go(func() error {
 			began := time.Now()

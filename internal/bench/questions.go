@@ -26,8 +26,8 @@ func newQuestioner(f *sim.Federation, seed uint64) *questioner {
 	g := &questioner{f: f, rng: rand.New(rand.NewPCG(seed, 1)), asked: map[string]bool{}}
 	// Zipf's law, with the largest sites the most popular: the hard way round.
 	var total float64
-	for rank := range f.AllSites {
-		total += 1 / float64(rank+1)
+	for _, site := range f.AllSites {
+		total += 1 / float64(site.Rank+1)
 		g.popularity = append(g.popularity, total)
 	}
 	return g
@@ -89,11 +89,12 @@ func (g *questioner) draw(class Class, now int64) client.Query {
 		}
 	case WeekHourly, WeekOffset:
 		g.place(&q, now, history, sim.Week, 168, class == WeekOffset)
-		q.Step, q.By = client.Hour, []string{"site"}
+		q.Step, q.By, q.Match = client.Hour, []string{"site"}, g.anyGrid()
 	case Labels:
 		g.byLabels(&q, now, history, endsNow)
 	default:
 		g.place(&q, now, history, history, g.between(30, 180), endsNow)
+		q.Match = g.anyGrid()
 		q.By = oneOf(g, nil, []string{"site"}, []string{"site"}, []string{"region"})
 		if !endsNow { // whole days, as in a report
 			q.From, q.To = stream.Start/sim.Day*sim.Day, max(stream.Start+sim.Hour, now/sim.Hour*sim.Hour-g.rng.Int64N(24)*sim.Hour)
@@ -103,10 +104,22 @@ func (g *questioner) draw(class Class, now int64) client.Query {
 	return q
 }
 
+// anyGrid returns a selector for all the machines of one grid.
+func (g *questioner) anyGrid() string {
+	if g.f.Grids == 1 {
+		return ""
+	}
+	return fmt.Sprintf("{grid=%q}", oneOf(g, g.f.AllSites...).Machines[0].Label("grid"))
+}
+
 func (g *questioner) byLabels(q *client.Query, now, history int64, endsNow bool) {
 	machine := oneOf(g, g.f.AllSites...).Machines[0] // so that something matches
 	is := func(label string) string { return fmt.Sprintf("%s=%q", label, machine.Label(label)) }
-	q.Match = "{" + oneOf(g,
+	within := ""
+	if g.f.Grids > 1 {
+		within = is("grid") + ","
+	}
+	q.Match = "{" + within + oneOf(g,
 		is("region"), is("gpu"), is("os"), is("tier"), is("rack"),
 		is("region")+","+is("os"),
 		is("arch")+","+is("tier")+`,site!="nowhere"`,

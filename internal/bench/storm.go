@@ -62,7 +62,7 @@ func (r *run) deliver(ctx context.Context, d sim.Delivery) error {
 	r.update(func(rec *Record) { rec.add(Saved, at, end.Sub(d.Due), d.Site.Name, err) })
 
 	class := Visible
-	if d.Site.Index >= r.Federation.Sites*9/10 {
+	if d.Site.Rank >= r.Federation.SitesInGrid()*9/10 {
 		class = VisibleSmall
 	} else if r.liveWrites.Add(1)%probeOneIn != 0 {
 		return nil

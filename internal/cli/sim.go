@@ -27,6 +27,7 @@ type FederationFlags struct {
 	Seed        uint64       `default:"1" group:"Federation" help:"Determines every reading and every loss (default: ${default})."`
 	Machines    int          `default:"4000" group:"Federation" help:"Number of machines (default: ${default})."`
 	Sites       int          `group:"Federation" help:"Number of sites (default: one for every 133 machines)."`
+	Grids       int          `default:"1" group:"Federation" help:"Divide the machines into this many parts of the same shape. No question of a benchmark spans two (default: ${default})."`
 	Metrics     []sim.Metric `default:"running_jobs,free_cpus,queue_length,load,disk_free" group:"Federation" help:"Metrics that each machine publishes (default: ${default})."`
 	Days        uint16       `default:"7" group:"Federation" help:"Whole days of history before today (default: ${default})."`
 	OtherDays   uint16       `group:"Federation" help:"The same for all but the first metric, if fewer."`
@@ -34,7 +35,7 @@ type FederationFlags struct {
 }
 
 func (f *FederationFlags) federation() sim.Config {
-	cfg := sim.Config{Seed: f.Seed, Machines: f.Machines, Sites: f.Sites, GapsPerWeek: f.GapsPerWeek}
+	cfg := sim.Config{Seed: f.Seed, Machines: f.Machines, Sites: f.Sites, Grids: f.Grids, GapsPerWeek: f.GapsPerWeek}
 	for i, metric := range f.Metrics {
 		days := f.Days
 		if i > 0 && f.OtherDays > 0 {

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -16,6 +19,7 @@ const (
 	firstMachine = "n0000.site000"
 	configLabel  = "simulated"
 	configFormat = "seed %d machines %d sites %d gaps %g"
+	gridsWord    = " grids " // follows, if there are several
 
 	machinesPerDeclaration = 5000
 )
@@ -25,7 +29,11 @@ var ErrNoFederation = errors.New("the archive holds no simulated federation; loa
 
 // Signature spells out what determines the federation, apart from its streams.
 func (f *Federation) Signature() string {
-	return fmt.Sprintf(configFormat, f.Seed, f.Machines, f.Sites, f.GapsPerWeek)
+	s := fmt.Sprintf(configFormat, f.Seed, f.Machines, f.Sites, f.GapsPerWeek)
+	if f.Grids > 1 {
+		s += gridsWord + strconv.Itoa(f.Grids)
+	}
+	return s
 }
 
 // Declare declares the machines of some sites, backdated to their start.
@@ -89,7 +97,8 @@ func Discover(ctx context.Context, c *client.Client) (*Federation, error) {
 	}
 	var cfg Config
 	m := listing.Machines[0]
-	if _, err := fmt.Sscanf(m.Labels[configLabel], configFormat, &cfg.Seed, &cfg.Machines, &cfg.Sites, &cfg.GapsPerWeek); err != nil {
+	signature, grids, _ := strings.Cut(m.Labels[configLabel], gridsWord)
+	if _, err := fmt.Sscanf(signature+" "+cmp.Or(grids, "1"), configFormat+" %d", &cfg.Seed, &cfg.Machines, &cfg.Sites, &cfg.GapsPerWeek, &cfg.Grids); err != nil {
 		return nil, fmt.Errorf("the archive's machine %s is not the simulator's (%w); use another archive", firstMachine, err)
 	}
 	for _, metric := range Metrics {

@@ -42,6 +42,9 @@ type Config struct {
 	Machines int
 	// Sites defaults to one for every 133 machines, and at least 3.
 	Sites int
+	// Grids divides the machines and the sites into so many parts of the same shape. If there are
+	// several, the label grid tells them apart. It defaults to one.
+	Grids int
 	// Streams are the metrics that every machine publishes. New puts the oldest first.
 	Streams []Stream
 	// GapsPerWeek is the mean number of stretches that a source loses for
@@ -70,7 +73,7 @@ type Federation struct {
 	Config
 	// Start is the earliest start of any stream.
 	Start int64
-	// AllSites is ordered from the largest site to the smallest.
+	// AllSites is ordered by grid, and within one from the largest site to the smallest.
 	AllSites []*Site
 	// AllMachines is ordered by site, and by name within a site.
 	AllMachines []*Machine
@@ -80,13 +83,16 @@ type Federation struct {
 
 // Site is a set of machines behind one link.
 type Site struct {
-	Index    int
+	Index int
+	// Rank is 0 for the largest site of a grid.
+	Rank     int
 	Name     string
 	Machines []*Machine
 	// Flaps tells whether the link goes down every few minutes.
 	Flaps bool
 
 	key       uint64
+	grid      string
 	region    string
 	tier      string
 	lossEvery int64 // slots from one loss of a machine to its next, on average
@@ -94,8 +100,9 @@ type Site struct {
 
 // New builds the federation that cfg describes.
 func New(cfg Config) (*Federation, error) {
-	if cfg.Sites == 0 {
-		cfg.Sites = min(cfg.Machines, max(3, cfg.Machines*3/400))
+	cfg.Grids = cmp.Or(cfg.Grids, 1)
+	if each := cfg.Machines / cfg.Grids; cfg.Sites == 0 {
+		cfg.Sites = cfg.Grids * min(each, max(3, each*3/400))
 	}
 	if cfg.GapsPerWeek == 0 {
 		cfg.GapsPerWeek = DefaultGapsPerWeek
@@ -103,6 +110,8 @@ func New(cfg Config) (*Federation, error) {
 	switch {
 	case cfg.Machines < 1 || cfg.Machines > MaxMachines:
 		return nil, fmt.Errorf("cannot simulate %d machines; choose from 1 to %d", cfg.Machines, MaxMachines)
+	case cfg.Grids < 1 || cfg.Machines%cfg.Grids != 0 || cfg.Sites%cfg.Grids != 0:
+		return nil, fmt.Errorf("cannot divide %d machines at %d sites into %d equal grids; choose a number that divides both", cfg.Machines, cfg.Sites, cfg.Grids)
 	case cfg.Sites < 1 || cfg.Sites > cfg.Machines:
 		return nil, fmt.Errorf("cannot spread %d machines over %d sites; choose from 1 to %[1]d sites", cfg.Machines, cfg.Sites)
 	case !(cfg.GapsPerWeek >= 0.01 && cfg.GapsPerWeek <= MaxGapsPerWeek):
@@ -124,12 +133,17 @@ func New(cfg Config) (*Federation, error) {
 	}
 	slices.SortStableFunc(f.Streams, func(a, b Stream) int { return cmp.Compare(a.Start, b.Start) })
 	f.Start = f.Streams[0].Start
-	for i, size := range siteSizes(cfg.Machines, cfg.Sites) {
-		f.addSite(i, size)
+	for grid := range cfg.Grids {
+		for rank, size := range siteSizes(cfg.Machines/cfg.Grids, f.SitesInGrid()) {
+			f.addSite(grid, rank, size)
+		}
 	}
 	f.spreadLosses()
 	return f, nil
 }
+
+// SitesInGrid returns how many sites each grid has.
+func (f *Federation) SitesInGrid() int { return f.Sites / f.Grids }
 
 // siteSizes shares machines out by a Zipf law. 40,000 machines at 300 sites
 // give from about 30 to about 3,000 a site.
@@ -152,20 +166,25 @@ func siteSizes(machines, sites int) []int {
 
 var regions = []string{"africa", "america-north", "america-south", "asia", "europe-east", "europe-north", "europe-west", "oceania"}
 
-func (f *Federation) addSite(index, size int) {
+func (f *Federation) addSite(grid, rank, size int) {
+	index := len(f.AllSites)
 	key := hash(mix(f.Seed), saltSite, int64(index))
 	site := &Site{
 		Index:  index,
+		Rank:   rank,
 		Name:   fmt.Sprintf("site%03d", index),
-		Flaps:  index%3 == 1,
+		Flaps:  rank%3 == 1,
 		key:    key,
 		region: regions[key%uint64(len(regions))],
 		tier:   "3",
 	}
+	if f.Grids > 1 {
+		site.grid = fmt.Sprintf("g%02d", grid)
+	}
 	switch {
-	case index*30 < f.Sites:
+	case rank*30 < f.SitesInGrid():
 		site.tier = "1"
-	case index*4 < f.Sites:
+	case rank*4 < f.SitesInGrid():
 		site.tier = "2"
 	}
 	for i := range size {

@@ -30,7 +30,7 @@ type Machine struct {
 }
 
 // LabelNames lists the labels of machines, apart from site and machine.
-var LabelNames = []string{"arch", "gpu", "os", "rack", "region", "tier"}
+var LabelNames = []string{"arch", "gpu", "grid", "os", "rack", "region", "tier"}
 
 func (f *Federation) newMachine(site *Site, i int) *Machine {
 	key := hash(site.key, saltMachine, int64(i))
@@ -74,6 +74,8 @@ func (m *Machine) Label(name string) string {
 		return m.arch
 	case "gpu":
 		return m.gpu
+	case "grid":
+		return m.Site.grid
 	case "os":
 		return m.os
 	case "rack":

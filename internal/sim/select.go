@@ -48,7 +48,7 @@ func (f *Federation) Select(q client.Query) ([]Group, error) {
 	return groups, nil
 }
 
-// candidates returns machines that include all that match: few, if a site or a machine is named.
+// candidates returns machines that include all that match: fewer, if a grid, a site or a machine is named.
 func (f *Federation) candidates(matchers inventory.Matchers) []*Machine {
 	for _, m := range matchers {
 		if m.Type.String() != "=" {
@@ -59,6 +59,11 @@ func (f *Federation) candidates(matchers inventory.Matchers) []*Machine {
 		}
 		if first := f.byName["n0000."+m.Value]; m.Name == "site" && first != nil {
 			return first.Site.Machines
+		}
+		for machines := range slices.Chunk(f.AllMachines, f.Machines/f.Grids) {
+			if m.Name == "grid" && f.Grids > 1 && machines[0].Site.grid == m.Value {
+				return machines
+			}
 		}
 	}
 	return f.AllMachines
