@@ -14,12 +14,11 @@ const (
 // holeTree is an immutable B-tree of holes. A change copies one path, so it costs the same wherever
 // it lands, and old roots stay valid. Children lie side by side, so a search touches little memory.
 type holeTree struct {
-	from, to       int64 // of the first and the last hole
-	inGaps, inTail int64 // with gaps and tails, the counts for a window that covers every hole
-	gaps, tails    uint32
-	digest         uint64
-	packed         []byte
-	children       []holeTree
+	from, to int64 // of the first and the last hole
+	holeSums
+	digest   uint64
+	packed   []byte
+	children []holeTree
 }
 
 func (h Hole) digest() uint64 {
@@ -35,11 +34,8 @@ func newLeaf(holes []Hole, period int64) holeTree {
 	var room [8 * leafHoles]byte
 	n := holeTree{from: holes[0].From, to: holes[len(holes)-1].To, packed: slices.Clone(AppendHoles(room[:0], holes, period))}
 	for _, h := range holes {
-		if n.digest += h.digest(); !h.IsTail() {
-			n.inGaps, n.gaps = n.inGaps+h.Count, n.gaps+1
-		} else if h.To > h.From {
-			n.inTail, n.tails = n.inTail+(h.To-h.From)/period, n.tails+1
-		}
+		n.add(h.sums(period))
+		n.digest += h.digest()
 	}
 	return n
 }
@@ -48,7 +44,7 @@ func newBranch(children []holeTree) holeTree {
 	n := holeTree{from: children[0].from, to: children[len(children)-1].to, children: children}
 	for i := range children {
 		c := &children[i]
-		n.inGaps, n.inTail, n.gaps, n.tails = n.inGaps+c.inGaps, n.inTail+c.inTail, n.gaps+c.gaps, n.tails+c.tails
+		n.add(c.holeSums)
 		n.digest += c.digest
 	}
 	return n
@@ -150,33 +146,6 @@ func (n *holeTree) collect(dst []Hole, w Span, period int64) []Hole {
 		}
 	}
 	return dst
-}
-
-func (n *holeTree) count(c *Counts, w Span, period int64) {
-	switch {
-	case n == nil || n.to <= w.From || n.from >= w.To:
-	case w.From <= n.from && n.to <= w.To:
-		c.Add(Counts{InGaps: n.inGaps, AtLeast: n.inGaps, InTail: n.inTail, Gaps: int64(n.gaps), Tails: int64(n.tails)})
-	case n.children != nil:
-		children := n.endingAfter(w.From)
-		for i := 0; i < len(children) && children[i].from < w.To; i++ {
-			children[i].count(c, w, period)
-		}
-	default:
-		n.countLeaf(c, w, period)
-	}
-}
-
-func (n *holeTree) countLeaf(c *Counts, w Span, period int64) {
-	var room [leafHoles]Hole
-	holes := UnpackHoles(room[:0], n.packed, period, w.From, w.To-1)
-	for i := range holes {
-		if h := &holes[i]; h.Count > 0 && h.From >= w.From && h.To <= w.To {
-			c.InGaps, c.AtLeast, c.Gaps = c.InGaps+h.Count, c.AtLeast+h.Count, c.Gaps+1
-		} else {
-			c.Add(h.Counts(period, w))
-		}
-	}
 }
 
 // digestTo sums the digests of the holes that end no later than t.

@@ -57,6 +57,56 @@ func UnpackHoles(dst []Hole, b []byte, period, from, to int64) []Hole {
 	return dst
 }
 
+// skipHoles passes the packed holes that end no later than t, and adds them to sums. It sets last to
+// the last of them, and returns the rest.
+func skipHoles(b []byte, period, t int64, sums *holeSums, last *Hole) (rest []byte) {
+	for len(b) >= 4 {
+		// Plain gaps need only running totals, in slots.
+		var slots, hidden, count int64
+		room, size := (t-last.To)/period, len(b)
+		for ; len(b) >= 4; b = b[4:] {
+			w := int64(binary.LittleEndian.Uint32(b))
+			length := w & (1<<lengthBits - 1)
+			if w == 0 || slots+w>>lengthBits+length > room {
+				break
+			}
+			slots, hidden, count = slots+w>>lengthBits+length, hidden+length, length
+		}
+		if slots > 0 {
+			sums.inGaps, sums.gaps = sums.inGaps+hidden, sums.gaps+int32((size-len(b))/4)
+			last.Before, last.Count = last.Before+last.Count+slots-count, count
+			last.To += slots * period
+			last.From = last.To - count*period
+		}
+		if len(b) < 4 || binary.LittleEndian.Uint32(b) != 0 {
+			break
+		}
+		h := *last
+		after := h.unpackNext(b, period)
+		if h.To > t {
+			break
+		}
+		sums.add(h.sums(period))
+		*last, b = h, after
+	}
+	return b
+}
+
+// unpackNext turns a hole into the one that is packed after it, and returns the rest.
+func (h *Hole) unpackNext(b []byte, period int64) (rest []byte) {
+	if w := int64(binary.LittleEndian.Uint32(b)); w != 0 {
+		h.Before, h.Count = h.Before+h.Count+w>>lengthBits, w&(1<<lengthBits-1)
+		h.From = h.To + w>>lengthBits*period
+		h.To = h.From + h.Count*period
+		return b[4:]
+	}
+	var v [5]int64
+	rest = varints(b[4:], &v)
+	h.Epoch, h.From, h.Before, h.Count = h.Epoch+v[0], h.To+v[1]*period, v[3], v[4]
+	h.To = h.From + v[2]*period
+	return rest
+}
+
 func varints(b []byte, v *[5]int64) (rest []byte) {
 	for i := range v {
 		var n int

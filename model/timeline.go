@@ -173,14 +173,6 @@ func (t *Timeline) Holes(dst []Hole, life, window Span) []Hole {
 	return dst
 }
 
-// Counts returns what the holes may hide in a window, at a cost that does not grow with their number.
-func (t *Timeline) Counts(period int64, life, window Span) Counts {
-	window = window.Intersect(life)
-	c := t.Tail().Counts(period, window)
-	t.closed.count(&c, window, period)
-	return c
-}
-
 // Stretch appends every hole that ends after from and begins no later than to, as the timeline
 // holds it: empty tails too, and nothing cut. Replicas compare these.
 func (t *Timeline) Stretch(dst []Hole, from, to int64) []Hole {

@@ -99,6 +99,39 @@ func TestTimelineMatchesItsSlowTwin(t *testing.T) {
 }
 
 // Facts from two unrelated histories of a few slots meet in every kind of conflict.
+func TestCensusCountsTheStoredReadings(t *testing.T) {
+	const period, start = 10, 1000
+	var windows, unaided int
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		slots := []int{12, 200, 12000}[min(seed%40/20+seed%40/39, 2)]
+		life := model.Span{From: start, To: []int64{model.Forever, start + int64(slots+1)*period}[seed%2]}
+		var kept keptRuns
+		for _, f := range facttest.Scatter(rng, facttest.History(rng, 1, period, start, slots, 4+int(seed%3)*4)) {
+			kept.add(f)
+		}
+		for i := range 100 {
+			w := model.Span{From: start + (rng.Int64N(int64(slots)+10)-5)*period}
+			if w.To = w.From + (1+rng.Int64N(1+int64(slots)>>(i%6)))*period; i%10 == 0 {
+				w.To += rng.Int64N(period)
+			}
+			var c model.Census
+			kept.Census(&c, period, life, w)
+			before, _ := kept.Count(c.Uncounted[0])
+			after, _ := kept.Count(c.Uncounted[1])
+			if want, _ := kept.Count(w); before+c.Stored+after != want || c.Counts != kept.Counts(period, life, w) {
+				t.Fatalf("seed %d: the census of %v is %+v, with %d and %d uncounted; want %d stored", seed, w, c, before, after, want)
+			}
+			if windows++; c.Uncounted == [2]model.Span{} {
+				unaided++
+			}
+		}
+	}
+	if unaided < windows/3 {
+		t.Errorf("the numbering sufficed for only %d of %d windows", unaided, windows)
+	}
+}
+
 func TestConflictsAreExactlyTheImpossibleHistories(t *testing.T) {
 	const period, start = 2, 100
 	life := model.Span{From: start, To: model.Forever}

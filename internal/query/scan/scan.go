@@ -169,45 +169,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	if err != nil {
 		return err
 	}
-	if t.summarized != nil && w.pages.additive && s.Detail == client.DetailSummary {
-		w.out = part.AppendTotals(w.out, totalsOf(w.cells))
-		return nil
-	}
-	return s.writeReports(w, t.summarized == nil && s.tiles())
-}
-
-// totalsOf adds up cells that share no absent readings. It leaves out the number of holes.
-func totalsOf(cells []model.Cell) (t part.Totals) {
-	for i := range cells {
-		c := &cells[i]
-		t.Stored, t.InGaps, t.InTail = t.Stored+c.Stored, t.InGaps+c.Missing-c.InTail, t.InTail+c.InTail
-	}
-	t.AtLeast = t.InGaps
-	return t
-}
-
-// writeReports writes the reports and totals of the worker's sources. Folded tells that each of
-// their readings has been folded once, and so counted.
-func (s *scan) writeReports(w *worker, folded bool) (err error) {
-	var totals part.Totals
-	for i := range w.sources {
-		totals.Counts.Add(*w.count(&w.sources[i]))
-	}
-	list := s.mayList(s.holes.Add(totals.Gaps+totals.Tails), s.sources.Add(int64(len(w.sources))))
-	for i := range w.sources {
-		src := &w.sources[i]
-		if !folded {
-			if src.stored, err = w.reader.Count(i, s.Span); err != nil {
-				return err
-			}
-		}
-		totals.Stored += src.stored
-		if s.Detail != client.DetailSummary && (src.broken || src.counts.Missing() > 0) {
-			s.writeReport(w, src, list)
-		}
-	}
-	w.out = part.AppendTotals(w.out, totals)
-	return nil
+	return s.report(t, w)
 }
 
 // foldGroups adds the worker's sources from some index on to groups, each to that of its row.
@@ -268,20 +230,5 @@ func (s *scan) writeGroup(w *worker, g *group, cells []model.Cell) {
 	}
 	w.out = part.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
 		return w.series.Append(b, s.Format, s.By, g.member, s.Across, cells)
-	})
-}
-
-func (s *scan) writeReport(w *worker, src *source, list bool) {
-	r := &w.report
-	r.Machine, r.Counts, r.LimitsBroken = src.Machine.Name, render.Counts(src.stored, src.counts), src.broken
-	r.GapCount, r.TailCount = src.counts.Gaps, src.counts.Tails
-	counts := func(b []byte) []byte { return s.Format.Report(b, r) }
-	w.out = part.AppendReport(w.out, src.Machine.ID, counts, func(b []byte) []byte {
-		if !list {
-			return b
-		}
-		w.holes = src.timeline.Holes(w.holes[:0], src.life(), s.Span)
-		render.ListHoles(r, w.holes)
-		return s.Format.Holes(b, r)
 	})
 }
