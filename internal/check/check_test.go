@@ -11,8 +11,11 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/check/drive"
 	"github.com/lacuna-archive/lacuna/internal/check/judge"
 	"github.com/lacuna-archive/lacuna/internal/check/record"
+	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
 )
+
+const day = 24 * time.Hour
 
 // countingBuffer tells how many bytes of the record have been written so far.
 type countingBuffer struct {
@@ -26,7 +29,7 @@ func (b *countingBuffer) Write(p []byte) (int, error) {
 }
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
-	cluster := nodetest.Start(t, 3)
+	cluster := nodetest.Start(t, 3, func(c *node.Config) { c.Retention = 6 * day })
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var out countingBuffer
@@ -49,6 +52,14 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		}
 	}
 	phase("calm", func() {})
+	for i, name := range []string{"n1", "n2", "n3"} {
+		phase("shorter_retention", func() {
+			cluster.Stop(i)
+			cluster.Config(i).Retention = 5 * day
+			cluster.Start(i)
+			cluster.WaitReady()
+		}, name)
+	}
 	phase("wipe", func() { cluster.Wipe(0) }, "n1")
 	phase("rebuild", func() { cluster.Start(0); cluster.WaitReady() }, "n1")
 	phase("isolate", func() { cluster.Isolate(1) }, "n2")
@@ -63,12 +74,12 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	verdict := judge.Judge(events, faults)
+	verdict := judge.Judge(events, faults, 5*day)
 	if len(verdict.Violations) > 0 {
 		t.Fatalf("\n%s", verdict.Text(5))
 	}
 	for _, p := range judge.Promises {
-		if p != judge.Feeds && len(verdict.Exercised[p]) == 0 {
+		if len(verdict.Exercised[p]) == 0 {
 			t.Errorf("%s was not tested", p)
 		}
 	}

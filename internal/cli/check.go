@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/check/drive"
 	"github.com/lacuna-archive/lacuna/internal/check/judge"
 	"github.com/lacuna-archive/lacuna/internal/check/record"
@@ -58,9 +59,10 @@ func (c *checkRunCmd) Run(ctx context.Context, console *Console) error {
 }
 
 type checkVerifyCmd struct {
-	Record   *os.File `arg:"" help:"A file that lacuna check run wrote."`
-	Faults   *os.File `placeholder:"FILE" help:"What was done to the cluster, a line each: a time, a name, and any nodes that were cut off."`
-	Examples uint16   `default:"5" help:"How many violations of each promise to spell out."`
+	Record    *os.File        `arg:"" help:"A file that lacuna check run wrote."`
+	Faults    *os.File        `placeholder:"FILE" help:"What was done to the cluster, a line each: a time, a name, and any nodes that were cut off."`
+	Retention client.Duration `placeholder:"DURATION" help:"The nodes' --retention at the end of the run, to check that nothing expired early."`
+	Examples  uint16          `default:"5" help:"How many violations of each promise to spell out."`
 }
 
 func (c *checkVerifyCmd) Run(console *Console) error {
@@ -77,7 +79,7 @@ func (c *checkVerifyCmd) Run(console *Console) error {
 	if err != nil {
 		return err
 	}
-	verdict := judge.Judge(events, faults)
+	verdict := judge.Judge(events, faults, time.Duration(c.Retention)*time.Millisecond)
 	fmt.Fprint(console.Out, printableLines(verdict.Text(int(c.Examples))))
 	if n := len(verdict.Violations); n > 0 {
 		return fmt.Errorf("the record shows %d violations", n)

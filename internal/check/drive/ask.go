@@ -25,7 +25,9 @@ func (r *run) spotlight(s *site) {
 	a, b := &s.histories[0], &s.histories[1]
 	next := &subject{machine: s.machine, start: min(a.start, b.start), head: max(a.next, b.next), period: max(a.period, b.period)}
 	s.subject.Store(next)
-	r.hot.Store(next)
+	if s.kind == plain {
+		r.hot.Store(next)
+	}
 }
 
 // questions remembers some that were asked, to be asked again much later.
@@ -55,20 +57,21 @@ func (r *run) ask(ctx context.Context) {
 	if about == nil {
 		return
 	}
-	e := r.memory.swap(r.question(about))
+	from := oneOf(about.start-rand.N(3*about.period), about.head-rand.N(60*about.period)-1, about.start+rand.N(about.head-about.start+1))
+	to := max(from+1, oneOf(about.head+rand.N(30*about.period), from+rand.N(100*about.period)))
+	r.repeat(ctx, r.memory.swap(r.question(about, from-oneOf(0, from%about.period), to, rand.N(100))))
+}
+
+func (r *run) repeat(ctx context.Context, e record.Event) {
 	for range repeats {
 		r.send(ctx, e)
 	}
 }
 
-func (r *run) question(about *subject) record.Event {
+// question makes one about a range. The lower width is, from 0 to 99, the more machines it selects.
+func (r *run) question(about *subject, from, to int64, width int) record.Event {
 	m := about.machine
-	q := client.Query{Metric: oneOf(metrics[:]...), Match: client.MatchMachines(m.Name)}
-	q.From = oneOf(about.start-rand.N(3*about.period), about.head-rand.N(60*about.period)-1, about.start+rand.N(about.head-about.start+1))
-	q.To = max(q.From+1, oneOf(about.head+rand.N(30*about.period), q.From+rand.N(100*about.period)))
-	q.From -= oneOf(0, q.From%about.period)
-
-	width := rand.N(100)
+	q := client.Query{Metric: oneOf(metrics[:]...), Match: client.MatchMachines(m.Name), From: from, To: to}
 	switch {
 	case width < 2:
 		q.Match = fmt.Sprintf(`{check=%q,generation=%q}`, r.id, m.Labels["generation"])
@@ -86,7 +89,7 @@ func (r *run) question(about *subject) record.Event {
 	buckets := 1 + rand.N[int64](24)
 	step := 1 + (q.To-q.From)/buckets
 	step = oneOf(step, step, step+about.period-step%about.period)
-	if hour := int64(client.Hour); about.period >= 1000 && rand.N(4) == 0 {
+	if about.period >= 1000 && rand.N(4) == 0 {
 		step, q.From = hour, q.From-q.From%hour
 		buckets = 1 + (q.To-q.From)/hour
 		q.To = q.From + buckets*hour

@@ -17,8 +17,21 @@ import (
 // metrics are the streams of every machine: integers, then floats.
 var metrics = [2]string{"check_jobs", "check_load"}
 
-// site has one machine at a time. Even sites are live and follow the clock; odd ones send backlog.
+// kind says how a site is fed.
+type kind string
+
+const (
+	// plain sites are live and follow the clock if their index is even. Odd ones send backlog.
+	plain kind = "plain"
+	// produced sites are live, through the Go client's Producer.
+	produced kind = "produced"
+	// aged sites have their facts around the beginning of the oldest kept day.
+	aged kind = "aged"
+)
+
+// site has one machine at a time.
 type site struct {
+	kind  kind
 	index int
 	name  string
 	// subject is what askers know of the site.
@@ -36,9 +49,20 @@ func backlogOrigin() int64 {
 	return time.Now().Add(-48 * time.Hour).Truncate(24 * time.Hour).UnixMilli()
 }
 
+// plainFrom is a time before every fact of a site that is not aged.
+func plainFrom() int64 { return backlogOrigin() - int64(2*client.Day) }
+
+func (r *run) addSites(k kind, count int) {
+	for range count {
+		i := len(r.sites)
+		s := &site{kind: k, index: i, name: fmt.Sprintf("%s-%03d", r.id, i)}
+		r.sites, r.byKind[k] = append(r.sites, s), append(r.byKind[k], s)
+	}
+}
+
 // produce does one thing that a producer might.
 func (r *run) produce(ctx context.Context) {
-	s := oneOf(r.sites...)
+	s := oneOf(r.byKind[plain]...)
 	if !s.mu.TryLock() {
 		return
 	}
@@ -62,7 +86,7 @@ func (r *run) produce(ctx context.Context) {
 	}
 }
 
-// write sends facts of s, which it unlocks, and of a few other sites in the same lane.
+// write sends facts of s, which it unlocks, and of a few other sites of the same kind and lane.
 func (r *run) write(ctx context.Context, s *site) {
 	var send, withheld client.Write
 	step := func(s *site) {
@@ -79,7 +103,7 @@ func (r *run) write(ctx context.Context, s *site) {
 	}
 	step(s)
 	for range rand.N(5) {
-		if other := oneOf(r.sites...); other.index%2 == s.index%2 && other.mu.TryLock() {
+		if other := oneOf(r.byKind[s.kind]...); other.index%2 == s.index%2 && other.mu.TryLock() {
 			step(other)
 		}
 	}
@@ -108,11 +132,17 @@ func (r *run) declare(ctx context.Context, m client.Machine, backdate bool) bool
 func (r *run) found(ctx context.Context, s *site) {
 	s.generation++
 	start, periods := time.Now().Add(-30*time.Second).UnixMilli(), []int64{20, 50, 73}
-	if s.index%2 == 1 {
-		start, periods = backlogOrigin()-rand.N(int64(client.Hour)), []int64{7000, 30000, 83000}
+	team := string(s.kind)
+	if s.kind == plain {
+		team = strconv.Itoa(s.index % teams)
+	}
+	if s.kind == aged {
+		start, periods = r.horizon.Load()+rand.N(30*hour)-6*hour, agedPeriods
+	} else if s.kind == plain && s.index%2 == 1 {
+		start, periods = backlogOrigin()-rand.N(hour), []int64{7000, 30000, 83000}
 	}
 	m := client.Machine{Name: fmt.Sprintf("m%d.%s", s.generation, s.name), Site: s.name, Start: &start,
-		Labels:  map[string]string{"check": r.id, "team": strconv.Itoa(s.index % teams), "generation": strconv.Itoa(s.generation)},
+		Labels:  map[string]string{"check": r.id, "team": team, "generation": strconv.Itoa(s.generation)},
 		Streams: map[string]client.Stream{}}
 	if rand.N(2) == 0 {
 		m.Labels["gpu"] = oneOf("a100", "a40", "h100")

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -58,7 +59,11 @@ type run struct {
 	http     *http.Client
 	failover *client.Client
 	nodes    []*node
-	sites    []*site
+	// sites holds all, and byKind those that are fed in each way.
+	sites  []*site
+	byKind map[kind][]*site
+	// horizon is the latest that the archive has shown, or 0 if nothing expires.
+	horizon atomic.Int64
 	// hot is the machine that most recently had something in flight.
 	hot    atomic.Pointer[subject]
 	memory questions
@@ -72,17 +77,29 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 		return err
 	}
 	defer failover.Close()
-	if err := checkNames(ctx, failover, cfg); err != nil {
+	cluster, err := failover.Cluster(ctx)
+	if err != nil {
 		return err
 	}
-	r := &run{Config: cfg, id: "check-" + strings.ToLower(rand.Text()[:6]), failover: failover,
+	if err := checkCluster(cluster, cfg); err != nil {
+		return err
+	}
+	folder, err := os.MkdirTemp("", "lacuna-check-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(folder)
+	r := &run{Config: cfg, id: "check-" + strings.ToLower(rand.Text()[:6]), failover: failover, byKind: map[kind][]*site{},
 		log: record.NewWriter(out, cfg.Names), http: &http.Client{Transport: client.NewTransport(cfg.Client.TLS)}}
 	defer r.http.CloseIdleConnections()
 	for i, name := range cfg.Names {
 		r.nodes = append(r.nodes, &node{name: name, url: strings.TrimSuffix(cfg.Client.URLs[i], "/")})
 	}
-	for i := range cfg.Sites {
-		r.sites = append(r.sites, &site{index: i, name: fmt.Sprintf("%s-%03d", r.id, i)})
+	r.horizon.Store(cluster.Horizon)
+	r.addSites(plain, cfg.Sites)
+	r.addSites(produced, 1+cfg.Sites/24)
+	if cluster.Horizon != 0 {
+		r.addSites(aged, 1+cfg.Sites/6)
 	}
 
 	// Requests outlive ctx, by Settle at most.
@@ -99,11 +116,20 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	for _, f := range feeds {
 		workers.Go(func() { f.work(ctx, requests) })
 	}
+	for _, s := range r.byKind[produced] {
+		workers.Go(func() { r.runProducers(ctx, requests, s) })
+	}
+	if cluster.Horizon != 0 {
+		workers.Go(func() { pace(ctx, max(1, cfg.Rate/5), func() { r.produceAged(requests) }) })
+		workers.Go(func() { pace(ctx, max(1, cfg.Rate/5/repeats), func() { r.askAged(requests) }) })
+	}
+	var imported []client.Query
+	workers.Go(func() { imported = r.runImports(ctx, requests, folder) })
 
 	<-ctx.Done()
 	defer time.AfterFunc(cfg.Settle, giveUp).Stop()
 	workers.Wait()
-	r.readBack(requests, feeds)
+	r.readBack(requests, feeds, imported)
 	late := requests.Err() != nil
 	giveUp()
 	watchers.Wait()
@@ -116,14 +142,13 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	return nil
 }
 
-// checkNames makes sure that every node of the cluster can be watched.
-func checkNames(ctx context.Context, c *client.Client, cfg Config) error {
+// checkCluster makes sure that every node can be watched, and that the run's backlog is kept.
+func checkCluster(cluster *client.Cluster, cfg Config) error {
 	if len(cfg.Names) != len(cfg.Client.URLs) {
 		return errors.New("give as many names as URLs, in the same order")
 	}
-	cluster, err := c.Cluster(ctx)
-	if err != nil {
-		return err
+	if cluster.Horizon > plainFrom() {
+		return errors.New("the archive keeps too few days for the check: start its nodes with a --retention of 4d or more")
 	}
 	for _, n := range cluster.Nodes {
 		if !slices.Contains(cfg.Names, n.Name) {
@@ -148,17 +173,26 @@ func pace(ctx context.Context, rate int, job func()) {
 }
 
 // readBack asks for every reading that the run has sent.
-func (r *run) readBack(ctx context.Context, feeds []*feed) {
+func (r *run) readBack(ctx context.Context, feeds []*feed, imported []client.Query) {
 	for _, f := range feeds {
 		f.await(ctx)
 	}
 	now := r.log.Now()
 	r.log.Add(&record.Event{Kind: record.Finish, Begin: now, End: now})
-	var all []client.Query
+	all := imported
 	for team := range min(teams, r.Sites) {
 		for _, metric := range metrics {
 			all = append(all, client.Query{Metric: metric, Match: fmt.Sprintf(`{check=%q,team="%d"}`, r.id, team),
-				From: backlogOrigin() - int64(2*client.Day), To: time.Now().UnixMilli()})
+				From: plainFrom(), To: time.Now().UnixMilli()})
+		}
+	}
+	for _, s := range r.sites[r.Sites:] {
+		for _, metric := range metrics {
+			q := client.Query{Metric: metric, Match: fmt.Sprintf(`{site=%q}`, s.name), From: plainFrom(), To: time.Now().UnixMilli()}
+			if s.kind == aged {
+				q.From = r.horizon.Load()
+			}
+			all = append(all, q)
 		}
 	}
 	for _, f := range feeds {

@@ -51,7 +51,7 @@ func (r *run) probe(ctx context.Context, n *node) {
 	}
 }
 
-// followLayout records each change in which nodes keep which of the run's sites.
+// followLayout records each change in which nodes keep which of the run's sites, and in the horizon.
 func (r *run) followLayout(ctx context.Context) {
 	ours := map[string]bool{}
 	for _, s := range r.sites {
@@ -65,7 +65,8 @@ func (r *run) followLayout(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		layout := &client.Cluster{}
+		r.horizon.Store(max(r.horizon.Load(), cluster.Horizon))
+		layout := &client.Cluster{Horizon: cluster.Horizon}
 		for _, n := range cluster.Nodes {
 			layout.Nodes = append(layout.Nodes, client.Node{Name: n.Name, Zone: n.Zone})
 		}

@@ -115,40 +115,40 @@ func (j *judge) checkAvailability(faults []Fault) {
 		}
 		p.Down = all.during(p.Begin, end)
 	}
-	layouts := slices.DeleteFunc(slices.Clone(j.events), func(e *record.Event) bool { return e.Kind != record.Layout })
-	j.countShards(layouts)
+	j.countShards()
 	for _, e := range j.events {
-		if e.Way == "" || e.Kind == record.Fed {
+		if e.Way == "" || e.Way == record.Agent || e.Way == record.Relay {
 			continue
 		}
 		next, _ := slices.BinarySearchFunc(j.Phases, e.Begin+1, func(p *Phase, t time.Duration) int { return cmp.Compare(p.Begin, t) })
-		j.weigh(e, j.Phases[max(next, 1)-1], all.during(e.Begin, e.End), layouts)
+		j.weigh(e, j.Phases[max(next, 1)-1], all.during(e.Begin, e.End))
 	}
 }
 
-func (j *judge) countShards(layouts []*record.Event) {
-	if len(layouts) == 0 {
+func (j *judge) countShards() {
+	if len(j.layouts) == 0 {
 		return
 	}
-	shards := layouts[len(layouts)-1].Cluster.Shards
+	shards := j.layouts[len(j.layouts)-1].Cluster.Shards
 	used := slices.DeleteFunc(slices.Clone(shards), func(s client.Shard) bool { return len(s.Sites) == 0 })
 	j.count(Available, fmt.Sprintf("of %d shards in use", len(shards)), len(used))
 }
 
 // weigh counts one request in its phase, and checks that it failed only with an excuse.
-func (j *judge) weigh(e *record.Event, p *Phase, down []string, layouts []*record.Event) {
+func (j *judge) weigh(e *record.Event, p *Phase, down []string) {
 	failed := !e.Decided() || e.Answer != nil && len(e.Answer.Unavailable) > 0
 	tally := &p.Refused
 	switch {
 	case slices.Contains(down, e.Node):
 		tally = &p.AtDownNode
-	case len(down) > 1 && j.lacksQuorum(e, down, layouts):
+	case len(down) > 1 && j.lacksQuorum(e, down):
 		tally = &p.NoQuorum
 		j.count(NotSilent, "requests without a quorum", 1)
 	case j.backlog(e):
 		if e.Status == 429 {
 			tally = &p.ToldToWait
 		}
+	case e.Kind == record.Fed: // An import is many requests, so its wait says little.
 	case e.Kind == record.Declare || e.Kind == record.List:
 		p.DeclareStall = max(p.DeclareStall, e.End-e.Begin)
 	default:
@@ -178,14 +178,14 @@ func (j *judge) backlog(e *record.Event) bool {
 
 // lacksQuorum reports whether two of the nodes that a request needs were down: two replicas of one
 // of its shards or, if it depends on the inventory, members in two zones.
-func (j *judge) lacksQuorum(e *record.Event, down []string, layouts []*record.Event) bool {
+func (j *judge) lacksQuorum(e *record.Event, down []string) bool {
 	sites, settled := j.sitesOf(e)
 	two := func(nodes []string) bool {
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return !slices.Contains(down, n) })) > 1
 	}
-	for i, l := range layouts {
+	for i, l := range j.layouts {
 		// A layout may have held until the next one was seen.
-		if l.Begin > e.End || i+1 < len(layouts) && layouts[i+1].End < e.Begin {
+		if l.Begin > e.End || i+1 < len(j.layouts) && j.layouts[i+1].End < e.Begin {
 			continue
 		}
 		zones := map[string]bool{}

@@ -63,7 +63,7 @@ func (j *judge) checkVerdicts(s *source) {
 	for _, f := range s.facts {
 		flaw := j.flaw(s, f)
 		switch {
-		case f.accepted != nil && f.refused != nil:
+		case f.accepted != nil && f.refused != nil && f.code != expired:
 			j.fail(Conflicts, f.refused, "%v: %v is refused as %s, but line %d saved it", s, f.atoms[0], f.code, f.accepted.Line)
 		case f.accepted != nil && flaw != "":
 			j.fail(Conflicts, f.accepted, "%v: %v is saved, but is %s", s, f.atoms[0], flaw)
@@ -73,6 +73,7 @@ func (j *judge) checkVerdicts(s *source) {
 			saved = append(saved, f)
 		case f.refused == nil:
 			j.fail(Available, f.first, "%v: %v never got a verdict, in %d tries", s, f.atoms[0], f.tries)
+		case f.code == expired: // checkExpiry has seen to the cause.
 		case flaw != "":
 			j.count(Conflicts, "unsound facts refused", 1)
 			if f.code != flaw {

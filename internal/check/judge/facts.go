@@ -44,6 +44,8 @@ type fact struct {
 	atoms []atom
 	// code is that of the first refusal.
 	code string
+	// doubtful is set if a try got no verdict.
+	doubtful bool
 	// places are the atoms' indexes in the source, if the fact was not refused.
 	places []int
 }
@@ -130,8 +132,11 @@ func (j *judge) readWrites() {
 			} else if len(f.atoms) > 0 {
 				known[id], s.facts = f, append(s.facts, f)
 			}
+			if len(f.atoms) > 0 && e.Result != nil {
+				j.checkExpiry(e, s, f.atoms[0], code)
+			}
 			f.note(e, e.Result != nil && code == "", code != "")
-			f.code = cmp.Or(f.code, code)
+			f.code, f.doubtful = cmp.Or(f.code, code), f.doubtful || !e.Decided()
 		}
 		for i, r := range e.Write.Runs {
 			s := j.source(r.Machine, r.Metric)
@@ -185,7 +190,15 @@ func (j *judge) refusals(e *record.Event) (runs, marks map[int]string) {
 
 // collect puts together the atoms of the facts that were not refused.
 func (s *source) collect() {
-	kept := slices.DeleteFunc(slices.Clone(s.facts), func(f *fact) bool { return f.refused != nil && f.accepted == nil })
+	var kept []*fact
+	for _, f := range s.facts {
+		// A fact that expired before it had a verdict may have been saved, and stays in flight.
+		if f.refused == nil || f.accepted != nil || f.code == expired && f.doubtful {
+			kept = append(kept, f)
+		} else if f.code == expired && !f.atoms[0].mark {
+			s.truth = append(s.truth, f.atoms...)
+		}
+	}
 	atoms := union(kept)
 	s.murky = s.conflict(atoms) != ""
 	for _, a := range atoms {

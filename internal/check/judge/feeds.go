@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,16 +10,28 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/check/record"
 )
 
-// relaySilence is the longest time between samples, a second apart, that a relay calls complete.
-const relaySilence = 1500
+// silence is the longest time between two samples that is called complete. An agent has none.
+var silence = map[record.Way]int64{record.Relay: record.RelayInterval * 3 / 2, record.Import: record.ImportInterval * 3 / 2}
 
-// fedSource is what an agent or a relay was given for one machine.
+// fedSource is what an agent, a relay or an import was given for one machine.
 type fedSource struct {
 	way record.Way
 	// samples are in the order of their times.
 	samples []record.Sample
 	// shown has the first answer that showed each value.
 	shown map[float64]*record.Event
+	// imports are the files that were imported to the end.
+	imports []*record.Event
+}
+
+// imported returns a file with all the rows from one time to another, whose import ended before e began.
+func (f *fedSource) imported(e *record.Event, from, to int64) *record.Event {
+	for _, file := range f.imports {
+		if rows := file.Samples; file.End < e.Begin && rows[0].Time <= from && to <= rows[len(rows)-1].Time {
+			return file
+		}
+	}
+	return nil
 }
 
 // fedBy returns the fed source that a question is about, if any.
@@ -42,14 +55,18 @@ func (j *judge) readFeeds() {
 			j.fail(Feeds, e, "status %d: %s", e.Status, e.Error)
 			continue
 		}
-		for _, s := range e.Samples {
+		for n, s := range e.Samples {
 			match := client.MatchMachines(s.Machine)
 			if j.fed[match] == nil {
 				j.fed[match] = &fedSource{way: e.Way, shown: map[float64]*record.Event{}}
 			}
-			if f := j.fed[match]; len(f.samples) == 0 || f.samples[len(f.samples)-1].Time < s.Time {
-				f.samples = append(f.samples, s)
+			f := j.fed[match]
+			if i, known := slices.BinarySearchFunc(f.samples, s, func(a, b record.Sample) int { return cmp.Compare(a.Time, b.Time) }); !known {
+				f.samples = slices.Insert(f.samples, i, s)
 				j.count(Feeds, "samples by "+string(e.Way), 1)
+			}
+			if n == 0 && e.Way == record.Import && e.Decided() {
+				f.imports = append(f.imports, e)
 			}
 		}
 	}
@@ -82,7 +99,7 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 		if f.way == record.Agent && (v < float64(first) || v > float64(last)) {
 			continue // The agent ran before the check, and goes on after it.
 		}
-		if t, ok := given[v]; !ok || stored[v] || f.way == record.Relay && t != a.time {
+		if t, ok := given[v]; !ok || stored[v] || f.way != record.Agent && t != a.time {
 			j.fail(Feeds, e, "%s: %v is repeated, or was never given to the %s", got.Machine, a, f.way)
 			return
 		}
@@ -94,17 +111,26 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 		return slices.ContainsFunc(got.Gaps, func(g client.Gap) bool { return g.From <= t && t < g.To }) ||
 			slices.ContainsFunc(got.Tails, func(h client.Tail) bool { return h.From <= t && (h.To == 0 || t < h.To) })
 	}
+	// An import moves its source's beginning back, so rows before all that the answer shows are not yet its business.
+	begun := f.way != record.Import
 	for i, s := range f.samples {
-		v := float64(s.Value)
+		v, before := float64(s.Value), f.samples[max(0, i-1)]
+		between, file := (s.Time+before.Time)/2, f.imported(e, s.Time, s.Time)
+		silent := f.way != record.Agent && s.Time-before.Time > silence[f.way] && begun
+		begun = begun || stored[v] || file != nil || inHole(s.Time)
 		switch earlier := f.shown[v]; {
 		case !stored[v] && earlier != nil && earlier.End < e.Begin:
 			j.fail(Feeds, e, "%s: the sample at %d is absent, but line %d showed it", got.Machine, s.Time, earlier.Line)
 		case !stored[v] && !math.IsNaN(v) && e.Begin >= finish:
 			j.fail(Feeds, e, "%s: the sample at %d never arrived", got.Machine, s.Time)
-		case !stored[v] && !inHole(s.Time):
+		case !stored[v] && !math.IsNaN(v) && file != nil:
+			j.fail(Feeds, e, "%s: the row at %d is absent, but line %d imported it", got.Machine, s.Time, file.Line)
+		case !stored[v] && begun && !inHole(s.Time):
 			j.fail(Feeds, e, "%s: the sample at %d is absent, and no hole says so", got.Machine, s.Time)
-		case f.way == record.Relay && i > 0 && s.Time-f.samples[i-1].Time > relaySilence && !inHole((s.Time+f.samples[i-1].Time)/2):
+		case silent && !inHole(between):
 			j.fail(Feeds, e, "%s: the silence before %d is no hole", got.Machine, s.Time)
+		case !silent && stored[v] && stored[float64(before.Value)] && f.imported(e, before.Time, s.Time) != nil && inHole(between):
+			j.fail(Feeds, e, "%s: there is a hole before %d, where a file had none", got.Machine, s.Time)
 		default:
 			continue
 		}

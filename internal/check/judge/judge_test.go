@@ -17,7 +17,9 @@ import (
 // 0 and 64 has readings 1, 2, 5 and 6 saved, all 8, and loses 3 and 4, which were 20 and 30.
 // Questions cover eight slots. Then n3 dies with a mark in flight that closes the tail.
 const (
-	lineListing = 4 + iota
+	lineLayout = 2 + iota
+	_
+	lineListing
 	lineWrite
 	_
 	lineRival
@@ -55,10 +57,24 @@ func leaveOut(e *record.Event) {
 	e.Answer.Series, e.Answer.Sources, e.Answer.Unavailable = nil, nil, []client.Group{{}}
 }
 
+// midnight is when the sound record's source starts. It is a day before the record does.
+const midnight = 1767225600000
+
+// expire moves the horizon past the source's start, and the record's time on to allow that.
+func expire(l lines) {
+	l[1].Wall = l[1].Wall.Add(48 * time.Hour)
+	l[lineLayout].Cluster.Horizon, l[lineLayout].End = midnight+int64(client.Day), -time.Minute
+}
+
+// asImport makes the relay's two samples the rows of a file.
+func asImport(l lines) { l[lineFed].Way, l[lineFed].Status = record.Import, 200 }
+
 func TestSoundRecordsPass(t *testing.T) {
 	for name, change := range map[string]func(lines) []Fault{
 		"as it is":                     func(lines) []Fault { return nil },
 		"a fact in flight is not seen": func(l lines) []Fault { l[lineSeesMark].Answer = l[lineQuery].Answer; return nil },
+		"an import":                    func(l lines) []Fault { asImport(l); return nil },
+		"a range from the horizon":     func(l lines) []Fault { l[lineLayout].Cluster.Horizon = midnight; return nil },
 		"a refusal with two out": func(l lines) []Fault {
 			refuse(l[lineSeesMark])
 			return []Fault{{At: l[1].Wall.Add(16 * time.Second), Name: "cut", Out: []string{"n2"}}}
@@ -66,7 +82,7 @@ func TestSoundRecordsPass(t *testing.T) {
 	} {
 		l, _ := sound(t)
 		faults := change(l)
-		if v := Judge(l[1:], faults); len(v.Violations) > 0 {
+		if v := Judge(l[1:], faults, 0); len(v.Violations) > 0 {
 			t.Errorf("%s:\n%s", name, v.Text(5))
 		}
 	}
@@ -130,6 +146,24 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{Form, "saved=3", func(l lines) { l[lineWrite].Result.Saved = 3 }},
 		{Form, "status 500", func(l lines) { l[lineQuery].Status = 500 }},
 		{Feeds, "never arrived", func(l lines) { r := &l[lineFedBack].Readings.Sources[0].Runs[0]; r.Values = r.Values[:1] }},
+		{Feeds, "line 16 imported it", func(l lines) {
+			asImport(l)
+			l[lineFedBack].Begin, l[lineFedBack].Readings.Sources[0].Runs = l[lineFed].End+1, nil
+		}},
+		{Feeds, "where a file had none", func(l lines) {
+			asImport(l)
+			l[lineFedBack].Readings.Sources[0].Tails = []client.Tail{{From: midnight + 1, To: midnight + 1000}}
+		}},
+		{Available, "status 0", func(l lines) { l[lineFed].Way, l[lineFed].Status = record.Import, 0 }},
+		{Retention, "must be kept", func(l lines) { l[lineLayout].Cluster.Horizon = midnight + int64(client.Day) }},
+		{Retention, "is answered, but the horizon", expire},
+		{Retention, "every step begins before", expire},
+		{Retention, "is saved, but lies before", expire},
+		{Retention, "got 400", func(l lines) { expire(l); l[lineQuery].Status = 400 }},
+		{Retention, "is refused as expired", func(l lines) { l[lineRival].Result.Refused[0].Code = expired }},
+		{Form, "a sound question got 422", func(l lines) {
+			l[lineLayout].Cluster.Horizon, l[lineQuery].Status, l[lineQuery].Code = midnight, 422, expired
+		}},
 		{Feeds, "never given", func(l lines) { l[lineFedBack].Readings.Sources[0].Runs[0].Times[1]++ }},
 		{Feeds, "is no hole", func(l lines) {
 			l[lineFed].Samples[1].Time += 900
@@ -138,7 +172,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 	} {
 		l, _ := sound(t)
 		c.doctor(l)
-		v := Judge(l[1:], nil)
+		v := Judge(l[1:], nil, 0)
 		if !slices.ContainsFunc(v.Broken(c.promise), func(x Violation) bool { return strings.Contains(x.Detail, c.says) }) {
 			t.Errorf("no violation of %s says %q:\n%s", c.promise, c.says, v.Text(5))
 		}

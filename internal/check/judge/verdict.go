@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,11 +36,12 @@ const (
 	Conflicts Promise = "conflicts and refusals"
 	Inventory Promise = "inventory"
 	Form      Promise = "form of replies"
-	Feeds     Promise = "agent and relay"
+	Feeds     Promise = "agent, relay and import"
+	Retention Promise = "retention"
 )
 
 // Promises lists them in the order of a report.
-var Promises = []Promise{Saved, Once, Honest, Monotonic, NotSilent, Narrowing, Available, Conflicts, Inventory, Form, Feeds}
+var Promises = []Promise{Saved, Once, Honest, Monotonic, NotSilent, Narrowing, Available, Conflicts, Inventory, Form, Feeds, Retention}
 
 // Violation is a broken promise, with the event that shows it.
 type Violation struct {
@@ -81,17 +83,22 @@ type judge struct {
 	machines map[string]*machine
 	// ordered is the machines by name.
 	ordered []*machine
-	// fed holds the machines that an agent or a relay feeds.
+	// fed holds the machines that an agent, a relay or an import feeds.
 	fed map[string]*fedSource
+	// layouts are the events of that kind.
+	layouts []*record.Event
 
 	shownMu sync.Mutex
 	shown   map[string][]showing
 }
 
-// Judge checks the events of a record. The faults, if any, divide it into phases.
-func Judge(events []*record.Event, faults []Fault) *Verdict {
+// Judge checks the events of a record. The faults, if any, divide it into phases. The retention,
+// if it is not zero, is the one that the nodes had in the end.
+func Judge(events []*record.Event, faults []Fault, retention time.Duration) *Verdict {
 	j := &judge{Verdict: &Verdict{Exercised: map[Promise]map[string]int{}}, events: events,
 		machines: map[string]*machine{}, fed: map[string]*fedSource{}, shown: map[string][]showing{}}
+	j.layouts = slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return e.Kind != record.Layout })
+	j.checkHorizon(retention)
 	j.readDeclarations()
 	j.readWrites()
 	j.readFeeds()
@@ -118,17 +125,27 @@ func (j *judge) checkReply(e *record.Event) {
 	case !e.Decided() || e.Query == nil || j.fedBy(e) != nil:
 	case e.Status == 404 && e.Code == "no_match":
 		j.checkNoMatch(e)
+	case e.Kind != record.List && e.Query.From < j.horizonBy(e):
+		j.checkNearExpiry(e)
 	case e.Status != 200:
 		j.fail(Form, e, "a sound question got %d: %s", e.Status, e.Error)
 	case e.Kind == record.List:
 		j.checkListing(e)
-	case e.Kind == record.Readings:
-		j.checkReadings(e)
 	default:
-		j.checkAnswer(e)
+		j.checkFigures(e)
 	}
 	if e.Status != 0 && e.Kind != record.Probe && e.Kind != record.Fed {
 		j.count(Form, fmt.Sprintf("%s by %s", e.Kind, e.Way), 1)
+	}
+}
+
+// checkFigures checks a successful reply to a question of any kind.
+func (j *judge) checkFigures(e *record.Event) {
+	j.countEdge(e)
+	if e.Kind == record.Readings {
+		j.checkReadings(e)
+	} else {
+		j.checkAnswer(e)
 	}
 }
 

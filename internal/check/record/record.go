@@ -23,7 +23,7 @@ type Kind string
 const (
 	Start    Kind = "start"    // Wall and Nodes; the first event
 	Probe    Kind = "probe"    // Node's readiness changed to Status between Begin and End
-	Layout   Kind = "layout"   // the placement changed to Cluster between Begin and End
+	Layout   Kind = "layout"   // the placement or the horizon changed to Cluster between Begin and End
 	Taken    Kind = "taken"    // Write holds readings that were taken, and may never be sent
 	Write    Kind = "write"    // Write and Result
 	Declare  Kind = "declare"  // Declaration and Version
@@ -31,7 +31,7 @@ const (
 	Query    Kind = "query"    // Query and Answer
 	Readings Kind = "readings" // Query and Readings
 	PromQL   Kind = "promql"   // Query and Matrix
-	Fed      Kind = "fed"      // Samples, given to an agent or a relay
+	Fed      Kind = "fed"      // Samples, given to an agent, a relay or an import
 	Finish   Kind = "finish"   // all deliveries are over; what follows reads everything back
 )
 
@@ -45,6 +45,9 @@ const (
 	Client Way = "client" // the Go client, which fails over between all nodes
 	Agent  Way = "agent"
 	Relay  Way = "relay"
+	Import Way = "import"
+	// Producer is the Go client's. Such a write lasts from its first reading to the end of a flush.
+	Producer Way = "producer"
 )
 
 // Event is one request with its reply, or one observation.
@@ -80,9 +83,15 @@ type Event struct {
 	Samples     []Sample            `json:"samples,omitempty"`
 }
 
-// Sample is a value that an agent or a relay was given. Within a source, no two
+// The usual times between the samples of a relay and of an import, in milliseconds.
+const (
+	RelayInterval  = 1000
+	ImportInterval = 30_000
+)
+
+// Sample is a value that an agent, a relay or an import was given. Within a source, no two
 // finite values are the same. An agent stamps its own readings, so there Time is near
-// the reading's; with a relay it is exact.
+// the reading's; otherwise it is exact.
 type Sample struct {
 	Machine string       `json:"machine"`
 	Metric  string       `json:"metric"`
