@@ -14,9 +14,9 @@ func TestHomesAreSpreadOverTheNodes(t *testing.T) {
 			nodes[i].Name = fmt.Sprint("n", i+1)
 		}
 		shards := inventory.Found("id", nodes, inventory.NoHorizon).Cluster.Shards
-		homes := map[string]int{}
+		homes, r := map[string]int{}, newRouter("n1", func(string) bool { return true })
 		for i := range shards {
-			homes[home(&shards[i])]++
+			homes[r.home(&shards[i], nil)]++
 		}
 		for _, n := range nodes {
 			if got, fair := homes[n.Name], len(shards)/size; 2*got < fair || 2*got > 3*fair {

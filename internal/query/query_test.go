@@ -14,6 +14,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -219,28 +220,36 @@ func TestWarmSummariesAnswerAFirstAsking(t *testing.T) {
 		first = append(first, c.run(name, 1, 100, float64(i)), c.run(name, 400, 1000, 5))
 		late = append(late, c.run(name, 200, 230+int64(i), 7))
 	}
-	for _, batch := range [][]model.Fact{first, late, nil} {
+	warmers := map[*testNode]*scan.Warmer{}
+	for _, n := range c.nodes {
+		warmers[n] = n.scanner.NewWarmer()
+	}
+	for _, batch := range [][]model.Fact{first, late, nil} { // changed hours are made once they have settled
 		c.save(batch...)
 		for _, s := range c.stores {
 			must(t, s.Flush())
 		}
 		for _, n := range c.nodes {
-			n.warm(t.Context(), start+model.Day+minute)
+			n.warm(t.Context(), warmers[n], start+model.Day+minute)
 		}
 	}
 	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
-	for i, over := range facttest.Overs {
-		for _, n := range c.nodes { // only a shard's home has every reduction
+	for seat := range 3 { // the last has only the default reduction
+		for _, n := range c.nodes {
 			n.setFault(func(_ context.Context, shard int) error {
-				if over != model.OverAvg && home(&c.latest().Shards[shard]) != n.name {
+				if c.latest().Shards[shard].SeatOf(n.name) != seat {
 					return errors.New("ask another")
 				}
 				return nil
 			})
 		}
-		r := hours(24)
-		r.Over, r.Across, r.By, r.Detail = over.String(), facttest.Acrosses[i%5].String(), []string{"site"}, client.DetailSummary
-		c.expectTwin(r)
+		for i, over := range facttest.Overs {
+			if seat < scan.WarmReplicas || over == model.OverAvg {
+				r := hours(24)
+				r.Over, r.Across, r.By = over.String(), facttest.Acrosses[i%5].String(), []string{"site"}
+				c.expectTwin(r)
+			}
+		}
 	}
 }
 
@@ -253,7 +262,7 @@ func TestSummariesOutliveChangesAfterTheirTime(t *testing.T) {
 		must(t, s.Flush())
 	}
 	for _, n := range c.nodes {
-		n.warm(t.Context(), start+model.Day+minute)
+		n.warm(t.Context(), n.scanner.NewWarmer(), start+model.Day+minute)
 	}
 	late := machine("b", "ayr", minute, 0, 64)
 	late.Start = new(start + model.Day)

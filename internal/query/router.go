@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
 
@@ -81,8 +82,15 @@ func (r *router) load(node string) *nodeLoad {
 	return l
 }
 
-// home returns the replica that keeps the most summaries of a shard.
-func home(shard *inventory.Shard) string { return shard.Seats[0].Node }
+// home returns the first replica that keeps a shard's summaries and may be asked, if there is one.
+func (r *router) home(shard *inventory.Shard, tried []string) string {
+	for _, seat := range shard.Seats[:scan.WarmReplicas] {
+		if r.up(seat.Node) && !slices.Contains(tried, seat.Node) {
+			return seat.Node
+		}
+	}
+	return ""
+}
 
 // assignment is the shards that one node is to answer for.
 type assignment struct {
@@ -120,7 +128,7 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 				candidates[seat.Node] = c
 			}
 			wait := c.wait
-			if summarizable && seat.Node == home(&cluster.Shards[shard]) {
+			if summarizable && seat.Node == r.home(&cluster.Shards[shard], tried) {
 				wait -= homeBonus * costs[shard]
 			}
 			if best == nil || wait < soonest {

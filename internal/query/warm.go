@@ -20,24 +20,26 @@ const (
 // keepWarm keeps the hourly summaries current, so that neither a first asking nor the
 // query after late data has to make them. Answers never depend on it.
 func (e *Engine) keepWarm(ctx context.Context) {
+	warmer := e.scanner.NewWarmer()
 	for rest := time.Second; ; {
 		if sleep.For(ctx, rest) != nil {
 			return
 		}
 		began := time.Now()
-		e.warm(ctx, began.UnixMilli())
+		e.warm(ctx, warmer, began.UnixMilli())
 		rest = min(max(leastRest, 2*time.Since(began)), mostRest)
 	}
 }
 
-func (e *Engine) warm(ctx context.Context, now int64) {
+func (e *Engine) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 	snapshot := e.Inventory.Current()
 	back := func(days int64) int64 { return max(snapshot.Horizon, model.Floor(now, model.Day)-days*model.Day) }
 	warming := &scan.Warming{
 		Inventory: snapshot, Shards: map[int]scan.Shard{},
-		Home:   func(shard int) bool { return home(&snapshot.Shards[shard]) == e.Transport.Name() },
+		Rank:   func(shard int) int { return snapshot.Shards[shard].SeatOf(e.Transport.Name()) },
 		Recent: model.Span{From: back(recentDays), To: model.Floor(now, model.Hour)},
 		Older:  model.Span{From: back(olderDays), To: back(recentDays)},
+		Now:    now,
 	}
 	var seated []int
 	for i := range snapshot.Shards {
@@ -45,7 +47,7 @@ func (e *Engine) warm(ctx context.Context, now int64) {
 			seated = append(seated, i)
 		}
 	}
-	if len(seated) == 0 {
+	if len(seated) == 0 || warming.Recent.Empty() {
 		return
 	}
 	for i, view := range e.views(ctx, seated) {
@@ -53,7 +55,7 @@ func (e *Engine) warm(ctx context.Context, now int64) {
 			warming.Shards[seated[i]] = view.Shard
 		}
 	}
-	if err := e.scanner.Warm(ctx, warming); err != nil {
+	if err := warmer.Warm(ctx, warming); err != nil {
 		e.Logger.Debug("summaries were not brought up to date", "error", err)
 	}
 }

@@ -3,9 +3,6 @@ package scan
 import (
 	"math"
 	"slices"
-	"unsafe"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
@@ -14,7 +11,7 @@ import (
 const (
 	minute = 60_000
 	// pageSize is the number of cells in a page: for hourly cells, a day.
-	pageSize = 24
+	pageSize = model.MaxTallies
 	// Grids that are finer or longer than this would only push the others out.
 	minSummaryStep    = 5 * minute
 	maxSummaryBuckets = 100 * pageSize
@@ -28,8 +25,7 @@ const (
 // data costs just the buckets that it changed.
 type summaries struct {
 	// Pages of whole hours have a cache of their own, so that rarer grids cannot push them out.
-	hourly, others *lru.Cache[pageKey, *page]
-	hourlyRoom     int
+	hourly, others *pageCache
 }
 
 type pageKey struct {
@@ -45,7 +41,7 @@ type page struct {
 	members, limits uint64
 	// stamps holds the state of each cell's hours, or 0 if there is no cell.
 	stamps [pageSize]uint64
-	cells  [pageSize]model.Tally
+	cells  model.Tallies
 	shared [pageSize]bool // see folder.shared
 }
 
@@ -60,18 +56,10 @@ type pageWork struct {
 }
 
 func newSummaries(bytes int64) *summaries {
-	cache := func(pages int) *lru.Cache[pageKey, *page] {
-		c, err := lru.New[pageKey, *page](pages + 1)
-		if err != nil {
-			panic(err) // the size is positive
-		}
-		return c
-	}
-	room := int(bytes / int64(unsafe.Sizeof(page{})))
-	return &summaries{hourly: cache(room - room/5), others: cache(room / 5), hourlyRoom: room - room/5}
+	return &summaries{hourly: newPageCache(bytes - bytes/5), others: newPageCache(bytes / 5)}
 }
 
-func (m *summaries) cache(key pageKey) *lru.Cache[pageKey, *page] {
+func (m *summaries) cache(key pageKey) *pageCache {
 	if key.step == model.Hour && key.width == model.Hour && key.from%model.Hour == 0 {
 		return m.hourly
 	}
@@ -101,16 +89,16 @@ func (m *summaries) has(q *Question, selected inventory.Selected) bool {
 // get returns a page, if there is one that holds for a slice. Machines that come and go after the
 // page's time make no difference to it.
 func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
-	p, ok := m.cache(key).Get(key)
+	p := m.cache(key).get(key)
 	switch {
-	case !ok || p.slice == slice:
+	case p == nil || p.slice == slice:
 		return p
 	case p.members != members(key, slice):
 		return nil
 	}
 	renewed := *p
 	renewed.slice = slice
-	m.cache(key).Add(key, &renewed)
+	m.cache(key).put(key, &renewed)
 	return &renewed
 }
 
@@ -166,11 +154,14 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 	}
 	for i := 0; i < q.Buckets; {
 		key, at := locate(q, slice, metric, i)
-		for p := current(key); at < pageSize && i < q.Buckets; at, i = at+1, i+1 {
+		p := current(key)
+		if p != nil {
+			p.cells.Cells(w.cells[i:min(i+pageSize-at, q.Buckets)], at, q.Across)
+		}
+		for ; at < pageSize && i < q.Buckets; at, i = at+1, i+1 {
 			stamp := w.stamp(q.bucket(i), q.Width)
 			work.stamps[i], work.stale[i] = stamp, p == nil || stamp == 0 || p.stamps[at] != stamp
 			if !work.stale[i] {
-				w.cells[i] = p.cells[at].Cell(q.Across)
 				work.additive = work.additive && !p.shared[at]
 			}
 		}
@@ -181,20 +172,26 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 		}
 		for i := from; i < to; {
 			key, at := locate(q, slice, metric, i)
-			p := &page{slice: slice, limits: limits}
+			first, p := i, &page{slice: slice, limits: limits}
+			for ; i < to && i-first < pageSize-at; i++ {
+				w.cells[i] = work.made[i-from].Cell(q.Across)
+				work.additive = work.additive && !w.shared[i-from]
+			}
+			whole := slices.Index(work.stamps[first:i], 0) // buckets that are cut short come last
+			if whole < 0 {
+				whole = i - first
+			} else if whole == 0 {
+				continue
+			}
 			if old := current(key); old != nil {
 				*p = *old
 			} else {
 				p.members = members(key, slice)
 			}
-			for ; at < pageSize && i < to; at, i = at+1, i+1 {
-				made, shared := &work.made[i-from], w.shared[i-from]
-				work.additive = work.additive && !shared
-				if w.cells[i] = made.Cell(q.Across); work.stamps[i] != 0 {
-					p.stamps[at], p.cells[at], p.shared[at] = work.stamps[i], *made, shared
-				}
-			}
-			m.cache(key).Add(key, p)
+			copy(p.stamps[at:], work.stamps[first:][:whole])
+			copy(p.shared[at:], w.shared[first-from:][:whole])
+			p.cells = p.cells.With(at, work.made[first-from:][:whole])
+			m.cache(key).put(key, p)
 		}
 	}
 	return nil

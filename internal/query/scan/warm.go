@@ -1,7 +1,9 @@
 package scan
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -11,81 +13,197 @@ import (
 // warmOvers are the reductions over time, the most asked for first.
 var warmOvers = []model.Over{model.OverAvg, model.OverMax, model.OverMin, model.OverSum, model.OverCount, model.OverLast}
 
+// WarmReplicas is how many of a shard's replicas keep all its hourly summaries: its home, and the
+// one that stands in for that.
+const WarmReplicas = 2
+
+const (
+	// warmDays is the most history in one task, which a heavy query may have to wait for.
+	warmDays = 8
+	// recheckEvery is how often pages are looked at although their hours have not changed. They may
+	// have been pushed out, or have room now.
+	recheckEvery = minute
+)
+
 // Warming says which summaries to keep ready.
 type Warming struct {
 	Inventory *inventory.Snapshot
 	Shards    map[int]Shard
-	// Home tells whether questions that summaries can serve come here first for a shard.
-	Home func(shard int) bool
-	// Recent and Older are whole hours.
+	// Rank tells how many other replicas of a shard are asked first for its summaries.
+	Rank func(shard int) int
+	// Recent and Older are whole hours, and Older ends where Recent begins.
 	Recent, Older model.Span
+	// Now is the time, in Unix milliseconds.
+	Now int64
 }
 
-// warmTask is one slice's hourly cells for one metric and reduction.
-type warmTask struct {
+// Warmer keeps a scanner's hourly summaries up to date. It is for one goroutine.
+type Warmer struct {
+	scanner *Scanner
+	// What the last pass that succeeded was about, and what it found.
+	revision      uint64
+	from, checked int64
+	columns       map[columnKey]*column
+}
+
+// NewWarmer returns a warmer for the scanner.
+func (sc *Scanner) NewWarmer() *Warmer { return &Warmer{scanner: sc} }
+
+type columnKey struct {
+	shard  int
+	metric uint32
+}
+
+// column is the hours of one metric in one shard, which share their stamps.
+type column struct {
+	stamps []uint64
+	// due marks the hours to look at in this pass, and unsettled those that wait for a later one.
+	due, unsettled []bool
+}
+
+// survey compares a column's stamps with those of the pass before. An hour that has changed since
+// then is left to questions: in a storm it would be out of date again before it was used.
+func (c *column) survey(old *column, recheck bool) (anyDue bool) {
+	c.due, c.unsettled = make([]bool, len(c.stamps)), make([]bool, len(c.stamps))
+	for i, stamp := range c.stamps {
+		known := old != nil && i < len(old.stamps)
+		c.unsettled[i] = known && old.stamps[i] != stamp
+		c.due[i] = !c.unsettled[i] && (recheck || !known || old.unsettled[i])
+		anyDue = anyDue || c.due[i]
+	}
+	return anyDue
+}
+
+// dueIn returns the stretch of some hours from the first that is due to the last. The column begins at origin.
+func (c *column) dueIn(hours model.Span, origin int64) model.Span {
+	for !hours.Empty() && !c.due[(hours.From-origin)/model.Hour] {
+		hours.From += model.Hour
+	}
+	for !hours.Empty() && !c.due[(hours.To-origin)/model.Hour-1] {
+		hours.To -= model.Hour
+	}
+	return hours
+}
+
+// holding is a slice's sources of one metric.
+type holding struct {
 	slice   *inventory.Slice
 	sources []inventory.Source
-	over    model.Over
-	hours   model.Span
+	column  *column
 }
 
-// plan lists what is worth warming, the most useful first, up to a number of pages: the default
-// reduction of recent hours for every shard, and the rest for home shards alone.
-func (w *Warming) plan(pages int) (tasks []warmTask) {
-	holders := map[uint32][]*inventory.Slice{} // most slices may lack most metrics
-	for _, slice := range w.Inventory.Slices() {
-		for _, metric := range slice.Metrics() {
-			holders[metric] = append(holders[metric], slice)
-		}
+// warmTask is some of a holding's hourly cells, for one reduction.
+type warmTask struct {
+	*holding
+	over  model.Over
+	hours model.Span
+}
+
+// plan lists what is due among what is worth warming, the most useful first, up to a number of
+// pages: the default reduction of recent hours for every shard, then the rest by rank.
+func (w *Warming) plan(holdings []holding, pages int) (tasks []warmTask) {
+	starts := make([]int64, len(holdings))
+	for i, h := range holdings {
+		starts[i] = model.Floor(slices.MinFunc(h.sources, func(a, b inventory.Source) int { return cmp.Compare(a.Start, b.Start) }).Start, model.Hour)
 	}
-	add := func(hours model.Span, over model.Over, homeOnly bool) {
-		for metric := range w.Inventory.Metrics() {
-			for _, slice := range holders[uint32(metric+1)] {
-				if pages <= 0 || w.Shards[slice.Shard] == nil || homeOnly && !w.Home(slice.Shard) {
+	add := func(hours model.Span, over model.Over, ranked func(int) bool) {
+		for to := hours.To; to > hours.From; {
+			from := max(hours.From, model.Floor(to, model.Day)-warmDays*model.Day)
+			for i := range holdings {
+				h, lived := &holdings[i], model.Span{From: max(from, starts[i]), To: to}
+				if pages <= 0 || lived.Empty() || !ranked(w.Rank(h.slice.Shard)) {
 					continue
 				}
-				t := warmTask{slice, slice.Sources(uint32(metric + 1)), over, model.Span{From: hours.To, To: hours.To}}
-				for i := 0; i < len(t.sources) && t.hours.From > hours.From; i++ {
-					t.hours.From = max(hours.From, min(t.hours.From, model.Floor(t.sources[i].Start, model.Hour)))
-				}
-				if !t.hours.Empty() {
-					tasks, pages = append(tasks, t), pages-int((t.hours.To-t.hours.From)/model.Day+1)
+				pages -= int((lived.To-1)/model.Day - lived.From/model.Day + 1)
+				if due := h.column.dueIn(lived, w.Older.From); !due.Empty() {
+					tasks = append(tasks, warmTask{h, over, due})
 				}
 			}
+			to = from
 		}
 	}
-	for _, over := range warmOvers {
-		add(w.Recent, over, over != model.OverAvg)
-	}
-	for _, over := range warmOvers {
-		add(w.Older, over, true)
+	add(w.Recent, warmOvers[0], func(int) bool { return true })
+	for rank := range WarmReplicas {
+		ranked := func(r int) bool { return r == rank }
+		for _, over := range warmOvers[1:] {
+			add(w.Recent, over, ranked)
+		}
+		for _, over := range warmOvers {
+			add(w.Older, over, ranked)
+		}
 	}
 	return tasks
 }
 
 // Warm brings hourly summaries up to date, as many as fit in nine tenths of their room. The rest
 // is left for what questions bring.
-func (sc *Scanner) Warm(ctx context.Context, warming *Warming) error {
-	tasks := warming.plan(sc.summaries.hourlyRoom * 9 / 10)
-	return sc.scheduler.Run(ctx, sched.Job{Background: true, Tasks: len(tasks), Run: func(i int) error {
-		t, w := &tasks[i], workers.Get().(*worker)
-		defer w.recycle()
-		grid := Grid{Span: t.hours, Step: model.Hour, Width: model.Hour, Buckets: int((t.hours.To - t.hours.From) / model.Hour)}
-		q, shard := &Question{Grid: grid, Reduction: model.Reduction{Over: t.over}}, warming.Shards[t.slice.Shard]
-		// A snapshot of one source has the stamps of them all.
-		if err := w.open(shard, t.sources[:1], t.hours); err != nil {
-			return err
+func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
+	next := Warmer{wr.scanner, w.Inventory.Revision, w.Older.From, w.Now / recheckEvery, map[columnKey]*column{}}
+	if next.from != wr.from {
+		wr.columns = nil
+	}
+	var holdings []holding
+	anyDue, recheck := false, next.revision != wr.revision || next.checked != wr.checked
+	for _, slice := range w.Inventory.Slices() {
+		if w.Shards[slice.Shard] == nil {
+			continue
 		}
-		current := sc.summaries.current(q, t.slice, w)
-		if w.close(); current {
-			return nil
+		for _, metric := range slice.Metrics() {
+			key, sources := columnKey{slice.Shard, metric}, slice.Sources(metric)
+			if next.columns[key] == nil {
+				c, err := w.readColumn(w.Shards[slice.Shard], sources[0].ID)
+				if err != nil {
+					return err
+				}
+				next.columns[key], anyDue = c, c.survey(wr.columns[key], recheck) || anyDue
+			}
+			holdings = append(holdings, holding{slice, sources, next.columns[key]})
 		}
-		if err := w.open(shard, inStoreOrder(t.sources), t.hours); err != nil {
-			return err
-		}
-		defer w.close()
-		return sc.summaries.fill(q, t.slice, w)
+	}
+	var tasks []warmTask
+	if anyDue {
+		tasks = w.plan(holdings, wr.scanner.summaries.hourly.capacity()*9/10)
+	}
+	err := wr.scanner.scheduler.Run(ctx, sched.Job{Background: true, Tasks: len(tasks), Run: func(i int) error {
+		return wr.scanner.summaries.warm(&tasks[i], w.Shards[tasks[i].slice.Shard])
 	}})
+	if err == nil {
+		*wr = next
+	}
+	return err
+}
+
+// readColumn takes a snapshot of one source, which has the stamps of them all.
+func (w *Warming) readColumn(shard Shard, source model.SourceID) (*column, error) {
+	reader, err := shard.Read([]model.SourceID{source}, model.Span{From: w.Older.From, To: w.Recent.To})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	c := &column{stamps: make([]uint64, (w.Recent.To-w.Older.From)/model.Hour)}
+	for i := range c.stamps {
+		c.stamps[i] = reader.Stamp(w.Older.From + int64(i)*model.Hour)
+	}
+	return c, nil
+}
+
+func (m *summaries) warm(t *warmTask, shard Shard) error {
+	w := workers.Get().(*worker)
+	defer w.recycle()
+	grid := Grid{Span: t.hours, Step: model.Hour, Width: model.Hour, Buckets: int((t.hours.To - t.hours.From) / model.Hour)}
+	q := &Question{Grid: grid, Reduction: model.Reduction{Over: t.over}}
+	if err := w.open(shard, t.sources[:1], t.hours); err != nil {
+		return err
+	}
+	current := m.current(q, t.slice, w)
+	if w.close(); current {
+		return nil
+	}
+	if err := w.open(shard, inStoreOrder(t.sources), t.hours); err != nil {
+		return err
+	}
+	defer w.close()
+	return m.fill(q, t.slice, w)
 }
 
 // current tells whether no data has landed since a question's cells were made.
