@@ -99,44 +99,96 @@ func (c *call) run(ctx context.Context) outcome {
 	return got
 }
 
+// leg is an assignment in progress.
+type leg struct {
+	*assignment
+	// hedge is closed once its node is slow or silent. abandon is offered while it has been silent
+	// for too long.
+	hedge, abandon chan struct{}
+	outcome        outcome
+
+	// Only the goroutine that watches the legs uses these.
+	ended, hedged bool
+	silent        time.Duration // counted in ticks, since this node may itself be frozen for a while
+}
+
 // ask gets shards answered by replicas that have not been tried.
+//
+// A leg is slow only beside the others: when half of them have ended, and it has taken twice as
+// long. If all are slow, the cluster is busy, and hedges would make it busier.
 func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chosen, left := c.engine.router.assign(cluster, shards, c.costs, c.summarizable, tried)
 	all.failed = left
-	outcomes := make(chan outcome, len(chosen))
+	legs, ended := make([]leg, len(chosen)), make(chan *leg, len(chosen))
 	for i, a := range chosen {
-		work := func() { outcomes <- c.askNode(ctx, cluster, a, append(slices.Clip(tried), a.node)) }
-		if i == 0 && len(chosen) == 1 {
-			work()
-		} else {
-			go work()
-		}
+		l := &legs[i]
+		*l = leg{assignment: a, hedge: make(chan struct{}), abandon: make(chan struct{})}
+		go func() {
+			l.outcome = c.askNode(ctx, cluster, l, append(slices.Clip(tried), a.node))
+			ended <- l
+		}()
 	}
-	for range chosen {
-		// If every replica of a shard is too busy, work on the others would be wasted.
-		if all.add(<-outcomes); all.fatal != nil || all.overloaded() && len(tried) == 0 {
-			break
+	began, tick := time.Now(), time.NewTicker(checkEvery)
+	defer tick.Stop()
+	var usual time.Duration // in which half of the legs ended
+	for done := 0; done < len(legs); {
+		select {
+		case l := <-ended:
+			// If every replica of a shard is too busy, work on the others would be wasted.
+			if all.add(l.outcome); all.fatal != nil || all.overloaded() && len(tried) == 0 {
+				return all
+			}
+			if l.ended, done = true, done+1; done == len(legs)/2 {
+				usual = time.Since(began)
+			}
+		case now := <-tick.C:
+			took := now.Sub(began)
+			for i := range legs {
+				c.watch(&legs[i], done >= len(legs)/2 && took > max(2*usual, slowAfter+legs[i].cost))
+			}
 		}
 	}
 	return all
 }
 
-// askNode gets an assignment answered: by its node, or else by the other replicas. If the node is
-// slow or falls silent, they race it.
-func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, a *assignment, tried []string) outcome {
-	router, badly := c.engine.router, false
-	defer func() { router.finished(a, badly) }()
+// watch looks at a leg once a tick.
+func (c *call) watch(l *leg, slow bool) {
+	if l.ended {
+		return
+	}
+	router := c.engine.router
+	up := router.up(l.node)
+	if !l.hedged && (!up || slow && router.mayHedge(l.assignment)) {
+		l.hedged = true
+		close(l.hedge)
+	}
+	if l.silent += checkEvery; up {
+		l.silent = 0
+	} else if l.silent > patience {
+		select {
+		case l.abandon <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// askNode gets a leg answered: by its node, or else by the other replicas. If the node is slow or
+// falls silent, they race it.
+func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *leg, tried []string) outcome {
+	badly := false
+	defer func() { c.engine.router.finished(l.assignment, badly) }()
 	race, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan outcome, 1)
-	go func() { first <- c.send(race, a) }()
-	var hedge chan outcome
-	var second *outcome // a hedge that fell short
-	began, tick := time.Now(), time.NewTicker(checkEvery)
-	defer tick.Stop()
-	for silent := time.Duration(0); ; { // counted in ticks, since this node may itself be frozen for a while
+	go func() { first <- c.send(race, l.assignment) }()
+	var (
+		hedge   chan outcome
+		second  *outcome      // a hedge that fell short
+		abandon chan struct{} // heeded only then
+	)
+	for slow := l.hedge; ; {
 		select {
 		case <-ctx.Done():
 			return outcome{fatal: ctx.Err()}
@@ -145,7 +197,7 @@ func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, a *assig
 				return o
 			}
 			badly = true
-			switch all := len(o.failed) == len(a.shards); {
+			switch all := len(o.failed) == len(l.shards); {
 			case all && second != nil:
 				return o.retried(*second)
 			case all && hedge != nil:
@@ -153,25 +205,18 @@ func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, a *assig
 			}
 			cancel()
 			return o.retried(c.ask(ctx, cluster, o.failed, tried))
+		case <-slow:
+			c.engine.hedges.Inc()
+			slow, hedge = nil, make(chan outcome, 1)
+			go func(hedge chan<- outcome) { hedge <- c.ask(race, cluster, l.shards, tried) }(hedge)
 		case o := <-hedge:
 			if o.fatal != nil || len(o.failed) == 0 {
 				badly = true
 				return o
 			}
-			second = &o
-		case now := <-tick.C:
-			up := router.up(a.node)
-			if silent += checkEvery; up {
-				silent = 0
-			}
-			switch {
-			case second != nil && silent > patience:
-				return outcome{failed: a.shards, cause: fmt.Errorf("%s does not answer", a.node)}.retried(*second)
-			case hedge == nil && (!up || now.Sub(began) > slowAfter+a.cost && router.mayHedge(a)):
-				c.engine.hedges.Inc()
-				hedge = make(chan outcome, 1)
-				go func(hedge chan<- outcome) { hedge <- c.ask(race, cluster, a.shards, tried) }(hedge)
-			}
+			second, abandon = &o, l.abandon
+		case <-abandon:
+			return outcome{failed: l.shards, cause: fmt.Errorf("%s does not answer", l.node)}.retried(*second)
 		}
 	}
 }
