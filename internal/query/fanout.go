@@ -231,7 +231,7 @@ func (o outcome) retried(again outcome) outcome {
 // send makes one request.
 func (c *call) send(ctx context.Context, a *assignment) outcome {
 	payload, err := json.Marshal(request[any]{
-		Revision: c.plan.snapshot.Revision, Final: c.final, Asker: c.asker, Shards: a.shards, Body: c.body(a.shards),
+		Revision: c.plan.snapshot.Revision, Final: c.final, Asker: c.asker, Weight: float64(a.rank) / float64(max(1, a.cost)), Shards: a.shards, Body: c.body(a.shards),
 	})
 	if err != nil {
 		return outcome{fatal: err}

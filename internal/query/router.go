@@ -30,6 +30,16 @@ const (
 	failureHalfLife = 500 * time.Millisecond
 )
 
+// In a large cluster a question falls into many small parts.
+const (
+	// rankedParts keeps the parts of a large question behind small questions: none counts as
+	// smaller than if there were this many.
+	rankedParts = 6
+	// wantedParts is how many nodes are worth asking, since each costs a request and a barrier. A
+	// node that is asked anyway gets more shards until it has that share.
+	wantedParts = 24
+)
+
 // Hedges against slow nodes may add a tenth to the light work and a fortieth to the heavy, and a
 // second's worth of either at once. Without a limit they would double the load just when every node
 // is slow because of it.
@@ -57,7 +67,7 @@ type nodeLoad struct {
 }
 
 func (l *nodeLoad) inHand(a *assignment) *time.Duration {
-	if a.cost <= sched.LightCost {
+	if a.rank <= sched.LightCost {
 		return &l.light
 	}
 	return &l.heavy
@@ -97,6 +107,8 @@ type assignment struct {
 	node   string
 	shards []int
 	cost   time.Duration
+	// rank is the cost by which it is told from light work.
+	rank time.Duration
 }
 
 // assign spreads shards over the replicas that have not been tried, the costliest first, each to
@@ -104,9 +116,9 @@ type assignment struct {
 func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, summarizable bool, tried []string) (chosen []*assignment, left []int) {
 	shards = slices.Clone(shards)
 	slices.SortFunc(shards, func(a, b int) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), a-b) })
-	var total time.Duration
-	for _, shard := range shards {
-		total += costs[shard]
+	var whole time.Duration // a hedge is for only some of the shards
+	for _, cost := range costs {
+		whole += cost
 	}
 	type candidate struct {
 		assignment
@@ -124,7 +136,7 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 			}
 			c := candidates[seat.Node]
 			if c == nil {
-				c = &candidate{assignment{node: seat.Node}, r.wait(seat.Node, total <= sched.LightCost, now)}
+				c = &candidate{assignment{node: seat.Node}, r.wait(seat.Node, whole <= sched.LightCost, now)}
 				candidates[seat.Node] = c
 			}
 			wait := c.wait
@@ -141,13 +153,14 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 		}
 		if len(best.shards) == 0 {
 			chosen = append(chosen, &best.assignment)
-			best.wait -= 2 * requestCost
+			best.wait -= max(2*requestCost, whole/wantedParts)
 		}
 		best.shards = append(best.shards, shard)
 		best.cost += costs[shard]
 		best.wait += costs[shard]
 	}
 	for _, a := range chosen {
+		a.rank = max(a.cost, whole/rankedParts)
 		*r.load(a.node).inHand(a) += a.cost
 		credit, share := r.credit(a)
 		*credit = min(hedgeBurst, *credit+a.cost/share)
@@ -185,7 +198,7 @@ func (r *router) finished(a *assignment, badly bool) {
 }
 
 func (r *router) credit(a *assignment) (credit *time.Duration, share time.Duration) {
-	if a.cost <= sched.LightCost {
+	if a.rank <= sched.LightCost {
 		return &r.lightCredit, lightHedgeShare
 	}
 	return &r.heavyCredit, heavyHedgeShare

@@ -38,8 +38,10 @@ type request[Body any] struct {
 	Revision uint64
 	Final    bool
 	Asker    string
-	Shards   []int
-	Body     Body
+	// Weight is that of the assignment.
+	Weight float64
+	Shards []int
+	Body   Body
 }
 
 type scanRequest struct {
@@ -184,7 +186,7 @@ func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]
 	}
 	in := &scan.Input{
 		Shards: shards, Sole: r.Body.Sole && len(v.failed) == 0,
-		Asker: r.Asker, Memory: e.memory.Claim(r.Asker),
+		Asker: r.Asker, Weight: r.Weight, Memory: e.memory.Claim(r.Asker),
 		Prefix: v.encode(), MaxBytes: peer.MaxPayload - 1<<20,
 	}
 	defer in.Memory.Release()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -38,6 +39,8 @@ type Input struct {
 	Sole     bool
 
 	Asker string
+	// Weight multiplies the cost of the scan to give its rank in the scheduler.
+	Weight float64
 	// Memory grows by what the scan holds.
 	Memory *sched.Claim
 	// Prefix begins the result, which may have at most MaxBytes.
@@ -96,7 +99,7 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 		return nil, ErrNoRoom
 	}
 	written := make([]*[]byte, len(s.tasks))
-	err := sc.scheduler.Run(ctx, sched.Job{Client: in.Asker, Cost: cost, Tasks: len(s.tasks), Run: func(i int) error {
+	err := sc.scheduler.Run(ctx, sched.Job{Client: in.Asker, Cost: cost, Rank: time.Duration(in.Weight * float64(cost)), Tasks: len(s.tasks), Run: func(i int) error {
 		w := workers.Get().(*worker)
 		defer w.recycle()
 		w.out = w.out[:0]

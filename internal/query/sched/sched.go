@@ -38,6 +38,9 @@ type Job struct {
 	Client string
 	// Cost is the expected processor time of all the tasks together.
 	Cost time.Duration
+	// Rank, if greater than Cost, takes its place in choosing the job's class and turn. It is for a
+	// small share of a large question.
+	Rank time.Duration
 	// Background is for a job that nobody waits for. It runs only while no other heavy job does.
 	Background bool
 	Tasks      int
@@ -62,10 +65,11 @@ func (s *Scheduler) Close() {
 // Run does a job. After a task fails or ctx ends, no further task begins. No task is running when
 // Run returns.
 func (s *Scheduler) Run(ctx context.Context, j Job) error {
+	j.Rank = max(j.Rank, j.Cost)
 	switch {
 	case j.Tasks == 0:
 		return nil
-	case j.Cost > LightCost || j.Background:
+	case j.Rank > LightCost || j.Background:
 		return s.heavy.run(ctx, j)
 	case j.Tasks == 1:
 		return j.Run(0)
@@ -124,7 +128,7 @@ func (p *pool) close() {
 }
 
 func (p *pool) run(ctx context.Context, spec Job) error {
-	j := &job{Job: spec, due: time.Now().Add(patience * min(spec.Cost, time.Hour)), done: make(chan struct{})}
+	j := &job{Job: spec, due: time.Now().Add(patience * min(spec.Rank, time.Hour)), done: make(chan struct{})}
 	if err := p.add(j); err != nil {
 		return err
 	}
