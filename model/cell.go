@@ -1,6 +1,9 @@
 package model
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 // Cell gathers the sources of one group in one bucket. Cells over disjoint
 // sets of sources merge in any order. The zero Cell holds no source.
@@ -48,14 +51,14 @@ func (a Across) combine(x float64, nx int32, y float64, ny int32) float64 {
 	return x + y
 }
 
-// Observe turns the Value of each of a source's buckets (see [Bucket]) into its observed figure.
-// That of an empty bucket is meaningless.
+// Observe turns the Value of each of some buckets (see [Bucket]) into its observed figure. That of
+// an empty bucket must be 0, and stays so.
 func (o Over) Observe(stored []int64, values []float64) {
 	values = values[:len(stored)]
 	switch o {
 	case OverAvg:
 		for i, n := range stored {
-			values[i] = OverAvg.Observed(n, values[i])
+			values[i] = OverAvg.Observed(max(n, 1), values[i])
 		}
 	case OverCount:
 		for i, n := range stored {
@@ -64,33 +67,30 @@ func (o Over) Observe(stored []int64, values []float64) {
 	}
 }
 
-// AddComplete adds one source to a row of cells that none of its holes touch, given the number of
-// its readings and their observed figure for each.
-func (a Across) AddComplete(cells []Cell, stored []int64, figures []float64) {
-	stored, figures = stored[:len(cells)], figures[:len(cells)]
+// AddComplete adds sources to a cell that none of their holes touch, given the number of readings
+// of each and its observed figure, or 0. Sources has a bit for each index that is to be added.
+func (a Across) AddComplete(c *Cell, sources uint64, stored *[64]int64, figures *[64]float64) {
+	exact, all, complete := c.Exact, c.Stored, int64(c.Complete)
 	if a != AcrossMin && a != AcrossMax {
-		for i, n := range stored {
-			// Which buckets are empty is hard to predict, so they add a zero instead of branching.
-			c, some := &cells[i], -n>>63
-			c.Exact += math.Float64frombits(math.Float64bits(figures[i]) & uint64(some))
-			c.Stored += n
-			c.Complete -= int32(some)
+		for ; sources != 0; sources &= sources - 1 {
+			i := bits.TrailingZeros64(sources) % 64
+			exact, all, complete = exact+figures[i], all+stored[i], complete-(-stored[i]>>63)
 		}
-		return
-	}
-	sign := 1.0
-	if a == AcrossMin {
-		sign = -1
-	}
-	for i, n := range stored {
-		// After the first few sources, a new extreme is rare.
-		c, v := &cells[i], figures[i]
-		if (sign*v > sign*c.Exact || c.Complete == 0) && n > 0 {
-			c.Exact = v
+	} else {
+		sign := 1.0
+		if a == AcrossMin {
+			sign = -1
 		}
-		c.Stored += n
-		c.Complete -= int32(-n >> 63)
+		for ; sources != 0; sources &= sources - 1 {
+			// After the first few sources, a new extreme is rare.
+			i := bits.TrailingZeros64(sources) % 64
+			if v := figures[i]; (sign*v > sign*exact || complete == 0) && stored[i] > 0 {
+				exact = v
+			}
+			all, complete = all+stored[i], complete-(-stored[i]>>63)
+		}
 	}
+	c.Exact, c.Stored, c.Complete = exact, all, int32(complete)
 }
 
 // Add adds one source to a cell.

@@ -158,8 +158,12 @@ func (t *Timeline) Holes(dst []Hole, life, window Span) []Hole {
 	if window.Empty() {
 		return dst
 	}
-	first := len(dst)
-	dst = t.closed.collect(dst, window, t.period)
+	return t.withTail(t.closed.collect(dst, window, t.period), len(dst), life, window)
+}
+
+// withTail adds the endless tail to the other holes that touch a window, which are those from some
+// index on, and cuts the tails to the source's life.
+func (t *Timeline) withTail(dst []Hole, first int, life, window Span) []Hole {
 	if t.from < window.To {
 		dst = append(dst, t.Tail())
 	}

@@ -44,6 +44,12 @@ func word(b []byte, at uint) (v uint64) {
 // unpack fills out with packed numbers plus least. It takes four from each load where they fit.
 func unpack(out []int64, b []byte, at, width uint, least int64) {
 	mask := lowBits(width)
+	if width == 0 {
+		for i := range out {
+			out[i] = least
+		}
+		return
+	}
 	if width <= maxWidth/4 {
 		for ; len(out) >= 4; out, at = out[4:], at+4*width {
 			w0 := bitsAt(b, at)

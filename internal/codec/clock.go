@@ -135,6 +135,14 @@ func (c *clock) at(i int) int64 {
 	return t
 }
 
+// lastOf returns the time of the last of the first j readings or, if j is 0, of the one before the cell.
+func (c *clock) lastOf(j int) int64 {
+	if j == 0 {
+		return c.previous
+	}
+	return c.at(j - 1)
+}
+
 func (c *clock) appendAll(dst []int64) []int64 {
 	dst = slices.Grow(dst, c.n)[:len(dst)+c.n]
 	out, t := dst[len(dst)-c.n:], c.first

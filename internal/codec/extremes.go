@@ -1,104 +1,80 @@
 package codec
 
+// sign turns the table's extreme into a greatest.
+func (t *Table) sign() int64 {
+	if t.Stat == Min {
+		return -1
+	}
+	return 1
+}
+
+// addExtreme adds n readings with an extreme of v to a bucket.
+func addExtreme(count *int64, value *float64, n int64, v float64, sign int64) {
+	if *count == 0 || (v > *value) == (sign > 0) {
+		*value = v
+	}
+	*count += n
+}
+
 // scanExtremes serves Min and Max. It reads each tile's extremes, and only the tiles that hold an edge.
 func (t *Table) scanExtremes(p *Page, from, to int) (err error) {
-	edges, section := t.all.Edges, sectionLeast+int(t.all.Stat-Min)
+	s, section := &t.lanes, sectionLeast+int(t.Stat-Min)
 	if p.extremes, err = p.read(p.extremes, section, section+1); err != nil {
 		return err
 	}
 	r := Reader{B: p.extremes}
 	var ranks list
-	for tile, e := 0, from; tile < p.tiles && e < len(edges); tile++ {
+	for tile, e := 0, from; tile < p.tiles && e < len(t.edges); tile++ {
 		ranks.read(&r, p.n)
 		switch {
-		case e < to && edges[e] < p.tileStart(tile)+p.width:
+		case e < to && t.edges[e] < p.tileStart(tile)+p.width:
 			next, err := t.loadFor(p, tile, e, to)
 			if err != nil {
 				return err
 			}
-			t.tileExtremes(p, &ranks, e, next)
+			if s.gather(&s.ranks, &ranks); next == e+1 {
+				t.splitExtremes(p, e)
+			} else {
+				t.scanFine(p, e, next)
+			}
 			e = next
 		case e > 0:
-			for i := range t.lanes {
-				l := &t.lanes[i]
-				l.best = max(l.best, ranks.at(l.slot))
+			best := &s.passed.x
+			s.gather(&s.ranks, &ranks)
+			for i := range s.count() {
+				best[i] = max(best[i], s.ranks[i])
 			}
 		}
 	}
 	return nil
 }
 
-func (t *Table) tileExtremes(p *Page, ranks *list, from, to int) {
-	sign := int64(1)
-	if t.all.Stat == Min {
-		sign = -1
-	}
-	if to-from == 1 {
-		t.splitExtremes(p, ranks, sign, from)
-		return
-	}
-	u := &t.unfolded
-	for i := range t.lanes {
-		l := &t.lanes[i]
-		count, best := p.rows[rowCount].at(l.slot), ranks.at(l.slot)
-		cuts := t.unfold(p, l, from, to)
-		done := uint(cuts[0])
-		if done > 0 && best > l.best {
-			l.best = max(l.best, l.bias+u.greatest(sign, 0, done))
-		}
-		t.reach(l, from, count+int64(done), 0, 0)
-		if len(cuts) > 1 {
-			done = t.innerExtremes(l, sign, from, cuts)
-			l.count = count + int64(done)
-		}
-		if n := uint(t.clock.n); done < n {
-			l.best = l.bias + u.greatest(sign, done, n)
-		}
-	}
-}
-
 // splitExtremes serves a tile with one edge. A cell's extreme lies on one side of the edge or the
 // other, so if the shorter side lacks it, the longer one needs no visit.
-func (t *Table) splitExtremes(p *Page, ranks *list, sign int64, e int) {
-	c, counts := &t.chunk, p.row(rowCount)
-	for i, at := range t.locate(p, t.all.Edges[e]) {
-		l := &t.lanes[i]
-		slot, j := l.slot%PageSources, uint(at.j)
-		best := ranks.at(slot)
+func (t *Table) splitExtremes(p *Page, e int) {
+	s, c, sign := &t.lanes, &t.chunk, t.sign()
+	s.locate(p, &t.clock, t.edges[e], false)
+	prevs, lasts, earlier, out := s.row(p, rowPrev), s.row(p, rowLast), &s.passed.x, &s.here.x
+	for i := range s.count() {
+		j, n, best, bias := uint(s.before[i]), uint(s.size[i]), s.ranks[i], s.bias[i]
 		before, after := best, best
 		switch {
 		case j == 0:
 			before = 0
-		case at.j >= at.n:
+		case j >= n:
 			after = 0
 		default:
-			c.parse(p.cells, uint(at.at), int(at.n), p.row(rowPrev)[slot])
-			if at.j <= at.n/2 {
-				if before = l.bias + c.greatestBefore(sign, j); before == best {
-					after = l.bias + c.greatestFrom(sign, j, p.row(rowLast)[slot])
+			c.parse(p.cells, uint(s.at[i]), int(n), prevs[i])
+			if j <= n/2 {
+				if before = bias + c.greatestBefore(sign, j); before == best {
+					after = bias + c.greatestFrom(sign, j, lasts[i])
 				}
-			} else if after = l.bias + c.greatestFrom(sign, j, p.row(rowLast)[slot]); after == best && best > l.best {
-				before = l.bias + c.greatestBefore(sign, j)
+			} else if after = bias + c.greatestFrom(sign, j, lasts[i]); after == best && best > earlier[i] {
+				before = bias + c.greatestBefore(sign, j)
 			}
 		}
-		l.best = max(l.best, before)
-		t.reach(l, e, counts[slot]+int64(j), 0, 0)
-		l.best = after
+		out[i], s.ranks[i] = before, after
 	}
-}
-
-// innerExtremes fills the buckets that lie between the cuts of the unfolded cell, and returns the last cut.
-func (t *Table) innerExtremes(l *lane, sign int64, first int, cuts []uint8) uint {
-	done, cuts := uint(cuts[0]), cuts[1:]
-	counts, values := t.all.Count[l.row+first:][:len(cuts)], t.all.Value[l.row+first:][:len(cuts)]
-	for k, cut := range cuts {
-		if j := uint(cut); j > done {
-			v := l.apply(float64(l.base + sign*t.unfolded.greatest(sign, done, j)))
-			if counts[k] == 0 || (v > values[k]) == (sign > 0) {
-				values[k] = v
-			}
-			counts[k], done = counts[k]+int64(j-done), j
-		}
-	}
-	return done
+	t.reach(e)
+	s.passed.x = s.ranks
 }

@@ -172,7 +172,7 @@ func (p *Page) readings(slot uint, span model.Span) (before int64, values []floa
 		if t == first {
 			before = max(p.rows[rowCount].at(slot), 0)
 		}
-		at := p.cell(&times, slot, &rhythm)
+		at := p.cell(&times, uint(p.rows[rowOffset].at(slot)), rhythm)
 		if p.times = times.appendAll(p.times); times.n == 0 {
 			continue
 		}

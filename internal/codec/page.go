@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -86,13 +87,11 @@ type Page struct {
 	floats      []byte // the sum, least, greatest and last value of each source that has no integers
 
 	// The loaded tile.
-	start      int64
-	rows       [rowLists]list
-	cells      []byte
-	unpacked   [rowLists][PageSources]int64
-	isUnpacked [rowLists]bool
+	start int64
+	rows  [rowLists]list
+	cells []byte
 
-	directory         []byte
+	directory, buffer []byte
 	window            []byte // sections from windowFrom to windowTo-1
 	windowFrom        int
 	windowTo          int
@@ -103,19 +102,27 @@ type Page struct {
 }
 
 // Open reads a page's directory. Day is the time at which its day begins.
-func (p *Page) Open(storage Storage, at Location, day int64) (err error) {
-	p.Location, p.storage, p.day, p.n, p.windowTo, p.hasNumbers = at, storage, day, 0, 0, false
-	p.numbering.slot = -1
-	b, err := storage.Read(p.directory, at.Offset, at.Directory)
+func (p *Page) Open(storage Storage, at Location, day int64) error {
+	p.Location, p.n = at, 0
+	b, err := storage.Read(p.buffer, at.Offset, at.Directory)
 	if err != nil {
 		return err
 	}
-	p.directory = b
-	size := len(b) - 4
-	if size < 0 || Checksum(b[:size]) != binary.LittleEndian.Uint32(b[size:]) {
+	p.buffer = b
+	if size := len(b) - 4; size < 0 || Checksum(b[:size]) != binary.LittleEndian.Uint32(b[size:]) {
 		return p.failure(ErrChecksum)
 	}
-	r := Reader{B: b[:size]}
+	return p.Reopen(storage, at, day, b)
+}
+
+// CopyDirectory returns the verified bytes of the open page's directory.
+func (p *Page) CopyDirectory() []byte { return slices.Clone(p.directory) }
+
+// Reopen is Open with what CopyDirectory gave for the same page. It reads nothing.
+func (p *Page) Reopen(storage Storage, at Location, day int64, directory []byte) error {
+	p.Location, p.storage, p.day, p.n, p.windowTo, p.hasNumbers = at, storage, day, 0, 0, false
+	p.numbering.slot, p.directory = -1, directory
+	r := Reader{B: directory[:len(directory)-4]}
 	first, n := model.SourceID(r.Uvarint()), r.Int(PageSources)
 	p.width, p.tiles = int64(r.Int(model.Day)), r.Int(len(r.B))
 	p.first, p.last = day+r.Varint(), day+r.Varint()
@@ -206,26 +213,11 @@ func (p *Page) load(t, upTo int) error {
 	r := Reader{B: p.window[p.sectionStart(i)-p.sectionStart(p.windowFrom):]}
 	for k := range p.rows {
 		p.rows[k].read(&r, p.n)
-		p.isUnpacked[k] = false
 	}
 	if p.start, p.cells = p.tileStart(t), r.B; r.failed {
 		return p.failure(ErrMalformed)
 	}
 	return nil
-}
-
-// row returns one of the loaded tile's lists, for a scan that wants it for most sources.
-func (p *Page) row(k int) *[PageSources]int64 {
-	if !p.isUnpacked[k] {
-		p.unpackRow(k)
-	}
-	return &p.unpacked[k]
-}
-
-func (p *Page) unpackRow(k int) {
-	l := &p.rows[k]
-	unpack(p.unpacked[k][:p.n], l.b, 0, l.width, l.least)
-	p.isUnpacked[k] = true
 }
 
 func (p *Page) tileStart(t int) int64 { return p.day + p.tile.at(uint(t))*p.width }
@@ -250,9 +242,8 @@ func (p *Page) rhythm(slot uint) rhythm {
 	return rhythm{step, p.dir[dirPhase].at(slot), min(int(uint32(p.width)/uint32(min(step, 1<<31))), chunkLen)}
 }
 
-// cell sets c to the times of a source in the loaded tile, and returns where its values are.
-func (p *Page) cell(c *clock, slot uint, r *rhythm) uint {
-	offset := uint(p.rows[rowOffset].at(slot))
+// cell sets c to the times of the cell at an offset of the loaded tile, and returns where its values are.
+func (p *Page) cell(c *clock, offset uint, r rhythm) uint {
 	if c.step = r.step; offset&1 != 0 {
 		return c.parse(p.cells, offset>>1, p.start)
 	}

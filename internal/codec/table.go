@@ -19,48 +19,39 @@ const (
 	Last
 )
 
-// Buckets is one source's readings. Bucket i is [Edges[i], Edges[i+1]).
+// Buckets holds the readings of up to PageSources sources, side by side: what source s has in
+// bucket b is at index b·Stride + s. It reuses its memory.
 type Buckets struct {
-	Edges []int64
-	Stat  Stat
-	Count []int64
-	Value []float64 // the statistic, where Count is not 0; unused for Count
-	Time  []int64   // for Last alone: the time of that reading
+	Stat   Stat
+	Stride int
+	Count  []int64
+	Value  []float64 // the statistic; 0 where there is no reading, and for Count
+	Time   []int64   // for Last alone: the time of that reading
 }
 
-// Table gathers the Buckets of several sources, from pages and runs in any order. It reuses its memory.
-type Table struct {
-	all    Buckets // row after row
-	stride int
-	scratch
-}
-
-// Reset empties the table, and gives it some rows. Edges must rise, and are not copied.
-func (t *Table) Reset(rows int, edges []int64, stat Stat) {
-	b := &t.all
-	t.stride = len(edges) | 1 // a power of two would put all rows in the same few cache sets
-	n := rows * t.stride
-	b.Edges, b.Stat, b.Count, b.Value = edges, stat, sized(b.Count, n), sized(b.Value, n)
-	clear(b.Count)
-	clear(b.Value)
+// Reset makes room for some empty buckets.
+func (b *Buckets) Reset(sources, buckets int, stat Stat) {
+	b.Stat, b.Stride = stat, sources
+	if sources%16 == 0 {
+		b.Stride += 8 // or one source's buckets would all fall in the same few cache sets
+	}
+	n := buckets * b.Stride
+	b.Count, b.Value = sized(b.Count, n+PageSources), sized(b.Value, n+PageSources)
+	clear(b.Count[:n])
+	clear(b.Value[:n])
 	if stat == Last {
-		b.Time = sized(b.Time, n)
-		clear(b.Time)
+		b.Time = sized(b.Time, n+PageSources)
+		clear(b.Time[:n])
 	}
 }
 
-// Row sets out to a row. It shares the table's memory.
-func (t *Table) Row(row int, out *Buckets) {
-	from, to := row*t.stride, row*t.stride+len(t.all.Edges)-1
-	*out = Buckets{Edges: t.all.Edges, Stat: t.all.Stat, Count: t.all.Count[from:to:to], Value: t.all.Value[from:to:to]}
-	if out.Stat == Last {
-		out.Time = t.all.Time[from:to:to]
-	}
+// At returns one bucket of every source. What lies past the last source belongs to other buckets.
+func (b *Buckets) At(bucket int) (counts *[PageSources]int64, values *[PageSources]float64) {
+	return (*[PageSources]int64)(b.Count[bucket*b.Stride:]), (*[PageSources]float64)(b.Value[bucket*b.Stride:])
 }
 
-// add adds n readings, with their statistic and the time of the last, to the bucket at an index of all.
-func (t *Table) add(i int, n int64, v float64, time int64) {
-	b := &t.all
+// add adds n > 0 readings, with their statistic and the time of the last, at an index.
+func (b *Buckets) add(i int, n int64, v float64, time int64) {
 	switch first := b.Count[i] == 0; {
 	case b.Stat == Sum:
 		b.Value[i] += v
@@ -72,15 +63,36 @@ func (t *Table) add(i int, n int64, v float64, time int64) {
 	b.Count[i] += n
 }
 
+// Table gathers Buckets from pages and runs, in any order. Bucket i is [edges[i], edges[i+1]).
+type Table struct {
+	Buckets
+	// Stored is the number of each source's readings in all the buckets.
+	Stored [PageSources]int64
+
+	edges    []int64
+	lanes    lanes
+	clock    clock
+	chunk    chunk
+	unfolded unfolded
+	cuts     []uint8
+}
+
+// Reset empties the table. Edges must rise, and are not copied.
+func (t *Table) Reset(sources int, edges []int64, stat Stat) {
+	t.edges = edges
+	clear(t.Stored[:sources])
+	t.Buckets.Reset(sources, len(edges)-1, stat)
+}
+
 // edgeAfter returns the index of the first edge after a time.
 func (t *Table) edgeAfter(time int64) int {
-	i, _ := slices.BinarySearch(t.all.Edges, time+1)
+	i, _ := slices.BinarySearch(t.edges, time+1)
 	return i
 }
 
-// AddRun adds a run to a row.
-func (t *Table) AddRun(row int, f *model.Fact) {
-	edges := t.all.Edges
+// AddRun adds a run of the table's source with some index.
+func (t *Table) AddRun(source int, f *model.Fact) {
+	edges := t.edges
 	for e, i := 0, f.Before(edges[0]); i < f.Len(); {
 		if e++; e < len(edges) && edges[e] <= f.At(i) {
 			e = t.edgeAfter(f.At(i))
@@ -89,7 +101,8 @@ func (t *Table) AddRun(row int, f *model.Fact) {
 			return
 		}
 		j := f.Before(edges[e])
-		t.add(row*t.stride+e-1, int64(j-i), reduce(t.all.Stat, f.Values[i:j]), f.At(j-1))
+		t.add((e-1)*t.Stride+source, int64(j-i), reduce(t.Stat, f.Values[i:j]), f.At(j-1))
+		t.Stored[source] += int64(j - i)
 		i = j
 	}
 }
@@ -105,7 +118,7 @@ func reduce(stat Stat, values []float64) (v float64) {
 		v, _ = Extremes(values, math.Inf(1), math.Inf(-1))
 	case Max:
 		_, v = Extremes(values, math.Inf(1), math.Inf(-1))
-	default:
+	case Last:
 		v = values[len(values)-1]
 	}
 	return v

@@ -84,14 +84,13 @@ func BenchmarkFold(b *testing.B) {
 				grid := facttest.Grid{From: origin + 1_234_567, To: origin + 7*model.Day - 765_432, Step: c.step}
 				grid.To = min(grid.To, grid.From+1000*c.step)
 				edges := grid.Edges()
-				var out codec.Buckets
+				var table codec.Table
 				for b.Loop() {
 					reader, err := r.Read(ids, grid.Span())
 					must(b, err)
-					for i := range ids {
-						if err := reader.Fold(i, edges, c.stat, &out); err != nil {
-							b.Fatal(err)
-						}
+					for i, to := 0, 0; i < len(ids); i = to {
+						to = reader.Batch(i, len(ids))
+						must(b, reader.Fold(&table, i, to, edges, c.stat))
 					}
 					reader.Close()
 				}

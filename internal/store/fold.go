@@ -7,72 +7,10 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// A batch is a page's worth of sources, or more while their buckets fit in a core's fastest caches,
-// or fewer if they would outgrow all its caches.
-const (
-	smallBatch = 8 << 10
-	largeBatch = 96 << 10
-)
-
-// batch is a table for the sources of a reader from first to to-1. A page holds many sources side
-// by side, so they are scanned together, and handed out one by one.
-type batch struct {
-	table           codec.Table
-	edges           []int64
-	stat            codec.Stat
-	first, next, to int
-}
-
-// Fold sets out to the readings of source i, for the buckets between edges. The caller may change
-// them, until its next Fold. The scan takes in the following sources too, so go through all
-// sources in order with one grid and statistic before turning to another.
-func (r *Reader) Fold(i int, edges []int64, stat codec.Stat, out *codec.Buckets) error {
-	return r.fold(&r.folded, i, len(r.ids), edges, stat, out)
-}
-
-// Count returns the number of readings of source i in a span. It decodes no values. For the
-// reader's own span it counts the following sources too, as Fold does.
-func (r *Reader) Count(i int, span model.Span) (int64, error) {
-	if span.Empty() {
-		return 0, nil
-	}
-	upTo := i + 1
-	if span == r.span {
-		upTo = len(r.ids)
-	}
-	var out codec.Buckets
-	if err := r.fold(&r.counted, i, upTo, []int64{span.From, span.To}, codec.Count, &out); err != nil {
-		return 0, err
-	}
-	return out.Count[0], nil
-}
-
-func (r *Reader) fold(b *batch, i, upTo int, edges []int64, stat codec.Stat, out *codec.Buckets) error {
-	if i < b.next || i >= b.to || stat != b.stat || !sameEdges(edges, b.edges) {
-		b.edges, b.stat, b.first, b.to = append(b.edges[:0], edges...), stat, i, r.batchEnd(i, upTo, len(edges))
-		if err := r.scan(b); err != nil {
-			b.to = 0
-			return r.shard.note(err)
-		}
-	}
-	b.next = i + 1
-	b.table.Row(i-b.first, out)
-	return nil
-}
-
-// sameEdges compares in blocks, as memory, because it runs for every source.
-func sameEdges(a, b []int64) bool {
-	for ; len(a) >= 32 && len(b) >= 32; a, b = a[32:], b[32:] {
-		if *(*[32]int64)(a) != *(*[32]int64)(b) {
-			return false
-		}
-	}
-	return slices.Equal(a, b)
-}
-
-// batchEnd returns where a batch that begins at source i ends: with a page of the oldest part, if it can.
-func (r *Reader) batchEnd(i, upTo, edges int) int {
-	to := i + max(smallBatch/edges, min(codec.PageSources, largeBatch/edges), 1)
+// Batch returns the end of the sources that are best folded together with source i, of those
+// before upTo. A page holds many side by side, so a batch ends with a page of the oldest part if it can.
+func (r *Reader) Batch(i, upTo int) int {
+	to := i + codec.PageSources
 	if to >= upTo || len(r.parts) == 0 {
 		return min(to, upTo)
 	}
@@ -85,36 +23,61 @@ func (r *Reader) batchEnd(i, upTo, edges int) int {
 	return to
 }
 
-func (r *Reader) scan(b *batch) error {
-	b.table.Reset(b.to-b.first, b.edges, b.stat)
-	span := model.Span{From: b.edges[0], To: b.edges[len(b.edges)-1]}
+// Fold sets a table to the readings of a batch, the sources from i to j-1, in the buckets between edges.
+func (r *Reader) Fold(t *codec.Table, i, j int, edges []int64, stat codec.Stat) error {
+	t.Reset(j-i, edges, stat)
+	span := model.Span{From: edges[0], To: edges[len(edges)-1]}
 	from, to := overlapping(r.parts, span)
 	for _, p := range r.parts[from:to] {
-		if err := r.scanPart(b, p); err != nil {
-			return err
+		if err := r.foldPart(t, p, r.ids[i:j]); err != nil {
+			return r.shard.note(p.damage(err))
 		}
 	}
-	for i := b.first; i < b.to; i++ {
-		r.sources[i].eachRun(span, func(f *model.Fact) { b.table.AddRun(i-b.first, f) })
+	for k := range j - i {
+		r.sources[i+k].eachRun(span, func(f *model.Fact) { t.AddRun(k, f) })
 	}
 	return nil
 }
 
-func (r *Reader) scanPart(b *batch, p *part) error {
-	c, ids := &r.scanner, r.ids[b.first:b.to]
-	c.reset(p)
+func (r *Reader) foldPart(t *codec.Table, p *part, ids []model.SourceID) error {
 	for g := p.pageFor(ids[0]); g < len(p.pages) && p.pages[g].First <= ids[len(ids)-1]; g++ {
 		from, _ := slices.BinarySearch(ids, p.pages[g].First)
 		to, _ := slices.BinarySearch(ids, p.pages[g].Last+1)
 		if from == to {
 			continue
 		}
-		if err := c.openPage(g); err != nil {
+		if err := directories.open(&r.scanned, p, g); err != nil {
 			return err
 		}
-		if err := b.table.AddPage(&c.page, ids[from:to], from); err != nil {
-			return c.damage(err)
+		if err := t.AddPage(&r.scanned, ids[from:to], from); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// counts is the number of readings in a span, of the sources from first to to-1.
+type counts struct {
+	table     codec.Table
+	edges     [2]int64
+	first, to int
+}
+
+// Count returns the number of readings of source i in a span. It decodes no values. For the
+// reader's own span it counts a whole batch, and so is quickest when i rises.
+func (r *Reader) Count(i int, span model.Span) (int64, error) {
+	if span.Empty() {
+		return 0, nil
+	}
+	c := &r.counted
+	if edges := [2]int64{span.From, span.To}; i < c.first || i >= c.to || edges != c.edges {
+		if c.edges, c.first, c.to = edges, i, i+1; span == r.span {
+			c.to = r.Batch(i, len(r.ids))
+		}
+		if err := r.Fold(&c.table, i, c.to, c.edges[:], codec.Count); err != nil {
+			c.to = 0
+			return 0, err
+		}
+	}
+	return c.table.Stored[i-c.first], nil
 }

@@ -33,11 +33,12 @@ func (n partName) base() int64      { return max(n.day, 0) * model.Day }
 // part is an open, immutable file: pages, then their index, which alone is held in memory.
 type part struct {
 	partName
-	path  string
-	file  partFile
-	pages []codec.Location
-	refs  atomic.Int32
-	seen  int64 // when Compact first saw it
+	path        string
+	file        partFile
+	pages       []codec.Location
+	directories []keptDirectory // for each page
+	refs        atomic.Int32
+	seen        int64 // when Compact first saw it
 }
 
 type partFile interface {
@@ -95,7 +96,7 @@ func (p *part) readIndex() error {
 	if r.Err() != nil || day != p.day {
 		return damaged(p.path, "the index is not that of this file")
 	}
-	p.pages = pages
+	p.pages, p.directories = pages, make([]keptDirectory, len(pages))
 	return nil
 }
 

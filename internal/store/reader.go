@@ -6,22 +6,23 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Reader is a snapshot of some sources. Its methods take the index of a source, are quickest when
 // indexes rise, and see readings only within the span that was asked for. It is for one goroutine.
 type Reader struct {
-	shard           *Shard
-	horizon         int64
-	span            model.Span
-	ids             []model.SourceID
-	sources         []source
-	parts           []*part
-	cursors         []cursor // for Runs, one for each part
-	stamps          stampView
-	scanner         cursor
-	folded, counted batch
+	shard   *Shard
+	horizon int64
+	span    model.Span
+	ids     []model.SourceID
+	sources []source
+	parts   []*part
+	cursors []cursor // for Runs, one for each part
+	stamps  stampView
+	scanned codec.Page
+	counted counts
 }
 
 // Each cursor may hold a page's tiles, so only a few are kept for the next reader.
@@ -47,7 +48,7 @@ func (s *Shard) snapshot(ids []model.SourceID, span model.Span) (*Reader, error)
 		return nil, err
 	}
 	r.span, r.ids, r.cursors = span, append(r.ids[:0], ids...), r.cursors[:0]
-	r.folded.to, r.counted.to = 0, 0
+	r.counted.to = 0
 	return r, nil
 }
 

@@ -163,16 +163,22 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		}
 		grid.To = min(span.To, grid.From+1+rng.Int64N(days*model.Day))
 		edges := grid.Edges()
-		for i := range ids {
-			var got codec.Buckets
-			if !r.refused(reader.Fold(i, edges, codec.Stat(try%5), &got)) {
-				r.verifyBuckets(&got, grid, all[i])
+		var got codec.Table
+		for i, to := 0, 0; i < len(ids); i = to {
+			if to = reader.Batch(i, len(ids)); try%2 == 0 {
+				to = i + 1 + rng.IntN(to-i)
+			}
+			if r.refused(reader.Fold(&got, i, to, edges, codec.Stat(try%5))) {
+				continue
+			}
+			for k := range to - i {
+				r.verifyBuckets(&got, k, grid, all[i+k])
 			}
 		}
 	}
 }
 
-func (r *replica) verifyBuckets(got *codec.Buckets, grid facttest.Grid, readings []facttest.Reading) {
+func (r *replica) verifyBuckets(got *codec.Table, source int, grid facttest.Grid, readings []facttest.Reading) {
 	values := make([][]float64, grid.Len())
 	last := make([]int64, grid.Len())
 	for _, x := range readings {
@@ -181,11 +187,18 @@ func (r *replica) verifyBuckets(got *codec.Buckets, grid facttest.Grid, readings
 			values[b], last[b] = append(values[b], math.Float64frombits(x.Bits)), x.Time
 		}
 	}
+	if want := len(slices.Concat(values...)); got.Stored[source] != int64(want) {
+		r.t.Fatalf("%v holds %d in all, want %d", grid, got.Stored[source], want)
+	}
 	for b, v := range values {
-		if got.Count[b] != int64(len(v)) {
-			r.t.Fatalf("bucket %d of %v counts %d, want %d", b, grid, got.Count[b], len(v))
+		i := b*got.Stride + source
+		if got.Count[i] != int64(len(v)) {
+			r.t.Fatalf("bucket %d of %v counts %d, want %d", b, grid, got.Count[i], len(v))
 		}
 		if len(v) == 0 || got.Stat == codec.Count {
+			if got.Value[i] != 0 {
+				r.t.Fatalf("bucket %d of %v has the value %v, want none", b, grid, got.Value[i])
+			}
 			continue
 		}
 		var sum, slack float64
@@ -196,8 +209,8 @@ func (r *replica) verifyBuckets(got *codec.Buckets, grid facttest.Grid, readings
 		if got.Stat != codec.Sum {
 			slack = 0
 		}
-		if !(math.Abs(got.Value[b]-want) <= slack) || got.Stat == codec.Last && got.Time[b] != last[b] {
-			r.t.Fatalf("statistic %d in bucket %d of %v is %v, want %v", got.Stat, b, grid, got.Value[b], want)
+		if !(math.Abs(got.Value[i]-want) <= slack) || got.Stat == codec.Last && got.Time[i] != last[b] {
+			r.t.Fatalf("statistic %d in bucket %d of %v is %v, want %v", got.Stat, b, grid, got.Value[i], want)
 		}
 	}
 }

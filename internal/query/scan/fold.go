@@ -1,51 +1,42 @@
 package scan
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/lacuna-archive/lacuna/internal/codec"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Shard is a store that has passed a read barrier.
-type Shard interface {
-	Read(sources []model.SourceID, span model.Span) (*store.Reader, error)
-}
-
-// source is one source in a snapshot.
-type source struct {
-	inventory.Source
-	timeline *model.Timeline
-	limits   model.Limits // those that still hold
-	broken   bool
-	stored   int64 // in the buckets folded so far
-	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
-	counts  model.Counts
-	counted bool
-}
-
-func (s *source) life() model.Span { return model.Span{From: s.Start, To: s.End} }
-
-// folder adds sources to cells. It reuses its memory from one snapshot to the next.
+// folder adds the sources of a snapshot to cells. It takes a batch of sources and a block of
+// buckets at a time, so that their figures stay in a core's cache.
 type folder struct {
-	reader  *store.Reader
-	span    model.Span
-	sources []source
-
-	ids     []model.SourceID
-	grid    Grid
-	panes   panes
-	buckets codec.Buckets
-	holes   []model.Hole
-	touched touched
+	snapshot
 	// shared marks the buckets whose absent readings may also count in a neighbour. The counts of
 	// all other buckets add up to those of their range, and what their gaps hide is certain.
 	shared []bool
-	// cutsSlots tells that edges of the grid lie inside slots of the source being folded.
-	cutsSlots bool
+
+	targets []target
+	over    model.Over
+	grid    Grid // of the block
+	offset  int  // of its first bucket among all
+
+	panes    panes
+	table    codec.Table
+	touched  touched
+	silences map[silence]int
+	// holed has, for each bucket, a bit for each source of the batch that a hole touches there.
+	holed   []uint64
+	members []rowSources
+}
+
+// target is rows of cells, one after another, and how sources are combined in them.
+type target struct {
+	model.Reduction
+	cells []model.Cell
+}
+
+// rowSources has a bit for each source of a batch that belongs to a row.
+type rowSources struct {
+	row     uint8
+	sources uint64
 }
 
 var stats = [...]codec.Stat{
@@ -53,54 +44,70 @@ var stats = [...]codec.Stat{
 	model.OverMin: codec.Min, model.OverMax: codec.Max, model.OverLast: codec.Last,
 }
 
-// inStoreOrder returns sources in the order of their IDs, in which the store files them.
-func inStoreOrder(sources []inventory.Source) []inventory.Source {
-	byID := func(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }
-	if slices.IsSortedFunc(sources, byID) {
-		return sources
-	}
-	return slices.SortedFunc(slices.Values(sources), byID)
-}
+// blockFigures is the most sources times buckets in a block.
+const blockFigures = 16 << 10
 
-// open takes a snapshot of some sources of one shard, in store order. The caller must call close.
-func (f *folder) open(shard Shard, sources []inventory.Source, span model.Span) (err error) {
-	f.span, f.sources, f.ids = span, sized(f.sources, len(sources)), sized(f.ids, len(sources))
-	for i := range sources {
-		f.ids[i] = sources[i].ID
-	}
-	if f.reader, err = shard.Read(f.ids, span); err != nil {
-		return err
-	}
-	for i := range sources {
-		s := &f.sources[i]
-		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
-		s.limits, s.broken = model.Limits{Min: s.Min, Max: s.Max}.Effective(f.reader.Extremes(i))
+// fold adds the sources from some index on, each to the row that rows names for it, in targets that
+// have one reduction over time.
+func (f *folder) fold(g Grid, first int, rows []uint8, targets ...target) error {
+	f.targets, f.over, f.shared = append(f.targets[:0], targets...), targets[0].Over, sized(f.shared, g.Buckets)
+	clear(f.shared)
+	blocks := (g.Buckets*min(len(rows), codec.PageSources)-1)/blockFigures + 1
+	size := (g.Buckets-1)/blocks + 1
+	for f.offset = 0; f.offset < g.Buckets; f.offset += size {
+		if block := g.cut(f.offset, min(f.offset+size, g.Buckets)); block != f.grid {
+			f.grid = block
+			f.panes.reset(&block)
+		}
+		clear(f.silences)
+		for i, to := first, 0; i < first+len(rows); i = to {
+			to = f.reader.Batch(i, first+len(rows))
+			if err := f.foldBatch(i, rows[i-first:to-first]); err != nil {
+				return err
+			}
+		}
+		f.addSilences()
 	}
 	return nil
 }
 
-func (f *folder) close() {
-	f.reader.Close()
-	f.reader = nil
-	clear(f.sources)
+// cellOf returns the index in a target of one of the block's buckets.
+func (f *folder) cellOf(row uint8, bucket int) int { return int(row)*len(f.shared) + f.offset + bucket }
+
+func (f *folder) foldBatch(first int, rows []uint8) error {
+	if err := f.reader.Fold(&f.table, first, first+len(rows), f.panes.edges, stats[f.over]); err != nil {
+		return err
+	}
+	b := f.panes.join(&f.table.Buckets, len(rows))
+	f.holed, f.members = sized(f.holed, f.grid.Buckets), f.members[:0]
+	clear(f.holed)
+	for lane, row := range rows {
+		s := &f.sources[first+lane]
+		s.stored += f.table.Stored[lane]
+		f.addHoled(s, lane, row, b)
+		f.enrol(lane, row)
+	}
+	for i, holed := range f.holed {
+		counts, values := b.At(i)
+		f.over.Observe(counts[:len(rows)], values[:len(rows)])
+		for _, m := range f.members {
+			for j := range f.targets {
+				t := &f.targets[j]
+				t.Across.AddComplete(&t.cells[f.cellOf(m.row, i)], m.sources&^holed, counts, values)
+			}
+		}
+	}
+	return nil
 }
 
-// count returns what a source's holes may hide in the snapshot's span.
-func (f *folder) count(s *source) *model.Counts {
-	if !s.counted {
-		s.counts, s.counted = s.timeline.Counts(s.Period, s.life(), f.span), true
+func (f *folder) enrol(lane int, row uint8) {
+	for i := len(f.members) - 1; i >= 0; i-- {
+		if f.members[i].row == row {
+			f.members[i].sources |= 1 << lane
+			return
+		}
 	}
-	return &s.counts
-}
-
-// use sets the grid for fold.
-func (f *folder) use(g Grid) {
-	if g != f.grid {
-		f.grid = g
-		f.panes.reset(&g)
-	}
-	f.shared = sized(f.shared, g.Buckets)
-	clear(f.shared)
+	f.members = append(f.members, rowSources{row, 1 << lane})
 }
 
 // Where buckets are wider than wideBucket, and have over manyHoles each, the timeline's running
@@ -110,82 +117,54 @@ const (
 	manyHoles  = 48
 )
 
-// row is a cell for each bucket of the grid, and how sources are combined in it.
-type row struct {
-	cells  []model.Cell
-	across model.Across
-}
-
-// fold adds source i to some rows.
-func (f *folder) fold(i int, over model.Over, rows ...row) error {
-	s, g := &f.sources[i], &f.grid
-	if err := f.reader.Fold(i, f.panes.edges, stats[over], &f.buckets); err != nil {
-		return err
-	}
-	s.stored += sum(f.buckets.Count)
-	b := f.panes.join(&f.buckets)
-	f.cutsSlots = g.From%s.Period != 0 || g.Step%s.Period != 0
+// addHoled adds a source to the buckets that its holes touch.
+func (f *folder) addHoled(s *source, lane int, row uint8, b *codec.Buckets) {
+	g, t := &f.grid, &f.touched
 	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
-		f.addByTotals(rows, s, b, over)
-		return nil
-	}
-	f.holes = s.timeline.Holes(f.holes[:0], s.life(), g.Span)
-	if counts := f.touched.spread(g, f.holes, s.Period); g.Span == f.span {
+		f.spreadByTotals(s, lane, b)
+	} else if counts := t.spread(g, s, f.noteSilence(s, row)); g.Span == f.span {
 		s.counts, s.counted = counts, true
 	}
+	first := f.cellOf(row, 0)
 	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
-	for _, i := range f.touched.buckets {
-		t := &f.touched.hidden[i]
-		bucket.Stored, bucket.Value = b.Count[i], b.Value[i]
-		bucket.AtLeast, bucket.Missing, bucket.InTail = t.atLeast, t.missing, t.inTail
-		bucket.OpenEnd = over == model.OverLast && t.lastFrom > b.Time[i]
-		f.add(rows, int(i), s, &bucket, over)
-		b.Count[i], *t = 0, hidden{}
-	}
-	over.Observe(b.Count, b.Value)
-	for i := range rows {
-		rows[i].across.AddComplete(rows[i].cells, b.Count, b.Value)
-	}
-	return nil
-}
-
-// sum is kept out of line, where its loop has the registers to itself.
-//
-//go:noinline
-func sum(counts []int64) int64 {
-	var even, odd int64
-	for ; len(counts) >= 2; counts = counts[2:] {
-		even, odd = even+counts[0], odd+counts[1]
-	}
-	if len(counts) > 0 {
-		even += counts[0]
-	}
-	return even + odd
-}
-
-func (f *folder) add(rows []row, i int, s *source, b *model.Bucket, over model.Over) {
-	if b.AtLeast+b.InTail < b.Missing || b.InTail > 0 && f.cutsSlots {
-		f.shared[i] = true
-	}
-	for j := range rows {
-		model.Reduction{Over: over, Across: rows[j].across}.Add(&rows[j].cells[i], b, s.limits)
+	for _, i := range t.Touched {
+		h, at := &t.Hidden[i], int(i)*b.Stride+lane
+		bucket.Stored, bucket.Value = b.Count[at], b.Value[at]
+		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
+		bucket.OpenEnd = f.over == model.OverLast && h.LastFrom > b.Time[at]
+		if h.Doubtful > h.InTail || h.InTail > 0 && g.cutsSlots(s.Period) {
+			f.shared[f.offset+int(i)] = true
+		}
+		for j := range f.targets {
+			target := &f.targets[j]
+			target.Add(&target.cells[first+int(i)], &bucket, s.limits)
+		}
+		f.holed[i] |= 1 << (lane & 63)
+		*h = model.Hidden{}
 	}
 }
 
-// addByTotals asks the timeline about each bucket.
-func (f *folder) addByTotals(rows []row, s *source, b *codec.Buckets, over model.Over) {
+// spreadByTotals asks the timeline about each bucket.
+func (f *folder) spreadByTotals(s *source, lane int, b *codec.Buckets) {
+	t := &f.touched
+	t.Reset(f.grid.Buckets)
 	for i := range f.grid.Buckets {
+		var c model.Counts
 		window := f.grid.bucket(i)
-		bucket := model.Bucket{Stored: b.Count[i], Value: b.Value[i]}
 		if window == f.span {
-			bucket.AddCounts(*f.count(s))
+			c = *f.count(s)
 		} else {
-			bucket.AddCounts(s.timeline.Counts(s.Period, s.life(), window))
+			c = s.timeline.Counts(s.Period, s.life(), window)
 		}
-		if over == model.OverLast && bucket.Stored > 0 && bucket.Missing > 0 {
-			window.From = b.Time[i]
-			bucket.OpenEnd = s.timeline.Counts(s.Period, s.life(), window).Missing() > 0
+		if c.Missing() == 0 {
+			continue
 		}
-		f.add(rows, i, s, &bucket, over)
+		h := model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast, InTail: c.InTail}
+		if at := i*b.Stride + lane; f.over == model.OverLast && b.Count[at] > 0 {
+			if window.From = b.Time[at]; s.timeline.Counts(s.Period, s.life(), window).Missing() > 0 {
+				h.LastFrom = window.To
+			}
+		}
+		t.Touched, t.Hidden[i] = append(t.Touched, int32(i)), h
 	}
 }

@@ -52,19 +52,26 @@ func (p *panes) reset(g *Grid) {
 // join turns the figures of panes into those of buckets. The panes of a bucket are some before a
 // split, summed up backwards once, and some after it, summed up as they come. So the cost does not
 // grow with the overlap, and nothing is ever subtracted.
-func (p *panes) join(in *codec.Buckets) *codec.Buckets {
+func (p *panes) join(in *codec.Buckets, sources int) *codec.Buckets {
 	if len(p.first) == 0 {
 		return in
 	}
+	p.out.Reset(sources, len(p.first), in.Stat)
+	for source := range sources {
+		p.joinSource(in, source)
+	}
+	return &p.out
+}
+
+func (p *panes) joinSource(in *codec.Buckets, source int) {
 	pane := func(i int) reading {
+		i = i*in.Stride + source
 		r := reading{count: in.Count[i], value: in.Value[i]}
 		if in.Stat == codec.Last {
 			r.time = in.Time[i]
 		}
 		return r
 	}
-	out, n := &p.out, len(p.first)
-	out.Count, out.Value, out.Time = sized(out.Count, n), sized(out.Value, n), sized(out.Time, n)
 	p.rest = sized(p.rest, len(p.edges))
 	var recent reading
 	split, next := 0, 0
@@ -79,10 +86,11 @@ func (p *panes) join(in *codec.Buckets) *codec.Buckets {
 		for ; next < p.end[i]; next++ {
 			recent = recent.then(pane(next), in.Stat)
 		}
-		r := p.rest[first].then(recent, in.Stat)
-		out.Count[i], out.Value[i], out.Time[i] = r.count, r.value, r.time
+		r, at := p.rest[first].then(recent, in.Stat), i*p.out.Stride+source
+		if p.out.Count[at], p.out.Value[at] = r.count, r.value; in.Stat == codec.Last {
+			p.out.Time[at] = r.time
+		}
 	}
-	return out
 }
 
 // then adds later readings.

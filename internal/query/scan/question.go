@@ -79,6 +79,9 @@ type Grid struct {
 // tiles tells whether each time in the range lies in exactly one bucket.
 func (g *Grid) tiles() bool { return g.Width == g.Step }
 
+// cutsSlots tells whether edges lie inside the slots of a period.
+func (g *Grid) cutsSlots(period int64) bool { return g.From%period != 0 || g.Step%period != 0 }
+
 func (g *Grid) bucket(i int) model.Span {
 	from := g.From + int64(i)*g.Step
 	return model.Span{From: from, To: min(from+g.Width, g.To)}

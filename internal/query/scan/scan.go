@@ -77,7 +77,8 @@ type worker struct {
 	folder
 	cells  []model.Cell
 	pages  pageWork
-	alone  group
+	alone  [pageSources]group
+	holes  []model.Hole
 	series render.SeriesWriter
 	report client.Report
 	out    []byte
@@ -164,15 +165,29 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	case len(t.groups) > 0:
 		err = s.foldGroups(ctx, w, t.groups, 0, t.rows)
 	default:
-		for i := 0; i < len(t.sources) && err == nil; i++ {
-			w.alone = group{member: t.sources[i].Machine, whole: true, pending: 1}
-			err = s.foldGroups(ctx, w, []*group{&w.alone}, i, []uint8{0})
-		}
+		err = s.foldEach(ctx, w)
 	}
 	if err != nil {
 		return err
 	}
 	return s.report(t, w)
+}
+
+// foldEach makes a group of each of the worker's sources.
+func (s *scan) foldEach(ctx context.Context, w *worker) error {
+	var groups [pageSources]*group
+	var rows [pageSources]uint8
+	for first, n := 0, 0; first < len(w.sources); first += n {
+		n = min(w.reader.Batch(first, len(w.sources))-first, max(taskCells/s.Buckets, 1))
+		for i := range n {
+			w.alone[i] = group{member: w.sources[first+i].Machine, whole: true, pending: 1}
+			groups[i], rows[i] = &w.alone[i], uint8(i)
+		}
+		if err := s.foldGroups(ctx, w, groups[:n], first, rows[:n]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // foldGroups adds the worker's sources from some index on to groups, each to that of its row.
@@ -183,10 +198,9 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 			return ctx.Err()
 		}
 		n := min(stretch, s.Buckets-first)
-		w.use(s.cut(first, first+n))
 		w.cells = sized(w.cells, n*len(groups))
 		clear(w.cells)
-		if err := w.foldRows(source, rows, s.Reduction, w.cells); err != nil {
+		if err := w.fold(s.cut(first, first+n), source, rows, target{s.Reduction, w.cells}); err != nil {
 			return err
 		}
 		for r, g := range groups {

@@ -2,35 +2,45 @@ package scan
 
 import "github.com/lacuna-archive/lacuna/model"
 
-// A site that is cut off, or a range in the future, has many sources of which nothing is known.
-// They differ only in period and limits, so those that are alike are folded in one pass.
+// A site that is cut off, or a range in the future, has many sources of which nothing is known from
+// some time on. They differ only in period and limits, so those that are alike are folded in one pass.
 
-// silent tells whether the whole grid lies in a source's last tail.
-func (f *folder) silent(s *source) bool {
-	return max(s.Start, s.timeline.Tail().From) <= f.grid.From && s.End >= f.grid.To
+// silence is what such sources have in common.
+type silence struct {
+	row    uint8
+	from   int // the first bucket
+	period int64
+	limits model.Limits
 }
 
-// foldRows adds the sources from some index on, each to the row of cells that rows names for it.
-func (f *folder) foldRows(first int, rows []uint8, r model.Reduction, cells []model.Cell) error {
-	type kind struct {
-		row    uint8
-		period int64
-		limits model.Limits
+// shortSilence is the most buckets that are not worth sharing.
+const shortSilence = 3
+
+// noteSilence sets aside the buckets that lie wholly in a source's last tail, and returns the first.
+func (f *folder) noteSilence(s *source, row uint8) int {
+	g, since := &f.grid, max(s.Start, s.timeline.Tail().From)
+	if s.End < g.To || since > g.From+int64(g.Buckets-1-shortSilence)*g.Step {
+		return g.Buckets
 	}
-	silent := map[kind]int{}
-	rowOf := func(row uint8) []model.Cell { return cells[int(row)*f.grid.Buckets:][:f.grid.Buckets] }
-	for i, at := range rows {
-		if s := &f.sources[first+i]; f.silent(s) {
-			silent[kind{at, s.Period, s.limits}]++
-		} else if err := f.fold(first+i, r.Over, row{rowOf(at), r.Across}); err != nil {
-			return err
+	from := int((max(since-g.From, 0) + g.Step - 1) / g.Step)
+	if f.silences == nil {
+		f.silences = map[silence]int{}
+	}
+	f.silences[silence{row, from, s.Period, s.limits}]++
+	return from
+}
+
+// addSilences adds the buckets that were set aside.
+func (f *folder) addSilences() {
+	tail := model.Hole{To: model.Forever}
+	for k, n := range f.silences {
+		cutsSlots := f.grid.cutsSlots(k.period)
+		for i := k.from; i < f.grid.Buckets; i++ {
+			slots := tail.Counts(k.period, f.grid.bucket(i)).InTail
+			f.shared[f.offset+i] = f.shared[f.offset+i] || cutsSlots
+			for _, t := range f.targets {
+				t.AddSilent(&t.cells[f.cellOf(k.row, i)], slots, k.limits, n)
+			}
 		}
 	}
-	for k, n := range silent {
-		cells, tail := rowOf(k.row), model.Hole{To: model.Forever}
-		for i := range cells {
-			r.AddSilent(&cells[i], tail.Counts(k.period, f.grid.bucket(i)).InTail, k.limits, n)
-		}
-	}
-	return nil
 }

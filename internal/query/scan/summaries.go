@@ -51,7 +51,7 @@ type pageWork struct {
 	stale  []bool
 	// additive tells that none of the cells shares absent readings with another.
 	additive bool
-	rows     [len(model.TallyParts)]row
+	rows     [len(model.TallyParts)]target
 	made     []model.Tally
 }
 
@@ -217,16 +217,13 @@ func (p *pageWork) nextStale(start int) (from, to int) {
 
 // tally makes the cells of the open sources for a grid.
 func (w *worker) tally(g Grid, over model.Over) error {
-	w.use(g)
 	rows := &w.pages.rows
 	for i, across := range model.TallyParts {
-		rows[i] = row{sized(rows[i].cells, g.Buckets), across}
+		rows[i] = target{model.Reduction{Over: over, Across: across}, sized(rows[i].cells, g.Buckets)}
 		clear(rows[i].cells)
 	}
-	for source := range w.sources {
-		if err := w.fold(source, over, rows[:]...); err != nil {
-			return err
-		}
+	if err := w.fold(g, 0, make([]uint8, len(w.sources)), rows[:]...); err != nil {
+		return err
 	}
 	w.pages.made = sized(w.pages.made, g.Buckets)
 	for i := range w.pages.made {

@@ -2,11 +2,10 @@ package scan
 
 import "github.com/lacuna-archive/lacuna/model"
 
-// touched is the buckets that one source's holes touch. Its user zeroes each as it takes it.
+// touched is the buckets that one source's holes touch.
 type touched struct {
-	buckets []int32
-	hidden  []hidden // by bucket
-	known   []knownSlots
+	model.Sieve
+	known []knownSlots // by bucket
 }
 
 // knownSlots remembers a bucket's slots. When a site is cut off, a long hole covers the same
@@ -25,49 +24,36 @@ func (t *touched) slotsOf(i int, window model.Span, period int64) model.Slots {
 	return k.slots
 }
 
-// hidden is what holes may hide in one bucket, and where the last of them begins.
-type hidden struct{ atLeast, missing, inTail, lastFrom int64 }
-
-// spread shares out the holes that touch a grid among its buckets. It returns their counts for the
-// whole grid.
-func (t *touched) spread(g *Grid, holes []model.Hole, period int64) (total model.Counts) {
-	if len(t.hidden) < g.Buckets {
-		t.buckets, t.hidden, t.known = make([]int32, 0, g.Buckets+1), make([]hidden, g.Buckets), make([]knownSlots, g.Buckets)
+// spread shares out a source's holes among the buckets of a grid, up to some bucket. It returns
+// their counts for the whole grid.
+func (t *touched) spread(g *Grid, s *source, upTo int) model.Counts {
+	if t.Reset(g.Buckets); len(t.known) < g.Buckets {
+		t.known = make([]knownSlots, g.Buckets)
 	}
-	buckets, n := t.buckets[:cap(t.buckets)], 0
-	var inside, gaps int64
-	from, to, step, tiles := g.From, g.To, g.Step, g.tiles()
-	perStep := 1 / float64(step)
-	for j := range holes {
-		h := &holes[j]
-		// Nearly every hole is a short gap within one bucket, which a multiplication finds.
-		i := int64(float64(max(h.From-from, 0)+1) * perStep)
-		if begin := from + i*step; h.Count > 0 && h.From >= begin && h.To <= min(begin+step, to) && tiles {
-			b := &t.hidden[i]
-			buckets[n] = int32(i)
-			n += int(uint64(b.missing-1) >> 63) // if it is the bucket's first, without a branch
-			b.atLeast, b.missing, b.lastFrom = b.atLeast+h.Count, b.missing+h.Count, h.From
-			inside, gaps = inside+h.Count, gaps+1
-			continue
-		}
-		total.Add(h.Counts(period, g.Span))
-		length := (h.To - h.From) / period
-		for i := g.firstAfter(h.From); i < g.Buckets; i++ {
-			b, w := &t.hidden[i], g.bucket(i)
+	if g.tiles() {
+		s.timeline.Sift(&t.Sieve, s.life(), g.Span, g.Step)
+	} else {
+		t.Others = s.timeline.Holes(t.Others, s.life(), g.Span)
+	}
+	total := t.Counted
+	for j := range t.Others {
+		h := &t.Others[j]
+		total.Add(h.Counts(s.Period, g.Span))
+		length := (h.To - h.From) / s.Period
+		for i := g.firstAfter(h.From); i < upTo; i++ {
+			b, w := &t.Hidden[i], g.bucket(i)
 			if w.From >= h.To {
 				break
 			}
-			if b.missing == 0 {
-				buckets[n], n = int32(i), n+1
+			if b.AtLeast+b.Doubtful == 0 {
+				t.Touched = append(t.Touched, int32(i))
 			}
-			fewest, most := h.Hide(length, t.slotsOf(i, w.Intersect(model.Span{From: h.From, To: h.To}), period))
-			b.atLeast, b.missing, b.lastFrom = b.atLeast+fewest, b.missing+most, h.From
-			if h.Count == 0 {
-				b.inTail += most
+			fewest, most := h.Hide(length, t.slotsOf(i, w.Intersect(h.Span()), s.Period))
+			b.AtLeast, b.Doubtful, b.LastFrom = b.AtLeast+fewest, b.Doubtful+most-fewest, max(b.LastFrom, h.From)
+			if h.IsTail() {
+				b.InTail += most
 			}
 		}
 	}
-	t.buckets = buckets[:n]
-	total.Add(model.Counts{InGaps: inside, AtLeast: inside, Gaps: gaps})
 	return total
 }

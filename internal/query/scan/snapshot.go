@@ -1,0 +1,77 @@
+package scan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Shard is a store that has passed a read barrier.
+type Shard interface {
+	Read(sources []model.SourceID, span model.Span) (*store.Reader, error)
+}
+
+// source is one source in a snapshot.
+type source struct {
+	inventory.Source
+	timeline *model.Timeline
+	limits   model.Limits // those that still hold
+	broken   bool
+	stored   int64 // in the buckets folded so far
+	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
+	counts  model.Counts
+	counted bool
+}
+
+func (s *source) life() model.Span { return model.Span{From: s.Start, To: s.End} }
+
+// snapshot is one state of some sources of a shard. It reuses its memory.
+type snapshot struct {
+	reader  *store.Reader
+	span    model.Span
+	sources []source
+	ids     []model.SourceID
+}
+
+// inStoreOrder returns sources in the order of their IDs, in which the store files them.
+func inStoreOrder(sources []inventory.Source) []inventory.Source {
+	byID := func(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }
+	if slices.IsSortedFunc(sources, byID) {
+		return sources
+	}
+	return slices.SortedFunc(slices.Values(sources), byID)
+}
+
+// open takes a snapshot of some sources of one shard, in store order. The caller must call close.
+func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span) (err error) {
+	f.span, f.sources, f.ids = span, sized(f.sources, len(sources)), sized(f.ids, len(sources))
+	for i := range sources {
+		f.ids[i] = sources[i].ID
+	}
+	if f.reader, err = shard.Read(f.ids, span); err != nil {
+		return err
+	}
+	for i := range sources {
+		s := &f.sources[i]
+		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
+		s.limits, s.broken = model.Limits{Min: s.Min, Max: s.Max}.Effective(f.reader.Extremes(i))
+	}
+	return nil
+}
+
+func (f *snapshot) close() {
+	f.reader.Close()
+	f.reader = nil
+	clear(f.sources)
+}
+
+// count returns what a source's holes may hide in the snapshot's span.
+func (f *snapshot) count(s *source) *model.Counts {
+	if !s.counted {
+		s.counts, s.counted = s.timeline.Counts(s.Period, s.life(), f.span), true
+	}
+	return &s.counts
+}
