@@ -32,6 +32,7 @@ type previous struct {
 	epoch, seq, time int64
 	step             Duration
 	metrics          []string
+	names            textArena
 }
 
 // maxMetrics is the size of the table of metrics. Further ones are spelled out each time.
@@ -176,7 +177,7 @@ func (p *previous) append(b []byte, flags byte, machine, metric string, epoch, s
 func (p *previous) read(r *codec.Reader) (flags byte, metric string) {
 	flags = r.Byte()
 	if flags&newMachine != 0 {
-		p.machine = string(r.Sized())
+		p.machine = p.names.keep(r.Sized())
 	}
 	if i := r.Int(len(p.metrics)); i > 0 {
 		metric = p.metrics[i-1]

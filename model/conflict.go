@@ -43,7 +43,7 @@ func (t *Timeline) Check(f *Fact, stored Readings) (news bool, err error) {
 	if end := t.End(); end != Forever && f.Known().To > end {
 		return false, &Conflict{ReasonEnded}
 	}
-	if t.continuedBy(f) {
+	if t.ContinuedBy(f) {
 		return true, nil
 	}
 	var room [3]Hole

@@ -73,9 +73,7 @@ func (t *Timeline) Add(f *Fact, added func(part Fact, changed Span)) {
 			t.fill(h, f, added)
 		}
 	case Run:
-		if t.continuedBy(f) {
-			changed := Span{t.from, Floor(f.Last(), f.Period) + f.Period}
-			t.from, t.before = changed.To, t.before+int64(f.Len())
+		if changed, ok := t.Continue(f); ok {
 			added(*f, changed)
 			return
 		}
@@ -90,10 +88,24 @@ func (t *Timeline) Add(f *Fact, added func(part Fact, changed Span)) {
 	}
 }
 
-// continuedBy tells whether a fact is the usual one: a run that takes up where the last anchor
-// leaves off. It only moves the tail, so it needs no look at the other holes.
-func (t *Timeline) continuedBy(f *Fact) bool {
-	return f.Kind == Run && f.Epoch+1 == t.epoch1 && f.Seq-1 == t.before && f.Time >= t.from
+// ContinuedBy tells whether a fact is the usual one: a run that takes up where the last anchor
+// leaves off, of a source that has no end. It is news, and in conflict with nothing.
+func (t *Timeline) ContinuedBy(f *Fact) bool {
+	return f.Kind == Run && f.Epoch+1 == t.epoch1 && f.Seq-1 == t.before && f.Time >= t.from && t.End() == Forever
+}
+
+// Continue is Add for a fact by which the timeline is continued, and does nothing with any other.
+// Such a fact only moves the tail, so it needs no look at the other holes.
+func (t *Timeline) Continue(f *Fact) (changed Span, ok bool) {
+	if !t.ContinuedBy(f) {
+		return Span{}, false
+	}
+	changed = Span{t.from, t.from + f.Period}
+	if last := f.Last(); last >= changed.To {
+		changed.To = Floor(last, f.Period) + f.Period
+	}
+	t.from, t.before = changed.To, t.before+int64(f.Len())
+	return changed, true
 }
 
 func (t *Timeline) fill(h Hole, f *Fact, added func(Fact, Span)) {

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -20,6 +21,7 @@ func AppendFacts(dst []byte, facts []model.Fact) []byte {
 	for i := range facts {
 		values += facts[i].Len()
 	}
+	dst = slices.Grow(dst, 12*len(facts)+values) // the usual size
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(len(facts))), uint64(values))
 	prev := &model.Fact{}
 	for i := range facts {
@@ -56,9 +58,22 @@ func AppendFacts(dst []byte, facts []model.Fact) []byte {
 }
 
 // DecodeFacts decodes what AppendFacts wrote. The facts share no memory with b, and are not validated.
-func DecodeFacts(b []byte) ([]model.Fact, error) {
+func DecodeFacts(b []byte) ([]model.Fact, error) { return new(FactBuffer).Decode(b) }
+
+// Facts reads what AppendFacts wrote.
+func (r *Reader) Facts() []model.Fact { return new(FactBuffer).read(r) }
+
+// FactBuffer decodes facts into memory that it reuses. The zero value is ready.
+type FactBuffer struct {
+	facts  []model.Fact
+	values []float64
+	times  []int64
+}
+
+// Decode is DecodeFacts, but the facts are valid only until the next call.
+func (d *FactBuffer) Decode(b []byte) ([]model.Fact, error) {
 	r := Reader{B: b}
-	facts := r.Facts()
+	facts := d.read(&r)
 	if len(r.B) > 0 {
 		r.Fail()
 	}
@@ -68,43 +83,54 @@ func DecodeFacts(b []byte) ([]model.Fact, error) {
 	return facts, nil
 }
 
-// Facts reads what AppendFacts wrote.
-func (r *Reader) Facts() []model.Fact {
-	facts := make([]model.Fact, r.Int(len(r.B)/6))
-	values := make([]float64, 0, r.Int(len(r.B)*Expansion))
-	var times []int64
-	prev := &model.Fact{}
+func (d *FactBuffer) read(r *Reader) []model.Fact {
+	facts := sized(d.facts, r.Int(len(r.B)/6))
+	total := r.Int(len(r.B) * Expansion)
+	values, times := slices.Grow(d.values[:0], total), d.times[:0]
+	var metric, machine uint32
+	var epoch, seq, period, time int64
 	for i := range facts {
-		f, flags := &facts[i], r.Byte()
-		metric := prev.Source.Metric() + uint32(r.Varint())
-		f.Source = model.NewSourceID(metric, prev.Source.Machine()+uint32(r.Varint()))
-		f.Kind, f.Period = model.Kind(flags&3), prev.Period
-		f.Epoch = prev.Epoch + r.Varint()
-		f.Seq = prev.Seq + r.Varint()
+		f := &facts[i]
+		var head [4]int64
+		if len(r.B) == 0 {
+			r.Fail()
+			return nil
+		}
+		flags, at := r.B[0], 1
+		for j := range head {
+			var v uint64
+			v, at = uvarint(r.B, at)
+			head[j] = unzigzag(v)
+		}
+		r.Bytes(at)
+		metric, machine, epoch, seq = metric+uint32(head[0]), machine+uint32(head[1]), epoch+head[2], seq+head[3]
 		if flags&factPeriod != 0 {
-			f.Period = r.Varint()
+			period = r.Varint()
 		}
 		n := 1
 		if flags&factSingle == 0 {
-			n = r.Int(cap(values) - len(values))
+			n = r.Int(total - len(values))
 		}
-		f.Step = f.Period
+		f.Source, f.Kind, f.Period, f.Epoch, f.Seq = model.NewSourceID(metric, machine), model.Kind(flags&3), period, epoch, seq
+		f.Step, f.Times, f.Values = period, nil, nil
 		if flags&factStep != 0 {
 			f.Step = r.Varint()
 		}
-		if flags&factTimes == 0 {
-			f.Time = prev.Time + r.Varint()
-		} else if times = r.Times(times[len(times):], n); len(times) > 0 {
-			f.Times, f.Time = times[:len(times):len(times)], times[0]
+		if first := len(times); flags&factTimes == 0 {
+			time += r.Varint()
+		} else if times = r.Times(times, n); len(times) > first {
+			f.Times, time = slices.Clip(times[first:]), times[first]
+		} else {
+			time = 0
 		}
 		first := len(values)
 		if values = r.Values(values, n); r.failed {
 			return nil
 		}
-		if n > 0 {
-			f.Values = values[first:len(values):len(values)]
+		if f.Time = time; n > 0 {
+			f.Values = slices.Clip(values[first:])
 		}
-		prev = f
 	}
+	d.facts, d.values, d.times = facts, values, times
 	return facts
 }

@@ -75,11 +75,11 @@ func send(t *testing.T, backlog bool, replicas ...*fakeReplica) ([]part, error) 
 	s := services[0]
 	s.transport.SetPeers(addresses)
 	snapshot := &inventory.Snapshot{Cluster: &inventory.Cluster{Shards: []inventory.Shard{{ID: 0, Seats: seats}, {ID: 1, Seats: seats}}}}
-	var facts []model.Fact
-	for seq := range int64(6) {
-		facts = append(facts, model.Fact{Kind: model.Mark, Period: 10, Seq: seq, Time: 100})
+	split := newSplitter(2, 6, func(i int) int { return i % 2 })
+	for i := range 6 {
+		split.add(i%2, i, &model.Fact{Kind: model.Mark, Period: 10, Seq: int64(i), Time: 100})
 	}
-	parts, lane := split(facts, []int{0, 1, 0, 1, 0, 1}, 2), s.live
+	parts, lane := split.parts, s.live
 	if backlog {
 		lane = s.backlog
 	}

@@ -24,11 +24,12 @@ func (s *Service) SaveEnds(ctx context.Context, snapshot *inventory.Snapshot, en
 }
 
 func (s *Service) ends(ctx context.Context, op operation, snapshot *inventory.Snapshot, ends []model.Fact) ([]error, error) {
-	shards := make([]int, len(ends))
+	shardOf := func(i int) int { return snapshot.MachineByID(ends[i].Source.Machine()).Shard }
+	split := newSplitter(len(snapshot.Shards), len(ends), shardOf)
 	for i := range ends {
-		shards[i] = snapshot.MachineByID(ends[i].Source.Machine()).Shard
+		split.add(shardOf(i), i, &ends[i])
 	}
-	parts := split(ends, shards, len(snapshot.Shards))
+	parts := split.parts
 	if err := s.dispatch(ctx, op, s.live, func() *inventory.Snapshot { return snapshot }, parts); err != nil {
 		return nil, err
 	}

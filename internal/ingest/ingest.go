@@ -51,6 +51,7 @@ type Service struct {
 	origin        *origin
 	live, backlog *lane
 	metrics       *metrics
+	successors    successors
 }
 
 // New returns a service, which also answers the writes that other nodes forward.

@@ -23,17 +23,6 @@ const (
 	unexplained  = "send it alone to learn why"
 )
 
-// part is the facts of one request that belong to one shard.
-type part struct {
-	shard int
-	facts []model.Fact
-	index []int32 // of each fact in the request: runs first, then marks
-	cost  int64   // set by cut
-	// verdicts is set by dispatch. It is nil if every fact is saved, and
-	// otherwise holds nil or a *model.Conflict for each.
-	verdicts []error
-}
-
 // batch is a write whose facts are either refused or ready for the replicas.
 type batch struct {
 	write   *client.Write
@@ -52,7 +41,7 @@ type refusal struct {
 // start, only on an inventory that is certain to be current.
 func (s *Service) resolve(ctx context.Context, w *client.Write, mayWrite func(string) bool) (*batch, error) {
 	snapshot := s.inventory.Current()
-	b := resolveOn(snapshot, w, mayWrite, time.Now())
+	b := s.resolveOn(snapshot, w, mayWrite, time.Now())
 	if !b.doubtful {
 		return b, nil
 	}
@@ -61,7 +50,7 @@ func (s *Service) resolve(ctx context.Context, w *client.Write, mayWrite func(st
 		return nil, client.Unavailablef("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
 	}
 	if fresh.Revision != snapshot.Revision {
-		b = resolveOn(fresh, w, mayWrite, time.Now())
+		b = s.resolveOn(fresh, w, mayWrite, time.Now())
 	}
 	return b, nil
 }
@@ -73,8 +62,10 @@ type resolver struct {
 	mayWrite func(site string) bool
 	latest   int64
 
-	// Consecutive facts mostly repeat the machine, and use few metrics.
-	machine *inventory.Machine
+	split splitter
+
+	// Consecutive facts mostly repeat the site, and use few metrics.
+	site    string
 	allowed bool
 	metrics []metricID
 }
@@ -84,56 +75,69 @@ type metricID struct {
 	id   uint32
 }
 
-func resolveOn(snapshot *inventory.Snapshot, w *client.Write, mayWrite func(string) bool, now time.Time) *batch {
+func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *client.Write, mayWrite func(string) bool, now time.Time) *batch {
 	r := resolver{batch: &batch{write: w}, snapshot: snapshot, mayWrite: mayWrite, latest: now.Add(maxAhead).UnixMilli()}
-	facts := make([]model.Fact, len(w.Runs)+len(w.Marks))
-	shards := make([]int, len(facts))
+	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
+	var m *inventory.Machine
+	r.split = newSplitter(len(snapshot.Shards), len(machines), func(i int) int {
+		if i < len(w.Runs) {
+			m = s.successors.find(snapshot, m, w.Runs[i].Machine)
+		} else {
+			m = s.successors.find(snapshot, m, w.Marks[i-len(w.Runs)].Machine)
+		}
+		if machines[i] = m; m == nil {
+			return noShard
+		}
+		return m.Shard
+	})
 	for i := range w.Runs {
 		run := &w.Runs[i]
-		facts[i] = model.Fact{Kind: model.Run, Epoch: run.Epoch, Seq: run.Seq, Time: firstTime(run), Step: int64(run.Step), Values: run.Values}
+		f := model.Fact{Kind: model.Run, Epoch: run.Epoch, Seq: run.Seq, Time: firstTime(run), Step: int64(run.Step), Values: run.Values}
 		if len(run.Times) > 0 {
-			facts[i].Times = run.Times
+			f.Times = run.Times
 			if run.Time != 0 || run.Step != 0 {
-				shards[i] = r.refuse(i, client.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
+				r.refuse(i, client.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
 				continue
 			}
 		}
-		shards[i] = r.place(i, run.Machine, run.Metric, &facts[i])
+		if r.complete(i, machines[i], run.Machine, run.Metric, &f) {
+			r.split.add(machines[i].Shard, i, &f)
+		}
 	}
 	for j, mark := range w.Marks {
-		i := len(w.Runs) + j
-		facts[i] = model.Fact{Kind: model.Mark, Epoch: mark.Epoch, Seq: mark.Seq, Time: mark.Through}
-		shards[i] = r.place(i, mark.Machine, mark.Metric, &facts[i])
+		i, f := len(w.Runs)+j, model.Fact{Kind: model.Mark, Epoch: mark.Epoch, Seq: mark.Seq, Time: mark.Through}
+		if r.complete(i, machines[i], mark.Machine, mark.Metric, &f) {
+			r.split.add(machines[i].Shard, i, &f)
+		}
 	}
-	r.parts = split(facts, shards, len(snapshot.Shards))
+	r.parts = slices.DeleteFunc(r.split.parts, func(p part) bool { return len(p.facts) == 0 })
 	return r.batch
 }
 
-// noShard stands for the shard of a refused fact.
-const noShard = -1
-
-func (b *batch) refuse(index int, code, format string, args ...any) int {
+// refuse notes a refusal. It returns false, for the caller to pass on.
+func (b *batch) refuse(index int, code, format string, args ...any) bool {
 	message := unexplained
 	if len(b.refused) < maxExplained {
 		message = fmt.Sprintf(format, args...)
 	}
 	b.refused = append(b.refused, refusal{index, code, message})
-	return noShard
+	return false
 }
 
-// place completes a fact from its source's declaration, checks it, and returns its shard.
-func (r *resolver) place(i int, machine, metric string, f *model.Fact) int {
-	if r.machine == nil || r.machine.Name != machine {
-		if r.machine = r.snapshot.Machine(machine); r.machine == nil {
-			r.doubtful = true
-			return r.refuse(i, client.CodeUnknownSource, "machine %.100q is not declared: declare it with POST /v1/machines first", machine)
-		}
-		r.allowed = r.mayWrite(r.machine.Site)
+// complete fills in a fact from its source's declaration, and tells whether it is valid. The
+// machine of that name is m, or nil.
+func (r *resolver) complete(i int, m *inventory.Machine, machine, metric string, f *model.Fact) bool {
+	if m == nil {
+		r.doubtful = true
+		return r.refuse(i, client.CodeUnknownSource, "machine %.100q is not declared: declare it with POST /v1/machines first", machine)
+	}
+	if m.Site != r.site {
+		r.site, r.allowed = m.Site, r.mayWrite(m.Site)
 	}
 	if !r.allowed {
 		return r.refuse(i, client.CodeForbidden, "this token may not write for the site of machine %q: use a token that names its site", machine)
 	}
-	source, ok := r.machine.Source(r.metricID(metric))
+	source, ok := m.Source(r.metricID(metric))
 	if !ok {
 		r.doubtful = true
 		return r.refuse(i, client.CodeUnknownSource, "machine %q has no stream %.100q: declare it with POST /v1/machines first", machine, metric)
@@ -165,7 +169,7 @@ func (r *resolver) place(i int, machine, metric string, f *model.Fact) int {
 	case err != nil:
 		return r.refuse(i, client.CodeConflict, "%v", err)
 	}
-	return r.machine.Shard
+	return true
 }
 
 // metricID returns 0 for a metric that no machine has.
@@ -197,44 +201,6 @@ func tooEarly(f *model.Fact, start int64) string {
 // stamp spells a time both as it was sent and as people read it.
 func stamp(ms int64) string {
 	return fmt.Sprintf("%d (%s)", ms, time.UnixMilli(ms).UTC().Format(time.RFC3339))
-}
-
-// split groups facts by their shards, in order, and leaves out those of noShard.
-func split(facts []model.Fact, shards []int, shardCount int) []part {
-	sizes := make([]int32, shardCount)
-	for _, shard := range shards {
-		if shard != noShard {
-			sizes[shard]++
-		}
-	}
-	// Producers send site by site, so a shard's facts are often in one piece already.
-	var parts []part
-	place := make([]int32, shardCount) // in parts, plus one
-	indexes := make([]int32, len(facts))
-	for i := 0; i < len(facts); {
-		shard, j := shards[i], i+1
-		for j < len(facts) && shards[j] == shard {
-			j++
-		}
-		if shard != noShard {
-			size := int(sizes[shard])
-			if place[shard] == 0 {
-				parts = append(parts, part{shard: shard, index: indexes[:0:size]})
-				place[shard], indexes = int32(len(parts)), indexes[size:]
-			}
-			p := &parts[place[shard]-1]
-			if j-i == size {
-				p.facts = facts[i:j:j]
-			} else {
-				p.facts = append(slices.Grow(p.facts, size-len(p.facts)), facts[i:j]...)
-			}
-			for k := i; k < j; k++ {
-				p.index = append(p.index, int32(k))
-			}
-		}
-		i = j
-	}
-	return parts
 }
 
 // result puts the reply together, once every part has its verdicts.

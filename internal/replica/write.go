@@ -57,7 +57,11 @@ func (n *Node) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) [
 	group.SetLimit(batchesAtOnce)
 	for _, b := range batches {
 		group.Go(func() error {
-			copy(b.verdicts, n.writeBatch(ctx, b.ShardFacts, lane == peer.Bulk))
+			if copy(b.verdicts, n.writeBatch(ctx, b.ShardFacts, lane == peer.Bulk)) == 0 {
+				for i := range b.verdicts {
+					b.verdicts[i] = errTimeout
+				}
+			}
 			return nil
 		})
 	}
@@ -73,10 +77,11 @@ func batchLength(facts []model.Fact) (n int) {
 }
 
 // writeBatch sends a batch again while its shard is busy, or the rivals of a fact are undecided.
+// It returns nil if it got no verdicts in time.
 func (n *Node) writeBatch(ctx context.Context, w ShardFacts, bulk bool) []error {
-	verdicts := slices.Repeat([]error{errTimeout}, len(w.Facts))
+	var verdicts []error
 	if ctx.Err() != nil {
-		return verdicts
+		return nil
 	}
 	payload := codec.AppendFacts(nil, w.Facts)
 	var first time.Time

@@ -7,14 +7,30 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
+// Continuing calls found for each fact that takes up where its source's stored facts leave off.
+// Check would find it news, at several times the cost.
+func (s *Shard) Continuing(facts []model.Fact, found func(i int)) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.failure != nil {
+		return
+	}
+	sources := s.sources.Cursor()
+	for i := range facts {
+		if src := sources.Get(facts[i].Source); src != nil && src.timeline.ContinuedBy(&facts[i]) {
+			found(i)
+		}
+	}
+}
+
 // Check tells whether a valid fact says anything new. It returns a *model.Conflict if the fact
 // contradicts the stored ones. Only a fact that repeats stored readings costs a read of the files.
 func (s *Shard) Check(f *model.Fact) (news bool, err error) {
 	var timeline model.Timeline
 	s.mu.RLock()
-	if src := s.find(s.checked.Load(), f.Source); src != nil {
+	sources := s.sources.Cursor()
+	if src := sources.Get(f.Source); src != nil {
 		timeline = src.timeline
-		s.checked.Store(src)
 	}
 	err = s.failure
 	s.mu.RUnlock()

@@ -106,7 +106,8 @@ func (s *Shard) merge(parts []*part) ([]byte, error) {
 func (s *Shard) timeline(id model.SourceID) model.Timeline {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if src := s.sources[id]; src != nil {
+	sources := s.sources.Cursor()
+	if src := sources.Get(id); src != nil {
 		return src.timeline
 	}
 	return model.Timeline{}

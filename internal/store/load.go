@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lacuna-archive/lacuna/internal/sourcemap"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -65,8 +66,7 @@ func (s *Shard) openParts() error {
 	return err
 }
 
-// sourceIndex holds the sources as the files alone show them.
-type sourceIndex map[model.SourceID]*source
+type sourceIndex = sourcemap.Map[*source]
 
 // anchors is what some parts say of one source's numbering.
 type anchors struct {
@@ -98,11 +98,11 @@ func (a *anchors) read(at []*cursor, src *source) (err error) {
 
 // buildIndex works out every timeline from the anchors. No file holds one.
 func buildIndex(parts []*part) (sourceIndex, error) {
-	index := sourceIndex{}
+	var index sourceIndex
 	var a anchors
-	return index, eachSource(parts, func(id model.SourceID, at []*cursor) error {
+	err := eachSource(parts, func(id model.SourceID, at []*cursor) error {
 		src := newSource(id)
-		index[id] = src
+		index.Set(id, src)
 		err := a.read(at, src)
 		if err != nil {
 			return err
@@ -112,14 +112,13 @@ func buildIndex(parts []*part) (sourceIndex, error) {
 		}
 		return nil
 	})
+	return index, err
 }
 
 // adopt replaces the sources with those of the files, and applies the head to them again.
 func (s *Shard) adopt(index sourceIndex) {
 	head := s.dirty
 	s.sources, s.dirty, s.headBytes = index, nil, 0
-	s.checked.Store(nil)
-	s.applied = nil
 	clear(s.headDays)
 	s.stamps.reset()
 	for _, src := range head {

@@ -58,8 +58,9 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 	if s.failure != nil {
 		return s.failure
 	}
+	sources := s.sources.Cursor()
 	for _, id := range ids {
-		if src := s.sources[id]; src != nil {
+		if src := sources.Get(id); src != nil {
 			r.sources = append(r.sources, *src)
 		} else {
 			r.sources = append(r.sources, *newSource(id))

@@ -9,10 +9,8 @@ package store
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 	"github.com/lacuna-archive/lacuna/model"
@@ -37,22 +35,21 @@ type Shard struct {
 	serial       uint64     // of the newest file
 	savedHorizon int64
 
-	mu        sync.RWMutex
-	sources   map[model.SourceID]*source
-	applied   *source                // the last that Apply met
-	checked   atomic.Pointer[source] // and the last that Check met
-	dirty     []*source              // those with facts in the head
-	headBytes int64
-	headDays  map[int64]bool
-	parts     []*part // by day, then age; replaced, never changed
-	horizon   int64
-	stamps    stamps
-	failure   error // damage, or ErrClosed
+	mu         sync.RWMutex
+	sources    sourceIndex
+	dirty      []*source // those with facts in the head
+	headBytes  int64
+	headDays   map[int64]bool
+	parts      []*part // by day, then age; replaced, never changed
+	horizon    int64
+	stamps     stamps
+	prefetched int64 // only so that the compiler keeps the reads of prefetch
+	failure    error // damage, or ErrClosed
 }
 
 // Open opens the shard in a folder, or begins one. Damage is no error here: Damage reports it.
 func Open(fs vfs.FS, dir string) (*Shard, error) {
-	s := &Shard{fs: fs, dir: dir, sources: map[model.SourceID]*source{}, headDays: map[int64]bool{}}
+	s := &Shard{fs: fs, dir: dir, headDays: map[int64]bool{}}
 	s.stamps.reset()
 	if err := s.load(); err != nil {
 		s.Close()
@@ -97,49 +94,66 @@ func (s *Shard) note(err error) error {
 	return err
 }
 
-// find returns a source, or nil. Producers send their sources in the same order at every tick, so
-// the one that followed last time usually saves a look-up in the map, and its two cache misses.
-func (s *Shard) find(previous *source, id model.SourceID) *source {
-	if previous != nil && previous.next != nil && previous.next.id == id {
-		return previous.next
-	}
-	return s.sources[id]
-}
-
 // Apply takes in confirmed facts, and shows them all at once. It copies what it keeps, and ignores
 // what it holds already.
 func (s *Shard) Apply(facts []model.Fact) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stamp := newStamp()
-	for i := range facts {
-		s.apply(&facts[i], stamp)
+	for some := range slices.Chunk(facts, 64) {
+		s.prefetch(some)
+		for i := range some {
+			s.apply(&some[i], stamp)
+		}
 	}
 }
 
+// prefetch reads the memory that apply is about to change. In so short a loop the processor waits
+// for many sources at once, where apply would wait for each in turn.
+func (s *Shard) prefetch(facts []model.Fact) {
+	var sum int64
+	for i := range facts {
+		if src := s.sources.Find(facts[i].Source); src != nil {
+			sum += src.timeline.Period() + src.open.Period
+			if n := src.open.Len(); n > 0 {
+				sum += int64(src.open.Values[n-1])
+			}
+		}
+	}
+	s.prefetched = sum
+}
+
 func (s *Shard) apply(f *model.Fact, stamp uint64) {
-	src := s.find(s.applied, f.Source)
+	src := s.sources.Find(f.Source)
 	if src == nil {
 		src = newSource(f.Source)
-		s.sources[f.Source] = src
+		s.sources.Set(f.Source, src)
 	}
-	if s.applied != nil {
-		s.applied.next = src
+	if changed, ok := src.timeline.Continue(f); ok {
+		s.take(src, f, changed, stamp)
+		return
 	}
-	s.applied = src
-	src.timeline.Add(f, func(part model.Fact, changed model.Span) {
-		if !src.dirty {
-			src.dirty, s.dirty = true, append(s.dirty, src)
-		}
-		s.stamps.touch(f.Source.Metric(), changed, stamp)
-		for part.Kind == model.Run && day(part.Last()) > day(part.Time) {
-			n := part.Before((day(part.Time) + 1) * model.Day)
-			first := part.Slice(0, n)
-			s.keep(src, &first)
-			part = part.Slice(n, part.Len())
-		}
-		s.keep(src, &part)
-	})
+	src.timeline.Add(f, func(part model.Fact, changed model.Span) { s.take(src, &part, changed, stamp) })
+}
+
+// take adds to the head a fact that is all new.
+func (s *Shard) take(src *source, f *model.Fact, changed model.Span, stamp uint64) {
+	if !src.dirty {
+		src.dirty, s.dirty = true, append(s.dirty, src)
+	}
+	s.stamps.touch(f.Source.Metric(), changed, stamp)
+	if f.Len() <= 1 {
+		s.keep(src, f)
+		return
+	}
+	rest := *f
+	for day(rest.Last()) > day(rest.Time) {
+		n := rest.Before((day(rest.Time) + 1) * model.Day)
+		first := rest.Slice(0, n)
+		s.keep(src, &first)
+		rest = rest.Slice(n, rest.Len())
+	}
+	s.keep(src, &rest)
 }
 
 func (s *Shard) keep(src *source, f *model.Fact) {
@@ -171,7 +185,7 @@ func (s *Shard) Usage() (files int, bytes int64) {
 // Sources returns, in order, every source of which the shard knows anything.
 func (s *Shard) Sources() []model.SourceID {
 	s.mu.RLock()
-	ids := slices.AppendSeq(make([]model.SourceID, 0, len(s.sources)), maps.Keys(s.sources))
+	ids := slices.Collect(s.sources.IDs())
 	s.mu.RUnlock()
 	slices.Sort(ids)
 	return ids

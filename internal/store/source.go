@@ -17,14 +17,13 @@ const (
 // source is what memory holds of one source. Its slices only grow, so a copy is a snapshot.
 // Each fact of the head lies within one day.
 type source struct {
-	id         model.SourceID
-	next       *source // the source that was written after this one last time; see Shard.find
 	timeline   model.Timeline
-	least, top float64 // of every stored value
-	frozen     pile    // being written to files
-	closed     pile
-	open       model.Fact // the newest run, if it has readings
 	dirty      bool
+	least, top float64    // of every stored value
+	open       model.Fact // the newest run, if it has readings
+	id         model.SourceID
+	frozen     pile // being written to files
+	closed     pile
 }
 
 func newSource(id model.SourceID) *source {

@@ -20,6 +20,11 @@ type stamps struct {
 	all    uint64 // the last change that may have touched any hour
 	latest uint64 // the last change of all
 	days   map[uint64]*[24]uint64
+	// recent holds the day that each metric last touched, which saves most look-ups.
+	recent [8]struct {
+		key   uint64
+		hours *[24]uint64
+	}
 }
 
 func stampKey(metric uint32, day int64) uint64 { return uint64(metric)<<32 | uint64(day) }
@@ -36,16 +41,22 @@ func (s *stamps) touch(metric uint32, changed model.Span, stamp uint64) {
 		return
 	}
 	for hour, last := changed.From/model.Hour, (changed.To-1)/model.Hour; hour <= last && !changed.Empty(); {
-		key := stampKey(metric, hour/24)
-		hours := s.days[key]
-		if hours == nil {
-			hours = new([24]uint64)
-			s.days[key] = hours
-		}
+		hours := s.hoursOf(metric, hour/24)
 		for i := hour % 24; i < 24 && hour <= last; i, hour = i+1, hour+1 {
 			hours[i] = stamp
 		}
 	}
+}
+
+func (s *stamps) hoursOf(metric uint32, day int64) *[24]uint64 {
+	key, recent := stampKey(metric, day), &s.recent[int(metric)%len(s.recent)]
+	if recent.hours == nil || recent.key != key {
+		if recent.key, recent.hours = key, s.days[key]; recent.hours == nil {
+			recent.hours = new([24]uint64)
+			s.days[key] = recent.hours
+		}
+	}
+	return recent.hours
 }
 
 // stampView is a copy of one metric's stamps for some days.

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"iter"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/model"
@@ -13,8 +14,9 @@ import (
 type batch struct {
 	id      id
 	bulk    bool
-	payload []byte       // the encoded facts; nil if a peer's HAVE has overtaken them
-	facts   []model.Fact // decoded, while any is open
+	payload []byte            // the encoded facts; nil if a peer's HAVE has overtaken them
+	facts   []model.Fact      // decoded, while any is open
+	buffer  *codec.FactBuffer // holds facts, unless they came from a writer
 	count   int
 	weight  int // of facts, as counted in Shard.weight
 
@@ -37,9 +39,13 @@ type batch struct {
 // open returns the facts that have a claim.
 func (b *batch) open() mask { return b.pending.or(b.settled).without(b.confirmed) }
 
+// buffers go round, so that facts are decoded into memory that is still in the cache.
+var buffers = sync.Pool{New: func() any { return new(codec.FactBuffer) }}
+
 func (b *batch) decode() (err error) {
 	if b.facts == nil {
-		b.facts, err = codec.DecodeFacts(b.payload)
+		b.buffer = buffers.Get().(*codec.FactBuffer)
+		b.facts, err = b.buffer.Decode(b.payload)
 		if b.count = len(b.facts); err != nil || b.count > MaxFacts {
 			b.facts, b.count = nil, 0
 			return errors.Join(codec.ErrMalformed, err)
@@ -59,6 +65,26 @@ func (b *batch) pick(m mask) []model.Fact {
 	return facts
 }
 
+// batchCheck compares the facts of a loaded batch with the store. One pass finds the usual ones.
+type batchCheck struct {
+	shard      *Shard
+	facts      []model.Fact
+	continuing mask
+}
+
+func (s *Shard) checkBatch(b *batch) *batchCheck {
+	c := &batchCheck{shard: s, facts: b.facts}
+	s.cfg.Store.Continuing(b.facts, c.continuing.set)
+	return c
+}
+
+func (c *batchCheck) fact(i int) (news bool, err error) {
+	if c.continuing.has(i) {
+		return true, nil
+	}
+	return c.shard.check(&c.facts[i])
+}
+
 // Weight returns roughly the bytes of memory that a fact takes while it is voted on.
 func Weight(f *model.Fact) int { return 160 + 8*(len(f.Values)+len(f.Times)) }
 
@@ -74,9 +100,13 @@ func (s *Shard) weigh(b *batch, facts []model.Fact) {
 	s.weight[boolByte(b.bulk)] += b.weight
 }
 
+// unload frees the facts, to which no pointer may remain.
 func (s *Shard) unload(b *batch) {
 	s.weight[boolByte(b.bulk)] -= b.weight
-	b.facts, b.weight = nil, 0
+	if b.buffer != nil {
+		buffers.Put(b.buffer)
+	}
+	b.facts, b.buffer, b.weight = nil, nil, 0
 }
 
 // batch finds or makes a batch.

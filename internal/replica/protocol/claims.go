@@ -3,8 +3,8 @@ package protocol
 import (
 	"slices"
 	"sort"
-	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/sourcemap"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -17,19 +17,7 @@ type claim struct {
 func (c claim) fact() *model.Fact { return &c.batch.facts[c.i] }
 
 // claims finds the rivals of a fact. No two facts in it are rivals, unless one is an End.
-//
-// Sources with neighbouring ids share a page. A batch is mostly about neighbours, so this keeps the
-// map small and the memory warm, where an entry for each source would miss the cache at every fact.
-type claims map[model.SourceID]*claimPage
-
-const pageSources = 32
-
-type claimPage struct {
-	used    int
-	sources [pageSources]sourceClaims
-}
-
-var emptyPages = sync.Pool{New: func() any { return new(claimPage) }}
+type claims struct{ bySource sourcemap.Map[sourceClaims] }
 
 // sourceClaims is one claim, which is usual, or else a crowd.
 type sourceClaims struct {
@@ -45,33 +33,27 @@ type crowd struct {
 }
 
 // add adds a claim, unless it has a rival.
-func (cs claims) add(c claim) bool { return cs.addUnless(c, model.Rivals) }
+func (cs *claims) add(c claim) bool { return cs.addUnless(c, model.Rivals) }
 
 // addSettled is add for a fact that has two votes. That may stand beside an End fact that is its
 // rival, since the End may have been lifted in between.
-func (cs claims) addSettled(c claim) bool {
+func (cs *claims) addSettled(c claim) bool {
 	return cs.addUnless(c, func(a, b *model.Fact) bool {
 		return a.Kind != model.End && b.Kind != model.End && model.Rivals(a, b)
 	})
 }
 
 // addBesideEnds is add for a vote that was given before, which no End fact takes away.
-func (cs claims) addBesideEnds(c claim) bool {
+func (cs *claims) addBesideEnds(c claim) bool {
 	return cs.addUnless(c, func(a, b *model.Fact) bool { return b.Kind != model.End && model.Rivals(a, b) })
 }
 
-func (cs claims) addUnless(c claim, rivals func(a, b *model.Fact) bool) bool {
+func (cs *claims) addUnless(c claim, rivals func(a, b *model.Fact) bool) bool {
 	f := c.fact()
-	page := cs[f.Source/pageSources]
-	if page == nil {
-		page = emptyPages.Get().(*claimPage)
-		cs[f.Source/pageSources] = page
-	}
-	of := &page.sources[f.Source%pageSources]
+	of := cs.bySource.Find(f.Source)
 	switch {
-	case *of == sourceClaims{}:
-		of.only = c
-		page.used++
+	case of == sourceClaims{}:
+		cs.bySource.Set(f.Source, sourceClaims{only: c})
 		return true
 	case of.crowd == nil:
 		if rivals(f, of.only.fact()) {
@@ -79,7 +61,7 @@ func (cs claims) addUnless(c claim, rivals func(a, b *model.Fact) bool) bool {
 		}
 		of.crowd = &crowd{}
 		of.crowd.insert(of.only)
-		of.only = claim{}
+		cs.bySource.Set(f.Source, sourceClaims{crowd: of.crowd})
 	case slices.ContainsFunc(of.crowd.near(f), func(o claim) bool { return rivals(f, o.fact()) }):
 		return false
 	}
@@ -88,12 +70,11 @@ func (cs claims) addUnless(c claim, rivals func(a, b *model.Fact) bool) bool {
 }
 
 // rivals returns every rival of a fact.
-func (cs claims) rivals(f *model.Fact) (found []claim) {
-	page := cs[f.Source/pageSources]
-	if page == nil || page.sources[f.Source%pageSources] == (sourceClaims{}) {
+func (cs *claims) rivals(f *model.Fact) (found []claim) {
+	of := cs.bySource.Find(f.Source)
+	if of == (sourceClaims{}) {
 		return nil
 	}
-	of := page.sources[f.Source%pageSources]
 	all := []claim{of.only}
 	if of.crowd != nil {
 		all = of.crowd.sorted
@@ -107,17 +88,11 @@ func (cs claims) rivals(f *model.Fact) (found []claim) {
 }
 
 // remove removes a claim that was added.
-func (cs claims) remove(c claim) {
+func (cs *claims) remove(c claim) {
 	f := c.fact()
-	page := cs[f.Source/pageSources]
-	of := &page.sources[f.Source%pageSources]
-	cr := of.crowd
+	cr := cs.bySource.Find(f.Source).crowd
 	if cr == nil || len(cr.sorted) == 1 {
-		*of = sourceClaims{}
-		if page.used--; page.used == 0 {
-			delete(cs, f.Source/pageSources)
-			emptyPages.Put(page)
-		}
+		cs.bySource.Delete(f.Source)
 		return
 	}
 	i := cr.from(f.Time)

@@ -55,7 +55,7 @@ func TestClaimsAgreeWithComparingEveryPair(t *testing.T) {
 		for _, c := range held {
 			cs.remove(c)
 		}
-		if len(cs) > 0 {
+		if len(slices.Collect(cs.bySource.IDs())) > 0 {
 			t.Fatalf("seed %d: claims are left", seed)
 		}
 	}

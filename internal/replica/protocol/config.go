@@ -28,6 +28,8 @@ func (u unavailable) Unwrap() error { return ErrUnavailable }
 // Store holds the confirmed facts.
 type Store interface {
 	Check(f *model.Fact) (news bool, err error)
+	// Continuing finds, more cheaply, some of the facts that Check would call news.
+	Continuing(facts []model.Fact, found func(i int))
 	Apply(facts []model.Fact)
 }
 

@@ -19,7 +19,9 @@ func (s *Shard) send(p *peer, m *Message) {
 func (s *Shard) sendTo(node string, m *Message) {
 	m.mode, m.seat, m.ticket, m.life, m.serial = s.mode, s.state.seat, s.speaks, s.life, s.newID().n
 	m.lost, m.revision = s.state.lost, s.env.Revision()
-	s.env.Send(node, m)
+	s.outgoing = *m // so that m need not be on the heap
+	s.env.Send(node, &s.outgoing)
+	s.outgoing = Message{}
 }
 
 func (s *Shard) sendStatus() {

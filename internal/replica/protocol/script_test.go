@@ -33,6 +33,8 @@ type actor struct {
 	ended  bool // its store holds an End of every source
 }
 
+func (a *actor) Continuing([]model.Fact, func(int)) {}
+
 func (a *actor) Check(f *model.Fact) (bool, error) {
 	if a.ended {
 		return false, &model.Conflict{Reason: model.ReasonEnded}

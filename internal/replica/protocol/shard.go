@@ -44,12 +44,13 @@ type Shard struct {
 	statusSent   int
 	peers        [Seats - 1]*peer
 
-	queue  list.List // of *batch, oldest first
-	byID   map[id]*batch
-	claims claims
-	recent recent
-	held   int    // bytes of payloads
-	weight [2]int // of loaded batches: live, and bulk
+	queue    list.List // of *batch, oldest first
+	byID     map[id]*batch
+	claims   claims
+	outgoing Message
+	recent   recent
+	held     int    // bytes of payloads
+	weight   [2]int // of loaded batches: live, and bulk
 
 	logged, stateLogged, synced uint64
 	steps                       []step
@@ -85,7 +86,7 @@ type peer struct {
 
 // New returns a replica that has no seat yet.
 func New(cfg Config) *Shard {
-	s := &Shard{cfg: cfg, env: cfg.Env, state: blankState(0, 0), trusted: cfg.TrustDisk, byID: map[id]*batch{}, claims: claims{}}
+	s := &Shard{cfg: cfg, env: cfg.Env, state: blankState(0, 0), trusted: cfg.TrustDisk, byID: map[id]*batch{}}
 	s.stop()
 	return s
 }

@@ -43,8 +43,9 @@ func (s *Shard) Write(facts []model.Fact, payload []byte, bulk bool, done func([
 	b.payload, b.write = payload, w
 	s.held += len(payload)
 	s.weigh(b, facts)
+	checked := s.checkBatch(b)
 	for i := range facts {
-		switch news, err := s.check(&facts[i]); {
+		switch news, err := checked.fact(i); {
 		case err != nil || !news:
 			w.verdicts[i] = err
 			w.waiting.clear(i)
@@ -133,11 +134,12 @@ func (s *Shard) onOffer(p *peer, m *Message) {
 		return
 	}
 	var taken, stored, refused mask
+	checked := s.checkBatch(b)
 	for i := range m.facts.and(firstFacts(b.count)).without(b.settled.or(b.pending)).all() {
 		if s.mode != serving {
 			break // a starting replica has no vote, but will need the bytes
 		}
-		switch news, err := s.check(&b.facts[i]); {
+		switch news, err := checked.fact(i); {
 		case err == nil && !news:
 			stored.set(i)
 		case err == nil && s.claims.add(claim{b, i}):
