@@ -113,7 +113,7 @@ func (t *Timeline) Census(c *Census, period int64, life, window Span) {
 	c.Counts = between(&from, &to, period, w)
 	first, firstKnown := from.storedBefore(w.From, period)
 	end, endKnown := to.storedBefore(w.To, period)
-	if w.From%period != 0 || w.To%period != 0 || !(firstKnown && endKnown) && from.next.From > w.To {
+	if w.From%period != 0 || w.To%period != 0 || (!firstKnown || !endKnown) && from.next.From > w.To {
 		c.Uncounted[0] = window
 		return
 	}
