@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/codec"
 )
@@ -137,6 +138,28 @@ func (a *Answer) UnmarshalBinary(b []byte) error {
 	return nil
 }
 
+// ReportDecoder reads reports one at a time, reusing its memory. The zero value is ready.
+type ReportDecoder struct {
+	records recordDecoder
+	report  Report
+}
+
+// Decode reads what [AppendReport] wrote, and [AppendHoles] if it followed. The report is valid
+// until the next call.
+func (rd *ReportDecoder) Decode(b []byte) (*Report, error) {
+	d, r := &rd.records, &rd.report
+	d.Reader, r.Gaps, r.Tails = codec.Reader{B: b}, r.Gaps[:0], r.Tails[:0]
+	if d.report(r); len(d.B) > 0 {
+		gaps, tails := d.length(5), d.length(4)
+		r.Gaps, r.Tails = slices.Grow(r.Gaps, gaps)[:gaps], slices.Grow(r.Tails, tails)[:tails]
+		d.fillHoles(r)
+	}
+	if d.Err() != nil || len(d.B) > 0 {
+		return nil, errDamagedAnswer
+	}
+	return r, nil
+}
+
 // recordDecoder reads records, cutting their strings and slices from a few large allocations.
 type recordDecoder struct {
 	codec.Reader
@@ -188,6 +211,11 @@ func (d *recordDecoder) report(r *Report) {
 
 func (d *recordDecoder) holes(r *Report) {
 	r.Gaps, r.Tails = d.gaps.take(d.length(5)), d.tails.take(d.length(4))
+	d.fillHoles(r)
+}
+
+// fillHoles reads as many gaps and tails as a report has room for.
+func (d *recordDecoder) fillHoles(r *Report) {
 	r.Gaps, r.Tails = listed(r.Gaps), listed(r.Tails)
 	var g Gap
 	for i := range r.Gaps {

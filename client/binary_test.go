@@ -165,6 +165,22 @@ func FuzzAnswer(f *testing.F) {
 	})
 }
 
+func FuzzReport(f *testing.F) {
+	sample := sampleReport("a")
+	f.Add(AppendHoles(AppendReport(nil, &sample), &sample))
+	var d, second ReportDecoder
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r, err := d.Decode(b)
+		if err != nil {
+			return
+		}
+		again := must(second.Decode(AppendHoles(AppendReport(nil, r), r)))
+		if again.Machine != r.Machine || again.Counts != r.Counts || !slices.Equal(again.Gaps, r.Gaps) || !slices.Equal(again.Tails, r.Tails) {
+			t.Errorf("%+v comes back as %+v", r, again)
+		}
+	})
+}
+
 func sampleReadings(long int) *Readings {
 	run := StoredRun{Epoch: t0 + 6000000, Seq: 2}
 	for i := range long {

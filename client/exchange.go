@@ -20,6 +20,9 @@ import (
 // maxErrorBytes is the most that is read of a reply that is not the archive's own.
 const maxErrorBytes = 64 << 10
 
+// maxTrustedLength is the most memory that is set aside for a reply before it has come.
+const maxTrustedLength = 64 << 20
+
 // request is an HTTP request that can be sent to any node, any number of times.
 type request struct {
 	method, target      string
@@ -113,14 +116,25 @@ func (c *Client) exchange(ctx context.Context, n *node, req *request) (*reply, e
 	if !good && !verdicts {
 		body = io.LimitReader(body, maxErrorBytes)
 	}
-	r.body = buffers.Get().(*bytes.Buffer)
-	if _, err := r.body.ReadFrom(body); err != nil {
+	if r.body, err = readBody(body, resp.ContentLength); err != nil {
 		return nil, fmt.Errorf("the reply from %s broke off: %w", n.base, err)
 	}
 	if good || verdicts {
 		return r, nil
 	}
 	return nil, refusalOf(n, resp, r.body.Bytes())
+}
+
+// readBody reads a reply of an announced length, or of -1, without moving it each time a buffer fills.
+func readBody(body io.Reader, length int64) (*bytes.Buffer, error) {
+	if length < 0 {
+		all, err := io.ReadAll(body)
+		return bytes.NewBuffer(all), err
+	}
+	b := buffers.Get().(*bytes.Buffer)
+	b.Grow(int(min(length, maxTrustedLength)) + bytes.MinRead)
+	_, err := b.ReadFrom(body)
+	return b, err
 }
 
 // refusalOf reads the error in a reply, which may also come from a proxy.

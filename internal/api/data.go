@@ -45,7 +45,9 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer result.Close()
-	w.Header().Set("Content-Length", strconv.FormatInt(result.Len(), 10))
+	if length := result.Len(); length >= 0 {
+		w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
+	}
 	_, err = result.WriteTo(w)
 	return err
 }

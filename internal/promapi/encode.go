@@ -11,14 +11,12 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/query/render"
 )
 
-const (
-	// pointsInPiece is about a millisecond of encoding.
-	pointsInPiece = 4096
-	// piecesAhead is how many pieces of one reply are encoded at once, and held in memory.
-	piecesAhead = 6
-)
+// pointsInPiece is about a millisecond of encoding.
+const pointsInPiece = 4096
 
 // inPieces cuts inputs into runs of a given length, each of which yields items by itself.
 func inPieces[In, Item any](inputs []In, length int, items func([]In) iter.Seq[Item]) (pieces []iter.Seq[Item]) {
@@ -28,37 +26,22 @@ func inPieces[In, Item any](inputs []In, length int, items func([]In) iter.Seq[I
 	return pieces
 }
 
-// encodeArray writes the items of all pieces, in order, as one JSON array. Printing figures takes
-// longer than finding them, so it encodes several pieces at once.
+// encodeArray writes the items of all pieces, in order, as one JSON array.
 func encodeArray[Item any](w *bufio.Writer, pieces []iter.Seq[Item], appendItem func([]byte, Item) []byte) {
-	var done [piecesAhead]chan []byte
-	start := func(i int, b []byte) {
-		if i >= len(pieces) {
-			return
-		}
-		encoded := make(chan []byte, 1)
-		done[i%piecesAhead] = encoded
-		go func() {
-			for item := range pieces[i] {
-				b = appendItem(append(b, ','), item)
-			}
-			encoded <- b
-		}()
-	}
-	for i := range piecesAhead {
-		start(i, nil)
-	}
 	_ = w.WriteByte('[')
 	comma := 1 // the first item's is left out
-	for i := range pieces {
-		b := <-done[i%piecesAhead]
+	for b := range render.InOrder(len(pieces), func(b []byte, i int) []byte {
+		for item := range pieces[i] {
+			b = appendItem(append(b, ','), item)
+		}
+		return b
+	}) {
 		if len(b) > 0 {
 			if _, err := w.Write(b[comma:]); err != nil {
 				return
 			}
 			comma = 0
 		}
-		start(i+piecesAhead, b[:0])
 	}
 	_ = w.WriteByte(']')
 }

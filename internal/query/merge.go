@@ -41,7 +41,7 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 		reports = slices.DeleteFunc(reports, func(r part.Report) bool { return m.leftOut(r.Machine) })
 	}
 	head.HolesListed = m.Lists(totals.Gaps + totals.Tails)
-	if head.HolesListed && slices.ContainsFunc(reports, func(r part.Report) bool { return len(r.Holes) == 0 }) {
+	if head.HolesListed && slices.ContainsFunc(reports, func(r part.Report) bool { return !r.Listed() }) {
 		return nil, errUnlisted
 	}
 	series, err := m.series(ctx, groups)
@@ -54,13 +54,11 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.Compare) {
 		head.Unavailable = append(head.Unavailable, client.Group{Labels: render.Labels(nil, m.By, member)})
 	}
-	return &Result{
-		layout:  m.Format.Layout(),
-		head:    m.Format.Head(nil, head, len(series), len(reports)),
-		series:  series,
-		reports: byName(&m.order, m.snapshot, reports, func(r *part.Report) uint32 { return r.Machine }),
-		holes:   head.HolesListed,
-	}, nil
+	answer := render.NewAnswer(m.Format, head, series, byName(&m.order, m.snapshot, reports, func(r *part.Report) uint32 { return r.Machine }))
+	if !m.claim.Grow(answer.Memory()) {
+		return nil, overloaded()
+	}
+	return &Result{answer, m.claim}, nil
 }
 
 func (m *merger) leftOut(machine uint32) bool {

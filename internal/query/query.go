@@ -19,7 +19,7 @@ import (
 const (
 	queryBytes  = 64 << 10
 	cellBytes   = 50
-	reportBytes = 200
+	reportBytes = 100
 )
 
 // Query answers a request. The caller must close the result. Errors are of type *[client.Error],
@@ -43,7 +43,6 @@ func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, 
 		claim.Release()
 		return nil, err
 	}
-	result.claim = claim
 	return result, nil
 }
 

@@ -46,7 +46,7 @@ func (n *testNode) text(t testing.TB, r Request) string {
 	defer result.Close()
 	var text strings.Builder
 	written, err := result.WriteTo(&text)
-	if must(t, err); written != result.Len() || written != int64(text.Len()) {
+	if must(t, err); written != result.Len() && result.Len() != -1 || written != int64(text.Len()) {
 		t.Fatalf("wrote %d bytes, but announced %d and reported %d", text.Len(), result.Len(), written)
 	}
 	return text.String()

@@ -20,9 +20,10 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// The methods that nodes call on each other.
+// The methods that nodes call on each other. A new encoding takes a new name, so that during an
+// upgrade a node of another version counts as unreachable.
 const (
-	methodScan = "query.scan"
+	methodScan = "query.scan/2"
 	methodPage = "query.page"
 )
 

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -36,12 +37,23 @@ type Group struct {
 	Data  []byte
 }
 
-// Report is one source's report, in the format of the answer.
+// Report is one source's report, in the client's binary encoding.
 type Report struct {
 	Machine uint32
-	Counts  []byte
-	// Holes is empty if the replica expected that the answer would not list them.
-	Holes []byte
+	counts  uint32 // the length of all but the holes
+	data    []byte
+}
+
+// Listed tells whether the report has its holes. A replica leaves them out if it expects that the
+// answer will not list them.
+func (r *Report) Listed() bool { return len(r.data) > int(r.counts) }
+
+// Bytes returns the report with or without its holes.
+func (r *Report) Bytes(holes bool) []byte {
+	if holes {
+		return r.data
+	}
+	return r.data[:r.counts]
 }
 
 // Totals adds up some sources over the whole range.
@@ -74,9 +86,17 @@ func AppendSeries(b []byte, machine uint32, write func([]byte) []byte) []byte {
 	return appendSized(appendTag(b, tagSeries, machine), write)
 }
 
-// AppendReport appends a report, whose two pieces counts and holes append.
-func AppendReport(b []byte, machine uint32, counts, holes func([]byte) []byte) []byte {
-	return appendSized(appendSized(appendTag(b, tagReport, machine), counts), holes)
+// AppendReport appends a report, with its holes if they are to be listed.
+func AppendReport(b []byte, machine uint32, r *client.Report, list bool) []byte {
+	b = append(appendTag(b, tagReport, machine), 0, 0, 0, 0, 0, 0, 0, 0)
+	start := len(b)
+	b = client.AppendReport(b, r)
+	binary.LittleEndian.PutUint32(b[start-8:], uint32(len(b)-start))
+	if list {
+		b = client.AppendHoles(b, r)
+	}
+	binary.LittleEndian.PutUint32(b[start-4:], uint32(len(b)-start))
+	return b
 }
 
 func appendTag(b []byte, tag byte, machine uint32) []byte {
@@ -99,7 +119,11 @@ func (p *Part) Decode(b []byte) error {
 		case tagSeries, tagCells:
 			p.Groups = append(p.Groups, Group{Machine: r.Uint32(), Whole: tag == tagSeries, Data: sized()})
 		case tagReport:
-			p.Reports = append(p.Reports, Report{Machine: r.Uint32(), Counts: sized(), Holes: sized()})
+			if report := (Report{r.Uint32(), r.Uint32(), sized()}); int64(report.counts) <= int64(len(report.data)) {
+				p.Reports = append(p.Reports, report)
+			} else {
+				r.Fail()
+			}
 		case tagTotals:
 			var t Totals
 			for _, v := range t.fields() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -13,17 +14,20 @@ var someCells = []model.Cell{
 	{Stored: 3, Missing: 9, InTail: 4, Seen: 1, Observed: 2, Certain: 1, Lower: -1, Upper: 7, Optional: 2, Least: -3, Greatest: 8},
 }
 
+var someReport = client.Report{Machine: "a", TailCount: 1, Tails: []client.Tail{{From: 5}}}
+
 func somePart() []byte {
 	text := func(s string) func([]byte) []byte { return func(b []byte) []byte { return append(b, s...) } }
 	b := AppendTotals(AppendCells(nil, 1, someCells), Totals{Stored: 5})
-	b = AppendReport(AppendSeries(b, 2, text("series")), 3, text("counts"), text("holes"))
+	b = AppendReport(AppendSeries(b, 2, text("series")), 3, &someReport, true)
 	return AppendTotals(b, Totals{Stored: 6, Counts: model.Counts{Tails: 1}})
 }
 
 func TestAPartComesBack(t *testing.T) {
 	var p Part
 	err := p.Decode(somePart())
-	if err != nil || p.Stored != 11 || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" || string(p.Reports[0].Holes) != "holes" {
+	if err != nil || p.Stored != 11 || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" ||
+		!slices.Equal(p.Reports[0].Bytes(true), client.AppendHoles(client.AppendReport(nil, &someReport), &someReport)) {
 		t.Fatalf("got %+v, %v", p, err)
 	}
 	cells := make([]model.Cell, len(someCells))
@@ -43,6 +47,11 @@ func FuzzDecode(f *testing.F) {
 		var p Part
 		if p.Decode(b) != nil {
 			return
+		}
+		for _, r := range p.Reports {
+			if len(r.Bytes(false)) > len(r.Bytes(true)) {
+				t.Fatalf("a report is longer without its holes: %+v", r)
+			}
 		}
 		for _, g := range p.Groups {
 			if len(g.Data) >= len(b) {

@@ -26,19 +26,13 @@ func appendMarshaled(b []byte, v any) []byte {
 	return append(b, text...)
 }
 
-func appendInt(b []byte, before string, v int64) []byte {
-	b = append(b, before...)
-	if uint64(v) < 10 {
-		return append(b, byte('0'+v))
-	}
-	return strconv.AppendInt(b, v, 10)
-}
+func appendInt(b []byte, before string, v int64) []byte { return appendNumber(append(b, before...), v) }
 
 func appendInts(b []byte, name string, column []int64) []byte {
 	b = append(b, name...)
 	b = append(b, '[')
 	for _, v := range column {
-		b = append(appendInt(b, "", v), ',')
+		b = append(appendNumber(b, v), ',')
 	}
 	return closeList(b)
 }

@@ -1,6 +1,6 @@
-// Package render writes the pieces of answers, in JSON or in the binary encoding. Each series and
-// each report is a self-contained piece, so replicas can write them and the node that was asked has
-// only to put them in order.
+// Package render writes answers, in JSON or in the binary encoding. Each series and each report is a
+// self-contained piece, so replicas can write them and the node that was asked has only to put them
+// in order. Reports always travel in the binary encoding, which is up to ten times shorter.
 package render
 
 import (
@@ -17,46 +17,6 @@ const (
 	JSON Format = iota
 	Binary
 )
-
-// Layout is the text that joins the pieces of an answer, after its head.
-type Layout struct {
-	Between       string // two series, or two reports
-	BeforeReports string
-	EndReport     string // after a report and its holes
-	End           string
-}
-
-// Layout returns how the format joins pieces.
-func (f Format) Layout() Layout {
-	if f == Binary {
-		return Layout{}
-	}
-	return Layout{Between: ",", BeforeReports: `],"sources":[`, EndReport: "}", End: "]}\n"}
-}
-
-// Head appends all that comes before the first series. It ignores a's series and reports.
-func (f Format) Head(b []byte, a *client.Answer, series, reports int) []byte {
-	if f == Binary {
-		return client.AppendAnswerHead(b, a, series, reports)
-	}
-	return appendHead(b, a)
-}
-
-// Report appends a report without its holes.
-func (f Format) Report(b []byte, r *client.Report) []byte {
-	if f == Binary {
-		return client.AppendReport(b, r)
-	}
-	return appendReport(b, r)
-}
-
-// Holes appends the lists of a report's holes.
-func (f Format) Holes(b []byte, r *client.Report) []byte {
-	if f == Binary {
-		return client.AppendHoles(b, r)
-	}
-	return appendHoles(b, r)
-}
 
 // SeriesWriter turns rows of cells into series. It reuses its memory, and its zero value is ready.
 type SeriesWriter struct {

@@ -69,13 +69,9 @@ func (s *scan) writeReport(w *worker, src *source, list bool) {
 	r := &w.report
 	r.Machine, r.Counts, r.LimitsBroken = src.Machine.Name, render.Counts(src.stored, src.counts), src.broken
 	r.GapCount, r.TailCount = src.counts.Gaps, src.counts.Tails
-	counts := func(b []byte) []byte { return s.Format.Report(b, r) }
-	w.out = part.AppendReport(w.out, src.Machine.ID, counts, func(b []byte) []byte {
-		if !list {
-			return b
-		}
+	if list {
 		w.holes = src.timeline.Holes(w.holes[:0], src.life(), s.Span)
 		render.ListHoles(r, w.holes)
-		return s.Format.Holes(b, r)
-	})
+	}
+	w.out = part.AppendReport(w.out, src.ID.Machine(), r, list)
 }

@@ -1,0 +1,118 @@
+package render
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"reflect"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/query/part"
+)
+
+func TestNumbersAreWrittenAsStrconvWritesThem(t *testing.T) {
+	check := func(v int64) {
+		if got, want := string(appendNumber([]byte("x"), v)), "x"+strconv.FormatInt(v, 10); got != want {
+			t.Fatalf("wrote %s for %s", got, want)
+		}
+	}
+	for half := range int64(10_000) { // the two halves of eight digits do not meet
+		check(half)
+		check(half*10_000 + 9_999 - half)
+	}
+	for v := int64(1); v < math.MaxInt64/10; v *= 10 {
+		for _, near := range []int64{v - 1, v, v + 1, -v, 10*v - 1} {
+			check(near)
+		}
+	}
+	check(math.MaxInt64)
+	check(math.MinInt64)
+}
+
+func TestNoPieceIsBeingMadeAfterAnEarlyEnd(t *testing.T) {
+	var running atomic.Int64
+	next := 0
+	for piece := range InOrder(100, func(b []byte, i int) []byte {
+		running.Add(1)
+		defer running.Add(-1)
+		return append(b, bytes.Repeat([]byte{byte(i)}, 100_000)...)
+	}) {
+		if len(piece) != 100_000 || piece[0] != byte(next) {
+			t.Fatalf("piece %d has %d bytes of %d", next, len(piece), piece[0])
+		}
+		if next++; next == 20 {
+			break
+		}
+	}
+	if running.Load() != 0 {
+		t.Error("a piece is still being made")
+	}
+}
+
+// asParts returns an answer's reports as a replica would send them.
+func asParts(t *testing.T, reports []client.Report) (found []*part.Report) {
+	var b []byte
+	for i := range reports {
+		b = part.AppendReport(b, uint32(i), &reports[i], true)
+	}
+	var p part.Part
+	if err := p.Decode(b); err != nil {
+		t.Fatal(err)
+	}
+	for i := range p.Reports {
+		found = append(found, &p.Reports[i])
+	}
+	return found
+}
+
+func TestAnswersOfAnySizeReadBack(t *testing.T) {
+	for _, reports := range []int{0, 1, 300, 20_000} {
+		for _, listed := range []bool{true, false} {
+			want := client.Answer{Metric: "load", Step: client.Hour, HolesListed: listed, Series: []client.Series{}, Sources: []client.Report{}}
+			for i := range int64(reports) {
+				r := client.Report{Machine: fmt.Sprint("n", i), Counts: client.Counts{Stored: i}, Gaps: []client.Gap{}, Tails: []client.Tail{}, LimitsBroken: i%7 == 0}
+				for j := range i % 5 {
+					r.Gaps = append(r.Gaps, client.Gap{Epoch: j / 2, First: 9 * j, Last: 9*j + 1, From: 1e12 + 20*j, To: 1e12 + 20*j + i%3})
+				}
+				if i%2 == 0 {
+					r.Tails = append(r.Tails, client.Tail{From: 2e12, Epoch: 5, Seq: i})
+				}
+				want.Sources = append(want.Sources, r)
+			}
+			parts := asParts(t, want.Sources)
+			for i := 0; i < reports && !listed; i++ {
+				want.Sources[i].Gaps, want.Sources[i].Tails = nil, nil
+			}
+			for _, format := range []Format{JSON, Binary} {
+				var text bytes.Buffer
+				var got client.Answer
+				a := NewAnswer(format, &want, nil, parts)
+				n, err := a.WriteTo(&text)
+				if err != nil || n != int64(text.Len()) || a.Len() != n && (a.Len() != -1 || format == Binary || reports <= 300) {
+					t.Fatalf("%d reports: wrote %d bytes, announced %d and reported %d (%v)", reports, text.Len(), a.Len(), n, err)
+				}
+				if format == JSON {
+					err = json.Unmarshal(text.Bytes(), &got)
+				} else {
+					err = got.UnmarshalBinary(text.Bytes())
+				}
+				if err != nil || !reflect.DeepEqual(got, want) {
+					t.Errorf("%d reports in format %d, holes listed %t: read back differently (%v)", reports, format, listed, err)
+				}
+			}
+		}
+	}
+}
+
+func TestADamagedReportEndsTheAnswer(t *testing.T) {
+	parts := asParts(t, []client.Report{{Machine: "a"}})
+	parts[0].Bytes(true)[0] = 100 // the length of the name
+	if _, err := NewAnswer(JSON, &client.Answer{}, nil, parts).WriteTo(io.Discard); err == nil {
+		t.Error("the answer was written")
+	}
+}
