@@ -41,26 +41,31 @@ func word(b []byte, at uint) (v uint64) {
 	return v
 }
 
-// unpack fills out with packed numbers plus least. It takes four from each load where they fit.
+// unpack fills out with packed numbers plus least. It takes several from each load where they fit.
 func unpack(out []int64, b []byte, at, width uint, least int64) {
-	mask := lowBits(width)
-	if width == 0 {
+	mask, shift, i := lowBits(width), width&63, 0
+	switch {
+	case width == 0:
 		for i := range out {
 			out[i] = least
 		}
 		return
-	}
-	if width <= maxWidth/4 {
-		for ; len(out) >= 4; out, at = out[4:], at+4*width {
-			w0 := bitsAt(b, at)
-			w1 := w0 >> (width & 63)
-			w2 := w1 >> (width & 63)
-			out[0], out[1] = least+int64(w0&mask), least+int64(w1&mask)
-			out[2], out[3] = least+int64(w2&mask), least+int64(w2>>(width&63)&mask)
+	case width <= maxWidth/4:
+		for ; i < len(out)-3 && at/8+8 <= uint(len(b)); i, at = i+4, at+4*width {
+			w0 := binary.LittleEndian.Uint64(b[at/8:at/8+8]) >> (at % 8)
+			w1 := w0 >> shift
+			w2 := w1 >> shift
+			o := (*[4]int64)(out[i : i+4])
+			o[0], o[1], o[2], o[3] = least+int64(w0&mask), least+int64(w1&mask), least+int64(w2&mask), least+int64(w2>>shift&mask)
+		}
+	case width <= maxWidth/2:
+		for ; i < len(out)-1 && at/8+8 <= uint(len(b)); i, at = i+2, at+2*width {
+			w := binary.LittleEndian.Uint64(b[at/8:at/8+8]) >> (at % 8)
+			out[i], out[i+1] = least+int64(w&mask), least+int64(w>>shift&mask)
 		}
 	}
-	for i := range out {
-		out[i], at = least+int64(bitsAt(b, at)&mask), at+width
+	for ; i < len(out); i, at = i+1, at+width {
+		out[i] = least + int64(bitsAt(b, at)&mask)
 	}
 }
 
@@ -109,9 +114,15 @@ func appendList(dst []byte, numbers []int64) []byte {
 
 // read parses a list of n numbers, and passes over it.
 func (l *list) read(r *Reader, n int) {
-	l.least, l.width = r.Varint(), uint(r.Byte())
-	l.b, l.mask = r.B, lowBits(l.width)
-	r.Bytes((n*int(l.width) + 7) / 8)
+	least, at := uvarint(r.B, 0)
+	if at >= len(r.B) {
+		*l = list{}
+		r.Fail()
+		return
+	}
+	l.least, l.width = unzigzag(least), uint(r.B[at])
+	l.b, l.mask = r.B[at+1:], lowBits(l.width)
+	r.Bytes(at + 1 + (n*int(l.width)+7)/8)
 }
 
 func (l *list) at(i uint) int64 { return l.least + int64(bitsAt(l.b, i*l.width)&l.mask) }

@@ -62,11 +62,13 @@ func appendClock(dst []byte, start, previous, first, step int64, n int, times []
 
 // parse reads what appendClock wrote at b[at:], and returns where it ends. The step is set already.
 func (c *clock) parse(b []byte, at uint, start int64) uint {
-	r := Reader{B: b[min(at, uint(len(b))):]}
-	tag := r.Uvarint()
+	tag, next := uvarint(b, int(min(at, uint(len(b)))))
+	first, next := uvarint(b, next)
+	late, next := uvarint(b, next)
 	c.n, c.kind = int(min(tag>>2, chunkLen)), uint8(tag&3)
-	c.first = start + r.Varint()
-	c.previous = c.first - c.step - r.Varint()
+	c.first = start + unzigzag(first)
+	c.previous = c.first - c.step - unzigzag(late)
+	r := Reader{B: b[min(next, len(b)):]}
 	switch c.kind {
 	case timesBroken:
 		c.breaks = r.Bytes(int(r.Byte()))
@@ -158,7 +160,7 @@ func (c *clock) appendAll(dst []int64) []int64 {
 // cut sets each of out to the number of readings before its edge. The edges rise.
 func (c *clock) cut(out []uint8, edges []int64) {
 	out = out[:len(edges)]
-	if c.kind != timesEven || len(edges) <= fewEdges || c.step > model.Day {
+	if c.kind != timesEven || c.step > model.Day {
 		for i, edge := range edges {
 			out[i] = uint8(c.before(edge))
 		}

@@ -2,37 +2,13 @@ package codec
 
 import "math/bits"
 
-// smallChanges spares the loops below from decoding a narrow change.
-var smallChanges = func() (table [256]int16) {
-	for size := range table {
-		table[size] = int16(unzigzag(uint64(size) + 1))
-	}
-	return table
-}()
-
-// fitsWord tells whether the sizes of the changes in m come in one load, and are in smallChanges.
-func fitsWord(m uint64, width uint) bool {
-	return width <= 8 && uint(bits.OnesCount64(m))*width <= maxWidth
-}
-
-// narrowChanges returns the sum of the changes at the positions in m, whose sizes fit a word, and
-// their sum weighted by position.
-func narrowChanges(m, sizes uint64, width uint) (moved, weighted int64) {
-	for mask := lowBits(width); m != 0; m, sizes = m&(m-1), sizes>>(width&63) {
-		d := int64(smallChanges[uint8(sizes&mask)])
-		moved, weighted = moved+d, weighted+d*int64(bits.TrailingZeros64(m))
-	}
-	return moved, weighted
-}
-
-// changes is narrowChanges for any sizes, which are the chunk's from some number on.
+// changes returns the sum of the changes at the positions in m, which are the chunk's from some
+// number on, and their sum weighted by position.
 func (c *chunk) changes(m uint64, first int) (moved, weighted int64) {
-	var room [64]int64
-	sizes := room[:bits.OnesCount64(m)]
-	unpack(sizes, c.b, c.at+uint(first)*c.width, c.width, 1)
-	for _, size := range sizes {
-		d := unzigzag(uint64(size))
-		moved, weighted, m = moved+d, weighted+d*int64(bits.TrailingZeros64(m)), m&(m-1)
+	b, width, mask := c.b, c.width, lowBits(c.width)
+	for at := c.at + uint(first)*width; m != 0; m, at = m&(m-1), at+width {
+		d := unzigzag(bitsAt(b, at)&mask + 1)
+		moved, weighted = moved+d, weighted+d*int64(bits.TrailingZeros64(m))
 	}
 	return moved, weighted
 }

@@ -20,7 +20,7 @@ func (t *Table) scanFine(p *Page, from, to int) {
 		if t.chunk = (chunk{ref: prev}); times.n > 0 {
 			t.chunk.parse(p.cells, at, times.n, prev)
 		}
-		switch u.unfold(&t.chunk, prev); t.Stat {
+		switch u.unfold(&t.chunk, prev, t.Stat == Sum); t.Stat {
 		case Sum:
 			total := s.row(p, rowTotal)[i]
 			s.here.x[i], s.beyond.x[i] = total+u.total(first), total+u.total(last)

@@ -33,6 +33,7 @@ type lanes struct {
 	marks        [2]mark
 	beyond       mark // at the last edge of a tile that has many
 	ranks        column
+	narrow       [PageSources]narrow
 }
 
 // mark is how far each lane has come at an edge.

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/bits"
 )
 
 // ErrMalformed reports bytes that no encoder wrote.
@@ -99,15 +100,18 @@ func (r *Reader) Uint32() uint32 {
 func (r *Reader) Uint64() uint64 { return word(r.Bytes(8), 0) }
 
 // uvarint reads at b[at:] and returns the next position, which is past len(b) if b ends too soon.
-// It keeps the position in a register, which a Reader cannot.
+// It keeps the position in a register, which a Reader cannot, and does not branch on a short length.
 func uvarint(b []byte, at int) (v uint64, next int) {
-	for shift := 0; uint(at) < uint(len(b)); shift += 7 {
-		c := b[at]
-		at++
-		v |= uint64(c&0x7f) << (shift & 63)
-		if c < 0x80 {
-			return v, at
+	if uint(at)+4 <= uint(len(b)) {
+		w := uint64(binary.LittleEndian.Uint32(b[at : at+4]))
+		if ends := ^w & 0x80808080; ends != 0 {
+			w &= ends ^ (ends - 1)
+			return w&0x7f | w>>1&(0x7f<<7) | w>>2&(0x7f<<14) | w>>3&(0x7f<<21), at + bits.TrailingZeros64(ends)>>3 + 1
 		}
 	}
-	return 0, len(b) + 1
+	r := Reader{B: b[min(uint(at), uint(len(b))):]}
+	if v = r.Uvarint(); r.failed {
+		return 0, len(b) + 1
+	}
+	return v, len(b) - len(r.B)
 }

@@ -3,7 +3,7 @@ package codec
 import "github.com/lacuna-archive/lacuna/model"
 
 // Up to this many edges in a cell are each served from its nearer end. More unfold it.
-const fewEdges = 2
+const fewEdges = 4
 
 // AddPage adds the readings of those sources that a page has. They rise, and are the table's from
 // some index on.

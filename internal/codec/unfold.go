@@ -23,41 +23,55 @@ var runningCounts = func() (table [256]uint64) {
 	return table
 }()
 
-// unfold prepares for a chunk that follows prev.
-func (u *unfolded) unfold(c *chunk, prev int64) {
-	u.values[0] = prev
+// unfold prepares for a chunk that follows prev: for total if totals is set, and else only for its values.
+func (u *unfolded) unfold(c *chunk, prev int64, totals bool) {
+	changed := c.changed
 	if c.dense {
-		u.rank([2]uint64{1<<64 - 1, 1<<64 - 1})
+		changed = [2]uint64{1<<64 - 1, 1<<64 - 1}
+	}
+	half := u.rank(0, changed[0], 0)
+	count := u.rank(64, changed[1], half)
+	switch u.values[0] = prev; {
+	case c.dense:
 		unpack(u.values[1:c.n+1], c.b, c.at, c.width, c.ref)
 		var total int64
-		for r := uint8(1); r <= uint8(c.n); r++ {
+		for r := uint8(1); totals && r <= uint8(c.n); r++ {
 			total += u.values[r]
 			u.offsets[r] = total - u.values[r]*int64(r)
 		}
-		return
-	}
-	u.rank(c.changed)
-	sizes := u.values[1 : int(u.ranks[chunkLen])+1]
-	unpack(sizes, c.b, c.at, c.width, 1)
-	value, offset, r := prev, int64(0), uint8(0)
-	for half, m := range c.changed {
-		for ; m != 0; m &= m - 1 {
-			r++
-			d := unzigzag(uint64(u.values[r]))
-			value, offset = value+d, offset-d*int64(half<<6+bits.TrailingZeros64(m))
-			u.values[r], u.offsets[r] = value, offset
+	case totals:
+		unpack(u.values[1:count+1], c.b, c.at, c.width, 1)
+		u.lines(0, changed[0], 0)
+		u.lines(64, changed[1], uint8(half))
+	default:
+		sizes := u.values[1 : count+1]
+		unpack(sizes, c.b, c.at, c.width, 1)
+		for r, size := range sizes {
+			prev += unzigzag(uint64(size))
+			sizes[r] = prev
 		}
 	}
 }
 
-func (u *unfolded) rank(changed [2]uint64) {
+// rank sets the ranks after 64 positions, given the changes before them, and returns those in all.
+func (u *unfolded) rank(first uint8, changed, passed uint64) uint64 {
 	const everyByte = 0x0101010101010101
-	var counts uint64
-	for half, m := range changed {
-		for k := range 8 {
-			counts, m = counts>>56*everyByte+runningCounts[uint8(m)], m>>8
-			binary.LittleEndian.PutUint64(u.ranks[1+(64*half+8*k)&127:], counts)
-		}
+	out := (*[64]byte)(u.ranks[1+first&64:])
+	for k := 0; k < 64; k, changed = k+8, changed>>8 {
+		counts := runningCounts[uint8(changed)]
+		binary.LittleEndian.PutUint64(out[k:k+8], passed*everyByte+counts)
+		passed += counts >> 56
+	}
+	return passed
+}
+
+// lines turns the zigzagged changes in values, after the first r, into the lines that follow them.
+func (u *unfolded) lines(first int, changed uint64, r uint8) {
+	for value, offset := u.values[r], u.offsets[r]; changed != 0; changed &= changed - 1 {
+		r++
+		d := unzigzag(uint64(u.values[r]))
+		value, offset = value+d, offset-d*int64(first+bits.TrailingZeros64(changed))
+		u.values[r], u.offsets[r] = value, offset
 	}
 }
 
