@@ -201,7 +201,7 @@ func (c *conn) forget(id uint64) chan frame {
 	return reply
 }
 
-// call signals overdue for as long as the reply is late, and if the caller gives up on it.
+// call signals overdue, less and less often, for as long as the reply is late, and if the caller gives up on it.
 func (c *conn) call(ctx context.Context, method string, payload []byte, overdue chan<- struct{}) ([]byte, error) {
 	reply := make(chan frame, 1)
 	c.mu.Lock()
@@ -213,15 +213,19 @@ func (c *conn) call(ctx context.Context, method string, payload []byte, overdue 
 		c.forget(id)
 		return nil, unreachable(c.node, errCongested)
 	}
-	for tick := time.Tick(beatEvery); ; {
+	late := time.NewTimer(beatEvery)
+	defer late.Stop()
+	for wait := beatEvery; ; {
 		select {
 		case f := <-reply:
 			if f.kind == kindFailure {
 				return nil, decodeFailure(f.payload)
 			}
 			return f.payload, nil
-		case <-tick:
+		case <-late.C:
 			signal(overdue)
+			wait = min(3*wait, slowestBeat)
+			late.Reset(wait)
 		case <-c.ctx.Done():
 			return nil, unreachable(c.node, context.Cause(c.ctx))
 		case <-ctx.Done():

@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// A peer that owes a reply gets a heartbeat every beatEvery. The others
+	// A peer that owes a reply gets a heartbeat after beatEvery, and then more
+	// seldom, down to one in slowestBeat: nobody expects a long call to end soon. The others
 	// take turns, one every beatSpacing, but none waits longer than longestRest.
 	// So a failure is found as quickly, and as cheaply, in a cluster of any size.
 	beatEvery   = 30 * time.Millisecond
+	slowestBeat = 270 * time.Millisecond
 	beatSpacing = 50 * time.Millisecond
 	longestRest = 1500 * time.Millisecond
 	// suspectAfter is how much longer than usual a heartbeat may take.

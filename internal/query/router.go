@@ -47,6 +47,8 @@ const (
 	lightHedgeShare = 10
 	heavyHedgeShare = 40
 	hedgeBurst      = time.Second
+	// hedgeCost is charged for each of a hedge's shards on top of its work, or tiny ones would be free.
+	hedgeCost = time.Millisecond
 )
 
 // router chooses replicas. It is safe for concurrent use.
@@ -162,8 +164,9 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 	for _, a := range chosen {
 		a.rank = max(a.cost, whole/rankedParts)
 		*r.load(a.node).inHand(a) += a.cost
-		credit, share := r.credit(a)
-		*credit = min(hedgeBurst, *credit+a.cost/share)
+		if credit, share := r.credit(a); len(tried) == 0 {
+			*credit = min(hedgeBurst, *credit+a.cost/share)
+		}
 	}
 	return chosen, left
 }
@@ -212,6 +215,6 @@ func (r *router) mayHedge(a *assignment) bool {
 	if *credit <= 0 {
 		return false
 	}
-	*credit -= a.cost
+	*credit -= a.cost + time.Duration(len(a.shards))*hedgeCost
 	return true
 }
