@@ -23,24 +23,25 @@ func (t *Table) scanExtremes(p *Page, from, to int) (err error) {
 		return err
 	}
 	r := Reader{B: p.extremes}
-	var ranks list
 	for tile, e := 0, from; tile < p.tiles && e < len(t.edges); tile++ {
-		ranks.read(&r, p.n)
+		t.ranks.read(&r, p.n)
 		switch {
 		case e < to && t.edges[e] < p.tileStart(tile)+p.width:
-			next, err := t.loadFor(p, tile, e, to)
-			if err != nil {
+			next := t.pastTile(p, tile, e, to)
+			if next == e+1 && t.recall(p, t.edges[e]) {
+				t.reach(e)
+			} else if err := t.load(p, tile, e, to); err != nil {
 				return err
-			}
-			if s.gather(&s.ranks, &ranks); next == e+1 {
-				t.splitExtremes(p, e)
+			} else if next == e+1 {
+				t.serve(p, e)
 			} else {
+				s.gather(&s.ranks, &t.ranks)
 				t.scanFine(p, e, next)
 			}
-			e = next
+			e, s.passed.x = next, s.beyond.x
 		case e > 0:
 			best := &s.passed.x
-			s.gather(&s.ranks, &ranks)
+			s.gather(&s.ranks, &t.ranks)
 			for i := range s.count() {
 				best[i] = max(best[i], s.ranks[i])
 			}
@@ -51,10 +52,10 @@ func (t *Table) scanExtremes(p *Page, from, to int) (err error) {
 
 // splitExtremes serves a tile with one edge. A cell's extreme lies on one side of the edge or the
 // other, so if the shorter side lacks it, the longer one needs no visit.
-func (t *Table) splitExtremes(p *Page, e int) {
-	s, c, sign := &t.lanes, &t.chunk, t.sign()
-	s.locate(p, &t.clock, t.edges[e], false)
-	prevs, lasts, earlier, out := s.row(p, rowPrev), s.row(p, rowLast), &s.passed.x, &s.here.x
+func (s *lanes) splitExtremes(p *Page, c *chunk, sign int64, ranks *list) {
+	earlier := &s.passed.x
+	s.gather(&s.ranks, ranks)
+	prevs, lasts := s.row(p, rowPrev), s.row(p, rowLast)
 	for i := range s.count() {
 		j, n, best, bias := uint(s.before[i]), uint(s.size[i]), s.ranks[i], s.bias[i]
 		before, after := best, best
@@ -73,8 +74,6 @@ func (t *Table) splitExtremes(p *Page, e int) {
 				before = bias + c.greatestBefore(sign, j)
 			}
 		}
-		out[i], s.ranks[i] = before, after
+		s.here.x[i], s.beyond.x[i] = before, after
 	}
-	t.reach(e)
-	s.passed.x = s.ranks
 }

@@ -31,7 +31,8 @@ type lanes struct {
 
 	here, passed *mark // at the edge in hand, and at the one before
 	marks        [2]mark
-	beyond       mark // at the last edge of a tile that has many
+	beyond       mark // what passed becomes at a tile's last edge
+	outputs      [3]*column
 	ranks        column
 	narrow       [PageSources]narrow
 }
@@ -147,8 +148,8 @@ func (s *lanes) value(i uint, x int64) float64 {
 }
 
 // locate finds where an edge cuts each lane's cell in the loaded tile, and counts the readings
-// before it. With last, it also finds the time of the last of them.
-func (s *lanes) locate(p *Page, times *clock, edge int64, last bool) {
+// before it. With timed, it also finds the time of the last of them.
+func (s *lanes) locate(p *Page, times *clock, edge int64, timed bool) {
 	offsets, counts, here := s.row(p, rowOffset), s.row(p, rowCount), s.here
 	into := max(edge-p.start, 0)
 	// Standard cells with one step differ only in their phase, so they share a division.
@@ -164,7 +165,7 @@ func (s *lanes) locate(p *Page, times *clock, edge int64, last bool) {
 	if !s.oneStep {
 		odd = 1<<s.count() - 1
 	}
-	for i := uint(0); last && i < s.count(); i++ {
+	for i := uint(0); timed && i < s.count(); i++ {
 		here.time[i] = p.start + s.phase[i] + (s.before[i]-1)*s.step[i]
 	}
 	for ; odd != 0; odd &= odd - 1 {
@@ -172,7 +173,7 @@ func (s *lanes) locate(p *Page, times *clock, edge int64, last bool) {
 		s.at[i] = int64(s.cell(p, times, i))
 		j := times.before(edge)
 		s.before[i], s.size[i], here.count[i] = int64(j), int64(times.n), counts[i]+int64(j)
-		if last {
+		if timed {
 			here.time[i] = times.lastOf(j)
 		}
 	}

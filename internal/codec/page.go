@@ -257,6 +257,20 @@ func (p *Page) scale(slot uint) (s scale, raw bool) {
 	return scale{float64(p.dir[dirFactor].at(slot)), powers[places&15]}, places == rawPlaces
 }
 
+// hasFloats tells whether any source has no integers.
+func (p *Page) hasFloats() bool {
+	places := &p.dir[dirPlaces]
+	if places.least+int64(places.mask) < rawPlaces {
+		return false
+	}
+	for slot := range uint(p.n) {
+		if places.at(slot) == rawPlaces {
+			return true
+		}
+	}
+	return false
+}
+
 // dayStat returns the Sum, Min, Max or Last of a source that has no integers. Its base says where they are.
 func (p *Page) dayStat(slot uint, stat Stat) float64 {
 	return math.Float64frombits(word(p.floats, uint(p.dir[dirBase].at(slot))+8*uint(stat-Sum)))

@@ -6,8 +6,10 @@ import "github.com/lacuna-archive/lacuna/model"
 const fewEdges = 4
 
 // AddPage adds the readings of those sources that a page has. They rise, and are the table's from
-// some index on.
-func (t *Table) AddPage(p *Page, sources []model.SourceID, first int) error {
+// some index on. Memo is nil, or the page's for the table's track.
+func (t *Table) AddPage(p *Page, sources []model.SourceID, first int, memo *Memo) error {
+	t.memo = memo
+	defer func() { t.memo = nil }()
 	from, to := t.edgeAfter(p.first), t.edgeAfter(p.last) // the edges that cut the page
 	if p.tiles == 0 || to == 0 || from == len(t.edges) {
 		return nil
@@ -35,7 +37,7 @@ func (t *Table) AddPage(p *Page, sources []model.SourceID, first int) error {
 // takeFloats adds the sources that have no integers, and so no running totals, and frees their lanes.
 func (t *Table) takeFloats(p *Page, from, to int) error {
 	s, places := &t.lanes, &p.dir[dirPlaces]
-	if t.Stat == Count || places.least+int64(places.mask) < rawPlaces {
+	if t.Stat == Count || !p.hasFloats() {
 		return nil
 	}
 	n := s.count()
@@ -123,19 +125,51 @@ func (t *Table) finish(p *Page, e int, whole bool) {
 	t.reach(e)
 }
 
-// loadFor loads the tile that serves edge e, and returns the first edge that it does not serve.
-// Where edges are close, one read takes in the following tiles too.
-func (t *Table) loadFor(p *Page, tile, e, to int) (next int, err error) {
+// load loads the tile that serves edge e. Where edges are close, one read takes in the following tiles too.
+func (t *Table) load(p *Page, tile, e, to int) error {
 	edges, upTo := t.edges, tile
 	if e+1 < to && edges[e+1]-edges[e] <= 2*p.width {
 		upTo = min(p.tileAfter(edges[to-1]), p.tiles-1)
 	}
 	if tile >= p.tiles {
-		return to, p.failure(ErrMalformed)
+		return p.failure(ErrMalformed)
 	}
-	err, t.lanes.hasRows = p.load(tile, upTo), 0
-	for next = e + 1; next < to && edges[next] < p.start+p.width; {
-		next++
+	t.lanes.hasRows = 0
+	return p.load(tile, upTo)
+}
+
+// pastTile returns the first edge after e that a tile does not serve.
+func (t *Table) pastTile(p *Page, tile, e, to int) int {
+	end := p.tileStart(tile) + p.width
+	for e++; e < to && t.edges[e] < end; {
+		e++
 	}
-	return next, err
+	return e
+}
+
+// serve moves the lanes to edge e, in the loaded tile.
+func (t *Table) serve(p *Page, e int) {
+	if edge := t.edges[e]; !t.record(p, edge) || !t.recall(p, edge) {
+		t.cut(p, edge, t.Stat == Last)
+	}
+	t.reach(e)
+}
+
+// cut works out how far the lanes have come at an edge of the loaded tile and, with timed, when
+// their last readings were.
+func (t *Table) cut(p *Page, edge int64, timed bool) {
+	s := &t.lanes
+	switch s.locate(p, &t.clock, edge, timed); {
+	case t.Stat == Count:
+	case t.Stat == Last:
+		s.lasts(p, &t.chunk)
+	case t.Stat != Sum:
+		s.splitExtremes(p, &t.chunk, t.sign(), &t.ranks)
+	case edge <= p.start:
+		s.here.x = *s.row(p, rowTotal)
+	case (edge-p.start)/s.step[0] < chunkLen/2:
+		s.sumFronts(p)
+	default:
+		s.sumBacks(p)
+	}
 }

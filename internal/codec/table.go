@@ -75,6 +75,10 @@ type Table struct {
 	chunk    chunk
 	unfolded unfolded
 	cuts     []uint8
+	memo     *Memo
+	recorder *Table // makes records for it
+	ranks    list   // of the extremes in the loaded tile
+	draft    []byte
 }
 
 // Reset empties the table. Edges must rise, and are not copied.

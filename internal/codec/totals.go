@@ -15,29 +15,23 @@ var smallChanges = func() (table [256]int16) {
 
 // scanTotals serves Count, Sum and Last, from the tiles that hold an edge alone.
 func (t *Table) scanTotals(p *Page, from, to int) error {
-	s := &t.lanes
 	for e := from; e < to; {
-		next, err := t.loadFor(p, p.tileAfter(t.edges[e]), e, to)
-		if err != nil {
+		if t.recall(p, t.edges[e]) {
+			t.reach(e)
+			e++
+			continue
+		}
+		tile := p.tileAfter(t.edges[e])
+		if err := t.load(p, tile, e, to); err != nil {
 			return err
 		}
+		next := t.pastTile(p, tile, e, to)
 		if next-e > fewEdges {
 			t.scanFine(p, e, next)
 			e = next
 		}
 		for ; e < next; e++ {
-			s.locate(p, &t.clock, t.edges[e], t.Stat == Last)
-			switch {
-			case t.Stat == Last:
-				s.lasts(p, &t.chunk)
-			case t.Stat == Sum && t.edges[e] <= p.start:
-				s.here.x = *s.row(p, rowTotal)
-			case t.Stat == Sum && (t.edges[e]-p.start)/s.step[0] < chunkLen/2:
-				s.sumFronts(p)
-			case t.Stat == Sum:
-				s.sumBacks(p)
-			}
-			t.reach(e)
+			t.serve(p, e)
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -85,7 +86,7 @@ func processorTime() time.Duration {
 func BenchmarkQuestions(b *testing.B) {
 	c, end := simulated(b), start+*benchDays*model.Day-model.Hour
 	const odd, week = 1_234_567, 7 * model.Day
-	site, all := []string{"site"}, *benchDays*model.Day-2*model.Hour
+	site, all := []string{"site"}, *benchDays*model.Day-3*model.Hour
 	for _, bench := range []struct {
 		name           string
 		offset, length int64
@@ -97,6 +98,8 @@ func BenchmarkQuestions(b *testing.B) {
 		{"week/offset-max", odd, week, client.Query{Step: client.Hour, By: site, Over: "max", Across: "max"}},
 		{"week/offset-last", odd, week, client.Query{Step: client.Hour, By: site, Over: "last"}},
 		{"week/offset-count", odd, week, client.Query{Step: client.Hour, By: site, Over: "count"}},
+		{"week/offset-now", odd, week, client.Query{Step: client.Hour, By: site}},
+		{"week/offset-max-now", odd, week, client.Query{Step: client.Hour, By: site, Over: "max", Across: "max"}},
 		{"week/by-label", 0, week, client.Query{Step: client.Hour, By: []string{"os"}}},
 		{"week/first", 0, week, client.Query{Step: client.Hour, By: site}},
 		{"week/held", 0, week, client.Query{By: []string{"machine"}, Over: "count", Detail: client.DetailSummary}},
@@ -107,14 +110,24 @@ func BenchmarkQuestions(b *testing.B) {
 		{"site/week", odd, week, client.Query{Match: `{site="site000"}`, Step: 1201 * client.Second}},
 		{"site/silent", -5 * model.Hour, 4 * model.Hour, client.Query{Match: `{site="site000"}`, Step: 31 * client.Second}},
 		{"machine/day", odd, model.Day, client.Query{Match: `{machine="n0001.site000"}`, Step: 83 * client.Second}},
-		{"all/days", 0, all + model.Hour, client.Query{Step: client.Day, By: []string{"os"}}},
+		{"all/days", 0, all + 2*model.Hour, client.Query{Step: client.Day, By: []string{"os"}}},
 		{"all/odd", odd, all, client.Query{Step: client.Duration(all/70/2000*2000 + 1000), By: site}},
 	} {
 		b.Run(bench.name, func(b *testing.B) {
 			r := Request{Query: bench.Query}
 			r.Metric, r.From, r.To = "load", end-bench.offset-bench.length, end-bench.offset
-			var bytes int64
+			var bytes, asked int64
 			ask := func() {
+				// A question at an odd offset is a new one each time: a dashboard that ends now, asked
+				// four times a second, or else one in another slot.
+				if shift := int64(-210_011); bench.offset == odd {
+					if strings.HasSuffix(bench.name, "-now") {
+						shift = 250
+					}
+					asked++
+					r.To = end - odd + asked*shift%model.Hour
+					r.From = r.To - bench.length
+				}
 				if bench.name == "week/first" {
 					for _, n := range c.nodes {
 						n.scanner = scan.New(n.scheduler, 1<<30)

@@ -9,7 +9,7 @@ import (
 )
 
 // directories serves every shard of the process. Its room takes 90 days of 100,000 sources.
-var directories = directoryCache{room: 256 << 20}
+var directories = &directoryCache{room: 256 << 20}
 
 // directoryCache keeps the verified directories of pages that scans have opened. A question about
 // whole days then reads no file, and any other only its tiles.

@@ -162,18 +162,32 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 			grid.From, grid.Step = model.Floor(grid.From, model.Hour), model.Hour<<rng.IntN(6)/4
 		}
 		grid.To = min(span.To, grid.From+1+rng.Int64N(days*model.Day))
-		edges := grid.Edges()
-		var got codec.Table
-		for i, to := 0, 0; i < len(ids); i = to {
-			if to = reader.Batch(i, len(ids)); try%2 == 0 {
-				to = i + 1 + rng.IntN(to-i)
-			}
-			if r.refused(reader.Fold(&got, i, to, edges, codec.Stat(try%5))) {
-				continue
-			}
-			for k := range to - i {
-				r.verifyBuckets(&got, k, grid, all[i+k])
-			}
+		r.verifyFold(rng, reader, grid, codec.Stat(try%5), all)
+	}
+}
+
+// readings returns those of each source in a span.
+func (r *replica) readings(span model.Span) (all [][]facttest.Reading) {
+	for _, id := range r.Sources() {
+		others := func(f model.Fact) bool { return f.Source != id }
+		all = append(all, facttest.Readings(slices.DeleteFunc(slices.Clone(r.facts), others), span))
+	}
+	return all
+}
+
+// verifyFold folds every source, in whole batches or in parts of them.
+func (r *replica) verifyFold(rng *rand.Rand, reader *store.Reader, grid facttest.Grid, stat codec.Stat, all [][]facttest.Reading) {
+	edges, whole := grid.Edges(), rng.IntN(2) == 0
+	var got codec.Table
+	for i, to := 0, 0; i < len(all); i = to {
+		if to = reader.Batch(i, len(all)); !whole {
+			to = i + 1 + rng.IntN(to-i)
+		}
+		if r.refused(reader.Fold(&got, i, to, edges, stat)) {
+			continue
+		}
+		for k := range to - i {
+			r.verifyBuckets(&got, k, grid, all[i+k])
 		}
 	}
 }
