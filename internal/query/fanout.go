@@ -36,8 +36,8 @@ type call struct {
 	final  bool
 	// costs has the expected processor time for each shard.
 	costs map[int]time.Duration
-	// summarizable tells that a shard's home is likely to need much less.
-	summarizable bool
+	// homeBonus is how many times a shard's cost it is worth waiting for its home.
+	homeBonus time.Duration
 	// body returns the request for some of the shards.
 	body func(shards []int) any
 }
@@ -119,7 +119,7 @@ type leg struct {
 func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chosen, left := c.engine.router.assign(cluster, shards, c.costs, c.summarizable, tried)
+	chosen, left := c.engine.router.assign(cluster, shards, c.costs, c.homeBonus, tried)
 	all.failed = left
 	legs, ended := make([]leg, len(chosen)), make(chan *leg, len(chosen))
 	for i, a := range chosen {

@@ -75,7 +75,12 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 		return nil, overloaded()
 	}
 	call := e.newCall(p, r.Asker, methodScan)
-	call.summarizable = q.Summarizable() && !q.ByMachine()
+	switch {
+	case q.Summarizable() && !q.ByMachine():
+		call.homeBonus = summaryBonus
+	case q.MaySlide():
+		call.homeBonus = memoBonus
+	}
 	cost := q.Cost()
 	for _, s := range p.selected {
 		call.costs[s.Slice.Shard] += cost*time.Duration(len(s.Sources)) + q.GroupCost()

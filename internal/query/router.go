@@ -19,8 +19,8 @@ const (
 	remoteCost = 500 * time.Microsecond
 	// requestCost is for involving one more node.
 	requestCost = 300 * time.Microsecond
-	// homeBonus is how many times a shard's cost its summaries are worth waiting for.
-	homeBonus = 25
+	// How many times a shard's cost its summaries, and its memos, are worth waiting for.
+	summaryBonus, memoBonus = 25, 8
 	// heavyWeight divides the heavy work in hand for a light request, which runs ahead of it.
 	heavyWeight = 20
 	// suspectCost puts a node that misses heartbeats last.
@@ -115,7 +115,7 @@ type assignment struct {
 
 // assign spreads shards over the replicas that have not been tried, the costliest first, each to
 // the node that would finish soonest. It also returns the shards that have no replica left.
-func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, summarizable bool, tried []string) (chosen []*assignment, left []int) {
+func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, homeBonus time.Duration, tried []string) (chosen []*assignment, left []int) {
 	shards = slices.Clone(shards)
 	slices.SortFunc(shards, func(a, b int) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), a-b) })
 	var whole time.Duration // a hedge is for only some of the shards
@@ -142,7 +142,7 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 				candidates[seat.Node] = c
 			}
 			wait := c.wait
-			if summarizable && seat.Node == r.home(&cluster.Shards[shard], tried) {
+			if homeBonus > 0 && seat.Node == r.home(&cluster.Shards[shard], tried) {
 				wait -= homeBonus * costs[shard]
 			}
 			if best == nil || wait < soonest {

@@ -23,7 +23,7 @@ func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 		costs[shard] = 2 * time.Millisecond
 	}
 	r := newRouter("n0", func(string) bool { return true })
-	chosen, left := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, false, nil)
+	chosen, left := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, 0, nil)
 	t.Log(len(chosen))
 	if len(left) > 0 || len(chosen) > 2*len(nodes)/3 {
 		t.Errorf("%d nodes are asked, and %d shards left", len(chosen), len(left))

@@ -79,6 +79,11 @@ type Grid struct {
 // tiles tells whether each time in the range lies in exactly one bucket.
 func (g *Grid) tiles() bool { return g.Width == g.Step }
 
+// MaySlide tells whether the store is likely to keep memos for the grid, if a dashboard that ends now repeats it.
+func (g *Grid) MaySlide() bool {
+	return g.Step%minute == 0 && g.Step >= 15*minute && g.Step <= model.Day/2 && g.Buckets > 1
+}
+
 // cutsSlots tells whether edges lie inside the slots of a period.
 func (g *Grid) cutsSlots(period int64) bool { return g.From%period != 0 || g.Step%period != 0 }
 
