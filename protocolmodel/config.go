@@ -48,6 +48,13 @@ const (
 	copyWhileFencing
 	neverAlone
 	trustStartingPeer
+	excludeAtOneCopy
+	withdrawBeforeBothExclude
+	copyWithoutVoid
+	keepVoidVotes
+	answerVoided
+	voidForEver
+	returnThroughOne
 
 	backupMidStart
 	countDestroyedDisks

@@ -1,14 +1,10 @@
 package main
 
-// mayLoseData keeps to one damaged replica at a time. One that is fenced out counts as damaged,
-// unless the other survivor has excluded it.
+// mayLoseData keeps to one damaged replica at a time. As far as safety goes, one that the other
+// survivor excludes does not count.
 func (x *stepper) mayLoseData() bool {
 	for k := range x.old.links {
-		j, p := x.peer(k)
-		if x.staysDead && !p.dead && x.before.suspected(j) {
-			return false // it may come back, and then two have to rebuild
-		}
-		if (p.damaged || x.before.outcast(j)) && !x.before.linkBack(j, k).excluded {
+		if j, p := x.peer(k); p.damaged && (!x.safetyOnly && !p.dead || !x.before.linkBack(j, k).excluded) {
 			return x.twoAtOnce
 		}
 	}

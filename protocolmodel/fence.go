@@ -7,16 +7,33 @@ func (c *config) recordAt(l *link, t ticket) {
 	if t <= l.known {
 		return
 	}
-	l.known, l.excluded = t, l.excluded && c.variant == excludeForGood
+	l.known, l.copied, l.excluded = t, false, l.excluded && c.variant == excludeForGood
 	if l.taken.ticket < t {
+		l.taken = reply{}
+	}
+}
+
+// recordThird notes what an answer says of the third replica. Rules 10 and 15.
+func (c *config) recordThird(l *link, word reply) {
+	if c.variant == copyWithoutThird {
+		return
+	}
+	if c.recordAt(l, word.third); c.variant != copyWithoutVoid {
+		l.void = max(l.void, word.voidThird)
+	}
+	if l.taken.since < l.void {
 		l.taken = reply{}
 	}
 }
 
 // alone tells what a replica's word to its kth peer is worth without the third's.
 func (c *config) alone(r *replica, k int) uint8 {
-	switch {
-	case !r.links[1-k].excluded || c.variant == neverAlone:
+	switch asker, third := r.links[k], r.links[1-k]; {
+	case c.variant == returnThroughOne && r.mode == serving && asker.void != 0 && asker.known/rounds <= asker.void/rounds+1:
+		return aloneServing
+	case !third.excluded && third.copied, third.excluded && c.variant == neverAlone:
+		return onlyCopied
+	case !third.excluded:
 		return notAlone
 	case r.mode == serving || c.variant == trustStartingPeer:
 		return aloneServing
@@ -31,8 +48,11 @@ func suffices(r *replica, k int, word reply) bool {
 }
 
 func (c *config) word(r *replica, k int) reply {
-	word := reply{present: true, ticket: r.ticket, settled: r.settled | r.unsynced, alone: c.alone(r, k)}
-	if c.fenceOuts > 0 { // otherwise it never matters, and the rules are checked without it
+	word := reply{
+		present: true, ticket: r.ticket, settled: r.settled | r.unsynced, alone: c.alone(r, k),
+		since: r.since, voidThird: r.links[1-k].void,
+	}
+	if c.fenceOuts > 0 { // otherwise it matters only to a withdrawal, and the other rules are checked without it
 		word.third = r.links[1-k].known
 	}
 	return word
@@ -45,23 +65,28 @@ func (x *stepper) givesCopy(to *replica) bool {
 		return true
 	case o.mode == fencing && x.variant != copyBeforeRecorded, x.variant == joinerGivesNoCopy:
 		return false
+	case to.mode == serving:
+		return to.doomed != 0
 	default:
-		return (!o.rebuilding || x.variant == emptyGivesCopy) && (to.mode != serving || x.variant == joinerEndsWithdrawal)
+		return !o.rebuilding || x.variant == emptyGivesCopy
 	}
 }
 
-func wantsCopy(r *replica, k int) bool {
-	if third := r.links[1-k]; r.mode == serving && r.doomed == 0 {
+func (c *config) wantsCopy(r *replica, k int) bool {
+	switch third := r.links[1-k]; {
+	case r.mode != serving:
+		return r.mode != started && (!r.links[k].taken.present || isOut(r.links[k].taken.third))
+	case r.doomed != 0:
+		return !c.endsWithdrawal(r, k)
+	default:
 		return isOut(third.known) && !third.excluded
 	}
-	return r.mode != started && (!r.links[k].taken.present || isOut(r.links[k].taken.third) && r.mode != serving)
 }
 
-// keepsOut is rule 21. It rests on timeouts, so safety must not depend on it.
+// keepsOut is the end of rule 19. It rests on timeouts, so safety must not depend on it.
 func (x *stepper) keepsOut(k int) bool {
 	_, other := x.peer(1 - k)
-	return x.old.links[k].excluded && other.mode != serving &&
-		(x.old.mode == serving || other.rebuilding || suffices(x.old, 1-k, x.word(other, k)))
+	return x.old.links[k].excluded && x.old.mode == serving && other.mode != serving
 }
 
 // recordFence is rules 9 and 10, at the receiver.
@@ -73,18 +98,19 @@ func (x *stepper) recordFence(k int) {
 		}
 		x.try()
 		x.record(k, t)
-		if back := x.after.linkBack(x.i, k); t == p.ticket {
+		if back := x.after.linkBack(x.i, k); t == p.ticket && (p.since >= x.old.links[k].void || x.variant == answerVoided) {
 			word := x.word(x.r, k)
 			if p.mode == fencing {
-				keeps := x.old.rebuilding && p.links[k].excluded && !isOut(word.third)
-				if back.recorded = true; x.variant != copyWithoutThird && !keeps {
-					x.recordAt(&x.after.replicas[j].links[k], word.third)
-				}
+				back.recorded = true
+				x.recordThird(&x.after.replicas[j].links[k], word)
 				if suffices(p, 1-k, word) {
 					x.after.replicas[j].join()
 				}
 			}
-			if x.givesCopy(p) && wantsCopy(p, 1-k) {
+			if x.givesCopy(p) && x.wantsCopy(p, 1-k) {
+				if p.doomed != 0 {
+					word.starting, word.third = x.old.mode != serving, x.old.links[1-k].known
+				}
 				back.copy = word
 			}
 		}
@@ -100,20 +126,25 @@ func (x *stepper) takeCopy(k int) {
 	if !x.valid(got, &x.old.links[k]) || x.old.mode == fencing && x.variant != copyWhileFencing {
 		return
 	}
+	if got.since < x.old.links[k].void && x.variant != answerVoided {
+		return
+	}
 	x.try()
 	if x.variant != copyWithoutTicket {
 		x.record(k, got.ticket)
 	}
-	if x.variant != copyWithoutThird {
-		x.record(1-k, got.third)
-	}
+	x.recordThird(&x.r.links[1-k], got)
 	l := &x.r.links[k]
 	if l.copy = (reply{}); x.r.mode == serving && x.r.doomed == 0 {
 		x.exclude(k, got)
 	} else {
 		l.taken = got
-		if l.taken.settled = 0; !isOut(got.third) {
+		l.taken.settled, l.taken.voidThird = 0, 0 // what no later step reads would only multiply states
+		if !isOut(got.third) && x.r.doomed == 0 {
 			l.taken.third = 0
+		}
+		if got.alone == onlyCopied {
+			l.taken.alone = notAlone
 		}
 	}
 	x.settle(got.settled)
@@ -122,7 +153,9 @@ func (x *stepper) takeCopy(k int) {
 
 func (x *stepper) exclude(k int, got reply) {
 	if third := &x.r.links[1-k]; isOut(got.third) && got.third == third.known {
-		third.excluded = true
+		if third.copied = got.alone == notAlone && x.variant != excludeAtOneCopy; !third.copied {
+			third.excluded, third.void = true, max(third.void, third.known)
+		}
 	}
 	j := peerOf(x.i, 1-k)
 	if x.staysDead && x.after.outcast(j) && x.after.linkBack(j, 0).excluded && x.after.linkBack(j, 1).excluded {
@@ -158,7 +191,9 @@ func (x *stepper) fenceOut(k int) {
 	x.try()
 	x.after.used.fenceOuts++
 	x.record(k, t)
-	x.r.links[k].excluded = x.variant == excludeWithoutCopy
+	if x.variant == excludeWithoutCopy {
+		x.r.links[k].excluded, x.r.links[k].void = true, t
+	}
 	x.r.sendFence()
 	x.may("fences out", j, 0)
 }
@@ -175,13 +210,23 @@ func (x *stepper) withdraw() {
 		x.beginWithdrawal(x.after, x.i, m)
 		x.may("begins to withdraw", nobody, m)
 	}
-	alone := o.links[0].taken.present && o.links[1].excluded || o.links[1].taken.present && o.links[0].excluded
-	if alone || o.copiesDone(x.variant == withdrawAtOne) {
+	first, second := x.endsWithdrawal(o, 0), x.endsWithdrawal(o, 1)
+	if first && (second || o.links[1].excluded) || second && o.links[0].excluded || x.variant == withdrawAtOne && (first || second) {
 		x.try()
 		x.r.pending, x.r.doomed = o.pending&^o.doomed, 0
 		x.r.endFence()
 		x.must("finishes withdrawing", nobody, o.doomed)
 	}
+}
+
+// endsWithdrawal tells whether the copy taken from the kth peer is all that a withdrawal needs of it.
+// Rules 11 and 12.
+func (c *config) endsWithdrawal(r *replica, k int) bool {
+	got, third := r.links[k].taken, r.links[1-k]
+	if third.excluded {
+		return got.present && (got.alone == aloneServing && got.third == third.known || c.variant == withdrawBeforeBothExclude)
+	}
+	return got.present && (!third.taken.starting || got.third >= third.taken.ticket || c.variant == joinerEndsWithdrawal)
 }
 
 func (r *replica) copiesDone(oneWillDo bool) bool {

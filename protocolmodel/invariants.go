@@ -24,8 +24,8 @@ func (v violation) String() string {
 func (c *config) check(s *state) {
 	told := s.acked | s.shown
 	settled, held, pairLacks := told, facts(0), false
-	// Neither an unexamined disk nor a replica that is fenced out can spread what it has settled.
-	counts := func(i int) bool { return s.replicas[i].mode != started && !s.outcast(i) }
+	// Neither an unexamined disk nor a replica that is fenced out, or whose votes are void, can spread what it has settled.
+	counts := func(i int) bool { return s.replicas[i].mode != started && !s.outcast(i) && !s.voided(i) }
 	for i := range s.replicas {
 		j := peerOf(i, 0)
 		r, p := &s.replicas[i], &s.replicas[j]

@@ -27,6 +27,7 @@ func main() {
 	code := 0
 	for _, c := range cases() {
 		if match.MatchString(c.name) {
+			debug.FreeOSMemory() // the last case's table
 			result := c.explore(*bits)
 			if fmt.Println(result); !result.asExpected() {
 				code = 1

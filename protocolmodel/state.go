@@ -22,6 +22,7 @@ const (
 // What a peer's word is worth without the third replica's.
 const (
 	notAlone      = iota
+	onlyCopied    // it has fenced the third out and copied from the asker, and waits for the asker to do so
 	aloneServing  // it has excluded the third, and serves
 	aloneStarting // its disk says that it has, but may be old
 )
@@ -31,17 +32,21 @@ const (
 // linkDisk is what a replica keeps durably about one peer.
 type linkDisk struct {
 	known    ticket // the peer's lowest valid ticket
-	excluded bool   // the peer is fenced out, and this replica has since copied from the other
+	void     ticket // the peer's votes from before this ticket no longer count
+	excluded bool   // the peer is fenced out, and the other two have since copied from each other
 }
 
 // reply is a copy or a barrier's answer. A request uses only one, so one slot for each link, which
 // a repeated request may overwrite, covers every choice.
 type reply struct {
-	present bool
-	ticket  ticket
-	settled facts
-	third   ticket
-	alone   uint8
+	present   bool
+	ticket    ticket
+	settled   facts
+	third     ticket
+	alone     uint8
+	starting  bool
+	since     ticket // of the giver's votes
+	voidThird ticket
 }
 
 // link is what concerns one peer.
@@ -50,17 +55,19 @@ type link struct {
 	backup linkDisk
 
 	recorded      bool  // it has recorded our new incarnation
+	copied        bool  // it is fenced out, and we have since copied from the other
 	copy, barrier reply // on their way to us
 	taken         reply // the copy that we have synced
 	// Facts that we named only in messages which also told the peer that it is fenced out.
 	lateOffers, lateHaves facts
 	lateTicket            ticket // the highest that they named
-	_                     uint8
+	_                     [5]uint8
 }
 
 type disk struct {
 	pending, settled facts
 	ticket           ticket
+	since            ticket // the votes here are from this ticket on, or were kept by a start that finished under it
 	rebuilding       bool
 }
 
@@ -83,6 +90,7 @@ type core struct {
 	// Only the checker knows these.
 	highest       ticket
 	damaged, dead bool
+	_             [6]uint8
 }
 
 // The phases of a query.
@@ -128,6 +136,11 @@ func (s *state) outcast(i int) bool {
 	return isOut(s.knownOf(i)) && s.knownOf(i) > s.replicas[i].ticket
 }
 
+// voided tells whether a peer knows that the votes on replica i's disk are void.
+func (s *state) voided(i int) bool {
+	return max(s.linkBack(i, 0).void, s.linkBack(i, 1).void) > s.replicas[i].since
+}
+
 func (r *replica) sentFence(t ticket) bool { return r.fences[t/8]>>(t%8)&1 != 0 }
 func (r *replica) sendFence()              { r.fences[r.ticket/8] |= 1 << (r.ticket % 8) }
 
@@ -145,6 +158,7 @@ func (r *replica) endQuery() {
 
 func (r *replica) crash() {
 	r.unsynced, r.confirmed, r.doomed = 0, 0, 0
+	r.links[0].copied, r.links[1].copied = false, false
 	r.endFence()
 	r.endQuery()
 }

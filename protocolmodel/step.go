@@ -32,6 +32,7 @@ func (c *config) steps(s, next *state, emit func(action)) {
 			x.takeOffersAndHaves(k)
 			x.recordFence(k)
 			x.takeCopy(k)
+			x.hearOfVoid(k)
 			x.barrier(k)
 			x.fenceOut(k)
 		}
@@ -49,6 +50,7 @@ func (x *stepper) may(name string, peer int, m facts)  { x.end(action{name, x.i,
 func (x *stepper) must(name string, peer int, m facts) { x.end(action{name, x.i, peer, m, true}) }
 
 func (x *stepper) end(a action) {
+	x.forgetUnwantedCopies(x.after)
 	x.forgetDeadMessages(x.after)
 	if x.check(x.after); *x.after != *x.before {
 		x.emit(a)
@@ -85,6 +87,18 @@ func (c *config) announce(s *state, i int, offers, haves facts) {
 	}
 	r.offers[r.ticket] |= offers
 	r.haves[r.ticket] |= haves
+}
+
+// forgetUnwantedCopies drops the answers to requests that a serving replica has given up.
+func (c *config) forgetUnwantedCopies(s *state) {
+	for i := range s.replicas {
+		r := &s.replicas[i]
+		for k := range r.links {
+			if r.links[k].copy.present && r.mode == serving && r.doomed == 0 && !c.wantsCopy(r, k) {
+				r.links[k].copy = reply{}
+			}
+		}
+	}
 }
 
 // forgetDeadMessages drops what both peers have fenced, since it can never be taken again.

@@ -13,7 +13,7 @@ import (
 )
 
 // magic opens every connection, and names the version of the protocol.
-const magic = "lacuna-peer/1\n"
+const magic = "lacuna-peer/2\n"
 
 const handshakeTimeout = 3 * time.Second
 

@@ -32,7 +32,7 @@ func (n *Node) metrics() []prometheus.Collector {
 	}
 	c := &n.engine.Counters
 	return []prometheus.Collector{
-		counter("dropped_facts_total", "Facts that were never acknowledged and were withdrawn or discarded. Each is logged.", &c.Dropped),
+		counter("dropped_facts_total", "Unconfirmed facts that this node withdrew or discarded; any that was saved is on its peers. Each is logged.", &c.Dropped),
 		counter("salvages_total", "Times that a shard's damaged files were set aside.", &c.Salvages),
 		counter("log_syncs_total", "Groups of records made durable.", &c.Syncs),
 		counter("log_sync_failures_total", "Failed attempts to write or sync the log.", &c.SyncFailures),

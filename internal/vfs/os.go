@@ -90,18 +90,20 @@ func (fs *osFS) RemoveAll(name string) error {
 	return os.RemoveAll(name)
 }
 
-func (fs *osFS) MkdirAll(dir string) error {
+func (fs *osFS) MkdirAll(dir string) error { return mkdirAll(dir, fs.SyncDir) }
+
+func mkdirAll(dir string, syncDir func(string) error) error {
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(filepath.Clean(dir))
-	if err := fs.MkdirAll(parent); err != nil {
+	if err := mkdirAll(parent, syncDir); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return fs.SyncDir(parent)
+	return syncDir(parent)
 }
 
 func (*osFS) List(dir string) ([]string, error) {

@@ -41,12 +41,13 @@ type Config struct {
 
 // Group is one node's part in the Raft group.
 type Group struct {
-	cfg     Config
-	name    string
-	stores  *stores
-	machine *machine
-	waiting atomic.Pointer[string]
-	running atomic.Pointer[running]
+	cfg       Config
+	name      string
+	stores    *stores
+	machine   *machine
+	logWrites writeTimer
+	waiting   atomic.Pointer[string]
+	running   atomic.Pointer[running]
 }
 
 type running struct {
@@ -82,8 +83,8 @@ func (g *Group) Start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	transport := newTransport(g.cfg.Transport, floor, g.cfg.Logger)
-	r, err := raft.NewRaft(g.raftConfig(), g.machine, g.stores.bolt, g.stores.bolt, g.stores.snapshots, transport)
+	transport := newTransport(g.cfg.Transport, floor, g.stalled, g.cfg.Logger)
+	r, err := raft.NewRaft(g.raftConfig(), g.machine, timedLog{g.stores.bolt, &g.logWrites}, g.stores.bolt, g.stores.snapshots, transport)
 	if err != nil {
 		return errors.Join(fmt.Errorf("starting Raft in %s (removing that folder is safe): %w", g.cfg.Dir, err), transport.Close())
 	}
@@ -104,16 +105,21 @@ func (g *Group) Close() error {
 	return errors.Join(err, g.stores.bolt.Close())
 }
 
-// await returns a future's outcome. Raft never resolves those that its queues hold at shutdown.
+// await returns a future's outcome. Raft never resolves those that its queues hold at shutdown, or
+// while the disk hangs.
 func (g *Group) await(future raft.Future) error {
 	outcome := make(chan error, 1)
 	go func() { outcome <- future.Error() }()
-	select {
-	case err := <-outcome:
-		return err
-	case <-g.stores.bolt.stopping:
-		return raft.ErrRaftShutdown
+	for check := time.Tick(askEvery); !g.stalled(); {
+		select {
+		case err := <-outcome:
+			return err
+		case <-g.stores.bolt.stopping:
+			return raft.ErrRaftShutdown
+		case <-check:
+		}
 	}
+	return errStalled
 }
 
 // Waiting returns what keeps the node from taking part, or "" once it does.
@@ -175,7 +181,7 @@ type Reign struct {
 // Lead returns once this node, as leader, has applied everything committed.
 func (g *Group) Lead() (*Reign, error) {
 	r := g.running.Load()
-	if r == nil {
+	if r == nil || g.stalled() {
 		return nil, raft.ErrNotLeader
 	}
 	reign := &Reign{group: g, raft: r.Raft, term: r.CurrentTerm()}
@@ -193,7 +199,9 @@ func (g *Group) Lead() (*Reign, error) {
 func (g *Group) Committed() uint64 { return g.machine.latest.Load() }
 
 // Lasts reports whether the node still leads in this term, as far as it knows.
-func (r *Reign) Lasts() bool { return r.raft.State() == raft.Leader && r.raft.CurrentTerm() == r.term }
+func (r *Reign) Lasts() bool {
+	return r.raft.State() == raft.Leader && r.raft.CurrentTerm() == r.term && !r.group.stalled()
+}
 
 // Verify confirms with a quorum that the reign lasts.
 func (r *Reign) Verify() bool { return r.group.await(r.raft.VerifyLeader()) == nil && r.Lasts() }

@@ -29,10 +29,11 @@ type trio struct {
 	dir       string
 	addresses sync.Map
 	groups    map[string]*Group
+	disks     map[string]*memfs.FS // of the ledgers
 }
 
 func newTrio(t *testing.T) *trio {
-	c := &trio{t: t, dir: t.TempDir(), groups: map[string]*Group{}}
+	c := &trio{t: t, dir: t.TempDir(), groups: map[string]*Group{}, disks: map[string]*memfs.FS{}}
 	t.Cleanup(func() {
 		for name := range c.groups {
 			c.stop(name)
@@ -64,7 +65,8 @@ func (c *trio) open(names ...string) {
 			return nil, errors.New("it is not running")
 		}})
 		transport.SetPeers(map[string]string{"a": "a", "b": "b", "c": "c"})
-		l, err := ledger.Open(memfs.New(), "/ledger", log)
+		c.disks[name] = memfs.New()
+		l, err := ledger.Open(c.disks[name], "/ledger", log)
 		c.must(err)
 		c.must(l.Take(inventory.Found("x", []inventory.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 0).Encode()))
 		c.groups[name], err = Open(Config{Dir: filepath.Join(c.dir, name), Transport: transport, Ledger: l, Logger: log})
@@ -212,6 +214,44 @@ func TestChangePlannedInAnEarlierTermIsVoid(t *testing.T) {
 	}
 	c.commit(reign, "fresh")
 	c.awaitMetrics("fresh")
+}
+
+func TestLeaderWhoseDiskHangsGivesUpTheLead(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	reign := c.lead()
+	c.commit(reign, "before")
+	c.awaitMetrics("before")
+	hung := make(chan struct{})
+	release := sync.OnceFunc(func() { close(hung) })
+	defer release()
+	c.disks[reign.group.name].SetFault(func(memfs.Op, string) error { <-hung; return nil })
+
+	change := reign.group.cfg.Ledger.Current().Next()
+	change.Metrics = []string{"during"}
+	if err := reign.Commit(change); !errors.Is(err, errStalled) || reign.Lasts() {
+		t.Fatalf("the reign goes on: %v", err)
+	}
+	next := c.lead()
+	if next.group == reign.group {
+		t.Fatal("the same node leads")
+	}
+	c.commit(next, "after")
+	release()
+	c.awaitMetrics("before", "during", "after")
+}
+
+func TestSlowDiskGetsMoreTimeForItsNextWrite(t *testing.T) {
+	w := writeTimer{last: time.Hour}
+	_ = w.time(0, func() error {
+		if left := time.Until(*w.deadline.Load()); left < time.Hour {
+			t.Errorf("after a write of an hour, the next has %v", left)
+		}
+		return nil
+	})
+	if w.overdue() || w.last >= time.Hour {
+		t.Errorf("a quick write leaves %v behind", w.last)
+	}
 }
 
 func TestNothingHangsAtShutdown(t *testing.T) {

@@ -26,6 +26,7 @@ type machine struct {
 	ledger *ledger.Ledger
 	log    *slog.Logger
 	latest atomic.Uint64
+	writes writeTimer
 }
 
 func (m *machine) Apply(entry *raft.Log) any {
@@ -36,7 +37,7 @@ func (m *machine) Apply(entry *raft.Log) any {
 	err := record.Check()
 	if err == nil {
 		m.latest.Store(record.Revision())
-		err = m.ledger.Take(record)
+		err = m.writes.time(len(record), func() error { return m.ledger.Take(record) })
 	}
 	if err != nil {
 		m.log.Warn("cannot apply an inventory change from Raft; it will come from a peer", "index", entry.Index, "error", err)

@@ -17,17 +17,19 @@ const ioTimeout = 10 * time.Second
 
 var errBelowFloor = errors.New("this node restarted, and may have known a later term or log than the candidate's")
 
-// transport is Raft's own network transport, less the votes that the floor forbids.
+// transport is Raft's own network transport, less the votes that the floor forbids, and the
+// heartbeats of a leader whose disk hangs.
 type transport struct {
 	*raft.NetworkTransport
 	floor    position
+	stalled  func() bool
 	incoming chan raft.RPC
 	stop     context.CancelFunc
 }
 
-func newTransport(peers *peer.Transport, floor position, log *slog.Logger) *transport {
+func newTransport(peers *peer.Transport, floor position, stalled func() bool, log *slog.Logger) *transport {
 	ctx, stop := context.WithCancel(context.Background())
-	t := &transport{floor: floor, incoming: make(chan raft.RPC), stop: stop}
+	t := &transport{floor: floor, stalled: stalled, incoming: make(chan raft.RPC), stop: stop}
 	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: streams{Listener: peers.Streams(), ctx: ctx, peers: peers},
 		// No pipelining: a refused append ends the library's reader of replies, and its sender may

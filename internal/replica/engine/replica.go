@@ -126,7 +126,7 @@ func (r *replica) Serving() {
 
 func (r *replica) Dropped(f *model.Fact, why string) {
 	r.engine.Counters.Dropped.Add(1)
-	r.logger.Warn("dropped a fact that was never acknowledged", "why", why, "metric", f.Source.Metric(), "machine", f.Source.Machine(),
+	r.logger.Warn("dropped a fact that this node never acknowledged", "why", why, "metric", f.Source.Metric(), "machine", f.Source.Machine(),
 		"epoch", f.Epoch, "seq", f.Seq, "time", f.Time, "readings", f.Len(), "first_values", f.Values[:min(f.Len(), 4)])
 }
 

@@ -10,7 +10,8 @@ func flagIf(condition bool, f flags) flags {
 func (s *Shard) send(p *peer, m *Message) {
 	third := s.other(p)
 	m.target, m.known, m.third, m.owed = p.Generation, s.state.known[p.seat], s.state.known[third.seat], p.owes
-	m.flags |= flagIf(s.suspects(third), flagSuspects) | flagIf(s.state.excluded == third.seat, flagAlone) | flagIf(s.stalled(), flagStalled)
+	m.flags |= flagIf(s.suspects(third), flagSuspects) | flagIf(s.state.excluded == third.seat, flagAlone)
+	m.flags |= flagIf(s.hasCopiedWithout(third), flagCopied) | flagIf(s.stalled(), flagStalled)
 	if s.mode != idle {
 		s.sendTo(p.Node, m)
 	}
@@ -18,7 +19,7 @@ func (s *Shard) send(p *peer, m *Message) {
 
 func (s *Shard) sendTo(node string, m *Message) {
 	m.mode, m.seat, m.ticket, m.life, m.serial = s.mode, s.state.seat, s.speaks, s.life, s.newID().n
-	m.lost, m.revision = s.state.lost, s.env.Revision()
+	m.lost, m.since, m.revision = s.state.lost, s.state.since, s.env.Revision()
 	s.outgoing = *m // so that m need not be on the heap
 	s.env.Send(node, &s.outgoing)
 	s.outgoing = Message{}
@@ -72,9 +73,13 @@ func (s *Shard) dispatch(p *peer, m *Message) {
 		s.cfg.Logger.Warn("a peer has fenced this replica out; starting again", "peer", p.Node)
 		s.begin()
 		return
+	case s.mode >= fencing && m.mode >= fencing && s.state.since[s.state.seat].less(m.since[s.state.seat]):
+		s.dropVoidVotes(m.since[s.state.seat])
+		return
 	}
 	s.hear(p, m)
 	switch learns := s.mode >= joining && p.vouched; {
+	case m.since[p.seat].less(s.state.since[p.seat]): // rule 21
 	case m.kind == kindStatus:
 		s.onStatus(p, m)
 	case m.kind == kindFence:
@@ -106,6 +111,9 @@ func (s *Shard) hear(p *peer, m *Message) {
 	}
 	p.serial, p.owed, p.mode, p.lost = m.serial, debt{m.life, m.owed}, m.mode, m.lost
 	p.stalled, p.suspects = m.flags&flagStalled != 0, m.flags&flagSuspects != 0
+	if m.mode >= joining {
+		p.followed = s.now
+	}
 	if p.alone = s.suffices(p, m); m.mode == serving {
 		p.served = s.now
 	}

@@ -132,7 +132,7 @@ func (s *Shard) onListing(p *peer, m *Message) {
 			return
 		}
 		s.record(p, m.ticket) // rule 10
-		s.record(s.other(p), m.third)
+		s.recordThird(p, m)
 		p.vouched = true
 		take(e, nil)
 	} else if m.mode == serving && len(s.barriers) > 0 {
@@ -150,7 +150,10 @@ func (s *Shard) onListing(p *peer, m *Message) {
 
 // copies returns the exchanges that wait for copies.
 func (s *Shard) copies() []*exchange {
-	all := []*exchange{s.start.copies, s.withdrawal, s.suspicion.exchange}
+	all := []*exchange{s.start.copies, s.suspicion.exchange, nil}
+	if s.withdrawal != nil {
+		all[2] = &s.withdrawal.exchange
+	}
 	return slices.DeleteFunc(all, func(e *exchange) bool { return e == nil })
 }
 
@@ -270,7 +273,8 @@ func (d debt) covers(o debt) bool { return d.life == o.life && d.count >= o.coun
 
 // pull fetches what a peer's store has and this one lacks, if the peer has said that there is any.
 func (s *Shard) pull(p *peer) {
-	wanted := s.mode == serving && p.mode == serving || s.mode == joining && s.start.copies.answers[p.seat] != nil
+	wanted := s.mode == serving && p.mode == serving || s.mode == joining && s.start.copies.answers[p.seat] != nil ||
+		s.withdrawal != nil && s.withdrawal.answers[p.seat] != nil
 	if !wanted || p.pulling || s.now < p.pullAfter || p.pulled.covers(p.owed) || !s.hears(p) {
 		return
 	}

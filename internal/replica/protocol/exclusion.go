@@ -1,29 +1,29 @@
 package protocol
 
-// Two replicas fence an absent third out and copy from each other. Everything confirmed is then
-// on both, so either can start from the other alone. Rules 18 to 21.
+// Two replicas fence an absent third out and copy from each other. Everything confirmed is then on
+// both, so the third's votes are void, and either can start from the other alone. Rules 18 to 21.
 
 // suspicion is this replica's consent to fencing one peer out. The other peer may act on it at any
 // later time, so it is taken back only with that peer's answer. Since a replica holds one at a time
-// and it takes two, partitions alone never make two replicas rebuild at once.
+// and it takes two, partitions alone never make two replicas start again at once.
 type suspicion struct {
 	durable   bool // state.suspect is, so the consent may be given
 	retracted bool
+	copied    ticket    // the suspect's, as named by a copy that is durable here
 	exchange  *exchange // for a copy, or for the answer to the retraction
 }
 
-// absent tells whether a peer can record no fence just now: it is silent, or its disk takes nothing.
-func (s *Shard) absent(p *peer) bool { return !s.hears(p) || p.stalled }
+// holdsUp tells whether a peer keeps the other two from withdrawing their rivals: its disk takes
+// nothing, or it has long been silent or stuck at the beginning of a start.
+func (s *Shard) holdsUp(p *peer) bool {
+	return s.hears(p) && p.stalled || s.now-max(p.followed, p.met, s.servingSince) > 2*s.cfg.Timing.Silence
+}
 
-// overdue tells whether it is time to fence a peer out. That comes sooner if the other two hold
-// rivals, since neither can withdraw its own while the absent one might have settled it. A peer that
-// is heard is fenced out for nothing else, so a slow disk alone never costs a replica its place.
+// overdue tells whether it is time to consent to fencing a peer out. That comes sooner if the other
+// two hold rivals, since neither can withdraw its own while that peer might have settled it.
 func (s *Shard) overdue(p *peer) bool {
-	silence := s.now - max(p.heard, p.met, s.servingSince)
-	if silence > 2*s.cfg.Timing.Silence || s.hears(p) && p.stalled {
-		return silence > s.cfg.Timing.FenceOut || s.other(p).suspects || s.isRefusedBy(s.other(p))
-	}
-	return silence > s.cfg.Timing.FenceOut
+	o := s.other(p)
+	return s.now-max(p.heard, p.met, s.servingSince) > s.cfg.Timing.FenceOut || s.holdsUp(p) && (o.suspects || s.isRefusedBy(o))
 }
 
 // isRefusedBy tells whether a peer has long held a rival of a fact that is pending here.
@@ -40,14 +40,19 @@ func (s *Shard) suspects(p *peer) bool {
 	return s.state.suspect == p.seat && s.suspicion.durable && !s.suspicion.retracted
 }
 
-// onStatus fences the third seat out, if the sender consents too. Rule 18.
+// onStatus fences the third seat out, if the sender consents too. One that is heard is fenced out
+// only for the sake of rivals, so a slow disk alone never costs a replica its place. Rule 18.
 func (s *Shard) onStatus(p *peer, m *Message) {
 	if s.mode != serving || m.mode != serving {
 		return
 	}
 	s.record(p, m.ticket)
-	if dead := s.other(p); s.suspects(dead) && s.absent(dead) && p.suspects && m.serial == p.serial {
-		own := s.state.known[dead.seat].max(ticket{generation: dead.Generation})
+	dead := s.other(p)
+	if !s.suspects(dead) || !p.suspects || m.serial != p.serial {
+		return
+	}
+	own := s.state.known[dead.seat].max(ticket{generation: dead.Generation})
+	if !s.hears(dead) || s.holdsUp(dead) && s.isRefusedBy(p) || m.third.isOut() && own.less(m.third) {
 		s.record(dead, own.out().max(m.third.out()))
 	}
 }
@@ -95,30 +100,61 @@ func (s *Shard) consult(c *suspicion, p *peer) {
 		return
 	}
 	switch a := e.answers[p.seat]; {
-	case a.third.isOut():
-		s.flush(func() { s.exclude(p, a) })
-	case c.retracted:
-		s.suspect(-1)
+	case a.mode != serving:
+	case !a.third.isOut():
+		if c.retracted {
+			s.suspect(-1)
+		}
+	case a.third == c.copied:
+		s.exclude(p, a)
+	default:
+		s.flush(func() {
+			s.suspicion.copied = a.third
+			s.exclude(p, a)
+		})
 	}
 	c.exchange = nil
 }
 
-// exclude notes that this replica is complete without the third seat, if p's copy proves it.
+// hasCopiedWithout tells whether this replica holds all that was confirmed before a peer was fenced out.
+func (s *Shard) hasCopiedWithout(p *peer) bool {
+	return s.state.excluded == p.seat || s.suspicion.copied.isOut() && s.suspicion.copied == s.state.known[p.seat] && s.state.suspect == p.seat
+}
+
+// exclude voids the third seat's votes, if a copy from p that is durable here says that p has
+// copied too. What the third had confirmed is then on two other disks. Rule 19.
 func (s *Shard) exclude(p *peer, a *answer) {
 	dead := s.other(p)
-	if a.third.isOut() && a.third == s.state.known[dead.seat] && s.state.excluded != dead.seat {
+	if a.flags&flagCopied != 0 && a.third == s.state.known[dead.seat] && s.state.excluded != dead.seat {
 		s.state.excluded = dead.seat
+		s.void(dead, a.third)
 		s.logState()
 		s.cfg.Logger.Info("an absent peer is fenced out, so the other two can restart without it", "peer", dead.Node)
 	}
 }
 
-// keepsOut tells whether a peer that was fenced out must wait for the other survivor to start. It
-// has to rebuild, so it cannot help, and letting it in would void this replica's word. If that word
-// is of no use, the survivors need the peer, and let it in. A survivor that has yet to examine its
-// disk cannot tell. Rule 21.
+// void notes that a peer's votes from before a ticket no longer count. Rule 21.
+func (s *Shard) void(p *peer, t ticket) {
+	if s.state.since[p.seat].less(t) {
+		s.state.since[p.seat] = t
+		s.logState()
+		s.forgetWords(p, func(a *answer) bool { return a.since[p.seat].less(t) })
+	}
+}
+
+// dropVoidVotes obeys a peer that has voided this replica's votes. Nothing saved is lost by it, so
+// the replica need not rebuild. It starts again unless this life has yet to speak of any fact. Rule 21.
+func (s *Shard) dropVoidVotes(t ticket) {
+	s.reportVotes("the peers have gone on without this replica, and hold all that was saved")
+	s.forgetVotes()
+	s.state.since[s.state.seat], s.state.excluded = t, -1
+	if s.logState(); s.mode != fencing {
+		s.begin()
+	}
+}
+
+// keepsOut tells whether a peer that is excluded must wait for the other survivor to serve. Letting it
+// in would end the exclusion, on which that survivor can start alone. Rule 19.
 func (s *Shard) keepsOut(p *peer) bool {
-	o := s.other(p)
-	needed := s.mode == serving || !s.hears(o) || o.mode == probing || o.lost != 0 || o.alone
-	return s.state.excluded == p.seat && !s.serves(o) && needed
+	return s.state.excluded == p.seat && s.mode == serving && !s.serves(s.other(p))
 }

@@ -22,8 +22,13 @@ func (s *Shard) onClaim(from string, m *Message) {
 	}
 }
 
+// mayInherit tells whether this start may yet take over a former holder's votes.
+func (s *Shard) mayInherit() bool {
+	return s.placement.Former != "" || s.start.claiming || s.start.former != nil
+}
+
 func (s *Shard) onVotes(from string, m *Message) {
-	if s.mode == idle || s.mode == serving || m.id.life != s.life || s.start.claiming || s.start.former != nil {
+	if from != s.placement.Former || s.mode == idle || s.mode == serving || m.id.life != s.life || s.start.claiming || s.start.former != nil {
 		return
 	}
 	former, err := readVotes(m.payload)
@@ -45,13 +50,13 @@ func (s *Shard) onVotes(from string, m *Message) {
 }
 
 // witness returns a serving peer which has stopped listening to the former holder, and knows of
-// no later life of the seat than the one that was handed over.
+// no later life of the seat than the one that was handed over, whose votes nobody has voided.
 func (s *Shard) witness() *peer {
 	var found *peer
 	for _, p := range s.peers {
 		switch m := s.start.probed[p.seat]; {
 		case m == nil || s.start.former == nil:
-		case s.start.former.state.ticket.less(m.known):
+		case s.start.former.state.ticket.less(m.known), s.start.former.state.since[s.state.seat].less(s.state.since[s.state.seat]):
 			return nil
 		case m.ticket.less(s.start.former.state.known[p.seat]): // it has been fenced out
 		case m.mode == serving && (found == nil || s.start.recorded[p.seat]):
@@ -70,6 +75,7 @@ func (s *Shard) inherit() {
 	former := s.start.former
 	for _, p := range s.peers {
 		s.record(p, former.state.known[p.seat])
+		s.void(p, former.state.since[p.seat])
 	}
 	s.state.suspect = former.state.suspect
 	s.adoptBatches(former.batches)

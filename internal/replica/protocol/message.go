@@ -30,11 +30,12 @@ type flags uint8
 
 const (
 	flagSuspects flags = 1 << iota // the sender consents to fencing the third seat out
-	flagAlone                      // the third seat is fenced out, and the sender holds all that was confirmed
+	flagAlone                      // the sender excludes the third seat, and so holds all that was confirmed
 	flagAsk                        // have: say whether you have them too
 	flagForce                      // fence: the operator wants a copy even from a replica that is rebuilding
 	flagBulk                       // the batch is backlog
 	flagStalled                    // the sender's disk is full, fails or hangs
+	flagCopied                     // the third seat is fenced out, and the sender has since copied from the receiver
 )
 
 // Message goes from one replica of a shard to another. It may be lost, repeated or overtaken.
@@ -42,16 +43,17 @@ type Message struct {
 	kind     kind
 	flags    flags
 	mode     mode
-	seat     int    // the sender's
-	ticket   ticket // the sender's, and durable there
-	life     uint64 // the sender's
-	serial   uint64 // orders the messages of one life
-	target   uint64 // the generation of the seat that the message is for
-	known    ticket // the receiver's, as the sender has recorded it
-	third    ticket // the third seat's, likewise
-	owed     uint64 // how often the sender has left facts for the receiver to pull from its store
-	revision uint64 // of the sender's inventory
-	lost     loss   // by the sender
+	seat     int           // the sender's
+	ticket   ticket        // the sender's, and durable there
+	life     uint64        // the sender's
+	serial   uint64        // orders the messages of one life
+	target   uint64        // the generation of the seat that the message is for
+	known    ticket        // the receiver's, as the sender has recorded it
+	third    ticket        // the third seat's, likewise
+	owed     uint64        // how often the sender has left facts for the receiver to pull from its store
+	revision uint64        // of the sender's inventory
+	lost     loss          // by the sender
+	since    [Seats]ticket // as in the sender's state
 
 	holding
 	listing []holding
@@ -73,7 +75,7 @@ func (m *Message) Bulk() bool { return m.flags&flagBulk != 0 }
 // Append encodes the message.
 func (m *Message) Append(dst []byte) []byte {
 	dst = append(dst, byte(m.kind), byte(m.flags), byte(m.mode), byte(m.seat))
-	dst = appendTicket(appendTicket(appendTicket(dst, m.ticket), m.known), m.third)
+	dst = appendTickets(appendTickets(dst, m.ticket, m.known, m.third), m.since[:]...)
 	dst = appendNumbers(appendID(dst, id{m.life, m.serial}), m.target, m.owed, m.revision, uint64(m.lost))
 	dst = appendMask(appendID(dst, m.id), m.facts)
 	dst = binary.AppendUvarint(dst, uint64(len(m.listing)))
@@ -87,6 +89,7 @@ func (m *Message) Append(dst []byte) []byte {
 func ReadMessage(r *codec.Reader) *Message {
 	m := &Message{kind: kind(r.Int(int(kinds) - 1)), flags: flags(r.Byte()), mode: mode(r.Int(int(serving))), seat: r.Int(Seats - 1)}
 	m.ticket, m.known, m.third = readTicket(r), readTicket(r), readTicket(r)
+	m.since = readTickets(r)
 	m.life, m.serial, m.target, m.owed, m.revision = r.Uint64(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	m.lost = loss(r.Uvarint())
 	m.holding = holding{readID(r), readMask(r)}

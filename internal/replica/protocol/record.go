@@ -22,8 +22,13 @@ type state struct {
 	ticket ticket
 	lost   loss
 	known  [Seats]ticket // messages from a peer with a lower ticket are ignored
-	// excluded is the seat, or -1, that both others have fenced out. This replica has since copied
-	// from the other, so it holds every fact that was ever confirmed.
+	// since is the ticket before which a peer's votes are void. The replica's own entry is that of
+	// the last start that it finished, or the ticket for which it has since dropped its votes.
+	since [Seats]ticket
+	// returning says that the replica was fenced out, and its peers may not yet have let it back in.
+	returning bool
+	// excluded is the seat, or -1, that both others have fenced out. They have since copied from
+	// each other, so this replica holds every fact that was ever confirmed.
 	excluded int
 	// suspect is the seat, or -1, to whose fencing out this replica may have consented.
 	suspect int
@@ -36,19 +41,25 @@ func blankState(seat int, generation uint64) state {
 func (st *state) blank() bool { return st.ticket.incarnation == 0 }
 
 func (st *state) append(dst []byte) []byte {
-	dst = appendTicket(appendNumbers(dst, recordState, uint64(st.seat), uint64(st.excluded+1+4*(st.suspect+1)), uint64(st.lost)), st.ticket)
-	for _, t := range st.known {
-		dst = appendTicket(dst, t)
-	}
-	return dst
+	dst = appendNumbers(dst, recordState, uint64(st.seat), uint64(st.excluded+1+4*(st.suspect+1)), uint64(st.lost))
+	dst = appendTickets(appendTickets(dst, st.ticket), st.known[:]...)
+	return append(appendTickets(dst, st.since[:]...), boolByte(st.returning))
 }
 
 func readState(r *codec.Reader) state {
 	seat, others := r.Int(Seats-1), r.Int(15)
-	st := state{seat: seat, excluded: others%4 - 1, suspect: others/4 - 1, lost: loss(r.Uvarint()), ticket: readTicket(r)}
-	for i := range st.known {
-		st.known[i] = readTicket(r)
+	st := state{seat: seat, excluded: others%4 - 1, suspect: others/4 - 1, lost: loss(r.Uvarint()), ticket: readTicket(r), known: readTickets(r)}
+	if len(r.B) > 0 {
+		st.since, st.returning = readTickets(r), r.Byte() != 0
+		return st
 	}
+	// The short form was written when any fence-out voided the votes.
+	for i, t := range st.known {
+		if t.isOut() {
+			st.since[i] = t
+		}
+	}
+	st.since[seat] = st.ticket
 	return st
 }
 

@@ -58,7 +58,7 @@ type Shard struct {
 
 	barriers            []*barrier
 	start               start
-	withdrawal          *exchange
+	withdrawal          *withdrawal
 	suspicion           suspicion
 	heir                *heir
 	flushing, salvaging bool
@@ -68,15 +68,15 @@ type Shard struct {
 // peer is what one life of a replica remembers of another seat.
 type peer struct {
 	Seat
-	seat               int
-	met, heard, served int // ticks
-	serial             uint64
-	mode               mode
-	lost               loss
-	alone              bool // its word would be enough for this replica to start
-	stalled            bool // its disk takes nothing
-	suspects           bool // it consents to fencing the third seat out
-	vouched            bool // its ticket is known, so its HAVEs count
+	seat                         int
+	met, heard, followed, served int // ticks
+	serial                       uint64
+	mode                         mode
+	lost                         loss
+	alone                        bool // its word would be enough for this replica to start
+	stalled                      bool // its disk takes nothing
+	suspects                     bool // it consents to fencing the third seat out
+	vouched                      bool // its ticket is known, so its HAVEs count
 
 	owes         uint64 // how often this replica has left facts for the peer to pull
 	owed, pulled debt
@@ -93,7 +93,7 @@ func New(cfg Config) *Shard {
 
 func (s *Shard) newPeer(seat int) *peer {
 	never := s.now - s.cfg.Timing.Silence - 1
-	return &peer{Seat: s.placement.Seats[seat], seat: seat, met: s.now, heard: never, served: never, owes: 1}
+	return &peer{Seat: s.placement.Seats[seat], seat: seat, met: s.now, heard: never, followed: never, served: never, owes: 1}
 }
 
 func (s *Shard) other(p *peer) *peer {
@@ -166,7 +166,7 @@ func (s *Shard) replacePeers() {
 	for i, old := range s.peers {
 		if old.Seat != s.placement.Seats[old.seat] {
 			s.forgetWords(old, func(*answer) bool { return true })
-			s.start.probed[old.seat], s.start.recorded[old.seat], s.start.rebuilding[old.seat] = nil, false, false
+			s.start.probed[old.seat], s.start.recorded[old.seat] = nil, false
 			s.peers[i] = s.newPeer(old.seat)
 			s.peers[i].vouched = s.mode == serving
 		}

@@ -6,7 +6,6 @@ type start struct {
 	probed      [Seats]*Message
 	ticketed    bool // the ticket of this life is chosen
 	recorded    [Seats]bool
-	rebuilding  [Seats]bool // the peer said so in its last answer to this life's fence
 	copies      *exchange
 	finishing   bool
 	retryAfter  int
@@ -69,7 +68,7 @@ func (s *Shard) tickStart() {
 		s.askAround()
 	}
 	// The operator's word stands in for peers that cannot give theirs, unless one knows better.
-	if !s.trusted || s.state.blank() || s.state.rebuilding() || s.now-s.start.began < s.cfg.Timing.Silence {
+	if !s.trusted || s.state.blank() || s.state.rebuilding() || s.state.returning || s.now-s.start.began < s.cfg.Timing.Silence {
 		return
 	}
 	stuck := false
@@ -81,6 +80,7 @@ func (s *Shard) tickStart() {
 	}
 	if stuck && s.synced >= s.stateLogged {
 		s.cfg.Logger.Warn("serving without a copy from both peers, on the operator's word that the disk is current")
+		s.renewVotes()
 		s.serve()
 	}
 }
@@ -101,17 +101,19 @@ func (s *Shard) advanceStart() {
 func (s *Shard) takeTicket() {
 	st, answers, enough := &s.start, 0, s.witness() != nil
 	var highest ticket
+	own, old := s.state.ticket, false
 	for _, p := range s.peers {
 		if m := st.probed[p.seat]; m != nil {
 			answers, highest, enough = answers+1, highest.max(m.known), enough || s.suffices(p, m)
+			old = old || m.known.outdates(own)
 		}
 	}
 	if answers < len(s.peers) && !enough {
 		return
 	}
-	own := s.state.ticket
+	s.state.returning = s.state.returning || highest.isOut() && own.less(highest)
 	switch {
-	case own.less(highest):
+	case old:
 		s.discardVotes("the peers have gone on from a later state than this disk's")
 	case s.state.blank():
 		// Nothing was ever confirmed if neither peer has recorded this seat.
@@ -138,28 +140,17 @@ func (s *Shard) suffices(p *peer, m *Message) bool {
 		(m.mode == serving || s.state.excluded == dead && s.state.known[dead] == m.third)
 }
 
-// isLastWhole tells whether a starting peer's copy is enough, because it excludes the third and both
-// others rebuild. Only one of those can be fenced out, so the other is the one replica that may
-// lose data, and the peer's disk is not an old one. Rule 20.
-func (s *Shard) isLastWhole(p *peer, m *Message) bool {
-	return m.flags&flagAlone != 0 && s.state.rebuilding() && s.start.rebuilding[s.other(p).seat]
-}
-
 func (s *Shard) onFenced(p *peer, m *Message) {
-	if s.start.copies == nil || m.id != s.start.copies.id {
+	if s.mode != fencing || m.id != s.start.copies.id {
 		return
 	}
-	if s.start.rebuilding[p.seat] = m.lost != 0; s.mode != fencing {
-		return
-	}
-	// The third seat may be fenced out and not know it, so no copy is taken before this is known.
-	// But a peer that rebuilds needs this replica's exclusion, and so does not end it.
-	if o := s.other(p); m.third.isOut() || m.lost == 0 || s.state.excluded != o.seat {
-		s.record(o, m.third)
-	}
+	s.recordThird(p, m) // it may be fenced out and not know it, so no copy is taken before this
 	s.start.recorded[p.seat] = true
 	if s.start.recorded[s.other(p).seat] || s.suffices(p, m) {
-		s.mode = joining
+		if s.mode = joining; s.state.returning {
+			s.state.returning = false
+			s.logState()
+		}
 		s.sendStatus()
 		if o := s.other(p); s.start.recorded[o.seat] {
 			s.fence(s.start.copies, o)
@@ -174,7 +165,7 @@ func (s *Shard) finishWithCopies() {
 		if !s.met(e, p) || s.env.Revision() < a.revision {
 			continue
 		}
-		if copies++; s.suffices(p, a.Message) || s.isLastWhole(p, a.Message) {
+		if copies++; s.suffices(p, a.Message) {
 			s.finish(func() { s.exclude(p, a) })
 			return
 		}
@@ -190,10 +181,17 @@ func (s *Shard) finish(last func()) {
 	s.flush(func() {
 		s.start.finishing, s.state.suspect = true, -1
 		last()
-		s.state.lost = 0
-		s.logState()
+		s.state.lost, s.state.returning = 0, false
+		s.renewVotes()
 		s.afterSyncInThisLife(s.serve)
 	})
+}
+
+// renewVotes puts the votes on this disk beyond the reach of any earlier fence-out.
+func (s *Shard) renewVotes() {
+	own := &s.state.since[s.state.seat]
+	*own = own.max(s.state.ticket)
+	s.logState()
 }
 
 func (s *Shard) serve() {

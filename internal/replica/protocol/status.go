@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -60,6 +61,12 @@ func (s *Shard) Status() Status {
 	return st
 }
 
+func (s *Shard) isFencedOut() bool {
+	return s.state.returning || slices.ContainsFunc(s.start.probed[:], func(m *Message) bool {
+		return m != nil && m.known.isOut() && s.state.ticket.less(m.known)
+	})
+}
+
 func (s *Shard) waiting() string {
 	var absent, rebuilding []string
 	for _, p := range s.peers {
@@ -76,6 +83,9 @@ func (s *Shard) waiting() string {
 		return "setting damaged files aside"
 	case len(absent) > 0 && (s.state.blank() || s.state.rebuilding()):
 		return fmt.Sprintf("waiting for %s to return, since this disk may lack facts that are saved there", strings.Join(absent, " and "))
+	case len(absent) > 0 && s.isFencedOut():
+		return fmt.Sprintf("waiting for %s to return or be replaced: the peers went on without this replica, "+
+			"and it takes both to let it back in; until then it counts as down", strings.Join(absent, " and "))
 	case len(absent) > 0:
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
 			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk", strings.Join(absent, " and "))

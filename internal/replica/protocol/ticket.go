@@ -61,8 +61,23 @@ func (t ticket) out() ticket {
 	return ticket{t.generation, t.incarnation + 1, outRound}
 }
 
-func appendTicket(dst []byte, t ticket) []byte {
-	return appendNumbers(dst, t.generation, t.incarnation, t.round)
+// outdates tells whether a recorded ticket shows that the seat has had a later life than a disk's.
+func (t ticket) outdates(disk ticket) bool {
+	if t.isOut() {
+		disk = disk.out()
+	}
+	return disk.less(t)
+}
+
+func appendTickets(dst []byte, tickets ...ticket) []byte {
+	for _, t := range tickets {
+		dst = appendNumbers(dst, t.generation, t.incarnation, t.round)
+	}
+	return dst
+}
+
+func readTickets(r *codec.Reader) [Seats]ticket {
+	return [Seats]ticket{readTicket(r), readTicket(r), readTicket(r)}
 }
 
 func readTicket(r *codec.Reader) ticket { return ticket{r.Uvarint(), r.Uvarint(), r.Uvarint()} }

@@ -150,6 +150,7 @@ func (s *Shard) onOffer(p *peer, m *Message) {
 	}
 	if refused.any() {
 		s.send(p, &Message{kind: kindRefuse, holding: holding{b.id, refused}})
+		s.keepDeclined(p, m, b)
 	}
 	b.noteStored(stored)
 	if m.facts.and(b.durable).any() {
@@ -321,21 +322,29 @@ func (s *Shard) resend(b *batch) {
 	}
 }
 
-// discardVotes reports and forgets every fact that is not confirmed.
+// discardVotes reports and forgets every fact that is not confirmed, and marks the replica as rebuilding.
 func (s *Shard) discardVotes(why string) {
+	s.reportVotes(why)
+	s.Leave()
+}
+
+func (s *Shard) reportVotes(why string) {
 	for b := range s.batches() {
 		for i := range b.open().all() {
 			s.env.Dropped(&b.facts[i], why)
 		}
 	}
-	s.Leave()
 }
 
 // Leave forgets every fact that is not confirmed, and marks the replica as rebuilding. It comes
 // before the deletion of a shard whose seat has passed on, with the votes.
 func (s *Shard) Leave() {
-	s.state.lost, s.state.excluded = lostAnywhere, -1
+	s.state.lost, s.state.excluded, s.state.since = lostAnywhere, -1, [Seats]ticket{}
 	s.logState()
+	s.forgetVotes()
+}
+
+func (s *Shard) forgetVotes() {
 	for b := range s.batches() {
 		if open := b.open(); open.any() {
 			for i := range open.all() {

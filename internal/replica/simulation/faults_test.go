@@ -12,33 +12,18 @@ import (
 // only one at a time has lost data.
 type hazards struct {
 	// hurt is the node that has lost data, or taken a seat, and is not yet whole.
-	hurt *node
-	// outcast is the nodes that their peers are fencing out, and so will have to rebuild.
-	outcast      map[*node]bool
+	hurt         *node
 	anyMayBeHurt bool // set by scripts that go beyond the promises
 	stormy       bool
 }
 
 // watch runs every tick. It follows the hazards, and plays the inventory.
 func (w *world) watch() {
-	suspected := map[*node]bool{}
 	for _, n := range w.nodes {
-		for _, st := range n.statuses() {
-			if st.FencedOut != "" {
-				suspected[w.node(st.FencedOut)] = true
-			}
-		}
 		if n.revision < len(w.history)-1 && w.chance(0.05) {
 			n.later(0, func() { n.learn(len(w.history) - 1) })
 		}
 	}
-	if len(suspected) == 0 && len(w.outcast) > 0 && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.ready() != nil }) {
-		w.outcast = nil
-	}
-	for n := range w.outcast {
-		suspected[n] = true
-	}
-	w.outcast = suspected
 	if w.hurt != nil && w.chance(0.2) && w.hurt.whole() {
 		w.tell("%s is whole again", w.hurt.name)
 		w.hurt = nil
@@ -62,21 +47,6 @@ func (n *node) whole() bool {
 func (w *world) mayHurt(n *node) bool {
 	if w.hurt != nil && w.hurt != n {
 		return false
-	}
-	for _, out := range w.nodes {
-		if !w.outcast[out] || out == n {
-			continue
-		}
-		for shard, p := range w.placements() {
-			if p.SeatOf(n.name) < 0 || p.SeatOf(out.name) < 0 {
-				continue
-			}
-			for _, survivor := range w.holders(shard) {
-				if st := survivor.status(shard); survivor != out && (!st.Alone || st.FencedOut != out.name) {
-					return false
-				}
-			}
-		}
 	}
 	w.hurt = n
 	return true
@@ -222,6 +192,18 @@ var faults = []func(w *world, n *node, ticks int){
 			}
 		})
 	},
+	// A node loses data at about the time when another is fenced out, or comes back.
+	func(w *world, n *node, _ int) {
+		away := min(w.tuning.FenceOut, 80) + w.IntN(50)
+		n.backUp()
+		w.isolate(pick(w, w.nodes...), away, w.chance(0.5))
+		w.after((away-20+w.IntN(35))*tick, func() {
+			if w.stormy && len(n.backups) > 0 && w.mayHurt(n) {
+				pick(w, n.wipe, n.rollBack)()
+				n.start()
+			}
+		})
+	},
 	// A node with a slow disk loses power, and is vouched for while a peer cannot be heard.
 	func(w *world, n *node, _ int) {
 		n.slowUntil = w.now + 8*tick
@@ -281,37 +263,7 @@ func (w *world) heal() {
 		n.fs.SetRoom(-1)
 		n.start()
 	}
-	if w.within(deadline, w.mended) == nil {
-		return
-	}
-	ticks := 0
-	for shard := range w.sources {
-		if out := w.stranded(shard); out != nil {
-			w.note(stopped, out)
-			out.restart(true)
-			ticks = deadline
-		}
-	}
-	w.awaitFor(ticks, "the cluster does not heal", w.mended)
-}
-
-const stopped = "stopped until the operator's word"
-
-// stranded recognises the one stop that docs/replication.md admits with a single disk lost: a replica
-// that was fenced out rebuilds beside the one that lost data, and the third does not exclude
-// either. It returns the first of them. The operator's word must then end the stop, and lose nothing.
-func (w *world) stranded(shard int) *node {
-	holders := w.holders(shard)
-	if !slices.Contains(holders, w.hurt) || !w.hurt.status(shard).Rebuilding ||
-		slices.ContainsFunc(holders, func(n *node) bool { return n.status(shard).Alone }) {
-		return nil
-	}
-	for _, n := range holders {
-		if n != w.hurt && w.outcast[n] && n.status(shard).Rebuilding {
-			return n
-		}
-	}
-	return nil
+	w.await("the cluster does not heal", w.mended)
 }
 
 func (w *world) mended() error {
@@ -352,7 +304,7 @@ func (w *world) advanceMoves() {
 		case p.Learner != "" && w.node(p.Learner).status(shard).Copied:
 			seat, to := w.IntN(protocol.Seats), w.node(p.Learner)
 			a, b := (seat+1)%protocol.Seats, (seat+2)%protocol.Seats
-			if serves(a) && serves(b) && !w.outcast[holders[a]] && !w.outcast[holders[b]] && w.hurt == nil {
+			if serves(a) && serves(b) && w.hurt == nil {
 				w.note("takes a seat", to)
 				p.Former, p.Learner, w.hurt = p.Seats[seat].Node, "", to
 				p.Seats[seat] = protocol.Seat{Node: to.name, Generation: p.Seats[seat].Generation + 1}

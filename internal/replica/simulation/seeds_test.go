@@ -148,12 +148,12 @@ func TestSeeds(t *testing.T) {
 		"saved", "conflict", "ends lifted", "answers", "wiped", "rolled back", "disk full", "failed sync", "failed rename", "power lost in mid-operation",
 		"flipped in data/log", "flipped in data/shards", "cut short in data/shards", "takes a seat", "restarts beside a dead peer",
 		"dropped: the peers hold rivals", "a peer has fenced this replica out; starting again",
+		"dropped: the peers have gone on without this replica, and hold all that was saved",
 	} {
 		if t.Logf("%9d %s", seen[what], what); seen[what] == 0 && *seeds >= 300 && !t.Failed() {
 			t.Errorf("no seed reached: %s", what)
 		}
 	}
-	t.Logf("%9d %s", seen[stopped], stopped)
 }
 
 func TestASeedAlwaysRunsTheSame(t *testing.T) {

@@ -147,6 +147,18 @@ func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
 	})
 }
 
+// Another node quotes the refusal to its client, and once seemed to blame its own disk.
+func TestRefusalForAFullDiskBlamesTheReplica(t *testing.T) {
+	story(t, never, func(w *world, a, _, _ *node) {
+		a.fs.SetRoom(0)
+		result := a.write(0, w.readings(1))
+		w.mustRefuse(result, protocol.ErrDisk)
+		if text := (*result).Error(); strings.Contains(text, "this node") || !strings.Contains(text, "replica's disk is full") {
+			w.failf("the refusal reads %q", text)
+		}
+	})
+}
+
 func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
 	story(t, never, func(w *world, a, b, c *node) {
 		for _, n := range []*node{b, c} {
@@ -216,10 +228,54 @@ func TestRivalsAreDecidedWithAReplicaDead(t *testing.T) {
 	})
 }
 
+// Each of two survivors once withdrew its rival and was sent it again before the other's offer came.
+func TestWithdrawnVoteGoesToTheRival(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		const pairs = 20
+		for range pairs {
+			w.mustDecideRivals()
+		}
+		// Both may withdraw at once, which frees the vote for nobody. Their clocks make that rare.
+		if dropped := w.seen["dropped: the peers hold rivals"]; dropped > 2*pairs {
+			w.failf("%d pairs of rivals took %d withdrawals", pairs, dropped)
+		}
+		println(w.seen["dropped: the peers hold rivals"])
+	})
+}
+
 func TestRivalsAreDecidedWithADiskFull(t *testing.T) {
 	story(t, never, func(w *world, _, _, c *node) {
 		c.fs.SetRoom(0)
 		w.mustDecideRivals(c)
+		w.mustDecideRivals(c)
+	})
+}
+
+func TestRivalsAreDecidedWhileTheThirdRebuilds(t *testing.T) {
+	story(t, never, func(w *world, a, _, c *node) {
+		a.save(50)
+		w.heal()
+		usual := w.tuning
+		w.tuning.CopyBytesPerTick = 0 // so C never gets through its copies
+		w.mayHurt(c)
+		c.wipe()
+		c.start()
+		w.pass(30)
+		w.mustDecideRivals(c)
+		if c.mustWait("rebuilding"); a.status(0).FencedOut != "" {
+			w.failf("C's rebuild was interrupted")
+		}
+		w.tuning = usual
+		c.restart(false)
+	})
+}
+
+func TestRivalsAreDecidedWhileTheThirdCannotBeginItsStart(t *testing.T) {
+	story(t, never, func(w *world, _, b, c *node) {
+		w.cut(b, c, never, false)
+		c.restart(false)
 		w.mustDecideRivals(c)
 	})
 }
@@ -323,6 +379,40 @@ func TestOutcastReturnsToAWipedAndARestartedSurvivor(t *testing.T) {
 	})
 }
 
+// The shard once stopped for the operator here, as the outcast counted as a second loss of data.
+func TestSurvivorLosesItsDiskWhileTheOutcastCatchesUp(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		a.save(50)
+		c.start()
+		w.await("C is not let in", func() error {
+			if a.status(0).Alone || b.status(0).Alone {
+				return failure("still excluded")
+			}
+			return nil
+		})
+		w.mayHurt(a)
+		a.wipe()
+		a.start()
+		w.mustServe()
+	})
+}
+
+func TestOutcastReturnsOnceTheDeadSurvivorHasAnEmptySuccessor(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		c.kill()
+		w.awaitAlone(a, b)
+		a.save(3)
+		w.mayHurt(b)
+		b.wipe()
+		c.start()
+		c.mustWait("waiting for B")
+		b.start()
+		w.mustServe()
+	})
+}
+
 func TestOutcastWaitsForADeadSurvivor(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
 		c.kill()
@@ -330,7 +420,9 @@ func TestOutcastWaitsForADeadSurvivor(t *testing.T) {
 		a.save(3)
 		b.kill()
 		c.start()
-		c.mustWait("waiting for")
+		c.mustWait("waiting for B", "counts as down")
+		c.restart(true) // the disk is current, but B may still believe that it holds everything
+		c.mustWait("waiting for B", "counts as down")
 		w.mustRefuse(a.query(0, false), protocol.ErrUnavailable)
 	})
 }
@@ -370,8 +462,11 @@ func TestNewHolderIsGivenTimeToSpeak(t *testing.T) {
 		w.awaitSwap()
 		fastest := slices.MinFunc(w.nodes, func(a, b *node) int { return a.period - b.period })
 		to.frozenUntil = w.now + 35*fastest.period
-		if w.passTo(to.frozenUntil); w.outcast[to] {
-			w.failf("the new holder is being fenced out")
+		for w.now < to.frozenUntil {
+			w.passTo(min(w.now+tick, to.frozenUntil))
+			if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.status(0).FencedOut == to.name }) {
+				w.failf("the new holder is being fenced out")
+			}
 		}
 	})
 }

@@ -1,0 +1,66 @@
+package raftgroup
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// Raft sends its heartbeats without touching the disk, so a leader whose disk hangs would keep the
+// lead and commit nothing. Such a node therefore stops speaking as the leader, and the others elect one.
+
+const (
+	// writePatience is how long a write may take, and bytesPerSecond how slowly a large one may go on top.
+	writePatience  = 2 * time.Second
+	bytesPerSecond = 1 << 20
+)
+
+var errStalled = errors.New("this node's disk has not finished a write for seconds, so it gives up the lead")
+
+// writeTimer times writes that come one at a time.
+type writeTimer struct {
+	deadline atomic.Pointer[time.Time] // of the write that is under way
+	last     time.Duration
+}
+
+// time runs a write. It may take twice as long as the last one, so that where every disk is slow,
+// one of them can still lead.
+func (w *writeTimer) time(bytes int, write func() error) error {
+	began := time.Now()
+	w.deadline.Store(new(began.Add(max(writePatience, 2*w.last) + time.Duration(bytes)*time.Second/bytesPerSecond)))
+	defer w.deadline.Store(nil)
+	err := write()
+	w.last = time.Since(began)
+	return err
+}
+
+func (w *writeTimer) overdue() bool {
+	deadline := w.deadline.Load()
+	return deadline != nil && time.Now().After(*deadline)
+}
+
+// stalled tells whether a write to Raft's log, or of a committed change to the ledger, is overdue.
+func (g *Group) stalled() bool { return g.logWrites.overdue() || g.machine.writes.overdue() }
+
+// timedLog is a log store whose appends are timed.
+type timedLog struct {
+	*boltStore
+	writes *writeTimer
+}
+
+func (l timedLog) StoreLogs(entries []*raft.Log) error {
+	bytes := 0
+	for _, entry := range entries {
+		bytes += len(entry.Data)
+	}
+	return l.writes.time(bytes, func() error { return l.boltStore.StoreLogs(entries) })
+}
+
+func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	if t.stalled() {
+		return errStalled
+	}
+	return t.NetworkTransport.AppendEntries(id, to, r, reply)
+}
