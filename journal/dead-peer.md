@@ -13,7 +13,7 @@ restart of a second node stopped the shard until an operator vouched for the dis
 | only replace dead nodes automatically | Useful, but a cluster of three has nowhere to move to. |
 | the survivors fence the dead peer out and copy from each other | Chosen: rules 18 to 21 of [docs/replication.md](../docs/replication.md). |
 
-It has a cost. A replica that was only cut off must start again and rebuild, and needs both peers for
+It has a cost. A replica that was only cut off must start again, and needs both peers for
 that. So the survivors wait 30 s before they do it.
 
 ## What went wrong on the way
@@ -25,22 +25,74 @@ before the model was extended, and it had these faults.
 |---|---|---|
 | A replica that heard nobody consented to fencing out both its peers. Both forgot their votes, and an acknowledged fact was on no disk. No disk had failed. | the simulation, as a shard that stopped (5 of 20,000 seeds); the model then showed the loss in 9 steps | consent about one peer at a time, taken back only with the other's answer |
 | That consent was forgotten in a start with `--trust-disk`. I had seen this, and judged it too rare to matter. | the simulation, 3 times in about 35,000 seeds | it is logged |
-| One survivor let the returning peer in while the other kept it out, and all three waited. | the simulation, seed 49 | rule 21 |
+| One survivor let the returning peer in while the other kept it out, and all three waited. | the simulation, seed 49 | a serving replica lets it in only while the other serves (rule 19) |
 | A new holder of a seat counted as silent since its peers' start, and was fenced out at once. | the simulation, once in about 10,000 seeds | silence counts from the change of seat |
 | Two rivals at the two survivors were never decided, since a withdrawal asked both peers. | `lacuna check` on real processes | an excluded peer is not asked, and rivals bring the fence-out forward to 3 s |
 | With that change, a wiped survivor could copy a withdrawn fact from the peer that did not know it was out. | the model, in 16 steps; no seed had found it | every answer to a fence names the third seat's ticket, and no copy is taken before |
-| The dead peer returned while one survivor was wiped and the other restarted. All three waited for the operator. | the simulation without its excuse for that, 6 stops in 3,000 seeds; 1 in 8,000 after the remedy | if two rebuild, one has lost data, so the third's disk is not old; and a replica that rebuilds does not end the exclusion that it needs |
+| The dead peer returned while one survivor was wiped and the other restarted. All three waited for the operator. | the simulation without its excuse for that, 6 stops in 3,000 seeds; 1 in 8,000 after the remedy | if two rebuild, one has lost data, so the third's disk is not old; and a replica that rebuilds does not end the exclusion that it needs. Both special cases went with the change below |
 
 One guess was wrong the other way. I expected a counterexample if a starting peer's word were taken
 without the asker's own disk agreeing. With one old disk and one restart, 99.6 million states held
 without that condition. It stays, since larger budgets were not searched.
 
-Still open: if the third replica is heard but cannot sync, two rivals wait for its disk. Fencing out a
-peer that is merely slow would force rebuilds under load.
+## A fence-out must not cost data
 
-Also open: a fence-out costs its replica the unconfirmed facts, so a real loss while nobody excludes it
-stops the shard. The replica would have to keep those facts, and rank them below its peers'. That was
-not built.
+At first a replica forgot its unconfirmed facts as soon as it heard that it was fenced out, and counted as
+rebuilding. So a fence-out was a second loss: beside one wiped disk, the shard stopped (47 of 100,000
+seeds, with the simulation keeping the two apart as far as it could), and a saved reading could be gone.
+`TestFenceOutAndOneLostDiskLoseNothing` shows that on the old code.
+
+The outcast has to forget, since the survivors may have withdrawn a fact that it had settled. But it need
+forget only if they could have.
+
+| option | verdict |
+|---|---|
+| keep the facts, ranked below the peers' | Reasoned only. Whether to promote them depends on answers from two peers at two moments, and a wipe between them makes the pair wrong. |
+| forget once one survivor that excludes it has given a copy | Reasoned only. The copy can hold rivals of what must not yet be dropped, so the log needs a fourth state of a fact. |
+| forget on the word of one survivor that has copied | The model loses an acknowledged fact: `without/19-both-copy-before-excluding`. |
+| say "forget" with a higher kind of ticket | Reasoned only. A later ticket hides it, or else an old disk can bring it up against newer votes. |
+| void the votes only when both survivors have copied, and do nothing without the third before | Chosen: rules 19 and 21. |
+
+Forgetting is then no loss, as everything is on two other disks, and the outcast is just a replica that
+restarts. That removed two special cases from the start, and cost three tickets in each message and one more
+round before an exclusion. Consent about one peer at a time is no longer needed for safety
+(`holds/two-out-at-once`); it stays to spare the shard two restarts at once.
+
+## Rivals, and a third replica that is heard
+
+A withdrawal needs the third replica's fence, so two rivals waited for as long as its disk was full or
+hung. `lacuna check` counted 24 such requests as violations of P7. Fencing out every slow peer would
+have made load cause restarts. Now each message says whether the sender's log has stalled, and the other two
+act on that only while they hold rivals.
+
+Working on that showed two more ways to hold rivals up.
+
+| cause | remedy |
+|---|---|
+| The third was rebuilding, so it refused nothing and gave no copy. | Fencing it out would restart its rebuild with every pair of rivals. It gives a copy instead, which counts if the other peer's copy names its ticket (rule 12). |
+| A producer sent its withdrawn fact again before the rival's next offer came, and took the vote back. Seed 1800 went round for 1,000 ticks. | The freed vote goes to the offer that was refused last. 400 pairs of rivals took 416 withdrawals, and 2,403 without this. |
+
+## Why an outcast cannot return through one survivor
+
+C is fenced out, B dies, and C returns. Two sound disks are up, and yet the shard waits for B. That cannot be
+had together with rule 20. Suppose that C did return through A alone:
+
+1. A and C save f. B was only cut off, and hears nothing of it.
+2. A restarts, on a disk from before C's return, and reaches only B.
+3. A's disk and B are exactly as they would be if C had stayed dead. In that case rule 20 has A serve.
+4. A and B answer without f, although only one disk was old.
+
+No rule for A or B can tell the two runs apart, so one of the two starts has to wait. The model keeps this
+as `limit/return-through-one-survivor`, among the cases that `go test` runs.
+
+| way out | verdict |
+|---|---|
+| give up rule 20 | A restart beside a long-dead peer would wait. That state lasts for days; an outcast's return takes seconds. |
+| let B's word expire | Safety would depend on clocks, and a survivor that was down for long could not start. |
+| a witness outside the shard, such as the inventory | A cluster of three has none: its voters are the same three disks. Larger ones could use it, but every start from one peer would then need the inventory's quorum, where today it needs none. Not built. |
+
+So such a replica counts as down until it is ready, and `/v1/ready` says so. `--trust-disk` is refused, as
+the fault is in what B believes, not in C's disk. Starting B's name on an empty disk ends the wait and loses nothing.
 
 ## What the model covers
 
