@@ -40,6 +40,7 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	s.Ingest.NoteQuestion()
 	result, err := s.Engine.Query(r.Context(), query.Request{Query: q, Asker: asker(r)}, negotiate(w, r))
 	if err != nil {
 		return err

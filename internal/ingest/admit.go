@@ -23,10 +23,8 @@ const (
 	// A request's cost is its readings, plus factCost for each run or mark, plus requestCost.
 	factCost    = 24
 	requestCost = 2000
-	// The windows bound the cost in progress, for each core. The backlog's is
-	// small, because live readings and queries wait behind what it has started.
-	liveWindow    = 2 << 20
-	backlogWindow = 48 << 10
+	// liveWindow bounds the cost of the live writes in progress, for each core. The pacer sets the backlog's.
+	liveWindow = 2 << 20
 	// laneSlots bounds the requests in progress, for each core. Each keeps timers and makes
 	// messages however small it is, while one that waits for its turn costs nothing.
 	laneSlots = 64

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // gate admits the requests of one lane. A request first takes room, which
@@ -11,9 +12,9 @@ import (
 // Turns go by self-clocked fair queueing: sites that have work waiting get
 // equal shares, and a small request overtakes large ones.
 type gate struct {
-	room   int64 // bytes of bodies
-	window int64 // cost of the requests that run at once
-	slots  int   // their number
+	room   int64        // bytes of bodies
+	window atomic.Int64 // cost of the requests that run at once
+	slots  int          // their number
 
 	mu       sync.Mutex
 	occupied int64
@@ -42,7 +43,24 @@ type ticket struct {
 }
 
 func newGate(room, window int64, slots int) *gate {
-	return &gate{room: room, window: window, slots: slots, sites: map[string]*siteShare{}}
+	g := &gate{room: room, slots: slots, sites: map[string]*siteShare{}}
+	g.window.Store(window)
+	return g
+}
+
+// resize changes the window. What is running goes on.
+func (g *gate) resize(window int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.window.Store(window)
+	g.admit()
+}
+
+// full tells whether the window has no space.
+func (g *gate) full() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.running >= g.window.Load()
 }
 
 // enter takes room for a body, or returns nil. The second half of the room is
@@ -110,7 +128,7 @@ func (t *ticket) leave() {
 // admit gives turns while the window has space. The last may overfill it, so
 // that a request larger than the window runs too.
 func (g *gate) admit() {
-	for len(g.waiting) > 0 && g.running < g.window && g.runners < g.slots {
+	for len(g.waiting) > 0 && g.running < g.window.Load() && g.runners < g.slots {
 		t := heap.Pop(&g.waiting).(*ticket)
 		g.clock = max(g.clock, t.finish)
 		g.running += t.cost

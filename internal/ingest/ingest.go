@@ -50,6 +50,7 @@ type Service struct {
 	inventory     Inventory
 	origin        *origin
 	live, backlog *lane
+	pacer         *pacer
 	metrics       *metrics
 	successors    successors
 }
@@ -61,8 +62,9 @@ func New(cfg Config) *Service {
 		transport: cfg.Transport,
 		origin:    newOrigin(cfg.Transport),
 		live:      &lane{name: "live", peer: peer.Live, gate: newGate(laneRoom, cores*liveWindow, int(cores)*laneSlots), hedgeAfter: 120 * time.Millisecond},
-		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(laneRoom, cores*backlogWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
+		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(laneRoom, cores*usualWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
 	}
+	s.pacer = newPacer(cores, s.backlog.gate)
 	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)
 	return s
 }

@@ -42,6 +42,9 @@ func newMetrics(r prometheus.Registerer, lanes ...*lane) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "lacuna_write_queue_bytes", Help: "Bytes of the writes that wait or run.", ConstLabels: prometheus.Labels{"lane": l.name},
 		}, l.gate.heldBytes)
+		with.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "lacuna_write_window_readings", Help: "Roughly how many readings may be in progress at once.", ConstLabels: prometheus.Labels{"lane": l.name},
+		}, func() float64 { return float64(l.gate.window.Load()) })
 	}
 	return m
 }

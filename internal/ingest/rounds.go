@@ -3,23 +3,33 @@ package ingest
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 // partsAtOnce is the least number of parts in a full round, so that it keeps several shards busy.
 const partsAtOnce = 4
 
+// largestPart lets the rounds of a request follow a window that narrows meanwhile.
+const largestPart = 64 << 10
+
 // save dispatches a batch in rounds no larger than its lane's window. The gate
 // lets a request of any size through, and one of millions of readings would
 // otherwise land on the replicas all at once, in front of every live reading.
 func (s *Service) save(ctx context.Context, l *lane, b *batch) error {
-	b.parts = cut(b.parts, l.gate.window/partsAtOnce)
+	if l == s.backlog {
+		s.steer()
+	}
+	b.parts = cut(b.parts, min(l.gate.window.Load()/partsAtOnce, largestPart))
 	for rest := b.parts; len(rest) > 0; {
-		n := 0
-		for cost := int64(0); n < len(rest) && cost < l.gate.window; n++ {
-			cost += rest[n].cost
+		n, began := 0, time.Now()
+		for room := l.gate.window.Load(); n < len(rest) && room > 0; n++ {
+			room -= rest[n].cost
 		}
 		if err := s.dispatch(ctx, opSave, l, s.inventory.Current, rest[:n]); err != nil {
 			return err
+		}
+		if l == s.live {
+			s.pacer.liveWrite(began, time.Now())
 		}
 		rest = rest[n:]
 	}
