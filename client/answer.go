@@ -81,7 +81,7 @@ type Report struct {
 	Counts
 	GapCount  int64 `json:"gap_count"`
 	TailCount int64 `json:"tail_count"`
-	// LimitsBroken is set while a stored value lies outside the declared limits.
+	// LimitsBroken is set while a stored or expired value lies outside the declared limits.
 	LimitsBroken bool `json:"limits_broken,omitempty"`
 	// Gaps and Tails touch the range. They are in time order and whole, not cut to it.
 	// They are nil unless the holes are listed.

@@ -28,6 +28,11 @@ type Stream struct {
 	// Min and Max limit the values. A side that was never declared is infinite.
 	Min *Float `json:"min,omitempty"`
 	Max *Float `json:"max,omitempty"`
+	// Lowest and Highest are the furthest values beyond Min and Max that the archive remembers,
+	// even once they have expired. That limit counts as infinite until it is widened to cover them.
+	// The archive sets them; declaring them, as a restore does, can only move them further out.
+	Lowest  *Float `json:"lowest,omitempty"`
+	Highest *Float `json:"highest,omitempty"`
 	// Start defaults to a new machine's start, and later to the next slot.
 	Start *int64 `json:"start,omitempty"`
 	// History lets the source have readings from this time on, before its start, in epochs

@@ -342,6 +342,8 @@ components:
               period: {$ref: "#/components/schemas/Duration"}
               min: {$ref: "#/components/schemas/Figure"}
               max: {$ref: "#/components/schemas/Figure"}
+              lowest: {type: number, description: The least value below min that the archive remembers.}
+              highest: {type: number, description: The greatest value above max that the archive remembers.}
               start: {$ref: "#/components/schemas/Time"}
               history: {$ref: "#/components/schemas/Time"}
     Write:

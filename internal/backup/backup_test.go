@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -55,11 +56,12 @@ func fill(t *testing.T, c *client.Client, machines int) {
 
 func expectEqual(t *testing.T, got, want *client.Client) {
 	t.Helper()
-	a, errA := got.Machines(t.Context(), "")
-	b, errB := want.Machines(t.Context(), "")
-	if check(t, errors.Join(errA, errB)); !reflect.DeepEqual(a.Machines, b.Machines) {
-		t.Error("the inventories differ")
-	}
+	waittest.Eventually(t, "equal inventories, with their broken limits", func() bool {
+		a, errA := got.Machines(t.Context(), "")
+		b, errB := want.Machines(t.Context(), "")
+		check(t, errors.Join(errA, errB))
+		return reflect.DeepEqual(a.Machines, b.Machines)
+	})
 	for _, metric := range []string{"load", "quiet"} {
 		s := client.Selection{Metric: metric, To: client.MaxTime}
 		a, errA := got.Readings(t.Context(), s)

@@ -2,9 +2,11 @@ package backup
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -16,6 +18,7 @@ type life struct {
 	period int64
 	// begin is the earliest time that the source may have a reading, and end is Forever unless it is retired.
 	begin, end int64
+	min, max   *client.Float
 }
 
 func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
@@ -23,12 +26,29 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 	if s.Period <= 0 || begin == nil {
 		return life{}, false
 	}
-	l := life{period: int64(s.Period), end: model.Forever}
+	l := life{period: int64(s.Period), end: model.Forever, min: s.Min, max: s.Max}
 	l.begin = model.Floor(*begin, l.period)
 	if m.End != nil {
 		l.end = model.Ceil(*m.End, l.period)
 	}
 	return l, true
+}
+
+// expiredOutliers declares the values beyond a source's limits among its readings before from. The
+// backup's inventory may not know of them yet, and they are not going to be written.
+func expiredOutliers(s *client.SourceReadings, l life, from int64) (outliers client.Stream, found bool) {
+	least, greatest := math.Inf(1), math.Inf(-1)
+	for _, run := range s.Runs {
+		expired, _ := slices.BinarySearch(run.Times, from)
+		least, greatest = codec.Extremes(run.Values[:expired], least, greatest)
+	}
+	if l.min != nil && least < float64(*l.min) {
+		outliers.Lowest, found = new(client.Float(least)), true
+	}
+	if l.max != nil && greatest > float64(*l.max) {
+		outliers.Highest, found = new(client.Float(greatest)), true
+	}
+	return outliers, found
 }
 
 // anchor says that an epoch had taken seq readings before the slot boundary at.

@@ -26,7 +26,7 @@ func TestFactsRebuildTheSameHoles(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		slots := 1 + random.Int64N(16)
 		original := randomHistory(random, "n1", slots)
-		l := life{period, t0, []int64{model.Forever, t0 + slots*period}[random.IntN(2)]}
+		l := life{period: period, begin: t0, end: []int64{model.Forever, t0 + slots*period}[random.IntN(2)]}
 		// The backup is whole from one time on, and the new archive keeps readings from another.
 		var backedUp, kept int64
 		if random.IntN(2) == 0 {

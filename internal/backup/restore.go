@@ -134,20 +134,29 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 
 	var w client.Write
 	var sources int64
+	var outliers []client.Machine
 	flush := func() error {
+		if len(outliers) > 0 {
+			if _, err := r.client.Declare(ctx, client.Declaration{Machines: outliers}); err != nil {
+				return fmt.Errorf("declaring the limits that expired readings broke: %w", err)
+			}
+		}
 		if err := r.send(ctx, &w); err != nil {
 			return err
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.done(sources)
-		w, sources = client.Write{}, 0
+		w, sources, outliers = client.Write{}, 0, nil
 		return nil
 	}
 	_, err = client.DecodeReadings(bytes.NewReader(subject.B), func(s *client.SourceReadings) error {
 		l, ok := r.lives[sourceName{s.Machine, metric}]
 		if !ok {
 			return fmt.Errorf("the backup is damaged: it does not declare %s of %s", metric, s.Machine)
+		}
+		if stream, found := expiredOutliers(s, l, from); found {
+			outliers = append(outliers, client.Machine{Name: s.Machine, Streams: map[string]client.Stream{metric: stream}})
 		}
 		appendFacts(&w, metric, s, l, from)
 		if sources++; w.Readings() < writeReadings && len(w.Runs)+len(w.Marks) < writeFacts {

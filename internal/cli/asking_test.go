@@ -156,9 +156,9 @@ Closed 1 tail.
 `)
 	o.expectNote(0, sinceTheGap, "")
 	o.expect(0, "machines --format csv", `
-machine,site,labels,metric,period,min,max,start,history,end
-n1,ayr,,jobs,20m,0,64,1767225600000,,1767237600000
-n2,bude,"value=""=1+1""",jobs,1h,0,,1767225600000,,1767312600000
+machine,site,labels,metric,period,min,max,start,history,end,lowest,highest
+n1,ayr,,jobs,20m,0,64,1767225600000,,1767237600000,,
+n2,bude,"value=""=1+1""",jobs,1h,0,,1767225600000,,1767312600000,,
 `)
 	listing, _ := o.run(0, "", "machines", "--format", "json")
 	o.run(0, listing, "machines", "apply", "-")
@@ -182,7 +182,7 @@ func TestBackupCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 	fresh.run(exitFailed, "", "restore", file)
-	fresh.expect(0, "machines --format csv", "machine,site,labels,metric,period,min,max,start,history,end\n")
+	fresh.expect(0, "machines --format csv", "machine,site,labels,metric,period,min,max,start,history,end,lowest,highest\n")
 
 	fresh.run(0, string(whole), "restore", "-")
 	want, _ := o.run(0, "", strings.Fields("readings jobs"+fourHours)...)

@@ -61,17 +61,18 @@ func (c *machinesListCmd) Run(ctx context.Context, console *Console) error {
 
 // writeSourcesCSV prints a row for each source.
 func writeSourcesCSV(out io.Writer, machines []client.Machine) error {
-	s := newSheet(out, formatCSV, "machine", "site", "labels", "metric", "period", "min", "max", "start", "history", "end")
+	s := newSheet(out, formatCSV, "machine", "site", "labels", "metric", "period", "min", "max", "start", "history", "end", "lowest", "highest")
 	for _, m := range machines {
 		name, site, labels := s.text(m.Name), s.text(m.Site), s.text(labelText(m.Labels))
 		if len(m.Streams) == 0 {
-			s.row(name, site, labels, "", "", "", "", optional(m.Start, itoa), "", optional(m.End, itoa))
+			s.row(name, site, labels, "", "", "", "", optional(m.Start, itoa), "", optional(m.End, itoa), "", "")
 		}
 		for _, metric := range metricsOf(&m) {
 			stream := m.Streams[metric]
 			s.row(name, site, labels, s.text(metric), stream.Period.String(),
 				optional(stream.Min, client.Float.String), optional(stream.Max, client.Float.String),
-				optional(stream.Start, itoa), optional(stream.History, itoa), optional(m.End, itoa))
+				optional(stream.Start, itoa), optional(stream.History, itoa), optional(m.End, itoa),
+				optional(stream.Lowest, client.Float.String), optional(stream.Highest, client.Float.String))
 		}
 	}
 	return s.flush()

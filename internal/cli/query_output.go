@@ -96,7 +96,7 @@ func writeWorstSources(out io.Writer, reports []client.Report) error {
 		fmt.Fprintf(out, "... and %s. lacuna holes lists every hole.\n", plural(len(reports)-worstShown, "more source"))
 	}
 	if len(broken) > 0 {
-		fmt.Fprintf(out, "\nLIMITS BROKEN on %s, the first %s: a stored value lies outside the declared limits, so that side counts as infinite. Widen them with lacuna machines apply.\n",
+		fmt.Fprintf(out, "\nLIMITS BROKEN on %s, the first %s: a value was outside the declared limits, so that side counts as infinite. lacuna machines --format json shows the lowest or highest; widen them with lacuna machines apply.\n",
 			plural(len(broken), "source"), printable(broken[0]))
 	}
 	return nil

@@ -115,6 +115,7 @@ func (d *Draft) declareStream(m *Machine, metric string, in client.Stream, inher
 		return conflictf("it already has limits %v to %v, which may only widen", client.Float(s.Min), client.Float(s.Max))
 	}
 	s.Min, s.Max = lo, hi
+	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
 	if in.History != nil && *in.History < s.Start {
 		if !backdate {
 			return backdatedf(`its history would begin earlier, which changes answers already given; an administrator may send "backdate": true`)

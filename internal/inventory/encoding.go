@@ -145,8 +145,11 @@ func pack(machines []*Machine) packedMachines {
 		out.Labels = intern(&p.Labels, labels, key, m.Labels)
 		key = key[:0]
 		for _, s := range m.Streams {
-			for _, n := range [...]int64{int64(s.Metric), s.Period, s.Start, s.FirstEpoch, s.End, int64(math.Float64bits(s.Min)), int64(math.Float64bits(s.Max))} {
+			for _, n := range [...]int64{int64(s.Metric), s.Period, s.Start, s.FirstEpoch, s.End} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
+			}
+			for _, v := range [...]float64{s.Min, s.Max, s.outliers().Lowest, s.outliers().Highest} {
+				key = binary.BigEndian.AppendUint64(key, math.Float64bits(v))
 			}
 		}
 		out.Streams = intern(&p.Streams, streams, key, m.Streams)

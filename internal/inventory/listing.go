@@ -32,6 +32,7 @@ func (s *Snapshot) Describe(m *Machine) client.Machine {
 	}
 	for _, in := range m.Streams {
 		stream := client.Stream{Period: client.Duration(in.Period), Start: new(in.FirstEpoch), Min: finite(in.Min), Max: finite(in.Max)}
+		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
 		if in.Start < in.FirstEpoch {
 			stream.History = new(in.Start)
 		}

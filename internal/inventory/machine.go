@@ -31,10 +31,11 @@ type Label struct{ Name, Value string }
 type Stream struct {
 	Metric     uint32
 	Period     int64
-	Start      int64   // a slot boundary: FirstEpoch, or earlier if history was declared
-	FirstEpoch int64   // the declared start, rounded down
-	End        int64   // a slot boundary, or NoEnd
-	Min, Max   float64 // infinite where undeclared
+	Start      int64     // a slot boundary: FirstEpoch, or earlier if history was declared
+	FirstEpoch int64     // the declared start, rounded down
+	End        int64     // a slot boundary, or NoEnd
+	Min, Max   float64   // infinite where undeclared
+	Outliers   *Outliers // nil if no limit is remembered to be broken
 }
 
 // Source is one metric of one machine.

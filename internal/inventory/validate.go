@@ -101,19 +101,24 @@ func validateStream(s client.Stream) error {
 		return errors.New("its limits allow no finite value; give numbers, or leave a side out")
 	case lo > hi:
 		return fmt.Errorf("min %v is above max %v", lo, hi)
+	case !isValue(figure(s.Lowest, 0)) || !isValue(figure(s.Highest, 0)):
+		return errors.New("lowest and highest are values that it took; give finite numbers, or leave them out")
 	}
 	return firstError(checkTime("start", s.Start), checkTime("history", s.History))
 }
 
+func isValue(v float64) bool { return !math.IsNaN(v) && !math.IsInf(v, 0) }
+
 // limits returns a stream's declared limits, or the given ones where it has none.
 func limits(s client.Stream, lo, hi float64) (float64, float64) {
-	if s.Min != nil {
-		lo = float64(*s.Min)
+	return figure(s.Min, lo), figure(s.Max, hi)
+}
+
+func figure(declared *client.Float, otherwise float64) float64 {
+	if declared == nil {
+		return otherwise
 	}
-	if s.Max != nil {
-		hi = float64(*s.Max)
-	}
-	return lo, hi
+	return float64(*declared)
 }
 
 func checkTime(what string, t *int64) error {

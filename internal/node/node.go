@@ -48,6 +48,7 @@ type Node struct {
 	http      *http.Server
 	// replica is set once the node has an inventory and has read its disk.
 	replica atomic.Pointer[replica.Node]
+	guard   expiryGuard
 
 	member, stopping atomic.Bool
 	// ctx ends when the node stops; its cause is the failure, if there was one.
@@ -122,7 +123,7 @@ func (n *Node) assemble() (err error) {
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
 		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
 		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry,
-		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Shards: n.shardReports,
+		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Shards: n.shardReports, Outliers: n.outliers,
 	})
 	if err != nil {
 		return err
@@ -159,9 +160,11 @@ func (n *Node) run() error {
 		return err
 	}
 	n.member.Store(true)
+	n.guard.settled.Store(n.keeper.Current())
+	n.spawn(n.settle)
 	r, err := replica.Open(replica.Config{
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
-		Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, Logger: n.log, Registerer: n.registry,
+		Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {
 		return err

@@ -172,7 +172,7 @@ func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *
 	report := &r.out.Report
 	report.Machine, report.Counts = s.Machine.Name, render.Counts(first.stored, counts)
 	report.GapCount, report.TailCount = counts.Gaps, counts.Tails
-	_, report.LimitsBroken = model.Limits{Min: s.Min, Max: s.Max}.Effective(first.least, first.greatest)
+	_, report.LimitsBroken = s.Limits(first.least, first.greatest)
 	render.ListHoles(report, first.holes)
 	for entry := first; ; {
 		r.setRuns(outside(entry.runs, first.holes))

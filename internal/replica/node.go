@@ -21,6 +21,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/sleep"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 )
 
@@ -61,7 +62,9 @@ type Config struct {
 	Founding bool
 	// TrustDisk is the operator's word that the disk is current. It lets each shard's first start
 	// finish without peers that are absent or rebuilding.
-	TrustDisk  bool
+	TrustDisk bool
+	// MayForget, if set, can put off the deletion of expired days.
+	MayForget  store.MayForget
 	Logger     *slog.Logger          // nil discards
 	Registerer prometheus.Registerer // may be nil
 }
@@ -115,7 +118,7 @@ func open(cfg Config, tuning engine.Tuning) (*Node, error) {
 	n.work.jobs, n.work.closing = make(chan func()), n.ctx.Done()
 	var err error
 	n.engine, err = engine.Open(engine.Config{
-		Name: cfg.Name, FS: cmp.Or(cfg.FS, vfs.OS), Dir: cfg.Dir, Founding: cfg.Founding, TrustDisk: cfg.TrustDisk, Tuning: tuning,
+		Name: cfg.Name, FS: cmp.Or(cfg.FS, vfs.OS), Dir: cfg.Dir, Founding: cfg.Founding, TrustDisk: cfg.TrustDisk, MayForget: cfg.MayForget, Tuning: tuning,
 		Go: n.work.run, Send: n.send, Healthy: cfg.Transport.Healthy, Revision: cfg.Inventory.Durable, Random: rand.Uint64, Logger: cfg.Logger,
 	})
 	if err != nil {
@@ -209,6 +212,9 @@ func (n *Node) SetPlacement(placements []Placement) {
 
 // Expire has the days before a horizon dropped, in the background.
 func (n *Node) Expire(horizon int64) { n.enter(func() { n.engine.Expire(horizon) }) }
+
+// Store returns this node's copy of a shard, or nil. It has passed no barrier, so it may lack saved facts.
+func (n *Node) Store(shard int) *store.Shard { return n.engine.Store(shard) }
 
 // Serving tells whether this node's replica of a shard votes and answers.
 func (n *Node) Serving(shard int) bool { return n.engine.Serving(shard) }

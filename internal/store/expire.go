@@ -2,14 +2,22 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
 
+// MayForget tells whether a source's expired values, from least to greatest, may be deleted yet.
+type MayForget func(id model.SourceID, least, greatest float64) bool
+
+// errStillNeeded stops the making of a floor.
+var errStillNeeded = errors.New("an expired value is still needed")
+
 // Expire refuses reads before horizon from now on, and deletes the days that no later read needs.
-// Each source's last anchor in them stays, as a mark, so that no hole at the edge changes.
-func (s *Shard) Expire(horizon int64) error {
+// Each source's last anchor in them stays, as a mark, so that no hole at the edge changes. The
+// days stay until a later call if mayForget, which may be nil, objects to any of their values.
+func (s *Shard) Expire(horizon int64, mayForget MayForget) error {
 	s.work.Lock()
 	defer s.work.Unlock()
 	if err := s.usable(); err != nil {
@@ -21,7 +29,10 @@ func (s *Shard) Expire(horizon int64) error {
 		old = old[:i]
 	}
 	for len(old) > 0 && old[len(old)-1].day != floorDay {
-		floor, reach, err := makeFloor(old, horizon)
+		floor, reach, err := makeFloor(old, horizon, mayForget)
+		if errors.Is(err, errStillNeeded) {
+			break
+		}
 		if err != nil {
 			return s.note(err)
 		}
@@ -38,12 +49,19 @@ func (s *Shard) Expire(horizon int64) error {
 }
 
 // makeFloor returns the part that stands in for old ones, and the latest anchor in it.
-func makeFloor(old []*part, horizon int64) (content []byte, reach int64, err error) {
+func makeFloor(old []*part, horizon int64, mayForget MayForget) (content []byte, reach int64, err error) {
 	w := newPartWriter(floorDay, 0)
 	var a anchors
 	err = eachSource(old, func(id model.SourceID, at []*cursor) error {
-		if err := a.read(at, newSource(id)); err != nil || len(a.known) == 0 || a.ending.End() <= horizon {
+		src := newSource(id)
+		if err := a.read(at, src); err != nil {
 			return err
+		}
+		if mayForget != nil && src.least <= src.top && !mayForget(id, src.least, src.top) {
+			return errStillNeeded
+		}
+		if len(a.known) == 0 || a.ending.End() <= horizon {
+			return nil
 		}
 		last := slices.MaxFunc(a.known, func(x, y model.Known) int {
 			return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.To, y.To))

@@ -182,6 +182,19 @@ func (s *Shard) Usage() (files int, bytes int64) {
 	return len(s.parts), sizeOf(s.parts)
 }
 
+// Extremes visits, by index, those of some sources that have a stored value, with the least and
+// the greatest. Visit must be quick, and must not use the shard.
+func (s *Shard) Extremes(ids []model.SourceID, visit func(i int, least, greatest float64)) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	sources := s.sources.Cursor()
+	for i, id := range ids {
+		if src := sources.Get(id); src != nil && src.least <= src.top {
+			visit(i, src.least, src.top)
+		}
+	}
+}
+
 // Sources returns, in order, every source of which the shard knows anything.
 func (s *Shard) Sources() []model.SourceID {
 	s.mu.RLock()

@@ -315,7 +315,7 @@ func TestExpiryChangesNothingThatIsKept(t *testing.T) {
 		must(t, r.Flush())
 		_, before := r.Usage()
 		for _, horizon := range []int64{origin + model.Day, origin + 3*model.Day} {
-			must(t, r.Expire(horizon))
+			must(t, r.Expire(horizon, nil))
 			r.Close()
 			r.open()
 			r.verify(rng, horizon)
@@ -327,6 +327,25 @@ func TestExpiryChangesNothingThatIsKept(t *testing.T) {
 		}
 		if _, after := r.Usage(); after >= before {
 			t.Fatalf("expiry left %d of %d bytes", after, before)
+		}
+	})
+}
+
+func TestExpiredDaysStayUntilTheyMayBeForgotten(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, rng *rand.Rand) {
+		r := newReplica(t)
+		r.feed(rng, facttest.Scatter(rng, histories(rng, 8)))
+		must(t, r.Flush())
+		_, before := r.Usage()
+		const horizon = origin + 3*model.Day
+		for _, may := range []bool{false, true} {
+			must(t, r.Expire(horizon, func(model.SourceID, float64, float64) bool { return may }))
+			r.Close()
+			r.open()
+			r.verify(rng, horizon)
+			if _, after := r.Usage(); may != (after < before) {
+				t.Fatalf("with leave to forget %v, expiry left %d of %d bytes", may, after, before)
+			}
 		}
 	})
 }

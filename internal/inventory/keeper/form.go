@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
 // Formation has one step, so a crash cannot leave it half done. Each founder first saves an id for
@@ -76,7 +77,7 @@ func (k *Keeper) lookAround() error {
 	if founder && founders[0] != k.cfg.Name && len(founders) > 5 {
 		asked = append(slices.Clone(founders[:4]), founders[time.Now().UnixNano()%int64(len(founders))])
 	}
-	hellos := callAll[hello](ctx, k, asked, methodHello, struct{}{})
+	hellos := callAll[hello](ctx, k, asked, peer.Live, methodHello, struct{}{})
 	var obstacles []string
 	for _, name := range asked {
 		switch h, answered := hellos[name]; {

@@ -61,6 +61,9 @@ type Config struct {
 	CheckEnds, SaveEnds EndsFunc
 	// Shards reports on the shards that this node holds or is copying.
 	Shards func() map[int]inventory.ShardReport
+	// Outliers returns the extremes of this node's sources that break a limit which the snapshot
+	// takes to hold or, with all, that it does not cover.
+	Outliers func(s *inventory.Snapshot, all bool) []inventory.Extremes
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

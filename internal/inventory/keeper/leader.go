@@ -23,6 +23,7 @@ type leader struct {
 	planning sync.Mutex // held from reading the snapshot until its change is committed
 	queue    chan *queued
 	nudge    chan struct{} // tells the supervisor that the cluster has changed
+	horizons chan int64    // from the supervisor, when days are due to expire
 }
 
 func (k *Keeper) leadWhenElected() {
@@ -37,7 +38,7 @@ func (k *Keeper) leadWhenElected() {
 }
 
 func (k *Keeper) lead(reign *raftgroup.Reign) {
-	l := &leader{Keeper: k, reign: reign, queue: make(chan *queued, maxDeclarations), nudge: make(chan struct{}, 1)}
+	l := &leader{Keeper: k, reign: reign, queue: make(chan *queued, maxDeclarations), nudge: make(chan struct{}, 1), horizons: make(chan int64, 1)}
 	l.lasting, l.end = context.WithCancel(k.ctx)
 	defer l.end()
 	// Raft has delivered everything, unless its log was damaged. Peers' ledgers then have the rest.
@@ -61,6 +62,7 @@ func (k *Keeper) lead(reign *raftgroup.Reign) {
 	var jobs sync.WaitGroup
 	jobs.Go(l.declareQueued)
 	jobs.Go(l.supervise)
+	jobs.Go(l.rememberAndExpire)
 	jobs.Go(l.liftFailedEnds)
 	for reign.Lasts() && sleep.For(l.lasting, retryEvery) == nil {
 	}

@@ -10,16 +10,18 @@ import (
 
 // The methods that keepers call on each other. All speak JSON, apart from records.
 const (
-	methodHello   = "inventory.hello"
-	methodProbe   = "inventory.probe"
-	methodPull    = "inventory.pull"
-	methodPush    = "inventory.push"
-	methodReport  = "inventory.report"
-	methodRequest = "inventory.request"
+	methodHello    = "inventory.hello"
+	methodOutliers = "inventory.outliers"
+	methodProbe    = "inventory.probe"
+	methodPull     = "inventory.pull"
+	methodPush     = "inventory.push"
+	methodReport   = "inventory.report"
+	methodRequest  = "inventory.request"
 )
 
 func (k *Keeper) serve() {
 	handle(k, methodHello, k.tellHello)
+	handle(k, methodOutliers, k.tellOutliers)
 	handle(k, methodProbe, k.tellProbe)
 	handle(k, methodReport, k.tellReport)
 	handle(k, methodRequest, k.takeRequest)
@@ -53,13 +55,13 @@ func call[Out any](ctx context.Context, k *Keeper, node string, lane peer.Lane, 
 }
 
 // callAll asks nodes at once, and returns the answers of those that gave one.
-func callAll[Out any](ctx context.Context, k *Keeper, nodes []string, method string, in any) map[string]Out {
+func callAll[Out any](ctx context.Context, k *Keeper, nodes []string, lane peer.Lane, method string, in any) map[string]Out {
 	answers := map[string]Out{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			if out, err := call[Out](ctx, k, node, peer.Live, method, in); err == nil {
+			if out, err := call[Out](ctx, k, node, lane, method, in); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[node] = out

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
 const (
@@ -40,8 +41,17 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 func (k *Keeper) gatherReports(ctx context.Context, c *inventory.Cluster) map[string]report {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
-	healthy := slices.DeleteFunc(c.Names(), func(name string) bool { return !k.peers.Healthy(name) })
-	return callAll[report](ctx, k, healthy, methodReport, k.cfg.Name)
+	return callAll[report](ctx, k, k.healthy(c), peer.Live, methodReport, k.cfg.Name)
+}
+
+func (k *Keeper) healthy(c *inventory.Cluster) []string {
+	return slices.DeleteFunc(c.Names(), func(name string) bool { return !k.peers.Healthy(name) })
+}
+
+func (l *leader) warnOfDelay(err error) {
+	if err != nil && l.lasting.Err() == nil {
+		l.log.Warn("cannot change the cluster yet", "error", err)
+	}
 }
 
 // supervise heals the Raft group, moves seats and advances the horizon, for as long as the reign
@@ -67,9 +77,7 @@ func (l *leader) supervise() {
 			survey.Lost[name], survey.Dead[name] = time.Since(since) > l.cfg.lostAfter, time.Since(since) > l.cfg.ReplaceAfter
 		}
 		for _, err := range []error{l.healVoters(reports, survey), l.rebalance(survey), l.expire(reports), l.seedAdmin()} {
-			if err != nil && l.lasting.Err() == nil {
-				l.log.Warn("cannot change the cluster yet", "error", err)
-			}
+			l.warnOfDelay(err)
 		}
 		l.updateStragglers(reports)
 		wait := surveyIdle
@@ -182,13 +190,13 @@ func (l *leader) expire(reports map[string]report) error {
 	for _, r := range reports {
 		clocks = append(clocks, r.Now)
 	}
-	horizon := inventory.AgreedHorizon(l.Current().Nodes, clocks)
-	if horizon <= l.Current().Horizon {
-		return nil
+	if horizon := inventory.AgreedHorizon(l.Current().Nodes, clocks); horizon > l.Current().Horizon {
+		select {
+		case l.horizons <- horizon:
+		default: // the next survey offers it again
+		}
 	}
-	l.log.Info("advancing the retention horizon", "oldest_day", time.UnixMilli(horizon).UTC().Format(time.DateOnly))
-	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Expire(horizon), nil })
-	return err
+	return nil
 }
 
 // recordRetention notes the nodes' settings, so that they count while a node is silent.

@@ -57,7 +57,7 @@ func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span
 	for i := range sources {
 		s := &f.sources[i]
 		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
-		s.limits, s.broken = model.Limits{Min: s.Min, Max: s.Max}.Effective(f.reader.Extremes(i))
+		s.limits, s.broken = s.Limits(f.reader.Extremes(i))
 	}
 	return nil
 }

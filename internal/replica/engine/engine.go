@@ -20,6 +20,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/codec"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 	"github.com/lacuna-archive/lacuna/internal/wal"
 	"github.com/lacuna-archive/lacuna/model"
@@ -43,6 +44,8 @@ type Config struct {
 	Revision func() uint64
 	Random   func() uint64
 	Logger   *slog.Logger
+	// MayForget, if set, can put off the deletion of expired days.
+	MayForget store.MayForget
 }
 
 // Tuning holds the times, in ticks, and the sizes, in bytes.

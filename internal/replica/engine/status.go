@@ -58,6 +58,14 @@ func (e *Engine) Stores() []*store.Shard {
 	return all
 }
 
+// Store returns the store of a shard, or nil if this node has none.
+func (e *Engine) Store(shard int) *store.Shard {
+	if r := e.find(shard); r != nil {
+		return r.store
+	}
+	return nil
+}
+
 // Lag returns the age, in ticks, of the oldest batch that a peer which is present still lacks.
 func (e *Engine) Lag() (ticks int) {
 	for _, r := range e.all() {
