@@ -53,6 +53,15 @@ func NewMemo(k Track) *Memo {
 // Size returns the bytes that the memo holds.
 func (m *Memo) Size() int { return int(m.size.Load()) + 32*len(m.records) }
 
+// prefetch prepares for reading the records.
+func (m *Memo) prefetch() {
+	for i := 0; m != nil && i < len(m.records); i++ {
+		if record := m.records[i].Load(); record != nil {
+			model.Prefetch(*record)
+		}
+	}
+}
+
 // find returns the place of an edge's record, and where its slot begins. An edge off the track has none.
 func (m *Memo) find(p *Page, edge int64) (record *atomic.Pointer[[]byte], slot int64) {
 	if m == nil {

@@ -122,6 +122,7 @@ func (p *Page) CopyDirectory() []byte { return slices.Clone(p.directory) }
 func (p *Page) Reopen(storage Storage, at Location, day int64, directory []byte) error {
 	p.Location, p.storage, p.day, p.n, p.windowTo, p.hasNumbers = at, storage, day, 0, 0, false
 	p.numbering.slot, p.directory = -1, directory
+	model.Prefetch(directory)
 	r := Reader{B: directory[:len(directory)-4]}
 	first, n := model.SourceID(r.Uvarint()), r.Int(PageSources)
 	p.width, p.tiles = int64(r.Int(model.Day)), r.Int(len(r.B))
@@ -193,7 +194,7 @@ func (p *Page) Verify(dst []byte) ([]byte, error) {
 }
 
 // readAhead bounds one read of tiles.
-const readAhead = 256 << 10
+const readAhead = 96 << 10
 
 // load makes tile t the loaded one. If it has to read, it reads on towards tile upTo.
 func (p *Page) load(t, upTo int) error {

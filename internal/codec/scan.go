@@ -15,6 +15,7 @@ func (t *Table) AddPage(p *Page, sources []model.SourceID, first int, memo *Memo
 		return nil
 	}
 	s := &t.lanes
+	memo.prefetch()
 	s.choose(p, sources, first)
 	err := t.takeFloats(p, from, to)
 	if err != nil || s.n == 0 {

@@ -8,18 +8,21 @@ import (
 
 // MemoBytes returns the size of the records that memos hold for the reader's pages.
 func (r *Reader) MemoBytes() (bytes int) {
-	memos.mu.Lock()
-	defer memos.mu.Unlock()
 	pages := map[*keptDirectory]bool{}
 	for _, p := range r.parts {
 		for g := range p.directories {
 			pages[&p.directories[g]] = true
 		}
 	}
-	for _, key := range memos.tracks.Keys() {
-		if t, _ := memos.tracks.Peek(key); pages[key.page] && t.memo != nil {
-			bytes += t.memo.Size() - codec.NewMemo(key.Track).Size()
+	for i := range memos {
+		c := &memos[i]
+		c.mu.Lock()
+		for _, key := range c.tracks.Keys() {
+			if t, _ := c.tracks.Peek(key); pages[key.page] && t.memo != nil {
+				bytes += t.memo.Size() - codec.NewMemo(key.Track).Size()
+			}
 		}
+		c.mu.Unlock()
 	}
 	return bytes
 }
@@ -28,12 +31,12 @@ func (r *Reader) MemoBytes() (bytes int) {
 func ShrinkCaches(t *testing.T, room int) (held func() (directoryBytes, memoBytes int)) {
 	d, m := directories, memos
 	t.Cleanup(func() { directories, memos = d, m })
-	directories, memos = &directoryCache{room: room}, newMemoCache(room)
+	directories, memos = &directoryCache{room: room}, newMemoCaches(1, room)
 	return func() (directoryBytes, memoBytes int) {
 		for _, kept := range directories.kept {
 			directoryBytes += len(*kept.Load())
 		}
-		for _, t := range memos.tracks.Values() {
+		for _, t := range memos[0].tracks.Values() {
 			if t.memo != nil {
 				memoBytes += t.memo.Size()
 			}

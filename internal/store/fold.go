@@ -49,7 +49,7 @@ func (r *Reader) foldPart(t *codec.Table, p *part, ids []model.SourceID) error {
 		if err := directories.open(&r.scanned, p, g); err != nil {
 			return err
 		}
-		if err := memos.addPage(t, &r.scanned, p, g, ids[from:to], from); err != nil {
+		if err := addPage(t, &r.scanned, p, g, ids[from:to], from); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"hash/maphash"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -18,8 +19,8 @@ const (
 	trackOverhead = 256
 )
 
-// memos serves every shard of the process.
-var memos = newMemoCache(memoRoom)
+// memos serve every shard of the process. Pages are dealt out among them, so that scans seldom wait for a lock.
+var memos = newMemoCaches(64, memoRoom)
 
 // memoCache keeps memos for dashboards that end now, and so slide through the same pages again and
 // again. Parts never change, so a memo is never out of date.
@@ -40,23 +41,29 @@ type track struct {
 	size int
 }
 
-func newMemoCache(room int) *memoCache {
-	c := &memoCache{room: room}
-	var err error
-	c.tracks, err = simplelru.NewLRU(room/trackOverhead, func(_ trackKey, t *track) { c.room += t.size })
-	if err != nil {
-		panic(err) // the size is positive
+func newMemoCaches(n, room int) []memoCache {
+	caches := make([]memoCache, n)
+	for i := range caches {
+		c := &caches[i]
+		c.room = room / n
+		var err error
+		if c.tracks, err = simplelru.NewLRU(c.room/trackOverhead, func(_ trackKey, t *track) { c.room += t.size }); err != nil {
+			panic(err) // the size is positive
+		}
 	}
-	return c
+	return caches
 }
 
+var pageSeed = maphash.MakeSeed()
+
 // addPage is t.AddPage for page g of a part, which is open, with its memo if it has earned one.
-func (c *memoCache) addPage(t *codec.Table, page *codec.Page, p *part, g int, ids []model.SourceID, first int) error {
+func addPage(t *codec.Table, page *codec.Page, p *part, g int, ids []model.SourceID, first int) error {
 	on, ok := t.Track(page)
 	if !ok {
 		return t.AddPage(page, ids, first, nil)
 	}
 	key := trackKey{&p.directories[g], on}
+	c := &memos[maphash.Comparable(pageSeed, key.page)%uint64(len(memos))]
 	memo := c.use(key)
 	defer c.account(key)
 	return t.AddPage(page, ids, first, memo)

@@ -34,6 +34,7 @@ type snapshot struct {
 	span    model.Span
 	sources []source
 	ids     []model.SourceID
+	fetcher model.Prefetcher
 }
 
 // inStoreOrder returns sources in the order of their IDs, in which the store files them.
@@ -66,6 +67,14 @@ func (f *snapshot) close() {
 	f.reader.Close()
 	f.reader = nil
 	clear(f.sources)
+}
+
+// prefetch prepares for a look at the holes of some sources, in a window.
+func (f *snapshot) prefetch(sources []source, window model.Span) {
+	for i := range sources {
+		f.fetcher.Add(sources[i].timeline)
+	}
+	f.fetcher.Fetch(window)
 }
 
 // count returns what a source's holes may hide in the snapshot's span.
