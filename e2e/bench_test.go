@@ -29,7 +29,7 @@ func TestBenchOnItsOwnCluster(t *testing.T) {
 	expectOutput(t, "bench --runs kill,unpaced --duration 2s --warmup 0s --rate 50"+flags,
 		`(?s)kill of one node in 3.*to ready.* wrong=0 .*unpaced backlog: \d{6} readings.*checked \d+ answers: \d{3,} cells.*\np99 light=\S+ .*saved=.* wrong=0 score=\S+\n$`)
 	expectOutput(t, "bench single --each 2"+flags, `(?s)one node killed.*all restarted.*checked 36 answers.*failed=0 wrong=0`)
-	expectOutput(t, "bench growth --count 50 --duration 1s --churn 5"+flags, `(?s)\nidle .*\neverything .*\nbacklog .*\nlight in churn .*checked 28 answers[^\n]*\n$`)
+	expectOutput(t, "bench growth --count 50 --duration 1s --churn 5"+flags, `(?s)\nidle .*\neverything .*\nbacklog .*\nlight-in-churn .*checked 40 answers[^\n]*\n$`)
 }
 
 func TestSimAndBenchFromSeveralHosts(t *testing.T) {

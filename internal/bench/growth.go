@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type Growth struct {
 	// Questions is how many are asked in all, in the shares of the mix, by so many Askers at once.
 	Questions, Askers int
 	Seed              uint64
+	// Steps, if set, names the only steps to take after the idle one.
+	Steps []string
 	// Duration is that of each step that is not a number of questions.
 	Duration time.Duration
 	// Churn is how many machines a second are added, and as many retired, in the last steps.
@@ -82,7 +85,7 @@ func (g Growth) Run(ctx context.Context, out io.Writer) (*Record, error) {
 
 func (r *growing) measureAll(ctx context.Context) (err error) {
 	measure := func(name, unit string, work func(context.Context, *step) error) {
-		if err == nil {
+		if err == nil && (r.Steps == nil || len(r.steps) == 0 || slices.Contains(r.Steps, name)) {
 			err = r.measure(ctx, step{name: name, unit: unit}, work)
 		}
 	}
@@ -110,7 +113,7 @@ func (r *growing) measureAll(ctx context.Context) (err error) {
 			s.count, err = r.churn(ctx, timed.Done())
 			return err
 		})
-		measure("light in churn", "question", r.inChurn(asking(classes[0], false)))
+		measure("light-in-churn", "question", r.inChurn(asking(classes[0], false)))
 	}
 	return err
 }

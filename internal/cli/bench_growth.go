@@ -13,6 +13,7 @@ type benchGrowthCmd struct {
 	Count     int           `default:"2000" help:"Questions in all, in the shares of the mix (default: ${default})."`
 	Askers    int           `default:"16" help:"Requests in flight (default: ${default})."`
 	Duration  time.Duration `default:"10s" help:"Length of the idle, live and churn steps (default: ${default})."`
+	Steps     []string      `enum:"light,site-week,week-hourly,week-offset,labels,everything,mix,live,backlog,churn,light-in-churn" help:"Take only these steps: ${enum}."`
 	Churn     float64       `help:"At the end, add and retire this many machines a second. Answers can no longer be verified afterwards."`
 	Questions uint64        `help:"Seed of the questions (default: from the clock)."`
 }
@@ -28,7 +29,7 @@ func (b *benchGrowthCmd) Run(ctx context.Context, console *Console) error {
 	return b.with(ctx, console, time.Hour, func(a benchArchive) error {
 		record, err := bench.Growth{
 			Archive: a.config, Federation: a.federation, Questions: b.Count, Askers: b.Askers,
-			Seed: questionSeed(b.Questions), Duration: b.Duration, Churn: b.Churn,
+			Seed: questionSeed(b.Questions), Duration: b.Duration, Churn: b.Churn, Steps: b.Steps,
 		}.Run(ctx, console.Out)
 		if err != nil {
 			return err
