@@ -157,7 +157,7 @@ func evenStep(times []int64) int64 {
 // readings decodes a source's cells that overlap a span, and leaves their times in p.times.
 // It also returns how many readings come before them.
 func (p *Page) readings(slot uint, span model.Span) (before int64, values []float64, err error) {
-	first, last := p.tileAfter(span.From), min(p.tileAfter(span.To-1), p.tiles-1)
+	first, last := p.tilesOf(span)
 	s, raw := p.scale(slot)
 	base, rhythm := p.dir[dirBase].at(slot), p.rhythm(slot)
 	values = make([]float64, 0, max(min(p.dir[dirCount].at(slot), int64(last-first+1)*chunkLen), 0))
@@ -166,7 +166,7 @@ func (p *Page) readings(slot uint, span model.Span) (before int64, values []floa
 	var times clock
 	var c chunk
 	for t := first; t <= last; t++ {
-		if err := p.load(t, last); err != nil {
+		if err := p.load(t, last, sourceAhead); err != nil {
 			return 0, nil, err
 		}
 		if t == first {
@@ -177,9 +177,8 @@ func (p *Page) readings(slot uint, span model.Span) (before int64, values []floa
 			continue
 		}
 		if raw {
-			r := Reader{B: p.cells[min(at, uint(len(p.cells))):]}
-			if values = r.Values(values, times.n); r.failed {
-				return 0, nil, p.failure(ErrMalformed)
+			if values, err = p.appendFloats(values, at, times.n); err != nil {
+				return 0, nil, err
 			}
 			continue
 		}

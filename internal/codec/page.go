@@ -193,15 +193,19 @@ func (p *Page) Verify(dst []byte) ([]byte, error) {
 	return append(append(dst, p.directory...), b...), nil
 }
 
-// readAhead bounds one read of tiles.
-const readAhead = 96 << 10
+// The most bytes of tiles in one read. A scan visits each tile once, and wants it in a core's cache.
+// Decoding one source after another comes back to every tile, and wants them all.
+const (
+	scanAhead   = 96 << 10
+	sourceAhead = 2 << 20
+)
 
 // load makes tile t the loaded one. If it has to read, it reads on towards tile upTo.
-func (p *Page) load(t, upTo int) error {
+func (p *Page) load(t, upTo int, ahead int64) error {
 	i := firstTile + t
 	if i < p.windowFrom || i >= p.windowTo {
 		j := i + 1
-		for limit := p.sectionStart(i) + readAhead; j <= firstTile+upTo && p.ends.at(uint(j)) <= limit; {
+		for limit := p.sectionStart(i) + ahead; j <= firstTile+upTo && p.ends.at(uint(j)) <= limit; {
 			j++
 		}
 		p.windowTo = 0
@@ -230,6 +234,11 @@ func (p *Page) tileAfter(time int64) int {
 		return int(number)
 	}
 	return sort.Search(p.tiles, func(t int) bool { return p.tile.at(uint(t)) >= number })
+}
+
+// tilesOf returns the first and the last tile that may overlap a span.
+func (p *Page) tilesOf(span model.Span) (first, last int) {
+	return p.tileAfter(span.From), min(p.tileAfter(span.To-1), p.tiles-1)
 }
 
 // rhythm is when a source's readings lie in a standard cell: full, even, and following on from the cell before.

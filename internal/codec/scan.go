@@ -35,35 +35,6 @@ func (t *Table) AddPage(p *Page, sources []model.SourceID, first int, memo *Memo
 	return err
 }
 
-// takeFloats adds the sources that have no integers, and so no running totals, and frees their lanes.
-func (t *Table) takeFloats(p *Page, from, to int) error {
-	s, places := &t.lanes, &p.dir[dirPlaces]
-	if t.Stat == Count || !p.hasFloats() {
-		return nil
-	}
-	n := s.count()
-	s.n = 0
-	for i := range n {
-		slot, place := uint(s.slot[i]), int(s.place[i])
-		switch count := p.dir[dirCount].at(slot); {
-		case places.at(slot) != rawPlaces:
-			s.join(s.slot[i], s.place[i])
-		case from == to:
-			t.add((to-1)*t.Stride+place, count, p.dayStat(slot, t.Stat), p.day+p.dir[dirLastTime].at(slot))
-			t.Stored[place] += count
-		default:
-			_, values, err := p.readings(slot, model.Span{From: t.edges[0], To: t.edges[len(t.edges)-1]})
-			if err != nil {
-				return err
-			}
-			if len(values) > 0 {
-				t.AddRun(place, &model.Fact{Time: p.times[0], Times: p.times, Values: values})
-			}
-		}
-	}
-	return nil
-}
-
 // reach gives the readings between the last edge and the one in hand, e, to their bucket, and moves on.
 func (t *Table) reach(e int) {
 	s := &t.lanes
@@ -136,7 +107,7 @@ func (t *Table) load(p *Page, tile, e, to int) error {
 		return p.failure(ErrMalformed)
 	}
 	t.lanes.hasRows = 0
-	return p.load(tile, upTo)
+	return p.load(tile, upTo, scanAhead)
 }
 
 // pastTile returns the first edge after e that a tile does not serve.

@@ -115,8 +115,12 @@ func (t *Table) AddRun(source int, f *model.Fact) {
 func reduce(stat Stat, values []float64) (v float64) {
 	switch stat {
 	case Sum:
-		for _, x := range values {
-			v += x
+		var other float64 // two sums, so that one addition need not wait for the last
+		for ; len(values) >= 2; values = values[2:] {
+			v, other = v+values[0], other+values[1]
+		}
+		if v += other; len(values) > 0 {
+			v += values[0]
 		}
 	case Min:
 		v, _ = Extremes(values, math.Inf(1), math.Inf(-1))

@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 )
@@ -154,17 +155,7 @@ func (r *Reader) Values(dst []float64, n int) []float64 {
 	}
 	s, raw := readScale(r)
 	if raw {
-		var v float64
-		for ; n > 0 && !r.failed; n -= 8 {
-			marks := r.Byte()
-			for i := range min(n, 8) {
-				if marks>>i&1 != 0 {
-					v = math.Float64frombits(r.Uint64())
-				}
-				dst = append(dst, v)
-			}
-		}
-		return dst
+		return r.raw(dst, n)
 	}
 	if n == 1 {
 		return append(dst, s.apply(float64(r.Varint())))
@@ -174,6 +165,32 @@ func (r *Reader) Values(dst []float64, n int) []float64 {
 	if s != (scale{1, 1}) {
 		for i, v := range dst[first:] {
 			dst[first+i] = s.apply(v)
+		}
+	}
+	return dst
+}
+
+// raw appends n values that appendRaw wrote, after its first byte.
+func (r *Reader) raw(dst []float64, n int) []float64 {
+	var v float64
+	for ; n > 0 && !r.failed; n -= 8 {
+		marks, size := r.Byte(), min(n, 8)
+		b := r.Bytes(8 * bits.OnesCount8(marks&uint8(1<<size-1)))
+		dst = slices.Grow(dst, size)[:len(dst)+size]
+		out := dst[len(dst)-size:]
+		if len(b) == 8*8 {
+			all, words := (*[8]float64)(out), (*[8 * 8]byte)(b)
+			for i := range all {
+				all[i] = math.Float64frombits(binary.LittleEndian.Uint64(words[8*i:]))
+			}
+			v = out[7]
+			continue
+		}
+		for i := range size {
+			if marks>>i&1 != 0 && len(b) >= 8 {
+				v, b = math.Float64frombits(binary.LittleEndian.Uint64(b)), b[8:]
+			}
+			out[i] = v
 		}
 	}
 	return dst

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/codec"
@@ -9,10 +10,23 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-const benchMachines = 2000
+const (
+	benchMachines = 2000
+	// ratios is a third of the load, whose values are no short decimals.
+	ratios sim.Metric = "ratios"
+)
 
 // simulated returns one metric of a simulated federation, a slice of facts for each machine.
 func simulated(b *testing.B, metric sim.Metric, days int64) (sources [][]model.Fact, readings int) {
+	if metric == ratios {
+		sources, readings = simulated(b, sim.LoadAverage, days)
+		for _, f := range slices.Concat(sources...) {
+			for i := range f.Values {
+				f.Values[i] /= 3
+			}
+		}
+		return sources, readings
+	}
 	stream := sim.Stream{Metric: metric, Start: origin}
 	f, err := sim.New(sim.Config{Seed: 7, Machines: benchMachines, Streams: []sim.Stream{stream}})
 	must(b, err)
@@ -67,10 +81,22 @@ func BenchmarkWrite(b *testing.B) {
 
 // BenchmarkFold scans a week from the files, on grids that fit no boundary.
 func BenchmarkFold(b *testing.B) {
-	for _, metric := range []sim.Metric{sim.RunningJobs, sim.LoadAverage} {
+	for _, metric := range []sim.Metric{sim.RunningJobs, sim.LoadAverage, ratios} {
 		sources, _ := simulated(b, metric, 7)
 		r := loaded(b, sources)
 		ids := r.Sources()
+		b.Run(string(metric)+"/runs", func(b *testing.B) {
+			for b.Loop() {
+				reader, err := r.Read(ids, model.Always)
+				must(b, err)
+				for i := range ids {
+					_, err := reader.Runs(i, model.Always)
+					must(b, err)
+				}
+				reader.Close()
+			}
+			perUnit(b, len(ids)*7, "ns/source-day")
+		})
 		for _, c := range []struct {
 			name string
 			step int64
