@@ -61,8 +61,8 @@ func appendBranches(dst, nodes []holeTree) []holeTree {
 	return dst
 }
 
-// replace returns a tree that has other holes in place of h, which must not be empty. If h is the
-// endless tail, they go at the end.
+// replace returns a tree that has other holes in place of the leaf of h, which must be the first
+// hole with its end. If h is the endless tail, they go at the end.
 func (n *holeTree) replace(h Hole, with []Hole, period int64) *holeTree {
 	if n == nil {
 		n = &holeTree{}
@@ -88,13 +88,10 @@ func (n *holeTree) splice(dst []holeTree, h Hole, with []Hole, period int64) []h
 		}
 		return appendBranches(dst, children)
 	}
-	var room [leafHoles + 3]Hole
-	holes := UnpackHoles(room[:0], n.packed, period, -1, Forever)
+	holes := with
 	if h.To == Forever {
-		holes = append(holes, with...)
-	} else {
-		i := slices.Index(holes, h)
-		holes = slices.Replace(holes, i, i+1, with...)
+		var room [leafHoles + 3]Hole
+		holes = append(UnpackHoles(room[:0], n.packed, period, -1, Forever), with...)
 	}
 	for len(holes) > 0 {
 		size := share(len(holes), leafHoles)
@@ -115,13 +112,20 @@ func (n *holeTree) endingAfter(t int64) []holeTree {
 	return n.children[i:]
 }
 
-// after returns the first hole that ends after t. There must be one.
-func (n *holeTree) after(t, period int64) Hole {
+// leafAfter returns the first leaf that ends after t. There must be one.
+func (n *holeTree) leafAfter(t int64) *holeTree {
 	for n.children != nil {
 		n = &n.endingAfter(t)[0]
 	}
-	var room [leafHoles]Hole
-	return UnpackHoles(room[:0], n.packed, period, t, Forever)[0]
+	return n
+}
+
+// after returns the first hole that ends after t. There must be one.
+func (n *holeTree) after(t, period int64) (h Hole) {
+	for rest := h.unpackNext(n.leafAfter(t).packed, period); h.To <= t; {
+		rest = h.unpackNext(rest, period)
+	}
+	return h
 }
 
 // stretch appends the holes that end after from and begin no later than to.

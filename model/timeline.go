@@ -108,21 +108,40 @@ func (t *Timeline) Continue(f *Fact) (changed Span, ok bool) {
 	return changed, true
 }
 
+// fill takes in a fact that lies in a hole.
 func (t *Timeline) fill(h Hole, f *Fact, added func(Fact, Span)) {
-	var room [3]Hole
-	k := f.Known()
-	left, err := h.split(room[:0], k, t.period)
-	if err != nil || len(left) == 1 && left[0] == h {
-		return
+	var room [leafHoles + 2]Hole
+	holes := t.beside(room[:0], h)
+	if holes, filled := fill(holes, slices.Index(holes, h), f, added); filled {
+		t.replace(h, holes)
 	}
-	t.replace(h, left)
+}
+
+// fill returns some holes as a fact that lies in hole i leaves them, and tells whether they changed.
+func fill(holes []Hole, i int, f *Fact, added func(Fact, Span)) ([]Hole, bool) {
+	var room [3]Hole
+	h, k := holes[i], f.Known()
+	left, err := h.split(room[:0], k, f.Period)
+	if err != nil || len(left) == 1 && left[0] == h {
+		return holes, false
+	}
 	changed := h.Span()
 	if h.IsTail() {
 		changed = Span{max(h.From, k.Epoch), max(k.To, k.Epoch+1)}
 	}
 	added(*f, changed)
+	return slices.Replace(holes, i, i+1, left...), true
 }
 
+// beside appends the holes that are kept together with h: those of its leaf, or the last hole alone.
+func (t *Timeline) beside(dst []Hole, h Hole) []Hole {
+	if h.To == Forever {
+		return append(dst, h)
+	}
+	return UnpackHoles(dst, t.closed.leafAfter(h.To-1).packed, t.period, -1, Forever)
+}
+
+// replace puts other holes in place of all that are kept together with h.
 func (t *Timeline) replace(h Hole, with []Hole) {
 	if h.To != Forever {
 		t.closed = t.closed.replace(h, with, t.period)

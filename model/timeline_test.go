@@ -98,6 +98,45 @@ func TestTimelineMatchesItsSlowTwin(t *testing.T) {
 	}
 }
 
+func TestAddingFactsTogetherIsAddingEach(t *testing.T) {
+	const period, start = 10, 1000
+	for seed := range uint64(400) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		slots := []int{12, 200, 12000}[min(seed%40/20+seed%40/36, 2)]
+		facts := facttest.Scatter(rng, facttest.History(rng, 1, period, start, slots, 4))
+		var each, together keptRuns
+		for len(facts) > 0 {
+			some := facts[:min(len(facts), 1+rng.IntN(150))]
+			facts = facts[len(some):]
+			for _, f := range some {
+				each.add(f)
+			}
+			before := together.Timeline
+			digest := before.Digest(0, model.Forever)
+			together.AddAll(some, func(part model.Fact, _ model.Span) {
+				if part.Kind == model.Run {
+					together.runs = append(together.runs, part)
+				}
+			})
+			if before.Digest(0, model.Forever) != digest {
+				t.Fatalf("seed %d: a snapshot changed", seed)
+			}
+			if got, want := together.Stretch(nil, 0, model.Forever), each.Stretch(nil, 0, model.Forever); !slices.Equal(got, want) {
+				t.Fatalf("seed %d: holes\n%v, want\n%v", seed, got, want)
+			}
+		}
+		count := func(k *keptRuns) (n int) {
+			for _, run := range k.runs {
+				n += run.Len()
+			}
+			return n
+		}
+		if count(&together) != count(&each) {
+			t.Fatalf("seed %d: %d readings were new, want %d", seed, count(&together), count(&each))
+		}
+	}
+}
+
 // Facts from two unrelated histories of a few slots meet in every kind of conflict.
 func TestCensusCountsTheStoredReadings(t *testing.T) {
 	const period, start = 10, 1000

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -27,4 +29,31 @@ func (s *successors) find(snapshot *inventory.Snapshot, previous *inventory.Mach
 		}
 	}
 	return m
+}
+
+// neighboursTogether yields the indexes of a write's facts, given their machines or nil. If those
+// jump about, it goes by machine instead: sorting once costs less than the cache misses of three
+// replicas. The facts of one machine keep their order.
+func neighboursTogether(machines []*inventory.Machine) iter.Seq[int] {
+	order := make([]uint64, len(machines))
+	jumps, last := 0, uint32(0)
+	for i, m := range machines {
+		if m != nil {
+			if m.ID-last > 1 {
+				jumps++
+			}
+			last = m.ID
+		}
+		order[i] = uint64(last)<<32 | uint64(i)
+	}
+	if jumps > len(machines)/4 {
+		slices.Sort(order)
+	}
+	return func(yield func(int) bool) {
+		for _, key := range order {
+			if !yield(int(uint32(key))) {
+				return
+			}
+		}
+	}
 }

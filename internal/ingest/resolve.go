@@ -90,28 +90,34 @@ func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *client.Write, mayWr
 		}
 		return m.Shard
 	})
-	for i := range w.Runs {
-		run := &w.Runs[i]
-		f := model.Fact{Kind: model.Run, Epoch: run.Epoch, Seq: run.Seq, Time: firstTime(run), Step: int64(run.Step), Values: run.Values}
-		if len(run.Times) > 0 {
-			f.Times = run.Times
-			if run.Time != 0 || run.Step != 0 {
-				r.refuse(i, client.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
-				continue
-			}
+	for i := range neighboursTogether(machines) {
+		var f model.Fact
+		var valid bool
+		if i < len(w.Runs) {
+			valid = r.run(i, machines[i], &f)
+		} else {
+			mark := &w.Marks[i-len(w.Runs)]
+			f = model.Fact{Kind: model.Mark, Epoch: mark.Epoch, Seq: mark.Seq, Time: mark.Through}
+			valid = r.complete(i, machines[i], mark.Machine, mark.Metric, &f)
 		}
-		if r.complete(i, machines[i], run.Machine, run.Metric, &f) {
-			r.split.add(machines[i].Shard, i, &f)
-		}
-	}
-	for j, mark := range w.Marks {
-		i, f := len(w.Runs)+j, model.Fact{Kind: model.Mark, Epoch: mark.Epoch, Seq: mark.Seq, Time: mark.Through}
-		if r.complete(i, machines[i], mark.Machine, mark.Metric, &f) {
+		if valid {
 			r.split.add(machines[i].Shard, i, &f)
 		}
 	}
 	r.parts = slices.DeleteFunc(r.split.parts, func(p part) bool { return len(p.facts) == 0 })
 	return r.batch
+}
+
+// run turns run i of the write into a fact, as complete does.
+func (r *resolver) run(i int, m *inventory.Machine, f *model.Fact) bool {
+	run := &r.write.Runs[i]
+	f.Kind, f.Epoch, f.Seq, f.Time, f.Step, f.Values = model.Run, run.Epoch, run.Seq, firstTime(run), int64(run.Step), run.Values
+	if len(run.Times) > 0 {
+		if f.Times = run.Times; run.Time != 0 || run.Step != 0 {
+			return r.refuse(i, client.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
+		}
+	}
+	return r.complete(i, m, run.Machine, run.Metric, f)
 }
 
 // refuse notes a refusal. It returns false, for the caller to pass on.

@@ -123,7 +123,7 @@ func (s *Shard) adopt(index sourceIndex) {
 	s.stamps.reset()
 	for _, src := range head {
 		for f := range src.head() {
-			s.apply(f, s.stamps.all)
+			s.apply([]model.Fact{*f}, s.stamps.all)
 		}
 	}
 }

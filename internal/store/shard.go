@@ -102,8 +102,13 @@ func (s *Shard) Apply(facts []model.Fact) {
 	stamp := newStamp()
 	for some := range slices.Chunk(facts, 64) {
 		s.prefetch(some)
-		for i := range some {
-			s.apply(&some[i], stamp)
+		for len(some) > 0 {
+			n := 1
+			for n < len(some) && some[n].Source == some[0].Source {
+				n++
+			}
+			s.apply(some[:n], stamp)
+			some = some[n:]
 		}
 	}
 }
@@ -123,7 +128,9 @@ func (s *Shard) prefetch(facts []model.Fact) {
 	s.prefetched = sum
 }
 
-func (s *Shard) apply(f *model.Fact, stamp uint64) {
+// apply takes in facts of one source.
+func (s *Shard) apply(facts []model.Fact, stamp uint64) {
+	f := &facts[0]
 	src := s.sources.Find(f.Source)
 	if src == nil {
 		src = newSource(f.Source)
@@ -131,9 +138,11 @@ func (s *Shard) apply(f *model.Fact, stamp uint64) {
 	}
 	if changed, ok := src.timeline.Continue(f); ok {
 		s.take(src, f, changed, stamp)
-		return
+		facts = facts[1:]
 	}
-	src.timeline.Add(f, func(part model.Fact, changed model.Span) { s.take(src, &part, changed, stamp) })
+	if len(facts) > 0 {
+		src.timeline.AddAll(facts, func(part model.Fact, changed model.Span) { s.take(src, &part, changed, stamp) })
+	}
 }
 
 // take adds to the head a fact that is all new.
