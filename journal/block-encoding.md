@@ -77,7 +77,7 @@ the shorter side is scanned first, and if it lacks the extreme the longer needs 
 Three larger ideas were costed and not built. A running total for each slice cannot serve an edge inside a slot, where
 each machine's phase decides its side, and 15% of source-hours have a hole and need their own sum. Expanded totals
 in memory would take gigabytes a node and help only sums. Reusing the last question's cells helps only
-dashboards that slide one step size, and not a question that was never asked.
+dashboards that slide one step size, and not a question that was never asked. A form of the last was [built later](scanning.md).
 
 ## What it costs
 

@@ -67,9 +67,6 @@ in both. Looking up each source's holes for the totals was half of a warm questi
 fills its slots, and then the cells do add up. Each cell records whether that holds, and with
 `detail=summary` a slice whose cells all say so looks at no source's holes. Reports still must.
 
-## Not built
+## Ranges that end now
 
-Ranges that end now fit no summary, and hourly ones over a week are half of the processor time of the
-benchmark's mix. Two such questions a second apart differ only in the thirtieth of the sources whose
-reading fell in that second, so each source's row could be kept and slid along. By estimate that would cut
-the class to a third, for about 4 GB over the cluster, a worse p99, and no gain at any other step.
+They fit no summary. [scanning.md](scanning.md) says what is done for them.
