@@ -60,6 +60,19 @@ Every simulated value is a short decimal. A ratio is not, and is stored as raw f
 each of a page's 64 sources read and checksummed all its tiles again. An hourly sum took 156 µs a source-day, against 1.7 for `load`. A tile
 at a time it takes 8.9. Floats still have no running totals, so one edge costs the whole day.
 
+## When the files are not in memory
+
+The full federation has more files than the machines have memory. With the file cache emptied, a question about 88 days of 10,000
+sources made 20,000 small reads, each worker waiting for one at a time. Now a scan that meets a slow read tells the kernel all that
+the batch still needs. Asking every time would double the system calls of a warm scan. Three nodes on six cores, three runs each, ms:
+
+| question | one read at a time | reading ahead | warm |
+|---|---|---|---|
+| 88 days, an edge a day | 412 to 497 | 184 to 210 | 35 |
+| the same, two edges a day, `max` | 811 to 1,002 | 347 to 433 | |
+| 30 days, hourly | 292 to 324 | 212 to 266 | |
+| one site, 88 days | 19 to 24 | 6 | |
+
 ## Left alone
 
 A source that is absent for a day shifts the pages after it. A batch follows the pages of its oldest day, so it reads 1.3 times the

@@ -107,6 +107,7 @@ func FuzzPage(f *testing.F) {
 		var table codec.Table
 		for stat := codec.Count; stat <= codec.Last && p.Len() > 0; stat++ {
 			table.Reset(len(ids), []int64{500, 7000, 7001, 9000, 12000, 150_000, 390_000}, stat)
+			table.Needs(&p, func(int64, int64) {})
 			err = errors.Join(err, table.AddPage(&p, ids, 0, nil))
 		}
 		if err != nil && slices.Equal(b, page) {

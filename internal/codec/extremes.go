@@ -8,6 +8,8 @@ func (t *Table) sign() int64 {
 	return 1
 }
 
+func (t *Table) extremesSection() int { return sectionLeast + int(t.Stat-Min) }
+
 // addExtreme adds n readings with an extreme of v to a bucket.
 func addExtreme(count *int64, value *float64, n int64, v float64, sign int64) {
 	if *count == 0 || (v > *value) == (sign > 0) {
@@ -18,7 +20,7 @@ func addExtreme(count *int64, value *float64, n int64, v float64, sign int64) {
 
 // scanExtremes serves Min and Max. It reads each tile's extremes, and only the tiles that hold an edge.
 func (t *Table) scanExtremes(p *Page, from, to int) (err error) {
-	s, section := &t.lanes, sectionLeast+int(t.Stat-Min)
+	s, section := &t.lanes, t.extremesSection()
 	if p.extremes, err = p.read(p.extremes, section, section+1); err != nil {
 		return err
 	}

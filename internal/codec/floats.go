@@ -1,7 +1,5 @@
 package codec
 
-import "github.com/lacuna-archive/lacuna/model"
-
 // takeFloats adds the sources that have no integers, and so no running totals, and frees their lanes.
 func (t *Table) takeFloats(p *Page, from, to int) error {
 	if t.Stat == Count || !p.hasFloats() {
@@ -37,7 +35,7 @@ type floatLane struct {
 
 // scanFloats decodes every cell of some sources that the table's range touches, a tile at a time.
 func (t *Table) scanFloats(p *Page, floats []floatLane) error {
-	first, last := p.tilesOf(model.Span{From: t.edges[0], To: t.edges[len(t.edges)-1]})
+	first, last := p.tilesOf(t.span())
 	var room [chunkLen]float64
 	for tile := first; tile <= last; tile++ {
 		if err := p.load(tile, last, scanAhead); err != nil {

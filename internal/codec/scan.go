@@ -35,6 +35,39 @@ func (t *Table) AddPage(p *Page, sources []model.SourceID, first int, memo *Memo
 	return err
 }
 
+// Needs calls need for the stretches of storage that AddPage is likely to read.
+func (t *Table) Needs(p *Page, need func(offset, size int64)) {
+	sections := func(i, j int) {
+		if from, to := p.sectionStart(i), p.sectionStart(j); from < to {
+			need(p.Offset+p.Directory+from, to-from)
+		}
+	}
+	from, to := t.edgeAfter(p.first), t.edgeAfter(p.last)
+	if from >= to {
+		return
+	}
+	if t.Stat == Min || t.Stat == Max {
+		sections(t.extremesSection(), t.extremesSection()+1)
+	}
+	if t.Stat != Count && p.hasFloats() {
+		first, last := p.tilesOf(t.span())
+		sections(firstTile+first, firstTile+last+1)
+		return
+	}
+	for e := from; e < to; e++ {
+		tile := p.tileAfter(t.edges[e])
+		if t.denseAt(p, e, to) {
+			e = to - 1
+		}
+		sections(firstTile+tile, firstTile+min(p.tileAfter(t.edges[e])+1, p.tiles))
+	}
+}
+
+// denseAt tells whether the edges from e to to-1 are so close that the tiles between them are best read too.
+func (t *Table) denseAt(p *Page, e, to int) bool {
+	return e+1 < to && t.edges[e+1]-t.edges[e] <= 2*p.width
+}
+
 // reach gives the readings between the last edge and the one in hand, e, to their bucket, and moves on.
 func (t *Table) reach(e int) {
 	s := &t.lanes
@@ -100,7 +133,7 @@ func (t *Table) finish(p *Page, e int, whole bool) {
 // load loads the tile that serves edge e. Where edges are close, one read takes in the following tiles too.
 func (t *Table) load(p *Page, tile, e, to int) error {
 	edges, upTo := t.edges, tile
-	if e+1 < to && edges[e+1]-edges[e] <= 2*p.width {
+	if t.denseAt(p, e, to) {
 		upTo = min(p.tileAfter(edges[to-1]), p.tiles-1)
 	}
 	if tile >= p.tiles {

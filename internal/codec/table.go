@@ -88,6 +88,8 @@ func (t *Table) Reset(sources int, edges []int64, stat Stat) {
 	t.Buckets.Reset(sources, len(edges)-1, stat)
 }
 
+func (t *Table) span() model.Span { return model.Span{From: t.edges[0], To: t.edges[len(t.edges)-1]} }
+
 // edgeAfter returns the index of the first edge after a time.
 func (t *Table) edgeAfter(time int64) int {
 	i, _ := slices.BinarySearch(t.edges, time+1)

@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-
-	"github.com/lacuna-archive/lacuna/internal/codec"
 )
 
 // directories serves every shard of the process. Its room takes 90 days of 100,000 sources.
@@ -25,15 +23,16 @@ type keptDirectory = atomic.Pointer[[]byte]
 // directoryOverhead is the memory that a kept directory takes besides its bytes.
 const directoryOverhead = 48
 
-// open opens page g of a part.
-func (c *directoryCache) open(page *codec.Page, p *part, g int) error {
+// open makes page g of a part the scanned one.
+func (r *Reader) open(p *part, g int) error {
+	r.storage.part = p
 	if directory := p.directories[g].Load(); directory != nil {
-		return page.Reopen(p, p.pages[g], p.base(), *directory)
+		return r.scanned.Reopen(&r.storage, p.pages[g], p.base(), *directory)
 	}
-	if err := page.Open(p, p.pages[g], p.base()); err != nil {
+	if err := r.scanned.Open(&r.storage, p.pages[g], p.base()); err != nil {
 		return err
 	}
-	c.keep(&p.directories[g], page.CopyDirectory())
+	directories.keep(&p.directories[g], r.scanned.CopyDirectory())
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/codec"
@@ -28,10 +29,8 @@ func (r *Reader) Fold(t *codec.Table, i, j int, edges []int64, stat codec.Stat) 
 	t.Reset(j-i, edges, stat)
 	span := model.Span{From: edges[0], To: edges[len(edges)-1]}
 	from, to := overlapping(r.parts, span)
-	for _, p := range r.parts[from:to] {
-		if err := r.foldPart(t, p, r.ids[i:j]); err != nil {
-			return r.shard.note(p.damage(err))
-		}
+	if err := r.foldParts(t, r.parts[from:to], r.ids[i:j]); err != nil {
+		return r.shard.note(err)
 	}
 	for k := range j - i {
 		r.sources[i+k].eachRun(span, func(f *model.Fact) { t.AddRun(k, f) })
@@ -39,21 +38,40 @@ func (r *Reader) Fold(t *codec.Table, i, j int, edges []int64, stat codec.Stat) 
 	return nil
 }
 
-func (r *Reader) foldPart(t *codec.Table, p *part, ids []model.SourceID) error {
-	for g := p.pageFor(ids[0]); g < len(p.pages) && p.pages[g].First <= ids[len(ids)-1]; g++ {
-		from, _ := slices.BinarySearch(ids, p.pages[g].First)
-		to, _ := slices.BinarySearch(ids, p.pages[g].Last+1)
-		if from == to {
-			continue
+func (r *Reader) foldParts(t *codec.Table, parts []*part, ids []model.SourceID) error {
+	r.storage.cold = false
+	ahead := false
+	for k, p := range parts {
+		if r.storage.cold && !ahead {
+			if err := r.readAhead(t, parts[k:], ids); err != nil {
+				return err
+			}
+			ahead = true
 		}
-		if err := directories.open(&r.scanned, p, g); err != nil {
-			return err
-		}
-		if err := addPage(t, &r.scanned, p, g, ids[from:to], from); err != nil {
-			return err
+		for g, held := range p.pagesWith(ids) {
+			err := r.open(p, g)
+			if err == nil {
+				err = addPage(t, &r.scanned, p, g, ids[held[0]:held[1]], held[0])
+			}
+			if err != nil {
+				return p.damage(err)
+			}
 		}
 	}
 	return nil
+}
+
+// pagesWith yields each page that spans any of some rising sources, and the range of those among them.
+func (p *part) pagesWith(ids []model.SourceID) iter.Seq2[int, [2]int] {
+	return func(yield func(int, [2]int) bool) {
+		for g := p.pageFor(ids[0]); g < len(p.pages) && p.pages[g].First <= ids[len(ids)-1]; g++ {
+			from, _ := slices.BinarySearch(ids, p.pages[g].First)
+			to, _ := slices.BinarySearch(ids, p.pages[g].Last+1)
+			if from < to && !yield(g, [2]int{from, to}) {
+				return
+			}
+		}
+	}
 }
 
 // counts is the number of readings in a span, of the sources from first to to-1.

@@ -44,6 +44,7 @@ type part struct {
 type partFile interface {
 	io.ReaderAt
 	io.Closer
+	Expect(offset, size int64)
 }
 
 func damaged(path, format string, args ...any) error {

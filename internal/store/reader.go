@@ -22,6 +22,7 @@ type Reader struct {
 	cursors []cursor // for Runs, one for each part
 	stamps  stampView
 	scanned codec.Page
+	storage watched // of that page
 	counted counts
 }
 
@@ -86,7 +87,7 @@ func overlapping(parts []*part, span model.Span) (from, to int) {
 func (r *Reader) Close() {
 	release(r.parts)
 	clear(r.sources)
-	if r.shard, r.parts = nil, nil; cap(r.cursors) > pooledCursors {
+	if r.shard, r.parts, r.storage = nil, nil, (watched{}); cap(r.cursors) > pooledCursors {
 		r.cursors = nil
 	}
 	readers.Put(r)

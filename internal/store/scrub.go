@@ -69,7 +69,8 @@ func (d draft) verify() error {
 
 type memoryFile struct{ *bytes.Reader }
 
-func (memoryFile) Close() error { return nil }
+func (memoryFile) Close() error      { return nil }
+func (memoryFile) Expect(_, _ int64) {}
 
 // Salvage makes a damaged shard usable, with the pages that are still sound. It then lacks facts,
 // and must not vote or answer until it has pulled them from its peers. Damaged files are set aside

@@ -97,6 +97,10 @@ func (f *parkedFile) ReadAt(b []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+func (f *parkedFile) Expect(offset, size int64) {
+	_ = f.use(func(o File) error { o.Expect(offset, size); return nil }) // the read that follows reports any trouble
+}
+
 func (f *parkedFile) Size() (size int64, err error) {
 	err = f.use(func(o File) error { size, err = o.Size(); return err })
 	return size, err

@@ -35,6 +35,8 @@ type File interface {
 	io.Closer
 	Sync() error
 	Size() (int64, error)
+	// Expect hints that some bytes will soon be read. It does not wait for them.
+	Expect(offset, size int64)
 }
 
 // ReadFile returns the whole of a file.

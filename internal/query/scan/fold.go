@@ -75,6 +75,9 @@ func (f *folder) fold(g Grid, first int, rows []uint8, targets ...target) error 
 func (f *folder) cellOf(row uint8, bucket int) int { return int(row)*len(f.shared) + f.offset + bucket }
 
 func (f *folder) foldBatch(first int, rows []uint8) error {
+	if f.allSilent(f.sources[first:first+len(rows)], rows) {
+		return nil
+	}
 	if err := f.reader.Fold(&f.table, first, first+len(rows), f.panes.edges, stats[f.over]); err != nil {
 		return err
 	}

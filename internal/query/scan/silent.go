@@ -16,13 +16,34 @@ type silence struct {
 // shortSilence is the most buckets that are not worth sharing.
 const shortSilence = 3
 
-// noteSilence sets aside the buckets that lie wholly in a source's last tail, and returns the first.
-func (f *folder) noteSilence(s *source, row uint8) int {
+// silentFrom returns the first of the buckets that lie wholly in a source's last tail, if they are worth sharing.
+func (f *folder) silentFrom(s *source) int {
 	g, since := &f.grid, max(s.Start, s.timeline.Tail().From)
 	if s.End < g.To || since > g.From+int64(g.Buckets-1-shortSilence)*g.Step {
 		return g.Buckets
 	}
-	from := int((max(since-g.From, 0) + g.Step - 1) / g.Step)
+	return int((max(since-g.From, 0) + g.Step - 1) / g.Step)
+}
+
+// allSilent sets some sources aside whole, if nothing is known of any of them.
+func (f *folder) allSilent(sources []source, rows []uint8) bool {
+	for i := range sources {
+		if f.silentFrom(&sources[i]) > 0 {
+			return false
+		}
+	}
+	for i := range sources {
+		f.noteSilence(&sources[i], rows[i])
+	}
+	return true
+}
+
+// noteSilence sets aside the buckets from silentFrom on, and returns the first.
+func (f *folder) noteSilence(s *source, row uint8) int {
+	from := f.silentFrom(s)
+	if from == f.grid.Buckets {
+		return from
+	}
 	if f.silences == nil {
 		f.silences = map[silence]int{}
 	}

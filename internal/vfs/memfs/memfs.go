@@ -292,3 +292,5 @@ func (m *FS) SyncAll(files []vfs.File) error {
 	}
 	return nil
 }
+
+func (*file) Expect(_, _ int64) {}
