@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"time"
 	_ "time/tzdata" // --timezone must work on a machine without a zone database
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/importer"
@@ -110,7 +108,7 @@ type stageBar struct {
 
 func (s *stageBar) begin(stage string, size int64) func(int64) {
 	s.end()
-	if file, ok := s.out.(*os.File); !ok || !term.IsTerminal(int(file.Fd())) {
+	if !isTerminal(s.out) {
 		return func(int64) {}
 	}
 	bar := progressbar.NewOptions64(cmp.Or(size, -1), progressbar.OptionSetWriter(s.out),

@@ -79,6 +79,8 @@ func Main(ctx context.Context, args []string, console *Console) int {
 	)
 	if len(args) == 0 {
 		args = []string{"--help"}
+	} else if args[0] == "--version" {
+		args = []string{"version"}
 	}
 	command, err := parser.Parse(args)
 	if helped {

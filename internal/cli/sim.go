@@ -7,10 +7,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"os"
 	"time"
-
-	"golang.org/x/term"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/sim"
@@ -61,8 +58,8 @@ func (s *ShareFlags) share(f *sim.Federation) ([]*sim.Site, error) {
 
 // progressOf returns where to draw a progress bar: nowhere, unless a person is watching.
 func progressOf(console *Console) io.Writer {
-	if file, ok := console.Err.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
-		return file
+	if isTerminal(console.Err) {
+		return console.Err
 	}
 	return io.Discard
 }

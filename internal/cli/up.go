@@ -92,7 +92,7 @@ func (c *upCmd) attend(ctx context.Context, console *Console, cluster *localclus
 	demo := make(chan error, 1)
 	if c.Demo {
 		go func() {
-			demo <- sim.Demo(ctx, cluster.URLs(), console.Err, func() {
+			demo <- sim.Demo(ctx, cluster.URLs(), progressOf(console), func() {
 				c.suggest(console, cluster, "query running_jobs --by site --from now-1h --step 30m", "/?"+demoPage.Encode())
 			})
 		}()

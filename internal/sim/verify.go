@@ -42,7 +42,7 @@ func (f *Federation) Verify(s *Sample, o *Oracle, budget int64) (Verified, error
 		sources = append(sources, g.Sources...)
 	}
 	if len(groups) != s.series || int64(len(sources)) != s.sourceCount {
-		return v, fmt.Errorf("%d sources in %d series, not %d in %d", s.sourceCount, s.series, len(sources), len(groups))
+		return v, fmt.Errorf("%d sources in %d series, not the simulator's %d in %d (does the archive hold other machines too?)", s.sourceCount, s.series, len(sources), len(groups))
 	}
 	if v.Reports, err = s.verifyReports(o, sources); err != nil {
 		return v, err
