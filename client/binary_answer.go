@@ -45,7 +45,20 @@ func AppendAnswerHead(b []byte, a *Answer, series, reports int) []byte {
 
 // AppendSeries appends one series, whose columns are of one length.
 func AppendSeries(b []byte, s *Series) []byte {
-	b = appendNumbers(appendLabels(b, s.Labels), int64(len(s.Stored)))
+	return AppendCells(appendNumbers(appendLabels(b, s.Labels), int64(len(s.Stored))), s)
+}
+
+// AppendSeriesHead begins a series with some labels, and so many cells, which [AppendCells] appends.
+func AppendSeriesHead(b []byte, names []string, value func(name string) string, cells int) []byte {
+	b = appendNumbers(b, int64(len(names)))
+	for _, name := range names {
+		b = appendString(appendString(b, name), value(name))
+	}
+	return appendNumbers(b, int64(cells))
+}
+
+// AppendCells appends the columns of s, as some or all of the cells of a series.
+func AppendCells(b []byte, s *Series) []byte {
 	for i, stored := range s.Stored {
 		observed, lower, upper := math.Float64bits(s.Observed[i]), math.Float64bits(s.Lower[i]), math.Float64bits(s.Upper[i])
 		wide := s.Missing[i]|s.InTail[i] != 0 || lower != observed || upper != observed

@@ -44,9 +44,9 @@ func (t *Timeline) seek(p *position, time int64) {
 	}
 	var later *holeTree
 	for n.children != nil {
-		i := len(n.children) - 1
-		for ; i > 0 && n.children[i].from > time; i-- {
-			later = &n.children[i]
+		i := n.childAt(time)
+		for j := len(n.children) - 1; j > i; j-- {
+			later = &n.children[j]
 			p.passed.subtract(later.holeSums)
 		}
 		n = &n.children[i]

@@ -103,6 +103,15 @@ func (n *holeTree) splice(dst []holeTree, h Hole, with []Hole, period int64) []h
 	return dst
 }
 
+// childAt returns the index of the last child that begins no later than t, or else of the first.
+func (n *holeTree) childAt(t int64) int {
+	i := len(n.children) - 1
+	for i > 0 && n.children[i].from > t {
+		i--
+	}
+	return i
+}
+
 // endingAfter returns the children that end after t.
 func (n *holeTree) endingAfter(t int64) []holeTree {
 	i := len(n.children)

@@ -52,7 +52,7 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 		head.Counts, head.Complete = render.Counts(totals.Stored, totals.Counts), totals.Missing() == 0
 	}
 	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.Compare) {
-		head.Unavailable = append(head.Unavailable, client.Group{Labels: render.Labels(nil, m.By, member)})
+		head.Unavailable = append(head.Unavailable, client.Group{Labels: render.Labels(m.By, member)})
 	}
 	answer := render.NewAnswer(m.Format, head, series, byName(&m.order, m.snapshot, reports, func(r *part.Report) uint32 { return r.Machine }))
 	if !m.claim.Grow(answer.Memory()) {

@@ -37,16 +37,12 @@ func (w *SeriesWriter) Append(b []byte, f Format, by []string, member *inventory
 	if f == JSON {
 		return w.appendJSON(b, by, member)
 	}
-	s.Labels = Labels(s.Labels, by, member)
-	return client.AppendSeries(b, s)
+	return client.AppendCells(client.AppendSeriesHead(b, by, member.Label, n), s)
 }
 
-// Labels returns the labels of the group to which a machine belongs. It reuses labels, if not nil.
-func Labels(labels map[string]string, by []string, member *inventory.Machine) map[string]string {
-	if labels == nil {
-		labels = make(map[string]string, len(by))
-	}
-	clear(labels)
+// Labels returns the labels of the group to which a machine belongs.
+func Labels(by []string, member *inventory.Machine) map[string]string {
+	labels := make(map[string]string, len(by))
 	for _, name := range by {
 		labels[name] = member.Label(name)
 	}

@@ -84,6 +84,7 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 	b := f.panes.join(&f.table.Buckets, len(rows))
 	f.holed, f.members = sized(f.holed, f.grid.Buckets), f.members[:0]
 	clear(f.holed)
+	f.preload(first, first+len(rows), f.grid.Span)
 	f.prefetch(f.sources[first:first+len(rows)], f.grid.Span)
 	for lane, row := range rows {
 		s := &f.sources[first+lane]

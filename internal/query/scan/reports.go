@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"runtime"
+
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/query/part"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
@@ -24,9 +26,12 @@ func (s *scan) report(t *task, w *worker) error {
 		totals.Add(part.Totals{Stored: src.stored, Counts: *w.count(src)})
 	}
 	list := s.mayList(s.holes.Add(totals.Gaps+totals.Tails), s.sources.Add(int64(len(w.sources))))
-	for i := range w.sources {
-		if src := &w.sources[i]; s.Detail != client.DetailSummary && (src.broken || src.counts.Missing() > 0) {
-			s.writeReport(w, src, list)
+	if s.Detail != client.DetailSummary {
+		w.preloadNames()
+		for i := range w.sources {
+			if src := &w.sources[i]; src.broken || src.counts.Missing() > 0 {
+				s.writeReport(w, src, list)
+			}
 		}
 	}
 	w.out = part.AppendTotals(w.out, totals)
@@ -40,6 +45,9 @@ func (f *folder) takeCensus() error {
 		f.prefetch(f.sources, f.span)
 	}
 	for i := range f.sources {
+		if i%model.PreloadBatch == 0 {
+			f.preload(i, i+model.PreloadBatch, f.span)
+		}
 		s := &f.sources[i]
 		var census model.Census
 		s.timeline.Census(&census, s.Period, s.life(), f.span)
@@ -56,6 +64,15 @@ func (f *folder) takeCensus() error {
 		}
 	}
 	return nil
+}
+
+// preloadNames brings the machines' names into the processor's cache, so that the waits overlap.
+func (f *snapshot) preloadNames() {
+	var seen byte
+	for i := range f.sources {
+		seen += f.sources[i].Machine.Name[0]
+	}
+	runtime.KeepAlive(seen)
 }
 
 // totalsOf adds up cells that share no absent readings. It leaves out the number of holes.

@@ -177,6 +177,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 func (s *scan) foldEach(ctx context.Context, w *worker) error {
 	var groups [pageSources]*group
 	var rows [pageSources]uint8
+	w.preloadNames()
 	for first, n := 0, 0; first < len(w.sources); first += n {
 		n = min(w.reader.Batch(first, len(w.sources))-first, max(taskCells/s.Buckets, 1))
 		for i := range n {

@@ -84,3 +84,13 @@ func (f *snapshot) count(s *source) *model.Counts {
 	}
 	return &s.counts
 }
+
+// preload fetches the holes of the sources from one index to another, for a window.
+func (f *snapshot) preload(from, to int, window model.Span) {
+	var timelines [model.PreloadBatch]*model.Timeline
+	some := f.sources[from:min(to, len(f.sources))]
+	for i := range some {
+		timelines[i] = some[i].timeline
+	}
+	model.Preload(timelines[:len(some)], window)
+}
