@@ -105,7 +105,7 @@ type Node struct {
 	// Calls from outside hold open for reading while they enter the engine, so that none starts
 	// work once Close waits for it.
 	open sync.RWMutex
-	work workers
+	work sync.WaitGroup
 }
 
 // Open restores the replicas in cfg.Dir. They start once SetPlacement has been called.
@@ -114,17 +114,15 @@ func Open(cfg Config) (*Node, error) { return open(cfg, tuning()) }
 func open(cfg Config, tuning engine.Tuning) (*Node, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{cfg: cfg}
-	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.work.jobs, n.work.closing = make(chan func()), n.ctx.Done()
 	var err error
 	n.engine, err = engine.Open(engine.Config{
 		Name: cfg.Name, FS: cmp.Or(cfg.FS, vfs.OS), Dir: cfg.Dir, Founding: cfg.Founding, TrustDisk: cfg.TrustDisk, MayForget: cfg.MayForget, Tuning: tuning,
-		Go: n.work.run, Send: n.send, Healthy: cfg.Transport.Healthy, Revision: cfg.Inventory.Durable, Random: rand.Uint64, Logger: cfg.Logger,
+		Go: n.work.Go, Send: n.send, Healthy: cfg.Transport.Healthy, Revision: cfg.Inventory.Durable, Random: rand.Uint64, Logger: cfg.Logger,
 	})
 	if err != nil {
-		n.cancel()
 		return nil, err
 	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
 	if cfg.Registerer != nil {
 		cfg.Registerer.MustRegister(n.metrics()...)
 	}

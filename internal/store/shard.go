@@ -35,16 +35,15 @@ type Shard struct {
 	serial       uint64     // of the newest file
 	savedHorizon int64
 
-	mu         sync.RWMutex
-	sources    sourceIndex
-	dirty      []*source // those with facts in the head
-	headBytes  int64
-	headDays   map[int64]bool
-	parts      []*part // by day, then age; replaced, never changed
-	horizon    int64
-	stamps     stamps
-	prefetched int64 // only so that the compiler keeps the reads of prefetch
-	failure    error // damage, or ErrClosed
+	mu        sync.RWMutex
+	sources   sourceIndex
+	dirty     []*source // those with facts in the head
+	headBytes int64
+	headDays  map[int64]bool
+	parts     []*part // by day, then age; replaced, never changed
+	horizon   int64
+	stamps    stamps
+	failure   error // damage, or ErrClosed
 }
 
 // Open opens the shard in a folder, or begins one. Damage is no error here: Damage reports it.
@@ -100,32 +99,14 @@ func (s *Shard) Apply(facts []model.Fact) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stamp := newStamp()
-	for some := range slices.Chunk(facts, 64) {
-		s.prefetch(some)
-		for len(some) > 0 {
-			n := 1
-			for n < len(some) && some[n].Source == some[0].Source {
-				n++
-			}
-			s.apply(some[:n], stamp)
-			some = some[n:]
+	for len(facts) > 0 {
+		n := 1
+		for n < len(facts) && facts[n].Source == facts[0].Source {
+			n++
 		}
+		s.apply(facts[:n], stamp)
+		facts = facts[n:]
 	}
-}
-
-// prefetch reads the memory that apply is about to change. In so short a loop the processor waits
-// for many sources at once, where apply would wait for each in turn.
-func (s *Shard) prefetch(facts []model.Fact) {
-	var sum int64
-	for i := range facts {
-		if src := s.sources.Find(facts[i].Source); src != nil {
-			sum += src.timeline.Period() + src.open.Period
-			if n := src.open.Len(); n > 0 {
-				sum += int64(src.open.Values[n-1])
-			}
-		}
-	}
-	s.prefetched = sum
 }
 
 // apply takes in facts of one source.
