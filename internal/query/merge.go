@@ -1,10 +1,13 @@
 package query
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -44,7 +47,7 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 	if head.HolesListed && slices.ContainsFunc(reports, func(r part.Report) bool { return !r.Listed() }) {
 		return nil, errUnlisted
 	}
-	series, err := m.series(ctx, groups)
+	count, series, err := m.series(ctx, groups)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +57,7 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.Compare) {
 		head.Unavailable = append(head.Unavailable, client.Group{Labels: render.Labels(m.By, member)})
 	}
-	answer := render.NewAnswer(m.Format, head, series, byName(&m.order, m.snapshot, reports, func(r *part.Report) uint32 { return r.Machine }))
+	answer := render.NewAnswer(m.Format, head, count, series, byName(&m.order, m.snapshot, reports, func(r *part.Report) uint32 { return r.Machine }))
 	if !m.claim.Grow(answer.Memory()) {
 		return nil, overloaded()
 	}
@@ -65,44 +68,55 @@ func (m *merger) leftOut(machine uint32) bool {
 	return m.unavailable[string(m.AppendKey(nil, m.snapshot.MachineByID(machine)))] != nil
 }
 
-// series returns the finished series in order.
-func (m *merger) series(ctx context.Context, groups []part.Group) ([][]byte, error) {
+// series returns the number of series, and their text in order.
+func (m *merger) series(ctx context.Context, groups []part.Group) (count int, _ [][]byte, _ error) {
 	series := make([][]byte, 0, len(groups))
-	if len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
+	stretches, columns := (m.Buckets-1)/part.Stretch+1, 1
+	if stretches > 1 {
+		columns = m.Format.Columns()
+	} else if len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
 		for _, g := range byName(&m.order, m.snapshot, groups, func(g *part.Group) uint32 { return g.Machine }) {
 			series = append(series, g.Data)
 		}
-		return series, nil
+		return len(series), series, nil
 	}
 	shares := make([]share, len(groups))
 	for i := range groups {
 		shares[i] = share{&groups[i], m.snapshot.MachineByID(groups[i].Machine)}
 	}
-	slices.SortFunc(shares, func(a, b share) int { return m.Compare(a.member, b.member) })
+	compare := func(a, b share) int { return cmp.Or(m.Compare(a.member, b.member), cmp.Compare(a.First, b.First)) }
+	slices.SortFunc(shares, compare)
 	var split []splitGroup
 	job := sched.Job{Client: m.asker}
-	for len(shares) > 0 {
-		n := 1
-		if !shares[0].Whole {
-			for n < len(shares) && m.Compare(shares[0].member, shares[n].member) == 0 {
+	for ; len(shares) > 0; count++ {
+		if shares[0].Whole {
+			series, shares = append(series, shares[0].Data), shares[1:]
+			continue
+		}
+		for k := range stretches {
+			if len(shares) == 0 || int(shares[0].First) != k*part.Stretch {
+				return 0, nil, internalError(errors.New("a series lacks some of its cells"))
+			}
+			n := 1
+			for n < len(shares) && compare(shares[0], shares[n]) == 0 {
 				n++
 			}
-			split = append(split, splitGroup{len(series), shares[:n]})
-			job.Cost += time.Duration(n*m.Buckets) * mergeCost
+			split, shares = append(split, splitGroup{len(series) + k, shares[:n]}), shares[n:]
+			job.Cost += time.Duration(n*min(m.Buckets, part.Stretch)) * mergeCost
 		}
-		series, shares = append(series, shares[0].Data), shares[n:]
+		series = append(series, make([][]byte, stretches*columns)...)
 	}
 	job.Tasks = min(len(split), int(job.Cost/(time.Millisecond/2))+1)
 	job.Run = func(task int) error {
-		return m.finish(series, split[task*len(split)/job.Tasks:(task+1)*len(split)/job.Tasks])
+		return m.finish(series, stretches, split[task*len(split)/job.Tasks:(task+1)*len(split)/job.Tasks])
 	}
 	switch err := m.scheduler.Run(ctx, job); {
 	case errors.Is(err, sched.ErrBusy):
-		return nil, overloaded()
+		return 0, nil, overloaded()
 	case errors.Is(err, sched.ErrClosed):
-		return nil, client.Unavailablef("%v: ask another node", err)
+		return 0, nil, client.Unavailablef("%v: ask another node", err)
 	default:
-		return series, err
+		return count, series, err
 	}
 }
 
@@ -112,29 +126,44 @@ type share struct {
 	member *inventory.Machine
 }
 
-// splitGroup is a group whose cells came from several replicas.
+// splitGroup is a stretch of a group that came as cells, from one replica or several.
 type splitGroup struct {
-	index  int // of its series
+	index  int // of its text, or of its first column's
 	shares []share
 }
 
-func (m *merger) finish(series [][]byte, groups []splitGroup) error {
-	size := int64(m.Buckets) * scan.CellSize
-	if !m.claim.Grow(size) {
-		return overloaded()
-	}
-	defer m.claim.Shrink(size)
-	cells := make([]model.Cell, m.Buckets)
-	var w render.SeriesWriter
+// finisher is the memory for turning cells into text.
+type finisher struct {
+	cells  []model.Cell
+	writer render.SeriesWriter
+	text   []byte
+}
+
+var finishers = sync.Pool{New: func() any { return new(finisher) }}
+
+// finish writes the text of some groups. In a series of several stretches, a stretch's columns lie
+// that many places apart.
+func (m *merger) finish(series [][]byte, stretches int, groups []splitGroup) error {
+	f, shape := finishers.Get().(*finisher), m.Shape()
+	defer finishers.Put(f)
 	for _, g := range groups {
-		clear(cells)
+		first := int(g.shares[0].First)
+		f.cells = append(f.cells[:0], make([]model.Cell, min(m.Buckets-first, part.Stretch))...)
 		for _, s := range g.shares {
-			if err := part.MergeCells(cells, m.Across, s.Data); err != nil {
+			if err := part.MergeCells(f.cells, m.Across, s.Data); err != nil {
 				return internalError(err)
 			}
 		}
-		text := make([]byte, 0, 128+m.Buckets*cellBytes*3/2)
-		series[g.index] = w.Append(text, m.Format, m.By, g.shares[0].member, m.Across, cells)
+		f.text = f.writer.Append(f.text[:0], &shape, g.shares[0].member, first, f.cells)
+		text := bytes.Clone(f.text)
+		if stretches == 1 {
+			series[g.index] = text
+			continue
+		}
+		begin := 0
+		for column, end := range f.writer.Ends[:m.Format.Columns()] {
+			series[g.index+column*stretches], begin = text[begin:end], end
+		}
 	}
 	return nil
 }

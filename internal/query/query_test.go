@@ -193,7 +193,12 @@ func TestMoreBucketsThanATaskFoldsAtOnce(t *testing.T) {
 	c := newCluster(t, 3)
 	c.save(c.randomFederation(rng, model.Day)...)
 	for _, by := range [][]string{nil, {"site"}, {"machine"}} {
-		c.expectTwin(Request{Query: client.Query{Metric: "load", Match: `{site=~"a|é"}`, From: start + 1, To: start + model.Day, Step: 5001, By: by}})
+		for _, step := range []client.Duration{5001, 2500} { // two stretches, and three
+			r := Request{Query: client.Query{Metric: "load", Match: `{site=~"a|é"}`, From: start + 1, To: start + model.Day, Step: step, By: by}}
+			if d := difference(c.nodes[0].answer(t, r, Binary), c.expectTwin(r)); d != "" {
+				t.Errorf("%+v in binary: %s", r, d)
+			}
+		}
 	}
 }
 

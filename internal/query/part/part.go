@@ -20,6 +20,10 @@ const (
 	tagTotals
 )
 
+// Stretch is the most cells in a record. A longer row travels in several, so that no node needs all
+// its cells at once.
+const Stretch = 16 << 10
+
 // Part is some decoded parts, added up. It shares the bytes that it was decoded from.
 type Part struct {
 	Groups  []Group
@@ -31,8 +35,10 @@ type Part struct {
 type Group struct {
 	// Machine is the ID of any member, which gives the group's labels.
 	Machine uint32
-	// Whole tells that the group has no other sources. Data is then the finished series, in the
-	// format of the answer. Otherwise it is cells, for [MergeCells].
+	// First is the bucket at which Data begins: a multiple of [Stretch].
+	First uint32
+	// Whole tells that Data is the finished series, in the format of the answer. Otherwise it is
+	// cells, for [MergeCells].
 	Whole bool
 	Data  []byte
 }
@@ -115,9 +121,11 @@ func (p *Part) Decode(b []byte) error {
 	r := codec.Reader{B: b}
 	sized := func() []byte { return r.Bytes(int(r.Uint32())) }
 	for len(r.B) > 0 && r.Err() == nil {
-		switch tag := r.Byte(); tag {
-		case tagSeries, tagCells:
-			p.Groups = append(p.Groups, Group{Machine: r.Uint32(), Whole: tag == tagSeries, Data: sized()})
+		switch r.Byte() {
+		case tagSeries:
+			p.Groups = append(p.Groups, Group{Machine: r.Uint32(), Whole: true, Data: sized()})
+		case tagCells:
+			p.Groups = append(p.Groups, Group{Machine: r.Uint32(), First: r.Uint32(), Data: sized()})
 		case tagReport:
 			if report := (Report{r.Uint32(), r.Uint32(), sized()}); int64(report.counts) <= int64(len(report.data)) {
 				p.Reports = append(p.Reports, report)
@@ -137,10 +145,10 @@ func (p *Part) Decode(b []byte) error {
 	return r.Err()
 }
 
-// AppendCells appends the cells of a group that has other sources elsewhere. A figure is written
-// only if some source has a share in it.
-func AppendCells(b []byte, machine uint32, cells []model.Cell) []byte {
-	return appendSized(appendTag(b, tagCells, machine), func(b []byte) []byte {
+// AppendCells appends a stretch of a group's cells, from some bucket on. A figure is written only if
+// some source has a share in it.
+func AppendCells(b []byte, machine uint32, first int, cells []model.Cell) []byte {
+	return appendSized(binary.LittleEndian.AppendUint32(appendTag(b, tagCells, machine), uint32(first)), func(b []byte) []byte {
 		for i := range cells {
 			c := &cells[i]
 			b = binary.AppendUvarint(b, uint64(c.Stored))

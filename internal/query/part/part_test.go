@@ -18,7 +18,7 @@ var someReport = client.Report{Machine: "a", TailCount: 1, Tails: []client.Tail{
 
 func somePart() []byte {
 	text := func(s string) func([]byte) []byte { return func(b []byte) []byte { return append(b, s...) } }
-	b := AppendTotals(AppendCells(nil, 1, someCells), Totals{Stored: 5})
+	b := AppendTotals(AppendCells(nil, 1, Stretch, someCells), Totals{Stored: 5})
 	b = AppendReport(AppendSeries(b, 2, text("series")), 3, &someReport, true)
 	return AppendTotals(b, Totals{Stored: 6, Counts: model.Counts{Tails: 1}})
 }
@@ -26,7 +26,7 @@ func somePart() []byte {
 func TestAPartComesBack(t *testing.T) {
 	var p Part
 	err := p.Decode(somePart())
-	if err != nil || p.Stored != 11 || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" ||
+	if err != nil || p.Stored != 11 || p.Groups[0].First != Stretch || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" ||
 		!slices.Equal(p.Reports[0].Bytes(true), client.AppendHoles(client.AppendReport(nil, &someReport), &someReport)) {
 		t.Fatalf("got %+v, %v", p, err)
 	}

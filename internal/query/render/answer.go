@@ -2,6 +2,7 @@ package render
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -32,14 +33,18 @@ type Answer struct {
 	damage          atomic.Pointer[error]
 }
 
-// NewAnswer puts together a head, series in the answer's format, and binary reports, all in order.
-func NewAnswer(f Format, head *client.Answer, series [][]byte, reports []*part.Report) *Answer {
+// NewAnswer puts together a head, so many series as a [SeriesWriter] wrote them, and binary
+// reports, all in order.
+func NewAnswer(f Format, head *client.Answer, count int, series [][]byte, reports []*part.Report) *Answer {
 	a := &Answer{format: f, series: series, reports: reports, holes: head.HolesListed, cuts: []int{0}}
 	growth := 1
 	if f == Binary {
-		a.head = client.AppendAnswerHead(nil, head, len(series), len(reports))
+		a.head = client.AppendAnswerHead(nil, head, count, len(reports))
 	} else {
 		a.head, growth = appendHead(nil, head), jsonGrowth
+		if count > 0 {
+			series[0] = bytes.TrimPrefix(series[0], []byte{','})
+		}
 	}
 	size := 0
 	for i, r := range reports {
@@ -55,7 +60,7 @@ func NewAnswer(f Format, head *client.Answer, series [][]byte, reports []*part.R
 		if len(reports) > 0 {
 			a.text, a.cuts = a.appendPiece(make([]byte, 0, a.length/2), 0), a.cuts[:1]
 		}
-		a.length = int64(max(len(series)-1, 0) + len(beforeReports) + len(a.text) + len(afterReports))
+		a.length = int64(len(beforeReports) + len(a.text) + len(afterReports))
 	}
 	a.length += int64(len(a.head))
 	for _, s := range series {
@@ -108,10 +113,7 @@ func (a *Answer) WriteTo(to io.Writer) (int64, error) {
 	defer w.Reset(nil)
 	// The writer keeps its first error until it is flushed.
 	_, _ = w.Write(a.head)
-	for i, s := range a.series {
-		if i > 0 && a.format == JSON {
-			_ = w.WriteByte(',')
-		}
+	for _, s := range a.series {
 		_, _ = w.Write(s)
 	}
 	if a.format == JSON {

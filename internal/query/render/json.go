@@ -28,13 +28,12 @@ func appendMarshaled(b []byte, v any) []byte {
 
 func appendInt(b []byte, before string, v int64) []byte { return appendNumber(append(b, before...), v) }
 
-func appendInts(b []byte, name string, column []int64) []byte {
-	b = append(b, name...)
-	b = append(b, '[')
-	for _, v := range column {
+// appendNumbers follows each with a comma.
+func appendNumbers(b []byte, numbers []int64) []byte {
+	for _, v := range numbers {
 		b = append(appendNumber(b, v), ',')
 	}
-	return closeList(b)
+	return b
 }
 
 // closeList ends a list in which every item was followed by a comma.
@@ -72,43 +71,62 @@ func appendHead(b []byte, a *client.Answer) []byte {
 	return append(b, `,"series":[`...)
 }
 
-func (w *SeriesWriter) appendJSON(b []byte, by []string, member *inventory.Machine) []byte {
-	b = append(b, `{"labels":{`...)
-	for i, name := range by {
-		if i > 0 {
-			b = append(b, ',')
-		}
-		b = appendString(append(appendString(b, name), ':'), member.Label(name))
-	}
+// jsonColumns has what comes before the figures of each column.
+var jsonColumns = [...]string{`},"observed":[`, `,"lower":[`, `,"upper":[`, `,"stored":[`, `,"missing":[`, `,"in_tail":[`}
+
+// appendJSON begins a series with the comma that parts it from the one before.
+func (w *SeriesWriter) appendJSON(b []byte, shape *Shape, member *inventory.Machine, first int) []byte {
 	s := &w.series
-	b = append(b, `},"observed":[`...)
-	w.ends = append(w.ends[:0], len(b)-1)
-	for _, v := range s.Observed {
-		b = client.AppendFloat(b, v)
-		w.ends = append(w.ends, len(b))
-		b = append(b, ',')
+	if first == 0 {
+		b = append(b, `,{"labels":{`...)
+		for i, name := range shape.By {
+			if i > 0 {
+				b = append(b, ',')
+			}
+			b = appendString(append(appendString(b, name), ':'), member.Label(name))
+		}
 	}
-	b = w.appendBounds(closeList(b), `,"lower":[`, s.Lower)
-	b = w.appendBounds(b, `,"upper":[`, s.Upper)
-	b = appendInts(b, `,"stored":`, s.Stored)
-	b = appendInts(b, `,"missing":`, s.Missing)
-	b = appendInts(b, `,"in_tail":`, s.InTail)
-	return append(b, '}')
+	last := first+len(s.Observed) == shape.Buckets
+	for i, opening := range &jsonColumns {
+		if first == 0 {
+			b = append(b, opening...)
+		}
+		switch i {
+		case 0:
+			w.ends = append(w.ends[:0], len(b))
+			for _, v := range s.Observed {
+				b = append(client.AppendFloat(b, v), ',')
+				w.ends = append(w.ends, len(b))
+			}
+		case 1:
+			b = w.appendBounds(b, s.Lower)
+		case 2:
+			b = w.appendBounds(b, s.Upper)
+		default:
+			b = appendNumbers(b, [...][]int64{s.Stored, s.Missing, s.InTail}[i-3])
+		}
+		if last {
+			if b = closeList(b); i == len(jsonColumns)-1 {
+				b = append(b, '}')
+			}
+		}
+		w.Ends[i] = len(b)
+	}
+	return b
 }
 
 // appendBounds copies the text of the observed figure wherever a bound equals it, as in every
 // complete cell. Finding the digits of a float is the costliest step of writing an answer.
-func (w *SeriesWriter) appendBounds(b []byte, name string, column []float64) []byte {
-	b = append(b, name...)
+func (w *SeriesWriter) appendBounds(b []byte, column []float64) []byte {
 	for i, v := range column {
 		if v == w.series.Observed[i] {
-			b = append(b, b[w.ends[i]+1:w.ends[i+1]]...)
+			b = append(b, b[w.ends[i]:w.ends[i+1]-1]...)
 		} else {
 			b = client.AppendFloat(b, v)
 		}
 		b = append(b, ',')
 	}
-	return closeList(b)
+	return b
 }
 
 // appendReport leaves the object open for its holes.

@@ -52,7 +52,7 @@ func (w *ReadingsWriter) appendJSON(s *client.SourceReadings) {
 		run := &s.Runs[i]
 		b = appendInt(b, `{"epoch":`, run.Epoch)
 		b = appendInt(b, `,"seq":`, run.Seq)
-		b = appendInts(b, `,"times":`, run.Times)
+		b = closeList(appendNumbers(append(b, `,"times":[`...), run.Times))
 		b = client.AppendFloats(append(b, `,"values":`...), run.Values)
 		b = append(b, "},"...)
 	}

@@ -18,15 +18,34 @@ const (
 	Binary
 )
 
+// Shape is what the series of an answer have in common.
+type Shape struct {
+	Format  Format
+	By      []string
+	Across  model.Across
+	Buckets int
+}
+
+// Columns returns how many times a series goes through its buckets.
+func (f Format) Columns() int {
+	if f == JSON {
+		return len(jsonColumns)
+	}
+	return 1
+}
+
 // SeriesWriter turns rows of cells into series. It reuses its memory, and its zero value is ready.
 type SeriesWriter struct {
 	series client.Series
-	ends   []int
+	ends   []int // of the observed figures
+	// Ends has the end of each column in what Append returned last.
+	Ends [len(jsonColumns)]int
 }
 
-// Append appends the series of the group to which a machine belongs.
-func (w *SeriesWriter) Append(b []byte, f Format, by []string, member *inventory.Machine, across model.Across, cells []model.Cell) []byte {
-	s, n := &w.series, len(cells)
+// Append appends the series of the group to which a machine belongs, or its cells from some bucket
+// on. Such stretches make a series when they are put together column by column.
+func (w *SeriesWriter) Append(b []byte, shape *Shape, member *inventory.Machine, first int, cells []model.Cell) []byte {
+	s, n, across := &w.series, len(cells), shape.Across
 	s.Observed, s.Lower, s.Upper = resize(s.Observed, n), resize(s.Lower, n), resize(s.Upper, n)
 	s.Stored, s.Missing, s.InTail = resize(s.Stored, n), resize(s.Missing, n), resize(s.InTail, n)
 	for i := range cells {
@@ -34,10 +53,15 @@ func (w *SeriesWriter) Append(b []byte, f Format, by []string, member *inventory
 		s.Observed[i], s.Lower[i], s.Upper[i] = across.Figures(c)
 		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
 	}
-	if f == JSON {
-		return w.appendJSON(b, by, member)
+	if shape.Format == JSON {
+		return w.appendJSON(b, shape, member, first)
 	}
-	return client.AppendCells(client.AppendSeriesHead(b, by, member.Label, n), s)
+	if first == 0 {
+		b = client.AppendSeriesHead(b, shape.By, member.Label, shape.Buckets)
+	}
+	b = client.AppendCells(b, s)
+	w.Ends[0] = len(b)
+	return b
 }
 
 // Labels returns the labels of the group to which a machine belongs.

@@ -91,7 +91,7 @@ func TestAnswersOfAnySizeReadBack(t *testing.T) {
 			for _, format := range []Format{JSON, Binary} {
 				var text bytes.Buffer
 				var got client.Answer
-				a := NewAnswer(format, &want, nil, parts)
+				a := NewAnswer(format, &want, 0, nil, parts)
 				n, err := a.WriteTo(&text)
 				if err != nil || n != int64(text.Len()) || a.Len() != n && (a.Len() != -1 || format == Binary || reports <= 300) {
 					t.Fatalf("%d reports: wrote %d bytes, announced %d and reported %d (%v)", reports, text.Len(), a.Len(), n, err)
@@ -112,7 +112,7 @@ func TestAnswersOfAnySizeReadBack(t *testing.T) {
 func TestADamagedReportEndsTheAnswer(t *testing.T) {
 	parts := asParts(t, []client.Report{{Machine: "a"}})
 	parts[0].Bytes(true)[0] = 100 // the length of the name
-	if _, err := NewAnswer(JSON, &client.Answer{}, nil, parts).WriteTo(io.Discard); err == nil {
+	if _, err := NewAnswer(JSON, &client.Answer{}, 0, nil, parts).WriteTo(io.Discard); err == nil {
 		t.Error("the answer was written")
 	}
 }

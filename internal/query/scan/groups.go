@@ -7,7 +7,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A job waits for at most one task of its class, so those of light scans are the shorter.
@@ -27,11 +26,10 @@ const (
 type group struct {
 	member *inventory.Machine
 	whole  bool // no other replica scans sources of it
-	shared bool // more than one task does
+	tasks  int  // that have sources of it
 
-	mu      sync.Mutex
-	pending int // tasks
-	cells   []model.Cell
+	mu        sync.Mutex
+	stretches []stretch
 }
 
 // task is some sources of one shard, in store order.
@@ -126,8 +124,7 @@ func (s *scan) addTask(shard int, sources []inventory.Source, summarized *invent
 		row := slices.Index(t.groups, g)
 		if row < 0 {
 			row, t.groups = len(t.groups), append(t.groups, g)
-			g.pending++
-			g.shared = g.pending > 1
+			g.tasks++
 		}
 		t.rows[i] = uint8(row)
 	}

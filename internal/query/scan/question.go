@@ -42,6 +42,11 @@ func (q *Question) mayList(holes, sources int64) bool {
 	return q.Lists(holes) && (holes <= sample || q.Lists(holes*q.Sources/sources/margin))
 }
 
+// Shape returns what the series of the answer have in common.
+func (q *Question) Shape() render.Shape {
+	return render.Shape{Format: q.Format, By: q.By, Across: q.Across, Buckets: q.Buckets}
+}
+
 // ByMachine tells whether each source is a group of its own.
 func (q *Question) ByMachine() bool { return slices.Contains(q.By, inventory.MachineLabel) }
 

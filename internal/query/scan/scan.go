@@ -17,11 +17,11 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// CellSize is the memory that a cell takes, with the six columns from which it is written.
-const CellSize = int64(unsafe.Sizeof(model.Cell{})) + 6*8
+// CellSize is the memory that a cell takes.
+const CellSize = int64(unsafe.Sizeof(model.Cell{}))
 
 // taskCells is the most cells that a task folds into at a time.
-const taskCells = 16 << 10
+const taskCells = part.Stretch
 
 // Why a scan may be refused.
 var (
@@ -64,6 +64,7 @@ type scan struct {
 	*Question
 	*Input
 	summaries *summaries
+	series    render.Shape
 	groups    map[string]*group // by key
 	key       []byte
 	tasks     []task
@@ -94,7 +95,7 @@ const taskBytes = 8 << 10
 
 // Scan returns the replica's part of the answer, encoded as package part says.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
-	s := &scan{Question: q, Input: in, summaries: sc.summaries, groups: map[string]*group{}}
+	s := &scan{Question: q, Input: in, summaries: sc.summaries, series: q.Shape(), groups: map[string]*group{}}
 	cost := s.divide()
 	if !in.Memory.Grow(int64(len(s.tasks)) * taskBytes) {
 		return nil, ErrNoRoom
@@ -181,7 +182,7 @@ func (s *scan) foldEach(ctx context.Context, w *worker) error {
 	for first, n := 0, 0; first < len(w.sources); first += n {
 		n = min(w.reader.Batch(first, len(w.sources))-first, max(taskCells/s.Buckets, 1))
 		for i := range n {
-			w.alone[i] = group{member: w.sources[first+i].Machine, whole: true, pending: 1}
+			w.alone[i] = group{member: w.sources[first+i].Machine, whole: true, tasks: 1}
 			groups[i], rows[i] = &w.alone[i], uint8(i)
 		}
 		if err := s.foldGroups(ctx, w, groups[:n], first, rows[:n]); err != nil {
@@ -211,42 +212,4 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 		}
 	}
 	return nil
-}
-
-// deliver adds cells to a group's, from bucket first on. If that completes the group,
-// it writes the group out.
-func (s *scan) deliver(w *worker, g *group, first int, cells []model.Cell) error {
-	if !g.shared && len(cells) == s.Buckets {
-		s.writeGroup(w, g, cells)
-		return nil
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	size := int64(s.Buckets) * CellSize
-	if g.cells == nil {
-		if !s.Memory.Grow(size) {
-			return ErrNoRoom
-		}
-		g.cells = make([]model.Cell, s.Buckets)
-	}
-	s.Across.Merge(g.cells[first:], cells)
-	if first+len(cells) < s.Buckets {
-		return nil
-	}
-	if g.pending--; g.pending == 0 {
-		s.writeGroup(w, g, g.cells)
-		g.cells = nil
-		s.Memory.Shrink(size)
-	}
-	return nil
-}
-
-func (s *scan) writeGroup(w *worker, g *group, cells []model.Cell) {
-	if !g.whole {
-		w.out = part.AppendCells(w.out, g.member.ID, cells)
-		return
-	}
-	w.out = part.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
-		return w.series.Append(b, s.Format, s.By, g.member, s.Across, cells)
-	})
 }

@@ -1,0 +1,63 @@
+package scan
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/query/part"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// stretch is up to [part.Stretch] of a group's cells, while tasks add to them.
+type stretch struct {
+	cells []model.Cell
+	added int // cells, by all tasks together
+}
+
+// deliver adds a task's cells to a group's, from bucket first on, and writes out the stretches
+// that this completes.
+func (s *scan) deliver(w *worker, g *group, first int, cells []model.Cell) error {
+	for len(cells) > 0 {
+		begin := first / part.Stretch * part.Stretch
+		size := min(part.Stretch, s.Buckets-begin)
+		n := min(len(cells), begin+size-first)
+		if g.tasks == 1 && n == size {
+			s.writeStretch(w, g, begin, cells[:n])
+		} else if all, err := s.gather(g, first, size, cells[:n]); err != nil {
+			return err
+		} else if all != nil {
+			s.writeStretch(w, g, begin, all)
+			s.Memory.Shrink(int64(size) * CellSize)
+		}
+		first, cells = first+n, cells[n:]
+	}
+	return nil
+}
+
+// gather adds cells that lie in one stretch of some size. It returns the stretch once that is complete.
+func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete []model.Cell, _ error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stretches == nil {
+		g.stretches = make([]stretch, (s.Buckets-1)/part.Stretch+1)
+	}
+	st := &g.stretches[first/part.Stretch]
+	if st.cells == nil {
+		if !s.Memory.Grow(int64(size) * CellSize) {
+			return nil, ErrNoRoom
+		}
+		st.cells = make([]model.Cell, size)
+	}
+	s.Across.Merge(st.cells[first%part.Stretch:], cells)
+	if st.added += len(cells); st.added == g.tasks*size {
+		complete, st.cells = st.cells, nil
+	}
+	return complete, nil
+}
+
+func (s *scan) writeStretch(w *worker, g *group, first int, cells []model.Cell) {
+	if !g.whole || len(cells) < s.Buckets {
+		w.out = part.AppendCells(w.out, g.member.ID, first, cells)
+		return
+	}
+	w.out = part.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
+		return w.series.Append(b, &s.series, g.member, 0, cells)
+	})
+}
