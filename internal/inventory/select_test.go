@@ -109,7 +109,7 @@ func TestSlicesAreSpread(t *testing.T) {
 			}
 		}
 		for node, n := range load {
-			if n < 19000 || n > 21000 {
+			if n < 18500 || n > 21500 {
 				t.Errorf("batches of %d: %s has %d machines, and its share is 20000", batch, node, n)
 			}
 		}
@@ -120,7 +120,7 @@ func TestSlicesAreSpread(t *testing.T) {
 				nodes[node] = true
 			}
 		}
-		if len(shards) != len(s.SiteSlices("site0")) || len(nodes) != 6 {
+		if len(shards) != (len(s.SiteSlices("site0"))+slicesTogether-1)/slicesTogether || len(nodes) != 6 {
 			t.Errorf("the largest site's %d slices are on %d shards and %d nodes", len(s.SiteSlices("site0")), len(shards), len(nodes))
 		}
 	}

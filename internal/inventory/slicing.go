@@ -13,6 +13,10 @@ const (
 	sameNodeCost  = SliceSize / 2
 )
 
+// slicesTogether is how many slices of a site may share a shard. Each further shard costs every
+// question and write about the site a request of its own, which is worth it only for much work.
+const slicesTogether = 4
+
 // place gives each new machine of a change its id and slice, adding slices as needed.
 func (s *Snapshot) place(c *Change) {
 	bySite := map[string][]*Machine{}
@@ -82,6 +86,13 @@ func (l *loads) add(shard, machines int) {
 // shardForSlice returns a lightly loaded shard on lightly loaded nodes, away from the shards that
 // hold the site already. A node's load counts by the seat, since moves even out the seats.
 func (l *loads) shardForSlice(used []int) int {
+	held := map[int]int{}
+	for _, shard := range used {
+		held[shard]++
+	}
+	if i := slices.IndexFunc(used, func(shard int) bool { return held[shard] < slicesTogether }); i >= 0 {
+		return used[i]
+	}
 	cost, onNode := slices.Clone(l.shards), make([]int, len(l.nodes))
 	for _, shard := range used {
 		cost[shard] += sameShardCost
