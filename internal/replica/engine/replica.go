@@ -64,6 +64,9 @@ func (r *replica) tick() {
 		}
 	}
 	r.core.Tick()
+	if int(r.engine.now.Load())%r.engine.cfg.Status == 0 {
+		r.core.Announce()
+	}
 	r.tickPulls()
 	r.tickLearner()
 	r.headBytes.Store(r.store.HeadBytes())

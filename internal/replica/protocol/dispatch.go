@@ -32,6 +32,14 @@ func (s *Shard) sendStatus() {
 	}
 }
 
+// Announce sends the status now, unless this tick has. Replicas that announce together go on doing
+// so, and their statuses share frames.
+func (s *Shard) Announce() {
+	if s.statusSent != s.now {
+		s.sendStatus()
+	}
+}
+
 // Receive takes a message from a node.
 func (s *Shard) Receive(from string, m *Message) {
 	switch m.kind {
