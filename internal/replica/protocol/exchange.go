@@ -24,7 +24,9 @@ type answer struct {
 // asked yet. Queries join it until it is, and it gets its id then.
 type barrier struct {
 	exchange
-	asked   bool
+	asked bool
+	// spared is the peer that has not been asked yet, if any.
+	spared  *peer
 	waiting []func(Passed, error)
 }
 
@@ -69,8 +71,21 @@ func (s *Shard) lastBarrier() *barrier { return s.barriers[len(s.barriers)-1] }
 
 func (s *Shard) askNextBarrier() {
 	if n := len(s.barriers); n > 0 && n <= s.cfg.Limits.BarriersAtOnce && !s.lastBarrier().asked {
-		s.sendBarrier(s.lastBarrier())
+		s.sendBarrier(s.lastBarrier(), s.spare())
 	}
+}
+
+// spare returns the peer that a barrier need not ask at first: not the one that passed the last,
+// or else the later by name, so that the shards of one request share their frames.
+func (s *Shard) spare() *peer {
+	first, second := s.peers[0], s.peers[1]
+	if second.Node == s.passedBy || first.Node != s.passedBy && second.Node < first.Node {
+		first, second = second, first
+	}
+	if !s.serves(first) {
+		return nil
+	}
+	return second
 }
 
 // durableBut lists the facts that are settled and durable here, except for some of each batch.
@@ -85,14 +100,14 @@ func (s *Shard) durableBut(except func(*batch) mask) (listing []holding) {
 
 func confirmed(b *batch) mask { return b.confirmed }
 
-// sendBarrier asks both peers. It lists the facts that wait for a second disk.
-func (s *Shard) sendBarrier(bar *barrier) {
-	if bar.sent = s.now; !bar.asked {
+// sendBarrier asks the peers, except one that is spared. It lists the facts that wait for a second disk.
+func (s *Shard) sendBarrier(bar *barrier, spared *peer) {
+	if bar.sent, bar.spared = s.now, spared; !bar.asked {
 		bar.id, bar.asked = s.newID(), true
 	}
 	own := s.durableBut(confirmed)
 	for _, p := range s.peers {
-		if s.hears(p) {
+		if s.hears(p) && p != spared {
 			s.send(p, &Message{kind: kindBarrier, holding: holding{id: bar.id}, listing: own})
 		}
 	}
@@ -222,6 +237,7 @@ func (s *Shard) advanceBarriers() {
 	s.barriers = slices.DeleteFunc(s.barriers, func(bar *barrier) bool {
 		for _, p := range s.peers {
 			if s.met(&bar.exchange, p) {
+				s.passedBy = p.Node
 				bar.done(Passed{p.Node, bar.answers[p.seat].revision, s.life}, nil)
 				return true
 			}
@@ -244,10 +260,16 @@ func (s *Shard) tickBarriers() {
 	if s.env.DiskError() != nil { // what has not passed by now needs a sync
 		s.failBarriers(s.now-s.cfg.Timing.Resend, errCannotSync)
 	}
+	for _, bar := range s.barriers {
+		if bar.spared != nil {
+			s.sendBarrier(bar, s.other(bar.spared))
+			bar.spared = nil
+		}
+	}
 	if len(s.barriers) == 0 || !s.due(&s.barriers[0].sent) {
 		return
 	}
-	s.sendBarrier(s.lastBarrier())
+	s.sendBarrier(s.lastBarrier(), nil)
 	for _, p := range s.peers {
 		s.chase(&s.barriers[0].exchange, p)
 	}

@@ -57,6 +57,7 @@ type Shard struct {
 	scratch                     []byte
 
 	barriers            []*barrier
+	passedBy            string // the peer that passed the last of them
 	start               start
 	withdrawal          *withdrawal
 	suspicion           suspicion
