@@ -118,14 +118,15 @@ func appendLabels(b []byte, set labels.Labels, p part) []byte {
 // appendPoint writes [seconds,"value"] as Prometheus does.
 func appendPoint(b []byte, ms int64, v float64) []byte {
 	b = append(b, '[')
-	if ms%1000 == 0 {
-		b = strconv.AppendInt(b, ms/1000, 10)
-	} else {
-		b = strconv.AppendFloat(b, float64(ms)/1000, 'f', 3, 64)
+	if ms < 0 {
+		b, ms = append(b, '-'), -ms
+	}
+	if b = render.AppendNumber(b, ms/1000); ms%1000 != 0 {
+		b = append(b, '.', byte('0'+ms%1000/100), byte('0'+ms%100/10), byte('0'+ms%10))
 	}
 	b = append(b, `,"`...)
 	if whole := int32(v); float64(whole) == v && (whole != 0 || !math.Signbit(v)) {
-		return append(strconv.AppendInt(b, int64(whole), 10), `"]`...)
+		return append(render.AppendNumber(b, int64(whole)), `"]`...)
 	}
 	format := byte('f')
 	if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {

@@ -188,7 +188,7 @@ func (s *server) ask(ctx context.Context, asker string, p *plan, at instants) (*
 	_, q.To = p.span(at.at(at.count - 1))
 	for by := p.by(s.inventory.Current()); ; {
 		q.By = by
-		answer, err := s.archive.Answer(ctx, query.Request{Query: q, Window: client.Duration(p.window), Asker: asker})
+		answer, err := s.archive.Answer(ctx, query.Request{Query: q, Window: client.Duration(p.window), CellsOnly: true, Asker: asker})
 		if err != nil {
 			return nil, err
 		}

@@ -51,7 +51,7 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 	if err != nil {
 		return nil, err
 	}
-	if len(m.unavailable) == 0 {
+	if len(m.unavailable) == 0 && !m.CellsOnly {
 		head.Counts, head.Complete = render.Counts(totals.Stored, totals.Counts), totals.Missing() == 0
 	}
 	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.Compare) {

@@ -25,6 +25,9 @@ type Request struct {
 	// Window, if set, is the width of a bucket, and Step only the distance from one to the next.
 	// There are as many buckets as end no later than To.
 	Window client.Duration
+	// CellsOnly waives the totals and the reports, which need a look at every source. The answer is
+	// then never called complete.
+	CellsOnly bool
 }
 
 func checkRange(s client.Selection) error {
@@ -39,7 +42,7 @@ func (r *Request) question(format Format) (*scan.Question, error) {
 	if err := checkRange(r.Selection()); err != nil {
 		return nil, err
 	}
-	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, client.DetailSources), Format: format}
+	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, client.DetailSources), Format: format, CellsOnly: r.CellsOnly}
 	var errs [2]error
 	q.Over, errs[0] = model.ParseOver(r.Over)
 	q.Across, errs[1] = model.ParseAcross(r.Across)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -199,6 +200,18 @@ func TestMoreBucketsThanATaskFoldsAtOnce(t *testing.T) {
 				t.Errorf("%+v in binary: %s", r, d)
 			}
 		}
+	}
+}
+
+func TestAnAnswerOfCellsAloneClaimsNothingElse(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 64))
+	c.save(c.run("a", 1, 30, 8), c.run("a", 61, 180, 8))
+	r := hours(2)
+	want := c.expectTwin(r)
+	r.CellsOnly = true
+	if got := c.nodes[0].answer(t, r, Binary); got.Complete || len(got.Sources) > 0 || !reflect.DeepEqual(got.Series, want.Series) {
+		t.Errorf("got %+v, want the series of %+v", got, want)
 	}
 }
 

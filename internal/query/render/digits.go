@@ -6,9 +6,9 @@ import (
 	"strconv"
 )
 
-// appendNumber is [strconv.AppendInt] in base 10, eight digits at a time. A list of holes is little
+// AppendNumber is [strconv.AppendInt] in base 10, eight digits at a time. A list of holes is little
 // else than times and numbers, and this writes them in a third of the time.
-func appendNumber(b []byte, v int64) []byte {
+func AppendNumber(b []byte, v int64) []byte {
 	const eight, zeros = 100_000_000, 0x3030303030303030
 	switch n := uint64(v); {
 	case n < 10:
@@ -18,7 +18,7 @@ func appendNumber(b []byte, v int64) []byte {
 		leading := bits.TrailingZeros64(digits) / 8
 		return binary.LittleEndian.AppendUint64(b, (digits|zeros)>>(8*leading))[:len(b)+8-leading]
 	case v > 0:
-		return binary.LittleEndian.AppendUint64(appendNumber(b, int64(n/eight)), eightDigits(n%eight)|zeros)
+		return binary.LittleEndian.AppendUint64(AppendNumber(b, int64(n/eight)), eightDigits(n%eight)|zeros)
 	}
 	return strconv.AppendInt(b, v, 10)
 }

@@ -26,12 +26,12 @@ func appendMarshaled(b []byte, v any) []byte {
 	return append(b, text...)
 }
 
-func appendInt(b []byte, before string, v int64) []byte { return appendNumber(append(b, before...), v) }
+func appendInt(b []byte, before string, v int64) []byte { return AppendNumber(append(b, before...), v) }
 
 // appendNumbers follows each with a comma.
 func appendNumbers(b []byte, numbers []int64) []byte {
 	for _, v := range numbers {
-		b = append(appendNumber(b, v), ',')
+		b = append(AppendNumber(b, v), ',')
 	}
 	return b
 }

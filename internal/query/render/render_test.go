@@ -17,7 +17,7 @@ import (
 
 func TestNumbersAreWrittenAsStrconvWritesThem(t *testing.T) {
 	check := func(v int64) {
-		if got, want := string(appendNumber([]byte("x"), v)), "x"+strconv.FormatInt(v, 10); got != want {
+		if got, want := string(AppendNumber([]byte("x"), v)), "x"+strconv.FormatInt(v, 10); got != want {
 			t.Fatalf("wrote %s for %s", got, want)
 		}
 	}

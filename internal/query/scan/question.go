@@ -26,6 +26,8 @@ type Question struct {
 	By     []string
 	Detail string
 	Format render.Format
+	// CellsOnly leaves out the totals and the reports.
+	CellsOnly bool
 	// Sources, if set, is the number of matched sources. It lets a replica guess that the answer
 	// will have too many holes to list, and so leave its own out.
 	Sources int64

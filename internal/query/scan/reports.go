@@ -11,6 +11,9 @@ import (
 
 // report writes the totals and reports of a task whose cells have been delivered.
 func (s *scan) report(t *task, w *worker) error {
+	if s.CellsOnly {
+		return nil
+	}
 	if t.summarized != nil && w.pages.additive && s.Detail == client.DetailSummary {
 		w.out = part.AppendTotals(w.out, totalsOf(w.cells))
 		return nil
