@@ -201,6 +201,29 @@ func TestGoneDoesNotExcuseAFactThatIsSettledHere(t *testing.T) {
 	b.takes(kindGone, a)
 }
 
+func TestABarrierAsksTheSecondPeerAtTheNextTickAndFirstThereafter(t *testing.T) {
+	s, a, b, c := newStage(t)
+	expect := func(want *actor) {
+		t.Helper()
+		s.letters = slices.DeleteFunc(s.letters, func(l letter) bool { return l.kind != kindBarrier })
+		if len(s.letters) != 1 || s.letters[0].to != want.name {
+			t.Fatalf("%d barriers are sent, and only %s should have one", len(s.letters), want.name)
+		}
+	}
+	passedBy := ""
+	b.Barrier(func(p Passed, _ error) { passedBy = p.Peer })
+	expect(a)
+	s.letters = nil
+	b.Tick()
+	expect(c)
+	c.takes(kindBarrier, b)
+	if b.takes(kindListing, c); passedBy != c.name {
+		t.Fatalf("the barrier was passed by %q", passedBy)
+	}
+	b.Barrier(func(Passed, error) {})
+	expect(c)
+}
+
 func TestQueriesShareABarrierThatBeginsAfterThemAll(t *testing.T) {
 	s, a, b, c := newStage(t)
 	const barriersAtOnce = 4
