@@ -64,6 +64,9 @@ func (j *judge) readFeeds() {
 			if i, known := slices.BinarySearchFunc(f.samples, s, func(a, b record.Sample) int { return cmp.Compare(a.Time, b.Time) }); !known {
 				f.samples = slices.Insert(f.samples, i, s)
 				j.count(Feeds, "samples by "+string(e.Way), 1)
+			} else if s.Cut {
+				f.samples[i].Cut = true
+				j.count(Feeds, "kills of an agent", 1)
 			}
 			if n == 0 && e.Way == record.Import && e.Decided() {
 				f.imports = append(f.imports, e)
@@ -121,6 +124,8 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 		switch earlier := f.shown[v]; {
 		case !stored[v] && earlier != nil && earlier.End < e.Begin:
 			j.fail(Feeds, e, "%s: the sample at %d is absent, but line %d showed it", got.Machine, s.Time, earlier.Line)
+		case !stored[v] && s.Cut:
+			continue // The agent may have died before it numbered this value, which is then no reading.
 		case !stored[v] && !math.IsNaN(v) && e.Begin >= finish:
 			j.fail(Feeds, e, "%s: the sample at %d never arrived", got.Machine, s.Time)
 		case !stored[v] && !math.IsNaN(v) && file != nil:

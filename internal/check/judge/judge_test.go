@@ -69,12 +69,25 @@ func expire(l lines) {
 // asImport makes the relay's two samples the rows of a file.
 func asImport(l lines) { l[lineFed].Way, l[lineFed].Status = record.Import, 200 }
 
+// killAgent makes the two samples an agent's, loses the second, and names one as the last before a kill.
+func killAgent(l lines, last int) {
+	fed, run := l[lineFed], &l[lineFedBack].Readings.Sources[0].Runs[0]
+	fed.Way, run.Values = record.Agent, run.Values[:1]
+	fed.Samples = append(fed.Samples, fed.Samples[last])
+	fed.Samples[2].Cut = true
+	for i := range fed.Samples {
+		fed.Samples[i].Value = client.Float(fed.Samples[i].Time)
+	}
+	run.Values[0] = float64(fed.Samples[0].Value)
+}
+
 func TestSoundRecordsPass(t *testing.T) {
 	for name, change := range map[string]func(lines) []Fault{
-		"as it is":                     func(lines) []Fault { return nil },
-		"a fact in flight is not seen": func(l lines) []Fault { l[lineSeesMark].Answer = l[lineQuery].Answer; return nil },
-		"an import":                    func(l lines) []Fault { asImport(l); return nil },
-		"a range from the horizon":     func(l lines) []Fault { l[lineLayout].Cluster.Horizon = midnight; return nil },
+		"as it is":                         func(lines) []Fault { return nil },
+		"a fact in flight is not seen":     func(l lines) []Fault { l[lineSeesMark].Answer = l[lineQuery].Answer; return nil },
+		"an import":                        func(l lines) []Fault { asImport(l); return nil },
+		"a range from the horizon":         func(l lines) []Fault { l[lineLayout].Cluster.Horizon = midnight; return nil },
+		"an agent is killed within a tick": func(l lines) []Fault { killAgent(l, 1); return nil },
 		"a refusal with two out": func(l lines) []Fault {
 			refuse(l[lineSeesMark])
 			return []Fault{{At: l[1].Wall.Add(16 * time.Second), Name: "cut", Out: []string{"n2"}}}
@@ -164,6 +177,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{Form, "a sound question got 422", func(l lines) {
 			l[lineLayout].Cluster.Horizon, l[lineQuery].Status, l[lineQuery].Code = midnight, 422, expired
 		}},
+		{Feeds, "never arrived", func(l lines) { killAgent(l, 0) }},
 		{Feeds, "never given", func(l lines) { l[lineFedBack].Readings.Sources[0].Runs[0].Times[1]++ }},
 		{Feeds, "is no hole", func(l lines) {
 			l[lineFed].Samples[1].Time += 900
