@@ -40,7 +40,6 @@ const (
 	copyBeforeRecorded
 	emptyGivesCopy
 	twoOutAtOnce
-	outWithinIncarnation
 	talkToOutcast
 	excludeWithoutCopy
 	excludeForGood
@@ -55,6 +54,7 @@ const (
 	answerVoided
 	voidForEver
 	returnThroughOne
+	probeWithoutTicket
 
 	backupMidStart
 	countDestroyedDisks
@@ -69,10 +69,12 @@ type config struct {
 	budget
 	variant variant
 
-	twoAtOnce  bool // a second disk may fail before the first is rebuilt
-	staysDead  bool // a replica that both peers have excluded never comes back
-	safetyOnly bool // do not require progress
-	fails      bool // a counterexample is expected
+	twoAtOnce bool // a second disk may fail before the first is rebuilt
+	staysDead bool // a replica that both peers have excluded never comes back
+	// promptCopies has the copies of rule 19 arrive at once, which leaves room for a second fault.
+	promptCopies bool
+	safetyOnly   bool // do not require progress
+	fails        bool // a counterexample is expected
 }
 
 func (c *config) rivalsOf(m facts) (all facts) {

@@ -1,12 +1,13 @@
 package main
 
-// record raises the ticket that is known of the kth peer. A copy from an earlier life no longer counts.
+// record raises the ticket that is known of the kth peer. What an earlier life answered no longer counts.
 func (x *stepper) record(k int, t ticket) { x.recordAt(&x.r.links[k], t) }
 
 func (c *config) recordAt(l *link, t ticket) {
 	if t <= l.known {
 		return
 	}
+	l.recorded = l.recorded && t/rounds == l.known/rounds
 	l.known, l.copied, l.excluded = t, false, l.excluded && c.variant == excludeForGood
 	if l.taken.ticket < t {
 		l.taken = reply{}
@@ -101,13 +102,16 @@ func (x *stepper) recordFence(k int) {
 		if back := x.after.linkBack(x.i, k); t == p.ticket && (p.since >= x.old.links[k].void || x.variant == answerVoided) {
 			word := x.word(x.r, k)
 			if p.mode == fencing {
+				if x.fenceOuts > 0 {
+					x.recordAt(back, word.ticket)
+				}
 				back.recorded = true
 				x.recordThird(&x.after.replicas[j].links[k], word)
 				if suffices(p, 1-k, word) {
 					x.after.replicas[j].join()
 				}
 			}
-			if x.givesCopy(p) && x.wantsCopy(p, 1-k) {
+			if x.givesCopy(p) && x.wantsCopy(p, 1-k) && !x.copiesPromptly(p) {
 				if p.doomed != 0 {
 					word.starting, word.third = x.old.mode != serving, x.old.links[1-k].known
 				}
@@ -120,9 +124,16 @@ func (x *stepper) recordFence(k int) {
 
 func (r *replica) join() { r.mode, r.links[0].recorded, r.links[1].recorded = joining, false, false }
 
+func (c *config) copiesPromptly(r *replica) bool {
+	return c.promptCopies && r.mode == serving && r.doomed == 0
+}
+
 // takeCopy is rule 10, at the requester, and rule 19.
 func (x *stepper) takeCopy(k int) {
 	got := x.old.links[k].copy
+	if _, p := x.peer(k); x.copiesPromptly(x.old) && x.wantsCopy(x.old, k) && p.mode == serving && p.links[1-k].known == x.old.ticket {
+		got = x.word(p, 1-k)
+	}
 	if !x.valid(got, &x.old.links[k]) || x.old.mode == fencing && x.variant != copyWhileFencing {
 		return
 	}
@@ -163,12 +174,9 @@ func (x *stepper) exclude(k int, got reply) {
 	}
 }
 
-func (c *config) out(t ticket) ticket {
-	switch {
-	case isOut(t):
+func out(t ticket) ticket {
+	if isOut(t) {
 		return t
-	case c.variant == outWithinIncarnation:
-		return t/rounds*rounds + rounds - 1
 	}
 	return (t/rounds+1)*rounds + rounds - 1
 }
@@ -177,7 +185,7 @@ func (c *config) out(t ticket) ticket {
 func (x *stepper) fenceOut(k int) {
 	j, _ := x.peer(k)
 	_, other := x.peer(1 - k)
-	t := max(x.out(x.old.links[k].known), x.out(x.before.linkBack(j, k).known))
+	t := max(out(x.old.links[k].known), out(x.before.linkBack(j, k).known))
 	if x.old.mode != serving || other.mode != serving || x.before.used.fenceOuts >= x.fenceOuts || t == x.old.links[k].known {
 		return
 	}

@@ -2,8 +2,8 @@
 // replicas and up to three facts. It visits every state within a budget of faults, with unlimited
 // loss, duplication and reordering of messages, and compares states by 64-bit fingerprints.
 //
-//	go run . -run '^without/'          # each broken rule, with its counterexample
-//	go run . -run '^holds/' -bits 28   # the rules as documented; takes up to 20 GB
+//	go run . -run '^without/' -bits 28 # each broken rule, with its counterexample
+//	go run . -run '^holds/' -bits 29   # the rules as documented; takes up to 18 GB
 package main
 
 import (
@@ -23,7 +23,7 @@ func main() {
 		fmt.Fprintln(os.Stderr, "-run takes a regular expression, and -bits a number from 20 to 36")
 		os.Exit(2)
 	}
-	debug.SetMemoryLimit(80 << *bits)
+	debug.SetGCPercent(20) // most of the heap is the table
 	code := 0
 	for _, c := range cases() {
 		if match.MatchString(c.name) {

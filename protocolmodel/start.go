@@ -63,6 +63,11 @@ func (x *stepper) examine(alone int, answers ...ticket) {
 		r.erase()
 		r.damaged = true
 	}
+	for k := range r.links {
+		if j, p := x.peer(k); x.fenceOuts > 0 && (alone == nobody || alone == j) && x.variant != probeWithoutTicket {
+			x.record(k, p.ticket)
+		}
+	}
 	switch x.variant {
 	case noRounds:
 		r.takeTicket(max(r.ticket, known) + 1)

@@ -85,3 +85,108 @@ func TestShortStateRecordVoidsTheVotesOfAPeerThatIsFencedOut(t *testing.T) {
 		t.Errorf("got %+v, %v", st, r.Err())
 	}
 }
+
+// excludes has a replica void a peer's votes, as it does once both survivors have copied.
+func (a *actor) excludes(dead *actor) {
+	a.fencesOut(dead)
+	seat := dead.state.seat
+	a.state.excluded, a.state.since[seat] = seat, a.state.known[seat]
+}
+
+func TestVoidVotesAreDroppedOnceAndIgnoredUntilThen(t *testing.T) {
+	s, a, b, c := newStage(t)
+	a.offers(1)
+	c.takes(kindOffer, a)
+	c.sync()
+	a.forgetVotes() // as if withdrawn
+	a.excludes(c)
+	b.excludes(c)
+
+	// Even under a ticket above the fence, nothing that C has settled counts.
+	have := *s.letters[slices.IndexFunc(s.letters, func(l letter) bool { return l.kind == kindHave && l.to == b.name })].Message
+	have.ticket.incarnation += 2
+	if b.Receive(c.name, &have); b.queue.Len() > 0 {
+		t.Error("B has taken a void vote")
+	}
+	s.letters = nil
+	if s.run(20); c.mode != serving || c.queue.Len() > 0 || a.facts[1] || b.facts[1] {
+		t.Error("C has not come back without the withdrawn fact")
+	}
+	if c.state.since[2] != c.state.ticket {
+		t.Error("C's new votes could be voided by a late word of the old fence-out")
+	}
+}
+
+func TestRebuiltReplicaLearnsWhoseVotesAreVoid(t *testing.T) {
+	s, a, b, c := newStage(t)
+	a.excludes(c)
+	b.excludes(c)
+	s.run(20)
+	want := b.state.since[2]
+	a.wipe() // nobody is excluded now, so A can only learn it from the answers to its fence
+	if s.run(20); a.state.since[2].less(want) {
+		t.Errorf("A voids the votes before %v, not %v", a.state.since[2], want)
+	}
+}
+
+func TestWithdrawalWithoutTheThirdNeedsBothToExcludeIt(t *testing.T) {
+	_, a, b, c := newStage(t)
+	a.excludes(c)
+	e := a.newExchange()
+	fromB := func(f flags) bool {
+		e.answers[1] = &answer{Message: &Message{mode: serving, life: b.life, flags: f, third: a.state.known[2]}}
+		return a.endsWithdrawal(&e, a.peers[0])
+	}
+	if fromB(flagCopied) || !fromB(flagCopied|flagAlone) {
+		t.Error("B's copy should count only if B's disk excludes C too")
+	}
+}
+
+// B may still exclude C, and would tell a restarted A that it holds everything.
+func TestOperatorCannotVouchForAnOutcastThatOnlyOnePeerHasLetIn(t *testing.T) {
+	s, a, b, c := newStage(t)
+	a.excludes(c)
+	b.excludes(c)
+	c.begin()
+	for _, p := range []*actor{a, b} {
+		p.takes(kindProbe, c)
+		c.takes(kindProbed, p)
+	}
+	c.sync()
+	b.Close()
+	s.letters, c.trusted = nil, true
+	c.begin()
+	a.state.known[2] = c.state.ticket
+	if s.run(200); c.mode == serving {
+		t.Error("C serves")
+	}
+}
+
+// With two wipes in a row, C once counted a fence that B had forgotten, and then took a copy from
+// B's lost disk, although A and B had gone on without it.
+func TestStartCountsNoFenceThatALostDiskRecorded(t *testing.T) {
+	s, a, b, c := newStage(t)
+	probe := func(asker *actor, peers ...*actor) {
+		for _, p := range peers {
+			p.takes(kindProbe, asker)
+			asker.takes(kindProbed, p)
+		}
+		asker.sync()
+	}
+	c.begin()
+	probe(c, a, b)
+	b.takes(kindFence, c)
+	b.sync()
+	c.takes(kindListing, b)
+	fenceAtA := s.letters[slices.IndexFunc(s.letters, func(l letter) bool { return l.kind == kindFence })]
+
+	b.speaks.incarnation++ // B has been wiped, and has rebuilt from A alone
+	a.wipe()
+	probe(a, b, c)
+	s.letters = append(s.letters, fenceAtA)
+	a.takes(kindFence, c)
+	a.sync()
+	if c.takes(kindFenced, a); c.mode != fencing {
+		t.Error("C believes that both peers have recorded its fence")
+	}
+}

@@ -5,6 +5,9 @@ func (s *Shard) record(p *peer, t ticket) {
 	if !s.state.known[p.seat].less(t) {
 		return
 	}
+	if s.mode == fencing && s.state.known[p.seat].less(ticket{t.generation, t.incarnation, 0}) {
+		s.start.recorded[p.seat] = false // the new life may be on a disk that has not. Rule 15
+	}
 	s.state.known[p.seat], p.met = t, s.now
 	if s.state.excluded == p.seat {
 		s.state.excluded = -1

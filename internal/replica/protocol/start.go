@@ -121,6 +121,11 @@ func (s *Shard) takeTicket() {
 			s.state.lost = 0
 		}
 	}
+	for _, p := range s.peers {
+		if m := st.probed[p.seat]; m != nil {
+			s.record(p, m.ticket) // so that even an empty disk's answers to fences name the third seat's life
+		}
+	}
 	highest = highest.max(ticket{generation: own.generation})
 	s.state.ticket = ticket{own.generation, max(own.incarnation, highest.incarnation+1), 0}
 	s.logState()
@@ -144,6 +149,7 @@ func (s *Shard) onFenced(p *peer, m *Message) {
 	if s.mode != fencing || m.id != s.start.copies.id {
 		return
 	}
+	s.record(p, m.ticket)
 	s.recordThird(p, m) // it may be fenced out and not know it, so no copy is taken before this
 	s.start.recorded[p.seat] = true
 	if s.start.recorded[s.other(p).seat] || s.suffices(p, m) {
