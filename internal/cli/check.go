@@ -61,7 +61,7 @@ func (c *checkRunCmd) Run(ctx context.Context, console *Console) error {
 type checkVerifyCmd struct {
 	Record    *os.File        `arg:"" help:"A file that lacuna check run wrote."`
 	Faults    *os.File        `placeholder:"FILE" help:"What was done to the cluster, a line each: a time, a name, and any nodes that were cut off."`
-	Retention client.Duration `placeholder:"DURATION" help:"The nodes' --retention at the end of the run, to check that nothing expired early."`
+	Retention client.Duration `default:"4d" placeholder:"DURATION" help:"The nodes' --retention at the end of the run, to check that nothing expired early. The default, ${default}, is the least that a run allows."`
 	Examples  uint16          `default:"5" help:"How many violations of each promise to spell out."`
 }
 

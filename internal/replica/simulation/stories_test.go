@@ -241,7 +241,6 @@ func TestWithdrawnVoteGoesToTheRival(t *testing.T) {
 		if dropped := w.seen["dropped: the peers hold rivals"]; dropped > 2*pairs {
 			w.failf("%d pairs of rivals took %d withdrawals", pairs, dropped)
 		}
-		println(w.seen["dropped: the peers hold rivals"])
 	})
 }
 
