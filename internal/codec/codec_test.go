@@ -52,7 +52,7 @@ func someFacts(seed uint64) []model.Fact {
 func TestFactsComeBack(t *testing.T) {
 	for seed := range uint64(300) {
 		facts := someFacts(seed)
-		if got, err := codec.DecodeFacts(codec.AppendFacts(nil, facts)); err != nil || !reflect.DeepEqual(got, facts) {
+		if got, err := new(codec.FactBuffer).Decode(codec.AppendFacts(nil, facts)); err != nil || !reflect.DeepEqual(got, facts) {
 			t.Fatalf("seed %d: the facts differ (%v)", seed, err)
 		}
 	}
@@ -61,11 +61,11 @@ func TestFactsComeBack(t *testing.T) {
 func FuzzFacts(f *testing.F) {
 	f.Add(codec.AppendFacts(nil, someFacts(1)))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		facts, err := codec.DecodeFacts(b)
+		facts, err := new(codec.FactBuffer).Decode(b)
 		if err != nil || slices.ContainsFunc(facts, func(f model.Fact) bool { return f.Validate() != nil }) {
 			return
 		}
-		again, err := codec.DecodeFacts(codec.AppendFacts(nil, facts))
+		again, err := new(codec.FactBuffer).Decode(codec.AppendFacts(nil, facts))
 		if err != nil || !slices.Equal(facttest.Readings(again, model.Always), facttest.Readings(facts, model.Always)) {
 			t.Fatalf("valid facts did not come back (%v)", err)
 		}
@@ -95,6 +95,9 @@ func FuzzPage(f *testing.F) {
 	page, at := w.Finish(nil)
 	f.Add(uint16(0), []byte{})
 	f.Add(uint16(at.Directory+500), []byte{0xff, 0x80, 0x7f})
+	f.Add(uint16(325), []byte{0xf1}) // a cell at a negative offset
+	uneven, fine := []int64{500, 7000, 7001, 9000, 12000, 150_000, 390_000}, facttest.Grid{From: 300, To: 400_000, Step: 7001}.Edges()
+	sliding := facttest.Grid{From: 500, To: 400_000, Step: 120_000}.Edges()
 	f.Fuzz(func(t *testing.T, offset uint16, change []byte) {
 		b := slices.Clone(page)
 		copy(b[int(offset)%len(b):], change)
@@ -106,9 +109,13 @@ func FuzzPage(f *testing.F) {
 		}
 		var table codec.Table
 		for stat := codec.Count; stat <= codec.Last && p.Len() > 0; stat++ {
-			table.Reset(len(ids), []int64{500, 7000, 7001, 9000, 12000, 150_000, 390_000}, stat)
-			table.Needs(&p, func(int64, int64) {})
-			err = errors.Join(err, table.AddPage(&p, ids, 0, nil))
+			memo := codec.NewMemo(codec.Track{Stat: stat, Step: 120_000, Period: 1000})
+			for _, edges := range [][]int64{uneven, fine, sliding, sliding} {
+				table.Reset(len(ids), edges, stat)
+				table.Needs(&p, func(int64, int64) {})
+				table.Track(&p)
+				err = errors.Join(err, table.AddPage(&p, ids, 0, memo))
+			}
 		}
 		if err != nil && slices.Equal(b, page) {
 			t.Fatal(err)

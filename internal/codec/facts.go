@@ -57,9 +57,6 @@ func AppendFacts(dst []byte, facts []model.Fact) []byte {
 	return dst
 }
 
-// DecodeFacts decodes what AppendFacts wrote. The facts share no memory with b, and are not validated.
-func DecodeFacts(b []byte) ([]model.Fact, error) { return new(FactBuffer).Decode(b) }
-
 // Facts reads what AppendFacts wrote.
 func (r *Reader) Facts() []model.Fact { return new(FactBuffer).read(r) }
 
@@ -70,7 +67,8 @@ type FactBuffer struct {
 	times  []int64
 }
 
-// Decode is DecodeFacts, but the facts are valid only until the next call.
+// Decode decodes what AppendFacts wrote. The facts share no memory with b, are not validated, and
+// last until the next call.
 func (d *FactBuffer) Decode(b []byte) ([]model.Fact, error) {
 	r := Reader{B: b}
 	facts := d.read(&r)

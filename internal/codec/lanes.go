@@ -159,7 +159,7 @@ func (s *lanes) locate(p *Page, times *clock, edge int64, timed bool) {
 		i--
 		j := min(whole-(s.phase[i%PageSources]-part)>>63, full)
 		offset := offsets[i%PageSources]
-		s.before[i%PageSources], s.size[i%PageSources], s.at[i%PageSources] = j, full, offset>>1
+		s.before[i%PageSources], s.size[i%PageSources], s.at[i%PageSources] = j, full, int64(uint64(offset)>>1)
 		here.count[i%PageSources], odd = counts[i%PageSources]+j, 2*odd+uint64(offset&1)
 	}
 	if !s.oneStep {

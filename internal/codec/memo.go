@@ -21,13 +21,16 @@ func (k Track) Previous() Track {
 	return k
 }
 
+// A memo has a place for each edge of a day. With shorter steps, one would push many others out of a cache.
+const leastMemoStep = 30_000
+
 // Track returns the table's track in a page, if a Memo would serve it.
 func (t *Table) Track(p *Page) (k Track, ok bool) {
 	if len(t.edges) < 3 || p.dir[dirPeriod].width > 0 || p.hasFloats() {
 		return k, false
 	}
 	k = Track{Stat: t.Stat, Step: t.edges[1] - t.edges[0], Period: p.Period(0)}
-	if k.Step%k.Period != 0 || p.width%k.Period != 0 || t.edges[0]%k.Period == 0 || k.Step*fewEdges < p.width || 2*k.Step > model.Day {
+	if k.Step%k.Period != 0 || p.width%k.Period != 0 || t.edges[0]%k.Period == 0 || k.Step < max(p.width/fewEdges, leastMemoStep) || 2*k.Step > model.Day {
 		return k, false
 	}
 	k.First = ((model.Floor(t.edges[0], k.Period)-p.day)%k.Step + k.Step) % k.Step
