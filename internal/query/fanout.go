@@ -25,6 +25,8 @@ const (
 	slowAfter = 10 * time.Millisecond
 	// checkEvery is how often the health of a node that owes a reply is looked at.
 	checkEvery = 5 * time.Millisecond
+	// young is the age by which a request has found out that its node was silent from the start.
+	young = 200 * time.Millisecond
 )
 
 // call gets each of some shards answered by exactly one of its replicas.
@@ -115,7 +117,8 @@ type leg struct {
 // ask gets shards answered by replicas that have not been tried.
 //
 // A leg is slow only beside the others: when half of them have ended, and it has taken twice as
-// long. If all are slow, the cluster is busy, and hedges would make it busier.
+// long. If all are slow, the cluster is busy, and hedges would make it busier. A busy node also
+// misses a heartbeat now and then, so the older a leg, the longer the silence that it sits out.
 func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -144,23 +147,27 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 				usual = time.Since(began)
 			}
 		case now := <-tick.C:
-			took := now.Sub(began)
+			took, half := now.Sub(began), done >= len(legs)/2
+			grace := (took - young) / 2
+			if !half {
+				grace += young
+			}
 			for i := range legs {
-				c.watch(&legs[i], done >= len(legs)/2 && took > max(2*usual, slowAfter+legs[i].cost))
+				c.watch(&legs[i], half && took > max(2*usual, slowAfter+legs[i].cost), grace)
 			}
 		}
 	}
 	return all
 }
 
-// watch looks at a leg once a tick.
-func (c *call) watch(l *leg, slow bool) {
+// watch looks at a leg once a tick. It hedges one that is slow, or silent for longer than grace.
+func (c *call) watch(l *leg, slow bool, grace time.Duration) {
 	if l.ended {
 		return
 	}
 	router := c.engine.router
 	up := router.up(l.node)
-	if !l.hedged && (!up || slow && router.mayHedge(l.assignment)) {
+	if !l.hedged && (!up && l.silent >= grace || slow && router.mayHedge(l.assignment)) {
 		l.hedged = true
 		close(l.hedge)
 	}
