@@ -48,9 +48,11 @@ func crowded(nodes []Node) bool {
 // addShards places new shards on a group of nodes. Each seat goes to the node with the fewest,
 // outside the shard's zones if possible. Ties go to the zone with the most seats still to fill, and
 // then to a node that shares few shards with the others, so a failed node's load falls on many.
-// First seats, which do more of the work of queries, are spread evenly too.
+// First seats, which do more of the work of queries, are spread evenly too, and so are the
+// second seats behind each node's first, which take that work over when it fails.
 func (c *Cluster) addShards(group []Node, count int) {
 	seats, firsts, shared := make([]int, len(group)), make([]int, len(group)), map[[2]int]int{}
+	seconds := map[[2]int]int{}  // by first and second seat
 	unfilled := map[string]int{} // in seats times the group's size
 	for _, n := range group {
 		unfilled[n.domain()] += count * Replicas
@@ -78,8 +80,11 @@ func (c *Cluster) addShards(group []Node, count int) {
 		}
 		first := slices.MinFunc(chosen, func(a, b int) int { return firsts[a] - firsts[b] })
 		firsts[first]++
-		for seat := range Replicas {
-			shard.Seats[seat].Node = group[chosen[(slices.Index(chosen, first)+seat)%Replicas]].Name
+		others := slices.DeleteFunc(chosen, func(i int) bool { return i == first })
+		slices.SortStableFunc(others, func(a, b int) int { return seconds[[2]int{first, a}] - seconds[[2]int{first, b}] })
+		seconds[[2]int{first, others[0]}]++
+		for seat, i := range append([]int{first}, others...) {
+			shard.Seats[seat].Node = group[i].Name
 		}
 		c.Shards = append(c.Shards, shard)
 	}
