@@ -15,14 +15,33 @@ type Track struct {
 	First        int64 // where the first of those slots begins, from midnight
 }
 
-// Previous returns the track that a sliding grid was on before.
-func (k Track) Previous() Track {
-	k.First = (k.First + k.Step - k.Period) % k.Step
+// Moved returns the track that lies one slot later or, with -1, earlier.
+func (k Track) Moved(slots int64) Track {
+	k.First = (k.First + k.Step + slots*k.Period) % k.Step
 	return k
 }
 
 // A memo has a place for each edge of a day. With shorter steps, one would push many others out of a cache.
 const leastMemoStep = 30_000
+
+// Progress returns how far the table's grid has slid through the slots of its track, from 0 to 1.
+func (t *Table) Progress(k Track) float64 { return float64(t.edges[0]%k.Period) / float64(k.Period) }
+
+// Prepare fills the memo of the next track, for when the table's grid has slid on to it.
+func (t *Table) Prepare(p *Page, memo, next *Memo) error {
+	if t.ahead == nil {
+		t.ahead = new(Table)
+	}
+	a := t.ahead
+	edges := append(a.edges[:0], t.edges...)
+	for i := range edges {
+		edges[i] += next.track.Period
+	}
+	a.Reset(1, edges, t.Stat)
+	a.earlier = memo
+	defer func() { a.earlier = nil }()
+	return a.AddPage(p, []model.SourceID{p.First}, 0, next)
+}
 
 // Track returns the table's track in a page, if a Memo would serve it.
 func (t *Table) Track(p *Page) (k Track, ok bool) {
@@ -99,7 +118,13 @@ func (t *Table) recall(p *Page, edge int64) bool {
 	if place == nil || place.Load() == nil {
 		return false
 	}
-	s, r := &t.lanes, Reader{B: *place.Load()}
+	t.replay(p, *place.Load(), edge-slot)
+	return true
+}
+
+// replay sets the columns from a slot's record, for an edge that lies so far into the slot.
+func (t *Table) replay(p *Page, record []byte, into int64) {
+	s, r := &t.lanes, Reader{B: record}
 	next := func(out *column) *column {
 		var l list
 		l.read(&r, p.n)
@@ -107,7 +132,7 @@ func (t *Table) recall(p *Page, edge int64) bool {
 	}
 	passed := next(&s.before)
 	for i := range s.count() {
-		passed[i] = (passed[i] - (edge - slot)) >> 63
+		passed[i] = (passed[i] - into) >> 63
 	}
 	for _, out := range t.columns() {
 		next(out)
@@ -116,7 +141,6 @@ func (t *Table) recall(p *Page, edge int64) bool {
 			out[i] += added[i] & passed[i]
 		}
 	}
-	return true
 }
 
 // record adds an edge's slot to the memo, from the loaded tile, if it is on the track.
@@ -129,15 +153,20 @@ func (t *Table) record(p *Page, edge int64) bool {
 		t.recorder = new(Table)
 	}
 	t.recorder.Stat, t.recorder.ranks = t.Stat, t.ranks
-	record := t.recorder.describe(p, slot, slot+t.memo.track.Period)
+	var before *[]byte
+	if place, _ := t.earlier.find(p, slot-1); place != nil {
+		before = place.Load()
+	}
+	record := t.recorder.describe(p, slot, slot+t.memo.track.Period, before)
 	if place.CompareAndSwap(nil, &record) {
 		t.memo.size.Add(int64(len(record)))
 	}
 	return true
 }
 
-// describe returns the record of a slot, for all the sources of a page.
-func (t *Table) describe(p *Page, from, to int64) []byte {
+// describe returns the record of a slot, for all the sources of a page. It begins where the record
+// of the slot before ends, if that is given.
+func (t *Table) describe(p *Page, from, to int64, before *[]byte) []byte {
 	s := &t.lanes
 	s.n, s.hasRows = 0, 0
 	for slot := range uint8(p.n) {
@@ -145,7 +174,11 @@ func (t *Table) describe(p *Page, from, to int64) []byte {
 	}
 	s.begin(p, t.Stat, true)
 	var begins [len(s.outputs)]column
-	t.cut(p, from, t.Stat == Last)
+	if before != nil && from > p.start { // at a tile's beginning, the slot before is of another tile
+		t.replay(p, *before, to-from)
+	} else {
+		t.cut(p, from, t.Stat == Last)
+	}
 	for k, out := range t.columns() {
 		begins[k] = *out
 	}

@@ -69,16 +69,17 @@ type Table struct {
 	// Stored is the number of each source's readings in all the buckets.
 	Stored [PageSources]int64
 
-	edges    []int64
-	lanes    lanes
-	clock    clock
-	chunk    chunk
-	unfolded unfolded
-	cuts     []uint8
-	memo     *Memo
-	recorder *Table // makes records for it
-	ranks    list   // of the extremes in the loaded tile
-	draft    []byte
+	edges         []int64
+	lanes         lanes
+	clock         clock
+	chunk         chunk
+	unfolded      unfolded
+	cuts          []uint8
+	memo, earlier *Memo  // for the grid's track, and for the one before
+	ahead         *Table // scans the next track
+	recorder      *Table // makes records for it
+	ranks         list   // of the extremes in the loaded tile
+	draft         []byte
 }
 
 // Reset empties the table. Edges must rise, and are not copied.

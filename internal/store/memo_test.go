@@ -36,8 +36,11 @@ func TestASlidingGridGetsTheSameAnswersFromMemos(t *testing.T) {
 				step = min(120*period, 12*model.Hour)
 			}
 			from := origin + rng.Int64N(model.Day)
-			for range 24 {
-				from += rng.Int64N(period / 5)
+			if rng.IntN(2) == 0 { // slide across the edge of a tile, and of a day
+				from = origin + model.Day - period - rng.Int64N(period)
+			}
+			for range 40 {
+				from += rng.Int64N(period / 7)
 				grid := facttest.Grid{From: from, To: from + model.Day + rng.Int64N(2)*rng.Int64N(step), Step: step}
 				r.verifyFold(rng, reader, grid, stat, all)
 			}
@@ -65,7 +68,7 @@ func TestCachesKeepWithinTheirRoom(t *testing.T) {
 	must(t, err)
 	defer reader.Close()
 	all := r.readings(model.Always)
-	for i := range int64(6) {
+	for i := range int64(12) {
 		r.verifyFold(rng, reader, facttest.Grid{From: origin + 1 + i, To: origin + model.Day, Step: model.Hour}, codec.Sum, all)
 		if directories, memos := held(); directories == 0 || directories > room || memos > room {
 			t.Fatalf("%d bytes of directories and %d of memos, with room for %d", directories, memos, room)

@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// Filling a memo costs about two scans, so a track gets one only when it is asked for this often
-	// within one slot, or was in the slot before.
-	worthMemo = 4
-	memoRoom  = 256 << 20
+	// Filling a memo costs about two scans, so a track gets one only once it has been asked for this
+	// often. The number differs by page, which spreads the work over several questions.
+	fewestUses, mostUses = 4, 10
+
+	memoRoom = 256 << 20
 	// trackOverhead is the memory for counting the uses of a track.
 	trackOverhead = 256
 )
@@ -36,9 +37,10 @@ type trackKey struct {
 }
 
 type track struct {
-	uses int
-	memo *codec.Memo
-	size int
+	uses     int
+	prepared bool // the next track has been
+	memo     *codec.Memo
+	size     int
 }
 
 func newMemoCaches(n, room int) []memoCache {
@@ -63,29 +65,55 @@ func addPage(t *codec.Table, page *codec.Page, p *part, g int, ids []model.Sourc
 		return t.AddPage(page, ids, first, nil)
 	}
 	key := trackKey{&p.directories[g], on}
-	c := &memos[maphash.Comparable(pageSeed, key.page)%uint64(len(memos))]
-	memo := c.use(key)
-	defer c.account(key)
-	return t.AddPage(page, ids, first, memo)
+	hash := maphash.Comparable(pageSeed, key.page)
+	c := &memos[hash%uint64(len(memos))]
+	memo, next := c.use(key, float64(hash>>32)/(1<<32), t.Progress(on))
+	err := t.AddPage(page, ids, first, memo)
+	if c.account(key); next != nil && err == nil {
+		err = t.Prepare(page, memo, next)
+		c.account(key.moved(1))
+	}
+	return err
 }
 
-// use counts a use of a track, and returns its memo or nil.
-func (c *memoCache) use(key trackKey) *codec.Memo {
+func (k trackKey) moved(slots int64) trackKey { return trackKey{k.page, k.Moved(slots)} }
+
+// use counts a use of a track, and returns its memo or nil. Every grid that ends now enters its next
+// slots at the same moment, so the pages take turns, from 0 to 1, to prepare for them. The user
+// whose progress has reached a page's turn is given the next memo to fill.
+func (c *memoCache) use(key trackKey, turn, progress float64) (memo, next *codec.Memo) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	t, enough := c.track(key), fewestUses+int(turn*(mostUses-fewestUses+1))
+	if t.uses++; t.uses == 1 && t.memo == nil {
+		if before, ok := c.tracks.Peek(key.moved(-1)); ok && before.uses >= enough {
+			t.remember(key.Track)
+		}
+	}
+	if t.uses < enough {
+		return t.memo, nil
+	}
+	if t.uses == enough {
+		c.tracks.Remove(key.moved(-1))
+	}
+	if !t.prepared && progress >= turn {
+		t.prepared, next = true, c.track(key.moved(1)).remember(key.Moved(1))
+	}
+	return t.remember(key.Track), next
+}
+
+func (c *memoCache) track(key trackKey) *track {
 	t, ok := c.tracks.Get(key)
 	if !ok {
 		t = new(track)
-		earlier := trackKey{key.page, key.Previous()}
-		if before, ok := c.tracks.Peek(earlier); ok {
-			if c.tracks.Remove(earlier); before.uses >= worthMemo {
-				t.memo = codec.NewMemo(key.Track)
-			}
-		}
 		c.tracks.Add(key, t)
 	}
-	if t.uses++; t.uses == worthMemo && t.memo == nil {
-		t.memo = codec.NewMemo(key.Track)
+	return t
+}
+
+func (t *track) remember(on codec.Track) *codec.Memo {
+	if t.memo == nil {
+		t.memo = codec.NewMemo(on)
 	}
 	return t.memo
 }
