@@ -117,9 +117,9 @@ func (g *Grid) cut(i, j int) Grid {
 // BenchmarkQuestions prints them beside the real ones.
 const (
 	sourceCost = 1200 * time.Nanosecond // its snapshot, totals and report
-	dayCost    = 170 * time.Nanosecond  // one source's totals and holes for a day
-	hourCost   = 35 * time.Nanosecond   // the same for an hour with an edge
-	cutCost    = 50 * time.Nanosecond   // and more if the edge lies inside the hour
+	dayCost    = 70 * time.Nanosecond   // one source's totals and holes for a day
+	hourCost   = 25 * time.Nanosecond   // the same for an hour with an edge
+	cutCost    = 35 * time.Nanosecond   // and more if the edge lies inside the hour
 	bucketCost = 12 * time.Nanosecond
 	renderCost = 120 * time.Nanosecond // writing one cell
 )
@@ -129,7 +129,7 @@ func (g *Grid) days() time.Duration {
 }
 
 // summarizedCost estimates the processor time for a source whose cells are in the summaries.
-func (g *Grid) summarizedCost() time.Duration { return sourceCost + g.days()*dayCost/2 }
+func (g *Grid) summarizedCost() time.Duration { return sourceCost + g.days()*dayCost }
 
 // GroupCost estimates the processor time for writing a group. Very long rows of cells fit neither
 // a core's cache nor a worker's own memory.
@@ -145,11 +145,7 @@ func (q *Question) Cost() time.Duration {
 	buckets := time.Duration(q.Buckets)
 	hours := min(buckets+1, 24*q.days())
 	cost := sourceCost + q.days()*dayCost + hours*hourCost + buckets*bucketCost
-	switch {
-	case q.From%model.Hour == 0 && q.Step%model.Hour == 0 && q.Width%model.Hour == 0:
-	case q.Over == model.OverMin || q.Over == model.OverMax:
-		cost += 4 * hours * cutCost
-	default:
+	if q.From%model.Hour != 0 || q.Step%model.Hour != 0 || q.Width%model.Hour != 0 {
 		cost += hours * cutCost
 	}
 	if q.ByMachine() {
