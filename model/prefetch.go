@@ -6,8 +6,8 @@ package model
 //go:noinline
 func Prefetch(b []byte) (sum byte) {
 	const line = 64
-	for i := 0; i < len(b); i += line {
-		sum += b[i]
+	for i := len(b) - 1; i > -line && len(b) > 0; i -= line {
+		sum += b[max(i, 0)]
 	}
 	return sum
 }
@@ -29,22 +29,27 @@ func (p *Prefetcher) Add(t *Timeline) {
 	}
 }
 
-// Fetch fetches the holes that touch a window, and forgets the timelines.
-func (p *Prefetcher) Fetch(w Span) {
+// Fetch fetches the holes at both ends of a window and, with between, those between them. It
+// forgets the timelines.
+func (p *Prefetcher) Fetch(w Span, between bool) {
+	for _, n := range p.level {
+		p.sum += n.from + int64(len(n.children))
+	}
 	for len(p.level) > 0 {
-		for _, n := range p.level {
-			p.sum += n.from + int64(len(n.children))
-		}
 		for _, n := range p.level {
 			p.sum += int64(Prefetch(n.packed))
 			for i := range n.children {
-				p.sum += n.children[i].to
+				p.sum += n.children[i].from + int64(len(n.children[i].children))
 			}
 		}
 		for _, n := range p.level {
-			for i := range n.children {
-				if c := &n.children[i]; c.to > w.From && c.from < w.To && len(p.next) < maxPrefetched {
-					p.next = append(p.next, c)
+			if n.children == nil {
+				continue
+			}
+			first, last := n.childAt(w.From), n.childAt(w.To)
+			for i := first; i <= last; i++ {
+				if i == first || i == last || between && len(p.next) < maxPrefetched {
+					p.next = append(p.next, &n.children[i])
 				}
 			}
 		}

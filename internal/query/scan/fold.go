@@ -84,8 +84,7 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 	b := f.panes.join(&f.table.Buckets, len(rows))
 	f.holed, f.members = sized(f.holed, f.grid.Buckets), f.members[:0]
 	clear(f.holed)
-	f.preload(first, first+len(rows), f.grid.Span)
-	f.prefetch(f.sources[first:first+len(rows)], f.grid.Span)
+	f.prefetch(f.sources[first:first+len(rows)], f.grid.Span, f.grid.bucket(0) != f.span)
 	for lane, row := range rows {
 		s := &f.sources[first+lane]
 		s.stored += f.table.Stored[lane]

@@ -44,12 +44,9 @@ func (s *scan) report(t *task, w *worker) error {
 // takeCensus sets each source's counts and stored readings for the snapshot's span. It asks the
 // store only about what the numbering of the readings leaves open.
 func (f *folder) takeCensus() error {
-	if f.span.To-f.span.From <= 4*7*model.Day { // only the two ends are wanted, and the holes between soon outweigh them
-		f.prefetch(f.sources, f.span)
-	}
 	for i := range f.sources {
-		if i%model.PreloadBatch == 0 {
-			f.preload(i, i+model.PreloadBatch, f.span)
+		if i%pageSources == 0 {
+			f.prefetch(f.sources[i:min(i+pageSources, len(f.sources))], f.span, false)
 		}
 		s := &f.sources[i]
 		var census model.Census

@@ -69,12 +69,12 @@ func (f *snapshot) close() {
 	clear(f.sources)
 }
 
-// prefetch prepares for a look at the holes of some sources, in a window.
-func (f *snapshot) prefetch(sources []source, window model.Span) {
+// prefetch prepares for a look at the holes of some sources, at the ends of a window or also between them.
+func (f *snapshot) prefetch(sources []source, window model.Span, between bool) {
 	for i := range sources {
 		f.fetcher.Add(sources[i].timeline)
 	}
-	f.fetcher.Fetch(window)
+	f.fetcher.Fetch(window, between)
 }
 
 // count returns what a source's holes may hide in the snapshot's span.
@@ -83,14 +83,4 @@ func (f *snapshot) count(s *source) *model.Counts {
 		s.counts, s.counted = s.timeline.Counts(s.Period, s.life(), f.span), true
 	}
 	return &s.counts
-}
-
-// preload fetches the holes of the sources from one index to another, for a window.
-func (f *snapshot) preload(from, to int, window model.Span) {
-	var timelines [model.PreloadBatch]*model.Timeline
-	some := f.sources[from:min(to, len(f.sources))]
-	for i := range some {
-		timelines[i] = some[i].timeline
-	}
-	model.Preload(timelines[:len(some)], window)
 }
