@@ -47,9 +47,15 @@ beginning or that at its end. A memo holds both, and the time of the reading bet
 It is made by running the ordinary kernel at the slot's two ends, so there is no second kernel. It belongs to a page of an
 immutable file, so it is never stale: late data is another file. Holes, bounds and reports are still worked out afresh.
 
-Filling one costs about two scans. A page therefore gets one only at the fourth use of the same slots, or straight away if the slots
-before had four. Questions at ever new offsets fill none, and **gain nothing**. Nor do the rarer metrics and reductions, which are
+Filling one costs about two scans. A page therefore gets one only after several uses of the same slots. Questions at ever new offsets fill none, and **gain nothing**. Nor do the rarer metrics and reductions, which are
 what sets the class's p99. The gain there is a shorter queue.
+
+At first every page got its memo at the fourth use, or at once if the slots before had had four. The headline then used 15 cores
+and refused nothing, but the two heavy classes had a p99 of 0.9 to 2.3 s, 12 to 26 times their median. We had two suspects
+of our own making. Every dashboard enters its next slots at the same moment, so all memos were remade within a second or two. And the
+scheduler's estimates were those of the old code: extremes were rated at 3.4 times their cost, and waited behind everything else.
+Since 51badcc each page has a turn within the slot at which it prepares the next memo, beginning from the end of the present
+one, and 45cf366 corrected the estimates. We did not measure the two apart.
 
 The first cache had one lock. Heavy scans run on niced threads, and with more threads than cores a weekly `count` rose from 70 to
 103 ms, a tenth of it in `futex`. There are now 64.
@@ -74,6 +80,9 @@ the batch still needs. Asking every time would double the system calls of a warm
 | one site, 88 days | 19 to 24 | 6 | |
 
 ## Left alone
+
+A trial with mapped files in place of `pread`, three runs each, took the 90-day question with odd buckets from 134 to 142 ms to
+112, 115 and 144, and did less for the weekly ones. That is not worth [what mapping costs](store-layout.md).
 
 A source that is absent for a day shifts the pages after it. A batch follows the pages of its oldest day, so it reads 1.3 times the
 tiles that it needs over a week, and 1.4 times over 90 days. That is about 4% of such a question.
