@@ -12,7 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-var oddSeeds = flag.Uint64("odd-seeds", 24, "how many odd shards to scan")
+var oddSeeds = flag.Uint64("odd-seeds", 16, "how many odd shards to scan")
 
 // oddShard has sources of one metric, around a midnight, whose periods are mostly the one given.
 func oddShard(t *testing.T, rng *rand.Rand, period int64) (r *replica, span model.Span) {
@@ -77,9 +77,9 @@ func (r *replica) slide(rng *rand.Rand, grid facttest.Grid, period int64, stat c
 	reader, err := r.Read(ids, model.Always)
 	must(r.t, err)
 	defer reader.Close()
-	for range 5 {
+	for range 12 {
 		r.verifyFold(rng, reader, grid, stat, all)
-		shift := rng.Int64N(period/2 + 2)
+		shift := rng.Int64N(period/4 + 2)
 		grid.From, grid.To = grid.From+shift, grid.To+shift
 	}
 }
