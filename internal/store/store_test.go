@@ -343,6 +343,9 @@ func TestExpiredDaysStayUntilTheyMayBeForgotten(t *testing.T) {
 			r.Close()
 			r.open()
 			r.verify(rng, horizon)
+			fresh := newReplica(t)
+			fresh.pull(r)
+			fresh.verify(rng, horizon)
 			if _, after := r.Usage(); may != (after < before) {
 				t.Fatalf("with leave to forget %v, expiry left %d of %d bytes", may, after, before)
 			}
