@@ -29,9 +29,31 @@ from throughput times the time of three syncs. It was nearly three times too lar
 | 16K | 36, 31 | 5, 7 | 23, 26 |
 | one request at a time | 28, 29 | 5, 4 | 15, 15 |
 
-The window is fixed. One that follows the live writes' wait would suit slow disks and distant replicas better, where
-this one limits a node's backlog to one window for each round of replication. We did not build it: a node that gets no
-live writes would have nothing to steer by.
+That window was fixed, and so limited a node's backlog to one window for each round of replication. Loading six separate
+machines left them half idle.
+
+**A window that follows the load** (ec4e6d2). We had not built one at first, because a node that gets no live writes has nothing to
+steer by, though its backlog lands on peers that do. So while the window is full, the node probes: every 10 ms it times a
+barrier on one of its shards, which passes through two replicas' queues as a question would. Each probe is compared with
+the best yet seen with that peer, so distance alone narrows nothing. A probe that is 8 ms late, or a live write that is 25 ms late, takes
+a quarter off the window, and a quick probe adds a sixteenth. It stays between 12K and 512K readings a core. A node that has had
+no live write or question for ten seconds tolerates 60 ms.
+
+These runs had three nodes of one core each, a load of history, and 50 live writes and 50 small questions a second. Waits are
+the median and p99 in ms. A proxy added the round trip. The disk was shared with other work, whose stalls show in the p99.
+
+| window; tolerance of probes and of live writes | loopback: million a second | live | question | 10 ms apart: million a second | live | question |
+|---|---|---|---|---|---|---|
+| fixed at 48K | 19.7 | 4, 41 | 1, 30 | 7.4 | 13, 51 | 11, 40 |
+| 15 and 40 ms, our first guess | 32.0 | 22, 100 | 7, 64 | 27.2 | 22, 76 | 15, 48 |
+| **8 and 25 ms** | 34.3 | 13, 63 | 3, 34 | 19.3 | 17, 61 | 13, 46 |
+| 5 and 15 ms | 27.8 | 8, 55 | 2, 32 | 15.0 | 14, 55 | 12, 42 |
+| 8 and 20 ms, widening half as fast | 30.3 | 10, 51 | 2, 32 | 13.5 | 14, 54 | 12, 41 |
+
+Each is one run; a second on loopback gave a live p99 of 110 ms with the fixed window and 139 to 150 with the last three. With nobody else to serve,
+the rate went from 17.9 to 35.5 on loopback and from 6.9 to 30.4 at 10 ms. So the gain is throughput, at some cost to the median
+wait. We also hoped for a lower live p99 in a sudden unpaced storm. On three cores, six runs each gave 49 to 766 ms with the fixed window and 77 to 223 ms with this one, which
+shows no more than that it is not worse.
 
 **Rounds.** A request larger than the window used to go through whole. With 40 MB bodies of 9.6 million readings, live p99
 was 919 ms. Sent to the replicas a window at a time (b60d3ed), it is 228 ms for JSON and 103 ms for binary.

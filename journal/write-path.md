@@ -39,3 +39,40 @@ pairs of runs, and backlog anything from 27% cheaper to 48% dearer. We removed i
 second. With 256 MiB of headroom a live reading cost 3.0, 2.3 and 3.0 µs, and without it 3.3, 2.9 and 3.1. We first got that from an
 untouched block of ballast (3d07ef8), but in one of twelve idle nodes the block was resident all the same. The collector's
 percentage is now set after each collection.
+
+## A second pass at live readings
+
+The first figure against other stores, 0.72 million a second, was mostly the measurement: under a second of work, just after a
+restart. `lacuna bench peers` now gives live readings a metric with a period of 100 ms, warms up, and times ten seconds. By that measure, with three nodes and the
+writers on four cores of a busy machine, a reading cost 2.8 to 3.1 µs, and 1.1 µs in single-node VictoriaMetrics.
+
+About half of that was for each batch (system calls, wake-ups, messages), since a request spreads over so many shards that a batch
+has about a hundred facts. The other half was cache misses for each fact. We went for those (0831d10):
+
+- A machine's name is guessed from the machine before it, and only compared. The look-up had been 9% of the time, and is now 3%.
+- Sources and claims are found in pages of 32 neighbours, through a cursor.
+- A batch is compared with the store in one pass under one lock, which finds the facts that merely continue their source.
+- Replicas decode into memory that goes round, and the origin writes each fact once, straight into its shard's part.
+
+In four alternating runs the cost went from 2.83, 3.08, 3.02 and 3.00 µs to 2.33, 2.52, 2.52 and 2.75. We had expected half. The
+misses mostly moved to whoever touched the memory next: a whole tick is in flight at once, and each replica meets a fact's memory twice, a sync apart.
+No function is now over 8%.
+
+| also tried | µs a reading, with it and without | |
+|---|---|---|
+| reading a batch's sources ahead in a tight loop, so that their misses overlap | medians of five: 3.01 and 3.05 | removed; it is in 0831d10 |
+| keeping goroutines for the replicas' events, where growing new stacks was 3% of the profile | 3.01 and 2.99 | likewise |
+| huge pages again | 3.02, 2.63, 2.46 and 2.98, 2.49, 2.73 | not kept |
+
+The machine's noise was larger than any of those differences.
+
+The paced storm of the headline run costs about one core of 24, with six nodes. Its 600 requests a second are small, so that is
+syncs (12%), sockets and wake-ups; putting facts into the store is 5%. We left it.
+
+## Filling gaps
+
+Two fifths of the time went into the tree of holes, where every run unpacked a leaf, packed it again and copied its path. We guessed that
+random order was dearer for its cache misses, and gathered a shuffled write's facts by machine at the origin. That alone
+took 900,000 gaps from 14.8, 13.7 and 14.3 s of processor time to 13.7, 12.7 and 14.1, against 11.2 in order. It did let a source's facts be applied
+together, with one change to a leaf for all that fall in it (d64ec26), and that halved both: 5.1 s in order and 6.3 s at random.
+The difference in seconds halved too, but as a share it is still a quarter. It is spread over the tree, the head's index and the warming of summaries.
