@@ -32,9 +32,9 @@ const (
 
 // In a large cluster a question falls into many small parts.
 const (
-	// rankedParts keeps the parts of a large question behind small questions: none counts as
-	// smaller than if there were this many.
-	rankedParts = 6
+	// rankedParts keeps the parts of a large question behind small questions, however many nodes
+	// share it: none counts as smaller than if there were this many.
+	rankedParts = 2
 	// wantedParts is how many nodes are worth asking, since each costs a request and a barrier. A
 	// node that is asked anyway gets more shards until it has that share.
 	wantedParts = 24

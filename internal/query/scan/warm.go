@@ -55,31 +55,42 @@ type columnKey struct {
 }
 
 // column is the hours of one metric in one shard, which share their stamps.
-type column struct {
-	stamps []uint64
-	// due marks the hours to look at in this pass, and unsettled those that wait for a later one.
-	due, unsettled []bool
+type column struct{ hours []hourState }
+
+// hourState tells whether an hour is due in this pass, or unsettled and so waits for a later one.
+type hourState struct {
+	stamp          uint64
+	due, unsettled bool
 }
 
-// survey compares a column's stamps with those of the pass before. An hour that has changed since
-// then is left to questions: in a storm it would be out of date again before it was used.
-func (c *column) survey(old *column, recheck bool) (anyDue bool) {
-	c.due, c.unsettled = make([]bool, len(c.stamps)), make([]bool, len(c.stamps))
-	for i, stamp := range c.stamps {
-		known := old != nil && i < len(old.stamps)
-		c.unsettled[i] = known && old.stamps[i] != stamp
-		c.due[i] = !c.unsettled[i] && (recheck || !known || old.unsettled[i])
-		anyDue = anyDue || c.due[i]
+// survey brings a column up to date from a snapshot of one source, which has the stamps of them all.
+// An hour that has changed since the pass before is left to questions: in a storm it would be out of
+// date again before it was used.
+func (c *column) survey(shard Shard, source model.SourceID, hours model.Span, recheck bool) (anyDue bool, _ error) {
+	reader, err := shard.Read([]model.SourceID{source}, hours)
+	if err != nil {
+		return false, err
 	}
-	return anyDue
+	defer reader.Close()
+	for i := range int((hours.To - hours.From) / model.Hour) {
+		stamp := reader.Stamp(hours.From + int64(i)*model.Hour)
+		if i == len(c.hours) {
+			c.hours = append(c.hours, hourState{stamp: stamp, unsettled: true})
+		}
+		h := &c.hours[i]
+		changed := h.stamp != stamp
+		*h = hourState{stamp: stamp, unsettled: changed, due: !changed && (recheck || h.unsettled)}
+		anyDue = anyDue || h.due
+	}
+	return anyDue, nil
 }
 
 // dueIn returns the stretch of some hours from the first that is due to the last. The column begins at origin.
 func (c *column) dueIn(hours model.Span, origin int64) model.Span {
-	for !hours.Empty() && !c.due[(hours.From-origin)/model.Hour] {
+	for !hours.Empty() && !c.hours[(hours.From-origin)/model.Hour].due {
 		hours.From += model.Hour
 	}
-	for !hours.Empty() && !c.due[(hours.To-origin)/model.Hour-1] {
+	for !hours.Empty() && !c.hours[(hours.To-origin)/model.Hour-1].due {
 		hours.To -= model.Hour
 	}
 	return hours
@@ -139,8 +150,9 @@ func (w *Warming) plan(holdings []holding, pages int) (tasks []warmTask) {
 // is left for what questions bring.
 func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 	next := Warmer{wr.scanner, w.Inventory.Revision, w.Older.From, w.Now / recheckEvery, map[columnKey]*column{}}
-	if next.from != wr.from {
-		wr.columns = nil
+	known := wr.columns
+	if wr.columns = nil; next.from != wr.from { // after a failure, everything is due
+		known = nil
 	}
 	var holdings []holding
 	anyDue, recheck := false, next.revision != wr.revision || next.checked != wr.checked
@@ -151,11 +163,12 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 		for _, metric := range slice.Metrics() {
 			key, sources := columnKey{slice.Shard, metric}, slice.Sources(metric)
 			if next.columns[key] == nil {
-				c, err := w.readColumn(w.Shards[slice.Shard], sources[0].ID)
+				c := cmp.Or(known[key], new(column))
+				due, err := c.survey(w.Shards[slice.Shard], sources[0].ID, model.Span{From: w.Older.From, To: w.Recent.To}, recheck)
 				if err != nil {
 					return err
 				}
-				next.columns[key], anyDue = c, c.survey(wr.columns[key], recheck) || anyDue
+				next.columns[key], anyDue = c, anyDue || due
 			}
 			holdings = append(holdings, holding{slice, sources, next.columns[key]})
 		}
@@ -171,20 +184,6 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 		*wr = next
 	}
 	return err
-}
-
-// readColumn takes a snapshot of one source, which has the stamps of them all.
-func (w *Warming) readColumn(shard Shard, source model.SourceID) (*column, error) {
-	reader, err := shard.Read([]model.SourceID{source}, model.Span{From: w.Older.From, To: w.Recent.To})
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	c := &column{stamps: make([]uint64, (w.Recent.To-w.Older.From)/model.Hour)}
-	for i := range c.stamps {
-		c.stamps[i] = reader.Stamp(w.Older.From + int64(i)*model.Hour)
-	}
-	return c, nil
 }
 
 func (m *summaries) warm(t *warmTask, shard Shard) error {

@@ -3,7 +3,7 @@
 // Work comes as jobs of short tasks. Light jobs have workers of their own, and the workers for
 // heavy jobs run at a lower priority of the operating system, so that a heavy job gets only the
 // time that light jobs and the rest of the node leave. Within each class, clients get equal shares,
-// and each client's cheap jobs pass its costly ones.
+// and each client's cheap jobs pass its costly ones for a while.
 package sched
 
 import (
@@ -17,8 +17,13 @@ import (
 // LightCost is the most processor time that a light job is expected to take.
 const LightCost = 60 * time.Millisecond
 
-// patience is how many times its own cost a job lets later, cheaper jobs pass.
-const patience = 100
+// How many times its own cost a job lets later, cheaper jobs pass. While a client's jobs are keeping
+// up, little patience gives the shortest longest wait. Once they are not, the costliest must give
+// way to all others.
+const calmPatience, strainedPatience = 2, 100
+
+// A queue is strained from when it holds a third of the most work, until that is down to a twelfth.
+const strainedShare, calmShare = 3, 12
 
 // A job is refused if the jobs of its client that would run before it need all cores for this long.
 const (
@@ -92,13 +97,14 @@ type queue struct {
 	client     string
 	background bool
 	served     time.Duration
+	patience   time.Duration // a factor
 	jobs       []*job
 }
 
 type job struct {
 	Job
 	queue         *queue
-	due           time.Time
+	came          time.Time
 	next, running int
 	err           error
 	done          chan struct{}
@@ -128,7 +134,7 @@ func (p *pool) close() {
 }
 
 func (p *pool) run(ctx context.Context, spec Job) error {
-	j := &job{Job: spec, due: time.Now().Add(patience * min(spec.Rank, time.Hour)), done: make(chan struct{})}
+	j := &job{Job: spec, came: time.Now(), done: make(chan struct{})}
 	if err := p.add(j); err != nil {
 		return err
 	}
@@ -155,23 +161,47 @@ func (p *pool) add(j *job) error {
 		j.queue = p.queues[i]
 	} else {
 		// A newcomer starts level with the least served: idle time earns no credit.
-		j.queue = &queue{client: j.Client, background: j.Background}
+		j.queue = &queue{client: j.Client, background: j.Background, patience: calmPatience}
 		if least := p.leastServed(); least != nil {
 			j.queue.served = least.served
 		}
 		p.queues = append(p.queues, j.queue)
 	}
-	at, _ := slices.BinarySearchFunc(j.queue.jobs, j.due, func(o *job, due time.Time) int { return o.due.Compare(due) })
-	var ahead time.Duration
-	for _, o := range j.queue.jobs[:at] {
-		ahead += o.Cost / time.Duration(o.Tasks) * time.Duration(o.Tasks-o.next)
-	}
-	if ahead > p.maxAhead {
+	j.queue.adapt(p.maxAhead)
+	at, _ := slices.BinarySearchFunc(j.queue.jobs, j, byUrgency)
+	if workLeft(j.queue.jobs[:at]) > p.maxAhead {
 		return ErrBusy
 	}
 	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
 	p.work.Signal()
 	return nil
+}
+
+func byUrgency(a, b *job) int {
+	due := func(j *job) time.Time { return j.came.Add(j.queue.patience * min(j.Rank, time.Hour)) }
+	return due(a).Compare(due(b))
+}
+
+// workLeft estimates the processor time of the tasks that have not begun.
+func workLeft(jobs []*job) (work time.Duration) {
+	for _, j := range jobs {
+		work += j.Cost / time.Duration(j.Tasks) * time.Duration(j.Tasks-j.next)
+	}
+	return work
+}
+
+// adapt fits the queue's patience to the work that it holds.
+func (q *queue) adapt(most time.Duration) {
+	was := q.patience
+	switch work := workLeft(q.jobs); {
+	case work > most/strainedShare:
+		q.patience = strainedPatience
+	case work < most/calmShare:
+		q.patience = calmPatience
+	}
+	if q.patience != was {
+		slices.SortStableFunc(q.jobs, byUrgency)
+	}
 }
 
 func (p *pool) leastServed() (least *queue) {

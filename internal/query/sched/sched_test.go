@@ -47,6 +47,43 @@ func TestCheapJobsPassCostlyOnes(t *testing.T) {
 	}
 }
 
+func TestAJobIsPassedForLongOnlyUnderStrain(t *testing.T) {
+	for _, c := range []struct {
+		cheap int // jobs that wait already
+		want  bool
+	}{{cheap: 0, want: false}, {cheap: 10, want: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(1)
+			defer s.Close()
+			var askers sync.WaitGroup
+			var cheapDone atomic.Int32
+			ask := func(cost time.Duration, done func()) {
+				askers.Go(func() {
+					if s.Run(t.Context(), Job{Cost: cost, Tasks: 10, Run: func(int) error { time.Sleep(cost / 10); return nil }}) == nil {
+						done()
+					}
+				})
+				synctest.Wait()
+			}
+			cheap := func() { ask(100*time.Millisecond, func() { cheapDone.Add(1) }) }
+			for range 1 + c.cheap {
+				cheap()
+			}
+			var passedBy int32
+			ask(200*time.Millisecond, func() { passedBy = cheapDone.Load() })
+			const later = 30
+			for range later { // as fast as they are done
+				time.Sleep(100*time.Millisecond - time.Microsecond)
+				cheap()
+			}
+			askers.Wait()
+			if long := passedBy > later; long != c.want {
+				t.Errorf("behind %d more jobs, a costly one waited for %d", c.cheap, passedBy)
+			}
+		})
+	}
+}
+
 func TestLightJobsNeverWaitForHeavyOnes(t *testing.T) {
 	got := order(t, map[int]Job{0: {Client: "a", Cost: time.Second, Tasks: 4}, 1: {Client: "b", Cost: time.Millisecond, Tasks: 2}}, "Hl")
 	if got != "HlHlHH" {
