@@ -9,7 +9,7 @@ writes. Cheap questions have a goal of 25 ms at the 99th percentile, whatever el
 
 A job is light (up to 60 ms expected on this node) or heavy, and each class has its own workers. Light
 scans are cut into tasks of about 1.5 ms, and heavy ones of up to 10. Within a class the least served client goes next, and within a
-client the job with the earliest deadline, which is its arrival plus 100 times its cost.
+client the job with the earliest deadline, which is its arrival plus a multiple of its cost.
 
 Ordering our own tasks turned out to be the smaller part. When every one of Go's processors is busy,
 the runtime polls the network only about every 10 ms, and a goroutine that becomes ready waits behind
@@ -48,17 +48,51 @@ Under overload the p99 of light questions was 1.9 s, and some got 429. Reading t
 
 The second version let a job be passed for 30 times its cost, and admitted by a budget for all the heavy
 work in hand. In a saturated real-size run, light questions were down to 43 ms, but the weekly question on
-the hour (20 ms when idle) had a p99 of 3.2 s: deadlines had passed again. Now the factor is 100, and a job
+the hour (20 ms when idle) had a p99 of 3.2 s: deadlines had passed again. So the factor became 100, and a job
 is admitted by the work that would run *ahead* of it, so the costliest questions are the ones refused.
 
 A refused query also ran to its end on the replicas that had accepted their part. Now one shard that
 no replica has room for cancels the rest.
 
+## Patience
+
+A factor of 100 is shortest-first, which is right only under overload. Once the mix fitted, it made the
+costliest heavy questions wait out every burst. The factor is now 2, and 100 while a client's queue holds over a third of
+the most that is admitted. A part also ranks as at least half of its whole question, so that one
+site's day goes before a node's share of every site's week.
+
+Six nodes of one core, 8,000 machines, 90 days, 280 questions a second for 30 s with a node killed; the limit for light jobs was
+scaled to 15 ms. The benchmark shared those cores, and the machine had other work. The p99 in ms of three runs, made in turn:
+
+| | light | week at an offset | 90 days |
+|---|---|---|---|
+| factor 100 | 26, 32, 24 | 293, 503, 320 | 308, 781, 327 |
+| and ranked by half the whole | 31, 21, 30 | 407, 446, 403 | 1,079, 1,064, 1,588 |
+| and factor 2 unless strained (5aa58d5) | 21, 22, 31 | 152, 182, 423 | 181, 205, 370 |
+
+The runs cannot show that the ranking helps light questions; it is kept for the order that it gives. At 480 a second, in one
+run each, the first row timed out heavy questions and had a light p99 of 230 ms. The last failed none, at 49 ms.
+
+## Where a light question's tail goes
+
+Timing each stage of the slowest 2% showed that they are nearly all about the largest sites. Two thirds of their time was the
+scan on the node with the largest part, and the barrier was 1 to 3 ms. Collections took 25 to 41 ms of a one-core node every 12 s.
+
+None of these was kept. Three nodes of two cores, 300 questions a second; the p99 inside the node, in ms, of three runs:
+
+| | light p99 | |
+|---|---|---|
+| as built | 11.4, 11.6, 9.9 | |
+| heavy workers under `SCHED_IDLE` | 9.5, 9.7, 9.7 | Such a thread hardly runs while another program wants its core, and a collection or a store's lock can wait for it. |
+| short time slices for heavy workers | 11.5, 24.6, 9.0 | |
+| short time slices for all other threads | 10.7, 11.1, 23.7 | |
+| the asking goroutine runs its own tasks | 12.2, 13.0, 13.1 | against 11.7, 12.3 and 13.8 in those runs |
+
 ## Choosing replicas
 
 Each shard goes to the replica with the least expected wait: the work that this node has outstanding
 there, plus a fading penalty for refusals and lost races. A small query stays on the node that was asked.
-A question that summaries can serve leans to the shard's home replica, which [has them](summaries.md).
+A question that summaries can serve leans to the shard's home replica, which [has them](summaries.md), or to its stand-in.
 
 A request is hedged when its node misses heartbeats, or has taken 10 ms longer than its whole expected
 cost. Hedges for slowness may add a tenth to the light work and a fortieth to the heavy:

@@ -55,10 +55,19 @@ question of its own shards, with time that no query wants.
 |---|---|
 | A cell for each pair of reductions; the default pair warm for 8 days (up to commit 78d1687). | Half of the benchmark's hourly questions use another of the 30 pairs, and half of them all end on any hour of the history. Making cells was 35% of a real-size run's profile. |
 | One `Tally` serves every `across`; all six `over` warm for 8 days on all replicas. | 168 bytes a cell instead of 5 × 88. With 400,000 machines and no limit but the node's memory, it took 1.9 GB a node, mostly for hours before any source began. |
-| Each shard has a home replica, where such questions go first. All replicas keep the default for 8 days; the home keeps the rest, then older days, as far as the room goes. | Chosen. When a node dies, its share is made on read elsewhere. |
+| Each shard has a home replica, where such questions go first. All replicas keep the default for 8 days; the home keeps the rest, then older days, as far as the room goes. | When a node died, its share was made on read elsewhere, for about half of the hourly questions. |
+| The second seat keeps the same, after its own home shards, and questions go there while the home is down. Pages are packed. | Chosen. |
+
+A page is packed a figure at a time, in 0, 2, 4 or 8 bytes a cell, whichever loses no bit. Counts, and the extremes
+of whole numbers, take two. Unpacking is 5% of a warm question with reports.
+
+The background pass used to look at every page every few seconds, and remade the hours that a storm was still
+changing, for thirty pairs of metric and reduction: 4.4% of the mix's profile, for cells that were out of date within a second.
+It now reads only the stamps of each shard and metric, and makes an hour once that has stood still for a pass.
 
 The home was first taken to be seat number shard mod 3. Founding rotates the seats in just the same way, so
 one node of three was home to every shard. It is now the first seat, which founding spreads evenly.
+The second seats had the same fault: in a cluster of three or four, one node stood in for all of a dead node's shards.
 
 ## Totals
 
@@ -66,6 +75,13 @@ An answer's totals are not the sum of its cells, since a gap that may lie in eit
 in both. Looking up each source's holes for the totals was half of a warm question. But nearly every real gap
 fills its slots, and then the cells do add up. Each cell records whether that holds, and with
 `detail=summary` a slice whose cells all say so looks at no source's holes. Reports still must.
+
+A report also says how many readings are stored. Asking the store meant opening a page for every day, which was 4% of
+the mix. But readings are numbered, so the holes on both sides of a time tell how many came before it, unless the time lies inside
+a slot, or the stretch has both readings and pauses. The store now counts only those stretches. On three nodes
+that shared six cores, the weekly question of 40,000 machines with reports went from 81 to 48 ms of processor time.
+
+The Prometheus API shows no totals, and its windows begin inside a slot. It now asks for the cells alone.
 
 ## Ranges that end now
 
