@@ -4,14 +4,18 @@ package record
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
 	prom "github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -145,29 +149,41 @@ func (w *Writer) Flush() error {
 	return errors.Join(w.err, w.out.Flush())
 }
 
-// Read loads a whole record.
+// maxLine bounds one event. The longest, which read a run back, are some megabytes.
+const maxLine = 1 << 30
+
+// Read loads a whole record, on all cores.
 func Read(in io.Reader) ([]*Event, error) {
 	var events []*Event
-	decoder := json.NewDecoder(in)
-	decoder.DisallowUnknownFields()
-	for {
-		e := &Event{Line: len(events) + 1}
-		err := decoder.Decode(e)
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err == nil && !e.whole() {
-			err = fmt.Errorf("an event of kind %q is unknown, or lacks a field", e.Kind)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d of the record: %w", e.Line, err)
-		}
+	decoding, ctx := errgroup.WithContext(context.Background())
+	decoding.SetLimit(runtime.GOMAXPROCS(0))
+	lines := bufio.NewScanner(in)
+	lines.Buffer(nil, maxLine)
+	for ctx.Err() == nil && lines.Scan() {
+		e, line := &Event{Line: len(events) + 1}, bytes.Clone(lines.Bytes())
 		events = append(events, e)
+		decoding.Go(func() error { return e.decode(line) })
+	}
+	if err := errors.Join(decoding.Wait(), lines.Err()); err != nil {
+		return nil, err
 	}
 	if len(events) == 0 || events[0].Kind != Start {
 		return nil, errors.New("the file is no record: name one that lacuna check run wrote")
 	}
 	return events, nil
+}
+
+func (e *Event) decode(line []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(e)
+	if err == nil && (!e.whole() || decoder.More()) {
+		err = fmt.Errorf("an event of kind %q is unknown, lacks a field, or shares its line", e.Kind)
+	}
+	if err != nil {
+		return fmt.Errorf("line %d of the record: %w", e.Line, err)
+	}
+	return nil
 }
 
 // whole reports whether e has the fields that its kind and status call for.
