@@ -35,8 +35,8 @@ type feed struct {
 	give func(context.Context)
 	// last is the newest finite value that the feeder has.
 	last float64
-	// cut is the last value that an agent had when it was last killed.
-	cut float64
+	// logged is the time in the newest line of an agent's log that has been recorded.
+	logged int64
 }
 
 func (r *run) feeds() []*feed {
@@ -133,31 +133,28 @@ func (f *feed) scrape(ctx context.Context) {
 }
 
 // readLog records the values that an agent's collector has printed since the last look.
-// Whoever kills the agent adds the line "killed".
+// Whoever kills the agent adds a line with "killed" and the time.
 func (f *feed) readLog(file string) {
 	e := record.Event{Kind: record.Fed, Way: record.Agent, Begin: f.log.Now(), Status: http.StatusOK}
 	text, err := os.ReadFile(file)
-	var taken int64
-	note := func(cut bool) {
-		e.Samples = append(e.Samples, record.Sample{Machine: f.machine, Metric: f.metric, Time: taken, Value: client.Float(taken), Cut: cut})
-	}
+	sample := record.Sample{Machine: f.machine, Metric: f.metric}
 	for line := range strings.Lines(string(text)) {
 		if !strings.HasSuffix(line, "\n") {
 			break
 		}
-		if line == "killed\n" {
-			if taken >= f.begun && float64(taken) > f.cut {
-				f.cut = float64(taken)
-				note(true)
-			}
-			continue
-		}
-		if taken, err = strconv.ParseInt(strings.TrimSpace(line), 10, 64); err != nil {
+		number, killed := strings.CutPrefix(strings.TrimSpace(line), "killed ")
+		var at int64
+		if at, err = strconv.ParseInt(number, 10, 64); err != nil {
 			break
 		}
-		if taken >= f.begun && float64(taken) > f.last {
-			f.last = float64(taken)
-			note(false)
+		if killed {
+			sample.Killed = at
+		} else {
+			sample.Time, sample.Value, sample.Killed = at, client.Float(at), 0
+		}
+		if sample.Time >= f.begun && at > f.logged {
+			f.last, f.logged = float64(sample.Value), at
+			e.Samples = append(e.Samples, sample)
 		}
 	}
 	if err != nil {

@@ -13,6 +13,10 @@ import (
 // silence is the longest time between two samples that is called complete. An agent has none.
 var silence = map[record.Way]int64{record.Relay: record.RelayInterval * 3 / 2, record.Import: record.ImportInterval * 3 / 2}
 
+// agentTick is how many milliseconds an agent may take from running a collector to spooling its value:
+// the second in which it measures idle CPUs, and a sync.
+const agentTick = 1250
+
 // fedSource is what an agent, a relay or an import was given for one machine.
 type fedSource struct {
 	way record.Way
@@ -64,8 +68,8 @@ func (j *judge) readFeeds() {
 			if i, known := slices.BinarySearchFunc(f.samples, s, func(a, b record.Sample) int { return cmp.Compare(a.Time, b.Time) }); !known {
 				f.samples = slices.Insert(f.samples, i, s)
 				j.count(Feeds, "samples by "+string(e.Way), 1)
-			} else if s.Cut {
-				f.samples[i].Cut = true
+			} else if s.Killed != 0 {
+				f.samples[i].Killed = s.Killed
 				j.count(Feeds, "kills of an agent", 1)
 			}
 			if n == 0 && e.Way == record.Import && e.Decided() {
@@ -110,9 +114,11 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 			f.shown[v] = e
 		}
 	}
+	inGap := func(t int64) bool {
+		return slices.ContainsFunc(got.Gaps, func(g client.Gap) bool { return g.From <= t && t < g.To })
+	}
 	inHole := func(t int64) bool {
-		return slices.ContainsFunc(got.Gaps, func(g client.Gap) bool { return g.From <= t && t < g.To }) ||
-			slices.ContainsFunc(got.Tails, func(h client.Tail) bool { return h.From <= t && (h.To == 0 || t < h.To) })
+		return inGap(t) || slices.ContainsFunc(got.Tails, func(h client.Tail) bool { return h.From <= t && (h.To == 0 || t < h.To) })
 	}
 	// An import moves its source's beginning back, so rows before all that the answer shows are not yet its business.
 	begun := f.way != record.Import
@@ -124,7 +130,7 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 		switch earlier := f.shown[v]; {
 		case !stored[v] && earlier != nil && earlier.End < e.Begin:
 			j.fail(Feeds, e, "%s: the sample at %d is absent, but line %d showed it", got.Machine, s.Time, earlier.Line)
-		case !stored[v] && s.Cut:
+		case !stored[v] && s.Killed != 0 && s.Killed-s.Time <= agentTick && !inGap(s.Time):
 			continue // The agent may have died before it numbered this value, which is then no reading.
 		case !stored[v] && !math.IsNaN(v) && e.Begin >= finish:
 			j.fail(Feeds, e, "%s: the sample at %d never arrived", got.Machine, s.Time)

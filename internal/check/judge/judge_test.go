@@ -70,11 +70,11 @@ func expire(l lines) {
 func asImport(l lines) { l[lineFed].Way, l[lineFed].Status = record.Import, 200 }
 
 // killAgent makes the two samples an agent's, loses the second, and names one as the last before a kill.
-func killAgent(l lines, last int) {
+func killAgent(l lines, last int, after int64) {
 	fed, run := l[lineFed], &l[lineFedBack].Readings.Sources[0].Runs[0]
 	fed.Way, run.Values = record.Agent, run.Values[:1]
 	fed.Samples = append(fed.Samples, fed.Samples[last])
-	fed.Samples[2].Cut = true
+	fed.Samples[2].Killed = fed.Samples[2].Time + after
 	for i := range fed.Samples {
 		fed.Samples[i].Value = client.Float(fed.Samples[i].Time)
 	}
@@ -87,7 +87,7 @@ func TestSoundRecordsPass(t *testing.T) {
 		"a fact in flight is not seen":     func(l lines) []Fault { l[lineSeesMark].Answer = l[lineQuery].Answer; return nil },
 		"an import":                        func(l lines) []Fault { asImport(l); return nil },
 		"a range from the horizon":         func(l lines) []Fault { l[lineLayout].Cluster.Horizon = midnight; return nil },
-		"an agent is killed within a tick": func(l lines) []Fault { killAgent(l, 1); return nil },
+		"an agent is killed within a tick": func(l lines) []Fault { killAgent(l, 1, 500); return nil },
 		"a refusal with two out": func(l lines) []Fault {
 			refuse(l[lineSeesMark])
 			return []Fault{{At: l[1].Wall.Add(16 * time.Second), Name: "cut", Out: []string{"n2"}}}
@@ -177,7 +177,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{Form, "a sound question got 422", func(l lines) {
 			l[lineLayout].Cluster.Horizon, l[lineQuery].Status, l[lineQuery].Code = midnight, 422, expired
 		}},
-		{Feeds, "never arrived", func(l lines) { killAgent(l, 0) }},
+		{Feeds, "never arrived", func(l lines) { killAgent(l, 0, 500) }},
+		{Feeds, "never arrived", func(l lines) { killAgent(l, 1, 1500) }},
+		{Feeds, "never arrived", func(l lines) {
+			killAgent(l, 1, 500)
+			l[lineFedBack].Readings.Sources[0].Gaps = []client.Gap{{From: midnight + 1000, To: midnight + 2000}}
+		}},
 		{Feeds, "never given", func(l lines) { l[lineFedBack].Readings.Sources[0].Runs[0].Times[1]++ }},
 		{Feeds, "is no hole", func(l lines) {
 			l[lineFed].Samples[1].Time += 900

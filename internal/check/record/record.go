@@ -101,8 +101,8 @@ type Sample struct {
 	Metric  string       `json:"metric"`
 	Time    int64        `json:"time"`
 	Value   client.Float `json:"value"`
-	// Cut is set on a sample that is named again, as the last before its agent was killed.
-	Cut bool `json:"cut,omitempty"`
+	// Killed is when the agent was killed, on a sample that is named again as the last before that.
+	Killed int64 `json:"killed,omitempty"`
 }
 
 // Decided reports whether the archive gave its verdict on a request, for or against.
