@@ -123,15 +123,25 @@ func (r Reduction) Add(c *Cell, b *Bucket, l Limits) {
 	}
 }
 
-// AddSilent adds n sources to a cell, each of which has nothing there but so many slots of a tail.
-func (r Reduction) AddSilent(c *Cell, slots int64, l Limits, n int) {
-	c.Missing += slots * int64(n)
-	c.InTail += slots * int64(n)
-	lower, upper := r.Over.Bounds(&Bucket{Missing: slots, InTail: slots}, l)
-	if r.Across == AcrossSum {
-		lower, upper = float64(n)*min(0, lower), float64(n)*max(0, upper)
+// AddSilent adds n sources to a cell, each with the same bucket, in which nothing is stored.
+func (r Reduction) AddSilent(c *Cell, b *Bucket, l Limits, n int32) {
+	a, all := r.Across, float64(n)
+	c.Missing += b.Missing * int64(n)
+	c.InTail += b.InTail * int64(n)
+	lower, upper := r.Over.Bounds(b, l)
+	switch {
+	case b.Certain():
+		if a != AcrossMin && a != AcrossMax {
+			lower, upper = all*lower, all*upper
+		}
+		c.Lower = a.combine(c.Lower, c.Certain, lower, n)
+		c.Upper = a.combine(c.Upper, c.Certain, upper, n)
+		c.Certain += n
+	case a == AcrossSum:
+		a.addOptional(c, all*min(0, lower), all*max(0, upper), n)
+	default:
+		a.addOptional(c, lower, upper, n)
 	}
-	r.Across.addOptional(c, lower, upper, int32(n))
 }
 
 func (a Across) addOptional(c *Cell, least, greatest float64, n int32) {

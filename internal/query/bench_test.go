@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/sim"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
@@ -75,6 +76,26 @@ func simulated(b *testing.B) *testCluster {
 	return c
 }
 
+// reconnect gives some sources one reading at about a time, after a gap in all the slots since their last.
+func (c *testCluster) reconnect(match string, at int64) {
+	matchers, err := inventory.ParseMatchers(match)
+	must(c.t, err)
+	for _, selected := range c.latest().Select("load", matchers) {
+		shard := c.stores[selected.Slice.Shard]
+		for i, s := range selected.Sources {
+			reader, err := shard.Read([]model.SourceID{s.ID}, model.Span{From: start, To: at})
+			must(c.t, err)
+			if tail, t := reader.Timeline(0).Tail(), at-int64(i%3)*s.Period; tail.Epoch != model.NoEpoch && tail.From < t {
+				shard.Apply([]model.Fact{{
+					Source: s.ID, Period: s.Period, Step: s.Period, Epoch: tail.Epoch,
+					Seq: tail.Before + (t-tail.From)/s.Period + 1, Time: t, Values: []float64{0},
+				}})
+			}
+			reader.Close()
+		}
+	}
+}
+
 func processorTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
@@ -85,6 +106,7 @@ func processorTime() time.Duration {
 // which it is scheduled. Run it with, say, -args -machines 40000 -dir DIR.
 func BenchmarkQuestions(b *testing.B) {
 	c, end := simulated(b), start+*benchDays*model.Day-model.Hour
+	c.reconnect(`{site="site001"}`, end+3*model.Hour-minute)
 	const odd, week = 1_234_567, 7 * model.Day
 	site, all := []string{"site"}, *benchDays*model.Day-3*model.Hour
 	for _, bench := range []struct {
@@ -112,6 +134,7 @@ func BenchmarkQuestions(b *testing.B) {
 		{"site/hour", odd, model.Hour, client.Query{Match: `{site="site000"}`, Step: 31 * client.Second}},
 		{"site/week", odd, week, client.Query{Match: `{site="site000"}`, Step: 1201 * client.Second}},
 		{"site/silent", -5 * model.Hour, 4 * model.Hour, client.Query{Match: `{site="site000"}`, Step: 31 * client.Second}},
+		{"site/returned", -3 * model.Hour, 3 * model.Hour, client.Query{Match: `{site="site001"}`, Step: 31 * client.Second}},
 		{"machine/day", odd, model.Day, client.Query{Match: `{machine="n0001.site000"}`, Step: 83 * client.Second}},
 		{"all/days", 0, all + 2*model.Hour, client.Query{Step: client.Day, By: []string{"os"}}},
 		{"all/odd", odd, all, client.Query{Step: client.Duration(all/70/2000*2000 + 1000), By: site}},

@@ -215,6 +215,37 @@ func TestAnAnswerOfCellsAloneClaimsNothingElse(t *testing.T) {
 	}
 }
 
+func TestSourcesThatShareALongHole(t *testing.T) {
+	c := newCluster(t, 3)
+	for i := range int64(12) {
+		name := fmt.Sprint("m", i)
+		c.declare(machine(name, []string{"ayr", "bude"}[i%2], minute, []float64{0, -3, math.Inf(-1)}[i%3], []float64{9, 64}[i/6]))
+		c.save(c.run(name, 1, 20+i, 2))
+		back := c.run(name, 150+2*i, 170+i*i, 3)
+		switch i % 5 {
+		case 0: // a tail
+		case 1: // a gap that does not fill its slots
+			back.Time += 10 * minute
+			fallthrough
+		default:
+			c.save(back)
+		}
+	}
+	for _, over := range facttest.Overs {
+		for i, across := range facttest.Acrosses {
+			for _, step := range []client.Duration{25 * client.Second, 83 * client.Second, 5 * client.Minute} {
+				r := hours(6)
+				r.Over, r.Across, r.Step, r.By = over.String(), across.String(), step, [][]string{nil, {"site"}, {"machine"}}[i%3]
+				c.expectTwin(r)
+				r.From, r.Detail = r.From+1, client.DetailSummary
+				c.expectTwin(r)
+				r.Window = 3 * step
+				c.expectTwin(r)
+			}
+		}
+	}
+}
+
 func TestWideBucketsWithManyHoles(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", 10*minute, 0, 9))

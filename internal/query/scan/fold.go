@@ -21,7 +21,7 @@ type folder struct {
 	panes    panes
 	table    codec.Table
 	touched  touched
-	silences map[silence]int
+	silences silences
 	// holed has, for each bucket, a bit for each source of the batch that a hole touches there.
 	holed   []uint64
 	members []rowSources
@@ -59,7 +59,7 @@ func (f *folder) fold(g Grid, first int, rows []uint8, targets ...target) error 
 			f.grid = block
 			f.panes.reset(&block)
 		}
-		clear(f.silences)
+		f.silences.reset()
 		for i, to := first, 0; i < first+len(rows); i = to {
 			to = f.reader.Batch(i, first+len(rows))
 			if err := f.foldBatch(i, rows[i-first:to-first]); err != nil {
@@ -126,7 +126,7 @@ func (f *folder) addHoled(s *source, lane int, row uint8, b *codec.Buckets) {
 	g, t := &f.grid, &f.touched
 	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
 		f.spreadByTotals(s, lane, b)
-	} else if counts := t.spread(g, s, f.noteSilence(s, row)); g.Span == f.span {
+	} else if counts := t.spread(g, s, row, &f.silences); g.Span == f.span {
 		s.counts, s.counted = counts, true
 	}
 	first := f.cellOf(row, 0)

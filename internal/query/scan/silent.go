@@ -2,13 +2,14 @@ package scan
 
 import "github.com/lacuna-archive/lacuna/model"
 
-// A site that is cut off, or a range in the future, has many sources of which nothing is known from
-// some time on. They differ only in period and limits, so those that are alike are folded in one pass.
+// When a site is cut off, and until its backlog is in, the same buckets lie wholly within a hole of
+// source after source. There the sources differ only in period and limits, so those that are alike
+// are counted, and folded in one pass.
 
-// silence is what such sources have in common.
+// silence is what such sources have in common. Their hole is a tail, or a gap that fills its slots.
 type silence struct {
 	row    uint8
-	from   int // the first bucket
+	tail   bool
 	period int64
 	limits model.Limits
 }
@@ -16,51 +17,75 @@ type silence struct {
 // shortSilence is the most buckets that are not worth sharing.
 const shortSilence = 3
 
-// silentFrom returns the first of the buckets that lie wholly in a source's last tail, if they are worth sharing.
-func (f *folder) silentFrom(s *source) int {
-	g, since := &f.grid, max(s.Start, s.timeline.Tail().From)
-	if s.End < g.To || since > g.From+int64(g.Buckets-1-shortSilence)*g.Step {
-		return g.Buckets
+// silences counts the silent sources of each kind in each bucket of a grid.
+type silences struct {
+	// starts has each kind's place in changes, which says by how much its count differs from the
+	// bucket before.
+	starts  map[silence]int
+	changes []int32
+}
+
+func (n *silences) reset() {
+	clear(n.starts)
+	n.changes = n.changes[:0]
+}
+
+// note sets aside the buckets from..to-1 that lie wholly in a source's hole, if they are worth sharing.
+func (n *silences) note(g *Grid, s *source, row uint8, h *model.Hole) (from, to int) {
+	if h.To-h.From <= shortSilence*g.Step && h.To < g.To || !h.IsTail() && h.Count*s.Period != h.To-h.From {
+		return 0, 0
 	}
-	return int((max(since-g.From, 0) + g.Step - 1) / g.Step)
+	if from, to = int((max(h.From-g.From, 0)+g.Step-1)/g.Step), g.Buckets; h.To < g.To {
+		to = g.firstAfter(h.To)
+	}
+	if to-from <= shortSilence {
+		return 0, 0
+	}
+	kind := silence{row, h.IsTail(), s.Period, s.limits}
+	start, known := n.starts[kind]
+	if !known {
+		if n.starts == nil {
+			n.starts = map[silence]int{}
+		}
+		start, n.changes = len(n.changes), append(n.changes, make([]int32, g.Buckets+1)...)
+		n.starts[kind] = start
+	}
+	n.changes[start+from]++
+	n.changes[start+to]--
+	return from, to
 }
 
 // allSilent sets some sources aside whole, if nothing is known of any of them.
 func (f *folder) allSilent(sources []source, rows []uint8) bool {
+	g := &f.grid
 	for i := range sources {
-		if f.silentFrom(&sources[i]) > 0 {
+		if s := &sources[i]; max(s.Start, s.timeline.Tail().From) > g.From || s.End < g.To || g.Buckets <= shortSilence {
 			return false
 		}
 	}
 	for i := range sources {
-		f.noteSilence(&sources[i], rows[i])
+		f.silences.note(g, &sources[i], rows[i], &model.Hole{To: model.Forever})
 	}
 	return true
 }
 
-// noteSilence sets aside the buckets from silentFrom on, and returns the first.
-func (f *folder) noteSilence(s *source, row uint8) int {
-	from := f.silentFrom(s)
-	if from == f.grid.Buckets {
-		return from
-	}
-	if f.silences == nil {
-		f.silences = map[silence]int{}
-	}
-	f.silences[silence{row, from, s.Period, s.limits}]++
-	return from
-}
-
 // addSilences adds the buckets that were set aside.
 func (f *folder) addSilences() {
-	tail := model.Hole{To: model.Forever}
-	for k, n := range f.silences {
-		cutsSlots := f.grid.cutsSlots(k.period)
-		for i := k.from; i < f.grid.Buckets; i++ {
-			slots := tail.Counts(k.period, f.grid.bucket(i)).InTail
-			f.shared[f.offset+i] = f.shared[f.offset+i] || cutsSlots
+	f.touched.known = sized(f.touched.known, f.grid.Buckets)
+	for k, start := range f.silences.starts {
+		var sources int32
+		for i, change := range f.silences.changes[start:][:f.grid.Buckets] {
+			if sources += change; sources == 0 {
+				continue
+			}
+			slots := f.touched.slotsOf(i, f.grid.bucket(i), k.period)
+			b := model.Bucket{Missing: slots.Touch, AtLeast: slots.Inside}
+			if k.tail {
+				b.AtLeast, b.InTail = 0, slots.Touch
+			}
+			f.shared[f.offset+i] = f.shared[f.offset+i] || slots.Inside < slots.Touch
 			for _, t := range f.targets {
-				t.AddSilent(&t.cells[f.cellOf(k.row, i)], slots, k.limits, n)
+				t.AddSilent(&t.cells[f.cellOf(k.row, i)], &b, k.limits, sources)
 			}
 		}
 	}

@@ -24,9 +24,9 @@ func (t *touched) slotsOf(i int, window model.Span, period int64) model.Slots {
 	return k.slots
 }
 
-// spread shares out a source's holes among the buckets of a grid, up to some bucket. It returns
-// their counts for the whole grid.
-func (t *touched) spread(g *Grid, s *source, upTo int) model.Counts {
+// spread shares out a source's holes among the buckets of a grid, but for those that it leaves to
+// silences. It returns their counts for the whole grid.
+func (t *touched) spread(g *Grid, s *source, row uint8, silent *silences) model.Counts {
 	if t.Reset(g.Buckets); len(t.known) < g.Buckets {
 		t.known = make([]knownSlots, g.Buckets)
 	}
@@ -40,7 +40,12 @@ func (t *touched) spread(g *Grid, s *source, upTo int) model.Counts {
 		h := &t.Others[j]
 		total.Add(h.Counts(s.Period, g.Span))
 		length := (h.To - h.From) / s.Period
-		for i := g.firstAfter(h.From); i < upTo; i++ {
+		from, to := silent.note(g, s, row, h)
+		for i := g.firstAfter(h.From); i < g.Buckets; i++ {
+			if from <= i && i < to {
+				i = to - 1
+				continue
+			}
 			b, w := &t.Hidden[i], g.bucket(i)
 			if w.From >= h.To {
 				break
