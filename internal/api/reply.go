@@ -41,7 +41,15 @@ func (s *server) handler(path string, m methods) http.Handler {
 			r, err = s.authorize(r, found.need)
 		}
 		if err == nil {
+			// A node that was out of touch may learn of a revocation only from the read's own barrier.
+			if s.Tokens && (found.need == reader || found.need == anyToken) {
+				w.permit = func() error { _, err := s.authorize(r, found.need); return err }
+			}
 			err = found.serve(w, r)
+		}
+		if w.permit = nil; w.refusal != nil {
+			err, w.refusal = w.refusal, nil
+			w.Header().Del("Content-Encoding")
 		}
 		if err != nil {
 			s.fail(w, r, err)
@@ -101,19 +109,32 @@ func writeJSON(w http.ResponseWriter, status int, document any) error {
 type responseWriter struct {
 	http.ResponseWriter
 	status int
+	// permit, if set, is asked just before the reply begins. After its refusal nothing is sent.
+	permit  func() error
+	refusal error
+}
+
+// begin notes the status of a reply that is about to begin, and returns why it must not.
+func (w *responseWriter) begin(status int) error {
+	if w.permit != nil {
+		w.refusal, w.permit = w.permit(), nil
+	}
+	if w.refusal == nil && w.status == 0 {
+		w.status = status
+	}
+	return w.refusal
 }
 
 func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *responseWriter) WriteHeader(status int) {
-	w.status = status
-	w.ResponseWriter.WriteHeader(status)
+	if w.begin(status) == nil {
+		w.ResponseWriter.WriteHeader(status)
+	}
 }
 
 func (w *responseWriter) Write(b []byte) (written int, err error) {
-	if w.status == 0 {
-		w.status = http.StatusOK
-	}
+	err = w.begin(http.StatusOK)
 	for written < len(b) && err == nil {
 		// This fails only on a closed connection, and then so does the write.
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout))

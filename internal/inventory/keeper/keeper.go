@@ -7,6 +7,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -69,6 +70,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Now replaces the wall clock.
 	Now func() time.Time
+	// FS replaces the file system of the ledger.
+	FS vfs.FS
 
 	lostAfter time.Duration // replaces defaultLostAfter
 }
@@ -79,6 +82,7 @@ type Keeper struct {
 	log      *slog.Logger
 	peers    *peer.Transport
 	ledger   *ledger.Ledger
+	saves    rounds[struct{}]
 	group    *raftgroup.Group
 	identity atomic.Pointer[identity]
 	life     string // tells this process from others of the same name
@@ -117,7 +121,7 @@ func Open(cfg Config) (*Keeper, error) {
 	}
 	k.identity.Store(id)
 	k.peers.SetCluster(id.Cluster)
-	if k.ledger, err = ledger.Open(vfs.OS, cfg.Dir, k.log); err != nil {
+	if k.ledger, err = ledger.Open(cmp.Or(cfg.FS, vfs.OS), cfg.Dir, k.log); err != nil {
 		return nil, err
 	}
 	k.group, err = raftgroup.Open(raftgroup.Config{

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -54,27 +55,39 @@ func (k *Keeper) givePull(_ context.Context, _ string, payload []byte) ([]byte, 
 	return ledger.AppendRecords(nil, k.ledger.Since(revision)), nil
 }
 
-func (k *Keeper) takePush(_ context.Context, _ string, payload []byte) ([]byte, error) {
-	if err := k.take(payload); err != nil {
+func (k *Keeper) takePush(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+	if err := errors.Join(k.learn(payload), k.save(ctx)); err != nil {
 		return nil, err
 	}
 	return strconv.AppendUint(nil, k.Durable(), 10), nil
 }
 
-func (k *Keeper) take(payload []byte) error {
+func (k *Keeper) learn(payload []byte) error {
 	records, err := ledger.SplitRecords(payload)
 	if err != nil {
 		return err
 	}
-	return k.ledger.Take(records...)
+	return k.ledger.Learn(records...)
+}
+
+// save waits until the current revision is on the disk, or the disk has failed.
+func (k *Keeper) save(ctx context.Context) error {
+	if k.Durable() == k.Current().Revision {
+		return nil
+	}
+	_, err := k.saves.do(ctx, func() (struct{}, error) { k.ledger.Save(); return struct{}{}, nil })
+	return err
 }
 
 // SyncWith returns once this node and another both hold every revision that either held before.
 func (k *Keeper) SyncWith(ctx context.Context, node string) error {
-	_, err := k.sync(ctx, node)
-	return err
+	if _, err := k.sync(ctx, node); err != nil {
+		return err
+	}
+	return k.save(ctx)
 }
 
+// sync is SyncWith, but does not wait for this node's disk.
 func (k *Keeper) sync(ctx context.Context, node string) (probeReply, error) {
 	if node == k.cfg.Name {
 		return k.tellProbe(ctx, probe{Starting: !k.caughtUp.Load()})
@@ -103,12 +116,14 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 	}
 	// Records may be large, so they stay off the lane of barriers, and out of the way of backlog.
 	var payload []byte
-	switch own := k.Current().Revision; {
-	case own < reply.Revision:
+	own := k.Current().Revision
+	if own < reply.Revision {
 		if payload, err = k.peers.Call(ctx, node, peer.Query, methodPull, strconv.AppendUint(nil, own, 10)); err == nil {
-			err = k.take(payload)
+			err = k.learn(payload)
+			go k.save(k.ctx) //nolint:errcheck // it fails only once the keeper is closed
 		}
-	case own > reply.Revision:
+	}
+	if err == nil && own > reply.Durable {
 		if payload, err = k.peers.Call(ctx, node, peer.Query, methodPush, ledger.AppendRecords(nil, k.ledger.Since(reply.Revision))); err == nil {
 			reply.Durable, err = strconv.ParseUint(string(payload), 10, 64)
 		}
@@ -222,8 +237,9 @@ func (k *Keeper) refresh() (*inventory.Snapshot, error) {
 		s := k.Current()
 		replies, ok := k.canvass(ctx, s.Cluster, counts, func(replies map[string]probeReply) bool {
 			// One shard's quorum has all that was acknowledged. The rest have what a query has seen.
-			quorums := s.Quorums(func(node string) bool { return counts(replies[node]) })
-			return quorums == len(s.Shards) || quorums > 0 && k.allHealthyIn(s.Cluster, replies)
+			saved := s.Quorums(func(node string) bool { return counts(replies[node]) && replies[node].Durable >= s.Revision })
+			return saved == len(s.Shards) ||
+				k.allHealthyIn(s.Cluster, replies) && s.Quorums(func(node string) bool { return counts(replies[node]) }) > 0
 		})
 		if !ok {
 			return nil, client.Unavailablef("node %s cannot tell whether its inventory is current, since %s cannot be reached or have just started; ask another node, or try again", k.cfg.Name, absent(s.Cluster, replies, counts))

@@ -2,8 +2,8 @@
 // file that outlives the process.
 //
 // It holds committed changes only, so it takes them from anyone, and a copy that is old or damaged
-// is merely behind. A change is synced before it is shown. If the disk fails, the change is shown
-// all the same, so that reads go on, and Durable stays behind until the disk works again.
+// is merely behind. A change is shown before it is synced, so that a slow or failing disk holds up no
+// read. Whoever needs it to outlive the process looks at Durable.
 package ledger
 
 import (
@@ -36,8 +36,11 @@ type Ledger struct {
 	state   atomic.Pointer[state]
 	durable atomic.Uint64
 
-	mu   sync.Mutex // orders writers, and guards file
-	file *file
+	mu sync.Mutex // orders changes to state
+
+	fileMu sync.Mutex
+	file   *file
+	failed bool // the file has fallen behind, and is left to Tidy
 
 	wholeMu sync.Mutex
 	whole   inventory.Record // of the latest snapshot that was asked for whole
@@ -65,7 +68,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 		log.Warn("the end of the inventory file is torn or damaged; taking it from peers again", "error", damage)
 	}
 	s := &state{snapshots: []*inventory.Snapshot{inventory.Empty()}, copies: []int{0}, replaced: make(chan struct{})}
-	if _, err := s.apply(records); err != nil {
+	if err := s.apply(records); err != nil {
 		return nil, fmt.Errorf("%s: %w", l.file.path, err)
 	}
 	l.state.Store(s)
@@ -75,8 +78,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 
 // Close releases the file.
 func (l *Ledger) Close() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.fileMu.Lock()
+	defer l.fileMu.Unlock()
+	l.failed = true
 	return l.file.close()
 }
 
@@ -138,8 +142,14 @@ func (l *Ledger) encode(s *state, least uint64) []inventory.Record {
 	return []inventory.Record{l.whole}
 }
 
-// Take applies committed records, skipping those that it has.
+// Take is Learn and then Save.
 func (l *Ledger) Take(records ...inventory.Record) error {
+	defer l.Save()
+	return l.Learn(records...)
+}
+
+// Learn applies committed records, skipping those that it has. It does not wait for the disk.
+func (l *Ledger) Learn(records ...inventory.Record) error {
 	for _, r := range records {
 		if err := r.Check(); err != nil {
 			return err
@@ -150,20 +160,33 @@ func (l *Ledger) Take(records ...inventory.Record) error {
 	old := l.state.Load()
 	next := *old
 	next.snapshots, next.replaced = slices.Clone(old.snapshots), make(chan struct{})
-	taken, err := next.apply(records)
-	if len(taken) > 0 {
-		// A file that has fallen behind is left to Tidy.
-		if l.Durable() == old.current().Revision {
-			l.saved(&next, l.file.append(taken))
-		}
+	err := next.apply(records)
+	if next.current() != old.current() {
 		l.state.Store(&next)
 		close(old.replaced)
 	}
 	return err
 }
 
-// apply advances a state that nobody reads yet, and returns the records that were new.
-func (s *state) apply(records []inventory.Record) (taken []inventory.Record, err error) {
+// Save makes the current revision durable, unless the disk fails.
+func (l *Ledger) Save() {
+	if l.Durable() == l.Current().Revision {
+		return
+	}
+	l.fileMu.Lock()
+	defer l.fileMu.Unlock()
+	s := l.state.Load()
+	switch records, ok := s.since(l.Durable()); {
+	case l.failed:
+	case !ok:
+		l.saved(s, l.file.replace([]inventory.Record{s.current().Whole().Encode()}))
+	case len(records) > 0:
+		l.saved(s, l.file.append(records))
+	}
+}
+
+// apply advances a state that nobody reads yet.
+func (s *state) apply(records []inventory.Record) error {
 	for _, r := range records {
 		current := s.current()
 		if r.Revision() <= current.Revision {
@@ -171,15 +194,15 @@ func (s *state) apply(records []inventory.Record) (taken []inventory.Record, err
 		}
 		follows := r.Revision() == current.Revision+1
 		if !follows && !r.Whole() {
-			return taken, fmt.Errorf("revision %d after %d: %w", r.Revision(), current.Revision, ErrGap)
+			return fmt.Errorf("revision %d after %d: %w", r.Revision(), current.Revision, ErrGap)
 		}
 		change, err := r.Decode()
 		if err != nil {
-			return taken, err
+			return err
 		}
 		next := current.Apply(change)
 		if next.ID != current.ID && current.ID != "" {
-			return taken, fmt.Errorf("inventory revision %d is of cluster %s, not %s", r.Revision(), next.ID, current.ID)
+			return fmt.Errorf("inventory revision %d is of cluster %s, not %s", r.Revision(), next.ID, current.ID)
 		}
 		copies := s.copies[len(s.copies)-1] + current.Copies(change)
 		if !follows {
@@ -194,14 +217,13 @@ func (s *state) apply(records []inventory.Record) (taken []inventory.Record, err
 		for len(s.records) > keptRecords || s.bytes > keptRecordBytes && len(s.records) > 1 {
 			s.records, s.bytes = s.records[1:], s.bytes-len(s.records[0])
 		}
-		taken = append(taken, r)
 	}
-	return taken, nil
+	return nil
 }
 
 // saved notes the outcome of writing a state.
 func (l *Ledger) saved(s *state, err error) {
-	if err != nil {
+	if l.failed = err != nil; l.failed {
 		l.log.Error("cannot save the inventory; it is served from memory until the disk works again", "error", err)
 		return
 	}
@@ -210,15 +232,16 @@ func (l *Ledger) saved(s *state, err error) {
 
 // Tidy rewrites the file if it has grown long or a write has failed. Call it now and then.
 func (l *Ledger) Tidy() {
-	l.mu.Lock()
-	due := l.file.long() || l.Durable() < l.Current().Revision
-	l.mu.Unlock()
+	l.Save()
+	l.fileMu.Lock()
+	due := l.file.long() || l.failed
+	l.fileMu.Unlock()
 	if !due {
 		return
 	}
 	records := l.Whole() // slow, so changes go on meanwhile
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.fileMu.Lock()
+	defer l.fileMu.Unlock()
 	s := l.state.Load()
 	if rest, ok := s.since(records[len(records)-1].Revision()); ok {
 		l.saved(s, l.file.replace(append(records, rest...)))
