@@ -15,6 +15,7 @@ const (
 	timesEven   = iota // one step apart
 	timesBroken        // one step apart, but for a few breaks: pairs of a length and a shift
 	timesLoose         // a list of distances from the even schedule
+	timesListed        // as a run in memory has them; in no page
 )
 
 // clock gives the times of one source's readings in one tile.
@@ -25,6 +26,7 @@ type clock struct {
 	kind        uint8
 	breaks      []byte
 	offsets     list
+	listed      []int64
 }
 
 // appendClock describes a cell that is not standard. Times are nil if its n readings are even.
@@ -65,7 +67,7 @@ func (c *clock) parse(b []byte, at uint, start int64) uint {
 	tag, next := uvarint(b, int(min(at, uint(len(b)))))
 	first, next := uvarint(b, next)
 	late, next := uvarint(b, next)
-	c.n, c.kind = int(min(tag>>2, chunkLen)), uint8(tag&3)
+	c.n, c.kind = int(min(tag>>2, chunkLen)), uint8(min(tag&3, timesLoose))
 	c.first = start + unzigzag(first)
 	c.previous = c.first - c.step - unzigzag(late)
 	r := Reader{B: b[min(next, len(b)):]}
@@ -88,7 +90,7 @@ func steps(t, first, step int64, n int) int {
 
 // before returns how many readings lie before t.
 func (c *clock) before(t int64) int {
-	if c.kind == timesLoose {
+	if c.kind >= timesLoose {
 		return c.search(t)
 	}
 	first, passed := c.first, 0
@@ -124,6 +126,9 @@ func (c *clock) search(t int64) int {
 
 // at returns the time of reading i.
 func (c *clock) at(i int) int64 {
+	if c.kind == timesListed {
+		return c.listed[i]
+	}
 	t := c.first + int64(i)*c.step
 	if c.kind == timesLoose {
 		return t + c.offsets.at(uint(i))

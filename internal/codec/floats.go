@@ -49,31 +49,11 @@ func (t *Table) scanFloats(p *Page, floats []floatLane) error {
 				return err
 			}
 			if len(values) > 0 {
-				t.addCell(l.place, values)
+				t.addValues(l.place, values)
 			}
 		}
 	}
 	return nil
-}
-
-// addCell adds values whose times are in t.clock.
-func (t *Table) addCell(place int, values []float64) {
-	times := &t.clock
-	from, to := t.edgeAfter(times.first), t.edgeAfter(times.at(len(values)-1))
-	t.cuts = sized(t.cuts, max(to-from, 0))
-	times.cut(t.cuts, t.edges[from:from+len(t.cuts)])
-	var done uint8
-	for k, j := range append(t.cuts, uint8(len(values))) {
-		if e := from + k; j > done && e > 0 && e < len(t.edges) {
-			var time int64
-			if t.Stat == Last {
-				time = times.at(int(j - 1))
-			}
-			t.add((e-1)*t.Stride+place, int64(j-done), reduce(t.Stat, values[done:j]), time)
-			t.Stored[place] += int64(j - done)
-		}
-		done = j
-	}
 }
 
 // appendFloats decodes the n raw values at a byte of the loaded tile's cells.

@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -95,42 +94,4 @@ func (t *Table) span() model.Span { return model.Span{From: t.edges[0], To: t.ed
 func (t *Table) edgeAfter(time int64) int {
 	i, _ := slices.BinarySearch(t.edges, time+1)
 	return i
-}
-
-// AddRun adds a run of the table's source with some index.
-func (t *Table) AddRun(source int, f *model.Fact) {
-	edges := t.edges
-	for e, i := 0, f.Before(edges[0]); i < f.Len(); {
-		if e++; e < len(edges) && edges[e] <= f.At(i) {
-			e = t.edgeAfter(f.At(i))
-		}
-		if e == len(edges) {
-			return
-		}
-		j := f.Before(edges[e])
-		t.add((e-1)*t.Stride+source, int64(j-i), reduce(t.Stat, f.Values[i:j]), f.At(j-1))
-		t.Stored[source] += int64(j - i)
-		i = j
-	}
-}
-
-// reduce returns a statistic of one or more values.
-func reduce(stat Stat, values []float64) (v float64) {
-	switch stat {
-	case Sum:
-		var other float64 // two sums, so that one addition need not wait for the last
-		for ; len(values) >= 2; values = values[2:] {
-			v, other = v+values[0], other+values[1]
-		}
-		if v += other; len(values) > 0 {
-			v += values[0]
-		}
-	case Min:
-		v, _ = Extremes(values, math.Inf(1), math.Inf(-1))
-	case Max:
-		_, v = Extremes(values, math.Inf(1), math.Inf(-1))
-	case Last:
-		v = values[len(values)-1]
-	}
-	return v
 }
