@@ -86,3 +86,10 @@ A trial with mapped files in place of `pread`, three runs each, took the 90-day 
 
 A source that is absent for a day shifts the pages after it. A batch follows the pages of its oldest day, so it reads 1.3 times the
 tiles that it needs over a week, and 1.4 times over 90 days. That is about 4% of such a question.
+
+## Long gaps
+
+After a partition every source of a site lacks the same two hours, and each bucket in them took the slow path for holes,
+source by source. Sources that lie wholly in a tail were already counted and folded together. The same now
+holds for a gap that fills its slots, wherever it begins and ends. `BenchmarkQuestions/site/returned` with 20,000 machines went
+from 13.6, 12.3 and 13.2 ms of processor time to 7.8, 6.8 and 6.4.
