@@ -201,8 +201,9 @@ func (c *conn) forget(id uint64) chan frame {
 	return reply
 }
 
-// call signals overdue, less and less often, for as long as the reply is late, and if the caller gives up on it.
-func (c *conn) call(ctx context.Context, method string, payload []byte, overdue chan<- struct{}) ([]byte, error) {
+// call signals overdue after wait, then less and less often for as long as the reply is late,
+// and if the caller gives up on it.
+func (c *conn) call(ctx context.Context, method string, payload []byte, wait time.Duration, overdue chan<- struct{}) ([]byte, error) {
 	reply := make(chan frame, 1)
 	c.mu.Lock()
 	c.lastID++
@@ -213,9 +214,9 @@ func (c *conn) call(ctx context.Context, method string, payload []byte, overdue 
 		c.forget(id)
 		return nil, unreachable(c.node, errCongested)
 	}
-	late := time.NewTimer(beatEvery)
+	late := time.NewTimer(wait)
 	defer late.Stop()
-	for wait := beatEvery; ; {
+	for {
 		select {
 		case f := <-reply:
 			if f.kind == kindFailure {

@@ -18,6 +18,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Lane is a class of traffic with connections of its own.
@@ -147,6 +148,16 @@ func (t *Transport) SetPeers(addresses map[string]string) {
 // Call asks a node and waits for its reply or the end of ctx. It fails at once
 // if the node is known to be down. A call to this node runs the handler directly.
 func (t *Transport) Call(ctx context.Context, node string, lane Lane, method string, payload []byte) ([]byte, error) {
+	return t.call(ctx, node, lane, method, payload, beatEvery)
+}
+
+// LongCall is Call for work that takes a while. It sends fewer heartbeats, and so is slower to
+// find that the node has fallen silent.
+func (t *Transport) LongCall(ctx context.Context, node string, lane Lane, method string, payload []byte) ([]byte, error) {
+	return t.call(ctx, node, lane, method, payload, slowestBeat)
+}
+
+func (t *Transport) call(ctx context.Context, node string, lane Lane, method string, payload []byte, due time.Duration) ([]byte, error) {
 	if node == t.cfg.Name {
 		return t.dispatch(ctx, node, method, payload)
 	}
@@ -157,7 +168,7 @@ func (t *Transport) Call(ctx context.Context, node string, lane Lane, method str
 	if err != nil {
 		return nil, err
 	}
-	return l.conn(lane).call(ctx, method, payload, l.overdue)
+	return l.conn(lane).call(ctx, method, payload, due, l.overdue)
 }
 
 // Send queues a one-way message for another node, and never blocks. Messages

@@ -243,7 +243,11 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	if err != nil {
 		return outcome{fatal: err}
 	}
-	reply, err := c.engine.Transport.Call(ctx, a.node, peer.Query, c.method, payload)
+	ask := c.engine.Transport.Call
+	if a.oneOfMany { // the others show when it is late
+		ask = c.engine.Transport.LongCall
+	}
+	reply, err := ask(ctx, a.node, peer.Query, c.method, payload)
 	var refusal *client.Error
 	switch {
 	case errors.As(err, &refusal) && !refusal.Temporary():

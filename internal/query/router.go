@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -38,6 +39,8 @@ const (
 	// wantedParts is how many nodes are worth asking, since each costs a request and a barrier. A
 	// node that is asked anyway gets more shards until it has that share.
 	wantedParts = 24
+	// smallPart is the mean cost below which parts are gathered.
+	smallPart = 10 * time.Millisecond
 )
 
 // Hedges against slow nodes may add a tenth to the light work and a fortieth to the heavy, and a
@@ -104,6 +107,40 @@ func (r *router) home(shard *inventory.Shard, tried []string) string {
 	return ""
 }
 
+// homes returns the replica that each shard leans to. If that makes many small parts, they are
+// gathered on fewer of the warm replicas, in the same way whenever the same shards are asked for.
+func (r *router) homes(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, tried []string) map[int]string {
+	homes, warm, parts := make(map[int]string, len(shards)), map[string][]int{}, map[string]bool{}
+	var total time.Duration
+	for _, shard := range shards {
+		homes[shard] = r.home(&cluster.Shards[shard], tried)
+		parts[homes[shard]], total = true, total+costs[shard]
+	}
+	if len(parts) <= wantedParts || total > smallPart*time.Duration(len(parts)) {
+		return homes
+	}
+	for _, shard := range slices.Sorted(slices.Values(shards)) {
+		for _, seat := range cluster.Shards[shard].Seats[:scan.WarmReplicas] {
+			if r.up(seat.Node) && !slices.Contains(tried, seat.Node) {
+				warm[seat.Node] = append(warm[seat.Node], shard)
+			}
+		}
+	}
+	clear(homes)
+	nodes := slices.Sorted(maps.Keys(warm))
+	for least := len(slices.MaxFunc(slices.Collect(maps.Values(warm)), func(a, b []int) int { return len(a) - len(b) })); least > 0; least-- {
+		for _, node := range nodes {
+			left := slices.DeleteFunc(warm[node], func(shard int) bool { return homes[shard] != "" })
+			if warm[node] = left; len(left) >= least {
+				for _, shard := range left {
+					homes[shard] = node
+				}
+			}
+		}
+	}
+	return homes
+}
+
 // assignment is the shards that one node is to answer for.
 type assignment struct {
 	node   string
@@ -111,6 +148,8 @@ type assignment struct {
 	cost   time.Duration
 	// rank is the cost by which it is told from light work.
 	rank time.Duration
+	// oneOfMany tells that over half of wantedParts nodes are asked.
+	oneOfMany bool
 }
 
 // assign spreads shards over the replicas that have not been tried, the costliest first, each to
@@ -125,6 +164,10 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 	type candidate struct {
 		assignment
 		wait time.Duration
+	}
+	var homes map[int]string
+	if homeBonus > 0 {
+		homes = r.homes(cluster, shards, costs, tried)
 	}
 	candidates, now := map[string]*candidate{}, time.Now()
 	r.mu.Lock()
@@ -142,7 +185,7 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 				candidates[seat.Node] = c
 			}
 			wait := c.wait
-			if homeBonus > 0 && seat.Node == r.home(&cluster.Shards[shard], tried) {
+			if seat.Node == homes[shard] {
 				wait -= homeBonus * costs[shard]
 			}
 			if best == nil || wait < soonest {
@@ -162,7 +205,7 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 		best.wait += costs[shard]
 	}
 	for _, a := range chosen {
-		a.rank = max(a.cost, whole/rankedParts)
+		a.rank, a.oneOfMany = max(a.cost, whole/rankedParts), len(chosen) > wantedParts/2
 		*r.load(a.node).inHand(a) += a.cost
 		if credit, share := r.credit(a); len(tried) == 0 {
 			*credit = min(hedgeBurst, *credit+a.cost/share)

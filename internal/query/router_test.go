@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
 
-func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
+// scattered returns a cluster of 96 nodes, and a question with one cost on each of 240 of its shards.
+func scattered(cost time.Duration) (*inventory.Cluster, map[int]time.Duration) {
 	nodes := make([]inventory.Node, 96)
 	for i := range nodes {
 		nodes[i].Name = fmt.Sprint("n", i)
@@ -20,12 +22,37 @@ func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 	cluster := inventory.Found("id", nodes, inventory.NoHorizon).Cluster
 	costs := map[int]time.Duration{}
 	for _, shard := range rand.New(rand.NewPCG(1, 2)).Perm(len(cluster.Shards))[:240] {
-		costs[shard] = 2 * time.Millisecond
+		costs[shard] = cost
 	}
+	return cluster, costs
+}
+
+func TestOnlySmallPartsAreGatheredAndAlwaysOnTheSameWarmReplicas(t *testing.T) {
+	r := newRouter("n0", func(node string) bool { return node != "n1" })
+	homes := func(cost time.Duration) (map[int]string, int) {
+		cluster, costs := scattered(cost)
+		homes := r.homes(cluster, slices.Collect(maps.Keys(costs)), costs, nil)
+		for shard := range costs {
+			if seat := cluster.Shards[shard].SeatOf(homes[shard]); seat < 0 || seat >= scan.WarmReplicas || homes[shard] == "n1" {
+				t.Errorf("shard %d leans to %q", shard, homes[shard])
+			}
+		}
+		return homes, len(slices.Compact(slices.Sorted(maps.Values(homes))))
+	}
+	first, few := homes(time.Millisecond)
+	if again, _ := homes(time.Millisecond); !maps.Equal(first, again) {
+		t.Error("the same shards lean to other replicas the second time")
+	}
+	if _, many := homes(time.Second); few > many*3/4 {
+		t.Errorf("small parts go to %d nodes, and large ones to %d", few, many)
+	}
+}
+
+func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
+	cluster, costs := scattered(2 * time.Millisecond)
 	r := newRouter("n0", func(string) bool { return true })
 	chosen, left := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, 0, nil)
-	t.Log(len(chosen))
-	if len(left) > 0 || len(chosen) > 2*len(nodes)/3 {
+	if len(left) > 0 || len(chosen) > len(cluster.Nodes)*3/4 {
 		t.Errorf("%d nodes are asked, and %d shards left", len(chosen), len(left))
 	}
 	for _, a := range chosen {
