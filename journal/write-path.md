@@ -54,7 +54,8 @@ has about a hundred facts. The other half was cache misses for each fact. We wen
 - A batch is compared with the store in one pass under one lock, which finds the facts that merely continue their source.
 - Replicas decode into memory that goes round, and the origin writes each fact once, straight into its shard's part.
 
-In four alternating runs the cost went from 2.83, 3.08, 3.02 and 3.00 µs to 2.33, 2.52, 2.52 and 2.75. We had expected half. The
+In four alternating runs the cost went from 2.83, 3.08, 3.02 and 3.00 µs to 2.33, 2.52, 2.52 and 2.75. On four cores a later
+run, with the machine busier, gave 3.59. We had expected half. The
 misses mostly moved to whoever touched the memory next: a whole tick is in flight at once, and each replica meets a fact's memory twice, a sync apart.
 No function is now over 8%.
 
