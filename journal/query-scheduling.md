@@ -95,6 +95,6 @@ there, plus a fading penalty for refusals and lost races. A small query stays on
 A question that summaries can serve leans to the shard's home replica, which [has them](summaries.md), or to its stand-in.
 
 A request is hedged when its node misses heartbeats, or has taken 10 ms longer than its whole expected
-cost. Hedges for slowness may add a tenth to the light work and a fortieth to the heavy:
+cost and twice as long as half of the question's other parts ([why](scaling.md#hedges)). Hedges for slowness may add a tenth to the light work and a fortieth to the heavy:
 under overload every node is slow, and unlimited hedging would double the load. A hedge wins only as a
 whole, because a replica's reply is already merged over its shards.

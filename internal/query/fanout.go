@@ -115,10 +115,6 @@ type leg struct {
 }
 
 // ask gets shards answered by replicas that have not been tried.
-//
-// A leg is slow only beside the others: when half of them have ended, and it has taken twice as
-// long. If all are slow, the cluster is busy, and hedges would make it busier. A busy node also
-// misses a heartbeat now and then, so the older a leg, the longer the silence that it sits out.
 func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -135,7 +131,7 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 	}
 	began, tick := time.Now(), time.NewTicker(checkEvery)
 	defer tick.Stop()
-	var usual time.Duration // in which half of the legs ended
+	var usual time.Duration
 	for done := 0; done < len(legs); {
 		select {
 		case l := <-ended:
@@ -147,25 +143,35 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 				usual = time.Since(began)
 			}
 		case now := <-tick.C:
-			took, half := now.Sub(began), done >= len(legs)/2
-			grace := (took - young) / 2
-			if !half {
-				grace += young
-			}
 			for i := range legs {
-				c.watch(&legs[i], half && took > max(2*usual, slowAfter+legs[i].cost), grace)
+				legs[i].watch(c.engine.router, progress{now.Sub(began), done >= len(legs)/2, usual})
 			}
 		}
 	}
 	return all
 }
 
-// watch looks at a leg once a tick. It hedges one that is slow, or silent for longer than grace.
-func (c *call) watch(l *leg, slow bool, grace time.Duration) {
+// progress is how far some legs that began together have come.
+type progress struct {
+	took time.Duration
+	// half tells that half of them have ended, and usual how long that took.
+	half  bool
+	usual time.Duration
+}
+
+// watch looks at a leg once a tick, and hedges it if it is slow or silent.
+//
+// A leg is slow only beside the others: when half of them have ended, and it has taken twice as
+// long. If all are slow, the cluster is busy, and hedges would make it busier. A busy node also
+// misses a heartbeat now and then, so the older a leg, the longer the silence that it sits out.
+func (l *leg) watch(router *router, p progress) {
 	if l.ended {
 		return
 	}
-	router := c.engine.router
+	slow, grace := p.half && p.took > max(2*p.usual, slowAfter+l.cost), (p.took-young)/2
+	if !p.half {
+		grace += young
+	}
 	up := router.up(l.node)
 	if !l.hedged && (!up && l.silent >= grace || slow && router.mayHedge(l.assignment)) {
 		l.hedged = true

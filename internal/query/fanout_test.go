@@ -1,0 +1,35 @@
+package query
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhenALegIsHedged(t *testing.T) {
+	const ms, never = time.Millisecond, 10 * time.Second
+	for name, c := range map[string]struct {
+		up        func(at time.Duration) bool
+		halfAt    time.Duration
+		from, end time.Duration
+	}{
+		"the others are quick":     {func(time.Duration) bool { return true }, 4 * ms, slowAfter, 20 * ms},
+		"the others take a while":  {func(time.Duration) bool { return true }, time.Second, 2 * time.Second, 2010 * ms},
+		"all are slow":             {func(time.Duration) bool { return true }, never, never, never},
+		"all are slow and flicker": {func(at time.Duration) bool { return at%(500*ms) < 400*ms }, never, never, never},
+		"its node was frozen":      {func(at time.Duration) bool { return at < 130*ms }, 100 * ms, 130 * ms, 130 * ms},
+		"most nodes were frozen":   {func(at time.Duration) bool { return at < 130*ms }, never, 130 * ms, 500 * ms},
+		"it freezes later":         {func(at time.Duration) bool { return at < time.Second }, never, time.Second, 2500 * ms},
+	} {
+		at := checkEvery
+		r := newRouter("self", func(string) bool { return c.up(at) })
+		l := leg{assignment: &assignment{node: "other", cost: ms}, hedge: make(chan struct{})}
+		for ; at < never; at += checkEvery {
+			if l.watch(r, progress{at, at >= c.halfAt, c.halfAt}); l.hedged {
+				break
+			}
+		}
+		if at < c.from || at > c.end {
+			t.Errorf("%s: hedged at %s, and not from %s to %s", name, at, c.from, c.end)
+		}
+	}
+}
