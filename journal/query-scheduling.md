@@ -88,6 +88,10 @@ None of these was kept. Three nodes of two cores, 300 questions a second; the p9
 | short time slices for all other threads | 10.7, 11.1, 23.7 | |
 | the asking goroutine runs its own tasks | 12.2, 13.0, 13.1 | against 11.7, 12.3 and 13.8 in those runs |
 
+With the write load of 40,000 machines, a collection took about 100 ms of a two-core node every ten seconds, and many of the slowest
+questions fell in those seconds. So we let a large heap grow further (8fd7d19). That halved the collections, and showed no gain: a light p99
+of 24, 21 and 19 ms against 18, 23 and 23, for 4.9 to 8.6 GiB on three nodes instead of 2.4. It was taken out again.
+
 ## Choosing replicas
 
 Each shard goes to the replica with the least expected wait: the work that this node has outstanding

@@ -29,25 +29,18 @@ func TuneProcess() (Resources, error) {
 		return r, fmt.Errorf("cannot tell how much memory there is; set GOMEMLIMIT: %w", err)
 	}
 	if os.Getenv("GOGC") == "" {
-		keepHeadroom(r.Memory)
+		keepHeadroom(uint64(min(r.Memory/32, 256<<20)))
 	}
 	return r, nil
 }
 
-// headroom returns how much more than double a heap may grow between collections. Without a least
-// amount, a small heap is collected all the time while writes pour in. A large one gets more, since
-// each of its collections fills every core for tens of milliseconds, and light queries wait.
-func headroom(live, memory int64) int64 {
-	least, most := min(memory/32, 256<<20), min(memory/10, 1536<<20)
-	return min(max(3*live, least), most)
-}
-
-// keepHeadroom gives the heap its headroom. It runs again after every collection.
-func keepHeadroom(memory int64) {
+// keepHeadroom lets the heap grow by at least so many bytes between collections.
+// By default it may only double, so a small heap is collected all the time while
+// writes pour in. It runs again after every collection.
+func keepHeadroom(headroom uint64) {
 	const leastHeap = 4 << 20 // the runtime treats a smaller heap as this large
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	live := max(int64(sample[0].Value.Uint64()), leastHeap)
-	debug.SetGCPercent(int(100 + 100*headroom(live, memory)/live))
-	runtime.AddCleanup(new([64]byte), keepHeadroom, memory)
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(int(100 + 100*headroom/max(live[0].Value.Uint64(), leastHeap)))
+	runtime.AddCleanup(new([64]byte), keepHeadroom, headroom)
 }

@@ -10,7 +10,7 @@ import (
 // The setting for an empty heap would let a large one grow sixty-fold.
 func TestHeadroomFollowsTheHeap(t *testing.T) {
 	const headroom, heap = 256 << 20, 512 << 20
-	keepHeadroom(10 * headroom) // the most is a tenth of the memory
+	keepHeadroom(headroom)
 	held := make([]byte, heap)
 	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	for deadline := time.Now().Add(10 * time.Second); ; {
@@ -25,12 +25,4 @@ func TestHeadroomFollowsTheHeap(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(held)
-}
-
-func TestHeadroomGrowsWithTheHeapUpToAShareOfMemory(t *testing.T) {
-	for _, c := range []struct{ live, memory, want int64 }{{4, 64 << 10, 256}, {4, 3200, 100}, {300, 64 << 10, 900}, {300, 6400, 640}, {9000, 64 << 10, 1536}} {
-		if got := headroom(c.live<<20, c.memory<<20) >> 20; got != c.want {
-			t.Errorf("%d MiB live of %d get %d MiB, want %d", c.live, c.memory, got, c.want)
-		}
-	}
 }
