@@ -1,9 +1,12 @@
 package keeper
 
 import (
+	"errors"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/vfs"
 )
 
@@ -29,12 +32,16 @@ func (f stallingFile) Sync() error {
 	return f.File.Sync()
 }
 
-func TestANodeLearnsOfChangesWithoutWaitingForItsDisk(t *testing.T) {
+func stallable(t *testing.T) (*cluster, map[string]*stallingFS) {
 	disks := map[string]*stallingFS{}
-	c := formed(t, 3, func(cfg *Config) {
+	return formed(t, 3, func(cfg *Config) {
 		disks[cfg.Name] = &stallingFS{FS: vfs.OS}
 		cfg.FS = disks[cfg.Name]
-	})
+	}), disks
+}
+
+func TestANodeLearnsOfChangesWithoutWaitingForItsDisk(t *testing.T) {
+	c, disks := stallable(t)
 	leader := c.leader()
 	slow := c.others(leader)[0]
 	disks[slow].Lock()
@@ -50,4 +57,22 @@ func TestANodeLearnsOfChangesWithoutWaitingForItsDisk(t *testing.T) {
 	}
 	release()
 	c.await("the slow node saves what it knows", func() bool { return c.node(slow).Durable() == c.node(slow).Current().Revision })
+}
+
+func TestARefreshDoesNotWaitForAnotherNodesDisk(t *testing.T) {
+	c, disks := stallable(t)
+	leader := c.leader()
+	hung, asked := c.others(leader)[0], c.others(leader)[1]
+	disks[hung].Lock()
+	defer disks[hung].Unlock()
+	// The asked node hears of a change, and is still saving it when the refresh begins.
+	disks[asked].Lock()
+	next := (&inventory.Change{Revision: c.node(leader).Current().Revision + 1, Metrics: []string{"new"}}).Encode()
+	if err := errors.Join(c.node(leader).ledger.Take(next), c.node(asked).ledger.Learn(next)); err != nil {
+		t.Error(err)
+	}
+	time.AfterFunc(4*retryEvery, disks[asked].Unlock)
+	if s, err := c.node(asked).Refresh(t.Context()); err != nil || s.Revision < next.Revision() {
+		t.Fatalf("the refresh failed, or missed the change: %v", err)
+	}
 }

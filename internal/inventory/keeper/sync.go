@@ -235,10 +235,10 @@ func (k *Keeper) refresh() (*inventory.Snapshot, error) {
 	// The first round learns what is new. If there is any, a second passes it on to the others.
 	for round := 1; ; round++ {
 		s := k.Current()
-		replies, ok := k.canvass(ctx, s.Cluster, counts, func(replies map[string]probeReply) bool {
+		holds := func(r probeReply) bool { return counts(r) && r.Durable >= s.Revision }
+		replies, ok := k.canvass(ctx, s.Cluster, holds, func(replies map[string]probeReply) bool {
 			// One shard's quorum has all that was acknowledged. The rest have what a query has seen.
-			saved := s.Quorums(func(node string) bool { return counts(replies[node]) && replies[node].Durable >= s.Revision })
-			return saved == len(s.Shards) ||
+			return s.Quorums(func(node string) bool { return holds(replies[node]) }) == len(s.Shards) ||
 				k.allHealthyIn(s.Cluster, replies) && s.Quorums(func(node string) bool { return counts(replies[node]) }) > 0
 		})
 		if !ok {
