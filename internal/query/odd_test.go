@@ -78,7 +78,9 @@ func TestOddFederationsAndSlidingQuestionsMatchTheSlowTwin(t *testing.T) {
 				c.save(facts[:n]...)
 				facts = facts[n:]
 				for _, s := range c.stores {
-					must(t, s.Flush())
+					if rng.IntN(3) > 0 {
+						must(t, s.Flush())
+					}
 				}
 				tw := c.twin()
 				for range 6 {

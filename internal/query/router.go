@@ -119,16 +119,18 @@ func (r *router) homes(cluster *inventory.Cluster, shards []int, costs map[int]t
 	if len(parts) <= wantedParts || total > smallPart*time.Duration(len(parts)) {
 		return homes
 	}
+	most := 0
 	for _, shard := range slices.Sorted(slices.Values(shards)) {
 		for _, seat := range cluster.Shards[shard].Seats[:scan.WarmReplicas] {
 			if r.up(seat.Node) && !slices.Contains(tried, seat.Node) {
 				warm[seat.Node] = append(warm[seat.Node], shard)
+				most = max(most, len(warm[seat.Node]))
 			}
 		}
 	}
 	clear(homes)
 	nodes := slices.Sorted(maps.Keys(warm))
-	for least := len(slices.MaxFunc(slices.Collect(maps.Values(warm)), func(a, b []int) int { return len(a) - len(b) })); least > 0; least-- {
+	for least := most; least > 0; least-- {
 		for _, node := range nodes {
 			left := slices.DeleteFunc(warm[node], func(shard int) bool { return homes[shard] != "" })
 			if warm[node] = left; len(left) >= least {

@@ -48,6 +48,15 @@ func TestOnlySmallPartsAreGatheredAndAlwaysOnTheSameWarmReplicas(t *testing.T) {
 	}
 }
 
+func TestNoShardHasAHomeIfAllNodesFallSilentMeanwhile(t *testing.T) {
+	cluster, costs := scattered(time.Millisecond)
+	looks := 0
+	r := newRouter("", func(string) bool { looks++; return looks <= len(costs) })
+	if homes := r.homes(cluster, slices.Collect(maps.Keys(costs)), costs, nil); len(homes) > 0 {
+		t.Errorf("shards lean to %v", homes)
+	}
+}
+
 func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 	cluster, costs := scattered(2 * time.Millisecond)
 	r := newRouter("n0", func(string) bool { return true })

@@ -42,7 +42,9 @@ func oddShard(t *testing.T, rng *rand.Rand, period int64) (r *replica, span mode
 		r.Apply(facts)
 		r.facts = facts
 	}
-	must(t, r.Flush())
+	if rng.IntN(4) > 0 {
+		must(t, r.Flush())
+	}
 	return r, span
 }
 
