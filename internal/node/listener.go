@@ -7,9 +7,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// handshakesPerCore is how many TLS connections a second a node accepts from clients. They take
-// about a quarter of the core.
-const handshakesPerCore = 400
+// handshakesPerCore is how many TLS connections a second a node accepts from clients. Four times
+// as many, with the writes that came on them, left too little time for an election.
+const handshakesPerCore = 100
 
 // pacedListener leaves a crowd of new connections in the kernel's queue. Their handshakes would
 // otherwise all run at once, ahead of heartbeats, votes and barriers.
