@@ -105,9 +105,12 @@ those helped little, and the collapse came from the other kind.
 | change | size | before | after |
 |---|---|---|---|
 | a part is slow only once half of the others have ended, and at twice their time (214d95b) | 6 nodes, hedges in 2,100 `light` questions | 153 | 1,236 |
-| a hedge is charged 1 ms a shard, and earns no credit; fewer heartbeats in long calls (f114c25) | 24 nodes, hedges in 12,000 questions of the mix; rate | 7,454; 579 | 2,264; 704 |
+| a hedge is charged 1 ms a shard, and earns no credit; fewer heartbeats in long calls (f114c25) | 24 nodes, hedges in 12,000 questions of the mix | 7,454 | 2,264 |
 | an old part sits out a silence half as long as its age (c7833c1) | 96 nodes on 32 machines, hedges in 800 `week-hourly` questions; their rate | 403,925; 30 | 8,867; 48 |
 | | the rate of the mix there | 345 | 473 |
+
+Other commits lie between the two sides of these rows. In the last run the benchmark called one answer wrong, for having two sources too many: an earlier
+step had added machines to that archive, after which answers cannot be checked.
 
 The first row went the wrong way. Large parts had been using up the credit, and now tiny ones, which cost next to nothing by the estimate,
 got it. Each node may still spend a second's worth at once, which shows in short runs.
