@@ -18,6 +18,11 @@ rest are bracketed. No other design was built.
 Rivals make the truth depend on who wins. The producer therefore forks a source, sends one fact from each
 future, and goes on with the winner.
 
+Expiry must change no hole, so an answer at the horizon is judged like any other, by all the facts that were ever
+saved. A run cannot wait for midnight, and moves the horizon by restarting the nodes with a shorter retention. A
+`Producer` is judged the same way too: the record holds the facts that the manual says it makes, and a flush is their
+acknowledgement.
+
 ## What it found
 
 | what broke | under which fault | why nothing else had seen it |
@@ -29,11 +34,13 @@ future, and goes on with the winner.
 | About 7% of the queries at healthy nodes waited for as long as another node's disk hung. Fixed in 3b1aeb0. | `fsfreeze` while machines were being declared | The node still sent heartbeats, and a barrier alone needs no disk. Taking a newer inventory does. |
 | A healthy node refused declarations for 10 s, well after packet loss at it had ended. Peer sockets now have `TCP_USER_TIMEOUT`. | 30% loss at one node, then another cut off | Heartbeats were fine. The likely cause, not proved, is another lane's connection sitting in TCP's back-off. Seen once. |
 | A write beyond an open retirement got 503 after 2.5 s, before the election was over. Fixed in 4fa083c. | the inventory's leader fails | It happened once in about 100,000 requests, in two runs. |
+| Rivals got 503 while the third replica sent heartbeats but could not write. Fixed in c633978. | one disk full or hung | In the first runs the disk was full for 8 s, and a write waits for 10. |
+| A broken limit healed when the reading that broke it expired, so holes were again bounded by a limit known to be false. Fixed in 308aea4. | none; the horizon moved | The judge remembers every fact, and the store looked only at the days that it kept. |
+| A node said that it was ready, and for 9 s refused its queries. Its barrier waited for its own fsyncs of new declarations. Fixed in 45c6664. | a disk of 20 operations a second | Earlier runs of this fault had no storm beside it, and the local imitation stalled for too short a time. |
+| The same node answered a revoked token, once in 2,250 uses. It checked the token before the barrier brought the revocation. Fixed in 45c6664. | the same | Tokens had been tried only beside dead and cut-off nodes. |
+| That fix made healthy nodes refuse 8 requests in 105,000. A node counted its own reply before it had saved the newest revision, and then waited for the slow node. Fixed in 748e7f8. | one disk slow or hung | It was eight minutes old. The fix's own tests looked only at the slow node. |
 
-One finding is not fixed: rivals get 503 while the third replica sends heartbeats but cannot write. The first
-runs missed it, because the disk was full for 8 s and a write waits for 10.
-
-No run showed a lost, repeated or invented reading, or a wrong figure.
+No run showed a lost, repeated or invented reading. The broken limit was the only wrong figure.
 
 ## Mistakes in the test itself
 
@@ -42,7 +49,15 @@ No run showed a lost, repeated or invented reading, or a wrong figure.
 - The judge let a placement of shards count from when the one before it was first seen. A node that joined
   late thus counted as a dead member for the whole run, and excused declarations that had no excuse.
 - The agent under check publishes the same metrics as the simulator. `lacuna bench`, which supplied the load,
-  therefore found 10,001 sources for 10,000, and called its archive-wide answers wrong.
+  therefore found 10,001 sources for 10,000, and called its archive-wide answers wrong. The load now comes from
+  a build whose simulated metrics have other names.
+- `lacuna bench` was once given too early a `--begin`, and exited, so the faults ran without load. Now storms
+  overlap, and the nodes' own counters are read every few seconds to show that each fault had one.
+- A script started a node before the killed process had let go of its port. The node stayed down on an empty disk,
+  the next step gave another an old one, and the shards of both rightly stopped.
+- The judge demanded a value that an agent's collector had printed half a second before a kill. The agent had not
+  numbered it, so it was no reading. The first correction excused the last value before any kill, and a review found
+  that too wide. Now the value must be from the last 1.25 s, and no gap may cover it.
 - The simulator's large sites were declared first, so the check's own went to the emptier shards and
   reached only 36 of 48. The verdict prints that number, and the check now starts first.
 
