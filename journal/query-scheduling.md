@@ -90,7 +90,8 @@ None of these was kept. Three nodes of two cores, 300 questions a second; the p9
 
 With the write load of 40,000 machines, a collection took about 100 ms of a two-core node every ten seconds, and many of the slowest
 questions fell in those seconds. So we let a large heap grow further (8fd7d19). That halved the collections, and showed no gain: a light p99
-of 24, 21 and 19 ms against 18, 23 and 23, for 4.9 to 8.6 GiB on three nodes instead of 2.4. It was taken out again.
+of 24, 21 and 19 ms against 18, 23 and 23, for 4.9 to 8.6 GiB on three nodes instead of 2.4. It was taken out again. At 40,000 machines on
+20 cores, `GOGC=400` did no better: 21.6 ms against 20.6, in one run each, for 14.8 GiB instead of 8.7.
 
 ## Choosing replicas
 
