@@ -32,7 +32,7 @@ before the model was extended, and it had these faults.
 | The dead peer returned while one survivor was wiped and the other restarted. All three waited for the operator. | the simulation without its excuse for that, 6 stops in 3,000 seeds; 1 in 8,000 after the remedy | if two rebuild, one has lost data, so the third's disk is not old; and a replica that rebuilds does not end the exclusion that it needs. Both special cases went with the change below |
 
 One guess was wrong the other way. I expected a counterexample if a starting peer's word were taken
-without the asker's own disk agreeing. With one old disk and one restart, 99.6 million states held
+without the asker's own disk agreeing. With one old disk and one restart, 234 million states hold
 without that condition. It stays, since larger budgets were not searched.
 
 ## A fence-out must not cost data
@@ -57,6 +57,13 @@ Forgetting is then no loss, as everything is on two other disks, and the outcast
 restarts. That removed two special cases from the start, and cost three tickets in each message and one more
 round before an exclusion. Consent about one peer at a time is no longer needed for safety
 (`holds/two-out-at-once`); it stays to spare the shard two restarts at once.
+
+The new cases of the model then found an older hole, in 25 steps and with two wipes in a row. A returning
+replica counted a fence that a lost disk had recorded, took that disk's late copy, and held a fact that its
+peers had gone on without. A start now records its peers' tickets from their first answers, and counts no
+answer of a life that has ended. The model needs only the first half within its budget; by reasoning, the second
+needs a withdrawal on top. Random walks through the model with larger budgets (600,000 of them) missed this
+hole when it was put back, so they were not kept.
 
 ## Rivals, and a third replica that is heard
 
@@ -96,18 +103,25 @@ the fault is in what B believes, not in C's disk. Starting B's name on an empty 
 
 ## What the model covers
 
-`go -C protocolmodel run . -run '^holds/out' -bits 28`. Each case has both survivors' fence-outs, at
-any moment, and unlimited loss, duplication and reordering. All hold.
+`go -C protocolmodel run . -run '^holds/out' -bits 29`, at commit `9bf5745`. Each case has both survivors'
+fence-outs, at any moment, and unlimited loss, duplication and reordering. All hold.
 
 | facts | besides the fence-out | checked | million states |
 |---|---|---|---|
-| two rivals | nothing; the peer comes back | safety, progress | 0.7 |
-| one | one restart; two restarts; a wipe; an old disk. The peer stays dead | safety, progress | 3.9; 38; 2.1; 6.0 |
-| two rivals | a withdrawal. The peer stays dead | safety, progress | 12 |
-| one, with queries | a wipe | safety | 82 |
-| two rivals | a wipe, keeping fenced messages | safety | 52 |
-| two rivals | an old disk; a withdrawal; a wipe and a withdrawal | safety | 9.9; 6.1; 66 |
-| one | two wipes; a wipe and a restart; an old disk and a restart | safety | 7.0; 26; 100 |
+| two rivals | nothing; the peer comes back | safety, progress | 0.9 |
+| one | a wipe; an old disk; a restart. The peer comes back | safety, progress | 4.0; 14; 5.3 |
+| one | one restart; two restarts; a wipe; an old disk. The peer stays dead | safety, progress | 5.3; 70; 4.0; 14 |
+| two rivals | a withdrawal. The peer stays dead | safety, progress | 20 |
+| one, with queries | a wipe | safety | 85 |
+| two rivals | a wipe, keeping fenced messages | safety | 28 |
+| two rivals | an old disk; a withdrawal | safety | 27; 10 |
+| one | two wipes; a wipe and a restart | safety | 15; 70 |
+| two rivals | a wipe and a withdrawal; two wipes. Prompt copies | safety | 79; 26 |
+| one | an old disk and a restart. Prompt copies | safety | 232 |
+
+With prompt copies, those of rule 19 arrive at once. Without that, the first and the last of those three cases
+were stopped unfinished at 215 million states, with no violation. Fencing out above the replica's next
+ticket (rule 18) once had a counterexample. Since votes are voided it has none in 183 million states; the rule stays.
 
 The model treats consent as one step, and does not have moves, damage to single days, lifted ends or a
 second absence. Only the simulation covers those. Its first search with fence-outs kept whole states in an unbounded queue, and

@@ -18,10 +18,8 @@ It runs 400 ticks of faults under writes, rivals and queries, checking every ans
 was acknowledged or shown before. Then it heals, requires three equal replicas, and shows that the
 shard serves with a node dead, in mid-move, or after a restart beside a dead peer.
 
-Faults stay within the promises: one replica at a time loses data. One stop is admitted, and counted: a
-replica that was fenced out rebuilds beside the one that lost data, and the third excludes neither. The
-simulation then restarts the first with `--trust-disk`, and still allows no loss. Every fifth seed also
-tries retirements and lifts them.
+Faults stay within the promises: one replica at a time loses data, whatever else is going on. No stop
+is excused. Every fifth seed also tries retirements and lifts them, and every fourth ends with rivals beside a full disk.
 
 ## The long run
 
@@ -60,11 +58,11 @@ the new one as strict?
 
 | change | verdict | now |
 |---|---|---|
-| The operator could restart nodes whenever a fence-out had overlapped a loss or a move: 246 restarts in 100,000 seeds. | **Loosened.** Only one disk was lost, so the stop is the system's fault. | Partly fixed, in rules 20 and 21; see [dead-peer.md](dead-peer.md). The rest, 47 stops, is recognised by the state of the shard, gets one restart, and is a stated limit. |
-| The link cut in a move ran only without timed fence-outs. | **Loosened.** The stop that it had met is real: a replica that was fenced out cannot return while another is dead. | The cut runs in every seed with the old demand, and no seed of the long run met that stop. One may. It is a stated limit, and `TestOutcastWaitsForADeadSurvivor` shows it. |
+| The operator could restart nodes whenever a fence-out had overlapped a loss or a move: 246 restarts in 100,000 seeds. | **Loosened.** Only one disk was lost, so the stop is the system's fault. | Fixed; see [dead-peer.md](dead-peer.md). The excuse is gone, wipes and moves no longer keep away from fence-outs, and one fault aims at that moment. The code before the fix fails 4 of the first 300 seeds. |
+| The link cut in a move ran only without timed fence-outs. | **Loosened.** The stop that it had met is real: a replica that was fenced out cannot return while another is dead. | The cut runs in every seed with the old demand, and no seed of the long run met that stop. One may. It cannot be had together with rule 20, and `TestOutcastWaitsForADeadSurvivor` shows it. |
 | `TestNewHolderIsGivenTimeToSpeak` froze the holder for 18 ticks, not 35. | The old test was wrong: 35 ticks are up to 70 on a fast clock, and the limit is 40. The new one was slack on slow clocks. | 35 ticks of the run's fastest clock. It fails without the fix. |
 | `TestRepairCostsWhatDiffers` allowed a third of a full copy. | Cannot be judged, as the earlier bound was never committed. No promise is involved. | A sixth. The worst of its seeds takes an eighth, and a pull of nothing about half of that. |
-| The model's case against trusting a starting peer was dropped. | Sound: it expected a counterexample that is not there, and the rule stayed. | It is kept as `holds/out-one+no-doubt`, 99.6 million states. |
+| The model's case against trusting a starting peer was dropped. | Sound: it expected a counterexample that is not there, and the rule stayed. | It is kept as `holds/out-one+no-doubt`, now with prompt copies. |
 | `sim.Frontier` looks at 32 machines, not one. | Sound. The loader had skipped readings that the oracle expected; the oracle is unchanged. | As it was. Where the frontier also says what is settled, a loss among those machines moves it back and weakens the check. The main benchmark takes that time from its own schedule. |
 | The store's damage test lets each read be right or refused. | Sound, and stricter: before, one refusal ended all checking. The scrub must still find the damage, and all must be right after repair. | As it was. |
 | `lacuna check` holds a partial answer without figures to the version that it names. | Sound for the amended promise, which is weaker than the first. Such an answer still needs an excuse under P7. | As it was. |
@@ -92,9 +90,12 @@ The seed is the lowest that failed, at the commit of that run; later changes mov
 | 15: the second copy; the flush before serving | 30; 105 | rivals acknowledged; an answer lacks a saved reading |
 | 16: keeping pending facts | 406 | rivals both settled |
 | 17: no copies while rebuilding | none | only `TestTwoWipesStopTheShardUntilTheOperatorAccepts` |
-| 18: one suspect at a time | 1,530 | the shard stops |
+| 18: one suspect at a time | 1,530 | the shard stops (when a fence-out still cost data) |
 | 19: the copy before excluding; ending it on the peer's return | 3; 3 | no service; never heals |
-| 21: keeping the returning peer out | none | only `TestSurvivorRestartsJustAsTheDeadPeerReturns` |
+| 19: keeping the returning peer out | none | only `TestSurvivorRestartsJustAsTheDeadPeerReturns` |
+| 19: the second survivor's copy; 12: naming a starting peer; 11: both excluding first | none | only the model, and a scripted test each in `exclusion_test.go` |
+| 21: dropping void votes | 313 | an answer lacks a saved reading |
+| 21: ignoring them; passing that on; renewing votes | none | only the model, and scripted tests |
 | 22: handing over the votes | 989 | an answer lacks a saved reading |
 | restating votes at a checkpoint | 17 | the shard stops |
 
