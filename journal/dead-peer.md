@@ -122,6 +122,7 @@ fence-outs, at any moment, and unlimited loss, duplication and reordering. All h
 With prompt copies, those of rule 19 arrive at once. Without that, the first and the last of those three cases
 were stopped unfinished at 215 million states, with no violation. Fencing out above the replica's next
 ticket (rule 18) once had a counterexample. Since votes are voided it has none in 183 million states; the rule stays.
+So does the renewal of votes (rule 21), whose one counterexample went through the hole above: 49 million states hold without it.
 
 The model treats consent as one step, and does not have moves, damage to single days, lifted ends or a
 second absence. Only the simulation covers those. Its first search with fence-outs kept whole states in an unbounded queue, and

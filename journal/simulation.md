@@ -95,7 +95,7 @@ The seed is the lowest that failed, at the commit of that run; later changes mov
 | 19: keeping the returning peer out | none | only `TestSurvivorRestartsJustAsTheDeadPeerReturns` |
 | 19: the second survivor's copy; 12: naming a starting peer; 11: both excluding first | none | only the model, and a scripted test each in `exclusion_test.go` |
 | 21: dropping void votes | 313 | an answer lacks a saved reading |
-| 21: ignoring them; passing that on; renewing votes | none | only the model, and scripted tests |
+| 21: ignoring them; passing that on; renewing votes | none | only scripted tests, and the model for the first two |
 | 22: handing over the votes | 989 | an answer lacks a saved reading |
 | restating votes at a checkpoint | 17 | the shard stops |
 
