@@ -58,19 +58,40 @@ files, 11% finding them, and 20% listing and counting holes. Even `count`, which
 
 ## Against it
 
-Three more kill runs of the baseline, alternating with three of 84874e6, are in
-[docs/performance.md](../docs/performance.md). In between, f00bb7d, the first measured with time-major tiles,
-brought the mix from about 50 cores to 28, with 78 failed requests and a `light` p99 of 43 ms. The work from there
-to 84874e6 ordered heavy scans by cost, which brought the on-the-hour p99 from 3,233 ms to between 321 and 551,
-but failures rose to about 180, and the mix still needs 27 cores.
+Today's figures, from runs that alternated with the baseline's, are in [docs/performance.md](../docs/performance.md).
+These are the kill runs on the way there. Hosts differ by 1.4 times or more, so only d9b5e83 and 0932800,
+which alternated on one, compare strictly.
+
+| commit | what was new | failed requests | `light` p99, ms | `week-offset` p99 | cores in use |
+|---|---|---|---|---|---|
+| f00bb7d | time-major tiles | 78 | 43 | | |
+| 84874e6 | heavy scans ordered by cost | 208, 167, 178 | 46, 42, 46 | ∞ | 21.4 |
+| 97b0bfb | | 69, 161, 2,214 | 39, 40, ∞ | ∞ | |
+| d9b5e83 | | 101, 130, 204 | 34, 36, 38 | ∞ | 20.6 to 21.8 |
+| 0932800 | 64 sources scanned side by side; memos for sliding questions | 0 | 28, 32, 29 | 1,664, 2,063, 904 | 14.9 to 15.9 |
+| e028123 | second seats spread behind each node's first | 0 | 31, 29 | 500, 1,095 | 14.6 to 15.0 |
+| 03c863f | memos prepared a page at a time; a costly query is passed for long only under overload | 0 | 29, 29, 26 | 431, 384, 304 | 14.8 to 16.1 |
+
+In the third run of 97b0bfb the host withheld the CPUs, and the baseline beside it collapsed too.
+
+At 84874e6 the mix needed 27 cores, 17 of them for `week-offset` and `everything`, and 20 are left after the kill. A bucket edge that no
+summary lines up with cost about 145 ns under load, and the mix has over 100 million a second. The profiles were flat, so
+the gain had to come from fewer instructions an edge or from fewer edges. 0932800 has both.
+
+With CPU to spare, the heavy classes' p99 was still over ten times their median. Our first guess was memos left cold by the start or the
+kill. A warm-up of 40 s changed nothing (699 ms), and the waits plotted by time showed one burst of about two seconds in each run, 11 to 19 s
+after the fault, which fitted all memos being made anew at once. At 03c863f the burst was gone. Both of its changes went in together, so we do not know
+the share of each; the median of `week-offset` rose from 65 ms to between 86 and 122.
 
 ## What still stands in the way
 
-A bucket edge that no summary lines up with costs about 50 ns in the store on an idle core, and about 145 ns all told
-under load. The mix has over 100 million of them a second. The profiles are flat. In the 90-day class a quarter is
-system calls, two for each page and day; keeping verified directories in memory would save half of those, about one core of the seven
-that we lack, and was not built. A real gain needs fewer instructions an edge, by vector code over a tile's 64 sources, or
-fewer edges, by reusing the cells of a dashboard that slides.
+**The smallest questions on the slower host.** At 03c863f, 109 to 152 of about 8,400 took over 25 ms, where 84 may. They are spread evenly over
+the run. Questions about 12 hours or more of the largest site are 4% of the class and a quarter to two fifths of the slow ones.
 
-The full 52 billion readings on separate machines were worse than the one-machine figures at every rate. We did not profile that
-run. Tunnels, TLS and files that outgrow the cache are the suspects, in no known order.
+**The full 52 billion readings on separate machines.** At 96f22a0, 200 questions a second gave a `light` p99 of 3,394 ms and 814 failures, and we
+suspected tunnels, TLS and files that outgrow the cache. A profile at 5aa58d5 cleared TLS and the node's own network calls (2% in writes): scans
+were 79%, with 13% in `pread` and 7% in `fadvise`. Doubling the memory cut disk reads from about 140 to about 40 MB a second and the failures from 472 to 203,
+but `pread` stayed at 16%. The node process got 2.9 of the machine's four cores, so five survivors have 14.5, and the mix needs about 15 with everything in cache.
+
+**Starting with a full share.** At 96f22a0, with 16 or 32 GiB a machine, one node was ready in 7.5 and 8.1 s. With 8 GiB it takes over ten. In a profile of
+the first 12 s, 56% was building the index and 31% warming summaries.
