@@ -49,6 +49,8 @@ type stage struct {
 	fate
 	end     int64
 	streams map[string]client.Stream
+	// earliest is the first inventory version that may hold the stage, if it was accepted at the first try.
+	earliest uint64
 }
 
 type machine struct {
@@ -148,12 +150,38 @@ func (m *machine) possible(e *record.Event) (first, last int) {
 		switch {
 		case s.acked < e.Begin && !blank(e), known && named >= s.accepted.Version:
 			first, last = i, i
-		case known && s.tries == 1: // Only a first try tells which version made the change.
+		case known && s.tries == 1 && named < s.earliest: // Only a first try tells which version made the change.
 		case s.sent < e.End:
 			last = i
 		}
 	}
 	return first, last
+}
+
+// dateStages finds the earliest version of each stage. That is the one in its reply, unless a version
+// before it, and after all that were seen when it was sent, is in the reply to no declaration. A leader
+// may have committed that one and fallen, so that the node which was asked declared the stage again.
+func (j *judge) dateStages() {
+	seen, acked := map[uint64]time.Duration{}, map[uint64]bool{}
+	oldest := uint64(math.MaxUint64)
+	for _, e := range j.events {
+		if v := version(e); v != 0 {
+			seen[v], acked[v], oldest = min(e.End, cmp.Or(seen[v], never)), acked[v] || e.Kind == record.Declare, min(oldest, v)
+		}
+	}
+	for _, m := range j.ordered {
+		for _, s := range m.stages {
+			if s.accepted == nil {
+				continue
+			}
+			s.earliest = s.accepted.Version
+			for v := s.earliest; v >= oldest && cmp.Or(seen[v], never) > s.sent; v-- {
+				if !acked[v] {
+					s.earliest = v
+				}
+			}
+		}
+	}
 }
 
 // checkVersions checks that every request sees the versions acknowledged before it.

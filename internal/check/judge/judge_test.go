@@ -198,6 +198,37 @@ func TestDoctoredRecordsFail(t *testing.T) {
 	}
 }
 
+func TestAChangeShowsEarlyOnlyInAVersionThatNobodyWasTold(t *testing.T) {
+	const lineDeclare = lineListing - 1
+	for name, c := range map[string]struct {
+		before func(lines) *record.Event
+		sound  bool
+	}{
+		"nobody was told": {sound: true},
+		"another declaration was told": {before: func(l lines) *record.Event {
+			other, m := *l[lineDeclare], l[lineDeclare].Declaration.Machines[0]
+			m.Name, other.Version = "n2.ayr", 6
+			other.Declaration = &client.Declaration{Backdate: true, Machines: []client.Machine{m}}
+			return &other
+		}},
+		"it is older than the declaration": {before: func(l lines) *record.Event {
+			return &record.Event{Kind: record.List, End: 1, Status: 200, Query: l[lineListing].Query, Listing: &client.Listing{Inventory: 6}}
+		}},
+	} {
+		l, _ := sound(t)
+		// The listing has the machine in version 6, while its declaration still waits to be told 7.
+		l[lineDeclare].End, l[lineListing].Listing.Inventory = l[lineListing].End+1, 6
+		if c.before != nil {
+			l = append(l, c.before(l))
+		}
+		v := Judge(l[1:], nil, 0)
+		early := slices.ContainsFunc(v.Broken(Inventory), func(x Violation) bool { return x.Event == l[lineListing] })
+		if early == c.sound {
+			t.Errorf("%s:\n%s", name, v.Text(5))
+		}
+	}
+}
+
 // FuzzRead covers the two files that a user hands in.
 func FuzzRead(f *testing.F) {
 	_, text := sound(f)

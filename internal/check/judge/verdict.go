@@ -100,6 +100,7 @@ func Judge(events []*record.Event, faults []Fault, retention time.Duration) *Ver
 	j.layouts = slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return e.Kind != record.Layout })
 	j.checkHorizon(retention)
 	j.readDeclarations()
+	j.dateStages()
 	j.readWrites()
 	j.readFeeds()
 	j.checkVersions()
