@@ -60,6 +60,7 @@ No run showed a lost, repeated or invented reading. The broken limit was the onl
   that too wide. Now the value must be from the last 1.25 s, and no gap may cover it.
 - The simulator's large sites were declared first, so the check's own went to the emptier shards and
   reached only 36 of 48. The verdict prints that number, and the check now starts first.
+- The judge took the version in a declaration's reply for the one that made the change. See [the last runs](#the-last-runs).
 
 ## Two promises that cannot both hold
 
@@ -70,30 +71,40 @@ that it names, and the manual says so. The judge was changed to match, for such 
 
 ## The last runs
 
-All are of 5f6705a, with the judge unchanged. On one machine, five clusters ran side by side, once each:
+Every run since retention, imports and the `Producer` joined the check. On virtual machines, each node had a host of two
+cores (AMD EPYC), and the archive held a billion readings of 10,000 machines. The nodes' counters showed the load in every
+fault: 100 questions a second beside the check's own, and about 30,000 readings a second of backlog while a quorum was up.
 
-| nodes | faults | requests | while a node was down | facts acknowledged | violations |
-|---|---|---|---|---|---|
-| 3 | kill, freeze, power loss, rolling restart; wiped, old, slow, hung and full disks; damaged files; agent and relay killed | 75,661 | 19,336 | 71,895 | 16 of P7 |
-| 6, then 7 | kill, freeze, power loss, two down, quick restarts, a long-dead peer, join, drain | 50,882 | 42,134 | 47,057 | none |
-| 6 | seven partitions, packet loss, clocks | 57,678 | 31,384 | 52,101 | none |
-| 6 | slow, hung and full disks; a node gone for good | 27,358 | 17,282 | 25,210 | 8 of P7 |
-| 6 | kills and a partition, around tokens and a backup | 12,789 | 2,878 | 11,247 | none |
+| commit | where | faults | requests | violations |
+|---|---|---|---|---|
+| before b14b555 | one machine | a minute of restarts and expiry; then a rehearsal of the faults on processes and disks, whose load did not start | not kept | none |
+| b14b555 | one machine | the same, under load | not kept | 139 for the broken limit, and 2,928 after the script had cost two disks |
+| 4da4605 | one machine | network, power loss | 125,213 | 74 for the broken limit |
+| 6651318 | one machine | processes and disks | 117,041 | 26 for the agent's value that was no reading |
+| 6651318 | virtual machines | all | 407,967 | 85 of P7 at the slow disk's node; a revoked token answered |
+| fe9c9b3 | one machine | the leader | 75,337 | none, but it reached only 39 of 72 shards |
+| d83176e | one machine | slow disks | 33,969 | 87 of P7 and a revoked token, as on the virtual machines |
+| 45c6664 | one machine | the leader, slow disks | 105,129 | 8 of P7 at healthy nodes |
+| 748e7f8 | one machine | the same | 103,435 | none |
+| c21343d | virtual machines | network, freeze, slow disk, power loss, a host replaced | 185,330 | none |
+| c21343d | virtual machines | processes, disks, clocks, join, drain, a node gone for good | 250,445 | 12 of P3, which were the judge's mistake |
 
-The 24 violations are the finding that is not fixed. Each is a write that got 503 after 10 s while one disk was
-hung or full, and each had a rival sent within 100 ms of it. A trial on 96f22a0 had 24 of the same kind. It
-also showed a healthy node calling another replica's full disk its own, which 475099d rewords.
+The last two ran side by side, once each, and reached all 72 shards. They hold 444,058 acknowledged facts, 13,600 flushes of
+a `Producer`, 54,340 imported rows and three moves of the horizon. No request was refused that should have been served. The longest
+wait was 4.8 s, beside the slow disk. `lacuna bench` compared 177,445 of its own answers with the truth, and found none wrong. A
+script made and revoked tokens throughout: in 10,632 uses, no new one was turned down as unknown, and no revoked one got an answer.
 
-The last row adds two promises of the manual that the check does not judge, tested by a script beside it. 32 tokens were
-made and revoked, with all nodes up, one dead, and one cut off. In 379 uses, no new token was refused, and no revoked one
-got an answer. A backup went on across a node's death, and was restored into three nodes. The 1,066,754 readings
-that were compared came back the same.
+The 12 violations are in seven answers, within one second. A retirement was sent just as two dead replicas returned, and the inventory's
+leader lost its lead for 1.7 s. The reply named version 1082, but answers about 1081 already showed the machine as retired, and the judge
+called their tails too short. Answers about 1080 still had the tail, and no declaration in the record was told 1081. So the leader had
+committed the retirement before it fell, and the asked node declared it again. We inferred that from the record, the leader's log and the code,
+and did not reproduce it. The manual promises only that later requests see the version in the reply. Since c1dae00 the judge lets a change show in an earlier version, if
+no declaration was told that version and nobody saw it before the request was sent. Both records were judged again, not made again, and have no violation.
 
-On virtual machines, six nodes had a host each, with the clients 40 ms away. One record of 7 minutes holds 124,908
-requests, 33,902 of them while a node was down, and 118,586 acknowledged facts. Every promise was kept, and no request
-was refused that should have been served. The longest wait was 5.4 s, and 9.8 s for a declaration beside the slow disk.
-No disk was hung or full in this run.
+Three things that break no promise are left as they are:
 
-`lacuna bench` was given too early a `--begin`, and exited. So the planned faults ran over 513 million stored readings
-with only the check's own requests, about 290 a second. Five were then repeated under the storm and 60 more questions a
-second: kill, freeze, a node cut off from its peers, and power loss on one host and on all.
+- After a power loss on all nodes, they took 9 to 12 s to be ready in the first run on virtual machines.
+- The node whose disk was hung and then full logged 17,593 warnings about facts that it dropped without having acknowledged them.
+- The leader lost its lead, above, just after it gave a vote back to a node that was still starting.
+
+Backups were last tried under faults on 5f6705a: one went on across a node's death, and its 1,066,754 compared readings came back the same.
