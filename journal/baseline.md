@@ -83,6 +83,9 @@ kill. A warm-up of 40 s changed nothing (699 ms), and the waits plotted by time 
 after the fault, which fitted all memos being made anew at once. At 03c863f the burst was gone. Both of its changes went in together, so we do not know
 the share of each; the median of `week-offset` rose from 65 ms to between 86 and 122.
 
+Writing, by `lacuna bench peers` on 8 cores of a busy machine, went from 1.9 million live readings a second at d9b5e83 to between 2.3 and 2.9 at 03c863f
+(VictoriaMetrics beside them: 3.1 to 3.7), and from 53 to 82 million of backlog, or 22 to 37 through JSON.
+
 ## What still stands in the way
 
 **The smallest questions on the slower host.** At 03c863f, 109 to 152 of about 8,400 took over 25 ms, where 84 may. They are spread evenly over
@@ -90,8 +93,9 @@ the run. Questions about 12 hours or more of the largest site are 4% of the clas
 
 **The full 52 billion readings on separate machines.** At 96f22a0, 200 questions a second gave a `light` p99 of 3,394 ms and 814 failures, and we
 suspected tunnels, TLS and files that outgrow the cache. A profile at 5aa58d5 cleared TLS and the node's own network calls (2% in writes): scans
-were 79%, with 13% in `pread` and 7% in `fadvise`. Doubling the memory cut disk reads from about 140 to about 40 MB a second and the failures from 472 to 203,
-but `pread` stayed at 16%. The node process got 2.9 of the machine's four cores, so five survivors have 14.5, and the mix needs about 15 with everything in cache.
+were 79%, with 13% in `pread` and 7% in `fadvise`. With twice the memory, a longer time since the start and a backlog that was partly held already, disk reads fell from about 140 to about 40 MB a second
+and the failures from 472 to 203, but `pread` took 16%. The node process got 2.9 of the machine's four cores, so five survivors have 14.5, and the mix needs about 15 with everything in cache.
 
-**Starting with a full share.** At 96f22a0, with 16 or 32 GiB a machine, one node was ready in 7.5 and 8.1 s. With 8 GiB it takes over ten. In a profile of
+**Starting with a full share.** At 96f22a0, with 16 or 32 GiB a machine, one node was ready in 7.5 and 8.1 s. It now takes over ten with 8 GiB, and took 10.7 in one try with 16,
+so memory may not be the whole cause. In a profile of
 the first 12 s, 56% was building the index and 31% warming summaries.
