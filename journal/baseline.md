@@ -72,7 +72,8 @@ which alternated on one, compare strictly.
 | e028123 | second seats spread behind each node's first | 0 | 31, 29 | 500, 1,095 | 14.6 to 15.0 |
 | 03c863f | memos prepared a page at a time; a costly query is passed for long only under overload | 0 | 29, 29, 26 | 431, 384, 304 | 14.8 to 16.1 |
 
-In the third run of 97b0bfb the host withheld the CPUs, and the baseline beside it collapsed too.
+In the third run of 97b0bfb the host withheld the CPUs, and the baseline beside it collapsed too. A freeze and an unpaced run of c21343d were
+discarded because a model checker ran on the same cores; nothing failed in them, and `light` had a p99 of 31 ms.
 
 At 84874e6 the mix needed 27 cores, 17 of them for `week-offset` and `everything`, and 20 are left after the kill. A bucket edge that no
 summary lines up with cost about 145 ns under load, and the mix has over 100 million a second. The profiles were flat, so
