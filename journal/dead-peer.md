@@ -55,7 +55,7 @@ forget only if they could have.
 
 Forgetting is then no loss, as everything is on two other disks, and the outcast is just a replica that
 restarts. That removed two special cases from the start, and cost three tickets in each message and one more
-round before an exclusion. Consent about one peer at a time is no longer needed for safety
+round before an exclusion. Consent about one peer at a time has no counterexample with one fact, two fence-outs and no disk fault
 (`holds/two-out-at-once`); it stays to spare the shard two restarts at once.
 
 The new cases of the model then found an older hole, in 25 steps and with two wipes in a row. A returning
@@ -121,8 +121,12 @@ fence-outs, at any moment, and unlimited loss, duplication and reordering. All h
 
 With prompt copies, those of rule 19 arrive at once. Without that, the first and the last of those three cases
 were stopped unfinished at 215 million states, with no violation. Fencing out above the replica's next
-ticket (rule 18) once had a counterexample. Since votes are voided it has none in 183 million states; the rule stays.
-So does the renewal of votes (rule 21), whose one counterexample went through the hole above: 49 million states hold without it.
+ticket (rule 18) once had a counterexample. It has none in 193 million states once the invariant exempts a replica that starts with void votes; the old invariant still fails there, on a replica that serves nobody. The rule stays.
+So does the renewal of votes (rule 21), whose one counterexample went through the hole above: 49 million states hold without it, with prompt copies.
+
+The invariant at first exempted every replica with void votes, also one that serves, and the three largest cases had been dropped for their
+prompt forms. An audit asked for the narrower exemption, and for those cases, which are `holds/vast`. With it, every case in the table but the last held again, as did the
+variants of rules 18 and 21. The last, and the three vast cases with delayed copies, were not run again.
 
 The model treats consent as one step, and does not have moves, damage to single days, lifted ends or a
 second absence. Only the simulation covers those. Its first search with fence-outs kept whole states in an unbounded queue, and

@@ -96,10 +96,11 @@ script made and revoked tokens throughout: in 10,632 uses, no new one was turned
 
 The 12 violations are in seven answers, within one second. A retirement was sent just as two dead replicas returned, and the inventory's
 leader lost its lead for 1.7 s. The reply named version 1082, but answers about 1081 already showed the machine as retired, and the judge
-called their tails too short. Answers about 1080 still had the tail, and no declaration in the record was told 1081. So the leader had
-committed the retirement before it fell, and the asked node declared it again. We inferred that from the record, the leader's log and the code,
-and did not reproduce it. The manual promises only that later requests see the version in the reply. Since c1dae00 the judge lets a change show in an earlier version, if
+called their tails too short. Answers about 1080 still had the tail, and no declaration in the record was told 1081. So the retirement was
+committed as 1081, and the asked node sent it again. We inferred that from the record and the code, and did not reproduce it. The leader's log
+was not kept, so a second reader could confirm the repeat but not the lost lead. The manual promises only that later requests see the version in the reply. Since c1dae00 the judge lets a change show in an earlier version, if
 no declaration was told that version and nobody saw it before the request was sent. Both records were judged again, not made again, and have no violation.
+That is a little wider than this case needs: in the disputed window it gave 11 of 130 declarations one version of slack.
 
 Three things that break no promise are left as they are:
 

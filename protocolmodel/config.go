@@ -40,6 +40,7 @@ const (
 	copyBeforeRecorded
 	emptyGivesCopy
 	twoOutAtOnce
+	outWithinIncarnation
 	talkToOutcast
 	excludeWithoutCopy
 	excludeForGood

@@ -174,9 +174,12 @@ func (x *stepper) exclude(k int, got reply) {
 	}
 }
 
-func out(t ticket) ticket {
-	if isOut(t) {
+func (c *config) out(t ticket) ticket {
+	switch {
+	case isOut(t):
 		return t
+	case c.variant == outWithinIncarnation:
+		return t/rounds*rounds + rounds - 1
 	}
 	return (t/rounds+1)*rounds + rounds - 1
 }
@@ -185,7 +188,7 @@ func out(t ticket) ticket {
 func (x *stepper) fenceOut(k int) {
 	j, _ := x.peer(k)
 	_, other := x.peer(1 - k)
-	t := max(out(x.old.links[k].known), out(x.before.linkBack(j, k).known))
+	t := max(x.out(x.old.links[k].known), x.out(x.before.linkBack(j, k).known))
 	if x.old.mode != serving || other.mode != serving || x.before.used.fenceOuts >= x.fenceOuts || t == x.old.links[k].known {
 		return
 	}

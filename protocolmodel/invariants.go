@@ -24,8 +24,12 @@ func (v violation) String() string {
 func (c *config) check(s *state) {
 	told := s.acked | s.shown
 	settled, held, pairLacks := told, facts(0), false
-	// Neither an unexamined disk nor a replica that is fenced out, or whose votes are void, can spread what it has settled.
-	counts := func(i int) bool { return s.replicas[i].mode != started && !s.outcast(i) && !s.voided(i) }
+	// An unexamined disk cannot spread what it has settled. Nor can a replica that is fenced out, or
+	// one that starts with void votes.
+	counts := func(i int) bool {
+		mode := s.replicas[i].mode
+		return mode != started && !s.outcast(i) && (mode == serving || !s.voided(i))
+	}
 	for i := range s.replicas {
 		j := peerOf(i, 0)
 		r, p := &s.replicas[i], &s.replicas[j]

@@ -3,7 +3,7 @@
 // loss, duplication and reordering of messages, and compares states by 64-bit fingerprints.
 //
 //	go run . -run '^without/' -bits 28 # each broken rule, with its counterexample
-//	go run . -run '^holds/' -bits 29   # the rules as documented; takes up to 18 GB
+//	go run . -run '^holds/[^v]' -bits 29 # the rules as documented; takes up to 18 GB
 package main
 
 import (
