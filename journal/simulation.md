@@ -23,19 +23,21 @@ is excused. Every fifth seed also tries retirements and lifts them, and every fo
 
 ## The long run
 
-Seeds 1 to 100,000 passed at commit `7f08bf1`, in 11 minutes on ten cores. They ran as ten processes, each
-with `GOMAXPROCS=1 GOGC=400` and `-run Seeds -first N -seeds 10000 -timeout 0`; one process keeps only
-about half of its cores busy. Earlier attempts stopped at the bugs below.
+Seeds 1 to 100,000 passed at commit `d96e2b1`, in 3.3 minutes on 24 cores. They ran as 100 processes, each
+with `GOMAXPROCS=1 GOGC=400` and `-run Seeds -first N -seeds 1000`. One process keeps only about half of
+its cores busy, and long ones were much slower: three that had a third of the seeds each were stopped after 69
+minutes, with 71,000 passed. Earlier attempts stopped at the bugs below.
 
 | in those seeds | times |
 |---|---|
-| facts saved; refused as conflicts; withdrawn | 16.7 million; 6.3 million; 750,000 |
-| answers checked; lifts of an End acknowledged | 15.2 million; 300,000 |
-| disks wiped; rolled back; filled | 151,000; 87,000; 126,000 |
-| failed fsyncs; power cuts in the middle of an operation | 118,000; 88,000 |
-| files with a flipped bit; stored files cut short | 38,000; 12,000 |
-| seats moved; restarts beside a dead peer | 27,000; 22,000 |
-| shards that stopped until the operator's word | 47 |
+| facts saved; refused as conflicts; withdrawn | 15.3 million; 5.7 million; 1.1 million |
+| answers checked; lifts of an End acknowledged | 13.8 million; 271,000 |
+| disks wiped; rolled back; filled | 161,000; 98,000; 121,000 |
+| failed fsyncs; power cuts in the middle of an operation | 106,000; 80,000 |
+| files with a flipped bit; stored files cut short | 36,000; 12,000 |
+| seats moved; restarts beside a dead peer | 26,000; 22,000 |
+| replicas that learnt that they were fenced out; void facts dropped | 48,000; 101,000 |
+| shards that stopped until the operator's word | none |
 
 ## What it found
 
