@@ -18,3 +18,12 @@ A token that a node does not know may be new, so the node runs the inventory's b
 All waiting requests share one barrier, which keeps a flood of bad tokens from becoming a flood between nodes.
 
 These were settled by argument, not by measurement.
+
+## A revocation that a node has missed
+
+A token was checked once, against the inventory in hand. A node that was behind then fetched the newer inventory for the query's own
+barrier, and answered a token that this very inventory revoked: once in 2,250 uses, on a node with a slow disk.
+
+Syncing with a quorum before every request would close that for writes too, at a round trip each. We did not build it. A read now checks its
+token again just before it replies, which needs no message. A write passes no such barrier, so a node that is just back in touch may take
+a revoked token's writes until gossip reaches it.

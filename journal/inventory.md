@@ -66,3 +66,16 @@ Holding writes back through the inventory before the check would have made the r
 not have helped when the leader dies after saving. Instead an End fact now has an attempt number and can be lifted,
 which still merges in any order. One rule of replication had to yield: a lagging replica may hold an End and a later run
 as settled at the same time. Without the fix, `TestRetirementThatLosesARaceLeavesNothingBehind` failed on its first machine.
+
+## Use a change before it is synced
+
+At first a node synced each change before it showed it. On a disk of 20 operations a second, with three declarations a second,
+the node said that it was ready and refused 85 requests: each waited for several of its own fsyncs in a row.
+
+| option | verdict |
+|---|---|
+| call the node not ready once a barrier has waited 1.5 s | Not built. It would excuse the refusals, and not end them. |
+| show a committed change at once, and sync it meanwhile | Chosen, in 45c6664. A failed disk already worked that way, so acknowledgements and barriers already went by the durable revision. |
+
+Our first version moved the refusals to the healthy nodes, 8 in 105,129 requests. A refresh took its own first reply, made before its
+save, as final, and so waited for the slow node. Since 748e7f8 it asks again. The same faults then refused none of 103,435.

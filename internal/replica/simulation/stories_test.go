@@ -336,9 +336,7 @@ func TestTwoWipesStopTheShardUntilTheOperatorAccepts(t *testing.T) {
 
 func TestWipedNodeRebuildsBesideALongDeadPeer(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
-		c.kill()
-		w.awaitAlone(a, b)
-		a.save(3)
+		w.goOnWithout(c, a, b, 3)
 		w.mayHurt(a)
 		a.wipe()
 		a.start()
@@ -364,9 +362,7 @@ func TestSurvivorRestartsJustAsTheDeadPeerReturns(t *testing.T) {
 // With only one disk lost, all three once waited for the operator here.
 func TestOutcastReturnsToAWipedAndARestartedSurvivor(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
-		c.kill()
-		w.awaitAlone(a, b)
-		a.save(3)
+		w.goOnWithout(c, a, b, 3)
 		w.mayHurt(a)
 		a.wipe()
 		b.cutPower()
@@ -381,9 +377,7 @@ func TestOutcastReturnsToAWipedAndARestartedSurvivor(t *testing.T) {
 // The shard once stopped for the operator here, as the outcast counted as a second loss of data.
 func TestSurvivorLosesItsDiskWhileTheOutcastCatchesUp(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
-		c.kill()
-		w.awaitAlone(a, b)
-		a.save(50)
+		w.goOnWithout(c, a, b, 50)
 		c.start()
 		w.await("C is not let in", func() error {
 			if a.status(0).Alone || b.status(0).Alone {
@@ -400,9 +394,7 @@ func TestSurvivorLosesItsDiskWhileTheOutcastCatchesUp(t *testing.T) {
 
 func TestOutcastReturnsOnceTheDeadSurvivorHasAnEmptySuccessor(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
-		c.kill()
-		w.awaitAlone(a, b)
-		a.save(3)
+		w.goOnWithout(c, a, b, 3)
 		w.mayHurt(b)
 		b.wipe()
 		c.start()
@@ -414,9 +406,7 @@ func TestOutcastReturnsOnceTheDeadSurvivorHasAnEmptySuccessor(t *testing.T) {
 
 func TestOutcastWaitsForADeadSurvivor(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
-		c.kill()
-		w.awaitAlone(a, b)
-		a.save(3)
+		w.goOnWithout(c, a, b, 3)
 		b.kill()
 		c.start()
 		c.mustWait("waiting for B", "counts as down")
@@ -492,4 +482,11 @@ func TestBarrierOfEqualReplicasNeedsNoSync(t *testing.T) {
 			w.failf("%d syncs", after-before)
 		}
 	})
+}
+
+// goOnWithout kills c, waits until a and b have fenced it out, and saves some facts that it lacks.
+func (w *world) goOnWithout(c, a, b *node, facts int) {
+	c.kill()
+	w.awaitAlone(a, b)
+	a.save(facts)
 }
