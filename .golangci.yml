@@ -3,9 +3,99 @@ linters:
   default: standard
   enable:
     - bodyclose
+    - depguard
     - errorlint
     - misspell
     - unconvert
+  settings:
+    depguard:
+      # Imports point down the table of folders in docs/architecture.md.
+      rules:
+        model:
+          files: ["**/model/*.go", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal
+            - pkg: github.com/lacuna-archive/lacuna/client
+            - pkg: github.com/lacuna-archive/lacuna/wire
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/node
+            - pkg: github.com/lacuna-archive/lacuna/internal/api
+            - pkg: github.com/lacuna-archive/lacuna/internal/ingest
+            - pkg: github.com/lacuna-archive/lacuna/internal/query
+            - pkg: github.com/lacuna-archive/lacuna/internal/replica
+            - pkg: github.com/lacuna-archive/lacuna/internal/inventory
+            - pkg: github.com/lacuna-archive/lacuna/internal/store
+            - pkg: github.com/lacuna-archive/lacuna/internal/peer
+            - pkg: github.com/lacuna-archive/lacuna/wire
+            - pkg: github.com/lacuna-archive/lacuna/client
+            - pkg: github.com/lacuna-archive/lacuna/internal/cli
+            - pkg: github.com/lacuna-archive/lacuna/internal/lab
+            - pkg: github.com/lacuna-archive/lacuna/internal/feed
+        wire:
+          files: ["**/wire/*.go", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/node
+            - pkg: github.com/lacuna-archive/lacuna/internal/api
+            - pkg: github.com/lacuna-archive/lacuna/internal/ingest
+            - pkg: github.com/lacuna-archive/lacuna/internal/query
+            - pkg: github.com/lacuna-archive/lacuna/internal/replica
+            - pkg: github.com/lacuna-archive/lacuna/internal/inventory
+            - pkg: github.com/lacuna-archive/lacuna/internal/store
+            - pkg: github.com/lacuna-archive/lacuna/internal/peer
+            - pkg: github.com/lacuna-archive/lacuna/client
+            - pkg: github.com/lacuna-archive/lacuna/internal/cli
+            - pkg: github.com/lacuna-archive/lacuna/internal/lab
+            - pkg: github.com/lacuna-archive/lacuna/internal/feed
+        server:
+          files: ["**/internal/node/**", "**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/client
+            - pkg: github.com/lacuna-archive/lacuna/internal/cli
+            - pkg: github.com/lacuna-archive/lacuna/internal/lab
+            - pkg: github.com/lacuna-archive/lacuna/internal/feed
+        below-node:
+          files: ["**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/node
+        below-api:
+          files: ["**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/api
+        below-ingest:
+          files: ["**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/ingest
+        below-query:
+          files: ["**/internal/ingest/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/query
+        below-replica:
+          files: ["**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/replica
+        below-inventory:
+          files: ["**/internal/replica/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/inventory
+        clients:
+          files: ["**/internal/feed/**", "**/client/*.go", "!**/feedtest/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/node
+            - pkg: github.com/lacuna-archive/lacuna/internal/api
+            - pkg: github.com/lacuna-archive/lacuna/internal/ingest
+            - pkg: github.com/lacuna-archive/lacuna/internal/query
+            - pkg: github.com/lacuna-archive/lacuna/internal/replica
+            - pkg: github.com/lacuna-archive/lacuna/internal/inventory
+            - pkg: github.com/lacuna-archive/lacuna/internal/store
+            - pkg: github.com/lacuna-archive/lacuna/internal/peer
+            - pkg: github.com/lacuna-archive/lacuna/internal/cli
+            - pkg: github.com/lacuna-archive/lacuna/internal/lab
+        lab:
+          files: ["**/internal/lab/**", "!$test"]
+          deny:
+            - pkg: github.com/lacuna-archive/lacuna/internal/cli
   exclusions:
     presets:
       - std-error-handling

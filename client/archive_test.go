@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 // A producer outlasts the loss of a node, and both encodings tell the same story of it.

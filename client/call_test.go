@@ -136,7 +136,7 @@ func TestPacedWriteWaitsBeforeAskingAnyNode(t *testing.T) {
 				n.set(func() { n.serve = saving(func(*Write) []Refusal { return nil }) })
 			}
 		})
-		_, err := c.Write(t.Context(), federationWrite(3, 2))
+		_, err := c.Write(t.Context(), sampleWrite(3, 2))
 		if took, n := time.Since(began), nodes[0].asked()+nodes[1].asked(); err != nil || n != 2 || took < 2*time.Second || took > 3*time.Second {
 			t.Errorf("%d requests in %v: %v", n, took, err)
 		}
@@ -176,13 +176,17 @@ func TestOversizedWriteIsSplit(t *testing.T) {
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		accept(w, r)
 	})
-	w := federationWrite(20, 2)
+	w := sampleWrite(20, 2)
 	w.Marks = make([]Mark, 9)
 	w.Runs[4].Values, w.Runs[13].Seq, w.Marks[7].Seq = make([]float64, 51), 0, -1
 	result := must(c.Write(t.Context(), w))
 	var got []string
 	for _, r := range result.Refused {
-		got = append(got, r.subject()+" "+r.Code)
+		if r.Run != nil {
+			got = append(got, fmt.Sprint("run ", *r.Run, " ", r.Code))
+		} else {
+			got = append(got, fmt.Sprint("mark ", *r.Mark, " ", r.Code))
+		}
 	}
 	if want := "[run 4 too_large run 13 invalid mark 7 invalid]"; result.Saved != 36 || fmt.Sprint(got) != want {
 		t.Errorf("saved %d and refused %v; want 36 and %s", result.Saved, got, want)
@@ -192,7 +196,7 @@ func TestOversizedWriteIsSplit(t *testing.T) {
 func TestStrangersReplyIsNoAcknowledgement(t *testing.T) {
 	for _, body := range []string{"", "<html>", "{}", `{"saved":1}`, `{"saved":0,"refused":[{"run":7}]}`} {
 		c, _ := fakeCluster(t, Config{}, 1, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) })
-		if result, err := c.Write(t.Context(), federationWrite(1, 2)); err == nil {
+		if result, err := c.Write(t.Context(), sampleWrite(1, 2)); err == nil {
 			t.Errorf("%q passed for %+v", body, result)
 		}
 		if _, err := ask(t, c); err == nil {

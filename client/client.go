@@ -24,9 +24,6 @@ import (
 	"time"
 )
 
-// MediaType names the binary encoding in Content-Type and Accept.
-const MediaType = "application/x-lacuna"
-
 const jsonType = "application/json"
 
 // Config says how to reach an archive.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lacuna-archive/lacuna/internal/sleep"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
 // Lane tells fresh facts from old ones. Each lane has a request of its own in

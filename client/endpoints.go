@@ -18,7 +18,9 @@ func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) {
 // Machines lists the machines that match, or all of them if match is empty.
 func (c *Client) Machines(ctx context.Context, match string) (*Listing, error) {
 	params := url.Values{}
-	setUnlessEmpty(params, "match", match)
+	if match != "" {
+		params.Set("match", match)
+	}
 	var out Listing
 	if err := c.Call(ctx, http.MethodGet, "/v1/machines", params, nil, &out); err != nil {
 		return nil, err

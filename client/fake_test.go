@@ -98,7 +98,7 @@ func refusing(status int, code, retryAfter string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Retry-After", retryAfter)
 		w.WriteHeader(status)
-		_ = json.NewEncoder(w).Encode(ErrorBody{Errorf(status, code, "no")})
+		_ = json.NewEncoder(w).Encode(ErrorBody{Error: Errorf(status, code, "no")})
 	}
 }
 

@@ -27,10 +27,10 @@ func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 
 	runs := min(facts/2, len(w.Runs))
 	marks := facts/2 - runs
-	if result, err = c.Write(ctx, &Write{w.Runs[:runs], w.Marks[:marks]}); err != nil {
+	if result, err = c.Write(ctx, &Write{Runs: w.Runs[:runs], Marks: w.Marks[:marks]}); err != nil {
 		return WriteResult{}, err
 	}
-	rest, err := c.Write(ctx, &Write{w.Runs[runs:], w.Marks[marks:]})
+	rest, err := c.Write(ctx, &Write{Runs: w.Runs[runs:], Marks: w.Marks[marks:]})
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -41,7 +41,7 @@ func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 			*r.Mark += marks
 		}
 	}
-	return WriteResult{result.Saved + rest.Saved, append(result.Refused, rest.Refused...)}, nil
+	return WriteResult{Saved: result.Saved + rest.Saved, Refused: append(result.Refused, rest.Refused...)}, nil
 }
 
 func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, err error) {
@@ -63,7 +63,7 @@ func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, 
 	if err := r.decodeJSON(&result); err != nil {
 		return WriteResult{}, err
 	}
-	if !result.accountsFor(w) {
+	if !accountsFor(result, w) {
 		return WriteResult{}, fmt.Errorf("the reply from %s does not account for the readings sent: check the address", r.node.base)
 	}
 	return result, nil
@@ -71,7 +71,7 @@ func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, 
 
 // accountsFor reports whether every reading of w is either saved or refused, so
 // that no other server's 200 passes for an acknowledgement.
-func (r WriteResult) accountsFor(w *Write) bool {
+func accountsFor(r WriteResult, w *Write) bool {
 	readings := r.Saved
 	for _, refusal := range r.Refused {
 		switch run, mark := refusal.Run, refusal.Mark; {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/sleep"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
 var errDropped = errors.New("the buffer was full, so the oldest readings were dropped and will show as a gap: flush more often, or raise Buffer")

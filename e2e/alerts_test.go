@@ -9,7 +9,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 const alertRules = "../deploy/alerts.yml"

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/cli"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 // expectOutput runs a command, which must succeed and print something that matches want.

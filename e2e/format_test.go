@@ -15,9 +15,9 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

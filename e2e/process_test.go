@@ -23,9 +23,9 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/cli"
-	"github.com/lacuna-archive/lacuna/internal/localcluster"
-	"github.com/lacuna-archive/lacuna/internal/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 )
 
 // TestMain lets the test binary stand in for the lacuna program.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
-	"github.com/lacuna-archive/lacuna/internal/waittest"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 func TestANodeThatMissedARevocationGivesTheTokenNoAnswer(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
 )
 
 // world is the state of one script.

@@ -6,8 +6,8 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/auth"
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // access is what a route requires of its caller.
@@ -68,5 +68,5 @@ func asker(r *http.Request) string {
 }
 
 func forbidden(format string, args ...any) error {
-	return client.Errorf(http.StatusForbidden, client.CodeForbidden, format, args...)
+	return wire.Errorf(http.StatusForbidden, wire.CodeForbidden, format, args...)
 }

@@ -3,9 +3,9 @@ package api
 import (
 	"net/http"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/auth"
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // readSmallJSON reads the body of a request that takes no parameters.
@@ -28,25 +28,25 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var list client.Tokens
+	var list wire.Tokens
 	for _, t := range snapshot.Tokens() {
 		if !t.Revoked {
-			list.Tokens = append(list.Tokens, client.Token{Name: t.Name, Role: string(t.Role), Sites: t.Sites, Created: t.Created})
+			list.Tokens = append(list.Tokens, wire.Token{Name: t.Name, Role: string(t.Role), Sites: t.Sites, Created: t.Created})
 		}
 	}
 	return writeJSON(w, http.StatusOK, list)
 }
 
 func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
-	var t client.Token
+	var t wire.Token
 	if err := readSmallJSON(w, r, &t); err != nil {
 		return err
 	}
 	switch {
 	case !s.Tokens:
-		return client.Invalidf("this node has no credentials, so it would ignore a token: run lacuna init, and start the nodes with --credentials")
+		return wire.Invalidf("this node has no credentials, so it would ignore a token: run lacuna init, and start the nodes with --credentials")
 	case t.Secret != "" || t.Created != 0:
-		return client.Invalidf("the archive chooses a token's secret and time: send only name, role and sites")
+		return wire.Invalidf("the archive chooses a token's secret and time: send only name, role and sites")
 	}
 	t.Secret = auth.NewSecret()
 	if err := s.Keeper.AddToken(r.Context(), inventory.Token{Name: t.Name, Hash: auth.Hash(t.Secret), Role: inventory.Role(t.Role), Sites: t.Sites}); err != nil {
@@ -60,7 +60,7 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	params, err := urlParameters(r)
 	if err == nil {
-		err = client.CheckParameters(params, "name")
+		err = wire.CheckParameters(params, "name")
 	}
 	if err == nil {
 		err = s.Keeper.RevokeToken(r.Context(), params.Get("name"))
@@ -80,7 +80,7 @@ func (s *server) listNodes(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) setNodeState(w http.ResponseWriter, r *http.Request) error {
-	var change client.MemberState
+	var change wire.MemberState
 	if err := readSmallJSON(w, r, &change); err != nil {
 		return err
 	}

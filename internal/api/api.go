@@ -17,12 +17,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/api/promapi"
+	"github.com/lacuna-archive/lacuna/internal/api/web"
 	"github.com/lacuna-archive/lacuna/internal/ingest"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
-	"github.com/lacuna-archive/lacuna/internal/promapi"
 	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/web"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // OpenAPI is the description of the API that a node serves at /v1/openapi.yaml.
@@ -41,7 +41,7 @@ type Node interface {
 	// Ready returns nil if the node may vote and answer for all its shards. It never waits.
 	Ready() error
 	// Cluster asks every node how it is doing.
-	Cluster(ctx context.Context) *client.Cluster
+	Cluster(ctx context.Context) *wire.Cluster
 }
 
 // Config holds the parts of a node that the API exposes.
@@ -126,11 +126,11 @@ func (m methods) pick(w http.ResponseWriter, r *http.Request) (route, error) {
 		return found, nil
 	}
 	if len(m) == 0 {
-		return route{}, client.Errorf(http.StatusNotFound, client.CodeNotFound, "there is nothing at %.100q: /v1/openapi.yaml lists the endpoints", r.URL.Path)
+		return route{}, wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "there is nothing at %.100q: /v1/openapi.yaml lists the endpoints", r.URL.Path)
 	}
 	allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
 	w.Header().Set("Allow", allowed)
-	return route{}, client.Errorf(http.StatusMethodNotAllowed, client.CodeInvalid, "%.100q does not take %.20s: use %s", r.URL.Path, r.Method, allowed)
+	return route{}, wire.Errorf(http.StatusMethodNotAllowed, wire.CodeInvalid, "%.100q does not take %.20s: use %s", r.URL.Path, r.Method, allowed)
 }
 
 func plain(h http.Handler) endpoint {
@@ -150,7 +150,7 @@ func (s *server) joined(serve endpoint) endpoint {
 		grace, cancel := context.WithTimeout(r.Context(), startGrace)
 		defer cancel()
 		if err := s.Node.AwaitMember(grace); err != nil {
-			return client.Unavailablef("%v: try again, or ask another node", err)
+			return wire.Unavailablef("%v: try again, or ask another node", err)
 		}
 		return serve(w, r)
 	}
@@ -161,7 +161,7 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if err := s.Node.Ready(); err != nil {
-		return client.Unavailablef("%v", err)
+		return wire.Unavailablef("%v", err)
 	}
 	return writeJSON(w, http.StatusOK, map[string]bool{"ready": true})
 }

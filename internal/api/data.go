@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/ingest"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func (s *server) write(w http.ResponseWriter, r *http.Request) error {
@@ -20,7 +20,7 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	result, err := s.Ingest.Write(r.Context(), ingest.Request{
-		Body: body, Size: size, Binary: contentType(r) == client.MediaType, MayWrite: callerOf(r).CanWrite,
+		Body: body, Size: size, Binary: contentType(r) == wire.MediaType, MayWrite: callerOf(r).CanWrite,
 	})
 	if err != nil {
 		return err
@@ -36,7 +36,7 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	q, err := client.ParseQuery(v, time.Now())
+	q, err := wire.ParseQuery(v, time.Now())
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	selection, err := client.ParseSelection(v, time.Now())
+	selection, err := wire.ParseSelection(v, time.Now())
 	if err != nil {
 		return err
 	}
@@ -68,8 +68,8 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 // negotiate picks the encoding of an answer, and announces it.
 func negotiate(w http.ResponseWriter, r *http.Request) query.Format {
 	w.Header().Set("Cache-Control", "no-store")
-	if strings.Contains(r.Header.Get("Accept"), client.MediaType) {
-		w.Header().Set("Content-Type", client.MediaType)
+	if strings.Contains(r.Header.Get("Accept"), wire.MediaType) {
+		w.Header().Set("Content-Type", wire.MediaType)
 		return query.Binary
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -12,8 +12,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // roomWait is how long a large declaration or listing waits for memory before it gets 429.
@@ -25,7 +25,7 @@ func (s *server) reserve(ctx context.Context, size int64) (release func(), err e
 	ctx, cancel := context.WithTimeout(ctx, roomWait)
 	defer cancel()
 	if s.machineBytes.Acquire(ctx, size) != nil {
-		return nil, client.Overloadedf("this node is busy with other declarations and listings: wait as Retry-After says, and send the request again")
+		return nil, wire.Overloadedf("this node is busy with other declarations and listings: wait as Retry-After says, and send the request again")
 	}
 	return func() { s.machineBytes.Release(size) }, nil
 }
@@ -46,7 +46,7 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer release()
-	var d client.Declaration
+	var d wire.Declaration
 	if err := readJSON(body, &d); err != nil {
 		return err
 	}
@@ -57,19 +57,19 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, client.Declared{Inventory: version})
+	return writeJSON(w, http.StatusOK, wire.Declared{Inventory: version})
 }
 
 // maxDeclared is the most machines in a declaration. No body has room for as many new ones, but it
 // has for twenty times as many empty entries, which would take gigabytes to decode.
 const maxDeclared = 1_000_000
 
-var errManyMachines = client.Errorf(http.StatusRequestEntityTooLarge, client.CodeTooLarge,
+var errManyMachines = wire.Errorf(http.StatusRequestEntityTooLarge, wire.CodeTooLarge,
 	"the declaration has over %d machines: split it into smaller ones", maxDeclared)
 
 func limitMachines() json.Options {
 	count := 0
-	return json.WithUnmarshalers(json.UnmarshalFromFunc(func(*jsontext.Decoder, *client.Machine) error {
+	return json.WithUnmarshalers(json.UnmarshalFromFunc(func(*jsontext.Decoder, *wire.Machine) error {
 		if count++; count > maxDeclared {
 			return errManyMachines
 		}
@@ -93,20 +93,20 @@ func readJSON(body io.Reader, into any) error {
 	case errors.Is(err, errManyMachines):
 		return errManyMachines
 	case !wellFormed:
-		return client.Invalidf("malformed JSON (%.300s): %s", err, remedy)
+		return wire.Invalidf("malformed JSON (%.300s): %s", err, remedy)
 	case errors.Is(err, json.ErrUnknownName):
-		return client.Invalidf("unknown field %.200q: %s", wrong.JSONPointer, remedy)
+		return wire.Invalidf("unknown field %.200q: %s", wrong.JSONPointer, remedy)
 	case errors.Is(err, strconv.ErrSyntax), errors.Is(err, strconv.ErrRange):
-		return client.Invalidf("at %.200q: %.60s is not a whole number in plain digits; times are Unix milliseconds", wrong.JSONPointer, []byte(wrong.JSONValue))
+		return wire.Invalidf("at %.200q: %.60s is not a whole number in plain digits; times are Unix milliseconds", wrong.JSONPointer, []byte(wrong.JSONValue))
 	case wrong.Err != nil:
-		return client.Invalidf("at %.200q: %.300s; %s", wrong.JSONPointer, wrong.Err, remedy)
+		return wire.Invalidf("at %.200q: %.300s; %s", wrong.JSONPointer, wrong.Err, remedy)
 	}
-	return client.Invalidf("at %.200q: the value has the wrong type; %s", wrong.JSONPointer, remedy)
+	return wire.Invalidf("at %.200q: the value has the wrong type; %s", wrong.JSONPointer, remedy)
 }
 
 // mayDeclare checks the caller's rights. A machine never changes its site, so
 // one that exists is checked by the site that it has, and a new one by the site that it names.
-func (s *server) mayDeclare(r *http.Request, d *client.Declaration) error {
+func (s *server) mayDeclare(r *http.Request, d *wire.Declaration) error {
 	caller := callerOf(r)
 	if caller.IsAdmin() {
 		return nil
@@ -115,7 +115,7 @@ func (s *server) mayDeclare(r *http.Request, d *client.Declaration) error {
 		return forbidden("backdating changes answers already given: it needs an administrator's token")
 	}
 	snapshot := s.Keeper.Current()
-	if slices.ContainsFunc(d.Machines, func(m client.Machine) bool { return m.Site == "" && snapshot.Machine(m.Name) == nil }) {
+	if slices.ContainsFunc(d.Machines, func(m wire.Machine) bool { return m.Site == "" && snapshot.Machine(m.Name) == nil }) {
 		var err error
 		if snapshot, err = s.Keeper.Refresh(r.Context()); err != nil {
 			return err
@@ -141,12 +141,12 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := client.CheckParameters(v, "match"); err != nil {
+	if err := wire.CheckParameters(v, "match"); err != nil {
 		return err
 	}
 	matchers, err := inventory.ParseMatchers(v.Get("match"))
 	if err != nil {
-		return client.Invalidf("match: %v", err)
+		return wire.Invalidf("match: %v", err)
 	}
 	snapshot, err := s.Keeper.Refresh(r.Context())
 	if err != nil {
@@ -159,7 +159,7 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer release()
 	caller := callerOf(r)
-	listing := client.Listing{Inventory: snapshot.Version}
+	listing := wire.Listing{Inventory: snapshot.Version}
 	for _, m := range machines {
 		// A producer needs to see its own sources, and no others.
 		if caller.CanRead() || caller.CanWrite(m.Site) {

@@ -14,8 +14,8 @@ import (
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/klauspost/compress/gzip"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/promapi"
+	"github.com/lacuna-archive/lacuna/internal/api/promapi"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -63,17 +63,17 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 		s.Logger.Debug("a reply was cut short", "path", r.URL.Path, "error", err)
 		panic(http.ErrAbortHandler)
 	}
-	e, known := errors.AsType[*client.Error](err)
+	e, known := errors.AsType[*wire.Error](err)
 	switch {
 	case r.Context().Err() != nil:
-		e = client.Unavailablef("the request was given up before it was done: send it again")
+		e = wire.Unavailablef("the request was given up before it was done: send it again")
 		defer func() { w.status = statusClientGone }()
 	case known:
 	case errors.Is(err, context.DeadlineExceeded):
-		e = client.Unavailablef("the cluster did not reply in time (%v): try again, and see lacuna status if this lasts", err)
+		e = wire.Unavailablef("the cluster did not reply in time (%v): try again, and see lacuna status if this lasts", err)
 	default:
 		s.Logger.Error("a request failed", "path", r.URL.Path, "error", err)
-		e = client.Errorf(http.StatusInternalServerError, client.CodeInternal, "%v: see this node's log", err)
+		e = wire.Errorf(http.StatusInternalServerError, wire.CodeInternal, "%v: see this node's log", err)
 	}
 	if e.Temporary() {
 		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(e.RetryAfter.Round(time.Second).Seconds()))))
@@ -86,7 +86,7 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 	if sending && r.ContentLength <= 2*maxBody {
 		_, _ = io.CopyN(io.Discard, r.Body, 2*maxBody)
 	}
-	var body any = client.ErrorBody{Error: e}
+	var body any = wire.ErrorBody{Error: e}
 	if strings.HasPrefix(r.URL.Path, prometheusPath) {
 		body = promapi.ErrorBody(e)
 	}
@@ -149,7 +149,7 @@ func (w *responseWriter) Write(b []byte) (written int, err error) {
 // them as they are takes far less time.
 func compressed(h http.Handler) http.Handler {
 	wrap, err := gzhttp.NewWrapper(gzhttp.MinSize(compressFrom), gzhttp.CompressionLevel(gzip.BestSpeed),
-		gzhttp.ExceptContentTypes([]string{client.MediaType, "application/octet-stream"}))
+		gzhttp.ExceptContentTypes([]string{wire.MediaType, "application/octet-stream"}))
 	if err != nil {
 		panic(err) // the options are constant
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func serving(e endpoint) http.Handler {
@@ -27,7 +27,7 @@ func TestOnlyLargeTextForOtherMachinesIsCompressed(t *testing.T) {
 	}{
 		{"192.0.2.1:9", "application/json", compressFrom, "gzip"},
 		{"192.0.2.1:9", "application/json", 100, ""},
-		{"192.0.2.1:9", client.MediaType, compressFrom, ""},
+		{"192.0.2.1:9", wire.MediaType, compressFrom, ""},
 		{"127.0.0.1:9", "application/json", compressFrom, ""},
 	} {
 		r, w := httptest.NewRequest(http.MethodGet, "http://localhost/", nil), httptest.NewRecorder()

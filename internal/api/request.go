@@ -11,7 +11,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 )
 
 // requestBody returns a request's body and its size, or -1. Whatever goes wrong in
-// reading it is a *client.Error.
+// reading it is a *wire.Error.
 func requestBody(w http.ResponseWriter, r *http.Request, limit int64) (io.Reader, int64, error) {
 	if r.ContentLength > limit {
 		return nil, 0, tooLarge(limit)
@@ -38,7 +38,7 @@ func requestBody(w http.ResponseWriter, r *http.Request, limit int64) (io.Reader
 		}
 		return explained{http.MaxBytesReader(w, inflated, limit)}, -1, nil
 	default:
-		return nil, 0, client.Errorf(http.StatusUnsupportedMediaType, client.CodeInvalid, "Content-Encoding %.40q is not known: use gzip, or none", encoding)
+		return nil, 0, wire.Errorf(http.StatusUnsupportedMediaType, wire.CodeInvalid, "Content-Encoding %.40q is not known: use gzip, or none", encoding)
 	}
 }
 
@@ -57,13 +57,13 @@ func explainRead(err error) error {
 		return tooLarge(over.Limit)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return client.Unavailablef("the body took too long to arrive: send it again, in smaller requests if the link is slow")
+		return wire.Unavailablef("the body took too long to arrive: send it again, in smaller requests if the link is slow")
 	}
-	return client.Invalidf("the body cannot be read (%v): check its Content-Length and Content-Encoding", err)
+	return wire.Invalidf("the body cannot be read (%v): check its Content-Length and Content-Encoding", err)
 }
 
 func tooLarge(limit int64) error {
-	return client.TooLargef("the body is over the limit of %d MiB: split it into smaller requests", limit>>20)
+	return wire.TooLargef("the body is over the limit of %d MiB: split it into smaller requests", limit>>20)
 }
 
 func contentType(r *http.Request) string {
@@ -77,7 +77,7 @@ func urlParameters(r *http.Request) (url.Values, error) { return parseParameters
 func parseParameters(encoded string) (url.Values, error) {
 	v, err := url.ParseQuery(encoded)
 	if err != nil {
-		return nil, client.Invalidf("the parameters are malformed (%.100s): percent-encode each value, as curl --data-urlencode does", err)
+		return nil, wire.Invalidf("the parameters are malformed (%.100s): percent-encode each value, as curl --data-urlencode does", err)
 	}
 	return v, nil
 }
@@ -89,7 +89,7 @@ func formParameters(w http.ResponseWriter, r *http.Request) (url.Values, error) 
 		return urlParameters(r)
 	}
 	if contentType(r) != "application/x-www-form-urlencoded" {
-		return nil, client.Invalidf("the body is not a form: send the parameters in the URL, or as application/x-www-form-urlencoded")
+		return nil, wire.Invalidf("the body is not a form: send the parameters in the URL, or as application/x-www-form-urlencoded")
 	}
 	body, _, err := requestBody(w, r, maxForm)
 	if err != nil {
@@ -110,5 +110,5 @@ func noParameters(r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return client.CheckParameters(v)
+	return wire.CheckParameters(v)
 }

@@ -8,8 +8,8 @@ import (
 	"os"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/agent"
-	"github.com/lacuna-archive/lacuna/internal/spool"
+	"github.com/lacuna-archive/lacuna/internal/feed/agent"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 type agentCmd struct {

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 // operator runs commands against a cluster.

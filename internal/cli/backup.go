@@ -13,8 +13,8 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 
-	"github.com/lacuna-archive/lacuna/internal/backup"
-	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/feed/backup"
 )
 
 // copyingPatience lets a backup or restore outlast a restart of several nodes.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/bench"
-	"github.com/lacuna-archive/lacuna/internal/localcluster"
-	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/lab/bench"
+	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
 type benchCmd struct {

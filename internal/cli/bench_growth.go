@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/bench"
+	"github.com/lacuna-archive/lacuna/internal/lab/bench"
 )
 
 type benchGrowthCmd struct {

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/bench"
-	"github.com/lacuna-archive/lacuna/internal/bench/peers"
-	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/lab/bench"
+	"github.com/lacuna-archive/lacuna/internal/lab/bench/peers"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
 type benchPeersCmd struct {

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/check/drive"
-	"github.com/lacuna-archive/lacuna/internal/check/judge"
-	"github.com/lacuna-archive/lacuna/internal/check/record"
-	"github.com/lacuna-archive/lacuna/internal/localcluster"
+	"github.com/lacuna-archive/lacuna/internal/lab/check/drive"
+	"github.com/lacuna-archive/lacuna/internal/lab/check/judge"
+	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
+	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
 )
 
 type checkCmd struct {

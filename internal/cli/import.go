@@ -15,8 +15,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/importer"
-	"github.com/lacuna-archive/lacuna/internal/spool"
+	"github.com/lacuna-archive/lacuna/internal/feed/importer"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 type importCmd struct {

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/lacuna-archive/lacuna/internal/auth"
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
 )
 
 type initCmd struct {

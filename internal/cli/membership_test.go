@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
 )
 
 const loadSites = 48 // one for each shard

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/relay"
-	"github.com/lacuna-archive/lacuna/internal/spool"
+	"github.com/lacuna-archive/lacuna/internal/feed/relay"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 type relayCmd struct {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 // A retirement races with writes to one of two streams. Either it wins and nothing lies beyond the

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
 type simCmd struct {

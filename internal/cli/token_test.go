@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/auth"
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
-	"github.com/lacuna-archive/lacuna/internal/node/nodetest"
 )
 
 func TestTokensFromInitToRevocation(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
-	"github.com/lacuna-archive/lacuna/internal/localcluster"
-	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
 type upCmd struct {

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -65,7 +65,7 @@ type admission struct {
 var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
 // admit reads a request, waits for its turn, and decodes it.
-func (a *admission) admit(ctx context.Context, req Request) (*client.Write, error) {
+func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error) {
 	head, err := readUpTo(req.Body, make([]byte, 0, headSize))
 	if err != nil {
 		return nil, err
@@ -112,23 +112,23 @@ func (a *admission) admit(ctx context.Context, req Request) (*client.Write, erro
 	return w, a.wait(ctx, cost)
 }
 
-func peek(head []byte, binary bool) (first client.WriteHead) {
+func peek(head []byte, binary bool) (first wire.WriteHead) {
 	if binary {
-		first, _ = client.PeekWrite(head) // decode says what is wrong with it
+		first, _ = wire.PeekWrite(head) // decode says what is wrong with it
 	} else {
 		first.Machine, first.Time = peekJSON(head)
 	}
 	return first
 }
 
-func decode(body []byte, binary bool) (*client.Write, error) {
+func decode(body []byte, binary bool) (*wire.Write, error) {
 	if binary {
-		return new(client.WriteDecoder).Decode(body)
+		return new(wire.WriteDecoder).Decode(body)
 	}
 	return decodeJSON(body)
 }
 
-func mostlyBacklog(w *client.Write, liveSince int64) bool {
+func mostlyBacklog(w *wire.Write, liveSince int64) bool {
 	old := 0
 	for i := range w.Runs {
 		if r := &w.Runs[i]; firstTime(r) < liveSince {
@@ -138,7 +138,7 @@ func mostlyBacklog(w *client.Write, liveSince int64) bool {
 	return old > 10_000 && old > w.Readings()/2
 }
 
-func firstTime(r *client.Run) int64 {
+func firstTime(r *wire.Run) int64 {
 	if len(r.Times) > 0 {
 		return r.Times[0]
 	}
@@ -207,5 +207,5 @@ func (a *admission) busy() error {
 }
 
 func overloaded(cause string) error {
-	return client.Overloadedf("%s: wait as Retry-After says, and send the request again", cause)
+	return wire.Overloadedf("%s: wait as Retry-After says, and send the request again", cause)
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -91,7 +91,7 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 		if t.done || now.Before(t.due) && !stalled {
 			continue
 		}
-		if len(t.pending) == 0 && client.HasCode(t.err, client.CodeOverloaded) {
+		if len(t.pending) == 0 && wire.HasCode(t.err, wire.CodeOverloaded) {
 			return t.err // another origin would only add to the load
 		}
 		node := d.choose(&snapshot.Shards[t.shard], t.tried)
@@ -177,7 +177,7 @@ func (d *dispatcher) collect(a *attempt) {
 		default:
 			t.due = time.Time{}
 			// What a replica says is more telling than the silence of another.
-			if _, said := errors.AsType[*client.Error](o.err); said || t.err == nil {
+			if _, said := errors.AsType[*wire.Error](o.err); said || t.err == nil {
 				t.err = o.err
 			}
 		}
@@ -185,7 +185,7 @@ func (d *dispatcher) collect(a *attempt) {
 }
 
 func (t *task) failure() error {
-	if e, ok := errors.AsType[*client.Error](t.err); ok {
+	if e, ok := errors.AsType[*wire.Error](t.err); ok {
 		return e
 	}
 	cause := "none has replied"
@@ -196,5 +196,5 @@ func (t *task) failure() error {
 }
 
 func shardUnavailable(shard int, cause string) error {
-	return client.Unavailablef("shard %d cannot save on two of its three replicas now (%s): send the request again, and see lacuna status if this lasts", shard, cause)
+	return wire.Unavailablef("shard %d cannot save on two of its three replicas now (%s): send the request again, and see lacuna status if this lasts", shard, cause)
 }

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // fakeReplica gives each fact the verdict that a function picks.
@@ -123,15 +123,15 @@ func TestConflictsComeBackFromAnotherNodeByIndex(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b := batch{write: &client.Write{Marks: make([]client.Mark, 6)}, parts: parts}
-	if r := b.result().Refused; len(r) != 1 || *r[0].Mark != 3 || r[0].Code != client.CodeConflict || !strings.HasPrefix(r[0].Message, "three is taken") {
+	b := batch{write: &wire.Write{Marks: make([]wire.Mark, 6)}, parts: parts}
+	if r := b.result().Refused; len(r) != 1 || *r[0].Mark != 3 || r[0].Code != wire.CodeConflict || !strings.HasPrefix(r[0].Message, "three is taken") {
 		t.Fatalf("refused: %+v", r)
 	}
 }
 
 func TestWithNoOriginNothingIsPromised(t *testing.T) {
 	_, err := send(t, false, &fakeReplica{verdict: fails}, &fakeReplica{verdict: fails}, nil)
-	if e, ok := errors.AsType[*client.Error](err); !ok || e.Status != 503 || !strings.Contains(e.Message, replica.ErrUnavailable.Error()) {
+	if e, ok := errors.AsType[*wire.Error](err); !ok || e.Status != 503 || !strings.Contains(e.Message, replica.ErrUnavailable.Error()) {
 		t.Fatal(err)
 	}
 }
@@ -152,7 +152,7 @@ func TestLagSlowsBacklogAloneAndRefusesNothing(t *testing.T) {
 func TestABusyOriginPushesBackWithoutLoadingOthers(t *testing.T) {
 	busy := &fakeReplica{verdict: func(context.Context, model.Fact) error { return replica.ErrBusy }}
 	other := &fakeReplica{verdict: saves}
-	if _, err := send(t, true, busy, other, other); !client.HasCode(err, client.CodeOverloaded) || other.calls.Load() != 0 {
+	if _, err := send(t, true, busy, other, other); !wire.HasCode(err, wire.CodeOverloaded) || other.calls.Load() != 0 {
 		t.Errorf("%d calls of others, error %v", other.calls.Load(), err)
 	}
 }

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // CheckEnds returns, for each End fact, a *model.Conflict if a saved fact lies
@@ -94,7 +94,7 @@ func (b *batch) metAnEnd() bool {
 // awaitRetirement returns when a write that met an end should be tried again.
 func (s *Service) awaitRetirement(ctx context.Context, began time.Time) error {
 	if time.Since(began) > retirementPatience {
-		return client.Unavailablef("a machine in the request is being retired, and the outcome is not yet known: send the request again")
+		return wire.Unavailablef("a machine in the request is being retired, and the outcome is not yet known: send the request again")
 	}
 	if sleep.For(ctx, retirementPoll) != nil {
 		return ctx.Err()

@@ -15,10 +15,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Inventory is this node's copy of the inventory.
@@ -89,13 +89,13 @@ type Request struct {
 }
 
 // Write saves what it can of a request. After an error, nothing is promised.
-func (s *Service) Write(ctx context.Context, req Request) (client.WriteResult, error) {
+func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, error) {
 	began := time.Now()
 	a := admission{service: s}
 	defer a.leave()
 	w, err := a.admit(ctx, req)
 	if err != nil {
-		return client.WriteResult{}, err
+		return wire.WriteResult{}, err
 	}
 	for {
 		b, err := s.resolve(ctx, w, req.MayWrite)
@@ -103,7 +103,7 @@ func (s *Service) Write(ctx context.Context, req Request) (client.WriteResult, e
 			err = s.save(ctx, a.lane, b)
 		}
 		if err != nil {
-			return client.WriteResult{}, err
+			return wire.WriteResult{}, err
 		}
 		if !b.metAnEnd() {
 			result := b.result()
@@ -111,7 +111,7 @@ func (s *Service) Write(ctx context.Context, req Request) (client.WriteResult, e
 			return result, nil
 		}
 		if err := s.awaitRetirement(ctx, began); err != nil {
-			return client.WriteResult{}, err
+			return wire.WriteResult{}, err
 		}
 	}
 }

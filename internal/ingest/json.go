@@ -10,7 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // The fields of the objects in a JSON write.
@@ -27,14 +27,14 @@ const requiredFields = 4
 // tokens rather than unmarshaling allocates nothing for each run or reading.
 type jsonDecoder struct {
 	in     *jsontext.Decoder
-	write  client.Write
+	write  wire.Write
 	values arena[float64]
 	times  arena[int64]
 	// Consecutive facts mostly repeat these.
 	machine  string
 	metrics  []string
 	stepText string
-	step     client.Duration
+	step     wire.Duration
 }
 
 func newJSONDecoder(body []byte) *jsonDecoder {
@@ -43,9 +43,9 @@ func newJSONDecoder(body []byte) *jsonDecoder {
 }
 
 // decodeJSON returns a write that shares no memory with the body.
-func decodeJSON(body []byte) (*client.Write, error) {
+func decodeJSON(body []byte) (*wire.Write, error) {
 	d := newJSONDecoder(body)
-	d.write.Runs = make([]client.Run, 0, min(bytes.Count(body, []byte("{")), len(body)/minFactBytes))
+	d.write.Runs = make([]wire.Run, 0, min(bytes.Count(body, []byte("{")), len(body)/minFactBytes))
 	if err := d.document(); err != nil {
 		return nil, d.explain(err, body)
 	}
@@ -88,7 +88,7 @@ func (d *jsonDecoder) document() error {
 }
 
 func (d *jsonDecoder) run() error {
-	d.write.Runs = append(d.write.Runs, client.Run{})
+	d.write.Runs = append(d.write.Runs, wire.Run{})
 	r := &d.write.Runs[len(d.write.Runs)-1]
 	given, err := d.object(runFields, func(name string) error {
 		v, err := d.in.ReadValue()
@@ -125,7 +125,7 @@ func (d *jsonDecoder) run() error {
 }
 
 func (d *jsonDecoder) mark() error {
-	var m client.Mark
+	var m wire.Mark
 	given, err := d.object(markFields, func(name string) error {
 		v, err := d.in.ReadValue()
 		if err != nil {
@@ -238,13 +238,13 @@ func (d *jsonDecoder) metricName(v jsontext.Value) (string, error) {
 	return metric, err
 }
 
-func (d *jsonDecoder) duration(v jsontext.Value) (client.Duration, error) {
+func (d *jsonDecoder) duration(v jsontext.Value) (wire.Duration, error) {
 	if string(v) != d.stepText {
 		spelled, err := text(v)
 		if err != nil {
 			return 0, fmt.Errorf(`%w, such as "30s"`, err)
 		}
-		if d.step, err = client.ParseDuration(string(spelled)); err != nil {
+		if d.step, err = wire.ParseDuration(string(spelled)); err != nil {
 			return 0, err
 		}
 		if d.step == 0 {
@@ -260,16 +260,16 @@ func (d *jsonDecoder) explain(err error, body []byte) error {
 	syntax, malformed := errors.AsType[*jsontext.SyntacticError](err)
 	switch {
 	case errors.Is(err, io.EOF):
-		return client.Invalidf(`the body is empty: send JSON such as {"runs": […], "marks": […]}`)
+		return wire.Invalidf(`the body is empty: send JSON such as {"runs": […], "marks": […]}`)
 	case !malformed:
-		return client.Invalidf("at %.200q: %v", d.in.StackPointer(), err)
+		return wire.Invalidf("at %.200q: %v", d.in.StackPointer(), err)
 	}
 	remedy := "correct the document and send it again"
 	rest := bytes.TrimPrefix(body[min(syntax.ByteOffset, int64(len(body))):], []byte("-"))
 	if bytes.HasPrefix(rest, []byte("NaN")) || bytes.HasPrefix(rest, []byte("Inf")) {
 		remedy = "NaN and Infinity are no readings: " + leaveOut
 	}
-	return client.Invalidf("malformed JSON at byte %d: %v; %s", syntax.ByteOffset, syntax.Err, remedy)
+	return wire.Invalidf("malformed JSON at byte %d: %v; %s", syntax.ByteOffset, syntax.Err, remedy)
 }
 
 const leaveOut = "send only finite numbers, and end the run before a reading that has no value"

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const example = `{"runs": [{"machine": "n1.ayr", "metric": "load", "seq": 1, "time": 1798761604000, "step": "30s", "values": [0.5, 0.7]},
@@ -27,7 +27,7 @@ func FuzzJSON(f *testing.F) {
 		peekJSON(body)
 		got, err := decodeJSON(body)
 		if err != nil {
-			if !client.HasCode(err, client.CodeInvalid) {
+			if !wire.HasCode(err, wire.CodeInvalid) {
 				t.Fatalf("not an error for the producer: %v", err)
 			}
 			return
@@ -35,7 +35,7 @@ func FuzzJSON(f *testing.F) {
 		if !json.Valid(body) {
 			t.Fatal("accepted malformed JSON")
 		}
-		var want client.Write
+		var want wire.Write
 		if json.Unmarshal(body, &want) == nil && fmt.Sprint(*got) != fmt.Sprint(want) {
 			t.Fatalf("got  %v\nwant %v", *got, want)
 		}

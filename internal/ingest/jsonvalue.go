@@ -8,7 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // text returns the content of a JSON string.
@@ -77,7 +77,7 @@ func parseValue(item []byte) (float64, error) {
 		value, _ := strconv.ParseFloat(string(item), 64) // out of range gives an infinity
 		return value, nil
 	}
-	var figure client.Float
+	var figure wire.Float
 	if figure.UnmarshalJSON(item) != nil {
 		return 0, fmt.Errorf("%.60s is not a number: %s", item, leaveOut)
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 type metrics struct {
@@ -32,7 +32,7 @@ func newMetrics(r prometheus.Registerer, lanes ...*lane) *metrics {
 		}),
 	}
 	// Counters that begin at zero let an alert see their first increase.
-	for _, code := range []string{client.CodeUnknownSource, client.CodeInvalid, client.CodeConflict, client.CodeFuture, client.CodeExpired, client.CodeForbidden} {
+	for _, code := range []string{wire.CodeUnknownSource, wire.CodeInvalid, wire.CodeConflict, wire.CodeFuture, wire.CodeExpired, wire.CodeForbidden} {
 		m.refused.WithLabelValues(code)
 	}
 	for _, l := range lanes {
@@ -49,7 +49,7 @@ func newMetrics(r prometheus.Registerer, lanes ...*lane) *metrics {
 	return m
 }
 
-func (m *metrics) observe(l *lane, result client.WriteResult, took time.Duration) {
+func (m *metrics) observe(l *lane, result wire.WriteResult, took time.Duration) {
 	m.saved.WithLabelValues(l.name).Add(float64(result.Saved))
 	m.duration.WithLabelValues(l.name).Observe(took.Seconds())
 	for _, r := range result.Refused {

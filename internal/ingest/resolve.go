@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // maxAhead is how far ahead of this node's clock a fact may lie.
@@ -25,7 +25,7 @@ const (
 
 // batch is a write whose facts are either refused or ready for the replicas.
 type batch struct {
-	write   *client.Write
+	write   *wire.Write
 	parts   []part
 	refused []refusal
 	// doubtful says that a newer inventory might take a refused fact.
@@ -39,7 +39,7 @@ type refusal struct {
 
 // resolve turns a write into facts. It denies a source, or a time before its
 // start, only on an inventory that is certain to be current.
-func (s *Service) resolve(ctx context.Context, w *client.Write, mayWrite func(string) bool) (*batch, error) {
+func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*batch, error) {
 	snapshot := s.inventory.Current()
 	b := s.resolveOn(snapshot, w, mayWrite, time.Now())
 	if !b.doubtful {
@@ -47,7 +47,7 @@ func (s *Service) resolve(ctx context.Context, w *client.Write, mayWrite func(st
 	}
 	fresh, err := s.inventory.Refresh(ctx)
 	if err != nil {
-		return nil, client.Unavailablef("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
+		return nil, wire.Unavailablef("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
 	}
 	if fresh.Revision != snapshot.Revision {
 		b = s.resolveOn(fresh, w, mayWrite, time.Now())
@@ -75,7 +75,7 @@ type metricID struct {
 	id   uint32
 }
 
-func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *client.Write, mayWrite func(string) bool, now time.Time) *batch {
+func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool, now time.Time) *batch {
 	r := resolver{batch: &batch{write: w}, snapshot: snapshot, mayWrite: mayWrite, latest: now.Add(maxAhead).UnixMilli()}
 	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
 	var m *inventory.Machine
@@ -114,7 +114,7 @@ func (r *resolver) run(i int, m *inventory.Machine, f *model.Fact) bool {
 	f.Kind, f.Epoch, f.Seq, f.Time, f.Step, f.Values = model.Run, run.Epoch, run.Seq, firstTime(run), int64(run.Step), run.Values
 	if len(run.Times) > 0 {
 		if f.Times = run.Times; run.Time != 0 || run.Step != 0 {
-			return r.refuse(i, client.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
+			return r.refuse(i, wire.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
 		}
 	}
 	return r.complete(i, m, run.Machine, run.Metric, f)
@@ -135,18 +135,18 @@ func (b *batch) refuse(index int, code, format string, args ...any) bool {
 func (r *resolver) complete(i int, m *inventory.Machine, machine, metric string, f *model.Fact) bool {
 	if m == nil {
 		r.doubtful = true
-		return r.refuse(i, client.CodeUnknownSource, "machine %.100q is not declared: declare it with POST /v1/machines first", machine)
+		return r.refuse(i, wire.CodeUnknownSource, "machine %.100q is not declared: declare it with POST /v1/machines first", machine)
 	}
 	if m.Site != r.site {
 		r.site, r.allowed = m.Site, r.mayWrite(m.Site)
 	}
 	if !r.allowed {
-		return r.refuse(i, client.CodeForbidden, "this token may not write for the site of machine %q: use a token that names its site", machine)
+		return r.refuse(i, wire.CodeForbidden, "this token may not write for the site of machine %q: use a token that names its site", machine)
 	}
 	source, ok := m.Source(r.metricID(metric))
 	if !ok {
 		r.doubtful = true
-		return r.refuse(i, client.CodeUnknownSource, "machine %q has no stream %.100q: declare it with POST /v1/machines first", machine, metric)
+		return r.refuse(i, wire.CodeUnknownSource, "machine %q has no stream %.100q: declare it with POST /v1/machines first", machine, metric)
 	}
 
 	f.Source, f.Period = source.ID, source.Period
@@ -158,22 +158,22 @@ func (r *resolver) complete(i int, m *inventory.Machine, machine, metric string,
 	}
 	if f.Time < source.Start || f.Epoch < source.Start {
 		r.doubtful = true
-		return r.refuse(i, client.CodeInvalid, "%s", tooEarly(f, source.Start))
+		return r.refuse(i, wire.CodeInvalid, "%s", tooEarly(f, source.Start))
 	}
 	// A time that is both ahead and in conflict with its number is first of all ahead.
 	err := f.Validate()
 	if _, conflict := errors.AsType[*model.Conflict](err); err != nil && !conflict {
-		return r.refuse(i, client.CodeInvalid, "%v", err)
+		return r.refuse(i, wire.CodeInvalid, "%v", err)
 	}
 	switch last := f.Last(); {
 	case last > source.End || last == source.End && f.Kind == model.Run:
-		return r.refuse(i, client.CodeInvalid, "time %s lies beyond the machine's end, %s: a retired machine takes nothing more, so declare it under a new name", stamp(last), stamp(source.End))
+		return r.refuse(i, wire.CodeInvalid, "time %s lies beyond the machine's end, %s: a retired machine takes nothing more, so declare it under a new name", stamp(last), stamp(source.End))
 	case last > r.latest:
-		return r.refuse(i, client.CodeFuture, "time %s is over 10 minutes ahead of this node's clock: correct the producer's clock, or send it when it is due", stamp(last))
+		return r.refuse(i, wire.CodeFuture, "time %s is over 10 minutes ahead of this node's clock: correct the producer's clock, or send it when it is due", stamp(last))
 	case f.Time < r.snapshot.Horizon:
-		return r.refuse(i, client.CodeExpired, "time %s lies before the oldest kept day, %s: send only what lies from then on", stamp(f.Time), stamp(r.snapshot.Horizon))
+		return r.refuse(i, wire.CodeExpired, "time %s lies before the oldest kept day, %s: send only what lies from then on", stamp(f.Time), stamp(r.snapshot.Horizon))
 	case err != nil:
-		return r.refuse(i, client.CodeConflict, "%v", err)
+		return r.refuse(i, wire.CodeConflict, "%v", err)
 	}
 	return true
 }
@@ -210,18 +210,18 @@ func stamp(ms int64) string {
 }
 
 // result puts the reply together, once every part has its verdicts.
-func (b *batch) result() client.WriteResult {
+func (b *batch) result() wire.WriteResult {
 	for _, p := range b.parts {
 		for i, verdict := range p.verdicts {
 			if verdict != nil {
-				b.refuse(int(p.index[i]), client.CodeConflict, "%v", verdict)
+				b.refuse(int(p.index[i]), wire.CodeConflict, "%v", verdict)
 			}
 		}
 	}
 	slices.SortFunc(b.refused, func(x, y refusal) int { return x.index - y.index })
-	result := client.WriteResult{Saved: int64(b.write.Readings())}
+	result := wire.WriteResult{Saved: int64(b.write.Readings())}
 	for _, r := range b.refused {
-		named := client.Refusal{Code: r.code, Message: r.message}
+		named := wire.Refusal{Code: r.code, Message: r.message}
 		if runs := b.write.Runs; r.index < len(runs) {
 			named.Run = new(r.index)
 			result.Saved -= int64(len(runs[r.index].Values))

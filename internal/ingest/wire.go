@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A forwarded write is its operation, its lane, and then each part's shard and facts.
@@ -54,9 +54,9 @@ func encodeOutcomes(outcomes []outcome) []byte {
 	for _, o := range outcomes {
 		if o.err != nil {
 			kind, message := byte(replyFailed), o.err.Error()
-			if e, ok := errors.AsType[*client.Error](o.err); ok {
+			if e, ok := errors.AsType[*wire.Error](o.err); ok {
 				kind, message = replyUnavailable, e.Message
-				if e.Code == client.CodeOverloaded {
+				if e.Code == wire.CodeOverloaded {
 					kind = replyOverloaded
 				}
 			}
@@ -82,9 +82,9 @@ func decodeOutcomes(b []byte, parts []replica.ShardFacts) ([]outcome, error) {
 	for i, p := range parts {
 		switch o := &outcomes[i]; r.Int(replyFailed) {
 		case replyOverloaded:
-			o.err = client.Overloadedf("%s", r.Sized())
+			o.err = wire.Overloadedf("%s", r.Sized())
 		case replyUnavailable:
-			o.err = client.Unavailablef("%s", r.Sized())
+			o.err = wire.Unavailablef("%s", r.Sized())
 		case replyFailed:
 			o.err = errors.New(string(r.Sized()))
 		case replyVerdicts:

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // declareMachine returns a machine as an entry of a declaration leaves it. Old is nil for a new one.
-func (d *Draft) declareMachine(old *Machine, in *client.Machine, backdate bool) (*Machine, error) {
+func (d *Draft) declareMachine(old *Machine, in *wire.Machine, backdate bool) (*Machine, error) {
 	var m Machine
 	var inherited *int64 // the default start of new streams
 	switch {
@@ -25,7 +25,7 @@ func (d *Draft) declareMachine(old *Machine, in *client.Machine, backdate bool) 
 		m = *old
 		m.Streams = slices.Clone(old.Streams)
 	case in.Site == "" || len(in.Streams) == 0:
-		return nil, client.Invalidf("machine %q is not in the inventory; check the name, or give a site and streams to declare it", in.Name)
+		return nil, wire.Invalidf("machine %q is not in the inventory; check the name, or give a site and streams to declare it", in.Name)
 	default:
 		m = Machine{Name: in.Name, Site: in.Site, Labels: sortedLabels(in.Labels), End: NoEnd}
 		inherited = in.Start
@@ -70,7 +70,7 @@ func sortedLabels(labels map[string]string) (sorted []Label) {
 }
 
 // checkUnchanged refuses changes to what is fixed about a machine.
-func checkUnchanged(old *Machine, in *client.Machine) error {
+func checkUnchanged(old *Machine, in *wire.Machine) error {
 	differs := func(declared *int64, known int64, round func(t, period int64) int64) bool {
 		return declared != nil && slices.ContainsFunc(old.Streams, func(s Stream) bool {
 			return round(*declared, s.Period) != round(known, s.Period)
@@ -92,7 +92,7 @@ func checkUnchanged(old *Machine, in *client.Machine) error {
 	return conflictf("machine %q already has %s, which cannot change; leave the field out, or declare a machine of another name", old.Name, known)
 }
 
-func (d *Draft) declareStream(m *Machine, metric string, in client.Stream, inherited *int64, backdate bool) *client.Error {
+func (d *Draft) declareStream(m *Machine, metric string, in wire.Stream, inherited *int64, backdate bool) *wire.Error {
 	id := d.metricID(metric)
 	source, exists := m.Source(id)
 	if !exists {
@@ -108,11 +108,11 @@ func (d *Draft) declareStream(m *Machine, metric string, in client.Stream, inher
 	lo, hi := limits(in, s.Min, s.Max)
 	switch {
 	case in.Period != 0 && int64(in.Period) != s.Period:
-		return conflictf("it already has period %v, which cannot change; declare a metric of another name", client.Duration(s.Period))
+		return conflictf("it already has period %v, which cannot change; declare a metric of another name", wire.Duration(s.Period))
 	case in.Start != nil && model.Floor(*in.Start, s.Period) != s.FirstEpoch:
 		return conflictf(`it already has start %s, which cannot change; leave it out, or reach further back with "history"`, spell(s.FirstEpoch))
 	case lo > s.Min || hi < s.Max:
-		return conflictf("it already has limits %v to %v, which may only widen", client.Float(s.Min), client.Float(s.Max))
+		return conflictf("it already has limits %v to %v, which may only widen", wire.Float(s.Min), wire.Float(s.Max))
 	}
 	s.Min, s.Max = lo, hi
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
@@ -125,15 +125,15 @@ func (d *Draft) declareStream(m *Machine, metric string, in client.Stream, inher
 	return nil
 }
 
-func (d *Draft) addStream(m *Machine, metric uint32, in client.Stream, backdate bool) *client.Error {
+func (d *Draft) addStream(m *Machine, metric uint32, in wire.Stream, backdate bool) *wire.Error {
 	period := int64(in.Period)
 	switch {
 	case period == 0:
-		return client.Invalidf(`a new stream needs a period, such as "30s"`)
+		return wire.Invalidf(`a new stream needs a period, such as "30s"`)
 	case m.End != NoEnd:
 		return conflictf("the machine is retired and takes no new streams; declare a machine of another name")
 	case len(m.Streams) == maxStreams:
-		return client.Invalidf("a machine may have %d streams; spread them over several machines", maxStreams)
+		return wire.Invalidf("a machine may have %d streams; spread them over several machines", maxStreams)
 	}
 	start := model.Floor(d.now, period) + period
 	if in.Start != nil {
@@ -155,7 +155,7 @@ func retire(m *Machine, end int64) error {
 		lived = lived || model.Ceil(end, s.Period) >= s.Start
 	}
 	if !lived {
-		return client.Invalidf("machine %q: end %s is before its start %s; give a later end", m.Name, spell(end), spell(m.Start))
+		return wire.Invalidf("machine %q: end %s is before its start %s; give a later end", m.Name, spell(end), spell(m.Start))
 	}
 	m.End = end
 	return nil
@@ -173,10 +173,10 @@ func spellLabels(labels []Label) string {
 	return "{" + strings.Join(pairs, ",") + "}"
 }
 
-func conflictf(format string, args ...any) *client.Error {
-	return client.Errorf(http.StatusConflict, client.CodeConflict, format, args...)
+func conflictf(format string, args ...any) *wire.Error {
+	return wire.Errorf(http.StatusConflict, wire.CodeConflict, format, args...)
 }
 
-func backdatedf(format string, args ...any) *client.Error {
-	return client.Errorf(http.StatusConflict, client.CodeBackdated, format, args...)
+func backdatedf(format string, args ...any) *wire.Error {
+	return wire.Errorf(http.StatusConflict, wire.CodeBackdated, format, args...)
 }

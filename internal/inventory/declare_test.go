@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // now is 7 seconds into a slot of 30.
@@ -24,7 +24,7 @@ func founded(zones ...string) *Snapshot {
 }
 
 // declare takes a declaration all the way, through its encoding.
-func declare(t testing.TB, s *Snapshot, d *client.Declaration) (*Snapshot, error) {
+func declare(t testing.TB, s *Snapshot, d *wire.Declaration) (*Snapshot, error) {
 	draft := s.Draft(now)
 	if err := Validate(d); err != nil {
 		return s, err
@@ -40,7 +40,7 @@ func declare(t testing.TB, s *Snapshot, d *client.Declaration) (*Snapshot, error
 }
 
 func declareJSON(t testing.TB, s *Snapshot, text string) (*Snapshot, error) {
-	var d client.Declaration
+	var d wire.Declaration
 	if err := json.Unmarshal([]byte(text), &d); err != nil {
 		t.Fatal(err)
 	}
@@ -71,29 +71,29 @@ func TestDeclaringAgain(t *testing.T) {
 		`"name": "a", ` + load:                                           changed,
 		`"name": "a", "end": 1798761607000`:                              changed,
 		b + `"start": 1798761630000, ` + load:                            changed,
-		`"name": "a", "streams": {"jobs": {"max": 63}}`:                  client.CodeConflict,
-		`"name": "a", "streams": {"jobs": {"period": "1m"}}`:             client.CodeConflict,
-		`"name": "a", "streams": {"jobs": {"start": 1798761660000}}`:     client.CodeConflict,
-		`"name": "a", "site": "troon"`:                                   client.CodeConflict,
-		`"name": "a", "labels": {"gpu": "h100"}`:                         client.CodeConflict,
-		`"name": "a", "start": 1798761660000`:                            client.CodeConflict,
-		`"name": "a", "streams": {"jobs": {"history": 1798000000000}}`:   client.CodeBackdated,
-		`"name": "a", "streams": {"load": {"period": "1s", "start": 0}}`: client.CodeBackdated,
-		b + `"start": 1798761620000, ` + load:                            client.CodeBackdated, // its slot has begun
-		`"name": "a", "end": 1798000000000`:                              client.CodeInvalid,
-		`"name": "a", "streams": {"load": {}}`:                           client.CodeInvalid,
-		`"name": "a", "streams": {"jobs": {"min": "NaN"}}`:               client.CodeInvalid,
-		`"name": "a", "streams": {"jobs": {"min": 2, "max": 1}}`:         client.CodeInvalid,
-		`"name": "a"}, {"name": "a"`:                                     client.CodeInvalid,
-		`"name": "b", "end": 1798761660000`:                              client.CodeInvalid,
-		`"name": "b\n", "site": "ayr", ` + load:                          client.CodeInvalid,
-		b + `"start": 1798761630, ` + load:                               client.CodeInvalid,
-		b + `"labels": {"site": "x"}, ` + load:                           client.CodeInvalid,
-		b + `"labels": {"a,b": "x"}, ` + load:                            client.CodeInvalid,
+		`"name": "a", "streams": {"jobs": {"max": 63}}`:                  wire.CodeConflict,
+		`"name": "a", "streams": {"jobs": {"period": "1m"}}`:             wire.CodeConflict,
+		`"name": "a", "streams": {"jobs": {"start": 1798761660000}}`:     wire.CodeConflict,
+		`"name": "a", "site": "troon"`:                                   wire.CodeConflict,
+		`"name": "a", "labels": {"gpu": "h100"}`:                         wire.CodeConflict,
+		`"name": "a", "start": 1798761660000`:                            wire.CodeConflict,
+		`"name": "a", "streams": {"jobs": {"history": 1798000000000}}`:   wire.CodeBackdated,
+		`"name": "a", "streams": {"load": {"period": "1s", "start": 0}}`: wire.CodeBackdated,
+		b + `"start": 1798761620000, ` + load:                            wire.CodeBackdated, // its slot has begun
+		`"name": "a", "end": 1798000000000`:                              wire.CodeInvalid,
+		`"name": "a", "streams": {"load": {}}`:                           wire.CodeInvalid,
+		`"name": "a", "streams": {"jobs": {"min": "NaN"}}`:               wire.CodeInvalid,
+		`"name": "a", "streams": {"jobs": {"min": 2, "max": 1}}`:         wire.CodeInvalid,
+		`"name": "a"}, {"name": "a"`:                                     wire.CodeInvalid,
+		`"name": "b", "end": 1798761660000`:                              wire.CodeInvalid,
+		`"name": "b\n", "site": "ayr", ` + load:                          wire.CodeInvalid,
+		b + `"start": 1798761630, ` + load:                               wire.CodeInvalid,
+		b + `"labels": {"site": "x"}, ` + load:                           wire.CodeInvalid,
+		b + `"labels": {"a,b": "x"}, ` + load:                            wire.CodeInvalid,
 	} {
 		s, err := declareJSON(t, base, `{"machines": [{`+entry+`}]}`)
 		got := map[bool]string{true: same, false: changed}[s.Version == base.Version]
-		if e, ok := errors.AsType[*client.Error](err); ok {
+		if e, ok := errors.AsType[*wire.Error](err); ok {
 			got = e.Code
 		}
 		if got != want {
@@ -107,8 +107,8 @@ func TestDeclaringAgain(t *testing.T) {
 
 func TestRefusedDeclarationLeavesNothingInTheDraft(t *testing.T) {
 	draft := founded("", "", "").Draft(now)
-	err := draft.Declare(&client.Declaration{Machines: []client.Machine{
-		{Name: "good", Site: "ayr", Streams: map[string]client.Stream{"load": {Period: 1}}},
+	err := draft.Declare(&wire.Declaration{Machines: []wire.Machine{
+		{Name: "good", Site: "ayr", Streams: map[string]wire.Stream{"load": {Period: 1}}},
 		{Name: "bad"},
 	}})
 	if c := draft.Change(); err == nil || c.Version != 0 || len(draft.newMetrics) > 0 {
@@ -123,7 +123,7 @@ func TestHistoryRetirementAndExpiry(t *testing.T) {
 	if err != nil || jobs.Start != 1797999990000 || jobs.FirstEpoch != 1798761630000 {
 		t.Fatalf("%+v, %v", jobs.Stream, err)
 	}
-	retire := &client.Declaration{Machines: []client.Machine{{Name: "a", End: new(int64(1798761661000))}}}
+	retire := &wire.Declaration{Machines: []wire.Machine{{Name: "a", End: new(int64(1798761661000))}}}
 	draft := s.Draft(now)
 	if err := draft.Declare(retire); err != nil {
 		t.Fatal(err)
@@ -132,11 +132,11 @@ func TestHistoryRetirementAndExpiry(t *testing.T) {
 		t.Fatalf("ends %+v", ends)
 	}
 	s = s.Apply(draft.Change())
-	if again, err := declare(t, s, &client.Declaration{Machines: s.Listing(nil).Machines}); err != nil || again.Version != s.Version {
+	if again, err := declare(t, s, &wire.Declaration{Machines: s.Listing(nil).Machines}); err != nil || again.Version != s.Version {
 		t.Errorf("declaring the listing: %v", err)
 	}
 	for _, entry := range []string{`"end": 1798769999000`, `"streams": {"disk": {"period": "1s"}}`} {
-		if _, err := declareJSON(t, s, `{"machines": [{"name": "a", `+entry+`}]}`); !client.HasCode(err, client.CodeConflict) {
+		if _, err := declareJSON(t, s, `{"machines": [{"name": "a", `+entry+`}]}`); !wire.HasCode(err, wire.CodeConflict) {
 			t.Errorf("%s on a retired machine: %v", entry, err)
 		}
 	}
@@ -180,7 +180,7 @@ func FuzzDeclare(f *testing.F) {
 	f.Add(`{"backdate": true, "machines": [{"name": "a", "end": 1798761661000, "streams": {"x": {"period": "7s", "start": 5, "history": 1}}}]}`)
 	base, _ := declareJSON(f, founded("", "", ""), first)
 	f.Fuzz(func(t *testing.T, text string) {
-		var d client.Declaration
+		var d wire.Declaration
 		if json.NewDecoder(strings.NewReader(text)).Decode(&d) != nil {
 			return
 		}
@@ -195,7 +195,7 @@ func FuzzDeclare(f *testing.F) {
 				}
 			}
 		}
-		for _, again := range []*client.Declaration{&d, {Machines: s.Listing(nil).Machines}} {
+		for _, again := range []*wire.Declaration{&d, {Machines: s.Listing(nil).Machines}} {
 			if next, err := declare(t, s, again); err != nil || next.Version != s.Version {
 				t.Fatalf("declaring again: %v", err)
 			}

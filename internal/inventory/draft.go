@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Draft gathers declarations into one Change.
@@ -25,7 +25,7 @@ func (s *Snapshot) Draft(now int64) *Draft {
 }
 
 // Declare adds a declaration that passed Validate, whole or not at all.
-func (d *Draft) Declare(declaration *client.Declaration) error {
+func (d *Draft) Declare(declaration *wire.Declaration) error {
 	metrics := len(d.newMetrics)
 	changed, sites, err := d.resolve(declaration)
 	if err != nil {
@@ -43,7 +43,7 @@ func (d *Draft) Declare(declaration *client.Declaration) error {
 }
 
 // resolve returns the machines that a declaration changes, and the sites that it adds.
-func (d *Draft) resolve(declaration *client.Declaration) (changed []*Machine, sites map[string]bool, err error) {
+func (d *Draft) resolve(declaration *wire.Declaration) (changed []*Machine, sites map[string]bool, err error) {
 	sites = map[string]bool{}
 	for i := range declaration.Machines {
 		in := &declaration.Machines[i]
@@ -62,7 +62,7 @@ func (d *Draft) resolve(declaration *client.Declaration) (changed []*Machine, si
 			sites[m.Site] = true
 		}
 		if len(d.base.sites)+len(d.newSites)+len(sites) > maxSites || len(d.base.metrics)+len(d.newMetrics) > maxMetrics {
-			return nil, nil, client.TooLargef(
+			return nil, nil, wire.TooLargef(
 				"machine %q would take the inventory past %d sites or %d metrics; use labels to tell machines apart", in.Name, maxSites, maxMetrics)
 		}
 	}

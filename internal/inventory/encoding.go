@@ -10,7 +10,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
 // Record is an encoded Change, as it is stored and sent:

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // The number of shards is fixed at formation.
@@ -66,7 +66,7 @@ func one(b bool) int {
 // Join returns the cluster with a node added, or with its address and zone brought up to date.
 func (c *Cluster) Join(n Node) (*Cluster, error) {
 	if err := n.Validate(); err != nil {
-		return nil, client.Invalidf("%v", err)
+		return nil, wire.Invalidf("%v", err)
 	}
 	next := c.Clone()
 	if i, ok := c.nodeIndex(n.Name); ok {
@@ -84,10 +84,10 @@ func (c *Cluster) Join(n Node) (*Cluster, error) {
 func (c *Cluster) SetState(name string, state NodeState) (*Cluster, error) {
 	i, ok := c.nodeIndex(name)
 	if !ok {
-		return nil, client.Errorf(http.StatusNotFound, client.CodeNotFound, "no node is named %.70q; see lacuna node list", name)
+		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "no node is named %.70q; see lacuna node list", name)
 	}
 	if state != Active && state != Draining && state != Leaving {
-		return nil, client.Invalidf("%.60q is no state of a node; choose active, draining or leaving", state)
+		return nil, wire.Invalidf("%.60q is no state of a node; choose active, draining or leaving", state)
 	}
 	next := c.Clone()
 	next.Nodes[i].State = state

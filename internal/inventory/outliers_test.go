@@ -5,8 +5,8 @@ import (
 	"math"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestOutliersAreRememberedUntilTheLimitCoversThem(t *testing.T) {
@@ -38,7 +38,7 @@ func TestOutliersAreRememberedUntilTheLimitCoversThem(t *testing.T) {
 	if a, _ = s.Source("a", "jobs"); a.NewlyBrokenBy(0, 101) || !a.NewlyBrokenBy(-1, 5) {
 		t.Fatal("only the other side may count as newly broken")
 	}
-	if again, err := declare(t, s, &client.Declaration{Machines: s.Listing(nil).Machines}); err != nil || again.Version != version {
+	if again, err := declare(t, s, &wire.Declaration{Machines: s.Listing(nil).Machines}); err != nil || again.Version != version {
 		t.Fatalf("declaring the listing gave version %d, %v", again.Version, err)
 	}
 
@@ -56,7 +56,7 @@ func TestOutliersAreRememberedUntilTheLimitCoversThem(t *testing.T) {
 		}
 		expect("a", step.want)
 	}
-	if _, err := declareJSON(t, s, `{"machines": [{"name": "a", "streams": {"jobs": {"highest": "NaN"}}}]}`); !client.HasCode(err, client.CodeInvalid) {
+	if _, err := declareJSON(t, s, `{"machines": [{"name": "a", "streams": {"jobs": {"highest": "NaN"}}}]}`); !wire.HasCode(err, wire.CodeInvalid) {
 		t.Errorf("a highest value of NaN gave %v", err)
 	}
 }

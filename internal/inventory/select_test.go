@@ -7,23 +7,23 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // machines returns machines first to last−1 of a federation with 300 sites of uneven size.
-func machines(first, last int) *client.Declaration {
-	d := &client.Declaration{}
+func machines(first, last int) *wire.Declaration {
+	d := &wire.Declaration{}
 	for i := first; i < last; i++ {
 		r := rand.New(rand.NewPCG(1, uint64(i)))
 		x := r.Float64()
 		site := fmt.Sprint("site", int(300*x*x))
-		m := client.Machine{
+		m := wire.Machine{
 			Name: fmt.Sprintf("m%d.%s", i, site), Site: site,
 			Labels:  map[string]string{"rack": fmt.Sprint("r", r.IntN(40)), "gpu": []string{"", "a100", "a40", "h100"}[r.IntN(4)]},
-			Streams: map[string]client.Stream{},
+			Streams: map[string]wire.Stream{},
 		}
 		for _, metric := range []string{"jobs", "load", "disk", "cpus", "queue"}[:4+r.IntN(2)] {
-			m.Streams[metric] = client.Stream{Period: 30 * client.Second}
+			m.Streams[metric] = wire.Stream{Period: 30 * wire.Second}
 		}
 		d.Machines = append(d.Machines, m)
 	}

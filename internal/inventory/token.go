@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Role is what a token allows.
@@ -68,19 +68,19 @@ func (s *Snapshot) AddToken(t Token) (*Change, error) {
 }
 
 func (t *Token) validate() error {
-	err := CheckName("the token's name", t.Name)
+	err := wire.CheckName("the token's name", t.Name)
 	for _, site := range t.Sites {
-		err = firstError(err, CheckName("a site", site))
+		err = firstError(err, wire.CheckName("a site", site))
 	}
 	switch {
 	case err != nil:
-		return client.Invalidf("%v", err)
+		return wire.Invalidf("%v", err)
 	case t.Role != Read && t.Role != Write && t.Role != Admin:
-		return client.Invalidf("%.60q is no role; choose read, write or admin", t.Role)
+		return wire.Invalidf("%.60q is no role; choose read, write or admin", t.Role)
 	case t.Role == Write && (len(t.Sites) == 0 || len(t.Sites) > maxSites):
-		return client.Invalidf("a write token is for named sites; name from 1 to %d", maxSites)
+		return wire.Invalidf("a write token is for named sites; name from 1 to %d", maxSites)
 	case t.Role != Write && len(t.Sites) > 0:
-		return client.Invalidf("a token with role %s covers every site; leave the sites out, or choose the role write", t.Role)
+		return wire.Invalidf("a token with role %s covers every site; leave the sites out, or choose the role write", t.Role)
 	}
 	return nil
 }
@@ -88,7 +88,7 @@ func (t *Token) validate() error {
 // RevokeToken returns the change that revokes the token of a name, or nil if it is revoked already.
 func (s *Snapshot) RevokeToken(name string) (*Change, error) {
 	if !slices.ContainsFunc(s.tokens, func(t Token) bool { return t.Name == name }) {
-		return nil, client.Errorf(http.StatusNotFound, client.CodeNotFound, "no token is named %.60q; see lacuna token list", name)
+		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "no token is named %.60q; see lacuna token list", name)
 	}
 	i := slices.IndexFunc(s.tokens, func(t Token) bool { return t.Name == name && !t.Revoked })
 	if i < 0 {

@@ -6,71 +6,50 @@ import (
 	"math"
 	"regexp"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Limits on what may be declared.
 const (
-	maxNameBytes  = 255
 	maxValueBytes = 1024
 	maxLabels     = 64
 	maxStreams    = 1024
 	maxMetrics    = 100_000
 	maxSites      = 20_000
-	maxPeriod     = 366 * client.Day
+	maxPeriod     = 366 * wire.Day
 )
 
 var labelName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]{0,254}$`)
 
 // Validate checks all of a declaration that does not depend on the inventory.
-func Validate(d *client.Declaration) error {
+func Validate(d *wire.Declaration) error {
 	if d.Machines == nil {
-		return client.Invalidf(`the declaration has no "machines" list`)
+		return wire.Invalidf(`the declaration has no "machines" list`)
 	}
 	seen := make(map[string]bool, len(d.Machines))
 	for i := range d.Machines {
 		m := &d.Machines[i]
-		if err := CheckName("name", m.Name); err != nil {
-			return client.Invalidf("machine at index %d: %v", i, err)
+		if err := wire.CheckName("name", m.Name); err != nil {
+			return wire.Invalidf("machine at index %d: %v", i, err)
 		}
 		if seen[m.Name] {
-			return client.Invalidf("machine %q is declared twice; merge its entries", m.Name)
+			return wire.Invalidf("machine %q is declared twice; merge its entries", m.Name)
 		}
 		seen[m.Name] = true
 		if err := validateMachine(m); err != nil {
-			return client.Invalidf("machine %q: %v", m.Name, err)
+			return wire.Invalidf("machine %q: %v", m.Name, err)
 		}
 	}
 	return nil
 }
 
-// CheckName checks the name of a machine, site, metric or token. What names the thing in the error.
-func CheckName(what, name string) error {
-	if name == "" {
-		return fmt.Errorf("%s is empty; give one", what)
-	}
-	return checkText(what, name, maxNameBytes)
-}
-
-func checkText(what, text string, limit int) error {
-	if len(text) > limit {
-		return fmt.Errorf("%s has %d bytes, limit %d; shorten it", what, len(text), limit)
-	}
-	if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
-		return fmt.Errorf("%s %q has control characters or is not UTF-8; use printable text", what, text)
-	}
-	return nil
-}
-
-func validateMachine(m *client.Machine) error {
+func validateMachine(m *wire.Machine) error {
 	if len(m.Labels) > maxLabels {
 		return fmt.Errorf("it has %d labels, limit %d; drop some", len(m.Labels), maxLabels)
 	}
-	if err := firstError(checkText("site", m.Site, maxNameBytes), checkTime("start", m.Start), checkTime("end", m.End)); err != nil {
+	if err := firstError(wire.CheckText("site", m.Site, wire.MaxNameBytes), checkTime("start", m.Start), checkTime("end", m.End)); err != nil {
 		return err
 	}
 	for name, value := range m.Labels {
@@ -78,21 +57,21 @@ func validateMachine(m *client.Machine) error {
 		case name == SiteLabel || name == MachineLabel || strings.HasPrefix(name, "__"):
 			return fmt.Errorf("the label name %.60q is reserved; choose another", name)
 		case !labelName.MatchString(name):
-			return fmt.Errorf("%.60q is no label name; use up to %d letters, digits and _, not starting with a digit", name, maxNameBytes)
+			return fmt.Errorf("%.60q is no label name; use up to %d letters, digits and _, not starting with a digit", name, wire.MaxNameBytes)
 		}
-		if err := checkText("the value", value, maxValueBytes); err != nil {
+		if err := wire.CheckText("the value", value, maxValueBytes); err != nil {
 			return fmt.Errorf("label %s: %w", name, err)
 		}
 	}
 	for metric, s := range m.Streams {
-		if err := firstError(CheckName("the metric's name", metric), validateStream(s)); err != nil {
+		if err := firstError(wire.CheckName("the metric's name", metric), validateStream(s)); err != nil {
 			return fmt.Errorf("stream %.60q: %w", metric, err)
 		}
 	}
 	return nil
 }
 
-func validateStream(s client.Stream) error {
+func validateStream(s wire.Stream) error {
 	lo, hi := limits(s, math.Inf(-1), math.Inf(1))
 	switch {
 	case s.Period < 0 || s.Period > maxPeriod:
@@ -110,11 +89,11 @@ func validateStream(s client.Stream) error {
 func isValue(v float64) bool { return !math.IsNaN(v) && !math.IsInf(v, 0) }
 
 // limits returns a stream's declared limits, or the given ones where it has none.
-func limits(s client.Stream, lo, hi float64) (float64, float64) {
+func limits(s wire.Stream, lo, hi float64) (float64, float64) {
 	return figure(s.Min, lo), figure(s.Max, hi)
 }
 
-func figure(declared *client.Float, otherwise float64) float64 {
+func figure(declared *wire.Float, otherwise float64) float64 {
 	if declared == nil {
 		return otherwise
 	}

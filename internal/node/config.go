@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/auth"
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
 )
 
 // Config describes a node. Its errors speak of the flags of "lacuna serve".

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
 var errNotDurable = errors.New("the parent cannot be synced")

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -121,13 +121,13 @@ func (n *Node) askStatus(ctx context.Context, name string) (r report, err error)
 }
 
 // Cluster asks every node how it is doing, and describes the nodes and the shards.
-func (n *Node) Cluster(ctx context.Context) *client.Cluster {
+func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	snapshot := n.keeper.Current()
 	members := snapshot.Nodes
 	if len(members) == 0 {
 		members = n.expectedMembers()
 	}
-	c := &client.Cluster{Nodes: make([]client.Node, len(members)), Shards: []client.Shard{}, Horizon: max(snapshot.Horizon, 0)}
+	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
 	reports := make([]report, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
@@ -163,8 +163,8 @@ func (n *Node) expectedMembers() []inventory.Node {
 	return members
 }
 
-func describeNode(member inventory.Node, r report, unreachable error) client.Node {
-	node := client.Node{Name: member.Name, Zone: member.Zone, State: "ready", Reason: r.NotReady}
+func describeNode(member inventory.Node, r report, unreachable error) wire.Node {
+	node := wire.Node{Name: member.Name, Zone: member.Zone, State: "ready", Reason: r.NotReady}
 	switch {
 	case unreachable != nil:
 		node.State, node.Reason = "down", unreachable.Error()
@@ -179,8 +179,8 @@ func describeNode(member inventory.Node, r report, unreachable error) client.Nod
 	return node
 }
 
-func describeShard(shard *inventory.Shard, held []*inventory.Slice, reports map[string]report) client.Shard {
-	d := client.Shard{ID: shard.ID, Sites: []string{}, Replicas: shard.Holders()}
+func describeShard(shard *inventory.Shard, held []*inventory.Slice, reports map[string]report) wire.Shard {
+	d := wire.Shard{ID: shard.ID, Sites: []string{}, Replicas: shard.Holders()}
 	for _, slice := range held {
 		d.Sites = append(d.Sites, slice.Site)
 	}
@@ -197,7 +197,7 @@ func describeShard(shard *inventory.Shard, held []*inventory.Slice, reports map[
 		}
 	}
 	if shard.Learner != "" {
-		d.Move = &client.Move{
+		d.Move = &wire.Move{
 			From: shard.Seats[shard.LearnerSeat].Node, To: shard.Learner,
 			Progress: reports[shard.Learner].Shards[shard.ID].Progress,
 		}

@@ -9,8 +9,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A frame travels as one or more pieces, each with this header (big-endian):
@@ -126,7 +126,7 @@ func (f *failure) Is(target error) bool { return f.Unreachable && target == ErrU
 
 func encodeFailure(err error) []byte {
 	f := failure{Text: err.Error(), Unreachable: errors.Is(err, ErrUnreachable)}
-	if e, ok := errors.AsType[*client.Error](err); ok {
+	if e, ok := errors.AsType[*wire.Error](err); ok {
 		f = failure{Text: e.Message, Status: e.Status, Code: e.Code, RetryAfter: e.RetryAfter}
 	}
 	payload, _ := json.Marshal(f) // strings and numbers always encode
@@ -139,7 +139,7 @@ func decodeFailure(payload []byte) error {
 		return fmt.Errorf("damaged error reply: %w", err)
 	}
 	if f.Code != "" {
-		return &client.Error{Status: f.Status, Code: f.Code, Message: f.Text, RetryAfter: f.RetryAfter}
+		return &wire.Error{Status: f.Status, Code: f.Code, Message: f.Text, RetryAfter: f.RetryAfter}
 	}
 	return f
 }

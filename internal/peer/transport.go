@@ -43,7 +43,7 @@ const MaxPayload = 512 << 20
 var ErrUnreachable = errors.New("unreachable")
 
 // Handler answers a Call, on a goroutine of its own. Its context ends when the
-// caller gives up or goes away. A *client.Error reaches the caller as such;
+// caller gives up or goes away. A *wire.Error reaches the caller as such;
 // of any other error only the text does.
 type Handler func(ctx context.Context, from string, payload []byte) ([]byte, error)
 

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/waittest"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func start(t *testing.T, cfg Config, address string) *Transport {
@@ -109,10 +109,10 @@ func TestCancellationReachesTheHandler(t *testing.T) {
 func TestErrorsKeepTheirMeaning(t *testing.T) {
 	a, b := pair(t)
 	b.Handle("refuse", func(context.Context, string, []byte) ([]byte, error) {
-		return nil, fmt.Errorf("wrapped: %w", &client.Error{Status: 429, Code: "busy", Message: "wait"})
+		return nil, fmt.Errorf("wrapped: %w", &wire.Error{Status: 429, Code: "busy", Message: "wait"})
 	})
 	_, err := a.Call(t.Context(), "b", Live, "refuse", nil)
-	if e, ok := errors.AsType[*client.Error](err); !ok || e.Status != 429 || e.Code != "busy" || e.Message != "wait" {
+	if e, ok := errors.AsType[*wire.Error](err); !ok || e.Status != 429 || e.Code != "busy" || e.Message != "wait" {
 		t.Errorf("got %#v", err)
 	}
 	for node, method := range map[string]string{"b": "unknown", "stranger": "echo"} {

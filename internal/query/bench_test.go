@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
-	"github.com/lacuna-archive/lacuna/internal/sim"
-	"github.com/lacuna-archive/lacuna/internal/vfs"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 var (
@@ -34,7 +34,7 @@ func simulated(b *testing.B) *testCluster {
 	c, stream := newClusterOn(b, 3, vfs.OS, dir), sim.Stream{Metric: sim.Metric(*benchMetric), Start: start}
 	f, err := sim.New(sim.Config{Seed: 1, Machines: *benchMachines, Streams: []sim.Stream{stream}})
 	must(b, err)
-	var machines []client.Machine
+	var machines []wire.Machine
 	for _, m := range f.AllMachines {
 		src, _ := m.Source(stream)
 		lo, hi := src.Limits()
@@ -112,32 +112,32 @@ func BenchmarkQuestions(b *testing.B) {
 	for _, bench := range []struct {
 		name           string
 		offset, length int64
-		client.Query
+		wire.Query
 	}{
-		{"week/summary", 0, week, client.Query{Step: client.Hour, By: site, Detail: client.DetailSummary}},
-		{"week/reports", 0, week, client.Query{Step: client.Hour, By: site}},
-		{"week/offset", odd, week, client.Query{Step: client.Hour, By: site}},
-		{"week/offset-max", odd, week, client.Query{Step: client.Hour, By: site, Over: "max", Across: "max"}},
-		{"week/offset-last", odd, week, client.Query{Step: client.Hour, By: site, Over: "last"}},
-		{"week/offset-count", odd, week, client.Query{Step: client.Hour, By: site, Over: "count"}},
-		{"week/offset-now", odd, week, client.Query{Step: client.Hour, By: site}},
-		{"week/offset-max-now", odd, week, client.Query{Step: client.Hour, By: site, Over: "max", Across: "max"}},
-		{"week/by-label", 0, week, client.Query{Step: client.Hour, By: []string{"os"}}},
-		{"week/first", 0, week, client.Query{Step: client.Hour, By: site}},
-		{"week/held", 0, week, client.Query{By: []string{"machine"}, Over: "count", Detail: client.DetailSummary}},
-		{"week/holes", 0, week, client.Query{Detail: client.DetailHoles}},
-		{"site/5m", 0, model.Day, client.Query{Match: `{site="site000"}`, Step: 5 * client.Minute}},
-		{"site/83s", odd, model.Day, client.Query{Match: `{site="site000"}`, Step: 83 * client.Second}},
-		{"site/83s-max", odd, model.Day, client.Query{Match: `{site="site000"}`, Step: 83 * client.Second, Over: "max"}},
-		{"site/83s-last", odd, model.Day, client.Query{Match: `{site="site000"}`, Step: 83 * client.Second, Over: "last"}},
-		{"site/307s", odd, model.Day, client.Query{Match: `{site="site000"}`, Step: 307 * client.Second}},
-		{"site/hour", odd, model.Hour, client.Query{Match: `{site="site000"}`, Step: 31 * client.Second}},
-		{"site/week", odd, week, client.Query{Match: `{site="site000"}`, Step: 1201 * client.Second}},
-		{"site/silent", -5 * model.Hour, 4 * model.Hour, client.Query{Match: `{site="site000"}`, Step: 31 * client.Second}},
-		{"site/returned", -3 * model.Hour, 3 * model.Hour, client.Query{Match: `{site="site001"}`, Step: 31 * client.Second}},
-		{"machine/day", odd, model.Day, client.Query{Match: `{machine="n0001.site000"}`, Step: 83 * client.Second}},
-		{"all/days", 0, all + 2*model.Hour, client.Query{Step: client.Day, By: []string{"os"}}},
-		{"all/odd", odd, all, client.Query{Step: client.Duration(all/70/2000*2000 + 1000), By: site}},
+		{"week/summary", 0, week, wire.Query{Step: wire.Hour, By: site, Detail: wire.DetailSummary}},
+		{"week/reports", 0, week, wire.Query{Step: wire.Hour, By: site}},
+		{"week/offset", odd, week, wire.Query{Step: wire.Hour, By: site}},
+		{"week/offset-max", odd, week, wire.Query{Step: wire.Hour, By: site, Over: "max", Across: "max"}},
+		{"week/offset-last", odd, week, wire.Query{Step: wire.Hour, By: site, Over: "last"}},
+		{"week/offset-count", odd, week, wire.Query{Step: wire.Hour, By: site, Over: "count"}},
+		{"week/offset-now", odd, week, wire.Query{Step: wire.Hour, By: site}},
+		{"week/offset-max-now", odd, week, wire.Query{Step: wire.Hour, By: site, Over: "max", Across: "max"}},
+		{"week/by-label", 0, week, wire.Query{Step: wire.Hour, By: []string{"os"}}},
+		{"week/first", 0, week, wire.Query{Step: wire.Hour, By: site}},
+		{"week/held", 0, week, wire.Query{By: []string{"machine"}, Over: "count", Detail: wire.DetailSummary}},
+		{"week/holes", 0, week, wire.Query{Detail: wire.DetailHoles}},
+		{"site/5m", 0, model.Day, wire.Query{Match: `{site="site000"}`, Step: 5 * wire.Minute}},
+		{"site/83s", odd, model.Day, wire.Query{Match: `{site="site000"}`, Step: 83 * wire.Second}},
+		{"site/83s-max", odd, model.Day, wire.Query{Match: `{site="site000"}`, Step: 83 * wire.Second, Over: "max"}},
+		{"site/83s-last", odd, model.Day, wire.Query{Match: `{site="site000"}`, Step: 83 * wire.Second, Over: "last"}},
+		{"site/307s", odd, model.Day, wire.Query{Match: `{site="site000"}`, Step: 307 * wire.Second}},
+		{"site/hour", odd, model.Hour, wire.Query{Match: `{site="site000"}`, Step: 31 * wire.Second}},
+		{"site/week", odd, week, wire.Query{Match: `{site="site000"}`, Step: 1201 * wire.Second}},
+		{"site/silent", -5 * model.Hour, 4 * model.Hour, wire.Query{Match: `{site="site000"}`, Step: 31 * wire.Second}},
+		{"site/returned", -3 * model.Hour, 3 * model.Hour, wire.Query{Match: `{site="site001"}`, Step: 31 * wire.Second}},
+		{"machine/day", odd, model.Day, wire.Query{Match: `{machine="n0001.site000"}`, Step: 83 * wire.Second}},
+		{"all/days", 0, all + 2*model.Hour, wire.Query{Step: wire.Day, By: []string{"os"}}},
+		{"all/odd", odd, all, wire.Query{Step: wire.Duration(all/70/2000*2000 + 1000), By: site}},
 	} {
 		b.Run(bench.name, func(b *testing.B) {
 			r := Request{Query: bench.Query}
@@ -176,7 +176,7 @@ func BenchmarkQuestions(b *testing.B) {
 				ask()
 			}
 			q, _ := r.question(JSON)
-			sources := c.nodes[0].answer(b, Request{Query: client.Query{Metric: "load", Match: r.Match, From: r.From, To: r.From + 1, Detail: client.DetailSummary}}, Binary).SourceCount
+			sources := c.nodes[0].answer(b, Request{Query: wire.Query{Metric: "load", Match: r.Match, From: r.From, To: r.From + 1, Detail: wire.DetailSummary}}, Binary).SourceCount
 			b.ReportMetric((processorTime()-began).Seconds()*1000/float64(b.N), "cpu-ms")
 			b.ReportMetric(first.Seconds()*1000, "first-cpu-ms")
 			b.ReportMetric(q.Cost().Seconds()*1000*float64(sources), "estimate-ms")
@@ -191,7 +191,7 @@ func BenchmarkReadings(b *testing.B) {
 	for name, match := range map[string]string{"machine": `{machine="n0001.site000"}`, "site": `{site="site000"}`} {
 		for format, encoding := range map[Format]string{JSON: "json", Binary: "binary"} {
 			b.Run(name+"/"+encoding, func(b *testing.B) {
-				s := client.Selection{Metric: "load", Match: match, From: from, To: from + model.Day}
+				s := wire.Selection{Metric: "load", Match: match, From: from, To: from + model.Day}
 				for b.Loop() {
 					must(b, c.nodes[0].WriteReadings(b.Context(), "", s, format, io.Discard))
 				}

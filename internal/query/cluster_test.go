@@ -12,12 +12,13 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/vfs"
-	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // testCluster is engines with real transports and stores. It stands in for replication by giving
@@ -106,7 +107,7 @@ func (c *testCluster) change(change *inventory.Change) *inventory.Snapshot {
 
 func (c *testCluster) declare(machines ...client.Machine) {
 	draft := c.latest().Draft(0)
-	must(c.t, draft.Declare(&client.Declaration{Backdate: true, Machines: machines}))
+	must(c.t, draft.Declare(&wire.Declaration{Backdate: true, Machines: machines}))
 	c.change(draft.Change())
 }
 

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -60,13 +60,13 @@ func (o *outcome) add(more outcome) {
 	o.replies = append(o.replies, more.replies...)
 	o.failed = append(o.failed, more.failed...)
 	o.fatal = cmp.Or(o.fatal, more.fatal)
-	if len(more.failed) > 0 && !client.HasCode(o.cause, client.CodeOverloaded) {
+	if len(more.failed) > 0 && !wire.HasCode(o.cause, wire.CodeOverloaded) {
 		o.cause = cmp.Or(more.cause, o.cause)
 	}
 }
 
 func (o *outcome) overloaded() bool {
-	return len(o.failed) > 0 && client.HasCode(o.cause, client.CodeOverloaded)
+	return len(o.failed) > 0 && wire.HasCode(o.cause, wire.CodeOverloaded)
 }
 
 // failure returns the error for the user, if the outcome makes no answer.
@@ -79,7 +79,7 @@ func (o *outcome) failure(partial bool) error {
 	case partial:
 		return nil
 	}
-	return client.Unavailablef("%d of the shards that the question needs cannot be read, shard %d among them (%v): each needs two of its three replicas; "+
+	return wire.Unavailablef("%d of the shards that the question needs cannot be read, shard %d among them (%v): each needs two of its three replicas; "+
 		"try again, see /v1/cluster, or query with partial=true for the other groups", len(o.failed), slices.Min(o.failed), o.cause)
 }
 
@@ -254,7 +254,7 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 		ask = c.engine.Transport.LongCall
 	}
 	reply, err := ask(ctx, a.node, peer.Query, c.method, payload)
-	var refusal *client.Error
+	var refusal *wire.Error
 	switch {
 	case errors.As(err, &refusal) && !refusal.Temporary():
 		return outcome{fatal: refusal}

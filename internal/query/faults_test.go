@@ -10,9 +10,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func (c *testCluster) forbidBarriers() {
@@ -113,7 +113,7 @@ func TestReplicasAreAskedAgainWhileASeatMoves(t *testing.T) {
 
 func TestAnUnreadableShardRefusesOrLeavesItsGroupsOut(t *testing.T) {
 	c := newCluster(t, 3)
-	var machines []client.Machine
+	var machines []wire.Machine
 	for i := range 600 {
 		machines = append(machines, machine(fmt.Sprint("m", i), []string{"ayr", "bude"}[i/590], minute, 0, 9))
 	}
@@ -129,13 +129,13 @@ func TestAnUnreadableShardRefusesOrLeavesItsGroupsOut(t *testing.T) {
 	}
 	r := hours(1)
 	r.By = []string{"site"}
-	if _, err := c.nodes[0].Query(t.Context(), r, JSON); !client.HasCode(err, client.CodeUnavailable) || !strings.Contains(err.Error(), "no second replica") {
+	if _, err := c.nodes[0].Query(t.Context(), r, JSON); !wire.HasCode(err, wire.CodeUnavailable) || !strings.Contains(err.Error(), "no second replica") {
 		t.Fatalf("without partial: %v", err)
 	}
 	r.Partial = true
 	for _, format := range []Format{JSON, Binary} {
 		a := c.nodes[0].answer(t, r, format)
-		if a.Complete || a.Counts != (client.Counts{}) || len(a.Unavailable) != 1 || a.Unavailable[0].Labels["site"] != "ayr" ||
+		if a.Complete || a.Counts != (wire.Counts{}) || len(a.Unavailable) != 1 || a.Unavailable[0].Labels["site"] != "ayr" ||
 			len(a.Series) != 1 || a.Series[0].Labels["site"] != "bude" || a.Series[0].Missing[0] != 600 || len(a.Sources) != 10 {
 			t.Errorf("with partial: %+v", a)
 		}
@@ -153,7 +153,7 @@ func TestAFrozenLastReplicaEndsInARefusal(t *testing.T) {
 	asked.barrier.Store(nil)
 	c.nodes[2].barrier.Store(nil)
 	frozen.Transport.Handle(methodScan, func(ctx context.Context, _ string, _ []byte) ([]byte, error) { return nil, hang(ctx, 0) })
-	if _, err := asked.Query(t.Context(), hours(1), JSON); !client.HasCode(err, client.CodeUnavailable) {
+	if _, err := asked.Query(t.Context(), hours(1), JSON); !wire.HasCode(err, wire.CodeUnavailable) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -179,7 +179,7 @@ func TestReplicasWithoutRoomRefuseHeavyQueriesOnly(t *testing.T) {
 	}
 	heavy := hours(2)
 	heavy.Step, heavy.Partial = 1, true
-	if _, err := c.nodes[0].Query(t.Context(), heavy, JSON); !client.HasCode(err, client.CodeOverloaded) {
+	if _, err := c.nodes[0].Query(t.Context(), heavy, JSON); !wire.HasCode(err, wire.CodeOverloaded) {
 		t.Errorf("got %v", err)
 	}
 	c.expectTwin(hours(2))
@@ -273,7 +273,7 @@ func TestOneAskerCannotTakeAllTheMemory(t *testing.T) {
 			held = append(held, result)
 		}
 	}
-	if !client.HasCode(err, client.CodeOverloaded) {
+	if !wire.HasCode(err, wire.CodeOverloaded) {
 		t.Fatalf("after %d unread answers: %v", len(held), err)
 	}
 	other := large
@@ -292,15 +292,15 @@ func TestAnAnswerShowsOneStateOfEachSource(t *testing.T) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	r := hours(30) // into every source's tail, unless it is retired
-	r.Detail = client.DetailHoles
-	last := client.Counts{Missing: 1 << 62}
+	r.Detail = wire.DetailHoles
+	last := wire.Counts{Missing: 1 << 62}
 	for i, batch := range slices.Collect(slices.Chunk(facts, len(facts)/100)) {
 		writer.Wait()
 		writer.Go(func() { c.save(batch...) })
 		r.By = [][]string{{"site"}, {"machine"}}[i%2]
 		a := c.nodes[i%3].answer(t, r, Binary)
 		var inCells int64
-		var inReports client.Counts
+		var inReports wire.Counts
 		byMachine := map[string]int64{}
 		for _, s := range a.Series {
 			for _, n := range s.Stored {

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/query/part"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // mergeCost is the rough processor time for merging and writing one replica's cell.
@@ -32,19 +32,19 @@ type merger struct {
 	snapshot *inventory.Snapshot
 	asker    string
 	claim    *sched.Claim
-	parts    part.Part
+	parts    subanswer.Part
 	// unavailable has a member of each group that needs a shard which nobody answered for, by key.
 	unavailable map[string]*inventory.Machine
 }
 
-func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error) {
+func (m *merger) merge(ctx context.Context, head *wire.Answer) (*Result, error) {
 	totals, groups, reports := m.parts.Totals, m.parts.Groups, m.parts.Reports
 	if len(m.unavailable) > 0 {
-		groups = slices.DeleteFunc(groups, func(g part.Group) bool { return m.leftOut(g.Machine) })
-		reports = slices.DeleteFunc(reports, func(r part.Report) bool { return m.leftOut(r.Machine) })
+		groups = slices.DeleteFunc(groups, func(g subanswer.Group) bool { return m.leftOut(g.Machine) })
+		reports = slices.DeleteFunc(reports, func(r subanswer.Report) bool { return m.leftOut(r.Machine) })
 	}
 	head.HolesListed = m.Lists(totals.Gaps + totals.Tails)
-	if head.HolesListed && slices.ContainsFunc(reports, func(r part.Report) bool { return !r.Listed() }) {
+	if head.HolesListed && slices.ContainsFunc(reports, func(r subanswer.Report) bool { return !r.Listed() }) {
 		return nil, errUnlisted
 	}
 	count, series, err := m.series(ctx, groups)
@@ -55,9 +55,9 @@ func (m *merger) merge(ctx context.Context, head *client.Answer) (*Result, error
 		head.Counts, head.Complete = render.Counts(totals.Stored, totals.Counts), totals.Missing() == 0
 	}
 	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.Compare) {
-		head.Unavailable = append(head.Unavailable, client.Group{Labels: render.Labels(m.By, member)})
+		head.Unavailable = append(head.Unavailable, wire.Group{Labels: render.Labels(m.By, member)})
 	}
-	answer := render.NewAnswer(m.Format, head, count, series, byName(&m.order, m.snapshot, reports, func(r *part.Report) uint32 { return r.Machine }))
+	answer := render.NewAnswer(m.Format, head, count, series, byName(&m.order, m.snapshot, reports, func(r *subanswer.Report) uint32 { return r.Machine }))
 	if !m.claim.Grow(answer.Memory()) {
 		return nil, overloaded()
 	}
@@ -69,13 +69,13 @@ func (m *merger) leftOut(machine uint32) bool {
 }
 
 // series returns the number of series, and their text in order.
-func (m *merger) series(ctx context.Context, groups []part.Group) (count int, _ [][]byte, _ error) {
+func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count int, _ [][]byte, _ error) {
 	series := make([][]byte, 0, len(groups))
-	stretches, columns := (m.Buckets-1)/part.Stretch+1, 1
+	stretches, columns := (m.Buckets-1)/subanswer.Stretch+1, 1
 	if stretches > 1 {
 		columns = m.Format.Columns()
 	} else if len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
-		for _, g := range byName(&m.order, m.snapshot, groups, func(g *part.Group) uint32 { return g.Machine }) {
+		for _, g := range byName(&m.order, m.snapshot, groups, func(g *subanswer.Group) uint32 { return g.Machine }) {
 			series = append(series, g.Data)
 		}
 		return len(series), series, nil
@@ -94,7 +94,7 @@ func (m *merger) series(ctx context.Context, groups []part.Group) (count int, _ 
 			continue
 		}
 		for k := range stretches {
-			if len(shares) == 0 || int(shares[0].First) != k*part.Stretch {
+			if len(shares) == 0 || int(shares[0].First) != k*subanswer.Stretch {
 				return 0, nil, internalError(errors.New("a series lacks some of its cells"))
 			}
 			n := 1
@@ -102,7 +102,7 @@ func (m *merger) series(ctx context.Context, groups []part.Group) (count int, _ 
 				n++
 			}
 			split, shares = append(split, splitGroup{len(series) + k, shares[:n]}), shares[n:]
-			job.Cost += time.Duration(n*min(m.Buckets, part.Stretch)) * mergeCost
+			job.Cost += time.Duration(n*min(m.Buckets, subanswer.Stretch)) * mergeCost
 		}
 		series = append(series, make([][]byte, stretches*columns)...)
 	}
@@ -114,7 +114,7 @@ func (m *merger) series(ctx context.Context, groups []part.Group) (count int, _ 
 	case errors.Is(err, sched.ErrBusy):
 		return 0, nil, overloaded()
 	case errors.Is(err, sched.ErrClosed):
-		return 0, nil, client.Unavailablef("%v: ask another node", err)
+		return 0, nil, wire.Unavailablef("%v: ask another node", err)
 	default:
 		return count, series, err
 	}
@@ -122,7 +122,7 @@ func (m *merger) series(ctx context.Context, groups []part.Group) (count int, _ 
 
 // share is one replica's sources of a group.
 type share struct {
-	*part.Group
+	*subanswer.Group
 	member *inventory.Machine
 }
 
@@ -148,9 +148,9 @@ func (m *merger) finish(series [][]byte, stretches int, groups []splitGroup) err
 	defer finishers.Put(f)
 	for _, g := range groups {
 		first := int(g.shares[0].First)
-		f.cells = append(f.cells[:0], make([]model.Cell, min(m.Buckets-first, part.Stretch))...)
+		f.cells = append(f.cells[:0], make([]model.Cell, min(m.Buckets-first, subanswer.Stretch))...)
 		for _, s := range g.shares {
-			if err := part.MergeCells(f.cells, m.Across, s.Data); err != nil {
+			if err := subanswer.MergeCells(f.cells, m.Across, s.Data); err != nil {
 				return internalError(err)
 			}
 		}

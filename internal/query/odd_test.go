@@ -7,16 +7,16 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 var oddSeeds = flag.Uint64("odd-seeds", 8, "how many odd federations to ask")
 
 // oddFederation is randomFederation for periods that are mostly the one given.
 func (c *testCluster) oddFederation(rng *rand.Rand, period, length int64) (facts []model.Fact) {
-	var machines []client.Machine
+	var machines []wire.Machine
 	mixed, calm := rng.IntN(2) == 0, 2<<rng.IntN(12)
 	for i := range pick(rng, 2, 20, 140) {
 		own, site := period, pick(rng, "a", "a", "a", "b", "c")
@@ -57,10 +57,10 @@ func oddRequest(rng *rand.Rand, period, length int64) Request {
 	if rng.IntN(2) == 0 {
 		r.From = model.Floor(r.From, pick(rng, step, period, minute))
 	}
-	r.Step, r.Window = client.Duration(step), 0
+	r.Step, r.Window = wire.Duration(step), 0
 	r.To = r.From + min(pick(rng, 1+rng.Int64N(length), model.Ceil(length, step)), 400*step)
 	if rng.IntN(3) == 0 {
-		r.Window = client.Duration(min(pick(rng, 2*step, 1+rng.Int64N(4*step), period), r.To-r.From))
+		r.Window = wire.Duration(min(pick(rng, 2*step, 1+rng.Int64N(4*step), period), r.To-r.From))
 	}
 	return r
 }

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestOnlyALargeAnswerPaysForRankingNewMachines(t *testing.T) {
 	c := newCluster(t, 3)
-	var all []client.Machine
+	var all []wire.Machine
 	for i := range 200 {
 		all = append(all, machine(fmt.Sprint("m", i*7%200), fmt.Sprint("site", i%3), minute, 0, 1))
 	}

@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // MaxCells is the most cells, series times buckets, that an answer may have.
@@ -19,20 +19,20 @@ const MaxCells = 10_000_000
 
 // Request is a query and who asks it.
 type Request struct {
-	client.Query
+	wire.Query
 	// Asker is the unit of fair sharing, such as a token's name or an address.
 	Asker string
 	// Window, if set, is the width of a bucket, and Step only the distance from one to the next.
 	// There are as many buckets as end no later than To.
-	Window client.Duration
+	Window wire.Duration
 	// CellsOnly waives the totals and the reports, which need a look at every source. The answer is
 	// then never called complete.
 	CellsOnly bool
 }
 
-func checkRange(s client.Selection) error {
-	if s.From < 0 || s.To > client.MaxTime || s.From >= s.To {
-		return client.Invalidf("the range from %d to %d is empty or outside the years 1970 to 9999: give Unix milliseconds, with from before to", s.From, s.To)
+func checkRange(s wire.Selection) error {
+	if s.From < 0 || s.To > wire.MaxTime || s.From >= s.To {
+		return wire.Invalidf("the range from %d to %d is empty or outside the years 1970 to 9999: give Unix milliseconds, with from before to", s.From, s.To)
 	}
 	return nil
 }
@@ -42,7 +42,7 @@ func (r *Request) question(format Format) (*scan.Question, error) {
 	if err := checkRange(r.Selection()); err != nil {
 		return nil, err
 	}
-	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, client.DetailSources), Format: format, CellsOnly: r.CellsOnly}
+	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Format: format, CellsOnly: r.CellsOnly}
 	var errs [2]error
 	q.Over, errs[0] = model.ParseOver(r.Over)
 	q.Across, errs[1] = model.ParseAcross(r.Across)
@@ -51,13 +51,13 @@ func (r *Request) question(format Format) (*scan.Question, error) {
 	q.Width = cmp.Or(int64(r.Window), q.Step)
 	switch err := cmp.Or(errs[:]...); {
 	case err != nil:
-		return nil, client.Invalidf("%v", err)
-	case q.Detail != client.DetailSources && q.Detail != client.DetailHoles && q.Detail != client.DetailSummary:
-		return nil, client.Invalidf("detail is %.60q: use sources, holes or summary", q.Detail)
-	case q.Step < 1 || q.Step > client.MaxTime:
-		return nil, client.Invalidf("a step of %d ms is out of range: give at least 1ms, or none for one bucket", q.Step)
+		return nil, wire.Invalidf("%v", err)
+	case q.Detail != wire.DetailSources && q.Detail != wire.DetailHoles && q.Detail != wire.DetailSummary:
+		return nil, wire.Invalidf("detail is %.60q: use sources, holes or summary", q.Detail)
+	case q.Step < 1 || q.Step > wire.MaxTime:
+		return nil, wire.Invalidf("a step of %d ms is out of range: give at least 1ms, or none for one bucket", q.Step)
 	case r.Window < 0 || int64(r.Window) > length:
-		return nil, client.Invalidf("a window of %d ms does not fit in the range: shorten it", r.Window)
+		return nil, wire.Invalidf("a window of %d ms does not fit in the range: shorten it", r.Window)
 	}
 	buckets := (length-1)/q.Step + 1
 	if r.Window != 0 {
@@ -65,7 +65,7 @@ func (r *Request) question(format Format) (*scan.Question, error) {
 		q.To = q.From + (buckets-1)*q.Step + q.Width
 	}
 	if buckets > MaxCells {
-		return nil, client.TooLargef(
+		return nil, wire.TooLargef(
 			"the query has %d buckets, and an answer may have %d cells: lengthen the step or shorten the range", buckets, MaxCells)
 	}
 	q.Buckets = int(buckets)
@@ -93,10 +93,10 @@ func (e *staleError) Error() string { return "the inventory may have changed" }
 // withPlan calls run with a plan for a selection. If a replica knows a newer inventory, it learns
 // that and calls run once more. Every declaration that returned before the query began is in that
 // one, so whatever is newer still may be ignored.
-func (e *Engine) withPlan(ctx context.Context, s client.Selection, run func(*plan) error) error {
+func (e *Engine) withPlan(ctx context.Context, s wire.Selection, run func(*plan) error) error {
 	matchers, err := inventory.ParseMatchers(s.Match)
 	if err != nil {
-		return client.Invalidf("match: %v", err)
+		return wire.Invalidf("match: %v", err)
 	}
 	for round := 0; ; round++ {
 		p, err := e.plan(ctx, s, matchers)
@@ -132,14 +132,14 @@ func (e *Engine) refresh(ctx context.Context) error {
 }
 
 func inventoryError(ctx context.Context, err error) error {
-	var known *client.Error
+	var known *wire.Error
 	if err == nil || errors.As(err, &known) || ctx.Err() != nil {
 		return err
 	}
-	return client.Unavailablef("this node cannot confirm that its inventory is current (%v): try again, or ask another node", err)
+	return wire.Unavailablef("this node cannot confirm that its inventory is current (%v): try again, or ask another node", err)
 }
 
-func (e *Engine) plan(ctx context.Context, s client.Selection, matchers inventory.Matchers) (*plan, error) {
+func (e *Engine) plan(ctx context.Context, s wire.Selection, matchers inventory.Matchers) (*plan, error) {
 	for refreshed := false; ; refreshed = true {
 		snapshot, err := e.Inventory.Decided(ctx, s.Metric, matchers, s.To)
 		if err != nil {
@@ -154,7 +154,7 @@ func (e *Engine) plan(ctx context.Context, s client.Selection, matchers inventor
 		}
 		switch {
 		case int64(p.sources) > math.MaxInt64/(s.To-s.From+1): // a source may have a slot for each millisecond
-			return nil, client.TooLargef(
+			return nil, wire.TooLargef(
 				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources, s.From, s.To)
 		case p.sources > 0:
 			return p, nil
@@ -172,17 +172,17 @@ func checkKept(from int64, snapshot *inventory.Snapshot) error {
 		return nil
 	}
 	day := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
-	return client.Errorf(http.StatusUnprocessableEntity, client.CodeExpired,
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
 		"the range begins at %s, before the oldest kept day: begin at %s (%d in Unix milliseconds) or later",
 		day(from), day(snapshot.Horizon), snapshot.Horizon)
 }
 
-func noMatch(s client.Selection, snapshot *inventory.Snapshot) error {
+func noMatch(s wire.Selection, snapshot *inventory.Snapshot) error {
 	if _, declared := snapshot.MetricID(s.Metric); !declared {
-		return client.Errorf(http.StatusNotFound, client.CodeNoMatch,
+		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 			"no machine declares the metric %.100q: check its spelling against /v1/machines", s.Metric)
 	}
-	return client.Errorf(http.StatusNotFound, client.CodeNoMatch,
+	return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 		"no source of %.100q matches %.200q: check the labels against /v1/machines", s.Metric, s.Match)
 }
 
@@ -214,7 +214,7 @@ func representatives(q *scan.Question, selected []inventory.Selected) map[string
 	return found
 }
 
-func overloaded() *client.Error {
-	return client.Overloadedf(
+func overloaded() *wire.Error {
+	return wire.Overloadedf(
 		"the archive is at its limit for queries in progress, or for yours: wait for some to finish and ask again")
 }

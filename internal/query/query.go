@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/query/part"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // What a query is expected to hold on the node that is asked, until it is known.
@@ -22,7 +22,7 @@ const (
 	reportBytes = 100
 )
 
-// Query answers a request. The caller must close the result. Errors are of type *[client.Error],
+// Query answers a request. The caller must close the result. Errors are of type *[wire.Error],
 // or are those of ctx.
 func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, error) {
 	q, err := r.question(format)
@@ -47,7 +47,7 @@ func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, 
 }
 
 // Answer is [Engine.Query] for callers that want the figures rather than their encoding.
-func (e *Engine) Answer(ctx context.Context, r Request) (*client.Answer, error) {
+func (e *Engine) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
 	result, err := e.Query(ctx, r, Binary)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func (e *Engine) Answer(ctx context.Context, r Request) (*client.Answer, error) 
 	if _, err := result.WriteTo(buf); err != nil {
 		return nil, err
 	}
-	answer := new(client.Answer)
+	answer := new(wire.Answer)
 	return answer, answer.UnmarshalBinary(buf.Bytes())
 }
 
@@ -66,7 +66,7 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 	groups := p.groups(q)
 	cells := int64(groups) * int64(q.Buckets)
 	if cells > MaxCells {
-		return nil, client.TooLargef(
+		return nil, wire.TooLargef(
 			"the query has %d series of %d buckets, and an answer may have %d cells: lengthen the step, shorten the range, or match or group fewer sources",
 			groups, q.Buckets, MaxCells)
 	}
@@ -104,9 +104,9 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 		return nil, &staleError{}
 	}
 	m := &merger{Engine: e, Question: q, snapshot: p.snapshot, asker: r.Asker, claim: claim}
-	m.parts.Groups = make([]part.Group, 0, groups)
-	if q.Detail != client.DetailSummary {
-		m.parts.Reports = make([]part.Report, 0, p.sources)
+	m.parts.Groups = make([]subanswer.Group, 0, groups)
+	if q.Detail != wire.DetailSummary {
+		m.parts.Reports = make([]subanswer.Report, 0, p.sources)
 	}
 	received := int64(0)
 	for _, reply := range got.replies {
@@ -123,14 +123,14 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 			return !slices.Contains(got.failed, s.Slice.Shard)
 		}))
 	}
-	return m.merge(ctx, &client.Answer{
-		Metric: r.Metric, From: r.From, To: r.To, Step: client.Duration(q.Step),
+	return m.merge(ctx, &wire.Answer{
+		Metric: r.Metric, From: r.From, To: r.To, Step: wire.Duration(q.Step),
 		Over: q.Over.String(), Across: q.Across.String(),
 		Inventory: p.snapshot.Version, SourceCount: int64(p.sources),
 	})
 }
 
 func internalError(err error) error {
-	return client.Errorf(http.StatusInternalServerError, client.CodeInternal,
+	return wire.Errorf(http.StatusInternalServerError, wire.CodeInternal,
 		"a replica's reply could not be read (%v): check that all nodes run the same version", err)
 }

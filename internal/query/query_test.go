@@ -13,11 +13,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
-	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -26,9 +26,9 @@ const (
 	minute       = 60 * second
 )
 
-func machine(name, site string, period int64, lo, hi float64) client.Machine {
-	stream := client.Stream{Period: client.Duration(period), Min: new(client.Float(lo)), Max: new(client.Float(hi))}
-	return client.Machine{Name: name, Site: site, Start: new(start), Streams: map[string]client.Stream{"load": stream}}
+func machine(name, site string, period int64, lo, hi float64) wire.Machine {
+	stream := wire.Stream{Period: wire.Duration(period), Min: new(wire.Float(lo)), Max: new(wire.Float(hi))}
+	return wire.Machine{Name: name, Site: site, Start: new(start), Streams: map[string]wire.Stream{"load": stream}}
 }
 
 // run returns the readings from first to last of a source that never pauses, all of one value.
@@ -53,20 +53,20 @@ func (n *testNode) text(t testing.TB, r Request) string {
 	return text.String()
 }
 
-func (n *testNode) answer(t testing.TB, r Request, format Format) *client.Answer {
+func (n *testNode) answer(t testing.TB, r Request, format Format) *wire.Answer {
 	t.Helper()
 	if format == Binary {
 		a, err := n.Answer(t.Context(), r)
 		must(t, err)
 		return a
 	}
-	a, decoder := new(client.Answer), json.NewDecoder(strings.NewReader(n.text(t, r)))
+	a, decoder := new(wire.Answer), json.NewDecoder(strings.NewReader(n.text(t, r)))
 	decoder.DisallowUnknownFields()
 	must(t, decoder.Decode(a))
 	return a
 }
 
-func (c *testCluster) expectTwin(r Request) *client.Answer {
+func (c *testCluster) expectTwin(r Request) *wire.Answer {
 	c.t.Helper()
 	got := c.nodes[0].answer(c.t, r, JSON)
 	if d := difference(got, c.twin().answer(r)); d != "" {
@@ -76,7 +76,7 @@ func (c *testCluster) expectTwin(r Request) *client.Answer {
 }
 
 func hours(n int64) Request {
-	return Request{Query: client.Query{Metric: "load", From: start, To: start + n*model.Hour, Step: client.Hour}}
+	return Request{Query: wire.Query{Metric: "load", From: start, To: start + n*model.Hour, Step: wire.Hour}}
 }
 
 // This is the worked example of docs/model.md.
@@ -104,7 +104,7 @@ func TestAGapAndATailInTheSecondHour(t *testing.T) {
 
 // randomFederation declares machines of every kind, and returns their facts in a random order.
 func (c *testCluster) randomFederation(rng *rand.Rand, length int64) (facts []model.Fact) {
-	var machines []client.Machine
+	var machines []wire.Machine
 	for i := range 330 {
 		site, period := "big", 40*minute // more than one slice
 		if i >= 300 {
@@ -140,21 +140,21 @@ func (c *testCluster) randomFederation(rng *rand.Rand, length int64) (facts []mo
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
 
 func randomRequest(rng *rand.Rand, length int64) Request {
-	r := Request{Query: client.Query{
+	r := Request{Query: wire.Query{
 		Metric: "load", From: start - model.Hour + rng.Int64N(length),
 		Match:  pick(rng, "", "", `{site="big"}`, `{site!="big"}`, `{gpu=~"a.*"}`, `{gpu="",site=~"a|big"}`),
 		By:     pick(rng, nil, []string{"site"}, []string{"site"}, []string{"machine"}, []string{"gpu"}, []string{"gpu", "site"}, []string{"site", "machine"}),
 		Over:   pick(rng, facttest.Overs...).String(),
 		Across: pick(rng, facttest.Acrosses...).String(),
-		Detail: pick(rng, "", client.DetailHoles, client.DetailSummary),
-		Step:   pick(rng, 0, client.Hour, client.Hour, 30*client.Minute, client.Day, client.Duration(20*minute+rng.Int64N(5*model.Hour))),
+		Detail: pick(rng, "", wire.DetailHoles, wire.DetailSummary),
+		Step:   pick(rng, 0, wire.Hour, wire.Hour, 30*wire.Minute, wire.Day, wire.Duration(20*minute+rng.Int64N(5*model.Hour))),
 	}}
 	r.To = r.From + 1 + rng.Int64N(length)
 	if r.Step != 0 && rng.IntN(2) == 0 {
 		r.From = model.Floor(r.From, pick(rng, int64(r.Step), model.Hour, minute)) + rng.Int64N(2)
 	}
 	if r.Step != 0 && rng.IntN(5) == 0 {
-		r.Window = min(pick(rng, r.Step, r.Step*3, 5*client.Minute, 1+client.Duration(rng.Int64N(3*int64(r.Step)))), client.Duration(r.To-r.From))
+		r.Window = min(pick(rng, r.Step, r.Step*3, 5*wire.Minute, 1+wire.Duration(rng.Int64N(3*int64(r.Step)))), wire.Duration(r.To-r.From))
 	}
 	return r
 }
@@ -194,8 +194,8 @@ func TestMoreBucketsThanATaskFoldsAtOnce(t *testing.T) {
 	c := newCluster(t, 3)
 	c.save(c.randomFederation(rng, model.Day)...)
 	for _, by := range [][]string{nil, {"site"}, {"machine"}} {
-		for _, step := range []client.Duration{5001, 2500} { // two stretches, and three
-			r := Request{Query: client.Query{Metric: "load", Match: `{site=~"a|é"}`, From: start + 1, To: start + model.Day, Step: step, By: by}}
+		for _, step := range []wire.Duration{5001, 2500} { // two stretches, and three
+			r := Request{Query: wire.Query{Metric: "load", Match: `{site=~"a|é"}`, From: start + 1, To: start + model.Day, Step: step, By: by}}
 			if d := difference(c.nodes[0].answer(t, r, Binary), c.expectTwin(r)); d != "" {
 				t.Errorf("%+v in binary: %s", r, d)
 			}
@@ -233,11 +233,11 @@ func TestSourcesThatShareALongHole(t *testing.T) {
 	}
 	for _, over := range facttest.Overs {
 		for i, across := range facttest.Acrosses {
-			for _, step := range []client.Duration{25 * client.Second, 83 * client.Second, 5 * client.Minute} {
+			for _, step := range []wire.Duration{25 * wire.Second, 83 * wire.Second, 5 * wire.Minute} {
 				r := hours(6)
 				r.Over, r.Across, r.Step, r.By = over.String(), across.String(), step, [][]string{nil, {"site"}, {"machine"}}[i%3]
 				c.expectTwin(r)
-				r.From, r.Detail = r.From+1, client.DetailSummary
+				r.From, r.Detail = r.From+1, wire.DetailSummary
 				c.expectTwin(r)
 				r.Window = 3 * step
 				c.expectTwin(r)
@@ -254,7 +254,7 @@ func TestWideBucketsWithManyHoles(t *testing.T) {
 	}
 	for _, over := range facttest.Overs {
 		for _, from := range []int64{start + 7, start + 10*minute + 7} {
-			c.expectTwin(Request{Query: client.Query{Metric: "load", From: from, To: from + 11*model.Day, Step: 3 * client.Day, Over: over.String()}})
+			c.expectTwin(Request{Query: wire.Query{Metric: "load", From: from, To: from + 11*model.Day, Step: 3 * wire.Day, Over: over.String()}})
 		}
 	}
 }
@@ -315,16 +315,16 @@ func TestSummariesOutliveChangesAfterTheirTime(t *testing.T) {
 	}
 	late := machine("b", "ayr", minute, 0, 64)
 	late.Start = new(start + model.Day)
-	c.declare(late, client.Machine{Name: "a", End: new(start + 2*model.Day)})
+	c.declare(late, wire.Machine{Name: "a", End: new(start + 2*model.Day)})
 	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
 	r := hours(24)
-	r.Detail = client.DetailSummary
+	r.Detail = wire.DetailSummary
 	c.expectTwin(r)
 
 	fs.SetFault(nil)
 	c.declare(machine("c", "ayr", minute, 0, 64))
 	c.expectTwin(r)
-	c.declare(client.Machine{Name: "c", End: new(start + 5*model.Hour)})
+	c.declare(wire.Machine{Name: "c", End: new(start + 5*model.Hour)})
 	c.expectTwin(r)
 }
 
@@ -332,7 +332,7 @@ func TestSummariesOfOverlappingWindowsSeeANewMachine(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 64))
 	r := hours(27)
-	r.Window = 3 * client.Hour // the first day's last windows reach into the second
+	r.Window = 3 * wire.Hour // the first day's last windows reach into the second
 	c.expectTwin(r)
 	late := machine("b", "ayr", minute, 0, 64)
 	late.Start = new(start + model.Day + minute)
@@ -348,7 +348,7 @@ func TestTotalsCountAHoleOnceHoweverManyBucketsShareIt(t *testing.T) {
 	c.save(c.run("full", 1, 50, 1), c.run("full", 70, 150, 1), c.run("sparse", 1, 50, 1), sparse)
 	for _, offset := range []int64{0, 1, 0, 1} { // the second time from summaries
 		r := hours(4)
-		r.From, r.Detail = r.From+offset, client.DetailSummary
+		r.From, r.Detail = r.From+offset, wire.DetailSummary
 		c.expectTwin(r)
 	}
 }
@@ -383,7 +383,7 @@ func TestHolesAreListedUpToTenThousand(t *testing.T) {
 	}
 	for _, over := range []string{"avg", "last"} {
 		for slots, listed := range map[int64]bool{9_999: true, 10_000: true, 10_001: false} {
-			r := Request{Query: client.Query{Metric: "load", From: start, To: start + slots*second, Over: over}}
+			r := Request{Query: wire.Query{Metric: "load", From: start, To: start + slots*second, Over: over}}
 			if a := c.expectTwin(r); a.HolesListed != listed {
 				t.Errorf("%d slots: holes listed is %v", slots, a.HolesListed)
 			}
@@ -393,7 +393,7 @@ func TestHolesAreListedUpToTenThousand(t *testing.T) {
 
 func TestHolesAreListedWhenOneSourceHasThemAll(t *testing.T) {
 	c := newCluster(t, 3)
-	machines := []client.Machine{machine("a", "ayr", second, 0, 9)}
+	machines := []wire.Machine{machine("a", "ayr", second, 0, 9)}
 	for i := range 20 {
 		m := machine(fmt.Sprint("b", i), "bude", second, 0, 9)
 		m.Start = new(start + model.Day)
@@ -438,7 +438,7 @@ func TestBadQueriesAreRefusedBeforeAnyWork(t *testing.T) {
 		r := hours(1)
 		bad.change(&r)
 		_, err := c.nodes[0].Query(t.Context(), r, JSON)
-		if e, ok := err.(*client.Error); !ok || e.Status != bad.status || !strings.Contains(e.Message, bad.says) { //nolint:errorlint // it must not be wrapped
+		if e, ok := err.(*wire.Error); !ok || e.Status != bad.status || !strings.Contains(e.Message, bad.says) { //nolint:errorlint // it must not be wrapped
 			t.Errorf("%+v: got %v, want status %d and %q", r, err, bad.status, bad.says)
 		}
 	}

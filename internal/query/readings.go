@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // WriteReadings streams the readings of a selection. It writes nothing before the first page has
 // arrived. After an error, what it has written is no valid document.
-func (e *Engine) WriteReadings(ctx context.Context, asker string, s client.Selection, format Format, w io.Writer) error {
+func (e *Engine) WriteReadings(ctx context.Context, asker string, s wire.Selection, format Format, w io.Writer) error {
 	out := render.ReadingsWriter{W: w, Format: format}
 	totals, err := e.Readings(ctx, asker, s, out.Source)
 	if err != nil {
@@ -37,11 +37,11 @@ func (e *Engine) WriteReadings(ctx context.Context, asker string, s client.Selec
 // Readings calls each with every matched source in order, and returns the totals. A source with
 // very many readings comes in several calls, of which only the first has its report. The argument
 // is valid until each returns.
-func (e *Engine) Readings(ctx context.Context, asker string, s client.Selection, each func(*client.SourceReadings) error) (*client.Readings, error) {
+func (e *Engine) Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error) {
 	if err := checkRange(s); err != nil {
 		return nil, err
 	}
-	totals := &client.Readings{Metric: s.Metric, From: s.From, To: s.To}
+	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, s, func(p *plan) error {
 		stream := &readingsStream{Engine: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each}
 		err := stream.run(ctx)
@@ -61,11 +61,11 @@ type readingsStream struct {
 	plan  *plan
 	asker string
 	span  model.Span
-	each  func(*client.SourceReadings) error
+	each  func(*wire.SourceReadings) error
 
 	stored int64
 	counts model.Counts
-	out    client.SourceReadings
+	out    wire.SourceReadings
 	times  []int64
 	values []float64
 }
@@ -183,7 +183,7 @@ func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *
 		if err != nil {
 			return err
 		}
-		entry, r.out.Report = more[s.ID], client.Report{Machine: s.Machine.Name}
+		entry, r.out.Report = more[s.ID], wire.Report{Machine: s.Machine.Name}
 	}
 }
 
@@ -220,7 +220,7 @@ func (r *readingsStream) setRuns(runs []model.Fact) {
 	for i := range runs {
 		f := &runs[i]
 		if last := len(out) - 1; last < 0 || out[last].Epoch != f.Epoch || out[last].Seq+int64(len(out[last].Times)) != f.Seq {
-			out, start = append(out, client.StoredRun{Epoch: f.Epoch, Seq: f.Seq}), len(times)
+			out, start = append(out, wire.StoredRun{Epoch: f.Epoch, Seq: f.Seq}), len(times)
 		}
 		for j := range f.Len() {
 			times = append(times, f.At(j))

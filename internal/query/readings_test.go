@@ -8,12 +8,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
-func flatten(runs []client.StoredRun) (readings []facttest.Reading) {
+func flatten(runs []wire.StoredRun) (readings []facttest.Reading) {
 	for _, run := range runs {
 		for i, v := range run.Values {
 			readings = append(readings, facttest.Reading{Epoch: run.Epoch, Seq: run.Seq + int64(i), Time: run.Times[i], Bits: math.Float64bits(v)})
@@ -22,13 +22,13 @@ func flatten(runs []client.StoredRun) (readings []facttest.Reading) {
 	return readings
 }
 
-func (tw *twin) expectReadings(t *testing.T, s client.Selection, got *client.Readings) {
+func (tw *twin) expectReadings(t *testing.T, s wire.Selection, got *wire.Readings) {
 	t.Helper()
 	sources, span := tw.matching(s.Match), model.Span{From: s.From, To: s.To}
 	if len(got.Sources) != len(sources) {
 		t.Fatalf("%+v: %d sources, want %d", s, len(got.Sources), len(sources))
 	}
-	var totals client.Counts
+	var totals wire.Counts
 	for i, source := range sources {
 		want := source.report(span)
 		addCounts(&totals, want.Counts)
@@ -50,18 +50,18 @@ func TestReadingsMatchTheSlowTwin(t *testing.T) {
 	for i := range 16 {
 		r := randomRequest(rng, 2*model.Day)
 		if i < 2 {
-			r.From, r.To = 0, client.MaxTime
+			r.From, r.To = 0, wire.MaxTime
 		}
 		var text bytes.Buffer
-		format, got := Format(i%2), new(client.Readings)
+		format, got := Format(i%2), new(wire.Readings)
 		must(t, c.nodes[i%4].WriteReadings(t.Context(), "", r.Selection(), format, &text))
 		if format == JSON {
 			must(t, json.Unmarshal(text.Bytes(), got))
 		} else {
-			var sources []client.SourceReadings
+			var sources []wire.SourceReadings
 			var err error
-			got, err = client.DecodeReadings(&text, func(s *client.SourceReadings) error {
-				kept := client.SourceReadings{Report: s.Report}
+			got, err = wire.DecodeReadings(&text, func(s *wire.SourceReadings) error {
+				kept := wire.SourceReadings{Report: s.Report}
 				for _, run := range s.Runs {
 					run.Times, run.Values = slices.Clone(run.Times), slices.Clone(run.Values)
 					kept.Runs = append(kept.Runs, run)
@@ -95,7 +95,7 @@ func TestALongSourceIsStreamedInOneState(t *testing.T) {
 		}
 		return text.Write(b)
 	})))
-	got := new(client.Readings)
+	got := new(wire.Readings)
 	must(t, json.Unmarshal(text.Bytes(), got))
 	before.expectReadings(t, s, got)
 }

@@ -10,14 +10,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // The methods that nodes call on each other. A new encoding takes a new name, so that during an
@@ -214,7 +214,7 @@ func (e *Engine) explain(err error, span model.Span) error {
 	case errors.Is(err, scan.ErrNoRoom), errors.Is(err, sched.ErrBusy):
 		return overloaded()
 	case errors.Is(err, scan.ErrTooLarge):
-		return client.TooLargef(
+		return wire.TooLargef(
 			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, or for less detail", peer.MaxPayload>>20)
 	case errors.Is(err, store.ErrExpired):
 		return cmp.Or(checkKept(span.From, e.Inventory.Current()), err)

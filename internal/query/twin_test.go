@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // twinSource is a source as a plain list of readings and a plain list of holes.
@@ -59,27 +59,27 @@ func (s *twinSource) within(w model.Span) []facttest.Reading {
 	return s.readings[at(w.From):at(w.To)]
 }
 
-func (s *twinSource) report(w model.Span) client.Report {
-	r := client.Report{Machine: s.Machine.Name, LimitsBroken: s.broken}
+func (s *twinSource) report(w model.Span) wire.Report {
+	r := wire.Report{Machine: s.Machine.Name, LimitsBroken: s.broken}
 	r.Stored = int64(len(s.within(w)))
 	for _, h := range s.holes {
 		if h.To <= w.From || h.From >= w.To {
 			continue
 		}
 		c := h.Counts(s.Period, w)
-		addCounts(&r.Counts, client.Counts{Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail})
+		addCounts(&r.Counts, wire.Counts{Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail})
 		if h.IsTail() {
-			r.Tails = append(r.Tails, client.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To % model.Forever})
+			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To % model.Forever})
 		} else {
-			r.Gaps = append(r.Gaps, client.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
+			r.Gaps = append(r.Gaps, wire.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
 		}
 	}
 	r.GapCount, r.TailCount = int64(len(r.Gaps)), int64(len(r.Tails))
 	return r
 }
 
-func addCounts(sum *client.Counts, c client.Counts) {
-	*sum = client.Counts{
+func addCounts(sum *wire.Counts, c wire.Counts) {
+	*sum = wire.Counts{
 		Stored: sum.Stored + c.Stored, Missing: sum.Missing + c.Missing, AtLeast: sum.AtLeast + c.AtLeast,
 		InGaps: sum.InGaps + c.InGaps, InTail: sum.InTail + c.InTail,
 	}
@@ -98,12 +98,12 @@ func (s *twinSource) bucket(w model.Span, over model.Over) *model.Bucket {
 	return b
 }
 
-func (tw *twin) answer(r Request) *client.Answer {
+func (tw *twin) answer(r Request) *wire.Answer {
 	var reduction model.Reduction
 	reduction.Over, _ = model.ParseOver(r.Over)
 	reduction.Across, _ = model.ParseAcross(r.Across)
-	a := &client.Answer{
-		Metric: r.Metric, From: r.From, To: r.To, Step: cmp.Or(r.Step, client.Duration(r.To-r.From)),
+	a := &wire.Answer{
+		Metric: r.Metric, From: r.From, To: r.To, Step: cmp.Or(r.Step, wire.Duration(r.To-r.From)),
 		Over: reduction.Over.String(), Across: reduction.Across.String(), Inventory: tw.version,
 	}
 	var windows []model.Span
@@ -116,12 +116,12 @@ func (tw *twin) answer(r Request) *client.Answer {
 		report := s.report(model.Span{From: r.From, To: windows[len(windows)-1].To})
 		addCounts(&a.Counts, report.Counts)
 		holes += report.GapCount + report.TailCount
-		if r.Detail != client.DetailSummary && (report.Missing > 0 || s.broken) {
+		if r.Detail != wire.DetailSummary && (report.Missing > 0 || s.broken) {
 			a.Sources = append(a.Sources, report)
 		}
 	}
 	a.SourceCount, a.Complete = int64(len(sources)), holes == 0
-	a.HolesListed = r.Detail == client.DetailHoles || r.Detail != client.DetailSummary && holes <= 10_000
+	a.HolesListed = r.Detail == wire.DetailHoles || r.Detail != wire.DetailSummary && holes <= 10_000
 	for i := range a.Sources {
 		if !a.HolesListed {
 			a.Sources[i].Gaps, a.Sources[i].Tails = nil, nil
@@ -148,8 +148,8 @@ func (tw *twin) answer(r Request) *client.Answer {
 	return a
 }
 
-func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) client.Series {
-	s := client.Series{Labels: map[string]string{}}
+func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) wire.Series {
+	s := wire.Series{Labels: map[string]string{}}
 	for _, w := range windows {
 		var cell model.Cell
 		for _, source := range sources {
@@ -162,15 +162,15 @@ func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) 
 	return s
 }
 
-func sameReport(a, b client.Report) bool {
+func sameReport(a, b wire.Report) bool {
 	lists := slices.Equal(a.Gaps, b.Gaps) && slices.Equal(a.Tails, b.Tails)
 	a.Gaps, a.Tails, b.Gaps, b.Tails = nil, nil, nil, nil
 	return lists && reflect.DeepEqual(a, b)
 }
 
 // difference describes the first way in which two answers differ, beyond rounding.
-func difference(got, want *client.Answer) string {
-	head := func(a client.Answer) string {
+func difference(got, want *wire.Answer) string {
+	head := func(a wire.Answer) string {
 		series, reports := len(a.Series), len(a.Sources)
 		a.Series, a.Sources = nil, nil
 		return fmt.Sprintf("%+v with %d series and %d reports", a, series, reports)

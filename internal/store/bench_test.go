@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
-	"github.com/lacuna-archive/lacuna/internal/facttest"
-	"github.com/lacuna-archive/lacuna/internal/sim"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

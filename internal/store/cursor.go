@@ -4,7 +4,7 @@ import (
 	"math"
 	"sort"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

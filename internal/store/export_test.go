@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
 // MemoBytes returns the size of the records that memos hold for the reader's pages.

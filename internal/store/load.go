@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lacuna-archive/lacuna/internal/sourcemap"
+	"github.com/lacuna-archive/lacuna/internal/base/sourcemap"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
-	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
-	"github.com/lacuna-archive/lacuna/internal/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

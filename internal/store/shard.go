@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lacuna-archive/lacuna/internal/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -15,11 +15,11 @@ const (
 	batchMachines = 20_000
 )
 
-var errManyDeclarations = client.Overloadedf("too many declarations are waiting; try again, or declare many machines in one request")
+var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; try again, or declare many machines in one request")
 
 // Declare applies a declaration, whole or not at all, and returns an inventory version that holds
 // it and that every later request sees. The caller checks permissions.
-func (k *Keeper) Declare(ctx context.Context, d client.Declaration) (uint64, error) {
+func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error) {
 	if err := inventory.Validate(&d); err != nil {
 		return 0, err
 	}
@@ -54,7 +54,7 @@ func (k *Keeper) Declare(ctx context.Context, d client.Declaration) (uint64, err
 
 // queued is a declaration at the leader.
 type queued struct {
-	*client.Declaration
+	*wire.Declaration
 	done chan struct{}
 	out  outcome
 	err  error
@@ -65,7 +65,7 @@ func (q *queued) finish(out outcome, err error) {
 	close(q.done)
 }
 
-func (l *leader) declare(ctx context.Context, d *client.Declaration) (outcome, error) {
+func (l *leader) declare(ctx context.Context, d *wire.Declaration) (outcome, error) {
 	q := &queued{Declaration: d, done: make(chan struct{})}
 	select {
 	case l.queue <- q:

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestDeclarationIsOnAQuorumOfEveryShard(t *testing.T) {
@@ -81,10 +81,10 @@ func TestDelayedDeclarationFalsifiesNothing(t *testing.T) {
 	}
 	l := n.leader.Load()
 	soon := model.Ceil(time.Now().UnixMilli()+300, 10)
-	fast := map[string]client.Stream{"load": {Period: 10}}
+	fast := map[string]wire.Stream{"load": {Period: 10}}
 	batch := []*queued{
-		{done: make(chan struct{}), Declaration: &client.Declaration{Machines: []client.Machine{{Name: "default", Site: "ayr", Streams: fast}}}},
-		{done: make(chan struct{}), Declaration: &client.Declaration{Machines: []client.Machine{{Name: "explicit", Site: "ayr", Streams: fast, Start: &soon}}}},
+		{done: make(chan struct{}), Declaration: &wire.Declaration{Machines: []wire.Machine{{Name: "default", Site: "ayr", Streams: fast}}}},
+		{done: make(chan struct{}), Declaration: &wire.Declaration{Machines: []wire.Machine{{Name: "explicit", Site: "ayr", Streams: fast, Start: &soon}}}},
 	}
 	explicit := batch[1]
 	c.await("all are healthy", func() bool { return n.Current().Quorums(n.peers.Healthy) == len(n.Current().Shards) })
@@ -120,7 +120,7 @@ func TestDelayedDeclarationFalsifiesNothing(t *testing.T) {
 	if source, ok := n.Current().Source("default", "load"); !ok || source.Start <= thawed {
 		t.Errorf("the source is %+v; its start must be after %d, when it could first be known everywhere", source.Stream, thawed)
 	}
-	if !client.HasCode(explicit.err, client.CodeBackdated) || n.Current().Machine("explicit") != nil || n.Current().Intent() != nil {
+	if !wire.HasCode(explicit.err, wire.CodeBackdated) || n.Current().Machine("explicit") != nil || n.Current().Intent() != nil {
 		t.Errorf("the start that passed meanwhile: %v", explicit.err)
 	}
 }
@@ -167,9 +167,9 @@ func TestEndsAreAllCheckedBeforeAnyIsSaved(t *testing.T) {
 	})
 	c.declare("n1", "a", "busy")
 	end := time.Now().Add(time.Hour).UnixMilli()
-	d := client.Declaration{Machines: []client.Machine{{Name: "a", End: &end}, {Name: "busy", End: &end}}}
+	d := wire.Declaration{Machines: []wire.Machine{{Name: "a", End: &end}, {Name: "busy", End: &end}}}
 	_, err := c.node("n2").Declare(t.Context(), d)
-	if !client.HasCode(err, client.CodeConflict) || !strings.Contains(err.Error(), `"busy"`) || saved.Load() != 0 {
+	if !wire.HasCode(err, wire.CodeConflict) || !strings.Contains(err.Error(), `"busy"`) || saved.Load() != 0 {
 		t.Fatalf("saved %d ends, error %v", saved.Load(), err)
 	}
 	d.Machines = d.Machines[:1]
@@ -213,8 +213,8 @@ func TestEndsOfAFailedRetirementAreLifted(t *testing.T) {
 	}
 	c.declare("n1", "a", "busy")
 	end := model.Ceil(time.Now().Add(time.Hour).UnixMilli(), model.Hour)
-	d := client.Declaration{Machines: []client.Machine{{Name: "a", End: &end}, {Name: "busy", End: &end}}}
-	if _, err := c.node("n2").Declare(t.Context(), d); !client.HasCode(err, client.CodeConflict) {
+	d := wire.Declaration{Machines: []wire.Machine{{Name: "a", End: &end}, {Name: "busy", End: &end}}}
+	if _, err := c.node("n2").Declare(t.Context(), d); !wire.HasCode(err, wire.CodeConflict) {
 		t.Fatal(err)
 	}
 	attempt := awaitEnd(0, model.Forever)
@@ -261,7 +261,7 @@ func TestOneWrongClockMovesNeitherStartNorHorizon(t *testing.T) {
 	}
 
 	end := now + model.Hour
-	if _, err := n.Declare(t.Context(), client.Declaration{Machines: []client.Machine{{Name: "a", End: &end}}}); err != nil {
+	if _, err := n.Declare(t.Context(), wire.Declaration{Machines: []wire.Machine{{Name: "a", End: &end}}}); err != nil {
 		t.Fatal(err)
 	}
 	ahead[c.others(leader)[0][1]-'1'].Store(int64(9 * day))

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/vfs"
 )
 
 // stallingFS holds up every sync of a file while it is locked.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A machine's end races with its writes, so it is first saved as End facts on the machine's shard.
@@ -38,17 +38,17 @@ func judgeEnds(ctx context.Context, step EndsFunc, s *inventory.Snapshot, ends [
 	for i, verdict := range verdicts {
 		machine, metric := s.MachineByID(ends[i].Source.Machine()).Name, s.MetricName(ends[i].Source.Metric())
 		if conflict, ok := errors.AsType[*model.Conflict](verdict); ok {
-			failed[machine] = client.Errorf(http.StatusConflict, client.CodeConflict,
+			failed[machine] = wire.Errorf(http.StatusConflict, wire.CodeConflict,
 				"machine %q, stream %q: %s; give a later end", machine, metric, conflict.Reason)
 		} else if verdict != nil {
-			failed[machine] = client.Unavailablef("the end of machine %q cannot be saved now (%v); send the declaration again", machine, verdict)
+			failed[machine] = wire.Unavailablef("the end of machine %q cannot be saved now (%v); send the declaration again", machine, verdict)
 		}
 	}
 	return failed
 }
 
 // against returns the first failure that concerns a declaration.
-func (f failedEnds) against(d *client.Declaration) error {
+func (f failedEnds) against(d *wire.Declaration) error {
 	for _, m := range d.Machines {
 		if err := f[m.Name]; err != nil && m.End != nil {
 			return err

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestFormationNeedsEveryFounderAndSurvivesCrashes(t *testing.T) {
@@ -92,7 +92,7 @@ func TestRestartAloneNeedsNoLeader(t *testing.T) {
 	if err := n.Await(t.Context()); err != nil || n.Current().Machine("a") == nil {
 		t.Fatalf("the node did not come up with its own copy: %v", err)
 	}
-	if _, err := n.Refresh(t.Context()); !client.HasCode(err, client.CodeUnavailable) {
+	if _, err := n.Refresh(t.Context()); !wire.HasCode(err, wire.CodeUnavailable) {
 		t.Fatalf("a lone node vouched for its copy: %v", err)
 	}
 }

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/waittest"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // cluster is keepers in one process, on real sockets and disks. Their replicas are make-believe:
@@ -246,10 +246,10 @@ func (c *cluster) others(name string) []string {
 	return slices.DeleteFunc(c.running(), func(other string) bool { return other == name })
 }
 
-func declaration(names ...string) client.Declaration {
-	d := client.Declaration{}
+func declaration(names ...string) wire.Declaration {
+	d := wire.Declaration{}
 	for _, name := range names {
-		d.Machines = append(d.Machines, client.Machine{Name: name, Site: "ayr", Streams: map[string]client.Stream{"load": {Period: 30 * client.Second}}})
+		d.Machines = append(d.Machines, wire.Machine{Name: name, Site: "ayr", Streams: map[string]wire.Stream{"load": {Period: 30 * wire.Second}}})
 	}
 	return d
 }

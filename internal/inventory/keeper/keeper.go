@@ -20,14 +20,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
-	"github.com/lacuna-archive/lacuna/internal/vfs"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // DefaultReplaceAfter is how long a node may be silent before its seats go to others.
@@ -210,7 +210,7 @@ func (k *Keeper) Failed() <-chan error { return k.failed }
 // ErrRemoved says that the node is no longer a member.
 var ErrRemoved = errors.New("this node has been removed from the cluster, and its data is no longer needed; to join again, start it on an empty --data folder")
 
-var errStopped = client.Unavailablef("this node is stopping; ask another")
+var errStopped = wire.Unavailablef("this node is stopping; ask another")
 
 func (k *Keeper) fail(err error) {
 	k.waitFor(err.Error())
@@ -264,7 +264,7 @@ func (k *Keeper) At(ctx context.Context, revision uint64, from string) (*invento
 	if s := k.ledger.At(revision); s != nil {
 		return s, nil
 	}
-	return nil, client.Unavailablef("node %s is at inventory revision %d and does not hold revision %d; try again", k.cfg.Name, k.Current().Revision, revision)
+	return nil, wire.Unavailablef("node %s is at inventory revision %d and does not hold revision %d; try again", k.cfg.Name, k.Current().Revision, revision)
 }
 
 // Decided returns the snapshot on which to plan a query whose range ends at to. That is the current
@@ -280,7 +280,7 @@ func (k *Keeper) Decided(ctx context.Context, metric string, matchers inventory.
 			return s, nil
 		}
 	}
-	return nil, client.Unavailablef("a declaration that adds sources to this selection is half done, and the inventory has no leader to finish it; try again, or ask about an earlier range")
+	return nil, wire.Unavailablef("a declaration that adds sources to this selection is half done, and the inventory has no leader to finish it; try again, or ask about an earlier range")
 }
 
 // followCluster tells the transport of changes in membership.

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const spreadTimeout = 5 * time.Second

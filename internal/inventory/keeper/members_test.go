@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // awaitSeats waits until no shard moves, and exactly the given nodes have equal shares.
@@ -44,7 +44,7 @@ func TestGrowAndReplaceEveryFounder(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := n.SetState(t.Context(), "n4", inventory.Draining); !client.HasCode(err, client.CodeConflict) {
+	if err := n.SetState(t.Context(), "n4", inventory.Draining); !wire.HasCode(err, wire.CodeConflict) {
 		t.Errorf("draining one of the last three: %v", err)
 	}
 	for name := range c.founders {
@@ -111,7 +111,7 @@ func TestNameInUseIsRefused(t *testing.T) {
 	t.Parallel()
 	c := formed(t, 3, nil)
 	_, err := c.node("n1").request(t.Context(), request{Join: &joinRequest{Node: inventory.Node{Name: "n2", Addr: "elsewhere:1"}, Life: "another"}})
-	if !client.HasCode(err, client.CodeConflict) {
+	if !wire.HasCode(err, wire.CodeConflict) {
 		t.Fatal(err)
 	}
 }
@@ -126,7 +126,7 @@ func TestRevocationReachesEveryNode(t *testing.T) {
 	for _, name := range c.running() {
 		c.await(name+" knows", func() bool { got, _ := c.node(name).Current().Token(token.Hash); return got.Revoked })
 	}
-	if err := c.node("n1").RevokeToken(t.Context(), "first"); !client.HasCode(err, client.CodeConflict) {
+	if err := c.node("n1").RevokeToken(t.Context(), "first"); !wire.HasCode(err, wire.CodeConflict) {
 		t.Errorf("revoking the only admin token: %v", err)
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -26,11 +26,11 @@ const (
 
 // request asks the leader for one change. Each is idempotent, so it may be sent again at any time.
 type request struct {
-	Declare     *client.Declaration `json:",omitempty"`
-	Join        *joinRequest        `json:",omitempty"`
-	SetState    *inventory.Node     `json:",omitempty"`
-	AddToken    *inventory.Token    `json:",omitempty"`
-	RevokeToken *string             `json:",omitempty"`
+	Declare     *wire.Declaration `json:",omitempty"`
+	Join        *joinRequest      `json:",omitempty"`
+	SetState    *inventory.Node   `json:",omitempty"`
+	AddToken    *inventory.Token  `json:",omitempty"`
+	RevokeToken *string           `json:",omitempty"`
 	// Relay asks a node that does not lead to pass the request to the one that does.
 	Relay bool `json:",omitempty"`
 }
@@ -46,7 +46,7 @@ type outcome struct{ Revision, Version uint64 }
 func outcomeOf(s *inventory.Snapshot) outcome { return outcome{s.Revision, s.Version} }
 
 func notLeader(cause any) error {
-	return client.Errorf(http.StatusServiceUnavailable, codeNotLeader, "%v", cause)
+	return wire.Errorf(http.StatusServiceUnavailable, codeNotLeader, "%v", cause)
 }
 
 // AddToken returns once a token is valid on every node.
@@ -77,7 +77,7 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 		node := k.guessLeader(attempt)
 		r.Relay = attempt >= 2*len(k.Current().Voters) // each was tried, so the link to the leader may be cut
 		out, err := k.forward(ctx, node, r)
-		var refusal *client.Error
+		var refusal *wire.Error
 		switch {
 		case err == nil:
 			k.lastLeader.Store(&node)
@@ -97,9 +97,9 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 func (k *Keeper) noLeader() error {
 	message := "the inventory has no leader that node %s can reach, so it cannot change; a majority of its voters %v must be up"
 	if waiting := k.group.Waiting(); waiting != "" {
-		return client.Unavailablef(message+", and this node has restarted: %s, unless it is started with --trust-disk", k.cfg.Name, k.Current().Voters, waiting)
+		return wire.Unavailablef(message+", and this node has restarted: %s, unless it is started with --trust-disk", k.cfg.Name, k.Current().Voters, waiting)
 	}
-	return client.Unavailablef(message, k.cfg.Name, k.Current().Voters)
+	return wire.Unavailablef(message, k.cfg.Name, k.Current().Voters)
 }
 
 // guessLeader tries what is known first, and then each voter in turn.
@@ -166,7 +166,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	case r.RevokeToken != nil:
 		s, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.RevokeToken(*r.RevokeToken) })
 	default:
-		err = client.Invalidf("the leader %s does not know this kind of change; run the same version on every node", k.cfg.Name)
+		err = wire.Invalidf("the leader %s does not know this kind of change; run the same version on every node", k.cfg.Name)
 	}
 	if err != nil {
 		return outcome{}, err
@@ -182,7 +182,7 @@ func (l *leader) join(ctx context.Context, j *joinRequest) (*inventory.Snapshot,
 		ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 		defer cancel()
 		if h, err := call[hello](ctx, l.Keeper, known.Name, peer.Live, methodHello, struct{}{}); err == nil && h.Life != j.Life {
-			return nil, client.Errorf(http.StatusConflict, client.CodeConflict, "a node named %s is already running at %s; choose another --name", known.Name, known.Addr)
+			return nil, wire.Errorf(http.StatusConflict, wire.CodeConflict, "a node named %s is already running at %s; choose another --name", known.Name, known.Addr)
 		}
 	}
 	return l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) { return c.Join(j.Node) })

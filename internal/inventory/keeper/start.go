@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // raftPatience is how long readiness waits for a node to get its vote back. The wait lets the next
@@ -106,7 +106,7 @@ func (k *Keeper) register() error {
 			return ErrRemoved
 		}
 		_, err := k.request(k.ctx, request{Join: &joinRequest{Node: self, Life: k.life}})
-		var refusal *client.Error
+		var refusal *wire.Error
 		if errors.As(err, &refusal) && !refusal.Temporary() || k.ctx.Err() != nil {
 			return err
 		} else if err != nil {

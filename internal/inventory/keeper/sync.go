@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -191,7 +191,7 @@ func (k *Keeper) spread(ctx context.Context, s *inventory.Snapshot) error {
 		return s.Quorums(func(node string) bool { return holds(replies[node]) }) == len(s.Shards)
 	})
 	if !ok {
-		return client.Unavailablef("a change to the inventory must reach two replicas of every shard, and %s did not save it; try again once they are back", absent(s.Cluster, replies, holds))
+		return wire.Unavailablef("a change to the inventory must reach two replicas of every shard, and %s did not save it; try again once they are back", absent(s.Cluster, replies, holds))
 	}
 	return nil
 }
@@ -210,7 +210,7 @@ func (k *Keeper) reachHealthy(ctx context.Context) {
 
 // Members lists the nodes as the most current healthy member knows them. It needs no quorum, so
 // that it works when an operator needs it most.
-func (k *Keeper) Members(ctx context.Context) client.Members {
+func (k *Keeper) Members(ctx context.Context) wire.Members {
 	k.reachHealthy(ctx)
 	return k.Current().Members()
 }
@@ -224,7 +224,7 @@ func (k *Keeper) Refresh(ctx context.Context) (*inventory.Snapshot, error) {
 	case <-k.admitted:
 		return k.refreshes.do(ctx, k.refresh)
 	default:
-		return nil, client.Unavailablef("node %s is not ready: %v", k.cfg.Name, k.Ready())
+		return nil, wire.Unavailablef("node %s is not ready: %v", k.cfg.Name, k.Ready())
 	}
 }
 
@@ -242,7 +242,7 @@ func (k *Keeper) refresh() (*inventory.Snapshot, error) {
 				k.allHealthyIn(s.Cluster, replies) && s.Quorums(func(node string) bool { return counts(replies[node]) }) > 0
 		})
 		if !ok {
-			return nil, client.Unavailablef("node %s cannot tell whether its inventory is current, since %s cannot be reached or have just started; ask another node, or try again", k.cfg.Name, absent(s.Cluster, replies, counts))
+			return nil, wire.Unavailablef("node %s cannot tell whether its inventory is current, since %s cannot be reached or have just started; ask another node, or try again", k.cfg.Name, absent(s.Cluster, replies, counts))
 		}
 		if round == 2 || k.Current() == s {
 			return s, nil

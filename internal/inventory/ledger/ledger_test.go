@@ -10,9 +10,9 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/vfs"
-	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 )
 
 // history returns revisions 1 to n. Each after the first adds a metric.

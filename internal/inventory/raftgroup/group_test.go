@@ -16,11 +16,11 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
-	"github.com/lacuna-archive/lacuna/internal/waittest"
 )
 
 // trio is three groups whose ledgers are lost at each stop, so that only Raft can fill them.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/peer"
-	"github.com/lacuna-archive/lacuna/internal/sleep"
 )
 
 const ioTimeout = 10 * time.Second

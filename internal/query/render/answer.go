@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/query/part"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // The reports of an answer are written in pieces of about so many bytes. In JSON a report is up to
@@ -23,7 +23,7 @@ type Answer struct {
 	format  Format
 	head    []byte
 	series  [][]byte
-	reports []*part.Report
+	reports []*subanswer.Report
 	holes   bool
 	// Piece i has the reports from cuts[i] to cuts[i+1]-1.
 	cuts []int
@@ -35,11 +35,11 @@ type Answer struct {
 
 // NewAnswer puts together a head, so many series as a [SeriesWriter] wrote them, and binary
 // reports, all in order.
-func NewAnswer(f Format, head *client.Answer, count int, series [][]byte, reports []*part.Report) *Answer {
+func NewAnswer(f Format, head *wire.Answer, count int, series [][]byte, reports []*subanswer.Report) *Answer {
 	a := &Answer{format: f, series: series, reports: reports, holes: head.HolesListed, cuts: []int{0}}
 	growth := 1
 	if f == Binary {
-		a.head = client.AppendAnswerHead(nil, head, count, len(reports))
+		a.head = wire.AppendAnswerHead(nil, head, count, len(reports))
 	} else {
 		a.head, growth = appendHead(nil, head), jsonGrowth
 		if count > 0 {
@@ -85,7 +85,7 @@ func (a *Answer) appendPiece(b []byte, piece int) []byte {
 		}
 		return b
 	}
-	var d client.ReportDecoder
+	var d wire.ReportDecoder
 	for i, r := range reports {
 		if i > 0 || piece > 0 {
 			b = append(b, ',')

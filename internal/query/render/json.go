@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"strconv"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func appendString(b []byte, s string) []byte {
@@ -44,7 +44,7 @@ func closeList(b []byte) []byte {
 	return append(b, ']')
 }
 
-func appendCounts(b []byte, c *client.Counts) []byte {
+func appendCounts(b []byte, c *wire.Counts) []byte {
 	b = appendInt(b, `,"stored":`, c.Stored)
 	b = appendInt(b, `,"missing":`, c.Missing)
 	b = appendInt(b, `,"at_least":`, c.AtLeast)
@@ -52,7 +52,7 @@ func appendCounts(b []byte, c *client.Counts) []byte {
 	return appendInt(b, `,"in_tail":`, c.InTail)
 }
 
-func appendHead(b []byte, a *client.Answer) []byte {
+func appendHead(b []byte, a *wire.Answer) []byte {
 	b = appendString(append(b, `{"metric":`...), a.Metric)
 	b = appendInt(b, `,"from":`, a.From)
 	b = appendInt(b, `,"to":`, a.To)
@@ -95,7 +95,7 @@ func (w *SeriesWriter) appendJSON(b []byte, shape *Shape, member *inventory.Mach
 		case 0:
 			w.ends = append(w.ends[:0], len(b))
 			for _, v := range s.Observed {
-				b = append(client.AppendFloat(b, v), ',')
+				b = append(wire.AppendFloat(b, v), ',')
 				w.ends = append(w.ends, len(b))
 			}
 		case 1:
@@ -122,7 +122,7 @@ func (w *SeriesWriter) appendBounds(b []byte, column []float64) []byte {
 		if v == w.series.Observed[i] {
 			b = append(b, b[w.ends[i]:w.ends[i+1]-1]...)
 		} else {
-			b = client.AppendFloat(b, v)
+			b = wire.AppendFloat(b, v)
 		}
 		b = append(b, ',')
 	}
@@ -130,7 +130,7 @@ func (w *SeriesWriter) appendBounds(b []byte, column []float64) []byte {
 }
 
 // appendReport leaves the object open for its holes.
-func appendReport(b []byte, r *client.Report) []byte {
+func appendReport(b []byte, r *wire.Report) []byte {
 	b = appendString(append(b, `{"machine":`...), r.Machine)
 	b = appendCounts(b, &r.Counts)
 	b = appendInt(b, `,"gap_count":`, r.GapCount)
@@ -141,7 +141,7 @@ func appendReport(b []byte, r *client.Report) []byte {
 	return b
 }
 
-func appendHoles(b []byte, r *client.Report) []byte {
+func appendHoles(b []byte, r *wire.Report) []byte {
 	b = append(b, `,"gaps":[`...)
 	var epoch []byte // its text, which is nearly always that of the gap before
 	for i := range r.Gaps {

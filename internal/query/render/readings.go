@@ -4,7 +4,7 @@ import (
 	"io"
 	"strconv"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // flushAt is how many bytes a ReadingsWriter gathers before it writes.
@@ -21,9 +21,9 @@ type ReadingsWriter struct {
 }
 
 // Source writes a source, or more runs of the source that was written last.
-func (w *ReadingsWriter) Source(s *client.SourceReadings) error {
+func (w *ReadingsWriter) Source(s *wire.SourceReadings) error {
 	if w.Format == Binary {
-		w.buf = client.AppendSourceReadings(w.buf, s)
+		w.buf = wire.AppendSourceReadings(w.buf, s)
 	} else {
 		w.appendJSON(s)
 	}
@@ -37,7 +37,7 @@ func (w *ReadingsWriter) Source(s *client.SourceReadings) error {
 	return err
 }
 
-func (w *ReadingsWriter) appendJSON(s *client.SourceReadings) {
+func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) {
 	b := w.buf
 	if s.Machine != w.machine {
 		if w.machine == "" {
@@ -53,17 +53,17 @@ func (w *ReadingsWriter) appendJSON(s *client.SourceReadings) {
 		b = appendInt(b, `{"epoch":`, run.Epoch)
 		b = appendInt(b, `,"seq":`, run.Seq)
 		b = closeList(appendNumbers(append(b, `,"times":[`...), run.Times))
-		b = client.AppendFloats(append(b, `,"values":`...), run.Values)
+		b = wire.AppendFloats(append(b, `,"values":`...), run.Values)
 		b = append(b, "},"...)
 	}
 	w.buf = b
 }
 
 // End writes the totals, after at least one source.
-func (w *ReadingsWriter) End(r *client.Readings) error {
+func (w *ReadingsWriter) End(r *wire.Readings) error {
 	b := w.buf
 	if w.Format == Binary {
-		b = client.AppendReadingsEnd(b, r)
+		b = wire.AppendReadingsEnd(b, r)
 	} else {
 		b = appendString(append(closeList(b), `}],"metric":`...), r.Metric)
 		b = appendInt(b, `,"from":`, r.From)

@@ -4,9 +4,9 @@
 package render
 
 import (
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Format is an encoding of answers.
@@ -36,7 +36,7 @@ func (f Format) Columns() int {
 
 // SeriesWriter turns rows of cells into series. It reuses its memory, and its zero value is ready.
 type SeriesWriter struct {
-	series client.Series
+	series wire.Series
 	ends   []int // of the observed figures
 	// Ends has the end of each column in what Append returned last.
 	Ends [len(jsonColumns)]int
@@ -57,9 +57,9 @@ func (w *SeriesWriter) Append(b []byte, shape *Shape, member *inventory.Machine,
 		return w.appendJSON(b, shape, member, first)
 	}
 	if first == 0 {
-		b = client.AppendSeriesHead(b, shape.By, member.Label, shape.Buckets)
+		b = wire.AppendSeriesHead(b, shape.By, member.Label, shape.Buckets)
 	}
-	b = client.AppendCells(b, s)
+	b = wire.AppendCells(b, s)
 	w.Ends[0] = len(b)
 	return b
 }
@@ -81,21 +81,21 @@ func resize[S ~[]T, T any](s S, n int) S {
 }
 
 // Counts joins the number of stored readings with what holes may hide.
-func Counts(stored int64, c model.Counts) client.Counts {
-	return client.Counts{Stored: stored, Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail}
+func Counts(stored int64, c model.Counts) wire.Counts {
+	return wire.Counts{Stored: stored, Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail}
 }
 
 // ListHoles replaces the gaps and tails of a report.
-func ListHoles(r *client.Report, holes []model.Hole) {
+func ListHoles(r *wire.Report, holes []model.Hole) {
 	r.Gaps, r.Tails = r.Gaps[:0], r.Tails[:0]
 	for _, h := range holes {
 		switch {
 		case !h.IsTail():
-			r.Gaps = append(r.Gaps, client.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
+			r.Gaps = append(r.Gaps, wire.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
 		case h.To == model.Forever:
-			r.Tails = append(r.Tails, client.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From})
+			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From})
 		default:
-			r.Tails = append(r.Tails, client.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To})
+			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To})
 		}
 	}
 }

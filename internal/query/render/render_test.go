@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/query/part"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestNumbersAreWrittenAsStrconvWritesThem(t *testing.T) {
@@ -55,12 +55,12 @@ func TestNoPieceIsBeingMadeAfterAnEarlyEnd(t *testing.T) {
 }
 
 // asParts returns an answer's reports as a replica would send them.
-func asParts(t *testing.T, reports []client.Report) (found []*part.Report) {
+func asParts(t *testing.T, reports []wire.Report) (found []*subanswer.Report) {
 	var b []byte
 	for i := range reports {
-		b = part.AppendReport(b, uint32(i), &reports[i], true)
+		b = subanswer.AppendReport(b, uint32(i), &reports[i], true)
 	}
-	var p part.Part
+	var p subanswer.Part
 	if err := p.Decode(b); err != nil {
 		t.Fatal(err)
 	}
@@ -73,14 +73,14 @@ func asParts(t *testing.T, reports []client.Report) (found []*part.Report) {
 func TestAnswersOfAnySizeReadBack(t *testing.T) {
 	for _, reports := range []int{0, 1, 300, 20_000} {
 		for _, listed := range []bool{true, false} {
-			want := client.Answer{Metric: "load", Step: client.Hour, HolesListed: listed, Series: []client.Series{}, Sources: []client.Report{}}
+			want := wire.Answer{Metric: "load", Step: wire.Hour, HolesListed: listed, Series: []wire.Series{}, Sources: []wire.Report{}}
 			for i := range int64(reports) {
-				r := client.Report{Machine: fmt.Sprint("n", i), Counts: client.Counts{Stored: i}, Gaps: []client.Gap{}, Tails: []client.Tail{}, LimitsBroken: i%7 == 0}
+				r := wire.Report{Machine: fmt.Sprint("n", i), Counts: wire.Counts{Stored: i}, Gaps: []wire.Gap{}, Tails: []wire.Tail{}, LimitsBroken: i%7 == 0}
 				for j := range i % 5 {
-					r.Gaps = append(r.Gaps, client.Gap{Epoch: j / 2, First: 9 * j, Last: 9*j + 1, From: 1e12 + 20*j, To: 1e12 + 20*j + i%3})
+					r.Gaps = append(r.Gaps, wire.Gap{Epoch: j / 2, First: 9 * j, Last: 9*j + 1, From: 1e12 + 20*j, To: 1e12 + 20*j + i%3})
 				}
 				if i%2 == 0 {
-					r.Tails = append(r.Tails, client.Tail{From: 2e12, Epoch: 5, Seq: i})
+					r.Tails = append(r.Tails, wire.Tail{From: 2e12, Epoch: 5, Seq: i})
 				}
 				want.Sources = append(want.Sources, r)
 			}
@@ -90,7 +90,7 @@ func TestAnswersOfAnySizeReadBack(t *testing.T) {
 			}
 			for _, format := range []Format{JSON, Binary} {
 				var text bytes.Buffer
-				var got client.Answer
+				var got wire.Answer
 				a := NewAnswer(format, &want, 0, nil, parts)
 				n, err := a.WriteTo(&text)
 				if err != nil || n != int64(text.Len()) || a.Len() != n && (a.Len() != -1 || format == Binary || reports <= 300) {
@@ -110,9 +110,9 @@ func TestAnswersOfAnySizeReadBack(t *testing.T) {
 }
 
 func TestADamagedReportEndsTheAnswer(t *testing.T) {
-	parts := asParts(t, []client.Report{{Machine: "a"}})
+	parts := asParts(t, []wire.Report{{Machine: "a"}})
 	parts[0].Bytes(true)[0] = 100 // the length of the name
-	if _, err := NewAnswer(JSON, &client.Answer{}, 0, nil, parts).WriteTo(io.Discard); err == nil {
+	if _, err := NewAnswer(JSON, &wire.Answer{}, 0, nil, parts).WriteTo(io.Discard); err == nil {
 		t.Error("the answer was written")
 	}
 }

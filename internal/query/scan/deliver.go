@@ -1,11 +1,11 @@
 package scan
 
 import (
-	"github.com/lacuna-archive/lacuna/internal/query/part"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// stretch is up to [part.Stretch] of a group's cells, while tasks add to them.
+// stretch is up to [subanswer.Stretch] of a group's cells, while tasks add to them.
 type stretch struct {
 	cells []model.Cell
 	added int // cells, by all tasks together
@@ -15,8 +15,8 @@ type stretch struct {
 // that this completes.
 func (s *scan) deliver(w *worker, g *group, first int, cells []model.Cell) error {
 	for len(cells) > 0 {
-		begin := first / part.Stretch * part.Stretch
-		size := min(part.Stretch, s.Buckets-begin)
+		begin := first / subanswer.Stretch * subanswer.Stretch
+		size := min(subanswer.Stretch, s.Buckets-begin)
 		n := min(len(cells), begin+size-first)
 		if g.tasks == 1 && n == size {
 			s.writeStretch(w, g, begin, cells[:n])
@@ -36,16 +36,16 @@ func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete [
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.stretches == nil {
-		g.stretches = make([]stretch, (s.Buckets-1)/part.Stretch+1)
+		g.stretches = make([]stretch, (s.Buckets-1)/subanswer.Stretch+1)
 	}
-	st := &g.stretches[first/part.Stretch]
+	st := &g.stretches[first/subanswer.Stretch]
 	if st.cells == nil {
 		if !s.Memory.Grow(int64(size) * CellSize) {
 			return nil, ErrNoRoom
 		}
 		st.cells = make([]model.Cell, size)
 	}
-	s.Across.Merge(st.cells[first%part.Stretch:], cells)
+	s.Across.Merge(st.cells[first%subanswer.Stretch:], cells)
 	if st.added += len(cells); st.added == g.tasks*size {
 		complete, st.cells = st.cells, nil
 	}
@@ -54,10 +54,10 @@ func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete [
 
 func (s *scan) writeStretch(w *worker, g *group, first int, cells []model.Cell) {
 	if !g.whole || len(cells) < s.Buckets {
-		w.out = part.AppendCells(w.out, g.member.ID, first, cells)
+		w.out = subanswer.AppendCells(w.out, g.member.ID, first, cells)
 		return
 	}
-	w.out = part.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
+	w.out = subanswer.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
 		return w.series.Append(b, &s.series, g.member, 0, cells)
 	})
 }

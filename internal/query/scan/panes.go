@@ -3,7 +3,7 @@ package scan
 import (
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
 // panes cuts a grid at every edge of a bucket, so that the store can fold each reading once,

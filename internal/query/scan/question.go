@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // MaxListed is the most holes that an answer lists without being asked to.
@@ -35,7 +35,7 @@ type Question struct {
 
 // Lists tells whether an answer that has so many holes lists them.
 func (q *Question) Lists(holes int64) bool {
-	return q.Detail == client.DetailHoles || q.Detail == client.DetailSources && holes <= MaxListed
+	return q.Detail == wire.DetailHoles || q.Detail == wire.DetailSources && holes <= MaxListed
 }
 
 // mayList is Lists for a replica that has found so many holes in its first few sources.

@@ -3,10 +3,10 @@ package scan
 import (
 	"runtime"
 
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/query/part"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // report writes the totals and reports of a task whose cells have been delivered.
@@ -14,8 +14,8 @@ func (s *scan) report(t *task, w *worker) error {
 	if s.CellsOnly {
 		return nil
 	}
-	if t.summarized != nil && w.pages.additive && s.Detail == client.DetailSummary {
-		w.out = part.AppendTotals(w.out, totalsOf(w.cells))
+	if t.summarized != nil && w.pages.additive && s.Detail == wire.DetailSummary {
+		w.out = subanswer.AppendTotals(w.out, totalsOf(w.cells))
 		return nil
 	}
 	if t.summarized != nil || !s.tiles() { // else each reading was folded once, and so counted
@@ -23,13 +23,13 @@ func (s *scan) report(t *task, w *worker) error {
 			return err
 		}
 	}
-	var totals part.Totals
+	var totals subanswer.Totals
 	for i := range w.sources {
 		src := &w.sources[i]
-		totals.Add(part.Totals{Stored: src.stored, Counts: *w.count(src)})
+		totals.Add(subanswer.Totals{Stored: src.stored, Counts: *w.count(src)})
 	}
 	list := s.mayList(s.holes.Add(totals.Gaps+totals.Tails), s.sources.Add(int64(len(w.sources))))
-	if s.Detail != client.DetailSummary {
+	if s.Detail != wire.DetailSummary {
 		w.preloadNames()
 		for i := range w.sources {
 			if src := &w.sources[i]; src.broken || src.counts.Missing() > 0 {
@@ -37,7 +37,7 @@ func (s *scan) report(t *task, w *worker) error {
 			}
 		}
 	}
-	w.out = part.AppendTotals(w.out, totals)
+	w.out = subanswer.AppendTotals(w.out, totals)
 	return nil
 }
 
@@ -76,7 +76,7 @@ func (f *snapshot) preloadNames() {
 }
 
 // totalsOf adds up cells that share no absent readings. It leaves out the number of holes.
-func totalsOf(cells []model.Cell) (t part.Totals) {
+func totalsOf(cells []model.Cell) (t subanswer.Totals) {
 	for i := range cells {
 		c := &cells[i]
 		t.Stored, t.InGaps, t.InTail = t.Stored+c.Stored, t.InGaps+c.Missing-c.InTail, t.InTail+c.InTail
@@ -93,5 +93,5 @@ func (s *scan) writeReport(w *worker, src *source, list bool) {
 		w.holes = src.timeline.Holes(w.holes[:0], src.life(), s.Span)
 		render.ListHoles(r, w.holes)
 	}
-	w.out = part.AppendReport(w.out, src.ID.Machine(), r, list)
+	w.out = subanswer.AppendReport(w.out, src.ID.Machine(), r, list)
 }

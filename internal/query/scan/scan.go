@@ -9,19 +9,19 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/query/part"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // CellSize is the memory that a cell takes.
 const CellSize = int64(unsafe.Sizeof(model.Cell{}))
 
 // taskCells is the most cells that a task folds into at a time.
-const taskCells = part.Stretch
+const taskCells = subanswer.Stretch
 
 // Why a scan may be refused.
 var (
@@ -81,7 +81,7 @@ type worker struct {
 	alone  [pageSources]group
 	holes  []model.Hole
 	series render.SeriesWriter
-	report client.Report
+	report wire.Report
 	out    []byte
 }
 

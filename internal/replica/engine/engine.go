@@ -18,11 +18,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/replica/wal"
 	"github.com/lacuna-archive/lacuna/internal/store"
-	"github.com/lacuna-archive/lacuna/internal/vfs"
-	"github.com/lacuna-archive/lacuna/internal/wal"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

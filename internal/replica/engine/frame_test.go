@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
-	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

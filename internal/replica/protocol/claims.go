@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/lacuna-archive/lacuna/internal/sourcemap"
+	"github.com/lacuna-archive/lacuna/internal/base/sourcemap"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
 // wipe replaces a replica with one on an empty disk, and loses every message that is under way.

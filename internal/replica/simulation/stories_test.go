@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
-	"github.com/lacuna-archive/lacuna/internal/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 

@@ -1,0 +1,76 @@
+package auth
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const secretPrefix = "lacuna_"
+
+// NewSecret returns the secret of a new token. It has 130 random bits.
+func NewSecret() string { return secretPrefix + strings.ToLower(rand.Text()) }
+
+// Hash returns what the inventory keeps of a secret.
+func Hash(secret string) [32]byte { return sha256.Sum256([]byte(secret)) }
+
+// Principal is who a request is from. The zero Principal may do nothing.
+type Principal struct{ token inventory.Token }
+
+// Operator is whoever reaches a node that has no credentials, and so listens on loopback alone.
+var Operator = Principal{inventory.Token{Role: inventory.Admin}}
+
+// Name returns the name of the principal's token, if it has one.
+func (p Principal) Name() string { return p.token.Name }
+
+// IsAdmin reports whether the principal may do everything.
+func (p Principal) IsAdmin() bool { return p.token.Role == inventory.Admin }
+
+// CanRead reports whether the principal may read every site.
+func (p Principal) CanRead() bool { return p.IsAdmin() || p.token.Role == inventory.Read }
+
+// CanWrite reports whether the principal may declare, list and write for the machines of a site.
+func (p Principal) CanWrite(site string) bool {
+	return p.IsAdmin() || p.token.Role == inventory.Write && slices.Contains(p.token.Sites, site)
+}
+
+// Inventory is where tokens are looked up.
+type Inventory interface {
+	Current() *inventory.Snapshot
+	Refresh(context.Context) (*inventory.Snapshot, error)
+}
+
+// Identify returns who a request is from. Its error is a 401, or a 503 if a token that this node
+// does not know may merely be new.
+func Identify(tokens Inventory, r *http.Request) (Principal, error) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return Principal{}, unauthorized("this archive needs a token; send it as Authorization: Bearer TOKEN, or set LACUNA_TOKEN")
+	}
+	hash := Hash(secret)
+	token, known := tokens.Current().Token(hash)
+	if !known && strings.HasPrefix(secret, secretPrefix) {
+		fresh, err := tokens.Refresh(r.Context())
+		if err != nil {
+			return Principal{}, wire.Unavailablef("this node cannot check the token while it is starting or cut off; ask another node, or try again")
+		}
+		token, known = fresh.Token(hash)
+	}
+	switch {
+	case !known:
+		return Principal{}, unauthorized("this archive does not know the token; ask an administrator to run lacuna token create")
+	case token.Revoked:
+		return Principal{}, unauthorized("the token has been revoked; ask an administrator for a new one")
+	}
+	return Principal{token}, nil
+}
+
+func unauthorized(message string) error {
+	return wire.Errorf(http.StatusUnauthorized, wire.CodeUnauthorized, "%s", message)
+}

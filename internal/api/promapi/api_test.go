@@ -1,0 +1,138 @@
+package promapi_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
+)
+
+// post sends a form, as Grafana does.
+func (a *archive) post(t *testing.T, path, form string) (status int, body string) {
+	t.Helper()
+	response, err := http.Post(a.url+"/api/v1/"+path, "application/x-www-form-urlencoded", strings.NewReader(form))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	b, err := io.ReadAll(response.Body)
+	if err != nil || !json.Valid(b) {
+		t.Fatalf("%s: the reply %.200q is not JSON: %v", path, b, err)
+	}
+	return response.StatusCode, strings.ReplaceAll(string(b), "\n", "")
+}
+
+func TestEndpoints(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.fill(t)
+
+	t.Run("unsupported expressions are refused by name", func(t *testing.T) {
+		for expr, name := range map[string]string{
+			`rate(load[5m])`: "function rate", `sum(abs(load))`: "function abs", `time()`: "function time",
+			`topk(3, load)`: "aggregation topk", `max(sum by (site) (load))`: "nested aggregation (max of sum)",
+			`load / load`: "operator / between two series", `load or load`: "operator or", `load % 2`: "operator %",
+			`load == 1`: "operator ==", `1 / load`: "dividing by a series", `load * 0`: "operator * with 0",
+			`sum(load * 2)`: "arithmetic inside sum", `load * scalar(load)`: "function scalar",
+			`avg_over_time(load[1h:5m])`: "subquery", `load @ 100`: "@ modifier", `"text"`: "string",
+			`{site="ayr"}`: "exactly one metric", `{__name__=~"lo.*"}`: "exactly one metric",
+			`sum without (__lacuna__) (load)`: "without __lacuna__",
+		} {
+			status, body := a.post(t, "query", "query="+url.QueryEscape(expr))
+			if status != http.StatusUnprocessableEntity || !strings.Contains(body, name) || !strings.Contains(body, "is not supported") {
+				t.Errorf("%s: %d %s; want 422 naming %q", expr, status, body, name)
+			}
+		}
+	})
+
+	t.Run("forms", func(t *testing.T) {
+		at := fmt.Sprint("&time=", begin.Add(time.Hour).Unix())
+		for _, c := range []struct {
+			path, form string
+			status     int
+			want       string
+		}{
+			{"query", "query=1%2B1&time=4", 200, `{"resultType":"scalar","result":[4,"2"]}`}, // Grafana's health check
+			{"query", "query=1e-7&time=2027-01-01T00:00:00.05Z", 200, `[1798761600.050,"1e-07"]`},
+			{"query", "query=count(load)&lookback_delta=1ms" + at, 200, `"2"]`},
+			{"query", "query=load&limit=1" + at, 200, "truncated due to limit"},
+			{"query", "query=lod" + at, 200, `"result":[]},"warnings":["no declared source matches`},
+			{"query", "query=lod[1m]" + at, 200, `"resultType":"matrix","result":[]}`},
+			{"status/buildinfo", "", 200, `"version":"3.0.0"`},
+			{"metadata", "metric=load", 200, `"period":"30s"`},
+			{"metadata", "limit=1&limit_per_metric=1", 200, `"load":[`},
+			{"labels", "start=-292273086-05-16T16:47:06Z&end=292277025-08-18T07:12:54.999999999Z", 200, `"site"`},
+			{"rules", "", 200, `"groups":[]`},
+			{"query_exemplars", "query=load", 200, `"data":[]`},
+			{"label/absent/values", "", 200, `"data":[]`},
+			{"query", "", 400, "query is required"},
+			{"query", "query=sum(", 400, "not PromQL"},
+			{"query", "query=%zz", 400, "not form-encoded"},
+			{"query", "query=1" + strings.Repeat("-1", 100_000), 400, "tokens"},
+			{"query", "query=" + strings.Repeat("x", 2<<20), 413, "bytes"},
+			{"query", "query=load&time=1798761600000", 400, "not milliseconds"},
+			{"query", "query=load&time=NaN", 400, "not a time"},
+			{"query_range", "query=load&start=2&end=1&step=1", 400, "end is before start"},
+			{"query_range", "query=load&start=1&end=2&step=0", 400, "step="},
+			{"query_range", "query=load&start=1&end=20000&step=1s", 400, "limit 11000"},
+			{"query_range", "query=load[1m]&start=1&end=2&step=1", 400, "range vector"},
+			{"labels", "match=load", 400, "unknown parameter"},
+			{"series", "", 400, "match[] is required"},
+			{"series", "match[]=sum(load)", 400, "not a selector"},
+			{"admin/tsdb/delete_series", "match[]=load", 404, "not supported"},
+		} {
+			if status, body := a.post(t, c.path, c.form); status != c.status || !strings.Contains(body, c.want) {
+				t.Errorf("%s with %.60s: %d %.300s; want %d with %s", c.path, c.form, status, body, c.status, c.want)
+			}
+		}
+	})
+
+	t.Run("labels and series", func(t *testing.T) {
+		ctx, from, to := t.Context(), begin, begin.Add(time.Hour)
+		expect := func(want string) func(any, v1.Warnings, v1.Infos, error) {
+			return func(got any, _ v1.Warnings, _ v1.Infos, err error) {
+				t.Helper()
+				if b, _ := json.Marshal(got); err != nil || string(b) != want {
+					t.Errorf("got %s, %v; want %s", b, err, want)
+				}
+			}
+		}
+		expect(`["__name__","gpu","machine","rack","site"]`)(a.LabelNames(ctx, nil, from, to))
+		expect(`["__name__","machine","site"]`)(a.LabelNames(ctx, []string{`{site="cork"}`}, from, to))
+		expect(`["load"]`)(a.LabelValues(ctx, "__name__", nil, time.Time{}, time.Time{}))
+		expect(`["ayr","bern"]`)(a.LabelValues(ctx, "site", []string{`load{gpu="a100"}`}, from, to))
+		expect(`["ayr"]`)(a.LabelValues(ctx, "site", nil, from, to, v1.WithLimit(1)))
+		expect(`[]`)(a.LabelValues(ctx, "site", nil, from.Add(-time.Hour), from.Add(-time.Second)))
+		expect(`[{"__name__":"load","machine":"n1.cork","site":"cork"},{"__name__":"load","machine":"n3.ayr","site":"ayr"}]`)(
+			a.Series(ctx, []string{`load{gpu=""}`, `{site="cork"}`}, from, to))
+	})
+
+	t.Run("the dashboard's queries are answered", func(t *testing.T) {
+		dashboard, err := os.ReadFile("../../../deploy/grafana-dashboard.json")
+		if err != nil || !json.Valid(dashboard) {
+			t.Fatal("the dashboard is not JSON:", err)
+		}
+		variables := strings.NewReplacer("$metric", "load", "$site", "ayr|bern", "${over}", "avg", "$across", "sum", "$__interval", "5m")
+		found := regexp.MustCompile(`"expr": (".*[^\\]")`).FindAllSubmatch(dashboard, -1)
+		if len(found) == 0 {
+			t.Fatal("the dashboard has no queries")
+		}
+		for _, quoted := range found {
+			var expr string
+			if err := json.Unmarshal(quoted[1], &expr); err != nil {
+				t.Fatal(err)
+			}
+			if value, _ := ask(t, a, variables.Replace(expr), ranges()[1]); len(pointsOf(value)) == 0 {
+				t.Errorf("%s has no points", expr)
+			}
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package promapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// maxReadings bounds the memory of one range selector: the warnings, and any error, must be known
+// before the reply begins.
+const maxReadings = 2_000_000
+
+// readings evaluates a range selector at time t. Every stored reading is certain, so all are
+// given; a source with holes also gets a companion whose one point is its missing count.
+func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, limit int) (reply, error) {
+	selection := wire.Selection{Metric: p.metric(), Match: p.machines.String()}
+	selection.From, selection.To = p.span(t)
+	type source struct {
+		series
+		missing int64
+	}
+	var sources []*source
+	var builder labels.ScratchBuilder
+	var stored, incomplete int64
+	_, err := s.archive.Readings(ctx, asker, selection, func(r *wire.SourceReadings) error {
+		if stored += r.Stored; stored > maxReadings {
+			return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeTooLarge,
+				"the range selector covers over %d readings: narrow it, or stream them from /v1/readings", maxReadings)
+		}
+		// A source with very many readings comes in several calls, and only the first has its counts.
+		if r.Stored+r.Missing > 0 {
+			next := &source{missing: r.Missing}
+			next.labels = p.labels(&builder, s.inventory.Current(), map[string]string{inventory.MachineLabel: r.Machine})
+			sources = append(sources, next)
+		}
+		if r.Missing > 0 {
+			incomplete++
+		}
+		for _, run := range r.Runs {
+			last := sources[len(sources)-1]
+			last.times, last.values = append(last.times, run.Times...), append(last.values, run.Values...)
+		}
+		return nil
+	})
+	if err != nil {
+		return reply{}, err
+	}
+
+	answer := reply{cells: int(stored) + labelCells*len(sources)}
+	if incomplete > 0 {
+		answer.warn(`%d of %d sources have holes in the range; the series labelled %s="missing" say how many readings may be absent`,
+			incomplete, len(sources), partLabel)
+	}
+	slices.SortFunc(sources, func(a, b *source) int { return labels.Compare(a.labels, b.labels) })
+	parts := p.wanted()
+	withPlain, withMissing := slices.Contains(parts, plainPart), slices.Contains(parts, missingPart)
+	var all []*series
+	for _, source := range truncate(sources, limit, &answer) {
+		if withPlain && len(source.times) > 0 {
+			all = append(all, &source.series)
+		}
+		if withMissing && (source.missing > 0 || !withPlain) {
+			companion := &series{labels: source.labels, part: missingPart}
+			companion.add(selection.To-1, float64(source.missing))
+			all = append(all, companion)
+		}
+	}
+	answer.data = &result{kind: parser.ValueTypeMatrix, pieces: inPieces(all, pointsInPiece*len(all)/int(stored+1), slices.Values)}
+	return answer, nil
+}

@@ -1,0 +1,93 @@
+package promapi
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// labelCells is what a series' labels weigh, in cells.
+const labelCells = 4
+
+// reply is a successful response.
+type reply struct {
+	// data writes itself as JSON, and stops early once the writer has failed.
+	data     interface{ encode(w *bufio.Writer) }
+	warnings []string
+	// cells measures the memory that data holds.
+	cells int
+}
+
+func (r *reply) warn(format string, args ...any) {
+	r.warnings = append(r.warnings, fmt.Sprintf(format, args...))
+}
+
+// truncate cuts results to the asker's limit, if there is one, and warns as Prometheus does.
+func truncate[T any](results []T, limit int, r *reply) []T {
+	if limit == 0 || len(results) <= limit {
+		return results
+	}
+	r.warn("results truncated due to limit")
+	return results[:limit]
+}
+
+// write streams the reply. A write fails only when the asker has gone, so nobody is left to tell.
+func (r *reply) write(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", "application/json")
+	out := bufio.NewWriterSize(w, 32<<10)
+	_, _ = out.WriteString(`{"status":"success","data":`)
+	r.data.encode(out)
+	if len(r.warnings) > 0 {
+		_, _ = out.WriteString(`,"warnings":`)
+		plain{r.warnings}.encode(out)
+	}
+	_ = out.WriteByte('}')
+	_ = out.Flush()
+}
+
+// errorTypes names errors as Prometheus does, by status.
+var errorTypes = map[int]string{
+	http.StatusBadRequest:            "bad_data",
+	http.StatusRequestEntityTooLarge: "bad_data",
+	http.StatusNotFound:              "not_found",
+	http.StatusUnprocessableEntity:   "execution",
+	http.StatusTooManyRequests:       "unavailable",
+	http.StatusServiceUnavailable:    "unavailable",
+}
+
+// ErrorBody returns the JSON document that Prometheus's clients expect for an error. One for which
+// Prometheus has no type, such as a refused token, goes by its own code.
+func ErrorBody(e *wire.Error) map[string]string {
+	return map[string]string{"status": "error", "errorType": cmp.Or(errorTypes[e.Status], e.Code), "error": e.Message}
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	e, ok := errors.AsType[*wire.Error](err)
+	if !ok {
+		e = wire.Errorf(http.StatusInternalServerError, wire.CodeInternal, "%v", err)
+	}
+	body := ErrorBody(e)
+	if errors.Is(err, context.DeadlineExceeded) {
+		e = wire.Unavailablef("the query ran out of time: narrow it, or raise timeout")
+		body["errorType"], body["error"] = "timeout", e.Message
+	}
+	if e.Temporary() {
+		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(e.RetryAfter/time.Second))))
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(e.Status)
+	_ = json.NewEncoder(w).Encode(body)
+}
+
+// plain is data of modest size, which the standard library encodes.
+type plain struct{ value any }
+
+func (p plain) encode(w *bufio.Writer) { _ = json.NewEncoder(w).Encode(p.value) }

@@ -1,0 +1,278 @@
+package agent_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/agent"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const period = 30_000
+
+// machine is an agent with one collector, whose clock the test moves through the recent past.
+type machine struct {
+	*feedtest.Forwarder
+	t       *testing.T
+	cluster *nodetest.Cluster
+	link    feedtest.Link
+	config  spool.Config
+	agent   *agent.Agent
+	origin  int64
+	next    atomic.Int64
+}
+
+func (m *machine) start() {
+	m.Forwarder = feedtest.Forward(m.t, m.config, m.link.Client(m.t, m.cluster.URLs()))
+	read := func(context.Context) (float64, error) {
+		if c := m.next.Load(); c != 'x' {
+			return float64(c - '0'), nil
+		}
+		return 0, errors.New("the batch system does not answer")
+	}
+	m.agent = &agent.Agent{
+		Machine: m.t.Name(), Period: period, Spool: m.Spool, Log: feedtest.Log(m.t),
+		Collectors: []agent.Collector{{Metric: "jobs", Read: read}},
+	}
+}
+
+// take ticks once for each character, from a slot on. A digit is the value, and x a failure.
+func (m *machine) take(slot int64, values string) {
+	for i, c := range values {
+		m.next.Store(int64(c))
+		m.agent.Tick(m.t.Context(), m.origin+(slot+int64(i))*period+4000)
+	}
+}
+
+func (m *machine) expect(picture string) *client.SourceReadings {
+	m.t.Helper()
+	m.Drained()
+	archive := m.cluster.Client()
+	feedtest.Expect(m.t, archive, m.t.Name(), "jobs", m.origin, period, picture)
+	return feedtest.Held(m.t, archive, m.t.Name(), "jobs", m.origin, m.origin+int64(len(picture))*period)
+}
+
+// snapshot returns a function that rolls the spool back as a disk snapshot would, leaving no trace.
+func (m *machine) snapshot() (rollBack func()) {
+	name := filepath.Join(m.config.Dir, "spool.db")
+	m.Stop()
+	old, err := os.ReadFile(name)
+	m.must(err)
+	m.start()
+	return func() {
+		m.Stop()
+		m.must(os.WriteFile(name, old, 0o600))
+		m.start()
+	}
+}
+
+func (m *machine) must(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+var stories = map[string]func(*machine){
+	"a failed collector is a gap": func(m *machine) {
+		m.take(0, "x12xx3x")
+		if held := m.expect("#12##3#?"); held.AtLeast != 4 {
+			m.t.Errorf("%d readings are certainly absent, want 4", held.AtLeast)
+		}
+	},
+	"a restart is a pause": func(m *machine) {
+		m.take(0, "123")
+		m.Stop()
+		m.start()
+		m.take(6, "45")
+		if held := m.expect("123...45?"); held.Runs[len(held.Runs)-1].Epoch != m.origin {
+			m.t.Errorf("the epoch changed: %+v", held.Runs)
+		}
+	},
+	"restarts without a link": func(m *machine) {
+		m.link.Down.Store(true)
+		for slot := range int64(3) {
+			m.take(3*slot, "1x")
+			m.Stop()
+			m.start()
+		}
+		m.take(9, "2")
+		m.link.Down.Store(false)
+		m.expect("1#.1#.1#.2?")
+	},
+	"a lost spool is a new epoch": func(m *machine) {
+		m.take(0, "123")
+		m.Drained()
+		m.link.Down.Store(true)
+		m.take(3, "45")
+		m.Stop()
+		m.must(os.RemoveAll(m.config.Dir))
+		m.start()
+		m.take(7, "67")
+		m.link.Down.Store(false)
+		m.expect("123????67?")
+	},
+	"a spool rolled back": func(m *machine) {
+		m.take(0, "12")
+		rollBack := m.snapshot()
+		m.take(2, "345")
+		m.Drained()
+		m.link.Down.Store(true)
+		m.take(5, "67")
+		rollBack()
+		// The archive would take the fourth of these as number 6, after a pause.
+		m.take(9, "1x3456")
+		m.link.Down.Store(false)
+		m.expect("12345????1#3456?")
+		m.Stop()
+		m.start()
+		m.take(16, "7")
+		m.expect("12345????1#3456.7?")
+	},
+	"a spool rolled back past nothing but a gap": func(m *machine) {
+		m.take(0, "12")
+		rollBack := m.snapshot()
+		m.take(2, "x")
+		m.Drained()
+		rollBack()
+		m.take(5, "34")
+		m.expect("12#??34?")
+	},
+	"a spool rolled back with the clock": func(m *machine) {
+		m.take(0, "12")
+		rollBack := m.snapshot()
+		m.take(2, "34")
+		m.Drained()
+		rollBack()
+		m.take(2, "88567")
+		m.Drained()
+		m.take(7, "8")
+		m.expect("12345678?")
+	},
+	"a spool restored from a backup, of which the archive knows nothing": func(m *machine) {
+		m.take(0, "12")
+		m.Drained()
+		m.Stop()
+		backup := m.t.TempDir()
+		m.must(os.CopyFS(backup, os.DirFS(m.config.Dir)))
+		m.link.Down.Store(true)
+		m.start()
+		m.take(2, "345")
+		m.Stop()
+		m.must(os.RemoveAll(m.config.Dir))
+		m.must(os.CopyFS(m.config.Dir, os.DirFS(backup)))
+		m.link.Down.Store(false)
+		m.start()
+		m.take(6, "67")
+		m.expect("12????67?")
+	},
+	"a clock that steps back": func(m *machine) {
+		m.take(0, "1234")
+		m.take(1, "99")
+		m.Stop()
+		m.start()
+		m.take(3, "956")
+		m.expect("123456?")
+	},
+	"a clock that steps forward": func(m *machine) {
+		m.take(0, "12")
+		m.take(5, "34")
+		m.expect("12...34?")
+	},
+	"a full spool is a gap": func(m *machine) {
+		m.take(0, "1")
+		m.Drained()
+		m.Stop()
+		m.config.Limit = 1024
+		m.link.Down.Store(true)
+		m.start()
+		m.take(1, strings.Repeat("2", 100))
+		waiting, dropped := m.Status()
+		if waiting > 1024 || dropped < 50 {
+			m.t.Fatalf("%d bytes wait, and %d readings were dropped", waiting, dropped)
+		}
+		m.link.Down.Store(false)
+		held := m.expect("1" + strings.Repeat("#", int(dropped)) + strings.Repeat("2", 100-int(dropped)) + "?")
+		if held.AtLeast != dropped {
+			m.t.Errorf("%d readings are certainly absent, want %d", held.AtLeast, dropped)
+		}
+	},
+	"two hours without a link": func(m *machine) {
+		m.take(0, "1")
+		m.Drained()
+		m.link.Down.Store(true)
+		twoHours := strings.Repeat("0123456789", 24)
+		m.take(1, twoHours)
+		feedtest.Expect(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, period, "1????")
+		m.link.Down.Store(false)
+		m.expect("1" + twoHours + "?")
+	},
+	"a source declared with a finer period": func(m *machine) {
+		m.declare(period/2, m.origin)
+		m.take(0, "12")
+		m.Drained()
+		m.take(2, "34")
+		m.expect("1234?")
+	},
+	"a source that starts after the first reading": func(m *machine) {
+		m.declare(period, m.origin+2*period)
+		m.link.Down.Store(true)
+		m.take(0, "1234")
+		m.link.Down.Store(false)
+		m.awaitStored(2)
+		m.take(4, "56")
+		m.awaitStored(4)
+		feedtest.Expect(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, period, "..3456?")
+		_, err := m.cluster.Client().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+			{Name: m.t.Name(), Streams: map[string]client.Stream{"jobs": {History: &m.origin}}},
+		}})
+		m.must(err)
+		m.expect("123456?")
+	},
+	"a new source is declared ahead of its first reading": func(m *machine) {
+		m.origin = model.Floor(time.Now().UnixMilli(), period) + 2*period
+		m.agent.Announce(m.origin + 4000)
+		m.awaitStored(0)
+		m.take(0, "12")
+		m.expect("12?")
+	},
+}
+
+// awaitStored waits until the source is declared, and has n readings.
+func (m *machine) awaitStored(n int64) {
+	waittest.Eventually(m.t, "the readings to be saved", func() bool {
+		held := feedtest.Held(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, m.origin+model.Hour)
+		return held != nil && held.Stored == n
+	})
+}
+
+func (m *machine) declare(period client.Duration, start int64) {
+	_, err := m.cluster.Client().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: m.t.Name(), Site: "ayr", Start: &start, Streams: map[string]client.Stream{"jobs": {Period: period}}},
+	}})
+	m.must(err)
+}
+
+func TestStories(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := &machine{t: t, cluster: cluster, config: spool.Config{Dir: t.TempDir()}}
+			m.origin = model.Floor(time.Now().UnixMilli()-3*model.Hour, period)
+			m.start()
+			story(m)
+		})
+	}
+}

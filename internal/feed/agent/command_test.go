@@ -1,0 +1,37 @@
+package agent
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+)
+
+func TestCommand(t *testing.T) {
+	if got, err := Command("jobs", "printf 'a\\nb\\n' | wc -l", nil).Read(t.Context()); got != 2 || err != nil {
+		t.Errorf("got %v, %v; want 2", got, err)
+	}
+	for _, command := range []string{"no-such-program | wc -l", "echo 0; exit 1", "true", "echo 1 2", "echo NaN", "echo -1", "yes 0 | head -c 1000000"} {
+		if got, err := Command("jobs", command, nil).Read(t.Context()); err == nil {
+			t.Errorf("%s: got %v, want an error", command, got)
+		}
+	}
+}
+
+func TestCollectorsThatHangFail(t *testing.T) {
+	calls := make(chan bool, 2)
+	a := &Agent{Period: 200, Log: feedtest.Log(t), Collectors: []Collector{
+		Command("slow", "sleep 600; echo 1", nil),
+		{Metric: "stuck", Read: func(context.Context) (float64, error) { calls <- true; <-t.Context().Done(); return 1, nil }},
+	}}
+	for range 2 {
+		if values := a.collect(t.Context()); slices.ContainsFunc(values, func(v float64) bool { return !math.IsNaN(v) }) {
+			t.Errorf("got %v, want no values", values)
+		}
+	}
+	if len(calls) > 1 {
+		t.Error("a collector that was stuck was called again")
+	}
+}

@@ -1,0 +1,131 @@
+// Package feedtest helps to test what feeds an archive: it runs a spool over a link that can be
+// cut, and draws what the archive then holds.
+package feedtest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+)
+
+// Kill ends a process as kill -9 does, and waits until it is gone.
+func Kill(cmd *exec.Cmd) {
+	_ = cmd.Process.Kill() // fails only if it is gone already
+	_ = cmd.Wait()         // reports the kill
+}
+
+// Link is the way from a producer to an archive.
+type Link struct{ Down atomic.Bool }
+
+// RoundTrip implements [http.RoundTripper].
+func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
+	if l.Down.Load() {
+		return nil, errors.New("the link is down")
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+// Client returns a client that uses the link.
+func (l *Link) Client(t testing.TB, urls []string) *client.Client {
+	t.Helper()
+	c, err := client.New(client.Config{URLs: urls, Transport: l, Patience: -1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// Forwarder is an open spool that sends what it holds.
+type Forwarder struct {
+	*spool.Spool
+	t testing.TB
+	// Stop ends the sending and closes the spool. The test's cleanup calls it too.
+	Stop func()
+}
+
+// Forward opens a spool of the site "ayr", by default with room for everything.
+func Forward(t testing.TB, cfg spool.Config, archive *client.Client) *Forwarder {
+	t.Helper()
+	cfg.Site, cfg.Log = "ayr", Log(t)
+	if cfg.Limit == 0 {
+		cfg.Limit = 1 << 30
+	}
+	s, err := spool.Open(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- s.Forward(ctx, archive) }()
+	f := &Forwarder{Spool: s, t: t, Stop: sync.OnceFunc(func() {
+		cancel()
+		if err := errors.Join(<-done, s.Close()); err != nil {
+			t.Error(err)
+		}
+	})}
+	t.Cleanup(f.Stop)
+	return f
+}
+
+// Drained waits until the spool is empty.
+func (f *Forwarder) Drained() {
+	f.t.Helper()
+	waittest.Eventually(f.t, "the spool to drain", func() bool { waiting, _ := f.Status(); return waiting == 0 })
+}
+
+// Log returns a logger that writes to the test's output.
+func Log(t testing.TB) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
+
+// Held returns what an archive holds of a source in [from, to), or nil if it is not declared.
+func Held(t testing.TB, archive *client.Client, machine, metric string, from, to int64) *client.SourceReadings {
+	t.Helper()
+	held, err := archive.Readings(t.Context(), client.Selection{Metric: metric, Match: fmt.Sprintf("{machine=%q}", machine), From: from, To: to})
+	if client.HasCode(err, client.CodeNoMatch) {
+		return nil
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	return &held.Sources[0]
+}
+
+// Expect checks a picture of a source, which has a character for each step from a time on: the last
+// digit of a reading, or else # where a gap touches, ? where a tail does, and . in a pause.
+func Expect(t testing.TB, archive *client.Client, machine, metric string, from, step int64, want string) {
+	t.Helper()
+	to := from + step*int64(len(want))
+	held := Held(t, archive, machine, metric, from, to)
+	if held == nil {
+		t.Fatalf("%s of %s is not declared", metric, machine)
+	}
+	picture := bytes.Repeat([]byte{'.'}, len(want))
+	paint := func(begin, end int64, c byte) {
+		for i := (max(begin, from) - from) / step; i < int64(len(picture)) && (end == 0 || from+i*step < end); i++ {
+			picture[i] = c
+		}
+	}
+	for _, tail := range held.Tails {
+		paint(tail.From, tail.To, '?')
+	}
+	for _, gap := range held.Gaps {
+		paint(gap.From, gap.To, '#')
+	}
+	for _, run := range held.Runs {
+		for i, at := range run.Times {
+			paint(at, at+1, '0'+byte(int64(run.Values[i])%10))
+		}
+	}
+	if string(picture) != want {
+		t.Errorf("%s of %s:\n got %s\nwant %s\n%+v", metric, machine, picture, want, held.Report)
+	}
+}

@@ -1,0 +1,312 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const interval = 30_000
+
+// site is a relay, and a sender whose samples lie in the recent past.
+type site struct {
+	*feedtest.Forwarder
+	t       *testing.T
+	cluster *nodetest.Cluster
+	link    feedtest.Link
+	dir     string
+	handler http.Handler
+	origin  int64
+}
+
+func (s *site) start() {
+	s.Forwarder = feedtest.Forward(s.t, spool.Config{Dir: s.dir}, s.link.Client(s.t, s.cluster.URLs()))
+	s.handler = New(config(s.t, s.Spool))
+}
+
+func config(t testing.TB, s *spool.Spool) Config {
+	return Config{Metrics: map[string]string{"node_load1": "load"}, MachineLabel: "instance", Interval: interval, Spool: s, Log: feedtest.Log(t)}
+}
+
+// series has a sample for each character, from a slot on: a digit is its value, s is a stale
+// marker, n is NaN, and a space is nothing.
+func (s *site) series(slot int64, values string, labels ...prompb.Label) prompb.TimeSeries {
+	ts := prompb.TimeSeries{Labels: append([]prompb.Label{{Name: "__name__", Value: "node_load1"}, {Name: "instance", Value: s.t.Name() + ":9100"}}, labels...)}
+	for i, c := range values {
+		sample := prompb.Sample{Timestamp: s.origin + (slot+int64(i))*interval + 4000, Value: float64(c - '0')}
+		switch c {
+		case ' ':
+			continue
+		case 's':
+			sample.Value = math.Float64frombits(value.StaleNaN)
+		case 'n':
+			sample.Value = math.NaN()
+		}
+		ts.Samples = append(ts.Samples, sample)
+	}
+	return ts
+}
+
+func request(series ...prompb.TimeSeries) *http.Request {
+	body, _ := (&prompb.WriteRequest{Timeseries: series}).Marshal()
+	return rawRequest(snappy.Encode(nil, body))
+}
+
+func rawRequest(body []byte) *http.Request {
+	r := httptest.NewRequest(http.MethodPost, WritePath, bytes.NewReader(body))
+	r.Header.Set("Content-Type", "application/x-protobuf")
+	r.Header.Set("Content-Encoding", "snappy")
+	return r
+}
+
+func expectReply(t *testing.T, handler http.Handler, r *http.Request, status int, text string) {
+	t.Helper()
+	reply := httptest.NewRecorder()
+	if handler.ServeHTTP(reply, r); reply.Code != status || !strings.Contains(reply.Body.String(), text) {
+		t.Errorf("got %d %q, want %d with %q", reply.Code, reply.Body, status, text)
+	}
+}
+
+func (s *site) send(series ...prompb.TimeSeries) {
+	s.t.Helper()
+	expectReply(s.t, s.handler, request(series...), http.StatusNoContent, "")
+}
+
+func (s *site) expect(picture string) {
+	s.t.Helper()
+	s.Drained()
+	feedtest.Expect(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin, interval, picture)
+}
+
+func (s *site) held(slots int64) *client.SourceReadings {
+	s.Drained()
+	return feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin, s.origin+slots*interval)
+}
+
+var stories = map[string]func(*site){
+	"a silence is unknown": func(s *site) {
+		s.send(s.series(0, "12 3   45"))
+		s.expect("12?3???45?")
+	},
+	"a stale marker is no reading, and NaN is a gap": func(s *site) {
+		s.send(s.series(0, "12s3n4s"))
+		s.expect("12?3#4??")
+		if before := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+3*interval, s.origin+4*interval); before.Missing != 0 {
+			s.t.Errorf("the gap spreads to the reading before it: %+v", before.Report)
+		}
+	},
+	"retries and restarts change nothing": func(s *site) {
+		s.link.Down.Store(true)
+		s.send(s.series(0, "123"))
+		s.send(s.series(0, "123"))
+		s.Stop()
+		s.start()
+		s.send(s.series(1, "2345"))
+		s.link.Down.Store(false)
+		s.expect("12345?")
+		if held := s.held(4); held.Missing != 0 {
+			s.t.Errorf("got %+v, want no hole", held.Report)
+		}
+	},
+	"jitter costs no reading and invents no hole": func(s *site) {
+		ts := s.series(0, strings.Repeat("1", 200))
+		random := rand.New(rand.NewPCG(5, 6))
+		for i := 1; i < len(ts.Samples); i++ {
+			ts.Samples[i].Timestamp += -4000 + random.Int64N(14_000) - 7000
+		}
+		s.send(ts)
+		held := s.held(199)
+		if len(held.Runs) == 0 || held.Missing != 0 || s.held(201).Stored != 200 || held.Runs[0].Times[1] != ts.Samples[1].Timestamp {
+			s.t.Errorf("got %+v, want every sample and no hole", held.Report)
+		}
+	},
+	"a series faster than the interval is held to its own pace": func(s *site) {
+		r := request(s.series(0, "12345 6"))
+		r.URL.RawQuery = "interval=1m"
+		expectReply(s.t, s.handler, r, http.StatusNoContent, "")
+		s.expect("12345?6?")
+	},
+	"a lost spool, and a sender that repeats itself": func(s *site) {
+		s.send(s.series(0, "123"))
+		s.Drained()
+		s.Stop()
+		if err := os.RemoveAll(s.dir); err != nil {
+			s.t.Fatal(err)
+		}
+		s.start()
+		s.send(s.series(1, "2345"))
+		s.Drained()
+		s.send(s.series(5, "67"))
+		s.expect("1234567?")
+	},
+	"series are never mixed": func(s *site) {
+		cpu := func(n string) prompb.Label { return prompb.Label{Name: "cpu", Value: n} }
+		s.send(s.series(0, "12", cpu("0")))
+		expectReply(s.t, s.handler, request(s.series(2, "88", cpu("0")), s.series(2, "99", cpu("1"))), http.StatusBadRequest, "several series")
+		expectReply(s.t, s.handler, request(s.series(4, "8", cpu("0"))), http.StatusBadRequest, "several series")
+		s.send(s.series(5, "3", cpu("0")))
+		// One series may take over from another, as when a job is renamed.
+		s.send(s.series(6, "s", cpu("0")), s.series(6, "45", cpu("all")))
+		s.expect("12???345?")
+	},
+	"bad samples do not cost the good ones": func(s *site) {
+		seconds, future, nameless, other := s.series(0, "9"), s.series(1000, "9"), s.series(0, "9"), s.series(0, "9")
+		seconds.Samples[0].Timestamp /= 1000
+		nameless.Labels = nameless.Labels[:1]
+		other.Labels[0].Value = "node_load5"
+		expectReply(s.t, s.handler, request(seconds, future, nameless, other, s.series(0, "12")), http.StatusBadRequest, "3 samples were refused")
+		s.expect("12?")
+		expectReply(s.t, s.handler, httptest.NewRequest(http.MethodGet, "/metrics", nil), http.StatusOK, `{outcome="ignored"} 1`)
+	},
+	"a machine of another site holds up nobody": func(s *site) {
+		foreign := s.series(0, "99")
+		foreign.Labels[1].Value = "foreign"
+		_, err := s.cluster.Client().Declare(s.t.Context(), client.Declaration{Machines: []client.Machine{
+			{Name: "foreign", Site: "oban", Streams: map[string]client.Stream{"jobs": {Period: interval}}},
+		}})
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		s.send(foreign, s.series(0, "12"))
+		waittest.Eventually(s.t, "the other machine's samples", func() bool {
+			held := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin, s.origin+model.Hour)
+			return held != nil && held.Stored == 2
+		})
+		if waiting, dropped := s.Status(); waiting == 0 || dropped != 0 {
+			s.t.Errorf("%d bytes wait and %d readings were dropped; the foreign machine's should wait", waiting, dropped)
+		}
+	},
+}
+
+func TestStories(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &site{t: t, cluster: cluster, dir: t.TempDir(), origin: model.Floor(time.Now().UnixMilli()-3*model.Hour, model.Hour)}
+			s.start()
+			story(s)
+		})
+	}
+}
+
+func TestSamplesFromBeforeTheStartWaitForAnAdministrator(t *testing.T) {
+	secured, settings := nodetest.Secured(t)
+	settings.URLs = nodetest.Start(t, 3, secured).URLs()
+	admin, err := client.New(settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if settings.Token, err = admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}}); err != nil {
+		t.Fatal(err)
+	}
+	writer, err := client.New(settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &site{t: t, origin: model.Floor(time.Now().UnixMilli(), interval) - 2*interval}
+	s.Forwarder = feedtest.Forward(t, spool.Config{Dir: t.TempDir()}, writer)
+	s.handler = New(config(t, s.Spool))
+	s.send(s.series(0, "99"))
+	held := func() *client.SourceReadings {
+		return feedtest.Held(t, admin, t.Name(), "load", s.origin, s.origin+7*interval)
+	}
+	waittest.Eventually(t, "the declaration", func() bool { return held() != nil })
+	s.send(s.series(2, "99912"))
+	waittest.Eventually(t, "every sample since the declaration", func() bool {
+		runs := held().Runs
+		return len(runs) > 0 && slices.Contains(runs[len(runs)-1].Values, 2)
+	})
+	if first := held().Runs[0].Times[0]; first < s.origin+2*interval {
+		t.Errorf("a write token saved a sample at %d, from before the declaration", first)
+	}
+	_, err = admin.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: t.Name(), Streams: map[string]client.Stream{"load": {History: &s.origin}}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Drained()
+	feedtest.Expect(t, admin, t.Name(), "load", s.origin, interval, "9999912")
+}
+
+func openSpool(t testing.TB) *spool.Spool {
+	s, err := spool.Open(spool.Config{Dir: t.TempDir(), Limit: 1 << 20, Log: feedtest.Log(t)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func TestStatusCodes(t *testing.T) {
+	cfg := config(t, openSpool(t))
+	handler := New(cfg)
+	good := (&site{t: t, origin: time.Now().UnixMilli()}).series(0, "1")
+	with := func(name, text string) *http.Request { r := request(good); r.Header.Set(name, text); return r }
+	expectReply(t, handler, request(), http.StatusNoContent, "")
+	expectReply(t, handler, rawRequest([]byte("not snappy")), http.StatusBadRequest, "Snappy")
+	expectReply(t, handler, rawRequest(snappy.Encode(nil, []byte{0x0a, 0x7f})), http.StatusBadRequest, "not a remote write request")
+	expectReply(t, handler, rawRequest([]byte{0xff, 0xff, 0xff, 0x7f}), http.StatusRequestEntityTooLarge, "32 MiB")
+	expectReply(t, handler, rawRequest(make([]byte, maxBody+1)), http.StatusRequestEntityTooLarge, "32 MiB")
+	expectReply(t, handler, with("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request"), http.StatusUnsupportedMediaType, "1.0")
+	expectReply(t, handler, with("Content-Encoding", "zstd"), http.StatusUnsupportedMediaType, "snappy")
+	expectReply(t, handler, with("Origin", "https://example.com"), http.StatusForbidden, "web pages")
+
+	cfg.Secret = "open sesame, open sesame"
+	expectReply(t, New(cfg), request(good), http.StatusUnauthorized, "bearer")
+	expectReply(t, New(cfg), with("Authorization", "Bearer open"), http.StatusUnauthorized, "bearer")
+	expectReply(t, New(cfg), with("Authorization", "Bearer "+cfg.Secret), http.StatusNoContent, "")
+
+	cfg.Spool.Close()
+	expectReply(t, handler, request(good), http.StatusServiceUnavailable, "spool")
+}
+
+func FuzzSelectSeries(f *testing.F) {
+	seed, _ := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels:  []prompb.Label{{Name: "__name__", Value: "node_load1"}, {Name: "instance", Value: "n1:9100"}},
+		Samples: []prompb.Sample{{Timestamp: 1_700_000_000_000, Value: 1}},
+	}}}).Marshal()
+	f.Add(seed)
+	r := &relay{Config: config(f, nil)}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		selected, _ := r.selectSeries(body, &tally{})
+		for _, one := range selected {
+			if one.machine == "" || one.metric != "load" || one.samples[0].time < earliestTime {
+				t.Errorf("selected %+v", one)
+			}
+		}
+	})
+}
+
+func TestARequestThatIsGivenUpIsNeverAcknowledged(t *testing.T) {
+	handler := New(Config{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 50 { // it may or may not get its turn
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, WritePath, nil))
+		if w.Code < 400 {
+			t.Fatalf("status %d, and nothing was saved", w.Code)
+		}
+	}
+}

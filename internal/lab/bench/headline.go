@@ -1,0 +1,228 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
+)
+
+const (
+	// Partition is how long the sites have been cut off when they come back.
+	Partition = 2 * sim.Hour
+
+	probeOneIn = 10 // of the live writes of all but the smallest sites
+)
+
+// Headline is one run of the mix of questions, with live readings and a storm.
+//
+// Questions begin Warmup before Begin. A twelfth of the way through the run,
+// every site comes back from a partition; half-way, Fault is called.
+type Headline struct {
+	Archive    client.Config
+	Federation *sim.Federation
+	// Begin defaults to as soon as the archive is loaded up to the backlog.
+	Begin            time.Time
+	Warmup, Duration time.Duration
+	// Rate is this process's questions a second. It may be zero.
+	Rate float64
+	// Seed chooses the questions.
+	Seed uint64
+	// Sites are those that this process feeds. There may be none.
+	Sites []*sim.Site
+	// BacklogAge is how long before the reconnection the withheld two hours end.
+	BacklogAge time.Duration
+	// Unpaced sends the backlog as fast as it is taken.
+	Unpaced bool
+	Fault   func() error
+	// Watch, if set, is called at Begin, and what it returns at the end.
+	Watch func() func(*Record)
+	Log   Log
+}
+
+// Log is where a benchmark says what it is doing, and where it draws progress bars.
+type Log struct{ Notes, Bar io.Writer }
+
+// run is a Headline under way.
+type run struct {
+	Headline
+	askers, sources *client.Client
+	liveWrites      atomic.Int64
+	sampling        chan struct{} // bounds the cores that sampling takes
+
+	mu      sync.Mutex
+	record  Record
+	samples []sampled
+}
+
+// backlog returns the withheld time, and when the sites come back.
+func (h *Headline) backlog() (from, to int64, reconnect time.Time) {
+	reconnect = h.Begin.Add(h.Duration / 12)
+	to = reconnect.Add(-h.BacklogAge).UnixMilli() / sim.Period * sim.Period
+	return to - Partition, to, reconnect
+}
+
+// Run runs the headline, and then checks the answers.
+func (h Headline) Run(ctx context.Context) (*Record, error) {
+	r := &run{Headline: h, sampling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
+	var err error
+	if r.askers, err = NewMeteredClient(h.Archive); err != nil {
+		return nil, err
+	}
+	defer r.askers.Close()
+	if r.sources, err = NewMeteredClient(h.Archive); err != nil {
+		return nil, err
+	}
+	defer r.sources.Close()
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(h.Log.Notes, "running from %s for %s\n", r.Begin.Format(time.TimeOnly), h.Duration)
+
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.ask(running) })
+	group.Go(func() error { return r.feed(running) })
+	group.Go(func() error { return r.flush(running) })
+	group.Go(func() error { return r.direct(running) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(h.Log.Notes, "checking %d answers\n", len(r.samples))
+	settled, _, _ := r.backlog()
+	return &r.record, r.record.verify(ctx, r.Federation, settled, r.samples)
+}
+
+// prepare fixes Begin, and loads what the archive lacks before the backlog.
+func (r *run) prepare(ctx context.Context) error {
+	f := r.Federation
+	r.record = Record{Federation: describe(f), Duration: r.Duration, Rate: r.Rate, JSON: r.Archive.JSON, Unpaced: r.Unpaced}
+	scheduled := !r.Begin.IsZero()
+	for {
+		if !scheduled {
+			r.Begin = time.Now().Add(r.Warmup + 3*time.Second)
+		}
+		if len(r.Sites) == 0 {
+			break
+		}
+		from, to, _ := r.backlog()
+		if err := catchUp(ctx, r.sources, f, r.Sites, from, r.Log); err != nil {
+			return err
+		}
+		held, err := r.sources.Query(ctx, client.Query{Metric: string(f.Streams[0].Metric), From: from, To: to, Detail: client.DetailSummary})
+		if err != nil {
+			return err
+		}
+		r.record.BacklogHeld = float64(held.Stored) / float64(int64(f.Machines)*Partition/sim.Period)
+		if scheduled || time.Until(r.Begin) >= r.Warmup {
+			break
+		}
+		if time.Until(r.Begin) > -time.Minute { // keep the backlog where it is, or a slow archive never gets going
+			late := r.Warmup - time.Until(r.Begin)
+			r.Begin, r.BacklogAge = r.Begin.Add(late), r.BacklogAge+late
+			break
+		}
+	}
+	if late := r.Warmup - time.Until(r.Begin); late > time.Second {
+		return fmt.Errorf("ready %s too late to warm up and begin at %s; choose a later --begin", late.Round(time.Second), r.Begin.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// catchUp sends what the sites took before until and the archive lacks.
+func catchUp(ctx context.Context, c *client.Client, f *sim.Federation, sites []*sim.Site, until int64, log Log) error {
+	from, err := f.Frontier(ctx, c, sites, until)
+	if err != nil || from >= until {
+		return err
+	}
+	sent, err := f.Load(ctx, sim.History{From: from, To: until, Sites: sites, Unruly: true, Progress: log.Bar}, sim.ClientSink(c))
+	if err != nil {
+		return fmt.Errorf("loading history: %w", err)
+	}
+	fmt.Fprintf(log.Notes, "loaded %s\n", sent)
+	return nil
+}
+
+// direct watches the archive and causes the fault.
+func (r *run) direct(ctx context.Context) error {
+	if err := sleep.Until(ctx, r.Begin); err != nil {
+		return err
+	}
+	if r.Watch != nil {
+		defer r.update(r.Watch())
+	}
+	if r.Fault != nil {
+		if err := sleep.Until(ctx, r.Begin.Add(r.Duration/2)); err != nil {
+			return err
+		}
+		r.update(func(rec *Record) { rec.FaultAt = time.Since(r.Begin) })
+		if err := r.Fault(); err != nil {
+			return err
+		}
+	}
+	return sleep.Until(ctx, r.Begin.Add(r.Duration))
+}
+
+func (r *run) update(change func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.record)
+}
+
+// ask sends questions at random times, whether or not earlier ones have been answered.
+func (r *run) ask(ctx context.Context) error {
+	if r.Rate == 0 {
+		return nil
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	g := newQuestioner(r.Federation, r.Seed)
+	for due := r.Begin.Add(-r.Warmup); due.Before(r.Begin.Add(r.Duration)); {
+		class, sendAt := g.nextClass(), due
+		q, seed := g.question(class, due.UnixMilli()), g.rng.Uint64()
+		if err := sleep.Until(ctx, due); err != nil {
+			return err
+		}
+		asking.Go(func() { r.askOne(ctx, class, q, sendAt, seed) })
+		due = due.Add(time.Duration(g.rng.ExpFloat64() / r.Rate * float64(time.Second)))
+	}
+	r.update(func(rec *Record) { rec.Repeats = g.repeats })
+	return nil
+}
+
+func (r *run) askOne(ctx context.Context, class Class, q client.Query, due time.Time, seed uint64) {
+	answer, end, err := query(ctx, r.askers, q, timeout)
+	if due.Before(r.Begin) {
+		return
+	}
+	var sample *sim.Sample
+	if err == nil {
+		r.sampling <- struct{}{}
+		sample, err = r.Federation.Sample(q, answer, sampleLimit, rand.New(rand.NewPCG(seed, 2)))
+		<-r.sampling
+		err = wrong(err)
+	}
+	r.update(func(rec *Record) {
+		rec.add(class, due.Sub(r.Begin), end.Sub(due), q.Values().Encode(), err)
+		if err == nil {
+			r.samples = append(r.samples, sampled{sample, len(rec.Waits) - 1})
+		}
+	})
+}
+
+func query(ctx context.Context, c *client.Client, q client.Query, limit time.Duration) (answer *client.Answer, end time.Time, err error) {
+	end, err = Measure(ctx, limit, func(ctx context.Context) (err error) {
+		answer, err = c.Query(ctx, q)
+		return err
+	})
+	return answer, end, err
+}

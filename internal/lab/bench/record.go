@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
+)
+
+// sampleLimit is how many cells, and how many machines' reports, are kept of an answer.
+const sampleLimit = 24
+
+// Record is everything measured in a run. The records of several processes can be merged.
+type Record struct {
+	Federation    string
+	Duration      time.Duration
+	Rate          float64
+	JSON, Unpaced bool
+	// Fault says what was done at FaultAt, if anything.
+	Fault   string
+	FaultAt time.Duration
+
+	Waits []Wait
+	// Failures are those that belong to no Wait.
+	Failures []string
+	// Repeats counts questions that were asked before.
+	Repeats int
+	// Checked counts what was compared with the truth, in that many Answers,
+	// of which CellsTooLarge had no cell within the budget.
+	Checked                sim.Verified
+	Answers, CellsTooLarge int
+
+	BacklogReadings int64
+	BacklogTook     time.Duration
+	// BacklogHeld is the share of the backlog that an earlier run had already sent.
+	BacklogHeld float64
+
+	// Of a local cluster only: the cores in use during the run, the sum of the
+	// nodes' peak resident bytes, and how long the failed node took to be ready again.
+	Cores  float64
+	Memory uint64
+	Ready  time.Duration
+}
+
+// Wait is one request.
+type Wait struct {
+	Class Class
+	// At is when it was due, from the beginning of the run. Took runs from then to its last byte.
+	At, Took time.Duration
+	// What is the question or the site.
+	What string
+	// Failure, if set, makes the wait infinite.
+	Failure string `json:",omitempty"`
+}
+
+const wrongPrefix = "WRONG ANSWER: "
+
+func wrong(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(wrongPrefix + err.Error())
+}
+
+func (r *Record) add(class Class, at, took time.Duration, what string, err error) {
+	w := Wait{Class: class, At: at, Took: took, What: what}
+	if err != nil {
+		w.Took, w.Failure = 0, err.Error()
+	}
+	r.Waits = append(r.Waits, w)
+}
+
+// Wrong counts the answers that contradict themselves or the truth.
+func (r *Record) Wrong() (n int) {
+	for _, w := range r.Waits {
+		if strings.HasPrefix(w.Failure, wrongPrefix) {
+			n++
+		}
+	}
+	return n
+}
+
+// Merge adds what another process recorded of the same run.
+func (r *Record) Merge(o *Record) error {
+	if r.Federation != o.Federation || r.Duration != o.Duration {
+		return fmt.Errorf("%s of %s and %s of %s are not the same run", r.Duration, r.Federation, o.Duration, o.Federation)
+	}
+	r.Rate += o.Rate
+	r.Unpaced = r.Unpaced || o.Unpaced
+	r.Waits = append(r.Waits, o.Waits...)
+	r.Failures = append(r.Failures, o.Failures...)
+	r.Repeats += o.Repeats
+	r.Checked.Add(o.Checked)
+	r.Answers += o.Answers
+	r.CellsTooLarge += o.CellsTooLarge
+	r.BacklogReadings += o.BacklogReadings
+	r.BacklogTook = max(r.BacklogTook, o.BacklogTook)
+	r.BacklogHeld = max(r.BacklogHeld, o.BacklogHeld)
+	return nil
+}
+
+// sampled is what was kept of the answer to Waits[wait].
+type sampled struct {
+	*sim.Sample
+	wait int
+}
+
+// budget is how many readings may be generated to check one answer.
+func budget(class Class) int64 {
+	switch class {
+	case Everything:
+		return 60e6
+	case Labels, WeekHourly, WeekOffset:
+		return 15e6
+	default:
+		return 2e6
+	}
+}
+
+// verify compares the samples with the truth, on every core.
+func (r *Record) verify(ctx context.Context, f *sim.Federation, settled int64, samples []sampled) error {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, s := range samples {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			w := &r.Waits[s.wait]
+			checked, err := f.Verify(s.Sample, &sim.Oracle{Settled: settled}, budget(w.Class))
+			if err != nil {
+				w.Failure = wrong(err).Error()
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			r.Checked.Add(checked)
+			r.Answers++
+			if checked.Cells == 0 {
+				r.CellsTooLarge++
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+func describe(f *sim.Federation) string {
+	streams := make([]string, len(f.Streams))
+	for i, s := range f.Streams {
+		streams[i] = fmt.Sprintf("%s since %s", s.Metric, time.UnixMilli(s.Start).UTC().Format(time.DateOnly))
+	}
+	return f.Signature() + "; " + strings.Join(streams, ", ")
+}

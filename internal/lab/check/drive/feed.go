@@ -1,0 +1,165 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
+)
+
+const (
+	// RelayMetric is the metric that a relay under check must pass on, at an interval of one second.
+	RelayMetric = "check_relayed"
+	// AgentMetric is the stream that an agent under check fills with the time, in Unix milliseconds.
+	AgentMetric = "running_jobs"
+)
+
+// feed is a source that reaches the archive through an agent or a relay.
+type feed struct {
+	*run
+	machine, metric string
+	begun           int64
+	// give hands the feeder a sample, or finds out which it has taken.
+	give func(context.Context)
+	// last is the newest finite value that the feeder has.
+	last float64
+	// logged is the time in the newest line of an agent's log that has been recorded.
+	logged int64
+}
+
+func (r *run) feeds() []*feed {
+	var feeds []*feed
+	begun := time.Now().UnixMilli()
+	if r.Relay != "" {
+		f := &feed{run: r, machine: "relayed." + r.id, metric: RelayMetric, begun: begun}
+		f.give = f.scrape
+		feeds = append(feeds, f)
+	}
+	for machine, file := range r.Agents {
+		f := &feed{run: r, machine: machine, metric: AgentMetric, begun: begun}
+		f.give = func(context.Context) { f.readLog(file) }
+		feeds = append(feeds, f)
+	}
+	return feeds
+}
+
+func (f *feed) question() client.Query {
+	return client.Query{Metric: f.metric, Match: client.MatchMachines(f.machine), From: f.begun - int64(client.Minute), To: f.begun + int64(client.Day)}
+}
+
+// work feeds once a second, and now and then reads back, until running ends.
+func (f *feed) work(running, requests context.Context) {
+	asked := make(chan struct{})
+	go func() {
+		defer close(asked)
+		for sleep.For(running, 3*time.Second) == nil {
+			f.send(requests, record.Event{Kind: record.Readings, Query: new(f.question())})
+		}
+	}()
+	for sleep.For(running, time.Second) == nil {
+		f.give(requests)
+	}
+	<-asked
+}
+
+// await waits until the archive shows the feed's last value, and no gap that may be backlog.
+func (f *feed) await(ctx context.Context) {
+	for stored := int64(-1); f.last != 0 && sleep.For(ctx, time.Second) == nil; {
+		e := f.send(ctx, record.Event{Kind: record.Readings, Query: new(f.question())})
+		if e.Readings == nil || len(e.Readings.Sources) == 0 {
+			continue
+		}
+		var older int64
+		var arrived bool
+		for _, run := range e.Readings.Sources[0].Runs {
+			for _, v := range run.Values {
+				if arrived = arrived || v == f.last; v <= f.last {
+					older++
+				}
+			}
+		}
+		if arrived && older == stored {
+			return
+		}
+		stored = older
+	}
+}
+
+// scrape sends the relay one sample until it takes it, as Prometheus would. Some scrapes
+// are missed, some give NaN, and some are sent twice.
+func (f *feed) scrape(ctx context.Context) {
+	sample := record.Sample{Machine: f.machine, Metric: f.metric, Time: time.Now().UnixMilli(), Value: client.Float(f.last + 1 + rand.Float64())}
+	n := rand.N(20)
+	if n == 0 {
+		return
+	} else if n == 1 && f.last != 0 {
+		sample.Value = client.Float(math.NaN())
+	} else {
+		f.last = float64(sample.Value)
+	}
+	body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels:  []prompb.Label{{Name: "__name__", Value: f.metric}, {Name: "instance", Value: f.machine}},
+		Samples: []prompb.Sample{{Timestamp: sample.Time, Value: float64(sample.Value)}},
+	}}}).Marshal()
+	if err != nil {
+		panic(err)
+	}
+	for copies := oneOf(1, 1, 1, 2); copies > 0; {
+		e := record.Event{Kind: record.Fed, Way: record.Relay, Begin: f.log.Now(), Samples: []record.Sample{sample}}
+		sending, cancel := context.WithTimeout(ctx, requestTimeout)
+		reply := f.exchange(sending, &e, request{method: http.MethodPost, url: f.Relay, body: snappy.Encode(nil, body), anonymous: true,
+			header: http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}, "X-Prometheus-Remote-Write-Version": {"0.1.0"}}})
+		cancel()
+		e.End, e.Error = f.log.Now(), e.Error+string(reply)
+		f.log.Add(&e)
+		if e.Decided() {
+			copies--
+		} else if sleep.For(ctx, 500*time.Millisecond) != nil {
+			return
+		}
+	}
+}
+
+// readLog records the values that an agent's collector has printed since the last look.
+// Whoever kills the agent adds a line with "killed" and the time.
+func (f *feed) readLog(file string) {
+	e := record.Event{Kind: record.Fed, Way: record.Agent, Begin: f.log.Now(), Status: http.StatusOK}
+	text, err := os.ReadFile(file)
+	sample := record.Sample{Machine: f.machine, Metric: f.metric}
+	for line := range strings.Lines(string(text)) {
+		if !strings.HasSuffix(line, "\n") {
+			break
+		}
+		number, killed := strings.CutPrefix(strings.TrimSpace(line), "killed ")
+		var at int64
+		if at, err = strconv.ParseInt(number, 10, 64); err != nil {
+			break
+		}
+		if killed {
+			sample.Killed = at
+		} else {
+			sample.Time, sample.Value, sample.Killed = at, client.Float(at), 0
+		}
+		if sample.Time >= f.begun && at > f.logged {
+			f.last, f.logged = float64(sample.Value), at
+			e.Samples = append(e.Samples, sample)
+		}
+	}
+	if err != nil {
+		e.Status, e.Error = http.StatusBadRequest, fmt.Sprintf("the log of %s's collector: %v", f.machine, err)
+	}
+	e.End = f.log.Now()
+	f.log.Add(&e)
+}

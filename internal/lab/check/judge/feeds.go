@@ -1,0 +1,150 @@
+package judge
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
+)
+
+// silence is the longest time between two samples that is called complete. An agent has none.
+var silence = map[record.Way]int64{record.Relay: record.RelayInterval * 3 / 2, record.Import: record.ImportInterval * 3 / 2}
+
+// agentTick is how many milliseconds an agent may take from running a collector to spooling its value:
+// the second in which it measures idle CPUs, and a sync.
+const agentTick = 1250
+
+// fedSource is what an agent, a relay or an import was given for one machine.
+type fedSource struct {
+	way record.Way
+	// samples are in the order of their times.
+	samples []record.Sample
+	// shown has the first answer that showed each value.
+	shown map[float64]*record.Event
+	// imports are the files that were imported to the end.
+	imports []*record.Event
+}
+
+// imported returns a file with all the rows from one time to another, whose import ended before e began.
+func (f *fedSource) imported(e *record.Event, from, to int64) *record.Event {
+	for _, file := range f.imports {
+		if rows := file.Samples; file.End < e.Begin && rows[0].Time <= from && to <= rows[len(rows)-1].Time {
+			return file
+		}
+	}
+	return nil
+}
+
+// fedBy returns the fed source that a question is about, if any.
+func (j *judge) fedBy(e *record.Event) *fedSource {
+	if e.Kind != record.Readings {
+		return nil
+	}
+	return j.fed[e.Query.Match]
+}
+
+func (j *judge) readFeeds() {
+	finish := never
+	for _, e := range j.events {
+		if e.Kind == record.Finish {
+			finish = e.End
+		}
+		if e.Kind != record.Fed {
+			continue
+		}
+		if e.Decided() && e.Status >= 300 {
+			j.fail(Feeds, e, "status %d: %s", e.Status, e.Error)
+			continue
+		}
+		for n, s := range e.Samples {
+			match := client.MatchMachines(s.Machine)
+			if j.fed[match] == nil {
+				j.fed[match] = &fedSource{way: e.Way, shown: map[float64]*record.Event{}}
+			}
+			f := j.fed[match]
+			if i, known := slices.BinarySearchFunc(f.samples, s, func(a, b record.Sample) int { return cmp.Compare(a.Time, b.Time) }); !known {
+				f.samples = slices.Insert(f.samples, i, s)
+				j.count(Feeds, "samples by "+string(e.Way), 1)
+			} else if s.Killed != 0 {
+				f.samples[i].Killed = s.Killed
+				j.count(Feeds, "kills of an agent", 1)
+			}
+			if n == 0 && e.Way == record.Import && e.Decided() {
+				f.imports = append(f.imports, e)
+			}
+		}
+	}
+	for match, f := range j.fed {
+		readBack := false
+		for _, e := range j.events {
+			if answered(e, record.Readings) && e.Query.Match == match && len(e.Readings.Sources) == 1 {
+				j.checkFed(e, f, finish)
+				readBack = readBack || e.Begin >= finish
+			}
+		}
+		if !readBack {
+			j.fail(Feeds, j.events[0], "%s was never read back at the end", match)
+		}
+	}
+}
+
+// checkFed checks one answer about a fed source. One that began after finish must have everything.
+func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
+	j.count(Feeds, "answers", 1)
+	got := &e.Readings.Sources[0]
+	first, last := f.samples[0].Time, f.samples[len(f.samples)-1].Time
+	given := map[float64]int64{}
+	for _, s := range f.samples {
+		given[float64(s.Value)] = s.Time
+	}
+	stored := map[float64]bool{}
+	for _, a := range storedAtoms(got.Runs) {
+		v := a.value()
+		if f.way == record.Agent && (v < float64(first) || v > float64(last)) {
+			continue // The agent ran before the check, and goes on after it.
+		}
+		if t, ok := given[v]; !ok || stored[v] || f.way != record.Agent && t != a.time {
+			j.fail(Feeds, e, "%s: %v is repeated, or was never given to the %s", got.Machine, a, f.way)
+			return
+		}
+		if stored[v] = true; f.shown[v] == nil {
+			f.shown[v] = e
+		}
+	}
+	inGap := func(t int64) bool {
+		return slices.ContainsFunc(got.Gaps, func(g client.Gap) bool { return g.From <= t && t < g.To })
+	}
+	inHole := func(t int64) bool {
+		return inGap(t) || slices.ContainsFunc(got.Tails, func(h client.Tail) bool { return h.From <= t && (h.To == 0 || t < h.To) })
+	}
+	// An import moves its source's beginning back, so rows before all that the answer shows are not yet its business.
+	begun := f.way != record.Import
+	for i, s := range f.samples {
+		v, before := float64(s.Value), f.samples[max(0, i-1)]
+		between, file := (s.Time+before.Time)/2, f.imported(e, s.Time, s.Time)
+		silent := f.way != record.Agent && s.Time-before.Time > silence[f.way] && begun
+		begun = begun || stored[v] || file != nil || inHole(s.Time)
+		switch earlier := f.shown[v]; {
+		case !stored[v] && earlier != nil && earlier.End < e.Begin:
+			j.fail(Feeds, e, "%s: the sample at %d is absent, but line %d showed it", got.Machine, s.Time, earlier.Line)
+		case !stored[v] && s.Killed != 0 && s.Killed-s.Time <= agentTick && !inGap(s.Time):
+			continue // The agent may have died before it numbered this value, which is then no reading.
+		case !stored[v] && !math.IsNaN(v) && e.Begin >= finish:
+			j.fail(Feeds, e, "%s: the sample at %d never arrived", got.Machine, s.Time)
+		case !stored[v] && !math.IsNaN(v) && file != nil:
+			j.fail(Feeds, e, "%s: the row at %d is absent, but line %d imported it", got.Machine, s.Time, file.Line)
+		case !stored[v] && begun && !inHole(s.Time):
+			j.fail(Feeds, e, "%s: the sample at %d is absent, and no hole says so", got.Machine, s.Time)
+		case silent && !inHole(between):
+			j.fail(Feeds, e, "%s: the silence before %d is no hole", got.Machine, s.Time)
+		case !silent && stored[v] && stored[float64(before.Value)] && f.imported(e, before.Time, s.Time) != nil && inHole(between):
+			j.fail(Feeds, e, "%s: there is a hole before %d, where a file had none", got.Machine, s.Time)
+		default:
+			continue
+		}
+		return
+	}
+}

@@ -1,0 +1,203 @@
+// Package subanswer encodes a replica's share of an answer, on its way to the node that was asked.
+//
+// A part is a sequence of records, each a tag and its fields. Records may come in any order, so the
+// tasks of a scan write theirs apart, and the part is their concatenation.
+package subanswer
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const (
+	tagSeries = iota + 1
+	tagCells
+	tagReport
+	tagTotals
+)
+
+// Stretch is the most cells in a record. A longer row travels in several, so that no node needs all
+// its cells at once.
+const Stretch = 16 << 10
+
+// Part is some decoded parts, added up. It shares the bytes that it was decoded from.
+type Part struct {
+	Groups  []Group
+	Reports []Report
+	Totals
+}
+
+// Group is the sources of one group that the replica scanned.
+type Group struct {
+	// Machine is the ID of any member, which gives the group's labels.
+	Machine uint32
+	// First is the bucket at which Data begins: a multiple of [Stretch].
+	First uint32
+	// Whole tells that Data is the finished series, in the format of the answer. Otherwise it is
+	// cells, for [MergeCells].
+	Whole bool
+	Data  []byte
+}
+
+// Report is one source's report, in the client's binary encoding.
+type Report struct {
+	Machine uint32
+	counts  uint32 // the length of all but the holes
+	data    []byte
+}
+
+// Listed tells whether the report has its holes. A replica leaves them out if it expects that the
+// answer will not list them.
+func (r *Report) Listed() bool { return len(r.data) > int(r.counts) }
+
+// Bytes returns the report with or without its holes.
+func (r *Report) Bytes(holes bool) []byte {
+	if holes {
+		return r.data
+	}
+	return r.data[:r.counts]
+}
+
+// Totals adds up some sources over the whole range.
+type Totals struct {
+	Stored int64
+	model.Counts
+}
+
+// Add adds the totals of other sources.
+func (t *Totals) Add(o Totals) {
+	t.Stored += o.Stored
+	t.Counts.Add(o.Counts)
+}
+
+func (t *Totals) fields() [6]*int64 {
+	return [...]*int64{&t.Stored, &t.InGaps, &t.InTail, &t.AtLeast, &t.Gaps, &t.Tails}
+}
+
+// AppendTotals appends a record of totals. Those of one part add up.
+func AppendTotals(b []byte, t Totals) []byte {
+	b = append(b, tagTotals)
+	for _, v := range t.fields() {
+		b = binary.AppendUvarint(b, uint64(*v))
+	}
+	return b
+}
+
+// AppendSeries appends the finished series of a whole group, which write appends.
+func AppendSeries(b []byte, machine uint32, write func([]byte) []byte) []byte {
+	return appendSized(appendTag(b, tagSeries, machine), write)
+}
+
+// AppendReport appends a report, with its holes if they are to be listed.
+func AppendReport(b []byte, machine uint32, r *wire.Report, list bool) []byte {
+	b = append(appendTag(b, tagReport, machine), 0, 0, 0, 0, 0, 0, 0, 0)
+	start := len(b)
+	b = wire.AppendReport(b, r)
+	binary.LittleEndian.PutUint32(b[start-8:], uint32(len(b)-start))
+	if list {
+		b = wire.AppendHoles(b, r)
+	}
+	binary.LittleEndian.PutUint32(b[start-4:], uint32(len(b)-start))
+	return b
+}
+
+func appendTag(b []byte, tag byte, machine uint32) []byte {
+	return binary.LittleEndian.AppendUint32(append(b, tag), machine)
+}
+
+func appendSized(b []byte, write func([]byte) []byte) []byte {
+	start := len(b) + 4
+	b = write(append(b, 0, 0, 0, 0))
+	binary.LittleEndian.PutUint32(b[start-4:], uint32(len(b)-start))
+	return b
+}
+
+// Decode adds a part.
+func (p *Part) Decode(b []byte) error {
+	r := codec.Reader{B: b}
+	sized := func() []byte { return r.Bytes(int(r.Uint32())) }
+	for len(r.B) > 0 && r.Err() == nil {
+		switch r.Byte() {
+		case tagSeries:
+			p.Groups = append(p.Groups, Group{Machine: r.Uint32(), Whole: true, Data: sized()})
+		case tagCells:
+			p.Groups = append(p.Groups, Group{Machine: r.Uint32(), First: r.Uint32(), Data: sized()})
+		case tagReport:
+			if report := (Report{r.Uint32(), r.Uint32(), sized()}); int64(report.counts) <= int64(len(report.data)) {
+				p.Reports = append(p.Reports, report)
+			} else {
+				r.Fail()
+			}
+		case tagTotals:
+			var t Totals
+			for _, v := range t.fields() {
+				*v = int64(r.Uvarint())
+			}
+			p.Add(t)
+		default:
+			r.Fail()
+		}
+	}
+	return r.Err()
+}
+
+// AppendCells appends a stretch of a group's cells, from some bucket on. A figure is written only if
+// some source has a share in it.
+func AppendCells(b []byte, machine uint32, first int, cells []model.Cell) []byte {
+	return appendSized(binary.LittleEndian.AppendUint32(appendTag(b, tagCells, machine), uint32(first)), func(b []byte) []byte {
+		for i := range cells {
+			c := &cells[i]
+			b = binary.AppendUvarint(b, uint64(c.Stored))
+			b = appendFigures(b, c.Complete, c.Exact)
+			if b = binary.AppendUvarint(b, uint64(c.Missing)); c.Missing > 0 {
+				b = binary.AppendUvarint(b, uint64(c.InTail))
+				b = appendFigures(b, c.Seen, c.Observed)
+				b = appendFigures(b, c.Certain, c.Lower, c.Upper)
+				b = appendFigures(b, c.Optional, c.Least, c.Greatest)
+			}
+		}
+		return b
+	})
+}
+
+func appendFigures(b []byte, sources int32, figures ...float64) []byte {
+	if b = binary.AppendUvarint(b, uint64(sources)); sources > 0 {
+		for _, f := range figures {
+			b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f))
+		}
+	}
+	return b
+}
+
+// MergeCells adds the cells of a [Group] to as many others.
+func MergeCells(cells []model.Cell, across model.Across, data []byte) error {
+	r := codec.Reader{B: data}
+	figures := func(sources *int32, figures ...*float64) {
+		if *sources = int32(r.Int(math.MaxInt32)); *sources > 0 {
+			for _, f := range figures {
+				*f = math.Float64frombits(r.Uint64())
+			}
+		}
+	}
+	for i := range cells {
+		var one [1]model.Cell
+		c := &one[0]
+		c.Stored = int64(r.Uvarint())
+		figures(&c.Complete, &c.Exact)
+		if c.Missing = int64(r.Uvarint()); c.Missing > 0 {
+			c.InTail = int64(r.Uvarint())
+			figures(&c.Seen, &c.Observed)
+			figures(&c.Certain, &c.Lower, &c.Upper)
+			figures(&c.Optional, &c.Least, &c.Greatest)
+		}
+		across.Merge(cells[i:], one[:])
+	}
+	if len(r.B) > 0 {
+		r.Fail()
+	}
+	return r.Err()
+}

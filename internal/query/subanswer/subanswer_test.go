@@ -1,0 +1,63 @@
+package subanswer
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+var someCells = []model.Cell{
+	{},
+	{Stored: 240, Exact: 16.5, Complete: 2},
+	{Stored: 3, Missing: 9, InTail: 4, Seen: 1, Observed: 2, Certain: 1, Lower: -1, Upper: 7, Optional: 2, Least: -3, Greatest: 8},
+}
+
+var someReport = wire.Report{Machine: "a", TailCount: 1, Tails: []wire.Tail{{From: 5}}}
+
+func somePart() []byte {
+	text := func(s string) func([]byte) []byte { return func(b []byte) []byte { return append(b, s...) } }
+	b := AppendTotals(AppendCells(nil, 1, Stretch, someCells), Totals{Stored: 5})
+	b = AppendReport(AppendSeries(b, 2, text("series")), 3, &someReport, true)
+	return AppendTotals(b, Totals{Stored: 6, Counts: model.Counts{Tails: 1}})
+}
+
+func TestAPartComesBack(t *testing.T) {
+	var p Part
+	err := p.Decode(somePart())
+	if err != nil || p.Stored != 11 || p.Groups[0].First != Stretch || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" ||
+		!slices.Equal(p.Reports[0].Bytes(true), wire.AppendHoles(wire.AppendReport(nil, &someReport), &someReport)) {
+		t.Fatalf("got %+v, %v", p, err)
+	}
+	cells := make([]model.Cell, len(someCells))
+	if err := MergeCells(cells, model.AcrossMin, p.Groups[0].Data); err != nil || !slices.Equal(cells, someCells) {
+		t.Errorf("got %+v, %v", cells, err)
+	}
+	for _, n := range []int{2, 4} {
+		if MergeCells(make([]model.Cell, n), model.AcrossSum, p.Groups[0].Data) == nil {
+			t.Errorf("3 cells passed for %d", n)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(somePart())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var p Part
+		if p.Decode(b) != nil {
+			return
+		}
+		for _, r := range p.Reports {
+			if len(r.Bytes(false)) > len(r.Bytes(true)) {
+				t.Fatalf("a report is longer without its holes: %+v", r)
+			}
+		}
+		for _, g := range p.Groups {
+			if len(g.Data) >= len(b) {
+				t.Fatalf("a group of %d bytes in a part of %d", len(g.Data), len(b))
+			}
+			_ = MergeCells(make([]model.Cell, 3), model.AcrossAvg, g.Data)
+		}
+	})
+}

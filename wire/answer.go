@@ -1,0 +1,134 @@
+package wire
+
+import (
+	"encoding/json"
+)
+
+// Counts says how much of a range is stored, and how much may be absent.
+type Counts struct {
+	Stored int64 `json:"stored"`
+	// Missing is InGaps + InTail: the most that can be absent. 0 means complete.
+	Missing int64 `json:"missing"`
+	// AtLeast is how many readings are certainly absent.
+	AtLeast int64 `json:"at_least"`
+	// InGaps is the most that known gaps can hide.
+	InGaps int64 `json:"in_gaps"`
+	// InTail is the most that unknown tails can hide.
+	InTail int64 `json:"in_tail"`
+}
+
+// Answer is the reply to a [Query].
+type Answer struct {
+	Metric string   `json:"metric"`
+	From   int64    `json:"from"`
+	To     int64    `json:"to"`
+	Step   Duration `json:"step"`
+	Over   string   `json:"over"`
+	Across string   `json:"across"`
+	// Inventory is the version of the inventory that the answer is about.
+	Inventory uint64 `json:"inventory"`
+	// Complete is true only if no gap or tail touches the range and no group is unavailable.
+	Complete bool `json:"complete"`
+	// Counts are the totals. They are unknown, and zero here, if a group is unavailable.
+	Counts
+	Series      []Series `json:"series"`
+	SourceCount int64    `json:"source_count"`
+	// HolesListed says whether the reports list their gaps and tails.
+	HolesListed bool `json:"holes_listed"`
+	// Sources reports on each source that is not complete or has broken its limits.
+	Sources []Report `json:"sources"`
+	// Unavailable names the groups that a partial answer leaves out.
+	Unavailable []Group `json:"unavailable,omitempty"`
+}
+
+// MarshalJSON leaves the totals out of a partial answer, so that they cannot be read as zero.
+func (a Answer) MarshalJSON() ([]byte, error) {
+	type plain Answer
+	if len(a.Unavailable) == 0 {
+		return json.Marshal(plain(a))
+	}
+	return json.Marshal(struct {
+		plain
+		Stored  *int64 `json:"stored,omitempty"`
+		Missing *int64 `json:"missing,omitempty"`
+		AtLeast *int64 `json:"at_least,omitempty"`
+		InGaps  *int64 `json:"in_gaps,omitempty"`
+		InTail  *int64 `json:"in_tail,omitempty"`
+	}{plain: plain(a)})
+}
+
+// Group names a group of sources by the values of the labels in [Query.By].
+type Group struct {
+	Labels map[string]string `json:"labels"`
+}
+
+// Series holds one group's cells, a column for each figure and a row for each bucket.
+type Series struct {
+	Labels map[string]string `json:"labels"`
+	// Observed is the result on the stored readings alone; NaN if there are none.
+	Observed Floats `json:"observed"`
+	// Lower and Upper contain the true value; NaN if nothing is stored or missing.
+	Lower   Floats  `json:"lower"`
+	Upper   Floats  `json:"upper"`
+	Stored  []int64 `json:"stored"`
+	Missing []int64 `json:"missing"`
+	InTail  []int64 `json:"in_tail"`
+}
+
+// Report says what one source lacks in a range.
+type Report struct {
+	Machine string `json:"machine"`
+	Counts
+	GapCount  int64 `json:"gap_count"`
+	TailCount int64 `json:"tail_count"`
+	// LimitsBroken is set while a stored or expired value lies outside the declared limits.
+	LimitsBroken bool `json:"limits_broken,omitempty"`
+	// Gaps and Tails touch the range. They are in time order and whole, not cut to it.
+	// They are nil unless the holes are listed.
+	Gaps  []Gap  `json:"gaps,omitzero"`
+	Tails []Tail `json:"tails,omitzero"`
+}
+
+// Gap is readings First to Last of an epoch: they were taken in [From, To) and are not stored.
+type Gap struct {
+	Epoch int64 `json:"epoch"`
+	First int64 `json:"first"`
+	Last  int64 `json:"last"`
+	From  int64 `json:"from"`
+	To    int64 `json:"to"`
+}
+
+// Tail is a stretch [From, To) in which a source may have taken any number of readings.
+type Tail struct {
+	From int64 `json:"from"`
+	// To is zero if the tail is endless.
+	To int64 `json:"to,omitempty"`
+	// Epoch had taken Seq readings before From. A [Mark] with both closes the tail.
+	Epoch int64 `json:"epoch,omitempty"`
+	Seq   int64 `json:"seq,omitempty"`
+}
+
+// Readings is the reply to GET /v1/readings.
+type Readings struct {
+	Metric    string `json:"metric"`
+	From      int64  `json:"from"`
+	To        int64  `json:"to"`
+	Inventory uint64 `json:"inventory"`
+	Complete  bool   `json:"complete"`
+	Counts
+	Sources []SourceReadings `json:"sources"`
+}
+
+// SourceReadings is one source's report, with its holes listed, and its stored readings.
+type SourceReadings struct {
+	Report
+	Runs []StoredRun `json:"runs"`
+}
+
+// StoredRun is consecutively numbered readings as the archive returns them.
+type StoredRun struct {
+	Epoch  int64     `json:"epoch"`
+	Seq    int64     `json:"seq"`
+	Times  []int64   `json:"times"`
+	Values []float64 `json:"values"`
+}

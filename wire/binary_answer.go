@@ -1,0 +1,255 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// answerMagic begins a binary answer. Its last byte is the version.
+//
+// An answer is a head, its series, and its reports, each followed by its holes if
+// they are listed. No record refers to another, so different nodes can render them.
+const answerMagic = "LcA\x01"
+
+var errDamagedAnswer = errors.New("the binary answer is damaged or of another version: use a client that matches the archive, or JSON")
+
+// AppendBinary appends the binary form of a.
+func (a *Answer) AppendBinary(b []byte) ([]byte, error) {
+	b = AppendAnswerHead(b, a, len(a.Series), len(a.Sources))
+	for i := range a.Series {
+		b = AppendSeries(b, &a.Series[i])
+	}
+	for i := range a.Sources {
+		if b = AppendReport(b, &a.Sources[i]); a.HolesListed {
+			b = AppendHoles(b, &a.Sources[i])
+		}
+	}
+	return b, nil
+}
+
+// AppendAnswerHead appends all of a but Series and Sources, and how many of each will follow.
+func AppendAnswerHead(b []byte, a *Answer, series, reports int) []byte {
+	b = append(b, answerMagic...)
+	b = appendString(appendString(appendString(b, a.Metric), a.Over), a.Across)
+	b = appendNumbers(b, a.From, a.To, int64(a.Step), int64(a.Inventory), bit(a.Complete), bit(a.HolesListed), a.SourceCount)
+	b = appendNumbers(a.append(b), int64(len(a.Unavailable)))
+	for _, g := range a.Unavailable {
+		b = appendLabels(b, g.Labels)
+	}
+	return appendNumbers(b, int64(series), int64(reports))
+}
+
+// AppendSeries appends one series, whose columns are of one length.
+func AppendSeries(b []byte, s *Series) []byte {
+	return AppendCells(appendNumbers(appendLabels(b, s.Labels), int64(len(s.Stored))), s)
+}
+
+// AppendSeriesHead begins a series with some labels, and so many cells, which [AppendCells] appends.
+func AppendSeriesHead(b []byte, names []string, value func(name string) string, cells int) []byte {
+	b = appendNumbers(b, int64(len(names)))
+	for _, name := range names {
+		b = appendString(appendString(b, name), value(name))
+	}
+	return appendNumbers(b, int64(cells))
+}
+
+// AppendCells appends the columns of s, as some or all of the cells of a series.
+func AppendCells(b []byte, s *Series) []byte {
+	for i, stored := range s.Stored {
+		observed, lower, upper := math.Float64bits(s.Observed[i]), math.Float64bits(s.Lower[i]), math.Float64bits(s.Upper[i])
+		wide := s.Missing[i]|s.InTail[i] != 0 || lower != observed || upper != observed
+		b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(stored<<1|bit(wide))), observed)
+		if wide {
+			b = appendNumbers(b, s.Missing[i], s.InTail[i])
+			b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, lower), upper)
+		}
+	}
+	return b
+}
+
+// AppendReport appends one report without its holes.
+func AppendReport(b []byte, r *Report) []byte {
+	return appendNumbers(r.append(appendString(b, r.Machine)), r.GapCount, r.TailCount, bit(r.LimitsBroken))
+}
+
+// AppendHoles appends a report's gaps and tails. It follows [AppendReport] if, and
+// only if, the answer lists holes.
+func AppendHoles(b []byte, r *Report) []byte {
+	b = appendNumbers(b, int64(len(r.Gaps)), int64(len(r.Tails)))
+	var p Gap
+	for _, g := range r.Gaps {
+		if g.Epoch != p.Epoch {
+			p.Last = 0
+		}
+		b = appendNumbers(b, g.Epoch-p.Epoch, g.First-p.Last, g.Last-g.First, g.From-p.To, g.To-g.From)
+		p = g
+	}
+	for _, t := range r.Tails {
+		b = appendNumbers(b, t.From, t.To, t.Epoch, t.Seq)
+	}
+	return b
+}
+
+func (c *Counts) append(b []byte) []byte {
+	return appendNumbers(b, c.Stored, c.Missing, c.AtLeast, c.InGaps, c.InTail)
+}
+
+func appendLabels(b []byte, labels map[string]string) []byte {
+	b = appendNumbers(b, int64(len(labels)))
+	for name, value := range labels {
+		b = appendString(appendString(b, name), value)
+	}
+	return b
+}
+
+func appendNumbers(b []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, uint64(n))
+	}
+	return b
+}
+
+func bit(set bool) int64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// UnmarshalBinary reads a whole answer. It keeps nothing of b.
+func (a *Answer) UnmarshalBinary(b []byte) error {
+	d := &recordDecoder{Reader: codec.Reader{B: b}}
+	if string(d.Bytes(len(answerMagic))) != answerMagic {
+		return errDamagedAnswer
+	}
+	*a = Answer{
+		Metric: d.string(), Over: d.string(), Across: d.string(),
+		From: d.number(), To: d.number(), Step: Duration(d.number()), Inventory: d.Uvarint(),
+		Complete: d.number() != 0, HolesListed: d.number() != 0, SourceCount: d.number(),
+		Counts: d.counts(),
+	}
+	for range d.length(1) {
+		a.Unavailable = append(a.Unavailable, Group{d.labels()})
+	}
+	a.Series, a.Sources = make([]Series, d.length(2)), make([]Report, d.length(9))
+	for i := range a.Series {
+		d.series(&a.Series[i])
+	}
+	for i := range a.Sources {
+		if d.report(&a.Sources[i]); a.HolesListed {
+			d.holes(&a.Sources[i])
+		}
+	}
+	if d.Err() != nil || len(d.B) > 0 {
+		*a = Answer{}
+		return errDamagedAnswer
+	}
+	return nil
+}
+
+// ReportDecoder reads reports one at a time, reusing its memory. The zero value is ready.
+type ReportDecoder struct {
+	records recordDecoder
+	report  Report
+}
+
+// Decode reads what [AppendReport] wrote, and [AppendHoles] if it followed. The report is valid
+// until the next call.
+func (rd *ReportDecoder) Decode(b []byte) (*Report, error) {
+	d, r := &rd.records, &rd.report
+	d.Reader, r.Gaps, r.Tails = codec.Reader{B: b}, r.Gaps[:0], r.Tails[:0]
+	if d.report(r); len(d.B) > 0 {
+		gaps, tails := d.length(5), d.length(4)
+		r.Gaps, r.Tails = slices.Grow(r.Gaps, gaps)[:gaps], slices.Grow(r.Tails, tails)[:tails]
+		d.fillHoles(r)
+	}
+	if d.Err() != nil || len(d.B) > 0 {
+		return nil, errDamagedAnswer
+	}
+	return r, nil
+}
+
+// recordDecoder reads records, cutting their strings and slices from a few large allocations.
+type recordDecoder struct {
+	codec.Reader
+	text   textArena
+	floats arena[float64]
+	ints   arena[int64]
+	gaps   arena[Gap]
+	tails  arena[Tail]
+}
+
+func (d *recordDecoder) number() int64  { return int64(d.Uvarint()) }
+func (d *recordDecoder) float() float64 { return math.Float64frombits(d.Uint64()) }
+func (d *recordDecoder) string() string { return d.text.keep(d.Sized()) }
+
+// length reads the length of a list whose items take at least size bytes each.
+func (d *recordDecoder) length(size int) int { return d.Int(len(d.B) / size) }
+
+func (d *recordDecoder) counts() Counts {
+	return Counts{d.number(), d.number(), d.number(), d.number(), d.number()}
+}
+
+func (d *recordDecoder) labels() map[string]string {
+	labels := map[string]string{}
+	for range d.length(2) {
+		name := d.string()
+		labels[name] = d.string()
+	}
+	return labels
+}
+
+func (d *recordDecoder) series(s *Series) {
+	s.Labels = d.labels()
+	n := d.length(9)
+	s.Observed, s.Lower, s.Upper = d.floats.take(n), d.floats.take(n), d.floats.take(n)
+	s.Stored, s.Missing, s.InTail = d.ints.take(n), d.ints.take(n), d.ints.take(n)
+	for i := range n {
+		head, observed := d.Uvarint(), d.float()
+		s.Stored[i], s.Observed[i], s.Lower[i], s.Upper[i] = int64(head>>1), observed, observed, observed
+		if head&1 != 0 {
+			s.Missing[i], s.InTail[i], s.Lower[i], s.Upper[i] = d.number(), d.number(), d.float(), d.float()
+		}
+	}
+}
+
+func (d *recordDecoder) report(r *Report) {
+	r.Machine, r.Counts = d.string(), d.counts()
+	r.GapCount, r.TailCount, r.LimitsBroken = d.number(), d.number(), d.number() != 0
+}
+
+func (d *recordDecoder) holes(r *Report) {
+	r.Gaps, r.Tails = d.gaps.take(d.length(5)), d.tails.take(d.length(4))
+	d.fillHoles(r)
+}
+
+// fillHoles reads as many gaps and tails as a report has room for.
+func (d *recordDecoder) fillHoles(r *Report) {
+	r.Gaps, r.Tails = listed(r.Gaps), listed(r.Tails)
+	var g Gap
+	for i := range r.Gaps {
+		if moved := d.number(); moved != 0 {
+			g.Epoch, g.Last = g.Epoch+moved, 0
+		}
+		g.First = g.Last + d.number()
+		g.Last = g.First + d.number()
+		g.From = g.To + d.number()
+		g.To = g.From + d.number()
+		r.Gaps[i] = g
+	}
+	for i := range r.Tails {
+		r.Tails[i] = Tail{From: d.number(), To: d.number(), Epoch: d.number(), Seq: d.number()}
+	}
+}
+
+// listed keeps an empty list of holes apart from none, as JSON does.
+func listed[T any](holes []T) []T {
+	if holes == nil {
+		return []T{}
+	}
+	return holes
+}

@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// A binary stream of readings is records, each a kind, a 32-bit length and a body.
+// The totals come last, so that a stream that breaks off cannot pass for a whole one.
+const (
+	sourceRecord = 'S'
+	endRecord    = 'E'
+	recordHead   = 5
+	// recordReadings is the most readings in one record.
+	recordReadings = 1 << 20
+)
+
+var errDamagedReadings = errors.New("the binary readings are damaged or of another version: use a client that matches the archive, or JSON")
+
+// AppendSourceReadings appends one source of a binary stream of readings. A source
+// may go on in further records that hold only its machine and more runs.
+func AppendSourceReadings(b []byte, s *SourceReadings) []byte {
+	at := len(b)
+	b = beginSource(b, &s.Report)
+	room := recordReadings
+	var epoch, seq int64
+	for _, run := range s.Runs {
+		for len(run.Values) > 0 {
+			if room == 0 {
+				b = endRecordAt(b, at)
+				at, room, epoch, seq = len(b), recordReadings, 0, 0
+				b = beginSource(b, &Report{Machine: s.Machine})
+			}
+			n := min(room, len(run.Values))
+			b = binary.AppendVarint(appendNumbers(b, int64(n), run.Epoch-epoch), run.Seq-seq)
+			b = codec.AppendValues(codec.AppendTimes(b, run.Times[:n]), run.Values[:n])
+			run = StoredRun{run.Epoch, run.Seq + int64(n), run.Times[n:], run.Values[n:]}
+			room, epoch, seq = room-n, run.Epoch, run.Seq
+		}
+	}
+	return endRecordAt(b, at)
+}
+
+// AppendReadingsEnd ends a binary stream of readings with all of r but Sources.
+func AppendReadingsEnd(b []byte, r *Readings) []byte {
+	at := len(b)
+	b = appendString(append(b, endRecord, 0, 0, 0, 0), r.Metric)
+	return endRecordAt(r.append(appendNumbers(b, r.From, r.To, int64(r.Inventory), bit(r.Complete))), at)
+}
+
+func beginSource(b []byte, r *Report) []byte {
+	return AppendHoles(AppendReport(append(b, sourceRecord, 0, 0, 0, 0), r), r)
+}
+
+func endRecordAt(b []byte, at int) []byte {
+	binary.LittleEndian.PutUint32(b[at+1:], uint32(len(b)-at-recordHead))
+	return b
+}
+
+// DecodeReadings reads a binary stream of readings, calls each once for every
+// source, and returns the totals. The source is valid only during the call.
+func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readings, error) {
+	var (
+		body   bytes.Buffer
+		head   [recordHead]byte
+		source *SourceReadings
+		runs   runDecoder
+	)
+	for {
+		body.Reset()
+		_, err := io.ReadFull(stream, head[:])
+		if err == nil {
+			_, err = io.CopyN(&body, stream, int64(binary.LittleEndian.Uint32(head[1:])))
+		}
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return nil, err
+		}
+
+		d := &recordDecoder{Reader: codec.Reader{B: body.Bytes()}}
+		var report Report
+		var totals *Readings
+		switch head[0] {
+		case sourceRecord:
+			d.report(&report)
+			d.holes(&report)
+		case endRecord:
+			totals = &Readings{Metric: d.string(), From: d.number(), To: d.number(), Inventory: d.Uvarint(), Complete: d.number() != 0, Counts: d.counts()}
+		default:
+			d.Fail()
+		}
+		if d.Err() != nil {
+			return nil, errDamagedReadings
+		}
+		if source != nil && (totals != nil || report.Machine != source.Machine) {
+			if err := each(source); err != nil {
+				return nil, err
+			}
+			source = nil
+		}
+		if totals != nil {
+			return totals, nil
+		}
+		if source == nil {
+			source = &SourceReadings{Report: report, Runs: []StoredRun{}}
+			runs.times, runs.values = runs.times[:0], runs.values[:0]
+		}
+		if runs.read(d, source); d.Err() != nil {
+			return nil, errDamagedReadings
+		}
+	}
+}
+
+// runDecoder holds one source's times and values, in memory that the next reuses.
+type runDecoder struct {
+	times  []int64
+	values []float64
+}
+
+// read adds the rest of a record to s. It rejoins a run that records cut in two.
+func (r *runDecoder) read(d *recordDecoder, s *SourceReadings) {
+	var epoch, seq int64
+	for room := recordReadings; len(d.B) > 0; {
+		n := d.Int(room)
+		epoch += d.number()
+		seq += d.Varint()
+		at := len(r.values)
+		r.times, r.values = d.Times(r.times, n), d.Values(r.values, n)
+		if n == 0 || d.Err() != nil {
+			d.Fail()
+			return
+		}
+		run := StoredRun{Epoch: epoch, Seq: seq}
+		if last := len(s.Runs) - 1; last >= 0 && s.Runs[last].Epoch == epoch && s.Runs[last].Seq+int64(len(s.Runs[last].Values)) == seq {
+			run, s.Runs = s.Runs[last], s.Runs[:last]
+			at -= len(run.Values)
+		}
+		run.Times, run.Values = slices.Clip(r.times[at:]), slices.Clip(r.values[at:])
+		s.Runs = append(s.Runs, run)
+		room, seq = room-n, seq+int64(n)
+	}
+}

@@ -1,0 +1,261 @@
+package wire
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// Limits of one binary write. [Client.Write] splits a larger one.
+const (
+	MaxWriteReadings = 1 << 24
+	MaxWriteFacts    = 1 << 20
+)
+
+// writeMagic begins a binary write. Its last byte is the version. docs/client.md has the layout.
+const writeMagic = "LcW\x01"
+
+// Flags of a fact. What is not flagged is as in the fact before.
+const (
+	newMachine = 1 << iota
+	newEpoch
+	newStep
+	// hasTimes and manyValues are for runs alone.
+	hasTimes
+	manyValues
+)
+
+// previous is the state that both directions carry from one fact to the next.
+type previous struct {
+	machine          string
+	epoch, seq, time int64
+	step             Duration
+	metrics          []string
+	names            textArena
+}
+
+// maxMetrics is the size of the table of metrics. Further ones are spelled out each time.
+const maxMetrics = 32
+
+// AppendBinary appends the binary form of w. Times that are evenly spaced come
+// back as Time and Step. A malformed run is encoded as it is, to be refused by name.
+func (w *Write) AppendBinary(b []byte) ([]byte, error) {
+	values, times := 0, 0
+	for i := range w.Runs {
+		values += len(w.Runs[i].Values)
+		times += len(w.Runs[i].Times)
+	}
+	h := writeHeader{uint64(len(w.Runs)), uint64(len(w.Marks)), uint64(values), uint64(times)}
+	if err := h.check(); err != nil {
+		return b, err
+	}
+	b = appendNumbers(append(b, writeMagic...), int64(h.runs), int64(h.marks), int64(h.values), int64(h.times))
+
+	var p previous
+	for i := range w.Runs {
+		r := &w.Runs[i]
+		time, step, times := r.Time, r.Step, r.Times
+		if time == 0 && step == 0 && len(times) == len(r.Values) && evenlySpaced(times) {
+			if time = times[0]; len(times) > 1 {
+				step = Duration(times[1] - time)
+			}
+			times = nil
+		}
+		var flags byte
+		if len(times) > 0 {
+			flags |= hasTimes
+		}
+		if len(r.Values) != 1 {
+			flags |= manyValues
+		}
+		b = p.append(b, flags, r.Machine, r.Metric, r.Epoch, r.Seq, time, step)
+		if flags&hasTimes != 0 {
+			b = codec.AppendTimes(binary.AppendUvarint(b, uint64(len(times))), times)
+		}
+		if flags&manyValues != 0 {
+			b = binary.AppendUvarint(b, uint64(len(r.Values)))
+		}
+		b = codec.AppendValues(b, r.Values)
+	}
+	for _, m := range w.Marks {
+		b = p.append(b, 0, m.Machine, m.Metric, m.Epoch, m.Seq, m.Through, p.step)
+	}
+	return b, nil
+}
+
+// writeHeader holds the totals of a write. times is the most that its runs list.
+type writeHeader struct{ runs, marks, values, times uint64 }
+
+func (h writeHeader) check() error {
+	if readings := max(h.values, h.times); h.runs > MaxWriteFacts || h.marks > MaxWriteFacts-h.runs || readings > MaxWriteReadings {
+		return TooLargef(
+			"the write has %d runs, %d marks and %d readings, limit %d runs and marks and %d readings: send it in parts",
+			h.runs, h.marks, readings, MaxWriteFacts, MaxWriteReadings)
+	}
+	return nil
+}
+
+func readWriteHeader(r *codec.Reader) (writeHeader, error) {
+	if string(r.Bytes(len(writeMagic))) != writeMagic {
+		return writeHeader{}, Invalidf("the body is not a binary write of version 1: send JSON as application/json, or use a matching client")
+	}
+	h := writeHeader{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()}
+	return h, h.check()
+}
+
+// WriteHead is what the first bytes of a binary write tell.
+type WriteHead struct {
+	// Facts and Readings are the most that decoding can yield.
+	Facts, Readings int
+	// Machine, Metric and Time are those of the first run, or else of the first mark.
+	Machine, Metric string
+	Time            int64
+}
+
+// PeekWrite reads the beginning of a binary write, so that a server can admit it
+// before reading the rest. It reports false if decoding would fail, or if b is too short.
+func PeekWrite(b []byte) (WriteHead, bool) {
+	r := &codec.Reader{B: b}
+	h, err := readWriteHeader(r)
+	if err != nil {
+		return WriteHead{}, false
+	}
+	head := WriteHead{Facts: int(h.runs + h.marks), Readings: int(max(h.values, h.times))}
+	if head.Facts > 0 {
+		var p previous
+		flags, metric := p.read(r)
+		head.Machine, head.Metric, head.Time = p.machine, metric, p.time
+		if flags&hasTimes != 0 {
+			r.Uvarint()
+			head.Time = r.Varint() // packed times begin with the first
+		}
+	}
+	return head, r.Err() == nil
+}
+
+func evenlySpaced(times []int64) bool {
+	if len(times) == 0 || times[0] <= 0 || times[len(times)-1] > MaxTime {
+		return false
+	}
+	for i := 1; i < len(times); i++ {
+		if times[i] <= times[i-1] || times[i]-times[i-1] != times[1]-times[0] {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *previous) append(b []byte, flags byte, machine, metric string, epoch, seq, time int64, step Duration) []byte {
+	at := len(b)
+	b = append(b, 0)
+	if machine != p.machine {
+		flags |= newMachine
+		b = appendString(b, machine)
+	}
+	if i := slices.Index(p.metrics, metric); i >= 0 {
+		b = append(b, byte(i+1))
+	} else {
+		b = appendString(append(b, 0), metric)
+		p.learn(metric)
+	}
+	if epoch != p.epoch {
+		flags |= newEpoch
+		b = binary.AppendVarint(b, epoch-p.epoch)
+	}
+	if step != p.step {
+		flags |= newStep
+		b = binary.AppendVarint(b, int64(step))
+	}
+	b[at] = flags
+	b = binary.AppendVarint(binary.AppendVarint(b, seq-p.seq), time-p.time)
+	p.machine, p.epoch, p.seq, p.time, p.step = machine, epoch, seq, time, step
+	return b
+}
+
+// read moves p on to the next fact, and returns its flags and metric.
+func (p *previous) read(r *codec.Reader) (flags byte, metric string) {
+	flags = r.Byte()
+	if flags&newMachine != 0 {
+		p.machine = p.names.keep(r.Sized())
+	}
+	if i := r.Int(len(p.metrics)); i > 0 {
+		metric = p.metrics[i-1]
+	} else {
+		metric = string(r.Sized())
+		p.learn(metric)
+	}
+	if flags&newEpoch != 0 {
+		p.epoch += r.Varint()
+	}
+	if flags&newStep != 0 {
+		p.step = Duration(r.Varint())
+	}
+	p.seq += r.Varint()
+	p.time += r.Varint()
+	return flags, metric
+}
+
+func (p *previous) learn(metric string) {
+	if len(p.metrics) < maxMetrics {
+		p.metrics = append(p.metrics, metric)
+	}
+}
+
+func appendString(b []byte, s string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
+}
+
+// WriteDecoder reads binary writes, and reuses its memory. The zero value is ready.
+type WriteDecoder struct {
+	write  Write
+	values []float64
+	times  []int64
+}
+
+// Decode returns a write whose slices are valid until the next call. It keeps
+// nothing of b. Its errors are of type *[Error].
+func (d *WriteDecoder) Decode(b []byte) (*Write, error) {
+	r := &codec.Reader{B: b}
+	h, err := readWriteHeader(r)
+	if err != nil {
+		return nil, err
+	}
+	runs, marks, values := h.runs, h.marks, h.values
+	if runs+marks > uint64(len(r.B)) {
+		return nil, errDamagedWrite()
+	}
+	w := &d.write
+	w.Runs, w.Marks = slices.Grow(w.Runs[:0], int(runs)), w.Marks[:0]
+	d.values, d.times = slices.Grow(d.values[:0], int(values)), d.times[:0]
+
+	var p previous
+	for ; runs > 0 && r.Err() == nil; runs-- {
+		flags, metric := p.read(r)
+		w.Runs = append(w.Runs, Run{Machine: p.machine, Metric: metric, Epoch: p.epoch, Seq: p.seq, Time: p.time, Step: p.step})
+		run := &w.Runs[len(w.Runs)-1]
+		if flags&hasTimes != 0 {
+			at := len(d.times)
+			d.times = r.Times(slices.Grow(d.times, int(h.times)-at), r.Int(int(h.times)-at))
+			run.Times = slices.Clip(d.times[at:])
+		}
+		at, n := len(d.values), 1
+		if flags&manyValues != 0 {
+			n = r.Int(int(values) - at)
+		}
+		d.values = r.Values(d.values, n)
+		run.Values = slices.Clip(d.values[at:])
+	}
+	for ; marks > 0 && r.Err() == nil; marks-- {
+		_, metric := p.read(r)
+		w.Marks = append(w.Marks, Mark{Machine: p.machine, Metric: metric, Epoch: p.epoch, Seq: p.seq, Through: p.time})
+	}
+	if r.Err() != nil || len(r.B) > 0 || uint64(len(d.values)) != values {
+		return nil, errDamagedWrite()
+	}
+	return w, nil
+}
+
+func errDamagedWrite() error {
+	return Invalidf("the binary write is cut short or damaged, so nothing of it is saved: encode it again")
+}

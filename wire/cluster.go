@@ -1,0 +1,39 @@
+package wire
+
+// Cluster is the reply to GET /v1/cluster.
+type Cluster struct {
+	Nodes  []Node  `json:"nodes"`
+	Shards []Shard `json:"shards"`
+	// Horizon is the beginning of the oldest kept day; zero if nothing expires.
+	Horizon int64 `json:"horizon,omitempty"`
+}
+
+// Node is one archive process, as the node that was asked sees it.
+type Node struct {
+	Name  string `json:"name"`
+	State string `json:"state"`
+	Zone  string `json:"zone,omitempty"`
+	// Reason says what a node that is not ready waits for.
+	Reason string `json:"reason,omitempty"`
+	// Bytes is the size of the node's shards on disk.
+	Bytes int64 `json:"bytes,omitempty"`
+}
+
+// Shard is a share of the machines, kept by three nodes.
+type Shard struct {
+	ID       int      `json:"id"`
+	Sites    []string `json:"sites"`
+	Replicas []string `json:"replicas"`
+	// Short names the replicas that do not serve the shard at the moment.
+	Short []string `json:"short,omitempty"`
+	// Move is set while a replica is being moved to another node.
+	Move *Move `json:"move,omitempty"`
+}
+
+// Move is the copying of a shard to a node that will then take over one replica.
+type Move struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+	// Progress runs from 0 to 1.
+	Progress float64 `json:"progress"`
+}

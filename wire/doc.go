@@ -1,0 +1,7 @@
+// Package wire has the requests, answers, errors and units of Lacuna's HTTP API, and their JSON and
+// binary encodings. Nodes and clients both use it. Programs that call an archive import package
+// client, which has the same types under the same names.
+package wire
+
+// MediaType names the binary encoding in Content-Type and Accept.
+const MediaType = "application/x-lacuna"

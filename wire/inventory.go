@@ -1,0 +1,53 @@
+package wire
+
+// Declaration is the body of POST /v1/machines. It is applied whole or not at all.
+type Declaration struct {
+	// Backdate lets a new source start in the past. It needs an administrator.
+	Backdate bool      `json:"backdate,omitempty"`
+	Machines []Machine `json:"machines"`
+}
+
+// Machine declares a machine, or describes one in a [Listing]. In a declaration,
+// a field that is nil or empty stays as it is.
+type Machine struct {
+	Name   string            `json:"name"`
+	Site   string            `json:"site,omitempty"`
+	Labels map[string]string `json:"labels,omitzero"`
+	// Start defaults to the next slot.
+	Start *int64 `json:"start,omitempty"`
+	// End retires the machine. It can be set once.
+	End *int64 `json:"end,omitempty"`
+	// Streams holds the machine's sources by metric.
+	Streams map[string]Stream `json:"streams,omitempty"`
+}
+
+// Stream declares one metric of a machine.
+type Stream struct {
+	// Period is the width of a slot: the source takes at most one reading in each.
+	Period Duration `json:"period,omitempty"`
+	// Min and Max limit the values. A side that was never declared is infinite.
+	Min *Float `json:"min,omitempty"`
+	Max *Float `json:"max,omitempty"`
+	// Lowest and Highest are the furthest values beyond Min and Max that the archive remembers,
+	// even once they have expired. That limit counts as infinite until it is widened to cover them.
+	// The archive sets them; declaring them, as a restore does, can only move them further out.
+	Lowest  *Float `json:"lowest,omitempty"`
+	Highest *Float `json:"highest,omitempty"`
+	// Start defaults to a new machine's start, and later to the next slot.
+	Start *int64 `json:"start,omitempty"`
+	// History lets the source have readings from this time on, before its start, in epochs
+	// of their own. The first epoch stays Start. It needs Backdate, and only moves earlier.
+	History *int64 `json:"history,omitempty"`
+}
+
+// Declared is the reply to a [Declaration].
+type Declared struct {
+	// Inventory is the version that holds the declaration.
+	Inventory uint64 `json:"inventory"`
+}
+
+// Listing is the reply to GET /v1/machines.
+type Listing struct {
+	Inventory uint64    `json:"inventory"`
+	Machines  []Machine `json:"machines"`
+}

@@ -1,0 +1,186 @@
+package wire
+
+import (
+	"cmp"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Values of [Query.Detail].
+const (
+	// DetailSources reports on each incomplete source, and lists holes if there are at most 10,000.
+	DetailSources = "sources"
+	// DetailHoles always lists the holes.
+	DetailHoles = "holes"
+	// DetailSummary waives the reports.
+	DetailSummary = "summary"
+)
+
+// Selection names the sources and the range [From, To) of a question.
+type Selection struct {
+	Metric   string
+	From, To int64
+	// Match holds Prometheus label matchers, such as {site="ayr",gpu=~"a.*"}.
+	Match string
+}
+
+// Query asks for figures with bounds. Fields left empty take their defaults.
+type Query struct {
+	Metric   string
+	From, To int64
+	// Match holds Prometheus label matchers, such as {site="ayr",gpu=~"a.*"}.
+	Match string
+	// Step is the width of a bucket. Default: one bucket.
+	Step Duration
+	// By lists the labels to group by. Default: one group.
+	By []string
+	// Over reduces a source's readings in a bucket: avg (default), sum, count, min, max or last.
+	Over string
+	// Across reduces the sources of a group: sum (default), count, min, max or avg.
+	Across string
+	// Detail is DetailSources (default), DetailHoles or DetailSummary.
+	Detail string
+	// Partial leaves out groups that need an unreachable shard, instead of failing.
+	Partial bool
+}
+
+// Selection returns the sources and the range that q is about.
+func (q Query) Selection() Selection { return Selection{q.Metric, q.From, q.To, q.Match} }
+
+// Values returns s as the parameters of /v1/readings.
+func (s Selection) Values() url.Values {
+	v := url.Values{
+		"metric": {s.Metric},
+		"from":   {strconv.FormatInt(s.From, 10)},
+		"to":     {strconv.FormatInt(s.To, 10)},
+	}
+	setUnlessEmpty(v, "match", s.Match)
+	return v
+}
+
+// Values returns q as the parameters of /v1/query.
+func (q Query) Values() url.Values {
+	v := q.Selection().Values()
+	if q.Step != 0 {
+		v.Set("step", q.Step.String())
+	}
+	setUnlessEmpty(v, "by", strings.Join(q.By, ","))
+	setUnlessEmpty(v, "over", q.Over)
+	setUnlessEmpty(v, "across", q.Across)
+	setUnlessEmpty(v, "detail", q.Detail)
+	if q.Partial {
+		v.Set("partial", "true")
+	}
+	return v
+}
+
+func setUnlessEmpty(v url.Values, name, value string) {
+	if value != "" {
+		v.Set(name, value)
+	}
+}
+
+// CheckParameters refuses a parameter that is not among known, or is given twice.
+func CheckParameters(v url.Values, known ...string) error {
+	for _, name := range slices.Sorted(maps.Keys(v)) {
+		if !slices.Contains(known, name) {
+			return Invalidf("unknown parameter %.60q: the parameters are %s", name, cmp.Or(strings.Join(known, ", "), "none"))
+		}
+		if len(v[name]) > 1 {
+			return Invalidf("parameter %s is given %d times: give it once", name, len(v[name]))
+		}
+	}
+	return nil
+}
+
+// ParseSelection reads the parameters of /v1/readings. Its errors are of type *[Error].
+func ParseSelection(v url.Values, now time.Time) (Selection, error) {
+	if err := CheckParameters(v, "metric", "from", "to", "match"); err != nil {
+		return Selection{}, err
+	}
+	return parseSelection(v, now)
+}
+
+func parseSelection(v url.Values, now time.Time) (s Selection, err error) {
+	for _, name := range []string{"metric", "from", "to"} {
+		if v.Get(name) == "" {
+			return s, Invalidf("parameter %s is required, as in metric=load&from=now-1h&to=now", name)
+		}
+	}
+	s.Metric, s.Match = v.Get("metric"), v.Get("match")
+	if s.From, err = ParseTime(v.Get("from"), now); err != nil {
+		return s, Invalidf("from: %v", err)
+	}
+	if s.To, err = ParseTime(v.Get("to"), now); err != nil {
+		return s, Invalidf("to: %v", err)
+	}
+	if s.From >= s.To {
+		return s, Invalidf("the range from %d to %d is empty: from must be before to", s.From, s.To)
+	}
+	return s, nil
+}
+
+// ParseQuery reads the parameters of /v1/query, and fills in Over, Across and
+// Detail if they are absent. Its errors are of type *[Error].
+func ParseQuery(v url.Values, now time.Time) (Query, error) {
+	err := CheckParameters(v, "metric", "from", "to", "step", "match", "by", "over", "across", "detail", "partial")
+	if err != nil {
+		return Query{}, err
+	}
+	s, err := parseSelection(v, now)
+	if err != nil {
+		return Query{}, err
+	}
+	q := Query{Metric: s.Metric, From: s.From, To: s.To, Match: s.Match}
+	if step := v.Get("step"); step != "" {
+		if q.Step, err = ParseDuration(step); err != nil {
+			return Query{}, Invalidf("step: %v", err)
+		}
+		if q.Step == 0 {
+			return Query{}, Invalidf("step must be at least 1ms: leave it out for one bucket")
+		}
+	}
+	var partial string
+	var errs [5]error
+	q.By, errs[0] = parseBy(v.Get("by"))
+	q.Over, errs[1] = oneOf(v, "over", "avg", "sum", "count", "min", "max", "last")
+	q.Across, errs[2] = oneOf(v, "across", "sum", "count", "min", "max", "avg")
+	q.Detail, errs[3] = oneOf(v, "detail", DetailSources, DetailHoles, DetailSummary)
+	partial, errs[4] = oneOf(v, "partial", "false", "true")
+	q.Partial = partial == "true"
+	return q, cmp.Or(errs[:]...)
+}
+
+// maxBy is the most labels that a query may group by.
+const maxBy = 32
+
+func parseBy(list string) ([]string, error) {
+	if list == "" {
+		return nil, nil
+	}
+	if n := strings.Count(list, ",") + 1; n > maxBy {
+		return nil, Invalidf("by names %d labels, limit %d: group by fewer", n, maxBy)
+	}
+	var by []string
+	for name := range strings.SplitSeq(list, ",") {
+		name = strings.TrimSpace(name)
+		if name == "" || slices.Contains(by, name) {
+			return nil, Invalidf("by=%.60q has an empty or repeated label: name each once, as in by=site,gpu", list)
+		}
+		by = append(by, name)
+	}
+	return by, nil
+}
+
+// oneOf reads a parameter that has a few possible values. The first is the default.
+func oneOf(v url.Values, name string, choices ...string) (string, error) {
+	value := cmp.Or(v.Get(name), choices[0])
+	if !slices.Contains(choices, value) {
+		return "", Invalidf("%s=%.60q is not known: choose from %s", name, value, strings.Join(choices, ", "))
+	}
+	return value, nil
+}

@@ -1,0 +1,80 @@
+package wire
+
+import "fmt"
+
+// Write is the body of POST /v1/write. Its facts may come in any order, overlap,
+// and be sent again.
+type Write struct {
+	Runs  []Run  `json:"runs,omitempty"`
+	Marks []Mark `json:"marks,omitempty"`
+}
+
+// Run is consecutively numbered readings of one source. It has either Times, or
+// Time and Step.
+type Run struct {
+	Machine string `json:"machine,omitempty"`
+	Metric  string `json:"metric,omitempty"`
+	// Epoch is when this numbering began. Zero means the source's first epoch.
+	Epoch int64 `json:"epoch,omitempty"`
+	// Seq is the number of the first reading, counted from 1.
+	Seq int64 `json:"seq"`
+	// Time is when the first reading was taken.
+	Time int64 `json:"time,omitempty"`
+	// Step is the time between readings. Zero means the source's period.
+	Step   Duration  `json:"step,omitempty"`
+	Times  []int64   `json:"times,omitempty"`
+	Values []float64 `json:"values"`
+}
+
+// Mark says that, before the slot boundary Through, an epoch took exactly Seq readings.
+type Mark struct {
+	Machine string `json:"machine"`
+	Metric  string `json:"metric"`
+	// Epoch is when this numbering began. Zero means the source's first epoch.
+	Epoch   int64 `json:"epoch,omitempty"`
+	Seq     int64 `json:"seq"`
+	Through int64 `json:"through"`
+}
+
+// Readings counts the readings in w's runs.
+func (w *Write) Readings() int {
+	n := 0
+	for i := range w.Runs {
+		n += len(w.Runs[i].Values)
+	}
+	return n
+}
+
+// WriteResult is the reply to a [Write]. Every fact that is not refused is saved.
+type WriteResult struct {
+	// Saved counts the request's readings that are saved, now or earlier.
+	Saved   int64     `json:"saved"`
+	Refused []Refusal `json:"refused,omitempty"`
+}
+
+// Err returns nil if nothing was refused, and otherwise describes the first refusal.
+func (r WriteResult) Err() error {
+	if len(r.Refused) == 0 {
+		return nil
+	}
+	first := r.Refused[0]
+	return Errorf(422, first.Code, "%d refused; the first is %s: %s", len(r.Refused), first.subject(), first.Message)
+}
+
+// Refusal names a run or a mark, by its index in the [Write], that was not saved.
+type Refusal struct {
+	Run     *int   `json:"run,omitempty"`
+	Mark    *int   `json:"mark,omitempty"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+func (r Refusal) subject() string {
+	switch {
+	case r.Run != nil:
+		return fmt.Sprint("run ", *r.Run)
+	case r.Mark != nil:
+		return fmt.Sprint("mark ", *r.Mark)
+	}
+	return "a fact"
+}
