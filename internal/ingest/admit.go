@@ -78,7 +78,7 @@ func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error)
 	if m := a.service.inventory.Current().Machine(first.Machine); m != nil && req.MayWrite(m.Site) {
 		a.site = m.Site
 	}
-	lane, liveSince := a.service.backlog, time.Now().Add(-liveAge).UnixMilli()
+	lane, liveSince := a.service.backlog, a.service.now().Add(-liveAge).UnixMilli()
 	if first.Time >= liveSince {
 		lane = a.service.live
 	}

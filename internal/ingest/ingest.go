@@ -42,6 +42,8 @@ type Config struct {
 	// Cores is how many cores the node has; the work in progress grows with it.
 	Cores      int
 	Registerer prometheus.Registerer
+	// Now replaces the wall clock.
+	Now func() time.Time
 }
 
 // Service takes writes. It forwards all of them to other nodes until it is given a Replica.
@@ -53,12 +55,17 @@ type Service struct {
 	pacer         *pacer
 	metrics       *metrics
 	successors    successors
+	now           func() time.Time
 }
 
 // New returns a service, which also answers the writes that other nodes forward.
 func New(cfg Config) *Service {
 	cores := int64(cfg.Cores)
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
 	s := &Service{
+		now:       cfg.Now,
 		transport: cfg.Transport,
 		origin:    newOrigin(cfg.Transport),
 		live:      &lane{name: "live", peer: peer.Live, gate: newGate(laneRoom, cores*liveWindow, int(cores)*laneSlots), hedgeAfter: 120 * time.Millisecond},

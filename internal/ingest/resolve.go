@@ -41,7 +41,7 @@ type refusal struct {
 // start, only on an inventory that is certain to be current.
 func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*batch, error) {
 	snapshot := s.inventory.Current()
-	b := s.resolveOn(snapshot, w, mayWrite, time.Now())
+	b := s.resolveOn(snapshot, w, mayWrite, s.now())
 	if !b.doubtful {
 		return b, nil
 	}
@@ -50,7 +50,7 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 		return nil, wire.Unavailablef("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
 	}
 	if fresh.Revision != snapshot.Revision {
-		b = s.resolveOn(fresh, w, mayWrite, time.Now())
+		b = s.resolveOn(fresh, w, mayWrite, s.now())
 	}
 	return b, nil
 }

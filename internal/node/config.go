@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
 // Config describes a node. Its errors speak of the flags of "lacuna serve".
@@ -35,6 +36,10 @@ type Config struct {
 	// Tests replace the network with these. The defaults are plain TCP.
 	Bind func(address string) (net.Listener, error)
 	Dial func(ctx context.Context, node, address string) (net.Conn, error)
+	// Now replaces the wall clock, which says what time it is. Waits and time-outs do not use it.
+	Now func() time.Time
+	// FS replaces the file system under Dir, for all but the folder's lock and Raft's own files.
+	FS vfs.FS
 }
 
 func (cfg *Config) check() error {

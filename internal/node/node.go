@@ -114,7 +114,7 @@ func lockFolder(dir string) (*flock.Flock, error) {
 // assemble builds every part that needs no inventory to exist.
 func (n *Node) assemble() (err error) {
 	cfg := n.cfg
-	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Registerer: n.registry})
+	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Now: cfg.Now, Registerer: n.registry})
 	var firstAdmin *inventory.Token
 	if cfg.Credentials != nil {
 		firstAdmin = cfg.Credentials.FirstAdmin()
@@ -122,7 +122,7 @@ func (n *Node) assemble() (err error) {
 	n.keeper, err = keeper.Open(keeper.Config{
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
 		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
-		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry,
+		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Shards: n.shardReports, Outliers: n.outliers,
 	})
 	if err != nil {
@@ -164,7 +164,8 @@ func (n *Node) run() error {
 	n.spawn(n.settle)
 	r, err := replica.Open(replica.Config{
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
-		Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget, Logger: n.log, Registerer: n.registry,
+		Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget,
+		FS: n.cfg.FS, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {
 		return err

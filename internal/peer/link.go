@@ -29,10 +29,8 @@ const (
 	redialEvery  = 200 * time.Millisecond
 )
 
-var processStart = time.Now()
-
 // uptime is a monotonic clock that fits in an atomic integer.
-func uptime() int64 { return int64(time.Since(processStart)) }
+func (t *Transport) uptime() int64 { return int64(time.Since(t.began)) }
 
 // link is the outgoing half of the relation with one peer.
 type link struct {
@@ -56,7 +54,7 @@ func newLink(t *Transport, node, address string) *link {
 	return l
 }
 
-func (l *link) healthy() bool { return uptime() < l.suspectAt.Load() }
+func (l *link) healthy() bool { return l.t.uptime() < l.suspectAt.Load() }
 
 // revive notes that the peer has just dialed us, so that the answer to its
 // first message is not refused on the strength of an older failure.
@@ -134,7 +132,7 @@ func (l *link) beat(socket net.Conn) error {
 	var usual time.Duration
 	for {
 		sent := time.Now()
-		l.suspectAt.Store(min(l.suspectAt.Load(), uptime()+int64(usual+suspectAfter)))
+		l.suspectAt.Store(min(l.suspectAt.Load(), l.t.uptime()+int64(usual+suspectAfter)))
 		if err := socket.SetDeadline(sent.Add(giveUpAfter)); err != nil {
 			return err
 		}
@@ -146,7 +144,7 @@ func (l *link) beat(socket net.Conn) error {
 		}
 		usual += (time.Since(sent) - usual) / 16
 		rest := min(longestRest, beatSpacing*time.Duration(max(1, len(*l.t.links.Load()))))
-		l.suspectAt.Store(uptime() + int64(rest+usual+suspectAfter))
+		l.suspectAt.Store(l.t.uptime() + int64(rest+usual+suspectAfter))
 		select {
 		case <-time.After(rest):
 		case <-l.overdue:

@@ -67,6 +67,7 @@ type Config struct {
 // Transport is one node's end of all its links. It is safe for concurrent use.
 type Transport struct {
 	cfg     Config
+	began   time.Time
 	ctx     context.Context
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -93,7 +94,7 @@ func New(cfg Config) *Transport {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	t := &Transport{cfg: cfg}
+	t := &Transport{cfg: cfg, began: time.Now()}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.streams = newStreamListener(t.ctx, cfg.Listener.Addr())
 	t.cluster.Store(new(string))
@@ -195,7 +196,7 @@ func (t *Transport) Healthy(node string) bool {
 func (t *Transport) Alone() bool {
 	links := *t.links.Load()
 	for _, l := range links {
-		if uptime() < l.suspectAt.Load()+int64(suspectAfter) {
+		if t.uptime() < l.suspectAt.Load()+int64(suspectAfter) {
 			return false
 		}
 	}

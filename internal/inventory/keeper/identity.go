@@ -34,15 +34,15 @@ func identityPath(dir string) string { return filepath.Join(dir, "identity") }
 
 func identitySum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }
 
-func loadIdentity(dir, node string) (*identity, error) {
+func loadIdentity(disk vfs.FS, dir, node string) (*identity, error) {
 	path := identityPath(dir)
-	data, err := vfs.ReadFile(vfs.OS, path)
+	data, err := vfs.ReadFile(disk, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		id := &identity{Format: identityFormat, Node: node, Disk: randomID()}
-		if err := vfs.OS.MkdirAll(dir); err != nil {
+		if err := disk.MkdirAll(dir); err != nil {
 			return nil, err
 		}
-		return id, id.save(dir)
+		return id, id.save(disk, dir)
 	} else if err != nil {
 		return nil, err
 	}
@@ -59,12 +59,12 @@ func loadIdentity(dir, node string) (*identity, error) {
 	return &id, nil
 }
 
-func (id *identity) save(dir string) error {
+func (id *identity) save(disk vfs.FS, dir string) error {
 	line, err := json.Marshal(id)
 	if err != nil {
 		return err
 	}
-	return vfs.WriteFile(vfs.OS, identityPath(dir), fmt.Appendf(nil, "%s\n%s", line, identitySum(line)))
+	return vfs.WriteFile(disk, identityPath(dir), fmt.Appendf(nil, "%s\n%s", line, identitySum(line)))
 }
 
 // removedBy reports whether absence from a snapshot means that the node was removed.
@@ -78,7 +78,7 @@ func (k *Keeper) remember(amend func(*identity)) error {
 	if amend(&id); id == *k.identity.Load() {
 		return nil
 	}
-	if err := id.save(k.cfg.Dir); err != nil {
+	if err := id.save(k.cfg.FS, k.cfg.Dir); err != nil {
 		return err
 	}
 	k.identity.Store(&id)

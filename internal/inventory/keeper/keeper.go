@@ -70,7 +70,7 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Now replaces the wall clock.
 	Now func() time.Time
-	// FS replaces the file system of the ledger.
+	// FS replaces the file system of the ledger and the identity.
 	FS vfs.FS
 
 	lostAfter time.Duration // replaces defaultLostAfter
@@ -115,13 +115,13 @@ func Open(cfg Config) (*Keeper, error) {
 		cfg: cfg, log: cfg.Logger, peers: cfg.Transport, life: randomID(), clock: clock{local: cfg.Now},
 		admitted: make(chan struct{}), failed: make(chan error, 1), declarations: make(chan struct{}, maxDeclarations),
 	}
-	id, err := loadIdentity(cfg.Dir, cfg.Name)
+	id, err := loadIdentity(cfg.FS, cfg.Dir, cfg.Name)
 	if err != nil {
 		return nil, err
 	}
 	k.identity.Store(id)
 	k.peers.SetCluster(id.Cluster)
-	if k.ledger, err = ledger.Open(cmp.Or(cfg.FS, vfs.OS), cfg.Dir, k.log); err != nil {
+	if k.ledger, err = ledger.Open(cfg.FS, cfg.Dir, k.log); err != nil {
 		return nil, err
 	}
 	k.group, err = raftgroup.Open(raftgroup.Config{
@@ -151,6 +151,7 @@ func (cfg *Config) complete() error {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	cfg.FS = cmp.Or(cfg.FS, vfs.OS)
 	if cfg.ReplaceAfter == 0 {
 		cfg.ReplaceAfter = DefaultReplaceAfter
 	}
