@@ -25,6 +25,9 @@ type Machine struct {
 type Stream struct {
 	// Period is the width of a slot: the source takes at most one reading in each.
 	Period Duration `json:"period,omitempty"`
+	// Hold is how long a reading stands for the source's level, if no other follows: a whole number
+	// of periods. Without one, level questions do not trust the source's pauses.
+	Hold Duration `json:"hold,omitempty"`
 	// Min and Max limit the values. A side that was never declared is infinite.
 	Min *Float `json:"min,omitempty"`
 	Max *Float `json:"max,omitempty"`

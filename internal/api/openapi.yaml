@@ -340,6 +340,7 @@ components:
             additionalProperties: false
             properties:
               period: {$ref: "#/components/schemas/Duration"}
+              hold: {$ref: "#/components/schemas/Duration"}
               min: {$ref: "#/components/schemas/Figure"}
               max: {$ref: "#/components/schemas/Figure"}
               lowest: {type: number, description: The least value below min that the archive remembers.}

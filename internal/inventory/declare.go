@@ -114,6 +114,9 @@ func (d *Draft) declareStream(m *Machine, metric string, in wire.Stream, inherit
 	case lo > s.Min || hi < s.Max:
 		return conflictf("it already has limits %v to %v, which may only widen", wire.Float(s.Min), wire.Float(s.Max))
 	}
+	if err := declareHold(s, int64(in.Hold), backdate || !exists); err != nil {
+		return err
+	}
 	s.Min, s.Max = lo, hi
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
 	if in.History != nil && *in.History < s.Start {
@@ -122,6 +125,23 @@ func (d *Draft) declareStream(m *Machine, metric string, in wire.Stream, inherit
 		}
 		s.Start = model.Floor(*in.History, s.Period)
 	}
+	return nil
+}
+
+// declareHold gives a stream its hold. That changes the level of any past that the stream has.
+func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
+	switch {
+	case hold == 0 || hold == s.Hold:
+		return nil
+	case hold%s.Period != 0:
+		return wire.Invalidf("hold %v is no whole number of periods of %v; use a multiple, such as %v",
+			wire.Duration(hold), wire.Duration(s.Period), wire.Duration(model.Ceil(hold, s.Period)))
+	case s.Hold != 0:
+		return conflictf("it already has hold %v, which cannot change", wire.Duration(s.Hold))
+	case !mayChangePast:
+		return backdatedf(`it has no hold, and one would change answers already given; an administrator may send "backdate": true`)
+	}
+	s.Hold = hold
 	return nil
 }
 

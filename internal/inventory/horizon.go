@@ -37,7 +37,7 @@ func (s *Snapshot) Expire(horizon int64) *Change {
 	c := s.Next()
 	c.Horizon = horizon
 	for m := range s.Machines() {
-		if !slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.End > horizon }) {
+		if !slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.End > horizon-s.Reach() }) {
 			c.Dropped = append(c.Dropped, m.ID)
 		}
 	}

@@ -32,6 +32,7 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 	}
 	for _, in := range m.Streams {
 		stream := wire.Stream{Period: wire.Duration(in.Period), Start: new(in.FirstEpoch), Min: finite(in.Min), Max: finite(in.Max)}
+		stream.Hold = wire.Duration(in.Hold)
 		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
 		if in.Start < in.FirstEpoch {
 			stream.History = new(in.Start)

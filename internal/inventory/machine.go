@@ -31,12 +31,16 @@ type Label struct{ Name, Value string }
 type Stream struct {
 	Metric     uint32
 	Period     int64
+	Hold       int64     // a whole number of periods, or 0 if none was declared
 	Start      int64     // a slot boundary: FirstEpoch, or earlier if history was declared
 	FirstEpoch int64     // the declared start, rounded down
 	End        int64     // a slot boundary, or NoEnd
 	Min, Max   float64   // infinite where undeclared
 	Outliers   *Outliers // nil if no limit is remembered to be broken
 }
+
+// Reach returns how long a reading can stand for the source's level after the end of its own slot.
+func (s *Stream) Reach() int64 { return max(s.Hold-s.Period, 0) }
 
 // Source is one metric of one machine.
 type Source struct {

@@ -76,6 +76,8 @@ func validateStream(s wire.Stream) error {
 	switch {
 	case s.Period < 0 || s.Period > maxPeriod:
 		return fmt.Errorf("period must be from 1ms to %v", maxPeriod)
+	case s.Hold < 0 || s.Hold > maxPeriod:
+		return fmt.Errorf("hold must be from one period to %v", maxPeriod)
 	case math.IsNaN(lo) || math.IsNaN(hi) || math.IsInf(lo, 1) || math.IsInf(hi, -1):
 		return errors.New("its limits allow no finite value; give numbers, or leave a side out")
 	case lo > hi:
