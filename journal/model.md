@@ -49,4 +49,9 @@ history in which no source took a reading counts as 0, and for the other three i
 
 Sums are plain float64. Their order varies with the choice of replicas, so the last digits can differ
 between askings, and "bounds only narrow" holds to a relative 10⁻⁹. Values near 10³⁰⁸ can overflow a sum;
-the bounds then become infinite, also for an average that would itself have been finite.
+the bounds then become infinite.
+
+An average used to overflow with its sum, and two readings of the largest float64 gave +Inf as an exact figure. A running
+mean would mend that, but rounds the average of equal whole numbers. Scaling every sum down would lose the digits of tiny
+values, and the tallies' packing of whole numbers. So only a source whose extremes pass 2⁹⁰⁰ leaves the fast path: an
+overflowed bucket is summed again from its readings, times 2⁻⁶⁴, and a cell is scaled only when a merge nears the edge.

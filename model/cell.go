@@ -28,6 +28,9 @@ type Cell struct {
 	// Least and Greatest are the extreme bounds of the Optional sources. For
 	// AcrossSum they are the sums of their negative and their positive bounds.
 	Least, Greatest float64
+
+	// Shrunk tells that the figures are kept times [Shrink]. Only a merge for AcrossAvg sets it.
+	Shrunk bool
 }
 
 // Reduction is the arithmetic of a query: over time, then across sources.
@@ -160,6 +163,9 @@ func (a Across) Merge(cells, from []Cell) {
 	cells = cells[:len(from)]
 	for i := range from {
 		c, d := &cells[i], &from[i]
+		if a == AcrossAvg && (c.nearOverflow() || d.nearOverflow()) {
+			*c, d = c.shrunk(), new(d.shrunk())
+		}
 		c.Stored += d.Stored
 		c.Exact = a.combine(c.Exact, c.Complete, d.Exact, d.Complete)
 		c.Complete += d.Complete
@@ -197,6 +203,9 @@ func (a Across) Figures(c *Cell) (observed, lower, upper float64) {
 		return observed, observed, observed
 	default:
 		lower, upper = observed, observed
+	}
+	if c.Shrunk {
+		observed, lower, upper = growMean(observed), growMean(lower), growMean(upper)
 	}
 	// A sum that has left the range of float64 says nothing about that side.
 	if !(lower <= math.MaxFloat64) {

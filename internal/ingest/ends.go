@@ -63,7 +63,8 @@ func checkEnd(view *replica.View, end *model.Fact) error {
 	if view.Err != nil {
 		return view.Err
 	}
-	reader, err := view.Read([]model.SourceID{end.Source}, model.Span{From: end.Time, To: end.Time + 1})
+	// A timeline is for all time. The span is one that never expires, since the end itself may have.
+	reader, err := view.Read([]model.SourceID{end.Source}, model.Span{From: model.MaxTime - 1, To: model.MaxTime})
 	if err != nil {
 		return err
 	}

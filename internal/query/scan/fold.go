@@ -25,6 +25,7 @@ type folder struct {
 	// holed has, for each bucket, a bit for each source of the batch that a hole touches there.
 	holed   []uint64
 	members []rowSources
+	huge    []hugeCell
 }
 
 // target is rows of cells, one after another, and how sources are combined in them.
@@ -52,6 +53,7 @@ const blockFigures = 16 << 10
 func (f *folder) fold(g Grid, first int, rows []uint8, targets ...target) error {
 	f.targets, f.over, f.shared = append(f.targets[:0], targets...), targets[0].Over, sized(f.shared, g.Buckets)
 	clear(f.shared)
+	f.huge = nil
 	blocks := (g.Buckets*min(len(rows), codec.PageSources)-1)/blockFigures + 1
 	size := (g.Buckets-1)/blocks + 1
 	for f.offset = 0; f.offset < g.Buckets; f.offset += size {
@@ -67,6 +69,7 @@ func (f *folder) fold(g Grid, first int, rows []uint8, targets ...target) error 
 			}
 		}
 		f.addSilences()
+		f.mergeHuge()
 	}
 	return nil
 }
@@ -88,7 +91,9 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 	for lane, row := range rows {
 		s := &f.sources[first+lane]
 		s.stored += f.table.Stored[lane]
-		f.addHoled(s, lane, row, b)
+		if err := f.addHoled(first+lane, lane, row, b); err != nil {
+			return err
+		}
 		f.enrol(lane, row)
 	}
 	for i, holed := range f.holed {
@@ -121,13 +126,16 @@ const (
 	manyHoles  = 48
 )
 
-// addHoled adds a source to the buckets that its holes touch.
-func (f *folder) addHoled(s *source, lane int, row uint8, b *codec.Buckets) {
-	g, t := &f.grid, &f.touched
+// addHoled adds the source with some index to the buckets that its holes touch.
+func (f *folder) addHoled(index, lane int, row uint8, b *codec.Buckets) error {
+	s, g, t := &f.sources[index], &f.grid, &f.touched
 	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
 		f.spreadByTotals(s, lane, b)
 	} else if counts := t.spread(g, s, row, &f.silences); g.Span == f.span {
 		s.counts, s.counted = counts, true
+	}
+	if s.huge {
+		f.touchAll(lane, b)
 	}
 	first := f.cellOf(row, 0)
 	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
@@ -139,13 +147,18 @@ func (f *folder) addHoled(s *source, lane int, row uint8, b *codec.Buckets) {
 		if h.Doubtful > h.InTail || h.InTail > 0 && g.cutsSlots(s.Period) {
 			f.shared[f.offset+int(i)] = true
 		}
-		for j := range f.targets {
-			target := &f.targets[j]
-			target.Add(&target.cells[first+int(i)], &bucket, s.limits)
+		if !s.huge {
+			for j := range f.targets {
+				target := &f.targets[j]
+				target.Add(&target.cells[first+int(i)], &bucket, s.limits)
+			}
+		} else if err := f.addHuge(index, row, int(i), bucket); err != nil {
+			return err
 		}
 		f.holed[i] |= 1 << (lane & 63)
 		*h = model.Hidden{}
 	}
+	return nil
 }
 
 // spreadByTotals asks the timeline about each bucket.

@@ -157,6 +157,9 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 		return err
 	}
 	defer w.close()
+	if t.summarized != nil && s.Across == model.AcrossAvg && w.anyHuge() { // summaries hold the plain sum
+		t.summarized, t.rows = nil, make([]uint8, len(t.sources))
+	}
 	var err error
 	switch {
 	case t.summarized != nil:

@@ -20,6 +20,7 @@ type source struct {
 	timeline *model.Timeline
 	limits   model.Limits // those that still hold
 	broken   bool
+	huge     bool // see [model.IsHuge]
 	stored   int64 // in the buckets folded so far
 	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
 	counts  model.Counts
@@ -58,7 +59,9 @@ func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span
 	for i := range sources {
 		s := &f.sources[i]
 		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
-		s.limits, s.broken = s.Limits(f.reader.Extremes(i))
+		least, greatest := f.reader.Extremes(i)
+		s.limits, s.broken = s.Limits(least, greatest)
+		s.huge = model.IsHuge(least, greatest)
 	}
 	return nil
 }

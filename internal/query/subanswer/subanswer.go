@@ -151,7 +151,11 @@ func AppendCells(b []byte, machine uint32, first int, cells []model.Cell) []byte
 	return appendSized(binary.LittleEndian.AppendUint32(appendTag(b, tagCells, machine), uint32(first)), func(b []byte) []byte {
 		for i := range cells {
 			c := &cells[i]
-			b = binary.AppendUvarint(b, uint64(c.Stored))
+			stored := uint64(c.Stored) << 1 // the lowest bit is Shrunk
+			if c.Shrunk {
+				stored |= 1
+			}
+			b = binary.AppendUvarint(b, stored)
 			b = appendFigures(b, c.Complete, c.Exact)
 			if b = binary.AppendUvarint(b, uint64(c.Missing)); c.Missing > 0 {
 				b = binary.AppendUvarint(b, uint64(c.InTail))
@@ -186,7 +190,8 @@ func MergeCells(cells []model.Cell, across model.Across, data []byte) error {
 	for i := range cells {
 		var one [1]model.Cell
 		c := &one[0]
-		c.Stored = int64(r.Uvarint())
+		stored := r.Uvarint()
+		c.Stored, c.Shrunk = int64(stored>>1), stored&1 != 0
 		figures(&c.Complete, &c.Exact)
 		if c.Missing = int64(r.Uvarint()); c.Missing > 0 {
 			c.InTail = int64(r.Uvarint())
