@@ -20,7 +20,7 @@ type leader struct {
 	lasting context.Context
 	end     context.CancelFunc
 
-	planning sync.Mutex // held from reading the snapshot until its change is committed
+	planning sleep.Mutex // held from reading the snapshot until its change is committed
 	queue    chan *queued
 	nudge    chan struct{} // tells the supervisor that the cluster has changed
 	horizons chan int64    // from the supervisor, when days are due to expire
