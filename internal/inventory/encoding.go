@@ -16,16 +16,17 @@ import (
 // Record is an encoded Change, as it is stored and sent:
 //
 //	4 bytes  CRC-32C of all that follows
-//	1 byte   format, 1
+//	1 byte   format: 2, or 1 for a record that does not name its fields
 //	1 byte   1 if the change is whole, else 0
 //	8 bytes  revision
 //	the rest DEFLATE of the gob of a packedChange
 //
-// Integers are big-endian.
+// Integers are big-endian. The name of every field under packedChange is part of the format: fields
+// may be added, but never renamed or removed. TestEveryFieldIsPinnedByASample guards that.
 type Record []byte
 
 const (
-	recordFormat = 1
+	recordFormat = 2
 	recordHeader = 14
 )
 
@@ -43,7 +44,7 @@ func (r Record) Check() error {
 	if len(r) < recordHeader || binary.BigEndian.Uint32(r) != codec.Checksum(r[4:]) {
 		return errors.New("an inventory record is damaged")
 	}
-	if r[4] != recordFormat {
+	if r[4] > recordFormat {
 		return fmt.Errorf("an inventory record has format %d: %w", r[4], ErrNewerFormat)
 	}
 	return nil
@@ -61,6 +62,8 @@ type packedChange struct {
 	Change    Change
 	Machines  packedMachines
 	Announced packedMachines
+	// Uses names the fields that hold a value; see fields.go.
+	Uses []string
 }
 
 type packedMachines struct {
@@ -79,21 +82,28 @@ type packedMachine struct {
 }
 
 // Encode returns the record of a change.
-func (c *Change) Encode() Record {
-	p := packedChange{Change: *c, Machines: pack(c.Machines)}
+func (c *Change) Encode() Record { return c.pack().encode() }
+
+func (c *Change) pack() *packedChange {
+	p := &packedChange{Change: *c, Machines: pack(c.Machines)}
 	p.Change.Machines = nil
 	if c.Intent != nil {
 		p.Change.Intent, p.Announced = &Intent{Metrics: c.Intent.Metrics}, pack(c.Intent.Machines)
 	}
+	p.Uses = p.fieldsInUse()
+	return p
+}
+
+func (p *packedChange) encode() Record {
 	header := []byte{0, 0, 0, 0, recordFormat, 0}
-	if c.Whole {
+	if p.Change.Whole {
 		header[5] = 1
 	}
-	out := bytes.NewBuffer(binary.BigEndian.AppendUint64(header, c.Revision))
+	out := bytes.NewBuffer(binary.BigEndian.AppendUint64(header, p.Change.Revision))
 	w := compressors.Get().(*flate.Writer)
 	defer compressors.Put(w)
 	w.Reset(out)
-	if err := errors.Join(gob.NewEncoder(w).Encode(&p), w.Close()); err != nil {
+	if err := errors.Join(gob.NewEncoder(w).Encode(p), w.Close()); err != nil {
 		panic(fmt.Sprintf("encoding an inventory change in memory: %v", err))
 	}
 	r := out.Bytes()
@@ -106,6 +116,9 @@ func (r Record) Decode() (*Change, error) {
 	var p packedChange
 	err := gob.NewDecoder(flate.NewReader(bytes.NewReader(r[recordHeader:]))).Decode(&p)
 	c := p.Change
+	if err == nil {
+		err = p.checkFields()
+	}
 	if err == nil {
 		c.Machines, err = p.Machines.unpack()
 	}

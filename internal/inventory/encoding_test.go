@@ -1,0 +1,186 @@
+package inventory
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A sample is a record in base64, followed by a line for each value that it holds. Samples are never
+// changed or removed: each stands for records that are on somebody's disk.
+const sampleFolder = "testdata/records"
+
+// fullChange returns a change in which every field is set, each to a value of its own.
+func fullChange() *Change {
+	c, n := new(Change), 0
+	var fill func(v reflect.Value)
+	fill = func(v reflect.Value) {
+		switch v.Kind() {
+		case reflect.Pointer:
+			v.Set(reflect.New(v.Type().Elem()))
+			fill(v.Elem())
+		case reflect.Struct:
+			for i := range v.NumField() {
+				fill(v.Field(i))
+			}
+		case reflect.Slice:
+			v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+			fallthrough
+		case reflect.Array:
+			for i := range min(v.Len(), 3) {
+				fill(v.Index(i))
+			}
+		default:
+			n++
+			setLeaf(v, n)
+		}
+	}
+	fill(reflect.ValueOf(c).Elem())
+	return c
+}
+
+func setLeaf(v reflect.Value, n int) {
+	switch {
+	case v.CanInt():
+		v.SetInt(int64(n))
+	case v.CanUint():
+		v.SetUint(uint64(n%255 + 1))
+	case v.CanFloat():
+		v.SetFloat(float64(n) + 0.5)
+	case v.Kind() == reflect.Bool:
+		v.SetBool(n != 0)
+	default:
+		v.SetString(fmt.Sprint("text", n))
+	}
+}
+
+// leaves returns the values in a change that are not zero, by paths such as ".Machines[0].Name".
+func leaves(c *Change) map[string]reflect.Value {
+	found := map[string]reflect.Value{}
+	var walk func(path string, v reflect.Value)
+	walk = func(path string, v reflect.Value) {
+		switch v = reflect.Indirect(v); v.Kind() {
+		case reflect.Invalid:
+		case reflect.Struct:
+			for i := range v.NumField() {
+				walk(path+"."+v.Type().Field(i).Name, v.Field(i))
+			}
+		case reflect.Slice, reflect.Array:
+			for i := range v.Len() {
+				walk(fmt.Sprintf("%s[%d]", path, i), v.Index(i))
+			}
+		default:
+			if !v.IsZero() {
+				found[path] = v
+			}
+		}
+	}
+	walk("", reflect.ValueOf(c))
+	return found
+}
+
+func spellChange(c *Change) []string {
+	var lines []string
+	for path, v := range leaves(c) {
+		lines = append(lines, fmt.Sprintf("%s = %#v", path, v.Interface()))
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+// missingLines returns the lines that are wanted and absent.
+func missingLines(got, want []string) []string {
+	return slices.DeleteFunc(slices.Clone(want), func(line string) bool { return slices.Contains(got, line) })
+}
+
+func reread(t *testing.T, r Record) *Change {
+	t.Helper()
+	if err := r.Check(); err != nil {
+		t.Fatal(err)
+	}
+	c, err := r.Decode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func writeSample(t *testing.T, name string) {
+	c := fullChange()
+	path := filepath.Join(sampleFolder, name+".golden")
+	text := base64.StdEncoding.EncodeToString(c.Encode()) + "\n" + strings.Join(spellChange(c), "\n") + "\n"
+	if err := errors.Join(os.MkdirAll(sampleFolder, 0o750), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	t.Errorf("%s is new, since no sample had every field: commit it, and keep the older samples", path)
+}
+
+var notInFieldName = regexp.MustCompile(`\[\d+\]| = .*`)
+
+// To add a field, add it and run this test, which writes a sample that has it.
+func TestEveryFieldIsPinnedByASample(t *testing.T) {
+	unpinned := map[string]bool{}
+	for _, line := range spellChange(fullChange()) {
+		unpinned[notInFieldName.ReplaceAllString(line, "")] = true
+	}
+	samples, _ := filepath.Glob(filepath.Join(sampleFolder, "*.golden"))
+	for _, path := range samples {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+		record, err := base64.StdEncoding.DecodeString(lines[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, want := spellChange(reread(t, record)), lines[1:]; !slices.Equal(got, want) {
+			t.Fatalf("%s no longer reads as it did; a field's name is part of the format.\nlost %q\nnew %q",
+				path, missingLines(got, want), missingLines(want, got))
+		}
+		for _, line := range lines[1:] {
+			delete(unpinned, notInFieldName.ReplaceAllString(line, ""))
+		}
+	}
+	if len(unpinned) > 0 {
+		writeSample(t, strings.ToLower(strings.ReplaceAll(slices.Max(slices.Collect(maps.Keys(unpinned)))[1:], ".", "-")))
+	}
+}
+
+// Equal lists of labels and streams are stored once, so packing must notice every difference.
+func TestMachinesThatDifferInOneValueStayApart(t *testing.T) {
+	for path := range leaves(fullChange()) {
+		if !strings.HasPrefix(path, ".Machines[0]") {
+			continue
+		}
+		c := fullChange()
+		c.Machines[1] = fullChange().Machines[0]
+		if v := leaves(c)[path]; v.Kind() == reflect.Bool {
+			v.SetBool(false)
+		} else {
+			setLeaf(v, 10_000)
+		}
+		if lost := missingLines(spellChange(reread(t, c.Encode())), spellChange(c)); len(lost) > 0 {
+			t.Fatalf("with machines that differ only in %s, pack or unpack loses %q", path, lost)
+		}
+	}
+}
+
+func TestAWholeChangeHoldsAllOfASnapshot(t *testing.T) {
+	c := fullChange()
+	c.Dropped, c.LastMachine = nil, 1000
+	for i, m := range c.Machines {
+		m.Slice = uint32(i)
+	}
+	if lost := missingLines(spellChange(Empty().Apply(c).Whole()), spellChange(c)); len(lost) > 0 {
+		t.Errorf("Apply or Whole loses %q", lost)
+	}
+}
