@@ -30,6 +30,8 @@ type task struct {
 	tried   []string // the origins of this round
 	pending []string // those that have not replied
 	due     time.Time
+	// resting ends the pause between rounds, which holds even while a silent origin is pending.
+	resting time.Time
 	err     error // the most telling failure so far
 }
 
@@ -88,7 +90,7 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 	for i := range d.tasks {
 		t := &d.tasks[i]
 		stalled := len(t.pending) > 0 && !slices.ContainsFunc(t.pending, d.transport.Healthy)
-		if t.done || now.Before(t.due) && !stalled {
+		if t.done || now.Before(t.resting) || now.Before(t.due) && !stalled {
 			continue
 		}
 		if len(t.pending) == 0 && wire.HasCode(t.err, wire.CodeOverloaded) {
@@ -101,7 +103,7 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 			}
 			// Whoever has failed gets another chance, even while another origin hangs.
 			if len(t.tried) > len(t.pending) {
-				t.tried, t.due = slices.Clone(t.pending), now.Add(retryPause)
+				t.tried, t.due, t.resting = slices.Clone(t.pending), time.Time{}, now.Add(retryPause)
 			}
 			continue
 		}
