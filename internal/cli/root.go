@@ -76,6 +76,7 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(console),
+		pairsMapper,
 	)
 	if len(args) == 0 {
 		args = []string{"--help"}
@@ -86,10 +87,14 @@ func Main(ctx context.Context, args []string, console *Console) int {
 	if helped {
 		return 0
 	}
+	if err == nil {
+		err = checkRepeats(command)
+	}
 	if err != nil {
 		fmt.Fprintf(console.Err, "lacuna: %s (see --help)\n", printableLines(err.Error()))
 		return exitUsage
 	}
+	outliveTerminal(command.Command())
 	if err := command.Run(); err != nil {
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+func TestRepeatedFlagsAreRefused(t *testing.T) {
+	for command, flag := range map[string]string{
+		`machines retire --match site="a" --match gpu="b" --yes`: "--match",
+		`machines --match site="a" --match=gpu="b"`:              "--match",
+		`query jobs --from now-1h --step 1m --from now-2h`:       "--from",
+		`agent --site a --site b`:                                "--site",
+	} {
+		var out strings.Builder
+		code := Main(t.Context(), strings.Fields(command), &Console{strings.NewReader(""), &out, &out})
+		if code != exitUsage || !strings.Contains(out.String(), flag+" is given more than once") {
+			t.Errorf("%s: exit %d: %s", command, code, &out)
+		}
+	}
+}
+
+func TestPairs(t *testing.T) {
+	for given, want := range map[string]map[string]string{
+		`a=1,b=2`:       {"a": "1", "b": "2"},
+		`a=1, b=2|c=3`:  {"a": "1", "b": "2", "c": "3"},
+		`a=1;b=2;`:      {"a": "1", "b": "2"},
+		`racks=1,2,b=x`: {"racks": "1,2", "b": "x"},
+		`dn=a\,o=b\;c`:  {"dn": "a,o=b;c"},
+		`a=1|a=1`:       {"a": "1"},
+		`a=1|a=2`:       nil,
+		`a=1,a=2`:       nil,
+		`a`:             nil,
+	} {
+		var flags struct{ Label map[string]string }
+		var args []string
+		for value := range strings.SplitSeq(given, "|") {
+			args = append(args, "--label", value)
+		}
+		_, err := kong.Must(&flags, pairsMapper).Parse(args)
+		if (err != nil) != (want == nil) || err == nil && !maps.Equal(flags.Label, want) {
+			t.Errorf("%s: got %v, %v; want %v", given, flags.Label, err, want)
+		}
+	}
+}
