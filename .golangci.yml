@@ -49,34 +49,34 @@ linters:
             - pkg: github.com/lacuna-archive/lacuna/internal/lab
             - pkg: github.com/lacuna-archive/lacuna/internal/feed
         server:
-          files: ["**/internal/node/**", "**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          files: ["**/internal/node/**", "**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/client
             - pkg: github.com/lacuna-archive/lacuna/internal/cli
             - pkg: github.com/lacuna-archive/lacuna/internal/lab
             - pkg: github.com/lacuna-archive/lacuna/internal/feed
         below-node:
-          files: ["**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          files: ["**/internal/api/**", "**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/node
         below-api:
-          files: ["**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          files: ["**/internal/ingest/**", "**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/api
         below-ingest:
-          files: ["**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          files: ["**/internal/query/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/ingest
         below-query:
-          files: ["**/internal/ingest/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          files: ["**/internal/ingest/**", "**/internal/replica/**", "**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/query
         below-replica:
-          files: ["**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          files: ["**/internal/inventory/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/replica
         below-inventory:
-          files: ["**/internal/replica/**", "**/internal/store/**", "**/internal/peer/**", "!$test"]
+          files: ["**/internal/replica/**", "**/internal/store/**", "**/internal/peer/**", "**/internal/memory/**", "!$test"]
           deny:
             - pkg: github.com/lacuna-archive/lacuna/internal/inventory
         clients:

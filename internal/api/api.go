@@ -15,12 +15,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/lacuna-archive/lacuna/internal/api/promapi"
 	"github.com/lacuna-archive/lacuna/internal/api/web"
 	"github.com/lacuna-archive/lacuna/internal/ingest"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -50,6 +50,7 @@ type Config struct {
 	Keeper   *keeper.Keeper
 	Ingest   *ingest.Service
 	Engine   *query.Engine
+	Account  *memory.Account
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
 	// Tokens says that callers need a token. Without it, the node must listen
@@ -59,8 +60,7 @@ type Config struct {
 
 type server struct {
 	Config
-	metrics      *metrics
-	machineBytes *semaphore.Weighted
+	metrics *metrics
 }
 
 // endpoint serves a request. If it returns an error before it has written
@@ -77,7 +77,7 @@ type route struct {
 
 // New returns the handler of a node's HTTP port.
 func New(cfg Config) http.Handler {
-	s := &server{Config: cfg, metrics: newMetrics(cfg.Registry), machineBytes: semaphore.NewWeighted(2 * maxBody)}
+	s := &server{Config: cfg, metrics: newMetrics(cfg.Registry)}
 	mux := http.NewServeMux()
 	for path, m := range s.routes() {
 		mux.Handle(path, s.handler(path, m))
@@ -95,22 +95,22 @@ func (s *server) routes() map[string]methods {
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
 		"/v1/ready":        {get: {probe, s.ready}},
-		"/v1/cluster":      {get: {reader, s.cluster}},
+		"/v1/cluster":      {get: {reader, holding(stateBytes, s.cluster)}},
 		"/v1/openapi.yaml": {get: {anyone, openAPI}},
-		"/metrics":         {get: {reader, plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))}},
+		"/metrics":         {get: {reader, holding(stateBytes, plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{})))}},
 
 		"/v1/nodes":  {get: {reader, s.joined(s.listNodes)}, post: {admin, s.joined(s.setNodeState)}},
-		"/v1/tokens": {get: {admin, s.joined(s.listTokens)}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
+		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
 
 		prometheusPath: {get: prometheusAPI, post: prometheusAPI},
 
 		"/{$}":       {get: page},
 		"/ui/":       {get: page},
-		"/ui/charts": {post: {reader, plain(web.Charts())}},
+		"/ui/charts": {post: {reader, s.drawChart}},
 
-		"/debug/pprof/":        {get: {admin, plain(http.HandlerFunc(pprof.Index))}},
-		"/debug/pprof/profile": {get: {admin, plain(http.HandlerFunc(pprof.Profile))}},
-		"/debug/pprof/trace":   {get: {admin, plain(http.HandlerFunc(pprof.Trace))}},
+		"/debug/pprof/":        {get: {admin, profiling(pprof.Index)}},
+		"/debug/pprof/profile": {get: {admin, profiling(pprof.Profile)}},
+		"/debug/pprof/trace":   {get: {admin, profiling(pprof.Trace)}},
 
 		"/": nil,
 	}
@@ -139,6 +139,8 @@ func plain(h http.Handler) endpoint {
 		return nil
 	}
 }
+
+func profiling(h http.HandlerFunc) endpoint { return holding(profileBytes, plain(h)) }
 
 // startGrace is how long a request waits for a node that has only just started.
 const startGrace = 2 * time.Second

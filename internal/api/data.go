@@ -15,7 +15,7 @@ func (s *server) write(w http.ResponseWriter, r *http.Request) error {
 	if err := noParameters(r); err != nil {
 		return err
 	}
-	body, size, err := requestBody(w, r, maxBody)
+	body, size, err := unreservedBody(w, r, maxBody) // ingest reserves its memory, once it has a place in a queue
 	if err != nil {
 		return err
 	}

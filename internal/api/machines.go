@@ -1,7 +1,7 @@
 package api
 
 import (
-	"context"
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -12,42 +12,29 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
 )
-
-// roomWait is how long a large declaration or listing waits for memory before it gets 429.
-const roomWait = 5 * time.Second
-
-// reserve bounds the bytes of declarations and listings that are in progress.
-func (s *server) reserve(ctx context.Context, size int64) (release func(), err error) {
-	size = min(size, maxBody)
-	ctx, cancel := context.WithTimeout(ctx, roomWait)
-	defer cancel()
-	if s.machineBytes.Acquire(ctx, size) != nil {
-		return nil, wire.Overloadedf("this node is busy with other declarations and listings: wait as Retry-After says, and send the request again")
-	}
-	return func() { s.machineBytes.Release(size) }, nil
-}
 
 func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	if err := noParameters(r); err != nil {
 		return err
 	}
-	body, size, err := requestBody(w, r, maxBody)
+	body, _, err := requestBody(w, r, maxBody)
 	if err != nil {
 		return err
 	}
-	if size < 0 {
-		size = maxBody / 4 // a guess, so that a few streamed bodies can be read at once
-	}
-	release, err := s.reserve(r.Context(), size)
+	text, err := io.ReadAll(body)
 	if err != nil {
 		return err
 	}
-	defer release()
+	if err := memory.Grow(r.Context(), declarationBytes(text)); err != nil {
+		return err
+	}
 	var d wire.Declaration
-	if err := readJSON(body, &d); err != nil {
+	decode := func() error { return decodeJSON(text, &d) }
+	if err := s.Engine.Run(r.Context(), sched.Single(asker(r), time.Duration(len(text))*decodeCost, decode)); err != nil {
 		return err
 	}
 	if err := s.mayDeclare(r, &d); err != nil {
@@ -58,6 +45,16 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, wire.Declared{Inventory: version})
+}
+
+// decodeCost is the rough processor time for decoding a byte of a declaration.
+const decodeCost = 20 * time.Nanosecond
+
+// declarationBytes estimates what a declaration takes, from being decoded until it is in the inventory.
+// Each machine and stream begins with a brace, and each label and field has a colon.
+func declarationBytes(text []byte) int64 {
+	const objectBytes, memberBytes = 400, 64
+	return int64(bytes.Count(text, []byte("{")))*objectBytes + int64(bytes.Count(text, []byte(":")))*memberBytes
 }
 
 // maxDeclared is the most machines in a declaration. No body has room for as many new ones, but it
@@ -83,7 +80,11 @@ func readJSON(body io.Reader, into any) error {
 	if err != nil {
 		return err
 	}
-	err = json.Unmarshal(text, into, json.RejectUnknownMembers(true), limitMachines())
+	return decodeJSON(text, into)
+}
+
+func decodeJSON(text []byte, into any) error {
+	err := json.Unmarshal(text, into, json.RejectUnknownMembers(true), limitMachines())
 	if err == nil {
 		return nil
 	}
@@ -131,40 +132,4 @@ func (s *server) mayDeclare(r *http.Request, d *wire.Declaration) error {
 		}
 	}
 	return nil
-}
-
-// listedBytes is about the size of one machine in a listing.
-const listedBytes = 512
-
-func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
-	v, err := formParameters(w, r)
-	if err != nil {
-		return err
-	}
-	if err := wire.CheckParameters(v, "match"); err != nil {
-		return err
-	}
-	matchers, err := inventory.ParseMatchers(v.Get("match"))
-	if err != nil {
-		return wire.Invalidf("match: %v", err)
-	}
-	snapshot, err := s.Keeper.Refresh(r.Context())
-	if err != nil {
-		return err
-	}
-	machines := snapshot.SelectMachines(matchers)
-	release, err := s.reserve(r.Context(), int64(len(machines))*listedBytes)
-	if err != nil {
-		return err
-	}
-	defer release()
-	caller := callerOf(r)
-	listing := wire.Listing{Inventory: snapshot.Version}
-	for _, m := range machines {
-		// A producer needs to see its own sources, and no others.
-		if caller.CanRead() || caller.CanWrite(m.Site) {
-			listing.Machines = append(listing.Machines, snapshot.Describe(m))
-		}
-	}
-	return writeJSON(w, http.StatusOK, listing)
 }

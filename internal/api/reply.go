@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/lacuna-archive/lacuna/internal/api/promapi"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -45,7 +46,11 @@ func (s *server) handler(path string, m methods) http.Handler {
 			if s.Tokens && (found.need == reader || found.need == anyToken) {
 				w.permit = func() error { _, err := s.authorize(r, found.need); return err }
 			}
-			err = found.serve(w, r)
+			if found.need == probe { // a node that is short of memory is not down
+				err = found.serve(w, r)
+			} else {
+				err = s.accounted(found.serve, w, r)
+			}
 		}
 		if w.permit = nil; w.refusal != nil {
 			err, w.refusal = w.refusal, nil
@@ -93,8 +98,10 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 	_ = writeJSON(w, e.Status, body) // nobody is left to tell
 }
 
+var replyOptions = json.JoinOptions(json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
+
 func writeJSON(w http.ResponseWriter, status int, document any) error {
-	body, err := json.Marshal(document, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
+	body, err := json.Marshal(document, replyOptions)
 	if err != nil {
 		return err
 	}
@@ -112,6 +119,10 @@ type responseWriter struct {
 	// permit, if set, is asked just before the reply begins. After its refusal nothing is sent.
 	permit  func() error
 	refusal error
+	client  clientWatch
+	// compressor, if set, is to grow before the reply is compressed. sent counts the reply's bytes until then.
+	compressor *memory.Reservation
+	sent       int
 }
 
 // begin notes the status of a reply that is about to begin, and returns why it must not.
@@ -135,11 +146,17 @@ func (w *responseWriter) WriteHeader(status int) {
 
 func (w *responseWriter) Write(b []byte) (written int, err error) {
 	err = w.begin(http.StatusOK)
+	if w.sent += len(b); w.compressor != nil && w.sent >= compressFrom {
+		if w.compressor.TryGrow(compressorBytes) != nil {
+			w.Header().Set(gzhttp.HeaderNoCompression, "1")
+		}
+		w.compressor = nil
+	}
 	for written < len(b) && err == nil {
 		// This fails only on a closed connection, and then so does the write.
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout))
 		var n int
-		n, err = w.ResponseWriter.Write(b[written:min(written+writeChunk, len(b))])
+		n, err = w.client.time(w.ResponseWriter.Write, b[written:min(written+writeChunk, len(b))])
 		written += n
 	}
 	return written, err

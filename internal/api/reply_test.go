@@ -11,11 +11,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func serving(e endpoint) http.Handler {
-	s := &server{Config: Config{Logger: slog.New(slog.DiscardHandler)}, metrics: newMetrics(prometheus.NewRegistry())}
+	s := &server{Config: Config{Account: memory.NewAccount(1 << 30), Logger: slog.New(slog.DiscardHandler)}, metrics: newMetrics(prometheus.NewRegistry())}
 	return compressed(s.handler("/", methods{http.MethodGet: {reader, e}}))
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -21,9 +22,21 @@ const (
 	maxForm = 4 << 20
 )
 
-// requestBody returns a request's body and its size, or -1. Whatever goes wrong in
-// reading it is a *wire.Error.
+// requestBody returns a request's body and its size, or -1. Reading it reserves memory for the text,
+// and whatever goes wrong in that is fit to be the reply.
 func requestBody(w http.ResponseWriter, r *http.Request, limit int64) (io.Reader, int64, error) {
+	body, size, err := unreservedBody(w, r, limit)
+	if err != nil {
+		return nil, 0, err
+	}
+	return &reservingReader{Reader: body, request: r, size: size}, size, nil
+}
+
+// inflaterBytes is the memory for undoing gzip.
+const inflaterBytes = 64 << 10
+
+// unreservedBody is requestBody for a caller that reserves the memory itself.
+func unreservedBody(w http.ResponseWriter, r *http.Request, limit int64) (io.Reader, int64, error) {
 	if r.ContentLength > limit {
 		return nil, 0, tooLarge(limit)
 	}
@@ -32,6 +45,9 @@ func requestBody(w http.ResponseWriter, r *http.Request, limit int64) (io.Reader
 	case "", "identity":
 		return explained{body}, r.ContentLength, nil
 	case "gzip":
+		if err := memory.Grow(r.Context(), inflaterBytes); err != nil {
+			return nil, 0, err
+		}
 		inflated, err := gzip.NewReader(body)
 		if err != nil {
 			return nil, 0, explainRead(err)

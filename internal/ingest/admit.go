@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -91,7 +93,7 @@ func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error)
 	if int64(cap(*body)) > 4*size+bodyOverhead {
 		*body = nil // it would hold far more than the room that was taken
 	}
-	if *body, err = a.readBody(req.Body, append((*body)[:0], head...), size); err != nil {
+	if *body, err = a.readBody(ctx, req.Body, append((*body)[:0], head...), size); err != nil {
 		return nil, err
 	}
 	cost := int64(first.Readings + factCost*first.Facts)
@@ -99,6 +101,9 @@ func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error)
 		cost = int64(len(*body) / 4) // four bytes a reading, or a hundred a run
 	}
 	if err := a.wait(ctx, cost); err != nil {
+		return nil, err
+	}
+	if err := memory.TryGrow(ctx, decodedBytes(*body, first, req.Binary)); err != nil {
 		return nil, err
 	}
 	w, err := decode(*body, req.Binary)
@@ -110,6 +115,18 @@ func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error)
 		return nil, err
 	}
 	return w, a.wait(ctx, cost)
+}
+
+// What a reading and a fact take from being decoded until they are saved, with their copies for peers.
+const readingBytes, factBytes = 40, 600
+
+// decodedBytes estimates what a write will hold. A short body may stand for millions of readings.
+func decodedBytes(body []byte, head wire.WriteHead, binary bool) int64 {
+	if !binary {
+		head.Readings = bytes.Count(body, []byte(","))
+		head.Facts = min(bytes.Count(body, []byte("{")), len(body)/minFactBytes)
+	}
+	return int64(head.Readings)*readingBytes + int64(head.Facts)*factBytes
 }
 
 func peek(head []byte, binary bool) (first wire.WriteHead) {
@@ -146,8 +163,11 @@ func firstTime(r *wire.Run) int64 {
 }
 
 // readBody appends the rest of a body. If the size is unknown, it takes more room as it goes.
-func (a *admission) readBody(r io.Reader, body []byte, size int64) ([]byte, error) {
+func (a *admission) readBody(ctx context.Context, r io.Reader, body []byte, size int64) ([]byte, error) {
 	for room := int(max(size, headSize)) + 1; ; room *= 2 {
+		if err := memory.Grow(ctx, int64(room)); err != nil {
+			return body, err
+		}
 		body = slices.Grow(body, room-len(body))
 		read, err := readUpTo(r, body[:len(body):room])
 		body = body[:len(read)]

@@ -9,6 +9,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -40,7 +41,9 @@ type Replica interface {
 type Config struct {
 	Transport *peer.Transport
 	// Cores is how many cores the node has; the work in progress grows with it.
-	Cores      int
+	Cores int
+	// Memory is the size of the node's account for requests. The queues take at most a quarter of it.
+	Memory     int64
 	Registerer prometheus.Registerer
 	// Now replaces the wall clock.
 	Now func() time.Time
@@ -60,7 +63,7 @@ type Service struct {
 
 // New returns a service, which also answers the writes that other nodes forward.
 func New(cfg Config) *Service {
-	cores := int64(cfg.Cores)
+	cores, room := int64(cfg.Cores), min(laneRoom, cmp.Or(cfg.Memory/8, laneRoom))
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
@@ -68,8 +71,8 @@ func New(cfg Config) *Service {
 		now:       cfg.Now,
 		transport: cfg.Transport,
 		origin:    newOrigin(cfg.Transport),
-		live:      &lane{name: "live", peer: peer.Live, gate: newGate(laneRoom, cores*liveWindow, int(cores)*laneSlots), hedgeAfter: 120 * time.Millisecond},
-		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(laneRoom, cores*usualWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
+		live:      &lane{name: "live", peer: peer.Live, gate: newGate(room, cores*liveWindow, int(cores)*laneSlots), hedgeAfter: 120 * time.Millisecond},
+		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(room, cores*usualWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
 	}
 	s.pacer = newPacer(cores, s.backlog.gate)
 	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-
-	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Selected is what a selection matches in one slice.
@@ -127,7 +125,7 @@ func (s *Snapshot) match(matchers Matchers, visit func(*Slice, members)) {
 type filter []test
 
 type test struct {
-	*labels.Matcher
+	*Matcher
 	verdicts map[string]bool
 }
 
@@ -145,7 +143,7 @@ func newFilter(matchers Matchers) filter {
 }
 
 func (t *test) passes(value string) bool {
-	if t.Type == labels.MatchEqual || t.Type == labels.MatchNotEqual {
+	if t.pattern == nil {
 		return t.Matches(value)
 	}
 	verdict, ok := t.verdicts[value]
@@ -162,12 +160,14 @@ func (t *test) passes(value string) bool {
 // apply returns those of the candidates that match.
 func (f filter) apply(slice *Slice, left members) members {
 	for i := 0; i < len(f) && left != (members{}); i++ {
-		switch t := &f[i]; t.Name {
-		case SiteLabel:
+		switch t := &f[i]; {
+		case t.within != nil:
+			left = left.common(&t.within[slice.ID])
+		case t.Name == SiteLabel:
 			if !t.passes(slice.Site) {
 				return members{}
 			}
-		case MachineLabel:
+		case t.Name == MachineLabel:
 			for j, m := range slice.Machines {
 				if left.has(j) && !t.Matches(m.Name) {
 					left.remove(j)
@@ -179,7 +179,7 @@ func (f filter) apply(slice *Slice, left members) members {
 				return members{}
 			}
 			for j := range postings {
-				if !t.passes(postings[j].value) {
+				if left.common(&postings[j].members) != (members{}) && !t.passes(postings[j].value) {
 					left.subtract(&postings[j].members)
 				}
 			}

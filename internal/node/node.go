@@ -26,6 +26,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/ingest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/replica"
@@ -114,7 +115,9 @@ func lockFolder(dir string) (*flock.Flock, error) {
 // assemble builds every part that needs no inventory to exist.
 func (n *Node) assemble() (err error) {
 	cfg := n.cfg
-	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Now: cfg.Now, Registerer: n.registry})
+	account := memory.NewAccount(cfg.requestMemory())
+	n.registry.MustRegister(prometheus.CollectorFunc(account.Collect))
+	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Memory: account.Limit(), Now: cfg.Now, Registerer: n.registry})
 	var firstAdmin *inventory.Token
 	if cfg.Credentials != nil {
 		firstAdmin = cfg.Credentials.FirstAdmin()
@@ -129,12 +132,14 @@ func (n *Node) assemble() (err error) {
 		return err
 	}
 	n.ingest.SetInventory(n.keeper)
-	n.engine = query.New(query.Config{Transport: n.transport, Inventory: n.keeper, Memory: cfg.Memory / 4, Logger: n.log, Registerer: n.registry})
+	n.engine = query.New(query.Config{
+		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: account, Logger: n.log, Registerer: n.registry,
+	})
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.registerMetrics()
 	n.http = &http.Server{
 		Handler: api.New(api.Config{
-			Node: n, Keeper: n.keeper, Ingest: n.ingest, Engine: n.engine,
+			Node: n, Keeper: n.keeper, Ingest: n.ingest, Engine: n.engine, Account: account,
 			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil,
 		}),
 		ReadHeaderTimeout: 10 * time.Second,
@@ -164,7 +169,7 @@ func (n *Node) run() error {
 	n.spawn(n.settle)
 	r, err := replica.Open(replica.Config{
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
-		Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget,
+		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget,
 		FS: n.cfg.FS, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {

@@ -8,8 +8,6 @@ import (
 	"runtime/metrics"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-
-	"github.com/lacuna-archive/lacuna/internal/query"
 )
 
 // Resources is what a node may count on.
@@ -18,11 +16,18 @@ type Resources struct {
 	Memory int64 // in bytes
 }
 
+// requestMemory returns what requests may hold together. The heap may double between collections,
+// and the rest is for unflushed readings, caches and connections.
+func (r Resources) requestMemory() int64 { return r.Memory / 3 }
+
 // TuneProcess sets up the Go runtime of a process that runs one node. It respects
 // the variables GOMAXPROCS, GOMEMLIMIT and GOGC, and a container's limits.
 func TuneProcess() (Resources, error) {
 	r := Resources{Cores: runtime.GOMAXPROCS(0)}
-	query.ReserveThreads()
+	// Go polls the network, and starts a goroutine that has become ready, promptly only if it has a
+	// thread to spare. With spare threads the operating system does the choosing, and it prefers
+	// everything else to heavy queries. So from here on, GOMAXPROCS is not the number of cores.
+	runtime.GOMAXPROCS(2*r.Cores + 2)
 	var err error
 	r.Memory, err = memlimit.Set(memlimit.WithRatio(0.8), memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
 	if err != nil {

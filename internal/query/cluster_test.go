@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,7 +59,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 		n := &testNode{cluster: c, name: fmt.Sprint("n", i)}
 		logger := slog.New(slog.DiscardHandler)
 		transport := peer.New(peer.Config{Name: n.name, Listener: listener, Logger: logger})
-		n.Engine = New(Config{Transport: transport, Inventory: n, Logger: logger})
+		n.Engine = New(Config{Transport: transport, Inventory: n, Cores: runtime.GOMAXPROCS(0), Logger: logger})
 		n.stop() // tests warm the summaries themselves
 		t.Cleanup(func() {
 			transport.Close()

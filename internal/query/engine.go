@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -19,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
@@ -66,9 +66,11 @@ type Barrier func(ctx context.Context, shards []int) []View
 type Config struct {
 	Transport *peer.Transport
 	Inventory Inventory
-	// Memory bounds the bytes that large queries hold. Summaries take up to a third as much again.
-	// Default: 2 GiB.
-	Memory     int64
+	// Cores is how many cores questions may keep busy. Default: 2.
+	Cores int
+	// Account is the node's memory for requests. Summaries take up to a quarter as much again.
+	// Default: one of 2 GiB.
+	Account    *memory.Account
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -80,7 +82,6 @@ type Engine struct {
 	barrier   atomic.Pointer[Barrier]
 	scheduler *sched.Scheduler
 	scanner   *scan.Scanner
-	memory    *sched.Budget
 	router    *router
 	order     machineOrder
 	hedges    prometheus.Counter
@@ -91,27 +92,20 @@ type Engine struct {
 
 const maxSummaryBytes = 768 << 20
 
-var cores = runtime.GOMAXPROCS(0)
-
-// ReserveThreads lets Go run more threads than there are cores. Go polls the network, and starts a
-// goroutine that has become ready, promptly only if it has a thread to spare. With spare threads
-// the operating system does the choosing, and it prefers everything else to heavy queries.
-func ReserveThreads() { runtime.GOMAXPROCS(2*cores + 2) }
-
 // New starts an engine.
 func New(cfg Config) *Engine {
-	cfg.Memory, cfg.Logger = cmp.Or(cfg.Memory, 2<<30), cmp.Or(cfg.Logger, slog.Default())
+	cfg.Account, cfg.Logger = cmp.Or(cfg.Account, memory.NewAccount(2<<30)), cmp.Or(cfg.Logger, slog.Default())
+	cfg.Cores = cmp.Or(cfg.Cores, 2)
 	e := &Engine{
 		Config:    cfg,
-		scheduler: sched.New(cores),
-		memory:    sched.NewBudget(cfg.Memory, cfg.Memory/256),
+		scheduler: sched.New(cfg.Cores),
 		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy),
 		hedges: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "lacuna_query_hedges_total",
 			Help: "Parts of queries that were also asked of other replicas, because the first was slow or silent.",
 		}),
 	}
-	e.scanner = scan.New(e.scheduler, min(cfg.Memory/3, maxSummaryBytes))
+	e.scanner = scan.New(e.scheduler, min(cfg.Account.Limit()/4, maxSummaryBytes))
 	cfg.Transport.Handle(methodScan, e.serveScan)
 	cfg.Transport.Handle(methodPage, e.servePage)
 	var ctx context.Context

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -162,7 +163,7 @@ func TestReplicasWithoutRoomRefuseHeavyQueriesOnly(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 9))
 	for _, n := range c.nodes {
-		jobs := 60 * cores // more than the backlog that a node accepts
+		jobs := 60 * c.nodes[0].Cores // more than the backlog that a node accepts
 		refused, release := make(chan error, jobs), make(chan bool)
 		defer close(release)
 		for range jobs {
@@ -262,7 +263,7 @@ func TestOneAskerCannotTakeAllTheMemory(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 9))
 	n := c.nodes[0]
-	n.memory = sched.NewBudget(64<<20, 1<<20)
+	n.Account = memory.NewAccount(64 << 20)
 	large := hours(1)
 	large.Step, large.Asker = 20, "greedy"
 	var held []*Result

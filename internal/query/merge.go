@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -31,7 +32,7 @@ type merger struct {
 	*scan.Question
 	snapshot *inventory.Snapshot
 	asker    string
-	claim    *sched.Claim
+	held     *memory.Reservation
 	parts    subanswer.Part
 	// unavailable has a member of each group that needs a shard which nobody answered for, by key.
 	unavailable map[string]*inventory.Machine
@@ -58,10 +59,10 @@ func (m *merger) merge(ctx context.Context, head *wire.Answer) (*Result, error) 
 		head.Unavailable = append(head.Unavailable, wire.Group{Labels: render.Labels(m.By, member)})
 	}
 	answer := render.NewAnswer(m.Format, head, count, series, byName(&m.order, m.snapshot, reports, func(r *subanswer.Report) uint32 { return r.Machine }))
-	if !m.claim.Grow(answer.Memory()) {
-		return nil, overloaded()
+	if err := m.held.Grow(ctx, answer.Memory()); err != nil {
+		return nil, err
 	}
-	return &Result{answer, m.claim}, nil
+	return &Result{answer, m.held, int64(count) * (decodedSeriesBytes + int64(m.Buckets)*decodedCellBytes)}, nil
 }
 
 func (m *merger) leftOut(machine uint32) bool {
@@ -110,14 +111,7 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count in
 	job.Run = func(task int) error {
 		return m.finish(series, stretches, split[task*len(split)/job.Tasks:(task+1)*len(split)/job.Tasks])
 	}
-	switch err := m.scheduler.Run(ctx, job); {
-	case errors.Is(err, sched.ErrBusy):
-		return 0, nil, overloaded()
-	case errors.Is(err, sched.ErrClosed):
-		return 0, nil, wire.Unavailablef("%v: ask another node", err)
-	default:
-		return count, series, err
-	}
+	return count, series, m.Run(ctx, job)
 }
 
 // share is one replica's sources of a group.

@@ -85,6 +85,11 @@ func (e *Engine) servePage(ctx context.Context, from string, payload []byte) ([]
 	if err != nil || v.stale {
 		return v.encode(), err
 	}
+	held := e.Account.Open(ctx, r.Asker)
+	defer held.Release()
+	if err := held.TryGrow(int64(r.Body.Cost/readingCost) * readingBytes); err != nil {
+		return nil, err
+	}
 	pieces := make([][]byte, 1+len(r.Shards))
 	pieces[0] = v.encode()
 	err = e.scheduler.Run(ctx, sched.Job{Client: r.Asker, Cost: r.Body.Cost, Tasks: len(r.Shards), Run: func(i int) (err error) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"time"
+	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
@@ -93,14 +94,19 @@ func (e *staleError) Error() string { return "the inventory may have changed" }
 // withPlan calls run with a plan for a selection. If a replica knows a newer inventory, it learns
 // that and calls run once more. Every declaration that returned before the query began is in that
 // one, so whatever is newer still may be ignored.
-func (e *Engine) withPlan(ctx context.Context, s wire.Selection, run func(*plan) error) error {
-	matchers, err := inventory.ParseMatchers(s.Match)
+func (e *Engine) withPlan(ctx context.Context, asker string, s wire.Selection, run func(*plan) error) error {
+	held := e.Account.Open(ctx, asker)
+	defer held.Release()
+	matchers, err := e.ParseMatchers(ctx, asker, s.Match, held)
 	if err != nil {
-		return wire.Invalidf("match: %v", err)
+		return err
 	}
 	for round := 0; ; round++ {
-		p, err := e.plan(ctx, s, matchers)
+		p, err := e.plan(ctx, asker, s, matchers)
 		if err != nil {
+			return err
+		}
+		if err := held.TryGrow(p.bytes()); err != nil {
 			return err
 		}
 		p.final = round > 0
@@ -139,16 +145,36 @@ func inventoryError(ctx context.Context, err error) error {
 	return wire.Unavailablef("this node cannot confirm that its inventory is current (%v): try again, or ask another node", err)
 }
 
-func (e *Engine) plan(ctx context.Context, s wire.Selection, matchers inventory.Matchers) (*plan, error) {
+// bytes returns the memory of the plan's own lists of sources. Whole slices lend it theirs.
+func (p *plan) bytes() (n int64) {
+	for _, s := range p.selected {
+		if !s.Whole {
+			n += int64(len(s.Sources)) * sourceBytes
+		}
+	}
+	return n
+}
+
+const sourceBytes = int64(unsafe.Sizeof(inventory.Source{}))
+
+func (e *Engine) plan(ctx context.Context, asker string, s wire.Selection, matchers inventory.Matchers) (*plan, error) {
+	quick := matchers
+	if matchers.Costly() {
+		quick = nil // wait for any half-made declaration, rather than test its machines here
+	}
 	for refreshed := false; ; refreshed = true {
-		snapshot, err := e.Inventory.Decided(ctx, s.Metric, matchers, s.To)
+		snapshot, err := e.Inventory.Decided(ctx, s.Metric, quick, s.To)
 		if err != nil {
 			return nil, inventoryError(ctx, err)
 		}
 		if err := checkKept(s.From, snapshot); err != nil {
 			return nil, err
 		}
-		p := &plan{snapshot: snapshot, selected: snapshot.Select(s.Metric, matchers)}
+		narrowed, err := e.Narrow(ctx, asker, snapshot, matchers, nil)
+		if err != nil {
+			return nil, err
+		}
+		p := &plan{snapshot: snapshot, selected: snapshot.Select(s.Metric, narrowed)}
 		for _, selected := range p.selected {
 			p.sources += len(selected.Sources)
 		}

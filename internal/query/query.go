@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
-	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -20,6 +20,8 @@ const (
 	queryBytes  = 64 << 10
 	cellBytes   = 50
 	reportBytes = 100
+	// What [Engine.Answer] decodes: six columns, and the labels of each series.
+	decodedCellBytes, decodedSeriesBytes = 48, 1 << 10
 )
 
 // Query answers a request. The caller must close the result. Errors are of type *[wire.Error],
@@ -29,30 +31,37 @@ func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, 
 	if err != nil {
 		return nil, err
 	}
-	claim := e.memory.Claim(r.Asker)
+	held := e.Account.Open(ctx, r.Asker)
 	var result *Result
-	err = e.withPlan(ctx, r.Selection(), func(p *plan) (err error) {
+	err = e.withPlan(ctx, r.Asker, r.Selection(), func(p *plan) (err error) {
 		guessing := *q
 		guessing.Sources = int64(p.sources)
-		if result, err = e.run(ctx, &r, &guessing, p, claim); errors.Is(err, errUnlisted) {
-			result, err = e.run(ctx, &r, q, p, claim)
+		if result, err = e.run(ctx, &r, &guessing, p, held); errors.Is(err, errUnlisted) {
+			result, err = e.run(ctx, &r, q, p, held)
 		}
 		return err
 	})
 	if err != nil {
-		claim.Release()
+		held.Release()
 		return nil, err
 	}
 	return result, nil
 }
 
 // Answer is [Engine.Query] for callers that want the figures rather than their encoding.
+// The figures stay on the account of the request that ctx carries.
 func (e *Engine) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
 	result, err := e.Query(ctx, r, Binary)
 	if err != nil {
 		return nil, err
 	}
 	defer result.Close()
+	if err := memory.Grow(ctx, result.decoded); err != nil {
+		return nil, err
+	}
+	if err := result.held.Grow(ctx, result.Len()); err != nil {
+		return nil, err
+	}
 	buf := bytes.NewBuffer(make([]byte, 0, result.Len()))
 	if _, err := result.WriteTo(buf); err != nil {
 		return nil, err
@@ -61,8 +70,8 @@ func (e *Engine) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
 	return answer, answer.UnmarshalBinary(buf.Bytes())
 }
 
-func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan, claim *sched.Claim) (*Result, error) {
-	claim.Release()
+func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation) (*Result, error) {
+	held.Release()
 	groups := p.groups(q)
 	cells := int64(groups) * int64(q.Buckets)
 	if cells > MaxCells {
@@ -71,8 +80,8 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 			groups, q.Buckets, MaxCells)
 	}
 	expected := queryBytes + cells*cellBytes + int64(p.sources)*reportBytes
-	if !claim.Grow(expected) {
-		return nil, overloaded()
+	if err := held.Grow(ctx, expected); err != nil {
+		return nil, err
 	}
 	call := e.newCall(p, r.Asker, methodScan)
 	switch {
@@ -103,7 +112,7 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 	if len(got.failed) == len(call.costs) && !p.final && e.refresh(ctx) == nil && e.Inventory.Current().Revision > p.snapshot.Revision {
 		return nil, &staleError{}
 	}
-	m := &merger{Engine: e, Question: q, snapshot: p.snapshot, asker: r.Asker, claim: claim}
+	m := &merger{Engine: e, Question: q, snapshot: p.snapshot, asker: r.Asker, held: held}
 	m.parts.Groups = make([]subanswer.Group, 0, groups)
 	if q.Detail != wire.DetailSummary {
 		m.parts.Reports = make([]subanswer.Report, 0, p.sources)
@@ -115,8 +124,8 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 		}
 		received += int64(len(reply))
 	}
-	if received > expected && !claim.Grow(received-expected) {
-		return nil, overloaded()
+	if err := held.Grow(ctx, received-expected); err != nil {
+		return nil, err
 	}
 	if len(got.failed) > 0 {
 		m.unavailable = representatives(q, slices.DeleteFunc(slices.Clone(p.selected), func(s inventory.Selected) bool {

@@ -42,7 +42,7 @@ func (e *Engine) Readings(ctx context.Context, asker string, s wire.Selection, e
 		return nil, err
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
-	err := e.withPlan(ctx, s, func(p *plan) error {
+	err := e.withPlan(ctx, asker, s, func(p *plan) error {
 		stream := &readingsStream{Engine: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each}
 		err := stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
@@ -97,11 +97,14 @@ func (r *readingsStream) pages() (pages [][]*inventory.Source, total int64) {
 func (r *readingsStream) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	held := r.Account.Open(ctx, r.asker)
+	defer held.Release()
+	if err := held.Grow(ctx, queryBytes+int64(r.plan.sources)*(sourceBytes+reportBytes)); err != nil {
+		return err
+	}
 	pages, slots := r.pages()
-	claim := r.memory.Claim(r.asker)
-	defer claim.Release()
-	if !claim.Grow(queryBytes + min(slots, (pagesAhead+1)*pageReadings)*readingBytes) {
-		return overloaded()
+	if err := held.Grow(ctx, min(slots, (pagesAhead+1)*pageReadings)*readingBytes); err != nil {
+		return err
 	}
 	type fetched struct {
 		entries map[model.SourceID]*pageEntry

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -187,14 +186,17 @@ func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]
 	}
 	in := &scan.Input{
 		Shards: shards, Sole: r.Body.Sole && len(v.failed) == 0,
-		Asker: r.Asker, Weight: r.Weight, Memory: e.memory.Claim(r.Asker),
+		Asker: r.Asker, Weight: r.Weight, Memory: e.Account.Open(ctx, r.Asker),
 		Prefix: v.encode(), MaxBytes: peer.MaxPayload - 1<<20,
 	}
 	defer in.Memory.Release()
 	if in.Inventory, err = e.Inventory.At(ctx, r.Revision, from); err != nil {
 		return nil, err
 	}
-	matchers, err := inventory.ParseMatchers(r.Body.Match)
+	matchers, err := e.ParseMatchers(ctx, r.Asker, r.Body.Match, in.Memory)
+	if err == nil {
+		matchers, err = e.Narrow(ctx, r.Asker, in.Inventory, matchers, r.Body.Slices)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +213,7 @@ func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]
 // explain turns the errors of a scan that concern the user into refusals.
 func (e *Engine) explain(err error, span model.Span) error {
 	switch {
-	case errors.Is(err, scan.ErrNoRoom), errors.Is(err, sched.ErrBusy):
+	case errors.Is(err, sched.ErrBusy):
 		return overloaded()
 	case errors.Is(err, scan.ErrTooLarge):
 		return wire.TooLargef(

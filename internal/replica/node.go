@@ -11,7 +11,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -58,6 +57,8 @@ type Config struct {
 	FS        vfs.FS // nil means the operating system's
 	Transport *peer.Transport
 	Inventory Inventory
+	// Cores is how many cores the node has.
+	Cores int
 	// Founding says that this disk was empty when the cluster formed, and has been kept since.
 	Founding bool
 	// TrustDisk is the operator's word that the disk is current. It lets each shard's first start
@@ -80,7 +81,7 @@ const (
 	scrubEvery          = 24 * time.Hour
 )
 
-func tuning() engine.Tuning {
+func tuning(cores int) engine.Tuning {
 	return engine.Tuning{
 		Timing:           protocol.Timing{Resend: second / 10, Status: second / 4, Silence: 3 * second / 2, Patience: 5 * second, FenceOut: 30 * second},
 		Limits:           protocol.Limits{OpenBytes: 8 << 20, QueueBytes: 4 << 20, QueueBatches: 2048, Recent: 512, Barriers: 4096, BarriersAtOnce: 4},
@@ -89,8 +90,8 @@ func tuning() engine.Tuning {
 		CheckpointEvery:  600 * second,
 		HousekeepEvery:   60 * second,
 		CopyBytesPerTick: 128 << 20 / int64(second),
-		Workers:          max(2, runtime.GOMAXPROCS(0)/2),
-		AtOnce:           max(8, runtime.GOMAXPROCS(0)),
+		Workers:          max(2, cores+1),
+		AtOnce:           max(8, 2*cores+2),
 	}
 }
 
@@ -109,7 +110,7 @@ type Node struct {
 }
 
 // Open restores the replicas in cfg.Dir. They start once SetPlacement has been called.
-func Open(cfg Config) (*Node, error) { return open(cfg, tuning()) }
+func Open(cfg Config) (*Node, error) { return open(cfg, tuning(cfg.Cores)) }
 
 func open(cfg Config, tuning engine.Tuning) (*Node, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))

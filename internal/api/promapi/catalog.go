@@ -1,17 +1,23 @@
 package promapi
 
 import (
+	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
 	commonmodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -19,45 +25,72 @@ import (
 // maxSelectors bounds the passes that one request makes over the inventory.
 const maxSelectors = 32
 
+// sourceCost is the rough processor time for listing a source.
+const sourceCost = 200 * time.Nanosecond
+
+// visitor takes the sources of one metric. It runs on many cores at once, and must not wait.
+type visitor func(metric string, sources iter.Seq[*inventory.Source]) error
+
 // eachDeclared visits the sources that match any of the request's selectors (all, if it has none)
 // and were in service between its start and end. A source that matches twice is visited twice.
 //
 // A source that was never heard from is listed too: it is a hole, not an absence.
-func (s *server) eachDeclared(r *http.Request, visit func(metric string, source inventory.Source)) (limit int, err error) {
+func (s *server) eachDeclared(r *http.Request, visit visitor) error {
 	f := &form{Values: r.Form}
-	start, end, limit := f.time("start", math.MinInt64), f.time("end", math.MaxInt64), f.limit()
+	start, end := f.time("start", math.MinInt64), f.time("end", math.MaxInt64)
 	if f.err != nil {
-		return 0, f.err
+		return f.err
 	}
-	selectors, err := parseSelectors(r.Form["match[]"])
+	selectors, err := parseSelectors(r.Context(), r.Form["match[]"])
 	if err != nil {
-		return 0, err
+		return err
 	}
 	snapshot, err := s.inventory.Refresh(r.Context())
-	if err != nil {
-		return 0, err
+	for i := 0; i < len(selectors) && err == nil; i++ {
+		err = s.eachSelected(r, snapshot, selectors[i], model.Span{From: start, To: end}, visit)
 	}
-	for _, selector := range selectors {
-		for _, metric := range snapshot.Metrics() {
-			if !matchAll(selector.names, metric) {
-				continue
-			}
-			if err := r.Context().Err(); err != nil {
-				return 0, err
-			}
-			for _, selected := range snapshot.Select(metric, selector.machines) {
-				for _, source := range selected.Sources {
-					if source.Start <= end && start < source.End {
-						visit(metric, source)
+	return err
+}
+
+// eachSelected visits the sources of one selector that were in service at some time from during.From to
+// during.To, both included. Each metric is a task in the asker's share of the cores.
+func (s *server) eachSelected(r *http.Request, snapshot *inventory.Snapshot, by selector, during model.Span, visit visitor) error {
+	metrics := snapshot.Metrics()
+	if only := by.metric(); only != "" {
+		metrics = []string{only}
+	}
+	// Most machines have few of the metrics, if there are many.
+	cost := sourceCost * time.Duration(snapshot.MostMatched(by.machines)*min(len(metrics), 32)+len(metrics))
+	machines, err := s.archive.Narrow(r.Context(), s.asker(r), snapshot, by.machines, nil)
+	if err != nil {
+		return err
+	}
+	visitMetric := func(i int) error {
+		if !matchAll(by.names, metrics[i]) {
+			return nil
+		}
+		return visit(metrics[i], func(yield func(*inventory.Source) bool) {
+			for _, selected := range snapshot.Select(metrics[i], machines) {
+				for j := range selected.Sources {
+					if source := &selected.Sources[j]; source.Start <= during.To && during.From < source.End && !yield(source) {
+						return
 					}
 				}
 			}
-		}
+		})
 	}
-	return limit, nil
+	job := sched.Single(s.asker(r), cost, nil)
+	job.Tasks, job.Run = len(metrics), visitMetric
+	return s.archive.Run(r.Context(), job)
 }
 
-func parseSelectors(texts []string) ([]selector, error) {
+func limitOf(r *http.Request) (int, error) {
+	f := &form{Values: r.Form}
+	limit := f.limit()
+	return limit, f.err
+}
+
+func parseSelectors(ctx context.Context, texts []string) ([]selector, error) {
 	switch {
 	case len(texts) == 0:
 		return []selector{{}}, nil
@@ -66,7 +99,7 @@ func parseSelectors(texts []string) ([]selector, error) {
 	}
 	selectors := make([]selector, len(texts))
 	for i, text := range texts {
-		expr, err := parse(text)
+		expr, err := parse(ctx, text)
 		if err != nil {
 			return nil, err
 		}
@@ -81,8 +114,23 @@ func parseSelectors(texts []string) ([]selector, error) {
 
 // distinct answers with the strings that pick finds in the matching sources.
 func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metric string, m *inventory.Machine)) (reply, error) {
+	limit, err := limitOf(r)
+	if err != nil {
+		return reply{}, err
+	}
+	var mu sync.Mutex
 	found := map[string]bool{}
-	limit, err := s.eachDeclared(r, func(metric string, source inventory.Source) { pick(found, metric, source.Machine) })
+	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*inventory.Source]) error {
+		some := map[string]bool{}
+		for source := range sources {
+			pick(some, metric, source.Machine)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		had := len(found)
+		maps.Copy(found, some)
+		return memory.TryGrow(r.Context(), int64(len(found)-had)*seriesBytes)
+	})
 	delete(found, "")
 	sorted := slices.AppendSeq([]string{}, maps.Keys(found))
 	slices.Sort(sorted)
@@ -113,25 +161,78 @@ func (s *server) series(r *http.Request) (reply, error) {
 	if !r.Form.Has("match[]") {
 		return reply{}, wire.Invalidf(`parameter match[] is required, as in match[]=load{site="ayr"}`)
 	}
-	seen := map[model.SourceID]bool{}
-	found := []labels.Labels{}
-	var b labels.ScratchBuilder
-	limit, err := s.eachDeclared(r, func(metric string, source inventory.Source) {
-		if seen[source.ID] {
-			return
+	limit, err := limitOf(r)
+	if err != nil {
+		return reply{}, err
+	}
+	var mu sync.Mutex
+	found := firstSeries{limit: limit}
+	var reserved int64
+	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*inventory.Source]) error {
+		some := firstSeries{limit: limit}
+		var b labels.ScratchBuilder
+		for source := range sources {
+			b.Reset()
+			b.Add(nameLabel, metric)
+			eachLabel(source.Machine, b.Add)
+			b.Sort()
+			some.add(b.Labels())
 		}
-		seen[source.ID] = true
-		b.Reset()
-		b.Add(nameLabel, metric)
-		eachLabel(source.Machine, b.Add)
-		b.Sort()
-		found = append(found, b.Labels())
+		mu.Lock()
+		defer mu.Unlock()
+		found.add(some.sets...)
+		more := max(0, found.bytes-reserved)
+		reserved += more
+		return memory.TryGrow(r.Context(), more)
 	})
-	slices.SortFunc(found, labels.Compare)
-	answer := reply{cells: labelCells * len(found)}
-	answer.data = labelSets(truncate(found, limit, &answer))
+	if err != nil {
+		return reply{}, err
+	}
+	err = s.archive.Run(r.Context(), sched.Single(s.asker(r), time.Duration(len(found.sets))*5*sourceCost, func() error {
+		found.settle()
+		return nil
+	}))
+	var answer reply
+	answer.data = labelSets(truncate(found.sets, limit, &answer))
 	return answer, err
 }
+
+// firstSeries collects label sets. With a limit, it keeps little more than those that sort first.
+type firstSeries struct {
+	limit int
+	sets  []labels.Labels
+	bytes int64
+	// full tells that last is the last of more sets than the limit.
+	full bool
+	last labels.Labels
+}
+
+func (f *firstSeries) add(sets ...labels.Labels) {
+	for _, set := range sets {
+		if f.full && labels.Compare(set, f.last) >= 0 {
+			continue
+		}
+		f.sets, f.bytes = append(f.sets, set), f.bytes+setBytes(set)
+		if f.limit > 0 && len(f.sets)/2-64 > f.limit {
+			f.settle()
+		}
+	}
+}
+
+// settle sorts the sets and drops repeats. It keeps one more than the limit, to show that there are more.
+func (f *firstSeries) settle() {
+	slices.SortFunc(f.sets, labels.Compare)
+	f.sets = slices.CompactFunc(f.sets, labels.Equal)
+	if f.full = f.limit > 0 && len(f.sets) > f.limit; f.full {
+		f.sets, f.last = slices.Delete(f.sets, f.limit+1, len(f.sets)), f.sets[f.limit]
+	}
+	f.bytes = 0
+	for _, set := range f.sets {
+		f.bytes += setBytes(set)
+	}
+}
+
+func setBytes(set labels.Labels) int64 { return int64(set.ByteSize()) + 64 }
 
 // description is what Prometheus calls a metric's metadata.
 type description struct {
@@ -152,26 +253,31 @@ func (s *server) metadata(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	described := map[string][]description{}
-	for _, metric := range snapshot.Metrics() {
-		if limit > 0 && len(described) == limit {
-			break
-		}
-		if only := r.Form.Get("metric"); only != "" && only != metric {
-			continue
-		}
-		var sources int
-		var period wire.Duration
-		for _, selected := range snapshot.Select(metric, nil) {
-			sources += len(selected.Sources)
-			for _, source := range selected.Sources {
-				period = max(period, wire.Duration(source.Period))
-			}
-		}
-		if sources > 0 {
-			help := fmt.Sprintf("Declared by %d machines, with periods of up to %s.", sources, period)
-			described[metric] = []description{{Type: "gauge", Help: help, Period: period}}
-		}
+	var by selector
+	if only := r.Form.Get("metric"); only != "" {
+		by.names = inventory.Matchers{{Type: labels.MatchEqual, Name: nameLabel, Value: only}}
 	}
-	return reply{data: plain{described}}, nil
+	var mu sync.Mutex
+	described := map[string][]description{}
+	always := model.Span{From: math.MinInt64, To: math.MaxInt64}
+	err = s.eachSelected(r, snapshot, by, always, func(metric string, sources iter.Seq[*inventory.Source]) error {
+		var count int
+		var period wire.Duration
+		for source := range sources {
+			count, period = count+1, max(period, wire.Duration(source.Period))
+		}
+		if count == 0 {
+			return nil
+		}
+		help := fmt.Sprintf("Declared by %d machines, with periods of up to %s.", count, period)
+		mu.Lock()
+		defer mu.Unlock()
+		described[metric] = []description{{Type: "gauge", Help: help, Period: period}}
+		return memory.TryGrow(r.Context(), 4*seriesBytes)
+	})
+	metrics := snapshot.Metrics()
+	for i := len(metrics) - 1; limit > 0 && len(described) > limit; i-- {
+		delete(described, metrics[i])
+	}
+	return reply{data: plain{described}}, err
 }

@@ -13,11 +13,6 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// maxTokens bounds an expression's depth, on which the parser's time is quadratic.
-const maxTokens = 2000
-
-var promQL = parser.NewParser(parser.Options{})
-
 // overs maps PromQL's functions to the native reductions of a source's readings.
 var overs = map[string]string{
 	"avg_over_time": "avg", "sum_over_time": "sum", "count_over_time": "count",
@@ -41,22 +36,6 @@ type plan struct {
 	without  bool
 	// steps is the arithmetic, innermost first. Each step keeps or reverses the order of its inputs.
 	steps []func(float64) float64
-}
-
-func parse(text string) (parser.Expr, error) {
-	lexer := parser.Lex(text)
-	var item parser.Item
-	for n := 0; item.Typ != parser.EOF && item.Typ != parser.ERROR; n++ {
-		if n > maxTokens {
-			return nil, wire.Invalidf("the query has over %d tokens: list values in one regular expression, or split it", maxTokens)
-		}
-		lexer.NextItem(&item)
-	}
-	expr, err := promQL.ParseExpr(text)
-	if err != nil {
-		return nil, wire.Invalidf("the query is not PromQL: %.300s", err.Error())
-	}
-	return expr, nil
 }
 
 func unsupported(what, remedy string) error {

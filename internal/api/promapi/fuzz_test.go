@@ -15,7 +15,7 @@ func FuzzCompile(f *testing.F) {
 	f.Add(`max_over_time((load[5m:1m] @ end()))`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var p *plan
-		expr, err := parse(text)
+		expr, err := parse(t.Context(), text)
 		if err == nil {
 			p, err = compile(expr, defaultLookback)
 		}

@@ -12,10 +12,10 @@ import (
 	"maps"
 	"net/http"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -23,6 +23,9 @@ import (
 type Archive interface {
 	Answer(ctx context.Context, r query.Request) (*wire.Answer, error)
 	Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error)
+	// Narrow and Run work in the asker's share of the cores.
+	Narrow(ctx context.Context, asker string, s *inventory.Snapshot, m inventory.Matchers, in []uint32) (inventory.Matchers, error)
+	Run(ctx context.Context, job sched.Job) error
 }
 
 // Inventory says which machines there are.
@@ -36,12 +39,8 @@ type Inventory interface {
 // maxFormBytes leaves room for a selector that lists some thousands of machines.
 const maxFormBytes = 1 << 20
 
-// A reply stays in memory until its asker has read it. Large ones share a budget, counted in cells
-// of about 50 bytes, so that slow readers can neither exhaust memory nor keep small replies waiting.
-const (
-	largeReply  = 100_000
-	replyBudget = 2 * query.MaxCells
-)
+// formCopies is how many times a form is held while it is read and taken apart.
+const formCopies = 4
 
 // semantics is the Prometheus release whose behaviour this package follows. Grafana reads it to
 // learn which parameters it may send.
@@ -51,7 +50,6 @@ type server struct {
 	archive   Archive
 	inventory Inventory
 	asker     func(*http.Request) string
-	budget    *semaphore.Weighted
 }
 
 // endpoint answers one request, whose form is parsed.
@@ -60,7 +58,7 @@ type endpoint func(r *http.Request) (reply, error)
 // New returns the handler for everything under /api/v1/. It only reads, whatever the method.
 // asker names who sent a request, so that the archive is shared fairly.
 func New(archive Archive, inventory Inventory, asker func(*http.Request) string) http.Handler {
-	s := &server{archive, inventory, asker, semaphore.NewWeighted(replyBudget)}
+	s := &server{archive, inventory, asker}
 	mux := http.NewServeMux()
 	for path, e := range map[string]endpoint{
 		"query":               taking(s.instant, "query", "time", "timeout", "lookback_delta", "limit", "stats"),
@@ -93,6 +91,13 @@ func (s *server) handle(e endpoint) http.HandlerFunc {
 }
 
 func (s *server) serve(e endpoint, w http.ResponseWriter, r *http.Request) error {
+	form := r.ContentLength
+	if form < 0 || form > maxFormBytes {
+		form = maxFormBytes
+	}
+	if err := memory.Grow(r.Context(), textBytes+formCopies*form); err != nil {
+		return err
+	}
 	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
 	if err := r.ParseForm(); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {
@@ -104,13 +109,6 @@ func (s *server) serve(e endpoint, w http.ResponseWriter, r *http.Request) error
 	answer, err := e(r)
 	if err != nil {
 		return err
-	}
-	if held := min(int64(answer.cells), replyBudget); held > largeReply {
-		if !s.budget.TryAcquire(held) {
-			return wire.Overloadedf(
-				"this node is still sending other large replies: try again, or ask for fewer series or steps")
-		}
-		defer s.budget.Release(held)
 	}
 	answer.write(w)
 	return nil

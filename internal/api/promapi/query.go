@@ -64,7 +64,7 @@ func (s *server) evaluate(r *http.Request, f *form, at instants, instant bool) (
 		ctx, cancel = context.WithTimeout(ctx, wire.Duration(timeout).Std())
 		defer cancel()
 	}
-	expr, err := parse(f.Get("query"))
+	expr, err := parse(ctx, f.Get("query"))
 	if err != nil {
 		return reply{}, err
 	}
@@ -169,7 +169,6 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 			`the series labelled %s="lower", "upper" and "missing" give their bounds and how many readings may be absent`,
 			incomplete, cells, partLabel)
 	}
-	answer.cells = len(native.Series) * (at.count + labelCells)
 	split := func(groups []group) iter.Seq[*series] { return p.split(groups, at) }
 	answer.data = &result{kind: kind, pieces: inPieces(truncate(groups, limit, &answer), pointsInPiece/at.count, split)}
 	return answer, nil
@@ -186,17 +185,20 @@ func (s *server) ask(ctx context.Context, asker string, p *plan, at instants) (*
 	}
 	q.From, _ = p.span(at.first)
 	_, q.To = p.span(at.at(at.count - 1))
-	for by := p.by(s.inventory.Current()); ; {
+	by, err := s.by(ctx, asker, p)
+	for err == nil {
 		q.By = by
-		answer, err := s.archive.Answer(ctx, query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: asker})
+		var answer *wire.Answer
+		answer, err = s.archive.Answer(ctx, query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: asker})
 		if err != nil {
 			return nil, err
 		}
 		// A machine declared meanwhile may have brought a label that "without" must group by.
-		if by = p.by(s.inventory.Current()); slices.Equal(by, q.By) {
+		if by, err = s.by(ctx, asker, p); err == nil && slices.Equal(by, q.By) {
 			return answer, nil
 		}
 	}
+	return nil, err
 }
 
 // perMachine reports whether each source makes a series of its own with all its labels, less any
@@ -206,22 +208,27 @@ func (p *plan) perMachine() bool {
 }
 
 // by returns the labels by which the native query groups.
-func (p *plan) by(snapshot *inventory.Snapshot) []string {
+func (s *server) by(ctx context.Context, asker string, p *plan) ([]string, error) {
 	switch {
 	case p.perMachine():
-		return []string{inventory.MachineLabel}
+		return []string{inventory.MachineLabel}, nil
 	case !p.without:
-		return slices.DeleteFunc(slices.Clone(p.grouping), func(name string) bool { return name == nameLabel || name == partLabel })
+		return slices.DeleteFunc(slices.Clone(p.grouping), func(name string) bool { return name == nameLabel || name == partLabel }), nil
+	}
+	snapshot := s.inventory.Current()
+	machines, err := s.archive.Narrow(ctx, asker, snapshot, p.machines, nil)
+	if err != nil {
+		return nil, err
 	}
 	names := map[string]bool{inventory.SiteLabel: true}
-	for _, selected := range snapshot.Select(p.metric(), p.machines) {
+	for _, selected := range snapshot.Select(p.metric(), machines) {
 		for _, source := range selected.Sources {
 			for _, l := range source.Machine.Labels {
 				names[l.Name] = true
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), func(name string) bool { return slices.Contains(p.grouping, name) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), func(name string) bool { return slices.Contains(p.grouping, name) }), nil
 }
 
 // labels returns what Prometheus would label a native group with.

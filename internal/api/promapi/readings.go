@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -33,6 +34,9 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 			return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeTooLarge,
 				"the range selector covers over %d readings: narrow it, or stream them from /v1/readings", maxReadings)
 		}
+		if err := memory.Grow(ctx, r.Stored*pointBytes+seriesBytes); err != nil {
+			return err
+		}
 		// A source with very many readings comes in several calls, and only the first has its counts.
 		if r.Stored+r.Missing > 0 {
 			next := &source{missing: r.Missing}
@@ -52,7 +56,7 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 		return reply{}, err
 	}
 
-	answer := reply{cells: int(stored) + labelCells*len(sources)}
+	var answer reply
 	if incomplete > 0 {
 		answer.warn(`%d of %d sources have holes in the range; the series labelled %s="missing" say how many readings may be absent`,
 			incomplete, len(sources), partLabel)

@@ -14,16 +14,19 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// labelCells is what a series' labels weigh, in cells.
-const labelCells = 4
+// What a reply holds until it is sent: for a series with its labels, for a point, and for the text
+// that is being written.
+const (
+	seriesBytes = 256
+	pointBytes  = 64
+	textBytes   = 32 << 10
+)
 
 // reply is a successful response.
 type reply struct {
 	// data writes itself as JSON, and stops early once the writer has failed.
 	data     interface{ encode(w *bufio.Writer) }
 	warnings []string
-	// cells measures the memory that data holds.
-	cells int
 }
 
 func (r *reply) warn(format string, args ...any) {
@@ -42,7 +45,7 @@ func truncate[T any](results []T, limit int, r *reply) []T {
 // write streams the reply. A write fails only when the asker has gone, so nobody is left to tell.
 func (r *reply) write(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "application/json")
-	out := bufio.NewWriterSize(w, 32<<10)
+	out := bufio.NewWriterSize(w, textBytes)
 	_, _ = out.WriteString(`{"status":"success","data":`)
 	r.data.encode(out)
 	if len(r.warnings) > 0 {

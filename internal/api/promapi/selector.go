@@ -26,12 +26,16 @@ const (
 
 // selector is a PromQL selector's matchers, sorted by what they choose.
 type selector struct {
-	names, parts []*labels.Matcher
-	machines     inventory.Matchers
+	names, parts, machines inventory.Matchers
 }
 
+// newSelector takes matchers that [parse] has checked.
 func newSelector(matchers []*labels.Matcher) (s selector) {
-	for _, m := range matchers {
+	for _, text := range matchers {
+		m, err := new(inventory.MatcherSet).New(text.Type, text.Name, text.Value)
+		if err != nil {
+			panic(err)
+		}
 		switch m.Name {
 		case nameLabel:
 			s.names = append(s.names, m)
@@ -59,8 +63,8 @@ func (s selector) wanted() []part {
 	})
 }
 
-func matchAll(matchers []*labels.Matcher, value string) bool {
-	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(value) })
+func matchAll(matchers inventory.Matchers, value string) bool {
+	return !slices.ContainsFunc(matchers, func(m *inventory.Matcher) bool { return !m.Matches(value) })
 }
 
 // eachLabel calls visit for every label of a machine that is not empty, site and machine included.

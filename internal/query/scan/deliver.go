@@ -40,8 +40,8 @@ func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete [
 	}
 	st := &g.stretches[first/subanswer.Stretch]
 	if st.cells == nil {
-		if !s.Memory.Grow(int64(size) * CellSize) {
-			return nil, ErrNoRoom
+		if err := s.Memory.TryGrow(int64(size) * CellSize); err != nil {
+			return nil, err
 		}
 		st.cells = make([]model.Cell, size)
 	}

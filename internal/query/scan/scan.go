@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -23,11 +24,8 @@ const CellSize = int64(unsafe.Sizeof(model.Cell{}))
 // taskCells is the most cells that a task folds into at a time.
 const taskCells = subanswer.Stretch
 
-// Why a scan may be refused.
-var (
-	ErrNoRoom   = errors.New("no room for the query")
-	ErrTooLarge = errors.New("the part is too large")
-)
+// ErrTooLarge refuses a scan whose result is over [Input.MaxBytes].
+var ErrTooLarge = errors.New("the part is too large")
 
 // Input is what a replica is to scan.
 type Input struct {
@@ -42,7 +40,7 @@ type Input struct {
 	// Weight multiplies the cost of the scan to give its rank in the scheduler.
 	Weight float64
 	// Memory grows by what the scan holds.
-	Memory *sched.Claim
+	Memory *memory.Reservation
 	// Prefix begins the result, which may have at most MaxBytes.
 	Prefix   []byte
 	MaxBytes int64
@@ -97,8 +95,8 @@ const taskBytes = 8 << 10
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
 	s := &scan{Question: q, Input: in, summaries: sc.summaries, series: q.Shape(), groups: map[string]*group{}}
 	cost := s.divide()
-	if !in.Memory.Grow(int64(len(s.tasks)) * taskBytes) {
-		return nil, ErrNoRoom
+	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
+		return nil, err
 	}
 	written := make([]*[]byte, len(s.tasks))
 	err := sc.scheduler.Run(ctx, sched.Job{Client: in.Asker, Cost: cost, Rank: time.Duration(in.Weight * float64(cost)), Tasks: len(s.tasks), Run: func(i int) error {
@@ -146,10 +144,7 @@ func (s *scan) account(written int) error {
 	if s.bytes.Add(int64(written)) > s.MaxBytes {
 		return ErrTooLarge
 	}
-	if !s.Memory.Grow(2 * int64(written)) {
-		return ErrNoRoom
-	}
-	return nil
+	return s.Memory.TryGrow(2 * int64(written))
 }
 
 func (s *scan) run(ctx context.Context, t *task, w *worker) error {

@@ -1,4 +1,4 @@
-// Package sched shares a node's cores and memory between queries.
+// Package sched shares a node's cores between queries, and other requests that compute.
 //
 // Work comes as jobs of short tasks. Light jobs have workers of their own, and the workers for
 // heavy jobs run at a lower priority of the operating system, so that a heavy job gets only the
@@ -49,8 +49,16 @@ type Job struct {
 	// Background is for a job that nobody waits for. It runs only while no other heavy job does.
 	Background bool
 	Tasks      int
+	// queued makes even a light job of one task wait for a worker.
+	queued bool
 	// Run does one task. It is called from many goroutines at once.
 	Run func(task int) error
+}
+
+// Single returns a job of one task. Unless that is very short it waits for a worker, so that a crowd
+// of such jobs cannot take the cores from others.
+func Single(client string, cost time.Duration, work func() error) Job {
+	return Job{Client: client, Cost: cost, Tasks: 1, queued: cost > time.Millisecond, Run: func(int) error { return work() }}
 }
 
 // Scheduler runs jobs. It is safe for concurrent use.
@@ -76,7 +84,7 @@ func (s *Scheduler) Run(ctx context.Context, j Job) error {
 		return nil
 	case j.Rank > LightCost || j.Background:
 		return s.heavy.run(ctx, j)
-	case j.Tasks == 1:
+	case j.Tasks == 1 && !j.queued:
 		return j.Run(0)
 	}
 	return s.light.run(ctx, j)

@@ -152,27 +152,3 @@ func TestOnlyJobsThatWouldWaitLongAreRefused(t *testing.T) {
 		}
 	})
 }
-
-func TestBudget(t *testing.T) {
-	b := NewBudget(1000, 4)
-	claim := func(client string, thousandths int64, want bool) *Claim {
-		t.Helper()
-		c := b.Claim(client)
-		if c.Grow(thousandths) != want {
-			t.Fatalf("%s claims %d thousandths: granted is not %v", client, thousandths, want)
-		}
-		return c
-	}
-	first := claim("a", 400, true)
-	claim("a", 200, false) // over one client's half
-	second := claim("b", 300, true)
-	claim("c", 400, false) // over the whole
-	claim("a", 3, true)    // small
-	second.Release()
-	vast := claim("c", 5000, true) // alone, and half is free
-	claim("d", 100, false)
-	claim("d", 3, true)
-	vast.Release()
-	first.Shrink(100)
-	claim("a", 200, true)
-}

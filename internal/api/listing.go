@@ -1,0 +1,107 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A listing is made and sent in pieces, so its memory does not grow with the inventory. Its size is
+// counted in entries: machines, streams and labels.
+const (
+	pieceEntries = 2048
+	entryBytes   = 1 << 10
+	entryCost    = 1500 * time.Nanosecond
+)
+
+func entries(m *inventory.Machine) int { return 1 + len(m.Streams) + len(m.Labels) }
+
+func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
+	snapshot, machines, err := s.selectMachines(w, r)
+	if err != nil {
+		return err
+	}
+	total := 0
+	for _, m := range machines {
+		total += entries(m)
+	}
+	ctx := r.Context()
+	if err := memory.Grow(ctx, int64(cap(machines))*8+int64(min(total, pieceEntries))*entryBytes); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	var piece bytes.Buffer
+	fmt.Fprintf(&piece, `{"inventory":%d,"machines":[`, snapshot.Version)
+	next := 0
+	job := sched.Single(asker(r), time.Duration(min(total, pieceEntries))*entryCost, func() error {
+		for size := 0; size < pieceEntries && next < len(machines); next++ {
+			if next > 0 {
+				piece.WriteByte(',')
+			}
+			if err := json.MarshalWrite(&piece, snapshot.Describe(machines[next]), replyOptions); err != nil {
+				return err
+			}
+			size += entries(machines[next])
+		}
+		return nil
+	})
+	job.Rank = time.Duration(total) * entryCost
+	for done := false; !done; piece.Reset() {
+		if err := s.Engine.Run(ctx, job); err != nil {
+			return err
+		}
+		if done = next == len(machines); done {
+			piece.WriteString("]}\n")
+		}
+		if _, err := w.Write(piece.Bytes()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectMachines returns the machines that a listing asks for and its caller may see, by name.
+func (s *server) selectMachines(w http.ResponseWriter, r *http.Request) (*inventory.Snapshot, []*inventory.Machine, error) {
+	v, err := formParameters(w, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := wire.CheckParameters(v, "match"); err != nil {
+		return nil, nil, err
+	}
+	ctx, caller, asker := r.Context(), callerOf(r), asker(r)
+	held := s.Account.Open(ctx, asker)
+	defer held.Release()
+	matchers, err := s.Engine.ParseMatchers(ctx, asker, v.Get("match"), held)
+	if err != nil {
+		return nil, nil, err
+	}
+	snapshot, err := s.Keeper.Refresh(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	tested := snapshot.MostMatched(matchers)
+	if matchers, err = s.Engine.Narrow(ctx, asker, snapshot, matchers, nil); err != nil {
+		return nil, nil, err
+	}
+	var machines []*inventory.Machine
+	err = s.Engine.Run(ctx, sched.Single(asker, time.Duration(tested)*sortCost, func() error {
+		machines = snapshot.SelectMachines(matchers)
+		return nil
+	}))
+	// A producer needs to see its own sources, and no others.
+	hidden := func(m *inventory.Machine) bool { return !caller.CanRead() && !caller.CanWrite(m.Site) }
+	return snapshot, slices.DeleteFunc(machines, hidden), err
+}
+
+// sortCost is the rough processor time for selecting a machine and putting it in order.
+const sortCost = 400 * time.Nanosecond

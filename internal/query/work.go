@@ -1,0 +1,66 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Run does a job in its asker's share of the node's cores. It is also for the work of requests that
+// are no questions, such as listings. The job must wait for neither clients nor memory.
+func (e *Engine) Run(ctx context.Context, job sched.Job) error {
+	switch err := e.scheduler.Run(ctx, job); {
+	case errors.Is(err, sched.ErrBusy):
+		return overloaded()
+	case errors.Is(err, sched.ErrClosed):
+		return wire.Unavailablef("%v: ask another node", err)
+	default:
+		return err
+	}
+}
+
+// parseCost is the rough processor time for parsing a byte of a match.
+const parseCost = 100 * time.Nanosecond
+
+// ParseMatchers reads a match, and has held grow by the memory that it takes.
+func (e *Engine) ParseMatchers(ctx context.Context, asker, text string, held *memory.Reservation) (inventory.Matchers, error) {
+	if text == "" {
+		return nil, nil
+	}
+	if err := held.Grow(ctx, inventory.ParseMemory(len(text))); err != nil {
+		return nil, err
+	}
+	var set inventory.MatcherSet
+	var matchers inventory.Matchers
+	err := e.Run(ctx, sched.Single(asker, time.Duration(len(text))*parseCost, func() (err error) {
+		matchers, err = set.Parse(text)
+		return err
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return matchers, held.Grow(ctx, set.Memory())
+}
+
+// Narrow makes matchers cheap to select by, on one snapshot; see [inventory.Snapshot.Narrow]. Costly
+// ones are run in the asker's share of the cores, and no further once ctx ends.
+func (e *Engine) Narrow(
+	ctx context.Context, asker string, snapshot *inventory.Snapshot, matchers inventory.Matchers, in []uint32,
+) (inventory.Matchers, error) {
+	if !matchers.Costly() {
+		return matchers, nil
+	}
+	held := e.Account.Open(ctx, asker)
+	defer held.Release()
+	if err := held.Grow(ctx, snapshot.NarrowMemory()); err != nil {
+		return nil, err
+	}
+	return snapshot.Narrow(ctx, matchers, in, func(cost time.Duration, tasks int, run func(int) error) error {
+		return e.Run(ctx, sched.Job{Client: asker, Cost: cost, Tasks: tasks, Run: run})
+	})
+}
