@@ -17,6 +17,9 @@ import (
 // metrics are the streams of every machine: integers, then floats.
 var metrics = [2]string{"check_jobs", "check_load"}
 
+// longestHold is the most periods for which a machine's reading stands.
+const longestHold = 5
+
 // kind says how a site is fed.
 type kind string
 
@@ -154,6 +157,7 @@ func (r *run) found(ctx context.Context, s *site) {
 		s.histories[i] = history{machine: m.Name, metric: metric, period: period, start: first, epoch: first, next: first,
 			lo: limits[0], hi: limits[1], wild: wild}
 		stream := client.Stream{Period: client.Duration(period)}
+		stream.Hold = stream.Period * oneOf[client.Duration](0, 1, 1, 2, 3, longestHold)
 		if rand.N(12) > 0 {
 			stream.Min = new(client.Float(limits[0]))
 		}

@@ -262,7 +262,7 @@ func (j *judge) checkListing(e *record.Event) {
 
 func (s *stage) describes(m client.Machine) bool {
 	return (m.End == nil) == (s.end == forever) && maps.EqualFunc(m.Streams, s.streams, func(a, b client.Stream) bool {
-		return a.Period == b.Period && limitsOf(a) == limitsOf(b)
+		return a.Period == b.Period && a.Hold == b.Hold && limitsOf(a) == limitsOf(b)
 	})
 }
 
