@@ -1,0 +1,73 @@
+package chaos
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/lacuna-archive/lacuna/internal/lab/check/judge"
+	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 0, "how many seeds to run")
+	episodes  = flag.Int("episodes", 4, "how many episodes of faults a seed has")
+	rate      = flag.Int("rate", 40, "writes a second, and about as many questions")
+	without   = flag.String("without", "", "kinds of fault to leave out, with commas between")
+)
+
+func chosen(fault string) bool { return !slices.Contains(strings.Split(*without, ","), fault) }
+
+func TestSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSeed(t, seed) })
+	}
+}
+
+func runSeed(t *testing.T, seed uint64) {
+	w := newWorld(seed, t.TempDir())
+	inVirtualTime(t, func() { w.run(*episodes) })
+	report := strings.Join(w.failures, "\n")
+	if events, err := record.Read(bytes.NewReader(w.record.Bytes())); err != nil {
+		report += "\n" + err.Error()
+	} else if verdict := judge.Judge(events, w.faults, retention); len(verdict.Violations) > 0 || report != "" {
+		report += "\n" + verdict.Text(3)
+	} else {
+		t.Logf("%d events in %v", len(events), events[len(events)-1].End)
+	}
+	if report != "" {
+		t.Errorf("%s\nevidence: %s\nreplay: go test ./internal/lab/chaos -count 5 -seeds 1 -seed %d -episodes %d -rate %d -without '%s'",
+			report, w.keepEvidence(seed), seed, *episodes, *rate, *without)
+	}
+}
+
+// inVirtualTime runs f in a bubble. Raft never resolves the futures that its queues hold at shutdown,
+// so goroutines that wait for them outlive f. Synctest reports that by a panic, which is no failure here.
+func inVirtualTime(t *testing.T, f func()) {
+	finished := false
+	defer func() {
+		if p := recover(); p != nil && !finished {
+			panic(p)
+		}
+	}()
+	synctest.Test(t, func(*testing.T) {
+		f()
+		finished = true
+	})
+}
+
+// keepEvidence saves the logs and the record in a folder that outlives the test.
+func (w *world) keepEvidence(seed uint64) string {
+	folder, err := os.MkdirTemp("", fmt.Sprintf("lacuna-chaos-%d-", seed))
+	w.must(err)
+	w.must(os.WriteFile(filepath.Join(folder, "nodes.log"), w.log.text.Bytes(), 0o600))
+	w.must(os.WriteFile(filepath.Join(folder, "record.jsonl"), w.record.Bytes(), 0o600))
+	return folder
+}

@@ -1,0 +1,246 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
+)
+
+// fault is something that happens to a cluster. It is given the members in a random order.
+type fault struct {
+	name   string
+	weight int
+	do     func(w *world, hosts []*host)
+}
+
+var faults = []fault{
+	{"restart", 2, (*world).restart},
+	{"power", 3, (*world).cutPower},
+	{"lose", 5, (*world).loseData},
+	{"full", 3, (*world).fillDisk},
+	{"sync", 1, (*world).failSyncs},
+	{"isolate", 5, (*world).isolate},
+	{"cut", 4, (*world).cutLink},
+	{"slow", 3, (*world).slowLinks},
+	{"mend", 3, (*world).mend},
+	{"clock", 2, (*world).stepClocks},
+	{"move", 3, (*world).moveSeats},
+	{"copy", 1, (*world).startCopies},
+}
+
+// episode brings a few faults together, ends them, and reports whether the cluster recovered. Each
+// episode leaves out some kinds of fault, since a kind that is always there hides what needs its absence.
+func (w *world) episode() bool {
+	var deck []fault
+	for len(deck) == 0 {
+		for _, f := range faults {
+			if w.random.IntN(3) > 0 && chosen(f.name) {
+				deck = append(deck, slices.Repeat([]fault{f}, f.weight)...)
+			}
+		}
+	}
+	for _, h := range w.members() {
+		if w.random.IntN(2) == 0 || h.backup == nil {
+			h.backup = h.copyDisk()
+		}
+	}
+	if w.random.IntN(3) > 0 && chosen("move") {
+		w.moveSeats(w.shuffled())
+	}
+	for range 1 + w.random.IntN(7) {
+		w.pause()
+		deck[w.random.IntN(len(deck))].do(w, w.shuffled())
+	}
+	time.Sleep(w.between(500*time.Millisecond, oneOf(w, 5*time.Second, 5*time.Second, time.Minute)))
+	return w.heal()
+}
+
+// pause lets time pass before the next fault: none, some, or up to the moment when a node logs
+// something. Nodes log when they change state, which is when a fault does the most harm.
+func (w *world) pause() {
+	switch wait := w.between(5*time.Millisecond, 4*time.Second); w.random.IntN(4) {
+	case 0:
+	case 1:
+		logged := make(chan struct{}, 1)
+		w.log.listen(func(string, string, int) {
+			select {
+			case logged <- struct{}{}:
+			default:
+			}
+		})
+		select {
+		case <-logged:
+		case <-time.After(2 * time.Second):
+		}
+		w.log.listen(nil)
+	default:
+		time.Sleep(wait)
+	}
+}
+
+func oneOf[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+func (w *world) shuffled() []*host {
+	hosts := w.members()
+	w.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts
+}
+
+func names(hosts []*host) []string {
+	all := make([]string, len(hosts))
+	for i, h := range hosts {
+		all[i] = h.name
+	}
+	return all
+}
+
+func (w *world) restart(hosts []*host) {
+	h := hosts[0]
+	w.note("restart "+h.name, h)
+	h.stop()
+	h.start()
+}
+
+// cutPower hits one node, which may stay off, or now and then all.
+func (w *world) cutPower(hosts []*host) {
+	hit, back := hosts[:oneOf(w, 1, 1, 1, 1, len(hosts))], w.random.IntN(2) == 0
+	w.note(fmt.Sprintf("cut the power of %v, back at once: %v", names(hit), back), hit...)
+	for _, h := range hit {
+		h.cutPower()
+	}
+	for _, h := range hit {
+		if back {
+			h.start()
+		}
+	}
+}
+
+// loseData restarts a node on an empty disk or an old one.
+func (w *world) loseData(hosts []*host) {
+	if w.loser == nil {
+		w.loser = hosts[0]
+	}
+	h, what := w.loser, "an old"
+	from := oneOf(w, h.backup, h.backup, nil)
+	if from == nil {
+		what = "an empty"
+	}
+	w.note(fmt.Sprintf("give %s %s disk", h.name, what), h)
+	h.kill()
+	h.replaceDisk(from)
+	h.start()
+}
+
+func (w *world) fillDisk(hosts []*host) {
+	h := hosts[0]
+	w.note("fill the disk of "+h.name, h)
+	h.disk.SetRoom(oneOf[int64](w, 0, 0, 2000))
+	w.undo = append(w.undo, func() { h.disk.SetRoom(-1) })
+}
+
+func (w *world) failSyncs(hosts []*host) {
+	h := hosts[0]
+	w.note("fail the syncs of "+h.name, h)
+	if l := h.life; l != nil {
+		l.syncsFail.Store(true)
+		w.undo = append(w.undo, func() { l.syncsFail.Store(false) })
+	}
+}
+
+func (w *world) setLinks(h *host, others []*host, outward, inward memnet.Link) {
+	for _, other := range others {
+		w.network.SetLink(h.name, other.name, outward)
+		w.network.SetLink(other.name, h.name, inward)
+	}
+}
+
+// isolate cuts a node off from its peers, but not from users.
+func (w *world) isolate(hosts []*host) {
+	h := hosts[0]
+	w.note("isolate "+h.name, h)
+	others := slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == h })
+	w.setLinks(h, others, memnet.Link{Cut: true}, memnet.Link{Cut: true})
+}
+
+// cutLink parts a node from one or two others, in one direction or both.
+func (w *world) cutLink(hosts []*host) {
+	h, others, both := hosts[0], hosts[1:oneOf(w, 2, 3)], w.random.IntN(4) > 0
+	w.note(fmt.Sprintf("cut %s from %v, both ways: %v", h.name, names(others), both), h)
+	w.setLinks(h, others, memnet.Link{Cut: true}, memnet.Link{Cut: both})
+}
+
+// slowLinks makes a node lag behind some or all of the others.
+func (w *world) slowLinks(hosts []*host) {
+	h, others := hosts[0], hosts[1:oneOf(w, 2, 3, len(hosts))]
+	slow := memnet.Link{Delay: w.between(10*time.Millisecond, time.Second).Round(time.Millisecond)}
+	w.note(fmt.Sprintf("delay %s from %v by %v", h.name, names(others), slow.Delay), h)
+	w.setLinks(h, others, oneOf(w, slow, memnet.Link{}), slow)
+}
+
+// mend ends one node's troubles with the network and its disk, while other faults go on.
+func (w *world) mend(hosts []*host) {
+	h := hosts[0]
+	w.note("mend " + h.name)
+	w.setLinks(h, w.hosts, memnet.Link{}, memnet.Link{})
+	h.disk.SetRoom(-1)
+	h.start()
+}
+
+// stepClocks puts any number of clocks ahead, or one behind, for the rest of the episode.
+func (w *world) stepClocks(hosts []*host) {
+	step := oneOf(w, 3*time.Minute, 20*time.Hour, 3*day, 365*day)
+	hit := hosts[:1+w.random.IntN(len(hosts))]
+	behind := func(h *host) bool { return h.ahead.Load() < 0 }
+	if w.random.IntN(4) == 0 && !slices.ContainsFunc(hosts, behind) {
+		step, hit = -step, hosts[:1]
+	}
+	w.note(fmt.Sprintf("step the clocks of %v by %v", names(hit), step))
+	for _, h := range hit {
+		h.ahead.Store(int64(step))
+		w.undo = append(w.undo, func() { h.ahead.Store(0) })
+	}
+}
+
+// moveSeats sets replicas moving: it adds the spare node, drains one, or takes a drained one back.
+func (w *world) moveSeats(hosts []*host) {
+	if spare := w.hosts[len(w.hosts)-1]; !spare.inUse {
+		w.note("add "+spare.name, spare)
+		spare.inUse = true
+		spare.start()
+		return
+	}
+	h, state := w.draining, "active"
+	if w.draining = nil; h == nil {
+		h, state, w.draining = hosts[0], "draining", hosts[0]
+	}
+	w.note(fmt.Sprintf("make %s %s", h.name, state))
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		if err := w.admin.SetMemberState(ctx, h.name, state); err != nil {
+			w.log.note("%s was not made %s: %v", h.name, state, err)
+		}
+	}()
+}
+
+// startCopies starts a copy of every data folder at other addresses, as an operator does to rehearse
+// an upgrade. No node counts as down for that.
+func (w *world) startCopies(hosts []*host) {
+	w.note("start a copy of the cluster")
+	peers := map[string]string{}
+	var copies []*host
+	for _, h := range hosts {
+		w.copies++
+		c := w.newHost("copy of "+h.name, 100+w.copies, peers)
+		c.cfg.Name, peers[h.name] = h.name, c.cfg.PeerListen
+		c.replaceDisk(h.copyDisk())
+		copies = append(copies, c)
+	}
+	for _, c := range copies {
+		c.start()
+		w.undo = append(w.undo, c.kill)
+	}
+}

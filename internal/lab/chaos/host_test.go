@@ -1,0 +1,170 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing/synctest"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
+	"github.com/lacuna-archive/lacuna/internal/node"
+)
+
+// host is a machine that runs one node.
+type host struct {
+	world *world
+	name  string
+	cfg   node.Config
+	disk  *memfs.FS
+	// backup is an earlier state of the disk, if one was taken.
+	backup *image
+	// ahead is how far the wall clock is ahead of the true time.
+	ahead atomic.Int64
+	// inUse is set once the host has been given to the cluster.
+	inUse bool
+	// life is nil while the node is stopped.
+	life *life
+}
+
+// life is one run of a node's program.
+type life struct {
+	node    *node.Node
+	process *memnet.Process
+	stop    context.CancelFunc
+	ended   chan struct{}
+	// crashed is set from the moment of a crash. What the node does after that reaches nobody.
+	crashed atomic.Bool
+	// crashIn, while positive, counts down the disk operations until a crash.
+	crashIn atomic.Int64
+	// syncsFail makes every sync fail.
+	syncsFail atomic.Bool
+}
+
+// image is a copy of a data folder. Raft's libraries need real files, so it has two halves.
+type image struct {
+	disk   *memfs.FS
+	folder string
+}
+
+// address is where host number i listens: at port 7700 for clients, and 7701 for peers.
+func address(i, port int) string { return fmt.Sprintf("127.0.0.%d:%d", i+1, port) }
+
+func (w *world) newHost(name string, number int, peers map[string]string) *host {
+	h := &host{world: w, name: name, disk: memfs.New()}
+	h.cfg = node.Config{
+		Name: name, Dir: filepath.Join(w.newFolder(), "data"), Resources: node.Resources{Cores: 2, Memory: 8 << 30},
+		Listen: address(number, 7700), PeerListen: address(number, 7701), Peers: peers,
+		Retention: retention, ReplaceAfter: replaceAfter,
+		Now: func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())).Round(0) },
+	}
+	return h
+}
+
+// start runs the node, unless it runs already.
+func (h *host) start() {
+	if h.life != nil {
+		return
+	}
+	l := &life{process: h.world.network.Start(h.name), ended: make(chan struct{})}
+	h.disk.SetFault(l.beforeOperation)
+	cfg := h.cfg
+	cfg.FS, cfg.Bind, cfg.Logger = mounted{h.disk, cfg.Dir}, l.process.Listen, slog.New(h.world.log.handler(h.name, &l.crashed))
+	cfg.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return l.process.Dial(ctx, address) }
+	var err error
+	if l.node, err = node.Start(cfg); err != nil {
+		h.world.failf("%s does not start: %v", h.name, err)
+		return
+	}
+	var running context.Context
+	running, l.stop = context.WithCancel(context.Background())
+	h.life = l
+	go func() {
+		defer close(l.ended)
+		defer l.process.Kill()
+		if err := l.node.Run(running); err != nil && !l.crashed.Load() {
+			h.world.log.note("%s exited: %v", h.name, err)
+		}
+	}()
+}
+
+func (l *life) beforeOperation(op memfs.Op, _ string) error {
+	if op != memfs.OpRead && l.crashIn.Add(-1) == 0 {
+		l.crash()
+	}
+	if l.crashed.Load() && op != memfs.OpRead || l.syncsFail.Load() && op == memfs.OpSync {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (l *life) crash() {
+	l.crashed.Store(true)
+	l.process.Kill()
+}
+
+// exited reports whether the program has ended by itself.
+func (l *life) exited() bool {
+	select {
+	case <-l.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+// stop ends the node in good order.
+func (h *host) stop() {
+	if l := h.life; l != nil {
+		l.stop()
+		<-l.ended
+		h.life = nil
+	}
+}
+
+// cutPower ends the node in the middle of whatever it does. The disk keeps some of what was not synced.
+func (h *host) cutPower() {
+	l := h.life
+	if l == nil {
+		return
+	}
+	l.crashIn.Store(1 + h.world.detail.Int64N(8))
+	for waited := 0; waited < 20 && !l.crashed.Load(); waited++ {
+		time.Sleep(time.Millisecond)
+	}
+	h.kill()
+}
+
+// kill ends the node at once.
+func (h *host) kill() {
+	if l := h.life; l != nil {
+		l.crash()
+		h.disk = h.disk.PowerCut(h.world.detail)
+		h.stop()
+	}
+}
+
+// copyDisk takes a snapshot, at a moment when every goroutine waits.
+func (h *host) copyDisk() *image {
+	synctest.Wait()
+	copied := &image{disk: h.disk.Clone(), folder: filepath.Join(h.world.newFolder(), "data")}
+	h.world.must(os.MkdirAll(h.cfg.Dir, 0o700))
+	h.world.must(os.CopyFS(copied.folder, os.DirFS(h.cfg.Dir)))
+	return copied
+}
+
+// replaceDisk gives a stopped node a copy of an image, or an empty disk for nil.
+func (h *host) replaceDisk(from *image) {
+	h.world.must(os.RemoveAll(h.cfg.Dir))
+	h.disk = memfs.New()
+	if from != nil {
+		h.disk = from.disk.Clone()
+		h.world.must(os.CopyFS(h.cfg.Dir, os.DirFS(from.folder)))
+	}
+}
