@@ -24,12 +24,17 @@ const (
 // turns it down is not asked again before its Retry-After. A node that stops
 // answering keeps its attempt, which may yet win, and another node gets one too.
 type call struct {
-	client   *Client
-	req      *request
-	began    time.Time
+	client *Client
+	req    *request
+	began  time.Time
+	// quiet is set for the call of a quiet producer; see home. Others begin at the node first.
+	quiet    bool
 	first    int
+	hedges   int
 	attempts []attempt // by node
 	outcomes chan outcome
+	// connected wakes a quiet call when an attempt has its connection.
+	connected chan struct{}
 	// paused holds back all nodes, when the archive paces writes.
 	paused time.Time
 	// failure is what the call reports if it gives up.
@@ -42,6 +47,9 @@ type attempt struct {
 	// cancel is set while the attempt is in flight.
 	cancel   context.CancelFunc
 	failures int
+	// link is set for a quiet call, and overdue once the attempt has taken too long.
+	link    *link
+	overdue bool
 	// next is the earliest time of the next attempt. There is none if final is set.
 	next  time.Time
 	final bool
@@ -61,6 +69,9 @@ func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 		attempts: make([]attempt, len(c.nodes)),
 		outcomes: make(chan outcome, len(c.nodes)),
 	}
+	if k.quiet = c.home.quiet(k.began) && req.producing; k.quiet {
+		k.connected = make(chan struct{}, 1)
+	}
 	defer k.abandon()
 	timer := time.NewTimer(quietLimit)
 	defer timer.Stop()
@@ -77,12 +88,16 @@ func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 			a.cancel = nil
 			if o.err == nil {
 				o.reply.cancel = cancel
+				if k.quiet {
+					k.settle(o.node, time.Now())
+				}
 				return o.reply, nil
 			}
 			cancel()
 			if ctx.Err() == nil && !k.note(o.node, o.err, time.Now()) {
 				return nil, o.err
 			}
+		case <-k.connected:
 		case <-timer.C:
 		case <-ctx.Done():
 		}
@@ -96,53 +111,67 @@ func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 // advance starts an attempt if one is needed and allowed. It returns how long to
 // wait before looking again, or the error with which the call gives up.
 func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error) {
-	flying, hopeful := false, false
+	flying, hopeful, wait := false, false, lastBackoff
 	for i := range k.attempts {
 		a, n := &k.attempts[i], k.client.nodes[i]
 		if a.cancel == nil {
 			continue
 		}
-		suspect, heard := n.watch(now)
-		if limit := max(k.client.patience, leastSilence); now.Sub(heard) > limit && now.Sub(a.began) > limit {
+		look := watchEvery
+		if k.quiet {
+			a.overdue, look = k.watchQuietly(i, now)
+		} else {
+			a.overdue = n.watch(now, quietLimit)
+		}
+		if limit := k.client.silenceLimit(); n.silence(now) > limit && now.Sub(a.began) > limit {
 			k.failure = fmt.Errorf("%s has not answered for %v: check the node, or name others too", n.base, limit)
 			a.cancel()
 			a.final = true
 		}
-		flying, hopeful = true, hopeful || !suspect
+		flying, hopeful, wait = true, hopeful || !a.overdue, min(wait, look)
 	}
 	if hopeful || (flying && k.req.once) {
-		return watchEvery, nil
+		return wait, nil
 	}
 	i, at := k.choose(now, flying)
 	switch {
 	case i >= 0 && !at.After(now):
+		if flying {
+			k.hedges++
+		}
 		k.start(ctx, i, now)
 		return quietLimit, nil
 	case flying:
-		return watchEvery, nil
+		return wait, nil
 	case i < 0:
 		return 0, k.failure
 	}
 	return at.Sub(now), nil
 }
 
-// choose returns the node to ask next and when, or -1. It prefers nodes in good
-// health, and a hedge goes to no other.
+// silenceLimit is how long a call waits for a node that says nothing.
+func (c *Client) silenceLimit() time.Duration { return max(c.patience, leastSilence) }
+
+// choose returns the node to ask next and when, or -1. It prefers nodes in good health, and a hedge
+// goes to no other, unless the call is quiet: what that knows of the others may be a minute old.
 func (k *call) choose(now time.Time, hedge bool) (best int, when time.Time) {
 	best = -1
 	for step := range k.attempts {
 		i := (k.first + step) % len(k.attempts)
+		if k.quiet {
+			i = k.client.home.order[step]
+		}
 		a := &k.attempts[i]
 		at := later(later(a.next, k.paused), now)
 		again := a.failures > 0 || !k.paused.IsZero()
 		if a.cancel != nil || a.final || (again && at.Sub(k.began) > k.client.patience) {
 			continue
 		}
-		usable := k.client.nodes[i].usable(now)
+		usable := k.client.nodes[i].usable(now, k.quiet)
 		if usable && !at.After(now) {
 			return i, now
 		}
-		if (usable || !hedge) && (best < 0 || at.Before(when)) {
+		if (usable || !hedge || k.quiet) && (best < 0 || at.Before(when)) {
 			best, when = i, at
 		}
 	}
@@ -159,7 +188,10 @@ func later(a, b time.Time) time.Time {
 func (k *call) start(ctx context.Context, i int, now time.Time) {
 	a := &k.attempts[i]
 	ctx, a.cancel = context.WithCancel(ctx)
-	a.began = now
+	a.began, a.overdue = now, false
+	if k.quiet {
+		ctx, a.link = k.trace(ctx)
+	}
 	go func() {
 		reply, err := k.client.exchange(ctx, k.client.nodes[i], k.req)
 		k.outcomes <- outcome{i, reply, err}
@@ -188,7 +220,7 @@ func (k *call) note(i int, err error, now time.Time) bool {
 	}
 	k.failure = err
 	a.next, a.final = now.Add(jitter(max(backoff, refusal.RetryAfter))), !refusal.Temporary()
-	if refusal.Status == http.StatusTooManyRequests && k.req.paced {
+	if refusal.Status == http.StatusTooManyRequests && (k.req.paced || k.quiet) {
 		k.paused = a.next
 	}
 	if refusal.Status >= http.StatusInternalServerError {

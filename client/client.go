@@ -38,6 +38,9 @@ type Config struct {
 	// 30 seconds. If it is negative, a call tries each node once. It does not limit
 	// a call that a living node is working on: the context does.
 	Patience time.Duration
+	// Producer says that the client declares and lists machines only in order to write for them.
+	// Those calls then go where its writes go, on the same connection.
+	Producer bool
 	// JSON makes the client use JSON where it would use the binary encoding.
 	JSON bool
 	// Transport, if set, replaces the client's own, and TLS is not used.
@@ -49,6 +52,8 @@ type Client struct {
 	http     *http.Client
 	nodes    []*node
 	turn     atomic.Uint64
+	home     home
+	producer bool
 	token    string
 	patience time.Duration
 	// format is the media type of writes, answers and readings.
@@ -67,6 +72,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("the token holds a space or an unprintable character: give it exactly as it was issued")
 	}
 	c := &Client{token: cfg.Token, patience: cmp.Or(cfg.Patience, 30*time.Second), format: MediaType}
+	c.producer = cfg.Producer
 	if cfg.JSON {
 		c.format = jsonType
 	}
@@ -78,6 +84,7 @@ func New(cfg Config) (*Client, error) {
 		c.nodes = append(c.nodes, &node{client: c, base: base})
 	}
 	c.turn.Store(rand.Uint64N(uint64(len(c.nodes))))
+	c.home.order = rand.Perm(len(c.nodes))
 	c.http = &http.Client{
 		Transport:     cfg.Transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -87,20 +94,6 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
-}
-
-// NewTransport returns the transport that a client uses by default, for
-// programs that want to wrap it in [Config.Transport].
-func NewTransport(config *tls.Config) *http.Transport {
-	// HTTP/1.1 gives each call a connection, so a backlog never queues ahead of a live reading.
-	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: 10 * time.Second, KeepAlive: 5 * time.Second}).DialContext,
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: 10 * time.Second,
-		MaxIdleConnsPerHost: 256,
-		IdleConnTimeout:     90 * time.Second,
-	}
 }
 
 func parseAddress(address string, hasToken bool) (string, error) {

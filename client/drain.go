@@ -38,6 +38,8 @@ type Batch struct {
 // never gives a batch up. While one cannot be delivered, trouble, unless it is
 // nil, is told why now and then, perhaps from two goroutines at once.
 func (c *Client) Drain(ctx context.Context, q Queue, trouble func(error)) error {
+	// sendingLive is held while a live batch is on its way.
+	sendingLive := make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, lane := range []Lane{Live, Backlog} {
 		group.Go(func() error {
@@ -46,7 +48,9 @@ func (c *Client) Drain(ctx context.Context, q Queue, trouble func(error)) error 
 				if err != nil {
 					return err
 				}
+				done := takeLine(ctx, lane, sendingLive)
 				result, err := c.deliver(ctx, &batch.Write, trouble)
+				done()
 				if err != nil {
 					return err
 				}

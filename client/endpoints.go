@@ -11,7 +11,8 @@ import (
 // Declare applies a declaration, and returns the inventory's version.
 func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) {
 	var out Declared
-	err := c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/machines"}, d, &out)
+	req := &request{method: http.MethodPost, target: "/v1/machines", producing: c.producer}
+	err := c.callJSON(ctx, req, d, &out)
 	return out.Inventory, err
 }
 
@@ -22,7 +23,8 @@ func (c *Client) Machines(ctx context.Context, match string) (*Listing, error) {
 		params.Set("match", match)
 	}
 	var out Listing
-	if err := c.Call(ctx, http.MethodGet, "/v1/machines", params, nil, &out); err != nil {
+	req := &request{method: http.MethodGet, target: withParams("/v1/machines", params), producing: c.producer}
+	if err := c.callJSON(ctx, req, nil, &out); err != nil {
 		return nil, err
 	}
 	return &out, nil

@@ -32,6 +32,10 @@ type request struct {
 	once bool
 	// paced makes a 429 from one node hold the request back from all.
 	paced bool
+	// producing says that a producer sends it, which has a home node, and connects behind askers.
+	producing bool
+	// prompt says that a node in good health answers at once, and that a second copy costs little.
+	prompt bool
 	// stream leaves the reply's body unread.
 	stream bool
 	// verdicts makes a 422 that lists refusals a good reply.
@@ -69,6 +73,9 @@ func (r *reply) decodeJSON(out any) error {
 
 // send makes one HTTP request to one node.
 func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Response, error) {
+	if req.producing {
+		ctx = asProducer(ctx)
+	}
 	r, err := http.NewRequestWithContext(ctx, req.method, n.base+req.target, bytes.NewReader(req.body))
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -21,7 +22,8 @@ type fakeNode struct {
 	distance time.Duration
 	serve    http.HandlerFunc
 	// calls holds the time of each request but probes.
-	calls []time.Time
+	calls  []time.Time
+	probes int
 }
 
 func (n *fakeNode) set(change func()) {
@@ -44,6 +46,8 @@ func (f fakeNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	dead, serve := n.dead, n.serve
 	if !probe {
 		n.calls = append(n.calls, time.Now())
+	} else {
+		n.probes++
 	}
 	n.mu.Unlock()
 	if dead {
@@ -85,6 +89,7 @@ func fakeCluster(t *testing.T, cfg Config, size int, serve http.HandlerFunc) (*C
 	cfg.Transport = network
 	c := must(New(cfg))
 	c.turn.Store(uint64(size - 1))
+	slices.Sort(c.home.order)
 	t.Cleanup(c.Close)
 	return c, nodes
 }

@@ -37,21 +37,33 @@ type node struct {
 	// trips holds the latest probes' round trips. The least of them is used, so that
 	// a reply held up by a freeze does not slow down the discovery of the next.
 	trips []time.Duration
+
+	// retry is when a quiet producer that has left the node may next probe it.
+	retry time.Time
+	// outruns counts how often another node has lately been quicker, the last time at outrunAt.
+	outruns  int
+	outrunAt time.Time
 }
 
-// usable reports whether new calls should go to the node. It keeps checking a suspect one.
-func (n *node) usable(now time.Time) bool {
+// usable reports whether new calls should go to the node. It keeps checking a suspect one: often,
+// or seldom for a quiet producer, of which there may be tens of thousands.
+func (n *node) usable(now time.Time, quiet bool) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.suspect {
-		n.probeAfter(recheckEvery, now)
+	switch {
+	case !n.suspect:
+	case !quiet:
+		n.probeAfter(recheckEvery, now, false)
+	case now.After(n.retry):
+		n.retry = now.Add(scatter(stayAway))
+		n.probeAfter(0, now, true)
 	}
 	return !n.suspect
 }
 
-// watch is called now and then while a call waits for the node. It reports
-// whether the node is suspect, and when it was last heard.
-func (n *node) watch(now time.Time) (suspect bool, heard time.Time) {
+// watch is called now and then while a call waits for the node, and probes it after each pause
+// without a word. It reports whether the node is suspect.
+func (n *node) watch(now time.Time, pause time.Duration) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	limit := probeGrace
@@ -60,13 +72,20 @@ func (n *node) watch(now time.Time) (suspect bool, heard time.Time) {
 	}
 	switch {
 	case n.suspect:
-		n.probeAfter(recheckEvery, now)
+		n.probeAfter(max(pause, recheckEvery), now, false)
 	case n.probing:
 		n.suspect = now.Sub(n.probed) > limit && now.Sub(n.heard) > limit
-	case now.Sub(n.heard) >= quietLimit:
-		n.probeAfter(quietLimit, now)
+	case now.Sub(n.heard) >= pause:
+		n.probeAfter(pause, now, false)
 	}
-	return n.suspect, n.heard
+	return n.suspect
+}
+
+// silence returns how long ago the node last replied to anything.
+func (n *node) silence(now time.Time) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return now.Sub(n.heard)
 }
 
 // replied notes that the node answered a call.
@@ -81,21 +100,41 @@ func (n *node) failed() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.suspect, n.probed = true, time.Now()
+	n.retry = later(n.retry, n.probed.Add(scatter(stayAway)))
+}
+
+// outrun notes that another node, asked later, answered first. A node that is merely slow says that
+// it is ready, so each time a quiet producer stays away for longer.
+func (n *node) outrun(now time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if now.Sub(n.outrunAt) > 2*stayAway<<maxOutruns {
+		n.outruns = 0
+	}
+	n.suspect, n.retry = true, now.Add(scatter(stayAway<<n.outruns))
+	n.outruns, n.outrunAt = min(n.outruns+1, maxOutruns), now
+}
+
+// served notes that the node has served a quiet producer, which now stays with it.
+func (n *node) served() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.suspect = false
 }
 
 // probeAfter starts a probe if the last began at least pause ago. n.mu is held.
-func (n *node) probeAfter(pause time.Duration, now time.Time) {
+func (n *node) probeAfter(pause time.Duration, now time.Time, producing bool) {
 	if n.probing || now.Sub(n.probed) < pause {
 		return
 	}
 	n.probing, n.probed = true, now
-	go n.probe(now)
+	go n.probe(now, producing)
 }
 
-func (n *node) probe(began time.Time) {
+func (n *node) probe(began time.Time, producing bool) {
 	ctx, cancel := context.WithTimeout(n.client.life, probeTimeout)
 	defer cancel()
-	resp, err := n.client.send(ctx, n, &request{method: http.MethodGet, target: "/v1/ready"})
+	resp, err := n.client.send(ctx, n, &request{method: http.MethodGet, target: "/v1/ready", producing: producing})
 	if err == nil {
 		_, err = io.Copy(io.Discard, io.LimitReader(resp.Body, maxErrorBytes))
 		resp.Body.Close()

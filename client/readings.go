@@ -102,7 +102,10 @@ func (s *watchedStream) watch() {
 		case now := <-ticker.C:
 			if reads := s.reads.Load(); reads != seen || reads%2 == 0 {
 				progressed, seen = now, reads
-			} else if _, heard := s.node.watch(now); now.Sub(later(heard, progressed)) > leastSilence {
+				continue
+			}
+			s.node.watch(now, quietLimit)
+			if min(s.node.silence(now), now.Sub(progressed)) > leastSilence {
 				s.silent.Store(true)
 				s.cancel()
 				return

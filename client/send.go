@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 )
 
 // Write sends facts. If the error is nil, every fact is saved unless the result
@@ -46,6 +47,7 @@ func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 
 func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, err error) {
 	req := &request{method: http.MethodPost, target: "/v1/write", contentType: c.format, paced: true, verdicts: true}
+	req.producing, req.prompt = true, fewAndLive(w, time.Now())
 	if c.format == MediaType {
 		req.body, err = w.AppendBinary(make([]byte, 0, 64+24*(len(w.Runs)+len(w.Marks))+w.Readings()/2))
 	} else {

@@ -45,7 +45,12 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	if err != nil {
 		return err
 	}
-	archive, err := f.Client()
+	cfg, err := f.Config()
+	if err != nil {
+		return err
+	}
+	cfg.Producer = true
+	archive, err := client.New(cfg)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,180 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A client is busy once it has made more than busyCalls calls in busyWindow, and until a window has
+// passed with fewer. An agent never is: it makes about six calls at its start, and then one a period.
+const (
+	busyCalls  = 40
+	busyWindow = 5 * time.Second
+)
+
+const (
+	// promptGrace is how much longer than twice the usual a small live write may take.
+	promptGrace = 150 * time.Millisecond
+	// connectWait is how long a producer waits for a new connection, and for the first reply on it.
+	// A living node serves or sheds a handshake sooner.
+	connectWait = 2500 * time.Millisecond
+	// For arrivalFor after connecting, a producer may be one of a crowd. It then leaves a call alone
+	// for crowdWait, which is longer than a living node holds a backlog, and at other times for probePause.
+	arrivalFor = 30 * time.Second
+	crowdWait  = 6 * time.Second
+	probePause = 250 * time.Millisecond
+	// stayAway is about how long a producer avoids a node that failed it. That doubles for a node
+	// that was outrun again, up to maxOutruns times.
+	stayAway   = 30 * time.Second
+	maxOutruns = 5
+)
+
+// home keeps a quiet producer on one connection to one node. A federation has tens of thousands of
+// them, and a handshake costs more than a write, so they cannot take turns among the nodes or probe
+// on a second connection, as askers and busy clients do.
+//
+// Each client ranks the nodes at random, and uses the first that has not failed it. So producers
+// spread evenly, those of a lost node spread over all others, and they drift back when it returns.
+type home struct {
+	order []int
+
+	mu sync.Mutex
+	// calls counts those since window began, and before those of the window before.
+	window        time.Time
+	calls, before int
+	// usual is about the least that a small live write has lately taken, at any node.
+	usual time.Duration
+	// arrived is when a call last went out on a new TLS connection.
+	arrived time.Time
+}
+
+// quiet counts a call, and reports whether the client makes few.
+func (h *home) quiet(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if age := now.Sub(h.window); age >= 2*busyWindow {
+		h.window, h.calls, h.before = now, 0, 0
+	} else if age >= busyWindow {
+		h.window, h.calls, h.before = now, 0, h.calls
+	}
+	h.calls++
+	return max(h.calls, h.before) <= busyCalls
+}
+
+// fewAndLive reports whether a write is one that a node saves at once, and cheaply.
+func fewAndLive(w *Write, now time.Time) bool {
+	const few = 256
+	since := now.Add(-2 * time.Minute).UnixMilli() // a node may hold back anything older
+	oldRun := func(r Run) bool { return r.Time < since && (len(r.Times) == 0 || r.Times[0] < since) }
+	oldMark := func(m Mark) bool { return m.Through < since }
+	return len(w.Runs)+len(w.Marks) <= few && w.Readings() <= few &&
+		!slices.ContainsFunc(w.Runs, oldRun) && !slices.ContainsFunc(w.Marks, oldMark)
+}
+
+// link tells how far an attempt has got with its connection. The home's mutex guards it.
+type link struct {
+	connecting bool
+	// fresh says that the connection took a TLS handshake.
+	fresh bool
+	since time.Time
+}
+
+// trace follows the connection of the attempt that is made with the context that it returns.
+func (k *call) trace(ctx context.Context) (context.Context, *link) {
+	h, l := &k.client.home, &link{since: time.Now()}
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			l.connecting = true
+		},
+		GotConn: func(info httptrace.GotConnInfo) {
+			_, secure := info.Conn.(*tls.Conn)
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			if *l = (link{fresh: secure && !info.Reused, since: time.Now()}); l.fresh {
+				h.arrived = l.since
+			}
+			select {
+			case k.connected <- struct{}{}:
+			default:
+			}
+		},
+	}), l
+}
+
+// watchQuietly reports whether a quiet call's attempt at node i is overdue, and how long nothing
+// can change about that. A connection and a small live write are judged by their time alone, which
+// also finds a node that is merely slow. Each hedge doubles the wait for the next, so that slowness
+// everywhere adds little load. Only what may rightly take long is worth a probe's second connection.
+func (k *call) watchQuietly(i int, now time.Time) (overdue bool, look time.Duration) {
+	h := &k.client.home
+	h.mu.Lock()
+	l, usual, arrived := *k.attempts[i].link, h.usual, h.arrived
+	h.mu.Unlock()
+
+	waited, limit := now.Sub(l.since), time.Duration(0)
+	switch {
+	case l.connecting, l.fresh && k.req.prompt:
+		limit = connectWait << min(k.hedges, 2)
+	case k.req.prompt:
+		limit = (promptGrace + 2*usual) << min(2*k.hedges, 6)
+	}
+	if limit > waited {
+		return false, limit - waited
+	}
+	probeFrom := probePause
+	if limit > 0 || now.Sub(arrived) < arrivalFor {
+		probeFrom = min(crowdWait, k.client.silenceLimit()-time.Second)
+	}
+	if l.connecting || waited < probeFrom {
+		return limit > 0, probePause
+	}
+	suspect := k.client.nodes[i].watch(now, min(max(probePause, waited/4), time.Second))
+	return suspect || limit > 0, watchEvery
+}
+
+// settle makes node i the home of a quiet producer, which it has served ahead of any that are overdue.
+func (k *call) settle(i int, now time.Time) {
+	k.client.nodes[i].served()
+	for j, a := range k.attempts {
+		if a.cancel != nil && a.began.Before(k.attempts[i].began) {
+			k.client.nodes[j].outrun(now)
+		}
+	}
+	if !k.req.prompt {
+		return
+	}
+	h := &k.client.home
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	// It falls at once and rises slowly, so that it follows a longer route but not a sick node.
+	if took := now.Sub(k.attempts[i].link.since); h.usual == 0 {
+		h.usual = took
+	} else {
+		h.usual = min(took, h.usual*5/4+time.Millisecond)
+	}
+}
+
+// takeLine lets a backlog follow a live batch on the same connection, where it would otherwise open
+// a second. A live batch never waits for a backlog. Call done once the batch is delivered.
+func takeLine(ctx context.Context, lane Lane, sendingLive chan struct{}) (done func()) {
+	select {
+	case sendingLive <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	if lane == Live {
+		return func() { <-sendingLive }
+	}
+	<-sendingLive
+	return func() {}
+}
+
+// scatter returns a time from half of d to one and a half, so that producers do not move in step.
+func scatter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+)
+
+const dialTimeout = 10 * time.Second
+
+// NewTransport returns the transport that a client uses by default, for programs that want to wrap
+// it in [Config.Transport]. Change its fields in place: a clone goes on dialling by the original's.
+func NewTransport(config *tls.Config) *http.Transport {
+	// HTTP/1.1 gives each call a connection, so a backlog never queues ahead of a live reading.
+	t := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         dial,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     90 * time.Second,
+	}
+	t.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		return dialTLS(ctx, t, network, address)
+	}
+	return t
+}
+
+type producerKey struct{}
+
+// asProducer marks a request as a producer's. The transport lets a dial outlive its request, but
+// keeps the values of its context, so the value is the request's own context.
+func asProducer(ctx context.Context) context.Context {
+	return context.WithValue(ctx, producerKey{}, ctx)
+}
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	keepAlive := 5 * time.Second // ends a stream from a node that is gone
+	if ctx.Value(producerKey{}) != nil {
+		keepAlive = time.Minute // the next write finds out, and a federation's probes would outnumber its writes
+	}
+	return (&net.Dialer{Timeout: dialTimeout, KeepAlive: keepAlive}).DialContext(ctx, network, address)
+}
+
+// dialTLS names an application protocol unless it dials for a producer. By that sign, a node lets
+// askers pass a crowd of producers. A producer also hangs up as soon as its request has ended.
+func dialTLS(ctx context.Context, t *http.Transport, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	config := cmp.Or(t.TLSClientConfig, new(tls.Config)).Clone()
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		config.ServerName = cmp.Or(config.ServerName, host)
+	}
+	if request, producing := ctx.Value(producerKey{}).(context.Context); producing {
+		defer context.AfterFunc(request, cancel)()
+	} else if len(config.NextProtos) == 0 {
+		config.NextProtos = []string{"http/1.1"}
+	}
+	raw, err := t.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	handshake, stop := context.WithTimeout(ctx, cmp.Or(t.TLSHandshakeTimeout, dialTimeout))
+	defer stop()
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(handshake); err != nil {
+		raw.Close()
+		return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: err}
+	}
+	return conn, nil
+}
