@@ -1,29 +1,166 @@
 package node
 
 import (
+	"container/list"
+	"crypto/tls"
+	"errors"
 	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// handshakesPerCore is how many TLS connections a second a node accepts from clients. Four times
-// as many, with the writes that came on them, left too little time for an election.
-const handshakesPerCore = 100
+const (
+	// staleAfter is how long a handshake may wait. By then its client has tried other nodes, and
+	// usually needs this connection no more. It is less than the Go client waits for a silent node.
+	staleAfter = 2 * time.Second
+	// maxWaitingHandshakes bounds each queue, at about 20 KB and a descriptor for each.
+	maxWaitingHandshakes = 8192
+)
 
-// pacedListener leaves a crowd of new connections in the kernel's queue. Their handshakes would
-// otherwise all run at once, ahead of heartbeats, votes and barriers.
-type pacedListener struct {
-	net.Listener
-	pace *rate.Limiter
+var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
+
+// listenTLS serves TLS to clients, of which tens of thousands may come at once.
+//
+// It accepts at full speed, because the kernel's queue cannot tell a question from a producer, and
+// makes the costly part of each handshake wait for a turn. Only the ClientHello is known by then.
+// Browsers, curl, Grafana and the Go client's questions name an application protocol in it, and the
+// producers of every release name none. Each kind has its own queue. Nothing rests on the honesty of
+// that sign but the order of handshakes.
+func listenTLS(l net.Listener, config *tls.Config, cores int, registerer prometheus.Registerer) net.Listener {
+	outcomes := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "lacuna_tls_handshakes_total",
+		Help: "TLS handshakes of clients, by queue, and by whether they were served or shed for waiting too long.",
+	}, []string{"queue", "outcome"})
+	newQueue := func(name string, turns int) *handshakeQueue {
+		return &handshakeQueue{
+			free: max(turns, 1), served: outcomes.WithLabelValues(name, "served"), shed: outcomes.WithLabelValues(name, "shed"),
+		}
+	}
+	// A producer's writes cost about three times its handshake, so this lets in what the node can serve.
+	askers, producers := newQueue("askers", cores), newQueue("producers", cores/4)
+
+	queued := config.Clone()
+	queued.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		queue := producers
+		if len(hello.SupportedProtos) > 0 {
+			queue = askers
+		}
+		if err := hello.Conn.(*queuedConn).awaitTurn(queue); err != nil || config.GetConfigForClient == nil {
+			return nil, err
+		}
+		return config.GetConfigForClient(hello)
+	}
+	return tls.NewListener(queuedListener{l}, queued)
 }
 
-func paceAccepts(l net.Listener, cores int) net.Listener {
-	perSecond := handshakesPerCore * max(cores, 1)
-	return pacedListener{l, rate.NewLimiter(rate.Limit(perSecond), perSecond/10)}
+type queuedListener struct{ net.Listener }
+
+func (l queuedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &queuedConn{Conn: conn}, nil
 }
 
-func (l pacedListener) Accept() (net.Conn, error) {
-	time.Sleep(l.pace.Reserve().Delay())
-	return l.Listener.Accept()
+// queuedConn holds a turn from its ClientHello to its first reply, which is the key exchange and the
+// signature, or an alert. So a turn covers processor time alone, and no slow client can keep one.
+type queuedConn struct {
+	net.Conn
+	holding atomic.Pointer[handshakeQueue]
+}
+
+func (c *queuedConn) awaitTurn(q *handshakeQueue) error {
+	if !q.enter() {
+		return errHandshakeShed
+	}
+	c.holding.Store(q)
+	// A turn is handed from goroutine to goroutine, which Go runs ahead of all that wait. Going to
+	// the back instead makes handshakes slow down by themselves when the node has other work.
+	runtime.Gosched()
+	return nil
+}
+
+func (c *queuedConn) endTurn() {
+	if q := c.holding.Swap(nil); q != nil {
+		q.leave()
+	}
+}
+
+func (c *queuedConn) Write(p []byte) (int, error) {
+	c.endTurn()
+	return c.Conn.Write(p)
+}
+
+func (c *queuedConn) Read(p []byte) (int, error) {
+	c.endTurn()
+	return c.Conn.Read(p)
+}
+
+// NetConn returns the connection that was accepted, as that of a tls.Conn does.
+func (c *queuedConn) NetConn() net.Conn { return c.Conn }
+
+func (c *queuedConn) Close() error {
+	c.endTurn()
+	return c.Conn.Close()
+}
+
+// handshakeQueue gives out a fixed number of turns, newest first: under a crowd, the newest client is
+// the one most sure to be waiting still, and one that comes after the crowd does not wait behind it.
+type handshakeQueue struct {
+	served, shed prometheus.Counter
+
+	mu   sync.Mutex
+	free int
+	// waiting holds a chan bool for each handshake, which tells whether it got a turn.
+	waiting list.List
+}
+
+// enter waits for a turn, and reports whether it got one before it was stale.
+func (q *handshakeQueue) enter() bool {
+	granted := make(chan bool, 1)
+	q.mu.Lock()
+	place := q.waiting.PushBack(granted)
+	if q.free > 0 {
+		q.free--
+		q.decide(place, true)
+	} else if q.waiting.Len() > maxWaitingHandshakes {
+		q.decide(q.waiting.Front(), false)
+	}
+	q.mu.Unlock()
+	defer time.AfterFunc(staleAfter, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.decide(place, false)
+	}).Stop()
+	return <-granted
+}
+
+func (q *handshakeQueue) leave() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if newest := q.waiting.Back(); newest != nil {
+		q.decide(newest, true)
+	} else {
+		q.free++
+	}
+}
+
+// decide ends a handshake's wait, unless that has ended already. q.mu is held.
+func (q *handshakeQueue) decide(place *list.Element, granted bool) {
+	if place.Value == nil {
+		return
+	}
+	q.waiting.Remove(place).(chan bool) <- granted
+	place.Value = nil
+	if granted {
+		q.served.Inc()
+	} else {
+		q.shed.Inc()
+	}
 }

@@ -1,28 +1,149 @@
 package node
 
 import (
+	"crypto/tls"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
 )
 
-// crowd always has another connection waiting.
-type crowd struct{ net.Listener }
+// pipes is a listener without sockets, so that tests run on a virtual clock.
+type pipes struct {
+	net.Listener
+	conns chan net.Conn
+}
 
-func (crowd) Accept() (net.Conn, error) { return new(net.TCPConn), nil }
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, open := <-p.conns; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
 
-// At 1,600 handshakes a second, nodes of four cores could not hold an election.
-func TestACrowdOfConnectionsIsLetInSlowly(t *testing.T) {
+// slowTLS serves handshakes that take cost each, on four cores. It returns a way to connect.
+func slowTLS(t *testing.T, cost time.Duration) (dial func() net.Conn) {
+	dir := t.TempDir()
+	if _, err := auth.Init(dir, nil); err != nil {
+		t.Fatal(err)
+	}
+	credentials, err := auth.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	slow := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		time.Sleep(cost)
+		return credentials.ServerTLS(), nil
+	}}
+	raw := pipes{conns: make(chan net.Conn)}
+	t.Cleanup(func() { close(raw.conns) })
+	l := listenTLS(raw, slow, 4, prometheus.NewRegistry())
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			go func() {
+				_ = conn.(*tls.Conn).Handshake() // the client sees how it went
+				conn.(*tls.Conn).NetConn().Close()
+			}()
+		}
+	}()
+	return func() net.Conn {
+		near, far := net.Pipe()
+		raw.conns <- far
+		return near
+	}
+}
+
+func handshake(conn net.Conn, protocols ...string) (time.Duration, error) {
+	defer conn.Close()
+	began := time.Now()
+	err := tls.Client(conn, &tls.Config{InsecureSkipVerify: true, NextProtos: protocols}).Handshake()
+	return time.Since(began), err
+}
+
+func TestACrowdOfProducersIsServedOrShedAndHoldsUpNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, accepted := paceAccepts(crowd{}, 4), 0
-		for end := time.Now().Add(time.Second); time.Now().Before(end) && accepted < 12_000; accepted++ {
-			if _, err := l.Accept(); err != nil {
-				t.Fatal(err)
+		const cost = 30 * time.Millisecond
+		dial := slowTLS(t, cost)
+		var crowd sync.WaitGroup
+		var served atomic.Int64
+		for range 200 {
+			crowd.Go(func() {
+				took, err := handshake(dial())
+				if err == nil {
+					served.Add(1)
+				} else if took != staleAfter {
+					t.Errorf("shed after %v: %v", took, err)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		if took, err := handshake(dial(), "h2", "http/1.1"); err != nil || took != cost {
+			t.Errorf("an asker waited %v: %v", took, err)
+		}
+		if took, err := handshake(dial()); err != nil || took > 2*cost {
+			t.Errorf("a producer that came after the crowd waited %v: %v", took, err)
+		}
+		crowd.Wait()
+		if n, want := served.Load(), int64(staleAfter/cost); n != want {
+			t.Errorf("served %d of the crowd, want %d: one at a time, without a pause", n, want)
+		}
+	})
+}
+
+// deaf sends its ClientHello and never reads the reply.
+type deaf struct {
+	net.Conn
+	until chan struct{}
+}
+
+func (d deaf) Read([]byte) (int, error) {
+	<-d.until
+	return 0, net.ErrClosed
+}
+
+func TestClientsThatStallOrFailKeepNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial, until := slowTLS(t, 0), make(chan struct{})
+		defer close(until)
+		for range 5 {
+			silent := dial()
+			defer silent.Close()
+			go handshake(deaf{dial(), until}) //nolint:errcheck // it never ends well
+			outdated := tls.Client(dial(), &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS10})
+			if outdated.Handshake() == nil {
+				t.Error("TLS 1.0 was accepted")
 			}
 		}
-		if accepted < 400 || accepted > 450 {
-			t.Fatalf("four cores took %d connections in a second, want about 400", accepted)
+		synctest.Wait()
+		if took, err := handshake(dial()); err != nil || took > 0 {
+			t.Errorf("waited %v: %v", took, err)
 		}
+	})
+}
+
+func TestAFullQueueShedsItsOldest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "any"})
+		q := &handshakeQueue{served: counter, shed: counter}
+		shed := make(chan int, maxWaitingHandshakes+2)
+		for i := range cap(shed) {
+			go func() {
+				if !q.enter() {
+					shed <- i
+				}
+			}()
+			synctest.Wait()
+		}
+		if len(shed) != 2 || !slices.Equal([]int{<-shed, <-shed}, []int{0, 1}) {
+			t.Error("not just the two oldest were shed")
+		}
+		time.Sleep(staleAfter)
 	})
 }

@@ -73,7 +73,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	}
 	var peerTLS *tls.Config
 	if cfg.Credentials != nil {
-		peerTLS, clients = cfg.Credentials.PeerTLS(), tls.NewListener(paceAccepts(clients, cfg.Cores), cfg.Credentials.ServerTLS())
+		peerTLS, clients = cfg.Credentials.PeerTLS(), listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.registry)
 	}
 	n.transport = peer.New(peer.Config{Name: cfg.Name, Listener: peers, TLS: peerTLS, Dial: cfg.Dial, Logger: n.log})
 	if err := n.assemble(); err != nil {
