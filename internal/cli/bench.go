@@ -104,6 +104,9 @@ type benchHeadlineCmd struct {
 	Duration   time.Duration    `default:"60s" help:"Length of a run (default: ${default})."`
 	Warmup     time.Duration    `default:"10s" help:"How long questions are asked, unmeasured, before a run (default: ${default})."`
 	Questions  uint64           `help:"Seed of the questions (default: from the clock)."`
+	Agents     bool             `group:"Agents" help:"Give each machine a client and connections of its own, as lacuna agent has."`
+	Ordinary   time.Duration    `default:"60s" group:"Agents" help:"How long they run before a cut of 30 s, after which --duration begins (default: ${default})."`
+	RoundTrip  time.Duration    `default:"40ms" group:"Agents" help:"Added to each round trip (default: ${default})."`
 	NoSources  bool             `group:"Several hosts" help:"Only ask. For a host that only feeds, pass --rate 0."`
 	Begin      time.Time        `placeholder:"TIME" group:"Several hosts" help:"When the run begins, in RFC 3339: the same on every host."`
 	BacklogAge time.Duration    `group:"Several hosts" help:"Flush two hours that ended this long ago, to leave later hours for another run."`
@@ -116,6 +119,8 @@ func (b *benchHeadlineCmd) Validate() error {
 		return errors.New("--rate must be from 0 to 100000, and above 0 with --no-sources")
 	case b.Duration < time.Second || b.Warmup < 0 || b.BacklogAge < 0:
 		return errors.New("--duration must be at least 1s, and --warmup and --backlog-age must not be negative")
+	case b.Ordinary < 0 || b.RoundTrip < 0:
+		return errors.New("--ordinary and --round-trip must not be negative")
 	case b.Nodes == 0 && (slices.Contains(b.Runs, bench.Kill) || slices.Contains(b.Runs, bench.Freeze)):
 		return errors.New("only a cluster started with --nodes can be killed or frozen from here; use --runs calm and fail a node yourself")
 	case len(b.Runs) > 1 && !b.Begin.IsZero():
@@ -141,7 +146,7 @@ func (b *benchHeadlineCmd) Run(ctx context.Context, console *Console) error {
 			if err != nil {
 				return err
 			}
-			if err := b.save(record); err != nil {
+			if err := saveRecord(b.Record, record); err != nil {
 				return err
 			}
 			wrong = errors.Join(wrong, record.Print(console.Out), wrongAnswers(record))
@@ -155,6 +160,10 @@ func (b *benchHeadlineCmd) runOnce(ctx context.Context, console *Console, a benc
 		Archive: a.config, Federation: a.federation, Begin: b.Begin, Warmup: b.Warmup, Duration: b.Duration, Rate: b.Rate,
 		Seed: questionSeed(b.Questions) + uint64(age), BacklogAge: age, Unpaced: s == bench.Unpaced, Log: benchLog(console),
 	}
+	if b.Agents {
+		h.Agents = &bench.Agents{Ordinary: b.Ordinary, RoundTrip: b.RoundTrip}
+		h.Duration += h.Agents.Return()
+	}
 	if !b.NoSources {
 		if h.Sites, err = b.share(a.federation); err != nil {
 			return nil, err
@@ -166,15 +175,15 @@ func (b *benchHeadlineCmd) runOnce(ctx context.Context, console *Console, a benc
 	return h.Run(ctx)
 }
 
-func (b *benchHeadlineCmd) save(record *bench.Record) error {
-	if b.Record == "" {
+func saveRecord(file string, record *bench.Record) error {
+	if file == "" {
 		return nil
 	}
 	encoded, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(b.Record, encoded, 0o644)
+	return os.WriteFile(file, encoded, 0o644)
 }
 
 func questionSeed(chosen uint64) uint64 {

@@ -16,6 +16,7 @@ import (
 type simCmd struct {
 	Load   simLoadCmd   `cmd:"" help:"Declare a simulated federation and load its history at full speed."`
 	Live   simLiveCmd   `cmd:"" help:"Feed the archive's federation as time passes, with flapping links."`
+	Agents simAgentsCmd `cmd:"" help:"Run a client for each machine, as lacuna agent does from its first start on."`
 	Verify simVerifyCmd `cmd:"" help:"Ask a question, and compare the whole answer with the truth."`
 }
 

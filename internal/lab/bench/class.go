@@ -19,6 +19,13 @@ const (
 	Saved        Class = "saved"
 	Visible      Class = "visible"
 	VisibleSmall Class = "visible-small"
+
+	NewConnection  Class = "new-connection"
+	AgentStart     Class = "agent-start"
+	AgentLive      Class = "agent-live"
+	AgentHeldUp    Class = "agent-held-up"
+	AgentBacklog   Class = "agent-backlog"
+	AgentLiveAfter Class = "agent-live-after"
 )
 
 type classInfo struct {
@@ -38,6 +45,12 @@ var classes = []classInfo{
 	{Saved, 0, 100 * time.Millisecond, "live write, sent to saved"},
 	{Visible, 0, 100 * time.Millisecond, "live write, sent to saved and visible"},
 	{VisibleSmall, 0, 100 * time.Millisecond, "the same, smallest tenth of sites"},
+	{NewConnection, 0, time.Second, "a light question on a new connection"},
+	{AgentStart, 0, 20 * time.Second, "all agents start at once, until each is declared"},
+	{AgentLive, 0, 100 * time.Millisecond, "an agent's live write, due to saved"},
+	{AgentHeldUp, 0, 20 * time.Second, "the one that a cut held up, from the link's return"},
+	{AgentBacklog, 0, 20 * time.Second, "an agent's backlog, from the link's return"},
+	{AgentLiveAfter, 0, 100 * time.Millisecond, "an agent's live write after that return"},
 }
 
 // Goals that belong to no class.

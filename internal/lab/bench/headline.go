@@ -27,7 +27,8 @@ const (
 // Headline is one run of the mix of questions, with live readings and a storm.
 //
 // Questions begin Warmup before Begin. A twelfth of the way through the run,
-// every site comes back from a partition; half-way, Fault is called.
+// every site comes back from a partition; half-way, Fault is called. With Agents, they
+// say when the sites come back, and Fault is called a second later.
 type Headline struct {
 	Archive    client.Config
 	Federation *sim.Federation
@@ -44,7 +45,9 @@ type Headline struct {
 	BacklogAge time.Duration
 	// Unpaced sends the backlog as fast as it is taken.
 	Unpaced bool
-	Fault   func() error
+	// Agents, if set, replaces each site's one sender.
+	Agents *Agents
+	Fault  func() error
 	// Watch, if set, is called at Begin, and what it returns at the end.
 	Watch func() func(*Record)
 	Log   Log
@@ -68,7 +71,11 @@ type run struct {
 // backlog returns the withheld time, and when the sites come back.
 func (h *Headline) backlog() (from, to int64, reconnect time.Time) {
 	reconnect = h.Begin.Add(h.Duration / 12)
-	to = reconnect.Add(-h.BacklogAge).UnixMilli() / sim.Period * sim.Period
+	withheldUntil := reconnect
+	if h.Agents != nil {
+		withheldUntil, reconnect = h.Begin, h.Begin.Add(h.Agents.Return())
+	}
+	to = withheldUntil.Add(-h.BacklogAge).UnixMilli() / sim.Period * sim.Period
 	return to - Partition, to, reconnect
 }
 
@@ -91,6 +98,7 @@ func (h Headline) Run(ctx context.Context) (*Record, error) {
 
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.ask(running) })
+	group.Go(func() error { return r.askAnew(running) })
 	group.Go(func() error { return r.feed(running) })
 	group.Go(func() error { return r.flush(running) })
 	group.Go(func() error { return r.direct(running) })
@@ -161,7 +169,11 @@ func (r *run) direct(ctx context.Context) error {
 		defer r.update(r.Watch())
 	}
 	if r.Fault != nil {
-		if err := sleep.Until(ctx, r.Begin.Add(r.Duration/2)); err != nil {
+		at := r.Duration / 2
+		if r.Agents != nil {
+			at = r.Agents.Return() + time.Second
+		}
+		if err := sleep.Until(ctx, r.Begin.Add(at)); err != nil {
 			return err
 		}
 		r.update(func(rec *Record) { rec.FaultAt = time.Since(r.Begin) })
@@ -192,15 +204,15 @@ func (r *run) ask(ctx context.Context) error {
 		if err := sleep.Until(ctx, due); err != nil {
 			return err
 		}
-		asking.Go(func() { r.askOne(ctx, class, q, sendAt, seed) })
+		asking.Go(func() { r.askOne(ctx, r.askers, class, q, sendAt, seed) })
 		due = due.Add(time.Duration(g.rng.ExpFloat64() / r.Rate * float64(time.Second)))
 	}
 	r.update(func(rec *Record) { rec.Repeats = g.repeats })
 	return nil
 }
 
-func (r *run) askOne(ctx context.Context, class Class, q client.Query, due time.Time, seed uint64) {
-	answer, end, err := query(ctx, r.askers, q, timeout)
+func (r *run) askOne(ctx context.Context, c *client.Client, class Class, q client.Query, due time.Time, seed uint64) {
+	answer, end, err := query(ctx, c, q, timeout)
 	if due.Before(r.Begin) {
 		return
 	}

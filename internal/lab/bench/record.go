@@ -42,6 +42,10 @@ type Record struct {
 	// BacklogHeld is the share of the backlog that an earlier run had already sent.
 	BacklogHeld float64
 
+	// Agents opened Dials connections in all. BacklogStored is how much of their backlog a query then found.
+	Agents               int
+	Dials, BacklogStored int64
+
 	// Of a local cluster only: the cores in use during the run, the sum of the
 	// nodes' peak resident bytes, and how long the failed node took to be ready again.
 	Cores  float64
@@ -55,7 +59,7 @@ type Wait struct {
 	// At is when it was due, from the beginning of the run. Took runs from then to its last byte.
 	At, Took time.Duration
 	// What is the question or the site.
-	What string
+	What string `json:",omitempty"`
 	// Failure, if set, makes the wait infinite.
 	Failure string `json:",omitempty"`
 }
@@ -79,6 +83,9 @@ func (r *Record) add(class Class, at, took time.Duration, what string, err error
 
 // Wrong counts the answers that contradict themselves or the truth.
 func (r *Record) Wrong() (n int) {
+	if r.Agents > 0 && r.BacklogStored < r.BacklogReadings {
+		n++ // the count of the backlog lacks readings that were acknowledged
+	}
 	for _, w := range r.Waits {
 		if strings.HasPrefix(w.Failure, wrongPrefix) {
 			n++
@@ -100,6 +107,9 @@ func (r *Record) Merge(o *Record) error {
 	r.Checked.Add(o.Checked)
 	r.Answers += o.Answers
 	r.CellsTooLarge += o.CellsTooLarge
+	r.Agents += o.Agents
+	r.Dials += o.Dials
+	r.BacklogStored += o.BacklogStored
 	r.BacklogReadings += o.BacklogReadings
 	r.BacklogTook = max(r.BacklogTook, o.BacklogTook)
 	r.BacklogHeld = max(r.BacklogHeld, o.BacklogHeld)

@@ -16,6 +16,9 @@ func (r *run) feed(ctx context.Context) error {
 	if len(r.Sites) == 0 {
 		return nil
 	}
+	if r.Agents != nil {
+		return r.agentStorm(ctx)
+	}
 	from, to, reconnect := r.backlog()
 	feed := sim.Feed{Sites: r.Sites, From: reconnect, Until: r.Begin.Add(r.Duration), Send: r.deliver}
 	if !r.Unpaced {
@@ -27,7 +30,7 @@ func (r *run) feed(ctx context.Context) error {
 
 // flush sends an unpaced backlog, with as many writes in flight as there are sites.
 func (r *run) flush(ctx context.Context) error {
-	if !r.Unpaced || len(r.Sites) == 0 {
+	if !r.Unpaced || r.Agents != nil || len(r.Sites) == 0 {
 		return nil
 	}
 	from, to, reconnect := r.backlog()

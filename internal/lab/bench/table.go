@@ -61,9 +61,9 @@ func (r *Record) worstWindow(class Class) (worst float64) {
 // second before the fault to five after, or in the whole run if its time is not known.
 func (r *Record) stall() float64 {
 	if r.Fault == "" {
-		return r.waits(0, math.MaxInt64, Light, Saved).quantile(1)
+		return r.waits(0, math.MaxInt64, Light, Saved, AgentLive, AgentLiveAfter).quantile(1)
 	}
-	return r.waits(r.FaultAt-time.Second, r.FaultAt+5*time.Second, Light, Saved).quantile(1)
+	return r.waits(r.FaultAt-time.Second, r.FaultAt+5*time.Second, Light, Saved, AgentLiveAfter).quantile(1)
 }
 
 func verdict(measured, goal float64) string {
@@ -122,6 +122,8 @@ func encoding(json bool) string {
 func (r *Record) printBacklog(b *strings.Builder) {
 	took := r.BacklogTook.Seconds()
 	switch {
+	case r.Agents > 0:
+		r.printAgents(b)
 	case took == 0:
 		return
 	case r.Unpaced:
