@@ -50,34 +50,36 @@ func (w *world) episode() bool {
 	if w.random.IntN(3) > 0 && chosen("move") {
 		w.moveSeats(w.shuffled())
 	}
-	for range 1 + w.random.IntN(7) {
+	hosts := w.shuffled()
+	for range 1 + w.random.IntN(4) {
 		w.pause()
-		deck[w.random.IntN(len(deck))].do(w, w.shuffled())
+		// The faults of a burst come at one moment, mostly each to another node.
+		for range 1 + w.random.IntN(3) {
+			deck[w.random.IntN(len(deck))].do(w, hosts)
+			if hosts = append(hosts[1:], hosts[0]); w.random.IntN(5) == 0 {
+				hosts = w.shuffled()
+			}
+		}
+		for _, finish := range w.afterBurst {
+			finish()
+		}
+		w.afterBurst = nil
 	}
-	time.Sleep(w.between(500*time.Millisecond, oneOf(w, 5*time.Second, 5*time.Second, time.Minute)))
+	if time.Sleep(w.between(500*time.Millisecond, 4*time.Second)); w.random.IntN(12) == 0 {
+		time.Sleep(w.between(5*time.Second, time.Minute)) // for nodes to be fenced out and replaced
+	}
 	return w.heal()
 }
 
-// pause lets time pass before the next fault: none, some, or up to the moment when a node logs
-// something. Nodes log when they change state, which is when a fault does the most harm.
+// pause lets time pass before a burst. Half of the time it goes on to the next moment when a node
+// logs something. Nodes log when they change state, which is when a fault does the most harm.
 func (w *world) pause() {
-	switch wait := w.between(5*time.Millisecond, 4*time.Second); w.random.IntN(4) {
-	case 0:
-	case 1:
-		logged := make(chan struct{}, 1)
-		w.log.listen(func(string, string, int) {
-			select {
-			case logged <- struct{}{}:
-			default:
-			}
-		})
-		select {
-		case <-logged:
-		case <-time.After(2 * time.Second):
-		}
-		w.log.listen(nil)
-	default:
-		time.Sleep(wait)
+	if time.Sleep(w.between(20*time.Millisecond, 3*time.Second)); w.random.IntN(2) == 0 {
+		return
+	}
+	select {
+	case <-w.log.written:
+	case <-time.After(time.Second):
 	}
 }
 
@@ -100,8 +102,7 @@ func names(hosts []*host) []string {
 func (w *world) restart(hosts []*host) {
 	h := hosts[0]
 	w.note("restart "+h.name, h)
-	h.stop()
-	h.start()
+	w.afterBurst = append(w.afterBurst, h.stop, h.start)
 }
 
 // cutPower hits one node, which may stay off, or now and then all.
@@ -110,10 +111,8 @@ func (w *world) cutPower(hosts []*host) {
 	w.note(fmt.Sprintf("cut the power of %v, back at once: %v", names(hit), back), hit...)
 	for _, h := range hit {
 		h.cutPower()
-	}
-	for _, h := range hit {
-		if back {
-			h.start()
+		if w.afterBurst = append(w.afterBurst, h.stop); back {
+			w.afterBurst = append(w.afterBurst, h.start)
 		}
 	}
 }
@@ -129,9 +128,8 @@ func (w *world) loseData(hosts []*host) {
 		what = "an empty"
 	}
 	w.note(fmt.Sprintf("give %s %s disk", h.name, what), h)
-	h.kill()
-	h.replaceDisk(from)
-	h.start()
+	h.crash()
+	w.afterBurst = append(w.afterBurst, h.stop, func() { h.replaceDisk(from) }, h.start)
 }
 
 func (w *world) fillDisk(hosts []*host) {
@@ -186,7 +184,7 @@ func (w *world) mend(hosts []*host) {
 	w.note("mend " + h.name)
 	w.setLinks(h, w.hosts, memnet.Link{}, memnet.Link{})
 	h.disk.SetRoom(-1)
-	h.start()
+	w.afterBurst = append(w.afterBurst, h.start)
 }
 
 // stepClocks puts any number of clocks ahead, or one behind, for the rest of the episode.

@@ -36,6 +36,7 @@ type host struct {
 // life is one run of a node's program.
 type life struct {
 	node    *node.Node
+	log     *logbook
 	process *memnet.Process
 	stop    context.CancelFunc
 	ended   chan struct{}
@@ -72,10 +73,11 @@ func (h *host) start() {
 	if h.life != nil {
 		return
 	}
-	l := &life{process: h.world.network.Start(h.name), ended: make(chan struct{})}
+	l := &life{log: &h.world.log, process: h.world.network.Start(h.name), ended: make(chan struct{})}
 	h.disk.SetFault(l.beforeOperation)
 	cfg := h.cfg
-	cfg.FS, cfg.Bind, cfg.Logger = mounted{h.disk, cfg.Dir}, l.process.Listen, slog.New(h.world.log.handler(h.name, &l.crashed))
+	cfg.FS, cfg.Bind = mounted{h.disk, cfg.Dir}, l.process.Listen
+	cfg.Logger = slog.New(slog.NewTextHandler(l, nil)).With("node", h.name)
 	cfg.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return l.process.Dial(ctx, address) }
 	var err error
 	if l.node, err = node.Start(cfg); err != nil {
@@ -102,6 +104,14 @@ func (l *life) beforeOperation(op memfs.Op, _ string) error {
 		return syscall.EIO
 	}
 	return nil
+}
+
+// Write takes a line of the node's log.
+func (l *life) Write(line []byte) (int, error) {
+	if l.crashed.Load() {
+		return len(line), nil
+	}
+	return l.log.Write(line)
 }
 
 func (l *life) crash() {
@@ -138,16 +148,20 @@ func (h *host) cutPower() {
 	for waited := 0; waited < 20 && !l.crashed.Load(); waited++ {
 		time.Sleep(time.Millisecond)
 	}
-	h.kill()
+	h.crash()
 }
 
-// kill ends the node at once.
-func (h *host) kill() {
+// crash ends the node at once, for all that others can tell. Its goroutines go on until stop.
+func (h *host) crash() {
 	if l := h.life; l != nil {
 		l.crash()
 		h.disk = h.disk.PowerCut(h.world.detail)
-		h.stop()
 	}
+}
+
+func (h *host) kill() {
+	h.crash()
+	h.stop()
 }
 
 // copyDisk takes a snapshot, at a moment when every goroutine waits.

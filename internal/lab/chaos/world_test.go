@@ -51,6 +51,8 @@ type world struct {
 	// out names the nodes that count as down, whatever they say, until the cluster is whole again.
 	out    map[string]bool
 	faults []judge.Fault
+	// afterBurst holds what takes time, and would keep the faults of a burst from coming together.
+	afterBurst []func()
 	// undo ends the faults that last.
 	undo []func()
 	// copies counts the hosts that have run a copy of a data folder.
@@ -63,7 +65,7 @@ type world struct {
 func newWorld(seed uint64, folder string) *world {
 	return &world{
 		random: rand.New(rand.NewPCG(seed, 1)), detail: rand.New(rand.NewPCG(seed, 2)), folder: folder,
-		log: logbook{counts: map[string]int{}}, out: map[string]bool{},
+		out: map[string]bool{},
 	}
 }
 
@@ -90,7 +92,8 @@ func (w *world) newFolder() string {
 // run founds a cluster, and takes it through some episodes of faults under load.
 func (w *world) run(episodes int) {
 	time.Sleep(time.Until(midnight.Add(-w.between(5*time.Second, time.Duration(episodes)*15*time.Second))))
-	w.network = memnet.New(w.between(200*time.Microsecond, 3*time.Millisecond))
+	w.network = memnet.New(w.between(200*time.Microsecond, 20*time.Millisecond))
+	w.log.written = make(chan struct{})
 	cfg := w.found()
 	defer w.close()
 	if !w.awaitWhole() {
