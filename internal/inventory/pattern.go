@@ -31,7 +31,7 @@ type pattern struct {
 
 func tooManySteps() error {
 	return wire.TooLargef("the regular expressions are over the limit of %d characters, with counted repeats written out: "+
-		"shorten them, or give a plain list of names such as a|b|c, which may be longer", maxSteps)
+		"shorten them, write many groups as (?:…), or give a plain list of names such as a|b|c, which may be longer", maxSteps)
 }
 
 func newPattern(text string, stepsLeft int) (*pattern, error) {
@@ -48,6 +48,7 @@ func newPattern(text string, stepsLeft int) (*pattern, error) {
 		return nil, err
 	}
 	steps := max(written, countSteps(parsed))
+	steps += steps * parsed.MaxCap() / 32 // a running step has room for every group's position
 	if steps > stepsLeft {
 		return nil, tooManySteps()
 	}

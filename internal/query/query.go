@@ -24,6 +24,10 @@ const (
 	decodedCellBytes, decodedSeriesBytes = 48, 1 << 10
 )
 
+// maxSourceBuckets bounds a query's work to some minutes of processor time. It is about twice what
+// 40,000 sources have in 90 days at a step of 30 s.
+const maxSourceBuckets = 20_000_000_000
+
 // Query answers a request. The caller must close the result. Errors are of type *[wire.Error],
 // or are those of ctx.
 func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, error) {
@@ -78,6 +82,10 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 		return nil, wire.TooLargef(
 			"the query has %d series of %d buckets, and an answer may have %d cells: lengthen the step, shorten the range, or match or group fewer sources",
 			groups, q.Buckets, MaxCells)
+	}
+	if int64(p.sources)*int64(q.Buckets) > maxSourceBuckets {
+		return nil, wire.TooLargef("the query has %d sources in each of %d buckets, and the limit on their product is %d: "+
+			"lengthen the step, shorten the range, or match fewer sources", p.sources, q.Buckets, int64(maxSourceBuckets))
 	}
 	expected := queryBytes + cells*cellBytes + int64(p.sources)*reportBytes
 	if err := held.Grow(ctx, expected); err != nil {
