@@ -28,6 +28,10 @@ type Change struct {
 	Slices   []SlicePlan // added
 	Machines []*Machine  // added, or replacing those with the same id
 	Dropped  []uint32    // ids of machines
+	Branches []Branch    // added
+
+	// Parent is the branch of the revision before, or 0 if that is not known.
+	Parent uint64
 }
 
 // SlicePlan is a slice without its machines.
@@ -46,6 +50,7 @@ func (s *Snapshot) Whole() *Change {
 	c := s.Next()
 	c.Revision, c.Whole = s.Revision, true
 	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
+	c.Branches = s.branches
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard})
 		c.Machines = append(c.Machines, slice.Machines...)
@@ -67,6 +72,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	}
 	next.putTokens(c.Tokens)
 	next.addMetrics(c.Metrics)
+	next.addBranches(c.Branches)
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped) > 0 {
 		next.slices = slices.Clone(s.slices)
 		next.addSlices(c.Slices)

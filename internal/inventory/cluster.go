@@ -16,6 +16,8 @@ type Cluster struct {
 	Shards []Shard // by id; their number is fixed at formation
 	// Voters is the sorted members of the Raft group, as of its last finished change.
 	Voters []string
+	// Features is the set that is switched on.
+	Features Features
 }
 
 // NodeState says what is to become of a node.
@@ -34,11 +36,12 @@ const (
 // Node is a member of the cluster.
 type Node struct {
 	Name  string
-	Addr  string // where peers reach it
+	Addr  string // where peers reach it; empty from a relocation until it says
 	Zone  string // empty: a zone of its own
 	State NodeState
-	// OldAddr is the address that it had before Addr, if any.
-	OldAddr string
+	// LeftAddrs is the addresses that it had before. Older records have only the last, in OldAddr.
+	LeftAddrs []string
+	OldAddr   string
 	// Retention is the node's setting when it last reported, in milliseconds. Zero means for ever.
 	Retention int64
 	// FoundingDisk names the empty disk with which the node took part in formation, if it did.
@@ -88,7 +91,9 @@ func (s *Shard) Holders() []string {
 
 // Clone returns a copy that may be modified.
 func (c *Cluster) Clone() *Cluster {
-	return &Cluster{ID: c.ID, Nodes: slices.Clone(c.Nodes), Shards: slices.Clone(c.Shards), Voters: slices.Clone(c.Voters)}
+	next := *c
+	next.Nodes, next.Shards, next.Voters = slices.Clone(c.Nodes), slices.Clone(c.Shards), slices.Clone(c.Voters)
+	return &next
 }
 
 // Names returns the names of the members, sorted.

@@ -70,10 +70,8 @@ func (c *Cluster) Join(n Node) (*Cluster, error) {
 	}
 	next := c.Clone()
 	if i, ok := c.nodeIndex(n.Name); ok {
-		if old := next.Nodes[i].Addr; old != n.Addr {
-			next.Nodes[i].OldAddr = old
-		}
-		next.Nodes[i].Addr, next.Nodes[i].Zone = n.Addr, n.Zone
+		next.Nodes[i].moveTo(n.Addr)
+		next.Nodes[i].Zone = n.Zone
 	} else {
 		next.Nodes = slices.Insert(next.Nodes, i, Node{Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: n.Retention, State: Active})
 	}

@@ -30,6 +30,7 @@ type Snapshot struct {
 	Ending []model.Fact
 	*Cluster
 
+	branches    []Branch
 	tokens      []Token
 	intent      *Intent
 	metrics     []string // by id − 1

@@ -75,7 +75,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	if cfg.Credentials != nil {
 		peerTLS, clients = cfg.Credentials.PeerTLS(), listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.registry)
 	}
-	n.transport = peer.New(peer.Config{Name: cfg.Name, Listener: peers, TLS: peerTLS, Dial: cfg.Dial, Logger: n.log})
+	n.transport = peer.New(peer.Config{Name: cfg.Name, Listener: peers, TLS: peerTLS, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true})
 	if err := n.assemble(); err != nil {
 		return nil, errors.Join(err, clients.Close(), n.transport.Close(), n.lock.Unlock())
 	}

@@ -12,8 +12,16 @@ import (
 	"time"
 )
 
-// magic opens every connection, and names the version of the protocol.
-const magic = "lacuna-peer/2\n"
+// magic opens every connection, and names the version of the handshake and the framing. What is
+// said after that can change without it, since a Screen lets nodes agree on that.
+const (
+	magic = "lacuna-peer/3\n"
+	// unscreenedMagic is that of the versions that could not agree on features.
+	unscreenedMagic = "lacuna-peer/2\n"
+)
+
+const errUnscreened = refusal("the other node runs a version of lacuna that cannot work with this one: " +
+	"stop all nodes, upgrade them, and start them again")
 
 const handshakeTimeout = 3 * time.Second
 
@@ -22,6 +30,7 @@ const (
 	purposeFrames    = "frames"
 	purposeHeartbeat = "heartbeat"
 	purposeStream    = "stream"
+	purposeIdentify  = "identify" // the greetings are all
 )
 
 // hello is what each side says first: magic, a 16-bit length, and this as JSON.
@@ -30,6 +39,13 @@ type hello struct {
 	To      string `json:"to"`
 	Cluster string `json:"cluster"`
 	Purpose string `json:"purpose"`
+	// Life tells a process from others of the same name.
+	Life string `json:"life"`
+	// Introduction is for the other end's Screen.
+	Introduction json.RawMessage `json:"introduction,omitempty"`
+	// A listener that refuses gives its reason, or the address where the dialer's twin runs.
+	Refusal string `json:"refusal,omitempty"`
+	Twin    string `json:"twin,omitempty"`
 }
 
 // refusal is a handshake that failed because of how the nodes are set up.
@@ -52,7 +68,10 @@ func writeHello(w io.Writer, h hello) error {
 func readHello(r io.Reader) (h hello, err error) {
 	var head [len(magic) + 2]byte
 	if _, err := io.ReadFull(r, head[:]); err != nil {
-		return h, fmt.Errorf("no greeting (do both nodes have the cluster's credentials?): %w", err)
+		return h, fmt.Errorf("no greeting (does the other node run an older lacuna, or lack the cluster's credentials?): %w", err)
+	}
+	if string(head[:len(magic)]) == unscreenedMagic {
+		return h, errUnscreened
 	}
 	if string(head[:len(magic)]) != magic {
 		return h, refusal("the other end does not speak this version's peer protocol; check that the address is a node's --peer-listen, and that both nodes have the cluster's credentials")
@@ -76,13 +95,13 @@ func mismatch(dialer, listener hello) error {
 	return nil
 }
 
-// dial opens a connection and completes its handshake.
-func (t *Transport) dial(ctx context.Context, node, address, purpose string) (net.Conn, error) {
+// dial opens a connection, completes its handshake, and returns the other end's greeting.
+func (t *Transport) dial(ctx context.Context, node, address, purpose string) (_ net.Conn, theirs hello, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	raw, err := t.cfg.Dial(ctx, node, address)
 	if err != nil {
-		return nil, err
+		return nil, theirs, err
 	}
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 	socket := raw
@@ -90,30 +109,70 @@ func (t *Transport) dial(ctx context.Context, node, address, purpose string) (ne
 		socket = tls.Client(raw, t.cfg.TLS)
 	}
 	if err = limitRetransmission(raw); err == nil {
-		err = greet(socket, hello{From: t.cfg.Name, To: node, Cluster: *t.cluster.Load(), Purpose: purpose})
+		theirs, err = t.greet(socket, t.hello(node, purpose))
 	}
 	if !keep() {
-		return nil, fmt.Errorf("%s does not answer: %w", address, ctx.Err())
+		return nil, theirs, fmt.Errorf("%s does not answer: %w", address, ctx.Err())
 	}
 	if err != nil {
 		raw.Close()
-		return nil, err
+		return nil, theirs, err
 	}
-	return socket, nil
+	return socket, theirs, nil
 }
 
-func greet(socket net.Conn, ours hello) error {
+func (t *Transport) hello(to, purpose string) hello {
+	h := hello{From: t.cfg.Name, To: to, Cluster: *t.cluster.Load(), Purpose: purpose, Life: t.life}
+	if s := t.screen.Load(); s != nil {
+		h.Introduction = (*s).Introduce()
+	}
+	return h
+}
+
+func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 	if err := writeHello(socket, ours); err != nil {
-		return err
+		return hello{}, err
 	}
 	theirs, err := readHello(socket)
-	if err != nil {
+	if err == nil {
+		err = mismatch(ours, theirs)
+	}
+	switch {
+	case err != nil:
+		return theirs, err
+	case theirs.Twin != "":
+		return theirs, t.foundTwin(theirs.Twin)
+	case theirs.Refusal != "":
+		return theirs, refusal(theirs.Refusal)
+	}
+	return theirs, t.admit(theirs)
+}
+
+// judge returns why a caller is refused, and notes it in the reply where the caller cannot tell.
+func (t *Transport) judge(theirs hello, ours *hello) error {
+	if err := mismatch(theirs, *ours); err != nil {
 		return err
 	}
-	return mismatch(ours, theirs)
+	if err := t.admit(theirs); err != nil {
+		ours.Refusal = err.Error()
+		return err
+	}
+	if theirs.Purpose == purposeIdentify {
+		return nil
+	}
+	if ours.Twin = t.runningTwin(theirs); ours.Twin != "" {
+		return fmt.Errorf("node %s is already running at %s", theirs.From, ours.Twin)
+	}
+	return nil
 }
 
 func (t *Transport) acceptLoop() {
+	if t.cfg.AwaitScreen {
+		select {
+		case <-t.screenSet:
+		case <-t.ctx.Done():
+		}
+	}
 	for {
 		raw, err := t.cfg.Listener.Accept()
 		switch {
@@ -150,11 +209,12 @@ func (t *Transport) serve(raw net.Conn) {
 		return
 	}
 	defer raw.Close()
-	if theirs.Purpose == purposeHeartbeat {
+	switch theirs.Purpose {
+	case purposeHeartbeat:
 		echo(socket)
-		return
+	case purposeFrames:
+		newConn(t.ctx, t, theirs.From).run(socket)
 	}
-	newConn(t.ctx, t, theirs.From).run(socket)
 }
 
 func (t *Transport) welcome(socket net.Conn) (hello, error) {
@@ -162,11 +222,15 @@ func (t *Transport) welcome(socket net.Conn) (hello, error) {
 		return hello{}, err
 	}
 	theirs, err := readHello(socket)
-	if err != nil {
+	if errors.Is(err, errUnscreened) {
+		t.warnOfUnscreened.Do(func() { t.cfg.Logger.Warn("refused a peer", "from", socket.RemoteAddr(), "error", err) })
+		return theirs, errors.Join(err, writeHello(socket, hello{})) // the magic tells it why
+	} else if err != nil {
 		return theirs, err
 	}
-	ours := hello{From: t.cfg.Name, To: theirs.From, Cluster: *t.cluster.Load()}
-	if err := errors.Join(writeHello(socket, ours), mismatch(theirs, ours)); err != nil {
+	ours := t.hello(theirs.From, "")
+	refused := t.judge(theirs, &ours)
+	if err := errors.Join(refused, writeHello(socket, ours)); err != nil {
 		return theirs, err
 	}
 	if l := (*t.links.Load())[theirs.From]; l != nil && l.down.Load() != nil {

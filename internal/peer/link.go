@@ -39,10 +39,11 @@ type link struct {
 	ctx           context.Context
 	stop          context.CancelFunc
 
-	down      atomic.Pointer[error] // why the last dial or heartbeat failed
-	suspectAt atomic.Int64          // the uptime from which the peer is suspected
-	seen      chan struct{}         // the peer has dialed us
-	overdue   chan struct{}         // a call has waited for it
+	down      atomic.Pointer[error]  // why the last dial or heartbeat failed
+	life      atomic.Pointer[string] // of the process that last answered at the address
+	suspectAt atomic.Int64           // the uptime from which the peer is suspected
+	seen      chan struct{}          // the peer has dialed us
+	overdue   chan struct{}          // a call has waited for it
 
 	mu    sync.Mutex
 	conns [laneCount]*conn
@@ -51,6 +52,7 @@ type link struct {
 func newLink(t *Transport, node, address string) *link {
 	l := &link{t: t, node: node, address: address, seen: make(chan struct{}, 1), overdue: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancel(t.ctx)
+	l.life.Store(new(string))
 	return l
 }
 
@@ -81,7 +83,7 @@ func (l *link) conn(lane Lane) *conn {
 	c := newConn(l.ctx, l.t, l.node)
 	l.conns[lane] = c
 	l.t.spawn(func() {
-		socket, err := l.t.dial(c.ctx, l.node, l.address, purposeFrames)
+		socket, _, err := l.t.dial(c.ctx, l.node, l.address, purposeFrames)
 		if err != nil {
 			c.close(err)
 			return
@@ -96,10 +98,11 @@ func (l *link) watch() {
 	log := l.t.cfg.Logger.With("peer", l.node, "address", l.address)
 	reported := ""
 	for {
-		socket, err := l.t.dial(l.ctx, l.node, l.address, purposeHeartbeat)
+		socket, theirs, err := l.t.dial(l.ctx, l.node, l.address, purposeHeartbeat)
 		if err == nil {
 			log.Info("peer is reachable")
 			reported = ""
+			l.life.Store(&theirs.Life)
 			l.down.Store(nil)
 			err = l.beat(socket)
 			l.suspectAt.Store(0)

@@ -11,6 +11,7 @@ package peer
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -62,6 +63,8 @@ type Config struct {
 	// Dial opens a connection to a node. The default dials TCP; tests cut links here.
 	Dial   func(ctx context.Context, node, address string) (net.Conn, error)
 	Logger *slog.Logger
+	// AwaitScreen holds peers' connections back until SetScreen, so that none gets in unscreened.
+	AwaitScreen bool
 }
 
 // Transport is one node's end of all its links. It is safe for concurrent use.
@@ -75,6 +78,13 @@ type Transport struct {
 
 	handlers  sync.Map // method → Handler
 	receivers sync.Map // method → Receiver
+
+	life      string // tells this process from others of the same name
+	twin      chan error
+	screen    atomic.Pointer[Screen]
+	screenSet chan struct{}
+
+	warnOfUnscreened sync.Once
 
 	cluster atomic.Pointer[string]
 	links   atomic.Pointer[map[string]*link]
@@ -94,7 +104,7 @@ func New(cfg Config) *Transport {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	t := &Transport{cfg: cfg, began: time.Now()}
+	t := &Transport{cfg: cfg, began: time.Now(), life: rand.Text(), twin: make(chan error, 1), screenSet: make(chan struct{})}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.streams = newStreamListener(t.ctx, cfg.Listener.Addr())
 	t.cluster.Store(new(string))
@@ -236,7 +246,7 @@ func (t *Transport) spawn(task func()) bool {
 func (t *Transport) linkTo(node string) (*link, error) {
 	l := (*t.links.Load())[node]
 	if l == nil {
-		return nil, unreachable(node, errors.New("it is not a member of this cluster"))
+		return nil, unreachable(node, errors.New("it is not a member, or its address is not known here"))
 	}
 	if down := l.down.Load(); down != nil {
 		return nil, unreachable(node, *down)

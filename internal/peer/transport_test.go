@@ -246,3 +246,39 @@ func TestAWaitingCallHurriesTheHeartbeat(t *testing.T) {
 		t.Fatal("the peer was suspected only after the usual rest")
 	}
 }
+
+func TestACopyOfARunningNodeIsRefused(t *testing.T) {
+	a, b := pair(t)
+	twin := start(t, Config{Name: "b"}, "127.0.0.1:0")
+	twin.SetPeers(map[string]string{"a": addressOf(a)})
+	if _, err := twin.Call(t.Context(), "a", Live, "echo", nil); err == nil {
+		t.Fatal("the copy was answered")
+	}
+	if err := <-twin.Twin(); !strings.Contains(err.Error(), "already running at "+addressOf(b)) {
+		t.Fatal(err)
+	}
+	b.Close()
+	waittest.Within(t, 10*time.Second, "it has taken the other's place", func() bool {
+		_, err := twin.Call(t.Context(), "a", Live, "echo", nil)
+		return err == nil
+	})
+}
+
+func TestANodeThatCannotAgreeOnFeaturesIsToldSo(t *testing.T) {
+	a := start(t, Config{Name: "a"}, "127.0.0.1:0")
+	socket, err := net.Dial("tcp", addressOf(a))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	greeting := unscreenedMagic + "\x00\x00"
+	if _, err := io.WriteString(socket, greeting); err != nil {
+		t.Fatal(err)
+	}
+	if reply, _ := io.ReadAll(socket); !bytes.HasPrefix(reply, []byte(magic)) {
+		t.Errorf("got %q", reply)
+	}
+	if _, err := readHello(strings.NewReader(greeting)); !errors.Is(err, errUnscreened) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -3,11 +3,14 @@ package keeper
 import (
 	"errors"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // stallingFS holds up every sync of a file while it is locked.
@@ -75,4 +78,27 @@ func TestARefreshDoesNotWaitForAnotherNodesDisk(t *testing.T) {
 	if s, err := c.node(asked).Refresh(t.Context()); err != nil || s.Revision < next.Revision() {
 		t.Fatalf("the refresh failed, or missed the change: %v", err)
 	}
+}
+
+func TestASyncFailsIfEitherDiskDoes(t *testing.T) {
+	t.Parallel()
+	disks := map[string]*memfs.FS{}
+	c := formed(t, 3, func(cfg *Config) {
+		disks[cfg.Name] = memfs.New()
+		cfg.FS = disks[cfg.Name]
+	})
+	leader := c.leader()
+	full := c.others(leader)[0]
+	disks[full].SetFault(func(memfs.Op, string) error { return syscall.ENOSPC })
+	c.declare(leader, "a")
+	for _, ends := range [][2]string{{full, leader}, {leader, full}, {full, full}} {
+		if err := c.node(ends[0]).SyncWith(t.Context(), ends[1]); !wire.HasCode(err, wire.CodeUnavailable) {
+			t.Errorf("%s with %s: got %v", ends[0], ends[1], err)
+		}
+	}
+	if c.knows(full, "a"); c.node(full).Ready() == nil {
+		t.Error("a node that can answer for no shard is ready")
+	}
+	disks[full].SetFault(nil)
+	c.awaitReady(full)
 }

@@ -27,6 +27,7 @@ type hello struct {
 	Cluster  string // empty if the node is
 	Founders []string
 	Now      int64
+	Features inventory.Features
 }
 
 func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peers)) }
@@ -34,6 +35,7 @@ func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peer
 func (k *Keeper) tellHello(context.Context, struct{}) (hello, error) {
 	id := k.identity.Load()
 	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Cluster: id.Cluster, Founders: k.founders(), Now: k.cfg.Now().UnixMilli()}
+	h.Features = k.cfg.features.Newest
 	if s := k.Current(); s.ID != "" {
 		h.Cluster = s.ID
 	}
@@ -84,7 +86,7 @@ func (k *Keeper) lookAround() error {
 		case !answered:
 			obstacles = append(obstacles, fmt.Sprintf("%s does not answer (%v)", name, k.peers.Trouble(name)))
 		case h.Cluster != "":
-			if k.SyncWith(k.ctx, name) == nil && k.Current().ID != "" {
+			if _, err := k.sync(k.ctx, name); err == nil && k.Current().ID != "" {
 				return nil
 			}
 			obstacles = append(obstacles, name+" is a member of a cluster, but has not supplied its inventory")
@@ -110,11 +112,14 @@ func (k *Keeper) lookAround() error {
 func (k *Keeper) found(hellos map[string]hello) error {
 	var nodes []inventory.Node
 	var clocks []int64
+	features := k.cfg.features.Newest
 	for _, h := range hellos {
+		features = min(features, h.Features)
 		h.Node.FoundingDisk = h.Disk
 		nodes, clocks = append(nodes, h.Node), append(clocks, h.Now)
 	}
 	first := inventory.Found(randomID(), nodes, inventory.AgreedHorizon(nodes, clocks))
+	first.Cluster.Features = features
 	if admin := k.firstAdmin(); admin != nil {
 		first.Tokens = []inventory.Token{*admin}
 	}

@@ -27,6 +27,7 @@ type cluster struct {
 	dir      string
 	founders map[string]string
 	adjust   func(*Config)
+	dialed   func(address string) // if set, hears of every dial
 
 	mu     sync.Mutex
 	nodes  map[string]*testNode
@@ -99,6 +100,9 @@ func (c *cluster) open(name, dir string) (*testNode, error) {
 	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
 	n := &testNode{addr: listener.Addr().String()}
 	n.transport = peer.New(peer.Config{Name: name, Listener: listener, Dial: func(ctx context.Context, to, address string) (net.Conn, error) {
+		if c.dialed != nil {
+			c.dialed(address)
+		}
 		target := c.node(to)
 		if target == nil || target.cfg.Addr != address {
 			return nil, errors.New("it is not running")

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
-	"maps"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -74,6 +73,7 @@ type Config struct {
 	FS vfs.FS
 
 	lostAfter time.Duration // replaces defaultLostAfter
+	features  featureRange  // replaces this program's
 }
 
 // Keeper is a node's inventory service. It is safe for concurrent use.
@@ -124,6 +124,9 @@ func Open(cfg Config) (*Keeper, error) {
 	if k.ledger, err = ledger.Open(cfg.FS, cfg.Dir, k.log); err != nil {
 		return nil, err
 	}
+	if needed := k.Current().Features; needed > cfg.features.Newest {
+		return nil, errors.Join(errTooOld(cfg.Name, cfg.features.Newest, needed), k.ledger.Close())
+	}
 	k.group, err = raftgroup.Open(raftgroup.Config{
 		Dir: filepath.Join(cfg.Dir, "raft"), Transport: k.peers, Ledger: k.ledger, TrustDisk: cfg.TrustDisk, Logger: k.log,
 	})
@@ -133,11 +136,19 @@ func Open(cfg Config) (*Keeper, error) {
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.waitFor("it is starting")
 	k.lastLeader.Store(new(""))
+	k.peers.SetScreen(screen{k})
 	k.setPeers(k.Current().Cluster)
 	k.serve()
 	k.registerMetrics()
 	k.tasks.Go(k.followCluster)
 	k.tasks.Go(k.run)
+	k.tasks.Go(func() {
+		select {
+		case err := <-k.peers.Twin():
+			k.fail(err)
+		case <-k.ctx.Done():
+		}
+	})
 	return k, nil
 }
 
@@ -152,6 +163,7 @@ func (cfg *Config) complete() error {
 		cfg.Now = time.Now
 	}
 	cfg.FS = cmp.Or(cfg.FS, vfs.OS)
+	cfg.features = cmp.Or(cfg.features, featureRange{inventory.OldestFeatures, inventory.NewestFeatures})
 	if cfg.ReplaceAfter == 0 {
 		cfg.ReplaceAfter = DefaultReplaceAfter
 	}
@@ -196,10 +208,10 @@ func (k *Keeper) Await(ctx context.Context) error {
 
 // Ready returns nil once the node has done its part in starting, and else what it waits for.
 func (k *Keeper) Ready() error {
-	if k.ready.Load() {
-		return nil
+	if !k.ready.Load() {
+		return errors.New(k.Waiting())
 	}
-	return errors.New(k.Waiting())
+	return k.ledger.Unsaved()
 }
 
 // Waiting returns what Await, and after it Ready, waits for.
@@ -258,7 +270,7 @@ func (k *Keeper) Watch(ctx context.Context) iter.Seq[*inventory.Snapshot] {
 // At returns the snapshot of exactly one revision, which the node named from holds.
 func (k *Keeper) At(ctx context.Context, revision uint64, from string) (*inventory.Snapshot, error) {
 	if k.Current().Revision < revision {
-		if err := k.SyncWith(ctx, from); err != nil {
+		if _, err := k.sync(ctx, from); err != nil {
 			return nil, err
 		}
 	}
@@ -297,19 +309,4 @@ func (k *Keeper) followCluster() {
 			k.fail(ErrRemoved)
 		}
 	}
-}
-
-func (k *Keeper) setPeers(c *inventory.Cluster) {
-	addresses := map[string]string{}
-	if c.ID == "" {
-		maps.Copy(addresses, k.cfg.Peers)
-	}
-	for _, n := range c.Nodes {
-		addresses[n.Name] = n.Addr
-		// The command line wins, unless it names the address that the node has left.
-		if addr, ok := k.cfg.Peers[n.Name]; ok && addr != n.OldAddr {
-			addresses[n.Name] = addr
-		}
-	}
-	k.peers.SetPeers(addresses)
 }

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -15,7 +16,8 @@ const spreadTimeout = 5 * time.Second
 // leader is a Keeper during one reign.
 type leader struct {
 	*Keeper
-	reign *raftgroup.Reign
+	reign  *raftgroup.Reign
+	branch uint64 // names the revisions of this reign
 	// lasting ends with the reign, or when a commit's outcome is unknown.
 	lasting context.Context
 	end     context.CancelFunc
@@ -39,12 +41,16 @@ func (k *Keeper) leadWhenElected() {
 
 func (k *Keeper) lead(reign *raftgroup.Reign) {
 	l := &leader{Keeper: k, reign: reign, queue: make(chan *queued, maxDeclarations), nudge: make(chan struct{}, 1), horizons: make(chan int64, 1)}
+	l.branch = rand.Uint64() | 1
 	l.lasting, l.end = context.WithCancel(k.ctx)
 	defer l.end()
 	// Raft has delivered everything, unless its log was damaged. Peers' ledgers then have the rest.
 	k.reachHealthy(l.lasting)
 	if k.Current().Revision < k.group.Committed() {
 		l.abdicate()
+		return
+	}
+	if l.relocate() != nil {
 		return
 	}
 	// An intent that the last leader left open is withdrawn. Whoever asked for it asks again.
@@ -114,11 +120,16 @@ func (l *leader) commit(change *inventory.Change) (*inventory.Snapshot, error) {
 		}
 		return l.Current(), nil
 	}
-	if err := l.reign.Commit(change); err != nil {
+	l.Current().Stamp(change, l.branch)
+	err := l.reign.Commit(change)
+	s := l.Current()
+	if err == nil && s.Contradicts(change.Revision, l.branch) {
+		err = inventory.ErrForked // a peer brought another revision of that number first
+	}
+	if err != nil {
 		l.end()
 		return nil, notLeader(err)
 	}
-	s := l.Current()
 	if change.Cluster != nil {
 		l.setPeers(s.Cluster)
 		select {

@@ -75,14 +75,18 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 	deadline := time.Now().Add(leaderPatience)
 	for attempt := 0; ; attempt++ {
 		node := k.guessLeader(attempt)
-		r.Relay = attempt >= 2*len(k.Current().Voters) // each was tried, so the link to the leader may be cut
+		// Once each voter was tried, the link to the leader may be cut. A node that joins may have none.
+		r.Relay = attempt >= 2*len(k.Current().Voters) || r.Join != nil
 		out, err := k.forward(ctx, node, r)
 		var refusal *wire.Error
 		switch {
 		case err == nil:
 			k.lastLeader.Store(&node)
 			behind := func() bool { return k.Current().Revision < out.Revision }
-			if behind() && (k.SyncWith(ctx, node) != nil || behind()) {
+			if behind() {
+				_, _ = k.sync(ctx, node) // should this fail, the refresh makes up for it
+			}
+			if behind() {
 				_, err = k.Refresh(ctx)
 			}
 			return out, err
@@ -102,15 +106,21 @@ func (k *Keeper) noLeader() error {
 	return wire.Unavailablef(message, k.cfg.Name, k.Current().Voters)
 }
 
+func (k *Keeper) knownLeader() string {
+	if known := k.group.Leader(); known != "" && slices.Contains(k.Current().Voters, k.cfg.Name) {
+		return known
+	}
+	return *k.lastLeader.Load()
+}
+
 // guessLeader tries what is known first, and then each voter in turn.
 func (k *Keeper) guessLeader(attempt int) string {
-	voters := k.Current().Voters
-	known := k.group.Leader()
-	if known == "" || !slices.Contains(voters, k.cfg.Name) {
-		known = *k.lastLeader.Load()
-	}
+	voters, known := k.Current().Voters, k.knownLeader()
 	if known != "" && attempt%2 == 0 {
 		return known
+	}
+	if !k.Current().Records(k.cfg.self()) {
+		voters = slices.Concat(k.founders(), voters) // it can reach only those in --peers
 	}
 	return voters[attempt/2%len(voters)]
 }
@@ -140,7 +150,7 @@ func (k *Keeper) forward(ctx context.Context, node string, r request) (outcome, 
 func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	l := k.leader.Load()
 	if l == nil {
-		if leader := k.group.Leader(); r.Relay && leader != "" {
+		if leader := k.knownLeader(); r.Relay && leader != "" {
 			r.Relay = false
 			return k.forward(ctx, leader, r)
 		}

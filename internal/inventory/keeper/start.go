@@ -65,7 +65,7 @@ func (k *Keeper) enter() error {
 		}
 	}
 	k.ready.Store(true)
-	return nil
+	return k.stayRegistered()
 }
 
 // meetPeers syncs with the members that answer promptly. It fails if they are another cluster's.
@@ -110,7 +110,7 @@ func (k *Keeper) register() error {
 		if errors.As(err, &refusal) && !refusal.Temporary() || k.ctx.Err() != nil {
 			return err
 		} else if err != nil {
-			k.waitFor("it waits to register with the cluster: " + err.Error())
+			k.waitFor("it waits to register its address, and until then reaches only the members in --peers: " + err.Error())
 			_ = sleep.For(k.ctx, retryEvery)
 		}
 	}

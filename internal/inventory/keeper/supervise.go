@@ -27,11 +27,14 @@ type report struct {
 	Revision uint64
 	// CutOff says that the node cannot call the leader, although the leader can call it.
 	CutOff bool
+	// Features is the newest set that its program has.
+	Features inventory.Features
 }
 
 func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
+	k.lastLeader.Store(&leader)
 	r := report{Now: k.cfg.Now().UnixMilli(), Retention: k.cfg.self().Retention, NoVote: k.group.Waiting(), Revision: k.Current().Revision}
-	r.CutOff = !k.peers.Healthy(leader)
+	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -79,6 +82,7 @@ func (l *leader) supervise() {
 		for _, err := range []error{l.healVoters(reports, survey), l.rebalance(survey), l.expire(reports), l.seedAdmin()} {
 			l.warnOfDelay(err)
 		}
+		l.warnOfDelay(l.switchFeaturesOn(reports))
 		l.updateStragglers(reports)
 		wait := surveyIdle
 		if len(c.Voters) < c.WantedVoters() || c.Moves() > 0 {

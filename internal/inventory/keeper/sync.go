@@ -56,9 +56,10 @@ func (k *Keeper) givePull(_ context.Context, _ string, payload []byte) ([]byte, 
 }
 
 func (k *Keeper) takePush(ctx context.Context, _ string, payload []byte) ([]byte, error) {
-	if err := errors.Join(k.learn(payload), k.save(ctx)); err != nil {
+	if err := k.learn(payload); err != nil {
 		return nil, err
 	}
+	_ = k.save(ctx) // the reply says what is durable, and the caller goes by that
 	return strconv.AppendUint(nil, k.Durable(), 10), nil
 }
 
@@ -70,24 +71,33 @@ func (k *Keeper) learn(payload []byte) error {
 	return k.ledger.Learn(records...)
 }
 
-// save waits until the current revision is on the disk, or the disk has failed.
+// save returns nil once the current revision is on the disk.
 func (k *Keeper) save(ctx context.Context) error {
 	if k.Durable() == k.Current().Revision {
 		return nil
 	}
-	_, err := k.saves.do(ctx, func() (struct{}, error) { k.ledger.Save(); return struct{}{}, nil })
+	_, err := k.saves.do(ctx, func() (struct{}, error) { return struct{}{}, k.ledger.Save() })
+	if errors.Is(err, ledger.ErrUnsaved) {
+		return wire.Unavailablef("on node %s, %v; make room or replace the disk", k.cfg.Name, err)
+	}
 	return err
 }
 
-// SyncWith returns once this node and another both hold every revision that either held before.
+// SyncWith returns nil once this node's revisions are on another node's disk, and those of both on
+// this one's. A barrier shows only durable revisions, so it would miss one that a disk failed to take.
 func (k *Keeper) SyncWith(ctx context.Context, node string) error {
-	if _, err := k.sync(ctx, node); err != nil {
+	own := k.Current().Revision
+	reply, err := k.sync(ctx, node)
+	if err != nil {
 		return err
+	}
+	if node != k.cfg.Name && reply.Durable < own {
+		return wire.Unavailablef("node %s cannot save the inventory; check its disk", node)
 	}
 	return k.save(ctx)
 }
 
-// sync is SyncWith, but does not wait for this node's disk.
+// sync is SyncWith, but does not wait for this node's disk, nor mind if the other's fails.
 func (k *Keeper) sync(ctx context.Context, node string) (probeReply, error) {
 	if node == k.cfg.Name {
 		return k.tellProbe(ctx, probe{Starting: !k.caughtUp.Load()})
@@ -120,7 +130,7 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 	if own < reply.Revision {
 		if payload, err = k.peers.Call(ctx, node, peer.Query, methodPull, strconv.AppendUint(nil, own, 10)); err == nil {
 			err = k.learn(payload)
-			go k.save(k.ctx) //nolint:errcheck // it fails only once the keeper is closed
+			go k.save(k.ctx) //nolint:errcheck // whoever needs it durable saves too, and gets the error
 		}
 	}
 	if err == nil && own > reply.Durable {

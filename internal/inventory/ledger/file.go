@@ -53,6 +53,8 @@ type file struct {
 	open vfs.File // nil after a failure, until the file is replaced
 
 	records, bytes int // after the first record
+	first          int // the size of the first record
+	spare          int // the size of the spare file
 }
 
 func newFile(fs vfs.FS, dir string) *file { return &file{fs: fs, path: filepath.Join(dir, "ledger")} }
@@ -81,6 +83,23 @@ func (f *file) read() (records []inventory.Record, damage, err error) {
 
 // replace atomically makes the file hold just these records.
 func (f *file) replace(records []inventory.Record) error {
+	err := f.rewrite(records)
+	if err != nil && f.releaseRoom() {
+		err = f.rewrite(records)
+	}
+	return err
+}
+
+// syncInPlace makes the file durable as it is, which takes no room.
+func (f *file) syncInPlace() error {
+	existing, err := f.fs.Open(f.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(existing.Sync(), existing.Close(), f.fs.SyncDir(filepath.Dir(f.path)))
+}
+
+func (f *file) rewrite(records []inventory.Record) error {
 	_ = f.close() // whatever it failed to keep is written anew
 	temp := f.path + ".tmp"
 	var err error
@@ -96,7 +115,10 @@ func (f *file) replace(records []inventory.Record) error {
 	if err != nil {
 		return errors.Join(err, f.close(), f.fs.RemoveAll(temp))
 	}
-	f.records, f.bytes = 0, 0
+	f.records, f.bytes, f.first = 0, 0, 0
+	if len(records) > 0 {
+		f.first = len(records[0])
+	}
 	f.count(records[min(1, len(records)):])
 	return nil
 }

@@ -30,6 +30,9 @@ const (
 // ErrGap says that a record cannot be taken before earlier ones.
 var ErrGap = errors.New("earlier inventory changes are missing")
 
+// ErrUnsaved is wrapped by the error about a revision that is shown, but could not be written.
+var ErrUnsaved = errors.New("the inventory cannot be saved")
+
 // Ledger is safe for concurrent use. Reading it never waits for the disk.
 type Ledger struct {
 	log     *slog.Logger
@@ -38,9 +41,9 @@ type Ledger struct {
 
 	mu sync.Mutex // orders changes to state
 
-	fileMu sync.Mutex
-	file   *file
-	failed bool // the file has fallen behind, and is left to Tidy
+	fileMu  sync.Mutex
+	file    *file
+	failure atomic.Pointer[error] // why the file has fallen behind, and is left to Tidy
 
 	wholeMu sync.Mutex
 	whole   inventory.Record // of the latest snapshot that was asked for whole
@@ -73,6 +76,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 	}
 	l.state.Store(s)
 	l.saved(s, l.file.replace(records))
+	if l.failure.Load() != nil && l.file.syncInPlace() == nil {
+		l.durable.Store(s.current().Revision) // a full disk still holds what was read from it
+	}
 	return l, nil
 }
 
@@ -80,7 +86,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 func (l *Ledger) Close() error {
 	l.fileMu.Lock()
 	defer l.fileMu.Unlock()
-	l.failed = true
+	l.failure.Store(new(errors.New("the node is stopping")))
 	return l.file.close()
 }
 
@@ -144,8 +150,7 @@ func (l *Ledger) encode(s *state, least uint64) []inventory.Record {
 
 // Take is Learn and then Save.
 func (l *Ledger) Take(records ...inventory.Record) error {
-	defer l.Save()
-	return l.Learn(records...)
+	return errors.Join(l.Learn(records...), l.Save())
 }
 
 // Learn applies committed records, skipping those that it has. It does not wait for the disk.
@@ -168,21 +173,30 @@ func (l *Ledger) Learn(records ...inventory.Record) error {
 	return err
 }
 
-// Save makes the current revision durable, unless the disk fails.
-func (l *Ledger) Save() {
+// Save makes the current revision durable, or says why it is not.
+func (l *Ledger) Save() error {
 	if l.Durable() == l.Current().Revision {
-		return
+		return nil
 	}
 	l.fileMu.Lock()
 	defer l.fileMu.Unlock()
 	s := l.state.Load()
 	switch records, ok := s.since(l.Durable()); {
-	case l.failed:
+	case l.failure.Load() != nil:
 	case !ok:
 		l.saved(s, l.file.replace([]inventory.Record{s.current().Whole().Encode()}))
 	case len(records) > 0:
 		l.saved(s, l.file.append(records))
 	}
+	return l.Unsaved()
+}
+
+// Unsaved returns the failure of the disk that keeps the current revision from being durable, if any.
+func (l *Ledger) Unsaved() error {
+	if failure := l.failure.Load(); failure != nil && l.Durable() < l.Current().Revision {
+		return fmt.Errorf("%w: %w", ErrUnsaved, *failure)
+	}
+	return nil
 }
 
 // apply advances a state that nobody reads yet.
@@ -204,6 +218,9 @@ func (s *state) apply(records []inventory.Record) error {
 		if next.ID != current.ID && current.ID != "" {
 			return fmt.Errorf("inventory revision %d is of cluster %s, not %s", r.Revision(), next.ID, current.ID)
 		}
+		if !current.Leads(change, next) {
+			return fmt.Errorf("revision %d does not follow this node's %d: %w", r.Revision(), current.Revision, inventory.ErrForked)
+		}
 		copies := s.copies[len(s.copies)-1] + current.Copies(change)
 		if !follows {
 			s.snapshots, s.copies, s.records, s.bytes = nil, nil, nil, 0
@@ -223,18 +240,23 @@ func (s *state) apply(records []inventory.Record) error {
 
 // saved notes the outcome of writing a state.
 func (l *Ledger) saved(s *state, err error) {
-	if l.failed = err != nil; l.failed {
-		l.log.Error("cannot save the inventory; it is served from memory until the disk works again", "error", err)
-		return
+	if err == nil {
+		l.durable.Store(s.current().Revision)
+		l.failure.Store(nil)
+	} else if l.failure.Swap(&err) == nil {
+		l.log.Error("cannot save the inventory; after its next change, other nodes must answer until the disk works", "error", err)
 	}
-	l.durable.Store(s.current().Revision)
 }
 
 // Tidy rewrites the file if it has grown long or a write has failed. Call it now and then.
 func (l *Ledger) Tidy() {
-	l.Save()
+	_ = l.Save() // the rewrite below mends a failure
 	l.fileMu.Lock()
-	due := l.file.long() || l.failed
+	failed := l.failure.Load() != nil
+	if !failed {
+		l.file.holdRoom()
+	}
+	due := l.file.long() || failed
 	l.fileMu.Unlock()
 	if !due {
 		return

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
+	"syscall"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
@@ -56,7 +57,11 @@ func TestWhatIsDurableSurvivesFailuresAndPowerCuts(t *testing.T) {
 				}
 				return nil
 			})
-			if take(t, l, records[:i+1]...); random.IntN(2) == 0 {
+			err := l.Take(records[:i+1]...)
+			if saved := l.Durable() == uint64(i+1); saved && err != nil || !saved && !errors.Is(err, ErrUnsaved) {
+				t.Fatalf("seed %d: revision %d of %d is durable, and Take returned %v", seed, l.Durable(), i+1, err)
+			}
+			if random.IntN(2) == 0 {
 				l.Tidy()
 			}
 			if l.Current().Revision != uint64(i+1) {
@@ -174,5 +179,56 @@ func TestLargeChangesAreKeptForLessLongThanSmallOnes(t *testing.T) {
 	}
 	if l.At(large) == nil {
 		t.Error("small changes pushed a snapshot out")
+	}
+}
+
+func TestAFullDiskKeepsWhatItHasAndTakesSmallChanges(t *testing.T) {
+	records, fs := history("x", 5), memfs.New()
+	l := open(t, fs)
+	take(t, l, records[:3]...)
+	full := fs.Clone()
+	full.SetRoom(0)
+	if durable := open(t, full).Durable(); durable != 3 {
+		t.Errorf("after a start on a full disk, revision %d is durable", durable)
+	}
+	l.Tidy()
+	// The disk is full until the spare file is removed.
+	spare := "/inventory/ledger.spare"
+	if _, err := vfs.ReadFile(fs, spare); err != nil {
+		t.Fatal(err)
+	}
+	freed := false
+	fs.SetFault(func(op memfs.Op, name string) error {
+		if freed = freed || name == spare; !freed && op == memfs.OpWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if err := l.Take(records...); !errors.Is(err, ErrUnsaved) {
+		t.Fatalf("got %v", err)
+	}
+	if l.Tidy(); l.Durable() != 5 || l.Unsaved() != nil {
+		t.Errorf("the spare room saved revision %d: %v", l.Durable(), l.Unsaved())
+	}
+}
+
+func TestAnotherHistoryIsRefused(t *testing.T) {
+	grow := func(l *Ledger, branch uint64) {
+		c := l.Current().Next()
+		l.Current().Stamp(c, branch)
+		take(t, l, c.Encode())
+	}
+	ours, theirs := open(t, memfs.New()), open(t, memfs.New())
+	for _, l := range []*Ledger{ours, theirs} {
+		take(t, l, history("x", 1)...)
+		grow(l, 1)
+	}
+	grow(ours, 1)
+	grow(theirs, 2)
+	grow(theirs, 2)
+	for _, records := range [][]inventory.Record{theirs.Since(3), theirs.Whole()} {
+		if err := ours.Take(records...); !errors.Is(err, inventory.ErrForked) {
+			t.Errorf("got %v", err)
+		}
 	}
 }

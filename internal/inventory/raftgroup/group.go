@@ -88,6 +88,7 @@ func (g *Group) Start(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("starting Raft in %s (removing that folder is safe): %w", g.cfg.Dir, err), transport.Close())
 	}
+	transport.raft.Store(r)
 	g.running.Store(&running{r, transport})
 	return nil
 }

@@ -37,7 +37,7 @@ func (m *machine) Apply(entry *raft.Log) any {
 	err := record.Check()
 	if err == nil {
 		m.latest.Store(record.Revision())
-		err = m.writes.time(len(record), func() error { return m.ledger.Take(record) })
+		err = m.writes.time(len(record), func() error { return m.take(record) })
 	}
 	if err != nil {
 		m.log.Warn("cannot apply an inventory change from Raft; it will come from a peer", "index", entry.Index, "error", err)
@@ -61,7 +61,15 @@ func (m *machine) Restore(r io.ReadCloser) error {
 	if err != nil {
 		return err
 	}
-	return m.ledger.Take(records...)
+	return m.take(records...)
+}
+
+// take is content if the ledger shows the records. Raft's own files hold them, and a change is
+// acknowledged only by the ledgers that report it durable, so a failed save here misleads nobody.
+func (m *machine) take(records ...inventory.Record) error {
+	err := m.ledger.Learn(records...)
+	_ = m.ledger.Save()
+	return err
 }
 
 // snapshot writes the ledger as it is by then. That may be later than the snapshot's index, which

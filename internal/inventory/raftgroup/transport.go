@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -25,11 +26,13 @@ type transport struct {
 	stalled  func() bool
 	incoming chan raft.RPC
 	stop     context.CancelFunc
+	stopped  <-chan struct{}
+	raft     atomic.Pointer[raft.Raft]
 }
 
 func newTransport(peers *peer.Transport, floor position, stalled func() bool, log *slog.Logger) *transport {
 	ctx, stop := context.WithCancel(context.Background())
-	t := &transport{floor: floor, stalled: stalled, incoming: make(chan raft.RPC), stop: stop}
+	t := &transport{floor: floor, stalled: stalled, incoming: make(chan raft.RPC, 1), stop: stop, stopped: ctx.Done()}
 	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: streams{Listener: peers.Streams(), ctx: ctx, peers: peers},
 		// No pipelining: a refused append ends the library's reader of replies, and its sender may

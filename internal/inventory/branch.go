@@ -1,0 +1,68 @@
+package inventory
+
+import (
+	"errors"
+	"slices"
+)
+
+// Raft gives each revision one content only while a majority of its voters keep their disks. If
+// they do not, or if a copy of the data folders is run on its own, two histories can share a
+// revision's number. Nodes compare only numbers, so they would take each other's inventory for their
+// own. Each leader therefore puts a random name on the revisions that it makes.
+
+// Branch is the revisions from First up to the next branch, which one leader made in one reign.
+type Branch struct {
+	First uint64
+	ID    uint64
+}
+
+// keptBranches is how many branches a snapshot remembers.
+const keptBranches = 256
+
+// ErrForked is wrapped by the error about two inventories that have different histories.
+var ErrForked = errors.New("the inventory has forked")
+
+// Branch returns the id of the branch that made this revision, or 0 if none has been named yet.
+func (s *Snapshot) Branch() uint64 {
+	if len(s.branches) == 0 {
+		return 0
+	}
+	return s.branches[len(s.branches)-1].ID
+}
+
+// Contradicts reports whether this snapshot's history has another branch at some revision. It
+// cannot tell about a later revision, nor about one from before the branches that it remembers.
+func (s *Snapshot) Contradicts(revision, branch uint64) bool {
+	if revision > s.Revision {
+		return false
+	}
+	for _, b := range slices.Backward(s.branches) {
+		if b.First <= revision {
+			return b.ID != branch
+		}
+	}
+	return branch != 0 && len(s.branches) < keptBranches
+}
+
+// Stamp marks a change that follows this snapshot as made on a branch.
+func (s *Snapshot) Stamp(c *Change, branch uint64) {
+	c.Parent = s.Branch()
+	if branch != c.Parent {
+		c.Branches = []Branch{{First: c.Revision, ID: branch}}
+	}
+}
+
+// Leads reports whether next, which a change has made of this snapshot, continues its history.
+func (s *Snapshot) Leads(c *Change, next *Snapshot) bool {
+	if c.Whole {
+		return !next.Contradicts(s.Revision, s.Branch())
+	}
+	return c.Parent == 0 || c.Parent == s.Branch()
+}
+
+func (s *Snapshot) addBranches(added []Branch) {
+	if len(added) > 0 {
+		all := slices.Concat(s.branches, added)
+		s.branches = all[max(0, len(all)-keptBranches):]
+	}
+}

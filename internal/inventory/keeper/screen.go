@@ -1,0 +1,73 @@
+package keeper
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+// featureRange is the sets of features that a program can keep to.
+type featureRange struct{ Oldest, Newest inventory.Features }
+
+// introduction is what a node tells a peer when they connect.
+type introduction struct {
+	Program featureRange
+	// Features is the set that is switched on, as far as the node knows.
+	Features         inventory.Features
+	Revision, Branch uint64
+}
+
+// screen keeps nodes apart whose programs or inventories do not go together. It is a peer.Screen.
+type screen struct{ *Keeper }
+
+func (k screen) Introduce() json.RawMessage {
+	s := k.Current()
+	text, _ := json.Marshal(introduction{k.cfg.features, s.Features, s.Revision, s.Branch()}) // numbers cannot fail
+	return text
+}
+
+func (k screen) Admit(node string, text json.RawMessage) error {
+	var theirs introduction
+	if err := json.Unmarshal(text, &theirs); err != nil {
+		return fmt.Errorf("node %s did not introduce itself: %w", node, err)
+	}
+	s := k.Current()
+	needed := max(s.Features, theirs.Features, k.cfg.features.Oldest, theirs.Program.Oldest)
+	switch {
+	case theirs.Program.Newest < needed:
+		return errTooOld(node, theirs.Program.Newest, needed)
+	case k.cfg.features.Newest < needed:
+		return errTooOld(k.cfg.Name, k.cfg.features.Newest, needed)
+	case s.Contradicts(theirs.Revision, theirs.Branch):
+		return fmt.Errorf("%w: nodes %s and %s differ on revision %d, because most voters lost their disks or one "+
+			"data folder ran in a copy of the cluster; start the node that differs from most others on an empty folder",
+			inventory.ErrForked, k.cfg.Name, node, theirs.Revision)
+	}
+	return nil
+}
+
+func errTooOld(node string, has, needed inventory.Features) error {
+	return fmt.Errorf("node %s runs a lacuna with feature set %d, and the cluster needs %d; upgrade it", node, has, needed)
+}
+
+// switchFeaturesOn raises the cluster's features to what every member's program has.
+func (l *leader) switchFeaturesOn(reports map[string]report) error {
+	common := func(c *inventory.Cluster) inventory.Features {
+		common := l.cfg.features.Newest
+		for _, n := range c.Nodes {
+			common = min(common, reports[n.Name].Features) // a silent member counts as having none
+		}
+		return common
+	}
+	if c := l.Current().Cluster; common(c) <= c.Features {
+		return nil
+	}
+	_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+		next := c.Clone()
+		next.Features = max(c.Features, common(c))
+		l.log.Info("switching features on", "set", next.Features)
+		return next, nil
+	})
+	return err
+}

@@ -1,0 +1,70 @@
+package peer
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// Screen lets a node's owner decide whom it talks to. Both ends of each new connection apply it.
+type Screen interface {
+	// Introduce returns what peers judge this node by.
+	Introduce() json.RawMessage
+	// Admit returns why this node must not talk to one that introduced itself so.
+	Admit(node string, introduction json.RawMessage) error
+}
+
+// SetScreen must be called at most once.
+func (t *Transport) SetScreen(s Screen) {
+	t.screen.Store(&s)
+	close(t.screenSet)
+}
+
+func (t *Transport) admit(theirs hello) error {
+	s := t.screen.Load()
+	if s == nil {
+		return nil
+	}
+	if err := (*s).Admit(theirs.From, theirs.Introduction); err != nil {
+		return refusal(err.Error())
+	}
+	return nil
+}
+
+// twinTimeout leaves the caller time to finish its own handshake.
+const twinTimeout = time.Second
+
+// runningTwin returns the address at which another process runs under a caller's name, or "". A
+// caller that is not the process at its known address has either replaced it or is a copy of it.
+// Only asking that address tells which.
+func (t *Transport) runningTwin(caller hello) string {
+	l := (*t.links.Load())[caller.From]
+	if l == nil || l.down.Load() != nil || *l.life.Load() == caller.Life {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, twinTimeout)
+	defer cancel()
+	socket, resident, err := t.dial(ctx, l.node, l.address, purposeIdentify)
+	if err != nil {
+		return ""
+	}
+	socket.Close()
+	if resident.Life == caller.Life {
+		return ""
+	}
+	return l.address
+}
+
+// Twin delivers an error once a peer has found another process running under this node's name.
+func (t *Transport) Twin() <-chan error { return t.twin }
+
+func (t *Transport) foundTwin(address string) error {
+	err := refusal(fmt.Sprintf("a node named %s is already running at %s; choose another --name or, "+
+		"if this is a copy of its data folder, name only other copies in --peers", t.cfg.Name, address))
+	select {
+	case t.twin <- err:
+	default:
+	}
+	return err
+}
