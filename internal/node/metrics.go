@@ -11,6 +11,8 @@ func (n *Node) registerMetrics() {
 		collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.CollectorFunc(n.collect),
+		prometheus.CollectorFunc(n.account.Collect),
+		prometheus.CollectorFunc(n.connections.collect),
 	)
 }
 

@@ -42,6 +42,9 @@ type Node struct {
 	registry *prometheus.Registry
 	lock     *flock.Flock
 
+	account     *memory.Account
+	connections *connections
+
 	transport *peer.Transport
 	keeper    *keeper.Keeper
 	ingest    *ingest.Service
@@ -71,6 +74,9 @@ func Start(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
 	}
+	n.account = memory.NewAccount(cfg.requestMemory())
+	n.connections = limitConnections(clients, cfg.maxConnections(), n.account)
+	clients = n.connections
 	var peerTLS *tls.Config
 	if cfg.Credentials != nil {
 		peerTLS, clients = cfg.Credentials.PeerTLS(), listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.registry)
@@ -115,9 +121,7 @@ func lockFolder(dir string) (*flock.Flock, error) {
 // assemble builds every part that needs no inventory to exist.
 func (n *Node) assemble() (err error) {
 	cfg := n.cfg
-	account := memory.NewAccount(cfg.requestMemory())
-	n.registry.MustRegister(prometheus.CollectorFunc(account.Collect))
-	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Memory: account.Limit(), Now: cfg.Now, Registerer: n.registry})
+	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Memory: n.account.Limit(), Now: cfg.Now, Registerer: n.registry})
 	var firstAdmin *inventory.Token
 	if cfg.Credentials != nil {
 		firstAdmin = cfg.Credentials.FirstAdmin()
@@ -133,15 +137,16 @@ func (n *Node) assemble() (err error) {
 	}
 	n.ingest.SetInventory(n.keeper)
 	n.engine = query.New(query.Config{
-		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: account, Logger: n.log, Registerer: n.registry,
+		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 	})
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.registerMetrics()
 	n.http = &http.Server{
 		Handler: api.New(api.Config{
-			Node: n, Keeper: n.keeper, Ingest: n.ingest, Engine: n.engine, Account: account,
+			Node: n, Keeper: n.keeper, Ingest: n.ingest, Engine: n.engine, Account: n.account,
 			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil,
 		}),
+		ConnState:         n.connections.track,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       2 * time.Minute,
 		IdleTimeout:       5 * time.Minute,

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -14,11 +17,22 @@ import (
 type Resources struct {
 	Cores  int
 	Memory int64 // in bytes
+	// Descriptors is the limit on open files and connections. Zero means that of the process.
+	Descriptors int64
 }
 
 // requestMemory returns what requests may hold together. The heap may double between collections,
 // and the rest is for unflushed readings, caches and connections.
 func (r Resources) requestMemory() int64 { return r.Memory / 3 }
+
+// maxConnections returns how many connections clients may keep open. Of the descriptors, a quarter is
+// for day files, and an eighth for the log, the peers and files that are being written.
+func (r Resources) maxConnections() int {
+	const leastReserve, connectionBytes = 256, 32 << 10
+	descriptors := cmp.Or(r.Descriptors, vfs.DescriptorLimit())
+	left := descriptors - descriptors/4 - max(descriptors/8, leastReserve)
+	return int(max(min(left, r.Memory/4/connectionBytes), 16))
+}
 
 // TuneProcess sets up the Go runtime of a process that runs one node. It respects
 // the variables GOMAXPROCS, GOMEMLIMIT and GOGC, and a container's limits.

@@ -13,7 +13,7 @@ import (
 )
 
 // OS is the operating system's file system.
-var OS FS = newOS(descriptorLimit() / 2)
+var OS FS = newOS(DescriptorLimit() / 4)
 
 // osFS keeps a bounded number of files open for reading, since an archive of many years has more
 // files than a process may have descriptors. The others are parked.
@@ -30,7 +30,9 @@ func newOS(openFiles int64) *osFS {
 	return fs
 }
 
-func descriptorLimit() int64 {
+// DescriptorLimit returns how many files and connections the process may have open. [OS] keeps up to
+// a quarter of that many files open for reading.
+func DescriptorLimit() int64 {
 	limit := unix.Rlimit{Cur: 1024}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // the usual limit serves if this fails
 	return int64(min(limit.Cur, math.MaxInt32))

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lacuna-archive/lacuna/internal/memory"
+)
+
+const (
+	// A connection that has not made its first request after firstRequestAfter is the first to go.
+	firstRequestAfter = 3 * time.Second
+	// freeHeadBytes is how much may arrive ahead of a request, handshake and headers together, before
+	// it counts on the account of memory. Each further byte may take headByteBytes once it is parsed.
+	freeHeadBytes, headByteBytes = 64 << 10, 16
+)
+
+// connections is a listener that bounds the clients' open connections, so that they cannot use up the
+// descriptors that the log and the peers need. At the limit it closes an old connection rather than
+// stop accepting, since clients that do nothing could otherwise keep all others out.
+type connections struct {
+	net.Listener
+	limit   int
+	account *memory.Account
+
+	mu sync.Mutex
+	// Each holds the connections in one state, in the order in which they entered it.
+	fresh, idle, active list.List
+	evicted             int
+}
+
+func limitConnections(l net.Listener, limit int, account *memory.Account) *connections {
+	return &connections{Listener: l, limit: limit, account: account}
+}
+
+// clientConn is one of the connections.
+type clientConn struct {
+	net.Conn
+	all      *connections
+	accepted time.Time
+	host     string
+	// head counts the bytes that have arrived ahead of the next request. It is -1 while one is served.
+	head       atomic.Int64
+	headMemory *memory.Reservation
+
+	// Guarded by all.mu. state is nil once the connection is closed.
+	state *list.List
+	place *list.Element
+}
+
+func (cs *connections) Accept() (net.Conn, error) {
+	conn, err := cs.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &clientConn{Conn: conn, all: cs, accepted: time.Now()}
+	c.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
+	c.headMemory = cs.account.Open(context.Background(), c.host)
+	var victim *clientConn
+	cs.mu.Lock()
+	if cs.count() >= cs.limit {
+		victim = cs.leastNeeded(c.accepted)
+		victim.moveTo(nil)
+		cs.evicted++
+	}
+	c.moveTo(&cs.fresh)
+	cs.mu.Unlock()
+	if victim != nil {
+		_ = victim.Conn.Close() // its goroutine finds that out, and does the rest
+	}
+	return c, nil
+}
+
+func (cs *connections) count() int { return cs.fresh.Len() + cs.idle.Len() + cs.active.Len() }
+
+// leastNeeded chooses the connection to close: one that never made a request, else the longest idle.
+// Young ones go only if they are many, or else each newcomer would close the one before.
+func (cs *connections) leastNeeded(now time.Time) *clientConn {
+	oldest := func(state *list.List) *clientConn { return state.Front().Value.(*clientConn) }
+	switch {
+	case cs.fresh.Len() > 0 && now.Sub(oldest(&cs.fresh).accepted) > firstRequestAfter:
+		return oldest(&cs.fresh)
+	case cs.idle.Len() > 0:
+		return oldest(&cs.idle)
+	case cs.fresh.Len() > cs.limit/8:
+		return oldest(&cs.fresh)
+	}
+	// Nearly all are busy. A sample of the oldest requests shows whose are the most.
+	const sample = 256
+	var victim *clientConn
+	counts := map[string]int{}
+	for e, n := cs.active.Front(), 0; e != nil && n < sample; e, n = e.Next(), n+1 {
+		c := e.Value.(*clientConn)
+		if counts[c.host]++; victim == nil || counts[c.host] > counts[victim.host] {
+			victim = c
+		}
+	}
+	return victim
+}
+
+// moveTo puts a connection last in a state. c.all.mu is held.
+func (c *clientConn) moveTo(state *list.List) {
+	if c.state != nil {
+		c.state.Remove(c.place)
+	}
+	if c.state = state; state != nil {
+		c.place = state.PushBack(c)
+	}
+}
+
+// track is for [http.Server.ConnState].
+func (cs *connections) track(conn net.Conn, state http.ConnState) {
+	c, ours := conn.(*clientConn)
+	for ; !ours; c, ours = conn.(*clientConn) {
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn() // TLS lies on top
+	}
+	var next *list.List
+	switch state {
+	case http.StateActive:
+		next = &cs.active
+		c.head.Store(-1)
+	case http.StateIdle:
+		next = &cs.idle
+		c.headMemory.Release()
+		c.head.Store(0)
+	case http.StateClosed:
+		c.headMemory.Release()
+	default:
+		return
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if c.state != nil {
+		c.moveTo(next)
+	}
+}
+
+// Read accounts for long headers, which the HTTP server gathers before any handler sees the request.
+func (c *clientConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.head.Load() >= 0 && c.head.Add(int64(n)) > freeHeadBytes {
+		if err := c.headMemory.TryGrow(int64(n) * headByteBytes); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+// CloseWrite lets the HTTP server deliver a refusal to a client that is still sending.
+func (c *clientConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+var (
+	connectionsDesc = prometheus.NewDesc("lacuna_connections",
+		"Open connections of clients.", nil, nil)
+	connectionLimitDesc = prometheus.NewDesc("lacuna_connections_limit",
+		"The most connections of clients that the node keeps open.", nil, nil)
+	evictedDesc = prometheus.NewDesc("lacuna_connections_evicted_total",
+		"Connections that were closed to make room for new ones.", nil, nil)
+)
+
+func (cs *connections) collect(out chan<- prometheus.Metric) {
+	cs.mu.Lock()
+	open, evicted := cs.count(), cs.evicted
+	cs.mu.Unlock()
+	out <- prometheus.MustNewConstMetric(connectionsDesc, prometheus.GaugeValue, float64(open))
+	out <- prometheus.MustNewConstMetric(connectionLimitDesc, prometheus.GaugeValue, float64(cs.limit))
+	out <- prometheus.MustNewConstMetric(evictedDesc, prometheus.CounterValue, float64(evicted))
+}
