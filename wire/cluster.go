@@ -6,6 +6,9 @@ type Cluster struct {
 	Shards []Shard `json:"shards"`
 	// Horizon is the beginning of the oldest kept day; zero if nothing expires.
 	Horizon int64 `json:"horizon,omitempty"`
+	// Forgotten is the kept time, in order, whose machines had expired before a restored backup was
+	// made. Questions about it are refused as expired, unless they name machines that are known.
+	Forgotten []Span `json:"forgotten,omitempty"`
 }
 
 // Node is one archive process, as the node that was asked sees it.

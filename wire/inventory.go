@@ -5,6 +5,15 @@ type Declaration struct {
 	// Backdate lets a new source start in the past. It needs an administrator.
 	Backdate bool      `json:"backdate,omitempty"`
 	Machines []Machine `json:"machines"`
+	// Restored says that the machines come from a backup, which knew all of its archive's in these
+	// spans. Earlier time that no backup covered becomes [Cluster.Forgotten]. It needs Backdate.
+	Restored []Span `json:"restored,omitempty"`
+}
+
+// Span is the time [From, To), in Unix milliseconds.
+type Span struct {
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
 }
 
 // Machine declares a machine, or describes one in a [Listing]. In a declaration,

@@ -91,6 +91,7 @@ func (s *server) routes() map[string]methods {
 	page := route{anyone, plain(web.Page())}
 	return map[string]methods{
 		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},
+		"/v1/labels":       {get: {reader, s.joined(s.listLabels)}},
 		"/v1/write":        {post: {writer, s.joined(s.write)}},
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},

@@ -71,6 +71,24 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/WriteResult"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/labels:
+    get:
+      operationId: listLabels
+      summary: List the labels that machines have; 400 if match or by names another
+      parameters:
+        - $ref: "#/components/parameters/match"
+        - {name: by, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The names, sorted, with site and machine.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [labels]
+                properties:
+                  labels: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/query:
     get:
       operationId: query
@@ -321,6 +339,17 @@ components:
       properties:
         backdate: {type: boolean, description: Lets a new source start in the past. For administrators.}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
+        restored:
+          type: array
+          description: For a restore. The spans in which the backup knew all its archive's machines. Needs backdate.
+          items: {$ref: "#/components/schemas/Span"}
+    Span:
+      type: object
+      additionalProperties: false
+      required: [from, to]
+      properties:
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
     Machine:
       type: object
       description: In a declaration, omitted fields stay as they are.
@@ -511,6 +540,10 @@ components:
       required: [nodes, shards]
       properties:
         horizon: {$ref: "#/components/schemas/Time"}
+        forgotten:
+          type: array
+          description: Kept time whose machines had expired before a restored backup was made. Questions about it get 422.
+          items: {$ref: "#/components/schemas/Span"}
         nodes:
           type: array
           items:

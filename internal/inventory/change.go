@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Change leads from one snapshot to the next. It holds results, not requests, so applying it
@@ -23,6 +24,7 @@ type Change struct {
 	Ending      []model.Fact
 
 	Cluster  *Cluster    // nil: unchanged
+	Restored []wire.Span // likewise
 	Tokens   []Token     // added, or replacing those with the same hash
 	Metrics  []string    // added
 	Slices   []SlicePlan // added
@@ -51,6 +53,7 @@ func (s *Snapshot) Whole() *Change {
 	c.Revision, c.Whole = s.Revision, true
 	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
 	c.Branches = s.branches
+	c.Restored = s.restored
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard})
 		c.Machines = append(c.Machines, slice.Machines...)
@@ -69,6 +72,9 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	next.lastMachine, next.intent, next.Ending = c.LastMachine, c.Intent, c.Ending
 	if c.Cluster != nil {
 		next.Cluster = c.Cluster
+	}
+	if c.Restored != nil {
+		next.restored = c.Restored
 	}
 	next.putTokens(c.Tokens)
 	next.addMetrics(c.Metrics)

@@ -17,6 +17,7 @@ type Draft struct {
 	newMetrics []string
 	metricIDs  map[string]uint32 // of newMetrics
 	newSites   map[string]bool
+	restored   []wire.Span // nil: unchanged
 }
 
 // Draft begins a change at the time now, which decides what is past and which slot is next.
@@ -39,6 +40,9 @@ func (d *Draft) Declare(declaration *wire.Declaration) error {
 		d.changed[m.Name] = m
 	}
 	maps.Copy(d.newSites, sites)
+	if all := joinSpans(d.base.restored, slices.Concat(d.restored, declaration.Restored)); !slices.Equal(all, d.base.restored) {
+		d.restored = all
+	}
 	return nil
 }
 
@@ -47,6 +51,11 @@ func (d *Draft) resolve(declaration *wire.Declaration) (changed []*Machine, site
 	sites = map[string]bool{}
 	for i := range declaration.Machines {
 		in := &declaration.Machines[i]
+		if len(declaration.Restored) == 0 { // a backup's names come back as they were
+			if err := d.base.checkSpaces(in); err != nil {
+				return nil, nil, err
+			}
+		}
 		old := d.changed[in.Name]
 		if old == nil {
 			old = d.base.Machine(in.Name)
@@ -87,7 +96,7 @@ func (d *Draft) metricName(id uint32) string {
 }
 
 // Empty reports whether the declarations change nothing.
-func (d *Draft) Empty() bool { return len(d.changed) == 0 }
+func (d *Draft) Empty() bool { return len(d.changed) == 0 && d.restored == nil }
 
 func (d *Draft) sorted() []*Machine { return slices.SortedFunc(maps.Values(d.changed), byName) }
 
@@ -148,7 +157,7 @@ func (d *Draft) Change() *Change {
 		return c
 	}
 	c.Version++
-	c.Metrics, c.Machines = d.newMetrics, d.sorted()
+	c.Metrics, c.Machines, c.Restored = d.newMetrics, d.sorted(), d.restored
 	d.base.place(c)
 	return c
 }

@@ -12,6 +12,7 @@ import (
 	"math"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // NoHorizon is the Horizon of a cluster in which nothing has expired.
@@ -33,7 +34,8 @@ type Snapshot struct {
 	branches    []Branch
 	tokens      []Token
 	intent      *Intent
-	metrics     []string // by id − 1
+	restored    []wire.Span // what restored backups covered, in order
+	metrics     []string    // by id − 1
 	metricIDs   map[string]uint32
 	lastMachine uint32
 	byName      nameTable

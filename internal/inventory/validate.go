@@ -42,7 +42,7 @@ func Validate(d *wire.Declaration) error {
 			return wire.Invalidf("machine %q: %v", m.Name, err)
 		}
 	}
-	return nil
+	return validateRestored(d)
 }
 
 func validateMachine(m *wire.Machine) error {

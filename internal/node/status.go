@@ -128,6 +128,7 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 		members = n.expectedMembers()
 	}
 	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
+	c.Forgotten = snapshot.Forgotten()
 	reports := make([]report, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {

@@ -178,7 +178,10 @@ func (e *Engine) plan(ctx context.Context, asker string, s wire.Selection, match
 		for _, selected := range p.selected {
 			p.sources += len(selected.Sources)
 		}
-		switch {
+		switch forgotten := checkRemembered(s, matchers, snapshot); {
+		case forgotten != nil && refreshed:
+			return nil, forgotten
+		case forgotten != nil: // an older backup may just have been restored
 		case int64(p.sources) > math.MaxInt64/(s.To-s.From+1): // a source may have a slot for each millisecond
 			return nil, wire.TooLargef(
 				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources, s.From, s.To)

@@ -1,0 +1,42 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// listLabels lists the labels that machines have. Given the match and by of a question, it refuses
+// a label there that none has. The commands and the page ask it first, to catch typing mistakes.
+func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
+	v, err := formParameters(w, r)
+	if err != nil {
+		return err
+	}
+	if err := wire.CheckParameters(v, "match", "by"); err != nil {
+		return err
+	}
+	matchers, err := inventory.ParseMatchers(v.Get("match"))
+	if err != nil {
+		return wire.Invalidf("match: %v", err)
+	}
+	used := strings.Fields(strings.ReplaceAll(v.Get("by"), ",", " "))
+	for _, m := range matchers {
+		used = append(used, m.Name)
+	}
+	// Only a refusal needs the newest inventory, so that partial answers can be had without a quorum.
+	known := s.Keeper.Current().LabelNames()
+	if inventory.CheckLabels(used, known) != nil {
+		snapshot, err := s.Keeper.Refresh(r.Context())
+		if err != nil {
+			return err
+		}
+		known = snapshot.LabelNames()
+		if err := inventory.CheckLabels(used, known); err != nil {
+			return err
+		}
+	}
+	return writeJSON(w, http.StatusOK, map[string][]string{"labels": known})
+}

@@ -1,0 +1,73 @@
+package inventory
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// declared returns the snapshot after a declaration, as a node has it that read it from its disk.
+func declared(s *Snapshot, d wire.Declaration) (*Snapshot, error) {
+	draft := s.Draft(0)
+	if err := Validate(&d); err != nil {
+		return s, err
+	}
+	if err := draft.Declare(&d); err != nil {
+		return s, err
+	}
+	whole, err := s.Apply(draft.Change()).Whole().Encode().Decode()
+	if err != nil {
+		return s, err
+	}
+	return Empty().Apply(whole), nil
+}
+
+func newArchive() *Snapshot {
+	return Empty().Apply(Found("id", []Node{{Name: "a", State: Active}, {Name: "b", State: Active}, {Name: "c", State: Active}}, NoHorizon))
+}
+
+func TestTimeThatNoBackupCoveredIsForgotten(t *testing.T) {
+	s := newArchive()
+	for _, step := range []struct{ restored, forgotten []wire.Span }{
+		{nil, nil},
+		{[]wire.Span{{From: 50, To: 60}}, []wire.Span{{To: 50}}},
+		{nil, []wire.Span{{To: 50}}},
+		{[]wire.Span{{From: 10, To: 30}}, []wire.Span{{To: 10}, {From: 30, To: 50}}},
+		{[]wire.Span{{From: 30, To: 55}, {From: 0, To: 12}}, nil},
+	} {
+		var err error
+		s, err = declared(s, wire.Declaration{Backdate: true, Machines: []wire.Machine{}, Restored: step.restored})
+		if got := s.Forgotten(); err != nil || !slices.Equal(got, step.forgotten) {
+			t.Fatalf("after %v: %v is forgotten, want %v: %v", step.restored, got, step.forgotten, err)
+		}
+	}
+	_, err := declared(s, wire.Declaration{Machines: []wire.Machine{}, Restored: []wire.Span{{To: 1}}})
+	if !wire.HasCode(err, wire.CodeBackdated) {
+		t.Errorf("without backdate: %v", err)
+	}
+}
+
+func TestOuterSpacesAreRefusedUnlessStored(t *testing.T) {
+	load := map[string]wire.Stream{"load": {Period: wire.Second}}
+	for _, m := range []wire.Machine{
+		{Name: " n1", Site: "north", Streams: load},
+		{Name: "n1", Site: "north ", Streams: load},
+		{Name: "n1", Site: "north", Streams: map[string]wire.Stream{"load\u00a0": {Period: wire.Second}}},
+		{Name: "n1", Site: "north", Labels: map[string]string{"gpu": "a100 "}, Streams: load},
+	} {
+		s, err := declared(newArchive(), wire.Declaration{Backdate: true, Machines: []wire.Machine{m}})
+		if !wire.HasCode(err, wire.CodeInvalid) || !strings.Contains(err.Error(), "a space") {
+			t.Errorf("%+v: %v", m, err)
+		}
+		if s, err = declared(s, wire.Declaration{Backdate: true, Machines: []wire.Machine{m}, Restored: []wire.Span{{To: 1}}}); err != nil {
+			t.Errorf("restoring %+v: %v", m, err)
+		}
+		sibling := m
+		sibling.Name = "n2"
+		if _, err = declared(s, wire.Declaration{Machines: []wire.Machine{m, sibling}}); err != nil {
+			t.Errorf("%+v, once stored: %v", m, err)
+		}
+	}
+}
