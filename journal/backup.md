@@ -40,3 +40,40 @@ machine with a load average of 60 to 90 on 32 cores. Single runs.
 
 The first backup took 730 MB of memory. Limiting Zstandard to one encoder for each of the 8 workers, with a
 1 MiB window, brought that to 113 MB, with a file of the same size.
+
+## A restore into an archive that is in use
+
+**The problem.** After a disaster the agents reach the new cluster before the restore does, and declare their machines
+with later starts. The restore declared the backup's listing as it stood, got 409, and stopped before it had written one
+reading. So did one limit that had been widened since. The backed-up range then read as complete and empty.
+
+Each entry is now fitted to the archive's: the older start becomes `history`, and the wider limit counts. All other
+fields go as the backup has them, so a new field of the listing needs no code here. A refused declaration is halved until
+the machines at fault are found. Leaving such a machine out would again make its past complete and empty, so where
+the two lives cannot overlap, the old one comes back under a name of its own. Where they may overlap, it could be
+one machine counted twice or two machines mixed, and only a person can tell.
+
+## Days that had expired
+
+A machine that was retired and has expired is in no backup. Restored into a cluster that keeps more days, its days were
+complete without it.
+
+| option | why not, or why |
+|---|---|
+| Raise the new archive's horizon to the backup's | Deletes the archive's own older days, and an older backup could never be added. |
+| Give every restored source a tail back to 1970, or declare a stand-in machine | Needs no change to the server, but the bounds come from the wrong machines' limits and need not hold the truth, and a stand-in matches no label. |
+| **Record the spans that backups covered, and refuse the rest of the past** | Chosen. The union of spans does not depend on the order of restores, and nothing is deleted. |
+
+A question that lists known machines by name is still answered, since no forgotten machine could match it. That is also how
+a backup reads such an archive. The time after a backup is not refused, although machines may have been declared in it:
+that would fail every question about the last week after each restore, and every restored source has a hole there anyway.
+
+## Joining backups
+
+A source that paused across the horizon, and then began a new epoch or was retired, has no reading or hole that names its
+epoch there. The restore invents one at the horizon to carry the pause, and that conflicted with an older backup's real
+marks. The first idea was to return the anchor from `/v1/readings` and invent nothing. But released backups lack it, and
+would have had that pause turned into a tail. An epoch that took no reading and was closed is just as invisible, with no
+expiry at all. So a refused mark is restated in the archive's own epochs instead, which serves old files and both orders.
+`TestBackupsJoinInAnyOrder` restores three backups of 10,000 random histories twice in a random order: nothing is
+refused, and each slot is as well known as in the best of the three, and never wrongly.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -36,14 +37,16 @@ type Progress func(done, total int64)
 // that was saved before it began, and shows one true state of each source.
 func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progress) (Totals, error) {
 	header := Header{Began: time.Now().UnixMilli()}
-	cluster, err := c.Cluster(ctx)
-	if err != nil {
-		return Totals{}, err
-	}
 	listing, err := c.Machines(ctx, "")
 	if err != nil {
 		return Totals{}, err
 	}
+	// The horizon is read second, so that it is past the end of every machine that the listing has lost.
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return Totals{}, err
+	}
+	header.Covered = covered(cluster.Horizon, header.Began, cluster.Forgotten)
 	byMetric := map[string][]string{}
 	for _, m := range listing.Machines {
 		header.Machines++
@@ -103,6 +106,17 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 		return Totals{}, err
 	}
 	return totals, file.writeJSON(endFrame, totals)
+}
+
+// covered returns the time from one instant to another, less some spans in it that are in order.
+func covered(from, to int64, forgotten []wire.Span) (spans []wire.Span) {
+	for _, f := range forgotten {
+		if from < f.From {
+			spans = append(spans, wire.Span{From: from, To: f.From})
+		}
+		from = f.To
+	}
+	return append(spans, wire.Span{From: from, To: max(to, from+1)})
 }
 
 func batchSize(names []string) int {

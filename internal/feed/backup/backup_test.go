@@ -90,7 +90,7 @@ func TestRestoreIntoAnotherSize(t *testing.T) {
 	for range 2 {
 		var done int64
 		restored, err := Restore(t.Context(), fresh, bytes.NewReader(file.Bytes()), func(n, _ int64) { done = n })
-		if want := (Restored{Held: totals, Saved: totals.Readings}); err != nil || restored != want || done != 400 {
+		if want := (Restored{Held: totals, Saved: totals.Readings}); err != nil || !reflect.DeepEqual(restored, want) || done != 400 {
 			t.Fatalf("got %+v after %d sources, %v; want %+v", restored, done, err, want)
 		}
 		expectEqual(t, fresh, old.Client())
@@ -141,7 +141,7 @@ func TestAnyDamageIsFound(t *testing.T) {
 			}
 		}
 	}
-	whole[len(magic)]++
+	whole[len(magic)] = version + 1
 	if _, _, err := Check(bytes.NewReader(whole)); err == nil || !strings.Contains(err.Error(), "newer lacuna") {
 		t.Errorf("a later format gave %v", err)
 	}

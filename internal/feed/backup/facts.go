@@ -54,6 +54,16 @@ func expiredOutliers(s *client.SourceReadings, l life, from int64) (outliers cli
 // anchor says that an epoch had taken seq readings before the slot boundary at.
 type anchor struct{ epoch, seq, at int64 }
 
+func (a anchor) mark(machine, metric string) client.Mark {
+	return client.Mark{Machine: machine, Metric: metric, Epoch: a.epoch, Seq: a.seq, Through: a.at}
+}
+
+// facts is what a restore is about to write.
+type facts struct {
+	runs   []client.Run
+	pauses []pause
+}
+
 // stretch is a run or a hole, between two anchors.
 type stretch struct {
 	first, last anchor
@@ -89,32 +99,53 @@ func stretches(s *client.SourceReadings, l life, from int64) []stretch {
 	return all
 }
 
-// appendFacts adds to w the runs and marks that give an empty source the same
-// readings and holes as s, from the time from on. The archive does not return
-// marks, but it returns the holes, and whatever lies between two stretches is a
-// pause. So a mark is needed wherever a pause meets a hole or the end of an epoch.
-func appendFacts(w *client.Write, metric string, s *client.SourceReadings, l life, from int64) {
+// lastExpired returns the latest anchor that a source's readings and holes fix at or before a slot boundary.
+func lastExpired(s *client.SourceReadings, l life, edge int64) (last anchor, found bool) {
+	for _, stretch := range stretches(s, l, 0) {
+		if stretch.last.at <= edge {
+			last, found = stretch.last, true
+		}
+	}
+	return last, found
+}
+
+// add adds the runs and marks that give an empty source the same readings and holes as s, from the
+// time from on. The archive does not return marks, but it returns the holes, and whatever lies
+// between two stretches is a pause. So a mark is needed wherever a pause meets a hole or the end of an epoch.
+func (w *facts) add(metric string, s *client.SourceReadings, l life, from int64) {
 	if l.end <= max(from, l.begin) {
 		return
 	}
-	// known is the latest anchor that the facts so far fix.
-	begin := max(l.begin, model.Floor(from, l.period))
+	// known is the latest anchor that the facts so far fix. If the source began before the edge, and
+	// nothing tells its epoch there, an epoch that begins at the edge stands in for it.
+	edge := model.Ceil(from, l.period)
+	begin := max(l.begin, edge)
 	known := anchor{begin, 0, begin}
-	marks := len(w.Marks)
+	pauses := len(w.pauses)
 	mark := func(a anchor) {
+		p := pause{a.mark(s.Machine, metric), a.at}
+		if a.seq == 0 {
+			p.since = max(a.epoch, edge)
+		} else if a.epoch == known.epoch && a.seq == known.seq {
+			p.since = max(known.at, edge)
+		}
 		if a != known && a.at >= from {
-			w.Marks = append(w.Marks, client.Mark{Machine: s.Machine, Metric: metric, Epoch: a.epoch, Seq: a.seq, Through: a.at})
+			w.pauses = append(w.pauses, p)
 		}
 		known = a
 	}
 
-	for i, next := range stretches(s, l, from) {
-		edge := model.Ceil(from, l.period)
-		switch {
-		case i == 0 && next.first.epoch < known.at && next.first.at > edge:
-			// The epoch's earlier readings have expired. Without this, they would be a gap that reaches in.
-			mark(anchor{next.first.epoch, next.first.seq, edge})
-		case next.first.epoch > known.at:
+	kept := stretches(s, l, from)
+	if len(kept) == 0 || kept[0].first.at > edge {
+		// The source pauses at the edge. Without a mark, its expired readings would be a gap that reaches in.
+		if len(kept) > 0 && kept[0].first.epoch < begin {
+			mark(anchor{kept[0].first.epoch, kept[0].first.seq, edge})
+		} else if a, found := lastExpired(s, l, edge); found {
+			mark(anchor{a.epoch, a.seq, edge})
+		}
+	}
+	for i, next := range kept {
+		if next.first.epoch > known.at {
 			mark(anchor{known.epoch, known.seq, next.first.epoch})
 		}
 
@@ -130,10 +161,10 @@ func appendFacts(w *client.Write, metric string, s *client.SourceReadings, l lif
 			}
 			continue
 		}
-		if last := len(w.Marks) - 1; last >= marks && (anchor{w.Marks[last].Epoch, w.Marks[last].Seq, w.Marks[last].Through}) == next.first {
-			w.Marks = w.Marks[:last] // the run says the same
+		if last := len(w.pauses) - 1; last >= pauses && w.pauses[last].Mark == next.first.mark(s.Machine, metric) {
+			w.pauses = w.pauses[:last] // the run says the same
 		}
-		appendRun(w, s.Machine, metric, next.run)
+		w.addRun(s.Machine, metric, next.run)
 		known = next.last
 	}
 	if known.at < l.end && l.end != model.Forever {
@@ -141,10 +172,10 @@ func appendFacts(w *client.Write, metric string, s *client.SourceReadings, l lif
 	}
 }
 
-func appendRun(w *client.Write, machine, metric string, run *client.StoredRun) {
+func (w *facts) addRun(machine, metric string, run *client.StoredRun) {
 	for i := 0; i < len(run.Values); i += runReadings {
 		j := min(i+runReadings, len(run.Values))
-		w.Runs = append(w.Runs, client.Run{
+		w.runs = append(w.runs, client.Run{
 			Machine: machine, Metric: metric, Epoch: run.Epoch, Seq: run.Seq + int64(i),
 			Times: slices.Clone(run.Times[i:j]), Values: slices.Clone(run.Values[i:j]),
 		})

@@ -34,8 +34,12 @@ func TestFactsRebuildTheSameHoles(t *testing.T) {
 			backedUp = kept - random.Int64N(3)*period
 		}
 
-		var restored client.Write
-		appendFacts(&restored, "load", view(&original, l, backedUp), l, kept)
+		var w facts
+		w.add("load", view(&original, l, backedUp), l, kept)
+		restored := client.Write{Runs: w.runs}
+		for _, p := range w.pauses {
+			restored.Marks = append(restored.Marks, p.Mark)
+		}
 		facts := factsOf(&restored)
 		for i, f := range facts {
 			if err := f.Validate(); err != nil || f.Time < kept || f.Last() > l.end {

@@ -13,11 +13,13 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
 	magic   = "LACUNABK"
-	version = 1
+	version = 2 // format 1 is the same, less Header.Covered and the streams' holds
 )
 
 // The kinds of frame, in their order in a file.
@@ -48,6 +50,9 @@ type Header struct {
 	Began    int64 `json:"began"`
 	Machines int64 `json:"machines"`
 	Sources  int64 `json:"sources"`
+	// Covered is the time for which the archive knew all its machines: from its horizon on, less
+	// what a restore had left forgotten.
+	Covered []wire.Span `json:"covered"`
 }
 
 // Totals counts what a backup holds.
@@ -127,8 +132,8 @@ func newFileReader(in io.Reader) (*fileReader, error) {
 	if string(start[:len(magic)]) != magic {
 		return nil, errors.New("this is not a Lacuna backup: give a file that lacuna backup wrote, unpacked")
 	}
-	if v := binary.LittleEndian.Uint32(start[len(magic):]); v != version {
-		return nil, fmt.Errorf("the backup is of format %d, and this program reads format %d: use a newer lacuna", v, version)
+	if v := binary.LittleEndian.Uint32(start[len(magic):]); v < 1 || v > version {
+		return nil, fmt.Errorf("the backup is of format %d, and this program reads up to format %d: use a newer lacuna", v, version)
 	}
 	kind, packed, err := r.next()
 	if err != nil {
@@ -192,8 +197,10 @@ func unpackJSON(packed []byte, v any) error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(text, v); err != nil {
-		return fmt.Errorf("the backup is damaged: %w", err)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil { // the checksum held, so it was written like this
+		return fmt.Errorf("the backup holds what this program cannot restore (%w): use a newer lacuna", err)
 	}
 	return nil
 }

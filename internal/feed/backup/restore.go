@@ -12,6 +12,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A write is sent once it has this many readings or facts.
@@ -26,24 +27,47 @@ type Restored struct {
 	Held Totals
 	// Saved counts the readings that the archive now has. Expired ones are older than its retention.
 	Saved, Expired int64
+	Renamed        []Renamed
 }
 
 type sourceName struct{ machine, metric string }
 
-type restorer struct {
-	client  *client.Client
-	horizon int64
-	lives   map[sourceName]life
+// refusals counts what the archive would not take.
+type refusals struct {
+	mu    sync.Mutex
+	count int64
+	first error
+}
 
-	mu              sync.Mutex
-	done            func(sources int64)
-	saved, refusals int64
-	firstRefusal    error
+func (r *refusals) note(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.count++; r.first == nil {
+		r.first = err
+	}
+}
+
+type restorer struct {
+	client *client.Client
+	// horizon is the archive's. Began and covered are the backup's; see [Header].
+	horizon, began int64
+	covered        []wire.Span
+
+	// These are settled before any reading is written. Names has the archive's name for each machine
+	// of the backup, unless it has expired or was refused.
+	lives   map[sourceName]life
+	names   map[string]string
+	renamed []Renamed
+
+	refused refusals
+	mu      sync.Mutex
+	done    func(sources int64)
+	saved   int64
 }
 
 // Restore declares a backup's machines and writes its facts. Every fact is true by
 // itself, so the archive stays honest if this stops half way, and running it again
-// finishes the job. Facts that are refused do not stop the others.
+// finishes the job. Machines and facts that are refused do not stop the others.
 func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
 	file, err := newFileReader(in)
 	if err != nil {
@@ -54,112 +78,137 @@ func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progr
 		return Restored{}, err
 	}
 	var sources int64
-	r := &restorer{client: c, horizon: cluster.Horizon, lives: map[sourceName]life{}, done: func(n int64) {
-		sources += n
-		progress(sources, file.header.Sources)
-	}}
+	r := &restorer{
+		client: c, horizon: cluster.Horizon, began: file.header.Began, covered: file.header.Covered,
+		lives: map[sourceName]life{}, names: map[string]string{},
+		done: func(n int64) {
+			sources += n
+			progress(sources, file.header.Sources)
+		},
+	}
 	r.done(0)
 
+	machines, first, err := readMachines(file)
+	if err != nil {
+		return Restored{}, err
+	}
+	if r.covered == nil && first != nil { // format 1 gives its horizon only with the readings
+		_, from, _, err := unpackReadings(first)
+		if err != nil {
+			return Restored{}, err
+		}
+		r.covered = covered(from, r.began, nil)
+	}
+	if err = r.declare(ctx, machines); err == nil && first != nil {
+		err = r.restoreFrames(ctx, file, first)
+	}
+	restored := Restored{Saved: r.saved, Renamed: r.renamed}
+	if err != nil {
+		return restored, err
+	}
+	if restored.Held = *file.totals; r.refused.count > 0 {
+		return restored, fmt.Errorf("%d readings are restored, but the archive refused %d machines, runs or marks; the first is %w",
+			r.saved, r.refused.count, r.refused.first)
+	}
+	restored.Expired = restored.Held.Readings - r.saved
+	return restored, nil
+}
+
+// readMachines returns the backup's machines, and the first frame of readings if there is one.
+func readMachines(file *fileReader) (machines []client.Machine, readings []byte, _ error) {
+	for {
+		kind, packed, err := file.next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return machines, nil, nil
+		case err != nil:
+			return nil, nil, err
+		case kind == readingsFrame:
+			return machines, packed, nil
+		case kind != machinesFrame:
+			return nil, nil, file.damaged()
+		}
+		var some []client.Machine
+		if err := unpackJSON(packed, &some); err != nil {
+			return nil, nil, err
+		}
+		machines = append(machines, some...)
+	}
+}
+
+// restoreFrames restores a frame of readings, and all that follow it.
+func (r *restorer) restoreFrames(ctx context.Context, file *fileReader, first []byte) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers + 1)
+	group.Go(func() error { return r.restoreFrame(ctx, first) })
 	group.Go(func() error {
-		for declaring := true; ctx.Err() == nil; {
+		for ctx.Err() == nil {
 			kind, packed, err := file.next()
 			switch {
 			case errors.Is(err, io.EOF):
 				return nil
 			case err != nil:
 				return err
-			case kind == machinesFrame && declaring:
-				if err := r.declare(ctx, packed); err != nil {
-					return err
-				}
-			case kind == readingsFrame:
-				declaring = false
-				group.Go(func() error { return r.restoreFrame(ctx, packed) })
-			default:
+			case kind != readingsFrame:
 				return file.damaged()
 			}
+			group.Go(func() error { return r.restoreFrame(ctx, packed) })
 		}
 		return ctx.Err()
 	})
-	if err := group.Wait(); err != nil {
-		return Restored{Saved: r.saved}, err
-	}
-	if r.refusals > 0 {
-		return Restored{Held: *file.totals, Saved: r.saved},
-			fmt.Errorf("%d readings are restored, but the archive refused %d runs or marks; the first is of %w", r.saved, r.refusals, r.firstRefusal)
-	}
-	return Restored{Held: *file.totals, Saved: r.saved, Expired: file.totals.Readings - r.saved}, nil
+	return group.Wait()
 }
 
-func (r *restorer) declare(ctx context.Context, packed []byte) error {
-	var machines []client.Machine
-	if err := unpackJSON(packed, &machines); err != nil {
-		return err
-	}
-	kept := machines[:0]
-	for _, m := range machines {
-		for metric, stream := range m.Streams {
-			l, ok := lifeOf(&m, stream)
-			if !ok {
-				return fmt.Errorf("the backup is damaged: %s of %s has no period or start", metric, m.Name)
-			}
-			r.lives[sourceName{m.Name, metric}] = l
-		}
-		if m.End == nil || *m.End > r.horizon {
-			kept = append(kept, m)
-		} else {
-			for metric := range m.Streams {
-				r.lives[sourceName{m.Name, metric}] = life{}
-			}
-		}
-	}
-	if len(kept) == 0 {
-		return nil
-	}
-	if _, err := r.client.Declare(ctx, client.Declaration{Backdate: true, Machines: kept}); err != nil {
-		return fmt.Errorf("declaring the backup's machines: %w", err)
-	}
-	return nil
+// unpackReadings returns a frame's metric, the time from which its readings are whole, and their stream.
+func unpackReadings(packed []byte) (metric string, from int64, stream []byte, err error) {
+	contents, err := unpack(packed)
+	subject := codec.Reader{B: contents}
+	metric, from = string(subject.Sized()), int64(subject.Uvarint())
+	return metric, from, subject.B, err
 }
 
 func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
-	contents, err := unpack(packed)
+	metric, from, stream, err := unpackReadings(packed)
 	if err != nil {
 		return err
 	}
-	subject := codec.Reader{B: contents}
-	metric, from := string(subject.Sized()), max(int64(subject.Uvarint()), r.horizon)
+	from = max(from, r.horizon)
 
-	var w client.Write
-	var sources int64
+	var w facts
+	var sources, readings int64
 	var outliers []client.Machine
+	periods := map[string]int64{} // by the archive's name of a machine
 	flush := func() error {
 		if len(outliers) > 0 {
 			if _, err := r.client.Declare(ctx, client.Declaration{Machines: outliers}); err != nil {
 				return fmt.Errorf("declaring the limits that expired readings broke: %w", err)
 			}
 		}
-		if err := r.send(ctx, &w); err != nil {
+		if err := r.send(ctx, &w, periods); err != nil {
 			return err
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.done(sources)
-		w, sources, outliers = client.Write{}, 0, nil
+		w, sources, readings, outliers = facts{}, 0, 0, nil
 		return nil
 	}
-	_, err = client.DecodeReadings(bytes.NewReader(subject.B), func(s *client.SourceReadings) error {
-		l, ok := r.lives[sourceName{s.Machine, metric}]
+	_, err = client.DecodeReadings(bytes.NewReader(stream), func(source *client.SourceReadings) error {
+		l, ok := r.lives[sourceName{source.Machine, metric}]
 		if !ok {
-			return fmt.Errorf("the backup is damaged: it does not declare %s of %s", metric, s.Machine)
+			return fmt.Errorf("the backup is damaged: it does not declare %s of %s", metric, source.Machine)
 		}
-		if stream, found := expiredOutliers(s, l, from); found {
+		s := *source
+		sources++
+		if s.Machine, ok = r.names[source.Machine]; !ok {
+			return nil
+		}
+		if stream, found := expiredOutliers(&s, l, from); found {
 			outliers = append(outliers, client.Machine{Name: s.Machine, Streams: map[string]client.Stream{metric: stream}})
 		}
-		appendFacts(&w, metric, s, l, from)
-		if sources++; w.Readings() < writeReadings && len(w.Runs)+len(w.Marks) < writeFacts {
+		periods[s.Machine] = l.period
+		w.add(metric, &s, l, from)
+		if readings += s.Stored; readings < writeReadings && len(w.runs)+len(w.pauses) < writeFacts {
 			return nil
 		}
 		return flush()
@@ -170,38 +219,44 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 	return flush()
 }
 
-// send writes w in requests of a size that lets other work pass between them.
-func (r *restorer) send(ctx context.Context, w *client.Write) error {
-	for runs, marks := w.Runs, w.Marks; len(runs)+len(marks) > 0; {
+// send writes w in requests of a size that lets other work pass between them. Marks that conflict
+// are restated last, when the archive has all else that the backup knows of their sources.
+func (r *restorer) send(ctx context.Context, w *facts, periods map[string]int64) error {
+	var rejoins []func() error
+	for runs, pauses := w.runs, w.pauses; len(runs)+len(pauses) > 0; {
 		n := 0
 		for readings := 0; n < min(len(runs), writeFacts) && readings < 2*writeReadings; n++ {
 			readings += len(runs[n].Values)
 		}
-		part := &client.Write{Runs: runs[:n], Marks: marks[:min(len(marks), writeFacts)]}
-		runs, marks = runs[n:], marks[len(part.Marks):]
-		result, err := r.client.Write(ctx, part)
+		request := &client.Write{Runs: runs[:n]}
+		for _, p := range pauses[:min(len(pauses), writeFacts)] {
+			request.Marks = append(request.Marks, p.Mark)
+		}
+		result, err := r.client.Write(ctx, request)
 		if err != nil {
 			return err
 		}
-		r.note(part, result)
+		r.mu.Lock()
+		r.saved += result.Saved
+		r.mu.Unlock()
+		for _, refusal := range result.Refused {
+			reason := func(metric, machine string) error {
+				return fmt.Errorf("of %s on %s: %w", metric, machine, &client.Error{Code: refusal.Code, Message: refusal.Message})
+			}
+			if refusal.Run != nil {
+				r.refused.note(reason(runs[*refusal.Run].Metric, runs[*refusal.Run].Machine))
+			} else if p := pauses[*refusal.Mark]; refusal.Code != client.CodeConflict {
+				r.refused.note(reason(p.Metric, p.Machine))
+			} else {
+				rejoins = append(rejoins, func() error { return r.rejoin(ctx, p, periods[p.Machine], reason(p.Metric, p.Machine)) })
+			}
+		}
+		runs, pauses = runs[n:], pauses[len(request.Marks):]
+	}
+	for _, rejoin := range rejoins {
+		if err := rejoin(); err != nil {
+			return err
+		}
 	}
 	return nil
-}
-
-func (r *restorer) note(w *client.Write, result client.WriteResult) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.saved += result.Saved
-	for _, refusal := range result.Refused {
-		if r.refusals++; r.firstRefusal != nil {
-			continue
-		}
-		var name sourceName
-		if refusal.Run != nil {
-			name = sourceName{w.Runs[*refusal.Run].Machine, w.Runs[*refusal.Run].Metric}
-		} else {
-			name = sourceName{w.Marks[*refusal.Mark].Machine, w.Marks[*refusal.Mark].Metric}
-		}
-		r.firstRefusal = fmt.Errorf("%s on %s: %w", name.metric, name.machine, &client.Error{Code: refusal.Code, Message: refusal.Message})
-	}
 }

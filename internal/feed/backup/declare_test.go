@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// hourly declares a machine with one stream. Without a start, it begins now, as an agent's does.
+func hourly(name, site string, start *int64, most float64) client.Machine {
+	stream := client.Stream{Period: client.Hour, Hold: 2 * client.Hour, Min: new(client.Float(0)), Max: new(client.Float(most))}
+	return client.Machine{Name: name, Site: site, Start: start, Streams: map[string]client.Stream{"jobs": stream}}
+}
+
+func eights(name string, from int64, hours int) client.Run {
+	return client.Run{Machine: name, Metric: "jobs", Seq: 1, Time: from, Values: slices.Repeat([]float64{8}, hours)}
+}
+
+func declare(t *testing.T, c *client.Client, machines ...client.Machine) {
+	t.Helper()
+	_, err := c.Declare(t.Context(), client.Declaration{Backdate: true, Machines: machines})
+	check(t, err)
+}
+
+func write(t *testing.T, c *client.Client, w client.Write) {
+	t.Helper()
+	result, err := c.Write(t.Context(), &w)
+	check(t, errors.Join(err, result.Err()))
+}
+
+func backUp(t *testing.T, c *client.Client) []byte {
+	t.Helper()
+	var file bytes.Buffer
+	_, err := Write(t.Context(), c, &file, quietly)
+	check(t, err)
+	return file.Bytes()
+}
+
+func restore(t *testing.T, c *client.Client, file []byte) Restored {
+	t.Helper()
+	restored, err := Restore(t.Context(), c, bytes.NewReader(file), quietly)
+	check(t, err)
+	return restored
+}
+
+func TestRestoreBesideLaterDeclarations(t *testing.T) {
+	t.Parallel()
+	old, fresh := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
+	start := new(int64(t0))
+	const odd = "n\uFFFD.(1)"
+	for _, name := range []string{"agent", "widened", "narrowed", "moved", "reused", "rival", odd} {
+		declare(t, old, hourly(name, "ayr", start, 64))
+		write(t, old, client.Write{Runs: []client.Run{eights(name, t0, 24)}})
+	}
+	declare(t, old, client.Machine{Name: "reused", End: new(int64(t0 + model.Day))})
+	file := backUp(t, old)
+
+	declare(t, fresh, hourly("agent", "ayr", nil, 64), hourly("widened", "ayr", start, 128), hourly("narrowed", "ayr", nil, 32),
+		hourly("moved", "troon", nil, 64), hourly("reused", "ayr", nil, 64), hourly("rival", "troon", start, 64))
+	for range 2 {
+		restored, err := Restore(t.Context(), fresh, bytes.NewReader(file), quietly)
+		renamed := []Renamed{{"moved", "moved@20260101T000000Z"}, {"reused", "reused@20260101T000000Z"}}
+		if restored.Saved != 6*24 || !reflect.DeepEqual(restored.Renamed, renamed) ||
+			!client.HasCode(err, client.CodeConflict) || !strings.Contains(err.Error(), "refused 1 machines") {
+			t.Fatalf("got %+v, %v", restored, err)
+		}
+	}
+	q := client.Query{Metric: "jobs", From: t0, To: t0 + model.Day, Over: "avg", Match: `site="ayr"`}
+	if a, err := fresh.Query(t.Context(), q); err != nil || !a.Complete || a.Series[0].Observed[0] != 6*8 {
+		t.Errorf("the day of the backup: %+v, %v", a, err)
+	}
+	// What ran between the backup and the new declarations is unknown, within the wider limits.
+	q.From, q.To = t0+model.Day, t0+2*model.Day
+	if a, err := fresh.Query(t.Context(), q); err != nil || a.InTail != 5*24 || a.Series[0].Upper[0] != 4*64+128 {
+		t.Errorf("the day after: %+v, %v", a, err)
+	}
+}
+
+func TestExpiredDaysAreRefusedUntilAnOlderBackupIsRestored(t *testing.T) {
+	t.Parallel()
+	today := model.Floor(time.Now().UnixMilli(), model.Day)
+	day := func(n int64) *int64 { return new(today + n*model.Day) }
+	const resting = "resting\uFFFD.(1)"
+	forever := nodetest.Start(t, 3).Client()
+	retired := hourly("retired", "ayr", day(-9), 64)
+	retired.End = day(-7)
+	declare(t, forever, retired, hourly(resting, "ayr", day(-6), 64))
+	write(t, forever, client.Write{
+		Runs:  []client.Run{eights("retired", *day(-9), 48), eights(resting, *day(-6), 24)},
+		Marks: []client.Mark{{Machine: resting, Metric: "jobs", Seq: 24, Through: *day(-1)}},
+	})
+	before := backUp(t, forever)
+	// The machine comes back in a new epoch, and by the next backup its first has expired.
+	comeback := eights(resting, *day(-1)+model.Hour, 23)
+	comeback.Epoch = comeback.Time
+	write(t, forever, client.Write{
+		Runs: []client.Run{comeback}, Marks: []client.Mark{{Machine: resting, Metric: "jobs", Seq: 24, Through: comeback.Time}},
+	})
+	brief := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 48 * time.Hour }).Client()
+	restore(t, brief, backUp(t, forever))
+	after := backUp(t, brief)
+
+	all := client.Selection{Metric: "jobs", From: *day(-9), To: today}
+	want, err := forever.Readings(t.Context(), all)
+	check(t, err)
+	expectJoined := func(c *client.Client) {
+		t.Helper()
+		if got, err := c.Readings(t.Context(), all); err != nil || !got.Complete || !reflect.DeepEqual(got.Sources, want.Sources) {
+			t.Errorf("joined: %+v, %v; want %+v", got, err, want)
+		}
+	}
+	inOrder := nodetest.Start(t, 3).Client()
+	restore(t, inOrder, before)
+	restore(t, inOrder, after)
+	expectJoined(inOrder)
+
+	// The second round restores a backup of the first round's archive.
+	var fresh *client.Client
+	for range 2 {
+		fresh = nodetest.Start(t, 3).Client()
+		restore(t, fresh, after)
+		for match, refused := range map[string]bool{"": true, client.MatchMachines("retired", resting): true, client.MatchMachines(resting): false} {
+			_, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", From: *day(-9), To: *day(-8), Match: match})
+			if client.HasCode(err, client.CodeExpired) != refused || !refused && err != nil {
+				t.Errorf("an expired day of %q: %v", match, err)
+			}
+		}
+		after = backUp(t, fresh)
+	}
+	restore(t, fresh, before)
+	expectJoined(fresh)
+}
+
+// The sample of format 2 has every field of a listing set.
+func TestFormat2(t *testing.T) {
+	t.Parallel()
+	want := client.Machine{
+		Name: "n1", Site: "ayr", Labels: map[string]string{"gpu": "a100"}, Start: new(int64(t0)), End: new(int64(t0 + model.Day)),
+		Streams: map[string]client.Stream{"jobs": {
+			Period: client.Hour, Hold: 2 * client.Hour, Start: new(int64(t0)), History: new(int64(t0 - model.Day)),
+			Min: new(client.Float(0)), Max: new(client.Float(64)), Lowest: new(client.Float(-1)), Highest: new(client.Float(65)),
+		}},
+	}
+	c := nodetest.Start(t, 3).Client()
+	file, err := os.ReadFile("testdata/format2.backup")
+	check(t, err)
+	restored := restore(t, c, file)
+	listing, err := c.Machines(t.Context(), "")
+	check(t, err)
+	cluster, err := c.Cluster(t.Context())
+	check(t, err)
+	if restored.Saved != 24 || !reflect.DeepEqual(listing.Machines, []client.Machine{want}) ||
+		!slices.Equal(cluster.Forgotten, []wire.Span{{To: t0 - model.Day}}) {
+		t.Errorf("got %+v of %+v, with %v forgotten", restored, listing.Machines, cluster.Forgotten)
+	}
+}
+
+func TestAFieldOfALaterVersionIsRefused(t *testing.T) {
+	packed, err := pack([]byte(`[{"name": "n1", "colour": "red"}]`))
+	check(t, err)
+	if err := unpackJSON(packed, new([]client.Machine)); err == nil || !strings.Contains(err.Error(), "newer lacuna") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// A backup knows where a source paused, but not always in which epoch: the epoch's readings may
+// have expired, or it took none. Its marks then name a stand-in, and conflict with those of a backup
+// that knew the epoch, although both say the same of every slot. So a mark that is refused is said
+// again in the archive's own epochs. It counts as a conflict only if the archive disagrees about
+// the readings.
+
+// pause is a mark of a backup, and the time since which the source had taken nothing.
+type pause struct {
+	client.Mark
+	since int64
+}
+
+// restate returns the anchors that tell an archive what a pause does, given the archive's stretches.
+func restate(p pause, archive []stretch) (anchors []anchor, agrees bool) {
+	for _, s := range slices.Backward(archive) {
+		end := min(s.last.at, p.Through)
+		switch {
+		case s.first.at >= p.Through:
+		case s.tail && s.first.at >= p.since:
+			anchors = append(anchors, anchor{s.first.epoch, s.first.seq, end})
+		case s.last.at <= p.Epoch:
+			return anchors, p.Seq == 0
+		case s.tail: // the archive has a pause from its end on, so the count there is the same
+			return append(anchors, anchor{p.Epoch, p.Seq, end}), true
+		case s.last.at <= p.since:
+			return anchors, s.last.epoch == p.Epoch && s.last.seq == p.Seq
+		case s.run == nil && s.first.at < p.since && s.last.at <= p.Through: // a gap's readings lie before the pause
+			return append(anchors, anchor{s.last.epoch, s.last.seq, p.since}), true
+		default:
+			return nil, false
+		}
+	}
+	return anchors, true
+}
+
+// rejoin restates a pause of a source that the archive has refused, for the reason given.
+func (r *restorer) rejoin(ctx context.Context, p pause, period int64, reason error) error {
+	selection := client.Selection{Metric: p.Metric, From: r.horizon, To: client.MaxTime, Match: client.MatchMachines(p.Machine)}
+	readings, err := r.client.Readings(ctx, selection)
+	if err != nil {
+		return err
+	}
+	var archive []stretch
+	for i := range readings.Sources {
+		archive = append(archive, stretches(&readings.Sources[i], life{period: period}, r.horizon)...)
+	}
+	anchors, agrees := restate(p, archive)
+	var w client.Write
+	for _, a := range anchors {
+		w.Marks = append(w.Marks, a.mark(p.Machine, p.Metric))
+	}
+	if len(w.Marks) > 0 {
+		result, err := r.client.Write(ctx, &w)
+		if err != nil {
+			return err
+		}
+		agrees = agrees && len(result.Refused) == 0
+	}
+	if !agrees {
+		r.refused.note(reason)
+	}
+	return nil
+}
