@@ -44,3 +44,14 @@ all shown; median of five, in two runs.
 
 Only six charts are drawn at first, and fifty sources listed. The last row is the worst, because the
 page fetches all 4.8 million cells to choose the six.
+
+## The range, and the caption
+
+Both ends of a relative range used to move back to a whole step, so that buckets stood still and the last was full. With a
+step of a week that dropped up to six days, the newest ones. Moving both outward to the step drops nothing, but adds up to a
+week that was not asked for, and can reach expired days. The command now answers the range as given. The page moves the ends
+outward by a fiftieth of the range at most, which for an automatic step is usually the whole step. The price is a last
+bucket that is still filling, and says so.
+
+A caption summed its buckets' missing readings: 240, under a total of 8. A second question with one bucket would give the
+right figure, but from another state of the archive than the chart. So it counts incomplete buckets.

@@ -77,6 +77,9 @@ func ParseTime(s string, now time.Time) (int64, error) {
 	if !ok {
 		return 0, fmt.Errorf("%.60q is not a time: write Unix milliseconds, RFC 3339 such as 2027-01-05T14:00:00Z, now or now-7d", s)
 	}
+	if date, ok := compactDate(s); ok {
+		return 0, fmt.Errorf("%q looks like a date, but a number is Unix milliseconds: write %s", s, date.Format(time.RFC3339))
+	}
 	if ms < 0 || ms > MaxTime {
 		return 0, fmt.Errorf("%.60q is outside the years 1970 to 9999: times are Unix milliseconds", s)
 	}
@@ -84,6 +87,17 @@ func ParseTime(s string, now time.Time) (int64, error) {
 		return 0, fmt.Errorf("%.60q is in early 1970, and looks like seconds: times are Unix milliseconds", s)
 	}
 	return ms, nil
+}
+
+// compactDate reads digits such as 20270105 or 202701051400, which as milliseconds would lie in the
+// 1970s or the 2600s.
+func compactDate(s string) (time.Time, bool) {
+	const layout = "20060102150405"
+	if len(s) != 8 && len(s) != 12 && len(s) != len(layout) {
+		return time.Time{}, false
+	}
+	date, err := time.Parse(layout[:len(s)], s)
+	return date, err == nil && date.Year() >= 1970 && date.Year() < 2100
 }
 
 func parseTime(s string, now time.Time) (int64, bool) {

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
@@ -127,7 +127,6 @@ INCOMPLETE: 2 readings stored from 1 source; up to 3 missing (1 in gaps, 2 in un
 		}
 	}
 	o.run(0, "", "query", "jobs", "--match", `{site="ayr"}`, "--from", "1767225600000", "--to", "1767229200000", "--require-complete")
-	o.expectNote(0, "query jobs --step 83s", "Rounded the range to whole steps of 1m23s")
 	o.expectNote(exitFailed, "query jbos", "no_match")
 	o.expectNote(exitUsage, "query jobs --over mean", "choose from avg")
 	o.expectNote(exitUsage, "holes jobs --from yesterday", "is not a time")
@@ -207,23 +206,36 @@ func TestBadInventoryFileNamesItsLine(t *testing.T) {
 	}
 }
 
-func TestRoundRange(t *testing.T) {
-	for _, c := range []struct {
-		from, to    string
-		given, want []int64
-	}{
-		{"now-1h", "now", []int64{1023, 1123}, []int64{1020, 1120}},
-		{"now-1h", "now", []int64{1020, 1123}, []int64{1010, 1120}},
-		{"1003", "now", []int64{1003, 1128}, []int64{1003, 1123}},
-		{"now-1h", "1128", []int64{1003, 1128}, []int64{998, 1128}},
-		{"1003", "now", []int64{1003, 1008}, []int64{1003, 1008}},
-		{"1003", "1128", []int64{1003, 1128}, []int64{1003, 1128}},
-	} {
-		q := client.Query{From: c.given[0], To: c.given[1], Step: 10}
-		changed := roundRange(&q, c.from, c.to)
-		if got := []int64{q.From, q.To}; !slices.Equal(got, c.want) || changed == slices.Equal(got, c.given) {
-			t.Errorf("%+v: got %v, %v", c, got, changed)
+func TestTheRangeAskedIsTheRangeAnswered(t *testing.T) {
+	o := newOperator(t)
+	for _, step := range []string{"7d", "5d", "83m"} {
+		before := time.Now().UnixMilli()
+		out, _ := o.run(0, "", strings.Fields("query jobs --from now-7d --format json --step "+step)...)
+		var a client.Answer
+		if err := json.Unmarshal([]byte(out), &a); err != nil || a.To < before || a.To > time.Now().UnixMilli() || a.To-a.From != int64(7*client.Day) {
+			t.Errorf("step %s: asked at %d, answered for %d to %d: %v", step, before, a.From, a.To, err)
 		}
+	}
+	byDate, _ := o.run(0, "", strings.Fields("holes jobs --from 2026-01-01 --to 2026-01-01T04:00:00Z")...)
+	o.expect(0, "holes jobs"+fourHours, byDate)
+	for _, digits := range []string{"2027", "202701", "270105", "20270105", "05012027", "2027010514", "202701051400"} {
+		o.expectNote(exitUsage, "query jobs --from "+digits, "Unix milliseconds")
+		o.expectNote(exitUsage, "machines retire n1 --yes --at "+digits, "Unix milliseconds")
+	}
+}
+
+func TestUnknownLabelsAreRefused(t *testing.T) {
+	o := newOperator(t)
+	for command, nearest := range map[string]string{
+		`query jobs --by sit`:                        "site",
+		`query jobs --by site,Value`:                 "value",
+		`readings jobs --match machin!="n1"`:         "machine",
+		`holes jobs --match {site="ayr",valeu=""}`:   "value",
+		`machines --match stie!="ayr"`:               "site",
+		`machines silent --for 1d --match sites!~""`: "site",
+		`machines retire --yes --match sight!="ayr"`: "site",
+	} {
+		o.expectNote(exitUsage, command, `the nearest is "`+nearest+`"`)
 	}
 }
 

@@ -125,12 +125,24 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	}
 	defer archive.Close()
 	restored, err := backup.Restore(ctx, archive, in, sourceProgress(console, "Restoring"))
+	for _, m := range restored.Renamed {
+		fmt.Fprintf(console.Out, "RENAMED %s to %s: the archive has another machine of that name, or another declaration of it.\n",
+			printable(m.From), printable(m.To))
+	}
 	if err != nil {
 		return fmt.Errorf("%w\nWhat is restored so far is correct, and it is safe to run the restore again", err)
 	}
 	fmt.Fprintf(console.Out, "Restored %s of %s.\n", plural(restored.Saved, "reading"), plural(restored.Held.Sources, "source"))
 	if restored.Expired > 0 {
-		fmt.Fprintf(console.Out, "LEFT OUT %s older than this archive's retention. To keep them, restore into an archive with a longer --retention.\n", plural(restored.Expired, "reading"))
+		fmt.Fprintf(console.Out, "LEFT OUT %s older than this archive's retention. To keep them, lengthen the retention, and restore again.\n", plural(restored.Expired, "reading"))
+	}
+	cluster, err := archive.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	for _, span := range cluster.Forgotten {
+		fmt.Fprintf(console.Out, "Questions about %s are refused: those days had expired, with their retired machines. "+
+			"Restore an older backup too, or see lacuna machines vouch.\n", describeSpan(span))
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ func (c *holesCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
+	if err := checkLabels(ctx, archive, s.Match); err != nil {
+		return err
+	}
 	answer, err := askHoles(ctx, archive, s)
 	if err != nil {
 		return err

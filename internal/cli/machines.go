@@ -24,6 +24,7 @@ type machinesCmd struct {
 	Silent machinesSilentCmd `cmd:"" help:"List the sources that have been silent for a given time."`
 	Retire machinesRetireCmd `cmd:"" help:"Set the end of machines, after which nothing is expected of them."`
 	Close  machinesCloseCmd  `cmd:"" help:"State that sources took no readings in an unknown stretch."`
+	Vouch  machinesVouchCmd  `cmd:"" help:"State that no machine is lacking in days that a restored backup did not reach."`
 }
 
 type machinesListCmd struct {
@@ -38,7 +39,7 @@ func (c *machinesListCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	listing, err := archive.Machines(ctx, c.Match)
+	listing, err := listMachines(ctx, archive, c.Match)
 	if err != nil {
 		return err
 	}

@@ -65,13 +65,13 @@ func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
 }
 
 func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client, now time.Time) ([]closing, error) {
-	through, err := client.ParseTime(c.Through, now)
+	through, err := parseTime(c.Through, now)
 	if err != nil {
 		return nil, usageError(fmt.Errorf("--through: %w", err))
 	}
 	var from int64
 	if c.From != "" {
-		if from, err = client.ParseTime(c.From, now); err != nil {
+		if from, err = parseTime(c.From, now); err != nil {
 			return nil, usageError(fmt.Errorf("--from: %w", err))
 		}
 	}

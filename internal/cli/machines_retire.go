@@ -29,7 +29,7 @@ func (f *targetFlags) choose(ctx context.Context, archive *client.Client) ([]cli
 	case match == "" && f.SilentFor == 0:
 		return nil, "", usageError(errors.New("name the machines, or give --match or --silent-for"))
 	}
-	listing, err := archive.Machines(ctx, match)
+	listing, err := listMachines(ctx, archive, match)
 	if err != nil {
 		return nil, "", err
 	}
@@ -60,7 +60,7 @@ type machinesRetireCmd struct {
 
 func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 	now := time.Now()
-	at, err := client.ParseTime(c.At, now)
+	at, err := parseTime(c.At, now)
 	if err != nil && c.At != "last" {
 		return usageError(fmt.Errorf("--at: %w, or last", err))
 	}

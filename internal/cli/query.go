@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -18,28 +17,29 @@ type queryCmd struct {
 	Across  string   `placeholder:"sum" help:"How to reduce the sources of a group: sum, count, min, max or avg."`
 	Detail  string   `placeholder:"sources" help:"sources reports on each incomplete source, holes also lists every hole, summary does neither."`
 	Partial bool     `help:"Leave out groups that need an unreachable shard, instead of failing."`
-	Exact   bool     `help:"Do not round a range that is relative to now."`
+	Exact   bool     `hidden:""` // every range is exact; scripts may still say so
 	formatFlag
 	Connection
 }
 
 func (c *queryCmd) Run(ctx context.Context, console *Console) error {
-	v := c.values()
+	now := time.Now()
+	v, err := c.values(now)
+	if err != nil {
+		return err
+	}
 	for name, value := range map[string]string{
 		"step": c.Step, "by": strings.Join(c.By, ","), "over": c.Over, "across": c.Across,
 		"detail": c.Detail, "partial": strconv.FormatBool(c.Partial),
 	} {
 		v.Set(name, value)
 	}
-	q, err := client.ParseQuery(v, time.Now())
+	q, err := client.ParseQuery(v, now)
 	if err != nil {
 		return usageError(err)
 	}
 	if c.Format == formatCSV {
 		q.Detail = client.DetailSummary
-	}
-	if !c.Exact && roundRange(&q, c.From, c.To) {
-		fmt.Fprintf(console.Err, "Rounded the range to whole steps of %s: %s to %s. --exact keeps it as given.\n", q.Step, clock(q.From), clock(q.To))
 	}
 
 	archive, err := c.asker()
@@ -47,6 +47,9 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
+	if err := checkLabels(ctx, archive, q.Match, q.By...); err != nil {
+		return err
+	}
 	answer, err := archive.Query(ctx, q)
 	if err != nil {
 		return err

@@ -32,6 +32,9 @@ func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
+	if err := checkLabels(ctx, archive, s.Match); err != nil {
+		return err
+	}
 
 	var printer readingsPrinter
 	switch c.Format {

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/node"
 )
 
 // A retirement races with writes to one of two streams. Either it wins and nothing lies beyond the
@@ -42,4 +44,11 @@ func TestRetirementThatLosesARaceLeavesNothingBehind(t *testing.T) {
 			t.Fatalf("%s: beyond the end, busy saved %v and quiet %v; the retirement got %v", name, busy, quiet, refusal)
 		}
 	}
+}
+
+func TestRetiringAMachineThatDiedBeforeTheOldestKeptDay(t *testing.T) {
+	o := operator{t, nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 48 * time.Hour })}
+	o.run(0, twoMachines, "machines", "apply", "-", "--backdate")
+	o.run(0, "", "machines", "retire", "--silent-for", "1d", "--at", "last", "--yes")
+	o.expect(0, "machines silent --for 1d --format json", `{"sources":[]}`+"\n")
 }

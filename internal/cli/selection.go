@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -16,18 +15,32 @@ import (
 // selectionFlags are shared by the commands that ask about a metric. Embed them.
 type selectionFlags struct {
 	Metric          string `arg:"" help:"The metric to ask about."`
-	From            string `default:"now-1h" placeholder:"TIME" help:"Beginning of the range: Unix ms, RFC 3339, now or now-7d (default: ${default})."`
+	From            string `default:"now-1h" placeholder:"TIME" help:"Beginning of the range: a date, RFC 3339, Unix ms, now or now-7d (default: ${default})."`
 	To              string `default:"now" placeholder:"TIME" help:"End of the range, not included (default: ${default})."`
 	Match           string `placeholder:"MATCHERS" help:"Label matchers, such as '{site=\"ayr\",gpu=~\"a.*\"}'."`
 	RequireComplete bool   `help:"Exit with status 3 unless the answer is complete."`
 }
 
-func (f *selectionFlags) values() url.Values {
-	return url.Values{"metric": {f.Metric}, "from": {f.From}, "to": {f.To}, "match": {f.Match}}
+// values returns the flags as the API's parameters.
+func (f *selectionFlags) values(now time.Time) (url.Values, error) {
+	from, err := parseTime(f.From, now)
+	if err != nil {
+		return nil, usageError(fmt.Errorf("--from: %w", err))
+	}
+	to, err := parseTime(f.To, now)
+	if err != nil {
+		return nil, usageError(fmt.Errorf("--to: %w", err))
+	}
+	return url.Values{"metric": {f.Metric}, "from": {clock(from)}, "to": {clock(to)}, "match": {f.Match}}, nil
 }
 
 func (f *selectionFlags) selection() (client.Selection, error) {
-	s, err := client.ParseSelection(f.values(), time.Now())
+	now := time.Now()
+	v, err := f.values(now)
+	if err != nil {
+		return client.Selection{}, err
+	}
+	s, err := client.ParseSelection(v, now)
 	return s, usageError(err)
 }
 
@@ -45,31 +58,6 @@ func usageError(err error) error {
 		return nil
 	}
 	return exitError{err, exitUsage}
-}
-
-// roundRange moves the relative ends of q's range to whole steps, and reports
-// whether that changed it. The end moves back, so that the last bucket is not
-// still filling, and a relative beginning keeps the range at least as long.
-func roundRange(q *client.Query, from, to string) bool {
-	relativeFrom, relativeTo := strings.HasPrefix(from, "now"), strings.HasPrefix(to, "now")
-	step, before := int64(q.Step), *q
-	if step == 0 {
-		return false
-	}
-	whole := (q.To - q.From + step - 1) / step * step
-	switch {
-	case relativeFrom && relativeTo:
-		q.To -= q.To % step
-		q.From = q.To - whole
-	case relativeFrom:
-		q.From = q.To - whole
-	case relativeTo:
-		q.To -= (q.To - q.From) % step
-	}
-	if q.From < 0 || q.From >= q.To {
-		*q = before
-	}
-	return q.From != before.From || q.To != before.To
 }
 
 // lacks says what the holes of a range may hide.

@@ -89,6 +89,7 @@ func TestPageFollowsAnOutage(t *testing.T) {
 	b.shows("#totals", "2 sources, 420 readings stored, up to 60 missing (60 in tails)")
 	b.shows("#verdict", "Incomplete")
 	b.shows("figure h3", "bern")
+	b.shows("figure .note", "1 of 4 buckets incomplete")
 	b.counts(".plot .tail", 1)
 	b.counts(".plot .band", 1)
 	b.counts(".plot .gap", 0)
@@ -189,8 +190,9 @@ func TestPageAsksAndDownloads(t *testing.T) {
 	b.shows("#totals", "420 readings stored")
 
 	for _, bad := range [][3]string{
-		{"match", `{site="nowhere"}`, "match"}, {"match", `{<b>`, "label matchers"},
+		{"match", `{site="nowhere"}`, "match"}, {"match", `{<b>`, "label matchers"}, {"match", `{ownr=""}`, `the nearest is "owner"`},
 		{"step", "1ms", "at most 20,000 buckets"}, {"step", "soon", "not a duration"}, {"from", "2027-02-30", "not a time"},
+		{"from", "20270105", "write a date as 2027-01-05"},
 	} {
 		b.enter(fmt.Sprintf("[name=%s]", bad[0]), bad[1])
 		b.shows("#answer .error", bad[2])
@@ -223,15 +225,14 @@ func TestPageAsksForAToken(t *testing.T) {
 	}
 }
 
-func TestPageNoticesAFrozenNode(t *testing.T) {
-	t.Parallel()
-	b := openBrowser(t)
-	cluster := nodetest.Start(t, 3)
-	node, err := url.Parse(cluster.URL(0))
+// freezable returns the address of a proxy to a node, and the switch that makes it hold all requests.
+func freezable(t *testing.T, address string) (string, *atomic.Bool) {
+	t.Helper()
+	node, err := url.Parse(address)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var frozen atomic.Bool
+	frozen := new(atomic.Bool)
 	proxy := httputil.NewSingleHostReverseProxy(node)
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for frozen.Load() && r.Context().Err() == nil {
@@ -239,14 +240,53 @@ func TestPageNoticesAFrozenNode(t *testing.T) {
 		}
 		proxy.ServeHTTP(w, r)
 	}))
-	defer front.Close()
-	defer frozen.Store(false)
+	t.Cleanup(func() {
+		frozen.Store(false)
+		front.Close()
+	})
+	return front.URL, frozen
+}
 
-	b.do(chromedp.Navigate(front.URL + populate(t, cluster.Client())))
+func TestPageNoticesAFrozenNode(t *testing.T) {
+	t.Parallel()
+	b := openBrowser(t)
+	cluster := nodetest.Start(t, 3)
+	front, frozen := freezable(t, cluster.URL(0))
+	b.do(chromedp.Navigate(front + populate(t, cluster.Client())))
 	b.shows("#health", "3 of 3 nodes ready")
 	frozen.Store(true)
 	b.shows("#health", "Cluster unknown")
 	b.shows("#cluster .error", "may be frozen")
 	frozen.Store(false)
 	b.shows("#health", "3 of 3 nodes ready")
+}
+
+func TestPageAnswersWhatWasAsked(t *testing.T) {
+	t.Parallel()
+	b := openBrowser(t)
+	cluster := nodetest.Start(t, 3)
+	front, frozen := freezable(t, cluster.URL(0))
+	populate(t, cluster.Client())
+	// The fixture's readings are a few hours old, so a range that is cut back to a whole step loses them.
+	for _, view := range []string{"from=now-1y", "from=now-7d&step=7d", "from=now-6h&to=now-1h&step=4h"} {
+		b.do(chromedp.Navigate(front + "/?" + view))
+		b.shows("#totals", "420 readings stored")
+	}
+
+	// While a new question loads, and if it fails, nothing of the old answer passes for its own.
+	const withdrawn = `document.querySelector("#csv").disabled && !document.querySelector("#totals").innerText &&
+		["#answer", "#completeness"].map(p => document.querySelector(p + " .content")).every(c => c.inert && getComputedStyle(c).opacity < 0.5)`
+	frozen.Store(true)
+	b.enter("[name=metric]", "load")
+	b.shows("#verdict", "Asking")
+	b.until(withdrawn)
+	frozen.Store(false)
+	b.shows("#verdict", "No answer")
+	b.until(withdrawn)
+	b.enter("[name=metric]", "jobs")
+	b.shows("#totals", "420 readings stored")
+	b.counts("[inert]", 0)
+
+	b.enter("[name=by]", "sit")
+	b.shows("#answer .error", `no machine has the label "sit": the nearest is "site"`)
 }

@@ -8,7 +8,7 @@ import { find, setPill } from "./dom.js";
 import * as format from "./format.js";
 import { keyOf, Order } from "./order.js";
 import { Panel } from "./panel.js";
-import { floor, parseDuration, parseTime, roundStep } from "./time.js";
+import { floor, grain, parseDuration, parseTime, roundStep } from "./time.js";
 
 /** @import { Answer } from "./types.js" */
 
@@ -35,8 +35,7 @@ let wanted = firstCharts;
 const periods = new Map();
 
 /**
- * Turns the view's range into buckets. Relative ends round down to the step, so that buckets stay
- * put from one refresh to the next.
+ * Turns the view's range into buckets. Nothing that was asked for is left out.
  * @param {import("./address.js").View} view
  * @param {AbortSignal} signal
  */
@@ -50,8 +49,9 @@ async function buckets(view, signal) {
   // A bucket shorter than the period would hold only some of the machines.
   const step = view.step || roundStep(Math.max((to - from) / autoBuckets, periods.get(view.metric) ?? 0));
   const ms = parseDuration(step);
-  if (view.from.startsWith("now")) from = floor(from, ms);
-  if (view.to.startsWith("now") && floor(to, ms) > from) to = floor(to, ms);
+  const round = grain(to - from, ms);
+  if (view.from.startsWith("now")) from = floor(from, round);
+  if (view.to.startsWith("now")) to = Math.min(floor(to + round - 1, round), now);
   if ((to - from) / ms > mostBuckets) {
     throw new Error(`a chart has at most ${format.count(mostBuckets)} buckets; choose a longer step, or none`);
   }
@@ -72,16 +72,21 @@ function summarise(answer) {
     format.absent(answer.missing, answer.in_tail);
 }
 
+/** @param {import("./address.js").View} view */
+const questionOf = ({ metric, match, by, over, across, from, to, step }) =>
+  JSON.stringify([metric, match, by, over, across, from, to, step]);
+
 /** @param {AbortSignal} signal */
 async function load(signal) {
   const view = currentView();
   const { metric, match, over, across } = view;
   const by = view.by.replaceAll(" ", "");
   const range = await buckets(view, signal);
+  await api.checkLabels(match, by, signal);
   const answer = await api.query(
     { metric, match, by, over, across, ...range, detail: "summary", partial: view.partial && "true" }, signal);
 
-  const question = JSON.stringify([metric, match, by, over, across, view.from, view.to, view.step]);
+  const question = questionOf(view);
   if (question !== shownQuestion) {
     wanted = firstCharts;
     figures.clear();
@@ -98,17 +103,24 @@ async function load(signal) {
 
   for (const show of drawn) show();
   summarise(answer);
-  const relative = view.from.startsWith("now") || view.to.startsWith("now");
-  asked.textContent = `${format.range(answer.from, answer.to)}, ${relative ? "rounded to " : "in "}steps of ${answer.step}`;
+  asked.textContent = `${format.range(answer.from, answer.to)}, in steps of ${answer.step}`;
   more.hidden = shown.length === answer.series.length;
   more.textContent = `These are the ${shown.length} least complete of ${format.count(answer.series.length)} groups. Show more`;
   csv.disabled = false;
   csv.onclick = () => download(answer);
 }
 
-export const answerPanel = new Panel("#answer", load, () => {
-  setPill(verdict, "bad", "No answer");
-  csv.disabled = true;
+export const answerPanel = new Panel("#answer", load, {
+  subject: () => questionOf(currentView()),
+  onNewSubject() {
+    setPill(verdict, "", "Asking");
+    totals.textContent = "";
+    csv.disabled = true;
+  },
+  onFailure() {
+    setPill(verdict, "bad", "No answer");
+    csv.disabled = true;
+  },
 });
 
 more.onclick = () => {

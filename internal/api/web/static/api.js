@@ -41,6 +41,16 @@ export function query(parameters, signal) {
 }
 
 /**
+ * Fails if a question names a label that no machine has.
+ * @param {string} match
+ * @param {string} by
+ * @param {AbortSignal} signal
+ */
+export async function checkLabels(match, by, signal) {
+  if (match || by) await request(`v1/labels?${new URLSearchParams({ match, by })}`, { signal });
+}
+
+/**
  * @param {AbortSignal} signal
  * @returns {Promise<Cluster>}
  */
@@ -58,7 +68,7 @@ export const draw = (what, signal) =>
 export const metrics = async () => (await request("api/v1/label/__name__/values")).data;
 
 /** @returns {Promise<string[]>} */
-export const labels = async () => (await request("api/v1/labels")).data.filter((/** @type {string} */ name) => !name.startsWith("__"));
+export const labels = async () => (await request("v1/labels")).labels;
 
 /**
  * Gives the longest period at which a metric is declared, or undefined for an unknown metric.

@@ -4,7 +4,6 @@ import { go } from "./address.js";
 import { draw } from "./api.js";
 import { h, hideTip, showTip, span } from "./dom.js";
 import * as format from "./format.js";
-import { total } from "./order.js";
 import { bucket, parseDuration } from "./time.js";
 
 /** @import { Answer, Chart, Series } from "./types.js" */
@@ -55,10 +54,12 @@ export class Figure {
       width: Math.max(this.#plot.clientWidth, 200), height: Math.max(this.#plot.clientHeight, 100),
     }, signal);
     return () => {
-      const missing = total(series.missing);
+      // Counts of missing readings do not add up: a hole counts in every bucket in which it may lie.
+      const incomplete = series.missing.filter((n) => n > 0).length;
       this.#shown = { answer, series, chart };
       this.#title.textContent = format.group(series.labels);
-      this.#note.textContent = missing ? format.absent(missing, total(series.in_tail)) : "complete";
+      this.#note.textContent = incomplete
+        ? `${format.count(incomplete)} of ${format.counted(series.missing.length, "bucket")} incomplete` : "complete";
       this.#plot.ariaLabel = `${answer.metric} of ${this.#title.textContent}: ${this.#note.textContent}`;
       this.#picture.innerHTML = drawings?.createHTML(chart.svg) ?? chart.svg;
     };

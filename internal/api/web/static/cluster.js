@@ -48,4 +48,4 @@ async function load(signal) {
 // A node waits two seconds at most for the others, so a longer silence is its own.
 const patience = { seconds: 6, advice: "this node may be frozen or cut off, and any other node serves the same page" };
 
-export const clusterPanel = new Panel("#cluster", load, () => setPill(health, "bad", "Cluster unknown"), patience);
+export const clusterPanel = new Panel("#cluster", load, { onFailure: () => setPill(health, "bad", "Cluster unknown"), patience });

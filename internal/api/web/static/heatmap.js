@@ -24,6 +24,9 @@ const order = new Order();
 /** @type {{answer: Answer, rows: Series[]} | undefined} */
 let shown;
 
+/** @param {import("./address.js").View} view */
+const subjectOf = (view) => JSON.stringify([view.metric, view.match, view.from, view.to]);
+
 /** @param {AbortSignal} signal */
 async function load(signal) {
   const view = currentView();
@@ -32,12 +35,13 @@ async function load(signal) {
   // The last day is always kept, so a live map may reach back that far.
   const from = Math.min(parseTime(view.from, now), view.to === "now" ? now - day + hour : Infinity);
   const step = roundStep(Math.max(hour, (to - from) / mostColumns));
+  await api.checkLabels(view.match, "", signal);
   const answer = await api.query({
     metric: view.metric, match: view.match, by: "site", over: "count", from: floor(from, hour), to, step,
     detail: "summary", partial: view.partial && "true",
   }, signal);
 
-  shown = { answer, rows: order.arrange(answer.series, JSON.stringify([view.metric, view.match, view.from, view.to])) };
+  shown = { answer, rows: order.arrange(answer.series, subjectOf(view)) };
   const left = answer.unavailable?.length;
   title.textContent = `Completeness by site and ${step === "1h" ? "hour" : step}` +
     (left ? ` (${format.counted(left, "site")} unavailable)` : "");
@@ -130,4 +134,4 @@ canvas.addEventListener("click", (event) => {
   if (cell) open(cell.s.labels.site, ...cell.range);
 });
 
-export const heatMapPanel = new Panel("#completeness", load);
+export const heatMapPanel = new Panel("#completeness", load, { subject: () => subjectOf(currentView()) });

@@ -3,7 +3,7 @@
 /** @import { Series } from "./types.js" */
 
 /** @param {number[]} counts */
-export const total = (counts) => counts.reduce((a, b) => a + b, 0);
+const total = (counts) => counts.reduce((a, b) => a + b, 0);
 
 /** @param {Series} s */
 export const keyOf = (s) => JSON.stringify(Object.entries(s.labels).sort());

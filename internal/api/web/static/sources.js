@@ -74,7 +74,7 @@ async function load(signal) {
   const view = currentView();
   chartSite.hidden = !view.site;
   title.textContent = view.site ? `Sources of ${view.site}` : "Sources";
-  const cell = JSON.stringify([view.metric, view.match, view.site, view.since, view.until]);
+  const cell = JSON.stringify([view.metric, view.match, view.site, view.since || view.from, view.until || view.to]);
   if (cell !== shownCell) {
     Object.assign(wanted, { sources: pageSize, holes: pageSize });
     list.replaceChildren();
@@ -89,6 +89,7 @@ async function load(signal) {
   chartSite.onclick = () => go({ match, by: "site" });
   const now = floor(api.now(), 1000);
   const [from, to] = [view.since || view.from, view.until || view.to].map((t) => parseTime(t, now));
+  await api.checkLabels(view.match, "", signal);
   const answer = await api.query({ metric: view.metric, match, from, to, over: "count", detail: "holes" }, signal);
 
   const reports = (answer.sources ?? []).sort((a, b) => b.missing - a.missing);

@@ -26,7 +26,11 @@ export function parseDuration(text) {
 export function parseTime(text, now) {
   if (text === "now") return now;
   if (text.startsWith("now-")) return now - parseDuration(text.slice(4));
-  if (/^\d+$/.test(text)) return Number(text);
+  if (/^\d+$/.test(text)) {
+    // As milliseconds, a year, a count of seconds or a date such as 20270105 would lie in the 1970s or the 2600s.
+    if (text === "0" || Number(text) >= 1e11 && !/^(19|20)\d\d[01]\d[0-3]\d(\d{4}|\d{6})$/.test(text)) return Number(text);
+    throw new Error(`"${text}" is not a time; a number is Unix milliseconds, so write a date as 2027-01-05`);
+  }
   const parts = /^(\d{4}-\d\d-\d\d)(?:[T ]([\d:.]+)(Z|[+-]\d\d:\d\d)?)?$/.exec(text);
   // Date.parse takes 30 February for 2 March, so the date must survive a round trip.
   const real = parts && new Date(parts[1]).toJSON()?.startsWith(parts[1]);
@@ -49,6 +53,18 @@ const roundSteps = "1s 2s 5s 10s 15s 30s 1m 2m 5m 10m 15m 30m 1h 2h 3h 6h 12h 1d
  */
 export function roundStep(least) {
   return roundSteps.find((step) => parseDuration(step) >= least) ?? `${Math.ceil(least / day)}d`;
+}
+
+/**
+ * Chooses the round duration to which the relative ends of a range move outward, so that buckets
+ * stay put between refreshes: the step if that adds at most a fiftieth, and never over a day, which
+ * is how much more than its retention an archive keeps.
+ * @param {number} length of the range
+ * @param {number} step
+ */
+export function grain(length, step) {
+  const most = Math.min(length / 50, day);
+  return step <= most ? step : roundSteps.map(parseDuration).findLast((ms) => ms <= most) ?? 1;
 }
 
 /**

@@ -2,7 +2,7 @@
 
 export type Figure = number | "NaN" | "Infinity" | "-Infinity";
 
-export type Tone = "good" | "warn" | "bad";
+export type Tone = "" | "good" | "warn" | "bad";
 
 export interface Series {
   labels: Record<string, string>;
