@@ -19,7 +19,6 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 0, "how many seeds to run")
 	episodes  = flag.Int("episodes", 4, "how many episodes of faults a seed has")
-	rate      = flag.Int("rate", 40, "writes a second, and about as many questions")
 	without   = flag.String("without", "", "kinds of fault to leave out, with commas between")
 )
 
@@ -43,8 +42,8 @@ func runSeed(t *testing.T, seed uint64) {
 		t.Logf("%d events in %v", len(events), events[len(events)-1].End)
 	}
 	if report != "" {
-		t.Errorf("%s\nevidence: %s\nreplay: go test ./internal/lab/chaos -count 5 -seeds 1 -seed %d -episodes %d -rate %d -without '%s'",
-			report, w.keepEvidence(seed), seed, *episodes, *rate, *without)
+		t.Errorf("%s\nevidence: %s\nreplay: go test ./internal/lab/chaos -count 5 -seeds 1 -seed %d -episodes %d -without '%s'",
+			report, w.keepEvidence(seed), seed, *episodes, *without)
 	}
 }
 

@@ -23,6 +23,7 @@ var faults = []fault{
 	{"full", 3, (*world).fillDisk},
 	{"sync", 1, (*world).failSyncs},
 	{"isolate", 5, (*world).isolate},
+	{"freeze", 3, (*world).freeze},
 	{"cut", 4, (*world).cutLink},
 	{"slow", 3, (*world).slowLinks},
 	{"mend", 3, (*world).mend},
@@ -50,14 +51,16 @@ func (w *world) episode() bool {
 	if w.random.IntN(3) > 0 && chosen("move") {
 		w.moveSeats(w.shuffled())
 	}
-	hosts := w.shuffled()
+	hosts, piling := w.shuffled(), w.random.IntN(3) == 0
 	for range 1 + w.random.IntN(4) {
 		w.pause()
-		// The faults of a burst come at one moment, mostly each to another node.
+		// The faults of a burst come at one moment. They pile up on one node, or go round them all.
 		for range 1 + w.random.IntN(3) {
 			deck[w.random.IntN(len(deck))].do(w, hosts)
-			if hosts = append(hosts[1:], hosts[0]); w.random.IntN(5) == 0 {
+			if w.random.IntN(6) == 0 {
 				hosts = w.shuffled()
+			} else if !piling {
+				hosts = append(hosts[1:], hosts[0])
 			}
 		}
 		for _, finish := range w.afterBurst {
@@ -161,6 +164,14 @@ func (w *world) isolate(hosts []*host) {
 	w.note("isolate "+h.name, h)
 	others := slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == h })
 	w.setLinks(h, others, memnet.Link{Cut: true}, memnet.Link{Cut: true})
+}
+
+// freeze holds back all that a node sends and receives, users' requests too, and then lets it go at
+// once. Unlike a stopped process, the node sees the time pass.
+func (w *world) freeze(hosts []*host) {
+	h, length := hosts[0], w.between(100*time.Millisecond, 3*time.Second).Round(time.Millisecond)
+	w.note(fmt.Sprintf("freeze %s for %v", h.name, length), h)
+	w.network.Hold(h.name, length)
 }
 
 // cutLink parts a node from one or two others, in one direction or both.

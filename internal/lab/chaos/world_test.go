@@ -26,7 +26,7 @@ const (
 	retention    = 5 * day
 	replaceAfter = 40 * time.Second
 	// healWithin is how long the cluster may take to be whole again once every fault is over.
-	healWithin = 3 * time.Minute
+	healWithin = time.Minute
 )
 
 // midnight is when a day expires. Each run begins shortly before it.
@@ -118,7 +118,7 @@ func (w *world) run(episodes int) {
 func (w *world) found() drive.Config {
 	founders := 3 + w.random.IntN(2)
 	users := w.network.Start("users")
-	cfg := drive.Config{Sites: 48, Rate: *rate, Settle: healWithin, Client: client.Config{Transport: &http.Transport{
+	cfg := drive.Config{Sites: 48, Rate: oneOf(w, 15, 30, 60), Settle: healWithin, Client: client.Config{Transport: &http.Transport{
 		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return users.Dial(ctx, address) },
 		MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second,
 	}}}

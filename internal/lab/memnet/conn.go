@@ -51,8 +51,13 @@ func (c *conn) enqueue(data []byte) {
 	}
 }
 
+func (c *conn) arrival(s segment) time.Time {
+	held := c.process.network.held
+	return slices.MaxFunc([]time.Time{s.due, held[c.process.host], held[c.other.process.host]}, time.Time.Compare)
+}
+
 func (c *conn) dropUndelivered() {
-	first := slices.IndexFunc(c.incoming, func(s segment) bool { return c.inbound().Cut || s.due.After(time.Now()) })
+	first := slices.IndexFunc(c.incoming, func(s segment) bool { return c.inbound().Cut || c.arrival(s).After(time.Now()) })
 	if first >= 0 {
 		c.incoming = c.incoming[:first]
 	}
@@ -91,9 +96,9 @@ func (c *conn) take(p []byte) (n int, until time.Time, err error) {
 		return 0, until, nil
 	}
 	next := &c.incoming[0]
-	if next.due.After(now) {
-		if until.IsZero() || next.due.Before(until) {
-			until = next.due
+	if due := c.arrival(*next); due.After(now) {
+		if until.IsZero() || due.Before(until) {
+			until = due
 		}
 		return 0, until, nil
 	}

@@ -17,6 +17,7 @@ type Network struct {
 	delay     time.Duration
 	listeners map[string]*listener
 	links     map[[2]string]Link
+	held      map[string]time.Time
 	conns     map[*conn]struct{}
 }
 
@@ -30,7 +31,8 @@ type Link struct {
 // New returns a network on which bytes take the given time.
 func New(delay time.Duration) *Network {
 	return &Network{
-		delay: delay, listeners: map[string]*listener{}, links: map[[2]string]Link{}, conns: map[*conn]struct{}{},
+		delay: delay, listeners: map[string]*listener{}, links: map[[2]string]Link{},
+		held: map[string]time.Time{}, conns: map[*conn]struct{}{},
 	}
 }
 
@@ -42,11 +44,20 @@ func (n *Network) SetLink(from, to string, l Link) {
 	n.wakeAll()
 }
 
+// Hold keeps bytes from reaching a host, or coming from it, for some time.
+func (n *Network) Hold(host string, d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.held[host] = time.Now().Add(d)
+	n.wakeAll()
+}
+
 // Heal makes every link sound.
 func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.links)
+	clear(n.held)
 	n.wakeAll()
 }
 
