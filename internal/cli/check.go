@@ -29,6 +29,8 @@ type checkRunCmd struct {
 	Settle time.Duration     `default:"2m" help:"How long to wait at the end for what is outstanding."`
 	Relay  string            `placeholder:"URL" help:"Also feed this remote-write URL, of a relay run with --metric check_relayed --interval 1s."`
 	Agent  map[string]string `placeholder:"MACHINE=FILE" help:"Also follow an agent run with --running-jobs 'date +%s%3N | tee -a FILE'."`
+
+	RestoreTo []string `placeholder:"URL" help:"Also make backups, and restore them in the end into this empty archive, which takes the same credentials."`
 }
 
 func (c *checkRunCmd) Run(ctx context.Context, console *Console) error {
@@ -50,7 +52,14 @@ func (c *checkRunCmd) Run(ctx context.Context, console *Console) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.For)
 	defer cancel()
-	err = drive.Run(ctx, drive.Config{Client: cfg, Names: c.Names, Sites: c.Sites, Rate: c.Rate, Settle: c.Settle, Relay: c.Relay, Agents: c.Agent}, file)
+	run := drive.Config{
+		Client: cfg, Names: c.Names, Sites: c.Sites, Rate: c.Rate, Settle: c.Settle, Relay: c.Relay, Agents: c.Agent,
+	}
+	if c.RestoreTo != nil {
+		run.RestoreTo = new(cfg)
+		run.RestoreTo.URLs = c.RestoreTo
+	}
+	err = drive.Run(ctx, run, file)
 	if info, statErr := file.Stat(); statErr == nil && info.Size() == 0 {
 		return errors.Join(err, file.Close(), os.Remove(c.Record))
 	}

@@ -37,6 +37,12 @@ type feed struct {
 	last float64
 	// logged is the time in the newest line of an agent's log that has been recorded.
 	logged int64
+	// period is the one that an agent has declared, once it is known.
+	period client.Duration
+	// late is samples that a relay will be given out of order.
+	late []record.Sample
+	// scrapes counts those that it was given in order.
+	scrapes int
 }
 
 func (r *run) feeds() []*feed {
@@ -49,7 +55,7 @@ func (r *run) feeds() []*feed {
 	}
 	for machine, file := range r.Agents {
 		f := &feed{run: r, machine: machine, metric: AgentMetric, begun: begun}
-		f.give = func(context.Context) { f.readLog(file) }
+		f.give = func(ctx context.Context) { f.learnPeriod(ctx); f.readLog(file) }
 		feeds = append(feeds, f)
 	}
 	return feeds
@@ -97,11 +103,11 @@ func (f *feed) await(ctx context.Context) {
 	}
 }
 
-// scrape sends the relay one sample until it takes it, as Prometheus would. Some scrapes
-// are missed, some give NaN, and some are sent twice.
+// scrape takes one sample for the relay. Some scrapes are missed, some give NaN, and some are
+// overtaken by later ones, as happens when a sender has several queues.
 func (f *feed) scrape(ctx context.Context) {
 	sample := record.Sample{Machine: f.machine, Metric: f.metric, Time: time.Now().UnixMilli(), Value: client.Float(f.last + 1 + rand.Float64())}
-	n := rand.N(20)
+	n, before := rand.N(20), f.last
 	if n == 0 {
 		return
 	} else if n == 1 && f.last != 0 {
@@ -109,6 +115,21 @@ func (f *feed) scrape(ctx context.Context) {
 	} else {
 		f.last = float64(sample.Value)
 	}
+	if n >= 17 && f.scrapes > 2 {
+		sample.Late, sample.Value, f.last = true, -sample.Value, before
+		f.late = append(f.late, sample)
+		return
+	}
+	f.scrapes++
+	f.push(ctx, sample)
+	for len(f.late) > 0 && rand.N(2) == 0 {
+		f.push(ctx, f.late[0])
+		f.late = f.late[1:]
+	}
+}
+
+// push sends the relay a sample until it takes it, as Prometheus would, and sometimes once more.
+func (f *feed) push(ctx context.Context, sample record.Sample) {
 	body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
 		Labels:  []prompb.Label{{Name: "__name__", Value: f.metric}, {Name: "instance", Value: f.machine}},
 		Samples: []prompb.Sample{{Timestamp: sample.Time, Value: float64(sample.Value)}},
@@ -132,10 +153,20 @@ func (f *feed) scrape(ctx context.Context) {
 	}
 }
 
+// learnPeriod looks up an agent's declaration, until it has found one.
+func (f *feed) learnPeriod(ctx context.Context) {
+	if f.period != 0 {
+		return
+	}
+	if listing, err := f.failover.Machines(ctx, client.MatchMachines(f.machine)); err == nil && len(listing.Machines) > 0 {
+		f.period = listing.Machines[len(listing.Machines)-1].Streams[f.metric].Period
+	}
+}
+
 // readLog records the values that an agent's collector has printed since the last look.
-// Whoever kills the agent adds a line with "killed" and the time.
+// Whoever kills the agent adds a line with "killed" and the time, or "off" if its machine went down too.
 func (f *feed) readLog(file string) {
-	e := record.Event{Kind: record.Fed, Way: record.Agent, Begin: f.log.Now(), Status: http.StatusOK}
+	e := record.Event{Kind: record.Fed, Way: record.Agent, Begin: f.log.Now(), Status: http.StatusOK, Period: f.period}
 	text, err := os.ReadFile(file)
 	sample := record.Sample{Machine: f.machine, Metric: f.metric}
 	for line := range strings.Lines(string(text)) {
@@ -143,14 +174,15 @@ func (f *feed) readLog(file string) {
 			break
 		}
 		number, killed := strings.CutPrefix(strings.TrimSpace(line), "killed ")
+		number, off := strings.CutPrefix(number, "off ")
 		var at int64
 		if at, err = strconv.ParseInt(number, 10, 64); err != nil {
 			break
 		}
-		if killed {
-			sample.Killed = at
+		if killed || off {
+			sample.Killed, sample.Off = at, off
 		} else {
-			sample.Time, sample.Value, sample.Killed = at, client.Float(at), 0
+			sample = record.Sample{Machine: f.machine, Metric: f.metric, Time: at, Value: client.Float(at)}
 		}
 		if sample.Time >= f.begun && at > f.logged {
 			f.last, f.logged = float64(sample.Value), at

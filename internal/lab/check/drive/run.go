@@ -50,6 +50,8 @@ type Config struct {
 	Relay string
 	// Agents maps the machine of each agent to the file in which its collector logs.
 	Agents map[string]string
+	// RestoreTo, if set, is an empty archive into which backups of the run are restored in the end.
+	RestoreTo *client.Config
 }
 
 type run struct {
@@ -128,15 +130,22 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	}
 	var imported []client.Query
 	workers.Go(func() { imported = r.runImports(ctx, requests, folder) })
+	var backups []savedBackup
+	if cfg.RestoreTo != nil {
+		workers.Go(func() { backups = r.makeBackups(ctx, folder) })
+	}
 
 	<-ctx.Done()
 	defer time.AfterFunc(cfg.Settle, giveUp).Stop()
 	workers.Wait()
 	r.readBack(requests, feeds, imported)
+	if len(backups) > 0 {
+		err = r.restore(requests, backups)
+	}
 	late := requests.Err() != nil
 	giveUp()
 	watchers.Wait()
-	if err := r.log.Flush(); err != nil {
+	if err := errors.Join(err, r.log.Flush()); err != nil {
 		return err
 	}
 	if late {

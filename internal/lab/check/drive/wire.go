@@ -67,6 +67,11 @@ func (r *run) viaClient(ctx context.Context, e *record.Event) {
 			e.Status = http.StatusUnprocessableEntity
 		}
 	}
+	noteError(e, err)
+}
+
+// noteError records the error of a call of the Go client, if it has one.
+func noteError(e *record.Event, err error) {
 	if err != nil {
 		e.Status, e.Error = 0, err.Error()
 		if refusal, ok := errors.AsType[*client.Error](err); ok {

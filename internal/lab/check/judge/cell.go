@@ -22,15 +22,20 @@ type cell struct {
 func (c *cell) certain() bool  { return c.Stored+c.AtLeast > 0 }
 func (c *cell) optional() bool { return !c.certain() && c.Missing > 0 }
 
-// cells reduces a source's readings, which are in order, in each bucket.
-func (s *source) cells(readings []atom, holes []hole, l limits, over string, edges []int64) []cell {
+// between returns those of some ordered readings that lie in [from, to).
+func between(readings []atom, from, to int64) []atom {
 	place := func(t int64) int {
 		return sort.Search(len(readings), func(i int) bool { return readings[i].time >= t })
 	}
+	return readings[place(from):place(to)]
+}
+
+// cells reduces a source's readings, which are in order, in each bucket.
+func (s *source) cells(readings []atom, holes []hole, l limits, over string, edges []int64) []cell {
 	cells := make([]cell, len(edges)-1)
 	for i := range cells {
 		from, to := edges[i], edges[i+1]
-		in := readings[place(from):place(to)]
+		in := between(readings, from, to)
 		holeAfter := len(in) == 0 || slices.ContainsFunc(holes, func(h hole) bool { return h.from > in[len(in)-1].time && h.from < to })
 		cells[i] = reduce(in, s.counts(holes, len(in), from, to), holeAfter, l, over)
 	}

@@ -44,7 +44,7 @@ type fact struct {
 	atoms []atom
 	// code is that of the first refusal.
 	code string
-	// doubtful is set if a try got no verdict.
+	// doubtful is set if a try got no verdict, or may have: the Go client does not show its tries.
 	doubtful bool
 	// places are the atoms' indexes in the source, if the fact was not refused.
 	places []int
@@ -136,7 +136,7 @@ func (j *judge) readWrites() {
 				j.checkExpiry(e, s, f.atoms[0], code)
 			}
 			f.note(e, e.Result != nil && code == "", code != "")
-			f.code, f.doubtful = cmp.Or(f.code, code), f.doubtful || !e.Decided()
+			f.code, f.doubtful = cmp.Or(f.code, code), f.doubtful || !e.Decided() || e.Way == record.Client
 		}
 		for i, r := range e.Write.Runs {
 			s := j.source(r.Machine, r.Metric)

@@ -20,6 +20,8 @@ const agentTick = 1250
 // fedSource is what an agent, a relay or an import was given for one machine.
 type fedSource struct {
 	way record.Way
+	// period is set for an agent.
+	period int64
 	// samples are in the order of their times.
 	samples []record.Sample
 	// shown has the first answer that showed each value.
@@ -65,11 +67,12 @@ func (j *judge) readFeeds() {
 				j.fed[match] = &fedSource{way: e.Way, shown: map[float64]*record.Event{}}
 			}
 			f := j.fed[match]
+			f.period = cmp.Or(f.period, int64(e.Period))
 			if i, known := slices.BinarySearchFunc(f.samples, s, func(a, b record.Sample) int { return cmp.Compare(a.Time, b.Time) }); !known {
 				f.samples = slices.Insert(f.samples, i, s)
 				j.count(Feeds, "samples by "+string(e.Way), 1)
 			} else if s.Killed != 0 {
-				f.samples[i].Killed = s.Killed
+				f.samples[i] = s
 				j.count(Feeds, "kills of an agent", 1)
 			}
 			if n == 0 && e.Way == record.Import && e.Decided() {
@@ -80,7 +83,7 @@ func (j *judge) readFeeds() {
 	for match, f := range j.fed {
 		readBack := false
 		for _, e := range j.events {
-			if answered(e, record.Readings) && e.Query.Match == match && len(e.Readings.Sources) == 1 {
+			if answered(e, record.Readings) && e.Query.Match == match && len(e.Readings.Sources) > 0 {
 				j.checkFed(e, f, finish)
 				readBack = readBack || e.Begin >= finish
 			}
@@ -91,10 +94,20 @@ func (j *judge) readFeeds() {
 	}
 }
 
+// joinTerms puts together the entries that one machine has in an answer, one for each of its terms.
+func joinTerms(terms []client.SourceReadings) *client.SourceReadings {
+	all := &client.SourceReadings{Report: client.Report{Machine: terms[0].Machine}}
+	for _, t := range terms {
+		all.Runs, all.Gaps, all.Tails = append(all.Runs, t.Runs...), append(all.Gaps, t.Gaps...), append(all.Tails, t.Tails...)
+	}
+	return all
+}
+
 // checkFed checks one answer about a fed source. One that began after finish must have everything.
 func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 	j.count(Feeds, "answers", 1)
-	got := &e.Readings.Sources[0]
+	got := joinTerms(e.Readings.Sources)
+	j.checkPauses(e, f, got)
 	first, last := f.samples[0].Time, f.samples[len(f.samples)-1].Time
 	given := map[float64]int64{}
 	for _, s := range f.samples {
@@ -114,33 +127,28 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 			f.shown[v] = e
 		}
 	}
-	inGap := func(t int64) bool {
-		return slices.ContainsFunc(got.Gaps, func(g client.Gap) bool { return g.From <= t && t < g.To })
-	}
-	inHole := func(t int64) bool {
-		return inGap(t) || slices.ContainsFunc(got.Tails, func(h client.Tail) bool { return h.From <= t && (h.To == 0 || t < h.To) })
-	}
+	holeAt := func(t int64) bool { return inHole(&got.Report, t) }
 	// An import moves its source's beginning back, so rows before all that the answer shows are not yet its business.
 	begun := f.way != record.Import
 	for i, s := range f.samples {
 		v, before := float64(s.Value), f.samples[max(0, i-1)]
 		between, file := (s.Time+before.Time)/2, f.imported(e, s.Time, s.Time)
 		silent := f.way != record.Agent && s.Time-before.Time > silence[f.way] && begun
-		begun = begun || stored[v] || file != nil || inHole(s.Time)
+		begun = begun || stored[v] || file != nil || holeAt(s.Time)
 		switch earlier := f.shown[v]; {
 		case !stored[v] && earlier != nil && earlier.End < e.Begin:
 			j.fail(Feeds, e, "%s: the sample at %d is absent, but line %d showed it", got.Machine, s.Time, earlier.Line)
-		case !stored[v] && s.Killed != 0 && s.Killed-s.Time <= agentTick && !inGap(s.Time):
+		case !stored[v] && s.Killed != 0 && s.Killed-s.Time <= agentTick && !inGap(&got.Report, s.Time):
 			continue // The agent may have died before it numbered this value, which is then no reading.
-		case !stored[v] && !math.IsNaN(v) && e.Begin >= finish:
+		case !stored[v] && !math.IsNaN(v) && !s.Late && e.Begin >= finish:
 			j.fail(Feeds, e, "%s: the sample at %d never arrived", got.Machine, s.Time)
 		case !stored[v] && !math.IsNaN(v) && file != nil:
 			j.fail(Feeds, e, "%s: the row at %d is absent, but line %d imported it", got.Machine, s.Time, file.Line)
-		case !stored[v] && begun && !inHole(s.Time):
+		case !stored[v] && begun && !holeAt(s.Time):
 			j.fail(Feeds, e, "%s: the sample at %d is absent, and no hole says so", got.Machine, s.Time)
-		case silent && !inHole(between):
+		case silent && !holeAt(between):
 			j.fail(Feeds, e, "%s: the silence before %d is no hole", got.Machine, s.Time)
-		case !silent && stored[v] && stored[float64(before.Value)] && f.imported(e, before.Time, s.Time) != nil && inHole(between):
+		case !silent && stored[v] && stored[float64(before.Value)] && f.imported(e, before.Time, s.Time) != nil && holeAt(between):
 			j.fail(Feeds, e, "%s: there is a hole before %d, where a file had none", got.Machine, s.Time)
 		default:
 			continue

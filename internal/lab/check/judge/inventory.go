@@ -122,7 +122,7 @@ func (j *judge) addStage(m *machine, s *stage) {
 // version is the inventory version that a reply names, or 0.
 func version(e *record.Event) uint64 {
 	switch {
-	case e.Status != 200 || e.Malformed != "":
+	case e.Status != 200 || e.Malformed != "" || e.Kind == record.Restored:
 		return 0
 	case e.Answer != nil:
 		return e.Answer.Inventory

@@ -81,6 +81,31 @@ func killAgent(l lines, last int, after int64) {
 	run.Values[0] = float64(fed.Samples[0].Value)
 }
 
+// stopAgent makes the two samples an agent's, with a slot between them in which it took nothing.
+func stopAgent(l lines) {
+	killAgent(l, 0, 1)
+	l[lineFed].Period = 500
+	run := &l[lineFedBack].Readings.Sources[0].Runs[0]
+	run.Values = append(run.Values, float64(l[lineFed].Samples[1].Value))
+}
+
+// restore makes the reading of the source that of a restored archive, and returns its entry.
+func restore(l lines) *client.SourceReadings {
+	l[lineReadings].Kind, l[lineReadings].Way = record.Restored, ""
+	return &l[lineReadings].Readings.Sources[0]
+}
+
+// overtake makes the relay's second sample a late one that is not stored.
+func overtake(l lines) {
+	l[lineFed].Samples[1].Late = true
+	run := &l[lineFedBack].Readings.Sources[0].Runs[0]
+	run.Values = run.Values[:1]
+}
+
+func leaveTail(l lines) {
+	l[lineFedBack].Readings.Sources[0].Tails = []client.Tail{{From: midnight + 500, To: midnight + 1500}}
+}
+
 func TestSoundRecordsPass(t *testing.T) {
 	for name, change := range map[string]func(lines) []Fault{
 		"as it is":                         func(lines) []Fault { return nil },
@@ -88,6 +113,10 @@ func TestSoundRecordsPass(t *testing.T) {
 		"an import":                        func(l lines) []Fault { asImport(l); return nil },
 		"a range from the horizon":         func(l lines) []Fault { l[lineLayout].Cluster.Horizon = midnight; return nil },
 		"an agent is killed within a tick": func(l lines) []Fault { killAgent(l, 1, 500); return nil },
+		"a stopped agent leaves a hole":    func(l lines) []Fault { stopAgent(l); leaveTail(l); return nil },
+		"a machine that was off pauses":    func(l lines) []Fault { stopAgent(l); l[lineFed].Samples[2].Off = true; return nil },
+		"a late sample leaves a hole":      func(l lines) []Fault { overtake(l); leaveTail(l); return nil },
+		"a restore":                        func(l lines) []Fault { restore(l); return nil },
 		"a refusal with two out": func(l lines) []Fault {
 			refuse(l[lineSeesMark])
 			return []Fault{{At: l[1].Wall.Add(16 * time.Second), Name: "cut", Out: []string{"n2"}}}
@@ -183,6 +212,13 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			killAgent(l, 1, 500)
 			l[lineFedBack].Readings.Sources[0].Gaps = []client.Gap{{From: midnight + 1000, To: midnight + 2000}}
 		}},
+		{Feeds, "the machine was running", stopAgent},
+		{Feeds, "no hole says so", overtake},
+		{Restores, "no hole says so", func(l lines) { restore(l).Gaps = nil }},
+		{Restores, "and is not restored", func(l lines) { s := restore(l); s.Runs = s.Runs[:1] }},
+		{Restores, "was not saved", func(l lines) { restore(l).Runs[0].Values[0]++ }},
+		{Restores, "was declared before", func(l lines) { restore(l); l[lineReadings].Readings.Sources = nil }},
+		{Restores, "the restore failed", func(l lines) { restore(l); l[lineReadings].Query = nil }},
 		{Feeds, "never given", func(l lines) { l[lineFedBack].Readings.Sources[0].Runs[0].Times[1]++ }},
 		{Feeds, "is no hole", func(l lines) {
 			l[lineFed].Samples[1].Time += 900

@@ -84,7 +84,8 @@ func (j *judge) checkNearExpiry(e *record.Event) {
 		} else {
 			j.checkFigures(&rest)
 		}
-	case e.Kind == record.PromQL && e.Status == 422 && q.To-int64(q.Step) < most, e.Status == 422 && e.Code == expired:
+	case e.Kind == record.PromQL && e.Status == 422 && (q.To-int64(q.Step) < most || least < most),
+		e.Status == 422 && e.Code == expired:
 		j.count(Retention, "questions refused", 1)
 	case e.Status != 200:
 		j.fail(Retention, e, "a range from %d, with the horizon at %d, got %d: %s", q.From, most, e.Status, e.Error)

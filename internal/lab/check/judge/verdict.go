@@ -37,11 +37,14 @@ const (
 	Inventory Promise = "inventory"
 	Form      Promise = "form of replies"
 	Feeds     Promise = "agent, relay and import"
+	Restores  Promise = "backup and restore"
 	Retention Promise = "retention"
 )
 
 // Promises lists them in the order of a report.
-var Promises = []Promise{Saved, Once, Honest, Monotonic, NotSilent, Narrowing, Available, Conflicts, Inventory, Form, Feeds, Retention}
+var Promises = []Promise{
+	Saved, Once, Honest, Monotonic, NotSilent, Narrowing, Available, Conflicts, Inventory, Form, Feeds, Restores, Retention,
+}
 
 // Violation is a broken promise, with the event that shows it.
 type Violation struct {
@@ -119,6 +122,10 @@ func Judge(events []*record.Event, faults []Fault, retention time.Duration) *Ver
 func (j *judge) checkReply(e *record.Event) {
 	switch {
 	case e.Kind == record.Probe || e.Kind == record.Fed:
+		return
+	case e.Kind == record.Restored:
+		j.checkRestored(e)
+		return
 	case e.Malformed != "":
 		j.fail(Form, e, "%s", e.Malformed)
 	case e.Status >= 500 && e.Status != 503:
@@ -135,7 +142,7 @@ func (j *judge) checkReply(e *record.Event) {
 	default:
 		j.checkFigures(e)
 	}
-	if e.Status != 0 && e.Kind != record.Probe && e.Kind != record.Fed {
+	if e.Status != 0 {
 		j.count(Form, fmt.Sprintf("%s by %s", e.Kind, e.Way), 1)
 	}
 }

@@ -36,7 +36,10 @@ const (
 	Readings Kind = "readings" // Query and Readings
 	PromQL   Kind = "promql"   // Query and Matrix
 	Fed      Kind = "fed"      // Samples, given to an agent, a relay or an import
-	Finish   Kind = "finish"   // all deliveries are over; what follows reads everything back
+	// Restored has Query and Readings of a second archive, after the restore of a backup that was
+	// made from Begin to End. Without a Query, the restore failed.
+	Restored Kind = "restored"
+	Finish   Kind = "finish" // all deliveries are over; what follows reads everything back
 )
 
 // Way is how a request travelled.
@@ -85,6 +88,8 @@ type Event struct {
 	Readings    *client.Readings    `json:"readings,omitempty"`
 	Matrix      prom.Matrix         `json:"matrix,omitempty"`
 	Samples     []Sample            `json:"samples,omitempty"`
+	// Period is the declared one of an agent's samples, once it is known.
+	Period client.Duration `json:"period,omitempty"`
 }
 
 // The usual times between the samples of a relay and of an import, in milliseconds.
@@ -103,6 +108,10 @@ type Sample struct {
 	Value   client.Float `json:"value"`
 	// Killed is when the agent was killed, on a sample that is named again as the last before that.
 	Killed int64 `json:"killed,omitempty"`
+	// Off says, on such a sample, that the whole machine was off from then until the next one.
+	Off bool `json:"off,omitempty"`
+	// Late marks a sample that a relay was given after newer ones. It may end as a hole.
+	Late bool `json:"late,omitempty"`
 }
 
 // Decided reports whether the archive gave its verdict on a request, for or against.
@@ -206,6 +215,8 @@ func (e *Event) whole() bool {
 		return e.Query != nil && (failed || e.Answer != nil)
 	case Readings:
 		return e.Query != nil && (failed || e.Readings != nil)
+	case Restored:
+		return failed || e.Query != nil && e.Readings != nil
 	case PromQL:
 		return e.Query != nil
 	}
