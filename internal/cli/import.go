@@ -3,11 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 	_ "time/tzdata" // --timezone must work on a machine without a zone database
 
@@ -25,16 +25,20 @@ type importCmd struct {
 	Metric        string          `required:"" help:"The metric that the values belong to."`
 	Site          string          `required:"" help:"The site to which the machines belong."`
 	Machine       string          `xor:"machine" required:"" placeholder:"NAME" help:"The machine of every row. Give this or --machine-column."`
-	MachineColumn string          `xor:"machine" required:"" placeholder:"COLUMN" help:"The column that names each row's machine: its name, or its position from 1."`
-	TimeColumn    []string        `sep:"none" placeholder:"COLUMN" help:"The column of times, if there is doubt. Give it twice for a date and a time of day."`
+	MachineColumn []string        `xor:"machine" required:"" sep:"none" placeholder:"COLUMN" help:"The column that names each row's machine: its name, or its position from 1. Several are joined with slashes."`
+	TimeColumn    []string        `sep:"none" placeholder:"COLUMN" help:"The column of times, if there is doubt. Repeat it for a time that takes several."`
 	ValueColumn   string          `placeholder:"COLUMN" help:"The column of values, if there is doubt."`
+	Where         []string        `sep:"none" placeholder:"COLUMN=TEXT" help:"Take only the rows that have this text in this column. May be repeated."`
 	Min           *float64        `placeholder:"X" help:"The least possible value. Without it, holes have no lower bound."`
 	Max           *float64        `placeholder:"X" help:"The greatest possible value. Without it, holes have no upper bound."`
 	Period        client.Duration `placeholder:"DURATION" help:"The usual time between readings; a longer silence is unknown (default: the most common step)."`
-	Resolution    client.Duration `placeholder:"DURATION" help:"The least time between two readings, also in files still to come (default: half the period, or less if the rows need it)."`
+	Resolution    client.Duration `placeholder:"DURATION" help:"The least time between two readings, also in files still to come (default: a second, or less if the rows need it)."`
+	OpenSilences  bool            `help:"Leave all of a short silence in a punctual file unknown, not only the times at which rows were due, so that any other file can fill it."`
+	Date          string          `placeholder:"YYYY-MM-DD" help:"The day of the first row, if the rows have only times of day."`
 	Timezone      string          `default:"UTC" placeholder:"ZONE" help:"The zone of times that name none, such as Europe/London (default: ${default})."`
-	DateOrder     string          `enum:",dmy,mdy" default:"" placeholder:"dmy|mdy" help:"How to read 01/02/2024, if the file does not tell."`
+	DateOrder     string          `enum:",dmy,mdy,ymd" default:"" placeholder:"dmy|mdy|ymd" help:"How to read 01/02/24, if the file does not tell."`
 	Decimal       string          `enum:",point,comma" default:"" placeholder:"point|comma" help:"The decimal sign, if the file does not tell."`
+	ShortRows     string          `enum:"stop,keep,skip" default:"stop" help:"Given a row that may be cut off: stop before writing, keep it as it is, or skip it."`
 	OnConflict    string          `enum:"stop,first,last,skip" default:"stop" help:"Given two values for one time: stop before writing, keep the first, keep the last, or skip both and leave a gap."`
 }
 
@@ -43,8 +47,16 @@ func (c *importCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return fmt.Errorf("--timezone: %w: give a name such as UTC, Local or America/New_York", err)
 	}
-	if len(c.TimeColumn) > 2 {
-		return errors.New("--time-column may be given twice at most: for a date and a time of day")
+	if _, err := time.Parse(time.DateOnly, c.Date); err != nil && c.Date != "" {
+		return fmt.Errorf("--date %q: write it like 2024-01-31", c.Date)
+	}
+	where := map[string]string{}
+	for _, condition := range c.Where {
+		column, text, ok := strings.Cut(condition, "=")
+		if _, twice := where[column]; !ok || twice {
+			return fmt.Errorf("--where %s: give COLUMN=TEXT, once for each column", condition)
+		}
+		where[column] = text
 	}
 	limits := spool.Limits{Min: (*client.Float)(c.Min), Max: (*client.Float)(c.Max)}
 	if err := checkNames(c.Site, cmp.Or(c.Machine, "any"), nil, map[string]spool.Limits{c.Metric: limits}); err != nil {
@@ -58,8 +70,9 @@ func (c *importCmd) Run(ctx context.Context, console *Console) error {
 	bar := &stageBar{out: console.Err}
 	summary, err := importer.Import(ctx, archive, importer.Options{
 		Files: c.Files, Metric: c.Metric, Site: c.Site, Machine: c.Machine,
-		MachineColumn: c.MachineColumn, TimeColumns: c.TimeColumn, ValueColumn: c.ValueColumn,
-		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution,
+		MachineColumns: c.MachineColumn, TimeColumns: c.TimeColumn, ValueColumn: c.ValueColumn, Where: where,
+		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution, OpenSilences: c.OpenSilences,
+		Date: c.Date, ShortRows: c.ShortRows,
 		Zone: zone, DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
 	})
 	bar.end()
@@ -85,13 +98,17 @@ func (c *importCmd) report(out io.Writer, s *importer.Summary) {
 		what string
 	}{
 		{s.Known, "readings that the archive held already"},
-		{s.Empty, "times without a value, which are gaps"},
+		{s.Empty, "rows without a value"},
 		{s.Silences, "silences, which are unknown"},
+		{s.Outlasted, "steps longer than the declared hold, whose rest is unknown"},
+		{s.WithoutHold, "machines without a hold, whose levels are unknown between readings: import all their files again at once"},
 		{s.Repeats, "repeated rows, counted once"},
 		{s.Conflicts, "times with several values, settled by --on-conflict " + c.OnConflict},
 		{s.LeftOut, "rows left out, because they do not fit what the archive holds"},
 		{s.Expired, "rows left out, because they are older than the archive keeps"},
 		{s.BeyondLimits, "values beyond --min or --max, which no longer bound their sources"},
+		{s.Short, "rows left out, because they may be cut off"},
+		{s.Others, "rows of other series, passed over"},
 		{s.Notes, "lines of words or totals, passed over"},
 	} {
 		if figure.n > 0 {

@@ -1,5 +1,6 @@
 // Package cadence holds the rules for readings that arrive without numbers. Such data cannot tell
-// a loss from a pause, so all that can be known of it comes from its usual interval.
+// a loss from a pause, so all that can be known of it comes from its pace: the step at which
+// readings were due at that time. See journal/unnumbered-data.md.
 //
 // Times and intervals are in milliseconds.
 package cadence
@@ -11,13 +12,11 @@ import (
 
 // Silent tells whether a step between two readings is too long to be jitter: it is nearer to two
 // usual intervals than to one. What happened in a silence is unknown.
-func Silent(step, interval int64) bool { return step > interval+interval/2 }
+func Silent(step, interval int64) bool { return step > Hold(interval) }
 
-// Period returns the widest slot that divides the usual interval and never holds two readings, if
-// they are at least shortest apart. It is at most half the interval, to leave room for jitter that
-// has not been seen yet.
-func Period(interval, shortest int64) int64 {
-	limit, best := min(interval/2, shortest), int64(1)
+// Period returns the widest slot that divides the usual interval, and is no wider than limit.
+func Period(interval, limit int64) int64 {
+	best := int64(1)
 	for d := int64(1); d*d <= interval; d++ {
 		if interval%d != 0 {
 			continue
@@ -31,6 +30,10 @@ func Period(interval, shortest int64) int64 {
 	}
 	return best
 }
+
+// Hold returns how long a reading must stand for the level, so that no step short of a silence
+// leaves its source off.
+func Hold(interval int64) int64 { return interval + interval/2 }
 
 // Usual returns the usual interval of a source, given some of its steps, which it sorts. That is
 // the most common step. An average or a median would be pulled about by silences and extra rows.

@@ -3,16 +3,21 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // machinesPerDeclaration keeps a declaration well under the size of a request.
 const machinesPerDeclaration = 10_000
+
+// longestHold is within what the archive allows.
+const longestHold = 365 * model.Day
 
 // lookUp finds what is declared already, and chooses a period for the other sources.
 func (j *job) lookUp(ctx context.Context) error {
@@ -27,7 +32,7 @@ func (j *job) lookUp(ctx context.Context) error {
 		}
 	}
 	for _, s := range j.sources {
-		s.period = cmp.Or(int64(j.Resolution), cadence.Period(s.interval, s.shortest))
+		s.period = cmp.Or(int64(j.Resolution), s.finestPeriod())
 		s.start, s.end = model.Forever, model.Forever
 		machine := declared[s.machine]
 		if machine == nil {
@@ -35,7 +40,7 @@ func (j *job) lookUp(ctx context.Context) error {
 		}
 		s.machineKnown = true
 		if stream, ok := machine.Streams[j.Metric]; ok {
-			s.stream, s.period = &stream, int64(stream.Period)
+			s.stream, s.period, s.hold = &stream, int64(stream.Period), int64(stream.Hold)
 			s.start = model.Floor(*cmp.Or(stream.History, stream.Start, machine.Start), s.period)
 		}
 		if machine.End != nil {
@@ -43,6 +48,43 @@ func (j *job) lookUp(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// chooseHold gives a hold to a source that has none. One that exists gets it only if the rows cover
+// all that it stores, since a pause elsewhere that outlasted the hold would pass for a machine that
+// was off.
+func (j *job) chooseHold(ctx context.Context, s *source) error {
+	if s.hold != 0 || s.count == 0 {
+		return nil
+	}
+	if s.stream != nil {
+		answer, err := j.archive.Query(ctx, client.Query{
+			Metric: j.Metric, Match: client.MatchMachines(s.machine), Over: "count", Detail: client.DetailSummary,
+			From: j.horizon, To: time.Now().Add(futureSlack).UnixMilli(),
+		})
+		if err != nil {
+			return fmt.Errorf("counting what the archive holds of %s: %w", s.machine, err)
+		}
+		if answer.Stored == 0 || answer.Stored != s.known {
+			return nil
+		}
+	}
+	s.hold = model.Ceil(min(s.holdNeeded, longestHold), s.period)
+	return nil
+}
+
+// submit declares machines, in halves if a proxy finds the request too large.
+func (j *job) submit(ctx context.Context, machines []client.Machine, backdate bool) error {
+	_, err := j.archive.Declare(ctx, client.Declaration{Backdate: backdate, Machines: machines})
+	var refusal *client.Error
+	if len(machines) == 1 || !errors.As(err, &refusal) || refusal.Status != http.StatusRequestEntityTooLarge {
+		return err
+	}
+	half := len(machines) / 2
+	if err := j.submit(ctx, machines[:half], backdate); err != nil {
+		return err
+	}
+	return j.submit(ctx, machines[half:], backdate)
 }
 
 // declare adds the new sources, and lets known ones reach back to their first row.
@@ -55,8 +97,11 @@ func (j *job) declare(ctx context.Context) error {
 		}
 		machine := client.Machine{Name: s.machine, Site: j.Site}
 		stream := client.Stream{Period: client.Duration(s.period), Min: j.Min, Max: j.Max}
-		if s.first < s.start {
-			s.start, backdate = s.opens(s.first), true
+		if s.stream == nil || s.hold != int64(s.stream.Hold) {
+			stream.Hold, backdate = client.Duration(s.hold), true
+		}
+		if s.begins() < s.start {
+			s.start, backdate = model.Floor(s.begins(), s.period), true
 			if s.stream != nil {
 				stream.History = &s.start
 			} else {
@@ -70,7 +115,7 @@ func (j *job) declare(ctx context.Context) error {
 		machines = append(machines, machine)
 	}
 	for part := range slices.Chunk(machines, machinesPerDeclaration) {
-		if _, err := j.archive.Declare(ctx, client.Declaration{Backdate: backdate, Machines: part}); err != nil {
+		if err := j.submit(ctx, part, backdate); err != nil {
 			return fmt.Errorf("declaring the machines: %w\nno reading was written", err)
 		}
 	}

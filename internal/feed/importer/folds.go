@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -10,9 +11,10 @@ import (
 type folds map[*series]*foldedSeries
 
 type foldedSeries struct {
-	last     int64
-	unsorted bool
-	rows     []foldedRow
+	last foldedRow
+	// rises and falls tell how the times have gone from row to row, where that is certain.
+	rises, falls bool
+	rows         []foldedRow
 }
 
 type foldedRow struct {
@@ -27,19 +29,23 @@ func (f folds) hold(of *series, r row, again int64) bool {
 		s = &foldedSeries{}
 		f[of] = s
 	}
-	if again != 0 {
-		s.rows = append(s.rows, foldedRow{r, again})
-		return true
+	if s.last.time != 0 && (again == 0 || s.last.again == 0) {
+		s.rises, s.falls = s.rises || r.time > s.last.time, s.falls || r.time < s.last.time
 	}
-	s.unsorted = s.unsorted || r.time < s.last
-	s.last = r.time
-	return false
+	if s.last = (foldedRow{r, again}); again != 0 {
+		s.rows = append(s.rows, s.last)
+	}
+	return again != 0
 }
 
-// resolve passes the rows on. They must go through each repeated stretch twice, in order.
+// resolve passes the rows on. They must go through each repeated stretch twice, in order:
+// oldest or newest first.
 func (f folds) resolve(to *sorter, zone *time.Location) error {
 	for _, one := range to.series {
 		s := f[one]
+		if s != nil && s.falls {
+			slices.Reverse(s.rows)
+		}
 		for s != nil && len(s.rows) > 0 {
 			first := s.rows[0]
 			shift := first.again - first.time
@@ -49,7 +55,7 @@ func (f folds) resolve(to *sorter, zone *time.Location) error {
 					turns, turn = turns+1, end
 				}
 			}
-			if s.unsorted || turns != 1 {
+			if s.rises && s.falls || turns != 1 {
 				return fmt.Errorf("line %d: the time %s is ambiguous: clocks in %s showed it twice, and the order of the rows does not tell which is meant: add the offset from UTC to the times of that hour",
 					first.origin.line(), time.UnixMilli(first.time).In(zone).Format(time.DateTime), zone)
 			}

@@ -17,9 +17,10 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
-// Values of [Options.OnConflict].
+// Values of [Options.OnConflict] and [Options.ShortRows].
 const (
 	Stop      = "stop"
+	Keep      = "keep"
 	KeepFirst = "first"
 	KeepLast  = "last"
 	Skip      = "skip"
@@ -29,19 +30,30 @@ const (
 type Options struct {
 	Files        []string
 	Metric, Site string
-	// Machine names the machine of every row, unless MachineColumn does.
+	// Machine names the machine of every row, unless MachineColumns do.
 	Machine string
-	// Columns are given by name, or by position from 1. TimeColumns may be a date and a time of day.
-	MachineColumn, ValueColumn string
-	TimeColumns                []string
-	Min, Max                   *client.Float
+	// Columns are given by name, or by position from 1. The cells of several MachineColumns are
+	// joined with slashes, and those of several TimeColumns with spaces.
+	MachineColumns, TimeColumns []string
+	ValueColumn                 string
+	// Where maps columns to the text that they must have in a row that is imported.
+	Where    map[string]string
+	Min, Max *client.Float
 	// Interval is the usual time between readings. Zero means that the rows tell.
 	Interval client.Duration
 	// Resolution is the period declared for a new source. Zero means that the rows tell.
 	Resolution client.Duration
+	// OpenSilences leaves the whole of every silence unknown, not only the ticks of a schedule.
+	// Rows of another schedule can then fill it, and coverage counts all of it. It is off because a
+	// lost row then counts as hundreds of missing ones. See journal/unnumbered-data.md.
+	OpenSilences bool
+	// Date is the day of the first row, if the rows have only times of day.
+	Date string
+	// ShortRows says what becomes of a row that may be cut off: Stop, Keep or Skip.
+	ShortRows string
 	// Zone applies to times that name none.
 	Zone *time.Location
-	// DateOrder is "dmy" or "mdy", and Decimal is "point" or "comma". If empty, each file tells.
+	// DateOrder is "dmy", "mdy" or "ymd", and Decimal is "point" or "comma". If empty, each file tells.
 	DateOrder, Decimal string
 	// OnConflict says what becomes of two values for one time.
 	OnConflict string
@@ -59,7 +71,7 @@ type Summary struct {
 	Intervals map[client.Duration]int
 	// Saved readings are new to the archive, and Known ones were there already.
 	Saved, Known int64
-	// Empty rows are gaps, and Silences are tails.
+	// Empty rows have no value. Silences, which they may be part of, are tails.
 	Empty, Silences int64
 	// Repeats counts rows identical to another, and Conflicts the times with several values.
 	Repeats, Conflicts int64
@@ -67,8 +79,21 @@ type Summary struct {
 	Expired, LeftOut int64
 	// BeyondLimits counts the values outside Min and Max.
 	BeyondLimits int64
-	// Notes counts the lines among the rows that hold only words, or a total.
+	// Outlasted counts the steps that are no silence, but longer than their source's declared hold.
+	Outlasted int64
+	// WithoutHold counts the sources that were declared without a hold, and still have none.
+	WithoutHold int64
+	Skipped
+}
+
+// Skipped counts the lines of the files that give no row.
+type Skipped struct {
+	// Notes hold only words, or a total.
 	Notes int64
+	// Others are the rows of other series or tables.
+	Others int64
+	// Short rows are cut off, or may be.
+	Short int64
 }
 
 // workers is how many machines are worked on at once.
@@ -91,7 +116,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	}
 	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon}
 	defer j.rows.close()
-	notes, err := readFiles(ctx, &j.Options, j.rows)
+	skipped, err := readFiles(ctx, &j.Options, j.rows)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +131,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	if err := j.write(ctx); err != nil {
 		return nil, fmt.Errorf("%w\nsome rows may be saved: run the same import again to finish it", err)
 	}
-	return j.summary(notes), nil
+	return j.summary(skipped), nil
 }
 
 // inParallel shares the sources out to the workers.
@@ -136,8 +161,8 @@ func (j *job) stage(ctx context.Context, name string, visit func(context.Context
 	})
 }
 
-func (j *job) summary(notes int64) *Summary {
-	sum := &Summary{From: client.MaxTime, Notes: notes, Intervals: map[client.Duration]int{}}
+func (j *job) summary(skipped Skipped) *Summary {
+	sum := &Summary{From: client.MaxTime, Skipped: skipped, Intervals: map[client.Duration]int{}}
 	for _, s := range j.sources {
 		sum.Expired += s.expired
 		if s.count == 0 {
@@ -148,9 +173,13 @@ func (j *job) summary(notes int64) *Summary {
 		sum.Intervals[client.Duration(s.interval)]++
 		sum.Saved += s.saved
 		sum.Known += s.known
-		sum.LeftOut += s.misfits.count
+		sum.LeftOut += s.misfits.count + s.crowdedOut
 		sum.Empty += s.empty
 		sum.Silences += s.silences
+		sum.Outlasted += s.outlasted
+		if s.hold == 0 {
+			sum.WithoutHold++
+		}
 		sum.Repeats += s.repeats
 		sum.Conflicts += s.conflicts.count
 		sum.BeyondLimits += s.beyondLimits

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -88,13 +90,13 @@ func (h *history) expect(picture string, missing int64) {
 }
 
 var stories = map[string]func(*history){
-	"an empty value is a gap, and a silence unknown": func(h *history) {
+	"an empty value and a silence are unknown": func(h *history) {
 		s := h.load(rows(0, "e12e34  567e"))
-		h.expect("#12#34??567#", 3+4)
+		h.expect("?12?34??567?", 300+1+2+300)
 		if before := h.held(begin+interval, begin+3*interval); before.Missing != 0 {
-			h.t.Errorf("the gap spreads to the readings before it: %+v", before.Report)
+			h.t.Errorf("the hole spreads to the readings before it: %+v", before.Report)
 		}
-		if s.Saved != 7 || s.Empty != 3 || s.Silences != 1 || s.Intervals[interval] != 1 {
+		if s.Saved != 7 || s.Empty != 3 || s.Silences != 2 || s.Intervals[interval] != 1 {
 			h.t.Errorf("got %+v", s)
 		}
 	},
@@ -111,14 +113,14 @@ var stories = map[string]func(*history){
 		if first.Repeats != 2 || second.Saved != 0 || second.Known != 6 || !reflect.DeepEqual(before, h.held(0, begin+model.Day)) {
 			h.t.Errorf("got %+v, then %+v", first, second)
 		}
-		h.expect("12#3??56#7?", 2+4+2)
+		h.expect("12?3??56?7?", 1+2+1+300)
 	},
 	"the next file, an earlier one, and one in between": func(h *history) {
 		h.load(rows(8, "123"))
 		h.load(rows(11, "456"))
 		h.expect("........123456", 0)
 		h.load(rows(0, "123"))
-		h.expect("123?????123456", 10)
+		h.expect("123?????123456", 5)
 		h.load(rows(3, "45678"))
 		h.expect("12345678123456", 0)
 	},
@@ -142,18 +144,82 @@ var stories = map[string]func(*history){
 		h.load(rows(0, "123"))
 		h.refuse(rows(1, "9345"), "line 2", "the archive holds 2")
 		h.refuse(rows(3, "45")+fmt.Sprintf("%d,7\n", begin+interval/2), "line 4", "no reading was taken")
-		h.refuse(rows(3, "456")+fmt.Sprintf("%d,7\n", begin+3*interval+1000), "line 5", "--resolution")
+		h.refuse(rows(3, "456")+fmt.Sprintf("%d,7\n", begin+3*interval+999), "line 5", "--resolution")
 		h.options.OnConflict = KeepFirst
 		if s := h.load(rows(1, "9345")); s.LeftOut != 1 {
 			h.t.Errorf("got %+v", s)
 		}
 		h.expect("12345", 0)
 	},
+	"a lost row counts once, however fine the period": func(h *history) {
+		h.load(rows(0, "1111111 11") + fmt.Sprintf("%d,1\n", begin+interval+1000))
+		h.expect("1111111?1", 1)
+		h.options.Interval = interval
+		h.load(rows(7, "2"))
+		h.expect("111111121", 0)
+	},
+	"an outage, or any silence on request, takes rows of another pace": func(h *history) {
+		h.load(rows(0, "11111"+strings.Repeat(" ", 40)+"11111"))
+		h.options.OpenSilences = true
+		h.load(rows(50, "11111  11111"))
+		if s := h.load(steady(begin+20*interval+7000, 60_000, 30) + steady(begin+55*interval+7000, 60_000, 10)); s.Saved != 40 {
+			h.t.Errorf("got %+v", s)
+		}
+	},
+	"a later file may be finer": func(h *history) {
+		h.load(rows(0, "111111111111"))
+		h.load(steady(begin+12*interval, 2000, 50))
+		if held := h.held(begin, begin+12*interval+100_000); held.Stored != 62 || held.Missing != 0 {
+			h.t.Errorf("got %+v", held.Report)
+		}
+	},
+	"the hold spans the slowest pace": func(h *history) {
+		h.load(steady(begin, 60_000, 100) + steady(begin+20*interval, interval, 20))
+		if held := h.held(begin, begin+40*interval); held.Missing != 0 || h.stream().Hold != interval*3/2 {
+			h.t.Errorf("got %+v and %+v", held.Report, h.stream())
+		}
+	},
+	"no pause outlasts the hold": func(h *history) {
+		h.load(steady(begin, 60_000, 10))
+		if s := h.load(rows(2, "123")); s.Outlasted != 2 {
+			h.t.Errorf("got %+v", s)
+		}
+		if held := h.held(begin+2*interval, begin+3*interval); held.InTail != 300-90 {
+			h.t.Errorf("got %+v, want a tail from the end of the hold", held.Report)
+		}
+	},
+	"rows that are there for another column are no readings": func(h *history) {
+		h.load(rows(0, "12345") + strings.ReplaceAll(steady(begin-interval+17_000, interval, 6), ",1\n", ",\n"))
+		h.expect("12345", 0)
+	},
+	"every other value is empty": func(h *history) {
+		h.load(rows(0, "1e2e3e4e5"))
+		h.expect("1?2?3?4?5", 4)
+	},
+	"a slot with two rows stays unknown": func(h *history) {
+		h.options.Resolution, h.options.OnConflict = interval/2, KeepFirst
+		if s := h.load(rows(0, "1111111111") + fmt.Sprintf("%d,9\n", begin+2*interval+1000)); s.LeftOut != 2 {
+			h.t.Errorf("got %+v", s)
+		}
+		h.expect("11?1111111", 1)
+	},
+	"a source without a hold gets one from all its files": func(h *history) {
+		h.declareWithoutHold()
+		_, err := h.archive.Write(h.t.Context(), &client.Write{Runs: []client.Run{
+			{Machine: h.t.Name(), Metric: "load", Seq: 1, Time: begin, Step: interval, Values: []float64{1, 2, 3, 4}},
+		}})
+		if s := h.load(rows(2, "345")); err != nil || s.WithoutHold != 1 || h.stream().Hold != 0 {
+			h.t.Errorf("got %+v and %v", s, err)
+		}
+		if s := h.load(rows(0, "12345")); s.WithoutHold != 0 || h.stream().Hold != interval*3/2 {
+			h.t.Errorf("got %+v and %+v", s, h.stream())
+		}
+	},
 	"one row needs a period": func(h *history) {
 		h.refuse(rows(0, "1"), "--period")
 		h.options.Interval = interval
 		h.load(rows(0, "1"))
-		h.expect("1?", 2)
+		h.expect("1?", 300)
 	},
 	"jitter and drift, over files in any order": func(h *history) {
 		random := rand.New(rand.NewPCG(7, 8))
@@ -171,7 +237,7 @@ var stories = map[string]func(*history){
 	"more rows than are placed at a time": func(h *history) {
 		var want []int64
 		var lines strings.Builder
-		for i := range int64(chunkRows + 10) {
+		for i := range int64(chunkRows + 100) {
 			want = append(want, begin+1000*i)
 			fmt.Fprintf(&lines, "%d,%d\n", want[i], i%7)
 		}
@@ -183,10 +249,8 @@ var stories = map[string]func(*history){
 	},
 	"an import that was cut short": func(h *history) {
 		// The declaration, the mark and one of the runs got through.
-		_, err := h.archive.Declare(h.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
-			{Name: h.t.Name(), Site: "ayr", Start: new(int64(begin)), Streams: map[string]client.Stream{"load": {Period: interval / 2}}},
-		}})
-		result, _ := h.archive.Write(h.t.Context(), &client.Write{
+		h.declareWithoutHold()
+		result, err := h.archive.Write(h.t.Context(), &client.Write{
 			Runs:  []client.Run{{Machine: h.t.Name(), Metric: "load", Seq: 4, Time: begin + 3*interval, Values: []float64{4}}},
 			Marks: []client.Mark{{Machine: h.t.Name(), Metric: "load", Seq: 6, Through: begin + 6*interval}},
 		})
@@ -194,8 +258,33 @@ var stories = map[string]func(*history){
 			h.t.Fatal(err, result)
 		}
 		h.load(rows(0, "12e4e6 78"))
-		h.expect("12#4#6?78", 2+2)
+		h.expect("12#4#6?78", 2+1)
 	},
+}
+
+// steady has n lines, a step apart.
+func steady(from, step, n int64) (lines string) {
+	for i := range n {
+		lines += fmt.Sprintf("%d,1\n", from+i*step)
+	}
+	return lines
+}
+
+func (h *history) declareWithoutHold() {
+	_, err := h.archive.Declare(h.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: h.t.Name(), Site: "ayr", Start: new(int64(begin)), Streams: map[string]client.Stream{"load": {Period: interval / 2}}},
+	}})
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func (h *history) stream() client.Stream {
+	listing, err := h.archive.Machines(h.t.Context(), client.MatchMachines(h.t.Name()))
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	return listing.Machines[0].Streams["load"]
 }
 
 // expectAll checks that exactly these times are stored, with no hole between them.
@@ -218,6 +307,40 @@ func TestStories(t *testing.T) {
 			t.Parallel()
 			story(&history{t: t, archive: archive})
 		})
+	}
+}
+
+// smallProxy refuses large requests, as nginx does.
+type smallProxy struct{ limit int64 }
+
+func (p smallProxy) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.ContentLength <= p.limit {
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	reply := httptest.NewRecorder()
+	http.Error(reply, "<html>too large</html>", http.StatusRequestEntityTooLarge)
+	return reply.Result(), nil
+}
+
+func TestBehindAProxyThatLimitsRequests(t *testing.T) {
+	archive, err := client.New(client.Config{URLs: nodetest.Start(t, 3).URLs(), Transport: smallProxy{1 << 20}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const machines, noisyRows = 4000, 150_000
+	lines := []byte("time,host,value\n")
+	for i := range machines {
+		lines = fmt.Appendf(lines, "%d,%0250d,1\n", begin, i)
+	}
+	for i := range int64(noisyRows) {
+		lines = fmt.Appendf(lines, "%d,noisy,%v\n", begin+i*interval+rand.Int64N(9000), rand.NormFloat64())
+	}
+	s, err := Import(t.Context(), archive, Options{
+		Files: []string{tempFile(t, string(lines))}, Metric: "load", Site: "ayr", MachineColumns: []string{"host"},
+		Zone: time.UTC, Progress: noProgress,
+	})
+	if err != nil || s.Saved != machines+noisyRows {
+		t.Errorf("got %+v, %v", s, err)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -17,137 +16,264 @@ type layout struct {
 	separator rune
 	// skip is the number of lines before the first row.
 	skip int
-	// header is nil if the file has none.
-	header []string
-	width  int
-	// These are indexes of columns. machine is -1 if there is no such column.
-	times          []int
-	value, machine int
+	// header has a name for each column, which may be empty. It is nil if the file has none, or if
+	// its names cannot be matched with the cells; misaligned then says why.
+	header     []string
+	misaligned string
+	// firstHeading is the header as the file has it.
+	firstHeading []string
+	width        int
+	columns
+	// date is the day of the first row, if the rows have only times of day.
+	date string
 }
 
 // linesSniffed is how many of a file's lines are looked at to find its layout.
 const linesSniffed = 100
 
-var timeHeading = regexp.MustCompile(`(?i)time|date|^(ts|t|ds|epoch|when|zeit|datum)$`)
+var (
+	timeHeading = regexp.MustCompile(`(?i)time|date|^(ts|t|ds|epoch|when|zeit|datum)$`)
+	// freeText heads a last column whose cells may have spaces and quotes in them.
+	freeText = regexp.MustCompile(`(?im)(^| )(command|cmd|args|message|comment)\s*$`)
+	// annotation begins a line above a header of InfluxDB's.
+	annotation = regexp.MustCompile(`^#(group|datatype|default)$`)
+	// event is in a line of sysstat's that has a time, and is no row.
+	event = regexp.MustCompile(`^(LINUX-RESTART|RESTART$|COM( |$))`)
+)
 
-func newCSV(in io.Reader, separator rune) *csv.Reader {
+func newCSV(in io.Reader, separator rune, hasFreeText bool) *csv.Reader {
+	if separator == ' ' {
+		in = replacing{in, '\t', ' '}
+		if hasFreeText {
+			in = replacing{in, '"', '\''}
+		}
+	}
 	r := csv.NewReader(in)
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
 	r.TrimLeadingSpace = separator != '\t' // which would swallow an empty cell
 	return r
 }
 
-// line is a record near the top of a file.
+// replacing reads one byte in place of another.
+type replacing struct {
+	io.Reader
+	old, new byte
+}
+
+func (r replacing) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	for i, c := range b[:n] {
+		if c == r.old {
+			b[i] = r.new
+		}
+	}
+	return n, err
+}
+
+// line is a record that has been looked at closely.
 type line struct {
 	cells []string
 	// last is the number of its last line: a quoted cell may have several.
 	last int
 	// timeAt is the first cell that could be a time, or -1.
-	timeAt          int
+	timeAt int
+	// numbers includes the cells that say that there is none, such as NaN.
 	filled, numbers int
 }
 
-func (l line) isRow() bool     { return l.timeAt >= 0 && l.numbers > 0 }
-func (l line) isHeading() bool { return l.timeAt < 0 && l.filled >= 2 && l.numbers < l.filled-1 }
+func newLine(record []string, separator rune) line {
+	l := line{cells: slices.Clone(trimRecord(record, separator)), timeAt: -1}
+	for i := range l.cells {
+		cell := strings.TrimSpace(l.cells[i])
+		if l.cells[i] = cell; cell == "" {
+			continue
+		}
+		l.filled++
+		number := isNumber(cell)
+		// A large number may be Unix time, but gives way to a date.
+		if (l.timeAt < 0 || !number && isNumber(l.cells[l.timeAt])) && (couldBeTime(cell) || timeOfDay.MatchString(cell)) {
+			if l.timeAt >= 0 {
+				l.numbers++
+			}
+			l.timeAt = i
+		} else if number || noValue[strings.ToLower(cell)] {
+			l.numbers++
+		}
+	}
+	return l
+}
+
+// trimRecord takes off the empty cell that spaces at the end of a line make.
+func trimRecord(record []string, separator rune) []string {
+	if n := len(record); separator == ' ' && n > 1 && record[n-1] == "" {
+		return record[:n-1]
+	}
+	return record
+}
+
+func (l line) isEvent() bool { return l.timeAt >= 0 && slices.ContainsFunc(l.cells, event.MatchString) }
+
+// isBanner tells whether the line is sysstat's first, which has the date.
+func (l line) isBanner() bool {
+	return strings.HasPrefix(l.cells[0], "Linux") && strings.HasSuffix(l.cells[len(l.cells)-1], "CPU)")
+}
+
+func (l line) isRow() bool { return l.timeAt >= 0 && l.numbers > 0 && !l.isEvent() && !l.isBanner() }
+
+// names returns the line as a header, or nil if it can be none.
+func (l line) names(separator rune) []string {
+	// In sar's header, a time of day stands above the times.
+	timed := l.timeAt == 0 && timeOfDay.MatchString(l.cells[0]) && l.filled >= 3 && l.numbers == 0
+	if l.timeAt >= 0 && !timed || l.filled == 0 || l.numbers >= max(l.filled-1, 1) ||
+		l.isEvent() || annotation.MatchString(l.cells[0]) {
+		return nil
+	}
+	names := slices.Clone(l.cells)
+	if names[0] = strings.TrimLeft(names[0], "# "); timed {
+		names[0] = "time"
+	}
+	if separator == ' ' && names[0] == "" { // a # on its own is no column
+		names = names[1:]
+	}
+	for i := range names {
+		names[i] = strings.TrimSuffix(names[i], "[...]") // sadf's sign for columns that may repeat
+	}
+	for len(names) > 0 && names[len(names)-1] == "" {
+		names = names[:len(names)-1]
+	}
+	return names
+}
 
 func splitLines(top string, separator rune) []line {
 	var lines []line
-	clock := &timeReader{zone: time.UTC}
-	r := newCSV(strings.NewReader(top), separator)
-	r.ReuseRecord = false
+	r := newCSV(strings.NewReader(top), separator, separator == ' ' && freeText.MatchString(top[:min(len(top), 4096)]))
 	for len(lines) < linesSniffed {
-		cells, err := r.Read()
+		record, err := r.Read()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			continue // a title may have any quotes
 		}
-		l := line{cells: cells, timeAt: -1}
-		l.last, _ = r.FieldPos(len(cells) - 1)
-		l.last += strings.Count(cells[len(cells)-1], "\n")
-		for i := range cells {
-			if cells[i] = strings.TrimSpace(cells[i]); cells[i] == "" {
-				continue
-			}
-			l.filled++
-			if l.timeAt < 0 && clock.couldRead(cells[i]) {
-				l.timeAt = i
-			} else if isNumber(cells[i]) {
-				l.numbers++
-			}
-		}
+		l := newLine(record, separator)
+		l.last, _ = r.FieldPos(len(record) - 1)
+		l.last += strings.Count(record[len(record)-1], "\n")
 		lines = append(lines, l)
 	}
 	return lines
 }
 
-// couldRead tells whether a cell looks like a time.
-func (r *timeReader) couldRead(cell string) bool {
+// couldBeTime tells whether a cell looks like a date, with or without a time of day.
+func couldBeTime(cell string) bool {
 	if len(cell) < 6 || len(cell) > 80 {
 		return false
 	}
 	text, _ := tidy(cell)
-	_, err := r.read(text)
+	_, err := (&timeReader{zone: time.UTC}).read(text)
 	return err == nil || errors.Is(err, errUndecided)
+}
+
+// findSeparator returns the separator that makes the most rows of the top of a file, and its lines.
+func findSeparator(top string) (separator rune, lines []line) {
+	best := 0
+	// A comma may also be a decimal sign, and a space part of a time, so they lose a tie.
+	for _, candidate := range ";\t|, " {
+		split, rows, parted := splitLines(top, candidate), 0, 0
+		for _, one := range split {
+			if one.isRow() {
+				rows++
+			} else if len(one.cells) > 1 {
+				parted++
+			}
+		}
+		score := 2*rows + parted
+		// Spaces part nearly any line. They win only if the other separator was in a few titles.
+		if candidate == ' ' && (rows == 0 || slices.ContainsFunc(lines, line.isRow) || best >= rows+parted/2+1) {
+			continue
+		}
+		if score > best || candidate == ' ' {
+			separator, lines, best = candidate, split, score
+		}
+	}
+	return separator, lines
 }
 
 // sniff finds the layout of a file from its first lines.
 func sniff(top string, o *Options) (*layout, error) {
-	var l layout
-	var lines []line
-	best := 0
-	// A comma may also be a decimal sign, and a space part of a time, so they lose a tie.
-	for _, separator := range ";\t|, " {
-		split, score := splitLines(top, separator), 0
-		for _, one := range split {
-			switch {
-			case one.isRow():
-				score += 2
-			case separator != ' ' && len(one.cells) > 1:
-				score++
-			}
-		}
-		if score > best && (separator != ' ' || best == 0) {
-			l.separator, lines, best = separator, split, score
-		}
-	}
-	if best == 0 {
+	separator, lines := findSeparator(top)
+	if lines == nil {
 		return nil, errors.New("found no rows with a time and a value: columns must be separated by commas, semicolons, tabs, bars or spaces")
 	}
+	l := &layout{separator: separator, date: o.Date}
 	first := slices.IndexFunc(lines, line.isRow)
 	if first < 0 {
 		first = len(lines)
 	}
-	if at := findHeader(lines[:first], o); at >= 0 {
-		l.header, l.skip, l.width = lines[at].cells, lines[at].last, len(lines[at].cells)
-		l.header[0] = strings.TrimLeft(l.header[0], "# ")
-		lines = lines[at+1:]
-	} else {
+	titles, rows := lines[:first], lines[first:]
+	at := findHeader(titles, rows, separator, o)
+	if at < 0 {
 		// Without a header, only lines without a time or a number can be a title.
-		for len(lines) > 0 && lines[0].timeAt < 0 && lines[0].numbers == 0 {
-			l.skip, lines = lines[0].last, lines[1:]
+		for at+1 < len(lines) && (lines[at+1].timeAt < 0 && lines[at+1].numbers == 0 || lines[at+1].isBanner()) {
+			at++
 		}
-		if len(lines) == 0 {
-			return nil, errors.New("found no rows with a time and a value")
-		}
-		l.width = len(lines[0].cells)
+	} else {
+		l.header, l.firstHeading = lines[at].names(separator), lines[at].names(separator)
 	}
-	return &l, l.chooseColumns(lines, o)
+	if at >= 0 {
+		l.skip = lines[at].last
+	}
+	for _, title := range lines[:at+1] {
+		l.noteDate(title, o)
+	}
+	rows = rowsUnderOneHeader(lines[at+1:], separator)
+	if len(rows) == 0 {
+		return nil, errors.New("found no rows with a time and a value")
+	}
+	l.align(rows)
+	return l, l.chooseColumns(rows, o)
+}
+
+// rowsUnderOneHeader returns the lines that show what the columns hold: the rows up to another
+// header or, if no line looks like a row, all.
+func rowsUnderOneHeader(lines []line, separator rune) (rows []line) {
+	for _, l := range lines {
+		if l.isRow() {
+			rows = append(rows, l)
+		} else if len(rows) > 0 && len(l.names(separator)) > 1 {
+			break
+		}
+	}
+	if rows == nil {
+		return lines
+	}
+	return rows
+}
+
+// noteDate takes the date from a title, for rows that have only a time of day.
+func (l *layout) noteDate(title line, o *Options) {
+	if o.Date == "" && title.isBanner() && title.timeAt >= 0 {
+		l.date = title.cells[title.timeAt]
+	}
 }
 
 // findHeader returns which of the lines above the first row is the header, or -1.
-func findHeader(lines []line, o *Options) int {
+func findHeader(titles, rows []line, separator rune, o *Options) int {
+	// rrdtool ends each time with a colon, and gives that column no name.
+	fewest := 2
+	if len(rows) > 0 && strings.HasSuffix(rows[0].cells[0], ":") {
+		fewest = 1
+	}
 	at, best := -1, 0
-	for i, l := range lines {
-		if !l.isHeading() {
+	for i, title := range titles {
+		names := title.names(separator)
+		if names == nil || title.filled < fewest {
 			continue
 		}
-		score := l.filled
-		if slices.ContainsFunc(l.cells, timeHeading.MatchString) {
+		score := title.filled
+		if slices.ContainsFunc(names, isTimeHeading) {
 			score += 1 << 20
 		}
-		for _, name := range append([]string{o.ValueColumn, o.MachineColumn}, o.TimeColumns...) {
-			if name != "" && len(named(l.cells, name)) > 0 {
+		for _, name := range slices.Concat([]string{o.ValueColumn}, o.MachineColumns, o.TimeColumns) {
+			if name != "" && len(named(names, name)) > 0 {
 				score += 1 << 24
 			}
 		}
@@ -158,139 +284,55 @@ func findHeader(lines []line, o *Options) int {
 	return at
 }
 
-// named returns the columns that have a name, or else that have it apart from case and spacing.
-func named(header []string, name string) []int {
-	loose := func(s string) string { return strings.Join(strings.Fields(strings.ReplaceAll(s, "_", " ")), " ") }
-	var exact, alike []int
-	for i, cell := range header {
-		if cell == name {
-			exact = append(exact, i)
-		} else if strings.EqualFold(loose(cell), loose(name)) {
-			alike = append(alike, i)
-		}
-	}
-	if len(exact) > 0 {
-		return exact
-	}
-	return alike
+// isTimeHeading is false for a heading that spans other headings, like vmstat's ---timestamp---.
+func isTimeHeading(name string) bool {
+	return timeHeading.MatchString(name) && !strings.HasPrefix(name, "--")
 }
 
-func (l *layout) column(flag, name string) (int, error) {
-	found := named(l.header, name)
-	position, err := strconv.Atoi(name)
-	switch {
-	case len(found) == 1:
-		return found[0], nil
-	case len(found) > 1:
-		return 0, fmt.Errorf("%s: %d columns are called %q: give a position instead; %s", flag, len(found), name, l.describe())
-	case err == nil && 1 <= position && position <= l.width:
-		return position - 1, nil
-	}
-	return 0, fmt.Errorf("%s: there is no column %q; %s", flag, name, l.describe())
-}
-
-func (l *layout) describe() string {
+// align makes the header as wide as the rows, or drops it if names and cells cannot be matched.
+func (l *layout) align(rows []line) {
+	widest := slices.MaxFunc(rows, func(a, b line) int { return len(a.cells) - len(b.cells) })
 	if l.header == nil {
-		return fmt.Sprintf("the file has no header, so give a position from 1 to %d", l.width)
+		l.width = len(rows[0].cells)
+		return
 	}
-	var names []string
-	for i, name := range l.header[:min(l.width, 40)] {
-		names = append(names, fmt.Sprintf("%d %.60q", i+1, name))
+	if l.separator == ' ' && rows[0].timeAt >= 0 {
+		l.header = spreadOverTime(l.header, rows[0])
+		widest = rows[0]
 	}
-	return "the columns are " + strings.Join(names, ", ")
+	l.width = len(l.header)
+	tooMany := len(widest.cells) < l.width && widest.isRow()
+	tooFew := len(widest.cells) > l.width && l.separator == ' ' && !l.endsInFreeText()
+	if tooMany || tooFew {
+		l.misaligned = fmt.Sprintf("the header has %d names for rows of %d cells", l.width, len(widest.cells))
+		l.header, l.width = nil, len(widest.cells)
+	}
 }
 
-// chooseColumns finds the columns that the options name, and the others if there is no doubt.
-func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
-	l.machine = -1
-	if o.MachineColumn != "" {
-		if l.machine, err = l.column("--machine-column", o.MachineColumn); err != nil {
-			return err
-		}
-	}
-	l.value = -1
-	if o.ValueColumn != "" {
-		if l.value, err = l.column("--value-column", o.ValueColumn); err != nil {
-			return err
-		}
-	}
-	for _, name := range o.TimeColumns {
-		i, err := l.column("--time-column", name)
-		if err != nil {
-			return err
-		}
-		l.times = append(l.times, i)
-	}
-	if l.times == nil {
-		if l.times, err = l.findTime(rows); err != nil {
-			return err
-		}
-	}
-	if l.value < 0 {
-		l.value, err = l.findValue(rows, o.Metric)
-	}
-	if err == nil && (slices.Contains(l.times, l.value) || slices.Contains(l.times, l.machine) || l.value == l.machine) {
-		err = fmt.Errorf("the time, the value and the machine need a column each; %s", l.describe())
-	}
-	return err
+func (l *layout) endsInFreeText() bool {
+	return l.separator == ' ' && len(l.header) > 0 && freeText.MatchString(l.header[len(l.header)-1])
 }
 
-// columnsWhere returns the columns not chosen yet in which some cell passes a test.
-func (l *layout) columnsWhere(rows []line, test func(string) bool) []int {
-	var columns []int
-	for i := range l.width {
-		free := i != l.machine && i != l.value && !slices.Contains(l.times, i)
-		if free && slices.ContainsFunc(rows, func(r line) bool { return i < len(r.cells) && test(r.cells[i]) }) {
-			columns = append(columns, i)
-		}
+// spreadOverTime adds empty names to a header between spaces, where a time takes more cells of a row
+// than it has names.
+func spreadOverTime(header []string, row line) []string {
+	cells := 1
+	for row.timeAt+cells < len(row.cells) && continuesTime(row.cells[row.timeAt+cells]) {
+		cells++
 	}
-	return columns
-}
-
-var timeOfDay = regexp.MustCompile(`^\d\d?:\d\d`)
-
-func (l *layout) findTime(rows []line) ([]int, error) {
-	found := l.columnsWhere(rows, (&timeReader{zone: time.UTC}).couldRead)
-	if l.header == nil {
-		found = found[:min(len(found), 1)]
-	} else {
-		var headed []int
-		for i, name := range l.header {
-			if timeHeading.MatchString(name) && i != l.value && (len(found) == 0 || slices.Contains(found, i)) {
-				headed = append(headed, i)
+	lacking := len(row.cells) - len(header)
+	if lacking > 0 && freeText.MatchString(header[len(header)-1]) {
+		lacking = cells
+		for _, name := range header[min(row.timeAt, len(header)):] {
+			if lacking == 0 || !isTimeHeading(name) && !continuesTime(name) {
+				break
 			}
-		}
-		if len(headed) > 0 {
-			found = headed
+			lacking--
 		}
 	}
-	if len(found) != 1 {
-		return nil, fmt.Errorf("cannot tell which column holds the time: name it with --time-column; %s", l.describe())
+	at := row.timeAt + cells - lacking
+	if lacking <= 0 || lacking > cells || at > len(header) {
+		return header
 	}
-	if clock := found[0] + 1; slices.Contains(l.columnsWhere(rows, timeOfDay.MatchString), clock) {
-		hasClock := func(cell string) bool { return strings.Contains(cell, ":") || len(cell) > 8 && allDigits(cell) }
-		if !slices.Contains(l.columnsWhere(rows, hasClock), found[0]) {
-			found = append(found, clock)
-		}
-	}
-	return found, nil
-}
-
-func (l *layout) findValue(rows []line, metric string) (int, error) {
-	for _, name := range []string{metric, "value"} {
-		if found := named(l.header, name); len(found) == 1 {
-			return found[0], nil
-		}
-	}
-	found := l.columnsWhere(rows, func(string) bool { return true })
-	if len(found) > 1 {
-		found = l.columnsWhere(rows, func(cell string) bool { return cell != "" })
-	}
-	if len(found) > 1 {
-		found = l.columnsWhere(rows, isNumber)
-	}
-	if len(found) != 1 {
-		return 0, fmt.Errorf("cannot tell which column holds the value: name it with --value-column; %s", l.describe())
-	}
-	return found[0], nil
+	return slices.Insert(header, at, make([]string, lacking)...)
 }

@@ -21,7 +21,7 @@ type numberReader struct {
 var (
 	noValue = map[string]bool{
 		"": true, "-": true, "--": true, "–": true, "—": true, "?": true, `\n`: true,
-		"na": true, "n/a": true, "#n/a": true, "nan": true, "null": true, "nil": true, "none": true,
+		"na": true, "n/a": true, "#n/a": true, "nan": true, "-nan": true, "+nan": true, "null": true, "nil": true, "none": true,
 	}
 	numberSpelling = strings.NewReplacer("−", "-", " ", "_", "\u00a0", "_", "\u202f", "_", "\u2009", "_", "'", "_", "’", "_")
 	// These match a number whose decimal sign is a point, and one whose sign is a comma.

@@ -1,26 +1,22 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-const (
-	// neighbourhood is how many usual intervals away a reading can still bear on another.
-	neighbourhood = 3
-	maxRun        = 1 << 16
-)
+// maxRun keeps a run, which cannot be split, well under the 1 MiB that proxies allow by default.
+const maxRun = 1 << 14
 
 // placer turns a chunk of rows into the facts that the archive lacks.
 type placer struct {
 	*job
 	source *source
-	chunk  *chunk
 	// times and values are the stored readings.
 	times  []int64
 	values []float64
@@ -29,46 +25,53 @@ type placer struct {
 
 // placeChunk numbers the rows that lie in holes, and compares the others with what is stored.
 func (j *job) placeChunk(s *source, c *chunk, view *client.SourceReadings) *client.Write {
-	p := &placer{job: j, source: s, chunk: c}
+	p := &placer{job: j, source: s}
 	for _, run := range view.Runs {
 		p.times, p.values = append(p.times, run.Times...), append(p.values, run.Values...)
 	}
-	rows, gaps, tails := c.rows, view.Gaps, view.Tails
-	for i := range tails {
-		if tails[i].To == 0 {
-			tails[i].To = s.end
-		}
+	var gaps, tails []model.Span
+	for _, gap := range view.Gaps {
+		gaps = append(gaps, model.Span{From: gap.From, To: gap.To})
 	}
-	for i := 0; i < len(rows); {
-		t := rows[i].time
-		for len(gaps) > 0 && gaps[0].To <= t {
-			gaps = gaps[1:]
-		}
-		for len(tails) > 0 && tails[0].To <= t {
-			tails = tails[1:]
-		}
-		before := func(to int64) int { return sort.Search(len(rows), func(k int) bool { return rows[k].time >= to }) }
-		next := i + 1
-		switch {
-		case len(gaps) > 0 && gaps[0].From <= t:
-			next = before(gaps[0].To)
-			p.fillGap(gaps[0], rows[i:next])
-		case len(tails) > 0 && tails[0].From <= t:
-			next = before(tails[0].To)
-			p.fillTail(tails[0], i, next)
-		default:
-			p.compare(rows[i])
-		}
-		i = next
+	for _, tail := range view.Tails {
+		tails = append(tails, model.Span{From: tail.From, To: cmp.Or(tail.To, s.end)})
 	}
-	previous := c.before
+	rows := c.rows[c.from:c.to]
 	for _, r := range rows {
-		if previous != noRow && cadence.Silent(r.time-previous, s.interval) {
-			s.silences++
+		if slot := s.slot(r.time); !r.blank() && !touches(gaps, slot) && !touches(tails, slot) {
+			p.compare(r)
 		}
-		previous = r.time
+	}
+	for i, gap := range view.Gaps {
+		p.fillGap(gap, within(rows, gaps[i]))
+	}
+	for _, slot := range intersect(p.crowdedSlots(rows), tails) {
+		s.crowdedOut += int64(len(withoutBlanks(within(rows, slot))))
+	}
+	// Each stretch of a tail that the rows account for becomes an epoch.
+	for _, stretch := range intersect(p.accountedFor(c, gaps, tails), tails) {
+		readings := withoutBlanks(within(rows, stretch))
+		p.number(stretch.From, 1, readings)
+		p.mark(stretch.From, int64(len(readings)), stretch.To)
 	}
 	return &p.facts
+}
+
+func (s *source) slot(t int64) model.Span {
+	from := model.Floor(t, s.period)
+	return model.Span{From: from, To: from + s.period}
+}
+
+func within(rows []row, span model.Span) []row {
+	before := func(t int64) int { return sort.Search(len(rows), func(k int) bool { return rows[k].time >= t }) }
+	return rows[before(span.From):before(span.To)]
+}
+
+func withoutBlanks(rows []row) []row {
+	if !slices.ContainsFunc(rows, row.blank) {
+		return rows
+	}
+	return slices.DeleteFunc(slices.Clone(rows), row.blank)
 }
 
 // compare checks a row that lies where the archive is complete.
@@ -90,6 +93,9 @@ func (p *placer) compare(r row) {
 // fillGap gives rows the numbers of a gap, which takes a row for each number.
 func (p *placer) fillGap(gap client.Gap, rows []row) {
 	size := gap.Last - gap.First + 1
+	if int64(len(rows)) > size { // blank rows may have been given numbers, or not
+		rows = withoutBlanks(rows)
+	}
 	if int64(len(rows)) == size {
 		p.number(gap.Epoch, gap.First, rows)
 		return
@@ -101,61 +107,6 @@ func (p *placer) fillGap(gap client.Gap, rows []row) {
 			})
 		}
 	}
-}
-
-// fillTail gives an epoch to each stretch without silence among rows i to j-1, which lie in a tail.
-func (p *placer) fillTail(tail client.Tail, i, j int) {
-	s, rows := p.source, p.chunk.rows
-	for i < j {
-		end := i + 1
-		for end < j && !cadence.Silent(rows[end].time-rows[end-1].time, s.interval) {
-			end++
-		}
-		first, last := rows[i].time, rows[end-1].time
-		previous, next := p.neighbours(i, end-1)
-
-		epoch := max(s.opens(first), tail.From)
-		switch {
-		case previous == noRow:
-		case !cadence.Silent(first-previous, s.interval):
-			epoch = tail.From
-		case epoch == tail.From: // a silence must leave something unknown
-			epoch = model.Floor(first, s.period)
-		}
-		through := min(s.closes(last), tail.To)
-		switch {
-		case next == noRow || end < j:
-		case !cadence.Silent(next-last, s.interval):
-			through = tail.To
-		case through == tail.To:
-			through = model.Floor(last, s.period) + s.period
-		}
-
-		p.number(epoch, 1, rows[i:end])
-		p.mark(epoch, int64(end-i), through)
-		i, tail.From = end, through
-	}
-}
-
-// neighbours returns the times of the nearest readings, stored or in the files, before row i and
-// after row j.
-func (p *placer) neighbours(i, j int) (previous, next int64) {
-	rows := p.chunk.rows
-	previous, next = p.chunk.before, noRow
-	if i > 0 {
-		previous = rows[i-1].time
-	}
-	if j+1 < len(rows) {
-		next = rows[j+1].time
-	}
-	k, _ := slices.BinarySearch(p.times, rows[i].time)
-	if k > 0 {
-		previous = max(previous, p.times[k-1])
-	}
-	if k < len(p.times) && (next == noRow || p.times[k] < next) {
-		next = p.times[k]
-	}
-	return previous, next
 }
 
 // number turns rows into runs, counting from seq. An empty row uses up its number.

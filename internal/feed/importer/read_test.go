@@ -99,8 +99,8 @@ func TestLayouts(t *testing.T) {
 func TestColumnsByNameOrPosition(t *testing.T) {
 	const content = "host,seen,CPU usage [%],mem\nb,1706711400,1,9\na,1706711400,2,9\n"
 	for _, o := range []Options{
-		{MachineColumn: "host", TimeColumns: []string{"seen"}, ValueColumn: "cpu usage [%]"},
-		{MachineColumn: "1", TimeColumns: []string{"2"}, ValueColumn: "3"},
+		{MachineColumns: []string{"host"}, TimeColumns: []string{"seen"}, ValueColumn: "cpu usage [%]"},
+		{MachineColumns: []string{"1"}, TimeColumns: []string{"2"}, ValueColumn: "3"},
 	} {
 		if got, err := readText(t, content, o); err != nil || got != "b 2024-01-31T14:30:00Z 1; a 2024-01-31T14:30:00Z 2" {
 			t.Errorf("%+v: got %q, %v", o, got, err)
@@ -139,7 +139,7 @@ func TestAmbiguityIsSettledByTheFileOrAnOption(t *testing.T) {
 	}{
 		{"01/02/2024;1\n13/02/2024;2", Options{}, "m 2024-02-01T00:00:00Z 1; m 2024-02-13T00:00:00Z 2"},
 		{"01/02/2024;1\n01/13/2024;2", Options{}, "m 2024-01-02T00:00:00Z 1; m 2024-01-13T00:00:00Z 2"},
-		{"01/02/2024;1", Options{DateOrder: dayFirst}, "m 2024-02-01T00:00:00Z 1"},
+		{"01/02/2024;1", Options{DateOrder: "dmy"}, "m 2024-02-01T00:00:00Z 1"},
 		{"2024-01-01;1.234\n2024-01-02;0,5", Options{}, "m 2024-01-01T00:00:00Z 1234; m 2024-01-02T00:00:00Z 0.5"},
 		{"2024-01-01;1.234\n2024-01-02;0.5", Options{}, "m 2024-01-01T00:00:00Z 1.234; m 2024-01-02T00:00:00Z 0.5"},
 		{"2024-01-01;1,234", Options{Decimal: "point"}, "m 2024-01-01T00:00:00Z 1234"},
@@ -179,7 +179,7 @@ func TestBadInputNamesTheCause(t *testing.T) {
 		{"time,value\n2024-11-03 01:30,1", york, []string{"line 2", "twice"}},
 		{"time,a,b\n2024-01-01,1,2", Options{}, []string{"--value-column", `2 "a", 3 "b"`}},
 		{"time,a\n2024-01-01,1", Options{ValueColumn: "c"}, []string{`no column "c"`}},
-		{"time,h,a\n2024-01-01,,1", Options{MachineColumn: "h"}, []string{"line 2", "machine is empty"}},
+		{"time,h,a\n2024-01-01,,1", Options{MachineColumns: []string{"h"}}, []string{"line 2", "machine is empty"}},
 		{"time,value\n2024-01-01,1\n\"" + strings.Repeat("x\n", maxLine*2), Options{}, []string{"line 3", "quote"}},
 		{"time,value\n2024-01-01,1\n" + strings.Repeat("x", maxLine*3), Options{}, []string{"longer than 1 MiB"}},
 		{"time,value\n", Options{}, []string{"no rows"}},

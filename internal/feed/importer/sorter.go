@@ -22,7 +22,18 @@ type row struct {
 	origin origin
 }
 
+// These NaNs say why a row's value is not used.
+const (
+	// disputed is a reading that was certainly taken, but whose value the files disagree on.
+	disputed = 0x7ff8_0000_0000_0d15
+	// crowded is a reading whose slot another has. It is placed like a blank row.
+	crowded = 0x7ff8_0000_0000_0c0d
+)
+
 func (r row) empty() bool { return math.IsNaN(r.value) }
+
+// blank tells whether the row does not even show that a reading was taken.
+func (r row) blank() bool { return r.empty() && math.Float64bits(r.value) != disputed }
 
 func compareRows(a, b row) int {
 	if a.time != b.time {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,28 +10,34 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 // source is one machine's part in an import.
 type source struct {
 	*series
 	findings
-	// interval is the usual step between rows, and shortest the least.
+	// interval is the usual step between readings, and shortest the least.
 	interval, shortest int64
-	first, last        int64
+	// first and last are the times of rows, blank or not. firstReading is zero if all are blank.
+	first, last, firstReading int64
 	// steps is a random sample of the steps, kept only if there are too few to tell the interval.
 	steps []int64
 
 	// machineKnown and stream tell what was declared before this import.
 	machineKnown bool
 	stream       *client.Stream
-	period       int64
+	period, hold int64
 	start, end   int64
 
 	// These are filled in as rows are placed.
 	saved, known, silences int64
 	misfits                complaints
+	// crowdedOut counts the rows that are left out because a later one shares their slot.
+	crowdedOut int64
+	// holdNeeded is the hold that would span every step that is no hole.
+	holdNeeded int64
+	// outlasted counts the steps that are no silence, but longer than the declared hold.
+	outlasted int64
 	// nothingNew is set if the archive already holds all that the rows say.
 	nothingNew bool
 }
@@ -56,12 +63,12 @@ func (j *job) distinct(ctx context.Context, s *source, advance func(int64), visi
 					s.machine, formatTime(kept.time), kept.value, j.place(kept), rival.value, j.place(rival))
 			})
 			if j.OnConflict == Skip {
-				kept.value = math.NaN()
+				kept.value = math.Float64frombits(disputed)
 			}
 		}
 		f.count++
 		switch {
-		case kept.empty():
+		case kept.blank():
 			f.empty++
 		case j.Min != nil && kept.value < float64(*j.Min), j.Max != nil && kept.value > float64(*j.Max):
 			f.beyondLimits++
@@ -120,7 +127,8 @@ func (j *job) survey(ctx context.Context) error {
 	}
 	if j.OnConflict == Stop {
 		err := j.complain(func(s *source) *complaints { return &s.conflicts }, "two values for one time",
-			"say which to keep with --on-conflict first or last, or leave a gap with --on-conflict skip")
+			"say which to keep with --on-conflict first or last, or leave a gap with --on-conflict skip\n"+
+				"if the rows belong to several series, tell them apart with --machine-column, or choose one with --where")
 		if err != nil {
 			return err
 		}
@@ -153,12 +161,16 @@ func (j *job) survey(ctx context.Context) error {
 
 func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) (err error) {
 	random := rand.New(rand.NewPCG(1, 1)) // the same rows must always give the same interval
-	seen := -1
+	seen, previous := -1, int64(0)
 	s.findings, err = j.distinct(ctx, s, advance, func(r row) error {
-		step := r.time - s.last
-		s.last = r.time
+		s.first, s.last = cmp.Or(s.first, r.time), r.time
+		if r.blank() {
+			return nil
+		}
+		step := r.time - previous
+		previous = r.time
 		if seen++; seen == 0 {
-			s.first = r.time
+			s.firstReading = r.time
 			return nil
 		}
 		s.shortest = min(s.shortest, step)
@@ -178,17 +190,17 @@ func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) 
 	return err
 }
 
-// A reading vouches for the time around it: for its own cell of the usual interval, as it would
-// if that were the source's period, but never as far as the nearest neighbour ever seen.
-
-// opens returns the slot boundary from which a reading at time t is the first.
-func (s *source) opens(t int64) int64 {
-	from := max(model.Floor(t, s.interval), t-s.shortest+1)
-	return min(model.Ceil(from, s.period), model.Floor(t, s.period))
+// begins returns the time from which the rows speak of the source. Blank rows count, unless they
+// are too near the first reading for another to have been due.
+func (s *source) begins() int64 {
+	if s.firstReading != 0 && s.firstReading-s.first < s.interval*3/4 {
+		return s.firstReading
+	}
+	return s.first
 }
 
-// closes returns the slot boundary up to which a reading at time t is the last.
-func (s *source) closes(t int64) int64 {
-	to := min(model.Floor(t, s.interval)+s.interval, t+s.shortest)
-	return max(model.Floor(to, s.period), model.Floor(t, s.period)+s.period)
+// finestPeriod returns the period for a new source. It can never be made finer, so it leaves room
+// for later files with rows a second apart. Only for readings rarer than hourly is it wider.
+func (s *source) finestPeriod() int64 {
+	return cadence.Period(s.interval, min(s.shortest, s.interval/6, max(1000, s.interval/3600)))
 }

@@ -6,17 +6,11 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"regexp"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 )
 
@@ -25,19 +19,50 @@ const maxLine = 1 << 20
 
 // table reads the rows of a file as text.
 type table struct {
+	*Options
 	*layout
 	file    *os.File
 	records *csv.Reader
-	// clock only tells rows from notes.
-	clock timeReader
-	// notes counts the lines that were passed over.
-	notes int64
+	// text counts the bytes that records has been given, and knows the last.
+	text    *lineGuard
+	skipped Skipped
+
+	// headings are the lines since the last row that may be a header.
+	headings []heading
+	// inOtherTable is set under a header that lacks the wanted columns.
+	hadRow, inOtherTable bool
+	// shortestEnd is the least length of a last cell, among rowsSeen rows.
+	shortestEnd, rowsSeen int
+	// onlyHost is what the host column has said so far.
+	onlyHost string
+	// zoneInHeader is set if checkedHeading, which heads the times, names their zone.
+	checkedHeading string
+	zoneInHeader   bool
 }
 
-// cells is the text of one row.
-type cells struct {
-	line                 int
-	machine, time, value string
+// lineGuard passes text on, and stops at a line that is too long.
+type lineGuard struct {
+	io.Reader
+	// taken tells how much of the text has become records.
+	taken func() int64
+	read  int64
+	last  byte
+}
+
+func (g *lineGuard) Read(b []byte) (int, error) {
+	n, err := g.Reader.Read(b)
+	if g.read += int64(n); g.read-g.taken() > 2*maxLine {
+		return 0, errors.New("a line is longer than 1 MiB: the file may not be text")
+	}
+	if n > 0 {
+		g.last = b[n-1]
+	}
+	return n, err
+}
+
+// isUnended tells whether the last record ended with the file, not with a line end.
+func (t *table) isUnended() bool {
+	return t.text.last != '\n' && t.text.last != '\r' && t.text.read == t.records.InputOffset()
 }
 
 // meter tells a function of the bytes that pass through it. An error from that stops them.
@@ -55,7 +80,7 @@ func (m *meter) Read(b []byte) (int, error) {
 }
 
 func openTable(ctx context.Context, name string, o *Options, advance func(int64)) (_ *table, err error) {
-	t := &table{clock: timeReader{zone: time.UTC}}
+	t := &table{Options: o}
 	if t.file, err = os.Open(name); err != nil {
 		return nil, err
 	}
@@ -74,7 +99,7 @@ func openTable(ctx context.Context, name string, o *Options, advance func(int64)
 	text := bufio.NewReaderSize(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), maxLine)
 	top, err := text.Peek(maxLine)
 	if !bytes.ContainsRune(top, '\n') && bytes.ContainsRune(top, '\r') { // the line ends of old Macs
-		text = bufio.NewReaderSize(transform.NewReader(text, runes.Map(returnToNewline)), maxLine)
+		text = bufio.NewReaderSize(replacing{text, '\r', '\n'}, maxLine)
 		top, err = text.Peek(maxLine)
 	}
 	if err == nil {
@@ -88,21 +113,9 @@ func openTable(ctx context.Context, name string, o *Options, advance func(int64)
 	for range t.skip {
 		_, _ = text.ReadSlice('\n') // these lines are in the buffer
 	}
-	var read int64
-	t.records = newCSV(&meter{text, func(n int) error {
-		if read += int64(n); read-t.records.InputOffset() > 2*maxLine {
-			return errors.New("a line is longer than 1 MiB: the file may not be text")
-		}
-		return nil
-	}}, t.separator)
+	t.text = &lineGuard{Reader: text, taken: func() int64 { return t.records.InputOffset() }}
+	t.records = newCSV(t.text, t.separator, t.endsInFreeText())
 	return t, nil
-}
-
-func returnToNewline(r rune) rune {
-	if r == '\r' {
-		return '\n'
-	}
-	return r
 }
 
 func (t *table) close() { t.file.Close() }
@@ -128,54 +141,4 @@ func (t *table) split(ctx context.Context, out chan<- []cells) (err error) {
 		return nil
 	}
 	return err
-}
-
-// next returns the next row, or io.EOF.
-func (t *table) next() (cells, error) {
-	for {
-		record, err := t.records.Read()
-		if err != nil {
-			if broken := (*csv.ParseError)(nil); errors.As(err, &broken) {
-				return cells{}, fmt.Errorf("line %d: %w: a cell with a quote in it must be quoted, and the quote doubled", t.skip+broken.StartLine, broken.Err)
-			}
-			return cells{}, err
-		}
-		cell := func(i int) string {
-			if i < 0 || i >= len(record) {
-				return ""
-			}
-			return strings.TrimSpace(record[i])
-		}
-		c := cells{machine: cell(t.machine), time: cell(t.times[0]), value: cell(t.value)}
-		for _, i := range t.times[1:] {
-			c.time += " " + cell(i)
-		}
-		c.line, _ = t.records.FieldPos(0)
-		c.line += t.skip
-		if (c.time == "" || !isDigit(c.time[0]) || strings.HasPrefix(record[0], "#")) && t.isNote(record, c) {
-			continue
-		}
-		if len(record) > t.width && strings.TrimSpace(strings.Join(record[t.width:], "")) != "" {
-			return c, fmt.Errorf("line %d has %d cells where %d are expected: a value with a %q in it must be quoted", c.line, len(record), t.width, t.separator)
-		}
-		return c, nil
-	}
-}
-
-var totalLabel = regexp.MustCompile(`(?i)^(grand |sub)?(totals?|sum|average|mean)\b:?$`)
-
-// isNote tells whether a line among the rows is plainly none: it is blank, a comment, the header
-// again, units, a total, or a remark.
-func (t *table) isNote(record []string, c cells) bool {
-	filled := slices.DeleteFunc(slices.Clone(record), func(cell string) bool { return strings.TrimSpace(cell) == "" })
-	if len(filled) == 0 {
-		return true
-	}
-	first := strings.TrimSpace(filled[0])
-	note := strings.HasPrefix(first, "#") ||
-		!t.clock.couldRead(c.time) && (totalLabel.MatchString(first) || !isNumber(c.value) && !isDigit(first[0]))
-	if note {
-		t.notes++
-	}
-	return note
 }

@@ -3,6 +3,7 @@ package importer
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,17 +11,41 @@ import (
 	"time"
 )
 
-// Orders of a date such as 01/02/2024.
+// order is a set of the ways to read a date such as 01/02/03.
+type order uint8
+
 const (
-	dayFirst   = "dmy"
-	monthFirst = "mdy"
+	dayFirst order = 1 << iota
+	monthFirst
+	yearFirst
+	anyOrder = dayFirst | monthFirst | yearFirst
 )
+
+var orderNames = [...]string{"dmy", "mdy", "ymd"}
+
+// ordersOtherThan returns the orders that naming one rules out.
+func ordersOtherThan(name string) order {
+	if i := slices.Index(orderNames[:], name); i >= 0 {
+		return anyOrder &^ (1 << i)
+	}
+	return 0
+}
+
+func (o order) String() string {
+	var names []string
+	for i, name := range orderNames {
+		if o&(1<<i) != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, " or ")
+}
 
 // spelling is one way to write a time.
 type spelling struct {
 	layout string
-	// order is set if the same text could be read with day and month swapped.
-	order string
+	// order is set if the same text could be read in another.
+	order order
 	zoned bool
 }
 
@@ -29,14 +54,18 @@ var dateSpellings, clockSpellings = spellings()
 
 func spellings() (dates, clocks []spelling) {
 	for _, layout := range []string{
-		"2006-01-02", "2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2.1.2006", "2. 1. 2006", "2.1.06",
+		"2006-01-02", "2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2.1.2006", "2. 1. 2006",
 		"2 Jan 2006", "2 January 2006", "2. Jan 2006", "2. January 2006", "2-Jan-2006", "2-Jan-06", "2/Jan/2006",
 		"Jan 2 2006", "January 2 2006", "Jan. 2 2006", "2006-Jan-2",
 	} {
 		dates = append(dates, spelling{layout: layout})
 	}
-	for _, layout := range []string{"2/1/2006", "2-1-2006", "2/1/06"} {
+	for _, layout := range []string{"2/1/2006", "2-1-2006", "2/1/06", "2-1-06"} {
 		dates = append(dates, spelling{layout: layout, order: dayFirst}, spelling{layout: "1" + layout[1:2] + "2" + layout[3:], order: monthFirst})
+	}
+	dates = append(dates, spelling{layout: "2.1.06", order: dayFirst})
+	for _, layout := range []string{"06/1/2", "06-1-2", "06.1.2"} {
+		dates = append(dates, spelling{layout: layout, order: yearFirst})
 	}
 	for _, clock := range []string{
 		" 15:04:05", "T15:04:05", " 15:04", "T15:04", " 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", "T150405", ":15:04:05", " 15.04.05", "",
@@ -61,8 +90,10 @@ var (
 // timeReader reads the times of one file, whose dates all have the same order.
 type timeReader struct {
 	zone *time.Location
-	// order is dayFirst or monthFirst, or empty while that is not known.
-	order string
+	// excluded holds the orders that an option or a date has ruled out.
+	excluded order
+	// days is added to each date.
+	days int
 	// used holds the spellings met so far.
 	used []spelling
 	// Clock times in [steadyFrom, steadyTo) are far from any change of the zone's offset.
@@ -73,7 +104,15 @@ type timeReader struct {
 // again is the second time.
 type instant struct{ at, again int64 }
 
+func (r *timeReader) knowsOrder() bool { return bits.OnesCount8(uint8(anyOrder&^r.excluded)) == 1 }
+
+// isUnixTime tells whether a cell that is a time counts from 1970, and so needs no zone.
+func isUnixTime(cell string) bool {
+	return isNumber(strings.TrimSuffix(cell, ":")) && !strings.HasPrefix(cell, "19") && !strings.HasPrefix(cell, "20")
+}
+
 func (r *timeReader) read(cell string) (instant, error) {
+	cell = strings.TrimSuffix(cell, ":") // as rrdtool writes it
 	if whole, fraction, _ := strings.Cut(strings.Replace(cell, ",", ".", 1), "."); allDigits(whole) && allDigits(fraction) {
 		if n, err := strconv.ParseInt(whole, 10, 64); err == nil {
 			return r.fromNumber(whole, n, fraction)
@@ -83,6 +122,12 @@ func (r *timeReader) read(cell string) (instant, error) {
 		if t, err := time.Parse(s.layout, cell); err == nil {
 			return r.locate(cell, t, s.zoned, "")
 		}
+	}
+	if at := strings.LastIndexByte(cell, ' '); strings.Contains(cell[at+1:], "/") && zoneCell.MatchString(cell[at+1:]) {
+		if place := cell[at+1:]; at < 0 || place != r.zone.String() {
+			return instant{}, fmt.Errorf("time %.60q names its zone: give it with --timezone %s", cell, place)
+		}
+		return r.read(cell[:at])
 	}
 	text, name := tidy(cell)
 	for _, s := range r.used {
@@ -94,7 +139,9 @@ func (r *timeReader) read(cell string) (instant, error) {
 	if err != nil {
 		return instant{}, err
 	}
-	r.used = append(r.used, found)
+	if found.order == 0 || r.knowsOrder() {
+		r.used = append(r.used, found)
+	}
 	return r.locate(cell, t, found.zoned, name)
 }
 
@@ -123,34 +170,54 @@ func tidy(cell string) (text, zone string) {
 
 // recognise finds the spelling of a time, and learns the file's order of dates from it if it can.
 func (r *timeReader) recognise(cell, text string) (found spelling, t time.Time, err error) {
-	var orders []string
+	var readable, possible order
+	agree := true
 	for _, date := range dateSpellings {
-		if !beginsWith(text, date.layout) {
+		s, parsed, ok := parseAs(date, text)
+		switch {
+		case !ok:
 			continue
+		case s.order == 0:
+			return s, parsed, nil
 		}
-		for _, clock := range clockSpellings {
-			s := spelling{date.layout + clock.layout, date.order, clock.zoned}
-			parsed, err := time.Parse(s.layout, text)
-			if err != nil {
-				continue
-			}
-			if s.order == "" || s.order == r.order {
-				return s, parsed, nil
-			}
-			found, t, orders = s, parsed, append(orders, s.order)
-			break
+		readable |= s.order
+		// In 31/01/24 the year is not 2031.
+		future := !strings.Contains(date.layout, "2006") && time.Until(parsed) > 24*time.Hour
+		if s.order&r.excluded == 0 && (!future || r.knowsOrder()) {
+			agree = agree && (possible == 0 || parsed.Equal(t))
+			found, t, possible = s, parsed, possible|s.order
 		}
 	}
 	switch {
-	case len(orders) == 0:
+	case readable == 0:
 		return found, t, fmt.Errorf("%.40q is not a date and time that is understood: write it like 2024-01-31 14:30:00 or as Unix time, or choose another --time-column", cell)
-	case r.order != "":
-		return found, t, fmt.Errorf("date %.40q does not fit the order %s of the other dates or of --date-order: spell all dates one way", cell, r.order)
-	case len(orders) > 1:
-		return found, t, fmt.Errorf("date %.40q %w: the day or the month may come first, and no other date in the file tells: give --date-order dmy or --date-order mdy", cell, errUndecided)
+	case possible == 0 && readable&^r.excluded != 0:
+		return found, t, fmt.Errorf("date %.40q is not between 1970 and now: check --time-column", cell)
+	case possible == 0:
+		return found, t, fmt.Errorf("date %.40q does not fit the order %s of the other dates or of --date-order: spell all dates one way", cell, anyOrder&^r.excluded)
 	}
-	r.order = found.order
-	return found, t, nil
+	if r.excluded = anyOrder &^ possible; agree {
+		return found, t, nil
+	}
+	first := "the day or the month"
+	if possible&yearFirst != 0 {
+		first = "the year or another part"
+	}
+	return found, t, fmt.Errorf("date %.40q %w: %s may come first, and no other date in the file tells: give --date-order %s", cell, errUndecided, first, possible)
+}
+
+// parseAs reads a time whose date has a given spelling.
+func parseAs(date spelling, text string) (s spelling, t time.Time, ok bool) {
+	if !beginsWith(text, date.layout) {
+		return s, t, false
+	}
+	for _, clock := range clockSpellings {
+		s = spelling{date.layout + clock.layout, date.order, clock.zoned}
+		if t, err := time.Parse(s.layout, text); err == nil {
+			return s, t, true
+		}
+	}
+	return s, t, false
 }
 
 // beginsWith tells whether text begins with a date of the given layout.
@@ -166,6 +233,13 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 		if t, err := time.Parse("20060102150405"[:size], digits); err == nil {
 			return r.locate(digits, t, false, "")
 		}
+	}
+	// As Unix milliseconds, twelve digits would be before 2002.
+	if t, err := time.Parse("060102150405", digits); err == nil && fraction == "" {
+		if r.excluded != anyOrder&^yearFirst {
+			return instant{}, fmt.Errorf("time %s %w: it may begin with a year of two digits: if so, give --date-order ymd", digits, errUndecided)
+		}
+		return r.locate(digits, t, false, "")
 	}
 	switch {
 	case n < 1e8:
@@ -183,6 +257,7 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 
 // locate finds when the zone's clocks showed a time, which was parsed as UTC unless it is zoned.
 func (r *timeReader) locate(cell string, t time.Time, zoned bool, name string) (instant, error) {
+	t = t.Add(time.Duration(r.days) * 24 * time.Hour)
 	clock := t.UnixMilli()
 	switch {
 	case zoned || name == "UTC" || name == "GMT" || r.zone == time.UTC && name == "":

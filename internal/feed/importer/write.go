@@ -3,9 +3,10 @@ package importer
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 )
 
 const (
@@ -16,11 +17,16 @@ const (
 	writeFacts    = 1 << 14
 )
 
+// neighbourhood is how many usual intervals of stored readings, on each side of the rows, are read
+// to see the pace there.
+const neighbourhood = 16
+
 // check places every row without writing, to find those that the archive could not take.
 func (j *job) check(ctx context.Context) error {
 	err := j.stage(ctx, "checking", func(ctx context.Context, s *source, advance func(int64)) error {
 		s.nothingNew = true
-		return j.chunks(ctx, s, advance, func(c *chunk) error {
+		s.holdNeeded = cadence.Hold(s.interval)
+		err := j.chunks(ctx, s, advance, func(c *chunk) error {
 			view := &client.SourceReadings{}
 			if s.stream != nil {
 				var err error
@@ -35,6 +41,10 @@ func (j *job) check(ctx context.Context) error {
 			}
 			return nil
 		})
+		if err != nil {
+			return err
+		}
+		return j.chooseHold(ctx, s)
 	})
 	if err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
 		return err
@@ -52,10 +62,10 @@ func (j *job) write(ctx context.Context) error {
 			if s.nothingNew {
 				continue
 			}
-			s.saved, s.known, s.silences, s.misfits = 0, 0, 0, complaints{}
+			s.saved, s.known, s.silences, s.outlasted, s.crowdedOut, s.misfits = 0, 0, 0, 0, 0, complaints{}
 			err := j.chunks(ctx, s, advance, func(c *chunk) error {
 				view := &client.SourceReadings{Report: client.Report{Tails: []client.Tail{{From: s.start}}}}
-				if s.stream != nil || c.before != noRow {
+				if s.stream != nil || c.from > 0 {
 					err := out.flush(ctx)
 					if err == nil {
 						view, err = j.fetch(ctx, s, c)
@@ -74,41 +84,44 @@ func (j *job) write(ctx context.Context) error {
 	})
 }
 
-// noRow stands for the time of a row that does not exist.
-const noRow = -1
-
-// chunk is consecutive rows of a source, each in a slot of its own.
+// chunk is consecutive rows of a source. Each that is not blank has a slot of its own.
 type chunk struct {
-	rows []row
-	// before is the time of the row before the first.
-	before int64
+	// rows[from:to] are to be placed. The others belong to the chunks before and after, and only
+	// show the pace.
+	rows     []row
+	from, to int
 }
 
 func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit func(*chunk) error) error {
-	c := chunk{rows: make([]row, 0, min(s.count, chunkRows)), before: noRow}
-	free := int64(0)
+	c := chunk{rows: make([]row, 0, min(s.count, chunkRows+cadence.Context))}
+	var last row
 	_, err := j.distinct(ctx, s, advance, func(r row) error {
 		switch {
+		case r.blank() && r.time >= s.end:
+			return nil
 		case r.time >= s.end:
 			j.misfit(s, r, func() string { return "the machine was retired at " + formatTime(s.end) })
 			return nil
-		case r.time < free:
+		case !r.blank() && last.time != 0 && r.time/s.period == last.time/s.period:
 			j.misfit(s, r, func() string {
-				return fmt.Sprintf("it shares a slot of %v, the declared period, with %s (a source's first import can declare a finer one with --resolution)",
-					client.Duration(s.period), j.place(c.rows[len(c.rows)-1]))
+				return fmt.Sprintf("it shares a slot of %v, the declared period, with %s "+
+					"(a source's first import can declare a finer one with --resolution)", client.Duration(s.period), j.place(last))
 			})
+			c.rows = append(c.rows, row{r.time, math.Float64frombits(crowded), r.origin})
 			return nil
-		case len(c.rows) == chunkRows:
-			if err := visit(&c); err != nil {
-				return err
-			}
-			c.before, c.rows = c.rows[len(c.rows)-1].time, c.rows[:0]
+		case !r.blank():
+			last = r
 		}
 		c.rows = append(c.rows, r)
-		free = model.Floor(r.time, s.period) + s.period
-		return nil
+		// A chunk ends before a reading, so that no step or slot is shared between two.
+		if c.to = len(c.rows) - cadence.Context; c.to < chunkRows || c.rows[c.to].blank() {
+			return nil
+		}
+		err := visit(&c)
+		c.rows, c.from = c.rows[:copy(c.rows, c.rows[c.to-cadence.Context:])], cadence.Context
+		return err
 	})
-	if err != nil || len(c.rows) == 0 {
+	if c.to = len(c.rows); err != nil || c.to == 0 {
 		return err
 	}
 	return visit(&c)
@@ -116,7 +129,7 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 
 // fetch returns what the archive holds of a source in and around a chunk.
 func (j *job) fetch(ctx context.Context, s *source, c *chunk) (*client.SourceReadings, error) {
-	margin := neighbourhood*s.interval + s.period
+	margin := neighbourhood * max(s.interval, s.hold, s.period)
 	held, err := j.archive.Readings(ctx, client.Selection{
 		Metric: j.Metric, Match: fmt.Sprintf("{machine=%q}", s.machine),
 		From: max(c.rows[0].time-margin, j.horizon), To: c.rows[len(c.rows)-1].time + margin,

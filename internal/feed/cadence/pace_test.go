@@ -1,0 +1,102 @@
+package cadence
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// series makes readings from steps in seconds. Each is late by up to jitter milliseconds.
+func series(steps []int64, jitter int64, random *rand.Rand) []int64 {
+	times, due := []int64{19_000 * model.Day}, int64(19_000*model.Day)
+	for _, step := range steps {
+		due += 1000 * step
+		times = append(times, due+random.Int64N(jitter+1))
+	}
+	return times
+}
+
+// unknown returns what the readings leave unknown, in slots of a second.
+func unknown(times []int64) (spans []model.Span) {
+	s := &Series{Times: times}
+	var steps []int64
+	for i := range len(times) - 1 {
+		steps = append(steps, s.step(i))
+	}
+	s.Usual = Usual(steps)
+	for i := range steps {
+		if pace, silent := s.Judge(i); !silent {
+			continue
+		} else if ticks := s.Ticks(i, pace, 1000); ticks != nil {
+			spans = append(spans, ticks...)
+		} else {
+			spans = append(spans, s.Unknown(i, pace, 1000))
+		}
+	}
+	return spans
+}
+
+func repeat(n int, steps ...int64) []int64 { return slices.Repeat(steps, n) }
+
+// Whole, each history has no hole. Without any one, two or five readings in a row, each of them
+// lies in a hole.
+func TestLossesAreFoundAtAnyPace(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps  []int64
+		jitter int64
+	}{
+		"punctual":         {repeat(60, 300), 0},
+		"a little late":    {repeat(60, 300), 2000},
+		"much jitter":      {repeat(60, 60), 15_000},
+		"faster":           {slices.Concat(repeat(60, 300), repeat(40, 60)), 0},
+		"mostly faster":    {slices.Concat(repeat(30, 300), repeat(90, 60)), 0},
+		"slower":           {slices.Concat(repeat(60, 60), repeat(30, 300)), 0},
+		"faster and late":  {slices.Concat(repeat(60, 300), repeat(40, 60)), 2000},
+		"a little faster":  {slices.Concat(repeat(60, 300), repeat(40, 210)), 0},
+		"a fast spell":     {slices.Concat(repeat(40, 300), repeat(20, 70), repeat(40, 300)), 0},
+		"two collectors":   {repeat(30, 22, 78), 900},
+		"two, close":       {repeat(30, 5, 55), 0},
+		"three collectors": {repeat(20, 13, 22, 65), 0},
+		"three paces":      {slices.Concat(repeat(30, 3600), repeat(30, 420), repeat(70, 60)), 0},
+	} {
+		times := series(c.steps, c.jitter, rand.New(rand.NewPCG(1, 2)))
+		if holes := unknown(times); holes != nil {
+			t.Errorf("%s: nothing is lost, but there are %d holes, from %d s", name, len(holes), (holes[0].From-times[0])/1000)
+		}
+		for _, n := range []int{1, 2, 5} {
+			for i := 1; i+n < len(times); i++ {
+				holes := unknown(slices.Concat(times[:i], times[i+n:]))
+				for _, lost := range times[i : i+n] {
+					if !slices.ContainsFunc(holes, func(h model.Span) bool { return h.From <= lost && lost < h.To }) {
+						t.Errorf("%s: without %d readings from number %d, the one at %d s is in no hole", name, n, i, (lost-times[0])/1000)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestRegularLossesAreNoSecondCollector(t *testing.T) {
+	if holes := unknown(series(repeat(20, 60, 120), 0, rand.New(rand.NewPCG(1, 2)))); len(holes) != 20 {
+		t.Errorf("got %d holes, want 20", len(holes))
+	}
+}
+
+func TestFollower(t *testing.T) {
+	var f Follower
+	for _, c := range []struct {
+		steps []int64
+		want  int64
+	}{
+		{repeat(2, 100), 300}, {repeat(1, 100), 100}, {repeat(7, 200), 100}, {repeat(1, 200), 200}, {repeat(8, 900), 300},
+	} {
+		for _, step := range c.steps {
+			f.Observe(step)
+		}
+		if got := f.Pace(300); got != c.want {
+			t.Errorf("after %v the pace is %d, want %d", c.steps, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,306 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// columns are the indexes of the cells that make a row.
+type columns struct {
+	times, machines []int
+	value           int
+	// filters choose the rows of one series.
+	filters []filter
+	// metric is a column that names each row's metric, and host one that names its machine, though
+	// no option says so. Each is -1 if there is none.
+	metric, host int
+}
+
+// filter passes the rows that have a text in a column.
+type filter struct {
+	column int
+	text   string
+}
+
+var (
+	timeOfDay = regexp.MustCompile(`^\d\d?:\d\d`)
+	meridiem  = regexp.MustCompile(`(?i)^[ap]\.?m\.?$`)
+	// zoneCell is an offset that no ordinary value looks like, a place, or a common abbreviation.
+	zoneCell = regexp.MustCompile(`^((UTC|GMT)?(\+\d\d:?|-0\d:?|-1[0-2]:)(00|30|45)|` +
+		`(Africa|America|Antarctica|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/[\w/+-]+|` +
+		`Z|UTC|GMT|[CEWM]ES?T|(A[CEWK]|NZ|[ACEHIMNP])[SD]T|[BJKG]ST|MSK|SAST|[CEW]AT|HKT|SGT|PKT|WIB|BRT|ART|ICT|PHT)$`)
+	zoneHeading   = regexp.MustCompile(`(?i)^(tz|(time[ _]?)?zone|(utc[ _]?)?offset|am[ _/]?pm)$`)
+	metricHeading = regexp.MustCompile(`(?i)^(_?field|__name__|metric([ _]?name)?|variable|parameter)$`)
+	hostHeading   = regexp.MustCompile(`(?i)^(host([ _]?name)?|machine|instance|node|server)$`)
+)
+
+// continuesTime tells whether a cell could be a later part of the time before it.
+func continuesTime(cell string) bool {
+	return timeOfDay.MatchString(cell) || meridiem.MatchString(cell) || zoneCell.MatchString(cell)
+}
+
+// named returns the columns that have a name, or else that have it apart from case and spacing.
+func named(header []string, name string) []int {
+	loose := func(s string) string { return strings.Join(strings.Fields(strings.ReplaceAll(s, "_", " ")), " ") }
+	var exact, alike []int
+	for i, cell := range header {
+		if cell == name {
+			exact = append(exact, i)
+		} else if strings.EqualFold(loose(cell), loose(name)) {
+			alike = append(alike, i)
+		}
+	}
+	if len(exact) > 0 {
+		return exact
+	}
+	return alike
+}
+
+func (l *layout) column(flag, name string) (int, error) {
+	found := named(l.header, name)
+	position, err := strconv.Atoi(name)
+	switch {
+	case len(found) == 1:
+		return found[0], nil
+	case len(found) > 1:
+		return 0, fmt.Errorf("%s: %d columns are called %q: give a position instead; %s", flag, len(found), name, l.describe())
+	case err == nil && 1 <= position && position <= l.width:
+		return position - 1, nil
+	}
+	return 0, fmt.Errorf("%s: there is no column %q; %s", flag, name, l.describe())
+}
+
+func (l *layout) columnsNamed(flag string, names []string) (found []int, err error) {
+	for _, name := range names {
+		i, err := l.column(flag, name)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, i)
+	}
+	return found, nil
+}
+
+func (l *layout) describe() string {
+	if l.misaligned != "" {
+		return fmt.Sprintf("%s, so give a position from 1 to %d", l.misaligned, l.width)
+	} else if l.header == nil {
+		return fmt.Sprintf("the file has no header, so give a position from 1 to %d", l.width)
+	}
+	var names []string
+	for i, name := range l.header[:min(l.width, 40)] {
+		names = append(names, fmt.Sprintf("%d %.60q", i+1, name))
+	}
+	return "the columns are " + strings.Join(names, ", ")
+}
+
+// chooseColumns finds the columns that the options name, and the others if there is no doubt.
+func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
+	l.value, l.metric, l.host = -1, -1, -1
+	if l.machines, err = l.columnsNamed("--machine-column", o.MachineColumns); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.Where)) {
+		i, err := l.column("--where", name)
+		if err != nil {
+			return err
+		}
+		l.filters = append(l.filters, filter{i, o.Where[name]})
+	}
+	if o.ValueColumn != "" {
+		if l.value, err = l.column("--value-column", o.ValueColumn); err != nil {
+			return err
+		}
+	}
+	if l.times, err = l.columnsNamed("--time-column", o.TimeColumns); err != nil {
+		return err
+	}
+	if l.times == nil {
+		if l.times, err = l.findTime(rows); err != nil {
+			return err
+		}
+	}
+	if err := l.completeTime(rows); err != nil {
+		return err
+	}
+	if l.value < 0 {
+		if l.value, err = l.findValue(rows, o.Metric); err != nil {
+			return err
+		}
+	}
+	chosen := slices.Concat(l.times, l.machines, []int{l.value})
+	if slices.Sort(chosen); len(slices.Compact(slices.Clone(chosen))) < len(chosen) {
+		return fmt.Errorf("the time, the value and the machine need a column each; %s", l.describe())
+	}
+	l.metric = l.headed(metricHeading, rows)
+	if l.machines == nil {
+		l.host = l.headed(hostHeading, rows)
+	}
+	return nil
+}
+
+func (l *layout) isFree(i int) bool {
+	return i != l.value && !slices.Contains(l.times, i) && !slices.Contains(l.machines, i) &&
+		!slices.ContainsFunc(l.filters, func(f filter) bool { return f.column == i })
+}
+
+// headed returns a column of words that is not chosen yet and has a kind of heading, or -1.
+func (l *layout) headed(heading *regexp.Regexp, rows []line) int {
+	for _, i := range l.columnsWhere(rows, func(cell string) bool { return cell != "" && !isNumber(cell) }) {
+		if l.header != nil && heading.MatchString(l.header[i]) {
+			return i
+		}
+	}
+	return -1
+}
+
+// columnsWhere returns the columns not chosen yet in which some cell passes a test.
+func (l *layout) columnsWhere(rows []line, test func(string) bool) []int {
+	var columns []int
+	for i := range l.width {
+		if l.isFree(i) && slices.ContainsFunc(rows, func(r line) bool { return i < len(r.cells) && test(r.cells[i]) }) {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+func (l *layout) findTime(rows []line) ([]int, error) {
+	found := l.columnsWhere(rows, couldBeTime)
+	dates := l.columnsWhere(rows, func(cell string) bool { return couldBeTime(cell) && !isNumber(cell) })
+	clocks := l.columnsWhere(rows, timeOfDay.MatchString)
+	if dates == nil && clocks != nil && (found == nil || l.date != "") {
+		found = clocks[:1]
+	}
+	var headed []int
+	for i, name := range l.header {
+		if isTimeHeading(name) && l.isFree(i) && (len(found) == 0 || slices.Contains(found, i)) {
+			headed = append(headed, i)
+		}
+	}
+	switch {
+	case headed != nil:
+		found = headed
+	case dates != nil && l.header == nil:
+		found = dates[:1]
+	case dates != nil:
+		found = dates
+	case len(found) > 1:
+		// A large value looks like Unix time. Only a cell that can be none tells them apart.
+		others := l.columnsWhere(rows, func(cell string) bool { return isNumber(cell) && !couldBePast(cell) })
+		found = slices.DeleteFunc(found, func(i int) bool { return slices.Contains(others, i) })
+	}
+	if len(found) != 1 {
+		return nil, fmt.Errorf("cannot tell which column holds the time: name it with --time-column; %s", l.describe())
+	}
+	return found, nil
+}
+
+func couldBePast(cell string) bool {
+	t, err := (&timeReader{zone: time.UTC}).read(cell)
+	return errors.Is(err, errUndecided) || err == nil && t.at <= time.Now().Add(futureSlack).UnixMilli()
+}
+
+// completeTime adds the columns that hold the rest of the time: its time of day, AM or PM, and zone.
+func (l *layout) completeTime(rows []line) error {
+	has := func(test func(string) bool) bool {
+		return slices.ContainsFunc(rows, func(r line) bool {
+			return slices.ContainsFunc(l.times, func(i int) bool { return i < len(r.cells) && test(r.cells[i]) })
+		})
+	}
+	hasClock := func(cell string) bool { return strings.Contains(cell, ":") || len(cell) > 8 && isNumber(cell) }
+	add := func(part *regexp.Regexp, heading func(string) bool) {
+		for _, i := range l.columnsWhere(rows, part.MatchString) {
+			if i == l.times[len(l.times)-1]+1 || l.header != nil && heading(l.header[i]) {
+				l.times = append(l.times, i)
+				return
+			}
+		}
+	}
+	if !has(hasClock) {
+		add(timeOfDay, isTimeHeading)
+	}
+	// Unix time, and a time with an offset, mean the same in any zone.
+	if !has(func(cell string) bool {
+		return isUnixTime(cell) || offsetEnd.MatchString(cell) || strings.HasSuffix(cell, "Z")
+	}) {
+		add(meridiem, zoneHeading.MatchString)
+		if !has(func(cell string) bool { return zoneName.MatchString(cell) || zoneCell.MatchString(cell) }) {
+			add(zoneCell, zoneHeading.MatchString)
+		}
+	}
+	if !has(timeOfDay.MatchString) || has(couldBeTime) || len(l.times) > 3 {
+		l.date = ""
+	} else if l.date == "" {
+		return errors.New("the rows have times of day, and no date: give the day of the first row with --date")
+	}
+	return nil
+}
+
+func (l *layout) findValue(rows []line, metric string) (int, error) {
+	for _, name := range []string{metric, "value"} {
+		if found := named(l.header, name); len(found) == 1 {
+			return found[0], nil
+		}
+	}
+	found := l.columnsWhere(rows, func(string) bool { return true })
+	if len(found) > 1 {
+		found = l.columnsWhere(rows, func(cell string) bool { return cell != "" })
+	}
+	if len(found) > 1 {
+		found = l.columnsWhere(rows, isNumber)
+	}
+	if len(found) != 1 {
+		return 0, fmt.Errorf("cannot tell which column holds the value: name it with --value-column; %s", l.describe())
+	}
+	return found[0], nil
+}
+
+// under returns the layout of the rows under a later header, in which the same names may be
+// elsewhere. Its error names a column that is not there.
+func (l *layout) under(header []string, row line) (*layout, error) {
+	next := *l
+	next.header = header
+	if l.separator == ' ' && row.timeAt >= 0 {
+		next.header = spreadOverTime(slices.Clone(header), row)
+	}
+	next.width = len(next.header)
+	sameName := func(a, b string) bool { return a == b || zoneCell.MatchString(a) && zoneCell.MatchString(b) }
+	if slices.EqualFunc(next.header, l.header, sameName) {
+		return &next, nil
+	}
+	var err error
+	move := func(i int) int {
+		if i < 0 {
+			return i
+		}
+		if found := named(next.header, l.header[i]); len(found) == 1 {
+			return found[0]
+		}
+		err = fmt.Errorf("it has no one column %q", l.header[i])
+		return i
+	}
+	next.value, next.metric, next.host = move(l.value), move(l.metric), move(l.host)
+	next.times, next.machines, next.filters = nil, nil, nil
+	for k, i := range l.times {
+		if l.header[i] != "" {
+			i = move(i)
+		} else if k > 0 {
+			i = next.times[k-1] + 1
+		}
+		next.times = append(next.times, i)
+	}
+	for _, i := range l.machines {
+		next.machines = append(next.machines, move(i))
+	}
+	for _, f := range l.filters {
+		next.filters = append(next.filters, filter{move(f.column), f.text})
+	}
+	return &next, err
+}

@@ -1,0 +1,221 @@
+package importer
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// cells is the text of one row.
+type cells struct {
+	line                 int
+	machine, time, value string
+	// date is set if time is only a time of day. It is the day of the first row under the last title.
+	date string
+	// metric is the metric that the row names, if the table has a column for that.
+	metric string
+}
+
+// heading is a line among the rows that may be a header.
+type heading struct {
+	names     []string
+	line      int
+	isComment bool
+}
+
+// next returns the next row, or io.EOF.
+func (t *table) next() (cells, error) {
+	for {
+		record, err := t.records.Read()
+		if broken := (*csv.ParseError)(nil); errors.As(err, &broken) {
+			return cells{}, fmt.Errorf("line %d: %w: a cell with a quote in it must be quoted, and the quote doubled",
+				t.skip+broken.StartLine, broken.Err)
+		} else if err != nil {
+			return cells{}, err
+		}
+		record = trimRecord(record, t.separator)
+		number, _ := t.records.FieldPos(0)
+		number += t.skip
+		if !t.isPlainRow(record) && t.isNote(record, number) {
+			continue
+		}
+		if len(t.headings) > 0 {
+			if err := t.followHeadings(record); err != nil {
+				return cells{}, err
+			}
+		}
+		t.hadRow = true
+		if t.inOtherTable {
+			t.skipped.Others++
+			continue
+		}
+		if whole, err := t.isWhole(record, number); err != nil {
+			return cells{}, err
+		} else if !whole {
+			t.skipped.Short++
+			continue
+		}
+		if slices.ContainsFunc(t.filters, func(f filter) bool { return cell(record, f.column) != f.text }) {
+			t.skipped.Others++
+			continue
+		}
+		return t.pick(record, number)
+	}
+}
+
+func cell(record []string, i int) string {
+	if i < 0 || i >= len(record) {
+		return ""
+	}
+	return strings.TrimSpace(record[i])
+}
+
+func (t *table) timeIn(record []string) string {
+	text := cell(record, t.times[0])
+	for _, i := range t.times[1:] {
+		text += " " + cell(record, i)
+	}
+	return text
+}
+
+// pick takes the cells of a row out of a record.
+func (t *table) pick(record []string, number int) (cells, error) {
+	c := cells{line: number, time: t.timeIn(record), date: t.date, value: cell(record, t.value), metric: cell(record, t.metric)}
+	// vmstat heads its times with their zone. In another than UTC, they may go on into summer time.
+	if zone := cell(t.header, t.times[0]); zone != "" && zone != t.checkedHeading {
+		t.checkedHeading, t.zoneInHeader = zone, zoneCell.MatchString(zone) && (t.Zone == time.UTC || zone == "UTC")
+	}
+	if t.zoneInHeader && timeOfDay.MatchString(cell(record, t.times[len(t.times)-1])) {
+		c.time += " " + t.checkedHeading
+	}
+	c.machine = t.Machine
+	for k, i := range t.machines {
+		part := cell(record, i)
+		switch {
+		case part == "":
+			return c, fmt.Errorf("line %d: machine is empty in column %d: fill it in, or choose another --machine-column", number, i+1)
+		case k == 0:
+			c.machine = part
+		default:
+			c.machine += "/" + part
+		}
+	}
+	if host := cell(record, t.host); host != t.onlyHost && host != "" {
+		if t.onlyHost != "" {
+			return c, fmt.Errorf("line %d: the column %q has both %q and %q, whose rows --machine would mix: "+
+				"give it as --machine-column, or choose one with --where", number, t.header[t.host], t.onlyHost, host)
+		}
+		t.onlyHost = strings.Clone(host)
+	}
+	return c, nil
+}
+
+// isPlainRow tells cheaply that a record is a row, as nearly all are.
+func (t *table) isPlainRow(record []string) bool {
+	when, value := cell(record, t.times[0]), cell(record, t.value)
+	return len(record) == t.width && when != "" && isDigit(when[0]) && value != "" && isDigit(value[len(value)-1]) &&
+		(isDigit(value[0]) || value[0] == '-') && !strings.HasPrefix(record[0], "#")
+}
+
+var totalLabel = regexp.MustCompile(`(?i)^(grand |sub)?(totals?|sum|average|mean)\b:?$`)
+
+// isNote tells whether a line among the rows is plainly none: it is blank, a comment, a title, a
+// header, units, a total, or a remark.
+func (t *table) isNote(record []string, number int) bool {
+	at := slices.IndexFunc(record, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+	if at < 0 {
+		return true
+	}
+	first, when, value := cell(record, at), t.timeIn(record), cell(record, t.value)
+	isComment, timed := strings.HasPrefix(first, "#"), when != "" && isDigit(when[0])
+	if !isComment && timed && len(record) == t.width && (noValue[strings.ToLower(value)] || isNumber(value)) {
+		return false
+	}
+	l := newLine(record, t.separator)
+	names := l.names(t.separator)
+	switch {
+	case l.isBanner():
+		if t.date != "" {
+			t.noteDate(l, t.Options)
+		}
+	case l.isEvent(), !timed && totalLabel.MatchString(first) && !couldBeTime(when):
+	case len(names) > 0 && (isComment || !timed && !isDigit(first[0]) && !isNumber(value) || l.timeAt == 0):
+		t.headings = append(t.headings[max(len(t.headings)-7, 0):], heading{names, number, isComment})
+	case isComment:
+	case timed || l.isRow() || couldBeTime(when) || isNumber(value) || isDigit(first[0]):
+		return false
+	}
+	t.skipped.Notes++
+	return true
+}
+
+// followHeadings looks for a header among the lines above a row, and reads on by its names.
+func (t *table) followHeadings(record []string) error {
+	headings, row := t.headings, newLine(record, t.separator)
+	t.headings = nil
+	if !t.hadRow {
+		return nil // these are units, under the first header
+	}
+	var refusal error
+	for _, h := range slices.Backward(headings) {
+		familiar := slices.ContainsFunc(h.names, func(name string) bool {
+			return isTimeHeading(name) || name != "" && len(named(t.header, name)) > 0
+		})
+		// A remark may have any words, but seldom as many as a row has cells.
+		fits := len(h.names) == len(row.cells)
+		err := errors.New("the rows above it have no usable one")
+		if t.header != nil {
+			var next *layout
+			next, err = t.under(h.names, row)
+			fits = fits || next.width == len(row.cells)
+			if err == nil && (fits || !h.isComment || next.endsInFreeText()) {
+				t.layout, t.inOtherTable = next, false
+				return nil
+			}
+		} else if t.width == 2 || slices.Equal(h.names, t.firstHeading) {
+			return nil
+		}
+		switch {
+		case !familiar || !fits && (h.isComment || len(h.names) < 2 || len(row.cells) == t.width && t.separator == ' '):
+		case h.isComment && t.separator == ';' && t.header != nil && h.names[0] == t.header[0]:
+			t.inOtherTable = true // sadf prints a table for each kind of activity
+			return nil
+		default:
+			refusal = cmp.Or(refusal, fmt.Errorf("line %d is another header, and %w: "+
+				"cut the file there, and import each part with its own --value-column and --time-column", h.line, err))
+		}
+	}
+	return refusal
+}
+
+// isWhole tells whether a row has all its cells, or is to be taken as if it had.
+func (t *table) isWhole(record []string, number int) (bool, error) {
+	if len(record) > t.width && !t.endsInFreeText() && strings.TrimSpace(strings.Join(record[t.width:], "")) != "" {
+		return false, fmt.Errorf("line %d has %d cells where %d are expected: a value with a %q in it must be quoted",
+			number, len(record), t.width, t.separator)
+	}
+	last, unended := len(record)-1, t.isUnended()
+	text := cell(record, last)
+	var doubt string
+	switch {
+	case len(record) < t.width && unended && t.ShortRows != Keep:
+		return false, nil // the file was copied while it was being written
+	case len(record) < t.width && (t.value <= last || t.separator == ' ' && t.width > len(t.times)+1):
+		doubt = fmt.Sprintf("has %d cells where %d are expected, so it may be cut off, or its cells out of place", len(record), t.width)
+	case unended && t.rowsSeen >= 3 && text != "" && len(text) < t.shortestEnd && !t.isFree(last):
+		doubt = fmt.Sprintf("has no line end, and %q is shorter than that cell of any other row, so it may be cut off", text)
+	}
+	if t.rowsSeen++; text != "" && !noValue[text] && (t.shortestEnd == 0 || len(text) < t.shortestEnd) {
+		t.shortestEnd = len(text)
+	}
+	if doubt == "" || t.ShortRows == Keep || t.ShortRows == Skip {
+		return doubt == "" || t.ShortRows == Keep, nil
+	}
+	return false, fmt.Errorf("line %d %s: give --short-rows skip to leave such rows out, or --short-rows keep to take them as they are",
+		number, doubt)
+}
