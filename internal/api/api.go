@@ -97,6 +97,7 @@ func (s *server) routes() map[string]methods {
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
 		"/v1/ready":        {get: {probe, s.ready}},
 		"/v1/cluster":      {get: {reader, holding(stateBytes, s.cluster)}},
+		"/v1/time":         {get: {anyToken, s.joined(s.tellTime)}},
 		"/v1/openapi.yaml": {get: {anyone, openAPI}},
 		"/metrics":         {get: {reader, holding(stateBytes, plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{})))}},
 

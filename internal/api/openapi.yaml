@@ -187,6 +187,23 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/time:
+    get:
+      operationId: time
+      summary: The nodes' time, and the oldest kept day
+      responses:
+        "200":
+          description: The times. There is no horizon if nothing has expired.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [now]
+                properties:
+                  now: {$ref: "#/components/schemas/Time"}
+                  horizon: {$ref: "#/components/schemas/Time"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
       operationId: listNodes
@@ -376,6 +393,7 @@ components:
               highest: {type: number, description: The greatest value above max that the archive remembers.}
               start: {$ref: "#/components/schemas/Time"}
               history: {$ref: "#/components/schemas/Time"}
+              waiting: {$ref: "#/components/schemas/Time"}
     Write:
       type: object
       additionalProperties: false

@@ -63,6 +63,7 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 	if cluster.Horizon != 0 {
 		fmt.Fprintf(console.Out, "Readings are kept from %s.\n", clock(cluster.Horizon))
 	}
+	writeFeedNotes(ctx, console.Out, archive)
 	return nil
 }
 

@@ -119,12 +119,17 @@ func (d *Draft) declareStream(m *Machine, metric string, in wire.Stream, inherit
 	}
 	s.Min, s.Max = lo, hi
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
+	earliest := s.Start - s.Waiting
+	if in.Waiting != nil {
+		earliest = min(earliest, model.Floor(*in.Waiting, s.Period))
+	}
 	if in.History != nil && *in.History < s.Start {
 		if !backdate {
 			return backdatedf(`its history would begin earlier, which changes answers already given; an administrator may send "backdate": true`)
 		}
 		s.Start = model.Floor(*in.History, s.Period)
 	}
+	s.Waiting = max(s.Start-earliest, 0)
 	return nil
 }
 

@@ -158,7 +158,7 @@ func pack(machines []*Machine) packedMachines {
 		out.Labels = intern(&p.Labels, labels, key, m.Labels)
 		key = key[:0]
 		for _, s := range m.Streams {
-			for _, n := range [...]int64{int64(s.Metric), s.Period, s.Hold, s.Start, s.FirstEpoch, s.End} {
+			for _, n := range [...]int64{int64(s.Metric), s.Period, s.Hold, s.Start, s.FirstEpoch, s.Waiting, s.End} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
 			for _, v := range [...]float64{s.Min, s.Max, s.outliers().Lowest, s.outliers().Highest} {

@@ -34,6 +34,9 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		stream := wire.Stream{Period: wire.Duration(in.Period), Start: new(in.FirstEpoch), Min: finite(in.Min), Max: finite(in.Max)}
 		stream.Hold = wire.Duration(in.Hold)
 		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
+		if in.Waiting > 0 && in.Start > s.Horizon {
+			stream.Waiting = new(in.Start - in.Waiting)
+		}
 		if in.Start < in.FirstEpoch {
 			stream.History = new(in.Start)
 		}

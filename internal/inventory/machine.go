@@ -34,6 +34,7 @@ type Stream struct {
 	Hold       int64     // a whole number of periods, or 0 if none was declared
 	Start      int64     // a slot boundary: FirstEpoch, or earlier if history was declared
 	FirstEpoch int64     // the declared start, rounded down
+	Waiting    int64     // how long before Start the producer's unsaved readings begin; mostly 0
 	End        int64     // a slot boundary, or NoEnd
 	Min, Max   float64   // infinite where undeclared
 	Outliers   *Outliers // nil if no limit is remembered to be broken

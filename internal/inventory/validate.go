@@ -85,7 +85,7 @@ func validateStream(s wire.Stream) error {
 	case !isValue(figure(s.Lowest, 0)) || !isValue(figure(s.Highest, 0)):
 		return errors.New("lowest and highest are values that it took; give finite numbers, or leave them out")
 	}
-	return firstError(checkTime("start", s.Start), checkTime("history", s.History))
+	return firstError(checkTime("start", s.Start), checkTime("history", s.History), checkTime("waiting", s.Waiting))
 }
 
 func isValue(v float64) bool { return !math.IsNaN(v) && !math.IsInf(v, 0) }

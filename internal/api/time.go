@@ -1,0 +1,16 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// tellTime gives a producer a second opinion on its clock, and tells it what has expired.
+func (s *server) tellTime(w http.ResponseWriter, r *http.Request) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	times := wire.Times{Now: s.Keeper.Time(), Horizon: max(s.Keeper.Current().Horizon, 0)}
+	return writeJSON(w, http.StatusOK, times)
+}

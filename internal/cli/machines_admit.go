@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+type machinesAdmitCmd struct {
+	Match string `placeholder:"MATCHERS" help:"Only these machines, such as '{site=\"ayr\"}'."`
+	Yes   bool   `help:"Make the change. Without this, it is only shown."`
+	Connection
+}
+
+func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
+	archive, err := c.changer(ctx, changingPatience)
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	listing, err := archive.Machines(ctx, c.Match)
+	if err != nil {
+		return err
+	}
+	admitted := admissions(listing.Machines)
+	if len(admitted) == 0 {
+		_, err := fmt.Fprintln(console.Out, "Nothing to admit: no selected machine has readings that wait.")
+		return err
+	}
+	s := newSheet(console.Out, "", "machine", "from", "metrics")
+	for _, m := range admitted {
+		from := int64(math.MaxInt64)
+		for _, stream := range m.Streams {
+			from = min(from, *stream.History)
+		}
+		s.row(s.text(m.Name), clock(from), s.text(strings.Join(metricsOf(&m), " ")))
+	}
+	if err := s.flush(); err != nil {
+		return err
+	}
+	if !c.Yes {
+		return usageError(errors.New("nothing is changed yet. These machines would count from an earlier time, " +
+			"so answers already given about it would no longer hold: add --yes to go ahead"))
+	}
+	version, err := archive.Declare(ctx, client.Declaration{Backdate: true, Machines: admitted})
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(console.Out, "\nAdmitted %s in version %d of the inventory. The readings arrive within minutes.\n",
+		plural(len(admitted), "machine"), version)
+	return err
+}
+
+// admissions returns the declarations that give each stream a history back to its waiting readings.
+func admissions(machines []client.Machine) (admitted []client.Machine) {
+	for _, m := range machines {
+		streams := map[string]client.Stream{}
+		for metric, stream := range m.Streams {
+			if stream.Waiting != nil {
+				streams[metric] = client.Stream{History: stream.Waiting}
+			}
+		}
+		if len(streams) > 0 {
+			admitted = append(admitted, client.Machine{Name: m.Name, Streams: streams})
+		}
+	}
+	return admitted
+}
+
+// writeFeedNotes tells what agents and relays have left for an operator to look at.
+func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, 2*askingPatience)
+	defer cancel()
+	listing, err := archive.Machines(ctx, "")
+	if err != nil {
+		fmt.Fprintln(out, "The machines could not be listed, so it is not known whether any have readings that wait.")
+		return
+	}
+	if waiting := admissions(listing.Machines); len(waiting) > 0 {
+		fmt.Fprintf(out, "Readings of %s WAIT in spools, from before their declaration: see lacuna machines admit.\n",
+			plural(len(waiting), "machine"))
+	}
+	var renamed []client.Machine
+	for _, m := range listing.Machines {
+		if m.Labels[sharedNameLabel] != "" && m.End == nil {
+			renamed = append(renamed, m)
+		}
+	}
+	if len(renamed) > 0 {
+		fmt.Fprintf(out, "%s had a NAME IN USE and took another, as %q did for %q: see lacuna machines --match '{%s!=\"\"}'.\n",
+			plural(len(renamed), "machine"), renamed[0].Name, renamed[0].Labels[sharedNameLabel], sharedNameLabel)
+	}
+}
+
+const sharedNameLabel = "shared_name"

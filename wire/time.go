@@ -1,0 +1,9 @@
+package wire
+
+// Times is the reply to GET /v1/time.
+type Times struct {
+	// Now is the time by the nodes' clocks.
+	Now int64 `json:"now"`
+	// Horizon is the beginning of the oldest kept day; zero if nothing expires.
+	Horizon int64 `json:"horizon,omitempty"`
+}
