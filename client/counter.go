@@ -10,6 +10,9 @@ import (
 // it ticked twice in one slot or stepped back. No reading was taken.
 var ErrSlotUsed = errors.New("the clock has not passed the source's last slot")
 
+// MaxAhead is how far ahead of its own time an archive takes a fact, in milliseconds.
+const MaxAhead = int64(10 * Minute)
+
 // Counter numbers one source's readings. It is plain data, so that a producer
 // can keep it on disk; it must be durable before the facts that it gave are sent.
 type Counter struct {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 type machinesAdmitCmd struct {
@@ -87,14 +88,12 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 	}
 	var renamed []client.Machine
 	for _, m := range listing.Machines {
-		if m.Labels[sharedNameLabel] != "" && m.End == nil {
+		if m.Labels[spool.SharedNameLabel] != "" && m.End == nil {
 			renamed = append(renamed, m)
 		}
 	}
 	if len(renamed) > 0 {
 		fmt.Fprintf(out, "%s had a NAME IN USE and took another, as %q did for %q: see lacuna machines --match '{%s!=\"\"}'.\n",
-			plural(len(renamed), "machine"), renamed[0].Name, renamed[0].Labels[sharedNameLabel], sharedNameLabel)
+			plural(len(renamed), "machine"), renamed[0].Name, renamed[0].Labels[spool.SharedNameLabel], spool.SharedNameLabel)
 	}
 }
-
-const sharedNameLabel = "shared_name"

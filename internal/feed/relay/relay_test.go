@@ -191,8 +191,10 @@ var stories = map[string]func(*site){
 			held := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin, s.origin+model.Hour)
 			return held != nil && held.Stored == 2
 		})
-		if waiting, dropped := s.Status(); waiting == 0 || dropped != 0 {
-			s.t.Errorf("%d bytes wait and %d readings were dropped; the foreign machine's should wait", waiting, dropped)
+		s.Drained()
+		held := feedtest.Held(s.t, s.cluster.Client(), "foreign@ayr", "load", s.origin, s.origin+model.Hour)
+		if _, dropped := s.Status(); held == nil || held.Stored == 0 || dropped != 0 {
+			s.t.Errorf("%d readings were dropped, and under its new name the machine has %+v", dropped, held)
 		}
 	},
 }

@@ -7,30 +7,41 @@ import (
 	"math"
 	"math/bits"
 
-	bolt "go.etcd.io/bbolt"
-
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 )
 
-// Every value in the database is varints and length-prefixed bytes, in the order written below,
-// followed by their CRC-32C.
+// The kinds of key in the spool's log. The values of sources and batches are varints and
+// length-prefixed bytes, in the order written below. The log checksums them with their keys.
+const (
+	kindStamp = 1 + iota
+	kindSource
+	kindBatch
+)
 
-var errDamaged = errors.New("a record is damaged")
+var (
+	stampKey     = recordlog.Key{Kind: kindStamp}
+	errMalformed = errors.New("a record cannot be understood")
+)
 
-func seal(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, codec.Checksum(b)) }
+func sourceKey(id uint64) recordlog.Key { return recordlog.Key{Kind: kindSource, ID: id} }
+func batchKey(id uint64) recordlog.Key  { return recordlog.Key{Kind: kindBatch, ID: id} }
 
-func unseal(b []byte) (*codec.Reader, error) {
-	end := len(b) - 4
-	if end < 0 || binary.LittleEndian.Uint32(b[end:]) != codec.Checksum(b[:end]) {
-		return nil, errDamaged
-	}
-	return &codec.Reader{B: b[:end]}, nil
+func sourceChange(s *Source) recordlog.Change {
+	return recordlog.Change{Key: sourceKey(s.id), Value: encodeSource(s)}
 }
 
 func appendInts(b []byte, values ...int64) []byte {
 	for _, v := range values {
 		b = binary.AppendVarint(b, v)
+	}
+	return b
+}
+
+func appendTexts(b []byte, texts ...string) []byte {
+	for _, text := range texts {
+		b = codec.AppendSized(b, []byte(text))
 	}
 	return b
 }
@@ -42,15 +53,8 @@ func flag(set bool) int64 {
 	return 0
 }
 
-func putSource(tx *bolt.Tx, s *Source) error {
-	return tx.Bucket(sourceBucket).Put(key(s.id), encodeSource(s))
-}
-
 func encodeSource(s *Source) []byte {
-	b := make([]byte, 0, 128)
-	for _, text := range []string{s.Machine, s.Metric, string(s.Memo)} {
-		b = codec.AppendSized(b, []byte(text))
-	}
+	b := appendTexts(make([]byte, 0, 128), s.Machine, s.Metric, string(s.Memo))
 	b = appendInts(b, int64(s.Period), s.Epoch, s.Seq, s.Next, s.first, flag(s.Broken))
 	for _, anchors := range [][]anchor{s.claims, s.shifts} {
 		b = binary.AppendUvarint(b, uint64(len(anchors)))
@@ -58,25 +62,44 @@ func encodeSource(s *Source) []byte {
 			b = appendInts(b, a.epoch, a.seq, a.through)
 		}
 	}
-	return seal(b)
+	// Format 1 ended here.
+	b = appendTexts(b, s.local, s.site)
+	b = appendInts(b, int64(s.Interval), int64(s.Hold), s.disputed, int64(s.successor), s.ahead.from, s.ahead.until)
+	b = binary.AppendUvarint(b, uint64(len(s.voids)))
+	for _, v := range s.voids {
+		b = appendInts(b, int64(v.beforeBatch), v.from, v.until)
+	}
+	return b
 }
 
-func decodeSource(record []byte) (*Source, error) {
-	r, err := unseal(record)
-	if err != nil {
-		return nil, err
-	}
-	s := &Source{}
+// readNumbering reads the fields of a source that every format has.
+func readNumbering(id uint64, r *codec.Reader) *Source {
+	s := &Source{id: id}
 	s.Machine, s.Metric, s.Memo = string(r.Sized()), string(r.Sized()), bytes.Clone(r.Sized())
-	s.Period, s.Epoch, s.Seq, s.Next, s.first = client.Duration(r.Varint()), r.Varint(), r.Varint(), r.Varint(), r.Varint()
-	s.Broken = r.Varint() != 0
+	s.Period, s.Epoch, s.Seq, s.Next = client.Duration(r.Varint()), r.Varint(), r.Varint(), r.Varint()
+	s.first, s.Broken = r.Varint(), r.Varint() != 0
 	for _, anchors := range []*[]anchor{&s.claims, &s.shifts} {
 		for range r.Int(len(r.B)) {
 			*anchors = append(*anchors, anchor{r.Varint(), r.Varint(), r.Varint()})
 		}
 	}
-	if r.Err() != nil || s.Period <= 0 {
-		return nil, errDamaged
+	if s.Period <= 0 {
+		r.Fail()
+	}
+	return s
+}
+
+func decodeSource(id uint64, value []byte) (*Source, error) {
+	r := &codec.Reader{B: value}
+	s := readNumbering(id, r)
+	s.local, s.site = string(r.Sized()), string(r.Sized())
+	s.Interval, s.Hold = client.Duration(r.Varint()), client.Duration(r.Varint())
+	s.disputed, s.successor, s.ahead = r.Varint(), uint64(r.Varint()), span{r.Varint(), r.Varint()}
+	for range r.Int(len(r.B)) {
+		s.voids = append(s.voids, void{uint64(r.Varint()), span{r.Varint(), r.Varint()}})
+	}
+	if r.Err() != nil || len(r.B) > 0 {
+		return nil, errMalformed
 	}
 	return s, nil
 }
@@ -92,15 +115,11 @@ func encodeBatch(entries []entry) []byte {
 			b = appendInts(b, e.ownEpoch)
 		}
 	}
-	return seal(b)
+	return b
 }
 
-// decodeBatch reads entries, whose sources must be fewer than the given number.
-func decodeBatch(record []byte, sources int) ([]entry, error) {
-	r, err := unseal(record)
-	if err != nil {
-		return nil, err
-	}
+func decodeBatch(value []byte) ([]entry, error) {
+	r := &codec.Reader{B: value}
 	entries := make([]entry, r.Int(len(r.B)))
 	var last int64
 	for i := range entries {
@@ -113,9 +132,9 @@ func decodeBatch(record []byte, sources int) ([]entry, error) {
 		if entries[i].attempt == inOwnEpoch {
 			entries[i].ownEpoch = r.Varint()
 		}
-		if r.Err() != nil || entries[i].source >= uint64(sources) {
-			return nil, errDamaged
-		}
 	}
-	return entries, r.Err()
+	if r.Err() != nil || len(r.B) > 0 {
+		return nil, errMalformed
+	}
+	return entries, nil
 }

@@ -1,48 +1,145 @@
 package spool
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 )
 
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func golden(t *testing.T, name string) []byte {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join("testdata", name+".golden"))
+	must(t, err)
+	return data
+}
+
 func TestGoldenRecords(t *testing.T) {
-	source := goldentest.Compare(t, "source", formatVersion, encodeSource(sampleSource))
-	if got, err := decodeSource(source); err != nil || !reflect.DeepEqual(got, sampleSource) {
+	source := goldentest.Compare(t, "source", "2", encodeSource(sampleSource))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, sampleSource) {
 		t.Errorf("the source reads as %+v, %v", got, err)
 	}
-	batch := goldentest.Compare(t, "batch", formatVersion, encodeBatch(sampleEntries))
-	if got, err := decodeBatch(batch, 3); err != nil || !reflect.DeepEqual(got, sampleEntries) {
+	batch := goldentest.Compare(t, "batch", "2", encodeBatch(sampleEntries))
+	if got, err := decodeBatch(batch); err != nil || !reflect.DeepEqual(got, sampleEntries) {
 		t.Errorf("the batch reads as %+v, %v", got, err)
 	}
 }
 
-// TestGoldenDatabase covers the names of the file and its buckets, and their keys.
-func TestGoldenDatabase(t *testing.T) {
-	s := open(t, t.TempDir())
-	for slot := range int64(2) {
-		if _, err := take(s, 2, slot); err != nil {
-			t.Fatal(err)
+// TestGoldenKeys covers the kinds and ids under which values are kept.
+func TestGoldenKeys(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	_, err := take(s, 1, 0)
+	must(t, errors.Join(err, s.Close()))
+	var listing []byte
+	log, _, err := recordlog.Open(dir, func(c recordlog.Change) {
+		if c.Key == stampKey {
+			c.Value = nil // it is another in every folder
+		}
+		listing = fmt.Appendf(listing, "%d %d %x\n", c.Kind, c.ID, c.Value)
+	})
+	must(t, err)
+	must(t, log.Close())
+	goldentest.Compare(t, "database", "2", listing)
+}
+
+// stored is a value in a database of format 1.
+type stored struct {
+	bucket     string
+	key, value []byte
+}
+
+func id(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+func writeFormat1(t *testing.T, path string, values []stored) {
+	t.Helper()
+	db, err := bolt.Open(path, 0o600, nil)
+	must(t, err)
+	must(t, errors.Join(db.Update(func(tx *bolt.Tx) error {
+		for _, name := range []string{"meta", "sources", "batches"} {
+			_, err = tx.CreateBucket([]byte(name))
+			must(t, err)
+		}
+		for _, v := range values {
+			must(t, tx.Bucket([]byte(v.bucket)).Put(v.key, v.value))
+		}
+		return nil
+	}), db.Close()))
+}
+
+// goldenFormat1 returns what format 1 held after two readings of two machines.
+func goldenFormat1(t *testing.T) (values []stored) {
+	t.Helper()
+	for _, line := range strings.Split(string(golden(t, "database-1")), "\n")[1:] {
+		var v stored
+		if _, err := fmt.Sscanf(line, "%s %q %x", &v.bucket, &v.key, &v.value); err == nil {
+			values = append(values, v)
 		}
 	}
-	listing := fmt.Appendln(nil, fileName)
-	err := s.db.View(func(tx *bolt.Tx) error {
-		return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
-			return bucket.ForEach(func(key, value []byte) error {
-				if string(key) == stampName {
-					value = nil // it is another in every folder
-				}
-				listing = fmt.Appendf(listing, "%s %q %x\n", name, key, value)
-				return nil
-			})
-		})
-	})
-	if err != nil {
-		t.Fatal(err)
+	return values
+}
+
+func TestFormat1OpensWhole(t *testing.T) {
+	// The second name is that of a conversion that was interrupted.
+	for _, name := range []string{recordlog.HeadName, setAsideName} {
+		dir := t.TempDir()
+		stamp, err := (&Spool{cfg: Config{Dir: dir}}).renewStamp()
+		must(t, err)
+		writeFormat1(t, filepath.Join(dir, name), append(goldenFormat1(t), stored{"meta", []byte(stampName), stamp}))
+		must(t, open(t, dir).Close())
+		s := open(t, dir)
+		if broken, err := take(s, 2, 2); broken || err != nil {
+			t.Errorf("%s: broken is %v, error %v", name, broken, err)
+		}
+		const want = "n0 0/1=1 n0 0/2=1 n0 0/3=1 n1 0/1=1 n1 0/2=1 n1 0/3=1"
+		if got := strings.Join(drain(t, s), " "); got != want {
+			t.Errorf("%s: got %s, want %s", name, got, want)
+		}
 	}
-	goldentest.Compare(t, "database", formatVersion, listing)
+}
+
+func TestFormat1KeepsEveryFieldButItsUnprovedPauses(t *testing.T) {
+	dir, source := t.TempDir(), golden(t, "source-1")
+	writeFormat1(t, filepath.Join(dir, recordlog.HeadName), []stored{
+		{"sources", id(0), source}, {"sources", id(1), source}, {"sources", id(2), source}, {"batches", id(9), golden(t, "batch-1")},
+	})
+	s := open(t, dir)
+	want := &Source{
+		Counter: client.Counter{Machine: "n1", Metric: "load", Period: 30_000, Epoch: 60_000, Seq: 7, Next: 900_000},
+		Broken:  true, Memo: []byte{1, 2}, local: "n1", first: 30_000, waiting: 1,
+		shifts: []anchor{{60_000, 1, 90_000}, {60_000, 3, 300_000}},
+	}
+	if got := s.sources[0]; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	if got, err := s.read(s.batches[0]); err != nil || !reflect.DeepEqual(got.entries, sampleEntries) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestFormat1InUseIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	db, err := bolt.Open(filepath.Join(dir, recordlog.HeadName), 0o600, nil)
+	must(t, err)
+	defer db.Close()
+	if _, err := Open(Config{Dir: dir}); !errors.Is(err, errInUse) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -8,22 +8,31 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
 // settleAtOnce is the most sources that are declared or proved in one request.
 const settleAtOnce = 50_000
 
-// settle declares sources and proves their claims, until ctx ends.
+// chores holds copies of the sources that need a word with the archive.
+type chores struct{ undeclared, unproved, disputed []Source }
+
+// settle does those chores, until ctx ends.
 func (s *Spool) settle(ctx context.Context, archive *client.Client) error {
+	var mendedAt time.Time
 	for {
-		undeclared, unproved, changed := s.unsettledSources()
 		var err error
-		if len(undeclared) > 0 {
-			err = s.declare(ctx, archive, undeclared)
+		if time.Since(mendedAt) >= time.Second {
+			err, mendedAt = s.mendClock(ctx, archive), time.Now()
 		}
-		if len(unproved) > 0 {
-			err = errors.Join(err, s.prove(ctx, archive, unproved))
+		due, changed := s.chores()
+		if len(due.disputed) > 0 {
+			err = errors.Join(err, s.notice(ctx, archive, due.disputed))
+		}
+		if len(due.undeclared) > 0 {
+			err = errors.Join(err, s.declare(ctx, archive, due.undeclared))
+		}
+		if len(due.unproved) > 0 {
+			err = errors.Join(err, s.prove(ctx, archive, due.unproved))
 		}
 		if err != nil && ctx.Err() == nil {
 			s.linkTrouble(err)
@@ -38,51 +47,61 @@ func (s *Spool) settle(ctx context.Context, archive *client.Client) error {
 	}
 }
 
-// awaitHistory asks, ever more rarely, whether the sources that keep early readings now begin earlier.
-func (s *Spool) awaitHistory(ctx context.Context, archive *client.Client) error {
-	for pause := time.Second; sleep.For(ctx, pause) == nil; pause = min(2*pause, 5*time.Minute) {
-		var early []Source
-		s.mu.Lock()
-		for _, source := range s.sources {
-			if source.keepsEarly() {
-				early = append(early, *source)
-			}
-		}
-		s.mu.Unlock()
-		for some := range slices.Chunk(early, settleAtOnce) {
-			if err := s.declare(ctx, archive, some); err != nil && ctx.Err() == nil {
-				s.linkTrouble(err)
-			}
-		}
+// redeclare has a source's declaration compared with the archive's again.
+func (s *Spool) redeclare(source *Source) {
+	if !source.outdated {
+		source.outdated, s.unsettled[source] = true, true
+		s.wake()
 	}
-	return ctx.Err()
 }
 
-// unsettledSources returns copies of the sources that wait for a declaration or a proof.
-func (s *Spool) unsettledSources() (undeclared, unproved []Source, changed <-chan struct{}) {
+func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for source := range s.unsettled {
+		var list *[]Source
 		switch {
-		case source.first == 0, source.Start != 0 && len(source.claims) == 0:
+		case source.first == 0, source.Next <= s.horizon:
+			source.outdated = false
+		case source.Start == 0, source.outdated:
+			list = &due.undeclared
+		case source.disputed != 0 && source.noticed == 0 && source.successor == 0:
+			list = &due.disputed
+		case len(source.claims) > 0:
+			list = &due.unproved
+		}
+		if list == nil {
 			delete(s.unsettled, source)
-		case !source.due() || len(undeclared)+len(unproved) == settleAtOnce:
-		case source.Start == 0:
-			undeclared = append(undeclared, *source)
-		default:
-			unproved = append(unproved, *source)
+		} else if source.due() && len(*list) < settleAtOnce {
+			*list = append(*list, *source)
 		}
 	}
-	return undeclared, unproved, s.changed
+	return due, s.changed
+}
+
+// notice learns the archive's time for some sources that are in dispute.
+func (s *Spool) notice(ctx context.Context, archive *client.Client, sources []Source) error {
+	now, err := s.askTime(ctx, archive)
+	if err != nil {
+		return err
+	}
+	return s.change(sources, func(source *Source) {
+		if source.disputed != 0 {
+			source.noticed = now
+		}
+	})
 }
 
 // prove offers the archive each source's oldest claim, as a mark. The mark conflicts with any
 // reading that was saved under a number that the spool has forgotten.
 func (s *Spool) prove(ctx context.Context, archive *client.Client, sources []Source) error {
 	var write client.Write
+	offered := map[uint64]anchor{}
 	for i := range sources {
 		claim := sources[i].claims[0]
-		write.Marks = append(write.Marks, sources[i].mark(entry{epoch: claim.epoch, seq: claim.seq, time: claim.through, value: math.NaN()}))
+		offered[sources[i].id] = claim
+		e := entry{epoch: claim.epoch, seq: claim.seq, time: claim.through, value: math.NaN()}
+		write.Marks = append(write.Marks, sources[i].mark(e))
 	}
 	result, err := archive.Write(ctx, &write)
 	if err != nil {
@@ -93,38 +112,50 @@ func (s *Spool) prove(ctx context.Context, archive *client.Client, sources []Sou
 		refused[sources[*refusal.Mark].id] = refusal
 	}
 	return s.change(sources, func(source *Source) {
+		claim := offered[source.id]
 		refusal, isRefused := refused[source.id]
-		if isRefused && !final(refusal.Code) {
-			source.retry = time.Now().Add(retryAfter)
+		switch {
+		case len(source.claims) == 0 || source.claims[0] != claim: // the source was rewound meanwhile
+			return
+		case isRefused && !final(refusal.Code, claim.through):
+			s.postpone(source, refusal.Code)
 			s.linkTrouble(client.WriteResult{Refused: []client.Refusal{refusal}}.Err())
 			return
-		}
-		if isRefused {
+		case isRefused:
 			s.cfg.Log.Warn("the archive contradicts the spool's numbering, so a new epoch begins",
 				"machine", source.Machine, "metric", source.Metric, "reason", refusal.Message)
-			source.shifts = append(slices.Clip(source.shifts), source.claims[0])
+			source.shifts = append(slices.Clip(source.shifts), claim)
 		}
 		source.claims = source.claims[1:]
 	})
 }
 
-// change alters the originals of some sources, durably or not at all, and has the backlog looked
-// through for entries that no longer need to wait.
+// change alters the originals of some sources, durably or not at all.
 func (s *Spool) change(copies []Source, alter func(*Source)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sources := make([]*Source, len(copies))
+	before := map[*Source]Source{}
+	var stored []*Source
+	freed := false
 	for i := range copies {
-		sources[i] = s.sources[copies[i].id]
-		copies[i] = *sources[i]
-		alter(sources[i])
-	}
-	s.sweptTo = 0
-	err := s.commit(sources, func(*batches) error { return nil })
-	if err != nil {
-		for _, before := range copies {
-			*s.sources[before.id] = before
+		source := s.sources[copies[i].id]
+		if source == nil { // it was forgotten meanwhile
+			continue
 		}
+		old := *source
+		before[source] = old
+		if alter(source); !slices.Equal(encodeSource(&old), encodeSource(source)) {
+			stored = append(stored, source)
+		}
+		freed = freed || source.Start != old.Start
+	}
+	err := s.commit(stored, nil)
+	if err != nil {
+		for source, old := range before {
+			*source = old
+		}
+	} else if freed || len(stored) > 0 {
+		s.resweep()
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -9,17 +10,25 @@ import (
 
 // Source is the numbering of one metric of one machine.
 type Source struct {
+	// Counter has the archive's name for the machine, which is not the caller's if that was in use.
 	client.Counter
 	// Broken is set while the source has no numbering that can be trusted. Whoever takes its
 	// readings must then call [Tx.Restart] before the next one.
 	Broken bool
 	// Memo is kept for the caller, who replaces it and never changes it in place.
 	Memo []byte
+	// Interval is how long a reading stands. The caller sets it, and a new stream is declared with
+	// that hold, rounded up to whole periods. Zero means one period.
+	Interval client.Duration
+	// Hold is the hold that the archive has for the source; zero if it has none, or has not been asked.
+	Hold client.Duration
 	// Start is when the archive says that the source began; zero until it has been asked.
 	Start int64
 
 	id uint64
-	// first is the epoch with which the spool began to number the source.
+	// local is the caller's name for the machine, and site is the site for which the source is numbered.
+	local, site string
+	// first is the earliest epoch in which the spool has numbered the source.
 	first int64
 	// claims are the pauses that the archive has not confirmed yet, oldest first. The readings
 	// after one are held back.
@@ -27,12 +36,48 @@ type Source struct {
 	// shifts are the claims that the archive refused, oldest first. The readings after one are
 	// sent in an epoch that begins there.
 	shifts []anchor
+	// voids name the entries that must never be sent.
+	voids []void
+	// ahead is the epoch that the source last gave up because its clock was ahead.
+	ahead span
+	// disputed is the time of the first fact that met another's, until it is known whose that was.
+	disputed int64
+	// successor is the id of the source that took over under another name. Zero, the first id, means none.
+	successor uint64
+
+	// The rest is not stored.
+
+	// waiting counts the source's entries in the spool.
+	waiting int
+	// early is when the entries from before Start begin, if any have been seen.
+	early int64
+	// outdated says that the source's declaration must be looked at again.
+	outdated bool
+	// noticed is the archive's time just after the dispute began.
+	noticed int64
+	// yieldUntil holds back a new epoch, so that a machine that has the name already goes first.
+	yieldUntil time.Time
 	// retry is the earliest time at which to try again what the archive turned down.
 	retry time.Time
+	// touched is when the caller last asked for the source.
+	touched time.Time
 }
+
+func (s *Source) name() name { return name{s.local, s.Metric} }
 
 // anchor says that an epoch took seq readings before a slot boundary.
 type anchor struct{ epoch, seq, through int64 }
+
+// span is the time [from, until).
+type span struct{ from, until int64 }
+
+func (s span) contains(t int64) bool { return s.from <= t && t < s.until }
+
+// void names the entries in a span, among those that were in the spool at some moment.
+type void struct {
+	beforeBatch uint64
+	span
+}
 
 // maxClaims bounds the claims of a source that keeps restarting without a link.
 const maxClaims = 64
@@ -61,30 +106,34 @@ const (
 
 func (e entry) isMark() bool { return math.IsNaN(e.value) }
 
+// last returns the last instant of which the entry speaks.
+func (e entry) last() int64 {
+	if e.isMark() {
+		return e.time - 1
+	}
+	return e.time
+}
+
 // follows tells whether the entry's number counts on from an anchor.
-func (e entry) follows(a anchor) bool {
-	return e.epoch == a.epoch && (e.time > a.through || e.time == a.through && !e.isMark())
+func (e entry) follows(a anchor) bool { return e.epoch == a.epoch && e.last() >= a.through }
+
+// isVoid tells whether an entry of a batch must never be sent.
+func (s *Source) isVoid(batch uint64, e entry) bool {
+	return slices.ContainsFunc(s.voids, func(v void) bool { return batch < v.beforeBatch && v.contains(e.last()) })
 }
 
-// keepEarly is how long after a source's start the readings from before it wait for an administrator.
-const keepEarly = 7 * 24 * time.Hour
-
-// keepsEarly tells whether readings from before the source's start may be waiting.
-func (s *Source) keepsEarly() bool {
-	return s.first != 0 && s.first < s.Start && time.Since(time.UnixMilli(s.Start)) < keepEarly
-}
-
-// held tells whether an entry must wait for a declaration or a proof.
+// held tells whether an entry must wait: for a declaration, an administrator, a proof or the end
+// of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) held(e entry) bool {
-	if s.Start == 0 || e.time < s.Start && s.keepsEarly() {
+	switch {
+	case s.Start == 0, e.time < s.Start:
+		return true
+	case s.disputed != 0 && e.attempt != inRun:
+		return true
+	case e.epoch == s.Epoch && !s.yieldUntil.IsZero() && time.Now().Before(s.yieldUntil):
 		return true
 	}
-	for _, claim := range s.claims {
-		if e.follows(claim) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.claims, e.follows)
 }
 
 // due tells whether it is time to try again what the archive turned down.
@@ -96,8 +145,8 @@ func (s *Source) shifted(e entry) entry {
 		e.epoch, e.seq = e.ownEpoch, 1
 		return e
 	}
-	for i := len(s.shifts) - 1; i >= 0; i-- {
-		if shift := s.shifts[i]; e.follows(shift) {
+	for _, shift := range slices.Backward(s.shifts) {
+		if e.follows(shift) {
 			e.epoch, e.seq = shift.through, e.seq-shift.seq
 			break
 		}

@@ -1,26 +1,24 @@
 // Package spool keeps numbered readings on disk until an archive has saved them.
 //
-// A reading and the counter that numbered it become durable in one transaction, before the
-// reading is sent. [Spool.Forward] declares the sources, proves their numbering where it is in
-// doubt, and sends the newest readings ahead of the backlog.
+// A reading and the counter that numbered it become durable in one commit, before the reading is
+// sent. [Spool.Forward] declares the sources, proves their numbering where it is in doubt, and sends
+// the newest readings ahead of the backlog.
 package spool
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"runtime/debug"
 	"sync"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
+	"github.com/gofrs/flock"
 	"golang.org/x/time/rate"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 )
 
 // Config describes a spool and the sources that use it.
@@ -33,126 +31,120 @@ type Config struct {
 	Labels map[string]string
 	// Limits holds the least and greatest value of each metric, where they are known.
 	Limits map[string]Limits
-	Log    *slog.Logger
+	// OwnMachine says that the readings are those of the machine that holds the spool. Anyone else who
+	// feeds its sources is then another machine of the same name.
+	OwnMachine bool
+	Log        *slog.Logger
 }
 
 // Limits bounds the values of a metric. A nil side is infinite.
 type Limits struct{ Min, Max *client.Float }
 
-// MaxSources is the most sources that a spool numbers.
+// MaxSources is the most sources that a spool numbers at a time.
 const MaxSources = 1_000_000
 
-const (
-	fileName      = "spool.db"
-	formatVersion = "1"
-	// batchOverhead is roughly what the database adds to each batch.
-	batchOverhead = 32
-)
-
-var metaBucket, sourceBucket, batchBucket = []byte("meta"), []byte("sources"), []byte("batches")
+var errInUse = errors.New("another process is using it: stop that, or give this one its own --spool")
 
 // Spool is safe for concurrent use.
 type Spool struct {
-	cfg Config
-	db  *bolt.DB
+	cfg  Config
+	lock *flock.Flock
 
-	mu      sync.Mutex
-	sources []*Source // by id
-	byName  map[name]*Source
+	mu  sync.Mutex
+	log *recordlog.Log
+	// An id is never given again while a record on disk names it.
+	sources    map[uint64]*Source
+	nextSource uint64
+	maxSources int
+	// byName finds the sources that are being numbered, by the caller's names for them.
+	byName map[name]*Source
+	// renamed holds the archive's name for each machine whose own was in use.
+	renamed map[string]string
+	// unsettled holds the sources that may need a word with the archive, apart from their readings.
+	unsettled map[*Source]bool
+	// latest is no earlier than any source's Next.
+	latest int64
+	// horizon is where the archive's oldest kept day begins, as far as is known.
+	horizon int64
+	// searchedAt is when a search for idle sources last found none.
+	searchedAt time.Time
+
+	// batches holds the ids of the stored batches, which only grow.
+	batches []uint64
 	size    int64
 	dropped int64
-	// changed is closed, and replaced, whenever a sender may have something new to do.
-	changed chan struct{}
-	// unsettled holds the sources that are not declared yet, or have claims to prove.
-	unsettled map[*Source]bool
-	// Batches are keyed by a growing id. Those from liveFrom on belong to the live lane. The
-	// backlog lane sweeps over the others, and has got to sweptTo in the sweep begun at sweptAt.
+	// Batches from liveFrom on belong to the live lane. The backlog lane sweeps over the others, and
+	// has got to sweptTo in the sweep begun at sweptAt. It passes over those that are lent to a lane,
+	// and those that are parked because all their entries are held.
 	nextID, liveFrom, sweptTo uint64
 	sweptAt                   time.Time
-	lent                      map[uint64]bool
+	lent, parked              map[uint64]bool
+	// changed is closed, and replaced, whenever a sender may have something new to do.
+	changed chan struct{}
 
-	warnFull, warnRefused, warnDropped, warnLink, warnEarly rate.Sometimes
+	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock rate.Sometimes
 }
 
 type name struct{ machine, metric string }
 
-// Open opens the spool in a folder, or makes one. Only one process can have it open.
+// Open opens the spool in a folder, or makes one. Only one process can have it open. A damaged
+// spool opens with what is sound in it.
 func Open(cfg Config) (*Spool, error) {
 	if err := vfs.OS.MkdirAll(cfg.Dir); err != nil {
 		return nil, fmt.Errorf("making the spool: %w: name a folder that this user can write with --spool", err)
 	}
 	s := &Spool{
-		cfg: cfg, byName: map[name]*Source{}, unsettled: map[*Source]bool{}, lent: map[uint64]bool{},
-		changed: make(chan struct{}),
+		cfg: cfg, lock: flock.New(filepath.Join(cfg.Dir, "lock")), maxSources: MaxSources,
+		sources: map[uint64]*Source{}, byName: map[name]*Source{}, renamed: map[string]string{},
+		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
 	}
-	for _, warn := range []*rate.Sometimes{&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink} {
+	for _, warn := range []*rate.Sometimes{
+		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock,
+	} {
 		warn.Interval = time.Minute
 	}
 	s.warnEarly.Interval = 24 * time.Hour
-	err := s.load()
+	locked, err := s.lock.TryLock()
+	if err == nil && !locked {
+		err = errInUse
+	}
 	if err == nil {
-		return s, vfs.OS.SyncDir(cfg.Dir)
+		err = s.load()
 	}
-	if s.db != nil {
-		s.db.Close()
+	if err != nil {
+		return nil, fmt.Errorf("opening the spool in %s: %w", cfg.Dir, errors.Join(err, s.Close()))
 	}
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		return nil, fmt.Errorf("another process is using the spool in %s: stop it, or give this one its own --spool", cfg.Dir)
-	}
-	return nil, fmt.Errorf("opening the spool in %s: %w: if it is damaged, move the folder away; its unsent readings will show as unknown", cfg.Dir, err)
+	return s, nil
 }
 
-func (s *Spool) load() (err error) {
-	// The database answers damaged pages with a panic or a fault.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if fault := recover(); fault != nil {
-			err = fmt.Errorf("%v", fault)
-		}
-	}()
-	options := &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType}
-	if s.db, err = bolt.Open(filepath.Join(s.cfg.Dir, fileName), 0o600, options); err != nil {
-		return err
-	}
-	return s.db.Update(func(tx *bolt.Tx) error {
-		for _, bucket := range [][]byte{metaBucket, sourceBucket, batchBucket} {
-			if _, err := tx.CreateBucketIfNotExists(bucket); err != nil {
-				return err
-			}
-		}
-		meta := tx.Bucket(metaBucket)
-		if found := meta.Get([]byte("format")); found != nil && string(found) != formatVersion {
-			return fmt.Errorf("it has format %.20q, and this program reads format %s", found, formatVersion)
-		}
-		err := tx.Bucket(sourceBucket).ForEach(func(_, record []byte) error {
-			source, err := decodeSource(record)
-			if err == nil {
-				s.register(source)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		batches := tx.Bucket(batchBucket).Cursor()
-		for key, batch := batches.First(); key != nil; key, batch = batches.Next() {
-			s.size += int64(len(batch)) + batchOverhead
-			s.nextID = binary.BigEndian.Uint64(key) + 1
-		}
-		s.liveFrom = s.nextID
-		return errors.Join(meta.Put([]byte("format"), []byte(formatVersion)), s.checkStamp(tx))
-	})
-}
-
+// register makes a source known by its id, and by its name unless another has taken over from it.
 func (s *Spool) register(source *Source) {
-	source.id = uint64(len(s.sources))
-	s.sources = append(s.sources, source)
-	s.byName[name{source.Machine, source.Metric}] = source
-	s.unsettled[source] = true
+	s.sources[source.id] = source
+	s.nextSource, s.latest = max(s.nextSource, source.id+1), max(s.latest, source.Next)
+	if source.successor != 0 {
+		return
+	}
+	s.byName[source.name()] = source
+	if source.Machine != source.local {
+		s.renamed[source.local] = source.Machine
+	}
+}
+
+func (s *Spool) unregister(source *Source) {
+	delete(s.sources, source.id)
+	delete(s.unsettled, source)
+	if s.byName[source.name()] == source {
+		delete(s.byName, source.name())
+	}
 }
 
 // Close releases the spool. Forward must have returned.
-func (s *Spool) Close() error { return s.db.Close() }
+func (s *Spool) Close() error {
+	if s.log == nil {
+		return s.lock.Close()
+	}
+	return errors.Join(s.log.Close(), s.lock.Close())
+}
 
 // Status tells how many bytes wait to be saved, and how many readings this process has given up.
 func (s *Spool) Status() (waiting, dropped int64) {
@@ -166,4 +158,9 @@ func (s *Spool) wake() {
 	s.changed = make(chan struct{})
 }
 
-func key(id uint64) []byte { return binary.BigEndian.AppendUint64(nil, id) }
+// resweep has the backlog looked through for entries that no longer need to wait.
+func (s *Spool) resweep() {
+	s.sweptTo = 0
+	clear(s.parked)
+	s.wake()
+}

@@ -3,8 +3,6 @@ package spool
 import (
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -47,21 +45,6 @@ func TestOneProcessAtATime(t *testing.T) {
 	}
 }
 
-func TestDamagedSpoolIsRefused(t *testing.T) {
-	dir := t.TempDir()
-	s := open(t, dir)
-	if _, err := take(s, 5000, 0); err != nil {
-		t.Fatal(err)
-	}
-	s.Close()
-	if err := os.Truncate(filepath.Join(dir, fileName), 20_000); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := Open(Config{Dir: dir}); err == nil || !strings.Contains(err.Error(), "move the folder away") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestFailedWriteNeverPassesForAPause(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir)
@@ -70,10 +53,11 @@ func TestFailedWriteNeverPassesForAPause(t *testing.T) {
 			t.Fatalf("slot %d: broken is %v, error %v", slot, broken, err)
 		}
 	}
-	s.db.Close()
+	s.log.Close()
 	if _, err := take(s, 2, 2); err == nil || !s.sources[0].Broken || s.sources[0].Seq != 2 || len(s.sources) != 1 {
 		t.Fatalf("after a failed write: %+v, error %v", s.sources[0], err)
 	}
+	s.Close()
 	if broken, err := take(open(t, dir), 1, 3); err != nil || !broken {
 		t.Errorf("after a restart: broken is %v, error %v", broken, err)
 	}

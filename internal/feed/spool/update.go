@@ -1,27 +1,24 @@
 package spool
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
-
-	bolt "go.etcd.io/bbolt"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
 
-// batchEntries is the most entries in a batch, which is the unit of sending and of dropping.
-const batchEntries = 2000
-
-// ErrTooManySources is returned for a source beyond [MaxSources].
+// ErrTooManySources is returned for a source beyond [MaxSources], if none of those is idle.
 var ErrTooManySources = fmt.Errorf("the spool numbers %d sources, which is its limit", MaxSources)
 
 // Tx numbers readings. It is valid only during [Spool.Update].
 type Tx struct {
 	spool   *Spool
+	began   time.Time
 	before  map[*Source]Source
 	entries []entry
 }
@@ -31,58 +28,45 @@ type Tx struct {
 func (s *Spool) Update(take func(*Tx)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	known := len(s.sources)
-	tx := &Tx{spool: s, before: map[*Source]Source{}}
+	known := s.nextSource
+	tx := &Tx{spool: s, began: time.Now(), before: map[*Source]Source{}}
 	take(tx)
 	if len(tx.before) == 0 {
 		return nil
 	}
-	next, dropped := s.nextID, int64(0)
-	err := s.commit(slices.Collect(maps.Keys(tx.before)), func(b *batches) (err error) {
-		for part := range slices.Chunk(tx.entries, batchEntries) {
-			if err := b.put(next, part); err != nil {
-				return err
-			}
-			next++
-		}
-		dropped, err = s.makeRoom(b)
-		return err
-	})
-	if err != nil {
-		for source, before := range tx.before {
-			*source = before
-			source.Broken = true
-		}
-		for _, source := range s.sources[known:] {
-			delete(s.byName, name{source.Machine, source.Metric})
-			delete(s.unsettled, source)
-		}
-		s.sources = s.sources[:known]
-		return errors.Join(err, s.breakStamp())
+	err := s.add(slices.Collect(maps.Keys(tx.before)), tx.entries)
+	if err == nil {
+		return nil
 	}
-	s.nextID = next
-	if s.dropped += dropped; dropped > 0 {
-		s.warnFull.Do(func() {
-			s.cfg.Log.Warn("the spool is full, so its oldest readings are dropped and will show as a gap: restore the link or raise --spool-size", "dropped", s.dropped)
-		})
+	for source, before := range tx.before {
+		*source = before
+		if source.Broken = true; source.id >= known {
+			s.unregister(source)
+		}
 	}
-	return nil
+	return errors.Join(err, s.breakStamp())
 }
 
-// Source returns a source, to be changed. One that the spool has not seen is Broken, and has the
-// given period until the archive says otherwise.
+// Source returns a source, to be changed. One that the spool has not seen, or has forgotten, is
+// Broken, and has the given period until the archive says otherwise.
 func (tx *Tx) Source(machine, metric string, period client.Duration) (*Source, error) {
 	s := tx.spool
 	source := s.byName[name{machine, metric}]
 	if source == nil {
-		if len(s.sources) == MaxSources {
+		if len(s.sources) >= s.maxSources && !s.forgetIdle(tx.before) {
 			return nil, ErrTooManySources
 		}
-		source = &Source{Counter: client.Counter{Machine: machine, Metric: metric, Period: period}, Broken: true}
+		source = &Source{
+			Counter: client.Counter{Machine: cmp.Or(s.renamed[machine], machine), Metric: metric, Period: period},
+			Broken:  true, id: s.nextSource, local: machine, site: s.cfg.Site,
+		}
 		s.register(source)
 	}
 	if _, ok := tx.before[source]; !ok {
 		tx.before[source] = *source
+	}
+	if source.touched = tx.began; source.Start == 0 {
+		s.unsettled[source] = true
 	}
 	return source, nil
 }
@@ -91,23 +75,36 @@ func (tx *Tx) Source(machine, metric string, period client.Duration) (*Source, e
 func (tx *Tx) Restart(s *Source, t int64) {
 	s.Restart(t)
 	s.Broken = false
-	if s.first == 0 {
-		s.first = s.Epoch
-		tx.spool.unsettled[s] = true
+	s.first = earliest(s.first, s.Epoch)
+	if tx.spool.cfg.OwnMachine {
+		tx.spool.yield(s, t)
 	}
 }
+
+// earliest returns the earlier of two times, of which the first is zero if there is none.
+func earliest(known, t int64) int64 { return min(cmp.Or(known, t), t) }
 
 // Pause says that a source took nothing between its last reading and the slot of t. The spool
 // cannot know that, since it may have been rolled back. So later readings wait until the archive
 // has accepted it, and go into a new epoch if it does not.
 func (tx *Tx) Pause(s *Source, t int64) {
-	if len(s.claims) == maxClaims {
+	switch {
+	case s.Tick(t) <= s.Next:
+	case len(s.claims) == maxClaims:
 		tx.Restart(s, t)
-		return
+	default:
+		mark := s.Mark(t)
+		s.claims = append(slices.Clip(s.claims), anchor{mark.Epoch, mark.Seq, mark.Through})
+		tx.spool.unsettled[s] = true
 	}
-	mark := s.Mark(t)
-	s.claims = append(slices.Clip(s.claims), anchor{mark.Epoch, mark.Seq, mark.Through})
-	tx.spool.unsettled[s] = true
+}
+
+// Lose says that a reading was due in every free slot before that of t, and was lost. They are one gap.
+func (tx *Tx) Lose(s *Source, t int64) {
+	if slots := (s.Tick(t) - s.Next) / int64(s.Period); slots > 0 {
+		s.Seq, s.Next = s.Seq+slots, s.Tick(t)
+		tx.Put(s, s.Epoch, s.Seq, s.Next, math.NaN())
+	}
 }
 
 // Take numbers a reading. If its value is not finite, it shows as a gap. The only error is
@@ -119,7 +116,7 @@ func (tx *Tx) Take(s *Source, t int64, value float64) error {
 	lost := math.IsNaN(value) || math.IsInf(value, 0)
 	if lost && s.Tick(t) > s.Next { // keep the gap to its own slot
 		mark := s.Mark(t)
-		tx.entries = append(tx.entries, entry{source: s.id, epoch: mark.Epoch, seq: mark.Seq, time: mark.Through, value: math.NaN()})
+		tx.Put(s, mark.Epoch, mark.Seq, mark.Through, math.NaN())
 	}
 	// Every reading is numbered as one that is lost; those with a value then go to the archive.
 	mark, err := s.Lose(t)
@@ -129,69 +126,32 @@ func (tx *Tx) Take(s *Source, t int64, value float64) error {
 	if lost {
 		t, value = mark.Through, math.NaN()
 	}
-	tx.entries = append(tx.entries, entry{source: s.id, epoch: mark.Epoch, seq: mark.Seq, time: t, value: value})
+	tx.Put(s, mark.Epoch, mark.Seq, t, value)
 	return nil
 }
 
-// batches changes the stored batches, and keeps count of their size.
-type batches struct {
-	*bolt.Bucket
-	size int64
+// Put adds a reading that the caller has numbered, and leaves the counter alone. With NaN for a value,
+// it adds the mark that the epoch took seq readings before the slot boundary t.
+func (tx *Tx) Put(s *Source, epoch, seq, t int64, value float64) {
+	s.first = earliest(s.first, epoch)
+	tx.entries = append(tx.entries, entry{source: s.id, epoch: epoch, seq: seq, time: t, value: value})
 }
 
-// put replaces a batch, or removes it if it has no entries.
-func (b *batches) put(id uint64, entries []entry) error {
-	if old := b.Get(key(id)); old != nil {
-		b.size -= int64(len(old)) + batchOverhead
+// Widen raises the greatest value of a metric, if it has a lower one. The archive is told.
+func (tx *Tx) Widen(metric string, most client.Float) {
+	s := tx.spool
+	limits := s.cfg.Limits[metric]
+	if limits.Max != nil && *limits.Max >= most {
+		return
 	}
-	if len(entries) == 0 {
-		return b.Delete(key(id))
-	}
-	record := encodeBatch(entries)
-	b.size += int64(len(record)) + batchOverhead
-	return b.Put(key(id), record)
-}
-
-// commit writes sources and changes to the batches in one synced transaction.
-func (s *Spool) commit(sources []*Source, change func(*batches) error) error {
-	b := &batches{size: s.size}
-	err := s.db.Update(func(tx *bolt.Tx) error {
-		slices.SortFunc(sources, func(a, b *Source) int { return int(a.id) - int(b.id) })
-		for _, source := range sources {
-			if err := putSource(tx, source); err != nil {
-				return err
-			}
-		}
-		b.Bucket = tx.Bucket(batchBucket)
-		// Both are only ever appended to.
-		b.FillPercent, tx.Bucket(sourceBucket).FillPercent = 0.95, 0.8
-		return change(b)
-	})
-	if err != nil {
-		return fmt.Errorf("writing to the spool in %s: %w", s.cfg.Dir, err)
-	}
-	s.size = b.size
-	s.wake()
-	return nil
-}
-
-// makeRoom drops the oldest batches while the spool is over its limit, and counts their readings.
-// It spares those that are being sent, and the new ones.
-func (s *Spool) makeRoom(b *batches) (dropped int64, err error) {
-	for from := uint64(0); b.size > s.cfg.Limit; {
-		found, record := b.Cursor().Seek(key(from))
-		if found == nil || binary.BigEndian.Uint64(found) >= s.nextID {
-			break
-		}
-		id := binary.BigEndian.Uint64(found)
-		if from = id + 1; s.lent[id] {
-			continue
-		}
-		entries, _ := decodeBatch(record, len(s.sources)) // a damaged batch is dropped all the same
-		dropped += int64(len(entries))
-		if err := b.put(id, nil); err != nil {
-			return 0, err
+	limits.Max = &most
+	// A declaration under way reads the old map.
+	widened := map[string]Limits{}
+	maps.Copy(widened, s.cfg.Limits)
+	widened[metric], s.cfg.Limits = limits, widened
+	for _, source := range s.byName {
+		if source.Metric == metric {
+			s.redeclare(source)
 		}
 	}
-	return dropped, nil
 }

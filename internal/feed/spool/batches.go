@@ -1,0 +1,159 @@
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+)
+
+const (
+	// batchEntries is the most entries in a batch, which is the unit of sending and of dropping.
+	batchEntries = 2000
+	// batchOverhead is roughly what the log and its index add to each batch.
+	batchOverhead = 32
+)
+
+// batch is some entries as they are stored.
+type batch struct {
+	id      uint64
+	size    int64
+	entries []entry
+}
+
+// edit replaces the entries of a batch, or removes it if there are none. A new batch has only an id.
+type edit struct {
+	batch
+	kept []entry
+}
+
+// read returns a stored batch. One that is damaged has no entries.
+func (s *Spool) read(id uint64) (batch, error) {
+	b := batch{id: id, size: int64(s.log.Size(batchKey(id))) + batchOverhead}
+	value, err := s.log.Get(batchKey(id))
+	if errors.Is(err, recordlog.ErrDamaged) {
+		s.warnDamage.Do(func() { s.cfg.Log.Error("a batch in the spool is damaged: its readings will show as a hole") })
+		return b, nil
+	} else if err != nil {
+		return b, fmt.Errorf("reading the spool in %s: %w", s.cfg.Dir, err)
+	}
+	b.entries, err = decodeBatch(value)
+	return b, err
+}
+
+// count adds each entry to its source's number of waiting ones, or takes it away.
+func (s *Spool) count(entries []entry, sign int) {
+	for _, e := range entries {
+		if source := s.sources[e.source]; source != nil {
+			if source.waiting += sign; source.waiting == 0 {
+				source.voids, source.early = nil, 0
+			}
+		}
+	}
+}
+
+// add stores new entries with their sources, and drops the oldest batches that leave no room for them.
+func (s *Spool) add(sources []*Source, entries []entry) error {
+	var edits []edit
+	for part := range slices.Chunk(entries, batchEntries) {
+		edits = append(edits, edit{batch{id: s.nextID + uint64(len(edits))}, part})
+	}
+	if err := s.commit(sources, edits); err != nil {
+		return err
+	}
+	for _, e := range edits {
+		s.batches, s.nextID = append(s.batches, e.id), e.id+1
+	}
+	if s.size > s.cfg.Limit {
+		s.makeRoom(s.batches[:len(s.batches)-len(edits)])
+	}
+	return nil
+}
+
+// makeRoom drops the first of some batches while the spool is over its limit. It spares those being sent.
+func (s *Spool) makeRoom(ids []uint64) {
+	var edits []edit
+	excess := s.size - s.cfg.Limit
+	for _, id := range ids {
+		if excess <= 0 {
+			break
+		}
+		if !s.lent[id] {
+			stored, _ := s.read(id) // it is dropped even if it cannot be read
+			edits, excess = append(edits, edit{batch: stored}), excess-stored.size
+			s.dropped += int64(len(stored.entries))
+		}
+	}
+	s.shrink(nil, edits)
+	s.warnFull.Do(func() {
+		s.cfg.Log.Warn("the spool is full, so its oldest readings are dropped and will show as a gap: "+
+			"restore the link or raise --spool-size", "dropped", s.dropped)
+	})
+}
+
+// shrink commits edits that take entries away. If the disk is too full for that, it gives up the
+// emptied batches all the same: should they come back, sending them again does no harm.
+func (s *Spool) shrink(sources []*Source, edits []edit) {
+	err := s.commit(sources, edits)
+	if err == nil {
+		return
+	}
+	s.linkTrouble(err)
+	edits = slices.DeleteFunc(edits, func(e edit) bool { return len(e.kept) > 0 })
+	keys := make([]recordlog.Key, len(edits))
+	for i, e := range edits {
+		keys[i] = batchKey(e.id)
+	}
+	s.log.Abandon(keys)
+	s.account(edits)
+}
+
+// commit writes sources and edits of batches, durably and at once.
+func (s *Spool) commit(sources []*Source, edits []edit) error {
+	changes := make([]recordlog.Change, 0, len(sources)+len(edits))
+	for _, source := range sources {
+		changes, s.latest = append(changes, sourceChange(source)), max(s.latest, source.Next)
+	}
+	var added int64
+	for _, e := range edits {
+		change := recordlog.Change{Key: batchKey(e.id)}
+		if len(e.kept) > 0 {
+			change.Value = encodeBatch(e.kept)
+			added += int64(len(change.Value)) + batchOverhead
+		}
+		changes = append(changes, change)
+	}
+	if err := s.log.Commit(changes); err != nil {
+		return fmt.Errorf("writing to the spool in %s: %w", s.cfg.Dir, err)
+	}
+	s.size += added
+	s.account(edits)
+	s.wake()
+	return nil
+}
+
+// account takes the old entries of some edits off the books, and counts the kept ones.
+func (s *Spool) account(edits []edit) {
+	removed, from := map[uint64]bool{}, len(s.batches)
+	for _, e := range edits {
+		s.count(e.kept, 1)
+	}
+	for _, e := range edits {
+		s.size -= e.size
+		if s.count(e.entries, -1); len(e.kept) == 0 {
+			removed[e.id], from = true, min(from, s.position(e.id))
+			delete(s.parked, e.id)
+		}
+	}
+	rest := slices.DeleteFunc(s.batches[from:], func(id uint64) bool { return removed[id] })
+	if s.batches = s.batches[:from+len(rest)]; len(removed) > 0 && len(s.batches) == 0 {
+		s.size = 0 // the log may have forgotten the size of a damaged batch
+	}
+}
+
+// position returns the place of the first batch from an id on.
+func (s *Spool) position(id uint64) int {
+	i, _ := slices.BinarySearch(s.batches, id)
+	return i
+}

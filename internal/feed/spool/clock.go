@@ -1,0 +1,96 @@
+package spool
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Rewind takes a source back from the future, where a wrong clock took it. Its unsent readings from
+// wrongFrom on are dropped, its Memo is cleared, and its next epoch may begin at the slot of t.
+func (tx *Tx) Rewind(s *Source, wrongFrom, t int64) { tx.spool.rewind(s, wrongFrom, t) }
+
+func (s *Spool) rewind(source *Source, wrongFrom, t int64) {
+	s.warnClock.Do(func() {
+		s.cfg.Log.Warn("the clock was ahead: the readings that it stamped are dropped, and that time will show as a hole",
+			"machine", source.Machine, "metric", source.Metric, "reached", time.UnixMilli(source.Next).UTC())
+	})
+	if source.waiting > 0 {
+		source.voids = append(slices.Clip(source.voids), void{s.nextID, span{wrongFrom, math.MaxInt64}})
+	}
+	if source.Epoch >= wrongFrom {
+		source.ahead = span{source.Epoch, source.Next}
+	}
+	isWrong := func(a anchor) bool { return a.through > wrongFrom }
+	source.claims = slices.DeleteFunc(slices.Clone(source.claims), isWrong)
+	source.shifts = slices.DeleteFunc(slices.Clone(source.shifts), isWrong)
+	source.Next = source.Tick(t)
+	source.Epoch, source.Seq, source.Broken, source.Memo = source.Next, 0, true, nil
+	source.first, source.retry = min(source.first, source.Next), time.Time{}
+	s.redeclare(source)
+	s.resweep()
+}
+
+// askTime returns the archive's time, and learns its horizon.
+func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, error) {
+	var times wire.Times
+	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
+		return 0, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// As in [final], what is not a day old by this machine's clock has not expired.
+	if horizon := min(times.Horizon, model.Floor(time.Now().UnixMilli(), model.Day)-model.Day); horizon != s.horizon {
+		s.horizon = horizon
+		s.resweep()
+	}
+	return times.Now, nil
+}
+
+// isAhead tells whether a source has used a slot that no archive with the time now would take.
+func (s *Source) isAhead(now int64) bool {
+	// Its first slot may have been announced a period before it begins.
+	return s.Next-2*int64(s.Period) > now+client.MaxAhead
+}
+
+// mendClock rewinds the sources that are in the future, by this machine's clock and the archive's.
+// One clock is not enough: if it had fallen behind, good readings would be dropped.
+func (s *Spool) mendClock(ctx context.Context, archive *client.Client) error {
+	if len(s.sourcesAhead()) == 0 {
+		return nil
+	}
+	theirs, err := s.askTime(ctx, archive)
+	now := time.Now().UnixMilli()
+	if err != nil || max(theirs-now, now-theirs) > client.MaxAhead {
+		return err
+	}
+	return s.change(s.sourcesAhead(), func(source *Source) {
+		if source.isAhead(max(now, theirs)) {
+			// The present slot may have been used before the clock jumped.
+			s.rewind(source, max(now, theirs), now+int64(source.Period))
+		}
+	})
+}
+
+// sourcesAhead returns copies of the sources that are in the future by this machine's clock.
+func (s *Spool) sourcesAhead() (ahead []Source) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now().UnixMilli()
+	if s.latest <= now+client.MaxAhead {
+		return nil
+	}
+	s.latest = 0
+	for _, source := range s.byName {
+		if s.latest = max(s.latest, source.Next); source.isAhead(now) {
+			ahead = append(ahead, *source)
+		}
+	}
+	return ahead
+}

@@ -1,0 +1,51 @@
+package spool
+
+import (
+	"context"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+)
+
+// Readings from before a source's start wait until an administrator admits them, or they expire.
+
+// noteEarly has the archive told of an entry that waits for an administrator, if it is the earliest.
+func (s *Spool) noteEarly(source *Source, e entry) {
+	if e.time >= source.Start {
+		return
+	}
+	// An epoch from before the first belongs to the machine's time at another site.
+	from := max(source.shifted(e).epoch, min(source.first, source.Tick(e.last())), s.horizon)
+	if from == 0 || earliest(source.early, from) == source.early {
+		return
+	}
+	source.early = from
+	s.redeclare(source)
+	s.warnEarly.Do(func() {
+		s.cfg.Log.Warn("readings from before the source's start wait in the spool: "+
+			"an administrator has them saved with lacuna machines admit", "machine", source.Machine, "metric", source.Metric)
+	})
+}
+
+// watch asks, ever more rarely, whether early readings have been admitted, and what has expired.
+func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
+	var askedAt time.Time
+	for pause := time.Second; sleep.For(ctx, pause) == nil; pause = min(pause+pause/4, time.Minute) {
+		s.mu.Lock()
+		for _, source := range s.sources {
+			if source.early != 0 {
+				s.redeclare(source)
+			}
+		}
+		s.mu.Unlock()
+		if time.Since(askedAt) < time.Hour {
+			continue
+		}
+		if _, err := s.askTime(ctx, archive); err == nil { // the senders report a link that is down
+			askedAt = time.Now()
+			s.forgetExpired()
+		}
+	}
+	return ctx.Err()
+}

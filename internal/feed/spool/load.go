@@ -1,0 +1,119 @@
+package spool
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+)
+
+// load reads the folder into memory.
+func (s *Spool) load() error {
+	if err := s.upgrade(); err != nil {
+		return err
+	}
+	found := contents{sources: map[uint64]*Source{}, batches: map[uint64]bool{}}
+	log, damaged, err := recordlog.Open(s.cfg.Dir, found.replay)
+	if err != nil {
+		return err
+	}
+	s.log, s.nextSource, s.nextID = log, found.nextSource, found.nextBatch
+	if found.err != nil {
+		return found.err
+	}
+	for _, id := range slices.Sorted(maps.Keys(found.sources)) {
+		source := found.sources[id]
+		s.register(source)
+		for _, v := range source.voids {
+			s.nextID = max(s.nextID, v.beforeBatch)
+		}
+	}
+	s.batches, s.liveFrom = slices.Sorted(maps.Keys(found.batches)), s.nextID
+	for _, id := range s.batches {
+		stored, err := s.read(id)
+		if err != nil {
+			return err
+		}
+		s.size += stored.size
+		s.count(stored.entries, 1)
+	}
+	return s.distrust(damaged, found.stamp)
+}
+
+// distrust gives up the numbering of the sources for which it may be out of date.
+func (s *Spool) distrust(damaged bool, stamp []byte) error {
+	copied := !s.hasStamp(stamp)
+	switch {
+	case damaged:
+		s.cfg.Log.Error("the spool is damaged, or a write to it was cut short: what it lost will show as a hole")
+	case copied && len(s.sources) > 0:
+		s.cfg.Log.Warn("the spool is a copy, or missed a write: every source begins a new epoch")
+	}
+	var changes []recordlog.Change
+	for _, source := range s.sources {
+		moved := source.site != s.cfg.Site
+		if moved { // it must not be declared at the new site from a time that it spent at the old
+			source.site, source.first = s.cfg.Site, 0
+		}
+		if damaged || copied || moved {
+			source.Broken = true
+			changes = append(changes, sourceChange(source))
+		}
+		// A source with nothing to send is left undeclared: its machine may be long gone.
+		if source.waiting > 0 || len(source.claims) > 0 {
+			s.unsettled[source] = true
+		}
+	}
+	if copied {
+		renewed, err := s.renewStamp()
+		if err != nil {
+			return err
+		}
+		changes = append(changes, recordlog.Change{Key: stampKey, Value: renewed})
+	}
+	if err := s.log.Commit(changes); err != nil || !damaged {
+		return err
+	}
+	// On a full disk the damage stays, and the next start finds it again.
+	_ = s.log.Rewrite()
+	return nil
+}
+
+// contents is what the records of a spool add up to.
+type contents struct {
+	sources map[uint64]*Source
+	batches map[uint64]bool
+	stamp   []byte
+	// These lie beyond every id in any record, since damage may bring a deleted one back.
+	nextSource, nextBatch uint64
+	err                   error
+}
+
+func (c *contents) replay(change recordlog.Change) {
+	var err error
+	switch change.Kind {
+	case kindStamp:
+		c.stamp = slices.Clone(change.Value)
+	case kindSource:
+		c.nextSource = max(c.nextSource, change.ID+1)
+		if delete(c.sources, change.ID); change.Value != nil {
+			c.sources[change.ID], err = decodeSource(change.ID, change.Value)
+		}
+	case kindBatch:
+		c.nextBatch = max(c.nextBatch, change.ID+1)
+		if delete(c.batches, change.ID); change.Value != nil {
+			var entries []entry
+			entries, err = decodeBatch(change.Value)
+			for _, e := range entries {
+				c.nextSource = max(c.nextSource, e.source+1)
+			}
+			c.batches[change.ID] = true
+		}
+	default:
+		err = errMalformed
+	}
+	if err != nil { // the checksum held, so this is no damage
+		c.err = errors.Join(err, recordlog.ErrNewer)
+	}
+}

@@ -1,0 +1,216 @@
+package recordlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+)
+
+// Files are filled with zeros before use, and an emptied one is kept as the spare, which becomes the
+// next head. So a log that does not grow needs no new blocks, and goes on when the disk is full.
+const (
+	// HeadName is the file that is appended to.
+	HeadName   = "spool.db"
+	sealedName = "spool-%d.db"
+	spareName  = "spare"
+
+	segmentSize = 1 << 20
+	// cleaningRoom is left free in the head, so that on a full disk the oldest file can be emptied.
+	cleaningRoom = 64 << 10
+)
+
+// segment is one file.
+type segment struct {
+	number uint64
+	path   string
+	// used counts the bytes of its records, and live those that hold a key's present value.
+	used, live int
+}
+
+func (l *Log) sealedPath(number uint64) string {
+	return filepath.Join(l.dir, fmt.Sprintf(sealedName, number))
+}
+
+func sealedNumbers(dir string) (numbers []uint64, err error) {
+	names, err := vfs.OS.List(dir)
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, sealedName, &number); err == nil && name == fmt.Sprintf(sealedName, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// Remove deletes the log in a folder.
+func Remove(dir string) error {
+	numbers, err := sealedNumbers(dir)
+	for _, number := range numbers {
+		err = errors.Join(err, os.Remove(filepath.Join(dir, fmt.Sprintf(sealedName, number))))
+	}
+	return errors.Join(err, os.RemoveAll(filepath.Join(dir, HeadName)))
+}
+
+// readSegment returns as much of a file as the disk can still read.
+func readSegment(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, syscall.EIO) {
+		return append(data, magic...), nil // a record that breaks off, so that the loss is seen
+	}
+	return data, err
+}
+
+// asDamage tells a loss from trouble that may pass, such as a lack of descriptors.
+func asDamage(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return errors.Join(ErrDamaged, err)
+	}
+	return err
+}
+
+func writeSynced(file *os.File, data []byte, offset int) error {
+	if _, err := file.WriteAt(data, int64(offset)); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// rotate seals the head, and begins another.
+func (l *Log) rotate() error {
+	old := l.last()
+	if l.head != nil {
+		// Fail before the head is gone, if there is no room for the next.
+		if err := l.ensureSpare(); err != nil {
+			return err
+		}
+		if err := os.Rename(old.path, l.sealedPath(old.number)); err != nil {
+			return err
+		}
+		l.head.Close()
+		l.head, old.path = nil, l.sealedPath(old.number)
+	}
+	return l.beginHead(old.number + 1)
+}
+
+func (l *Log) beginHead(number uint64) error {
+	if err := l.ensureSpare(); err != nil {
+		return err
+	}
+	spare, path := filepath.Join(l.dir, spareName), filepath.Join(l.dir, HeadName)
+	file, err := os.OpenFile(spare, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	l.spareIsClear = false
+	err = writeSynced(file, appendRecord(nil, Change{Key{0, number}, []byte{}}, true), 0)
+	if err == nil {
+		err = os.Rename(spare, path)
+	}
+	if err == nil {
+		err = vfs.OS.SyncDir(l.dir)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.head, l.segments = file, append(l.segments, &segment{number: number, path: path, used: headerSize})
+	return nil
+}
+
+// ensureSpare makes the spare a file of zeros. It writes over the old blocks, and does not free them.
+func (l *Log) ensureSpare() error {
+	if l.spareIsClear {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(l.dir, spareName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.Truncate(segmentSize); err != nil {
+		return err
+	}
+	err = writeSynced(file, make([]byte, segmentSize), 0)
+	l.spareIsClear = err == nil
+	return err
+}
+
+// clean empties the oldest files while over a third of the sealed ones is dead, and until it has
+// copied a number of bytes. Going from the oldest, it never drops a deletion before what that deleted.
+func (l *Log) clean(budget int) error {
+	used, live := 0, 0
+	for _, s := range l.segments[:len(l.segments)-1] {
+		used, live = used+s.used, live+s.live
+	}
+	for budget > 0 && 2*used > 3*live {
+		oldest := l.segments[0]
+		used, live, budget = used-oldest.used, live-oldest.live, budget-oldest.live
+		if err := l.emptyOldest(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Rewrite copies all values out of the sealed files, which leaves any damage behind.
+func (l *Log) Rewrite() error {
+	for range len(l.segments) - 1 {
+		if err := l.emptyOldest(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// emptyOldest moves the live values of the oldest file to the head, and gives the file up.
+func (l *Log) emptyOldest() error {
+	oldest := l.segments[0]
+	if err := l.moveLive(oldest); err != nil {
+		return err
+	}
+	var err error
+	if l.spareIsClear {
+		err = os.Remove(oldest.path)
+	} else {
+		err = os.Rename(oldest.path, filepath.Join(l.dir, spareName))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	l.segments = l.segments[1:]
+	return vfs.OS.SyncDir(l.dir)
+}
+
+func (l *Log) moveLive(from *segment) error {
+	if from.live == 0 {
+		return nil
+	}
+	data, err := readSegment(from.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	records, _ := parseFile(data)
+	var live []Change
+	for _, r := range records {
+		if l.index[r.Key] == (place{from, int32(r.offset), int32(r.size)}) {
+			live = append(live, r.Change)
+		}
+	}
+	if len(live) > 0 {
+		if _, err := l.write(live, segmentSize); err != nil {
+			return err
+		}
+	}
+	if from.live > 0 { // the rest is damaged
+		maps.DeleteFunc(l.index, func(_ Key, p place) bool { return p.segment == from })
+	}
+	return nil
+}

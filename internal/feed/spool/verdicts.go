@@ -1,0 +1,124 @@
+package spool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// settleLoan takes out of the spool what is saved, and what never can be.
+func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var changed []*Source
+	for _, refusal := range result.Refused {
+		facts, i := l.runs, refusal.Run
+		if i == nil {
+			facts, i = l.marks, refusal.Mark
+		}
+		entries := facts[*i]
+		facts[*i] = nil
+		if source := s.sources[entries[0].source]; source != nil {
+			changed = append(changed, s.handleRefusal(l, source, entries, refusal)...)
+		}
+	}
+	if s.cfg.OwnMachine {
+		for _, saved := range slices.Concat(l.runs, l.marks) {
+			if saved != nil && s.endDispute(saved[0].entry) {
+				changed = append(changed, s.sources[saved[0].source])
+			}
+		}
+	}
+	for _, e := range l.edits {
+		s.takeBack(e)
+	}
+	// A NaN is unequal to itself, so entries are compared by where and how they are to be sent.
+	s.shrink(changed, slices.DeleteFunc(l.edits, func(e edit) bool {
+		return len(e.kept) > 0 && slices.EqualFunc(e.entries, e.kept, func(a, b entry) bool {
+			return a.source == b.source && a.time == b.time && a.attempt == b.attempt
+		})
+	}))
+}
+
+// takeBack ends the loan of a batch, and says when the backlog lane is to look at it again.
+func (s *Spool) takeBack(e edit) {
+	delete(s.lent, e.id)
+	held := 0
+	for _, kept := range e.kept {
+		switch source := s.sources[kept.source]; {
+		case source != nil && !source.handsOver(kept) && !source.isVoid(e.id, kept) && source.held(kept):
+			held++
+		case source == nil || source.due():
+			// The sweep may have passed the batch while it was lent, and its entries been freed since.
+			s.sweptTo = min(s.sweptTo, e.id)
+			s.wake()
+			return
+		}
+	}
+	if held > 0 && held == len(e.kept) {
+		s.parked[e.id] = true
+	}
+}
+
+// final tells whether a fact of some time that was refused with a code will always be.
+func final(code string, t int64) bool {
+	// No archive keeps less than a day. One that says otherwise has a wrong clock, which may be mended.
+	return code == client.CodeConflict || code == client.CodeInvalid ||
+		code == client.CodeExpired && t < time.Now().UnixMilli()-model.Day
+}
+
+// postpone deals with a refusal that may not last.
+func (s *Spool) postpone(source *Source, code string) {
+	switch code {
+	case client.CodeUnknownSource: // the archive was restored from before the declaration, or the machine has expired
+		source.Start = 0
+		s.redeclare(source)
+		return
+	case client.CodeForbidden: // the name may have gone to another site since
+		s.redeclare(source)
+	}
+	source.retry = time.Now().Add(retryAfter / 2)
+}
+
+// handleRefusal keeps, renumbers or drops the entries of a refused fact. It returns the sources that
+// it has changed.
+func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refusal client.Refusal) []*Source {
+	fate, warn := "they stay in the spool", &s.warnRefused
+	first := entries[0].entry
+	isFinal, epoch := final(refusal.Code, first.time), first.time
+	for _, e := range entries {
+		kept := &l.edits[e.batch].kept
+		switch {
+		case !isFinal, e.time < source.Start && refusal.Code != client.CodeExpired:
+			*kept = append(*kept, e.entry)
+		case e.isMark():
+			fate = "what they said stays unknown"
+		case e.attempt == alone || refusal.Code == client.CodeExpired:
+			fate, warn = "they are dropped", &s.warnDropped
+			s.dropped++
+		default:
+			fate = "they are sent again one by one"
+			e.attempt++
+			e.ownEpoch = max(source.Tick(min(epoch, e.time)), source.Start)
+			*kept = append(*kept, e.entry)
+		}
+		epoch = e.time + int64(source.Period)
+	}
+	warn.Do(func() {
+		s.cfg.Log.Warn("the archive refused readings: "+fate,
+			"machine", source.Machine, "metric", source.Metric, "code", refusal.Code, "reason", refusal.Message)
+	})
+	if !isFinal {
+		s.postpone(source, refusal.Code)
+	}
+	if !isFinal || refusal.Code == client.CodeExpired || first.attempt != inRun || source.successor != 0 {
+		return nil
+	}
+	source.Broken = source.Broken || first.epoch == source.Epoch
+	if s.cfg.OwnMachine && refusal.Code == client.CodeConflict {
+		return s.dispute(source, first)
+	}
+	return []*Source{source}
+}
