@@ -236,7 +236,7 @@ func (w *world) moveSeats(hosts []*host) {
 }
 
 // startCopies starts a copy of every data folder at other addresses, as an operator does to rehearse
-// an upgrade. No node counts as down for that.
+// an upgrade, with the same command lines otherwise. No node counts as down for that.
 func (w *world) startCopies(hosts []*host) {
 	w.note("start a copy of the cluster")
 	peers := map[string]string{}
@@ -244,7 +244,9 @@ func (w *world) startCopies(hosts []*host) {
 	for _, h := range hosts {
 		w.copies++
 		c := w.newHost("copy of "+h.name, 100+w.copies, peers)
-		c.cfg.Name, peers[h.name] = h.name, c.cfg.PeerListen
+		if c.cfg.Name = h.name; h.cfg.Peers[h.name] != "" {
+			peers[h.name] = c.cfg.PeerListen
+		}
 		c.replaceDisk(h.copyDisk())
 		copies = append(copies, c)
 	}

@@ -203,7 +203,7 @@ func (w *world) lacking() error {
 			h.stop()
 		}
 		if h.start(); h.life == nil {
-			return fmt.Errorf("%s does not start", h.name)
+			return fmt.Errorf("%s does not start; see its log", h.name)
 		}
 		if err := h.life.node.Ready(); err != nil {
 			lacks = append(lacks, fmt.Errorf("%s: %w", h.name, err))
