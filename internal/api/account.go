@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -84,14 +85,13 @@ func (b watchedBody) Read(p []byte) (int, error) { return b.client.time(b.ReadCl
 
 // cutIfSlow breaks off a request that is waiting for a slow client. The account calls it, from another
 // goroutine, when other askers need the memory that the request holds.
-func (w *responseWriter) cutIfSlow() {
+func (w *responseWriter) cutIfSlow() bool {
 	now := time.Now()
-	if at := w.client.slowAt.Load(); at != 0 && now.UnixNano() > at {
-		// These fail only on a closed connection.
-		control := http.NewResponseController(w.ResponseWriter)
-		_ = control.SetReadDeadline(now)
-		_ = control.SetWriteDeadline(now)
+	if at := w.client.slowAt.Load(); at == 0 || now.UnixNano() < at {
+		return false
 	}
+	control := http.NewResponseController(w.ResponseWriter)
+	return errors.Join(control.SetReadDeadline(now), control.SetWriteDeadline(now)) == nil
 }
 
 // reservingReader reserves textCopies times what is read through it, before it is read.

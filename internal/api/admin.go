@@ -17,7 +17,7 @@ func readSmallJSON(w http.ResponseWriter, r *http.Request, into any) error {
 	if err != nil {
 		return err
 	}
-	return readJSON(body, into)
+	return readJSON(r.Context(), body, into)
 }
 
 func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -25,16 +26,13 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	text, err := io.ReadAll(body)
+	text, err := readJSONText(r.Context(), body)
 	if err != nil {
 		return err
 	}
-	if err := memory.Grow(r.Context(), declarationBytes(text)); err != nil {
-		return err
-	}
 	var d wire.Declaration
-	decode := func() error { return decodeJSON(text, &d) }
-	if err := s.Engine.Run(r.Context(), sched.Single(asker(r), time.Duration(len(text))*decodeCost, decode)); err != nil {
+	decode := sched.Single(asker(r), time.Duration(len(text))*decodeCost, func() error { return decodeJSON(text, &d) })
+	if err := s.Engine.Run(r.Context(), decode); err != nil {
 		return err
 	}
 	if err := s.mayDeclare(r, &d); err != nil {
@@ -50,11 +48,16 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 // decodeCost is the rough processor time for decoding a byte of a declaration.
 const decodeCost = 20 * time.Nanosecond
 
-// declarationBytes estimates what a declaration takes, from being decoded until it is in the inventory.
-// Each machine and stream begins with a brace, and each label and field has a colon.
-func declarationBytes(text []byte) int64 {
-	const objectBytes, memberBytes = 400, 64
-	return int64(bytes.Count(text, []byte("{")))*objectBytes + int64(bytes.Count(text, []byte(":")))*memberBytes
+// readJSONText reads a body, and reserves what it takes from being decoded until it is in the inventory.
+// Each machine and stream begins with a brace, and each label, field and item but one ends with a comma.
+func readJSONText(ctx context.Context, body io.Reader) ([]byte, error) {
+	const objectBytes, memberBytes = 500, 64
+	text, err := io.ReadAll(body)
+	if err != nil {
+		return nil, err
+	}
+	objects, members := int64(bytes.Count(text, []byte("{"))), int64(bytes.Count(text, []byte(",")))
+	return text, memory.Grow(ctx, objects*objectBytes+members*memberBytes)
 }
 
 // maxDeclared is the most machines in a declaration. No body has room for as many new ones, but it
@@ -75,8 +78,8 @@ func limitMachines() json.Options {
 }
 
 // readJSON refuses unknown and repeated fields, and anything after the document.
-func readJSON(body io.Reader, into any) error {
-	text, err := io.ReadAll(body)
+func readJSON(ctx context.Context, body io.Reader, into any) error {
+	text, err := readJSONText(ctx, body)
 	if err != nil {
 		return err
 	}

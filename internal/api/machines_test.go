@@ -9,7 +9,7 @@ import (
 
 func TestDeclarationIsRefusedAtOneMachineTooMany(t *testing.T) {
 	read := func(machines int) (d wire.Declaration, err error) {
-		err = readJSON(strings.NewReader(`{"machines":[`+strings.Repeat("{},", machines-1)+`{"name":"z"}]}`), &d)
+		err = readJSON(t.Context(), strings.NewReader(`{"machines":[`+strings.Repeat("{},", machines-1)+`{"name":"z"}]}`), &d)
 		return d, err
 	}
 	if d, err := read(maxDeclared); err != nil || d.Machines[maxDeclared-1].Name != "z" {

@@ -52,6 +52,9 @@ func (s *server) handler(path string, m methods) http.Handler {
 				err = s.accounted(found.serve, w, r)
 			}
 		}
+		if w.status >= http.StatusInternalServerError && r.Context().Err() != nil {
+			w.status = statusClientGone // the Prometheus API writes its own errors
+		}
 		if w.permit = nil; w.refusal != nil {
 			err, w.refusal = w.refusal, nil
 			w.Header().Del("Content-Encoding")

@@ -52,7 +52,7 @@ type request struct {
 	age   uint64
 	held  int64
 	share *share // nil while it holds nothing
-	yield func()
+	yield func() bool
 }
 
 // NewAccount returns an account of so many bytes.

@@ -131,7 +131,7 @@ func TestOnlyOtherAskersWhoHoldMuchAreAskedToYield(t *testing.T) {
 		a := NewAccount(testMiB * mib)
 		asked := map[string]bool{}
 		for asker, mibs := range map[string]int64{"hoarder": 600, "modest": 50, "waiter": 200} {
-			_, r := a.Begin(t.Context(), asker, func() { asked[asker] = true })
+			_, r := a.Begin(t.Context(), asker, func() bool { asked[asker] = true; return false })
 			if err := r.TryGrow(mibs * mib); err != nil {
 				t.Fatal(err)
 			}
@@ -153,7 +153,7 @@ func TestTheLimitHoldsUnderACrowdAndAllIsGivenBack(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(10_000)) * time.Millisecond)
 				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(random.IntN(4000))*time.Millisecond)
 				defer cancel()
-				ctx, r := a.Begin(ctx, strconv.Itoa(i%7), func() {})
+				ctx, r := a.Begin(ctx, strconv.Itoa(i%7), func() bool { return false })
 				defer r.Release()
 				for range 3 {
 					bytes := int64(1) << random.IntN(29)

@@ -19,8 +19,9 @@ type contextKey struct{}
 // [Account.Open]. The caller must release the reservation when the request ends.
 //
 // While the request holds much and an asker with less is waiting, yield is called now and then, if it
-// is not nil. It may end the request, or shrink it later. It must neither block nor use the account.
-func (a *Account) Begin(ctx context.Context, asker string, yield func()) (context.Context, *Reservation) {
+// is not nil. It reports whether the request will now give its memory back. It must neither block
+// nor use the account.
+func (a *Account) Begin(ctx context.Context, asker string, yield func() bool) (context.Context, *Reservation) {
 	both := &struct {
 		Reservation
 		request
@@ -122,6 +123,14 @@ func (r *Reservation) Shrink(bytes int64) {
 
 // Release gives everything back. The reservation may grow again.
 func (r *Reservation) Release() { r.Shrink(r.account.limit) }
+
+// Check returns the error that one request would get for so many bytes, if it could never have them.
+func (a *Account) Check(bytes int64) error {
+	if bytes > a.Most() {
+		return a.tooLarge(bytes)
+	}
+	return nil
+}
 
 func (a *Account) tooLarge(bytes int64) error {
 	return wire.TooLargef("the request needs at least %d MiB of memory, and the limit on this node is %d MiB: "+

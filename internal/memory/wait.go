@@ -106,17 +106,20 @@ func (a *Account) giveUp(w *waiter, err error) error {
 	return w.err
 }
 
-// askToYield turns to the large requests of other askers who hold more than the waiter's asker would,
-// or much of the account. So clients that have stopped reading cannot keep the memory from others.
+// askToYield turns to the large requests of other askers, until they promise what the waiter needs. So
+// clients that have stopped reading cannot keep the memory from others. It spares an asker who holds less
+// than twice what the waiter's does, and one who holds little: less than the waiter wants, and than an
+// eighth of the account.
 func (a *Account) askToYield(w *waiter) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if w.share == nil || w.share.waiters[0] != w {
 		return
 	}
+	spared, promised := max(2*w.share.held, min(w.more, a.limit/8)), int64(0)
 	for r := range a.yielding {
-		if r.asker != w.request.asker && r.share.held > max(w.share.held, min(w.share.held+w.more, a.limit/8)) {
-			r.yield()
+		if promised < w.more && r.asker != w.request.asker && r.share.held > spared && r.yield() {
+			promised += r.held
 		}
 	}
 }

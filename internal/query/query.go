@@ -88,6 +88,10 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 			"lengthen the step, shorten the range, or match fewer sources", p.sources, q.Buckets, int64(maxSourceBuckets))
 	}
 	expected := queryBytes + cells*cellBytes + int64(p.sources)*reportBytes
+	// This node may also be the replica that scans, which holds the cells twice.
+	if err := e.Account.Check(expected + 2*cells*cellBytes); err != nil {
+		return nil, err
+	}
 	if err := held.Grow(ctx, expected); err != nil {
 		return nil, err
 	}
@@ -131,6 +135,9 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 			return nil, internalError(err)
 		}
 		received += int64(len(reply))
+	}
+	if !q.ByMachine() {
+		received += cells * cellBytes // the merged series lie beside the replicas' cells
 	}
 	if err := held.Grow(ctx, received-expected); err != nil {
 		return nil, err

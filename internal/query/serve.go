@@ -207,6 +207,9 @@ func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]
 		}
 	}
 	reply, err := e.scanner.Scan(ctx, r.Body.Question, in)
+	if from == e.Transport.Name() && wire.HasCode(err, wire.CodeTooLarge) {
+		return nil, overloaded() // here the scan counts on top of the answer, and on another replica it may fit
+	}
 	return reply, e.explain(err, r.Body.Question.Span)
 }
 
