@@ -42,7 +42,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk. Make room, or replace the disk."
       - alert: LacunaDamageFound
-        expr: increase(lacuna_replica_salvages_total[1h]) > 0
+        # Most damage is found as a node starts, before its first scrape, so no rise is ever seen.
+        expr: |
+          increase(lacuna_replica_salvages_total[1h]) > 0
+            or (lacuna_replica_salvages_total > 0 unless lacuna_replica_salvages_total offset 1h)
+            or (lacuna_replica_salvages_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged files, and copies them anew from its peers. Check the disk."

@@ -48,3 +48,15 @@ func TestPromtoolAcceptsTheRulesAndTheMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageFoundAtAStartFiresItsAlertForAnHour(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not installed")
+	}
+	if !bytes.Contains(scrape(t), []byte("\nprocess_start_time_seconds ")) {
+		t.Error("a node does not export its start time")
+	}
+	if out, err := exec.Command("promtool", "test", "rules", "testdata/alerts.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+}

@@ -74,3 +74,35 @@ load average about 250, median of 31 in milliseconds:
 
 What remains in the second row: the answer is decoded from the binary form and printed again on the asked
 node. Replicas could print it, at the price of a third format in the query engine. That was not built.
+
+## Whole series, and a settled present
+
+**The problem.** The first design split each group point by point, into a plain series and three companions. Grafana applies a
+threshold to every series of a reply, so the `missing` count of 1 fired "below 10 GB" with 500 GB free. A stat panel shows each
+series' last number however old, so it showed a total from two hours before as the present one. And at any instant some healthy
+machines have yet to report: "below 100" fired at every tick for a site of 400 jobs with nothing late.
+
+| an uncertain point gives | why not, or why |
+|---|---|
+| nothing, or NaN | An alert is blind to a certain breach while one machine is dead, and a stat panel skips NaN and stays stale. |
+| bounds, beside the plain points | Three broken lines, a stale stat panel, and alerts that restart as the labels change. |
+| always both bounds | Right, but complete data no longer equals Prometheus's. |
+| **the whole group as bounds** | Chosen. One form for the whole range, and plain where Prometheus would be. |
+
+A point with equal bounds counts as certain, since for a bare selector most holes lie before the last reading. Its value is the
+bound, and not the observed figure: `count_over_time` across a gap of known size is certain, and larger than what is stored. A point
+with nothing stored is never certain, because equal limits say what the value would be, and not that there is one.
+
+The present is settled only if the answer would otherwise be uncertain. Always moving back would save a second query, but would
+hide the newest reading of a single machine, and differ from Prometheus on complete data. The instant comes from declarations and
+not from what has arrived, or one dead machine would freeze it.
+
+The dashboard drew 20 for 100 because its panels' fixed step of a minute saw a fifth of the machines with a period of five.
+Dropping that step would have left it to the data source's scrape interval, whose default is 15 s. A Grafana variable can only be
+filled from label values, so the longest interval is offered as one.
+
+## Windows that begin before 1970
+
+`max_over_time(m[100y])` begins before native time does. Letting negative times into the scan would touch every division by a period.
+Nothing is stored before the earliest source's start, so any window that begins at or before it gives the same result, and the window is
+shortened to one that does.

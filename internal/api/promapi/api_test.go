@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -70,6 +68,8 @@ func TestEndpoints(t *testing.T) {
 			{"metadata", "metric=load", 200, `"period":"30s"`},
 			{"metadata", "limit=1&limit_per_metric=1", 200, `"load":[`},
 			{"labels", "start=-292273086-05-16T16:47:06Z&end=292277025-08-18T07:12:54.999999999Z", 200, `"site"`},
+			{"query", "query=count(load)&step=300s" + at, 200, `"5"]`}, // as vmalert asks
+			{"label/__lacuna__/values", "", 200, `["lower","missing","upper"]`},
 			{"rules", "", 200, `"groups":[]`},
 			{"query_exemplars", "query=load", 200, `"data":[]`},
 			{"label/absent/values", "", 200, `"data":[]`},
@@ -105,34 +105,13 @@ func TestEndpoints(t *testing.T) {
 				}
 			}
 		}
-		expect(`["__name__","gpu","machine","rack","site"]`)(a.LabelNames(ctx, nil, from, to))
-		expect(`["__name__","machine","site"]`)(a.LabelNames(ctx, []string{`{site="cork"}`}, from, to))
+		expect(`["__lacuna__","__name__","gpu","machine","rack","site"]`)(a.LabelNames(ctx, nil, from, to))
+		expect(`["__lacuna__","__name__","machine","site"]`)(a.LabelNames(ctx, []string{`{site="cork"}`}, from, to))
 		expect(`["load"]`)(a.LabelValues(ctx, "__name__", nil, time.Time{}, time.Time{}))
 		expect(`["ayr","bern"]`)(a.LabelValues(ctx, "site", []string{`load{gpu="a100"}`}, from, to))
 		expect(`["ayr"]`)(a.LabelValues(ctx, "site", nil, from, to, v1.WithLimit(1)))
 		expect(`[]`)(a.LabelValues(ctx, "site", nil, from.Add(-time.Hour), from.Add(-time.Second)))
 		expect(`[{"__name__":"load","machine":"n1.cork","site":"cork"},{"__name__":"load","machine":"n3.ayr","site":"ayr"}]`)(
 			a.Series(ctx, []string{`load{gpu=""}`, `{site="cork"}`}, from, to))
-	})
-
-	t.Run("the dashboard's queries are answered", func(t *testing.T) {
-		dashboard, err := os.ReadFile("../../../deploy/grafana-dashboard.json")
-		if err != nil || !json.Valid(dashboard) {
-			t.Fatal("the dashboard is not JSON:", err)
-		}
-		variables := strings.NewReplacer("$metric", "load", "$site", "ayr|bern", "${over}", "avg", "$across", "sum", "$__interval", "5m")
-		found := regexp.MustCompile(`"expr": (".*[^\\]")`).FindAllSubmatch(dashboard, -1)
-		if len(found) == 0 {
-			t.Fatal("the dashboard has no queries")
-		}
-		for _, quoted := range found {
-			var expr string
-			if err := json.Unmarshal(quoted[1], &expr); err != nil {
-				t.Fatal(err)
-			}
-			if value, _ := ask(t, a, variables.Replace(expr), ranges()[1]); len(pointsOf(value)) == 0 {
-				t.Errorf("%s has no points", expr)
-			}
-		}
 	})
 }

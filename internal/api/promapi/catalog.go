@@ -141,13 +141,19 @@ func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metr
 
 func (s *server) labelNames(r *http.Request) (reply, error) {
 	return s.distinct(r, func(found map[string]bool, _ string, m *inventory.Machine) {
-		found[nameLabel] = true
+		found[nameLabel], found[partLabel] = true, true
 		eachLabel(m, func(name, _ string) { found[name] = true })
 	})
 }
 
 func (s *server) labelValues(r *http.Request) (reply, error) {
 	name := commonmodel.UnescapeName(r.PathValue("name"), commonmodel.ValueEncodingEscaping)
+	switch name {
+	case partLabel:
+		return reply{data: plain{[]part{lowerPart, missingPart, upperPart}}}, nil
+	case intervalLabel:
+		return s.longestInterval(r)
+	}
 	return s.distinct(r, func(found map[string]bool, metric string, m *inventory.Machine) {
 		if name == nameLabel {
 			found[metric] = true
@@ -155,6 +161,21 @@ func (s *server) labelValues(r *http.Request) (reply, error) {
 			found[m.Label(name)] = true
 		}
 	})
+}
+
+// longestInterval answers in whole seconds, which is how Grafana takes a panel's least step.
+func (s *server) longestInterval(r *http.Request) (reply, error) {
+	var mu sync.Mutex
+	longest := int64(wire.Second)
+	err := s.eachDeclared(r, func(_ string, sources iter.Seq[*inventory.Source]) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for source := range sources {
+			longest = max(longest, interval(source))
+		}
+		return nil
+	})
+	return reply{data: plain{[]string{fmt.Sprintf("%ds", (longest+999)/1000)}}}, err
 }
 
 func (s *server) series(r *http.Request) (reply, error) {

@@ -1,9 +1,8 @@
 // Package promapi answers the query side of the Prometheus HTTP API.
 //
-// An expression is compiled to one native query, so it has that query's speed and bounds. The
-// plain series has a point only where the cell is complete. Elsewhere, companion series labelled
-// __lacuna__ give the lower bound, the upper bound and the missing count. Whatever cannot be given
-// such bounds is refused by name.
+// An expression is compiled to one native query, so it has that query's speed and bounds. A group
+// whose points are all certain is a plain series. Any other is two series, labelled __lacuna__,
+// of its lower and its upper bound. Whatever cannot be given such bounds is refused by name.
 package promapi
 
 import (
@@ -61,7 +60,8 @@ func New(archive Archive, inventory Inventory, asker func(*http.Request) string)
 	s := &server{archive, inventory, asker}
 	mux := http.NewServeMux()
 	for path, e := range map[string]endpoint{
-		"query":               taking(s.instant, "query", "time", "timeout", "lookback_delta", "limit", "stats"),
+		// vmalert sends a step with each instant query, where it means nothing.
+		"query":               taking(s.instant, "query", "time", "step", "timeout", "lookback_delta", "limit", "stats"),
 		"query_range":         taking(s.ranged, "query", "start", "end", "step", "timeout", "lookback_delta", "limit", "stats"),
 		"labels":              taking(s.labelNames, "match[]", "start", "end", "limit"),
 		"label/{name}/values": taking(s.labelValues, "match[]", "start", "end", "limit"),

@@ -126,19 +126,14 @@ func (p *plan) span(t int64) (from, to int64) {
 	return t - p.offset - p.window + 1, t - p.offset + 1
 }
 
-// cells evaluates a plan with one native query.
+// cells evaluates a plan that reduces its windows.
 func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, kind parser.ValueType, limit int) (reply, error) {
 	var answer reply
-	// A dashboard may reach back beyond retention. If all of it does, the archive refuses it.
-	horizon := s.inventory.Current().Horizon
-	if from, _ := p.span(at.first); from < horizon {
-		if gone := int((horizon - from + at.step - 1) / at.step); gone < at.count {
-			at = instants{at.at(gone), at.step, at.count - gone}
-			answer.warn("the first %d steps are left out: their windows begin before %s, the oldest kept day",
-				gone, time.UnixMilli(horizon).UTC().Format(time.DateOnly))
-		}
+	at, err := s.keepAfter1970(ctx, asker, p, s.skipExpired(p, at, &answer))
+	if err != nil || at.count == 0 {
+		return reply{data: &result{kind: kind}}, err
 	}
-	native, err := s.ask(ctx, asker, p, at)
+	native, at, err := s.askSettled(ctx, asker, p, at, kind == parser.ValueTypeVector, &answer)
 	if err != nil {
 		return reply{}, err
 	}
@@ -146,13 +141,13 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 	snapshot := s.inventory.Current()
 	groups := make([]group, 0, len(native.Series))
 	var builder labels.ScratchBuilder
-	var cells, incomplete int
+	var cells, uncertain int
 	for i := range native.Series {
 		g := group{Series: &native.Series[i]}
 		had := cells
-		for j, missing := range g.Missing {
-			if missing > 0 {
-				incomplete++
+		for j, missing := range g.Missing[:at.count] {
+			if !certain(g.Series, j) {
+				uncertain++
 			}
 			if missing > 0 || g.Stored[j] > 0 {
 				cells++
@@ -164,10 +159,10 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 		}
 	}
 	slices.SortFunc(groups, func(a, b group) int { return labels.Compare(a.labels, b.labels) })
-	if incomplete > 0 {
-		answer.warn("%d of %d points are incomplete, and are left out of the plain series; "+
-			`the series labelled %s="lower", "upper" and "missing" give their bounds and how many readings may be absent`,
-			incomplete, cells, partLabel)
+	if uncertain > 0 {
+		answer.warn("%d of %d points are uncertain, because readings are missing; "+
+			`the series labelled %s="lower" and "upper" give their bounds`,
+			uncertain, cells, partLabel)
 	}
 	split := func(groups []group) iter.Seq[*series] { return p.split(groups, at) }
 	answer.data = &result{kind: kind, pieces: inPieces(truncate(groups, limit, &answer), pointsInPiece/at.count, split)}
@@ -215,20 +210,13 @@ func (s *server) by(ctx context.Context, asker string, p *plan) ([]string, error
 	case !p.without:
 		return slices.DeleteFunc(slices.Clone(p.grouping), func(name string) bool { return name == nameLabel || name == partLabel }), nil
 	}
-	snapshot := s.inventory.Current()
-	machines, err := s.archive.Narrow(ctx, asker, snapshot, p.machines, nil)
-	if err != nil {
-		return nil, err
-	}
 	names := map[string]bool{inventory.SiteLabel: true}
-	for _, selected := range snapshot.Select(p.metric(), machines) {
-		for _, source := range selected.Sources {
-			for _, l := range source.Machine.Labels {
-				names[l.Name] = true
-			}
+	err := s.eachSource(ctx, asker, p, func(source *inventory.Source) {
+		for _, l := range source.Machine.Labels {
+			names[l.Name] = true
 		}
-	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), func(name string) bool { return slices.Contains(p.grouping, name) }), nil
+	})
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), func(name string) bool { return slices.Contains(p.grouping, name) }), err
 }
 
 // labels returns what Prometheus would label a native group with.

@@ -21,7 +21,7 @@ func expressions() []string {
 		`sum by (__name__) (load)`, `sum by (__name__) (avg_over_time(load[1h]))`, `max by (__name__, site) (last_over_time(load[2m]))`,
 		`sum without () (load)`, `count without (gpu, site) (load)`, `sum without (machine) (load)`, `max without (machine, site, rack) (load)`,
 		`100 - sum by (site) (avg_over_time((load[10m] offset 1h))) / -(2 ^ 3) + 1`, `sum(count_over_time(load[1ms]))`,
-		`avg_over_time(load[45s])`, `sum_over_time(load[2h30m])`, `1 + 1`, `vector(7 % 4)`,
+		`avg_over_time(load[45s])`, `sum_over_time(load[2h30m])`, `max_over_time(load[100y])`, `1 + 1`, `vector(7 % 4)`,
 	}
 	for _, over := range []string{"avg", "sum", "count", "min", "max", "last"} {
 		all = append(all, over+"_over_time(load[5m])")
@@ -63,6 +63,9 @@ func TestCompleteDataEqualsPrometheus(t *testing.T) {
 		}
 	}
 	check(`load`, v1.Range{Start: begin, End: begin.Add(3 * time.Hour), Step: time.Second}) // a reply in several pieces
+	check(`sum(load)`, v1.Range{Start: time.Unix(0, 0), End: begin.Add(time.Hour), Step: begin.Add(time.Hour).Sub(time.Unix(0, 0)) / 4})
+	check(`load offset 99y`, ranges()[0])
+	check(`load[100y]`, v1.Range{Start: begin.Add(time.Minute)})
 	check(`load[10m]`, v1.Range{Start: begin.Add(time.Hour)})
 	check(`load{site="ayr"}[1m] offset 1h`, v1.Range{Start: begin.Add(2*time.Hour + time.Millisecond)})
 }
@@ -84,7 +87,7 @@ func TestStepsBeyondRetentionAreLeftOut(t *testing.T) {
 	}
 }
 
-func TestIncompleteCellsAreNeverPlainNumbers(t *testing.T) {
+func TestUncertainCellsAreNeverPlainNumbers(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)
 	s := a.sources
@@ -112,7 +115,9 @@ func TestIncompleteCellsAreNeverPlainNumbers(t *testing.T) {
 	const series = `{__name__="load", gpu="a100", machine="n1.ayr", rack="r1", site="ayr"}`
 	at := func(part string) point { return point{series, part, inHole.UnixMilli()} }
 	for expr, want := range map[string]points{
-		`load{machine="n1.ayr"}`:                           {at("lower"): -20, at("upper"): 80, at("missing"): 3},
+		`load{machine="n1.ayr"}`:                           {at("lower"): -20, at("upper"): 80},
+		`load{machine="n1.ayr"} offset -2m`:                {at(""): s[0].values[106]},
+		`load{machine="n1.ayr",__lacuna__="missing"}`:      {at("missing"): 3},
 		`load{machine="n1.ayr",__lacuna__=""}`:             {},
 		`load{machine="n1.ayr",__lacuna__="upper"}`:        {at("upper"): 80},
 		`load{machine="n1.ayr",__lacuna__="missing"}[5m]`:  {at("missing"): 3},
@@ -134,33 +139,32 @@ func TestIncompleteCellsAreNeverPlainNumbers(t *testing.T) {
 	}
 }
 
-// checkBounds compares a result on partial data with the truth, and reports whether it has companions.
-func checkBounds(t *testing.T, expr string, got, truth points) (bounded bool) {
+// checkBounds compares a result on partial data with the truth, and reports whether it has bounds.
+// Each group must be either one exact series, or both bounds at every step.
+func checkBounds(t *testing.T, expr string, got, truth points) bool {
 	t.Helper()
-	plain, exact := points{}, points{}
+	plain, exact, bounded := points{}, points{}, map[string]bool{}
 	for at, v := range got {
-		if at.part == "" {
+		switch at.part {
+		case "":
 			plain[at] = v
-		} else {
-			bounded = true
+		case "lower", "upper":
+			bounded[at.series] = true
+		default:
+			t.Fatalf("%s: %v was not asked for", expr, at)
 		}
 	}
 	for at, v := range truth {
-		part := func(name string) (float64, bool) {
-			figure, ok := got[point{at.series, name, at.time}]
-			return figure, ok
-		}
-		missing, incomplete := part("missing")
-		if !incomplete {
+		if !bounded[at.series] {
 			exact[at] = v
 			continue
 		}
-		lower, hasLower := part("lower")
-		upper, hasUpper := part("upper")
-		if !hasLower || !hasUpper || missing < 1 || !(lower-tolerance(v) <= v && v <= upper+tolerance(v)) {
-			t.Fatalf("%s: %v is truly %v, but has bounds [%v, %v] and %v missing", expr, at, v, lower, upper, missing)
+		lower, hasLower := got[point{at.series, "lower", at.time}]
+		upper, hasUpper := got[point{at.series, "upper", at.time}]
+		if !hasLower || !hasUpper || !(lower-tolerance(v) <= v && v <= upper+tolerance(v)) {
+			t.Fatalf("%s: %v is truly %v, but has bounds [%v, %v]", expr, at, v, lower, upper)
 		}
 	}
 	plain.mustEqual(t, expr, exact)
-	return bounded
+	return len(bounded) > 0
 }

@@ -18,10 +18,14 @@ import (
 const maxReadings = 2_000_000
 
 // readings evaluates a range selector at time t. Every stored reading is certain, so all are
-// given; a source with holes also gets a companion whose one point is its missing count.
+// given; a selector may also ask for a companion whose one point is the missing count.
 func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, limit int) (reply, error) {
 	selection := wire.Selection{Metric: p.metric(), Match: p.machines.String()}
-	selection.From, selection.To = p.span(t)
+	from, to := p.span(t)
+	if to <= 0 { // nothing was taken before 1970
+		return reply{data: &result{kind: parser.ValueTypeMatrix}}, nil
+	}
+	selection.From, selection.To = max(from, 0), to
 	type source struct {
 		series
 		missing int64
@@ -58,7 +62,7 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 
 	var answer reply
 	if incomplete > 0 {
-		answer.warn(`%d of %d sources have holes in the range; the series labelled %s="missing" say how many readings may be absent`,
+		answer.warn(`%d of %d sources have holes in the range; the matcher %s="missing" gives how many readings may be absent`,
 			incomplete, len(sources), partLabel)
 	}
 	slices.SortFunc(sources, func(a, b *source) int { return labels.Compare(a.labels, b.labels) })

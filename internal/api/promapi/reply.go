@@ -27,6 +27,12 @@ type reply struct {
 	// data writes itself as JSON, and stops early once the writer has failed.
 	data     interface{ encode(w *bufio.Writer) }
 	warnings []string
+	// infos say what was answered, where nothing is amiss.
+	infos []string
+}
+
+func (r *reply) inform(format string, args ...any) {
+	r.infos = append(r.infos, fmt.Sprintf(format, args...))
 }
 
 func (r *reply) warn(format string, args ...any) {
@@ -51,6 +57,10 @@ func (r *reply) write(w http.ResponseWriter) {
 	if len(r.warnings) > 0 {
 		_, _ = out.WriteString(`,"warnings":`)
 		plain{r.warnings}.encode(out)
+	}
+	if len(r.infos) > 0 {
+		_, _ = out.WriteString(`,"infos":`)
+		plain{r.infos}.encode(out)
 	}
 	_ = out.WriteByte('}')
 	_ = out.Flush()

@@ -12,6 +12,8 @@ const (
 	nameLabel = "__name__"
 	// partLabel marks a companion series. Its values are the parts other than plainPart.
 	partLabel = "__lacuna__"
+	// intervalLabel is on no series. Its one value is the shortest window that sees every matching source.
+	intervalLabel = "__interval__"
 )
 
 // part is one of the series into which a group's cells are split.
@@ -56,8 +58,14 @@ func (s selector) metric() string {
 	return s.names[0].Value
 }
 
-// wanted returns the parts that the selector chooses.
+func (p part) isBound() bool { return p == lowerPart || p == upperPart }
+
+// wanted returns the parts that the selector chooses. The missing count must be asked for: it is not in
+// the metric's unit, and a threshold would be applied to it too.
 func (s selector) wanted() []part {
+	if len(s.parts) == 0 {
+		return []part{plainPart, lowerPart, upperPart}
+	}
 	return slices.DeleteFunc([]part{plainPart, lowerPart, upperPart, missingPart}, func(p part) bool {
 		return !matchAll(s.parts, string(p))
 	})

@@ -15,25 +15,43 @@ type group struct {
 	labels labels.Labels
 }
 
-// split yields each group's plain series, then its companions. It reuses the series that it yields.
+// certain tells whether cell i has one known value, or is known to have none. A hole need not
+// matter: the last reading may come after it, or a gap's count may be exact.
+func certain(cells *wire.Series, i int) bool {
+	return cells.Missing[i] == 0 || cells.Stored[i] > 0 && cells.Lower[i] == cells.Upper[i]
+}
+
+func allCertain(cells *wire.Series, from, to int) bool {
+	for i := from; i < to; i++ {
+		if !certain(cells, i) {
+			return false
+		}
+	}
+	return true
+}
+
+// split yields the series of each group. It reuses the series that it yields.
 //
-// The plain series has the complete cells and the companions have the others, so that on complete
-// data the result is exactly that of Prometheus. A selector that leaves the plain series out gets
-// its companions in complete cells too, where both bounds are the value.
+// A group whose points are all certain is one plain series, as in Prometheus. Any other is its two
+// bounds at every step, and no plain series: a panel shows a series' last number however old it is,
+// and an alert restarts when its series has a break. A selector that allows only one of the two forms
+// gets that form for every group, the plain series with just its certain points.
 func (p *plan) split(groups []group, at instants) iter.Seq[*series] {
 	parts := p.wanted()
-	withPlain := slices.Contains(parts, plainPart)
+	either := slices.Contains(parts, plainPart) && slices.ContainsFunc(parts, part.isBound)
 	return func(yield func(*series) bool) {
 		var s series
 		for _, g := range groups {
+			exact := either && allCertain(g.Series, 0, at.count)
 			for _, part := range parts {
+				if either && (part == plainPart && !exact || part.isBound() && exact) {
+					continue
+				}
 				s.reset(g.labels, part)
-				for i, missing := range g.Missing {
-					complete := missing == 0
-					if complete && g.Stored[i] == 0 || withPlain && complete != (part == plainPart) {
-						continue
+				for i, missing := range g.Missing[:at.count] {
+					if g.Stored[i]+missing > 0 && (part != plainPart || certain(g.Series, i)) {
+						s.add(at.at(i), p.figure(g.Series, i, part))
 					}
-					s.add(at.at(i), p.figure(g.Series, i, part))
 				}
 				if len(s.times) > 0 && !yield(&s) {
 					return
@@ -45,14 +63,14 @@ func (p *plan) split(groups []group, at instants) iter.Seq[*series] {
 
 // figure returns one part of cell i.
 func (p *plan) figure(cells *wire.Series, i int, which part) float64 {
-	switch which {
-	case lowerPart:
-		return min(p.value(cells.Lower[i]), p.value(cells.Upper[i]))
-	case upperPart:
-		return max(p.value(cells.Lower[i]), p.value(cells.Upper[i]))
-	case missingPart:
+	switch {
+	case which == missingPart:
 		return float64(cells.Missing[i])
-	default:
+	case cells.Missing[i] == 0:
 		return p.value(cells.Observed[i])
+	case which == upperPart:
+		return max(p.value(cells.Lower[i]), p.value(cells.Upper[i]))
 	}
+	// A certain point's value is its bounds', which may differ from what the stored readings give.
+	return min(p.value(cells.Lower[i]), p.value(cells.Upper[i]))
 }

@@ -178,8 +178,9 @@ func encode(e *record.Event) (req request, err error) {
 // includes its end and not its beginning, so each point is a bucket's last millisecond.
 func promQL(q *client.Query) url.Values {
 	step := int64(q.Step)
+	match := `{__lacuna__=~".*",` + strings.TrimPrefix(q.Match, "{") // the missing count too
 	return url.Values{
-		"query": {fmt.Sprintf("%s by (%s) (%s_over_time(%s%s[%dms]))", q.Across, strings.Join(q.By, ","), q.Over, q.Metric, q.Match, step)},
+		"query": {fmt.Sprintf("%s by (%s) (%s_over_time(%s%s[%dms]))", q.Across, strings.Join(q.By, ","), q.Over, q.Metric, match, step)},
 		"start": {prom.Time(q.From + step - 1).String()},
 		"end":   {prom.Time(q.To - 1).String()},
 		"step":  {fmt.Sprintf("%dms", step)},
@@ -197,9 +198,19 @@ func decode(e *record.Event, body []byte) (err error) {
 		err = json.Unmarshal(body, &reply)
 		e.Version = reply.Inventory
 	case e.Kind == record.PromQL:
-		var reply struct{ Data struct{ Result prom.Matrix } }
+		var reply struct {
+			Data  struct{ Result prom.Matrix }
+			Infos []string
+		}
 		err = json.Unmarshal(body, &reply)
 		e.Matrix = reply.Data.Result
+		// Steps whose readings are not yet due may be left out. The rest is judged as a question of its own.
+		var unsettled int64
+		if _, err := fmt.Sscanf(strings.Join(reply.Infos, ""), "the last %d steps are left out", &unsettled); err == nil {
+			rest := *e.Query
+			rest.To -= unsettled * int64(rest.Step)
+			e.Query = &rest
+		}
 	case e.Kind == record.Query && e.Way == record.Binary:
 		e.Answer = &client.Answer{}
 		return e.Answer.UnmarshalBinary(body)

@@ -156,7 +156,7 @@ func (j *judge) checkReports(e *record.Event, all []*outlook, groups map[string]
 }
 
 // promSeries turns a Prometheus matrix into series by group. They lack Stored and InTail, and
-// Observed holds only the exact points.
+// Observed holds only the points of complete windows.
 func (j *judge) promSeries(e *record.Event, edges []int64, groups map[string][]*outlook) map[string]*client.Series {
 	series := map[string]*client.Series{}
 	of := func(key string) *client.Series {
@@ -190,6 +190,16 @@ func (j *judge) promSeries(e *record.Event, edges []int64, groups map[string][]*
 				s.Missing[i] = int64(v)
 			default:
 				s.Observed[i], s.Lower[i], s.Upper[i] = v, v, v
+			}
+		}
+	}
+	// A plain point and two equal bounds say the same, and the rest of a series decides which is sent.
+	for _, s := range series {
+		for i, missing := range s.Missing {
+			if s.Lower[i] == s.Upper[i] {
+				if s.Observed[i] = s.Lower[i]; missing > 0 {
+					s.Observed[i] = math.NaN()
+				}
 			}
 		}
 	}
