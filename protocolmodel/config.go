@@ -56,8 +56,14 @@ const (
 	voidForEver
 	returnThroughOne
 	probeWithoutTicket
+	keepEarlierVotes
+	moveIsAWipe
+	takeVoidVotes
+	anyWitness
+	noLeap
+	awaitExcludedFormer
+	newHolderStartsAlone
 
-	backupMidStart
 	countDestroyedDisks
 	keepDeadMessages
 )
@@ -70,13 +76,30 @@ type config struct {
 	budget
 	variant variant
 
-	twoAtOnce bool // a second disk may fail before the first is rebuilt
-	staysDead bool // a replica that both peers have excluded never comes back
+	moves bool // the first seat gets a new holder
+	// backupsMidStart lets a disk be copied at any moment, and not only while its replica serves.
+	backupsMidStart bool
+	twoAtOnce       bool // a second disk may fail before the first is rebuilt
+	staysDead       bool // a replica that both peers have excluded never comes back
 	// promptCopies has the copies of rule 19 arrive at once, which leaves room for a second fault.
 	promptCopies bool
 	safetyOnly   bool // do not require progress
 	fails        bool // a counterexample is expected
 }
+
+// voids tells whether votes can become void. If not, the tickets that say so would only multiply states.
+func (c *config) voids() bool {
+	return (c.fenceOuts > 0 || c.rollbacks > 0 || c.moves) && c.variant != voidForEver
+}
+
+// voidsEarlierVotes tells whether a replica's renewal voids the votes on the earlier copies of its disk.
+func (c *config) voidsEarlierVotes() bool {
+	return c.voids() && c.variant != keepEarlierVotes && c.variant != keepOldDisk
+}
+
+// notesThird tells whether answers name the third seat's ticket. Otherwise that matters only to a
+// withdrawal, and the other rules are checked without it.
+func (c *config) notesThird() bool { return c.fenceOuts > 0 || c.moves }
 
 func (c *config) rivalsOf(m facts) (all facts) {
 	for f, rivals := range c.rivals {

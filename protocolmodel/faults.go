@@ -8,7 +8,16 @@ func (x *stepper) mayLoseData() bool {
 			return x.twoAtOnce
 		}
 	}
-	return true
+	return !x.before.former.damaged || x.twoAtOnce
+}
+
+// erase gives the replica an empty disk. A new holder cannot tell that from its first.
+func (x *stepper) erase() {
+	r := x.r
+	r.discard()
+	if r.moved = r.newHolder; r.newHolder {
+		r.ticket, r.awaiting, r.rebuilding = newGeneration, true, false
+	}
 }
 
 func (x *stepper) fail() {
@@ -22,7 +31,7 @@ func (x *stepper) fail() {
 		}
 		x.may("crashes, resumes on its disk", nobody, 0)
 	}
-	if s.used.restarts < x.restarts && o.mode != started {
+	if s.used.restarts < x.restarts && (o.mode != started || o.wasServing) {
 		x.try()
 		x.after.used.restarts++
 		x.r.crash()
@@ -33,12 +42,12 @@ func (x *stepper) fail() {
 		x.try()
 		x.after.used.wipes++
 		x.r.crash()
-		x.r.erase()
+		x.erase()
 		x.r.mode, x.r.damaged = started, true
 		x.may("IS WIPED", nobody, 0)
 	}
-	backedUp := s.replicas[0].hasBackup || s.replicas[1].hasBackup || s.replicas[2].hasBackup
-	if s.used.rollbacks < x.rollbacks && !backedUp && (o.mode == serving || x.variant == backupMidStart) {
+	backedUp := s.replicas[0].hasBackup || s.replicas[1].hasBackup || s.replicas[2].hasBackup || s.former.hasBackup
+	if s.used.rollbacks < x.rollbacks && !backedUp && (o.mode == serving || x.backupsMidStart) {
 		x.try()
 		x.r.hasBackup, x.r.backup = true, o.disk
 		for k, l := range o.links {

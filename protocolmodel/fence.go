@@ -43,7 +43,10 @@ func (c *config) alone(r *replica, k int) uint8 {
 }
 
 // suffices is rule 20, for a replica that has word from its kth peer.
-func suffices(r *replica, k int, word reply) bool {
+func (c *config) suffices(r *replica, k int, word reply) bool {
+	if c.awaitsFormer(r) && c.variant != newHolderStartsAlone {
+		return false
+	}
 	third := r.links[1-k]
 	return word.alone == aloneServing || word.alone == aloneStarting && third.excluded && third.known == word.third
 }
@@ -51,9 +54,9 @@ func suffices(r *replica, k int, word reply) bool {
 func (c *config) word(r *replica, k int) reply {
 	word := reply{
 		present: true, ticket: r.ticket, settled: r.settled | r.unsynced, alone: c.alone(r, k),
-		since: r.since, voidThird: r.links[1-k].void,
+		since: r.since, voidThird: r.links[1-k].void, moved: r.moved,
 	}
-	if c.fenceOuts > 0 { // otherwise it matters only to a withdrawal, and the other rules are checked without it
+	if c.notesThird() {
 		word.third = r.links[1-k].known
 	}
 	return word
@@ -64,7 +67,7 @@ func (x *stepper) givesCopy(to *replica) bool {
 	switch o := x.old; {
 	case o.mode == serving:
 		return true
-	case o.mode == fencing && x.variant != copyBeforeRecorded, x.variant == joinerGivesNoCopy:
+	case o.awaiting, o.mode == fencing && x.variant != copyBeforeRecorded, x.variant == joinerGivesNoCopy:
 		return false
 	case to.mode == serving:
 		return to.doomed != 0
@@ -76,7 +79,7 @@ func (x *stepper) givesCopy(to *replica) bool {
 func (c *config) wantsCopy(r *replica, k int) bool {
 	switch third := r.links[1-k]; {
 	case r.mode != serving:
-		return r.mode != started && (!r.links[k].taken.present || isOut(r.links[k].taken.third))
+		return r.mode != started && (!c.counts(r, r.links[k].taken) || isOut(r.links[k].taken.third))
 	case r.doomed != 0:
 		return !c.endsWithdrawal(r, k)
 	default:
@@ -93,22 +96,27 @@ func (x *stepper) keepsOut(k int) bool {
 // recordFence is rules 9 and 10, at the receiver.
 func (x *stepper) recordFence(k int) {
 	j, p := x.peer(k)
+	if x.awaitsFormer(x.old) {
+		return
+	}
 	for t := x.old.links[k].known; t <= p.highest && x.old.mode != started; t++ {
 		if !p.sentFence(t) {
 			continue
 		}
 		x.try()
+		x.voidFormer(k, t)
 		x.record(k, t)
-		if back := x.after.linkBack(x.i, k); t == p.ticket && (p.since >= x.old.links[k].void || x.variant == answerVoided) {
+		if back := x.after.linkBack(x.i, k); t == p.ticket && (p.since >= x.r.links[k].void || x.variant == answerVoided) {
 			word := x.word(x.r, k)
+			word.starting = p.awaiting && x.old.mode != serving
 			if p.mode == fencing {
-				if x.fenceOuts > 0 {
+				if x.notesThird() {
 					x.recordAt(back, word.ticket)
 				}
 				back.recorded = true
 				x.recordThird(&x.after.replicas[j].links[k], word)
-				if suffices(p, 1-k, word) {
-					x.after.replicas[j].join()
+				if x.suffices(p, 1-k, word) {
+					x.join(&x.after.replicas[j])
 				}
 			}
 			if x.givesCopy(p) && x.wantsCopy(p, 1-k) && !x.copiesPromptly(p) {
@@ -122,8 +130,6 @@ func (x *stepper) recordFence(k int) {
 	}
 }
 
-func (r *replica) join() { r.mode, r.links[0].recorded, r.links[1].recorded = joining, false, false }
-
 func (c *config) copiesPromptly(r *replica) bool {
 	return c.promptCopies && r.mode == serving && r.doomed == 0
 }
@@ -131,7 +137,7 @@ func (c *config) copiesPromptly(r *replica) bool {
 // takeCopy is rule 10, at the requester, and rule 19.
 func (x *stepper) takeCopy(k int) {
 	got := x.old.links[k].copy
-	if _, p := x.peer(k); x.copiesPromptly(x.old) && x.wantsCopy(x.old, k) && p.mode == serving && p.links[1-k].known == x.old.ticket {
+	if _, p := x.peer(k); x.copiesPromptly(x.old) && x.wantsCopy(x.old, k) && x.before.talks(x.i, k) && p.mode == serving && p.links[1-k].known == x.old.ticket {
 		got = x.word(p, 1-k)
 	}
 	if !x.valid(got, &x.old.links[k]) || x.old.mode == fencing && x.variant != copyWhileFencing {
@@ -146,6 +152,9 @@ func (x *stepper) takeCopy(k int) {
 	}
 	x.recordThird(&x.r.links[1-k], got)
 	l := &x.r.links[k]
+	if x.voidsEarlierVotes() {
+		l.void = max(l.void, got.since)
+	}
 	if l.copy = (reply{}); x.r.mode == serving && x.r.doomed == 0 {
 		x.exclude(k, got)
 	} else {
@@ -169,7 +178,7 @@ func (x *stepper) exclude(k int, got reply) {
 		}
 	}
 	j := peerOf(x.i, 1-k)
-	if x.staysDead && x.after.outcast(j) && x.after.linkBack(j, 0).excluded && x.after.linkBack(j, 1).excluded {
+	if x.staysDead && !x.after.replicas[j].newHolder && x.after.outcast(j) && x.after.linkBack(j, 0).excluded && x.after.linkBack(j, 1).excluded {
 		x.after.replicas[j].dead = true
 	}
 }
@@ -189,6 +198,12 @@ func (x *stepper) fenceOut(k int) {
 	j, _ := x.peer(k)
 	_, other := x.peer(1 - k)
 	t := max(x.out(x.old.links[k].known), x.out(x.before.linkBack(j, k).known))
+	if x.before.replicas[j].newHolder {
+		t = max(t, x.out(newGeneration))
+	}
+	if !x.before.talks(x.i, 1-k) {
+		return
+	}
 	if x.old.mode != serving || other.mode != serving || x.before.used.fenceOuts >= x.fenceOuts || t == x.old.links[k].known {
 		return
 	}
@@ -201,6 +216,7 @@ func (x *stepper) fenceOut(k int) {
 	}
 	x.try()
 	x.after.used.fenceOuts++
+	x.voidFormer(k, t)
 	x.record(k, t)
 	if x.variant == excludeWithoutCopy {
 		x.r.links[k].excluded, x.r.links[k].void = true, t
@@ -238,11 +254,6 @@ func (c *config) endsWithdrawal(r *replica, k int) bool {
 		return got.present && (got.alone == aloneServing && got.third == third.known || c.variant == withdrawBeforeBothExclude)
 	}
 	return got.present && (!third.taken.starting || got.third >= third.taken.ticket || c.variant == joinerEndsWithdrawal)
-}
-
-func (r *replica) copiesDone(oneWillDo bool) bool {
-	a, b := r.links[0].taken.present, r.links[1].taken.present
-	return a && b || oneWillDo && (a || b)
 }
 
 func (c *config) beginWithdrawal(s *state, i int, m facts) {

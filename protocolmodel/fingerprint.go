@@ -25,15 +25,23 @@ func hash[T core | link | ghost](p *T) uint64 {
 }
 
 // fingerprint is never 0, and is the same for states that differ only in the replicas' names.
-func fingerprint(s *state) uint64 {
+func (c *config) fingerprint(s *state) uint64 {
 	var forward, mirrored [3]uint64
 	for i := range s.replicas {
 		r := &s.replicas[i]
-		c, a, b := mix(1, hash(&r.core)), hash(&r.links[0]), hash(&r.links[1])
-		forward[i], mirrored[i] = mix(mix(c, a), b), mix(mix(c, b), a)
+		own, a, b := mix(1, hash(&r.core)), hash(&r.links[0]), hash(&r.links[1])
+		forward[i], mirrored[i] = mix(mix(own, a), b), mix(mix(own, b), a)
 	}
-	g, least := hash(&s.ghost), ^uint64(0)
-	for i := range s.replicas {
+	g, least, turns := hash(&s.ghost), ^uint64(0), len(s.replicas)
+	if c.moves {
+		turns = 1
+	}
+	if s.stage != notMoved { // only the second and third seats are alike
+		own, a, b := mix(1, hash(&s.former.core)), hash(&s.former.links[0]), hash(&s.former.links[1])
+		return mix(min(mix(mix(mix(mix(g, forward[0]), forward[1]), forward[2]), mix(mix(own, a), b)),
+			mix(mix(mix(mix(g, mirrored[0]), mirrored[2]), mirrored[1]), mix(mix(own, b), a))), 7) | 1
+	}
+	for i := range turns {
 		j, k := peerOf(i, 0), peerOf(i, 1)
 		least = min(least, mix(mix(mix(g, forward[i]), forward[j]), forward[k]), mix(mix(mix(g, mirrored[i]), mirrored[k]), mirrored[j]))
 	}

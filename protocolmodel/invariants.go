@@ -23,7 +23,7 @@ func (v violation) String() string {
 // check notes a violation of the invariants that every state must keep.
 func (c *config) check(s *state) {
 	told := s.acked | s.shown
-	settled, held, pairLacks := told, facts(0), false
+	settled, held, pairLacks := told, s.former.settled|s.former.pending, false
 	// An unexamined disk cannot spread what it has settled. Nor can a replica that is fenced out, or
 	// one that starts with void votes.
 	counts := func(i int) bool {
@@ -37,7 +37,12 @@ func (c *config) check(s *state) {
 			continue
 		}
 		settled |= r.settled | r.unsynced
-		pairLacks = pairLacks || counts(j) && r.mode == serving && p.mode == serving && s.acked&^(r.settled|p.settled) != 0
+		pairLacks = pairLacks || counts(j) && s.talks(i, 0) && s.bothLack(r, p)
+	}
+	for k, l := range s.former.links { // the former holder may serve beside a peer that has not learnt either
+		p := &s.replicas[1+k]
+		agree := !p.moved && p.links[1-k].known <= s.former.ticket && l.known <= p.ticket
+		pairLacks = pairLacks || s.stage != notMoved && agree && s.bothLack(&s.former, p)
 	}
 	if c.variant == countDestroyedDisks {
 		s.everSettled |= settled
@@ -52,6 +57,10 @@ func (c *config) check(s *state) {
 	case pairLacks && !c.twoAtOnce && (!c.fails || c.fenceOuts > 0): // small cases go on to a wrong answer
 		s.violation = pairLacksAcked
 	}
+}
+
+func (s *state) bothLack(a, b *replica) bool {
+	return a.mode == serving && b.mode == serving && s.acked&^(a.settled|b.settled) != 0
 }
 
 // isStuck judges a state in which no fair step changes anything. Fair steps only make progress, so

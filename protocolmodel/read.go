@@ -3,7 +3,7 @@ package main
 // query runs one query at a time: others could only add HAVEs, and show confirmed facts. Rules 6 and 8.
 func (x *stepper) query() {
 	s := x.before
-	if x.reads && x.voting() && s.replicas[0].query|s.replicas[1].query|s.replicas[2].query == noQuery {
+	if x.reads && x.voting() && s.replicas[0].query|s.replicas[1].query|s.replicas[2].query|s.former.query == noQuery {
 		x.try()
 		x.r.query, x.r.owesAcked, x.r.owesShown, x.r.own = inBarrier, s.acked, s.shown&^s.acked, x.r.settled
 		x.may("begins a query", nobody, 0)
@@ -35,7 +35,7 @@ func (x *stepper) query() {
 func (x *stepper) barrier(k int) {
 	j, p := x.peer(k)
 	l := &x.old.links[k]
-	if p.query == inBarrier && x.voting() && p.ticket >= l.known {
+	if p.query == inBarrier && x.before.talks(x.i, k) && x.voting() && p.ticket >= l.known {
 		x.try()
 		if x.variant != barrierNoPush {
 			x.confirm(p.own &^ p.links[1-k].lateHaves)

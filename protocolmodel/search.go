@@ -31,7 +31,7 @@ type search struct {
 // One level of the search may take twice the table's memory.
 func (c *config) explore(bits int) *search {
 	s := &search{config: c, table: make(table, 1<<bits), next: [][]byte{new(state).pack(nil)}}
-	s.table.add(fingerprint(&state{}), 0)
+	s.table.add(s.fingerprint(&state{}), 0)
 	s.states.Store(1)
 	for ; len(s.next) > 0 && !s.stopped.Load(); s.depth++ {
 		level := s.next
@@ -56,10 +56,10 @@ func (s *search) expand(chunk, found []byte) []byte {
 	at, next, count := new(state), new(state), uint64(0)
 	for len(chunk) > 0 {
 		chunk = at.unpack(chunk)
-		from, quiet := fingerprint(at), true
+		from, quiet := s.fingerprint(at), true
 		s.steps(at, next, func(a action) {
 			quiet = quiet && !a.fair
-			key := fingerprint(next)
+			key := s.fingerprint(next)
 			if _, fresh := s.table.add(key, from); !fresh {
 				return
 			}
@@ -128,7 +128,7 @@ func (s *search) String() string {
 	for _, key := range slices.Backward(path[:max(len(path)-1, 0)]) {
 		before, found := at, false
 		s.steps(&before, &next, func(a action) {
-			if found || fingerprint(&next) != key {
+			if found || s.fingerprint(&next) != key {
 				return
 			}
 			at, found = next, true

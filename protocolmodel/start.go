@@ -1,39 +1,60 @@
 package main
 
-import "slices"
-
 // start is rules 13 to 16, and 20.
 func (x *stepper) start() {
 	o := x.old
 	switch o.mode {
 	case started:
-		x.examine(nobody, x.before.linkBack(x.i, 0).known, x.before.linkBack(x.i, 1).known)
+		if x.answersProbe(0) && x.answersProbe(1) {
+			x.examine(nobody, x.before.linkBack(x.i, 0), x.before.linkBack(x.i, 1))
+		}
 		for k := range o.links {
-			if j, p := x.peer(k); suffices(o, k, x.word(p, 1-k)) {
-				x.examine(j, p.links[1-k].known)
+			j, p := x.peer(k)
+			asker := *o
+			asker.awaiting = o.awaiting && p.links[1-k].void < newGeneration
+			if x.before.talks(x.i, k) && x.suffices(&asker, k, x.word(p, 1-k)) {
+				x.examine(j, &p.links[1-k])
 			}
 		}
-		return
 	case fencing:
 		if o.links[0].recorded && o.links[1].recorded {
 			x.try()
-			x.r.join()
+			x.join(x.r)
 			x.must("knows that it is fenced", nobody, 0)
 		}
 	case joining:
-		if o.copiesDone(x.variant == copyFromOne) {
+		if x.copiesDone(o) {
 			x.try()
 			x.rejoin(nobody)
 		}
 		for k, l := range o.links {
-			if suffices(o, k, l.taken) {
+			if x.suffices(o, k, l.taken) && x.counts(o, l.taken) {
 				x.try()
 				x.exclude(k, l.taken)
 				x.rejoin(peerOf(x.i, k))
 			}
 		}
 	}
-	if x.before.outcast(x.i) {
+}
+
+func (x *stepper) answersProbe(k int) bool {
+	_, p := x.peer(k)
+	return !p.dead && x.before.talks(x.i, k) && !x.awaitsFormer(p)
+}
+
+// counts tells whether a start may finish with a copy that it has taken.
+func (c *config) counts(r *replica, got reply) bool {
+	return got.present && (r.moved || !got.moved) && (!got.starting || !c.awaitsFormer(r))
+}
+
+func (c *config) copiesDone(r *replica) bool {
+	a, b := c.counts(r, r.links[0].taken), c.counts(r, r.links[1].taken)
+	return a && b || c.variant == copyFromOne && (a || b)
+}
+
+// hearOfFenceOut has a replica start again, since its kth peer names a ticket above its own.
+func (x *stepper) hearOfFenceOut(k int) {
+	if known := x.before.linkBack(x.i, k).known; x.old.mode != started && known > x.old.ticket && (isOut(known) || x.moves) {
 		x.try()
 		x.r.crash()
 		x.r.mode = started
@@ -50,21 +71,34 @@ func outdates(known, disk ticket) bool {
 }
 
 // examine compares the disk with the tickets that both peers know, or one alone.
-func (x *stepper) examine(alone int, answers ...ticket) {
-	if alone == nobody && (x.before.replicas[peerOf(x.i, 0)].dead || x.before.replicas[peerOf(x.i, 1)].dead) {
-		return
-	}
+func (x *stepper) examine(alone int, answers ...*link) {
 	x.try()
-	r, known := x.r, slices.Max(answers)
-	if slices.ContainsFunc(answers, func(t ticket) bool { return outdates(t, r.ticket) }) && x.variant != keepOldDisk {
+	r, old := x.r, false
+	var known, void ticket
+	if r.newHolder {
+		known = newGeneration
+	}
+	for _, l := range answers {
+		if !r.newHolder && x.i == 0 && x.moves && l.known >= newGeneration {
+			return // an answer that names a later holder is not for this one
+		}
+		known, void, old = max(known, l.known), max(void, l.void), old || outdates(l.known, r.ticket)
+	}
+	if old && x.variant != keepOldDisk {
 		if !r.damaged {
 			x.after.violation = goodDiskDiscarded
 		}
-		r.erase()
+		r.discard()
 		r.damaged = true
 	}
+	if void > r.since {
+		x.dropVoidVotes(void)
+	}
+	if r.awaiting && r.released {
+		r.awaiting, r.rebuilding = false, true
+	}
 	for k := range r.links {
-		if j, p := x.peer(k); x.fenceOuts > 0 && (alone == nobody || alone == j) && x.variant != probeWithoutTicket {
+		if j, p := x.peer(k); x.notesThird() && (alone == nobody || alone == j) && x.variant != probeWithoutTicket {
 			x.record(k, p.ticket)
 		}
 	}
@@ -97,22 +131,40 @@ func (x *stepper) hearOfVoid(k int) {
 	}
 	x.try()
 	r := x.r
-	if r.since = void; x.variant != keepVoidVotes {
-		r.pending, r.settled = 0, 0
-	}
-	if r.links[0].excluded, r.links[1].excluded = false, false; r.mode != fencing {
+	if x.dropVoidVotes(void); r.mode != fencing {
 		r.crash()
 		r.mode = started
 	}
 	x.must("drops its votes, on the word of", j, 0)
 }
 
-func (x *stepper) rejoin(alone int) {
+func (x *stepper) dropVoidVotes(void ticket) {
 	r := x.r
-	r.mode, r.rebuilding, r.damaged = serving, false, false
-	if x.fenceOuts > 0 && x.variant != voidForEver { // otherwise it never matters
+	if r.since = void; x.variant != keepVoidVotes {
+		r.pending, r.settled = 0, 0
+	}
+	r.links[0].excluded, r.links[1].excluded = false, false
+	r.wasServing, r.formerTicket, r.formerKnown = false, 0, [2]ticket{}
+	r.awaiting = r.awaiting && void < newGeneration
+}
+
+func (c *config) join(r *replica) {
+	r.mode, r.links[0].recorded, r.links[1].recorded = joining, false, false
+	c.renew(r)
+}
+
+// renew is the end of rule 21. A new holder puts it off, since it would void the former one's votes.
+func (c *config) renew(r *replica) {
+	if c.voids() && !r.awaiting && (r.mode == joining || r.mode == serving) {
 		r.since = r.ticket
 	}
+}
+
+func (x *stepper) rejoin(alone int) {
+	r := x.r
+	r.mode, r.rebuilding, r.damaged, r.awaiting = serving, false, false, false
+	r.wasServing, r.formerTicket, r.formerKnown = false, 0, [2]ticket{}
+	x.renew(r)
 	if x.variant == dropPendingAtStart {
 		r.pending = 0
 	}

@@ -7,7 +7,7 @@ type facts = uint8
 // round. The last round is never taken: it marks a ticket that fences a replica out.
 type ticket = uint8
 
-const rounds, tickets = 4, 32
+const rounds, tickets = 4, 40
 
 func isOut(t ticket) bool { return t%rounds == rounds-1 }
 
@@ -47,6 +47,7 @@ type reply struct {
 	starting  bool
 	since     ticket // of the giver's votes
 	voidThird ticket
+	moved     bool // the giver knows of the move
 }
 
 // link is what concerns one peer.
@@ -61,14 +62,16 @@ type link struct {
 	// Facts that we named only in messages which also told the peer that it is fenced out.
 	lateOffers, lateHaves facts
 	lateTicket            ticket // the highest that they named
-	_                     [5]uint8
+	_                     [2]uint8
 }
 
 type disk struct {
 	pending, settled facts
 	ticket           ticket
-	since            ticket // the votes here are from this ticket on, or were kept by a start that finished under it
+	since            ticket // the votes here are from this ticket on, or were kept by a start that joined under it
 	rebuilding       bool
+	moved            bool // the node's inventory has the move
+	awaiting         bool // the seat is new here, and its former holder's disk has not been taken over
 }
 
 type core struct {
@@ -82,15 +85,25 @@ type core struct {
 	query                     uint8
 	owesAcked, owesShown, own facts // what the answer must hold, and what the barrier pushes
 
+	// wasServing says that the former holder served until it stopped, so that its disk is current.
+	// The new holder then keeps its tickets, with which it judges a witness.
+	wasServing   bool
+	formerTicket ticket
+	formerKnown  [2]ticket
+	released     bool // the new holder's inventory names no former one
+
 	// The network is the set of all that was sent. Delivery consumes nothing, so a message can
 	// arrive never, late, out of order or many times.
 	offers, haves [tickets]facts
 	fences        [tickets / 8]uint8
+	// The last ticket under which the replica spoke to the former holder, and what it said under that.
+	earlyTicket             ticket
+	earlyOffers, earlyHaves facts
 
 	// Only the checker knows these.
 	highest       ticket
 	damaged, dead bool
-	_             [6]uint8
+	newHolder     bool
 }
 
 // The phases of a query.
@@ -109,13 +122,15 @@ type ghost struct {
 	acked, shown, everSettled facts
 	used                      budget
 	violation                 violation
-	_                         [7]uint8
+	stage                     uint8 // of the move
+	_                         [6]uint8
 }
 
 // state is one shard. Each step is one atomic durable write, and a replica that is down is one
 // that takes no steps.
 type state struct {
 	replicas [3]replica
+	former   replica // of the first seat, once that has moved
 	ghost
 }
 
@@ -124,8 +139,14 @@ func peerOf(i, k int) int { return (i + 1 + k) % 3 }
 // linkBack returns the link to replica i, at its kth peer.
 func (s *state) linkBack(i, k int) *link { return &s.replicas[peerOf(i, k)].links[1-k] }
 
-// knownOf returns the highest ticket of replica i that a peer has recorded.
-func (s *state) knownOf(i int) ticket { return max(s.linkBack(i, 0).known, s.linkBack(i, 1).known) }
+// recordsOf returns the highest tickets that are recorded of replica i, by its peers or a former one.
+func (s *state) recordsOf(i int) (known, void ticket) {
+	a, b, c := s.linkBack(i, 0), s.linkBack(i, 1), &link{}
+	if i != 0 {
+		c = &s.former.links[i-1]
+	}
+	return max(a.known, b.known, c.known), max(a.void, b.void, c.void)
+}
 
 func (s *state) suspected(i int) bool {
 	return isOut(s.linkBack(i, 0).known) || isOut(s.linkBack(i, 1).known)
@@ -133,12 +154,14 @@ func (s *state) suspected(i int) bool {
 
 // outcast tells whether a peer has fenced out the present life of replica i.
 func (s *state) outcast(i int) bool {
-	return isOut(s.knownOf(i)) && s.knownOf(i) > s.replicas[i].ticket
+	known, _ := s.recordsOf(i)
+	return isOut(known) && known > s.replicas[i].ticket
 }
 
 // voided tells whether a peer knows that the votes on replica i's disk are void.
 func (s *state) voided(i int) bool {
-	return max(s.linkBack(i, 0).void, s.linkBack(i, 1).void) > s.replicas[i].since
+	_, void := s.recordsOf(i)
+	return void > s.replicas[i].since
 }
 
 func (r *replica) sentFence(t ticket) bool { return r.fences[t/8]>>(t%8)&1 != 0 }
@@ -159,11 +182,13 @@ func (r *replica) endQuery() {
 func (r *replica) crash() {
 	r.unsynced, r.confirmed, r.doomed = 0, 0, 0
 	r.links[0].copied, r.links[1].copied = false, false
+	r.wasServing, r.formerTicket, r.formerKnown = false, 0, [2]ticket{}
 	r.endFence()
 	r.endQuery()
 }
 
-func (r *replica) erase() {
-	r.disk = disk{rebuilding: true}
+// discard is what rule 13 leaves of a disk.
+func (r *replica) discard() {
+	r.disk = disk{rebuilding: true, moved: r.moved, awaiting: r.awaiting}
 	r.links[0].linkDisk, r.links[1].linkDisk = linkDisk{}, linkDisk{}
 }

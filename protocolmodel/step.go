@@ -22,25 +22,51 @@ type stepper struct {
 
 // steps calls emit for each successor of s, which is then in next.
 func (c *config) steps(s, next *state, emit func(action)) {
-	x := stepper{config: c, before: s, after: next, emit: emit}
-	for x.i = range s.replicas {
-		if x.old, x.r = &s.replicas[x.i], &next.replicas[x.i]; x.old.dead {
-			continue
-		}
-		x.write()
-		for k := range x.old.links {
-			x.takeOffersAndHaves(k)
-			x.recordFence(k)
-			x.takeCopy(k)
-			x.hearOfVoid(k)
-			x.barrier(k)
-			x.fenceOut(k)
-		}
-		x.withdraw()
-		x.start()
-		x.query()
-		x.fail()
+	x := stepper{config: c, after: next, emit: emit}
+	var turned *state
+	if s.stage != notMoved {
+		turned = new(*s)
+		turned.turn()
+		x.stepsOf(turned, 0)
 	}
+	for i := range s.replicas {
+		if turned != nil && !s.replicas[i].moved {
+			x.stepsOf(turned, i)
+		} else {
+			x.stepsOf(s, i)
+		}
+	}
+	x.before, x.i, x.old, x.r = s, 0, &s.replicas[0], &next.replicas[0]
+	x.moveSeat()
+}
+
+// stepsOf makes the steps of replica i, in a state whose first seat has the holder that it believes in.
+func (x *stepper) stepsOf(s *state, i int) {
+	if x.before, x.i, x.old, x.r = s, i, &s.replicas[i], &x.after.replicas[i]; x.old.dead {
+		return
+	}
+	x.learnOfMove()
+	x.fail()
+	if i == 0 && x.old.moved && !x.old.newHolder {
+		return
+	}
+	x.write()
+	for k := range x.old.links {
+		x.takeOffersAndHaves(k)
+		if s.talks(i, k) {
+			x.recordFence(k)
+			x.hearOfVoid(k)
+			x.hearOfFenceOut(k)
+		}
+		x.takeCopy(k)
+		x.barrier(k)
+		x.fenceOut(k)
+		x.startWithWitness(k)
+	}
+	x.takeOver()
+	x.withdraw()
+	x.start()
+	x.query()
 }
 
 func (x *stepper) try() { *x.after = *x.before }
@@ -51,9 +77,31 @@ func (x *stepper) must(name string, peer int, m facts) { x.end(action{name, x.i,
 
 func (x *stepper) end(a action) {
 	x.forgetUnwantedCopies(x.after)
-	x.forgetDeadMessages(x.after)
-	if x.check(x.after); *x.after != *x.before {
-		x.emit(a)
+	if x.after.stage == notMoved {
+		x.forgetDeadMessages(x.after)
+	}
+	if *x.after == *x.before {
+		return
+	}
+	if x.after.former.newHolder {
+		x.after.turn()
+	} else if x.after.stage != notMoved {
+		a.nameNewHolder()
+	}
+	if x.after.stage != notMoved {
+		x.forgetDeadMessages(x.after)
+		x.after.forgetFormersMessages()
+	}
+	x.check(x.after)
+	x.emit(a)
+}
+
+// nameNewHolder has a counterexample say D for the first seat.
+func (a *action) nameNewHolder() {
+	for _, i := range []*int{&a.replica, &a.peer} {
+		if *i == 0 {
+			*i = 3
+		}
 	}
 }
 
@@ -87,6 +135,9 @@ func (c *config) announce(s *state, i int, offers, haves facts) {
 	}
 	r.offers[r.ticket] |= offers
 	r.haves[r.ticket] |= haves
+	if c.moves && i != 0 && !r.moved {
+		r.earlyTicket, r.earlyOffers, r.earlyHaves = r.ticket, r.offers[r.ticket], r.haves[r.ticket]
+	}
 }
 
 // forgetUnwantedCopies drops the answers to requests that a serving replica has given up.
@@ -109,7 +160,11 @@ func (c *config) forgetDeadMessages(s *state) {
 	}
 	for i := range s.replicas {
 		r := &s.replicas[i]
-		for t := range min(s.linkBack(i, 0).known, s.linkBack(i, 1).known) {
+		dead := min(s.linkBack(i, 0).known, s.linkBack(i, 1).known)
+		if i != 0 && s.stage != notMoved && !s.former.moved {
+			dead = min(dead, s.former.links[i-1].known)
+		}
+		for t := range dead {
 			r.offers[t], r.haves[t] = 0, 0
 			r.fences[t/8] &^= 1 << (t % 8)
 		}

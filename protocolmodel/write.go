@@ -32,15 +32,35 @@ func (x *stepper) takeOffersAndHaves(k int) {
 	if !x.voting() {
 		return
 	}
-	j, p := x.peer(k)
-	var offers, haves facts
+	_, p := x.peer(k)
 	for t := range p.highest + 1 {
+		var offers, haves facts
 		valid := t >= x.old.links[k].known
 		if valid || x.variant == unfencedOffers {
-			offers |= p.offers[t] &^ p.links[1-k].lateOffers
+			offers = p.offers[t] &^ p.links[1-k].lateOffers
 		}
 		if valid || x.variant == unfencedHaves {
-			haves |= p.haves[t] &^ p.links[1-k].lateHaves
+			haves = p.haves[t] &^ p.links[1-k].lateHaves
+		}
+		switch {
+		case !x.moves || x.i != 0 || x.old.newHolder:
+		case t == p.earlyTicket:
+			offers, haves = offers&p.earlyOffers, haves&p.earlyHaves
+		case t > p.earlyTicket:
+			return
+		}
+		if offers|haves != 0 {
+			x.take(k, t, offers, haves)
+		}
+	}
+}
+
+// take handles what the kth peer said under one ticket. It served then, so it had renewed its votes.
+func (x *stepper) take(k int, t ticket, offers, haves facts) {
+	j, _ := x.peer(k)
+	try := func() {
+		if x.try(); x.voidsEarlierVotes() {
+			x.r.links[k].void = max(x.r.links[k].void, t/rounds*rounds)
 		}
 	}
 	barred := x.old.settled | x.rivalsOf(x.old.settled)
@@ -49,12 +69,12 @@ func (x *stepper) takeOffersAndHaves(k int) {
 	}
 	for f := facts(1); f <= x.all(); f <<= 1 {
 		if offers&f&^barred != 0 {
-			x.try()
+			try()
 			x.settle(f)
 			x.must("settles an offer from", j, f)
 		}
 		if haves&f&^x.old.confirmed != 0 {
-			x.try()
+			try()
 			x.confirm(f)
 			x.must("takes HAVE from", j, f)
 		}

@@ -13,6 +13,8 @@ type ShardReport struct {
 	// Serving says that it votes and answers, in a seat of that Generation.
 	Serving    bool   `json:"serving,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`
+	// Excludes names the holder of another seat, if this replica has every fact without that seat.
+	Excludes string `json:"excludes,omitempty"`
 	// Copied says that a learner has the bulk of the shard. Until then, Progress runs from 0 to 1.
 	Copied   bool    `json:"copied,omitempty"`
 	Progress float64 `json:"progress,omitempty"`
@@ -41,11 +43,24 @@ func (v *Survey) othersServe(s *Shard, seat int) bool {
 	return v.serves(s, (seat+1)%Replicas) && v.serves(s, (seat+2)%Replicas)
 }
 
+// needsFormer reports whether a shard's former holder may still have the only copy of a fact, after
+// the loss of one other disk. It has not once every seat serves, or is excluded by the other two.
+func (v *Survey) needsFormer(s *Shard) bool {
+	for seat, holder := range s.Seats {
+		excludes := func(by int) bool { return v.Shards[s.Seats[by%Replicas].Node][s.ID].Excludes == holder.Node }
+		if v.othersServe(s, seat) && (v.serves(s, seat) || excludes(seat+1) && excludes(seat+2)) {
+			return false
+		}
+	}
+	return s.Former != ""
+}
+
 // Rebalance returns the cluster one step nearer to its goal, or nil if there is no step to take.
 // The goal is that only live, active nodes hold seats, each shard in three zones, each node its share.
 //
 // A move has three steps, each a revision of its own: a learner is named and copies the bulk; it
 // takes the seat, with the next generation; and once it serves, the former holder is released.
+// No other seat of the shard changes hands before that, since a holder that is not named deletes its copy.
 func (c *Cluster) Rebalance(v *Survey) *Cluster {
 	m := mover{Cluster: c.Clone(), Survey: v, seats: map[string]int{}, firsts: map[string]int{}, learning: map[string]int{}, partners: map[[2]string]bool{}}
 	for i := range m.Cluster.Shards {
@@ -102,7 +117,7 @@ func (m *mover) evicts(node string) bool { return m.Dead[node] || m.node(node).S
 
 // advance takes a shard's move one step further, or abandons it.
 func (m *mover) advance(s *Shard) {
-	if m.serves(s, 0) && m.othersServe(s, 0) {
+	if !m.needsFormer(s) {
 		s.Former = ""
 	}
 	if s.Learner == "" {
@@ -113,10 +128,9 @@ func (m *mover) advance(s *Shard) {
 	switch {
 	case m.Lost[s.Learner] || m.evicts(s.Learner) || blocked:
 		s.Learner, s.LearnerSeat = "", 0
+	case s.Former != "":
 	case m.Survey.Shards[s.Learner][s.ID].Copied && m.othersServe(s, s.LearnerSeat) && m.calm(seat.Node):
-		if s.Former == "" || s.Former == s.Learner {
-			s.Former = seat.Node
-		}
+		s.Former = seat.Node
 		*seat = Seat{Node: s.Learner, Generation: seat.Generation + 1}
 		s.Learner, s.LearnerSeat = "", 0
 	}

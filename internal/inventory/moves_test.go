@@ -61,6 +61,9 @@ func (w *world) step() bool {
 				continue
 			}
 			w.moves++
+			if s.Former != old.Seats[seat].Node || v.needsFormer(old) {
+				w.t.Fatalf("a holder may delete a copy that is needed, from %+v to %+v", old, s)
+			}
 			if !v.othersServe(old, seat) || s.Seats[seat] != (Seat{old.Learner, old.Seats[seat].Generation + 1}) || !v.Shards[old.Learner][i].Copied {
 				w.t.Fatalf("an unsafe move from %+v to %+v", old, s)
 			}
@@ -196,6 +199,32 @@ func TestShardWithTwoNodesDownIsLeftAlone(t *testing.T) {
 	w.down["n00"], w.down["n01"] = true, true
 	if w.settle(); w.moves > 0 {
 		t.Fatalf("%d moves", w.moves)
+	}
+}
+
+// The new holder of a seat dies before it serves. Either it or the former one may have a fact that is
+// on only one other disk, so the seat moves on only once the other two replicas have everything.
+func TestSeatMovesAgainOnlyOnceItsFormerHolderIsNotNeeded(t *testing.T) {
+	cluster := founded("", "", "").Cluster
+	cluster.Nodes = append(cluster.Nodes, Node{Name: "next", State: Active}, Node{Name: "old", State: Draining})
+	cluster.Shards = cluster.Shards[:1]
+	shard := &cluster.Shards[0]
+	shard.Former, shard.Learner, shard.LearnerSeat = "old", "next", 0
+	dead, b, c := shard.Seats[0].Node, shard.Seats[1].Node, shard.Seats[2].Node
+	step := func(excludedByB, excludedByC string) *Cluster {
+		gone := map[string]bool{dead: true}
+		return cluster.Rebalance(&Survey{Lost: gone, Dead: gone, Shards: map[string]map[int]ShardReport{
+			b: {0: {Serving: true, Excludes: excludedByB}}, c: {0: {Serving: true, Excludes: excludedByC}},
+			"next": {0: {Copied: true}},
+		}})
+	}
+	for _, excluded := range [][2]string{{"", ""}, {dead, ""}, {"old", "old"}} {
+		if next := step(excluded[0], excluded[1]); next != nil {
+			t.Errorf("with %q excluded, the shard became %+v", excluded, next.Shards[0])
+		}
+	}
+	if next := step(dead, dead); next == nil || next.Shards[0].Former != dead || next.Shards[0].Seats[0].Node != "next" {
+		t.Errorf("the seat has not moved on: %+v", next)
 	}
 }
 

@@ -41,7 +41,9 @@ func placements(shards []inventory.Shard) []replica.Placement {
 func (n *Node) shardReports() map[int]inventory.ShardReport {
 	reports := map[int]inventory.ShardReport{}
 	for _, s := range n.shardStatus() {
-		reports[s.Shard] = inventory.ShardReport{Serving: s.Serving, Generation: s.Generation, Copied: s.Copied, Progress: s.Progress}
+		reports[s.Shard] = inventory.ShardReport{
+			Serving: s.Serving, Generation: s.Generation, Excludes: s.Excludes, Copied: s.Copied, Progress: s.Progress,
+		}
 	}
 	return reports
 }

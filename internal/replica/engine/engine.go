@@ -95,8 +95,10 @@ type Engine struct {
 
 	mu         sync.Mutex
 	placements []protocol.Placement
-	placeError error
-	placed     bool // the roster follows placements
+	// firstPlacements names the seats that the node had when it started. TrustDisk is about those alone.
+	firstPlacements []protocol.Placement
+	placeError      error
+	placed          bool // the roster follows placements
 }
 
 // roster is the replicas that are open. It is replaced, never changed.
@@ -174,7 +176,7 @@ func (e *Engine) restore(records [][]byte) error {
 	group.SetLimit(e.cfg.AtOnce)
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		group.Go(func() error {
-			r, err := e.openReplica(shard)
+			r, err := e.openReplica(shard, e.cfg.TrustDisk)
 			if err != nil {
 				return err
 			}

@@ -12,6 +12,9 @@ import (
 // the shards that name it, and deletes those that do not.
 func (e *Engine) SetPlacement(placements []protocol.Placement) {
 	e.mu.Lock()
+	if e.placements == nil {
+		e.firstPlacements = slices.Clone(placements)
+	}
 	if !slices.Equal(placements, e.placements) {
 		e.placements, e.placed = slices.Clone(placements), false
 	}
@@ -21,6 +24,16 @@ func (e *Engine) SetPlacement(placements []protocol.Placement) {
 
 func (e *Engine) wants(p protocol.Placement) bool {
 	return p.SeatOf(e.cfg.Name) >= 0 || p.Learner == e.cfg.Name || p.Former == e.cfg.Name
+}
+
+// vouchedFor tells whether the operator's word covers this node's seat in a shard.
+func (e *Engine) vouchedFor(p protocol.Placement) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	seat := p.SeatOf(e.cfg.Name)
+	return e.cfg.TrustDisk && seat >= 0 && slices.ContainsFunc(e.firstPlacements, func(first protocol.Placement) bool {
+		return first.Shard == p.Shard && first.Seats[seat] == p.Seats[seat]
+	})
 }
 
 // place makes the roster follow the placements. Only it changes the roster.
@@ -71,7 +84,7 @@ func (e *Engine) replace(p protocol.Placement) error {
 	if r != nil || !e.wants(p) || e.closed.Load() {
 		return nil
 	}
-	r, err := e.openReplica(p.Shard)
+	r, err := e.openReplica(p.Shard, e.vouchedFor(p))
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,8 @@ type replica struct {
 	takingOverUntil int // tick
 }
 
-func (e *Engine) openReplica(shard int) (*replica, error) {
+// openReplica opens a shard. Trusted says that the operator has vouched for this copy of it.
+func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 	st, err := store.Open(e.cfg.FS, e.shardDir(shard))
 	if err != nil {
 		return nil, fmt.Errorf("opening shard %d: %w", shard, err)
@@ -46,7 +47,7 @@ func (e *Engine) openReplica(shard int) (*replica, error) {
 	r := &replica{engine: e, shard: shard, prefix: binary.AppendUvarint(nil, uint64(shard)), store: st, logger: e.cfg.Logger.With("shard", shard)}
 	r.mail.engine = e
 	r.core = protocol.New(protocol.Config{
-		Node: e.cfg.Name, Founding: e.cfg.Founding, TrustDisk: e.cfg.TrustDisk, Timing: e.cfg.Timing, Limits: e.cfg.Limits,
+		Node: e.cfg.Name, Founding: e.cfg.Founding, TrustDisk: trusted, Timing: e.cfg.Timing, Limits: e.cfg.Limits,
 		Store: st, Env: r, Random: e.cfg.Random, Logger: r.logger,
 	})
 	r.publish()

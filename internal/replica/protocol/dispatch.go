@@ -12,6 +12,7 @@ func (s *Shard) send(p *peer, m *Message) {
 	m.target, m.known, m.third, m.owed = p.Generation, s.state.known[p.seat], s.state.known[third.seat], p.owes
 	m.flags |= flagIf(s.suspects(third), flagSuspects) | flagIf(s.state.excluded == third.seat, flagAlone)
 	m.flags |= flagIf(s.hasCopiedWithout(third), flagCopied) | flagIf(s.stalled(), flagStalled)
+	m.flags |= flagIf(s.awaitsFormer(), flagAwaits)
 	if s.mode != idle {
 		s.sendTo(p.Node, m)
 	}
@@ -43,8 +44,8 @@ func (s *Shard) Announce() {
 // Receive takes a message from a node.
 func (s *Shard) Receive(from string, m *Message) {
 	switch m.kind {
-	case kindClaim:
-		s.onClaim(from, m)
+	case kindTakeOver:
+		s.onTakeOver(from, m)
 	case kindVotes:
 		s.onVotes(from, m)
 	default:
@@ -68,26 +69,34 @@ func (s *Shard) dispatch(p *peer, m *Message) {
 	switch {
 	case m.kind == kindProbe:
 		s.hear(p, m)
-		s.send(p, &Message{kind: kindProbed, holding: m.holding})
+		if !s.awaitsFormer() { // the former holder may know of a later life of the asker
+			s.send(p, &Message{kind: kindProbed, holding: m.holding})
+		}
 		return
 	case m.kind == kindProbed:
 		if m.id.life == s.life && s.mode != serving && (!s.start.ticketed || s.start.probed[p.seat] == nil) {
 			s.start.probed[p.seat] = m
 		}
 		return
-	case fenced: // rule 9
+	case fenced: // a late offer from a lost disk could otherwise settle a fact beside its rival
 		return
 	case (s.mode > probing || s.start.ticketed) && s.state.ticket.less(m.known):
 		s.cfg.Logger.Warn("a peer has fenced this replica out; starting again", "peer", p.Node)
 		s.begin()
 		return
 	case s.mode >= fencing && m.mode >= fencing && s.state.since[s.state.seat].less(m.since[s.state.seat]):
-		s.dropVoidVotes(m.since[s.state.seat])
+		s.hearOfVoid(m.since[s.state.seat])
 		return
 	}
 	s.hear(p, m)
+	// The sender's renewal is durable by now, and voids the votes on every earlier copy of its disk.
+	// A backup from the middle of a start has the ticket of the next start, so nothing else shows its age.
+	if m.mode == serving || m.kind == kindListing {
+		s.void(p, m.since[p.seat])
+	}
 	switch learns := s.mode >= joining && p.vouched; {
-	case m.since[p.seat].less(s.state.since[p.seat]): // rule 21
+	case m.since[p.seat].less(s.state.since[p.seat]): // it still holds void votes, perhaps for a loser
+	case s.awaitsFormer() && m.mode != serving: // an old disk there and a new one here could both lack a fact
 	case m.kind == kindStatus:
 		s.onStatus(p, m)
 	case m.kind == kindFence:
@@ -119,6 +128,7 @@ func (s *Shard) hear(p *peer, m *Message) {
 	}
 	p.serial, p.owed, p.mode, p.lost = m.serial, debt{m.life, m.owed}, m.mode, m.lost
 	p.stalled, p.suspects = m.flags&flagStalled != 0, m.flags&flagSuspects != 0
+	p.awaits = m.flags&flagAwaits != 0
 	if m.mode >= joining {
 		p.followed = s.now
 	}

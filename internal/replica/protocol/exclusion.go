@@ -1,7 +1,7 @@
 package protocol
 
 // Two replicas fence an absent third out and copy from each other. Everything confirmed is then on
-// both, so the third's votes are void, and either can start from the other alone. Rules 18 to 21.
+// both, so the third's votes are void, and either can start from the other alone.
 
 // suspicion is this replica's consent to fencing one peer out. The other peer may act on it at any
 // later time, so it is taken back only with that peer's answer. Since a replica holds one at a time
@@ -23,7 +23,14 @@ func (s *Shard) holdsUp(p *peer) bool {
 // two hold rivals, since neither can withdraw its own while that peer might have settled it.
 func (s *Shard) overdue(p *peer) bool {
 	o := s.other(p)
-	return s.now-max(p.heard, p.met, s.servingSince) > s.cfg.Timing.FenceOut || s.holdsUp(p) && (o.suspects || s.isRefusedBy(o))
+	silent := s.now-max(p.heard, p.met, s.servingSince) > s.cfg.Timing.FenceOut
+	return silent || s.holdsUp(p) && (o.suspects || s.needsAnswer(o))
+}
+
+// needsAnswer tells whether something cannot go on until the third seat answers or is excluded: a
+// rival at the peer o, or a move that waits for the one before it to end.
+func (s *Shard) needsAnswer(o *peer) bool {
+	return s.isRefusedBy(o) || s.placement.Learner != "" && s.placement.Former != ""
 }
 
 // isRefusedBy tells whether a peer has long held a rival of a fact that is pending here.
@@ -41,7 +48,7 @@ func (s *Shard) suspects(p *peer) bool {
 }
 
 // onStatus fences the third seat out, if the sender consents too. One that is heard is fenced out
-// only for the sake of rivals, so a slow disk alone never costs a replica its place. Rule 18.
+// only if it holds something up, so a slow disk alone never costs a replica its place.
 func (s *Shard) onStatus(p *peer, m *Message) {
 	if s.mode != serving || m.mode != serving {
 		return
@@ -52,7 +59,7 @@ func (s *Shard) onStatus(p *peer, m *Message) {
 		return
 	}
 	own := s.state.known[dead.seat].max(ticket{generation: dead.Generation})
-	if !s.hears(dead) || s.holdsUp(dead) && s.isRefusedBy(p) || m.third.isOut() && own.less(m.third) {
+	if !s.hears(dead) || s.holdsUp(dead) && s.needsAnswer(p) || m.third.isOut() && own.less(m.third) {
 		s.record(dead, own.out().max(m.third.out()))
 	}
 }
@@ -86,7 +93,7 @@ func (s *Shard) tickExclusion() {
 }
 
 // consult gets a copy from the other survivor. It says whether that has fenced the suspect out, and
-// holds all that the two of them ever confirmed. Rule 19.
+// holds all that the two of them ever confirmed.
 func (s *Shard) consult(c *suspicion, p *peer) {
 	if c.exchange == nil {
 		e := s.newExchange()
@@ -122,7 +129,8 @@ func (s *Shard) hasCopiedWithout(p *peer) bool {
 }
 
 // exclude voids the third seat's votes, if a copy from p that is durable here says that p has
-// copied too. What the third had confirmed is then on two other disks. Rule 19.
+// copied too. What the third had confirmed is then on two other disks. After one copy alone, the
+// third would drop a fact that one wipe could then take from its only other disk.
 func (s *Shard) exclude(p *peer, a *answer) {
 	dead := s.other(p)
 	if a.flags&flagCopied != 0 && a.third == s.state.known[dead.seat] && s.state.excluded != dead.seat {
@@ -133,7 +141,7 @@ func (s *Shard) exclude(p *peer, a *answer) {
 	}
 }
 
-// void notes that a peer's votes from before a ticket no longer count. Rule 21.
+// void notes that a peer's votes from before a ticket no longer count.
 func (s *Shard) void(p *peer, t ticket) {
 	if s.state.since[p.seat].less(t) {
 		s.state.since[p.seat] = t
@@ -142,19 +150,32 @@ func (s *Shard) void(p *peer, t ticket) {
 	}
 }
 
-// dropVoidVotes obeys a peer that has voided this replica's votes. Nothing saved is lost by it, so
-// the replica need not rebuild. It starts again unless this life has yet to speak of any fact. Rule 21.
-func (s *Shard) dropVoidVotes(t ticket) {
-	s.reportVotes("the peers have gone on without this replica, and hold all that was saved")
-	s.forgetVotes()
-	s.state.since[s.state.seat], s.state.excluded = t, -1
-	if s.logState(); s.mode != fencing {
+// hearOfVoid obeys a peer that has voided this replica's votes. The replica starts again, unless
+// this life has yet to speak of any fact.
+func (s *Shard) hearOfVoid(t ticket) {
+	s.dropVoidVotes(t)
+	if s.mode == fencing {
+		s.askAround()
+	} else {
 		s.begin()
 	}
 }
 
+// dropVoidVotes forgets every fact that is not confirmed, since the peers may have let a rival win.
+// Nothing saved is lost by it, so the replica need not rebuild.
+func (s *Shard) dropVoidVotes(t ticket) {
+	s.reportVotes("the peers have gone on without this replica, and hold all that was saved")
+	s.forgetVotes()
+	s.state.since[s.state.seat], s.state.excluded = t, -1
+	s.start.current = false
+	if s.state.tenure == awaiting && t.generation == s.state.ticket.generation {
+		s.state.tenure = inherited // as in passOverFormer
+	}
+	s.logState()
+}
+
 // keepsOut tells whether a peer that is excluded must wait for the other survivor to serve. Letting it
-// in would end the exclusion, on which that survivor can start alone. Rule 19.
+// in would end the exclusion, on which that survivor can start alone.
 func (s *Shard) keepsOut(p *peer) bool {
 	return s.state.excluded == p.seat && s.mode == serving && !s.serves(s.other(p))
 }

@@ -3,8 +3,6 @@ package protocol
 import (
 	"slices"
 	"testing"
-
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
 // wipe replaces a replica with one on an empty disk, and loses every message that is under way.
@@ -74,15 +72,6 @@ func TestWithdrawalNeedsACopyThatKnowsOfAStartingThird(t *testing.T) {
 	e.answers[2] = &answer{Message: &Message{mode: joining, ticket: restarted}}
 	if fromB(c.state.ticket) || !fromB(restarted) {
 		t.Error("B's copy should count only if B had stopped listening to C's earlier life")
-	}
-}
-
-func TestShortStateRecordVoidsTheVotesOfAPeerThatIsFencedOut(t *testing.T) {
-	own, out := ticket{0, 3, 1}, ticket{0, 2, 0}.out()
-	record := appendTickets(appendNumbers(nil, 0, 3, 0), own, ticket{}, ticket{0, 5, 0}, out)
-	r := &codec.Reader{B: record}
-	if st := readState(r); r.Err() != nil || st.since != [Seats]ticket{own, {}, out} || st.excluded != 2 {
-		t.Errorf("got %+v, %v", st, r.Err())
 	}
 }
 

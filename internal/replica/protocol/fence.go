@@ -1,12 +1,18 @@
 package protocol
 
-// record raises the ticket below which a peer is ignored. Rule 9.
+// record raises the ticket below which a peer is ignored.
 func (s *Shard) record(p *peer, t ticket) {
 	if !s.state.known[p.seat].less(t) {
 		return
 	}
 	if s.mode == fencing && s.state.known[p.seat].less(ticket{t.generation, t.incarnation, 0}) {
-		s.start.recorded[p.seat] = false // the new life may be on a disk that has not. Rule 15
+		s.start.recorded[p.seat] = false // the new life may be on a disk that has not
+	}
+	// If the seat's former holder was excluded to the end, both peers have all its facts, and the new
+	// one need not wait for it. A starting replica cannot know that: its disk may be from before a return.
+	replaced := s.state.known[p.seat].generation < t.generation
+	if replaced && s.state.excluded == p.seat && s.mode == serving && !s.stalled() {
+		s.state.since[p.seat] = ticket{generation: t.generation}
 	}
 	s.state.known[p.seat], p.met = t, s.now
 	if s.state.excluded == p.seat {
@@ -16,7 +22,8 @@ func (s *Shard) record(p *peer, t ticket) {
 	s.forgetWords(p, func(a *answer) bool { return a.ticket.less(t) })
 }
 
-// recordThird notes what a peer's answer to a fence says of the third seat. Rules 10, 15 and 21.
+// recordThird notes what a peer's answer to a fence says of the third seat. A rebuilt replica
+// would otherwise take a late offer that the third has withdrawn, or a vote of it that is void.
 func (s *Shard) recordThird(p *peer, m *Message) {
 	o := s.other(p)
 	s.record(o, m.third)
@@ -31,9 +38,10 @@ func (s *Shard) forgetWords(p *peer, stale func(*answer) bool) {
 	}
 }
 
-// onFence records a ticket, and then gives a copy if it may. Rules 9, 10, 12 and 17.
+// onFence records a ticket, and then gives a copy if it may. The ticket is durable first, so that
+// nothing from an earlier life of the asker can settle here after the copy.
 func (s *Shard) onFence(p *peer, m *Message) {
-	if s.mode < fencing || s.env.DiskError() != nil {
+	if s.mode < fencing || s.awaitsFormer() || s.env.DiskError() != nil {
 		return
 	}
 	if s.keepsOut(p) && m.flags&flagForce == 0 {
@@ -56,13 +64,14 @@ func (s *Shard) onFence(p *peer, m *Message) {
 	s.afterSyncInThisLife(reply)
 }
 
-// givesCopy tells whether a fence is answered with a copy. Rules 12 and 17.
+// givesCopy tells whether a fence is answered with a copy. Starting replicas give each other
+// theirs, or restarts at the same time would deadlock. Two that may have lost the same fact do not.
 func (s *Shard) givesCopy(m *Message) bool {
 	switch {
 	case s.mode != joining:
 		return s.mode == serving
 	case m.mode == serving:
-		return !s.mayInherit() // the former holder's votes would be missing from it
+		return true
 	}
 	return s.state.lost.canRebuild(m.lost) || m.flags&flagForce != 0
 }

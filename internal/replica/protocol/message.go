@@ -9,24 +9,24 @@ import (
 type kind uint8
 
 const (
-	kindStatus  kind = iota // sent regularly; the header is all that it says
-	kindProbe               // which ticket have you recorded for me?
-	kindProbed              // the answer, which is in the header
-	kindFence               // record my ticket, and give me a copy if you may
-	kindFenced              // recorded
-	kindBarrier             // what have you settled that I may lack?
-	kindListing             // the answer to a barrier or, as a copy, to a fence
-	kindOffer               // these facts of a batch are pending here
-	kindRefuse              // I hold rivals of these
-	kindHave                // these are settled and durable here
-	kindWant                // send me the batch's bytes
-	kindGone                // too late: take these from my store
-	kindClaim               // I hold your seat now; hand over your votes
-	kindVotes               // the answer, as log records
+	kindStatus   kind = iota // sent regularly; the header is all that it says
+	kindProbe                // which ticket have you recorded for me?
+	kindProbed               // the answer, which is in the header
+	kindFence                // record my ticket, and give me a copy if you may
+	kindFenced               // recorded
+	kindBarrier              // what have you settled that I may lack?
+	kindListing              // the answer to a barrier or, as a copy, to a fence
+	kindOffer                // these facts of a batch are pending here
+	kindRefuse               // I hold rivals of these
+	kindHave                 // these are settled and durable here
+	kindWant                 // send me the batch's bytes
+	kindGone                 // too late: take these from my store
+	kindTakeOver             // I hold your seat now; hand over your disk
+	kindVotes                // the answer, as log records
 	kinds
 )
 
-type flags uint8
+type flags uint16
 
 const (
 	flagSuspects flags = 1 << iota // the sender consents to fencing the third seat out
@@ -36,6 +36,9 @@ const (
 	flagBulk                       // the batch is backlog
 	flagStalled                    // the sender's disk is full, fails or hangs
 	flagCopied                     // the third seat is fenced out, and the sender has since copied from the receiver
+	flagAwaits                     // the sender is a new holder, and waits for the former one
+	flagCurrent                    // votes: the sender served until it lost its seat, and has told no other life so
+	flagsEnd
 )
 
 // Message goes from one replica of a shard to another. It may be lost, repeated or overtaken.
@@ -74,7 +77,7 @@ func (m *Message) Bulk() bool { return m.flags&flagBulk != 0 }
 
 // Append encodes the message.
 func (m *Message) Append(dst []byte) []byte {
-	dst = append(dst, byte(m.kind), byte(m.flags), byte(m.mode), byte(m.seat))
+	dst = appendNumbers(dst, uint64(m.kind), uint64(m.flags), uint64(m.mode), uint64(m.seat))
 	dst = appendTickets(appendTickets(dst, m.ticket, m.known, m.third), m.since[:]...)
 	dst = appendNumbers(appendID(dst, id{m.life, m.serial}), m.target, m.owed, m.revision, uint64(m.lost))
 	dst = appendMask(appendID(dst, m.id), m.facts)
@@ -87,7 +90,8 @@ func (m *Message) Append(dst []byte) []byte {
 
 // ReadMessage decodes what Append wrote. The message refers to r's bytes. The caller checks r.Err.
 func ReadMessage(r *codec.Reader) *Message {
-	m := &Message{kind: kind(r.Int(int(kinds) - 1)), flags: flags(r.Byte()), mode: mode(r.Int(int(serving))), seat: r.Int(Seats - 1)}
+	m := &Message{kind: kind(r.Int(int(kinds) - 1)), flags: flags(r.Int(int(flagsEnd) - 1))}
+	m.mode, m.seat = mode(r.Int(int(serving))), r.Int(Seats-1)
 	m.ticket, m.known, m.third = readTicket(r), readTicket(r), readTicket(r)
 	m.since = readTickets(r)
 	m.life, m.serial, m.target, m.owed, m.revision = r.Uint64(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()

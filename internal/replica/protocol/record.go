@@ -23,10 +23,11 @@ type state struct {
 	lost   loss
 	known  [Seats]ticket // messages from a peer with a lower ticket are ignored
 	// since is the ticket before which a peer's votes are void. The replica's own entry is that of
-	// the last start that it finished, or the ticket for which it has since dropped its votes.
+	// the last start whose fence was recorded, or the ticket for which it has since dropped its votes.
 	since [Seats]ticket
 	// returning says that the replica was fenced out, and its peers may not yet have let it back in.
 	returning bool
+	tenure    tenure
 	// excluded is the seat, or -1, that both others have fenced out. They have since copied from
 	// each other, so this replica holds every fact that was ever confirmed.
 	excluded int
@@ -43,23 +44,18 @@ func (st *state) blank() bool { return st.ticket.incarnation == 0 }
 func (st *state) append(dst []byte) []byte {
 	dst = appendNumbers(dst, recordState, uint64(st.seat), uint64(st.excluded+1+4*(st.suspect+1)), uint64(st.lost))
 	dst = appendTickets(appendTickets(dst, st.ticket), st.known[:]...)
-	return append(appendTickets(dst, st.since[:]...), boolByte(st.returning))
+	return append(appendTickets(dst, st.since[:]...), boolByte(st.returning)+2*byte(st.tenure))
 }
 
 func readState(r *codec.Reader) state {
 	seat, others := r.Int(Seats-1), r.Int(15)
-	st := state{seat: seat, excluded: others%4 - 1, suspect: others/4 - 1, lost: loss(r.Uvarint()), ticket: readTicket(r), known: readTickets(r)}
+	st := state{seat: seat, excluded: others%4 - 1, suspect: others/4 - 1}
+	st.lost, st.ticket, st.known, st.since = loss(r.Uvarint()), readTicket(r), readTickets(r), readTickets(r)
+	standing := r.Int(1 + 2*int(handedOver))
+	st.returning, st.tenure = standing%2 == 1, tenure(standing/2)
 	if len(r.B) > 0 {
-		st.since, st.returning = readTickets(r), r.Byte() != 0
-		return st
+		r.Fail() // a later release's field, which the next state record would drop
 	}
-	// The short form was written when any fence-out voided the votes.
-	for i, t := range st.known {
-		if t.isOut() {
-			st.since[i] = t
-		}
-	}
-	st.since[seat] = st.ticket
 	return st
 }
 
@@ -92,7 +88,7 @@ func readHistory(records [][]byte, confirmed func([]model.Fact)) (h history, err
 			st := readState(r)
 			h.state = &st
 		case recordBatch:
-			bulk, id := r.Byte() != 0, readID(r)
+			bulk, id := r.Int(1) == 1, readID(r)
 			b := byID[id]
 			if b == nil {
 				b = &batch{id: id, bulk: bulk}
@@ -142,7 +138,11 @@ func (s *Shard) Restore(records [][]byte, intact bool) error {
 		s.discardVotes("the disk was damaged")
 		s.state.ticket.incarnation, s.state.ticket.round = 0, 0
 	}
-	s.logState() // the end of the log is durable only once this is
+	// The end of the log may have been read from the system's memory. It is durable only once this is.
+	s.logState()
+	restored := s.state.ticket
+	s.speaks = ticket{generation: restored.generation}
+	s.afterSync(func() { s.speaks = s.speaks.max(restored) })
 	return nil
 }
 

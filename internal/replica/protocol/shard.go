@@ -35,7 +35,7 @@ type Shard struct {
 	now       int
 
 	state        state
-	speaks       ticket // the ticket that is durable
+	speaks       ticket // in messages. It is durable, or a power cut would make the disk look old to its peers
 	mode         mode
 	life         uint64 // random, and new whenever the replica stops serving
 	counter      uint64 // for ids and serials
@@ -61,7 +61,7 @@ type Shard struct {
 	start               start
 	withdrawal          *withdrawal
 	suspicion           suspicion
-	heir                *heir
+	handover            *handover
 	flushing, salvaging bool
 	flushFailed         bool // so that a run of failures is logged once
 }
@@ -78,6 +78,8 @@ type peer struct {
 	stalled                      bool // its disk takes nothing
 	suspects                     bool // it consents to fencing the third seat out
 	vouched                      bool // its ticket is known, so its HAVEs count
+
+	awaits bool // it is a new holder, and waits for the former one
 
 	owes         uint64 // how often this replica has left facts for the peer to pull
 	owed, pulled debt
@@ -132,7 +134,8 @@ func (s *Shard) seated() bool {
 
 // Outdated tells whether a placement is older than the one under which the disk was last used.
 func (s *Shard) Outdated(p Placement) bool {
-	return p.Seats[s.state.seat].Generation < s.state.ticket.generation
+	placed, own := p.Seats[s.state.seat].Generation, s.state.ticket.generation
+	return placed < own || placed == own && s.state.tenure == handedOver
 }
 
 // Place tells the replica who holds the seats.
@@ -141,8 +144,14 @@ func (s *Shard) Place(p Placement) {
 		return
 	}
 	was, seat := s.seated(), p.SeatOf(s.cfg.Node)
+	first, released := s.placement == Placement{}, s.awaitsFormer() && p.Former == ""
 	s.placement = p
+	if seat < 0 || !first && !s.seated() {
+		s.trusted = false // the operator spoke of the seats that the node had when it started
+	}
 	switch {
+	case was && s.seated() && released:
+		s.begin() // the peers' next answers say why the former holder is no longer needed
 	case was && s.seated():
 		s.replacePeers()
 	case s.seated():
@@ -151,15 +160,20 @@ func (s *Shard) Place(p Placement) {
 		s.stop()
 		s.discardVotes("the seat is new")
 		s.state = blankState(seat, p.Seats[seat].Generation)
-		s.state.lost = lostAnywhere
+		if s.speaks = s.state.ticket; s.speaks.generation > 0 {
+			s.state.tenure = awaiting
+		} else {
+			s.state.lost = lostAnywhere
+		}
 		s.logState()
 		s.begin()
 	case was:
 		current := s.mode == serving
 		if s.stop(); current {
-			s.heir = &heir{}
+			s.handover = &handover{}
 		}
 	}
+	s.noteHandover()
 	s.advance()
 }
 

@@ -1,6 +1,8 @@
 package protocol
 
-// start is the progress of a replica towards serving. Rules 13 to 17, 20 and 22.
+// start is the progress of a replica towards serving. A disk from a backup looks like a current one,
+// so every start asks the peers which ticket they know, has them record a higher one, and copies
+// from them. Only then does the replica vote or answer.
 type start struct {
 	began, sent int
 	probed      [Seats]*Message
@@ -10,8 +12,10 @@ type start struct {
 	finishing   bool
 	retryAfter  int
 
-	former   *history // the votes that the seat's former holder handed over
-	claiming bool     // its store is being pulled
+	pullingFormer bool     // the store of the seat's former holder is being pulled
+	former        *history // its state and votes, once that is done
+	formerServed  bool     // it says that its disk is current
+	current       bool     // and that disk has been taken over, with its votes
 }
 
 // begin ends the replica's present life, and begins the next with a full start.
@@ -26,10 +30,10 @@ func (s *Shard) begin() {
 
 // stop ends the replica's present life.
 func (s *Shard) stop() {
-	s.mode, s.life, s.speaks = idle, s.cfg.Random(), s.state.ticket
+	s.mode, s.life = idle, s.cfg.Random()
 	s.env.Living(s.life)
 	s.failWaits(ErrUnavailable)
-	s.start, s.withdrawal, s.suspicion, s.flushing, s.heir = start{}, nil, suspicion{}, false, nil
+	s.start, s.withdrawal, s.suspicion, s.flushing, s.handover = start{}, nil, suspicion{}, false, nil
 	for i := range s.peers {
 		seat := (s.state.seat + 1 + i) % Seats
 		s.peers[i] = s.newPeer(seat)
@@ -44,20 +48,40 @@ func (s *Shard) stop() {
 
 // askAround sends whatever the start is waiting on an answer to.
 func (s *Shard) askAround() {
-	if s.state.ticket.generation > 0 && s.placement.Former != "" && s.start.former == nil && !s.start.claiming {
-		s.sendTo(s.placement.Former, &Message{kind: kindClaim})
+	if s.awaitsFormer() && s.start.former == nil && !s.start.pullingFormer {
+		s.sendTo(s.placement.Former, &Message{kind: kindTakeOver})
 	}
 	for _, p := range s.peers {
 		if e := s.start.copies; e != nil && p.alone && s.met(e, p) && !s.suffices(p, e.answers[p.seat].Message) {
 			e.answers[p.seat] = nil // a new copy from this peer would be enough
 		}
-		// A peer is fenced only once it has answered, so that its answer tells of earlier lives alone.
-		if s.mode >= fencing && s.start.probed[p.seat] != nil {
+		if s.mayFence(p) {
 			s.fence(s.start.copies, p)
 		} else {
 			s.send(p, &Message{kind: kindProbe, holding: holding{id: id{life: s.life}}})
 		}
 	}
+}
+
+// mayFence tells whether a start may fence a peer. That must have answered the probe, so that the
+// answer tells of earlier lives alone. A new holder that waits leaves a starting peer in peace: its
+// fence would end the exclusion of the former holder, on which that peer can start.
+func (s *Shard) mayFence(p *peer) bool {
+	probed := s.start.probed[p.seat]
+	switch {
+	case s.mode < fencing || probed == nil:
+		return false
+	case !s.awaitsFormer():
+		return true
+	case s.hears(p):
+		return p.mode == serving
+	}
+	return probed.mode == serving
+}
+
+// mayBeVouchedFor tells whether it would be enough to know that the disk is no old copy.
+func (st *state) mayBeVouchedFor() bool {
+	return !st.blank() && !st.rebuilding() && !st.returning && st.tenure == established
 }
 
 func (s *Shard) tickStart() {
@@ -68,7 +92,7 @@ func (s *Shard) tickStart() {
 		s.askAround()
 	}
 	// The operator's word stands in for peers that cannot give theirs, unless one knows better.
-	if !s.trusted || s.state.blank() || s.state.rebuilding() || s.state.returning || s.now-s.start.began < s.cfg.Timing.Silence {
+	if !s.trusted || !s.state.mayBeVouchedFor() || s.now-s.start.began < s.cfg.Timing.Silence {
 		return
 	}
 	stuck := false
@@ -76,22 +100,29 @@ func (s *Shard) tickStart() {
 		if m := s.start.probed[p.seat]; m != nil && s.state.ticket.less(m.known) {
 			return
 		}
-		stuck = stuck || !s.hears(p) || p.lost != 0 || p.mode < joining
+		stuck = stuck || !s.hears(p) || p.lost != 0 || p.awaits || p.mode < joining
 	}
 	if stuck && s.synced >= s.stateLogged {
 		s.cfg.Logger.Warn("serving without a copy from both peers, on the operator's word that the disk is current")
+		s.start.finishing = true
 		s.renewVotes()
-		s.serve()
+		s.afterSyncInThisLife(s.serve)
 	}
 }
 
 func (s *Shard) advanceStart() {
 	switch st := &s.start; {
 	case st.finishing || s.flushing || s.now < st.retryAfter:
+	case s.awaitsFormer() && st.former != nil:
+		s.start.retryAfter = s.now + s.cfg.Timing.Resend
+		s.flush(func() {
+			s.start.retryAfter = 0
+			s.takeOver()
+		})
 	case !st.ticketed:
 		s.takeTicket()
-	case s.mode >= fencing && s.inherits():
-		s.finish(s.inherit)
+	case s.mode >= fencing && s.hasWitness():
+		s.finish(s.keepFormersConsent)
 	case s.mode == joining:
 		s.finishWithCopies()
 	}
@@ -99,27 +130,38 @@ func (s *Shard) advanceStart() {
 
 // takeTicket examines the disk and takes a new incarnation, once enough peers have answered.
 func (s *Shard) takeTicket() {
-	st, answers, enough := &s.start, 0, s.witness() != nil
-	var highest ticket
+	st, answers, enough := &s.start, 0, false
+	var highest, void ticket
 	own, old := s.state.ticket, false
 	for _, p := range s.peers {
 		if m := st.probed[p.seat]; m != nil {
-			answers, highest, enough = answers+1, highest.max(m.known), enough || s.suffices(p, m)
+			s.passOverFormer(m.since[s.state.seat])
+			answers, enough = answers+1, enough || s.suffices(p, m)
+			highest, void = highest.max(m.known), void.max(m.since[s.state.seat])
 			old = old || m.known.outdates(own)
 		}
 	}
 	if answers < len(s.peers) && !enough {
-		return
+		if s.witness() == nil {
+			return
+		}
+		highest = ticket{own.generation, own.incarnation + leap, 0}
 	}
 	s.state.returning = s.state.returning || highest.isOut() && own.less(highest)
 	switch {
 	case old:
 		s.discardVotes("the peers have gone on from a later state than this disk's")
-	case s.state.blank():
+	case s.state.blank() && own.generation == 0:
 		// Nothing was ever confirmed if neither peer has recorded this seat.
-		if s.state.lost = lostAnywhere; s.cfg.Founding && own.generation == 0 {
+		if s.state.lost = lostAnywhere; s.cfg.Founding {
 			s.state.lost = 0
 		}
+	}
+	if s.state.since[s.state.seat].less(void) {
+		s.dropVoidVotes(void)
+	}
+	if s.state.tenure == awaiting && s.placement.Former == "" {
+		s.state.tenure, s.state.lost = inherited, lostAnywhere // the seat has served, and not on this disk
 	}
 	for _, p := range s.peers {
 		if m := st.probed[p.seat]; m != nil {
@@ -138,10 +180,11 @@ func (s *Shard) takeTicket() {
 }
 
 // suffices tells whether a peer's word is enough without the third seat's. A peer that is starting
-// may be on an old disk, so this one must then say the same. Rule 20.
+// may be on an old disk, so this one must then say the same. A former holder that has not heard of
+// the move may exclude the third seat too, and would later let that peer start from an old disk.
 func (s *Shard) suffices(p *peer, m *Message) bool {
 	dead := s.other(p).seat
-	return m.flags&flagAlone != 0 &&
+	return m.flags&flagAlone != 0 && !s.awaitsFormer() &&
 		(m.mode == serving || s.state.excluded == dead && s.state.known[dead] == m.third)
 }
 
@@ -153,9 +196,10 @@ func (s *Shard) onFenced(p *peer, m *Message) {
 	s.recordThird(p, m) // it may be fenced out and not know it, so no copy is taken before this
 	s.start.recorded[p.seat] = true
 	if s.start.recorded[s.other(p).seat] || s.suffices(p, m) {
-		if s.mode = joining; s.state.returning {
-			s.state.returning = false
-			s.logState()
+		s.mode, s.state.returning = joining, false
+		s.logState()
+		if !s.awaitsFormer() { // or it would void the former holder's votes
+			s.renewVotes()
 		}
 		s.sendStatus()
 		if o := s.other(p); s.start.recorded[o.seat] {
@@ -187,13 +231,14 @@ func (s *Shard) finish(last func()) {
 	s.flush(func() {
 		s.start.finishing, s.state.suspect = true, -1
 		last()
-		s.state.lost, s.state.returning = 0, false
+		s.state.lost, s.state.returning, s.state.tenure = 0, false, established
 		s.renewVotes()
 		s.afterSyncInThisLife(s.serve)
 	})
 }
 
-// renewVotes puts the votes on this disk beyond the reach of any earlier fence-out.
+// renewVotes puts the votes on this disk beyond the reach of any earlier fence-out. Peers that hear
+// of it void those on earlier copies of the disk, so it comes before the replica gives a copy or votes.
 func (s *Shard) renewVotes() {
 	own := &s.state.since[s.state.seat]
 	*own = own.max(s.state.ticket)
@@ -203,11 +248,11 @@ func (s *Shard) renewVotes() {
 func (s *Shard) serve() {
 	s.stopStarting()
 	s.mode, s.trusted, s.servingSince = serving, false, s.now
-	s.suspicion.durable = true
+	s.speaks, s.suspicion.durable = s.state.ticket, true
 	s.env.Serving()
 	s.sendStatus()
 	for b := range s.batches() {
-		s.resend(b) // rule 16
+		s.resend(b) // a pending vote may have been counted, so it is kept and never given to a rival
 	}
 }
 

@@ -18,6 +18,8 @@ type Status struct {
 	FencedOut string
 	// Alone says that the other peer could start from this replica without that one.
 	Alone bool
+	// Excludes names the peer of whose seat, under any holder so far, this replica has every fact.
+	Excludes string
 	// Open counts the facts that are pending, or settled and not confirmed.
 	Open int
 	// Lag is the age, in ticks, of the oldest batch that a peer which is present still lacks.
@@ -27,7 +29,7 @@ type Status struct {
 // Status describes the replica.
 func (s *Shard) Status() Status {
 	st := Status{
-		Seated: s.seated(), Serving: s.mode == serving, Rebuilding: s.state.rebuilding(),
+		Seated: s.seated(), Serving: s.mode == serving, Rebuilding: s.state.rebuilding() || s.state.isNewHolder(),
 		Generation: s.state.ticket.generation, Alone: s.state.excluded >= 0,
 	}
 	if !st.Seated {
@@ -42,6 +44,9 @@ func (s *Shard) Status() Status {
 		}
 		if s.state.suspect == p.seat || s.state.known[p.seat].isOut() {
 			st.FencedOut = p.Node
+		}
+		if st.Serving && s.state.excluded == p.seat && s.state.since[p.seat].generation == p.Generation {
+			st.Excludes = p.Node
 		}
 	}
 	if behind {
@@ -61,6 +66,8 @@ func (s *Shard) Status() Status {
 	return st
 }
 
+func (st *state) isNewHolder() bool { return st.tenure == awaiting || st.tenure == inherited }
+
 func (s *Shard) isFencedOut() bool {
 	return s.state.returning || slices.ContainsFunc(s.start.probed[:], func(m *Message) bool {
 		return m != nil && m.known.isOut() && s.state.ticket.less(m.known)
@@ -69,7 +76,9 @@ func (s *Shard) isFencedOut() bool {
 
 func (s *Shard) waiting() string {
 	var absent, rebuilding []string
+	awaited := false
 	for _, p := range s.peers {
+		awaited = awaited || s.hears(p) && p.awaits
 		if !s.hears(p) {
 			absent = append(absent, p.Node)
 		} else if !p.lost.canRebuild(s.state.lost) && p.mode != serving {
@@ -81,7 +90,12 @@ func (s *Shard) waiting() string {
 		return fmt.Sprintf("waiting for its disk: %v", s.env.DiskError())
 	case s.mode == idle:
 		return "setting damaged files aside"
-	case len(absent) > 0 && (s.state.blank() || s.state.rebuilding()):
+	case s.awaitsFormer() && (s.start.pullingFormer || s.start.former != nil):
+		return "taking over from " + s.placement.Former
+	case s.placement.Former != "" && (awaited || s.awaitsFormer() && !(s.serves(s.peers[0]) && s.serves(s.peers[1]))):
+		return fmt.Sprintf("waiting for %[1]s to hand over its copy, which may be the only one of some saved readings; "+
+			"bring %[1]s back, on an empty disk if its own is gone for good", s.placement.Former)
+	case len(absent) > 0 && (s.state.blank() || s.state.rebuilding() || s.state.isNewHolder()):
 		return fmt.Sprintf("waiting for %s to return, since this disk may lack facts that are saved there", strings.Join(absent, " and "))
 	case len(absent) > 0 && s.isFencedOut():
 		return fmt.Sprintf("waiting for %s to return or be replaced: the peers went on without this replica, "+
@@ -92,6 +106,8 @@ func (s *Shard) waiting() string {
 	case len(rebuilding) > 0 && s.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
 			"to go on with all that the three still hold, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
+	case len(rebuilding) > 0 && s.state.isNewHolder():
+		return fmt.Sprintf("waiting for %s to rebuild", strings.Join(rebuilding, " and "))
 	case len(rebuilding) > 0:
 		return fmt.Sprintf("waiting for %s to rebuild; if that cannot finish without this node, and this disk is "+
 			"certainly current, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))

@@ -11,10 +11,12 @@ import (
 // hazards keeps the faults within the promises: any number of nodes may be down or cut off, but
 // only one at a time has lost data.
 type hazards struct {
-	// hurt is the node that has lost data, or taken a seat, and is not yet whole.
+	// hurt is the node that has lost data, and is not yet whole.
 	hurt         *node
+	seatsStay    bool // set by scripts that move the seats themselves
 	anyMayBeHurt bool // set by scripts that go beyond the promises
 	stormy       bool
+	onSwap       func(former *node) // runs once, when the next seat changes hands
 }
 
 // watch runs every tick. It follows the hazards, and plays the inventory.
@@ -34,6 +36,9 @@ func (w *world) watch() {
 func (n *node) whole() bool {
 	if n.ready() != nil || n.now < n.frozenUntil {
 		return false
+	}
+	if slices.ContainsFunc(n.placements(), func(p protocol.Placement) bool { return p.Former == n.name }) {
+		return false // what it has lost is not made good until its successor serves
 	}
 	for _, s := range n.engine.Stores() {
 		if s.Scrub(func(int) error { return nil }) != nil {
@@ -59,13 +64,13 @@ func (n *node) wipe() {
 	n.revision = pick(n.world, n.nodes...).revision
 }
 
-// backUp copies the disk of a node that is serving. One taken in the middle of a start is beyond
-// the promises.
+// backUp copies the disk of a node, whatever that is doing.
 func (n *node) backUp() {
-	if n.ready() == nil && n.hurt != n {
-		n.tell("%s is backed up", n.name)
-		n.backups = append(n.backups, disk{n.fs.Clone(), n.founding, n.revision})
+	if n.ready() != nil {
+		n.seen["backed up while not ready"]++
 	}
+	n.tell("%s is backed up", n.name)
+	n.backups = append(n.backups, disk{n.fs.Clone(), n.founding, n.revision})
 }
 
 func (n *node) rollBack() {
@@ -216,13 +221,65 @@ var faults = []func(w *world, n *node, ticks int){
 		}
 	},
 	func(w *world, n *node, _ int) { w.beginMove(w.IntN(len(w.sources)), n) },
+	(*world).loseADiskInAMove,
+	// A node is backed up at some point of a start, loses its disk, and later gets that backup back.
+	func(w *world, n *node, ticks int) {
+		w.mute(n, 8)
+		w.after(7*tick, func() { n.restart(false) })
+		w.after(7*tick+w.IntN(6*tick), func() {
+			if n.backUp(); w.stormy && w.mayHurt(n) {
+				n.wipe()
+				n.start()
+			}
+		})
+		w.after((30+ticks)*tick, func() { w.lose(n, n.rollBack) })
+	},
+}
+
+// lose has a node lose data and start again, if that is within the promises.
+func (w *world) lose(n *node, how func()) {
+	if w.stormy && len(n.backups) > 0 && w.mayHurt(n) {
+		how()
+		n.start()
+	}
+}
+
+// loseADiskInAMove leaves some facts on two disks alone, and has any node lose data at about the
+// moment when a seat changes hands. The former holder may be away then, or restart.
+func (w *world) loseADiskInAMove(to *node, ticks int) {
+	shard := w.IntN(len(w.sources))
+	if w.beginMove(shard, to); w.placements()[shard].Learner != to.name {
+		return
+	}
+	holders := w.holders(shard)
+	victim, behind := pick(w, append(holders, to)...), pick(w, holders...)
+	victim.backUp()
+	for _, n := range w.nodes {
+		if w.chance(0.8) {
+			w.cut(n, behind, 15, false)
+		}
+	}
+	w.onSwap = func(former *node) {
+		pick(w,
+			func() { w.isolate(former, ticks, w.chance(0.5)) },
+			func() { w.cut(former, to, ticks, false) },
+			func() { former.cutPower(); w.after(w.IntN(ticks*tick), former.start) },
+			func() {},
+		)()
+		w.after(w.IntN(pick(w, 1, 10, 40)*tick), func() {
+			if w.placements()[shard].Former != "" {
+				w.seen["a disk is at risk in a move"]++
+			}
+			w.lose(victim, pick(w, victim.wipe, victim.rollBack))
+		})
+	}
 }
 
 // storm runs clients and a random choice of the faults for some ticks.
 func (w *world) storm(ticks int) {
 	w.loss, w.repeats, w.delays = pick(w, 0, 0.02, 0.15), pick(w, 0, 0.05, 0.3), pick(w, 0, 0.02, 0.2)
 	w.stormy = true
-	defer func() { w.stormy = false }()
+	defer func() { w.stormy, w.onSwap = false, nil }()
 	w.jitter = pick(w, 0, tick/2, 2*tick)
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*world, *node, int)) bool { return w.chance(0.5) })
 	gap, longest := pick(w, 8.0, 20, 50), pick(w, 10, 40, 150)
@@ -283,33 +340,43 @@ func (w *world) change(p protocol.Placement) {
 }
 
 func (w *world) beginMove(shard int, to *node) {
-	if p := w.placements()[shard]; p.SeatOf(to.name) < 0 && p.Former == "" {
+	if p := w.placements()[shard]; p.SeatOf(to.name) < 0 {
 		p.Learner = to.name
 		w.change(p)
 	}
 }
 
-// advanceMoves swaps a seat once its learner has copied and the other two serve, and releases the
-// former holder once the new one serves.
+// advanceMoves does as the inventory does. It swaps a seat once its learner has copied and the other
+// two serve, and releases the former holder once every seat serves or is excluded by the other two.
 func (w *world) advanceMoves() {
 	for shard, p := range w.placements() {
 		holders := w.holders(shard)
-		serves := func(seat int) bool { return holders[seat].serves(p, seat) }
+		serves := func(seat int) bool { return holders[seat%protocol.Seats].serves(p, seat%protocol.Seats) }
+		excludes := func(by, seat int) bool {
+			return holders[by%protocol.Seats].status(shard).Excludes == holders[seat].name
+		}
+		seat := w.IntN(protocol.Seats)
 		switch {
+		case !serves(seat+1) || !serves(seat+2):
 		case p.Former != "":
-			if serves(0) && serves(1) && serves(2) {
+			if serves(seat) || excludes(seat+1, seat) && excludes(seat+2, seat) {
 				p.Former = ""
 				w.change(p)
 			}
-		case p.Learner != "" && w.node(p.Learner).status(shard).Copied:
-			seat, to := w.IntN(protocol.Seats), w.node(p.Learner)
-			a, b := (seat+1)%protocol.Seats, (seat+2)%protocol.Seats
-			if serves(a) && serves(b) && w.hurt == nil {
-				w.note("takes a seat", to)
-				p.Former, p.Learner, w.hurt = p.Seats[seat].Node, "", to
-				p.Seats[seat] = protocol.Seat{Node: to.name, Generation: p.Seats[seat].Generation + 1}
-				w.change(p)
-			}
+		case p.Learner != "" && w.node(p.Learner).status(shard).Copied && !w.seatsStay:
+			w.swap(p, seat)
 		}
+	}
+}
+
+// swap gives a seat to the learner.
+func (w *world) swap(p protocol.Placement, seat int) {
+	w.note("takes a seat", w.node(p.Learner))
+	old := p.Seats[seat]
+	p.Seats[seat], p.Former, p.Learner = protocol.Seat{Node: p.Learner, Generation: old.Generation + 1}, old.Node, ""
+	w.change(p)
+	if then := w.onSwap; then != nil {
+		w.onSwap = nil
+		then(w.node(old.Node))
 	}
 }

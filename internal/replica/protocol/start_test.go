@@ -1,0 +1,80 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// A peer records the ticket in an answer. If a power cut then took that from the disk, the replica
+// would be taken for one on an old disk, and count as having lost data.
+func TestTicketIsNotSpokenBeforeItIsDurable(t *testing.T) {
+	unsynced := map[string]func(a *actor){
+		"read from the end of the log": func(a *actor) {
+			st, placement := a.state, a.placement
+			st.ticket.incarnation++
+			a.Shard = New(a.cfg)
+			if err := a.Restore([][]byte{st.append(nil)}, true); err != nil {
+				t.Fatal(err)
+			}
+			a.Place(placement)
+		},
+		"taken just before the replica starts again": func(a *actor) {
+			a.state.ticket.round++
+			a.logState()
+			a.begin()
+		},
+	}
+	for name, take := range unsynced {
+		s, a, b, _ := newStage(t)
+		durable := a.state.ticket
+		take(a)
+		b.begin()
+		a.takes(kindProbe, b)
+		a.Tick()
+		for _, l := range s.letters {
+			if l.from == a.name && durable.less(l.ticket) {
+				t.Errorf("a message carries a ticket that was %s", name)
+			}
+		}
+	}
+}
+
+// B settles a fact, and is backed up just after it has taken a ticket. It is wiped, takes the same
+// ticket again, and A withdraws the fact. The backup must not bring it back.
+func TestBackupFromTheMiddleOfAStartRevivesNoLoser(t *testing.T) {
+	s, a, b, c := newStage(t)
+	a.offers(1)
+	b.takes(kindOffer, a)
+	b.sync()
+	s.letters = nil
+	b.begin()
+	for _, p := range []*actor{a, c} {
+		p.takes(kindProbe, b)
+		b.takes(kindProbed, p)
+	}
+	backup, ticket := records(b.votes()), b.state.ticket
+
+	b.wipe()
+	a.forgetVotes() // as if withdrawn
+	if s.run(20); b.mode != serving || b.state.ticket != ticket {
+		t.Fatalf("B has the ticket %v, not the backup's %v", b.state.ticket, ticket)
+	}
+	placement := b.placement
+	b.Shard = New(b.cfg)
+	if err := b.Restore(backup, true); err != nil {
+		t.Fatal(err)
+	}
+	b.Place(placement)
+	if s.run(20); b.mode != serving || a.facts[1] || b.facts[1] || c.facts[1] {
+		t.Error("B has not come back without the withdrawn fact")
+	}
+}
+
+// records splits what votes returns.
+func records(votes []byte) (all [][]byte) {
+	for r := (&codec.Reader{B: votes}); len(r.B) > 0; {
+		all = append(all, r.Sized())
+	}
+	return all
+}

@@ -1,0 +1,126 @@
+package simulation
+
+import "testing"
+
+// seatMovesBesideALoss saves readings on A and B alone, has B lose them or restart, and gives A's seat
+// to D. It returns D, with every link whole again and B still down.
+func (w *world) seatMovesBesideALoss(a, b, c *node, lose func()) *node {
+	d := w.nodes[3]
+	a.save(3)
+	w.heal()
+	b.backUp()
+	w.seatsStay = true
+	w.isolate(c, never, false)
+	w.beginMove(0, d)
+	w.awaitCopy(d)
+	w.isolate(d, never, false)
+	a.save(5)
+	w.swap(w.placements()[0], 0)
+	w.mayHurt(b)
+	lose()
+	clear(w.links)
+	return d
+}
+
+func (w *world) awaitCopy(learner *node) {
+	w.await("the learner does not copy", func() error {
+		if !learner.status(0).Copied {
+			return failure(learner.name)
+		}
+		return nil
+	})
+}
+
+// The readings are on A alone. Nobody may answer without them, whatever the operator has vouched for.
+func TestMoveBesideALostDiskWaitsForTheFormerHolder(t *testing.T) {
+	losses := map[string]func(*node){"old disk": (*node).rollBack, "empty disk": (*node).wipe}
+	absences := map[string]func(*node){
+		"is cut off": func(a *node) { a.isolate(a, never, false) },
+		"is down":    (*node).cutPower,
+	}
+	for loss, lose := range losses {
+		for absence, leave := range absences {
+			t.Run(loss+", and the former holder "+absence, func(t *testing.T) {
+				story(t, never, func(w *world, a, b, c *node) {
+					w.nodes[3].restart(true)
+					d := w.seatMovesBesideALoss(a, b, c, func() { lose(b) })
+					leave(a)
+					b.start()
+					w.pass(100)
+					d.restart(w.chance(0.5))
+					w.pass(100)
+					b.mustWait("waiting for A to hand over")
+					d.mustWait("waiting for A to hand over")
+					if result := c.query(0, false); w.within(20, func() error { return *result }) == nil {
+						w.failf("C answers")
+					}
+				})
+			})
+		}
+	}
+}
+
+// The operator's word was once given to every shard that the process opened later.
+func TestTrustDiskDoesNotCoverALaterSeat(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.nodes[3].restart(true)
+		d := w.seatMovesBesideALoss(a, b, c, b.wipe)
+		w.anyMayBeHurt = true
+		w.sources[0][0].promised = nil // both their disks are gone
+		a.wipe()
+		a.start()
+		b.start()
+		w.pass(100)
+		d.mustWait("both lost data")
+		d.restart(true)
+	})
+}
+
+func TestMoveEndsOnceADeadFormerHolderHasAnEmptyDisk(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		d := w.seatMovesBesideALoss(a, b, c, b.kill)
+		w.hurt = a
+		a.wipe()
+		b.start()
+		w.pass(100)
+		d.mustWait("on an empty disk")
+		a.start()
+		w.mustServe()
+	})
+}
+
+func TestDeadHolderIsReplacedThoughAPeerRestartsInTheMove(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		w.goOnWithout(a, b, c, 3)
+		w.seatsStay = true
+		w.beginMove(0, w.nodes[3])
+		w.awaitCopy(w.nodes[3])
+		w.swap(w.placements()[0], 0)
+		w.pass(w.IntN(30))
+		b.restart(false)
+		w.mustServe()
+	})
+}
+
+// The next move cannot begin while the former holder is needed, so the peers must go on without D.
+func TestNewHolderWithAFullDiskDoesNotBlockItsReplacement(t *testing.T) {
+	story(t, never, func(w *world, a, _, _ *node) {
+		d := w.nodes[3]
+		w.seatsStay = true
+		w.beginMove(0, d)
+		w.awaitCopy(d)
+		d.fs.SetRoom(0)
+		w.swap(w.placements()[0], 0)
+		w.pass(20)
+		w.beginMove(0, a)
+		w.await("the former holder is not released", func() error {
+			if former := w.placements()[0].Former; former != "" {
+				return failure(former)
+			}
+			return nil
+		})
+		w.awaitCopy(a)
+		w.swap(w.placements()[0], 0)
+		w.await("A does not take the seat back", a.ready)
+	})
+}
