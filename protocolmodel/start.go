@@ -162,7 +162,9 @@ func (c *config) renew(r *replica) {
 
 func (x *stepper) rejoin(alone int) {
 	r := x.r
-	r.mode, r.rebuilding, r.damaged, r.awaiting = serving, false, false, false
+	r.mode, r.rebuilding, r.awaiting = serving, false, false
+	// A former holder's loss is not made good by a start under the old placement, but by the end of the move.
+	r.damaged = r.damaged && x.i == 0 && !r.newHolder && x.before.stage != notMoved
 	r.wasServing, r.formerTicket, r.formerKnown = false, 0, [2]ticket{}
 	x.renew(r)
 	if x.variant == dropPendingAtStart {

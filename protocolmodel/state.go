@@ -7,7 +7,7 @@ type facts = uint8
 // round. The last round is never taken: it marks a ticket that fences a replica out.
 type ticket = uint8
 
-const rounds, tickets = 4, 40
+const rounds, tickets = 4, 48
 
 func isOut(t ticket) bool { return t%rounds == rounds-1 }
 
@@ -104,6 +104,7 @@ type core struct {
 	highest       ticket
 	damaged, dead bool
 	newHolder     bool
+	_             [7]uint8
 }
 
 // The phases of a query.
