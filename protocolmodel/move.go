@@ -87,7 +87,8 @@ func (x *stepper) takeOver() {
 	x.try()
 	r := x.r
 	r.awaiting, r.rebuilding = false, r.rebuilding || former.rebuilding
-	x.after.former.wasServing = false // only one life of the new holder may think so
+	r.damaged = r.damaged || former.rebuilding // so that the loss outlasts the former holder's release
+	x.after.former.wasServing = false          // only one life of the new holder may think so
 	for k, l := range former.links {
 		x.recordThird(&r.links[k], reply{third: l.known, voidThird: l.void})
 	}

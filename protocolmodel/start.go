@@ -108,7 +108,7 @@ func (x *stepper) examine(alone int, answers ...*link) {
 	case ownPlusOne:
 		r.takeTicket((max(r.ticket, known)/rounds + 1) * rounds)
 	default:
-		r.takeTicket(max(r.ticket/rounds, known/rounds+1) * rounds)
+		r.takeTicket(max(r.ticket, (known/rounds+1)*rounds))
 	}
 	r.mode = fencing
 	if alone == nobody {

@@ -160,13 +160,18 @@ func (s *Shard) adoptBatches(batches []*batch) {
 	for _, old := range batches {
 		s.settle(own(old), old.settled.without(old.confirmed).and(firstFacts(old.count)))
 	}
-	for _, old := range batches {
+	// A vote that a settled rival took away stays in the log. A later vote may be a rival of that one
+	// in turn, and a peer may have counted it, so the later one goes first.
+	for _, old := range slices.Backward(batches) {
 		b := own(old)
 		for i := range old.pending.without(b.settled.or(b.pending)).and(firstFacts(b.count)).all() {
 			if s.claims.addBesideEnds(claim{b, i}) {
 				b.pending.set(i)
 			}
 		}
+	}
+	for _, old := range batches {
+		b := own(old)
 		s.logPending(b)
 		s.learn(b)
 	}

@@ -169,7 +169,8 @@ func (s *Shard) takeTicket() {
 		}
 	}
 	highest = highest.max(ticket{generation: own.generation})
-	s.state.ticket = ticket{own.generation, max(own.incarnation, highest.incarnation+1), 0}
+	// If the only peer that knew the disk's ticket has lost it, that ticket must not go down.
+	s.state.ticket = own.max(ticket{own.generation, highest.incarnation + 1, 0})
 	s.logState()
 	st.ticketed = true
 	s.afterSyncInThisLife(func() {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A peer records the ticket in an answer. If a power cut then took that from the disk, the replica
@@ -68,6 +69,37 @@ func TestBackupFromTheMiddleOfAStartRevivesNoLoser(t *testing.T) {
 	b.Place(placement)
 	if s.run(20); b.mode != serving || a.facts[1] || b.facts[1] || c.facts[1] {
 		t.Error("B has not come back without the withdrawn fact")
+	}
+}
+
+// A starts from B alone, withdraws, and restarts when B has lost its disk. C still knows only its
+// first ticket. B would record A's last one from its answer, and then take A's disk for an old one.
+func TestTicketNeverGoesDown(t *testing.T) {
+	s, a, b, _ := newStage(t)
+	last := ticket{0, a.state.ticket.incarnation + 1, 2}
+	a.state.ticket, a.speaks = last, last
+	b.wipe()
+	a.begin()
+	if s.run(20); a.mode != serving || b.mode != serving || a.state.ticket.less(last) {
+		t.Errorf("A is in mode %d with the ticket %v, and B in mode %d", a.mode, a.state.ticket, b.mode)
+	}
+}
+
+// The first vote lost to a fact that is stored by now, which takes no record of its own.
+func TestRestartKeepsTheLaterOfTwoRivalVotes(t *testing.T) {
+	_, a, _, _ := newStage(t)
+	var log [][]byte
+	for n := range uint64(2) {
+		vote := batch{id: id{1, n}, pending: firstFacts(1)}
+		fact := model.Fact{Source: 1, Period: 1, Seq: 1, Step: 1, Values: []float64{float64(n)}}
+		log = append(log, codec.AppendFacts(vote.appendRecord(nil), []model.Fact{fact}))
+	}
+	restarted := New(a.cfg)
+	if err := restarted.Restore(log, true); err != nil {
+		t.Fatal(err)
+	}
+	if later := restarted.byID[id{1, 1}]; later == nil || !later.pending.any() {
+		t.Error("the vote that a peer may have counted is gone")
 	}
 }
 

@@ -12,11 +12,22 @@ import (
 // only one at a time has lost data.
 type hazards struct {
 	// hurt is the node that has lost data, and is not yet whole.
-	hurt         *node
-	seatsStay    bool // set by scripts that move the seats themselves
+	hurt      *node
+	seatsStay bool // set by scripts that move the seats themselves
+	// successors have taken over from it, and so may share its loss.
+	successors   []successor
 	anyMayBeHurt bool // set by scripts that go beyond the promises
 	stormy       bool
 	onSwap       func(former *node) // runs once, when the next seat changes hands
+}
+
+type successor struct {
+	*node
+	shard int
+}
+
+func (s successor) whole() bool {
+	return s.placements()[s.shard].SeatOf(s.name) < 0 || s.status(s.shard).Serving
 }
 
 // watch runs every tick. It follows the hazards, and plays the inventory.
@@ -26,7 +37,8 @@ func (w *world) watch() {
 			n.later(0, func() { n.learn(len(w.history) - 1) })
 		}
 	}
-	if w.hurt != nil && w.chance(0.2) && w.hurt.whole() {
+	w.successors = slices.DeleteFunc(w.successors, successor.whole)
+	if w.hurt != nil && w.chance(0.2) && len(w.successors) == 0 && w.hurt.whole() {
 		w.tell("%s is whole again", w.hurt.name)
 		w.hurt = nil
 	}
@@ -360,6 +372,9 @@ func (w *world) advanceMoves() {
 		case !serves(seat+1) || !serves(seat+2):
 		case p.Former != "":
 			if serves(seat) || excludes(seat+1, seat) && excludes(seat+2, seat) {
+				if w.hurt != nil && w.hurt.name == p.Former {
+					w.successors = append(w.successors, successor{holders[seat], shard})
+				}
 				p.Former = ""
 				w.change(p)
 			}
