@@ -97,6 +97,7 @@ func TestWhatANodeCanNeverHoldIsRefusedWithTheLimit(t *testing.T) {
 		{call{"/v1/query", jobs(1, "match="+strings.Replace(huge, ".", strings.Repeat(".{1000}", 100)+".", 1))}, "250000 characters"},
 		{call{"/v1/readings", jobs(1, "match="+huge)}, memory},
 		{call{"/v1/machines?match=" + huge, ""}, memory},
+		{call{"/v1/labels?match=" + huge, ""}, memory},
 		{call{"/v1/machines", `{"machines":[` + repeated("{}", 200_000) + "]}"}, memory},
 		{call{"/v1/machines", strings.Repeat(" ", 20<<20)}, memory},
 		{call{"/v1/write", `{"runs":[{"values":[` + repeated("0", 2_000_000) + "]}]}"}, memory},
@@ -118,7 +119,7 @@ func TestEveryEndpointServesACrowdOrSaysToWaitAndKeepsNothing(t *testing.T) {
 	column := "[" + repeated("1", 1000) + "]"
 	calls := []call{
 		{path: "/"}, {path: "/metrics"}, {path: "/v1/cluster"}, {path: "/v1/nodes"}, {path: "/v1/tokens"},
-		{path: "/v1/machines"}, {path: "/v1/openapi.yaml"}, {path: "/debug/pprof/"},
+		{path: "/v1/machines"}, {path: "/v1/labels"}, {path: "/v1/openapi.yaml"}, {path: "/debug/pprof/"},
 		{path: "/api/v1/labels"}, {path: "/api/v1/label/machine/values"}, {path: "/api/v1/metadata"},
 		{"/api/v1/series", "match[]=jobs"},
 		{"/api/v1/query", fmt.Sprint("query=jobs[1h]&time=", minute(60)/1000)},

@@ -64,6 +64,6 @@ past that is only opened again, while an agent past the limit costs a handshake 
 
 ## What is still counted late
 
-A replica's reply is counted once it has arrived, where it is larger than the estimate (listed holes), and so is one
-metric's list of series. Declarations and writes that another node forwards are bounded by the sender's account, and by
+A replica's reply is counted once it has arrived, where it is larger than the estimate (listed holes).
+Declarations and writes that another node forwards are bounded by the sender's account, and by
 the receiver's queues, but not by the receiver's account.

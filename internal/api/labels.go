@@ -18,9 +18,14 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 	if err := wire.CheckParameters(v, "match", "by"); err != nil {
 		return err
 	}
-	matchers, err := inventory.ParseMatchers(v.Get("match"))
+	held := s.Account.Open(r.Context(), asker(r))
+	defer held.Release()
+	matchers, err := s.Engine.ParseMatchers(r.Context(), asker(r), v.Get("match"), held)
 	if err != nil {
-		return wire.Invalidf("match: %v", err)
+		return err
+	}
+	if err := held.Grow(r.Context(), inventory.ParseMemory(len(v.Get("by")))); err != nil {
+		return err
 	}
 	used := strings.Fields(strings.ReplaceAll(v.Get("by"), ",", " "))
 	for _, m := range matchers {

@@ -61,6 +61,13 @@ func TryGrow(ctx context.Context, bytes int64) error {
 	return nil
 }
 
+// Shrink gives back some of what [Grow] or [TryGrow] reserved.
+func Shrink(ctx context.Context, bytes int64) {
+	if r := from(ctx); r != nil {
+		r.Shrink(bytes)
+	}
+}
+
 // Grow reserves more bytes, and waits up to [Patience] for room. Its error is fit for the asker: 413
 // if the request could never have so much, 429 if not now, or that of ctx. Then nothing is added.
 func (r *Reservation) Grow(ctx context.Context, bytes int64) error {

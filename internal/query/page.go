@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"time"
+	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
@@ -74,6 +75,15 @@ func decodePage(entries map[model.SourceID]*pageEntry, b []byte) error {
 		p.runs, entries[id] = r.Facts(), p
 	}
 	return r.Err()
+}
+
+// pageBytes returns the memory that a decoded page takes.
+func pageBytes(entries map[model.SourceID]*pageEntry) (bytes int64) {
+	for _, p := range entries {
+		bytes += int64(cap(p.holes))*int64(unsafe.Sizeof(model.Hole{})) + int64(cap(p.runs))*int64(unsafe.Sizeof(model.Fact{}))
+		bytes += min(p.stored, pageReadings) * readingBytes
+	}
+	return bytes
 }
 
 func (e *Engine) servePage(ctx context.Context, from string, payload []byte) ([]byte, error) {

@@ -103,7 +103,8 @@ func (r *readingsStream) run(ctx context.Context) error {
 		return err
 	}
 	pages, slots := r.pages()
-	if err := held.Grow(ctx, min(slots, (pagesAhead+1)*pageReadings)*readingBytes); err != nil {
+	expected := min(slots, (pagesAhead+1)*pageReadings) * readingBytes
+	if err := held.Grow(ctx, expected); err != nil {
 		return err
 	}
 	type fetched struct {
@@ -124,6 +125,12 @@ func (r *readingsStream) run(ctx context.Context) error {
 		got := <-coming[0]
 		if coming = coming[1:]; got.err != nil {
 			return got.err
+		}
+		// Readings between many holes take more. Only now can a refusal still be the reply.
+		if i == 0 {
+			if err := held.Grow(ctx, pageBytes(got.entries)*int64(1+len(coming))-expected); err != nil {
+				return err
+			}
 		}
 		for _, s := range page {
 			if err := r.write(ctx, s, got.entries[s.ID]); err != nil {

@@ -188,23 +188,29 @@ func (s *server) series(r *http.Request) (reply, error) {
 	}
 	var mu sync.Mutex
 	found := firstSeries{limit: limit}
-	var reserved int64
 	err = s.eachDeclared(r, func(metric string, sources iter.Seq[*inventory.Source]) error {
 		some := firstSeries{limit: limit}
 		var b labels.ScratchBuilder
+		var reserved int64
 		for source := range sources {
 			b.Reset()
 			b.Add(nameLabel, metric)
 			eachLabel(source.Machine, b.Add)
 			b.Sort()
-			some.add(b.Labels())
+			if some.add(b.Labels()); some.bytes > reserved {
+				more := max(some.bytes-reserved, reserved/4)
+				if err := memory.TryGrow(r.Context(), more); err != nil {
+					return err
+				}
+				reserved += more
+			}
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		had := found.bytes
 		found.add(some.sets...)
-		more := max(0, found.bytes-reserved)
-		reserved += more
-		return memory.TryGrow(r.Context(), more)
+		memory.Shrink(r.Context(), reserved+had-found.bytes)
+		return nil
 	})
 	if err != nil {
 		return reply{}, err

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -156,6 +157,12 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 		if cells > had {
 			g.labels = p.labels(&builder, snapshot, g.Labels)
 			groups = append(groups, g)
+			// The archive has reserved for labels of the usual length.
+			if long := int64(g.labels.ByteSize()); long > seriesBytes {
+				if err := memory.Grow(ctx, long); err != nil {
+					return reply{}, err
+				}
+			}
 		}
 	}
 	slices.SortFunc(groups, func(a, b group) int { return labels.Compare(a.labels, b.labels) })
