@@ -107,7 +107,11 @@ func (w *world) run(episodes int) {
 		}
 	})
 	time.Sleep(3 * time.Second)
-	for i := 0; i < episodes && w.episode(); i++ {
+	for range episodes {
+		if !w.episode() {
+			w.killAll() // Requests that can never succeed are cheaper to refuse outright.
+			break
+		}
 		time.Sleep(w.between(100*time.Millisecond, 2*time.Second))
 	}
 	stop()
@@ -141,10 +145,14 @@ func (w *world) found() drive.Config {
 	return cfg
 }
 
-func (w *world) close() {
+func (w *world) killAll() {
 	for _, h := range w.hosts {
 		h.kill()
 	}
+}
+
+func (w *world) close() {
+	w.killAll()
 	w.admin.Close()
 	time.Sleep(time.Minute) // for idle connections to end
 }

@@ -19,6 +19,8 @@ import (
 const (
 	never   = time.Duration(math.MaxInt64)
 	forever = int64(math.MaxInt64)
+	// electionTime is the least that the inventory takes to replace a leader that has fallen silent.
+	electionTime = 400 * time.Millisecond
 )
 
 // fate is what became of a fact or declaration, over all the times that it was sent.
@@ -161,6 +163,8 @@ func (m *machine) possible(e *record.Event) (first, last int) {
 // dateStages finds the earliest version of each stage. That is the one in its reply, unless a version
 // before it, and after all that were seen when it was sent, is in the reply to no declaration. A leader
 // may have committed that one and fallen, so that the node which was asked declared the stage again.
+// A declaration that took as long as an election may even be in a version that another was told: they
+// were committed together, and the other was asked again sooner.
 func (j *judge) dateStages() {
 	seen, acked := map[uint64]time.Duration{}, map[uint64]bool{}
 	oldest := uint64(math.MaxUint64)
@@ -176,7 +180,7 @@ func (j *judge) dateStages() {
 			}
 			s.earliest = s.accepted.Version
 			for v := s.earliest; v >= oldest && cmp.Or(seen[v], never) > s.sent; v-- {
-				if !acked[v] {
+				if !acked[v] || s.acked-s.sent >= electionTime {
 					s.earliest = v
 				}
 			}

@@ -236,16 +236,21 @@ func TestDoctoredRecordsFail(t *testing.T) {
 
 func TestAChangeShowsEarlyOnlyInAVersionThatNobodyWasTold(t *testing.T) {
 	const lineDeclare = lineListing - 1
+	toldAnother := func(l lines) *record.Event {
+		other, m := *l[lineDeclare], l[lineDeclare].Declaration.Machines[0]
+		m.Name, other.Version = "n2.ayr", 6
+		other.Declaration = &client.Declaration{Backdate: true, Machines: []client.Machine{m}}
+		return &other
+	}
 	for name, c := range map[string]struct {
 		before func(lines) *record.Event
 		sound  bool
 	}{
-		"nobody was told": {sound: true},
-		"another declaration was told": {before: func(l lines) *record.Event {
-			other, m := *l[lineDeclare], l[lineDeclare].Declaration.Machines[0]
-			m.Name, other.Version = "n2.ayr", 6
-			other.Declaration = &client.Declaration{Backdate: true, Machines: []client.Machine{m}}
-			return &other
+		"nobody was told":              {sound: true},
+		"another declaration was told": {before: toldAnother},
+		"another was told, and this one outlasted an election": {sound: true, before: func(l lines) *record.Event {
+			l[lineDeclare].Begin -= time.Second
+			return toldAnother(l)
 		}},
 		"it is older than the declaration": {before: func(l lines) *record.Event {
 			return &record.Event{Kind: record.List, End: 1, Status: 200, Query: l[lineListing].Query, Listing: &client.Listing{Inventory: 6}}
@@ -254,6 +259,7 @@ func TestAChangeShowsEarlyOnlyInAVersionThatNobodyWasTold(t *testing.T) {
 		l, _ := sound(t)
 		// The listing has the machine in version 6, while its declaration still waits to be told 7.
 		l[lineDeclare].End, l[lineListing].Listing.Inventory = l[lineListing].End+1, 6
+		l[lineDeclare].Begin = l[lineDeclare].End - 100*time.Millisecond
 		if c.before != nil {
 			l = append(l, c.before(l))
 		}
