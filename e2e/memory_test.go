@@ -86,7 +86,8 @@ func repeated(item string, n int) string { return strings.Repeat(item+",", n-1) 
 
 func TestWhatANodeCanNeverHoldIsRefusedWithTheLimit(t *testing.T) {
 	c := startSmallNodes(t)
-	huge := url.QueryEscape(`{os=~"` + strings.Repeat(".{1000}", 200) + `"}`)
+	pattern := func(n int) string { return url.QueryEscape(`{os=~"` + strings.Repeat(".{1000}", n) + `"}`) }
+	huge := pattern(200)
 	const memory = "limit on this node is 48 MiB"
 	for _, r := range []struct {
 		call
@@ -94,7 +95,7 @@ func TestWhatANodeCanNeverHoldIsRefusedWithTheLimit(t *testing.T) {
 	}{
 		{call{"/v1/query", jobs(700, "step=1m&by=machine")}, memory},
 		{call{"/v1/query", jobs(1, "match="+huge)}, memory},
-		{call{"/v1/query", jobs(1, "match="+strings.Replace(huge, ".", strings.Repeat(".{1000}", 100)+".", 1))}, "250000 characters"},
+		{call{"/v1/query", jobs(1, "match="+pattern(300))}, "250000 characters"},
 		{call{"/v1/readings", jobs(1, "match="+huge)}, memory},
 		{call{"/v1/machines?match=" + huge, ""}, memory},
 		{call{"/v1/labels?match=" + huge, ""}, memory},
@@ -128,7 +129,8 @@ func TestEveryEndpointServesACrowdOrSaysToWaitAndKeepsNothing(t *testing.T) {
 		{"/v1/query", jobs(1, "match="+url.QueryEscape(`machine=~"(?:.?){100}7"`))},
 		{"/v1/readings", jobs(100, "")},
 		{"/v1/machines", `{"machines":[{"name":"m1"}]}`},
-		{"/v1/write", fmt.Sprintf(`{"runs":[{"machine":"m1","metric":"jobs","seq":1,"time":%d,"values":%s}]}`, origin, column)},
+		{"/v1/write", fmt.Sprintf(`{"runs":[{"machine":"m1","metric":"jobs","seq":1,"time":%d,"values":%s}]}`,
+			origin, column)},
 		{"/ui/charts", fmt.Sprintf(`{"from":0,"to":1000,"step":1,"width":500,"height":200,"series":{"observed":%s,`+
 			`"lower":%[1]s,"upper":%[1]s,"stored":%[1]s,"missing":%[1]s,"in_tail":%[1]s}}`, column)},
 	}
@@ -207,7 +209,8 @@ func TestWorkEndsWhenItsClientLeaves(t *testing.T) {
 func TestAQueryOfEndlessWorkIsRefused(t *testing.T) {
 	c := startSmallNodes(t)
 	c.declare(500, 2500)
-	if status, reply := c.send(call{"/v1/query", jobs(10_000_000, "step=1m")}); status != 413 || !strings.Contains(reply, "product") {
+	status, reply := c.send(call{"/v1/query", jobs(10_000_000, "step=1m")})
+	if status != 413 || !strings.Contains(reply, "product") {
 		t.Errorf("%d %.300s", status, reply)
 	}
 }

@@ -34,7 +34,8 @@ func (s *server) drawChart(w http.ResponseWriter, r *http.Request) error {
 	}
 	r.Body = io.NopCloser(bytes.NewReader(series))
 	drawn := &heldReply{header: w.Header()}
-	err = s.Engine.Run(r.Context(), sched.Single(asker(r), chartCost+chartByteCost*time.Duration(len(series)), func() error {
+	cost := chartCost + chartByteCost*time.Duration(len(series))
+	err = s.Engine.Run(r.Context(), sched.Single(asker(r), cost, func() error {
 		web.Charts().ServeHTTP(drawn, r)
 		return nil
 	}))

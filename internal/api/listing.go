@@ -70,7 +70,9 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 }
 
 // selectMachines returns the machines that a listing asks for and its caller may see, by name.
-func (s *server) selectMachines(w http.ResponseWriter, r *http.Request) (*inventory.Snapshot, []*inventory.Machine, error) {
+func (s *server) selectMachines(
+	w http.ResponseWriter, r *http.Request,
+) (*inventory.Snapshot, []*inventory.Machine, error) {
 	v, err := formParameters(w, r)
 	if err != nil {
 		return nil, nil, err

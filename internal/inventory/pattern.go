@@ -30,8 +30,9 @@ type pattern struct {
 }
 
 func tooManySteps() error {
-	return wire.TooLargef("the regular expressions are over the limit of %d characters, with counted repeats written out: "+
-		"shorten them, write many groups as (?:…), or give a plain list of names such as a|b|c, which may be longer", maxSteps)
+	return wire.TooLargef("the regular expressions are over the limit of %d characters, with counted repeats "+
+		"written out: shorten them, write many groups as (?:…), or give a plain list of names such as a|b|c, "+
+		"which may be longer", maxSteps)
 }
 
 func newPattern(text string, stepsLeft int) (*pattern, error) {

@@ -136,7 +136,8 @@ func TestOnlyOtherAskersWhoHoldMuchAreAskedToYield(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := a.Open(t.Context(), "waiter").Grow(t.Context(), 100*mib); err == nil || len(asked) != 1 || !asked["hoarder"] {
+		err := a.Open(t.Context(), "waiter").Grow(t.Context(), 100*mib)
+		if err == nil || len(asked) != 1 || !asked["hoarder"] {
 			t.Errorf("asked: %v; result: %v", asked, err)
 		}
 	})

@@ -73,7 +73,7 @@ func (cs *connections) Accept() (net.Conn, error) {
 	c.moveTo(&cs.fresh)
 	cs.mu.Unlock()
 	if victim != nil {
-		_ = victim.Conn.Close() // its goroutine finds that out, and does the rest
+		_ = victim.Close() // its goroutine finds that out, and does the rest
 	}
 	return c, nil
 }

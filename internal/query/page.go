@@ -80,7 +80,8 @@ func decodePage(entries map[model.SourceID]*pageEntry, b []byte) error {
 // pageBytes returns the memory that a decoded page takes.
 func pageBytes(entries map[model.SourceID]*pageEntry) (bytes int64) {
 	for _, p := range entries {
-		bytes += int64(cap(p.holes))*int64(unsafe.Sizeof(model.Hole{})) + int64(cap(p.runs))*int64(unsafe.Sizeof(model.Fact{}))
+		bytes += int64(cap(p.holes)) * int64(unsafe.Sizeof(model.Hole{}))
+		bytes += int64(cap(p.runs)) * int64(unsafe.Sizeof(model.Fact{}))
 		bytes += min(p.stored, pageReadings) * readingBytes
 	}
 	return bytes

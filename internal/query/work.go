@@ -28,7 +28,9 @@ func (e *Engine) Run(ctx context.Context, job sched.Job) error {
 const parseCost = 100 * time.Nanosecond
 
 // ParseMatchers reads a match, and has held grow by the memory that it takes.
-func (e *Engine) ParseMatchers(ctx context.Context, asker, text string, held *memory.Reservation) (inventory.Matchers, error) {
+func (e *Engine) ParseMatchers(
+	ctx context.Context, asker, text string, held *memory.Reservation,
+) (inventory.Matchers, error) {
 	if text == "" {
 		return nil, nil
 	}

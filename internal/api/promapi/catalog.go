@@ -54,7 +54,9 @@ func (s *server) eachDeclared(r *http.Request, visit visitor) error {
 
 // eachSelected visits the sources of one selector that were in service at some time from during.From to
 // during.To, both included. Each metric is a task in the asker's share of the cores.
-func (s *server) eachSelected(r *http.Request, snapshot *inventory.Snapshot, by selector, during model.Span, visit visitor) error {
+func (s *server) eachSelected(
+	r *http.Request, snapshot *inventory.Snapshot, by selector, during model.Span, visit visitor,
+) error {
 	metrics := snapshot.Metrics()
 	if only := by.metric(); only != "" {
 		metrics = []string{only}

@@ -23,7 +23,9 @@ type Archive interface {
 	Answer(ctx context.Context, r query.Request) (*wire.Answer, error)
 	Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error)
 	// Narrow and Run work in the asker's share of the cores.
-	Narrow(ctx context.Context, asker string, s *inventory.Snapshot, m inventory.Matchers, in []uint32) (inventory.Matchers, error)
+	Narrow(
+		ctx context.Context, asker string, s *inventory.Snapshot, m inventory.Matchers, in []uint32,
+	) (inventory.Matchers, error)
 	Run(ctx context.Context, job sched.Job) error
 }
 

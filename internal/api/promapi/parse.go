@@ -82,7 +82,8 @@ func numberPatterns(text string, set *inventory.MatcherSet) (string, map[string]
 		}
 		patterns[standIn] = pattern
 		// The padding keeps the positions in the parser's errors right.
-		fmt.Fprintf(&numbered, "%s%q%s", text[copied:token.Pos], standIn, strings.Repeat(" ", max(0, len(token.Val)-len(standIn)-2)))
+		padding := strings.Repeat(" ", max(0, len(token.Val)-len(standIn)-2))
+		fmt.Fprintf(&numbered, "%s%q%s", text[copied:token.Pos], standIn, padding)
 		copied = int(token.Pos) + len(token.Val)
 	}
 	return numbered.String() + text[copied:], patterns, nil

@@ -58,7 +58,8 @@ type Job struct {
 // Single returns a job of one task. Unless that is very short it waits for a worker, so that a crowd
 // of such jobs cannot take the cores from others.
 func Single(client string, cost time.Duration, work func() error) Job {
-	return Job{Client: client, Cost: cost, Tasks: 1, queued: cost > time.Millisecond, Run: func(int) error { return work() }}
+	run := func(int) error { return work() }
+	return Job{Client: client, Cost: cost, Tasks: 1, queued: cost > time.Millisecond, Run: run}
 }
 
 // Scheduler runs jobs. It is safe for concurrent use.
