@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/agent"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
+
+// agentRole names the agent's spool.
+const agentRole = "agent"
 
 type agentCmd struct {
 	Spooling
@@ -32,7 +36,7 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 			return fmt.Errorf("%w: name the machine with --machine", err)
 		}
 	}
-	collectors, err := agent.System(ctx, c.Disk, c.Period.Std())
+	collectors, err := c.system(ctx)
 	if err != nil {
 		return err
 	}
@@ -51,9 +55,26 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
-	return c.spoolWhile(ctx, "agent", limits, log, func(ctx context.Context, readings *spool.Spool) error {
+	return c.spoolWhile(ctx, agentRole, limits, log, func(ctx context.Context, readings *spool.Spool) error {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)
-		(&agent.Agent{Machine: c.Machine, Period: c.Period, Collectors: collectors, Spool: readings, Log: log}).Run(ctx)
+		a := &agent.Agent{
+			Machine: c.Machine, Period: c.Period, Collectors: collectors, Host: agent.Linux{}, Spool: readings, Log: log,
+		}
+		a.Run(ctx)
 		return nil
 	})
+}
+
+// system returns the collectors that every agent has.
+func (c *agentCmd) system(ctx context.Context) ([]agent.Collector, error) {
+	dir, err := c.folder(agentRole)
+	if err != nil {
+		return nil, err
+	}
+	disk, err := agent.Disk(c.Disk, filepath.Join(dir, "mount"))
+	if err != nil {
+		return nil, err
+	}
+	processors, err := agent.Processors(ctx, c.Period.Std())
+	return append(processors, disk), err
 }

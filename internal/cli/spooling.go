@@ -55,7 +55,9 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 		return err
 	}
 	defer archive.Close()
-	readings, err := spool.Open(spool.Config{Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, Log: log})
+	readings, err := spool.Open(spool.Config{
+		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
+	})
 	if err != nil {
 		return err
 	}

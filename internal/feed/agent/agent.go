@@ -5,9 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"log/slog"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ type Agent struct {
 	Machine    string
 	Period     client.Duration
 	Collectors []Collector
+	Host       Host
 	Spool      *spool.Spool
 	Log        *slog.Logger
 
@@ -33,27 +35,34 @@ type Agent struct {
 
 type state struct {
 	// busy is locked while the collector runs, which may be for ever on a dead file system.
-	busy sync.Mutex
-	// resumed is set once this process has numbered a reading.
-	resumed bool
+	busy    sync.Mutex
 	failing bool
 }
 
 // Run takes readings at every tick until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
+	defer a.Stop()
 	period := int64(a.Period)
-	// Each machine has its own phase, so that a federation does not write all at once.
-	name := fnv.New32a()
-	name.Write([]byte(a.Machine))
-	phase := int64(name.Sum32()) % max(period/4, 1)
-	next := func() int64 { return model.Floor(time.Now().UnixMilli(), period) + period + phase }
-	tick := next()
-	a.Announce(tick)
-	for ; sleep.Until(ctx, time.UnixMilli(tick)) == nil; tick = next() {
-		// The clock may have been set, or the machine suspended, during the wait.
-		a.Tick(ctx, model.Floor(time.Now().UnixMilli(), period)+phase)
+	// Each agent has its own phase, so that a federation does not write all at once. It is not derived
+	// from the name: the readings of two clones must differ, or neither would learn of the other.
+	phase := rand.Int64N(max(period/4, 1))
+	last := model.Floor(a.Host.Now().Wall, period)
+	a.Announce(last + period + phase)
+	for ctx.Err() == nil {
+		now := a.Host.Now().Wall
+		if wait := last + period + phase - now; wait > 0 && now >= last {
+			_ = sleep.For(ctx, min(time.Duration(wait)*time.Millisecond, a.glance())) // the loop tests ctx
+			continue
+		}
+		last = model.Floor(now, period)
+		reapOrphans()
+		a.Tick(ctx, last+phase)
 	}
 }
+
+// glance is the longest wait between two looks at the wall clock. No timer notices that the clock was
+// set, or the machine suspended.
+func (a *Agent) glance() time.Duration { return min(time.Second, a.Period.Std()/8) }
 
 // Announce has new sources declared ahead of their first reading, which is due at time t. Afterwards
 // only an administrator could declare them from that reading on.
@@ -61,7 +70,7 @@ func (a *Agent) Announce(t int64) {
 	// If the spool cannot be written, the first tick says so.
 	_ = a.Spool.Update(func(tx *spool.Tx) {
 		for _, collector := range a.Collectors {
-			if source, err := tx.Source(a.Machine, collector.Metric, a.Period); err == nil && source.Epoch == 0 {
+			if source, err := a.source(tx, collector); err == nil && source.Epoch == 0 {
 				tx.Restart(source, t)
 			}
 		}
@@ -70,29 +79,25 @@ func (a *Agent) Announce(t int64) {
 
 // Tick takes the readings scheduled for time t, and makes them durable.
 func (a *Agent) Tick(ctx context.Context, t int64) {
+	now := a.Host.Now()
 	values := a.collect(ctx)
 	if ctx.Err() != nil {
 		return
+	}
+	if a.Host.Now().Up-now.Up > int64(a.Period) { // frozen or suspended meanwhile: they may be of a later time
+		values = slices.Repeat([]float64{math.NaN()}, len(values))
 	}
 	var behind int64
 	var failed error
 	err := a.Spool.Update(func(tx *spool.Tx) {
 		for i, collector := range a.Collectors {
-			source, err := tx.Source(a.Machine, collector.Metric, a.Period)
-			switch {
-			case err != nil:
-				failed = err
-				continue
-			case t < source.Next:
+			source, err := a.source(tx, collector)
+			if err == nil && a.resume(tx, source, t, now) {
+				err = tx.Take(source, t, values[i])
+			} else if err == nil {
 				behind = max(behind, source.Next-t)
-				continue
-			case source.Broken:
-				tx.Restart(source, t)
-			case !a.states[i].resumed || t-source.Next >= int64(a.Period):
-				tx.Pause(source, t)
 			}
-			a.states[i].resumed = true
-			failed = errors.Join(failed, tx.Take(source, t, values[i]))
+			failed = errors.Join(failed, err)
 		}
 	})
 	if err = errors.Join(err, failed); err != nil {
@@ -102,6 +107,19 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		a.Log.Warn("taking no readings until the clock has passed the last slot used", "for", client.Duration(behind))
 	}
 	a.waiting = behind > int64(a.Period)
+}
+
+// source returns a collector's source, with the hold and the limit that it needs now.
+func (a *Agent) source(tx *spool.Tx, collector Collector) (*spool.Source, error) {
+	source, err := tx.Source(a.Machine, collector.Metric, a.Period)
+	if err != nil {
+		return nil, err
+	}
+	source.Interval = a.Period
+	if collector.Capacity != nil && collector.Capacity() != nil {
+		tx.Widen(collector.Metric, *collector.Capacity())
+	}
+	return source, nil
 }
 
 // collect runs the collectors side by side. The value of one that fails or is late is NaN.

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,7 +20,11 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-const period = 30_000
+const (
+	period = 30_000
+	// year is in slots.
+	year = 365 * model.Day / period
+)
 
 // machine is an agent with one collector, whose clock the test moves through the recent past.
 type machine struct {
@@ -31,7 +36,33 @@ type machine struct {
 	agent   *agent.Agent
 	origin  int64
 	next    atomic.Int64
+	// The kernel's boots are numbered. This one began at bootTime, and has been suspended for a while.
+	boot, bootTime, suspended, wall int64
+	shuttingDown                    bool
 }
+
+func (m *machine) Now() agent.Moment {
+	up := m.wall - m.bootTime
+	return agent.Moment{Wall: m.wall, Boot: fmt.Sprint(m.boot), Up: up, Awake: up - m.suspended}
+}
+
+func (m *machine) ShuttingDown() bool { return m.shuttingDown }
+
+func (m *machine) restart() {
+	m.agent.Stop()
+	m.Stop()
+	m.start()
+}
+
+// reboot ends the agent, and starts the kernel again in the middle of a slot.
+func (m *machine) reboot(orderly bool, slot int64) {
+	m.shuttingDown = orderly
+	m.restart()
+	m.boot, m.bootTime, m.suspended, m.shuttingDown = m.boot+1, m.origin+slot*period+period/2, 0, false
+}
+
+// setClock moves the wall clock by some slots.
+func (m *machine) setClock(slots int64) { m.bootTime += slots * period }
 
 func (m *machine) start() {
 	m.Forwarder = feedtest.Forward(m.t, m.config, m.link.Client(m.t, m.cluster.URLs()))
@@ -42,7 +73,7 @@ func (m *machine) start() {
 		return 0, errors.New("the batch system does not answer")
 	}
 	m.agent = &agent.Agent{
-		Machine: m.t.Name(), Period: period, Spool: m.Spool, Log: feedtest.Log(m.t),
+		Machine: m.t.Name(), Period: period, Host: m, Spool: m.Spool, Log: feedtest.Log(m.t),
 		Collectors: []agent.Collector{{Metric: "jobs", Read: read}},
 	}
 }
@@ -51,7 +82,8 @@ func (m *machine) start() {
 func (m *machine) take(slot int64, values string) {
 	for i, c := range values {
 		m.next.Store(int64(c))
-		m.agent.Tick(m.t.Context(), m.origin+(slot+int64(i))*period+4000)
+		m.wall = m.origin + (slot+int64(i))*period + 4000
+		m.agent.Tick(m.t.Context(), m.wall)
 	}
 }
 
@@ -91,14 +123,73 @@ var stories = map[string]func(*machine){
 			m.t.Errorf("%d readings are certainly absent, want 4", held.AtLeast)
 		}
 	},
-	"a restart is a pause": func(m *machine) {
+	"a restart of the agent is a gap": func(m *machine) {
 		m.take(0, "123")
 		m.Stop()
 		m.start()
 		m.take(6, "45")
-		if held := m.expect("123...45?"); held.Runs[len(held.Runs)-1].Epoch != m.origin {
-			m.t.Errorf("the epoch changed: %+v", held.Runs)
+		if held := m.expect("123###45?"); held.Runs[len(held.Runs)-1].Epoch != m.origin || held.AtLeast != 3 {
+			m.t.Errorf("the epoch changed, or the gap is not full: %+v", held)
 		}
+	},
+	"a frozen agent is a gap": func(m *machine) {
+		m.take(0, "12")
+		m.take(4, "3")
+		m.expect("12##3?")
+	},
+	"a shutdown is a pause, and the boot a gap": func(m *machine) {
+		m.take(0, "12")
+		m.reboot(true, 5)
+		m.take(7, "34")
+		m.expect("12...##34?")
+	},
+	"a crash, or a stop long before the shutdown, is unknown": func(m *machine) {
+		m.take(0, "12")
+		m.reboot(false, 5)
+		m.take(7, "34")
+		m.expect("12?????34?")
+	},
+	"a shutdown that did not happen is a gap": func(m *machine) {
+		m.take(0, "12")
+		m.shuttingDown = true
+		m.restart()
+		m.take(5, "3")
+		m.expect("12###3?")
+	},
+	"a suspension is a pause": func(m *machine) {
+		m.take(0, "12")
+		m.suspended += 3 * period
+		m.take(5, "34")
+		m.expect("12...34?")
+	},
+	"a suspension while the agent was away is unknown": func(m *machine) {
+		m.take(0, "12")
+		m.suspended += 2 * period
+		m.take(6, "34")
+		m.expect("12????34?")
+	},
+	"a disk rolled back to a shutdown": func(m *machine) {
+		m.take(0, "12")
+		m.reboot(true, 2)
+		rollBack := m.snapshot()
+		m.take(3, "34")
+		m.Drained()
+		rollBack()
+		m.reboot(false, 7)
+		m.take(8, "56")
+		m.expect("12#34??#56?")
+	},
+	"a disk rolled back, of which the archive knows nothing": func(m *machine) {
+		m.take(0, "12")
+		m.Drained()
+		m.link.Down.Store(true)
+		rollBack := m.snapshot()
+		m.take(2, "34")
+		rollBack()
+		m.reboot(false, 5)
+		m.link.Down.Store(false)
+		m.take(6, "56")
+		m.expect("12????56?")
 	},
 	"restarts without a link": func(m *machine) {
 		m.link.Down.Store(true)
@@ -109,7 +200,7 @@ var stories = map[string]func(*machine){
 		}
 		m.take(9, "2")
 		m.link.Down.Store(false)
-		m.expect("1#.1#.1#.2?")
+		m.expect("1##1##1##2?")
 	},
 	"a lost spool is a new epoch": func(m *machine) {
 		m.take(0, "123")
@@ -131,12 +222,14 @@ var stories = map[string]func(*machine){
 		m.link.Down.Store(true)
 		m.take(5, "67")
 		rollBack()
+		m.suspended += 7 * period
 		// The archive would take the fourth of these as number 6, after a pause.
 		m.take(9, "1x3456")
 		m.link.Down.Store(false)
 		m.expect("12345????1#3456?")
 		m.Stop()
 		m.start()
+		m.suspended += period
 		m.take(16, "7")
 		m.expect("12345????1#3456.7?")
 	},
@@ -146,6 +239,7 @@ var stories = map[string]func(*machine){
 		m.take(2, "x")
 		m.Drained()
 		rollBack()
+		m.suspended += 3 * period
 		m.take(5, "34")
 		m.expect("12#??34?")
 	},
@@ -187,8 +281,43 @@ var stories = map[string]func(*machine){
 	},
 	"a clock that steps forward": func(m *machine) {
 		m.take(0, "12")
+		m.setClock(3)
 		m.take(5, "34")
-		m.expect("12...34?")
+		m.expect("12???34?")
+	},
+	"a clock that is a year ahead, and comes back without a link": func(m *machine) {
+		m.take(0, "12")
+		m.link.Down.Store(true)
+		m.setClock(year)
+		m.take(year+2, "99")
+		m.restart()
+		m.setClock(-year)
+		m.take(4, "34")
+		m.link.Down.Store(false)
+		m.expect("12??34?")
+	},
+	"a clock that is a little ahead, so that its readings are saved": func(m *machine) {
+		m.take(0, "12")
+		m.setClock(4)
+		m.take(6, "9")
+		m.Drained()
+		m.setClock(-4)
+		m.take(3, "345")
+		m.Drained()
+		m.take(6, "6")
+		m.Drained()
+		m.take(7, "78")
+		m.expect("12?345978?")
+	},
+	"a first start that is a year ahead": func(m *machine) {
+		m.link.Down.Store(true)
+		m.take(year, "99")
+		m.link.Down.Store(false)
+		m.Drained()
+		m.reboot(false, 0)
+		m.origin = model.Floor(time.Now().UnixMilli(), period) + 2*period
+		m.take(0, "12")
+		m.expect("12?")
 	},
 	"a full spool is a gap": func(m *machine) {
 		m.take(0, "1")

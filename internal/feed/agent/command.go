@@ -16,7 +16,9 @@ import (
 // Command returns a collector that runs a bash command, which must succeed and print one number.
 // A pipeline fails if any part of it does: otherwise "squeue | wc -l" would turn a failure into 0.
 func Command(metric, command string, most *client.Float) Collector {
-	return Collector{metric, upTo(most), func(ctx context.Context) (float64, error) {
+	return Collector{Metric: metric, Limits: upTo(most), Read: func(ctx context.Context) (float64, error) {
+		commands.RLock()
+		defer commands.RUnlock()
 		var out, complaint head
 		cmd := exec.CommandContext(ctx, "bash", "-o", "pipefail", "-c", command)
 		cmd.Stdout, cmd.Stderr = &out, &complaint

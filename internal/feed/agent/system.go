@@ -5,13 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/cpu"
-	"github.com/shirou/gopsutil/v4/disk"
 	"github.com/shirou/gopsutil/v4/load"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -29,53 +31,83 @@ type Collector struct {
 	Metric string
 	Limits spool.Limits
 	Read   func(context.Context) (float64, error)
+	// Capacity, if set, returns the most that the last reading could have been, or nil before the first.
+	Capacity func() *client.Float
 }
 
 // upTo returns the limits of a metric that cannot be negative.
 func upTo(most *client.Float) spool.Limits { return spool.Limits{Min: new(client.Float(0)), Max: most} }
 
-// System returns the collectors of free CPUs, of load, and of free space on the file system that
-// holds path.
-func System(ctx context.Context, path string, period time.Duration) ([]Collector, error) {
-	cpus, err := cpu.CountsWithContext(ctx, true)
+// gauge returns the collector of the free part of something that may grow.
+func gauge(metric string, measure func(context.Context) (free, capacity float64, err error)) Collector {
+	var last atomic.Pointer[client.Float]
+	return Collector{Metric: metric, Limits: upTo(nil), Capacity: last.Load, Read: func(ctx context.Context) (float64, error) {
+		free, capacity, err := measure(ctx)
+		if err == nil {
+			last.Store(new(client.Float(capacity)))
+		}
+		return free, err
+	}}
+}
+
+// Processors returns the collectors of free CPUs and of load.
+func Processors(ctx context.Context, period time.Duration) ([]Collector, error) {
+	online, err := cpuTimes(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("counting the CPUs: %w", err)
 	}
-	space, err := disk.UsageWithContext(ctx, path)
-	if err != nil {
-		return nil, fmt.Errorf("--disk %s: %w: name a folder on the file system to watch", path, err)
-	}
-	return []Collector{
-		{FreeCPUs, upTo(new(client.Float(cpus))), func(ctx context.Context) (float64, error) {
-			return idleCPUs(ctx, cpus, min(time.Second, period/4))
-		}},
-		{DiskFree, upTo(new(client.Float(space.Total))), func(ctx context.Context) (float64, error) {
-			space, err := disk.UsageWithContext(ctx, path)
-			if err != nil {
-				return 0, err
-			}
-			return float64(space.Free), nil
-		}},
-		{Load, upTo(nil), func(ctx context.Context) (float64, error) {
-			average, err := load.AvgWithContext(ctx)
-			if err != nil {
-				return 0, err
-			}
-			return average.Load1, nil
-		}},
-	}, nil
+	free := gauge(FreeCPUs, func(ctx context.Context) (float64, float64, error) {
+		before, err := cpuTimes(ctx)
+		if err != nil {
+			return 0, 0, err
+		}
+		if err := sleep.For(ctx, min(time.Second, period/4)); err != nil {
+			return 0, 0, err
+		}
+		after, err := cpuTimes(ctx)
+		if err != nil {
+			return 0, 0, err
+		}
+		idle, err := idleCPUs(before, after)
+		return idle, float64(len(after)), err
+	})
+	free.Limits = upTo(new(client.Float(len(online))))
+	return []Collector{free, {Metric: Load, Limits: upTo(nil), Read: func(ctx context.Context) (float64, error) {
+		average, err := load.AvgWithContext(ctx)
+		if err != nil {
+			return 0, err
+		}
+		return average.Load1, nil
+	}}}, nil
 }
 
-// idleCPUs returns how many CPUs' worth of time goes unused during a while.
-func idleCPUs(ctx context.Context, cpus int, while time.Duration) (float64, error) {
-	busy, err := cpu.PercentWithContext(ctx, while, false)
-	if err != nil {
-		return 0, err
+// cpuTimes returns the times of each CPU that is online.
+func cpuTimes(ctx context.Context) ([]cpu.TimesStat, error) {
+	times, err := cpu.TimesWithContext(ctx, true)
+	if err == nil && len(times) == 0 {
+		err = errors.New("the system reports no CPU times")
 	}
-	if len(busy) != 1 {
-		return 0, errors.New("the system reports no CPU times")
+	return times, err
+}
+
+// idleCPUs returns how many CPUs' worth of time went unused between two counts.
+func idleCPUs(before, after []cpu.TimesStat) (float64, error) {
+	if !slices.EqualFunc(before, after, func(a, b cpu.TimesStat) bool { return a.CPU == b.CPU }) {
+		return 0, errors.New("CPUs went online or offline during the reading")
 	}
-	return hundredths(float64(cpus) * (1 - busy[0]/100)), nil
+	sum := func(times []cpu.TimesStat) (idle, busy float64) {
+		for _, t := range times { // the time of guests is part of User and Nice
+			idle, busy = idle+t.Idle+t.Iowait, busy+t.User+t.Nice+t.System+t.Irq+t.Softirq+t.Steal
+		}
+		return idle, busy
+	}
+	idleBefore, busyBefore := sum(before)
+	idleAfter, busyAfter := sum(after)
+	idle, busy := max(idleAfter-idleBefore, 0), max(busyAfter-busyBefore, 0)
+	if idle+busy == 0 {
+		return 0, errors.New("the system's CPU times stand still")
+	}
+	return hundredths(float64(len(after)) * idle / (idle + busy)), nil
 }
 
 // hundredths drops digits that mean nothing and would not compress.

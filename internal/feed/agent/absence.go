@@ -1,0 +1,165 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Moment is what a machine's clocks say at one instant, in milliseconds.
+type Moment struct {
+	Wall int64 `json:"wall"`
+	// Boot is another at each start of the kernel, and empty if it is not known.
+	Boot string `json:"boot"`
+	// Up is the time since that start, and Awake the part of it in which the machine was not suspended.
+	// Setting the wall clock moves neither.
+	Up    int64 `json:"up"`
+	Awake int64 `json:"awake"`
+}
+
+// bootTime returns when the kernel started, by the wall clock as it is set at this moment.
+func (m Moment) bootTime() int64 { return m.Wall - m.Up }
+
+// Host tells what is happening to a machine.
+type Host interface {
+	Now() Moment
+	// ShuttingDown tells whether the machine is known to be powering off or restarting.
+	ShuttingDown() bool
+}
+
+// Linux is the machine on which the program runs.
+type Linux struct{}
+
+// Now implements [Host].
+func (Linux) Now() Moment {
+	var up, awake unix.Timespec
+	// Without these, no absence can be explained, and each is left unknown.
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake) != nil {
+		boot = nil
+	}
+	return Moment{time.Now().UnixMilli(), strings.TrimSpace(string(boot)), up.Nano() / 1e6, awake.Nano() / 1e6}
+}
+
+// ShuttingDown implements [Host]. Only systemd is asked.
+func (Linux) ShuttingDown() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	state, _ := exec.CommandContext(ctx, "systemctl", "is-system-running").Output() // it fails in that state
+	return strings.TrimSpace(string(state)) == "stopping"
+}
+
+// memo is what the agent keeps in the spool with each source.
+type memo struct {
+	// Moment is that of the last reading, or of the shutdown that followed it.
+	Moment
+	ShutDown bool `json:"shut_down,omitempty"`
+	// Jump describes the last forward step of the wall clock since the kernel started.
+	Jump jump `json:"jump,omitzero"`
+}
+
+// jump is how things stood before the wall clock stepped forward.
+type jump struct {
+	BootTime int64 `json:"boot_time"`
+	// Next is the first slot that was free.
+	Next int64 `json:"next"`
+}
+
+func recall(source *spool.Source) (m memo) {
+	if json.Unmarshal(source.Memo, &m) != nil {
+		return memo{}
+	}
+	return m
+}
+
+func (m memo) keep(source *spool.Source) {
+	source.Memo, _ = json.Marshal(m) // it has only numbers and text
+}
+
+func (m memo) sameBoot(now Moment) bool { return m.Boot != "" && m.Boot == now.Boot }
+
+// resume makes a source ready for its reading at time t. It returns false if that slot is used.
+func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) bool {
+	last, period := recall(source), int64(a.Period)
+	next := memo{Moment: now}
+	if last.sameBoot(now) {
+		next.Jump = last.Jump
+		if now.bootTime()-last.bootTime() > period {
+			next.Jump = jump{last.bootTime(), source.Next}
+		}
+	}
+	if t < source.Next {
+		// A clock that is set back to where it was before a jump shows that the jump was the mistake.
+		// Any other step back may be the mistake itself: the spool asks the archive about those.
+		if next.Jump == (jump{}) || t < next.Jump.Next || distance(now.bootTime(), next.Jump.BootTime) > period {
+			return false
+		}
+		tx.Rewind(source, next.Jump.Next, t)
+		next.Jump = jump{}
+	}
+	if source.Broken || t-source.Next >= period && !a.explain(tx, source, t, last, now) {
+		tx.Restart(source, t)
+	}
+	next.keep(source)
+	return true
+}
+
+// explain numbers the slots before t in which a reading was due and none was taken: as a gap where the
+// machine was up, and as a pause where it was off. It returns false if some of that time is unknown.
+func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, now Moment) bool {
+	period := int64(a.Period)
+	// With another period declared, the slots do not tell how many readings were due.
+	countable := source.Period == a.Period
+	switch {
+	case last.sameBoot(now):
+		awake := now.Awake - last.Awake
+		switch suspended := now.Up - last.Up - awake; {
+		case distance(now.bootTime(), last.bootTime()) > period/2: // the clock was set
+			return false
+		case suspended <= period/4 && countable:
+			tx.Lose(source, t)
+			return true
+		case suspended > period/4 && awake <= period+2*a.glance().Milliseconds():
+			tx.Pause(source, t) // it was awake no longer than between any two readings
+			return true
+		}
+	case last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable:
+		tx.Lose(source, min(model.Ceil(last.Wall, period), t))
+		if tx.Pause(source, now.bootTime()); now.Up-now.Awake <= period/4 {
+			tx.Lose(source, t)
+			return true
+		}
+	}
+	return false
+}
+
+// Stop records a shutdown of the machine, if that is why the agent stops. Only then can the time until
+// the next boot be a pause: after any other end, the machine may have run on for any part of it.
+func (a *Agent) Stop() {
+	if !a.Host.ShuttingDown() {
+		return
+	}
+	now := a.Host.Now()
+	// If the spool cannot be written, that time stays unknown.
+	_ = a.Spool.Update(func(tx *spool.Tx) {
+		for _, collector := range a.Collectors {
+			source, err := tx.Source(a.Machine, collector.Metric, a.Period)
+			if err != nil {
+				continue
+			}
+			if last := recall(source); last.sameBoot(now) && distance(now.Wall, last.Wall) < 2*int64(a.Period) {
+				memo{Moment: now, ShutDown: true}.keep(source)
+			}
+		}
+	})
+}
+
+func distance(a, b int64) int64 { return max(a-b, b-a) }

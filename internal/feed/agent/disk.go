@@ -1,0 +1,128 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+)
+
+// disk measures the file system of a folder. When that is not mounted, the kernel answers for the
+// one beneath, so disk keeps track of where it belongs.
+type disk struct {
+	path string
+	// mountPoint is the deepest that has been seen to hold the path. The file memory keeps it.
+	mountPoint, memory string
+	// mounts and fstab name the tables of what is mounted, and of what should be.
+	mounts, fstab string
+}
+
+var errUnmounted = errors.New("mount it, or name the folder where the file system to watch is mounted")
+
+// Disk returns the collector of the free space on the file system that holds path. It remembers that
+// file system in the file memory.
+func Disk(path, memory string) (Collector, error) {
+	return (&disk{path: path, memory: memory, mounts: "/proc/self/mountinfo", fstab: "/etc/fstab"}).collector()
+}
+
+func (d *disk) collector() (c Collector, err error) {
+	if d.path, err = filepath.Abs(d.path); err != nil {
+		return c, err
+	}
+	remembered, _ := os.ReadFile(d.memory) // there is none at the first start
+	d.mountPoint = string(remembered)
+	c = gauge(DiskFree, func(context.Context) (float64, float64, error) { return d.measure() })
+	if _, size, err := d.measure(); err == nil {
+		c.Limits = upTo(new(client.Float(size)))
+	} else if !errors.Is(err, errUnmounted) {
+		return c, fmt.Errorf("--disk %s: %w: name a folder on the file system to watch", d.path, err)
+	}
+	return c, nil
+}
+
+// measure returns the bytes that users can still write, and the size of the file system.
+func (d *disk) measure() (free, size float64, err error) {
+	var space unix.Statfs_t
+	failure := unix.Statfs(d.path, &space) // first, since it may set off an automount
+	if err := errors.Join(d.checkMount(), failure); err != nil {
+		return 0, 0, err
+	}
+	if space.Blocks == 0 {
+		return 0, 0, errors.New("its file system has no size")
+	}
+	// Bsize is only the preferred size of a transfer.
+	return float64(space.Bavail) * float64(space.Frsize), float64(space.Blocks) * float64(space.Frsize), nil
+}
+
+// checkMount fails if the path belongs on a file system that is not mounted.
+func (d *disk) checkMount() error {
+	mounted, err := column(d.mounts, 4)
+	if err != nil {
+		return err
+	}
+	listed, _ := column(d.fstab, 1) // many systems have none
+	for i := range listed {
+		if holds(listed[i], d.path) { // any other may be on a server that is dead
+			listed[i] = resolve(listed[i])
+		}
+	}
+	path := resolve(d.path)
+	found := deepest(mounted, path)
+	if expected := deepest(append(listed, d.mountPoint), path); len(expected) > len(found) {
+		return fmt.Errorf("nothing is mounted at %s: %w", expected, errUnmounted)
+	}
+	if found != d.mountPoint {
+		d.mountPoint = found
+		// Without the memory, only a restart while the file system is away could be misled.
+		_ = errors.Join(vfs.OS.MkdirAll(filepath.Dir(d.memory)), vfs.WriteFile(vfs.OS, d.memory, []byte(found)))
+	}
+	return nil
+}
+
+// resolve follows the links in as much of a path as exists.
+func resolve(path string) string {
+	resolved, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return filepath.Join(resolve(filepath.Dir(path)), filepath.Base(path))
+	} else if err != nil {
+		return path
+	}
+	return resolved
+}
+
+func holds(folder, path string) bool {
+	return filepath.IsAbs(folder) && strings.HasPrefix(path+"/", strings.TrimSuffix(folder, "/")+"/")
+}
+
+// deepest returns the longest of the folders that hold a path.
+func deepest(folders []string, path string) string {
+	folders = slices.DeleteFunc(folders, func(folder string) bool { return !holds(folder, path) })
+	return slices.MaxFunc(append(folders, "/"), func(a, b string) int { return len(a) - len(b) })
+}
+
+var octalEscape = regexp.MustCompile(`\\[0-3][0-7][0-7]`)
+
+// column returns the paths in one column of a table of mounts.
+func column(file string, index int) (paths []string, err error) {
+	table, err := os.ReadFile(file)
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Fields(line); len(fields) > index && !strings.HasPrefix(fields[0], "#") {
+			paths = append(paths, filepath.Clean(octalEscape.ReplaceAllStringFunc(fields[index], func(escape string) string {
+				code, _ := strconv.ParseUint(escape[1:], 8, 8) // the pattern allows only bytes
+				return string([]byte{byte(code)})
+			})))
+		}
+	}
+	return paths, err
+}
