@@ -46,18 +46,13 @@ func ExampleProducer() {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 
-	_, err = c.Declare(ctx, client.Declaration{Machines: []client.Machine{{
+	producer := c.NewProducer(client.ProducerConfig{Trouble: func(err error) { log.Print(err) }})
+	sources, err := producer.Declare(ctx, client.Machine{
 		Name: "app1", Site: "ayr",
 		Streams: map[string]client.Stream{"goroutines": {Period: client.Second, Min: new(client.Float(0))}},
-	}}})
-	if err != nil {
-		log.Print(err)
-		return
-	}
-	producer := c.NewProducer(client.ProducerConfig{Trouble: func(err error) { log.Print(err) }})
-	source, err := producer.Source("app1", "goroutines", client.Second)
+	})
 	if err == nil {
-		err = source.Sample(ctx, func(context.Context) (float64, error) { return float64(runtime.NumGoroutine()), nil })
+		err = sources["goroutines"].Sample(ctx, func(context.Context) (float64, error) { return float64(runtime.NumGoroutine()), nil })
 	}
 	log.Print("stopped sampling: ", err)
 

@@ -1,6 +1,10 @@
 package client
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
 
 const (
 	// Up to liveDepth readings of a source are live, if within liveAge of its newest.
@@ -26,7 +30,8 @@ type outbox struct {
 	stats ProducerStats
 	// turns holds, by lane, the sources that may have something to send.
 	turns [2][]*Source
-	loans int
+	// loans counts the batches on their way, and delays the sources that wait to offer facts again.
+	loans, delays int
 	// sealed stops new facts.
 	sealed  bool
 	changed chan struct{}
@@ -53,7 +58,7 @@ func (o *outbox) notify() {
 	}
 }
 
-func (o *outbox) idle() bool { return o.loans+len(o.turns[Live])+len(o.turns[Backlog]) == 0 }
+func (o *outbox) idle() bool { return o.loans+o.delays+len(o.turns[Live])+len(o.turns[Backlog]) == 0 }
 
 func (o *outbox) enqueue(s *Source, lane Lane) {
 	if s.queued[lane] {
@@ -68,8 +73,12 @@ func (o *outbox) enqueue(s *Source, lane Lane) {
 // addReading buffers r, and reports whether an older reading had to make room. A
 // source always keeps its newest, whose number shows the others as a gap.
 func (o *outbox) addReading(s *Source, r reading) (dropped bool) {
-	if dropped = o.stats.Waiting >= int64(o.limit) && len(s.waiting) > 0; dropped {
-		s.waiting = s.waiting[1:]
+	oldest := &s.waiting
+	if len(s.postponed) > 0 {
+		oldest = &s.postponed
+	}
+	if dropped = o.stats.Waiting >= int64(o.limit) && len(*oldest) > 0; dropped {
+		*oldest = (*oldest)[1:]
 		o.stats.Dropped++
 	} else {
 		o.stats.Waiting++
@@ -121,14 +130,36 @@ func (o *outbox) lend(lane Lane) *loan {
 	return l
 }
 
-// repay closes a loan, of which saved readings were saved and the others refused.
-func (o *outbox) repay(l *loan, saved int64) {
-	lent := int64(l.Readings())
-	o.stats.Waiting -= lent
+// repay closes a loan, of whose readings some were saved, some postponed, and the others refused.
+func (o *outbox) repay(l *loan, saved, postponed int64) {
+	settled := int64(l.Readings()) - postponed
+	o.stats.Waiting -= settled
 	o.stats.Saved += saved
-	o.stats.Refused += lent - saved
+	o.stats.Refused += settled - saved
 	o.loans--
 	o.notify()
+}
+
+// postpone takes back the fact of a loan that r refuses, and returns how many readings it has.
+func (o *outbox) postpone(l *loan, r Refusal) int64 {
+	if r.Run == nil {
+		s := l.markSources[*r.Mark]
+		s.mark = cmp.Or(s.mark, &l.Marks[*r.Mark])
+		return 0
+	}
+	s, run := l.runSources[*r.Run], l.Runs[*r.Run]
+	for i, value := range run.Values {
+		s.postponed = append(s.postponed, reading{run.Epoch, run.Seq + int64(i), run.Times[i], value})
+	}
+	return int64(len(run.Values))
+}
+
+// offerAgain ends a source's delay.
+func (o *outbox) offerAgain(s *Source) {
+	s.waiting, s.postponed, s.delayed = append(s.postponed, s.waiting...), nil, false
+	slices.SortFunc(s.waiting, func(a, b reading) int { return cmp.Compare(a.time, b.time) })
+	o.delays--
+	o.enqueue(s, Live)
 }
 
 func (l *loan) addMark(s *Source) {
@@ -139,26 +170,22 @@ func (l *loan) addMark(s *Source) {
 
 // addRuns adds readings as runs, one for each stretch of consecutive numbers.
 func (l *loan) addRuns(s *Source, readings []reading) {
-	times, values := make([]int64, len(readings)), make([]float64, len(readings))
-	first := 0
 	for i, r := range readings {
-		times[i], values[i] = r.time, r.value
-		if i+1 < len(readings) && readings[i+1].epoch == r.epoch && readings[i+1].seq == r.seq+1 {
-			continue
+		if i == 0 || !l.Runs[len(l.Runs)-1].Extend(r.epoch, r.seq, r.time, r.value) {
+			run := Run{Machine: s.machine, Metric: s.metric}
+			run.Extend(r.epoch, r.seq, r.time, r.value)
+			l.Runs, l.runSources = append(l.Runs, run), append(l.runSources, s)
 		}
-		l.Runs = append(l.Runs, Run{
-			Machine: s.machine, Metric: s.metric, Epoch: r.epoch, Seq: readings[first].seq,
-			Times: times[first : i+1], Values: values[first : i+1],
-		})
-		l.runSources, first = append(l.runSources, s), i+1
 	}
 }
 
-// subject describes the fact that r refuses.
-func (l *loan) subject(r Refusal) (s *Source, epoch int64, what string) {
+// subject describes the fact that r refuses, which begins at time t.
+func (l *loan) subject(r Refusal) (s *Source, epoch, t int64, what string) {
 	if r.Run == nil {
-		return l.markSources[*r.Mark], l.Marks[*r.Mark].Epoch, "a mark"
+		mark := l.Marks[*r.Mark]
+		return l.markSources[*r.Mark], mark.Epoch, mark.Through, "a mark"
 	}
 	run := l.Runs[*r.Run]
-	return l.runSources[*r.Run], run.Epoch, fmt.Sprintf("readings %d to %d", run.Seq, run.Seq+int64(len(run.Values))-1)
+	what = fmt.Sprintf("readings %d to %d", run.Seq, run.Seq+int64(len(run.Values))-1)
+	return l.runSources[*r.Run], run.Epoch, run.Times[0], what
 }

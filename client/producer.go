@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 )
 
 // ErrClosed is returned for a reading that comes after [Producer.Close].
@@ -19,15 +20,22 @@ type ProducerConfig struct {
 	// Trouble, if set, is told of each refusal, and of why delivery is held up.
 	// It may be called from two goroutines at once.
 	Trouble func(error)
+	// TrustSkips makes every slot that a source skips a pause. It saves calls of [Source.Idle], and is
+	// off because a program that stalls skips slots too. Set it if the program says Lose for each
+	// reading that it misses. See journal/true-pauses.md.
+	TrustSkips bool
 }
 
 // Producer numbers readings and delivers them in the background, the newest of
 // each source first. It keeps them in memory: if the program dies, those not yet
 // saved stay an unknown tail. It is safe for use by many goroutines.
 type Producer struct {
-	trouble func(error)
-	stop    context.CancelFunc
-	stopped chan struct{}
+	client     *Client
+	trouble    func(error)
+	trustSkips bool
+	now        func() instant
+	stop       context.CancelFunc
+	stopped    chan struct{}
 
 	mu sync.Mutex
 	outbox
@@ -48,7 +56,10 @@ type ProducerStats struct {
 // NewProducer starts a producer. Close it to deliver the rest and stop it.
 func (c *Client) NewProducer(cfg ProducerConfig) *Producer {
 	ctx, stop := context.WithCancel(context.Background())
-	p := &Producer{trouble: cfg.Trouble, stop: stop, stopped: make(chan struct{})}
+	p := &Producer{
+		client: c, trouble: cfg.Trouble, trustSkips: cfg.TrustSkips, now: systemClock(),
+		stop: stop, stopped: make(chan struct{}),
+	}
 	p.limit = cmp.Or(cfg.Buffer, 1_000_000)
 	go func() {
 		defer close(p.stopped)
@@ -139,21 +150,57 @@ func (p producerQueue) Take(ctx context.Context, lane Lane) (Batch, error) {
 
 // settle reports a batch's refusals, and only then lets Flush return.
 func (p *Producer) settle(l *loan, result WriteResult) {
+	var postponed int64
+	var holdUp error
 	for _, r := range result.Refused {
-		source, epoch, what := l.subject(r)
+		source, epoch, t, what := l.subject(r)
 		err := fmt.Errorf("%s of %s on %s: %w", what, source.metric, source.machine, Errorf(422, r.Code, "%s", r.Message))
 		p.mu.Lock()
-		p.lost = cmp.Or(p.lost, err)
-		// The archive holds facts that this numbering cannot be squared with, so
-		// all its later readings might be refused too. A new epoch is free of them.
-		if r.Code == CodeConflict && source.counter.Epoch == epoch {
-			source.counter.Restart(source.counter.Next)
+		if now := p.now(); r.Code == CodeFuture && !source.isMistimed(t, now) {
+			postponed, holdUp = postponed+p.postpone(l, r), err
+			p.delay(source)
+		} else {
+			p.lost = cmp.Or(p.lost, err)
+			source.renumber(r.Code, epoch, now)
 		}
 		p.mu.Unlock()
 		p.report(err)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.lastTrouble = nil
-	p.repay(l, result.Saved)
+	if holdUp != nil || p.delays == 0 {
+		p.lastTrouble = holdUp
+	}
+	p.repay(l, result.Saved, postponed)
+}
+
+// futureDelay is how long facts that were refused as future wait, before they are sent again.
+const futureDelay = 5 * time.Second
+
+func (p *Producer) delay(s *Source) {
+	if s.delayed {
+		return
+	}
+	s.delayed = true
+	p.delays++
+	time.AfterFunc(futureDelay, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.offerAgain(s)
+	})
+}
+
+// renumber begins a new epoch if a refusal shows that the present one cannot go on.
+func (s *Source) renumber(code string, epoch int64, now instant) {
+	switch c := &s.counter; {
+	case code == CodeFuture && c.Next > now.wall+MaxAhead+int64(c.Period):
+		// The clock was ahead. The present slot may have been used before it jumped.
+		c.Next = 0
+		c.Restart(now.wall + int64(c.Period))
+		s.last, s.seen = now.wall, now
+	case code == CodeConflict && c.Epoch == epoch:
+		// The archive holds facts that this numbering cannot be squared with, so
+		// all its later readings might be refused too. A new epoch is free of them.
+		c.Restart(c.Next)
+	}
 }

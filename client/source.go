@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
@@ -19,11 +22,15 @@ type Source struct {
 
 	// The rest is guarded by the producer's mutex.
 	counter Counter
+	rhythm
 	// waiting holds the readings not yet sent, oldest first.
 	waiting []reading
 	// mark is the newest mark not yet sent, if there is one.
-	mark   *Mark
-	queued [2]bool // by lane
+	mark *Mark
+	// postponed holds the readings that were refused as future, until they are offered again.
+	postponed []reading
+	delayed   bool
+	queued    [2]bool // by lane
 }
 
 // Source begins a new epoch at the next slot. The present slot is left alone,
@@ -31,9 +38,53 @@ type Source struct {
 func (p *Producer) Source(machine, metric string, period Duration) (*Source, error) {
 	s, err := p.Resume(Counter{Machine: machine, Metric: metric, Period: period})
 	if err == nil {
-		s.counter.Restart(time.Now().UnixMilli() + int64(period))
+		s.last, s.seen = p.now().wall, p.now()
+		s.counter.Restart(s.last + int64(period))
 	}
 	return s, err
+}
+
+// Declare declares a machine, and returns a [Source] for each of its streams, by metric. A new stream
+// without a hold gets one of a period, so that totals can trust its pauses.
+func (p *Producer) Declare(ctx context.Context, m Machine) (map[string]*Source, error) {
+	known, err := p.streamsOf(ctx, m.Name)
+	if err != nil {
+		return nil, err
+	}
+	m.Streams = maps.Clone(m.Streams)
+	for metric, stream := range m.Streams {
+		if _, old := known[metric]; !old {
+			stream.Hold = cmp.Or(stream.Hold, stream.Period)
+			m.Streams[metric] = stream
+		}
+	}
+	if _, err := p.client.Declare(ctx, Declaration{Machines: []Machine{m}}); err != nil {
+		return nil, err
+	}
+	if known, err = p.streamsOf(ctx, m.Name); err != nil {
+		return nil, err
+	}
+	sources := map[string]*Source{}
+	for metric := range m.Streams {
+		stream := known[metric]
+		s, err := p.Source(m.Name, metric, stream.Period)
+		if err != nil {
+			return nil, err
+		}
+		s.hold = int64(stream.Hold)
+		s.counter.Restart(*cmp.Or(stream.Start, new(int64)))
+		sources[metric] = s
+	}
+	return sources, nil
+}
+
+// streamsOf returns the declared streams of a machine, if there is one.
+func (p *Producer) streamsOf(ctx context.Context, machine string) (map[string]Stream, error) {
+	listing, err := p.client.Machines(ctx, MatchMachines(machine))
+	if err != nil || len(listing.Machines) == 0 {
+		return nil, err
+	}
+	return listing.Machines[len(listing.Machines)-1].Streams, nil
 }
 
 // Resume goes on from a counter that is known to be current. With Epoch, Seq and
@@ -42,7 +93,11 @@ func (p *Producer) Resume(c Counter) (*Source, error) {
 	if c.Machine == "" || c.Metric == "" || c.Period <= 0 {
 		return nil, fmt.Errorf("a source needs a machine, a metric and a positive period: got %q, %q and %d ms", c.Machine, c.Metric, c.Period)
 	}
-	return &Source{producer: p, machine: c.Machine, metric: c.Metric, counter: c}, nil
+	s := &Source{producer: p, machine: c.Machine, metric: c.Metric, counter: c}
+	// For all that is known, the last reading was recorded when it was taken, and the clock was set since.
+	s.last = c.Next - int64(c.Period)
+	s.seen = instant{s.last, p.now().run}
+	return s, nil
 }
 
 // Counter returns the state of the source's numbering.
@@ -54,24 +109,21 @@ func (s *Source) Counter() Counter {
 
 // Record takes a reading, stamped with the beginning of the slot that holds t. It
 // never waits for the archive. It returns [ErrSlotUsed] if that slot is not free.
+//
+// If the program has fallen silent since its last reading, that time stays unknown. To make it a
+// pause, call [Source.Idle] first.
 func (s *Source) Record(t time.Time, value float64) error {
-	return s.update(func(c *Counter) error { return s.take(c.Tick(t.UnixMilli()), value) })
+	return s.update(func(c *Counter) error { return s.take(c.Tick(t.UnixMilli()), value, s.producer.now()) })
 }
 
 // RecordExact is like Record, but keeps t to the millisecond.
 func (s *Source) RecordExact(t time.Time, value float64) error {
-	return s.update(func(*Counter) error { return s.take(t.UnixMilli(), value) })
+	return s.update(func(*Counter) error { return s.take(t.UnixMilli(), value, s.producer.now()) })
 }
 
 // Lose says that the reading due at t could not be measured. It shows as a gap.
 func (s *Source) Lose(t time.Time) error {
-	return s.update(func(c *Counter) error {
-		mark, err := c.Lose(t.UnixMilli())
-		if err == nil {
-			s.producer.addMark(s, mark)
-		}
-		return err
-	})
+	return s.update(func(*Counter) error { return s.lose(t.UnixMilli(), s.producer.now()) })
 }
 
 // Idle says that the source is alive, and took nothing more before the slot that holds t.
@@ -84,27 +136,43 @@ func (s *Source) Idle(t time.Time) error {
 
 // Sample calls measure at the beginning of every slot and records its value, until
 // ctx ends or the producer closes. A measure that fails, or is not finite, leaves
-// a gap. After the clock steps back, Sample waits for it to pass the last slot.
+// a gap, and so do the slots that pass while it hangs or the program is frozen.
+// After the clock steps back, Sample waits for it to pass the last slot.
 func (s *Source) Sample(ctx context.Context, measure func(context.Context) (float64, error)) error {
 	for ctx.Err() == nil {
-		now := time.Now()
-		if wait := time.UnixMilli(s.Counter().Next).Sub(now); wait > 0 {
-			_ = sleep.For(ctx, min(wait, time.Second)) // the wall clock may step meanwhile
+		now := s.producer.now()
+		if wait := Duration(s.Counter().Next - now.wall); wait > 0 {
+			_ = sleep.For(ctx, min(wait.Std(), time.Second)) // the wall clock may step meanwhile
 			continue
+		}
+		if err := s.update(func(*Counter) error { s.catchUp(now); return nil }); err != nil {
+			return err
 		}
 		value, err := measure(ctx)
 		if err == nil {
-			err = s.Record(now, value)
+			err = s.update(func(c *Counter) error { return s.take(c.Tick(now.wall), value, now) })
 		}
 		if err == nil || ctx.Err() != nil {
 			continue
 		}
-		if errors.Is(s.Lose(now), ErrClosed) {
+		if errors.Is(s.update(func(*Counter) error { return s.lose(now.wall, now) }), ErrClosed) {
 			return ErrClosed
 		}
 		s.producer.report(fmt.Errorf("measuring %s on %s: %w", s.metric, s.machine, err))
 	}
 	return ctx.Err()
+}
+
+// catchUp accounts for the free slots before the present one, in each of which a reading was due.
+func (s *Source) catchUp(now instant) {
+	c := &s.counter
+	switch slots := (c.Tick(now.wall) - c.Next) / int64(c.Period); {
+	case slots == 0 || c.Next == 0:
+	case distance(now.offset(), s.seen.offset()) > int64(c.Period)/2:
+		c.Restart(now.wall) // the clock was set, or the machine suspended
+	default:
+		c.Seq, c.Next = c.Seq+slots, c.Tick(now.wall)
+	}
 }
 
 func (s *Source) update(change func(*Counter) error) error {
@@ -116,7 +184,21 @@ func (s *Source) update(change func(*Counter) error) error {
 	return change(&s.counter)
 }
 
-func (s *Source) take(t int64, value float64) error {
+// arrive prepares for a reading of time t. After a stall, a new epoch begins with it.
+func (s *Source) arrive(t int64, now instant) {
+	if t < s.counter.Next {
+		return
+	}
+	if !s.producer.trustSkips && s.stalled(&s.counter, t, now) {
+		s.counter.Restart(t)
+	}
+	s.note(t, now)
+}
+
+func (s *Source) take(t int64, value float64, now instant) error {
+	if !math.IsNaN(value) && !math.IsInf(value, 0) { // otherwise the counter refuses it
+		s.arrive(t, now)
+	}
 	run, err := s.counter.Take(t, value)
 	if err != nil {
 		return err
@@ -125,4 +207,13 @@ func (s *Source) take(t int64, value float64) error {
 		s.producer.lost = errDropped
 	}
 	return nil
+}
+
+func (s *Source) lose(t int64, now instant) error {
+	s.arrive(t, now)
+	mark, err := s.counter.Lose(t)
+	if err == nil {
+		s.producer.addMark(s, mark)
+	}
+	return err
 }

@@ -27,7 +27,7 @@ func (r *run) runProducers(running, requests context.Context, s *site) {
 
 // runProducer is one start of the program. It reports whether all went well.
 func (r *run) runProducer(running, requests context.Context, s *site) (ok bool) {
-	producer := r.failover.NewProducer(client.ProducerConfig{})
+	producer := r.failover.NewProducer(client.ProducerConfig{TrustSkips: true})
 	defer producer.Close(requests) // Every batch has been flushed, and its fate recorded.
 	var sources [len(metrics)]*client.Source
 	for range 1 + rand.N(30) {
