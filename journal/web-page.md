@@ -51,7 +51,7 @@ Both ends of a relative range used to move back to a whole step, so that buckets
 step of a week that dropped up to six days, the newest ones. Moving both outward to the step drops nothing, but adds up to a
 week that was not asked for, and can reach expired days. The command now answers the range as given. The page moves the ends
 outward by a fiftieth of the range at most, which for an automatic step is usually the whole step. The price is a last
-bucket that is still filling, and says so.
+bucket that is still filling, and says so. In the demo its band doubled every chart's scale, so it no longer sets one.
 
 A caption summed its buckets' missing readings: 240, under a total of 8. A second question with one bucket would give the
 right figure, but from another state of the archive than the chart. So it counts incomplete buckets.

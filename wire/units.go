@@ -78,7 +78,8 @@ func ParseTime(s string, now time.Time) (int64, error) {
 		return 0, fmt.Errorf("%.60q is not a time: write Unix milliseconds, RFC 3339 such as 2027-01-05T14:00:00Z, now or now-7d", s)
 	}
 	if date, ok := compactDate(s); ok {
-		return 0, fmt.Errorf("%q looks like a date, but a number is Unix milliseconds: write %s", s, date.Format(time.RFC3339))
+		return 0, fmt.Errorf(
+			"%q looks like a date, but a number is Unix milliseconds: write %s", s, date.Format(time.RFC3339))
 	}
 	if ms < 0 || ms > MaxTime {
 		return 0, fmt.Errorf("%.60q is outside the years 1970 to 9999: times are Unix milliseconds", s)

@@ -24,7 +24,7 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	listing, err := archive.Machines(ctx, c.Match)
+	listing, err := listMachines(ctx, archive, c.Match)
 	if err != nil {
 		return err
 	}

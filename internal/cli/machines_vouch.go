@@ -11,7 +11,7 @@ import (
 )
 
 type machinesVouchCmd struct {
-	From string `required:"" placeholder:"TIME" help:"The time from which the inventory has every machine that ran. 0 is all time."`
+	From string `required:"" placeholder:"TIME" help:"Every machine that ran since this time is declared. 0 is all time."`
 	Yes  bool   `help:"Make the change. Without this, it is only shown."`
 	Connection
 }
@@ -42,8 +42,8 @@ func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
 		_, err := fmt.Fprintln(console.Out, "Nothing to vouch for: no restore has left that time unknown.")
 		return err
 	case !c.Yes:
-		return usageError(errors.New("nothing is changed yet. Answers will take the declared machines for all that ran then. " +
-			"This cannot be undone: add --yes to go ahead"))
+		return usageError(errors.New("nothing is changed yet. Answers will take the declared machines " +
+			"for all that ran then. This cannot be undone: add --yes to go ahead"))
 	}
 	if _, err := archive.Declare(ctx, d); err != nil {
 		return err

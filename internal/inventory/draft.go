@@ -40,7 +40,8 @@ func (d *Draft) Declare(declaration *wire.Declaration) error {
 		d.changed[m.Name] = m
 	}
 	maps.Copy(d.newSites, sites)
-	if all := joinSpans(d.base.restored, slices.Concat(d.restored, declaration.Restored)); !slices.Equal(all, d.base.restored) {
+	all := joinSpans(d.base.restored, slices.Concat(d.restored, declaration.Restored))
+	if !slices.Equal(all, d.base.restored) {
 		d.restored = all
 	}
 	return nil

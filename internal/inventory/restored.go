@@ -57,7 +57,8 @@ func validateRestored(d *wire.Declaration) error {
 	}
 	for _, s := range d.Restored {
 		if s.From < 0 || s.From >= s.To || s.To > wire.MaxTime {
-			return wire.Invalidf(`"restored" has a span from %d to %d; give Unix milliseconds, with from before to`, s.From, s.To)
+			return wire.Invalidf(
+				`"restored" has a span from %d to %d; give Unix milliseconds, with from before to`, s.From, s.To)
 		}
 	}
 	return nil

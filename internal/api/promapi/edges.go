@@ -69,7 +69,8 @@ func (s *server) keepAfter1970(ctx context.Context, asker string, p *plan, at in
 		return at, err
 	}
 	start := int64(model.Forever)
-	if err := s.eachSource(ctx, asker, p, func(source *inventory.Source) { start = min(start, source.Start) }); err != nil {
+	err := s.eachSource(ctx, asker, p, func(source *inventory.Source) { start = min(start, source.Start) })
+	if err != nil {
 		return at, err
 	}
 	if start == model.Forever {
@@ -84,7 +85,8 @@ func (s *server) keepAfter1970(ctx context.Context, asker string, p *plan, at in
 		return at, nil
 	}
 	if start > 0 && int64(at.count-1)*at.step > start {
-		return at, wire.Invalidf("the first windows begin before 1970, and the last long after: shorten the window or the range")
+		return at, wire.Invalidf(
+			"the first windows begin before 1970, and the last long after: shorten the window or the range")
 	}
 	p.window = to
 	return at, nil
@@ -120,7 +122,9 @@ func (s *server) settled(ctx context.Context, asker string, p *plan, now int64) 
 // askSettled is ask for a plan that may reach the present. There, readings that are not yet due leave a
 // healthy site with a lower bound near zero, which would fire every "below" alert. So unless those
 // points are certain anyway, an instant is moved back until it is settled, and a range ends there.
-func (s *server) askSettled(ctx context.Context, asker string, p *plan, at instants, instant bool, answer *reply) (*wire.Answer, instants, error) {
+func (s *server) askSettled(
+	ctx context.Context, asker string, p *plan, at instants, instant bool, answer *reply,
+) (*wire.Answer, instants, error) {
 	native, err := s.ask(ctx, asker, p, at)
 	now, last := time.Now().UnixMilli(), at.at(at.count-1)-p.offset
 	if err != nil || last < now-longestAwaited-mostDelivery || at.first-p.offset > now+clockSlack {

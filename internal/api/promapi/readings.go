@@ -62,7 +62,7 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 
 	var answer reply
 	if incomplete > 0 {
-		answer.warn(`%d of %d sources have holes in the range; the matcher %s="missing" gives how many readings may be absent`,
+		answer.warn(`%d of %d sources have holes in the range; %s="missing" gives how many readings may be absent`,
 			incomplete, len(sources), partLabel)
 	}
 	slices.SortFunc(sources, func(a, b *source) int { return labels.Compare(a.labels, b.labels) })

@@ -24,10 +24,17 @@ func (*band) GetStyle() chartdraw.Style     { return chartdraw.Style{} }
 func (*band) Validate() error               { return nil }
 
 // extent returns the least and the greatest finite figure, or +Inf and -Inf if there is none.
+//
+// A last bucket that is still filling has a band so wide that it would flatten all the others. That
+// band may run off the chart, as long as some of it shows.
 func (b *band) extent() (lo, hi float64) {
 	lo, hi = math.Inf(1), math.Inf(-1)
-	for _, figures := range [][]float64{b.Series.Observed, b.Series.Lower, b.Series.Upper} {
-		for _, v := range figures {
+	s := b.Series
+	for i := range s.Observed {
+		if i == len(s.Observed)-1 && s.InTail[i] > 0 && lo <= hi && s.Lower[i] <= hi && s.Upper[i] >= lo {
+			break
+		}
+		for _, v := range [...]float64{s.Observed[i], s.Lower[i], s.Upper[i]} {
 			if !math.IsNaN(v) && !math.IsInf(v, 0) {
 				lo, hi = min(lo, v), max(hi, v)
 			}

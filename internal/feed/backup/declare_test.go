@@ -142,6 +142,23 @@ func TestExpiredDaysAreRefusedUntilAnOlderBackupIsRestored(t *testing.T) {
 	expectJoined(fresh)
 }
 
+// This sample of format 1 has a horizon, across which its one source pauses until a new epoch. Its names end in spaces.
+func TestFormat1WithAHorizon(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3).Client()
+	file, err := os.ReadFile("testdata/format1-horizon.backup")
+	check(t, err)
+	restore(t, c, file)
+	q := client.Query{Metric: "jobs", Match: `site="north "`, Over: "avg", From: t0 + 4*model.Day, To: t0 + 6*model.Day + 3*model.Hour}
+	if a, err := c.Query(t.Context(), q); err != nil || !a.Complete || a.Stored != 3 {
+		t.Errorf("from the horizon on: %+v, %v", a, err)
+	}
+	q.From--
+	if _, err := c.Query(t.Context(), q); !client.HasCode(err, client.CodeExpired) {
+		t.Errorf("from before the horizon: %v", err)
+	}
+}
+
 // The sample of format 2 has every field of a listing set.
 func TestFormat2(t *testing.T) {
 	t.Parallel()
@@ -149,7 +166,8 @@ func TestFormat2(t *testing.T) {
 		Name: "n1", Site: "ayr", Labels: map[string]string{"gpu": "a100"}, Start: new(int64(t0)), End: new(int64(t0 + model.Day)),
 		Streams: map[string]client.Stream{"jobs": {
 			Period: client.Hour, Hold: 2 * client.Hour, Start: new(int64(t0)), History: new(int64(t0 - model.Day)),
-			Min: new(client.Float(0)), Max: new(client.Float(64)), Lowest: new(client.Float(-1)), Highest: new(client.Float(65)),
+			Waiting: new(int64(t0 - 2*model.Day)),
+			Min:     new(client.Float(0)), Max: new(client.Float(64)), Lowest: new(client.Float(-1)), Highest: new(client.Float(65)),
 		}},
 	}
 	c := nodetest.Start(t, 3).Client()

@@ -133,7 +133,8 @@ func newFileReader(in io.Reader) (*fileReader, error) {
 		return nil, errors.New("this is not a Lacuna backup: give a file that lacuna backup wrote, unpacked")
 	}
 	if v := binary.LittleEndian.Uint32(start[len(magic):]); v < 1 || v > version {
-		return nil, fmt.Errorf("the backup is of format %d, and this program reads up to format %d: use a newer lacuna", v, version)
+		return nil, fmt.Errorf(
+			"the backup is of format %d, and this program reads up to format %d: use a newer lacuna", v, version)
 	}
 	kind, packed, err := r.next()
 	if err != nil {

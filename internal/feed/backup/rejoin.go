@@ -44,7 +44,8 @@ func restate(p pause, archive []stretch) (anchors []anchor, agrees bool) {
 
 // rejoin restates a pause of a source that the archive has refused, for the reason given.
 func (r *restorer) rejoin(ctx context.Context, p pause, period int64, reason error) error {
-	selection := client.Selection{Metric: p.Metric, From: r.horizon, To: client.MaxTime, Match: client.MatchMachines(p.Machine)}
+	match := client.MatchMachines(p.Machine)
+	selection := client.Selection{Metric: p.Metric, From: r.horizon, To: client.MaxTime, Match: match}
 	readings, err := r.client.Readings(ctx, selection)
 	if err != nil {
 		return err

@@ -107,7 +107,8 @@ func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progr
 		return restored, err
 	}
 	if restored.Held = *file.totals; r.refused.count > 0 {
-		return restored, fmt.Errorf("%d readings are restored, but the archive refused %d machines, runs or marks; the first is %w",
+		return restored, fmt.Errorf(
+			"%d readings are restored, but the archive refused %d machines, runs or marks; the first is %w",
 			r.saved, r.refused.count, r.refused.first)
 	}
 	restored.Expired = restored.Held.Readings - r.saved

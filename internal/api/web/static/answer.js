@@ -51,7 +51,7 @@ async function buckets(view, signal) {
   const ms = parseDuration(step);
   const round = grain(to - from, ms);
   if (view.from.startsWith("now")) from = floor(from, round);
-  if (view.to.startsWith("now")) to = Math.min(floor(to + round - 1, round), now);
+  if (view.to.startsWith("now")) to = Math.min(floor(to + round - 1, round), floor(now + 999, 1000));
   if ((to - from) / ms > mostBuckets) {
     throw new Error(`a chart has at most ${format.count(mostBuckets)} buckets; choose a longer step, or none`);
   }
