@@ -31,6 +31,18 @@ func (x *stepper) fail() {
 		}
 		x.may("crashes, resumes on its disk", nobody, 0)
 	}
+	backedUp := s.replicas[0].hasBackup || s.replicas[1].hasBackup || s.replicas[2].hasBackup || s.former.hasBackup
+	if s.used.rollbacks < x.rollbacks && !backedUp && (o.mode == serving || x.backupsMidStart) {
+		x.try()
+		x.r.hasBackup, x.r.backup = true, o.disk
+		for k, l := range o.links {
+			x.r.links[k].backup = l.linkDisk
+		}
+		x.may("has its disk copied", nobody, 0)
+	}
+	if x.moves && x.fenceOuts > 0 && s.stage == notMoved {
+		return
+	}
 	if s.used.restarts < x.restarts && (o.mode != started || o.wasServing) {
 		x.try()
 		x.after.used.restarts++
@@ -45,15 +57,6 @@ func (x *stepper) fail() {
 		x.erase()
 		x.r.mode, x.r.damaged = started, true
 		x.may("IS WIPED", nobody, 0)
-	}
-	backedUp := s.replicas[0].hasBackup || s.replicas[1].hasBackup || s.replicas[2].hasBackup || s.former.hasBackup
-	if s.used.rollbacks < x.rollbacks && !backedUp && (o.mode == serving || x.backupsMidStart) {
-		x.try()
-		x.r.hasBackup, x.r.backup = true, o.disk
-		for k, l := range o.links {
-			x.r.links[k].backup = l.linkDisk
-		}
-		x.may("has its disk copied", nobody, 0)
 	}
 	if o.hasBackup && x.mayLoseData() {
 		x.try()

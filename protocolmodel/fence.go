@@ -178,7 +178,7 @@ func (x *stepper) exclude(k int, got reply) {
 		}
 	}
 	j := peerOf(x.i, 1-k)
-	if x.staysDead && !x.after.replicas[j].newHolder && x.after.outcast(j) && x.after.linkBack(j, 0).excluded && x.after.linkBack(j, 1).excluded {
+	if x.staysDead && !x.after.replicas[j].newHolder && x.after.outcast(j) && x.after.excluded(j) && (!x.moves || j == 0) {
 		x.after.replicas[j].dead = true
 	}
 }

@@ -2,7 +2,8 @@ package main
 
 // In a case with a move, the first seat passes from its former holder, A, to a new one, D. Each node
 // learns of that when it likes, and an old disk makes it forget again. A node deals only with the
-// holder that it believes in.
+// holder that it believes in. To keep a case with fence-outs small, the move comes once some replica is
+// excluded, and every other fault after that.
 
 // newGeneration is the ticket of the new holder's empty disk. Every ticket of the former holder is lower.
 const newGeneration ticket = 4 * rounds
@@ -29,11 +30,15 @@ func (c *config) awaitsFormer(r *replica) bool {
 	return r.awaiting && !r.released && c.variant != moveIsAWipe
 }
 
+// excluded tells whether both peers exclude replica i.
+func (s *state) excluded(i int) bool { return s.linkBack(i, 0).excluded && s.linkBack(i, 1).excluded }
+
 // moveSeat is the inventory's part. It has seen both other replicas serve.
 func (x *stepper) moveSeat() {
 	s := x.before
 	d, b, c := &s.replicas[0], &s.replicas[1], &s.replicas[2]
-	if x.moves && s.stage == notMoved && b.mode == serving && c.mode == serving {
+	due := x.moves && s.stage == notMoved && (x.fenceOuts == 0 || s.excluded(0) || s.excluded(1) || s.excluded(2))
+	if due && b.mode == serving && c.mode == serving {
 		x.try()
 		x.after.stage, x.after.former = formerNamed, *d
 		x.after.replicas[0] = replica{}
