@@ -56,6 +56,7 @@ func (x *stepper) fail() {
 		x.r.crash()
 		x.erase()
 		x.r.mode, x.r.damaged = started, true
+		x.noteForgetting()
 		x.may("IS WIPED", nobody, 0)
 	}
 	if o.hasBackup && x.mayLoseData() {
@@ -67,6 +68,7 @@ func (x *stepper) fail() {
 			x.r.links[k].linkDisk, x.r.links[k].backup = l.backup, linkDisk{}
 		}
 		x.r.mode, x.r.damaged = started, true
+		x.noteForgetting()
 		x.may("STARTS ON THE OLD COPY", nobody, 0)
 	}
 }

@@ -2,8 +2,10 @@ package main
 
 // In a case with a move, the first seat passes from its former holder, A, to a new one, D. Each node
 // learns of that when it likes, and an old disk makes it forget again. A node deals only with the
-// holder that it believes in. To keep a case with fence-outs small, the move comes once some replica is
-// excluded, and every other fault after that.
+// holder that it believes in, so what is sent to A arrives before its sender has learnt, or never.
+//
+// To keep a case with fence-outs small, the move comes once some replica is excluded, and
+// every other fault after that.
 
 // newGeneration is the ticket of the new holder's empty disk. Every ticket of the former holder is lower.
 const newGeneration ticket = 4 * rounds
@@ -117,7 +119,8 @@ func (x *stepper) startWithWitness(k int) {
 	if !o.wasServing || !o.newHolder || o.mode != started || !x.before.talks(x.i, k) || p.mode != serving {
 		return
 	}
-	if back.known > o.formerTicket && x.variant != anyWitness || back.void > o.since || p.ticket < o.formerKnown[k] {
+	knowsLaterLife := back.known > o.formerTicket || back.void > o.since
+	if knowsLaterLife && x.variant != anyWitness || p.ticket < o.formerKnown[k] {
 		return
 	}
 	x.try()
@@ -147,9 +150,20 @@ func (s *state) forgetFormersMessages() {
 			return
 		}
 	}
-	for i := 1; i < len(s.replicas) && s.former.moved; i++ {
-		r := &s.replicas[i]
-		r.earlyTicket, r.earlyOffers, r.earlyHaves = 0, 0, 0
-	}
 	s.former.offers, s.former.haves, s.former.fences = [tickets]facts{}, [tickets]facts{}, [tickets / 8]uint8{}
+}
+
+// noteForgetting follows the loss of a disk that had the move.
+func (x *stepper) noteForgetting() {
+	if x.i != 0 && x.old.moved && !x.r.moved {
+		x.r.forgotMoveAt = x.old.highest + 1
+	}
+}
+
+// firstTicketHeard returns the lowest ticket of the messages that reach the holder whom r believes in.
+func (r *replica) firstTicketHeard() ticket {
+	if r.moved {
+		return 0
+	}
+	return r.forgotMoveAt
 }

@@ -96,15 +96,14 @@ type core struct {
 	// arrive never, late, out of order or many times.
 	offers, haves [tickets]facts
 	fences        [tickets / 8]uint8
-	// The last ticket under which the replica spoke to the former holder, and what it said under that.
-	earlyTicket             ticket
-	earlyOffers, earlyHaves facts
+	// What was sent under a ticket below this may have been for the new holder, and so never reaches the former.
+	forgotMoveAt ticket
 
 	// Only the checker knows these.
 	highest       ticket
 	damaged, dead bool
 	newHolder     bool
-	_             [7]uint8
+	_             [1]uint8
 }
 
 // The phases of a query.

@@ -52,8 +52,8 @@ func (x *stepper) stepsOf(s *state, i int) {
 	}
 	x.write()
 	for k := range x.old.links {
-		x.takeOffersAndHaves(k)
 		if s.talks(i, k) {
+			x.takeOffersAndHaves(k)
 			x.recordFence(k)
 			x.hearOfVoid(k)
 			x.hearOfFenceOut(k)
@@ -118,7 +118,7 @@ func (x *stepper) voting() bool {
 func (c *config) announce(s *state, i int, offers, haves facts) {
 	r := &s.replicas[i]
 	var offered, had facts
-	for t := range r.highest + 1 {
+	for t := r.firstTicketHeard(); t <= r.highest; t++ {
 		offered, had = offered|r.offers[t], had|r.haves[t]
 	}
 	for k := range r.links {
@@ -135,9 +135,6 @@ func (c *config) announce(s *state, i int, offers, haves facts) {
 	}
 	r.offers[r.ticket] |= offers
 	r.haves[r.ticket] |= haves
-	if c.moves && i != 0 && !r.moved {
-		r.earlyTicket, r.earlyOffers, r.earlyHaves = r.ticket, r.offers[r.ticket], r.haves[r.ticket]
-	}
 }
 
 // forgetUnwantedCopies drops the answers to requests that a serving replica has given up.

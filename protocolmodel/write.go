@@ -42,14 +42,7 @@ func (x *stepper) takeOffersAndHaves(k int) {
 		if valid || x.variant == unfencedHaves {
 			haves = p.haves[t] &^ p.links[1-k].lateHaves
 		}
-		switch {
-		case !x.moves || x.i != 0 || x.old.newHolder:
-		case t == p.earlyTicket:
-			offers, haves = offers&p.earlyOffers, haves&p.earlyHaves
-		case t > p.earlyTicket:
-			return
-		}
-		if offers|haves != 0 {
+		if offers|haves != 0 && (x.i != 0 || t >= p.firstTicketHeard()) {
 			x.take(k, t, offers, haves)
 		}
 	}

@@ -105,7 +105,10 @@ func mkdirAll(dir string, syncDir func(string) error) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return syncDir(parent)
+	if err := syncDir(parent); err != nil {
+		return errors.Join(err, os.Remove(dir)) // or the next call would take the folder for durable
+	}
+	return nil
 }
 
 func (*osFS) List(dir string) ([]string, error) {

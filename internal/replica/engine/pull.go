@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/store"
 )
@@ -122,7 +123,8 @@ func (r *replica) ask(p *pull) {
 func (r *replica) freeSlot(p *pull) {
 	if p.hasSlot {
 		p.hasSlot = false
-		r.engine.copying.Add(-1)
+		copying := r.engine.copying.Add(-1)
+		invariant.Check(copying >= 0, "a slot for copying is given back only once")
 	}
 }
 

@@ -30,7 +30,7 @@ type replica struct {
 	status                   atomic.Pointer[Status]
 
 	// The rest belongs to the mailbox's events.
-	core            *protocol.Shard
+	core            *protocol.Replica
 	placement       protocol.Placement
 	now             int
 	pulls           []*pull

@@ -1,6 +1,10 @@
 package engine
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
+)
 
 // maxMailBytes of messages may wait for one replica, live and bulk each, and every message counts
 // as mailOverhead more. Further ones are lost, and so sent again.
@@ -51,6 +55,7 @@ func (m *mailbox) queue(bulk bool, event func()) {
 
 func (m *mailbox) release() {
 	m.mu.Lock()
+	invariant.Check(!m.free, "a replica handles one event at a time")
 	m.free = len(m.urgent)+len(m.bulk) == 0
 	wake := !m.free
 	m.mu.Unlock()

@@ -3,10 +3,12 @@ package protocol
 import (
 	"container/list"
 	"errors"
+	"fmt"
 	"iter"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -18,16 +20,16 @@ type batch struct {
 	facts   []model.Fact      // decoded, while any is open
 	buffer  *codec.FactBuffer // holds facts, unless they came from a writer
 	count   int
-	weight  int // of facts, as counted in Shard.weight
+	weight  int // of facts, as counted in Replica.weight
 
-	pending   mask // our votes
-	offered   mask // votes that were durable
-	doomed    mask // votes that are being withdrawn
-	settled   mask
-	durable   mask // settled, and synced
-	confirmed mask // in the store
-	has       [Seats]mask
-	refused   [Seats]mask
+	pending     mask // our votes
+	offered     mask // votes that were durable
+	withdrawing mask // votes that are being withdrawn
+	settled     mask
+	durable     mask // settled, and synced
+	confirmed   mask // in the store
+	has         [Seats]mask
+	refused     [Seats]mask
 
 	logged     bool       // the payload is in the log, since the last checkpoint
 	born, sent int        // ticks
@@ -36,8 +38,15 @@ type batch struct {
 	place      *list.Element
 }
 
-// open returns the facts that have a claim.
+// open returns the facts that are pending, or settled and not yet in the store.
 func (b *batch) open() mask { return b.pending.or(b.settled).without(b.confirmed) }
+
+// checkStages holds the batch to the order in which a fact is pending, settled, durable and confirmed.
+func (b *batch) checkStages() {
+	invariant.Check(!b.pending.and(b.settled).any(), "no fact is both pending and settled")
+	invariant.Check(b.settled.covers(b.durable), "a durable fact is settled")
+	invariant.Check(b.durable.covers(b.confirmed), "a confirmed fact is durable")
+}
 
 // buffers go round, so that facts are decoded into memory that is still in the cache.
 var buffers = sync.Pool{New: func() any { return new(codec.FactBuffer) }}
@@ -54,6 +63,15 @@ func (b *batch) decode() (err error) {
 	return nil
 }
 
+// decodeRecorded is decode for a batch from the log. It refuses marks on facts that are not there.
+func (b *batch) decodeRecorded() error {
+	err := b.decode()
+	if err == nil && !firstFacts(b.count).covers(b.pending.or(b.settled).or(b.confirmed)) {
+		err = fmt.Errorf("a log record names more facts than its batch of %d: %w", b.count, codec.ErrMalformed)
+	}
+	return err
+}
+
 func (b *batch) pick(m mask) []model.Fact {
 	if m = m.and(firstFacts(b.count)); m.count() == b.count {
 		return b.facts
@@ -67,14 +85,14 @@ func (b *batch) pick(m mask) []model.Fact {
 
 // batchCheck compares the facts of a loaded batch with the store. One pass finds the usual ones.
 type batchCheck struct {
-	shard      *Shard
+	replica    *Replica
 	facts      []model.Fact
 	continuing mask
 }
 
-func (s *Shard) checkBatch(b *batch) *batchCheck {
-	c := &batchCheck{shard: s, facts: b.facts}
-	s.cfg.Store.Continuing(b.facts, c.continuing.set)
+func (r *Replica) checkBatch(b *batch) *batchCheck {
+	c := &batchCheck{replica: r, facts: b.facts}
+	r.cfg.Store.Continuing(b.facts, c.continuing.set)
 	return c
 }
 
@@ -82,14 +100,14 @@ func (c *batchCheck) fact(i int) (news bool, err error) {
 	if c.continuing.has(i) {
 		return true, nil
 	}
-	return c.shard.check(&c.facts[i])
+	return c.replica.check(&c.facts[i])
 }
 
 // Weight returns roughly the bytes of memory that a fact takes while it is voted on.
 func Weight(f *model.Fact) int { return 160 + 8*(len(f.Values)+len(f.Times)) }
 
 // weigh loads a batch with its decoded facts, unless it is loaded.
-func (s *Shard) weigh(b *batch, facts []model.Fact) {
+func (r *Replica) weigh(b *batch, facts []model.Fact) {
 	if b.weight > 0 {
 		return
 	}
@@ -97,12 +115,12 @@ func (s *Shard) weigh(b *batch, facts []model.Fact) {
 	for i := range facts {
 		b.weight += Weight(&facts[i])
 	}
-	s.weight[boolByte(b.bulk)] += b.weight
+	r.weight[boolByte(b.bulk)] += b.weight
 }
 
 // unload frees the facts, to which no pointer may remain.
-func (s *Shard) unload(b *batch) {
-	s.weight[boolByte(b.bulk)] -= b.weight
+func (r *Replica) unload(b *batch) {
+	r.weight[boolByte(b.bulk)] -= b.weight
 	if b.buffer != nil {
 		buffers.Put(b.buffer)
 	}
@@ -110,25 +128,25 @@ func (s *Shard) unload(b *batch) {
 }
 
 // batch finds or makes a batch.
-func (s *Shard) batch(id id, bulk bool) *batch {
-	b := s.byID[id]
+func (r *Replica) batch(id id, bulk bool) *batch {
+	b := r.byID[id]
 	if b == nil {
-		b = &batch{id: id, bulk: bulk, born: s.now, sent: s.now}
-		s.byID[id], b.place = b, s.queue.PushBack(b)
+		b = &batch{id: id, bulk: bulk, born: r.now, sent: r.now}
+		r.byID[id], b.place = b, r.queue.PushBack(b)
 	}
 	return b
 }
 
 // pause returns the ticks to leave before a message about a batch is repeated. It grows with the
 // batch's age, so that repeats do not add to the load of a peer or link that is merely slow.
-func (s *Shard) pause(b *batch) int {
-	return max(s.cfg.Timing.Resend, min((s.now-b.born)/2, s.cfg.Timing.Silence/2))
+func (r *Replica) pause(b *batch) int {
+	return max(r.cfg.Timing.Resend, min((r.now-b.born)/2, r.cfg.Timing.Silence/2))
 }
 
 // batches yields the batches, oldest first. The one just yielded may be forgotten.
-func (s *Shard) batches() iter.Seq[*batch] {
+func (r *Replica) batches() iter.Seq[*batch] {
 	return func(yield func(*batch) bool) {
-		for e := s.queue.Front(); e != nil; {
+		for e := r.queue.Front(); e != nil; {
 			b := e.Value.(*batch)
 			if e = e.Next(); !yield(b) {
 				return
@@ -138,60 +156,63 @@ func (s *Shard) batches() iter.Seq[*batch] {
 }
 
 // review follows any change to a batch. It answers the writer, and frees what is no longer needed.
-func (s *Shard) review(b *batch) {
+func (r *Replica) review(b *batch) {
+	b.checkStages()
 	if w := b.write; w != nil && !w.waiting.and(b.open()).any() {
 		b.endWrite(ErrContested)
 	}
 	if b.open().any() {
 		return
 	}
-	s.unload(b)
+	r.unload(b)
 	if !b.confirmed.any() {
 		return // its bytes may yet be needed; Tick forgets it
 	}
-	for _, p := range s.peers {
-		if !b.has[p.seat].covers(b.confirmed) && s.follows(p) {
+	for _, p := range r.peers {
+		if !b.has[p.seat].covers(b.confirmed) && r.follows(p) {
 			return
 		}
 	}
-	s.forget(b)
+	r.forget(b)
 }
 
 // forget drops a batch with no open facts. A peer that may lack some must pull them from the store.
-func (s *Shard) forget(b *batch) {
-	if s.byID[b.id] != b {
+func (r *Replica) forget(b *batch) {
+	if r.byID[b.id] != b {
 		return
 	}
-	for _, p := range s.peers {
+	invariant.Check(!b.open().any(), "no vote is forgotten with its batch")
+	for _, p := range r.peers {
 		if !b.has[p.seat].covers(b.confirmed) {
-			p.owes++
+			p.left++
 		}
 	}
-	s.unload(b)
-	s.held -= len(b.payload)
-	s.queue.Remove(b.place)
-	delete(s.byID, b.id)
+	r.unload(b)
+	r.held -= len(b.payload)
+	invariant.Check(r.held >= 0 && min(r.weight[0], r.weight[1]) >= 0, "memory is given back only once")
+	r.queue.Remove(b.place)
+	delete(r.byID, b.id)
 	if b.confirmed.any() {
-		s.recent.add(b.id, b.confirmed)
+		r.recent.add(b.id, b.confirmed)
 	}
 }
 
 // trim forgets the oldest batches that are kept only for a slow peer, while there are too many.
-func (s *Shard) trim() {
-	for b := range s.batches() {
-		if s.held <= s.cfg.Limits.QueueBytes && s.queue.Len() <= s.cfg.Limits.QueueBatches {
+func (r *Replica) trim() {
+	for b := range r.batches() {
+		if r.held <= r.cfg.Limits.QueueBytes && r.queue.Len() <= r.cfg.Limits.QueueBatches {
 			return
 		}
 		if !b.open().any() {
-			s.forget(b)
+			r.forget(b)
 		}
 	}
 }
 
 // isConfirmed tells whether facts are known to be in the store.
-func (s *Shard) isConfirmed(h holding) bool {
-	done := s.recent.confirmed[h.id]
-	if b := s.byID[h.id]; b != nil {
+func (r *Replica) isConfirmed(h holding) bool {
+	done := r.recent.confirmed[h.id]
+	if b := r.byID[h.id]; b != nil {
 		done = done.or(b.confirmed)
 	}
 	return done.covers(h.facts)

@@ -11,7 +11,7 @@ import (
 func FuzzMessage(f *testing.F) {
 	sample := Message{
 		kind: kindListing, flags: flagAlone, mode: serving, seat: 2, ticket: ticket{1, 2, 3}, life: 4, serial: 5, target: 6,
-		known: ticket{7, 8, outRound}, third: ticket{9, 10, 11}, owed: 12, revision: 13, lost: 6, since: [Seats]ticket{2: {1, 2, 3}}, holding: holding{id{14, 15}, firstFacts(MaxFacts)},
+		known: ticket{7, 8, outRound}, third: ticket{9, 10, 11}, left: 12, revision: 13, lost: 6, since: [Seats]ticket{2: {1, 2, 3}}, holding: holding{id{14, 15}, firstFacts(MaxFacts)},
 		listing: []holding{{id{16, 17}, mask{5, 0, 1 << 63}}}, payload: []byte("facts"),
 	}
 	if got := ReadMessage(&codec.Reader{B: sample.Append(nil)}); !reflect.DeepEqual(*got, sample) {

@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
+)
 
 // exchange is a wait until this replica has confirmed all that peers had settled when they answered.
 // A barrier needs that of either peer; a start, a withdrawal and an exclusion need copies.
@@ -10,11 +14,11 @@ type exchange struct {
 	answers     [Seats]*answer
 }
 
-// answer is what a peer had settled: some batches, and its store as of a number of debts.
+// answer is what a peer had settled: some batches, and its store as of a value of its pull counter.
 type answer struct {
 	*Message
 	needs []holding
-	debts uint64
+	pulls uint64
 	// own is what was settled here and unconfirmed when the answer to a barrier came. The peer does
 	// not list what it has had a HAVE for, even one that was sent after the barrier began.
 	own []holding
@@ -43,54 +47,55 @@ type Passed struct {
 	Life     uint64 // the store holds all that it must for as long as Life returns this
 }
 
-func (s *Shard) newExchange() exchange { return exchange{id: s.newID(), began: s.now, sent: s.now} }
+func (r *Replica) newExchange() exchange { return exchange{id: r.newID(), began: r.now, sent: r.now} }
 
 // Barrier calls done once the store holds every fact that was acknowledged or shown anywhere
-// before this call. Rules 6 to 8.
-func (s *Shard) Barrier(done func(Passed, error)) {
-	if err := s.unavailable(); err != nil {
+// before this call. Such a fact is settled on two disks, so on this one or on that of either peer.
+// The barrier must begin after the call: one that is under way can miss a later acknowledgement.
+func (r *Replica) Barrier(done func(Passed, error)) {
+	if err := r.unavailable(); err != nil {
 		done(Passed{}, err)
 		return
 	}
 	waiting := 0
-	for _, bar := range s.barriers {
+	for _, bar := range r.barriers {
 		waiting += len(bar.waiting)
 	}
-	if waiting >= s.cfg.Limits.Barriers {
+	if waiting >= r.cfg.Limits.Barriers {
 		done(Passed{}, ErrBusy)
 		return
 	}
-	if waiting == 0 || s.lastBarrier().asked {
-		s.barriers = append(s.barriers, &barrier{exchange: exchange{began: s.now, sent: s.now}})
+	if waiting == 0 || r.lastBarrier().asked {
+		r.barriers = append(r.barriers, &barrier{exchange: exchange{began: r.now, sent: r.now}})
 	}
-	s.lastBarrier().waiting = append(s.lastBarrier().waiting, done)
-	s.askNextBarrier()
+	r.lastBarrier().waiting = append(r.lastBarrier().waiting, done)
+	r.askNextBarrier()
 }
 
-func (s *Shard) lastBarrier() *barrier { return s.barriers[len(s.barriers)-1] }
+func (r *Replica) lastBarrier() *barrier { return r.barriers[len(r.barriers)-1] }
 
-func (s *Shard) askNextBarrier() {
-	if n := len(s.barriers); n > 0 && n <= s.cfg.Limits.BarriersAtOnce && !s.lastBarrier().asked {
-		s.sendBarrier(s.lastBarrier(), s.spare())
+func (r *Replica) askNextBarrier() {
+	if n := len(r.barriers); n > 0 && n <= r.cfg.Limits.BarriersAtOnce && !r.lastBarrier().asked {
+		r.sendBarrier(r.lastBarrier(), r.spare())
 	}
 }
 
 // spare returns the peer that a barrier need not ask at first: not the one that passed the last,
 // or else the later by name, so that the shards of one request share their frames.
-func (s *Shard) spare() *peer {
-	first, second := s.peers[0], s.peers[1]
-	if second.Node == s.passedBy || first.Node != s.passedBy && second.Node < first.Node {
+func (r *Replica) spare() *peer {
+	first, second := r.peers[0], r.peers[1]
+	if second.Node == r.passedBy || first.Node != r.passedBy && second.Node < first.Node {
 		first, second = second, first
 	}
-	if !s.serves(first) {
+	if !r.serves(first) {
 		return nil
 	}
 	return second
 }
 
 // durableBut lists the facts that are settled and durable here, except for some of each batch.
-func (s *Shard) durableBut(except func(*batch) mask) (listing []holding) {
-	for b := range s.batches() {
+func (r *Replica) durableBut(except func(*batch) mask) (listing []holding) {
+	for b := range r.batches() {
 		if m := b.durable.without(except(b)); m.any() {
 			listing = append(listing, holding{b.id, m})
 		}
@@ -101,79 +106,79 @@ func (s *Shard) durableBut(except func(*batch) mask) (listing []holding) {
 func confirmed(b *batch) mask { return b.confirmed }
 
 // sendBarrier asks the peers, except one that is spared. It lists the facts that wait for a second disk.
-func (s *Shard) sendBarrier(bar *barrier, spared *peer) {
-	if bar.sent, bar.spared = s.now, spared; !bar.asked {
-		bar.id, bar.asked = s.newID(), true
+func (r *Replica) sendBarrier(bar *barrier, spared *peer) {
+	if bar.sent, bar.spared = r.now, spared; !bar.asked {
+		bar.id, bar.asked = r.newID(), true
 	}
-	own := s.durableBut(confirmed)
-	for _, p := range s.peers {
-		if s.hears(p) && p != spared {
-			s.send(p, &Message{kind: kindBarrier, holding: holding{id: bar.id}, listing: own})
+	own := r.durableBut(confirmed)
+	for _, p := range r.peers {
+		if r.hears(p) && p != spared {
+			r.send(p, &Message{kind: kindBarrier, holding: holding{id: bar.id}, listing: own})
 		}
 	}
 }
 
 // takeListing treats each entry as a HAVE. Bytes that are missing are wanted at once.
-func (s *Shard) takeListing(p *peer, listing []holding) {
+func (r *Replica) takeListing(p *peer, listing []holding) {
 	for _, h := range listing {
-		s.onHave(p, &Message{flags: flagAsk, holding: h})
+		r.onHave(p, &Message{flags: flagAsk, holding: h})
 	}
 }
 
-func (s *Shard) onBarrier(p *peer, m *Message) {
-	s.takeListing(p, m.listing)
-	s.list(p, m.id)
+func (r *Replica) onBarrier(p *peer, m *Message) {
+	r.takeListing(p, m.listing)
+	r.list(p, m.id)
 }
 
 // list tells a peer what is settled here and not known to be there.
-func (s *Shard) list(p *peer, request id) {
-	listing := s.durableBut(func(b *batch) mask { return b.has[p.seat] })
-	s.send(p, &Message{kind: kindListing, holding: holding{id: request}, listing: listing})
+func (r *Replica) list(p *peer, request id) {
+	listing := r.durableBut(func(b *batch) mask { return b.has[p.seat] })
+	r.send(p, &Message{kind: kindListing, holding: holding{id: request}, listing: listing})
 }
 
 // onListing takes the answer to a barrier, which also serves all earlier ones, or a copy.
-func (s *Shard) onListing(p *peer, m *Message) {
-	if m.id.life != s.life {
+func (r *Replica) onListing(p *peer, m *Message) {
+	if m.id.life != r.life {
 		return
 	}
 	used := false
 	take := func(e *exchange, own []holding) {
 		if e.answers[p.seat] == nil {
-			e.answers[p.seat], used = &answer{m, m.listing, m.owed, own}, true
+			e.answers[p.seat], used = &answer{m, m.listing, m.left, own}, true
 		}
 	}
-	if e := s.copyFor(m.id); e != nil {
-		if s.onFenced(p, m); s.mode < joining {
+	if e := r.copyFor(m.id); e != nil {
+		if r.onFenced(p, m); r.mode < joining {
 			return
 		}
-		s.record(p, m.ticket) // rule 10
-		s.recordThird(p, m)
+		r.record(p, m.ticket) // or a rebuilt replica could take an offer that the giver has withdrawn
+		r.recordThird(p, m)
 		p.vouched = true
 		take(e, nil)
-	} else if m.mode == serving && len(s.barriers) > 0 {
-		own := s.durableBut(confirmed)
-		for _, bar := range s.barriers {
+	} else if m.mode == serving && len(r.barriers) > 0 {
+		own := r.durableBut(confirmed)
+		for _, bar := range r.barriers {
 			if bar.asked && bar.id.n <= m.id.n {
 				take(&bar.exchange, own)
 			}
 		}
 	}
 	if used {
-		s.takeListing(p, m.listing)
+		r.takeListing(p, m.listing)
 	}
 }
 
 // copies returns the exchanges that wait for copies.
-func (s *Shard) copies() []*exchange {
-	all := []*exchange{s.start.copies, s.suspicion.exchange, nil}
-	if s.withdrawal != nil {
-		all[2] = &s.withdrawal.exchange
+func (r *Replica) copies() []*exchange {
+	all := []*exchange{r.start.copies, r.suspicion.exchange, nil}
+	if r.withdrawal != nil {
+		all[2] = &r.withdrawal.exchange
 	}
 	return slices.DeleteFunc(all, func(e *exchange) bool { return e == nil })
 }
 
-func (s *Shard) copyFor(request id) *exchange {
-	for _, e := range s.copies() {
+func (r *Replica) copyFor(request id) *exchange {
+	for _, e := range r.copies() {
 		if e.id == request {
 			return e
 		}
@@ -181,141 +186,143 @@ func (s *Shard) copyFor(request id) *exchange {
 	return nil
 }
 
-func (s *Shard) exchanges() []*exchange {
-	all := s.copies()
-	for _, bar := range s.barriers {
+func (r *Replica) exchanges() []*exchange {
+	all := r.copies()
+	for _, bar := range r.barriers {
 		all = append(all, &bar.exchange)
 	}
 	return all
 }
 
 // onGone turns a need for facts that the peer no longer has at hand into a need for its store.
-func (s *Shard) onGone(p *peer, m *Message) {
+func (r *Replica) onGone(p *peer, m *Message) {
 	gone := m.facts
-	if b := s.byID[m.id]; b != nil {
-		gone = gone.without(b.settled) // the peer owes nothing for what it has had a HAVE for
+	if b := r.byID[m.id]; b != nil {
+		gone = gone.without(b.settled) // the peer asks for no pull of what it has had a HAVE for
 	}
-	for _, e := range s.exchanges() {
+	for _, e := range r.exchanges() {
 		a := e.answers[p.seat]
 		if a == nil || a.life != m.life || a.serial > m.serial {
 			continue
 		}
 		if i := slices.IndexFunc(a.needs, func(h holding) bool { return h.id == m.id }); i >= 0 {
-			a.needs, a.debts = slices.Clone(a.needs), max(a.debts, m.owed)
+			a.needs, a.pulls = slices.Clone(a.needs), max(a.pulls, m.left)
 			a.needs[i].facts = a.needs[i].facts.without(gone)
 		}
 	}
 }
 
 // dropAnswers forgets what a peer said in a life that has ended.
-func (s *Shard) dropAnswers(p *peer, stale func(*answer) bool) {
-	for _, e := range s.exchanges() {
+func (r *Replica) dropAnswers(p *peer, stale func(*answer) bool) {
+	for _, e := range r.exchanges() {
 		if a := e.answers[p.seat]; a != nil && stale(a) {
 			e.answers[p.seat] = nil
 		}
 	}
 }
 
-func (s *Shard) unconfirmed(needs []holding) []holding {
-	for len(needs) > 0 && s.isConfirmed(needs[0]) {
+func (r *Replica) unconfirmed(needs []holding) []holding {
+	for len(needs) > 0 && r.isConfirmed(needs[0]) {
 		needs = needs[1:]
 	}
 	return needs
 }
 
 // met tells whether the store holds all that a peer had settled when it answered.
-func (s *Shard) met(e *exchange, p *peer) bool {
+func (r *Replica) met(e *exchange, p *peer) bool {
 	a := e.answers[p.seat]
 	if a == nil {
 		return false
 	}
-	a.needs, a.own = s.unconfirmed(a.needs), s.unconfirmed(a.own)
-	return len(a.needs)+len(a.own) == 0 && p.pulled.covers(debt{a.life, a.debts})
+	a.needs, a.own = r.unconfirmed(a.needs), r.unconfirmed(a.own)
+	return len(a.needs)+len(a.own) == 0 && p.pulled.covers(pullCounter{a.life, a.pulls})
 }
 
-func (s *Shard) advanceBarriers() {
-	s.barriers = slices.DeleteFunc(s.barriers, func(bar *barrier) bool {
-		for _, p := range s.peers {
-			if s.met(&bar.exchange, p) {
-				s.passedBy = p.Node
-				bar.done(Passed{p.Node, bar.answers[p.seat].revision, s.life}, nil)
+func (r *Replica) advanceBarriers() {
+	r.barriers = slices.DeleteFunc(r.barriers, func(bar *barrier) bool {
+		for _, p := range r.peers {
+			if r.met(&bar.exchange, p) {
+				invariant.Check(r.mode == serving && bar.asked, "a barrier passes only on an answer to a serving replica")
+				r.passedBy = p.Node
+				bar.done(Passed{p.Node, bar.answers[p.seat].revision, r.life}, nil)
 				return true
 			}
 		}
 		return false
 	})
-	s.askNextBarrier()
+	r.askNextBarrier()
 }
 
 // failBarriers ends the barriers that began at or before a tick.
-func (s *Shard) failBarriers(began int, why error) {
-	for len(s.barriers) > 0 && s.barriers[0].began <= began {
-		s.barriers[0].done(Passed{}, why)
-		s.barriers = s.barriers[1:]
+func (r *Replica) failBarriers(began int, why error) {
+	for len(r.barriers) > 0 && r.barriers[0].began <= began {
+		r.barriers[0].done(Passed{}, why)
+		r.barriers = r.barriers[1:]
 	}
 }
 
-func (s *Shard) tickBarriers() {
-	s.failBarriers(s.now-s.cfg.Timing.Patience, ErrBehind)
-	if s.env.DiskError() != nil { // what has not passed by now needs a sync
-		s.failBarriers(s.now-s.cfg.Timing.Resend, errCannotSync)
+func (r *Replica) tickBarriers() {
+	r.failBarriers(r.now-r.cfg.Timing.Patience, ErrBehind)
+	if r.env.DiskError() != nil { // what has not passed by now needs a sync
+		r.failBarriers(r.now-r.cfg.Timing.Resend, errCannotSync)
 	}
-	for _, bar := range s.barriers {
+	for _, bar := range r.barriers {
 		if bar.spared != nil {
-			s.sendBarrier(bar, s.other(bar.spared))
+			r.sendBarrier(bar, r.other(bar.spared))
 			bar.spared = nil
 		}
 	}
-	if len(s.barriers) == 0 || !s.due(&s.barriers[0].sent) {
+	if len(r.barriers) == 0 || !r.due(&r.barriers[0].sent) {
 		return
 	}
-	s.sendBarrier(s.lastBarrier(), nil)
-	for _, p := range s.peers {
-		s.chase(&s.barriers[0].exchange, p)
+	r.sendBarrier(r.lastBarrier(), nil)
+	for _, p := range r.peers {
+		r.chase(&r.barriers[0].exchange, p)
 	}
 }
 
 // chase asks again for the batches that an answer still waits for.
-func (s *Shard) chase(e *exchange, p *peer) {
+func (r *Replica) chase(e *exchange, p *peer) {
 	a := e.answers[p.seat]
 	switch {
-	case a == nil || s.met(e, p):
-	case a.life != p.owed.life:
+	case a == nil || r.met(e, p):
+	case a.life != p.toPull.life:
 		e.answers[p.seat] = nil
-	case s.hears(p):
-		s.takeListing(p, a.needs)
+	case r.hears(p):
+		r.takeListing(p, a.needs)
 	}
 }
 
-// debt counts how often one life of a peer has left facts in its store for this replica to pull.
-// Its start counts as once, since it does not remember what it owed before.
-type debt struct{ life, count uint64 }
+// pullCounter counts how often one life of a peer has left facts in its store for this replica to pull.
+// Its start counts as once, since it does not remember what it left before.
+type pullCounter struct{ life, count uint64 }
 
-func (d debt) covers(o debt) bool { return d.life == o.life && d.count >= o.count }
+func (d pullCounter) covers(o pullCounter) bool { return d.life == o.life && d.count >= o.count }
 
 // pull fetches what a peer's store has and this one lacks, if the peer has said that there is any.
-func (s *Shard) pull(p *peer) {
-	wanted := s.mode == serving && p.mode == serving || s.mode == joining && s.start.copies.answers[p.seat] != nil ||
-		s.withdrawal != nil && s.withdrawal.answers[p.seat] != nil
-	if !wanted || p.pulling || s.now < p.pullAfter || p.pulled.covers(p.owed) || !s.hears(p) {
+func (r *Replica) pull(p *peer) {
+	wanted := r.mode == serving && p.mode == serving || r.mode == joining && r.start.copies.answers[p.seat] != nil ||
+		r.withdrawal != nil && r.withdrawal.answers[p.seat] != nil
+	if !wanted || p.pulling || r.now < p.pullAfter || p.pulled.covers(p.toPull) || !r.hears(p) {
 		return
 	}
-	// A start owes the peer only what its copy held. It catches up on the rest while it serves.
-	if a := s.start.copies; s.mode == joining && p.pulled.covers(debt{a.answers[p.seat].life, a.answers[p.seat].debts}) {
+	// A start needs the peer's store only as it was when that gave its copy. If it pulled again for all
+	// that came since, it might never finish under load. It catches up on the rest while it serves.
+	if a := r.start.copies; r.mode == joining && p.pulled.covers(pullCounter{a.answers[p.seat].life, a.answers[p.seat].pulls}) {
 		return
 	}
 	p.pulling = true
-	owed, life := p.owed, s.life
-	s.env.Pull(p.Node, owed.life, func(err error) {
-		if s.life != life {
+	counter, life := p.toPull, r.life
+	r.env.Pull(p.Node, counter.life, func(err error) {
+		if r.life != life {
 			return
 		}
 		if p.pulling = false; err == nil {
-			p.pulled = owed
+			p.pulled = counter
 		} else {
-			p.pullAfter = s.now + s.cfg.Timing.Resend
+			p.pullAfter = r.now + r.cfg.Timing.Resend
 		}
-		s.recheckPending()
-		s.advance()
+		r.recheckPending()
+		r.advance()
 	})
 }

@@ -10,7 +10,7 @@ func (a *actor) wipe() {
 	cfg, placement := a.cfg, a.placement
 	cfg.Founding = false
 	clear(a.facts)
-	a.stage.letters, a.Shard = nil, New(cfg)
+	a.stage.letters, a.Replica = nil, New(cfg)
 	a.Place(placement)
 }
 
@@ -169,7 +169,8 @@ func TestStartCountsNoFenceThatALostDiskRecorded(t *testing.T) {
 	c.takes(kindListing, b)
 	fenceAtA := s.letters[slices.IndexFunc(s.letters, func(l letter) bool { return l.kind == kindFence })]
 
-	b.speaks.incarnation++ // B has been wiped, and has rebuilt from A alone
+	b.state.ticket.incarnation++ // B has been wiped, and has rebuilt from A alone
+	b.speaks = b.state.ticket
 	a.wipe()
 	probe(a, b, c)
 	s.letters = append(s.letters, fenceAtA)

@@ -27,31 +27,31 @@ type handover struct {
 }
 
 // awaitsFormer tells whether the seat's former holder may have facts or votes that this disk lacks.
-func (s *Shard) awaitsFormer() bool { return s.state.tenure == awaiting && s.placement.Former != "" }
+func (r *Replica) awaitsFormer() bool { return r.state.tenure == awaiting && r.placement.Former != "" }
 
 // noteHandover has a former holder record that its seat is gone. Otherwise it could restart on an
 // older inventory, and serve with a peer that has not heard of the move either.
-func (s *Shard) noteHandover() {
-	passed := s.placement.Seats[s.state.seat].Generation > s.state.ticket.generation
-	if s.placement.Former == s.cfg.Node && passed && s.state.tenure != handedOver {
-		s.state.tenure = handedOver
-		s.logState()
+func (r *Replica) noteHandover() {
+	passed := r.placement.Seats[r.state.seat].Generation > r.state.ticket.generation
+	if r.placement.Former == r.cfg.Node && passed && r.state.tenure != handedOver {
+		r.state.tenure = handedOver
+		r.logState()
 	}
 }
 
 // onTakeOver answers a new holder with all that is on this disk, even if that is nothing.
-func (s *Shard) onTakeOver(from string, m *Message) {
+func (r *Replica) onTakeOver(from string, m *Message) {
 	asker := Seat{from, m.ticket.generation}
-	if s.placement.Former != s.cfg.Node || s.placement.Seats[m.seat] != asker || s.salvaging || s.env.DiskError() != nil {
+	if r.placement.Former != r.cfg.Node || r.placement.Seats[m.seat] != asker || r.salvaging || r.env.DiskError() != nil {
 		return
 	}
-	h := s.handover
-	if h != nil && h.life == 0 && s.state.precedes(m.seat, asker.Generation) {
+	h := r.handover
+	if h != nil && h.life == 0 && r.state.precedes(m.seat, asker.Generation) {
 		h.life = m.life
 	}
-	s.afterSyncInThisLife(func() {
+	r.afterSyncInThisLife(func() {
 		current := flagIf(h != nil && h.life == m.life, flagCurrent)
-		s.sendTo(from, &Message{kind: kindVotes, flags: current, holding: holding{id: id{life: m.life}}, payload: s.votes()})
+		r.sendTo(from, &Message{kind: kindVotes, flags: current, holding: holding{id: id{life: m.life}}, payload: r.votes()})
 	})
 }
 
@@ -61,91 +61,91 @@ func (st *state) precedes(seat int, generation uint64) bool {
 }
 
 // onVotes keeps the former holder's answer, once its store has been pulled too.
-func (s *Shard) onVotes(from string, m *Message) {
-	if !s.awaitsFormer() || from != s.placement.Former || s.mode == idle || m.id.life != s.life {
+func (r *Replica) onVotes(from string, m *Message) {
+	if !r.awaitsFormer() || from != r.placement.Former || r.mode == idle || m.id.life != r.life {
 		return
 	}
-	if s.start.pullingFormer || s.start.former != nil {
+	if r.start.pullingFormer || r.start.former != nil {
 		return
 	}
 	former, err := readVotes(m.payload)
 	if err != nil {
-		s.cfg.Logger.Error("a peer sent votes that cannot be read", "peer", from, "error", err)
+		r.cfg.Logger.Error("a peer sent votes that cannot be read", "peer", from, "error", err)
 		return
 	}
-	s.start.pullingFormer = true
-	life := s.life
-	s.env.Pull(from, m.life, func(err error) {
-		if s.life != life || s.mode == serving {
+	r.start.pullingFormer = true
+	life := r.life
+	r.env.Pull(from, m.life, func(err error) {
+		if r.life != life || r.mode == serving {
 			return
 		}
-		if s.start.pullingFormer = false; err == nil {
-			s.start.former, s.start.formerServed = &former, m.flags&flagCurrent != 0
-			s.advance()
+		if r.start.pullingFormer = false; err == nil {
+			r.start.former, r.start.formerServed = &former, m.flags&flagCurrent != 0
+			r.advance()
 		}
 	})
 }
 
 // takeOver makes the former holder's votes, records and losses this replica's own. Its store is
 // durable here already.
-func (s *Shard) takeOver() {
-	if !s.awaitsFormer() {
+func (r *Replica) takeOver() {
+	if !r.awaitsFormer() {
 		return
 	}
-	former, seat := s.start.former, s.state.seat
-	if former.state.precedes(seat, s.state.ticket.generation) {
-		for _, p := range s.peers {
-			s.record(p, former.state.known[p.seat])
-			s.void(p, former.state.since[p.seat])
+	former, seat := r.start.former, r.state.seat
+	if former.state.precedes(seat, r.state.ticket.generation) {
+		for _, p := range r.peers {
+			r.record(p, former.state.known[p.seat])
+			r.void(p, former.state.since[p.seat])
 		}
-		s.state.lost |= former.state.lost
+		r.state.lost |= former.state.lost
 		// If a peer has voided these votes, one of them may be for a fact whose rival has won since.
-		if since := former.state.since[seat]; !since.less(s.state.since[seat]) {
-			s.adoptBatches(former.batches)
-			s.state.since[seat], s.start.current = since, s.start.formerServed
+		if since := former.state.since[seat]; !since.less(r.state.since[seat]) {
+			r.adoptBatches(former.batches)
+			r.state.since[seat], r.start.current = since, r.start.formerServed
 		}
 	} else {
-		s.state.lost = lostAnywhere // the former holder has lost the disk on which it held the seat
+		r.state.lost = lostAnywhere // the former holder has lost the disk on which it held the seat
 	}
-	s.endWait()
+	r.endWait()
 }
 
 // endWait lets a new holder start like any other replica.
-func (s *Shard) endWait() {
-	s.state.tenure = inherited
-	s.logState()
-	if s.mode == joining {
-		s.renewVotes()
+func (r *Replica) endWait() {
+	r.state.tenure = inherited
+	r.logState()
+	if r.mode == joining {
+		r.renewVotes()
 	}
-	if s.mode >= fencing {
-		s.askAround()
+	if r.mode >= fencing {
+		r.askAround()
 	}
 }
 
 // passOverFormer ends the wait if a peer has voided every vote of the earlier holders. Either they
 // were excluded, so that both peers have all their facts, or this holder has got past them before.
-func (s *Shard) passOverFormer(void ticket) {
-	if s.state.tenure == awaiting && void.generation == s.state.ticket.generation {
-		s.endWait()
+func (r *Replica) passOverFormer(void ticket) {
+	if r.state.tenure == awaiting && void.generation == r.state.ticket.generation {
+		r.endWait()
 	}
 }
 
 // witness returns a peer with which a new holder can serve at once, so that a move survives the
 // death of the other. The disk that was taken over must be current. The witness serves, and knows
 // of no later life of the seat than the one that was handed over.
-func (s *Shard) witness() *peer {
-	if !s.start.current {
+func (r *Replica) witness() *peer {
+	if !r.start.current {
 		return nil
 	}
 	var found *peer
-	former := s.start.former.state
-	for _, p := range s.peers {
-		switch m := s.start.probed[p.seat]; {
+	former := r.start.former.state
+	for _, p := range r.peers {
+		switch m := r.start.probed[p.seat]; {
 		case m == nil:
 		case former.ticket.less(m.known):
 			return nil
 		case m.ticket.less(former.known[p.seat]): // it has been fenced out
-		case m.mode == serving && (found == nil || s.start.recorded[p.seat]):
+		case m.mode == serving && (found == nil || r.start.recorded[p.seat]):
 			found = p
 		}
 	}
@@ -153,11 +153,11 @@ func (s *Shard) witness() *peer {
 }
 
 // hasWitness tells whether a witness has recorded this life's fence.
-func (s *Shard) hasWitness() bool {
-	p := s.witness()
-	return p != nil && s.start.recorded[p.seat] && s.env.Revision() >= s.start.probed[p.seat].revision
+func (r *Replica) hasWitness() bool {
+	p := r.witness()
+	return p != nil && r.start.recorded[p.seat] && r.env.Revision() >= r.start.probed[p.seat].revision
 }
 
 // keepFormersConsent binds this replica to the former holder's consent to a fence-out, which only a
 // start that fences both peers would end.
-func (s *Shard) keepFormersConsent() { s.state.suspect = s.start.former.state.suspect }
+func (r *Replica) keepFormersConsent() { r.state.suspect = r.start.former.state.suspect }

@@ -19,7 +19,7 @@ func lossOfDays(days []int64) (l loss) {
 
 // canRebuild tells whether a replica's copy is good for another. A confirmed fact was on two disks,
 // so two replicas that have lost different days have not lost it between them. One that knows of
-// no loss may be on an old disk, and so needs a whole copy. Rule 17.
+// no loss may be on an old disk, and so needs a whole copy.
 func (l loss) canRebuild(asker loss) bool {
 	return l == 0 || asker != 0 && (l|asker)&lostAnywhere == 0 && l&asker == 0
 }

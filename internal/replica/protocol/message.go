@@ -53,7 +53,7 @@ type Message struct {
 	target   uint64        // the generation of the seat that the message is for
 	known    ticket        // the receiver's, as the sender has recorded it
 	third    ticket        // the third seat's, likewise
-	owed     uint64        // how often the sender has left facts for the receiver to pull from its store
+	left     uint64        // how often the sender has left facts for the receiver to pull from its store
 	revision uint64        // of the sender's inventory
 	lost     loss          // by the sender
 	since    [Seats]ticket // as in the sender's state
@@ -79,7 +79,7 @@ func (m *Message) Bulk() bool { return m.flags&flagBulk != 0 }
 func (m *Message) Append(dst []byte) []byte {
 	dst = appendNumbers(dst, uint64(m.kind), uint64(m.flags), uint64(m.mode), uint64(m.seat))
 	dst = appendTickets(appendTickets(dst, m.ticket, m.known, m.third), m.since[:]...)
-	dst = appendNumbers(appendID(dst, id{m.life, m.serial}), m.target, m.owed, m.revision, uint64(m.lost))
+	dst = appendNumbers(appendID(dst, id{m.life, m.serial}), m.target, m.left, m.revision, uint64(m.lost))
 	dst = appendMask(appendID(dst, m.id), m.facts)
 	dst = binary.AppendUvarint(dst, uint64(len(m.listing)))
 	for _, h := range m.listing {
@@ -94,7 +94,7 @@ func ReadMessage(r *codec.Reader) *Message {
 	m.mode, m.seat = mode(r.Int(int(serving))), r.Int(Seats-1)
 	m.ticket, m.known, m.third = readTicket(r), readTicket(r), readTicket(r)
 	m.since = readTickets(r)
-	m.life, m.serial, m.target, m.owed, m.revision = r.Uint64(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	m.life, m.serial, m.target, m.left, m.revision = r.Uint64(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	m.lost = loss(r.Uvarint())
 	m.holding = holding{readID(r), readMask(r)}
 	for n := r.Int(len(r.B)); n > 0 && r.Err() == nil; n-- {

@@ -101,7 +101,7 @@ func readHistory(records [][]byte, confirmed func([]model.Fact)) (h history, err
 			}
 			// Without facts, the record continues one from before a checkpoint, which restates it.
 			if fresh := b.confirmed.without(before); fresh.any() && b.payload != nil {
-				if err := b.decode(); err != nil {
+				if err := b.decodeRecorded(); err != nil {
 					return h, err
 				}
 				confirmed(b.pick(fresh))
@@ -116,7 +116,7 @@ func readHistory(records [][]byte, confirmed func([]model.Fact)) (h history, err
 	}
 	h.batches = slices.DeleteFunc(h.batches, func(b *batch) bool { return b.payload == nil || !b.open().any() })
 	for _, b := range h.batches {
-		if err := b.decode(); err != nil {
+		if err := b.decodeRecorded(); err != nil {
 			return h, err
 		}
 	}
@@ -125,74 +125,74 @@ func readHistory(records [][]byte, confirmed func([]model.Fact)) (h history, err
 
 // Restore reads the shard's log records. It comes before every other call. If intact is false,
 // records or stored facts are missing, so the replica forgets its votes and rebuilds.
-func (s *Shard) Restore(records [][]byte, intact bool) error {
-	h, err := readHistory(records, s.cfg.Store.Apply)
+func (r *Replica) Restore(records [][]byte, intact bool) error {
+	h, err := readHistory(records, r.cfg.Store.Apply)
 	if err != nil {
 		return err
 	}
 	if h.state != nil {
-		s.state = *h.state
+		r.state = *h.state
 	}
-	s.adoptBatches(h.batches)
+	r.adoptBatches(h.batches)
 	if !intact {
-		s.discardVotes("the disk was damaged")
-		s.state.ticket.incarnation, s.state.ticket.round = 0, 0
+		r.discardVotes("the disk was damaged")
+		r.state.ticket.incarnation, r.state.ticket.round = 0, 0
 	}
 	// The end of the log may have been read from the system's memory. It is durable only once this is.
-	s.logState()
-	restored := s.state.ticket
-	s.speaks = ticket{generation: restored.generation}
-	s.afterSync(func() { s.speaks = s.speaks.max(restored) })
+	r.logState()
+	restored := r.state.ticket
+	r.speaks = ticket{generation: restored.generation}
+	r.afterSync(func() { r.speaks = r.speaks.max(restored) })
 	return nil
 }
 
 // adoptBatches makes the votes in a history this replica's own.
-func (s *Shard) adoptBatches(batches []*batch) {
+func (r *Replica) adoptBatches(batches []*batch) {
 	own := func(old *batch) *batch {
-		b := s.batch(old.id, old.bulk)
+		b := r.batch(old.id, old.bulk)
 		if b.payload == nil {
 			b.payload = bytes.Clone(old.payload)
-			s.held += len(b.payload)
+			r.held += len(b.payload)
 		}
-		s.weigh(b, old.facts)
+		r.weigh(b, old.facts)
 		return b
 	}
 	for _, old := range batches {
-		s.settle(own(old), old.settled.without(old.confirmed).and(firstFacts(old.count)))
+		r.settle(own(old), old.settled.without(old.confirmed).and(firstFacts(old.count)))
 	}
 	// A vote that a settled rival took away stays in the log. A later vote may be a rival of that one
 	// in turn, and a peer may have counted it, so the later one goes first.
 	for _, old := range slices.Backward(batches) {
 		b := own(old)
 		for i := range old.pending.without(b.settled.or(b.pending)).and(firstFacts(b.count)).all() {
-			if s.claims.addBesideEnds(claim{b, i}) {
+			if r.open.addBesideEnds(openFact{b, i}) {
 				b.pending.set(i)
 			}
 		}
 	}
 	for _, old := range batches {
 		b := own(old)
-		s.logPending(b)
-		s.learn(b)
+		r.logPending(b)
+		r.learn(b)
 	}
-	s.recheckPending()
+	r.recheckPending()
 }
 
 // Restate logs the replica's state and votes afresh. Once they are durable and the store has been
 // flushed, no earlier record is needed.
-func (s *Shard) Restate() {
-	s.logState()
-	for b := range s.batches() {
+func (r *Replica) Restate() {
+	r.logState()
+	for b := range r.batches() {
 		if b.logged = false; b.open().any() {
-			s.logBatch(b, true)
+			r.logBatch(b, true)
 		}
 	}
 }
 
 // votes returns the replica's state and votes as a run of records.
-func (s *Shard) votes() []byte {
-	records := codec.AppendSized(nil, s.state.append(nil))
-	for b := range s.batches() {
+func (r *Replica) votes() []byte {
+	records := codec.AppendSized(nil, r.state.append(nil))
+	for b := range r.batches() {
 		if b.open().any() {
 			records = codec.AppendSized(records, append(b.appendRecord(nil), b.payload...))
 		}
@@ -213,21 +213,21 @@ func readVotes(payload []byte) (history, error) {
 	return h, err
 }
 
-func (s *Shard) logState() {
-	s.scratch = s.state.append(s.scratch[:0])
-	s.logged = s.env.Log(s.scratch, nil, true)
-	s.stateLogged = s.logged
+func (r *Replica) logState() {
+	r.scratch = r.state.append(r.scratch[:0])
+	r.logged = r.env.Log(r.scratch, nil, true)
+	r.stateLogged = r.logged
 }
 
 // logBatch restates a batch. A record that is not urgent waits for the next sync.
-func (s *Shard) logBatch(b *batch, urgent bool) {
+func (r *Replica) logBatch(b *batch, urgent bool) {
 	var facts []byte
 	if !b.logged {
 		facts, b.logged = b.payload, true
 	}
-	s.scratch = b.appendRecord(s.scratch[:0])
-	if position := s.env.Log(s.scratch, facts, urgent); urgent {
-		s.logged = position
+	r.scratch = b.appendRecord(r.scratch[:0])
+	if position := r.env.Log(r.scratch, facts, urgent); urgent {
+		r.logged = position
 	}
 }
 
@@ -239,36 +239,36 @@ type step struct {
 }
 
 // afterSync runs do once all urgent records so far are durable, and after earlier steps.
-func (s *Shard) afterSync(do func()) {
-	if len(s.steps) == 0 && s.logged <= s.synced {
+func (r *Replica) afterSync(do func()) {
+	if len(r.steps) == 0 && r.logged <= r.synced {
 		do()
 		return
 	}
-	s.steps = append(s.steps, step{s.logged, s.now, do})
+	r.steps = append(r.steps, step{r.logged, r.now, do})
 }
 
 // stalled tells whether the log cannot be synced, or has not been for as long as makes a peer absent.
-func (s *Shard) stalled() bool {
-	return s.env.DiskError() != nil || len(s.steps) > 0 && s.now-s.steps[0].born > s.cfg.Timing.Silence
+func (r *Replica) stalled() bool {
+	return r.env.DiskError() != nil || len(r.steps) > 0 && r.now-r.steps[0].born > r.cfg.Timing.Silence
 }
 
 // afterSyncInThisLife is afterSync for a step that a restart of the replica cancels.
-func (s *Shard) afterSyncInThisLife(do func()) {
-	life := s.life
-	s.afterSync(func() {
-		if s.life == life {
+func (r *Replica) afterSyncInThisLife(do func()) {
+	life := r.life
+	r.afterSync(func() {
+		if r.life == life {
 			do()
 		}
 	})
 }
 
 // Synced says that the log is durable up to a position.
-func (s *Shard) Synced(position uint64) {
-	s.synced = max(s.synced, position)
-	for len(s.steps) > 0 && s.steps[0].position <= s.synced {
-		do := s.steps[0].do
-		s.steps[0], s.steps = step{}, s.steps[1:]
+func (r *Replica) Synced(position uint64) {
+	r.synced = max(r.synced, position)
+	for len(r.steps) > 0 && r.steps[0].position <= r.synced {
+		do := r.steps[0].do
+		r.steps[0], r.steps = step{}, r.steps[1:]
 		do()
 	}
-	s.advance()
+	r.advance()
 }

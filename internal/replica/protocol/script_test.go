@@ -25,7 +25,7 @@ type letter struct {
 }
 
 type actor struct {
-	*Shard
+	*Replica
 	stage  *stage
 	name   string
 	facts  map[model.SourceID]bool
@@ -75,7 +75,7 @@ func newStage(t *testing.T) (s *stage, a, b, c *actor) {
 	s = &stage{t: t, actors: map[string]*actor{}}
 	for _, name := range []string{"A", "B", "C"} {
 		a := &actor{stage: s, name: name, facts: map[model.SourceID]bool{}}
-		a.Shard = New(Config{
+		a.Replica = New(Config{
 			Node: name, Founding: true, Store: a, Env: world{a}, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler),
 			Timing: Timing{Resend: 1, Status: 1, Silence: 50, Patience: 50, FenceOut: 1000},
 			Limits: Limits{OpenBytes: 1 << 20, QueueBytes: 1 << 20, QueueBatches: 100, Recent: 1, Barriers: 10, BarriersAtOnce: 10},
@@ -311,7 +311,7 @@ func TestConsentToAFenceOutOutlivesATrustedRestart(t *testing.T) {
 // A peer that has seen the End lifted may count the vote, so A must not give it to a rival.
 func TestAnEndTakesNoVoteAway(t *testing.T) {
 	_, a, b, c := newStage(t)
-	mustKeep := func(s *Shard, when string) {
+	mustKeep := func(s *Replica, when string) {
 		t.Helper()
 		for b := range s.batches() {
 			if b.pending.any() {
@@ -328,7 +328,7 @@ func TestAnEndTakesNoVoteAway(t *testing.T) {
 	c.sync()
 	a.takes(kindOffer, b)
 	a.takes(kindHave, c)
-	mustKeep(a.Shard, "settled")
+	mustKeep(a.Replica, "settled")
 
 	votes, err := readVotes(a.votes())
 	if err != nil {
@@ -340,7 +340,7 @@ func TestAnEndTakesNoVoteAway(t *testing.T) {
 
 	a.ended = true
 	a.recheckPending()
-	mustKeep(a.Shard, "stored")
+	mustKeep(a.Replica, "stored")
 }
 
 func TestManyBarriersAskForABatchOnce(t *testing.T) {

@@ -14,7 +14,7 @@ func TestTicketIsNotSpokenBeforeItIsDurable(t *testing.T) {
 		"read from the end of the log": func(a *actor) {
 			st, placement := a.state, a.placement
 			st.ticket.incarnation++
-			a.Shard = New(a.cfg)
+			a.Replica = New(a.cfg)
 			if err := a.Restore([][]byte{st.append(nil)}, true); err != nil {
 				t.Fatal(err)
 			}
@@ -62,7 +62,7 @@ func TestBackupFromTheMiddleOfAStartRevivesNoLoser(t *testing.T) {
 		t.Fatalf("B has the ticket %v, not the backup's %v", b.state.ticket, ticket)
 	}
 	placement := b.placement
-	b.Shard = New(b.cfg)
+	b.Replica = New(b.cfg)
 	if err := b.Restore(backup, true); err != nil {
 		t.Fatal(err)
 	}

@@ -27,39 +27,39 @@ type Status struct {
 }
 
 // Status describes the replica.
-func (s *Shard) Status() Status {
+func (r *Replica) Status() Status {
 	st := Status{
-		Seated: s.seated(), Serving: s.mode == serving, Rebuilding: s.state.rebuilding() || s.state.isNewHolder(),
-		Generation: s.state.ticket.generation, Alone: s.state.excluded >= 0,
+		Seated: r.seated(), Serving: r.mode == serving, Rebuilding: r.state.rebuilding() || r.state.isNewHolder(),
+		Generation: r.state.ticket.generation, Alone: r.state.excluded >= 0,
 	}
 	if !st.Seated {
 		return st
 	}
 	behind := !st.Serving
-	for _, p := range s.peers {
-		if !s.serves(p) {
+	for _, p := range r.peers {
+		if !r.serves(p) {
 			st.Short = append(st.Short, p.Node)
-		} else if !p.pulled.covers(p.owed) {
+		} else if !p.pulled.covers(p.toPull) {
 			behind = true
 		}
-		if s.state.suspect == p.seat || s.state.known[p.seat].isOut() {
+		if r.state.suspect == p.seat || r.state.known[p.seat].isOut() {
 			st.FencedOut = p.Node
 		}
-		if st.Serving && s.state.excluded == p.seat && s.state.since[p.seat].generation == p.Generation {
+		if st.Serving && r.state.excluded == p.seat && r.state.since[p.seat].generation == p.Generation {
 			st.Excludes = p.Node
 		}
 	}
 	if behind {
-		st.Short = append(st.Short, s.cfg.Node)
+		st.Short = append(st.Short, r.cfg.Node)
 	}
 	if !st.Serving {
-		st.Waiting = s.waiting()
+		st.Waiting = r.waiting()
 	}
-	for b := range s.batches() {
+	for b := range r.batches() {
 		st.Open += b.open().count()
-		for _, p := range s.peers {
-			if s.serves(p) && !b.has[p.seat].covers(b.durable) {
-				st.Lag = max(st.Lag, s.now-b.born)
+		for _, p := range r.peers {
+			if r.serves(p) && !b.has[p.seat].covers(b.durable) {
+				st.Lag = max(st.Lag, r.now-b.born)
 			}
 		}
 	}
@@ -68,50 +68,50 @@ func (s *Shard) Status() Status {
 
 func (st *state) isNewHolder() bool { return st.tenure == awaiting || st.tenure == inherited }
 
-func (s *Shard) isFencedOut() bool {
-	return s.state.returning || slices.ContainsFunc(s.start.probed[:], func(m *Message) bool {
-		return m != nil && m.known.isOut() && s.state.ticket.less(m.known)
+func (r *Replica) isFencedOut() bool {
+	return r.state.returning || slices.ContainsFunc(r.start.probed[:], func(m *Message) bool {
+		return m != nil && m.known.isOut() && r.state.ticket.less(m.known)
 	})
 }
 
-func (s *Shard) waiting() string {
+func (r *Replica) waiting() string {
 	var absent, rebuilding []string
 	awaited := false
-	for _, p := range s.peers {
-		awaited = awaited || s.hears(p) && p.awaits
-		if !s.hears(p) {
+	for _, p := range r.peers {
+		awaited = awaited || r.hears(p) && p.awaits
+		if !r.hears(p) {
 			absent = append(absent, p.Node)
-		} else if !p.lost.canRebuild(s.state.lost) && p.mode != serving {
+		} else if !p.lost.canRebuild(r.state.lost) && p.mode != serving {
 			rebuilding = append(rebuilding, p.Node)
 		}
 	}
 	switch {
-	case s.env.DiskError() != nil:
-		return fmt.Sprintf("waiting for its disk: %v", s.env.DiskError())
-	case s.mode == idle:
+	case r.env.DiskError() != nil:
+		return fmt.Sprintf("waiting for its disk: %v", r.env.DiskError())
+	case r.mode == idle:
 		return "setting damaged files aside"
-	case s.awaitsFormer() && (s.start.pullingFormer || s.start.former != nil):
-		return "taking over from " + s.placement.Former
-	case s.placement.Former != "" && (awaited || s.awaitsFormer() && !(s.serves(s.peers[0]) && s.serves(s.peers[1]))):
+	case r.awaitsFormer() && (r.start.pullingFormer || r.start.former != nil):
+		return "taking over from " + r.placement.Former
+	case r.placement.Former != "" && (awaited || r.awaitsFormer() && !(r.serves(r.peers[0]) && r.serves(r.peers[1]))):
 		return fmt.Sprintf("waiting for %[1]s to hand over its copy, which may be the only one of some saved readings; "+
-			"bring %[1]s back, on an empty disk if its own is gone for good", s.placement.Former)
-	case len(absent) > 0 && (s.state.blank() || s.state.rebuilding() || s.state.isNewHolder()):
+			"bring %[1]s back, on an empty disk if its own is gone for good", r.placement.Former)
+	case len(absent) > 0 && (r.state.blank() || r.state.rebuilding() || r.state.isNewHolder()):
 		return fmt.Sprintf("waiting for %s to return, since this disk may lack facts that are saved there", strings.Join(absent, " and "))
-	case len(absent) > 0 && s.isFencedOut():
+	case len(absent) > 0 && r.isFencedOut():
 		return fmt.Sprintf("waiting for %s to return or be replaced: the peers went on without this replica, "+
 			"and it takes both to let it back in; until then it counts as down", strings.Join(absent, " and "))
 	case len(absent) > 0:
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
 			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk", strings.Join(absent, " and "))
-	case len(rebuilding) > 0 && s.state.rebuilding():
+	case len(rebuilding) > 0 && r.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
 			"to go on with all that the three still hold, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
-	case len(rebuilding) > 0 && s.state.isNewHolder():
+	case len(rebuilding) > 0 && r.state.isNewHolder():
 		return fmt.Sprintf("waiting for %s to rebuild", strings.Join(rebuilding, " and "))
 	case len(rebuilding) > 0:
 		return fmt.Sprintf("waiting for %s to rebuild; if that cannot finish without this node, and this disk is "+
 			"certainly current, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
-	case s.state.rebuilding():
+	case r.state.rebuilding():
 		return "rebuilding from its peers"
 	}
 	return "catching up with its peers"

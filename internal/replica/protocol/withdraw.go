@@ -5,7 +5,7 @@ import "slices"
 // maxDeclined is how many refused offers a withdrawal keeps.
 const maxDeclined = 16
 
-// withdrawal is the wait for the copies that let a replica take back its doomed votes.
+// withdrawal is the wait for the copies that let a replica take back some of its votes.
 type withdrawal struct {
 	exchange
 	// declined are offers that were refused meanwhile. They get the votes that come free. Otherwise a
@@ -19,8 +19,8 @@ type declined struct {
 }
 
 // keepDeclined keeps an offer for the end of the withdrawal, if one is under way.
-func (s *Shard) keepDeclined(p *peer, m *Message, b *batch) {
-	w := s.withdrawal
+func (r *Replica) keepDeclined(p *peer, m *Message, b *batch) {
+	w := r.withdrawal
 	if w == nil {
 		return
 	}
@@ -33,94 +33,95 @@ func (s *Shard) keepDeclined(p *peer, m *Message, b *batch) {
 }
 
 // offerRefused repeats the offers that a peer has refused, since it may be about to withdraw their rivals.
-func (s *Shard) offerRefused(p *peer) {
-	for b := range s.batches() {
+func (r *Replica) offerRefused(p *peer) {
+	for b := range r.batches() {
 		if b.pending.and(b.refused[p.seat]).any() {
-			s.offer(p, b, b.payload)
+			r.offer(p, b, b.payload)
 		}
 	}
 }
 
 // voters returns the peers whose votes can still count. Those of one that is excluded are void.
-func (s *Shard) voters() []*peer {
-	for i, p := range s.peers {
-		if s.state.excluded == p.seat {
-			return s.peers[1-i : 2-i]
+func (r *Replica) voters() []*peer {
+	for i, p := range r.peers {
+		if r.state.excluded == p.seat {
+			return r.peers[1-i : 2-i]
 		}
 	}
-	return s.peers[:]
+	return r.peers[:]
 }
 
 // tickWithdrawal withdraws the votes that the peers have refused for a while. The seats wait for
-// different times, so that one withdrawal usually lets another rival win. Rule 11.
-func (s *Shard) tickWithdrawal() {
-	if w := s.withdrawal; w != nil {
-		if s.due(&w.sent) {
-			s.fenceBoth(&w.exchange)
+// different times, so that one withdrawal usually lets another rival win. A vote is dropped only after
+// both peers have recorded a new round and given a copy: either may have counted it, or yet get the offer.
+func (r *Replica) tickWithdrawal() {
+	if w := r.withdrawal; w != nil {
+		if r.due(&w.sent) {
+			r.fenceBoth(&w.exchange)
 		}
 		return
 	}
-	if s.speaks != s.state.ticket {
+	if r.speaks != r.state.ticket {
 		return // one is about to begin
 	}
 	found := false
-	for b := range s.batches() {
-		if s.now-b.born >= 2*(s.state.seat+1)*s.cfg.Timing.Resend {
-			b.doomed = b.pending
-			for _, p := range s.voters() {
-				if p.mode != joining || !s.serves(s.other(p)) || s.state.excluded >= 0 { // one that is starting refuses nothing
-					b.doomed = b.doomed.and(b.refused[p.seat])
+	for b := range r.batches() {
+		if r.now-b.born >= 2*(r.state.seat+1)*r.cfg.Timing.Resend {
+			b.withdrawing = b.pending
+			for _, p := range r.voters() {
+				if p.mode != joining || !r.serves(r.other(p)) || r.state.excluded >= 0 { // one that is starting refuses nothing
+					b.withdrawing = b.withdrawing.and(b.refused[p.seat])
 				}
 			}
-			found = found || b.doomed.any()
+			found = found || b.withdrawing.any()
 		}
 	}
 	if !found {
 		return
 	}
-	s.state.ticket.round++
-	s.logState()
-	s.afterSyncInThisLife(func() {
-		s.speaks, s.withdrawal = s.state.ticket, &withdrawal{exchange: s.newExchange()}
-		s.fenceBoth(&s.withdrawal.exchange)
+	r.state.ticket.round++
+	r.logState()
+	r.afterSyncInThisLife(func() {
+		r.speaks, r.withdrawal = r.state.ticket, &withdrawal{exchange: r.newExchange()}
+		r.fenceBoth(&r.withdrawal.exchange)
 	})
 }
 
 // endsWithdrawal tells whether a peer's copy is all that a withdrawal needs of it, and has an unfit
 // one asked for again. If the third is excluded, both disks must say so. If it is starting, it may
-// have lost a fact of which a HAVE is still on its way to this peer. Rules 11 and 12.
-func (s *Shard) endsWithdrawal(e *exchange, p *peer) bool {
-	a, o := e.answers[p.seat], s.other(p)
+// have lost a fact of which a HAVE is still on its way to this peer.
+func (r *Replica) endsWithdrawal(e *exchange, p *peer) bool {
+	a, o := e.answers[p.seat], r.other(p)
 	switch third := e.answers[o.seat]; {
 	case a == nil:
-	case s.state.excluded == o.seat && (a.flags&flagAlone == 0 || a.mode != serving || a.third != s.state.known[o.seat]),
-		s.state.excluded != o.seat && third != nil && third.mode != serving && a.third.less(third.ticket):
+	case r.state.excluded == o.seat && (a.flags&flagAlone == 0 || a.mode != serving || a.third != r.state.known[o.seat]),
+		r.state.excluded != o.seat && third != nil && third.mode != serving && a.third.less(third.ticket):
 		e.answers[p.seat] = nil
 	}
-	return s.met(e, p)
+	return r.met(e, p)
 }
 
-func (s *Shard) advanceWithdrawal() {
-	w := s.withdrawal
-	if w == nil || slices.ContainsFunc(s.voters(), func(p *peer) bool { return !s.endsWithdrawal(&w.exchange, p) }) {
+func (r *Replica) advanceWithdrawal() {
+	w := r.withdrawal
+	if w == nil || slices.ContainsFunc(r.voters(), func(p *peer) bool { return !r.endsWithdrawal(&w.exchange, p) }) {
 		return
 	}
-	s.withdrawal = nil
-	s.recheckPending()
-	for b := range s.batches() {
-		if lost := b.doomed.and(b.pending); lost.any() {
+	r.withdrawal = nil
+	r.recheckPending()
+	for b := range r.batches() {
+		if lost := b.withdrawing.and(b.pending); lost.any() {
 			for i := range lost.all() {
-				s.env.Dropped(&b.facts[i], "the peers hold rivals")
-				s.dropVote(claim{b, i})
+				r.env.Dropped(&b.facts[i], "the peers hold rivals")
+				r.dropVote(openFact{b, i})
 			}
-			s.logBatch(b, true)
-			s.review(b)
+			r.logBatch(b, true)
+			r.review(b)
 		}
-		b.doomed = mask{}
+		b.withdrawing = mask{}
 	}
 	for _, d := range w.declined { // as if they came late
-		if slices.Contains(s.peers[:], d.from) && !d.offer.ticket.less(s.state.known[d.from.seat]) {
-			s.onOffer(d.from, &d.offer)
+		if slices.Contains(r.peers[:], d.from) && !d.offer.ticket.less(r.state.known[d.from.seat]) {
+			r.onOffer(d.from, &d.offer)
 		}
 	}
 }

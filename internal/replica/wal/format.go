@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -71,11 +72,24 @@ func decodeManifest(data []byte) (manifest, error) {
 	if len(b)%16 != 1 {
 		return manifest{}, errors.New("it has the wrong length")
 	}
-	m := manifest{damaged: b[0] != 0}
-	for b = b[1:]; len(b) > 0; b = b[16:] {
-		m.segments = append(m.segments, segment{le.Uint64(b), int64(le.Uint64(b[8:]) << 1 >> 1)})
+	m := manifest{damaged: b[0] == 1}
+	for rest := b[1:]; len(rest) > 0; rest = rest[16:] {
+		m.segments = append(m.segments, segment{le.Uint64(rest), int64(le.Uint64(rest[8:]))})
+	}
+	if b[0] > 1 || !m.sound() {
+		return manifest{}, errors.New("it holds a value that no release writes")
 	}
 	return m, nil
+}
+
+// sound tells whether the segments are in order, and each has a length.
+func (m manifest) sound() bool {
+	for i, s := range m.segments {
+		if s.length < 0 || i > 0 && s.number <= m.segments[i-1].number {
+			return false
+		}
+	}
+	return true
 }
 
 // finishFrame fills in the header at the front of a frame that will stand at an offset. The header
@@ -147,21 +161,26 @@ func scan(data []byte, s segment) (c contents, damage error) {
 	if damage == nil && end < c.synced {
 		damage = fmt.Errorf("%d bytes were synced, but only the first %d are intact", c.synced, end)
 	}
+	var malformed error
 	for _, f := range frames {
 		if f.offset < end || damage != nil {
-			if c.records = appendRecords(c.records, f.body); f.offset >= c.synced {
+			var whole bool
+			if c.records, whole = appendRecords(c.records, f.body); !whole {
+				malformed = fmt.Errorf("the frame at byte %d does not end with a record", f.offset)
+			} else if f.offset >= c.synced {
 				c.beyond = append(c.beyond, f.body...)
 			}
 		}
 	}
-	return c, damage
+	return c, cmp.Or(damage, malformed)
 }
 
-func appendRecords(records [][]byte, body []byte) [][]byte {
+// appendRecords appends the records in a frame's body, and tells whether they fill it.
+func appendRecords(records [][]byte, body []byte) ([][]byte, bool) {
 	for {
 		length, n := binary.Uvarint(body)
 		if n <= 0 || length > uint64(len(body)-n) {
-			return records
+			return records, len(body) == 0
 		}
 		end := n + int(length)
 		records, body = append(records, body[n:end:end]), body[end:]

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
@@ -100,6 +101,7 @@ func (l *Log) Sync() (Position, error) {
 		l.appending.Unlock()
 		return l.synced, err
 	}
+	invariant.Check(last > l.synced, "the log's durable position only grows")
 	if cap(group) <= maxSpare {
 		l.spare = group
 	}
@@ -130,7 +132,9 @@ func (l *Log) write(frame []byte) error {
 }
 
 func (l *Log) put(frame []byte) error {
-	finishFrame(frame, l.last(), l.offset)
+	last := l.last()
+	invariant.Check(last.length <= l.offset, "a frame never claims that bytes after it were synced")
+	finishFrame(frame, last, l.offset)
 	l.offset += int64(len(frame))
 	_, err := l.file.Write(frame)
 	return err
@@ -191,6 +195,7 @@ func (l *Log) save(change func(*manifest)) error {
 	m := manifest{l.manifest.damaged, slices.Clone(l.manifest.segments)}
 	l.lengths.Unlock()
 	change(&m)
+	invariant.Check(len(m.segments) > 0 && m.sound(), "the log's manifest lists its segments in order")
 	if err := vfs.WriteFile(l.fs, l.path(manifestName), m.encode()); err != nil {
 		return err
 	}

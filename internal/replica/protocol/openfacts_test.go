@@ -31,32 +31,32 @@ func randomFact(random *rand.Rand) model.Fact {
 	}
 }
 
-func TestClaimsAgreeWithComparingEveryPair(t *testing.T) {
+func TestOpenFactsAgreeWithComparingEveryPair(t *testing.T) {
 	for seed := range uint64(2000) {
-		random, cs := rand.New(rand.NewPCG(seed, 0)), claims{}
-		var held []claim
+		random, all := rand.New(rand.NewPCG(seed, 0)), openFacts{}
+		var held []openFact
 		for range 100 {
-			c := claim{&batch{facts: []model.Fact{randomFact(random)}}, 0}
-			rivals := slices.DeleteFunc(slices.Clone(held), func(o claim) bool { return !model.Rivals(c.fact(), o.fact()) })
-			if got := cs.rivals(c.fact()); len(got) != len(rivals) {
+			c := openFact{&batch{facts: []model.Fact{randomFact(random)}}, 0}
+			rivals := slices.DeleteFunc(slices.Clone(held), func(o openFact) bool { return !model.Rivals(c.fact(), o.fact()) })
+			if got := all.rivals(c.fact()); len(got) != len(rivals) {
 				t.Fatalf("seed %d: %+v has %d rivals, not %d", seed, c.fact(), len(rivals), len(got))
 			}
-			if added := cs.add(c); added != (len(rivals) == 0) {
+			if added := all.add(c); added != (len(rivals) == 0) {
 				t.Fatalf("seed %d: %+v has %d rivals, but added is %v", seed, c.fact(), len(rivals), added)
 			} else if added {
 				held = append(held, c)
 			}
 			if len(held) > 0 && random.IntN(6) == 0 {
 				i := random.IntN(len(held))
-				cs.remove(held[i])
+				all.remove(held[i])
 				held = slices.Delete(held, i, i+1)
 			}
 		}
 		for _, c := range held {
-			cs.remove(c)
+			all.remove(c)
 		}
-		if len(slices.Collect(cs.bySource.IDs())) > 0 {
-			t.Fatalf("seed %d: claims are left", seed)
+		if len(slices.Collect(all.bySource.IDs())) > 0 {
+			t.Fatalf("seed %d: openFacts are left", seed)
 		}
 	}
 }
@@ -68,8 +68,8 @@ func TestSettledRunMayStandBesideAnEnd(t *testing.T) {
 		{Period: 10, Step: 10, Seq: 1, Time: 60, Values: []float64{1}},
 		{Period: 10, Step: 10, Seq: 1, Time: 60, Values: []float64{2}},
 	}}
-	cs := claims{}
-	if !cs.add(claim{b, 0}) || cs.add(claim{b, 1}) || !cs.addSettled(claim{b, 1}) || cs.addSettled(claim{b, 2}) {
+	all := openFacts{}
+	if !all.add(openFact{b, 0}) || all.add(openFact{b, 1}) || !all.addSettled(openFact{b, 1}) || all.addSettled(openFact{b, 2}) {
 		t.Fatal("only the settled run that is no other run's rival may join the End")
 	}
 }

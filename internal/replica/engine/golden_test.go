@@ -1,0 +1,31 @@
+package engine
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+)
+
+// The protocol's own tests pin a message with every field set.
+func TestFramesKeepTheirBytes(t *testing.T) {
+	var frame []byte
+	e := &Engine{cfg: Config{
+		Revision: func() uint64 { return 300 },
+		Send:     func(_ string, _ bool, sent []byte) { frame = sent },
+	}}
+	e.replicas.Store(&roster{})
+	e.send("b", true, 200, itemMessage, new(protocol.Message).Append)
+	for _, kind := range []byte{itemPullRequest, itemPullReply, itemPullRefusal} {
+		e.send("b", true, int(kind), kind, pullItem{id: 1 << 60, life: 1<<50 + 1, data: []byte("data")}.append)
+	}
+	e.flushOutboxes()
+	golden := goldentest.Compare(t, "frame", strconv.Itoa(frameVersion), frame)
+	if revision, err := e.Receive("a", golden); revision != 300 || err != nil {
+		t.Errorf("got revision %d, %v", revision, err)
+	}
+	if _, err := e.Receive("a", append(golden, 0, itemPullRefusal+1)); err == nil {
+		t.Error("an item of an unknown kind was passed over")
+	}
+}
