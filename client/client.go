@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -32,8 +33,12 @@ type Config struct {
 	URLs []string
 	// Token is sent as a bearer token; beyond loopback, only over TLS.
 	Token string
+	// RenewedToken, if set, is asked before each request for the token that has replaced Token.
+	RenewedToken func() string
 	// TLS, if set, replaces the default settings, usually to trust the cluster's own CA.
 	TLS *tls.Config
+	// RenewedRoots, if set, is asked before each connection for the CAs that have replaced those of TLS.
+	RenewedRoots func() *x509.CertPool
 	// Patience is how long a call keeps trying while no node will take it. Zero means
 	// 30 seconds. If it is negative, a call tries each node once. It does not limit
 	// a call that a living node is working on: the context does.
@@ -54,7 +59,8 @@ type Client struct {
 	turn     atomic.Uint64
 	home     home
 	producer bool
-	token    string
+	token    func() string
+	roots    func() *x509.CertPool
 	patience time.Duration
 	// format is the media type of writes, answers and readings.
 	format string
@@ -68,16 +74,19 @@ func New(cfg Config) (*Client, error) {
 	if len(cfg.URLs) == 0 {
 		return nil, errors.New("no node is named: give an address such as http://127.0.0.1:7700")
 	}
-	if strings.ContainsFunc(cfg.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return nil, errors.New("the token holds a space or an unprintable character: give it exactly as it was issued")
+	if err := CheckToken(cfg.Token); err != nil {
+		return nil, err
 	}
-	c := &Client{token: cfg.Token, patience: cmp.Or(cfg.Patience, 30*time.Second), format: MediaType}
+	if cfg.RenewedToken == nil {
+		cfg.RenewedToken = func() string { return cfg.Token }
+	}
+	c := &Client{token: cfg.RenewedToken, roots: cfg.RenewedRoots, patience: cmp.Or(cfg.Patience, 30*time.Second), format: MediaType}
 	c.producer = cfg.Producer
 	if cfg.JSON {
 		c.format = jsonType
 	}
 	for _, address := range cfg.URLs {
-		base, err := parseAddress(strings.TrimSpace(address), cfg.Token != "")
+		base, err := parseAddress(strings.TrimSpace(address), cfg.Token+c.token() != "")
 		if err != nil {
 			return nil, err
 		}
@@ -94,6 +103,14 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
+}
+
+// CheckToken refuses what cannot be sent as a token.
+func CheckToken(token string) error {
+	if strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return errors.New("the token holds a space or an unprintable character: give it exactly as it was issued")
+	}
+	return nil
 }
 
 func parseAddress(address string, hasToken bool) (string, error) {

@@ -80,8 +80,11 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 	if err != nil {
 		return nil, err
 	}
-	if c.token != "" {
-		r.Header.Set("Authorization", "Bearer "+c.token)
+	if token := c.token(); token != "" {
+		r.Header.Set("Authorization", "Bearer "+token)
+	}
+	if c.roots != nil {
+		r = r.WithContext(context.WithValue(r.Context(), rootsKey{}, c.roots))
 	}
 	if req.contentType != "" {
 		r.Header.Set("Content-Type", req.contentType)

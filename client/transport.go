@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"time"
@@ -29,6 +30,9 @@ func NewTransport(config *tls.Config) *http.Transport {
 	return t
 }
 
+// rootsKey carries Config.RenewedRoots to the dial, also through a transport that a program has wrapped.
+type rootsKey struct{}
+
 type producerKey struct{}
 
 // asProducer marks a request as a producer's. The transport lets a dial outlive its request, but
@@ -51,6 +55,9 @@ func dialTLS(ctx context.Context, t *http.Transport, network, address string) (n
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config := cmp.Or(t.TLSClientConfig, new(tls.Config)).Clone()
+	if roots, renewed := ctx.Value(rootsKey{}).(func() *x509.CertPool); renewed {
+		config.RootCAs = roots()
+	}
 	if host, _, err := net.SplitHostPort(address); err == nil {
 		config.ServerName = cmp.Or(config.ServerName, host)
 	}

@@ -63,6 +63,7 @@ const (
 	CodeNoMatch       = wire.CodeNoMatch
 	CodeUnknownSource = wire.CodeUnknownSource
 	CodeConflict      = wire.CodeConflict
+	CodeUnconfirmed   = wire.CodeUnconfirmed
 	CodeBackdated     = wire.CodeBackdated
 	CodeFuture        = wire.CodeFuture
 	CodeExpired       = wire.CodeExpired

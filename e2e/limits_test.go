@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestABrokenLimitOutlivesTheReadingThatBrokeIt(t *testing.T) {
@@ -63,12 +64,7 @@ func TestABrokenLimitOutlivesTheReadingThatBrokeIt(t *testing.T) {
 	write(cluster.Client(), 2, 70) // going further is not remembered at once
 	before := takeBackup(cluster.Client())
 
-	for i := range 3 {
-		cluster.Stop(i)
-		keepTwoDays(cluster.Config(i))
-		cluster.Start(i)
-		cluster.WaitReady()
-	}
+	must(t, cluster.Client().SetRetention(ctx, wire.RetentionChange{Retention: "2d", Confirm: true}))
 	waittest.Eventually(t, "the day expires", func() bool {
 		state, err := cluster.Client().Cluster(ctx)
 		return err == nil && state.Horizon > old

@@ -6,6 +6,10 @@ type Cluster struct {
 	Shards []Shard `json:"shards"`
 	// Horizon is the beginning of the oldest kept day; zero if nothing expires.
 	Horizon int64 `json:"horizon,omitempty"`
+	// Retention is how long readings are kept: a duration, or "forever".
+	Retention string `json:"retention,omitempty"`
+	// Warnings is what an operator should act on, such as a jump of the clocks.
+	Warnings []string `json:"warnings,omitempty"`
 	// Forgotten is the kept time, in order, whose machines had expired before a restored backup was
 	// made. Questions about it are refused as expired, unless they name machines that are known.
 	Forgotten []Span `json:"forgotten,omitempty"`
@@ -18,6 +22,8 @@ type Node struct {
 	Zone  string `json:"zone,omitempty"`
 	// Reason says what a node that is not ready waits for.
 	Reason string `json:"reason,omitempty"`
+	// Version is that of its program.
+	Version string `json:"version,omitempty"`
 	// Bytes is the size of the node's shards on disk.
 	Bytes int64 `json:"bytes,omitempty"`
 }

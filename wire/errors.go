@@ -17,6 +17,7 @@ const (
 	CodeUnknownSource = "unknown_source"
 	CodeConflict      = "conflict"
 	CodeBackdated     = "backdated"
+	CodeUnconfirmed   = "unconfirmed"
 	CodeFuture        = "future"
 	CodeExpired       = "expired"
 	CodeTooLarge      = "too_large"

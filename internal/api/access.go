@@ -52,7 +52,11 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 	case need == writer && caller.CanRead():
 		return r, forbidden("this token may only read: use a write token for the site")
 	}
-	return r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)), nil
+	ctx := context.WithValue(r.Context(), callerKey{}, caller)
+	if s.Tokens && need <= writer && r.Method != http.MethodGet && r.Method != http.MethodHead {
+		ctx = context.WithValue(ctx, changing{}, true)
+	}
+	return r.WithContext(ctx), nil
 }
 
 // callerOf returns who an authorized request is from.

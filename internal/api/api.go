@@ -104,6 +104,10 @@ func (s *server) routes() map[string]methods {
 		"/v1/nodes":  {get: {reader, s.joined(s.listNodes)}, post: {admin, s.joined(s.setNodeState)}},
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
 
+		"/v1/retention":      {post: {admin, s.joined(s.setRetention)}},
+		"/v1/clock":          {post: {admin, s.joined(s.confirmClock)}},
+		"/v1/machines/reset": {post: {admin, s.joined(s.resetMachine)}},
+
 		prometheusPath: {get: prometheusAPI, post: prometheusAPI},
 
 		"/{$}":       {get: page},
@@ -156,7 +160,7 @@ func (s *server) joined(serve endpoint) endpoint {
 		if err := s.Node.AwaitMember(grace); err != nil {
 			return wire.Unavailablef("%v: try again, or ask another node", err)
 		}
-		return serve(w, r)
+		return s.onCurrentToken(serve, w, r)
 	}
 }
 

@@ -230,6 +230,70 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Members"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/retention:
+    post:
+      operationId: setRetention
+      summary: Change how long readings are kept (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [retention]
+              additionalProperties: false
+              properties:
+                retention: {type: string, example: 90d, description: "A duration of at least a day, or forever."}
+                confirm: {type: boolean, description: "Without it, a shorter one gets 409 unconfirmed, which says what would go."}
+      responses:
+        "200":
+          description: It is recorded, and the horizon has followed.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clock:
+    post:
+      operationId: confirmClock
+      summary: Confirm the nodes' clocks after a jump (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [now]
+              additionalProperties: false
+              properties:
+                now: {$ref: "#/components/schemas/Time"}
+      responses:
+        "200":
+          description: Writes and expiry go by the clocks.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/machines/reset:
+    post:
+      operationId: resetMachine
+      summary: Drop a machine's facts, and bring a future start to the present (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name: {type: string}
+      responses:
+        "200":
+          description: The machine has new, empty sources.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -334,7 +398,7 @@ components:
                 properties:
                   code:
                     type: string
-                    enum: [invalid, unauthorized, forbidden, not_found, no_match, conflict, backdated, expired, too_large, overloaded, unavailable, internal]
+                    enum: [invalid, unauthorized, forbidden, not_found, no_match, conflict, backdated, unconfirmed, future, expired, too_large, overloaded, unavailable, internal]
                   message: {type: string, description: The cause and the remedy.}
   schemas:
     Time: {type: integer, format: int64, description: Unix milliseconds.}
@@ -557,6 +621,8 @@ components:
       type: object
       required: [nodes, shards]
       properties:
+        retention: {type: string, description: "A duration, or forever."}
+        warnings: {$ref: "#/components/schemas/Names"}
         horizon: {$ref: "#/components/schemas/Time"}
         forgotten:
           type: array
@@ -571,6 +637,7 @@ components:
               name: {type: string}
               state: {type: string, enum: [ready, unready, down, draining, leaving]}
               zone: {type: string}
+              version: {type: string}
               reason: {type: string, description: What a node that is not ready waits for.}
               bytes: {$ref: "#/components/schemas/Count"}
         shards:

@@ -11,6 +11,10 @@ func (s *server) tellTime(w http.ResponseWriter, r *http.Request) error {
 	if err := noParameters(r); err != nil {
 		return err
 	}
-	times := wire.Times{Now: s.Keeper.Time(), Horizon: max(s.Keeper.Current().Horizon, 0)}
+	now, err := s.Keeper.Time()
+	if err != nil {
+		return err
+	}
+	times := wire.Times{Now: now, Horizon: max(s.Keeper.Current().Horizon, 0)}
 	return writeJSON(w, http.StatusOK, times)
 }

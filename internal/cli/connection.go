@@ -6,11 +6,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/reread"
 )
 
 // Connection holds the flags of every command that talks to an archive. Embed it.
@@ -25,23 +25,36 @@ type Connection struct {
 func (c *Connection) Config() (client.Config, error) {
 	cfg := client.Config{URLs: c.URL, Token: c.Token}
 	if c.TokenFile != "" {
-		token, err := os.ReadFile(c.TokenFile)
+		token, err := reread.New(parseToken, c.TokenFile)
 		if err != nil {
 			return cfg, fmt.Errorf("--token-file: %w", err)
 		}
-		cfg.Token = strings.TrimSpace(string(token))
+		cfg.Token, cfg.RenewedToken = token.Get(), token.Get
 	}
 	if c.CA != "" {
-		pem, err := os.ReadFile(c.CA)
+		roots, err := reread.New(c.parseCA, c.CA)
 		if err != nil {
 			return cfg, fmt.Errorf("--ca: %w", err)
 		}
-		cfg.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !cfg.TLS.RootCAs.AppendCertsFromPEM(pem) {
-			return cfg, fmt.Errorf("--ca: %s holds no PEM certificate: name the CA file that lacuna init wrote", c.CA)
-		}
+		cfg.TLS, cfg.RenewedRoots = &tls.Config{RootCAs: roots.Get()}, roots.Get
 	}
 	return cfg, nil
+}
+
+func parseToken(contents [][]byte) (string, error) {
+	token := strings.TrimSpace(strings.TrimPrefix(string(contents[0]), "\ufeff"))
+	if token == "" {
+		return "", errors.New("the file is empty: put the token in it")
+	}
+	return token, client.CheckToken(token)
+}
+
+func (c *Connection) parseCA(contents [][]byte) (*x509.CertPool, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(contents[0]) {
+		return nil, fmt.Errorf("%s holds no PEM certificate: name the CA file that lacuna init wrote", c.CA)
+	}
+	return roots, nil
 }
 
 // Client returns a client for the archive that the flags describe. Close it after use.

@@ -26,11 +26,13 @@ type root struct {
 	Restore restoreCmd `cmd:"" help:"Load a backup into an archive of any size."`
 
 	// Running an archive.
-	Up    upCmd    `cmd:"" help:"Run a cluster on this machine, one process a node."`
-	Serve serveCmd `cmd:"" help:"Run one node."`
-	Init  initCmd  `cmd:"" help:"Make a cluster's credentials."`
-	Token tokenCmd `cmd:"" help:"Create, list and revoke tokens."`
-	Node  nodeCmd  `cmd:"" help:"List, drain and remove nodes."`
+	Up        upCmd        `cmd:"" help:"Run a cluster on this machine, one process a node."`
+	Serve     serveCmd     `cmd:"" help:"Run one node."`
+	Init      initCmd      `cmd:"" help:"Make a cluster's credentials."`
+	Token     tokenCmd     `cmd:"" help:"Create, list and revoke tokens."`
+	Node      nodeCmd      `cmd:"" help:"List, drain and remove nodes."`
+	Retention retentionCmd `cmd:"" help:"Show or change how long readings are kept."`
+	Clock     clockCmd     `cmd:"" help:"Confirm the time after the clocks have jumped."`
 
 	// Feeding it.
 	Agent  agentCmd  `cmd:"" help:"Publish this machine's readings, through a spool on disk."`

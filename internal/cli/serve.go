@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
+	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/node"
 )
 
@@ -21,7 +25,7 @@ type serveCmd struct {
 	PeerListen   string          `required:"" placeholder:"HOST:PORT" help:"Address to listen on for other nodes."`
 	Peers        []string        `required:"" placeholder:"NAME=HOST:PORT" help:"Where the founding nodes reach each other; the same at every start. A node that is not a founder joins their cluster."`
 	Zone         string          `help:"Failure zone, such as a rack. A shard's replicas go to different zones."`
-	Retention    retention       `default:"90d" help:"How long to keep readings, or forever (default: ${default})."`
+	Retention    *retention      `placeholder:"DURATION" help:"How long to keep readings, or forever. A new cluster records it (default: 90d); later it can only lengthen that."`
 	ReplaceAfter client.Duration `default:"10m" help:"How long a node may be silent before its shards are copied to others (default: ${default})."`
 	Credentials  string          `env:"LACUNA_CREDENTIALS" placeholder:"DIR" help:"Folder that lacuna init made. Needed to listen beyond loopback."`
 	TrustDisk    bool            `help:"For this start, vouch that the data folder is this node's latest, and serve without hearing from both peers. An older copy can lose readings."`
@@ -35,23 +39,24 @@ type serveCmd struct {
 type retention time.Duration
 
 func (r *retention) UnmarshalText(text []byte) error {
-	if string(text) == "forever" {
-		*r = 0
-		return nil
+	ms, err := inventory.ParseRetention(string(text))
+	if *r = 0; ms <= math.MaxInt64/int64(time.Millisecond) { // a time.Duration ends at 292 years
+		*r = retention(time.Duration(ms) * time.Millisecond)
 	}
-	d, err := client.ParseDuration(string(text))
-	if err != nil || d == 0 {
-		return fmt.Errorf("%.60q is not a retention: write a duration such as 90d, or forever", text)
-	}
-	*r = retention(d.Std())
-	return nil
+	return err
 }
 
 // Run serves until ctx ends.
 func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	cfg := node.Config{
 		Name: c.Name, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, PeerListen: c.PeerListen,
-		ReplaceAfter: c.ReplaceAfter.Std(), Retention: time.Duration(c.Retention), TrustDisk: c.TrustDisk,
+		ReplaceAfter: c.ReplaceAfter.Std(), Retention: keeper.NoRetention, TrustDisk: c.TrustDisk,
+	}
+	if c.Retention != nil {
+		cfg.Retention = time.Duration(*c.Retention)
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		cfg.Version = info.Main.Version
 	}
 	if cfg.Logger, err = c.logger(console.Err); err != nil {
 		return err

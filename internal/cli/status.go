@@ -60,9 +60,7 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 	} else {
 		fmt.Fprintf(console.Out, "%d SHORT of a copy, %d of them too short to serve.\n", short, stopped)
 	}
-	if cluster.Horizon != 0 {
-		fmt.Fprintf(console.Out, "Readings are kept from %s.\n", clock(cluster.Horizon))
-	}
+	writeRetention(console.Out, cluster)
 	writeFeedNotes(ctx, console.Out, archive)
 	return nil
 }
@@ -77,9 +75,9 @@ func writeNodes(out io.Writer, format string, cluster *client.Cluster) error {
 			short[name]++
 		}
 	}
-	s := newSheet(out, format, "node", "state", "zone", "shards", "serving", "disk", "reason")
+	s := newSheet(out, format, "node", "state", "zone", "shards", "serving", "disk", "reason", "version")
 	for _, n := range cluster.Nodes {
-		s.row(s.text(n.Name), s.text(n.State), s.text(n.Zone), itoa(held[n.Name]), itoa(held[n.Name]-short[n.Name]), s.size(n.Bytes), s.text(n.Reason))
+		s.row(s.text(n.Name), s.text(n.State), s.text(n.Zone), itoa(held[n.Name]), itoa(held[n.Name]-short[n.Name]), s.size(n.Bytes), s.text(n.Reason), s.text(n.Version))
 	}
 	return s.flush()
 }

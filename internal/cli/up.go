@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ type upCmd struct {
 	Nodes     int    `default:"3" help:"Number of nodes, from 3 to 100 (default: ${default})."`
 	Data      string `default:"lacuna-data" placeholder:"DIR" help:"Folder for the nodes' data and logs, kept from one run to the next (default: ${default})."`
 	Port      int    `default:"7700" help:"First port. The nodes take one each for clients, then one each for peers (default: ${default})."`
-	Retention string `default:"forever" help:"How long to keep readings, such as 90d (default: ${default})."`
+	Retention string `help:"How long a new cluster keeps readings, such as 90d (default: forever). Later it can only lengthen that."`
 	Demo      bool   `help:"Feed the cluster from a simulated federation whose links flap."`
 }
 
@@ -35,7 +36,15 @@ func (c *upCmd) Validate() error {
 	if c.Port < 1 || c.Port+2*c.Nodes > 1<<16 {
 		return fmt.Errorf("--port must be from 1 to %d", 1<<16-2*c.Nodes)
 	}
-	return new(retention).UnmarshalText([]byte(c.Retention))
+	return new(retention).UnmarshalText([]byte(cmp.Or(c.Retention, "forever")))
+}
+
+// retentionArgs leaves the retention of a cluster that has run before alone, unless the flag is given.
+func (c *upCmd) retentionArgs() []string {
+	if _, err := os.Stat(filepath.Join(c.Data, localcluster.Name(0), "replica")); err == nil && c.Retention == "" {
+		return nil
+	}
+	return []string{"--retention", cmp.Or(c.Retention, "forever")}
 }
 
 // Run runs the cluster until ctx ends or every node has gone.
@@ -47,7 +56,7 @@ func (c *upCmd) Run(ctx context.Context, console *Console) error {
 	defer stop()
 	go stopWithGoRun(ctx, stop)
 	cluster, err := localcluster.Start(localcluster.Config{
-		Nodes: c.Nodes, Dir: c.Data, BasePort: c.Port, Args: []string{"--retention", c.Retention},
+		Nodes: c.Nodes, Dir: c.Data, BasePort: c.Port, Args: c.retentionArgs(),
 	})
 	if err != nil {
 		return err

@@ -27,6 +27,10 @@ type Inventory interface {
 	Current() *inventory.Snapshot
 	// Refresh returns a snapshot that holds every declaration that has returned.
 	Refresh(ctx context.Context) (*inventory.Snapshot, error)
+	// Present returns the cluster's time, and the latest that it may be while clocks disagree.
+	Present() (now, latest int64)
+	// ClockTrouble returns why the time is in doubt, if most clocks make it so.
+	ClockTrouble() error
 }
 
 // Replica is this node's share of the shards; see [replica.Node].

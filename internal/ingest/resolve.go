@@ -13,9 +13,6 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// maxAhead is how far ahead of this node's clock a fact may lie.
-const maxAhead = 10 * time.Minute
-
 // Every refusal is named, but only so many are explained, so that a reply is
 // never much larger than its request.
 const (
@@ -28,8 +25,10 @@ type batch struct {
 	write   *wire.Write
 	parts   []part
 	refused []refusal
-	// doubtful says that a newer inventory might take a refused fact.
+	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
+	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
+	ahead, untimely bool
 }
 
 type refusal struct {
@@ -41,7 +40,7 @@ type refusal struct {
 // start, only on an inventory that is certain to be current.
 func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*batch, error) {
 	snapshot := s.inventory.Current()
-	b := s.resolveOn(snapshot, w, mayWrite, s.now())
+	b := s.resolveOn(snapshot, w, mayWrite)
 	if !b.doubtful {
 		return b, nil
 	}
@@ -49,18 +48,26 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 	if err != nil {
 		return nil, wire.Unavailablef("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
 	}
-	if fresh.Revision != snapshot.Revision {
-		b = s.resolveOn(fresh, w, mayWrite, s.now())
+	if fresh.Revision != snapshot.Revision || b.ahead {
+		b = s.resolveOn(fresh, w, mayWrite)
+	}
+	if b.untimely {
+		// A refusal is final, and producers drop what it names. So it needs certainty.
+		return nil, cmp.Or(s.inventory.ClockTrouble(), errClocksDisagree)
 	}
 	return b, nil
 }
+
+var errClocksDisagree error = wire.Unavailablef(
+	"the nodes' clocks disagree on whether a time in the request has come: send it again, and have their clocks checked")
 
 // resolver checks the facts of one write against one inventory.
 type resolver struct {
 	*batch
 	snapshot *inventory.Snapshot
 	mayWrite func(site string) bool
-	latest   int64
+	// A fact may lie up to MaxAhead after now. It is surely too late only that far after latest.
+	now, latest int64
 
 	split splitter
 
@@ -75,8 +82,9 @@ type metricID struct {
 	id   uint32
 }
 
-func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool, now time.Time) *batch {
-	r := resolver{batch: &batch{write: w}, snapshot: snapshot, mayWrite: mayWrite, latest: now.Add(maxAhead).UnixMilli()}
+func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool) *batch {
+	r := resolver{batch: &batch{write: w}, snapshot: snapshot, mayWrite: mayWrite}
+	r.now, r.latest = s.inventory.Present()
 	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
 	var m *inventory.Machine
 	r.split = newSplitter(len(snapshot.Shards), len(machines), func(i int) int {
@@ -168,9 +176,14 @@ func (r *resolver) complete(i int, m *inventory.Machine, machine, metric string,
 	switch last := f.Last(); {
 	case last > source.End || last == source.End && f.Kind == model.Run:
 		return r.refuse(i, wire.CodeInvalid, "time %s lies beyond the machine's end, %s: a retired machine takes nothing more, so declare it under a new name", stamp(last), stamp(source.End))
-	case last > r.latest:
-		return r.refuse(i, wire.CodeFuture, "time %s is over 10 minutes ahead of this node's clock: correct the producer's clock, or send it when it is due", stamp(last))
+	case last > r.now+inventory.MaxAhead.Milliseconds():
+		r.doubtful, r.ahead = true, true
+		r.untimely = r.untimely || last <= r.latest+inventory.MaxAhead.Milliseconds()
+		return r.refuse(i, wire.CodeFuture, "time %s is over 10 minutes ahead of the archive's time: correct the producer's clock, or send it when it is due", stamp(last))
 	case f.Time < r.snapshot.Horizon:
+		if r.snapshot.Horizon > r.now {
+			r.doubtful, r.ahead, r.untimely = true, true, true
+		}
 		return r.refuse(i, wire.CodeExpired, "time %s lies before the oldest kept day, %s: send only what lies from then on", stamp(f.Time), stamp(r.snapshot.Horizon))
 	case err != nil:
 		return r.refuse(i, wire.CodeConflict, "%v", err)

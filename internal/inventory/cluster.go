@@ -16,6 +16,8 @@ type Cluster struct {
 	Shards []Shard // by id; their number is fixed at formation
 	// Voters is the sorted members of the Raft group, as of its last finished change.
 	Voters []string
+	// Retention is read by KeptFor. Older records have none.
+	Retention int64
 	// Features is the set that is switched on.
 	Features Features
 }
@@ -42,7 +44,7 @@ type Node struct {
 	// LeftAddrs is the addresses that it had before. Older records have only the last, in OldAddr.
 	LeftAddrs []string
 	OldAddr   string
-	// Retention is the node's setting when it last reported, in milliseconds. Zero means for ever.
+	// Retention is the node's flag when it last reported: milliseconds, 0 for ever, or NoRetentionFlag.
 	Retention int64
 	// FoundingDisk names the empty disk with which the node took part in formation, if it did.
 	FoundingDisk string

@@ -169,7 +169,7 @@ func TestAgreedHorizon(t *testing.T) {
 		"one keeps everything":         {[]int64{now, now, now}, 0, NoHorizon},
 		"one is alone":                 {[]int64{now}, week, NoHorizon},
 	} {
-		if got := AgreedHorizon([]Node{{Retention: week}, {Retention: week}, {Retention: c.retention}}, c.clocks); got != c.want {
+		if got := (&Cluster{Nodes: []Node{{Retention: week}, {Retention: week}, {Retention: c.retention}}}).AgreedHorizon(c.clocks); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}

@@ -6,26 +6,26 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// AgreedHorizon returns the oldest day to keep, given the clocks of those members that answered.
-// A majority of all members must have passed the time, and the longest retention of any member
-// counts, even a silent one's. So no single clock or flag can make data expire early.
-func AgreedHorizon(members []Node, clocks []int64) int64 {
-	majority := len(members)/2 + 1
-	if len(clocks) < majority {
+// AgreedHorizon returns the oldest day to keep, given the times that the members which answered are
+// sure have passed. A majority of all members must have passed the time.
+func (c *Cluster) AgreedHorizon(clocks []int64) int64 {
+	majority, retention := len(c.Nodes)/2+1, c.KeptFor()
+	if len(clocks) < majority || retention == KeepForever {
 		return NoHorizon
-	}
-	var retention int64
-	for _, n := range members {
-		if n.Retention == 0 {
-			return NoHorizon
-		}
-		retention = max(retention, n.Retention)
 	}
 	oldest := slices.Sorted(slices.Values(clocks))[len(clocks)-majority] - retention - model.Day
 	if oldest < model.Day {
 		return NoHorizon
 	}
 	return model.Floor(oldest, model.Day)
+}
+
+// ExpiredAt returns the earliest time at which the horizon can have been set, or 0 if that is not known.
+func (s *Snapshot) ExpiredAt() int64 {
+	if s.Horizon == NoHorizon || s.KeptFor() == KeepForever {
+		return 0
+	}
+	return s.Horizon + s.KeptFor() + model.Day
 }
 
 // Expire returns the change that advances the horizon and drops the retired machines that lie

@@ -53,6 +53,7 @@ func Found(id string, founders []Node, horizon int64) *Change {
 		c.Voters = append(c.Voters, c.nextVoter(c.Voters, func(string) bool { return true }))
 	}
 	slices.Sort(c.Voters)
+	c.Retention = c.KeptFor()
 	return &Change{Revision: 1, Whole: true, Horizon: horizon, Cluster: c}
 }
 
@@ -73,7 +74,7 @@ func (c *Cluster) Join(n Node) (*Cluster, error) {
 		next.Nodes[i].moveTo(n.Addr)
 		next.Nodes[i].Zone = n.Zone
 	} else {
-		next.Nodes = slices.Insert(next.Nodes, i, Node{Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: n.Retention, State: Active})
+		next.Nodes = slices.Insert(next.Nodes, i, Node{Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: NoRetentionFlag, State: Active})
 	}
 	return next, nil
 }

@@ -25,7 +25,8 @@ type Snapshot struct {
 	Revision uint64
 	// Version counts the changes to machines. Answers name it.
 	Version uint64
-	// Horizon is the start of the oldest kept UTC day, in Unix milliseconds. It only grows.
+	// Horizon is the start of the oldest kept UTC day, in Unix milliseconds. It only grows,
+	// but for RecallHorizon.
 	Horizon int64
 	// Ending holds the End facts that may have been saved for retirements that have not taken effect.
 	Ending []model.Fact

@@ -20,7 +20,7 @@ func (f *follower) update(s *inventory.Snapshot) {
 		f.cluster = s.Cluster
 		f.replica.SetPlacement(placements(s.Shards))
 	}
-	if s.Horizon > f.horizon {
+	if s.Horizon > 0 && s.Horizon != f.horizon {
 		f.horizon = s.Horizon
 		f.replica.Expire(s.Horizon)
 	}

@@ -24,8 +24,10 @@ type Config struct {
 	Peers map[string]string
 	// ReplaceAfter is how long a node may be silent before its shards are copied to others.
 	ReplaceAfter time.Duration
-	// Retention is how long readings are kept. Zero keeps them for ever.
+	// Retention is how long the node asks that readings be kept: zero for ever, or keeper.NoRetention.
 	Retention time.Duration
+	// Version names the program, for lacuna status.
+	Version string
 	// TrustDisk vouches that the data folder is current, for this start.
 	TrustDisk bool
 	// Credentials turn on TLS and tokens. Without them the node listens only on loopback.

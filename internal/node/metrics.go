@@ -17,8 +17,9 @@ func (n *Node) registerMetrics() {
 }
 
 var (
-	readyDesc = prometheus.NewDesc("lacuna_ready", "1 if this node may vote and answer for all its shards.", nil, nil)
-	peerDesc  = prometheus.NewDesc("lacuna_peer_up", "1 if the peer answers this node's heartbeats.", []string{"peer"}, nil)
+	readyDesc  = prometheus.NewDesc("lacuna_ready", "1 if this node may vote and answer for all its shards.", nil, nil)
+	expiryDesc = prometheus.NewDesc("lacuna_certificate_expiry_timestamp_seconds", "When the node's certificate expires.", nil, nil)
+	peerDesc   = prometheus.NewDesc("lacuna_peer_up", "1 if the peer answers this node's heartbeats.", []string{"peer"}, nil)
 )
 
 func (n *Node) collect(out chan<- prometheus.Metric) {
@@ -27,6 +28,9 @@ func (n *Node) collect(out chan<- prometheus.Metric) {
 	}
 	oneIf := map[bool]int64{true: 1}
 	gauge(readyDesc, oneIf[n.Ready() == nil])
+	if n.cfg.Credentials != nil {
+		gauge(expiryDesc, n.cfg.Credentials.Expiry().Unix())
+	}
 	for _, member := range n.keeper.Current().Nodes {
 		if member.Name != n.cfg.Name {
 			gauge(peerDesc, oneIf[n.transport.Healthy(member.Name)], member.Name)

@@ -122,9 +122,9 @@ func lockFolder(dir string) (*flock.Flock, error) {
 func (n *Node) assemble() (err error) {
 	cfg := n.cfg
 	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Memory: n.account.Limit(), Now: cfg.Now, Registerer: n.registry})
-	var firstAdmin *inventory.Token
+	var firstAdmin func() *inventory.Token
 	if cfg.Credentials != nil {
-		firstAdmin = cfg.Credentials.FirstAdmin()
+		firstAdmin = cfg.Credentials.FirstAdmin
 	}
 	n.keeper, err = keeper.Open(keeper.Config{
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),

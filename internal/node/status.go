@@ -82,6 +82,7 @@ func (n *Node) logReadiness() error {
 // report is what a node says of itself.
 type report struct {
 	NotReady string
+	Version  string
 	Shards   map[int]replica.ShardStatus
 }
 
@@ -93,7 +94,7 @@ func (n *Node) shardStatus() []replica.ShardStatus {
 }
 
 func (n *Node) serveStatus(context.Context, string, []byte) ([]byte, error) {
-	r := report{Shards: map[int]replica.ShardStatus{}}
+	r := report{Version: n.cfg.Version, Shards: map[int]replica.ShardStatus{}}
 	if err := n.Ready(); err != nil {
 		r.NotReady = err.Error()
 	}
@@ -129,6 +130,10 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	}
 	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
 	c.Forgotten = snapshot.Forgotten()
+	if snapshot.ID != "" {
+		c.Retention = inventory.SpellRetention(snapshot.KeptFor())
+	}
+	c.Warnings = append(n.keeper.Warnings(), n.credentialWarnings()...)
 	reports := make([]report, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
@@ -150,6 +155,16 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	return c
 }
 
+func (n *Node) credentialWarnings() []string {
+	if n.cfg.Credentials == nil {
+		return nil
+	}
+	if err := n.cfg.Credentials.Trouble(); err != nil {
+		return []string{fmt.Sprintf("on node %s, %v", n.cfg.Name, err)}
+	}
+	return nil
+}
+
 // expectedMembers stands in for the inventory's list before the cluster has formed.
 func (n *Node) expectedMembers() []inventory.Node {
 	names := []string{n.cfg.Name}
@@ -165,7 +180,7 @@ func (n *Node) expectedMembers() []inventory.Node {
 }
 
 func describeNode(member inventory.Node, r report, unreachable error) wire.Node {
-	node := wire.Node{Name: member.Name, Zone: member.Zone, State: "ready", Reason: r.NotReady}
+	node := wire.Node{Name: member.Name, Zone: member.Zone, State: "ready", Reason: r.NotReady, Version: r.Version}
 	switch {
 	case unreachable != nil:
 		node.State, node.Reason = "down", unreachable.Error()

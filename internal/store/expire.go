@@ -23,7 +23,8 @@ func (s *Shard) Expire(horizon int64, mayForget MayForget) error {
 	if err := s.usable(); err != nil {
 		return err
 	}
-	horizon = s.raiseHorizon(horizon)
+	// Only the caller's horizon deletes. A later one, taken from a peer, may be about to be recalled.
+	kept := s.raiseHorizon(horizon)
 	old := s.parts
 	if i := slices.IndexFunc(old, func(p *part) bool { return (p.day+1)*model.Day > horizon }); i >= 0 {
 		old = old[:i]
@@ -42,7 +43,7 @@ func (s *Shard) Expire(horizon int64, mayForget MayForget) error {
 		// A reading's slot reaches past the horizon. Without the reading, that slot would be a gap.
 		old = old[:slices.IndexFunc(old, func(p *part) bool { return p.day == old[len(old)-1].day })]
 	}
-	if horizon > s.savedHorizon {
+	if kept != s.savedHorizon {
 		return s.commit(change{})
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -61,7 +62,8 @@ func TestOnlyTheClustersNodesConnect(t *testing.T) {
 		t.Errorf("running Init again made another cluster: %v", err)
 	}
 	intruder := old.PeerTLS()
-	for _, intruder.Certificates = range [][]tls.Certificate{nil, {foreign.certificate}} {
+	intruder.GetClientCertificate = nil
+	for _, intruder.Certificates = range [][]tls.Certificate{nil, {foreign.file.Get().certificate}} {
 		if handshake(t, intruder, old.PeerTLS()) == nil {
 			t.Error("a node let a stranger in")
 		}
@@ -140,5 +142,23 @@ func TestIdentify(t *testing.T) {
 	}
 	if _, err := identify(tokens{stale: stale}, "Bearer lacuna_new"); !wire.HasCode(err, wire.CodeUnavailable) {
 		t.Errorf("a node that is cut off judged a token that it does not know: %v", err)
+	}
+}
+
+func TestARenewedFileIsUsedWithoutARestart(t *testing.T) {
+	dir, other := t.TempDir(), t.TempDir()
+	c := initAndLoad(t, dir)
+	initAndLoad(t, dir, "new.example.net")
+	client := &tls.Config{RootCAs: c.PeerTLS().RootCAs, ServerName: "new.example.net"}
+	server := c.ServerTLS()
+	waittest.Eventually(t, "the new name is served", func() bool { return handshake(t, client, server) == nil })
+
+	initAndLoad(t, other)
+	if err := os.Rename(filepath.Join(other, NodeFile), filepath.Join(dir, NodeFile)); err != nil {
+		t.Fatal(err)
+	}
+	waittest.Eventually(t, "another CA's file is reported", func() bool { return c.Trouble() != nil })
+	if err := handshake(t, client, server); err != nil {
+		t.Errorf("the last good certificate is gone: %v", err)
 	}
 }

@@ -29,6 +29,9 @@ var Operator = Principal{inventory.Token{Role: inventory.Admin}}
 // Name returns the name of the principal's token, if it has one.
 func (p Principal) Name() string { return p.token.Name }
 
+// Hash returns the hash of the principal's token.
+func (p Principal) Hash() [32]byte { return p.token.Hash }
+
 // IsAdmin reports whether the principal may do everything.
 func (p Principal) IsAdmin() bool { return p.token.Role == inventory.Admin }
 

@@ -1,37 +1,188 @@
 package keeper
 
 import (
-	"slices"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/internal/peer"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Clocks that differ by less than this count as equal.
-const clockTolerance = 100
+const (
+	clockFormat = 1
+	// saveClockEvery is well within steady.Tolerance, so that a quick restart of all nodes is no jump.
+	saveClockEvery = time.Minute
+)
 
-// clock tells the time by the median of the members' clocks, so that one wrong clock cannot make
-// a source start in the past.
+// clock is the node's steady time, and its file.
 type clock struct {
-	local   func() time.Time
-	offsets sync.Map // node → how many milliseconds its clock is ahead of ours
+	began time.Time
+	saved steady.State // only the gossip loop touches it
+
+	mu sync.Mutex
+	*steady.Clock
 }
 
-// heard notes a peer's clock, read during a call that began at the local time sent.
-func (c *clock) heard(node string, theirs int64, sent time.Time) {
-	earliest, latest := sent.UnixMilli()-clockTolerance, c.local().UnixMilli()+clockTolerance
-	c.offsets.Store(node, theirs-min(max(theirs, earliest), latest))
+// clockFile is the content of the file, sealed like the identity.
+type clockFile struct {
+	Format int `json:"format"`
+	steady.State
 }
 
-// now returns Unix milliseconds.
-func (c *clock) now(members []string) int64 {
-	offsets := []int64{0}
-	for _, name := range members {
-		if offset, ok := c.offsets.Load(name); ok {
-			offsets = append(offsets, offset.(int64))
-		}
+func (k *Keeper) clockPath() string { return filepath.Join(k.cfg.Dir, "clock") }
+
+// loadClock treats a damaged file as an absent one, since peers know the time too.
+func (k *Keeper) loadClock() error {
+	var file clockFile
+	err := readSealed(k.cfg.FS, k.clockPath(), &file)
+	switch {
+	case errors.Is(err, errDamaged), errors.Is(err, fs.ErrNotExist):
+		file = clockFile{}
+	case err != nil:
+		return err
+	case file.Format != clockFormat:
+		return fmt.Errorf("%s: %w", k.clockPath(), inventory.ErrNewerFormat)
 	}
-	slices.Sort(offsets)
-	return c.local().UnixMilli() + offsets[len(offsets)/2]
+	k.clock.began, k.clock.Clock = time.Now(), steady.New(file.State)
+	return nil
 }
 
-func (k *Keeper) now() int64 { return k.clock.now(k.Current().Names()) }
+// saveClock may fail without harm: an old record only makes the next start wait a little longer.
+func (k *Keeper) saveClock() {
+	s, last := k.clockReport().State, k.clock.saved
+	if age := s.Time - last.Time; s.Basis == steady.Unknown || s.Lag == last.Lag && age >= 0 && age < steady.Of(saveClockEvery) {
+		return
+	}
+	k.clock.saved = s
+	if err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s}); err != nil {
+		k.log.Warn("cannot record the time", "error", err)
+	}
+}
+
+func (k *Keeper) uptime() steady.Micros { return steady.Of(time.Since(k.clock.began)) }
+
+func (k *Keeper) wall() steady.Micros { return steady.Micros(k.cfg.Now().UnixMicro()) }
+
+func (k *Keeper) clockReport() steady.Report {
+	k.clock.mu.Lock()
+	defer k.clock.mu.Unlock()
+	return steady.Report{Wall: k.wall(), State: k.clock.State(k.uptime())}
+}
+
+// hearClock notes a peer's report, from a call that began at an uptime.
+func (k *Keeper) hearClock(node string, r steady.Report, sent steady.Micros) {
+	k.clock.mu.Lock()
+	k.clock.Hear(node, r, sent, k.uptime(), k.wall())
+	k.clock.mu.Unlock()
+	k.stepClock()
+}
+
+func (k *Keeper) stepClock() {
+	s := k.Current()
+	if s.ID == "" {
+		return
+	}
+	k.clock.mu.Lock()
+	before := k.clock.Jump()
+	k.clock.Step(steady.Evidence{
+		Uptime: k.uptime(), Wall: k.wall(), Alive: k.peers.Healthy, Expired: steady.Micros(1000 * s.ExpiredAt()),
+	})
+	after := k.clock.Jump()
+	k.clock.mu.Unlock()
+	if before == 0 && after != 0 {
+		k.log.Warn("the clocks have jumped", "detail", k.doubt())
+	} else if before != 0 && after == 0 {
+		k.log.Info("the time is settled again", "time", spellTime(k.now()))
+	}
+}
+
+// Present returns the steady time, and the latest that the true time may be, in Unix milliseconds.
+// The two differ only while the members' clocks do not agree with the first.
+func (k *Keeper) Present() (now, latest int64) {
+	k.clock.mu.Lock()
+	defer k.clock.mu.Unlock()
+	uptime := k.uptime()
+	return k.clock.State(uptime).Time.Millis(), k.clock.Latest(uptime).Millis()
+}
+
+func (k *Keeper) now() int64 {
+	now, _ := k.Present()
+	return now
+}
+
+// expiryTime returns the time that this node is sure has passed.
+func (k *Keeper) expiryTime() int64 {
+	r := k.clockReport()
+	if r.Basis == steady.Unknown {
+		return 0
+	}
+	return min(r.Time-r.Lag, r.Wall).Millis()
+}
+
+const confirmRemedy = "correct the clocks or, if they are right, run lacuna clock confirm"
+
+// doubt returns why this node cannot tell the time, or nil.
+func (k *Keeper) doubt() error {
+	k.clock.mu.Lock()
+	defer k.clock.mu.Unlock()
+	uptime := k.uptime()
+	s, jump := k.clock.State(uptime), k.clock.Jump()
+	switch {
+	case jump != 0:
+		return wire.Unavailablef("most nodes' clocks say %s, but the time that has passed says %s; "+
+			"they are believed in %v, so %s", spellTime((s.Time + jump).Millis()), spellTime(s.Time.Millis()),
+			wire.Duration(model.Ceil(k.clock.Wait(uptime).Millis(), 1000)), confirmRemedy)
+	case s.Basis != steady.Checked:
+		return wire.Unavailablef("node %s has not found most clocks to agree since it started; %s", k.cfg.Name, confirmRemedy)
+	}
+	return nil
+}
+
+// ClockTrouble returns why facts of the present may have to wait, or nil.
+func (k *Keeper) ClockTrouble() error {
+	if err := k.doubt(); err != nil {
+		return err
+	}
+	if horizon := k.Current().Horizon; horizon > k.now() {
+		return wire.Unavailablef("a wrong clock has put the oldest kept day in the future, at %s; "+
+			"correct the clocks, and run lacuna clock confirm", spellTime(horizon))
+	}
+	return nil
+}
+
+func spellTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+
+// ConfirmClock takes an administrator's word that the time is about now, in Unix milliseconds. Any
+// jump to it is believed, also for expiry, and a horizon that lies after it is brought back.
+func (k *Keeper) ConfirmClock(ctx context.Context, now int64) error {
+	k.reachHealthy(ctx)
+	k.stepClock()
+	k.clock.mu.Lock()
+	clocks, ok := k.clock.Confirm(k.uptime(), steady.Micros(1000*now))
+	k.clock.mu.Unlock()
+	if !ok {
+		return wire.Errorf(http.StatusConflict, wire.CodeConflict,
+			"most nodes' clocks say %s, not %s; correct the clocks that are wrong first", spellTime(clocks.Millis()), spellTime(now))
+	}
+	// Each member that syncs now finds that this node believes the clocks, and follows.
+	callAll[struct{}](ctx, k, k.healthy(k.Current().Cluster), peer.Live, methodCompareClocks, struct{}{})
+	if k.Current().Horizon <= now {
+		return nil
+	}
+	_, err := k.request(ctx, request{RecallHorizon: &now})
+	return err
+}
+
+func (k *Keeper) compareClocks(ctx context.Context, _ struct{}) (struct{}, error) {
+	k.reachHealthy(ctx)
+	return struct{}{}, nil
+}

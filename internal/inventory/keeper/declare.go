@@ -1,8 +1,10 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -13,6 +15,8 @@ const (
 	maxDeclarations = 4096
 	// batchMachines is the size at which the leader adds no more declarations to a change.
 	batchMachines = 20_000
+	// plannedAhead is how far ahead an administrator may put a start.
+	plannedAhead = 90 * 24 * time.Hour
 )
 
 var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; try again, or declare many machines in one request")
@@ -34,8 +38,15 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 		return 0, err
 	}
 	draft := s.Draft(k.now())
-	if err := draft.Declare(&d); err != nil {
-		return 0, err
+	err = draft.Declare(&d)
+	if err == nil && !d.Backdate {
+		err = draft.CheckStarts(k.latestStart(authorityOf(ctx).isAdmin(s)))
+	}
+	if err != nil || !draft.Empty() {
+		// Which starts are past, and which are next, cannot be told while the time is in doubt.
+		if err = cmp.Or(k.doubt(), err); err != nil {
+			return 0, err
+		}
 	}
 	if draft.Empty() { // needs no leader
 		ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
@@ -52,9 +63,17 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 	return out.Version, err
 }
 
+func (k *Keeper) latestStart(admin bool) int64 {
+	if admin {
+		return k.now() + plannedAhead.Milliseconds()
+	}
+	return k.now() + inventory.MaxAhead.Milliseconds()
+}
+
 // queued is a declaration at the leader.
 type queued struct {
 	*wire.Declaration
+	by   *authority
 	done chan struct{}
 	out  outcome
 	err  error
@@ -65,8 +84,8 @@ func (q *queued) finish(out outcome, err error) {
 	close(q.done)
 }
 
-func (l *leader) declare(ctx context.Context, d *wire.Declaration) (outcome, error) {
-	q := &queued{Declaration: d, done: make(chan struct{})}
+func (l *leader) declare(ctx context.Context, by *authority, d *wire.Declaration) (outcome, error) {
+	q := &queued{Declaration: d, by: by, done: make(chan struct{})}
 	select {
 	case l.queue <- q:
 	default:
@@ -118,6 +137,9 @@ func (l *leader) commitBatch(batch []*queued) ([]*queued, *inventory.Snapshot, e
 			return batch, nil, err
 		}
 	}
+	if err := l.doubt(); err != nil {
+		return batch, nil, err
+	}
 	now := l.now()
 	draft, batch := plan(s, now, batch, nil)
 	unsettled := s.Ending
@@ -165,7 +187,7 @@ func (l *leader) announce(change *inventory.Change) (*inventory.Snapshot, error)
 func plan(s *inventory.Snapshot, now int64, batch []*queued, failed failedEnds) (*inventory.Draft, []*queued) {
 	draft := s.Draft(now)
 	return draft, slices.DeleteFunc(batch, func(q *queued) bool {
-		err := failed.against(q.Declaration)
+		err := cmp.Or(q.by.check(s), failed.against(q.Declaration))
 		if err == nil {
 			err = draft.Declare(q.Declaration)
 		}

@@ -264,27 +264,15 @@ func TestOneWrongClockMovesNeitherStartNorHorizon(t *testing.T) {
 	if _, err := n.Declare(t.Context(), wire.Declaration{Machines: []wire.Machine{{Name: "a", End: &end}}}); err != nil {
 		t.Fatal(err)
 	}
-	ahead[c.others(leader)[0][1]-'1'].Store(int64(9 * day))
+	second := c.node(c.others(leader)[0])
+	ahead[second.cfg.Name[1]-'1'].Store(int64(9 * day))
+	if err := second.ConfirmClock(t.Context(), now+9*model.Day); err != nil {
+		t.Fatal(err)
+	}
 	for _, name := range c.running() {
 		c.await("the horizon has advanced", func() bool { return c.node(name).Current().Horizon == horizon+9*model.Day })
 		if c.node(name).Current().Machine("a") != nil {
 			t.Error("a machine outlived its data")
 		}
 	}
-}
-
-func TestRetentionShortensOnceEveryNodeSaysSo(t *testing.T) {
-	t.Parallel()
-	c := formed(t, 3, nil)
-	c.adjust = func(cfg *Config) { cfg.Retention = time.Hour }
-	for _, name := range c.running() {
-		if c.node(name).Current().Horizon != inventory.NoHorizon {
-			t.Fatalf("data expired while %s kept everything", name)
-		}
-		c.kill(name)
-		c.start(name)
-		c.awaitReady(name)
-		c.await("its setting is known", func() bool { n, _ := c.node(name).Current().Node(name); return n.Retention > 0 })
-	}
-	c.await("there is a horizon", func() bool { return c.node("n1").Current().Horizon > 0 })
 }

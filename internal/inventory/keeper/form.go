@@ -118,7 +118,8 @@ func (k *Keeper) found(hellos map[string]hello) error {
 		h.Node.FoundingDisk = h.Disk
 		nodes, clocks = append(nodes, h.Node), append(clocks, h.Now)
 	}
-	first := inventory.Found(randomID(), nodes, inventory.AgreedHorizon(nodes, clocks))
+	first := inventory.Found(randomID(), nodes, inventory.NoHorizon)
+	first.Horizon = first.Cluster.AgreedHorizon(clocks)
 	first.Cluster.Features = features
 	if admin := k.firstAdmin(); admin != nil {
 		first.Tokens = []inventory.Token{*admin}
@@ -131,7 +132,7 @@ func (k *Keeper) firstAdmin() *inventory.Token {
 	if k.cfg.FirstAdmin == nil {
 		return nil
 	}
-	admin := *k.cfg.FirstAdmin
-	admin.Created = k.now()
-	return &admin
+	admin := k.cfg.FirstAdmin()
+	admin.Created = k.cfg.Now().UnixMilli()
+	return admin
 }

@@ -1,12 +1,9 @@
 package keeper
 
 import (
-	"bytes"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -17,7 +14,7 @@ import (
 
 const identityFormat = 1
 
-// identity says whose disk this is. Its file is a line of JSON and a line with that line's CRC-32.
+// identity says whose disk this is. Its file is sealed.
 type identity struct {
 	Format int    `json:"format"`
 	Node   string `json:"node"`
@@ -32,39 +29,29 @@ func randomID() string { return strings.ToLower(rand.Text()[:16]) }
 
 func identityPath(dir string) string { return filepath.Join(dir, "identity") }
 
-func identitySum(line []byte) []byte { return fmt.Appendf(nil, "%08x\n", crc32.ChecksumIEEE(line)) }
-
 func loadIdentity(disk vfs.FS, dir, node string) (*identity, error) {
-	path := identityPath(dir)
-	data, err := vfs.ReadFile(disk, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		id := &identity{Format: identityFormat, Node: node, Disk: randomID()}
+	path, id := identityPath(dir), new(identity)
+	switch err := readSealed(disk, path, id); {
+	case errors.Is(err, fs.ErrNotExist):
+		id = &identity{Format: identityFormat, Node: node, Disk: randomID()}
 		if err := disk.MkdirAll(dir); err != nil {
 			return nil, err
 		}
 		return id, id.save(disk, dir)
-	} else if err != nil {
-		return nil, err
-	}
-	var id identity
-	line, sum, _ := bytes.Cut(data, []byte("\n"))
-	switch {
-	case !bytes.Equal(sum, identitySum(line)) || json.Unmarshal(line, &id) != nil:
+	case errors.Is(err, errDamaged):
 		return nil, fmt.Errorf("%s is damaged; if this is the folder of node %s, remove that file and start again", path, node)
+	case err != nil:
+		return nil, err
 	case id.Format != identityFormat:
 		return nil, fmt.Errorf("%s: %w", path, inventory.ErrNewerFormat)
 	case id.Node != node:
 		return nil, fmt.Errorf("%s belongs to node %q, not %q; correct --name or --data", dir, id.Node, node)
 	}
-	return &id, nil
+	return id, nil
 }
 
 func (id *identity) save(disk vfs.FS, dir string) error {
-	line, err := json.Marshal(id)
-	if err != nil {
-		return err
-	}
-	return vfs.WriteFile(disk, identityPath(dir), fmt.Appendf(nil, "%s\n%s", line, identitySum(line)))
+	return writeSealed(disk, identityPath(dir), id)
 }
 
 // removedBy reports whether absence from a snapshot means that the node was removed.

@@ -47,14 +47,15 @@ type Config struct {
 	// Peers gives nodes' addresses by name, and overrides those in the inventory. If it names this
 	// node and all of them are empty, they found a cluster. Otherwise this node joins theirs.
 	Peers map[string]string
-	// Retention is how long readings are kept. Zero means for ever.
+	// Retention is how long this node asks that readings be kept: zero for ever, or NoRetention. The
+	// founders' is recorded, and later it can only lengthen the cluster's.
 	Retention time.Duration
 	// ReplaceAfter overrides DefaultReplaceAfter.
 	ReplaceAfter time.Duration
 	// TrustDisk vouches that the disk is current, for this start.
 	TrustDisk bool
-	// FirstAdmin, if set, is added to the tokens unless the inventory has ever held it.
-	FirstAdmin *inventory.Token
+	// FirstAdmin, if set, gives a token that is added unless the inventory has ever held it.
+	FirstAdmin func() *inventory.Token
 
 	Transport *peer.Transport
 	// CheckEnds judges End facts and saves none. SaveEnds saves them.
@@ -98,6 +99,7 @@ type Keeper struct {
 	ready    atomic.Bool
 
 	clock     clock
+	lease     lease
 	links     sync.Map // node → *rounds[probeReply]
 	refreshes rounds[*inventory.Snapshot]
 
@@ -112,11 +114,14 @@ func Open(cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k := &Keeper{
-		cfg: cfg, log: cfg.Logger, peers: cfg.Transport, life: randomID(), clock: clock{local: cfg.Now},
+		cfg: cfg, log: cfg.Logger, peers: cfg.Transport, life: randomID(),
 		admitted: make(chan struct{}), failed: make(chan error, 1), declarations: make(chan struct{}, maxDeclarations),
 	}
 	id, err := loadIdentity(cfg.FS, cfg.Dir, cfg.Name)
 	if err != nil {
+		return nil, err
+	}
+	if err := k.loadClock(); err != nil {
 		return nil, err
 	}
 	k.identity.Store(id)

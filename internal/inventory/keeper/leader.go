@@ -25,7 +25,7 @@ type leader struct {
 	planning sleep.Mutex // held from reading the snapshot until its change is committed
 	queue    chan *queued
 	nudge    chan struct{} // tells the supervisor that the cluster has changed
-	horizons chan int64    // from the supervisor, when days are due to expire
+	expiries chan []int64  // the members' times, from the supervisor, when days are due to expire
 }
 
 func (k *Keeper) leadWhenElected() {
@@ -40,7 +40,7 @@ func (k *Keeper) leadWhenElected() {
 }
 
 func (k *Keeper) lead(reign *raftgroup.Reign) {
-	l := &leader{Keeper: k, reign: reign, queue: make(chan *queued, maxDeclarations), nudge: make(chan struct{}, 1), horizons: make(chan int64, 1)}
+	l := &leader{Keeper: k, reign: reign, queue: make(chan *queued, maxDeclarations), nudge: make(chan struct{}, 1), expiries: make(chan []int64, 1)}
 	l.branch = rand.Uint64() | 1
 	l.lasting, l.end = context.WithCancel(k.ctx)
 	defer l.end()
@@ -68,7 +68,7 @@ func (k *Keeper) lead(reign *raftgroup.Reign) {
 	var jobs sync.WaitGroup
 	jobs.Go(l.declareQueued)
 	jobs.Go(l.supervise)
-	jobs.Go(l.rememberAndExpire)
+	jobs.Go(l.watchLimitsAndHorizon)
 	jobs.Go(l.liftFailedEnds)
 	for reign.Lasts() && sleep.For(l.lasting, retryEvery) == nil {
 	}
@@ -98,7 +98,11 @@ func (l *leader) edit(plan func(*inventory.Snapshot) (*inventory.Change, error))
 
 // editCluster is edit for nodes and placement.
 func (l *leader) editCluster(plan func(*inventory.Cluster) (*inventory.Cluster, error)) (*inventory.Snapshot, error) {
-	return l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
+	return l.edit(clusterPlan(plan))
+}
+
+func clusterPlan(plan func(*inventory.Cluster) (*inventory.Cluster, error)) func(*inventory.Snapshot) (*inventory.Change, error) {
+	return func(s *inventory.Snapshot) (*inventory.Change, error) {
 		next, err := plan(s.Cluster)
 		if next == nil || err != nil {
 			return nil, err
@@ -106,7 +110,7 @@ func (l *leader) editCluster(plan func(*inventory.Cluster) (*inventory.Cluster, 
 		change := s.Next()
 		change.Cluster = next
 		return change, nil
-	})
+	}
 }
 
 // commit needs the planning lock. Given no change, it confirms that the snapshot is the latest.

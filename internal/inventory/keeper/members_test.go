@@ -118,7 +118,9 @@ func TestNameInUseIsRefused(t *testing.T) {
 
 func TestRevocationReachesEveryNode(t *testing.T) {
 	t.Parallel()
-	c := formed(t, 6, func(cfg *Config) { cfg.FirstAdmin = &inventory.Token{Name: "first", Role: inventory.Admin} })
+	c := formed(t, 6, func(cfg *Config) {
+		cfg.FirstAdmin = func() *inventory.Token { return &inventory.Token{Name: "first", Role: inventory.Admin} }
+	})
 	token := inventory.Token{Name: "reader", Hash: [32]byte{1}, Role: inventory.Read}
 	if err := errors.Join(c.node("n6").AddToken(t.Context(), token), c.node("n5").RevokeToken(t.Context(), "reader")); err != nil {
 		t.Fatal(err)

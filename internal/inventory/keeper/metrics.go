@@ -23,5 +23,11 @@ func (k *Keeper) registerMetrics() {
 		}
 		return 1
 	})
+	gauge("clock_trouble", "1 while the time is in doubt, or the horizon lies in the future.", func() int64 {
+		if k.ClockTrouble() == nil {
+			return 0
+		}
+		return 1
+	})
 	gauge("moves", "Shards whose replicas are moving.", func() int64 { return int64(k.Current().Moves()) })
 }

@@ -25,30 +25,42 @@ func (k *Keeper) tellOutliers(_ context.Context, all bool) ([]inventory.Extremes
 	return k.cfg.Outliers(k.Current(), all), nil
 }
 
-// rememberAndExpire has the inventory remember broken limits, and advances the horizon when the
-// supervisor says so. Values that only go further past a limit are collected just before that.
-func (l *leader) rememberAndExpire() {
+// watchLimitsAndHorizon calls rememberAndExpire now and then, and when the supervisor says so.
+func (l *leader) watchLimitsAndHorizon() {
 	for rest := outliersLeastRest; ; {
-		horizon := int64(inventory.NoHorizon)
+		var clocks []int64
 		select {
 		case <-l.lasting.Done():
 			return
-		case horizon = <-l.horizons:
+		case clocks = <-l.expiries:
 		case <-time.After(rest):
 		}
-		expiring, began := horizon > l.Current().Horizon, time.Now()
-		seen := l.gatherOutliers(expiring)
-		rest = min(outliersLeastRest+outliersRestFactor*time.Since(began), outliersMostRest)
-		var err error
-		if len(seen) > 0 {
-			_, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Remember(seen), nil })
-		}
-		if err == nil && expiring {
-			l.log.Info("advancing the retention horizon", "oldest_day", time.UnixMilli(horizon).UTC().Format(time.DateOnly))
-			_, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Expire(horizon), nil })
-		}
+		took, err := l.rememberAndExpire(clocks)
+		rest = min(outliersLeastRest+outliersRestFactor*took, outliersMostRest)
 		l.warnOfDelay(err)
 	}
+}
+
+// rememberAndExpire has the inventory remember broken limits, and advances the horizon as far as the
+// members' times allow. Values that only go further past a limit are collected just before that. It
+// returns how long the nodes took to report.
+func (l *leader) rememberAndExpire(clocks []int64) (took time.Duration, err error) {
+	before, began := l.Current(), time.Now()
+	expiring := before.AgreedHorizon(clocks) > before.Horizon
+	seen := l.gatherOutliers(expiring)
+	took = time.Since(began)
+	if len(seen) > 0 {
+		_, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Remember(seen), nil })
+	}
+	if err != nil || !expiring {
+		return took, err
+	}
+	// The retention may have been lengthened meanwhile, so the horizon is worked out again.
+	s, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Expire(s.AgreedHorizon(clocks)), nil })
+	if err == nil && s.Horizon > before.Horizon {
+		l.log.Info("advanced the retention horizon", "oldest_day", time.UnixMilli(s.Horizon).UTC().Format(time.DateOnly))
+	}
+	return took, err
 }
 
 // gatherOutliers may miss some. A replica keeps those, expired or not, until a later round has them.

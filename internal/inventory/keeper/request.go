@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -26,11 +27,17 @@ const (
 
 // request asks the leader for one change. Each is idempotent, so it may be sent again at any time.
 type request struct {
-	Declare     *wire.Declaration `json:",omitempty"`
-	Join        *joinRequest      `json:",omitempty"`
-	SetState    *inventory.Node   `json:",omitempty"`
-	AddToken    *inventory.Token  `json:",omitempty"`
-	RevokeToken *string           `json:",omitempty"`
+	Declare      *wire.Declaration `json:",omitempty"`
+	Join         *joinRequest      `json:",omitempty"`
+	SetState     *inventory.Node   `json:",omitempty"`
+	AddToken     *inventory.Token  `json:",omitempty"`
+	RevokeToken  *string           `json:",omitempty"`
+	SetRetention *retentionRequest `json:",omitempty"`
+	// RecallHorizon is a confirmed time, and ResetMachine an id.
+	RecallHorizon *int64  `json:",omitempty"`
+	ResetMachine  *uint32 `json:",omitempty"`
+
+	By *authority `json:",omitempty"`
 	// Relay asks a node that does not lead to pass the request to the one that does.
 	Relay bool `json:",omitempty"`
 }
@@ -56,7 +63,7 @@ func (k *Keeper) AddToken(ctx context.Context, t inventory.Token) error {
 	return err
 }
 
-// RevokeToken returns once the revocation is spread.
+// RevokeToken returns once no node makes a change on the token's authority.
 func (k *Keeper) RevokeToken(ctx context.Context, name string) error {
 	_, err := k.request(ctx, request{RevokeToken: &name})
 	return err
@@ -68,10 +75,25 @@ func (k *Keeper) SetState(ctx context.Context, node string, state inventory.Node
 	return err
 }
 
+// ResetMachine gives a machine new, empty sources; see [inventory.Snapshot.Reset].
+func (k *Keeper) ResetMachine(ctx context.Context, name string) error {
+	s, err := k.Refresh(ctx)
+	if err = cmp.Or(err, k.doubt()); err != nil {
+		return err
+	}
+	m := s.Machine(name)
+	if m == nil {
+		return wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "no machine is named %.100q; see lacuna machines", name)
+	}
+	_, err = k.request(ctx, request{ResetMachine: &m.ID})
+	return err
+}
+
 // request finds the leader, and returns once the change is spread and in this node's ledger.
 func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	r.By = authorityOf(ctx)
 	deadline := time.Now().Add(leaderPatience)
 	for attempt := 0; ; attempt++ {
 		node := k.guessLeader(attempt)
@@ -160,7 +182,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	var err error
 	switch {
 	case r.Declare != nil:
-		return l.declare(ctx, r.Declare)
+		return l.declare(ctx, r.By, r.Declare)
 	case r.Join != nil:
 		// Joining waits for no shard, since the newcomer may be what a shard lacks.
 		if s, err = l.join(ctx, r.Join); err != nil {
@@ -168,22 +190,31 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		}
 		return outcomeOf(s), nil
 	case r.SetState != nil:
-		s, err = l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+		s, err = l.editFor(r.By, clusterPlan(func(c *inventory.Cluster) (*inventory.Cluster, error) {
 			return c.SetState(r.SetState.Name, r.SetState.State)
-		})
+		}))
+	case r.SetRetention != nil:
+		s, err = l.setRetention(ctx, r.By, r.SetRetention)
+	case r.RecallHorizon != nil:
+		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.RecallHorizon(*r.RecallHorizon), nil })
+	case r.ResetMachine != nil:
+		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Reset(*r.ResetMachine, l.now()), nil })
 	case r.AddToken != nil:
-		s, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.AddToken(*r.AddToken) })
+		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.AddToken(*r.AddToken) })
 	case r.RevokeToken != nil:
-		s, err = l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.RevokeToken(*r.RevokeToken) })
+		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.RevokeToken(*r.RevokeToken) })
 	default:
 		err = wire.Invalidf("the leader %s does not know this kind of change; run the same version on every node", k.cfg.Name)
 	}
 	if err != nil {
 		return outcome{}, err
 	}
-	// A revoked token must fail on every node at once, not only after a barrier.
+	// These changes should show on every node at once, not only after a barrier.
 	k.reachHealthy(ctx)
-	return outcomeOf(s), l.spread(s)
+	if err = l.spread(s); err == nil && r.RevokeToken != nil {
+		err = l.outlastLeases(ctx, s)
+	}
+	return outcomeOf(s), err
 }
 
 // join adds a node or moves it, unless another process of that name answers at the known address.

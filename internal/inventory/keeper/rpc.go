@@ -10,16 +10,18 @@ import (
 
 // The methods that keepers call on each other. All speak JSON, apart from records.
 const (
-	methodHello    = "inventory.hello"
-	methodOutliers = "inventory.outliers"
-	methodProbe    = "inventory.probe"
-	methodPull     = "inventory.pull"
-	methodPush     = "inventory.push"
-	methodReport   = "inventory.report"
-	methodRequest  = "inventory.request"
+	methodCompareClocks = "inventory.clocks"
+	methodHello         = "inventory.hello"
+	methodOutliers      = "inventory.outliers"
+	methodProbe         = "inventory.probe"
+	methodPull          = "inventory.pull"
+	methodPush          = "inventory.push"
+	methodReport        = "inventory.report"
+	methodRequest       = "inventory.request"
 )
 
 func (k *Keeper) serve() {
+	handle(k, methodCompareClocks, k.compareClocks)
 	handle(k, methodHello, k.tellHello)
 	handle(k, methodOutliers, k.tellOutliers)
 	handle(k, methodProbe, k.tellProbe)

@@ -55,6 +55,9 @@ func (k *Keeper) enter() error {
 	}
 	s := k.Current()
 	k.setPeers(s.Cluster)
+	if warning := shorterFlag(s.Cluster, k.cfg.self()); warning != "" {
+		k.log.Warn(warning)
+	}
 	close(k.admitted)
 	k.tasks.Go(k.catchUp)
 	k.waitFor("it is rejoining the inventory's Raft group")

@@ -20,8 +20,9 @@ const (
 
 // report is what a node tells the leader.
 type report struct {
-	Now, Retention int64
-	Shards         map[int]inventory.ShardReport
+	// ExpiryTime is the time that it is sure has passed, and Retention its flag.
+	ExpiryTime, Retention int64
+	Shards                map[int]inventory.ShardReport
 	// NoVote says why the node could not vote in Raft, if it could not.
 	NoVote   string
 	Revision uint64
@@ -33,7 +34,7 @@ type report struct {
 
 func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	k.lastLeader.Store(&leader)
-	r := report{Now: k.cfg.Now().UnixMilli(), Retention: k.cfg.self().Retention, NoVote: k.group.Waiting(), Revision: k.Current().Revision}
+	r := report{ExpiryTime: k.expiryTime(), Retention: k.cfg.self().Retention, NoVote: k.group.Waiting(), Revision: k.Current().Revision}
 	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
@@ -184,41 +185,6 @@ func (l *leader) logMoves(before, after *inventory.Cluster) {
 			l.log.Info("removed a node", "removed", name)
 		}
 	}
-}
-
-func (l *leader) expire(reports map[string]report) error {
-	if err := l.recordRetention(reports); err != nil {
-		return err
-	}
-	var clocks []int64
-	for _, r := range reports {
-		clocks = append(clocks, r.Now)
-	}
-	if horizon := inventory.AgreedHorizon(l.Current().Nodes, clocks); horizon > l.Current().Horizon {
-		select {
-		case l.horizons <- horizon:
-		default: // the next survey offers it again
-		}
-	}
-	return nil
-}
-
-// recordRetention notes the nodes' settings, so that they count while a node is silent.
-func (l *leader) recordRetention(reports map[string]report) error {
-	outdated := func(n inventory.Node) bool { r, ok := reports[n.Name]; return ok && r.Retention != n.Retention }
-	if !slices.ContainsFunc(l.Current().Nodes, outdated) {
-		return nil
-	}
-	_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
-		next := c.Clone()
-		for i, n := range next.Nodes {
-			if outdated(n) {
-				next.Nodes[i].Retention = reports[n.Name].Retention
-			}
-		}
-		return next, nil
-	})
-	return err
 }
 
 // seedAdmin gives a cluster that got its credentials after formation their admin token.

@@ -12,6 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -36,14 +37,14 @@ type probeReply struct {
 	// Leads says, to a starting node, that this one has everything committed.
 	Leads  bool
 	Leader string
-	Now    int64
+	Clock  steady.Report
 }
 
 func (k *Keeper) tellProbe(_ context.Context, p probe) (probeReply, error) {
 	l := k.leader.Load()
 	return probeReply{
 		Leads: p.Starting && l != nil && l.reign.Verify(), CaughtUp: k.caughtUp.Load(), Leader: k.group.Leader(),
-		Cluster: k.Current().ID, Revision: k.Current().Revision, Durable: k.Durable(), Now: k.cfg.Now().UnixMilli(),
+		Cluster: k.Current().ID, Revision: k.Current().Revision, Durable: k.Durable(), Clock: k.clockReport(),
 	}, nil
 }
 
@@ -112,7 +113,7 @@ func (k *Keeper) sync(ctx context.Context, node string) (probeReply, error) {
 func (k *Keeper) exchange(node string) (probeReply, error) {
 	ctx, cancel := context.WithTimeout(k.ctx, syncTimeout)
 	defer cancel()
-	sent := k.cfg.Now()
+	sent := k.uptime()
 	reply, err := call[probeReply](ctx, k, node, peer.Live, methodProbe, probe{Starting: !k.caughtUp.Load()})
 	if err != nil {
 		return reply, err
@@ -120,7 +121,7 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 	if own := k.Current().ID; own != reply.Cluster && own != "" && reply.Cluster != "" {
 		return reply, peer.ErrOtherCluster
 	}
-	k.clock.heard(node, reply.Now, sent)
+	k.hearClock(node, reply.Clock, sent)
 	if reply.Leader == node {
 		k.lastLeader.Store(&node)
 	}
@@ -241,6 +242,7 @@ func (k *Keeper) Refresh(ctx context.Context) (*inventory.Snapshot, error) {
 func (k *Keeper) refresh() (*inventory.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(k.ctx, refreshTimeout)
 	defer cancel()
+	began := k.instant()
 	counts := func(r probeReply) bool { return r.CaughtUp }
 	// The first round learns what is new. If there is any, a second passes it on to the others.
 	for round := 1; ; round++ {
@@ -255,15 +257,18 @@ func (k *Keeper) refresh() (*inventory.Snapshot, error) {
 			return nil, wire.Unavailablef("node %s cannot tell whether its inventory is current, since %s cannot be reached or have just started; ask another node, or try again", k.cfg.Name, absent(s.Cluster, replies, counts))
 		}
 		if round == 2 || k.Current() == s {
+			k.lease.began.Store(began)
 			return s, nil
 		}
 	}
 }
 
-// gossip brings changes to nodes that missed them, and keeps the ledger's file short.
+// gossip brings changes to nodes that missed them, compares clocks, and keeps the ledger's file short.
 func (k *Keeper) gossip() {
 	for sleep.For(k.ctx, gossipEvery) == nil {
 		k.ledger.Tidy()
+		k.stepClock()
+		k.saveClock()
 		healthy := slices.DeleteFunc(k.Current().Names(), func(name string) bool { return name == k.cfg.Name || !k.peers.Healthy(name) })
 		if len(healthy) > 0 {
 			ctx, cancel := context.WithTimeout(k.ctx, gossipEvery)

@@ -1,4 +1,4 @@
 package keeper
 
-// Time returns the time by the members' clocks, in Unix milliseconds.
-func (k *Keeper) Time() int64 { return k.now() }
+// Time returns the cluster's time in Unix milliseconds, unless that is in doubt.
+func (k *Keeper) Time() (int64, error) { return k.now(), k.ClockTrouble() }

@@ -157,6 +157,7 @@ func (e *Engine) housekeep() {
 		if !r.serving.Load() || e.closed.Load() {
 			continue
 		}
+		r.store.Recall(e.horizon.Load(), e.clock.Load())
 		err := r.store.Expire(e.horizon.Load(), e.cfg.MayForget)
 		if err == nil && !r.tidy.Swap(true) {
 			err = r.store.DropDamaged()

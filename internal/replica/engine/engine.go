@@ -237,8 +237,7 @@ func (e *Engine) Serving(shard int) bool {
 
 // Expire has the days before a horizon dropped, in the background.
 func (e *Engine) Expire(horizon int64) {
-	if e.horizon.Load() < horizon {
-		e.horizon.Store(horizon)
+	if e.horizon.Swap(horizon) != horizon {
 		e.housekeeping.kick()
 	}
 }

@@ -1,0 +1,153 @@
+package e2e
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const year = 365 * model.Day
+
+// skewed is a cluster that keeps 30 days, whose clocks can be set, with one machine that took
+// reading 1 a week ago.
+type skewed struct {
+	*nodetest.Cluster
+	t       *testing.T
+	wrongBy [3]atomic.Int64 // milliseconds
+	start   int64
+}
+
+func startSkewed(t *testing.T) *skewed {
+	t.Parallel()
+	c := &skewed{t: t, start: model.Floor(time.Now().UnixMilli(), model.Day) - 7*model.Day}
+	c.Cluster = nodetest.Start(t, 3, func(cfg *node.Config) {
+		wrongBy := &c.wrongBy[cfg.Name[1]-'1']
+		cfg.Retention = 30 * 24 * time.Hour
+		cfg.Now = func() time.Time { return time.UnixMilli(time.Now().UnixMilli() + wrongBy.Load()) }
+	})
+	_, err := c.Client().Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{
+		Name: "m1", Site: "ayr", Start: &c.start, Streams: map[string]client.Stream{"jobs": {Period: client.Second}},
+	}}})
+	must(t, err)
+	c.expectWrite(0, 1, c.start, "")
+	return c
+}
+
+func (c *skewed) setClocks(wrongBy ...int64) {
+	for i, by := range wrongBy {
+		c.wrongBy[i].Store(by)
+	}
+}
+
+// write returns the code of the error or refusal, or "".
+func (c *skewed) write(node int, seq, at int64) string {
+	archive, err := client.New(client.Config{URLs: []string{c.URL(node)}, Patience: time.Nanosecond})
+	must(c.t, err)
+	defer archive.Close()
+	result, err := archive.Write(c.t.Context(), &client.Write{Runs: []client.Run{{
+		Machine: "m1", Metric: "jobs", Seq: seq, Time: model.Floor(at, 1000), Values: []float64{1},
+	}}})
+	if client.HasCode(err, client.CodeUnavailable) {
+		return client.CodeUnavailable
+	}
+	if must(c.t, err); len(result.Refused) > 0 {
+		return result.Refused[0].Code
+	}
+	return ""
+}
+
+func (c *skewed) expectWrite(node int, seq, at int64, want string) {
+	c.t.Helper()
+	if got := c.write(node, seq, at); got != want {
+		c.t.Fatalf("writing reading %d through n%d: got %q, want %q", seq, node+1, got, want)
+	}
+}
+
+func (c *skewed) stored(from int64) (int64, error) {
+	a, err := c.Client().Query(c.t.Context(), client.Query{Metric: "jobs", Over: "avg", From: from, To: c.start + 9*model.Day})
+	if err != nil {
+		return 0, err
+	}
+	return a.Stored, nil
+}
+
+func (c *skewed) expectStored(from, want int64) {
+	c.t.Helper()
+	if got, err := c.stored(from); err != nil || got != want {
+		c.t.Fatalf("%d readings are stored, want %d: %v", got, want, err)
+	}
+}
+
+func (c *skewed) awaitWarning(node int, text string) {
+	c.t.Helper()
+	archive := c.Client(node)
+	waittest.Eventually(c.t, "the status warns: "+text, func() bool {
+		state, err := archive.Cluster(c.t.Context())
+		return err == nil && strings.Contains(strings.Join(state.Warnings, " "), text)
+	})
+}
+
+func TestAJumpOfMostClocksDeletesAndBlocksNothing(t *testing.T) {
+	c, now := startSkewed(t), time.Now().UnixMilli()
+	c.setClocks(year, year, 0)
+	for i := range 3 {
+		c.awaitWarning(i, "lacuna clock confirm")
+		c.expectWrite(i, 9, now+year, client.CodeUnavailable)
+		c.expectWrite(i, 2, now, "")
+	}
+	c.Stop(0)
+	c.Start(0)
+	c.WaitReady()
+	c.expectWrite(0, 9, now+year, client.CodeUnavailable)
+	c.expectStored(c.start, 2)
+	c.setClocks(0, 0, 0)
+	waittest.Eventually(t, "the archive is sure again", func() bool { return c.write(0, 9, now+year) == client.CodeFuture })
+	c.expectWrite(1, 3, now+1000, "")
+	c.expectStored(c.start, 3)
+}
+
+func TestOneWrongClockChangesNoVerdict(t *testing.T) {
+	c, now := startSkewed(t), time.Now().UnixMilli()
+	for _, wrongBy := range []int64{-15 * 60_000, 3 * year} {
+		c.setClocks(wrongBy)
+		waittest.Eventually(t, "it refuses the future", func() bool { return c.write(0, 9, now+3*year) == client.CodeFuture })
+		c.expectWrite(0, 2, now, "")
+	}
+}
+
+func TestAnArchiveWhoseHorizonIsInTheFutureCanBeFreed(t *testing.T) {
+	c, now := startSkewed(t), time.Now().UnixMilli()
+	confirm := func(at int64) {
+		waittest.Eventually(t, "the time is confirmed", func() bool {
+			return c.Client(0).ConfirmClock(t.Context(), wire.ClockConfirmation{Now: at}) == nil
+		})
+	}
+	c.setClocks(year, year, year)
+	confirm(now + year)
+	waittest.Eventually(t, "all has expired", func() bool {
+		_, err := c.stored(now)
+		return client.HasCode(err, client.CodeExpired)
+	})
+	c.setClocks(0, 0, 0)
+	for i := range 3 {
+		c.Stop(i)
+	}
+	for i := range 3 {
+		c.Start(i)
+	}
+	c.WaitReady()
+	confirm(now)
+	c.expectWrite(1, 2, now, "")
+	c.expectStored(model.Floor(now, model.Day), 1)
+	if _, err := c.stored(c.start); !client.HasCode(err, client.CodeExpired) {
+		t.Errorf("asking about a deleted day: %v", err)
+	}
+}

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+func (s *server) setRetention(w http.ResponseWriter, r *http.Request) error {
+	var change wire.RetentionChange
+	if err := readSmallJSON(w, r, &change); err != nil {
+		return err
+	}
+	retention, err := inventory.ParseRetention(change.Retention)
+	if err != nil {
+		return wire.Invalidf("%v", err)
+	}
+	if err := s.Keeper.SetRetention(r.Context(), retention, change.Confirm); err != nil {
+		return err
+	}
+	s.Logger.Info("set the retention", "retention", change.Retention, "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, struct{}{})
+}
+
+func (s *server) confirmClock(w http.ResponseWriter, r *http.Request) error {
+	var confirmation wire.ClockConfirmation
+	if err := readSmallJSON(w, r, &confirmation); err != nil {
+		return err
+	}
+	if confirmation.Now <= 0 || confirmation.Now > model.MaxTime {
+		return wire.Invalidf(`"now" must be the true time, in Unix milliseconds`)
+	}
+	if err := s.Keeper.ConfirmClock(r.Context(), confirmation.Now); err != nil {
+		return err
+	}
+	s.Logger.Info("confirmed the clocks", "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, struct{}{})
+}
+
+func (s *server) resetMachine(w http.ResponseWriter, r *http.Request) error {
+	var reset wire.MachineReset
+	if err := readSmallJSON(w, r, &reset); err != nil {
+		return err
+	}
+	if err := s.Keeper.ResetMachine(r.Context(), reset.Name); err != nil {
+		return err
+	}
+	s.Logger.Info("reset a machine", "machine", reset.Name, "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, struct{}{})
+}

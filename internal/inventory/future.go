@@ -1,0 +1,71 @@
+package inventory
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// MaxAhead is how far ahead of the archive's time a producer's facts and starts may lie.
+const MaxAhead = 10 * time.Minute
+
+// CheckStarts refuses a draft with a new source that starts after the first slot beyond latest. A
+// start cannot change, and answers are complete without the source until then. So a start from a
+// clock that is ahead would hide a running machine.
+func (d *Draft) CheckStarts(latest int64) error {
+	for _, m := range d.sorted() {
+		known := 0
+		if old := d.base.Machine(m.Name); old != nil {
+			known = len(old.Streams)
+		}
+		for _, s := range m.Streams[known:] {
+			if s.FirstEpoch > model.Floor(latest, s.Period)+s.Period {
+				return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeFuture,
+					`machine %q, stream %q: start %s is too far ahead of the archive's time, %s; correct the clock, `+
+						`leave start out, or have an administrator send "backdate": true`,
+					m.Name, d.metricName(s.Metric), spell(s.FirstEpoch), spell(d.now))
+			}
+		}
+	}
+	return nil
+}
+
+// Reset returns the change that gives a machine new, empty sources under its name, or nil if no machine
+// has that id any more. Starts after now become the next slot. It frees a machine whose saved facts or
+// start lie in the future, since neither can be taken back.
+func (s *Snapshot) Reset(id uint32, now int64) *Change {
+	old := s.MachineByID(id)
+	if old == nil {
+		return nil
+	}
+	m := *old
+	m.ID, m.Streams = 0, slices.Clone(old.Streams)
+	for i := range m.Streams {
+		stream := &m.Streams[i]
+		stream.FirstEpoch = min(stream.FirstEpoch, model.Floor(now, stream.Period)+stream.Period)
+		stream.Start = min(stream.Start, stream.FirstEpoch)
+	}
+	if m.Start > now {
+		m.Start = firstEpoch(m.Streams)
+	}
+	c := s.Next()
+	c.Version++
+	c.Dropped, c.Machines = []uint32{id}, []*Machine{&m}
+	s.place(c)
+	return c
+}
+
+// RecallHorizon returns the change that brings a horizon in the future back to today, or nil if it is
+// not in the future. Earlier days stay expired: their retired machines are gone, and would leave no hole.
+func (s *Snapshot) RecallHorizon(now int64) *Change {
+	if s.Horizon <= now {
+		return nil
+	}
+	c := s.Next()
+	c.Version++
+	c.Horizon = model.Floor(now, model.Day)
+	return c
+}

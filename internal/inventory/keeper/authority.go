@@ -1,0 +1,108 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Once a revocation has returned, its token must change nothing, also at a node that missed it.
+//
+// A change to the inventory names its token, and the leader checks that in the same step as it plans
+// the change. A write does not pass the leader, and a barrier for each would slow all of them. So a
+// node trusts its tokens only for a lease from the beginning of its last barrier, and a revocation
+// that has not reached every member waits until such leases have run out.
+
+const (
+	leaseTerm = 2 * time.Second
+	// leaseMargin allows for clocks that run at different rates.
+	leaseMargin = leaseTerm / 10
+)
+
+// authority is the hash of the token behind a request. Nil stands for the node itself, or its operator.
+type authority [32]byte
+
+type authorityKey struct{}
+
+// WithToken returns a context whose changes are made only if a token is not revoked by then.
+func WithToken(ctx context.Context, hash [32]byte) context.Context {
+	return context.WithValue(ctx, authorityKey{}, (*authority)(&hash))
+}
+
+func authorityOf(ctx context.Context) *authority {
+	by, _ := ctx.Value(authorityKey{}).(*authority)
+	return by
+}
+
+func (a *authority) check(s *inventory.Snapshot) error {
+	if a == nil {
+		return nil
+	}
+	if token, known := s.Token(*a); !known || token.Revoked {
+		return wire.Errorf(http.StatusUnauthorized, wire.CodeUnauthorized, "the token has been revoked; ask an administrator for a new one")
+	}
+	return nil
+}
+
+func (a *authority) isAdmin(s *inventory.Snapshot) bool {
+	if a == nil {
+		return true
+	}
+	token, _ := s.Token(*a)
+	return token.Role == inventory.Admin
+}
+
+// editFor is edit on somebody's authority.
+func (l *leader) editFor(by *authority, plan func(*inventory.Snapshot) (*inventory.Change, error)) (*inventory.Snapshot, error) {
+	return l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
+		if err := by.check(s); err != nil {
+			return nil, err
+		}
+		return plan(s)
+	})
+}
+
+// lease is when the last successful barrier began.
+type lease struct {
+	began    atomic.Pointer[instant]
+	renewing atomic.Bool
+}
+
+// instant is read on both clocks, since uptime stands still while a machine is suspended.
+type instant struct{ uptime, wall steady.Micros }
+
+func (k *Keeper) instant() *instant { return &instant{k.uptime(), k.wall()} }
+
+// Leased returns a snapshot with every revocation that had returned before the call. It waits for a
+// barrier only if the node has been idle or out of touch.
+func (k *Keeper) Leased(ctx context.Context) (*inventory.Snapshot, error) {
+	age := steady.Of(leaseTerm)
+	if began := k.lease.began.Load(); began != nil {
+		age = max(k.uptime()-began.uptime, k.wall()-began.wall)
+	}
+	if age >= steady.Of(leaseTerm) {
+		return k.Refresh(ctx)
+	}
+	if age >= steady.Of(leaseTerm/2) && k.lease.renewing.CompareAndSwap(false, true) {
+		go func() {
+			defer k.lease.renewing.Store(false)
+			_, _ = k.Refresh(k.ctx) // after a failure the lease runs out, and callers get the error
+		}()
+	}
+	return k.Current(), nil
+}
+
+// outlastLeases returns once no node can trust an inventory older than a spread snapshot.
+func (l *leader) outlastLeases(ctx context.Context, s *inventory.Snapshot) error {
+	wait, cancel := context.WithTimeout(ctx, leaseTerm+leaseMargin)
+	defer cancel()
+	knows := func(r probeReply) bool { return r.Revision >= s.Revision }
+	l.canvass(wait, s.Cluster, knows, func(replies map[string]probeReply) bool { return absent(s.Cluster, replies, knows) == "" })
+	return cmp.Or(ctx.Err(), l.ctx.Err())
+}

@@ -1,0 +1,101 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// NoRetention is the Config.Retention of a node that leaves it to the cluster.
+const NoRetention = inventory.NoRetentionFlag * time.Millisecond
+
+type retentionRequest struct {
+	Retention int64
+	Confirmed bool
+}
+
+// SetRetention records another retention, and returns once the horizon has followed. A shorter one
+// must be confirmed.
+func (k *Keeper) SetRetention(ctx context.Context, retention int64, confirmed bool) error {
+	_, err := k.request(ctx, request{SetRetention: &retentionRequest{retention, confirmed}})
+	return err
+}
+
+func (l *leader) setRetention(ctx context.Context, by *authority, r *retentionRequest) (*inventory.Snapshot, error) {
+	clocks := clocksIn(l.gatherReports(ctx, l.Current().Cluster))
+	_, err := l.editFor(by, func(s *inventory.Snapshot) (*inventory.Change, error) {
+		return s.SetRetention(r.Retention, r.Confirmed, clocks)
+	})
+	if err == nil {
+		_, err = l.rememberAndExpire(clocks)
+	}
+	return l.Current(), err
+}
+
+func clocksIn(reports map[string]report) (clocks []int64) {
+	for _, r := range reports {
+		clocks = append(clocks, r.ExpiryTime)
+	}
+	return clocks
+}
+
+// expire notes the members' retention flags, and has the horizon advanced if that is due.
+func (l *leader) expire(reports map[string]report) error {
+	flags := map[string]int64{}
+	for name, r := range reports {
+		flags[name] = r.Retention
+	}
+	if l.Current().NoteRetentionFlags(flags) != nil {
+		_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) { return c.NoteRetentionFlags(flags), nil })
+		if err != nil {
+			return err
+		}
+	}
+	if s, clocks := l.Current(), clocksIn(reports); s.AgreedHorizon(clocks) > s.Horizon {
+		select {
+		case l.expiries <- clocks:
+		default: // the next survey offers it again
+		}
+	}
+	return nil
+}
+
+// shownLag is the lag of expiry from which an operator is told of it.
+const shownLag = 48 * time.Hour
+
+// Warnings returns what an operator should know about the time and the retention.
+func (k *Keeper) Warnings() (warnings []string) {
+	s := k.Current()
+	if s.ID == "" {
+		return nil
+	}
+	if trouble, ok := errors.AsType[*wire.Error](k.ClockTrouble()); ok {
+		warnings = append(warnings, trouble.Message)
+	}
+	if lag := k.clockReport().Lag; lag > steady.Of(shownLag) && s.KeptFor() != inventory.KeepForever {
+		warnings = append(warnings, fmt.Sprintf("expiry is held back by %d days for up to a week, since the clocks "+
+			"jumped or all nodes were off; %s", lag.Millis()/model.Day, confirmRemedy))
+	}
+	for _, n := range s.Nodes {
+		if warning := shorterFlag(s.Cluster, n); warning != "" {
+			warnings = append(warnings, warning)
+		}
+	}
+	return warnings
+}
+
+func shorterFlag(c *inventory.Cluster, n inventory.Node) string {
+	flag, given := n.RetentionFlag()
+	if !given || flag >= c.KeptFor() {
+		return ""
+	}
+	return fmt.Sprintf("node %s was started with --retention %s, which deletes nothing while the cluster's is %s; "+
+		"drop the flag, or run lacuna retention set %[2]s",
+		n.Name, inventory.SpellRetention(flag), inventory.SpellRetention(c.KeptFor()))
+}

@@ -1,0 +1,242 @@
+// Package steady tells a node the time in a way that a wrong clock cannot disturb.
+//
+// The steady time runs on the node's uptime, which nobody can set, and follows small steps of the
+// clocks that most members agree on. A larger step is a jump. The steady time ignores it until it has
+// lasted, an administrator confirms it, or a peer has come to believe it. Deleting cannot be undone,
+// so expiry goes by a time that lags behind by every jump for much longer.
+//
+// The package is pure: the caller passes in uptimes and clock readings.
+package steady
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Micros is a Unix time or a duration in microseconds. A time.Duration spans too few years.
+type Micros int64
+
+// Of converts a duration.
+func Of(d time.Duration) Micros { return Micros(d.Microseconds()) }
+
+// Millis rounds a time up to milliseconds.
+func (m Micros) Millis() int64 { return int64((m + 999) / 1000) }
+
+const (
+	second Micros = 1_000_000
+	minute        = 60 * second
+	day           = 24 * 60 * minute
+
+	// Tolerance is the largest step that is no jump.
+	Tolerance = 5 * minute
+	// sameClock is the difference below which two clocks count as equal.
+	sameClock = second / 10
+	// Believing a false jump blocks its sources for as long as the jump is large. So a jump must last
+	// for a share of its size: 2 seconds for each day. That is all that a cluster which was off waits.
+	sizePerWait = 50_000
+	// runningWait is the least wait if the node was running, and so saw that the time did not pass.
+	runningWait = 10 * minute
+	// Expiry waits for as long as the jump is large, up to longestLag.
+	longestLag = 7 * day
+)
+
+// Basis says what a steady time rests on.
+type Basis int
+
+// The bases, from worst to best.
+const (
+	// Unknown is a node with no record of the time.
+	Unknown Basis = iota
+	// Recorded is a time from before a stop, so the true time is later by the length of the stop.
+	Recorded
+	// Checked is a time that the clocks have agreed with, and that has run on an uptime since.
+	Checked
+)
+
+// State is what a node saves, and tells its peers.
+type State struct {
+	Basis Basis  `json:"basis"`
+	Time  Micros `json:"time"`
+	// Lag is how far the time for expiry lies behind Time.
+	Lag Micros `json:"lag"`
+}
+
+// Report is a node's wall clock and its State, read together.
+type Report struct {
+	Wall Micros
+	State
+}
+
+// Clock is one node's steady time. It is not safe for concurrent use.
+//
+// Every time in it is kept less the uptime, so it runs by itself.
+type Clock struct {
+	state State
+	peers map[string]heard
+	// Most clocks have passed low, and most have not passed high.
+	low, high Micros
+	// jump is how far the clocks are from the steady time, if that is over the Tolerance.
+	jump                Micros
+	jumpSince, lagSince Micros
+}
+
+type heard struct {
+	Report
+	at Micros
+}
+
+// New returns a clock at an uptime of 0, from what was saved, if anything.
+func New(saved State) *Clock {
+	saved.Basis = min(saved.Basis, Recorded)
+	return &Clock{state: saved, peers: map[string]heard{}, low: saved.Time, high: saved.Time}
+}
+
+// State returns the state at an uptime.
+func (c *Clock) State(uptime Micros) State {
+	s := c.state
+	s.Time += uptime
+	return s
+}
+
+// Jump returns how far most clocks are ahead of the steady time, or 0 if they agree with it.
+func (c *Clock) Jump() Micros { return c.jump }
+
+// Latest returns the latest that the true time may be, should the steady time be wrong.
+func (c *Clock) Latest(uptime Micros) Micros {
+	if c.state.Basis != Checked {
+		return math.MaxInt64 / 2
+	}
+	return max(c.state.Time, c.high) + uptime
+}
+
+// Hear notes a peer's report, which it made between two uptimes. Wall is this node's clock at the second.
+func (c *Clock) Hear(node string, r Report, sent, received, wall Micros) {
+	earliest, latest := r.Wall-received, r.Wall-sent
+	own := wall - received
+	// Of the times that the peer's clock may show, take the one nearest to ours.
+	offset := own
+	if own < earliest-sameClock || own > latest+sameClock {
+		offset = min(max(own, earliest), latest)
+	}
+	r.Wall, r.Time = offset, r.Time+offset-r.Wall
+	c.peers[node] = heard{r, received}
+}
+
+// recently is how long a report counts without other word of its node.
+const recently = 2 * second
+
+// Evidence is what a Step goes by, apart from the peers' reports.
+type Evidence struct {
+	Uptime, Wall Micros
+	// Alive tells whether a peer still runs, so that its last report still counts.
+	Alive func(node string) bool
+	// Expired is the time up to which expiry is known to have come, or 0. It stands in for a lost record.
+	Expired Micros
+}
+
+// Step brings the steady time up to date.
+func (c *Clock) Step(e Evidence) {
+	walls, peers := []Micros{e.Wall - e.Uptime}, []State(nil)
+	for node, h := range c.peers {
+		if e.Uptime-h.at < recently || e.Alive(node) {
+			walls, peers = append(walls, h.Wall), append(peers, h.State)
+		}
+	}
+	slices.Sort(walls)
+	majority := len(walls)/2 + 1
+	c.low, c.high = walls[len(walls)-majority], walls[majority-1]
+	if len(peers) == 0 {
+		c.jumpSince = e.Uptime // one clock proves nothing, however long it lasts
+		return
+	}
+	c.inherit(peers, e)
+	if c.state.Basis != Unknown {
+		c.follow(peers, e.Uptime)
+		c.shedLag(peers, e.Uptime)
+	}
+}
+
+func near(a, b Micros) bool { return abs(a-b) <= Tolerance }
+
+func abs(m Micros) Micros { return max(m, -m) }
+
+// inherit takes a peer's time if it has a better basis. Of records, the latest is the best.
+func (c *Clock) inherit(peers []State, e Evidence) {
+	for _, p := range peers {
+		if s := c.state; p.Basis > s.Basis || p.Basis == Recorded && s.Basis == Recorded && p.Time > s.Time+Tolerance {
+			c.state, c.lagSince = p, e.Uptime
+		}
+	}
+	if c.state.Basis == Unknown && near(c.low, c.high) {
+		c.state, c.lagSince = State{Basis: Checked, Time: c.high}, e.Uptime
+		if behind := c.high + e.Uptime - e.Expired; e.Expired != 0 && behind > day {
+			c.state.Lag = behind
+		}
+	}
+}
+
+// follow moves the steady time to the clocks', unless that is a jump which has yet to last.
+func (c *Clock) follow(peers []State, uptime Micros) {
+	s := &c.state
+	// Where the clocks are split in halves, the half nearer to the steady time counts.
+	clocks := c.high
+	if !near(c.high, s.Time) && abs(c.low-s.Time) < abs(c.high-s.Time) {
+		clocks = c.low
+	}
+	if jump := clocks - s.Time; !near(clocks, s.Time) {
+		if c.jump == 0 || !near(jump, c.jump) {
+			c.jumpSince = uptime
+		}
+		c.jump = jump
+		believed := slices.ContainsFunc(peers, func(p State) bool { return p.Basis == Checked && near(p.Time, clocks) })
+		if !believed && uptime-c.jumpSince < c.wait() {
+			return
+		}
+		s.Lag, c.lagSince = max(0, s.Lag+jump), uptime
+	}
+	s.Time, c.jump = clocks, 0
+	if near(c.low, c.high) {
+		s.Basis = Checked
+	}
+}
+
+// wait returns how long the jump must last.
+func (c *Clock) wait() Micros {
+	wait := abs(c.jump) / sizePerWait
+	if c.state.Basis == Checked {
+		return max(wait, runningWait)
+	}
+	return wait
+}
+
+// Wait returns how much longer the jump must last.
+func (c *Clock) Wait(uptime Micros) Micros { return max(0, c.jumpSince+c.wait()-uptime) }
+
+// shedLag lets expiry catch up once the jumps have lasted, here or on a peer.
+func (c *Clock) shedLag(peers []State, uptime Micros) {
+	s := &c.state
+	if c.jump != 0 {
+		return
+	}
+	if uptime-c.lagSince >= min(s.Lag, longestLag) {
+		s.Lag = 0
+	}
+	for _, p := range peers {
+		if p.Basis == Checked && near(p.Time, s.Time) {
+			s.Lag = min(s.Lag, p.Lag)
+		}
+	}
+}
+
+// Confirm believes the clocks at once, for expiry too, if they agree with an administrator's time.
+// Otherwise it returns what they say.
+func (c *Clock) Confirm(uptime, now Micros) (clocks Micros, ok bool) {
+	for _, offset := range []Micros{c.high, c.low} {
+		if near(offset+uptime, now) {
+			c.state, c.jump = State{Basis: Checked, Time: offset}, 0
+			return offset + uptime, true
+		}
+	}
+	return c.high + uptime, false
+}

@@ -1,0 +1,172 @@
+package steady
+
+import (
+	"fmt"
+	"testing"
+)
+
+const (
+	hour = 60 * minute
+	year = 365 * day
+)
+
+// world is three nodes that hear each other every second.
+type world struct {
+	now   Micros // the true time
+	nodes [3]node
+}
+
+type node struct {
+	*Clock
+	began, wrongBy Micros
+	down           bool
+}
+
+func newWorld() *world {
+	w := &world{now: 57 * year}
+	for i := range w.nodes {
+		w.nodes[i] = node{Clock: New(State{}), began: w.now}
+	}
+	w.pass(second)
+	return w
+}
+
+func (w *world) state(i int) State { return w.nodes[i].State(w.now - w.nodes[i].began) }
+
+// pass lets time go by, in steps that grow with it.
+func (w *world) pass(d Micros) {
+	for end, step := w.now+d, max(second, d/1000); w.now < end; {
+		w.now += step
+		for i := range w.nodes {
+			n := &w.nodes[i]
+			uptime, wall := w.now-n.began, w.now+n.wrongBy
+			for j, peer := range w.nodes {
+				if j != i && !peer.down {
+					n.Hear(fmt.Sprint(j), Report{w.now + peer.wrongBy, w.state(j)}, uptime, uptime, wall)
+				}
+			}
+			if !n.down {
+				n.Step(Evidence{Uptime: uptime, Wall: wall, Alive: func(string) bool { return false }})
+			}
+		}
+	}
+}
+
+func (w *world) setClocks(wrongBy ...Micros) {
+	for i, by := range wrongBy {
+		w.nodes[i].wrongBy = by
+	}
+}
+
+func (w *world) restart(off Micros, nodes ...int) {
+	saved := [3]State{w.state(0), w.state(1), w.state(2)}
+	w.now += off
+	for _, i := range nodes {
+		w.nodes[i].Clock, w.nodes[i].began = New(saved[i]), w.now
+	}
+}
+
+// expect checks how far every running node's steady time, and its time for expiry, are from the truth.
+func (w *world) expect(t *testing.T, when string, steady, expiry Micros) {
+	t.Helper()
+	for i, n := range w.nodes {
+		if s := w.state(i); !n.down && (s.Time-w.now != steady || s.Time-s.Lag-w.now != expiry) {
+			t.Fatalf("%s, node %d is off by %d s, and for expiry by %d s; want %d and %d",
+				when, i, (s.Time-w.now)/second, (s.Time-s.Lag-w.now)/second, steady/second, expiry/second)
+		}
+	}
+}
+
+func TestABriefJumpChangesNothing(t *testing.T) {
+	for _, jump := range []Micros{6 * minute, day, year, 7000 * year, -hour, -57 * year} {
+		for wrong := 1; wrong <= 3; wrong++ {
+			w := newWorld()
+			w.setClocks([]Micros{jump, jump, jump}[:wrong]...)
+			w.pass(9 * minute)
+			w.expect(t, "during the jump", 0, 0)
+			if doubted := w.nodes[2].Jump() != 0; doubted != (wrong > 1) {
+				t.Errorf("with %d wrong clocks, the jump is %d", wrong, w.nodes[2].Jump())
+			}
+			w.setClocks(0, 0, 0)
+			w.pass(second)
+			w.expect(t, "after it", 0, 0)
+		}
+	}
+}
+
+func TestOneWrongClockNeverCounts(t *testing.T) {
+	for _, jump := range []Micros{year, -15 * minute} {
+		w := newWorld()
+		w.setClocks(jump)
+		w.nodes[2].down = true
+		w.pass(30 * day)
+		w.expect(t, "beside one right clock", 0, 0)
+	}
+}
+
+func TestAJumpThatLastsCountsForWritesLongBeforeItDeletes(t *testing.T) {
+	w := newWorld()
+	w.setClocks(year, year)
+	w.pass(6 * day)
+	w.expect(t, "after six days", year, 0)
+	w.setClocks(0, 0)
+	w.pass(hour)
+	w.expect(t, "once the clocks are right again", 0, 0)
+	w.setClocks(year, year)
+	w.pass(8 * day)
+	w.expect(t, "after eight days", year, year)
+}
+
+func TestAClusterThatWasOffComesBack(t *testing.T) {
+	const off = 21 * day
+	w := newWorld()
+	w.restart(off, 0, 1, 2)
+	w.pass(30 * second)
+	w.expect(t, "at first", -off, -off)
+	w.pass(10 * second)
+	w.expect(t, "soon", 0, -off)
+	w.restart(0, 0, 1, 2)
+	w.pass(6 * day)
+	w.expect(t, "after another start", 0, -off)
+	w.pass(2 * day)
+	w.expect(t, "after a week", 0, 0)
+}
+
+func TestARestartDoesNotMakeAJumpCredible(t *testing.T) {
+	w := newWorld()
+	w.setClocks(day, day, day)
+	for i := range w.nodes {
+		w.restart(0, i)
+		w.pass(minute)
+	}
+	w.nodes[0].Clock = New(State{}) // an empty disk
+	w.pass(minute)
+	w.expect(t, "after restarts in turn", 0, 0)
+	w.setClocks(year, year, year)
+	w.restart(0, 0, 1, 2)
+	w.pass(9 * minute)
+	w.expect(t, "after a start of all", 0, 0)
+}
+
+func TestAConfirmationSpreads(t *testing.T) {
+	w := newWorld()
+	w.restart(year, 0, 1, 2)
+	w.pass(second)
+	if _, ok := w.nodes[0].Confirm(second, w.now-hour); ok {
+		t.Fatal("a time that the clocks do not show was confirmed")
+	}
+	if _, ok := w.nodes[0].Confirm(second, w.now); !ok {
+		t.Fatal("the right time was refused")
+	}
+	w.pass(second)
+	w.expect(t, "after the confirmation", 0, 0)
+}
+
+func TestWithoutARecordExpiryGoesOnFromTheHorizon(t *testing.T) {
+	c := New(State{})
+	c.Hear("peer", Report{Wall: 58 * year}, 0, 0, 58*year)
+	c.Step(Evidence{Wall: 58 * year, Expired: 57 * year})
+	if got, want := c.State(0), (State{Checked, 58 * year, year}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
