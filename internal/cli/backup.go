@@ -136,6 +136,8 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	if restored.Expired > 0 {
 		fmt.Fprintf(console.Out, "LEFT OUT %s older than this archive's retention. To keep them, lengthen the retention, and restore again.\n", plural(restored.Expired, "reading"))
 	}
+	fmt.Fprintln(console.Err, "A machine first declared after the backup is not in it. See lacuna machines admit for those "+
+		"of agents and relays, and declare any other with lacuna machines apply --backdate.")
 	cluster, err := archive.Cluster(ctx)
 	if err != nil {
 		return err

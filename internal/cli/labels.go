@@ -4,18 +4,30 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
 // checkLabels refuses a label in match or by that no machine has.
 func checkLabels(ctx context.Context, archive *client.Client, match string, by ...string) error {
-	if match == "" && len(by) == 0 {
+	// Only the names are sent, since a list of machines can be too long for an address.
+	matchers, err := inventory.ParseMatchers(match)
+	if err != nil {
+		return usageError(err)
+	}
+	names := slices.Clone(by)
+	for _, m := range matchers {
+		names = append(names, m.Name)
+	}
+	if len(names) == 0 {
 		return nil
 	}
-	params := url.Values{"match": {match}, "by": {strings.Join(by, ",")}}
-	err := archive.Call(ctx, http.MethodGet, "/v1/labels", params, nil, new(struct{}))
+	slices.Sort(names)
+	params := url.Values{"by": {strings.Join(slices.Compact(names), ",")}}
+	err = archive.Call(ctx, http.MethodGet, "/v1/labels", params, nil, new(struct{}))
 	switch {
 	case client.HasCode(err, client.CodeInvalid):
 		return usageError(err)
