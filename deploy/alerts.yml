@@ -56,6 +56,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Machines, tokens and nodes cannot be changed. Reads and writes carry on.
+      - alert: LacunaTimeInDoubt
+        expr: max by (job) (lacuna_inventory_clock_trouble) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The nodes' clocks have jumped. lacuna status says by how much, and what to do.
+      - alert: LacunaCertificateExpiring
+        expr: lacuna_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 60 days. Run lacuna init again."
       - alert: LacunaLiveWritesSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(lacuna_write_duration_seconds_bucket{lane="live"}[5m]))) > 0.5
         for: 15m

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/model"
@@ -149,5 +150,28 @@ func TestAnArchiveWhoseHorizonIsInTheFutureCanBeFreed(t *testing.T) {
 	c.expectStored(model.Floor(now, model.Day), 1)
 	if _, err := c.stored(c.start); !client.HasCode(err, client.CodeExpired) {
 		t.Errorf("asking about a deleted day: %v", err)
+	}
+}
+
+func TestAMachineThatIsStuckInTheFutureCanBeFreed(t *testing.T) {
+	c, now := startSkewed(t), model.Floor(time.Now().UnixMilli(), 1000)
+	archive, late := c.Client(), now+3*year
+	_, err := archive.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{
+		Name: "m1", Streams: map[string]client.Stream{"load": {Period: client.Second, Start: &late}},
+	}}})
+	must(t, err)
+	c.expectWrite(0, 2, now+9*60_000, "") // a pause up to then
+	c.expectWrite(0, 2, now, client.CodeConflict)
+
+	var out strings.Builder
+	args := []string{"machines", "reset", "m1", "--yes", "--url", c.URL(1)}
+	if cli.Main(t.Context(), args, &cli.Console{Out: &out, Err: &out}) != 0 {
+		t.Fatal(&out)
+	}
+	c.expectStored(c.start, 1)
+	c.expectWrite(0, 2, now, "")
+	listing, err := archive.Machines(t.Context(), "")
+	if must(t, err); *listing.Machines[0].Streams["load"].Start > time.Now().UnixMilli()+1000 {
+		t.Error("a start is still in the future")
 	}
 }

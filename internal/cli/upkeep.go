@@ -94,34 +94,3 @@ func (c *clockConfirmCmd) Run(ctx context.Context, console *Console) error {
 	}
 	return showRetention(ctx, archive, console.Err)
 }
-
-type machinesResetCmd struct {
-	Names []string `arg:"" name:"machine" help:"Machines, by name."`
-	Yes   bool     `help:"Make the change. Without this, it is only shown."`
-	Connection
-}
-
-func (c *machinesResetCmd) Run(ctx context.Context, console *Console) error {
-	archive, err := c.changer(ctx, changingPatience)
-	if err != nil {
-		return err
-	}
-	defer archive.Close()
-	target := targetFlags{Names: c.Names, Yes: c.Yes}
-	machines, _, err := target.choose(ctx, archive)
-	if err != nil {
-		return err
-	}
-	err = target.confirmed(fmt.Sprintf("All readings of %s would be dropped, and that time would become unknown; "+
-		"to keep those from before the wrong clock, back them up first.", plural(len(machines), "machine")))
-	if err != nil {
-		return err
-	}
-	for _, m := range machines {
-		if err := archive.ResetMachine(ctx, m.Name); err != nil {
-			return err
-		}
-		fmt.Fprintf(console.Err, "Reset %s.\n", printable(m.Name))
-	}
-	return nil
-}

@@ -38,6 +38,15 @@ func (n *Node) notMember() error {
 
 // Ready returns nil if the node may vote and answer for all its shards, and otherwise why not.
 func (n *Node) Ready() error {
+	err := n.awaited()
+	if err == nil || n.stopping.Load() {
+		return err
+	}
+	// A peer that is refused only seems absent, and the remedies for an absent one would do harm.
+	return cmp.Or(n.transport.Refusal(), err)
+}
+
+func (n *Node) awaited() error {
 	if n.stopping.Load() {
 		return errors.New(n.cfg.Name + " is stopping")
 	}

@@ -20,7 +20,7 @@ const (
 	unscreenedMagic = "lacuna-peer/2\n"
 )
 
-const errUnscreened = refusal("the other node runs a version of lacuna that cannot work with this one: " +
+const errUnscreened = refusal("another node runs a version of lacuna that cannot work with this one: " +
 	"stop all nodes, upgrade them, and start them again")
 
 const handshakeTimeout = 3 * time.Second
@@ -223,7 +223,9 @@ func (t *Transport) welcome(socket net.Conn) (hello, error) {
 	}
 	theirs, err := readHello(socket)
 	if errors.Is(err, errUnscreened) {
-		t.warnOfUnscreened.Do(func() { t.cfg.Logger.Warn("refused a peer", "from", socket.RemoteAddr(), "error", err) })
+		if t.unscreenedUntil.Swap(t.uptime()+int64(giveUpAfter)) < t.uptime() {
+			t.cfg.Logger.Warn("refused a peer", "from", socket.RemoteAddr(), "error", err)
+		}
 		return theirs, errors.Join(err, writeHello(socket, hello{})) // the magic tells it why
 	} else if err != nil {
 		return theirs, err

@@ -84,7 +84,7 @@ type Transport struct {
 	screen    atomic.Pointer[Screen]
 	screenSet chan struct{}
 
-	warnOfUnscreened sync.Once
+	unscreenedUntil atomic.Int64 // the uptime until which a node of an older version counts as present
 
 	cluster atomic.Pointer[string]
 	links   atomic.Pointer[map[string]*link]
@@ -220,6 +220,19 @@ func (t *Transport) Trouble(node string) error {
 	}
 	_, err := t.linkTo(node)
 	return err
+}
+
+// Refusal returns why some node runs but will not work with this one, or nil. Waiting does not mend that.
+func (t *Transport) Refusal() error {
+	if t.uptime() < t.unscreenedUntil.Load() {
+		return errUnscreened
+	}
+	for _, l := range *t.links.Load() {
+		if down := l.down.Load(); down != nil && errors.As(*down, new(refusal)) {
+			return unreachable(l.node, *down)
+		}
+	}
+	return nil
 }
 
 // Close breaks every connection and waits for the handlers to return.

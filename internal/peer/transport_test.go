@@ -278,7 +278,7 @@ func TestANodeThatCannotAgreeOnFeaturesIsToldSo(t *testing.T) {
 	if reply, _ := io.ReadAll(socket); !bytes.HasPrefix(reply, []byte(magic)) {
 		t.Errorf("got %q", reply)
 	}
-	if _, err := readHello(strings.NewReader(greeting)); !errors.Is(err, errUnscreened) {
+	if err := a.Refusal(); !errors.Is(err, errUnscreened) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -76,3 +76,17 @@ func TestAStartFarAheadIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkKnowingATokenIsCurrent compares the lease with a barrier for each write.
+func BenchmarkKnowingATokenIsCurrent(b *testing.B) {
+	n := formed(b, 6, func(cfg *Config) { cfg.Logger = nil }).node("n1")
+	for name, know := range map[string]func(context.Context) (*inventory.Snapshot, error){"lease": n.Leased, "barrier": n.Refresh} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := know(b.Context()); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

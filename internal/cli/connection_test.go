@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+)
+
+func TestAClientFollowsItsRenewedTokenAndCA(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Bearer renewed" {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+		_, _ = w.Write([]byte("{}"))
+	}))
+	defer server.Close()
+	dir := t.TempDir()
+	if _, err := auth.Init(dir, nil); err != nil {
+		t.Fatal(err)
+	}
+	flags := Connection{URL: []string{server.URL}, CA: filepath.Join(dir, auth.CAFile), TokenFile: filepath.Join(dir, auth.AdminTokenFile)}
+	archive, err := flags.Client()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	answered := func() bool { _, err := archive.Members(t.Context()); return err == nil }
+	if answered() {
+		t.Fatal("the client trusts the server already")
+	}
+	for path, content := range map[string][]byte{
+		flags.TokenFile: []byte("renewed\r\n"),
+		flags.CA:        pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
+	} {
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	waittest.Eventually(t, "it is answered", answered)
+}
