@@ -70,6 +70,9 @@ func (r *run) produce(ctx context.Context) {
 		return
 	}
 	n, h := rand.N(1000), &s.histories[rand.N(len(metrics))]
+	if rand.N(100) < r.Turnover {
+		n = 0
+	}
 	if s.machine != nil && n >= 100 {
 		r.write(ctx, s)
 		return

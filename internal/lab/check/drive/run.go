@@ -7,6 +7,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,8 +29,7 @@ import (
 const (
 	// requestTimeout is long, so that a frozen node gets to answer when it wakes.
 	requestTimeout = 30 * time.Second
-	// maxPending bounds the writers, and the askers, that are waiting at one time.
-	maxPending = 1000
+	defaultPending = 1000
 	// teams is the number of values of the label "team", which groups the sites.
 	teams = 12
 )
@@ -44,6 +44,10 @@ type Config struct {
 	Sites int
 	// Rate is how many writes, and about how many questions, go out in a second.
 	Rate int
+	// Turnover is how many more writes in a hundred give way to a retirement, and so to a declaration.
+	Turnover int
+	// Pending bounds the writers, and the askers, that are waiting at one time. Zero means 1,000.
+	Pending int
 	// Settle is how long the end of the run may wait for outstanding verdicts.
 	Settle time.Duration
 	// Relay, if set, is the remote-write URL of a relay to feed.
@@ -116,8 +120,8 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	}
 	watchers.Go(func() { r.followLayout(requests) })
 	feeds := r.feeds()
-	workers.Go(func() { pace(ctx, cfg.Rate, func() { r.produce(requests) }) })
-	workers.Go(func() { pace(ctx, max(1, cfg.Rate/repeats), func() { r.ask(requests) }) })
+	workers.Go(func() { r.pace(ctx, cfg.Rate, func() { r.produce(requests) }) })
+	workers.Go(func() { r.pace(ctx, max(1, cfg.Rate/repeats), func() { r.ask(requests) }) })
 	for _, f := range feeds {
 		workers.Go(func() { f.work(ctx, requests) })
 	}
@@ -125,8 +129,8 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 		workers.Go(func() { r.runProducers(ctx, requests, s) })
 	}
 	if cluster.Horizon != 0 {
-		workers.Go(func() { pace(ctx, max(1, cfg.Rate/5), func() { r.produceAged(requests) }) })
-		workers.Go(func() { pace(ctx, max(1, cfg.Rate/5/repeats), func() { r.askAged(requests) }) })
+		workers.Go(func() { r.pace(ctx, max(1, cfg.Rate/5), func() { r.produceAged(requests) }) })
+		workers.Go(func() { r.pace(ctx, max(1, cfg.Rate/5/repeats), func() { r.askAged(requests) }) })
 	}
 	var imported []client.Query
 	workers.Go(func() { imported = r.runImports(ctx, requests, folder) })
@@ -171,10 +175,10 @@ func checkCluster(cluster *client.Cluster, cfg Config) error {
 }
 
 // pace starts job rate times a second until ctx ends, and waits for all of them.
-func pace(ctx context.Context, rate int, job func()) {
+func (r *run) pace(ctx context.Context, rate int, job func()) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
-	room := make(chan struct{}, maxPending)
+	room := make(chan struct{}, cmp.Or(r.Pending, defaultPending))
 	for sleep.For(ctx, time.Second/time.Duration(rate)) == nil {
 		select {
 		case room <- struct{}{}:

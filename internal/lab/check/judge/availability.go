@@ -94,7 +94,8 @@ func (j *judge) probedOutages() outages {
 	return all
 }
 
-func (j *judge) checkAvailability(faults []Fault) {
+// readFaults finds the outages and the phases.
+func (j *judge) readFaults(faults []Fault) {
 	all := j.probedOutages()
 	since := func(f Fault) time.Duration { return f.At.Sub(j.events[0].Wall) }
 	j.Phases = []*Phase{{Name: "start"}}
@@ -115,13 +116,17 @@ func (j *judge) checkAvailability(faults []Fault) {
 		}
 		p.Down = all.during(p.Begin, end)
 	}
+	j.outages = all
+}
+
+func (j *judge) checkAvailability() {
 	j.countShards()
 	for _, e := range j.events {
 		if e.Way == "" || e.Way == record.Agent || e.Way == record.Relay {
 			continue
 		}
 		next, _ := slices.BinarySearchFunc(j.Phases, e.Begin+1, func(p *Phase, t time.Duration) int { return cmp.Compare(p.Begin, t) })
-		j.weigh(e, j.Phases[max(next, 1)-1], all.during(e.Begin, e.End))
+		j.weigh(e, j.Phases[max(next, 1)-1], j.outages.during(e.Begin, e.End))
 	}
 }
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
@@ -64,6 +65,11 @@ func (j *judge) checkExpiry(e *record.Event, s *source, first atom, code string)
 	case code == expired:
 		j.count(Retention, "facts refused", 1)
 	case code == "" && first.time < j.horizonBefore(e):
+		// A node that is cut off cannot learn of a new horizon, and passes the fact on once it is back.
+		if down := j.outages.during(e.Begin-horizonLag, e.End); slices.Contains(down, e.Node) || e.Node == "" && down != nil {
+			j.count(Retention, "facts saved through a node that had been down", 1)
+			return
+		}
 		j.fail(Retention, e, "%v: %v is saved, but lies before the horizon %d", s, first, j.horizonBefore(e))
 	}
 }

@@ -90,6 +90,7 @@ type judge struct {
 	fed map[string]*fedSource
 	// layouts are the events of that kind.
 	layouts []*record.Event
+	outages outages
 
 	shownMu sync.Mutex
 	shown   map[string][]showing
@@ -101,6 +102,7 @@ func Judge(events []*record.Event, faults []Fault, retention time.Duration) *Ver
 	j := &judge{Verdict: &Verdict{Exercised: map[Promise]map[string]int{}}, events: events,
 		machines: map[string]*machine{}, fed: map[string]*fedSource{}, shown: map[string][]showing{}}
 	j.layouts = slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return e.Kind != record.Layout })
+	j.readFaults(faults)
 	j.checkHorizon(retention)
 	j.readDeclarations()
 	j.dateStages()
@@ -114,7 +116,7 @@ func Judge(events []*record.Event, faults []Fault, retention time.Duration) *Ver
 	}
 	_ = answers.Wait()
 	j.checkRepeats()
-	j.checkAvailability(faults)
+	j.checkAvailability()
 	slices.SortStableFunc(j.Violations, func(a, b Violation) int { return cmp.Compare(a.Event.Line, b.Event.Line) })
 	return j.Verdict
 }
