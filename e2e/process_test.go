@@ -140,8 +140,11 @@ func TestServeRefusesAnUnsafeStart(t *testing.T) {
 		"is not NAME=HOST:PORT":             {"--peers", "n9"},
 		"write a duration .* forever":       {"--retention", "90"},
 	} {
-		// Of a flag that is given twice, the last counts.
-		args := slices.Concat(c.Nodes[0].Command[1:], []string{"--data", t.TempDir(), "--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0"}, flags)
+		args := slices.Clone(c.Nodes[0].Command[1:])
+		free := []string{"--data", t.TempDir(), "--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0"}
+		for flag := range slices.Chunk(append(free, flags...), 2) {
+			args[slices.Index(args, flag[0])+1] = flag[1]
+		}
 		var out strings.Builder
 		if code := cli.Main(t.Context(), args, &cli.Console{Out: &out, Err: &out}); code == 0 || !regexp.MustCompile(want).MatchString(out.String()) {
 			t.Errorf("%v: exit code %d: %s", flags, code, &out)
