@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // maxErrorBytes is the most that is read of a reply that is not the archive's own.
@@ -93,6 +94,7 @@ func (c *Client) send(ctx context.Context, n *node, req *request) (*http.Respons
 		r.Header.Set("Accept", req.accept)
 	}
 	if req.accept == MediaType {
+		r.Header.Set("Accept", wire.AcceptLatest)
 		r.Header.Set("Accept-Encoding", "identity")
 	}
 	resp, err := c.http.Do(r)

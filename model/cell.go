@@ -207,14 +207,8 @@ func (a Across) Figures(c *Cell) (observed, lower, upper float64) {
 	if c.Shrunk {
 		observed, lower, upper = growMean(observed), growMean(lower), growMean(upper)
 	}
-	// A sum that has left the range of float64 says nothing about that side.
-	if !(lower <= math.MaxFloat64) {
-		lower = math.Inf(-1)
-	}
-	if !(upper >= -math.MaxFloat64) {
-		upper = math.Inf(1)
-	}
-	return observed, lower, upper
+	f := Figures{observed, lower, upper}.Saturated()
+	return f.Observed, f.Lower, f.Upper
 }
 
 func (a Across) bounds(c *Cell) (lower, upper float64) {

@@ -29,3 +29,9 @@ func (s Span) Empty() bool { return s.From >= s.To }
 
 // Intersect returns the times that lie in both spans.
 func (s Span) Intersect(o Span) Span { return Span{max(s.From, o.From), min(s.To, o.To)} }
+
+// Length returns the milliseconds in the span, which is 0 if it is empty.
+func (s Span) Length() int64 { return max(s.To-s.From, 0) }
+
+// Whole widens the span, which must end before Forever, to whole multiples of period.
+func (s Span) Whole(period int64) Span { return Span{Floor(s.From, period), Ceil(s.To, period)} }

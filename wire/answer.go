@@ -23,8 +23,10 @@ type Answer struct {
 	From   int64    `json:"from"`
 	To     int64    `json:"to"`
 	Step   Duration `json:"step"`
-	Over   string   `json:"over"`
-	Across string   `json:"across"`
+	// An answer names its Then, if it is about a level, or else its Over.
+	Then   string `json:"then,omitempty"`
+	Over   string `json:"over,omitempty"`
+	Across string `json:"across"`
 	// Inventory is the version of the inventory that the answer is about.
 	Inventory uint64 `json:"inventory"`
 	// Complete is true only if no gap or tail touches the range and no group is unavailable.
@@ -73,6 +75,8 @@ type Series struct {
 	Stored  []int64 `json:"stored"`
 	Missing []int64 `json:"missing"`
 	InTail  []int64 `json:"in_tail"`
+	// Coverage, in an answer about a level, is the share of the sources' time that lies in no hole.
+	Coverage Floats `json:"coverage,omitzero"`
 }
 
 // Report says what one source lacks in a range.
@@ -83,6 +87,9 @@ type Report struct {
 	TailCount int64 `json:"tail_count"`
 	// LimitsBroken is set while a stored or expired value lies outside the declared limits.
 	LimitsBroken bool `json:"limits_broken,omitempty"`
+	// HoldUnknown, in an answer about a level, tells that the stream declares no hold, so that its
+	// pauses count as tails.
+	HoldUnknown bool `json:"hold_unknown,omitempty"`
 	// Gaps and Tails touch the range. They are in time order and whole, not cut to it.
 	// They are nil unless the holes are listed.
 	Gaps  []Gap  `json:"gaps,omitzero"`

@@ -13,7 +13,18 @@ import (
 //
 // An answer is a head, its series, and its reports, each followed by its holes if
 // they are listed. No record refers to another, so different nodes can render them.
-const answerMagic = "LcA\x01"
+//
+// Version 2 is for an answer about a level. It has Then in the place of Over, and coverage in its cells.
+const (
+	answerMagic = "LcA\x01"
+	levelMagic  = "LcA\x02"
+)
+
+// The flags of a report.
+const (
+	flagLimitsBroken = 1 << iota
+	flagHoldUnknown
+)
 
 var errDamagedAnswer = errors.New("the binary answer is damaged or of another version: use a client that matches the archive, or JSON")
 
@@ -33,8 +44,11 @@ func (a *Answer) AppendBinary(b []byte) ([]byte, error) {
 
 // AppendAnswerHead appends all of a but Series and Sources, and how many of each will follow.
 func AppendAnswerHead(b []byte, a *Answer, series, reports int) []byte {
-	b = append(b, answerMagic...)
-	b = appendString(appendString(appendString(b, a.Metric), a.Over), a.Across)
+	magic, reduction := answerMagic, a.Over
+	if a.Then != "" {
+		magic, reduction = levelMagic, a.Then
+	}
+	b = appendString(appendString(appendString(append(b, magic...), a.Metric), reduction), a.Across)
 	b = appendNumbers(b, a.From, a.To, int64(a.Step), int64(a.Inventory), bit(a.Complete), bit(a.HolesListed), a.SourceCount)
 	b = appendNumbers(a.append(b), int64(len(a.Unavailable)))
 	for _, g := range a.Unavailable {
@@ -61,11 +75,15 @@ func AppendSeriesHead(b []byte, names []string, value func(name string) string, 
 func AppendCells(b []byte, s *Series) []byte {
 	for i, stored := range s.Stored {
 		observed, lower, upper := math.Float64bits(s.Observed[i]), math.Float64bits(s.Lower[i]), math.Float64bits(s.Upper[i])
-		wide := s.Missing[i]|s.InTail[i] != 0 || lower != observed || upper != observed
+		wide := s.Missing[i]|s.InTail[i] != 0 || lower != observed || upper != observed ||
+			len(s.Coverage) > 0 && s.Coverage[i] != 1
 		b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(stored<<1|bit(wide))), observed)
 		if wide {
 			b = appendNumbers(b, s.Missing[i], s.InTail[i])
 			b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, lower), upper)
+			if len(s.Coverage) > 0 {
+				b = binary.LittleEndian.AppendUint64(b, math.Float64bits(s.Coverage[i]))
+			}
 		}
 	}
 	return b
@@ -73,7 +91,8 @@ func AppendCells(b []byte, s *Series) []byte {
 
 // AppendReport appends one report without its holes.
 func AppendReport(b []byte, r *Report) []byte {
-	return appendNumbers(r.append(appendString(b, r.Machine)), r.GapCount, r.TailCount, bit(r.LimitsBroken))
+	flags := bit(r.LimitsBroken)*flagLimitsBroken | bit(r.HoldUnknown)*flagHoldUnknown
+	return appendNumbers(r.append(appendString(b, r.Machine)), r.GapCount, r.TailCount, flags)
 }
 
 // AppendHoles appends a report's gaps and tails. It follows [AppendReport] if, and
@@ -123,7 +142,8 @@ func bit(set bool) int64 {
 // UnmarshalBinary reads a whole answer. It keeps nothing of b.
 func (a *Answer) UnmarshalBinary(b []byte) error {
 	d := &recordDecoder{Reader: codec.Reader{B: b}}
-	if string(d.Bytes(len(answerMagic))) != answerMagic {
+	magic := string(d.Bytes(len(answerMagic)))
+	if magic != answerMagic && magic != levelMagic {
 		return errDamagedAnswer
 	}
 	*a = Answer{
@@ -132,12 +152,15 @@ func (a *Answer) UnmarshalBinary(b []byte) error {
 		Complete: d.number() != 0, HolesListed: d.number() != 0, SourceCount: d.number(),
 		Counts: d.counts(),
 	}
+	if magic == levelMagic {
+		a.Then, a.Over = a.Over, ""
+	}
 	for range d.length(1) {
 		a.Unavailable = append(a.Unavailable, Group{d.labels()})
 	}
 	a.Series, a.Sources = make([]Series, d.length(2)), make([]Report, d.length(9))
 	for i := range a.Series {
-		d.series(&a.Series[i])
+		d.series(&a.Series[i], a.Then != "")
 	}
 	for i := range a.Sources {
 		if d.report(&a.Sources[i]); a.HolesListed {
@@ -203,23 +226,33 @@ func (d *recordDecoder) labels() map[string]string {
 	return labels
 }
 
-func (d *recordDecoder) series(s *Series) {
+func (d *recordDecoder) series(s *Series, coverage bool) {
 	s.Labels = d.labels()
 	n := d.length(9)
 	s.Observed, s.Lower, s.Upper = d.floats.take(n), d.floats.take(n), d.floats.take(n)
 	s.Stored, s.Missing, s.InTail = d.ints.take(n), d.ints.take(n), d.ints.take(n)
+	if coverage {
+		s.Coverage = d.floats.take(n)
+	}
 	for i := range n {
 		head, observed := d.Uvarint(), d.float()
 		s.Stored[i], s.Observed[i], s.Lower[i], s.Upper[i] = int64(head>>1), observed, observed, observed
 		if head&1 != 0 {
 			s.Missing[i], s.InTail[i], s.Lower[i], s.Upper[i] = d.number(), d.number(), d.float(), d.float()
 		}
+		if coverage && head&1 != 0 {
+			s.Coverage[i] = d.float()
+		} else if coverage {
+			s.Coverage[i] = 1
+		}
 	}
 }
 
 func (d *recordDecoder) report(r *Report) {
 	r.Machine, r.Counts = d.string(), d.counts()
-	r.GapCount, r.TailCount, r.LimitsBroken = d.number(), d.number(), d.number() != 0
+	r.GapCount, r.TailCount = d.number(), d.number()
+	flags := d.number()
+	r.LimitsBroken, r.HoldUnknown = flags&flagLimitsBroken != 0, flags&flagHoldUnknown != 0
 }
 
 func (d *recordDecoder) holes(r *Report) {

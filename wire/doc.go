@@ -5,3 +5,7 @@ package wire
 
 // MediaType names the binary encoding in Content-Type and Accept.
 const MediaType = "application/x-lacuna"
+
+// AcceptLatest, in Accept, asks for all that the binary encoding can say. [MediaType] alone asks for its
+// first version, in which an answer about a level has no then, coverage or hold_unknown.
+const AcceptLatest = MediaType + "; version=2"

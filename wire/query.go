@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Values of [Query.Detail].
@@ -38,7 +40,10 @@ type Query struct {
 	Step Duration
 	// By lists the labels to group by. Default: one group.
 	By []string
-	// Over reduces a source's readings in a bucket: avg (default), sum, count, min, max or last.
+	// Then reduces a group's level, which combines its sources at each instant, over the time in a
+	// bucket: avg, integral, min, max, last, or p1 to p99. With neither Then nor Over, it is avg.
+	Then string
+	// Over asks instead to reduce each source's readings in a bucket first: avg, sum, count, min, max or last.
 	Over string
 	// Across reduces the sources of a group: sum (default), count, min, max or avg.
 	Across string
@@ -69,6 +74,7 @@ func (q Query) Values() url.Values {
 		v.Set("step", q.Step.String())
 	}
 	setUnlessEmpty(v, "by", strings.Join(q.By, ","))
+	setUnlessEmpty(v, "then", q.Then)
 	setUnlessEmpty(v, "over", q.Over)
 	setUnlessEmpty(v, "across", q.Across)
 	setUnlessEmpty(v, "detail", q.Detail)
@@ -124,10 +130,10 @@ func parseSelection(v url.Values, now time.Time) (s Selection, err error) {
 	return s, nil
 }
 
-// ParseQuery reads the parameters of /v1/query, and fills in Over, Across and
-// Detail if they are absent. Its errors are of type *[Error].
+// ParseQuery reads the parameters of /v1/query, and fills in Across, Detail and, without Over,
+// Then if they are absent. Its errors are of type *[Error].
 func ParseQuery(v url.Values, now time.Time) (Query, error) {
-	err := CheckParameters(v, "metric", "from", "to", "step", "match", "by", "over", "across", "detail", "partial")
+	err := CheckParameters(v, "metric", "from", "to", "step", "match", "by", "then", "over", "across", "detail", "partial")
 	if err != nil {
 		return Query{}, err
 	}
@@ -147,12 +153,34 @@ func ParseQuery(v url.Values, now time.Time) (Query, error) {
 	var partial string
 	var errs [5]error
 	q.By, errs[0] = parseBy(v.Get("by"))
-	q.Over, errs[1] = oneOf(v, "over", "avg", "sum", "count", "min", "max", "last")
+	q.Then, q.Over, errs[1] = parseReduction(v)
 	q.Across, errs[2] = oneOf(v, "across", "sum", "count", "min", "max", "avg")
 	q.Detail, errs[3] = oneOf(v, "detail", DetailSources, DetailHoles, DetailSummary)
 	partial, errs[4] = oneOf(v, "partial", "false", "true")
 	q.Partial = partial == "true"
 	return q, cmp.Or(errs[:]...)
+}
+
+// parseReduction reads then or over, whichever the question has.
+func parseReduction(v url.Values) (then, over string, err error) {
+	switch {
+	case v.Get("over") == "":
+		t, err := model.ParseThen(v.Get("then"))
+		if err != nil {
+			return "", "", Invalidf("%v", err)
+		}
+		return t.String(), "", nil
+	case v.Get("then") != "":
+		return "", "", ErrOverAndThen()
+	}
+	over, err = oneOf(v, "over", "avg", "sum", "count", "min", "max", "last")
+	return "", over, err
+}
+
+// ErrOverAndThen returns the error for a question that has both.
+func ErrOverAndThen() *Error {
+	return Invalidf("then and over are two different questions: give then to combine the sources at each instant first, " +
+		"or over to reduce each source's readings first")
 }
 
 // maxBy is the most labels that a query may group by.

@@ -41,7 +41,7 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	s.Ingest.NoteQuestion()
-	result, err := s.Engine.Query(r.Context(), query.Request{Query: q, Asker: asker(r)}, negotiate(w, r))
+	result, err := s.Engine.Query(r.Context(), query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}, negotiate(w, r))
 	if err != nil {
 		return err
 	}
@@ -75,3 +75,6 @@ func negotiate(w http.ResponseWriter, r *http.Request) query.Format {
 	w.Header().Set("Content-Type", "application/json")
 	return query.JSON
 }
+
+// firstVersion tells whether the client knows only the first version of the binary encoding.
+func firstVersion(r *http.Request) bool { return !strings.Contains(r.Header.Get("Accept"), wire.AcceptLatest) }

@@ -30,6 +30,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 )
 
 // drainTimeout is how long a stopping node waits for the requests in progress.
@@ -138,6 +139,7 @@ func (n *Node) assemble() (err error) {
 	n.ingest.SetInventory(n.keeper)
 	n.engine = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
+		Cache: cache.New(cfg.cacheMemory(), n.registry),
 	})
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.registerMetrics()

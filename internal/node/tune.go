@@ -25,6 +25,9 @@ type Resources struct {
 // and the rest is for unflushed readings, caches and connections.
 func (r Resources) requestMemory() int64 { return r.Memory / 3 }
 
+// cacheMemory returns the size of the node's cache.
+func (r Resources) cacheMemory() int64 { return r.Memory / 4 }
+
 // maxConnections returns how many connections clients may keep open. Of the descriptors, a quarter is
 // for day files, and an eighth for the log, the peers and files that are being written.
 func (r Resources) maxConnections() int {

@@ -156,7 +156,7 @@ func BenchmarkQuestions(b *testing.B) {
 				}
 				if bench.name == "week/first" {
 					for _, n := range c.nodes {
-						n.scanner = scan.New(n.scheduler, 1<<30)
+						n.scanner = scan.New(n.scheduler, n.Cache, 1<<30)
 					}
 				}
 				result, err := c.nodes[0].Query(b.Context(), r, JSON)
@@ -179,7 +179,7 @@ func BenchmarkQuestions(b *testing.B) {
 			sources := c.nodes[0].answer(b, Request{Query: wire.Query{Metric: "load", Match: r.Match, From: r.From, To: r.From + 1, Detail: wire.DetailSummary}}, Binary).SourceCount
 			b.ReportMetric((processorTime()-began).Seconds()*1000/float64(b.N), "cpu-ms")
 			b.ReportMetric(first.Seconds()*1000, "first-cpu-ms")
-			b.ReportMetric(q.Cost().Seconds()*1000*float64(sources), "estimate-ms")
+			b.ReportMetric(q.Cost(c.source("n0001.site000").Stream).Seconds()*1000*float64(sources), "estimate-ms")
 			b.ReportMetric(float64(bytes)/1e6, "MB")
 		})
 	}

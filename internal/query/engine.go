@@ -23,6 +23,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 )
 
 // Format is an encoding of answers.
@@ -70,7 +71,9 @@ type Config struct {
 	Cores int
 	// Account is the node's memory for requests. Summaries take up to a quarter as much again.
 	// Default: one of 2 GiB.
-	Account    *memory.Account
+	Account *memory.Account
+	// Cache is the node's. Default: one of 256 MiB.
+	Cache      *cache.Cache
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -95,7 +98,9 @@ const maxSummaryBytes = 768 << 20
 // New starts an engine.
 func New(cfg Config) *Engine {
 	cfg.Account, cfg.Logger = cmp.Or(cfg.Account, memory.NewAccount(2<<30)), cmp.Or(cfg.Logger, slog.Default())
-	cfg.Cores = cmp.Or(cfg.Cores, 2)
+	if cfg.Cores = cmp.Or(cfg.Cores, 2); cfg.Cache == nil {
+		cfg.Cache = cache.New(256<<20, nil)
+	}
 	e := &Engine{
 		Config:    cfg,
 		scheduler: sched.New(cfg.Cores),
@@ -105,7 +110,7 @@ func New(cfg Config) *Engine {
 			Help: "Parts of queries that were also asked of other replicas, because the first was slow or silent.",
 		}),
 	}
-	e.scanner = scan.New(e.scheduler, min(cfg.Account.Limit()/4, maxSummaryBytes))
+	e.scanner = scan.New(e.scheduler, cfg.Cache, min(cfg.Account.Limit()/4, maxSummaryBytes))
 	cfg.Transport.Handle(methodScan, e.serveScan)
 	cfg.Transport.Handle(methodPage, e.servePage)
 	var ctx context.Context

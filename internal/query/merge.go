@@ -12,6 +12,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -20,8 +21,9 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// mergeCost is the rough processor time for merging and writing one replica's cell.
-const mergeCost = 80 * time.Nanosecond
+// mergeCost is the rough processor time for merging and writing one replica's cell, and byteCost that
+// for each byte of its share, which is what a level's peak takes.
+const mergeCost, byteCost = 80 * time.Nanosecond, time.Nanosecond
 
 // errUnlisted says that a replica guessed wrongly, as when one site has nearly all the holes.
 var errUnlisted = errors.New("a replica left out holes that the answer must list")
@@ -72,9 +74,9 @@ func (m *merger) leftOut(machine uint32) bool {
 // series returns the number of series, and their text in order.
 func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count int, _ [][]byte, _ error) {
 	series := make([][]byte, 0, len(groups))
-	stretches, columns := (m.Buckets-1)/subanswer.Stretch+1, 1
+	shape, stretches, columns := m.Shape(), (m.Buckets-1)/subanswer.Stretch+1, 1
 	if stretches > 1 {
-		columns = m.Format.Columns()
+		columns = shape.Columns()
 	} else if len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
 		for _, g := range byName(&m.order, m.snapshot, groups, func(g *subanswer.Group) uint32 { return g.Machine }) {
 			series = append(series, g.Data)
@@ -101,6 +103,9 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count in
 			n := 1
 			for n < len(shares) && compare(shares[0], shares[n]) == 0 {
 				n++
+			}
+			for _, s := range shares[:n] {
+				job.Cost += time.Duration(len(s.Data)) * byteCost
 			}
 			split, shares = append(split, splitGroup{len(series) + k, shares[:n]}), shares[n:]
 			job.Cost += time.Duration(n*min(m.Buckets, subanswer.Stretch)) * mergeCost
@@ -129,6 +134,8 @@ type splitGroup struct {
 // finisher is the memory for turning cells into text.
 type finisher struct {
 	cells  []model.Cell
+	share  level.Share
+	merger level.Merger
 	writer render.SeriesWriter
 	text   []byte
 }
@@ -141,23 +148,52 @@ func (m *merger) finish(series [][]byte, stretches int, groups []splitGroup) err
 	f, shape := finishers.Get().(*finisher), m.Shape()
 	defer finishers.Put(f)
 	for _, g := range groups {
-		first := int(g.shares[0].First)
-		f.cells = append(f.cells[:0], make([]model.Cell, min(m.Buckets-first, subanswer.Stretch))...)
-		for _, s := range g.shares {
-			if err := subanswer.MergeCells(f.cells, m.Across, s.Data); err != nil {
-				return internalError(err)
-			}
+		write := m.writeCells
+		if m.Level {
+			write = m.writeLevels
 		}
-		f.text = f.writer.Append(f.text[:0], &shape, g.shares[0].member, first, f.cells)
+		if err := write(f, &shape, g.shares); err != nil {
+			return internalError(err)
+		}
 		text := bytes.Clone(f.text)
 		if stretches == 1 {
 			series[g.index] = text
 			continue
 		}
 		begin := 0
-		for column, end := range f.writer.Ends[:m.Format.Columns()] {
+		for column, end := range f.writer.Ends[:shape.Columns()] {
 			series[g.index+column*stretches], begin = text[begin:end], end
 		}
 	}
+	return nil
+}
+
+// writeCells sets the finisher's text to that of a stretch of a group, given all its shares.
+func (m *merger) writeCells(f *finisher, shape *render.Shape, shares []share) error {
+	first := int(shares[0].First)
+	f.cells = append(f.cells[:0], make([]model.Cell, min(m.Buckets-first, subanswer.Stretch))...)
+	for _, s := range shares {
+		if err := subanswer.MergeCells(f.cells, m.Across, s.Data); err != nil {
+			return err
+		}
+	}
+	f.text = f.writer.AppendCells(f.text[:0], shape, shares[0].member, first, f.cells)
+	return nil
+}
+
+// writeLevels is writeCells for a level question.
+func (m *merger) writeLevels(f *finisher, shape *render.Shape, shares []share) error {
+	first := int(shares[0].First)
+	f.share.Reset(m.Cut(first, min(first+subanswer.Stretch, m.Buckets)), m.LevelReduction(), nil)
+	defer f.share.Forget()
+	for _, s := range shares {
+		if err := f.share.Receive(s.Data); err != nil {
+			return err
+		}
+	}
+	if err := f.share.Finish(&f.merger); err != nil {
+		return err
+	}
+	f.text = f.writer.AppendLevels(f.text[:0], shape, shares[0].member, first, f.share.Cells)
 	return nil
 }

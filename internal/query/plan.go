@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"net/http"
-	"time"
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -29,6 +28,8 @@ type Request struct {
 	// CellsOnly waives the totals and the reports, which need a look at every source. The answer is
 	// then never called complete.
 	CellsOnly bool
+	// Plain asks for the first version of the binary encoding, which has no then, coverage or hold_unknown.
+	Plain bool
 }
 
 func checkRange(s wire.Selection) error {
@@ -44,7 +45,9 @@ func (r *Request) question(format Format) (*scan.Question, error) {
 		return nil, err
 	}
 	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Format: format, CellsOnly: r.CellsOnly}
-	var errs [2]error
+	q.Level, q.Plain = r.Over == "", r.Plain && format == Binary
+	var errs [3]error
+	q.Then, errs[2] = model.ParseThen(r.Then)
 	q.Over, errs[0] = model.ParseOver(r.Over)
 	q.Across, errs[1] = model.ParseAcross(r.Across)
 	length := r.To - r.From
@@ -53,6 +56,8 @@ func (r *Request) question(format Format) (*scan.Question, error) {
 	switch err := cmp.Or(errs[:]...); {
 	case err != nil:
 		return nil, wire.Invalidf("%v", err)
+	case r.Over != "" && r.Then != "":
+		return nil, wire.ErrOverAndThen()
 	case q.Detail != wire.DetailSources && q.Detail != wire.DetailHoles && q.Detail != wire.DetailSummary:
 		return nil, wire.Invalidf("detail is %.60q: use sources, holes or summary", q.Detail)
 	case q.Step < 1 || q.Step > wire.MaxTime:
@@ -167,7 +172,7 @@ func (e *Engine) plan(ctx context.Context, asker string, s wire.Selection, match
 		if err != nil {
 			return nil, inventoryError(ctx, err)
 		}
-		if err := checkKept(s.From, snapshot); err != nil {
+		if err := scan.CheckKept(s.From, snapshot); err != nil {
 			return nil, err
 		}
 		narrowed, err := e.Narrow(ctx, asker, snapshot, matchers, nil)
@@ -194,16 +199,6 @@ func (e *Engine) plan(ctx context.Context, asker string, s wire.Selection, match
 			return nil, err
 		}
 	}
-}
-
-func checkKept(from int64, snapshot *inventory.Snapshot) error {
-	if from >= snapshot.Horizon {
-		return nil
-	}
-	day := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
-	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
-		"the range begins at %s, before the oldest kept day: begin at %s (%d in Unix milliseconds) or later",
-		day(from), day(snapshot.Horizon), snapshot.Horizon)
 }
 
 func noMatch(s wire.Selection, snapshot *inventory.Snapshot) error {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -20,8 +19,8 @@ const (
 	queryBytes  = 64 << 10
 	cellBytes   = 50
 	reportBytes = 100
-	// What [Engine.Answer] decodes: six columns, and the labels of each series.
-	decodedCellBytes, decodedSeriesBytes = 48, 1 << 10
+	// What [Engine.Answer] decodes: seven columns, and the labels of each series.
+	decodedCellBytes, decodedSeriesBytes = 56, 1 << 10
 )
 
 // maxSourceBuckets bounds a query's work to some minutes of processor time. It is about twice what
@@ -97,14 +96,13 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 	}
 	call := e.newCall(p, r.Asker, methodScan)
 	switch {
-	case q.Summarizable() && !q.ByMachine():
+	case (q.Summarizable() || q.MayUseTotals()) && !q.ByMachine():
 		call.homeBonus = summaryBonus
 	case q.MaySlide():
 		call.homeBonus = memoBonus
 	}
-	cost := q.Cost()
 	for _, s := range p.selected {
-		call.costs[s.Slice.Shard] += cost*time.Duration(len(s.Sources)) + q.GroupCost()
+		call.costs[s.Slice.Shard] += q.SliceCost(s)
 	}
 	call.body = func(shards []int) any {
 		body := scanRequest{Question: q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
@@ -147,11 +145,17 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 			return !slices.Contains(got.failed, s.Slice.Shard)
 		}))
 	}
-	return m.merge(ctx, &wire.Answer{
+	head := &wire.Answer{
 		Metric: r.Metric, From: r.From, To: r.To, Step: wire.Duration(q.Step),
-		Over: q.Over.String(), Across: q.Across.String(),
+		Across:    q.Across.String(),
 		Inventory: p.snapshot.Version, SourceCount: int64(p.sources),
-	})
+	}
+	if !q.Level {
+		head.Over = q.Over.String()
+	} else if !q.Plain {
+		head.Then = q.Then.String()
+	}
+	return m.merge(ctx, head)
 }
 
 func internalError(err error) error {

@@ -76,7 +76,7 @@ func (c *testCluster) expectTwin(r Request) *wire.Answer {
 }
 
 func hours(n int64) Request {
-	return Request{Query: wire.Query{Metric: "load", From: start, To: start + n*model.Hour, Step: wire.Hour}}
+	return Request{Query: wire.Query{Metric: "load", From: start, To: start + n*model.Hour, Step: wire.Hour, Over: "avg"}}
 }
 
 // This is the worked example of docs/model.md.
@@ -195,7 +195,7 @@ func TestMoreBucketsThanATaskFoldsAtOnce(t *testing.T) {
 	c.save(c.randomFederation(rng, model.Day)...)
 	for _, by := range [][]string{nil, {"site"}, {"machine"}} {
 		for _, step := range []wire.Duration{5001, 2500} { // two stretches, and three
-			r := Request{Query: wire.Query{Metric: "load", Match: `{site=~"a|é"}`, From: start + 1, To: start + model.Day, Step: step, By: by}}
+			r := Request{Query: wire.Query{Metric: "load", Match: `{site=~"a|é"}`, From: start + 1, To: start + model.Day, Step: step, By: by, Over: "avg"}}
 			if d := difference(c.nodes[0].answer(t, r, Binary), c.expectTwin(r)); d != "" {
 				t.Errorf("%+v in binary: %s", r, d)
 			}

@@ -22,7 +22,7 @@ import (
 // The methods that nodes call on each other. A new encoding takes a new name, so that during an
 // upgrade a node of another version counts as unreachable.
 const (
-	methodScan = "query.scan/2"
+	methodScan = "query.scan/3"
 	methodPage = "query.page"
 )
 
@@ -222,7 +222,7 @@ func (e *Engine) explain(err error, span model.Span) error {
 		return wire.TooLargef(
 			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, or for less detail", peer.MaxPayload>>20)
 	case errors.Is(err, store.ErrExpired):
-		return cmp.Or(checkKept(span.From, e.Inventory.Current()), err)
+		return cmp.Or(scan.CheckKept(span.From, e.Inventory.Current()), err)
 	}
 	return err
 }

@@ -21,6 +21,7 @@ type twinSource struct {
 	holes    []model.Hole
 	limits   model.Limits
 	broken   bool
+	instants map[int64]model.Bucket // by slot, for level questions
 }
 
 // twin answers the slow way: one source and one bucket at a time, straight from the saved facts.
@@ -106,6 +107,10 @@ func (tw *twin) answer(r Request) *wire.Answer {
 		Metric: r.Metric, From: r.From, To: r.To, Step: cmp.Or(r.Step, wire.Duration(r.To-r.From)),
 		Over: reduction.Over.String(), Across: reduction.Across.String(), Inventory: tw.version,
 	}
+	then, _ := model.ParseThen(r.Then)
+	if r.Over == "" {
+		a.Then, a.Over = then.String(), ""
+	}
 	var windows []model.Span
 	for from := r.From; from < r.To && from+int64(r.Window) <= r.To; from += int64(a.Step) {
 		windows = append(windows, model.Span{From: from, To: min(r.To, from+int64(cmp.Or(r.Window, a.Step)))})
@@ -113,14 +118,18 @@ func (tw *twin) answer(r Request) *wire.Answer {
 	sources := tw.matching(r.Match)
 	var holes int64
 	for _, s := range sources {
-		report := s.report(model.Span{From: r.From, To: windows[len(windows)-1].To})
+		whole := model.Span{From: r.From, To: windows[len(windows)-1].To}
+		report := s.report(whole)
+		if r.Over == "" {
+			report = s.levelReport(whole)
+		}
 		addCounts(&a.Counts, report.Counts)
 		holes += report.GapCount + report.TailCount
 		if r.Detail != wire.DetailSummary && (report.Missing > 0 || s.broken) {
 			a.Sources = append(a.Sources, report)
 		}
 	}
-	a.SourceCount, a.Complete = int64(len(sources)), holes == 0
+	a.SourceCount, a.Complete = int64(len(sources)), a.Missing == 0
 	a.HolesListed = r.Detail == wire.DetailHoles || r.Detail != wire.DetailSummary && holes <= 10_000
 	for i := range a.Sources {
 		if !a.HolesListed {
@@ -139,7 +148,12 @@ func (tw *twin) answer(r Request) *wire.Answer {
 		for n < len(sources) && slices.Equal(labels(sources[0]), labels(sources[n])) {
 			n++
 		}
-		series := twinSeries(sources[:n], windows, reduction)
+		var series wire.Series
+		if r.Over == "" {
+			series = twinLevels(sources[:n], windows, model.LevelReduction{Across: reduction.Across, Then: then})
+		} else {
+			series = twinSeries(sources[:n], windows, reduction)
+		}
 		for i, value := range labels(sources[0]) {
 			series.Labels[r.By[i]] = value
 		}
@@ -184,7 +198,7 @@ func difference(got, want *wire.Answer) string {
 	for i, w := range want.Series {
 		g := got.Series[i]
 		if !reflect.DeepEqual([]any{g.Labels, g.Stored, g.Missing, g.InTail}, []any{w.Labels, w.Stored, w.Missing, w.InTail}) ||
-			!slices.EqualFunc(slices.Concat(g.Observed, g.Lower, g.Upper), slices.Concat(w.Observed, w.Lower, w.Upper), near) {
+			!slices.EqualFunc(slices.Concat(g.Observed, g.Lower, g.Upper, g.Coverage), slices.Concat(w.Observed, w.Lower, w.Upper, w.Coverage), near) {
 			return fmt.Sprintf("series %d is\n%.2000s, want\n%.2000s", i, fmt.Sprint(g), fmt.Sprint(w))
 		}
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
@@ -17,7 +18,7 @@ const (
 	leastRest, mostRest = 2 * time.Second, 5 * time.Second
 )
 
-// keepWarm keeps the hourly summaries current, so that neither a first asking nor the
+// keepWarm keeps the totals and the hourly summaries current, so that neither a first asking nor the
 // query after late data has to make them. Answers never depend on it.
 func (e *Engine) keepWarm(ctx context.Context) {
 	warmer := e.scanner.NewWarmer()
@@ -55,7 +56,7 @@ func (e *Engine) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 			warming.Shards[seated[i]] = view.Shard
 		}
 	}
-	if err := warmer.Warm(ctx, warming); err != nil {
+	if err := errors.Join(warmer.WarmTotals(ctx, warming), warmer.Warm(ctx, warming)); err != nil {
 		e.Logger.Debug("summaries were not brought up to date", "error", err)
 	}
 }

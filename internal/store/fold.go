@@ -82,14 +82,14 @@ type counts struct {
 }
 
 // Count returns the number of readings of source i in a span. It decodes no values. For the
-// reader's own span it counts a whole batch, and so is quickest when i rises.
+// reader's own span, or part of a slot, it counts a whole batch, and so is quickest when i rises.
 func (r *Reader) Count(i int, span model.Span) (int64, error) {
 	if span.Empty() {
 		return 0, nil
 	}
 	c := &r.counted
 	if edges := [2]int64{span.From, span.To}; i < c.first || i >= c.to || edges != c.edges {
-		if c.edges, c.first, c.to = edges, i, i+1; span == r.span {
+		if c.edges, c.first, c.to = edges, i, i+1; span == r.span || span.Length() < r.Timeline(i).Period() {
 			c.to = r.Batch(i, len(r.ids))
 		}
 		if err := r.Fold(&c.table, i, c.to, c.edges[:], codec.Count); err != nil {

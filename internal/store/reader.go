@@ -103,7 +103,30 @@ func (r *Reader) Extremes(i int) (least, greatest float64) {
 
 // Stamp returns a number for the hour that holds t. If two snapshots of a shard give the same
 // number, they agree on that hour's readings and counts, for every source of the first source's metric.
-func (r *Reader) Stamp(t int64) uint64 { return r.stamps.at(t) }
+func (r *Reader) Stamp(t int64) uint64 { return r.LatestStamp(model.Span{From: t, To: t + 1}) }
+
+// LatestStamp is Stamp for all the hours that overlap a span. Stamps only rise.
+func (r *Reader) LatestStamp(span model.Span) uint64 { return r.stamps.latestIn(span) }
+
+// Span returns the span that was asked for.
+func (r *Reader) Span() model.Span { return r.span }
+
+// Days returns, in order, the midnight of each day of the span in which the sources may have readings.
+func (r *Reader) Days() (days []int64) {
+	add := func(d int64) {
+		if len(days) == 0 || days[len(days)-1] != d*model.Day {
+			days = append(days, d*model.Day)
+		}
+	}
+	for _, p := range r.parts {
+		add(p.day)
+	}
+	for i := range r.sources {
+		r.sources[i].eachRun(r.span, func(f *model.Fact) { add(day(f.Time)) })
+	}
+	slices.Sort(days)
+	return slices.Compact(days)
+}
 
 // Runs returns the readings of source i in a span, in time order. No run crosses midnight, and one
 // may follow on from the one before. They stay valid after Close, and must not be changed.

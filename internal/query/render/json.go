@@ -57,7 +57,11 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 	b = appendInt(b, `,"from":`, a.From)
 	b = appendInt(b, `,"to":`, a.To)
 	b = appendString(append(b, `,"step":`...), a.Step.String())
-	b = appendString(append(b, `,"over":`...), a.Over)
+	if a.Then != "" {
+		b = appendString(append(b, `,"then":`...), a.Then)
+	} else {
+		b = appendString(append(b, `,"over":`...), a.Over)
+	}
 	b = appendString(append(b, `,"across":`...), a.Across)
 	b = appendInt(b, `,"inventory":`, int64(a.Inventory))
 	b = strconv.AppendBool(append(b, `,"complete":`...), a.Complete)
@@ -72,7 +76,7 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 }
 
 // jsonColumns has what comes before the figures of each column.
-var jsonColumns = [...]string{`},"observed":[`, `,"lower":[`, `,"upper":[`, `,"stored":[`, `,"missing":[`, `,"in_tail":[`}
+var jsonColumns = [...]string{`},"observed":[`, `,"lower":[`, `,"upper":[`, `,"stored":[`, `,"missing":[`, `,"in_tail":[`, `,"coverage":[`}
 
 // appendJSON begins a series with the comma that parts it from the one before.
 func (w *SeriesWriter) appendJSON(b []byte, shape *Shape, member *inventory.Machine, first int) []byte {
@@ -87,7 +91,7 @@ func (w *SeriesWriter) appendJSON(b []byte, shape *Shape, member *inventory.Mach
 		}
 	}
 	last := first+len(s.Observed) == shape.Buckets
-	for i, opening := range &jsonColumns {
+	for i, opening := range jsonColumns[:shape.Columns()] {
 		if first == 0 {
 			b = append(b, opening...)
 		}
@@ -102,11 +106,15 @@ func (w *SeriesWriter) appendJSON(b []byte, shape *Shape, member *inventory.Mach
 			b = w.appendBounds(b, s.Lower)
 		case 2:
 			b = w.appendBounds(b, s.Upper)
+		case 6:
+			for _, v := range s.Coverage {
+				b = append(wire.AppendFloat(b, v), ',')
+			}
 		default:
 			b = appendNumbers(b, [...][]int64{s.Stored, s.Missing, s.InTail}[i-3])
 		}
 		if last {
-			if b = closeList(b); i == len(jsonColumns)-1 {
+			if b = closeList(b); i == shape.Columns()-1 {
 				b = append(b, '}')
 			}
 		}
@@ -137,6 +145,9 @@ func appendReport(b []byte, r *wire.Report) []byte {
 	b = appendInt(b, `,"tail_count":`, r.TailCount)
 	if r.LimitsBroken {
 		b = append(b, `,"limits_broken":true`...)
+	}
+	if r.HoldUnknown {
+		b = append(b, `,"hold_unknown":true`...)
 	}
 	return b
 }

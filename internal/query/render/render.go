@@ -24,42 +24,72 @@ type Shape struct {
 	By      []string
 	Across  model.Across
 	Buckets int
+	// Coverage tells that they have that column, as those of a level question do.
+	Coverage bool
 }
 
 // Columns returns how many times a series goes through its buckets.
-func (f Format) Columns() int {
-	if f == JSON {
+func (s *Shape) Columns() int {
+	switch {
+	case s.Format != JSON:
+		return 1
+	case s.Coverage:
 		return len(jsonColumns)
 	}
-	return 1
+	return len(jsonColumns) - 1
 }
 
 // SeriesWriter turns rows of cells into series. It reuses its memory, and its zero value is ready.
 type SeriesWriter struct {
 	series wire.Series
 	ends   []int // of the observed figures
-	// Ends has the end of each column in what Append returned last.
+	// Ends has the end of each column in what was appended last.
 	Ends [len(jsonColumns)]int
 }
 
-// Append appends the series of the group to which a machine belongs, or its cells from some bucket
+// AppendCells appends the series of the group to which a machine belongs, or its cells from some bucket
 // on. Such stretches make a series when they are put together column by column.
-func (w *SeriesWriter) Append(b []byte, shape *Shape, member *inventory.Machine, first int, cells []model.Cell) []byte {
-	s, n, across := &w.series, len(cells), shape.Across
-	s.Observed, s.Lower, s.Upper = resize(s.Observed, n), resize(s.Lower, n), resize(s.Upper, n)
-	s.Stored, s.Missing, s.InTail = resize(s.Stored, n), resize(s.Missing, n), resize(s.InTail, n)
+func (w *SeriesWriter) AppendCells(b []byte, shape *Shape, member *inventory.Machine, first int, cells []model.Cell) []byte {
+	s := w.resize(shape, len(cells))
 	for i := range cells {
 		c := &cells[i]
-		s.Observed[i], s.Lower[i], s.Upper[i] = across.Figures(c)
+		s.Observed[i], s.Lower[i], s.Upper[i] = shape.Across.Figures(c)
 		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
 	}
+	return w.appendSeries(b, shape, member, first)
+}
+
+// AppendLevels is AppendCells for the finished cells of a level question.
+func (w *SeriesWriter) AppendLevels(b []byte, shape *Shape, member *inventory.Machine, first int, cells []model.LevelCell) []byte {
+	s := w.resize(shape, len(cells))
+	for i := range cells {
+		c := &cells[i]
+		s.Observed[i], s.Lower[i], s.Upper[i] = c.Observed, c.Lower, c.Upper
+		if s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail; shape.Coverage {
+			s.Coverage[i] = c.Coverage()
+		}
+	}
+	return w.appendSeries(b, shape, member, first)
+}
+
+func (w *SeriesWriter) resize(shape *Shape, n int) *wire.Series {
+	s := &w.series
+	s.Observed, s.Lower, s.Upper = resize(s.Observed, n), resize(s.Lower, n), resize(s.Upper, n)
+	s.Stored, s.Missing, s.InTail = resize(s.Stored, n), resize(s.Missing, n), resize(s.InTail, n)
+	if s.Coverage = s.Coverage[:0]; shape.Coverage {
+		s.Coverage = resize(s.Coverage, n)
+	}
+	return s
+}
+
+func (w *SeriesWriter) appendSeries(b []byte, shape *Shape, member *inventory.Machine, first int) []byte {
 	if shape.Format == JSON {
 		return w.appendJSON(b, shape, member, first)
 	}
 	if first == 0 {
 		b = wire.AppendSeriesHead(b, shape.By, member.Label, shape.Buckets)
 	}
-	b = wire.AppendCells(b, s)
+	b = wire.AppendCells(b, &w.series)
 	w.Ends[0] = len(b)
 	return b
 }

@@ -15,8 +15,8 @@ type folder struct {
 
 	targets []target
 	over    model.Over
-	grid    Grid // of the block
-	offset  int  // of its first bucket among all
+	grid    model.Grid // of the block
+	offset  int        // of its first bucket among all
 
 	panes    panes
 	table    codec.Table
@@ -50,14 +50,14 @@ const blockFigures = 16 << 10
 
 // fold adds the sources from some index on, each to the row that rows names for it, in targets that
 // have one reduction over time.
-func (f *folder) fold(g Grid, first int, rows []uint8, targets ...target) error {
+func (f *folder) fold(g model.Grid, first int, rows []uint8, targets ...target) error {
 	f.targets, f.over, f.shared = append(f.targets[:0], targets...), targets[0].Over, sized(f.shared, g.Buckets)
 	clear(f.shared)
 	f.huge = nil
 	blocks := (g.Buckets*min(len(rows), codec.PageSources)-1)/blockFigures + 1
 	size := (g.Buckets-1)/blocks + 1
 	for f.offset = 0; f.offset < g.Buckets; f.offset += size {
-		if block := g.cut(f.offset, min(f.offset+size, g.Buckets)); block != f.grid {
+		if block := g.Cut(f.offset, min(f.offset+size, g.Buckets)); block != f.grid {
 			f.grid = block
 			f.panes.reset(&block)
 		}
@@ -87,7 +87,7 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 	b := f.panes.join(&f.table.Buckets, len(rows))
 	f.holed, f.members = sized(f.holed, f.grid.Buckets), f.members[:0]
 	clear(f.holed)
-	f.prefetch(f.sources[first:first+len(rows)], f.grid.Span, f.grid.bucket(0) != f.span)
+	f.prefetch(f.sources[first:first+len(rows)], f.grid.Span, f.grid.Bucket(0) != f.span)
 	for lane, row := range rows {
 		s := &f.sources[first+lane]
 		s.stored += f.table.Stored[lane]
@@ -129,7 +129,7 @@ const (
 // addHoled adds the source with some index to the buckets that its holes touch.
 func (f *folder) addHoled(index, lane int, row uint8, b *codec.Buckets) error {
 	s, g, t := &f.sources[index], &f.grid, &f.touched
-	if g.bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
+	if g.Bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
 		f.spreadByTotals(s, lane, b)
 	} else if counts := t.spread(g, s, row, &f.silences); g.Span == f.span {
 		s.counts, s.counted = counts, true
@@ -144,7 +144,7 @@ func (f *folder) addHoled(index, lane int, row uint8, b *codec.Buckets) error {
 		bucket.Stored, bucket.Value = b.Count[at], b.Value[at]
 		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
 		bucket.OpenEnd = f.over == model.OverLast && h.LastFrom > b.Time[at]
-		if h.Doubtful > h.InTail || h.InTail > 0 && g.cutsSlots(s.Period) {
+		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
 			f.shared[f.offset+int(i)] = true
 		}
 		if !s.huge {
@@ -167,7 +167,7 @@ func (f *folder) spreadByTotals(s *source, lane int, b *codec.Buckets) {
 	t.Reset(f.grid.Buckets)
 	for i := range f.grid.Buckets {
 		var c model.Counts
-		window := f.grid.bucket(i)
+		window := f.grid.Bucket(i)
 		if window == f.span {
 			c = *f.count(s)
 		} else {

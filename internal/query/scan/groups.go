@@ -30,6 +30,7 @@ type group struct {
 
 	mu        sync.Mutex
 	stretches []stretch
+	levels    []levelStretch
 }
 
 // task is some sources of one shard, in store order.
@@ -40,7 +41,8 @@ type task struct {
 	// if each source is one of its own.
 	groups []*group
 	rows   []uint8
-	// summarized is the slice, if the task has all its sources and can use its summaries.
+	// summarized is the slice, if the task has all its sources and can use its summaries, or for a level
+	// question its totals.
 	summarized *inventory.Slice
 }
 
@@ -58,27 +60,39 @@ func taskSize(sources int, each time.Duration) int {
 
 // divide sorts the sources into groups, and cuts them into tasks. It returns their expected cost.
 func (s *scan) divide() (total time.Duration) {
-	cost, scanned, byShard := s.Cost(), 0, map[int][]inventory.Source{}
+	var scanned int
+	var scanning time.Duration
+	byShard := map[int][]inventory.Source{}
 	for _, selected := range s.Selected {
-		shard, n := selected.Slice.Shard, time.Duration(len(selected.Sources))
-		if !selected.Whole || !s.Summarizable() || !s.inOneGroup(selected.Sources) {
-			byShard[shard] = append(byShard[shard], selected.Sources...)
-			scanned += len(selected.Sources)
+		if len(selected.Sources) == 0 {
 			continue
 		}
-		s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
-		if s.summaries.has(s.Question, selected) {
-			total += n*s.summarizedCost() + time.Duration(s.Buckets)*bucketCost
-		} else {
-			total += n * cost
+		shard, n := selected.Slice.Shard, time.Duration(len(selected.Sources))
+		cold := n * s.Cost(selected.Sources[0].Stream)
+		switch {
+		case s.usesTotals(selected):
+			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
+			if total += s.totalsCost(selected); !s.hasTotals(selected) {
+				total += n * s.walkCost(selected.Sources[0].Stream)
+			}
+		case selected.Whole && s.Summarizable() && s.inOneGroup(selected.Sources):
+			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
+			if s.summaries.has(s.Question, selected) {
+				total += n*s.summarizedCost() + time.Duration(s.Buckets)*bucketCost
+			} else {
+				total += cold
+			}
+		default:
+			byShard[shard] = append(byShard[shard], selected.Sources...)
+			scanned, scanning = scanned+len(selected.Sources), scanning+cold
 		}
 	}
 	for shard, sources := range byShard {
-		for some := range slices.Chunk(inStoreOrder(sources), taskSize(scanned, cost)) {
+		for some := range slices.Chunk(inStoreOrder(sources), taskSize(scanned, scanning/time.Duration(scanned))) {
 			s.addTask(shard, some, nil)
 		}
 	}
-	return total + time.Duration(scanned)*cost + time.Duration(len(s.groups))*s.GroupCost()
+	return total + scanning + time.Duration(len(s.groups))*s.GroupCost()
 }
 
 func (s *scan) groupOf(m *inventory.Machine) *group {
@@ -92,10 +106,10 @@ func (s *scan) groupOf(m *inventory.Machine) *group {
 }
 
 // inOneGroup tells whether the sources of one slice are.
-func (s *scan) inOneGroup(sources []inventory.Source) bool {
+func (q *Question) inOneGroup(sources []inventory.Source) bool {
 	first := sources[0].Machine
-	return !s.ByMachine() && (s.BySliceAlone() || !slices.ContainsFunc(sources, func(src inventory.Source) bool {
-		return s.Compare(first, src.Machine) != 0
+	return !q.ByMachine() && (q.BySliceAlone() || !slices.ContainsFunc(sources, func(src inventory.Source) bool {
+		return q.Compare(first, src.Machine) != 0
 	}))
 }
 

@@ -35,7 +35,7 @@ func (f *folder) touchAll(lane int, b *codec.Buckets) {
 func (f *folder) addHuge(index int, row uint8, i int, bucket model.Bucket) error {
 	shrunk := stats[f.over] == codec.Sum && !(math.Abs(bucket.Value) <= math.MaxFloat64)
 	if shrunk {
-		runs, err := f.reader.Runs(index, f.grid.bucket(i))
+		runs, err := f.reader.Runs(index, f.grid.Bucket(i))
 		if err != nil {
 			return err
 		}

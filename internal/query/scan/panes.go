@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // panes cuts a grid at every edge of a bucket, so that the store can fold each reading once,
@@ -24,7 +25,7 @@ type reading struct {
 	time  int64
 }
 
-func (p *panes) reset(g *Grid) {
+func (p *panes) reset(g *model.Grid) {
 	p.edges, p.first, p.end = p.edges[:0], p.first[:0], p.end[:0]
 	if g.Width == g.Step {
 		for i := range g.Buckets {
@@ -40,9 +41,9 @@ func (p *panes) reset(g *Grid) {
 		return len(p.edges) - 1
 	}
 	for len(p.end) < g.Buckets {
-		to := g.bucket(len(p.end)).To
-		if i := len(p.first); i < g.Buckets && g.bucket(i).From < to {
-			p.first = append(p.first, edge(g.bucket(i).From))
+		to := g.Bucket(len(p.end)).To
+		if i := len(p.first); i < g.Buckets && g.Bucket(i).From < to {
+			p.first = append(p.first, edge(g.Bucket(i).From))
 		} else {
 			p.end = append(p.end, edge(to))
 		}

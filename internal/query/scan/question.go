@@ -21,11 +21,16 @@ const MaxListed = 10_000
 
 // Question is a query, checked and with its defaults filled in, apart from its selection.
 type Question struct {
-	Grid
+	model.Grid
 	model.Reduction
+	// Level tells that the sources are combined at each instant, and Then takes the place of Over.
+	Level  bool
+	Then   model.Then
 	By     []string
 	Detail string
 	Format render.Format
+	// Plain leaves out what the first version of the binary encoding has no room for.
+	Plain bool
 	// CellsOnly leaves out the totals and the reports.
 	CellsOnly bool
 	// Sources, if set, is the number of matched sources. It lets a replica guess that the answer
@@ -46,7 +51,12 @@ func (q *Question) mayList(holes, sources int64) bool {
 
 // Shape returns what the series of the answer have in common.
 func (q *Question) Shape() render.Shape {
-	return render.Shape{Format: q.Format, By: q.By, Across: q.Across, Buckets: q.Buckets}
+	return render.Shape{Format: q.Format, By: q.By, Across: q.Across, Buckets: q.Buckets, Coverage: q.Level && !q.Plain}
+}
+
+// LevelReduction returns the arithmetic of a level question.
+func (q *Question) LevelReduction() model.LevelReduction {
+	return model.LevelReduction{Across: q.Across, Then: q.Then}
 }
 
 // ByMachine tells whether each source is a group of its own.
@@ -75,43 +85,13 @@ func (q *Question) Compare(a, b *inventory.Machine) int {
 	return 0
 }
 
-// Grid is the buckets of a question. Bucket i begins at From + i·Step and lasts for Width, but ends
-// at To at the latest. Unless Width is Step, buckets overlap or leave time out.
-type Grid struct {
-	model.Span
-	Step, Width int64
-	Buckets     int
-}
-
-// tiles tells whether each time in the range lies in exactly one bucket.
-func (g *Grid) tiles() bool { return g.Width == g.Step }
-
 // MaySlide tells whether the store is likely to keep memos for the grid, if a dashboard that ends now repeats it.
-func (g *Grid) MaySlide() bool {
-	return g.Step%minute == 0 && g.Step >= 15*minute && g.Step <= model.Day/2 && g.Buckets > 1
+func (q *Question) MaySlide() bool {
+	return !q.Level && q.Step%minute == 0 && q.Step >= 15*minute && q.Step <= model.Day/2 && q.Buckets > 1
 }
 
 // cutsSlots tells whether edges lie inside the slots of a period.
-func (g *Grid) cutsSlots(period int64) bool { return g.From%period != 0 || g.Step%period != 0 }
-
-func (g *Grid) bucket(i int) model.Span {
-	from := g.From + int64(i)*g.Step
-	return model.Span{From: from, To: min(from+g.Width, g.To)}
-}
-
-// firstAfter returns the first bucket that ends after t, which must be before To.
-func (g *Grid) firstAfter(t int64) int {
-	if t < g.From+g.Width {
-		return 0
-	}
-	return int((t-g.From-g.Width)/g.Step) + 1
-}
-
-// cut returns the grid of buckets i to j-1.
-func (g *Grid) cut(i, j int) Grid {
-	span := model.Span{From: g.bucket(i).From, To: g.bucket(j - 1).To}
-	return Grid{Span: span, Step: g.Step, Width: g.Width, Buckets: j - i}
-}
+func cutsSlots(g *model.Grid, period int64) bool { return g.From%period != 0 || g.Step%period != 0 }
 
 // Rough processor times, by which work is cut into tasks, ordered and spread over nodes.
 // BenchmarkQuestions prints them beside the real ones.
@@ -124,24 +104,35 @@ const (
 	renderCost = 120 * time.Nanosecond // writing one cell
 )
 
-func (g *Grid) days() time.Duration {
-	return time.Duration(min((g.To-g.From)/model.Day+1, 400)) // a longer range is mostly empty
+func (q *Question) days() time.Duration {
+	return time.Duration(min((q.To-q.From)/model.Day+1, 400)) // a longer range is mostly empty
 }
 
 // summarizedCost estimates the processor time for a source whose cells are in the summaries.
-func (g *Grid) summarizedCost() time.Duration { return sourceCost + g.days()*dayCost }
+func (q *Question) summarizedCost() time.Duration { return sourceCost + q.days()*dayCost }
 
 // GroupCost estimates the processor time for writing a group. Very long rows of cells fit neither
 // a core's cache nor a worker's own memory.
-func (g *Grid) GroupCost() time.Duration {
-	if g.Buckets > taskCells {
-		return time.Duration(g.Buckets) * 4 * renderCost
+func (q *Question) GroupCost() time.Duration {
+	if q.Buckets > taskCells {
+		return time.Duration(q.Buckets) * 4 * renderCost
 	}
-	return time.Duration(g.Buckets) * renderCost
+	return time.Duration(q.Buckets) * renderCost
 }
 
-// Cost estimates the processor time for scanning one source.
-func (q *Question) Cost() time.Duration {
+// SliceCost estimates the processor time for a slice's share, if the replica's cache is warm.
+func (q *Question) SliceCost(s inventory.Selected) time.Duration {
+	if q.usesTotals(s) {
+		return q.totalsCost(s) + q.GroupCost()
+	}
+	return q.Cost(s.Sources[0].Stream)*time.Duration(len(s.Sources)) + q.GroupCost()
+}
+
+// Cost estimates the processor time for scanning one source, which is like the stream given.
+func (q *Question) Cost(like *inventory.Stream) time.Duration {
+	if q.Level {
+		return q.levelCost(like)
+	}
 	buckets := time.Duration(q.Buckets)
 	hours := min(buckets+1, 24*q.days())
 	cost := sourceCost + q.days()*dayCost + hours*hourCost + buckets*bucketCost

@@ -18,11 +18,17 @@ func (s *scan) report(t *task, w *worker) error {
 		w.out = subanswer.AppendTotals(w.out, totalsOf(w.cells))
 		return nil
 	}
-	if t.summarized != nil || !s.tiles() { // else each reading was folded once, and so counted
+	if t.summarized != nil || !s.Partitions() { // else each reading was folded once, and so counted
 		if err := w.takeCensus(); err != nil {
 			return err
 		}
 	}
+	s.writeReports(w)
+	return nil
+}
+
+// writeReports writes the totals and reports of the worker's sources, whose stored readings are counted.
+func (s *scan) writeReports(w *worker) {
 	var totals subanswer.Totals
 	for i := range w.sources {
 		src := &w.sources[i]
@@ -33,12 +39,11 @@ func (s *scan) report(t *task, w *worker) error {
 		w.preloadNames()
 		for i := range w.sources {
 			if src := &w.sources[i]; src.broken || src.counts.Missing() > 0 {
-				s.writeReport(w, src, list)
+				s.writeReport(w, i, list)
 			}
 		}
 	}
 	w.out = subanswer.AppendTotals(w.out, totals)
-	return nil
 }
 
 // takeCensus sets each source's counts and stored readings for the snapshot's span. It asks the
@@ -49,14 +54,19 @@ func (f *folder) takeCensus() error {
 			f.prefetch(f.sources[i:min(i+pageSources, len(f.sources))], f.span, false)
 		}
 		s := &f.sources[i]
-		var census model.Census
-		s.timeline.Census(&census, s.Period, s.life(), f.span)
-		s.stored, s.counts, s.counted = census.Stored, census.Counts, true
-		for _, span := range census.Uncounted {
-			if span.Empty() {
-				continue
-			}
-			n, err := f.reader.Count(i, span)
+		inner, counts := f.innerSlots(s), model.Counts{}
+		var err error
+		if s.stored, counts, err = f.countWhole(i, inner); err != nil {
+			return err
+		}
+		s.counts, s.counted = counts, inner == f.span
+	}
+	// The store counts the same part of a slot for a whole batch at once.
+	for side := range 2 {
+		for i := range f.sources {
+			s := &f.sources[i]
+			inner := f.innerSlots(s)
+			n, err := f.reader.Count(i, [...]model.Span{{From: f.span.From, To: inner.From}, {From: inner.To, To: f.span.To}}[side])
 			if err != nil {
 				return err
 			}
@@ -64,6 +74,27 @@ func (f *folder) takeCensus() error {
 		}
 	}
 	return nil
+}
+
+// innerSlots returns a source's slots that lie wholly in the snapshot's span.
+func (f *folder) innerSlots(s *source) model.Span {
+	from := min(model.Ceil(f.span.From, s.Period), f.span.To)
+	return model.Span{From: from, To: max(from, model.Floor(f.span.To, s.Period))}
+}
+
+// countWhole returns the stored readings and the counts of source i in some whole slots.
+func (f *folder) countWhole(i int, slots model.Span) (stored int64, _ model.Counts, _ error) {
+	var census model.Census
+	s := &f.sources[i]
+	s.timeline.Census(&census, s.Period, s.life(), slots)
+	for _, span := range census.Uncounted {
+		n, err := f.reader.Count(i, span)
+		if err != nil {
+			return 0, model.Counts{}, err
+		}
+		stored += n
+	}
+	return stored + census.Stored, census.Counts, nil
 }
 
 // preloadNames brings the machines' names into the processor's cache, so that the waits overlap.
@@ -85,12 +116,15 @@ func totalsOf(cells []model.Cell) (t subanswer.Totals) {
 	return t
 }
 
-func (s *scan) writeReport(w *worker, src *source, list bool) {
-	r := &w.report
+func (s *scan) writeReport(w *worker, i int, list bool) {
+	r, src, window := &w.report, &w.sources[i], s.Span
+	if r.HoldUnknown = s.Level && !s.Plain && src.Hold == 0; s.Level {
+		window = w.levels.Sources[i].Window(window)
+	}
 	r.Machine, r.Counts, r.LimitsBroken = src.Machine.Name, render.Counts(src.stored, src.counts), src.broken
 	r.GapCount, r.TailCount = src.counts.Gaps, src.counts.Tails
 	if list {
-		w.holes = src.timeline.Holes(w.holes[:0], src.life(), s.Span)
+		w.holes = src.timeline.Holes(w.holes[:0], src.life(), window)
 		render.ListHoles(r, w.holes)
 	}
 	w.out = subanswer.AppendReport(w.out, src.ID.Machine(), r, list)

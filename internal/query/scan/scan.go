@@ -14,6 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -50,11 +51,13 @@ type Input struct {
 type Scanner struct {
 	scheduler *sched.Scheduler
 	summaries *summaries
+	cache     *cache.Cache
 }
 
-// New returns a scanner that works on the given scheduler, and keeps so many bytes of summaries.
-func New(scheduler *sched.Scheduler, summaryBytes int64) *Scanner {
-	return &Scanner{scheduler: scheduler, summaries: newSummaries(summaryBytes)}
+// New returns a scanner that works on the given scheduler, keeps totals in a cache, and so many
+// bytes of summaries.
+func New(scheduler *sched.Scheduler, c *cache.Cache, summaryBytes int64) *Scanner {
+	return &Scanner{scheduler: scheduler, cache: c, summaries: newSummaries(summaryBytes)}
 }
 
 // scan is one question in progress.
@@ -62,6 +65,7 @@ type scan struct {
 	*Question
 	*Input
 	summaries *summaries
+	cache     *cache.Cache
 	series    render.Shape
 	groups    map[string]*group // by key
 	key       []byte
@@ -76,6 +80,7 @@ type worker struct {
 	folder
 	cells  []model.Cell
 	pages  pageWork
+	levels levelWork
 	alone  [pageSources]group
 	holes  []model.Hole
 	series render.SeriesWriter
@@ -93,7 +98,7 @@ const taskBytes = 8 << 10
 
 // Scan returns the replica's part of the answer, encoded as package part says.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
-	s := &scan{Question: q, Input: in, summaries: sc.summaries, series: q.Shape(), groups: map[string]*group{}}
+	s := &scan{Question: q, Input: in, summaries: sc.summaries, cache: sc.cache, series: q.Shape(), groups: map[string]*group{}}
 	cost := s.divide()
 	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
 		return nil, err
@@ -148,6 +153,9 @@ func (s *scan) account(written int) error {
 }
 
 func (s *scan) run(ctx context.Context, t *task, w *worker) error {
+	if s.Level {
+		return s.runLevels(ctx, t, w)
+	}
 	if err := w.open(t.shard, t.sources, s.Span); err != nil {
 		return err
 	}
@@ -200,7 +208,7 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 		n := min(stretch, s.Buckets-first)
 		w.cells = sized(w.cells, n*len(groups))
 		clear(w.cells)
-		if err := w.fold(s.cut(first, first+n), source, rows, target{s.Reduction, w.cells}); err != nil {
+		if err := w.fold(s.Cut(first, first+n), source, rows, target{s.Reduction, w.cells}); err != nil {
 			return err
 		}
 		for r, g := range groups {

@@ -31,12 +31,12 @@ func (n *silences) reset() {
 }
 
 // note sets aside the buckets from..to-1 that lie wholly in a source's hole, if they are worth sharing.
-func (n *silences) note(g *Grid, s *source, row uint8, h *model.Hole) (from, to int) {
+func (n *silences) note(g *model.Grid, s *source, row uint8, h *model.Hole) (from, to int) {
 	if h.To-h.From <= shortSilence*g.Step && h.To < g.To || !h.IsTail() && h.Count*s.Period != h.To-h.From {
 		return 0, 0
 	}
 	if from, to = int((max(h.From-g.From, 0)+g.Step-1)/g.Step), g.Buckets; h.To < g.To {
-		to = g.firstAfter(h.To)
+		to = g.FirstAfter(h.To)
 	}
 	if to-from <= shortSilence {
 		return 0, 0
@@ -78,7 +78,7 @@ func (f *folder) addSilences() {
 			if sources += change; sources == 0 {
 				continue
 			}
-			slots := f.touched.slotsOf(i, f.grid.bucket(i), k.period)
+			slots := f.touched.slotsOf(i, f.grid.Bucket(i), k.period)
 			b := model.Bucket{Missing: slots.Touch, AtLeast: slots.Inside}
 			if k.tail {
 				b.AtLeast, b.InTail = 0, slots.Touch

@@ -20,7 +20,7 @@ type source struct {
 	timeline *model.Timeline
 	limits   model.Limits // those that still hold
 	broken   bool
-	huge     bool // see [model.IsHuge]
+	huge     bool  // see [model.IsHuge]
 	stored   int64 // in the buckets folded so far
 	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
 	counts  model.Counts

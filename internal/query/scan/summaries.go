@@ -68,9 +68,9 @@ func (m *summaries) cache(key pageKey) *pageCache {
 
 // Summarizable tells whether other questions are likely to have the same buckets: those that begin
 // on whole minutes or, as those of Prometheus do, a millisecond later.
-func (g *Grid) Summarizable() bool {
-	return g.Step >= minSummaryStep && g.Step%minute == 0 && g.Width%minute == 0 && g.From%minute <= 1 &&
-		g.Buckets > 1 && g.Buckets <= maxSummaryBuckets && g.To-g.From <= maxSummaryRange && g.Width <= pageSize*g.Step
+func (q *Question) Summarizable() bool {
+	return !q.Level && q.Step >= minSummaryStep && q.Step%minute == 0 && q.Width%minute == 0 && q.From%minute <= 1 &&
+		q.Buckets > 1 && q.Buckets <= maxSummaryBuckets && q.To-q.From <= maxSummaryRange && q.Width <= pageSize*q.Step
 }
 
 // locate returns the page that has bucket i of a question, and the bucket's place there.
@@ -145,7 +145,7 @@ func (f *folder) stamp(bucket model.Span, width int64) (sum uint64) {
 func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 	metric, limits, work := w.sources[0].Metric, w.brokenLimits(), &w.pages
 	w.cells, work.stamps, work.stale = sized(w.cells, q.Buckets), sized(work.stamps, q.Buckets), sized(work.stale, q.Buckets)
-	work.additive = q.tiles()
+	work.additive = q.Partitions()
 	current := func(key pageKey) *page {
 		if p := m.get(key, slice); p != nil && p.limits == limits {
 			return p
@@ -159,7 +159,7 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 			p.cells.Cells(w.cells[i:min(i+pageSize-at, q.Buckets)], at, q.Across)
 		}
 		for ; at < pageSize && i < q.Buckets; at, i = at+1, i+1 {
-			stamp := w.stamp(q.bucket(i), q.Width)
+			stamp := w.stamp(q.Bucket(i), q.Width)
 			work.stamps[i], work.stale[i] = stamp, p == nil || stamp == 0 || p.stamps[at] != stamp
 			if !work.stale[i] {
 				work.additive = work.additive && !p.shared[at]
@@ -167,7 +167,7 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 		}
 	}
 	for from, to := work.nextStale(0); from < to; from, to = work.nextStale(to) {
-		if err := w.tally(q.cut(from, to), q.Over); err != nil {
+		if err := w.tally(q.Cut(from, to), q.Over); err != nil {
 			return err
 		}
 		for i := from; i < to; {
@@ -216,7 +216,7 @@ func (p *pageWork) nextStale(start int) (from, to int) {
 }
 
 // tally makes the cells of the open sources for a grid.
-func (w *worker) tally(g Grid, over model.Over) error {
+func (w *worker) tally(g model.Grid, over model.Over) error {
 	rows := &w.pages.rows
 	for i, across := range model.TallyParts {
 		rows[i] = target{model.Reduction{Over: over, Across: across}, sized(rows[i].cells, g.Buckets)}

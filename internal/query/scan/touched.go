@@ -26,11 +26,11 @@ func (t *touched) slotsOf(i int, window model.Span, period int64) model.Slots {
 
 // spread shares out a source's holes among the buckets of a grid, but for those that it leaves to
 // silences. It returns their counts for the whole grid.
-func (t *touched) spread(g *Grid, s *source, row uint8, silent *silences) model.Counts {
+func (t *touched) spread(g *model.Grid, s *source, row uint8, silent *silences) model.Counts {
 	if t.Reset(g.Buckets); len(t.known) < g.Buckets {
 		t.known = make([]knownSlots, g.Buckets)
 	}
-	if g.tiles() {
+	if g.Partitions() {
 		s.timeline.Sift(&t.Sieve, s.life(), g.Span, g.Step)
 	} else {
 		t.Others = s.timeline.Holes(t.Others, s.life(), g.Span)
@@ -41,12 +41,12 @@ func (t *touched) spread(g *Grid, s *source, row uint8, silent *silences) model.
 		total.Add(h.Counts(s.Period, g.Span))
 		length := (h.To - h.From) / s.Period
 		from, to := silent.note(g, s, row, h)
-		for i := g.firstAfter(h.From); i < g.Buckets; i++ {
+		for i := g.FirstAfter(h.From); i < g.Buckets; i++ {
 			if from <= i && i < to {
 				i = to - 1
 				continue
 			}
-			b, w := &t.Hidden[i], g.bucket(i)
+			b, w := &t.Hidden[i], g.Bucket(i)
 			if w.From >= h.To {
 				break
 			}

@@ -44,6 +44,8 @@ type Warmer struct {
 	revision      uint64
 	from, checked int64
 	columns       map[columnKey]*column
+	// settled is the store's last stamp when the totals were last looked at.
+	settled uint64
 }
 
 // NewWarmer returns a warmer for the scanner.
@@ -149,7 +151,7 @@ func (w *Warming) plan(holdings []holding, pages int) (tasks []warmTask) {
 // Warm brings hourly summaries up to date, as many as fit in nine tenths of their room. The rest
 // is left for what questions bring.
 func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
-	next := Warmer{wr.scanner, w.Inventory.Revision, w.Older.From, w.Now / recheckEvery, map[columnKey]*column{}}
+	next := Warmer{wr.scanner, w.Inventory.Revision, w.Older.From, w.Now / recheckEvery, map[columnKey]*column{}, wr.settled}
 	known := wr.columns
 	if wr.columns = nil; next.from != wr.from { // after a failure, everything is due
 		known = nil
@@ -189,7 +191,7 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 func (m *summaries) warm(t *warmTask, shard Shard) error {
 	w := workers.Get().(*worker)
 	defer w.recycle()
-	grid := Grid{Span: t.hours, Step: model.Hour, Width: model.Hour, Buckets: int((t.hours.To - t.hours.From) / model.Hour)}
+	grid := model.Grid{Span: t.hours, Step: model.Hour, Width: model.Hour, Buckets: int((t.hours.To - t.hours.From) / model.Hour)}
 	q := &Question{Grid: grid, Reduction: model.Reduction{Over: t.over}}
 	if err := w.open(shard, t.sources[:1], t.hours); err != nil {
 		return err
@@ -211,7 +213,7 @@ func (m *summaries) current(q *Question, slice *inventory.Slice, w *worker) bool
 		key, at := locate(q, slice, w.sources[0].Metric, i)
 		p := m.get(key, slice)
 		for ; at < pageSize && i < q.Buckets; at, i = at+1, i+1 {
-			if p == nil || p.stamps[at] != w.stamp(q.bucket(i), q.Width) {
+			if p == nil || p.stamps[at] != w.stamp(q.Bucket(i), q.Width) {
 				return false
 			}
 		}

@@ -38,7 +38,7 @@ type Group struct {
 	// First is the bucket at which Data begins: a multiple of [Stretch].
 	First uint32
 	// Whole tells that Data is the finished series, in the format of the answer. Otherwise it is
-	// cells, for [MergeCells].
+	// cells, for [MergeCells], or the share of a level question.
 	Whole bool
 	Data  []byte
 }
@@ -145,10 +145,15 @@ func (p *Part) Decode(b []byte) error {
 	return r.Err()
 }
 
-// AppendCells appends a stretch of a group's cells, from some bucket on. A figure is written only if
-// some source has a share in it.
+// AppendShare appends a stretch of a group's share, from some bucket on, which write appends.
+func AppendShare(b []byte, machine uint32, first int, write func([]byte) []byte) []byte {
+	return appendSized(binary.LittleEndian.AppendUint32(appendTag(b, tagCells, machine), uint32(first)), write)
+}
+
+// AppendCells is AppendShare for the cells of an over question. A figure is written only if some source
+// has a share in it.
 func AppendCells(b []byte, machine uint32, first int, cells []model.Cell) []byte {
-	return appendSized(binary.LittleEndian.AppendUint32(appendTag(b, tagCells, machine), uint32(first)), func(b []byte) []byte {
+	return AppendShare(b, machine, first, func(b []byte) []byte {
 		for i := range cells {
 			c := &cells[i]
 			stored := uint64(c.Stored) << 1 // the lowest bit is Shrunk

@@ -1,0 +1,22 @@
+package vector
+
+import "golang.org/x/sys/cpu"
+
+var accelerated = cpu.X86.HasAVX2
+
+// In each kernel, n is a positive multiple of block.
+
+//go:noescape
+func addKernel(dst, a, b *float64, n int)
+
+//go:noescape
+func raiseKernel(dst *float64, n int, v float64)
+
+//go:noescape
+func extremesKernel(v *float64, n int) (least, greatest float64)
+
+//go:noescape
+func splitKernel(v *float64, n int, pivot float64) (count int, below, above float64)
+
+//go:noescape
+func addCodesKernel(dst *float64, codes *byte, n, width int, base, unit, divisor float64)

@@ -1,0 +1,179 @@
+#include "textflag.h"
+
+// SPREAD sets each quarter of a register to a constant.
+#define SPREAD(bits, x, y) \
+	MOVQ         $bits, AX; \
+	VMOVQ        AX, x;     \
+	VPBROADCASTQ x, y
+
+// FOLD leaves in the lowest quarter of a register the result of op on all four. It uses X15.
+#define FOLD(op, x, y) \
+	VEXTRACTF128 $1, y, X15; \
+	op           X15, x, x;  \
+	VPERMILPD    $1, x, X15; \
+	op           X15, x, x
+
+#define PLUS_INF 0x7ff0000000000000
+#define MINUS_INF 0xfff0000000000000
+#define ONE 0x3ff0000000000000
+
+// func addKernel(dst, a, b *float64, n int)
+TEXT ·addKernel(SB), NOSPLIT, $0-32
+	MOVQ dst+0(FP), DI
+	MOVQ a+8(FP), SI
+	MOVQ b+16(FP), DX
+	MOVQ n+24(FP), CX
+	XORQ BX, BX
+
+loop:
+	VMOVUPD (SI)(BX*8), Y0
+	VMOVUPD 32(SI)(BX*8), Y1
+	VADDPD  (DX)(BX*8), Y0, Y0
+	VADDPD  32(DX)(BX*8), Y1, Y1
+	VMOVUPD Y0, (DI)(BX*8)
+	VMOVUPD Y1, 32(DI)(BX*8)
+	ADDQ    $8, BX
+	CMPQ    BX, CX
+	JB      loop
+	VZEROUPPER
+	RET
+
+// func raiseKernel(dst *float64, n int, v float64)
+TEXT ·raiseKernel(SB), NOSPLIT, $0-24
+	MOVQ         dst+0(FP), DI
+	MOVQ         n+8(FP), CX
+	VBROADCASTSD v+16(FP), Y2
+
+loop:
+	VADDPD  (DI), Y2, Y0
+	VADDPD  32(DI), Y2, Y1
+	VMOVUPD Y0, (DI)
+	VMOVUPD Y1, 32(DI)
+	ADDQ    $64, DI
+	SUBQ    $8, CX
+	JNZ     loop
+	VZEROUPPER
+	RET
+
+// func extremesKernel(v *float64, n int) (least, greatest float64)
+TEXT ·extremesKernel(SB), NOSPLIT, $0-32
+	MOVQ    v+0(FP), SI
+	MOVQ    n+8(FP), CX
+	VMOVUPD (SI), Y0
+	VMOVUPD Y0, Y1
+	VMOVUPD Y0, Y2
+	VMOVUPD Y0, Y3
+
+loop:
+	VMINPD (SI), Y0, Y0
+	VMINPD 32(SI), Y1, Y1
+	VMAXPD (SI), Y2, Y2
+	VMAXPD 32(SI), Y3, Y3
+	ADDQ   $64, SI
+	SUBQ   $8, CX
+	JNZ    loop
+	VMINPD Y1, Y0, Y0
+	VMAXPD Y3, Y2, Y2
+	FOLD(VMINPD, X0, Y0)
+	FOLD(VMAXPD, X2, Y2)
+	VMOVSD X0, least+16(FP)
+	VMOVSD X2, greatest+24(FP)
+	VZEROUPPER
+	RET
+
+// SPLIT sorts four numbers by the pivot in Y0: it counts those at or below it in Y3, and keeps the
+// greatest of them and the least of the others.
+#define SPLIT(at, below, above) \
+	VMOVUPD   at, Y8;            \
+	VCMPPD    $2, Y0, Y8, Y9;    \
+	VPSUBQ    Y9, Y3, Y3;        \
+	VBLENDVPD Y9, Y8, Y2, Y10;   \
+	VBLENDVPD Y9, Y1, Y8, Y11;   \
+	VMAXPD    Y10, below, below; \
+	VMINPD    Y11, above, above
+
+// func splitKernel(v *float64, n int, pivot float64) (count int, below, above float64)
+TEXT ·splitKernel(SB), NOSPLIT, $0-48
+	MOVQ         v+0(FP), SI
+	MOVQ         n+8(FP), CX
+	VBROADCASTSD pivot+16(FP), Y0
+	SPREAD(PLUS_INF, X1, Y1)
+	SPREAD(MINUS_INF, X2, Y2)
+	VPXOR        Y3, Y3, Y3
+	VMOVUPD      Y2, Y4
+	VMOVUPD      Y2, Y5
+	VMOVUPD      Y1, Y6
+	VMOVUPD      Y1, Y7
+
+loop:
+	SPLIT((SI), Y4, Y6)
+	SPLIT(32(SI), Y5, Y7)
+	ADDQ   $64, SI
+	SUBQ   $8, CX
+	JNZ    loop
+	VMAXPD Y5, Y4, Y4
+	VMINPD Y7, Y6, Y6
+	FOLD(VPADDQ, X3, Y3)
+	FOLD(VMAXPD, X4, Y4)
+	FOLD(VMINPD, X6, Y6)
+	VMOVQ  X3, count+24(FP)
+	VMOVSD X4, below+32(FP)
+	VMOVSD X6, above+40(FP)
+	VZEROUPPER
+	RET
+
+// SCALE turns the eight codes in Y0 into numbers, in Y0 and Y1, before their division.
+#define SCALE \
+	VEXTRACTI128 $1, Y0, X1; \
+	VCVTDQ2PD    X0, Y0;     \
+	VCVTDQ2PD    X1, Y1;     \
+	VMULPD       Y3, Y0, Y0; \
+	VMULPD       Y3, Y1, Y1; \
+	VADDPD       Y2, Y0, Y0; \
+	VADDPD       Y2, Y1, Y1
+
+// func addCodesKernel(dst *float64, codes *byte, n, width int, base, unit, divisor float64)
+TEXT ·addCodesKernel(SB), NOSPLIT, $0-56
+	MOVQ         dst+0(FP), DI
+	MOVQ         codes+8(FP), SI
+	MOVQ         n+16(FP), CX
+	MOVQ         width+24(FP), DX
+	VBROADCASTSD base+32(FP), Y2
+	VBROADCASTSD unit+40(FP), Y3
+	VBROADCASTSD divisor+48(FP), Y4
+	SPREAD(0x7fffffff7fffffff, X5, Y5)
+	MOVQ         $ONE, BX
+	SUBQ         divisor+48(FP), BX // 0 if there is nothing to divide by
+
+loop:
+	CMPQ      DX, $2
+	JA        four
+	JEQ       two
+	VPMOVZXBD (SI), Y0
+	JMP       scale
+
+four:
+	VPAND (SI), Y5, Y0
+	JMP   scale
+
+two:
+	VPMOVZXWD (SI), Y0
+
+scale:
+	SCALE
+	TESTQ  BX, BX
+	JZ     add
+	VDIVPD Y4, Y0, Y0
+	VDIVPD Y4, Y1, Y1
+
+add:
+	VADDPD  (DI), Y0, Y0
+	VADDPD  32(DI), Y1, Y1
+	VMOVUPD Y0, (DI)
+	VMOVUPD Y1, 32(DI)
+	LEAQ    (SI)(DX*8), SI
+	ADDQ    $64, DI
+	SUBQ    $8, CX
+	JNZ     loop
+	VZEROUPPER
+	RET

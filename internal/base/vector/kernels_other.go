@@ -1,0 +1,12 @@
+//go:build !amd64
+
+package vector
+
+// Without kernels, the portable loops take everything, and these are never called.
+var accelerated = false
+
+func addKernel(_, _, _ *float64, _ int)                             { panic("no kernel") }
+func raiseKernel(*float64, int, float64)                            { panic("no kernel") }
+func extremesKernel(*float64, int) (_, _ float64)                   { panic("no kernel") }
+func splitKernel(*float64, int, float64) (_ int, _, _ float64)      { panic("no kernel") }
+func addCodesKernel(_ *float64, _ *byte, _, _ int, _, _, _ float64) { panic("no kernel") }

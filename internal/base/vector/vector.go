@@ -1,0 +1,127 @@
+// Package vector has loops over slices of numbers, in AVX2 where the processor has it. Each kernel
+// takes whole blocks, and the portable loop beside it takes the rest, or all on other processors.
+// The results are the same bit for bit. No input may be NaN.
+package vector
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// block is how many numbers a kernel takes at a time.
+const block = 8
+
+// blocks returns how many of n numbers the kernels take.
+func blocks(n int) int {
+	if !accelerated {
+		return 0
+	}
+	return n &^ (block - 1)
+}
+
+// Add sets dst to a + b. It may be either of them.
+func Add(dst, a, b []float64) {
+	a, b = a[:len(dst)], b[:len(dst)]
+	i := blocks(len(dst))
+	if i > 0 {
+		addKernel(&dst[0], &a[0], &b[0], i)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = a[i] + b[i]
+	}
+}
+
+// Raise adds v to each of dst.
+func Raise(dst []float64, v float64) {
+	i := blocks(len(dst))
+	if i > 0 {
+		raiseKernel(&dst[0], i, v)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] += v
+	}
+}
+
+// Extremes returns the least and the greatest of v: +Inf and -Inf if it is empty.
+func Extremes(v []float64) (least, greatest float64) {
+	least, greatest = math.Inf(1), math.Inf(-1)
+	i := blocks(len(v))
+	if i > 0 {
+		least, greatest = extremesKernel(&v[0], i)
+	}
+	for _, x := range v[i:] {
+		least, greatest = min(least, x), max(greatest, x)
+	}
+	return least, greatest
+}
+
+// Split returns how many of v are at most pivot, the greatest of those or -Inf, and the least of the
+// others or +Inf.
+func Split(v []float64, pivot float64) (count int, below, above float64) {
+	below, above = math.Inf(-1), math.Inf(1)
+	i := blocks(len(v))
+	if i > 0 {
+		count, below, above = splitKernel(&v[0], i, pivot)
+	}
+	for _, x := range v[i:] {
+		if x <= pivot {
+			count, below = count+1, max(below, x)
+		} else {
+			above = min(above, x)
+		}
+	}
+	return count, below, above
+}
+
+// Scale turns a code into the number (Base + code × Unit) / Divisor. Unit is a power of two, so the
+// product is exact whether or not it is fused with the sum.
+type Scale struct{ Base, Unit, Divisor float64 }
+
+// Code returns code i of some that are little-endian and 1, 2 or 4 bytes wide. One of 4 is below 2^31.
+func Code(codes []byte, width, i int) uint32 {
+	switch width {
+	case 1:
+		return uint32(codes[i])
+	case 2:
+		return uint32(binary.LittleEndian.Uint16(codes[2*i:]))
+	}
+	return binary.LittleEndian.Uint32(codes[4*i:]) & math.MaxInt32
+}
+
+// AddCodes adds to each of dst the number that its code stands for.
+func AddCodes(dst []float64, codes []byte, width int, s Scale) {
+	codes = codes[:len(dst)*width]
+	i := blocks(len(dst))
+	if i > 0 {
+		addCodesKernel(&dst[0], &codes[0], i, width, s.Base, s.Unit, s.Divisor)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] += (s.Base + float64(Code(codes, width, i))*s.Unit) / s.Divisor
+	}
+}
+
+// SumCodes adds up at most 4,096 codes.
+func SumCodes(codes []byte, width int) (sum uint64) {
+	const lowBytes, lowHalves = 0x00ff00ff00ff00ff, 0x0000ffff0000ffff
+	var pairs uint64 // two sums, of 32 bits each
+	switch width {
+	case 1:
+		for ; len(codes) >= 8; codes = codes[8:] {
+			w := binary.LittleEndian.Uint64(codes)
+			sum += (w&lowBytes + w>>8&lowBytes) * 0x0001000100010001 >> 48
+		}
+		for _, c := range codes {
+			sum += uint64(c)
+		}
+		return sum
+	case 2:
+		for ; len(codes) >= 8; codes = codes[8:] {
+			w := binary.LittleEndian.Uint64(codes)
+			pairs += w&lowHalves + w>>16&lowHalves
+		}
+	}
+	for i := range len(codes) >> (width >> 1) {
+		sum += uint64(Code(codes, width, i))
+	}
+	return sum + pairs>>32 + pairs&math.MaxUint32
+}

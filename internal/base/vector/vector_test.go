@@ -1,0 +1,49 @@
+package vector
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
+	defer func(was bool) { accelerated = was }(accelerated)
+	kernels := accelerated
+	for seed := range uint64(500) {
+		results := func() string {
+			rng := rand.New(rand.NewPCG(seed, 1))
+			v, codes := make([]float64, rng.IntN(70)), make([]byte, 4*70)
+			for i := range v {
+				v[i] = []float64{math.Inf(1), rng.NormFloat64(), float64(rng.IntN(9)), 1e300}[min(rng.IntN(20), 1+rng.IntN(3))]
+			}
+			for i := range codes {
+				codes[i] = byte(rng.Uint32())
+			}
+			sum, raised, decoded := make([]float64, len(v)), slices.Clone(v), slices.Clone(v)
+			Raise(raised, 0.1)
+			Add(sum, v, raised)
+			AddCodes(decoded, codes, 1<<rng.IntN(3), Scale{-7, 4096, math.Pow10(rng.IntN(3))})
+			least, greatest := Extremes(v)
+			count, below, above := Split(v, float64(rng.IntN(9)))
+			return fmt.Sprint(sum, raised, decoded, least, greatest, count, below, above)
+		}
+		accelerated = kernels
+		fast := results()
+		if accelerated = false; results() != fast {
+			t.Fatalf("seed %d: the kernels give\n%s, the loops\n%s", seed, fast, results())
+		}
+	}
+}
+
+func TestSumCodes(t *testing.T) {
+	for _, width := range []int{1, 2, 4} {
+		for _, n := range []int{0, 1, 7, 9, 120, 4096} {
+			codes := slices.Repeat([]byte{0xff}, n*width)
+			if got, want := SumCodes(codes, width), uint64(n*min(1<<(8*width)-1, math.MaxInt32)); got != want {
+				t.Errorf("%d codes of %d bytes: got %d, want %d", n, width, got, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package level
+
+import (
+	"context"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	// With buckets of fewer slots, decoding each reading is quicker than three cuts for each edge.
+	leastSummedSlots = 24
+	// foldedEdges is the most edges in one fold, whose table should stay in a core's cache.
+	foldedEdges = 256
+)
+
+// storeCanSum tells whether a source's share follows from the sums of its readings between a few times.
+func storeCanSum(s *Source, share *Share) bool {
+	return holesStandAlone(&s.LevelSource, share) && !s.Huge && share.Step >= leastSummedSlots*s.Period
+}
+
+// addAreas adds the sources that the store can sum, which have one period.
+func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
+	if len(w.summed) == 0 {
+		return nil
+	}
+	p, row := &w.panes, &shares[0].LevelRow
+	p.reset(row, w.Sources[w.summed[0].source].Period, 0)
+	w.sums = sized(w.sums, len(shares))
+	for i := range w.sums {
+		w.sums[i].reset(p)
+	}
+	times, stat := p.times(), codec.Sum
+	if row.Across == model.AcrossCount {
+		stat = codec.Count
+	}
+	for rest := w.summed; len(rest) > 0 && ctx.Err() == nil; {
+		first, n := rest[0].source, 0
+		for end := w.Reader.Batch(first, len(w.Sources)); n < len(rest) && rest[n].source < end; {
+			n++
+		}
+		var at paneCursor
+		for i := 0; i < len(times)-1; i += foldedEdges {
+			some := times[i:min(i+foldedEdges+1, len(times))]
+			if err := w.Reader.Fold(&w.table, first, rest[n-1].source+1, some, stat); err != nil {
+				return err
+			}
+			w.addFolded(&at, some, rest[:n])
+		}
+		rest = rest[n:]
+	}
+	for i := range shares {
+		sums := &w.sums[i]
+		for e := 1; e < len(p.edges); e++ {
+			if p.edges[e].slot == p.edges[e-1].slot {
+				sums.early[e] += sums.early[e-1]
+			}
+		}
+		if stat == codec.Count {
+			copy(sums.column(exact), sums.stored)
+		}
+		p.addTo(&shares[i].LevelRow, sums, true)
+	}
+	for _, picked := range w.summed {
+		w.addHoles(shares, picked)
+	}
+	return ctx.Err()
+}
+
+// times returns the cuts and the edges, in order.
+func (p *panes) times() []int64 {
+	times, edges := make([]int64, 0, len(p.cuts)+len(p.edges)), p.edges
+	for _, slot := range p.cuts {
+		for times = append(times, slot*p.period); len(edges) > 0 && edges[0].slot == slot; edges = edges[1:] {
+			times = append(times, slot*p.period+edges[0].offset)
+		}
+	}
+	return times
+}
+
+// paneCursor is the pane, and the next edge, that a fold has reached.
+type paneCursor struct{ pane, edge int }
+
+// addFolded adds the table, which has the readings of a batch between some times, to their shares' sums.
+func (w *Worker) addFolded(at *paneCursor, times []int64, batch []pick) {
+	p, first := &w.panes, batch[0].source
+	for i, end := range times[1:] {
+		counts, values := w.table.At(i)
+		atCut := end == p.cuts[at.pane+1]*p.period
+		for from, to := 0, 0; from < len(batch); from = to {
+			var count int64
+			var sum float64
+			for share := batch[from].share; to < len(batch) && batch[to].share == share; to++ {
+				lane := (batch[to].source - first) % codec.PageSources
+				count, sum = count+counts[lane], sum+values[lane]
+			}
+			sums := &w.sums[batch[from].share]
+			sums.stored[at.pane] += float64(count)
+			if sums.column(exact)[at.pane] += sum; !atCut {
+				sums.early[at.edge] += count
+			}
+		}
+		if atCut {
+			at.pane++
+		} else {
+			at.edge++
+		}
+	}
+}
+
+// addHoles adds the counts and bounds of a source whose readings the store has summed.
+func (w *Worker) addHoles(shares []Share, p pick) {
+	s, share, sieve := &w.Sources[p.source], &shares[p.share], &w.sieve
+	if sieve.Reset(share.Buckets); share.Partitions() && share.Then != model.ThenLast {
+		w.Reader.Timeline(p.source).Sift(sieve, s.Life, share.Span, share.Step)
+	} else {
+		sieve.Others = w.Reader.Timeline(p.source).Holes(sieve.Others, s.Life, share.Span)
+	}
+	limits := s.Limits
+	if share.Across == model.AcrossCount {
+		limits = model.Limits{Min: 1, Max: 1}
+	}
+	for _, i := range sieve.Touched { // full gaps that lie within one bucket
+		c, slots := &share.Cells[i], sieve.Hidden[i].AtLeast
+		weight := share.Weight(slots*s.Period, false)
+		c.Missing, c.Holed = c.Missing+slots, c.Holed+slots*s.Period
+		c.Lower, c.Upper = c.Lower+weight*limits.Min, c.Upper+weight*limits.Max
+		sieve.Hidden[i] = model.Hidden{}
+	}
+	for _, h := range sieve.Others {
+		w.addHole(shares, p, h)
+	}
+}

@@ -1,0 +1,143 @@
+package level
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// draft is the memory in which some hours of a day are derived.
+type draft struct {
+	model.Span
+	period int64
+	// changes has, for each column of counts, the difference from the slot before. A stretch of any
+	// length then takes two writes.
+	changes [totalColumns][]float64
+	flips   []lanes
+	phases  []phase
+	zeros   []float64
+	codes   []byte
+	words   []uint32
+}
+
+func (d *draft) slotsOf(s model.Span) (i, j int) {
+	s = s.Intersect(d.Span)
+	if s.Empty() {
+		return 0, 0
+	}
+	// A day's milliseconds fit 32 bits, in which a division is quicker.
+	return int(uint32(s.From-d.From) / uint32(d.period)), int(uint32(s.To-d.From) / uint32(d.period))
+}
+
+func (d *draft) count(k column, i, j int, by float64) {
+	d.changes[k][i] += by
+	d.changes[k][j] -= by
+}
+
+// derive returns a day that has some whole hours anew. Members are the sources of its lanes.
+func (w *Worker) derive(old *day, members []int, hours model.Span, period int64) (*day, error) {
+	d, slots := &w.draft, int(hours.Length()/period)
+	d.Span, d.period, d.flips, d.phases = hours, period, zeroed(d.flips, slots+1), sized(d.phases, len(members))
+	for k := alive; k < totalColumns; k++ {
+		d.changes[k] = zeroed(d.changes[k], slots+1)
+	}
+	next := &day{members: old.members, stamps: old.stamps}
+	next.looseGaps = slices.DeleteFunc(slices.Clone(old.looseGaps), func(h model.Hole) bool {
+		return !h.Span().Intersect(hours).Empty()
+	})
+	levels := newCurve(model.AcrossSum, hours, period)
+	defer levels.release()
+	for lane, source := range members {
+		runs, err := w.sweep(source, hours)
+		if err != nil {
+			return nil, err
+		}
+		d.phases[lane] = phaseOf(runs, period)
+		d.addStretches(levels, lane, &w.Sources[source], w.stretches)
+		next.looseGaps = d.addHoles(next.looseGaps, w.holes)
+	}
+	first, hourSlots := int(hours.From%model.Day/model.Hour), int(model.Hour/period)
+	for k := range totalColumns {
+		var figures []float64
+		if k <= upper {
+			figures = levels.columns[k]
+		} else {
+			figures = runningTotals(d.changes[k][:slots])
+		}
+		if len(figures) == 0 && old.columns[k] != nil {
+			d.zeros = zeroed(d.zeros, slots)
+			figures = d.zeros
+		}
+		next.columns[k] = old.columns[k].withHours(first, figures, hourSlots, &d.codes)
+	}
+	next.presence = old.presence.withHours(first, d.flips[:slots], hourSlots, d.phases, &d.words)
+	return next, nil
+}
+
+func (d *draft) addStretches(levels *curve, lane int, s *Source, stretches []model.Stretch) {
+	i, j := d.slotsOf(s.Life)
+	d.count(alive, i, j, 1)
+	d.count(idle, i, j, 1)
+	for k := range stretches {
+		st := &stretches[k]
+		i, j := d.slotsOf(st.Span)
+		if levels.put(i, j, st, st.Values, s.Limits); st.Values != nil {
+			d.count(idle, i, j, -1)
+			d.flips[i].flip(lane)
+			d.flips[j].flip(lane)
+		} else if st.Held {
+			d.count(heldOver, i, j, 1)
+		}
+	}
+}
+
+// addHoles counts a source's holes, and appends its loose gaps.
+func (d *draft) addHoles(loose, holes []model.Hole) []model.Hole {
+	for _, h := range holes {
+		switch i, j := d.slotsOf(h.Span()); {
+		case i == j:
+		case h.IsTail():
+			d.count(inTail, i, j, 1)
+			d.count(idle, i, j, -1)
+		case h.Full(d.period):
+			d.count(inFullGap, i, j, 1)
+			d.count(idle, i, j, -1)
+		default:
+			d.count(inLooseGap, i, j, 1)
+			loose = append(loose, h)
+		}
+	}
+	return loose
+}
+
+// runningTotals turns changes into counts, or into nothing if all are 0.
+func runningTotals(changes []float64) []float64 {
+	first := slices.IndexFunc(changes, func(v float64) bool { return v != 0 })
+	if first < 0 {
+		return nil
+	}
+	var sum int64 // adding floats would wait four cycles for each
+	for i := first; i < len(changes); i++ {
+		sum += int64(changes[i])
+		changes[i] = float64(sum)
+	}
+	return changes
+}
+
+func phaseOf(runs []model.Fact, period int64) phase {
+	p := noPhase
+	for i := range runs {
+		run, n := &runs[i], runs[i].Len()
+		if run.Times == nil && run.Step%period == 0 {
+			n = 1
+		}
+		for j, slot := 0, model.Floor(run.Time, period); j < n; j, slot = j+1, slot+period {
+			offset := run.At(j) - slot
+			if offset >= period {
+				slot, offset = slot+offset-offset%period, offset%period
+			}
+			p.earliest, p.latest = min(p.earliest, int32(offset)), max(p.latest, int32(offset))
+		}
+	}
+	return p
+}

@@ -1,0 +1,163 @@
+package level
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Merger combines the tracks of a group and reduces the result over time. It holds the group's level
+// for one piece at a time, so its memory does not grow with the range, except for a percentile, which
+// needs a whole bucket. Its zero value is ready.
+type Merger struct {
+	share   *Share
+	tracks  []Track
+	builder builder
+	curve   *curve
+	// sums has the observed, lower and upper level of each step, if the curve is a plain sum. Those that
+	// are equal throughout share their memory.
+	sums    [3][]float64
+	room    [3][]float64
+	reducer model.Reducer
+	levels  [3]levels
+}
+
+func (m *Merger) reset(s *Share) { m.share, m.tracks = s, s.allTracks() }
+
+func (m *Merger) close() {
+	if m.curve != nil {
+		m.curve.release()
+	}
+	m.share, m.tracks, m.curve = nil, nil, nil
+}
+
+// seek makes the curve one that has a time.
+func (m *Merger) seek(t int64) {
+	if m.curve != nil {
+		if m.curve.From <= t && t < m.curve.To {
+			return
+		}
+		m.curve.release()
+	}
+	span := model.Span{From: t, To: m.share.To}
+	for _, track := range m.tracks {
+		span.To = min(span.To, track.end(t))
+	}
+	m.builder.reset(m.share.Across, span)
+	for _, track := range m.tracks {
+		track.addTo(&m.builder)
+	}
+	m.curve, m.sums[0] = m.builder.finish(), nil
+}
+
+// sum returns the three levels of a curve that is a sum.
+func (m *Merger) sum() *[3][]float64 {
+	if c := m.curve; m.sums[0] == nil {
+		for i, k := range [...]column{observed, lower, upper} {
+			if m.sums[i] = c.column(exact); len(c.columns[k]) > 0 {
+				m.room[i] = sized(m.room[i], c.steps)
+				vector.Add(m.room[i], m.sums[i], c.columns[k])
+				m.sums[i] = m.room[i]
+			}
+		}
+	}
+	return &m.sums
+}
+
+// figures reduces the group's level over a span.
+func (m *Merger) figures(span model.Span) model.Figures {
+	then := m.share.Then
+	if then == model.ThenLast {
+		span.From = span.To - 1
+	}
+	if then.Percent() > 0 && m.share.Across.Adds() {
+		if f, ok := m.percentileOfSum(span); ok {
+			return f
+		}
+	}
+	m.reducer.Reset(then, m.share.Width)
+	for rest := span; !rest.Empty(); rest.From = m.curve.To {
+		m.seek(rest.From)
+		c, in := m.curve, rest.Intersect(m.curve.Span)
+		i, j := c.stepsOf(in)
+		if c.across.Adds() && !c.shrunk && (then == model.ThenMin || then == model.ThenMax) {
+			m.reducer.Add(m.extremesOfSum(i, j), false, in.Length())
+			continue
+		}
+		for from := in.From; i < j; i++ {
+			to := min(c.start(i+1), in.To)
+			f, open := m.level(i)
+			m.reducer.Add(f, open, to-from)
+			from = to
+		}
+	}
+	return m.reducer.Figures()
+}
+
+// level returns the group's level in a step, and whether it may have none.
+func (m *Merger) level(i int) (f model.Figures, open bool) {
+	c := m.curve
+	if c.across.Adds() {
+		sums := m.sum()
+		if f = (model.Figures{Observed: sums[0][i], Lower: sums[1][i], Upper: sums[2][i]}); c.shrunk {
+			f = model.Figures{Observed: f.Observed / model.Shrink, Lower: f.Lower / model.Shrink, Upper: f.Upper / model.Shrink}
+		}
+		return f.Saturated(), false
+	}
+	cell := c.cell(i)
+	f.Observed, f.Lower, f.Upper = c.across.Figures(&cell)
+	return f, cell.Complete+cell.Certain == 0
+}
+
+// extremesOfSum returns the floor or the peak of the steps from i to j-1.
+func (m *Merger) extremesOfSum(i, j int) model.Figures {
+	var extremes [3]float64
+	sums := m.sum()
+	for k, values := range sums {
+		if k > 0 && &values[0] == &sums[0][0] {
+			extremes[k] = extremes[0]
+		} else if floor, peak := vector.Extremes(values[i:j]); m.share.Then == model.ThenMin {
+			extremes[k] = floor
+		} else {
+			extremes[k] = peak
+		}
+	}
+	return model.Figures{Observed: extremes[0], Lower: extremes[1], Upper: extremes[2]}
+}
+
+// percentileOfSum is figures for a sum whose steps are the slots of one period, as nearly all are.
+func (m *Merger) percentileOfSum(span model.Span) (_ model.Figures, ok bool) {
+	var period int64
+	differs := [3]bool{true}
+	for k := range m.levels {
+		m.levels[k].reset()
+	}
+	for rest := span; !rest.Empty(); rest.From = m.curve.To {
+		m.seek(rest.From)
+		c, in := m.curve, rest.Intersect(m.curve.Span)
+		i, j := c.stepsOf(in)
+		if j-i > 2 && period == 0 {
+			period = c.period
+		}
+		if c.shrunk || j-i > 2 && (c.period == 0 || c.period != period) {
+			return model.Figures{}, false
+		}
+		sums := m.sum()
+		for k, values := range sums {
+			l := &m.levels[k]
+			if !differs[k] && &values[0] != &sums[0][0] {
+				differs[k] = true
+				l.copyEarlier(&m.levels[0])
+			}
+			if differs[k] {
+				l.add(values[i:j], min(c.start(i+1), in.To)-in.From, in.To-c.start(j-1))
+			}
+		}
+	}
+	var results [3]float64
+	for k := range results {
+		if results[k] = results[0]; differs[k] {
+			results[k] = m.levels[k].percentile(m.share.Then.Percent(), period, span.Length())
+		}
+	}
+	return model.Figures{Observed: results[0], Lower: results[1], Upper: results[2]}, true
+}

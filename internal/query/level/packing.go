@@ -1,0 +1,153 @@
+package level
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+)
+
+// packing says how some consecutive figures of a column are kept, in memory or on their way to
+// another node. Sums of whole numbers and of decimals lie close together, and take a byte or two.
+//
+//	width  places    a figure is
+//	0                the float whose bits are base
+//	1,2,4  0 to 6    (base + code × 2^shift) / 10^places
+//	1      infinite  0 if its code is, and else the infinity whose bits are base
+//	8                its own bits
+type packing struct {
+	base                 int64
+	width, shift, places uint8
+}
+
+const (
+	maxPlaces = 6
+	infinite  = maxPlaces + 1
+	// A sum of decimals is a decimal but for its rounding errors, which packing may drop up to this share.
+	roundingNoise = 0x1p-45
+)
+
+var powersOfTen = [8]float64{1, 10, 100, 1e3, 1e4, 1e5, 1e6, 1}
+
+// pack appends the codes of one or more figures.
+func pack(codes []byte, figures []float64) ([]byte, packing) {
+	low, high := vector.Extremes(figures)
+	if low == high {
+		return codes, packing{base: int64(math.Float64bits(low))}
+	}
+	if unbounded := low + high; math.IsInf(unbounded, 0) && (low == 0 || high == 0) {
+		if zeros := appendInfinite(codes, figures, unbounded); zeros != nil {
+			return zeros, packing{base: int64(math.Float64bits(unbounded)), width: 1, places: infinite}
+		}
+	}
+	for places, power := range powersOfTen[:maxPlaces+1] {
+		if max(-low, high)*power >= 1<<53 {
+			break
+		}
+		p := packing{base: int64(math.RoundToEven(low * power)), places: uint8(places)}
+		if union, whole := differences(figures, power, p.base); whole {
+			p.shift = uint8(bits.TrailingZeros64(union) % 64)
+			if size := bits.Len64(union >> p.shift); size < 32 {
+				p.width = 1 << bits.Len(uint(max(size-1, 0)/8))
+				return p.appendCodes(codes, figures), p
+			}
+			break
+		}
+	}
+	for _, f := range figures {
+		codes = binary.LittleEndian.AppendUint64(codes, math.Float64bits(f))
+	}
+	return codes, packing{width: 8}
+}
+
+// appendInfinite returns nil unless each figure is 0 or an infinity.
+func appendInfinite(codes []byte, figures []float64, infinity float64) []byte {
+	for _, f := range figures {
+		switch f {
+		case 0:
+			codes = append(codes, 0)
+		case infinity:
+			codes = append(codes, 1)
+		default:
+			return nil
+		}
+	}
+	return codes
+}
+
+// differences tells whether the figures times power are whole, and returns every bit that is set in
+// any of their distances from base.
+func differences(figures []float64, power float64, base int64) (union uint64, whole bool) {
+	for _, f := range figures {
+		x := f * power
+		r := math.RoundToEven(x)
+		if math.Abs(x-r) > math.Abs(x)*roundingNoise {
+			return 0, false
+		}
+		union |= uint64(int64(r) - base)
+	}
+	return union, true
+}
+
+func (p *packing) appendCodes(codes []byte, figures []float64) []byte {
+	at, width, power := len(codes), int(p.width), powersOfTen[p.places]
+	codes = append(codes, make([]byte, width*len(figures)+4)...)
+	for _, f := range figures {
+		binary.LittleEndian.PutUint32(codes[at:], uint32((int64(math.RoundToEven(f*power))-p.base)>>(p.shift&63)))
+		at += width
+	}
+	return codes[:at]
+}
+
+func (p *packing) constant() float64 { return math.Float64frombits(uint64(p.base)) }
+
+// addTo adds the figures from some index on to dst.
+func (p *packing) addTo(dst []float64, codes []byte, first int) {
+	switch codes = codes[first*int(p.width):]; {
+	case p.width == 0:
+		if p.base != 0 {
+			vector.Raise(dst, p.constant())
+		}
+	case p.width == 8:
+		for i := range dst {
+			dst[i] += math.Float64frombits(binary.LittleEndian.Uint64(codes[8*i:]))
+		}
+	case p.places == infinite:
+		either := [2]float64{0, p.constant()}
+		for i, code := range codes[:len(dst)] {
+			dst[i] += either[code&1]
+		}
+	default:
+		scale := vector.Scale{Base: float64(p.base), Unit: float64(uint64(1) << (p.shift & 63)), Divisor: powersOfTen[p.places&7]}
+		vector.AddCodes(dst, codes, int(p.width), scale)
+	}
+}
+
+// sum adds up the figures from i to j-1, of which there are from one to a thousand.
+func (p *packing) sum(codes []byte, i, j int) (sum float64) {
+	width := int(p.width)
+	var total uint64
+	switch {
+	case width == 0:
+		return p.constant() * float64(j-i)
+	case width == 8:
+		for ; i < j; i++ {
+			sum += math.Float64frombits(binary.LittleEndian.Uint64(codes[8*i:]))
+		}
+		return sum
+	case j == i+1:
+		total = uint64(vector.Code(codes, width, i))
+	default:
+		total = vector.SumCodes(codes[i*width:j*width], width)
+	}
+	switch whole := float64(p.base*int64(j-i) + int64(total<<(p.shift&63))); {
+	case p.places == 0:
+		return whole
+	case p.places != infinite:
+		return whole / powersOfTen[p.places&7]
+	case total > 0:
+		return p.constant()
+	}
+	return 0
+}

@@ -1,0 +1,110 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// The twin answers a level question from the definition: it asks each source for over=last on the window
+// of each slot. It shares only the last step, model.Reducer, which is checked against possible histories.
+
+// hides returns what a source may hide in a window of a level question.
+func (s *twinSource) hides(w model.Span) (c model.Counts) {
+	for _, h := range s.holes {
+		if h.To > w.From && h.From < w.To && (s.Hold != 0 || h.Count*s.Period == h.To-h.From) {
+			c.Add(h.Counts(s.Period, w))
+		}
+	}
+	for slot := max(model.Floor(w.From, s.Period), s.Start); s.Hold == 0 && slot < min(w.To, s.End); slot += s.Period {
+		inFullGap := slices.ContainsFunc(s.holes, func(h model.Hole) bool {
+			return h.From <= slot && slot < h.To && h.Count*s.Period == h.To-h.From
+		})
+		if !inFullGap && len(s.within(model.Span{From: slot, To: slot + s.Period})) == 0 {
+			c.InTail++
+		}
+	}
+	return c
+}
+
+func (s *twinSource) levelWindow(w model.Span) model.Span {
+	return model.Span{From: w.From - s.Reach(), To: w.To}
+}
+
+func (s *twinSource) levelReport(w model.Span) wire.Report {
+	r, c := s.report(s.levelWindow(w)), s.hides(s.levelWindow(w))
+	r.Counts = wire.Counts{Stored: int64(len(s.within(w))), Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail}
+	r.HoldUnknown = s.Hold == 0
+	return r
+}
+
+func (s *twinSource) instant(t int64) model.Bucket {
+	slot := model.Floor(t, s.Period)
+	b, known := s.instants[slot]
+	if !known {
+		w := s.levelWindow(model.Span{From: slot, To: slot + s.Period})
+		b = *s.bucket(w, model.OverLast)
+		b.AtLeast, b.Missing, b.InTail = 0, 0, 0
+		b.AddCounts(s.hides(w))
+		if s.instants == nil {
+			s.instants = map[int64]model.Bucket{}
+		}
+		s.instants[slot] = b
+	}
+	return b
+}
+
+func twinLevels(sources []*twinSource, windows []model.Span, r model.LevelReduction) wire.Series {
+	out := wire.Series{Labels: map[string]string{}}
+	start := int64(model.Forever)
+	for _, s := range sources {
+		start = min(start, s.Start)
+	}
+	for _, w := range windows {
+		var stored, alive, holed int64
+		var counts model.Counts
+		for _, s := range sources {
+			stored, alive = stored+int64(len(s.within(w))), alive+w.Intersect(model.Span{From: s.Start, To: s.End}).Length()
+			counts.Add(s.hides(s.levelWindow(w)))
+			for _, h := range s.holes {
+				holed += w.Intersect(h.Span()).Length()
+			}
+		}
+		f, seen := twinReduce(sources, model.Span{From: max(w.From, start), To: w.To}, r)
+		if !seen && counts.Missing() > 0 {
+			f.Observed = math.NaN()
+		}
+		out.Observed, out.Lower, out.Upper = append(out.Observed, f.Observed), append(out.Lower, f.Lower), append(out.Upper, f.Upper)
+		out.Stored, out.Missing, out.InTail = append(out.Stored, stored), append(out.Missing, counts.Missing()), append(out.InTail, counts.InTail)
+		out.Coverage = append(out.Coverage, 1-float64(holed)/float64(max(alive, 1)))
+	}
+	return out
+}
+
+func twinReduce(sources []*twinSource, span model.Span, r model.LevelReduction) (_ model.Figures, seen bool) {
+	if span.Empty() {
+		return model.NoFigures, false
+	}
+	var reducer model.Reducer
+	reducer.Reset(r.Then, span.Length())
+	for t := span.From; t < span.To; {
+		var cell model.Cell
+		next := span.To
+		for _, s := range sources {
+			b := s.instant(t)
+			model.Reduction{Over: model.OverLast, Across: r.Across}.Add(&cell, &b, s.limits)
+			next = min(next, model.Floor(t, s.Period)+s.Period)
+		}
+		var f model.Figures
+		if f.Observed, f.Lower, f.Upper = r.Across.Figures(&cell); r.Across.Adds() && cell.Stored == 0 {
+			if f.Observed = 0; cell.Missing == 0 {
+				f.Lower, f.Upper = 0, 0
+			}
+		}
+		reducer.Add(f, !r.Across.Adds() && cell.Complete+cell.Certain == 0, next-t)
+		seen, t = seen || cell.Stored > 0, next
+	}
+	return reducer.Figures(), seen
+}

@@ -1,0 +1,41 @@
+package scan
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+func spell(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
+
+// CheckKept refuses a range that begins before the oldest kept day.
+func CheckKept(from int64, snapshot *inventory.Snapshot) error {
+	if from >= snapshot.Horizon {
+		return nil
+	}
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
+		"the range begins at %s, before the oldest kept day: begin at %s (%d in Unix milliseconds) or later",
+		spell(from), spell(snapshot.Horizon), snapshot.Horizon)
+}
+
+// earliestLevel returns the first time at which a source's level rests only on days that are kept.
+func earliestLevel(s *inventory.Source, snapshot *inventory.Snapshot) int64 {
+	if snapshot.Horizon <= 0 {
+		return 0
+	}
+	return model.Ceil(snapshot.Horizon, s.Period) + s.Reach()
+}
+
+// checkHeld refuses a level that may rest on a reading of a source from before the oldest kept day.
+func checkHeld(from int64, s *inventory.Source, snapshot *inventory.Snapshot) error {
+	earliest := earliestLevel(s, snapshot)
+	if from >= earliest {
+		return nil
+	}
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
+		"the level of %q at %s may be that of a reading from before the oldest kept day: begin at %s (%d in Unix milliseconds) or later",
+		s.Machine.Name, spell(from), spell(earliest), earliest)
+}

@@ -1,0 +1,66 @@
+package scan
+
+import (
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Rough processor times of level questions. BenchmarkQuestions prints them beside the real ones.
+const (
+	readingCost     = 4 * time.Nanosecond   // decoding and adding one reading
+	totalBucketCost = 200 * time.Nanosecond // a slice's totals for one bucket
+	totalSlotCost   = time.Nanosecond       // merging one of their slots, for a peak
+	// finestPace is the time between readings that estimates assume at least. A finer period mostly
+	// stands for times that jitter.
+	finestPace = 10_000
+)
+
+// MayUseTotals tells whether the question is one that a slice's totals answer.
+func (q *Question) MayUseTotals() bool {
+	return q.Level && q.Across == model.AcrossSum && q.Length() <= level.MaxTotalledRange
+}
+
+func (q *Question) usesTotals(s inventory.Selected) bool {
+	return q.MayUseTotals() && s.Whole && q.inOneGroup(s.Sources)
+}
+
+// hasTotals guesses whether a slice's totals are in the cache, by its first source and the middle of the range.
+func (s *scan) hasTotals(selected inventory.Selected) bool {
+	like := selected.Sources[0]
+	middle := (max(s.From, min(like.Start, s.To)) + s.To) / 2
+	return s.cache.Peek(level.Key(selected.Slice.ID, like.Metric, like.Period, like.Hold, middle)) != nil
+}
+
+func (q *Question) slots(like *inventory.Stream) time.Duration {
+	return time.Duration(min(q.Length(), level.MaxTotalledRange) / max(like.Period, finestPace))
+}
+
+func (q *Question) totalsCost(s inventory.Selected) time.Duration {
+	like, n := s.Sources[0].Stream, time.Duration(len(s.Sources))
+	if !level.Totalled(like.Period) {
+		return n * q.levelCost(like)
+	}
+	cost := n*sourceCost + time.Duration(q.Buckets)*totalBucketCost
+	if !q.LevelReduction().Additive() {
+		cost += q.slots(like) * totalSlotCost
+	}
+	return cost
+}
+
+func (q *Question) walkCost(like *inventory.Stream) time.Duration { return q.slots(like) * readingCost }
+
+// levelCost estimates the processor time for a source that is not taken from totals.
+func (q *Question) levelCost(like *inventory.Stream) time.Duration {
+	buckets, reading := time.Duration(q.Buckets), q.walkCost(like)
+	if like.Hold == like.Period && q.LevelReduction().Additive() {
+		reading = min(reading, q.days()*dayCost+2*buckets*(hourCost+cutCost))
+	}
+	cost := sourceCost + reading + buckets*bucketCost
+	if q.ByMachine() {
+		cost += q.GroupCost()
+	}
+	return cost
+}

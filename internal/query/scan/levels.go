@@ -1,0 +1,276 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// levelWork is a worker's memory for level questions.
+type levelWork struct {
+	level.Worker
+	shares []level.Share
+	merger level.Merger
+}
+
+// levelStretch is up to [subanswer.Stretch] of a group's cells, while tasks add to them.
+type levelStretch struct {
+	share  *level.Share
+	walked level.Walked
+	added  int // by so many tasks
+}
+
+// maxSharedCells is the most cells, of all its groups, that a task adds to at a time.
+const maxSharedCells = 2 * subanswer.Stretch
+
+// openLevels takes a snapshot of sources with all that their levels in a range rest on, and, if totals
+// is set, all that their totals do. The caller must call close.
+func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
+	list, needed := sized(w.levels.Sources, len(sources)), span
+	for i := range sources {
+		in, s := &sources[i], &list[i]
+		s.ID, s.LevelSource = in.ID, model.LevelSource{
+			Period: in.Period, Hold: in.Hold, Life: model.Span{From: in.Start, To: in.End}, Until: model.Forever,
+		}
+		if i > 0 && s.Period == list[i-1].Period && s.Hold == list[i-1].Hold {
+			continue
+		}
+		if err := checkHeld(span.From, in, snapshot); err != nil {
+			return err
+		}
+		around := s.Around(span)
+		if totals && level.Totalled(s.Period) {
+			around = s.TotalsSpan(span)
+		}
+		needed = model.Span{From: min(needed.From, max(around.From, snapshot.Horizon)), To: max(needed.To, around.To)}
+	}
+	if err := w.open(shard, sources, needed); err != nil {
+		return err
+	}
+	for i := range list {
+		s, limits := &list[i], w.sources[i].limits
+		s.Limits, s.Huge = limits, w.sources[i].huge || isHuge(limits.Min) || isHuge(limits.Max)
+	}
+	w.span, w.levels.Reader, w.levels.Sources = span, w.reader, list
+	return nil
+}
+
+func isHuge(limit float64) bool { return !math.IsInf(limit, 0) && model.IsHuge(limit, limit) }
+
+// runLevels is run for a level question.
+func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
+	totals := t.summarized != nil
+	err := w.openLevels(t.shard, t.sources, s.Span, totals, s.Inventory)
+	if totals && errors.Is(err, store.ErrExpired) { // the store has just dropped a day that only the totals rest on
+		totals, err = false, w.openLevels(t.shard, t.sources, s.Span, false, s.Inventory)
+	}
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	work := &w.levels
+	work.Grow = s.Memory.TryGrow
+	defer func() { work.Grow, work.Reader = nil, nil }()
+	switch {
+	case totals:
+		err = s.addTotals(ctx, w, t)
+	case len(t.groups) > 0:
+		err = s.addLevels(ctx, w, t.groups, func(i int) int { return int(t.rows[i]) })
+	default:
+		err = s.addEachLevel(ctx, w)
+	}
+	if err != nil || s.CellsOnly {
+		return err
+	}
+	if err := w.countLevels(); err != nil {
+		return err
+	}
+	s.writeReports(w)
+	return nil
+}
+
+// addTotals adds a whole slice to its group.
+func (s *scan) addTotals(ctx context.Context, w *worker, t *task) error {
+	work := &w.levels
+	cohorts := work.Cohorts(t.summarized.ID)
+	for _, c := range cohorts {
+		if err := work.Load(ctx, c, s.cache, s.Span); err != nil {
+			return err
+		}
+	}
+	return s.eachStretch(w, t.groups, func(shares []level.Share) error {
+		for _, c := range cohorts {
+			if err := work.AddTotals(c, &shares[0]); err != nil {
+				return err
+			}
+		}
+		return work.Add(ctx, shares, func(i int) int {
+			if work.Sources[i].Totalled() {
+				return -1
+			}
+			return 0
+		})
+	})
+}
+
+// addEachLevel makes a group of each of the worker's sources.
+func (s *scan) addEachLevel(ctx context.Context, w *worker) error {
+	var groups [pageSources]*group
+	for first, n := 0, 1; first < len(w.sources); first += n {
+		if s.LevelReduction().Additive() { // else a source's whole level is held until its group is written
+			n = w.reader.Batch(first, len(w.sources)) - first
+		}
+		for i := range n {
+			w.alone[i] = group{member: w.sources[first+i].Machine, whole: true, tasks: 1}
+			groups[i] = &w.alone[i]
+		}
+		if err := s.addLevels(ctx, w, groups[:n], func(i int) int { return i - first }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addLevels adds sources to groups. Those for which groupOf gives no index of one are left out.
+func (s *scan) addLevels(ctx context.Context, w *worker, groups []*group, groupOf func(source int) int) error {
+	together := max(maxSharedCells/s.Buckets, 1)
+	for first := 0; first < len(groups); first += together {
+		err := s.eachStretch(w, groups[first:min(first+together, len(groups))], func(shares []level.Share) error {
+			return w.levels.Add(ctx, shares, func(i int) int {
+				if share := groupOf(i) - first; share < len(shares) {
+					return share
+				}
+				return -1
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachStretch has add fill a share for each group, a stretch of buckets at a time, and delivers them.
+func (s *scan) eachStretch(w *worker, groups []*group, add func([]level.Share) error) error {
+	work := &w.levels
+	work.shares = sized(work.shares, len(groups))
+	for first := 0; first < s.Buckets; first += subanswer.Stretch {
+		grid := s.Cut(first, min(first+subanswer.Stretch, s.Buckets))
+		for i, g := range groups {
+			work.shares[i].Reset(grid, s.LevelReduction(), &s.levelStretch(g, first).walked)
+		}
+		if err := add(work.shares); err != nil {
+			return err
+		}
+		for i, g := range groups {
+			if err := s.deliverShare(w, g, first, &work.shares[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *scan) levelStretch(g *group, first int) *levelStretch {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.levels == nil {
+		g.levels = make([]levelStretch, (s.Buckets-1)/subanswer.Stretch+1)
+	}
+	return &g.levels[first/subanswer.Stretch]
+}
+
+// deliverShare adds a task's share to its group's, and writes that out if it was the last.
+func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) (err error) {
+	defer share.Forget()
+	st := s.levelStretch(g, first)
+	if g.tasks > 1 {
+		if share, err = s.gatherShare(g, st, share); share == nil {
+			return err
+		}
+		defer s.Memory.Shrink(int64(share.Buckets) * level.CellSize)
+	}
+	defer func() { s.Memory.Shrink(st.walked.Release()) }()
+	if !g.whole || share.Buckets < s.Buckets {
+		room := s.MaxBytes - s.bytes.Load()
+		w.out = subanswer.AppendShare(w.out, g.member.ID, first, func(b []byte) []byte {
+			return share.Append(b, &w.levels.merger, room)
+		})
+		if int64(len(w.out)) > room {
+			return ErrTooLarge
+		}
+		return nil
+	}
+	if err := share.Finish(&w.levels.merger); err != nil {
+		return err
+	}
+	w.out = subanswer.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
+		return w.series.AppendLevels(b, &s.series, g.member, 0, share.Cells)
+	})
+	return nil
+}
+
+// gatherShare adds a share to a stretch, and returns the stretch's once every task has.
+func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (complete *level.Share, _ error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if st.share == nil {
+		if err := s.Memory.TryGrow(int64(share.Buckets) * level.CellSize); err != nil {
+			return nil, err
+		}
+		st.share = new(level.Share)
+		st.share.Reset(share.Grid, share.LevelReduction, &st.walked)
+	}
+	st.share.Add(share)
+	if st.added++; st.added == g.tasks {
+		complete, st.share = st.share, nil
+	}
+	return complete, nil
+}
+
+// countLevels sets each source's stored readings and counts for a level question.
+func (w *worker) countLevels() error {
+	if err := w.takeCensus(); err != nil {
+		return err
+	}
+	for i := range w.sources {
+		src, s := &w.sources[i], &w.levels.Sources[i]
+		switch window := s.Window(w.span); {
+		case s.Hold == 0:
+			if err := w.distrustPauses(i); err != nil {
+				return err
+			}
+		case s.Reach() > 0:
+			src.counts, src.counted = src.timeline.Counts(s.Period, s.Life, window), true
+			src.counts.InTail += s.Unseen().Counts(s.Period, window).InTail
+		}
+	}
+	return nil
+}
+
+// distrustPauses counts as a tail's every slot of a source that has no stored reading and is in no full gap.
+func (w *worker) distrustPauses(i int) error {
+	src := &w.sources[i]
+	window, counts := w.span.Intersect(src.life()), w.count(src)
+	if window.Empty() {
+		return nil
+	}
+	slots := window.Whole(src.Period)
+	stored, _, err := w.countWhole(i, slots)
+	counts.InGaps, counts.AtLeast = 0, 0
+	w.holes = src.timeline.Holes(w.holes[:0], src.life(), window)
+	for _, h := range w.holes {
+		if h.Full(src.Period) {
+			c := h.Counts(src.Period, window)
+			counts.InGaps, counts.AtLeast = counts.InGaps+c.InGaps, counts.AtLeast+c.AtLeast
+		}
+	}
+	counts.InTail = slots.Length()/src.Period - stored - counts.InGaps
+	return err
+}

@@ -1,0 +1,102 @@
+package scan
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// WarmTotals derives the totals that a question would otherwise wait for, the newest days first, until
+// they take half of the cache. A day that has changed since the pass before is left to questions: in a
+// storm it would be out of date again before it was used.
+func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
+	settled := wr.settled
+	wr.settled = store.LastStamp()
+	var holdings []totalsHolding
+	for _, slice := range w.Inventory.Slices() {
+		if w.Shards[slice.Shard] != nil && w.Rank(slice.Shard) < WarmReplicas {
+			for _, metric := range slice.Metrics() {
+				holdings = append(holdings, totalsHolding{slice: slice, sources: slice.Sources(metric)})
+			}
+		}
+	}
+	pass := &totalsPass{Warming: w, cache: wr.scanner.cache, settled: settled}
+	pass.room.Store(pass.cache.Size() / 2)
+	for _, days := range [...]model.Span{w.Recent, w.Older} {
+		for i := range holdings {
+			holdings[i].left = days
+		}
+		// A task derives a few days and leaves the rest for the next round, so that no question waits long.
+		for left := slices.Clone(holdings); len(left) > 0 && pass.room.Load() > 0; {
+			job := sched.Job{Background: true, Tasks: len(left), Run: func(i int) error { return pass.warm(ctx, &left[i]) }}
+			if err := wr.scanner.scheduler.Run(ctx, job); err != nil {
+				return err
+			}
+			left = slices.DeleteFunc(left, func(h totalsHolding) bool { return h.left.Empty() })
+		}
+	}
+	return nil
+}
+
+// quietCache looks at the cache without counting as a use, and notes what is put in.
+type quietCache struct {
+	*cache.Cache
+	puts int
+}
+
+func (c *quietCache) Get(key cache.Key) cache.Entry { return c.Peek(key) }
+
+func (c *quietCache) Put(key cache.Key, e cache.Entry) {
+	c.puts++
+	c.Cache.Put(key, e)
+}
+
+// totalsHolding is a slice's sources of one metric, and the days that a pass has yet to look at.
+type totalsHolding struct {
+	slice   *inventory.Slice
+	sources []inventory.Source
+	left    model.Span
+}
+
+type totalsPass struct {
+	*Warming
+	cache   *cache.Cache
+	settled uint64
+	room    atomic.Int64
+}
+
+// derivedDays is the most days that a task derives.
+const derivedDays = 2
+
+func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
+	earliest := int64(model.Forever)
+	for i := range h.sources {
+		h.left.From, earliest = max(h.left.From, earliestLevel(&h.sources[i], p.Inventory)), min(earliest, h.sources[i].Start)
+	}
+	if h.left.From = max(h.left.From, model.Floor(earliest, model.Day)); h.left.Empty() {
+		return nil
+	}
+	w := workers.Get().(*worker)
+	defer w.recycle()
+	if err := w.openLevels(p.Shards[h.slice.Shard], inStoreOrder(h.sources), h.left, true, p.Inventory); err != nil {
+		return err
+	}
+	defer w.close()
+	kept, cohorts := &quietCache{Cache: p.cache}, w.levels.Cohorts(h.slice.ID)
+	for ; !h.left.Empty() && kept.puts < derivedDays && p.room.Load() > 0; h.left.To = model.Floor(h.left.To-1, model.Day) {
+		day := h.left.Intersect(model.Span{From: model.Floor(h.left.To-1, model.Day), To: h.left.To})
+		for i := 0; i < len(cohorts) && w.reader.LatestStamp(day) <= p.settled; i++ {
+			if err := w.levels.Load(ctx, cohorts[i], kept, day); err != nil {
+				return err
+			}
+			p.room.Add(-cohorts[i].LastBytes())
+		}
+	}
+	return nil
+}
