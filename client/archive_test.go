@@ -46,7 +46,7 @@ func TestProducerAgainstASecuredArchive(t *testing.T) {
 		asker, err := client.New(cfg)
 		check(err)
 		defer asker.Close()
-		q := client.Query{Metric: "load", From: start, To: slot(8).UnixMilli(), Step: 2 * period}
+		q := client.Query{Over: "avg", Metric: "load", From: start, To: slot(8).UnixMilli(), Step: 2 * period}
 		answer, err := asker.Query(t.Context(), q)
 		check(err)
 		readings, err := asker.Readings(t.Context(), q.Selection())

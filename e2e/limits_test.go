@@ -41,7 +41,7 @@ func TestABrokenLimitOutlivesTheReadingThatBrokeIt(t *testing.T) {
 	}
 	expectUpper := func(where string, c *client.Client, want float64) uint64 {
 		t.Helper()
-		a, err := c.Query(ctx, client.Query{Metric: "jobs", From: today - model.Day, To: today})
+		a, err := c.Query(ctx, client.Query{Over: "avg", Metric: "jobs", From: today - model.Day, To: today})
 		must(t, err)
 		r, err := c.Readings(ctx, client.Selection{Metric: "jobs", From: today - model.Day, To: today})
 		must(t, err)

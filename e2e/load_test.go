@@ -105,7 +105,7 @@ func TestAStormLosesNothingAndRefusesNoLiveReading(t *testing.T) {
 			t.Fatalf("a live write: %+v, %v", result, err)
 		}
 	}
-	a, err := patient.Query(t.Context(), client.Query{Metric: "jobs", From: minute(0), To: minute(requests * readings)})
+	a, err := patient.Query(t.Context(), client.Query{Over: "avg", Metric: "jobs", From: minute(0), To: minute(requests * readings)})
 	must(t, err)
 	if a.Stored != machines*requests*readings {
 		t.Errorf("%d readings are stored", a.Stored)

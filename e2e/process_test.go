@@ -75,7 +75,7 @@ func TestNoRequestIsRefusedWhileOtherNodesComeAndGo(t *testing.T) {
 				t.Errorf("write %d: %+v, %v", k, result, err)
 				return
 			}
-			if a, err := once.Query(t.Context(), client.Query{Metric: "jobs", From: minute(0), To: minute(k)}); err != nil || a.Stored != k {
+			if a, err := once.Query(t.Context(), client.Query{Over: "avg", Metric: "jobs", From: minute(0), To: minute(k)}); err != nil || a.Stored != k {
 				t.Errorf("query after write %d: %+v, %v", k, a, err)
 				return
 			}

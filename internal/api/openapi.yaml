@@ -106,10 +106,14 @@ paths:
           in: query
           description: Comma-separated labels to group by. By default there is one group.
           schema: {type: string}
+        - name: then
+          in: query
+          description: How a group's level, which combines its sources at each instant, is reduced over a bucket. Without `then` or `over`, it is `avg`.
+          schema: {type: string, pattern: "^(avg|integral|min|max|last|p[1-9][0-9]?)$"}
         - name: over
           in: query
-          description: Reduces one source's readings in a bucket.
-          schema: {type: string, enum: [avg, sum, count, min, max, last], default: avg}
+          description: Instead of `then`, reduces each source's readings in a bucket before the sources are combined.
+          schema: {type: string, enum: [avg, sum, count, min, max, last]}
         - name: across
           in: query
           description: Reduces the sources of a group.
@@ -533,9 +537,10 @@ components:
       allOf:
         - $ref: "#/components/schemas/Head"
         - type: object
-          required: [step, over, across, series, source_count, holes_listed]
+          required: [step, across, series, source_count, holes_listed]
           properties:
             step: {$ref: "#/components/schemas/Duration"}
+            then: {type: string, description: "An answer names its `then` or its `over`."}
             over: {type: string}
             across: {type: string}
             series: {type: array, items: {$ref: "#/components/schemas/Series"}}
@@ -560,6 +565,7 @@ components:
         stored: {$ref: "#/components/schemas/Counts"}
         missing: {$ref: "#/components/schemas/Counts"}
         in_tail: {$ref: "#/components/schemas/Counts"}
+        coverage: {$ref: "#/components/schemas/Figures"}
     Report:
       allOf:
         - $ref: "#/components/schemas/Totals"
@@ -570,6 +576,7 @@ components:
             gap_count: {$ref: "#/components/schemas/Count"}
             tail_count: {$ref: "#/components/schemas/Count"}
             limits_broken: {type: boolean}
+            hold_unknown: {type: boolean, description: "In an answer about a level: the stream has no hold, so its pauses count as tails."}
             gaps:
               type: array
               items:

@@ -77,7 +77,7 @@ func newOperator(t *testing.T) operator {
 
 func TestAsking(t *testing.T) {
 	o := newOperator(t)
-	o.expect(exitIncomplete, `query jobs --step 1h --by site --match {site="ayr"} --require-complete`+fourHours, `
+	o.expect(exitIncomplete, `query jobs --over avg --step 1h --by site --match {site="ayr"} --require-complete`+fourHours, `
 jobs: sum across sources of the avg over time, 2026-01-01T00:00:00Z to 2026-01-01T04:00:00Z
 
 SITE  FROM                  VALUE                 STORED  STATE
@@ -91,7 +91,7 @@ INCOMPLETE: 5 readings stored from 1 source; up to 3 missing (1 in gaps, 2 in un
 MACHINE  STORED  GAPS  TAILS  LACKS
 n1       5       1     1      up to 3 missing (1 in gaps, 2 in unknown tails), at least 1
 `)
-	o.expect(0, "query jobs --step 1h --by value --format csv --from 1767225600000 --to 1767232800000", `
+	o.expect(0, "query jobs --over avg --step 1h --by value --format csv --from 1767225600000 --to 1767232800000", `
 label_value,from,to,complete,value,observed,lower,upper,stored,missing,in_tail
 ,1767225600000,1767229200000,true,8,8,8,8,3,0,0
 ,1767229200000,1767232800000,false,,8,5.333333333333333,26.666666666666668,2,1,0
@@ -116,7 +116,7 @@ n1       2026-01-01T03:20:00Z  ?       TAIL: unknown from here on
 INCOMPLETE: 2 readings stored from 1 source; up to 3 missing (1 in gaps, 2 in unknown tails), at least 1.
 `)
 	o.expectNote(0, "readings jobs --format csv"+fourHours, "INCOMPLETE")
-	for _, command := range []string{"query", "holes", "readings"} {
+	for _, command := range []string{"query --over avg", "holes", "readings"} {
 		out, _ := o.run(0, "", strings.Fields(command+" jobs --format json"+fourHours)...)
 		var got struct {
 			client.Counts
@@ -143,7 +143,7 @@ func TestRetiringAndClosing(t *testing.T) {
 	o.expectNote(exitUsage, "machines retire --silent-for 1d", "add --yes")
 	o.expectNote(exitUsage, "machines close n1", "add --yes")
 
-	const sinceTheGap = "query jobs --from 2026-01-01T02:00:00Z --to now --require-complete"
+	const sinceTheGap = "query jobs --over avg --from 2026-01-01T02:00:00Z --to now --require-complete"
 	o.run(0, "", "machines", "retire", "n1", "--at", "last", "--yes")
 	o.run(0, "", "machines", "retire", "--silent-for", "1d", "--at", "2026-01-02T00:10:00Z", "--yes")
 	o.expectNote(exitIncomplete, sinceTheGap, "not complete")

@@ -68,7 +68,7 @@ func steadyLoad(o operator, nodes ...int) (stop func() int64) {
 	var shown int64
 	repeat("asking", 5*time.Millisecond, func(c *client.Client, _ int64) error {
 		least := max(shown, loadSites*written.Load())
-		a, err := c.Query(context.Background(), client.Query{Metric: "jobs", From: newYear, To: newYear + int64(client.Day), Detail: client.DetailSummary})
+		a, err := c.Query(context.Background(), client.Query{Over: "avg", Metric: "jobs", From: newYear, To: newYear + int64(client.Day), Detail: client.DetailSummary})
 		if err != nil {
 			return err
 		}
@@ -122,7 +122,7 @@ func (o operator) crash(i int) {
 
 func (o operator) expectStored(rounds int64) {
 	o.Helper()
-	a, err := o.cluster.Client(1).Query(o.Context(), client.Query{Metric: "jobs", From: newYear, To: newYear + 1000*rounds})
+	a, err := o.cluster.Client(1).Query(o.Context(), client.Query{Over: "avg", Metric: "jobs", From: newYear, To: newYear + 1000*rounds})
 	if err != nil || !a.Complete || a.Stored != loadSites*rounds {
 		o.Fatalf("after %d rounds: %+v, %v", rounds, a, err)
 	}

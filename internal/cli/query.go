@@ -13,7 +13,8 @@ type queryCmd struct {
 	selectionFlags
 	Step    string   `placeholder:"DURATION" help:"Width of a bucket, such as 5m (default: one bucket)."`
 	By      []string `placeholder:"LABEL" help:"Labels to group by (default: one group)."`
-	Over    string   `placeholder:"avg" help:"How to reduce a source's readings in a bucket: avg, sum, count, min, max or last."`
+	Then    string   `placeholder:"avg" help:"How to reduce a group's level over the time in a bucket: avg, integral, min, max, last, or p1 to p99."`
+	Over    string   `placeholder:"HOW" help:"Instead of --then, reduce each source's readings in a bucket first: avg, sum, count, min, max or last."`
 	Across  string   `placeholder:"sum" help:"How to reduce the sources of a group: sum, count, min, max or avg."`
 	Detail  string   `placeholder:"sources" help:"sources reports on each incomplete source, holes also lists every hole, summary does neither."`
 	Partial bool     `help:"Leave out groups that need an unreachable shard, instead of failing."`
@@ -29,7 +30,7 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	for name, value := range map[string]string{
-		"step": c.Step, "by": strings.Join(c.By, ","), "over": c.Over, "across": c.Across,
+		"step": c.Step, "by": strings.Join(c.By, ","), "then": c.Then, "over": c.Over, "across": c.Across,
 		"detail": c.Detail, "partial": strconv.FormatBool(c.Partial),
 	} {
 		v.Set(name, value)

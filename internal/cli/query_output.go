@@ -30,7 +30,11 @@ func labelCells(s *sheet, labels map[string]string, by []string) []string {
 // writeAnswerTable prints a row for each cell. Only a complete cell shows a plain
 // number as its value; any other shows its bounds, and says INCOMPLETE.
 func writeAnswerTable(out io.Writer, a *client.Answer, by []string) error {
-	fmt.Fprintf(out, "%s: %s across sources of the %s over time, %s to %s\n\n", printable(a.Metric), a.Across, a.Over, clock(a.From), clock(a.To))
+	asked := fmt.Sprintf("%s across sources of the %s over time", a.Across, a.Over)
+	if a.Then != "" {
+		asked = fmt.Sprintf("%s over time of the %s across sources", a.Then, a.Across)
+	}
+	fmt.Fprintf(out, "%s: %s, %s to %s\n\n", printable(a.Metric), asked, clock(a.From), clock(a.To))
 	s := newSheet(out, "", slices.Concat(by, []string{"from", "value", "stored", "state"})...)
 	for _, series := range a.Series {
 		labels := labelCells(s, series.Labels, by)

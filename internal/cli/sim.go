@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -172,7 +173,7 @@ type simVerifyCmd struct {
 }
 
 func (v *simVerifyCmd) Run(ctx context.Context, console *Console) (err error) {
-	q := client.Query{Metric: v.Metric, Step: v.Step, Match: v.Match, By: v.By, Over: v.Over, Across: v.Across, Detail: v.Detail}
+	q := client.Query{Metric: v.Metric, Step: v.Step, Match: v.Match, By: v.By, Over: cmp.Or(v.Over, "avg"), Across: v.Across, Detail: v.Detail}
 	if q.From, q.To, err = parseTimes(v.From, v.To); err != nil {
 		return err
 	}

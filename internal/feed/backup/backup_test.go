@@ -184,7 +184,7 @@ func TestRestoreIntoShorterRetention(t *testing.T) {
 		check(t, err)
 		cluster, err := fresh.Cluster(t.Context())
 		check(t, err)
-		answer, err := fresh.Query(t.Context(), client.Query{Metric: "load", From: cluster.Horizon, To: today})
+		answer, err := fresh.Query(t.Context(), client.Query{Over: "avg", Metric: "load", From: cluster.Horizon, To: today})
 		check(t, err)
 		kept := (today-cluster.Horizon)/model.Hour + 1
 		if !answer.Complete || answer.Stored != kept || restored.Saved != kept || restored.Expired != totals.Readings-kept {

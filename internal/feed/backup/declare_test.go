@@ -131,7 +131,7 @@ func TestExpiredDaysAreRefusedUntilAnOlderBackupIsRestored(t *testing.T) {
 		fresh = nodetest.Start(t, 3).Client()
 		restore(t, fresh, after)
 		for match, refused := range map[string]bool{"": true, client.MatchMachines("retired", resting): true, client.MatchMachines(resting): false} {
-			_, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", From: *day(-9), To: *day(-8), Match: match})
+			_, err := fresh.Query(t.Context(), client.Query{Over: "avg", Metric: "jobs", From: *day(-9), To: *day(-8), Match: match})
 			if client.HasCode(err, client.CodeExpired) != refused || !refused && err != nil {
 				t.Errorf("an expired day of %q: %v", match, err)
 			}

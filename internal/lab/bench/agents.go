@@ -50,7 +50,7 @@ func (r *run) agentStorm(ctx context.Context) error {
 	for i, site := range r.Sites {
 		names[i] = site.Name
 	}
-	q := client.Query{Match: fmt.Sprintf("{site=~%q}", strings.Join(names, "|")), From: from, To: to, Detail: client.DetailSummary}
+	q := client.Query{Over: "avg", Match: fmt.Sprintf("{site=~%q}", strings.Join(names, "|")), From: from, To: to, Detail: client.DetailSummary}
 	for _, stream := range r.Federation.Streams {
 		q.Metric = string(stream.Metric)
 		answer, err := r.askers.Query(ctx, q)

@@ -80,7 +80,7 @@ func (r *run) deliver(ctx context.Context, d sim.Delivery) error {
 // probe asks, once and through another client, for a reading that has just been saved.
 func (r *run) probe(ctx context.Context, saved *client.Run) (time.Time, error) {
 	t := sim.ReadingTime(saved, 0)
-	q := client.Query{Metric: saved.Metric, Match: fmt.Sprintf("{machine=%q}", saved.Machine), From: t, To: t + 1}
+	q := client.Query{Over: "avg", Metric: saved.Metric, Match: fmt.Sprintf("{machine=%q}", saved.Machine), From: t, To: t + 1}
 	answer, end, err := query(ctx, r.askers, q, timeout)
 	if err == nil && (answer.Stored != 1 || answer.Series[0].Observed[0] != saved.Values[0]) {
 		err = wrong(errors.New("a saved reading is not shown by " + q.Values().Encode()))

@@ -23,6 +23,7 @@ func (f *Federation) Frontier(ctx context.Context, c *client.Client, sites []*Si
 		}
 	}
 	q := client.Query{
+		Over:   "avg",
 		Metric: string(stream.Metric), Match: fmt.Sprintf("{machine=~%q}", strings.Join(names, "|")), Detail: client.DetailSummary,
 		From: max(stream.Start, limit/Hour*Hour-Week), To: limit / Period * Period, Step: client.Duration(step),
 	}

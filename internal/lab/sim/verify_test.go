@@ -88,7 +88,7 @@ func TestTheFrontierOfOneSiteIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
 
 func TestWrongAnswersAreCaught(t *testing.T) {
 	f, c := loaded(t, Config{Seed: 5, Machines: 30, Streams: []Stream{{RunningJobs, past}}}, past+3*Day)
-	q := client.Query{Metric: "running_jobs", From: past, To: past + 2*Day, Step: client.Hour, By: []string{"site"}}
+	q := client.Query{Over: "avg", Metric: "running_jobs", From: past, To: past + 2*Day, Step: client.Hour, By: []string{"site"}}
 	complete := func(s *client.Series) int { return slices.Index(s.Missing, 0) }
 	holed := func(s *client.Series) int { return slices.Index(s.Missing, slices.Max(s.Missing)) }
 	for name, falsify := range map[string]func(*client.Answer, *client.Series){

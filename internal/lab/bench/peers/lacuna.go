@@ -73,7 +73,7 @@ func (l *lacuna) close() error {
 }
 
 func (l *lacuna) ask(ctx context.Context, ask question) (reply, error) {
-	q := client.Query{Metric: l.metric, From: ask.from, To: ask.to, Step: client.Duration(ask.step), By: []string{"site"}, Detail: client.DetailSummary}
+	q := client.Query{Over: "avg", Metric: l.metric, From: ask.from, To: ask.to, Step: client.Duration(ask.step), By: []string{"site"}, Detail: client.DetailSummary}
 	switch ask.row {
 	case rawDay:
 		q.Match = fmt.Sprintf("{machine=%q}", ask.machine.Name)
