@@ -24,6 +24,14 @@ These were settled by argument, not by measurement.
 A token was checked once, against the inventory in hand. A node that was behind then fetched the newer inventory for the query's own
 barrier, and answered a token that this very inventory revoked: once in 2,250 uses, on a node with a slow disk.
 
-Syncing with a quorum before every request would close that for writes too, at a round trip each. We did not build it. A read now checks its
-token again just before it replies, which needs no message. A write passes no such barrier, so a node that is just back in touch may take
-a revoked token's writes until gossip reaches it.
+A read now checks its token again just before it replies, which needs no message. Changes passed no such barrier: a node that
+was just back in touch let a revoked token write, retire a machine and create an admin token.
+
+| option | cost before a write, six nodes in one process on a busy machine |
+|---|---|
+| a barrier for each | 471 µs, and a message to every member |
+| replicas compare revisions with the origin | none, but it changes the replication protocol, and every declaration would send writes back |
+| **a lease of two seconds from the last barrier** | 95 ns. A revocation waits two seconds if a member is away |
+
+`BenchmarkKnowingATokenIsCurrent` measures both. A lease alone still let a thief open a request, wait for the revocation and
+then send the body. So it is checked after each piece of the body, and the leader checks again as it plans a change.

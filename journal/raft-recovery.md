@@ -33,3 +33,11 @@ the next, and the group has no majority. So readiness waits, for three seconds a
 | It panics if the term cannot be saved, which a full disk would cause | reading the source | the store retries instead |
 | An installed snapshot leaves the old log in place unless the store is monotonic | reading the source | declare it so |
 | The pause between appends to a failing follower grows to ten seconds | reading the source | dialing waits for the node, so failures are few |
+
+## A deposed leader's last entry
+
+The library handles heartbeats beside its main loop, and one from a successor raises the term there. The loop then stamps one
+more entry with a term that it never led (hashicorp/raft issue 695). An empty handler ends that, but heartbeats then queue
+behind a follower's disk, and two followers that take over 400 ms to write would cost the leader its lease. We reasoned that
+from the source and did not measure it. Our transport answers a heartbeat of the present term itself, which changes no state,
+and sends every other through the main loop.

@@ -1,0 +1,25 @@
+# Fields that nobody drops, and versions that agree
+
+## Records
+
+Gob skips a field that the reader lacks. Renaming `Stream.Outliers` lost a broken limit, and every test passed.
+
+| option | verdict |
+|---|---|
+| replace gob by a written format | Clean, but the old decoder must stay, and each new field costs code in three places. |
+| encode again and compare | Gob's type numbers depend on the process, so the bytes differ. |
+| compare the types that gob sends | It sends unused fields too, so an old node would refuse all that a new one writes. |
+| **the writer lists the fields that hold a value** | 38 bytes more in a record of one machine (1,215), and 44 of the 349 ms for 400,000 machines, on a busy machine. |
+
+The samples are filled by reflection, so a new field cannot be forgotten. The first run of the test found that two machines
+which differed only in their hold were stored as one list of streams.
+
+## Versions
+
+Nodes compared one string for equality. A version for each message would let pairs differ, but a stored format or a barrier
+concerns all replicas at once. So there is one number for the cluster, in the inventory, which the leader raises when every
+member reports it. A silent member holds it back, since it may return with the old program.
+
+The first release cannot take part. Giving it a false cluster id would have put our own text in its log, but it answers that
+by advising an empty data folder. So the magic changed. A new node among old ones then advised `--trust-disk`, because they
+seemed absent; readiness now names a refusal first.
