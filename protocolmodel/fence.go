@@ -198,11 +198,8 @@ func (x *stepper) fenceOut(k int) {
 	j, _ := x.peer(k)
 	_, other := x.peer(1 - k)
 	t := max(x.out(x.old.links[k].known), x.out(x.before.linkBack(j, k).known))
-	if x.before.replicas[j].newHolder {
-		t = max(t, x.out(newGeneration))
-	}
-	if !x.before.talks(x.i, 1-k) {
-		return
+	if !x.before.talks(x.i, 1-k) || x.moves && (t > x.out(0) || x.before.stage != notMoved) {
+		return // beside a move, there is one absence, which comes first
 	}
 	if x.old.mode != serving || other.mode != serving || x.before.used.fenceOuts >= x.fenceOuts || t == x.old.links[k].known {
 		return
@@ -216,7 +213,6 @@ func (x *stepper) fenceOut(k int) {
 	}
 	x.try()
 	x.after.used.fenceOuts++
-	x.voidFormer(k, t)
 	x.record(k, t)
 	if x.variant == excludeWithoutCopy {
 		x.r.links[k].excluded, x.r.links[k].void = true, t

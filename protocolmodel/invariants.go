@@ -54,7 +54,7 @@ func (c *config) check(s *state) {
 		s.violation = rivalsSettled
 	case told&^held != 0 && (!c.twoAtOnce || !c.safetyOnly):
 		s.violation = lost
-	case pairLacks && !c.twoAtOnce && (!c.fails || c.fenceOuts > 0): // small cases go on to a wrong answer
+	case pairLacks && !c.twoAtOnce && (!c.fails || c.fenceOuts > 0 || c.moves): // small cases go on to a wrong answer
 		s.violation = pairLacksAcked
 	}
 }

@@ -48,13 +48,9 @@ func (x *stepper) moveSeat() {
 		x.erase()
 		x.may("TAKES THE SEAT OF A", nobody, 0)
 	}
-	excludes := func(r *replica, l link) bool { return r.mode == serving && r.moved && l.excluded }
-	if s.stage == formerNamed && (d.mode == serving || excludes(b, b.links[1]) && excludes(c, c.links[0])) {
+	if s.stage == formerNamed && d.mode == serving {
 		x.try()
-		if x.after.stage, x.r.released = formerReleased, true; d.awaiting {
-			x.r.crash()
-			x.r.mode = started
-		}
+		x.after.stage, x.r.released = formerReleased, true
 		x.may("no longer has a former holder", nobody, 0)
 	}
 }
@@ -94,8 +90,7 @@ func (x *stepper) takeOver() {
 	x.try()
 	r := x.r
 	r.awaiting, r.rebuilding = false, r.rebuilding || former.rebuilding
-	r.damaged = r.damaged || former.rebuilding // so that the loss outlasts the former holder's release
-	x.after.former.wasServing = false          // only one life of the new holder may think so
+	x.after.former.wasServing = false // only one life of the new holder may think so
 	for k, l := range former.links {
 		x.recordThird(&r.links[k], reply{third: l.known, voidThird: l.void})
 	}

@@ -110,6 +110,9 @@ func (x *stepper) examine(alone int, answers ...*link) {
 	default:
 		r.takeTicket(max(r.ticket, (known/rounds+1)*rounds))
 	}
+	if x.moves && x.i == 0 && !r.newHolder && r.ticket >= newGeneration {
+		return // the former holder has run out of tickets, and can only learn of the move
+	}
 	r.mode = fencing
 	if alone == nobody {
 		x.must("takes a new ticket, sends fences", nobody, 0)

@@ -74,17 +74,21 @@ func (world) Dropped(*model.Fact, string)         {}
 func newStage(t *testing.T) (s *stage, a, b, c *actor) {
 	s = &stage{t: t, actors: map[string]*actor{}}
 	for _, name := range []string{"A", "B", "C"} {
-		a := &actor{stage: s, name: name, facts: map[model.SourceID]bool{}}
-		a.Replica = New(Config{
-			Node: name, Founding: true, Store: a, Env: world{a}, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler),
-			Timing: Timing{Resend: 1, Status: 1, Silence: 50, Patience: 50, FenceOut: 1000},
-			Limits: Limits{OpenBytes: 1 << 20, QueueBytes: 1 << 20, QueueBatches: 100, Recent: 1, Barriers: 10, BarriersAtOnce: 10},
-		})
-		a.Place(Placement{Seats: [Seats]Seat{{Node: "A"}, {Node: "B"}, {Node: "C"}}})
-		s.actors[name] = a
+		s.addActor(name).Place(Placement{Seats: [Seats]Seat{{Node: "A"}, {Node: "B"}, {Node: "C"}}})
 	}
 	s.run(5)
 	return s, s.actors["A"], s.actors["B"], s.actors["C"]
+}
+
+func (s *stage) addActor(name string) *actor {
+	a := &actor{stage: s, name: name, facts: map[model.SourceID]bool{}}
+	a.Replica = New(Config{
+		Node: name, Founding: true, Store: a, Env: world{a}, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler),
+		Timing: Timing{Resend: 1, Status: 1, Silence: 50, Patience: 50, FenceOut: 1000},
+		Limits: Limits{OpenBytes: 1 << 20, QueueBytes: 1 << 20, QueueBatches: 100, Recent: 1, Barriers: 10, BarriersAtOnce: 10},
+	})
+	s.actors[name] = a
+	return a
 }
 
 // run lets ticks pass, with every message delivered and every log synced.

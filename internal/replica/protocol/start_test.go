@@ -110,3 +110,22 @@ func records(votes []byte) (all [][]byte) {
 	}
 	return all
 }
+
+// An earlier disk of the new holder may have sent C any ticket that a few restarts reach.
+func TestNewHolderThatHearsOnlyItsWitnessLeaps(t *testing.T) {
+	s, a, b, _ := newStage(t)
+	moved := a.placement
+	moved.Seats[0], moved.Former = Seat{"D", 1}, a.name
+	d := s.addActor("D")
+	for _, r := range []*actor{a, b, d} {
+		r.Place(moved)
+	}
+	for range 5 {
+		d.Tick()
+		s.run(1)
+		d.sync()
+	}
+	if d.mode != serving || d.state.ticket.incarnation < leap {
+		t.Errorf("D is in mode %d, with the ticket %v", d.mode, d.state.ticket)
+	}
+}

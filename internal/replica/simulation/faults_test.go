@@ -234,6 +234,8 @@ var faults = []func(w *world, n *node, ticks int){
 	},
 	func(w *world, n *node, _ int) { w.beginMove(w.IntN(len(w.sources)), n) },
 	(*world).loseADiskInAMove,
+	func(w *world, n *node, ticks int) { n.uninformedUntil = w.now + ticks*tick },
+	func(w *world, n *node, ticks int) { n.unsavedUntil = w.now + ticks*tick },
 	// A node is backed up at some point of a start, loses its disk, and later gets that backup back.
 	func(w *world, n *node, ticks int) {
 		w.mute(n, 8)
@@ -272,6 +274,11 @@ func (w *world) loseADiskInAMove(to *node, ticks int) {
 		}
 	}
 	w.onSwap = func(former *node) {
+		for _, n := range holders {
+			if w.chance(0.3) {
+				*pick(w, &n.uninformedUntil, &n.unsavedUntil) = w.now + w.IntN(2*ticks*tick)
+			}
+		}
 		pick(w,
 			func() { w.isolate(former, ticks, w.chance(0.5)) },
 			func() { w.cut(former, to, ticks, false) },
@@ -328,7 +335,7 @@ func (w *world) heal() {
 	w.loss, w.repeats, w.delays, w.jitter = 0, 0, 0, 0
 	clear(w.links)
 	for _, n := range w.nodes {
-		n.fuse, n.failUntil, n.slowUntil = 0, 0, 0
+		n.fuse, n.failUntil, n.slowUntil, n.uninformedUntil, n.unsavedUntil = 0, 0, 0, 0, 0
 		n.fs.SetRoom(-1)
 		n.start()
 	}

@@ -124,3 +124,48 @@ func TestNewHolderWithAFullDiskDoesNotBlockItsReplacement(t *testing.T) {
 		w.await("A does not take the seat back", a.ready)
 	})
 }
+
+// A and B exclude C, and A's seat moves on a survey from before that. If D went on with B alone, A
+// would still believe that it holds everything, and would tell B so once that is on an old disk.
+func TestFormerHolderThatExcludesAPeerLetsNoOldDiskStart(t *testing.T) {
+	ways := map[string]func(a *node){
+		"never hears of the move": func(a *node) {
+			a.uninformedUntil = never
+			a.isolate(a, never, false)
+		},
+		"restarts before it has saved the move": func(a *node) {
+			a.unsavedUntil = never
+			a.after(100*tick, func() {
+				a.uninformedUntil = never
+				a.restart(false)
+			})
+		},
+	}
+	for name, forget := range ways {
+		t.Run(name, func(t *testing.T) {
+			story(t, 40, func(w *world, a, b, c *node) {
+				d := w.nodes[3]
+				w.seatsStay = true
+				w.beginMove(0, d)
+				w.awaitCopy(d)
+				w.goOnWithout(c, a, b, 3)
+				b.backUp()
+				forget(a)
+				w.swap(w.placements()[0], 0)
+				w.pass(150)
+				d.write(0, w.readings(1))
+				w.pass(20)
+
+				clear(w.links)
+				w.isolate(d, never, false)
+				w.mayHurt(b)
+				b.rollBack()
+				b.uninformedUntil = never
+				b.start()
+				w.pass(100)
+				b.query(0, false) // any answer is checked
+				w.pass(20)
+			})
+		})
+	}
+}

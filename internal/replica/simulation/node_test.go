@@ -31,15 +31,18 @@ type node struct {
 	disk
 	backups []disk
 
-	engine      *engine.Engine
-	life        int
-	period      int  // of its clock
-	trust       bool // for the next start
-	frozenUntil int
-	slowUntil   int
-	failUntil   int
-	fuse        int // operations that change the disk before the power fails; 0 means no limit
-	dark        bool
+	engine          *engine.Engine
+	life            int
+	period          int  // of its clock
+	trust           bool // for the next start
+	applied         int  // the revision that it follows, which may not be on its disk yet
+	uninformedUntil int  // it learns of no revision
+	unsavedUntil    int  // it saves none
+	frozenUntil     int
+	slowUntil       int
+	failUntil       int
+	fuse            int // operations that change the disk before the power fails; 0 means no limit
+	dark            bool
 }
 
 var errPower = errors.New("the power is off")
@@ -90,7 +93,8 @@ func (n *node) start() {
 		n.failf("%s cannot start: %v", n.name, err)
 	default:
 		n.engine = e
-		e.SetPlacement(n.history[n.revision])
+		n.applied = n.revision
+		e.SetPlacement(n.history[n.applied])
 		n.period = tick/2 + n.IntN(tick) // clocks run at different speeds
 		n.keepTime()
 	}
@@ -140,10 +144,16 @@ func (n *node) receive(from *node, frame []byte) {
 }
 
 func (n *node) learn(revision int) {
-	if revision > n.revision {
+	if n.now < n.uninformedUntil {
+		return
+	}
+	if revision > n.applied {
 		n.tell("%s learns revision %d", n.name, revision)
-		n.revision = revision
+		n.applied = revision
 		n.engine.SetPlacement(n.history[revision])
+	}
+	if n.now >= n.unsavedUntil {
+		n.revision = n.applied
 	}
 }
 
