@@ -1,127 +1,253 @@
 package relay
 
 import (
-	"encoding/binary"
-
-	"github.com/prometheus/prometheus/model/value"
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
-// memo is what the relay remembers of a source between requests.
-type memo struct {
-	// seen is the time of the last sample, whatever became of it, and labels tells its series.
-	seen, labels int64
-	// unbroken is the time of the last sample, or zero if it was stale or refused.
-	unbroken int64
-	// contested is when two series were last seen to feed the source.
-	contested int64
-	// step is the last step, which has come repeats times in a row. pace is the last steady step.
-	step, repeats, pace int64
+// stretch is samples that follow each other without a silence. Between two stretches the archive has
+// a tail, which samples that come late can fill from either end or from the middle.
+type stretch struct {
+	// first and last are times of samples, and replica is the sender of the last.
+	first, last, replica int64
+	// epoch had taken seq readings before the slot boundary next, where the tail begins.
+	epoch, seq, next int64
+	// touched is when the stretch last grew, by the relay's clock.
+	touched int64
+	// sealed is set if the epoch's numbers are in doubt, so that only a new one can follow.
+	sealed bool
+	// torn is set if a sample after the last was not stored, so that a tail must follow.
+	torn bool
 }
 
-func (m *memo) fields() [7]*int64 {
-	return [...]*int64{&m.seen, &m.labels, &m.unbroken, &m.contested, &m.step, &m.repeats, &m.pace}
+const (
+	// A stretch is forgotten when there are maxStretches later ones, or it has not grown for
+	// stretchLife. Samples from its time are then sent in new epochs, and refused if they are stored already.
+	maxStretches = 1024
+	stretchLife  = time.Hour
+	// cheapPeriod is the finest for which the archive keeps totals ready.
+	cheapPeriod = 5000
+)
+
+// periodFor returns the period of a new source. It leaves room for jitter, and for a sender whose
+// interval is shortened while the relay's is not.
+func periodFor(interval int64) int64 {
+	return cadence.Period(interval, max(interval/6, min(interval/2, cheapPeriod)))
 }
 
-func (m *memo) load(b []byte) {
-	for _, field := range m.fields() {
-		var size int
-		*field, size = binary.Varint(b)
-		b = b[max(size, 0):]
-	}
+// feed is a source during one transaction of the spool.
+type feed struct {
+	*request
+	*delivery
+	memo
+	tx     *spool.Tx
+	source *spool.Source
 }
 
-func (m *memo) bytes() []byte {
-	b := make([]byte, 0, 40)
-	for _, field := range m.fields() {
-		b = binary.AppendVarint(b, *field)
-	}
-	return b
-}
-
-// steadySteps is how many equal steps in a row show a series' pace.
-const steadySteps = 3
-
-// joins tells whether a sample at time t follows the last one without a silence. A series that is
-// steadily faster than the stated interval is held to its own pace, or it could lose a sample
-// unnoticed.
-func (m *memo) joins(t, interval int64) bool {
-	if m.unbroken == 0 {
+// spoolDelivery takes a delivery into the spool, and tells whether sums are left waiting.
+func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (waiting bool) {
+	source, err := tx.Source(d.machine, d.rule.As, client.Duration(periodFor(r.interval)))
+	if err != nil {
+		r.reject(len(d.samples), "%w: relay fewer metrics, or share the machines among several relays", err)
 		return false
 	}
-	step := t - m.unbroken
-	usual := interval
-	if m.pace > 0 {
-		usual = min(m.pace, interval)
+	source.Interval = client.Duration(cadence.Hold(r.interval))
+	f := &feed{request: r, delivery: d, memo: loadMemo(source), tx: tx, source: source}
+	f.open()
+	if d.rule.Sum {
+		f.addUp()
+	} else {
+		f.choose()
 	}
-	if max(step-m.step, m.step-step) > step/50 {
-		m.repeats = 0
-	}
-	if m.step, m.repeats = step, min(m.repeats+1, steadySteps); m.repeats == steadySteps {
-		m.pace = step
-	}
-	return !cadence.Silent(step, usual)
+	f.close()
+	return f.waitsForTime()
 }
 
-// number takes the samples into the spool. After a silence, a new epoch begins.
-func (s *series) number(tx *spool.Tx, interval int64, count *tally) {
-	source, err := tx.Source(s.machine, s.metric, client.Duration(cadence.Period(interval, interval)))
-	if err != nil {
-		count.refuse(len(s.samples), "%w: relay fewer metrics, or share the machines among several relays", err)
+// open brings the memo into line with what the spool has learnt since it was written.
+func (f *feed) open() {
+	period := int64(f.source.Period)
+	for i := range f.stretches {
+		s := &f.stretches[i]
+		if s.sealed = s.sealed || f.source.Broken; period != f.period {
+			s.next = model.Floor(s.last, period) + period
+		}
+	}
+	f.period = period
+	// These were stamped by a clock that has been put right since.
+	if !f.isPlausible(f.newest) {
+		f.newest = 0
+	}
+}
+
+// close stores the memo, and gives the spool the source's newest numbers.
+func (f *feed) close() {
+	for len(f.stretches) > maxStretches ||
+		len(f.stretches) > 1 && f.now-max(f.stretches[0].touched, f.stretches[1].touched) > stretchLife.Milliseconds() {
+		f.stretches = f.stretches[1:]
+	}
+	if n := len(f.stretches); n > 0 {
+		newest := f.stretches[n-1]
+		f.source.Epoch, f.source.Seq, f.source.Next, f.source.Broken = newest.epoch, newest.seq, newest.next, false
+	} else {
+		// An epoch with no reading has the source declared, as one tail.
+		due := f.due
+		if i := slices.IndexFunc(f.samples, func(s sample) bool { return !s.isStale() }); i >= 0 {
+			due = min(cmp.Or(due, math.MaxInt64), f.samples[i].time)
+		}
+		if due != 0 {
+			f.tx.Restart(f.source, due)
+		}
+		if f.due != 0 { // or the spool would take it for idle
+			f.tx.Restart(f.source, f.now)
+		}
+	}
+	f.source.Memo = f.bytes()
+}
+
+func (f *feed) slot(t int64) int64 { return model.Floor(t, f.period) }
+
+// around returns where a stretch that begins at t belongs, and the stretches before and after that place.
+func (f *feed) around(t int64) (at int, left, right *stretch) {
+	at = sort.Search(len(f.stretches), func(i int) bool { return f.stretches[i].first > t })
+	if at > 0 {
+		left = &f.stretches[at-1]
+	}
+	if at < len(f.stretches) {
+		right = &f.stretches[at]
+	}
+	return at, left, right
+}
+
+// covers tells whether time t lies in a stretch, or within a margin of one.
+func (f *feed) covers(t, margin int64) bool {
+	_, left, right := f.around(t)
+	return left != nil && t <= left.last+margin || right != nil && t >= right.first-margin
+}
+
+// joins tells whether nothing was due between two samples. A pause must not outlast the hold, or it
+// would say that the machine was off.
+func (f *feed) joins(from, to int64) bool {
+	return !cadence.Silent(to-from, f.pace.Pace(f.interval)) && f.slot(to) <= f.standsUntil(from)
+}
+
+func (f *feed) standsUntil(t int64) int64 {
+	if f.source.Hold == 0 {
+		return model.Forever
+	}
+	return f.slot(t) + int64(f.source.Hold)
+}
+
+// lose leaves a sample out, and sees to it that a tail shows where it was.
+func (f *feed) lose(s sample, format string, args ...any) {
+	if _, left, _ := f.around(s.time); left != nil && (s.time <= left.last || f.joins(left.last, s.time)) {
+		left.torn = true
+	}
+	f.refuse(format, append([]any{f.rule.Name, f.machine}, args...)...)
+}
+
+// put numbers a sample, wherever in time it lies. crowded is set if another is known to share its slot.
+func (f *feed) put(s sample, crowded bool) {
+	at, left, right := f.around(s.time)
+	pace, slot := f.pace.Pace(f.interval), f.slot(s.time)
+	switch {
+	case left != nil && left.replica != s.replica && (s.time-left.last <= pace/2 || s.time < left.next),
+		right != nil && right.replica != s.replica && right.first-s.time <= pace/2:
+		f.count(spare)
+		return
+	case left != nil && s.time <= left.last:
+		f.count(old)
 		return
 	}
-	var m memo
-	m.load(source.Memo)
-	for i, sample := range s.samples {
-		t, labels := sample.time, int64(sample.labels)
-		if value.IsStaleNaN(sample.value) {
-			// The scrape failed or the target has gone: nobody knows what the machine did next.
-			if count.samples[stale]++; labels == m.labels && t > m.seen {
-				m.unbroken = 0
-			}
-			continue
-		}
-		if s.rivalFollows(i, interval) || m.seen != 0 && labels != m.labels && max(t-m.seen, m.seen-t) <= interval/2 {
-			m.contested = max(m.contested, t)
-		} else if t <= m.seen {
-			count.samples[old]++
-			continue
-		}
-		m.seen, m.labels = max(m.seen, t), labels
-		if m.contested != 0 && !cadence.Silent(t-m.contested, interval) {
-			m.unbroken = 0
-			count.refuse(1, "several series give %s of %s: relay a recording rule that leaves one series for each machine", s.metric, s.machine)
-			continue
-		}
-		joined := m.joins(t, interval)
-		if m.unbroken = t; !joined && m.repeats == steadySteps && cadence.Silent(m.pace, interval) {
-			count.slowPace = client.Duration(m.pace)
-		}
-		switch {
-		case t < source.Next:
-			m.unbroken = 0
-			count.refuse(1, "%s of %s has two samples in one slot of %v, its declared period: --interval must be the scrape interval", s.metric, s.machine, source.Period)
-			continue
-		case !joined:
-			tx.Restart(source, t)
-		case source.Broken:
-			tx.Restart(source, source.Next)
-		}
-		if tx.Take(source, t, sample.value) == nil {
-			count.samples[taken]++
-		}
+	step := f.follow(s)
+	// One sample of several in a slot would pass for all of them, so such slots stay unknown.
+	if crowded || 10*min(step, f.interval) < 9*f.period || left != nil && slot < left.next || right != nil && slot >= f.slot(right.first) {
+		f.lose(s, "%s of %s has several samples in a slot of %v, its declared period: --interval must be the scrape interval, "+
+			"and a pair of senders needs a --replica-label", f.source.Period)
+		return
 	}
-	source.Memo = m.bytes()
+	if left != nil && left.torn && slot == left.next {
+		f.lose(s, "%s of %s lost a sample, and the next slot is left unknown to show it")
+		return
+	}
+	this := left
+	if left == nil || left.torn || !f.joins(left.last, s.time) {
+		if left != nil {
+			f.vouch(left, slot)
+		}
+		f.stretches = slices.Insert(f.stretches, at, stretch{first: s.time, epoch: slot, next: slot})
+		this, at = &f.stretches[at], at+1
+	}
+	f.extend(this, s)
+	if at < len(f.stretches) && f.joins(s.time, f.stretches[at].first) {
+		f.mark(this, f.slot(f.stretches[at].first))
+		f.stretches[at].first, f.stretches[at].touched = this.first, f.now
+		f.stretches = slices.Delete(f.stretches, at-1, at)
+	}
 }
 
-// rivalFollows tells whether sample i is closely followed by one of another series.
-func (s *series) rivalFollows(i int, interval int64) bool {
-	if i+1 == len(s.samples) {
-		return false
+// follow learns the pace from a sample, and returns its step from the one before, if that is known.
+func (f *feed) follow(s sample) (step int64) {
+	step = math.MaxInt64
+	if s.time <= f.newest {
+		return step
 	}
-	this, next := s.samples[i], s.samples[i+1]
-	return next.labels != this.labels && next.time-this.time <= interval/2 && !value.IsStaleNaN(next.value)
+	if f.newest != 0 && s.replica == f.newestReplica {
+		step = s.time - f.newest
+		f.pace.Observe(step)
+	}
+	if f.newest, f.newestReplica = s.time, s.replica; cadence.Silent(f.pace.Steady, f.interval) {
+		f.slowPace = client.Duration(f.pace.Steady)
+	}
+	return step
+}
+
+// extend gives a sample the next number of a stretch. A value that is not finite shows as a gap.
+func (f *feed) extend(this *stretch, s sample) {
+	if this.sealed {
+		this.epoch, this.seq, this.sealed = this.next, 0, false
+	}
+	if start := f.source.Start; this.epoch < start && s.time >= start { // the archive takes no epoch from before the start
+		this.epoch, this.seq = max(start, this.next), 0
+		this.next = this.epoch
+	}
+	slot := f.slot(s.time)
+	if math.IsNaN(s.value) || math.IsInf(s.value, 0) {
+		f.mark(this, slot) // keep the gap to its own slot
+		this.seq++
+		f.mark(this, slot+f.period)
+	} else {
+		this.seq, this.next = this.seq+1, slot+f.period
+		f.tx.Put(f.source, this.epoch, this.seq, s.time, s.value)
+	}
+	this.last, this.replica, this.touched = s.time, s.replica, f.now
+	f.count(taken)
+}
+
+// mark says that a stretch took nothing more before a slot boundary.
+func (f *feed) mark(s *stretch, through int64) {
+	if through > s.next {
+		s.next = through
+		f.tx.Put(f.source, s.epoch, s.seq, through, math.NaN())
+	}
+}
+
+// vouch shortens the tail between a stretch and a later slot, to begin when the next sample was due.
+// It leaves room for jitter: little if the pace is steady.
+func (f *feed) vouch(s *stretch, slot int64) {
+	if s.torn || s.sealed {
+		return
+	}
+	quiet := f.pace.Pace(f.interval) / 2
+	if f.pace.Steady != 0 {
+		quiet = f.pace.Pace(f.interval) * 9 / 10
+	}
+	f.mark(s, min(f.slot(s.last+quiet), slot-f.period, f.standsUntil(s.last)))
 }

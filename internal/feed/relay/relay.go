@@ -1,85 +1,140 @@
-// Package relay takes Prometheus remote write (version 1.0), and numbers the samples into a spool.
+// Package relay takes Prometheus remote write, and numbers the samples into a spool.
 //
-// A request is answered with 204 once its samples are durable, with 400 if some can never be
-// taken (the others are), and with 503 if it should be sent again.
+// A request is decoded (decode.go) and sorted by source (series.go). A source then takes one series
+// (choice.go) or the sum of several (sum.go), and numbers its samples in whatever order they come
+// (number.go). The reply waits until all of that is durable. A sample that cannot be stored leaves a
+// hole, and its reason goes to the log.
 package relay
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
-	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"mime"
+	"net"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 // Config says which samples a relay takes, and from whom.
 type Config struct {
-	// Metrics maps the names that the sender uses to the archive's. Other series are ignored.
-	Metrics map[string]string
+	// Rules choose the series to pass on. Others are ignored.
+	Rules []Rule
 	// MachineLabel names the label that tells the machine.
 	MachineLabel string
+	// ReplicaLabels name the labels that tell apart senders which scrape the same targets.
+	ReplicaLabels []string
 	// Interval is the usual time between a series' samples, unless a request's URL gives another.
 	Interval client.Duration
-	// Secret, if set, must come with each request as a bearer token.
-	Secret string
+	// Secret, if set, returns what must come with each request as a bearer token.
+	Secret func() string
 	Spool  *spool.Spool
 	Log    *slog.Logger
+	// Now is the clock. The default is [time.Now].
+	Now func() time.Time
 }
 
 const (
 	// WritePath is where samples are posted.
 	WritePath = "/api/v1/write"
-	// maxBody limits a request, packed and unpacked. Senders' requests are a few hundred kB.
-	maxBody = 32 << 20
 	// maxRequests is how many are read at once. Others wait on their connections.
 	maxRequests = 16
 )
 
-type relay struct {
+// Relay is the handler of a relay. It also serves its own figures at /metrics.
+type Relay struct {
 	Config
-	turns    chan struct{}
-	samples  *prometheus.CounterVec
-	warnSlow rate.Sometimes
+	http.Handler
+	rulesByName map[string][]*Rule
+	turns       chan struct{}
+	outcomes    *prometheus.CounterVec
+	targets     targets
+	watch       watch
+	// warnings holds a [rate.Sometimes] for each kind of warning.
+	warnings sync.Map
+	// settling holds the interval of each source with a sum that waits only for time to pass.
+	settling sync.Map
 }
 
-// New returns the handler of a relay. It also serves the relay's own figures at /metrics.
-func New(cfg Config) http.Handler {
-	r := &relay{Config: cfg, turns: make(chan struct{}, maxRequests), warnSlow: rate.Sometimes{Interval: time.Minute}}
-	r.samples = prometheus.NewCounterVec(prometheus.CounterOpts{
+// New returns a relay. Call [Relay.Run] while it serves.
+func New(cfg Config) *Relay {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
+	r.watch = watch{unmatched: map[*Rule]bool{}, names: map[string]bool{}, began: cfg.Now().UnixMilli()}
+	r.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_relay_samples_total", Help: "Samples received, by what became of them.",
 	}, []string{"outcome"})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(r.samples,
+	registry.MustRegister(r.outcomes,
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "lacuna_spool_bytes", Help: "Bytes of readings that wait to be saved."},
 			func() float64 { waiting, _ := cfg.Spool.Status(); return float64(waiting) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "lacuna_spool_dropped_total", Help: "Readings that left the spool without being saved."},
 			func() float64 { _, dropped := cfg.Spool.Status(); return float64(dropped) }))
+	for i := range r.Rules {
+		rule := &r.Rules[i]
+		r.rulesByName[rule.Name], r.watch.unmatched[rule] = append(r.rulesByName[rule.Name], rule), true
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "lacuna_relay_unmatched", Help: "1 if no series has matched a relayed metric since the start.",
+			ConstLabels: prometheus.Labels{"metric": rule.As},
+		}, func() float64 { return float64(one(r.watch.isUnmatched(rule))) }))
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+WritePath, r.write)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	return r.guard(mux)
+	r.Handler = r.guard(mux)
+	return r
+}
+
+// Run does what must be done even if no request comes, until ctx ends.
+func (r *Relay) Run(ctx context.Context) {
+	for sleep.For(ctx, time.Second) == nil {
+		r.tick()
+	}
+}
+
+// tick numbers the sums that have settled, and warns of rules that match nothing.
+func (r *Relay) tick() {
+	now := r.Now().UnixMilli()
+	byInterval := map[int64][]*delivery{}
+	for source, interval := range r.settling.Range {
+		byInterval[interval.(int64)] = append(byInterval[interval.(int64)], &delivery{key: source.(key)})
+	}
+	for interval, deliveries := range byInterval {
+		req := &request{Relay: r, now: now, interval: interval, deliveries: deliveries}
+		if err := req.store(); err != nil {
+			r.warn("spool", "sums wait, because the spool cannot be written", "error", err)
+		}
+	}
+	r.watch.warn(r.Log, now, int64(r.Interval))
+}
+
+// warn logs a message, but at most one of a kind in a minute.
+func (r *Relay) warn(kind, message string, args ...any) {
+	limit, _ := r.warnings.LoadOrStore(kind, &rate.Sometimes{Interval: time.Minute})
+	limit.(*rate.Sometimes).Do(func() { r.Log.Warn(message, args...) })
 }
 
 // guard keeps out requests without the secret, and those that a web page makes through a browser.
-func (r *relay) guard(next http.Handler) http.Handler {
-	want := sha256.Sum256([]byte(r.Secret))
+func (r *Relay) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		got := sha256.Sum256([]byte(strings.TrimPrefix(req.Header.Get("Authorization"), "Bearer ")))
 		switch {
-		case r.Secret != "" && subtle.ConstantTimeCompare(got[:], want[:]) != 1:
+		case r.Secret != nil && !presents(req, r.Secret()):
+			r.warn("secret", "a sender has the wrong secret, and may drop what it sent", "from", req.RemoteAddr)
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			http.Error(w, "send the content of the relay's --secret-file as a bearer token", http.StatusUnauthorized)
 		case req.Header.Get("Origin") != "":
@@ -90,7 +145,13 @@ func (r *relay) guard(next http.Handler) http.Handler {
 	})
 }
 
-func (r *relay) write(w http.ResponseWriter, req *http.Request) {
+func presents(req *http.Request, secret string) bool {
+	got := sha256.Sum256([]byte(strings.TrimPrefix(req.Header.Get("Authorization"), "Bearer ")))
+	want := sha256.Sum256([]byte(secret))
+	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
+}
+
+func (r *Relay) write(w http.ResponseWriter, req *http.Request) {
 	select {
 	case r.turns <- struct{}{}:
 		defer func() { <-r.turns }()
@@ -101,51 +162,72 @@ func (r *relay) write(w http.ResponseWriter, req *http.Request) {
 	}
 	w.Header().Set("X-Prometheus-Remote-Write-Version", "0.1.0")
 	if status, err := r.receive(w, req); err != nil {
+		r.warn(strconv.Itoa(status), "a request was refused", "from", req.RemoteAddr, "status", status, "error", err)
 		http.Error(w, err.Error(), status)
 		return
 	}
 	w.WriteHeader(http.StatusNoContent)
 }
 
-func (r *relay) receive(w http.ResponseWriter, req *http.Request) (status int, err error) {
+func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, err error) {
 	interval, err := r.intervalOf(req)
 	if err != nil {
 		return http.StatusBadRequest, err
 	}
-	body, status, err := unpack(w, req)
+	body, decode, status, err := unpack(w, req)
 	if err != nil {
 		return status, err
 	}
-	var count tally
-	series, err := r.selectSeries(body, &count)
-	if err != nil {
+	sender, _, _ := net.SplitHostPort(req.RemoteAddr)
+	in := &request{Relay: r, now: r.Now().UnixMilli(), interval: int64(interval), sender: sender}
+	if err := in.read(body, decode); err != nil {
 		return http.StatusBadRequest, fmt.Errorf("the body is not a remote write request: %w", err)
 	}
-	err = r.Spool.Update(func(tx *spool.Tx) {
-		for _, one := range series {
-			one.number(tx, int64(interval), &count)
-		}
-	})
-	if err != nil {
-		r.Log.Error("asking the sender to try again", "error", err)
-		// Not 429, which senders may give up on.
-		return http.StatusServiceUnavailable, err
+	if err := in.store(); err != nil {
+		return http.StatusServiceUnavailable, err // not 429, which senders may give up on
 	}
-	if count.slowPace > 0 {
-		r.warnSlow.Do(func() {
-			r.Log.Warn("a series is slower than --interval, so all between its samples is unknown: give the scrape interval", "interval", interval, "seen", count.slowPace)
-		})
+	r.watch.warn(r.Log, in.now, in.interval)
+	// Telegraf sends a batch again after any error, for ever, and holds up all that is behind it. So an
+	// error is only for a request with nothing of use in it, and never for Telegraf.
+	usable := slices.ContainsFunc(in.deliveries, func(d *delivery) bool { return len(d.samples) > 0 })
+	if in.rejected > 0 && !usable && !strings.HasPrefix(req.UserAgent(), "Telegraf") {
+		return http.StatusBadRequest, fmt.Errorf("%d samples were refused; the first: %w", in.rejected, in.rejection)
 	}
-	for outcome, n := range count.samples {
-		r.samples.WithLabelValues(outcomeNames[outcome]).Add(float64(n))
-	}
-	if count.reason != nil {
-		return http.StatusBadRequest, fmt.Errorf("%d samples were refused, and the others taken; the first: %w", count.samples[refused], count.reason)
+	// A sender of version 2.0 takes a success without these for a receiver that did not understand it.
+	for what, n := range map[string]int{"Samples": in.sent.samples, "Histograms": in.sent.histograms, "Exemplars": in.sent.exemplars} {
+		w.Header().Set("X-Prometheus-Remote-Write-"+what+"-Written", strconv.Itoa(n))
 	}
 	return 0, nil
 }
 
-func (r *relay) intervalOf(req *http.Request) (client.Duration, error) {
+// store makes the deliveries durable, and reports what became of their samples.
+func (r *request) store() error {
+	err := r.Spool.Update(func(tx *spool.Tx) {
+		for _, d := range r.deliveries {
+			if r.spoolDelivery(tx, d) {
+				r.settling.Store(d.key, r.interval)
+			} else if d.rule.Sum {
+				r.settling.Delete(d.key)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if r.slowPace > 0 {
+		r.warn("slow", "a series is slower than --interval, so all between its samples is unknown: give the scrape interval",
+			"interval", client.Duration(r.interval), "seen", r.slowPace)
+	}
+	for kind, reason := range r.reasons {
+		r.warn(kind, "samples are not stored", "reason", reason)
+	}
+	for outcome, n := range r.counts {
+		r.outcomes.WithLabelValues(outcomeNames[outcome]).Add(float64(n))
+	}
+	return nil
+}
+
+func (r *Relay) intervalOf(req *http.Request) (client.Duration, error) {
 	params := req.URL.Query()
 	if err := client.CheckParameters(params, "interval"); err != nil || !params.Has("interval") {
 		return r.Interval, err
@@ -163,58 +245,4 @@ func CheckInterval(interval client.Duration) error {
 		return fmt.Errorf("the interval is %v: give the scrape interval, from 10ms to 1d", interval)
 	}
 	return nil
-}
-
-// unpack returns the protobuf message in a request.
-func unpack(w http.ResponseWriter, req *http.Request) (body []byte, status int, err error) {
-	// Senders of later versions, and of other encodings, fall back when they get 415.
-	kind, params, _ := mime.ParseMediaType(req.Header.Get("Content-Type"))
-	if kind != "application/x-protobuf" || params["proto"] != "" && params["proto"] != "prometheus.WriteRequest" ||
-		req.Header.Get("Content-Encoding") != "snappy" {
-		return nil, http.StatusUnsupportedMediaType,
-			errors.New("send remote write 1.0: a prometheus.WriteRequest, with Content-Type: application/x-protobuf and Content-Encoding: snappy")
-	}
-	tooLarge := fmt.Errorf("the request is over %d MiB: lower max_samples_per_send", maxBody>>20)
-	packed, err := io.ReadAll(http.MaxBytesReader(w, req.Body, maxBody))
-	if limit := (*http.MaxBytesError)(nil); errors.As(err, &limit) {
-		return nil, http.StatusRequestEntityTooLarge, tooLarge
-	} else if err != nil {
-		return nil, http.StatusServiceUnavailable, fmt.Errorf("reading the request: %w", err)
-	}
-	if size, err := snappy.DecodedLen(packed); err == nil && size > maxBody {
-		return nil, http.StatusRequestEntityTooLarge, tooLarge
-	}
-	if body, err = snappy.Decode(nil, packed); err != nil {
-		return nil, http.StatusBadRequest, fmt.Errorf("the body is not in Snappy's block format: %w", err)
-	}
-	return body, 0, nil
-}
-
-// outcome is what became of a sample.
-type outcome int
-
-const (
-	taken outcome = iota
-	// ignored samples belong to a metric that is not relayed.
-	ignored
-	stale
-	// old samples are no later than one already taken, as in a retry.
-	old
-	refused
-)
-
-var outcomeNames = [...]string{"taken", "ignored", "stale", "old", "refused"}
-
-// tally counts the outcomes of a request, and keeps the reason for its first refusal.
-type tally struct {
-	samples [len(outcomeNames)]int
-	reason  error
-	// slowPace is the step of a series that is steadily slower than the interval, if there is one.
-	slowPace client.Duration
-}
-
-func (t *tally) refuse(n int, format string, args ...any) {
-	if t.samples[refused] += n; t.reason == nil && n > 0 {
-		t.reason = fmt.Errorf(format, args...)
-	}
 }

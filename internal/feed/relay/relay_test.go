@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
@@ -34,17 +36,55 @@ type site struct {
 	cluster *nodetest.Cluster
 	link    feedtest.Link
 	dir     string
-	handler http.Handler
+	handler *Relay
 	origin  int64
+	// rule is the text of --metric, and ahead how far the relay's clock is.
+	rule  string
+	ahead time.Duration
 }
 
 func (s *site) start() {
 	s.Forwarder = feedtest.Forward(s.t, spool.Config{Dir: s.dir}, s.link.Client(s.t, s.cluster.URLs()))
-	s.handler = New(config(s.t, s.Spool))
+	cfg := config(s.t, s.Spool)
+	cfg.Now = func() time.Time { return time.Now().Add(s.ahead) }
+	if s.rule != "" {
+		rule, err := ParseRule(s.rule + ",as=load")
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		cfg.Rules = []Rule{rule}
+	}
+	s.handler = New(cfg)
+}
+
+// restart starts the relay again, with another --metric.
+func (s *site) restart(rule string) {
+	s.Stop()
+	s.rule = rule
+	s.start()
+}
+
+// wait lets time pass for the relay.
+func (s *site) wait(d time.Duration) {
+	s.ahead += d
+	s.handler.tick()
+}
+
+func label(name, value string) prompb.Label { return prompb.Label{Name: name, Value: value} }
+
+// later moves the samples of a series.
+func later(ms int64, ts prompb.TimeSeries) prompb.TimeSeries {
+	for i := range ts.Samples {
+		ts.Samples[i].Timestamp += ms
+	}
+	return ts
 }
 
 func config(t testing.TB, s *spool.Spool) Config {
-	return Config{Metrics: map[string]string{"node_load1": "load"}, MachineLabel: "instance", Interval: interval, Spool: s, Log: feedtest.Log(t)}
+	return Config{
+		Rules: []Rule{{Name: "node_load1", As: "load"}}, MachineLabel: "instance", ReplicaLabels: []string{"replica"},
+		Interval: interval, Spool: s, Log: feedtest.Log(t),
+	}
 }
 
 // series has a sample for each character, from a slot on: a digit is its value, s is a stale
@@ -66,7 +106,7 @@ func (s *site) series(slot int64, values string, labels ...prompb.Label) prompb.
 	return ts
 }
 
-func request(series ...prompb.TimeSeries) *http.Request {
+func post(series ...prompb.TimeSeries) *http.Request {
 	body, _ := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 	return rawRequest(snappy.Encode(nil, body))
 }
@@ -88,7 +128,7 @@ func expectReply(t *testing.T, handler http.Handler, r *http.Request, status int
 
 func (s *site) send(series ...prompb.TimeSeries) {
 	s.t.Helper()
-	expectReply(s.t, s.handler, request(series...), http.StatusNoContent, "")
+	expectReply(s.t, s.handler, post(series...), http.StatusNoContent, "")
 }
 
 func (s *site) expect(picture string) {
@@ -100,6 +140,33 @@ func (s *site) expect(picture string) {
 func (s *site) held(slots int64) *client.SourceReadings {
 	s.Drained()
 	return feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin, s.origin+slots*interval)
+}
+
+// expectComplete checks that there is no hole from the sample in one slot to that in another.
+func (s *site) expectComplete(from, to int64) {
+	s.t.Helper()
+	s.Drained()
+	held := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+from*interval+4000, s.origin+to*interval+4000)
+	if held.Missing != 0 {
+		s.t.Errorf("from %d to %d: %+v", from, to, held.Report)
+	}
+}
+
+func (s *site) declare(stream client.Stream) {
+	_, err := s.cluster.Client().Declare(s.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: s.t.Name(), Site: "ayr", Start: &s.origin, Streams: map[string]client.Stream{"load": stream}},
+	}})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) isDeclared(machine string) bool {
+	return feedtest.Held(s.t, s.cluster.Client(), machine, "load", s.origin, s.origin+1) != nil
+}
+
+func (s *site) awaitDeclaration(machine string) {
+	waittest.Eventually(s.t, "the declaration of "+machine, func() bool { return s.isDeclared(machine) })
 }
 
 var stories = map[string]func(*site){
@@ -127,6 +194,93 @@ var stories = map[string]func(*site){
 			s.t.Errorf("got %+v, want no hole", held.Report)
 		}
 	},
+	"samples may come in any order, and twice": func(s *site) {
+		const whole = "123456789  123n56789 12345678"
+		random := rand.New(rand.NewPCG(9, 10))
+		for n, i := range slices.Concat(random.Perm(len(whole)), random.Perm(len(whole))) {
+			if s.send(s.series(int64(i), whole[i:i+1])); n == 10 {
+				s.restart("")
+			}
+		}
+		s.expect("123456789??123#56789?12345678?")
+		for _, known := range [][2]int64{{0, 8}, {11, 13}, {15, 19}, {21, 28}} {
+			s.expectComplete(known[0], known[1])
+		}
+	},
+	"a silence is unknown from when a sample was due": func(s *site) {
+		s.send(s.series(0, "12345 6"))
+		if held := s.held(6); len(held.Tails) != 1 || held.Tails[0].From != s.origin+5*interval {
+			s.t.Errorf("got %+v", held.Report)
+		}
+	},
+	"a sender that speeds up is followed": func(s *site) {
+		fast := s.series(4, "")
+		for _, i := range []int64{0, 1, 2, 3, 4, 6, 7} {
+			fast.Samples = append(fast.Samples, prompb.Sample{Timestamp: s.origin + 4*interval + i*interval/5, Value: 5})
+		}
+		s.send(s.series(0, "1234"), fast)
+		s.Drained()
+		feedtest.Expect(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+4*interval, interval/5, "55555?55?")
+	},
+	"a slot with two samples stays unknown": func(s *site) {
+		s.send(s.series(0, "123"), later(500, s.series(1, "9")))
+		s.send(later(500, s.series(2, "9")))
+		s.send(s.series(3, "4"))
+		s.expect("1?34?")
+		if between := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+2*interval, s.origin+3*interval); between.InTail == 0 {
+			s.t.Errorf("no hole shows the sample that came too late to keep its slot open: %+v", between.Report)
+		}
+	},
+	"a source that is too coarse for the sender is never complete": func(s *site) {
+		s.declare(client.Stream{Period: 3 * interval})
+		for i, c := range "119119119" {
+			s.send(s.series(int64(i), string(c)))
+			s.Drained()
+		}
+		feedtest.Expect(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+3*interval, interval, "??????")
+	},
+	"no pause outlasts the declared hold": func(s *site) {
+		s.declare(client.Stream{Period: interval / 3, Hold: interval / 3})
+		s.send(s.series(0, "1"))
+		s.Drained()
+		s.send(s.series(1, "23"))
+		s.Drained()
+		feedtest.Expect(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin, interval/3, "1??2??3?")
+	},
+	"a new source has a hold that spans any step short of a silence": func(s *site) {
+		s.send(s.series(0, "1"))
+		s.Drained()
+		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
+		if err != nil || listing.Machines[0].Streams["load"].Hold != interval*3/2 {
+			s.t.Errorf("got %+v, %v", listing, err)
+		}
+	},
+	"a clock that was a year ahead costs only that time": func(s *site) {
+		s.send(s.series(0, "12"))
+		s.Drained()
+		s.ahead = 365 * 24 * time.Hour
+		s.send(later(s.ahead.Milliseconds(), s.series(2, "99")))
+		s.ahead = 0
+		s.send(s.series(4, "34"))
+		s.expect("12??34?")
+	},
+	"a sender whose clock is always ahead shows as a hole": func(s *site) {
+		expectReply(s.t, s.handler, post(s.series(1000, "9")), http.StatusBadRequest, "ahead")
+		s.awaitDeclaration(s.t.Name())
+	},
+	"version 2.0 is taken": func(s *site) {
+		body, _ := (&writev2.Request{
+			Symbols:    []string{"", "__name__", "node_load1", "instance", s.t.Name()},
+			Timeseries: []writev2.TimeSeries{{LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Timestamp: s.origin, Value: 7}}}},
+		}).Marshal()
+		expectReply(s.t, s.handler, rawRequest(snappy.Encode(nil, body)), http.StatusBadRequest, "Content-Type")
+		r, reply := rawRequest(snappy.Encode(nil, body)), httptest.NewRecorder()
+		r.Header.Set("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request")
+		if s.handler.ServeHTTP(reply, r); reply.Header().Get("X-Prometheus-Remote-Write-Samples-Written") != "1" {
+			s.t.Errorf("got %+v", reply)
+		}
+		s.expect("7?")
+	},
 	"jitter costs no reading and invents no hole": func(s *site) {
 		ts := s.series(0, strings.Repeat("1", 200))
 		random := rand.New(rand.NewPCG(5, 6))
@@ -140,7 +294,7 @@ var stories = map[string]func(*site){
 		}
 	},
 	"a series faster than the interval is held to its own pace": func(s *site) {
-		r := request(s.series(0, "12345 6"))
+		r := post(s.series(0, "12345 6"))
 		r.URL.RawQuery = "interval=1m"
 		expectReply(s.t, s.handler, r, http.StatusNoContent, "")
 		s.expect("12345?6?")
@@ -158,22 +312,17 @@ var stories = map[string]func(*site){
 		s.send(s.series(5, "67"))
 		s.expect("1234567?")
 	},
-	"series are never mixed": func(s *site) {
-		cpu := func(n string) prompb.Label { return prompb.Label{Name: "cpu", Value: n} }
-		s.send(s.series(0, "12", cpu("0")))
-		expectReply(s.t, s.handler, request(s.series(2, "88", cpu("0")), s.series(2, "99", cpu("1"))), http.StatusBadRequest, "several series")
-		expectReply(s.t, s.handler, request(s.series(4, "8", cpu("0"))), http.StatusBadRequest, "several series")
-		s.send(s.series(5, "3", cpu("0")))
-		// One series may take over from another, as when a job is renamed.
-		s.send(s.series(6, "s", cpu("0")), s.series(6, "45", cpu("all")))
-		s.expect("12???345?")
-	},
 	"bad samples do not cost the good ones": func(s *site) {
 		seconds, future, nameless, other := s.series(0, "9"), s.series(1000, "9"), s.series(0, "9"), s.series(0, "9")
 		seconds.Samples[0].Timestamp /= 1000
 		nameless.Labels = nameless.Labels[:1]
 		other.Labels[0].Value = "node_load5"
-		expectReply(s.t, s.handler, request(seconds, future, nameless, other, s.series(0, "12")), http.StatusBadRequest, "3 samples were refused")
+		s.send(seconds, future, nameless, other, s.series(0, "12"))
+		expectReply(s.t, s.handler, httptest.NewRequest(http.MethodGet, "/metrics", nil), http.StatusOK, `{outcome="refused"} 3`)
+		expectReply(s.t, s.handler, post(seconds, future, nameless), http.StatusBadRequest, "3 samples were refused")
+		fromTelegraf := post(nameless)
+		fromTelegraf.Header.Set("User-Agent", "Telegraf/1.39.3")
+		expectReply(s.t, s.handler, fromTelegraf, http.StatusNoContent, "")
 		s.expect("12?")
 		expectReply(s.t, s.handler, httptest.NewRequest(http.MethodGet, "/metrics", nil), http.StatusOK, `{outcome="ignored"} 1`)
 	},
@@ -201,7 +350,9 @@ var stories = map[string]func(*site){
 
 func TestStories(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
-	for name, story := range stories {
+	all := maps.Clone(stories)
+	maps.Copy(all, storiesOfSeveralSeries)
+	for name, story := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := &site{t: t, cluster: cluster, dir: t.TempDir(), origin: model.Floor(time.Now().UnixMilli()-3*model.Hour, model.Hour)}
@@ -264,23 +415,23 @@ func TestStatusCodes(t *testing.T) {
 	cfg := config(t, openSpool(t))
 	handler := New(cfg)
 	good := (&site{t: t, origin: time.Now().UnixMilli()}).series(0, "1")
-	with := func(name, text string) *http.Request { r := request(good); r.Header.Set(name, text); return r }
-	expectReply(t, handler, request(), http.StatusNoContent, "")
+	with := func(name, text string) *http.Request { r := post(good); r.Header.Set(name, text); return r }
+	expectReply(t, handler, post(), http.StatusNoContent, "")
 	expectReply(t, handler, rawRequest([]byte("not snappy")), http.StatusBadRequest, "Snappy")
 	expectReply(t, handler, rawRequest(snappy.Encode(nil, []byte{0x0a, 0x7f})), http.StatusBadRequest, "not a remote write request")
 	expectReply(t, handler, rawRequest([]byte{0xff, 0xff, 0xff, 0x7f}), http.StatusRequestEntityTooLarge, "32 MiB")
 	expectReply(t, handler, rawRequest(make([]byte, maxBody+1)), http.StatusRequestEntityTooLarge, "32 MiB")
-	expectReply(t, handler, with("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request"), http.StatusUnsupportedMediaType, "1.0")
+	expectReply(t, handler, with("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request"), http.StatusUnsupportedMediaType, "2.0")
 	expectReply(t, handler, with("Content-Encoding", "zstd"), http.StatusUnsupportedMediaType, "snappy")
 	expectReply(t, handler, with("Origin", "https://example.com"), http.StatusForbidden, "web pages")
 
-	cfg.Secret = "open sesame, open sesame"
-	expectReply(t, New(cfg), request(good), http.StatusUnauthorized, "bearer")
+	cfg.Secret = func() string { return "open sesame, open sesame" }
+	expectReply(t, New(cfg), post(good), http.StatusUnauthorized, "bearer")
 	expectReply(t, New(cfg), with("Authorization", "Bearer open"), http.StatusUnauthorized, "bearer")
-	expectReply(t, New(cfg), with("Authorization", "Bearer "+cfg.Secret), http.StatusNoContent, "")
+	expectReply(t, New(cfg), with("Authorization", "Bearer "+cfg.Secret()), http.StatusNoContent, "")
 
 	cfg.Spool.Close()
-	expectReply(t, handler, request(good), http.StatusServiceUnavailable, "spool")
+	expectReply(t, handler, post(good), http.StatusServiceUnavailable, "spool")
 }
 
 func FuzzSelectSeries(f *testing.F) {
@@ -289,19 +440,22 @@ func FuzzSelectSeries(f *testing.F) {
 		Samples: []prompb.Sample{{Timestamp: 1_700_000_000_000, Value: 1}},
 	}}}).Marshal()
 	f.Add(seed)
-	r := &relay{Config: config(f, nil)}
+	relay := New(config(f, nil))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		selected, _ := r.selectSeries(body, &tally{})
-		for _, one := range selected {
-			if one.machine == "" || one.metric != "load" || one.samples[0].time < earliestTime {
-				t.Errorf("selected %+v", one)
+		for _, decode := range decoders {
+			r := &request{Relay: relay, now: time.Now().UnixMilli(), interval: interval}
+			_ = r.read(body, decode)
+			for _, d := range r.deliveries {
+				if d.machine == "" || len(d.samples) > 0 && d.samples[0].time < earliestTime {
+					t.Errorf("selected %+v", d)
+				}
 			}
 		}
 	})
 }
 
 func TestARequestThatIsGivenUpIsNeverAcknowledged(t *testing.T) {
-	handler := New(Config{})
+	handler := New(Config{Log: feedtest.Log(t)})
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for range 50 { // it may or may not get its turn

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -46,7 +47,7 @@ func TestRealPrometheus(t *testing.T) {
 
 func TestRealVmagent(t *testing.T) {
 	testSender(t, scrapeConfig, "vmagent -promscrape.config=config.yml -httpListenAddr=127.0.0.1:0 -loggerLevel=ERROR -remoteWrite.tmpDataPath=data"+
-		" -remoteWrite.url=https://RELAY/api/v1/write -remoteWrite.bearerTokenFile=secret -remoteWrite.tlsCAFile=relay.crt -remoteWrite.queues=1")
+		" -remoteWrite.url=https://RELAY/api/v1/write -remoteWrite.bearerTokenFile=secret -remoteWrite.tlsCAFile=relay.crt")
 }
 
 // writeCredentials puts a secret, and a certificate for loopback with its key, in a folder.
@@ -137,7 +138,8 @@ func testSender(t *testing.T, config, command string) {
 				}
 			}
 		}
-		return times[18] != 0 && len(times) >= 15
+		// vmagent's queues deliver them in any order.
+		return !slices.ContainsFunc([]int{1, 2, 3, 4, 5, 6, 7, 11, 12, 13, 14, 15, 16, 17, 18}, func(n int) bool { return times[n] == 0 })
 	})
 	for n, last := 2, 1; n <= 18; n++ {
 		if failed := n >= 8 && n <= 10; failed != (times[n] == 0) {

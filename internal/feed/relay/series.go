@@ -2,29 +2,40 @@ package relay
 
 import (
 	"cmp"
-	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
-	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/zeebo/xxh3"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// series is a request's samples for one source.
-type series struct {
-	machine, metric string
-	samples         []sample
+// key names a source.
+type key struct {
+	machine string
+	rule    *Rule
 }
 
 type sample struct {
 	time  int64
 	value float64
-	// labels is a hash of the labels that came with it.
-	labels uint64
+	// series is a hash of the labels that came with it, and replica of what tells its sender from
+	// another that scrapes the same targets. series is never zero.
+	series, replica int64
+}
+
+func (s sample) isStale() bool { return value.IsStaleNaN(s.value) }
+
+// delivery is what a request brings for one source.
+type delivery struct {
+	key
+	// samples are by time. Of one time, stale markers come first.
+	samples []sample
+	// due is a time from which the source must exist, though it may have no sample; or zero.
+	due int64
 }
 
 const (
@@ -32,86 +43,140 @@ const (
 	earliestTime = 100_000_000_000
 	// futureSlack is how far ahead of its clock the archive takes a reading.
 	futureSlack = 10 * time.Minute
-	// seriesField is the field of a WriteRequest that holds a TimeSeries.
-	seriesField = 1
-	// maxSeries limits one TimeSeries message, which takes many times its size to unpack.
-	maxSeries = 1 << 20
 )
 
-// selectSeries returns the samples of the relayed metrics in a WriteRequest, by source and time.
-// It unpacks one series at a time, so that memory goes only to those that are wanted.
-func (r *relay) selectSeries(body []byte, count *tally) ([]*series, error) {
-	var selected []*series
-	index := map[[2]string]*series{}
-	latest := time.Now().Add(futureSlack).UnixMilli()
-	var ts prompb.TimeSeries
-	for len(body) > 0 {
-		field, kind, size := protowire.ConsumeField(body)
-		if size < 0 {
-			return nil, protowire.ParseError(size)
-		}
-		whole := body[:size]
-		if body = body[size:]; field != seriesField || kind != protowire.BytesType {
-			continue
-		}
-		if size > maxSeries {
-			return nil, errors.New("a series is over 1 MiB: lower max_samples_per_send")
-		}
-		_, _, tagSize := protowire.ConsumeTag(whole)
-		message, _ := protowire.ConsumeBytes(whole[tagSize:])
-		ts = prompb.TimeSeries{Labels: ts.Labels[:0], Samples: ts.Samples[:0]}
-		if err := ts.Unmarshal(message); err != nil {
-			return nil, err
-		}
-		machine, metric, hash := r.identify(&ts, count)
-		if metric == "" {
-			continue
-		}
-		for _, s := range ts.Samples {
-			if s.Timestamp < earliestTime || s.Timestamp > latest {
-				count.refuse(1, "%s of %s has the time %d: send Unix milliseconds, at most %v ahead of the relay's clock", metric, machine, s.Timestamp, futureSlack)
-				continue
-			}
-			one := index[[2]string{machine, metric}]
-			if one == nil {
-				one = &series{machine: machine, metric: metric}
-				index[[2]string{machine, metric}], selected = one, append(selected, one)
-			}
-			one.samples = append(one.samples, sample{s.Timestamp, s.Value, hash})
-		}
-	}
-	for _, one := range selected {
-		slices.SortStableFunc(one.samples, func(a, b sample) int { return cmp.Compare(a.time, b.time) })
-	}
-	return selected, nil
+// request is one remote write request on its way into the spool.
+type request struct {
+	*Relay
+	tally
+	now, interval int64
+	// sender is the host that the request came from.
+	sender     string
+	deliveries []*delivery
+	bySource   map[key]*delivery
 }
 
-// identify returns the source that a series feeds, and a hash of its labels. The metric is empty if
-// it feeds none.
-func (r *relay) identify(ts *prompb.TimeSeries, count *tally) (machine, metric string, hash uint64) {
-	var name string
-	for _, label := range ts.Labels {
-		switch label.Name {
-		case "__name__":
-			name = label.Value
-		case r.MachineLabel:
-			machine = label.Value
+func (r *request) deliveryFor(k key) *delivery {
+	d := r.bySource[k]
+	if d == nil {
+		d = &delivery{key: k}
+		r.bySource[k], r.deliveries = d, append(r.deliveries, d)
+	}
+	return d
+}
+
+// read sorts the samples of the relayed metrics into deliveries.
+func (r *request) read(message []byte, decode decoder) error {
+	r.bySource = map[key]*delivery{}
+	var reports []report
+	err := decode(message, func(s *sent) {
+		r.sent.samples += len(s.samples)
+		r.sent.histograms += s.histograms
+		r.sent.exemplars += s.exemplars
+		name, wanted := s.labels.get(nameLabel), false
+		for _, rule := range r.rulesByName[name] {
+			if rule.matches(s.labels) {
+				r.take(s, rule)
+				wanted = true
+			}
+		}
+		if !wanted {
+			r.counts[ignored] += len(s.samples) + s.histograms
+			r.watch.sawUnwanted(name, s.samples)
+		}
+		if name == "up" {
+			reports = append(reports, r.reportsIn(s)...)
+		}
+	})
+	// Targets that are up go first, since they show what the others of their job would give.
+	slices.SortStableFunc(reports, func(a, b report) int { return cmp.Compare(one(b.up), one(a.up)) })
+	for _, report := range reports {
+		rules, since := r.targets.expected(report, r.interval)
+		for _, rule := range rules {
+			d := r.deliveryFor(key{report.machine, rule})
+			d.due = cmp.Or(d.due, since)
 		}
 	}
-	if metric = r.Metrics[name]; metric == "" {
-		count.samples[ignored] += len(ts.Samples) + len(ts.Histograms)
-		return "", "", 0
+	for _, d := range r.deliveries {
+		slices.SortStableFunc(d.samples, func(a, b sample) int {
+			return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(one(b.isStale()), one(a.isStale())))
+		})
 	}
-	count.refuse(len(ts.Histograms), "%s is a histogram: relay a recording rule that makes one number of it", name)
-	if host, _, err := net.SplitHostPort(machine); err == nil {
-		machine = host
+	return err
+}
+
+func one(set bool) int64 {
+	if set {
+		return 1
 	}
+	return 0
+}
+
+// take adds a series that a rule matches.
+func (r *request) take(s *sent, rule *Rule) {
+	r.watch.sawWanted(rule)
+	machine := machineName(s.labels.get(r.MachineLabel))
 	if err := wire.CheckName("machine", machine); err != nil {
-		count.refuse(len(ts.Samples), "%s: its label %s must name the machine (see --machine-label): %w", name, r.MachineLabel, err)
-		return "", "", 0
+		r.reject(len(s.samples)+s.histograms, "%s: its label %s must name the machine (see --machine-label): %w",
+			rule.Name, r.MachineLabel, err)
+		return
 	}
-	for _, label := range ts.Labels {
-		hash += xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name))
+	r.targets.gives(machine, s.labels.get("job"), rule)
+	d := r.deliveryFor(key{machine, rule})
+	series, replica := uint64(0), xxh3.HashString(r.sender)
+	for _, label := range s.labels {
+		hash := xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name))
+		if slices.Contains(r.ReplicaLabels, label.Name) {
+			replica += hash
+		} else {
+			series += hash
+		}
 	}
-	return machine, metric, hash
+	// A machine whose samples are all unusable must still show as a hole.
+	if s.histograms > 0 {
+		r.reject(s.histograms, "%s is a histogram: relay a recording rule that makes one number of it", rule.Name)
+		d.due = r.now
+	}
+	for _, given := range s.samples {
+		if r.isPlausible(given.Timestamp) {
+			d.samples = append(d.samples, sample{given.Timestamp, given.Value, int64(series | 1), int64(replica)})
+			continue
+		}
+		r.reject(1, "%s of %s has the time %d: send Unix milliseconds, at most %v ahead of the relay's clock",
+			rule.Name, machine, given.Timestamp, futureSlack)
+		d.due = r.now
+	}
+}
+
+func (r *request) isPlausible(t int64) bool {
+	return earliestTime <= t && t <= r.now+futureSlack.Milliseconds()
+}
+
+// reportsIn returns what a series of the metric up says of its target.
+func (r *request) reportsIn(s *sent) (reports []report) {
+	machine := machineName(s.labels.get(r.MachineLabel))
+	if wire.CheckName("machine", machine) != nil {
+		return nil
+	}
+	var rules []*Rule
+	for i := range r.Rules {
+		if rule := &r.Rules[i]; rule.mayMatch(s.labels) {
+			rules = append(rules, rule)
+		}
+	}
+	for _, given := range s.samples {
+		if (given.Value == 0 || given.Value == 1) && r.isPlausible(given.Timestamp) {
+			reports = append(reports, report{machine, s.labels.get("job"), given.Timestamp, given.Value == 1, rules})
+		}
+	}
+	return reports
+}
+
+// machineName leaves the port off an address. Anything else, such as a probed URL, stays whole.
+func machineName(label string) string {
+	host, port, err := net.SplitHostPort(label)
+	if _, notPort := strconv.ParseUint(port, 10, 16); err != nil || notPort != nil || host == "" {
+		return label
+	}
+	return host
 }

@@ -1,0 +1,122 @@
+package relay
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+)
+
+// memo is what the relay remembers of a source between requests. The spool stores it with the readings.
+type memo struct {
+	// stretches are by time, and were numbered for slots of period.
+	stretches []stretch
+	period    int64
+	// newest is the time of the latest sample, whatever became of it, and newestReplica its sender.
+	newest, newestReplica int64
+	pace                  cadence.Follower
+	choice
+	sums
+}
+
+// A memo is varints, in the order of [memo.code]. The first is minus the version. In version 1 it was
+// a time, and so not negative.
+const memoVersion = 2
+
+func (m *memo) code(c *coder) {
+	c.ints(&m.period, &m.newest, &m.newestReplica, &m.pace.Last, &m.pace.Repeats, &m.pace.Steady)
+	codeList(c, &m.stretches, func(s *stretch) {
+		c.ints(&s.first, &s.last, &s.epoch, &s.seq, &s.next, &s.replica, &s.touched)
+		c.flags(&s.sealed, &s.torn)
+	})
+	c.ints(&m.owner, &m.since, &m.until, &m.former, &m.vacated, &m.alone, &m.candidateHeard)
+	c.flags(&m.ended, &m.contested)
+	codeList(c, &m.held, func(s *sample) {
+		c.ints(&s.time, &s.series, &s.replica)
+		c.float(&s.value)
+	})
+	c.ints(&m.membersHeard, &m.membersChanged)
+	codeList(c, &m.members, func(s *member) { c.ints(&s.series, &s.first, &s.last, &s.awayFrom, &s.awayTo, &s.unheard) })
+	codeList(c, &m.scrapes, func(s *scrape) {
+		c.ints(&s.time, &s.replica, &s.arrived)
+		c.float(&s.sum)
+		codeList(c, &s.added, func(word *int64) { c.ints(word) })
+	})
+}
+
+func (m *memo) bytes() []byte {
+	c := &coder{b: binary.AppendVarint(make([]byte, 0, 128), -memoVersion)}
+	m.code(c)
+	return c.b
+}
+
+// loadMemo returns the memo of a source. Without one that it can read, the relay begins a new epoch,
+// and the archive tells which samples it has already.
+func loadMemo(source *spool.Source) (m memo) {
+	c := &coder{b: source.Memo, reading: true}
+	var first int64
+	switch c.ints(&first); {
+	case first == -memoVersion:
+		m.code(c)
+	case first > 0:
+		var labels, unbroken, contested int64
+		c.ints(&labels, &unbroken, &contested, &m.pace.Last, &m.pace.Repeats, &m.pace.Steady)
+		m.period, m.newest = int64(source.Period), first
+		m.stretches = []stretch{{
+			first: min(source.Epoch, first), last: first, epoch: source.Epoch, seq: source.Seq, next: source.Next, torn: unbroken == 0,
+		}}
+	}
+	if c.failed {
+		return memo{}
+	}
+	return m
+}
+
+// coder writes fields, or reads them back.
+type coder struct {
+	b               []byte
+	reading, failed bool
+}
+
+func (c *coder) ints(fields ...*int64) {
+	for _, field := range fields {
+		if !c.reading {
+			c.b = binary.AppendVarint(c.b, *field)
+			continue
+		}
+		var size int
+		*field, size = binary.Varint(c.b)
+		c.b, c.failed = c.b[max(size, 0):], c.failed || size <= 0
+	}
+}
+
+func (c *coder) flags(fields ...*bool) {
+	for _, field := range fields {
+		n := one(*field)
+		c.ints(&n)
+		*field = n != 0
+	}
+}
+
+func (c *coder) float(field *float64) {
+	// With its bytes reversed, a short number is a short varint.
+	n := int64(bits.ReverseBytes64(math.Float64bits(*field)))
+	c.ints(&n)
+	*field = math.Float64frombits(bits.ReverseBytes64(uint64(n)))
+}
+
+func codeList[T any](c *coder, list *[]T, code func(*T)) {
+	n := int64(len(*list))
+	if c.ints(&n); c.reading && n != 0 {
+		if n < 0 || n > int64(len(c.b)) {
+			c.failed = true
+			return
+		}
+		*list = make([]T, n)
+	}
+	for i := range *list {
+		code(&(*list)[i])
+	}
+}

@@ -1,0 +1,233 @@
+package relay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+)
+
+var a, b, c = label("disk", "a"), label("disk", "b"), label("disk", "c")
+
+var storiesOfSeveralSeries = map[string]func(*site){
+	"two series of one scrape are both unknown": func(s *site) {
+		s.send(s.series(0, "11", a), s.series(0, "99", b))
+		s.awaitDeclaration(s.t.Name())
+		s.expect("???")
+	},
+	"series are never mixed, whichever is ahead": func(s *site) {
+		s.send(s.series(0, "111", a))
+		s.send(s.series(3, "999", b))
+		s.send(s.series(3, "111", a))
+		s.send(s.series(0, "999", b))
+		s.send(s.series(6, "999", b))
+		s.send(s.series(6, "111", a))
+		s.expect("111??????")
+	},
+	"the series that is left takes over, with what it sent meanwhile": func(s *site) {
+		s.send(s.series(0, "12", a))
+		s.send(s.series(2, "88", a), s.series(2, "99", b))
+		for i, c := range "345678" {
+			s.send(s.series(int64(4+i), string(c), a))
+			s.wait(interval * time.Millisecond)
+		}
+		s.expect("12??345678?")
+	},
+	"a sender that was away does not end a contest": func(s *site) {
+		s.send(s.series(0, "11", a), s.series(0, "99", b))
+		s.ahead = time.Hour
+		s.send(s.series(2, "999999999", b))
+		s.send(s.series(2, "111111111", a))
+		s.awaitDeclaration(s.t.Name())
+		s.expect("???????????")
+	},
+	"labels change, with the stale marker first, last or lost": func(s *site) {
+		s.send(s.series(0, "12s", a))
+		s.send(s.series(2, "34", b))
+		s.send(s.series(4, "56", c))
+		s.restart("")
+		s.send(s.series(4, "s", b))
+		for i, c := range "789123" {
+			s.send(s.series(int64(6+i), string(c), a))
+			s.wait(interval * time.Millisecond)
+		}
+		s.expect("123456789123?")
+		s.expectComplete(0, 11)
+	},
+	"labels change in a backlog that is out of order": func(s *site) {
+		s.send(s.series(0, "12", a))
+		s.send(s.series(4, "s", b), s.series(4, "56", c))
+		s.send(s.series(2, "s", a), s.series(2, "34", b))
+		s.expect("123456?")
+		s.expectComplete(0, 5)
+	},
+	"either of a pair is enough": func(s *site) {
+		for i := range int64(8) {
+			if i < 3 || i > 5 {
+				s.send(s.series(i, "1", label("replica", "a")))
+			}
+			if i < 6 {
+				s.send(later(11_000, s.series(i, "2", label("replica", "b"))))
+			}
+		}
+		s.expect("11122211?")
+		s.expectComplete(0, 7)
+	},
+	"a pair without a label is told apart by address": func(s *site) {
+		for i := range int64(4) {
+			s.send(s.series(i, "1"))
+			other := post(later(500, s.series(i, "2")))
+			other.RemoteAddr = "192.0.2.77:4000"
+			expectReply(s.t, s.handler, other, 204, "")
+		}
+		s.expect("1111?")
+		s.expectComplete(0, 3)
+	},
+	"a selector chooses": func(s *site) {
+		s.restart(`node_load1{disk=~"b|x,y"}`)
+		s.send(s.series(0, "11", a), s.series(0, "23", b))
+		s.expect("23?")
+	},
+	"a sum waits for all its series": func(s *site) {
+		s.restart(`sum(node_load1{disk!="c"})`)
+		s.send(s.series(0, "111", a), s.series(0, "999", c))
+		s.send(s.series(0, "111", a))
+		s.send(s.series(0, "23", b))
+		s.wait(settling)
+		s.expect("34??")
+		s.restart(s.rule)
+		s.send(s.series(2, "4s", b), s.series(3, "12", a))
+		s.wait(settling)
+		s.expect("34512?")
+		s.expectComplete(0, 4)
+	},
+	"a failed scrape excuses no series from a sum": func(s *site) {
+		s.restart("sum(node_load1)")
+		s.send(s.series(0, "1s1", a), s.series(0, "2s", b))
+		s.wait(settling)
+		s.expect("3??")
+		s.send(s.series(2, "4", b))
+		s.wait(settling)
+		s.expect("3?5?")
+	},
+	"a sum goes on without a series that has long been silent": func(s *site) {
+		s.restart("sum(node_load1)")
+		s.send(s.series(0, "2", b))
+		for i := range int64(13) {
+			s.send(s.series(i, "1", a))
+			s.wait(interval * time.Millisecond)
+		}
+		s.expect("3??????????11?")
+	},
+	"a target that is down from the start is a hole": func(s *site) {
+		up := func(machine, job, values string) prompb.TimeSeries {
+			ts := s.series(0, values, label("job", job))
+			ts.Labels[0].Value, ts.Labels[1].Value = "up", machine
+			return ts
+		}
+		s.send(up("never-up", "node", "0"), up("unrelated", "web", "0000"), up("fine", "web", "1111"), up("lacks-it", "node", "1000"))
+		s.send(s.series(0, "12", label("job", "node")), up("never-up", "node", " 0"), up("all-down", "batch", "000"))
+		s.awaitDeclaration("never-up")
+		s.awaitDeclaration("all-down")
+		feedtest.Expect(s.t, s.cluster.Client(), "never-up", "load", s.origin, interval, "??")
+		if s.isDeclared("unrelated") || s.isDeclared("lacks-it") {
+			s.t.Error("a target that would not have the metric was declared")
+		}
+	},
+}
+
+func TestMachineNames(t *testing.T) {
+	for given, want := range map[string]string{
+		"n1:9100": "n1", "n1": "n1", "[::1]:9100": "::1", "fe80::1": "fe80::1", ":9100": ":9100", "rack:a": "rack:a",
+		"https://shop.example/health": "https://shop.example/health", "http://shop.example:8080": "http://shop.example:8080",
+	} {
+		if got := machineName(given); got != want {
+			t.Errorf("%s: got %s", given, got)
+		}
+	}
+}
+
+func TestParseRule(t *testing.T) {
+	for spec, want := range map[string]string{
+		"cpu.usage-idle,min=0":            "cpu.usage-idle cpu.usage-idle [] false",
+		`free{a="x,}",b!="y"},as=f,max=1`: `free f [a="x,}" b!="y"] false`,
+		`sum({__name__="a:b"})`:           "a:b a:b [] true",
+		"rate(x[1m])":                     "recording rule",
+		"sum by (cpu) (x)":                "by machine",
+		"x offset 1m":                     "recording rule",
+		`{job="node"}`:                    "names no metric",
+		`free{a=x}`:                       "parse error",
+		"a,b":                             "its own --metric",
+	} {
+		r, err := ParseRule(spec)
+		got := fmt.Sprint(r.Name, " ", r.As, " ", r.Matchers, r.Sum)
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%s: got %s", spec, got)
+		}
+	}
+}
+
+func TestARuleThatMatchesNothingIsLogged(t *testing.T) {
+	var log bytes.Buffer
+	cfg := config(t, openSpool(t))
+	picky, _ := ParseRule(`node_load1{disk="z"},as=other`)
+	cfg.Log, cfg.Rules = slog.New(slog.NewTextHandler(&log, nil)), []Rule{{Name: "node_laod1", As: "load"}, picky}
+	s := &site{t: t, handler: New(cfg), origin: time.Now().UnixMilli() - 9*interval}
+	if s.send(s.series(0, "1")); log.Len() > 0 {
+		t.Errorf("one scrape is too soon to say: %s", &log)
+	}
+	s.send(s.series(1, "23"))
+	for _, want := range []string{"metric=node_laod1 nearest=node_load1", "no series of it passes"} {
+		if !strings.Contains(log.String(), want) {
+			t.Errorf("the log lacks %q: %s", want, &log)
+		}
+	}
+}
+
+func TestMemoFormats(t *testing.T) {
+	full := memo{
+		stretches: []stretch{{1, 2, 3, 4, 5, 6, 7, true, true}}, period: 8, newest: 9, newestReplica: 10,
+		pace:   cadence.Follower{Last: 11, Repeats: 12, Steady: 13},
+		choice: choice{14, 15, 16, true, 17, 18, true, []sample{{19, 20.5, 21, 22}}, 23, 24},
+		sums:   sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
+	}
+	stored := goldentest.Compare(t, "memo", "2", full.bytes())
+	if got := loadMemo(&spool.Source{Memo: stored}); !reflect.DeepEqual(got, full) {
+		t.Errorf("got %+v", got)
+	}
+	for n := range stored {
+		if got := loadMemo(&spool.Source{Memo: stored[:n]}); !reflect.DeepEqual(got, memo{}) {
+			t.Errorf("from %d bytes, got %+v", n, got)
+		}
+	}
+
+	// Version 1 has the last time, its labels, the last unbroken time, the last contest, and the pace.
+	var old []byte
+	for _, field := range []int64{94_000, -77, 94_000, 4000, 30_000, 3, 30_001} {
+		old = binary.AppendVarint(old, field)
+	}
+	got := loadMemo(&spool.Source{Memo: old, Counter: client.Counter{Period: 15_000, Epoch: 30_000, Seq: 3, Next: 105_000}})
+	want := memo{
+		stretches: []stretch{{first: 30_000, last: 94_000, epoch: 30_000, seq: 3, next: 105_000}}, period: 15_000, newest: 94_000,
+		pace: cadence.Follower{Last: 30_000, Repeats: 3, Steady: 30_001},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}

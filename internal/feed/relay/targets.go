@@ -1,0 +1,83 @@
+package relay
+
+import (
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+)
+
+// report is a sample of the metric up, by which a sender tells whether it could scrape a target.
+type report struct {
+	machine, job string
+	time         int64
+	up           bool
+	// rules are those whose matchers the target's labels do not rule out.
+	rules []*Rule
+}
+
+// targets works out which sources a target would feed if it has been down from the start. Without
+// them, a total that lacks the machine would be called complete.
+type targets struct {
+	mu       sync.Mutex
+	jobs     map[string]*job
+	machines map[string]map[string]*target // by machine and job
+}
+
+type job struct {
+	// wasUp is set once any of its targets has been scraped, and gives holds what those had.
+	wasUp bool
+	gives map[*Rule]bool
+}
+
+type target struct {
+	wasUp     bool
+	downSince int64
+}
+
+func (t *targets) job(name string) *job {
+	if t.jobs == nil || len(t.jobs)+len(t.machines) > spool.MaxSources {
+		t.jobs, t.machines = map[string]*job{}, map[string]map[string]*target{}
+	}
+	if t.jobs[name] == nil {
+		t.jobs[name] = &job{gives: map[*Rule]bool{}}
+	}
+	return t.jobs[name]
+}
+
+// gives notes that a machine has a series for a rule.
+func (t *targets) gives(machine, job string, rule *Rule) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.job(job).gives[rule] = true
+	if job == "" { // a recording rule has dropped the label
+		for name := range t.machines[machine] {
+			t.job(name).gives[rule] = true
+		}
+	}
+}
+
+// expected takes in a report. If the target has never been up, it returns the rules that others of
+// its job feed. If the whole job is down, that could be any, once two more scrapes have shown it.
+func (t *targets) expected(r report, interval int64) (rules []*Rule, since int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	j := t.job(r.job)
+	if t.machines[r.machine] == nil {
+		t.machines[r.machine] = map[string]*target{}
+	}
+	one := t.machines[r.machine][r.job]
+	if one == nil {
+		one = &target{downSince: r.time}
+		t.machines[r.machine][r.job] = one
+	}
+	one.wasUp, j.wasUp, one.downSince = one.wasUp || r.up, j.wasUp || r.up, min(one.downSince, r.time)
+	if one.wasUp {
+		return nil, 0
+	}
+	for _, rule := range r.rules {
+		if j.gives[rule] || !j.wasUp && r.time-one.downSince > interval*3/2 {
+			rules = append(rules, rule)
+		}
+	}
+	return rules, one.downSince
+}
