@@ -207,6 +207,13 @@ var stories = map[string]func(*site){
 			s.expectComplete(known[0], known[1])
 		}
 	},
+	"the earliest sample may come after the declaration": func(s *site) {
+		s.send(s.series(2, "34"))
+		s.Drained()
+		s.send(s.series(0, "12"))
+		s.expect("1234?")
+		s.expectComplete(0, 3)
+	},
 	"a silence is unknown from when a sample was due": func(s *site) {
 		s.send(s.series(0, "12345 6"))
 		if held := s.held(6); len(held.Tails) != 1 || held.Tails[0].From != s.origin+5*interval {

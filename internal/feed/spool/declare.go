@@ -60,6 +60,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		if _, old := before[source.Machine]; !old {
 			source.yieldUntil = time.Time{} // it came first to the name
 		}
+		if _, old := before[source.Machine].Streams[source.Metric]; !old {
+			source.startIsGuess = !s.cfg.OwnMachine
+		}
 		for _, slots := range shared[source.id] {
 			source.voids = append(slices.Clip(source.voids), void{s.nextID, slots})
 		}
@@ -181,7 +184,11 @@ func amendment(source *Source, old client.Stream, limits Limits) (stream client.
 		stream.Max = limits.Max
 	}
 	if known := cmp.Or(old.Waiting, old.History, old.Start); source.early != 0 && known != nil && source.early < *known {
-		stream.Waiting = new(source.early)
+		if source.startIsGuess {
+			stream.History = new(source.early)
+		} else {
+			stream.Waiting = new(source.early)
+		}
 	}
 	return stream
 }
@@ -256,7 +263,7 @@ func startingNow(machines []client.Machine) []client.Machine {
 	for i := range machines {
 		streams := map[string]client.Stream{}
 		for metric, stream := range machines[i].Streams {
-			stream.Start = nil
+			stream.Start, stream.History, stream.Waiting = nil, nil, cmp.Or(stream.History, stream.Waiting)
 			streams[metric] = stream
 		}
 		machines[i].Start, machines[i].Streams = nil, streams

@@ -51,6 +51,9 @@ type Source struct {
 	waiting int
 	// early is when the entries from before Start begin, if any have been seen.
 	early int64
+	// startIsGuess says that this process declared a relayed source from the first sample that came,
+	// which need not be the earliest. It may then move the start back, if its token allows.
+	startIsGuess bool
 	// outdated says that the source's declaration must be looked at again.
 	outdated bool
 	// noticed is the archive's time just after the dispute began.
@@ -126,7 +129,7 @@ func (s *Source) isVoid(batch uint64, e entry) bool {
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) held(e entry) bool {
 	switch {
-	case s.Start == 0, e.time < s.Start:
+	case s.Start == 0, e.time < s.Start, e.time == s.Start && e.epoch < s.Start && e.isMark():
 		return true
 	case s.disputed != 0 && e.attempt != inRun:
 		return true
