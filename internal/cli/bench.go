@@ -107,6 +107,7 @@ type benchHeadlineCmd struct {
 	Agents     bool             `group:"Agents" help:"Give each machine a client and connections of its own, as lacuna agent has."`
 	Ordinary   time.Duration    `default:"60s" group:"Agents" help:"How long they run before a cut of 30 s, after which --duration begins (default: ${default})."`
 	RoundTrip  time.Duration    `default:"40ms" group:"Agents" help:"Added to each round trip (default: ${default})."`
+	RealSite   string           `group:"Agents" placeholder:"SITE" help:"A site of real agents that run beside them, which the questions leave out."`
 	NoSources  bool             `group:"Several hosts" help:"Only ask. For a host that only feeds, pass --rate 0."`
 	Begin      time.Time        `placeholder:"TIME" group:"Several hosts" help:"When the run begins, in RFC 3339: the same on every host."`
 	BacklogAge time.Duration    `group:"Several hosts" help:"Flush two hours that ended this long ago, to leave later hours for another run."`
@@ -159,6 +160,7 @@ func (b *benchHeadlineCmd) runOnce(ctx context.Context, console *Console, a benc
 	h := bench.Headline{
 		Archive: a.config, Federation: a.federation, Begin: b.Begin, Warmup: b.Warmup, Duration: b.Duration, Rate: b.Rate,
 		Seed: questionSeed(b.Questions) + uint64(age), BacklogAge: age, Unpaced: s == bench.Unpaced, Log: benchLog(console),
+		RealSite: b.RealSite,
 	}
 	if b.Agents {
 		h.Agents = &bench.Agents{Ordinary: b.Ordinary, RoundTrip: b.RoundTrip}

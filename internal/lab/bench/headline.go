@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ type Headline struct {
 	Rate float64
 	// Seed chooses the questions.
 	Seed uint64
+	// RealSite, if set, is a site of real machines, which the questions leave out.
+	RealSite string
 	// Sites are those that this process feeds. There may be none.
 	Sites []*sim.Site
 	// BacklogAge is how long before the reconnection the withheld two hours end.
@@ -212,6 +215,9 @@ func (r *run) ask(ctx context.Context) error {
 }
 
 func (r *run) askOne(ctx context.Context, c *client.Client, class Class, q client.Query, due time.Time, seed uint64) {
+	if r.RealSite != "" {
+		q.Match = fmt.Sprintf("{site!=%q,%s}", r.RealSite, strings.Trim(q.Match, "{}"))
+	}
 	answer, end, err := query(ctx, c, q, timeout)
 	if due.Before(r.Begin) {
 		return
