@@ -24,7 +24,7 @@ const (
 	bodyOverhead = 32 << 10
 	// A request's cost is its readings, plus factCost for each run or mark, plus requestCost.
 	factCost    = 24
-	requestCost = 2000
+	requestCost = 500
 	// liveWindow bounds the cost of the live writes in progress, for each core. The pacer sets the backlog's.
 	liveWindow = 2 << 20
 	// laneSlots bounds the requests in progress, for each core. Each keeps timers and makes
@@ -32,15 +32,18 @@ const (
 	laneSlots = 64
 	// maxWait is how long a request waits for its turn before it gets 429.
 	maxWait = 5 * time.Second
+	// crowdedQueue is a number of waiting requests that a node works off in well under maxWait.
+	crowdedQueue = 256
 	// headSize is how much of a body is read before it is admitted.
 	headSize = 4 << 10
 )
 
 // lane is a class of writes that does not wait for the other.
 type lane struct {
-	name string
-	peer peer.Lane
-	gate *gate
+	name   string
+	peer   peer.Lane
+	gate   *gate
+	joiner joiner
 	// hedgeAfter is the least time that an origin which seems healthy gets to itself.
 	hedgeAfter time.Duration
 	usual      atomic.Int64 // a moving average of origins' time to reply
@@ -208,6 +211,9 @@ func (a *admission) enter(l *lane, size int64) error {
 func (a *admission) wait(ctx context.Context, cost int64) error {
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
+	if cost <= smallWrite {
+		cost /= joinedShare
+	}
 	if a.ticket.wait(ctx, cost+requestCost) != nil {
 		return a.busy()
 	}

@@ -23,9 +23,19 @@ const (
 	dispatchTimeout = 10 * time.Second
 )
 
+// job is the parts of one request.
+type job struct {
+	parts []part
+	// finish is called once: with nil if every part has its verdicts. A job without parts never ends.
+	finish func(error)
+	sent   time.Time
+	left   int // the parts that are still waited for
+}
+
 // task follows one part until an origin has given verdicts on it.
 type task struct {
 	*part
+	job     *job
 	done    bool
 	tried   []string // the origins of this round
 	pending []string // those that have not replied
@@ -35,15 +45,19 @@ type task struct {
 	err     error // the most telling failure so far
 }
 
+func (t *task) open() bool { return !t.done && t.job.left > 0 }
+
 // attempt is one call to one origin.
 type attempt struct {
-	node     string
+	node string
+	// only is set if the call is kept to one job.
+	only     *job
 	tasks    []*task
 	began    time.Time
 	outcomes []outcome
 }
 
-// dispatcher runs the tasks of one request. Only its own goroutine touches them.
+// dispatcher runs the tasks of some jobs. Only its own goroutine touches them.
 type dispatcher struct {
 	*Service
 	op      operation
@@ -51,55 +65,72 @@ type dispatcher struct {
 	tasks   []task
 	left    int
 	replies chan *attempt
-	// spread picks among equally good origins. It is the same for the whole
-	// request, so that its shards gather on few of them.
+	// spread picks among equally good origins. It is the same for all the
+	// tasks, so that their shards gather on few of them.
 	spread uint32
 }
 
 // dispatch has every part judged by a replica of its shard, and sets its verdicts.
-func (s *Service) dispatch(ctx context.Context, op operation, l *lane, placement func() *inventory.Snapshot, parts []part) error {
+func (s *Service) dispatch(ctx context.Context, op operation, l *lane, placement func() *inventory.Snapshot, parts []part) (err error) {
+	s.dispatchJobs(ctx, op, l, placement, []*job{{parts: parts, finish: func(failure error) { err = failure }}})
+	return err
+}
+
+// dispatchJobs dispatches several requests together, and finishes each as soon as its own fate is known.
+func (s *Service) dispatchJobs(ctx context.Context, op operation, l *lane, placement func() *inventory.Snapshot, jobs []*job) {
 	ctx, cancel := context.WithTimeout(ctx, dispatchTimeout)
 	defer cancel()
-	d := dispatcher{Service: s, op: op, lane: l, tasks: make([]task, len(parts)), left: len(parts), replies: make(chan *attempt), spread: rand.Uint32()}
-	for i := range parts {
-		d.tasks[i].part = &parts[i]
+	d := dispatcher{Service: s, op: op, lane: l, replies: make(chan *attempt), spread: rand.Uint32()}
+	now := time.Now()
+	for _, j := range jobs {
+		j.sent, j.left = now, len(j.parts)
+		d.left += j.left
+		for i := range j.parts {
+			d.tasks = append(d.tasks, task{part: &j.parts[i], job: j})
+		}
 	}
 	watch := time.NewTicker(watchEvery)
 	defer watch.Stop()
-	giveUp := time.Now().Add(retryFor)
-	for d.left > 0 {
-		if err := d.launch(ctx, placement(), giveUp); err != nil {
-			return err
-		}
+	giveUp := now.Add(retryFor)
+	for d.launch(ctx, placement(), giveUp); d.left > 0; d.launch(ctx, placement(), giveUp) {
 		select {
 		case a := <-d.replies:
 			d.collect(a)
 		case <-watch.C:
 		case <-ctx.Done():
-			t := &d.tasks[slices.IndexFunc(d.tasks, func(t task) bool { return !t.done })]
-			return t.failure()
+			for i := range d.tasks {
+				if t := &d.tasks[i]; t.open() {
+					d.fail(t.job, t.failure())
+				}
+			}
 		}
 	}
-	return nil
+}
+
+// fail gives up a job that is not finished.
+func (d *dispatcher) fail(j *job, err error) {
+	d.left, j.left = d.left-j.left, 0
+	j.finish(err)
 }
 
 // launch starts an attempt for every task that needs one.
-func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, giveUp time.Time) error {
+func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, giveUp time.Time) {
 	now := time.Now()
 	var attempts []*attempt
 	for i := range d.tasks {
 		t := &d.tasks[i]
 		stalled := len(t.pending) > 0 && !slices.ContainsFunc(t.pending, d.transport.Healthy)
-		if t.done || now.Before(t.resting) || now.Before(t.due) && !stalled {
+		if !t.open() || now.Before(t.resting) || now.Before(t.due) && !stalled {
 			continue
 		}
 		if len(t.pending) == 0 && wire.HasCode(t.err, wire.CodeOverloaded) {
-			return t.err // another origin would only add to the load
+			d.fail(t.job, t.err) // another origin would only add to the load
+			continue
 		}
 		node := d.choose(&snapshot.Shards[t.shard], t.tried)
 		if node == "" {
 			if len(t.pending) == 0 && now.After(giveUp) {
-				return t.failure()
+				d.fail(t.job, t.failure())
 			}
 			// Whoever has failed gets another chance, even while another origin hangs.
 			if len(t.tried) > len(t.pending) {
@@ -107,13 +138,19 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 			}
 			continue
 		}
+		// An origin replies once it has judged all the parts of a call. If one that is healthy takes
+		// long, a single contested fact may be the cause, which must not hold up other jobs again.
+		var only *job
 		if len(t.pending) > 0 {
 			d.metrics.hedges.Inc()
+			if !stalled {
+				only = t.job
+			}
 		}
 		t.tried, t.pending, t.due = append(t.tried, node), append(t.pending, node), now.Add(d.lane.patience())
-		at := slices.IndexFunc(attempts, func(a *attempt) bool { return a.node == node })
+		at := slices.IndexFunc(attempts, func(a *attempt) bool { return a.node == node && a.only == only })
 		if at < 0 {
-			at, attempts = len(attempts), append(attempts, &attempt{node: node, began: now})
+			at, attempts = len(attempts), append(attempts, &attempt{node: node, only: only, began: now})
 		}
 		attempts[at].tasks = append(attempts[at].tasks, t)
 	}
@@ -130,7 +167,6 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 			}
 		}()
 	}
-	return nil
 }
 
 // choose returns the best replica of a shard that is not among tried, or "":
@@ -172,10 +208,13 @@ func (d *dispatcher) collect(a *attempt) {
 	for i, t := range a.tasks {
 		t.pending = slices.DeleteFunc(t.pending, func(node string) bool { return node == a.node })
 		switch o := a.outcomes[i]; {
-		case t.done:
+		case !t.open():
 		case o.err == nil:
 			t.done, t.verdicts = true, o.verdicts
 			d.left--
+			if t.job.left--; t.job.left == 0 {
+				t.job.finish(nil)
+			}
 		default:
 			t.due = time.Time{}
 			// What a replica says is more telling than the silence of another.

@@ -52,8 +52,8 @@ func hangs(ctx context.Context, _ model.Fact) error {
 	return ctx.Err()
 }
 
-// send has node n0 dispatch three marks for each of two shards, which live on n0, n1 and n2.
-func send(t *testing.T, backlog bool, replicas ...*fakeReplica) ([]part, error) {
+// services starts n0, n1 and n2, which hold two shards, and returns n0.
+func services(t *testing.T, replicas ...*fakeReplica) (*Service, *inventory.Snapshot) {
 	t.Helper()
 	addresses := map[string]string{}
 	var services []*Service
@@ -75,6 +75,13 @@ func send(t *testing.T, backlog bool, replicas ...*fakeReplica) ([]part, error) 
 	s := services[0]
 	s.transport.SetPeers(addresses)
 	snapshot := &inventory.Snapshot{Cluster: &inventory.Cluster{Shards: []inventory.Shard{{ID: 0, Seats: seats}, {ID: 1, Seats: seats}}}}
+	return s, snapshot
+}
+
+// send has node n0 dispatch three marks for each of two shards.
+func send(t *testing.T, backlog bool, replicas ...*fakeReplica) ([]part, error) {
+	t.Helper()
+	s, snapshot := services(t, replicas...)
 	split := newSplitter(2, 6, func(i int) int { return i % 2 })
 	for i := range 6 {
 		split.add(i%2, i, &model.Fact{Kind: model.Mark, Period: 10, Seq: int64(i), Time: 100})

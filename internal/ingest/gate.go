@@ -63,6 +63,13 @@ func (g *gate) full() bool {
 	return g.running >= g.window.Load()
 }
 
+// queued returns how many requests wait for their turn.
+func (g *gate) queued() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.waiting)
+}
+
 // enter takes room for a body, or returns nil. The second half of the room is
 // only for sites below their share of the first, so that a large site cannot
 // keep a small one out. A request that is alone always fits.

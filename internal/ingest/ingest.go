@@ -78,6 +78,9 @@ func New(cfg Config) *Service {
 		live:      &lane{name: "live", peer: peer.Live, gate: newGate(room, cores*liveWindow, int(cores)*laneSlots), hedgeAfter: 120 * time.Millisecond},
 		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(room, cores*usualWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
 	}
+	for _, l := range []*lane{s.live, s.backlog} {
+		l.joiner.send = func(jobs []*job) { s.dispatchJobs(context.Background(), opSave, l, s.inventory.Current, jobs) }
+	}
 	s.pacer = newPacer(cores, s.backlog.gate)
 	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)
 	return s
@@ -89,6 +92,9 @@ func (s *Service) SetInventory(i Inventory) { s.inventory = i }
 
 // SetReplica lets this node be the origin for the shards that it serves.
 func (s *Service) SetReplica(r Replica) { s.origin.replica.Store(&r) }
+
+// Crowded reports whether so many writes wait for their turn that more senders would only wait too.
+func (s *Service) Crowded() bool { return s.live.gate.queued()+s.backlog.gate.queued() > crowdedQueue }
 
 // Request is a write as it comes off the network.
 type Request struct {

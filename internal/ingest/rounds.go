@@ -21,11 +21,17 @@ func (s *Service) save(ctx context.Context, l *lane, b *batch) error {
 	}
 	b.parts = cut(b.parts, min(l.gate.window.Load()/partsAtOnce, largestPart))
 	for rest := b.parts; len(rest) > 0; {
-		n, began := 0, time.Now()
-		for room := l.gate.window.Load(); n < len(rest) && room > 0; n++ {
-			room -= rest[n].cost
+		n, cost, began := 0, int64(0), time.Now()
+		for room := l.gate.window.Load(); n < len(rest) && cost < room; n++ {
+			cost += rest[n].cost
 		}
-		if err := s.dispatch(ctx, opSave, l, s.inventory.Current, rest[:n]); err != nil {
+		var err error
+		if cost <= smallWrite {
+			began, err = l.joiner.save(ctx, rest[:n])
+		} else {
+			err = s.dispatch(ctx, opSave, l, s.inventory.Current, rest[:n])
+		}
+		if err != nil {
 			return err
 		}
 		if l == s.live {
