@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -28,8 +29,10 @@ type call struct {
 	req    *request
 	began  time.Time
 	// quiet is set for the call of a quiet producer; see home. Others begin at the node first.
-	quiet    bool
-	first    int
+	quiet bool
+	first int
+	// jitter lengthens the pauses after failed connections, in 1024ths.
+	jitter   time.Duration
 	hedges   int
 	attempts []attempt // by node
 	outcomes chan outcome
@@ -64,13 +67,16 @@ type outcome struct {
 // do returns the first good reply to req. The caller closes it.
 func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 	k := &call{
-		client: c, req: req, began: time.Now(),
+		client: c, req: req, began: time.Now(), jitter: rand.N(time.Duration(256)),
 		first:    int(c.turn.Add(1) % uint64(len(c.nodes))),
 		attempts: make([]attempt, len(c.nodes)),
 		outcomes: make(chan outcome, len(c.nodes)),
 	}
 	if k.quiet = c.home.quiet(k.began) && req.producing; k.quiet {
 		k.connected = make(chan struct{}, 1)
+	}
+	for i, n := range c.nodes {
+		k.attempts[i].final = slices.Contains(req.answered, n)
 	}
 	defer k.abandon()
 	timer := time.NewTimer(quietLimit)
@@ -190,7 +196,7 @@ func (k *call) start(ctx context.Context, i int, now time.Time) {
 	ctx, a.cancel = context.WithCancel(ctx)
 	a.began, a.overdue = now, false
 	if k.quiet {
-		ctx, a.link = k.trace(ctx)
+		ctx, a.link = k.trace(ctx, k.client.nodes[i])
 	}
 	go func() {
 		reply, err := k.client.exchange(ctx, k.client.nodes[i], k.req)
@@ -210,7 +216,9 @@ func (k *call) note(i int, err error, now time.Time) bool {
 	var refusal *Error
 	if !errors.As(err, &refusal) {
 		k.client.nodes[i].failed()
-		a.next, a.final = now.Add(jitter(backoff)), untrusted(err)
+		// All nodes get the same jitter, so that they keep their order while a link is down, and
+		// a producer is back at its home when the link returns.
+		a.next, a.final = now.Add(backoff+backoff*k.jitter/1024), untrusted(err)
 		// What a living node said explains more than a dead node's silence.
 		if !errors.As(k.failure, &refusal) {
 			k.failure = err

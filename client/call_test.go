@@ -268,3 +268,24 @@ func TestCancelledCallTellsWhyItWaited(t *testing.T) {
 		}
 	})
 }
+
+func TestPartialAnswerGetsASecondOpinion(t *testing.T) {
+	lacking := func(groups int) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"metric":"jobs","unavailable":[%s]}`, strings.TrimSuffix(strings.Repeat(`{"labels":{}},`, groups), ","))
+		}
+	}
+	for want, groups := range map[int][]int{0: {3, 3, 0}, 1: {3, 1, 2}, 2: {2, -1, -1}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, nodes := fakeCluster(t, Config{JSON: true}, 3, nil)
+			for i, n := range nodes {
+				n.serve, n.frozen = lacking(max(groups[i], 0)), groups[i] < 0
+			}
+			began := time.Now()
+			answer := must(c.Query(t.Context(), Query{Metric: "jobs", To: 1, Partial: true}))
+			if took := time.Since(began); len(answer.Unavailable) != want || took > time.Second {
+				t.Errorf("nodes lack %v groups: the answer lacks %d, after %v", groups, len(answer.Unavailable), took)
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 )
 
 // Declare applies a declaration, and returns the inventory's version.
@@ -30,18 +31,44 @@ func (c *Client) Machines(ctx context.Context, match string) (*Listing, error) {
 	return &out, nil
 }
 
-// Query asks for figures with bounds.
+// secondOpinions is how many more nodes are asked after a partial answer. That passes a zone of two.
+const secondOpinions = 2
+
+// Query asks for figures with bounds. If the answer is partial, the node may itself be the one that
+// is cut off, so it asks others too, and returns the fullest answer.
 func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 	req := &request{method: http.MethodGet, target: withParams("/v1/query", q.Values()), accept: c.format}
 	if len(req.target) > 4096 { // longer than proxies take in an address
 		req.method, req.target = http.MethodPost, "/v1/query"
 		req.contentType, req.body = "application/x-www-form-urlencoded", []byte(q.Values().Encode())
 	}
+	began := time.Now()
+	best, err := c.query(ctx, req)
+	if err != nil || len(best.Unavailable) == 0 {
+		return best, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second+secondOpinions*time.Since(began))
+	defer cancel()
+	for range min(secondOpinions, len(c.nodes)-1) {
+		other, err := c.query(ctx, req)
+		if err == nil && len(other.Unavailable) < len(best.Unavailable) {
+			best = other
+		}
+		if err != nil || len(best.Unavailable) == 0 {
+			break
+		}
+	}
+	return best, nil
+}
+
+// query sends a query to a node that has not answered it yet.
+func (c *Client) query(ctx context.Context, req *request) (*Answer, error) {
 	r, err := c.do(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	defer r.close()
+	req.answered = append(req.answered, r.node)
 	var a Answer
 	if r.binary {
 		err = a.UnmarshalBinary(r.body.Bytes())

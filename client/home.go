@@ -21,8 +21,8 @@ const (
 	// promptGrace is how much longer than twice the usual a small live write may take.
 	promptGrace = 150 * time.Millisecond
 	// connectWait is how long a producer waits for a new connection, and for the first reply on it.
-	// A living node serves or sheds a handshake sooner.
-	connectWait = 2500 * time.Millisecond
+	// A living node serves a handshake sooner, or says that it is queued.
+	connectWait = 3500 * time.Millisecond
 	// For arrivalFor after connecting, a producer may be one of a crowd. It then leaves a call alone
 	// for crowdWait, which is longer than a living node holds a backlog, and at other times for probePause.
 	arrivalFor = 30 * time.Second
@@ -85,8 +85,14 @@ type link struct {
 }
 
 // trace follows the connection of the attempt that is made with the context that it returns.
-func (k *call) trace(ctx context.Context) (context.Context, *link) {
+func (k *call) trace(ctx context.Context, n *node) (context.Context, *link) {
 	h, l := &k.client.home, &link{since: time.Now()}
+	ctx = context.WithValue(ctx, queuedKey{}, func() {
+		n.replied()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		l.since = time.Now()
+	})
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn: func(string) {
 			h.mu.Lock()

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 var savingAll = saving(func(*Write) []Refusal { return nil })
@@ -147,14 +149,14 @@ func TestProducersSpreadEvenlyAlsoWithoutANode(t *testing.T) {
 	})
 }
 
-func TestOnlyAskersNameAProtocol(t *testing.T) {
+func TestHandshakeTellsProducersFromAskers(t *testing.T) {
 	var mu sync.Mutex
 	var named []bool
 	server := httptest.NewUnstartedServer(refusing(404, CodeNoMatch, ""))
 	server.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		mu.Lock()
 		defer mu.Unlock()
-		named = append(named, len(hello.SupportedProtos) > 0)
+		named = append(named, !slices.Contains(hello.SupportedProtos, wire.ProducerProtocol))
 		return nil, nil
 	}}
 	server.StartTLS()
@@ -174,9 +176,30 @@ func TestOnlyAskersNameAProtocol(t *testing.T) {
 		c.Close()
 		mu.Lock()
 		if !slices.Contains(named, call.asker) || call.asker && slices.Contains(named, false) {
-			t.Errorf("call %d named a protocol: %v", i, named)
+			t.Errorf("call %d passed for an asker: %v", i, named)
 		}
 		named = nil
 		mu.Unlock()
+	}
+}
+
+func TestProducerIsBackHomeWhenItsLinkReturns(t *testing.T) {
+	for outage := time.Second; outage < 2*time.Minute; outage += 7321 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			c, nodes := fakeCluster(t, Config{Patience: time.Hour}, 6, savingAll)
+			setLink := func(down bool) {
+				for _, n := range nodes {
+					n.set(func() { n.dead = down })
+				}
+			}
+			setLink(true)
+			time.AfterFunc(outage, func() { setLink(false) })
+			writeAt(t, c, 0)
+			askedOf(nodes)
+			tick(t, c, 1)
+			if got := askedOf(nodes); got[0] != 1 {
+				t.Errorf("after %v, asked %v", outage, got)
+			}
+		})
 	}
 }

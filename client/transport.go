@@ -1,13 +1,18 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const dialTimeout = 10 * time.Second
@@ -33,6 +38,11 @@ func NewTransport(config *tls.Config) *http.Transport {
 // rootsKey carries Config.RenewedRoots to the dial, also through a transport that a program has wrapped.
 type rootsKey struct{}
 
+var errHandshakeTimeout = errors.New("TLS handshake timeout")
+
+// queuedKey holds, in a request's context, a func() to call when a node says that the handshake is queued.
+type queuedKey struct{}
+
 type producerKey struct{}
 
 // asProducer marks a request as a producer's. The transport lets a dial outlive its request, but
@@ -49,11 +59,12 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: dialTimeout, KeepAlive: keepAlive}).DialContext(ctx, network, address)
 }
 
-// dialTLS names an application protocol unless it dials for a producer. By that sign, a node lets
-// askers pass a crowd of producers. A producer also hangs up as soon as its request has ended.
+// dialTLS says in the handshake whether it dials for a producer. By that sign, a node lets askers pass
+// a crowd of producers. A producer waits for as long as the node says that it is queued, and hangs up
+// as soon as its request has ended.
 func dialTLS(ctx context.Context, t *http.Transport, network, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	config := cmp.Or(t.TLSClientConfig, new(tls.Config)).Clone()
 	if roots, renewed := ctx.Value(rootsKey{}).(func() *x509.CertPool); renewed {
 		config.RootCAs = roots()
@@ -61,21 +72,44 @@ func dialTLS(ctx context.Context, t *http.Transport, network, address string) (n
 	if host, _, err := net.SplitHostPort(address); err == nil {
 		config.ServerName = cmp.Or(config.ServerName, host)
 	}
-	if request, producing := ctx.Value(producerKey{}).(context.Context); producing {
-		defer context.AfterFunc(request, cancel)()
-	} else if len(config.NextProtos) == 0 {
+	if len(config.NextProtos) == 0 {
 		config.NextProtos = []string{"http/1.1"}
+	}
+	if request, producing := ctx.Value(producerKey{}).(context.Context); producing {
+		config.NextProtos = append(slices.Clip(config.NextProtos), wire.ProducerProtocol)
+		defer context.AfterFunc(request, func() { cancel(context.Canceled) })()
 	}
 	raw, err := t.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	handshake, stop := context.WithTimeout(ctx, cmp.Or(t.TLSHandshakeTimeout, dialTimeout))
-	defer stop()
+	limit := cmp.Or(t.TLSHandshakeTimeout, dialTimeout)
+	timeout := time.AfterFunc(limit, func() { cancel(errHandshakeTimeout) })
+	defer timeout.Stop()
+	queued, _ := ctx.Value(queuedKey{}).(func())
+	raw = reassured{raw, func() {
+		if timeout.Reset(limit); queued != nil {
+			queued()
+		}
+	}}
 	conn := tls.Client(raw, config)
-	if err := conn.HandshakeContext(handshake); err != nil {
+	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
-		return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: err}
+		return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: cmp.Or(context.Cause(ctx), err)}
 	}
 	return conn, nil
+}
+
+// reassured tells heard of each [wire.StillQueued].
+type reassured struct {
+	net.Conn
+	heard func()
+}
+
+func (r reassured) Read(p []byte) (int, error) {
+	n, err := r.Conn.Read(p)
+	if bytes.HasPrefix(p[:n], []byte(wire.StillQueued)) {
+		r.heard()
+	}
+	return n, err
 }

@@ -4,22 +4,31 @@ import (
 	"container/list"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/wire"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 const (
-	// staleAfter is how long a handshake may wait. By then its client has tried other nodes, and
-	// usually needs this connection no more. It is less than the Go client waits for a silent node.
+	// staleAfter is how long a handshake may wait in silence. By then its client has tried other
+	// nodes, and usually needs this connection no more.
 	staleAfter = 2 * time.Second
+	// maxReassurances is how often a producer that understands it is told instead to wait on.
+	maxReassurances = 12
 	// maxWaitingHandshakes bounds each queue, at about 20 KB and a descriptor for each.
-	maxWaitingHandshakes = 8192
+	maxWaitingHandshakes = 16384
+	// crowdedPause lengthens a producer's turn while the node has writes enough from those that it let in.
+	crowdedPause = 4 * time.Millisecond
+	// handshakeTimeout bounds the rest of a handshake that has waited.
+	handshakeTimeout = 10 * time.Second
 )
 
 var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
@@ -28,10 +37,12 @@ var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
 //
 // It accepts at full speed, because the kernel's queue cannot tell a question from a producer, and
 // makes the costly part of each handshake wait for a turn. Only the ClientHello is known by then.
-// Browsers, curl, Grafana and the Go client's questions name an application protocol in it, and the
-// producers of every release name none. Each kind has its own queue. Nothing rests on the honesty of
-// that sign but the order of handshakes.
-func listenTLS(l net.Listener, config *tls.Config, cores int, registerer prometheus.Registerer) net.Listener {
+// Producers name [wire.ProducerProtocol] in it, or no application protocol at all if they are of the
+// first release. Browsers, curl, Grafana and the Go client's questions name others. Each kind has its
+// own queue. Nothing rests on the honesty of that sign but the order of handshakes.
+//
+// The handshake is the cheapest place for a producer to wait, so they come in slowly while crowded is true.
+func listenTLS(l net.Listener, config *tls.Config, cores int, crowded func() bool, registerer prometheus.Registerer) net.Listener {
 	outcomes := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_tls_handshakes_total",
 		Help: "TLS handshakes of clients, by queue, and by whether they were served or shed for waiting too long.",
@@ -46,12 +57,18 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, registerer prometh
 
 	queued := config.Clone()
 	queued.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		queue := producers
-		if len(hello.SupportedProtos) > 0 {
-			queue = askers
+		queue, patient := askers, slices.Contains(hello.SupportedProtos, wire.ProducerProtocol)
+		if patient || len(hello.SupportedProtos) == 0 {
+			queue = producers
 		}
-		if err := hello.Conn.(*queuedConn).awaitTurn(queue); err != nil || config.GetConfigForClient == nil {
-			return nil, err
+		if !hello.Conn.(*queuedConn).awaitTurn(queue, patient) {
+			return nil, errHandshakeShed
+		}
+		if queue == producers && crowded() {
+			time.Sleep(crowdedPause)
+		}
+		if config.GetConfigForClient == nil {
+			return nil, nil
 		}
 		return config.GetConfigForClient(hello)
 	}
@@ -75,15 +92,23 @@ type queuedConn struct {
 	holding atomic.Pointer[handshakeQueue]
 }
 
-func (c *queuedConn) awaitTurn(q *handshakeQueue) error {
-	if !q.enter() {
-		return errHandshakeShed
+func (c *queuedConn) awaitTurn(q *handshakeQueue, patient bool) bool {
+	reassured := 0
+	waitOn := func() bool {
+		if reassured++; !patient || reassured > maxReassurances || c.SetDeadline(time.Now().Add(handshakeTimeout)) != nil {
+			return false
+		}
+		_, err := io.WriteString(c.Conn, wire.StillQueued)
+		return err == nil
+	}
+	if !q.enter(waitOn) {
+		return false
 	}
 	c.holding.Store(q)
 	// A turn is handed from goroutine to goroutine, which Go runs ahead of all that wait. Going to
 	// the back instead makes handshakes slow down by themselves when the node has other work.
 	runtime.Gosched()
-	return nil
+	return true
 }
 
 func (c *queuedConn) endTurn() {
@@ -121,8 +146,9 @@ type handshakeQueue struct {
 	waiting list.List
 }
 
-// enter waits for a turn, and reports whether it got one before it was stale.
-func (q *handshakeQueue) enter() bool {
+// enter waits for a turn, and reports whether it got one before it was stale. That is after
+// staleAfter, unless waitOn then says to wait as long again.
+func (q *handshakeQueue) enter(waitOn func() bool) bool {
 	granted := make(chan bool, 1)
 	q.mu.Lock()
 	place := q.waiting.PushBack(granted)
@@ -133,12 +159,18 @@ func (q *handshakeQueue) enter() bool {
 		q.decide(q.waiting.Front(), false)
 	}
 	q.mu.Unlock()
-	defer time.AfterFunc(staleAfter, func() {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.decide(place, false)
-	}).Stop()
-	return <-granted
+	for {
+		select {
+		case turn := <-granted:
+			return turn
+		case <-time.After(staleAfter):
+			if !waitOn() {
+				q.mu.Lock()
+				q.decide(place, false)
+				q.mu.Unlock()
+			}
+		}
+	}
 }
 
 func (q *handshakeQueue) leave() {
@@ -164,3 +196,6 @@ func (q *handshakeQueue) decide(place *list.Element, granted bool) {
 		q.shed.Inc()
 	}
 }
+
+// crowded reports whether the node has more writes waiting than it can soon take.
+func (n *Node) crowded() bool { return n.ingest.Crowded() }

@@ -1,8 +1,12 @@
 package node
 
 import (
+	"bufio"
+	"context"
 	"crypto/tls"
+	"io"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 )
 
@@ -44,11 +49,13 @@ func slowTLS(t *testing.T, cost time.Duration) (dial func() net.Conn) {
 	}}
 	raw := pipes{conns: make(chan net.Conn)}
 	t.Cleanup(func() { close(raw.conns) })
-	l := listenTLS(raw, slow, 4, prometheus.NewRegistry())
+	l := listenTLS(raw, slow, 4, func() bool { return false }, prometheus.NewRegistry())
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 			go func() {
-				_ = conn.(*tls.Conn).Handshake() // the client sees how it went
+				if conn.(*tls.Conn).Handshake() == nil { // the client sees how it went
+					answerWrite(conn)
+				}
 				conn.(*tls.Conn).NetConn().Close()
 			}()
 		}
@@ -57,6 +64,14 @@ func slowTLS(t *testing.T, cost time.Duration) (dial func() net.Conn) {
 		near, far := net.Pipe()
 		raw.conns <- far
 		return near
+	}
+}
+
+// answerWrite acknowledges an empty write, if one comes.
+func answerWrite(conn net.Conn) {
+	if request, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+		_, _ = io.Copy(io.Discard, request.Body)
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 11\r\n\r\n{\"saved\":0}")
 	}
 }
 
@@ -93,6 +108,36 @@ func TestACrowdOfProducersIsServedOrShedAndHoldsUpNobody(t *testing.T) {
 		crowd.Wait()
 		if n, want := served.Load(), int64(staleAfter/cost); n != want {
 			t.Errorf("served %d of the crowd, want %d: one at a time, without a pause", n, want)
+		}
+	})
+}
+
+func TestQueuedProducersWaitWithoutDiallingAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const producers = 100
+		dial := slowTLS(t, 200*time.Millisecond) // the last waits 20 s, beyond every timeout
+		var crowd sync.WaitGroup
+		var dials atomic.Int64
+		for range producers {
+			transport := client.NewTransport(&tls.Config{InsecureSkipVerify: true})
+			transport.Proxy = nil
+			transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+				dials.Add(1)
+				return dial(), nil
+			}
+			c, err := client.New(client.Config{URLs: []string{"https://a.test", "https://b.test"}, Transport: transport, Patience: -1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			crowd.Go(func() {
+				defer c.Close()
+				if _, err := c.Write(t.Context(), new(client.Write)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if crowd.Wait(); dials.Load() != producers {
+			t.Errorf("%d producers dialled %d times", producers, dials.Load())
 		}
 	})
 }
@@ -135,7 +180,7 @@ func TestAFullQueueShedsItsOldest(t *testing.T) {
 		shed := make(chan int, maxWaitingHandshakes+2)
 		for i := range cap(shed) {
 			go func() {
-				if !q.enter() {
+				if !q.enter(func() bool { return false }) {
 					shed <- i
 				}
 			}()

@@ -80,7 +80,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	clients = n.connections
 	var peerTLS *tls.Config
 	if cfg.Credentials != nil {
-		peerTLS, clients = cfg.Credentials.PeerTLS(), listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.registry)
+		peerTLS, clients = cfg.Credentials.PeerTLS(), listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.registry)
 	}
 	n.transport = peer.New(peer.Config{Name: cfg.Name, Listener: peers, TLS: peerTLS, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true})
 	if err := n.assemble(); err != nil {

@@ -110,6 +110,7 @@ func (a *agent) run(ctx context.Context, c *client.Client) {
 		if err == nil {
 			close(a.declared)
 			a.unfinished.Wait()
+			_ = sleep.Until(ctx, a.Until) // hanging up early would be a load that no real agent makes
 		}
 	}
 	stop()
