@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A client is busy once it has made more than busyCalls calls in busyWindow, and until a window has
@@ -28,6 +30,9 @@ const (
 	arrivalFor = 30 * time.Second
 	crowdWait  = 6 * time.Second
 	probePause = 250 * time.Millisecond
+	// An arrival that took longer than crowdedArrival shows that there is a crowd. A live write is then
+	// slow at every node, and a hedge would only add a handshake.
+	crowdedArrival = 300 * time.Millisecond
 	// stayAway is about how long a producer avoids a node that failed it. That doubles for a node
 	// that was outrun again, up to maxOutruns times.
 	stayAway   = 30 * time.Second
@@ -49,8 +54,10 @@ type home struct {
 	calls, before int
 	// usual is about the least that a small live write has lately taken, at any node.
 	usual time.Duration
-	// arrived is when a call last went out on a new TLS connection.
+	// arrived is when a call last went out on a new TLS connection, and arrival how long that call
+	// took, with the wait for its handshake.
 	arrived time.Time
+	arrival time.Duration
 }
 
 // quiet counts a call, and reports whether the client makes few.
@@ -79,6 +86,8 @@ func fewAndLive(w *Write, now time.Time) bool {
 // link tells how far an attempt has got with its connection. The home's mutex guards it.
 type link struct {
 	connecting bool
+	// queued says that the node has said that the handshake waits for its turn.
+	queued bool
 	// fresh says that the connection took a TLS handshake.
 	fresh bool
 	since time.Time
@@ -91,7 +100,7 @@ func (k *call) trace(ctx context.Context, n *node) (context.Context, *link) {
 		n.replied()
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		l.since = time.Now()
+		l.queued, l.since = true, time.Now()
 	})
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn: func(string) {
@@ -121,12 +130,15 @@ func (k *call) trace(ctx context.Context, n *node) (context.Context, *link) {
 func (k *call) watchQuietly(i int, now time.Time) (overdue bool, look time.Duration) {
 	h := &k.client.home
 	h.mu.Lock()
-	l, usual, arrived := *k.attempts[i].link, h.usual, h.arrived
+	l, usual, arriving := *k.attempts[i].link, h.usual, now.Sub(h.arrived) < arrivalFor
+	crowded := arriving && h.arrival > crowdedArrival+3*usual
 	h.mu.Unlock()
 
 	waited, limit := now.Sub(l.since), time.Duration(0)
 	switch {
-	case l.connecting, l.fresh && k.req.prompt:
+	case l.queued:
+		limit = wire.StillQueuedEvery * 3 / 2
+	case l.connecting, k.req.prompt && (l.fresh || crowded):
 		limit = connectWait << min(k.hedges, 2)
 	case k.req.prompt:
 		limit = (promptGrace + 2*usual) << min(2*k.hedges, 6)
@@ -135,7 +147,7 @@ func (k *call) watchQuietly(i int, now time.Time) (overdue bool, look time.Durat
 		return false, limit - waited
 	}
 	probeFrom := probePause
-	if limit > 0 || now.Sub(arrived) < arrivalFor {
+	if limit > 0 || arriving {
 		probeFrom = min(crowdWait, k.client.silenceLimit()-time.Second)
 	}
 	if l.connecting || waited < probeFrom {
@@ -153,12 +165,15 @@ func (k *call) settle(i int, now time.Time) {
 			k.client.nodes[j].outrun(now)
 		}
 	}
-	if !k.req.prompt {
-		return
-	}
 	h := &k.client.home
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if a := &k.attempts[i]; a.link.fresh {
+		h.arrival = now.Sub(a.began)
+	}
+	if !k.req.prompt {
+		return
+	}
 	// It falls at once and rises slowly, so that it follows a longer route but not a sick node.
 	if took := now.Sub(k.attempts[i].link.since); h.usual == 0 {
 		h.usual = took

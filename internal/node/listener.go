@@ -147,7 +147,7 @@ type handshakeQueue struct {
 }
 
 // enter waits for a turn, and reports whether it got one before it was stale. That is after
-// staleAfter, unless waitOn then says to wait as long again.
+// staleAfter, unless waitOn then says, now and then, to wait on.
 func (q *handshakeQueue) enter(waitOn func() bool) bool {
 	granted := make(chan bool, 1)
 	q.mu.Lock()
@@ -159,11 +159,11 @@ func (q *handshakeQueue) enter(waitOn func() bool) bool {
 		q.decide(q.waiting.Front(), false)
 	}
 	q.mu.Unlock()
-	for {
+	for wait := staleAfter; ; wait = wire.StillQueuedEvery {
 		select {
 		case turn := <-granted:
 			return turn
-		case <-time.After(staleAfter):
+		case <-time.After(wait):
 			if !waitOn() {
 				q.mu.Lock()
 				q.decide(place, false)
