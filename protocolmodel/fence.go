@@ -30,7 +30,8 @@ func (c *config) recordThird(l *link, word reply) {
 // alone tells what a replica's word to its kth peer is worth without the third's.
 func (c *config) alone(r *replica, k int) uint8 {
 	switch asker, third := r.links[k], r.links[1-k]; {
-	case c.variant == returnThroughOne && r.mode == serving && asker.void != 0 && asker.known/rounds <= asker.void/rounds+1:
+	case c.variant == returnThroughOne && r.mode == serving && asker.void != 0 &&
+		asker.known/rounds <= asker.void/rounds+1:
 		return aloneServing
 	case !third.excluded && third.copied, third.excluded && c.variant == neverAlone:
 		return onlyCopied
@@ -137,7 +138,9 @@ func (c *config) copiesPromptly(r *replica) bool {
 // takeCopy is rule 10, at the requester, and rule 19.
 func (x *stepper) takeCopy(k int) {
 	got := x.old.links[k].copy
-	if _, p := x.peer(k); x.copiesPromptly(x.old) && x.wantsCopy(x.old, k) && x.before.talks(x.i, k) && p.mode == serving && p.links[1-k].known == x.old.ticket {
+	_, p := x.peer(k)
+	gives := x.before.talks(x.i, k) && p.mode == serving && p.links[1-k].known == x.old.ticket
+	if gives && x.copiesPromptly(x.old) && x.wantsCopy(x.old, k) {
 		got = x.word(p, 1-k)
 	}
 	if !x.valid(got, &x.old.links[k]) || x.old.mode == fencing && x.variant != copyWhileFencing {
@@ -201,7 +204,8 @@ func (x *stepper) fenceOut(k int) {
 	if !x.before.talks(x.i, 1-k) || x.moves && (t > x.out(0) || x.before.stage != notMoved) {
 		return // beside a move, there is one absence, which comes first
 	}
-	if x.old.mode != serving || other.mode != serving || x.before.used.fenceOuts >= x.fenceOuts || t == x.old.links[k].known {
+	if x.old.mode != serving || other.mode != serving || x.before.used.fenceOuts >= x.fenceOuts ||
+		t == x.old.links[k].known {
 		return
 	}
 	if x.before.used.fenceOuts > 0 && !x.before.suspected(j) && x.variant != twoOutAtOnce {
@@ -234,7 +238,8 @@ func (x *stepper) withdraw() {
 		x.may("begins to withdraw", nobody, m)
 	}
 	first, second := x.endsWithdrawal(o, 0), x.endsWithdrawal(o, 1)
-	if first && (second || o.links[1].excluded) || second && o.links[0].excluded || x.variant == withdrawAtOne && (first || second) {
+	if first && (second || o.links[1].excluded) || second && o.links[0].excluded ||
+		x.variant == withdrawAtOne && (first || second) {
 		x.try()
 		x.r.pending, x.r.doomed = o.pending&^o.doomed, 0
 		x.r.endFence()
@@ -247,7 +252,8 @@ func (x *stepper) withdraw() {
 func (c *config) endsWithdrawal(r *replica, k int) bool {
 	got, third := r.links[k].taken, r.links[1-k]
 	if third.excluded {
-		return got.present && (got.alone == aloneServing && got.third == third.known || c.variant == withdrawBeforeBothExclude)
+		return got.present &&
+			(got.alone == aloneServing && got.third == third.known || c.variant == withdrawBeforeBothExclude)
 	}
 	return got.present && (!third.taken.starting || got.third >= third.taken.ticket || c.variant == joinerEndsWithdrawal)
 }

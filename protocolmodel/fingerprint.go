@@ -43,7 +43,11 @@ func (c *config) fingerprint(s *state) uint64 {
 	}
 	for i := range turns {
 		j, k := peerOf(i, 0), peerOf(i, 1)
-		least = min(least, mix(mix(mix(g, forward[i]), forward[j]), forward[k]), mix(mix(mix(g, mirrored[i]), mirrored[k]), mirrored[j]))
+		least = min(
+			least,
+			mix(mix(mix(g, forward[i]), forward[j]), forward[k]),
+			mix(mix(mix(g, mirrored[i]), mirrored[k]), mirrored[j]),
+		)
 	}
 	return mix(least, 7) | 1
 }

@@ -15,7 +15,8 @@ const (
 
 func (v violation) String() string {
 	return [...]string{
-		"holds", "RIVALS BOTH SETTLED", "ANSWER LACKS ACKED FACT", "ANSWER LACKS SHOWN FACT", "ACKED OR SHOWN FACT ON NO DISK",
+		"holds", "RIVALS BOTH SETTLED", "ANSWER LACKS ACKED FACT", "ANSWER LACKS SHOWN FACT",
+		"ACKED OR SHOWN FACT ON NO DISK",
 		"TWO SERVING REPLICAS BOTH LACK AN ACKED FACT", "GOOD DISK DISCARDED", "STUCK",
 	}[v]
 }
@@ -68,7 +69,9 @@ func (s *state) bothLack(a, b *replica) bool {
 // are played out here, one replica at a time.
 func (c *config) isStuck(s state) bool {
 	for i := range s.replicas {
-		if r := &s.replicas[i]; c.variant != neverWithdraw && c.variant != keepRivals && r.mode == serving && !r.dead && r.pending != 0 && r.doomed == 0 {
+		if r := &s.replicas[i]; c.variant != neverWithdraw && c.variant != keepRivals && r.mode == serving && !r.dead &&
+			r.pending != 0 &&
+			r.doomed == 0 {
 			c.beginWithdrawal(&s, i, r.pending)
 			for c.takeFairStep(&s) {
 			}
@@ -81,7 +84,8 @@ func (c *config) isStuck(s state) bool {
 		}
 	}
 	for _, r := range s.replicas {
-		if !r.dead && (r.mode != serving || r.pending != 0 || r.query != noQuery || r.settled != settled || r.confirmed != settled) {
+		if !r.dead &&
+			(r.mode != serving || r.pending != 0 || r.query != noQuery || r.settled != settled || r.confirmed != settled) {
 			return true
 		}
 	}

@@ -16,7 +16,11 @@ import (
 
 func main() {
 	pattern := flag.String("run", ".", "regular expression for the cases to run")
-	bits := flag.Int("bits", 26, "log2 of the state table's size, at 16 bytes an entry; the search takes up to five times that")
+	bits := flag.Int(
+		"bits",
+		26,
+		"log2 of the state table's size, at 16 bytes an entry; the search takes up to five times that",
+	)
 	flag.Parse()
 	match, err := regexp.Compile(*pattern)
 	if err != nil || *bits < 20 || *bits > 36 {

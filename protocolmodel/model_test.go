@@ -7,11 +7,20 @@ import (
 
 // quick names the cases that take seconds at most. Run the program for the rest.
 var quick = []string{
-	"holds/pair+reads-W2-O0-R0-X0-F0", "holds/out-comes-back-W0-O0-R0-X0-F2",
-	"without/1-check-against-pending", "without/8-confirm-before-show", "without/9-fencing-haves", "without/11-withdrawal",
-	"without/15-copy-from-both", "without/19-both-copy-before-excluding", "without/19-copy-before-excluding", "without/20-starting-alone",
-	"without/12-naming-a-starting-peer", "limit/return-through-one-survivor",
-	"holds/move+one-W0-O0-R0-X0-F0", "without/22-waiting-for-the-former",
+	"holds/pair+reads-W2-O0-R0-X0-F0",
+	"holds/out-comes-back-W0-O0-R0-X0-F2",
+	"without/1-check-against-pending",
+	"without/8-confirm-before-show",
+	"without/9-fencing-haves",
+	"without/11-withdrawal",
+	"without/15-copy-from-both",
+	"without/19-both-copy-before-excluding",
+	"without/19-copy-before-excluding",
+	"without/20-starting-alone",
+	"without/12-naming-a-starting-peer",
+	"limit/return-through-one-survivor",
+	"holds/move+one-W0-O0-R0-X0-F0",
+	"without/22-waiting-for-the-former",
 }
 
 func TestQuickCases(t *testing.T) {

@@ -54,7 +54,8 @@ func (c *config) copiesDone(r *replica) bool {
 
 // hearOfFenceOut has a replica start again, since its kth peer names a ticket above its own.
 func (x *stepper) hearOfFenceOut(k int) {
-	if known := x.before.linkBack(x.i, k).known; x.old.mode != started && known > x.old.ticket && (isOut(known) || x.moves) {
+	known := x.before.linkBack(x.i, k).known
+	if x.old.mode != started && known > x.old.ticket && (isOut(known) || x.moves) {
 		x.try()
 		x.r.crash()
 		x.r.mode = started

@@ -88,7 +88,11 @@ func TestRivalsAreDecidedWhileADiskHangs(t *testing.T) {
 	}
 	release[0]()
 	release[1]()
-	waittest.Eventually(t, "one rival to be saved and one refused", func() bool { return saved.Load() == 1 && refused.Load() == 1 })
+	waittest.Eventually(
+		t,
+		"one rival to be saved and one refused",
+		func() bool { return saved.Load() == 1 && refused.Load() == 1 },
+	)
 	release[2]()
 	waittest.Eventually(t, "the third replica to return", func() bool { return len(c.nodes[0].Status()[0].Short) == 0 })
 	c.expect(2, 1, 1)

@@ -32,17 +32,37 @@ func (n *Node) metrics() []prometheus.Collector {
 	}
 	c := &n.engine.Counters
 	return []prometheus.Collector{
-		counter("dropped_facts_total", "Unconfirmed facts that this node withdrew or discarded; any that was saved is on its peers. Each is logged.", &c.Dropped),
+		counter(
+			"dropped_facts_total",
+			"Unconfirmed facts that this node withdrew or discarded; any that was saved is on its peers. Each is logged.",
+			&c.Dropped,
+		),
 		counter("salvages_total", "Times that a shard's damaged files were set aside.", &c.Salvages),
 		counter("log_syncs_total", "Groups of records made durable.", &c.Syncs),
 		counter("log_sync_failures_total", "Failed attempts to write or sync the log.", &c.SyncFailures),
 		counter("checkpoints_total", "Times that the stores were flushed and the log trimmed.", &c.Checkpoints),
 		counter("pulled_bytes_total", "Bytes fetched from peers' stores, for repairs and moves.", &c.PulledBytes),
 		gauge("shards", "Shards in which this node has a seat.", count(func(s ShardStatus) bool { return s.Seated })),
-		gauge("shards_waiting", "Seats that are not serving.", count(func(s ShardStatus) bool { return s.Seated && !s.Serving })),
-		gauge("shards_short", "Seats whose shard has a replica that is absent or behind.", count(func(s ShardStatus) bool { return len(s.Short) > 0 })),
-		gauge("open_facts", "Facts that are not yet confirmed or refused.", sum(func(s ShardStatus) int64 { return int64(s.Open) })),
+		gauge(
+			"shards_waiting",
+			"Seats that are not serving.",
+			count(func(s ShardStatus) bool { return s.Seated && !s.Serving }),
+		),
+		gauge(
+			"shards_short",
+			"Seats whose shard has a replica that is absent or behind.",
+			count(func(s ShardStatus) bool { return len(s.Short) > 0 }),
+		),
+		gauge(
+			"open_facts",
+			"Facts that are not yet confirmed or refused.",
+			sum(func(s ShardStatus) int64 { return int64(s.Open) }),
+		),
 		gauge("stored_bytes", "Size of the shards' files.", sum(func(s ShardStatus) int64 { return s.Bytes })),
-		gauge("lag_seconds", "Age of the oldest batch that a present peer lacks.", func() float64 { return n.Lag().Seconds() }),
+		gauge(
+			"lag_seconds",
+			"Age of the oldest batch that a present peer lacks.",
+			func() float64 { return n.Lag().Seconds() },
+		),
 	}
 }

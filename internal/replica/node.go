@@ -83,8 +83,21 @@ const (
 
 func tuning(cores int) engine.Tuning {
 	return engine.Tuning{
-		Timing:           protocol.Timing{Resend: second / 10, Status: second / 4, Silence: 3 * second / 2, Patience: 5 * second, FenceOut: 30 * second},
-		Limits:           protocol.Limits{OpenBytes: 8 << 20, QueueBytes: 4 << 20, QueueBatches: 2048, Recent: 512, Barriers: 4096, BarriersAtOnce: 4},
+		Timing: protocol.Timing{
+			Resend:   second / 10,
+			Status:   second / 4,
+			Silence:  3 * second / 2,
+			Patience: 5 * second,
+			FenceOut: 30 * second,
+		},
+		Limits: protocol.Limits{
+			OpenBytes:      8 << 20,
+			QueueBytes:     4 << 20,
+			QueueBatches:   2048,
+			Recent:         512,
+			Barriers:       4096,
+			BarriersAtOnce: 4,
+		},
 		LogBytes:         128 << 20,
 		HeadBytes:        512 << 20,
 		CheckpointEvery:  600 * second,
@@ -117,8 +130,19 @@ func open(cfg Config, tuning engine.Tuning) (*Node, error) {
 	n := &Node{cfg: cfg}
 	var err error
 	n.engine, err = engine.Open(engine.Config{
-		Name: cfg.Name, FS: cmp.Or(cfg.FS, vfs.OS), Dir: cfg.Dir, Founding: cfg.Founding, TrustDisk: cfg.TrustDisk, MayForget: cfg.MayForget, Tuning: tuning,
-		Go: n.work.Go, Send: n.send, Healthy: cfg.Transport.Healthy, Revision: cfg.Inventory.Durable, Random: rand.Uint64, Logger: cfg.Logger,
+		Name:      cfg.Name,
+		FS:        cmp.Or(cfg.FS, vfs.OS),
+		Dir:       cfg.Dir,
+		Founding:  cfg.Founding,
+		TrustDisk: cfg.TrustDisk,
+		MayForget: cfg.MayForget,
+		Tuning:    tuning,
+		Go:        n.work.Go,
+		Send:      n.send,
+		Healthy:   cfg.Transport.Healthy,
+		Revision:  cfg.Inventory.Durable,
+		Random:    rand.Uint64,
+		Logger:    cfg.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -80,7 +80,14 @@ func (c *trio) awaitReady(nodes ...int) {
 }
 
 func run(machine int, seq int64, values ...float64) model.Fact {
-	return model.Fact{Source: model.NewSourceID(1, uint32(machine)), Period: 1000, Seq: seq, Time: seq * 1000, Step: 1000, Values: values}
+	return model.Fact{
+		Source: model.NewSourceID(1, uint32(machine)),
+		Period: 1000,
+		Seq:    seq,
+		Time:   seq * 1000,
+		Step:   1000,
+		Values: values,
+	}
 }
 
 func (c *trio) write(node int, facts ...model.Fact) []error {
@@ -96,7 +103,10 @@ func (c *trio) save(node int, facts ...model.Fact) {
 
 func (c *trio) expect(node, machine int, want int64) {
 	c.t.Helper()
-	reader, err := c.nodes[node].Barrier(c.t.Context(), []int{0})[0].Read([]model.SourceID{run(machine, 1).Source}, model.Always)
+	reader, err := c.nodes[node].Barrier(c.t.Context(), []int{0})[0].Read(
+		[]model.SourceID{run(machine, 1).Source},
+		model.Always,
+	)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -148,7 +158,10 @@ func TestEachFactGetsItsOwnVerdict(t *testing.T) {
 		}
 	}
 	c.expect(1, 2, 2000)
-	if err := c.nodes[0].Write(t.Context(), peer.Live, []ShardFacts{{7, facts[:1]}})[0][0]; !errors.Is(err, ErrUnavailable) {
+	if err := c.nodes[0].Write(t.Context(), peer.Live, []ShardFacts{{7, facts[:1]}})[0][0]; !errors.Is(
+		err,
+		ErrUnavailable,
+	) {
 		t.Fatalf("a shard that is not here: %v", err)
 	}
 }

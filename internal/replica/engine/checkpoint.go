@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 	"github.com/lacuna-archive/lacuna/internal/store"
 )
 
@@ -22,14 +23,17 @@ func (e *Engine) sync() {
 		e.Counters.SyncFailures.Add(1)
 		e.nextSync = e.now.Load() + int64(e.cfg.Resend)
 		if e.logError.Swap(&err) == nil {
-			e.cfg.Logger.Error("the log cannot be written, so this node takes no readings until it can; make room on the disk, or replace it", "error", err)
+			e.cfg.Logger.Error("the log cannot be written, so this node takes no readings until it can; "+
+				"make room on the disk, or replace it", "error", err)
 		}
 		return
 	}
 	if e.logError.Swap(nil) != nil {
 		e.cfg.Logger.Info("the log can be written again")
 	}
-	if e.synced.Swap(uint64(position)) != uint64(position) {
+	before := e.synced.Swap(uint64(position))
+	invariant.Check(before <= uint64(position), "what was durable in the log stays so")
+	if before != uint64(position) {
 		e.Counters.Syncs.Add(1)
 	}
 	for _, r := range e.all() {
@@ -38,6 +42,16 @@ func (e *Engine) sync() {
 			r.mail.queue(false, func() { r.core.Synced(uint64(position)) })
 		}
 	}
+}
+
+// noteLength lets the next start notice a log that was cut short. No promise rests on it, as such
+// a log is otherwise repaired like any old disk.
+func (e *Engine) noteLength() {
+	err := e.log.NoteLength()
+	if err != nil && !e.noteFailed {
+		e.cfg.Logger.Warn("the log's manifest cannot be saved, and will be tried again", "error", err)
+	}
+	e.noteFailed = err != nil
 }
 
 func (e *Engine) headsFull() bool { return e.headBytes.Load() > 2*e.cfg.HeadBytes }
@@ -61,7 +75,8 @@ func (e *Engine) checkpointDue() bool {
 		return e.now.Load() >= e.nextCheckpoint.Load()
 	}
 	idle := e.now.Load()-e.logGrew >= int64(e.cfg.Patience) && e.logSize >= e.cfg.LogBytes/128
-	return idle && e.headBytes.Load() > 0 || e.logDamaged.Load() || e.logSize >= e.cfg.LogBytes || e.headBytes.Load() >= e.cfg.HeadBytes ||
+	return idle && e.headBytes.Load() > 0 || e.logDamaged.Load() || e.logSize >= e.cfg.LogBytes ||
+		e.headBytes.Load() >= e.cfg.HeadBytes ||
 		e.now.Load() >= e.nextCheckpoint.Load() && e.headBytes.Load() > 0
 }
 
@@ -83,7 +98,9 @@ func (e *Engine) checkpoint() {
 		if failure == nil && !errors.Is(err, store.ErrClosed) {
 			failure = err
 		}
-		if left--; left == 0 {
+		left--
+		invariant.Check(left >= 0, "the log is dropped only after every replica has been flushed")
+		if left == 0 {
 			e.flushes.add(func() { e.endCheckpoint(e.dropLog(segment, failure)) })
 		}
 	}
@@ -160,7 +177,9 @@ func (e *Engine) housekeep() {
 		r.store.Recall(e.horizon.Load(), e.clock.Load())
 		err := r.store.Expire(e.horizon.Load(), e.cfg.MayForget)
 		if err == nil && !r.tidy.Swap(true) {
-			err = r.store.DropDamaged()
+			if err = r.store.DropDamaged(); err != nil {
+				r.tidy.Store(false)
+			}
 		}
 		more := false
 		if err == nil {

@@ -86,6 +86,7 @@ type Engine struct {
 	nextSync             int64        // the tick at which a failed sync is tried again
 	logError, flushError atomic.Pointer[error]
 	logDamaged           atomic.Bool // until a checkpoint has replaced the damaged segments
+	noteFailed           bool        // so that a run of failures is logged once; belongs to noteLength
 	inCheckpoint         atomic.Bool
 	nextCheckpoint       atomic.Int64
 	logSize, logGrew     int64 // the log's size at the last tick, and the tick at which it last changed
@@ -129,7 +130,7 @@ func Open(cfg Config) (*Engine, error) {
 	e := &Engine{cfg: cfg}
 	e.replicas.Store(&roster{byShard: map[int]*replica{}})
 	e.syncing.init(e, e.sync)
-	e.noting.init(e, func() { _ = e.log.NoteLength() }) // a disk that fails shows in sync
+	e.noting.init(e, e.noteLength)
 	e.placing.init(e, e.place)
 	e.checkpointing.init(e, e.checkpoint)
 	e.housekeeping.init(e, e.housekeep)
@@ -170,6 +171,9 @@ func (e *Engine) restore(records [][]byte) error {
 	for _, record := range records {
 		r := codec.Reader{B: record}
 		shard := r.Int(maxShard)
+		if r.Err() != nil {
+			return fmt.Errorf("a log record names no shard: %w", r.Err())
+		}
 		byShard[shard] = append(byShard[shard], r.B)
 	}
 	var group errgroup.Group
@@ -199,7 +203,7 @@ func (e *Engine) restore(records [][]byte) error {
 // ErrNotHere is the error for a shard of which this node has no replica.
 var ErrNotHere = fmt.Errorf("%w: this node has no replica of it; try again shortly", protocol.ErrUnavailable)
 
-// Write is protocol.Shard.Write for a shard. Done must not block.
+// Write is protocol.Replica.Write for a shard. Done must not block.
 func (e *Engine) Write(shard int, facts []model.Fact, payload []byte, bulk bool, done func([]error)) {
 	refuse := func(err error) { done(slices.Repeat([]error{err}, len(facts))) }
 	switch r := e.find(shard); {

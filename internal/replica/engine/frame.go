@@ -75,7 +75,8 @@ func (e *Engine) Receive(from string, frame []byte) (revision uint64, err error)
 	defer e.flushOutboxes()
 	in := &codec.Reader{B: frame}
 	if version := in.Byte(); version != frameVersion {
-		return 0, fmt.Errorf("%s speaks version %d of the replica protocol, and this node %d; run one release on both", from, version, frameVersion)
+		return 0, fmt.Errorf("%s speaks version %d of the replica protocol, and this node %d; run one release on both",
+			from, version, frameVersion)
 	}
 	revision = in.Uvarint()
 	for len(in.B) > 0 && in.Err() == nil {

@@ -43,9 +43,22 @@ func newTrio(t testing.TB) *trio {
 				spawn(func() { _, _ = c.engines[to].Receive(name, frame) })
 			},
 			Tuning: Tuning{
-				Timing:   protocol.Timing{Resend: 1, Status: 1, Silence: 5, Patience: 5, FenceOut: 100},
-				Limits:   protocol.Limits{OpenBytes: 1 << 20, QueueBytes: 1 << 20, QueueBatches: 10, Recent: 10, Barriers: 10, BarriersAtOnce: 10},
-				LogBytes: 1 << 20, HeadBytes: 1 << 20, CheckpointEvery: 100, HousekeepEvery: 100, CopyBytesPerTick: 1 << 20, Workers: 1, AtOnce: 1,
+				Timing: protocol.Timing{Resend: 1, Status: 1, Silence: 5, Patience: 5, FenceOut: 100},
+				Limits: protocol.Limits{
+					OpenBytes:      1 << 20,
+					QueueBytes:     1 << 20,
+					QueueBatches:   10,
+					Recent:         10,
+					Barriers:       10,
+					BarriersAtOnce: 10,
+				},
+				LogBytes:         1 << 20,
+				HeadBytes:        1 << 20,
+				CheckpointEvery:  100,
+				HousekeepEvery:   100,
+				CopyBytesPerTick: 1 << 20,
+				Workers:          1,
+				AtOnce:           1,
 			},
 		})
 		if err != nil {

@@ -1,11 +1,15 @@
 package engine
 
 import (
+	"encoding/binary"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
+	"github.com/lacuna-archive/lacuna/internal/replica/wal"
 )
 
 // The protocol's own tests pin a message with every field set.
@@ -27,5 +31,20 @@ func TestFramesKeepTheirBytes(t *testing.T) {
 	}
 	if _, err := e.Receive("a", append(golden, 0, itemPullRefusal+1)); err == nil {
 		t.Error("an item of an unknown kind was passed over")
+	}
+}
+
+func TestLogRecordWithoutAShardIsRefused(t *testing.T) {
+	fs := memfs.New()
+	log, _, err := wal.Open(fs, "log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	log.Append(binary.AppendUvarint(nil, maxShard+1))
+	if err := log.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(Config{FS: fs}); err == nil || !strings.Contains(err.Error(), "names no shard") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -44,7 +44,13 @@ func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening shard %d: %w", shard, err)
 	}
-	r := &replica{engine: e, shard: shard, prefix: binary.AppendUvarint(nil, uint64(shard)), store: st, logger: e.cfg.Logger.With("shard", shard)}
+	r := &replica{
+		engine: e,
+		shard:  shard,
+		prefix: binary.AppendUvarint(nil, uint64(shard)),
+		store:  st,
+		logger: e.cfg.Logger.With("shard", shard),
+	}
 	r.mail.engine = e
 	r.core = protocol.New(protocol.Config{
 		Node: e.cfg.Name, Founding: e.cfg.Founding, TrustDisk: trusted, Timing: e.cfg.Timing, Limits: e.cfg.Limits,
@@ -130,8 +136,9 @@ func (r *replica) Serving() {
 
 func (r *replica) Dropped(f *model.Fact, why string) {
 	r.engine.Counters.Dropped.Add(1)
-	r.logger.Warn("dropped a fact that this node never acknowledged", "why", why, "metric", f.Source.Metric(), "machine", f.Source.Machine(),
-		"epoch", f.Epoch, "seq", f.Seq, "time", f.Time, "readings", f.Len(), "first_values", f.Values[:min(f.Len(), 4)])
+	r.logger.Warn("dropped a fact that this node never acknowledged", "why", why,
+		"metric", f.Source.Metric(), "machine", f.Source.Machine(), "epoch", f.Epoch, "seq", f.Seq, "time", f.Time,
+		"readings", f.Len(), "first_values", f.Values[:min(f.Len(), 4)])
 }
 
 // View is the result of a barrier on one shard.

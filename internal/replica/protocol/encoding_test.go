@@ -10,9 +10,27 @@ import (
 
 func FuzzMessage(f *testing.F) {
 	sample := Message{
-		kind: kindListing, flags: flagAlone, mode: serving, seat: 2, ticket: ticket{1, 2, 3}, life: 4, serial: 5, target: 6,
-		known: ticket{7, 8, outRound}, third: ticket{9, 10, 11}, left: 12, revision: 13, lost: 6, since: [Seats]ticket{2: {1, 2, 3}}, holding: holding{id{14, 15}, firstFacts(MaxFacts)},
-		listing: []holding{{id{16, 17}, mask{5, 0, 1 << 63}}}, payload: []byte("facts"),
+		kind:   kindListing,
+		flags:  flagAlone,
+		mode:   serving,
+		seat:   2,
+		ticket: ticket{1, 2, 3},
+		life:   4,
+		serial: 5,
+		target: 6,
+		known: ticket{
+			7,
+			8,
+			outRound,
+		},
+		third:    ticket{9, 10, 11},
+		left:     12,
+		revision: 13,
+		lost:     6,
+		since:    [Seats]ticket{2: {1, 2, 3}},
+		holding:  holding{id{14, 15}, firstFacts(MaxFacts)},
+		listing:  []holding{{id{16, 17}, mask{5, 0, 1 << 63}}},
+		payload:  []byte("facts"),
 	}
 	if got := ReadMessage(&codec.Reader{B: sample.Append(nil)}); !reflect.DeepEqual(*got, sample) {
 		f.Fatalf("got %+v", got)
@@ -33,7 +51,10 @@ func FuzzRecords(f *testing.F) {
 	fact := model.Fact{Period: 10, Seq: 1, Step: 10, Values: []float64{1}}
 	votes := codec.AppendSized(nil, st.append(nil))
 	votes = codec.AppendSized(votes, codec.AppendFacts(b.appendRecord(nil), []model.Fact{fact, fact, fact}))
-	if h, err := readVotes(votes); err != nil || *h.state != st || len(h.batches) != 1 || h.batches[0].open() != (mask{3}) {
+	if h, err := readVotes(
+		votes,
+	); err != nil || *h.state != st || len(h.batches) != 1 ||
+		h.batches[0].open() != (mask{3}) {
 		f.Fatalf("got %+v, %v", h, err)
 	}
 	f.Add(votes)

@@ -308,8 +308,10 @@ func (r *Replica) pull(p *peer) {
 	}
 	// A start needs the peer's store only as it was when that gave its copy. If it pulled again for all
 	// that came since, it might never finish under load. It catches up on the rest while it serves.
-	if a := r.start.copies; r.mode == joining && p.pulled.covers(pullCounter{a.answers[p.seat].life, a.answers[p.seat].pulls}) {
-		return
+	if r.mode == joining {
+		if a := r.start.copies.answers[p.seat]; p.pulled.covers(pullCounter{a.life, a.pulls}) {
+			return
+		}
 	}
 	p.pulling = true
 	counter, life := p.toPull, r.life

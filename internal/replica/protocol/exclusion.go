@@ -125,7 +125,8 @@ func (r *Replica) consult(c *suspicion, p *peer) {
 
 // hasCopiedWithout tells whether this replica holds all that was confirmed before a peer was fenced out.
 func (r *Replica) hasCopiedWithout(p *peer) bool {
-	return r.state.excluded == p.seat || r.suspicion.copied.isOut() && r.suspicion.copied == r.state.known[p.seat] && r.state.suspect == p.seat
+	return r.state.excluded == p.seat ||
+		r.suspicion.copied.isOut() && r.suspicion.copied == r.state.known[p.seat] && r.state.suspect == p.seat
 }
 
 // exclude voids the third seat's votes, if a copy from p that is durable here says that p has

@@ -92,7 +92,8 @@ func TestVoidVotesAreDroppedOnceAndIgnoredUntilThen(t *testing.T) {
 	b.excludes(c)
 
 	// Even under a ticket above the fence, nothing that C has settled counts.
-	have := *s.letters[slices.IndexFunc(s.letters, func(l letter) bool { return l.kind == kindHave && l.to == b.name })].Message
+	at := slices.IndexFunc(s.letters, func(l letter) bool { return l.kind == kindHave && l.to == b.name })
+	have := *s.letters[at].Message
 	have.ticket.incarnation += 2
 	if b.Receive(c.name, &have); b.queue.Len() > 0 {
 		t.Error("B has taken a void vote")

@@ -79,7 +79,8 @@ func (r *Replica) givesCopy(m *Message) bool {
 // fence asks a peer for its copy, or chases the one that it gave.
 func (r *Replica) fence(e *exchange, p *peer) {
 	if r.chase(e, p); e.answers[p.seat] == nil {
-		r.send(p, &Message{kind: kindFence, flags: flagIf(r.trusted && r.state.rebuilding(), flagForce), holding: holding{id: e.id}})
+		force := flagIf(r.trusted && r.state.rebuilding(), flagForce)
+		r.send(p, &Message{kind: kindFence, flags: force, holding: holding{id: e.id}})
 	}
 }
 

@@ -32,7 +32,9 @@ func sampleState() state {
 
 // Release 1 had no tenure. Its records are those of an established seat.
 func TestStateRecordsKeepTheirBytes(t *testing.T) {
-	for version, tenure := range map[string]tenure{"1": established, "1-awaiting": awaiting, "1-inherited": inherited, "1-handed-over": handedOver} {
+	for version, tenure := range map[string]tenure{
+		"1": established, "1-awaiting": awaiting, "1-inherited": inherited, "1-handed-over": handedOver,
+	} {
 		want := sampleState()
 		want.tenure = tenure
 		mustFill(t, want, "tenure")
@@ -62,7 +64,8 @@ func TestBatchRecordsKeepTheirBytes(t *testing.T) {
 		t.Fatalf("got %+v, %v", h, err)
 	}
 	got := h.batches[0]
-	if got.id != want.id || !got.bulk || got.pending != want.pending || got.settled != want.settled || got.confirmed != want.confirmed {
+	if got.id != want.id || !got.bulk || got.pending != want.pending || got.settled != want.settled ||
+		got.confirmed != want.confirmed {
 		t.Errorf("got %+v", got)
 	}
 	if !sameFacts(got.facts, facts) || !sameFacts(confirmed, facts[2:]) {

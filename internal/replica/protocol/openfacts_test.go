@@ -13,7 +13,13 @@ func randomFact(random *rand.Rand) model.Fact {
 	const period = 10
 	for {
 		slot := random.Int64N(120)
-		f := model.Fact{Source: model.SourceID(random.IntN(2)), Period: period, Step: period, Epoch: slot / 40 * 40 * period, Time: slot * period}
+		f := model.Fact{
+			Source: model.SourceID(random.IntN(2)),
+			Period: period,
+			Step:   period,
+			Epoch:  slot / 40 * 40 * period,
+			Time:   slot * period,
+		}
 		if f.Seq = slot%40/2 + 1; random.IntN(5) == 0 {
 			f.Seq += random.Int64N(7) - 3
 		}
@@ -69,7 +75,8 @@ func TestSettledRunMayStandBesideAnEnd(t *testing.T) {
 		{Period: 10, Step: 10, Seq: 1, Time: 60, Values: []float64{2}},
 	}}
 	all := openFacts{}
-	if !all.add(openFact{b, 0}) || all.add(openFact{b, 1}) || !all.addSettled(openFact{b, 1}) || all.addSettled(openFact{b, 2}) {
+	if !all.add(openFact{b, 0}) || all.add(openFact{b, 1}) || !all.addSettled(openFact{b, 1}) ||
+		all.addSettled(openFact{b, 2}) {
 		t.Fatal("only the settled run that is no other run's rival may join the End")
 	}
 }

@@ -97,7 +97,15 @@ func New(cfg Config) *Replica {
 
 func (r *Replica) newPeer(seat int) *peer {
 	never := r.now - r.cfg.Timing.Silence - 1
-	return &peer{Seat: r.placement.Seats[seat], seat: seat, met: r.now, heard: never, followed: never, served: never, left: 1}
+	return &peer{
+		Seat:     r.placement.Seats[seat],
+		seat:     seat,
+		met:      r.now,
+		heard:    never,
+		followed: never,
+		served:   never,
+		left:     1,
+	}
 }
 
 func (r *Replica) other(p *peer) *peer {

@@ -83,9 +83,21 @@ func newStage(t *testing.T) (s *stage, a, b, c *actor) {
 func (s *stage) addActor(name string) *actor {
 	a := &actor{stage: s, name: name, facts: map[model.SourceID]bool{}}
 	a.Replica = New(Config{
-		Node: name, Founding: true, Store: a, Env: world{a}, Random: rand.Uint64, Logger: slog.New(slog.DiscardHandler),
-		Timing: Timing{Resend: 1, Status: 1, Silence: 50, Patience: 50, FenceOut: 1000},
-		Limits: Limits{OpenBytes: 1 << 20, QueueBytes: 1 << 20, QueueBatches: 100, Recent: 1, Barriers: 10, BarriersAtOnce: 10},
+		Node:     name,
+		Founding: true,
+		Store:    a,
+		Env:      world{a},
+		Random:   rand.Uint64,
+		Logger:   slog.New(slog.DiscardHandler),
+		Timing:   Timing{Resend: 1, Status: 1, Silence: 50, Patience: 50, FenceOut: 1000},
+		Limits: Limits{
+			OpenBytes:      1 << 20,
+			QueueBytes:     1 << 20,
+			QueueBatches:   100,
+			Recent:         1,
+			Barriers:       10,
+			BarriersAtOnce: 10,
+		},
 	})
 	s.actors[name] = a
 	return a
@@ -255,7 +267,10 @@ func TestQueriesShareABarrierThatBeginsAfterThemAll(t *testing.T) {
 
 func TestEveryAnswerToAWantHasTheBytes(t *testing.T) {
 	s, a, b, c := newStage(t)
-	facts := []model.Fact{{Source: 1, Period: 1, Seq: 1, Step: 1, Values: []float64{1}}, {Source: 2, Period: 1, Seq: 1, Step: 1, Values: []float64{1}}}
+	facts := []model.Fact{
+		{Source: 1, Period: 1, Seq: 1, Step: 1, Values: []float64{1}},
+		{Source: 2, Period: 1, Seq: 1, Step: 1, Values: []float64{1}},
+	}
 	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error) {})
 	a.sync()
 	s.letters[1].facts.clear(1) // C is offered only the first fact
@@ -355,7 +370,12 @@ func TestManyBarriersAskForABatchOnce(t *testing.T) {
 		a.takes(kindBarrier, b)
 		b.takes(kindListing, a)
 	}
-	if wants := slices.DeleteFunc(slices.Clone(s.letters), func(l letter) bool { return l.kind != kindWant }); len(wants) != 1 {
+	if wants := slices.DeleteFunc(
+		slices.Clone(s.letters),
+		func(l letter) bool { return l.kind != kindWant },
+	); len(
+		wants,
+	) != 1 {
 		t.Errorf("the bytes were asked for %d times", len(wants))
 	}
 }

@@ -129,3 +129,29 @@ func TestNewHolderThatHearsOnlyItsWitnessLeaps(t *testing.T) {
 		t.Errorf("D is in mode %d, with the ticket %v", d.mode, d.state.ticket)
 	}
 }
+
+// B may have begun its start, on an old disk, before the seat moved. A fence that was meant for
+// its earlier life can then draw a copy.
+func TestNewHolderThatWaitsTakesNoStartingPeersCopy(t *testing.T) {
+	s, a, b, c := newStage(t)
+	moved := a.placement
+	moved.Seats[0], moved.Former = Seat{"D", 1}, a.name
+	a.Close()
+	d := s.addActor("D")
+	for _, r := range []*actor{b, c, d} {
+		r.Place(moved)
+	}
+	for _, p := range []*actor{b, c} {
+		p.takes(kindProbe, d)
+		d.takes(kindProbed, p)
+	}
+	d.sync()
+	b.mode, b.start.copies, b.start.ticketed = joining, new(b.newExchange()), true
+	for range 5 {
+		s.run(1)
+		d.sync()
+	}
+	if d.mode == serving {
+		t.Error("D serves")
+	}
+}

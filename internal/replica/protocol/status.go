@@ -96,16 +96,21 @@ func (r *Replica) waiting() string {
 		return fmt.Sprintf("waiting for %[1]s to hand over its copy, which may be the only one of some saved readings; "+
 			"bring %[1]s back, on an empty disk if its own is gone for good", r.placement.Former)
 	case len(absent) > 0 && (r.state.blank() || r.state.rebuilding() || r.state.isNewHolder()):
-		return fmt.Sprintf("waiting for %s to return, since this disk may lack facts that are saved there", strings.Join(absent, " and "))
+		return fmt.Sprintf(
+			"waiting for %s to return, since this disk may lack facts that are saved there",
+			strings.Join(absent, " and "),
+		)
 	case len(absent) > 0 && r.isFencedOut():
 		return fmt.Sprintf("waiting for %s to return or be replaced: the peers went on without this replica, "+
 			"and it takes both to let it back in; until then it counts as down", strings.Join(absent, " and "))
 	case len(absent) > 0:
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
-			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk", strings.Join(absent, " and "))
+			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk",
+			strings.Join(absent, " and "))
 	case len(rebuilding) > 0 && r.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
-			"to go on with all that the three still hold, restart this node once with --trust-disk", strings.Join(rebuilding, " and "))
+			"to go on with all that the three still hold, restart this node once with --trust-disk",
+			strings.Join(rebuilding, " and "))
 	case len(rebuilding) > 0 && r.state.isNewHolder():
 		return fmt.Sprintf("waiting for %s to rebuild", strings.Join(rebuilding, " and "))
 	case len(rebuilding) > 0:

@@ -52,7 +52,12 @@ func (w *world) makeSources(shards int) {
 	for shard := range shards {
 		for i := range sourcesPerShard {
 			w.sources[shard] = append(w.sources[shard], &source{
-				id: model.NewSourceID(1, uint32(shard*sourcesPerShard+i)), sent: map[atom][]model.Fact{}, isPromise: map[atom]bool{},
+				id: model.NewSourceID(
+					1,
+					uint32(shard*sourcesPerShard+i),
+				),
+				sent:      map[atom][]model.Fact{},
+				isPromise: map[atom]bool{},
 			})
 		}
 	}
@@ -299,7 +304,13 @@ func (n *node) checkAnswer(s *source, got answer, owed []atom, final bool) error
 			}
 		}
 		if lacks || err != nil {
-			n.failf("%s's answer lacks %v of source %d, which was acknowledged or shown before (%v)", n.name, a, s.id.Machine(), err)
+			n.failf(
+				"%s's answer lacks %v of source %d, which was acknowledged or shown before (%v)",
+				n.name,
+				a,
+				s.id.Machine(),
+				err,
+			)
 		}
 	}
 	n.promise(s, "showed", shown...)
@@ -352,7 +363,10 @@ func (w *world) mustServe() {
 			w.take(s)
 			facts := []model.Fact{s.fact(s.taken[len(s.taken)-1])}
 			w.insist(fmt.Sprintf("%s takes no write to shard %d", n.name, shard), func() *error { return n.write(shard, facts) })
-			w.insist(fmt.Sprintf("%s answers no query of shard %d", n.name, shard), func() *error { return n.query(shard, false) })
+			w.insist(
+				fmt.Sprintf("%s answers no query of shard %d", n.name, shard),
+				func() *error { return n.query(shard, false) },
+			)
 		}
 	}
 }

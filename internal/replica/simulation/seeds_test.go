@@ -145,8 +145,9 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	for _, what := range []string{
-		"saved", "conflict", "ends lifted", "answers", "wiped", "rolled back", "disk full", "failed sync", "failed rename", "power lost in mid-operation",
-		"flipped in data/log", "flipped in data/shards", "cut short in data/shards", "takes a seat", "restarts beside a dead peer",
+		"saved", "conflict", "ends lifted", "answers", "wiped", "rolled back", "disk full", "failed sync",
+		"failed rename", "power lost in mid-operation", "flipped in data/log", "flipped in data/shards",
+		"cut short in data/shards", "takes a seat", "restarts beside a dead peer",
 		"a disk is at risk in a move", "backed up while not ready",
 		"dropped: the peers hold rivals", "a peer has fenced this replica out; starting again",
 		"dropped: the peers have gone on without this replica, and hold all that was saved",

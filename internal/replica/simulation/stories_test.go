@@ -153,7 +153,8 @@ func TestRefusalForAFullDiskBlamesTheReplica(t *testing.T) {
 		a.fs.SetRoom(0)
 		result := a.write(0, w.readings(1))
 		w.mustRefuse(result, protocol.ErrDisk)
-		if text := (*result).Error(); strings.Contains(text, "this node") || !strings.Contains(text, "replica's disk is full") {
+		if text := (*result).Error(); strings.Contains(text, "this node") ||
+			!strings.Contains(text, "replica's disk is full") {
 			w.failf("the refusal reads %q", text)
 		}
 	})
@@ -211,7 +212,8 @@ func (w *world) spoilDays(nodes []*node, days ...int) {
 	w.anyMayBeHurt = true
 	for i, n := range nodes {
 		files := n.fs.Files("data/shards")
-		name := files[slices.IndexFunc(files, func(name string) bool { return strings.Contains(name, fmt.Sprintf("/%d-", days[i])) })]
+		ofTheDay := func(name string) bool { return strings.Contains(name, fmt.Sprintf("/%d-", days[i])) }
+		name := files[slices.IndexFunc(files, ofTheDay)]
 		_ = n.fs.Damage(name, func(data []byte) []byte { return data[:len(data)/2] })
 		if n.engine.Stores()[0].Scrub(func(int) error { return nil }) == nil {
 			w.failf("the damage to %s was not found", name)

@@ -44,7 +44,10 @@ func TestBytesThatWouldBePassedOverAreDamage(t *testing.T) {
 	}
 	frame := append(make([]byte, frameHeader), 1, 'a', 5, 'b')
 	finishFrame(frame, segment{1, segmentHeader}, segmentHeader)
-	if _, damage := scan(append(wrap(segmentMagic, le.AppendUint64(nil, 1)), frame...), segment{number: 1}); damage == nil {
+	if _, damage := scan(
+		append(wrap(segmentMagic, le.AppendUint64(nil, 1)), frame...),
+		segment{number: 1},
+	); damage == nil {
 		t.Error("a frame that ends in the middle of a record was read")
 	}
 }
