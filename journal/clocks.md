@@ -35,6 +35,8 @@ clock can then block its source for a day, or until `lacuna machines reset`. Not
   jump of 57 years. Jumps in both directions must last.
 - *With two clocks that disagree, keep the steady time if it lies between them.* After a restart that time is old, so
   it would pass for checked and refuse the present. The nearer clock counts, and `future` needs both to agree.
+- *A step under five minutes needs no care.* The seeded test of whole nodes made one just before midnight, and a day went
+  17 seconds early. Expiry now lags by every step.
 - *A restart begins afresh.* Restarts in turn would then launder a jump. A starting node takes a running peer's time.
 
 ## The way out

@@ -59,7 +59,8 @@ func (k *Keeper) loadClock() error {
 // saveClock may fail without harm: an old record only makes the next start wait a little longer.
 func (k *Keeper) saveClock() {
 	s, last := k.clockReport().State, k.clock.saved
-	if age := s.Time - last.Time; s.Basis == steady.Unknown || s.Lag == last.Lag && age >= 0 && age < steady.Of(saveClockEvery) {
+	moved := max(s.Time-last.Time, last.Time-s.Time, s.Lag-last.Lag, last.Lag-s.Lag)
+	if s.Basis == steady.Unknown || moved < steady.Of(saveClockEvery) {
 		return
 	}
 	k.clock.saved = s

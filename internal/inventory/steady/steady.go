@@ -3,7 +3,7 @@
 // The steady time runs on the node's uptime, which nobody can set, and follows small steps of the
 // clocks that most members agree on. A larger step is a jump. The steady time ignores it until it has
 // lasted, an administrator confirms it, or a peer has come to believe it. Deleting cannot be undone,
-// so expiry goes by a time that lags behind by every jump for much longer.
+// so expiry goes by a time that lags behind by every step, however small, for much longer.
 //
 // The package is pure: the caller passes in uptimes and clock readings.
 package steady
@@ -37,7 +37,7 @@ const (
 	sizePerWait = 50_000
 	// runningWait is the least wait if the node was running, and so saw that the time did not pass.
 	runningWait = 10 * minute
-	// Expiry waits for as long as the jump is large, up to longestLag.
+	// Expiry waits for as long as a step is large, from runningWait up to longestLag.
 	longestLag = 7 * day
 )
 
@@ -119,7 +119,8 @@ func (c *Clock) Hear(node string, r Report, sent, received, wall Micros) {
 	if own < earliest-sameClock || own > latest+sameClock {
 		offset = min(max(own, earliest), latest)
 	}
-	r.Wall, r.Time = offset, r.Time+offset-r.Wall
+	// Its steady time is taken at its least, or two nodes could talk each other's forward.
+	r.Wall, r.Time = offset, r.Time-received
 	c.peers[node] = heard{r, received}
 }
 
@@ -193,9 +194,12 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 		if !believed && uptime-c.jumpSince < c.wait() {
 			return
 		}
-		s.Lag, c.lagSince = max(0, s.Lag+jump), uptime
 	}
-	s.Time, c.jump = clocks, 0
+	step := clocks - s.Time
+	if step > second { // less is the noise of comparing clocks
+		c.lagSince = uptime
+	}
+	s.Time, s.Lag, c.jump = clocks, max(0, s.Lag+step), 0
 	if near(c.low, c.high) {
 		s.Basis = Checked
 	}
@@ -219,12 +223,12 @@ func (c *Clock) shedLag(peers []State, uptime Micros) {
 	if c.jump != 0 {
 		return
 	}
-	if uptime-c.lagSince >= min(s.Lag, longestLag) {
+	if uptime-c.lagSince >= min(max(s.Lag, runningWait), longestLag) {
 		s.Lag = 0
 	}
 	for _, p := range peers {
 		if p.Basis == Checked && near(p.Time, s.Time) {
-			s.Lag = min(s.Lag, p.Lag)
+			s.Lag = min(s.Lag, max(0, s.Time-(p.Time-p.Lag)))
 		}
 	}
 }

@@ -170,3 +170,13 @@ func TestWithoutARecordExpiryGoesOnFromTheHorizon(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+func TestEvenASmallStepDeletesNothingUntilItHasLasted(t *testing.T) {
+	w := newWorld()
+	w.pass(hour)
+	w.setClocks(3*minute, 3*minute, 3*minute)
+	w.pass(9 * minute)
+	w.expect(t, "after nine minutes", 3*minute, 0)
+	w.pass(2 * minute)
+	w.expect(t, "after eleven", 3*minute, 3*minute)
+}
