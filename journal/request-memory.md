@@ -62,8 +62,8 @@ clients keep all others out, so the node closes an old one: first those that nev
 idle, then a request of the host with most. Day files went from half of the descriptors to a quarter, since a file
 past that is only opened again, while an agent past the limit costs a handshake for each write.
 
-## What is still counted late
+## What is counted late, or not at all
 
-A replica's reply is counted once it has arrived, where it is larger than the estimate (listed holes).
-Declarations and writes that another node forwards are bounded by the sender's account, and by
-the receiver's queues, but not by the receiver's account.
+A replica's reply is counted once it has arrived, where it is larger than the estimate (listed holes). A write that
+another node forwards is counted once it is decoded. The inventory itself is not on the account: nothing bounds how many
+sources are declared, one request after another.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -48,16 +48,13 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 // decodeCost is the rough processor time for decoding a byte of a declaration.
 const decodeCost = 20 * time.Nanosecond
 
-// readJSONText reads a body, and reserves what it takes from being decoded until it is in the inventory.
-// Each machine and stream begins with a brace, and each label, field and item but one ends with a comma.
+// readJSONText reads a body, and reserves the memory for decoding it. No other takes more than a declaration.
 func readJSONText(ctx context.Context, body io.Reader) ([]byte, error) {
-	const objectBytes, memberBytes = 500, 64
 	text, err := io.ReadAll(body)
 	if err != nil {
 		return nil, err
 	}
-	objects, members := int64(bytes.Count(text, []byte("{"))), int64(bytes.Count(text, []byte(",")))
-	return text, memory.Grow(ctx, objects*objectBytes+members*memberBytes)
+	return text, memory.Grow(ctx, inventory.DeclarationMemory(text))
 }
 
 // maxDeclared is the most machines in a declaration. No body has room for as many new ones, but it

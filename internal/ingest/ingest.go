@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -46,8 +47,8 @@ type Config struct {
 	Transport *peer.Transport
 	// Cores is how many cores the node has; the work in progress grows with it.
 	Cores int
-	// Memory is the size of the node's account for requests. The queues take at most a quarter of it.
-	Memory     int64
+	// Account is the node's memory for requests, of which the queues take at most a quarter. Default: 2 GiB.
+	Account    *memory.Account
 	Registerer prometheus.Registerer
 	// Now replaces the wall clock.
 	Now func() time.Time
@@ -67,14 +68,15 @@ type Service struct {
 
 // New returns a service, which also answers the writes that other nodes forward.
 func New(cfg Config) *Service {
-	cores, room := int64(cfg.Cores), min(laneRoom, cmp.Or(cfg.Memory/8, laneRoom))
+	cfg.Account = cmp.Or(cfg.Account, memory.NewAccount(2<<30))
+	cores, room := int64(cfg.Cores), min(laneRoom, cfg.Account.Limit()/8)
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
 	s := &Service{
 		now:       cfg.Now,
 		transport: cfg.Transport,
-		origin:    newOrigin(cfg.Transport),
+		origin:    newOrigin(cfg.Transport, cfg.Account),
 		live:      &lane{name: "live", peer: peer.Live, gate: newGate(room, cores*liveWindow, int(cores)*laneSlots), hedgeAfter: 120 * time.Millisecond},
 		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(room, cores*usualWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/model"
@@ -44,18 +45,33 @@ type origin struct {
 	replica   atomic.Pointer[Replica]
 }
 
-func newOrigin(t *peer.Transport) *origin {
+func newOrigin(t *peer.Transport, account *memory.Account) *origin {
 	o := &origin{transport: t}
-	t.Handle(methodForward, func(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+	t.Handle(methodForward, func(ctx context.Context, from string, payload []byte) ([]byte, error) {
 		op, lane, parts, err := decodeForward(payload)
 		if err != nil {
 			return nil, err
+		}
+		held := account.Open(ctx, from)
+		defer held.Release()
+		if held.TryGrow(forwardedBytes(parts)) != nil {
+			return encodeOutcomes(allFailed(parts, overloaded("node "+t.Name()+" has no memory for more writes"))), nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, dispatchTimeout)
 		defer cancel()
 		return encodeOutcomes(o.local(ctx, op, lane, parts)), nil
 	})
 	return o
+}
+
+// forwardedBytes estimates what facts hold until they are saved.
+func forwardedBytes(parts []replica.ShardFacts) (bytes int64) {
+	for _, p := range parts {
+		for i := range p.Facts {
+			bytes += factBytes + int64(len(p.Facts[i].Values))*readingBytes
+		}
+	}
+	return bytes
 }
 
 func (o *origin) serving(shard int) bool {

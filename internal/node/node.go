@@ -122,7 +122,7 @@ func lockFolder(dir string) (*flock.Flock, error) {
 // assemble builds every part that needs no inventory to exist.
 func (n *Node) assemble() (err error) {
 	cfg := n.cfg
-	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Memory: n.account.Limit(), Now: cfg.Now, Registerer: n.registry})
+	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Account: n.account, Now: cfg.Now, Registerer: n.registry})
 	var firstAdmin func() *inventory.Token
 	if cfg.Credentials != nil {
 		firstAdmin = cfg.Credentials.FirstAdmin
@@ -132,6 +132,7 @@ func (n *Node) assemble() (err error) {
 		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
 		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Shards: n.shardReports, Outliers: n.outliers,
+		Account: n.account,
 	})
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/inventory/raftgroup"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -58,6 +59,8 @@ type Config struct {
 	FirstAdmin func() *inventory.Token
 
 	Transport *peer.Transport
+	// Account is the memory for declarations that other nodes pass on. Default: 2 GiB.
+	Account *memory.Account
 	// CheckEnds judges End facts and saves none. SaveEnds saves them.
 	CheckEnds, SaveEnds EndsFunc
 	// Shards reports on the shards that this node holds or is copying.

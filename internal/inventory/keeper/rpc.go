@@ -1,10 +1,13 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
@@ -26,13 +29,31 @@ func (k *Keeper) serve() {
 	handle(k, methodOutliers, k.tellOutliers)
 	handle(k, methodProbe, k.tellProbe)
 	handle(k, methodReport, k.tellReport)
-	handle(k, methodRequest, k.takeRequest)
+	k.peers.Handle(methodRequest, k.accounted(inJSON(k.takeRequest)))
 	k.peers.Handle(methodPull, k.givePull)
 	k.peers.Handle(methodPush, k.takePush)
 }
 
 func handle[In, Out any](k *Keeper, method string, answer func(context.Context, In) (Out, error)) {
-	k.peers.Handle(method, func(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+	k.peers.Handle(method, inJSON(answer))
+}
+
+// accounted reserves the memory for a request before it is decoded. Each node bounds what it passes on,
+// but the leader gets that of all.
+func (k *Keeper) accounted(serve peer.Handler) peer.Handler {
+	account := cmp.Or(k.cfg.Account, memory.NewAccount(2<<30))
+	return func(ctx context.Context, from string, payload []byte) ([]byte, error) {
+		held := account.Open(ctx, from)
+		defer held.Release()
+		if err := held.Grow(ctx, inventory.DeclarationMemory(payload)); err != nil {
+			return nil, err
+		}
+		return serve(ctx, from, payload)
+	}
+}
+
+func inJSON[In, Out any](answer func(context.Context, In) (Out, error)) peer.Handler {
+	return func(ctx context.Context, _ string, payload []byte) ([]byte, error) {
 		var in In
 		if err := json.Unmarshal(payload, &in); err != nil {
 			return nil, err
@@ -42,7 +63,7 @@ func handle[In, Out any](k *Keeper, method string, answer func(context.Context, 
 			return nil, err
 		}
 		return json.Marshal(out)
-	})
+	}
 }
 
 func call[Out any](ctx context.Context, k *Keeper, node string, lane peer.Lane, method string, in any) (out Out, err error) {
