@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -28,6 +29,7 @@ func (a *simAgentsCmd) Validate() error {
 }
 
 func (a *simAgentsCmd) Run(ctx context.Context, console *Console) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // collecting often would show in the waits
 	cfg, err := a.Config()
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ const (
 	// aloneUpTo is how many small writes may be on their way before the next ones are joined.
 	aloneUpTo = 4
 	// maxJoinWait is the longest that a write waits for company.
-	maxJoinWait = 20 * time.Millisecond
+	maxJoinWait = 10 * time.Millisecond
 	// joinGap without a new write ends the wait: those who wait may be all the writers that there are.
 	joinGap = 3 * time.Millisecond
 )

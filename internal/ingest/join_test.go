@@ -32,9 +32,9 @@ func TestDispatchesFollowTimeAndNotWriters(t *testing.T) {
 		most                  int64
 	}{
 		{3 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond, 334}, // few on their way: no wait
-		{time.Millisecond, 10 * time.Millisecond, 10*time.Millisecond + maxJoinWait, 60},
-		{100 * time.Microsecond, 10 * time.Millisecond, 10*time.Millisecond + maxJoinWait, 60},
-		{time.Millisecond, time.Minute, time.Minute + maxJoinWait, 60}, // a stuck dispatch holds up no other
+		{time.Millisecond, 10 * time.Millisecond, 10*time.Millisecond + maxJoinWait, 110},
+		{100 * time.Microsecond, 10 * time.Millisecond, 10*time.Millisecond + maxJoinWait, 110},
+		{time.Millisecond, time.Minute, time.Minute + maxJoinWait, 110}, // a stuck dispatch holds up no other
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var dispatches atomic.Int64

@@ -129,7 +129,8 @@ func (r *run) prepare(ctx context.Context) error {
 		if err := catchUp(ctx, r.sources, f, r.Sites, from, r.Log); err != nil {
 			return err
 		}
-		held, err := r.sources.Query(ctx, client.Query{Metric: string(f.Streams[0].Metric), From: from, To: to, Detail: client.DetailSummary})
+		q := client.Query{Metric: string(f.Streams[0].Metric), Over: "avg", From: from, To: to, Detail: client.DetailSummary}
+		held, err := r.sources.Query(ctx, q)
 		if err != nil {
 			return err
 		}

@@ -78,6 +78,7 @@ func (f *Federation) declaration(m *Machine) client.Machine {
 	for src := range f.sourcesOf(m) {
 		lo, hi := src.Limits()
 		stream := client.Stream{Period: client.Duration(Period), Start: &src.Start, Min: new(client.Float(lo))}
+		stream.Hold = stream.Period // a machine that is on skips no slot
 		if !math.IsInf(hi, 1) {
 			stream.Max = new(client.Float(hi))
 		}
