@@ -17,6 +17,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -38,7 +39,7 @@ func simulated(b *testing.B) *testCluster {
 	for _, m := range f.AllMachines {
 		src, _ := m.Source(stream)
 		lo, hi := src.Limits()
-		declared := machine(m.Name, m.Site.Name, sim.Period, lo, hi)
+		declared := held(m.Name, m.Site.Name, sim.Period, 1, lo, hi)
 		declared.Start, declared.Labels = &src.Start, map[string]string{"os": m.Label("os"), "region": m.Label("region")}
 		machines = append(machines, declared)
 	}
@@ -73,6 +74,10 @@ func simulated(b *testing.B) *testCluster {
 		})
 	}
 	must(b, loading.Wait())
+	for _, n := range c.nodes {
+		n.Cache = cache.New(4<<30, nil)
+		n.scanner = scan.New(n.scheduler, n.Cache, 1<<30)
+	}
 	return c
 }
 
@@ -138,9 +143,28 @@ func BenchmarkQuestions(b *testing.B) {
 		{"machine/day", odd, model.Day, wire.Query{Match: `{machine="n0001.site000"}`, Step: 83 * wire.Second}},
 		{"all/days", 0, all + 2*model.Hour, wire.Query{Step: wire.Day, By: []string{"os"}}},
 		{"all/odd", odd, all, wire.Query{Step: wire.Duration(all/70/2000*2000 + 1000), By: site}},
+		{"level/week/summary", odd, week, wire.Query{Then: "avg", Step: wire.Hour, By: site, Detail: wire.DetailSummary}},
+		{"level/week/hour", 0, week, wire.Query{Then: "avg", Step: wire.Hour, By: site}},
+		{"level/week/offset", odd, week, wire.Query{Then: "avg", Step: wire.Hour, By: site}},
+		{"level/week/max", odd, week, wire.Query{Then: "max", Step: wire.Hour, By: site}},
+		{"level/week/p95", odd, week, wire.Query{Then: "p95", Step: wire.Hour, By: site}},
+		{"level/week/max-by-region", odd, week, wire.Query{Then: "max", Step: wire.Hour, By: []string{"region"}}},
+		{"level/week/by-label", odd, week, wire.Query{Then: "avg", Step: wire.Hour, By: []string{"os"}}},
+		{"level/week/label-max", odd, week, wire.Query{Then: "max", Step: wire.Hour, Match: `{os="rocky8"}`}},
+		{"level/site/83s", odd, model.Day, wire.Query{Then: "avg", Match: `{site="site000"}`, Step: 83 * wire.Second}},
+		{"level/site/83s-max", odd, model.Day, wire.Query{Then: "max", Match: `{site="site000"}`, Step: 83 * wire.Second}},
+		{"level/site/83s-by-label", odd, model.Day, wire.Query{Then: "avg", Match: `{site="site000"}`, Step: 83 * wire.Second, By: []string{"os"}}},
+		{"level/site/83s-across-avg", odd, model.Day, wire.Query{Then: "avg", Across: "avg", Match: `{site="site000"}`, Step: 83 * wire.Second}},
+		{"level/site/week", odd, week, wire.Query{Then: "avg", Match: `{site="site000"}`, Step: 1201 * wire.Second}},
+		{"level/machine/day", odd, model.Day, wire.Query{Then: "avg", Match: `{machine="n0001.site000"}`, Step: 83 * wire.Second}},
+		{"level/all/odd", odd, all, wire.Query{Then: "avg", Step: wire.Duration(all/70/2000*2000 + 1000), By: site}},
+		{"level/all/max", odd, all, wire.Query{Then: "max", Step: wire.Duration(all/70/2000*2000 + 1000), By: site}},
 	} {
 		b.Run(bench.name, func(b *testing.B) {
 			r := Request{Query: bench.Query}
+			if r.Then == "" {
+				r.Over = cmp.Or(r.Over, "avg")
+			}
 			r.Metric, r.From, r.To = "load", end-bench.offset-bench.length, end-bench.offset
 			var bytes, asked int64
 			ask := func() {
