@@ -131,6 +131,9 @@ func (s *Shard) take(src *source, f *model.Fact, changed model.Span, stamp uint6
 	if !src.dirty {
 		src.dirty, s.dirty = true, append(s.dirty, src)
 	}
+	if !changed.Empty() {
+		changed.To++ // a hole that went on in the next slot now begins there
+	}
 	s.stamps.touch(f.Source.Metric(), changed, stamp)
 	if f.Len() <= 1 {
 		s.keep(src, f)

@@ -20,3 +20,8 @@ func splitKernel(v *float64, n int, pivot float64) (count int, below, above floa
 
 //go:noescape
 func addCodesKernel(dst *float64, codes *byte, n, width int, base, unit, divisor float64)
+
+// Here n is any positive number of bytes.
+//
+//go:noescape
+func sumCodesKernel(codes *byte, n, width int) uint64

@@ -177,3 +177,59 @@ add:
 	JNZ     loop
 	VZEROUPPER
 	RET
+
+// The 32 bytes that begin n before the middle of firstBytes keep the first n of a vector.
+DATA  firstBytes<>+0(SB)/8, $-1
+DATA  firstBytes<>+8(SB)/8, $-1
+DATA  firstBytes<>+16(SB)/8, $-1
+DATA  firstBytes<>+24(SB)/8, $-1
+GLOBL firstBytes<>(SB), RODATA|NOPTR, $64
+
+// func sumCodesKernel(codes *byte, n, width int) uint64
+TEXT ·sumCodesKernel(SB), NOSPLIT, $0-32
+	MOVQ     codes+0(FP), SI
+	MOVQ     n+8(FP), CX
+	MOVQ     width+16(FP), DX
+	VPXOR    Y0, Y0, Y0         // four sums
+	VPXOR    Y1, Y1, Y1
+	VPCMPEQB Y2, Y2, Y2
+	VPSRLQ   $33, Y2, Y4        // the low 31 bits of each quarter
+	VPSRLW   $8, Y2, Y2         // the low byte of each pair
+
+loop:
+	VMOVDQU (SI), Y5
+	SUBQ    $32, CX
+	JGE     whole
+	LEAQ    firstBytes<>(SB), AX
+	SUBQ    CX, AX
+	VPAND   (AX), Y5, Y5
+
+whole:
+	CMPQ    DX, $2
+	JA      four
+	JB      one
+	VPSRLW  $8, Y5, Y6
+	VPSADBW Y1, Y6, Y6
+	VPSLLQ  $8, Y6, Y6
+	VPADDQ  Y6, Y0, Y0
+	VPAND   Y2, Y5, Y5
+
+one:
+	VPSADBW Y1, Y5, Y5
+
+next:
+	VPADDQ Y5, Y0, Y0
+	ADDQ   $32, SI
+	TESTQ  CX, CX
+	JG     loop
+	FOLD(VPADDQ, X0, Y0)
+	VMOVQ  X0, ret+24(FP)
+	VZEROUPPER
+	RET
+
+four:
+	VPSRLQ $32, Y5, Y6
+	VPAND  Y4, Y6, Y6
+	VPAND  Y4, Y5, Y5
+	VPADDQ Y6, Y5, Y5
+	JMP    next

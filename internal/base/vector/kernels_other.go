@@ -10,3 +10,4 @@ func raiseKernel(*float64, int, float64)                            { panic("no 
 func extremesKernel(*float64, int) (_, _ float64)                   { panic("no kernel") }
 func splitKernel(*float64, int, float64) (_ int, _, _ float64)      { panic("no kernel") }
 func addCodesKernel(_ *float64, _ *byte, _, _ int, _, _, _ float64) { panic("no kernel") }
+func sumCodesKernel(_ *byte, _, _ int) uint64                       { panic("no kernel") }

@@ -102,26 +102,15 @@ func AddCodes(dst []float64, codes []byte, width int, s Scale) {
 
 // SumCodes adds up at most 4,096 codes.
 func SumCodes(codes []byte, width int) (sum uint64) {
-	const lowBytes, lowHalves = 0x00ff00ff00ff00ff, 0x0000ffff0000ffff
-	var pairs uint64 // two sums, of 32 bits each
-	switch width {
-	case 1:
-		for ; len(codes) >= 8; codes = codes[8:] {
-			w := binary.LittleEndian.Uint64(codes)
-			sum += (w&lowBytes + w>>8&lowBytes) * 0x0001000100010001 >> 48
-		}
-		for _, c := range codes {
-			sum += uint64(c)
-		}
-		return sum
-	case 2:
-		for ; len(codes) >= 8; codes = codes[8:] {
-			w := binary.LittleEndian.Uint64(codes)
-			pairs += w&lowHalves + w>>16&lowHalves
-		}
+	// The kernel reads whole vectors, and masks off what lies past the end.
+	if accelerated && len(codes) > 0 && cap(codes)-len(codes) >= Overread {
+		return sumCodesKernel(&codes[0], len(codes), width)
 	}
 	for i := range len(codes) >> (width >> 1) {
 		sum += uint64(Code(codes, width, i))
 	}
-	return sum + pairs>>32 + pairs&math.MaxUint32
+	return sum
 }
+
+// Overread is the room past the end of some codes with which SumCodes is quickest.
+const Overread = 31

@@ -27,7 +27,8 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 			AddCodes(decoded, codes, 1<<rng.IntN(3), Scale{-7, 4096, math.Pow10(rng.IntN(3))})
 			least, greatest := Extremes(v)
 			count, below, above := Split(v, float64(rng.IntN(9)))
-			return fmt.Sprint(sum, raised, decoded, least, greatest, count, below, above)
+			return fmt.Sprint(sum, raised, decoded, least, greatest, count, below, above,
+				SumCodes(codes[1:1+4*rng.IntN(50)], 1<<rng.IntN(3)))
 		}
 		accelerated = kernels
 		fast := results()
@@ -40,7 +41,7 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 func TestSumCodes(t *testing.T) {
 	for _, width := range []int{1, 2, 4} {
 		for _, n := range []int{0, 1, 7, 9, 120, 4096} {
-			codes := slices.Repeat([]byte{0xff}, n*width)
+			codes := slices.Repeat([]byte{0xff}, n*width+Overread)[:n*width]
 			if got, want := SumCodes(codes, width), uint64(n*min(1<<(8*width)-1, math.MaxInt32)); got != want {
 				t.Errorf("%d codes of %d bytes: got %d, want %d", n, width, got, want)
 			}

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // Totals have the first four columns of a curve, and these counts of sources in each slot.
@@ -32,9 +32,9 @@ type day struct {
 	stamps  [dayHours]uint64
 	current atomic.Uint64
 
-	columns   [totalColumns]*dayColumn // nil if 0 throughout
-	presence  presence
-	looseGaps []model.Hole // what these hide in a window is no sum over its slots
+	columns  [totalColumns]*dayColumn // nil if 0 throughout
+	presence presence
+	census   census
 }
 
 // dayColumn is one column of a day.
@@ -45,14 +45,14 @@ type dayColumn struct {
 }
 
 type hourColumn struct {
-	sum float64
+	total uint64 // of its codes
 	packing
 	at uint32 // in the codes
 }
 
 // Bytes implements [cache.Entry].
 func (d *day) Bytes() int {
-	n := int(unsafe.Sizeof(*d)) + d.presence.bytes() + cap(d.looseGaps)*int(unsafe.Sizeof(model.Hole{}))
+	n := int(unsafe.Sizeof(*d)) + d.presence.bytes() + d.census.bytes()
 	for _, c := range &d.columns {
 		if c != nil {
 			n += int(unsafe.Sizeof(*c)) + cap(c.codes)
@@ -64,31 +64,48 @@ func (d *day) Bytes() int {
 // addPanes adds each pane's slots in this day to its sum. Origin is the day's first slot, an hour has so many,
 // and the first pane is the first that overlaps the day.
 func (c *dayColumn) addPanes(sums []float64, cuts []int64, origin int64, slots int) {
-	from := int(max(cuts[0]-origin, 0))
-	hour := from / slots
-	from -= hour * slots
-	for pane, cut := range cuts[1:] {
-		to := cut - origin - int64(hour*slots) // from here on, both count from the hour's first slot
-		if hour == 0 && from == 0 && to >= int64(dayHours*slots) {
-			sums[pane] += c.sum
-			return
+	first := int(max(cuts[0]-origin, 0))
+	if first == 0 && cuts[1]-origin >= int64(dayHours*slots) {
+		sums[0] += c.sum
+		return
+	}
+	pane, from := 0, first%slots
+	for hour := first / slots; hour < dayHours; hour, from = hour+1, 0 {
+		h, begin := &c.hours[hour], origin+int64(hour*slots)
+		codes, before := c.codes[h.at:], uint64(0)
+		if from > 0 {
+			before = h.codesBefore(codes, 0, 0, from, slots)
 		}
-		var sum float64
-		for ; to >= int64(slots) && hour < dayHours; hour, from, to = hour+1, 0, to-int64(slots) {
-			if h := &c.hours[hour]; from == 0 {
-				sum += h.sum
+		for from < slots {
+			end := cuts[pane+1] - begin
+			to := int(min(end, int64(slots)))
+			if h.width == 8 {
+				sums[pane] += sumRaw(codes[8*from : 8*to])
 			} else {
-				sum += h.packing.sum(c.codes[h.at:], from, slots)
+				upTo := h.codesBefore(codes, from, before, to, slots)
+				sums[pane], before = sums[pane]+h.sum(upTo-before, to-from), upTo
+			}
+			if from = to; end <= int64(slots) {
+				if pane++; pane == len(cuts)-1 {
+					return
+				}
 			}
 		}
-		if hour == dayHours {
-			sums[pane] += sum
-			return
-		}
-		if h := &c.hours[hour]; int(to) > from {
-			sum += h.packing.sum(c.codes[h.at:], from, int(to))
-		}
-		sums[pane], from = sums[pane]+sum, int(to)
+	}
+}
+
+// codesBefore returns the sum of an hour's codes before one slot, given that before an earlier one. It
+// starts from whichever is nearer, that slot or the hour's end. Whole numbers lose nothing by subtraction.
+func (h *hourColumn) codesBefore(codes []byte, from int, before uint64, to, slots int) uint64 {
+	switch width := int(h.width); {
+	case to == slots || width&7 == 0:
+		return h.total
+	case to == from+1:
+		return before + uint64(vector.Code(codes, width, from))
+	case to-from <= slots-to:
+		return before + vector.SumCodes(codes[from*width:to*width], width)
+	default:
+		return h.total - vector.SumCodes(codes[to*width:slots*width], width)
 	}
 }
 
@@ -112,16 +129,22 @@ func (c *dayColumn) withHours(first int, figures []float64, slots int, codes *[]
 		h, at := &next.hours[hour], len(packed)
 		if i := (hour - first) * slots; i >= 0 && i < len(figures) {
 			packed, h.packing = pack(packed, figures[i:i+slots])
-			h.sum = h.packing.sum(packed[at:], 0, slots)
+			if h.width&7 != 0 {
+				h.total = vector.SumCodes(packed[at:], int(h.width))
+			}
 		} else if c != nil {
 			*h = c.hours[hour]
 			packed = append(packed, c.codes[h.at:][:slots*int(h.width)]...)
 		}
-		h.at, next.sum, used = uint32(at), next.sum+h.sum, used || h.packing != packing{}
+		if h.at, used = uint32(at), used || h.packing != (packing{}); h.width == 8 {
+			next.sum += sumRaw(packed[at:])
+		} else {
+			next.sum += h.sum(h.total, slots)
+		}
 	}
 	if *codes = packed; !used {
 		return nil
 	}
-	next.codes = append([]byte(nil), packed...)
+	next.codes = append(make([]byte, 0, len(packed)+vector.Overread), packed...)
 	return next
 }

@@ -10,6 +10,8 @@ import (
 type draft struct {
 	model.Span
 	period int64
+	first  int // its first slot, in the day
+	census census
 	// changes has, for each column of counts, the difference from the slot before. A stretch of any
 	// length then takes two writes.
 	changes [totalColumns][]float64
@@ -42,9 +44,8 @@ func (w *Worker) derive(old *day, members []int, hours model.Span, period int64)
 		d.changes[k] = zeroed(d.changes[k], slots+1)
 	}
 	next := &day{members: old.members, stamps: old.stamps}
-	next.looseGaps = slices.DeleteFunc(slices.Clone(old.looseGaps), func(h model.Hole) bool {
-		return !h.Span().Intersect(hours).Empty()
-	})
+	d.first = int(hours.From % model.Day / period)
+	d.census.copyWithout(&old.census, hours, uint16(d.first), uint16(d.first+slots))
 	levels := newCurve(model.AcrossSum, hours, period)
 	defer levels.release()
 	for lane, source := range members {
@@ -54,7 +55,7 @@ func (w *Worker) derive(old *day, members []int, hours model.Span, period int64)
 		}
 		d.phases[lane] = phaseOf(runs, period)
 		d.addStretches(levels, lane, &w.Sources[source], w.stretches)
-		next.looseGaps = d.addHoles(next.looseGaps, w.holes)
+		d.addHoles(uint8(lane), w.holes)
 	}
 	first, hourSlots := int(hours.From%model.Day/model.Hour), int(model.Hour/period)
 	for k := range totalColumns {
@@ -71,6 +72,13 @@ func (w *Worker) derive(old *day, members []int, hours model.Span, period int64)
 		next.columns[k] = old.columns[k].withHours(first, figures, hourSlots, &d.codes)
 	}
 	next.presence = old.presence.withHours(first, d.flips[:slots], hourSlots, d.phases, &d.words)
+	var stored []int64
+	if !slices.Contains(slices.Concat(old.stamps[:first], old.stamps[first+slots/hourSlots:]), 0) {
+		w.stored = zeroed(w.stored, len(members))
+		stored = w.stored
+		next.presence.count(stored, 0, dayHours*hourSlots, hourSlots)
+	}
+	next.census = d.census.sealed(stored)
 	return next, nil
 }
 
@@ -91,23 +99,24 @@ func (d *draft) addStretches(levels *curve, lane int, s *Source, stretches []mod
 	}
 }
 
-// addHoles counts a source's holes, and appends its loose gaps.
-func (d *draft) addHoles(loose, holes []model.Hole) []model.Hole {
+func (d *draft) addHoles(lane uint8, holes []model.Hole) {
 	for _, h := range holes {
-		switch i, j := d.slotsOf(h.Span()); {
+		i, j := d.slotsOf(h.Span())
+		switch part := (holePart{uint16(d.first + i), uint16(d.first + j), lane, h.From >= d.From}); {
 		case i == j:
 		case h.IsTail():
 			d.count(inTail, i, j, 1)
 			d.count(idle, i, j, -1)
+			d.census.tails = append(d.census.tails, part)
 		case h.Full(d.period):
 			d.count(inFullGap, i, j, 1)
 			d.count(idle, i, j, -1)
+			d.census.fullGaps = append(d.census.fullGaps, part)
 		default:
 			d.count(inLooseGap, i, j, 1)
-			loose = append(loose, h)
+			d.census.looseGaps = append(d.census.looseGaps, looseGap{h, lane})
 		}
 	}
-	return loose
 }
 
 // runningTotals turns changes into counts, or into nothing if all are 0.

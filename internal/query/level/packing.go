@@ -124,30 +124,25 @@ func (p *packing) addTo(dst []float64, codes []byte, first int) {
 	}
 }
 
-// sum adds up the figures from i to j-1, of which there are from one to a thousand.
-func (p *packing) sum(codes []byte, i, j int) (sum float64) {
-	width := int(p.width)
-	var total uint64
-	switch {
-	case width == 0:
-		return p.constant() * float64(j-i)
-	case width == 8:
-		for ; i < j; i++ {
-			sum += math.Float64frombits(binary.LittleEndian.Uint64(codes[8*i:]))
-		}
-		return sum
-	case j == i+1:
-		total = uint64(vector.Code(codes, width, i))
-	default:
-		total = vector.SumCodes(codes[i*width:j*width], width)
-	}
-	switch whole := float64(p.base*int64(j-i) + int64(total<<(p.shift&63))); {
+// sum returns the sum of up to a thousand figures that are not kept as their own bits, given that of their codes.
+func (p *packing) sum(codes uint64, n int) float64 {
+	switch whole := float64(p.base*int64(n) + int64(codes<<(p.shift&63))); {
+	case p.width == 0:
+		return p.constant() * float64(n)
 	case p.places == 0:
 		return whole
 	case p.places != infinite:
 		return whole / powersOfTen[p.places&7]
-	case total > 0:
+	case codes > 0:
 		return p.constant()
 	}
 	return 0
+}
+
+// sumRaw adds up figures that are kept as their own bits.
+func sumRaw(raw []byte) (sum float64) {
+	for ; len(raw) >= 8; raw = raw[8:] {
+		sum += math.Float64frombits(binary.LittleEndian.Uint64(raw))
+	}
+	return sum
 }

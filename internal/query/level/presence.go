@@ -75,6 +75,56 @@ func (p *presence) at(hour, slot int) (l lanes) {
 	return l
 }
 
+// count adds to each lane's count its readings in the slots of the day from one to another.
+func (p *presence) count(counts []int64, from, to, slots int) {
+	// A lane gains the slot at which it goes, and loses that at which it comes.
+	var present lanes
+	flip := func(lane, slot int) {
+		counts[lane] += int64(slot) * (2*int64(present[lane/64%len(present)]>>(lane%64)&1) - 1)
+		present.flip(lane)
+	}
+	become := func(next lanes, slot int) {
+		for i := range next {
+			for changed := next[i] ^ present[i]; changed != 0; changed &= changed - 1 {
+				flip(i*64+bits.TrailingZeros64(changed), slot)
+			}
+		}
+	}
+	for at := from; at < to; at += slots - at%slots {
+		hour, begin := at/slots, at-at%slots
+		if p.listed>>hour&1 == 0 {
+			become(lanes{}, at)
+			p.countRows(counts, p.hour(hour)[(at-begin)*p.width:min(to-begin, slots)*p.width])
+			continue
+		}
+		become(p.at(hour, at-begin), at)
+		for _, change := range p.hour(hour)[p.width:] {
+			if slot := begin + int(change>>8); slot > at && slot < to {
+				flip(int(change&0xff), slot)
+			}
+		}
+	}
+	become(lanes{}, to)
+}
+
+// countRows is count for the lanes of each of up to 1,023 slots. It counts 32 lanes side by side, with a
+// word for each binary digit.
+func (p *presence) countRows(counts []int64, rows []uint32) {
+	for word := range p.width {
+		var digits [10]uint32
+		for i := word; i < len(rows); i += p.width {
+			for digit, carry := 0, rows[i]; carry != 0; digit++ {
+				digits[digit], carry = digits[digit]^carry, digits[digit]&carry
+			}
+		}
+		for digit, set := range digits {
+			for ; set != 0; set &= set - 1 {
+				counts[32*word+bits.TrailingZeros32(set)] += 1 << digit
+			}
+		}
+	}
+}
+
 // before returns the lanes whose readings surely lie before an offset in their slots, and those whose
 // readings may lie on either side.
 func (p *presence) before(offset int32) (surely, maybe lanes) {

@@ -46,6 +46,9 @@ type Cohort struct {
 
 	first int64 // the time at which days begins
 	days  []*day
+	// lanes is the members of the days that have that checksum.
+	lanes   []int
+	lanesOf uint64
 }
 
 // Cohorts returns the cohorts of a slice, all of whose sources of one metric the worker has.
@@ -215,9 +218,9 @@ func (w *Worker) AddTotals(c *Cohort, share *Share) error {
 				d.columns[k].addPanes(sums.column(k)[pane:], p.cuts[pane:], origin, slots)
 			}
 		}
-		for i := range d.looseGaps {
+		for i := range d.census.looseGaps {
 			// A gap that touches several days is taken from the first.
-			if h := &d.looseGaps[i]; c.hold != 0 && model.Floor(max(h.From, span.From), model.Day) == midnight {
+			if h := &d.census.looseGaps[i].Hole; c.hold != 0 && model.Floor(max(h.From, span.From), model.Day) == midnight {
 				share.AddMissing(&source, h, 1)
 			}
 		}
@@ -257,7 +260,6 @@ func (w *Worker) countEarly(c *Cohort, early []int64) error {
 	var (
 		doubts        []doubt
 		d             *day
-		members       []int
 		origin, end   int64 // the slots of d
 		offset        int64
 		surely, maybe lanes
@@ -266,7 +268,7 @@ func (w *Worker) countEarly(c *Cohort, early []int64) error {
 	for i, e := range w.panes.edges {
 		if e.slot >= end {
 			origin = model.Floor(e.slot, dayHours*int64(slots))
-			d, end, offset, members = c.dayAt(origin*c.period), origin+dayHours*int64(slots), 0, nil
+			d, end, offset = c.dayAt(origin*c.period), origin+dayHours*int64(slots), 0
 		}
 		if d == nil {
 			continue
@@ -279,9 +281,7 @@ func (w *Worker) countEarly(c *Cohort, early []int64) error {
 		if early[i] = int64(present.countAmong(&surely)); present.countAmong(&maybe) == 0 {
 			continue
 		}
-		if members == nil {
-			members, _ = w.members(c, origin*c.period)
-		}
+		members := w.lanesOf(c, d, origin*c.period)
 		for _, ph := range d.presence.jittered {
 			if lane := int(ph.lane); present.has(lane) && maybe.has(lane) {
 				doubts = append(doubts, doubt{members[lane], i})

@@ -35,6 +35,7 @@ type Worker struct {
 	panes     panes
 	sums      []paneSums
 	draft     draft
+	stored    []int64
 }
 
 // pick is a source by its index, and the index of its share.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
@@ -17,6 +18,7 @@ type levelWork struct {
 	level.Worker
 	shares []level.Share
 	merger level.Merger
+	counts []level.Count
 }
 
 // levelStretch is up to [subanswer.Stretch] of a group's cells, while tasks add to them.
@@ -77,9 +79,11 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	work := &w.levels
 	work.Grow = s.Memory.TryGrow
 	defer func() { work.Grow, work.Reader = nil, nil }()
+	var cohorts []*level.Cohort
 	switch {
 	case totals:
-		err = s.addTotals(ctx, w, t)
+		cohorts = work.Cohorts(t.summarized.ID)
+		err = s.addTotals(ctx, w, t, cohorts)
 	case len(t.groups) > 0:
 		err = s.addLevels(ctx, w, t.groups, func(i int) int { return int(t.rows[i]) })
 	default:
@@ -88,7 +92,12 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	if err != nil || s.CellsOnly {
 		return err
 	}
-	if err := w.countLevels(); err != nil {
+	if !totals || slices.ContainsFunc(work.Sources, func(s level.Source) bool { return !s.Totalled() }) {
+		err = w.countLevels()
+	} else {
+		err = w.countCohorts(cohorts)
+	}
+	if err != nil {
 		return err
 	}
 	s.writeReports(w)
@@ -96,9 +105,8 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 }
 
 // addTotals adds a whole slice to its group.
-func (s *scan) addTotals(ctx context.Context, w *worker, t *task) error {
+func (s *scan) addTotals(ctx context.Context, w *worker, t *task, cohorts []*level.Cohort) error {
 	work := &w.levels
-	cohorts := work.Cohorts(t.summarized.ID)
 	for _, c := range cohorts {
 		if err := work.Load(ctx, c, s.cache, s.Span); err != nil {
 			return err
@@ -232,6 +240,22 @@ func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (comp
 		complete, st.share = st.share, nil
 	}
 	return complete, nil
+}
+
+// countCohorts is countLevels for sources that all have their totals loaded.
+func (w *worker) countCohorts(cohorts []*level.Cohort) error {
+	work := &w.levels
+	work.counts = sized(work.counts, len(w.sources))
+	for _, c := range cohorts {
+		if err := work.Count(c, w.span, work.counts); err != nil {
+			return err
+		}
+	}
+	for i := range w.sources {
+		src, n := &w.sources[i], &work.counts[i]
+		src.stored, src.counts, src.counted = n.Stored, n.Counts, true
+	}
+	return nil
 }
 
 // countLevels sets each source's stored readings and counts for a level question.
