@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -27,6 +28,9 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	listing, err := listMachines(ctx, archive, c.Match)
 	if err != nil {
 		return err
+	}
+	if c.Match == "" { // admitting a double counts its machine twice, so that takes a choice
+		listing.Machines = slices.DeleteFunc(listing.Machines, mayBeDouble)
 	}
 	admitted := admissions(listing.Machines)
 	if len(admitted) == 0 {
@@ -82,18 +86,31 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 		fmt.Fprintln(out, "The machines could not be listed, so it is not known whether any have readings that wait.")
 		return
 	}
-	if waiting := admissions(listing.Machines); len(waiting) > 0 {
+	var waiting, renamed, undecided []client.Machine
+	for _, m := range listing.Machines {
+		waits := len(admissions([]client.Machine{m})) > 0
+		if mayBeDouble(m) && waits && m.End == nil {
+			undecided = append(undecided, m)
+		} else if m.Labels[spool.SharedNameLabel] != "" && m.End == nil {
+			renamed = append(renamed, m)
+		}
+		if waits && !mayBeDouble(m) {
+			waiting = append(waiting, m)
+		}
+	}
+	if len(waiting) > 0 {
 		fmt.Fprintf(out, "Readings of %s WAIT in spools, from before their declaration: see lacuna machines admit.\n",
 			plural(len(waiting), "machine"))
 	}
-	var renamed []client.Machine
-	for _, m := range listing.Machines {
-		if m.Labels[spool.SharedNameLabel] != "" && m.End == nil {
-			renamed = append(renamed, m)
-		}
-	}
 	if len(renamed) > 0 {
-		fmt.Fprintf(out, "%s had a NAME IN USE and took another, as %q did for %q: see lacuna machines --match '{%s!=\"\"}'.\n",
-			plural(len(renamed), "machine"), renamed[0].Name, renamed[0].Labels[spool.SharedNameLabel], spool.SharedNameLabel)
+		fmt.Fprintf(out, "%s had a NAME IN USE and took another, as %q did: see lacuna machines --match '{%s!=\"\"}'.\n",
+			plural(len(renamed), "machine"), renamed[0].Name, spool.SharedNameLabel)
+	}
+	if len(undecided) > 0 {
+		fmt.Fprintf(out, "A relay has readings of %s whose NAME another relay or an agent feeds, such as %q, so totals are "+
+			"incomplete. If they are other machines, run lacuna machines admit --match '{%s=\"true\"}'; if the same, retire them.\n",
+			plural(len(undecided), "machine"), undecided[0].Name, spool.MaybeDoubleLabel)
 	}
 }
+
+func mayBeDouble(m client.Machine) bool { return m.Labels[spool.MaybeDoubleLabel] != "" }

@@ -67,6 +67,10 @@ func (m *machine) setClock(slots int64) { m.bootTime += slots * period }
 func (m *machine) start() {
 	m.Forwarder = feedtest.Forward(m.t, m.config, m.link.Client(m.t, m.cluster.URLs()))
 	read := func(context.Context) (float64, error) {
+		if m.next.Load() == 'z' {
+			m.wall += 2 * period
+			return 9, nil
+		}
 		if c := m.next.Load(); c != 'x' {
 			return float64(c - '0'), nil
 		}
@@ -78,7 +82,8 @@ func (m *machine) start() {
 	}
 }
 
-// take ticks once for each character, from a slot on. A digit is the value, and x a failure.
+// take ticks once for each character, from a slot on. A digit is the value, x a failure, and z a freeze
+// in the middle of the reading.
 func (m *machine) take(slot int64, values string) {
 	for i, c := range values {
 		m.next.Store(int64(c))
@@ -136,6 +141,27 @@ var stories = map[string]func(*machine){
 		m.take(0, "12")
 		m.take(4, "3")
 		m.expect("12##3?")
+	},
+	"a reading that a freeze delays is lost": func(m *machine) {
+		m.take(0, "1z")
+		m.take(4, "2")
+		m.expect("1###2?")
+	},
+	"a stream has a hold, and its limit grows with the machine": func(m *machine) {
+		capacity := client.Float(8)
+		m.agent.Collectors[0].Capacity = func() *client.Float { return &capacity }
+		for slot := range int64(2) {
+			capacity *= 2
+			m.take(slot, "1")
+			waittest.Eventually(m.t, "the declaration", func() bool {
+				listing, err := m.cluster.Client().Machines(m.t.Context(), client.MatchMachines(m.t.Name()))
+				if err != nil || len(listing.Machines) == 0 {
+					return false
+				}
+				stream := listing.Machines[0].Streams["jobs"]
+				return stream.Hold == period && *stream.Max == capacity
+			})
+		}
 	},
 	"a shutdown is a pause, and the boot a gap": func(m *machine) {
 		m.take(0, "12")

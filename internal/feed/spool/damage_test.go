@@ -77,7 +77,7 @@ func checkDamaged(t *testing.T, data []byte, used, copies int, all []string) (ke
 		// New sources must not inherit the entries of lost ones.
 		takeDistinct(t, s, "new", 100)
 		got := drain(t, s)
-		old := slices.DeleteFunc(slices.Clone(got), func(r string) bool { return !slices.Contains(all, r) })
+		old := slices.DeleteFunc(slices.Clone(got), func(r string) bool { _, ok := slices.BinarySearch(all, r); return !ok })
 		if waiting, _ := s.Status(); len(got) != len(old)+4 || waiting != 0 {
 			t.Fatalf("copy %d sent %q, and %d bytes still wait", i, got, waiting)
 		}

@@ -61,7 +61,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 			source.yieldUntil = time.Time{} // it came first to the name
 		}
 		if _, old := before[source.Machine].Streams[source.Metric]; !old {
-			source.startIsGuess = !s.cfg.OwnMachine
+			source.startIsGuess = !s.cfg.OwnMachine && !s.mayBeDouble(source)
 		}
 		for _, slots := range shared[source.id] {
 			source.voids = append(slices.Clip(source.voids), void{s.nextID, slots})
@@ -81,6 +81,10 @@ func (d *declarer) adopt(source *Source) {
 	stream, ok := machine.Streams[source.Metric]
 	if !ok {
 		source.retry = time.Now().Add(retryAfter)
+		return
+	}
+	if source.undecided = d.mayBeDouble(source) && stream.History == nil; source.undecided && machine.End != nil {
+		d.dropDouble(source)
 		return
 	}
 	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start, machine.Start), int64(stream.Period)), 1)
@@ -147,8 +151,11 @@ func (d *declarer) lacking() []client.Machine {
 		if !ok {
 			machine = client.Machine{Name: source.Machine, Site: d.cfg.Site, Streams: map[string]client.Stream{}}
 		}
-		if !machineKnown && (machine.Start == nil || *stream.Start < *machine.Start) {
+		if !machineKnown && (machine.Start == nil || stream.Start != nil && *stream.Start < *machine.Start) {
 			machine.Labels, machine.Start = d.labels(source.local, source.Machine), stream.Start
+		}
+		if !machineKnown && d.mayBeDouble(source) {
+			machine.Labels[MaybeDoubleLabel] = "true"
 		}
 		machine.Streams[source.Metric] = stream
 		wanted[source.Machine] = machine
@@ -172,7 +179,11 @@ func (d *declarer) newStream(source *Source) client.Stream {
 		start = max(source.Epoch, d.expired)
 	}
 	hold := client.Duration(model.Ceil(int64(max(source.Interval, source.Period)), int64(source.Period)))
-	return client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
+	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
+	if d.mayBeDouble(source) { // it starts now, so that there is always a history for an administrator to admit
+		stream.Start, stream.Waiting = nil, &start
+	}
+	return stream
 }
 
 // amendment returns what a source's declared stream lacks: wider limits, and word of its early readings.

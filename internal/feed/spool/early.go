@@ -10,9 +10,14 @@ import (
 
 // Readings from before a source's start wait until an administrator admits them, or they expire.
 
+// isEarly tells whether an entry speaks of a time before the source's start.
+func (s *Source) isEarly(e entry) bool {
+	return e.time < s.Start || e.last() < s.Start && e.epoch < s.Start
+}
+
 // noteEarly has the archive told of an entry that waits for an administrator, if it is the earliest.
 func (s *Spool) noteEarly(source *Source, e entry) {
-	if e.time >= source.Start {
+	if !source.isEarly(e) {
 		return
 	}
 	// An epoch from before the first belongs to the machine's time at another site.
@@ -28,14 +33,18 @@ func (s *Spool) noteEarly(source *Source, e entry) {
 	})
 }
 
-// watch asks, ever more rarely, whether early readings have been admitted, and what has expired.
+// watch asks, ever more rarely, whether early readings have been admitted, and what has expired. It
+// also ends the disputes of sources that have fallen silent.
 func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 	var askedAt time.Time
 	for pause := time.Second; sleep.For(ctx, pause) == nil; pause = min(pause+pause/4, time.Minute) {
 		s.mu.Lock()
 		for _, source := range s.sources {
-			if source.early != 0 {
+			if source.early != 0 || source.undecided {
 				s.redeclare(source)
+			}
+			if source.disputed != 0 && source.successor == 0 && !s.cfg.OwnMachine && !source.isLive() {
+				s.endDispute(source)
 			}
 		}
 		s.mu.Unlock()

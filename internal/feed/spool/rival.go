@@ -2,6 +2,8 @@ package spool
 
 import (
 	"crypto/rand"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,16 +17,31 @@ import (
 //  1. After a conflict, the refused readings are held, and the source begins a new epoch.
 //  2. If a fact of a later epoch is saved, there is no rival, and the held readings go on their way.
 //  3. If an epoch conflicts that began after the dispute did, by the archive's clock, then somebody
-//     is still feeding the source. The machine takes another name, and its held readings with it.
+//     is still feeding the source. It takes another name, and its held readings with it.
+//
+// An agent's rival is another machine. A relay's may be a second relay of the same machine, which must
+// not count twice. So there the new name gets no reading, and is a tail, until an administrator either
+// admits it or retires it.
 
-// SharedNameLabel is the label that holds a machine's own name, if it was declared under another.
-const SharedNameLabel = "shared_name"
+const (
+	// SharedNameLabel holds a machine's own name, if it was declared under another.
+	SharedNameLabel = "shared_name"
+	// MaybeDoubleLabel is set if that may be the very machine that has the name.
+	MaybeDoubleLabel = "maybe_double"
+)
 
-// yield holds back an epoch whose first reading is due at time t, for a period after that. By then a
+// step returns about how long it is from one of the source's readings to the next.
+func (s *Source) step() time.Duration { return max(s.Interval, s.Period).Std() }
+
+// isLive tells whether the source still takes readings, without which no dispute can be decided.
+func (s *Source) isLive() bool {
+	return time.Since(time.UnixMilli(s.Next)) < max(4*s.step(), time.Minute)
+}
+
+// yield holds back an epoch whose first reading is of time t, for a step after that. By then a
 // machine that has the name already has sent its reading of that slot, and so keeps the name.
 func (s *Spool) yield(source *Source, t int64) {
-	period := source.Period.Std()
-	wait := min(time.Until(time.UnixMilli(t))+period, 3*period)
+	wait := min(time.Until(time.UnixMilli(t))+source.step(), 3*source.step())
 	if wait <= 0 {
 		return
 	}
@@ -43,43 +60,50 @@ func (s *Spool) dispute(source *Source, e entry) []*Source {
 	isNew := source.noticed != 0 && epoch > source.disputed && epoch+int64(source.Period) > source.noticed
 	// What the source itself saved while its clock was ahead is no rival's.
 	if isNew && !source.ahead.contains(e.last()) {
-		return s.giveWay(source.local)
+		return s.giveWay(source)
 	}
-	source.disputed = earliest(source.disputed, source.Tick(e.last()))
-	s.unsettled[source] = true
+	// An agent that has just started takes a reading soon, however old its last one is.
+	if s.cfg.OwnMachine || source.isLive() {
+		source.disputed = earliest(source.disputed, source.Tick(e.last()))
+		s.unsettled[source] = true
+	}
 	return []*Source{source}
 }
 
-// endDispute takes note that a fact which begins with an entry is saved, and tells whether that
-// changed its source.
-func (s *Spool) endDispute(e entry) bool {
-	source := s.sources[e.source]
-	if source == nil || source.disputed == 0 || source.successor != 0 || source.shifted(e).epoch <= source.disputed {
-		return false
-	}
-	source.disputed, source.noticed = 0, 0
-	s.resweep()
-	return true
+// wins tells whether a saved fact, which begins with an entry, shows that the source has no rival.
+func (s *Source) wins(e entry) bool {
+	return s.disputed != 0 && s.successor == 0 && s.shifted(e).epoch > s.disputed
 }
 
-// giveWay leaves a machine's name to its rival. Each of its sources gets a successor under a new name.
-func (s *Spool) giveWay(machine string) (changed []*Source) {
-	var from int64
-	for _, source := range s.byName {
-		if source.local == machine {
-			changed = append(changed, source)
-			if source.disputed != 0 {
-				from = earliest(from, source.disputed)
+func (s *Spool) endDispute(source *Source) {
+	source.disputed, source.noticed = 0, 0
+	s.resweep()
+}
+
+// giveWay leaves a source's name to its rival, and gives it a successor under a new one. An agent
+// does so with all the sources of its machine.
+func (s *Spool) giveWay(loser *Source) (changed []*Source) {
+	from, changed := loser.disputed, []*Source{loser}
+	// A relay's sources give way one by one, and those of a machine must come to the same name.
+	if s.cfg.OwnMachine || s.suffix == "" {
+		s.suffix = strings.ToLower(rand.Text()[:6])
+	}
+	renamed := siteName(loser.local, s.cfg.Site) + "-" + s.suffix
+	if s.cfg.OwnMachine {
+		for _, source := range s.byName {
+			if source.local == loser.local && source != loser {
+				from, changed = earliest(source.disputed, from), append(changed, source)
 			}
 		}
 	}
-	renamed := siteName(machine, s.cfg.Site) + "-" + strings.ToLower(rand.Text()[:6])
-	s.cfg.Log.Error("another machine of this site has the same name, so this one takes another: "+
-		"give each machine its own host name or --machine", "machine", machine, "now", renamed)
-	for _, old := range changed {
+	s.warnRival.Do(func() {
+		s.cfg.Log.Error("another agent or relay of this site feeds a machine of the same name, so this one takes "+
+			"another: see lacuna status, and give each machine a name of its own", "machine", loser.local, "now", renamed)
+	})
+	for _, old := range slices.Clone(changed) {
 		successor := &Source{
 			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.Period, Next: old.Next},
-			Broken:  true, Interval: old.Interval, id: s.nextSource, local: machine, site: old.site, first: old.Tick(from),
+			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
 		}
 		old.successor, old.disputed = successor.id, successor.first
 		s.register(successor)
@@ -92,6 +116,18 @@ func (s *Spool) giveWay(machine string) (changed []*Source) {
 // handsOver tells whether an entry belongs to the source's successor.
 func (s *Source) handsOver(e entry) bool {
 	return s.successor != 0 && (e.attempt != inRun || e.last() >= s.disputed)
+}
+
+// mayBeDouble tells whether a source has given way to a rival that may have the same machine.
+func (s *Spool) mayBeDouble(source *Source) bool {
+	return !s.cfg.OwnMachine && source.Machine != source.local && source.Machine != siteName(source.local, source.site)
+}
+
+// dropDouble gives up what a source took under a name that has been retired, and returns it to its own.
+func (s *Spool) dropDouble(source *Source) {
+	source.voids = append(slices.Clip(source.voids), void{s.nextID, span{0, math.MaxInt64}})
+	source.Machine, source.Start, source.first, source.Broken = source.local, 0, 0, true
+	source.undecided, source.early = false, 0
 }
 
 // siteName is the name of a machine whose own belongs to another site.

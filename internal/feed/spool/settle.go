@@ -147,7 +147,7 @@ func (s *Spool) change(copies []Source, alter func(*Source)) error {
 		if alter(source); !slices.Equal(encodeSource(&old), encodeSource(source)) {
 			stored = append(stored, source)
 		}
-		freed = freed || source.Start != old.Start
+		freed = freed || source.Start != old.Start || source.undecided != old.undecided
 	}
 	err := s.commit(stored, nil)
 	if err != nil {

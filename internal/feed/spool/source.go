@@ -56,6 +56,8 @@ type Source struct {
 	startIsGuess bool
 	// outdated says that the source's declaration must be looked at again.
 	outdated bool
+	// undecided holds all entries, until an administrator says that the machine is no double.
+	undecided bool
 	// noticed is the archive's time just after the dispute began.
 	noticed int64
 	// yieldUntil holds back a new epoch, so that a machine that has the name already goes first.
@@ -129,7 +131,7 @@ func (s *Source) isVoid(batch uint64, e entry) bool {
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) held(e entry) bool {
 	switch {
-	case s.Start == 0, e.time < s.Start, e.time == s.Start && e.epoch < s.Start && e.isMark():
+	case s.Start == 0, s.isEarly(e), s.undecided:
 		return true
 	case s.disputed != 0 && e.attempt != inRun:
 		return true

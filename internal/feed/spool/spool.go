@@ -60,6 +60,8 @@ type Spool struct {
 	byName map[name]*Source
 	// renamed holds the archive's name for each machine whose own was in use.
 	renamed map[string]string
+	// suffix ends the name that was last made up because of a rival.
+	suffix string
 	// unsettled holds the sources that may need a word with the archive, apart from their readings.
 	unsettled map[*Source]bool
 	// latest is no earlier than any source's Next.
@@ -82,7 +84,7 @@ type Spool struct {
 	// changed is closed, and replaced, whenever a sender may have something new to do.
 	changed chan struct{}
 
-	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock rate.Sometimes
+	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -99,7 +101,7 @@ func Open(cfg Config) (*Spool, error) {
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
 	}
 	for _, warn := range []*rate.Sometimes{
-		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock,
+		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival,
 	} {
 		warn.Interval = time.Minute
 	}
@@ -125,7 +127,7 @@ func (s *Spool) register(source *Source) {
 		return
 	}
 	s.byName[source.name()] = source
-	if source.Machine != source.local {
+	if source.Machine != source.local && !s.mayBeDouble(source) {
 		s.renamed[source.local] = source.Machine
 	}
 }

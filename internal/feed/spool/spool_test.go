@@ -3,8 +3,11 @@ package spool
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -134,5 +137,82 @@ func TestReadingsStayUntilSaved(t *testing.T) {
 	}
 	if waiting, _ := s.Status(); waiting != 0 {
 		t.Errorf("%d bytes still wait", waiting)
+	}
+}
+
+func TestNewEpochOfAnAgentYieldsForAPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, t.TempDir())
+		s.cfg.OwnMachine = true
+		began := time.Now()
+		must(t, s.Update(func(tx *Tx) {
+			source, _ := tx.Source("n1", "load", 30_000)
+			tx.Restart(source, began.UnixMilli())
+			source.Start = source.Epoch
+			must(t, tx.Take(source, began.UnixMilli(), 1))
+		}))
+		s.settleLoan(s.lend(client.Live), client.WriteResult{})
+		if batch, err := (queue{s}).Take(t.Context(), client.Backlog); err != nil || time.Since(began) != 30*time.Second {
+			t.Errorf("got %+v, %v after %v", batch.Runs, err, time.Since(began))
+		}
+	})
+}
+
+// An archive whose clock has jumped ahead calls everything expired.
+func TestFreshReadingIsNeverDroppedAsExpired(t *testing.T) {
+	s := open(t, t.TempDir())
+	_, err := take(s, 1, (time.Now().UnixMilli()-origin)/30_000)
+	must(t, err)
+	s.settleLoan(s.lend(client.Live), client.WriteResult{Refused: []client.Refusal{{Run: new(0), Code: client.CodeExpired}}})
+	if got := drain(t, s); len(got) != 1 {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestUnknownSourceIsDeclaredAgain(t *testing.T) {
+	s := open(t, t.TempDir())
+	_, err := take(s, 2, 0)
+	must(t, err)
+	s.settleLoan(s.lend(client.Live), client.WriteResult{Refused: []client.Refusal{{Run: new(1), Code: client.CodeUnknownSource}}})
+	if due, _ := s.chores(); len(due.undeclared) != 1 || due.undeclared[0].Machine != "n1" || len(drain(t, s)) != 1 {
+		t.Errorf("got %+v, want to declare n1 and send its reading", due)
+	}
+}
+
+func TestSlotsThatACoarserPeriodJoinsAreFound(t *testing.T) {
+	s := open(t, t.TempDir())
+	for _, slot := range []int64{1, 2, 3, 4, 5, 7, 8} {
+		_, err := take(s, 1, slot)
+		must(t, err)
+	}
+	known := map[string]client.Machine{"n0": {Streams: map[string]client.Stream{"load": {Period: client.Minute}}}}
+	shared, err := (&declarer{Spool: s, copies: []Source{*s.sources[0]}, known: known}).sharedSlots()
+	const first = origin + 30_000
+	if want := []span{{first, first + 120_000}, {first + 180_000, first + 240_000}}; err != nil || !slices.Equal(shared[0], want) {
+		t.Errorf("got %v, %v; want %v", shared, err, want)
+	}
+}
+
+// BenchmarkUpdate is a relay's request of 500 samples, among 25,000 sources, while the link is down.
+func BenchmarkUpdate(b *testing.B) {
+	s, err := Open(Config{Dir: b.TempDir(), Limit: 1 << 30, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer s.Close()
+	for i := int64(0); b.Loop(); i++ {
+		t := origin + i/50*30_000
+		err := s.Update(func(tx *Tx) {
+			for j := range int64(500) {
+				source, _ := tx.Source(fmt.Sprint("n", i%50+50*j), "load", 30_000)
+				if source.Broken {
+					tx.Restart(source, t)
+				}
+				_ = tx.Take(source, t, 1)
+			}
+		})
+		if err != nil {
+			b.Fatal(err)
+		}
 	}
 }

@@ -134,6 +134,9 @@ func (tx *Tx) Take(s *Source, t int64, value float64) error {
 // it adds the mark that the epoch took seq readings before the slot boundary t.
 func (tx *Tx) Put(s *Source, epoch, seq, t int64, value float64) {
 	s.first = earliest(s.first, epoch)
+	if s.disputed != 0 && seq == 1 && !tx.spool.cfg.OwnMachine { // an agent yields with every epoch
+		tx.spool.yield(s, t)
+	}
 	tx.entries = append(tx.entries, entry{source: s.id, epoch: epoch, seq: seq, time: t, value: value})
 }
 

@@ -24,11 +24,13 @@ func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
 			changed = append(changed, s.handleRefusal(l, source, entries, refusal)...)
 		}
 	}
-	if s.cfg.OwnMachine {
-		for _, saved := range slices.Concat(l.runs, l.marks) {
-			if saved != nil && s.endDispute(saved[0].entry) {
-				changed = append(changed, s.sources[saved[0].source])
-			}
+	for _, saved := range slices.Concat(l.runs, l.marks) {
+		if saved == nil {
+			continue
+		}
+		if source := s.sources[saved[0].source]; source != nil && source.wins(saved[0].entry) {
+			s.endDispute(source)
+			changed = append(changed, source)
 		}
 	}
 	for _, e := range l.edits {
@@ -91,7 +93,7 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 	for _, e := range entries {
 		kept := &l.edits[e.batch].kept
 		switch {
-		case !isFinal, e.time < source.Start && refusal.Code != client.CodeExpired:
+		case !isFinal, source.isEarly(e.entry) && refusal.Code != client.CodeExpired:
 			*kept = append(*kept, e.entry)
 		case e.isMark():
 			fate = "what they said stays unknown"
@@ -117,7 +119,7 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 		return nil
 	}
 	source.Broken = source.Broken || first.epoch == source.Epoch
-	if s.cfg.OwnMachine && refusal.Code == client.CodeConflict {
+	if refusal.Code == client.CodeConflict {
 		return s.dispute(source, first)
 	}
 	return []*Source{source}

@@ -1,0 +1,185 @@
+package spool_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/cli"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const period = 250
+
+// site is some spools that feed an archive in real time.
+type site struct {
+	*testing.T
+	cluster *nodetest.Cluster
+	archive *client.Client
+	began   int64
+}
+
+// feed gives a machine the same value in every slot, some time before that is due. The function that
+// it returns stops that, and tells how many readings were taken.
+func (s site) feed(f *feedtest.Forwarder, machine string, lead int64, value float64) (stop func() int) {
+	ctx, cancel := context.WithCancel(s.Context())
+	taken := make(chan int, 1)
+	go func() {
+		count := 0
+		for t := model.Ceil(time.Now().UnixMilli(), period); sleep.Until(ctx, time.UnixMilli(t-lead)) == nil; t += period {
+			err := f.Update(func(tx *spool.Tx) {
+				source, _ := tx.Source(machine, "jobs", period)
+				if source.Broken {
+					tx.Restart(source, t)
+				}
+				if tx.Take(source, t, value) == nil {
+					count++
+				}
+			})
+			if err != nil {
+				s.Error(err)
+			}
+		}
+		taken <- count
+	}()
+	stop = sync.OnceValue(func() int { cancel(); return <-taken })
+	s.Cleanup(func() { stop() })
+	return stop
+}
+
+func (s site) spool(ownMachine bool) *feedtest.Forwarder {
+	return feedtest.Forward(s, spool.Config{Dir: s.TempDir(), OwnMachine: ownMachine}, s.archive)
+}
+
+func (s site) values(machine string) (values []float64) {
+	if held := feedtest.Held(s, s.archive, machine, "jobs", s.began, s.began+model.Hour); held != nil {
+		for _, run := range held.Runs {
+			values = append(values, run.Values...)
+		}
+	}
+	return values
+}
+
+// clash starts a second machine of a name, and returns the name that it takes.
+func (s site) clash(machine string, ownMachine bool) (second *feedtest.Forwarder, renamed string, stop func() int) {
+	s.feed(s.spool(ownMachine), machine, 20*period, 8) // so that it is first to each slot, however busy the host
+	waittest.Eventually(s, "the first machine's readings", func() bool { return len(s.values(machine)) > 20 })
+	second = s.spool(ownMachine)
+	stop = s.feed(second, machine, 0, 40)
+	waittest.Eventually(s, "a new name", func() bool {
+		listing, err := s.archive.Machines(s.Context(), fmt.Sprintf("{shared_name=%q}", machine))
+		if err == nil && len(listing.Machines) > 0 {
+			renamed = listing.Machines[0].Name
+		}
+		return renamed != ""
+	})
+	return second, renamed, stop
+}
+
+// expectApart checks that each name has the readings of one machine, and that none was dropped.
+func (s site) expectApart(machine, renamed string, second *feedtest.Forwarder, taken int) {
+	s.Helper()
+	second.Drained()
+	if got := s.values(renamed); !slices.Equal(got, slices.Repeat([]float64{40}, taken)) {
+		s.Errorf("the second machine took %d readings, and %s has %v", taken, renamed, got)
+	}
+	if got := s.values(machine); slices.Contains(got, 40) {
+		s.Errorf("%s has %v", machine, got)
+	}
+}
+
+func (s site) command(want string, args ...string) {
+	s.Helper()
+	var out strings.Builder
+	code := cli.Main(s.Context(), append(args, "--url", s.cluster.URL(0)), &cli.Console{Out: &out, Err: &out})
+	if code != 0 || !strings.Contains(out.String(), want) {
+		s.Errorf("%q exited with %d, and printed %s", args, code, &out)
+	}
+}
+
+func TestNamesAndStarts(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	for name, story := range map[string]func(site){
+		"both clones are counted": func(s site) {
+			second, renamed, stop := s.clash("clone", true)
+			s.expectApart("clone", renamed, second, stop())
+			s.command("NAME IN USE", "status")
+		},
+		"a relay's rival counts once it is admitted": func(s site) {
+			second, renamed, stop := s.clash("other", false)
+			s.command("totals are incomplete", "status")
+			if got := s.values(renamed); len(got) > 0 {
+				s.Errorf("%v were saved before anyone decided", got)
+			}
+			s.command("Admitted 1 machine", "machines", "admit", "--match", `{shared_name="other"}`, "--yes")
+			s.expectApart("other", renamed, second, stop())
+		},
+		"a relay's double is given up once it is retired": func(s site) {
+			second, renamed, stop := s.clash("same", false)
+			stop()
+			s.command("Retired", "machines", "retire", renamed, "--yes")
+			second.Drained()
+			if got := s.values(renamed); len(got) > 0 {
+				s.Errorf("the double has %v", got)
+			}
+		},
+		"a machine that meets its own past keeps its name": func(s site) {
+			// Its last life left a mark that the first epoch of this one runs into.
+			through := model.Ceil(time.Now().UnixMilli(), period) + period
+			s.declare("past", s.began)
+			_, err := s.archive.Write(s.Context(), &client.Write{Marks: []client.Mark{{Machine: "past", Metric: "jobs", Through: through}}})
+			if err != nil {
+				s.Fatal(err)
+			}
+			f := s.spool(true)
+			stop := s.feed(f, "past", 0, 8)
+			waittest.Eventually(s, "readings under the same name", func() bool { return len(s.values("past")) > 4 })
+			stop()
+			f.Drained()
+		},
+		"early readings are announced, and wait to be admitted": func(s site) {
+			var link feedtest.Link
+			link.Down.Store(true)
+			f := feedtest.Forward(s, spool.Config{Dir: s.TempDir(), OwnMachine: true}, link.Client(s, s.cluster.URLs()))
+			stop := s.feed(f, "early", 0, 8)
+			waittest.Eventually(s, "a reading", func() bool { waiting, _ := f.Status(); return waiting > 0 })
+			s.declare("early", model.Ceil(time.Now().UnixMilli(), period)+period)
+			link.Down.Store(false)
+			waittest.Eventually(s, "word of the early readings, and later ones", func() bool {
+				listing, err := s.archive.Machines(s.Context(), `{machine="early"}`)
+				return err == nil && listing.Machines[0].Streams["jobs"].Waiting != nil && len(s.values("early")) > 0
+			})
+			taken := stop()
+			s.command("WAIT in spools", "status")
+			s.command("Admitted 1 machine", "machines", "admit", "--match", `{machine="early"}`, "--yes")
+			if f.Drained(); len(s.values("early")) != taken {
+				s.Errorf("%d readings were taken, and %v saved", taken, s.values("early"))
+			}
+			s.command("Nothing to admit", "machines", "admit", "--match", `{machine="early"}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story(site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)})
+		})
+	}
+}
+
+func (s site) declare(machine string, start int64) {
+	_, err := s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: machine, Site: "ayr", Start: &start, Streams: map[string]client.Stream{"jobs": {Period: period}}},
+	}})
+	if err != nil {
+		s.Fatal(err)
+	}
+}
