@@ -1,6 +1,10 @@
 package vector
 
-import "golang.org/x/sys/cpu"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
 
 var accelerated = cpu.X86.HasAVX2
 
@@ -25,3 +29,6 @@ func addCodesKernel(dst *float64, codes *byte, n, width int, base, unit, divisor
 //
 //go:noescape
 func sumCodesKernel(codes *byte, n, width int) uint64
+
+//go:noescape
+func prefetchKernel(p unsafe.Pointer, bytes int)

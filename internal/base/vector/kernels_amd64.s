@@ -233,3 +233,15 @@ four:
 	VPAND  Y4, Y5, Y5
 	VPADDQ Y6, Y5, Y5
 	JMP    next
+
+// func prefetchKernel(p unsafe.Pointer, bytes int)
+TEXT ·prefetchKernel(SB), NOSPLIT, $0-16
+	MOVQ p+0(FP), SI
+	MOVQ bytes+8(FP), CX
+
+loop:
+	PREFETCHT0 (SI)
+	ADDQ       $64, SI
+	SUBQ       $64, CX
+	JG         loop
+	RET

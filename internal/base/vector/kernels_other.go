@@ -2,6 +2,8 @@
 
 package vector
 
+import "unsafe"
+
 // Without kernels, the portable loops take everything, and these are never called.
 var accelerated = false
 
@@ -11,3 +13,4 @@ func extremesKernel(*float64, int) (_, _ float64)                   { panic("no 
 func splitKernel(*float64, int, float64) (_ int, _, _ float64)      { panic("no kernel") }
 func addCodesKernel(_ *float64, _ *byte, _, _ int, _, _, _ float64) { panic("no kernel") }
 func sumCodesKernel(_ *byte, _, _ int) uint64                       { panic("no kernel") }
+func prefetchKernel(unsafe.Pointer, int)                            { panic("no kernel") }

@@ -6,6 +6,7 @@ package vector
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 )
 
 // block is how many numbers a kernel takes at a time.
@@ -114,3 +115,10 @@ func SumCodes(codes []byte, width int) (sum uint64) {
 
 // Overread is the room past the end of some codes with which SumCodes is quickest.
 const Overread = 31
+
+// Prefetch asks the processor to bring a slice into its cache, and does not wait for it.
+func Prefetch[T any](s []T) {
+	if accelerated && len(s) > 0 {
+		prefetchKernel(unsafe.Pointer(&s[0]), len(s)*int(unsafe.Sizeof(s[0])))
+	}
+}

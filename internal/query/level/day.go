@@ -61,6 +61,25 @@ func (d *day) Bytes() int {
 	return n
 }
 
+// With more than manyPanes in a day, most of its memory is read, and waiting for it line by line takes
+// longer than the sums do.
+const manyPanes = 16
+
+// prefetch asks for the columns from some on, and the presence, all at once.
+func (d *day) prefetch(first column) {
+	for _, c := range d.columns[first:] {
+		if c != nil {
+			vector.Prefetch(c.hours[:])
+		}
+	}
+	vector.Prefetch(d.presence.words)
+	for _, c := range d.columns[first:] {
+		if c != nil {
+			vector.Prefetch(c.codes)
+		}
+	}
+}
+
 // addPanes adds each pane's slots in this day to its sum. Origin is the day's first slot, an hour has so many,
 // and the first pane is the first that overlaps the day.
 func (c *dayColumn) addPanes(sums []float64, cuts []int64, origin int64, slots int) {

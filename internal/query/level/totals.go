@@ -213,6 +213,9 @@ func (w *Worker) AddTotals(c *Cohort, share *Share) error {
 		for p.cuts[pane+1] <= origin {
 			pane++
 		}
+		if inside := pane + manyPanes; inside < len(p.cuts) && p.cuts[inside] < origin+dayHours*int64(slots) {
+			d.prefetch(first)
+		}
 		for k := first; k < totalColumns; k++ {
 			if d.columns[k] != nil {
 				d.columns[k].addPanes(sums.column(k)[pane:], p.cuts[pane:], origin, slots)
