@@ -35,6 +35,10 @@ var (
 	zoneCell = regexp.MustCompile(`^((UTC|GMT)?(\+\d\d:?|-0\d:?|-1[0-2]:)(00|30|45)|` +
 		`(Africa|America|Antarctica|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/[\w/+-]+|` +
 		`Z|UTC|GMT|[CEWM]ES?T|(A[CEWK]|NZ|[ACEHIMNP])[SD]T|[BJKG]ST|MSK|SAST|[CEW]AT|HKT|SGT|PKT|WIB|BRT|ART|ICT|PHT)$`)
+	// likeZone is a cell that could be a zone as well as a word or a value.
+	likeZone = regexp.MustCompile(`^([A-Z]{2,4}T|(UTC|GMT)[-+]\d.*|(\+\d\d|-0\d)(00|30|45)?|-1[0-2]00)$`)
+	// plainlyTime heads no count of seconds, as uptime does.
+	plainlyTime   = regexp.MustCompile(`(?i)^_?(time|date|unix|epoch|ts$|t$)`)
 	zoneHeading   = regexp.MustCompile(`(?i)^(tz|(time[ _]?)?zone|(utc[ _]?)?offset|am[ _/]?pm)$`)
 	metricHeading = regexp.MustCompile(`(?i)^(_?field|__name__|metric([ _]?name)?|variable|parameter)$`)
 	hostHeading   = regexp.MustCompile(`(?i)^(host([ _]?name)?|machine|instance|node|server)$`)
@@ -126,7 +130,7 @@ func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
 			return err
 		}
 	}
-	if err := l.completeTime(rows); err != nil {
+	if err := l.completeTime(rows, o.TimeColumns != nil); err != nil {
 		return err
 	}
 	if l.value < 0 {
@@ -180,6 +184,9 @@ func (l *layout) findTime(rows []line) ([]int, error) {
 	}
 	var headed []int
 	for i, name := range l.header {
+		if len(found) > 1 && dates == nil && !plainlyTime.MatchString(name) {
+			continue
+		}
 		if isTimeHeading(name) && l.isFree(i) && (len(found) == 0 || slices.Contains(found, i)) {
 			headed = append(headed, i)
 		}
@@ -208,7 +215,8 @@ func couldBePast(cell string) bool {
 }
 
 // completeTime adds the columns that hold the rest of the time: its time of day, AM or PM, and zone.
-func (l *layout) completeTime(rows []line) error {
+// Unless the columns were named, it refuses a column that may or may not be a zone.
+func (l *layout) completeTime(rows []line, wereNamed bool) error {
 	has := func(test func(string) bool) bool {
 		return slices.ContainsFunc(rows, func(r line) bool {
 			return slices.ContainsFunc(l.times, func(i int) bool { return i < len(r.cells) && test(r.cells[i]) })
@@ -231,8 +239,13 @@ func (l *layout) completeTime(rows []line) error {
 		return isUnixTime(cell) || offsetEnd.MatchString(cell) || strings.HasSuffix(cell, "Z")
 	}) {
 		add(meridiem, zoneHeading.MatchString)
-		if !has(func(cell string) bool { return zoneName.MatchString(cell) || zoneCell.MatchString(cell) }) {
+		isZoned := func(cell string) bool { return zoneName.MatchString(cell) || zoneCell.MatchString(cell) }
+		if !has(isZoned) {
 			add(zoneCell, zoneHeading.MatchString)
+		}
+		if i := l.possibleZone(rows); i >= 0 && !wereNamed && !has(isZoned) {
+			return fmt.Errorf("column %d may hold the times' zone: name each column of the time with --time-column, "+
+				"that one too if it does; %s", i+1, l.describe())
 		}
 	}
 	if !has(timeOfDay.MatchString) || has(couldBeTime) || len(l.times) > 3 {
@@ -241,6 +254,23 @@ func (l *layout) completeTime(rows []line) error {
 		return errors.New("the rows have times of day, and no date: give the day of the first row with --date")
 	}
 	return nil
+}
+
+// possibleZone returns a column that is headed like a zone, or follows the time and looks like one, or -1.
+func (l *layout) possibleZone(rows []line) int {
+	filled := l.columnsWhere(rows, func(cell string) bool { return cell != "" })
+	unlike := l.columnsWhere(rows, func(cell string) bool { return !likeZone.MatchString(cell) })
+	if l.value < 0 && len(filled) < 2 {
+		return -1 // it is the value
+	}
+	for _, i := range filled {
+		headed := l.header != nil && zoneHeading.MatchString(l.header[i]) && !strings.EqualFold(l.header[i], "zone") &&
+			!strings.EqualFold(l.header[i], "offset")
+		if headed || i == l.times[len(l.times)-1]+1 && !slices.Contains(unlike, i) {
+			return i
+		}
+	}
+	return -1
 }
 
 func (l *layout) findValue(rows []line, metric string) (int, error) {

@@ -29,14 +29,16 @@ func TestFormsOfOtherPrograms(t *testing.T) {
 		"the output of date": {
 			"Wed Jan 31 14:30:00 UTC 2024 1\nWed Jan 31 14:35:00 UTC 2024 2\n", Options{TimeColumns: []string{"2", "3", "4", "5", "6"}},
 		},
-		"a year first":        {"24/01/31 14:30,1\n24/01/31 14:35,2\n", Options{DateOrder: "ymd"}},
-		"twelve digits":       {"240131143000,1\n240131143500,2\n", Options{DateOrder: "ymd"}},
-		"only times of day":   {"time,v\n14:30,1\n14:35,2\n", Options{Date: "2024-01-31"}},
-		"a cut-off last row":  {"time,v,w\n1706711400,1,9\n1706711700,2,9\n1706712000,3", value("v")},
-		"a short row skipped": {"time,v,w\n1706711400,1,9\n1706711500,7\n1706711700,2,9\n", Options{ValueColumn: "v", ShortRows: Skip}},
-		"a short row kept":    {"time,v,w\n1706711400,1\n1706711700,2,9\n", Options{ValueColumn: "v", ShortRows: Keep}},
-		"rrdtool":             {"    load   mem\n\n1706711400: 1.0e+00 -nan\n1706711700: 2.0e+00 9.0e+00\n", Options{}},
-		"rrdtool with one":    {"    cpu\n\n1706711400: 1.0e+00\n1706711700: 2.0e+00\n", value("cpu")},
+		"a word that is no zone": {"2024-01-31 14:30 GET 1\n2024-01-31 14:35 PUT 2\n", Options{TimeColumns: []string{"1", "2"}}},
+		"a short offset":         {"2024-01-31 17:30 +03 1\n2024-01-31 17:35 +03 2\n", Options{TimeColumns: []string{"1", "2", "3"}}},
+		"a year first":           {"24/01/31 14:30,1\n24/01/31 14:35,2\n", Options{DateOrder: "ymd"}},
+		"twelve digits":          {"240131143000,1\n240131143500,2\n", Options{DateOrder: "ymd"}},
+		"only times of day":      {"time,v\n14:30,1\n14:35,2\n", Options{Date: "2024-01-31"}},
+		"a cut-off last row":     {"time,v,w\n1706711400,1,9\n1706711700,2,9\n1706712000,3", value("v")},
+		"a short row skipped":    {"time,v,w\n1706711400,1,9\n1706711500,7\n1706711700,2,9\n", Options{ValueColumn: "v", ShortRows: Skip}},
+		"a short row kept":       {"time,v,w\n1706711400,1\n1706711700,2,9\n", Options{ValueColumn: "v", ShortRows: Keep}},
+		"rrdtool":                {"    load   mem\n\n1706711400: 1.0e+00 -nan\n1706711700: 2.0e+00 9.0e+00\n", Options{}},
+		"rrdtool with one":       {"    cpu\n\n1706711400: 1.0e+00\n1706711700: 2.0e+00\n", value("cpu")},
 		"sadf": {`n1;-1;2024-01-31 14:00:00 UTC;LINUX-RESTART	(4 CPU)
 # hostname;interval;timestamp;CPU;%user;%idle
 n1;300;2024-01-31 14:30:00 UTC;-1;1.00;99.00
@@ -47,6 +49,12 @@ n1;-1;2024-01-31 14:31:00 UTC;LINUX-RESTART	(4 CPU)
 n1;300;2024-01-31 14:35:00 UTC;-1;2.00;98.00
 n1;300;2024-01-31 14:35:00 UTC;0;7.00;93.00
 `, Options{ValueColumn: "%user", Where: map[string]string{"CPU": "-1"}}},
+		"sadf's second table": {`# hostname;interval;timestamp;CPU;%user
+n1;300;2024-01-31 14:30:00 UTC;-1;9.00
+# hostname;interval;timestamp;runq-sz;ldavg-1
+n1;300;2024-01-31 14:30:00 UTC;8;1.00
+n1;300;2024-01-31 14:35:00 UTC;8;2.00
+`, value("ldavg-1")},
 		"vmstat": {`procs ---memory--- -----timestamp-----
  r  b   free                 UTC
  1  0 128539936 2024-01-31 14:30:00
@@ -120,6 +128,12 @@ func TestAGuessThatCouldBeWrongNamesItsFlag(t *testing.T) {
 		{"2024-01-31 14:30:00 CET 1\n", Options{}, "--timezone"},
 		{"time,zone,v\n2024-01-31 15:30,Europe/Berlin,1\n", Options{}, "--timezone Europe/Berlin"},
 		{" r cpu CET\n 1 0 2024-01-31 14:30:00\n", cpu, "--timezone"},
+		{"Time (CET),v\n2024-01-31 14:30,1\n", Options{}, "--timezone"},
+		{"2024-01-31 14:30:00 NPT 1\n", Options{}, "column 3 may hold the times' zone"},
+		{"2024-01-31 14:30:00 +03 1\n", Options{ValueColumn: "4"}, "column 3 may hold the times' zone"},
+		{"time,cpu,utc_offset\n2024-01-31 14:30,1,-5\n", cpu, "column 3 may hold the times' zone"},
+		{"uptime,at\n812345678,1706711400\n", Options{}, "--time-column"},
+		{"at,cpu,mem\n1706711400,1,9\nuhr,x,y\n1706711700,9,2\n", cpu, "line 3 is another header"},
 		{"time,cpu,mem\n1706711400,1,9\ntime,swap,mem\n1706711700,9,2\n", cpu, "line 3 is another header"},
 		{"# time cpu mem\n1706711400 1 9\n# time swap mem\n1706711700 9 2\n", cpu, "line 3 is another header"},
 		{"time,cpu,mem\n1706711400,1,9\n1706711500,7\n1706711700,2,9\n", cpu, "--short-rows"},

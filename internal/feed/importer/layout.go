@@ -37,6 +37,7 @@ var (
 	freeText = regexp.MustCompile(`(?im)(^| )(command|cmd|args|message|comment)\s*$`)
 	// annotation begins a line above a header of InfluxDB's.
 	annotation = regexp.MustCompile(`^#(group|datatype|default)$`)
+	sadfHeader = regexp.MustCompile(`(?m)^# hostname;interval;timestamp;.*`)
 	// event is in a line of sysstat's that has a time, and is no row.
 	event = regexp.MustCompile(`^(LINUX-RESTART|RESTART$|COM( |$))`)
 )
@@ -197,8 +198,25 @@ func findSeparator(top string) (separator rune, lines []line) {
 	return separator, lines
 }
 
-// sniff finds the layout of a file from its first lines.
+// sniff finds the layout of a file from its first lines. sadf prints a table for each kind of activity,
+// so there it begins at the one that has the column of values.
 func sniff(top string, o *Options) (*layout, error) {
+	skipped := 0
+	for _, at := range sadfHeader.FindAllStringIndex(top, -1) {
+		names := newLine(strings.Split(top[at[0]:at[1]], ";"), ';').names(';')
+		if o.ValueColumn != "" && len(named(names, o.ValueColumn)) > 0 {
+			skipped, top = strings.Count(top[:at[0]], "\n"), top[at[0]:]
+			break
+		}
+	}
+	l, err := sniffTable(top, o)
+	if err == nil {
+		l.skip += skipped
+	}
+	return l, err
+}
+
+func sniffTable(top string, o *Options) (*layout, error) {
 	separator, lines := findSeparator(top)
 	if lines == nil {
 		return nil, errors.New("found no rows with a time and a value: columns must be separated by commas, semicolons, tabs, bars or spaces")

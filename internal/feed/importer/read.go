@@ -141,6 +141,9 @@ func (f *fileReader) when(c cells) (when instant, err error) {
 	}
 	if c.date != f.lastDate {
 		f.times.days, f.lastTime = 0, instant{}
+		if f.DateOrder == "" && strings.Contains(c.date, "/") {
+			f.times.excluded |= yearFirst // sysstat's title has all four digits of a year that comes first
+		}
 	}
 	when, err = f.times.read(c.dated())
 	// A time of day that goes back further than clocks are ever put back is on the next day.

@@ -86,12 +86,12 @@ func (t *table) timeIn(record []string) string {
 // pick takes the cells of a row out of a record.
 func (t *table) pick(record []string, number int) (cells, error) {
 	c := cells{line: number, time: t.timeIn(record), date: t.date, value: cell(record, t.value), metric: cell(record, t.metric)}
-	// vmstat heads its times with their zone. In another than UTC, they may go on into summer time.
-	if zone := cell(t.header, t.times[0]); zone != "" && zone != t.checkedHeading {
-		t.checkedHeading, t.zoneInHeader = zone, zoneCell.MatchString(zone) && (t.Zone == time.UTC || zone == "UTC")
+	if heading := cell(t.header, t.times[0]); heading != t.checkedHeading {
+		t.checkedHeading, t.zoneInHeader = heading, zoneIn(heading)
 	}
-	if t.zoneInHeader && timeOfDay.MatchString(cell(record, t.times[len(t.times)-1])) {
-		c.time += " " + t.checkedHeading
+	if t.zoneInHeader != "" && t.Zone == time.UTC && endsInClock.MatchString(c.time) && !offsetEnd.MatchString(c.time) {
+		return c, fmt.Errorf("the header names the zone of the times as %s: give the place with --timezone, such as Europe/Berlin",
+			t.zoneInHeader)
 	}
 	c.machine = t.Machine
 	for k, i := range t.machines {
@@ -113,6 +113,18 @@ func (t *table) pick(record []string, number int) (cells, error) {
 		t.onlyHost = strings.Clone(host)
 	}
 	return c, nil
+}
+
+var endsInClock = regexp.MustCompile(`(?i):\d\d([.,]\d+)?( ?[AP]M)?$`)
+
+// zoneIn returns the zone that a heading names, as vmstat's does, unless that is UTC.
+func zoneIn(heading string) string {
+	for word := range strings.FieldsFuncSeq(heading, func(r rune) bool { return strings.ContainsRune(" ()[]", r) }) {
+		if zoneCell.MatchString(word) && !slices.Contains([]string{"UTC", "GMT", "Z", "Etc/UTC"}, word) {
+			return word
+		}
+	}
+	return ""
 }
 
 // isPlainRow tells cheaply that a record is a row, as nearly all are.
@@ -181,7 +193,8 @@ func (t *table) followHeadings(record []string) error {
 			return nil
 		}
 		switch {
-		case !familiar || !fits && (h.isComment || len(h.names) < 2 || len(row.cells) == t.width && t.separator == ' '):
+		case !familiar && (!fits || h.isComment || t.width == 2 || t.separator == ' '):
+		case !fits && (h.isComment || len(h.names) < 2 || len(row.cells) == t.width && t.separator == ' '):
 		case h.isComment && t.separator == ';' && t.header != nil && h.names[0] == t.header[0]:
 			t.inOtherTable = true // sadf prints a table for each kind of activity
 			return nil

@@ -134,9 +134,9 @@ func (j *job) survey(ctx context.Context) error {
 		}
 	}
 	var pooled []int64
-	var kept int64
+	var kept, blank int64
 	for _, s := range j.sources {
-		kept += s.count
+		kept, blank = kept+s.count, blank+s.empty
 		pooled = append(pooled, s.steps...)
 		for i := 0; s.interval > 0 && i < stepsNeeded; i++ {
 			pooled = append(pooled, s.interval)
@@ -146,6 +146,8 @@ func (j *job) survey(ctx context.Context) error {
 	case kept == 0:
 		return fmt.Errorf("every row is older than %s, the oldest day that the archive keeps: to load them, run it with a longer --retention, or with --retention forever",
 			formatTime(j.horizon))
+	case len(pooled) == 0 && blank == kept:
+		return errors.New("no row has a value: check --value-column")
 	case len(pooled) == 0:
 		return errors.New("one reading for a machine does not show how often it reports: give --period")
 	}

@@ -35,9 +35,8 @@ type table struct {
 	shortestEnd, rowsSeen int
 	// onlyHost is what the host column has said so far.
 	onlyHost string
-	// zoneInHeader is set if checkedHeading, which heads the times, names their zone.
-	checkedHeading string
-	zoneInHeader   bool
+	// zoneInHeader is the zone that checkedHeading, which heads the times, names.
+	checkedHeading, zoneInHeader string
 }
 
 // lineGuard passes text on, and stops at a line that is too long.
