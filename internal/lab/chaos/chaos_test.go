@@ -36,7 +36,7 @@ func runSeed(t *testing.T, seed uint64) {
 	report := strings.Join(w.failures, "\n")
 	if events, err := record.Read(bytes.NewReader(w.record.Bytes())); err != nil {
 		report += "\n" + err.Error()
-	} else if verdict := judge.Judge(events, w.faults, retention); len(verdict.Violations) > 0 || report != "" {
+	} else if verdict := judge.Judge(events, w.faults, w.retention); len(verdict.Violations) > 0 || report != "" {
 		report += "\n" + verdict.Text(3)
 	} else {
 		t.Logf("%d events in %v", len(events), events[len(events)-1].End)

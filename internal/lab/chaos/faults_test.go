@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/lab/memnet"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // fault is something that happens to a cluster. It is given the members in a random order.
@@ -29,6 +30,7 @@ var faults = []fault{
 	{"mend", 3, (*world).mend},
 	{"clock", 2, (*world).stepClocks},
 	{"move", 3, (*world).moveSeats},
+	{"retention", 1, (*world).shortenRetention},
 	{"copy", 1, (*world).startCopies},
 }
 
@@ -225,12 +227,28 @@ func (w *world) moveSeats(hosts []*host) {
 	if w.draining = nil; h == nil {
 		h, state, w.draining = hosts[0], "draining", hosts[0]
 	}
-	w.note(fmt.Sprintf("make %s %s", h.name, state))
+	w.administer(fmt.Sprintf("make %s %s", h.name, state), func(ctx context.Context) error {
+		return w.admin.SetMemberState(ctx, h.name, state)
+	})
+}
+
+// shortenRetention has one more day expire, the first time that it succeeds.
+func (w *world) shortenRetention([]*host) {
+	w.retention = retention - day
+	change := wire.RetentionChange{Retention: wire.Duration(w.retention.Milliseconds()).String(), Confirm: true}
+	w.administer("shorten the retention", func(ctx context.Context) error {
+		return w.admin.SetRetention(ctx, change)
+	})
+}
+
+// administer makes an operator's request in the background. Other faults may make it fail.
+func (w *world) administer(what string, request func(context.Context) error) {
+	w.note(what)
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()
-		if err := w.admin.SetMemberState(ctx, h.name, state); err != nil {
-			w.log.note("%s was not made %s: %v", h.name, state, err)
+		if err := request(ctx); err != nil {
+			w.log.note("cannot %s: %v", what, err)
 		}
 	}()
 }

@@ -44,6 +44,8 @@ type world struct {
 	log            logbook
 	record         bytes.Buffer
 
+	// retention is the shortest that has been asked for.
+	retention time.Duration
 	// loser is the node that has lost data since the cluster was last whole, if any.
 	loser *host
 	// draining is the node that has been told to give up its replicas, if any.
@@ -65,7 +67,7 @@ type world struct {
 func newWorld(seed uint64, folder string) *world {
 	return &world{
 		random: rand.New(rand.NewPCG(seed, 1)), detail: rand.New(rand.NewPCG(seed, 2)), folder: folder,
-		out: map[string]bool{},
+		retention: retention, out: map[string]bool{},
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const day = 24 * time.Hour
@@ -52,13 +53,13 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		}
 	}
 	phase("calm", func() {})
+	phase("shorter_retention", func() {
+		if err := cluster.Client().SetRetention(ctx, wire.RetentionChange{Retention: "5d", Confirm: true}); err != nil {
+			t.Fatal(err)
+		}
+	})
 	for i, name := range []string{"n1", "n2", "n3"} {
-		phase("shorter_retention", func() {
-			cluster.Stop(i)
-			cluster.Config(i).Retention = 5 * day
-			cluster.Start(i)
-			cluster.WaitReady()
-		}, name)
+		phase("restart", func() { cluster.Stop(i); cluster.Start(i); cluster.WaitReady() }, name)
 	}
 	phase("wipe", func() { cluster.Wipe(0) }, "n1")
 	phase("rebuild", func() { cluster.Start(0); cluster.WaitReady() }, "n1")
@@ -77,6 +78,10 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	verdict := judge.Judge(events, faults, 5*day)
 	if len(verdict.Violations) > 0 {
 		t.Fatalf("\n%s", verdict.Text(5))
+	}
+	if verdict.Exercised[judge.Retention]["moves of the horizon"] == 0 ||
+		verdict.Exercised[judge.Honest]["cells against the true level"] == 0 {
+		t.Errorf("expiry or levels were not tested:\n%s", verdict.Text(0))
 	}
 	for _, p := range judge.Promises {
 		if len(verdict.Exercised[p]) == 0 && p != judge.Restores {

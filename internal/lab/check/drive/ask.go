@@ -13,6 +13,9 @@ import (
 // repeats is how often in a row a question is asked, each time of a random node.
 const repeats = 3
 
+// levelSlots bounds the range of a level question, since the judge works it out instant by instant.
+const levelSlots = 150
+
 // subject is a machine as askers know it.
 type subject struct {
 	machine *client.Machine
@@ -86,6 +89,10 @@ func (r *run) question(about *subject, from, to int64, width int) record.Event {
 
 	q.Over, q.Across = oneOf("avg", "sum", "count", "min", "max", "last"), oneOf("sum", "count", "min", "max", "avg")
 	q.By = oneOf(nil, []string{"machine"}, []string{"site"}, []string{"gpu"}, []string{"team", "gpu"})
+	if rand.N(5) < 2 {
+		q.Over, q.Then = "", oneOf("avg", "avg", "integral", "min", "max", "last", "p50", fmt.Sprint("p", 1+rand.N(99)))
+		q.To = min(q.To, q.From+levelSlots*about.period)
+	}
 	buckets := 1 + rand.N[int64](24)
 	step := 1 + (q.To-q.From)/buckets
 	step = oneOf(step, step, step+about.period-step%about.period)
@@ -94,7 +101,7 @@ func (r *run) question(about *subject, from, to int64, width int) record.Event {
 		buckets = 1 + (q.To-q.From)/hour
 		q.To = q.From + buckets*hour
 	}
-	if rand.N(6) == 0 {
+	if q.Then == "" && rand.N(4) == 0 {
 		q.Step, q.To = client.Duration(step), q.From+buckets*step
 		return record.Event{Kind: record.PromQL, Query: &q}
 	}

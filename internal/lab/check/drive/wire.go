@@ -19,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // insist sends a request until it gets a verdict, and returns the last try. The waits
@@ -168,6 +169,8 @@ func encode(e *record.Event) (req request, err error) {
 	}
 	if req.method == http.MethodPost {
 		req.header.Set("Content-Type", media)
+	} else if e.Way == record.Binary {
+		req.header.Set("Accept", wire.AcceptLatest)
 	} else {
 		req.header.Set("Accept", media)
 	}

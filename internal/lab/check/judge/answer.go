@@ -76,7 +76,7 @@ func (j *judge) checkAnswer(e *record.Event) {
 // unavailable groups out of groups, and rules out the states that the reports deny.
 func (j *judge) checkFrame(e *record.Event, edges []int64, all []*outlook, groups map[string][]*outlook) map[string]*client.Series {
 	q, a := e.Query, e.Answer
-	if a.Metric != q.Metric || a.From != q.From || a.To != q.To || a.Over != q.Over || a.Across != q.Across {
+	if a.Metric != q.Metric || a.From != q.From || a.To != q.To || a.Over != q.Over || a.Then != q.Then || a.Across != q.Across {
 		j.fail(Form, e, "the answer is to another question")
 	}
 	series := map[string]*client.Series{}
@@ -85,6 +85,9 @@ func (j *judge) checkFrame(e *record.Event, edges []int64, all []*outlook, group
 		s := &a.Series[i]
 		key := groupKey(q.By, s.Labels)
 		lengths := []int{len(s.Observed), len(s.Lower), len(s.Upper), len(s.Stored), len(s.Missing), len(s.InTail), len(edges) - 1}
+		if q.Then != "" {
+			lengths = append(lengths, len(s.Coverage))
+		}
 		if slices.Min(lengths) != slices.Max(lengths) || i > 0 && key <= groupKey(q.By, a.Series[i-1].Labels) {
 			j.fail(Form, e, "series %q is out of order, or does not have %d cells", key, len(edges)-1)
 			return nil

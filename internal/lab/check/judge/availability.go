@@ -76,6 +76,16 @@ func (all outages) during(from, to time.Duration) []string {
 	return slices.Compact(down)
 }
 
+// began returns since when a node had been down without a break at some moment, or else that moment.
+func (all outages) began(node string, at time.Duration) time.Duration {
+	for _, o := range all {
+		if o.node == node && o.from < at && o.to >= at-1 {
+			return all.began(node, o.from)
+		}
+	}
+	return at
+}
+
 // probedOutages runs from the last probe that found a node ready to the next one that did.
 func (j *judge) probedOutages() outages {
 	var all outages
@@ -188,9 +198,14 @@ func (j *judge) lacksQuorum(e *record.Event, down []string) bool {
 	two := func(nodes []string) bool {
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return !slices.Contains(down, n) })) > 1
 	}
+	// A node that lost a seat while it was down is needed until it has handed over.
+	since := e.Begin
+	for _, node := range down {
+		since = min(since, j.outages.began(node, e.Begin))
+	}
 	for i, l := range j.layouts {
 		// A layout may have held until the next one was seen.
-		if l.Begin > e.End || i+1 < len(j.layouts) && j.layouts[i+1].End < e.Begin {
+		if l.Begin > e.End || i+1 < len(j.layouts) && j.layouts[i+1].End < since {
 			continue
 		}
 		zones := map[string]bool{}

@@ -12,11 +12,18 @@ import (
 type cell struct {
 	client.Counts
 	observed, lower, upper float64
-	// tightLower and tightUpper are the narrowest honest bounds. They differ from the
-	// required ones only for a group's average.
+	// Honest bounds are no narrower than tightLower and tightUpper. These differ from the required
+	// ones only for a group's average, and for a level.
 	tightLower, tightUpper float64
 	// magnitude is the sum of the magnitudes of the figures' terms.
 	magnitude float64
+	// coverage is set for a level.
+	coverage float64
+}
+
+// blankCell has no figures.
+func blankCell() cell {
+	return cell{observed: math.NaN(), lower: math.NaN(), upper: math.NaN(), tightLower: math.NaN(), tightUpper: math.NaN()}
 }
 
 func (c *cell) certain() bool  { return c.Stored+c.AtLeast > 0 }
@@ -97,14 +104,13 @@ func reduce(in []atom, counts client.Counts, holeAfter bool, l limits, over stri
 	return c
 }
 
-// combine reduces one bucket across the views of a group's sources.
-func combine(views []*view, bucket int, across string) cell {
-	g := cell{observed: math.NaN(), lower: math.NaN(), upper: math.NaN(), tightLower: math.NaN(), tightUpper: math.NaN()}
+// combine reduces one bucket, or one instant, across a group's sources.
+func combine(sources []*cell, across string) cell {
+	g := blankCell()
 	// Upper bounds are negated, so that the rules for lower bounds serve for both.
 	var observed []float64
 	var lows, highs side
-	for _, v := range views {
-		c := &v.cells[bucket]
+	for _, c := range sources {
 		g.Stored, g.Missing, g.InTail = g.Stored+c.Stored, g.Missing+c.Missing, g.InTail+c.InTail
 		if c.Stored > 0 {
 			observed = append(observed, c.observed)

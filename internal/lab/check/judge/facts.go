@@ -63,6 +63,8 @@ type source struct {
 	machine       *machine
 	metric        string
 	period, start int64
+	// hold is 0 if none is declared.
+	hold int64
 
 	facts []*fact
 	// atoms are in order.

@@ -27,22 +27,35 @@ func (g *group) cell(i int) cell {
 	if c.Missing = g.got.Missing[i]; g.got.Stored != nil {
 		c.Stored, c.InTail = g.got.Stored[i], g.got.InTail[i]
 	}
+	if g.e.Query.Then != "" {
+		c.coverage = g.got.Coverage[i]
+	}
 	return c
 }
 
 func (c cell) String() string {
-	return fmt.Sprintf("{observed %v in [%v, %v], stored %d, missing %d, in_tail %d}", c.observed, c.lower, c.upper, c.Stored, c.Missing, c.InTail)
+	return fmt.Sprintf("{observed %v in [%v, %v], stored %d, missing %d, in_tail %d, coverage %v}",
+		c.observed, c.lower, c.upper, c.Stored, c.Missing, c.InTail, c.coverage)
 }
 
 // figures returns the group's cells if each source is in the state that pick gives it.
 func (g *group) figures(pick func(*outlook) *view) []cell {
-	views := make([]*view, len(g.members))
-	for i, o := range g.members {
-		views[i] = pick(o)
+	var views []*view
+	var starts []int64
+	for _, o := range g.members {
+		if v := pick(o); !v.absent {
+			views, starts = append(views, v), append(starts, o.start)
+		}
 	}
-	cells := make([]cell, len(g.edges)-1)
+	if g.e.Query.Then != "" && len(views) > 0 {
+		return levelFigures(views, starts, g.e.Query, g.edges)
+	}
+	cells, sources := make([]cell, len(g.edges)-1), make([]*cell, len(views))
 	for i := range cells {
-		cells[i] = combine(views, i, g.e.Query.Across)
+		for k, v := range views {
+			sources[k] = &v.cells[i]
+		}
+		cells[i] = combine(sources, g.e.Query.Across)
 	}
 	return cells
 }
@@ -53,10 +66,11 @@ func (j *judge) checkGroup(g *group) {
 	// The true value is promised only if the sources keep the limits that the answer relies on.
 	var truth []cell
 	if steady && !slices.ContainsFunc(g.members, func(o *outlook) bool { return !o.keeps(o.least().limits) }) {
-		truth = g.figures(func(o *outlook) *view {
-			return &view{cells: o.cells(o.truth, nil, limitsOf(client.Stream{}), g.e.Query.Over, g.edges)}
-		})
+		truth = g.figures(func(o *outlook) *view { return o.trueView(g.e.Query, g.edges) })
 		j.count(Honest, "cells against the true value", len(truth))
+		if g.e.Query.Then != "" {
+			j.count(Honest, "cells against the true level", len(truth))
+		}
 	}
 	magnitudes := make([]float64, len(least))
 	for i := range least {
@@ -67,7 +81,7 @@ func (j *judge) checkGroup(g *group) {
 		case !j.bracket(g.e, where, g.members, got.Counts, func(v *view) *client.Counts { return &v.cells[i].Counts }):
 		case !g.coherent(got, m):
 			j.fail(Honest, g.e, "%s: %v contradicts itself", where, got)
-		case truth != nil && truth[i].Stored > 0 && !within(truth[i], got, max(m, truth[i].magnitude)):
+		case truth != nil && !within(truth[i], got, max(m, truth[i].magnitude)):
 			j.fail(Honest, g.e, "%s: the true value %v is outside %v", where, truth[i].observed, got)
 		case steady && !within(got, least[i], m):
 			j.fail(Narrowing, g.e, "%s: %v is wider than %v, which the acknowledged facts give", where, got, least[i])
@@ -91,6 +105,10 @@ func (g *group) coherent(c cell, magnitude float64) bool {
 		// An exact point stands only in a complete window, and bounds in every other.
 		if c.Missing > 0 {
 			return math.IsNaN(c.observed) && !math.IsNaN(c.lower) && !math.IsNaN(c.upper)
+		}
+	} else if g.e.Query.Then != "" {
+		if math.IsNaN(c.lower) != math.IsNaN(c.upper) || c.Missing == 0 && c.coverage != 1 {
+			return false
 		}
 	} else if empty := c.Stored+c.Missing == 0; math.IsNaN(c.observed) != (c.Stored == 0) || math.IsNaN(c.lower) != empty || math.IsNaN(c.upper) != empty {
 		return false
@@ -139,7 +157,8 @@ func (g *group) firstDifference(wanted []cell) int {
 			}
 		}
 		tightest := cell{lower: want.tightLower, upper: want.tightUpper}
-		if got.Counts != want.Counts || !same(got.observed, want.observed, m) || !within(got, want, m) || !within(tightest, got, m) {
+		if got.Counts != want.Counts || !same(got.observed, want.observed, m) || !within(got, want, m) || !within(tightest, got, m) ||
+			math.IsNaN(got.lower) != math.IsNaN(want.lower) || !same(got.coverage, want.coverage, 1) {
 			return i
 		}
 	}

@@ -116,7 +116,8 @@ func (j *judge) addStage(m *machine, s *stage) {
 		maps.Copy(m.labels, d.Labels)
 		for metric, stream := range d.Streams {
 			period := max(1, int64(stream.Period))
-			m.sources[metric] = &source{machine: m, metric: metric, period: period, start: floor(*d.Start, period)}
+			m.sources[metric] = &source{machine: m, metric: metric, period: period, start: floor(*d.Start, period),
+				hold: int64(stream.Hold)}
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (j *judge) narrow(e *record.Event, o *outlook, said string, fits func(*view
 
 func sameReport(got, want *client.Report, listed bool) bool {
 	if got.Machine != want.Machine || got.Counts != want.Counts || got.LimitsBroken != want.LimitsBroken ||
-		got.GapCount != want.GapCount || got.TailCount != want.TailCount {
+		got.HoldUnknown != want.HoldUnknown || got.GapCount != want.GapCount || got.TailCount != want.TailCount {
 		return false
 	}
 	return !listed || slices.Equal(got.Gaps, want.Gaps) &&

@@ -74,6 +74,22 @@ func (j *judge) checkExpiry(e *record.Event, s *source, first atom, code string)
 	}
 }
 
+// reach is where the earliest window of a question begins, among the sources that it is certainly
+// about or, with possibly, those that it may be about.
+func (j *judge) reach(e *record.Event, possibly bool) int64 {
+	from := e.Query.From
+	if e.Query.Then == "" {
+		return from
+	}
+	for _, m := range j.matching(e) {
+		first, last := m.possible(e)
+		if s := m.sources[e.Query.Metric]; s != nil && (first >= 0 || possibly && last >= 0) {
+			from = min(from, s.reach(e.Query))
+		}
+	}
+	return from
+}
+
 // checkNearExpiry checks a reply to a question whose range may begin before the oldest kept day.
 func (j *judge) checkNearExpiry(e *record.Event) {
 	q, least, most := e.Query, j.horizonBefore(e), j.horizonBy(e)
@@ -95,7 +111,7 @@ func (j *judge) checkNearExpiry(e *record.Event) {
 		j.count(Retention, "questions refused", 1)
 	case e.Status != 200:
 		j.fail(Retention, e, "a range from %d, with the horizon at %d, got %d: %s", q.From, most, e.Status, e.Error)
-	case q.From < least && !blank(e):
+	case j.reach(e, false) < least && !blank(e):
 		j.fail(Retention, e, "a range from %d is answered, but the horizon is %d", q.From, least)
 	default:
 		j.checkFigures(e)

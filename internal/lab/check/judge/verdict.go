@@ -135,7 +135,7 @@ func (j *judge) checkReply(e *record.Event) {
 	case !e.Decided() || e.Query == nil || j.fedBy(e) != nil:
 	case e.Status == 404 && e.Code == "no_match":
 		j.checkNoMatch(e)
-	case e.Kind != record.List && e.Query.From < j.horizonBy(e):
+	case e.Kind != record.List && j.reach(e, true) < j.horizonBy(e):
 		j.checkNearExpiry(e)
 	case e.Status != 200:
 		j.fail(Form, e, "a sound question got %d: %s", e.Status, e.Error)

@@ -21,7 +21,9 @@ type view struct {
 	limits   limits
 	report   client.Report
 	readings []atom
-	cells    []cell
+	// In a level question, cells have only their counts, and levels has the rest.
+	cells  []cell
+	levels *levels
 }
 
 // outlook is the states in which a reply may find a source.
@@ -70,7 +72,7 @@ func (s *source) outlook(e *record.Event, edges []int64) *outlook {
 					state[i] = true
 				}
 			}
-			o.views = append(o.views, s.view(stage, state, e.Query.Over, edges))
+			o.views = append(o.views, s.view(stage, state, e.Query, edges))
 		}
 	}
 	return o
@@ -89,12 +91,14 @@ func (s *source) keeps(l limits) bool {
 	return !slices.ContainsFunc(s.truth, func(a atom) bool { return a.value() < l.lo || a.value() > l.hi })
 }
 
-func (s *source) view(stage *stage, state []bool, over string, edges []int64) *view {
+func (s *source) view(stage *stage, state []bool, q *client.Query, edges []int64) *view {
 	from, to := edges[0], edges[len(edges)-1]
+	reach := s.reach(q)
+	var near []atom // in the slots of any window
 	v := &view{limits: limitsOf(stage.streams[s.metric]), report: client.Report{Machine: s.machine.name}}
 	var holes []hole
 	add := func(h hole) {
-		if h.from < h.to && h.from < to && h.to > from {
+		if h.from < h.to && h.from < to && h.to > reach {
 			holes = append(holes, h)
 		}
 	}
@@ -121,10 +125,11 @@ func (s *source) view(stage *stage, state []bool, over string, edges []int64) *v
 		if a.value() > v.limits.hi {
 			v.limits.hi, v.report.LimitsBroken = math.Inf(1), true
 		}
-		if from <= a.time && a.time < to {
-			v.readings = append(v.readings, a)
+		if floor(reach, s.period) <= a.time && a.time < ceil(to, s.period) {
+			near = append(near, a)
 		}
 	}
+	v.readings = between(near, from, to)
 	add(hole{from: last.at, to: ceil(stage.end, s.period)})
 
 	v.report.Counts = s.counts(holes, len(v.readings), from, to)
@@ -138,8 +143,30 @@ func (s *source) view(stage *stage, state []bool, over string, edges []int64) *v
 		}
 	}
 	v.report.GapCount, v.report.TailCount = int64(len(v.report.Gaps)), int64(len(v.report.Tails))
-	v.cells = s.cells(v.readings, holes, v.limits, over, edges)
+	if q.Then != "" {
+		s.level(v, near, holes, ceil(stage.end, s.period), edges)
+	} else {
+		v.cells = s.cells(v.readings, holes, v.limits, q.Over, edges)
+	}
 	return v
+}
+
+// reach is where the first of the source's windows begins.
+func (s *source) reach(q *client.Query) int64 {
+	if q.Then != "" {
+		return q.From - s.lookBack()
+	}
+	return q.From
+}
+
+// trueView is the view of one who knows every reading that was taken.
+func (s *source) trueView(q *client.Query, edges []int64) *view {
+	unlimited, buckets := limitsOf(client.Stream{}), len(edges)-1
+	if q.Then == "" {
+		return &view{cells: s.cells(s.truth, nil, unlimited, q.Over, edges)}
+	}
+	known := s.course(s.truth, nil, unlimited, q.From, q.To)
+	return &view{cells: make([]cell, buckets), levels: &levels{known: known, lived: make([]int64, buckets), holed: make([]int64, buckets)}}
 }
 
 // counts applies the table of counts to the window [from, to).
