@@ -83,7 +83,10 @@ func (j *judge) reach(e *record.Event, possibly bool) int64 {
 	}
 	for _, m := range j.matching(e) {
 		first, last := m.possible(e)
-		if s := m.sources[e.Query.Metric]; s != nil && (first >= 0 || possibly && last >= 0) {
+		if s := m.sources[e.Query.Metric]; s != nil && possibly && last >= 0 {
+			// A reading anywhere in the first slot gives a level.
+			from = min(from, floor(s.reach(e.Query), s.period))
+		} else if s != nil && first >= 0 {
 			from = min(from, s.reach(e.Query))
 		}
 	}
