@@ -77,4 +77,6 @@ func negotiate(w http.ResponseWriter, r *http.Request) query.Format {
 }
 
 // firstVersion tells whether the client knows only the first version of the binary encoding.
-func firstVersion(r *http.Request) bool { return !strings.Contains(r.Header.Get("Accept"), wire.AcceptLatest) }
+func firstVersion(r *http.Request) bool {
+	return !strings.Contains(r.Header.Get("Accept"), wire.AcceptLatest)
+}
