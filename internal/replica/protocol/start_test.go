@@ -155,3 +155,35 @@ func TestNewHolderThatWaitsTakesNoStartingPeersCopy(t *testing.T) {
 		t.Error("D serves")
 	}
 }
+
+// A settled a fact that B and C have gone on without. D hears of that before it takes over.
+func TestNewHolderLeavesTheFormersVoidVotes(t *testing.T) {
+	s, a, b, c := newStage(t)
+	b.offers(1)
+	a.takes(kindOffer, b)
+	a.sync()
+	b.forgetVotes() // as if withdrawn
+	b.excludes(a)
+	c.excludes(a)
+	s.letters = nil
+
+	moved := a.placement
+	moved.Seats[0], moved.Former = Seat{"D", 1}, a.name
+	d := s.addActor("D")
+	for _, r := range []*actor{a, b, c, d} {
+		r.Place(moved)
+	}
+	for _, p := range []*actor{b, c} {
+		p.takes(kindProbe, d)
+		d.takes(kindProbed, p)
+	}
+	a.takes(kindTakeOver, d)
+	a.sync()
+	d.takes(kindVotes, a)
+	for job := 0; job < len(s.jobs); job++ {
+		s.jobs[job]()
+	}
+	if d.state.tenure != inherited || d.queue.Len() > 0 {
+		t.Errorf("D has the tenure %d, and %d batches", d.state.tenure, d.queue.Len())
+	}
+}

@@ -76,9 +76,9 @@ func (r *Replica) isFencedOut() bool {
 
 func (r *Replica) waiting() string {
 	var absent, rebuilding []string
-	awaited := false
+	needsFormer := false
 	for _, p := range r.peers {
-		awaited = awaited || r.hears(p) && p.awaits
+		needsFormer = needsFormer || r.hears(p) && p.awaits || r.awaitsFormer() && !r.serves(p)
 		if !r.hears(p) {
 			absent = append(absent, p.Node)
 		} else if !p.lost.canRebuild(r.state.lost) && p.mode != serving {
@@ -92,7 +92,7 @@ func (r *Replica) waiting() string {
 		return "setting damaged files aside"
 	case r.awaitsFormer() && (r.start.pullingFormer || r.start.former != nil):
 		return "taking over from " + r.placement.Former
-	case r.placement.Former != "" && (awaited || r.awaitsFormer() && !(r.serves(r.peers[0]) && r.serves(r.peers[1]))):
+	case needsFormer && r.placement.Former != "":
 		return fmt.Sprintf("waiting for %[1]s to hand over its copy, which may be the only one of some saved readings; "+
 			"bring %[1]s back, on an empty disk if its own is gone for good", r.placement.Former)
 	case len(absent) > 0 && (r.state.blank() || r.state.rebuilding() || r.state.isNewHolder()):

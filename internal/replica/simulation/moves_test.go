@@ -68,6 +68,7 @@ func TestTrustDiskDoesNotCoverALaterSeat(t *testing.T) {
 		w.anyMayBeHurt = true
 		w.sources[0][0].promised = nil // both their disks are gone
 		a.wipe()
+		a.revision = pick(w, a.revision, len(w.history)-1) // it may never know that it had the seat
 		a.start()
 		b.start()
 		w.pass(100)
