@@ -133,6 +133,9 @@ func (r *Replica) hasCopiedWithout(p *peer) bool {
 // copied too. What the third had confirmed is then on two other disks. After one copy alone, the
 // third would drop a fact that one wipe could then take from its only other disk.
 func (r *Replica) exclude(p *peer, a *answer) {
+	if !r.isPresent(p) {
+		return // its seat moved while the copy was being made durable
+	}
 	dead := r.other(p)
 	if a.flags&flagCopied != 0 && a.third == r.state.known[dead.seat] && r.state.excluded != dead.seat {
 		r.state.excluded = dead.seat

@@ -53,7 +53,7 @@ func (r *Replica) onFence(p *peer, m *Message) {
 		switch {
 		case r.synced < r.stateLogged:
 			r.afterSyncInThisLife(reply)
-		case m.ticket != r.state.known[p.seat]:
+		case m.ticket != r.state.known[p.seat] || !r.isPresent(p):
 		case r.givesCopy(m):
 			r.offerRefused(p)
 			r.list(p, m.id)

@@ -142,7 +142,11 @@ func (r *Replica) Restore(records [][]byte, intact bool) error {
 	r.logState()
 	restored := r.state.ticket
 	r.speaks = ticket{generation: restored.generation}
-	r.afterSync(func() { r.speaks = r.speaks.max(restored) })
+	r.afterSync(func() {
+		if r.state.ticket == restored { // or the replica has gone on to another ticket or seat
+			r.speaks = restored
+		}
+	})
 	return nil
 }
 

@@ -15,6 +15,8 @@ package protocol
 import (
 	"container/list"
 	"errors"
+
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 )
 
 type mode uint8
@@ -108,7 +110,11 @@ func (r *Replica) newPeer(seat int) *peer {
 	}
 }
 
+// isPresent tells whether a peer still holds its seat. One that was kept for later may have lost it.
+func (r *Replica) isPresent(p *peer) bool { return p == r.peers[0] || p == r.peers[1] }
+
 func (r *Replica) other(p *peer) *peer {
+	invariant.Check(r.isPresent(p), "only the present holder of a seat is dealt with")
 	if p == r.peers[0] {
 		return r.peers[1]
 	}

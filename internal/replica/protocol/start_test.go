@@ -187,3 +187,37 @@ func TestNewHolderLeavesTheFormersVoidVotes(t *testing.T) {
 		t.Errorf("D has the tenure %d, and %d batches", d.state.tenure, d.queue.Len())
 	}
 }
+
+// The answer once went out with the seats mixed up, and named C's ticket as that of the third seat.
+// C passed that on to its successor, whose peer then looked as if it were on an old disk.
+func TestFenceIsNotAnsweredOnceItsSeatHasMoved(t *testing.T) {
+	s, a, b, c := newStage(t)
+	c.begin()
+	for _, p := range []*actor{a, b} {
+		p.takes(kindProbe, c)
+		c.takes(kindProbed, p)
+	}
+	c.sync()
+	b.takes(kindFence, c)
+	moved := b.placement
+	moved.Seats[2], moved.Former = Seat{"D", 1}, c.name
+	b.Place(moved)
+	s.letters = nil
+	if b.sync(); len(s.letters) > 0 {
+		t.Errorf("B sends %+v", s.letters[0].Message)
+	}
+}
+
+func TestRestoredTicketIsNotSpokenInANewSeat(t *testing.T) {
+	_, a, _, _ := newStage(t)
+	old := blankState(0, 3)
+	old.ticket.incarnation = 1
+	a.Replica = New(a.cfg)
+	if err := a.Restore([][]byte{old.append(nil)}, true); err != nil {
+		t.Fatal(err)
+	}
+	a.Place(Placement{Seats: [Seats]Seat{{"B", 4}, {"A", 1}, {"C", 0}}})
+	if a.sync(); a.speaks != (ticket{generation: 1}) {
+		t.Errorf("A speaks under %v", a.speaks)
+	}
+}

@@ -120,7 +120,7 @@ func (r *Replica) advanceWithdrawal() {
 		b.withdrawing = mask{}
 	}
 	for _, d := range w.declined { // as if they came late
-		if slices.Contains(r.peers[:], d.from) && !d.offer.ticket.less(r.state.known[d.from.seat]) {
+		if r.isPresent(d.from) && !d.offer.ticket.less(r.state.known[d.from.seat]) {
 			r.onOffer(d.from, &d.offer)
 		}
 	}

@@ -18,6 +18,8 @@ type hazards struct {
 	successors   []successor
 	anyMayBeHurt bool // set by scripts that go beyond the promises
 	stormy       bool
+	swapAfter    int                // no seat changes hands before this time
+	onCopy       func()             // runs once, when the next seat is about to
 	onSwap       func(former *node) // runs once, when the next seat changes hands
 }
 
@@ -234,6 +236,7 @@ var faults = []func(w *world, n *node, ticks int){
 	},
 	func(w *world, n *node, _ int) { w.beginMove(w.IntN(len(w.sources)), n) },
 	(*world).loseADiskInAMove,
+	(*world).loseADiskInAMove, // twice, as most of its chances to do harm come to nothing
 	func(w *world, n *node, ticks int) { n.uninformedUntil = w.now + ticks*tick },
 	func(w *world, n *node, ticks int) { n.unsavedUntil = w.now + ticks*tick },
 	// A node is backed up at some point of a start, loses its disk, and later gets that backup back.
@@ -260,17 +263,28 @@ func (w *world) lose(n *node, how func()) {
 
 // loseADiskInAMove leaves some facts on two disks alone, and has any node lose data at about the
 // moment when a seat changes hands. The former holder may be away then, or restart.
-func (w *world) loseADiskInAMove(to *node, ticks int) {
+func (w *world) loseADiskInAMove(_ *node, ticks int) {
 	shard := w.IntN(len(w.sources))
-	if w.beginMove(shard, to); w.placements()[shard].Learner != to.name {
+	holders := w.holders(shard)
+	spare := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(holders, n) })
+	if len(spare) == 0 {
 		return
 	}
-	holders := w.holders(shard)
+	to := pick(w, spare...)
+	w.beginMove(shard, to)
 	victim, behind := pick(w, append(holders, to)...), pick(w, holders...)
 	victim.backUp()
-	for _, n := range w.nodes {
-		if w.chance(0.8) {
-			w.cut(n, behind, 15, false)
+	const lastWrites = 8 // ticks
+	lossAfter := w.IntN(pick(w, 1, 3, 10, 40))
+	w.onCopy = func() {
+		w.swapAfter = w.now + lastWrites*tick
+		for _, n := range []*node{behind, to} {
+			if w.chance(0.7) {
+				w.isolate(n, lastWrites+lossAfter+1, false)
+			}
+		}
+		for range 3 {
+			pick(w, holders...).write(shard, w.readingsOf(w.sources[shard][0], 1))
 		}
 	}
 	w.onSwap = func(former *node) {
@@ -285,7 +299,7 @@ func (w *world) loseADiskInAMove(to *node, ticks int) {
 			func() { former.cutPower(); w.after(w.IntN(ticks*tick), former.start) },
 			func() {},
 		)()
-		w.after(w.IntN(pick(w, 1, 10, 40)*tick), func() {
+		w.after(lossAfter*tick+w.IntN(tick), func() {
 			if w.placements()[shard].Former != "" {
 				w.seen["a disk is at risk in a move"]++
 			}
@@ -298,7 +312,7 @@ func (w *world) loseADiskInAMove(to *node, ticks int) {
 func (w *world) storm(ticks int) {
 	w.loss, w.repeats, w.delays = pick(w, 0, 0.02, 0.15), pick(w, 0, 0.05, 0.3), pick(w, 0, 0.02, 0.2)
 	w.stormy = true
-	defer func() { w.stormy, w.onSwap = false, nil }()
+	defer func() { w.stormy, w.onCopy, w.onSwap = false, nil, nil }()
 	w.jitter = pick(w, 0, tick/2, 2*tick)
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*world, *node, int)) bool { return w.chance(0.5) })
 	gap, longest := pick(w, 8.0, 20, 50), pick(w, 10, 40, 150)
@@ -385,7 +399,11 @@ func (w *world) advanceMoves() {
 				p.Former = ""
 				w.change(p)
 			}
-		case p.Learner != "" && w.node(p.Learner).status(shard).Copied && !w.seatsStay:
+		case p.Learner == "" || !w.node(p.Learner).status(shard).Copied || w.seatsStay || w.now < w.swapAfter:
+		case w.onCopy != nil:
+			w.onCopy()
+			w.onCopy = nil
+		default:
 			w.swap(p, seat)
 		}
 	}

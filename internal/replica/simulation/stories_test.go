@@ -34,9 +34,10 @@ func story(t *testing.T, fenceOut int, script func(w *world, a, b, c *node)) {
 	}
 }
 
-// readings returns the next n readings of a source.
-func (w *world) readings(n int) (facts []model.Fact) {
-	s := w.sources[0][0]
+// readings returns the next n readings of the first source.
+func (w *world) readings(n int) []model.Fact { return w.readingsOf(w.sources[0][0], n) }
+
+func (w *world) readingsOf(s *source, n int) (facts []model.Fact) {
 	for range n {
 		w.take(s)
 		facts = append(facts, s.fact(s.taken[len(s.taken)-1]))
