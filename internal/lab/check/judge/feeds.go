@@ -138,8 +138,8 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 		switch earlier := f.shown[v]; {
 		case !stored[v] && earlier != nil && earlier.End < e.Begin:
 			j.fail(Feeds, e, "%s: the sample at %d is absent, but line %d showed it", got.Machine, s.Time, earlier.Line)
-		case !stored[v] && s.Killed != 0 && s.Killed-s.Time <= agentTick && !inGap(&got.Report, s.Time):
-			continue // The agent may have died before it numbered this value, which is then no reading.
+		case !stored[v] && s.Killed != 0 && s.Killed-s.Time <= agentTick && holeAt(s.Time):
+			continue // The agent may have died before it spooled this value.
 		case !stored[v] && !math.IsNaN(v) && !s.Late && e.Begin >= finish:
 			j.fail(Feeds, e, "%s: the sample at %d never arrived", got.Machine, s.Time)
 		case !stored[v] && !math.IsNaN(v) && file != nil:

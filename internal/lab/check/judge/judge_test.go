@@ -112,7 +112,7 @@ func TestSoundRecordsPass(t *testing.T) {
 		"a fact in flight is not seen":     func(l lines) []Fault { l[lineSeesMark].Answer = l[lineQuery].Answer; return nil },
 		"an import":                        func(l lines) []Fault { asImport(l); return nil },
 		"a range from the horizon":         func(l lines) []Fault { l[lineLayout].Cluster.Horizon = midnight; return nil },
-		"an agent is killed within a tick": func(l lines) []Fault { killAgent(l, 1, 500); return nil },
+		"an agent is killed within a tick": func(l lines) []Fault { killAgent(l, 1, 500); leaveTail(l); return nil },
 		"a stopped agent leaves a hole":    func(l lines) []Fault { stopAgent(l); leaveTail(l); return nil },
 		"a machine that was off pauses":    func(l lines) []Fault { stopAgent(l); l[lineFed].Samples[2].Off = true; return nil },
 		"a late sample leaves a hole":      func(l lines) []Fault { overtake(l); leaveTail(l); return nil },
@@ -206,12 +206,9 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{Form, "a sound question got 422", func(l lines) {
 			l[lineLayout].Cluster.Horizon, l[lineQuery].Status, l[lineQuery].Code = midnight, 422, expired
 		}},
-		{Feeds, "never arrived", func(l lines) { killAgent(l, 0, 500) }},
-		{Feeds, "never arrived", func(l lines) { killAgent(l, 1, 1500) }},
-		{Feeds, "never arrived", func(l lines) {
-			killAgent(l, 1, 500)
-			l[lineFedBack].Readings.Sources[0].Gaps = []client.Gap{{From: midnight + 1000, To: midnight + 2000}}
-		}},
+		{Feeds, "never arrived", func(l lines) { killAgent(l, 0, 500); leaveTail(l) }},
+		{Feeds, "never arrived", func(l lines) { killAgent(l, 1, 1500); leaveTail(l) }},
+		{Feeds, "never arrived", func(l lines) { killAgent(l, 1, 500) }},
 		{Feeds, "the machine was running", stopAgent},
 		{Feeds, "no hole says so", overtake},
 		{Restores, "no hole says so", func(l lines) { restore(l).Gaps = nil }},

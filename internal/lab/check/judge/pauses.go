@@ -39,10 +39,7 @@ func (j *judge) checkPauses(e *record.Event, f *fedSource, got *client.SourceRea
 	}
 }
 
-func inGap(r *client.Report, t int64) bool {
-	return slices.ContainsFunc(r.Gaps, func(g client.Gap) bool { return g.From <= t && t < g.To })
-}
-
 func inHole(r *client.Report, t int64) bool {
-	return inGap(r, t) || slices.ContainsFunc(r.Tails, func(h client.Tail) bool { return h.From <= t && (h.To == 0 || t < h.To) })
+	return slices.ContainsFunc(r.Gaps, func(g client.Gap) bool { return g.From <= t && t < g.To }) ||
+		slices.ContainsFunc(r.Tails, func(h client.Tail) bool { return h.From <= t && (h.To == 0 || t < h.To) })
 }
