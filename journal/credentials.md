@@ -33,5 +33,6 @@ was just back in touch let a revoked token write, retire a machine and create an
 | replicas compare revisions with the origin | none, but it changes the replication protocol, and every declaration would send writes back |
 | **a lease of two seconds from the last barrier** | 95 ns. A revocation waits two seconds if a member is away |
 
-`BenchmarkKnowingATokenIsCurrent` measures both. A lease alone still let a thief open a request, wait for the revocation and
+`BenchmarkKnowingATokenIsCurrent` measures both. A renewal asks only one shard's holders.
+A lease alone still let a thief open a request, wait for the revocation and
 then send the body. So it is checked after each piece of the body, and the leader checks again as it plans a change.

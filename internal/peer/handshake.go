@@ -211,7 +211,7 @@ func (t *Transport) serve(raw net.Conn) {
 	defer raw.Close()
 	switch theirs.Purpose {
 	case purposeHeartbeat:
-		echo(socket)
+		echo(socket, t.untilTwinReturns(theirs))
 	case purposeFrames:
 		newConn(t.ctx, t, theirs.From).run(socket)
 	}

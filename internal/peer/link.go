@@ -158,10 +158,10 @@ func (l *link) beat(socket net.Conn) error {
 	}
 }
 
-// echo is the other end of beat.
-func echo(socket net.Conn) {
+// echo is the other end of beat. It goes on for as long as the caller is welcome.
+func echo(socket net.Conn, welcome func() bool) {
 	var beat [1]byte
-	for socket.SetDeadline(time.Now().Add(2*giveUpAfter)) == nil {
+	for socket.SetDeadline(time.Now().Add(2*giveUpAfter)) == nil && welcome() {
 		if _, err := io.ReadFull(socket, beat[:]); err != nil {
 			return
 		}

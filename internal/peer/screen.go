@@ -56,6 +56,23 @@ func (t *Transport) runningTwin(caller hello) string {
 	return l.address
 }
 
+// untilTwinReturns returns a test that fails once a new link has found another process at a caller's
+// address. A copy gets in while its original is out of reach. Ending its heartbeat makes it dial
+// again, and be refused.
+func (t *Transport) untilTwinReturns(caller hello) func() bool {
+	resident := func() *string {
+		if l := (*t.links.Load())[caller.From]; l != nil {
+			return l.life.Load()
+		}
+		return nil
+	}
+	before := resident()
+	return func() bool {
+		now := resident()
+		return now == before || now == nil || *now == "" || *now == caller.Life
+	}
+}
+
 // Twin delivers an error once a peer has found another process running under this node's name.
 func (t *Transport) Twin() <-chan error { return t.twin }
 

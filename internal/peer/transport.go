@@ -145,10 +145,15 @@ func (t *Transport) SetPeers(addresses map[string]string) {
 			next[name] = l
 		default:
 			next[name] = newLink(t, name, address)
-			t.tasks.Go(next[name].watch)
 		}
 	}
 	t.links.Store(&next)
+	// A link spaces its heartbeats by the size of the table, so it starts only once that is stored.
+	for name, l := range next {
+		if old[name] != l {
+			t.tasks.Go(l.watch)
+		}
+	}
 	for name, l := range old {
 		if next[name] != l {
 			l.stop()

@@ -282,3 +282,19 @@ func TestANodeThatCannotAgreeOnFeaturesIsToldSo(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACopyIsPutOutWhenTheOriginalIsBackInReach(t *testing.T) {
+	var mended atomic.Bool
+	a := start(t, Config{Name: "a", Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+		if !mended.Load() {
+			return nil, errors.New("the link is cut")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}}, "127.0.0.1:0")
+	a.SetPeers(map[string]string{"b": addressOf(start(t, Config{Name: "b"}, "127.0.0.1:0"))})
+	twin := start(t, Config{Name: "b"}, "127.0.0.1:0")
+	twin.SetPeers(map[string]string{"a": addressOf(a)})
+	waittest.Within(t, 10*time.Second, "the copy is in", func() bool { return twin.Healthy("a") })
+	mended.Store(true)
+	waittest.Within(t, 10*time.Second, "it is told of its twin", func() bool { return len(twin.Twin()) > 0 })
+}

@@ -5,7 +5,7 @@ package store
 func (s *Shard) Recall(horizon, now int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.horizon > now && horizon > 0 {
+	if s.horizon > now && now > 0 && horizon > 0 {
 		s.horizon = min(s.horizon, horizon)
 	}
 }

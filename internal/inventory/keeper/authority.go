@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	leaseTerm = 2 * time.Second
 	// leaseMargin allows for clocks that run at different rates.
 	leaseMargin = leaseTerm / 10
+	// quickRenewal is how long a node waits for one shard's holders before it asks all members.
+	quickRenewal = 100 * time.Millisecond
 )
 
 // authority is the hash of the token behind a request. Nil stands for the node itself, or its operator.
@@ -71,7 +74,8 @@ func (l *leader) editFor(by *authority, plan func(*inventory.Snapshot) (*invento
 // lease is when the last successful barrier began.
 type lease struct {
 	began    atomic.Pointer[instant]
-	renewing atomic.Bool
+	renewing atomic.Bool // in the background
+	renewals rounds[struct{}]
 }
 
 // instant is read on both clocks, since uptime stands still while a machine is suspended.
@@ -80,22 +84,45 @@ type instant struct{ uptime, wall steady.Micros }
 func (k *Keeper) instant() *instant { return &instant{k.uptime(), k.wall()} }
 
 // Leased returns a snapshot with every revocation that had returned before the call. It waits for a
-// barrier only if the node has been idle or out of touch.
+// barrier only if the node has been idle or out of touch. The node must be a member.
 func (k *Keeper) Leased(ctx context.Context) (*inventory.Snapshot, error) {
 	age := steady.Of(leaseTerm)
 	if began := k.lease.began.Load(); began != nil {
 		age = max(k.uptime()-began.uptime, k.wall()-began.wall)
 	}
 	if age >= steady.Of(leaseTerm) {
-		return k.Refresh(ctx)
+		_, err := k.lease.renewals.do(ctx, k.renewLease)
+		return k.Current(), err
 	}
 	if age >= steady.Of(leaseTerm/2) && k.lease.renewing.CompareAndSwap(false, true) {
 		go func() {
 			defer k.lease.renewing.Store(false)
-			_, _ = k.Refresh(k.ctx) // after a failure the lease runs out, and callers get the error
+			_, _ = k.lease.renewals.do(k.ctx, k.renewLease) // after a failure the lease runs out, and callers get the error
 		}()
 	}
 	return k.Current(), nil
+}
+
+// renewLease asks the holders of one shard, since any two of them have every revocation that has
+// returned. Every busy node does this each second, so it must not cost a message to every member.
+func (k *Keeper) renewLease() (struct{}, error) {
+	began, c := k.instant(), k.Current().Cluster
+	shard := c.Shards[rand.IntN(len(c.Shards))]
+	one := &inventory.Cluster{Shards: []inventory.Shard{shard}}
+	for _, name := range shard.Holders() {
+		one.Nodes = append(one.Nodes, inventory.Node{Name: name})
+	}
+	ctx, cancel := context.WithTimeout(k.ctx, quickRenewal)
+	defer cancel()
+	_, ok := k.canvass(ctx, one, anyReply, func(replies map[string]probeReply) bool {
+		return one.Quorums(func(node string) bool { return replies[node].CaughtUp }) > 0
+	})
+	if !ok || k.Current().Cluster != c { // if seats have moved, those were not the ones to ask
+		_, err := k.Refresh(k.ctx)
+		return struct{}{}, err
+	}
+	k.lease.began.Store(began)
+	return struct{}{}, nil
 }
 
 // outlastLeases returns once no node can trust an inventory older than a spread snapshot.

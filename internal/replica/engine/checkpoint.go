@@ -171,10 +171,10 @@ func (e *Engine) countHeads() {
 func (e *Engine) housekeep() {
 	whole := e.Ready() == nil
 	for _, r := range e.all() {
+		r.store.Recall(e.horizon.Load(), e.clock.Load()) // also while it starts, or its peers would take it over
 		if !r.serving.Load() || e.closed.Load() {
 			continue
 		}
-		r.store.Recall(e.horizon.Load(), e.clock.Load())
 		err := r.store.Expire(e.horizon.Load(), e.cfg.MayForget)
 		if err == nil && !r.tidy.Swap(true) {
 			if err = r.store.DropDamaged(); err != nil {
