@@ -82,6 +82,8 @@ type Series struct {
 // Report says what one source lacks in a range.
 type Report struct {
 	Machine string `json:"machine"`
+	// Term is the machine's term, from 2 on. Each term's stream is a source of its own.
+	Term int `json:"term,omitempty"`
 	Counts
 	GapCount  int64 `json:"gap_count"`
 	TailCount int64 `json:"tail_count"`

@@ -24,6 +24,8 @@ const (
 const (
 	flagLimitsBroken = 1 << iota
 	flagHoldUnknown
+	// The term takes the bits from this one up.
+	termUnit = 1 << 6
 )
 
 var errDamagedAnswer = errors.New("the binary answer is damaged or of another version: use a client that matches the archive, or JSON")
@@ -91,7 +93,7 @@ func AppendCells(b []byte, s *Series) []byte {
 
 // AppendReport appends one report without its holes.
 func AppendReport(b []byte, r *Report) []byte {
-	flags := bit(r.LimitsBroken)*flagLimitsBroken | bit(r.HoldUnknown)*flagHoldUnknown
+	flags := bit(r.LimitsBroken)*flagLimitsBroken | bit(r.HoldUnknown)*flagHoldUnknown | int64(r.Term)*termUnit
 	return appendNumbers(r.append(appendString(b, r.Machine)), r.GapCount, r.TailCount, flags)
 }
 
@@ -253,6 +255,7 @@ func (d *recordDecoder) report(r *Report) {
 	r.GapCount, r.TailCount = d.number(), d.number()
 	flags := d.number()
 	r.LimitsBroken, r.HoldUnknown = flags&flagLimitsBroken != 0, flags&flagHoldUnknown != 0
+	r.Term = int(flags / termUnit)
 }
 
 func (d *recordDecoder) holes(r *Report) {

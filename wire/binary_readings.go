@@ -23,7 +23,7 @@ const (
 var errDamagedReadings = errors.New("the binary readings are damaged or of another version: use a client that matches the archive, or JSON")
 
 // AppendSourceReadings appends one source of a binary stream of readings. A source
-// may go on in further records that hold only its machine and more runs.
+// may go on in further records that hold only its machine, its term and more runs.
 func AppendSourceReadings(b []byte, s *SourceReadings) []byte {
 	at := len(b)
 	b = beginSource(b, &s.Report)
@@ -34,7 +34,7 @@ func AppendSourceReadings(b []byte, s *SourceReadings) []byte {
 			if room == 0 {
 				b = endRecordAt(b, at)
 				at, room, epoch, seq = len(b), recordReadings, 0, 0
-				b = beginSource(b, &Report{Machine: s.Machine})
+				b = beginSource(b, &Report{Machine: s.Machine, Term: s.Term})
 			}
 			n := min(room, len(run.Values))
 			b = binary.AppendVarint(appendNumbers(b, int64(n), run.Epoch-epoch), run.Seq-seq)
@@ -99,7 +99,7 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 		if d.Err() != nil {
 			return nil, errDamagedReadings
 		}
-		if source != nil && (totals != nil || report.Machine != source.Machine) {
+		if source != nil && (totals != nil || report.Machine != source.Machine || report.Term != source.Term) {
 			if err := each(source); err != nil {
 				return nil, err
 			}

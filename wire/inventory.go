@@ -16,15 +16,21 @@ type Span struct {
 	To   int64 `json:"to"`
 }
 
-// Machine declares a machine, or describes one in a [Listing]. In a declaration,
-// a field that is nil or empty stays as it is.
+// Machine declares one term of a machine, or describes it in a [Listing]. In a declaration,
+// an omitted field stays as it is, or in a new term carries over.
 type Machine struct {
-	Name   string            `json:"name"`
-	Site   string            `json:"site,omitempty"`
+	Name string `json:"name"`
+	// Term counts from 1, and 0 means the latest. The next number begins a new term, in which the
+	// site, labels, periods, holds and limits may differ.
+	Term int `json:"term,omitempty"`
+	// Since is when a term after the first begins, by default 5 seconds ahead.
+	Since *int64 `json:"since,omitempty"`
+	Site  string `json:"site,omitempty"`
+	// Labels that are not nil replace all those of the term before.
 	Labels map[string]string `json:"labels,omitzero"`
 	// Start defaults to the next slot.
 	Start *int64 `json:"start,omitempty"`
-	// End retires the machine. It can be set once.
+	// End retires the machine. It can be set once in each term.
 	End *int64 `json:"end,omitempty"`
 	// Streams holds the machine's sources by metric.
 	Streams map[string]Stream `json:"streams,omitempty"`
@@ -47,6 +53,8 @@ type Stream struct {
 	Highest *Float `json:"highest,omitempty"`
 	// Start defaults to a new machine's start, and later to the next slot.
 	Start *int64 `json:"start,omitempty"`
+	// End retires this stream alone, which then does not carry over into a new term. It can be set once.
+	End *int64 `json:"end,omitempty"`
 	// History lets the source have readings from this time on, before its start, in epochs
 	// of their own. The first epoch stays Start. It needs Backdate, and only moves earlier.
 	History *int64 `json:"history,omitempty"`
@@ -61,7 +69,7 @@ type Declared struct {
 	Inventory uint64 `json:"inventory"`
 }
 
-// Listing is the reply to GET /v1/machines.
+// Listing is the reply to GET /v1/machines. It has an entry for each matching term, by name and term.
 type Listing struct {
 	Inventory uint64    `json:"inventory"`
 	Machines  []Machine `json:"machines"`

@@ -101,7 +101,9 @@ func (s *server) selectMachines(
 		return nil
 	}))
 	// A producer needs to see its own sources, and no others.
-	hidden := func(m *inventory.Machine) bool { return !caller.CanRead() && !caller.CanWrite(m.Site) }
+	hidden := func(m *inventory.Machine) bool {
+		return !caller.CanRead() && !caller.CanWrite(m.Site) && !caller.CanWrite(snapshot.Machine(m.Name).Site)
+	}
 	return snapshot, slices.DeleteFunc(machines, hidden), err
 }
 

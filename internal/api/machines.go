@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -105,31 +104,10 @@ func decodeJSON(text []byte, into any) error {
 	return wire.Invalidf("at %.200q: the value has the wrong type; %s", wrong.JSONPointer, remedy)
 }
 
-// mayDeclare checks the caller's rights. A machine never changes its site, so
-// one that exists is checked by the site that it has, and a new one by the site that it names.
+// mayDeclare checks the right to backdate. The keeper checks sites, in one step with the change.
 func (s *server) mayDeclare(r *http.Request, d *wire.Declaration) error {
-	caller := callerOf(r)
-	if caller.IsAdmin() {
-		return nil
-	}
-	if d.Backdate {
+	if d.Backdate && !callerOf(r).IsAdmin() {
 		return forbidden("backdating changes answers already given: it needs an administrator's token")
-	}
-	snapshot := s.Keeper.Current()
-	if slices.ContainsFunc(d.Machines, func(m wire.Machine) bool { return m.Site == "" && snapshot.Machine(m.Name) == nil }) {
-		var err error
-		if snapshot, err = s.Keeper.Refresh(r.Context()); err != nil {
-			return err
-		}
-	}
-	for _, m := range d.Machines {
-		site := m.Site
-		if known := snapshot.Machine(m.Name); known != nil {
-			site = known.Site
-		}
-		if !caller.CanWrite(site) {
-			return forbidden("this token may not declare machine %.100q: name one of the token's sites, or use a token for the machine's site", m.Name)
-		}
 	}
 	return nil
 }

@@ -137,13 +137,13 @@ func (s *Snapshot) putMachines(parent *Snapshot, put []*Machine, dropped []uint3
 	touched := map[uint32][]*Machine{} // by slice: what is put into it
 	for _, id := range dropped {
 		if m := s.byID.get(id); m != nil {
-			s.byName.put(parent.byName, m.Name, nil)
+			s.byName.put(parent.byName, m.Name, id, nil)
 			s.byID.put(parent.byID, id, nil)
 			touched[m.Slice] = nil
 		}
 	}
 	for _, m := range put {
-		s.byName.put(parent.byName, m.Name, m)
+		s.byName.put(parent.byName, m.Name, m.ID, m)
 		s.byID.put(parent.byID, m.ID, m)
 		touched[m.Slice] = append(touched[m.Slice], m)
 	}

@@ -13,41 +13,65 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// declareMachine returns a machine as an entry of a declaration leaves it. Old is nil for a new one.
-func (d *Draft) declareMachine(old *Machine, in *wire.Machine, backdate bool) (*Machine, error) {
-	var m Machine
-	var inherited *int64 // the default start of new streams
-	switch {
-	case old != nil:
-		if err := checkUnchanged(old, in); err != nil {
-			return nil, err
-		}
-		m = *old
-		m.Streams = slices.Clone(old.Streams)
-	case in.Site == "" || len(in.Streams) == 0:
-		return nil, wire.Invalidf("machine %q is not in the inventory; check the name, or give a site and streams to declare it", in.Name)
-	default:
-		m = Machine{Name: in.Name, Site: in.Site, Labels: sortedLabels(in.Labels), End: NoEnd}
-		inherited = in.Start
+// entry applies one entry of a declaration to the terms of its machine.
+type entry struct {
+	*Draft
+	in       *wire.Machine
+	backdate bool
+	terms    []*Machine
+	copied   map[*Machine]bool // the terms that may be modified
+}
+
+// declareMachine returns a machine's terms as an entry of a declaration leaves them. Those that it
+// does not change are the old ones.
+func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) ([]*Machine, error) {
+	e := &entry{Draft: d, in: in, backdate: backdate, terms: slices.Clone(old), copied: map[*Machine]bool{}}
+	at, isNew, err := e.findTerm()
+	if err != nil {
+		return nil, err
 	}
+	m := e.edit(at)
 	for _, metric := range slices.Sorted(maps.Keys(in.Streams)) {
-		if err := d.declareStream(&m, metric, in.Streams[metric], inherited, backdate); err != nil {
-			err.Message = fmt.Sprintf("machine %q, stream %q: %s", m.Name, metric, err.Message)
-			return nil, err
+		if err := e.declareStream(at, metric, isNew); err != nil {
+			return nil, aboutStream(err, in.Name, metric)
 		}
 	}
-	if old == nil {
+	if len(old) == 0 {
 		m.Start = firstEpoch(m.Streams)
 		if in.Start != nil {
 			m.Start = *in.Start
 		}
 	}
+	if len(m.Streams) == 0 {
+		return nil, wire.Invalidf("machine %q: all its streams have ended; give the new term a stream", in.Name)
+	}
 	if in.End != nil && m.End == NoEnd {
-		if err := retire(&m, *in.End); err != nil {
+		if err := retire(m, *in.End); err != nil {
 			return nil, err
 		}
 	}
-	return &m, nil
+	for i, before := range old {
+		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since &&
+			slices.Equal(m.Streams, before.Streams) {
+			e.terms[i] = before
+		}
+	}
+	return e.terms, nil
+}
+
+func aboutStream(err *wire.Error, machine, metric string) error {
+	err.Message = fmt.Sprintf("machine %q, stream %q: %s", machine, metric, err.Message)
+	return err
+}
+
+// edit returns the term with some index, in a form that may be modified.
+func (e *entry) edit(at int) *Machine {
+	if !e.copied[e.terms[at]] {
+		m := *e.terms[at]
+		m.Streams = slices.Clone(m.Streams)
+		e.terms[at], e.copied[&m] = &m, true
+	}
+	return e.terms[at]
 }
 
 func firstEpoch(streams []Stream) int64 {
@@ -69,37 +93,43 @@ func sortedLabels(labels map[string]string) (sorted []Label) {
 	return sorted
 }
 
-// checkUnchanged refuses changes to what is fixed about a machine.
+// checkUnchanged refuses changes to what is fixed in a term.
 func checkUnchanged(old *Machine, in *wire.Machine) error {
-	differs := func(declared *int64, known int64, round func(t, period int64) int64) bool {
-		return declared != nil && slices.ContainsFunc(old.Streams, func(s Stream) bool {
-			return round(*declared, s.Period) != round(known, s.Period)
-		})
-	}
 	var known string
 	switch {
 	case in.Site != "" && in.Site != old.Site:
 		known = fmt.Sprintf("site %q", old.Site)
-	case len(in.Labels) > 0 && !slices.Equal(sortedLabels(in.Labels), old.Labels):
+	case (len(in.Labels) > 0 || in.Labels != nil && in.Term != 0) && !slices.Equal(sortedLabels(in.Labels), old.Labels):
 		known = "labels " + spellLabels(old.Labels)
-	case differs(in.Start, old.Start, model.Floor):
-		known = "start " + spell(old.Start)
-	case old.End != NoEnd && differs(in.End, old.End, model.Ceil):
+	case old.End != NoEnd && old.differs(in.End, old.End, model.Ceil):
 		known = "end " + spell(old.End)
 	default:
-		return nil
+		return checkStart(old, in)
 	}
-	return conflictf("machine %q already has %s, which cannot change; leave the field out, or declare a machine of another name", old.Name, known)
+	return conflictf("machine %q already has %s in term %d; leave the field out, or begin a new term",
+		old.Name, known, old.Term())
 }
 
-func (d *Draft) declareStream(m *Machine, metric string, in wire.Stream, inherited *int64, backdate bool) *wire.Error {
-	id := d.metricID(metric)
+func checkStart(old *Machine, in *wire.Machine) error {
+	if old.differs(in.Start, old.Start, model.Floor) {
+		return conflictf("machine %q already has start %s, which cannot change; leave the field out", old.Name, spell(old.Start))
+	}
+	return nil
+}
+
+// differs tells whether a declared time falls in another slot than a known one, for some stream.
+func (m *Machine) differs(declared *int64, known int64, round func(t, period int64) int64) bool {
+	return declared != nil && slices.ContainsFunc(m.Streams, func(s Stream) bool {
+		return round(*declared, s.Period) != round(known, s.Period)
+	})
+}
+
+// declareStream applies what the entry says of a metric to the term with some index.
+func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
+	m, id, in := e.edit(at), e.metricID(metric), e.in.Streams[metric]
 	source, exists := m.Source(id)
 	if !exists {
-		if in.Start == nil {
-			in.Start = inherited
-		}
-		if err := d.addStream(m, id, in, backdate); err != nil {
+		if err := e.addStream(at, id, in, newTerm); err != nil {
 			return err
 		}
 		source, _ = m.Source(id)
@@ -108,30 +138,59 @@ func (d *Draft) declareStream(m *Machine, metric string, in wire.Stream, inherit
 	lo, hi := limits(in, s.Min, s.Max)
 	switch {
 	case in.Period != 0 && int64(in.Period) != s.Period:
-		return conflictf("it already has period %v, which cannot change; declare a metric of another name", wire.Duration(s.Period))
-	case in.Start != nil && model.Floor(*in.Start, s.Period) != s.FirstEpoch:
+		return conflictf("it already has period %v; begin a new term to change it", wire.Duration(s.Period))
+	case in.Start != nil && model.Floor(*in.Start, s.Period) != model.Floor(s.FirstEpoch, s.Period):
 		return conflictf(`it already has start %s, which cannot change; leave it out, or reach further back with "history"`, spell(s.FirstEpoch))
 	case lo > s.Min || hi < s.Max:
-		return conflictf("it already has limits %v to %v, which may only widen", wire.Float(s.Min), wire.Float(s.Max))
+		return conflictf("it already has limits %v to %v; begin a new term to narrow them", wire.Float(s.Min), wire.Float(s.Max))
 	}
-	if err := declareHold(s, int64(in.Hold), backdate || !exists); err != nil {
+	if err := declareHold(s, int64(in.Hold), e.backdate || !exists); err != nil {
 		return err
 	}
 	s.Min, s.Max = lo, hi
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
-	earliest := s.Start - s.Waiting
-	if in.Waiting != nil {
-		earliest = min(earliest, model.Floor(*in.Waiting, s.Period))
-	}
-	if in.History != nil && *in.History < s.Start {
-		if !backdate {
-			return backdatedf(`its history would begin earlier, which changes answers already given; an administrator may send "backdate": true`)
+	if in.History != nil || in.Waiting != nil {
+		if err := e.declareHistory(id, in); err != nil {
+			return err
 		}
-		s.Start = model.Floor(*in.History, s.Period)
 	}
-	s.Waiting = max(s.Start-earliest, 0)
+	if in.End != nil {
+		return endStream(s, *in.End)
+	}
 	return nil
 }
+
+// declareHistory moves a stream's history, and the time from which its readings wait, in all its terms.
+func (e *entry) declareHistory(metric uint32, in wire.Stream) *wire.Error {
+	var origin, earliest int64
+	first := true
+	for at, m := range e.terms {
+		s, ok := m.Source(metric)
+		if !ok {
+			continue
+		}
+		if first {
+			origin, earliest, first = s.Origin(), s.Origin()-s.Waiting, false
+			if in.Waiting != nil {
+				earliest = min(earliest, m.roundStart(*in.Waiting, s.Period))
+			}
+			if in.History != nil {
+				origin = min(origin, m.roundStart(*in.History, s.Period))
+			}
+			if origin < s.Origin() && !e.backdate {
+				return backdatedf(`its history would begin earlier, which changes answers already given; %s`, askToBackdate)
+			}
+		}
+		if waiting := max(origin-earliest, 0); origin != s.Origin() || waiting != s.Waiting {
+			s, _ = e.edit(at).Source(metric)
+			s.Machine.setOrigin(s.Stream, origin)
+			s.Waiting = waiting
+		}
+	}
+	return nil
+}
+
+const askToBackdate = `an administrator may send "backdate": true`
 
 // declareHold gives a stream its hold. That changes the level of any past that the stream has.
 func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
@@ -142,33 +201,89 @@ func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
 		return wire.Invalidf("hold %v is no whole number of periods of %v; use a multiple, such as %v",
 			wire.Duration(hold), wire.Duration(s.Period), wire.Duration(model.Ceil(hold, s.Period)))
 	case s.Hold != 0:
-		return conflictf("it already has hold %v, which cannot change", wire.Duration(s.Hold))
+		return conflictf("it already has hold %v; begin a new term to change it", wire.Duration(s.Hold))
 	case !mayChangePast:
-		return backdatedf(`it has no hold, and one would change answers already given; an administrator may send "backdate": true`)
+		return backdatedf(`it has no hold, and one would change answers already given; begin a new term, or %s`, askToBackdate)
 	}
 	s.Hold = hold
 	return nil
 }
 
-func (d *Draft) addStream(m *Machine, metric uint32, in wire.Stream, backdate bool) *wire.Error {
-	period := int64(in.Period)
+// addStream adds a stream to the term with some index. If it ended in an earlier term, it keeps its
+// start, so that its producer's numbers may carry on.
+func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *wire.Error {
+	m, period := e.edit(at), int64(in.Period)
 	switch {
 	case period == 0:
 		return wire.Invalidf(`a new stream needs a period, such as "30s"`)
 	case m.End != NoEnd:
-		return conflictf("the machine is retired and takes no new streams; declare a machine of another name")
+		return conflictf("term %d has ended and takes no new streams; add it to the latest term, or begin a new one", m.Term())
 	case len(m.Streams) == maxStreams:
 		return wire.Invalidf("a machine may have %d streams; spread them over several machines", maxStreams)
 	}
-	start := model.Floor(d.now, period) + period
-	if in.Start != nil {
-		start = model.Floor(*in.Start, period)
+	s := Stream{Metric: metric, Period: period, End: NoEnd}
+	s.Min, s.Max = limits(in, math.Inf(-1), math.Inf(1))
+	if in.Start == nil && newTerm && len(e.terms) == 1 {
+		in.Start = e.in.Start
 	}
-	if start < d.now && !backdate {
-		return backdatedf(`its first slot begins at %s, in the past, which would falsify answers already given; leave start out, or have an administrator send "backdate": true`, spell(start))
+	before, resumed := e.sourceBefore(at, metric)
+	switch {
+	case resumed:
+		s.FirstEpoch, s.Waiting = before.FirstEpoch, before.Waiting
+	case in.Start != nil:
+		s.FirstEpoch = m.roundStart(*in.Start, period)
+	case newTerm && m.Term() > 1:
+		s.FirstEpoch = m.Seam(period)
+	default:
+		s.FirstEpoch = max(model.Floor(e.now, period)+period, m.Seam(period))
 	}
-	lo, hi := limits(in, math.Inf(-1), math.Inf(1))
-	m.Streams = append(m.Streams, Stream{Metric: metric, Period: period, Start: start, FirstEpoch: start, End: NoEnd, Min: lo, Max: hi})
+	if m.setOrigin(&s, s.FirstEpoch); resumed {
+		m.setOrigin(&s, before.Origin())
+	}
+	// A name that begins with a later term, as in a restore, had earlier ones.
+	s.Carried = at == 0 && s.FirstEpoch < m.Seam(period)
+	switch {
+	case resumed && (m.Seam(period) < before.End && before.End > before.Start):
+		return conflictf("it ends at %s in term %d, after this term begins; begin a new term", spell(before.End), before.Machine.Term())
+	case s.Start >= e.now || e.backdate:
+	case resumed:
+		return backdatedf("it would return at the beginning of term %d, in the past; begin a new term, or %s", m.Term(), askToBackdate)
+	default:
+		return backdatedf(`its first slot begins at %s, in the past, which would falsify answers already given; leave start out, or have an administrator send "backdate": true`, spell(s.Start))
+	}
+	m.Streams = append(m.Streams, s)
+	e.handOver(at, &s)
+	return nil
+}
+
+// roundStart rounds a start or a history down. One before the term belongs to a period of an earlier
+// term, and stays as it is.
+func (m *Machine) roundStart(t, period int64) int64 {
+	if t < m.Seam(period) {
+		return t
+	}
+	return model.Floor(t, period)
+}
+
+// setOrigin sets the origin of one of the term's streams, and all that follows from it.
+func (m *Machine) setOrigin(s *Stream, origin int64) {
+	s.Start = max(model.Floor(origin, s.Period), m.Seam(s.Period))
+	s.Age = s.Start - origin
+	if m.End != NoEnd && !s.Ended {
+		s.End = max(model.Ceil(m.End, s.Period), s.Start)
+	}
+}
+
+// An end is saved with the replicas, where a failed attempt to move it would remove it. So it never moves.
+
+func endStream(s *Stream, end int64) *wire.Error {
+	switch end = model.Ceil(end, s.Period); {
+	case s.End != NoEnd && end != s.End:
+		return conflictf("it already has end %s, which cannot change; leave it out", spell(s.End))
+	case end < s.Start:
+		return wire.Invalidf("end %s is before its start %s; give a later end", spell(end), spell(s.Start))
+	}
+	s.End, s.Ended = end, true
 	return nil
 }
 
@@ -176,11 +291,18 @@ func retire(m *Machine, end int64) error {
 	lived := false
 	for i := range m.Streams {
 		s := &m.Streams[i]
-		s.End = max(model.Ceil(end, s.Period), s.Start)
-		lived = lived || model.Ceil(end, s.Period) >= s.Start
+		rounded := model.Ceil(end, s.Period)
+		lived = lived || rounded >= s.Start
+		switch {
+		case !s.Ended:
+			s.End = max(rounded, s.Start)
+		case s.End > max(rounded, s.Start):
+			return conflictf("machine %q: %s is before the end of one of its streams, %s; give a later time",
+				m.Name, spell(end), spell(s.End))
+		}
 	}
 	if !lived {
-		return wire.Invalidf("machine %q: end %s is before its start %s; give a later end", m.Name, spell(end), spell(m.Start))
+		return wire.Invalidf("machine %q: end %s is before its start %s; give a later end", m.Name, spell(end), spell(max(m.Start, m.Since)))
 	}
 	m.End = end
 	return nil

@@ -12,8 +12,11 @@ import (
 type Draft struct {
 	base *Snapshot
 	now  int64
+	// began is when the change was first drafted. Ends are saved for that draft, so a later one must
+	// give the same default since.
+	began int64
 
-	changed    map[string]*Machine
+	changed    map[string][]*Machine // all the terms of each name
 	newMetrics []string
 	metricIDs  map[string]uint32 // of newMetrics
 	newSites   map[string]bool
@@ -22,7 +25,14 @@ type Draft struct {
 
 // Draft begins a change at the time now, which decides what is past and which slot is next.
 func (s *Snapshot) Draft(now int64) *Draft {
-	return &Draft{base: s, now: now, changed: map[string]*Machine{}, metricIDs: map[string]uint32{}, newSites: map[string]bool{}}
+	return &Draft{base: s, now: now, began: now, changed: map[string][]*Machine{}, metricIDs: map[string]uint32{}, newSites: map[string]bool{}}
+}
+
+// Redraft is Draft for a change that was first drafted at an earlier time.
+func (s *Snapshot) Redraft(began, now int64) *Draft {
+	d := s.Draft(now)
+	d.began = began
+	return d
 }
 
 // Declare adds a declaration that passed Validate, whole or not at all.
@@ -36,9 +46,7 @@ func (d *Draft) Declare(declaration *wire.Declaration) error {
 		d.newMetrics = d.newMetrics[:metrics]
 		return err
 	}
-	for _, m := range changed {
-		d.changed[m.Name] = m
-	}
+	maps.Copy(d.changed, changed)
 	maps.Copy(d.newSites, sites)
 	all := joinSpans(d.base.restored, slices.Concat(d.restored, declaration.Restored))
 	if !slices.Equal(all, d.base.restored) {
@@ -48,8 +56,8 @@ func (d *Draft) Declare(declaration *wire.Declaration) error {
 }
 
 // resolve returns the machines that a declaration changes, and the sites that it adds.
-func (d *Draft) resolve(declaration *wire.Declaration) (changed []*Machine, sites map[string]bool, err error) {
-	sites = map[string]bool{}
+func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Machine, sites map[string]bool, err error) {
+	changed, sites = map[string][]*Machine{}, map[string]bool{}
 	for i := range declaration.Machines {
 		in := &declaration.Machines[i]
 		if len(declaration.Restored) == 0 { // a backup's names come back as they were
@@ -57,19 +65,19 @@ func (d *Draft) resolve(declaration *wire.Declaration) (changed []*Machine, site
 				return nil, nil, err
 			}
 		}
-		old := d.changed[in.Name]
+		old := changed[in.Name]
 		if old == nil {
-			old = d.base.Machine(in.Name)
+			old = d.terms(in.Name)
 		}
-		m, err := d.declareMachine(old, in, declaration.Backdate)
+		terms, err := d.declareMachine(old, in, declaration.Backdate)
 		if err != nil {
 			return nil, nil, err
 		}
-		if old == nil || old.End != m.End || !slices.Equal(old.Streams, m.Streams) {
-			changed = append(changed, m)
+		if !slices.Equal(old, terms) {
+			changed[in.Name] = terms
 		}
-		if d.base.sites[m.Site] == nil && !d.newSites[m.Site] {
-			sites[m.Site] = true
+		if site := terms[len(terms)-1].Site; d.base.sites[site] == nil && !d.newSites[site] {
+			sites[site] = true
 		}
 		if len(d.base.sites)+len(d.newSites)+len(sites) > maxSites || len(d.base.metrics)+len(d.newMetrics) > maxMetrics {
 			return nil, nil, wire.TooLargef(
@@ -77,6 +85,13 @@ func (d *Draft) resolve(declaration *wire.Declaration) (changed []*Machine, site
 		}
 	}
 	return changed, sites, nil
+}
+
+func (d *Draft) terms(name string) []*Machine {
+	if terms := d.changed[name]; terms != nil {
+		return terms
+	}
+	return d.base.Terms(name)
 }
 
 func (d *Draft) metricID(name string) uint32 {
@@ -99,47 +114,66 @@ func (d *Draft) metricName(id uint32) string {
 // Empty reports whether the declarations change nothing.
 func (d *Draft) Empty() bool { return len(d.changed) == 0 && d.restored == nil }
 
-func (d *Draft) sorted() []*Machine { return slices.SortedFunc(maps.Values(d.changed), byName) }
+// sorted returns the terms that are new, and so have no id, or changed.
+func (d *Draft) sorted() (changed []*Machine) {
+	for _, terms := range d.changed {
+		for _, m := range terms {
+			if m != d.base.MachineByID(m.ID) {
+				changed = append(changed, m)
+			}
+		}
+	}
+	slices.SortFunc(changed, byName)
+	return changed
+}
 
 // Ends returns the End facts that must be saved before the draft may be applied: one for each
 // existing source that it retires. Their attempt is numbered by the next revision.
 func (d *Draft) Ends() []model.Fact {
 	var ends []model.Fact
 	for _, m := range d.sorted() {
-		old := d.base.Machine(m.Name)
-		if old == nil || old.End == m.End {
+		old := d.base.MachineByID(m.ID)
+		if old == nil {
 			continue
 		}
-		for _, s := range old.Streams {
-			source, _ := m.Source(s.Metric)
-			ends = append(ends, model.Fact{Source: source.ID, Kind: model.End, Period: s.Period, Seq: 2 * int64(d.base.Revision+1), Time: source.End})
+		for i, s := range old.Streams {
+			if end := m.Streams[i].End; s.End == NoEnd && end != NoEnd {
+				id := model.NewSourceID(s.Metric, m.ID)
+				ends = append(ends, model.Fact{Source: id, Kind: model.End, Period: s.Period, Seq: 2 * int64(d.base.Revision+1), Time: end})
+			}
 		}
 	}
 	return ends
 }
 
-// Intent returns the announcement of the draft's new sources, or nil if none needs one.
-// Backdated sources do not, since they change the question anyway.
+// Intent returns the announcement of the draft's new sources, and of those whose holds a new term cuts
+// short, or nil if none needs one. Backdated ones do not, since they change the question anyway.
 func (d *Draft) Intent() *Intent {
 	var intent Intent
 	ids := map[uint32]uint32{} // the intent numbers its metrics by itself
 	for _, m := range d.sorted() {
-		old := d.base.Machine(m.Name)
+		var known []Stream
+		if old := d.base.MachineByID(m.ID); old != nil {
+			known = old.Streams
+		}
 		announced := &Machine{Name: m.Name, Site: m.Site, Labels: m.Labels}
-		for _, s := range m.Streams {
-			if old != nil {
-				if _, exists := old.Source(s.Metric); exists {
-					continue
-				}
+		for i, s := range m.Streams {
+			from := s.Start
+			switch {
+			case i >= len(known) || s.Start != known[i].Start:
+			case s.Resumes != known[i].Resumes:
+				from = s.Resumes
+			default:
+				continue
 			}
-			if s.Start < d.now {
+			if from < d.now {
 				continue
 			}
 			if ids[s.Metric] == 0 {
 				intent.Metrics = append(intent.Metrics, d.metricName(s.Metric))
 				ids[s.Metric] = uint32(len(intent.Metrics))
 			}
-			announced.Streams = append(announced.Streams, Stream{Metric: ids[s.Metric], Start: s.Start})
+			announced.Streams = append(announced.Streams, Stream{Metric: ids[s.Metric], Start: from})
 		}
 		if len(announced.Streams) > 0 {
 			intent.Machines = append(intent.Machines, announced)

@@ -78,6 +78,8 @@ type packedMachine struct {
 	ID, Slice             uint32
 	Shard                 int
 	Start, End            int64
+	TermsBefore           int
+	Since                 int64
 	Site, Labels, Streams uint32 // indexes into packedMachines
 }
 
@@ -148,6 +150,7 @@ func pack(machines []*Machine) packedMachines {
 	var key []byte
 	for i, m := range machines {
 		out := packedMachine{Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End}
+		out.TermsBefore, out.Since = m.TermsBefore, m.Since
 		key = append(key[:0], m.Site...)
 		out.Site = intern(&p.Sites, sites, key, m.Site)
 		key = key[:0]
@@ -159,6 +162,9 @@ func pack(machines []*Machine) packedMachines {
 		key = key[:0]
 		for _, s := range m.Streams {
 			for _, n := range [...]int64{int64(s.Metric), s.Period, s.Hold, s.Start, s.FirstEpoch, s.Waiting, s.End} {
+				key = binary.BigEndian.AppendUint64(key, uint64(n))
+			}
+			for _, n := range [...]int64{s.Age, s.Resumes, int64(one(s.Carried)), int64(one(s.Ended))} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
 			for _, v := range [...]float64{s.Min, s.Max, s.outliers().Lowest, s.outliers().Highest} {
@@ -180,6 +186,7 @@ func (p *packedMachines) unpack() ([]*Machine, error) {
 		machines = append(machines, &Machine{
 			ID: m.ID, Slice: m.Slice, Shard: m.Shard, Name: m.Name, Start: m.Start, End: m.End,
 			Site: p.Sites[m.Site], Labels: p.Labels[m.Labels], Streams: p.Streams[m.Streams],
+			TermsBefore: m.TermsBefore, Since: m.Since,
 		})
 	}
 	return machines, nil

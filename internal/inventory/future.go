@@ -18,11 +18,11 @@ const MaxAhead = 10 * time.Minute
 func (d *Draft) CheckStarts(latest int64) error {
 	for _, m := range d.sorted() {
 		known := 0
-		if old := d.base.Machine(m.Name); old != nil {
+		if old := d.base.MachineByID(m.ID); old != nil {
 			known = len(old.Streams)
 		}
 		for _, s := range m.Streams[known:] {
-			if s.FirstEpoch > model.Floor(latest, s.Period)+s.Period {
+			if !s.Carried && s.FirstEpoch > max(model.Floor(latest, s.Period)+s.Period, m.Seam(s.Period)) {
 				return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeFuture,
 					`machine %q, stream %q: start %s is too far ahead of the archive's time, %s; correct the clock, `+
 						`leave start out, or have an administrator send "backdate": true`,
@@ -46,7 +46,7 @@ func (s *Snapshot) Reset(id uint32, now int64) *Change {
 	for i := range m.Streams {
 		stream := &m.Streams[i]
 		stream.FirstEpoch = min(stream.FirstEpoch, model.Floor(now, stream.Period)+stream.Period)
-		stream.Start = min(stream.Start, stream.FirstEpoch)
+		m.setOrigin(stream, min(stream.Origin(), stream.FirstEpoch))
 	}
 	if m.Start > now {
 		m.Start = firstEpoch(m.Streams)

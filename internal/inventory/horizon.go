@@ -28,7 +28,7 @@ func (s *Snapshot) ExpiredAt() int64 {
 	return s.Horizon + s.KeptFor() + model.Day
 }
 
-// Expire returns the change that advances the horizon and drops the retired machines that lie
+// Expire returns the change that advances the horizon and drops the ended terms that lie
 // wholly before it, or nil if the horizon is there already.
 func (s *Snapshot) Expire(horizon int64) *Change {
 	if horizon <= s.Horizon {
@@ -37,7 +37,10 @@ func (s *Snapshot) Expire(horizon int64) *Change {
 	c := s.Next()
 	c.Horizon = horizon
 	for m := range s.Machines() {
-		if !slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.End > horizon-s.Reach() }) {
+		// Terms leave in order, so that the latest stays the latest.
+		if !m.outlasts(horizon) && !slices.ContainsFunc(s.Terms(m.Name), func(earlier *Machine) bool {
+			return earlier.Term() < m.Term() && earlier.outlasts(horizon)
+		}) {
 			c.Dropped = append(c.Dropped, m.ID)
 		}
 	}
@@ -45,4 +48,8 @@ func (s *Snapshot) Expire(horizon int64) *Change {
 		c.Version++
 	}
 	return c
+}
+
+func (m *Machine) outlasts(horizon int64) bool {
+	return slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.HeldTo() > horizon })
 }

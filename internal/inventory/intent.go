@@ -8,7 +8,7 @@ import "slices"
 // sources are first announced, and their starts are fixed only once a quorum of every shard holds
 // the announcement. Meanwhile, a query that they could change waits.
 type Intent struct {
-	// Machines holds just the new streams, each with the earliest start that it can get.
+	// Machines holds just the streams that begin or hand over, each with the earliest time at which it can.
 	Machines []*Machine
 	// Metrics names the metrics of those streams, by id − 1.
 	Metrics []string

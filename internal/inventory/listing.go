@@ -20,9 +20,12 @@ func (s *Snapshot) Listing(matchers Matchers) *wire.Listing {
 // Describe returns a machine in the shape in which it is declared.
 func (s *Snapshot) Describe(m *Machine) wire.Machine {
 	out := wire.Machine{
-		Name: m.Name, Site: m.Site, Start: new(m.Start),
+		Name: m.Name, Term: m.Term(), Site: m.Site, Start: new(m.Start),
 		Labels:  make(map[string]string, len(m.Labels)),
 		Streams: make(map[string]wire.Stream, len(m.Streams)),
+	}
+	if m.Term() > 1 {
+		out.Since = new(m.Since)
 	}
 	if m.End != NoEnd {
 		out.End = new(m.End)
@@ -34,11 +37,14 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		stream := wire.Stream{Period: wire.Duration(in.Period), Start: new(in.FirstEpoch), Min: finite(in.Min), Max: finite(in.Max)}
 		stream.Hold = wire.Duration(in.Hold)
 		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
-		if in.Waiting > 0 && in.Start > s.Horizon {
-			stream.Waiting = new(in.Start - in.Waiting)
+		if in.Waiting > 0 && in.Origin() > s.Horizon {
+			stream.Waiting = new(in.Origin() - in.Waiting)
 		}
-		if in.Start < in.FirstEpoch {
-			stream.History = new(in.Start)
+		if in.Origin() < in.FirstEpoch {
+			stream.History = new(in.Origin())
+		}
+		if in.Ended {
+			stream.End = new(in.End)
 		}
 		out.Streams[s.MetricName(in.Metric)] = stream
 	}

@@ -1,6 +1,10 @@
 package inventory
 
-import "github.com/lacuna-archive/lacuna/model"
+import (
+	"cmp"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
 
 // NoEnd is the End of a machine or stream that has not been retired.
 const NoEnd = model.Forever
@@ -11,7 +15,8 @@ const (
 	MachineLabel = "machine"
 )
 
-// Machine is a declared machine. Times are Unix milliseconds.
+// Machine is one term of a declared machine. Each term has an ID of its own, so to the replicas its
+// streams are sources like any other. All terms of a name are on one shard. Times are Unix milliseconds.
 type Machine struct {
 	ID      uint32 // from 1, never reused
 	Slice   uint32
@@ -20,9 +25,18 @@ type Machine struct {
 	Site    string
 	Labels  []Label // sorted by name, without site and machine
 	Start   int64   // as declared; each stream has its own, rounded
-	End     int64   // as declared, or NoEnd
+	End     int64   // as declared, or NoEnd; never that if a later term follows
 	Streams []Stream
+
+	TermsBefore int   // its number less one
+	Since       int64 // when it begins; 0 in term 1
 }
+
+// Term returns the term's number, from 1.
+func (m *Machine) Term() int { return m.TermsBefore + 1 }
+
+// Seam returns the first slot boundary of a period in the term.
+func (m *Machine) Seam(period int64) int64 { return model.Ceil(m.Since, period) }
 
 // Label is one label of a machine.
 type Label struct{ Name, Value string }
@@ -32,18 +46,37 @@ type Stream struct {
 	Metric     uint32
 	Period     int64
 	Hold       int64     // a whole number of periods, or 0 if none was declared
-	Start      int64     // a slot boundary: FirstEpoch, or earlier if history was declared
-	FirstEpoch int64     // the declared start, rounded down
-	Waiting    int64     // how long before Start the producer's unsaved readings begin; mostly 0
+	Start      int64     // the first slot in which it can have a reading: at Origin, or at the seam if that is later
+	FirstEpoch int64     // the declared start, rounded down to the period that it had then
+	Waiting    int64     // how long before Origin the producer's unsaved readings begin; mostly 0
 	End        int64     // a slot boundary, or NoEnd
 	Min, Max   float64   // infinite where undeclared
 	Outliers   *Outliers // nil if no limit is remembered to be broken
+
+	Age     int64 // at Start, since Origin; 0 in term 1
+	Resumes int64 // the seam at which a later term takes the metric up, or 0
+	Carried bool  // over from the term before
+	Ended   bool  // by an end of its own, so it does not carry over
+}
+
+// Origin returns the beginning of the stream's history, or else its start. All its terms share that.
+func (s *Stream) Origin() int64 { return s.Start - s.Age }
+
+// Until returns the time past which no reading of this source is held.
+func (s *Stream) Until() int64 { return cmp.Or(s.Resumes, model.Forever) }
+
+// HeldTo returns the time from which the source has no level.
+func (s *Stream) HeldTo() int64 {
+	if s.End == NoEnd {
+		return NoEnd
+	}
+	return min(s.End+s.Reach(), s.Until())
 }
 
 // Reach returns how long a reading can stand for the source's level after the end of its own slot.
 func (s *Stream) Reach() int64 { return max(s.Hold-s.Period, 0) }
 
-// Source is one metric of one machine.
+// Source is one metric of one machine, in one of its terms.
 type Source struct {
 	ID      model.SourceID
 	Machine *Machine

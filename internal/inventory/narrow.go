@@ -91,7 +91,11 @@ func (s *Snapshot) NarrowMemory() int64 { return int64(s.MachineCount()) * 32 }
 // MostMatched returns a quick upper bound on the number of machines that match.
 func (s *Snapshot) MostMatched(matchers Matchers) int {
 	if names := matchers.only(MachineLabel); names != nil {
-		return len(names)
+		n := 0
+		for _, name := range names {
+			n += max(len(s.Terms(name)), 1)
+		}
+		return n
 	}
 	if sites := matchers.only(SiteLabel); sites != nil {
 		n := 0

@@ -57,7 +57,7 @@ func selectIn(slice *Slice, metric uint32, matched members) Selected {
 	return Selected{Slice: slice, Sources: sources}
 }
 
-// SelectMachines returns the machines that match, sorted by name.
+// SelectMachines returns the terms that match, sorted by name and term.
 func (s *Snapshot) SelectMachines(matchers Matchers) []*Machine {
 	var found []*Machine
 	s.match(matchers, func(slice *Slice, matched members) {
@@ -71,7 +71,10 @@ func (s *Snapshot) SelectMachines(matchers Matchers) []*Machine {
 	return found
 }
 
-func byName(a, b *Machine) int { return strings.Compare(a.Name, b.Name) }
+// byName orders machines by name, and then by term.
+func byName(a, b *Machine) int {
+	return cmp.Or(strings.Compare(a.Name, b.Name), a.TermsBefore-b.TermsBefore)
+}
 
 // position returns the index of one of the slice's machines.
 func (s *Slice) position(m *Machine) (int, bool) {
@@ -89,9 +92,7 @@ func (s *Snapshot) match(matchers Matchers, visit func(*Slice, members)) {
 	if names := matchers.only(MachineLabel); names != nil {
 		var named []*Machine
 		for _, name := range names {
-			if m := s.Machine(name); m != nil {
-				named = append(named, m)
-			}
+			named = append(named, s.Terms(name)...)
 		}
 		slices.SortFunc(named, func(a, b *Machine) int { return cmp.Compare(a.Slice, b.Slice) })
 		for len(named) > 0 {

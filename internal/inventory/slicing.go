@@ -17,11 +17,17 @@ const (
 // question and write about the site a request of its own, which is worth it only for much work.
 const slicesTogether = 4
 
-// place gives each new machine of a change its id and slice, adding slices as needed.
+// place gives each new machine of a change its id and slice, adding slices as needed. The
+// machines are in the order of names and terms.
 func (s *Snapshot) place(c *Change) {
 	bySite := map[string][]*Machine{}
-	for _, m := range c.Machines {
-		if m.ID == 0 {
+	var later []int
+	for i, m := range c.Machines {
+		switch {
+		case m.ID != 0:
+		case i > 0 && c.Machines[i-1].Name == m.Name || s.hasOtherTerm(m):
+			later = append(later, i)
+		default:
 			bySite[m.Site] = append(bySite[m.Site], m)
 		}
 	}
@@ -52,6 +58,47 @@ func (s *Snapshot) place(c *Change) {
 			fill(uint32(len(s.slices)+len(c.Slices)), shard, len(left)/n)
 			c.Slices = append(c.Slices, SlicePlan{site, shard})
 		}
+	}
+	if len(later) > 0 {
+		s.placeTerms(c, later)
+	}
+}
+
+func (s *Snapshot) hasOtherTerm(m *Machine) bool {
+	return slices.ContainsFunc(s.Terms(m.Name), func(other *Machine) bool { return other.Term() != m.Term() })
+}
+
+// placeTerms puts those of a change's machines that have some indexes on the shard of their other
+// terms. A write over a seam, and a question about both sides of it, then go to one replica.
+func (s *Snapshot) placeTerms(c *Change, indexes []int) {
+	added := map[uint32]int{}       // machines, by slice
+	fresh := map[SlicePlan]uint32{} // the last slice that the change adds there
+	for _, m := range c.Machines {
+		added[m.Slice] += one(m.ID > s.lastMachine)
+	}
+	for i, plan := range c.Slices {
+		fresh[plan] = uint32(len(s.slices) + i)
+	}
+	room := func(plan SlicePlan) uint32 {
+		for _, slice := range s.SiteSlices(plan.Site) {
+			if slice.Shard == plan.Shard && len(slice.Machines)+added[slice.ID] < SliceSize {
+				return slice.ID
+			}
+		}
+		if id, ok := fresh[plan]; !ok || added[id] == SliceSize {
+			fresh[plan], c.Slices = uint32(len(s.slices)+len(c.Slices)), append(c.Slices, plan)
+		}
+		return fresh[plan]
+	}
+	for _, i := range indexes {
+		m := c.Machines[i]
+		other := s.Machine(m.Name)
+		if other == nil {
+			other = c.Machines[i-1]
+		}
+		c.LastMachine++
+		m.ID, m.Slice, m.Shard = c.LastMachine, room(SlicePlan{m.Site, other.Shard}), other.Shard
+		added[m.Slice]++
 	}
 }
 

@@ -50,13 +50,16 @@ func Empty() *Snapshot {
 	return &Snapshot{Horizon: NoHorizon, Cluster: &Cluster{}}
 }
 
-// Machine returns the machine of that name, or nil.
-func (s *Snapshot) Machine(name string) *Machine { return s.byName.get(name) }
+// Machine returns the latest term of the machine of that name, or nil.
+func (s *Snapshot) Machine(name string) *Machine { return s.byName.get(name).latest }
+
+// Terms returns the kept terms of the machine of that name, in order.
+func (s *Snapshot) Terms(name string) []*Machine { return s.byName.get(name).terms() }
 
 // MachineByID returns the machine with that id, or nil.
 func (s *Snapshot) MachineByID(id uint32) *Machine { return s.byID.get(id) }
 
-// MachineCount returns the number of machines, retired ones included.
+// MachineCount returns the number of machines, retired ones included, and each once for every kept term.
 func (s *Snapshot) MachineCount() int {
 	n := 0
 	for _, slice := range s.slices {
@@ -90,7 +93,7 @@ func (s *Snapshot) MetricID(name string) (uint32, bool) {
 // MetricName returns the name of a metric whose id came from this or an earlier snapshot.
 func (s *Snapshot) MetricName(id uint32) string { return s.metrics[id-1] }
 
-// Source returns one metric of one machine.
+// Source returns one metric of one machine, in its latest term.
 func (s *Snapshot) Source(machine, metric string) (Source, bool) {
 	m := s.Machine(machine)
 	if m == nil {

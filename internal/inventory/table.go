@@ -3,6 +3,7 @@ package inventory
 import (
 	"hash/maphash"
 	"maps"
+	"slices"
 )
 
 // The tables below are copied on write, one page at a time, so a change to a few machines costs
@@ -16,17 +17,33 @@ const (
 
 var nameSeed = maphash.MakeSeed()
 
-// nameTable finds machines by name.
-type nameTable []*map[string]*Machine
+// nameTable finds the terms of machines by name.
+type nameTable []*map[string]named
+
+// named is the terms of a name. Most have one, which takes no list.
+type named struct {
+	latest *Machine
+	all    *[]*Machine // in order, if there are several
+}
 
 func namePage(name string) uint64 { return maphash.String(nameSeed, name) % namePages }
 
-func (t nameTable) get(name string) *Machine {
+func (t nameTable) get(name string) named {
 	if len(t) == 0 {
-		return nil
+		return named{}
 	}
 	if page := t[namePage(name)]; page != nil {
 		return (*page)[name]
+	}
+	return named{}
+}
+
+func (n named) terms() []*Machine {
+	switch {
+	case n.all != nil:
+		return *n.all
+	case n.latest != nil:
+		return []*Machine{n.latest}
 	}
 	return nil
 }
@@ -37,20 +54,29 @@ func (t nameTable) clone() nameTable {
 	return c
 }
 
-// put sets a name's machine. Nil removes it.
-func (t nameTable) put(parent nameTable, name string, m *Machine) {
+// put sets the term of a name that has some id. Nil removes it.
+func (t nameTable) put(parent nameTable, name string, id uint32, m *Machine) {
 	i := namePage(name)
 	switch {
 	case t[i] == nil:
-		t[i] = &map[string]*Machine{}
+		t[i] = &map[string]named{}
 	case len(parent) > 0 && t[i] == parent[i]:
 		page := maps.Clone(*t[i])
 		t[i] = &page
 	}
-	if m == nil {
-		delete(*t[i], name)
-	} else {
-		(*t[i])[name] = m
+	page := *t[i]
+	terms := slices.DeleteFunc(slices.Clone(page[name].terms()), func(old *Machine) bool { return old.ID == id })
+	if m != nil {
+		at, _ := slices.BinarySearchFunc(terms, m, byName)
+		terms = slices.Insert(terms, at, m)
+	}
+	switch len(terms) {
+	case 0:
+		delete(page, name)
+	case 1:
+		page[name] = named{latest: terms[0]}
+	default:
+		page[name] = named{terms[len(terms)-1], new(terms)}
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	maxMetrics    = 100_000
 	maxSites      = 20_000
 	maxPeriod     = 366 * wire.Day
+	maxTerms      = 1000 // that are kept of one machine
+	maxTerm       = 1_000_000_000
 )
 
 var labelName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]{0,254}$`)
@@ -28,16 +30,16 @@ func Validate(d *wire.Declaration) error {
 	if d.Machines == nil {
 		return wire.Invalidf(`the declaration has no "machines" list`)
 	}
-	seen := make(map[string]bool, len(d.Machines))
+	seen := make(map[string]int, len(d.Machines)) // the last term
 	for i := range d.Machines {
 		m := &d.Machines[i]
 		if err := wire.CheckName("name", m.Name); err != nil {
 			return wire.Invalidf("machine at index %d: %v", i, err)
 		}
-		if seen[m.Name] {
-			return wire.Invalidf("machine %q is declared twice; merge its entries", m.Name)
+		if before, twice := seen[m.Name]; twice && (before == 0 || m.Term <= before) {
+			return wire.Invalidf("machine %q is declared twice; merge its entries, or give them terms in order", m.Name)
 		}
-		seen[m.Name] = true
+		seen[m.Name] = m.Term
 		if err := validateMachine(m); err != nil {
 			return wire.Invalidf("machine %q: %v", m.Name, err)
 		}
@@ -50,6 +52,9 @@ func validateMachine(m *wire.Machine) error {
 		return fmt.Errorf("it has %d labels, limit %d; drop some", len(m.Labels), maxLabels)
 	}
 	if err := firstError(wire.CheckText("site", m.Site, wire.MaxNameBytes), checkTime("start", m.Start), checkTime("end", m.End)); err != nil {
+		return err
+	}
+	if err := validateTerm(m); err != nil {
 		return err
 	}
 	for name, value := range m.Labels {
@@ -71,6 +76,18 @@ func validateMachine(m *wire.Machine) error {
 	return nil
 }
 
+func validateTerm(m *wire.Machine) error {
+	switch {
+	case m.Term < 0 || m.Term > maxTerm:
+		return fmt.Errorf("term must be from 1 to %d", maxTerm)
+	case m.Since != nil && m.Term == 0:
+		return errors.New(`it has "since" but no "term"; give the number of the term that begins then`)
+	case m.Since != nil && m.Term == 1:
+		return errors.New(`term 1 has no "since"; give "start"`)
+	}
+	return checkTime("since", m.Since)
+}
+
 func validateStream(s wire.Stream) error {
 	lo, hi := limits(s, math.Inf(-1), math.Inf(1))
 	switch {
@@ -85,7 +102,8 @@ func validateStream(s wire.Stream) error {
 	case !isValue(figure(s.Lowest, 0)) || !isValue(figure(s.Highest, 0)):
 		return errors.New("lowest and highest are values that it took; give finite numbers, or leave them out")
 	}
-	return firstError(checkTime("start", s.Start), checkTime("history", s.History), checkTime("waiting", s.Waiting))
+	return firstError(
+		checkTime("start", s.Start), checkTime("end", s.End), checkTime("history", s.History), checkTime("waiting", s.Waiting))
 }
 
 func isValue(v float64) bool { return !math.IsNaN(v) && !math.IsInf(v, 0) }

@@ -22,7 +22,7 @@ const (
 var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; try again, or declare many machines in one request")
 
 // Declare applies a declaration, whole or not at all, and returns an inventory version that holds
-// it and that every later request sees. The caller checks permissions.
+// it and that every later request sees. The caller checks who may backdate.
 func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error) {
 	if err := inventory.Validate(&d); err != nil {
 		return 0, err
@@ -38,6 +38,9 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 		return 0, err
 	}
 	draft := s.Draft(k.now())
+	if err = authorityOf(ctx).mayDeclare(s, draft, &d); err != nil {
+		return 0, err
+	}
 	err = draft.Declare(&d)
 	if err == nil && !d.Backdate {
 		err = draft.CheckStarts(k.latestStart(authorityOf(ctx).isAdmin(s)))
@@ -61,6 +64,15 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 	}
 	out, err := k.request(ctx, request{Declare: &d})
 	return out.Version, err
+}
+
+// mayDeclare checks a token's sites. A machine can change its site, so only the draft can tell.
+func (a *authority) mayDeclare(s *inventory.Snapshot, draft *inventory.Draft, d *wire.Declaration) error {
+	if a.isAdmin(s) {
+		return nil
+	}
+	token, _ := s.Token(*a)
+	return draft.CheckSites(d, token.Sites)
 }
 
 func (k *Keeper) latestStart(admin bool) int64 {
@@ -140,8 +152,9 @@ func (l *leader) commitBatch(batch []*queued) ([]*queued, *inventory.Snapshot, e
 	if err := l.doubt(); err != nil {
 		return batch, nil, err
 	}
-	now := l.now()
-	draft, batch := plan(s, now, batch, nil)
+	began := l.now()
+	now := began
+	draft, batch := plan(s, began, now, batch, nil)
 	unsettled := s.Ending
 	for {
 		announcement, ends := s.Next(), draft.Ends()
@@ -156,7 +169,7 @@ func (l *leader) commitBatch(batch []*queued) ([]*queued, *inventory.Snapshot, e
 		// Every query from now on knows of the intent, so starts from now on falsify nothing.
 		now = max(now, l.now())
 		announced := len(batch)
-		if draft, batch = plan(s, now, batch, judgeEnds(l.lasting, l.cfg.SaveEnds, s, ends)); len(batch) == announced {
+		if draft, batch = plan(s, began, now, batch, judgeEnds(l.lasting, l.cfg.SaveEnds, s, ends)); len(batch) == announced {
 			break
 		}
 		// Without the refused ones, the others may mean something that was not announced.
@@ -184,10 +197,10 @@ func (l *leader) announce(change *inventory.Change) (*inventory.Snapshot, error)
 }
 
 // plan drafts a batch. It finishes the declarations that it refuses, and returns the others.
-func plan(s *inventory.Snapshot, now int64, batch []*queued, failed failedEnds) (*inventory.Draft, []*queued) {
-	draft := s.Draft(now)
+func plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed failedEnds) (*inventory.Draft, []*queued) {
+	draft := s.Redraft(began, now)
 	return draft, slices.DeleteFunc(batch, func(q *queued) bool {
-		err := cmp.Or(q.by.check(s), failed.against(q.Declaration))
+		err := cmp.Or(q.by.check(s), q.by.mayDeclare(s, draft, q.Declaration), failed.against(q.Declaration))
 		if err == nil {
 			err = draft.Declare(q.Declaration)
 		}

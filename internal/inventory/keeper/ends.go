@@ -39,7 +39,7 @@ func judgeEnds(ctx context.Context, step EndsFunc, s *inventory.Snapshot, ends [
 		machine, metric := s.MachineByID(ends[i].Source.Machine()).Name, s.MetricName(ends[i].Source.Metric())
 		if conflict, ok := errors.AsType[*model.Conflict](verdict); ok {
 			failed[machine] = wire.Errorf(http.StatusConflict, wire.CodeConflict,
-				"machine %q, stream %q: %s; give a later end", machine, metric, conflict.Reason)
+				"machine %q, stream %q: %s; give a later time", machine, metric, conflict.Reason)
 		} else if verdict != nil {
 			failed[machine] = wire.Unavailablef("the end of machine %q cannot be saved now (%v); send the declaration again", machine, verdict)
 		}
@@ -50,11 +50,21 @@ func judgeEnds(ctx context.Context, step EndsFunc, s *inventory.Snapshot, ends [
 // against returns the first failure that concerns a declaration.
 func (f failedEnds) against(d *wire.Declaration) error {
 	for _, m := range d.Machines {
-		if err := f[m.Name]; err != nil && m.End != nil {
+		if err := f[m.Name]; err != nil && mayEnd(&m) {
 			return err
 		}
 	}
 	return nil
+}
+
+// mayEnd tells whether an entry can end a source.
+func mayEnd(m *wire.Machine) bool {
+	for _, s := range m.Streams {
+		if s.End != nil {
+			return true
+		}
+	}
+	return m.End != nil || m.Term > 1
 }
 
 // liftFailedEnds lets the sources of failed retirements take readings again.

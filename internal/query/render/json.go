@@ -140,6 +140,9 @@ func (w *SeriesWriter) appendBounds(b []byte, column []float64) []byte {
 // appendReport leaves the object open for its holes.
 func appendReport(b []byte, r *wire.Report) []byte {
 	b = appendString(append(b, `{"machine":`...), r.Machine)
+	if r.Term != 0 {
+		b = appendInt(b, `,"term":`, int64(r.Term))
+	}
 	b = appendCounts(b, &r.Counts)
 	b = appendInt(b, `,"gap_count":`, r.GapCount)
 	b = appendInt(b, `,"tail_count":`, r.TailCount)

@@ -18,6 +18,7 @@ type ReadingsWriter struct {
 
 	buf     []byte
 	machine string // of the source whose list of runs is open
+	term    int
 }
 
 // Source writes a source, or more runs of the source that was written last.
@@ -39,14 +40,14 @@ func (w *ReadingsWriter) Source(s *wire.SourceReadings) error {
 
 func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) {
 	b := w.buf
-	if s.Machine != w.machine {
+	if s.Machine != w.machine || s.Term != w.term {
 		if w.machine == "" {
 			b = append(b, `{"sources":[`...)
 		} else {
 			b = append(closeList(b), "},"...)
 		}
 		b = append(appendHoles(appendReport(b, &s.Report), &s.Report), `,"runs":[`...)
-		w.machine = s.Machine
+		w.machine, w.term = s.Machine, s.Term
 	}
 	for i := range s.Runs {
 		run := &s.Runs[i]
