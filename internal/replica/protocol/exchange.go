@@ -267,7 +267,11 @@ func (r *Replica) tickBarriers() {
 		r.failBarriers(r.now-r.cfg.Timing.Resend, errCannotSync)
 	}
 	for _, bar := range r.barriers {
-		if bar.spared != nil {
+		switch {
+		case bar.spared == nil:
+		case !r.isPresent(bar.spared): // its seat has moved meanwhile
+			r.sendBarrier(bar, nil)
+		default:
 			r.sendBarrier(bar, r.other(bar.spared))
 			bar.spared = nil
 		}
