@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -113,6 +115,36 @@ func TestAJumpOfMostClocksDeletesAndBlocksNothing(t *testing.T) {
 	waittest.Eventually(t, "the archive is sure again", func() bool { return c.write(0, 9, now+year) == client.CodeFuture })
 	c.expectWrite(1, 3, now+1000, "")
 	c.expectStored(c.start, 3)
+}
+
+func TestAClusterThatWasOffComesBackByItself(t *testing.T) {
+	const off = 2 * model.Day
+	c := startSkewed(t)
+	before, err := c.Client().Cluster(t.Context())
+	must(t, err)
+	waittest.Eventually(t, "the time is recorded", func() bool {
+		_, err := os.Stat(filepath.Join(c.Config(0).Dir, "inventory", "clock"))
+		return err == nil
+	})
+	for i := range 3 {
+		c.Stop(i)
+	}
+	c.setClocks(off, off, off)
+	for i := range 3 {
+		c.Start(i)
+	}
+	c.WaitReady()
+	waittest.Eventually(t, "it takes the present", func() bool {
+		code := c.write(1, 2, time.Now().UnixMilli()+off)
+		if code != "" && code != client.CodeUnavailable {
+			t.Fatalf("a reading of the present was refused as %s", code)
+		}
+		return code == ""
+	})
+	after, err := c.Client().Cluster(t.Context())
+	if must(t, err); after.Horizon > before.Horizon+model.Day { // midnight may have passed
+		t.Errorf("the horizon went from %d to %d", before.Horizon, after.Horizon)
+	}
 }
 
 func TestOneWrongClockChangesNoVerdict(t *testing.T) {

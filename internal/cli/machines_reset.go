@@ -85,7 +85,9 @@ func pastReadings(ctx context.Context, archive *client.Client, m *client.Machine
 		if from >= times.Now {
 			continue
 		}
-		found, err := archive.Readings(ctx, client.Selection{Metric: metric, From: from, To: times.Now, Match: client.MatchMachines(m.Name)})
+		found, err := archive.Readings(ctx, client.Selection{
+			Metric: metric, From: from, To: times.Now, Match: client.MatchMachines(m.Name),
+		})
 		if err != nil {
 			return nil, err
 		}

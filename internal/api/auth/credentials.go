@@ -80,7 +80,8 @@ func (c *Credentials) Trouble() error {
 	if err := c.file.Err(); err != nil || time.Until(expiry) > expiryWarning {
 		return err
 	}
-	return fmt.Errorf("%s expires on %s; run lacuna init again, and hand out the new file", NodeFile, expiry.Format(time.DateOnly))
+	return fmt.Errorf("%s expires on %s; run lacuna init again, and hand out the new file",
+		NodeFile, expiry.Format(time.DateOnly))
 }
 
 func parseCredentials(data []byte) (*issued, error) {

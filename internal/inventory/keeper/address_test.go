@@ -37,7 +37,9 @@ func TestANodeMovesTwiceWhileOthersKeepTheirCommandLines(t *testing.T) {
 	for _, port := range []int{2, 3, 1} {
 		c.restartAt("n3", port, at(1, "n1", "n2", "n3"))
 		c.awaitReady("n3")
-		c.await("the others reach it", func() bool { return c.node("n1").peers.Healthy("n3") && c.node("n2").peers.Healthy("n3") })
+		c.await("the others reach it", func() bool {
+			return c.node("n1").peers.Healthy("n3") && c.node("n2").peers.Healthy("n3")
+		})
 	}
 }
 

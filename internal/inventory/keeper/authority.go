@@ -48,7 +48,8 @@ func (a *authority) check(s *inventory.Snapshot) error {
 		return nil
 	}
 	if token, known := s.Token(*a); !known || token.Revoked {
-		return wire.Errorf(http.StatusUnauthorized, wire.CodeUnauthorized, "the token has been revoked; ask an administrator for a new one")
+		return wire.Errorf(http.StatusUnauthorized, wire.CodeUnauthorized,
+			"the token has been revoked; ask an administrator for a new one")
 	}
 	return nil
 }
@@ -62,7 +63,7 @@ func (a *authority) isAdmin(s *inventory.Snapshot) bool {
 }
 
 // editFor is edit on somebody's authority.
-func (l *leader) editFor(by *authority, plan func(*inventory.Snapshot) (*inventory.Change, error)) (*inventory.Snapshot, error) {
+func (l *leader) editFor(by *authority, plan changePlan) (*inventory.Snapshot, error) {
 	return l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
 		if err := by.check(s); err != nil {
 			return nil, err
@@ -130,6 +131,8 @@ func (l *leader) outlastLeases(ctx context.Context, s *inventory.Snapshot) error
 	wait, cancel := context.WithTimeout(ctx, leaseTerm+leaseMargin)
 	defer cancel()
 	knows := func(r probeReply) bool { return r.Revision >= s.Revision }
-	l.canvass(wait, s.Cluster, knows, func(replies map[string]probeReply) bool { return absent(s.Cluster, replies, knows) == "" })
+	l.canvass(wait, s.Cluster, knows, func(replies map[string]probeReply) bool {
+		return absent(s.Cluster, replies, knows) == ""
+	})
 	return cmp.Or(ctx.Err(), l.ctx.Err())
 }

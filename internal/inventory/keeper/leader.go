@@ -40,8 +40,10 @@ func (k *Keeper) leadWhenElected() {
 }
 
 func (k *Keeper) lead(reign *raftgroup.Reign) {
-	l := &leader{Keeper: k, reign: reign, queue: make(chan *queued, maxDeclarations), nudge: make(chan struct{}, 1), expiries: make(chan []int64, 1)}
-	l.branch = rand.Uint64() | 1
+	l := &leader{
+		Keeper: k, reign: reign, branch: rand.Uint64() | 1,
+		queue: make(chan *queued, maxDeclarations), nudge: make(chan struct{}, 1), expiries: make(chan []int64, 1),
+	}
 	l.lasting, l.end = context.WithCancel(k.ctx)
 	defer l.end()
 	// Raft has delivered everything, unless its log was damaged. Peers' ledgers then have the rest.
@@ -85,8 +87,11 @@ func (l *leader) abdicate() {
 	}
 }
 
+// changePlan returns the change to make to a snapshot, or nil for none.
+type changePlan func(*inventory.Snapshot) (*inventory.Change, error)
+
 // edit commits the change that plan makes, if any, and returns the resulting snapshot.
-func (l *leader) edit(plan func(*inventory.Snapshot) (*inventory.Change, error)) (*inventory.Snapshot, error) {
+func (l *leader) edit(plan changePlan) (*inventory.Snapshot, error) {
 	l.planning.Lock()
 	defer l.planning.Unlock()
 	change, err := plan(l.Current())
@@ -101,7 +106,7 @@ func (l *leader) editCluster(plan func(*inventory.Cluster) (*inventory.Cluster, 
 	return l.edit(clusterPlan(plan))
 }
 
-func clusterPlan(plan func(*inventory.Cluster) (*inventory.Cluster, error)) func(*inventory.Snapshot) (*inventory.Change, error) {
+func clusterPlan(plan func(*inventory.Cluster) (*inventory.Cluster, error)) changePlan {
 	return func(s *inventory.Snapshot) (*inventory.Change, error) {
 		next, err := plan(s.Cluster)
 		if next == nil || err != nil {

@@ -196,9 +196,13 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	case r.SetRetention != nil:
 		s, err = l.setRetention(ctx, r.By, r.SetRetention)
 	case r.RecallHorizon != nil:
-		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.RecallHorizon(*r.RecallHorizon), nil })
+		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
+			return s.RecallHorizon(*r.RecallHorizon), nil
+		})
 	case r.ResetMachine != nil:
-		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Reset(*r.ResetMachine, l.now()), nil })
+		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
+			return s.Reset(*r.ResetMachine, l.now()), nil
+		})
 	case r.AddToken != nil:
 		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.AddToken(*r.AddToken) })
 	case r.RevokeToken != nil:

@@ -52,7 +52,9 @@ func (l *leader) expire(reports map[string]report) error {
 		flags[name] = r.Retention
 	}
 	if l.Current().NoteRetentionFlags(flags) != nil {
-		_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) { return c.NoteRetentionFlags(flags), nil })
+		_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+			return c.NoteRetentionFlags(flags), nil
+		})
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,10 @@ type report struct {
 
 func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	k.lastLeader.Store(&leader)
-	r := report{ExpiryTime: k.expiryTime(), Retention: k.cfg.self().Retention, NoVote: k.group.Waiting(), Revision: k.Current().Revision}
+	r := report{
+		ExpiryTime: k.expiryTime(), Retention: k.cfg.self().Retention,
+		NoVote: k.group.Waiting(), Revision: k.Current().Revision,
+	}
 	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()

@@ -244,7 +244,7 @@ func (l *Ledger) saved(s *state, err error) {
 		l.durable.Store(s.current().Revision)
 		l.failure.Store(nil)
 	} else if l.failure.Swap(&err) == nil {
-		l.log.Error("cannot save the inventory; after its next change, other nodes must answer until the disk works", "error", err)
+		l.log.Error("cannot save the inventory; once it changes, other nodes answer until the disk works", "error", err)
 	}
 }
 
