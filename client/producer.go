@@ -87,7 +87,8 @@ func (p *Producer) Flush(ctx context.Context) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err := p.await(ctx, func() bool { return p.idle() || p.closed }); err != nil || !p.idle() {
-		return errors.Join(fmt.Errorf("%d readings are not saved: %w", p.stats.Waiting, cmp.Or(err, ErrClosed)), p.lastTrouble)
+		err = fmt.Errorf("%d readings are not saved: %w", p.stats.Waiting, cmp.Or(err, ErrClosed))
+		return errors.Join(err, p.lastTrouble)
 	}
 	lost := p.lost
 	p.lost = nil

@@ -12,7 +12,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
-var errDropped = errors.New("the buffer was full, so the oldest readings were dropped and will show as a gap: flush more often, or raise Buffer")
+var errDropped = errors.New("the buffer was full, so the oldest readings were dropped and will show as a gap: " +
+	"flush more often, or raise Buffer")
 
 // Source is one metric of one machine in a [Producer]. The inventory must
 // declare it with the same period. Only one Source may feed it at a time.
@@ -91,7 +92,8 @@ func (p *Producer) streamsOf(ctx context.Context, machine string) (map[string]St
 // Next at zero, it numbers the first epoch of a source that has never published.
 func (p *Producer) Resume(c Counter) (*Source, error) {
 	if c.Machine == "" || c.Metric == "" || c.Period <= 0 {
-		return nil, fmt.Errorf("a source needs a machine, a metric and a positive period: got %q, %q and %d ms", c.Machine, c.Metric, c.Period)
+		return nil, fmt.Errorf("a source needs a machine, a metric and a positive period: got %q, %q and %d ms",
+			c.Machine, c.Metric, c.Period)
 	}
 	s := &Source{producer: p, machine: c.Machine, metric: c.Metric, counter: c}
 	// For all that is known, the last reading was recorded when it was taken, and the clock was set since.

@@ -3,9 +3,12 @@
 The agent and the relay keep a counter for each source and a queue of readings. The two must change
 together: a counter ahead of the queue invents a gap, and one behind it reuses a number.
 
+Two parts of this were overturned later: the storage ([the spool's log](spool-log.md)), and calling every absence a
+pause ([true pauses](true-pauses.md)).
+
 ## Storage
 
-The spool is one bbolt file, which gives a transaction over both, a lock, and reuse of freed space.
+The spool was one bbolt file, which gives a transaction over both, a lock, and reuse of freed space.
 Records carry a checksum, since bbolt has none for data. The worry was that rewriting the counters'
 pages for each request would be too slow for a relay, and would call for a log with checkpoints. A site
 of 5,000 machines with five metrics sends 833 samples a second. The relay took 222,000 a second in
@@ -47,3 +50,23 @@ and no epoch can begin inside another. They now get a last try alone, under thei
 It drops the oldest readings. Their numbers are spent, so the next saved reading makes them a gap.
 Refusing new ones would keep stale data and lose the present, and readings that the archive never takes
 would block the spool for good.
+
+## Readings from before the declaration
+
+They were dropped after a week, and only the machine's own log told of them. Now they wait until the archive's horizon
+passes them. The operator had to be told, by a write token, of readings that the archive refuses.
+
+| option | verdict |
+|---|---|
+| a label on the machine | fixed at the declaration, so it can neither be cleared nor cover a later stream |
+| a notice in the nodes' memory | lost at a restart, known to one node, and gone when the machine is switched off |
+| `waiting` on the stream, in the inventory | chosen: `history` clears it, and `machines admit` just copies one to the other |
+
+A write token may not read `/v1/cluster`, so `/v1/time` was added for the horizon. Batches whose entries are all held are
+parked, or 90 days of them would be read again every few seconds.
+
+## Forgetting sources
+
+A spool declared every source that it had ever seen, at every start, which brought retired machines back. Now only a
+source with something to send is declared. Forgetting an idle source is always safe, since it comes back in a new epoch; the
+price is one tail. So it is done only where that costs nothing, behind the horizon, or where it must be, at the limit.

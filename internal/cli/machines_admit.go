@@ -56,7 +56,7 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(console.Out, "\nAdmitted %s in version %d of the inventory. The readings arrive within minutes.\n",
+	_, err = fmt.Fprintf(console.Out, "\nAdmitted %s in version %d of the inventory. The readings will follow.\n",
 		plural(len(admitted), "machine"), version)
 	return err
 }
@@ -107,8 +107,9 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 			plural(len(renamed), "machine"), renamed[0].Name, spool.SharedNameLabel)
 	}
 	if len(undecided) > 0 {
-		fmt.Fprintf(out, "A relay has readings of %s whose NAME another relay or an agent feeds, such as %q, so totals are "+
-			"incomplete. If they are other machines, run lacuna machines admit --match '{%s=\"true\"}'; if the same, retire them.\n",
+		fmt.Fprintf(out, "A relay has readings of %s whose NAME another relay or an agent feeds, such as %q, "+
+			"so totals are incomplete. If they are other machines, run lacuna machines admit --match '{%s=\"true\"}'; "+
+			"if the same, retire them.\n",
 			plural(len(undecided), "machine"), undecided[0].Name, spool.MaybeDoubleLabel)
 	}
 }

@@ -41,13 +41,14 @@ func upTo(most *client.Float) spool.Limits { return spool.Limits{Min: new(client
 // gauge returns the collector of the free part of something that may grow.
 func gauge(metric string, measure func(context.Context) (free, capacity float64, err error)) Collector {
 	var last atomic.Pointer[client.Float]
-	return Collector{Metric: metric, Limits: upTo(nil), Capacity: last.Load, Read: func(ctx context.Context) (float64, error) {
+	read := func(ctx context.Context) (float64, error) {
 		free, capacity, err := measure(ctx)
 		if err == nil {
 			last.Store(new(client.Float(capacity)))
 		}
 		return free, err
-	}}
+	}
+	return Collector{Metric: metric, Limits: upTo(nil), Read: read, Capacity: last.Load}
 }
 
 // Processors returns the collectors of free CPUs and of load.

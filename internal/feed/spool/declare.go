@@ -265,7 +265,8 @@ func (d *declarer) tryAnotherName(ctx context.Context, machine client.Machine) (
 		return false, err
 	}
 	d.taken[refused] = true
-	d.cfg.Log.Warn("another site has a machine of this name, so this one takes another", "machine", local, "now", machine.Name)
+	d.cfg.Log.Warn("another site has a machine of this name, so this one takes another",
+		"machine", local, "now", machine.Name)
 	return true, nil
 }
 

@@ -130,7 +130,7 @@ func (c *converter) add(key recordlog.Key, value []byte) {
 func (c *converter) flush() error {
 	pending := c.pending
 	c.pending, c.size = nil, 0
-	return c.log.Commit(pending)
+	return c.log.Copy(pending)
 }
 
 // unseal checks the checksum at the end of a value, and returns the rest or nil.

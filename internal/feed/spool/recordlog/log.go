@@ -156,7 +156,7 @@ func (l *Log) Commit(changes []Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	size, err := l.write(changes, segmentSize-cleaningRoom)
+	size, err := l.write(changes, segmentSize-cleaningRoom, true)
 	if err == nil {
 		// The changes are safe. If cleaning fails, the next commit tries again.
 		_ = l.clean(segmentSize + 2*size)
@@ -173,11 +173,20 @@ func (l *Log) Abandon(keys []Key) {
 	_ = l.clean(segmentSize) // as in Commit
 }
 
-// write appends one commit, to a new head if this one would grow beyond limit.
-func (l *Log) write(changes []Change, limit int) (size int, err error) {
+// Copy makes changes durable, each as a commit of its own, so that damage to one never costs another.
+func (l *Log) Copy(changes []Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	_, err := l.write(changes, segmentSize, false)
+	return err
+}
+
+// write appends changes, to a new head if this one would grow beyond limit.
+func (l *Log) write(changes []Change, limit int, together bool) (size int, err error) {
 	var data []byte
 	for i, c := range changes {
-		data = appendRecord(data, c, i == len(changes)-1)
+		data = appendRecord(data, c, !together || i == len(changes)-1)
 	}
 	if l.head == nil || l.last().used > headerSize && l.last().used+len(data) > limit {
 		if err := l.rotate(); err != nil {

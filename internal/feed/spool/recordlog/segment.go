@@ -204,10 +204,8 @@ func (l *Log) moveLive(from *segment) error {
 			live = append(live, r.Change)
 		}
 	}
-	if len(live) > 0 {
-		if _, err := l.write(live, segmentSize); err != nil {
-			return err
-		}
+	if err := l.Copy(live); err != nil {
+		return err
 	}
 	if from.live > 0 { // the rest is damaged
 		maps.DeleteFunc(l.index, func(_ Key, p place) bool { return p.segment == from })
