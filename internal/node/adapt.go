@@ -10,7 +10,7 @@ import (
 
 // follower tells the replicas what the inventory has decided about them.
 type follower struct {
-	replica *replica.Node
+	replica *replica.Set
 	cluster *inventory.Cluster
 	horizon int64
 }
@@ -49,7 +49,7 @@ func (n *Node) shardReports() map[int]inventory.ShardReport {
 }
 
 // barrier lets the query engine read the replicas.
-func barrier(r *replica.Node) query.Barrier {
+func barrier(r *replica.Set) query.Barrier {
 	return func(ctx context.Context, shards []int) []query.View {
 		found := r.Barrier(ctx, shards)
 		views := make([]query.View, len(found))

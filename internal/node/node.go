@@ -52,7 +52,7 @@ type Node struct {
 	engine    *query.Engine
 	http      *http.Server
 	// replica is set once the node has an inventory and has read its disk.
-	replica atomic.Pointer[replica.Node]
+	replica atomic.Pointer[replica.Set]
 	guard   expiryGuard
 
 	member, stopping atomic.Bool

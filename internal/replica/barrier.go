@@ -14,15 +14,15 @@ var (
 
 // Barrier returns a view of each shard that holds every fact acknowledged or shown, anywhere,
 // before the call. It costs one round trip to the nearer peer when the replicas agree.
-func (n *Node) Barrier(ctx context.Context, shards []int) []View {
+func (set *Set) Barrier(ctx context.Context, shards []int) []View {
 	views := slices.Repeat([]View{{Err: errTimeout}}, len(shards))
 	var mu sync.Mutex
 	left, passed := len(shards), make(chan struct{})
 	if left == 0 {
 		return views
 	}
-	if !n.enter(func() {
-		n.engine.Barrier(shards, func(i int, view View) {
+	if !set.enter(func() {
+		set.engine.Barrier(shards, func(i int, view View) {
 			mu.Lock()
 			defer mu.Unlock()
 			views[i] = view
@@ -37,7 +37,7 @@ func (n *Node) Barrier(ctx context.Context, shards []int) []View {
 	case <-passed:
 		return views
 	case <-ctx.Done():
-	case <-n.ctx.Done():
+	case <-set.ctx.Done():
 	}
 	mu.Lock()
 	defer mu.Unlock()

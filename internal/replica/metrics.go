@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-func (n *Node) metrics() []prometheus.Collector {
+func (set *Set) metrics() []prometheus.Collector {
 	counter := func(name, help string, value *atomic.Int64) prometheus.Collector {
 		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "lacuna_replica_" + name, Help: help},
 			func() float64 { return float64(value.Load()) })
@@ -16,7 +16,7 @@ func (n *Node) metrics() []prometheus.Collector {
 	}
 	sum := func(of func(ShardStatus) int64) func() float64 {
 		return func() (total float64) {
-			for _, s := range n.Status() {
+			for _, s := range set.Status() {
 				total += float64(of(s))
 			}
 			return total
@@ -30,7 +30,7 @@ func (n *Node) metrics() []prometheus.Collector {
 			return 0
 		})
 	}
-	c := &n.engine.Counters
+	c := &set.engine.Counters
 	return []prometheus.Collector{
 		counter(
 			"dropped_facts_total",
@@ -62,7 +62,7 @@ func (n *Node) metrics() []prometheus.Collector {
 		gauge(
 			"lag_seconds",
 			"Age of the oldest batch that a present peer lacks.",
-			func() float64 { return n.Lag().Seconds() },
+			func() float64 { return set.Lag().Seconds() },
 		),
 	}
 }

@@ -35,7 +35,7 @@ type ShardFacts struct {
 // *model.Conflict, or an error that promises nothing.
 //
 // The facts may be read after Write returns, so they must never be changed or reused.
-func (n *Node) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) [][]error {
+func (set *Set) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) [][]error {
 	type batch struct {
 		ShardFacts
 		verdicts []error
@@ -57,7 +57,7 @@ func (n *Node) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) [
 	group.SetLimit(batchesAtOnce)
 	for _, b := range batches {
 		group.Go(func() error {
-			if copy(b.verdicts, n.writeBatch(ctx, b.ShardFacts, lane == peer.Bulk)) == 0 {
+			if copy(b.verdicts, set.writeBatch(ctx, b.ShardFacts, lane == peer.Bulk)) == 0 {
 				for i := range b.verdicts {
 					b.verdicts[i] = errTimeout
 				}
@@ -78,7 +78,7 @@ func batchLength(facts []model.Fact) (n int) {
 
 // writeBatch sends a batch again while its shard is busy, or the rivals of a fact are undecided.
 // It returns nil if it got no verdicts in time.
-func (n *Node) writeBatch(ctx context.Context, w ShardFacts, bulk bool) []error {
+func (set *Set) writeBatch(ctx context.Context, w ShardFacts, bulk bool) []error {
 	var verdicts []error
 	if ctx.Err() != nil {
 		return nil
@@ -87,14 +87,14 @@ func (n *Node) writeBatch(ctx context.Context, w ShardFacts, bulk bool) []error 
 	var first time.Time
 	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
 		done := make(chan []error, 1)
-		if !n.enter(func() { n.engine.Write(w.Shard, w.Facts, payload, bulk, func(v []error) { done <- v }) }) {
+		if !set.enter(func() { set.engine.Write(w.Shard, w.Facts, payload, bulk, func(v []error) { done <- v }) }) {
 			return verdicts
 		}
 		select {
 		case verdicts = <-done:
 		case <-ctx.Done():
 			return verdicts
-		case <-n.ctx.Done():
+		case <-set.ctx.Done():
 			return verdicts
 		}
 		if !slices.ContainsFunc(verdicts, passing) {

@@ -50,7 +50,7 @@ type Inventory interface {
 	SyncWith(ctx context.Context, node string) error
 }
 
-// Config is what a Node is made of.
+// Config is what a Set is made of.
 type Config struct {
 	Name      string
 	Dir       string
@@ -108,8 +108,8 @@ func tuning(cores int) engine.Tuning {
 	}
 }
 
-// Node is the replicas of one node. It is safe for concurrent use.
-type Node struct {
+// Set is the replicas of one node. It is safe for concurrent use.
+type Set struct {
 	cfg     Config
 	engine  *engine.Engine
 	ctx     context.Context
@@ -123,13 +123,13 @@ type Node struct {
 }
 
 // Open restores the replicas in cfg.Dir. They start once SetPlacement has been called.
-func Open(cfg Config) (*Node, error) { return open(cfg, tuning(cfg.Cores)) }
+func Open(cfg Config) (*Set, error) { return open(cfg, tuning(cfg.Cores)) }
 
-func open(cfg Config, tuning engine.Tuning) (*Node, error) {
+func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{cfg: cfg}
+	set := &Set{cfg: cfg}
 	var err error
-	n.engine, err = engine.Open(engine.Config{
+	set.engine, err = engine.Open(engine.Config{
 		Name:      cfg.Name,
 		FS:        cmp.Or(cfg.FS, vfs.OS),
 		Dir:       cfg.Dir,
@@ -137,8 +137,8 @@ func open(cfg Config, tuning engine.Tuning) (*Node, error) {
 		TrustDisk: cfg.TrustDisk,
 		MayForget: cfg.MayForget,
 		Tuning:    tuning,
-		Go:        n.work.Go,
-		Send:      n.send,
+		Go:        set.work.Go,
+		Send:      set.send,
 		Healthy:   cfg.Transport.Healthy,
 		Revision:  cfg.Inventory.Durable,
 		Random:    rand.Uint64,
@@ -147,67 +147,67 @@ func open(cfg Config, tuning engine.Tuning) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.ctx, n.cancel = context.WithCancel(context.Background())
+	set.ctx, set.cancel = context.WithCancel(context.Background())
 	if cfg.Registerer != nil {
-		cfg.Registerer.MustRegister(n.metrics()...)
+		cfg.Registerer.MustRegister(set.metrics()...)
 	}
-	cfg.Transport.Receive(method, n.receive)
-	n.work.Go(n.keepTime)
-	n.work.Go(n.scrub)
-	return n, nil
+	cfg.Transport.Receive(method, set.receive)
+	set.work.Go(set.keepTime)
+	set.work.Go(set.scrub)
+	return set, nil
 }
 
 // enter runs a call into the engine, and reports whether the node was still open for it.
-func (n *Node) enter(call func()) bool {
-	n.open.RLock()
-	defer n.open.RUnlock()
-	if n.ctx.Err() != nil {
+func (set *Set) enter(call func()) bool {
+	set.open.RLock()
+	defer set.open.RUnlock()
+	if set.ctx.Err() != nil {
 		return false
 	}
 	call()
 	return true
 }
 
-func (n *Node) send(node string, bulk bool, frame []byte) {
+func (set *Set) send(node string, bulk bool, frame []byte) {
 	lane := peer.Live
 	if bulk {
 		lane = peer.Bulk
 	}
-	n.cfg.Transport.Send(node, lane, method, frame)
+	set.cfg.Transport.Send(node, lane, method, frame)
 }
 
-func (n *Node) receive(from string, frame []byte) {
-	n.enter(func() {
-		revision, err := n.engine.Receive(from, frame)
+func (set *Set) receive(from string, frame []byte) {
+	set.enter(func() {
+		revision, err := set.engine.Receive(from, frame)
 		if err != nil {
-			n.cfg.Logger.Warn("a peer's message cannot be read", "peer", from, "error", err)
-		} else if revision > n.cfg.Inventory.Durable() {
-			n.syncInventory(from)
+			set.cfg.Logger.Warn("a peer's message cannot be read", "peer", from, "error", err)
+		} else if revision > set.cfg.Inventory.Durable() {
+			set.syncInventory(from)
 		}
 	})
 }
 
 // syncInventory catches up with a peer, since a start does not finish on an older inventory.
-func (n *Node) syncInventory(node string) {
-	if _, busy := n.syncing.LoadOrStore(node, true); busy {
+func (set *Set) syncInventory(node string) {
+	if _, busy := set.syncing.LoadOrStore(node, true); busy {
 		return
 	}
-	n.work.Go(func() {
-		defer n.syncing.Delete(node)
-		ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
+	set.work.Go(func() {
+		defer set.syncing.Delete(node)
+		ctx, cancel := context.WithTimeout(set.ctx, time.Minute)
 		defer cancel()
-		_ = n.cfg.Inventory.SyncWith(ctx, node) // the peer's next message tries again
+		_ = set.cfg.Inventory.SyncWith(ctx, node) // the peer's next message tries again
 	})
 }
 
-func (n *Node) keepTime() {
+func (set *Set) keepTime() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
 		select {
 		case now := <-ticker.C:
-			n.engine.Tick(now.UnixMilli())
-		case <-n.ctx.Done():
+			set.engine.Tick(now.UnixMilli())
+		case <-set.ctx.Done():
 			return
 		}
 	}
@@ -215,12 +215,12 @@ func (n *Node) keepTime() {
 
 // scrub looks for damage that no query has met. The engine repairs whatever a store has noticed.
 // It rests in proportion to its work, so a small archive is checked often and a large one daily.
-func (n *Node) scrub() {
-	for rest := scrubRest; sleep.For(n.ctx, rest) == nil; {
+func (set *Set) scrub() {
+	for rest := scrubRest; sleep.For(set.ctx, rest) == nil; {
 		began := time.Now()
-		for _, s := range n.engine.Stores() {
-			_ = s.Scrub(func(bytes int) error {
-				return sleep.For(n.ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond)
+		for _, st := range set.engine.Stores() {
+			_ = st.Scrub(func(bytes int) error {
+				return sleep.For(set.ctx, time.Duration(bytes)*time.Second/scrubBytesPerSecond)
 			})
 		}
 		rest = min(scrubRest+100*time.Since(began), scrubEvery)
@@ -229,39 +229,39 @@ func (n *Node) scrub() {
 
 // SetPlacement says where every shard of the cluster is. In the background, the node then opens
 // the shards that name it, and deletes those that do not.
-func (n *Node) SetPlacement(placements []Placement) {
-	n.enter(func() { n.engine.SetPlacement(placements) })
+func (set *Set) SetPlacement(placements []Placement) {
+	set.enter(func() { set.engine.SetPlacement(placements) })
 }
 
 // Expire has the days before a horizon dropped, in the background.
-func (n *Node) Expire(horizon int64) { n.enter(func() { n.engine.Expire(horizon) }) }
+func (set *Set) Expire(horizon int64) { set.enter(func() { set.engine.Expire(horizon) }) }
 
 // Store returns this node's copy of a shard, or nil. It has passed no barrier, so it may lack saved facts.
-func (n *Node) Store(shard int) *store.Shard { return n.engine.Store(shard) }
+func (set *Set) Store(shard int) *store.Shard { return set.engine.Store(shard) }
 
 // Serving tells whether this node's replica of a shard votes and answers.
-func (n *Node) Serving(shard int) bool { return n.engine.Serving(shard) }
+func (set *Set) Serving(shard int) bool { return set.engine.Serving(shard) }
 
 // Ready returns nil if the node votes and answers for all its seats, and otherwise the reason.
-func (n *Node) Ready() error { return n.engine.Ready() }
+func (set *Set) Ready() error { return set.engine.Ready() }
 
 // Status describes every shard of which the node has a copy, in order.
-func (n *Node) Status() []ShardStatus { return n.engine.Status() }
+func (set *Set) Status() []ShardStatus { return set.engine.Status() }
 
 // Lag returns how far the slowest peer that is present is behind this node. Backlog should wait
 // while it is high.
-func (n *Node) Lag() time.Duration { return time.Duration(n.engine.Lag()) * tick }
+func (set *Set) Lag() time.Duration { return time.Duration(set.engine.Lag()) * tick }
 
 // Close stops the replicas. Writes and barriers that are waiting fail.
-func (n *Node) Close() error {
-	n.open.Lock()
-	first := n.ctx.Err() == nil
-	n.cancel()
-	n.open.Unlock()
+func (set *Set) Close() error {
+	set.open.Lock()
+	first := set.ctx.Err() == nil
+	set.cancel()
+	set.open.Unlock()
 	if !first {
 		return nil
 	}
-	n.engine.Stop()
-	n.work.Wait()
-	return n.engine.Close()
+	set.engine.Stop()
+	set.work.Wait()
+	return set.engine.Close()
 }

@@ -26,7 +26,7 @@ func (fixedInventory) SyncWith(context.Context, string) error { return nil }
 type trio struct {
 	t          testing.TB
 	configs    [3]Config
-	nodes      [3]*Node
+	nodes      [3]*Set
 	placements []Placement
 }
 
