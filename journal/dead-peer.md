@@ -128,6 +128,6 @@ The invariant at first exempted every replica with void votes, also one that ser
 prompt forms. An audit asked for the narrower exemption, and for those cases, which are `holds/vast`. With it, every case in the table but the last held again, as did the
 variants of rules 18 and 21. The last, and the three vast cases with delayed copies, were not run again.
 
-The model treats consent as one step, and does not have moves, damage to single days, lifted ends or a
+The model treats consent as one step, and did not have moves ([it has now](moves-beside-a-loss.md)), damage to single days, lifted ends or a
 second absence. Only the simulation covers those. Its first search with fence-outs kept whole states in an unbounded queue, and
 took all 125 GB of the machine; states are now packed, and the queue has a limit.
