@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -472,4 +473,26 @@ func TestARequestThatIsGivenUpIsNeverAcknowledged(t *testing.T) {
 			t.Fatalf("status %d, and nothing was saved", w.Code)
 		}
 	}
+}
+
+// BenchmarkSamples sends scrapes of 5,000 machines, 500 samples to a request.
+func BenchmarkSamples(b *testing.B) {
+	const machines, perRequest = 5000, 500
+	handler := New(config(b, openSpool(b)))
+	origin := time.Now().UnixMilli() - 365*model.Day
+	for n := 0; b.Loop(); {
+		b.StopTimer()
+		series := make([]prompb.TimeSeries, perRequest)
+		for i := range series {
+			series[i].Labels = []prompb.Label{label("__name__", "node_load1"), label("instance", fmt.Sprint("n", n%machines, ":9100"))}
+			series[i].Samples = []prompb.Sample{{Timestamp: origin + int64(n/machines)*interval, Value: float64(n % 64)}}
+			n++
+		}
+		r, reply := post(series...), httptest.NewRecorder()
+		b.StartTimer()
+		if handler.ServeHTTP(reply, r); reply.Code != http.StatusNoContent {
+			b.Fatal(reply.Body)
+		}
+	}
+	b.ReportMetric(float64(b.N*perRequest)/b.Elapsed().Seconds(), "samples/s")
 }
