@@ -7,6 +7,9 @@ The trials below used 33 public traces: 20 from the Numenta Anomaly Benchmark, a
 provided by Bitbrains IT Services Inc. through the Grid Workloads Archive. All but one report every
 5 minutes.
 
+The sections up to "Speed" are the first design. "The second design" says what replaced its period, its gaps
+for empty values and its one interval for a file.
+
 ## A silence is a tail
 
 Numbering by slot would turn every empty slot into a gap, which claims that a reading was taken. It
@@ -87,3 +90,80 @@ Reading was most of the time: 22 s for 1 GB of 5,000 machines, and 37 s for 1 GB
 profile showed the same time being parsed 5,000 times, and the sort buffer growing again after each
 spill. With those fixed, and splitting moved to a goroutine of its own, it took 6.6 s and 12 s. These
 are single runs on a machine that was busy with other work.
+
+## The second design
+
+The first design failed in four ways. Five rows lost in a faster stretch were complete, because one interval judged the
+whole file. A later file with rows 50 s apart was refused. One stray row made a lost one count as 599. And with levels, a
+source without a hold is unknown between its readings. The aims, in order: never wrongly complete and nothing dropped; later
+and finer data fits; level bounds no wider than the silent time; `missing` near the number that were due.
+
+### No design gives all of it
+
+`missing` is the most readings that a hole can take. So a silence in which `missing` equals the rows due cannot also take
+finer rows later. Everything below is about where to give way.
+
+| option | gains | loses | built |
+|---|---|---|---|
+| the interval as the period, and a new term for a finer file | exact `missing` and `coverage` | a term is for all of a machine's metrics, and cannot begin before a saved fact of any. An earlier or interleaved finer file does not fit | no |
+| a period of 1 s, and one tail for each silence | any later file fits; exact `coverage` | `missing` is 300 for a row of 5 minutes, and `over` bounds follow it | `--open-silences` |
+| a period of 1 s, and a tail of one slot at each time that a row was due | exact `missing`; the hold keeps the level unknown from one such tail to the next | only those rows fit later; `coverage` counts one slot for each | for punctual rows |
+
+The default takes the third only where the rows on both sides keep one schedule to the millisecond, and at most 32 are lost. The claim
+that nothing was taken between two ticks is then the one already made between any two rows. A longer silence is an outage, which is what
+somebody fills from another collector, and what an availability report is about. The first design rejected such tails outright. What
+changed is the hold: without it, a level question between two ticks would be complete.
+
+A wrong guess: that these tails could be widened by the jitter seen nearby. With rows up to 500 ms late, `lacuna check` at once found
+silences whose middle was complete. It was right, since the jitter of a row that nobody saw has no bound. That version was never committed.
+
+The 33 traces, imported whole. "Unknown" is the width of the bounds of `then=integral`, over the width of the limits.
+
+| traces | rows due | `missing`, first design | `missing` now | unknown ÷ silent time |
+|---|---|---|---|---|
+| 20 of NAB, mostly punctual | 675 | 1,437 | 1,962,015, of which 1,958,477 in the hourly file's long outages. Exact in 7 of the 9 with holes | 1.00 |
+| 11 of Bitbrains, which drift | 1,238 | 2,474 | 372,220 | 1.00 |
+| 2 of Bitbrains with extra rows | 8 | 3,974 | 15,319 | 6.2 |
+
+So `missing` is worse than before wherever rows jitter or an outage is long. That is the price of the second aim, and `--resolution` takes
+it back. `coverage` was within 0.01 of the share of time that was not silent, in every file.
+
+Then about 2% of the rows were hidden, in runs of 1, 2 and 5, and the whole file was imported afterwards. In the first 31 files, each of 3,008 hidden
+rows lay in a hole, and the second import restored the same `missing` as a whole import. In one file with extra rows, 5 of 321 hidden rows lay
+in no hole, and so the second import was refused. Nothing shows that an irregular extra row was ever there.
+
+Each trace was also imported by the first version and then again by this one. All 33 got a hold, and none a larger `missing`.
+
+### The pace
+
+Each step is judged by the 16 on either side. The evidence is lopsided on purpose. A faster pace taken wrongly costs a false hole, and takes 3
+equal steps. A slower one taken wrongly hides losses, and takes 8: with half of all rows lost at random, 8 doubled steps in a row have a
+chance of 1 in 65,000. The step at a change is the hard one, since 360 s after a pace of 300 s is jitter, and also five lost rows at
+60 s. It counts as slow only if it is as regular as the slow side.
+
+Steps of 2.2 s and 7.8 s in turn are two collectors, and a lost row makes 10 s, which is under 1.5 times the longer. So turns are matched
+step by step. Steps of 60 s and 120 s in turn could be every third row lost, and are taken for that.
+
+Judging costs about half as much processor time again: 3.8 s against 2.4 s for 3 million rows, on a busy machine.
+
+### Empty values
+
+An empty cell was a gap, which says that a reading was certainly taken. In a table of several series joined by time it is no reading, and
+rrdtool writes one for a machine that was off. It is now the same as no row, unless the empty rows divide a step evenly.
+
+### The relay, out of order
+
+| option | verdict |
+|---|---|
+| hold samples for a while and sort them | no wait is long enough for a backlog, and it delays every live sample |
+| an epoch for each sample, closed by a mark | needs no memory, but doubles the facts, and the store keeps each epoch |
+| remember the stretches, and number a late sample into the tail between two | chosen. In order it writes what it did before. A late sample continues the epoch on its left or begins one, and a mark closes the tail on its right |
+
+The same rule mends a clock that was ahead: the present is then a tail before a stretch in the future.
+
+The relay's period is a sixth of the interval, not 1 s. It knows the interval, its live edge is always a tail that counts in `missing`, and
+periods under 5 s are not served from cached totals. A sixth lets a sender go from 60 s to 15 s without a dropped sample. Where a slot still gets
+two samples, both are left out. Keeping one was the old wrong answer: a maximum of 1, complete, for a true 90.
+
+A run with real vmagent found what the scripts had not: its first scrapes can arrive out of order too, so the source was declared from the second.
+The spool now moves such a start back, if its token may.

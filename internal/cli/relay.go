@@ -23,7 +23,7 @@ type relayCmd struct {
 	Metric       []string        `required:"" sep:"none" placeholder:"SERIES[,as=NAME][,min=X][,max=X]" help:"What to pass on (NAME, NAME{MATCHERS} or sum(NAME{MATCHERS})), its name in the archive, and its limits. May be repeated."`
 	Interval     client.Duration `required:"" placeholder:"DURATION" help:"The sender's scrape interval. A longer silence is unknown."`
 	MachineLabel string          `default:"instance" help:"The label that names the machine. A port is left off."`
-	ReplicaLabel []string        `default:"replica,prometheus_replica,__replica__" placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets. One sender's samples are enough (default: ${default})."`
+	ReplicaLabel []string        `default:"replica,*_replica,__replica__,replica_id" placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets. One sender's samples are enough (default: ${default})."`
 	Listen       string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
 	SecretFile   string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
 	TLSCert      string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"The relay's certificate, in PEM."`

@@ -3,8 +3,8 @@ package inventory
 import (
 	"maps"
 	"slices"
-	"strings"
 
+	"github.com/lacuna-archive/lacuna/internal/base/spelling"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -27,30 +27,7 @@ func CheckLabels(used, known []string) error {
 		if _, found := slices.BinarySearch(known, name); found {
 			continue
 		}
-		typed := strings.ToLower(name[:min(len(name), wire.MaxNameBytes)])
-		nearest, least := "", 2*wire.MaxNameBytes
-		for _, other := range known {
-			if edits := editDistance(typed, strings.ToLower(other)); edits < least {
-				nearest, least = other, edits
-			}
-		}
-		return wire.Invalidf("no machine has the label %.60q: the nearest is %q", name, nearest)
+		return wire.Invalidf("no machine has the label %.60q: the nearest is %q", name, spelling.Nearest(name, known))
 	}
 	return nil
-}
-
-// editDistance counts the bytes that must be added, dropped or changed to turn a into b.
-func editDistance(a, b string) int {
-	row := make([]int, len(b)+1) // from the part of a so far to each beginning of b
-	for j := range row {
-		row[j] = j
-	}
-	for i := range len(a) {
-		diagonal := row[0]
-		row[0]++
-		for j := range len(b) {
-			diagonal, row[j+1] = row[j+1], min(row[j]+1, row[j+1]+1, diagonal+one(a[i] != b[j]))
-		}
-	}
-	return row[len(b)]
 }

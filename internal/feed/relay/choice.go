@@ -6,31 +6,33 @@ import (
 	"time"
 )
 
-// choice keeps a source to one series at a time. Senders deliver each series on its own, so one that
-// is new may be a successor, as after a change of labels, or a rival whose samples came first. Its
-// samples are held back until that is clear.
+// choice keeps a source to one series at a time. Senders deliver each series on its own, so another
+// may be a successor or a forerunner, as when labels change, or a rival whose samples came first. Its
+// samples are held back until a stale marker or an overlap makes that clear.
 type choice struct {
 	// owner is the series that feeds the source, from the time since on; or zero.
 	owner, since int64
 	// until is the time of the last sample of the owner, or of any rival of the candidate.
 	until int64
-	// ended is set if a stale marker has followed the owner's last sample.
-	ended bool
-	// former is the owner before, which was gone at the time vacated.
-	former, vacated int64
 	// contested is set once series have overlapped. There is then no owner, until only one is left.
 	contested bool
-	// held are the samples of one candidate. For the time alone, by the relay's clock, no other series
-	// has been heard.
+	// held are the samples of the candidate, the latest series after the owner. For the time alone, by
+	// the relay's clock, no other series has been heard.
 	held                  []sample
 	alone, candidateHeard int64
+	// strays are earlier samples of other series, which wait for the stale marker that ends each.
+	strays       []sample
+	strayArrived int64
+	// markers are the stale markers that came last.
+	markers []sample
 }
 
 const (
 	// A candidate takes over without a stale marker once it has been alone for succession, and for
-	// four intervals.
+	// four intervals. Strays wait as long.
 	succession = 2 * time.Minute
 	maxHeld    = 512
+	maxMarkers = 32
 )
 
 const severalSeries = "several series give %s of %s, which is unknown meanwhile: " +
@@ -38,73 +40,111 @@ const severalSeries = "several series give %s of %s, which is unknown meanwhile:
 
 // choose takes the samples of the one series that feeds the source.
 func (f *feed) choose() {
-	samples := f.samples
-	for i, s := range samples {
-		var next sample
-		if at := slices.IndexFunc(samples[i+1:], func(other sample) bool { return !other.isStale() }); at >= 0 {
-			next = samples[i+1+at]
+	if f.now-f.strayArrived > f.patience(succession) {
+		f.drop(&f.strays)
+	}
+	// A marker is of no use once the stretches around it are forgotten.
+	f.markers = slices.DeleteFunc(f.markers, func(m sample) bool { return f.now-int64(m.value) > stretchLife.Milliseconds() })
+	for i, s := range f.samples {
+		if s.isStale() {
+			f.noteMarker(s)
+		} else {
+			later := f.samples[i+1:]
+			for len(later) > 0 && later[0].isStale() {
+				later = later[1:]
+			}
+			f.offer(s, later)
 		}
-		switch {
-		case s.isStale():
-			f.noteEnd(s)
-			continue
-		case next.time == s.time && next.series != s.series, f.overlaps(s):
-			f.contest()
-		case !f.contested && (f.owner == 0 || f.ended && s.series != f.owner && s.time > f.until):
-			f.adopt(s)
+		if len(f.held) > 0 && f.ownerHasEnded(f.held[0].time) {
+			f.promote()
 		}
-		switch {
-		case s.series == f.owner:
-			f.since, f.until, f.ended, f.alone = min(f.since, s.time), max(f.until, s.time), f.ended && s.time <= f.until, 0
-			f.put(s, next.time > s.time && next.replica == s.replica && f.slot(next.time) == f.slot(s.time))
-		case s.time > f.until || f.contested:
-			f.hold(s)
-		case s.time < f.since && (s.series == f.former || f.former != 0 && s.time >= f.vacated):
+	}
+	f.strays = slices.DeleteFunc(f.strays, func(s sample) bool {
+		fits := f.hasEnded(s.series, s.time, f.until) || s.series == f.owner && s.time <= f.until
+		if fits {
 			f.put(s, false)
-		case f.covers(s.time, 0):
-			f.count(old)
-		default:
-			f.lose(s, severalSeries)
 		}
+		return fits
+	})
+}
+
+func (f *feed) patience(least time.Duration) int64 { return max(least.Milliseconds(), 4*f.interval) }
+
+// offer deals with a sample, given those that follow it in the delivery.
+func (f *feed) offer(s sample, later []sample) {
+	var next sample
+	if len(later) > 0 {
+		next = later[0]
+	}
+	switch {
+	// One request comes from one sender, so a label that it varies within a scrape is no replica's.
+	case next.time == s.time && (next.series != s.series || next.replica != s.replica && next.value != s.value), f.overlaps(s):
+		f.drop(&f.held)
+		f.drop(&f.strays)
+		f.owner, f.contested = 0, true
+	case f.owner == 0 && !f.contested:
+		f.owner, f.since = s.series, s.time
+	}
+	switch {
+	case s.series == f.owner:
+		f.since, f.until, f.alone = min(f.since, s.time), max(f.until, s.time), 0
+		if len(f.held) > 0 && f.held[0].time < s.time { // the labels have changed back
+			f.makeStrays(f.held)
+			f.held = nil
+		}
+		f.put(s, next.time > s.time && next.replica == s.replica && f.slot(next.time) == f.slot(s.time))
+	case f.contested, s.time > f.until && (len(f.held) == 0 || s.time > f.held[0].time || s.series == f.held[0].series):
+		f.hold(s)
+	case f.covers(s.time, 0):
+		f.count(old)
+	default:
+		f.makeStrays([]sample{s})
 	}
 }
 
-// overlaps tells whether a sample is from a time at which the source had another series.
+// overlaps tells whether another series has a sample from the same scrape, or nearly.
 func (f *feed) overlaps(s sample) bool {
-	if s.series == f.owner {
-		return len(f.held) > 0 && s.time >= f.held[0].time
+	rival := func(other sample) bool {
+		return other.series != s.series && max(other.time-s.time, s.time-other.time) <= f.interval/2
 	}
-	return f.owner != 0 && f.since <= s.time && s.time <= f.until && f.covers(s.time, f.interval/2)
+	if slices.ContainsFunc(f.held, rival) || slices.ContainsFunc(f.strays, rival) {
+		return true
+	}
+	if s.series == f.owner && len(f.held) > 0 && f.held[0].time < s.time {
+		return f.held[0].time-f.until <= f.interval/2
+	}
+	// A retry of a forerunner's sample lies among stored ones too.
+	return f.owner != 0 && s.series != f.owner && f.since <= s.time && s.time <= f.until &&
+		f.covers(s.time, f.interval/2) && !f.hasEnded(s.series, s.time, f.until)
 }
 
-// noteEnd takes a stale marker, by which the sender says that a series had no sample in a scrape.
-func (f *feed) noteEnd(marker sample) {
+// noteMarker takes a stale marker, by which the sender says that a series had no sample in a scrape.
+// Its value becomes the time of its arrival.
+func (f *feed) noteMarker(marker sample) {
 	f.count(stale)
-	if marker.series != f.owner || marker.time <= f.until {
-		return
-	}
-	if f.ended = true; len(f.held) > 0 {
-		f.promote()
-	}
+	marker.value = float64(f.now)
+	f.markers = append(f.markers[max(len(f.markers)+1-maxMarkers, 0):], marker)
 }
 
-func (f *feed) contest() {
-	f.dropHeld()
-	f.owner, f.former, f.ended, f.contested = 0, 0, false, true
+// hasEnded tells whether a series has a stale marker after one time, and no later than another.
+func (f *feed) hasEnded(series, after, by int64) bool {
+	return slices.ContainsFunc(f.markers, func(m sample) bool { return m.series == series && after < m.time && m.time <= by })
 }
 
-func (f *feed) adopt(first sample) {
-	f.former, f.vacated = f.owner, f.until+1
-	f.owner, f.since, f.ended, f.contested = first.series, first.time, false, false
+// ownerHasEnded tells whether the owner was gone by a time. Prometheus dates a marker up to three
+// intervals late when it reloads its targets.
+func (f *feed) ownerHasEnded(by int64) bool {
+	return f.owner != 0 && f.hasEnded(f.owner, f.until, by+3*f.interval)
 }
 
-// hold keeps back a sample of a series that is not the owner.
+// hold keeps back a sample of the candidate, which a later series replaces.
 func (f *feed) hold(s sample) {
 	if len(f.held) > 0 && f.held[0].series != s.series {
-		if s.time <= f.held[len(f.held)-1].time {
-			f.contest()
+		if f.contested {
+			f.drop(&f.held)
 		}
-		f.dropHeld()
+		f.makeStrays(f.held)
+		f.held = nil
 	}
 	if len(f.held) == 0 {
 		f.alone, f.candidateHeard = 0, f.now
@@ -116,8 +156,18 @@ func (f *feed) hold(s sample) {
 	at, _ := slices.BinarySearchFunc(f.held, s.time+1, func(held sample, t int64) int { return cmp.Compare(held.time, t) })
 	f.held = slices.Insert(f.held, at, s)
 	f.alone, f.candidateHeard = f.alone+f.listened(f.candidateHeard), f.now
-	if f.alone >= max(succession.Milliseconds(), 4*f.interval) {
+	if f.alone >= f.patience(succession) {
 		f.promote()
+	}
+}
+
+func (f *feed) makeStrays(samples []sample) {
+	for _, s := range samples {
+		if len(f.strays) < maxHeld {
+			f.strays, f.strayArrived = append(f.strays, s), f.now
+		} else {
+			f.lose(s, severalSeries)
+		}
 	}
 }
 
@@ -125,19 +175,18 @@ func (f *feed) hold(s sample) {
 // is silent. While the sender is away, all are.
 func (f *feed) listened(heard int64) int64 { return min(max(f.now-heard, 0), 2*f.interval) }
 
-func (f *feed) dropHeld() {
-	for _, s := range f.held {
+func (f *feed) drop(samples *[]sample) {
+	for _, s := range *samples {
 		f.until = max(f.until, s.time)
 		f.lose(s, severalSeries)
 	}
-	f.held = nil
+	*samples = nil
 }
 
-// promote makes the candidate the owner, from the last sample of any other series on.
+// promote makes the candidate the owner, from the last sample of any rival on.
 func (f *feed) promote() {
 	held, others := f.held, f.until
-	f.held = nil
-	f.adopt(sample{series: held[0].series, time: max(held[0].time, others+1)})
+	f.owner, f.since, f.contested, f.held = held[0].series, max(held[0].time, others+1), false, nil
 	for _, s := range held {
 		if f.until = max(f.until, s.time); s.time > others {
 			f.put(s, false)

@@ -31,12 +31,14 @@ func (m *memo) code(c *coder) {
 		c.ints(&s.first, &s.last, &s.epoch, &s.seq, &s.next, &s.replica, &s.touched)
 		c.flags(&s.sealed, &s.torn)
 	})
-	c.ints(&m.owner, &m.since, &m.until, &m.former, &m.vacated, &m.alone, &m.candidateHeard)
-	c.flags(&m.ended, &m.contested)
-	codeList(c, &m.held, func(s *sample) {
-		c.ints(&s.time, &s.series, &s.replica)
-		c.float(&s.value)
-	})
+	c.ints(&m.owner, &m.since, &m.until, &m.alone, &m.candidateHeard, &m.strayArrived)
+	c.flags(&m.contested)
+	for _, list := range []*[]sample{&m.held, &m.strays, &m.markers} {
+		codeList(c, list, func(s *sample) {
+			c.ints(&s.time, &s.series, &s.replica)
+			c.float(&s.value)
+		})
+	}
 	c.ints(&m.membersHeard, &m.membersChanged)
 	codeList(c, &m.members, func(s *member) { c.ints(&s.series, &s.first, &s.last, &s.awayFrom, &s.awayTo, &s.unheard) })
 	codeList(c, &m.scrapes, func(s *scrape) {

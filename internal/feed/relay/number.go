@@ -147,8 +147,12 @@ func (f *feed) standsUntil(t int64) int64 {
 
 // lose leaves a sample out, and sees to it that a tail shows where it was.
 func (f *feed) lose(s sample, format string, args ...any) {
-	if _, left, _ := f.around(s.time); left != nil && (s.time <= left.last || f.joins(left.last, s.time)) {
+	switch _, left, right := f.around(s.time); {
+	case left != nil && (s.time <= left.last || f.joins(left.last, s.time)):
 		left.torn = true
+	case left == nil && right != nil && (f.source.Start == 0 || s.time < f.source.Start):
+		// An epoch with no reading makes the source reach back that far.
+		f.tx.Put(f.source, f.slot(s.time), 0, f.slot(s.time), math.NaN())
 	}
 	f.refuse(format, append([]any{f.rule.Name, f.machine}, args...)...)
 }

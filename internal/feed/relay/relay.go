@@ -35,7 +35,8 @@ type Config struct {
 	Rules []Rule
 	// MachineLabel names the label that tells the machine.
 	MachineLabel string
-	// ReplicaLabels name the labels that tell apart senders which scrape the same targets.
+	// ReplicaLabels name the labels that tell apart senders which scrape the same targets. A name may
+	// begin with *, for any beginning.
 	ReplicaLabels []string
 	// Interval is the usual time between a series' samples, unless a request's URL gives another.
 	Interval client.Duration

@@ -83,7 +83,7 @@ func later(ms int64, ts prompb.TimeSeries) prompb.TimeSeries {
 
 func config(t testing.TB, s *spool.Spool) Config {
 	return Config{
-		Rules: []Rule{{Name: "node_load1", As: "load"}}, MachineLabel: "instance", ReplicaLabels: []string{"replica"},
+		Rules: []Rule{{Name: "node_load1", As: "load"}}, MachineLabel: "instance", ReplicaLabels: []string{"*replica"},
 		Interval: interval, Spool: s, Log: feedtest.Log(t),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -126,7 +127,7 @@ func (r *request) take(s *sent, rule *Rule) {
 	series, replica := uint64(0), xxh3.HashString(r.sender)
 	for _, label := range s.labels {
 		hash := xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name))
-		if slices.Contains(r.ReplicaLabels, label.Name) {
+		if r.isReplicaLabel(label.Name) {
 			replica += hash
 		} else {
 			series += hash
@@ -146,6 +147,13 @@ func (r *request) take(s *sent, rule *Rule) {
 			rule.Name, machine, given.Timestamp, futureSlack)
 		d.due = r.now
 	}
+}
+
+func (r *request) isReplicaLabel(name string) bool {
+	return slices.ContainsFunc(r.ReplicaLabels, func(pattern string) bool {
+		end, isPattern := strings.CutPrefix(pattern, "*")
+		return name == pattern || isPattern && strings.HasSuffix(name, end)
+	})
 }
 
 func (r *request) isPlausible(t int64) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"strings"
 	"testing"
@@ -67,12 +68,42 @@ var storiesOfSeveralSeries = map[string]func(*site){
 		s.expect("123456789123?")
 		s.expectComplete(0, 11)
 	},
-	"labels change in a backlog that is out of order": func(s *site) {
-		s.send(s.series(0, "12", a))
-		s.send(s.series(4, "s", b), s.series(4, "56", c))
-		s.send(s.series(2, "s", a), s.series(2, "34", b))
-		s.expect("123456?")
-		s.expectComplete(0, 5)
+	"labels change, and change back, in a backlog that comes in any order": func(s *site) {
+		random := rand.New(rand.NewPCG(3, 4))
+		status := []prompb.Label{a, a, b, b, c, c, a, a, c, c}
+		for round := range int64(20) {
+			var requests []prompb.TimeSeries
+			for i, now := range status {
+				slot := 10*round + int64(i)
+				if before := status[(i+9)%10]; before.Value != now.Value && slot > 0 {
+					requests = append(requests, s.series(slot, "s", before))
+				}
+				requests = append(requests, s.series(slot, "1", now))
+			}
+			for _, i := range random.Perm(len(requests)) {
+				s.send(requests[i])
+			}
+		}
+		s.expect(strings.Repeat("1", 200) + "?")
+		s.expectComplete(0, 199)
+	},
+	"a rival from before the first reading leaves a hole": func(s *site) {
+		s.send(s.series(3, "11", a))
+		s.Drained()
+		s.send(s.series(0, "99999", b))
+		s.expect("???11?")
+	},
+	"two jobs that scrape at different times are rivals": func(s *site) {
+		for i := range int64(4) {
+			s.send(s.series(i, "1", a))
+			s.send(later(10_000, s.series(i, "9", b)))
+		}
+		s.expect("1????")
+	},
+	"an exporter's own replica label makes no pair": func(s *site) {
+		s.send(s.series(0, "11", label("replica", "x")), s.series(0, "99", label("replica", "y")))
+		s.awaitDeclaration(s.t.Name())
+		s.expect("???")
 	},
 	"either of a pair is enough": func(s *site) {
 		for i := range int64(8) {
@@ -204,7 +235,7 @@ func TestMemoFormats(t *testing.T) {
 	full := memo{
 		stretches: []stretch{{1, 2, 3, 4, 5, 6, 7, true, true}}, period: 8, newest: 9, newestReplica: 10,
 		pace:   cadence.Follower{Last: 11, Repeats: 12, Steady: 13},
-		choice: choice{14, 15, 16, true, 17, 18, true, []sample{{19, 20.5, 21, 22}}, 23, 24},
+		choice: choice{14, 15, 16, true, []sample{{17, 18.5, 19, 20}}, 21, 22, []sample{{1, 2, 3, 4}}, 23, []sample{{5, 6, 7, 8}}},
 		sums:   sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
 	}
 	stored := goldentest.Compare(t, "memo", "2", full.bytes())

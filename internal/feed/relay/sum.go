@@ -151,7 +151,7 @@ func (f *feed) isWhole(s *scrape) bool {
 
 // release numbers the sums that are whole and settled, and gives up on those that never will be.
 func (f *feed) release() {
-	patience := max(departure.Milliseconds(), 4*f.interval)
+	patience := f.patience(departure)
 	departed := func(m member) bool { return m.series != 0 && m.unheard >= patience }
 	someDeparted := slices.ContainsFunc(f.members, departed)
 	settled := func(since int64) bool { return f.now-since >= settling.Milliseconds() || f.now < since }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/internal/base/spelling"
 )
 
 // maxNames is how many of the sender's metric names are kept, to suggest one.
@@ -65,24 +67,10 @@ func (w *watch) warn(log *slog.Logger, now, interval int64) {
 			log.Warn("the sender has this metric, but no series of it passes the matchers of --metric",
 				"metric", rule.Name, "matchers", rule.Matchers)
 		case len(w.names) > 0:
-			log.Warn("the sender has sent no such metric: check --metric", "metric", rule.Name, "nearest", w.nearest(rule.Name))
+			log.Warn("the sender has sent no such metric: check --metric",
+				"metric", rule.Name, "nearest", spelling.Nearest(rule.Name, slices.Sorted(maps.Keys(w.names))))
 		default:
 			log.Warn("the sender has sent no such metric: check --metric, and what the sender passes on", "metric", rule.Name)
 		}
 	}
-}
-
-// nearest returns the name that shares the most of its beginning and end with another.
-func (w *watch) nearest(typed string) string {
-	unshared := func(name string) int {
-		most, front, back := min(len(name), len(typed)), 0, 0
-		for front < most && name[front] == typed[front] {
-			front++
-		}
-		for front+back < most && name[len(name)-1-back] == typed[len(typed)-1-back] {
-			back++
-		}
-		return len(name) + len(typed) - 2*(front+back)
-	}
-	return slices.MinFunc(slices.Sorted(maps.Keys(w.names)), func(a, b string) int { return unshared(a) - unshared(b) })
 }

@@ -1,0 +1,44 @@
+# Which series feeds a source
+
+A source is one metric of one machine, and a sender may have several series for it. Remote write keeps order only within a series, and
+vmagent not even there. The first relay looked for two series within half an interval of each other in the order of arrival. Two shards
+that took turns therefore filled one source with two disks, and a pair of Prometheus servers had 1 sample of 20 stored.
+
+A second series is one of three things, and looks the same at first.
+
+| it is | told by | right |
+|---|---|---|
+| a twin sender's copy | a replica label, or another address | either will do |
+| a successor, after a change of labels | the old series' stale marker | go on |
+| a rival | samples of both from one time | nobody knows which is meant |
+
+| option for rivals | verdict |
+|---|---|
+| keep the first that came | complete, and a figure about a disk that nobody chose |
+| a machine for each series | totals would add up what may be alternatives, and each change of labels would leave a machine unknown for ever |
+| store neither, and say why | chosen. A selector or `sum()` is the remedy |
+
+Twins need no election. A sample from the other twin is taken if it is over half an interval from a stored one. When one twin stops, the
+other's next such sample is at most 1.5 intervals on, so there is no hole. With two real Prometheus servers at 1 s, one killed, the source stayed complete.
+
+Samples of another series wait in the source's memo, which is durable with the spool, until a marker or an overlap decides. The first version of this
+kept one candidate and one former owner (580518d). It passed its tests, but a real vmagent, catching up over four changes of labels, had 28 of 35 samples
+stored. The relay now keeps the recent markers, and any sample fits whose series has ended before the owner's last sample.
+
+Time without a marker counts only while the sender is heard. Otherwise the first shard to return from an outage would win a contest.
+
+## Sums
+
+The series of a scrape share its time but not a request, and nothing says how many there are. A sum of those that have come would be too
+small, and complete. So it waits for every known member, and for 6 s more, since Prometheus sends a batch within 5 s. A failed scrape marks all
+members stale at once. Taking that for their leaving would let the first to return pass for the sum, so such markers excuse nobody.
+
+## Targets that are down
+
+Declaring every relayed metric for every target with `up` 0 would make totals unknown for ever on account of a dead exporter of something
+else. The job says what a target would give. Only a job with no live target is assumed to give everything, which errs towards unknown.
+
+## Replies
+
+The protocol says that a sender drops a request after 400. Telegraf repeats it, and sends nothing newer. Since a refused sample now leaves a hole,
+204 is true, and the reason goes to the relay's log.
