@@ -1,6 +1,6 @@
 # The commands for Slurm and HTCondor
 
-The documented commands had never been run. They were tried as the user `nobody` on Debian's Slurm 22.05.8, with two nodes, a hidden partition
+The documented commands stored wrong counts as complete. They were tried as the user `nobody` on Debian's Slurm 22.05.8, with two nodes, a hidden partition
 and one closed to a group.
 
 | command | result |

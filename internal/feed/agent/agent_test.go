@@ -114,6 +114,15 @@ func (m *machine) snapshot() (rollBack func()) {
 	}
 }
 
+// saveAndForget has two stretches of readings saved, and rolls the spool back to between them.
+func (m *machine) saveAndForget(kept, forgotten string) {
+	m.take(0, kept)
+	rollBack := m.snapshot()
+	m.take(int64(len(kept)), forgotten)
+	m.Drained()
+	rollBack()
+}
+
 func (m *machine) must(err error) {
 	m.t.Helper()
 	if err != nil {
@@ -260,21 +269,13 @@ var stories = map[string]func(*machine){
 		m.expect("12345????1#3456.7?")
 	},
 	"a spool rolled back past nothing but a gap": func(m *machine) {
-		m.take(0, "12")
-		rollBack := m.snapshot()
-		m.take(2, "x")
-		m.Drained()
-		rollBack()
+		m.saveAndForget("12", "x")
 		m.suspended += 3 * period
 		m.take(5, "34")
 		m.expect("12#??34?")
 	},
 	"a spool rolled back with the clock": func(m *machine) {
-		m.take(0, "12")
-		rollBack := m.snapshot()
-		m.take(2, "34")
-		m.Drained()
-		rollBack()
+		m.saveAndForget("12", "34")
 		m.take(2, "88567")
 		m.Drained()
 		m.take(7, "8")
