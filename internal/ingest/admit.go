@@ -212,9 +212,11 @@ func (a *admission) wait(ctx context.Context, cost int64) error {
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	if cost <= smallWrite {
-		cost /= joinedShare
+		cost = (cost + requestCost) / joinedShare
+	} else {
+		cost += requestCost
 	}
-	if a.ticket.wait(ctx, cost+requestCost) != nil {
+	if a.ticket.wait(ctx, cost) != nil {
 		return a.busy()
 	}
 	return nil

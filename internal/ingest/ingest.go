@@ -81,6 +81,7 @@ func New(cfg Config) *Service {
 		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(room, cores*usualWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
 	}
 	for _, l := range []*lane{s.live, s.backlog} {
+		l.joiner.usual = &l.usual
 		l.joiner.send = func(jobs []*job) { s.dispatchJobs(context.Background(), opSave, l, s.inventory.Current, jobs) }
 	}
 	s.pacer = newPacer(cores, s.backlog.gate)

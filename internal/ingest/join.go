@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,8 +15,9 @@ const (
 	joinedShare = 4
 	// aloneUpTo is how many small writes may be on their way before the next ones are joined.
 	aloneUpTo = 4
-	// maxJoinWait is the longest that a write waits for company.
-	maxJoinWait = 10 * time.Millisecond
+	// A write waits for company for at most half the time that origins lately take, within these limits.
+	// So the busier the nodes are, the fewer messages they get.
+	leastJoinWait, mostJoinWait = 10 * time.Millisecond, 60 * time.Millisecond
 	// joinGap without a new write ends the wait: those who wait may be all the writers that there are.
 	joinGap = 3 * time.Millisecond
 )
@@ -24,11 +26,13 @@ const (
 // replicas and syncs. Those then follow time, and not the number of agents.
 //
 // While few writes are on their way, each goes at once. Otherwise they gather until those are done and
-// no more are coming, or for maxJoinWait. Each keeps its own parts, so it has its own batch in the
+// no more are coming, or until the wait is over. Each keeps its own parts, so it has its own batch in the
 // replica, its own verdicts, and its own failure.
 type joiner struct {
 	// send dispatches some jobs, and finishes each.
 	send func([]*job)
+	// usual is the lane's moving average of origins' time to reply.
+	usual *atomic.Int64
 
 	mu        sync.Mutex
 	underWay  int
@@ -76,7 +80,8 @@ func (j *joiner) review() {
 	if len(j.gathering) == 0 {
 		return
 	}
-	wait := time.Until(j.first.Add(maxJoinWait))
+	longest := min(max(time.Duration(j.usual.Load())/2, leastJoinWait), mostJoinWait)
+	wait := time.Until(j.first.Add(longest))
 	if j.underWay == 0 {
 		wait = min(wait, time.Until(j.last.Add(joinGap)))
 	}

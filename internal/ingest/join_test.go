@@ -17,7 +17,9 @@ import (
 
 // timedJoiner has origins that take a fixed time, and counts its dispatches.
 func timedJoiner(takes time.Duration, dispatches *atomic.Int64) *joiner {
-	return &joiner{send: func(jobs []*job) {
+	usual := new(atomic.Int64)
+	usual.Store(int64(takes))
+	return &joiner{usual: usual, send: func(jobs []*job) {
 		dispatches.Add(1)
 		time.Sleep(takes)
 		for _, j := range jobs {
@@ -32,9 +34,9 @@ func TestDispatchesFollowTimeAndNotWriters(t *testing.T) {
 		most                  int64
 	}{
 		{3 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond, 334}, // few on their way: no wait
-		{time.Millisecond, 10 * time.Millisecond, 10*time.Millisecond + maxJoinWait, 110},
-		{100 * time.Microsecond, 10 * time.Millisecond, 10*time.Millisecond + maxJoinWait, 110},
-		{time.Millisecond, time.Minute, time.Minute + maxJoinWait, 110}, // a stuck dispatch holds up no other
+		{time.Millisecond, 10 * time.Millisecond, 10*time.Millisecond + leastJoinWait, 110},
+		{100 * time.Microsecond, 10 * time.Millisecond, 10*time.Millisecond + leastJoinWait, 110},
+		{time.Millisecond, time.Minute, time.Minute + mostJoinWait, 22}, // a stuck dispatch holds up no other
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var dispatches atomic.Int64

@@ -115,7 +115,7 @@ func TestACrowdOfProducersIsServedOrShedAndHoldsUpNobody(t *testing.T) {
 func TestQueuedProducersWaitWithoutDiallingAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const producers = 100
-		dial := slowTLS(t, 200*time.Millisecond) // the last waits 20 s, beyond every timeout
+		dial := slowTLS(t, 130*time.Millisecond) // the last waits 13 s, beyond every timeout
 		var crowd sync.WaitGroup
 		var dials atomic.Int64
 		for range producers {
