@@ -163,7 +163,8 @@ func TestFormat1WithAHorizon(t *testing.T) {
 func TestFormat2(t *testing.T) {
 	t.Parallel()
 	want := client.Machine{
-		Name: "n1", Site: "ayr", Labels: map[string]string{"gpu": "a100"}, Start: new(int64(t0)), End: new(int64(t0 + model.Day)),
+		Name: "n1", Term: 1, Site: "ayr", Labels: map[string]string{"gpu": "a100"},
+		Start: new(int64(t0)), End: new(int64(t0 + model.Day)),
 		Streams: map[string]client.Stream{"jobs": {
 			Period: client.Hour, Hold: 2 * client.Hour, Start: new(int64(t0)), History: new(int64(t0 - model.Day)),
 			Waiting: new(int64(t0 - 2*model.Day)),
