@@ -84,9 +84,7 @@ func (a *actor) excludes(dead *actor) {
 
 func TestVoidVotesAreDroppedOnceAndIgnoredUntilThen(t *testing.T) {
 	s, a, b, c := newStage(t)
-	a.offers(1)
-	c.takes(kindOffer, a)
-	c.sync()
+	c.settles(1, a)
 	a.forgetVotes() // as if withdrawn
 	a.excludes(c)
 	b.excludes(c)
@@ -138,10 +136,7 @@ func TestOperatorCannotVouchForAnOutcastThatOnlyOnePeerHasLetIn(t *testing.T) {
 	a.excludes(c)
 	b.excludes(c)
 	c.begin()
-	for _, p := range []*actor{a, b} {
-		p.takes(kindProbe, c)
-		c.takes(kindProbed, p)
-	}
+	c.probes(a, b)
 	c.sync()
 	b.Close()
 	s.letters, c.trusted = nil, true
@@ -157,10 +152,7 @@ func TestOperatorCannotVouchForAnOutcastThatOnlyOnePeerHasLetIn(t *testing.T) {
 func TestStartCountsNoFenceThatALostDiskRecorded(t *testing.T) {
 	s, a, b, c := newStage(t)
 	probe := func(asker *actor, peers ...*actor) {
-		for _, p := range peers {
-			p.takes(kindProbe, asker)
-			asker.takes(kindProbed, p)
-		}
+		asker.probes(peers...)
 		asker.sync()
 	}
 	c.begin()

@@ -147,11 +147,24 @@ func (a *actor) offers(source model.SourceID) {
 	a.sync()
 }
 
+// settles has a replica settle a fact that a peer is given, which has yet to hear of that.
+func (a *actor) settles(source model.SourceID, from *actor) {
+	from.offers(source)
+	a.takes(kindOffer, from)
+	a.sync()
+}
+
+// probes has a starting replica get its peers' first answers.
+func (a *actor) probes(peers ...*actor) {
+	for _, p := range peers {
+		p.takes(kindProbe, a)
+		a.takes(kindProbed, p)
+	}
+}
+
 // saves has a fact confirmed with one peer's vote.
 func (a *actor) saves(source model.SourceID, with *actor) {
-	a.offers(source)
-	with.takes(kindOffer, a)
-	with.sync()
+	with.settles(source, a)
 	a.takes(kindHave, with)
 	if a.sync(); !a.facts[source] {
 		a.stage.t.Fatal("the fact was not confirmed")
@@ -292,15 +305,10 @@ func TestEveryAnswerToAWantHasTheBytes(t *testing.T) {
 
 func TestStartTakesNoCopyFromAPeerThatIsFencedOutUnawares(t *testing.T) {
 	s, a, b, c := newStage(t)
-	a.offers(1)
-	b.takes(kindOffer, a)
-	b.sync()
+	b.settles(1, a)
 	s.letters = nil
 	c.begin()
-	for _, p := range []*actor{a, b} {
-		p.takes(kindProbe, c)
-		c.takes(kindProbed, p)
-	}
+	c.probes(a, b)
 	c.sync()
 	a.record(a.peers[0], a.state.known[1].out()) // only A knows that B is out
 	a.mode = fencing                             // and it gives no copy

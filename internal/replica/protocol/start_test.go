@@ -45,15 +45,10 @@ func TestTicketIsNotSpokenBeforeItIsDurable(t *testing.T) {
 // ticket again, and A withdraws the fact. The backup must not bring it back.
 func TestBackupFromTheMiddleOfAStartRevivesNoLoser(t *testing.T) {
 	s, a, b, c := newStage(t)
-	a.offers(1)
-	b.takes(kindOffer, a)
-	b.sync()
+	b.settles(1, a)
 	s.letters = nil
 	b.begin()
-	for _, p := range []*actor{a, c} {
-		p.takes(kindProbe, b)
-		b.takes(kindProbed, p)
-	}
+	b.probes(a, c)
 	backup, ticket := records(b.votes()), b.state.ticket
 
 	b.wipe()
@@ -114,12 +109,7 @@ func records(votes []byte) (all [][]byte) {
 // An earlier disk of the new holder may have sent C any ticket that a few restarts reach.
 func TestNewHolderThatHearsOnlyItsWitnessLeaps(t *testing.T) {
 	s, a, b, _ := newStage(t)
-	moved := a.placement
-	moved.Seats[0], moved.Former = Seat{"D", 1}, a.name
-	d := s.addActor("D")
-	for _, r := range []*actor{a, b, d} {
-		r.Place(moved)
-	}
+	d := s.movesFirstSeat(a, b)
 	for range 5 {
 		d.Tick()
 		s.run(1)
@@ -134,17 +124,9 @@ func TestNewHolderThatHearsOnlyItsWitnessLeaps(t *testing.T) {
 // its earlier life can then draw a copy.
 func TestNewHolderThatWaitsTakesNoStartingPeersCopy(t *testing.T) {
 	s, a, b, c := newStage(t)
-	moved := a.placement
-	moved.Seats[0], moved.Former = Seat{"D", 1}, a.name
 	a.Close()
-	d := s.addActor("D")
-	for _, r := range []*actor{b, c, d} {
-		r.Place(moved)
-	}
-	for _, p := range []*actor{b, c} {
-		p.takes(kindProbe, d)
-		d.takes(kindProbed, p)
-	}
+	d := s.movesFirstSeat(b, c)
+	d.probes(b, c)
 	d.sync()
 	b.mode, b.start.copies, b.start.ticketed = joining, new(b.newExchange()), true
 	for range 5 {
@@ -159,24 +141,14 @@ func TestNewHolderThatWaitsTakesNoStartingPeersCopy(t *testing.T) {
 // A settled a fact that B and C have gone on without. D hears of that before it takes over.
 func TestNewHolderLeavesTheFormersVoidVotes(t *testing.T) {
 	s, a, b, c := newStage(t)
-	b.offers(1)
-	a.takes(kindOffer, b)
-	a.sync()
+	a.settles(1, b)
 	b.forgetVotes() // as if withdrawn
 	b.excludes(a)
 	c.excludes(a)
 	s.letters = nil
 
-	moved := a.placement
-	moved.Seats[0], moved.Former = Seat{"D", 1}, a.name
-	d := s.addActor("D")
-	for _, r := range []*actor{a, b, c, d} {
-		r.Place(moved)
-	}
-	for _, p := range []*actor{b, c} {
-		p.takes(kindProbe, d)
-		d.takes(kindProbed, p)
-	}
+	d := s.movesFirstSeat(a, b, c)
+	d.probes(b, c)
 	a.takes(kindTakeOver, d)
 	a.sync()
 	d.takes(kindVotes, a)
@@ -193,10 +165,7 @@ func TestNewHolderLeavesTheFormersVoidVotes(t *testing.T) {
 func TestFenceIsNotAnsweredOnceItsSeatHasMoved(t *testing.T) {
 	s, a, b, c := newStage(t)
 	c.begin()
-	for _, p := range []*actor{a, b} {
-		p.takes(kindProbe, c)
-		c.takes(kindProbed, p)
-	}
+	c.probes(a, b)
 	c.sync()
 	b.takes(kindFence, c)
 	moved := b.placement
@@ -220,4 +189,13 @@ func TestRestoredTicketIsNotSpokenInANewSeat(t *testing.T) {
 	if a.sync(); a.speaks != (ticket{generation: 1}) {
 		t.Errorf("A speaks under %v", a.speaks)
 	}
+}
+
+// movesFirstSeat gives A's seat to D, which it returns, and tells some replicas so.
+func (s *stage) movesFirstSeat(told ...*actor) *actor {
+	d := s.addActor("D")
+	for _, r := range append(told, d) {
+		r.Place(Placement{Seats: [Seats]Seat{{"D", 1}, {"B", 0}, {"C", 0}}, Former: "A"})
+	}
+	return d
 }
