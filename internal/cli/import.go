@@ -101,7 +101,8 @@ func (c *importCmd) report(out io.Writer, s *importer.Summary) {
 		{s.Empty, "rows without a value"},
 		{s.Silences, "silences, which are unknown"},
 		{s.Outlasted, "steps longer than the declared hold, whose rest is unknown"},
-		{s.WithoutHold, "machines without a hold, whose levels are unknown between readings: import all their files again at once"},
+		{s.WithoutHold, "machines without a hold, whose levels are unknown between readings: " +
+			"import all their files again at once"},
 		{s.Repeats, "repeated rows, counted once"},
 		{s.Conflicts, "times with several values, settled by --on-conflict " + c.OnConflict},
 		{s.LeftOut, "rows left out, because they do not fit what the archive holds"},

@@ -43,7 +43,8 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 			return fmt.Errorf("--metric %s: %w", spec, err)
 		}
 		if _, taken := limits[rule.As]; taken {
-			return fmt.Errorf("--metric %s: an earlier --metric has the same name in the archive: give each its own with as=NAME", spec)
+			return fmt.Errorf("--metric %s: an earlier --metric has the same name in the archive: "+
+				"give each its own with as=NAME", spec)
 		}
 		cfg.Rules, limits[rule.As] = append(cfg.Rules, rule), rule.Limits
 	}
@@ -92,7 +93,8 @@ func (c *relayCmd) listen() (_ net.Listener, scheme string, err error) {
 		return nil, "", fmt.Errorf("--listen: %w", err)
 	}
 	if !address.IP.IsLoopback() && (c.SecretFile == "" || c.TLSCert == "") {
-		return nil, "", fmt.Errorf("--listen %s would let other machines write as this site: give --secret-file, --tls-cert and --tls-key, or run the relay beside the sender on 127.0.0.1", c.Listen)
+		return nil, "", fmt.Errorf("--listen %s would let other machines write as this site: "+
+			"give --secret-file, --tls-cert and --tls-key, or run the relay beside the sender on 127.0.0.1", c.Listen)
 	}
 	var certificate *reread.Files[*tls.Certificate]
 	if c.TLSCert != "" {

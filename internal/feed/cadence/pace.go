@@ -141,7 +141,8 @@ func slowerPace(step int64, before, after []int64, usual int64) int64 {
 	}
 	run := silences(before)
 	slices.Reverse(run)
-	return steadyStep(slices.Concat(run, []int64{step}, silences(after)), slowerSteps, 0.3, func(int64) bool { return true })
+	return steadyStep(slices.Concat(run, []int64{step}, silences(after)), slowerSteps, 0.3,
+		func(int64) bool { return true })
 }
 
 // steadyStep returns the median of the first n steps in a row that differ by at most a share and

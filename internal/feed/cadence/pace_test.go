@@ -70,7 +70,8 @@ func TestLossesAreFoundAtAnyPace(t *testing.T) {
 				holes := unknown(slices.Concat(times[:i], times[i+n:]))
 				for _, lost := range times[i : i+n] {
 					if !slices.ContainsFunc(holes, func(h model.Span) bool { return h.From <= lost && lost < h.To }) {
-						t.Errorf("%s: without %d readings from number %d, the one at %d s is in no hole", name, n, i, (lost-times[0])/1000)
+						t.Errorf("%s: without %d readings from number %d, the one at %d s is in no hole", name, n, i,
+							(lost-times[0])/1000)
 					}
 				}
 			}

@@ -73,7 +73,8 @@ func (l *layout) column(flag, name string) (int, error) {
 	case len(found) == 1:
 		return found[0], nil
 	case len(found) > 1:
-		return 0, fmt.Errorf("%s: %d columns are called %q: give a position instead; %s", flag, len(found), name, l.describe())
+		return 0, fmt.Errorf("%s: %d columns are called %q: give a position instead; %s", flag, len(found), name,
+			l.describe())
 	case err == nil && 1 <= position && position <= l.width:
 		return position - 1, nil
 	}

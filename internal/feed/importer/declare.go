@@ -19,48 +19,66 @@ const machinesPerDeclaration = 10_000
 // longestHold is within what the archive allows.
 const longestHold = 365 * model.Day
 
-// lookUp finds what is declared already, and chooses a period for the other sources.
+// lookUp finds what is declared already, and chooses a period for the other sources. A machine with
+// several terms has a source in each.
 func (j *job) lookUp(ctx context.Context) error {
 	listing, err := j.archive.Machines(ctx, fmt.Sprintf("{site=%q}", j.Site))
 	if err != nil && !client.HasCode(err, client.CodeNoMatch) {
 		return err
 	}
-	declared := map[string]*client.Machine{}
+	declared := map[string][]client.Machine{}
 	if listing != nil {
-		for i := range listing.Machines {
-			declared[listing.Machines[i].Name] = &listing.Machines[i]
+		for _, term := range listing.Machines {
+			declared[term.Name] = append(declared[term.Name], term)
 		}
 	}
-	for _, s := range j.sources {
+	for _, s := range slices.Clone(j.sources) {
 		s.period = cmp.Or(int64(j.Resolution), s.finestPeriod())
-		s.start, s.end = model.Forever, model.Forever
-		machine := declared[s.machine]
-		if machine == nil {
-			continue
-		}
-		s.machineKnown = true
-		if stream, ok := machine.Streams[j.Metric]; ok {
-			s.stream, s.period, s.hold = &stream, int64(stream.Period), int64(stream.Hold)
-			s.start = model.Floor(*cmp.Or(stream.History, stream.Start, machine.Start), s.period)
-		}
-		if machine.End != nil {
-			s.end = model.Ceil(*machine.End, s.period)
+		s.start, s.end, s.own = model.Forever, model.Forever, model.Always
+		undeclared := *s
+		for i, term := range declared[s.machine] {
+			if i == 0 {
+				s.adopt(term, j.Metric)
+				continue
+			}
+			next := undeclared
+			next.adopt(term, j.Metric)
+			s.own.To, next.own.From, next.isLaterTerm = next.seam, next.seam, true
+			s, j.sources = &next, append(j.sources, &next)
 		}
 	}
 	return nil
+}
+
+// adopt gives a source what one term of its machine declares.
+func (s *source) adopt(machine client.Machine, metric string) {
+	s.machineKnown, s.term = true, machine.Term
+	stream, ok := machine.Streams[metric]
+	if ok {
+		s.stream, s.period, s.hold = &stream, int64(stream.Period), int64(stream.Hold)
+		s.start = model.Floor(*cmp.Or(stream.History, stream.Start, machine.Start), s.period)
+	}
+	if machine.Since != nil {
+		s.seam = model.Ceil(*machine.Since, s.period)
+	}
+	for _, end := range []*int64{machine.End, stream.End} {
+		if end != nil {
+			s.end = min(s.end, model.Ceil(*end, s.period))
+		}
+	}
 }
 
 // chooseHold gives a hold to a source that has none. One that exists gets it only if the rows cover
 // all that it stores, since a pause elsewhere that outlasted the hold would pass for a machine that
 // was off.
 func (j *job) chooseHold(ctx context.Context, s *source) error {
-	if s.hold != 0 || s.count == 0 {
+	if s.hold != 0 || !s.hasRows {
 		return nil
 	}
 	if s.stream != nil {
 		answer, err := j.archive.Query(ctx, client.Query{
 			Metric: j.Metric, Match: client.MatchMachines(s.machine), Over: "count", Detail: client.DetailSummary,
-			From: j.horizon, To: time.Now().Add(futureSlack).UnixMilli(),
+			From: max(j.horizon, s.seam), To: min(time.Now().Add(futureSlack).UnixMilli(), s.end),
 		})
 		if err != nil {
 			return fmt.Errorf("counting what the archive holds of %s: %w", s.machine, err)
@@ -92,16 +110,16 @@ func (j *job) declare(ctx context.Context) error {
 	var machines []client.Machine
 	backdate := false
 	for _, s := range j.sources {
-		if s.count == 0 {
+		if !s.hasRows {
 			continue
 		}
-		machine := client.Machine{Name: s.machine, Site: j.Site}
+		machine := client.Machine{Name: s.machine, Term: s.term, Site: j.Site}
 		stream := client.Stream{Period: client.Duration(s.period), Min: j.Min, Max: j.Max}
 		if s.stream == nil || s.hold != int64(s.stream.Hold) {
 			stream.Hold, backdate = client.Duration(s.hold), true
 		}
-		if s.begins() < s.start {
-			s.start, backdate = model.Floor(s.begins(), s.period), true
+		if begins := max(s.begins(), s.seam); begins < s.start {
+			s.start, backdate = model.Floor(begins, s.period), true
 			if s.stream != nil {
 				stream.History = &s.start
 			} else {

@@ -56,7 +56,9 @@ func (f folds) resolve(to *sorter, zone *time.Location) error {
 				}
 			}
 			if s.rises && s.falls || turns != 1 {
-				return fmt.Errorf("line %d: the time %s is ambiguous: clocks in %s showed it twice, and the order of the rows does not tell which is meant: add the offset from UTC to the times of that hour",
+				return fmt.Errorf("line %d: the time %s is ambiguous: "+
+					"clocks in %s showed it twice, and the order of the rows does not tell which is meant: "+
+					"add the offset from UTC to the times of that hour",
 					first.origin.line(), time.UnixMilli(first.time).In(zone).Format(time.DateTime), zone)
 			}
 			for i, r := range s.rows[:end] {

@@ -87,7 +87,8 @@ Average:  all   1.50  98.50
 `, Options{}},
 		"one metric of another name": {"time,metric,value\n1706711400,cpu,1\n1706711700,cpu,2\n", Options{}},
 	} {
-		if got, err := readText(t, c.content, c.options); err != nil || got != "m 2024-01-31T14:30:00Z 1; m 2024-01-31T14:35:00Z 2" {
+		if got, err := readText(t, c.content, c.options); err != nil ||
+			got != "m 2024-01-31T14:30:00Z 1; m 2024-01-31T14:35:00Z 2" {
 			t.Errorf("%s: got %q, %v", name, got, err)
 		}
 	}

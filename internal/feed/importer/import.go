@@ -164,22 +164,24 @@ func (j *job) stage(ctx context.Context, name string, visit func(context.Context
 func (j *job) summary(skipped Skipped) *Summary {
 	sum := &Summary{From: client.MaxTime, Skipped: skipped, Intervals: map[client.Duration]int{}}
 	for _, s := range j.sources {
-		sum.Expired += s.expired
-		if s.count == 0 {
+		sum.Saved += s.saved
+		sum.Known += s.known
+		sum.LeftOut += s.misfits.count + s.crowdedOut
+		sum.Silences += s.silences
+		sum.Outlasted += s.outlasted
+		if s.hasRows && s.hold == 0 {
+			sum.WithoutHold++
+		}
+		if s.isLaterTerm { // the rest is counted for the machine
+			continue
+		}
+		if sum.Expired += s.expired; s.count == 0 {
 			continue
 		}
 		sum.Machines++
 		sum.From, sum.To = min(sum.From, s.first), max(sum.To, s.last)
 		sum.Intervals[client.Duration(s.interval)]++
-		sum.Saved += s.saved
-		sum.Known += s.known
-		sum.LeftOut += s.misfits.count + s.crowdedOut
 		sum.Empty += s.empty
-		sum.Silences += s.silences
-		sum.Outlasted += s.outlasted
-		if s.hold == 0 {
-			sum.WithoutHold++
-		}
 		sum.Repeats += s.repeats
 		sum.Conflicts += s.conflicts.count
 		sum.BeyondLimits += s.beyondLimits

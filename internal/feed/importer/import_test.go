@@ -110,7 +110,8 @@ var stories = map[string]func(*history){
 		lines := rows(6, "56e7") + rows(0, "12e3") + rows(0, "12")
 		first, before := h.load(lines), h.held(0, begin+model.Day)
 		second := h.load(lines)
-		if first.Repeats != 2 || second.Saved != 0 || second.Known != 6 || !reflect.DeepEqual(before, h.held(0, begin+model.Day)) {
+		if first.Repeats != 2 || second.Saved != 0 || second.Known != 6 ||
+			!reflect.DeepEqual(before, h.held(0, begin+model.Day)) {
 			h.t.Errorf("got %+v, then %+v", first, second)
 		}
 		h.expect("12?3??56?7?", 1+2+1+300)
@@ -215,6 +216,19 @@ var stories = map[string]func(*history){
 			h.t.Errorf("got %+v and %+v", s, h.stream())
 		}
 	},
+	"the level is exact between rows, and unknown for the silent time": func(h *history) {
+		h.options.Min, h.options.Max = new(client.Float(0)), new(client.Float(10))
+		h.load(rows(0, "2222  4444"))
+		answer, err := h.archive.Query(h.t.Context(), client.Query{
+			Metric: "load", Match: client.MatchMachines(h.t.Name()), From: begin, To: begin + 10*interval, Step: 2 * interval,
+		})
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		if got := fmt.Sprint(answer.Series[0].Lower, answer.Series[0].Upper); got != "[2 2 0 4 4] [2 2 10 4 4]" {
+			h.t.Errorf("got the bounds %s", got)
+		}
+	},
 	"one row needs a period": func(h *history) {
 		h.refuse(rows(0, "1"), "--period")
 		h.options.Interval = interval
@@ -272,7 +286,12 @@ func steady(from, step, n int64) (lines string) {
 
 func (h *history) declareWithoutHold() {
 	_, err := h.archive.Declare(h.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
-		{Name: h.t.Name(), Site: "ayr", Start: new(int64(begin)), Streams: map[string]client.Stream{"load": {Period: interval / 2}}},
+		{
+			Name:    h.t.Name(),
+			Site:    "ayr",
+			Start:   new(int64(begin)),
+			Streams: map[string]client.Stream{"load": {Period: interval / 2}},
+		},
 	}})
 	if err != nil {
 		h.t.Fatal(err)
@@ -346,12 +365,14 @@ func TestBehindAProxyThatLimitsRequests(t *testing.T) {
 
 func TestRowsBeyondRetention(t *testing.T) {
 	archive := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 10 * 24 * time.Hour }).Client()
-	waittest.Eventually(t, "a horizon", func() bool { c, err := archive.Cluster(t.Context()); return err == nil && c.Horizon > 0 })
+	waittest.Eventually(t, "a horizon",
+		func() bool { c, err := archive.Cluster(t.Context()); return err == nil && c.Horizon > 0 })
 	h := &history{t: t, archive: archive}
 	if _, err := h.try(rows(0, "123")); err == nil || !strings.Contains(err.Error(), "--retention") {
 		t.Errorf("got %v", err)
 	}
-	if s := h.load(rows(0, "123") + rows((time.Now().UnixMilli()-begin)/interval-10, "45")); s.Expired != 3 || s.Saved != 2 {
+	if s := h.load(rows(0, "123") + rows((time.Now().UnixMilli()-begin)/interval-10, "45")); s.Expired != 3 ||
+		s.Saved != 2 {
 		t.Errorf("got %+v", s)
 	}
 }

@@ -219,7 +219,8 @@ func sniff(top string, o *Options) (*layout, error) {
 func sniffTable(top string, o *Options) (*layout, error) {
 	separator, lines := findSeparator(top)
 	if lines == nil {
-		return nil, errors.New("found no rows with a time and a value: columns must be separated by commas, semicolons, tabs, bars or spaces")
+		return nil, errors.New("found no rows with a time and a value: " +
+			"columns must be separated by commas, semicolons, tabs, bars or spaces")
 	}
 	l := &layout{separator: separator, date: o.Date}
 	first := slices.IndexFunc(lines, line.isRow)

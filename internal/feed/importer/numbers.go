@@ -23,7 +23,8 @@ var (
 		"": true, "-": true, "--": true, "–": true, "—": true, "?": true, `\n`: true,
 		"na": true, "n/a": true, "#n/a": true, "nan": true, "-nan": true, "+nan": true, "null": true, "nil": true, "none": true,
 	}
-	numberSpelling = strings.NewReplacer("−", "-", " ", "_", "\u00a0", "_", "\u202f", "_", "\u2009", "_", "'", "_", "’", "_")
+	numberSpelling = strings.NewReplacer("−", "-", " ", "_", "\u00a0", "_", "\u202f", "_", "\u2009", "_", "'", "_", "’",
+		"_")
 	// These match a number whose decimal sign is a point, and one whose sign is a comma.
 	pointNumber = regexp.MustCompile(`^[-+]?(\d*|[1-9]\d{0,2}([,_]\d{3})+|[1-9]\d?(,\d\d)+,\d{3})(\.\d*)?([eE][-+]?\d+)?$`)
 	commaNumber = regexp.MustCompile(`^[-+]?(\d*|[1-9]\d{0,2}([._]\d{3})+)(,\d*)?([eE][-+]?\d+)?$`)
@@ -51,7 +52,10 @@ func (n *numberReader) read(cell string) (float64, error) {
 	point, comma := pointNumber.MatchString(text), commaNumber.MatchString(text)
 	switch {
 	case point && comma && n.decimal == 0 && strings.ContainsAny(text, ".,"):
-		return 0, fmt.Errorf("value %.40q %w: its sign may set off decimals or thousands, and no other value in the file tells: give --decimal point or --decimal comma", cell, errUndecided)
+		return 0, fmt.Errorf("value %.40q %w: "+
+			"its sign may set off decimals or thousands, and no other value in the file tells: "+
+			"give --decimal point or --decimal comma",
+			cell, errUndecided)
 	case point && n.decimal != ',':
 		text = fromPoint.Replace(text)
 		if !comma {
@@ -60,13 +64,17 @@ func (n *numberReader) read(cell string) (float64, error) {
 	case comma && n.decimal != '.':
 		text, n.decimal = fromComma.Replace(text), ','
 	case point || comma:
-		return 0, fmt.Errorf("value %.40q does not fit the decimal sign %q of the other values or of --decimal: spell all values one way", cell, n.decimal)
+		return 0, fmt.Errorf("value %.40q does not fit the decimal sign %q of the other values or of --decimal: "+
+			"spell all values one way",
+			cell, n.decimal)
 	default:
 		text = ""
 	}
 	v, err := strconv.ParseFloat(text, 64)
 	if err != nil {
-		return 0, fmt.Errorf("value %.40q is not a finite number: correct it, empty it to leave a gap, or choose another --value-column", cell)
+		return 0, fmt.Errorf("value %.40q is not a finite number: "+
+			"correct it, empty it to leave a gap, or choose another --value-column",
+			cell)
 	}
 	return v, nil
 }

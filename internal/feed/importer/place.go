@@ -86,7 +86,8 @@ func (p *placer) compare(r row) {
 	case p.times[i] == r.time && p.values[i] == r.value:
 		s.known++
 	default:
-		p.misfit(s, r, func() string { return fmt.Sprintf("the archive holds %v at %s", p.values[i], formatTime(p.times[i])) })
+		p.misfit(s, r,
+			func() string { return fmt.Sprintf("the archive holds %v at %s", p.values[i], formatTime(p.times[i])) })
 	}
 }
 
@@ -103,7 +104,8 @@ func (p *placer) fillGap(gap client.Gap, rows []row) {
 	for _, r := range rows {
 		if !r.empty() {
 			p.misfit(p.source, r, func() string {
-				return fmt.Sprintf("it lies in a gap of %d readings, for which there are %d rows, so its number is not known", size, len(rows))
+				return fmt.Sprintf("it lies in a gap of %d readings, for which there are %d rows, so its number is not known", size,
+					len(rows))
 			})
 		}
 	}
@@ -141,7 +143,8 @@ func (p *placer) number(epoch, seq int64, rows []row) {
 }
 
 func (p *placer) mark(epoch, seq, through int64) {
-	p.facts.Marks = append(p.facts.Marks, client.Mark{Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq, Through: through})
+	p.facts.Marks = append(p.facts.Marks,
+		client.Mark{Machine: p.source.machine, Metric: p.Metric, Epoch: epoch, Seq: seq, Through: through})
 }
 
 // misfit notes a row that the archive cannot take.

@@ -116,7 +116,8 @@ func (f *fileReader) add(c cells) (err error) {
 		return err
 	}
 	if when.at <= 0 || when.at > f.latest {
-		return fmt.Errorf("time %.40q is %s, which is not between 1970 and now: check --time-column and --timezone", c.time, formatTime(when.at))
+		return fmt.Errorf("time %.40q is %s, which is not between 1970 and now: check --time-column and --timezone", c.time,
+			formatTime(when.at))
 	}
 	r := row{time: when.at, origin: newOrigin(f.index, c.line)}
 	if r.value, err = f.numbers.read(c.value); err != nil {
@@ -201,7 +202,8 @@ func (f *fileReader) chooseMetric(ctx context.Context) (string, error) {
 		return names[0], nil
 	}
 	column := f.table.header[f.table.metric]
-	return "", fmt.Errorf("the column %q names the metrics %q, and not %q: choose one with --where %s=NAME", column, names, f.Metric, column)
+	return "", fmt.Errorf("the column %q names the metrics %q, and not %q: choose one with --where %s=NAME", column, names,
+		f.Metric, column)
 }
 
 // lookAhead reads the file a second time, for dates and numbers that settle what a row leaves

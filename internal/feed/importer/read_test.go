@@ -30,7 +30,9 @@ func tempFile(t testing.TB, content string) string {
 // readText returns the rows of a file, as "machine time value" with semicolons between.
 func readText(t testing.TB, content string, o Options) (string, error) {
 	t.Helper()
-	o.Files, o.Metric, o.Machine, o.Progress, o.Zone = []string{tempFile(t, content)}, "load", "m", noProgress, cmp.Or(o.Zone, time.UTC)
+	o.Files, o.Metric, o.Machine, o.Progress, o.Zone = []string{
+		tempFile(t, content),
+	}, "load", "m", noProgress, cmp.Or(o.Zone, time.UTC)
 	rows := newSorter(rowsInMemory)
 	defer rows.close()
 	if _, err := readFiles(t.Context(), &o, rows); err != nil {
@@ -124,7 +126,8 @@ func TestSpellingsOfTimes(t *testing.T) {
 
 func TestSpellingsOfNumbers(t *testing.T) {
 	for _, text := range []string{"-1234.5", "-1,234.5", "-1.234,5", "-1 234,5", "-1\u00a0234,5", "-1'234.5", "−1234.5", "-1.2345E3", "(1,234.50)", "-1234.5 %"} {
-		if got, err := readText(t, "time;value\n1706711400;"+text+"\n", Options{}); err != nil || got != "m 2024-01-31T14:30:00Z -1234.5" {
+		if got, err := readText(t, "time;value\n1706711400;"+text+"\n", Options{}); err != nil ||
+			got != "m 2024-01-31T14:30:00Z -1234.5" {
 			t.Errorf("%s: got %q, %v", text, got, err)
 		}
 	}

@@ -85,12 +85,19 @@ func (t *table) timeIn(record []string) string {
 
 // pick takes the cells of a row out of a record.
 func (t *table) pick(record []string, number int) (cells, error) {
-	c := cells{line: number, time: t.timeIn(record), date: t.date, value: cell(record, t.value), metric: cell(record, t.metric)}
+	c := cells{
+		line:   number,
+		time:   t.timeIn(record),
+		date:   t.date,
+		value:  cell(record, t.value),
+		metric: cell(record, t.metric),
+	}
 	if heading := cell(t.header, t.times[0]); heading != t.checkedHeading {
 		t.checkedHeading, t.zoneInHeader = heading, zoneIn(heading)
 	}
 	if t.zoneInHeader != "" && t.Zone == time.UTC && endsInClock.MatchString(c.time) && !offsetEnd.MatchString(c.time) {
-		return c, fmt.Errorf("the header names the zone of the times as %s: give the place with --timezone, such as Europe/Berlin",
+		return c, fmt.Errorf("the header names the zone of the times as %s: "+
+			"give the place with --timezone, such as Europe/Berlin",
 			t.zoneInHeader)
 	}
 	c.machine = t.Machine
@@ -98,7 +105,8 @@ func (t *table) pick(record []string, number int) (cells, error) {
 		part := cell(record, i)
 		switch {
 		case part == "":
-			return c, fmt.Errorf("line %d: machine is empty in column %d: fill it in, or choose another --machine-column", number, i+1)
+			return c, fmt.Errorf("line %d: machine is empty in column %d: fill it in, or choose another --machine-column",
+				number, i+1)
 		case k == 0:
 			c.machine = part
 		default:
@@ -219,7 +227,8 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 	case len(record) < t.width && unended && t.ShortRows != Keep:
 		return false, nil // the file was copied while it was being written
 	case len(record) < t.width && (t.value <= last || t.separator == ' ' && t.width > len(t.times)+1):
-		doubt = fmt.Sprintf("has %d cells where %d are expected, so it may be cut off, or its cells out of place", len(record), t.width)
+		doubt = fmt.Sprintf("has %d cells where %d are expected, so it may be cut off, or its cells out of place",
+			len(record), t.width)
 	case unended && t.rowsSeen >= 3 && text != "" && len(text) < t.shortestEnd && !t.isFree(last):
 		doubt = fmt.Sprintf("has no line end, and %q is shorter than that cell of any other row, so it may be cut off", text)
 	}
@@ -229,6 +238,7 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 	if doubt == "" || t.ShortRows == Keep || t.ShortRows == Skip {
 		return doubt == "" || t.ShortRows == Keep, nil
 	}
-	return false, fmt.Errorf("line %d %s: give --short-rows skip to leave such rows out, or --short-rows keep to take them as they are",
+	return false, fmt.Errorf("line %d %s: give --short-rows skip to leave such rows out, or --short-rows keep to take "+
+		"them as they are",
 		number, doubt)
 }

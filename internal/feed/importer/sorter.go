@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -73,6 +74,7 @@ type series struct {
 	machine string
 	held    []row
 	pieces  []piece
+	sort    sync.Once
 }
 
 type piece struct{ offset, size int64 }
@@ -144,10 +146,10 @@ func (s *sorter) spill() (err error) {
 	return out.Flush()
 }
 
-// each visits a machine's rows by time, and rows of one time in the order of the input. It may be
-// called for different machines at once.
+// each visits a machine's rows by time, and rows of one time in the order of the input. No row may be
+// added afterwards. It is safe for concurrent use.
 func (s *sorter) each(of *series, visit func(row) error) error {
-	slices.SortFunc(of.held, compareRows)
+	of.sort.Do(func() { slices.SortFunc(of.held, compareRows) })
 	var heads []*head // sorted by their next row
 	insert := func(h *head) error {
 		more, err := h.advance()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // source is one machine's part in an import.
@@ -29,6 +30,13 @@ type source struct {
 	period, hold int64
 	start, end   int64
 
+	// term is zero for a machine that is not declared. Its stream takes readings from seam on, and own
+	// is the time of the rows that no other source of the machine deals with.
+	term        int
+	seam        int64
+	own         model.Span
+	isLaterTerm bool
+
 	// These are filled in as rows are placed.
 	saved, known, silences int64
 	misfits                complaints
@@ -38,6 +46,8 @@ type source struct {
 	holdNeeded int64
 	// outlasted counts the steps that are no silence, but longer than the declared hold.
 	outlasted int64
+	// hasRows is set if any row lies in the term.
+	hasRows bool
 	// nothingNew is set if the archive already holds all that the rows say.
 	nothingNew bool
 }
@@ -144,7 +154,8 @@ func (j *job) survey(ctx context.Context) error {
 	}
 	switch {
 	case kept == 0:
-		return fmt.Errorf("every row is older than %s, the oldest day that the archive keeps: to load them, run it with a longer --retention, or with --retention forever",
+		return fmt.Errorf("every row is older than %s, the oldest day that the archive keeps: "+
+			"to load them, run it with a longer --retention, or with --retention forever",
 			formatTime(j.horizon))
 	case len(pooled) == 0 && blank == kept:
 		return errors.New("no row has a value: check --value-column")

@@ -61,7 +61,8 @@ func spellings() (dates, clocks []spelling) {
 		dates = append(dates, spelling{layout: layout})
 	}
 	for _, layout := range []string{"2/1/2006", "2-1-2006", "2/1/06", "2-1-06"} {
-		dates = append(dates, spelling{layout: layout, order: dayFirst}, spelling{layout: "1" + layout[1:2] + "2" + layout[3:], order: monthFirst})
+		dates = append(dates, spelling{layout: layout, order: dayFirst},
+			spelling{layout: "1" + layout[1:2] + "2" + layout[3:], order: monthFirst})
 	}
 	dates = append(dates, spelling{layout: "2.1.06", order: dayFirst})
 	for _, layout := range []string{"06/1/2", "06-1-2", "06.1.2"} {
@@ -84,7 +85,8 @@ var (
 	unixDate  = regexp.MustCompile(`^([A-Z]{3} \d\d?) (\d\d:\S+(?: \S+)?) (\d{4})$`)
 	zoneName  = regexp.MustCompile(` \(?([A-Z]{3,5})\)?$`)
 	offsetEnd = regexp.MustCompile(`:\d\d(\.\d+)? ?[-+]\d\d:?\d\d$`)
-	filler    = strings.NewReplacer(", ", " ", " AT ", " ", "A.M.", "AM", "P.M.", "PM", "UTC+", "+", "UTC-", "-", "GMT+", "+", "GMT-", "-")
+	filler    = strings.NewReplacer(", ", " ", " AT ", " ", "A.M.", "AM", "P.M.", "PM",
+		"UTC+", "+", "UTC-", "-", "GMT+", "+", "GMT-", "-")
 )
 
 // timeReader reads the times of one file, whose dates all have the same order.
@@ -113,7 +115,8 @@ func isUnixTime(cell string) bool {
 
 func (r *timeReader) read(cell string) (instant, error) {
 	cell = strings.TrimSuffix(cell, ":") // as rrdtool writes it
-	if whole, fraction, _ := strings.Cut(strings.Replace(cell, ",", ".", 1), "."); allDigits(whole) && allDigits(fraction) {
+	whole, fraction, _ := strings.Cut(strings.Replace(cell, ",", ".", 1), ".")
+	if allDigits(whole) && allDigits(fraction) {
 		if n, err := strconv.ParseInt(whole, 10, 64); err == nil {
 			return r.fromNumber(whole, n, fraction)
 		}
@@ -190,11 +193,15 @@ func (r *timeReader) recognise(cell, text string) (found spelling, t time.Time, 
 	}
 	switch {
 	case readable == 0:
-		return found, t, fmt.Errorf("%.40q is not a date and time that is understood: write it like 2024-01-31 14:30:00 or as Unix time, or choose another --time-column", cell)
+		return found, t, fmt.Errorf("%.40q is not a date and time that is understood: "+
+			"write it like 2024-01-31 14:30:00 or as Unix time, or choose another --time-column",
+			cell)
 	case possible == 0 && readable&^r.excluded != 0:
 		return found, t, fmt.Errorf("date %.40q is not between 1970 and now: check --time-column", cell)
 	case possible == 0:
-		return found, t, fmt.Errorf("date %.40q does not fit the order %s of the other dates or of --date-order: spell all dates one way", cell, anyOrder&^r.excluded)
+		return found, t, fmt.Errorf("date %.40q does not fit the order %s of the other dates or of --date-order: "+
+			"spell all dates one way",
+			cell, anyOrder&^r.excluded)
 	}
 	if r.excluded = anyOrder &^ possible; agree {
 		return found, t, nil
@@ -203,7 +210,9 @@ func (r *timeReader) recognise(cell, text string) (found spelling, t time.Time, 
 	if possible&yearFirst != 0 {
 		first = "the year or another part"
 	}
-	return found, t, fmt.Errorf("date %.40q %w: %s may come first, and no other date in the file tells: give --date-order %s", cell, errUndecided, first, possible)
+	return found, t, fmt.Errorf("date %.40q %w: %s may come first, and no other date in the file tells: "+
+		"give --date-order %s",
+		cell, errUndecided, first, possible)
 }
 
 // parseAs reads a time whose date has a given spelling.
@@ -229,7 +238,8 @@ func beginsWith(text, layout string) bool {
 
 // fromNumber reads a time that is all digits. Its size tells its unit, for the years 1973 to 5138.
 func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instant, error) {
-	if size := len(digits); slices.Contains([]int{8, 12, 14}, size) && fraction == "" && (digits[:2] == "19" || digits[:2] == "20") {
+	if size := len(digits); slices.Contains([]int{8, 12, 14}, size) && fraction == "" &&
+		(digits[:2] == "19" || digits[:2] == "20") {
 		if t, err := time.Parse("20060102150405"[:size], digits); err == nil {
 			return r.locate(digits, t, false, "")
 		}
@@ -237,13 +247,16 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 	// As Unix milliseconds, twelve digits would be before 2002.
 	if t, err := time.Parse("060102150405", digits); err == nil && fraction == "" {
 		if r.excluded != anyOrder&^yearFirst {
-			return instant{}, fmt.Errorf("time %s %w: it may begin with a year of two digits: if so, give --date-order ymd", digits, errUndecided)
+			return instant{}, fmt.Errorf("time %s %w: it may begin with a year of two digits: if so, give --date-order ymd",
+				digits, errUndecided)
 		}
 		return r.locate(digits, t, false, "")
 	}
 	switch {
 	case n < 1e8:
-		return instant{}, fmt.Errorf("time %s is too small to be Unix time: it may count a spreadsheet's days, or seconds from an unknown start: write dates, or choose another --time-column", digits)
+		return instant{}, fmt.Errorf("time %s is too small to be Unix time: "+
+			"it may count a spreadsheet's days, or seconds from an unknown start: write dates, or choose another --time-column",
+			digits)
 	case n < 1e11:
 		ms, _ := strconv.Atoi((fraction + "000")[:3])
 		return instant{at: n*1000 + int64(ms)}, nil
@@ -276,9 +289,12 @@ func (r *timeReader) locate(cell string, t time.Time, zoned bool, name string) (
 	}
 	switch {
 	case len(found) == 0 && name != "":
-		return instant{}, fmt.Errorf("time %.40q names its zone as %s, and such names mean different zones in different countries: give the place with --timezone, such as America/New_York", cell, name)
+		return instant{}, fmt.Errorf("time %.40q names its zone as %s, and such names mean different zones in different "+
+			"countries: give the place with --timezone, such as America/New_York",
+			cell, name)
 	case len(found) == 0:
-		return instant{}, fmt.Errorf("clocks in %s skipped the time %.40q when they were put forward: check --timezone", r.zone, cell)
+		return instant{}, fmt.Errorf("clocks in %s skipped the time %.40q when they were put forward: check --timezone",
+			r.zone, cell)
 	case len(found) == 1:
 		return instant{at: found[0]}, nil
 	case found[0] != found[1]:

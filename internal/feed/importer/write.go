@@ -35,7 +35,7 @@ func (j *job) check(ctx context.Context) error {
 				}
 			}
 			// The declaration will turn all that lies before the start into a tail.
-			view.Tails = append([]client.Tail{{To: min(s.start, s.end)}}, view.Tails...)
+			view.Tails = append([]client.Tail{{From: s.seam, To: min(s.start, s.end)}}, view.Tails...)
 			if facts := j.placeChunk(s, c, view); len(facts.Runs)+len(facts.Marks) > 0 {
 				s.nothingNew = false
 			}
@@ -50,7 +50,8 @@ func (j *job) check(ctx context.Context) error {
 		return err
 	}
 	return j.complain(func(s *source) *complaints { return &s.misfits }, "rows do not fit what the archive holds",
-		"what is saved never changes: load these under another machine or metric, or leave them out with --on-conflict first or skip")
+		"what is saved never changes: "+
+			"load these under another machine or metric, or leave them out with --on-conflict first or skip")
 }
 
 // write places every row again, and sends the facts.
@@ -64,7 +65,7 @@ func (j *job) write(ctx context.Context) error {
 			}
 			s.saved, s.known, s.silences, s.outlasted, s.crowdedOut, s.misfits = 0, 0, 0, 0, 0, complaints{}
 			err := j.chunks(ctx, s, advance, func(c *chunk) error {
-				view := &client.SourceReadings{Report: client.Report{Tails: []client.Tail{{From: s.start}}}}
+				view := &client.SourceReadings{Report: client.Report{Tails: []client.Tail{{From: max(s.start, s.seam)}}}}
 				if s.stream != nil || c.from > 0 {
 					err := out.flush(ctx)
 					if err == nil {
@@ -97,10 +98,13 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 	var last row
 	_, err := j.distinct(ctx, s, advance, func(r row) error {
 		switch {
-		case r.blank() && r.time >= s.end:
+		case r.time < s.own.From, r.time >= s.own.To, r.blank() && (r.time < s.seam || r.time >= s.end):
+			return nil
+		case r.time < s.seam:
+			j.misfit(s, r, func() string { return "the machine came to this site at " + formatTime(s.seam) })
 			return nil
 		case r.time >= s.end:
-			j.misfit(s, r, func() string { return "the machine was retired at " + formatTime(s.end) })
+			j.misfit(s, r, func() string { return "the machine or its stream was retired at " + formatTime(s.end) })
 			return nil
 		case !r.blank() && last.time != 0 && r.time/s.period == last.time/s.period:
 			j.misfit(s, r, func() string {
@@ -112,7 +116,7 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 		case !r.blank():
 			last = r
 		}
-		c.rows = append(c.rows, r)
+		c.rows, s.hasRows = append(c.rows, r), true
 		// A chunk ends before a reading, so that no step or slot is shared between two.
 		if c.to = len(c.rows) - cadence.Context; c.to < chunkRows || c.rows[c.to].blank() {
 			return nil
@@ -137,10 +141,12 @@ func (j *job) fetch(ctx context.Context, s *source, c *chunk) (*client.SourceRea
 	if err != nil {
 		return nil, fmt.Errorf("reading what the archive holds of %s: %w", s.machine, err)
 	}
-	if len(held.Sources) != 1 {
-		return nil, fmt.Errorf("the archive answered with %d sources for machine %s", len(held.Sources), s.machine)
+	for i := range held.Sources {
+		if max(held.Sources[i].Term, 1) == max(s.term, 1) {
+			return &held.Sources[i], nil
+		}
 	}
-	return &held.Sources[0], nil
+	return nil, fmt.Errorf("the archive's answer lacks term %d of machine %s", max(s.term, 1), s.machine)
 }
 
 // sender gathers facts into writes of a good size.

@@ -44,7 +44,8 @@ func (f *feed) choose() {
 		f.drop(&f.strays)
 	}
 	// A marker is of no use once the stretches around it are forgotten.
-	f.markers = slices.DeleteFunc(f.markers, func(m sample) bool { return f.now-int64(m.value) > stretchLife.Milliseconds() })
+	f.markers = slices.DeleteFunc(f.markers,
+		func(m sample) bool { return f.now-int64(m.value) > stretchLife.Milliseconds() })
 	for i, s := range f.samples {
 		if s.isStale() {
 			f.noteMarker(s)
@@ -78,7 +79,8 @@ func (f *feed) offer(s sample, later []sample) {
 	}
 	switch {
 	// One request comes from one sender, so a label that it varies within a scrape is no replica's.
-	case next.time == s.time && (next.series != s.series || next.replica != s.replica && next.value != s.value), f.overlaps(s):
+	case next.time == s.time && (next.series != s.series || next.replica != s.replica && next.value != s.value),
+		f.overlaps(s):
 		f.drop(&f.held)
 		f.drop(&f.strays)
 		f.owner, f.contested = 0, true
@@ -128,7 +130,8 @@ func (f *feed) noteMarker(marker sample) {
 
 // hasEnded tells whether a series has a stale marker after one time, and no later than another.
 func (f *feed) hasEnded(series, after, by int64) bool {
-	return slices.ContainsFunc(f.markers, func(m sample) bool { return m.series == series && after < m.time && m.time <= by })
+	return slices.ContainsFunc(f.markers,
+		func(m sample) bool { return m.series == series && after < m.time && m.time <= by })
 }
 
 // ownerHasEnded tells whether the owner was gone by a time. Prometheus dates a marker up to three

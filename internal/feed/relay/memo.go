@@ -67,7 +67,8 @@ func loadMemo(source *spool.Source) (m memo) {
 		c.ints(&labels, &unbroken, &contested, &m.pace.Last, &m.pace.Repeats, &m.pace.Steady)
 		m.period, m.newest = int64(source.Period), first
 		m.stretches = []stretch{{
-			first: min(source.Epoch, first), last: first, epoch: source.Epoch, seq: source.Seq, next: source.Next, torn: unbroken == 0,
+			first: min(source.Epoch,
+				first), last: first, epoch: source.Epoch, seq: source.Seq, next: source.Next, torn: unbroken == 0,
 		}}
 	}
 	if c.failed {

@@ -172,9 +172,15 @@ func (f *feed) put(s sample, crowded bool) {
 	}
 	step := f.follow(s)
 	// One sample of several in a slot would pass for all of them, so such slots stay unknown.
-	if crowded || 10*min(step, f.interval) < 9*f.period || left != nil && slot < left.next || right != nil && slot >= f.slot(right.first) {
-		f.lose(s, "%s of %s has several samples in a slot of %v, its declared period: --interval must be the scrape interval, "+
-			"and a pair of senders needs a --replica-label", f.source.Period)
+	tooFast := min(step, f.interval) < f.period*9/10
+	slotTaken := left != nil && slot < left.next || right != nil && slot >= f.slot(right.first)
+	if crowded || tooFast || slotTaken {
+		f.lose(
+			s,
+			"%s of %s has several samples in a slot of %v, its declared period: --interval must be the scrape interval, "+
+				"and a pair of senders needs a --replica-label",
+			f.source.Period,
+		)
 		return
 	}
 	if left != nil && left.torn && slot == left.next {

@@ -81,11 +81,19 @@ func New(cfg Config) *Relay {
 		Name: "lacuna_relay_samples_total", Help: "Samples received, by what became of them.",
 	}, []string{"outcome"})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(r.outcomes,
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "lacuna_spool_bytes", Help: "Bytes of readings that wait to be saved."},
+	registry.MustRegister(
+		r.outcomes,
+		prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "lacuna_spool_bytes", Help: "Bytes of readings that wait to be saved."},
 			func() float64 { waiting, _ := cfg.Spool.Status(); return float64(waiting) }),
-		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "lacuna_spool_dropped_total", Help: "Readings that left the spool without being saved."},
-			func() float64 { _, dropped := cfg.Spool.Status(); return float64(dropped) }))
+		prometheus.NewCounterFunc(
+			prometheus.CounterOpts{
+				Name: "lacuna_spool_dropped_total",
+				Help: "Readings that left the spool without being saved.",
+			},
+			func() float64 { _, dropped := cfg.Spool.Status(); return float64(dropped) },
+		),
+	)
 	for i := range r.Rules {
 		rule := &r.Rules[i]
 		r.rulesByName[rule.Name], r.watch.unmatched[rule] = append(r.rulesByName[rule.Name], rule), true

@@ -91,7 +91,11 @@ func config(t testing.TB, s *spool.Spool) Config {
 // series has a sample for each character, from a slot on: a digit is its value, s is a stale
 // marker, n is NaN, and a space is nothing.
 func (s *site) series(slot int64, values string, labels ...prompb.Label) prompb.TimeSeries {
-	ts := prompb.TimeSeries{Labels: append([]prompb.Label{{Name: "__name__", Value: "node_load1"}, {Name: "instance", Value: s.t.Name() + ":9100"}}, labels...)}
+	ts := prompb.TimeSeries{
+		Labels: append(
+			[]prompb.Label{{Name: "__name__", Value: "node_load1"}, {Name: "instance", Value: s.t.Name() + ":9100"}},
+			labels...),
+	}
 	for i, c := range values {
 		sample := prompb.Sample{Timestamp: s.origin + (slot+int64(i))*interval + 4000, Value: float64(c - '0')}
 		switch c {
@@ -147,7 +151,8 @@ func (s *site) held(slots int64) *client.SourceReadings {
 func (s *site) expectComplete(from, to int64) {
 	s.t.Helper()
 	s.Drained()
-	held := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+from*interval+4000, s.origin+to*interval+4000)
+	held := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+from*interval+4000,
+		s.origin+to*interval+4000)
 	if held.Missing != 0 {
 		s.t.Errorf("from %d to %d: %+v", from, to, held.Report)
 	}
@@ -297,7 +302,8 @@ var stories = map[string]func(*site){
 		}
 		s.send(ts)
 		held := s.held(199)
-		if len(held.Runs) == 0 || held.Missing != 0 || s.held(201).Stored != 200 || held.Runs[0].Times[1] != ts.Samples[1].Timestamp {
+		if len(held.Runs) == 0 || held.Missing != 0 || s.held(201).Stored != 200 ||
+			held.Runs[0].Times[1] != ts.Samples[1].Timestamp {
 			s.t.Errorf("got %+v, want every sample and no hole", held.Report)
 		}
 	},
@@ -326,13 +332,15 @@ var stories = map[string]func(*site){
 		nameless.Labels = nameless.Labels[:1]
 		other.Labels[0].Value = "node_load5"
 		s.send(seconds, future, nameless, other, s.series(0, "12"))
-		expectReply(s.t, s.handler, httptest.NewRequest(http.MethodGet, "/metrics", nil), http.StatusOK, `{outcome="refused"} 3`)
+		expectReply(s.t, s.handler, httptest.NewRequest(http.MethodGet, "/metrics", nil), http.StatusOK,
+			`{outcome="refused"} 3`)
 		expectReply(s.t, s.handler, post(seconds, future, nameless), http.StatusBadRequest, "3 samples were refused")
 		fromTelegraf := post(nameless)
 		fromTelegraf.Header.Set("User-Agent", "Telegraf/1.39.3")
 		expectReply(s.t, s.handler, fromTelegraf, http.StatusNoContent, "")
 		s.expect("12?")
-		expectReply(s.t, s.handler, httptest.NewRequest(http.MethodGet, "/metrics", nil), http.StatusOK, `{outcome="ignored"} 1`)
+		expectReply(s.t, s.handler, httptest.NewRequest(http.MethodGet, "/metrics", nil), http.StatusOK,
+			`{outcome="ignored"} 1`)
 	},
 	"a machine of another site holds up nobody": func(s *site) {
 		foreign := s.series(0, "99")
@@ -363,7 +371,12 @@ func TestStories(t *testing.T) {
 	for name, story := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := &site{t: t, cluster: cluster, dir: t.TempDir(), origin: model.Floor(time.Now().UnixMilli()-3*model.Hour, model.Hour)}
+			s := &site{
+				t:       t,
+				cluster: cluster,
+				dir:     t.TempDir(),
+				origin:  model.Floor(time.Now().UnixMilli()-3*model.Hour, model.Hour),
+			}
 			s.start()
 			story(s)
 		})
@@ -426,10 +439,12 @@ func TestStatusCodes(t *testing.T) {
 	with := func(name, text string) *http.Request { r := post(good); r.Header.Set(name, text); return r }
 	expectReply(t, handler, post(), http.StatusNoContent, "")
 	expectReply(t, handler, rawRequest([]byte("not snappy")), http.StatusBadRequest, "Snappy")
-	expectReply(t, handler, rawRequest(snappy.Encode(nil, []byte{0x0a, 0x7f})), http.StatusBadRequest, "not a remote write request")
+	expectReply(t, handler, rawRequest(snappy.Encode(nil, []byte{0x0a, 0x7f})), http.StatusBadRequest,
+		"not a remote write request")
 	expectReply(t, handler, rawRequest([]byte{0xff, 0xff, 0xff, 0x7f}), http.StatusRequestEntityTooLarge, "32 MiB")
 	expectReply(t, handler, rawRequest(make([]byte, maxBody+1)), http.StatusRequestEntityTooLarge, "32 MiB")
-	expectReply(t, handler, with("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request"), http.StatusUnsupportedMediaType, "2.0")
+	expectReply(t, handler, with("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request"),
+		http.StatusUnsupportedMediaType, "2.0")
 	expectReply(t, handler, with("Content-Encoding", "zstd"), http.StatusUnsupportedMediaType, "snappy")
 	expectReply(t, handler, with("Origin", "https://example.com"), http.StatusForbidden, "web pages")
 
@@ -484,7 +499,10 @@ func BenchmarkSamples(b *testing.B) {
 		b.StopTimer()
 		series := make([]prompb.TimeSeries, perRequest)
 		for i := range series {
-			series[i].Labels = []prompb.Label{label("__name__", "node_load1"), label("instance", fmt.Sprint("n", n%machines, ":9100"))}
+			series[i].Labels = []prompb.Label{
+				label("__name__", "node_load1"),
+				label("instance", fmt.Sprint("n", n%machines, ":9100")),
+			}
 			series[i].Samples = []prompb.Sample{{Timestamp: origin + int64(n/machines)*interval, Value: float64(n % 64)}}
 			n++
 		}

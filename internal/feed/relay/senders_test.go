@@ -46,8 +46,12 @@ func TestRealPrometheus(t *testing.T) {
 }
 
 func TestRealVmagent(t *testing.T) {
-	testSender(t, scrapeConfig, "vmagent -promscrape.config=config.yml -httpListenAddr=127.0.0.1:0 -loggerLevel=ERROR -remoteWrite.tmpDataPath=data"+
-		" -remoteWrite.url=https://RELAY/api/v1/write -remoteWrite.bearerTokenFile=secret -remoteWrite.tlsCAFile=relay.crt")
+	testSender(
+		t,
+		scrapeConfig,
+		"vmagent -promscrape.config=config.yml -httpListenAddr=127.0.0.1:0 -loggerLevel=ERROR -remoteWrite.tmpDataPath=data"+
+			" -remoteWrite.url=https://RELAY/api/v1/write -remoteWrite.bearerTokenFile=secret -remoteWrite.tlsCAFile=relay.crt",
+	)
 }
 
 // writeCredentials puts a secret, and a certificate for loopback with its key, in a folder.
@@ -55,10 +59,13 @@ func writeCredentials(t *testing.T, dir string) {
 	server := httptest.NewTLSServer(nil)
 	defer server.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
-	err = errors.Join(err,
+	err = errors.Join(
+		err,
 		os.WriteFile(filepath.Join(dir, "secret"), []byte(rand.Text()+"\n"), 0o600),
 		os.WriteFile(filepath.Join(dir, "relay.key"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600),
-		os.WriteFile(filepath.Join(dir, "relay.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+		os.WriteFile(filepath.Join(dir, "relay.crt"),
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600),
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,7 +118,8 @@ func testSender(t *testing.T, config, command string) {
 	stopRelay := startRelay()
 	defer func() { stopRelay() }()
 
-	fill := strings.NewReplacer("TARGET", strconv.Quote(target.Listener.Addr().String()), "RELAY", free.Addr().String()).Replace
+	fill := strings.NewReplacer("TARGET", strconv.Quote(target.Listener.Addr().String()), "RELAY",
+		free.Addr().String()).Replace
 	if err := os.WriteFile(filepath.Join(dir, "config.yml"), []byte(fill(config)), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -139,7 +147,8 @@ func testSender(t *testing.T, config, command string) {
 			}
 		}
 		// vmagent's queues deliver them in any order.
-		return !slices.ContainsFunc([]int{1, 2, 3, 4, 5, 6, 7, 11, 12, 13, 14, 15, 16, 17, 18}, func(n int) bool { return times[n] == 0 })
+		return !slices.ContainsFunc([]int{1, 2, 3, 4, 5, 6, 7, 11, 12, 13, 14, 15, 16, 17, 18},
+			func(n int) bool { return times[n] == 0 })
 	})
 	for n, last := 2, 1; n <= 18; n++ {
 		if failed := n >= 8 && n <= 10; failed != (times[n] == 0) {
@@ -149,7 +158,8 @@ func testSender(t *testing.T, config, command string) {
 		}
 		// On a busy machine a scrape may be late, and then a hole is right.
 		between := feedtest.Held(t, archive, "127.0.0.1", "jobs", times[last], times[n])
-		if silent := times[n]-times[last] > 750; silent && between.InTail == 0 || n == 11 && !silent || !silent && times[n]-times[last] >= 250 && between.Missing > 0 {
+		if silent := times[n]-times[last] > 750; silent && between.InTail == 0 || n == 11 && !silent ||
+			!silent && times[n]-times[last] >= 250 && between.Missing > 0 {
 			t.Errorf("between scrapes %d and %d, %d ms apart: %+v", last, n, times[n]-times[last], between.Report)
 		}
 		last = n
@@ -161,7 +171,8 @@ func testSender(t *testing.T, config, command string) {
 
 func TestListensBeyondLoopbackOnlyWithCredentials(t *testing.T) {
 	var complaint strings.Builder
-	code := cli.Main(t.Context(), []string{"relay", "--site", "ayr", "--interval", "1m", "--metric", "up", "--spool", t.TempDir(), "--listen", ":0"},
+	code := cli.Main(t.Context(),
+		[]string{"relay", "--site", "ayr", "--interval", "1m", "--metric", "up", "--spool", t.TempDir(), "--listen", ":0"},
 		&cli.Console{Out: &complaint, Err: &complaint})
 	if code == 0 || !strings.Contains(complaint.String(), "--secret-file") {
 		t.Errorf("got exit code %d and %q", code, complaint.String())

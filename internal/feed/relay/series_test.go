@@ -169,7 +169,8 @@ var storiesOfSeveralSeries = map[string]func(*site){
 			ts.Labels[0].Value, ts.Labels[1].Value = "up", machine
 			return ts
 		}
-		s.send(up("never-up", "node", "0"), up("unrelated", "web", "0000"), up("fine", "web", "1111"), up("lacks-it", "node", "1000"))
+		s.send(up("never-up", "node", "0"), up("unrelated", "web", "0000"), up("fine", "web", "1111"),
+			up("lacks-it", "node", "1000"))
 		s.send(s.series(0, "12", label("job", "node")), up("never-up", "node", " 0"), up("all-down", "batch", "000"))
 		s.awaitDeclaration("never-up")
 		s.awaitDeclaration("all-down")
@@ -234,9 +235,20 @@ func TestARuleThatMatchesNothingIsLogged(t *testing.T) {
 func TestMemoFormats(t *testing.T) {
 	full := memo{
 		stretches: []stretch{{1, 2, 3, 4, 5, 6, 7, true, true}}, period: 8, newest: 9, newestReplica: 10,
-		pace:   cadence.Follower{Last: 11, Repeats: 12, Steady: 13},
-		choice: choice{14, 15, 16, true, []sample{{17, 18.5, 19, 20}}, 21, 22, []sample{{1, 2, 3, 4}}, 23, []sample{{5, 6, 7, 8}}},
-		sums:   sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
+		pace: cadence.Follower{Last: 11, Repeats: 12, Steady: 13},
+		choice: choice{
+			14,
+			15,
+			16,
+			true,
+			[]sample{{17, 18.5, 19, 20}},
+			21,
+			22,
+			[]sample{{1, 2, 3, 4}},
+			23,
+			[]sample{{5, 6, 7, 8}},
+		},
+		sums: sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
 	}
 	stored := goldentest.Compare(t, "memo", "2", full.bytes())
 	if got := loadMemo(&spool.Source{Memo: stored}); !reflect.DeepEqual(got, full) {
@@ -253,9 +265,12 @@ func TestMemoFormats(t *testing.T) {
 	for _, field := range []int64{94_000, -77, 94_000, 4000, 30_000, 3, 30_001} {
 		old = binary.AppendVarint(old, field)
 	}
-	got := loadMemo(&spool.Source{Memo: old, Counter: client.Counter{Period: 15_000, Epoch: 30_000, Seq: 3, Next: 105_000}})
+	got := loadMemo(
+		&spool.Source{Memo: old, Counter: client.Counter{Period: 15_000, Epoch: 30_000, Seq: 3, Next: 105_000}})
 	want := memo{
-		stretches: []stretch{{first: 30_000, last: 94_000, epoch: 30_000, seq: 3, next: 105_000}}, period: 15_000, newest: 94_000,
+		stretches: []stretch{
+			{first: 30_000, last: 94_000, epoch: 30_000, seq: 3, next: 105_000},
+		}, period: 15_000, newest: 94_000,
 		pace: cadence.Follower{Last: 30_000, Repeats: 3, Steady: 30_001},
 	}
 	if !reflect.DeepEqual(got, want) {

@@ -115,7 +115,8 @@ func (f *feed) add(s sample, place int) {
 	sum := &f.scrapes[at]
 	if sum.arrived = f.now; place < 0 {
 		sum.sum = math.NaN()
-		f.refuse("the sum of %s for %s has over %d series, and is a gap: make it a recording rule", f.rule.Name, f.machine, maxMembers)
+		f.refuse("the sum of %s for %s has over %d series, and is a gap: make it a recording rule", f.rule.Name, f.machine,
+			maxMembers)
 		return
 	}
 	m := &f.members[place]
@@ -141,7 +142,8 @@ func (f *feed) isWhole(s *scrape) bool {
 			continue
 		}
 		// Markers for all the series only say that one scrape failed.
-		left := slices.ContainsFunc(f.members, func(other member) bool { return other.series != 0 && other.awayFrom != m.awayFrom })
+		left := slices.ContainsFunc(f.members,
+			func(other member) bool { return other.series != 0 && other.awayFrom != m.awayFrom })
 		if !left || s.time < m.awayFrom || s.time >= m.awayTo {
 			return false
 		}
