@@ -400,6 +400,7 @@ func (w *world) advanceMoves() {
 				w.change(p)
 			}
 		case p.Learner == "" || !w.node(p.Learner).status(shard).Copied || w.seatsStay || w.now < w.swapAfter:
+		case w.hurt != nil && !w.stormy: // a script that has a node lose data chooses the moment itself
 		case w.onCopy != nil:
 			w.onCopy()
 			w.onCopy = nil
