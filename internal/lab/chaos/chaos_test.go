@@ -17,8 +17,8 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 0, "how many seeds to run")
-	episodes  = flag.Int("episodes", 4, "how many episodes of faults a seed has")
+	seeds     = flag.Uint64("seeds", 2, "how many seeds to run")
+	episodes  = flag.Int("episodes", 3, "how many episodes of faults a seed has")
 	without   = flag.String("without", "", "kinds of fault to leave out, with commas between")
 )
 

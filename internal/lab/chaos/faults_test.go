@@ -208,11 +208,13 @@ func (w *world) stepClocks(hosts []*host) {
 	if w.random.IntN(4) == 0 && !slices.ContainsFunc(hosts, behind) {
 		step, hit = -step, hosts[:1]
 	}
-	w.note(fmt.Sprintf("step the clocks of %v by %v", names(hit), step))
 	for _, h := range hit {
 		h.ahead.Store(int64(step))
 		w.undo = append(w.undo, func() { h.ahead.Store(0) })
 	}
+	wrong := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return h.ahead.Load() == 0 })
+	w.clocksWrong = len(wrong) > 1
+	w.note(fmt.Sprintf("step the clocks of %v by %v", names(hit), step))
 }
 
 // moveSeats sets replicas moving: it adds the spare node, drains one, or takes a drained one back.

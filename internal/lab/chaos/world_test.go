@@ -51,8 +51,10 @@ type world struct {
 	// draining is the node that has been told to give up its replicas, if any.
 	draining *host
 	// out names the nodes that count as down, whatever they say, until the cluster is whole again.
-	out    map[string]bool
-	faults []judge.Fault
+	out map[string]bool
+	// clocksWrong is set from when two clocks are wrong until then.
+	clocksWrong bool
+	faults      []judge.Fault
 	// afterBurst holds what takes time, and would keep the faults of a burst from coming together.
 	afterBurst []func()
 	// undo ends the faults that last.
@@ -170,7 +172,9 @@ func (w *world) note(name string, out ...*host) {
 		w.out[h.name] = true
 	}
 	w.log.note("%s", name)
-	w.faults = append(w.faults, judge.Fault{At: time.Now(), Name: name, Out: slices.Sorted(maps.Keys(w.out))})
+	w.faults = append(w.faults, judge.Fault{
+		At: time.Now(), Name: name, Out: slices.Sorted(maps.Keys(w.out)), ClocksWrong: w.clocksWrong,
+	})
 }
 
 // heal ends every fault, and reports whether the cluster then becomes whole with no operator's help.
@@ -183,7 +187,7 @@ func (w *world) heal() bool {
 	if !w.awaitWhole() {
 		return false
 	}
-	w.undo, w.loser = nil, nil
+	w.undo, w.loser, w.clocksWrong = nil, nil, false
 	clear(w.out)
 	w.note("whole")
 	return true

@@ -19,9 +19,12 @@ type Fault struct {
 	Name string
 	// Out names nodes that count as down although they may say that they are ready, as in a partition.
 	Out []string
+	// ClocksWrong says that several nodes' clocks are wrong. Declarations, which need the time, may then be put off.
+	ClocksWrong bool
 }
 
 // ReadFaults reads lines of a time, a name and the nodes that are out, with spaces between.
+// A name that begins with "clocks" says that several are wrong.
 func ReadFaults(in io.Reader) ([]Fault, error) {
 	var faults []Fault
 	lines := bufio.NewScanner(in)
@@ -34,7 +37,8 @@ func ReadFaults(in io.Reader) ([]Fault, error) {
 		if err != nil || len(fields) < 2 {
 			return nil, fmt.Errorf("line %d: write a time in Unix milliseconds or RFC 3339, then a name, then any nodes that are cut off", n)
 		}
-		faults = append(faults, Fault{At: time.UnixMilli(at), Name: fields[1], Out: fields[2:]})
+		faults = append(faults, Fault{At: time.UnixMilli(at), Name: fields[1], Out: fields[2:],
+			ClocksWrong: strings.HasPrefix(fields[1], "clocks")})
 	}
 	slices.SortStableFunc(faults, func(a, b Fault) int { return a.At.Compare(b.At) })
 	return faults, lines.Err()
@@ -49,7 +53,7 @@ type Phase struct {
 	Requests int
 	// A request that got no verdict, or a partial answer, is counted under the first of these
 	// that applies: its node was down, two replicas that it needs were, it was backlog that
-	// was told to wait, or it has no excuse.
+	// was told to wait or a declaration under wrong clocks, or it has no excuse.
 	AtDownNode, NoQuorum, ToldToWait, Refused int
 	// Stall is the longest wait of a question or live write that has no such excuse, and
 	// DeclareStall that of a declaration or listing.
@@ -115,6 +119,9 @@ func (j *judge) readFaults(faults []Fault) {
 		if i+1 < len(faults) {
 			end = since(faults[i+1]) - 1
 		}
+		if f.ClocksWrong {
+			j.wrongClocks = append(j.wrongClocks, outage{"clocks", since(f), end})
+		}
 		for _, node := range f.Out {
 			all = append(all, outage{node, since(f), end})
 		}
@@ -159,6 +166,8 @@ func (j *judge) weigh(e *record.Event, p *Phase, down []string) {
 	case len(down) > 1 && j.lacksQuorum(e, down):
 		tally = &p.NoQuorum
 		j.count(NotSilent, "requests without a quorum", 1)
+	case (e.Kind == record.Declare || e.Kind == record.Fed) && j.wrongClocks.during(e.Begin, e.End) != nil:
+		tally = &p.ToldToWait
 	case j.backlog(e):
 		if e.Status == 429 {
 			tally = &p.ToldToWait

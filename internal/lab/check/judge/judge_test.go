@@ -102,6 +102,13 @@ func overtake(l lines) {
 	run.Values = run.Values[:1]
 }
 
+// putOff replaces a question by a try of the declaration that gets 503.
+func putOff(l lines) {
+	again := *l[lineListing-1]
+	again.Status, again.Version = 503, 0
+	l[linePromQL] = &again
+}
+
 func leaveTail(l lines) {
 	l[lineFedBack].Readings.Sources[0].Tails = []client.Tail{{From: midnight + 500, To: midnight + 1500}}
 }
@@ -117,6 +124,10 @@ func TestSoundRecordsPass(t *testing.T) {
 		"a machine that was off pauses":    func(l lines) []Fault { stopAgent(l); l[lineFed].Samples[2].Off = true; return nil },
 		"a late sample leaves a hole":      func(l lines) []Fault { overtake(l); leaveTail(l); return nil },
 		"a restore":                        func(l lines) []Fault { restore(l); return nil },
+		"a declaration is put off under wrong clocks": func(l lines) []Fault {
+			putOff(l)
+			return []Fault{{At: l[1].Wall, Name: "clocks", ClocksWrong: true}}
+		},
 		"a refusal with two out": func(l lines) []Fault {
 			refuse(l[lineSeesMark])
 			return []Fault{{At: l[1].Wall.Add(16 * time.Second), Name: "cut", Out: []string{"n2"}}}
@@ -216,6 +227,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{Restores, "was not saved", func(l lines) { restore(l).Runs[0].Values[0]++ }},
 		{Restores, "was declared before", func(l lines) { restore(l); l[lineReadings].Readings.Sources = nil }},
 		{Restores, "the restore failed", func(l lines) { restore(l); l[lineReadings].Query = nil }},
+		{Available, "status 503", putOff},
 		{Feeds, "never given", func(l lines) { l[lineFedBack].Readings.Sources[0].Runs[0].Times[1]++ }},
 		{Feeds, "is no hole", func(l lines) {
 			l[lineFed].Samples[1].Time += 900

@@ -90,7 +90,8 @@ type judge struct {
 	fed map[string]*fedSource
 	// layouts are the events of that kind.
 	layouts []*record.Event
-	outages outages
+	// outages are those of nodes, and wrongClocks the times when several clocks were wrong.
+	outages, wrongClocks outages
 
 	shownMu sync.Mutex
 	shown   map[string][]showing
