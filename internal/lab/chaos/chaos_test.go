@@ -31,6 +31,9 @@ func TestSeeds(t *testing.T) {
 }
 
 func runSeed(t *testing.T, seed uint64) {
+	// It is printed now, and not logged, so that it shows even if a node panics.
+	fmt.Printf("replay: go test ./internal/lab/chaos -count 5 -seeds 1 -seed %d -episodes %d -without '%s'\n",
+		seed, *episodes, *without)
 	w := newWorld(seed, t.TempDir())
 	inVirtualTime(t, func() { w.run(*episodes) })
 	report := strings.Join(w.failures, "\n")
@@ -42,8 +45,7 @@ func runSeed(t *testing.T, seed uint64) {
 		t.Logf("%d events in %v", len(events), events[len(events)-1].End)
 	}
 	if report != "" {
-		t.Errorf("%s\nevidence: %s\nreplay: go test ./internal/lab/chaos -count 5 -seeds 1 -seed %d -episodes %d -without '%s'",
-			report, w.keepEvidence(seed), seed, *episodes, *without)
+		t.Errorf("%s\nevidence: %s", report, w.keepEvidence(seed))
 	}
 }
 

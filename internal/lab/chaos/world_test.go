@@ -126,11 +126,12 @@ func (w *world) run(episodes int) {
 func (w *world) found() drive.Config {
 	founders := 3 + w.random.IntN(2)
 	users := w.network.Start("users")
-	cfg := drive.Config{Sites: 48, Rate: oneOf(w, 15, 30, 60), Turnover: oneOf(w, 0, 10), Pending: 50,
-		Settle: healWithin, Client: client.Config{Transport: &http.Transport{
-			DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return users.Dial(ctx, address) },
-			MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second,
-		}}}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return users.Dial(ctx, address) }
+	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}
+	cfg := drive.Config{
+		Client: client.Config{Transport: transport}, Sites: 48, Rate: oneOf(w, 15, 30, 60), Turnover: oneOf(w, 0, 10),
+		Pending: 50, Settle: healWithin,
+	}
 	peers := map[string]string{}
 	for i := range founders + 1 {
 		h := w.newHost(fmt.Sprint("n", i+1), i, peers)

@@ -72,7 +72,8 @@ func TestAgentsRelaysAndRestoresTellWhatTheMachinesDid(t *testing.T) {
 	done := make(chan error, 1)
 	go func() {
 		done <- drive.Run(ctx, drive.Config{
-			Client: client.Config{URLs: cluster.URLs()}, Names: []string{"n1", "n2", "n3"}, Sites: 12, Rate: 60, Settle: time.Minute,
+			Client: client.Config{URLs: cluster.URLs()}, Names: []string{"n1", "n2", "n3"},
+			Sites: 12, Rate: 60, Settle: time.Minute,
 			Agents: map[string]string{"a1": log}, Relay: "http://" + relayAddress + "/api/v1/write",
 			RestoreTo: &client.Config{URLs: spare.URLs()},
 		}, &out)

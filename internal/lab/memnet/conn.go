@@ -57,8 +57,8 @@ func (c *conn) arrival(s segment) time.Time {
 }
 
 func (c *conn) dropUndelivered() {
-	first := slices.IndexFunc(c.incoming, func(s segment) bool { return c.inbound().Cut || c.arrival(s).After(time.Now()) })
-	if first >= 0 {
+	onItsWay := func(s segment) bool { return c.inbound().Cut || c.arrival(s).After(time.Now()) }
+	if first := slices.IndexFunc(c.incoming, onItsWay); first >= 0 {
 		c.incoming = c.incoming[:first]
 	}
 }

@@ -37,10 +37,10 @@ func TestBytesArriveWholeAndInOrderAfterEveryFault(t *testing.T) {
 		fault func(*Network)
 		takes time.Duration
 	}{
-		"none":          {func(*Network) {}, time.Millisecond},
-		"the other way": {func(n *Network) { n.SetLink("b", "a", Link{Cut: true}) }, time.Millisecond},
-		"delay":         {func(n *Network) { n.SetLink("a", "b", Link{Delay: time.Second}) }, time.Second + time.Millisecond},
-		"hold":          {func(n *Network) { n.Hold("b", time.Second) }, time.Second},
+		"none":    {func(*Network) {}, time.Millisecond},
+		"one way": {func(n *Network) { n.SetLink("b", "a", Link{Cut: true}) }, time.Millisecond},
+		"delay":   {func(n *Network) { n.SetLink("a", "b", Link{Delay: time.Second}) }, 1001 * time.Millisecond},
+		"hold":    {func(n *Network) { n.Hold("b", time.Second) }, time.Second},
 		"cut": {func(n *Network) {
 			n.SetLink("a", "b", Link{Cut: true})
 			time.AfterFunc(time.Hour, n.Heal)

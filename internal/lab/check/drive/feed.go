@@ -158,7 +158,8 @@ func (f *feed) learnPeriod(ctx context.Context) {
 	if f.period != 0 {
 		return
 	}
-	if listing, err := f.failover.Machines(ctx, client.MatchMachines(f.machine)); err == nil && len(listing.Machines) > 0 {
+	listing, err := f.failover.Machines(ctx, client.MatchMachines(f.machine))
+	if err == nil && len(listing.Machines) > 0 {
 		f.period = listing.Machines[len(listing.Machines)-1].Streams[f.metric].Period
 	}
 }

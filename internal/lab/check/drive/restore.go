@@ -67,11 +67,11 @@ func (r *run) restore(ctx context.Context, backups []savedBackup) error {
 			r.log.Add(&e)
 			continue
 		}
-		horizon := r.horizon.Load()
+		horizon, match := r.horizon.Load(), fmt.Sprintf(`{check=%q}`, r.id)
 		for _, metric := range metrics {
 			for _, from := range []int64{horizon, max(0, horizon-3*day)} {
 				e := e
-				e.Query = &client.Query{Metric: metric, Match: fmt.Sprintf(`{check=%q}`, r.id), From: from, To: time.Now().UnixMilli()}
+				e.Query = &client.Query{Metric: metric, Match: match, From: from, To: time.Now().UnixMilli()}
 				e.Status = http.StatusOK
 				e.Readings, err = spare.Readings(ctx, e.Query.Selection())
 				noteError(&e, err)

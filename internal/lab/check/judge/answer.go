@@ -76,7 +76,8 @@ func (j *judge) checkAnswer(e *record.Event) {
 // unavailable groups out of groups, and rules out the states that the reports deny.
 func (j *judge) checkFrame(e *record.Event, edges []int64, all []*outlook, groups map[string][]*outlook) map[string]*client.Series {
 	q, a := e.Query, e.Answer
-	if a.Metric != q.Metric || a.From != q.From || a.To != q.To || a.Over != q.Over || a.Then != q.Then || a.Across != q.Across {
+	if a.Metric != q.Metric || a.From != q.From || a.To != q.To ||
+		a.Over != q.Over || a.Then != q.Then || a.Across != q.Across {
 		j.fail(Form, e, "the answer is to another question")
 	}
 	series := map[string]*client.Series{}

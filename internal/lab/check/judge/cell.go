@@ -23,7 +23,8 @@ type cell struct {
 
 // blankCell has no figures.
 func blankCell() cell {
-	return cell{observed: math.NaN(), lower: math.NaN(), upper: math.NaN(), tightLower: math.NaN(), tightUpper: math.NaN()}
+	none := math.NaN()
+	return cell{observed: none, lower: none, upper: none, tightLower: none, tightUpper: none}
 }
 
 func (c *cell) certain() bool  { return c.Stored+c.AtLeast > 0 }

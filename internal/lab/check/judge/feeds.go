@@ -98,7 +98,8 @@ func (j *judge) readFeeds() {
 func joinTerms(terms []client.SourceReadings) *client.SourceReadings {
 	all := &client.SourceReadings{Report: client.Report{Machine: terms[0].Machine}}
 	for _, t := range terms {
-		all.Runs, all.Gaps, all.Tails = append(all.Runs, t.Runs...), append(all.Gaps, t.Gaps...), append(all.Tails, t.Tails...)
+		all.Runs = append(all.Runs, t.Runs...)
+		all.Gaps, all.Tails = append(all.Gaps, t.Gaps...), append(all.Tails, t.Tails...)
 	}
 	return all
 }
@@ -148,7 +149,8 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 			j.fail(Feeds, e, "%s: the sample at %d is absent, and no hole says so", got.Machine, s.Time)
 		case silent && !holeAt(between):
 			j.fail(Feeds, e, "%s: the silence before %d is no hole", got.Machine, s.Time)
-		case !silent && stored[v] && stored[float64(before.Value)] && f.imported(e, before.Time, s.Time) != nil && holeAt(between):
+		case !silent && stored[v] && stored[float64(before.Value)] &&
+			f.imported(e, before.Time, s.Time) != nil && holeAt(between):
 			j.fail(Feeds, e, "%s: there is a hole before %d, where a file had none", got.Machine, s.Time)
 		default:
 			continue

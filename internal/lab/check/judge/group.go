@@ -157,7 +157,8 @@ func (g *group) firstDifference(wanted []cell) int {
 			}
 		}
 		tightest := cell{lower: want.tightLower, upper: want.tightUpper}
-		if got.Counts != want.Counts || !same(got.observed, want.observed, m) || !within(got, want, m) || !within(tightest, got, m) ||
+		if got.Counts != want.Counts || !same(got.observed, want.observed, m) ||
+			!within(got, want, m) || !within(tightest, got, m) ||
 			math.IsNaN(got.lower) != math.IsNaN(want.lower) || !same(got.coverage, want.coverage, 1) {
 			return i
 		}

@@ -121,9 +121,13 @@ func TestSoundRecordsPass(t *testing.T) {
 		"a range from the horizon":         func(l lines) []Fault { l[lineLayout].Cluster.Horizon = midnight; return nil },
 		"an agent is killed within a tick": func(l lines) []Fault { killAgent(l, 1, 500); leaveTail(l); return nil },
 		"a stopped agent leaves a hole":    func(l lines) []Fault { stopAgent(l); leaveTail(l); return nil },
-		"a machine that was off pauses":    func(l lines) []Fault { stopAgent(l); l[lineFed].Samples[2].Off = true; return nil },
-		"a late sample leaves a hole":      func(l lines) []Fault { overtake(l); leaveTail(l); return nil },
-		"a restore":                        func(l lines) []Fault { restore(l); return nil },
+		"a machine that was off pauses": func(l lines) []Fault {
+			stopAgent(l)
+			l[lineFed].Samples[2].Off = true
+			return nil
+		},
+		"a late sample leaves a hole": func(l lines) []Fault { overtake(l); leaveTail(l); return nil },
+		"a restore":                   func(l lines) []Fault { restore(l); return nil },
 		"a declaration is put off under wrong clocks": func(l lines) []Fault {
 			putOff(l)
 			return []Fault{{At: l[1].Wall, Name: "clocks", ClocksWrong: true}}

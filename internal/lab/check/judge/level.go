@@ -244,7 +244,8 @@ func levelFigures(views []*view, starts []int64, q *client.Query, edges []int64)
 		*c = blankCell()
 		var lived, holed int64
 		for _, v := range views {
-			c.Stored, c.Missing, c.InTail = c.Stored+v.cells[i].Stored, c.Missing+v.cells[i].Missing, c.InTail+v.cells[i].InTail
+			n := v.cells[i].Counts
+			c.Stored, c.Missing, c.InTail = c.Stored+n.Stored, c.Missing+n.Missing, c.InTail+n.InTail
 			lived, holed = lived+v.levels.lived[i], holed+v.levels.holed[i]
 		}
 		c.coverage = 1 - float64(holed)/float64(max(lived, 1))

@@ -14,7 +14,8 @@ const halfMinute = 30_000
 // steadyRun is the facts of some readings of one value, in consecutive slots from a given one.
 func steadyRun(seq, slot, count int64, value float64) (atoms []held) {
 	for i := range count {
-		atoms = append(atoms, held{atom: atom{seq: seq + i, time: (slot + i) * halfMinute, bits: math.Float64bits(value)}})
+		a := atom{seq: seq + i, time: (slot + i) * halfMinute, bits: math.Float64bits(value)}
+		atoms = append(atoms, held{atom: a})
 	}
 	return atoms
 }
@@ -22,7 +23,8 @@ func steadyRun(seq, slot, count int64, value float64) (atoms []held) {
 // levelOf returns the one cell of a level question about sources with limits 0 and 64, a period of
 // half a minute and the given facts.
 func levelOf(q client.Query, hold int64, facts ...[]held) cell {
-	declared := &stage{end: forever, streams: map[string]client.Stream{"": {Min: new(client.Float), Max: new(client.Float(64))}}}
+	stream := client.Stream{Min: new(client.Float), Max: new(client.Float(64))}
+	declared := &stage{end: forever, streams: map[string]client.Stream{"": stream}}
 	var views []*view
 	for _, atoms := range facts {
 		s := &source{machine: &machine{}, period: halfMinute, hold: hold, atoms: atoms}
@@ -39,7 +41,8 @@ func TestLevelsOfTwoMachines(t *testing.T) {
 		"integral": {90_000, 90_000, 147_600}, "last": {10, 10, 74},
 	} {
 		c := levelOf(client.Query{To: 120 * halfMinute, Then: then, Across: "sum"}, halfMinute, a, b)
-		if got := [3]float64{c.observed, c.lower, c.upper}; got != want || c.Stored != 180 || c.Missing != 30 || c.coverage != 0.875 {
+		got := [3]float64{c.observed, c.lower, c.upper}
+		if got != want || c.Stored != 180 || c.Missing != 30 || c.coverage != 0.875 {
 			t.Errorf("%s is %v, want %v", then, c, want)
 		}
 		if c.tightLower != c.lower || c.tightUpper != c.upper {

@@ -26,7 +26,8 @@ func (j *judge) checkPauses(e *record.Event, f *fedSource, got *client.SourceRea
 			continue
 		}
 		// A source may begin later than its first sample, if nobody could declare it at the time.
-		for slot := floor(max(before.Time, min(first, s.Time)), f.period); slot < floor(s.Time, f.period); slot += f.period {
+		from := max(before.Time, min(first, s.Time))
+		for slot := floor(from, f.period); slot < floor(s.Time, f.period); slot += f.period {
 			if filled[slot] {
 				continue
 			}

@@ -27,8 +27,8 @@ func (j *judge) checkRestored(e *record.Event) {
 		return
 	}
 	for _, o := range all {
-		i := slices.IndexFunc(e.Readings.Sources, func(s client.SourceReadings) bool { return s.Machine == o.machine.name })
-		if i >= 0 {
+		same := func(s client.SourceReadings) bool { return s.Machine == o.machine.name }
+		if i := slices.IndexFunc(e.Readings.Sources, same); i >= 0 {
 			j.checkRestoredSource(e, o, &e.Readings.Sources[i], horizon)
 		} else if !o.least().absent {
 			j.fail(Restores, e, "%v was declared before the backup began, and is not restored", o)

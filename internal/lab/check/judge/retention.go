@@ -66,7 +66,8 @@ func (j *judge) checkExpiry(e *record.Event, s *source, first atom, code string)
 		j.count(Retention, "facts refused", 1)
 	case code == "" && first.time < j.horizonBefore(e):
 		// A node that is cut off cannot learn of a new horizon, and passes the fact on once it is back.
-		if down := j.outages.during(e.Begin-horizonLag, e.End); slices.Contains(down, e.Node) || e.Node == "" && down != nil {
+		down := j.outages.during(e.Begin-horizonLag, e.End)
+		if slices.Contains(down, e.Node) || e.Node == "" && down != nil {
 			j.count(Retention, "facts saved through a node that had been down", 1)
 			return
 		}

@@ -43,7 +43,8 @@ const (
 
 // Promises lists them in the order of a report.
 var Promises = []Promise{
-	Saved, Once, Honest, Monotonic, NotSilent, Narrowing, Available, Conflicts, Inventory, Form, Feeds, Restores, Retention,
+	Saved, Once, Honest, Monotonic, NotSilent, Narrowing, Available,
+	Conflicts, Inventory, Form, Feeds, Restores, Retention,
 }
 
 // Violation is a broken promise, with the event that shows it.

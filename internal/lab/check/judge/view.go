@@ -166,7 +166,8 @@ func (s *source) trueView(q *client.Query, edges []int64) *view {
 		return &view{cells: s.cells(s.truth, nil, unlimited, q.Over, edges)}
 	}
 	known := s.course(s.truth, nil, unlimited, q.From, q.To)
-	return &view{cells: make([]cell, buckets), levels: &levels{known: known, lived: make([]int64, buckets), holed: make([]int64, buckets)}}
+	none := make([]int64, buckets)
+	return &view{cells: make([]cell, buckets), levels: &levels{known: known, lived: none, holed: none}}
 }
 
 // counts applies the table of counts to the window [from, to).
