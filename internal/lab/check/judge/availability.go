@@ -19,7 +19,7 @@ type Fault struct {
 	Name string
 	// Out names nodes that count as down although they may say that they are ready, as in a partition.
 	Out []string
-	// ClocksWrong says that several nodes' clocks are wrong. Declarations, which need the time, may then be put off.
+	// ClocksWrong says that several nodes' clocks are wrong. What needs the time may then be put off.
 	ClocksWrong bool
 }
 
@@ -53,7 +53,7 @@ type Phase struct {
 	Requests int
 	// A request that got no verdict, or a partial answer, is counted under the first of these
 	// that applies: its node was down, two replicas that it needs were, it was backlog that
-	// was told to wait or a declaration under wrong clocks, or it has no excuse.
+	// was told to wait or needs the time while clocks are wrong, or it has no excuse.
 	AtDownNode, NoQuorum, ToldToWait, Refused int
 	// Stall is the longest wait of a question or live write that has no such excuse, and
 	// DeclareStall that of a declaration or listing.
@@ -166,7 +166,7 @@ func (j *judge) weigh(e *record.Event, p *Phase, down []string) {
 	case len(down) > 1 && j.lacksQuorum(e, down):
 		tally = &p.NoQuorum
 		j.count(NotSilent, "requests without a quorum", 1)
-	case (e.Kind == record.Declare || e.Kind == record.Fed) && j.wrongClocks.during(e.Begin, e.End) != nil:
+	case j.needsTheTime(e) && j.wrongClocks.during(e.Begin, e.End) != nil:
 		tally = &p.ToldToWait
 	case j.backlog(e):
 		if e.Status == 429 {
@@ -190,6 +190,13 @@ func (j *judge) weigh(e *record.Event, p *Phase, down []string) {
 	if failed {
 		j.fail(Available, e, "in %s, with %q down: status %d after %v: %s", p.Name, down, e.Status, (e.End - e.Begin).Round(time.Millisecond), cmp.Or(e.Error, "a partial answer"))
 	}
+}
+
+// needsTheTime reports whether e declares anything, or has a run that can only be refused as future.
+func (j *judge) needsTheTime(e *record.Event) bool {
+	future := j.events[0].Wall.Add(e.End + time.Hour).UnixMilli()
+	return e.Kind == record.Declare || e.Kind == record.Fed ||
+		e.Kind == record.Write && slices.ContainsFunc(e.Write.Runs, func(r client.Run) bool { return r.Time > future })
 }
 
 // backlog reports whether e is a write with any fact that is over two minutes old.
