@@ -26,9 +26,10 @@ func expectOutput(t *testing.T, command, want string) {
 func TestBenchOnItsOwnCluster(t *testing.T) {
 	t.Parallel()
 	flags := " --nodes 3 --port 0 --machines 200 --days 2 --other-days 1 --data " + t.TempDir()
-	expectOutput(t, "bench --runs kill,unpaced --duration 2s --warmup 0s --rate 50"+flags,
+	expectOutput(t, "bench --runs kill,unpaced --mix over --duration 2s --warmup 0s --rate 50"+flags,
 		`(?s)kill of one node in 3.*to ready.* wrong=0 .*unpaced backlog: \d{6} readings.*checked \d+ answers: \d{3,} cells.*\np99 light=\S+ .*saved=.* wrong=0 score=\S+\n$`)
-	expectOutput(t, "bench single --each 2"+flags, `(?s)one node killed.*all restarted.*checked 36 answers.*failed=0 wrong=0`)
+	const single = `.*one node killed.*all restarted.*checked 36 answers.*failed=0 wrong=0.*`
+	expectOutput(t, "bench single --each 2"+flags, `(?s)the over mix`+single+`the levels mix`+single)
 	expectOutput(t, "bench growth --count 50 --duration 1s --churn 5"+flags, `(?s)\nidle .*\neverything .*\nbacklog .*\nlight-in-churn .*checked 40 answers[^\n]*\n$`)
 }
 
@@ -38,10 +39,12 @@ func TestSimAndBenchFromSeveralHosts(t *testing.T) {
 	for _, host := range []string{"1", "0"} {
 		expectOutput(t, "sim load --machines 200 --days 1 --to now-2h --hosts 2 --host "+host+url, `^saved \d{7} readings`)
 	}
-	expectOutput(t, "sim verify load --by site --step 17m"+url, `200 sources agree with the truth`)
+	for _, reduction := range []string{"", "--then p95", "--over avg"} {
+		expectOutput(t, "sim verify load --by site --step 17m "+reduction+url, `200 sources agree with the truth`)
+	}
 
 	dir, begin := t.TempDir(), time.Now().Add(8*time.Second).Format(time.RFC3339)
-	roles := map[string]string{"askers": "--rate 50 --no-sources", "even": "--rate 0 --hosts 2 --host 0", "odd": "--rate 0 --hosts 2 --host 1"}
+	roles := map[string]string{"askers": "--rate 50 --no-sources --mix levels", "even": "--rate 0 --hosts 2 --host 0", "odd": "--rate 0 --hosts 2 --host 1"}
 	done, merge := make(chan struct{}), "bench merge"
 	for name, role := range roles {
 		record := filepath.Join(dir, name)
@@ -54,7 +57,22 @@ func TestSimAndBenchFromSeveralHosts(t *testing.T) {
 	for range roles {
 		<-done
 	}
-	expectOutput(t, merge, `(?s)\n50 questions a second.*\np99 light=.* saved=.* wrong=0 `)
+	expectOutput(t, merge, `(?s)\n50 questions a second of the levels mix.*\np99 light=.* saved=.* wrong=0 `)
+}
+
+func TestAFederationWithoutHoldsGetsThemWhenItIsLoadedAgain(t *testing.T) {
+	t.Parallel()
+	url := " --url " + strings.Join(nodetest.Start(t, 3).URLs(), ",")
+	const load = "sim load --machines 20 --days 1 --metrics load"
+	expectOutput(t, load+" --no-holds"+url, `^saved`)
+	expectOutput(t, "sim verify load --over avg"+url, `20 sources agree with the truth`)
+	var notes strings.Builder
+	cli.Main(t.Context(), strings.Fields("sim verify load"+url), &cli.Console{Out: &notes, Err: &notes})
+	if !strings.Contains(notes.String(), "has no holds") {
+		t.Errorf("a level question without holds gave: %s", &notes)
+	}
+	expectOutput(t, load+url, `^saved`)
+	expectOutput(t, "sim verify load"+url, `20 sources agree with the truth`)
 }
 
 // Peers that are not installed are left out; Lacuna through JSON is always there to agree with.

@@ -44,6 +44,13 @@ type benchArchive struct {
 	local      *bench.Local
 }
 
+func (a benchArchive) canJudge(mixes ...bench.Mix) error {
+	if a.federation.NoHolds && slices.Contains(mixes, bench.LevelMix) {
+		return fmt.Errorf("%w (--mix over)", sim.ErrNoHolds)
+	}
+	return nil
+}
+
 // with calls run with the archive. A local one is loaded up to lag before now.
 func (t *BenchTarget) with(ctx context.Context, console *Console, lag time.Duration, run func(benchArchive) error) (err error) {
 	// Decoded answers are large and short-lived; collecting them often would show in the waits.
@@ -100,6 +107,7 @@ type benchHeadlineCmd struct {
 	BenchTarget
 	ShareFlags
 	Runs       []bench.Scenario `enum:"kill,freeze,calm,unpaced" help:"Runs to make, one after another: ${enum} (default: kill with --nodes, otherwise calm)."`
+	Mix        []bench.Mix      `enum:"over,levels" help:"Kinds of question, each in a run of its own: ${enum} (default: both; over with --begin, --agents or --no-holds)."`
 	Rate       float64          `default:"200" help:"Questions a second from this process (default: ${default})."`
 	Duration   time.Duration    `default:"60s" help:"Length of a run (default: ${default})."`
 	Warmup     time.Duration    `default:"10s" help:"How long questions are asked, unmeasured, before a run (default: ${default})."`
@@ -124,8 +132,8 @@ func (b *benchHeadlineCmd) Validate() error {
 		return errors.New("--ordinary and --round-trip must not be negative")
 	case b.Nodes == 0 && (slices.Contains(b.Runs, bench.Kill) || slices.Contains(b.Runs, bench.Freeze)):
 		return errors.New("only a cluster started with --nodes can be killed or frozen from here; use --runs calm and fail a node yourself")
-	case len(b.Runs) > 1 && !b.Begin.IsZero():
-		return errors.New("--begin times one run; name one in --runs")
+	case max(len(b.Runs), len(b.Mix)) > 1 && !b.Begin.IsZero():
+		return errors.New("--begin times one run; name one in --runs, and one in --mix")
 	}
 	return nil
 }
@@ -137,13 +145,23 @@ func (b *benchHeadlineCmd) Run(ctx context.Context, console *Console) error {
 			b.Runs[0] = bench.Kill
 		}
 	}
+	if len(b.Mix) == 0 {
+		b.Mix = []bench.Mix{bench.OverMix, bench.LevelMix}
+		if !b.Begin.IsZero() || b.Agents || b.NoHolds {
+			b.Mix = b.Mix[:1]
+		}
+	}
+	runs := len(b.Runs) * len(b.Mix)
 	// Each run flushes two hours of its own, the oldest first.
 	age := func(runsLeft int) time.Duration {
 		return b.BacklogAge + time.Duration(runsLeft)*client.Duration(bench.Partition).Std()
 	}
-	return b.with(ctx, console, age(len(b.Runs)), func(a benchArchive) (wrong error) {
-		for i, scenario := range b.Runs {
-			record, err := b.runOnce(ctx, console, a, scenario, age(len(b.Runs)-1-i))
+	return b.with(ctx, console, age(runs), func(a benchArchive) (wrong error) {
+		if err := a.canJudge(b.Mix...); err != nil {
+			return err
+		}
+		for i := range runs {
+			record, err := b.runOnce(ctx, console, a, b.Runs[i/len(b.Mix)], b.Mix[i%len(b.Mix)], age(runs-1-i))
 			if err != nil {
 				return err
 			}
@@ -156,11 +174,13 @@ func (b *benchHeadlineCmd) Run(ctx context.Context, console *Console) error {
 	})
 }
 
-func (b *benchHeadlineCmd) runOnce(ctx context.Context, console *Console, a benchArchive, s bench.Scenario, age time.Duration) (_ *bench.Record, err error) {
+func (b *benchHeadlineCmd) runOnce(
+	ctx context.Context, console *Console, a benchArchive, s bench.Scenario, mix bench.Mix, age time.Duration,
+) (_ *bench.Record, err error) {
 	h := bench.Headline{
 		Archive: a.config, Federation: a.federation, Begin: b.Begin, Warmup: b.Warmup, Duration: b.Duration, Rate: b.Rate,
 		Seed: questionSeed(b.Questions) + uint64(age), BacklogAge: age, Unpaced: s == bench.Unpaced, Log: benchLog(console),
-		RealSite: b.RealSite,
+		Mix: mix, RealSite: b.RealSite,
 	}
 	if b.Agents {
 		h.Agents = &bench.Agents{Ordinary: b.Ordinary, RoundTrip: b.RoundTrip}
@@ -204,18 +224,27 @@ func wrongAnswers(record *bench.Record) error {
 
 type benchSingleCmd struct {
 	BenchTarget
-	Each      uint16 `default:"9" help:"Questions in each class (default: ${default})."`
-	Questions uint64 `help:"Seed of the questions (default: from the clock)."`
+	Mix       []bench.Mix `default:"over,levels" enum:"over,levels" help:"Kinds of question, each in a table of its own (default: ${default})."`
+	Each      uint16      `default:"9" help:"Questions in each class (default: ${default})."`
+	Questions uint64      `help:"Seed of the questions (default: from the clock)."`
 }
 
 func (b *benchSingleCmd) Run(ctx context.Context, console *Console) error {
-	return b.with(ctx, console, 0, func(a benchArchive) error {
-		single := bench.Single{Archive: a.config, Federation: a.federation, Each: max(1, int(b.Each)), Seed: questionSeed(b.Questions), Local: a.local}
-		record, err := single.Run(ctx, console.Out)
-		if err != nil {
+	return b.with(ctx, console, 0, func(a benchArchive) (wrong error) {
+		if err := a.canJudge(b.Mix...); err != nil {
 			return err
 		}
-		return wrongAnswers(record)
+		for _, mix := range b.Mix {
+			record, err := bench.Single{
+				Archive: a.config, Federation: a.federation, Local: a.local,
+				Each: max(1, int(b.Each)), Mix: mix, Seed: questionSeed(b.Questions),
+			}.Run(ctx, console.Out)
+			if err != nil {
+				return err
+			}
+			wrong = errors.Join(wrong, wrongAnswers(record))
+		}
+		return wrong
 	})
 }
 

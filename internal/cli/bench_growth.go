@@ -10,6 +10,7 @@ import (
 
 type benchGrowthCmd struct {
 	BenchTarget
+	Mix       bench.Mix     `default:"over" enum:"over,levels" help:"Kind of question: ${enum} (default: ${default})."`
 	Count     int           `default:"2000" help:"Questions in all, in the shares of the mix (default: ${default})."`
 	Askers    int           `default:"16" help:"Requests in flight (default: ${default})."`
 	Duration  time.Duration `default:"10s" help:"Length of the idle, live and churn steps (default: ${default})."`
@@ -27,9 +28,12 @@ func (b *benchGrowthCmd) Validate() error {
 
 func (b *benchGrowthCmd) Run(ctx context.Context, console *Console) error {
 	return b.with(ctx, console, time.Hour, func(a benchArchive) error {
+		if err := a.canJudge(b.Mix); err != nil {
+			return err
+		}
 		record, err := bench.Growth{
 			Archive: a.config, Federation: a.federation, Questions: b.Count, Askers: b.Askers,
-			Seed: questionSeed(b.Questions), Duration: b.Duration, Churn: b.Churn, Steps: b.Steps,
+			Mix: b.Mix, Seed: questionSeed(b.Questions), Duration: b.Duration, Churn: b.Churn, Steps: b.Steps,
 		}.Run(ctx, console.Out)
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,10 +30,12 @@ type FederationFlags struct {
 	Days        uint16       `default:"7" group:"Federation" help:"Whole days of history before today (default: ${default})."`
 	OtherDays   uint16       `group:"Federation" help:"The same for all but the first metric, if fewer."`
 	GapsPerWeek float64      `default:"24.7" group:"Federation" help:"Gaps that a source has in a week, on average (default: ${default})."`
+	NoHolds     bool         `group:"Federation" help:"Declare no holds, to measure a program from before level questions. Only over questions can then be judged."`
 }
 
 func (f *FederationFlags) federation() sim.Config {
 	cfg := sim.Config{Seed: f.Seed, Machines: f.Machines, Sites: f.Sites, Grids: f.Grids, GapsPerWeek: f.GapsPerWeek}
+	cfg.NoHolds = f.NoHolds
 	for i, metric := range f.Metrics {
 		days := f.Days
 		if i > 0 && f.OtherDays > 0 {
@@ -167,13 +168,17 @@ type simVerifyCmd struct {
 	Step   client.Duration `help:"Width of a bucket (default: one bucket)."`
 	Match  string          `help:"Label matchers."`
 	By     []string        `help:"Labels to group by."`
-	Over   string          `help:"How to reduce a source's readings in a bucket (default: avg)."`
+	Then   string          `help:"How to reduce a group's level over a bucket (default: avg)."`
+	Over   string          `help:"Instead of --then: how to reduce each source's readings in a bucket."`
 	Across string          `help:"How to reduce the sources of a group (default: sum)."`
 	Detail string          `help:"sources, holes or summary (default: sources)."`
 }
 
 func (v *simVerifyCmd) Run(ctx context.Context, console *Console) (err error) {
-	q := client.Query{Metric: v.Metric, Step: v.Step, Match: v.Match, By: v.By, Over: cmp.Or(v.Over, "avg"), Across: v.Across, Detail: v.Detail}
+	q := client.Query{
+		Metric: v.Metric, Step: v.Step, Match: v.Match, By: v.By,
+		Then: v.Then, Over: v.Over, Across: v.Across, Detail: v.Detail,
+	}
 	if q.From, q.To, err = parseTimes(v.From, v.To); err != nil {
 		return err
 	}
@@ -185,6 +190,9 @@ func (v *simVerifyCmd) Run(ctx context.Context, console *Console) (err error) {
 	f, err := sim.Discover(ctx, c)
 	if err != nil {
 		return err
+	}
+	if q.Over == "" && f.NoHolds {
+		return sim.ErrNoHolds
 	}
 	settled, err := f.Frontier(ctx, c, f.AllSites, time.Now().UnixMilli())
 	if err != nil {

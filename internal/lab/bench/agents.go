@@ -94,7 +94,7 @@ func (r *run) askAnew(ctx context.Context) error {
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	g, link := newQuestioner(r.Federation, r.Seed+1), &sim.Link{RoundTrip: r.Agents.RoundTrip}
+	g, link := newQuestioner(r.Federation, r.Mix, r.Seed+1), &sim.Link{RoundTrip: r.Agents.RoundTrip}
 	for due := r.Begin; due.Before(r.Begin.Add(r.Duration)); due = due.Add(newAskerEvery) {
 		q, seed, sendAt := g.question(Light, due.UnixMilli()), g.rng.Uint64(), due
 		if err := sleep.Until(ctx, due); err != nil {

@@ -32,7 +32,7 @@ func (r *growing) churn(ctx context.Context, stop <-chan struct{}) (requests int
 	}
 	var declaring sync.WaitGroup
 	defer declaring.Wait()
-	sites := newQuestioner(r.Federation, r.Seed)
+	sites := newQuestioner(r.Federation, r.Mix, r.Seed)
 	for tick := time.Tick(time.Duration(float64(time.Second) / r.Churn)); ; {
 		site := sites.site().Name
 		m := client.Machine{Name: fmt.Sprintf("x%d.%s", time.Now().UnixNano(), site), Site: site, Streams: streams}

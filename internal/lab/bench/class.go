@@ -28,6 +28,17 @@ const (
 	AgentLiveAfter Class = "agent-live-after"
 )
 
+// Mix is the kind of question that a run asks, in every class.
+type Mix string
+
+// The mixes.
+const (
+	// OverMix reduces each source first: half is over=avg across=sum, and half any other pair.
+	OverMix Mix = "over"
+	// LevelMix asks for totals: four fifths are then=avg, and the rest max, min or p95.
+	LevelMix Mix = "levels"
+)
+
 type classInfo struct {
 	class Class
 	share int // of a hundred questions
@@ -35,16 +46,29 @@ type classInfo struct {
 	about string
 }
 
+// levelGoals are the goals that differ in the LevelMix.
+var levelGoals = map[Class]time.Duration{
+	WeekHourly: 75 * time.Millisecond, WeekOffset: 75 * time.Millisecond, Labels: 150 * time.Millisecond,
+}
+
+// goalIn returns the class's goal in a mix, in milliseconds.
+func (c classInfo) goalIn(mix Mix) float64 {
+	if goal, differs := levelGoals[c.class]; differs && mix == LevelMix {
+		return millis(goal)
+	}
+	return millis(c.goal)
+}
+
 var classes = []classInfo{
-	{Light, 70, 25 * time.Millisecond, "one site or machine, up to 24 hours"},
-	{SiteWeek, 10, 150 * time.Millisecond, "one site, a week, or its holes"},
+	{Light, 70, 20 * time.Millisecond, "one site or machine, up to 24 hours"},
+	{SiteWeek, 10, 30 * time.Millisecond, "one site, a week, or its holes"},
 	{WeekHourly, 5, 100 * time.Millisecond, "every site, hourly, a week, on the hour"},
-	{WeekOffset, 5, 400 * time.Millisecond, "every site, hourly, a week, until now"},
-	{Labels, 8, time.Second, "any labels, range and step"},
-	{Everything, 2, time.Second, "every source, all history"},
-	{Saved, 0, 100 * time.Millisecond, "live write, sent to saved"},
-	{Visible, 0, 100 * time.Millisecond, "live write, sent to saved and visible"},
-	{VisibleSmall, 0, 100 * time.Millisecond, "the same, smallest tenth of sites"},
+	{WeekOffset, 5, 150 * time.Millisecond, "every site, hourly, a week, until now"},
+	{Labels, 8, 75 * time.Millisecond, "any labels, range and step"},
+	{Everything, 2, 300 * time.Millisecond, "every source, all history"},
+	{Saved, 0, 50 * time.Millisecond, "live write, sent to saved"},
+	{Visible, 0, 50 * time.Millisecond, "live write, sent to saved and visible"},
+	{VisibleSmall, 0, 50 * time.Millisecond, "the same, smallest tenth of sites"},
 	{NewConnection, 0, time.Second, "a light question on a new connection"},
 	{AgentStart, 0, 20 * time.Second, "all agents start at once, until each is declared"},
 	{AgentLive, 0, 100 * time.Millisecond, "an agent's live write, due to saved"},
@@ -58,5 +82,5 @@ const (
 	stallGoal       = 250 * time.Millisecond
 	worstWindowGoal = 3 // times each class's goal
 	unpacedGoal     = 5 * time.Second
-	readyGoal       = 10 * time.Second
+	readyGoal       = 3 * time.Second
 )

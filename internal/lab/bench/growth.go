@@ -29,6 +29,7 @@ type Growth struct {
 	Federation *sim.Federation
 	// Questions is how many are asked in all, in the shares of the mix, by so many Askers at once.
 	Questions, Askers int
+	Mix               Mix
 	Seed              uint64
 	// Steps, if set, names the only steps to take after the idle one.
 	Steps []string
@@ -90,7 +91,7 @@ func (r *growing) measureAll(ctx context.Context) (err error) {
 		}
 	}
 	measure("idle", "second", r.idle)
-	questions := newQuestioner(r.Federation, r.Seed)
+	questions := newQuestioner(r.Federation, r.Mix, r.Seed)
 	asking := func(c classInfo, checked bool) func(context.Context, *step) error {
 		return func(ctx context.Context, s *step) error {
 			return r.ask(ctx, s, questions, func() Class { return c.class }, (r.Questions*c.share+99)/100, checked)

@@ -38,7 +38,8 @@ type Headline struct {
 	Warmup, Duration time.Duration
 	// Rate is this process's questions a second. It may be zero.
 	Rate float64
-	// Seed chooses the questions.
+	// Mix and Seed choose the questions.
+	Mix  Mix
 	Seed uint64
 	// RealSite, if set, is a site of real machines, which the questions leave out.
 	RealSite string
@@ -116,7 +117,10 @@ func (h Headline) Run(ctx context.Context) (*Record, error) {
 // prepare fixes Begin, and loads what the archive lacks before the backlog.
 func (r *run) prepare(ctx context.Context) error {
 	f := r.Federation
-	r.record = Record{Federation: describe(f), Duration: r.Duration, Rate: r.Rate, JSON: r.Archive.JSON, Unpaced: r.Unpaced}
+	r.record = Record{
+		Federation: describe(f), Mix: r.Mix, Duration: r.Duration, Rate: r.Rate,
+		JSON: r.Archive.JSON, Unpaced: r.Unpaced,
+	}
 	scheduled := !r.Begin.IsZero()
 	for {
 		if !scheduled {
@@ -201,7 +205,7 @@ func (r *run) ask(ctx context.Context) error {
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	g := newQuestioner(r.Federation, r.Seed)
+	g := newQuestioner(r.Federation, r.Mix, r.Seed)
 	for due := r.Begin.Add(-r.Warmup); due.Before(r.Begin.Add(r.Duration)); {
 		class, sendAt := g.nextClass(), due
 		q, seed := g.question(class, due.UnixMilli()), g.rng.Uint64()

@@ -13,6 +13,7 @@ import (
 // questioner draws questions that have not been asked before.
 type questioner struct {
 	f          *sim.Federation
+	mix        Mix
 	rng        *rand.Rand
 	popularity []float64 // running total by site
 	deck       []Class
@@ -22,8 +23,8 @@ type questioner struct {
 	repeats int
 }
 
-func newQuestioner(f *sim.Federation, seed uint64) *questioner {
-	g := &questioner{f: f, rng: rand.New(rand.NewPCG(seed, 1)), asked: map[string]bool{}}
+func newQuestioner(f *sim.Federation, mix Mix, seed uint64) *questioner {
+	g := &questioner{f: f, mix: mix, rng: rand.New(rand.NewPCG(seed, 1)), asked: map[string]bool{}}
 	// Zipf's law, with the largest sites the most popular: the hard way round.
 	var total float64
 	for _, site := range f.AllSites {
@@ -65,7 +66,13 @@ func (g *questioner) draw(class Class, now int64) client.Query {
 		stream = oneOf(g, g.f.Streams...)
 	}
 	q := client.Query{Metric: string(stream.Metric), Over: "avg", Across: "sum"}
-	if g.rng.IntN(2) == 0 {
+	switch {
+	case g.mix == LevelMix:
+		q.Over, q.Then = "", "avg"
+		if g.rng.IntN(5) == 0 {
+			q.Then = oneOf(g, "max", "min", "p95")
+		}
+	case g.rng.IntN(2) == 0:
 		q.Over = oneOf(g, "avg", "sum", "count", "min", "max", "last")
 		q.Across = oneOf(g, "sum", "count", "min", "max", "avg")
 	}

@@ -8,6 +8,18 @@ import (
 )
 
 func TestAMinuteOfQuestionsIsNewAndTrueToItsClasses(t *testing.T) {
+	for mix, want := range map[Mix]struct{ levels, peaks int }{OverMix: {}, LevelMix: {12000, 2400}} {
+		thens := drawAMinute(t, mix)
+		peaks := thens["max"] + thens["min"] + thens["p95"]
+		if thens["avg"]+peaks != want.levels || peaks < want.peaks*9/10 || peaks > want.peaks*12/10 {
+			t.Errorf("the %s mix has these thens: %v", mix, thens)
+		}
+	}
+}
+
+// drawAMinute checks a minute of questions, and counts them by their then.
+func drawAMinute(t *testing.T, mix Mix) map[string]int {
+	t.Helper()
 	const now = 1798761600000 + 14*sim.Hour + 12345
 	streams := sim.AllStreams(now/sim.Day*sim.Day - sim.Week)
 	streams[0].Start -= 83 * sim.Day
@@ -15,12 +27,14 @@ func TestAMinuteOfQuestionsIsNewAndTrueToItsClasses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	g := newQuestioner(f, 1)
+	g := newQuestioner(f, mix, 1)
+	thens := map[string]int{}
 	counts, seen, endNow := map[Class]int{}, map[string]bool{}, 0
 	for i := range int64(12000) {
 		class := g.nextClass()
 		q := g.question(class, now+5*i)
 		counts[class]++
+		thens[q.Then]++
 		seen[q.Values().Encode()] = true
 		if q.To == now+5*i {
 			endNow++
@@ -46,4 +60,5 @@ func TestAMinuteOfQuestionsIsNewAndTrueToItsClasses(t *testing.T) {
 	if len(seen) != 12000 || g.repeats != 0 || endNow < 5700 || endNow > 6600 {
 		t.Errorf("%d distinct, %d repeats, %d ending now", len(seen), g.repeats, endNow)
 	}
+	return thens
 }

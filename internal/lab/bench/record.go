@@ -20,6 +20,7 @@ const sampleLimit = 24
 // Record is everything measured in a run. The records of several processes can be merged.
 type Record struct {
 	Federation    string
+	Mix           Mix
 	Duration      time.Duration
 	Rate          float64
 	JSON, Unpaced bool
@@ -98,6 +99,11 @@ func (r *Record) Wrong() (n int) {
 func (r *Record) Merge(o *Record) error {
 	if r.Federation != o.Federation || r.Duration != o.Duration {
 		return fmt.Errorf("%s of %s and %s of %s are not the same run", r.Duration, r.Federation, o.Duration, o.Federation)
+	}
+	if r.Rate == 0 {
+		r.Mix = o.Mix
+	} else if o.Rate > 0 && r.Mix != o.Mix {
+		return fmt.Errorf("the mixes %s and %s are not the same run", r.Mix, o.Mix)
 	}
 	r.Rate += o.Rate
 	r.Unpaced = r.Unpaced || o.Unpaced

@@ -22,6 +22,7 @@ type Single struct {
 	Federation *sim.Federation
 	// Each is the number of questions in each class.
 	Each int
+	Mix  Mix
 	Seed uint64
 	// Local, if set, is the archive, and is also asked with a node killed, and
 	// straight after every node has been killed and started again.
@@ -40,7 +41,7 @@ func (s Single) Run(ctx context.Context, out io.Writer) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := asking{Single: s, client: c, questions: newQuestioner(f, s.Seed), record: &Record{Federation: describe(f)}, cost: map[Class]float64{}}
+	a := asking{Single: s, client: c, questions: newQuestioner(f, s.Mix, s.Seed), record: &Record{Federation: describe(f)}, cost: map[Class]float64{}}
 	states := []string{"every node up"}
 	a.round(ctx, 0)
 	if s.Local != nil {
@@ -80,7 +81,12 @@ func (a *asking) round(ctx context.Context, round time.Duration) {
 		for i := range a.Each {
 			q := a.questions.question(class, time.Now().UnixMilli())
 			if i == 0 { // the same kind in every round, so that the first askings compare
-				q.Metric, q.Over, q.Across = string(a.Federation.Streams[0].Metric), "avg", "sum"
+				q.Metric, q.Across = string(a.Federation.Streams[0].Metric), "sum"
+				if a.Mix == LevelMix {
+					q.Then = "avg"
+				} else {
+					q.Over = "avg"
+				}
 			}
 			a.ask(ctx, round, class, q)
 		}
@@ -104,7 +110,8 @@ func (a *asking) ask(ctx context.Context, round time.Duration, class Class, q cl
 
 func (a *asking) print(out io.Writer, states []string) error {
 	var b, last strings.Builder
-	fmt.Fprintf(&b, "%s\n%d questions a class, one at a time, in %s; first / median / max ms\n\n", a.record.Federation, a.Each, encoding(a.Archive.JSON))
+	fmt.Fprintf(&b, "%s\n%d questions a class of the %s mix, one at a time, in %s; first / median / max ms\n\n",
+		a.record.Federation, a.Each, a.Mix, encoding(a.Archive.JSON))
 	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
 	fmt.Fprint(table, "class\t"+strings.Join(states, "\t"))
 	if a.Local != nil {
@@ -128,7 +135,7 @@ func (a *asking) print(out io.Writer, states []string) error {
 		fmt.Fprintln(table)
 		median := a.record.waits(0, 1, c.class).quantile(0.5)
 		fmt.Fprintf(&last, "%s=%.1f ", c.class, median)
-		logSum, measured = logSum+math.Log(median/millis(c.goal)), measured+1
+		logSum, measured = logSum+math.Log(median/c.goalIn(a.Mix)), measured+1
 	}
 	if err := table.Flush(); err != nil {
 		return err

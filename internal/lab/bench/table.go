@@ -78,7 +78,8 @@ func verdict(measured, goal float64) string {
 // geometric mean of each class's p99 over its goal.
 func (r *Record) Print(out io.Writer) error {
 	var b, last strings.Builder
-	fmt.Fprintf(&b, "%s\n%g questions a second for %s, in %s; %s\n\n", r.Federation, r.Rate, r.Duration, encoding(r.JSON), cmp.Or(r.Fault, "no node failed by this program"))
+	fmt.Fprintf(&b, "%s\n%g questions a second of the %s mix for %s, in %s; %s\n\n", r.Federation, r.Rate, r.Mix,
+		r.Duration, encoding(r.JSON), cmp.Or(r.Fault, "no node failed by this program"))
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "class\tcount\tfailed\tp50 ms\tp90\tp99\tmax\tworst 10 s\tgoal\t\t  what")
 	var logSum, measured, worstRatio float64
@@ -88,7 +89,7 @@ func (r *Record) Print(out io.Writer) error {
 			continue
 		}
 		answered, _ := slices.BinarySearch(ws, math.Inf(1))
-		p99, worst, goal := ws.quantile(0.99), r.worstWindow(c.class), millis(c.goal)
+		p99, worst, goal := ws.quantile(0.99), r.worstWindow(c.class), c.goalIn(r.Mix)
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%s\t  %s\n", c.class, len(ws), len(ws)-answered,
 			ws.quantile(0.5), ws.quantile(0.9), p99, ws.quantile(1), worst, goal, verdict(p99, goal), c.about)
 		fmt.Fprintf(&last, "%s=%.1f ", c.class, p99)

@@ -36,7 +36,7 @@ func TestTableFindsTheWorstWindowAndTheStall(t *testing.T) {
 		r.add(Light, time.Duration(i)*10*time.Millisecond, took, "", nil)
 	}
 	all, last := lastLine(t, r)
-	if last != "p99 light=5.0 stall=200 failed=0 wrong=0 score=0.200" || !strings.Contains(all, "worst ten seconds: 8.0 times its goal; goal 3: MISSED") {
+	if last != "p99 light=5.0 stall=200 failed=0 wrong=0 score=0.250" || !strings.Contains(all, "worst ten seconds: 10.0 times its goal; goal 3: MISSED") {
 		t.Error(all)
 	}
 }

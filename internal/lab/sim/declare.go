@@ -27,6 +27,10 @@ const (
 // ErrNoFederation means that the archive holds no simulated federation.
 var ErrNoFederation = errors.New("the archive holds no simulated federation; load one with `lacuna sim load`")
 
+// ErrNoHolds means that a level question cannot be judged, because the federation declares no holds.
+var ErrNoHolds = errors.New("the federation has no holds, which level questions need; " +
+	"run `lacuna sim load` again without --no-holds, or ask with over")
+
 // Signature spells out what determines the federation, apart from its streams.
 func (f *Federation) Signature() string {
 	s := fmt.Sprintf(configFormat, f.Seed, f.Machines, f.Sites, f.GapsPerWeek)
@@ -78,7 +82,9 @@ func (f *Federation) declaration(m *Machine) client.Machine {
 	for src := range f.sourcesOf(m) {
 		lo, hi := src.Limits()
 		stream := client.Stream{Period: client.Duration(Period), Start: &src.Start, Min: new(client.Float(lo))}
-		stream.Hold = stream.Period // a machine that is on skips no slot
+		if !f.NoHolds {
+			stream.Hold = stream.Period // a machine that is on skips no slot
+		}
 		if !math.IsInf(hi, 1) {
 			stream.Max = new(client.Float(hi))
 		}
@@ -109,6 +115,7 @@ func Discover(ctx context.Context, c *client.Client) (*Federation, error) {
 		}
 		if declared && stream.Start != nil {
 			cfg.Streams = append(cfg.Streams, Stream{metric, *stream.Start})
+			cfg.NoHolds = cfg.NoHolds || stream.Hold == 0
 		}
 	}
 	return New(cfg)
@@ -132,6 +139,7 @@ func Establish(ctx context.Context, c *client.Client, cfg Config) (*Federation, 
 		return nil, fmt.Errorf("the archive already holds another federation (%s, metrics %v); ask for the same, or use an empty archive",
 			held.Signature(), held.metrics())
 	}
+	held.NoHolds = held.NoHolds && cfg.NoHolds // declaring it again gives it holds
 	return held, nil
 }
 

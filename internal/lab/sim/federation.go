@@ -50,6 +50,8 @@ type Config struct {
 	// GapsPerWeek is the mean number of stretches that a source loses for
 	// good in a week. It defaults to DefaultGapsPerWeek.
 	GapsPerWeek float64
+	// NoHolds declares the streams without holds, so that a program from before level questions takes them.
+	NoHolds bool
 }
 
 // Stream is a metric and the Unix millisecond at which its history begins.

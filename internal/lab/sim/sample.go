@@ -31,6 +31,7 @@ type sampledCell struct {
 	labels                  map[string]string
 	from, to                int64
 	observed, lower, upper  float64
+	coverage                float64 // of a level only
 	stored, missing, inTail int64
 }
 
@@ -44,7 +45,13 @@ type sampledReport struct {
 // limit of its cells, and what it says or does not say of up to limit machines.
 // The choice is random, except that a first and a last bucket are always kept.
 func (f *Federation) Sample(q client.Query, a *client.Answer, limit int, rng *rand.Rand) (*Sample, error) {
-	q.Over, q.Across = cmp.Or(q.Over, "avg"), cmp.Or(q.Across, "sum")
+	q.Across = cmp.Or(q.Across, "sum")
+	if q.Over == "" {
+		q.Then = cmp.Or(q.Then, "avg")
+	}
+	if q.Then != "" && f.NoHolds {
+		return nil, ErrNoHolds
+	}
 	step := cmp.Or(int64(q.Step), q.To-q.From)
 	buckets := int((q.To - q.From + step - 1) / step)
 	if err := consistent(q, a, buckets); err != nil {
@@ -59,10 +66,15 @@ func (f *Federation) Sample(q client.Query, a *client.Answer, limit int, rng *ra
 	for _, cell := range cells {
 		series, b := &a.Series[cell/buckets], cell%buckets
 		from := q.From + int64(b)*step
-		s.cells = append(s.cells, sampledCell{
-			cell / buckets, series.Labels, from, min(from+step, q.To),
-			series.Observed[b], series.Lower[b], series.Upper[b], series.Stored[b], series.Missing[b], series.InTail[b],
-		})
+		c := sampledCell{
+			series: cell / buckets, labels: series.Labels, from: from, to: min(from+step, q.To),
+			observed: series.Observed[b], lower: series.Lower[b], upper: series.Upper[b],
+			stored: series.Stored[b], missing: series.Missing[b], inTail: series.InTail[b],
+		}
+		if q.Then != "" {
+			c.coverage = series.Coverage[b]
+		}
+		s.cells = append(s.cells, c)
 	}
 	if q.Detail == client.DetailSummary {
 		return s, nil
@@ -101,7 +113,8 @@ func choose(n, limit int, rng *rand.Rand) []int {
 // consistent checks what can be checked without knowing the truth.
 func consistent(q client.Query, a *client.Answer, buckets int) error {
 	switch {
-	case a.From != q.From || a.To != q.To || a.Metric != q.Metric || a.Over != q.Over || a.Across != q.Across:
+	case a.From != q.From || a.To != q.To || a.Metric != q.Metric ||
+		a.Over != q.Over || a.Then != q.Then || a.Across != q.Across:
 		return errors.New("the answer is to another question")
 	case a.Complete != (a.Missing == 0) || a.Missing != a.InGaps+a.InTail || len(a.Unavailable) > 0:
 		return fmt.Errorf("complete is %t with totals %+v and %d groups unavailable", a.Complete, a.Counts, len(a.Unavailable))
@@ -113,11 +126,12 @@ func consistent(q client.Query, a *client.Answer, buckets int) error {
 				return fmt.Errorf("series %v has %d buckets, not %d", s.Labels, n, buckets)
 			}
 		}
+		if q.Then != "" && len(s.Coverage) != buckets {
+			return fmt.Errorf("series %v has the coverage of %d buckets, not %d", s.Labels, len(s.Coverage), buckets)
+		}
 		for b := range buckets {
 			stored, missing = stored+s.Stored[b], missing+s.Missing[b]
-			empty := s.Stored[b] == 0 && s.Missing[b] == 0
-			if math.IsNaN(s.Observed[b]) != (s.Stored[b] == 0) || math.IsNaN(s.Lower[b]) != empty || math.IsNaN(s.Upper[b]) != empty ||
-				s.Missing[b] == 0 && (!near(s.Lower[b], s.Observed[b]) || !near(s.Upper[b], s.Observed[b])) {
+			if !cellConsistent(&s, b, q.Then != "") {
 				return fmt.Errorf("series %v, bucket %d: observed %g in [%g, %g] with %d stored and %d missing",
 					s.Labels, b, s.Observed[b], s.Lower[b], s.Upper[b], s.Stored[b], s.Missing[b])
 			}
@@ -132,6 +146,18 @@ func consistent(q client.Query, a *client.Answer, buckets int) error {
 	return reportsConsistent(q, a)
 }
 
+func cellConsistent(s *client.Series, b int, level bool) bool {
+	observed, lower, upper, complete := s.Observed[b], s.Lower[b], s.Upper[b], s.Missing[b] == 0
+	switch {
+	case complete && !(near(lower, observed) && near(upper, observed)), math.IsNaN(lower) != math.IsNaN(upper):
+		return false
+	case level:
+		return atMost(lower, upper) && s.Coverage[b] >= 0 && s.Coverage[b] <= 1 && complete == (s.Coverage[b] == 1)
+	}
+	empty := s.Stored[b] == 0 && complete
+	return math.IsNaN(observed) == (s.Stored[b] == 0) && math.IsNaN(lower) == empty
+}
+
 func reportsConsistent(q client.Query, a *client.Answer) error {
 	var sum client.Counts
 	var holes int64
@@ -139,7 +165,7 @@ func reportsConsistent(q client.Query, a *client.Answer) error {
 		r := &a.Sources[i]
 		addCounts(&sum, r.Counts)
 		holes += r.GapCount + r.TailCount
-		if r.Missing == 0 || r.LimitsBroken || i > 0 && a.Sources[i-1].Machine >= r.Machine ||
+		if r.Missing == 0 || r.LimitsBroken || r.HoldUnknown || i > 0 && a.Sources[i-1].Machine >= r.Machine ||
 			a.HolesListed && (int64(len(r.Gaps)) != r.GapCount || int64(len(r.Tails)) != r.TailCount) {
 			return fmt.Errorf("the report on %s is needless, out of order or short of holes", r.Machine)
 		}

@@ -33,6 +33,27 @@ func (t *tally) add(values ...float64) {
 	*t = tally{t.n + int64(len(values)), sum, lo, hi, values[len(values)-1]}
 }
 
+// addOne is add for one number, and keeps no last.
+func (t *tally) addOne(v float64) {
+	if t.n == 0 || v < t.min {
+		t.min = v
+	}
+	if t.n == 0 || v > t.max {
+		t.max = v
+	}
+	t.n, t.sum = t.n+1, t.sum+v
+}
+
+// merge adds the numbers of o, and keeps no last.
+func (t *tally) merge(o tally) {
+	switch {
+	case t.n == 0:
+		*t = o
+	case o.n > 0:
+		*t = tally{n: t.n + o.n, sum: t.sum + o.sum, min: min(t.min, o.min), max: max(t.max, o.max)}
+	}
+}
+
 func (t *tally) reduce(how string) float64 {
 	if t.n == 0 {
 		return math.NaN()

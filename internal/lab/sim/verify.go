@@ -60,8 +60,8 @@ func (f *Federation) Verify(s *Sample, o *Oracle, budget int64) (Verified, error
 				return v, fmt.Errorf("series %d is %v, not %v", c.series, c.labels, g.Values)
 			}
 		}
-		if truth := o.Cell(g.Sources, c.from, c.to, q.Over, q.Across); !c.agrees(truth) {
-			return v, fmt.Errorf("cell %+v, but the truth is %+v", c, truth)
+		if err := c.verify(o, g.Sources, q); err != nil {
+			return v, err
 		}
 	}
 	if int64(len(sources))*(costOfSource+(q.To-q.From)/Period/slotsPerUnit) > budget {
@@ -123,13 +123,32 @@ func (c Census) allows(got client.Counts) bool {
 	return got.Stored >= c.Settled && got.Stored <= c.Delivered && got.AtLeast <= absent && absent <= got.Missing
 }
 
-func (c sampledCell) agrees(truth Cell) bool {
+func (c sampledCell) verify(o *Oracle, sources []Source, q client.Query) error {
+	if q.Over != "" {
+		truth := o.Cell(sources, c.from, c.to, q.Over, q.Across)
+		if !c.admits(truth) || c.stored == truth.Delivered && !near(c.observed, truth.Observed) {
+			return fmt.Errorf("cell %+v, but the truth is %+v", c, truth)
+		}
+		return nil
+	}
+	truth := o.Level(sources, c.from, c.to, q.Then, q.Across)
+	// A level also rests on readings just outside the bucket, so its stored does not show that all have come.
+	asTight := atMost(truth.Lower, c.lower) && atMost(c.upper, truth.Upper) ||
+		math.IsNaN(c.lower) && math.IsNaN(c.upper)
+	settled := near(c.observed, truth.Observed) && asTight && math.Abs(c.coverage-truth.Coverage) <= 1e-9
+	if !c.admits(truth.Cell) || truth.Exact && !settled || c.missing == 0 && !near(c.observed, truth.True) {
+		return fmt.Errorf("cell %+v, but the truth is %+v", c, truth)
+	}
+	return nil
+}
+
+// admits reports whether the cell's counts could be right, and its bounds contain the true value.
+func (c sampledCell) admits(truth Cell) bool {
 	// A cell has no at_least of its own.
 	counts := client.Counts{Stored: c.stored, Missing: c.missing, InTail: c.inTail, InGaps: c.missing - c.inTail}
 	truth.Counts.AtLeast = 0
-	if !truth.allows(counts) || c.stored == truth.Delivered && !near(c.observed, truth.Observed) {
-		return false
-	}
-	return math.IsNaN(truth.True) ||
-		(c.lower <= truth.True || near(c.lower, truth.True)) && (truth.True <= c.upper || near(c.upper, truth.True))
+	contained := math.IsNaN(truth.True) || atMost(c.lower, truth.True) && atMost(truth.True, c.upper)
+	return truth.allows(counts) && contained
 }
+
+func atMost(a, b float64) bool { return a <= b || near(a, b) }

@@ -44,13 +44,16 @@ func TestTheArchiveAgreesWithTheTruth(t *testing.T) {
 	const settled = past + 20*Day + 7*Minute
 	f, c := loaded(t, Config{Seed: 4, Machines: 150, GapsPerWeek: 100, Streams: []Stream{{RunningJobs, past}, {LoadAverage, past + 17*Day}}}, settled)
 	d := dice(1)
-	for range 150 {
+	for i := range 400 {
 		length := 1 + d.below(pick(&d, Minute, Hour, Day, 3*Day))
 		from := pick(&d, past-Hour+d.below(21*Day), settled-d.below(length))
 		q := client.Query{
 			Metric: string(pick(&d, RunningJobs, LoadAverage)), From: from, To: from + length, Step: client.Duration(1 + length/(1+d.below(30))),
 			Match: pick(&d, "", `{site="site001"}`, `{os!="alma9"}`), By: pick(&d, nil, []string{"machine"}, []string{"os", "site"}),
 			Over: pick(&d, "avg", "sum", "count", "min", "max", "last"), Across: pick(&d, "sum", "count", "min", "max", "avg"),
+		}
+		if i >= 150 {
+			q.Over, q.Then = "", pick(&d, "", "avg", "integral", "min", "max", "last", "p1", "p50", "p95")
 		}
 		answer, err := c.Query(t.Context(), q)
 		if err != nil {
@@ -88,9 +91,21 @@ func TestTheFrontierOfOneSiteIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
 
 func TestWrongAnswersAreCaught(t *testing.T) {
 	f, c := loaded(t, Config{Seed: 5, Machines: 30, Streams: []Stream{{RunningJobs, past}}}, past+3*Day)
-	q := client.Query{Over: "avg", Metric: "running_jobs", From: past, To: past + 2*Day, Step: client.Hour, By: []string{"site"}}
+	level := client.Query{Metric: "running_jobs", From: past, To: past + 2*Day, Step: client.Hour, By: []string{"site"}}
+	over := level
+	over.Over = "avg"
 	complete := func(s *client.Series) int { return slices.Index(s.Missing, 0) }
 	holed := func(s *client.Series) int { return slices.Index(s.Missing, slices.Max(s.Missing)) }
+	judge := func(q client.Query, name string, falsify func(*client.Answer, *client.Series)) {
+		answer, err := c.Query(t.Context(), q)
+		if err != nil {
+			t.Fatal(err)
+		}
+		falsify(answer, &answer.Series[1])
+		if err := verifyAll(f, q, answer, past+3*Day); (err == nil) != (name == "") {
+			t.Errorf("over=%s, %q: %v", q.Over, name, err)
+		}
+	}
 	for name, falsify := range map[string]func(*client.Answer, *client.Series){
 		"": func(*client.Answer, *client.Series) {},
 		"a complete cell that is a little off": func(_ *client.Answer, s *client.Series) {
@@ -112,15 +127,12 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 			addCounts(&a.Counts, client.Counts{Missing: -r.Missing, AtLeast: -r.AtLeast, InGaps: -r.InGaps, InTail: -r.InTail})
 		},
 	} {
-		answer, err := c.Query(t.Context(), q)
-		if err != nil {
-			t.Fatal(err)
-		}
-		falsify(answer, &answer.Series[1])
-		if err := verifyAll(f, q, answer, past+3*Day); (err == nil) != (name == "") {
-			t.Errorf("%q: %v", name, err)
-		}
+		judge(over, name, falsify)
+		judge(level, name, falsify)
 	}
+	judge(level, "loose bounds", func(_ *client.Answer, s *client.Series) { s.Upper[holed(s)]++ })
+	judge(level, "a wrong coverage", func(_ *client.Answer, s *client.Series) { s.Coverage[holed(s)] *= 0.999 })
+	judge(level, "an answer to another then", func(a *client.Answer, _ *client.Series) { a.Then = "max" })
 }
 
 func TestPersistentlyGivesUpOnlyOnARefusal(t *testing.T) {
