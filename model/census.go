@@ -67,7 +67,7 @@ func (t *Timeline) seek(p *position, time int64) {
 }
 
 // between returns what the holes may hide in a window, given the positions of its two ends.
-func between(from, to *position, period int64, window Span) Counts {
+func between(from, to *position, period int64, life, window Span) Counts {
 	whole, c := to.passed, to.next.Counts(period, window)
 	whole.subtract(from.passed)
 	if cut := &from.next; cut.From < window.From && cut.To <= window.To {
@@ -75,6 +75,11 @@ func between(from, to *position, period int64, window Span) Counts {
 		c.Add(cut.Counts(period, window))
 	}
 	c.Add(Counts{InGaps: whole.inGaps, AtLeast: whole.inGaps, InTail: whole.inTail, Gaps: int64(whole.gaps), Tails: int64(whole.tails)})
+	if first := &from.next; first.From < life.From && !first.IsTail() {
+		gap := first.Counts(period, window)
+		c.Add(Counts{InGaps: -gap.InGaps, AtLeast: -gap.AtLeast, Gaps: -gap.Gaps})
+		c.Add(first.inLife(life.From).Counts(period, window))
+	}
 	return c
 }
 
@@ -86,7 +91,7 @@ func (t *Timeline) Counts(period int64, life, window Span) Counts {
 	var from, to position
 	t.seek(&from, window.From)
 	t.seek(&to, window.To)
-	return between(&from, &to, period, window)
+	return between(&from, &to, period, life, window)
 }
 
 // Census is what a timeline alone can tell of a window.
@@ -110,7 +115,7 @@ func (t *Timeline) Census(c *Census, period int64, life, window Span) {
 	var from, to position
 	t.seek(&from, w.From)
 	t.seek(&to, w.To)
-	c.Counts = between(&from, &to, period, w)
+	c.Counts = between(&from, &to, period, life, w)
 	first, firstKnown := from.storedBefore(w.From, period)
 	end, endKnown := to.storedBefore(w.To, period)
 	if w.From%period != 0 || w.To%period != 0 || (!firstKnown || !endKnown) && from.next.From > w.To {

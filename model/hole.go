@@ -15,6 +15,16 @@ type Hole struct {
 // IsTail tells whether the number of readings in the hole is unknown.
 func (h Hole) IsTail() bool { return h.Count == 0 }
 
+// inLife returns the hole as a source that starts at some time knows it. Only a source's first hole can
+// begin earlier: it has no epoch, or is a gap from the beginning of an epoch in an earlier term. The
+// source cannot tell how many of those readings that term took, so from its start on it is a tail.
+func (h Hole) inLife(start int64) Hole {
+	if h.From >= start && h.Epoch != NoEpoch {
+		return h
+	}
+	return Hole{Epoch: start, From: start, To: h.To}
+}
+
 // Span returns the hole's range.
 func (h Hole) Span() Span { return Span{h.From, h.To} }
 

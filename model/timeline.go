@@ -199,9 +199,7 @@ func (t *Timeline) withTail(dst []Hole, first int, life, window Span) []Hole {
 		dst = append(dst, t.Tail())
 	}
 	if len(dst) > first {
-		if h := &dst[first]; h.Epoch == NoEpoch {
-			h.Epoch, h.From = life.From, life.From
-		}
+		dst[first] = dst[first].inLife(life.From)
 		last := &dst[len(dst)-1]
 		last.To = min(last.To, life.To)
 	}

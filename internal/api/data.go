@@ -62,7 +62,11 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.Engine.WriteReadings(r.Context(), asker(r), selection, negotiate(w, r), w)
+	format := negotiate(w, r)
+	if format == query.Binary && firstVersion(r) {
+		return s.Engine.WritePlainReadings(r.Context(), asker(r), selection, w)
+	}
+	return s.Engine.WriteReadings(r.Context(), asker(r), selection, format, w)
 }
 
 // negotiate picks the encoding of an answer, and announces it.

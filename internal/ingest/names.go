@@ -13,7 +13,7 @@ import (
 // chain of cache misses. It is only a guess, so ids may share a place.
 type successors [1 << 19]atomic.Uint32
 
-// find returns the machine of a name, or nil. Previous is the machine before it in the write, or nil.
+// find returns the latest term of a name, or nil. Previous is the machine before it in the write, or nil.
 func (s *successors) find(snapshot *inventory.Snapshot, previous *inventory.Machine, name string) *inventory.Machine {
 	if previous == nil {
 		return snapshot.Machine(name)
@@ -23,7 +23,7 @@ func (s *successors) find(snapshot *inventory.Snapshot, previous *inventory.Mach
 	}
 	guess := &s[int(previous.ID)%len(s)]
 	m := snapshot.MachineByID(guess.Load())
-	if m == nil || m.Name != name {
+	if m == nil || m.Name != name || m.End != inventory.NoEnd { // a term that has ended may not be the latest
 		if m = snapshot.Machine(name); m != nil {
 			guess.Store(m.ID)
 		}

@@ -36,8 +36,8 @@ type refusal struct {
 	code, message string
 }
 
-// resolve turns a write into facts. It denies a source, or a time before its
-// start, only on an inventory that is certain to be current.
+// resolve turns a write into facts. What it refuses for a declaration, it refuses only on an
+// inventory that is certain to be current.
 func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*batch, error) {
 	snapshot := s.inventory.Current()
 	b := s.resolveOn(snapshot, w, mayWrite)
@@ -100,32 +100,32 @@ func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrit
 	})
 	for i := range neighboursTogether(machines) {
 		var f model.Fact
-		var valid bool
+		var machine, metric string
 		if i < len(w.Runs) {
-			valid = r.run(i, machines[i], &f)
+			run := &w.Runs[i]
+			if machine, metric = run.Machine, run.Metric; !r.run(i, run, &f) {
+				continue
+			}
 		} else {
 			mark := &w.Marks[i-len(w.Runs)]
+			machine, metric = mark.Machine, mark.Metric
 			f = model.Fact{Kind: model.Mark, Epoch: mark.Epoch, Seq: mark.Seq, Time: mark.Through}
-			valid = r.complete(i, machines[i], mark.Machine, mark.Metric, &f)
 		}
-		if valid {
-			r.split.add(machines[i].Shard, i, &f)
-		}
+		r.route(i, machines[i], machine, metric, &f)
 	}
 	r.parts = slices.DeleteFunc(r.split.parts, func(p part) bool { return len(p.facts) == 0 })
 	return r.batch
 }
 
-// run turns run i of the write into a fact, as complete does.
-func (r *resolver) run(i int, m *inventory.Machine, f *model.Fact) bool {
-	run := &r.write.Runs[i]
+// run turns run i of the write into a fact without a source, and tells whether it has a valid form.
+func (r *resolver) run(i int, run *wire.Run, f *model.Fact) bool {
 	f.Kind, f.Epoch, f.Seq, f.Time, f.Step, f.Values = model.Run, run.Epoch, run.Seq, firstTime(run), int64(run.Step), run.Values
 	if len(run.Times) > 0 {
 		if f.Times = run.Times; run.Time != 0 || run.Step != 0 {
 			return r.refuse(i, wire.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
 		}
 	}
-	return r.complete(i, m, run.Machine, run.Metric, f)
+	return true
 }
 
 // refuse notes a refusal. It returns false, for the caller to pass on.
@@ -138,25 +138,39 @@ func (b *batch) refuse(index int, code, format string, args ...any) bool {
 	return false
 }
 
-// complete fills in a fact from its source's declaration, and tells whether it is valid. The
-// machine of that name is m, or nil.
-func (r *resolver) complete(i int, m *inventory.Machine, machine, metric string, f *model.Fact) bool {
+// doubt is refuse for what a newer inventory might take.
+func (b *batch) doubt(index int, code, format string, args ...any) bool {
+	b.doubtful = true
+	return b.refuse(index, code, format, args...)
+}
+
+// route gives a fact to its source, or refuses it. The latest term of the machine of that name is m, or nil.
+func (r *resolver) route(i int, m *inventory.Machine, machine, metric string, f *model.Fact) {
 	if m == nil {
-		r.doubtful = true
-		return r.refuse(i, wire.CodeUnknownSource, "machine %.100q is not declared: declare it with POST /v1/machines first", machine)
+		r.doubt(i, wire.CodeUnknownSource, "machine %.100q is not declared: declare it with POST /v1/machines first", machine)
+		return
 	}
 	if m.Site != r.site {
 		r.site, r.allowed = m.Site, r.mayWrite(m.Site)
 	}
 	if !r.allowed {
-		return r.refuse(i, wire.CodeForbidden, "this token may not write for the site of machine %q: use a token that names its site", machine)
+		r.doubt(i, wire.CodeForbidden, "this token may not write for the site of machine %q: use a token that names its site", machine)
+		return
 	}
-	source, ok := m.Source(r.metricID(metric))
-	if !ok {
-		r.doubtful = true
-		return r.refuse(i, wire.CodeUnknownSource, "machine %q has no stream %.100q: declare it with POST /v1/machines first", machine, metric)
+	id := r.metricID(metric)
+	source, found := m.Source(id)
+	if m.Term() > 1 && (!found || f.Time <= source.Start) {
+		found = r.routeByTerm(i, m, id, f)
+	} else if found && r.complete(i, source, f) {
+		r.split.add(m.Shard, i, f)
 	}
+	if !found {
+		r.doubt(i, wire.CodeUnknownSource, "machine %q has no stream %.100q: declare it with POST /v1/machines first", machine, metric)
+	}
+}
 
+// complete fills in a fact from its source's declaration, and tells whether it is valid.
+func (r *resolver) complete(i int, source inventory.Source, f *model.Fact) bool {
 	f.Source, f.Period = source.ID, source.Period
 	if f.Kind == model.Run && f.Times == nil {
 		f.Step = cmp.Or(f.Step, source.Period)
@@ -165,17 +179,25 @@ func (r *resolver) complete(i int, m *inventory.Machine, machine, metric string,
 		f.Epoch = model.Floor(f.Epoch, source.Period)
 	}
 	if f.Time < source.Start || f.Epoch < source.Start {
-		r.doubtful = true
-		return r.refuse(i, wire.CodeInvalid, "%s", tooEarly(f, source.Start))
+		// An epoch may have begun in an earlier term. A time in one that is no longer kept has expired.
+		origin := model.Floor(source.Origin(), source.Period)
+		if f.Time < origin || f.Epoch < origin {
+			return r.doubt(i, wire.CodeInvalid, "%s", tooEarly(f, origin))
+		}
+		if f.Time < source.Start && f.Time >= r.snapshot.Horizon {
+			return r.doubt(i, wire.CodeInvalid, "%s", betweenTerms(f, source))
+		}
 	}
 	// A time that is both ahead and in conflict with its number is first of all ahead.
 	err := f.Validate()
 	if _, conflict := errors.AsType[*model.Conflict](err); err != nil && !conflict {
-		return r.refuse(i, wire.CodeInvalid, "%v", err)
+		return r.doubt(i, wire.CodeInvalid, "%v", err) // a newer term may have a shorter period
 	}
 	switch last := f.Last(); {
 	case last > source.End || last == source.End && f.Kind == model.Run:
-		return r.refuse(i, wire.CodeInvalid, "time %s lies beyond the machine's end, %s: a retired machine takes nothing more, so declare it under a new name", stamp(last), stamp(source.End))
+		return r.doubt(i, wire.CodeInvalid,
+			"time %s lies beyond the source's end, %s: to bring it back, begin a new term of the machine",
+			stamp(last), stamp(source.End))
 	case last > r.now+inventory.MaxAhead.Milliseconds():
 		r.doubtful, r.ahead = true, true
 		r.untimely = r.untimely || last <= r.latest+inventory.MaxAhead.Milliseconds()
@@ -186,7 +208,7 @@ func (r *resolver) complete(i int, m *inventory.Machine, machine, metric string,
 		}
 		return r.refuse(i, wire.CodeExpired, "time %s lies before the oldest kept day, %s: send only what lies from then on", stamp(f.Time), stamp(r.snapshot.Horizon))
 	case err != nil:
-		return r.refuse(i, wire.CodeConflict, "%v", err)
+		return r.doubt(i, wire.CodeConflict, "%v", err)
 	}
 	return true
 }
@@ -231,7 +253,9 @@ func (b *batch) result() wire.WriteResult {
 			}
 		}
 	}
-	slices.SortFunc(b.refused, func(x, y refusal) int { return x.index - y.index })
+	slices.SortStableFunc(b.refused, func(x, y refusal) int { return x.index - y.index })
+	// A run over a seam may be refused in each of its terms.
+	b.refused = slices.CompactFunc(b.refused, func(x, y refusal) bool { return x.index == y.index })
 	result := wire.WriteResult{Saved: int64(b.write.Readings())}
 	for _, r := range b.refused {
 		named := wire.Refusal{Code: r.code, Message: r.message}

@@ -35,6 +35,9 @@ type Machine struct {
 // Term returns the term's number, from 1.
 func (m *Machine) Term() int { return m.TermsBefore + 1 }
 
+// ReportedTerm returns the term as reports give it: only from 2 on, and otherwise 0.
+func (m *Machine) ReportedTerm() int { return m.Term() * min(m.TermsBefore, 1) }
+
 // Seam returns the first slot boundary of a period in the term.
 func (m *Machine) Seam(period int64) int64 { return model.Ceil(m.Since, period) }
 

@@ -13,6 +13,8 @@ type Selected struct {
 	Sources []Source
 	// Whole says that Sources is all of the slice's sources of the metric.
 	Whole bool
+	// Terms is false if no machine of the Sources has the metric in another term.
+	Terms bool
 }
 
 // Select returns the sources of a metric whose machines match, in order of slice id. Equal
@@ -42,7 +44,7 @@ func selectIn(slice *Slice, metric uint32, matched members) Selected {
 	left := all.members
 	left.subtract(&matched)
 	if left == (members{}) {
-		return Selected{Slice: slice, Sources: all.sources, Whole: true}
+		return Selected{Slice: slice, Sources: all.sources, Whole: true, Terms: all.terms}
 	}
 	sources := make([]Source, 0, len(all.sources)-left.count())
 	next := 0
@@ -54,7 +56,7 @@ func selectIn(slice *Slice, metric uint32, matched members) Selected {
 			next++
 		}
 	}
-	return Selected{Slice: slice, Sources: sources}
+	return Selected{Slice: slice, Sources: sources, Terms: all.terms}
 }
 
 // SelectMachines returns the terms that match, sorted by name and term.

@@ -113,6 +113,7 @@ type column struct {
 	metric  uint32
 	members members
 	sources []Source
+	terms   bool // see Selected.Terms
 }
 
 // Sources returns the slice's sources of the metric with that id, sorted by machine.
@@ -138,6 +139,7 @@ func (s *Slice) column(metric uint32) *column {
 			if source, ok := m.Source(metric); ok {
 				c.members.add(i)
 				c.sources = append(c.sources, source)
+				c.terms = c.terms || m.Term() > 1 || source.Resumes != 0
 			}
 		}
 		known = append(known[:len(known):len(known)], c)

@@ -26,10 +26,19 @@ func (s *twinSource) hides(w model.Span) (c model.Counts) {
 			c.InTail++
 		}
 	}
+	blind := s.Carried && len(s.within(model.Span{From: s.Start, To: s.Start + s.Period})) == 0
+	for slot := s.Start - s.Reach(); blind && slot < s.Start; slot += s.Period {
+		if slot < w.To && slot+s.Period > w.From {
+			c.InTail++
+		}
+	}
 	return c
 }
 
 func (s *twinSource) levelWindow(w model.Span) model.Span {
+	if w.From, w.To = max(w.From, s.Start), min(w.To, s.Until()); w.From >= w.To {
+		return model.Span{}
+	}
 	return model.Span{From: w.From - s.Reach(), To: w.To}
 }
 

@@ -71,6 +71,16 @@ func (m *merger) leftOut(machine uint32) bool {
 	return m.unavailable[string(m.AppendKey(nil, m.snapshot.MachineByID(machine)))] != nil
 }
 
+// sortTerms puts groups that are in the order of machines and terms into that of their labels.
+func (m *merger) sortTerms(groups []*subanswer.Group) {
+	member := func(i int) *inventory.Machine { return m.snapshot.MachineByID(groups[i].Machine) }
+	for i := 1; i < len(groups); i++ {
+		for j := i; j > 0 && member(j).Term() > 1 && m.Compare(member(j-1), member(j)) > 0; j-- { // only within a name
+			groups[j-1], groups[j] = groups[j], groups[j-1]
+		}
+	}
+}
+
 // series returns the number of series, and their text in order.
 func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count int, _ [][]byte, _ error) {
 	series := make([][]byte, 0, len(groups))
@@ -78,7 +88,11 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count in
 	if stretches > 1 {
 		columns = shape.Columns()
 	} else if len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
-		for _, g := range byName(&m.order, m.snapshot, groups, func(g *subanswer.Group) uint32 { return g.Machine }) {
+		sorted := byName(&m.order, m.snapshot, groups, func(g *subanswer.Group) uint32 { return g.Machine })
+		if len(m.By) > 1 { // a machine's terms may be in several groups
+			m.sortTerms(sorted)
+		}
+		for _, g := range sorted {
 			series = append(series, g.Data)
 		}
 		return len(series), series, nil

@@ -29,15 +29,20 @@ type ranking struct {
 
 type namedMachine struct {
 	name string
+	term int
 	id   uint32
 }
 
-func compareNames(a, b namedMachine) int { return strings.Compare(a.name, b.name) }
+func named(m *inventory.Machine) namedMachine { return namedMachine{m.Name, m.Term(), m.ID} }
+
+func compareNames(a, b namedMachine) int {
+	return cmp.Or(strings.Compare(a.name, b.name), a.term-b.term)
+}
 
 func hasPlace(places []uint32, id uint32) bool { return int(id) < len(places) && places[id] != 0 }
 
-// byName returns pointers to items, in the order of their machines' names. No two may have the
-// same machine.
+// byName returns pointers to items, in the order of their machines' names and terms. No two may have
+// the same term of a machine.
 func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []*T {
 	var known ranking
 	if r := o.known.Load(); r != nil {
@@ -53,7 +58,7 @@ func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []T, mac
 	case placed:
 	case len(items) < snapshot.MachineCount()/32: // cheaper than a pass over every machine
 		compare = func(a, b *T) int {
-			return strings.Compare(snapshot.MachineByID(machine(a)).Name, snapshot.MachineByID(machine(b)).Name)
+			return compareNames(named(snapshot.MachineByID(machine(a))), named(snapshot.MachineByID(machine(b))))
 		}
 	default:
 		known, placed = o.learn(snapshot), true
@@ -88,7 +93,7 @@ func (o *machineOrder) learn(snapshot *inventory.Snapshot) ranking {
 	size := len(o.places)
 	for m := range snapshot.Machines() {
 		if !hasPlace(o.places, m.ID) {
-			added = append(added, namedMachine{m.Name, m.ID})
+			added = append(added, named(m))
 			size = max(size, int(m.ID)+1)
 		}
 	}

@@ -210,13 +210,13 @@ func noMatch(s wire.Selection, snapshot *inventory.Snapshot) error {
 		"no source of %.100q matches %.200q: check the labels against /v1/machines", s.Metric, s.Match)
 }
 
-// groups counts the groups. It may count a site's slices apart, as long as that stays within the
+// groups counts the groups. It may count a site's slices, or a machine's terms, apart, as long as that stays within the
 // limit on cells.
 func (p *plan) groups(q *scan.Question) int {
 	switch {
 	case len(q.By) == 0:
 		return 1
-	case q.ByMachine():
+	case q.ByMachine() && p.sources*q.Buckets <= MaxCells:
 		return p.sources
 	case q.BySliceAlone() && len(p.selected)*q.Buckets <= MaxCells:
 		return len(p.selected)

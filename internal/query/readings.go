@@ -26,8 +26,17 @@ const (
 // WriteReadings streams the readings of a selection. It writes nothing before the first page has
 // arrived. After an error, what it has written is no valid document.
 func (e *Engine) WriteReadings(ctx context.Context, asker string, s wire.Selection, format Format, w io.Writer) error {
-	out := render.ReadingsWriter{W: w, Format: format}
-	totals, err := e.Readings(ctx, asker, s, out.Source)
+	return e.writeReadings(ctx, asker, s, &render.ReadingsWriter{W: w, Format: format}, false)
+}
+
+// WritePlainReadings is WriteReadings for the first version of the binary encoding. That has one entry
+// for a machine, so all its terms share it.
+func (e *Engine) WritePlainReadings(ctx context.Context, asker string, s wire.Selection, w io.Writer) error {
+	return e.writeReadings(ctx, asker, s, &render.ReadingsWriter{W: w, Format: Binary}, true)
+}
+
+func (e *Engine) writeReadings(ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool) error {
+	totals, err := e.readings(ctx, asker, s, plain, out.Source)
 	if err != nil {
 		return err
 	}
@@ -38,12 +47,19 @@ func (e *Engine) WriteReadings(ctx context.Context, asker string, s wire.Selecti
 // very many readings comes in several calls, of which only the first has its report. The argument
 // is valid until each returns.
 func (e *Engine) Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error) {
+	return e.readings(ctx, asker, s, false, each)
+}
+
+func (e *Engine) readings(
+	ctx context.Context, asker string, s wire.Selection, plain bool, each func(*wire.SourceReadings) error,
+) (*wire.Readings, error) {
 	if err := checkRange(s); err != nil {
 		return nil, err
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, asker, s, func(p *plan) error {
 		stream := &readingsStream{Engine: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each}
+		stream.plain = plain
 		err := stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
 		return err
@@ -62,6 +78,7 @@ type readingsStream struct {
 	asker string
 	span  model.Span
 	each  func(*wire.SourceReadings) error
+	plain bool
 
 	stored int64
 	counts model.Counts
@@ -86,12 +103,17 @@ func (r *readingsStream) pages() (pages [][]*inventory.Source, total int64) {
 	now, first, inPage := time.Now().UnixMilli(), 0, int64(0)
 	for i, s := range sources {
 		slots := r.slots(s, now)
-		if inPage+slots > pageReadings || i-first == pageSources {
+		if (inPage+slots > pageReadings || i-first >= pageSources) && !r.sharesEntry(sources[max(i-1, 0)], s) {
 			pages, first, inPage = append(pages, sources[first:i]), i, 0
 		}
 		inPage, total = inPage+slots, total+slots
 	}
 	return append(pages, sources[first:]), total
+}
+
+// sharesEntry tells whether the answer has one entry for two sources.
+func (r *readingsStream) sharesEntry(a, b *inventory.Source) bool {
+	return r.plain && a.Machine.Name == b.Machine.Name
 }
 
 func (r *readingsStream) run(ctx context.Context) error {
@@ -132,7 +154,10 @@ func (r *readingsStream) run(ctx context.Context) error {
 				return err
 			}
 		}
-		for _, s := range page {
+		for j, s := range page {
+			if j == 0 || !r.sharesEntry(page[j-1], s) {
+				r.report(page[j:], got.entries)
+			}
 			if err := r.write(ctx, s, got.entries[s.ID]); err != nil {
 				return err
 			}
@@ -171,29 +196,48 @@ func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source,
 	return entries, nil
 }
 
+// report sets the report of the entry that begins with the first of some sources.
+func (r *readingsStream) report(sources []*inventory.Source, entries map[model.SourceID]*pageEntry) {
+	var counts model.Counts
+	var stored int64
+	var holes []model.Hole
+	report := wire.Report{Machine: sources[0].Machine.Name}
+	for i := 0; i == 0 || i < len(sources) && r.sharesEntry(sources[0], sources[i]); i++ {
+		s, entry := sources[i], entries[sources[i].ID]
+		for _, h := range entry.holes {
+			counts.Add(h.Counts(s.Period, r.span))
+		}
+		if stored += entry.stored; i == 0 {
+			holes = slices.Clip(entry.holes)
+		} else {
+			holes = append(holes, entry.holes...)
+		}
+		_, broken := s.Limits(entry.least, entry.greatest)
+		report.LimitsBroken = report.LimitsBroken || broken
+	}
+	r.stored += stored
+	r.counts.Add(counts)
+	if !r.plain {
+		report.Term = sources[0].Machine.ReportedTerm()
+	}
+	report.Counts, report.GapCount, report.TailCount = render.Counts(stored, counts), counts.Gaps, counts.Tails
+	render.ListHoles(&report, holes)
+	r.out.Report = report
+}
+
 // write passes on one source, and fetches the rest of its readings if a page could not hold them.
 func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *pageEntry) error {
-	var counts model.Counts
-	for _, h := range first.holes {
-		counts.Add(h.Counts(s.Period, r.span))
-	}
-	r.stored += first.stored
-	r.counts.Add(counts)
-	report := &r.out.Report
-	report.Machine, report.Counts = s.Machine.Name, render.Counts(first.stored, counts)
-	report.GapCount, report.TailCount = counts.Gaps, counts.Tails
-	_, report.LimitsBroken = s.Limits(first.least, first.greatest)
-	render.ListHoles(report, first.holes)
 	for entry := first; ; {
 		r.setRuns(outside(entry.runs, first.holes))
-		if err := r.each(&r.out); err != nil || entry.until >= r.span.To {
+		err := r.each(&r.out)
+		if r.out.Report = (wire.Report{Machine: r.out.Machine, Term: r.out.Term}); err != nil || entry.until >= r.span.To {
 			return err
 		}
 		more, err := r.fetch(ctx, []*inventory.Source{s}, model.Span{From: entry.until, To: r.span.To}, true)
 		if err != nil {
 			return err
 		}
-		entry, r.out.Report = more[s.ID], wire.Report{Machine: s.Machine.Name}
+		entry = more[s.ID]
 	}
 }
 

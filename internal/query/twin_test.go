@@ -22,6 +22,7 @@ type twinSource struct {
 	limits   model.Limits
 	broken   bool
 	instants map[int64]model.Bucket // by slot, for level questions
+	periods  map[model.Hole]int64   // if it joins terms
 }
 
 // twin answers the slow way: one source and one bucket at a time, straight from the saved facts.
@@ -35,9 +36,14 @@ func (c *testCluster) twin() *twin {
 	snapshot := c.latest()
 	tw := &twin{version: snapshot.Version}
 	for _, m := range snapshot.SelectMachines(nil) {
-		s := &twinSource{Source: c.source(m.Name)}
+		s := new(twinSource)
+		s.Source, _ = m.Source(c.source(m.Name).Metric)
 		s.readings = facttest.Readings(c.facts[s.ID], model.Always)
-		s.holes, _ = facttest.Holes(c.facts[s.ID], s.Period, model.Span{From: s.Start, To: s.End})
+		s.holes, _ = facttest.Holes(c.facts[s.ID], s.Period, model.Span{To: s.End})
+		s.holes = slices.DeleteFunc(s.holes, func(h model.Hole) bool { return h.To <= s.Start })
+		if len(s.holes) > 0 && s.holes[0].From < s.Start { // a gap from before the seam is a tail too
+			s.holes[0] = model.Hole{Epoch: s.Start, From: s.Start, To: s.holes[0].To}
+		}
 		s.limits = model.Limits{Min: s.Min, Max: s.Max}
 		if values := facttest.ValuesOf(s.readings, model.Always); len(values) > 0 {
 			s.limits, s.broken = s.limits.Effective(slices.Min(values), slices.Max(values))
@@ -62,6 +68,9 @@ func (s *twinSource) within(w model.Span) []facttest.Reading {
 
 func (s *twinSource) report(w model.Span) wire.Report {
 	r := wire.Report{Machine: s.Machine.Name, LimitsBroken: s.broken}
+	if s.Machine.Term() > 1 {
+		r.Term = s.Machine.Term()
+	}
 	r.Stored = int64(len(s.within(w)))
 	for _, h := range s.holes {
 		if h.To <= w.From || h.From >= w.To {
@@ -92,7 +101,7 @@ func (s *twinSource) bucket(w model.Span, over model.Over) *model.Bucket {
 	b.Value = facttest.Reduce(strings.Replace(over.String(), "avg", "sum", 1), facttest.ValuesOf(readings, w))
 	for _, h := range s.holes {
 		if h.To > w.From && h.From < w.To {
-			b.AddCounts(h.Counts(s.Period, w))
+			b.AddCounts(h.Counts(cmp.Or(s.periods[h], s.Period), w))
 			b.OpenEnd = len(readings) == 0 || h.From > readings[len(readings)-1].Time
 		}
 	}
@@ -162,12 +171,35 @@ func (tw *twin) answer(r Request) *wire.Answer {
 	return a
 }
 
+// joinTerms returns a machine's terms as one source, for a bucket.
+func joinTerms(terms []*twinSource, w model.Span) *twinSource {
+	if len(terms) == 1 {
+		return terms[0]
+	}
+	one := &twinSource{Source: terms[0].Source, periods: map[model.Hole]int64{}}
+	one.limits = model.Limits{Min: math.Inf(1), Max: math.Inf(-1)}
+	for _, s := range terms {
+		one.readings, one.holes = append(one.readings, s.within(w)...), append(one.holes, s.holes...)
+		for _, h := range s.holes {
+			one.periods[h] = s.Period
+		}
+		if max(s.Start, w.From) < min(s.End, w.To) {
+			one.limits = model.Limits{Min: min(one.limits.Min, s.limits.Min), Max: max(one.limits.Max, s.limits.Max)}
+		}
+	}
+	return one
+}
+
 func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) wire.Series {
 	s := wire.Series{Labels: map[string]string{}}
 	for _, w := range windows {
 		var cell model.Cell
-		for _, source := range sources {
-			r.Add(&cell, source.bucket(w, r.Over), source.limits)
+		for i, n := 0, 0; i < len(sources); i += n {
+			for n = 1; i+n < len(sources) && sources[i+n].Machine.Name == sources[i].Machine.Name; {
+				n++
+			}
+			one := joinTerms(sources[i:i+n], w)
+			r.Add(&cell, one.bucket(w, r.Over), one.limits)
 		}
 		observed, lower, upper := r.Across.Figures(&cell)
 		s.Observed, s.Lower, s.Upper = append(s.Observed, observed), append(s.Lower, lower), append(s.Upper, upper)

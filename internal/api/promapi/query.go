@@ -213,7 +213,7 @@ func (p *plan) perMachine() bool {
 func (s *server) by(ctx context.Context, asker string, p *plan) ([]string, error) {
 	switch {
 	case p.perMachine():
-		return []string{inventory.MachineLabel}, nil
+		return p.byMachine(s.inventory.Current()), nil
 	case !p.without:
 		return slices.DeleteFunc(slices.Clone(p.grouping), func(name string) bool { return name == nameLabel || name == partLabel }), nil
 	}
@@ -237,7 +237,7 @@ func (p *plan) labels(b *labels.ScratchBuilder, snapshot *inventory.Snapshot, na
 			b.Add(name, value)
 		}
 	}
-	if machine := snapshot.Machine(native[inventory.MachineLabel]); machine != nil && p.perMachine() {
+	if machine := termWith(snapshot, native); machine != nil && p.perMachine() {
 		eachLabel(machine, add)
 	} else {
 		for name, value := range native {

@@ -31,6 +31,8 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 		missing int64
 	}
 	var sources []*source
+	var last *source
+	byLabels := map[string]*source{}
 	var builder labels.ScratchBuilder
 	var stored, incomplete int64
 	_, err := s.archive.Readings(ctx, asker, selection, func(r *wire.SourceReadings) error {
@@ -43,15 +45,18 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 		}
 		// A source with very many readings comes in several calls, and only the first has its counts.
 		if r.Stored+r.Missing > 0 {
-			next := &source{missing: r.Missing}
-			next.labels = p.labels(&builder, s.inventory.Current(), map[string]string{inventory.MachineLabel: r.Machine})
-			sources = append(sources, next)
-		}
-		if r.Missing > 0 {
-			incomplete++
+			own := p.labels(&builder, inventory.Empty(), termLabels(s.inventory.Current(), r.Machine, r.Term))
+			key := string(own.Bytes(nil))
+			if last = byLabels[key]; last == nil { // else an earlier term had the same labels
+				last = &source{series: series{labels: own}}
+				sources, byLabels[key] = append(sources, last), last
+			}
+			if last.missing == 0 && r.Missing > 0 {
+				incomplete++
+			}
+			last.missing += r.Missing
 		}
 		for _, run := range r.Runs {
-			last := sources[len(sources)-1]
 			last.times, last.values = append(last.times, run.Times...), append(last.values, run.Values...)
 		}
 		return nil

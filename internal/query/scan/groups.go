@@ -44,6 +44,8 @@ type task struct {
 	// summarized is the slice, if the task has all its sources and can use its summaries, or for a level
 	// question its totals.
 	summarized *inventory.Slice
+	// machines is set if several sources are terms of one machine. It numbers each source's; see terms.go.
+	machines []uint8
 }
 
 // taskSize returns the number of sources in a task.

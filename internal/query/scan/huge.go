@@ -35,15 +35,9 @@ func (f *folder) touchAll(lane int, b *codec.Buckets) {
 func (f *folder) addHuge(index int, row uint8, i int, bucket model.Bucket) error {
 	shrunk := stats[f.over] == codec.Sum && !(math.Abs(bucket.Value) <= math.MaxFloat64)
 	if shrunk {
-		runs, err := f.reader.Runs(index, f.grid.Bucket(i))
-		if err != nil {
+		var err error
+		if bucket.Value, err = f.shrunkSum(index, f.grid.Bucket(i)); err != nil {
 			return err
-		}
-		bucket.Value = 0
-		for _, run := range runs {
-			for _, v := range run.Values {
-				bucket.Value += v * model.Shrink
-			}
 		}
 	}
 	for j, t := range f.targets {
@@ -51,6 +45,17 @@ func (f *folder) addHuge(index int, row uint8, i int, bucket model.Bucket) error
 		f.huge = append(f.huge, hugeCell{j, f.cellOf(row, i), [1]model.Cell{cell}})
 	}
 	return nil
+}
+
+// shrunkSum returns the sum of the readings of source i in a window, times [model.Shrink].
+func (f *snapshot) shrunkSum(i int, window model.Span) (sum float64, _ error) {
+	runs, err := f.reader.Runs(i, window)
+	for _, run := range runs {
+		for _, v := range run.Values {
+			sum += v * model.Shrink
+		}
+	}
+	return sum, err
 }
 
 // mergeHuge adds what was set aside. Nothing may be added directly to those cells afterwards.

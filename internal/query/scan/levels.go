@@ -38,7 +38,7 @@ func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.
 	for i := range sources {
 		in, s := &sources[i], &list[i]
 		s.ID, s.LevelSource = in.ID, model.LevelSource{
-			Period: in.Period, Hold: in.Hold, Life: model.Span{From: in.Start, To: in.End}, Until: model.Forever,
+			Period: in.Period, Hold: in.Hold, Life: model.Span{From: in.Start, To: in.End}, Until: until(in),
 		}
 		if i > 0 && s.Period == list[i-1].Period && s.Hold == list[i-1].Hold {
 			continue
@@ -57,6 +57,11 @@ func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.
 	}
 	for i := range list {
 		s, limits := &list[i], w.sources[i].limits
+		var err error
+		if s.Blind, err = w.blind(i, s.Around(span)); err != nil {
+			w.close()
+			return err
+		}
 		s.Limits, s.Huge = limits, w.sources[i].huge || isHuge(limits.Min) || isHuge(limits.Max)
 	}
 	w.span, w.levels.Reader, w.levels.Sources = span, w.reader, list

@@ -122,6 +122,9 @@ func (s *scan) writeReport(w *worker, i int, list bool) {
 		window = w.levels.Sources[i].Window(window)
 	}
 	r.Machine, r.Counts, r.LimitsBroken = src.Machine.Name, render.Counts(src.stored, src.counts), src.broken
+	if r.Term = 0; !s.Plain {
+		r.Term = src.Machine.ReportedTerm()
+	}
 	r.GapCount, r.TailCount = src.counts.Gaps, src.counts.Tails
 	if list {
 		w.holes = src.timeline.Holes(w.holes[:0], src.life(), window)

@@ -99,7 +99,8 @@ const taskBytes = 8 << 10
 // Scan returns the replica's part of the answer, encoded as package part says.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
 	s := &scan{Question: q, Input: in, summaries: sc.summaries, cache: sc.cache, series: q.Shape(), groups: map[string]*group{}}
-	cost := s.divide()
+	cost := s.divideTerms()
+	cost += s.divide()
 	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
 		return nil, err
 	}
@@ -160,6 +161,9 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 		return err
 	}
 	defer w.close()
+	if t.machines != nil {
+		return s.foldTerms(ctx, t, w)
+	}
 	if t.summarized != nil && s.Across == model.AcrossAvg && w.anyHuge() { // summaries hold the plain sum
 		t.summarized, t.rows = nil, make([]uint8, len(t.sources))
 	}

@@ -1,0 +1,233 @@
+package scan
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Each term's stream is a source of its own, and the scan mostly treats it as any other. There are two
+// exceptions, for the terms of a machine that are in one group: an over question reduces them as one
+// source, and a question by machine gives them one series. They get tasks of their own, which leaves the
+// rest of the scan free of terms. All terms of a machine are on one shard.
+
+// mayJoin tells whether a source is an exception, should another term of it be in its group.
+func (q *Question) mayJoin(s *inventory.Source) bool {
+	later, earlier := s.Machine.Term() > 1, s.Resumes != 0
+	if q.ByMachine() {
+		return later || earlier
+	}
+	return s.Start < q.To && s.End > q.From && (later && s.Start > q.From || earlier && s.Resumes < q.To)
+}
+
+// takeJoined removes the exceptions from the selected sources, and returns them by shard and machine.
+func (s *scan) takeJoined() map[int][][]inventory.Source {
+	if s.Level && !s.ByMachine() {
+		return nil
+	}
+	terms := map[string][]inventory.Source{} // by machine and group
+	for _, selected := range s.Selected {
+		for i := 0; selected.Terms && i < len(selected.Sources); i++ {
+			if src := selected.Sources[i]; s.mayJoin(&src) {
+				s.key = s.AppendKey(append(append(s.key[:0], src.Machine.Name...), 0xff), src.Machine)
+				terms[string(s.key)] = append(terms[string(s.key)], src)
+			}
+		}
+	}
+	joined, taken := map[int][][]inventory.Source{}, map[model.SourceID]bool{}
+	for _, key := range slices.Sorted(maps.Keys(terms)) {
+		if sources := terms[key]; len(sources) > 1 {
+			joined[sources[0].Machine.Shard] = append(joined[sources[0].Machine.Shard], sources)
+			for _, src := range sources {
+				taken[src.ID] = true
+			}
+		}
+	}
+	if len(taken) == 0 {
+		return nil
+	}
+	isTaken := func(src inventory.Source) bool { return taken[src.ID] }
+	s.Selected = slices.Clone(s.Selected)
+	for i := range s.Selected {
+		if left := &s.Selected[i]; left.Terms && slices.ContainsFunc(left.Sources, isTaken) {
+			left.Sources, left.Whole = slices.DeleteFunc(slices.Clone(left.Sources), isTaken), false
+		}
+	}
+	return joined
+}
+
+// divideTerms adds tasks for the exceptions, and returns their expected cost.
+func (s *scan) divideTerms() (total time.Duration) {
+	for shard, machines := range s.takeJoined() {
+		each := 2 * s.Cost(machines[0][0].Stream)
+		for some := range slices.Chunk(machines, min(taskSize(len(machines), each), pageSources)) {
+			t := s.joinedTask(some)
+			t.shard, total = s.Shards[shard], total+time.Duration(len(t.sources))*each
+			s.tasks = append(s.tasks, t)
+		}
+	}
+	return total
+}
+
+func (s *scan) joinedTask(machines [][]inventory.Source) (t task) {
+	type place struct{ row, machine uint8 }
+	places := map[model.SourceID]place{}
+	for i, terms := range machines {
+		g := s.groupOf(terms[0].Machine)
+		row := slices.Index(t.groups, g)
+		if row < 0 {
+			row, t.groups = len(t.groups), append(t.groups, g)
+			g.tasks, g.whole = g.tasks+1, g.whole || s.ByMachine()
+		}
+		for _, src := range terms {
+			places[src.ID] = place{uint8(row), uint8(i)}
+		}
+	}
+	t.sources = inStoreOrder(slices.Concat(machines...))
+	for _, src := range t.sources {
+		t.rows, t.machines = append(t.rows, places[src.ID].row), append(t.machines, places[src.ID].machine)
+	}
+	return t
+}
+
+// joinedBucket is what is known of a machine's terms in one bucket.
+type joinedBucket struct {
+	reading
+	hidden   model.Counts
+	lastHole int64 // where it begins
+	// limits are the widest of the terms that overlap the bucket, if any does.
+	limits   model.Limits
+	overlaps bool
+}
+
+// foldTerms is run for the open sources of a task that has machines.
+func (s *scan) foldTerms(ctx context.Context, t *task, w *worker) error {
+	machines := int(slices.Max(t.machines)) + 1
+	size := min(max(blockFigures/max(machines, min(len(t.sources), pageSources)), 1), s.Buckets)
+	buckets := make([]joinedBucket, machines*size)
+	for first := 0; first < s.Buckets; first += size {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		g := s.Cut(first, min(first+size, s.Buckets))
+		clear(buckets)
+		if err := w.joinTerms(&g, stats[s.Over], t.machines, buckets); err != nil {
+			return err
+		}
+		w.cells = sized(w.cells, len(t.groups)*g.Buckets)
+		clear(w.cells)
+		for m := range machines {
+			row := int(t.rows[slices.Index(t.machines, uint8(m))])
+			for i := range g.Buckets {
+				cell, err := s.joinedCell(t, w, uint8(m), g.Bucket(i), &buckets[m*g.Buckets+i])
+				if err != nil {
+					return err
+				}
+				s.Across.Merge(w.cells[row*g.Buckets+i:], []model.Cell{cell})
+			}
+		}
+		for row, group := range t.groups {
+			if err := s.deliver(w, group, first, w.cells[row*g.Buckets:][:g.Buckets]); err != nil {
+				return err
+			}
+		}
+	}
+	if s.CellsOnly {
+		return nil
+	}
+	err := w.takeCensus()
+	if err == nil {
+		s.writeReports(w)
+	}
+	return err
+}
+
+// joinTerms adds each source to the row of buckets that machines names for it.
+func (w *worker) joinTerms(g *model.Grid, stat codec.Stat, machines []uint8, buckets []joinedBucket) error {
+	var p panes
+	p.reset(g)
+	for first, to := 0, 0; first < len(w.sources); first = to {
+		to = w.reader.Batch(first, len(w.sources))
+		if err := w.reader.Fold(&w.table, first, to, p.edges, stat); err != nil {
+			return err
+		}
+		folded := p.join(&w.table.Buckets, to-first)
+		for lane := range to - first {
+			src, row := &w.sources[first+lane], buckets[int(machines[first+lane])*g.Buckets:]
+			for i, end := g.Overlapping(src.life()); i < end; i++ {
+				at := i*folded.Stride + lane
+				stored := reading{count: folded.Count[at], value: folded.Value[at]}
+				if stat == codec.Last {
+					stored.time = folded.Time[at]
+				}
+				row[i].addTerm(stored, stat, src.limits)
+			}
+			w.holes = src.timeline.Holes(w.holes[:0], src.life(), g.Span)
+			for _, h := range w.holes {
+				for i, end := g.Overlapping(h.Span()); i < end; i++ {
+					row[i].hidden.Add(h.Counts(src.Period, g.Bucket(i)))
+					row[i].lastHole = max(row[i].lastHole, h.From)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (b *joinedBucket) addTerm(stored reading, stat codec.Stat, limits model.Limits) {
+	if stored.time < b.time {
+		b.reading = stored.then(b.reading, stat)
+	} else {
+		b.reading = b.then(stored, stat)
+	}
+	if b.overlaps {
+		limits = model.Limits{Min: min(limits.Min, b.limits.Min), Max: max(limits.Max, b.limits.Max)}
+	}
+	b.limits, b.overlaps = limits, true
+}
+
+// joinedCell returns the cell of one of a task's machines.
+func (s *scan) joinedCell(t *task, w *worker, machine uint8, window model.Span, b *joinedBucket) (model.Cell, error) {
+	bucket := model.Bucket{Stored: b.count, Value: b.value, OpenEnd: b.lastHole > b.time}
+	bucket.AddCounts(b.hidden)
+	overflowed := stats[s.Over] == codec.Sum && !(math.Abs(b.value) <= math.MaxFloat64)
+	if overflowed {
+		bucket.Value = 0
+		for i, m := range t.machines {
+			if m != machine {
+				continue
+			}
+			sum, err := w.shrunkSum(i, window)
+			if err != nil {
+				return model.Cell{}, err
+			}
+			bucket.Value += sum
+		}
+	}
+	return s.CellOf(bucket, b.limits, overflowed), nil
+}
+
+// until returns where a later term cuts a source's last hold short, or Forever.
+func until(s *inventory.Source) int64 {
+	if s.Resumes == 0 || s.Resumes >= s.End+s.Reach() {
+		return model.Forever
+	}
+	return s.Resumes
+}
+
+// blind tells whether the level of open source i, which rests on some slots, may be that of a reading
+// of the term before.
+func (f *snapshot) blind(i int, slots model.Span) (bool, error) {
+	s := &f.sources[i]
+	if !s.Carried || s.Age <= 0 || s.Start <= slots.From || s.Start >= slots.To || s.Reach() == 0 {
+		return false, nil
+	}
+	n, err := f.reader.Count(i, model.Span{From: s.Start, To: s.Start + s.Period})
+	return n == 0, err
+}
