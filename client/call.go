@@ -68,12 +68,13 @@ type outcome struct {
 func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 	k := &call{
 		client: c, req: req, began: time.Now(), jitter: rand.N(time.Duration(256)),
-		first:    int(c.turn.Add(1) % uint64(len(c.nodes))),
 		attempts: make([]attempt, len(c.nodes)),
 		outcomes: make(chan outcome, len(c.nodes)),
 	}
 	if k.quiet = c.home.quiet(k.began) && req.producing; k.quiet {
 		k.connected = make(chan struct{}, 1)
+	} else {
+		k.first = c.nextTurn(k.began)
 	}
 	for i, n := range c.nodes {
 		k.attempts[i].final = slices.Contains(req.answered, n)
@@ -94,6 +95,7 @@ func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 			a.cancel = nil
 			if o.err == nil {
 				o.reply.cancel = cancel
+				c.nodes[o.node].measured(time.Since(a.began))
 				if k.quiet {
 					k.settle(o.node, time.Now())
 				}

@@ -11,6 +11,7 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -288,4 +289,29 @@ func TestPartialAnswerGetsASecondOpinion(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFarNodeIsPassedByUntilItIsNearAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{}, 3, answering)
+		askAll := func(distances ...time.Duration) []int {
+			for i, n := range nodes {
+				n.set(func() { n.distance = distances[i] * time.Millisecond })
+			}
+			for range 300 {
+				must(ask(t, c))
+				time.Sleep(20 * time.Millisecond)
+			}
+			return askedOf(nodes)
+		}
+		if got := askAll(5, 20, 10); !slices.Equal(got, []int{100, 100, 100}) {
+			t.Errorf("all near: asked %v", got)
+		}
+		if got := askAll(5, 105, 10); got[1] > 4 || min(got[0], got[2]) < 145 {
+			t.Errorf("one far: asked %v", got)
+		}
+		if got := askAll(5, 5, 10); got[1] < 80 {
+			t.Errorf("near again: asked %v", got)
+		}
+	})
 }

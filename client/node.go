@@ -20,6 +20,10 @@ const (
 	probeTimeout = 3 * time.Second
 	// recheckEvery spaces the probes of a suspect node.
 	recheckEvery = 250 * time.Millisecond
+	// A node is far if its quickest reply takes farBy more than twice that of the nearest. Calls then
+	// pass it by, and a probe measures it again after each remeasureEvery.
+	farBy          = 25 * time.Millisecond
+	remeasureEvery = time.Second
 )
 
 // node is what a client knows of one node's health. All calls share it, so a
@@ -37,6 +41,9 @@ type node struct {
 	// trips holds the latest probes' round trips. The least of them is used, so that
 	// a reply held up by a freeze does not slow down the discovery of the next.
 	trips []time.Duration
+	// replies holds how long the latest calls and probes took. Heavy calls make the most of them
+	// meaningless, but the least tells how far away the node is.
+	replies []time.Duration
 
 	// retry is when a quiet producer that has left the node may next probe it.
 	retry time.Time
@@ -95,6 +102,46 @@ func (n *node) replied() {
 	n.heard = time.Now()
 }
 
+// measured notes how long a good reply took.
+func (n *node) measured(took time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.replies = append(n.replies[max(0, len(n.replies)-3):], took)
+}
+
+// distance returns the least time that the node has lately taken, if it has replied and is in good health.
+func (n *node) distance() (_ time.Duration, known bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.suspect || len(n.replies) == 0 {
+		return 0, false
+	}
+	return slices.Min(n.replies), true
+}
+
+// nextTurn returns the node with which a call begins: the next that is not far.
+func (c *Client) nextTurn(now time.Time) int {
+	nearest := time.Hour
+	for _, n := range c.nodes {
+		if d, known := n.distance(); known {
+			nearest = min(nearest, d)
+		}
+	}
+	turn := func() int { return int(c.turn.Add(1) % uint64(len(c.nodes))) }
+	i := turn()
+	for range c.nodes {
+		n := c.nodes[i]
+		if d, _ := n.distance(); d <= 2*nearest+farBy {
+			break
+		}
+		n.mu.Lock()
+		n.probeAfter(remeasureEvery, now, false)
+		n.mu.Unlock()
+		i = turn()
+	}
+	return i
+}
+
 // failed notes that the node could not be reached, or could not serve.
 func (n *node) failed() {
 	n.mu.Lock()
@@ -138,6 +185,9 @@ func (n *node) probe(began time.Time, producing bool) {
 	if err == nil {
 		_, err = io.Copy(io.Discard, io.LimitReader(resp.Body, maxErrorBytes))
 		resp.Body.Close()
+	}
+	if err == nil {
+		n.measured(time.Since(began))
 	}
 
 	n.mu.Lock()
