@@ -23,6 +23,19 @@ saved. A run cannot wait for midnight, and moves the horizon by restarting the n
 `Producer` is judged the same way too: the record holds the facts that the manual says it makes, and a flush is their
 acknowledgement.
 
+## Judging by what the machines did
+
+The judge first knew only what a producer had numbered. So an agent that was stopped, and then called that time a pause,
+passed: its facts agreed with each other. Now the agent's machine counts as running for as long as its log goes on, and every slot
+needs a reading or a hole. The first release's agent fails that at once. A restored archive and a machine that begins terms
+are also held to the truth, and not to one exact state, because their holes may rightly be wider than the facts require.
+
+Levels are worked out instant by instant, as `over=last` on each slot's window, with none of the archive's code. Their bounds may be
+tighter than the definition gives, so there is no exact figure to match. The definition is the outer limit. The inner one
+is the true history and three that the facts allow: absent readings at the lower limit with empty tails, and at each limit with
+full tails. Without those, a bound that was too tight would pass unless the random truth came near it. The archive and the
+judge were written apart, and disagreed on one point: the archive rightly refuses a range whose first slot lies across the horizon.
+
 ## What it found
 
 | what broke | under which fault | why nothing else had seen it |
