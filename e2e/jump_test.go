@@ -74,6 +74,18 @@ func (c *skewed) expectWrite(node int, seq, at int64, want string) {
 	}
 }
 
+// awaitNoSave waits until a reading gets some code, and fails if it is saved meanwhile.
+func (c *skewed) awaitNoSave(node int, at int64, want string) {
+	c.t.Helper()
+	waittest.Eventually(c.t, "a reading ahead gets "+want, func() bool {
+		got := c.write(node, 9, at)
+		if got == "" {
+			c.t.Fatal("a reading in the future was saved")
+		}
+		return got == want
+	})
+}
+
 func (c *skewed) stored(from int64) (int64, error) {
 	a, err := c.Client().Query(c.t.Context(), client.Query{Metric: "jobs", Over: "avg", From: from, To: c.start + 9*model.Day})
 	if err != nil {
@@ -100,19 +112,21 @@ func (c *skewed) awaitWarning(node int, text string) {
 
 func TestAJumpOfMostClocksDeletesAndBlocksNothing(t *testing.T) {
 	c, now := startSkewed(t), time.Now().UnixMilli()
-	c.setClocks(year, year, 0)
-	for i := range 3 {
-		c.awaitWarning(i, "lacuna clock confirm")
-		c.expectWrite(i, 9, now+year, client.CodeUnavailable)
-		c.expectWrite(i, 2, now, "")
+	for wrong, ahead := range map[int]string{2: client.CodeFuture, 3: client.CodeUnavailable} {
+		c.setClocks(year, year, int64(wrong-2)*year)
+		for i := range 3 {
+			c.awaitWarning(i, "lacuna clock confirm")
+			c.awaitNoSave(i, now+year, ahead)
+			c.expectWrite(i, 2, now, "")
+		}
+		c.Stop(0)
+		c.Start(0)
+		c.WaitReady()
+		c.awaitNoSave(0, now+year, ahead)
 	}
-	c.Stop(0)
-	c.Start(0)
-	c.WaitReady()
-	c.expectWrite(0, 9, now+year, client.CodeUnavailable)
 	c.expectStored(c.start, 2)
 	c.setClocks(0, 0, 0)
-	waittest.Eventually(t, "the archive is sure again", func() bool { return c.write(0, 9, now+year) == client.CodeFuture })
+	c.awaitNoSave(0, now+year, client.CodeFuture)
 	c.expectWrite(1, 3, now+1000, "")
 	c.expectStored(c.start, 3)
 }
@@ -151,7 +165,7 @@ func TestOneWrongClockChangesNoVerdict(t *testing.T) {
 	c, now := startSkewed(t), time.Now().UnixMilli()
 	for _, wrongBy := range []int64{-15 * 60_000, 3 * year} {
 		c.setClocks(wrongBy)
-		waittest.Eventually(t, "it refuses the future", func() bool { return c.write(0, 9, now+3*year) == client.CodeFuture })
+		c.awaitNoSave(0, now+3*year, client.CodeFuture)
 		c.expectWrite(0, 2, now, "")
 	}
 }

@@ -37,6 +37,9 @@ clock can then block its source for a day, or until `lacuna machines reset`. Not
   it would pass for checked and refuse the present. The nearer clock counts, and `future` needs both to agree.
 - *A step under five minutes needs no care.* The seeded test of whole nodes made one just before midnight, and a day went
   17 seconds early. Expiry now lags by every step.
+- *Any jump of a majority puts the time in doubt.* The same test then counted refused declarations against availability.
+  A true jump, after a suspension or a correction, moves every clock. So one clock that sides with the uptime settles it.
+  If all have jumped we still reply 503, since a wrong `future` makes producers drop readings.
 - *A restart begins afresh.* Restarts in turn would then launder a jump. A starting node takes a running peer's time.
 
 ## The way out

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (k *Keeper) stepClock() {
 	after := k.clock.Jump()
 	k.clock.mu.Unlock()
 	if before == 0 && after != 0 {
-		k.log.Warn("the clocks have jumped", "detail", k.doubt())
+		k.log.Warn("the clocks have jumped", "detail", k.disagreement())
 	} else if before != 0 && after == 0 {
 		k.log.Info("the time is settled again", "time", spellTime(k.now()))
 	}
@@ -131,8 +132,19 @@ func (k *Keeper) expiryTime() int64 {
 
 const confirmRemedy = "correct the clocks or, if they are right, run lacuna clock confirm"
 
-// doubt returns why this node cannot tell the time, or nil.
+// doubt returns why this node cannot act on its steady time, or nil.
 func (k *Keeper) doubt() error {
+	k.clock.mu.Lock()
+	sure := k.clock.Sure()
+	k.clock.mu.Unlock()
+	if sure {
+		return nil
+	}
+	return k.disagreement()
+}
+
+// disagreement returns how most clocks differ from the steady time, or nil.
+func (k *Keeper) disagreement() error {
 	k.clock.mu.Lock()
 	defer k.clock.mu.Unlock()
 	uptime := k.uptime()
@@ -148,11 +160,10 @@ func (k *Keeper) doubt() error {
 	return nil
 }
 
-// ClockTrouble returns why facts of the present may have to wait, or nil.
-func (k *Keeper) ClockTrouble() error {
-	if err := k.doubt(); err != nil {
-		return err
-	}
+// ClockTrouble returns what an operator should know about the time, or nil.
+func (k *Keeper) ClockTrouble() error { return cmp.Or(k.disagreement(), k.futureHorizon()) }
+
+func (k *Keeper) futureHorizon() error {
 	if horizon := k.Current().Horizon; horizon > k.now() {
 		return wire.Unavailablef("a wrong clock has put the oldest kept day in the future, at %s; "+
 			"correct the clocks, and run lacuna clock confirm", spellTime(horizon))

@@ -23,7 +23,7 @@ func (k *Keeper) registerMetrics() {
 		}
 		return 1
 	})
-	gauge("clock_trouble", "1 while the time is in doubt, or the horizon lies in the future.", func() int64 {
+	gauge("clock_trouble", "1 while most clocks have jumped, or the horizon lies in the future.", func() int64 {
 		if k.ClockTrouble() == nil {
 			return 0
 		}

@@ -79,6 +79,10 @@ type Clock struct {
 	// jump is how far the clocks are from the steady time, if that is over the Tolerance.
 	jump                Micros
 	jumpSince, lagSince Micros
+	// backed says that some clock agrees with a Checked time, and backedAt is when one last did.
+	backed   bool
+	backedAt Micros
+	wall     Micros // this node's own clock
 }
 
 type heard struct {
@@ -102,10 +106,17 @@ func (c *Clock) State(uptime Micros) State {
 // Jump returns how far most clocks are ahead of the steady time, or 0 if they agree with it.
 func (c *Clock) Jump() Micros { return c.jump }
 
+// Sure reports whether the steady time can be acted on. During a jump it can, as long as one clock
+// has not jumped: had the nodes been suspended, or been slow together, all would have.
+func (c *Clock) Sure() bool { return c.backed }
+
 // Latest returns the latest that the true time may be, should the steady time be wrong.
 func (c *Clock) Latest(uptime Micros) Micros {
 	if c.state.Basis != Checked {
 		return math.MaxInt64 / 2
+	}
+	if c.backed {
+		return c.state.Time + uptime
 	}
 	return max(c.state.Time, c.high) + uptime
 }
@@ -114,6 +125,7 @@ func (c *Clock) Latest(uptime Micros) Micros {
 func (c *Clock) Hear(node string, r Report, sent, received, wall Micros) {
 	earliest, latest := r.Wall-received, r.Wall-sent
 	own := wall - received
+	c.noteWall(own)
 	// Of the times that the peer's clock may show, take the one nearest to ours.
 	offset := own
 	if own < earliest-sameClock || own > latest+sameClock {
@@ -122,6 +134,14 @@ func (c *Clock) Hear(node string, r Report, sent, received, wall Micros) {
 	// Its steady time is taken at its least, or two nodes could talk each other's forward.
 	r.Wall, r.Time = offset, r.Time-received
 	c.peers[node] = heard{r, received}
+}
+
+// noteWall forgets the peers' clocks if this node's has jumped, since theirs have probably jumped too.
+func (c *Clock) noteWall(wall Micros) {
+	if !near(wall, c.wall) {
+		clear(c.peers)
+	}
+	c.wall = wall
 }
 
 // recently is how long a report counts without other word of its node.
@@ -138,7 +158,8 @@ type Evidence struct {
 
 // Step brings the steady time up to date.
 func (c *Clock) Step(e Evidence) {
-	walls, peers := []Micros{e.Wall - e.Uptime}, []State(nil)
+	c.noteWall(e.Wall - e.Uptime)
+	walls, peers := []Micros{c.wall}, []State(nil)
 	for node, h := range c.peers {
 		if e.Uptime-h.at < recently || e.Alive(node) {
 			walls, peers = append(walls, h.Wall), append(peers, h.State)
@@ -149,12 +170,13 @@ func (c *Clock) Step(e Evidence) {
 	c.low, c.high = walls[len(walls)-majority], walls[majority-1]
 	if len(peers) == 0 {
 		c.jumpSince = e.Uptime // one clock proves nothing, however long it lasts
-		return
-	}
-	c.inherit(peers, e)
-	if c.state.Basis != Unknown {
+	} else if c.inherit(peers, e); c.state.Basis != Unknown {
 		c.follow(peers, e.Uptime)
 		c.shedLag(peers, e.Uptime)
+	}
+	agrees := func(wall Micros) bool { return near(wall, c.state.Time) }
+	if c.backed = c.state.Basis == Checked && slices.ContainsFunc(walls, agrees); c.backed {
+		c.backedAt = e.Uptime
 	}
 }
 
@@ -191,7 +213,8 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 		}
 		c.jump = jump
 		believed := slices.ContainsFunc(peers, func(p State) bool { return p.Basis == Checked && near(p.Time, clocks) })
-		if !believed && uptime-c.jumpSince < c.wait() {
+		undone := jump < 0 && near(clocks, s.Time-s.Lag) // back to where they were before a jump
+		if !believed && !undone && c.Wait(uptime) > 0 {
 			return
 		}
 	}
@@ -205,17 +228,21 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 	}
 }
 
-// wait returns how long the jump must last.
-func (c *Clock) wait() Micros {
-	wait := abs(c.jump) / sizePerWait
+// Wait returns how much longer the jump must last, if nothing changes.
+func (c *Clock) Wait(uptime Micros) Micros {
+	size := abs(c.jump)
+	due := c.jumpSince + size/sizePerWait
 	if c.state.Basis == Checked {
-		return max(wait, runningWait)
+		// While a clock speaks against it, only the long wait will do.
+		due = c.jumpSince + longWait(size)
+		if !c.backed {
+			due = min(due, max(c.jumpSince, c.backedAt)+max(size/sizePerWait, runningWait))
+		}
 	}
-	return wait
+	return max(0, due-uptime)
 }
 
-// Wait returns how much longer the jump must last.
-func (c *Clock) Wait(uptime Micros) Micros { return max(0, c.jumpSince+c.wait()-uptime) }
+func longWait(size Micros) Micros { return min(max(size, runningWait), longestLag) }
 
 // shedLag lets expiry catch up once the jumps have lasted, here or on a peer.
 func (c *Clock) shedLag(peers []State, uptime Micros) {
@@ -223,7 +250,7 @@ func (c *Clock) shedLag(peers []State, uptime Micros) {
 	if c.jump != 0 {
 		return
 	}
-	if uptime-c.lagSince >= min(max(s.Lag, runningWait), longestLag) {
+	if uptime-c.lagSince >= longWait(s.Lag) {
 		s.Lag = 0
 	}
 	for _, p := range peers {
@@ -238,7 +265,7 @@ func (c *Clock) shedLag(peers []State, uptime Micros) {
 func (c *Clock) Confirm(uptime, now Micros) (clocks Micros, ok bool) {
 	for _, offset := range []Micros{c.high, c.low} {
 		if near(offset+uptime, now) {
-			c.state, c.jump = State{Basis: Checked, Time: offset}, 0
+			c.state, c.jump, c.backed = State{Basis: Checked, Time: offset}, 0, true
 			return offset + uptime, true
 		}
 	}

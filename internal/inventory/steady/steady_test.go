@@ -87,6 +87,9 @@ func TestABriefJumpChangesNothing(t *testing.T) {
 			if doubted := w.nodes[2].Jump() != 0; doubted != (wrong > 1) {
 				t.Errorf("with %d wrong clocks, the jump is %d", wrong, w.nodes[2].Jump())
 			}
+			if sure := w.nodes[0].Sure(); sure != (wrong < 3) {
+				t.Errorf("with %d wrong clocks, sure is %v", wrong, sure)
+			}
 			w.setClocks(0, 0, 0)
 			w.pass(second)
 			w.expect(t, "after it", 0, 0)
@@ -108,11 +111,16 @@ func TestAJumpThatLastsCountsForWritesLongBeforeItDeletes(t *testing.T) {
 	w := newWorld()
 	w.setClocks(year, year)
 	w.pass(6 * day)
+	w.expect(t, "while one clock is right", 0, 0)
+	w.setClocks(year, year, year)
+	w.pass(9 * minute)
+	w.expect(t, "just after the last has jumped", 0, 0)
+	w.pass(6 * day)
 	w.expect(t, "after six days", year, 0)
-	w.setClocks(0, 0)
-	w.pass(hour)
+	w.setClocks(0, 0, 0)
+	w.pass(second)
 	w.expect(t, "once the clocks are right again", 0, 0)
-	w.setClocks(year, year)
+	w.setClocks(year, year, year)
 	w.pass(8 * day)
 	w.expect(t, "after eight days", year, year)
 }
