@@ -229,6 +229,25 @@ var stories = map[string]func(*history){
 			h.t.Errorf("got the bounds %s", got)
 		}
 	},
+	"rows go to the term of their time": func(h *history) {
+		h.load(rows(0, "12"))
+		_, err := h.archive.Declare(h.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{
+			Name: h.t.Name(), Term: 2, Since: new(int64(begin + 4*interval)),
+			Streams: map[string]client.Stream{"load": {Period: interval, Hold: interval}},
+		}}})
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		for _, want := range []int64{6, 0} {
+			s := h.load(rows(0, "12345678"))
+			held, err := h.archive.Readings(h.t.Context(), client.Selection{
+				Metric: "load", Match: client.MatchMachines(h.t.Name()), From: begin, To: begin + 8*interval,
+			})
+			if err != nil || s.Saved != want || s.Machines != 1 || held.Stored != 8 || !held.Complete {
+				h.t.Errorf("got %+v, and then %+v, %v", s, held, err)
+			}
+		}
+	},
 	"one row needs a period": func(h *history) {
 		h.refuse(rows(0, "1"), "--period")
 		h.options.Interval = interval

@@ -284,7 +284,7 @@ func findHeader(titles, rows []line, separator rune, o *Options) int {
 	at, best := -1, 0
 	for i, title := range titles {
 		names := title.names(separator)
-		if names == nil || title.filled < fewest {
+		if len(names) == 0 || title.filled < fewest {
 			continue
 		}
 		score := title.filled
