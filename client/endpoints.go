@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Declare applies a declaration, and returns the inventory's version.
@@ -69,16 +71,21 @@ func (c *Client) query(ctx context.Context, req *request) (*Answer, error) {
 	}
 	defer r.close()
 	req.answered = append(req.answered, r.node)
-	var a Answer
 	if r.binary {
-		err = a.UnmarshalBinary(r.body.Bytes())
-	} else if err = r.decodeJSON(&a); err == nil && a.Metric == "" {
-		err = fmt.Errorf("%s did not reply with an answer: check the address", r.node.base)
+		var a Answer
+		if err := a.UnmarshalBinary(r.body.Bytes()); err != nil {
+			return nil, err
+		}
+		return &a, nil
 	}
-	if err != nil {
-		return nil, err
+	a, err := wire.DecodeJSONAnswer(r.body.Bytes())
+	switch {
+	case err != nil:
+		return nil, r.notFromANode(err)
+	case a.Metric == "":
+		return nil, fmt.Errorf("%s did not reply with an answer: check the address", r.node.base)
 	}
-	return &a, nil
+	return a, nil
 }
 
 // Cluster describes the nodes and shards.

@@ -69,9 +69,13 @@ func (r *reply) close() {
 // decodeJSON reads a whole reply into out.
 func (r *reply) decodeJSON(out any) error {
 	if err := json.Unmarshal(r.body.Bytes(), out); err != nil {
-		return fmt.Errorf("%s did not reply as a Lacuna node does: %w", r.node.base, err)
+		return r.notFromANode(err)
 	}
 	return nil
+}
+
+func (r *reply) notFromANode(err error) error {
+	return fmt.Errorf("%s did not reply as a Lacuna node does: %w", r.node.base, err)
 }
 
 // send makes one HTTP request to one node.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/lacuna-archive/lacuna/internal/base/decimal"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -68,9 +69,8 @@ func parseArray[T any](v jsontext.Value, from *arena[T], parse func([]byte) (T, 
 // parseValue reads a reading's value. It lets the spelled-out non-finite
 // figures through, so that only their run is refused.
 func parseValue(item []byte) (float64, error) {
-	if digits, decimals, ok := shortDecimal(item); ok {
-		// Both operands are exact, so the quotient is correctly rounded.
-		return float64(digits) / powersOfTen[decimals], nil
+	if n, length := decimal.Scan(item); length == len(item) {
+		return n.Float(), nil
 	}
 	item = bytes.TrimSpace(item)
 	if isNumber(item) {
@@ -86,8 +86,8 @@ func parseValue(item []byte) (float64, error) {
 
 // parseInteger reads a whole number, also as languages with only floats write it.
 func parseInteger(item []byte) (int64, error) {
-	if digits, decimals, ok := shortDecimal(item); ok && decimals == 0 {
-		return digits, nil
+	if n, length := decimal.Scan(item); length == len(item) && n.IsInt64() {
+		return int64(n.Digits), nil
 	}
 	item = bytes.TrimSpace(item)
 	if n, err := strconv.ParseInt(string(item), 10, 64); err == nil {
@@ -100,23 +100,3 @@ func parseInteger(item []byte) (int64, error) {
 }
 
 func isNumber(item []byte) bool { return item[0] == '-' || item[0]-'0' <= 9 }
-
-var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14}
-
-// shortDecimal reads the common kind of well-formed number: at most 15 digits, no sign or exponent.
-func shortDecimal(item []byte) (digits int64, decimals int, ok bool) {
-	if len(item) > len(powersOfTen) {
-		return 0, 0, false
-	}
-	for i, c := range item {
-		switch {
-		case c-'0' <= 9:
-			digits = digits*10 + int64(c-'0')
-		case c == '.':
-			decimals = len(item) - 1 - i
-		default:
-			return 0, 0, false
-		}
-	}
-	return digits, decimals, true
-}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -173,6 +174,9 @@ func (r *run) direct(ctx context.Context) error {
 	if err := sleep.Until(ctx, r.Begin); err != nil {
 		return err
 	}
+	self := []int{os.Getpid()}
+	before := CPUSeconds(self)
+	defer r.update(func(rec *Record) { rec.OwnCores = (CPUSeconds(self) - before) / r.Duration.Seconds() })
 	if r.Watch != nil {
 		defer r.update(r.Watch())
 	}

@@ -47,6 +47,9 @@ type Record struct {
 	Agents               int
 	Dials, BacklogStored int64
 
+	// OwnCores is what the benchmark's processes used during the run.
+	OwnCores float64
+
 	// Of a local cluster only: the cores in use during the run, the sum of the
 	// nodes' peak resident bytes, and how long the failed node took to be ready again.
 	Cores  float64
@@ -109,6 +112,7 @@ func (r *Record) Merge(o *Record) error {
 	r.Unpaced = r.Unpaced || o.Unpaced
 	r.Waits = append(r.Waits, o.Waits...)
 	r.Failures = append(r.Failures, o.Failures...)
+	r.OwnCores += o.OwnCores
 	r.Repeats += o.Repeats
 	r.Checked.Add(o.Checked)
 	r.Answers += o.Answers

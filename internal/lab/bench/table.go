@@ -107,6 +107,7 @@ func (r *Record) Print(out io.Writer) error {
 	if r.Memory > 0 {
 		fmt.Fprintf(&b, "the archive used %.1f cores, and at most %.1f GiB\n", r.Cores, float64(r.Memory)/(1<<30))
 	}
+	fmt.Fprintf(&b, "the benchmark itself used %.1f cores\n", r.OwnCores)
 	failed := r.printChecks(&b)
 	fmt.Fprintf(&b, "p99 %sstall=%.0f failed=%d wrong=%d score=%.3f\n", last.String(), r.stall(), failed, r.Wrong(), math.Exp(logSum/measured))
 	_, err := io.WriteString(out, b.String())

@@ -1,0 +1,209 @@
+package wire
+
+import "errors"
+
+// DecodeJSONAnswer reads an answer to the same result as a JSON library, in a fraction of the time
+// (journal/asking-fast.md). The answer shares no memory with b.
+func DecodeJSONAnswer(b []byte) (*Answer, error) {
+	d := answerDecoder{jsonScanner: jsonScanner{b: b}}
+	a := new(Answer)
+	for more := d.open('{', '}'); more; more = d.more('}') {
+		d.answerField(a)
+	}
+	if d.peek(); d.at < len(b) {
+		d.fail(errors.New("more follows the answer"))
+	}
+	if d.err != nil {
+		return nil, d.err
+	}
+	return a, nil
+}
+
+// answerDecoder cuts an answer's strings and slices from a few large allocations.
+type answerDecoder struct {
+	jsonScanner
+	strings textArena
+	floats  lists[float64]
+	ints    lists[int64]
+	gaps    lists[Gap]
+	tails   lists[Tail]
+}
+
+func (d *answerDecoder) string() string { return d.strings.keep(d.text()) }
+
+func (d *answerDecoder) answerField(a *Answer) {
+	switch name := d.name(); string(name) {
+	case "metric":
+		a.Metric = d.string()
+	case "from":
+		a.From = d.integer()
+	case "to":
+		a.To = d.integer()
+	case "step":
+		d.decode(&a.Step)
+	case "then":
+		a.Then = d.string()
+	case "over":
+		a.Over = d.string()
+	case "across":
+		a.Across = d.string()
+	case "inventory":
+		d.decode(&a.Inventory)
+	case "complete":
+		a.Complete = d.boolean()
+	case "source_count":
+		a.SourceCount = d.integer()
+	case "holes_listed":
+		a.HolesListed = d.boolean()
+	case "unavailable":
+		d.decode(&a.Unavailable)
+	case "series":
+		a.Series = new(lists[Series]).read(&d.jsonScanner, d.series)
+	case "sources":
+		a.Sources = d.reports(a.SourceCount)
+	default:
+		d.count(&a.Counts, name)
+	}
+}
+
+// count reads the field of that name, if it is one of the counts, and otherwise skips it.
+func (d *answerDecoder) count(c *Counts, name []byte) {
+	switch string(name) {
+	case "stored":
+		c.Stored = d.integer()
+	case "missing":
+		c.Missing = d.integer()
+	case "at_least":
+		c.AtLeast = d.integer()
+	case "in_gaps":
+		c.InGaps = d.integer()
+	case "in_tail":
+		c.InTail = d.integer()
+	default:
+		d.skip()
+	}
+}
+
+func (d *answerDecoder) series() (s Series) {
+	figures := func() Floats {
+		if d.peek() != '[' { // not even null, which Floats refuses too
+			d.unexpected('[')
+		}
+		return d.floats.read(&d.jsonScanner, d.float)
+	}
+	counts := func() []int64 { return d.ints.read(&d.jsonScanner, d.integer) }
+	for more := d.open('{', '}'); more; more = d.more('}') {
+		switch string(d.name()) {
+		case "labels":
+			s.Labels = d.labels()
+		case "observed":
+			s.Observed = figures()
+		case "lower":
+			s.Lower = figures()
+		case "upper":
+			s.Upper = figures()
+		case "coverage":
+			s.Coverage = figures()
+		case "stored":
+			s.Stored = counts()
+		case "missing":
+			s.Missing = counts()
+		case "in_tail":
+			s.InTail = counts()
+		default:
+			d.skip()
+		}
+	}
+	return s
+}
+
+func (d *answerDecoder) labels() map[string]string {
+	if d.word("null") {
+		return nil
+	}
+	labels := map[string]string{}
+	for more := d.open('{', '}'); more; more = d.more('}') {
+		name := d.strings.keep(d.name())
+		labels[name] = d.string()
+	}
+	return labels
+}
+
+// shortestReport is fewer bytes than a node writes for any report.
+const shortestReport = 96
+
+// reports reads the reports on some of so many sources.
+func (d *answerDecoder) reports(sources int64) []Report {
+	if d.word("null") {
+		return nil
+	}
+	reports := make([]Report, 0, max(0, min(sources, int64(len(d.b)-d.at)/shortestReport)))
+	for more := d.open('[', ']'); more; more = d.more(']') {
+		reports = append(reports, Report{})
+		d.report(&reports[len(reports)-1])
+	}
+	return reports
+}
+
+func (d *answerDecoder) report(r *Report) {
+	for more := d.open('{', '}'); more; more = d.more('}') {
+		switch name := d.name(); string(name) {
+		case "machine":
+			r.Machine = d.string()
+		case "term":
+			r.Term = int(d.integer())
+		case "gap_count":
+			r.GapCount = d.integer()
+		case "tail_count":
+			r.TailCount = d.integer()
+		case "limits_broken":
+			r.LimitsBroken = d.boolean()
+		case "hold_unknown":
+			r.HoldUnknown = d.boolean()
+		case "gaps":
+			r.Gaps = d.gaps.read(&d.jsonScanner, d.gap)
+		case "tails":
+			r.Tails = d.tails.read(&d.jsonScanner, d.tail)
+		default:
+			d.count(&r.Counts, name)
+		}
+	}
+}
+
+func (d *answerDecoder) gap() (g Gap) {
+	for more := d.open('{', '}'); more; more = d.more('}') {
+		switch string(d.name()) {
+		case "epoch":
+			g.Epoch = d.integer()
+		case "first":
+			g.First = d.integer()
+		case "last":
+			g.Last = d.integer()
+		case "from":
+			g.From = d.integer()
+		case "to":
+			g.To = d.integer()
+		default:
+			d.skip()
+		}
+	}
+	return g
+}
+
+func (d *answerDecoder) tail() (t Tail) {
+	for more := d.open('{', '}'); more; more = d.more('}') {
+		switch string(d.name()) {
+		case "epoch":
+			t.Epoch = d.integer()
+		case "seq":
+			t.Seq = d.integer()
+		case "from":
+			t.From = d.integer()
+		case "to":
+			t.To = d.integer()
+		default:
+			d.skip()
+		}
+	}
+	return t
+}
