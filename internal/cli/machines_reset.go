@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -31,6 +32,9 @@ func (c *machinesResetCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	// A listing has a machine's terms in order, and a reset replaces only the latest.
+	slices.Reverse(machines)
+	machines = slices.CompactFunc(machines, func(a, b client.Machine) bool { return a.Name == b.Name })
 	err = target.confirmed(fmt.Sprintf("Of %s, the readings up to now would stay. Later ones and all marks "+
 		"would be dropped, and starts in the future would become now.", plural(len(machines), "machine")))
 	for i := 0; i < len(machines) && err == nil; i++ {
