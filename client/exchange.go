@@ -143,14 +143,10 @@ func (c *Client) exchange(ctx context.Context, n *node, req *request) (*reply, e
 	return nil, refusalOf(n, resp, r.body.Bytes())
 }
 
-// readBody reads a reply of an announced length, or of -1, without moving it each time a buffer fills.
+// readBody reads a reply of an announced length, or of -1, into a buffer that earlier ones have used.
 func readBody(body io.Reader, length int64) (*bytes.Buffer, error) {
-	if length < 0 {
-		all, err := io.ReadAll(body)
-		return bytes.NewBuffer(all), err
-	}
 	b := buffers.Get().(*bytes.Buffer)
-	b.Grow(int(min(length, maxTrustedLength)) + bytes.MinRead)
+	b.Grow(int(min(max(length, 0), maxTrustedLength)) + bytes.MinRead)
 	_, err := b.ReadFrom(body)
 	return b, err
 }

@@ -150,6 +150,13 @@ func (d *answerDecoder) report(r *Report) {
 		switch name := d.name(); string(name) {
 		case "machine":
 			r.Machine = d.string()
+			d.ifNext(`,"stored":`, &r.Stored)
+			d.ifNext(`,"missing":`, &r.Missing)
+			d.ifNext(`,"at_least":`, &r.AtLeast)
+			d.ifNext(`,"in_gaps":`, &r.InGaps)
+			d.ifNext(`,"in_tail":`, &r.InTail)
+			d.ifNext(`,"gap_count":`, &r.GapCount)
+			d.ifNext(`,"tail_count":`, &r.TailCount)
 		case "term":
 			r.Term = int(d.integer())
 		case "gap_count":
@@ -175,6 +182,10 @@ func (d *answerDecoder) gap() (g Gap) {
 		switch string(d.name()) {
 		case "epoch":
 			g.Epoch = d.integer()
+			d.ifNext(`,"first":`, &g.First)
+			d.ifNext(`,"last":`, &g.Last)
+			d.ifNext(`,"from":`, &g.From)
+			d.ifNext(`,"to":`, &g.To)
 		case "first":
 			g.First = d.integer()
 		case "last":

@@ -129,6 +129,18 @@ func (s *jsonScanner) integer() int64 {
 	return v
 }
 
+// ifNext reads a whole number if the text that leads up to it comes next. This is a short cut through
+// the fields that a node writes in a row: any other order or spacing is read field by field.
+func (s *jsonScanner) ifNext(lead string, v *int64) {
+	rest := s.b[s.at:]
+	if len(rest) < len(lead) || string(rest[:len(lead)]) != lead {
+		return
+	}
+	if n, length := decimal.Scan(rest[len(lead):]); length > 0 && n.IsInt64() {
+		s.at, *v = s.at+len(lead)+length, int64(n.Digits)
+	}
+}
+
 // spelledFloats are the figures that JSON has as strings.
 var spelledFloats = [...]struct {
 	text  string

@@ -3,6 +3,7 @@
 package decimal
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 )
@@ -33,7 +34,8 @@ func Scan(b []byte) (n Number, length int) {
 	}
 	digits := length
 	if length < len(b) && b[length] == '.' {
-		n.Digits, length = addDigits(n.Digits, b, length+1)
+		n.Digits, length = addEights(n.Digits, b, length+1)
+		n.Digits, length = addDigits(n.Digits, b, length)
 		if n.Places = length - digits - 1; n.Places == 0 {
 			return Number{}, 0
 		}
@@ -48,6 +50,21 @@ func Scan(b []byte) (n Number, length int) {
 func addDigits(v uint64, b []byte, at int) (uint64, int) {
 	for ; at < len(b) && b[at]-'0' <= 9; at++ {
 		v = v*10 + uint64(b[at]-'0')
+	}
+	return v, at
+}
+
+// addEights is addDigits for as long as eight digits follow, which it takes at once.
+func addEights(v uint64, b []byte, at int) (uint64, int) {
+	const everyByte = 0x0101010101010101
+	for ; at+8 <= len(b); at += 8 {
+		x := binary.LittleEndian.Uint64(b[at:]) ^ '0'*everyByte
+		if (x|(x+6*everyByte))&(0xf0*everyByte) != 0 { // some byte is over 9
+			break
+		}
+		x = (x*10 + x>>8) & 0x00ff00ff00ff00ff   // four numbers of two digits
+		x = (x*100 + x>>16) & 0x0000ffff0000ffff // two of four
+		v = v*1e8 + uint64(uint32(x*10000+x>>32))
 	}
 	return v, at
 }

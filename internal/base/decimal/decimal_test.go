@@ -26,6 +26,7 @@ func check(t *testing.T, text string) int {
 func TestOnlyTheCommonKindIsTaken(t *testing.T) {
 	for text, want := range map[string]int{
 		"0": 1, "0.5,": 3, "12]": 2, "9999999999999999999": 19, "0.000000000000000001": 20,
+		"0.1234567:9": 9, "0.1234567/9": 9, "0.1234567\xff": 9,
 		"": 0, "-1": 0, "01": 0, "1.": 0, "1.e3": 0, ".5": 0, "1e3": 0, "1.5E3": 0, "10000000000000000000": 0,
 	} {
 		if got := check(t, text); got != want {
