@@ -53,8 +53,14 @@ takes only one replica losing data: the model finds it in 17 steps (`without/21-
 | a second round of fences in each start | Sound, at the price of a round trip and three syncs. |
 | peers void a replica's earlier votes when they hear of its renewal | Chosen. The field was in every message and record already. |
 
-The renewal moved from the end of a start to the moment when its fences are recorded, since a starting replica's
-copy can end a withdrawal. The same field tells D whether A's votes still count. Recorded tickets could
+A starting replica's copy can end a withdrawal, so the renewal had to come before the end of a start. I first put it
+at the moment when the fences are recorded (commit `2a660d4` still has that), and reasoned that any void would be
+known by then. It is not: a wiped peer can record the fence, and hear of the void later. Over 80,000 seeds missed
+this, and the model's old case with two wipes and a fence-out found it in 20 steps
+(`without/21-renewing-only-with-copies`). A replica now renews once both peers have answered with copies, before it has
+pulled their facts.
+
+The same field tells D whether A's votes still count. Recorded tickets could
 not: D's own fence overwrites them.
 
 ## What the wider seeds found

@@ -57,6 +57,7 @@ const (
 	returnThroughOne
 	probeWithoutTicket
 	keepEarlierVotes
+	renewWhenFenced
 	moveIsAWipe
 	takeVoidVotes
 	anyWitness

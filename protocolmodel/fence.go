@@ -9,6 +9,7 @@ func (c *config) recordAt(l *link, t ticket) {
 	}
 	l.recorded = l.recorded && t/rounds == l.known/rounds
 	l.known, l.copied, l.excluded = t, false, l.excluded && c.variant == excludeForGood
+	l.answered = l.answered && l.copy.ticket >= t
 	if l.taken.ticket < t {
 		l.taken = reply{}
 	}
@@ -71,7 +72,7 @@ func (x *stepper) givesCopy(to *replica) bool {
 	case o.awaiting, o.mode == fencing && x.variant != copyBeforeRecorded, x.variant == joinerGivesNoCopy:
 		return false
 	case to.mode == serving:
-		return to.doomed != 0
+		return to.doomed != 0 && (!x.voids() || o.since >= o.ticket)
 	default:
 		return !o.rebuilding || x.variant == emptyGivesCopy
 	}
@@ -124,7 +125,7 @@ func (x *stepper) recordFence(k int) {
 				if p.doomed != 0 {
 					word.starting, word.third = x.old.mode != serving, x.old.links[1-k].known
 				}
-				back.copy = word
+				back.copy, back.answered = word, back.answered && back.copy == word
 			}
 		}
 		x.end(action{"records the fence (and sends a copy, if it may) for", x.i, j, 0, !x.keepsOut(k)})
@@ -149,7 +150,15 @@ func (x *stepper) takeCopy(k int) {
 	if got.since < x.old.links[k].void && x.variant != answerVoided {
 		return
 	}
+	if x.old.mode == joining && x.withdrawals > 0 && x.voids() { // only a withdrawal can tell the two steps apart
+		x.try()
+		x.record(k, got.ticket)
+		x.recordThird(&x.r.links[1-k], got)
+		x.r.links[k].answered = true
+		x.may("has the answer, but not yet the facts, of", peerOf(x.i, k), 0)
+	}
 	x.try()
+	x.r.links[k].answered = false
 	if x.variant != copyWithoutTicket {
 		x.record(k, got.ticket)
 	}

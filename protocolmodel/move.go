@@ -103,7 +103,6 @@ func (x *stepper) takeOver() {
 	if !r.wasServing {
 		r.formerTicket, r.formerKnown = 0, [2]ticket{}
 	}
-	x.renew(r)
 	x.must("takes over the disk of A", nobody, former.settled)
 }
 

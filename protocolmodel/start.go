@@ -23,6 +23,7 @@ func (x *stepper) start() {
 			x.must("knows that it is fenced", nobody, 0)
 		}
 	case joining:
+		x.renewEarly()
 		if x.copiesDone(o) {
 			x.try()
 			x.rejoin(nobody)
@@ -154,13 +155,31 @@ func (x *stepper) dropVoidVotes(void ticket) {
 
 func (c *config) join(r *replica) {
 	r.mode, r.links[0].recorded, r.links[1].recorded = joining, false, false
-	c.renew(r)
+	if c.variant == renewWhenFenced {
+		c.renew(r)
+	}
 }
 
 // renew is the end of rule 21. A new holder puts it off, since it would void the former one's votes.
 func (c *config) renew(r *replica) {
-	if c.voids() && !r.awaiting && (r.mode == joining || r.mode == serving) {
+	if c.voids() && !r.awaiting {
 		r.since = r.ticket
+	}
+}
+
+// renewEarly renews the votes of a replica that has its answers, and may take a while to pull their facts.
+func (x *stepper) renewEarly() {
+	o := new(*x.old)
+	for k := range o.links {
+		if l := &o.links[k]; l.answered && l.copy.since >= l.void {
+			l.taken = l.copy
+		}
+	}
+	alone := func(k int) bool { return x.suffices(o, k, o.links[k].taken) && x.counts(o, o.links[k].taken) }
+	if x.copiesDone(o) || alone(0) || alone(1) {
+		x.try()
+		x.renew(x.r)
+		x.must("renews its votes", nobody, 0)
 	}
 }
 

@@ -61,14 +61,15 @@ type link struct {
 	taken         reply // the copy that we have synced
 	// Facts that we named only in messages which also told the peer that it is fenced out.
 	lateOffers, lateHaves facts
+	answered              bool   // its copy has come, though not yet the facts in it
 	lateTicket            ticket // the highest that they named
-	_                     [2]uint8
+	_                     [1]uint8
 }
 
 type disk struct {
 	pending, settled facts
 	ticket           ticket
-	since            ticket // the votes here are from this ticket on, or were kept by a start that joined under it
+	since            ticket // the votes here are from this ticket on, or were kept by a start under it
 	rebuilding       bool
 	moved            bool // the node's inventory has the move
 	awaiting         bool // the seat is new here, and its former holder's disk has not been taken over
@@ -170,7 +171,7 @@ func (r *replica) sendFence()              { r.fences[r.ticket/8] |= 1 << (r.tic
 func (r *replica) endFence() {
 	for k := range r.links {
 		l := &r.links[k]
-		l.recorded, l.copy, l.taken = false, reply{}, reply{}
+		l.recorded, l.answered, l.copy, l.taken = false, false, reply{}, reply{}
 	}
 }
 

@@ -34,7 +34,7 @@ type Inventory interface {
 	ClockTrouble() error
 }
 
-// Replica is this node's share of the shards; see [replica.Node].
+// Replica is this node's share of the shards; see [replica.Set].
 type Replica interface {
 	Write(ctx context.Context, lane peer.Lane, parts []replica.ShardFacts) [][]error
 	Barrier(ctx context.Context, shards []int) []replica.View

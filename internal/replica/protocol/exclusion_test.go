@@ -147,6 +147,23 @@ func TestOperatorCannotVouchForAnOutcastThatOnlyOnePeerHasLetIn(t *testing.T) {
 	}
 }
 
+// A wiped peer can record the fence of an outcast before it hears that the outcast's votes are void.
+func TestRecordedFencesAloneRenewNoVotes(t *testing.T) {
+	_, a, b, c := newStage(t)
+	c.begin()
+	c.probes(a, b)
+	c.sync()
+	for _, p := range []*actor{a, b} {
+		p.mode = fencing // so it gives no copy
+		p.takes(kindFence, c)
+		p.sync()
+		c.takes(kindFenced, p)
+	}
+	if c.mode != joining || c.hasRenewed() {
+		t.Errorf("C is in mode %d, and has renewed its votes: %v", c.mode, c.hasRenewed())
+	}
+}
+
 // With two wipes in a row, C once counted a fence that B had forgotten, and then took a copy from
 // B's lost disk, although A and B had gone on without it.
 func TestStartCountsNoFenceThatALostDiskRecorded(t *testing.T) {

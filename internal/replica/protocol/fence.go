@@ -71,7 +71,7 @@ func (r *Replica) givesCopy(m *Message) bool {
 	case r.mode != joining:
 		return r.mode == serving
 	case m.mode == serving:
-		return true
+		return r.hasRenewed() // the asker may withdraw a fact, which no earlier copy of this disk may bring back
 	}
 	return r.state.lost.canRebuild(m.lost) || m.flags&flagForce != 0
 }

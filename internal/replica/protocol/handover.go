@@ -114,9 +114,6 @@ func (r *Replica) takeOver() {
 func (r *Replica) endWait() {
 	r.state.tenure = inherited
 	r.logState()
-	if r.mode == joining {
-		r.renewVotes()
-	}
 	if r.mode >= fencing {
 		r.askAround()
 	}

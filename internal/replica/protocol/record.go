@@ -23,7 +23,7 @@ type state struct {
 	lost   loss
 	known  [Seats]ticket // messages from a peer with a lower ticket are ignored
 	// since is the ticket before which a peer's votes are void. The replica's own entry is that of
-	// the last start whose fence was recorded, or the ticket for which it has since dropped its votes.
+	// the last start that its peers answered, or the ticket for which it has since dropped its votes.
 	since [Seats]ticket
 	// returning says that the replica was fenced out, and its peers may not yet have let it back in.
 	returning bool

@@ -62,6 +62,7 @@ type Replica struct {
 	passedBy            string // the peer that passed the last of them
 	start               start
 	withdrawal          *withdrawal
+	withdrawalDelay     int // ticks by which the next one is put off
 	suspicion           suspicion
 	handover            *handover
 	flushing, salvaging bool

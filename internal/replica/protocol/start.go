@@ -126,6 +126,9 @@ func (r *Replica) advanceStart() {
 	case r.mode >= fencing && r.hasWitness():
 		r.finish(r.keepFormersConsent)
 	case r.mode == joining:
+		if !r.hasRenewed() && r.mayRenew() {
+			r.renewVotes()
+		}
 		r.finishWithCopies()
 	}
 }
@@ -199,10 +202,9 @@ func (r *Replica) onFenced(p *peer, m *Message) {
 	r.recordThird(p, m) // it may be fenced out and not know it, so no copy is taken before this
 	r.start.recorded[p.seat] = true
 	if r.start.recorded[r.other(p).seat] || r.suffices(p, m) {
-		r.mode, r.state.returning = joining, false
-		r.logState()
-		if !r.awaitsFormer() { // or it would void the former holder's votes
-			r.renewVotes()
+		if r.mode = joining; r.state.returning {
+			r.state.returning = false
+			r.logState()
 		}
 		r.sendStatus()
 		if o := r.other(p); r.start.recorded[o.seat] {
@@ -240,8 +242,27 @@ func (r *Replica) finish(last func()) {
 	})
 }
 
+// mayRenew tells whether a start has the answers that it needs, though their facts may be yet to come.
+// A peer that has voided these votes gives none. Its record of the fence does not show that much: it may
+// have been wiped, and hear of the void only later. A new holder that waits would void the former's votes.
+func (r *Replica) mayRenew() bool {
+	answers := 0
+	for _, p := range r.peers {
+		a := r.start.copies.answers[p.seat]
+		if a == nil || r.env.Revision() < a.revision {
+			continue
+		}
+		if answers++; r.suffices(p, a.Message) {
+			return true
+		}
+	}
+	return answers == len(r.peers) && !r.awaitsFormer()
+}
+
+func (r *Replica) hasRenewed() bool { return !r.state.since[r.state.seat].less(r.state.ticket) }
+
 // renewVotes puts the votes on this disk beyond the reach of any earlier fence-out. Peers that hear
-// of it void those on earlier copies of the disk, so it comes before the replica gives a copy or votes.
+// of it void those on earlier copies of the disk, so it comes before the replica votes or ends a withdrawal.
 func (r *Replica) renewVotes() {
 	own := &r.state.since[r.state.seat]
 	*own = own.max(r.state.ticket)

@@ -66,7 +66,7 @@ func (r *Replica) tickWithdrawal() {
 	}
 	found := false
 	for b := range r.batches() {
-		if r.now-b.born >= 2*(r.state.seat+1)*r.cfg.Timing.Resend {
+		if r.now-b.born >= 2*(r.state.seat+1)*r.cfg.Timing.Resend+r.withdrawalDelay {
 			b.withdrawing = b.pending
 			for _, p := range r.voters() {
 				if p.mode != joining || !r.serves(r.other(p)) || r.state.excluded >= 0 { // one that is starting refuses nothing
@@ -79,6 +79,8 @@ func (r *Replica) tickWithdrawal() {
 	if !found {
 		return
 	}
+	// Waits that happen to end together would otherwise do so every time, and free the vote for nobody.
+	r.withdrawalDelay = int(r.cfg.Random() % uint64(2*r.cfg.Timing.Resend))
 	r.state.ticket.round++
 	r.logState()
 	r.afterSyncInThisLife(func() {

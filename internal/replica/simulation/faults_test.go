@@ -14,8 +14,8 @@ type hazards struct {
 	// hurt is the node that has lost data, and is not yet whole.
 	hurt      *node
 	seatsStay bool // set by scripts that move the seats themselves
-	// successors have taken over from it, and so may share its loss.
-	successors   []successor
+	// hurtSeats have passed on from it, and their holders may share its loss.
+	hurtSeats    []seatOfShard
 	anyMayBeHurt bool // set by scripts that go beyond the promises
 	stormy       bool
 	swapAfter    int                // no seat changes hands before this time
@@ -23,13 +23,10 @@ type hazards struct {
 	onSwap       func(former *node) // runs once, when the next seat changes hands
 }
 
-type successor struct {
-	*node
-	shard int
-}
+type seatOfShard struct{ shard, seat int }
 
-func (s successor) whole() bool {
-	return s.placements()[s.shard].SeatOf(s.name) < 0 || s.status(s.shard).Serving
+func (w *world) isRebuilt(s seatOfShard) bool {
+	return w.holders(s.shard)[s.seat].serves(w.placements()[s.shard], s.seat)
 }
 
 // watch runs every tick. It follows the hazards, and plays the inventory.
@@ -39,8 +36,8 @@ func (w *world) watch() {
 			n.later(0, func() { n.learn(len(w.history) - 1) })
 		}
 	}
-	w.successors = slices.DeleteFunc(w.successors, successor.whole)
-	if w.hurt != nil && w.chance(0.2) && len(w.successors) == 0 && w.hurt.whole() {
+	w.hurtSeats = slices.DeleteFunc(w.hurtSeats, w.isRebuilt)
+	if w.hurt != nil && w.chance(0.2) && len(w.hurtSeats) == 0 && w.hurt.whole() {
 		w.tell("%s is whole again", w.hurt.name)
 		w.hurt = nil
 	}
@@ -394,7 +391,7 @@ func (w *world) advanceMoves() {
 		case p.Former != "":
 			if serves(seat) || excludes(seat+1, seat) && excludes(seat+2, seat) {
 				if w.hurt != nil && w.hurt.name == p.Former {
-					w.successors = append(w.successors, successor{holders[seat], shard})
+					w.hurtSeats = append(w.hurtSeats, seatOfShard{shard, seat})
 				}
 				p.Former = ""
 				w.change(p)
