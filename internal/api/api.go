@@ -49,7 +49,7 @@ type Config struct {
 	Node     Node
 	Keeper   *keeper.Keeper
 	Ingest   *ingest.Service
-	Engine   *query.Engine
+	Queries  *query.Service
 	Account  *memory.Account
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -87,7 +87,7 @@ func New(cfg Config) http.Handler {
 
 func (s *server) routes() map[string]methods {
 	const get, post = http.MethodGet, http.MethodPost
-	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.Engine, s.Keeper, asker)))}
+	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.Queries, s.Keeper, asker)))}
 	page := route{anyone, plain(web.Page())}
 	return map[string]methods{
 		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},

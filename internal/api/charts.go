@@ -35,7 +35,7 @@ func (s *server) drawChart(w http.ResponseWriter, r *http.Request) error {
 	r.Body = io.NopCloser(bytes.NewReader(series))
 	drawn := &heldReply{header: w.Header()}
 	cost := chartCost + chartByteCost*time.Duration(len(series))
-	err = s.Engine.Run(r.Context(), sched.Single(asker(r), cost, func() error {
+	err = s.Queries.Run(r.Context(), sched.Single(asker(r), cost, func() error {
 		web.Charts().ServeHTTP(drawn, r)
 		return nil
 	}))

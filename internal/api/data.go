@@ -41,7 +41,7 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	s.Ingest.NoteQuestion()
-	result, err := s.Engine.Query(r.Context(), query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}, negotiate(w, r))
+	result, err := s.Queries.Query(r.Context(), query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}, negotiate(w, r))
 	if err != nil {
 		return err
 	}
@@ -64,9 +64,9 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 	}
 	format := negotiate(w, r)
 	if format == query.Binary && firstVersion(r) {
-		return s.Engine.WritePlainReadings(r.Context(), asker(r), selection, w)
+		return s.Queries.WritePlainReadings(r.Context(), asker(r), selection, w)
 	}
-	return s.Engine.WriteReadings(r.Context(), asker(r), selection, format, w)
+	return s.Queries.WriteReadings(r.Context(), asker(r), selection, format, w)
 }
 
 // negotiate picks the encoding of an answer, and announces it.

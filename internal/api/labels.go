@@ -20,7 +20,7 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 	}
 	held := s.Account.Open(r.Context(), asker(r))
 	defer held.Release()
-	matchers, err := s.Engine.ParseMatchers(r.Context(), asker(r), v.Get("match"), held)
+	matchers, err := s.Queries.ParseMatchers(r.Context(), asker(r), v.Get("match"), held)
 	if err != nil {
 		return err
 	}

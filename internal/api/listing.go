@@ -56,7 +56,7 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 	})
 	job.Rank = time.Duration(total) * entryCost
 	for done := false; !done; piece.Reset() {
-		if err := s.Engine.Run(ctx, job); err != nil {
+		if err := s.Queries.Run(ctx, job); err != nil {
 			return err
 		}
 		if done = next == len(machines); done {
@@ -83,7 +83,7 @@ func (s *server) selectMachines(
 	ctx, caller, asker := r.Context(), callerOf(r), asker(r)
 	held := s.Account.Open(ctx, asker)
 	defer held.Release()
-	matchers, err := s.Engine.ParseMatchers(ctx, asker, v.Get("match"), held)
+	matchers, err := s.Queries.ParseMatchers(ctx, asker, v.Get("match"), held)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -92,11 +92,11 @@ func (s *server) selectMachines(
 		return nil, nil, err
 	}
 	tested := snapshot.MostMatched(matchers)
-	if matchers, err = s.Engine.Narrow(ctx, asker, snapshot, matchers, nil); err != nil {
+	if matchers, err = s.Queries.Narrow(ctx, asker, snapshot, matchers, nil); err != nil {
 		return nil, nil, err
 	}
 	var machines []*inventory.Machine
-	err = s.Engine.Run(ctx, sched.Single(asker, time.Duration(tested)*sortCost, func() error {
+	err = s.Queries.Run(ctx, sched.Single(asker, time.Duration(tested)*sortCost, func() error {
 		machines = snapshot.SelectMachines(matchers)
 		return nil
 	}))

@@ -31,7 +31,7 @@ func (s *server) declare(w http.ResponseWriter, r *http.Request) error {
 	}
 	var d wire.Declaration
 	decode := sched.Single(asker(r), time.Duration(len(text))*decodeCost, func() error { return decodeJSON(text, &d) })
-	if err := s.Engine.Run(r.Context(), decode); err != nil {
+	if err := s.Queries.Run(r.Context(), decode); err != nil {
 		return err
 	}
 	if err := s.mayDeclare(r, &d); err != nil {

@@ -48,7 +48,7 @@ func (n *Node) shardReports() map[int]inventory.ShardReport {
 	return reports
 }
 
-// barrier lets the query engine read the replicas.
+// barrier lets the query service read the replicas.
 func barrier(r *replica.Set) query.Barrier {
 	return func(ctx context.Context, shards []int) []query.View {
 		found := r.Barrier(ctx, shards)

@@ -1,5 +1,5 @@
 // Package node puts one archive node together: the transport to its peers, its
-// copy of the inventory, its replicas, the query engine and the HTTP API.
+// copy of the inventory, its replicas, the query service and the HTTP API.
 //
 // A node starts in three stages. It listens at once, and says what it waits
 // for. Once it has an inventory it takes every request, and passes on what it
@@ -49,7 +49,7 @@ type Node struct {
 	transport *peer.Transport
 	keeper    *keeper.Keeper
 	ingest    *ingest.Service
-	engine    *query.Engine
+	queries   *query.Service
 	http      *http.Server
 	// replica is set once the node has an inventory and has read its disk.
 	replica atomic.Pointer[replica.Set]
@@ -138,7 +138,7 @@ func (n *Node) assemble() (err error) {
 		return err
 	}
 	n.ingest.SetInventory(n.keeper)
-	n.engine = query.New(query.Config{
+	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 		Cache: cache.New(cfg.cacheMemory(), n.registry),
 	})
@@ -146,7 +146,7 @@ func (n *Node) assemble() (err error) {
 	n.registerMetrics()
 	n.http = &http.Server{
 		Handler: api.New(api.Config{
-			Node: n, Keeper: n.keeper, Ingest: n.ingest, Engine: n.engine, Account: n.account,
+			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Account: n.account,
 			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil,
 		}),
 		ConnState:         n.connections.track,
@@ -187,7 +187,7 @@ func (n *Node) run() error {
 	follow.update(n.keeper.Current())
 	n.replica.Store(r)
 	n.ingest.SetReplica(r)
-	n.engine.Serve(barrier(r))
+	n.queries.Serve(barrier(r))
 	for snapshot := range n.keeper.Watch(n.ctx) {
 		follow.update(snapshot)
 	}
@@ -226,7 +226,7 @@ func (n *Node) Close() error {
 	// The keeper needs the transport to hand over the lead. With that gone next,
 	// peers turn to others at once, and no handler runs on a closed replica.
 	errs = append(errs, n.keeper.Close(), n.transport.Close())
-	n.engine.Close()
+	n.queries.Close()
 	if r := n.replica.Load(); r != nil {
 		errs = append(errs, r.Close())
 	}

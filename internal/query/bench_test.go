@@ -29,7 +29,7 @@ var (
 	benchDir      = flag.String("dir", "", "where the benchmarks keep their history between runs")
 )
 
-// simulated returns three engines over files that hold a simulated history.
+// simulated returns three services over files that hold a simulated history.
 func simulated(b *testing.B) *testCluster {
 	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/", *benchMetric, "-", *benchMachines, "-", *benchDays)
 	c, stream := newClusterOn(b, 3, vfs.OS, dir), sim.Stream{Metric: sim.Metric(*benchMetric), Start: start}

@@ -22,7 +22,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// testCluster is engines with real transports and stores. It stands in for replication by giving
+// testCluster is services with real transports and stores. It stands in for replication by giving
 // a shard's replicas one store, and for the inventory's keeper by a shared list of revisions.
 type testCluster struct {
 	t      testing.TB
@@ -35,7 +35,7 @@ type testCluster struct {
 }
 
 type testNode struct {
-	*Engine
+	*Service
 	cluster  *testCluster
 	name     string
 	revision atomic.Uint64
@@ -59,7 +59,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 		n := &testNode{cluster: c, name: fmt.Sprint("n", i)}
 		logger := slog.New(slog.DiscardHandler)
 		transport := peer.New(peer.Config{Name: n.name, Listener: listener, Logger: logger})
-		n.Engine = New(Config{Transport: transport, Inventory: n, Cores: runtime.GOMAXPROCS(0), Logger: logger})
+		n.Service = New(Config{Transport: transport, Inventory: n, Cores: runtime.GOMAXPROCS(0), Logger: logger})
 		n.stop() // tests warm the summaries themselves
 		t.Cleanup(func() {
 			transport.Close()

@@ -31,11 +31,11 @@ const (
 
 // call gets each of some shards answered by exactly one of its replicas.
 type call struct {
-	engine *Engine
-	plan   *plan
-	asker  string
-	method string
-	final  bool
+	service *Service
+	plan    *plan
+	asker   string
+	method  string
+	final   bool
 	// costs has the expected processor time for each shard.
 	costs map[int]time.Duration
 	// homeBonus is how many times a shard's cost it is worth waiting for its home.
@@ -44,8 +44,8 @@ type call struct {
 	body func(shards []int) any
 }
 
-func (e *Engine) newCall(p *plan, asker, method string) *call {
-	return &call{engine: e, plan: p, asker: asker, method: method, final: p.final, costs: map[int]time.Duration{}}
+func (e *Service) newCall(p *plan, asker, method string) *call {
+	return &call{service: e, plan: p, asker: asker, method: method, final: p.final, costs: map[int]time.Duration{}}
 }
 
 // outcome is what came of asking for some shards.
@@ -89,27 +89,27 @@ func (c *call) run(ctx context.Context) outcome {
 	cluster := c.plan.snapshot.Cluster
 	got := c.ask(ctx, cluster, slices.Collect(maps.Keys(c.costs)), nil)
 	for until := time.Now().Add(movePatience); len(got.failed) > 0 && got.fatal == nil && !got.overloaded() && time.Now().Before(until); {
-		if cluster == c.engine.Inventory.Current().Cluster && cluster.Moves() == 0 {
+		if cluster == c.service.Inventory.Current().Cluster && cluster.Moves() == 0 {
 			break
 		}
 		if sleep.For(ctx, checkEvery) != nil {
 			return outcome{fatal: ctx.Err()}
 		}
-		cluster = c.engine.Inventory.Current().Cluster
+		cluster = c.service.Inventory.Current().Cluster
 		got = got.retried(c.ask(ctx, cluster, got.failed, nil))
 	}
 	return got
 }
 
-// leg is an assignment in progress.
-type leg struct {
+// nodeRequest is an assignment in progress.
+type nodeRequest struct {
 	*assignment
 	// hedge is closed once its node is slow or silent. abandon is offered while it has been silent
 	// for too long.
 	hedge, abandon chan struct{}
 	outcome        outcome
 
-	// Only the goroutine that watches the legs uses these.
+	// Only the goroutine that watches the requests uses these.
 	ended, hedged bool
 	silent        time.Duration // counted in ticks, since this node may itself be frozen for a while
 }
@@ -118,12 +118,12 @@ type leg struct {
 func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chosen, left := c.engine.router.assign(cluster, shards, c.costs, c.homeBonus, tried)
+	chosen, left := c.service.router.assign(cluster, shards, c.costs, c.homeBonus, tried)
 	all.failed = left
-	legs, ended := make([]leg, len(chosen)), make(chan *leg, len(chosen))
+	requests, ended := make([]nodeRequest, len(chosen)), make(chan *nodeRequest, len(chosen))
 	for i, a := range chosen {
-		l := &legs[i]
-		*l = leg{assignment: a, hedge: make(chan struct{}), abandon: make(chan struct{})}
+		l := &requests[i]
+		*l = nodeRequest{assignment: a, hedge: make(chan struct{}), abandon: make(chan struct{})}
 		go func() {
 			l.outcome = c.askNode(ctx, cluster, l, append(slices.Clip(tried), a.node))
 			ended <- l
@@ -132,26 +132,26 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 	began, tick := time.Now(), time.NewTicker(checkEvery)
 	defer tick.Stop()
 	var usual time.Duration
-	for done := 0; done < len(legs); {
+	for done := 0; done < len(requests); {
 		select {
 		case l := <-ended:
 			// If every replica of a shard is too busy, work on the others would be wasted.
 			if all.add(l.outcome); all.fatal != nil || all.overloaded() && len(tried) == 0 {
 				return all
 			}
-			if l.ended, done = true, done+1; done == len(legs)/2 {
+			if l.ended, done = true, done+1; done == len(requests)/2 {
 				usual = time.Since(began)
 			}
 		case now := <-tick.C:
-			for i := range legs {
-				legs[i].watch(c.engine.router, progress{now.Sub(began), done >= len(legs)/2, usual})
+			for i := range requests {
+				requests[i].watch(c.service.router, progress{now.Sub(began), done >= len(requests)/2, usual})
 			}
 		}
 	}
 	return all
 }
 
-// progress is how far some legs that began together have come.
+// progress is how far some requests that began together have come.
 type progress struct {
 	took time.Duration
 	// half tells that half of them have ended, and usual how long that took.
@@ -159,12 +159,12 @@ type progress struct {
 	usual time.Duration
 }
 
-// watch looks at a leg once a tick, and hedges it if it is slow or silent.
+// watch looks at a request once a tick, and hedges it if it is slow or silent.
 //
-// A leg is slow only beside the others: when half of them have ended, and it has taken twice as
+// A request is slow only beside the others: when half of them have ended, and it has taken twice as
 // long. If all are slow, the cluster is busy, and hedges would make it busier. A busy node also
-// misses a heartbeat now and then, so the older a leg, the longer the silence that it sits out.
-func (l *leg) watch(router *router, p progress) {
+// misses a heartbeat now and then, so the older a request, the longer the silence that it sits out.
+func (l *nodeRequest) watch(router *router, p progress) {
 	if l.ended {
 		return
 	}
@@ -187,11 +187,11 @@ func (l *leg) watch(router *router, p progress) {
 	}
 }
 
-// askNode gets a leg answered: by its node, or else by the other replicas. If the node is slow or
+// askNode gets a request answered: by its node, or else by the other replicas. If the node is slow or
 // falls silent, they race it.
-func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *leg, tried []string) outcome {
+func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *nodeRequest, tried []string) outcome {
 	badly := false
-	defer func() { c.engine.router.finished(l.assignment, badly) }()
+	defer func() { c.service.router.finished(l.assignment, badly) }()
 	race, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan outcome, 1)
@@ -219,7 +219,7 @@ func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *leg, 
 			cancel()
 			return o.retried(c.ask(ctx, cluster, o.failed, tried))
 		case <-slow:
-			c.engine.hedges.Inc()
+			c.service.hedges.Inc()
 			slow, hedge = nil, make(chan outcome, 1)
 			go func(hedge chan<- outcome) { hedge <- c.ask(race, cluster, l.shards, tried) }(hedge)
 		case o := <-hedge:
@@ -249,9 +249,9 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	if err != nil {
 		return outcome{fatal: err}
 	}
-	ask := c.engine.Transport.Call
+	ask := c.service.Transport.Call
 	if a.oneOfMany { // the others show when it is late
-		ask = c.engine.Transport.LongCall
+		ask = c.service.Transport.LongCall
 	}
 	reply, err := ask(ctx, a.node, peer.Query, c.method, payload)
 	var refusal *wire.Error
@@ -261,7 +261,7 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	case err != nil:
 		return outcome{failed: a.shards, cause: fmt.Errorf("%s: %w", a.node, err)}
 	}
-	v, body, err := decodeVerdict(reply)
+	v, body, err := decodeReplyHead(reply)
 	switch {
 	case err != nil:
 		return outcome{fatal: internalError(err)}

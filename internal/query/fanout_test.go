@@ -22,7 +22,7 @@ func TestWhenALegIsHedged(t *testing.T) {
 	} {
 		at := checkEvery
 		r := newRouter("self", func(string) bool { return c.up(at) })
-		l := leg{assignment: &assignment{node: "other", cost: ms}, hedge: make(chan struct{})}
+		l := nodeRequest{assignment: &assignment{node: "other", cost: ms}, hedge: make(chan struct{})}
 		for ; at < never; at += checkEvery {
 			if l.watch(r, progress{at, at >= c.halfAt, c.halfAt}); l.hedged {
 				break

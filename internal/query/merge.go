@@ -28,20 +28,20 @@ const mergeCost, byteCost = 80 * time.Nanosecond, time.Nanosecond
 // errUnlisted says that a replica guessed wrongly, as when one site has nearly all the holes.
 var errUnlisted = errors.New("a replica left out holes that the answer must list")
 
-// merger makes one answer of the replicas' parts.
+// merger makes one answer of the replicas' subanswers.
 type merger struct {
-	*Engine
+	*Service
 	*scan.Question
 	snapshot *inventory.Snapshot
 	asker    string
 	held     *memory.Reservation
-	parts    subanswer.Part
+	received subanswer.Set
 	// unavailable has a member of each group that needs a shard which nobody answered for, by key.
 	unavailable map[string]*inventory.Machine
 }
 
 func (m *merger) merge(ctx context.Context, head *wire.Answer) (*Result, error) {
-	totals, groups, reports := m.parts.Totals, m.parts.Groups, m.parts.Reports
+	totals, groups, reports := m.received.Totals, m.received.Groups, m.received.Reports
 	if len(m.unavailable) > 0 {
 		groups = slices.DeleteFunc(groups, func(g subanswer.Group) bool { return m.leftOut(g.Machine) })
 		reports = slices.DeleteFunc(reports, func(r subanswer.Report) bool { return m.leftOut(r.Machine) })

@@ -19,9 +19,9 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// pageRequest asks for readings. It says all that the replica needs of the inventory, because a
+// readingsRequest asks for readings. It says all that the replica needs of the inventory, because a
 // long stream outlives the snapshots that other nodes keep.
-type pageRequest struct {
+type readingsRequest struct {
 	Span model.Span
 	// Sources has a list for each of the request's shards.
 	Sources [][]pageSource
@@ -87,8 +87,8 @@ func pageBytes(entries map[model.SourceID]*pageEntry) (bytes int64) {
 	return bytes
 }
 
-func (e *Engine) servePage(ctx context.Context, from string, payload []byte) ([]byte, error) {
-	var r request[pageRequest]
+func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([]byte, error) {
+	var r request[readingsRequest]
 	if err := json.Unmarshal(payload, &r); err != nil {
 		return nil, err
 	}

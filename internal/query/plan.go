@@ -99,7 +99,7 @@ func (e *staleError) Error() string { return "the inventory may have changed" }
 // withPlan calls run with a plan for a selection. If a replica knows a newer inventory, it learns
 // that and calls run once more. Every declaration that returned before the query began is in that
 // one, so whatever is newer still may be ignored.
-func (e *Engine) withPlan(ctx context.Context, asker string, s wire.Selection, run func(*plan) error) error {
+func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, run func(*plan) error) error {
 	held := e.Account.Open(ctx, asker)
 	defer held.Release()
 	matchers, err := e.ParseMatchers(ctx, asker, s.Match, held)
@@ -126,7 +126,7 @@ func (e *Engine) withPlan(ctx context.Context, asker string, s wire.Selection, r
 }
 
 // catchUp learns the inventory of a node, or, without one or should that fail, of a quorum.
-func (e *Engine) catchUp(ctx context.Context, node string) error {
+func (e *Service) catchUp(ctx context.Context, node string) error {
 	quick, cancel := context.WithTimeout(ctx, quickSync)
 	defer cancel()
 	if node != "" && e.Inventory.SyncWith(quick, node) == nil {
@@ -135,7 +135,7 @@ func (e *Engine) catchUp(ctx context.Context, node string) error {
 	return e.refresh(ctx)
 }
 
-func (e *Engine) refresh(ctx context.Context) error {
+func (e *Service) refresh(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_, err := e.Inventory.Refresh(limited)
@@ -162,7 +162,7 @@ func (p *plan) bytes() (n int64) {
 
 const sourceBytes = int64(unsafe.Sizeof(inventory.Source{}))
 
-func (e *Engine) plan(ctx context.Context, asker string, s wire.Selection, matchers inventory.Matchers) (*plan, error) {
+func (e *Service) plan(ctx context.Context, asker string, s wire.Selection, matchers inventory.Matchers) (*plan, error) {
 	quick := matchers
 	if matchers.Costly() {
 		quick = nil // wait for any half-made declaration, rather than test its machines here

@@ -19,7 +19,7 @@ const (
 	queryBytes  = 64 << 10
 	cellBytes   = 50
 	reportBytes = 100
-	// What [Engine.Answer] decodes: seven columns, and the labels of each series.
+	// What [Service.Answer] decodes: seven columns, and the labels of each series.
 	decodedCellBytes, decodedSeriesBytes = 56, 1 << 10
 )
 
@@ -29,7 +29,7 @@ const maxSourceBuckets = 20_000_000_000
 
 // Query answers a request. The caller must close the result. Errors are of type *[wire.Error],
 // or are those of ctx.
-func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, error) {
+func (e *Service) Query(ctx context.Context, r Request, format Format) (*Result, error) {
 	q, err := r.question(format)
 	if err != nil {
 		return nil, err
@@ -51,9 +51,9 @@ func (e *Engine) Query(ctx context.Context, r Request, format Format) (*Result, 
 	return result, nil
 }
 
-// Answer is [Engine.Query] for callers that want the figures rather than their encoding.
+// Answer is [Service.Query] for callers that want the figures rather than their encoding.
 // The figures stay on the account of the request that ctx carries.
-func (e *Engine) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
+func (e *Service) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
 	result, err := e.Query(ctx, r, Binary)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (e *Engine) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
 	return answer, answer.UnmarshalBinary(buf.Bytes())
 }
 
-func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation) (*Result, error) {
+func (e *Service) run(ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation) (*Result, error) {
 	held.Release()
 	groups := p.groups(q)
 	cells := int64(groups) * int64(q.Buckets)
@@ -122,14 +122,14 @@ func (e *Engine) run(ctx context.Context, r *Request, q *scan.Question, p *plan,
 	if len(got.failed) == len(call.costs) && !p.final && e.refresh(ctx) == nil && e.Inventory.Current().Revision > p.snapshot.Revision {
 		return nil, &staleError{}
 	}
-	m := &merger{Engine: e, Question: q, snapshot: p.snapshot, asker: r.Asker, held: held}
-	m.parts.Groups = make([]subanswer.Group, 0, groups)
+	m := &merger{Service: e, Question: q, snapshot: p.snapshot, asker: r.Asker, held: held}
+	m.received.Groups = make([]subanswer.Group, 0, groups)
 	if q.Detail != wire.DetailSummary {
-		m.parts.Reports = make([]subanswer.Report, 0, p.sources)
+		m.received.Reports = make([]subanswer.Report, 0, p.sources)
 	}
 	received := int64(0)
 	for _, reply := range got.replies {
-		if err := m.parts.Decode(reply); err != nil {
+		if err := m.received.Decode(reply); err != nil {
 			return nil, internalError(err)
 		}
 		received += int64(len(reply))

@@ -25,17 +25,17 @@ const (
 
 // WriteReadings streams the readings of a selection. It writes nothing before the first page has
 // arrived. After an error, what it has written is no valid document.
-func (e *Engine) WriteReadings(ctx context.Context, asker string, s wire.Selection, format Format, w io.Writer) error {
+func (e *Service) WriteReadings(ctx context.Context, asker string, s wire.Selection, format Format, w io.Writer) error {
 	return e.writeReadings(ctx, asker, s, &render.ReadingsWriter{W: w, Format: format}, false)
 }
 
 // WritePlainReadings is WriteReadings for the first version of the binary encoding. That has one entry
 // for a machine, so all its terms share it.
-func (e *Engine) WritePlainReadings(ctx context.Context, asker string, s wire.Selection, w io.Writer) error {
+func (e *Service) WritePlainReadings(ctx context.Context, asker string, s wire.Selection, w io.Writer) error {
 	return e.writeReadings(ctx, asker, s, &render.ReadingsWriter{W: w, Format: Binary}, true)
 }
 
-func (e *Engine) writeReadings(ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool) error {
+func (e *Service) writeReadings(ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool) error {
 	totals, err := e.readings(ctx, asker, s, plain, out.Source)
 	if err != nil {
 		return err
@@ -46,11 +46,11 @@ func (e *Engine) writeReadings(ctx context.Context, asker string, s wire.Selecti
 // Readings calls each with every matched source in order, and returns the totals. A source with
 // very many readings comes in several calls, of which only the first has its report. The argument
 // is valid until each returns.
-func (e *Engine) Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error) {
+func (e *Service) Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error) {
 	return e.readings(ctx, asker, s, false, each)
 }
 
-func (e *Engine) readings(
+func (e *Service) readings(
 	ctx context.Context, asker string, s wire.Selection, plain bool, each func(*wire.SourceReadings) error,
 ) (*wire.Readings, error) {
 	if err := checkRange(s); err != nil {
@@ -58,7 +58,7 @@ func (e *Engine) readings(
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, asker, s, func(p *plan) error {
-		stream := &readingsStream{Engine: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each}
+		stream := &readingsStream{Service: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each}
 		stream.plain = plain
 		err := stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
@@ -73,7 +73,7 @@ func (e *Engine) readings(
 
 // readingsStream fetches sources a page at a time, so that its memory does not grow with the answer.
 type readingsStream struct {
-	*Engine
+	*Service
 	plan  *plan
 	asker string
 	span  model.Span
@@ -176,7 +176,7 @@ func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source,
 		call.costs[shard] += time.Microsecond + time.Duration(r.slots(s, now))*readingCost
 	}
 	call.body = func(shards []int) any {
-		body := pageRequest{Span: span}
+		body := readingsRequest{Span: span}
 		for _, shard := range shards {
 			body.Sources = append(body.Sources, wanted[shard])
 			body.Cost += call.costs[shard]

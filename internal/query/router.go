@@ -31,16 +31,16 @@ const (
 	failureHalfLife = 500 * time.Millisecond
 )
 
-// In a large cluster a question falls into many small parts.
+// In a large cluster a question falls into many small shares.
 const (
-	// rankedParts keeps the parts of a large question behind small questions, however many nodes
+	// rankedShares keeps the shares of a large question behind small questions, however many nodes
 	// share it: none counts as smaller than if there were this many.
-	rankedParts = 2
-	// wantedParts is how many nodes are worth asking, since each costs a request and a barrier. A
+	rankedShares = 2
+	// wantedNodes is how many nodes are worth asking, since each costs a request and a barrier. A
 	// node that is asked anyway gets more shards until it has that share.
-	wantedParts = 24
-	// smallPart is the mean cost below which parts are gathered.
-	smallPart = 10 * time.Millisecond
+	wantedNodes = 24
+	// smallShare is the mean cost below which shares are gathered.
+	smallShare = 10 * time.Millisecond
 )
 
 // Hedges against slow nodes may add a tenth to the light work and a fortieth to the heavy, and a
@@ -107,16 +107,16 @@ func (r *router) home(shard *inventory.Shard, tried []string) string {
 	return ""
 }
 
-// homes returns the replica that each shard leans to. If that makes many small parts, they are
+// homes returns the replica that each shard leans to. If that makes many small shares, they are
 // gathered on fewer of the warm replicas, in the same way whenever the same shards are asked for.
 func (r *router) homes(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, tried []string) map[int]string {
-	homes, warm, parts := make(map[int]string, len(shards)), map[string][]int{}, map[string]bool{}
+	homes, warm, shares := make(map[int]string, len(shards)), map[string][]int{}, map[string]bool{}
 	var total time.Duration
 	for _, shard := range shards {
 		homes[shard] = r.home(&cluster.Shards[shard], tried)
-		parts[homes[shard]], total = true, total+costs[shard]
+		shares[homes[shard]], total = true, total+costs[shard]
 	}
-	if len(parts) <= wantedParts || total > smallPart*time.Duration(len(parts)) {
+	if len(shares) <= wantedNodes || total > smallShare*time.Duration(len(shares)) {
 		return homes
 	}
 	most := 0
@@ -150,7 +150,7 @@ type assignment struct {
 	cost   time.Duration
 	// rank is the cost by which it is told from light work.
 	rank time.Duration
-	// oneOfMany tells that over half of wantedParts nodes are asked.
+	// oneOfMany tells that over half of wantedNodes nodes are asked.
 	oneOfMany bool
 }
 
@@ -200,14 +200,14 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 		}
 		if len(best.shards) == 0 {
 			chosen = append(chosen, &best.assignment)
-			best.wait -= max(2*requestCost, whole/wantedParts)
+			best.wait -= max(2*requestCost, whole/wantedNodes)
 		}
 		best.shards = append(best.shards, shard)
 		best.cost += costs[shard]
 		best.wait += costs[shard]
 	}
 	for _, a := range chosen {
-		a.rank, a.oneOfMany = max(a.cost, whole/rankedParts), len(chosen) > wantedParts/2
+		a.rank, a.oneOfMany = max(a.cost, whole/rankedShares), len(chosen) > wantedNodes/2
 		*r.load(a.node).inHand(a) += a.cost
 		if credit, share := r.credit(a); len(tried) == 0 {
 			*credit = min(hedgeBurst, *credit+a.cost/share)

@@ -44,7 +44,7 @@ func TestOnlySmallPartsAreGatheredAndAlwaysOnTheSameWarmReplicas(t *testing.T) {
 		t.Error("the same shards lean to other replicas the second time")
 	}
 	if _, many := homes(time.Second); few > many*3/4 {
-		t.Errorf("small parts go to %d nodes, and large ones to %d", few, many)
+		t.Errorf("small shares go to %d nodes, and large ones to %d", few, many)
 	}
 }
 

@@ -52,8 +52,8 @@ type scanRequest struct {
 	Sole bool
 }
 
-// verdict begins every reply.
-type verdict struct {
+// replyHead begins every reply.
+type replyHead struct {
 	// stale tells that the node has a newer inventory than the plan, and so has done nothing.
 	stale bool
 	// failed are the shards that the rest of the reply leaves out, one of them for this cause.
@@ -61,7 +61,7 @@ type verdict struct {
 	cause  string
 }
 
-func (v *verdict) encode() []byte {
+func (v *replyHead) encode() []byte {
 	b := []byte{0}
 	if v.stale {
 		b[0] = 1
@@ -73,7 +73,7 @@ func (v *verdict) encode() []byte {
 	return codec.AppendSized(b, []byte(v.cause))
 }
 
-func decodeVerdict(b []byte) (v verdict, rest []byte, err error) {
+func decodeReplyHead(b []byte) (v replyHead, rest []byte, err error) {
 	r := codec.Reader{B: b}
 	v.stale = r.Byte() == 1
 	for range r.Int(len(b)) {
@@ -85,7 +85,7 @@ func decodeVerdict(b []byte) (v verdict, rest []byte, err error) {
 
 var errStarting = errors.New("the node is still reading its disk")
 
-func (e *Engine) views(ctx context.Context, shards []int) []View {
+func (e *Service) views(ctx context.Context, shards []int) []View {
 	barrier := e.barrier.Load()
 	if barrier == nil {
 		return slices.Repeat([]View{{Err: errStarting}}, len(shards))
@@ -100,15 +100,15 @@ func (e *Engine) views(ctx context.Context, shards []int) []View {
 // An inventory that an answer was about must never be missed by a later one. So two replicas of
 // each shard hold the plan's revision before the shard is read, and a newer one on either of them
 // sends the plan back.
-func admit[Body any](ctx context.Context, e *Engine, from string, r *request[Body]) (map[int]scan.Shard, verdict, error) {
+func admit[Body any](ctx context.Context, e *Service, from string, r *request[Body]) (map[int]scan.Shard, replyHead, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	if e.Inventory.Durable() < r.Revision {
 		if err := e.Inventory.SyncWith(ctx, from); err != nil {
-			return nil, verdict{}, err
+			return nil, replyHead{}, err
 		}
 	}
-	var v verdict
+	var v replyHead
 	shards := make(map[int]scan.Shard, len(r.Shards))
 	// A peer may die between the barrier and the sync. A new barrier then finds the other one.
 	for attempt, left := 1, r.Shards; len(left) > 0; attempt++ {
@@ -144,7 +144,7 @@ func admit[Body any](ctx context.Context, e *Engine, from string, r *request[Bod
 }
 
 // thirdReplica returns the holder of a shard that is neither this node nor a peer.
-func (e *Engine) thirdReplica(shard int, peer string) string {
+func (e *Service) thirdReplica(shard int, peer string) string {
 	for _, node := range e.Inventory.Current().Shards[shard].Holders() {
 		if node != peer && node != e.Transport.Name() {
 			return node
@@ -155,7 +155,7 @@ func (e *Engine) thirdReplica(shard int, peer string) string {
 
 // syncEither syncs the inventory with the first node or, if that is slow, the second, if there is
 // one. Only the last attempt waits long.
-func (e *Engine) syncEither(ctx context.Context, nodes [2]string, attempt int) error {
+func (e *Service) syncEither(ctx context.Context, nodes [2]string, attempt int) error {
 	wait := quickSync
 	if attempt == syncAttempts {
 		wait = patience
@@ -175,7 +175,7 @@ func (e *Engine) syncEither(ctx context.Context, nodes [2]string, attempt int) e
 	return <-results
 }
 
-func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]byte, error) {
+func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([]byte, error) {
 	var r request[scanRequest]
 	if err := json.Unmarshal(payload, &r); err != nil {
 		return nil, err
@@ -214,7 +214,7 @@ func (e *Engine) serveScan(ctx context.Context, from string, payload []byte) ([]
 }
 
 // explain turns the errors of a scan that concern the user into refusals.
-func (e *Engine) explain(err error, span model.Span) error {
+func (e *Service) explain(err error, span model.Span) error {
 	switch {
 	case errors.Is(err, sched.ErrBusy):
 		return overloaded()

@@ -26,7 +26,7 @@ type twinSource struct {
 }
 
 // twin answers the slow way: one source and one bucket at a time, straight from the saved facts.
-// The arithmetic of a cell, which it shares with the engine, has tests of its own.
+// The arithmetic of a cell, which it shares with the service, has tests of its own.
 type twin struct {
 	version uint64
 	sources []*twinSource // by name

@@ -20,7 +20,7 @@ const (
 
 // keepWarm keeps the totals and the hourly summaries current, so that neither a first asking nor the
 // query after late data has to make them. Answers never depend on it.
-func (e *Engine) keepWarm(ctx context.Context) {
+func (e *Service) keepWarm(ctx context.Context) {
 	warmer := e.scanner.NewWarmer()
 	for rest := time.Second; ; {
 		if sleep.For(ctx, rest) != nil {
@@ -32,7 +32,7 @@ func (e *Engine) keepWarm(ctx context.Context) {
 	}
 }
 
-func (e *Engine) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
+func (e *Service) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 	snapshot := e.Inventory.Current()
 	back := func(days int64) int64 { return max(snapshot.Horizon, model.Floor(now, model.Day)-days*model.Day) }
 	warming := &scan.Warming{

@@ -13,7 +13,7 @@ import (
 
 // Run does a job in its asker's share of the node's cores. It is also for the work of requests that
 // are no questions, such as listings. The job must wait for neither clients nor memory.
-func (e *Engine) Run(ctx context.Context, job sched.Job) error {
+func (e *Service) Run(ctx context.Context, job sched.Job) error {
 	switch err := e.scheduler.Run(ctx, job); {
 	case errors.Is(err, sched.ErrBusy):
 		return overloaded()
@@ -28,7 +28,7 @@ func (e *Engine) Run(ctx context.Context, job sched.Job) error {
 const parseCost = 100 * time.Nanosecond
 
 // ParseMatchers reads a match, and has held grow by the memory that it takes.
-func (e *Engine) ParseMatchers(
+func (e *Service) ParseMatchers(
 	ctx context.Context, asker, text string, held *memory.Reservation,
 ) (inventory.Matchers, error) {
 	if text == "" {
@@ -51,7 +51,7 @@ func (e *Engine) ParseMatchers(
 
 // Narrow makes matchers cheap to select by, on one snapshot; see [inventory.Snapshot.Narrow]. Costly
 // ones are run in the asker's share of the cores, and no further once ctx ends.
-func (e *Engine) Narrow(
+func (e *Service) Narrow(
 	ctx context.Context, asker string, snapshot *inventory.Snapshot, matchers inventory.Matchers, in []uint32,
 ) (inventory.Matchers, error) {
 	if !matchers.Costly() {

@@ -18,7 +18,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Archive answers native questions, as a [query.Engine] does.
+// Archive answers native questions, as a [query.Service] does.
 type Archive interface {
 	Answer(ctx context.Context, r query.Request) (*wire.Answer, error)
 	Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error)

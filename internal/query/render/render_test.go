@@ -54,13 +54,13 @@ func TestNoPieceIsBeingMadeAfterAnEarlyEnd(t *testing.T) {
 	}
 }
 
-// asParts returns an answer's reports as a replica would send them.
-func asParts(t *testing.T, reports []wire.Report) (found []*subanswer.Report) {
+// asSent returns an answer's reports as a replica would send them.
+func asSent(t *testing.T, reports []wire.Report) (found []*subanswer.Report) {
 	var b []byte
 	for i := range reports {
 		b = subanswer.AppendReport(b, uint32(i), &reports[i], true)
 	}
-	var p subanswer.Part
+	var p subanswer.Set
 	if err := p.Decode(b); err != nil {
 		t.Fatal(err)
 	}
@@ -84,14 +84,14 @@ func TestAnswersOfAnySizeReadBack(t *testing.T) {
 				}
 				want.Sources = append(want.Sources, r)
 			}
-			parts := asParts(t, want.Sources)
+			sent := asSent(t, want.Sources)
 			for i := 0; i < reports && !listed; i++ {
 				want.Sources[i].Gaps, want.Sources[i].Tails = nil, nil
 			}
 			for _, format := range []Format{JSON, Binary} {
 				var text bytes.Buffer
 				var got wire.Answer
-				a := NewAnswer(format, &want, 0, nil, parts)
+				a := NewAnswer(format, &want, 0, nil, sent)
 				n, err := a.WriteTo(&text)
 				if err != nil || n != int64(text.Len()) || a.Len() != n && (a.Len() != -1 || format == Binary || reports <= 300) {
 					t.Fatalf("%d reports: wrote %d bytes, announced %d and reported %d (%v)", reports, text.Len(), a.Len(), n, err)
@@ -110,9 +110,9 @@ func TestAnswersOfAnySizeReadBack(t *testing.T) {
 }
 
 func TestADamagedReportEndsTheAnswer(t *testing.T) {
-	parts := asParts(t, []wire.Report{{Machine: "a"}})
-	parts[0].Bytes(true)[0] = 100 // the length of the name
-	if _, err := NewAnswer(JSON, &wire.Answer{}, 0, nil, parts).WriteTo(io.Discard); err == nil {
+	sent := asSent(t, []wire.Report{{Machine: "a"}})
+	sent[0].Bytes(true)[0] = 100 // the length of the name
+	if _, err := NewAnswer(JSON, &wire.Answer{}, 0, nil, sent).WriteTo(io.Discard); err == nil {
 		t.Error("the answer was written")
 	}
 }

@@ -1,7 +1,7 @@
 // Package subanswer encodes a replica's share of an answer, on its way to the node that was asked.
 //
-// A part is a sequence of records, each a tag and its fields. Records may come in any order, so the
-// tasks of a scan write theirs apart, and the part is their concatenation.
+// A subanswer is a sequence of records, each a tag and its fields. Records may come in any order, so the
+// tasks of a scan write theirs apart, and the subanswer is their concatenation.
 package subanswer
 
 import (
@@ -24,8 +24,8 @@ const (
 // its cells at once.
 const Stretch = 16 << 10
 
-// Part is some decoded parts, added up. It shares the bytes that it was decoded from.
-type Part struct {
+// Set is some decoded subanswers, added up. It shares the bytes that it was decoded from.
+type Set struct {
 	Groups  []Group
 	Reports []Report
 	Totals
@@ -78,7 +78,7 @@ func (t *Totals) fields() [6]*int64 {
 	return [...]*int64{&t.Stored, &t.InGaps, &t.InTail, &t.AtLeast, &t.Gaps, &t.Tails}
 }
 
-// AppendTotals appends a record of totals. Those of one part add up.
+// AppendTotals appends a record of totals. Those of one subanswer add up.
 func AppendTotals(b []byte, t Totals) []byte {
 	b = append(b, tagTotals)
 	for _, v := range t.fields() {
@@ -116,8 +116,8 @@ func appendSized(b []byte, write func([]byte) []byte) []byte {
 	return b
 }
 
-// Decode adds a part.
-func (p *Part) Decode(b []byte) error {
+// Decode adds a subanswer.
+func (p *Set) Decode(b []byte) error {
 	r := codec.Reader{B: b}
 	sized := func() []byte { return r.Bytes(int(r.Uint32())) }
 	for len(r.B) > 0 && r.Err() == nil {

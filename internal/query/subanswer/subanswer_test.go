@@ -24,7 +24,7 @@ func somePart() []byte {
 }
 
 func TestAPartComesBack(t *testing.T) {
-	var p Part
+	var p Set
 	err := p.Decode(somePart())
 	if err != nil || p.Stored != 11 || p.Groups[0].First != Stretch || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" ||
 		!slices.Equal(p.Reports[0].Bytes(true), wire.AppendHoles(wire.AppendReport(nil, &someReport), &someReport)) {
@@ -44,7 +44,7 @@ func TestAPartComesBack(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(somePart())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		var p Part
+		var p Set
 		if p.Decode(b) != nil {
 			return
 		}
@@ -55,7 +55,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		for _, g := range p.Groups {
 			if len(g.Data) >= len(b) {
-				t.Fatalf("a group of %d bytes in a part of %d", len(g.Data), len(b))
+				t.Fatalf("a group of %d bytes in a subanswer of %d", len(g.Data), len(b))
 			}
 			_ = MergeCells(make([]model.Cell, 3), model.AcrossAvg, g.Data)
 		}

@@ -2,7 +2,7 @@
 //
 // The node that is asked plans on its own inventory, and sends one request to each of a few nodes
 // that together hold the shards. Each of those passes the read barrier, makes sure that the plan is
-// on the newest inventory, scans its stores, and replies with its part: finished series and reports,
+// on the newest inventory, scans its stores, and replies with a subanswer: finished series and reports,
 // and cells for the groups that it shares with others. The asked node merges those cells and puts
 // the pieces in order. No two replicas' figures for one shard are ever combined.
 package query
@@ -63,7 +63,7 @@ type View struct {
 // Barrier runs the read barrier for shards of this node, and returns a view of each.
 type Barrier func(ctx context.Context, shards []int) []View
 
-// Config is what an [Engine] is made of.
+// Config is what a [Service] is made of.
 type Config struct {
 	Transport *peer.Transport
 	Inventory Inventory
@@ -78,9 +78,9 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Engine answers the questions put to this node, and does its share for those put to others. It
+// Service answers the questions put to this node, and does its share for those put to others. It
 // is safe for concurrent use.
-type Engine struct {
+type Service struct {
 	Config
 	barrier   atomic.Pointer[Barrier]
 	scheduler *sched.Scheduler
@@ -95,19 +95,19 @@ type Engine struct {
 
 const maxSummaryBytes = 768 << 20
 
-// New starts an engine.
-func New(cfg Config) *Engine {
+// New starts a service.
+func New(cfg Config) *Service {
 	cfg.Account, cfg.Logger = cmp.Or(cfg.Account, memory.NewAccount(2<<30)), cmp.Or(cfg.Logger, slog.Default())
 	if cfg.Cores = cmp.Or(cfg.Cores, 2); cfg.Cache == nil {
 		cfg.Cache = cache.New(256<<20, nil)
 	}
-	e := &Engine{
+	e := &Service{
 		Config:    cfg,
 		scheduler: sched.New(cfg.Cores),
 		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy),
 		hedges: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "lacuna_query_hedges_total",
-			Help: "Parts of queries that were also asked of other replicas, because the first was slow or silent.",
+			Help: "Shares of queries that were also asked of other replicas, because the first was slow or silent.",
 		}),
 	}
 	e.scanner = scan.New(e.scheduler, cfg.Cache, min(cfg.Account.Limit()/4, maxSummaryBytes))
@@ -119,11 +119,11 @@ func New(cfg Config) *Engine {
 	return e
 }
 
-// Serve makes the engine answer for this node's own shards. Until then it asks only other nodes.
-func (e *Engine) Serve(barrier Barrier) { e.barrier.Store(&barrier) }
+// Serve makes the service answer for this node's own shards. Until then it asks only other nodes.
+func (e *Service) Serve(barrier Barrier) { e.barrier.Store(&barrier) }
 
 // Close ends the work in progress.
-func (e *Engine) Close() {
+func (e *Service) Close() {
 	e.stop()
 	e.warming.Wait()
 	e.scheduler.Close()
