@@ -53,6 +53,9 @@ func (s *Series) Judge(i int) (pace int64, silent bool) {
 		}
 		shortest := slices.Min(turns)
 		expected := func(turn int64) bool { return abs(step-turn) <= shortest/2 }
+		if s.Stated && Silent(step, s.Usual) {
+			return min(shortest, s.Usual), true
+		}
 		if step < shortest || slices.ContainsFunc(turns, expected) {
 			return step, false
 		}

@@ -85,6 +85,17 @@ func TestRegularLossesAreNoSecondCollector(t *testing.T) {
 	}
 }
 
+func TestAStatedIntervalMakesEveryLongerStepASilence(t *testing.T) {
+	for _, steps := range [][]int64{repeat(12, 30, 120), repeat(8, 30, 200, 70), repeat(20, 90), repeat(12, 10, 50)} {
+		s := &Series{Times: series(steps, 500, rand.New(rand.NewPCG(1, 2))), Usual: 30_000, Stated: true}
+		for i, step := range steps {
+			if _, silent := s.Judge(i); step > 45 && !silent {
+				t.Errorf("step %d of %v is no silence", i, steps)
+			}
+		}
+	}
+}
+
 func TestFollower(t *testing.T) {
 	var f Follower
 	for _, c := range []struct {
