@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	probeEvery   = 100 * time.Millisecond
-	probeTimeout = 2 * time.Second
-	layoutEvery  = 500 * time.Millisecond
+	probeEvery    = 100 * time.Millisecond
+	probeTimeout  = 2 * time.Second
+	layoutTimeout = 10 * time.Second
+	layoutEvery   = 500 * time.Millisecond
 )
 
 type node struct {
@@ -52,6 +53,7 @@ func (r *run) probe(ctx context.Context, n *node) {
 }
 
 // followLayout records each change in which nodes keep which of the run's sites, and in the horizon.
+// It looks once more after ctx has ended, since the last requests may have met a new horizon.
 func (r *run) followLayout(ctx context.Context) {
 	ours := map[string]bool{}
 	for _, s := range r.sites {
@@ -59,9 +61,12 @@ func (r *run) followLayout(ctx context.Context) {
 	}
 	var last *client.Cluster
 	var since time.Duration
-	for ok := true; ok; ok = sleep.For(ctx, layoutEvery) == nil {
+	for final := false; !final; _ = sleep.For(ctx, layoutEvery) {
+		final = ctx.Err() != nil
 		begin := r.log.Now()
-		cluster, err := r.failover.Cluster(ctx)
+		looking, cancel := context.WithTimeout(context.WithoutCancel(ctx), layoutTimeout)
+		cluster, err := r.failover.Cluster(looking)
+		cancel()
 		if err != nil {
 			continue
 		}

@@ -53,7 +53,8 @@ type Phase struct {
 	Requests int
 	// A request that got no verdict, or a partial answer, is counted under the first of these
 	// that applies: its node was down, two replicas that it needs were, it was backlog that
-	// was told to wait or needs the time while clocks are wrong, or it has no excuse.
+	// was told to wait or needs the time while clocks are wrong or is about a day
+	// that is just expiring, or it has no excuse.
 	AtDownNode, NoQuorum, ToldToWait, Refused int
 	// Stall is the longest wait of a question or live write that has no such excuse, and
 	// DeclareStall that of a declaration or listing.
@@ -167,6 +168,8 @@ func (j *judge) weigh(e *record.Event, p *Phase, down []string) {
 		tally = &p.NoQuorum
 		j.count(NotSilent, "requests without a quorum", 1)
 	case j.needsTheTime(e) && j.wrongClocks.during(e.Begin, e.End) != nil:
+		tally = &p.ToldToWait
+	case e.Query != nil && e.Kind != record.List && failed && j.expiring(e):
 		tally = &p.ToldToWait
 	case j.backlog(e):
 		if e.Status == 429 {

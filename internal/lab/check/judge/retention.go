@@ -53,6 +53,13 @@ func (j *judge) checkHorizon(retention time.Duration) {
 	}
 }
 
+// lagging reports whether e may have gone to a node that had been down. Such a node begins the
+// request on the horizon that it last knew.
+func (j *judge) lagging(e *record.Event) bool {
+	down := j.outages.during(e.Begin-horizonLag, e.End)
+	return slices.Contains(down, e.Node) || e.Node == "" && down != nil
+}
+
 // checkExpiry checks that a fact, which begins with first, is refused as expired if and only if it is.
 func (j *judge) checkExpiry(e *record.Event, s *source, first atom, code string) {
 	at := first.time
@@ -65,9 +72,7 @@ func (j *judge) checkExpiry(e *record.Event, s *source, first atom, code string)
 	case code == expired:
 		j.count(Retention, "facts refused", 1)
 	case code == "" && first.time < j.horizonBefore(e):
-		// A node that is cut off cannot learn of a new horizon, and passes the fact on once it is back.
-		down := j.outages.during(e.Begin-horizonLag, e.End)
-		if slices.Contains(down, e.Node) || e.Node == "" && down != nil {
+		if j.lagging(e) {
 			j.count(Retention, "facts saved through a node that had been down", 1)
 			return
 		}
@@ -94,6 +99,12 @@ func (j *judge) reach(e *record.Event, possibly bool) int64 {
 	return from
 }
 
+// expiring reports whether the horizon may have moved into a question's range while it was asked.
+func (j *judge) expiring(e *record.Event) bool {
+	from := j.reach(e, true)
+	return j.horizonBefore(e) <= from && from < j.horizonBy(e)
+}
+
 // checkNearExpiry checks a reply to a question whose range may begin before the oldest kept day.
 func (j *judge) checkNearExpiry(e *record.Event) {
 	q, least, most := e.Query, j.horizonBefore(e), j.horizonBy(e)
@@ -110,7 +121,7 @@ func (j *judge) checkNearExpiry(e *record.Event) {
 		} else {
 			j.checkFigures(&rest)
 		}
-	case e.Kind == record.PromQL && e.Status == 422 && (q.To-int64(q.Step) < most || least < most),
+	case e.Kind == record.PromQL && e.Status == 422 && (q.To-int64(q.Step) < most || least < most || j.lagging(e)),
 		e.Status == 422 && e.Code == expired:
 		j.count(Retention, "questions refused", 1)
 	case e.Status != 200:
