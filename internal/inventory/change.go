@@ -155,6 +155,7 @@ func (s *Snapshot) putMachines(parent *Snapshot, put []*Machine, dropped []uint3
 			}
 		}
 		slices.SortFunc(machines, byName)
-		s.slices[id] = &Slice{ID: id, Site: old.Site, Shard: old.Shard, Machines: machines}
+		s.slices[id] = &Slice{ID: id, Site: old.Site, Shard: old.Shard, Machines: machines, size: sizeOf(machines)}
+		s.size += s.slices[id].size - old.size
 	}
 }

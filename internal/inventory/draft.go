@@ -21,6 +21,7 @@ type Draft struct {
 	metricIDs  map[string]uint32 // of newMetrics
 	newSites   map[string]bool
 	restored   []wire.Span // nil: unchanged
+	grown      growth
 }
 
 // Draft begins a change at the time now, which decides what is past and which slot is next.
@@ -37,8 +38,16 @@ func (s *Snapshot) Redraft(began, now int64) *Draft {
 
 // Declare adds a declaration that passed Validate, whole or not at all.
 func (d *Draft) Declare(declaration *wire.Declaration) error {
+	return d.DeclareWithin(declaration, AdminQuota)
+}
+
+// DeclareWithin is Declare with a smaller quota.
+func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error {
 	metrics := len(d.newMetrics)
 	changed, sites, err := d.resolve(declaration)
+	if err == nil {
+		err = d.grow(changed, quota)
+	}
 	if err != nil {
 		for _, name := range d.newMetrics[metrics:] {
 			delete(d.metricIDs, name)

@@ -33,6 +33,23 @@ func (d *Draft) CheckStarts(latest int64) error {
 	return nil
 }
 
+// CheckSince refuses a declaration that begins a term after latest. No other term can begin before
+// that one, so a since from a clock that is ahead would freeze a machine, or hide one that returns.
+func (s *Snapshot) CheckSince(d *wire.Declaration, latest int64) error {
+	for i := range d.Machines {
+		in := &d.Machines[i]
+		if in.Since == nil || *in.Since <= latest {
+			continue
+		}
+		if known := s.Machine(in.Name); known == nil || in.Term > known.Term() {
+			return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeFuture,
+				`machine %q: since %s is too far ahead, since this token may plan only until %s; correct the clock, `+
+					`leave since out, or have an administrator send "backdate": true`, in.Name, spell(*in.Since), spell(latest))
+		}
+	}
+	return nil
+}
+
 // Reset returns the change that gives a machine new, empty sources under its name, or nil if no machine
 // has that id any more. Starts after now become the next slot. It frees a machine whose saved facts or
 // start lie in the future, since neither can be taken back.

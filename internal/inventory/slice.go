@@ -19,6 +19,7 @@ type Slice struct {
 	Shard    int
 	Machines []*Machine // sorted by name
 
+	size        int64 // of the machines
 	indexOnce   sync.Once
 	index       map[string][]posting
 	metricsOnce sync.Once

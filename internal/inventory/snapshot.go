@@ -43,6 +43,7 @@ type Snapshot struct {
 	byID        idTable
 	slices      []*Slice // by id
 	sites       map[string][]uint32
+	size        int64 // of all slices
 }
 
 // Empty returns the inventory of a cluster that has not formed.

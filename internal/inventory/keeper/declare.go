@@ -38,12 +38,14 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 		return 0, err
 	}
 	draft := s.Draft(k.now())
-	if err = authorityOf(ctx).mayDeclare(s, draft, &d); err != nil {
+	by := authorityOf(ctx)
+	if err = by.mayDeclare(s, draft, &d); err != nil {
 		return 0, err
 	}
-	err = draft.Declare(&d)
+	err = draft.DeclareWithin(&d, by.quota(s))
 	if err == nil && !d.Backdate {
-		err = draft.CheckStarts(k.latestStart(authorityOf(ctx).isAdmin(s)))
+		latest := k.latestStart(by.isAdmin(s))
+		err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(&d, latest))
 	}
 	if err != nil || !draft.Empty() {
 		// Which starts are past, and which are next, cannot be told while the time is in doubt.
@@ -73,6 +75,13 @@ func (a *authority) mayDeclare(s *inventory.Snapshot, draft *inventory.Draft, d 
 	}
 	token, _ := s.Token(*a)
 	return draft.CheckSites(d, token.Sites)
+}
+
+func (a *authority) quota(s *inventory.Snapshot) inventory.Quota {
+	if a.isAdmin(s) {
+		return inventory.AdminQuota
+	}
+	return inventory.WriteQuota
 }
 
 func (k *Keeper) latestStart(admin bool) int64 {
@@ -202,7 +211,7 @@ func plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed faile
 	return draft, slices.DeleteFunc(batch, func(q *queued) bool {
 		err := cmp.Or(q.by.check(s), q.by.mayDeclare(s, draft, q.Declaration), failed.against(q.Declaration))
 		if err == nil {
-			err = draft.Declare(q.Declaration)
+			err = draft.DeclareWithin(q.Declaration, q.by.quota(s))
 		}
 		if err != nil {
 			q.finish(outcome{}, err)

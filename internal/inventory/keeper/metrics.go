@@ -13,6 +13,7 @@ func (k *Keeper) registerMetrics() {
 	}
 	gauge("version", "The inventory version that this node holds.", func() int64 { return int64(k.Current().Version) })
 	gauge("machines", "Declared machines, retired ones included.", func() int64 { return int64(k.Current().MachineCount()) })
+	gauge("bytes", "Estimated size of the machines, which quotas limit.", func() int64 { return k.Current().Size() })
 	gauge("unsaved_revisions", "Changes that this node has been unable to write to its disk.", func() int64 {
 		return max(0, int64(k.Current().Revision-k.Durable()))
 	})
