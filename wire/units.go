@@ -11,6 +11,8 @@ import (
 	prom "github.com/prometheus/common/model"
 
 	"github.com/lacuna-archive/lacuna/model"
+
+	"github.com/lacuna-archive/lacuna/internal/base/digits"
 )
 
 // Duration is a span in milliseconds. As text it is spelled as in Prometheus:
@@ -125,19 +127,8 @@ type Float float64
 
 // AppendFloat appends the JSON form of a [Float].
 func AppendFloat(b []byte, f float64) []byte {
-	switch abs := math.Abs(f); {
-	case abs < 1e15 && f == math.Trunc(f) && (f != 0 || !math.Signbit(f)):
-		return strconv.AppendInt(b, int64(f), 10)
-	case math.IsNaN(f):
-		return append(b, `"NaN"`...)
-	case math.IsInf(f, 1):
-		return append(b, `"Infinity"`...)
-	case math.IsInf(f, -1):
-		return append(b, `"-Infinity"`...)
-	case abs != 0 && (abs < 1e-6 || abs >= 1e21):
-		return strconv.AppendFloat(b, f, 'e', -1, 64)
-	}
-	return strconv.AppendFloat(b, f, 'f', -1, 64)
+	var text [digits.Room]byte
+	return append(b, text[:digits.PutFigure(text[:], 0, f)]...)
 }
 
 // String spells f as JSON does, without quotes.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/base/digits"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 )
 
@@ -121,16 +122,17 @@ func appendPoint(b []byte, ms int64, v float64) []byte {
 	if ms < 0 {
 		b, ms = append(b, '-'), -ms
 	}
-	if b = render.AppendNumber(b, ms/1000); ms%1000 != 0 {
-		b = append(b, '.', byte('0'+ms%1000/100), byte('0'+ms%100/10), byte('0'+ms%10))
+	at := len(b)
+	b = digits.Reserve(b, 2*digits.Room)
+	b = b[:digits.PutInt(b, at, ms/1000)]
+	if part := uint(ms % 1000); part != 0 {
+		b = append(b, '.', byte('0'+part/100), byte('0'+part/10%10), byte('0'+part%10))
 	}
 	b = append(b, `,"`...)
-	if whole := int32(v); float64(whole) == v && (whole != 0 || !math.Signbit(v)) {
-		return append(render.AppendNumber(b, int64(whole)), `"]`...)
+	if math.IsInf(v, 0) || math.IsNaN(v) {
+		b = strconv.AppendFloat(b, v, 'f', -1, 64)
+	} else {
+		b = b[:digits.PutFloat(b[:cap(b)], len(b), v)]
 	}
-	format := byte('f')
-	if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
-		format = 'e'
-	}
-	return append(strconv.AppendFloat(b, v, format, -1, 64), `"]`...)
+	return append(b, `"]`...)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strconv"
 
+	"github.com/lacuna-archive/lacuna/internal/base/digits"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -26,14 +27,21 @@ func appendMarshaled(b []byte, v any) []byte {
 	return append(b, text...)
 }
 
-func appendInt(b []byte, before string, v int64) []byte { return AppendNumber(append(b, before...), v) }
+func appendInt(b []byte, before string, v int64) []byte {
+	return digits.AppendInt(append(b, before...), v)
+}
 
 // appendNumbers follows each with a comma.
 func appendNumbers(b []byte, numbers []int64) []byte {
 	for _, v := range numbers {
-		b = append(AppendNumber(b, v), ',')
+		b = append(digits.AppendInt(b, v), ',')
 	}
 	return b
+}
+
+func appendFigure(b []byte, v float64) []byte {
+	room := digits.Reserve(b, digits.Room)
+	return room[:digits.PutFigure(room, len(b), v)]
 }
 
 // closeList ends a list in which every item was followed by a comma.
@@ -99,7 +107,7 @@ func (w *SeriesWriter) appendJSON(b []byte, shape *Shape, member *inventory.Mach
 		case 0:
 			w.ends = append(w.ends[:0], len(b))
 			for _, v := range s.Observed {
-				b = append(wire.AppendFloat(b, v), ',')
+				b = append(appendFigure(b, v), ',')
 				w.ends = append(w.ends, len(b))
 			}
 		case 1:
@@ -108,7 +116,7 @@ func (w *SeriesWriter) appendJSON(b []byte, shape *Shape, member *inventory.Mach
 			b = w.appendBounds(b, s.Upper)
 		case 6:
 			for _, v := range s.Coverage {
-				b = append(wire.AppendFloat(b, v), ',')
+				b = append(appendFigure(b, v), ',')
 			}
 		default:
 			b = appendNumbers(b, [...][]int64{s.Stored, s.Missing, s.InTail}[i-3])
@@ -130,7 +138,7 @@ func (w *SeriesWriter) appendBounds(b []byte, column []float64) []byte {
 		if v == w.series.Observed[i] {
 			b = append(b, b[w.ends[i]:w.ends[i+1]-1]...)
 		} else {
-			b = wire.AppendFloat(b, v)
+			b = appendFigure(b, v)
 		}
 		b = append(b, ',')
 	}

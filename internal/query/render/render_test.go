@@ -5,34 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"reflect"
-	"strconv"
 	"sync/atomic"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/wire"
 )
-
-func TestNumbersAreWrittenAsStrconvWritesThem(t *testing.T) {
-	check := func(v int64) {
-		if got, want := string(AppendNumber([]byte("x"), v)), "x"+strconv.FormatInt(v, 10); got != want {
-			t.Fatalf("wrote %s for %s", got, want)
-		}
-	}
-	for half := range int64(10_000) { // the two halves of eight digits do not meet
-		check(half)
-		check(half*10_000 + 9_999 - half)
-	}
-	for v := int64(1); v < math.MaxInt64/10; v *= 10 {
-		for _, near := range []int64{v - 1, v, v + 1, -v, 10*v - 1} {
-			check(near)
-		}
-	}
-	check(math.MaxInt64)
-	check(math.MinInt64)
-}
 
 func TestNoPieceIsBeingMadeAfterAnEarlyEnd(t *testing.T) {
 	var running atomic.Int64

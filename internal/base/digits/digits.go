@@ -1,0 +1,67 @@
+// Package digits spells numbers in decimal, byte for byte as strconv does, and three to four times as fast.
+// A large answer is little else than numbers. journal/answer-cost.md has the measurements.
+//
+// The Put functions write at b[at] and return where the text ends. They store whole words, so they may
+// overwrite all of b[at:at+Room], which must exist.
+package digits
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"strconv"
+)
+
+// Room is how many bytes a Put function may touch. The text is at least four bytes shorter.
+const Room = 40
+
+const (
+	tenTo8 = 100_000_000
+	// ascii turns eight digits into their characters.
+	ascii = 0x3030303030303030
+)
+
+// quartets has the four digits of each number below 10,000, one to a byte, in the order of memory.
+var quartets = func() (table [10_000]uint32) {
+	for n := range table {
+		for rest, shift := n, 24; rest > 0; rest, shift = rest/10, shift-8 {
+			table[n] |= uint32(rest%10) << shift
+		}
+	}
+	return table
+}()
+
+// octet returns the eight digits of a number below 10⁸ in the same way.
+func octet(n uint32) uint64 {
+	return uint64(quartets[n/10_000]) | uint64(quartets[n%10_000])<<32
+}
+
+// putOctet drops the leading zeros without a branch, since the lengths of counts follow no pattern.
+func putOctet(b []byte, at int, n uint32) int {
+	word := octet(n)
+	zeros := uint(bits.TrailingZeros64(word|1<<56)) / 8 // the last digit always stays
+	binary.LittleEndian.PutUint64(b[at:], (word|ascii)>>(8*zeros&63))
+	return at + 8 - int(zeros)
+}
+
+// PutInt writes a whole number.
+func PutInt(b []byte, at int, n int64) int {
+	switch u := uint64(n); {
+	case u < tenTo8:
+		return putOctet(b, at, uint32(u))
+	case u < tenTo8*tenTo8:
+		at = putOctet(b, at, uint32(u/tenTo8))
+		binary.LittleEndian.PutUint64(b[at:], octet(uint32(u%tenTo8))|ascii)
+		return at + 8
+	}
+	return len(strconv.AppendInt(b[:at], n, 10))
+}
+
+// Reserve returns b, at a length that leaves room for n more bytes.
+func Reserve(b []byte, n int) []byte { return slices.Grow(b, n)[:len(b)+n] }
+
+// AppendInt is [PutInt] at the end of b. It may overwrite b's spare capacity beyond the text.
+func AppendInt(b []byte, n int64) []byte {
+	room := Reserve(b, Room)
+	return room[:PutInt(room, len(b), n)]
+}

@@ -1,0 +1,103 @@
+package digits
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+)
+
+var rounds = flag.Int("rounds", 100_000, "rounds of random floats to compare with strconv")
+
+// spell has put write into just the room that it may take, between bytes that must stay.
+func spell[T any](t *testing.T, put func([]byte, int, T) int, v T) string {
+	b := make([]byte, 1+Room)
+	b[0] = '['
+	end := put(b, 1, v)
+	if b[0] != '[' || end > 1+Room-4 {
+		t.Fatalf("%v gives %q, up to %d", v, b, end)
+	}
+	return string(b[1:end])
+}
+
+func checkFloat(t *testing.T, f float64) {
+	if math.IsNaN(f) || math.IsInf(f, 0) {
+		return
+	}
+	format := byte('f')
+	if size := math.Abs(f); size != 0 && (size < 1e-6 || size >= 1e21) {
+		format = 'e'
+	}
+	if got, want := spell(t, PutFigure, f), strconv.FormatFloat(f, format, -1, 64); got != want {
+		t.Fatalf("%b is spelled %s, not %s", f, got, want)
+	}
+}
+
+func TestFloatsAreSpelledAsByStrconv(t *testing.T) {
+	around := func(f float64) {
+		for _, near := range [...]float64{f, -f, math.Nextafter(f, 0), math.Nextafter(f, math.Inf(1))} {
+			checkFloat(t, near)
+		}
+	}
+	for exponent := -1075; exponent <= 1023; exponent++ {
+		around(math.Ldexp(1, exponent))
+		around(math.Pow10(exponent % 309))
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range *rounds {
+		checkFloat(t, math.Float64frombits(random.Uint64()))
+		checkFloat(t, math.Ldexp(1+random.Float64(), random.IntN(60)-4))
+		// Short decimals, averages of counts, and short binary fractions, which can lie halfway between decimals.
+		around(float64(random.Int64N(1<<random.IntN(54)+1)) / math.Pow10(random.IntN(17)))
+		checkFloat(t, float64(random.IntN(1<<24))/float64(1+random.IntN(3000)))
+		checkFloat(t, math.Ldexp(float64(random.Int64N(1<<random.IntN(54)+1)), -random.IntN(54)))
+	}
+}
+
+func TestFiguresThatJSONLacksAreStrings(t *testing.T) {
+	for want, f := range map[string]float64{`"NaN"`: -math.NaN(), `"Infinity"`: math.Inf(1), `"-Infinity"`: math.Inf(-1)} {
+		if got := spell(t, PutFigure, f); got != want {
+			t.Errorf("%v is spelled %s", f, got)
+		}
+	}
+}
+
+func TestWholeNumbersAreSpelledAsByStrconv(t *testing.T) {
+	numbers := []int64{math.MinInt64, math.MaxInt64}
+	for power := int64(1); power <= 1e18 && power > 0; power *= 10 {
+		numbers = append(numbers, power-1, power, power+1, -power)
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 100_000 {
+		numbers = append(numbers, random.Int64()>>random.IntN(63))
+	}
+	for _, n := range numbers {
+		want := strconv.FormatInt(n, 10)
+		if got, appended := spell(t, PutInt, n), AppendInt([]byte("x"), n); got != want || string(appended) != "x"+want {
+			t.Fatalf("%d is spelled %s, and appended as %s", n, got, appended)
+		}
+	}
+}
+
+func FuzzFloat(f *testing.F) {
+	f.Add(4210.125)
+	f.Fuzz(checkFloat)
+}
+
+func BenchmarkAverages(b *testing.B) {
+	figures, text := make([]float64, 1<<14), make([]byte, Room)
+	for i := range figures {
+		figures[i] = float64(rand.IntN(1<<20)) / 120
+	}
+	b.Run("digits", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			PutFloat(text, 0, figures[i%len(figures)])
+		}
+	})
+	b.Run("strconv", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			strconv.AppendFloat(text[:0], figures[i%len(figures)], 'f', -1, 64)
+		}
+	})
+}

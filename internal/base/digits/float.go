@@ -1,0 +1,105 @@
+package digits
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"strconv"
+)
+
+// maxPoint is the most bits after the binary point that [PutFloat] spells by itself: those of a float from 0.5 up.
+const maxPoint = 53
+
+// decimalGrid is the coarsest grid of decimal places that is finer than the floats with some number of bits after
+// the point. So neighbouring floats lie between one and ten of its units apart.
+type decimalGrid struct {
+	units uint64 // in 1, a power of ten
+	// reach is half the distance between those floats, in units: the whole part, then 64 bits after the point.
+	reach [2]uint64
+	pad   uint64 // turns units into sixteen places
+}
+
+var grids = func() (table [maxPoint + 1]decimalGrid) {
+	for point := range table {
+		g := decimalGrid{units: 1, pad: tenTo8 * tenTo8}
+		for g.units < 1<<point {
+			g.units, g.pad = g.units*10, g.pad/10
+		}
+		g.reach[0], g.reach[1] = bits.Mul64(g.units, 1<<(63-point))
+		table[point] = g
+	}
+	return table
+}()
+
+// nearest returns the shortest decimal, in units, that reads back as a fraction of 64 bits.
+//
+// The decimals that do so lie within reach of the fraction. That span is under ten units long, so it holds at most
+// one multiple of ten, and any shorter text would be that one. Failing that, the closest unit wins, and of two the even.
+func (g *decimalGrid) nearest(fraction uint64) uint64 {
+	whole, part := bits.Mul64(fraction, g.units)
+	_, carry := bits.Add64(part, g.reach[1], 0)
+	_, borrow := bits.Sub64(part, g.reach[1], 0)
+	below, top := whole-g.reach[0]-borrow, whole+g.reach[0]+carry // neither end of the span is a whole unit
+	_, roundUp := bits.Add64(part, math.MaxInt64, whole&1)
+	best := whole + roundUp
+	if round := top - top%10; round > below {
+		best = round
+	}
+	return best
+}
+
+// PutFloat writes the shortest text that reads back as a finite f. As in JavaScript, that has an exponent only
+// below 1e-6 and from 1e21.
+func PutFloat(b []byte, at int, f float64) int {
+	const bias, implicit = 1075, 1 << 52
+	raw := math.Float64bits(f)
+	point := bias - raw>>52 // bits after the point; a sign wraps this around
+	if point == 0 || point > maxPoint {
+		return putUnusual(b, at, f)
+	}
+	mantissa := raw%implicit + implicit
+	at = PutInt(b, at, int64(mantissa>>(point&63)))
+	fraction := mantissa << ((64 - point) & 63)
+	if fraction == 0 {
+		return at
+	}
+	grid := &grids[point]
+	places := grid.nearest(fraction) * grid.pad
+	high, low := octet(uint32(places/tenTo8)), octet(uint32(places%tenTo8))
+	text := (*[17]byte)(b[at:])
+	text[0] = '.'
+	binary.LittleEndian.PutUint64(text[1:], high|ascii)
+	binary.LittleEndian.PutUint64(text[9:], low|ascii)
+	last, end := low, at+len(text)
+	if low == 0 {
+		last, end = high, end-8
+	}
+	return end - bits.LeadingZeros64(last)/8 // without the trailing zeros
+}
+
+func putUnusual(b []byte, at int, f float64) int {
+	format := byte('f')
+	switch {
+	case math.Signbit(f):
+		b[at] = '-'
+		return PutFloat(b, at+1, math.Abs(f))
+	case f == 0:
+		return putOctet(b, at, 0)
+	case f < 1e-6 || f >= 1e21:
+		format = 'e'
+	}
+	return len(strconv.AppendFloat(b[:at], f, format, -1, 64))
+}
+
+// PutFigure is [PutFloat] for any float in JSON, where the others are the strings "NaN", "Infinity" and "-Infinity".
+func PutFigure(b []byte, at int, f float64) int {
+	switch {
+	case f-f == 0:
+		return PutFloat(b, at, f)
+	case f > 0:
+		return at + copy(b[at:], `"Infinity"`)
+	case f < 0:
+		return at + copy(b[at:], `"-Infinity"`)
+	}
+	return at + copy(b[at:], `"NaN"`)
+}
