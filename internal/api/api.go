@@ -88,7 +88,7 @@ func New(cfg Config) http.Handler {
 func (s *server) routes() map[string]methods {
 	const get, post = http.MethodGet, http.MethodPost
 	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.Queries, s.Keeper, asker)))}
-	page := route{anyone, plain(web.Page())}
+	page := route{anyone, plain(web.Handler())}
 	return map[string]methods{
 		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},
 		"/v1/labels":       {get: {reader, s.joined(s.listLabels)}},

@@ -64,7 +64,7 @@ type admission struct {
 	service *Service
 	lane    *lane
 	site    string
-	ticket  *ticket
+	permit  *permit
 }
 
 var bodies = sync.Pool{New: func() any { return new([]byte) }}
@@ -202,7 +202,7 @@ func readUpTo(r io.Reader, b []byte) ([]byte, error) {
 func (a *admission) enter(l *lane, size int64) error {
 	a.leave()
 	a.lane = l
-	if a.ticket = l.gate.enter(a.site, size+bodyOverhead); a.ticket == nil {
+	if a.permit = l.gate.enter(a.site, size+bodyOverhead); a.permit == nil {
 		return a.busy()
 	}
 	return nil
@@ -216,16 +216,16 @@ func (a *admission) wait(ctx context.Context, cost int64) error {
 	} else {
 		cost += requestCost
 	}
-	if a.ticket.wait(ctx, cost) != nil {
+	if a.permit.wait(ctx, cost) != nil {
 		return a.busy()
 	}
 	return nil
 }
 
 func (a *admission) leave() {
-	if a.ticket != nil {
-		a.ticket.leave()
-		a.ticket = nil
+	if a.permit != nil {
+		a.permit.leave()
+		a.permit = nil
 	}
 }
 

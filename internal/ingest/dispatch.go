@@ -23,24 +23,24 @@ const (
 	dispatchTimeout = 10 * time.Second
 )
 
-// job is the parts of one request.
+// job is the shard writes of one request.
 type job struct {
-	parts []part
-	// finish is called once: with nil if every part has its verdicts. A job without parts never ends.
+	writes []shardWrite
+	// finish is called once: with nil if every shard write has its verdicts. A job without shard writes never ends.
 	finish func(error)
 	sent   time.Time
-	left   int // the parts that are still waited for
+	left   int // the shard writes that are still waited for
 }
 
-// task follows one part until an origin has given verdicts on it.
+// task follows one shard write until an origin has given verdicts on it.
 type task struct {
-	*part
+	*shardWrite
 	job     *job
 	done    bool
-	tried   []string // the origins of this round
+	tried   []string // the origins of this attempt
 	pending []string // those that have not replied
 	due     time.Time
-	// resting ends the pause between rounds, which holds even while a silent origin is pending.
+	// resting ends the pause between attempts, which holds even while a silent origin is pending.
 	resting time.Time
 	err     error // the most telling failure so far
 }
@@ -70,9 +70,9 @@ type dispatcher struct {
 	spread uint32
 }
 
-// dispatch has every part judged by a replica of its shard, and sets its verdicts.
-func (s *Service) dispatch(ctx context.Context, op operation, l *lane, placement func() *inventory.Snapshot, parts []part) (err error) {
-	s.dispatchJobs(ctx, op, l, placement, []*job{{parts: parts, finish: func(failure error) { err = failure }}})
+// dispatch has every shard write judged by a replica of its shard, and sets its verdicts.
+func (s *Service) dispatch(ctx context.Context, op operation, l *lane, placement func() *inventory.Snapshot, writes []shardWrite) (err error) {
+	s.dispatchJobs(ctx, op, l, placement, []*job{{writes: writes, finish: func(failure error) { err = failure }}})
 	return err
 }
 
@@ -83,10 +83,10 @@ func (s *Service) dispatchJobs(ctx context.Context, op operation, l *lane, place
 	d := dispatcher{Service: s, op: op, lane: l, replies: make(chan *attempt), spread: rand.Uint32()}
 	now := time.Now()
 	for _, j := range jobs {
-		j.sent, j.left = now, len(j.parts)
+		j.sent, j.left = now, len(j.writes)
 		d.left += j.left
-		for i := range j.parts {
-			d.tasks = append(d.tasks, task{part: &j.parts[i], job: j})
+		for i := range j.writes {
+			d.tasks = append(d.tasks, task{shardWrite: &j.writes[i], job: j})
 		}
 	}
 	watch := time.NewTicker(watchEvery)
@@ -138,7 +138,7 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 			}
 			continue
 		}
-		// An origin replies once it has judged all the parts of a call. If one that is healthy takes
+		// An origin replies once it has judged all the shard writes of a call. If one that is healthy takes
 		// long, a single contested fact may be the cause, which must not hold up other jobs again.
 		var only *job
 		if len(t.pending) > 0 {
@@ -155,12 +155,12 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 		attempts[at].tasks = append(attempts[at].tasks, t)
 	}
 	for _, a := range attempts {
-		parts := make([]replica.ShardFacts, len(a.tasks))
+		writes := make([]replica.ShardFacts, len(a.tasks))
 		for i, t := range a.tasks {
-			parts[i] = replica.ShardFacts{Shard: t.shard, Facts: t.facts}
+			writes[i] = replica.ShardFacts{Shard: t.shard, Facts: t.facts}
 		}
 		go func() {
-			a.outcomes = d.origin.ask(ctx, a.node, d.op, d.lane.peer, parts)
+			a.outcomes = d.origin.ask(ctx, a.node, d.op, d.lane.peer, writes)
 			select {
 			case d.replies <- a:
 			case <-ctx.Done():

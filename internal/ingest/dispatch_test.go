@@ -33,10 +33,10 @@ func (r *fakeReplica) Lag() time.Duration {
 	return r.lag
 }
 
-func (r *fakeReplica) Write(ctx context.Context, _ peer.Lane, parts []replica.ShardFacts) [][]error {
+func (r *fakeReplica) Write(ctx context.Context, _ peer.Lane, writes []replica.ShardFacts) [][]error {
 	r.calls.Add(1)
-	verdicts := make([][]error, len(parts))
-	for i, p := range parts {
+	verdicts := make([][]error, len(writes))
+	for i, p := range writes {
 		for _, f := range p.Facts {
 			verdicts[i] = append(verdicts[i], r.verdict(ctx, f))
 		}
@@ -79,18 +79,18 @@ func services(t *testing.T, replicas ...*fakeReplica) (*Service, *inventory.Snap
 }
 
 // send has node n0 dispatch three marks for each of two shards.
-func send(t *testing.T, backlog bool, replicas ...*fakeReplica) ([]part, error) {
+func send(t *testing.T, backlog bool, replicas ...*fakeReplica) ([]shardWrite, error) {
 	t.Helper()
 	s, snapshot := services(t, replicas...)
 	split := newSplitter(2, 6, func(i int) int { return i % 2 })
 	for i := range 6 {
 		split.add(i%2, i, &model.Fact{Kind: model.Mark, Period: 10, Seq: int64(i), Time: 100})
 	}
-	parts, lane := split.parts, s.live
+	writes, lane := split.writes, s.live
 	if backlog {
 		lane = s.backlog
 	}
-	return parts, s.dispatch(t.Context(), opSave, lane, func() *inventory.Snapshot { return snapshot }, parts)
+	return writes, s.dispatch(t.Context(), opSave, lane, func() *inventory.Snapshot { return snapshot }, writes)
 }
 
 func TestOneWorkingOriginIsEnough(t *testing.T) {
@@ -126,11 +126,11 @@ func TestConflictsComeBackFromAnotherNodeByIndex(t *testing.T) {
 		}
 		return nil
 	}
-	parts, err := send(t, false, nil, &fakeReplica{verdict: picky}, &fakeReplica{verdict: picky})
+	writes, err := send(t, false, nil, &fakeReplica{verdict: picky}, &fakeReplica{verdict: picky})
 	if err != nil {
 		t.Fatal(err)
 	}
-	b := batch{write: &wire.Write{Marks: make([]wire.Mark, 6)}, parts: parts}
+	b := resolvedWrite{write: &wire.Write{Marks: make([]wire.Mark, 6)}, writes: writes}
 	if r := b.result().Refused; len(r) != 1 || *r[0].Mark != 3 || r[0].Code != wire.CodeConflict || !strings.HasPrefix(r[0].Message, "three is taken") {
 		t.Fatalf("refused: %+v", r)
 	}
@@ -165,8 +165,8 @@ func TestABusyOriginPushesBackWithoutLoadingOthers(t *testing.T) {
 }
 
 func FuzzWire(f *testing.F) {
-	parts := []replica.ShardFacts{{Shard: 7, Facts: []model.Fact{{Period: 10, Seq: 1, Time: 100, Step: 10, Values: []float64{1, 2}}}}, {}}
-	f.Add(encodeForward(opSave, peer.Bulk, parts))
+	writes := []replica.ShardFacts{{Shard: 7, Facts: []model.Fact{{Period: 10, Seq: 1, Time: 100, Step: 10, Values: []float64{1, 2}}}}, {}}
+	f.Add(encodeForward(opSave, peer.Bulk, writes))
 	f.Add(encodeOutcomes([]outcome{{verdicts: []error{&model.Conflict{Reason: "no"}}}, {err: overloaded("busy")}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if op, lane, got, err := decodeForward(b); err == nil {
@@ -174,8 +174,8 @@ func FuzzWire(f *testing.F) {
 				t.Fatalf("%v became %v, error %v", got, again, err)
 			}
 		}
-		if outcomes, err := decodeOutcomes(b, parts); err == nil && len(outcomes) != len(parts) {
-			t.Fatalf("%d outcomes for %d parts", len(outcomes), len(parts))
+		if outcomes, err := decodeOutcomes(b, writes); err == nil && len(outcomes) != len(writes) {
+			t.Fatalf("%d outcomes for %d parts", len(outcomes), len(writes))
 		}
 	})
 }

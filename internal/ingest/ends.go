@@ -29,12 +29,12 @@ func (s *Service) ends(ctx context.Context, op operation, snapshot *inventory.Sn
 	for i := range ends {
 		split.add(shardOf(i), i, &ends[i])
 	}
-	parts := split.parts
-	if err := s.dispatch(ctx, op, s.live, func() *inventory.Snapshot { return snapshot }, parts); err != nil {
+	writes := split.writes
+	if err := s.dispatch(ctx, op, s.live, func() *inventory.Snapshot { return snapshot }, writes); err != nil {
 		return nil, err
 	}
 	verdicts := make([]error, len(ends))
-	for _, p := range parts {
+	for _, p := range writes {
 		for i, verdict := range p.verdicts {
 			verdicts[p.index[i]] = verdict
 		}
@@ -43,16 +43,16 @@ func (s *Service) ends(ctx context.Context, op operation, snapshot *inventory.Sn
 }
 
 // checkEnds compares End facts with this replica's timelines, after a barrier.
-func checkEnds(ctx context.Context, r Replica, parts []replica.ShardFacts) []outcome {
-	shards := make([]int, len(parts))
-	for i, p := range parts {
+func checkEnds(ctx context.Context, r Replica, writes []replica.ShardFacts) []outcome {
+	shards := make([]int, len(writes))
+	for i, p := range writes {
 		shards[i] = p.Shard
 	}
-	outcomes := make([]outcome, len(parts))
+	outcomes := make([]outcome, len(writes))
 	for i, view := range r.Barrier(ctx, shards) {
-		verdicts := make([]error, len(parts[i].Facts))
+		verdicts := make([]error, len(writes[i].Facts))
 		for j := range verdicts {
-			verdicts[j] = checkEnd(&view, &parts[i].Facts[j])
+			verdicts[j] = checkEnd(&view, &writes[i].Facts[j])
 		}
 		outcomes[i] = judge(shards[i], verdicts)
 	}
@@ -81,8 +81,8 @@ const (
 
 // metAnEnd reports whether an End fact that the inventory did not show stopped one of the facts.
 // That is no verdict: either the inventory follows, or the End is lifted.
-func (b *batch) metAnEnd() bool {
-	for _, p := range b.parts {
+func (b *resolvedWrite) metAnEnd() bool {
+	for _, p := range b.writes {
 		for _, verdict := range p.verdicts {
 			if c, ok := errors.AsType[*model.Conflict](verdict); ok && c.Reason == model.ReasonEnded {
 				return true

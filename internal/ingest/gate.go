@@ -22,17 +22,17 @@ type gate struct {
 	runners  int
 	clock    int64 // the finish tag of the latest request to get its turn
 	sites    map[string]*siteShare
-	waiting  ticketHeap
+	waiting  permitHeap
 }
 
 type siteShare struct {
-	tickets  int
+	permits  int
 	occupied int64
 	finish   int64 // the finish tag of the site's latest request
 }
 
-// ticket is one request's place in a gate.
-type ticket struct {
+// permit is one request's place in a gate.
+type permit struct {
 	gate       *gate
 	site       string
 	size, cost int64
@@ -73,7 +73,7 @@ func (g *gate) queued() int {
 // enter takes room for a body, or returns nil. The second half of the room is
 // only for sites below their share of the first, so that a large site cannot
 // keep a small one out. A request that is alone always fits.
-func (g *gate) enter(site string, size int64) *ticket {
+func (g *gate) enter(site string, size int64) *permit {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.sites[site]
@@ -88,12 +88,12 @@ func (g *gate) enter(site string, size int64) *ticket {
 	g.sites[site] = s
 	g.occupied += size
 	s.occupied += size
-	s.tickets++
-	return &ticket{gate: g, site: site, size: size, index: -1, turn: make(chan struct{})}
+	s.permits++
+	return &permit{gate: g, site: site, size: size, index: -1, turn: make(chan struct{})}
 }
 
-// wait waits for the ticket's turn.
-func (t *ticket) wait(ctx context.Context, cost int64) error {
+// wait waits for the permit's turn.
+func (t *permit) wait(ctx context.Context, cost int64) error {
 	g := t.gate
 	g.mu.Lock()
 	s := g.sites[t.site]
@@ -110,8 +110,8 @@ func (t *ticket) wait(ctx context.Context, cost int64) error {
 	}
 }
 
-// leave gives back all that the ticket holds. It must be called exactly once.
-func (t *ticket) leave() {
+// leave gives back all that the permit holds. It must be called exactly once.
+func (t *permit) leave() {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -126,7 +126,7 @@ func (t *ticket) leave() {
 	}
 	g.occupied -= t.size
 	s.occupied -= t.size
-	if s.tickets--; s.tickets == 0 {
+	if s.permits--; s.permits == 0 {
 		delete(g.sites, t.site)
 	}
 	g.admit()
@@ -136,7 +136,7 @@ func (t *ticket) leave() {
 // that a request larger than the window runs too.
 func (g *gate) admit() {
 	for len(g.waiting) > 0 && g.running < g.window.Load() && g.runners < g.slots {
-		t := heap.Pop(&g.waiting).(*ticket)
+		t := heap.Pop(&g.waiting).(*permit)
 		g.clock = max(g.clock, t.finish)
 		g.running += t.cost
 		g.runners++
@@ -152,23 +152,23 @@ func (g *gate) heldBytes() float64 {
 	return float64(g.occupied)
 }
 
-type ticketHeap []*ticket
+type permitHeap []*permit
 
-func (h ticketHeap) Len() int           { return len(h) }
-func (h ticketHeap) Less(i, j int) bool { return h[i].finish < h[j].finish }
+func (h permitHeap) Len() int           { return len(h) }
+func (h permitHeap) Less(i, j int) bool { return h[i].finish < h[j].finish }
 
-func (h ticketHeap) Swap(i, j int) {
+func (h permitHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
 	h[i].index, h[j].index = i, j
 }
 
-func (h *ticketHeap) Push(x any) {
-	t := x.(*ticket)
+func (h *permitHeap) Push(x any) {
+	t := x.(*permit)
 	t.index = len(*h)
 	*h = append(*h, t)
 }
 
-func (h *ticketHeap) Pop() any {
+func (h *permitHeap) Pop() any {
 	last := len(*h) - 1
 	t := (*h)[last]
 	(*h)[last], *h = nil, (*h)[:last]

@@ -8,7 +8,7 @@ import (
 )
 
 // queue puts a request in line without waiting for its turn.
-func queue(g *gate, site string, cost int64) *ticket {
+func queue(g *gate, site string, cost int64) *permit {
 	gone, cancel := context.WithCancel(context.Background())
 	cancel()
 	t := g.enter(site, 1)
@@ -18,17 +18,17 @@ func queue(g *gate, site string, cost int64) *ticket {
 
 func TestSitesTakeTurnsHoweverMuchOneHasQueued(t *testing.T) {
 	g := newGate(1000, 1, 1)
-	var tickets []*ticket
+	var permits []*permit
 	for _, site := range strings.Fields("A A A A A A B B") {
-		tickets = append(tickets, queue(g, site, 100))
+		permits = append(permits, queue(g, site, 100))
 	}
-	tickets = append(tickets, queue(g, "small", 1))
+	permits = append(permits, queue(g, "small", 1))
 	var order []string
-	for len(tickets) > 0 {
-		i := slices.IndexFunc(tickets, func(t *ticket) bool { return t.running })
-		order = append(order, tickets[i].site)
-		tickets[i].leave()
-		tickets = slices.Delete(tickets, i, i+1)
+	for len(permits) > 0 {
+		i := slices.IndexFunc(permits, func(t *permit) bool { return t.running })
+		order = append(order, permits[i].site)
+		permits[i].leave()
+		permits = slices.Delete(permits, i, i+1)
 	}
 	// A and B tie in each round, so their order within it is free.
 	slices.Sort(order[2:4])

@@ -3,7 +3,7 @@
 //  1. tells live readings from backlog by the head of the body, and admits the
 //     request to that lane, fairly between sites and within a bound on memory;
 //  2. decodes it, resolves names through the inventory, and validates each fact;
-//  3. splits it by shard and hands each part to one replica, the origin, which
+//  3. splits it by shard and hands each shard write to one replica, the origin, which
 //     replicates it. An origin that fails, falls silent or is slow is joined by
 //     another, which is safe because saving a fact twice changes nothing.
 package ingest
@@ -36,7 +36,7 @@ type Inventory interface {
 
 // Replica is this node's share of the shards; see [replica.Set].
 type Replica interface {
-	Write(ctx context.Context, lane peer.Lane, parts []replica.ShardFacts) [][]error
+	Write(ctx context.Context, lane peer.Lane, writes []replica.ShardFacts) [][]error
 	Barrier(ctx context.Context, shards []int) []replica.View
 	Serving(shard int) bool
 	Lag() time.Duration

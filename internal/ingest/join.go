@@ -26,7 +26,7 @@ const (
 // replicas and syncs. Those then follow time, and not the number of agents.
 //
 // While few writes are on their way, each goes at once. Otherwise they gather until those are done and
-// no more are coming, or until the wait is over. Each keeps its own parts, so it has its own batch in the
+// no more are coming, or until the wait is over. Each keeps its own shard writes, so it has its own batch in the
 // replica, its own verdicts, and its own failure.
 type joiner struct {
 	// send dispatches some jobs, and finishes each.
@@ -42,10 +42,10 @@ type joiner struct {
 	timer       *time.Timer
 }
 
-// save returns when parts have their verdicts, and tells when they were sent off.
-func (j *joiner) save(ctx context.Context, parts []part) (sent time.Time, err error) {
+// save returns when the writes have their verdicts, and tells when they were sent off.
+func (j *joiner) save(ctx context.Context, writes []shardWrite) (sent time.Time, err error) {
 	done := make(chan error, 1)
-	own := &job{parts: parts, finish: func(err error) {
+	own := &job{writes: writes, finish: func(err error) {
 		j.finished()
 		done <- err
 	}}
@@ -63,7 +63,7 @@ func (j *joiner) save(ctx context.Context, parts []part) (sent time.Time, err er
 	case err := <-done:
 		return own.sent, err
 	case <-ctx.Done(): // the others go on, and so does this one: nothing was promised
-		return time.Time{}, shardUnavailable(parts[0].shard, "the sender has left")
+		return time.Time{}, shardUnavailable(writes[0].shard, "the sender has left")
 	}
 }
 

@@ -45,7 +45,7 @@ func TestDispatchesFollowTimeAndNotWriters(t *testing.T) {
 			for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(c.every) {
 				writers.Go(func() {
 					began := time.Now()
-					if _, err := j.save(t.Context(), []part{{}}); err != nil || time.Since(began) > c.longest {
+					if _, err := j.save(t.Context(), []shardWrite{{}}); err != nil || time.Since(began) > c.longest {
 						t.Errorf("%+v: took %v: %v", c, time.Since(began), err)
 					}
 				})
@@ -65,7 +65,7 @@ func TestACallerThatLeavesHarmsNoOther(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%2)*time.Hour)
 			defer cancel()
 			writers.Go(func() {
-				if _, err := j.save(ctx, []part{{}}); (err == nil) != (i%2 == 1) {
+				if _, err := j.save(ctx, []shardWrite{{}}); (err == nil) != (i%2 == 1) {
 					t.Errorf("write %d: %v", i, err)
 				}
 			})
@@ -80,9 +80,9 @@ func TestACallerThatLeavesHarmsNoOther(t *testing.T) {
 // Among 600 sound writes to one shard, one conflicts, one is refused for now, one finds no replica, and
 // one is contested for as long as any sound one is not saved.
 func TestJoinedWritesHaveTheirOwnFates(t *testing.T) {
-	const conflicting, busy, lost, contested, writes = 100, 200, 300, 400, 604
+	const conflicting, busy, lost, contested, callers = 100, 200, 300, 400, 604
 	var sound sync.WaitGroup
-	sound.Add(writes - 4)
+	sound.Add(callers - 4)
 	verdict := func(_ context.Context, f model.Fact) error {
 		switch f.Seq {
 		case conflicting:
@@ -97,10 +97,10 @@ func TestJoinedWritesHaveTheirOwnFates(t *testing.T) {
 		return nil
 	}
 	s, snapshot := services(t, &fakeReplica{verdict: verdict}, &fakeReplica{verdict: verdict}, &fakeReplica{verdict: verdict})
-	jobs, errs := make([]*job, writes), make([]error, writes)
+	jobs, errs := make([]*job, callers), make([]error, callers)
 	for i := range jobs {
-		parts := []part{{facts: []model.Fact{{Kind: model.Mark, Period: 10, Seq: int64(i), Time: 100_000}}}}
-		jobs[i] = &job{parts: parts, finish: func(err error) {
+		writes := []shardWrite{{facts: []model.Fact{{Kind: model.Mark, Period: 10, Seq: int64(i), Time: 100_000}}}}
+		jobs[i] = &job{writes: writes, finish: func(err error) {
 			if errs[i] = err; i%100 != 0 || i < conflicting || i > contested {
 				sound.Done()
 			}
@@ -108,10 +108,10 @@ func TestJoinedWritesHaveTheirOwnFates(t *testing.T) {
 	}
 	s.dispatchJobs(t.Context(), opSave, s.live, func() *inventory.Snapshot { return snapshot }, jobs)
 	for i, j := range jobs {
-		_, conflict := errors.AsType[*model.Conflict](errors.Join(j.parts[0].verdicts...))
+		_, conflict := errors.AsType[*model.Conflict](errors.Join(j.writes[0].verdicts...))
 		code := map[int]string{busy: wire.CodeOverloaded, lost: wire.CodeUnavailable}[i]
 		if conflict != (i == conflicting) || (errs[i] == nil) != (code == "") || code != "" && !wire.HasCode(errs[i], code) {
-			t.Errorf("write %d: verdicts %v, error %v", i, j.parts[0].verdicts, errs[i])
+			t.Errorf("write %d: verdicts %v, error %v", i, j.writes[0].verdicts, errs[i])
 		}
 	}
 }

@@ -32,7 +32,7 @@ const (
 	opCheck
 )
 
-// outcome is an origin's reply about one part: verdicts as in part, or an
+// outcome is an origin's reply about one shard write: verdicts as in shardWrite, or an
 // error, after which nothing is promised.
 type outcome struct {
 	verdicts []error
@@ -48,25 +48,25 @@ type origin struct {
 func newOrigin(t *peer.Transport, account *memory.Account) *origin {
 	o := &origin{transport: t}
 	t.Handle(methodForward, func(ctx context.Context, from string, payload []byte) ([]byte, error) {
-		op, lane, parts, err := decodeForward(payload)
+		op, lane, writes, err := decodeForward(payload)
 		if err != nil {
 			return nil, err
 		}
 		held := account.Open(ctx, from)
 		defer held.Release()
-		if held.TryGrow(forwardedBytes(parts)) != nil {
-			return encodeOutcomes(allFailed(parts, overloaded("node "+t.Name()+" has no memory for more writes"))), nil
+		if held.TryGrow(forwardedBytes(writes)) != nil {
+			return encodeOutcomes(allFailed(writes, overloaded("node "+t.Name()+" has no memory for more writes"))), nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, dispatchTimeout)
 		defer cancel()
-		return encodeOutcomes(o.local(ctx, op, lane, parts)), nil
+		return encodeOutcomes(o.local(ctx, op, lane, writes)), nil
 	})
 	return o
 }
 
 // forwardedBytes estimates what facts hold until they are saved.
-func forwardedBytes(parts []replica.ShardFacts) (bytes int64) {
-	for _, p := range parts {
+func forwardedBytes(writes []replica.ShardFacts) (bytes int64) {
+	for _, p := range writes {
 		for i := range p.Facts {
 			bytes += factBytes + int64(len(p.Facts[i].Values))*readingBytes
 		}
@@ -79,41 +79,41 @@ func (o *origin) serving(shard int) bool {
 	return r != nil && (*r).Serving(shard)
 }
 
-// ask returns one outcome for each part.
-func (o *origin) ask(ctx context.Context, node string, op operation, lane peer.Lane, parts []replica.ShardFacts) []outcome {
+// ask returns one outcome for each shard write.
+func (o *origin) ask(ctx context.Context, node string, op operation, lane peer.Lane, writes []replica.ShardFacts) []outcome {
 	if node == o.transport.Name() {
-		return o.local(ctx, op, lane, parts)
+		return o.local(ctx, op, lane, writes)
 	}
-	reply, err := o.transport.Call(ctx, node, lane, methodForward, encodeForward(op, lane, parts))
+	reply, err := o.transport.Call(ctx, node, lane, methodForward, encodeForward(op, lane, writes))
 	if err != nil {
-		return allFailed(parts, err)
+		return allFailed(writes, err)
 	}
-	outcomes, err := decodeOutcomes(reply, parts)
+	outcomes, err := decodeOutcomes(reply, writes)
 	if err != nil {
-		return allFailed(parts, err)
+		return allFailed(writes, err)
 	}
 	return outcomes
 }
 
-func allFailed(parts []replica.ShardFacts, err error) []outcome {
-	return slices.Repeat([]outcome{{err: err}}, len(parts))
+func allFailed(writes []replica.ShardFacts, err error) []outcome {
+	return slices.Repeat([]outcome{{err: err}}, len(writes))
 }
 
-func (o *origin) local(ctx context.Context, op operation, lane peer.Lane, parts []replica.ShardFacts) []outcome {
+func (o *origin) local(ctx context.Context, op operation, lane peer.Lane, writes []replica.ShardFacts) []outcome {
 	loaded := o.replica.Load()
 	if loaded == nil {
-		return allFailed(parts, errors.New("node "+o.transport.Name()+" is starting"))
+		return allFailed(writes, errors.New("node "+o.transport.Name()+" is starting"))
 	}
 	r := *loaded
 	if op == opCheck {
-		return checkEnds(ctx, r, parts)
+		return checkEnds(ctx, r, writes)
 	}
 	if lane == peer.Bulk {
 		awaitPeers(r)
 	}
-	outcomes := make([]outcome, len(parts))
-	for i, verdicts := range r.Write(ctx, lane, parts) {
-		outcomes[i] = judge(parts[i].Shard, verdicts)
+	outcomes := make([]outcome, len(writes))
+	for i, verdicts := range r.Write(ctx, lane, writes) {
+		outcomes[i] = judge(writes[i].Shard, verdicts)
 	}
 	return outcomes
 }
@@ -124,7 +124,7 @@ func awaitPeers(r Replica) {
 	}
 }
 
-// judge fails a whole part if the fate of any fact is open. Sending the others again is harmless.
+// judge fails a whole shard write if the fate of any fact is open. Sending the others again is harmless.
 func judge(shard int, verdicts []error) (o outcome) {
 	for _, verdict := range verdicts {
 		if verdict == nil {

@@ -21,12 +21,12 @@ func TestAForwardedWriteNeedsMemoryAtItsOrigin(t *testing.T) {
 	New(Config{Transport: transport, Cores: 1, Account: account}).SetReplica(&fakeReplica{verdict: saves})
 	for readings, fits := range map[int]bool{100: true, 100_000: false} {
 		run := model.Fact{Kind: model.Run, Period: 10, Seq: 1, Time: 100, Step: 10, Values: make([]float64, readings)}
-		parts := []replica.ShardFacts{{Facts: []model.Fact{run}}}
-		reply, err := transport.Call(t.Context(), "n0", peer.Bulk, methodForward, encodeForward(opSave, peer.Bulk, parts))
+		writes := []replica.ShardFacts{{Facts: []model.Fact{run}}}
+		reply, err := transport.Call(t.Context(), "n0", peer.Bulk, methodForward, encodeForward(opSave, peer.Bulk, writes))
 		if err != nil {
 			t.Fatal(err)
 		}
-		got, err := decodeOutcomes(reply, parts)
+		got, err := decodeOutcomes(reply, writes)
 		if err != nil || fits != (got[0].err == nil) || !fits && !wire.HasCode(got[0].err, wire.CodeOverloaded) {
 			t.Errorf("%d readings: %+v, %v", readings, got, err)
 		}

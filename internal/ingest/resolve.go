@@ -20,10 +20,10 @@ const (
 	unexplained  = "send it alone to learn why"
 )
 
-// batch is a write whose facts are either refused or ready for the replicas.
-type batch struct {
+// resolvedWrite is a write whose facts are either refused or ready for the replicas.
+type resolvedWrite struct {
 	write   *wire.Write
-	parts   []part
+	writes  []shardWrite
 	refused []refusal
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
@@ -38,7 +38,7 @@ type refusal struct {
 
 // resolve turns a write into facts. What it refuses for a declaration, it refuses only on an
 // inventory that is certain to be current.
-func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*batch, error) {
+func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(string) bool) (*resolvedWrite, error) {
 	snapshot := s.inventory.Current()
 	b := s.resolveOn(snapshot, w, mayWrite)
 	if !b.doubtful {
@@ -63,7 +63,7 @@ var errClocksDisagree error = wire.Unavailablef(
 
 // resolver checks the facts of one write against one inventory.
 type resolver struct {
-	*batch
+	*resolvedWrite
 	snapshot *inventory.Snapshot
 	mayWrite func(site string) bool
 	// A fact may lie up to MaxAhead after now. It is surely too late only that far after latest.
@@ -82,8 +82,8 @@ type metricID struct {
 	id   uint32
 }
 
-func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool) *batch {
-	r := resolver{batch: &batch{write: w}, snapshot: snapshot, mayWrite: mayWrite}
+func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool) *resolvedWrite {
+	r := resolver{resolvedWrite: &resolvedWrite{write: w}, snapshot: snapshot, mayWrite: mayWrite}
 	r.now, r.latest = s.inventory.Present()
 	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
 	var m *inventory.Machine
@@ -113,8 +113,8 @@ func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrit
 		}
 		r.route(i, machines[i], machine, metric, &f)
 	}
-	r.parts = slices.DeleteFunc(r.split.parts, func(p part) bool { return len(p.facts) == 0 })
-	return r.batch
+	r.writes = slices.DeleteFunc(r.split.writes, func(p shardWrite) bool { return len(p.facts) == 0 })
+	return r.resolvedWrite
 }
 
 // run turns run i of the write into a fact without a source, and tells whether it has a valid form.
@@ -129,7 +129,7 @@ func (r *resolver) run(i int, run *wire.Run, f *model.Fact) bool {
 }
 
 // refuse notes a refusal. It returns false, for the caller to pass on.
-func (b *batch) refuse(index int, code, format string, args ...any) bool {
+func (b *resolvedWrite) refuse(index int, code, format string, args ...any) bool {
 	message := unexplained
 	if len(b.refused) < maxExplained {
 		message = fmt.Sprintf(format, args...)
@@ -139,7 +139,7 @@ func (b *batch) refuse(index int, code, format string, args ...any) bool {
 }
 
 // doubt is refuse for what a newer inventory might take.
-func (b *batch) doubt(index int, code, format string, args ...any) bool {
+func (b *resolvedWrite) doubt(index int, code, format string, args ...any) bool {
 	b.doubtful = true
 	return b.refuse(index, code, format, args...)
 }
@@ -244,9 +244,9 @@ func stamp(ms int64) string {
 	return fmt.Sprintf("%d (%s)", ms, time.UnixMilli(ms).UTC().Format(time.RFC3339))
 }
 
-// result puts the reply together, once every part has its verdicts.
-func (b *batch) result() wire.WriteResult {
-	for _, p := range b.parts {
+// result puts the reply together, once every shard write has its verdicts.
+func (b *resolvedWrite) result() wire.WriteResult {
+	for _, p := range b.writes {
 		for i, verdict := range p.verdicts {
 			if verdict != nil {
 				b.refuse(int(p.index[i]), wire.CodeConflict, "%v", verdict)

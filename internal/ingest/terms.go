@@ -21,16 +21,16 @@ func (r *resolver) routeByTerm(i int, latest *inventory.Machine, metric uint32, 
 		if f.Time > seam || f.Time == seam && f.Kind == model.Run {
 			continue
 		}
-		part, before := *f, f.Len()
+		shardWrite, before := *f, f.Len()
 		if f.Kind == model.Run && f.Times == nil {
 			f.Step = cmp.Or(f.Step, source.Period)
 		}
 		if canCut(f) && f.Last() >= seam {
 			before = max(f.Before(seam), 1)
-			part = f.Slice(0, before)
+			shardWrite = f.Slice(0, before)
 		}
-		if r.complete(i, source, &part) {
-			r.split.add(m.Shard, i, &part)
+		if r.complete(i, source, &shardWrite) {
+			r.split.add(m.Shard, i, &shardWrite)
 		}
 		if before == f.Len() {
 			break

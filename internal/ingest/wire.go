@@ -13,16 +13,16 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// A forwarded write is its operation, its lane, and then each part's shard and facts.
-func encodeForward(op operation, lane peer.Lane, parts []replica.ShardFacts) []byte {
+// A forwarded write is its operation, its lane, and then the shard and facts of each shard write.
+func encodeForward(op operation, lane peer.Lane, writes []replica.ShardFacts) []byte {
 	b := []byte{byte(op), byte(lane)}
-	for _, p := range parts {
+	for _, p := range writes {
 		b = codec.AppendFacts(binary.AppendUvarint(b, uint64(p.Shard)), p.Facts)
 	}
 	return b
 }
 
-func decodeForward(b []byte) (op operation, lane peer.Lane, parts []replica.ShardFacts, err error) {
+func decodeForward(b []byte) (op operation, lane peer.Lane, writes []replica.ShardFacts, err error) {
 	r := codec.Reader{B: b}
 	op, lane = operation(r.Int(int(opCheck))), peer.Lane(r.Int(int(peer.Bulk)))
 	for len(r.B) > 0 && r.Err() == nil {
@@ -35,12 +35,12 @@ func decodeForward(b []byte) (op operation, lane peer.Lane, parts []replica.Shar
 				r.Fail()
 			}
 		}
-		parts = append(parts, p)
+		writes = append(writes, p)
 	}
-	return op, lane, parts, r.Err()
+	return op, lane, writes, r.Err()
 }
 
-// The reply has one of these for each part. A failure is followed by its
+// The reply has one of these for each shard write. A failure is followed by its
 // message; verdicts by the number of conflicts, and each one's index and reason.
 const (
 	replyVerdicts = iota
@@ -76,10 +76,10 @@ func encodeOutcomes(outcomes []outcome) []byte {
 	return b
 }
 
-func decodeOutcomes(b []byte, parts []replica.ShardFacts) ([]outcome, error) {
+func decodeOutcomes(b []byte, writes []replica.ShardFacts) ([]outcome, error) {
 	r := codec.Reader{B: b}
-	outcomes := make([]outcome, len(parts))
-	for i, p := range parts {
+	outcomes := make([]outcome, len(writes))
+	for i, p := range writes {
 		switch o := &outcomes[i]; r.Int(replyFailed) {
 		case replyOverloaded:
 			o.err = wire.Overloadedf("%s", r.Sized())

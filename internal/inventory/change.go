@@ -90,7 +90,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 // Copies estimates how many entries of the index of names Apply copies for a change. That is what
 // keeping this snapshot beside the next one costs.
 func (s *Snapshot) Copies(c *Change) int {
-	return min(len(c.Machines)+len(c.Dropped), namePages) * s.MachineCount() / namePages
+	return min(len(c.Machines)+len(c.Dropped), nameBlocks) * s.MachineCount() / nameBlocks
 }
 
 func (s *Snapshot) putTokens(tokens []Token) {

@@ -40,7 +40,7 @@ func (s *Snapshot) SelectIn(slice uint32, metric string, matchers Matchers) Sele
 }
 
 func selectIn(slice *Slice, metric uint32, matched members) Selected {
-	all := slice.column(metric)
+	all := slice.metricSources(metric)
 	left := all.members
 	left.subtract(&matched)
 	if left == (members{}) {

@@ -183,7 +183,7 @@ func TestSliceKeepsNothingForMetricsThatItLacks(t *testing.T) {
 			t.Errorf("metric %d has sources: %v, but the list is %v", metric, has, slice.Metrics())
 		}
 	}
-	if kept := len(*slice.columns.Load()); kept != len(slice.Metrics()) {
-		t.Errorf("it keeps %d columns for %d metrics", kept, len(slice.Metrics()))
+	if kept := len(*slice.byMetric.Load()); kept != len(slice.Metrics()) {
+		t.Errorf("it keeps %d lists for %d metrics", kept, len(slice.Metrics()))
 	}
 }

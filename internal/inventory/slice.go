@@ -24,7 +24,7 @@ type Slice struct {
 	index       map[string][]posting
 	metricsOnce sync.Once
 	metrics     []uint32
-	columns     atomic.Pointer[[]*column]
+	byMetric    atomic.Pointer[[]*metricSources]
 }
 
 // members is a set of indexes into Slice.Machines.
@@ -106,11 +106,11 @@ func (s *Slice) Metrics() []uint32 {
 	return s.metrics
 }
 
-// noColumn is the column of every metric that a slice lacks.
-var noColumn column
+// noSources stands for every metric that a slice lacks.
+var noSources metricSources
 
-// column is a slice's sources of one metric.
-type column struct {
+// metricSources is a slice's sources of one metric.
+type metricSources struct {
 	metric  uint32
 	members members
 	sources []Source
@@ -118,12 +118,12 @@ type column struct {
 }
 
 // Sources returns the slice's sources of the metric with that id, sorted by machine.
-func (s *Slice) Sources(metric uint32) []Source { return s.column(metric).sources }
+func (s *Slice) Sources(metric uint32) []Source { return s.metricSources(metric).sources }
 
-func (s *Slice) column(metric uint32) *column {
+func (s *Slice) metricSources(metric uint32) *metricSources {
 	for {
-		var known []*column
-		old := s.columns.Load()
+		var known []*metricSources
+		old := s.byMetric.Load()
 		if old != nil {
 			known = *old
 		}
@@ -133,9 +133,9 @@ func (s *Slice) column(metric uint32) *column {
 			}
 		}
 		if _, has := slices.BinarySearch(s.Metrics(), metric); !has {
-			return &noColumn
+			return &noSources
 		}
-		c := &column{metric: metric}
+		c := &metricSources{metric: metric}
 		for i, m := range s.Machines {
 			if source, ok := m.Source(metric); ok {
 				c.members.add(i)
@@ -144,7 +144,7 @@ func (s *Slice) column(metric uint32) *column {
 			}
 		}
 		known = append(known[:len(known):len(known)], c)
-		if s.columns.CompareAndSwap(old, &known) {
+		if s.byMetric.CompareAndSwap(old, &known) {
 			return c
 		}
 	}

@@ -6,13 +6,13 @@ import (
 	"slices"
 )
 
-// The tables below are copied on write, one page at a time, so a change to a few machines costs
-// a few pages however many machines there are. Each put is given the table from which this one
-// was cloned, and copies a page only while the two still share it.
+// The tables below are copied on write, one block at a time, so a change to a few machines costs
+// a few blocks however many machines there are. Each put is given the table from which this one
+// was cloned, and copies a block only while the two still share it.
 
 const (
-	namePages  = 1024
-	idPageSize = 512
+	nameBlocks  = 1024
+	idBlockSize = 512
 )
 
 var nameSeed = maphash.MakeSeed()
@@ -26,14 +26,14 @@ type named struct {
 	all    *[]*Machine // in order, if there are several
 }
 
-func namePage(name string) uint64 { return maphash.String(nameSeed, name) % namePages }
+func nameBlock(name string) uint64 { return maphash.String(nameSeed, name) % nameBlocks }
 
 func (t nameTable) get(name string) named {
 	if len(t) == 0 {
 		return named{}
 	}
-	if page := t[namePage(name)]; page != nil {
-		return (*page)[name]
+	if block := t[nameBlock(name)]; block != nil {
+		return (*block)[name]
 	}
 	return named{}
 }
@@ -49,66 +49,66 @@ func (n named) terms() []*Machine {
 }
 
 func (t nameTable) clone() nameTable {
-	c := make(nameTable, namePages)
+	c := make(nameTable, nameBlocks)
 	copy(c, t)
 	return c
 }
 
 // put sets the term of a name that has some id. Nil removes it.
 func (t nameTable) put(parent nameTable, name string, id uint32, m *Machine) {
-	i := namePage(name)
+	i := nameBlock(name)
 	switch {
 	case t[i] == nil:
 		t[i] = &map[string]named{}
 	case len(parent) > 0 && t[i] == parent[i]:
-		page := maps.Clone(*t[i])
-		t[i] = &page
+		block := maps.Clone(*t[i])
+		t[i] = &block
 	}
-	page := *t[i]
-	terms := slices.DeleteFunc(slices.Clone(page[name].terms()), func(old *Machine) bool { return old.ID == id })
+	block := *t[i]
+	terms := slices.DeleteFunc(slices.Clone(block[name].terms()), func(old *Machine) bool { return old.ID == id })
 	if m != nil {
 		at, _ := slices.BinarySearchFunc(terms, m, byName)
 		terms = slices.Insert(terms, at, m)
 	}
 	switch len(terms) {
 	case 0:
-		delete(page, name)
+		delete(block, name)
 	case 1:
-		page[name] = named{latest: terms[0]}
+		block[name] = named{latest: terms[0]}
 	default:
-		page[name] = named{terms[len(terms)-1], new(terms)}
+		block[name] = named{terms[len(terms)-1], new(terms)}
 	}
 }
 
 // idTable finds machines by id.
-type idTable []*[idPageSize]*Machine
+type idTable []*[idBlockSize]*Machine
 
 func (t idTable) get(id uint32) *Machine {
-	if i := int(id / idPageSize); i < len(t) && t[i] != nil {
-		return t[i][id%idPageSize]
+	if i := int(id / idBlockSize); i < len(t) && t[i] != nil {
+		return t[i][id%idBlockSize]
 	}
 	return nil
 }
 
 // clone returns a copy with room for ids up to last.
 func (t idTable) clone(last uint32) idTable {
-	c := make(idTable, last/idPageSize+1)
+	c := make(idTable, last/idBlockSize+1)
 	copy(c, t)
 	return c
 }
 
 // put sets an id's machine. Nil removes it.
 func (t idTable) put(parent idTable, id uint32, m *Machine) {
-	i := int(id / idPageSize)
+	i := int(id / idBlockSize)
 	switch {
 	case t[i] == nil:
-		t[i] = new([idPageSize]*Machine)
+		t[i] = new([idBlockSize]*Machine)
 	case i < len(parent) && t[i] == parent[i]:
-		page := *t[i]
-		t[i] = &page
+		block := *t[i]
+		t[i] = &block
 	}
-	t[i][id%idPageSize] = m
-	if m == nil && *t[i] == ([idPageSize]*Machine{}) {
+	t[i][id%idBlockSize] = m
+	if m == nil && *t[i] == ([idBlockSize]*Machine{}) {
 		t[i] = nil
 	}
 }

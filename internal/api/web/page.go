@@ -20,8 +20,8 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 	"require-trusted-types-for 'script'; trusted-types chart"
 
-// Page serves the page at / and its files under /ui/. They hold no data, so they need no token.
-func Page() http.Handler {
+// Handler serves the page at / and its files under /ui/. They hold no data, so they need no token.
+func Handler() http.Handler {
 	serve := func(w http.ResponseWriter, r *http.Request, name string) {
 		h := w.Header()
 		h.Set("Content-Security-Policy", policy)

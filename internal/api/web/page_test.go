@@ -28,7 +28,7 @@ import (
 func TestPageServesOnlyItsOwnFiles(t *testing.T) {
 	for path, want := range map[string]int{"/": 200, "/ui/main.js": 200, "/ui/types.d.ts": 404, "/ui/": 404, "/v2/query": 404} {
 		w := httptest.NewRecorder()
-		web.Page().ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		web.Handler().ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 		if w.Code != want {
 			t.Errorf("%s: status %d, want %d", path, w.Code, want)
 		}

@@ -11,7 +11,7 @@ import (
 
 func TestAgreesWithAPlainMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	// Metrics share lanes, and pages have so few sources that they often empty.
+	// Metrics share lanes, and blocks have so few sources that they often empty.
 	anyID := func() model.SourceID { return model.NewSourceID(4*random.Uint32N(5), 13*random.Uint32N(12)) }
 	var m Map[int]
 	want := map[model.SourceID]int{}
@@ -37,7 +37,7 @@ func TestAgreesWithAPlainMap(t *testing.T) {
 	for id := range want {
 		m.Delete(id)
 	}
-	if len(m.pages) > 0 {
-		t.Errorf("%d pages are left in an empty map", len(m.pages))
+	if len(m.blocks) > 0 {
+		t.Errorf("%d pages are left in an empty map", len(m.blocks))
 	}
 }

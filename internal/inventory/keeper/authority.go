@@ -76,7 +76,7 @@ func (l *leader) editFor(by *authority, plan changePlan) (*inventory.Snapshot, e
 type lease struct {
 	began    atomic.Pointer[instant]
 	renewing atomic.Bool // in the background
-	renewals rounds[struct{}]
+	renewals sharedCall[struct{}]
 }
 
 // instant is read on both clocks, since uptime stands still while a machine is suspended.

@@ -86,7 +86,7 @@ type Keeper struct {
 	log      *slog.Logger
 	peers    *peer.Transport
 	ledger   *ledger.Ledger
-	saves    rounds[struct{}]
+	saves    sharedCall[struct{}]
 	group    *raftgroup.Group
 	identity atomic.Pointer[identity]
 	life     string // tells this process from others of the same name
@@ -103,8 +103,8 @@ type Keeper struct {
 
 	clock     clock
 	lease     lease
-	links     sync.Map // node → *rounds[probeReply]
-	refreshes rounds[*inventory.Snapshot]
+	links     sync.Map // node → *sharedCall[probeReply]
+	refreshes sharedCall[*inventory.Snapshot]
 
 	leader       atomic.Pointer[leader] // while this node leads
 	lastLeader   atomic.Pointer[string]

@@ -105,9 +105,9 @@ func (k *Keeper) sync(ctx context.Context, node string) (probeReply, error) {
 	}
 	link, ok := k.links.Load(node)
 	if !ok {
-		link, _ = k.links.LoadOrStore(node, new(rounds[probeReply]))
+		link, _ = k.links.LoadOrStore(node, new(sharedCall[probeReply]))
 	}
-	return link.(*rounds[probeReply]).do(ctx, func() (probeReply, error) { return k.exchange(node) })
+	return link.(*sharedCall[probeReply]).do(ctx, func() (probeReply, error) { return k.exchange(node) })
 }
 
 func (k *Keeper) exchange(node string) (probeReply, error) {

@@ -2,8 +2,8 @@ package ingest
 
 import "github.com/lacuna-archive/lacuna/model"
 
-// part is the facts of one request that belong to one shard.
-type part struct {
+// shardWrite is the facts of one request that belong to one shard.
+type shardWrite struct {
 	shard int
 	facts []model.Fact
 	index []int32 // of each fact in the request: runs first, then marks
@@ -16,8 +16,8 @@ type part struct {
 // splitter groups facts by shard. It is told their shards first, so that each fact is written once,
 // where it will stay.
 type splitter struct {
-	parts []part
-	place []int32 // by shard: in parts, plus one
+	writes []shardWrite
+	place  []int32 // by shard: in shard writes, plus one
 }
 
 // noShard stands for the shard of a fact that has none.
@@ -33,21 +33,21 @@ func newSplitter(shardCount, n int, shardOf func(i int) int) splitter {
 			continue
 		}
 		if s.place[shard] == 0 {
-			s.parts, sizes = append(s.parts, part{shard: shard}), append(sizes, 0)
-			s.place[shard] = int32(len(s.parts))
+			s.writes, sizes = append(s.writes, shardWrite{shard: shard}), append(sizes, 0)
+			s.place[shard] = int32(len(s.writes))
 		}
 		sizes[s.place[shard]-1]++
 	}
 	facts, index := make([]model.Fact, n), make([]int32, n)
 	for i, size := range sizes {
-		s.parts[i].facts, s.parts[i].index = facts[:0:size], index[:0:size]
+		s.writes[i].facts, s.writes[i].index = facts[:0:size], index[:0:size]
 		facts, index = facts[size:], index[size:]
 	}
 	return s
 }
 
-// add puts fact i of the request into its shard's part.
+// add puts fact i of the request into the write for its shard.
 func (s *splitter) add(shard, i int, f *model.Fact) {
-	p := &s.parts[s.place[shard]-1]
+	p := &s.writes[s.place[shard]-1]
 	p.facts, p.index = append(p.facts, *f), append(p.index, int32(i))
 }

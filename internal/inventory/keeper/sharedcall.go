@@ -5,9 +5,9 @@ import (
 	"sync"
 )
 
-// rounds runs one job at a time for any number of callers. Each caller gets the result of a run
+// sharedCall runs one job at a time for any number of callers. Each caller gets the result of a run
 // that began after its call, so a thousand callers cost two runs.
-type rounds[T any] struct {
+type sharedCall[T any] struct {
 	mu      sync.Mutex
 	running bool
 	next    *round[T]
@@ -20,7 +20,7 @@ type round[T any] struct {
 }
 
 // do must be given the same job every time. The job must end by itself.
-func (r *rounds[T]) do(ctx context.Context, job func() (T, error)) (result T, err error) {
+func (r *sharedCall[T]) do(ctx context.Context, job func() (T, error)) (result T, err error) {
 	r.mu.Lock()
 	if r.next == nil {
 		r.next = &round[T]{done: make(chan struct{})}
@@ -39,7 +39,7 @@ func (r *rounds[T]) do(ctx context.Context, job func() (T, error)) (result T, er
 	}
 }
 
-func (r *rounds[T]) run(job func() (T, error)) {
+func (r *sharedCall[T]) run(job func() (T, error)) {
 	for {
 		r.mu.Lock()
 		current := r.next
