@@ -15,10 +15,13 @@ const (
 	// FirstFeatures is those of the first program that numbered them.
 	FirstFeatures Features = 1
 
-	// OldestFeatures and NewestFeatures are the range that this program can keep to.
+	// OldestFeatures is the earliest set that this program can keep to.
 	OldestFeatures = FirstFeatures
-	NewestFeatures = FirstFeatures
 )
+
+// NewestFeatures is the latest set that this program has. Only the test of upgrades changes it, to
+// stand in for the next release.
+var NewestFeatures = FirstFeatures
 
 // Require refuses a request for something, named by what, that is not switched on yet.
 func (c *Cluster) Require(needed Features, what string) error {

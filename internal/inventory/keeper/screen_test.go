@@ -19,7 +19,7 @@ func (c *cluster) awaitRefusal(from, to, reason string) {
 
 func TestFeaturesAreSwitchedOnOnceEveryMemberHasThem(t *testing.T) {
 	t.Parallel()
-	const next = inventory.NewestFeatures + 1
+	next := inventory.NewestFeatures + 1
 	c := formed(t, 3, nil)
 	c.adjust = func(cfg *Config) { cfg.features = featureRange{inventory.OldestFeatures, next} }
 	for _, name := range c.running() {

@@ -1,0 +1,9 @@
+package raftgroup
+
+import (
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
+)
+
+func TestAPositionKeepsItsFields(t *testing.T) { goldentest.Message[position](t, methodPosition, 1) }
