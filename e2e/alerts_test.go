@@ -15,7 +15,11 @@ import (
 const alertRules = "../deploy/alerts.yml"
 
 func scrape(t *testing.T) []byte {
-	resp, err := http.Get(nodetest.Start(t, 3).URL(0) + "/metrics")
+	secured, admin := nodetest.Secured(t) // only a node with TLS has all the metrics
+	req, err := http.NewRequest(http.MethodGet, nodetest.Start(t, 3, secured).URL(0)+"/metrics", nil)
+	must(t, err)
+	req.Header.Set("Authorization", "Bearer "+admin.Token)
+	resp, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: admin.TLS}}).Do(req)
 	must(t, err)
 	defer resp.Body.Close()
 	metrics, err := io.ReadAll(resp.Body)

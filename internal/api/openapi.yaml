@@ -442,6 +442,8 @@ components:
       required: [name]
       properties:
         name: {type: string}
+        term: {type: integer, description: Counts from 1. The next number begins a new term.}
+        since: {$ref: "#/components/schemas/Time"}
         site: {type: string}
         labels: {$ref: "#/components/schemas/Labels"}
         start: {$ref: "#/components/schemas/Time"}
@@ -460,6 +462,7 @@ components:
               lowest: {type: number, description: The least value below min that the archive remembers.}
               highest: {type: number, description: The greatest value above max that the archive remembers.}
               start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
               history: {$ref: "#/components/schemas/Time"}
               waiting: {$ref: "#/components/schemas/Time"}
     Write:
