@@ -32,15 +32,15 @@ type contents struct {
 	Series   map[string][]client.Series // by over
 }
 
-func contentsOf(t *testing.T, c *client.Client) (got contents) {
+func contentsOf(t *testing.T, c *client.Client, metric string, span model.Span) (got contents) {
 	var err error
 	got.Machines, err = c.Machines(t.Context(), "")
 	must(t, err)
-	got.Readings, err = c.Readings(t.Context(), client.Selection{Metric: "m", From: sampleSpan.From, To: sampleSpan.To})
+	got.Readings, err = c.Readings(t.Context(), client.Selection{Metric: metric, From: span.From, To: span.To})
 	must(t, err)
 	got.Series = map[string][]client.Series{}
 	for _, over := range []string{"sum", "min", "max", "last"} {
-		a, err := c.Query(t.Context(), client.Query{Metric: "m", From: sampleSpan.From, To: sampleSpan.To,
+		a, err := c.Query(t.Context(), client.Query{Metric: metric, From: span.From, To: span.To,
 			Step: 17_000_000, By: []string{"machine"}, Over: over})
 		must(t, err)
 		got.Series[over] = a.Series
@@ -67,20 +67,37 @@ func TestEveryReleasedFormatOpensWhole(t *testing.T) {
 			})
 			text, err := fs.ReadFile(sample, "contents.json")
 			must(t, err)
-			var want, got contents
+			var want contents
 			must(t, json.Unmarshal(text, &want))
-			text, err = json.Marshal(contentsOf(t, cluster.Client()))
-			must(t, err)
-			must(t, json.Unmarshal(text, &got))
-			if !reflect.DeepEqual(got.Machines, want.Machines) || !reflect.DeepEqual(got.Readings, want.Readings) {
-				t.Error("the machines, readings or holes differ")
+			for i := range want.Machines.Machines {
+				m := &want.Machines.Machines[i]
+				m.Term = max(m.Term, 1) // the first version had no other, and did not name it
 			}
-			for over, series := range want.Series {
-				if !slices.EqualFunc(got.Series[over], series, sameSeries) {
-					t.Errorf("the answers for %s differ", over)
-				}
-			}
+			want.check(t, "the sample", contentsOf(t, cluster.Client(), "m", sampleSpan))
 		})
+	}
+}
+
+// throughJSON drops what a saved sample cannot tell apart, such as nil and empty lists.
+func (c contents) throughJSON(t *testing.T) (plain contents) {
+	text, err := json.Marshal(c)
+	must(t, err)
+	must(t, json.Unmarshal(text, &plain))
+	return plain
+}
+
+func (c contents) check(t *testing.T, when string, got contents) {
+	want, got := c.throughJSON(t), got.throughJSON(t)
+	if !reflect.DeepEqual(got.Machines, want.Machines) {
+		t.Errorf("%s: the machines differ", when)
+	}
+	if !reflect.DeepEqual(got.Readings, want.Readings) {
+		t.Errorf("%s: the readings or holes differ", when)
+	}
+	for over, series := range want.Series {
+		if !slices.EqualFunc(got.Series[over], series, sameSeries) {
+			t.Errorf("%s: the answers for %s differ", when, over)
+		}
 	}
 }
 
@@ -132,7 +149,7 @@ func TestWriteASample(t *testing.T) {
 	}
 	_, err = c.Write(t.Context(), &writes[1])
 	must(t, err)
-	got := contentsOf(t, c)
+	got := contentsOf(t, c, "m", sampleSpan)
 	if got.Readings.Stored != int64(distinct) {
 		t.Fatalf("%d readings are stored, of %d", got.Readings.Stored, distinct)
 	}
