@@ -50,6 +50,8 @@ All on the first release's logic, with those changes and the busy loop below fix
 |---|---|
 | A write ignored the pause between its rounds while a silent origin was pending. Two shards of one request then woke each other without end. | Virtual time never moved again, and 12 of the first 26 seeds never ended. In real time it only burns a core. |
 | With `partial=true`, the Go client returned the blank answer of a node that was itself cut off. | P7, in about one seed of 20 |
+| A leader that was cut from two of its three peers kept Raft's quorum through the third, and could acknowledge no declaration for as long as that lasted. It now hands over to a voter that can. | P7, in 1 seed of 87 |
+| The importer took three equal losses in turn for two collectors, and called them complete, although `--period` was given. | a silence that was no hole, in 1 seed of 85 |
 | A new assertion panicked when a barrier had spared a peer whose seat then moved. It was on the main branch for two minutes. | 7 of 17 seeds |
 
 ## Mistakes in the judge
@@ -60,7 +62,7 @@ These never showed in 400,000 requests on real machines.
 - It held that a version which one declaration was told cannot hold another that was told a later one. They are committed together.
   The old rule stays for declarations that are quicker than an election.
 - It forgot a seat's former holder, which a shard needs until it has handed over.
-- It allowed nodes 5 s to learn of a horizon, though one that is cut off cannot.
+- It allowed nodes 5 s to learn of a horizon, though one that is cut off cannot. And it did not look at the horizon after the last request.
 
 Declarations, and writes of a future time, get 503 while most clocks are wrong. That is [the design](clocks.md), so it is excused
-while two or more are. Nothing else is.
+while two or more are. So is a 503 for a question about a day that is just expiring.

@@ -1,6 +1,9 @@
 package keeper
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // cut breaks the connections that one node dials to another, and none of the others.
 func (c *cluster) cut(from, to string) {
@@ -27,4 +30,22 @@ func TestDeclaringAcrossACutLinkToTheLeader(t *testing.T) {
 	c.cut(leader, other)
 	c.declare(other, "a")
 	c.knows(leader, "a")
+}
+
+// The leader keeps Raft's quorum through one voter, but reaches only one holder of some shards.
+func TestDeclaringWhileTheLeaderIsCutFromTwoOfThreePeers(t *testing.T) {
+	c := formed(t, 4, nil)
+	leader := c.leader()
+	others, voters := c.others(leader), c.node(leader).Current().Voters
+	kept := others[slices.IndexFunc(others, func(name string) bool { return slices.Contains(voters, name) })]
+	for _, name := range others {
+		if name != kept {
+			c.cut(name, leader)
+			c.cut(leader, name)
+		}
+	}
+	c.declare(kept, "a")
+	for _, name := range others {
+		c.knows(name, "a")
+	}
 }

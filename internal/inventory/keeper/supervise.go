@@ -28,6 +28,8 @@ type report struct {
 	Revision uint64
 	// CutOff says that the node cannot call the leader, although the leader can call it.
 	CutOff bool
+	// CanSpread says that it reaches two holders of every shard, as a leader must to acknowledge a change.
+	CanSpread bool
 	// Features is the newest set that its program has.
 	Features inventory.Features
 }
@@ -39,6 +41,8 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 		NoVote: k.group.Waiting(), Revision: k.Current().Revision,
 	}
 	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
+	s := k.Current()
+	r.CanSpread = s.Quorums(k.peers.Healthy) == len(s.Shards)
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -69,10 +73,11 @@ func (l *leader) supervise() {
 		c := l.Current().Cluster
 		reports := l.gatherReports(l.lasting, c)
 		heard = stillSilent(c, reports, heard)
-		if !outOfReach(reports) {
+		if !outOfReach(reports) && !outdone(c, reports, l.cfg.Name) {
 			inReach = time.Now()
 		} else if time.Since(inReach) > cutOffPatience {
-			l.log.Warn("giving up the lead, since no other node can call this one; check its address in --peers, and any firewall")
+			l.log.Warn("giving up the lead, since this node is cut off from others; " +
+				"check its address in --peers, and any firewall")
 			l.abdicate()
 			inReach = time.Now()
 		}
@@ -111,6 +116,13 @@ func outOfReach(reports map[string]report) bool {
 		}
 	}
 	return len(reports) > 1 && callers <= 1
+}
+
+// outdone tells whether the leader reaches too few nodes to spread a change, while another voter
+// reaches enough. Raft is content with that too, if the leader still has a majority of the voters.
+func outdone(c *inventory.Cluster, reports map[string]report, leader string) bool {
+	able := func(name string) bool { return reports[name].CanSpread && reports[name].NoVote == "" }
+	return !reports[leader].CanSpread && slices.ContainsFunc(c.Voters, able)
 }
 
 // stillSilent returns since when each member without a report has been silent.
