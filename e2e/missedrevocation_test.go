@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+)
+
+func TestANodeThatMissedARevocationGivesTheTokenNoAnswer(t *testing.T) {
+	secured, settings := nodetest.Secured(t)
+	cluster := nodetest.Start(t, 3, secured)
+	settings.URLs = cluster.URLs()[:2]
+	admin, err := client.New(settings)
+	must(t, err)
+	defer admin.Close()
+	_, err = admin.Declare(t.Context(), client.Declaration{Machines: []client.Machine{{
+		Name: "m1", Site: "ayr", Streams: map[string]client.Stream{"jobs": {Period: client.Minute}},
+	}}})
+	must(t, err)
+	web := &http.Client{Transport: client.NewTransport(settings.TLS)}
+	defer web.CloseIdleConnections()
+	for i, path := range []string{"/v1/query?metric=jobs&from=now-1h&to=now", "/v1/machines", "/api/v1/query?query=jobs"} {
+		name := fmt.Sprint("reader", i)
+		secret, err := admin.CreateToken(t.Context(), client.Token{Name: name, Role: "read"})
+		must(t, err)
+		ask := func() int {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.URL(2)+path, nil)
+			must(t, err)
+			request.Header.Set("Authorization", "Bearer "+secret)
+			reply, err := web.Do(request)
+			must(t, err)
+			defer reply.Body.Close()
+			_, err = io.Copy(io.Discard, reply.Body)
+			must(t, err)
+			return reply.StatusCode
+		}
+		waittest.Eventually(t, "the token works", func() bool { return ask() == http.StatusOK })
+		cluster.Isolate(2)
+		must(t, admin.RevokeToken(t.Context(), name))
+		cluster.Heal()
+		waittest.Eventually(t, "the token is refused", func() bool {
+			status := ask()
+			if status == http.StatusOK {
+				t.Fatalf("%s answered a revoked token", path)
+			}
+			return status == http.StatusUnauthorized
+		})
+	}
+}
