@@ -5,7 +5,7 @@ are those of their time; [docs/performance.md](../docs/performance.md) has the c
 
 | area | decisions |
 |---|---|
-| goals | [the main job](main-job.md); [the baseline](baseline.md); [how it is measured](measuring.md); [how the promises are checked](fault-tests.md); [whole nodes under seeded faults](whole-nodes.md) |
+| goals | [the main job](main-job.md); [the baseline](baseline.md); [the first version, as measured](first-version.md); [how it is measured](measuring.md); [how the promises are checked](fault-tests.md); [whole nodes under seeded faults](whole-nodes.md) |
 | the model | [anchors, holes and bounds](model.md); [numbering data that has no numbers](unnumbered-data.md); [which series feeds a source](relay-series.md) |
 | storage | [day files](store-layout.md); [block encoding](block-encoding.md); [the gap structure](gap-structure.md); [limits broken by expired readings](broken-limits.md) |
 | replication | [no leader, and the draft that failed](no-leader.md); [restarting beside a dead peer](dead-peer.md); [a move beside a lost disk](moves-beside-a-loss.md); [the seeded simulation](simulation.md) |
