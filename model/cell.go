@@ -2,7 +2,6 @@ package model
 
 import (
 	"math"
-	"math/bits"
 )
 
 // Cell gathers the sources of one group in one bucket. Cells over disjoint
@@ -54,46 +53,11 @@ func (a Across) combine(x float64, nx int32, y float64, ny int32) float64 {
 	return x + y
 }
 
-// Observe turns the Value of each of some buckets (see [Bucket]) into its observed figure. That of
-// an empty bucket must be 0, and stays so.
-func (o Over) Observe(stored []int64, values []float64) {
-	values = values[:len(stored)]
-	switch o {
-	case OverAvg:
-		for i, n := range stored {
-			values[i] = OverAvg.Observed(max(n, 1), values[i])
-		}
-	case OverCount:
-		for i, n := range stored {
-			values[i] = OverCount.Observed(n, 0)
-		}
-	}
-}
-
-// AddComplete adds sources to a cell that none of their holes touch, given the number of readings
-// of each and its observed figure, or 0. Sources has a bit for each index that is to be added.
-func (a Across) AddComplete(c *Cell, sources uint64, stored *[64]int64, figures *[64]float64) {
-	exact, all, complete := c.Exact, c.Stored, int64(c.Complete)
-	if a != AcrossMin && a != AcrossMax {
-		for ; sources != 0; sources &= sources - 1 {
-			i := bits.TrailingZeros64(sources) % 64
-			exact, all, complete = exact+figures[i], all+stored[i], complete-(-stored[i]>>63)
-		}
-	} else {
-		sign := 1.0
-		if a == AcrossMin {
-			sign = -1
-		}
-		for ; sources != 0; sources &= sources - 1 {
-			// After the first few sources, a new extreme is rare.
-			i := bits.TrailingZeros64(sources) % 64
-			if v := figures[i]; (sign*v > sign*exact || complete == 0) && stored[i] > 0 {
-				exact = v
-			}
-			all, complete = all+stored[i], complete-(-stored[i]>>63)
-		}
-	}
-	c.Exact, c.Stored, c.Complete = exact, all, int32(complete)
+// AddComplete adds sources that have a reading and that none of their holes touch, given their figures
+// as the reduction combines them, and the number of their readings.
+func (a Across) AddComplete(c *Cell, figure float64, stored int64, sources int32) {
+	c.Exact = a.combine(c.Exact, c.Complete, figure, sources)
+	c.Stored, c.Complete = c.Stored+stored, c.Complete+sources
 }
 
 // Add adds one source to a cell.

@@ -53,9 +53,7 @@ func cellOf(sources []*archived, r model.Reduction, w model.Span) *model.Cell {
 			b.OpenEnd = s.timeline.Counts(shortPeriod, s.life, model.Span{From: readings[b.Stored-1].Time, To: w.To}).Missing() > 0
 		}
 		if b.Missing == 0 && i%2 == 0 {
-			stored, values := [64]int64{4: 1, 5: b.Stored}, [64]float64{4: 99, 5: b.Value}
-			r.Over.Observe(stored[:], values[:])
-			r.Across.AddComplete(&direct[0], 1<<5, &stored, &values)
+			r.Across.AddComplete(&direct[0], r.Over.Observed(b.Stored, b.Value), b.Stored, int32(min(b.Stored, 1)))
 		} else {
 			r.Add(&direct[0], &b, s.limits)
 		}

@@ -44,6 +44,7 @@ type Node struct {
 	lock     *flock.Flock
 
 	account     *memory.Account
+	cache       *cache.Cache
 	connections *connections
 
 	transport *peer.Transport
@@ -75,7 +76,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
 	}
-	n.account = memory.NewAccount(cfg.requestMemory())
+	n.account, n.cache = memory.NewAccount(cfg.requestMemory()), cache.New(cfg.cacheMemory(), n.registry)
 	n.connections = limitConnections(clients, cfg.maxConnections(), n.account)
 	clients = n.connections
 	var peerTLS *tls.Config
@@ -140,7 +141,7 @@ func (n *Node) assemble() (err error) {
 	n.ingest.SetInventory(n.keeper)
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
-		Cache: cache.New(cfg.cacheMemory(), n.registry),
+		Cache: n.cache,
 	})
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.registerMetrics()
@@ -178,7 +179,7 @@ func (n *Node) run() error {
 	r, err := replica.Open(replica.Config{
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
 		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget,
-		FS: n.cfg.FS, Logger: n.log, Registerer: n.registry,
+		FS: n.cfg.FS, Cache: n.cache, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -28,6 +29,7 @@ type testCluster struct {
 	t      testing.TB
 	nodes  []*testNode
 	stores []*store.Shard
+	cache  *cache.Cache // of the stores
 
 	mu        sync.Mutex
 	revisions []*inventory.Snapshot
@@ -46,11 +48,11 @@ type testNode struct {
 }
 
 func newCluster(t testing.TB, nodes int) *testCluster {
-	return newClusterOn(t, nodes, memfs.New(), "/data")
+	return newClusterOn(t, nodes, memfs.New(), "/data", cache.New(64<<20, nil))
 }
 
-func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
-	c := &testCluster{t: t, revisions: []*inventory.Snapshot{inventory.Empty()}, facts: map[model.SourceID][]model.Fact{}}
+func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.Cache) *testCluster {
+	c := &testCluster{t: t, cache: files, revisions: []*inventory.Snapshot{inventory.Empty()}, facts: map[model.SourceID][]model.Fact{}}
 	var founders []inventory.Node
 	addresses := map[string]string{}
 	for i := range nodes {
@@ -69,7 +71,7 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string) *testCluster {
 		founders = append(founders, inventory.Node{Name: n.name, Addr: addresses[n.name], State: inventory.Active})
 	}
 	for shard := range c.change(inventory.Found("test", founders, inventory.NoHorizon)).Shards {
-		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard))
+		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), c.cache)
 		must(t, err)
 		t.Cleanup(s.Close)
 		c.stores = append(c.stores, s)

@@ -237,7 +237,7 @@ func TestAHoldThatReachesPastTheHorizonIsExpired(t *testing.T) {
 // With the disk failing, only an answer that needs no file can be given.
 func TestWarmTotalsAnswerAtAnyOffset(t *testing.T) {
 	fs := memfs.New()
-	c := newClusterOn(t, 3, fs, "/data")
+	c := newClusterOn(t, 3, fs, "/data", nil)
 	for i, name := range []string{"a", "b", "c"} {
 		c.declare(held(name, "ayr", minute, 2, 0, 9))
 		c.save(c.run(name, 1, 100, float64(i)), c.run(name, 400, 9000, 5))

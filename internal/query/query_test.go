@@ -262,7 +262,7 @@ func TestWideBucketsWithManyHoles(t *testing.T) {
 // With the disk failing, only an answer that needs no file can be given.
 func TestWarmSummariesAnswerAFirstAsking(t *testing.T) {
 	fs := memfs.New()
-	c := newClusterOn(t, 3, fs, "/data")
+	c := newClusterOn(t, 3, fs, "/data", nil)
 	var first, late []model.Fact
 	for i, name := range []string{"a", "b", "c", "d"} {
 		c.declare(machine(name, []string{"ayr", "bude"}[i%2], minute, 0, 9))
@@ -304,7 +304,7 @@ func TestWarmSummariesAnswerAFirstAsking(t *testing.T) {
 
 func TestSummariesOutliveChangesAfterTheirTime(t *testing.T) {
 	fs := memfs.New()
-	c := newClusterOn(t, 3, fs, "/data")
+	c := newClusterOn(t, 3, fs, "/data", nil)
 	c.declare(machine("a", "ayr", minute, 0, 64))
 	c.save(c.run("a", 1, 30, 8), c.run("a", 61, 180, 8))
 	for _, s := range c.stores {

@@ -22,6 +22,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/replica/engine"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 )
 
 type (
@@ -54,7 +55,8 @@ type Inventory interface {
 type Config struct {
 	Name      string
 	Dir       string
-	FS        vfs.FS // nil means the operating system's
+	FS        vfs.FS       // nil means the operating system's
+	Cache     *cache.Cache // for the stores; may be nil
 	Transport *peer.Transport
 	Inventory Inventory
 	// Cores is how many cores the node has.
@@ -132,6 +134,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 	set.engine, err = engine.Open(engine.Config{
 		Name:      cfg.Name,
 		FS:        cmp.Or(cfg.FS, vfs.OS),
+		Cache:     cfg.Cache,
 		Dir:       cfg.Dir,
 		Founding:  cfg.Founding,
 		TrustDisk: cfg.TrustDisk,

@@ -4,9 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -53,6 +54,9 @@ func simulated(b *testing.B, metric sim.Metric, days int64) (sources [][]model.F
 
 func loaded(b *testing.B, sources [][]model.Fact) *replica {
 	r := newReplica(b)
+	r.Close()
+	r.cache = cache.New(8<<30, nil)
+	r.open()
 	for _, facts := range sources {
 		r.Apply(facts)
 	}
@@ -100,22 +104,22 @@ func BenchmarkFold(b *testing.B) {
 		for _, c := range []struct {
 			name string
 			step int64
-			stat codec.Stat
+			stat tile.Stat
 		}{
-			{"sum-83s", 83_000, codec.Sum}, {"sum-5m", 300_000, codec.Sum}, {"sum-1h", model.Hour, codec.Sum}, {"sum-1d", model.Day, codec.Sum},
-			{"max-83s", 83_000, codec.Max}, {"max-1h", model.Hour, codec.Max}, {"last-1h", model.Hour, codec.Last},
-			{"count-1h", model.Hour, codec.Count}, {"count-7d", 7 * model.Day, codec.Count},
+			{"sum-83s", 83_000, tile.Sum}, {"sum-5m", 300_000, tile.Sum}, {"sum-1h", model.Hour, tile.Sum}, {"sum-1d", model.Day, tile.Sum},
+			{"max-83s", 83_000, tile.Max}, {"max-1h", model.Hour, tile.Max}, {"last-1h", model.Hour, tile.Last},
+			{"count-1h", model.Hour, tile.Count}, {"count-7d", 7 * model.Day, tile.Count},
 		} {
 			b.Run(string(metric)+"/"+c.name, func(b *testing.B) {
 				grid := facttest.Grid{From: origin + 1_234_567, To: origin + 7*model.Day - 765_432, Step: c.step}
 				grid.To = min(grid.To, grid.From+1000*c.step)
 				edges := grid.Edges()
-				var table codec.Table
+				var table tile.Table
 				for b.Loop() {
 					reader, err := r.Read(ids, grid.Span())
 					must(b, err)
 					for i, to := 0, 0; i < len(ids); i = to {
-						to = reader.Batch(i, len(ids))
+						to = reader.Batch(i, len(ids), 192)
 						must(b, reader.Fold(&table, i, to, edges, c.stat))
 					}
 					reader.Close()

@@ -90,7 +90,7 @@ func (c *checker) cursorOf(j int) *cursor {
 	id := pageID{p, p.pageFor(c.reader.ids[0])}
 	if c.cursors[id] == nil {
 		spare := c.spare()
-		spare.reset(p)
+		spare.reset(p, true)
 		c.cursors[id] = spare
 	}
 	return c.cursors[id]

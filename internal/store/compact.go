@@ -14,8 +14,8 @@ const (
 	quietTime = model.Hour
 )
 
-// Compact merges some files of one day, if that is worth its cost, and tells whether it did.
-// Call it until it does not. Now is the time, in Unix milliseconds.
+// Compact merges some files of one day, if that is worth its cost, or else converts the newest day that
+// has a file of format 1. It tells whether it did either. Call it until it does not. Now is the time, in Unix milliseconds.
 func (s *Shard) Compact(now int64) (bool, error) {
 	s.work.Lock()
 	defer s.work.Unlock()
@@ -29,9 +29,15 @@ func (s *Shard) Compact(now int64) (bool, error) {
 		}
 	}
 	if best == nil {
+		best = dueForConversion(s.parts)
+	}
+	if best == nil {
 		return false, nil
 	}
 	content, err := s.merge(best)
+	if err == nil && slices.ContainsFunc(best, isOld) {
+		err = s.compare(best, draft{best[0].day, content})
+	}
 	if err != nil {
 		return false, s.note(err)
 	}
@@ -82,11 +88,11 @@ func (s *Shard) merge(parts []*part) ([]byte, error) {
 		if id < copied {
 			return nil
 		}
-		if c := at[0]; c.slot == 0 && !slices.ContainsFunc(parts, func(p *part) bool {
+		if c := at[0]; c.lane == 0 && c.part.format > 1 && !slices.ContainsFunc(parts, func(p *part) bool {
 			i := p.pageFor(id)
-			return p != c.part && i < len(p.pages) && p.pages[i].First <= c.page.Last
+			return p != c.part && i < len(p.pages) && p.pages[i].First <= c.part.pages[c.open].Last
 		}) {
-			copied = c.page.Last + 1
+			copied = c.part.pages[c.open].Last + 1
 			return w.copyPage(c)
 		}
 		runs, marks = runs[:0], marks[:0]

@@ -14,13 +14,23 @@ const noSource = model.SourceID(math.MaxUint64)
 // cursor finds sources in one part. It keeps one page open, so it is quickest when they rise.
 type cursor struct {
 	part *part
-	page codec.Page
-	open int // the index of that page, or -1
-	slot int
-	id   model.SourceID // in that slot, or noSource
+	// cached tells that pages and blocks may come from the node's cache, and go there.
+	cached bool
+	page   page
+	open   int // the index of that page, or -1
+	lane   int
+	id     model.SourceID // in that lane, or noSource
+
+	old page1
+	new page2
+	// numbering is that of a lane, or of none with -1. A day may have millions of segments, so it is kept.
+	numbering codec.Numbering
+	numbered  int
 }
 
-func (c *cursor) reset(p *part) { c.part, c.open, c.id = p, -1, noSource }
+func (c *cursor) reset(p *part, cached bool) {
+	c.part, c.cached, c.open, c.id = p, cached, -1, noSource
+}
 
 // pageFor returns the index of the first page that ends at or after a source.
 func (p *part) pageFor(id model.SourceID) int {
@@ -31,8 +41,11 @@ func (c *cursor) openPage(i int) error {
 	if c.open == i {
 		return nil
 	}
-	c.open = -1
-	if err := c.page.Open(c.part, c.part.pages[i], c.part.base()); err != nil {
+	c.open, c.numbered, c.page = -1, -1, &c.new
+	if c.part.format == 1 {
+		c.page = &c.old
+	}
+	if err := c.page.open(c.part, i, c.cached); err != nil {
 		return c.damage(err)
 	}
 	c.open = i
@@ -43,7 +56,7 @@ func (c *cursor) openPage(i int) error {
 func (c *cursor) seek(id model.SourceID) error {
 	c.id = noSource
 	i := c.open
-	if i < 0 || id < c.page.First || id > c.page.Last {
+	if i < 0 || id < c.part.pages[i].First || id > c.part.pages[i].Last {
 		if i = c.part.pageFor(id); i == len(c.part.pages) {
 			return nil
 		}
@@ -51,26 +64,55 @@ func (c *cursor) seek(id model.SourceID) error {
 	if err := c.openPage(i); err != nil {
 		return err
 	}
-	if c.slot = c.page.Seek(id); c.slot == c.page.Len() {
+	lane := c.page.Seek(id)
+	if lane == c.page.Len() {
 		return c.damage(codec.ErrMalformed)
 	}
-	c.id = c.page.Source(c.slot)
+	c.moveTo(lane)
 	return nil
 }
 
+func (c *cursor) moveTo(lane int) { c.lane, c.id = lane, c.page.Source(lane) }
+
 func (c *cursor) damage(err error) error { return c.part.damage(err) }
 
-// facts appends the current source's runs around a span, and its marks.
+// number makes the numbering that of the current source.
+func (c *cursor) number() error {
+	if c.numbered == c.lane {
+		return nil
+	}
+	c.numbered = -1
+	if err := c.page.Number(&c.numbering, c.lane); err != nil {
+		return c.damage(err)
+	}
+	c.numbered = c.lane
+	return nil
+}
+
+// runs appends, in time order, those of the current source's runs that reach into a span, and may be
+// longer. They share no memory with the page.
+func (c *cursor) runs(runs []model.Fact, span model.Span) ([]model.Fact, error) {
+	if err := c.number(); err != nil {
+		return nil, err
+	}
+	before, times, values, err := c.page.Readings(c.lane, span)
+	if err != nil {
+		return nil, c.damage(err)
+	}
+	return c.numbering.AppendRuns(runs, before, times, values, span), nil
+}
+
+// facts appends the current source's runs around a span, and its marks and ends.
 func (c *cursor) facts(runs, marks []model.Fact, span model.Span) (_, _ []model.Fact, err error) {
-	runs, marks, err = c.page.Facts(runs, marks, c.slot, span)
-	return runs, marks, c.damage(err)
+	runs, err = c.runs(runs, span)
+	return runs, append(marks, c.numbering.Marks...), err
 }
 
 // eachSource calls visit for every source of some parts, in order, with the cursors that are at it.
 func eachSource(parts []*part, visit func(id model.SourceID, at []*cursor) error) error {
 	cursors := make([]cursor, len(parts))
 	for i, p := range parts {
-		cursors[i].reset(p)
+		cursors[i].reset(p, false)
 	}
 	var at []*cursor
 	for from := model.SourceID(0); ; {

@@ -53,7 +53,7 @@ func (s *Shard) openParts() error {
 	s.horizon, s.savedHorizon = m.horizon, m.horizon
 	for _, name := range m.parts {
 		s.serial = max(s.serial, name.serial)
-		p, failure := openPart(s.fs, s.dir, name)
+		p, failure := s.openPart(name)
 		switch {
 		case failure == nil:
 			s.parts = append(s.parts, p)
@@ -77,14 +77,15 @@ type anchors struct {
 }
 
 // read gathers the anchors at some cursors, and widens src's extremes to cover their values.
-func (a *anchors) read(at []*cursor, src *source) (err error) {
+func (a *anchors) read(at []*cursor, src *source) error {
 	a.ending, a.known, a.marks = model.Ending{}, a.known[:0], a.marks[:0]
 	for _, c := range at {
-		if a.known, a.marks, err = c.page.Anchors(a.known, a.marks, c.slot); err != nil {
-			return c.damage(err)
+		if err := c.number(); err != nil {
+			return err
 		}
-		least, top := c.page.Extremes(c.slot)
-		a.period, src.least, src.top = c.page.Period(c.slot), min(src.least, least), max(src.top, top)
+		a.known, a.marks = c.numbering.AppendKnown(a.known), append(a.marks, c.numbering.Marks...)
+		least, top := c.page.Extremes(c.lane)
+		a.period, src.least, src.top = c.page.Period(c.lane), min(src.least, least), max(src.top, top)
 	}
 	for i := range a.marks {
 		if m := &a.marks[i]; m.Kind != model.End {

@@ -18,7 +18,9 @@ import (
 const (
 	manifestFile  = "manifest"
 	manifestMagic = "LCNSHRD"
-	formatVersion = 1
+	// formatVersion is that of new files. A manifest has it too, so that a program which knows only
+	// format 1 refuses the folder, and does not take the new files for damage.
+	formatVersion = 2
 	asideSuffix   = ".damaged"
 )
 
@@ -43,8 +45,8 @@ func decodeManifest(path string, b []byte) (m manifest, err error) {
 		return m, damaged(path, "it fails its checksum")
 	}
 	r := codec.Reader{B: b[len(manifestMagic):n]}
-	if version := r.Byte(); version != formatVersion {
-		return m, fmt.Errorf("%s has format version %d, and this program reads version %d; run a newer Lacuna", path, version, formatVersion)
+	if version := r.Byte(); version < 1 || version > formatVersion {
+		return m, fmt.Errorf("%s has format version %d, and this program reads up to version %d; run a newer Lacuna", path, version, formatVersion)
 	}
 	m.horizon = int64(r.Uvarint())
 	m.parts = make([]partName, r.Int(len(r.B)))
@@ -113,7 +115,7 @@ func (s *Shard) write(drafts []draft) (parts []*part, err error) {
 		return nil, err
 	}
 	for _, name := range names {
-		p, err := openPart(s.fs, s.dir, name)
+		p, err := s.openPart(name)
 		if err != nil {
 			return parts, fmt.Errorf("reading back a new file: %s", err.Error())
 		}

@@ -7,8 +7,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -36,6 +37,9 @@ func oddShard(t *testing.T, rng *rand.Rand, period int64) (r *replica, span mode
 		facts = append(facts, history...)
 	}
 	r = newReplica(t)
+	r.Close()
+	r.cache = cache.New(1<<(16+rng.IntN(10)), nil)
+	r.open()
 	if rng.IntN(2) == 0 {
 		r.feed(rng, facttest.Scatter(rng, facts))
 	} else {
@@ -63,7 +67,7 @@ func TestOddSourcesAndSlidingGridsFromSeveralGoroutines(t *testing.T) {
 			var askers sync.WaitGroup
 			for asker := range uint64(3) {
 				rng := rand.New(rand.NewPCG(rng.Uint64(), asker))
-				askers.Go(func() { r.slide(rng, grid, period, codec.Stat(try%5), slices.Clone(ids), slices.Clone(all)) })
+				askers.Go(func() { r.slide(rng, grid, period, tile.Stat(try%5), slices.Clone(ids), slices.Clone(all)) })
 			}
 			askers.Wait()
 		}
@@ -71,7 +75,7 @@ func TestOddSourcesAndSlidingGridsFromSeveralGoroutines(t *testing.T) {
 }
 
 // slide moves a grid through a slot or two, and checks a selection of the sources at each stop.
-func (r *replica) slide(rng *rand.Rand, grid facttest.Grid, period int64, stat codec.Stat, ids []model.SourceID, all [][]facttest.Reading) {
+func (r *replica) slide(rng *rand.Rand, grid facttest.Grid, period int64, stat tile.Stat, ids []model.SourceID, all [][]facttest.Reading) {
 	for range rng.IntN(2) * rng.IntN(len(ids)+1) {
 		i := rng.IntN(len(ids))
 		ids, all = slices.Delete(ids, i, i+1), slices.Delete(all, i, i+1)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,11 +11,14 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 const (
-	partMagic  = "LCNPART\x01" // the last byte is the format version
+	// A part begins with its magic and a byte of its format. Those of format 1 are read, and converted.
+	partMagic  = "LCNPART"
+	headerSize = len(partMagic) + 1
 	footerSize = 8
 	// floorDay is the day of the part that keeps each source's last anchor from the expired days.
 	floorDay = -1
@@ -33,13 +37,18 @@ func (n partName) base() int64      { return max(n.day, 0) * model.Day }
 // part is an open, immutable file: pages, then their index, which alone is held in memory.
 type part struct {
 	partName
-	path        string
-	file        partFile
-	pages       []codec.Location
-	directories []keptDirectory // for each page
-	refs        atomic.Int32
-	seen        int64 // when Compact first saw it
+	path   string
+	file   partFile
+	pages  []codec.Location
+	format byte
+	// cache, if not nil, keeps its pages and blocks under an id that no other file of this process has had.
+	cache *cache.Cache
+	id    uint64
+	refs  atomic.Int32
+	seen  int64 // when Compact first saw it
 }
+
+var lastPart atomic.Uint64
 
 type partFile interface {
 	io.ReaderAt
@@ -52,10 +61,10 @@ func damaged(path, format string, args ...any) error {
 }
 
 // openPart returns a part with one reference.
-func openPart(fs vfs.FS, dir string, name partName) (*part, error) {
-	p := &part{partName: name, path: filepath.Join(dir, name.fileName())}
+func (s *Shard) openPart(name partName) (*part, error) {
+	p := &part{partName: name, path: filepath.Join(s.dir, name.fileName()), cache: s.cache, id: lastPart.Add(1)}
 	var err error
-	if p.file, err = fs.Open(p.path); err != nil {
+	if p.file, err = s.fs.Open(p.path); err != nil {
 		return nil, asDamage(p.path, err)
 	}
 	p.refs.Store(1)
@@ -67,7 +76,7 @@ func openPart(fs vfs.FS, dir string, name partName) (*part, error) {
 }
 
 func (p *part) readIndex() error {
-	magic, err := p.Read(nil, 0, int64(len(partMagic)))
+	magic, err := p.Read(nil, 0, int64(headerSize))
 	if err != nil {
 		return err
 	}
@@ -80,24 +89,26 @@ func (p *part) readIndex() error {
 	if err != nil {
 		return err
 	}
-	if string(magic) != partMagic || codec.Checksum(index) != binary.LittleEndian.Uint32(footer[4:]) {
+	if p.format = magic[len(partMagic)]; !bytes.HasPrefix(magic, []byte(partMagic)) || p.format < 1 || p.format > formatVersion ||
+		codec.Checksum(index) != binary.LittleEndian.Uint32(footer[4:]) {
 		return damaged(p.path, "the index fails its checksum")
 	}
 	r := codec.Reader{B: index}
 	day := r.Varint()
-	prev := codec.Location{Offset: int64(len(partMagic))}
+	prev := codec.Location{Offset: int64(headerSize)}
 	pages := make([]codec.Location, r.Int(len(r.B)))
 	for i := range pages {
 		g := &pages[i]
 		g.First = prev.Last + model.SourceID(r.Uvarint())
 		g.Last = g.First + model.SourceID(r.Uvarint())
-		g.Offset, g.Size, g.Directory = prev.Offset+prev.Size, int64(r.Uvarint()), int64(r.Uvarint())
+		g.Offset, g.Size = prev.Offset+prev.Size, int64(r.Int(int(p.size)))
+		g.Directory = int64(r.Int(int(g.Size)))
 		prev = *g
 	}
 	if r.Err() != nil || day != p.day {
 		return damaged(p.path, "the index is not that of this file")
 	}
-	p.pages, p.directories = pages, make([]keptDirectory, len(pages))
+	p.pages = pages
 	return nil
 }
 
@@ -143,6 +154,7 @@ func release(parts []*part) {
 	for _, p := range parts {
 		if p.refs.Add(-1) == 0 {
 			_ = p.file.Close() // it was only read
+			p.uncache()
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -12,12 +13,12 @@ type partWriter struct {
 	day     int64
 	content []byte
 	pages   []codec.Location
-	page    codec.PageWriter
+	page    tile.Writer
 }
 
 // newPartWriter begins a part, with room for about size bytes.
 func newPartWriter(day, size int64) *partWriter {
-	w := &partWriter{day: day, content: append(make([]byte, 0, size), partMagic...)}
+	w := &partWriter{day: day, content: append(append(make([]byte, 0, size), partMagic...), formatVersion)}
 	w.page.Day = partName{day: day}.base()
 	return w
 }
@@ -37,11 +38,28 @@ func (w *partWriter) endPage() {
 	}
 }
 
-// copyPage copies a cursor's page, from another part of the same day, if it is sound.
-func (w *partWriter) copyPage(c *cursor) (err error) {
+// copyPage copies a cursor's page, from another part of the same day, if it is sound. A page of format 1
+// is decoded and written anew.
+func (w *partWriter) copyPage(c *cursor) error {
+	if c.part.format == 1 {
+		return w.convertPage(c)
+	}
 	w.endPage()
-	if w.content, err = c.page.Verify(w.content); err == nil {
-		w.pages = append(w.pages, c.page.Location)
+	content, err := c.page.verify()
+	if err == nil {
+		w.content, w.pages = append(w.content, content...), append(w.pages, c.part.pages[c.open])
+	}
+	return c.damage(err)
+}
+
+func (w *partWriter) convertPage(c *cursor) error {
+	_, err := c.page.verify()
+	var runs, marks []model.Fact
+	for lane := 0; lane < c.page.Len() && err == nil; lane++ {
+		c.moveTo(lane)
+		if runs, marks, err = c.facts(runs[:0], marks[:0], model.Always); err == nil {
+			w.add(c.id, runs, marks)
+		}
 	}
 	return c.damage(err)
 }

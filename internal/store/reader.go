@@ -6,7 +6,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -21,13 +21,10 @@ type Reader struct {
 	parts   []*part
 	cursors []cursor // for Runs, one for each part
 	stamps  stampView
-	scanned codec.Page
-	storage watched // of that page
+	scanned page2
+	columns [tile.MaxColumns/tile.Lanes + 2]tile.Columns // for the pages of a batch, which most days share
 	counted counts
 }
-
-// Each cursor may hold a page's tiles, so only a few are kept for the next reader.
-const pooledCursors = 8
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
 
@@ -87,9 +84,9 @@ func overlapping(parts []*part, span model.Span) (from, to int) {
 func (r *Reader) Close() {
 	release(r.parts)
 	clear(r.sources)
-	if r.shard, r.parts, r.storage = nil, nil, (watched{}); cap(r.cursors) > pooledCursors {
-		r.cursors = nil
-	}
+	clear(r.cursors)
+	r.forgetColumns()
+	r.shard, r.parts, r.scanned = nil, nil, page2{}
 	readers.Put(r)
 }
 
@@ -134,7 +131,7 @@ func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
 	if len(r.cursors) == 0 {
 		r.cursors = slices.Grow(r.cursors, len(r.parts))[:len(r.parts)]
 		for j, p := range r.parts {
-			r.cursors[j].reset(p)
+			r.cursors[j].reset(p, true)
 		}
 	}
 	return r.runs(i, span, func(j int) *cursor { return &r.cursors[j] })
@@ -148,7 +145,7 @@ func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs 
 		c := cursorOf(j)
 		err := c.seek(src.id)
 		if c.id == src.id {
-			runs, err = c.page.Runs(runs, c.slot, span)
+			runs, err = c.runs(runs, span)
 		}
 		if err != nil {
 			return nil, r.shard.note(c.damage(err))

@@ -38,7 +38,7 @@ func (s *Shard) holds(p *part) bool {
 }
 
 func (s *Shard) verify(name partName) error {
-	p, err := openPart(s.fs, s.dir, name)
+	p, err := s.openPart(name)
 	if err != nil {
 		return err
 	}
@@ -48,20 +48,25 @@ func (s *Shard) verify(name partName) error {
 
 func (p *part) verify() (err error) {
 	var c cursor
-	var content []byte
-	c.reset(p)
+	c.reset(p, false)
 	for i := 0; i < len(p.pages) && err == nil; i++ {
 		if err = c.openPage(i); err == nil {
-			content, err = c.page.Verify(content[:0])
+			_, err = c.page.verify()
 		}
 	}
 	return c.damage(err)
 }
 
+// open returns the draft as a part, without a file.
+func (d draft) open() (*part, error) {
+	p := &part{partName: partName{day: d.day, size: int64(len(d.content))}, file: memoryFile{bytes.NewReader(d.content)}}
+	return p, p.readIndex()
+}
+
 // verify checks a file that has come from a peer.
 func (d draft) verify() error {
-	p := &part{partName: partName{day: d.day, size: int64(len(d.content))}, file: memoryFile{bytes.NewReader(d.content)}}
-	if err := p.readIndex(); err != nil {
+	p, err := d.open()
+	if err != nil {
 		return err
 	}
 	return p.verify()
@@ -125,7 +130,7 @@ func (s *Shard) daysOfUnsound(sound map[string]bool) (days []int64) {
 func (p *part) rescue() []byte {
 	w := newPartWriter(p.day, p.size)
 	var c cursor
-	c.reset(p)
+	c.reset(p, false)
 	for i := range p.pages {
 		if c.openPage(i) == nil {
 			_ = w.copyPage(&c) // a damaged page is left out

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -28,8 +29,9 @@ var (
 
 // Shard is the store of one shard. Its methods may be called concurrently.
 type Shard struct {
-	fs  vfs.FS
-	dir string
+	fs    vfs.FS
+	dir   string
+	cache *cache.Cache
 
 	work         sync.Mutex // held while the set of files changes; taken before mu
 	serial       uint64     // of the newest file
@@ -46,9 +48,10 @@ type Shard struct {
 	failure   error // damage, or ErrClosed
 }
 
-// Open opens the shard in a folder, or begins one. Damage is no error here: Damage reports it.
-func Open(fs vfs.FS, dir string) (*Shard, error) {
-	s := &Shard{fs: fs, dir: dir, headDays: map[int64]bool{}}
+// Open opens the shard in a folder, or begins one. Damage is no error here: Damage reports it. Without a
+// cache, each scan reads its files.
+func Open(fs vfs.FS, dir string, c *cache.Cache) (*Shard, error) {
+	s := &Shard{fs: fs, dir: dir, cache: c, headDays: map[int64]bool{}}
 	s.stamps.reset()
 	if err := s.load(); err != nil {
 		s.Close()

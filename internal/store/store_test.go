@@ -9,10 +9,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -46,6 +47,7 @@ type replica struct {
 	*store.Shard
 	t     testing.TB
 	dir   string
+	cache *cache.Cache
 	facts []model.Fact
 	// mayRefuse lets each read of verify report damage. One that does not must still be right.
 	mayRefuse bool
@@ -60,7 +62,7 @@ func newReplica(t testing.TB) *replica {
 
 func (r *replica) open() {
 	var err error
-	r.Shard, err = store.Open(unsynced{vfs.OS}, r.dir)
+	r.Shard, err = store.Open(unsynced{vfs.OS}, r.dir, r.cache)
 	must(r.t, err)
 }
 
@@ -162,7 +164,7 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 			grid.From, grid.Step = model.Floor(grid.From, model.Hour), model.Hour<<rng.IntN(6)/4
 		}
 		grid.To = min(span.To, grid.From+1+rng.Int64N(days*model.Day))
-		r.verifyFold(rng, reader, grid, codec.Stat(try%5), all)
+		r.verifyFold(rng, reader, grid, tile.Stat(try%5), all)
 	}
 }
 
@@ -176,11 +178,11 @@ func (r *replica) readings(span model.Span) (all [][]facttest.Reading) {
 }
 
 // verifyFold folds every source, in whole batches or in parts of them.
-func (r *replica) verifyFold(rng *rand.Rand, reader *store.Reader, grid facttest.Grid, stat codec.Stat, all [][]facttest.Reading) {
+func (r *replica) verifyFold(rng *rand.Rand, reader *store.Reader, grid facttest.Grid, stat tile.Stat, all [][]facttest.Reading) {
 	edges, whole := grid.Edges(), rng.IntN(2) == 0
-	var got codec.Table
+	var got tile.Table
 	for i, to := 0, 0; i < len(all); i = to {
-		if to = reader.Batch(i, len(all)); !whole {
+		if to = reader.Batch(i, len(all), 1+rng.IntN(2*tile.MaxColumns)); !whole {
 			to = i + 1 + rng.IntN(to-i)
 		}
 		if r.refused(reader.Fold(&got, i, to, edges, stat)) {
@@ -192,7 +194,7 @@ func (r *replica) verifyFold(rng *rand.Rand, reader *store.Reader, grid facttest
 	}
 }
 
-func (r *replica) verifyBuckets(got *codec.Table, source int, grid facttest.Grid, readings []facttest.Reading) {
+func (r *replica) verifyBuckets(got *tile.Table, source int, grid facttest.Grid, readings []facttest.Reading) {
 	values := make([][]float64, grid.Len())
 	last := make([]int64, grid.Len())
 	for _, x := range readings {
@@ -201,16 +203,18 @@ func (r *replica) verifyBuckets(got *codec.Table, source int, grid facttest.Grid
 			values[b], last[b] = append(values[b], math.Float64frombits(x.Bits)), x.Time
 		}
 	}
-	if want := len(slices.Concat(values...)); got.Stored[source] != int64(want) {
-		r.t.Fatalf("%v holds %d in all, want %d", grid, got.Stored[source], want)
+	var stored [tile.MaxColumns]float64
+	got.Stored(&stored)
+	if want := len(slices.Concat(values...)); stored[source] != float64(want) {
+		r.t.Fatalf("%v holds %v in all, want %d", grid, stored[source], want)
 	}
 	for b, v := range values {
 		i := b*got.Stride + source
-		if got.Count[i] != int64(len(v)) {
-			r.t.Fatalf("bucket %d of %v counts %d, want %d", b, grid, got.Count[i], len(v))
+		if got.Count[i] != float64(len(v)) {
+			r.t.Fatalf("bucket %d of %v counts %v, want %d", b, grid, got.Count[i], len(v))
 		}
-		if len(v) == 0 || got.Stat == codec.Count {
-			if got.Value[i] != 0 {
+		if len(v) == 0 || got.Stat == tile.Count {
+			if none := map[tile.Stat]float64{tile.Min: math.Inf(1), tile.Max: math.Inf(-1)}[got.Stat]; got.Value[i] != none && got.Stat != tile.Count {
 				r.t.Fatalf("bucket %d of %v has the value %v, want none", b, grid, got.Value[i])
 			}
 			continue
@@ -219,11 +223,11 @@ func (r *replica) verifyBuckets(got *codec.Table, source int, grid facttest.Grid
 		for _, x := range v {
 			sum, slack = sum+x, slack+1e-12*math.Abs(x)
 		}
-		want := [...]float64{codec.Sum: sum, codec.Min: slices.Min(v), codec.Max: slices.Max(v), codec.Last: v[len(v)-1]}[got.Stat]
-		if got.Stat != codec.Sum {
+		want := [...]float64{tile.Sum: sum, tile.Min: slices.Min(v), tile.Max: slices.Max(v), tile.Last: v[len(v)-1]}[got.Stat]
+		if got.Stat != tile.Sum {
 			slack = 0
 		}
-		if !(math.Abs(got.Value[i]-want) <= slack) || got.Stat == codec.Last && got.Time[i] != last[b] {
+		if !(math.Abs(got.Value[i]-want) <= slack) || got.Stat == tile.Last && got.Time[i] != last[b] {
 			r.t.Fatalf("statistic %d in bucket %d of %v is %v, want %v", got.Stat, b, grid, got.Value[i], want)
 		}
 	}

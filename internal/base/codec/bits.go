@@ -69,38 +69,22 @@ func unpack(out []int64, b []byte, at, width uint, least int64) {
 	}
 }
 
-// sumBits returns the sum of n packed numbers. It adds four at a time where they fit in a load.
-func sumBits(b []byte, at, width uint, n int) (sum int64) {
-	mask := lowBits(width)
-	if width <= maxWidth/4 {
-		alternate := mask | mask<<(2*width&63)
-		for ; n >= 4; n, at = n-4, at+4*width {
-			w := bitsAt(b, at)
-			pairs := w&alternate + w>>(width&63)&alternate
-			sum += int64(pairs&lowBits(2*width) + pairs>>(2*width&63))
-		}
-	}
-	for ; n > 0; n, at = n-1, at+width {
-		sum += int64(bitsAt(b, at) & mask)
-	}
-	return sum
-}
-
 func lowBits(width uint) uint64 { return 1<<(width&63) - 1 }
 
 func zigzag(v int64) uint64   { return uint64(v<<1 ^ v>>63) }
 func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
-// list is numbers packed at one width as distances from the least, so that any is one load away
+// List is numbers packed at one width as distances from the least, so that any is one load away
 // and equal ones take no room.
-type list struct {
+type List struct {
 	b     []byte
 	width uint
 	least int64
 	mask  uint64
 }
 
-func appendList(dst []byte, numbers []int64) []byte {
+// AppendList packs numbers that lie within 2^56 of each other. How many they are is not recorded.
+func AppendList(dst []byte, numbers []int64) []byte {
 	var least, top int64
 	if len(numbers) > 0 {
 		least, top = numbers[0], numbers[0]
@@ -113,10 +97,10 @@ func appendList(dst []byte, numbers []int64) []byte {
 }
 
 // read parses a list of n numbers, and passes over it.
-func (l *list) read(r *Reader, n int) {
+func (l *List) read(r *Reader, n int) {
 	least, at := uvarint(r.B, 0)
 	if at >= len(r.B) {
-		*l = list{}
+		*l = List{}
 		r.Fail()
 		return
 	}
@@ -125,4 +109,13 @@ func (l *list) read(r *Reader, n int) {
 	r.Bytes(at + 1 + (n*int(l.width)+7)/8)
 }
 
-func (l *list) at(i uint) int64 { return l.least + int64(bitsAt(l.b, i*l.width)&l.mask) }
+func (l *List) at(i uint) int64 { return l.least + int64(bitsAt(l.b, i*l.width)&l.mask) }
+
+// List reads a list of n numbers.
+func (r *Reader) List(n int) (l List) {
+	l.read(r, n)
+	return l
+}
+
+// At returns number i.
+func (l *List) At(i int) int64 { return l.at(uint(i)) }

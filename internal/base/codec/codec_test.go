@@ -1,8 +1,6 @@
 package codec_test
 
 import (
-	"errors"
-	"io"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -68,57 +66,6 @@ func FuzzFacts(f *testing.F) {
 		again, err := new(codec.FactBuffer).Decode(codec.AppendFacts(nil, facts))
 		if err != nil || !slices.Equal(facttest.Readings(again, model.Always), facttest.Readings(facts, model.Always)) {
 			t.Fatalf("valid facts did not come back (%v)", err)
-		}
-	})
-}
-
-type memory []byte
-
-func (m memory) Read(_ []byte, offset, size int64) ([]byte, error) {
-	if offset < 0 || size < 0 || size > int64(len(m))-offset {
-		return nil, io.EOF
-	}
-	return m[offset : offset+size], nil
-}
-
-// FuzzPage changes a page, and mends the checksums so that the change reaches the decoders.
-func FuzzPage(f *testing.F) {
-	var w codec.PageWriter
-	var ids []model.SourceID
-	for id := range model.SourceID(12) {
-		facts := facttest.History(rand.New(rand.NewPCG(uint64(id), 3)), id, 1000, 0, 400, 200)
-		marks := slices.DeleteFunc(slices.Clone(facts), func(f model.Fact) bool { return f.Kind == model.Run })
-		if w.Add(id, slices.DeleteFunc(facts, func(f model.Fact) bool { return f.Kind != model.Run }), marks) {
-			ids = append(ids, id)
-		}
-	}
-	page, at := w.Finish(nil)
-	f.Add(uint16(0), []byte{})
-	f.Add(uint16(at.Directory+500), []byte{0xff, 0x80, 0x7f})
-	f.Add(uint16(325), []byte{0xf1}) // a cell at a negative offset
-	uneven, fine := []int64{500, 7000, 7001, 9000, 12000, 150_000, 390_000}, facttest.Grid{From: 300, To: 400_000, Step: 7001}.Edges()
-	sliding := facttest.Grid{From: 500, To: 400_000, Step: 120_000}.Edges()
-	f.Fuzz(func(t *testing.T, offset uint16, change []byte) {
-		b := slices.Clone(page)
-		copy(b[int(offset)%len(b):], change)
-		codec.MendChecksums(b, at)
-		var p codec.Page
-		err := p.Open(memory(b), at, 0)
-		for slot := 0; slot < p.Len() && err == nil; slot++ {
-			_, _, err = p.Facts(nil, nil, slot, model.Always)
-		}
-		var table codec.Table
-		for stat := codec.Count; stat <= codec.Last && p.Len() > 0; stat++ {
-			memo := codec.NewMemo(codec.Track{Stat: stat, Step: 120_000, Period: 1000})
-			for _, edges := range [][]int64{uneven, fine, sliding, sliding} {
-				table.Reset(len(ids), edges, stat)
-				table.Needs(&p, func(int64, int64) {})
-				table.Track(&p)
-				err = errors.Join(err, table.AddPage(&p, ids, 0, memo))
-			}
-		}
-		if err != nil && slices.Equal(b, page) {
-			t.Fatal(err)
 		}
 	})
 }

@@ -1,7 +1,6 @@
-// Package codec holds Lacuna's binary encodings of numbers, facts and pages, and the kernels that
-// aggregate a page without expanding it. Encoders append to the caller's buffer. Decoders accept
-// any bytes: they return an error or meaningless numbers. Only pages carry checksums of their own.
-// docs/storage.md describes the bytes.
+// Package codec holds Lacuna's binary encodings of numbers and facts, and the decoder of storage format 1.
+// Encoders append to the caller's buffer. Decoders accept any bytes: they return an error or meaningless
+// numbers. docs/storage.md describes the bytes.
 package codec
 
 import (

@@ -59,8 +59,12 @@ func decimal(v float64, places int) (int64, int) {
 	return 0, rawPlaces
 }
 
-// toInts scales all values alike, and divides out their common factor. It returns rawPlaces if it cannot.
-func toInts(ints []int64, values []float64) (places int, factor int64) {
+// MaxPlaces is the most decimal places with which values are kept as integers.
+const MaxPlaces = rawPlaces - 1
+
+// ToInts scales all values alike, and divides out their common factor, so that each comes back bit for bit as
+// its integer times factor, divided by 10^places. It returns more than MaxPlaces if it cannot.
+func ToInts(ints []int64, values []float64) (places int, factor int64) {
 	ints = ints[:len(values)]
 	var differs uint64
 	for i, v := range values {
@@ -120,7 +124,7 @@ func AppendValues(dst []byte, values []float64) []byte {
 	room := intPool.Get().(*[]int64)
 	defer intPool.Put(room)
 	*room = sized(*room, len(values))
-	switch places, factor := toInts(*room, values); {
+	switch places, factor := ToInts(*room, values); {
 	case places == rawPlaces:
 		return appendRaw(dst, values)
 	case factor > 1:

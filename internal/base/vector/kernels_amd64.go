@@ -32,3 +32,6 @@ func sumCodesKernel(codes *byte, n, width int) uint64
 
 //go:noescape
 func prefetchKernel(p unsafe.Pointer, bytes int)
+
+//go:noescape
+func combineKernel(figures, counts *[64]float64, lanes uint64, by int, mean bool) (figure, count float64, n int)

@@ -14,3 +14,6 @@ func splitKernel(*float64, int, float64) (_ int, _, _ float64)      { panic("no 
 func addCodesKernel(_ *float64, _ *byte, _, _ int, _, _, _ float64) { panic("no kernel") }
 func sumCodesKernel(_ *byte, _, _ int) uint64                       { panic("no kernel") }
 func prefetchKernel(unsafe.Pointer, int)                            { panic("no kernel") }
+func combineKernel(_, _ *[64]float64, _ uint64, _ int, _ bool) (_, _ float64, _ int) {
+	panic("no kernel")
+}

@@ -25,9 +25,14 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 			Raise(raised, 0.1)
 			Add(sum, v, raised)
 			AddCodes(decoded, codes, 1<<rng.IntN(3), Scale{-7, 4096, math.Pow10(rng.IntN(3))})
+			var figures, counts [64]float64
+			for i := range figures {
+				figures[i], counts[i] = rng.NormFloat64(), float64(rng.IntN(4))
+			}
+			figure, stored, n := Combine(Combiner(rng.IntN(3)), &figures, &counts, rng.Uint64()>>rng.IntN(64)<<rng.IntN(9), rng.IntN(2) == 0)
 			least, greatest := Extremes(v)
 			count, below, above := Split(v, float64(rng.IntN(9)))
-			return fmt.Sprint(sum, raised, decoded, least, greatest, count, below, above,
+			return fmt.Sprint(figure, stored, n, sum, raised, decoded, least, greatest, count, below, above,
 				SumCodes(codes[1:1+4*rng.IntN(50)], 1<<rng.IntN(3)))
 		}
 		accelerated = kernels

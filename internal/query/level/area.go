@@ -3,7 +3,8 @@ package level
 import (
 	"context"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -11,7 +12,7 @@ const (
 	// With buckets of fewer slots, decoding each reading is quicker than three cuts for each edge.
 	leastSummedSlots = 24
 	// foldedEdges is the most edges in one fold, whose table should stay in a core's cache.
-	foldedEdges = 256
+	foldedEdges = 144
 )
 
 // storeCanSum tells whether a source's share follows from the sums of its readings between a few times.
@@ -30,22 +31,23 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 	for i := range w.sums {
 		w.sums[i].reset(p)
 	}
-	times, stat := p.times(), codec.Sum
+	times, stat := p.times(), tile.Sum
 	if row.Across == model.AcrossCount {
-		stat = codec.Count
+		stat = tile.Count
 	}
 	for rest := w.summed; len(rest) > 0 && ctx.Err() == nil; {
 		first, n := rest[0].source, 0
-		for end := w.Reader.Batch(first, len(w.Sources)); n < len(rest) && rest[n].source < end; {
+		for end := w.Reader.Batch(first, len(w.Sources), tile.MaxColumns); n < len(rest) && rest[n].source < end; {
 			n++
 		}
+		w.gatherLanes(rest[:n])
 		var at paneCursor
 		for i := 0; i < len(times)-1; i += foldedEdges {
 			some := times[i:min(i+foldedEdges+1, len(times))]
 			if err := w.Reader.Fold(&w.table, first, rest[n-1].source+1, some, stat); err != nil {
 				return err
 			}
-			w.addFolded(&at, some, rest[:n])
+			w.addFolded(&at, some)
 		}
 		rest = rest[n:]
 	}
@@ -55,9 +57,6 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 			if p.edges[e].slot == p.edges[e-1].slot {
 				sums.early[e] += sums.early[e-1]
 			}
-		}
-		if stat == codec.Count {
-			copy(sums.column(exact), sums.stored)
 		}
 		p.addTo(&shares[i].LevelRow, sums, true)
 	}
@@ -81,23 +80,42 @@ func (p *panes) times() []int64 {
 // paneCursor is the pane, and the next edge, that a fold has reached.
 type paneCursor struct{ pane, edge int }
 
+// shareLanes has a bit for each source of a share, among the 64 of a table from some column on.
+type shareLanes struct {
+	share, column int
+	lanes         uint64
+}
+
+func (w *Worker) gatherLanes(batch []pick) {
+	w.lanes = w.lanes[:0]
+	for _, p := range batch {
+		column := p.source - batch[0].source
+		own, i := shareLanes{share: p.share, column: column - column%tile.Lanes}, len(w.lanes)-1
+		for i >= 0 && w.lanes[i].column == own.column && w.lanes[i].share != own.share {
+			i--
+		}
+		if i < 0 || w.lanes[i].column != own.column {
+			i, w.lanes = len(w.lanes), append(w.lanes, own)
+		}
+		w.lanes[i].lanes |= 1 << (column % tile.Lanes)
+	}
+}
+
 // addFolded adds the table, which has the readings of a batch between some times, to their shares' sums.
-func (w *Worker) addFolded(at *paneCursor, times []int64, batch []pick) {
-	p, first := &w.panes, batch[0].source
+func (w *Worker) addFolded(at *paneCursor, times []int64) {
+	p := &w.panes
 	for i, end := range times[1:] {
-		counts, values := w.table.At(i)
 		atCut := end == p.cuts[at.pane+1]*p.period
-		for from, to := 0, 0; from < len(batch); from = to {
-			var count int64
-			var sum float64
-			for share := batch[from].share; to < len(batch) && batch[to].share == share; to++ {
-				lane := (batch[to].source - first) % codec.PageSources
-				count, sum = count+counts[lane], sum+values[lane]
+		for _, l := range w.lanes {
+			counts, values := w.table.At(i, l.column)
+			if w.table.Stat == tile.Count {
+				values = counts
 			}
-			sums := &w.sums[batch[from].share]
-			sums.stored[at.pane] += float64(count)
+			sum, count, _ := vector.Combine(vector.Sum, values, counts, l.lanes, false)
+			sums := &w.sums[l.share]
+			sums.stored[at.pane] += count
 			if sums.column(exact)[at.pane] += sum; !atCut {
-				sums.early[at.edge] += count
+				sums.early[at.edge] += int64(count)
 			}
 		}
 		if atCut {

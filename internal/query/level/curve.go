@@ -12,7 +12,6 @@
 package level
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -38,60 +37,19 @@ const (
 	curveColumns
 )
 
-// combiner is how a column joins the figures of different sources: by their sum, least or greatest.
-type combiner uint8
-
-const (
-	bySum combiner = iota
-	byLeast
-	byGreatest
-)
-
-// neutral is, for each combiner, the figure of no source.
-var neutral = [...]float64{0, math.Inf(1), math.Inf(-1)}
-
-func (k column) combiner(a model.Across) combiner {
+// combiner returns how the column joins the figures of different sources.
+func (k column) combiner(a model.Across) vector.Combiner {
 	switch {
 	case k == least, k <= upper && a == model.AcrossMin:
-		return byLeast
+		return vector.Least
 	case k == greatest, k <= upper && a == model.AcrossMax:
-		return byGreatest
+		return vector.Greatest
 	}
-	return bySum
+	return vector.Sum
 }
 
 // isLevel tells a column of levels from one of counts.
 func (k column) isLevel() bool { return k <= upper || k >= least }
-
-// each joins each of dst with its counterpart.
-func (by combiner) each(dst, src []float64) {
-	if by == bySum {
-		vector.Add(dst, dst, src)
-		return
-	}
-	for i, v := range src[:len(dst)] {
-		if by == byLeast {
-			dst[i] = min(dst[i], v)
-		} else {
-			dst[i] = max(dst[i], v)
-		}
-	}
-}
-
-// all joins each of dst with v.
-func (by combiner) all(dst []float64, v float64) {
-	if by == bySum {
-		vector.Raise(dst, v)
-		return
-	}
-	for i := range dst {
-		if by == byLeast {
-			dst[i] = min(dst[i], v)
-		} else {
-			dst[i] = max(dst[i], v)
-		}
-	}
-}
 
 // curve is the level of some sources over a span, as steps in which nothing changes.
 type curve struct {
@@ -144,7 +102,7 @@ func (c *curve) bytes() int64 {
 func (c *curve) column(k column) []float64 {
 	if len(c.columns[k]) == 0 {
 		c.columns[k] = zeroed(c.columns[k], c.steps)
-		if v := neutral[k.combiner(c.across)]; v != 0 {
+		if v := k.combiner(c.across).Neutral(); v != 0 {
 			vector.Raise(c.columns[k], v)
 		}
 	}
@@ -187,8 +145,8 @@ func (c *curve) stepsOf(s model.Span) (i, j int) { return c.stepAt(s.From), c.st
 // put adds a source's stretch to the steps from i to j-1. Values has a level for each if it is stored.
 func (c *curve) put(i, j int, st *model.Stretch, values []float64, limits model.Limits) {
 	all := func(k column, v float64) {
-		if by := k.combiner(c.across); v != neutral[by] && (k <= upper || !c.across.Adds()) {
-			by.all(c.column(k)[i:j], v)
+		if by := k.combiner(c.across); v != by.Neutral() && (k <= upper || !c.across.Adds()) {
+			by.All(c.column(k)[i:j], v)
 		}
 	}
 	value := st.Value
@@ -197,7 +155,7 @@ func (c *curve) put(i, j int, st *model.Stretch, values []float64, limits model.
 	}
 	switch {
 	case values != nil:
-		exact.combiner(c.across).each(c.column(exact)[i:j], values)
+		exact.combiner(c.across).Each(c.column(exact)[i:j], values)
 		all(complete, 1)
 		return
 	case !st.Doubtful:
@@ -227,7 +185,7 @@ func (c *curve) cell(i int) model.Cell {
 		if len(values) > 0 {
 			v[k] = values[i]
 		} else {
-			v[k] = neutral[column(k).combiner(c.across)]
+			v[k] = column(k).combiner(c.across).Neutral()
 		}
 	}
 	cell := model.Cell{
@@ -299,7 +257,7 @@ func (c *curve) join(o *curve) {
 		}
 		by, dst := column(k).combiner(c.across), c.column(column(k))
 		if end-first == c.steps {
-			by.each(dst, values[first:end])
+			by.Each(dst, values[first:end])
 			continue
 		}
 		for i, step := 0, first; step < end; step++ {
@@ -312,7 +270,7 @@ func (c *curve) join(o *curve) {
 					j++
 				}
 			}
-			by.all(dst[i:j], values[step])
+			by.All(dst[i:j], values[step])
 			i = j
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -308,7 +308,7 @@ func (w *Worker) settle(doubts []doubt, early []int64) error {
 			}
 			times = append(times, e.slot*p.period+e.offset)
 		}
-		if err := w.Reader.Fold(&w.table, doubts[0].source, doubts[0].source+1, times, codec.Count); err != nil {
+		if err := w.Reader.Fold(&w.table, doubts[0].source, doubts[0].source+1, times, tile.Count); err != nil {
 			return err
 		}
 		var count int64
@@ -317,8 +317,7 @@ func (w *Worker) settle(doubts []doubt, early []int64) error {
 				count = 0
 				continue
 			}
-			counts, _ := w.table.At(i - 1)
-			count += counts[0]
+			count += int64(w.table.Count[(i-1)*w.table.Stride])
 			early[doubts[next].edge] += count
 			next++
 		}

@@ -3,8 +3,8 @@ package level
 import (
 	"context"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -31,7 +31,8 @@ type Worker struct {
 	stretches []model.Stretch
 	builders  []builder
 	sieve     model.Sieve
-	table     codec.Table
+	table     tile.Table
+	lanes     []shareLanes
 	panes     panes
 	sums      []paneSums
 	draft     draft

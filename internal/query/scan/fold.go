@@ -1,7 +1,8 @@
 package scan
 
 import (
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -19,10 +20,11 @@ type folder struct {
 	offset  int        // of its first bucket among all
 
 	panes    panes
-	table    codec.Table
+	table    tile.Table
+	stored   [tile.MaxColumns]float64
 	touched  touched
 	silences silences
-	// holed has, for each bucket, a bit for each source of the batch that a hole touches there.
+	// holed has, for each bucket, a bit for each of 64 sources that a hole touches there.
 	holed   []uint64
 	members []rowSources
 	huge    []hugeCell
@@ -34,19 +36,19 @@ type target struct {
 	cells []model.Cell
 }
 
-// rowSources has a bit for each source of a batch that belongs to a row.
+// rowSources has a bit for each of 64 sources that belongs to a row.
 type rowSources struct {
 	row     uint8
 	sources uint64
 }
 
-var stats = [...]codec.Stat{
-	model.OverAvg: codec.Sum, model.OverSum: codec.Sum, model.OverCount: codec.Count,
-	model.OverMin: codec.Min, model.OverMax: codec.Max, model.OverLast: codec.Last,
+var stats = [...]tile.Stat{
+	model.OverAvg: tile.Sum, model.OverSum: tile.Sum, model.OverCount: tile.Count,
+	model.OverMin: tile.Min, model.OverMax: tile.Max, model.OverLast: tile.Last,
 }
 
 // blockFigures is the most sources times buckets in a block.
-const blockFigures = 16 << 10
+const blockFigures = 36 << 10
 
 // fold adds the sources from some index on, each to the row that rows names for it, in targets that
 // have one reduction over time.
@@ -54,7 +56,7 @@ func (f *folder) fold(g model.Grid, first int, rows []uint8, targets ...target) 
 	f.targets, f.over, f.shared = append(f.targets[:0], targets...), targets[0].Over, sized(f.shared, g.Buckets)
 	clear(f.shared)
 	f.huge = nil
-	blocks := (g.Buckets*min(len(rows), codec.PageSources)-1)/blockFigures + 1
+	blocks := (g.Buckets*min(len(rows), tile.Lanes)-1)/blockFigures + 1
 	size := (g.Buckets-1)/blocks + 1
 	for f.offset = 0; f.offset < g.Buckets; f.offset += size {
 		if block := g.Cut(f.offset, min(f.offset+size, g.Buckets)); block != f.grid {
@@ -63,7 +65,7 @@ func (f *folder) fold(g model.Grid, first int, rows []uint8, targets ...target) 
 		}
 		f.silences.reset()
 		for i, to := first, 0; i < first+len(rows); i = to {
-			to = f.reader.Batch(i, first+len(rows))
+			to = f.reader.Batch(i, first+len(rows), max(blockFigures/size, tile.Lanes))
 			if err := f.foldBatch(i, rows[i-first:to-first]); err != nil {
 				return err
 			}
@@ -85,29 +87,44 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 		return err
 	}
 	b := f.panes.join(&f.table.Buckets, len(rows))
+	f.table.Stored(&f.stored)
+	for column := 0; column < len(rows); column += tile.Lanes {
+		if err := f.addColumns(b, column, first+column, rows[column:min(column+tile.Lanes, len(rows))]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addColumns adds up to 64 sources from some index on, which some buckets have from some column on.
+func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) error {
 	f.holed, f.members = sized(f.holed, f.grid.Buckets), f.members[:0]
 	clear(f.holed)
 	f.prefetch(f.sources[first:first+len(rows)], f.grid.Span, f.grid.Bucket(0) != f.span)
 	for lane, row := range rows {
-		s := &f.sources[first+lane]
-		s.stored += f.table.Stored[lane]
-		if err := f.addHoled(first+lane, lane, row, b); err != nil {
+		f.sources[first+lane].stored += int64(f.stored[column+lane])
+		if err := f.addHoled(first+lane, column+lane, row, b); err != nil {
 			return err
 		}
 		f.enrol(lane, row)
 	}
 	for i, holed := range f.holed {
-		counts, values := b.At(i)
-		f.over.Observe(counts[:len(rows)], values[:len(rows)])
+		counts, figures := b.At(i, column)
+		if f.over == model.OverCount {
+			figures = counts
+		}
 		for _, m := range f.members {
 			for j := range f.targets {
 				t := &f.targets[j]
-				t.Across.AddComplete(&t.cells[f.cellOf(m.row, i)], m.sources&^holed, counts, values)
+				figure, stored, sources := vector.Combine(combiners[t.Across], figures, counts, m.sources&^holed, f.over == model.OverAvg)
+				t.Across.AddComplete(&t.cells[f.cellOf(m.row, i)], figure, int64(stored), int32(sources))
 			}
 		}
 	}
 	return nil
 }
+
+var combiners = [model.AcrossMax + 1]vector.Combiner{model.AcrossMin: vector.Least, model.AcrossMax: vector.Greatest}
 
 func (f *folder) enrol(lane int, row uint8) {
 	for i := len(f.members) - 1; i >= 0; i-- {
@@ -127,21 +144,21 @@ const (
 )
 
 // addHoled adds the source with some index to the buckets that its holes touch.
-func (f *folder) addHoled(index, lane int, row uint8, b *codec.Buckets) error {
+func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets) error {
 	s, g, t := &f.sources[index], &f.grid, &f.touched
 	if g.Bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
-		f.spreadByTotals(s, lane, b)
+		f.spreadByTotals(s, column, b)
 	} else if counts := t.spread(g, s, row, &f.silences); g.Span == f.span {
 		s.counts, s.counted = counts, true
 	}
 	if s.huge {
-		f.touchAll(lane, b)
+		f.touchAll(column, b)
 	}
 	first := f.cellOf(row, 0)
 	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
 	for _, i := range t.Touched {
-		h, at := &t.Hidden[i], int(i)*b.Stride+lane
-		bucket.Stored, bucket.Value = b.Count[at], b.Value[at]
+		h, at := &t.Hidden[i], int(i)*b.Stride+column
+		bucket.Stored, bucket.Value = int64(b.Count[at]), b.Value[at]
 		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
 		bucket.OpenEnd = f.over == model.OverLast && h.LastFrom > b.Time[at]
 		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
@@ -155,14 +172,14 @@ func (f *folder) addHoled(index, lane int, row uint8, b *codec.Buckets) error {
 		} else if err := f.addHuge(index, row, int(i), bucket); err != nil {
 			return err
 		}
-		f.holed[i] |= 1 << (lane & 63)
+		f.holed[i] |= 1 << (column % tile.Lanes)
 		*h = model.Hidden{}
 	}
 	return nil
 }
 
 // spreadByTotals asks the timeline about each bucket.
-func (f *folder) spreadByTotals(s *source, lane int, b *codec.Buckets) {
+func (f *folder) spreadByTotals(s *source, column int, b *tile.Buckets) {
 	t := &f.touched
 	t.Reset(f.grid.Buckets)
 	for i := range f.grid.Buckets {
@@ -177,7 +194,7 @@ func (f *folder) spreadByTotals(s *source, lane int, b *codec.Buckets) {
 			continue
 		}
 		h := model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast, InTail: c.InTail}
-		if at := i*b.Stride + lane; f.over == model.OverLast && b.Count[at] > 0 {
+		if at := i*b.Stride + column; f.over == model.OverLast && b.Count[at] > 0 {
 			if window.From = b.Time[at]; s.timeline.Counts(s.Period, s.life(), window).Missing() > 0 {
 				h.LastFrom = window.To
 			}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -22,10 +22,10 @@ func (f *snapshot) anyHuge() bool {
 }
 
 // touchAll takes all of a source's buckets away from the fast path for complete ones.
-func (f *folder) touchAll(lane int, b *codec.Buckets) {
+func (f *folder) touchAll(column int, b *tile.Buckets) {
 	t := &f.touched
 	for i := range f.grid.Buckets {
-		if h := &t.Hidden[i]; h.AtLeast+h.Doubtful == 0 && b.Count[i*b.Stride+lane] > 0 {
+		if h := &t.Hidden[i]; h.AtLeast+h.Doubtful == 0 && b.Count[i*b.Stride+column] > 0 {
 			t.Touched = append(t.Touched, int32(i))
 		}
 	}
@@ -33,7 +33,7 @@ func (f *folder) touchAll(lane int, b *codec.Buckets) {
 
 // addHuge sets aside the share of the source with some index in bucket i of a row.
 func (f *folder) addHuge(index int, row uint8, i int, bucket model.Bucket) error {
-	shrunk := stats[f.over] == codec.Sum && !(math.Abs(bucket.Value) <= math.MaxFloat64)
+	shrunk := stats[f.over] == tile.Sum && !(math.Abs(bucket.Value) <= math.MaxFloat64)
 	if shrunk {
 		var err error
 		if bucket.Value, err = f.shrunkSum(index, f.grid.Bucket(i)); err != nil {

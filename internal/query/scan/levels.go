@@ -137,7 +137,7 @@ func (s *scan) addEachLevel(ctx context.Context, w *worker) error {
 	var groups [pageSources]*group
 	for first, n := 0, 1; first < len(w.sources); first += n {
 		if s.LevelReduction().Additive() { // else a source's whole level is held until its group is written
-			n = w.reader.Batch(first, len(w.sources)) - first
+			n = w.reader.Batch(first, len(w.sources), pageSources) - first
 		}
 		for i := range n {
 			w.alone[i] = group{member: w.sources[first+i].Machine, whole: true, tasks: 1}

@@ -3,7 +3,7 @@ package scan
 import (
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -15,7 +15,7 @@ type panes struct {
 	first, end []int
 	// rest[p] sums up the panes from p to the last split.
 	rest []reading
-	out  codec.Buckets
+	out  tile.Buckets
 }
 
 // reading sums up the stored readings of some panes.
@@ -23,6 +23,17 @@ type reading struct {
 	count int64
 	value float64
 	time  int64
+}
+
+// readingAt returns what some buckets have at an index.
+func readingAt(b *tile.Buckets, at int) (r reading) {
+	if r.count = int64(b.Count[at]); r.count > 0 && b.Stat != tile.Count {
+		r.value = b.Value[at]
+	}
+	if b.Stat == tile.Last {
+		r.time = b.Time[at]
+	}
+	return r
 }
 
 func (p *panes) reset(g *model.Grid) {
@@ -53,7 +64,7 @@ func (p *panes) reset(g *model.Grid) {
 // join turns the figures of panes into those of buckets. The panes of a bucket are some before a
 // split, summed up backwards once, and some after it, summed up as they come. So the cost does not
 // grow with the overlap, and nothing is ever subtracted.
-func (p *panes) join(in *codec.Buckets, sources int) *codec.Buckets {
+func (p *panes) join(in *tile.Buckets, sources int) *tile.Buckets {
 	if len(p.first) == 0 {
 		return in
 	}
@@ -64,15 +75,8 @@ func (p *panes) join(in *codec.Buckets, sources int) *codec.Buckets {
 	return &p.out
 }
 
-func (p *panes) joinSource(in *codec.Buckets, source int) {
-	pane := func(i int) reading {
-		i = i*in.Stride + source
-		r := reading{count: in.Count[i], value: in.Value[i]}
-		if in.Stat == codec.Last {
-			r.time = in.Time[i]
-		}
-		return r
-	}
+func (p *panes) joinSource(in *tile.Buckets, source int) {
+	pane := func(i int) reading { return readingAt(in, i*in.Stride+source) }
 	p.rest = sized(p.rest, len(p.edges))
 	var recent reading
 	split, next := 0, 0
@@ -88,23 +92,23 @@ func (p *panes) joinSource(in *codec.Buckets, source int) {
 			recent = recent.then(pane(next), in.Stat)
 		}
 		r, at := p.rest[first].then(recent, in.Stat), i*p.out.Stride+source
-		if p.out.Count[at], p.out.Value[at] = r.count, r.value; in.Stat == codec.Last {
+		if p.out.Count[at], p.out.Value[at] = float64(r.count), r.value; in.Stat == tile.Last {
 			p.out.Time[at] = r.time
 		}
 	}
 }
 
 // then adds later readings.
-func (r reading) then(later reading, stat codec.Stat) reading {
+func (r reading) then(later reading, stat tile.Stat) reading {
 	switch {
 	case later.count == 0:
 		return r
 	case r.count == 0:
-	case stat == codec.Sum:
+	case stat == tile.Sum:
 		later.value += r.value
-	case stat == codec.Min:
+	case stat == tile.Min:
 		later.value = min(later.value, r.value)
-	case stat == codec.Max:
+	case stat == tile.Max:
 		later.value = max(later.value, r.value)
 	}
 	later.count += r.count

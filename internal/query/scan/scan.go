@@ -190,7 +190,7 @@ func (s *scan) foldEach(ctx context.Context, w *worker) error {
 	var rows [pageSources]uint8
 	w.preloadNames()
 	for first, n := 0, 0; first < len(w.sources); first += n {
-		n = min(w.reader.Batch(first, len(w.sources))-first, max(taskCells/s.Buckets, 1))
+		n = min(w.reader.Batch(first, len(w.sources), pageSources)-first, max(taskCells/s.Buckets, 1))
 		for i := range n {
 			w.alone[i] = group{member: w.sources[first+i].Machine, whole: true, tasks: 1}
 			groups[i], rows[i] = &w.alone[i], uint8(i)

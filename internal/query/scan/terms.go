@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -149,11 +149,11 @@ func (s *scan) foldTerms(ctx context.Context, t *task, w *worker) error {
 }
 
 // joinTerms adds each source to the row of buckets that machines names for it.
-func (w *worker) joinTerms(g *model.Grid, stat codec.Stat, machines []uint8, buckets []joinedBucket) error {
+func (w *worker) joinTerms(g *model.Grid, stat tile.Stat, machines []uint8, buckets []joinedBucket) error {
 	var p panes
 	p.reset(g)
 	for first, to := 0, 0; first < len(w.sources); first = to {
-		to = w.reader.Batch(first, len(w.sources))
+		to = w.reader.Batch(first, len(w.sources), pageSources)
 		if err := w.reader.Fold(&w.table, first, to, p.edges, stat); err != nil {
 			return err
 		}
@@ -161,12 +161,7 @@ func (w *worker) joinTerms(g *model.Grid, stat codec.Stat, machines []uint8, buc
 		for lane := range to - first {
 			src, row := &w.sources[first+lane], buckets[int(machines[first+lane])*g.Buckets:]
 			for i, end := g.Overlapping(src.life()); i < end; i++ {
-				at := i*folded.Stride + lane
-				stored := reading{count: folded.Count[at], value: folded.Value[at]}
-				if stat == codec.Last {
-					stored.time = folded.Time[at]
-				}
-				row[i].addTerm(stored, stat, src.limits)
+				row[i].addTerm(readingAt(folded, i*folded.Stride+lane), stat, src.limits)
 			}
 			w.holes = src.timeline.Holes(w.holes[:0], src.life(), g.Span)
 			for _, h := range w.holes {
@@ -180,7 +175,7 @@ func (w *worker) joinTerms(g *model.Grid, stat codec.Stat, machines []uint8, buc
 	return nil
 }
 
-func (b *joinedBucket) addTerm(stored reading, stat codec.Stat, limits model.Limits) {
+func (b *joinedBucket) addTerm(stored reading, stat tile.Stat, limits model.Limits) {
 	if stored.time < b.time {
 		b.reading = stored.then(b.reading, stat)
 	} else {
@@ -196,7 +191,7 @@ func (b *joinedBucket) addTerm(stored reading, stat codec.Stat, limits model.Lim
 func (s *scan) joinedCell(t *task, w *worker, machine uint8, window model.Span, b *joinedBucket) (model.Cell, error) {
 	bucket := model.Bucket{Stored: b.count, Value: b.value, OpenEnd: b.lastHole > b.time}
 	bucket.AddCounts(b.hidden)
-	overflowed := stats[s.Over] == codec.Sum && !(math.Abs(b.value) <= math.MaxFloat64)
+	overflowed := stats[s.Over] == tile.Sum && !(math.Abs(b.value) <= math.MaxFloat64)
 	if overflowed {
 		bucket.Value = 0
 		for i, m := range t.machines {

@@ -23,6 +23,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/replica/wal"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -30,6 +31,7 @@ import (
 type Config struct {
 	Name                string
 	FS                  vfs.FS
+	Cache               *cache.Cache // for the stores; may be nil
 	Dir                 string
 	Founding, TrustDisk bool
 	Tuning

@@ -17,10 +17,13 @@ type Kind uint8
 const (
 	// Totals is a day of a slice's level totals.
 	Totals Kind = iota
+	// Page is the directory of a page of a file, and Block some hours of its readings.
+	Page
+	Block
 	kinds
 )
 
-var kindNames = [kinds]string{"totals"}
+var kindNames = [kinds]string{"totals", "page", "block"}
 
 // Key names an entry. Each kind gives the numbers its own meaning.
 type Key struct {
@@ -83,6 +86,9 @@ func (c *Cache) Peek(key Key) Entry {
 
 // Put adds or replaces an entry.
 func (c *Cache) Put(key Key, e Entry) { c.entries.Set(key, e) }
+
+// Drop removes an entry that nobody will ask for again.
+func (c *Cache) Drop(key Key) { c.entries.Invalidate(key) }
 
 // Size returns the bytes that the cache may hold.
 func (c *Cache) Size() int64 { return c.size }

@@ -11,8 +11,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// PageSources is the most sources in a page.
-const PageSources = 64
+// pageSources is the most sources in a page.
+const pageSources = 64
 
 // ErrChecksum reports bytes that have changed since they were written.
 var ErrChecksum = errors.New("a checksum fails")
@@ -66,43 +66,40 @@ type Location struct {
 	Offset, Size, Directory int64 // the directory is that many bytes, at the page's beginning
 }
 
-// Page reads a page: one day's facts of up to PageSources sources of one metric, cut by time into
-// tiles. A source's share of a tile is a cell. Everything about a cell that a scan passes over is in
-// fixed-width lists, so a bucket edge costs one tile, whatever the length of the buckets.
+// Page1 decodes a page of storage format 1: one day's facts of up to 64 sources of one metric, cut by
+// time into tiles. A source's share of a tile is a cell. Package store converts such pages to format 2.
 //
-// Every section is verified each time it is read from storage. A Page reuses its memory.
-type Page struct {
+// Every section is verified each time it is read from storage. A Page1 reuses its memory.
+type Page1 struct {
 	Location
 	storage Storage
 	day     int64
 
-	n           int
-	width       int64 // of a tile
-	first, last int64 // the times of the first and the last reading
-	dir         [dirLists]list
-	tiles       int
-	tile        list   // the number of each tile that is present, from midnight
-	ends        list   // of the sections
-	checksums   []byte // of the sections
-	floats      []byte // the sum, least, greatest and last value of each source that has no integers
+	n         int
+	width     int64 // of a tile
+	dir       [dirLists]List
+	tiles     int
+	tile      List   // the number of each tile that is present, from midnight
+	ends      List   // of the sections
+	checksums []byte // of the sections
+	floats    []byte // the sum, least, greatest and last value of each source that has no integers
 
 	// The loaded tile.
 	start int64
-	rows  [rowLists]list
+	rows  [rowLists]List
 	cells []byte
 
-	directory, buffer []byte
-	window            []byte // sections from windowFrom to windowTo-1
-	windowFrom        int
-	windowTo          int
-	numbers, extremes []byte
-	hasNumbers        bool
-	numbering         numbering
-	times             []int64
+	buffer     []byte
+	window     []byte // sections from windowFrom to windowTo-1
+	windowFrom int
+	windowTo   int
+	numbers    []byte
+	hasNumbers bool
+	times      []int64
 }
 
 // Open reads a page's directory. Day is the time at which its day begins.
-func (p *Page) Open(storage Storage, at Location, day int64) error {
+func (p *Page1) Open(storage Storage, at Location, day int64) error {
 	p.Location, p.n = at, 0
 	b, err := storage.Read(p.buffer, at.Offset, at.Directory)
 	if err != nil {
@@ -112,21 +109,12 @@ func (p *Page) Open(storage Storage, at Location, day int64) error {
 	if size := len(b) - 4; size < 0 || Checksum(b[:size]) != binary.LittleEndian.Uint32(b[size:]) {
 		return p.failure(ErrChecksum)
 	}
-	return p.Reopen(storage, at, day, b)
-}
-
-// CopyDirectory returns the verified bytes of the open page's directory.
-func (p *Page) CopyDirectory() []byte { return slices.Clone(p.directory) }
-
-// Reopen is Open with what CopyDirectory gave for the same page. It reads nothing.
-func (p *Page) Reopen(storage Storage, at Location, day int64, directory []byte) error {
-	p.Location, p.storage, p.day, p.n, p.windowTo, p.hasNumbers = at, storage, day, 0, 0, false
-	p.numbering.slot, p.directory = -1, directory
-	model.Prefetch(directory)
-	r := Reader{B: directory[:len(directory)-4]}
-	first, n := model.SourceID(r.Uvarint()), r.Int(PageSources)
+	p.storage, p.day, p.windowTo, p.hasNumbers = storage, day, 0, false
+	r := Reader{B: b[:len(b)-4]}
+	first, n := model.SourceID(r.Uvarint()), r.Int(pageSources)
 	p.width, p.tiles = int64(r.Int(model.Day)), r.Int(len(r.B))
-	p.first, p.last = day+r.Varint(), day+r.Varint()
+	r.Varint() // the times of its first and last reading
+	r.Varint()
 	for i := range p.dir {
 		p.dir[i].read(&r, n)
 	}
@@ -140,25 +128,25 @@ func (p *Page) Reopen(storage Storage, at Location, day int64, directory []byte)
 	return nil
 }
 
-func (p *Page) failure(err error) error { return fmt.Errorf("the page at %d: %w", p.Offset, err) }
+func (p *Page1) failure(err error) error { return fmt.Errorf("the page at %d: %w", p.Offset, err) }
 
 // Len returns the number of sources.
-func (p *Page) Len() int { return p.n }
+func (p *Page1) Len() int { return p.n }
 
 // Source returns the source in a slot. They rise with the slots.
-func (p *Page) Source(slot int) model.SourceID {
+func (p *Page1) Source(slot int) model.SourceID {
 	return p.First + model.SourceID(p.dir[dirSource].at(uint(slot)))
 }
 
 // Seek returns the first slot whose source is at least id, or Len.
-func (p *Page) Seek(id model.SourceID) int {
+func (p *Page1) Seek(id model.SourceID) int {
 	if guess := id - p.First; guess < model.SourceID(p.n) && p.Source(int(guess)) == id {
 		return int(guess)
 	}
 	return sort.Search(p.n, func(slot int) bool { return p.Source(slot) >= id })
 }
 
-func (p *Page) sectionStart(i int) int64 {
+func (p *Page1) sectionStart(i int) int64 {
 	if i == 0 {
 		return 0
 	}
@@ -166,7 +154,7 @@ func (p *Page) sectionStart(i int) int64 {
 }
 
 // read returns the sections from i to j-1, verified.
-func (p *Page) read(buf []byte, i, j int) ([]byte, error) {
+func (p *Page1) read(buf []byte, i, j int) ([]byte, error) {
 	from, to := p.sectionStart(i), p.sectionStart(j)
 	if from < 0 || to < from || to > p.Size-p.Directory {
 		return nil, p.failure(ErrMalformed)
@@ -182,30 +170,26 @@ func (p *Page) read(buf []byte, i, j int) ([]byte, error) {
 	return b, err
 }
 
-// Verify reads the whole page, and returns its bytes in dst.
-func (p *Page) Verify(dst []byte) ([]byte, error) {
+// Verify reads the whole page.
+func (p *Page1) Verify() error {
 	p.windowTo = 0
 	b, err := p.read(p.window, 0, firstTile+p.tiles)
-	if err != nil {
-		return dst, err
+	if err == nil {
+		p.window = b
 	}
-	p.window = b
-	return append(append(dst, p.directory...), b...), nil
+	return err
 }
 
-// The most bytes of tiles in one read. A scan visits each tile once, and wants it in a core's cache.
-// Decoding one source after another comes back to every tile, and wants them all.
-const (
-	scanAhead   = 96 << 10
-	sourceAhead = 2 << 20
-)
+// readAhead is the most bytes of tiles in one read. Decoding one source after another comes back to
+// every tile, and wants them all.
+const readAhead = 2 << 20
 
 // load makes tile t the loaded one. If it has to read, it reads on towards tile upTo.
-func (p *Page) load(t, upTo int, ahead int64) error {
+func (p *Page1) load(t, upTo int) error {
 	i := firstTile + t
 	if i < p.windowFrom || i >= p.windowTo {
 		j := i + 1
-		for limit := p.sectionStart(i) + ahead; j <= firstTile+upTo && p.ends.at(uint(j)) <= limit; {
+		for limit := p.sectionStart(i) + readAhead; j <= firstTile+upTo && p.ends.at(uint(j)) <= limit; {
 			j++
 		}
 		p.windowTo = 0
@@ -225,10 +209,10 @@ func (p *Page) load(t, upTo int, ahead int64) error {
 	return nil
 }
 
-func (p *Page) tileStart(t int) int64 { return p.day + p.tile.at(uint(t))*p.width }
+func (p *Page1) tileStart(t int) int64 { return p.day + p.tile.at(uint(t))*p.width }
 
 // tileAfter returns the first tile that ends after a time, or the number of tiles.
-func (p *Page) tileAfter(time int64) int {
+func (p *Page1) tileAfter(time int64) int {
 	number := (min(max(time, p.day), p.day+model.Day) - p.day) / p.width
 	if number < int64(p.tiles) && p.tile.at(uint(number)) == number {
 		return int(number)
@@ -237,7 +221,7 @@ func (p *Page) tileAfter(time int64) int {
 }
 
 // tilesOf returns the first and the last tile that may overlap a span.
-func (p *Page) tilesOf(span model.Span) (first, last int) {
+func (p *Page1) tilesOf(span model.Span) (first, last int) {
 	return p.tileAfter(span.From), min(p.tileAfter(span.To-1), p.tiles-1)
 }
 
@@ -247,58 +231,105 @@ type rhythm struct {
 	full        int
 }
 
-func (p *Page) rhythm(slot uint) rhythm {
+func (p *Page1) rhythm(slot uint) rhythm {
 	step := max(p.dir[dirStep].at(slot), 1)
 	return rhythm{step, p.dir[dirPhase].at(slot), min(int(uint32(p.width)/uint32(min(step, 1<<31))), chunkLen)}
 }
 
 // cell sets c to the times of the cell at an offset of the loaded tile, and returns where its values are.
-func (p *Page) cell(c *clock, offset uint, r rhythm) uint {
+func (p *Page1) cell(c *clock, offset uint, r rhythm) uint {
 	if c.step = r.step; offset&1 != 0 {
 		return c.parse(p.cells, offset>>1, p.start)
 	}
 	c.n, c.kind, c.first = r.full, timesEven, p.start+r.phase
-	c.previous = c.first - c.step
 	return offset >> 1
 }
 
-func (p *Page) scale(slot uint) (s scale, raw bool) {
+func (p *Page1) scale(slot uint) (s scale, raw bool) {
 	places := p.dir[dirPlaces].at(slot)
 	return scale{float64(p.dir[dirFactor].at(slot)), powers[places&15]}, places == rawPlaces
 }
 
-// hasFloats tells whether any source has no integers.
-func (p *Page) hasFloats() bool {
-	places := &p.dir[dirPlaces]
-	if places.least+int64(places.mask) < rawPlaces {
-		return false
-	}
-	for slot := range uint(p.n) {
-		if places.at(slot) == rawPlaces {
-			return true
-		}
-	}
-	return false
-}
-
-// dayStat returns the Sum, Min, Max or Last of a source that has no integers. Its base says where they are.
-func (p *Page) dayStat(slot uint, stat Stat) float64 {
-	return math.Float64frombits(word(p.floats, uint(p.dir[dirBase].at(slot))+8*uint(stat-Sum)))
+// dayStat returns the sum, least, greatest or last value, by its place among those, of a source that has no
+// integers. Its base says where they are.
+func (p *Page1) dayStat(slot uint, place uint) float64 {
+	return math.Float64frombits(word(p.floats, uint(p.dir[dirBase].at(slot))+8*place))
 }
 
 // Extremes returns the least and the greatest value of a source: +Inf and -Inf if it has none.
-func (p *Page) Extremes(slot int) (least, top float64) {
+func (p *Page1) Extremes(slot int) (least, top float64) {
 	i := uint(slot)
 	s, raw := p.scale(i)
 	switch base := p.dir[dirBase].at(i); {
 	case p.dir[dirCount].at(i) == 0:
 		return math.Inf(1), math.Inf(-1)
 	case raw:
-		return p.dayStat(i, Min), p.dayStat(i, Max)
+		return p.dayStat(i, 1), p.dayStat(i, 2)
 	default:
 		return s.apply(float64(base)), s.apply(float64(base + p.dir[dirTop].at(i)))
 	}
 }
 
 // Period returns the period of a source.
-func (p *Page) Period(slot int) int64 { return max(p.dir[dirPeriod].at(uint(slot)), 1) }
+func (p *Page1) Period(slot int) int64 { return max(p.dir[dirPeriod].at(uint(slot)), 1) }
+
+// Number sets a numbering to that of a source. It reads no tile.
+func (p *Page1) Number(n *Numbering, slot int) (err error) {
+	if !p.hasNumbers {
+		if p.numbers, err = p.read(p.numbers, sectionNumbers, sectionNumbers+1); err != nil {
+			return err
+		}
+		p.hasNumbers = true
+	}
+	r := Reader{B: p.numbers}
+	offsets := r.List(p.n)
+	r.Bytes(int(offsets.At(slot)))
+	return n.Read(&r, p.Source(slot), p.day, p.Period(slot), p.rhythm(uint(slot)).step, p.dir[dirCount].At(slot))
+}
+
+// Readings decodes a source's cells that overlap a span, and returns how many readings come before them.
+// The times are valid until the next call.
+func (p *Page1) Readings(lane int, span model.Span) (before int64, _ []int64, values []float64, err error) {
+	slot := uint(lane)
+	first, last := p.tilesOf(span)
+	s, raw := p.scale(slot)
+	base, rhythm := p.dir[dirBase].at(slot), p.rhythm(slot)
+	values = make([]float64, 0, max(min(p.dir[dirCount].at(slot), int64(last-first+1)*chunkLen), 0))
+	p.times = p.times[:0]
+	var room [chunkLen]int64
+	var times clock
+	var c chunk
+	for t := first; t <= last; t++ {
+		if err := p.load(t, last); err != nil {
+			return 0, nil, nil, err
+		}
+		if t == first {
+			before = max(p.rows[rowCount].at(slot), 0)
+		}
+		at := p.cell(&times, uint(p.rows[rowOffset].at(slot)), rhythm)
+		if p.times = times.appendAll(p.times); times.n == 0 {
+			continue
+		}
+		if raw {
+			if values, err = p.appendFloats(values, at, times.n); err != nil {
+				return 0, nil, nil, err
+			}
+			continue
+		}
+		c.parse(p.cells, at, times.n, base+p.rows[rowPrev].at(slot))
+		values = slices.Grow(values, c.n)[:len(values)+c.n]
+		out := values[len(values)-c.n:]
+		for i, v := range c.expand(&room) {
+			out[i] = s.apply(float64(v))
+		}
+	}
+	return before, p.times, values, nil
+}
+
+func (p *Page1) appendFloats(dst []float64, at uint, n int) ([]float64, error) {
+	r := Reader{B: p.cells[min(at, uint(len(p.cells))):]}
+	if dst = r.Values(dst, n); r.failed {
+		return nil, p.failure(ErrMalformed)
+	}
+	return dst, nil
+}

@@ -1,0 +1,86 @@
+package vector
+
+import (
+	"math"
+	"math/bits"
+)
+
+// Combiner says how figures become one.
+type Combiner uint8
+
+// The combiners.
+const (
+	Sum Combiner = iota
+	Least
+	Greatest
+)
+
+// Neutral returns the result for no figure.
+func (by Combiner) Neutral() float64 { return neutrals[by] }
+
+var neutrals = [...]float64{0, math.Inf(1), math.Inf(-1)}
+
+func (by Combiner) join(a, b float64) float64 {
+	switch {
+	case by == Sum:
+		return a + b
+	case by == Least && b < a, by == Greatest && b > a:
+		return b
+	}
+	return a
+}
+
+// Each joins each of dst with its counterpart.
+func (by Combiner) Each(dst, src []float64) {
+	if by == Sum {
+		Add(dst, dst, src)
+		return
+	}
+	for i, v := range src[:len(dst)] {
+		dst[i] = by.join(dst[i], v)
+	}
+}
+
+// All joins each of dst with v.
+func (by Combiner) All(dst []float64, v float64) {
+	if by == Sum {
+		Raise(dst, v)
+		return
+	}
+	for i := range dst {
+		dst[i] = by.join(dst[i], v)
+	}
+}
+
+// fewLanes is the most that are quicker one by one.
+const fewLanes = 4
+
+// Combine joins the figures of those of some lanes whose count is not 0, each divided by its count if
+// mean is set. It also returns the sum of their counts, and how many they are.
+func Combine(by Combiner, figures, counts *[64]float64, lanes uint64, mean bool) (figure, count float64, n int) {
+	if accelerated && bits.OnesCount64(lanes) > fewLanes {
+		return combineKernel(figures, counts, lanes, int(by), mean)
+	}
+	// The kernel has four running results, which the order of a sum depends on.
+	quarters := [4]float64{neutrals[by], neutrals[by], neutrals[by], neutrals[by]}
+	for ; lanes != 0; lanes &= lanes - 1 {
+		i := bits.TrailingZeros64(lanes) % 64
+		if v := figures[i]; counts[i] != 0 {
+			if mean {
+				v /= counts[i]
+			}
+			quarters[i%4], count, n = by.join(quarters[i%4], v), count+counts[i], n+1
+		}
+	}
+	return by.join(by.join(quarters[0], quarters[2]), by.join(quarters[1], quarters[3])), count, n
+}
+
+// keepLanes has, for each mask of four lanes, all ones in those that are set.
+var keepLanes = func() (table [16][4]int64) {
+	for m := range table {
+		for i := range 4 {
+			table[m][i] = -int64(m >> i & 1)
+		}
+	}
+	return table
+}()

@@ -1,0 +1,58 @@
+package store_test
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// formatOne opens a shard that the first release wrote. Its first day has expired, and the others have a late
+// part each. It has floats, -0, jitter, several periods, epochs, marks, an end and a lifted one.
+func formatOne(t *testing.T) *replica {
+	r := &replica{t: t, dir: t.TempDir()}
+	must(t, os.CopyFS(r.dir, os.DirFS("testdata/format-1/shard")))
+	r.open()
+	t.Cleanup(func() { r.Close() })
+	facts, err := os.ReadFile("testdata/format-1/facts")
+	must(t, err)
+	r.facts = (&codec.Reader{B: facts}).Facts()
+	return r
+}
+
+func TestFormatOneServesAtOnceAndThroughoutItsConversion(t *testing.T) {
+	const digest = 581239999681091197 // as the first release has it
+	r, rng, kept := formatOne(t), rand.New(rand.NewPCG(1, 1)), model.Span{From: origin + model.Day, To: origin + 5*model.Day}
+	for steps := 0; ; steps++ {
+		if got := r.Digest(); got != digest {
+			t.Fatalf("after %d steps the digest is %d", steps, got)
+		}
+		reader, err := r.Read(r.Sources(), kept)
+		must(t, err)
+		all := r.readings(kept)
+		for i, want := range all {
+			runs, err := reader.Runs(i, kept)
+			if must(t, err); !slices.Equal(facttest.Readings(runs, kept), want) {
+				t.Fatalf("after %d steps, source %d has other readings", steps, i)
+			}
+		}
+		for stat := range 5 {
+			r.verifyFold(rng, reader, facttest.Grid{From: kept.From + 77, To: kept.To, Step: 47 * 60_000}, tile.Stat(stat), all)
+		}
+		reader.Close()
+		more, err := r.Compact(1)
+		if must(t, err); !more {
+			break
+		}
+		r.Close()
+		r.open()
+	}
+	if r.OldBytes() != 0 {
+		t.Errorf("%d bytes are still of format 1", r.OldBytes())
+	}
+}

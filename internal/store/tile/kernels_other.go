@@ -1,0 +1,15 @@
+//go:build !amd64
+
+package tile
+
+// Without kernels, the portable loops do everything, and these are never called.
+var accelerated = false
+
+func widenKernel(_ *int32, _ *byte, _, _ int, _ int32) { panic("no kernel") }
+func expandKernel(*row, *byte, int, *int32, int)       { panic("no kernel") }
+func passKernel(*tally, *row, int, *row, int32)        { panic("no kernel") }
+func raiseKeysKernel(_, _ *row, _ int, _, _, _ int32)  { panic("no kernel") }
+func sumRowsKernel(*int32, *uint64, *row, int, *row)   { panic("no kernel") }
+func emitKernel(_, _ *float64, _, _ *row, _ *[Lanes]float64, _ uint64, _, _ float64, _ int) {
+	panic("no kernel")
+}

@@ -1,0 +1,101 @@
+package tile
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Readings is some readings of one lane, in time order.
+type Readings struct {
+	// Before is how many the lane has in the page before them.
+	Before int64
+	Times  []int64
+	Values []float64
+}
+
+// Readings decodes at least those of a lane that lie in a span. It reuses the memory of the times, and
+// gives the values their own.
+func (p *Page) Readings(out *Readings, blocks Blocks, lane int, span model.Span) error {
+	var size int64
+	for i := range p.blocks {
+		if h := &p.blocks[i]; h.has(lane) && !h.span().Intersect(span).Empty() {
+			n := p.readings(h, lane)
+			if h.loose == nil {
+				n = min(n, h.span().Intersect(span).Length()/h.width+2*tileRows)
+			}
+			size += min(max(n, 0), looseReadings)
+		}
+	}
+	out.Before, out.Times, out.Values = 0, out.Times[:0], make([]float64, 0, size)
+	l := loaders.Get().(*loader)
+	defer loaders.Put(l)
+	for i := range p.blocks {
+		h := &p.blocks[i]
+		if !h.has(lane) || h.first >= span.To {
+			continue
+		}
+		if h.last < span.From {
+			out.Before += p.readings(h, lane)
+			continue
+		}
+		b, err := blocks.Block(i)
+		if err != nil {
+			return err
+		}
+		if h.loose != nil {
+			out.addRuns(b.runs[h.rank(lane)])
+			continue
+		}
+		l.head, l.block = h, b
+		first, last := l.tilesOf(span)
+		out.Before += int64(b.tiles[first].count.get(b.data, lane))
+		for tile := first; tile <= last; tile++ {
+			l.appendLane(out, tile, lane)
+		}
+		l.head, l.block = nil, nil
+	}
+	return nil
+}
+
+// tilesOf returns the first and the last tile that overlap a span, which overlaps the block.
+func (c *cursor) tilesOf(span model.Span) (first, last int) {
+	in := c.head.span().Intersect(span)
+	return c.placeOf(in.From).tile, c.placeOf(in.To - 1).tile
+}
+
+func (out *Readings) addRuns(runs []model.Fact) {
+	for i := range runs {
+		out.Values = append(out.Values, runs[i].Values...)
+		for j := range runs[i].Values {
+			out.Times = append(out.Times, runs[i].At(j))
+		}
+	}
+}
+
+// appendLane appends the readings of one lane in a tile. It finds the lane's changes among those of each
+// row, which takes a third of the time that decoding the rows would.
+func (c *cursor) appendLane(out *Readings, tile, lane int) {
+	h, b := c.head, c.block
+	t, rows := &b.tiles[tile], c.rowsOf(tile)
+	changes, masks := c.widenChanges(t, rows)
+	var cells [tileRows]int32
+	cell, below, at := t.row.get(b.data, lane), uint64(1)<<lane-1, 0
+	for r := range cells[:rows] {
+		mask := binary.LittleEndian.Uint64(masks[r*b.stride:])
+		cell += changes[at+bits.OnesCount64(mask&below)] & -int32(mask>>(lane%Lanes)&1)
+		cells[r], at = cell, at+bits.OnesCount64(mask)
+	}
+	jitter, n := b.jitterOf(lane), len(out.Times)
+	times, values := slices.Grow(out.Times, rows)[:n+rows], slices.Grow(out.Values, rows)[:n+rows]
+	time := h.start + int64(tile*tileRows)*h.width + int64(b.phases[lane])
+	for r, cell := range cells[:rows] {
+		if times[n], values[n] = time, h.value(lane, cell, 1); jitter != nil {
+			times[n] += int64(b.offset(jitter, tile*tileRows+r))
+		}
+		n, time = n+int(min(cell, 1)), time+h.width
+	}
+	out.Times, out.Values = times[:n], values[:n]
+}

@@ -1,0 +1,158 @@
+package tile
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/huff0"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// list is a number for each lane, in some bytes that a kernel can widen: each less bias, in width bits.
+type list struct {
+	at    uint32
+	bias  int32
+	width uint8
+}
+
+// widthOf returns the bits that hold signed numbers from least to greatest, of 4, 8, 16 or 32.
+func widthOf(least, greatest int32) uint8 {
+	switch size := max(^least, greatest); {
+	case size < 1<<3:
+		return 4
+	case size < 1<<7:
+		return 8
+	case size < 1<<15:
+		return 16
+	}
+	return 32
+}
+
+func packedSize(n int, width uint8) int { return (n*int(width) + 7) / 8 }
+
+// appendPacked appends the low bits of each number less bias.
+func appendPacked(dst []byte, numbers []int32, bias int32, width uint8) []byte {
+	at := len(dst)
+	dst = append(dst, make([]byte, packedSize(len(numbers), width))...)
+	switch out := dst[at:]; width {
+	case 4:
+		for i, x := range numbers {
+			out[i/2] |= byte(x-bias) & 15 << (i % 2 * 4)
+		}
+	case 8:
+		for i, x := range numbers {
+			out[i] = byte(x - bias)
+		}
+	case 16:
+		for i, x := range numbers {
+			binary.LittleEndian.PutUint16(out[2*i:], uint16(x-bias))
+		}
+	case 32:
+		for i, x := range numbers {
+			binary.LittleEndian.PutUint32(out[4*i:], uint32(x-bias))
+		}
+	}
+	return dst
+}
+
+// listOf returns the form of a list of numbers that are not negative.
+func listOf(numbers []int32) (l list) {
+	least, greatest := int32(math.MaxInt32), int32(0)
+	for _, x := range numbers {
+		least, greatest = min(least, x), max(greatest, x)
+	}
+	if l.bias = greatest - (greatest-least)/2; least < greatest {
+		l.width = widthOf(least-l.bias, greatest-l.bias)
+	}
+	return l
+}
+
+// keepList appends a list for memory, where its form is kept apart.
+func keepList(data []byte, numbers *row) ([]byte, list) {
+	l := listOf(numbers[:])
+	l.at = uint32(len(data))
+	return appendPacked(data, numbers[:], l.bias, l.width), l
+}
+
+// appendList appends a list for a file: its bias, its width and its numbers.
+func appendList(dst []byte, numbers []int32) []byte {
+	l := listOf(numbers)
+	return appendPacked(append(binary.AppendUvarint(dst, uint64(l.bias)), l.width), numbers, l.bias, l.width)
+}
+
+// readList passes over a list of n numbers. The reader's bytes are the end of so many.
+func readList(r *codec.Reader, n, size int) list {
+	l := list{bias: int32(r.Int(math.MaxInt32)), width: readWidth(r)}
+	l.at = uint32(size - len(r.B))
+	r.Bytes(packedSize(n, l.width))
+	return l
+}
+
+func readWidth(r *codec.Reader) uint8 {
+	switch width := r.Byte(); width {
+	case 0, 4, 8, 16, 32:
+		return width
+	}
+	r.Fail()
+	return 0
+}
+
+func (l *list) widen(dst *row, data []byte)     { widen(dst[:], data[l.at:], l.width, l.bias) }
+func (l *list) get(data []byte, lane int) int32 { return packedAt(data[l.at:], l.width, lane) + l.bias }
+
+// The ways in which a file has a string of bytes.
+const (
+	asIs = iota
+	repeated
+	huffman
+)
+
+var huffmanScratch = sync.Pool{New: func() any { return &huff0.Scratch{Reuse: huff0.ReusePolicyNone} }}
+
+// appendCoded appends bytes in a Huffman code, if that is shorter. Their number is not recorded.
+func appendCoded(dst, plain []byte) []byte {
+	if len(plain) < 2 {
+		return append(append(dst, asIs), plain...)
+	}
+	s := huffmanScratch.Get().(*huff0.Scratch)
+	defer huffmanScratch.Put(s)
+	s.TableLog, s.MaxSymbolValue = 0, 0
+	coded, _, err := huff0.Compress4X(plain, s)
+	switch {
+	case err == nil:
+		return codec.AppendSized(append(dst, huffman), coded)
+	case errors.Is(err, huff0.ErrUseRLE):
+		return append(dst, repeated, plain[0])
+	}
+	return append(append(dst, asIs), plain...)
+}
+
+// readCoded returns the n bytes that appendCoded wrote, in room.
+func readCoded(r *codec.Reader, room *[]byte, n int) []byte {
+	*room = sized(*room, n)
+	plain := (*room)[:n:n]
+	switch r.Byte() {
+	case asIs:
+		copy(plain, r.Bytes(n))
+	case repeated:
+		b := r.Byte()
+		for i := range plain {
+			plain[i] = b
+		}
+	default:
+		s := huffmanScratch.Get().(*huff0.Scratch)
+		defer huffmanScratch.Put(s)
+		_, coded, err := huff0.ReadTable(r.Sized(), s)
+		var out []byte
+		if err == nil {
+			out, err = s.Decoder().Decompress4X(plain[:0], coded)
+		}
+		if err != nil || copy(plain, out) != n {
+			r.Fail()
+		}
+	}
+	return plain
+}

@@ -1,0 +1,217 @@
+package tile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const day = 20_000 * model.Day
+
+// sample is a page, and the runs of each of its sources.
+type sample struct {
+	bytes  []byte
+	at     codec.Location
+	ids    []model.SourceID
+	runs   [][]model.Fact
+	period int64
+	span   model.Span
+}
+
+func newSample(rng *rand.Rand) *sample {
+	s := &sample{period: []int64{100, 1000, 30_000, 83_000}[rng.IntN(4)]}
+	slots := min(100+rng.Int64N(1500), model.Day/s.period-2)
+	s.span.From = model.Ceil(day, s.period)
+	s.span.To = s.span.From + slots*s.period
+	w, calm, sameKind := Writer{Day: day}, 8<<rng.IntN(9), rng.Uint64()
+	for id := range model.SourceID([]int{3, 20, 64, 64}[rng.IntN(4)]) {
+		history := facttest.History(rng, id, s.period, s.span.From, int(slots), calm)
+		if rng.IntN(12) > 0 {
+			facttest.Walk(rand.New(rand.NewPCG(sameKind, uint64(id/48))), history, 24)
+		}
+		if runs := slices.DeleteFunc(history, func(f model.Fact) bool { return f.Kind != model.Run }); len(runs) > 0 && w.Add(id, runs, nil) {
+			s.ids, s.runs = append(s.ids, id), append(s.runs, runs)
+		}
+	}
+	s.bytes, s.at = w.Finish(nil)
+	return s
+}
+
+// opened gives the blocks of a page that lies in memory.
+type opened struct {
+	*Page
+	bytes []byte
+}
+
+func (o opened) Block(i int) (*Block, error) {
+	offset, size := o.Extent(i)
+	return o.Load(i, o.bytes[offset:offset+size])
+}
+
+// use reads a page in every way, and returns all that it found.
+func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
+	p, err := Open(slices.Clone(bytes[:s.at.Directory]), s.at, day)
+	if err != nil {
+		return nil, err
+	}
+	blocks := opened{p, bytes}
+	for lane := range p.Len() {
+		var numbering codec.Numbering
+		var r Readings
+		if err := errors.Join(p.Number(&numbering, lane), p.Readings(&r, blocks, lane, model.Always)); err != nil {
+			return nil, err
+		}
+		found = append(found, facttest.Readings(numbering.AppendRuns(nil, r.Before, r.Times, r.Values, model.Always), model.Always))
+	}
+	var columns Columns
+	columns.Match(p, s.ids)
+	var table Table
+	for stat := Count; stat <= Last; stat++ {
+		grid := facttest.Grid{From: s.span.From + rng.Int64N(40*s.period), To: s.span.To, Step: s.period/2 + rng.Int64N(s.period<<rng.IntN(11))}
+		table.Reset(len(s.ids), grid.Edges(), stat)
+		if err := table.AddPage(p, blocks, &columns); err != nil {
+			return nil, err
+		}
+		found = append(found, fmt.Sprint(table.Count[:grid.Len()*table.Stride], table.Value[:min(int(stat), 1)*grid.Len()*table.Stride]))
+	}
+	var slots Slots
+	slots.Reset(s.span, s.period, make([]int, len(s.ids)), 1)
+	err = slots.AddPage(p, blocks, &columns)
+	return append(found, fmt.Sprint(slots.Sums, slots.Flips)), err
+}
+
+func TestKernelsAndPortableLoopsGiveBackWhatWasWritten(t *testing.T) {
+	defer func(was bool) { accelerated = was }(accelerated)
+	kernels, withRows := accelerated, 0
+	for seed := range uint64(40) {
+		s := newSample(rand.New(rand.NewPCG(seed, 1)))
+		var found [2][]any
+		for i := range found {
+			accelerated = kernels && i == 0
+			var err error
+			if found[i], err = s.use(s.bytes, rand.New(rand.NewPCG(seed, 2))); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			for lane, runs := range s.runs {
+				if !slices.Equal(found[i][lane].([]facttest.Reading), facttest.Readings(runs, model.Always)) {
+					t.Fatalf("seed %d: lane %d comes back changed", seed, lane)
+				}
+			}
+		}
+		if !slices.Equal(found[0][len(s.runs):], found[1][len(s.runs):]) {
+			t.Fatalf("seed %d: the kernels and the portable loops disagree", seed)
+		}
+		if p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day); slices.ContainsFunc(p.blocks, func(h head) bool { return h.rows > 0 }) {
+			withRows++
+		}
+	}
+	if withRows < 20 {
+		t.Errorf("only %d of the pages have rows", withRows)
+	}
+}
+
+func TestSlotsAddUpTheReadings(t *testing.T) {
+	for seed := range uint64(30) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		s := newSample(rng)
+		span := model.Span{From: s.span.From + rng.Int64N(70)*s.period, To: s.span.To - rng.Int64N(20)*s.period}
+		groups := make([]int, len(s.ids))
+		for i := range groups {
+			groups[i] = rng.IntN(3) - 1
+		}
+		p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
+		var columns Columns
+		var got, want, sizes Slots
+		columns.Match(p, s.ids)
+		for _, slots := range []*Slots{&got, &want, &sizes} {
+			slots.Reset(span, s.period, groups, 2)
+		}
+		if err := got.AddPage(p, opened{p, s.bytes}, &columns); err != nil {
+			t.Fatal(err)
+		}
+		for column, runs := range s.runs {
+			for _, r := range facttest.Readings(runs, span) {
+				v := math.Float64frombits(r.Bits)
+				want.AddRun(column, &model.Fact{Time: r.Time, Step: 1, Values: []float64{v}})
+				sizes.AddRun(column, &model.Fact{Time: r.Time, Step: 1, Values: []float64{math.Abs(v)}})
+			}
+			if got.Earliest[column] > want.Earliest[column] || got.Latest[column] < want.Latest[column] {
+				t.Fatalf("seed %d: column %d has readings outside its phases", seed, column)
+			}
+		}
+		for slot := range want.Sums[0] {
+			for g := range 2 {
+				if got.Flips[slot] != want.Flips[slot] || math.Abs(got.Sums[g][slot]-want.Sums[g][slot]) > 1e-12*sizes.Sums[g][slot] {
+					t.Fatalf("seed %d, slot %d: got %v, want %v", seed, slot, got.Sums[g][slot], want.Sums[g][slot])
+				}
+			}
+		}
+	}
+}
+
+func TestAFinePeriodWithJitterAcrossTheEdgeOfItsStepStillGetsRows(t *testing.T) {
+	rng, w := rand.New(rand.NewPCG(1, 4)), Writer{Day: day}
+	for id := range model.SourceID(8) {
+		run := model.Fact{Source: id, Period: 1, Step: 1, Epoch: day, Seq: 1, Values: make([]float64, 2000)}
+		for i := range int64(run.Len()) {
+			run.Times = append(run.Times, day+(i+1)*30_000+rng.Int64N(21)-10)
+		}
+		run.Time = run.Times[0]
+		w.Add(id, []model.Fact{run}, nil)
+	}
+	bytes, at := w.Finish(nil)
+	p, err := Open(bytes[:at.Directory:at.Directory], at, day)
+	if err != nil || slices.ContainsFunc(p.blocks, func(h head) bool { return h.width != 30_000 }) {
+		t.Errorf("got %v, and blocks %+v", err, p.blocks)
+	}
+}
+
+// mend makes the checksums of a changed page pass, as far as its directory can be read.
+func (s *sample) mend(bytes []byte) {
+	directory := bytes[:s.at.Directory-4]
+	seal := func() { binary.LittleEndian.PutUint32(bytes[len(directory):], codec.Checksum(directory)) }
+	seal()
+	p, err := Open(slices.Clone(bytes[:s.at.Directory]), s.at, day)
+	for i := 0; err == nil && i < len(p.blocks); i++ {
+		h := &p.blocks[i]
+		for at := range len(directory) - 3 {
+			if binary.LittleEndian.Uint32(directory[at:]) == h.checksum {
+				binary.LittleEndian.PutUint32(directory[at:], codec.Checksum(bytes[h.at:h.at+h.size]))
+			}
+		}
+	}
+	seal()
+}
+
+// FuzzPage changes a page, and mends the checksums so that the change reaches the decoders and the kernels.
+// The portable loops check their bounds, so they panic wherever a kernel would stray.
+func FuzzPage(f *testing.F) {
+	var samples [4]*sample
+	for i := range samples {
+		samples[i] = newSample(rand.New(rand.NewPCG(uint64(i), 1)))
+	}
+	rng := rand.New(rand.NewPCG(5, 5))
+	for range 150 {
+		f.Add(uint8(rng.Uint32()), uint32(rng.IntN(1<<(6+rng.IntN(11)))), []byte{byte(rng.Uint32())})
+	}
+	f.Fuzz(func(t *testing.T, which uint8, offset uint32, change []byte) {
+		defer func(was bool) { accelerated = was }(accelerated)
+		s := samples[int(which)%len(samples)]
+		bytes := slices.Clone(s.bytes)
+		copy(bytes[int(offset)%len(bytes):], change)
+		s.mend(bytes)
+		for _, accelerated = range []bool{false, accelerated} {
+			if _, err := s.use(bytes, rand.New(rand.NewPCG(uint64(offset), 2))); err != nil && slices.Equal(bytes, s.bytes) {
+				t.Fatal(err)
+			}
+		}
+	})
+}

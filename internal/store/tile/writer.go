@@ -1,0 +1,204 @@
+package tile
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// pageReadings is the number of readings at which a page takes no more sources. They are all in memory at once.
+const pageReadings = 1 << 22
+
+// Writer builds the pages of one day, and reuses its memory from one to the next.
+type Writer struct {
+	Day int64 // the time at which the day begins
+
+	ids      []model.SourceID
+	lanes    [Lanes]laneDraft
+	readings int
+	numbers  []byte
+
+	blocks      int
+	heads, body []byte
+	rows        *rowsDraft
+}
+
+// laneDraft is a source on its way into a page.
+type laneDraft struct {
+	period, step, numbered int64
+	beat                   beat
+	runs                   []model.Fact
+	next                   int // the first of the runs that has readings in no block yet
+	// Its readings in the block that is being made.
+	times  []int64
+	values []float64
+}
+
+// Len returns the number of sources in the page so far.
+func (w *Writer) Len() int { return len(w.ids) }
+
+// Add adds a source, which is later than the others and has at least one fact. Its runs are in time
+// order and lie in the day. Add returns false if the source needs a new page: Finish this one first.
+func (w *Writer) Add(id model.SourceID, runs, marks []model.Fact) bool {
+	n := w.Len()
+	if n == Lanes || n > 0 && (id.Metric() != w.ids[0].Metric() || w.readings >= pageReadings) {
+		return false
+	}
+	l, like := &w.lanes[n], w.lanes[max(n-1, 0)].beat
+	if l.runs, l.next, l.numbered = append(l.runs[:0], runs...), 0, int64(len(w.numbers)); len(runs) > 0 {
+		l.period = runs[0].Period
+	} else {
+		l.period = marks[0].Period
+	}
+	count := 0
+	for i := range runs {
+		count += runs[i].Len()
+	}
+	if n == 0 {
+		like = beat{}
+	}
+	l.step = usualStep(runs, count, l.period)
+	l.beat = chooseBeat(runs, count, l.period, l.step, like)
+	w.ids, w.readings = append(w.ids, id), w.readings+count
+	w.numbers = codec.AppendNumbering(w.numbers, runs, marks, w.Day, l.period, l.step)
+	return true
+}
+
+// Finish appends the page, and says where it is, but for its offset. The writer is then empty.
+func (w *Writer) Finish(dst []byte) ([]byte, codec.Location) {
+	for left := uint64(1)<<w.Len() - 1; left != 0; {
+		var alike uint64
+		beat := w.lanes[bits.TrailingZeros64(left)].beat
+		for lane := range w.Len() {
+			if w.lanes[lane].beat == beat {
+				alike |= 1 << lane
+			}
+		}
+		w.addBlocks(alike, beat)
+		left &^= alike
+	}
+	begin := len(dst)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(w.ids[0])), uint64(w.Len()))
+	var lists [4][Lanes]int64
+	for i, id := range w.ids {
+		l := &w.lanes[i]
+		lists[0][i], lists[1][i], lists[2][i], lists[3][i] = int64(id-w.ids[0]), l.period, l.step, l.numbered
+		clear(l.runs)
+	}
+	for i := range lists {
+		dst = codec.AppendList(dst, lists[i][:w.Len()])
+	}
+	dst = append(append(binary.AppendUvarint(dst, uint64(w.blocks)), w.heads...), w.numbers...)
+	dst = binary.LittleEndian.AppendUint32(dst, codec.Checksum(dst[begin:]))
+	directory := int64(len(dst) - begin)
+	at := codec.Location{First: w.ids[0], Last: w.ids[w.Len()-1], Directory: directory, Size: directory + int64(len(w.body))}
+	dst = append(dst, w.body...)
+	w.ids, w.readings, w.numbers, w.blocks, w.heads, w.body = w.ids[:0], 0, w.numbers[:0], 0, w.heads[:0], w.body[:0]
+	return dst, at
+}
+
+// eachLane yields the lanes of a mask.
+func eachLane(lanes uint64) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		for ; lanes != 0 && yield(bits.TrailingZeros64(lanes)); lanes &= lanes - 1 {
+		}
+	}
+}
+
+// addBlocks puts all the readings of some lanes, which have one beat, in blocks.
+func (w *Writer) addBlocks(lanes uint64, b beat) {
+	for {
+		first, end := int64(model.Forever), int64(model.Forever)
+		for lane := range eachLane(lanes) {
+			first, end = min(first, w.lanes[lane].timeAfter(0)), min(end, w.lanes[lane].timeAfter(looseReadings))
+		}
+		if first == model.Forever {
+			return
+		}
+		if b.width > 0 {
+			end = b.startOf(model.Floor(b.rowOf(first), blockRows) + blockRows)
+		}
+		var taken uint64
+		for lane := range eachLane(lanes) {
+			if w.lanes[lane].take(end) {
+				taken |= 1 << lane
+			}
+		}
+		if b.width > 0 {
+			taken &^= w.addRows(taken, b)
+		}
+		if taken != 0 {
+			w.addLoose(taken)
+		}
+	}
+}
+
+// timeAfter returns the time of the reading that follows the next n, or Forever.
+func (l *laneDraft) timeAfter(n int) int64 {
+	for i := l.next; i < len(l.runs); i++ {
+		if n < l.runs[i].Len() {
+			return l.runs[i].At(n)
+		}
+		n -= l.runs[i].Len()
+	}
+	return model.Forever
+}
+
+// take makes the readings before a time those of the block, and tells whether there are any.
+func (l *laneDraft) take(end int64) bool {
+	l.times, l.values = l.times[:0], l.values[:0]
+	for ; l.next < len(l.runs) && l.runs[l.next].Time < end; l.next++ {
+		f := &l.runs[l.next]
+		n, at := f.Before(end), len(l.times)
+		if l.values = append(l.values, f.Values[:n]...); f.Times != nil {
+			l.times = append(l.times, f.Times[:n]...)
+		} else {
+			l.times = slices.Grow(l.times, n)[:at+n]
+			for i := range l.times[at:] {
+				l.times[at+i] = f.Time + int64(i)*f.Step
+			}
+		}
+		if n < f.Len() {
+			*f = f.Slice(n, f.Len())
+			break
+		}
+	}
+	return len(l.times) > 0
+}
+
+// spanOf returns the times of the first and the last reading that some lanes have in the block.
+func (w *Writer) spanOf(lanes uint64) (first, last int64) {
+	first = model.Forever
+	for lane := range eachLane(lanes) {
+		times := w.lanes[lane].times
+		first, last = min(first, times[0]), max(last, times[len(times)-1])
+	}
+	return first, last
+}
+
+// addHead begins the directory's entry for the block that the body has from some offset on.
+func (w *Writer) addHead(kind byte, lanes uint64, begin int) {
+	first, last := w.spanOf(lanes)
+	w.blocks, w.heads = w.blocks+1, binary.LittleEndian.AppendUint64(append(w.heads, kind), lanes)
+	for _, v := range [...]int64{first - w.Day, last - first, int64(len(w.body) - begin)} {
+		w.heads = binary.AppendUvarint(w.heads, uint64(v))
+	}
+	w.heads = binary.LittleEndian.AppendUint32(w.heads, codec.Checksum(w.body[begin:]))
+}
+
+func (w *Writer) addLoose(lanes uint64) {
+	begin := len(w.body)
+	for lane := range eachLane(lanes) {
+		w.body = codec.AppendValues(codec.AppendTimes(w.body, w.lanes[lane].times), w.lanes[lane].values)
+	}
+	w.addHead(kindLoose, lanes, begin)
+	for lane := range eachLane(lanes) {
+		values := w.lanes[lane].values
+		least, greatest := vector.Extremes(values)
+		w.heads = codec.AppendValues(binary.AppendUvarint(w.heads, uint64(len(values))), []float64{reduce(Sum, values), least, greatest})
+	}
+}
