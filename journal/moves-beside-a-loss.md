@@ -55,7 +55,7 @@ takes only one replica losing data: the model finds it in 17 steps (`without/21-
 
 A starting replica's copy can end a withdrawal, so the renewal had to come before the end of a start. I first put it
 at the moment when the fences are recorded (commit `2a660d4` still has that), and reasoned that any void would be
-known by then. It is not: a wiped peer can record the fence, and hear of the void later. Over 80,000 seeds missed
+known by then. It is not: a wiped peer can record the fence, and hear of the void later. Over 70,000 seeds missed
 this, and the model's old case with two wipes and a fence-out found it in 20 steps
 (`without/21-renewing-only-with-copies`). A replica now renews once both peers have answered with copies, before it has
 pulled their facts.
@@ -94,3 +94,32 @@ Two counterexamples were the model's own: messages for D reached A, and A's tick
 wording of the promise. If A loses its disk after handing over, and serves again beside two peers that have not
 heard of the move, a second wipe loses a fact. So a former holder's loss counts until its move has ended.
 
+
+These cases hold under the final rules, at commit `6242844`.
+
+| facts | faults | checked | million states |
+|---|---|---|---|
+| one | a move and: a wipe; an old disk; two wipes | safety, progress | 1.1; 2.3; 18 |
+| two rivals | a move and: a withdrawal; a wipe; an old disk | safety, progress | 1.5; 4.4; 9.3 |
+| one | an exclusion, then a move | safety, progress | 0.9 |
+| one | an exclusion, a move and a wipe | safety | 58 |
+| two rivals | a backup at any moment, a restart and a wipe | safety, progress | 8.5 |
+| two rivals | an old disk and a withdrawal: with queries; with a restart | safety, progress | 9.2; 24 |
+| two rivals | a fence-out and two wipes | safety | 38 |
+
+The other `holds` cases did not run to their end after the last change to the renewal. Two with moves have never
+finished, and found nothing before they filled their tables: an exclusion, a move and an old disk (107 million states),
+and a move from a dead holder with a restart (54 million). Scripted tests have both stories.
+
+## The long run
+
+Seeds 400,001 to 432,400 passed at that commit: 28,000 seats moved, 63,000 disks were wiped and 57,000 rolled back,
+and 11,000 times a loss was aimed at a move that was under way.
+
+One earlier seed in 60,000 failed by the simulation's own mistake. A wiped former holder's loss passed to its
+successor, which was replaced before it had rebuilt, and the simulation then allowed a second wipe. It now follows the
+loss with the seat.
+
+The changes also moved `TestWithdrawnVoteGoesToTheRival` onto a seed that broke its limit. The first version breaks it in 9 of
+300 seeds: when one clock runs twice as fast as the other, both replicas withdraw together every time. Each
+withdrawal now puts the next off by a random time, and none of 300 breaks the limit, which is unchanged.

@@ -23,7 +23,8 @@ is excused. Every fifth seed also tries retirements and lifts them, and every fo
 
 ## The long run
 
-Seeds 1 to 100,000 passed at commit `d96e2b1`, in 3.3 minutes on 24 cores. They ran as 100 processes, each
+The latest run is in [moves-beside-a-loss.md](moves-beside-a-loss.md#the-long-run). Before moves could meet a lost disk,
+seeds 1 to 100,000 passed at commit `d96e2b1`, in 3.3 minutes on 24 cores. They ran as 100 processes, each
 with `GOMAXPROCS=1 GOGC=400` and `-run Seeds -first N -seeds 1000`. One process keeps only about half of
 its cores busy, and long ones were much slower: three that had a third of the seeds each were stopped after 69
 minutes, with 71,000 passed. Earlier attempts stopped at the bugs below.
