@@ -41,6 +41,10 @@ func TestEndpoints(t *testing.T) {
 			`load == 1`: "operator ==", `1 / load`: "dividing by a series", `load * 0`: "operator * with 0",
 			`sum(load * 2)`: "arithmetic inside sum", `load * scalar(load)`: "function scalar",
 			`avg_over_time(load[1h:5m])`: "subquery", `load @ 100`: "@ modifier", `"text"`: "string",
+			`load[1h:]`: "subquery by itself", `sum_over_time(load[1h:])`: "sum_over_time of a subquery",
+			`sum(max_over_time(load[1h:]))`: "sum around a subquery", `quantile_over_time(0.999, load[1h:])`: "quantile 0.999",
+			`max_over_time((-load)[1h:])`: "arithmetic inside a subquery", `avg_over_time(load[1h:] @ 5)`: "@ modifier",
+			`max_over_time(avg_over_time(load[5m])[1h:])`: "function inside a subquery",
 			`{site="ayr"}`: "exactly one metric", `{__name__=~"lo.*"}`: "exactly one metric",
 			`sum without (__lacuna__) (load)`: "without __lacuna__",
 		} {

@@ -155,6 +155,8 @@ func (s *server) labelValues(r *http.Request) (reply, error) {
 		return reply{data: plain{[]part{lowerPart, missingPart, upperPart}}}, nil
 	case intervalLabel:
 		return s.longestInterval(r)
+	case holdLabel:
+		return s.holds(r)
 	}
 	return s.distinct(r, func(found map[string]bool, metric string, m *inventory.Machine) {
 		if name == nameLabel {
@@ -163,6 +165,29 @@ func (s *server) labelValues(r *http.Request) (reply, error) {
 			found[m.Label(name)] = true
 		}
 	})
+}
+
+func (s *server) holds(r *http.Request) (reply, error) {
+	var mu sync.Mutex
+	found := map[int64]bool{}
+	err := s.eachDeclared(r, func(_ string, sources iter.Seq[*inventory.Source]) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for source := range sources {
+			found[source.Hold] = true
+		}
+		return nil
+	})
+	names := []string{}
+	for hold := range found {
+		if hold == 0 {
+			names = append(names, "none")
+		} else {
+			names = append(names, wire.Duration(hold).String())
+		}
+	}
+	slices.Sort(names)
+	return reply{data: plain{names}}, err
 }
 
 // longestInterval answers in whole seconds, which is how Grafana takes a panel's least step.

@@ -23,13 +23,14 @@ var overs = map[string]string{
 var acrosses = []string{"sum", "avg", "count", "min", "max"}
 
 // plan is an expression in the one shape that has bounds: arithmetic with constants, on an optional
-// aggregation, of a reduction over a window, of a selector.
+// aggregation and a reduction over a window, in either order, of a selector.
 type plan struct {
 	selector
 	offset int64
 	window int64
-	// over is empty for a range selector, which stands for the readings themselves.
-	over string
+	// over reduces each source's readings before the aggregation, and then reduces the level after it.
+	// Both are empty for a range selector, which stands for the readings themselves.
+	over, then string
 	// across is empty if each source is a series of its own.
 	across   string
 	grouping []string
@@ -54,18 +55,33 @@ func unwrap(e parser.Expr) parser.Expr {
 	}
 }
 
-// compile plans an expression whose type is a vector or a matrix. A bare selector takes each source's
-// last reading in the lookback.
+// noLookback is the lookback of a request that names none.
+const noLookback = 0
+
+// compile plans an expression whose type is a vector or a matrix. A bare selector is each source's
+// level or, with a lookback, its last reading in that.
 func compile(e parser.Expr, lookback int64) (*plan, error) {
 	switch e := unwrap(e).(type) {
 	case *parser.VectorSelector:
-		return compileSelector(e, "last", lookback)
+		if lookback != noLookback {
+			return compileSelector(e, "last", lookback)
+		}
+		p, err := compileSelector(e, "", 1)
+		if err == nil {
+			p.then = "last"
+		}
+		return p, err
 	case *parser.MatrixSelector:
 		if e.RangeExpr != nil {
 			return nil, unsupported("arithmetic in a range", "write a plain duration, such as [90m]")
 		}
 		return compileSelector(e.VectorSelector.(*parser.VectorSelector), "", e.Range.Milliseconds())
 	case *parser.Call:
+		if len(e.Args) > 0 {
+			if sub, ok := unwrap(e.Args[len(e.Args)-1]).(*parser.SubqueryExpr); ok {
+				return compileSubquery(e, sub)
+			}
+		}
 		over, ok := overs[e.Func.Name]
 		if !ok {
 			return nil, unsupported("the function "+e.Func.Name, "use avg_, sum_, count_, min_, max_ or last_over_time")
@@ -86,7 +102,7 @@ func compile(e parser.Expr, lookback int64) (*plan, error) {
 	case *parser.BinaryExpr:
 		return compileArithmetic(e, lookback)
 	case *parser.SubqueryExpr:
-		return nil, unsupported("a subquery", shape)
+		return nil, unsupported("a subquery by itself", levelShape)
 	default:
 		return nil, unsupported("a "+parser.DocumentedType(e.Type())+" expression", shape)
 	}
@@ -121,6 +137,8 @@ func compileAggregation(e *parser.AggregateExpr, lookback int64) (*plan, error) 
 		return nil, err
 	case p.across != "":
 		return nil, unsupported(fmt.Sprintf("a nested aggregation (%s of %s)", name, p.across), "aggregate once")
+	case p.then != "" && !p.isBare():
+		return nil, unsupported(name+" around a subquery", levelShape)
 	case len(p.steps) > 0:
 		return nil, unsupported("arithmetic inside "+name, "move it outside, as in sum(load) * 100")
 	case e.Without && slices.Contains(e.Grouping, partLabel):
@@ -208,8 +226,10 @@ func (p *plan) value(v float64) float64 {
 	return v
 }
 
+func (p *plan) isRangeSelector() bool { return p.over == "" && p.then == "" }
+
 // keepsName reports whether results carry the metric's name, as they would in Prometheus.
 func (p *plan) keepsName() bool {
 	named := p.across == "" || !p.without && slices.Contains(p.grouping, nameLabel)
-	return named && len(p.steps) == 0 && (p.over == "last" || p.over == "")
+	return named && len(p.steps) == 0 && (p.over == "last" || p.isBare() || p.isRangeSelector())
 }

@@ -41,22 +41,23 @@ func (t instants) upTo(time int64) int {
 
 // skipExpired leaves out the first steps of a dashboard that reaches back beyond retention, or into
 // days that a restore left forgotten. If all of it does, the archive refuses it.
-func (s *server) skipExpired(p *plan, at instants, answer *reply) instants {
+func (s *server) skipExpired(ctx context.Context, asker string, p *plan, at instants, answer *reply) (instants, error) {
 	snapshot := s.inventory.Current()
 	oldest := snapshot.Horizon
 	if spans := snapshot.Forgotten(); len(spans) > 0 && !snapshot.NamesKnownMachines(p.machines) {
 		oldest = spans[len(spans)-1].To
 	}
 	if oldest <= 0 {
-		return at
+		return at, nil
 	}
-	gone := at.upTo(oldest + p.offset + p.window - 2)
-	if gone == 0 || gone == at.count {
-		return at
+	reach, err := s.reach(ctx, asker, p)
+	gone := at.upTo(oldest + reach + p.offset + p.window - 2)
+	if err != nil || gone == 0 || gone == at.count {
+		return at, err
 	}
 	answer.warn("the first %d steps are left out: their windows begin before %s, the oldest kept day",
 		gone, time.UnixMilli(oldest).UTC().Format(time.DateOnly))
-	return at.after(gone)
+	return at.after(gone), nil
 }
 
 // keepAfter1970 has no window begin before 1970, where native time does, and changes no result. It
@@ -98,7 +99,7 @@ const (
 	leastDelivery, mostDelivery = int64(5 * wire.Second), int64(30 * wire.Second)
 	// longestAwaited is the longest interval that the present waits for. A slower source would make
 	// every answer as old as its own last reading.
-	longestAwaited = defaultLookback
+	longestAwaited = int64(5 * wire.Minute)
 	// clockSlack is how far ahead of this node's clock an asker's "now" may be.
 	clockSlack = int64(wire.Minute)
 )

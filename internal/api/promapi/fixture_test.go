@@ -1,13 +1,17 @@
 package promapi_test
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/api"
 	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
@@ -34,6 +38,20 @@ func (s *source) labels() labels.Labels {
 	return b.Set("__name__", "load").Set("site", s.machine.Site).Set("machine", s.machine.Name).Labels()
 }
 
+// levels returns the history as Prometheus must have it for a bare selector to give the source's level:
+// a sample at the beginning of each slot, which is a stale marker if the source is off.
+func (s *source) levels() (samples []promql.FPoint) {
+	hold := int64(s.machine.Streams["load"].Hold)
+	for slot := begin.UnixMilli(); slot < begin.Add(4*time.Hour).UnixMilli(); slot += period {
+		level := math.Float64frombits(value.StaleNaN)
+		if taken, _ := slices.BinarySearch(s.times, slot+period); taken > 0 && s.times[taken-1] >= slot+period-hold {
+			level = s.values[taken-1]
+		}
+		samples = append(samples, promql.FPoint{T: slot, F: level})
+	}
+	return samples
+}
+
 // run holds the readings with indexes [i, j).
 func (s *source) run(i, j int) wire.Run {
 	return wire.Run{Machine: s.machine.Name, Metric: "load", Seq: int64(i + 1), Times: s.times[i:j], Values: s.values[i:j]}
@@ -45,12 +63,12 @@ func (s *source) end() wire.Mark {
 }
 
 // history has readings exactly on window edges and a millisecond to each side, jitter, pauses
-// shorter and longer than the lookback, negative values, and labels that some machines lack.
+// shorter and longer than a hold, negative values, and labels that some machines lack.
 func history() []*source {
 	random := rand.New(rand.NewPCG(1, 2))
 	at := func(phase int64) func(int) (int64, bool) { return func(int) (int64, bool) { return phase, true } }
 	var sources []*source
-	for _, m := range []struct {
+	for i, m := range []struct {
 		name, site string
 		labels     map[string]string
 		phase      func(slot int) (ms int64, taken bool)
@@ -64,7 +82,9 @@ func history() []*source {
 	} {
 		s := &source{machine: wire.Machine{
 			Name: m.name, Site: m.site, Labels: m.labels, Start: new(begin.UnixMilli()),
-			Streams: map[string]wire.Stream{"load": {Period: period, Min: new(wire.Float(-20)), Max: new(wire.Float(80))}},
+			Streams: map[string]wire.Stream{"load": {
+				Period: period, Hold: [...]wire.Duration{period, 2 * period, 10 * period}[i%3], Min: new(wire.Float(-20)), Max: new(wire.Float(80)),
+			}},
 		}}
 		for slot := range slots {
 			if phase, taken := m.phase(slot); taken {

@@ -13,11 +13,12 @@ func FuzzCompile(f *testing.F) {
 	f.Add(`100 - sum without (gpu) (avg_over_time(load{site=~"a.*",__lacuna__!=""}[1h] offset 5m)) / 2`)
 	f.Add(`-{"load","a b"="\xff"}`)
 	f.Add(`max_over_time((load[5m:1m] @ end()))`)
+	f.Add(`quantile_over_time(0.95, sum by (site) (load)[1d:] offset 1h)`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var p *plan
 		expr, err := parse(t.Context(), text)
 		if err == nil {
-			p, err = compile(expr, defaultLookback)
+			p, err = compile(expr, noLookback)
 		}
 		if err != nil {
 			if refusal, ok := errors.AsType[*wire.Error](err); !ok || refusal.Status/100 != 4 {

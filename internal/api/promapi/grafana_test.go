@@ -46,8 +46,7 @@ func TestTheDashboardDrawsTheTrueTotal(t *testing.T) {
 			List []struct{ Name, Query string }
 		}
 		Panels []struct {
-			Interval string
-			Targets  []struct{ Expr string }
+			Targets []struct{ Expr string }
 		}
 	}
 	text, err := os.ReadFile("../../../deploy/grafana-dashboard.json")
@@ -66,11 +65,8 @@ func TestTheDashboardDrawsTheTrueTotal(t *testing.T) {
 			values[variable.Name] = string(found[0])
 		}
 	}
+	r.Step, values["__interval"] = time.Minute, "1m" // in which only a fifth of the machines take a reading
 	for _, panel := range dashboard.Panels {
-		values["__interval"] = fill(panel.Interval) // the least step that the panel allows
-		if r.Step, err = time.ParseDuration(values["__interval"]); err != nil {
-			t.Fatal(err)
-		}
 		for _, target := range panel.Targets {
 			want := 100.0
 			if strings.Contains(target.Expr, `"missing"`) {
@@ -83,7 +79,7 @@ func TestTheDashboardDrawsTheTrueTotal(t *testing.T) {
 					t.Fatalf("%s: %v is %v, want %v", target.Expr, at, v, want)
 				}
 			}
-			if len(got) != 37 {
+			if len(got) != 181 {
 				t.Errorf("%s has %d points", target.Expr, len(got))
 			}
 		}

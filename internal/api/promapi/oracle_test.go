@@ -71,6 +71,7 @@ func (p points) mustEqual(t *testing.T, what string, want points) {
 
 var engine = promql.NewEngine(promql.EngineOpts{
 	MaxSamples: 1e7, Timeout: time.Minute, EnableNegativeOffset: true, Parser: parser.NewParser(parser.Options{}),
+	NoStepSubqueryIntervalFn: func(int64) int64 { return period },
 })
 
 type seriesList struct {
@@ -94,7 +95,7 @@ func (l *seriesList) Next() bool {
 func oracle(t *testing.T, sources []*source, expr string, r v1.Range) (points, parser.ValueType) {
 	t.Helper()
 	truth := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
-		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+		SelectMockFunction: func(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 			list := &seriesList{SeriesSet: storage.EmptySeriesSet()}
 			for _, s := range sources {
 				series := promql.Series{Metric: s.labels()}
@@ -103,6 +104,9 @@ func oracle(t *testing.T, sources []*source, expr string, r v1.Range) (points, p
 				}
 				for i, t := range s.times {
 					series.Floats = append(series.Floats, promql.FPoint{T: t, F: s.values[i]})
+				}
+				if hints.Range == 0 {
+					series.Floats = s.levels()
 				}
 				list.left = append(list.left, promql.NewStorageSeries(series))
 			}
@@ -143,15 +147,15 @@ func oracle(t *testing.T, sources []*source, expr string, r v1.Range) (points, p
 }
 
 // ask is oracle for a server.
-func ask(t *testing.T, server v1.API, expr string, r v1.Range) (model.Value, v1.Warnings) {
+func ask(t *testing.T, server v1.API, expr string, r v1.Range, options ...v1.Option) (model.Value, v1.Warnings) {
 	t.Helper()
 	var value model.Value
 	var warnings v1.Warnings
 	var err error
 	if r.Step == 0 {
-		value, warnings, _, err = server.Query(t.Context(), expr, r.Start)
+		value, warnings, _, err = server.Query(t.Context(), expr, r.Start, options...)
 	} else {
-		value, warnings, _, err = server.QueryRange(t.Context(), expr, r)
+		value, warnings, _, err = server.QueryRange(t.Context(), expr, r, options...)
 	}
 	if err != nil {
 		t.Fatalf("%s: %v", expr, err)

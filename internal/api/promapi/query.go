@@ -19,11 +19,8 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-const (
-	// defaultLookback and maxSteps are those of Prometheus.
-	defaultLookback = int64(5 * wire.Minute)
-	maxSteps        = 11_000
-)
+// maxSteps is that of Prometheus.
+const maxSteps = 11_000
 
 // instants are the times at which an expression is evaluated: first, first+step, and so on.
 type instants struct {
@@ -55,7 +52,7 @@ func (s *server) ranged(r *http.Request) (reply, error) {
 
 func (s *server) evaluate(r *http.Request, f *form, at instants, instant bool) (reply, error) {
 	f.require("query")
-	lookback, timeout, limit := f.duration("lookback_delta", defaultLookback), f.duration("timeout", 0), f.limit()
+	lookback, timeout, limit := f.duration("lookback_delta", noLookback), f.duration("timeout", 0), f.limit()
 	if f.err != nil {
 		return reply{}, f.err
 	}
@@ -82,7 +79,7 @@ func (s *server) evaluate(r *http.Request, f *form, at instants, instant bool) (
 
 	var answer reply
 	switch {
-	case p.over != "":
+	case !p.isRangeSelector():
 		answer, err = s.cells(ctx, s.asker(r), p, at, resultType(instant, parser.ValueTypeVector), limit)
 	case instant:
 		answer, err = s.readings(ctx, s.asker(r), p, at.first, limit)
@@ -130,7 +127,10 @@ func (p *plan) span(t int64) (from, to int64) {
 // cells evaluates a plan that reduces its windows.
 func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, kind parser.ValueType, limit int) (reply, error) {
 	var answer reply
-	at, err := s.keepAfter1970(ctx, asker, p, s.skipExpired(p, at, &answer))
+	at, err := s.skipExpired(ctx, asker, p, at, &answer)
+	if err == nil {
+		at, err = s.keepAfter1970(ctx, asker, p, at)
+	}
 	if err != nil || at.count == 0 {
 		return reply{data: &result{kind: kind}}, err
 	}
@@ -146,11 +146,11 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 	for i := range native.Series {
 		g := group{Series: &native.Series[i]}
 		had := cells
-		for j, missing := range g.Missing[:at.count] {
+		for j := range at.count {
 			if !certain(g.Series, j) {
 				uncertain++
 			}
-			if missing > 0 || g.Stored[j] > 0 {
+			if present(g.Series, j) {
 				cells++
 			}
 		}
@@ -171,6 +171,11 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 			`the series labelled %s="lower" and "upper" give their bounds`,
 			uncertain, cells, partLabel)
 	}
+	if uncertain > 0 && p.then != "" {
+		if err := s.warnOfHolds(ctx, asker, p, &answer); err != nil {
+			return reply{}, err
+		}
+	}
 	split := func(groups []group) iter.Seq[*series] { return p.split(groups, at) }
 	answer.data = &result{kind: kind, pieces: inPieces(truncate(groups, limit, &answer), pointsInPiece/at.count, split)}
 	return answer, nil
@@ -180,7 +185,10 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 func (s *server) ask(ctx context.Context, asker string, p *plan, at instants) (*wire.Answer, error) {
 	q := wire.Query{
 		Metric: p.metric(), Match: p.machines.String(), Step: wire.Duration(at.step),
-		Over: p.over, Across: cmp.Or(p.across, "sum"), Detail: wire.DetailSummary,
+		Over: p.over, Then: p.then, Across: cmp.Or(p.across, "sum"), Detail: wire.DetailSummary,
+	}
+	if p.across == "" && p.then != "" {
+		q.Across = "max" // of one source. Unlike a sum, it has no level while that is off.
 	}
 	if at.count == 1 {
 		q.Step = wire.Duration(p.window)
@@ -190,8 +198,11 @@ func (s *server) ask(ctx context.Context, asker string, p *plan, at instants) (*
 	by, err := s.by(ctx, asker, p)
 	for err == nil {
 		q.By = by
+		request := query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: asker}
 		var answer *wire.Answer
-		answer, err = s.archive.Answer(ctx, query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: asker})
+		if answer, err = s.archive.Answer(ctx, request); err == nil && p.isBare() {
+			err = s.dropEmpty(ctx, request, answer)
+		}
 		if err != nil {
 			return nil, err
 		}

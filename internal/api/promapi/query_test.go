@@ -91,7 +91,7 @@ func TestUncertainCellsAreNeverPlainNumbers(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)
 	s := a.sources
-	// n1.ayr lacks two minutes, less than the lookback. n2.ayr is silent after two hours.
+	// n1.ayr lacks two minutes. n2.ayr is silent after two hours.
 	// n1.bern was never heard from. The others are complete.
 	w := wire.Write{Runs: []wire.Run{s[0].run(0, 100), s[0].run(104, slots), s[1].run(0, 240)}, Marks: []wire.Mark{s[0].end()}}
 	for _, whole := range []*source{s[2], s[4], s[5]} {
@@ -117,7 +117,7 @@ func TestUncertainCellsAreNeverPlainNumbers(t *testing.T) {
 	for expr, want := range map[string]points{
 		`load{machine="n1.ayr"}`:                           {at("lower"): -20, at("upper"): 80},
 		`load{machine="n1.ayr"} offset -2m`:                {at(""): s[0].values[106]},
-		`load{machine="n1.ayr",__lacuna__="missing"}`:      {at("missing"): 3},
+		`load{machine="n1.ayr",__lacuna__="missing"}`:      {at("missing"): 1},
 		`load{machine="n1.ayr",__lacuna__=""}`:             {},
 		`load{machine="n1.ayr",__lacuna__="upper"}`:        {at("upper"): 80},
 		`load{machine="n1.ayr",__lacuna__="missing"}[5m]`:  {at("missing"): 3},

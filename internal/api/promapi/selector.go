@@ -14,6 +14,8 @@ const (
 	partLabel = "__lacuna__"
 	// intervalLabel is on no series. Its one value is the shortest window that sees every matching source.
 	intervalLabel = "__interval__"
+	// holdLabel is on no series either. Its values are the matching sources' holds, and "none".
+	holdLabel = "__hold__"
 )
 
 // part is one of the series into which a group's cells are split.

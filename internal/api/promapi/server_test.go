@@ -86,7 +86,8 @@ func TestInstalledPrometheusAgrees(t *testing.T) {
 	// times keep clear of readings. TestCompleteDataEqualsPrometheus covers the edges.
 	r := v1.Range{Start: begin.Add(2500 * time.Millisecond), End: begin.Add(3 * time.Hour), Step: 7 * time.Minute}
 	for _, expr := range expressions() {
-		got, _ := ask(t, a, expr, r)
+		// With a lookback, a bare selector means what it does in Prometheus.
+		got, _ := ask(t, a, expr, r, v1.WithLookbackDelta(5*time.Minute))
 		want, _ := ask(t, real, expr, r)
 		pointsOf(got).mustEqual(t, expr, pointsOf(want))
 	}
@@ -100,7 +101,7 @@ func TestInstalledPrometheusAgrees(t *testing.T) {
 	start, end := "--start="+r.Start.Format(time.RFC3339), "--end="+r.End.Format(time.RFC3339)
 	for command, args := range map[string][]string{
 		"instant": {"sum by (site) (count_over_time(load[1h]))", "--time=" + r.Start.Add(time.Hour).Format(time.RFC3339)},
-		"range":   {"max by (site) (load)", start, end, "--step=7m"},
+		"range":   {"max by (site) (last_over_time(load[5m]))", start, end, "--step=7m"},
 		"labels":  {"site", start, end},
 		"series":  {`--match=load{site="bern"}`, start, end},
 	} {

@@ -2,6 +2,7 @@ package promapi
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -18,8 +19,12 @@ type group struct {
 // certain tells whether cell i has one known value, or is known to have none. A hole need not
 // matter: the last reading may come after it, or a gap's count may be exact.
 func certain(cells *wire.Series, i int) bool {
-	return cells.Missing[i] == 0 || cells.Stored[i] > 0 && cells.Lower[i] == cells.Upper[i]
+	return cells.Missing[i] == 0 || !present(cells, i) ||
+		!math.IsNaN(cells.Observed[i]) && cells.Lower[i] == cells.Upper[i]
 }
+
+// present tells whether cell i has a value, or may have one.
+func present(cells *wire.Series, i int) bool { return !math.IsNaN(cells.Lower[i]) }
 
 func allCertain(cells *wire.Series, from, to int) bool {
 	for i := from; i < to; i++ {
@@ -48,8 +53,8 @@ func (p *plan) split(groups []group, at instants) iter.Seq[*series] {
 					continue
 				}
 				s.reset(g.labels, part)
-				for i, missing := range g.Missing[:at.count] {
-					if g.Stored[i]+missing > 0 && (part != plainPart || certain(g.Series, i)) {
+				for i := range at.count {
+					if present(g.Series, i) && (part != plainPart || certain(g.Series, i)) {
 						s.add(at.at(i), p.figure(g.Series, i, part))
 					}
 				}
