@@ -24,6 +24,7 @@ type machinesCmd struct {
 	Silent machinesSilentCmd `cmd:"" help:"List the sources that have been silent for a given time."`
 	Retire machinesRetireCmd `cmd:"" help:"Set the end of machines, after which nothing is expected of them."`
 	Admit  machinesAdmitCmd  `cmd:"" help:"Take in the readings that agents and relays hold from before a declaration."`
+	Hold   machinesHoldCmd   `cmd:"" help:"Give holds to streams that have none, so that their levels are known."`
 	Reset  machinesResetCmd  `cmd:"" help:"Free machines that a wrong clock has stuck in the future."`
 	Close  machinesCloseCmd  `cmd:"" help:"State that sources took no readings in an unknown stretch."`
 	Vouch  machinesVouchCmd  `cmd:"" help:"State that no machine is lacking in days that a restored backup did not reach."`
