@@ -15,7 +15,7 @@ type queryCmd struct {
 	By      []string `placeholder:"LABEL" help:"Labels to group by (default: one group)."`
 	Then    string   `placeholder:"avg" help:"How to reduce a group's level over the time in a bucket: avg, integral, min, max, last, or p1 to p99."`
 	Over    string   `placeholder:"HOW" help:"Instead of --then, reduce each source's readings in a bucket first: avg, sum, count, min, max or last."`
-	Across  string   `placeholder:"sum" help:"How to reduce the sources of a group: sum, count, min, max or avg."`
+	Across  string   `placeholder:"sum" help:"How to combine the sources of a group: sum, count, min, max or avg."`
 	Detail  string   `placeholder:"sources" help:"sources reports on each incomplete source, holes also lists every hole, summary does neither."`
 	Partial bool     `help:"Leave out groups that need an unreachable shard, instead of failing."`
 	Exact   bool     `hidden:""` // every range is exact; scripts may still say so
@@ -39,7 +39,7 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	if c.Format == formatCSV {
+	if c.Format == formatCSV && q.Over != "" { // of a level, the reports tell whether a hold is lacking
 		q.Detail = client.DetailSummary
 	}
 
@@ -65,6 +65,11 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	}
 	if err != nil {
 		return err
+	}
+	if c.Format == formatJSON || c.Format == formatCSV {
+		writeLackingHolds(console.Err, "", answer.Sources)
+	} else {
+		writeLackingHolds(console.Out, "\n", answer.Sources)
 	}
 	return c.conclude(answer.Complete)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 
@@ -62,7 +63,7 @@ func writeAnswerTable(out io.Writer, a *client.Answer, by []string) error {
 
 func describeCell(s *client.Series, i int) (value, state string) {
 	switch {
-	case s.Missing[i] == 0 && s.Stored[i] == 0:
+	case s.Missing[i] == 0 && math.IsNaN(s.Observed[i]):
 		return "-", "complete: no reading was taken"
 	case s.Missing[i] == 0:
 		return figure(s.Observed[i], roundNearest), "complete"
@@ -71,8 +72,14 @@ func describeCell(s *client.Series, i int) (value, state string) {
 	if s.InTail[i] > 0 {
 		state += fmt.Sprintf(", %d in tails", s.InTail[i])
 	}
-	if s.Stored[i] > 0 {
+	if !math.IsNaN(s.Observed[i]) {
 		state += "; the stored give " + figure(s.Observed[i], roundNearest)
+	}
+	if s.Coverage != nil { // rounded down, so that no hole hides in 100%
+		state += "; coverage " + client.Float(math.Floor(s.Coverage[i]*1e4)/100).String() + "%"
+	}
+	if math.IsNaN(s.Lower[i]) { // the holes lie where they cannot give the bucket a level
+		return "-", state
 	}
 	return "[" + figure(s.Lower[i], roundDown) + " .. " + figure(s.Upper[i], roundUp) + "]", state
 }
@@ -106,12 +113,25 @@ func writeWorstSources(out io.Writer, reports []client.Report) error {
 	return nil
 }
 
+// writeLackingHolds names the remedy if a level is incomplete for sources that declare no hold.
+func writeLackingHolds(out io.Writer, lead string, reports []client.Report) {
+	lacking := slices.DeleteFunc(slices.Clone(reports), func(r client.Report) bool { return !r.HoldUnknown })
+	if len(lacking) > 0 {
+		fmt.Fprintf(out, "%sNO HOLD on %s, such as %s: the time between readings counts as unknown. "+
+			"An administrator can give holds with lacuna machines hold; --over avg asks without them.\n",
+			lead, plural(len(lacking), "source"), printable(lacking[0].Machine))
+	}
+}
+
 // cellColumns follow the labels in CSV.
 var cellColumns = []string{"from", "to", "complete", "value", "observed", "lower", "upper", "stored", "missing", "in_tail"}
 
 // writeAnswerCSV prints a row for each cell. Its value is empty unless it is complete.
 func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 	header := slices.Concat(by, cellColumns)
+	if a.Then != "" {
+		header = append(header, "coverage")
+	}
 	for i := range by {
 		for slices.Contains(header[i+1:], header[i]) || slices.Contains(header[:i], header[i]) {
 			header[i] = "label_" + header[i]
@@ -123,16 +143,21 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 		for i, stored := range series.Stored {
 			from, to := bucket(a, i)
 			complete, observed, value := series.Missing[i] == 0, client.Float(series.Observed[i]).String(), ""
-			if complete && stored > 0 {
+			if complete && !math.IsNaN(series.Observed[i]) {
 				value = observed
 			}
-			s.row(append(labels, itoa(from), itoa(to), strconv.FormatBool(complete), value, observed,
+			row := slices.Concat(labels, []string{itoa(from), itoa(to), strconv.FormatBool(complete), value, observed,
 				client.Float(series.Lower[i]).String(), client.Float(series.Upper[i]).String(),
-				itoa(stored), itoa(series.Missing[i]), itoa(series.InTail[i]))...)
+				itoa(stored), itoa(series.Missing[i]), itoa(series.InTail[i])})
+			if a.Then != "" {
+				row = append(row, client.Float(series.Coverage[i]).String())
+			}
+			s.row(row...)
 		}
 	}
 	for _, group := range a.Unavailable {
-		s.row(append(labelCells(s, group.Labels, by), itoa(a.From), itoa(a.To), "false", "", "", "", "", "", "", "")...)
+		row := append(labelCells(s, group.Labels, by), itoa(a.From), itoa(a.To), "false")
+		s.row(append(row, make([]string, len(header)-len(row))...)...)
 	}
 	return s.flush()
 }

@@ -68,7 +68,9 @@ func populate(t *testing.T, c *client.Client) string {
 	for _, site := range []string{"ayr", "bern"} {
 		declaration.Machines = append(declaration.Machines, wire.Machine{
 			Name: "n1." + site, Site: site, Labels: map[string]string{"owner": hostile}, Start: new(begin.UnixMilli()),
-			Streams: map[string]wire.Stream{"jobs": {Period: 30 * wire.Second, Min: new(wire.Float(0)), Max: new(wire.Float(64))}},
+			Streams: map[string]wire.Stream{"jobs": {
+				Period: 30 * wire.Second, Hold: 30 * wire.Second, Min: new(wire.Float(0)), Max: new(wire.Float(64)),
+			}},
 		})
 	}
 	if _, err := c.Declare(t.Context(), declaration); err != nil {
@@ -96,6 +98,8 @@ func TestPageFollowsAnOutage(t *testing.T) {
 	x, y := b.place(".plot", 0.85, 0.5)
 	b.do(chromedp.MouseEvent(chromedp.MouseMoved, x, y))
 	b.shows("#tip", "between 0 and 64")
+	b.shows("#tip", "coverage 0%")
+	b.counts("#no-hold[hidden]", 1)
 
 	// The heat map leads to the source, and the source to its hole.
 	b.shows("#heat-sites button", "bern")
@@ -172,9 +176,9 @@ func TestPageAsksAndDownloads(t *testing.T) {
 	}
 	at := func(minutes time.Duration) string { return begin.Add(minutes * time.Minute).Format(time.RFC3339) }
 	for i, want := range map[int][]string{
-		0: {"owner", "from", "to", "state", "value", "observed", "lower", "upper", "stored", "missing", "in_tail"},
-		1: {"'" + hostile, at(0), at(30), "complete", "16", "16", "16", "16", "120", "0", "0"},
-		4: {"'" + hostile, at(90), at(120), "incomplete", "", "8", "8", "72", "60", "60", "60"},
+		0: {"owner", "from", "to", "state", "value", "observed", "lower", "upper", "stored", "missing", "in_tail", "coverage"},
+		1: {"'" + hostile, at(0), at(30), "complete", "16", "16", "16", "16", "120", "0", "0", "1"},
+		4: {"'" + hostile, at(90), at(120), "incomplete", "", "8", "8", "72", "60", "60", "60", "0.5"},
 	} {
 		if !slices.Equal(rows[i], want) {
 			t.Errorf("row %d is %q, want %q", i, rows[i], want)

@@ -5,7 +5,7 @@
  * machine whose holes are listed.
  */
 const defaults = {
-  metric: "", match: "", by: "site", over: "avg", across: "sum", from: "now-1h", to: "now", step: "",
+  metric: "", match: "", by: "site", across: "sum", then: "", over: "", from: "now-1h", to: "now", step: "",
   partial: "", live: "on",
   site: "", since: "", until: "", machine: "",
 };

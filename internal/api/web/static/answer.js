@@ -1,6 +1,6 @@
 // The answer to the form's question: its verdict, its totals and a chart for each group.
 
-import { currentView } from "./address.js";
+import { currentView, narrow } from "./address.js";
 import * as api from "./api.js";
 import { Figure } from "./chart.js";
 import { download } from "./csv.js";
@@ -22,6 +22,7 @@ const mostBuckets = 20_000;
 const verdict = find("#verdict", HTMLElement);
 const totals = find("#totals", HTMLElement);
 const asked = find("#asked", HTMLElement);
+const noHold = find("#no-hold", HTMLElement);
 const grid = find("#charts", HTMLElement);
 const more = find("#more-charts", HTMLButtonElement);
 const csv = find("#csv", HTMLButtonElement);
@@ -46,7 +47,7 @@ async function buckets(view, signal) {
   }
   const now = api.now();
   let [from, to] = [parseTime(view.from, now), parseTime(view.to, now)];
-  // A bucket shorter than the period would hold only some of the machines.
+  // A bucket shorter than the period shows no more of a level, and only some of the machines' readings.
   const step = view.step || roundStep(Math.max((to - from) / autoBuckets, periods.get(view.metric) ?? 0));
   const ms = parseDuration(step);
   const round = grain(to - from, ms);
@@ -73,18 +74,19 @@ function summarise(answer) {
 }
 
 /** @param {import("./address.js").View} view */
-const questionOf = ({ metric, match, by, over, across, from, to, step }) =>
-  JSON.stringify([metric, match, by, over, across, from, to, step]);
+const questionOf = ({ metric, match, by, then, over, across, from, to, step }) =>
+  JSON.stringify([metric, match, by, then, over, across, from, to, step]);
 
 /** @param {AbortSignal} signal */
 async function load(signal) {
   const view = currentView();
-  const { metric, match, over, across } = view;
+  const { metric, match, then, over, across } = view;
   const by = view.by.replaceAll(" ", "");
   const range = await buckets(view, signal);
   await api.checkLabels(match, by, signal);
   const answer = await api.query(
-    { metric, match, by, over, across, ...range, detail: "summary", partial: view.partial && "true" }, signal);
+    { metric, match, by, then, over, across, ...range, detail: "summary", partial: view.partial && "true" }, signal);
+  const lacksHolds = !over && answer.in_tail > 0 && (await api.lacksHolds(narrow(match, "__name__", metric), range, signal));
 
   const question = questionOf(view);
   if (question !== shownQuestion) {
@@ -103,6 +105,7 @@ async function load(signal) {
 
   for (const show of drawn) show();
   summarise(answer);
+  noHold.hidden = !lacksHolds;
   asked.textContent = `${format.range(answer.from, answer.to)}, in steps of ${answer.step}`;
   more.hidden = shown.length === answer.series.length;
   more.textContent = `These are the ${shown.length} least complete of ${format.count(answer.series.length)} groups. Show more`;

@@ -71,6 +71,17 @@ export const metrics = async () => (await request("api/v1/label/__name__/values"
 export const labels = async () => (await request("v1/labels")).labels;
 
 /**
+ * Tells whether any source of a selector, in a range, declares no hold.
+ * @param {string} selector
+ * @param {{from: number, to: number}} range
+ * @param {AbortSignal} signal
+ */
+export async function lacksHolds(selector, { from, to }, signal) {
+  const body = new URLSearchParams({ "match[]": selector, start: String(from / 1000), end: String((to - 1) / 1000) });
+  return (await request("api/v1/label/__hold__/values", { method: "POST", body, signal })).data.includes("none");
+}
+
+/**
  * Gives the longest period at which a metric is declared, or undefined for an unknown metric.
  * @param {string} metric
  * @param {AbortSignal} signal

@@ -50,7 +50,7 @@ export class Figure {
    */
   async prepare(answer, series, signal) {
     const chart = await draw({
-      from: answer.from, to: answer.to, step: parseDuration(answer.step), series: { ...series, labels: {} },
+      from: answer.from, to: answer.to, step: parseDuration(answer.step), series: { ...series, labels: {}, coverage: undefined },
       width: Math.max(this.#plot.clientWidth, 200), height: Math.max(this.#plot.clientHeight, 100),
     }, signal);
     return () => {

@@ -17,15 +17,16 @@ export function download(answer) {
   const unavailable = answer.unavailable ?? [];
   const names = [...new Set([...answer.series, ...unavailable].flatMap((s) => Object.keys(s.labels)))];
   const groupOf = (/** @type {{labels: Record<string, string>}} */ s) => names.map((name) => text(s.labels[name] ?? ""));
-  const figures = /** @type {const} */ (["observed", "lower", "upper", "stored", "missing", "in_tail"]);
+  const columns = /** @type {const} */ (["observed", "lower", "upper", "stored", "missing", "in_tail", "coverage"]);
+  const figures = columns.filter((name) => name !== "coverage" || answer.then);
   const times = (answer.series[0]?.stored ?? []).map((_, i) => bucket(answer, i).map(iso).join());
 
   const lines = [`${[...names.map(text), "from", "to", "state", "value", ...figures]}\r\n`];
   for (const s of answer.series) {
     const group = groupOf(s);
     lines.push(times.map((when, i) => {
-      const state = s.missing[i] > 0 ? ["incomplete", ""] : ["complete", s.stored[i] > 0 ? s.observed[i] : ""];
-      return `${[...group, when, ...state, ...figures.map((name) => s[name][i])]}\r\n`;
+      const state = s.missing[i] > 0 ? ["incomplete", ""] : ["complete", s.observed[i] === "NaN" ? "" : s.observed[i]];
+      return `${[...group, when, ...state, ...figures.map((name) => s[name]?.[i])]}\r\n`;
     }).join(""));
   }
   for (const s of unavailable) {

@@ -5,6 +5,7 @@ const significant = new Intl.NumberFormat("en", { maximumSignificantDigits: 6 })
 // Bounds round outward, so that what is shown still contains the true value.
 const downward = new Intl.NumberFormat("en", { maximumSignificantDigits: 6, roundingMode: "floor" });
 const upward = new Intl.NumberFormat("en", { maximumSignificantDigits: 6, roundingMode: "ceil" });
+const percent = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 2, roundingMode: "floor" });
 
 /** @param {number} n */
 export const count = (n) => whole.format(n);
@@ -57,9 +58,12 @@ export function absent(missing, inTail) {
  * @param {number} i
  */
 export function cell(s, i) {
-  const observed = s.stored[i] > 0 ? significant.format(Number(s.observed[i])) : "none";
+  const isObserved = s.observed[i] !== "NaN";
+  const observed = isObserved ? significant.format(Number(s.observed[i])) : "none";
   const counts = `${count(s.stored[i])} stored, ${absent(s.missing[i], s.in_tail[i])}`;
-  if (s.missing[i] === 0) return [s.stored[i] > 0 ? `${observed}, complete` : "no reading was taken", counts];
-  const bounds = `between ${downward.format(Number(s.lower[i]))} and ${upward.format(Number(s.upper[i]))}`;
-  return [bounds, `from stored readings only: ${observed}`, counts];
+  if (s.missing[i] === 0) return [isObserved ? `${observed}, complete` : "no reading was taken", counts];
+  const bounds = s.lower[i] === "NaN" ? "no value"
+    : `between ${downward.format(Number(s.lower[i]))} and ${upward.format(Number(s.upper[i]))}`;
+  const coverage = s.coverage ? [`coverage ${percent.format(s.coverage[i])}`] : [];
+  return [bounds, `from stored readings only: ${observed}`, counts, ...coverage];
 }

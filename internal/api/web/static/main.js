@@ -53,6 +53,7 @@ function render() {
     paintHeatMap();
   }
   sourcesPanel.refresh(live);
+  then.placeholder = view.over ? "" : "avg";
   shownQuestion = question;
 }
 
@@ -65,6 +66,11 @@ form.addEventListener("submit", (event) => {
 for (const field of fields) {
   if (isBox(field) || field instanceof HTMLSelectElement) field.onchange = () => form.requestSubmit();
 }
+
+// A question has a "then" or an "over", so choosing one drops the other.
+const [then, over] = [find("[name=then]", HTMLInputElement), find("[name=over]", HTMLSelectElement)];
+then.oninput = () => (over.value = "");
+over.oninput = () => (then.value = "");
 
 // Charts are drawn for a width, and the heat map for a theme.
 let resizing = 0;

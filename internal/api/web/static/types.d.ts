@@ -12,6 +12,8 @@ export interface Series {
   stored: number[];
   missing: number[];
   in_tail: number[];
+  /** Only a level has one. */
+  coverage?: number[];
 }
 
 export interface Counts {
@@ -34,6 +36,7 @@ export interface Answer extends Counts {
   from: number;
   to: number;
   step: string;
+  then?: string;
   complete: boolean;
   series: Series[];
   source_count: number;
