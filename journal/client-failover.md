@@ -35,6 +35,8 @@ No call failed. The longest waits include the archive's own discovery of the fau
 
 ## What it does not cover
 
+A producer that writes seldom cannot afford the probe's second connection; see [40,000 agents](agents.md).
+
 The client is only as quick as `/v1/ready` is honest. At first, a node cut off from its peers but not
 from clients went on saying that it was ready until its replicas gave up, and a question sent to it waited
 3.1 s for its 503. So readiness now also asks the heartbeats, and a node that suspects every peer says no.

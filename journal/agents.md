@@ -1,0 +1,84 @@
+# 40,000 agents, each on its own connection
+
+## The problem
+
+Our benchmarks put a site's machines into one request. Real machines each run an agent, and 10,000 of those stopped the
+first release on an ordinary day: nine in ten had a reading unsaved after 45 s, on nodes that were nearly idle. Three
+causes fed each other.
+
+- Accepts were paced at 100 a second a core ([scaling](scaling.md#300-real-hosts)), so the kernel's queue outlasted its clients.
+- A call that took 40 ms probed on a second connection, and hedged 100 ms later. The handshake counted towards that.
+- Calls took turns among six nodes, so each connection had idled out when its turn came again.
+
+The test that now guards this, with 200 agents, counts 1,400 to 1,512 connections on that code, and allows 300.
+
+All figures below are one run each, on six virtual machines of four cores with TLS, and six more of eight cores for the
+agents, which are 40 ms away. Packets go through tunnels on the nodes' own cores, which adds about half to a node's processor time,
+and the slowest machine needs a quarter more than the quickest. A storm has 100 questions a second and `lacuna check` beside it.
+
+## The floor
+
+In a storm an agent needs a handshake and two writes. Profiles gave about 0.5 ms for the first and about 1 ms for a write over
+its three replicas; with the tunnels, about 4 ms an agent, or 160 core-seconds. The questions leave five nodes about 9 cores.
+So the floor here is near 18 s unless writes get cheaper or questions give way, and every wasted handshake shows.
+
+## The client: one connection
+
+**HTTP/2** would put probes and both lanes on one connection, and change little else. Not built: it takes 35 KB a connection
+against 24, a relay's megabyte of backlog would stand in front of its live readings and probes on a thin link, and
+released agents would gain nothing. **Progress replies** (`102 Processing`) need no second connection either, but proxies
+mishandle them, and a saturated node would send them late to everyone at once.
+
+We kept HTTP/1.1, and stopped probing where time alone can judge. A small live write is cheap to repeat and is never held, so it is
+hedged after 150 ms plus twice the usual. That also finds a slow node, which a probe does not. Only calls that may rightly be
+slow still probe, and late.
+
+Sticking to one node is wrong for a loader with 32 writes in flight, and a flag would be forgotten. So the client counts its own calls, and
+a busy one behaves as before. There cannot be 40,000 busy ones.
+
+Each client ranks the nodes at random. That spreads agents evenly with no word from the nodes, spreads a lost node's agents over all
+others, and gives each a place to return to. One surprise: after a cut every node is suspect, and an agent settled wherever its next
+retry happened to fall. Five in six then moved home within a minute, with a second handshake. All nodes of a call now share one jitter, so
+that home is asked first in every round.
+
+## The node: who gets a handshake
+
+A port of their own would keep questions apart, but every asker would have to be told of it. A share for each address does nothing
+against 40,000 addresses. What is known before the costly part is the ClientHello, and the released agent happens to name no
+application protocol in it, while browsers, curl and Grafana do. So there are two queues. The price: the released command-line
+tools wait with the producers.
+
+A turn covers only the key exchange and the signature, so a client that stalls holds none. Turns go newest first.
+
+| step | a node lost | backlog: median, last | connections an agent, start and storm together | questions that failed |
+|---|---|---|---|---|
+| the client above; two queues, shed after 2 s (69fdda8) | no | 28, 58 s | 11 to 14 | 73 of 18,808 |
+| queued producers are told to wait, come in as writes are saved, and return home first; [joined writes](joined-writes.md) (e339ee8, 58809f4) | no | 11, 23 s | 2.0 | 0 |
+| the same, with a wider window for small writes | frozen | 13, 34 s | 3.3 | 0 |
+| no quick hedge after arriving in a crowd (be9048b) | frozen | 11, 25 s | 2.2 | 0 |
+| gathering grows with the load (72531e9, less the next row) | frozen | 7, 20 s | 2.2 | 0 |
+
+The final runs, in [performance.md](../docs/performance.md#40000-agents), also shed a queued producer after 14 s, since the slowest node
+had finished seven seconds after nine agents in ten. The second row has four changes, and we did not measure them apart.
+
+**Shedding was our first answer, and it lost.** We took a shed connection to be nearly free. A node shed 61,000 for the 25,000 that it served,
+each a dozen packets and a ClientHello. Those that got in then waited five seconds for the backlog's gate, got 429, and
+probed on further connections until one node had no descriptors left. The handshake is the cheapest place to wait, but a client cannot tell
+that wait from a frozen node. So the node sends it a warning alert now and then, which TLS clients skip, and only if the client has asked for that.
+A middlebox that dislikes the alert costs a redial, and only in a crowd.
+
+**The hedge was a stampede of its own.** With a node lost, live writes took 380 ms at the median, so 25,000 agents that were already connected
+dialled a second node. An agent that has just had to queue knows that there is a crowd, and now waits 3.5 s. The price is a longer stall
+if its node freezes in those 30 s.
+
+## Released agents
+
+They cannot be told to wait, and hedge on all six nodes whenever anything takes 140 ms. We hold their handshakes for 2 s, since a refusal only brings
+the next dial sooner. With 40,000 clients of the first release, every backlog was saved, 99% within 25 to 53 s on each host, at 50 to 80 connections an agent.
+The nodes did a million handshakes in 65 s.
+
+## Askers
+
+An asker or a busy client still takes turns, but passes by a node whose quickest recent reply is far slower than the nearest's. The quickest,
+because a mean would measure the questions and not the node. With one node of three 100 ms further away, the p99 of small questions is 6 ms;
+before, that node got its full third.
