@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"sync"
 	"time"
@@ -88,6 +89,8 @@ type link struct {
 	connecting bool
 	// queued says that the node has said that the handshake waits for its turn.
 	queued bool
+	// working says that the node has said that it is working on the request.
+	working bool
 	// fresh says that the connection took a TLS handshake.
 	fresh bool
 	since time.Time
@@ -107,6 +110,13 @@ func (k *call) trace(ctx context.Context, n *node) (context.Context, *link) {
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			l.connecting = true
+		},
+		Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			n.replied()
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			l.working = true
+			return nil
 		},
 		GotConn: func(info httptrace.GotConnInfo) {
 			_, secure := info.Conn.(*tls.Conn)
@@ -138,7 +148,7 @@ func (k *call) watchQuietly(i int, now time.Time) (overdue bool, look time.Durat
 	switch {
 	case l.queued:
 		limit = wire.StillQueuedEvery * 3 / 2
-	case l.connecting, k.req.prompt && (l.fresh || crowded):
+	case l.connecting, k.req.prompt && (l.fresh || l.working || crowded):
 		limit = connectWait << min(k.hedges, 2)
 	case k.req.prompt:
 		limit = (promptGrace + 2*usual) << min(2*k.hedges, 6)

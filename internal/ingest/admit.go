@@ -27,9 +27,9 @@ const (
 	requestCost = 500
 	// liveWindow bounds the cost of the live writes in progress, for each core. The pacer sets the backlog's.
 	liveWindow = 2 << 20
-	// laneSlots bounds the requests in progress, for each core. Each keeps timers and makes
-	// messages however small it is, while one that waits for its turn costs nothing.
-	laneSlots = 64
+	// laneSlots bounds the requests in progress, for each core. Small ones share their timers and
+	// messages, and the more of them run, the less each costs.
+	laneSlots = 256
 	// maxWait is how long a request waits for its turn before it gets 429.
 	maxWait = 5 * time.Second
 	// crowdedQueue is a number of waiting requests that a node works off in well under maxWait.

@@ -90,10 +90,13 @@ func (l queuedListener) Accept() (net.Conn, error) {
 // signature, or an alert. So a turn covers processor time alone, and no slow client can keep one.
 type queuedConn struct {
 	net.Conn
+	// patient says that the client has named wire.ProducerProtocol.
+	patient bool
 	holding atomic.Pointer[handshakeQueue]
 }
 
 func (c *queuedConn) awaitTurn(q *handshakeQueue, patient bool) bool {
+	c.patient = patient
 	reassured := 0
 	waitOn := func() bool {
 		if reassured++; !patient || reassured > maxReassurances || c.SetDeadline(time.Now().Add(handshakeTimeout)) != nil {

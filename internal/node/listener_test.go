@@ -26,6 +26,8 @@ type pipes struct {
 	conns chan net.Conn
 }
 
+func (pipes) Close() error { return nil }
+
 func (p pipes) Accept() (net.Conn, error) {
 	if conn, open := <-p.conns; open {
 		return conn, nil
@@ -33,8 +35,8 @@ func (p pipes) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-// slowTLS serves handshakes that take cost each, on four cores. It returns a way to connect.
-func slowTLS(t *testing.T, cost time.Duration) (dial func() net.Conn) {
+// slowListener has handshakes that take cost each, on four cores. It also returns a way to connect.
+func slowListener(t *testing.T, cost time.Duration) (_ net.Listener, dial func() net.Conn) {
 	dir := t.TempDir()
 	if _, err := auth.Init(dir, nil); err != nil {
 		t.Fatal(err)
@@ -49,7 +51,16 @@ func slowTLS(t *testing.T, cost time.Duration) (dial func() net.Conn) {
 	}}
 	raw := pipes{conns: make(chan net.Conn)}
 	t.Cleanup(func() { close(raw.conns) })
-	l := listenTLS(raw, slow, 4, func() bool { return false }, prometheus.NewRegistry())
+	return listenTLS(raw, slow, 4, func() bool { return false }, prometheus.NewRegistry()), func() net.Conn {
+		near, far := net.Pipe()
+		raw.conns <- far
+		return near
+	}
+}
+
+// slowTLS serves a slowListener.
+func slowTLS(t *testing.T, cost time.Duration) func() net.Conn {
+	l, dial := slowListener(t, cost)
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 			go func() {
@@ -60,11 +71,7 @@ func slowTLS(t *testing.T, cost time.Duration) (dial func() net.Conn) {
 			}()
 		}
 	}()
-	return func() net.Conn {
-		near, far := net.Pipe()
-		raw.conns <- far
-		return near
-	}
+	return dial
 }
 
 // answerWrite acknowledges an empty write, if one comes.

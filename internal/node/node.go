@@ -90,6 +90,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	n.log.Info("listening", "clients", clients.Addr(), "peers", peers.Addr(), "tls", cfg.Credentials != nil, "data", cfg.Dir)
 
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	tellProgress(n.http)
 	n.spawn(func() error { return n.http.Serve(clients) })
 	n.spawn(n.run)
 	n.spawn(n.logReadiness)
