@@ -27,7 +27,7 @@ So the floor here is near 18 s unless writes get cheaper or questions give way, 
 **HTTP/2** would put probes and both lanes on one connection, and change little else. Not built: it takes 35 KB a connection
 against 24, a relay's megabyte of backlog would stand in front of its live readings and probes on a thin link, and
 released agents would gain nothing. **Progress replies** (`102 Processing`) need no second connection either, but proxies
-mishandle them, and a saturated node would send them late to everyone at once.
+mishandle them, so at first we did without.
 
 We kept HTTP/1.1, and stopped probing where time alone can judge. A small live write is cheap to repeat and is never held, so it is
 hedged after 150 ms plus twice the usual. That also finds a slow node, which a probe does not. Only calls that may rightly be
@@ -71,11 +71,27 @@ A middlebox that dislikes the alert costs a redial, and only in a crowd.
 dialled a second node. An agent that has just had to queue knows that there is a crowd, and now waits 3.5 s. The price is a longer stall
 if its node freezes in those 30 s.
 
+**And again, half a minute later.** In one of the first three full runs (72531e9), the second tick after the storm met five saturated nodes.
+Writes passed 230 ms, the agents dialled about 70,000 times, and live writes took up to 14 s. No timer can tell that from a freeze in under
+500 ms, so we built the progress reply after all: one `102 Processing` after 70 ms, and only where the handshake has shown our own client, which rules out a proxy
+that ends TLS. The price is that an agent stays with a node that says so promptly and then takes up to 3.5 s. The same commit lets a lane run 256 writes a core instead of 64, which at
+250 ms each had been fewer than were arriving.
+
+| those three runs, at 72531e9 | 1 | 2 | 3 |
+|---|---|---|---|
+| backlog: p99, last, s | 17.8, 18.9 | 18.8, 19.3 | 17.9, 28.3 |
+| live writes after the storm, p99, s | 0.53 | 13.1 | 0.52 |
+| connections an agent | 2.4 | 4.3 | 2.3 |
+
+No question failed in them. `lacuna check` called P7 broken 63 to 149 times, every one at the instant when our `--settle 30s`, a quarter of the default, cut off its
+final read-back. So those runs prove nothing about the read-back, and we made them again.
+
 ## Released agents
 
 They cannot be told to wait, and hedge on all six nodes whenever anything takes 140 ms. We hold their handshakes for 2 s, since a refusal only brings
 the next dial sooner. With 40,000 clients of the first release, every backlog was saved, 99% within 25 to 53 s on each host, at 50 to 80 connections an agent.
-The nodes did a million handshakes in 65 s.
+The nodes did a million handshakes in 65 s. At 72531e9 they served about a quarter of that on the two nodes that we read, and it took 24 to 36 s. The crowd filled each node's 12,500 connections, and
+idle ones were closed to make room, which broke 29 of the check's writes in the act of being sent. Waiting handshakes now go first; that is tested, but was not run at this size.
 
 ## Askers
 

@@ -25,11 +25,11 @@ An ordinary day without questions, one run each. Cores are those of the six proc
 
 | longest gathering | cores | live write, ms: median, p99 |
 |---|---|---|
-| NOJOIN
+| none (72531e9 without joining, on other machines of the kind) | 2.75 | 59, 176 |
 | 20 ms | 2.35 | 72, 111 |
 | **10 ms** | 2.43 | 67, 107 |
 
-We expected 20 ms to save much more than 10. What is left is spread thin: a fifth is HTTP and TLS, a sixth the protocol's work for each batch, and a sixth
+With the tunnels, joining took the hosts from 4.8 to 4.5 cores. We expected more, and expected 20 ms to save much more than 10. What is left is spread thin: a fifth is HTTP and TLS, a sixth the protocol's work for each batch, and a sixth
 Go's scheduler waking threads.
 
 In a storm a node takes only about 450 writes a second in each lane, so 10 ms gathered four or five. The wait is now half of what origins

@@ -17,6 +17,8 @@ import (
 const (
 	// A connection that has not made its first request after firstRequestAfter is the first to go.
 	firstRequestAfter = 3 * time.Second
+	// Over crowdOfFresh such connections are a crowd, however young they are.
+	crowdOfFresh = 64
 	// freeHeadBytes is how much may arrive ahead of a request, handshake and headers together, before
 	// it counts on the account of memory. Each further byte may take headByteBytes once it is parsed.
 	freeHeadBytes, headByteBytes = 64 << 10, 16
@@ -87,6 +89,8 @@ func (cs *connections) leastNeeded(now time.Time) *clientConn {
 	switch {
 	case cs.fresh.Len() > 0 && now.Sub(oldest(&cs.fresh).accepted) > firstRequestAfter:
 		return oldest(&cs.fresh)
+	case cs.fresh.Len() > max(cs.limit/8, crowdOfFresh):
+		return oldest(&cs.fresh) // a crowd that waits for handshakes must not push out those that are in use
 	case cs.idle.Len() > 0:
 		return oldest(&cs.idle)
 	case cs.fresh.Len() > cs.limit/8:

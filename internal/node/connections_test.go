@@ -113,3 +113,16 @@ func TestConnectionsLeaveDescriptorsForFilesAndRoomForTheAgents(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdOfNewConnectionsPushesOutNoneThatIsInUse(t *testing.T) {
+	const limit = 2 * crowdOfFresh
+	l := serveLimited(t, limit)
+	used := l.open(ask, 1, 0)
+	for range 2 * limit {
+		l.open("", 1, 0)
+	}
+	l.open(ask, 2, 0) // accepted after all the others
+	if !served(used) {
+		t.Error("the connection in use was closed")
+	}
+}
