@@ -105,11 +105,11 @@ These cases hold under the final rules, at commit `6242844`.
 | one | an exclusion, a move and a wipe | safety | 58 |
 | two rivals | a backup at any moment, a restart and a wipe | safety, progress | 8.5 |
 | two rivals | an old disk and a withdrawal: with queries; with a restart | safety, progress | 9.2; 24 |
-| two rivals | a fence-out and two wipes | safety | 38 |
+| two rivals | a fence-out and: two wipes; a wipe and a withdrawal | safety | 38; 184 |
 
-The other `holds` cases did not run to their end after the last change to the renewal. Two with moves have never
+The other `holds` cases did not run to their end after the last change to the renewal. Three with moves, now under `holds/vast`, have never
 finished, and found nothing before they filled their tables: an exclusion, a move and an old disk (107 million states),
-and a move from a dead holder with a restart (54 million). Scripted tests have both stories.
+a move with a wipe and a withdrawal (107 million), and a move from a dead holder with a restart (54 million).
 
 ## The long run
 
