@@ -12,7 +12,7 @@ import (
 // answerMagic begins a binary answer. Its last byte is the version.
 //
 // An answer is a head, its series, and its reports, each followed by its holes if
-// they are listed. No record refers to another, so different nodes can render them.
+// they are listed. No record refers to another, so they can be written in any pieces.
 //
 // Version 2 is for an answer about a level. It has Then in the place of Over, and coverage in its cells.
 const (
@@ -187,15 +187,21 @@ type ReportDecoder struct {
 func (rd *ReportDecoder) Decode(b []byte) (*Report, error) {
 	d, r := &rd.records, &rd.report
 	d.Reader, r.Gaps, r.Tails = codec.Reader{B: b}, r.Gaps[:0], r.Tails[:0]
-	if d.report(r); len(d.B) > 0 {
-		gaps, tails := d.length(5), d.length(4)
-		r.Gaps, r.Tails = slices.Grow(r.Gaps, gaps)[:gaps], slices.Grow(r.Tails, tails)[:tails]
-		d.fillHoles(r)
-	}
-	if d.Err() != nil || len(d.B) > 0 {
+	if d.report(r); d.Err() != nil || len(d.B) > 0 && ReadHoles(r, d.B) != nil {
 		return nil, errDamagedAnswer
 	}
 	return r, nil
+}
+
+// ReadHoles sets a report's gaps and tails to what [AppendHoles] wrote, and reuses their memory.
+func ReadHoles(r *Report, b []byte) error {
+	d := recordDecoder{Reader: codec.Reader{B: b}}
+	gaps, tails := d.length(5), d.length(4)
+	r.Gaps, r.Tails = slices.Grow(r.Gaps[:0], gaps)[:gaps], slices.Grow(r.Tails[:0], tails)[:tails]
+	if d.fillHoles(r); d.Err() != nil || len(d.B) > 0 {
+		return errDamagedAnswer
+	}
+	return nil
 }
 
 // recordDecoder reads records, cutting their strings and slices from a few large allocations.

@@ -199,7 +199,7 @@ func BenchmarkQuestions(b *testing.B) {
 			for b.Loop() {
 				ask()
 			}
-			q, _ := r.question(JSON)
+			q, _ := r.question()
 			sources := c.nodes[0].answer(b, Request{Query: wire.Query{Metric: "load", Match: r.Match, From: r.From, To: r.From + 1, Detail: wire.DetailSummary}}, Binary).SourceCount
 			b.ReportMetric((processorTime()-began).Seconds()*1000/float64(b.N), "cpu-ms")
 			b.ReportMetric(first.Seconds()*1000, "first-cpu-ms")

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
@@ -21,9 +20,9 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// mergeCost is the rough processor time for merging and writing one replica's cell, and byteCost that
+// mergeCost is the rough processor time for merging one replica's cell, and byteCost that
 // for each byte of its share, which is what a level's peak takes.
-const mergeCost, byteCost = 80 * time.Nanosecond, time.Nanosecond
+const mergeCost, byteCost = 50 * time.Nanosecond, time.Nanosecond
 
 // errUnlisted says that a replica guessed wrongly, as when one site has nearly all the holes.
 var errUnlisted = errors.New("a replica left out holes that the answer must list")
@@ -34,23 +33,22 @@ type merger struct {
 	*scan.Question
 	snapshot *inventory.Snapshot
 	asker    string
-	held     *memory.Reservation
 	received subanswer.Set
 	// unavailable has a member of each group that needs a shard which nobody answered for, by key.
 	unavailable map[string]*inventory.Machine
 }
 
-func (m *merger) merge(ctx context.Context, head *wire.Answer) (*Result, error) {
+func (m *merger) merge(ctx context.Context, head wire.Answer, plain bool) (*render.Answer, error) {
 	totals, groups, reports := m.received.Totals, m.received.Groups, m.received.Reports
 	if len(m.unavailable) > 0 {
 		groups = slices.DeleteFunc(groups, func(g subanswer.Group) bool { return m.leftOut(g.Machine) })
 		reports = slices.DeleteFunc(reports, func(r subanswer.Report) bool { return m.leftOut(r.Machine) })
 	}
 	head.HolesListed = m.Lists(totals.Gaps + totals.Tails)
-	if head.HolesListed && slices.ContainsFunc(reports, func(r subanswer.Report) bool { return !r.Listed() }) {
+	if head.HolesListed && slices.ContainsFunc(reports, func(r subanswer.Report) bool { return r.HoleBytes == 0 }) {
 		return nil, errUnlisted
 	}
-	count, series, err := m.series(ctx, groups)
+	groups, err := m.series(ctx, groups)
 	if err != nil {
 		return nil, err
 	}
@@ -60,11 +58,11 @@ func (m *merger) merge(ctx context.Context, head *wire.Answer) (*Result, error) 
 	for _, member := range slices.SortedFunc(maps.Values(m.unavailable), m.Compare) {
 		head.Unavailable = append(head.Unavailable, wire.Group{Labels: render.Labels(m.By, member)})
 	}
-	answer := render.NewAnswer(m.Format, head, count, series, byName(&m.order, m.snapshot, reports, func(r *subanswer.Report) uint32 { return r.Machine }))
-	if err := m.held.Grow(ctx, answer.Memory()); err != nil {
-		return nil, err
-	}
-	return &Result{answer, m.held, int64(count) * (decodedSeriesBytes + int64(m.Buckets)*decodedCellBytes)}, nil
+	m.received.Groups = groups
+	m.received.Reports = byName(&m.order, m.snapshot, reports, func(r *subanswer.Report) uint32 { return r.Machine })
+	return &render.Answer{
+		Head: head, Set: m.received, Machines: m.order.directory(m.snapshot), By: m.By, Buckets: m.Buckets, Plain: plain,
+	}, nil
 }
 
 func (m *merger) leftOut(machine uint32) bool {
@@ -72,7 +70,7 @@ func (m *merger) leftOut(machine uint32) bool {
 }
 
 // sortTerms puts groups that are in the order of machines and terms into that of their labels.
-func (m *merger) sortTerms(groups []*subanswer.Group) {
+func (m *merger) sortTerms(groups []subanswer.Group) {
 	member := func(i int) *inventory.Machine { return m.snapshot.MachineByID(groups[i].Machine) }
 	for i := 1; i < len(groups); i++ {
 		for j := i; j > 0 && member(j).Term() > 1 && m.Compare(member(j-1), member(j)) > 0; j-- { // only within a name
@@ -81,22 +79,17 @@ func (m *merger) sortTerms(groups []*subanswer.Group) {
 	}
 }
 
-// series returns the number of series, and their text in order.
-func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count int, _ [][]byte, _ error) {
-	series := make([][]byte, 0, len(groups))
-	shape, stretches, columns := m.Shape(), (m.Buckets-1)/subanswer.Stretch+1, 1
-	if stretches > 1 {
-		columns = shape.Columns()
-	} else if len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
+// series returns the finished groups in order, one for each stretch of each series.
+func (m *merger) series(ctx context.Context, groups []subanswer.Group) ([]subanswer.Group, error) {
+	stretches := (m.Buckets-1)/subanswer.Stretch + 1
+	if stretches == 1 && len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
 		sorted := byName(&m.order, m.snapshot, groups, func(g *subanswer.Group) uint32 { return g.Machine })
 		if len(m.By) > 1 { // a machine's terms may be in several groups
 			m.sortTerms(sorted)
 		}
-		for _, g := range sorted {
-			series = append(series, g.Data)
-		}
-		return len(series), series, nil
+		return sorted, nil
 	}
+	series := make([]subanswer.Group, 0, len(groups))
 	shares := make([]share, len(groups))
 	for i := range groups {
 		shares[i] = share{&groups[i], m.snapshot.MachineByID(groups[i].Machine)}
@@ -105,14 +98,14 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count in
 	slices.SortFunc(shares, compare)
 	var split []splitGroup
 	job := sched.Job{Client: m.asker}
-	for ; len(shares) > 0; count++ {
+	for len(shares) > 0 {
 		if shares[0].Whole {
-			series, shares = append(series, shares[0].Data), shares[1:]
+			series, shares = append(series, *shares[0].Group), shares[1:]
 			continue
 		}
 		for k := range stretches {
 			if len(shares) == 0 || int(shares[0].First) != k*subanswer.Stretch {
-				return 0, nil, internalError(errors.New("a series lacks some of its cells"))
+				return nil, internalError(errors.New("a series lacks some of its cells"))
 			}
 			n := 1
 			for n < len(shares) && compare(shares[0], shares[n]) == 0 {
@@ -121,16 +114,16 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) (count in
 			for _, s := range shares[:n] {
 				job.Cost += time.Duration(len(s.Data)) * byteCost
 			}
-			split, shares = append(split, splitGroup{len(series) + k, shares[:n]}), shares[n:]
+			split = append(split, splitGroup{len(series), shares[:n]})
+			series, shares = append(series, *shares[0].Group), shares[n:]
 			job.Cost += time.Duration(n*min(m.Buckets, subanswer.Stretch)) * mergeCost
 		}
-		series = append(series, make([][]byte, stretches*columns)...)
 	}
 	job.Tasks = min(len(split), int(job.Cost/(time.Millisecond/2))+1)
 	job.Run = func(task int) error {
-		return m.finish(series, stretches, split[task*len(split)/job.Tasks:(task+1)*len(split)/job.Tasks])
+		return m.finish(series, split[task*len(split)/job.Tasks:(task+1)*len(split)/job.Tasks])
 	}
-	return count, series, m.Run(ctx, job)
+	return series, m.Run(ctx, job)
 }
 
 // share is one replica's sources of a group.
@@ -141,49 +134,40 @@ type share struct {
 
 // splitGroup is a stretch of a group that came as cells, from one replica or several.
 type splitGroup struct {
-	index  int // of its text, or of its first column's
+	index  int // among the finished groups
 	shares []share
 }
 
-// finisher is the memory for turning cells into text.
+// finisher is the memory for merging cells.
 type finisher struct {
-	cells  []model.Cell
-	share  level.Share
-	merger level.Merger
-	writer render.SeriesWriter
-	text   []byte
+	cells   []model.Cell
+	share   level.Share
+	merger  level.Merger
+	writer  subanswer.ColumnWriter
+	columns []byte
 }
 
 var finishers = sync.Pool{New: func() any { return new(finisher) }}
 
-// finish writes the text of some groups. In a series of several stretches, a stretch's columns lie
-// that many places apart.
-func (m *merger) finish(series [][]byte, stretches int, groups []splitGroup) error {
-	f, shape := finishers.Get().(*finisher), m.Shape()
+// finish gives some of the series their finished columns.
+func (m *merger) finish(series []subanswer.Group, groups []splitGroup) error {
+	f := finishers.Get().(*finisher)
 	defer finishers.Put(f)
+	merge := m.mergeCells
+	if m.Level {
+		merge = m.mergeLevels
+	}
 	for _, g := range groups {
-		write := m.writeCells
-		if m.Level {
-			write = m.writeLevels
-		}
-		if err := write(f, &shape, g.shares); err != nil {
+		if err := merge(f, g.shares); err != nil {
 			return internalError(err)
 		}
-		text := bytes.Clone(f.text)
-		if stretches == 1 {
-			series[g.index] = text
-			continue
-		}
-		begin := 0
-		for column, end := range f.writer.Ends[:shape.Columns()] {
-			series[g.index+column*stretches], begin = text[begin:end], end
-		}
+		series[g.index].Whole, series[g.index].Data = true, bytes.Clone(f.columns)
 	}
 	return nil
 }
 
-// writeCells sets the finisher's text to that of a stretch of a group, given all its shares.
-func (m *merger) writeCells(f *finisher, shape *render.Shape, shares []share) error {
+// mergeCells sets the finisher's columns to those of a stretch of a group, given all its shares.
+func (m *merger) mergeCells(f *finisher, shares []share) error {
 	first := int(shares[0].First)
 	f.cells = append(f.cells[:0], make([]model.Cell, min(m.Buckets-first, subanswer.Stretch))...)
 	for _, s := range shares {
@@ -191,12 +175,12 @@ func (m *merger) writeCells(f *finisher, shape *render.Shape, shares []share) er
 			return err
 		}
 	}
-	f.text = f.writer.AppendCells(f.text[:0], shape, shares[0].member, first, f.cells)
+	f.columns = f.writer.AppendCells(f.columns[:0], m.Across, f.cells)
 	return nil
 }
 
-// writeLevels is writeCells for a level question.
-func (m *merger) writeLevels(f *finisher, shape *render.Shape, shares []share) error {
+// mergeLevels is mergeCells for a level question.
+func (m *merger) mergeLevels(f *finisher, shares []share) error {
 	first := int(shares[0].First)
 	f.share.Reset(m.Cut(first, min(first+subanswer.Stretch, m.Buckets)), m.LevelReduction(), nil)
 	defer f.share.Forget()
@@ -208,6 +192,6 @@ func (m *merger) writeLevels(f *finisher, shape *render.Shape, shares []share) e
 	if err := f.share.Finish(&f.merger); err != nil {
 		return err
 	}
-	f.text = f.writer.AppendLevels(f.text[:0], shape, shares[0].member, first, f.share.Cells)
+	f.columns = f.writer.AppendLevels(f.columns[:0], f.share.Cells)
 	return nil
 }

@@ -16,98 +16,158 @@ import (
 type machineOrder struct {
 	known atomic.Pointer[ranking]
 
-	mu     sync.Mutex // held while learning
+	mu sync.Mutex // held while learning
+}
+
+// ranking has machines in the order of names, and their places there, by ID and from 1. It never changes.
+type ranking struct {
 	sorted []namedMachine
 	places []uint32
 }
 
-// ranking has the places of so many machines, by ID and from 1. It never changes.
-type ranking struct {
-	places []uint32
-	count  int
-}
-
 type namedMachine struct {
 	name string
-	term int
+	term int32 // as reports give it
 	id   uint32
 }
 
-func named(m *inventory.Machine) namedMachine { return namedMachine{m.Name, m.Term(), m.ID} }
-
-func compareNames(a, b namedMachine) int {
-	return cmp.Or(strings.Compare(a.name, b.name), a.term-b.term)
+func named(m *inventory.Machine) namedMachine {
+	return namedMachine{m.Name, int32(m.ReportedTerm()), m.ID}
 }
 
-func hasPlace(places []uint32, id uint32) bool { return int(id) < len(places) && places[id] != 0 }
+func compareNames(a, b namedMachine) int {
+	return cmp.Or(strings.Compare(a.name, b.name), cmp.Compare(a.term, b.term))
+}
 
-// byName returns pointers to items, in the order of their machines' names and terms. No two may have
-// the same term of a machine.
-func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []*T {
-	var known ranking
+// place returns 0 for a machine that has none.
+func (r *ranking) place(id uint32) uint32 {
+	if int(id) >= len(r.places) {
+		return 0
+	}
+	return r.places[id]
+}
+
+func (o *machineOrder) ranking() *ranking {
 	if r := o.known.Load(); r != nil {
-		known = *r
+		return r
 	}
-	placed := true
-	for i := 0; i < len(items) && placed; i++ {
-		placed = hasPlace(known.places, machine(&items[i]))
+	return new(ranking)
+}
+
+// directory names the machines of a snapshot for [render.Answer].
+type directory struct {
+	*inventory.Snapshot
+	known *ranking
+}
+
+func (o *machineOrder) directory(snapshot *inventory.Snapshot) *directory {
+	return &directory{snapshot, o.ranking()}
+}
+
+func (d *directory) Name(id uint32) (name string, term int) {
+	if place := d.known.place(id); place > 0 {
+		m := &d.known.sorted[place-1]
+		return m.name, int(m.term)
 	}
-	sorted := make([]*T, 0, len(items))
-	compare := func(a, b *T) int { return cmp.Compare(known.places[machine(a)], known.places[machine(b)]) }
-	switch {
-	case placed:
-	case len(items) < snapshot.MachineCount()/32: // cheaper than a pass over every machine
-		compare = func(a, b *T) int {
-			return compareNames(named(snapshot.MachineByID(machine(a))), named(snapshot.MachineByID(machine(b))))
-		}
-	default:
-		known, placed = o.learn(snapshot), true
-	}
-	if !placed || len(items) < known.count/32 {
+	m := d.MachineByID(id)
+	return m.Name, m.ReportedTerm()
+}
+
+// byName returns a copy of items, in the order of their machines' names and terms. No two may have
+// the same term of a machine.
+func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []T {
+	keys := make([]uint64, len(items)) // a place, and below it the item's index
+	place := func(known *ranking) bool {
 		for i := range items {
-			sorted = append(sorted, &items[i])
+			place := known.place(machine(&items[i]))
+			if place == 0 {
+				return false
+			}
+			keys[i] = uint64(place)<<32 | uint64(i)
 		}
-		slices.SortFunc(sorted, compare)
+		return true
+	}
+	known := o.ranking()
+	if !place(known) {
+		if len(items) < snapshot.MachineCount()/32 { // cheaper than a pass over every machine
+			return byComparison(snapshot, items, machine)
+		}
+		known = o.learn(snapshot)
+		place(known)
+	}
+	sorted := make([]T, 0, len(items))
+	if len(items) < len(known.sorted)/32 {
+		slices.Sort(keys)
+		for _, key := range keys {
+			sorted = append(sorted, items[uint32(key)])
+		}
 		return sorted
 	}
-	slots := make([]int32, known.count+1) // an item's index plus one
-	for i := range items {
-		slots[known.places[machine(&items[i])]] = int32(i + 1)
+	slots := make([]uint32, len(known.sorted)+1) // an item's index plus one
+	for _, key := range keys {
+		slots[key>>32] = uint32(key) + 1
 	}
 	for _, slot := range slots {
 		if slot > 0 {
-			sorted = append(sorted, &items[slot-1])
+			sorted = append(sorted, items[slot-1])
 		}
 	}
 	return sorted
 }
 
+// byComparison is byName for machines that have no places.
+func byComparison[T any](snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []T {
+	names, sorted := make([]namedMachine, len(items)), make([]T, len(items))
+	for i := range items {
+		names[i] = named(snapshot.MachineByID(machine(&items[i])))
+		names[i].id = uint32(i)
+	}
+	slices.SortFunc(names, compareNames)
+	for i, m := range names {
+		sorted[i] = items[m.id]
+	}
+	return sorted
+}
+
 // learn adds the machines of a snapshot, and returns the new ranking.
-func (o *machineOrder) learn(snapshot *inventory.Snapshot) ranking {
+func (o *machineOrder) learn(snapshot *inventory.Snapshot) *ranking {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.sorted) > 2*snapshot.MachineCount() {
-		o.sorted, o.places = nil, nil // most have left the inventory
+	old := o.ranking()
+	if len(old.sorted) > 2*snapshot.MachineCount() {
+		old = new(ranking) // most have left the inventory
 	}
 	var added []namedMachine
-	size := len(o.places)
+	size := len(old.places)
 	for m := range snapshot.Machines() {
-		if !hasPlace(o.places, m.ID) {
+		if old.place(m.ID) == 0 {
 			added = append(added, named(m))
 			size = max(size, int(m.ID)+1)
 		}
 	}
 	slices.SortFunc(added, compareNames)
-	merged, rest := make([]namedMachine, 0, len(o.sorted)+len(added)), o.sorted
+	packNames(added)
+	merged, rest := make([]namedMachine, 0, len(old.sorted)+len(added)), old.sorted
 	for _, m := range added {
 		n, _ := slices.BinarySearchFunc(rest, m, compareNames)
 		merged, rest = append(append(merged, rest[:n]...), m), rest[n:]
 	}
-	o.sorted, o.places = append(merged, rest...), make([]uint32, size)
-	for i, m := range o.sorted {
-		o.places[m.id] = uint32(i + 1)
+	r := &ranking{append(merged, rest...), make([]uint32, size)}
+	for i, m := range r.sorted {
+		r.places[m.id] = uint32(i + 1)
 	}
-	r := ranking{o.places, len(o.sorted)}
-	o.known.Store(&r)
+	o.known.Store(r)
 	return r
+}
+
+// packNames moves the names side by side, so that writing reports in order reads memory in order.
+func packNames(machines []namedMachine) {
+	var all strings.Builder
+	for _, m := range machines {
+		all.WriteString(m.name)
+	}
+	rest := all.String()
+	for i, m := range machines {
+		machines[i].name, rest = rest[:len(m.name)], rest[len(m.name):]
+	}
 }

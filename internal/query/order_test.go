@@ -27,7 +27,7 @@ func TestOnlyALargeAnswerPaysForRankingNewMachines(t *testing.T) {
 		}
 		var names []string
 		for _, id := range byName(&order, snapshot, ids, func(id *uint32) uint32 { return *id }) {
-			names = append(names, snapshot.MachineByID(*id).Name)
+			names = append(names, snapshot.MachineByID(id).Name)
 		}
 		if ranked := order.known.Load() != nil; len(names) != step.size || !slices.IsSorted(names) || ranked != step.ranked {
 			t.Errorf("%+v: got %v, ranked %v", step, names, ranked)

@@ -40,12 +40,11 @@ func checkRange(s wire.Selection) error {
 }
 
 // question checks a request, and fills in its defaults.
-func (r *Request) question(format Format) (*scan.Question, error) {
+func (r *Request) question() (*scan.Question, error) {
 	if err := checkRange(r.Selection()); err != nil {
 		return nil, err
 	}
-	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Format: format, CellsOnly: r.CellsOnly}
-	q.Level, q.Plain = r.Over == "", r.Plain && format == Binary
+	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Level: r.Over == "", CellsOnly: r.CellsOnly}
 	var errs [3]error
 	q.Then, errs[2] = model.ParseThen(r.Then)
 	q.Over, errs[0] = model.ParseOver(r.Over)

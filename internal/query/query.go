@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -19,7 +19,7 @@ const (
 	queryBytes  = 64 << 10
 	cellBytes   = 50
 	reportBytes = 100
-	// What [Service.Answer] decodes: seven columns, and the labels of each series.
+	// What [Service.Answer] returns: seven columns, and the labels of each series.
 	decodedCellBytes, decodedSeriesBytes = 56, 1 << 10
 )
 
@@ -27,25 +27,19 @@ const (
 // 40,000 sources have in 90 days at a step of 30 s.
 const maxSourceBuckets = 20_000_000_000
 
-// Query answers a request. The caller must close the result. Errors are of type *[wire.Error],
+// Query answers a request in an encoding. The caller must close the result. Errors are of type *[wire.Error],
 // or are those of ctx.
 func (e *Service) Query(ctx context.Context, r Request, format Format) (*Result, error) {
-	q, err := r.question(format)
-	if err != nil {
-		return nil, err
-	}
 	held := e.Account.Open(ctx, r.Asker)
-	var result *Result
-	err = e.withPlan(ctx, r.Asker, r.Selection(), func(p *plan) (err error) {
-		guessing := *q
-		guessing.Sources = int64(p.sources)
-		if result, err = e.run(ctx, &r, &guessing, p, held); errors.Is(err, errUnlisted) {
-			result, err = e.run(ctx, &r, q, p, held)
-		}
-		return err
-	})
+	r.Plain = r.Plain && format == Binary
+	answer, err := e.gather(ctx, &r, held)
 	if err != nil {
 		held.Release()
+		return nil, err
+	}
+	result := &Result{answer.Text(format), held}
+	if err := held.Grow(ctx, result.Memory()); err != nil {
+		result.Close()
 		return nil, err
 	}
 	return result, nil
@@ -54,26 +48,43 @@ func (e *Service) Query(ctx context.Context, r Request, format Format) (*Result,
 // Answer is [Service.Query] for callers that want the figures rather than their encoding.
 // The figures stay on the account of the request that ctx carries.
 func (e *Service) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
-	result, err := e.Query(ctx, r, Binary)
+	held := e.Account.Open(ctx, r.Asker)
+	defer held.Release()
+	answer, err := e.gather(ctx, &r, held)
 	if err != nil {
 		return nil, err
 	}
-	defer result.Close()
-	if err := memory.Grow(ctx, result.decoded); err != nil {
+	eachSeries := decodedSeriesBytes + int64(answer.Buckets)*decodedCellBytes
+	if err := memory.Grow(ctx, int64(answer.SeriesCount())*eachSeries); err != nil {
 		return nil, err
 	}
-	if err := result.held.Grow(ctx, result.Len()); err != nil {
-		return nil, err
+	figures, err := answer.Figures()
+	if err != nil {
+		return nil, internalError(err)
 	}
-	buf := bytes.NewBuffer(make([]byte, 0, result.Len()))
-	if _, err := result.WriteTo(buf); err != nil {
-		return nil, err
-	}
-	answer := new(wire.Answer)
-	return answer, answer.UnmarshalBinary(buf.Bytes())
+	return figures, nil
 }
 
-func (e *Service) run(ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation) (*Result, error) {
+// gather has replicas answer a request, and merges what they send. That stays on the account of held.
+func (e *Service) gather(ctx context.Context, r *Request, held *memory.Reservation) (answer *render.Answer, _ error) {
+	q, err := r.question()
+	if err != nil {
+		return nil, err
+	}
+	err = e.withPlan(ctx, r.Asker, r.Selection(), func(p *plan) (err error) {
+		guessing := *q
+		guessing.Sources = int64(p.sources)
+		if answer, err = e.run(ctx, r, &guessing, p, held); errors.Is(err, errUnlisted) {
+			answer, err = e.run(ctx, r, q, p, held)
+		}
+		return err
+	})
+	return answer, err
+}
+
+func (e *Service) run(
+	ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation,
+) (*render.Answer, error) {
 	held.Release()
 	groups := p.groups(q)
 	cells := int64(groups) * int64(q.Buckets)
@@ -122,7 +133,7 @@ func (e *Service) run(ctx context.Context, r *Request, q *scan.Question, p *plan
 	if len(got.failed) == len(call.costs) && !p.final && e.refresh(ctx) == nil && e.Inventory.Current().Revision > p.snapshot.Revision {
 		return nil, &staleError{}
 	}
-	m := &merger{Service: e, Question: q, snapshot: p.snapshot, asker: r.Asker, held: held}
+	m := &merger{Service: e, Question: q, snapshot: p.snapshot, asker: r.Asker}
 	m.received.Groups = make([]subanswer.Group, 0, groups)
 	if q.Detail != wire.DetailSummary {
 		m.received.Reports = make([]subanswer.Report, 0, p.sources)
@@ -145,17 +156,17 @@ func (e *Service) run(ctx context.Context, r *Request, q *scan.Question, p *plan
 			return !slices.Contains(got.failed, s.Slice.Shard)
 		}))
 	}
-	head := &wire.Answer{
+	head := wire.Answer{
 		Metric: r.Metric, From: r.From, To: r.To, Step: wire.Duration(q.Step),
 		Across:    q.Across.String(),
 		Inventory: p.snapshot.Version, SourceCount: int64(p.sources),
 	}
 	if !q.Level {
 		head.Over = q.Over.String()
-	} else if !q.Plain {
+	} else if !r.Plain {
 		head.Then = q.Then.String()
 	}
-	return m.merge(ctx, head)
+	return m.merge(ctx, head, r.Plain)
 }
 
 func internalError(err error) error {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -56,8 +57,13 @@ func (n *testNode) text(t testing.TB, r Request) string {
 func (n *testNode) answer(t testing.TB, r Request, format Format) *wire.Answer {
 	t.Helper()
 	if format == Binary {
-		a, err := n.Answer(t.Context(), r)
+		result, err := n.Query(t.Context(), r, Binary)
 		must(t, err)
+		defer result.Close()
+		var encoded bytes.Buffer
+		_, err = result.WriteTo(&encoded)
+		a := new(wire.Answer)
+		must(t, cmp.Or(err, a.UnmarshalBinary(encoded.Bytes())))
 		return a
 	}
 	a, decoder := new(wire.Answer), json.NewDecoder(strings.NewReader(n.text(t, r)))

@@ -95,11 +95,13 @@ func (r *readingsStream) slots(s *inventory.Source, now int64) int64 {
 
 // pages cuts the sources, in order, into pages. It also returns the sum of their slots.
 func (r *readingsStream) pages() (pages [][]*inventory.Source, total int64) {
-	all := make([]inventory.Source, 0, r.plan.sources)
+	all := make([]*inventory.Source, 0, r.plan.sources)
 	for _, s := range r.plan.selected {
-		all = append(all, s.Sources...)
+		for i := range s.Sources {
+			all = append(all, &s.Sources[i])
+		}
 	}
-	sources := byName(&r.order, r.plan.snapshot, all, func(s *inventory.Source) uint32 { return s.Machine.ID })
+	sources := byName(&r.order, r.plan.snapshot, all, func(s **inventory.Source) uint32 { return (*s).ID.Machine() })
 	now, first, inPage := time.Now().UnixMilli(), 0, int64(0)
 	for i, s := range sources {
 		slots := r.slots(s, now)

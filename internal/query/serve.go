@@ -22,7 +22,7 @@ import (
 // The methods that nodes call on each other. A new encoding takes a new name, so that during an
 // upgrade a node of another version counts as unreachable.
 const (
-	methodScan = "query.scan/3"
+	methodScan = "query.scan/4"
 	methodPage = "query.page"
 )
 

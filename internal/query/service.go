@@ -3,8 +3,8 @@
 // The node that is asked plans on its own inventory, and sends one request to each of a few nodes
 // that together hold the shards. Each of those passes the read barrier, makes sure that the plan is
 // on the newest inventory, scans its stores, and replies with a subanswer: finished series and reports,
-// and cells for the groups that it shares with others. The asked node merges those cells and puts
-// the pieces in order. No two replicas' figures for one shard are ever combined.
+// and cells for the groups that it shares with others. The asked node merges those cells, puts
+// everything in order, and renders it. No two replicas' figures for one shard are ever combined.
 package query
 
 import (

@@ -9,9 +9,15 @@ import (
 const PiecesAhead = 6
 
 // maxPooled is the size of the largest piece whose memory is kept for later replies.
-const maxPooled = 1 << 20
+const maxPooled = 2 << 20
 
 var pieceBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(buffer *[]byte) {
+	if cap(*buffer) <= maxPooled {
+		pieceBuffers.Put(buffer)
+	}
+}
 
 // InOrder yields n pieces of a reply, each valid until the next. Printing figures takes longer than
 // sending them, so it has several pieces appended at once. None is being made once it has returned.
@@ -23,9 +29,8 @@ func InOrder(n int, appendPiece func(b []byte, i int) []byte) iter.Seq[[]byte] {
 		}
 		defer func() {
 			for i := range min(n, PiecesAhead) {
-				if slots[i].made.Wait(); cap(*slots[i].buffer) <= maxPooled {
-					pieceBuffers.Put(slots[i].buffer)
-				}
+				slots[i].made.Wait()
+				recycle(slots[i].buffer)
 			}
 		}()
 		fill := func(i int) {

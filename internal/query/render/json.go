@@ -2,16 +2,26 @@ package render
 
 import (
 	"encoding/json"
+	"math"
 	"strconv"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/base/digits"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
+// needsEscape tells the bytes that are not written in a string as they are.
+var needsEscape = func() (table [256]bool) {
+	for c := range table {
+		table[c] = c < ' ' || c > '~' || strings.ContainsRune(`"\<>&`, rune(c))
+	}
+	return table
+}()
+
 func appendString(b []byte, s string) []byte {
 	for i := range len(s) {
-		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
+		if needsEscape[s[i]] {
 			return appendMarshaled(b, s)
 		}
 	}
@@ -31,17 +41,43 @@ func appendInt(b []byte, before string, v int64) []byte {
 	return digits.AppendInt(append(b, before...), v)
 }
 
+// put writes at b[at], like the functions of package digits, and returns the end. The inner loops reserve
+// their room once and then use these, which saves a third of their time.
+func put(b []byte, at int, text string) int { return len(append(b[:at], text...)) }
+
+// fieldRoom is enough for a number, with its name and punctuation.
+const fieldRoom = digits.Room + 16
+
 // appendNumbers follows each with a comma.
 func appendNumbers(b []byte, numbers []int64) []byte {
+	at := len(b)
 	for _, v := range numbers {
-		b = append(digits.AppendInt(b, v), ',')
+		b = withRoom(b, at)
+		at = digits.PutInt(b, at, v)
+		b[at] = ','
+		at++
 	}
-	return b
+	return b[:at]
 }
 
-func appendFigure(b []byte, v float64) []byte {
-	room := digits.Reserve(b, digits.Room)
-	return room[:digits.PutFigure(room, len(b), v)]
+// appendFigures is appendNumbers for floats.
+func appendFigures(b []byte, figures []float64) []byte {
+	at := len(b)
+	for _, v := range figures {
+		b = withRoom(b, at)
+		at = digits.PutFigure(b, at, v)
+		b[at] = ','
+		at++
+	}
+	return b[:at]
+}
+
+// withRoom returns b with room for a number at b[at].
+func withRoom(b []byte, at int) []byte {
+	if at+digits.Room > cap(b) {
+		b = append(b[:at], make([]byte, digits.Room)...)
+	}
+	return b[:cap(b)]
 }
 
 // closeList ends a list in which every item was followed by a comma.
@@ -53,11 +89,13 @@ func closeList(b []byte) []byte {
 }
 
 func appendCounts(b []byte, c *wire.Counts) []byte {
-	b = appendInt(b, `,"stored":`, c.Stored)
-	b = appendInt(b, `,"missing":`, c.Missing)
-	b = appendInt(b, `,"at_least":`, c.AtLeast)
-	b = appendInt(b, `,"in_gaps":`, c.InGaps)
-	return appendInt(b, `,"in_tail":`, c.InTail)
+	at := len(b)
+	b = digits.Reserve(b, 5*fieldRoom)
+	at = digits.PutInt(b, put(b, at, `,"stored":`), c.Stored)
+	at = digits.PutInt(b, put(b, at, `,"missing":`), c.Missing)
+	at = digits.PutInt(b, put(b, at, `,"at_least":`), c.AtLeast)
+	at = digits.PutInt(b, put(b, at, `,"in_gaps":`), c.InGaps)
+	return b[:digits.PutInt(b, put(b, at, `,"in_tail":`), c.InTail)]
 }
 
 func appendHead(b []byte, a *wire.Answer) []byte {
@@ -83,64 +121,75 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 	return append(b, `,"series":[`...)
 }
 
-// jsonColumns has what comes before the figures of each column.
-var jsonColumns = [...]string{`},"observed":[`, `,"lower":[`, `,"upper":[`, `,"stored":[`, `,"missing":[`, `,"in_tail":[`, `,"coverage":[`}
-
-// appendJSON begins a series with the comma that parts it from the one before.
-func (w *SeriesWriter) appendJSON(b []byte, shape *Shape, member *inventory.Machine, first int) []byte {
-	s := &w.series
-	if first == 0 {
-		b = append(b, `,{"labels":{`...)
-		for i, name := range shape.By {
-			if i > 0 {
-				b = append(b, ',')
-			}
-			b = appendString(append(appendString(b, name), ':'), member.Label(name))
+// appendLabels begins a series.
+func appendLabels(b []byte, by []string, member *inventory.Machine) []byte {
+	b = append(b, `{"labels":{`...)
+	for i, name := range by {
+		if i > 0 {
+			b = append(b, ',')
 		}
+		b = appendString(append(appendString(b, name), ':'), member.Label(name))
 	}
-	last := first+len(s.Observed) == shape.Buckets
-	for i, opening := range jsonColumns[:shape.Columns()] {
-		if first == 0 {
-			b = append(b, opening...)
+	return append(b, '}')
+}
+
+// jsonColumns has what comes before the figures of each column.
+var jsonColumns = [...]string{
+	`,"observed":[`, `,"lower":[`, `,"upper":[`, `,"stored":[`, `,"missing":[`, `,"in_tail":[`, `,"coverage":[`,
+}
+
+// appendColumns appends some columns of the cells in hand, which may begin and end their series.
+func (s *scratch) appendColumns(b []byte, from, to int, begins, ends bool) []byte {
+	cells := &s.series
+	for column := from; column < to; column++ {
+		if begins {
+			b = append(b, jsonColumns[column]...)
 		}
-		switch i {
-		case 0:
-			w.ends = append(w.ends[:0], len(b))
-			for _, v := range s.Observed {
-				b = append(appendFigure(b, v), ',')
-				w.ends = append(w.ends, len(b))
-			}
-		case 1:
-			b = w.appendBounds(b, s.Lower)
-		case 2:
-			b = w.appendBounds(b, s.Upper)
-		case 6:
-			for _, v := range s.Coverage {
-				b = append(appendFigure(b, v), ',')
-			}
+		switch figures := [...][]float64{cells.Observed, cells.Lower, cells.Upper, 6: cells.Coverage}[column]; {
+		case column >= 3 && column < 6:
+			b = appendNumbers(b, [...][]int64{cells.Stored, cells.Missing, cells.InTail}[column-3])
+		case column == 6 || from > 0:
+			b = appendFigures(b, figures)
+		case column == 0:
+			b = s.appendObserved(b)
 		default:
-			b = appendNumbers(b, [...][]int64{s.Stored, s.Missing, s.InTail}[i-3])
+			b = s.appendBounds(b, figures)
 		}
-		if last {
-			if b = closeList(b); i == shape.Columns()-1 {
-				b = append(b, '}')
-			}
+		if ends {
+			b = closeList(b)
 		}
-		w.Ends[i] = len(b)
 	}
 	return b
 }
 
-// appendBounds copies the text of the observed figure wherever a bound equals it, as in every
-// complete cell. Finding the digits of a float is the costliest step of writing an answer.
-func (w *SeriesWriter) appendBounds(b []byte, column []float64) []byte {
-	for i, v := range column {
-		if v == w.series.Observed[i] {
-			b = append(b, b[w.ends[i]:w.ends[i+1]-1]...)
-		} else {
-			b = appendFigure(b, v)
+// appendObserved is appendFigures, and notes where each figure's text lies.
+func (s *scratch) appendObserved(b []byte) []byte {
+	at := len(b)
+	ends := append(s.ends[:0], at)
+	for _, v := range s.series.Observed {
+		b = withRoom(b, at)
+		at = digits.PutFigure(b, at, v)
+		b[at] = ','
+		at++
+		ends = append(ends, at)
+	}
+	s.ends = ends
+	return b[:at]
+}
+
+// appendBounds copies the text of the observed figures wherever the bounds equal them, as in every complete cell.
+func (s *scratch) appendBounds(b []byte, bounds []float64) []byte {
+	same := func(i int) bool { return math.Float64bits(bounds[i]) == math.Float64bits(s.series.Observed[i]) }
+	for first, end := 0, 0; first < len(bounds); first = end {
+		copied := same(first)
+		for end = first + 1; end < len(bounds) && same(end) == copied; {
+			end++
 		}
-		b = append(b, ',')
+		if copied {
+			b = append(append(b, b[s.ends[first]:s.ends[end]-1]...), ',') // the last comma has become a bracket
+		} else {
+			b = appendFigures(b, bounds[first:end])
+		}
 	}
 	return b
 }
@@ -152,8 +201,10 @@ func appendReport(b []byte, r *wire.Report) []byte {
 		b = appendInt(b, `,"term":`, int64(r.Term))
 	}
 	b = appendCounts(b, &r.Counts)
-	b = appendInt(b, `,"gap_count":`, r.GapCount)
-	b = appendInt(b, `,"tail_count":`, r.TailCount)
+	at := len(b)
+	b = digits.Reserve(b, 2*fieldRoom)
+	at = digits.PutInt(b, put(b, at, `,"gap_count":`), r.GapCount)
+	b = b[:digits.PutInt(b, put(b, at, `,"tail_count":`), r.TailCount)]
 	if r.LimitsBroken {
 		b = append(b, `,"limits_broken":true`...)
 	}
@@ -165,20 +216,15 @@ func appendReport(b []byte, r *wire.Report) []byte {
 
 func appendHoles(b []byte, r *wire.Report) []byte {
 	b = append(b, `,"gaps":[`...)
-	var epoch []byte // its text, which is nearly always that of the gap before
 	for i := range r.Gaps {
-		g := &r.Gaps[i]
-		if start := len(b); i == 0 || g.Epoch != r.Gaps[i-1].Epoch {
-			b = appendInt(b, `{"epoch":`, g.Epoch)
-			epoch = b[start:]
-		} else {
-			b = append(b, epoch...)
-		}
-		b = appendInt(b, `,"first":`, g.First)
-		b = appendInt(b, `,"last":`, g.Last)
-		b = appendInt(b, `,"from":`, g.From)
-		b = appendInt(b, `,"to":`, g.To)
-		b = append(b, "},"...)
+		g, at := &r.Gaps[i], len(b)
+		b = digits.Reserve(b, 5*fieldRoom)
+		at = digits.PutInt(b, put(b, at, `{"epoch":`), g.Epoch)
+		at = digits.PutInt(b, put(b, at, `,"first":`), g.First)
+		at = digits.PutInt(b, put(b, at, `,"last":`), g.Last)
+		at = digits.PutInt(b, put(b, at, `,"from":`), g.From)
+		at = digits.PutInt(b, put(b, at, `,"to":`), g.To)
+		b = b[:put(b, at, "},")]
 	}
 	b = append(closeList(b), `,"tails":[`...)
 	for _, t := range r.Tails {

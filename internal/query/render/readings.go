@@ -54,7 +54,7 @@ func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) {
 		b = appendInt(b, `{"epoch":`, run.Epoch)
 		b = appendInt(b, `,"seq":`, run.Seq)
 		b = closeList(appendNumbers(append(b, `,"times":[`...), run.Times))
-		b = wire.AppendFloats(append(b, `,"values":`...), run.Values)
+		b = closeList(appendFigures(append(b, `,"values":[`...), run.Values))
 		b = append(b, "},"...)
 	}
 	w.buf = b

@@ -1,10 +1,12 @@
-// Package render writes answers, in JSON or in the binary encoding. Each series and each report is a
-// self-contained piece, so replicas can write them and the node that was asked has only to put them
-// in order. Reports always travel in the binary encoding, which is up to ten times shorter.
+// Package render turns what replicas have found into an answer: JSON, the binary encoding, or plain figures.
+//
+// Replicas send typed columns and fixed records, whatever the client wants. The node that was asked makes the text
+// last, in pieces that fit a core's cache and go straight to the socket. journal/answer-cost.md has the reasons.
 package render
 
 import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -18,80 +20,104 @@ const (
 	Binary
 )
 
-// Shape is what the series of an answer have in common.
-type Shape struct {
-	Format  Format
-	By      []string
-	Across  model.Across
-	Buckets int
-	// Coverage tells that they have that column, as those of a level question do.
-	Coverage bool
+// Machines tells what the IDs in subanswers stand for.
+type Machines interface {
+	MachineByID(id uint32) *inventory.Machine
+	// Name returns a machine's name and its term as reports give it, without a look at the machine.
+	Name(id uint32) (name string, term int)
 }
 
-// Columns returns how many times a series goes through its buckets.
-func (s *Shape) Columns() int {
-	switch {
-	case s.Format != JSON:
-		return 1
-	case s.Coverage:
+// Answer is a whole answer, still as the replicas wrote it.
+type Answer struct {
+	// Head has all but the series and the reports.
+	Head wire.Answer
+	// Set has finished groups only, and the reports, both in order. A long series is one group for each stretch.
+	subanswer.Set
+	Machines Machines
+	By       []string
+	Buckets  int
+	// Plain leaves out what the first version of the binary encoding has no room for.
+	Plain bool
+}
+
+// stretches returns how many groups make a series.
+func (a *Answer) stretches() int { return (a.Buckets-1)/subanswer.Stretch + 1 }
+
+// SeriesCount returns the number of series.
+func (a *Answer) SeriesCount() int { return len(a.Groups) / a.stretches() }
+
+func (a *Answer) cellsIn(g *subanswer.Group) int {
+	return min(a.Buckets-int(g.First), subanswer.Stretch)
+}
+
+// readColumns sets the columns of s to a group's.
+func (a *Answer) readColumns(s *wire.Series, g *subanswer.Group) error {
+	err := subanswer.ReadColumns(s, a.cellsIn(g), g.Data)
+	if a.Plain {
+		s.Coverage = s.Coverage[:0]
+	}
+	return err
+}
+
+// readReport sets all of r but its holes, and returns those encoded.
+func (a *Answer) readReport(r *wire.Report, from subanswer.Report) (holes []byte) {
+	holes = a.ReadReport(r, from)
+	if r.Machine, r.Term = a.Machines.Name(from.Machine); a.Plain {
+		r.Term, r.HoldUnknown = 0, false
+	}
+	return holes
+}
+
+// Figures returns the answer as a client would have decoded it.
+func (a *Answer) Figures() (*wire.Answer, error) {
+	answer := a.Head
+	answer.Series, answer.Sources = make([]wire.Series, a.SeriesCount()), make([]wire.Report, len(a.Reports))
+	cells, level := len(answer.Series)*a.Buckets, a.Head.Then != ""
+	floats, counts := make([]float64, cells*(a.columns()-3)), make([]int64, cells*3)
+	for i := range a.Groups {
+		g, s := &a.Groups[i], &answer.Series[i/a.stretches()]
+		if g.First == 0 {
+			s.Labels = Labels(a.By, a.Machines.MachineByID(g.Machine))
+			s.Observed, s.Lower, s.Upper = cut(&floats, a.Buckets), cut(&floats, a.Buckets), cut(&floats, a.Buckets)
+			s.Stored, s.Missing, s.InTail = cut(&counts, a.Buckets), cut(&counts, a.Buckets), cut(&counts, a.Buckets)
+			if level {
+				s.Coverage = cut(&floats, a.Buckets)
+			}
+		}
+		stretch := wire.Series{
+			Observed: s.Observed[g.First:], Lower: s.Lower[g.First:], Upper: s.Upper[g.First:],
+			Stored: s.Stored[g.First:], Missing: s.Missing[g.First:], InTail: s.InTail[g.First:],
+		}
+		if level {
+			stretch.Coverage = s.Coverage[g.First:]
+		}
+		if err := a.readColumns(&stretch, g); err != nil {
+			return nil, err
+		}
+	}
+	for i, from := range a.Reports {
+		r := &answer.Sources[i]
+		if holes := a.readReport(r, from); answer.HolesListed {
+			if err := wire.ReadHoles(r, holes); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &answer, nil
+}
+
+// cut takes n items from the front of a block.
+func cut[T any](block *[]T, n int) (items []T) {
+	items, *block = (*block)[:n:n], (*block)[n:]
+	return items
+}
+
+// columns returns how many a series has.
+func (a *Answer) columns() int {
+	if a.Head.Then != "" {
 		return len(jsonColumns)
 	}
 	return len(jsonColumns) - 1
-}
-
-// SeriesWriter turns rows of cells into series. It reuses its memory, and its zero value is ready.
-type SeriesWriter struct {
-	series wire.Series
-	ends   []int // of the observed figures
-	// Ends has the end of each column in what was appended last.
-	Ends [len(jsonColumns)]int
-}
-
-// AppendCells appends the series of the group to which a machine belongs, or its cells from some bucket
-// on. Such stretches make a series when they are put together column by column.
-func (w *SeriesWriter) AppendCells(b []byte, shape *Shape, member *inventory.Machine, first int, cells []model.Cell) []byte {
-	s := w.resize(shape, len(cells))
-	for i := range cells {
-		c := &cells[i]
-		s.Observed[i], s.Lower[i], s.Upper[i] = shape.Across.Figures(c)
-		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
-	}
-	return w.appendSeries(b, shape, member, first)
-}
-
-// AppendLevels is AppendCells for the finished cells of a level question.
-func (w *SeriesWriter) AppendLevels(b []byte, shape *Shape, member *inventory.Machine, first int, cells []model.LevelCell) []byte {
-	s := w.resize(shape, len(cells))
-	for i := range cells {
-		c := &cells[i]
-		s.Observed[i], s.Lower[i], s.Upper[i] = c.Observed, c.Lower, c.Upper
-		if s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail; shape.Coverage {
-			s.Coverage[i] = c.Coverage()
-		}
-	}
-	return w.appendSeries(b, shape, member, first)
-}
-
-func (w *SeriesWriter) resize(shape *Shape, n int) *wire.Series {
-	s := &w.series
-	s.Observed, s.Lower, s.Upper = resize(s.Observed, n), resize(s.Lower, n), resize(s.Upper, n)
-	s.Stored, s.Missing, s.InTail = resize(s.Stored, n), resize(s.Missing, n), resize(s.InTail, n)
-	if s.Coverage = s.Coverage[:0]; shape.Coverage {
-		s.Coverage = resize(s.Coverage, n)
-	}
-	return s
-}
-
-func (w *SeriesWriter) appendSeries(b []byte, shape *Shape, member *inventory.Machine, first int) []byte {
-	if shape.Format == JSON {
-		return w.appendJSON(b, shape, member, first)
-	}
-	if first == 0 {
-		b = wire.AppendSeriesHead(b, shape.By, member.Label, shape.Buckets)
-	}
-	b = wire.AppendCells(b, &w.series)
-	w.Ends[0] = len(b)
-	return b
 }
 
 // Labels returns the labels of the group to which a machine belongs.
@@ -101,13 +127,6 @@ func Labels(by []string, member *inventory.Machine) map[string]string {
 		labels[name] = member.Label(name)
 	}
 	return labels
-}
-
-func resize[S ~[]T, T any](s S, n int) S {
-	if cap(s) < n {
-		return make(S, n)
-	}
-	return s[:n]
 }
 
 // Counts joins the number of stored readings with what holes may hide.

@@ -58,6 +58,6 @@ func (s *scan) writeStretch(w *worker, g *group, first int, cells []model.Cell) 
 		return
 	}
 	w.out = subanswer.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
-		return w.series.AppendCells(b, &s.series, g.member, 0, cells)
+		return w.series.AppendCells(b, s.Across, cells)
 	})
 }

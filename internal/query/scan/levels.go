@@ -224,7 +224,7 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 		return err
 	}
 	w.out = subanswer.AppendSeries(w.out, g.member.ID, func(b []byte) []byte {
-		return w.series.AppendLevels(b, &s.series, g.member, 0, share.Cells)
+		return w.series.AppendLevels(b, share.Cells)
 	})
 	return nil
 }

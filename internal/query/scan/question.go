@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -28,9 +27,6 @@ type Question struct {
 	Then   model.Then
 	By     []string
 	Detail string
-	Format render.Format
-	// Plain leaves out what the first version of the binary encoding has no room for.
-	Plain bool
 	// CellsOnly leaves out the totals and the reports.
 	CellsOnly bool
 	// Sources, if set, is the number of matched sources. It lets a replica guess that the answer
@@ -47,11 +43,6 @@ func (q *Question) Lists(holes int64) bool {
 func (q *Question) mayList(holes, sources int64) bool {
 	const sample, margin = MaxListed / 10, 4
 	return q.Lists(holes) && (holes <= sample || q.Lists(holes*q.Sources/sources/margin))
-}
-
-// Shape returns what the series of the answer have in common.
-func (q *Question) Shape() render.Shape {
-	return render.Shape{Format: q.Format, By: q.By, Across: q.Across, Buckets: q.Buckets, Coverage: q.Level && !q.Plain}
 }
 
 // LevelReduction returns the arithmetic of a level question.

@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"runtime"
-
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
@@ -36,7 +34,6 @@ func (s *scan) writeReports(w *worker) {
 	}
 	list := s.mayList(s.holes.Add(totals.Gaps+totals.Tails), s.sources.Add(int64(len(w.sources))))
 	if s.Detail != wire.DetailSummary {
-		w.preloadNames()
 		for i := range w.sources {
 			if src := &w.sources[i]; src.broken || src.counts.Missing() > 0 {
 				s.writeReport(w, i, list)
@@ -97,15 +94,6 @@ func (f *folder) countWhole(i int, slots model.Span) (stored int64, _ model.Coun
 	return stored + census.Stored, census.Counts, nil
 }
 
-// preloadNames brings the machines' names into the processor's cache, so that the waits overlap.
-func (f *snapshot) preloadNames() {
-	var seen byte
-	for i := range f.sources {
-		seen += f.sources[i].Machine.Name[0]
-	}
-	runtime.KeepAlive(seen)
-}
-
 // totalsOf adds up cells that share no absent readings. It leaves out the number of holes.
 func totalsOf(cells []model.Cell) (t subanswer.Totals) {
 	for i := range cells {
@@ -117,18 +105,19 @@ func totalsOf(cells []model.Cell) (t subanswer.Totals) {
 }
 
 func (s *scan) writeReport(w *worker, i int, list bool) {
-	r, src, window := &w.report, &w.sources[i], s.Span
-	if r.HoldUnknown = s.Level && !s.Plain && src.Hold == 0; s.Level {
-		window = w.levels.Sources[i].Window(window)
+	src := &w.sources[i]
+	tally := subanswer.Tally{
+		Totals:       subanswer.Totals{Stored: src.stored, Counts: src.counts},
+		LimitsBroken: src.broken, HoldUnknown: s.Level && src.Hold == 0,
 	}
-	r.Machine, r.Counts, r.LimitsBroken = src.Machine.Name, render.Counts(src.stored, src.counts), src.broken
-	if r.Term = 0; !s.Plain {
-		r.Term = src.Machine.ReportedTerm()
-	}
-	r.GapCount, r.TailCount = src.counts.Gaps, src.counts.Tails
+	var listing *wire.Report
 	if list {
-		w.holes = src.timeline.Holes(w.holes[:0], src.life(), window)
-		render.ListHoles(r, w.holes)
+		window := s.Span
+		if s.Level {
+			window = w.levels.Sources[i].Window(window)
+		}
+		w.holes, listing = src.timeline.Holes(w.holes[:0], src.life(), window), &w.report
+		render.ListHoles(listing, w.holes)
 	}
-	w.out = subanswer.AppendReport(w.out, src.ID.Machine(), r, list)
+	w.out = subanswer.AppendReport(w.out, src.ID.Machine(), &tally, listing)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
@@ -66,7 +65,6 @@ type scan struct {
 	*Input
 	summaries *summaries
 	cache     *cache.Cache
-	series    render.Shape
 	groups    map[string]*group // by key
 	key       []byte
 	tasks     []task
@@ -83,7 +81,7 @@ type worker struct {
 	levels levelWork
 	alone  [pageSources]group
 	holes  []model.Hole
-	series render.SeriesWriter
+	series subanswer.ColumnWriter
 	report wire.Report
 	out    []byte
 }
@@ -98,7 +96,7 @@ const taskBytes = 8 << 10
 
 // Scan returns the replica's part of the answer, encoded as package part says.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
-	s := &scan{Question: q, Input: in, summaries: sc.summaries, cache: sc.cache, series: q.Shape(), groups: map[string]*group{}}
+	s := &scan{Question: q, Input: in, summaries: sc.summaries, cache: sc.cache, groups: map[string]*group{}}
 	cost := s.divideTerms()
 	cost += s.divide()
 	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
@@ -188,7 +186,6 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 func (s *scan) foldEach(ctx context.Context, w *worker) error {
 	var groups [pageSources]*group
 	var rows [pageSources]uint8
-	w.preloadNames()
 	for first, n := 0, 0; first < len(w.sources); first += n {
 		n = min(w.reader.Batch(first, len(w.sources), pageSources)-first, max(taskCells/s.Buckets, 1))
 		for i := range n {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -29,6 +28,7 @@ type Set struct {
 	Groups  []Group
 	Reports []Report
 	Totals
+	subanswers [][]byte
 }
 
 // Group is the sources of one group that the replica scanned.
@@ -37,29 +37,10 @@ type Group struct {
 	Machine uint32
 	// First is the bucket at which Data begins: a multiple of [Stretch].
 	First uint32
-	// Whole tells that Data is the finished series, in the format of the answer. Otherwise it is
+	// Whole tells that Data is finished, for [ReadColumns]. Otherwise it is
 	// cells, for [MergeCells], or the share of a level question.
 	Whole bool
 	Data  []byte
-}
-
-// Report is one source's report, in the client's binary encoding.
-type Report struct {
-	Machine uint32
-	counts  uint32 // the length of all but the holes
-	data    []byte
-}
-
-// Listed tells whether the report has its holes. A replica leaves them out if it expects that the
-// answer will not list them.
-func (r *Report) Listed() bool { return len(r.data) > int(r.counts) }
-
-// Bytes returns the report with or without its holes.
-func (r *Report) Bytes(holes bool) []byte {
-	if holes {
-		return r.data
-	}
-	return r.data[:r.counts]
 }
 
 // Totals adds up some sources over the whole range.
@@ -87,22 +68,9 @@ func AppendTotals(b []byte, t Totals) []byte {
 	return b
 }
 
-// AppendSeries appends the finished series of a whole group, which write appends.
+// AppendSeries appends the finished columns of a whole group, which write appends.
 func AppendSeries(b []byte, machine uint32, write func([]byte) []byte) []byte {
 	return appendSized(appendTag(b, tagSeries, machine), write)
-}
-
-// AppendReport appends a report, with its holes if they are to be listed.
-func AppendReport(b []byte, machine uint32, r *wire.Report, list bool) []byte {
-	b = append(appendTag(b, tagReport, machine), 0, 0, 0, 0, 0, 0, 0, 0)
-	start := len(b)
-	b = wire.AppendReport(b, r)
-	binary.LittleEndian.PutUint32(b[start-8:], uint32(len(b)-start))
-	if list {
-		b = wire.AppendHoles(b, r)
-	}
-	binary.LittleEndian.PutUint32(b[start-4:], uint32(len(b)-start))
-	return b
 }
 
 func appendTag(b []byte, tag byte, machine uint32) []byte {
@@ -117,27 +85,24 @@ func appendSized(b []byte, write func([]byte) []byte) []byte {
 }
 
 // Decode adds a subanswer.
-func (p *Set) Decode(b []byte) error {
+func (s *Set) Decode(b []byte) error {
 	r := codec.Reader{B: b}
+	s.subanswers = append(s.subanswers, b)
 	sized := func() []byte { return r.Bytes(int(r.Uint32())) }
 	for len(r.B) > 0 && r.Err() == nil {
 		switch r.Byte() {
 		case tagSeries:
-			p.Groups = append(p.Groups, Group{Machine: r.Uint32(), Whole: true, Data: sized()})
+			s.Groups = append(s.Groups, Group{Machine: r.Uint32(), Whole: true, Data: sized()})
 		case tagCells:
-			p.Groups = append(p.Groups, Group{Machine: r.Uint32(), First: r.Uint32(), Data: sized()})
+			s.Groups = append(s.Groups, Group{Machine: r.Uint32(), First: r.Uint32(), Data: sized()})
 		case tagReport:
-			if report := (Report{r.Uint32(), r.Uint32(), sized()}); int64(report.counts) <= int64(len(report.data)) {
-				p.Reports = append(p.Reports, report)
-			} else {
-				r.Fail()
-			}
+			s.skipReport(&r)
 		case tagTotals:
 			var t Totals
 			for _, v := range t.fields() {
 				*v = int64(r.Uvarint())
 			}
-			p.Add(t)
+			s.Add(t)
 		default:
 			r.Fail()
 		}

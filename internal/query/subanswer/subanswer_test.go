@@ -16,10 +16,12 @@ var someCells = []model.Cell{
 
 var someReport = wire.Report{Machine: "a", TailCount: 1, Tails: []wire.Tail{{From: 5}}}
 
+var someTally = Tally{Totals{1, model.Counts{InGaps: 2, InTail: 3, AtLeast: 4, Gaps: 5, Tails: 6}}, true, false}
+
 func somePart() []byte {
 	text := func(s string) func([]byte) []byte { return func(b []byte) []byte { return append(b, s...) } }
 	b := AppendTotals(AppendCells(nil, 1, Stretch, someCells), Totals{Stored: 5})
-	b = AppendReport(AppendSeries(b, 2, text("series")), 3, &someReport, true)
+	b = AppendReport(AppendSeries(b, 2, text("series")), 3, &someTally, &someReport)
 	return AppendTotals(b, Totals{Stored: 6, Counts: model.Counts{Tails: 1}})
 }
 
@@ -27,7 +29,7 @@ func TestAPartComesBack(t *testing.T) {
 	var p Set
 	err := p.Decode(somePart())
 	if err != nil || p.Stored != 11 || p.Groups[0].First != Stretch || p.Tails != 1 || !p.Groups[1].Whole || string(p.Groups[1].Data) != "series" ||
-		!slices.Equal(p.Reports[0].Bytes(true), wire.AppendHoles(wire.AppendReport(nil, &someReport), &someReport)) {
+		!slices.Equal(p.ReadReport(new(wire.Report), p.Reports[0]), wire.AppendHoles(nil, &someReport)) {
 		t.Fatalf("got %+v, %v", p, err)
 	}
 	cells := make([]model.Cell, len(someCells))
@@ -49,14 +51,15 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		for _, r := range p.Reports {
-			if len(r.Bytes(false)) > len(r.Bytes(true)) {
-				t.Fatalf("a report is longer without its holes: %+v", r)
+			if len(p.ReadReport(new(wire.Report), r)) > len(b)-headSize {
+				t.Fatalf("a report is longer than its subanswer: %+v", r)
 			}
 		}
 		for _, g := range p.Groups {
 			if len(g.Data) >= len(b) {
 				t.Fatalf("a group of %d bytes in a subanswer of %d", len(g.Data), len(b))
 			}
+			_ = ReadColumns(new(wire.Series), 3, g.Data)
 			_ = MergeCells(make([]model.Cell, 3), model.AcrossAvg, g.Data)
 		}
 	})

@@ -1,0 +1,207 @@
+package render
+
+import (
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// pieceBytes is about how much text is made at a time. It is still in the core's cache when it is sent, and is
+// enough to make the system call and the hand-over between goroutines cheap beside it.
+const pieceBytes = 384 << 10
+
+// sizes are the usual lengths of an answer's parts, in bytes. Only the cutting into pieces depends on them.
+type sizes struct{ series, cell, report, holeByte int }
+
+var usualSizes = [...]sizes{
+	JSON:   {series: 150, cell: 85, report: 130, holeByte: 9},
+	Binary: {series: 30, cell: 38, report: 30, holeByte: 1},
+}
+
+// Text is an answer in one of the encodings. Unless it is small, it is made only while it is written.
+type Text struct {
+	answer *Answer
+	format Format
+	// The text is a row of items: the series, or parts of long ones, and then the reports.
+	seriesItems, items int
+	// Piece i has the items from cuts[i] to cuts[i+1]-1.
+	cuts    []int
+	largest int
+	whole   *[]byte // a text of one piece
+	damage  atomic.Pointer[error]
+}
+
+// Text prepares the answer for writing. The caller must close the result.
+func (a *Answer) Text(f Format) *Text {
+	t, usual := &Text{answer: a, format: f, cuts: []int{0}}, usualSizes[f]
+	size := 0
+	add := func(bytes int) {
+		if size >= pieceBytes {
+			t.cuts, size = append(t.cuts, t.items), 0
+		}
+		size, t.items = size+bytes, t.items+1
+		t.largest = max(t.largest, size)
+	}
+	t.seriesItems = len(a.Groups) * t.passes()
+	for range t.seriesItems {
+		add(usual.series + usual.cell*min(a.Buckets, subanswer.Stretch)/t.passes())
+	}
+	if !a.Head.HolesListed {
+		usual.holeByte = 0
+	}
+	for _, r := range a.Reports {
+		add(usual.report + usual.holeByte*int(r.HoleBytes))
+	}
+	if t.cuts = append(t.cuts, t.items); len(t.cuts) == 2 {
+		t.whole = pieceBuffers.Get().(*[]byte)
+		*t.whole = t.appendPiece((*t.whole)[:0], 0)
+	}
+	return t
+}
+
+// passes returns how many items each group makes. JSON has a long series column by column, so it goes through the
+// stretches once for each.
+func (t *Text) passes() int {
+	if t.format == JSON && t.answer.stretches() > 1 {
+		return t.answer.columns()
+	}
+	return 1
+}
+
+// Len returns the number of bytes that WriteTo writes, or -1 if only writing them can tell.
+func (t *Text) Len() int64 {
+	if t.whole == nil {
+		return -1
+	}
+	return int64(len(*t.whole))
+}
+
+// Memory estimates what the text holds while it is written: its pieces, and the columns that they are made from.
+func (t *Text) Memory() int64 { return 2 * int64(t.largest) * int64(min(len(t.cuts)-1, PiecesAhead)) }
+
+// Close gives back the memory of the text.
+func (t *Text) Close() {
+	if t.whole != nil {
+		recycle(t.whole)
+		t.whole = nil
+	}
+}
+
+// WriteTo writes the answer. After an error, what it has written is no valid document.
+func (t *Text) WriteTo(w io.Writer) (written int64, err error) {
+	write := func(piece []byte) bool {
+		if damage := t.damage.Load(); damage != nil {
+			err = *damage
+			return false
+		}
+		var n int
+		n, err = w.Write(piece)
+		written += int64(n)
+		return err == nil
+	}
+	if t.whole != nil {
+		write(*t.whole)
+	} else {
+		InOrder(len(t.cuts)-1, t.appendPiece)(write)
+	}
+	return written, err
+}
+
+// scratch is the memory for making a piece.
+type scratch struct {
+	series wire.Series
+	ends   []int // of the text of each observed figure
+	report wire.Report
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (t *Text) appendPiece(b []byte, piece int) []byte {
+	a, s := t.answer, scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	switch {
+	case piece > 0:
+	case t.format == JSON:
+		b = appendHead(b, &a.Head)
+	default:
+		b = wire.AppendAnswerHead(b, &a.Head, a.SeriesCount(), len(a.Reports))
+	}
+	var err error
+	for item := t.cuts[piece]; item < t.cuts[piece+1] && err == nil; item++ {
+		if item < t.seriesItems {
+			b, err = t.appendSeries(b, s, item)
+		} else {
+			b, err = t.appendReport(b, &s.report, item-t.seriesItems)
+		}
+	}
+	if err != nil {
+		t.damage.Store(new(err))
+	}
+	if t.format == JSON && piece == len(t.cuts)-2 {
+		if len(a.Reports) == 0 {
+			b = append(b, beforeReports...)
+		}
+		b = append(b, "]}\n"...)
+	}
+	return b
+}
+
+const beforeReports = `],"sources":[`
+
+func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
+	a, passes := t.answer, t.passes()
+	stretches := a.stretches()
+	series, pass := item/(stretches*passes), item/stretches%passes
+	g := &a.Groups[series*stretches+item%stretches]
+	if err := a.readColumns(&s.series, g); err != nil {
+		return b, err
+	}
+	begins, ends := g.First == 0, item%stretches == stretches-1
+	if t.format == Binary {
+		if begins {
+			b = wire.AppendSeriesHead(b, a.By, a.Machines.MachineByID(g.Machine).Label, a.Buckets)
+		}
+		return wire.AppendCells(b, &s.series), nil
+	}
+	if begins && pass == 0 {
+		if series > 0 {
+			b = append(b, ',')
+		}
+		b = appendLabels(b, a.By, a.Machines.MachineByID(g.Machine))
+	}
+	from, to := 0, a.columns()
+	if passes > 1 {
+		from, to = pass, pass+1
+	}
+	b = s.appendColumns(b, from, to, begins, ends)
+	if ends && to == a.columns() {
+		b = append(b, '}')
+	}
+	return b, nil
+}
+
+func (t *Text) appendReport(b []byte, r *wire.Report, i int) ([]byte, error) {
+	a := t.answer
+	holes := a.readReport(r, a.Reports[i])
+	if t.format == Binary {
+		if b = wire.AppendReport(b, r); a.Head.HolesListed {
+			b = append(b, holes...)
+		}
+		return b, nil
+	}
+	if i == 0 {
+		b = append(b, beforeReports...)
+	} else {
+		b = append(b, ',')
+	}
+	if b = appendReport(b, r); a.Head.HolesListed {
+		if err := wire.ReadHoles(r, holes); err != nil {
+			return b, err
+		}
+		b = appendHoles(b, r)
+	}
+	return append(b, '}'), nil
+}

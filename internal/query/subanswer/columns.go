@@ -1,0 +1,152 @@
+package subanswer
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Finished cells travel as a byte of these flags, and then column by column as little-endian words:
+// observed and stored, and unless they are exact also lower, upper, missing, in_tail and any coverage.
+const (
+	// formExact tells that nothing is missing, both bounds equal observed, and any coverage is 1.
+	formExact = 1 << iota
+	// formWide gives each count eight bytes instead of four.
+	formWide
+	formCoverage
+)
+
+// ColumnWriter turns cells into finished columns. It reuses its memory, and its zero value is ready.
+type ColumnWriter struct{ series wire.Series }
+
+// AppendCells appends the columns of an over question's cells.
+func (w *ColumnWriter) AppendCells(b []byte, across model.Across, cells []model.Cell) []byte {
+	s := &w.series
+	resizeColumns(s, len(cells), false)
+	for i := range cells {
+		c := &cells[i]
+		s.Observed[i], s.Lower[i], s.Upper[i] = across.Figures(c)
+		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
+	}
+	return AppendColumns(b, s)
+}
+
+// AppendLevels appends the columns of a level question's cells.
+func (w *ColumnWriter) AppendLevels(b []byte, cells []model.LevelCell) []byte {
+	s := &w.series
+	resizeColumns(s, len(cells), true)
+	for i := range cells {
+		c := &cells[i]
+		s.Observed[i], s.Lower[i], s.Upper[i], s.Coverage[i] = c.Observed, c.Lower, c.Upper, c.Coverage()
+		s.Stored[i], s.Missing[i], s.InTail[i] = c.Stored, c.Missing, c.InTail
+	}
+	return AppendColumns(b, s)
+}
+
+func resizeColumns(s *wire.Series, n int, coverage bool) {
+	s.Observed, s.Lower, s.Upper = resized(s.Observed, n), resized(s.Lower, n), resized(s.Upper, n)
+	s.Stored, s.Missing, s.InTail = resized(s.Stored, n), resized(s.Missing, n), resized(s.InTail, n)
+	if s.Coverage = s.Coverage[:0]; coverage {
+		s.Coverage = resized(s.Coverage, n)
+	}
+}
+
+func resized[S ~[]T, T any](s S, n int) S { return slices.Grow(s[:0], n)[:n] }
+
+func formOf(s *wire.Series) (form byte) {
+	var counts, inexact uint64
+	for i, stored := range s.Stored {
+		observed, absent := math.Float64bits(s.Observed[i]), uint64(s.Missing[i]|s.InTail[i])
+		counts |= uint64(stored) | absent
+		inexact |= absent | (math.Float64bits(s.Lower[i]) ^ observed) | (math.Float64bits(s.Upper[i]) ^ observed)
+	}
+	if inexact == 0 && !slices.ContainsFunc(s.Coverage, func(share float64) bool { return share != 1 }) {
+		form |= formExact
+	}
+	if counts > math.MaxUint32 {
+		form |= formWide
+	}
+	if len(s.Coverage) > 0 {
+		form |= formCoverage
+	}
+	return form
+}
+
+// AppendColumns appends the columns of a series.
+func AppendColumns(b []byte, s *wire.Series) []byte {
+	form := formOf(s)
+	b = appendCounts(appendFloats(append(b, form), s.Observed), form, s.Stored)
+	if form&formExact != 0 {
+		return b
+	}
+	b = appendFloats(appendFloats(b, s.Lower), s.Upper)
+	return appendFloats(appendCounts(appendCounts(b, form, s.Missing), form, s.InTail), s.Coverage)
+}
+
+func appendFloats(b []byte, column []float64) []byte {
+	for _, f := range column {
+		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f))
+	}
+	return b
+}
+
+func appendCounts(b []byte, form byte, column []int64) []byte {
+	for _, n := range column {
+		if form&formWide != 0 {
+			b = binary.LittleEndian.AppendUint64(b, uint64(n))
+		} else {
+			b = binary.LittleEndian.AppendUint32(b, uint32(n))
+		}
+	}
+	return b
+}
+
+// ReadColumns sets the columns of s to n finished cells. It fills the memory that they have, if that is enough.
+func ReadColumns(s *wire.Series, n int, data []byte) error {
+	r := codec.Reader{B: data}
+	form := r.Byte()
+	resizeColumns(s, n, form&formCoverage != 0)
+	readFloats(&r, s.Observed)
+	readCounts(&r, form, s.Stored)
+	if form&formExact != 0 {
+		copy(s.Lower, s.Observed)
+		copy(s.Upper, s.Observed)
+		clear(s.Missing)
+		clear(s.InTail)
+		for i := range s.Coverage {
+			s.Coverage[i] = 1
+		}
+	} else {
+		readFloats(&r, s.Lower)
+		readFloats(&r, s.Upper)
+		readCounts(&r, form, s.Missing)
+		readCounts(&r, form, s.InTail)
+		readFloats(&r, s.Coverage)
+	}
+	if len(r.B) > 0 {
+		r.Fail()
+	}
+	return r.Err()
+}
+
+func readFloats(r *codec.Reader, column []float64) {
+	for i, b := 0, r.Bytes(8*len(column)); len(b) >= 8; i, b = i+1, b[8:] {
+		column[i] = math.Float64frombits(binary.LittleEndian.Uint64(b))
+	}
+}
+
+func readCounts(r *codec.Reader, form byte, column []int64) {
+	if form&formWide != 0 {
+		for i := range column {
+			column[i] = int64(r.Uint64())
+		}
+		return
+	}
+	for i, b := 0, r.Bytes(4*len(column)); len(b) >= 4; i, b = i+1, b[4:] {
+		column[i] = int64(binary.LittleEndian.Uint32(b))
+	}
+}

@@ -1,0 +1,111 @@
+package subanswer
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A report's record has a fixed head, so that neither node spends more than a few moves on it:
+//
+//	machine  4
+//	flags    4   those below, plus holesUnit times the length of its holes
+//	counts  24   the low halves of the six totals, and with flagWide another 24 bytes of high halves
+//	holes        as in the client's binary encoding, if they are listed
+//
+// It has no name. The node that was asked has all names side by side, where a replica would wait for memory twice.
+const (
+	flagLimitsBroken = 1 << iota
+	flagHoldUnknown
+	flagWide
+	holesUnit
+
+	halvesSize = 24
+	headSize   = 8 + halvesSize
+)
+
+// Tally is what a report says of a source, apart from its name and its holes.
+type Tally struct {
+	Totals
+	LimitsBroken, HoldUnknown bool
+}
+
+// AppendReport appends a source's report. If listing is not nil, its gaps and tails are the holes to be listed.
+func AppendReport(b []byte, machine uint32, t *Tally, listing *wire.Report) []byte {
+	var flags uint32
+	if t.LimitsBroken {
+		flags |= flagLimitsBroken
+	}
+	if t.HoldUnknown {
+		flags |= flagHoldUnknown
+	}
+	b = append(appendTag(b, tagReport, machine), 0, 0, 0, 0)
+	flagsAt := len(b) - 4
+	b = t.appendHalves(b, 0)
+	if uint64(t.Stored|t.InGaps|t.InTail|t.AtLeast|t.Gaps|t.Tails) > math.MaxUint32 {
+		b, flags = t.appendHalves(b, 32), flags|flagWide
+	}
+	if listing != nil {
+		start := len(b)
+		b = wire.AppendHoles(b, listing)
+		flags += uint32(len(b)-start) * holesUnit // 512 MiB, where this would overflow, is more than nodes exchange
+	}
+	binary.LittleEndian.PutUint32(b[flagsAt:], flags)
+	return b
+}
+
+func (t *Totals) appendHalves(b []byte, shift uint) []byte {
+	pair := func(b []byte, first, second int64) []byte {
+		return binary.LittleEndian.AppendUint64(b, uint64(uint32(first>>shift))|uint64(second>>shift)<<32)
+	}
+	return pair(pair(pair(b, t.Stored, t.InGaps), t.InTail, t.AtLeast), t.Gaps, t.Tails)
+}
+
+func addHalves(r *wire.Report, b *[halvesSize]byte, shift uint) {
+	half := func(i int) int64 { return int64(binary.LittleEndian.Uint32(b[4*i:])) << shift }
+	r.Stored, r.InGaps, r.InTail = r.Stored|half(0), r.InGaps|half(1), r.InTail|half(2)
+	r.AtLeast, r.GapCount, r.TailCount = r.AtLeast|half(3), r.GapCount|half(4), r.TailCount|half(5)
+}
+
+// Report says where a source's report lies in a [Set]. It has no pointer, since an answer may have millions.
+type Report struct {
+	Machine uint32
+	// HoleBytes is the length of its encoded holes. It is 0 if the replica left them out, because it expected that
+	// the answer would not list them.
+	HoleBytes     uint32
+	subanswer, at uint32
+}
+
+// skipReport passes over a report's record in the subanswer that was added last.
+func (s *Set) skipReport(r *codec.Reader) {
+	if len(r.B) < headSize {
+		r.Fail()
+		return
+	}
+	last, flags := len(s.subanswers)-1, binary.LittleEndian.Uint32(r.B[4:])
+	report := Report{binary.LittleEndian.Uint32(r.B), flags / holesUnit, uint32(last), uint32(len(s.subanswers[last]) - len(r.B))}
+	size := headSize + int(report.HoleBytes)
+	if flags&flagWide != 0 {
+		size += halvesSize
+	}
+	if r.Bytes(size) != nil {
+		s.Reports = append(s.Reports, report)
+	}
+}
+
+// ReadReport sets the counts and the flags of r, and returns its encoded holes.
+func (s *Set) ReadReport(r *wire.Report, from Report) (holes []byte) {
+	b := s.subanswers[from.subanswer][from.at:]
+	flags := binary.LittleEndian.Uint32(b[4:])
+	r.Counts, r.GapCount, r.TailCount = wire.Counts{}, 0, 0
+	addHalves(r, (*[halvesSize]byte)(b[8:]), 0)
+	if b = b[headSize:]; flags&flagWide != 0 {
+		addHalves(r, (*[halvesSize]byte)(b), 32)
+		b = b[halvesSize:]
+	}
+	r.Missing = r.InGaps + r.InTail
+	r.LimitsBroken, r.HoldUnknown = flags&flagLimitsBroken != 0, flags&flagHoldUnknown != 0
+	return b[:from.HoleBytes]
+}
