@@ -273,7 +273,8 @@ func TestCancelledCallTellsWhyItWaited(t *testing.T) {
 func TestPartialAnswerGetsASecondOpinion(t *testing.T) {
 	lacking := func(groups int) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(w, `{"metric":"jobs","unavailable":[%s]}`, strings.TrimSuffix(strings.Repeat(`{"labels":{}},`, groups), ","))
+			list := strings.TrimSuffix(strings.Repeat(`{"labels":{}},`, groups), ",")
+			fmt.Fprintf(w, `{"metric":"jobs","unavailable":[%s]}`, list)
 		}
 	}
 	for want, groups := range map[int][]int{0: {3, 3, 0}, 1: {3, 1, 2}, 2: {2, -1, -1}} {

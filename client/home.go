@@ -34,10 +34,6 @@ const (
 	// An arrival that took longer than crowdedArrival shows that there is a crowd. A live write is then
 	// slow at every node, and a hedge would only add a handshake.
 	crowdedArrival = 300 * time.Millisecond
-	// stayAway is about how long a producer avoids a node that failed it. That doubles for a node
-	// that was outrun again, up to maxOutruns times.
-	stayAway   = 30 * time.Second
-	maxOutruns = 5
 )
 
 // home keeps a quiet producer on one connection to one node. A federation has tens of thousands of

@@ -72,7 +72,8 @@ func TestQuietProducerLeavesItsNodeOnlyWhileThatFails(t *testing.T) {
 				t.Errorf("%s: asked %v", name, got)
 			}
 			nodes[0].set(func() {
-				nodes[0].dead, nodes[0].frozen, nodes[0].serve, nodes[0].distance = false, false, savingAll, 40*time.Millisecond
+				nodes[0].dead, nodes[0].frozen = false, false
+				nodes[0].serve, nodes[0].distance = savingAll, 40*time.Millisecond
 			})
 			if tick(t, c, 4); name == "slow" {
 				tick(t, c, 50)
@@ -171,7 +172,8 @@ func TestHandshakeTellsProducersFromAskers(t *testing.T) {
 		{true, false, listing},
 		{false, false, func(c *Client) { _, _ = c.Write(t.Context(), new(Write)) }},
 	} {
-		c := must(New(Config{URLs: []string{server.URL}, TLS: &tls.Config{InsecureSkipVerify: true}, Producer: call.producer}))
+		trusting := &tls.Config{InsecureSkipVerify: true}
+		c := must(New(Config{URLs: []string{server.URL}, TLS: trusting, Producer: call.producer}))
 		call.make(c)
 		c.Close()
 		mu.Lock()

@@ -26,6 +26,13 @@ const (
 	remeasureEvery = time.Second
 )
 
+const (
+	// stayAway is about how long a producer avoids a node that failed it. That doubles for a node
+	// that was outrun again, up to maxOutruns times.
+	stayAway   = 30 * time.Second
+	maxOutruns = 5
+)
+
 // node is what a client knows of one node's health. All calls share it, so a
 // node has at most one probe in flight.
 type node struct {

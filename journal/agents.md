@@ -74,7 +74,7 @@ if its node freezes in those 30 s.
 **And again, half a minute later.** In one of the first three full runs (72531e9), the second tick after the storm met five saturated nodes.
 Writes passed 230 ms, the agents dialled about 70,000 times, and live writes took up to 14 s. No timer can tell that from a freeze in under
 500 ms, so we built the progress reply after all: one `102 Processing` after 70 ms, and only where the handshake has shown our own client, which rules out a proxy
-that ends TLS. The price is that an agent stays with a node that says so promptly and then takes up to 3.5 s. The same commit lets a lane run 256 writes a core instead of 64, which at
+that ends TLS. The price is that an agent stays with a node that says so promptly and then takes up to 3.5 s. The same commit (f6c97bb) lets a lane run 256 writes a core instead of 64, which at
 250 ms each had been fewer than were arriving.
 
 | those three runs, at 72531e9 | 1 | 2 | 3 |

@@ -71,13 +71,15 @@ type dispatcher struct {
 }
 
 // dispatch has every shard write judged by a replica of its shard, and sets its verdicts.
-func (s *Service) dispatch(ctx context.Context, op operation, l *lane, placement func() *inventory.Snapshot, writes []shardWrite) (err error) {
+func (s *Service) dispatch(ctx context.Context, op operation, l *lane,
+	placement func() *inventory.Snapshot, writes []shardWrite) (err error) {
 	s.dispatchJobs(ctx, op, l, placement, []*job{{writes: writes, finish: func(failure error) { err = failure }}})
 	return err
 }
 
 // dispatchJobs dispatches several requests together, and finishes each as soon as its own fate is known.
-func (s *Service) dispatchJobs(ctx context.Context, op operation, l *lane, placement func() *inventory.Snapshot, jobs []*job) {
+func (s *Service) dispatchJobs(ctx context.Context, op operation, l *lane,
+	placement func() *inventory.Snapshot, jobs []*job) {
 	ctx, cancel := context.WithTimeout(ctx, dispatchTimeout)
 	defer cancel()
 	d := dispatcher{Service: s, op: op, lane: l, replies: make(chan *attempt), spread: rand.Uint32()}

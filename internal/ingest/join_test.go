@@ -96,7 +96,8 @@ func TestJoinedWritesHaveTheirOwnFates(t *testing.T) {
 		}
 		return nil
 	}
-	s, snapshot := services(t, &fakeReplica{verdict: verdict}, &fakeReplica{verdict: verdict}, &fakeReplica{verdict: verdict})
+	origin := &fakeReplica{verdict: verdict}
+	s, snapshot := services(t, origin, origin, origin)
 	jobs, errs := make([]*job, callers), make([]error, callers)
 	for i := range jobs {
 		writes := []shardWrite{{facts: []model.Fact{{Kind: model.Mark, Period: 10, Seq: int64(i), Time: 100_000}}}}
@@ -110,7 +111,8 @@ func TestJoinedWritesHaveTheirOwnFates(t *testing.T) {
 	for i, j := range jobs {
 		_, conflict := errors.AsType[*model.Conflict](errors.Join(j.writes[0].verdicts...))
 		code := map[int]string{busy: wire.CodeOverloaded, lost: wire.CodeUnavailable}[i]
-		if conflict != (i == conflicting) || (errs[i] == nil) != (code == "") || code != "" && !wire.HasCode(errs[i], code) {
+		wrongError := (errs[i] == nil) != (code == "") || code != "" && !wire.HasCode(errs[i], code)
+		if conflict != (i == conflicting) || wrongError {
 			t.Errorf("write %d: verdicts %v, error %v", i, j.writes[0].verdicts, errs[i])
 		}
 	}

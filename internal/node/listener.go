@@ -43,14 +43,16 @@ var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
 // own queue. Nothing rests on the honesty of that sign but the order of handshakes.
 //
 // The handshake is the cheapest place for a producer to wait, so they come in slowly while crowded is true.
-func listenTLS(l net.Listener, config *tls.Config, cores int, crowded func() bool, registerer prometheus.Registerer) net.Listener {
+func listenTLS(l net.Listener, config *tls.Config, cores int, crowded func() bool,
+	registerer prometheus.Registerer) net.Listener {
 	outcomes := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_tls_handshakes_total",
 		Help: "TLS handshakes of clients, by queue, and by whether they were served or shed for waiting too long.",
 	}, []string{"queue", "outcome"})
 	newQueue := func(name string, turns int) *handshakeQueue {
 		return &handshakeQueue{
-			free: max(turns, 1), served: outcomes.WithLabelValues(name, "served"), shed: outcomes.WithLabelValues(name, "shed"),
+			free:   max(turns, 1),
+			served: outcomes.WithLabelValues(name, "served"), shed: outcomes.WithLabelValues(name, "shed"),
 		}
 	}
 	// A producer's writes cost about three times its handshake, so this lets in what the node can serve.
@@ -99,9 +101,11 @@ func (c *queuedConn) awaitTurn(q *handshakeQueue, patient bool) bool {
 	c.patient = patient
 	reassured := 0
 	waitOn := func() bool {
-		if reassured++; !patient || reassured > maxReassurances || c.SetDeadline(time.Now().Add(handshakeTimeout)) != nil {
+		reassured++
+		if !patient || reassured > maxReassurances {
 			return false
 		}
+		_ = c.SetDeadline(time.Now().Add(handshakeTimeout)) // if the connection is closed, the write fails too
 		_, err := io.WriteString(c.Conn, wire.StillQueued)
 		return err == nil
 	}

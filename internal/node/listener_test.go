@@ -20,6 +20,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 )
 
+var twoNodes = []string{"https://a.test", "https://b.test"}
+
 // pipes is a listener without sockets, so that tests run on a virtual clock.
 type pipes struct {
 	net.Listener
@@ -132,7 +134,7 @@ func TestQueuedProducersWaitWithoutDiallingAgain(t *testing.T) {
 				dials.Add(1)
 				return dial(), nil
 			}
-			c, err := client.New(client.Config{URLs: []string{"https://a.test", "https://b.test"}, Transport: transport, Patience: -1})
+			c, err := client.New(client.Config{URLs: twoNodes, Transport: transport, Patience: -1})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -168,7 +170,8 @@ func TestClientsThatStallOrFailKeepNoTurn(t *testing.T) {
 			silent := dial()
 			defer silent.Close()
 			go handshake(deaf{dial(), until}) //nolint:errcheck // it never ends well
-			outdated := tls.Client(dial(), &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS10})
+			config := &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS10}
+			outdated := tls.Client(dial(), config)
 			if outdated.Handshake() == nil {
 				t.Error("TLS 1.0 was accepted")
 			}

@@ -31,7 +31,7 @@ func TestABusyNodeIsNotTakenForAFrozenOne(t *testing.T) {
 			dials.Add(1)
 			return dial(), nil
 		}
-		c, err := client.New(client.Config{URLs: []string{"https://a.test", "https://b.test"}, Transport: transport})
+		c, err := client.New(client.Config{URLs: twoNodes, Transport: transport})
 		if err != nil {
 			t.Fatal(err)
 		}

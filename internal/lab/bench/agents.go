@@ -50,7 +50,8 @@ func (r *run) agentStorm(ctx context.Context) error {
 	for i, site := range r.Sites {
 		names[i] = site.Name
 	}
-	q := client.Query{Over: "avg", Match: fmt.Sprintf("{site=~%q}", strings.Join(names, "|")), From: from, To: to, Detail: client.DetailSummary}
+	match := fmt.Sprintf("{site=~%q}", strings.Join(names, "|"))
+	q := client.Query{Over: "avg", Match: match, From: from, To: to, Detail: client.DetailSummary}
 	for _, stream := range r.Federation.Streams {
 		q.Metric = string(stream.Metric)
 		answer, err := r.askers.Query(ctx, q)

@@ -57,7 +57,8 @@ func TestACrowdOfAgentsNeedsOneConnectionEach(t *testing.T) {
 	defer c.Close()
 	var stored int64
 	for _, metric := range sim.Metrics {
-		answer, err := c.Query(t.Context(), client.Query{Over: "avg", Metric: string(metric), From: start, To: time.Now().UnixMilli()})
+		q := client.Query{Over: "avg", Metric: string(metric), From: start, To: time.Now().UnixMilli()}
+		answer, err := c.Query(t.Context(), q)
 		if err != nil {
 			t.Fatal(err)
 		}

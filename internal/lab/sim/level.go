@@ -104,7 +104,7 @@ func (o *Oracle) Level(sources []Source, from, to int64, then, across string) Le
 	cell := LevelCell{Cell: Cell{Census: Census{Exact: true}}, Coverage: 1}
 	touched := interval{from / Period, (to + Period - 1) / Period}
 	instants := make([]instant, touched.to-touched.from)
-	earliest := int64(Never)
+	earliest := Never
 	var lived, inHoles int64
 	for _, src := range sources {
 		earliest = min(earliest, src.Start)
