@@ -2,6 +2,7 @@ package level
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
@@ -9,18 +10,28 @@ import (
 )
 
 const (
-	// With buckets of fewer slots, decoding each reading is quicker than three cuts for each edge.
-	leastSummedSlots = 24
+	// The store goes through 64 sources at once, and cuts three times for each edge. For up to fewSources,
+	// and buckets of fewer than manySlots, decoding each reading is quicker.
+	fewSources, manySlots = 4, 64
 	// foldedEdges is the most edges in one fold, whose table should stay in a core's cache.
 	foldedEdges = 144
 )
 
-// storeCanSum tells whether a source's share follows from the sums of its readings between a few times.
+// storeCanSum tells whether a source's share follows from sums of its readings: between a few times if
+// the question is additive, and else in each slot.
 func storeCanSum(s *Source, share *Share) bool {
-	return holesStandAlone(&s.LevelSource, share) && !s.Huge && share.Step >= leastSummedSlots*s.Period
+	if s.Hold != s.Period || s.Huge {
+		return false
+	}
+	return share.Additive() || (share.Across.Adds() || share.Across == model.AcrossAvg) && model.Day%s.Period == 0 && model.Day/s.Period <= maxSlots
 }
 
-// addAreas adds the sources that the store can sum, which have one period.
+// worthSumming tells whether the store is quicker than a walk for the sources that it can sum.
+func (w *Worker) worthSumming(share *Share) bool {
+	return len(w.summed) > fewSources || len(w.summed) > 0 && share.Additive() && share.Step >= manySlots*w.Sources[w.summed[0].source].Period
+}
+
+// addAreas adds the sources that the store can sum, which have one period, to the cells.
 func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 	if len(w.summed) == 0 {
 		return nil
@@ -32,7 +43,7 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 		w.sums[i].reset(p)
 	}
 	times, stat := p.times(), tile.Sum
-	if row.Across == model.AcrossCount {
+	if row.Across == model.AcrossCount || !row.Additive() {
 		stat = tile.Count
 	}
 	for rest := w.summed; len(rest) > 0 && ctx.Err() == nil; {
@@ -60,8 +71,14 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 		}
 		p.addTo(&shares[i].LevelRow, sums, true)
 	}
-	for _, picked := range w.summed {
-		w.addHoles(shares, picked)
+	for some := range slices.Chunk(w.summed, tile.Lanes) {
+		for _, picked := range some {
+			w.fetcher.Add(w.Reader.Timeline(picked.source))
+		}
+		w.fetcher.Fetch(row.Span, true)
+		for _, picked := range some {
+			w.addHoles(shares, picked)
+		}
 	}
 	return ctx.Err()
 }
@@ -138,11 +155,13 @@ func (w *Worker) addHoles(shares []Share, p pick) {
 	if share.Across == model.AcrossCount {
 		limits = model.Limits{Min: 1, Max: 1}
 	}
+	additive := share.Additive()
 	for _, i := range sieve.Touched { // full gaps that lie within one bucket
 		c, slots := &share.Cells[i], sieve.Hidden[i].AtLeast
 		weight := share.Weight(slots*s.Period, false)
-		c.Missing, c.Holed = c.Missing+slots, c.Holed+slots*s.Period
-		c.Lower, c.Upper = c.Lower+weight*limits.Min, c.Upper+weight*limits.Max
+		if c.Missing, c.Holed = c.Missing+slots, c.Holed+slots*s.Period; additive {
+			c.Lower, c.Upper = c.Lower+weight*limits.Min, c.Upper+weight*limits.Max
+		}
 		sieve.Hidden[i] = model.Hidden{}
 	}
 	for _, h := range sieve.Others {

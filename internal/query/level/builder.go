@@ -32,8 +32,9 @@ func (b *builder) slots(period int64) *curve {
 	return b.even[i]
 }
 
-// addSource adds the stretches of a source, which overlap the span.
-func (b *builder) addSource(s *Source, stretches []model.Stretch) {
+// addSource adds the stretches of a source, which overlap the span. Slotted tells that the builder
+// will have a step for each of its slots anyway.
+func (b *builder) addSource(s *Source, stretches []model.Stretch, slotted bool) {
 	if len(stretches) == 0 {
 		return
 	}
@@ -41,7 +42,7 @@ func (b *builder) addSource(s *Source, stretches []model.Stretch) {
 	for i := range stretches {
 		steps += max(len(stretches[i].Values), 1)
 	}
-	if slots := b.Length() / s.Period; !s.Huge && slots <= min(maxSlots, int64(steps)*slotsPerStep) {
+	if slots := b.Length() / s.Period; slotted || !s.Huge && slots <= min(maxSlots, int64(steps)*slotsPerStep) {
 		c := b.slots(s.Period)
 		for k := range stretches {
 			st := &stretches[k]

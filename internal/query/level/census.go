@@ -234,7 +234,7 @@ func (w *Worker) dropOutside(c *Cohort, t int64, early bool, counts []Count) err
 		for rest := present[i]; rest != 0; rest &= rest - 1 {
 			lane := i*64 + bits.TrailingZeros64(rest)
 			before := int64(surely[i] >> (lane % 64) & 1)
-			if maybe.has(lane) {
+			if maybe.Has(lane) {
 				var err error
 				if before, err = w.Reader.Count(members[lane], model.Span{From: t - offset, To: t}); err != nil {
 					return err

@@ -3,6 +3,8 @@ package level
 import (
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -15,7 +17,7 @@ type draft struct {
 	// changes has, for each column of counts, the difference from the slot before. A stretch of any
 	// length then takes two writes.
 	changes [totalColumns][]float64
-	flips   []lanes
+	flips   []tile.Set
 	phases  []phase
 	zeros   []float64
 	codes   []byte
@@ -48,14 +50,12 @@ func (w *Worker) derive(old *day, members []int, hours model.Span, period int64)
 	d.census.copyWithout(&old.census, hours, uint16(d.first), uint16(d.first+slots))
 	levels := newCurve(model.AcrossSum, hours, period)
 	defer levels.release()
-	for lane, source := range members {
-		runs, err := w.sweep(source, hours)
-		if err != nil {
-			return nil, err
-		}
-		d.phases[lane] = phaseOf(runs, period)
-		d.addStretches(levels, lane, &w.Sources[source], w.stretches)
-		d.addHoles(uint8(lane), w.holes)
+	add := w.deriveEach
+	if len(members) > 0 && w.Sources[members[0]].Reach() == 0 {
+		add = w.deriveSummed
+	}
+	if err := add(levels, members); err != nil {
+		return nil, err
 	}
 	first, hourSlots := int(hours.From%model.Day/model.Hour), int(model.Hour/period)
 	for k := range totalColumns {
@@ -82,17 +82,55 @@ func (w *Worker) derive(old *day, members []int, hours model.Span, period int64)
 	return next, nil
 }
 
-func (d *draft) addStretches(levels *curve, lane int, s *Source, stretches []model.Stretch) {
+// deriveEach adds each member to the draft, reading by reading.
+func (w *Worker) deriveEach(levels *curve, members []int) error {
+	d := &w.draft
+	for lane, source := range members {
+		runs, err := w.sweep(source, d.Span)
+		if err != nil {
+			return err
+		}
+		d.phases[lane] = phaseOf(runs, d.period)
+		d.addStretches(levels, lane, &w.Sources[source], w.stretches, true)
+		d.addHoles(uint8(lane), w.holes)
+	}
+	return nil
+}
+
+// deriveSummed is deriveEach for members whose readings the store can sum.
+func (w *Worker) deriveSummed(levels *curve, members []int) error {
+	d := &w.draft
+	runs, err := w.summedRuns(members, d.Span)
+	if err != nil {
+		return err
+	}
+	copy(levels.column(exact), w.slots.Sums[0])
+	for lane, source := range members {
+		s, column := &w.Sources[source], source-members[0]
+		w.holes = w.Reader.Timeline(source).Holes(w.holes[:0], s.Life, d.Span)
+		w.stretches = s.Stretches(w.stretches[:0], runs[column], w.holes, d.Span)
+		d.phases[lane] = phase{earliest: w.slots.Earliest[column], latest: w.slots.Latest[column]}
+		d.addStretches(levels, lane, s, w.stretches, false)
+		d.addHoles(uint8(lane), w.holes)
+	}
+	return nil
+}
+
+// addStretches adds those of a lane. The values of its stored readings are added too if it says so.
+func (d *draft) addStretches(levels *curve, lane int, s *Source, stretches []model.Stretch, withValues bool) {
 	i, j := d.slotsOf(s.Life)
 	d.count(alive, i, j, 1)
 	d.count(idle, i, j, 1)
 	for k := range stretches {
 		st := &stretches[k]
 		i, j := d.slotsOf(st.Span)
-		if levels.put(i, j, st, st.Values, s.Limits); st.Values != nil {
+		if st.Values == nil || withValues {
+			levels.put(i, j, st, st.Values, s.Limits)
+		}
+		if st.Values != nil {
 			d.count(idle, i, j, -1)
-			d.flips[i].flip(lane)
-			d.flips[j].flip(lane)
+			d.flips[i].Flip(lane)
+			d.flips[j].Flip(lane)
 		} else if st.Held {
 			d.count(heldOver, i, j, 1)
 		}

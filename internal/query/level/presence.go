@@ -8,14 +8,13 @@ import (
 	"sort"
 	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
-// lanes has a bit for each source of a cohort that is a member in some day.
-type lanes [inventory.SliceSize / 64]uint64
-
-func (l *lanes) flip(lane int)     { l[lane/64%len(l)] ^= 1 << (lane % 64) }
-func (l *lanes) has(lane int) bool { return l[lane/64%len(l)]>>(lane%64)&1 != 0 }
+// A lane is a source of a cohort that is a member in some day. A set has room for a whole slice.
+var _ [tile.MaxColumns - inventory.SliceSize]struct{}
 
 // presence tells who has a reading in each slot of a day, and about where in the slot. A reading is
 // counted in the bucket that its time lies in, so an edge inside a slot needs both.
@@ -29,7 +28,7 @@ type presence struct {
 
 	// phases has every lane, by latest. passed[i] has the first i × phaseStride of them.
 	phases   []phase
-	passed   []lanes
+	passed   []tile.Set
 	jittered []phase // those whose earliest is not their latest
 }
 
@@ -45,7 +44,7 @@ const phaseStride = 16
 var noPhase = phase{earliest: math.MaxInt32, latest: -1}
 
 func (p *presence) bytes() int {
-	return 4*cap(p.words) + int(unsafe.Sizeof(phase{}))*(cap(p.phases)+cap(p.jittered)) + int(unsafe.Sizeof(lanes{}))*cap(p.passed)
+	return 4*cap(p.words) + int(unsafe.Sizeof(phase{}))*(cap(p.phases)+cap(p.jittered)) + int(unsafe.Sizeof(tile.Set{}))*cap(p.passed)
 }
 
 func (p *presence) hour(hour int) []uint32 {
@@ -56,7 +55,7 @@ func (p *presence) hour(hour int) []uint32 {
 }
 
 // at returns the lanes that have a reading in a slot of an hour.
-func (p *presence) at(hour, slot int) (l lanes) {
+func (p *presence) at(hour, slot int) (l tile.Set) {
 	words, listed := p.hour(hour), p.listed>>hour&1 != 0
 	if !listed {
 		words = words[slot*p.width:]
@@ -69,7 +68,7 @@ func (p *presence) at(hour, slot int) (l lanes) {
 			if int(change>>8) > slot {
 				break
 			}
-			l.flip(int(change & 0xff))
+			l.Flip(int(change & 0xff))
 		}
 	}
 	return l
@@ -78,12 +77,12 @@ func (p *presence) at(hour, slot int) (l lanes) {
 // count adds to each lane's count its readings in the slots of the day from one to another.
 func (p *presence) count(counts []int64, from, to, slots int) {
 	// A lane gains the slot at which it goes, and loses that at which it comes.
-	var present lanes
+	var present tile.Set
 	flip := func(lane, slot int) {
 		counts[lane] += int64(slot) * (2*int64(present[lane/64%len(present)]>>(lane%64)&1) - 1)
-		present.flip(lane)
+		present.Flip(lane)
 	}
-	become := func(next lanes, slot int) {
+	become := func(next tile.Set, slot int) {
 		for i := range next {
 			for changed := next[i] ^ present[i]; changed != 0; changed &= changed - 1 {
 				flip(i*64+bits.TrailingZeros64(changed), slot)
@@ -93,7 +92,7 @@ func (p *presence) count(counts []int64, from, to, slots int) {
 	for at := from; at < to; at += slots - at%slots {
 		hour, begin := at/slots, at-at%slots
 		if p.listed>>hour&1 == 0 {
-			become(lanes{}, at)
+			become(tile.Set{}, at)
 			p.countRows(counts, p.hour(hour)[(at-begin)*p.width:min(to-begin, slots)*p.width])
 			continue
 		}
@@ -104,7 +103,7 @@ func (p *presence) count(counts []int64, from, to, slots int) {
 			}
 		}
 	}
-	become(lanes{}, to)
+	become(tile.Set{}, to)
 }
 
 // countRows is count for the lanes of each of up to 1,023 slots. It counts 32 lanes side by side, with a
@@ -127,21 +126,22 @@ func (p *presence) countRows(counts []int64, rows []uint32) {
 
 // before returns the lanes whose readings surely lie before an offset in their slots, and those whose
 // readings may lie on either side.
-func (p *presence) before(offset int32) (surely, maybe lanes) {
+func (p *presence) before(offset int32) (surely, maybe tile.Set) {
 	n := sort.Search(len(p.phases), func(i int) bool { return p.phases[i].latest >= offset })
 	surely = p.passed[n/phaseStride]
 	for _, ph := range p.phases[n/phaseStride*phaseStride : n] {
-		surely.flip(int(ph.lane))
+		surely.Flip(int(ph.lane))
 	}
 	for _, ph := range p.jittered {
 		if ph.earliest < offset && offset <= ph.latest {
-			maybe.flip(int(ph.lane))
+			maybe.Flip(int(ph.lane))
 		}
 	}
 	return surely, maybe
 }
 
-func (l *lanes) countAmong(o *lanes) (n int) {
+// countBoth returns how many lanes are in both of two sets.
+func countBoth(l, o *tile.Set) (n int) {
 	for i := range l {
 		n += bits.OnesCount64(l[i] & o[i])
 	}
@@ -150,10 +150,10 @@ func (l *lanes) countAmong(o *lanes) (n int) {
 
 // withHours returns a presence that has other hours from some on, given the lanes that come or go in each
 // of their slots, and the phases of their readings by lane.
-func (p *presence) withHours(first int, flips []lanes, slots int, phases []phase, room *[]uint32) presence {
+func (p *presence) withHours(first int, flips []tile.Set, slots int, phases []phase, room *[]uint32) presence {
 	next := presence{width: (len(phases) + 31) / 32, listed: p.listed}
 	words := (*room)[:0]
-	var present lanes
+	var present tile.Set
 	for hour := range dayHours {
 		if i := (hour - first) * slots; i >= 0 && i < len(flips) {
 			words = next.appendHour(words, hour, &present, flips[i:i+slots])
@@ -175,10 +175,10 @@ func (p *presence) withHours(first int, flips []lanes, slots int, phases []phase
 	return next
 }
 
-func (p *presence) appendHour(words []uint32, hour int, present *lanes, flips []lanes) []uint32 {
+func (p *presence) appendHour(words []uint32, hour int, present *tile.Set, flips []tile.Set) []uint32 {
 	changes := 0
 	for i := range flips[1:] {
-		changes += flips[1+i].countAmong(&flips[1+i])
+		changes += countBoth(&flips[1+i], &flips[1+i])
 	}
 	listed := changes < (len(flips)-1)*p.width
 	if p.listed &^= 1 << hour; listed {
@@ -198,14 +198,14 @@ func (p *presence) appendHour(words []uint32, hour int, present *lanes, flips []
 }
 
 func (p *presence) order(byLane []phase) {
-	p.phases, p.passed, p.jittered = slices.Clone(byLane), make([]lanes, len(byLane)/phaseStride+1), nil
+	p.phases, p.passed, p.jittered = slices.Clone(byLane), make([]tile.Set, len(byLane)/phaseStride+1), nil
 	for lane := range p.phases {
 		p.phases[lane].lane = uint8(lane)
 	}
 	slices.SortFunc(p.phases, func(a, b phase) int { return cmp.Compare(a.latest, b.latest) })
-	var passed lanes
+	var passed tile.Set
 	for i, ph := range p.phases {
-		if passed.flip(int(ph.lane)); (i+1)%phaseStride == 0 {
+		if passed.Flip(int(ph.lane)); (i+1)%phaseStride == 0 {
 			p.passed[(i+1)/phaseStride] = passed
 		}
 		if ph.earliest < ph.latest {

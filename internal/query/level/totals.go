@@ -265,7 +265,7 @@ func (w *Worker) countEarly(c *Cohort, early []int64) error {
 		d             *day
 		origin, end   int64 // the slots of d
 		offset        int64
-		surely, maybe lanes
+		surely, maybe tile.Set
 	)
 	slots := uint32(model.Hour / c.period)
 	for i, e := range w.panes.edges {
@@ -281,12 +281,12 @@ func (w *Worker) countEarly(c *Cohort, early []int64) error {
 			surely, maybe = d.presence.before(int32(offset))
 		}
 		present := d.presence.at(int(uint32(e.slot-origin)/slots), int(uint32(e.slot-origin)%slots))
-		if early[i] = int64(present.countAmong(&surely)); present.countAmong(&maybe) == 0 {
+		if early[i] = int64(countBoth(&present, &surely)); countBoth(&present, &maybe) == 0 {
 			continue
 		}
 		members := w.lanesOf(c, d, origin*c.period)
 		for _, ph := range d.presence.jittered {
-			if lane := int(ph.lane); present.has(lane) && maybe.has(lane) {
+			if lane := int(ph.lane); present.Has(lane) && maybe.Has(lane) {
 				doubts = append(doubts, doubt{members[lane], i})
 			}
 		}

@@ -10,12 +10,13 @@ import (
 // maxWindowReadings bounds the readings that are decoded for one window.
 const maxWindowReadings = 1 << 20
 
-// walk adds the picked sources reading by reading, a window of at most a day at a time.
+// walk adds the picked sources reading by reading, a window of at most a day at a time. If the question is
+// not additive, it also adds the curves of those that the store sums.
 func (w *Worker) walk(ctx context.Context, shares []Share) error {
-	if len(w.picked) == 0 {
+	span, additive := shares[0].Span, shares[0].Additive()
+	if len(w.picked) == 0 && additive {
 		return nil
 	}
-	span, additive := shares[0].Span, shares[0].Additive()
 	for _, p := range w.picked {
 		s := &w.Sources[p.source]
 		w.holes = w.Reader.Timeline(p.source).Holes(w.holes[:0], s.Life, s.Around(span))
@@ -38,6 +39,11 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 		}
 		for _, p := range w.picked {
 			if err := w.walkSource(p, &shares[p.share], window); err != nil {
+				return err
+			}
+		}
+		if _, stored := slices.BinarySearch(days, model.Floor(from, model.Day)); !additive {
+			if err := w.addSummedCurves(window, stored); err != nil {
 				return err
 			}
 		}
@@ -91,7 +97,7 @@ func (w *Worker) walkSource(p pick, share *Share, window model.Span) error {
 		}
 	}
 	if !share.Additive() {
-		w.builders[p.share].addSource(s, w.stretches)
+		w.builders[p.share].addSource(s, w.stretches, false)
 	}
 	// A slot that lies in two windows belongs to the first.
 	own := model.Ceil(window.From, s.Period)
@@ -101,7 +107,7 @@ func (w *Worker) walkSource(p pick, share *Share, window model.Span) error {
 				st.Values = st.Values[1:]
 			}
 		}
-		if !st.Empty() && !(st.Doubtful && holesStandAlone(&s.LevelSource, share)) {
+		if added := st.Doubtful && holesStandAlone(&s.LevelSource, share); !added && !st.Empty() {
 			share.AddStretch(&s.LevelSource, &st, 1)
 		}
 	}

@@ -32,6 +32,11 @@ type Worker struct {
 	builders  []builder
 	sieve     model.Sieve
 	table     tile.Table
+	fetcher   model.Prefetcher
+	slots     tile.Slots
+	groups    []int // of each source, for the slots
+	runs      [][]model.Fact
+	zeros     []float64
 	lanes     []shareLanes
 	panes     panes
 	sums      []paneSums
@@ -58,6 +63,8 @@ func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source in
 		w.alike = map[likeness]int64{}
 	}
 	clear(w.alike)
+	var last likeness // neighbours mostly have the same life
+	var repeats int64
 	for i := range w.Sources {
 		p, s := pick{i, shareOf(i)}, &w.Sources[i]
 		if p.share < 0 {
@@ -65,12 +72,23 @@ func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source in
 		}
 		share := &shares[p.share]
 		share.Start = min(share.Start, s.Life.From)
-		w.alike[likeness{share: p.share, source: s.within(share.Span)}]++
+		if life := (likeness{share: p.share, source: s.within(share.Span)}); life == last || repeats == 0 {
+			last, repeats = life, repeats+1
+		} else {
+			w.alike[last], last, repeats = w.alike[last]+repeats, life, 1
+		}
 		if storeCanSum(s, share) && (len(w.summed) == 0 || w.Sources[w.summed[0].source].Period == s.Period) {
 			w.summed = append(w.summed, p)
 		} else {
 			w.picked = append(w.picked, p)
 		}
+	}
+	if repeats == 0 {
+		return nil
+	}
+	w.alike[last] += repeats
+	if !w.worthSumming(&shares[0]) {
+		w.picked, w.summed = append(w.picked, w.summed...), w.summed[:0]
 	}
 	if err := w.addAreas(ctx, shares); err != nil {
 		return err

@@ -88,14 +88,22 @@ func (c *cursor) appendLane(out *Readings, tile, lane int) {
 		cell += changes[at+bits.OnesCount64(mask&below)] & -int32(mask>>(lane%Lanes)&1)
 		cells[r], at = cell, at+bits.OnesCount64(mask)
 	}
-	jitter, n := b.jitterOf(lane), len(out.Times)
+	n := len(out.Times)
 	times, values := slices.Grow(out.Times, rows)[:n+rows], slices.Grow(out.Values, rows)[:n+rows]
-	time := h.start + int64(tile*tileRows)*h.width + int64(b.phases[lane])
-	for r, cell := range cells[:rows] {
-		if times[n], values[n] = time, h.value(lane, cell, 1); jitter != nil {
-			times[n] += int64(b.offset(jitter, tile*tileRows+r))
+	var offsets [tileRows]int32
+	if jitter := b.jitterOf(lane); jitter != nil {
+		for r := range offsets[:rows] {
+			offsets[r] = b.offset(jitter, tile*tileRows+r)
 		}
-		n, time = n+int(min(cell, 1)), time+h.width
+	}
+	time, width := h.start+int64(tile*tileRows)*h.width+int64(b.phases[lane]), h.width
+	first, base, factor := n, h.base[lane], h.factor
+	for r, cell := range cells[:rows] {
+		times[n], values[n] = time+int64(offsets[r]), (float64(cell)+base)*factor
+		n, time = n+int(uint32(-cell)>>31), time+width
+	}
+	for i := first; i < n && h.power != 1; i++ {
+		values[i] /= h.power
 	}
 	out.Times, out.Values = times[:n], values[:n]
 }

@@ -1,0 +1,115 @@
+package level
+
+import (
+	"math/bits"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Where a reading stands for its own slot alone, no single value matters. The store then sums whole rows
+// of sources, and says only who has a reading when.
+
+// sumSlots sets the worker's slots to those of some sources of one period, each in the group of its share.
+func (w *Worker) sumSlots(picks []pick, shares int, window model.Span) error {
+	first, end := picks[0].source, picks[len(picks)-1].source+1
+	w.groups = sized(w.groups, end-first)
+	for i := range w.groups {
+		w.groups[i] = -1
+	}
+	for _, p := range picks {
+		w.groups[p.source-first] = p.share
+	}
+	w.slots.Reset(window, w.Sources[first].Period, w.groups, shares)
+	return w.Reader.AddSlots(&w.slots, first, end)
+}
+
+// eachFlip visits, in time order, each slot at which a column begins or ceases to have readings.
+func eachFlip(flips []tile.Set, visit func(column, slot int, comes bool)) {
+	var present tile.Set
+	for slot := range flips {
+		if flips[slot] == (tile.Set{}) {
+			continue
+		}
+		for i, word := range &flips[slot] {
+			for present[i] ^= word; word != 0; word &= word - 1 {
+				column := i*tile.Lanes + bits.TrailingZeros64(word)
+				visit(column, slot, present.Has(column))
+			}
+		}
+	}
+}
+
+// addSummedCurves adds the sources that the store sums to the builders. Stored tells that the window's day has readings.
+func (w *Worker) addSummedCurves(window model.Span, stored bool) error {
+	if len(w.summed) == 0 {
+		return nil
+	}
+	period, across := w.Sources[w.summed[0].source].Period, w.builders[0].across
+	whole := window.Whole(period)
+	for _, p := range w.summed {
+		s := &w.Sources[p.source]
+		w.holes = w.Reader.Timeline(p.source).Holes(w.holes[:0], s.Life, whole)
+		w.stretches = s.Stretches(w.stretches[:0], nil, w.holes, whole)
+		w.builders[p.share].addSource(s, w.stretches, stored)
+	}
+	if !stored {
+		return nil
+	}
+	if err := w.sumSlots(w.summed, len(w.builders), whole); err != nil {
+		return err
+	}
+	for i := 0; i < len(w.builders) && across != model.AcrossCount; i++ {
+		vector.Sum.Each(w.builders[i].slots(period).column(exact), w.slots.Sums[i])
+	}
+	if across == model.AcrossSum {
+		return nil
+	}
+	counts, k := w.slots.Sums, complete
+	if across == model.AcrossCount {
+		k = exact
+	}
+	for _, changes := range counts {
+		clear(changes)
+	}
+	eachFlip(w.slots.Flips[:len(w.slots.Flips)-1], func(column, slot int, comes bool) {
+		if comes {
+			counts[w.groups[column]][slot]++
+		} else {
+			counts[w.groups[column]][slot]--
+		}
+	})
+	for i, changes := range counts {
+		if present := runningTotals(changes); present != nil {
+			vector.Sum.Each(w.builders[i].slots(period).column(k), present)
+		}
+	}
+	return nil
+}
+
+// summedRuns returns, for some sources of one period, runs that say in which slots of a window each has
+// readings. Their values are all 0, and the worker's slots have the sums.
+func (w *Worker) summedRuns(sources []int, window model.Span) ([][]model.Fact, error) {
+	w.summed = w.summed[:0]
+	for _, source := range sources {
+		w.summed = append(w.summed, pick{source: source})
+	}
+	if err := w.sumSlots(w.summed, 1, window); err != nil {
+		return nil, err
+	}
+	period := w.Sources[sources[0]].Period
+	w.runs, w.zeros = sized(w.runs, len(w.groups)), sized(w.zeros, len(w.slots.Flips))
+	for i := range w.runs {
+		w.runs[i] = w.runs[i][:0]
+	}
+	var since [tile.MaxColumns]int
+	eachFlip(w.slots.Flips, func(column, slot int, comes bool) {
+		if from := since[column]; !comes {
+			run := model.Fact{Time: window.From + int64(from)*period, Step: period, Values: w.zeros[:slot-from]}
+			w.runs[column] = append(w.runs[column], run)
+		}
+		since[column] = slot
+	})
+	return w.runs, nil
+}
