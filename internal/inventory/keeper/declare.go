@@ -94,10 +94,11 @@ func (k *Keeper) latestStart(admin bool) int64 {
 // queued is a declaration at the leader.
 type queued struct {
 	*wire.Declaration
-	by   *authority
-	done chan struct{}
-	out  outcome
-	err  error
+	by      *authority
+	refusal error
+	done    chan struct{}
+	out     outcome
+	err     error
 }
 
 func (q *queued) finish(out outcome, err error) {
@@ -136,30 +137,32 @@ func (l *leader) declareQueued() {
 			q := <-l.queue
 			batch, size = append(batch, q), size+len(q.Machines)
 		}
-		batch, s, err := l.commitBatch(batch)
+		s, err := l.commitBatch(slices.Clone(batch))
 		var out outcome
 		if err == nil {
 			out, err = outcomeOf(s), l.spread(s)
 		}
+		// A refusal waits too, since its cause may be another declaration of the batch. Whoever is refused
+		// must find that in the inventory, and must not be refused if it never gets there.
 		for _, q := range batch {
-			q.finish(out, err)
+			q.finish(out, cmp.Or(err, q.refusal))
 		}
 	}
 }
 
-// commitBatch finishes the declarations that it refuses, and returns the others.
-func (l *leader) commitBatch(batch []*queued) ([]*queued, *inventory.Snapshot, error) {
+// commitBatch commits the declarations that it does not refuse.
+func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 	l.planning.Lock()
 	defer l.planning.Unlock()
 	s := l.Current()
 	if s.Quorums(l.peers.Healthy) < len(s.Shards) {
 		// An intent would hold up queries, so open none while it may be unable to spread.
 		if err := l.spread(s); err != nil {
-			return batch, nil, err
+			return nil, err
 		}
 	}
 	if err := l.doubt(); err != nil {
-		return batch, nil, err
+		return nil, err
 	}
 	began := l.now()
 	now := began
@@ -173,7 +176,7 @@ func (l *leader) commitBatch(batch []*queued) ([]*queued, *inventory.Snapshot, e
 		}
 		var err error
 		if s, err = l.announce(announcement); err != nil {
-			return batch, nil, err
+			return nil, err
 		}
 		// Every query from now on knows of the intent, so starts from now on falsify nothing.
 		now = max(now, l.now())
@@ -189,8 +192,7 @@ func (l *leader) commitBatch(batch []*queued) ([]*queued, *inventory.Snapshot, e
 		change = draft.Change()
 		change.Ending = unsettled
 	}
-	s, err := l.commit(change)
-	return batch, s, err
+	return l.commit(change)
 }
 
 // announce commits a change, and spreads it if it has an intent.
@@ -205,7 +207,7 @@ func (l *leader) announce(change *inventory.Change) (*inventory.Snapshot, error)
 	return s, err
 }
 
-// plan drafts a batch. It finishes the declarations that it refuses, and returns the others.
+// plan drafts a batch. It notes why it refuses a declaration, and returns the others.
 func plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed failedEnds) (*inventory.Draft, []*queued) {
 	draft := s.Redraft(began, now)
 	return draft, slices.DeleteFunc(batch, func(q *queued) bool {
@@ -213,9 +215,7 @@ func plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed faile
 		if err == nil {
 			err = draft.DeclareWithin(q.Declaration, q.by.quota(s))
 		}
-		if err != nil {
-			q.finish(outcome{}, err)
-		}
+		q.refusal = err
 		return err != nil
 	})
 }

@@ -93,7 +93,7 @@ func TestDelayedDeclarationFalsifiesNothing(t *testing.T) {
 	}
 	var committing sync.WaitGroup
 	committing.Go(func() {
-		if _, _, err := l.commitBatch(batch); err != nil {
+		if _, err := l.commitBatch(batch); err != nil {
 			t.Error(err)
 		}
 	})
@@ -120,8 +120,8 @@ func TestDelayedDeclarationFalsifiesNothing(t *testing.T) {
 	if source, ok := n.Current().Source("default", "load"); !ok || source.Start <= thawed {
 		t.Errorf("the source is %+v; its start must be after %d, when it could first be known everywhere", source.Stream, thawed)
 	}
-	if !wire.HasCode(explicit.err, wire.CodeBackdated) || n.Current().Machine("explicit") != nil || n.Current().Intent() != nil {
-		t.Errorf("the start that passed meanwhile: %v", explicit.err)
+	if !wire.HasCode(explicit.refusal, wire.CodeBackdated) || n.Current().Machine("explicit") != nil || n.Current().Intent() != nil {
+		t.Errorf("the start that passed meanwhile: %v", explicit.refusal)
 	}
 }
 
