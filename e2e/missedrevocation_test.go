@@ -11,7 +11,44 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
+func TestACutOffNodeGivesNoProfile(t *testing.T) {
+	t.Parallel()
+	secured, settings := nodetest.Secured(t)
+	cluster := nodetest.Start(t, 3, secured)
+	settings.URLs = cluster.URLs()[:2]
+	admin, err := client.New(settings)
+	must(t, err)
+	defer admin.Close()
+	settings.Token, err = admin.CreateToken(t.Context(), client.Token{Name: "stolen", Role: "admin"})
+	must(t, err)
+	web := &http.Client{Transport: client.NewTransport(settings.TLS)}
+	defer web.CloseIdleConnections()
+	const path = "/debug/pprof/goroutine"
+	waittest.Eventually(t, "the token works", func() bool {
+		return statusOf(t, web, cluster.URL(2)+path, settings.Token) == http.StatusOK
+	})
+	cluster.Isolate(2)
+	must(t, admin.RevokeToken(t.Context(), "stolen"))
+	if status := statusOf(t, web, cluster.URL(2)+path, settings.Token); status != http.StatusServiceUnavailable {
+		t.Errorf("got %d", status)
+	}
+}
+
+func statusOf(t *testing.T, web *http.Client, url, token string) int {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	must(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	reply, err := web.Do(request)
+	must(t, err)
+	defer reply.Body.Close()
+	_, err = io.Copy(io.Discard, reply.Body)
+	must(t, err)
+	return reply.StatusCode
+}
+
 func TestANodeThatMissedARevocationGivesTheTokenNoAnswer(t *testing.T) {
+	t.Parallel()
 	secured, settings := nodetest.Secured(t)
 	cluster := nodetest.Start(t, 3, secured)
 	settings.URLs = cluster.URLs()[:2]
@@ -28,17 +65,7 @@ func TestANodeThatMissedARevocationGivesTheTokenNoAnswer(t *testing.T) {
 		name := fmt.Sprint("reader", i)
 		secret, err := admin.CreateToken(t.Context(), client.Token{Name: name, Role: "read"})
 		must(t, err)
-		ask := func() int {
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.URL(2)+path, nil)
-			must(t, err)
-			request.Header.Set("Authorization", "Bearer "+secret)
-			reply, err := web.Do(request)
-			must(t, err)
-			defer reply.Body.Close()
-			_, err = io.Copy(io.Discard, reply.Body)
-			must(t, err)
-			return reply.StatusCode
-		}
+		ask := func() int { return statusOf(t, web, cluster.URL(2)+path, secret) }
 		waittest.Eventually(t, "the token works", func() bool { return ask() == http.StatusOK })
 		cluster.Isolate(2)
 		must(t, admin.RevokeToken(t.Context(), name))

@@ -53,7 +53,7 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 		return r, forbidden("this token may only read: use a write token for the site")
 	}
 	ctx := context.WithValue(r.Context(), callerKey{}, caller)
-	if s.Tokens && need <= writer && r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if s.Tokens && (need == admin || need == writer && r.Method != http.MethodGet && r.Method != http.MethodHead) {
 		ctx = context.WithValue(ctx, changing{}, true)
 	}
 	return r.WithContext(ctx), nil

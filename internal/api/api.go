@@ -114,9 +114,9 @@ func (s *server) routes() map[string]methods {
 		"/ui/":       {get: page},
 		"/ui/charts": {post: {reader, s.drawChart}},
 
-		"/debug/pprof/":        {get: {admin, profiling(pprof.Index)}},
-		"/debug/pprof/profile": {get: {admin, profiling(pprof.Profile)}},
-		"/debug/pprof/trace":   {get: {admin, profiling(pprof.Trace)}},
+		"/debug/pprof/":        {get: {admin, s.profiling(pprof.Index)}},
+		"/debug/pprof/profile": {get: {admin, s.profiling(pprof.Profile)}},
+		"/debug/pprof/trace":   {get: {admin, s.profiling(pprof.Trace)}},
 
 		"/": nil,
 	}
@@ -146,7 +146,13 @@ func plain(h http.Handler) endpoint {
 	}
 }
 
-func profiling(h http.HandlerFunc) endpoint { return holding(profileBytes, plain(h)) }
+func (s *server) profiling(h http.HandlerFunc) endpoint {
+	serve := holding(profileBytes, plain(h))
+	if s.Tokens { // a node that is cut off may not know that the token is revoked
+		return s.joined(serve)
+	}
+	return serve
+}
 
 // startGrace is how long a request waits for a node that has only just started.
 const startGrace = 2 * time.Second

@@ -9,7 +9,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 )
 
-// changing is the mark, in a request's context, that it changes something on a token's authority.
+// changing is the mark, in a request's context, that it changes something on a token's authority, or
+// reads what only an administrator may.
 type changing struct{}
 
 // onCurrentToken serves a change only while its token is known not to be revoked. That is checked
