@@ -42,3 +42,23 @@ else. The job says what a target would give. Only a job with no live target is a
 
 The protocol says that a sender drops a request after 400. Telegraf repeats it, and sends nothing newer. Since a refused sample now leaves a hole,
 204 is true, and the reason goes to the relay's log.
+
+That was not true of two kinds of sample, which got 204 and left no trace.
+
+**One without a machine's name** belongs to no source, so no source could show a hole, and the site's total was complete without it.
+Storing it under a made-up name was rejected: it may be a recording rule's total of the other machines, and would count them twice. The
+made-up machine is declared, and gets no reading.
+
+**One inside a complete stretch** was taken for a retry. It is new if the sender is faster than `--interval` and out of order, or if it is
+the part of a stored sum from a series that was not known. No hole can be made there: the stretch is saved, and `missing` never grows.
+
+| option | verdict |
+|---|---|
+| never join two samples | no relayed source would ever be complete |
+| join them only after a wait | no wait is long enough for a backlog |
+| refuse whatever is not new at the edge | every retry would be an error |
+| ask the archive | a write token cannot read, and the link may be down |
+| remember the times taken, as runs of even steps | chosen. One run, about 20 bytes, for a punctual sender |
+
+So the stretch that was joined on the operator's `--interval` stays complete. The sender gets 400, and later steps of that length are
+left open. The memory is 16 runs: a new sample that is older than those still passes for a retry, and Telegraf is never told.

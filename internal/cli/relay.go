@@ -36,6 +36,7 @@ const shortestSecret = 16
 func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
+	cfg.Unnamed = "unnamed@" + c.Site
 	limits := map[string]spool.Limits{}
 	for _, spec := range c.Metric {
 		rule, err := relay.ParseRule(spec)

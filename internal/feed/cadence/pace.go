@@ -219,6 +219,9 @@ func (f *Follower) Pace(stated int64) int64 {
 	return min(f.Steady, stated)
 }
 
+// Hasten sets a faster pace on other evidence than steps. It lasts until a slower one has been steady.
+func (f *Follower) Hasten(pace int64) { *f = Follower{Steady: pace} }
+
 // Observe takes note of the next step.
 func (f *Follower) Observe(step int64) {
 	if !alike(f.Last, step, 0.05) {

@@ -98,7 +98,7 @@ func (f *feed) offer(s sample, later []sample) {
 	case f.contested, s.time > f.until && (len(f.held) == 0 || s.time > f.held[0].time || s.series == f.held[0].series):
 		f.hold(s)
 	case f.covers(s.time, 0):
-		f.count(old)
+		f.meetInside(s)
 	default:
 		f.makeStrays([]sample{s})
 	}

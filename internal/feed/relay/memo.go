@@ -19,6 +19,7 @@ type memo struct {
 	pace                  cadence.Follower
 	choice
 	sums
+	beats
 }
 
 // A memo is varints, in the order of [memo.code]. The first is minus the version. In version 1 it was
@@ -46,6 +47,8 @@ func (m *memo) code(c *coder) {
 		c.float(&s.sum)
 		codeList(c, &s.added, func(word *int64) { c.ints(word) })
 	})
+	c.ints(&m.forgotten)
+	codeList(c, &m.recent, func(b *beat) { c.ints(&b.first, &b.step, &b.count, &b.replica) })
 }
 
 func (m *memo) bytes() []byte {
@@ -65,7 +68,7 @@ func loadMemo(source *spool.Source) (m memo) {
 	case first > 0:
 		var labels, unbroken, contested int64
 		c.ints(&labels, &unbroken, &contested, &m.pace.Last, &m.pace.Repeats, &m.pace.Steady)
-		m.period, m.newest = int64(source.Period), first
+		m.period, m.newest, m.forgotten = int64(source.Period), first, first
 		m.stretches = []stretch{{
 			first: min(source.Epoch,
 				first), last: first, epoch: source.Epoch, seq: source.Seq, next: source.Next, torn: unbroken == 0,

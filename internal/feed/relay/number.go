@@ -57,6 +57,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (waiting bool) {
 	source, err := tx.Source(d.machine, d.rule.As, client.Duration(periodFor(r.interval)))
 	if err != nil {
 		r.reject(len(d.samples), "%w: relay fewer metrics, or share the machines among several relays", err)
+		r.unshown += len(d.samples)
 		return false
 	}
 	source.Interval = client.Duration(cadence.Hold(r.interval))
@@ -148,8 +149,10 @@ func (f *feed) standsUntil(t int64) int64 {
 // lose leaves a sample out, and sees to it that a tail shows where it was.
 func (f *feed) lose(s sample, format string, args ...any) {
 	switch _, left, right := f.around(s.time); {
-	case left != nil && (s.time <= left.last || f.joins(left.last, s.time)):
-		left.torn = true
+	case left != nil && (s.time < left.next || f.joins(left.last, s.time)):
+		if left.torn = true; s.time < left.next && slices.Contains(f.samples, s) {
+			f.unshown++
+		}
 	case left == nil && right != nil && (f.source.Start == 0 || s.time < f.source.Start):
 		// An epoch with no reading makes the source reach back that far.
 		f.tx.Put(f.source, f.slot(s.time), 0, f.slot(s.time), math.NaN())
@@ -167,7 +170,7 @@ func (f *feed) put(s sample, crowded bool) {
 		f.count(spare)
 		return
 	case left != nil && s.time <= left.last:
-		f.count(old)
+		f.meetInside(s)
 		return
 	}
 	step := f.follow(s)
@@ -238,6 +241,7 @@ func (f *feed) extend(this *stretch, s sample) {
 		f.tx.Put(f.source, this.epoch, this.seq, s.time, s.value)
 	}
 	this.last, this.replica, this.touched = s.time, s.replica, f.now
+	f.noteTaken(s)
 	f.count(taken)
 }
 

@@ -7,6 +7,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -35,6 +36,9 @@ type Config struct {
 	Rules []Rule
 	// MachineLabel names the label that tells the machine.
 	MachineLabel string
+	// Unnamed is the machine that stands for series without that label. It gets no reading, since they
+	// may be of several machines or of none. So it is a tail, which keeps totals from being complete.
+	Unnamed string
 	// ReplicaLabels name the labels that tell apart senders which scrape the same targets. A name may
 	// begin with *, for any beginning.
 	ReplicaLabels []string
@@ -75,6 +79,7 @@ func New(cfg Config) *Relay {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	cfg.Unnamed = cmp.Or(cfg.Unnamed, "unnamed")
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
 	r.watch = watch{unmatched: map[*Rule]bool{}, names: map[string]bool{}, began: cfg.Now().UnixMilli()}
 	r.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -196,11 +201,11 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 		return http.StatusServiceUnavailable, err // not 429, which senders may give up on
 	}
 	r.watch.warn(r.Log, in.now, in.interval)
-	// Telegraf sends a batch again after any error, for ever, and holds up all that is behind it. So an
-	// error is only for a request with nothing of use in it, and never for Telegraf.
+	// Other senders report an error and go on. Telegraf sends the batch again for ever, and holds up all
+	// that is behind it, so it gets none.
 	usable := slices.ContainsFunc(in.deliveries, func(d *delivery) bool { return len(d.samples) > 0 })
-	if in.rejected > 0 && !usable && !strings.HasPrefix(req.UserAgent(), "Telegraf") {
-		return http.StatusBadRequest, fmt.Errorf("%d samples were refused; the first: %w", in.rejected, in.rejection)
+	if err := in.failure(usable); err != nil && !strings.HasPrefix(req.UserAgent(), "Telegraf") {
+		return http.StatusBadRequest, err
 	}
 	// A sender of version 2.0 takes a success without these for a receiver that did not understand it.
 	for what, n := range map[string]int{"Samples": in.sent.samples, "Histograms": in.sent.histograms, "Exemplars": in.sent.exemplars} {

@@ -237,7 +237,7 @@ var stories = map[string]func(*site){
 	},
 	"a slot with two samples stays unknown": func(s *site) {
 		s.send(s.series(0, "123"), later(500, s.series(1, "9")))
-		s.send(later(500, s.series(2, "9")))
+		expectReply(s.t, s.handler, post(later(500, s.series(2, "9"))), http.StatusBadRequest, notShown)
 		s.send(s.series(3, "4"))
 		s.expect("1?34?")
 		if between := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+2*interval, s.origin+3*interval); between.InTail == 0 {
@@ -247,7 +247,11 @@ var stories = map[string]func(*site){
 	"a source that is too coarse for the sender is never complete": func(s *site) {
 		s.declare(client.Stream{Period: 3 * interval})
 		for i, c := range "119119119" {
-			s.send(s.series(int64(i), string(c)))
+			if sample := s.series(int64(i), string(c)); i == 1 || i == 2 { // the first has their slot
+				expectReply(s.t, s.handler, post(sample), http.StatusBadRequest, notShown)
+			} else {
+				s.send(sample)
+			}
 			s.Drained()
 		}
 		feedtest.Expect(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+3*interval, interval, "??????")
@@ -368,6 +372,7 @@ func TestStories(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
 	all := maps.Clone(stories)
 	maps.Copy(all, storiesOfSeveralSeries)
+	maps.Copy(all, storiesOfUnstoredSamples)
 	for name, story := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

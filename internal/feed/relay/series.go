@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/zeebo/xxh3"
 
 	"github.com/lacuna-archive/lacuna/wire"
@@ -118,8 +119,7 @@ func (r *request) take(s *sent, rule *Rule) {
 	r.watch.sawWanted(rule)
 	machine := machineName(s.labels.get(r.MachineLabel))
 	if err := wire.CheckName("machine", machine); err != nil {
-		r.reject(len(s.samples)+s.histograms, "%s: its label %s must name the machine (see --machine-label): %w",
-			rule.Name, r.MachineLabel, err)
+		r.takeUnnamed(s, rule, err)
 		return
 	}
 	r.targets.gives(machine, s.labels.get("job"), rule)
@@ -148,6 +148,25 @@ func (r *request) take(s *sent, rule *Rule) {
 		d.due = r.now
 	}
 }
+
+// takeUnnamed leaves a hole for a series whose machine is not known.
+func (r *request) takeUnnamed(s *sent, rule *Rule, why error) {
+	r.reject(len(s.samples)+s.histograms, "%s: its label %s must name the machine (see --machine-label): %w. "+
+		"Totals are incomplete until that is mended, or a selector leaves it out, and the machine %s is retired",
+		rule.Name, r.MachineLabel, why, r.Unnamed)
+	due := r.now
+	for _, given := range s.samples {
+		if r.isPlausible(given.Timestamp) {
+			due = min(due, given.Timestamp)
+		}
+	}
+	if s.histograms > 0 || slices.ContainsFunc(s.samples, isReal) {
+		d := r.deliveryFor(key{r.Unnamed, rule})
+		d.due = min(cmp.Or(d.due, due), due)
+	}
+}
+
+func isReal(s prompb.Sample) bool { return !value.IsStaleNaN(s.Value) }
 
 func (r *request) isReplicaLabel(name string) bool {
 	return slices.ContainsFunc(r.ReplicaLabels, func(pattern string) bool {

@@ -248,7 +248,8 @@ func TestMemoFormats(t *testing.T) {
 			23,
 			[]sample{{5, 6, 7, 8}},
 		},
-		sums: sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
+		sums:  sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
+		beats: beats{[]beat{{37, 38, 39, 40}}, 41},
 	}
 	stored := goldentest.Compare(t, "memo", "2", full.bytes())
 	if got := loadMemo(&spool.Source{Memo: stored}); !reflect.DeepEqual(got, full) {
@@ -271,7 +272,7 @@ func TestMemoFormats(t *testing.T) {
 		stretches: []stretch{
 			{first: 30_000, last: 94_000, epoch: 30_000, seq: 3, next: 105_000},
 		}, period: 15_000, newest: 94_000,
-		pace: cadence.Follower{Last: 30_000, Repeats: 3, Steady: 30_001},
+		pace: cadence.Follower{Last: 30_000, Repeats: 3, Steady: 30_001}, beats: beats{forgotten: 94_000},
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)

@@ -82,9 +82,18 @@ func (f *feed) addUp() {
 			place = f.join(s)
 			places[s.series] = place
 		}
+		if place >= 0 && (!known || s.time < f.members[place].first) && f.lacksPart(s) {
+			f.lose(s, "the sum of %s for %s was stored before one of its series was first seen, and lacks that")
+		}
 		f.add(s, place)
 	}
 	f.release()
+}
+
+// lacksPart tells whether the sum to which a sample belongs has been numbered, if its series is new then.
+func (f *feed) lacksPart(s sample) bool {
+	return slices.ContainsFunc(f.recent,
+		func(b beat) bool { return b.replica == s.replica && b.distance(s.time) <= f.jitter() })
 }
 
 func (m *member) leave(t int64) {
