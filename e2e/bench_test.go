@@ -78,14 +78,15 @@ func TestAFederationWithoutHoldsGetsThemWhenItIsLoadedAgain(t *testing.T) {
 // Peers that are not installed are left out; Lacuna through JSON is always there to agree with.
 func TestPeersAgreeOnCompleteCells(t *testing.T) {
 	for flag, program := range map[string]string{
-		"--json": "", "--victoriametrics": "victoria-metrics", "--prometheus": "prometheus", "--clickhouse": "clickhouse-server", "--duckdb": "duckdb",
+		"--json": "", "--promql": "",
+		"--victoriametrics": "victoria-metrics", "--prometheus": "prometheus", "--clickhouse": "clickhouse-server", "--duckdb": "duckdb",
 	} {
 		t.Run(flag[2:], func(t *testing.T) {
 			t.Parallel()
 			if _, err := exec.LookPath(program); program != "" && err != nil {
 				t.Skip(err)
 			}
-			expectOutput(t, "bench peers --port 0 --machines 5 --live-for 200ms --metrics load "+flag+" "+program, `figures that agree +- +\d{5}\n`)
+			expectOutput(t, "bench peers --port 0 --machines 5 --live-for 200ms --mix-for 200ms --metrics load "+flag+" "+program, `(?s)questions/s +\d.*figures that agree +- +\d{5}\n`)
 		})
 	}
 }

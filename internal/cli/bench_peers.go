@@ -20,22 +20,28 @@ type benchPeersCmd struct {
 	ClickHouse      string        `name:"clickhouse" placeholder:"PROGRAM|URL" group:"Peers" help:"A ClickHouse server. A running one gets tables named lacuna_*."`
 	DuckDB          string        `name:"duckdb" placeholder:"PROGRAM" group:"Peers" help:"DuckDB's command-line program."`
 	JSON            bool          `name:"json" group:"Peers" help:"Measure Lacuna through JSON too."`
+	PromQL          bool          `name:"promql" group:"Peers" help:"Measure Lacuna through its Prometheus API too."`
 	Seed            uint64        `default:"1" help:"Determines every reading and every loss (default: ${default})."`
 	Machines        int           `default:"4000" help:"Number of machines (default: ${default})."`
 	Metrics         []sim.Metric  `default:"running_jobs" help:"Metrics to compare on, each in a table of its own (default: ${default})."`
 	LoadOnly        bool          `xor:"only" help:"Measure only the backlog and the bytes."`
 	LiveOnly        bool          `xor:"only" help:"Measure only the live readings."`
 	LiveFor         time.Duration `default:"10s" help:"How long live readings are timed, after half as long to warm up (default: ${default})."`
+	MixFor          time.Duration `default:"20s" help:"How long the mix of questions is asked (default: ${default})."`
 	CPUs            bench.CPUs    `name:"cpus" placeholder:"0-7" help:"Confine each store to these CPUs, and this program to the others."`
 	Data            string        `type:"existingdir" placeholder:"DIR" help:"Where each store keeps its data while it is measured (default: the temporary folder)."`
 	Port            uint16        `default:"7800" help:"First of the six ports that the stores take; 0 for any (default: ${default})."`
 	Program         string        `type:"existingfile" placeholder:"FILE" help:"The lacuna program that the nodes run (default: this one)."`
+	NoHolds         bool          `help:"Declare no holds and ask no level, to measure a program from before level questions."`
 }
 
 func (b *benchPeersCmd) stores() ([]peers.Peer, error) {
-	stores := []peers.Peer{peers.Lacuna(b.Program, false)}
+	stores := []peers.Peer{peers.Lacuna(b.Program, peers.Binary)}
 	if b.JSON {
-		stores = append(stores, peers.Lacuna(b.Program, true))
+		stores = append(stores, peers.Lacuna(b.Program, peers.JSON))
+	}
+	if b.PromQL {
+		stores = append(stores, peers.Lacuna(b.Program, peers.PromQL))
 	}
 	for _, p := range []struct {
 		target string
@@ -70,15 +76,17 @@ func (b *benchPeersCmd) Run(ctx context.Context, console *Console) (differences 
 	if err := b.CPUs.Avoid(); err != nil {
 		return err
 	}
-	start := time.Now().UnixMilli()/sim.Day*sim.Day - sim.Week - sim.Day
+	start := time.Now().UnixMilli()/sim.Day*sim.Day - peers.History - sim.Day
 	for _, metric := range b.Metrics {
-		f, err := sim.New(sim.Config{Seed: b.Seed, Machines: b.Machines, Streams: []sim.Stream{{Metric: metric, Start: start}}})
+		f, err := sim.New(sim.Config{
+			Seed: b.Seed, Machines: b.Machines, NoHolds: b.NoHolds, Streams: []sim.Stream{{Metric: metric, Start: start}},
+		})
 		if err != nil {
 			return err
 		}
 		table, err := peers.Comparison{
 			Federation: f, Peers: stores, CPUs: b.CPUs, Dir: b.Data, Port: int(b.Port), Log: benchLog(console),
-			LoadOnly: b.LoadOnly, LiveOnly: b.LiveOnly, LiveFor: b.LiveFor,
+			LoadOnly: b.LoadOnly, LiveOnly: b.LiveOnly, LiveFor: b.LiveFor, MixFor: b.MixFor,
 		}.Run(ctx)
 		if err != nil {
 			return err

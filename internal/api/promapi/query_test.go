@@ -2,11 +2,14 @@ package promapi_test
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -107,6 +110,7 @@ func TestUncertainCellsAreNeverPlainNumbers(t *testing.T) {
 				if bounded := checkBounds(t, expr, pointsOf(value), truth); bounded != (len(warnings) > 0) {
 					t.Fatalf("%s: companions: %v, but warnings: %q", expr, bounded, warnings)
 				}
+				checkCompletePoints(t, a, expr, r, truth)
 			}
 		}
 	})
@@ -136,6 +140,34 @@ func TestUncertainCellsAreNeverPlainNumbers(t *testing.T) {
 	pointsOf(value).mustEqual(t, "once the holes are filled", truth)
 	if len(warnings) > 0 {
 		t.Errorf("once the holes are filled: warnings %q", warnings)
+	}
+}
+
+// checkCompletePoints demands that both bounds equal the truth wherever nothing is missing, also in a
+// group that is uncertain elsewhere.
+func checkCompletePoints(t *testing.T, server v1.API, expr string, r v1.Range, truth points) {
+	t.Helper()
+	parsed, err := parser.NewParser(parser.Options{}).ParseExpr(expr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	parser.Inspect(parsed, func(node parser.Node, _ []parser.Node) error {
+		if s, ok := node.(*parser.VectorSelector); ok {
+			s.LabelMatchers = append(s.LabelMatchers, labels.MustNewMatcher(labels.MatchNotEqual, "__lacuna__", ""))
+		}
+		return nil
+	})
+	value, _ := ask(t, server, parsed.String(), r)
+	got := pointsOf(value)
+	for at, missing := range got {
+		if at.part != "missing" || missing > 0 {
+			continue
+		}
+		want, taken := truth[point{at.series, "", at.time}]
+		lower, upper := got[point{at.series, "lower", at.time}], got[point{at.series, "upper", at.time}]
+		if !taken || lower != upper || !(math.Abs(lower-want) <= tolerance(want)) {
+			t.Fatalf("%s: %v is complete and truly %v (%t), but has bounds [%v, %v]", expr, at, want, taken, lower, upper)
+		}
 	}
 }
 

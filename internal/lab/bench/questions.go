@@ -34,6 +34,15 @@ func newQuestioner(f *sim.Federation, mix Mix, seed uint64) *questioner {
 	return g
 }
 
+// Draw returns n questions of a mix, as asked at one time.
+func Draw(f *sim.Federation, mix Mix, seed uint64, now int64, n int) []client.Query {
+	g, questions := newQuestioner(f, mix, seed), make([]client.Query, n)
+	for i := range questions {
+		questions[i] = g.question(g.nextClass(), now)
+	}
+	return questions
+}
+
 // nextClass deals from a shuffled deck, so every hundred questions have the exact shares.
 func (g *questioner) nextClass() Class {
 	if len(g.deck) == 0 {

@@ -83,7 +83,7 @@ func (c *clickHouse) settle(ctx context.Context) error {
 // Old versions have no window functions. A reading's number and its time rise together, so each is sorted alone.
 const clickHouseGaps = `SELECT machine, gap.1, gap.2 - 1 FROM (
 	SELECT machine, arrayFilter(g -> g.2 > 1, arrayMap((t, d) -> (t, d), arraySort(groupArray(t)), arrayDifference(arraySort(groupArray(seq))))) AS gaps
-	FROM lacuna_raw GROUP BY machine, epoch) ARRAY JOIN gaps AS gap`
+	FROM lacuna_raw WHERE t < %d GROUP BY machine, epoch) ARRAY JOIN gaps AS gap`
 
 func (c *clickHouse) ask(ctx context.Context, q question) (reply, error) {
 	return c.askSQL(ctx, q, clickHouseGaps, c.execute)

@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	askings = 5
+	askings = 9
 	// slowAsking is a wait after which a question is not asked again.
 	slowAsking = 10 * time.Second
 )
 
-// Comparison measures stores on a week of one metric.
+// Comparison measures stores on one metric.
 type Comparison struct {
-	// Federation has one stream, which began more than a week ago.
+	// Federation has one stream, which began more than History ago.
 	Federation *sim.Federation
 	// Peers begins with the one whose answers the others must agree with.
 	Peers []Peer
@@ -35,13 +35,16 @@ type Comparison struct {
 	// LiveOnly leaves out all but the live readings, which are timed for LiveFor.
 	LiveOnly bool
 	LiveFor  time.Duration
-	Log      bench.Log
+	// MixFor is how long the mix of questions is asked.
+	MixFor time.Duration
+	Log    bench.Log
 }
 
 // result is one store's figures. What it has not got is zero.
 type result struct {
 	name             string
 	waits            map[row][]time.Duration
+	mix              float64 // questions a second
 	backlog          float64 // million readings a second
 	backlogCPU       float64 // microseconds a reading
 	live             liveFigures
@@ -52,7 +55,8 @@ type result struct {
 
 // Run measures each store in turn.
 func (c Comparison) Run(ctx context.Context) (*Table, error) {
-	table := &Table{title: fmt.Sprintf("a week of %s; %s; %d CPUs", c.Federation.Streams[0].Metric, c.Federation.Signature(), c.CPUs.Count())}
+	table := &Table{title: fmt.Sprintf("%d days of %s; %s; %d CPUs",
+		History/sim.Day, c.Federation.Streams[0].Metric, c.Federation.Signature(), c.CPUs.Count())}
 	reference := map[question]cells{}
 	for _, peer := range c.Peers {
 		r, err := c.measure(ctx, peer, reference)
@@ -97,7 +101,8 @@ func (c Comparison) measureHistory(ctx context.Context, peer Peer, s setting, r 
 	var sent sim.Sent
 	err := peer.with(ctx, s, func(st store) (err error) {
 		used := bench.CPUSeconds(st.processes())
-		if sent, err = f.Load(ctx, sim.History{From: f.Start, To: f.Start + sim.Week, Window: peer.window, Progress: c.Log.Bar}, st.write); err != nil {
+		history := sim.History{From: f.Start, To: f.Start + History, Window: peer.window, Progress: c.Log.Bar}
+		if sent, err = f.Load(ctx, history, st.write); err != nil {
 			return err
 		}
 		r.backlog, r.backlogCPU = sent.Rate(), 1e6*(bench.CPUSeconds(st.processes())-used)/float64(sent.Readings)
@@ -105,7 +110,11 @@ func (c Comparison) measureHistory(ctx context.Context, peer Peer, s setting, r 
 		if err := st.settle(ctx); err != nil || c.LoadOnly {
 			return err
 		}
-		return c.askAll(ctx, st, r, reference)
+		if err := c.askAll(ctx, st, r, reference); err != nil {
+			return err
+		}
+		r.mix, err = c.measureMix(ctx, st)
+		return err
 	})
 	if err != nil || peer.copies == 0 {
 		return err
@@ -113,22 +122,6 @@ func (c Comparison) measureHistory(ctx context.Context, peer Peer, s setting, r 
 	size, err := sizeOf(s.dir)
 	r.bytes = float64(size) / float64(peer.copies) / float64(sent.Readings)
 	return err
-}
-
-// question returns asking number i of a row. Where the week has room, each is new.
-func (c Comparison) question(r row, i int) question {
-	f := c.Federation
-	q := question{row: r, from: f.Start, to: f.Start + sim.Week}
-	day := f.Start + int64(i+1)*sim.Day
-	switch r {
-	case weekly, weeklyReports:
-		q.step = sim.Hour
-	case siteDay:
-		q.from, q.to, q.step, q.machine = day, day+sim.Day, 5*sim.Minute, f.AllMachines[0]
-	case rawDay:
-		q.from, q.to, q.machine = day, day+sim.Day, f.AllSites[i%f.Sites].Machines[0]
-	}
-	return q
 }
 
 func (c Comparison) askAll(ctx context.Context, st store, r *result, reference map[question]cells) error {
@@ -144,10 +137,8 @@ func (c Comparison) askAll(ctx context.Context, st store, r *result, reference m
 			}
 			wait := reply.end.Sub(began)
 			r.waits[row] = append(r.waits[row], wait)
-			if i == 0 || q != c.question(row, 0) {
-				if err := r.compare(q, reply, reference); err != nil {
-					return fmt.Errorf("%s: %w", row, err)
-				}
+			if err := r.compare(q, reply, reference); err != nil {
+				return fmt.Errorf("%s: %w", row, err)
 			}
 			if wait > slowAsking {
 				break

@@ -87,7 +87,8 @@ func (d *duckDB) settle(ctx context.Context) error {
 	return err
 }
 
-const duckDBGaps = `SELECT machine, t, seq - lag(seq) OVER (PARTITION BY machine, epoch ORDER BY seq) - 1 AS skipped FROM lacuna_raw QUALIFY skipped > 0`
+const duckDBGaps = `SELECT machine, t, seq - lag(seq) OVER (PARTITION BY machine, epoch ORDER BY seq) - 1 AS skipped
+	FROM lacuna_raw WHERE t < %d QUALIFY skipped > 0`
 
 func (d *duckDB) ask(ctx context.Context, q question) (reply, error) {
 	return d.askSQL(ctx, q, duckDBGaps, d.execute)

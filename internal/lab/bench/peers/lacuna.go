@@ -3,8 +3,8 @@ package peers
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -13,20 +13,25 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/sim"
 )
 
-// Lacuna is three nodes of a lacuna program, which may be "" for this one,
-// reached through the Go client in JSON or in binary.
-func Lacuna(program string, json bool) Peer {
-	name := "lacuna"
-	if json {
-		name = "lacuna-json"
-	}
-	return Peer{Name: name, copies: 3, open: func(ctx context.Context, s setting) (store, error) {
+// Way is how Lacuna is asked.
+type Way string
+
+// The ways, by their columns' names. Writes are in JSON with JSON, and otherwise binary.
+const (
+	Binary Way = "lacuna"
+	JSON   Way = "lacuna-json"
+	PromQL Way = "lacuna-promql"
+)
+
+// Lacuna is three nodes of a lacuna program, which may be "" for this one.
+func Lacuna(program string, way Way) Peer {
+	return Peer{Name: string(way), copies: 3, open: func(ctx context.Context, s setting) (store, error) {
 		local, err := bench.StartLocal(ctx, localcluster.Config{Program: program, Nodes: 3, Dir: s.dir, BasePort: s.port}, s.cpus)
 		if err != nil {
 			return nil, err
 		}
-		l := &lacuna{setting: s, local: local}
-		if l.client, err = bench.NewMeteredClient(client.Config{URLs: local.URLs(), JSON: json}); err != nil {
+		l := &lacuna{setting: s, local: local, way: way}
+		if l.client, err = bench.NewMeteredClient(client.Config{URLs: local.URLs(), JSON: way == JSON}); err != nil {
 			return nil, errors.Join(err, local.Stop())
 		}
 		if err := l.declare(ctx); err != nil {
@@ -40,13 +45,18 @@ type lacuna struct {
 	setting
 	local  *bench.Local
 	client *client.Client
+	way    Way
+	turn   atomic.Uint64 // among the nodes, for PromQL
 }
 
 func (l *lacuna) declare(ctx context.Context) error {
 	if err := l.f.Declare(ctx, l.client, l.f.AllSites); err != nil || !l.live {
 		return err
 	}
-	streams := map[string]client.Stream{l.liveMetric(): {Period: livePeriod, Start: &l.f.Start}}
+	streams := map[string]client.Stream{}
+	for i := range l.liveMetrics() {
+		streams[l.liveMetric(i)] = client.Stream{Period: livePeriod, Start: &l.f.Start}
+	}
 	for machines := range slices.Chunk(l.liveMachines(), 10_000) {
 		d := client.Declaration{Backdate: true}
 		for _, m := range machines {
@@ -73,19 +83,19 @@ func (l *lacuna) close() error {
 }
 
 func (l *lacuna) ask(ctx context.Context, ask question) (reply, error) {
-	q := client.Query{Over: "avg", Metric: l.metric, From: ask.from, To: ask.to, Step: client.Duration(ask.step), By: []string{"site"}, Detail: client.DetailSummary}
-	switch ask.row {
-	case rawDay:
-		q.Match = fmt.Sprintf("{machine=%q}", ask.machine.Name)
+	if l.way == PromQL {
+		if ask.row == held { // it would give bounds on the readings taken, not the number stored
+			return reply{}, errNoSuchThing
+		}
+		urls := l.local.URLs()
+		return promAPI{base: urls[l.turn.Add(1)%uint64(len(urls))], levels: !l.f.NoHolds}.ask(ctx, l.metric, ask)
+	}
+	q := ask.native()
+	switch q.Metric = l.metric; {
+	case ask.row == rawDay:
 		return l.readings(ctx, q.Selection())
-	case weeklyReports:
-		q.Detail = client.DetailSources
-	case siteDay:
-		q.Match = fmt.Sprintf("{site=%q}", ask.machine.Site.Name)
-	case held:
-		q.By, q.Over = []string{"machine"}, "count"
-	case gaps:
-		q.By, q.Over, q.Detail = nil, "count", client.DetailHoles
+	case ask.row == weekLevel && l.f.NoHolds:
+		return reply{}, errNoSuchThing
 	}
 	var answer *client.Answer
 	end, err := bench.Measure(ctx, time.Hour, func(ctx context.Context) (err error) {
@@ -101,8 +111,9 @@ func (l *lacuna) cells(ask question, q client.Query, a *client.Answer) cells {
 	if ask.row == gaps {
 		for _, r := range a.Sources {
 			for _, g := range r.Gaps {
-				if g.First > 1 { // the others have no reading before them, so rows cannot show them
-					found[cell{r.Machine, l.f.Machine(r.Machine).Time(g.To / sim.Period)}] = float64(g.Last - g.First + 1)
+				// Rows show a gap only if the range has a reading on either side of it.
+				if after := l.f.Machine(r.Machine).Time(g.To / sim.Period); g.First > 1 && after < ask.to {
+					found[cell{r.Machine, after}] = float64(g.Last - g.First + 1)
 				}
 			}
 		}

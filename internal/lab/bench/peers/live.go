@@ -16,16 +16,40 @@ import (
 )
 
 // A reading is live only from two minutes ago to ten minutes ahead, and at the usual period that is
-// under a second's work. So live readings belong to a metric of their own, with a short period.
+// under a second's work. So live readings belong to metrics of their own, with a short period.
 const (
 	livePeriod = 100
 	liveTicks  = int(9 * sim.Minute / livePeriod)
 	// liveValues is after how many ticks a source's values repeat.
 	liveValues  = 256
 	liveWriters = 16
+	// liveBatch is the readings in a request, unless there are too few machines for that even with
+	// mostLiveMetrics.
+	liveBatch       = 1000
+	mostLiveMetrics = 5
 )
 
-func (s setting) liveMetric() string { return s.metric + "_live" }
+func (s setting) liveMetric(i int) string { return fmt.Sprint(s.metric, "_live", i) }
+
+// liveMetrics returns how many it takes to give every writer sources of its own.
+func (s setting) liveMetrics() int {
+	return min((liveWriters*liveBatch-1)/len(s.liveMachines())+1, mostLiveMetrics)
+}
+
+// liveSource is a machine's live metric.
+type liveSource struct {
+	*sim.Machine
+	metric string
+}
+
+func (s setting) liveSources() (sources []liveSource) {
+	for i := range s.liveMetrics() {
+		for _, m := range s.liveMachines() {
+			sources = append(sources, liveSource{m, s.liveMetric(i)})
+		}
+	}
+	return sources[:min(len(sources), liveWriters*liveBatch)]
+}
 
 // liveMachines returns the machines that are never retired.
 func (s setting) liveMachines() []*sim.Machine {
@@ -43,9 +67,9 @@ type liveFigures struct {
 func (c Comparison) measureLive(ctx context.Context, s setting, st store) (figures liveFigures, err error) {
 	var readings atomic.Int64
 	var stop atomic.Bool
-	machines, first := s.liveMachines(), time.Now().UnixMilli()/livePeriod
+	sources, first := s.liveSources(), time.Now().UnixMilli()/livePeriod
 	var writers []*liveWriter
-	for some := range slices.Chunk(machines, (len(machines)+liveWriters-1)/liveWriters) {
+	for some := range slices.Chunk(sources, (len(sources)+liveWriters-1)/liveWriters) {
 		writers = append(writers, newLiveWriter(s, some, first))
 	}
 	group, sending := errgroup.WithContext(ctx)
@@ -82,24 +106,24 @@ func (c Comparison) measureLive(ctx context.Context, s setting, st store) (figur
 	return figures, group.Wait()
 }
 
-// liveWriter makes writes that hold one reading from each of some machines.
+// liveWriter makes writes that hold one reading from each of some sources.
 type liveWriter struct {
 	runs   []client.Run // of the first tick
-	values []float64    // by tick, then by machine
+	values []float64    // by tick, then by source
 	write  client.Write
 }
 
-func newLiveWriter(s setting, machines []*sim.Machine, firstSlot int64) *liveWriter {
-	w := &liveWriter{values: make([]float64, liveValues*len(machines))}
+func newLiveWriter(s setting, sources []liveSource, firstSlot int64) *liveWriter {
+	w := &liveWriter{values: make([]float64, liveValues*len(sources))}
 	var values []float64
-	for i, m := range machines {
+	for i, m := range sources {
 		src, _ := m.Source(s.f.Streams[0])
 		values = src.AppendValues(values[:0], src.Start/sim.Period, liveValues)
 		for tick, v := range values {
-			w.values[tick*len(machines)+i] = v
+			w.values[tick*len(sources)+i] = v
 		}
 		// Sources differ in their numbers and their phases, as real ones do.
-		w.runs = append(w.runs, client.Run{Machine: m.Name, Metric: s.liveMetric(), Seq: 1 + m.Phase, Time: firstSlot*livePeriod + m.Phase%livePeriod})
+		w.runs = append(w.runs, client.Run{Machine: m.Name, Metric: m.metric, Seq: 1 + m.Phase, Time: firstSlot*livePeriod + m.Phase%livePeriod})
 	}
 	return w
 }

@@ -59,28 +59,7 @@ type store interface {
 
 var errNoSuchThing = errors.New("no such thing")
 
-// row is a kind of question.
-type row string
-
-const (
-	weekly        row = "every site, hourly, a week"
-	weeklyReports row = "the same, with reports"
-	siteDay       row = "largest site, 24 h, 5 min"
-	held          row = "readings per machine"
-	gaps          row = "every gap of the week"
-	rawDay        row = "one machine's raw day"
-)
-
-var rows = []row{weekly, weeklyReports, siteDay, held, gaps, rawDay}
-
-// question is about [from, to), and for siteDay and rawDay about one machine's site or itself.
-type question struct {
-	row            row
-	from, to, step int64
-	machine        *sim.Machine
-}
-
-// cell names one figure of an answer. For weekly and siteDay it is a site and the
+// cell names one figure of an answer. For most rows it is a site and the
 // start of a bucket; for held, a machine and 0; for gaps, a machine and the time of
 // the reading after the gap; for rawDay, a machine and a reading's time.
 type cell struct {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -58,12 +59,8 @@ func (p *promQL) write(ctx context.Context, w *client.Write) error {
 	samples := make([]prompb.Sample, 0, w.Readings())
 	for i := range w.Runs {
 		run := &w.Runs[i]
-		if i == 0 || w.Runs[i-1].Machine != run.Machine {
-			request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: []prompb.Label{
-				{Name: "__name__", Value: run.Metric},
-				{Name: "machine", Value: run.Machine},
-				{Name: "site", Value: p.f.Machine(run.Machine).Site.Name},
-			}})
+		if i == 0 || w.Runs[i-1].Machine != run.Machine || w.Runs[i-1].Metric != run.Metric {
+			request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: p.labels(run)})
 		}
 		for j, v := range run.Values {
 			samples = append(samples, prompb.Sample{Timestamp: sim.ReadingTime(run, j), Value: v})
@@ -80,6 +77,24 @@ func (p *promQL) write(ctx context.Context, w *client.Write) error {
 	return err
 }
 
+// labels returns a run's labels in order. Live readings, which are never asked about, go without the
+// machine's own: remote write would repeat them for each reading.
+func (p *promQL) labels(run *client.Run) []prompb.Label {
+	m, names := p.f.Machine(run.Machine), everyLabel
+	if p.live {
+		names = []string{"machine", "site"}
+	}
+	labels := append(make([]prompb.Label, 0, 1+len(names)), prompb.Label{Name: "__name__", Value: run.Metric})
+	for _, name := range names {
+		if value := m.Label(name); value != "" {
+			labels = append(labels, prompb.Label{Name: name, Value: value})
+		}
+	}
+	return labels
+}
+
+var everyLabel = slices.Sorted(slices.Values(slices.Concat(sim.LabelNames, []string{"machine", "site"})))
+
 func (p *promQL) settle(ctx context.Context) error {
 	for _, path := range p.maintenance {
 		if _, err := fetch(ctx, http.MethodGet, p.base+path, nil, nil); err != nil {
@@ -92,36 +107,48 @@ func (p *promQL) settle(ctx context.Context) error {
 	return p.quiet(ctx)
 }
 
-// PromQL's windows are closed on the right, so each is evaluated a millisecond before its end.
 func (p *promQL) ask(ctx context.Context, q question) (reply, error) {
+	return promAPI{base: p.base, noCache: true}.ask(ctx, p.metric, q)
+}
+
+// promAPI is a server's Prometheus API.
+type promAPI struct {
+	base string
+	// noCache keeps VictoriaMetrics from moving the steps to round times, which it does to cache them.
+	noCache bool
+	// levels tells that a subquery without a resolution reduces a group's level.
+	levels bool
+}
+
+// PromQL's windows are closed on the right, so each is evaluated a millisecond before its end.
+func (p promAPI) ask(ctx context.Context, metric string, q question) (reply, error) {
 	at := func(end int64) string { return prom.Time(end - 1).String() }
-	path, params := "/api/v1/query", url.Values{"nocache": {"1"}, "time": {at(q.to)}}
-	switch q.row {
-	case weekly, siteDay:
-		selector := p.metric
-		if q.row == siteDay {
-			selector += fmt.Sprintf("{site=%q}", q.machine.Site.Name)
-		}
-		step := client.Duration(q.step).String()
-		path, params = "/api/v1/query_range", url.Values{"nocache": {"1"}, "start": {at(q.from + q.step)}, "end": {at(q.to)}, "step": {step}}
-		params.Set("query", fmt.Sprintf("sum by (site) (avg_over_time(%s[%s]))", selector, step))
-	case held:
-		params.Set("query", fmt.Sprintf("count_over_time(%s[%s])", p.metric, client.Duration(q.to-q.from)))
-	case rawDay:
-		params.Set("query", fmt.Sprintf("%s{machine=%q}[%s]", p.metric, q.machine.Name, client.Duration(q.to-q.from)))
-	default:
+	selector, step := metric+q.match, client.Duration(q.step).String()
+	path, params := "/api/v1/query_range", url.Values{"start": {at(q.from + q.step)}, "end": {at(q.to)}, "step": {step}}
+	switch {
+	case q.row == weeklyReports || q.row == gaps || q.row == weekLevel && !p.levels:
 		return reply{}, errNoSuchThing
+	case q.row == rawDay:
+		path, params = "/api/v1/query", url.Values{"time": {at(q.to)}}
+		params.Set("query", fmt.Sprintf("%s[%s]", selector, client.Duration(q.to-q.from)))
+	case q.row == weekLevel:
+		params.Set("query", fmt.Sprintf("avg_over_time(%s by (%s) (%s)[%s:])", q.across, q.by, selector, step))
+	default:
+		params.Set("query", fmt.Sprintf("%s by (%s) (%s_over_time(%s[%s]))", q.across, q.by, q.over, selector, step))
+	}
+	if p.noCache {
+		params.Set("nocache", "1")
 	}
 	body, err := fetch(ctx, http.MethodGet, p.base+path+"?"+params.Encode(), nil, nil)
 	return reply{time.Now(), func() (cells, error) { return promCells(q, body) }}, err
 }
 
+// promCells takes Lacuna's bounds too, since those of a complete cell are its value.
 func promCells(q question, body []byte) (cells, error) {
 	var doc struct {
 		Data struct {
 			Result []struct {
 				Metric struct{ Site, Machine string }
-				Value  prom.SamplePair
 				Values []prom.SamplePair
 			}
 		}
@@ -131,13 +158,13 @@ func promCells(q question, body []byte) (cells, error) {
 	}
 	found := cells{}
 	for _, series := range doc.Data.Result {
-		if q.row == held {
-			found[cell{series.Metric.Machine, 0}] = float64(series.Value.Value)
-		}
 		for _, point := range series.Values {
 			c := cell{series.Metric.Site, int64(point.Timestamp) + 1 - q.step}
-			if q.row == rawDay {
+			switch q.row {
+			case rawDay:
 				c = cell{series.Metric.Machine, int64(point.Timestamp)}
+			case held:
+				c = cell{series.Metric.Machine, 0}
 			}
 			found[c] = float64(point.Value)
 		}

@@ -43,20 +43,21 @@ var (
 )
 
 // askSQL answers with three tab-separated columns: a site or machine, a time and a figure.
-// The way to find gaps differs between dialects, so the caller gives it.
+// The way to find gaps differs between dialects, so the caller gives it, with a place for the end of the range.
 func (s setting) askSQL(ctx context.Context, q question, gapsSQL string, execute func(context.Context, string) ([]byte, error)) (reply, error) {
 	within := func(column string) string { return fmt.Sprintf("%s >= %d AND %[1]s < %[3]d", column, q.from, q.to) }
 	var sql string
 	switch q.row {
 	case weekly:
 		sql = "SELECT site, hour, total FROM lacuna_site_hour WHERE " + within("hour") + " ORDER BY site, hour"
+	case weekOffset:
+		sql = bucketsSQL(q, within("t"))
 	case siteDay:
-		sql = fmt.Sprintf("SELECT %[1]d, bucket, sum(mean) FROM (SELECT machine, t - t %% %[2]d AS bucket, avg(v) AS mean FROM lacuna_raw "+
-			"WHERE site = %[1]d AND %[3]s GROUP BY machine, bucket) GROUP BY bucket ORDER BY bucket", q.machine.Site.Index, q.step, within("t"))
+		sql = bucketsSQL(q, fmt.Sprintf("site = %d AND %s", q.machine.Site.Index, within("t")))
 	case held:
 		sql = "SELECT machine, 0, sum(n) FROM lacuna_machine_hour WHERE " + within("hour") + " GROUP BY machine"
 	case gaps:
-		sql = gapsSQL
+		sql = fmt.Sprintf(gapsSQL, q.to)
 	case rawDay:
 		sql = fmt.Sprintf("SELECT machine, t, v FROM lacuna_raw WHERE site = %d AND machine = %d AND %s ORDER BY t", q.machine.Site.Index, q.machine.Index, within("t"))
 	default:
@@ -66,6 +67,13 @@ func (s setting) askSQL(ctx context.Context, q question, gapsSQL string, execute
 	return reply{time.Now(), func() (cells, error) { return s.sqlCells(q, string(body)) }}, err
 }
 
+// bucketsSQL answers from raw rows, as a question must whose buckets are not whole hours.
+func bucketsSQL(q question, where string) string {
+	return fmt.Sprintf("SELECT site, bucket, sum(mean) FROM ("+
+		"SELECT site, machine, t - (t - %d) %% %d AS bucket, avg(v) AS mean FROM lacuna_raw WHERE %s "+
+		"GROUP BY site, machine, bucket) GROUP BY site, bucket ORDER BY site, bucket", q.from, q.step, where)
+}
+
 func (s setting) sqlCells(q question, body string) (cells, error) {
 	found := cells{}
 	for line := range strings.Lines(body) {
@@ -73,7 +81,7 @@ func (s setting) sqlCells(q question, body string) (cells, error) {
 		var c cell
 		var figure float64
 		_, err := fmt.Sscan(line, &index, &c.at, &figure)
-		switch bySite := q.row == weekly || q.row == siteDay; {
+		switch bySite := q.by == "site" && q.row != rawDay; {
 		case err == nil && bySite && index < uint(s.f.Sites):
 			c.name = s.f.AllSites[index].Name
 		case err == nil && !bySite && index < uint(s.f.Machines):
