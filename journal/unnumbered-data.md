@@ -106,10 +106,10 @@ finer rows later. Everything below is about where to give way.
 | option | gains | loses | built |
 |---|---|---|---|
 | the interval as the period, and a new term for a finer file | exact `missing` and `coverage` | a term is for all of a machine's metrics, and cannot begin before a saved fact of any. An earlier or interleaved finer file does not fit | no |
-| a period of 1 s, and one tail for each silence | any later file fits; exact `coverage` | `missing` is 300 for a row of 5 minutes, and `over` bounds follow it | `--open-silences` |
-| a period of 1 s, and a tail of one slot at each time that a row was due | exact `missing`; the hold keeps the level unknown from one such tail to the next | only those rows fit later; `coverage` counts one slot for each | for punctual rows |
+| a period of 1 s, and one tail for each silence | any later file fits; exact `coverage` | `missing` is 300 for a row of 5 minutes, and `over` bounds follow it | chosen in the end |
+| a period of 1 s, and a tail of one slot at each time that a row was due | exact `missing`; the hold keeps the level unknown from one such tail to the next | only those rows fit later; `coverage` counts one slot for each | ba11d25, for punctual rows |
 
-The default takes the third only where the rows on both sides keep one schedule to the millisecond, and at most 32 are lost. The claim
+At first the default took the third, and the figures below are with it. [It was withdrawn](#tails-at-the-ticks-were-withdrawn). It applied only where the rows on both sides keep one schedule to the millisecond, and at most 32 are lost. The claim
 that nothing was taken between two ticks is then the one already made between any two rows. A longer silence is an outage, which is what
 somebody fills from another collector, and what an availability report is about. The first design rejected such tails outright. What
 changed is the hold: without it, a level question between two ticks would be complete.
@@ -133,6 +133,26 @@ rows lay in a hole, and the second import restored the same `missing` as a whole
 in no hole, and so the second import was refused. Nothing shows that an irregular extra row was ever there.
 
 Each trace was also imported by the first version and then again by this one. All 33 got a hold, and none a larger `missing`.
+
+### Tails at the ticks were withdrawn
+
+They gave up the second aim for the fourth, and made one figure wrong. A file of one row a minute that lacks 10 of 40 had a `coverage`
+of 0.996, where the time that was not silent is 0.75. The traces hid that, because their long outages outweigh their short silences.
+
+No choice of facts gives both. `missing` is the number of readings that a hole can still take, and `coverage` is the length of those same
+slots. For both to be right, a slot must be an interval long, and then no finer row fits.
+
+| option for a punctual file | why not |
+|---|---|
+| a gap of the rows due: exact in both | it claims `at_least` for readings that may never have been taken |
+| the interval as the period, and a term when a finer or jittering file comes | refused once another metric of the machine has been imported past that time, and for any earlier file |
+| a coarse term for each silence | 1,000 terms at most, and each seam costs every other metric a hold of unknown level |
+| copy the source to a finer one when needed | deletes what is stored |
+
+So a silence is one tail. What is kept of the ticks is that, between punctual rows, it begins exactly when the next row was due.
+`missing` is then the silent seconds, and `--resolution` makes it the rows due for whoever knows that no finer file will come.
+The real cure is a period that an administrator can make finer in place. Every fact stays true under a period that divides the old one,
+but the store keeps its slots by period.
 
 ### The pace
 

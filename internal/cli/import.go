@@ -33,7 +33,6 @@ type importCmd struct {
 	Max           *float64        `placeholder:"X" help:"The greatest possible value. Without it, holes have no upper bound."`
 	Period        client.Duration `placeholder:"DURATION" help:"The usual time between readings; a longer silence is unknown (default: the most common step)."`
 	Resolution    client.Duration `placeholder:"DURATION" help:"The least time between two readings, also in files still to come (default: a second, or less if the rows need it)."`
-	OpenSilences  bool            `help:"Leave all of a short silence in a punctual file unknown, not only the times at which rows were due, so that any other file can fill it."`
 	Date          string          `placeholder:"YYYY-MM-DD" help:"The day of the first row, if the rows have only times of day."`
 	Timezone      string          `default:"UTC" placeholder:"ZONE" help:"The zone of times that name none, such as Europe/London (default: ${default})."`
 	DateOrder     string          `enum:",dmy,mdy,ymd" default:"" placeholder:"dmy|mdy|ymd" help:"How to read 01/02/24, if the file does not tell."`
@@ -71,7 +70,7 @@ func (c *importCmd) Run(ctx context.Context, console *Console) error {
 	summary, err := importer.Import(ctx, archive, importer.Options{
 		Files: c.Files, Metric: c.Metric, Site: c.Site, Machine: c.Machine,
 		MachineColumns: c.MachineColumn, TimeColumns: c.TimeColumn, ValueColumn: c.ValueColumn, Where: where,
-		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution, OpenSilences: c.OpenSilences,
+		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution,
 		Date: c.Date, ShortRows: c.ShortRows,
 		Zone: zone, DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
 	})

@@ -27,11 +27,7 @@ func unknown(times []int64) (spans []model.Span) {
 	}
 	s.Usual = Usual(steps)
 	for i := range steps {
-		if pace, silent := s.Judge(i); !silent {
-			continue
-		} else if ticks := s.Ticks(i, pace, 1000); ticks != nil {
-			spans = append(spans, ticks...)
-		} else {
+		if pace, silent := s.Judge(i); silent {
 			spans = append(spans, s.Unknown(i, pace, 1000))
 		}
 	}

@@ -49,12 +49,12 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 		if len(p.times) > 0 && !touches(gaps, between) && !touches(tails, between) {
 			s.holdNeeded = max(s.holdNeeded, between.To-slot.From)
 		}
-		var unknown []model.Span
+		var unknown model.Span
 		pace, unknown = p.unknownAfter(series, i, within(blanks, model.Span{From: t + 1, To: times[i+1]}))
 		from := slot.From
-		for _, span := range unknown {
-			add(from, max(span.From, between.From))
-			from = max(from, min(span.To, between.To))
+		if !unknown.Empty() {
+			add(from, max(unknown.From, between.From))
+			from = max(from, min(unknown.To, between.To))
 		}
 		add(from, between.To)
 	}
@@ -63,7 +63,7 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 
 // unknownAfter returns the pace after reading i, and the slots before the next reading in which
 // another may have been taken.
-func (p *placer) unknownAfter(series *cadence.Series, i int, blanks []row) (pace int64, unknown []model.Span) {
+func (p *placer) unknownAfter(series *cadence.Series, i int, blanks []row) (pace int64, unknown model.Span) {
 	s, t, next := p.source, series.Times[i], series.Times[i+1]
 	pace, silent := series.Judge(i)
 	if step := evenStep(t, blanks, next); step > 0 && !series.Stated && cadence.Silent(pace, step) {
@@ -74,21 +74,17 @@ func (p *placer) unknownAfter(series *cadence.Series, i int, blanks []row) (pace
 		// A pause that outlasted the hold would say that the machine was off.
 		if rest := (model.Span{From: s.standsUntil(t), To: s.slot(next).From}); !rest.Empty() {
 			s.outlasted++
-			return pace, []model.Span{rest}
+			return pace, rest
 		}
-		return pace, nil
+		return pace, model.Span{}
 	}
 	s.silences++
-	if !p.OpenSilences && t+pace+pace/10 < s.standsUntil(t) {
-		if ticks := series.Ticks(i, pace, s.period); ticks != nil {
-			s.holdNeeded = max(s.holdNeeded, cadence.Hold(pace))
-			return pace, ticks
-		}
-	}
+	// All of it stays open, and not only the times at which rows were due: any later rows then fit, and
+	// coverage counts the silent time. See journal/unnumbered-data.md.
 	whole := series.Unknown(i, pace, s.period)
 	whole.From = min(whole.From, s.standsUntil(t))
 	s.holdNeeded = max(s.holdNeeded, whole.From-s.slot(t).From)
-	return pace, []model.Span{whole}
+	return pace, whole
 }
 
 // standsUntil returns when the hold of a reading at time t runs out.

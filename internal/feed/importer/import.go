@@ -43,10 +43,6 @@ type Options struct {
 	Interval client.Duration
 	// Resolution is the period declared for a new source. Zero means that the rows tell.
 	Resolution client.Duration
-	// OpenSilences leaves the whole of every silence unknown, not only the ticks of a schedule.
-	// Rows of another schedule can then fill it, and coverage counts all of it. It is off because a
-	// lost row then counts as hundreds of missing ones. See journal/unnumbered-data.md.
-	OpenSilences bool
 	// Date is the day of the first row, if the rows have only times of day.
 	Date string
 	// ShortRows says what becomes of a row that may be cut off: Stop, Keep or Skip.

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -92,7 +93,7 @@ func (h *history) expect(picture string, missing int64) {
 var stories = map[string]func(*history){
 	"an empty value and a silence are unknown": func(h *history) {
 		s := h.load(rows(0, "e12e34  567e"))
-		h.expect("?12?34??567?", 300+1+2+300)
+		h.expect("?12?34??567?", 5*300)
 		if before := h.held(begin+interval, begin+3*interval); before.Missing != 0 {
 			h.t.Errorf("the hole spreads to the readings before it: %+v", before.Report)
 		}
@@ -114,14 +115,14 @@ var stories = map[string]func(*history){
 			!reflect.DeepEqual(before, h.held(0, begin+model.Day)) {
 			h.t.Errorf("got %+v, then %+v", first, second)
 		}
-		h.expect("12?3??56?7?", 1+2+1+300)
+		h.expect("12?3??56?7?", 5*300)
 	},
 	"the next file, an earlier one, and one in between": func(h *history) {
 		h.load(rows(8, "123"))
 		h.load(rows(11, "456"))
 		h.expect("........123456", 0)
 		h.load(rows(0, "123"))
-		h.expect("123?????123456", 5)
+		h.expect("123?????123456", 5*300)
 		h.load(rows(3, "45678"))
 		h.expect("12345678123456", 0)
 	},
@@ -152,19 +153,28 @@ var stories = map[string]func(*history){
 		}
 		h.expect("12345", 0)
 	},
-	"a lost row counts once, however fine the period": func(h *history) {
-		h.load(rows(0, "1111111 11") + fmt.Sprintf("%d,1\n", begin+interval+1000))
-		h.expect("1111111?1", 1)
+	"a lost row counts once if the period is the interval": func(h *history) {
+		h.options.Resolution = interval
+		h.load(rows(0, "1111111 11   111"))
+		h.expect("1111111?11???111", 4)
 		h.options.Interval = interval
 		h.load(rows(7, "2"))
-		h.expect("111111121", 0)
+		h.expect("1111111211", 0)
 	},
-	"an outage, or any silence on request, takes rows of another pace": func(h *history) {
+	"any silence takes rows of another pace": func(h *history) {
 		h.load(rows(0, "11111"+strings.Repeat(" ", 40)+"11111"))
-		h.options.OpenSilences = true
 		h.load(rows(50, "11111  11111"))
 		if s := h.load(steady(begin+20*interval+7000, 60_000, 30) + steady(begin+55*interval+7000, 60_000, 10)); s.Saved != 40 {
 			h.t.Errorf("got %+v", s)
+		}
+	},
+	"coverage is the share of the time that was not silent": func(h *history) {
+		h.load(rows(0, "11111111    11111 11"))
+		answer, err := h.archive.Query(h.t.Context(), client.Query{
+			Metric: "load", Match: client.MatchMachines(h.t.Name()), From: begin, To: begin + 20*interval,
+		})
+		if err != nil || math.Abs(float64(answer.Series[0].Coverage[0])-0.75) > 0.01 {
+			h.t.Errorf("got %+v, %v", answer, err)
 		}
 	},
 	"a later file may be finer": func(h *history) {
@@ -195,7 +205,7 @@ var stories = map[string]func(*history){
 	},
 	"every other value is empty": func(h *history) {
 		h.load(rows(0, "1e2e3e4e5"))
-		h.expect("1?2?3?4?5", 4)
+		h.expect("1?2?3?4?5", 4*300)
 	},
 	"a slot with two rows stays unknown": func(h *history) {
 		h.options.Resolution, h.options.OnConflict = interval/2, KeepFirst
@@ -291,7 +301,7 @@ var stories = map[string]func(*history){
 			h.t.Fatal(err, result)
 		}
 		h.load(rows(0, "12e4e6 78"))
-		h.expect("12#4#6?78", 2+1)
+		h.expect("12#4#6?78", 2+2)
 	},
 }
 
