@@ -8,6 +8,9 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/cork"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	// maxHandlers bounds the calls that one connection has running.
 	maxHandlers = 8192
 	bufferSize  = 64 << 10
+	// writeBufferSize lets a piece and its header leave in one system call.
+	writeBufferSize = pieceSize + 8<<10
 )
 
 var errCongested = errors.New("too much is waiting for it already")
@@ -33,12 +38,25 @@ type conn struct {
 	wake  chan struct{}
 
 	mu      sync.Mutex
-	whole   []frame // to be written in one piece each, in order
-	large   []frame // to be split
+	whole   []outgoing // to be written in one piece each, in order
+	large   []outgoing // to be split
 	queued  int
 	lastID  uint64
 	waiting map[uint64]chan frame         // our calls
 	running map[uint64]context.CancelFunc // their calls
+}
+
+// outgoing is a frame in a queue.
+type outgoing struct {
+	frame
+	// lent tells that its payload goes back to package buffers once it is written.
+	lent bool
+}
+
+func (o *outgoing) written() {
+	if o.lent {
+		buffers.Put(o.payload)
+	}
 }
 
 func newConn(ctx context.Context, t *Transport, node string) *conn {
@@ -54,14 +72,16 @@ func newConn(ctx context.Context, t *Transport, node string) *conn {
 func (c *conn) run(socket net.Conn) {
 	var tasks sync.WaitGroup
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	tasks.Go(func() { c.close(c.writeLoop(bufio.NewWriterSize(socket, bufferSize))) })
+	tasks.Go(func() { c.close(c.writeLoop(bufio.NewWriterSize(cork.Writer(socket, socket), writeBufferSize))) })
 	c.close(c.readLoop(&frameReader{r: bufio.NewReaderSize(socket, bufferSize), limit: MaxPayload}, &tasks))
 	tasks.Wait()
 }
 
 // enqueue reports whether the frame was queued. Only new work is ever refused:
 // replies and cancellations are bounded by the calls that they belong to.
-func (c *conn) enqueue(f frame) bool {
+func (c *conn) enqueue(f frame) bool { return c.enqueueOutgoing(outgoing{frame: f}) }
+
+func (c *conn) enqueueOutgoing(f outgoing) bool {
 	c.mu.Lock()
 	if c.queued > maxQueued && (f.kind == kindMessage || f.kind == kindCall) {
 		c.mu.Unlock()
@@ -82,8 +102,8 @@ func (c *conn) enqueue(f frame) bool {
 // writeLoop alternates between all waiting whole frames and one piece of a large one.
 func (c *conn) writeLoop(w *bufio.Writer) error {
 	var (
-		batch         []frame
-		large         frame
+		batch         []outgoing
+		large         outgoing
 		offset, freed int
 	)
 	for {
@@ -92,8 +112,9 @@ func (c *conn) writeLoop(w *bufio.Writer) error {
 		batch, c.whole = c.whole, batch[:0]
 		if large.kind != 0 && offset == len(large.payload) {
 			c.queued -= frameCost + offset
-			c.large[0] = frame{}
-			c.large, large, offset = c.large[1:], frame{}, 0
+			large.written()
+			c.large[0] = outgoing{}
+			c.large, large, offset = c.large[1:], outgoing{}, 0
 		}
 		if len(c.large) > 0 {
 			large = c.large[0]
@@ -110,13 +131,14 @@ func (c *conn) writeLoop(w *bufio.Writer) error {
 			}
 		}
 		for _, f := range batch {
-			writePiece(w, f, 0, len(f.payload))
+			writePiece(w, f.frame, 0, len(f.payload))
+			f.written()
 			freed += frameCost + len(f.payload)
 		}
 		clear(batch)
 		if large.kind != 0 {
 			end := min(offset+pieceSize, len(large.payload))
-			writePiece(w, large, offset, end)
+			writePiece(w, large.frame, offset, end)
 			offset = end
 		}
 		if err := w.Flush(); err != nil {
@@ -178,7 +200,8 @@ func (c *conn) reply(call frame, payload []byte, err error) {
 		c.enqueue(frame{kind: kindFailure, id: call.id, payload: encodeFailure(err)})
 		return
 	}
-	c.enqueue(frame{kind: kindReply, id: call.id, payload: payload})
+	_, lent := c.t.lenders.Load(call.method)
+	c.enqueueOutgoing(outgoing{frame{kind: kindReply, id: call.id, payload: payload}, lent})
 }
 
 // finish ends the context of one of their calls.

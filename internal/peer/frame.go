@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -66,6 +67,7 @@ type frameReader struct {
 	r     *bufio.Reader
 	limit int    // of a payload's size
 	split []byte // what has arrived of the split frame's payload
+	total int    // its size
 	head  [headerSize + 255]byte
 }
 
@@ -86,10 +88,12 @@ func (fr *frameReader) next() (frame, error) {
 			payload = fr.split
 		}
 		if total < 0 || total > fr.limit || size < 0 || size > total-len(payload) ||
-			!isSplit && size != total || payload != nil && cap(payload) != total {
+			!isSplit && size != total || payload != nil && fr.total != total {
 			return frame{}, fmt.Errorf("damaged frame: a piece of %d bytes in a payload of %d", size, total)
 		}
-		if payload == nil {
+		if payload == nil && head[0]&^flagSplit == kindReply {
+			payload = buffers.Get(total)
+		} else if payload == nil {
 			payload = make([]byte, 0, total)
 		}
 		payload = payload[:len(payload)+size]
@@ -101,7 +105,7 @@ func (fr *frameReader) next() (frame, error) {
 			return frame{}, errors.New("damaged frame: wrong checksum")
 		}
 		if len(payload) < total {
-			fr.split = payload
+			fr.split, fr.total = payload, total
 			continue
 		}
 		if isSplit {

@@ -77,6 +77,7 @@ type Transport struct {
 	streams *streamListener
 
 	handlers  sync.Map // method → Handler
+	lenders   sync.Map // the methods of HandleLent
 	receivers sync.Map // method → Receiver
 
 	life      string // tells this process from others of the same name
@@ -118,6 +119,13 @@ func (t *Transport) Name() string { return t.cfg.Name }
 
 // Handle makes h answer the calls of a method, such as "query.scan".
 func (t *Transport) Handle(method string, h Handler) { t.handlers.Store(method, h) }
+
+// HandleLent is Handle for a handler whose replies are from package buffers, and which keeps nothing of them.
+// The transport gives one back once it is sent. Its caller may do so with the reply that it gets.
+func (t *Transport) HandleLent(method string, h Handler) {
+	t.lenders.Store(method, true)
+	t.Handle(method, h)
+}
 
 // Receive makes r take the one-way messages of a method.
 func (t *Transport) Receive(method string, r Receiver) { t.receivers.Store(method, r) }

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -41,7 +40,7 @@ type call struct {
 	// homeBonus is how many times a shard's cost it is worth waiting for its home.
 	homeBonus time.Duration
 	// body returns the request for some of the shards.
-	body func(shards []int) any
+	body func(shards []int) message
 }
 
 func (e *Service) newCall(p *plan, asker, method string) *call {
@@ -51,13 +50,14 @@ func (e *Service) newCall(p *plan, asker, method string) *call {
 // outcome is what came of asking for some shards.
 type outcome struct {
 	replies [][]byte
+	lent    [][]byte // the buffers that those lie in
 	failed  []int
 	cause   error // why one of those failed
 	fatal   error // ends the call, since no other replica would do better
 }
 
 func (o *outcome) add(more outcome) {
-	o.replies = append(o.replies, more.replies...)
+	o.replies, o.lent = append(o.replies, more.replies...), append(o.lent, more.lent...)
 	o.failed = append(o.failed, more.failed...)
 	o.fatal = cmp.Or(o.fatal, more.fatal)
 	if len(more.failed) > 0 && !wire.HasCode(o.cause, wire.CodeOverloaded) {
@@ -243,12 +243,10 @@ func (o outcome) retried(again outcome) outcome {
 
 // send makes one request.
 func (c *call) send(ctx context.Context, a *assignment) outcome {
-	payload, err := json.Marshal(request[any]{
-		Revision: c.plan.snapshot.Revision, Final: c.final, Asker: c.asker, Weight: float64(a.rank) / float64(max(1, a.cost)), Shards: a.shards, Body: c.body(a.shards),
-	})
-	if err != nil {
-		return outcome{fatal: err}
-	}
+	payload := encode(&request{
+		Revision: c.plan.snapshot.Revision, Final: c.final, Asker: c.asker,
+		Weight: float64(a.rank) / float64(max(1, a.cost)), Shards: a.shards,
+	}, c.body(a.shards))
 	ask := c.service.Transport.Call
 	if a.oneOfMany { // the others show when it is late
 		ask = c.service.Transport.LongCall
@@ -261,7 +259,8 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	case err != nil:
 		return outcome{failed: a.shards, cause: fmt.Errorf("%s: %w", a.node, err)}
 	}
-	v, body, err := decodeReplyHead(reply)
+	var v replyHead
+	body, err := decode(reply, &v)
 	switch {
 	case err != nil:
 		return outcome{fatal: internalError(err)}
@@ -270,7 +269,9 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	case v.stale:
 		return outcome{fatal: &staleError{a.node}}
 	case len(v.failed) > 0:
-		return outcome{replies: [][]byte{body}, failed: v.failed, cause: fmt.Errorf("%s: %s", a.node, v.cause)}
+		return outcome{
+			replies: [][]byte{body}, lent: [][]byte{reply}, failed: v.failed, cause: fmt.Errorf("%s: %s", a.node, v.cause),
+		}
 	}
-	return outcome{replies: [][]byte{body}}
+	return outcome{replies: [][]byte{body}, lent: [][]byte{reply}}
 }

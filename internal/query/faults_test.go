@@ -68,7 +68,7 @@ func TestPeerThatDiesAfterTheBarrierIsReplaced(t *testing.T) {
 	asked, peer := c.node(holders[0]), c.node(holders[1])
 	peer.revision.Add(^uint64(0))
 	peer.dying.Store(true)
-	shards, v, err := admit(t.Context(), asked.Service, asked.name, &request[any]{Revision: asked.Durable(), Shards: []int{shard}})
+	shards, v, err := admit(t.Context(), asked.Service, asked.name, &request{Revision: asked.Durable(), Shards: []int{shard}})
 	if err != nil || shards[shard] == nil || !peer.dead.Load() {
 		t.Fatalf("replyHead %+v, error %v", v, err)
 	}
@@ -87,7 +87,7 @@ func TestAPeerThatCannotSaveTheInventoryIsPassedOver(t *testing.T) {
 	asked.Serve(func(context.Context, []int) []View {
 		return []View{{Shard: c.stores[shard], Peer: hung.name, Revision: old}}
 	})
-	shards, v, err := admit(t.Context(), asked.Service, asked.name, &request[any]{Revision: asked.Durable(), Shards: []int{shard}})
+	shards, v, err := admit(t.Context(), asked.Service, asked.name, &request{Revision: asked.Durable(), Shards: []int{shard}})
 	if err != nil || shards[shard] == nil || third.Durable() == old {
 		t.Fatalf("replyHead %+v, error %v; the third replica has revision %d", v, err, third.Durable())
 	}

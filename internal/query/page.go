@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"math"
 	"slices"
 	"sort"
@@ -88,29 +87,30 @@ func pageBytes(entries map[model.SourceID]*pageEntry) (bytes int64) {
 }
 
 func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([]byte, error) {
-	var r request[readingsRequest]
-	if err := json.Unmarshal(payload, &r); err != nil {
+	var r request
+	var body readingsRequest
+	if _, err := decode(payload, &r, &body); err != nil {
 		return nil, err
 	}
 	shards, v, err := admit(ctx, e, from, &r)
 	if err != nil || v.stale {
-		return v.encode(), err
+		return encode(&v), err
 	}
 	held := e.Account.Open(ctx, r.Asker)
 	defer held.Release()
-	if err := held.TryGrow(int64(r.Body.Cost/readingCost) * readingBytes); err != nil {
+	if err := held.TryGrow(int64(body.Cost/readingCost) * readingBytes); err != nil {
 		return nil, err
 	}
 	pieces := make([][]byte, 1+len(r.Shards))
-	pieces[0] = v.encode()
-	err = e.scheduler.Run(ctx, sched.Job{Client: r.Asker, Cost: r.Body.Cost, Tasks: len(r.Shards), Run: func(i int) (err error) {
+	pieces[0] = encode(&v)
+	err = e.scheduler.Run(ctx, sched.Job{Client: r.Asker, Cost: body.Cost, Tasks: len(r.Shards), Run: func(i int) (err error) {
 		if shard := shards[r.Shards[i]]; shard != nil {
-			pieces[1+i], err = readPage(shard, r.Body.Sources[i], r.Body.Span)
+			pieces[1+i], err = readPage(shard, body.Sources[i], body.Span)
 		}
 		return err
 	}})
 	if err != nil {
-		return nil, e.explain(err, r.Body.Span)
+		return nil, e.explain(err, body.Span)
 	}
 	return bytes.Join(pieces, nil), nil
 }

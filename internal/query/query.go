@@ -54,6 +54,7 @@ func (e *Service) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer answer.Close()
 	eachSeries := decodedSeriesBytes + int64(answer.Buckets)*decodedCellBytes
 	if err := memory.Grow(ctx, int64(answer.SeriesCount())*eachSeries); err != nil {
 		return nil, err
@@ -115,8 +116,8 @@ func (e *Service) run(
 	for _, s := range p.selected {
 		call.costs[s.Slice.Shard] += q.SliceCost(s)
 	}
-	call.body = func(shards []int) any {
-		body := scanRequest{Question: q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
+	call.body = func(shards []int) message {
+		body := &scanRequest{Question: *q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
 		for _, s := range p.selected {
 			if slices.Contains(shards, s.Slice.Shard) {
 				body.Slices = append(body.Slices, s.Slice.ID)
@@ -166,7 +167,11 @@ func (e *Service) run(
 	} else if !r.Plain {
 		head.Then = q.Then.String()
 	}
-	return m.merge(ctx, head, r.Plain)
+	answer, err := m.merge(ctx, head, r.Plain)
+	if err == nil {
+		answer.Lent = got.lent
+	}
+	return answer, err
 }
 
 func internalError(err error) error {

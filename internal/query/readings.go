@@ -169,7 +169,7 @@ func (r *readingsStream) run(ctx context.Context) error {
 }
 
 func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source, span model.Span, final bool) (map[model.SourceID]*pageEntry, error) {
-	call, now := r.newCall(r.plan, r.asker, methodPage), time.Now().UnixMilli()
+	call, now := r.newCall(r.plan, r.asker, methodReadings), time.Now().UnixMilli()
 	call.final = call.final || final
 	wanted := map[int][]pageSource{}
 	for _, s := range sources {
@@ -177,8 +177,8 @@ func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source,
 		wanted[shard] = append(wanted[shard], pageSource{s.ID, s.Start, s.End})
 		call.costs[shard] += time.Microsecond + time.Duration(r.slots(s, now))*readingCost
 	}
-	call.body = func(shards []int) any {
-		body := readingsRequest{Span: span}
+	call.body = func(shards []int) message {
+		body := &readingsRequest{Span: span}
 		for _, shard := range shards {
 			body.Sources = append(body.Sources, wanted[shard])
 			body.Cost += call.costs[shard]

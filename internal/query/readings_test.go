@@ -102,13 +102,14 @@ func TestALongSourceIsStreamedInOneState(t *testing.T) {
 
 func FuzzReplies(f *testing.F) {
 	entry := pageEntry{stored: 1, holes: []model.Hole{{From: 1, To: 2}}, runs: []model.Fact{{Period: 1, Step: 1, Seq: 1, Values: []float64{1}}}}
-	f.Add(entry.append((&replyHead{failed: []int{3}, cause: "down"}).encode(), 7))
+	f.Add(entry.append(encode(&replyHead{failed: []int{3}, cause: "down"}), 7))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		v, rest, err := decodeReplyHead(b)
+		var v, again replyHead
+		rest, err := decode(b, &v)
 		if err != nil {
 			return
 		}
-		if again, _, err := decodeReplyHead(v.encode()); err != nil || again.cause != v.cause || !slices.Equal(again.failed, v.failed) {
+		if _, err := decode(encode(&v), &again); err != nil || again.cause != v.cause || !slices.Equal(again.failed, v.failed) {
 			t.Fatalf("%+v came back as %+v (%v)", v, again, err)
 		}
 		_ = decodePage(map[model.SourceID]*pageEntry{}, rest)

@@ -18,10 +18,15 @@ import (
 const (
 	// remoteCost makes a small query stay on the node that was asked.
 	remoteCost = 500 * time.Microsecond
-	// requestCost is for involving one more node.
-	requestCost = 300 * time.Microsecond
+	// chance is the most that is added at random, to break ties.
+	chance = 300 * time.Microsecond
+	// gatheredCost is how much work a node that is asked anyway gets before another is involved. Its cores share
+	// that, while each further node costs half a millisecond of messages, barriers and waking.
+	gatheredCost = 4 * time.Millisecond
 	// How many times a shard's cost its summaries, and its memos, are worth waiting for.
 	summaryBonus, memoBonus = 25, 8
+	// smallQuestion is the cost up to which the number of nodes matters more than an even spread.
+	smallQuestion = 3 * gatheredCost
 	// heavyWeight divides the heavy work in hand for a light request, which runs ahead of it.
 	heavyWeight = 20
 	// suspectCost puts a node that misses heartbeats last.
@@ -177,7 +182,7 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 	for _, shard := range shards {
 		var best *candidate
 		var soonest time.Duration
-		for _, seat := range cluster.Shards[shard].Seats {
+		for i, seat := range cluster.Shards[shard].Seats {
 			if slices.Contains(tried, seat.Node) {
 				continue
 			}
@@ -187,7 +192,8 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 				candidates[seat.Node] = c
 			}
 			wait := c.wait
-			if seat.Node == homes[shard] {
+			// A small question takes either warm replica, and so needs fewer nodes.
+			if seat.Node == homes[shard] || i < scan.WarmReplicas && whole <= smallQuestion {
 				wait -= homeBonus * costs[shard]
 			}
 			if best == nil || wait < soonest {
@@ -200,7 +206,7 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 		}
 		if len(best.shards) == 0 {
 			chosen = append(chosen, &best.assignment)
-			best.wait -= max(2*requestCost, whole/wantedNodes)
+			best.wait -= max(gatheredCost, whole/wantedNodes)
 		}
 		best.shards = append(best.shards, shard)
 		best.cost += costs[shard]
@@ -223,7 +229,7 @@ func (r *router) wait(node string, light bool, now time.Time) time.Duration {
 	if light {
 		wait /= heavyWeight
 	}
-	wait += l.light + l.penaltyAt(now) + rand.N(requestCost)
+	wait += l.light + l.penaltyAt(now) + rand.N(chance)
 	if node != r.self {
 		wait += remoteCost
 	}

@@ -70,3 +70,26 @@ func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallQuestionAsksFewNodesAndOnlyWarmOnes(t *testing.T) {
+	cluster, r := &inventory.Cluster{Shards: foundedOn(6)}, newRouter("n1", func(string) bool { return true })
+	const rounds = 200
+	asked := 0
+	for range rounds {
+		shards, costs := rand.Perm(len(cluster.Shards))[:13], map[int]time.Duration{}
+		for _, shard := range shards {
+			costs[shard] = 400 * time.Microsecond
+		}
+		chosen, _ := r.assign(cluster, shards, costs, summaryBonus, nil)
+		for _, a := range chosen {
+			if slices.ContainsFunc(a.shards, func(s int) bool { return cluster.Shards[s].SeatOf(a.node) >= scan.WarmReplicas }) {
+				t.Fatalf("%s is asked for %v, and does not keep all of them warm", a.node, a.shards)
+			}
+			r.finished(a, false)
+		}
+		asked += len(chosen)
+	}
+	if t.Log(asked); asked > 4.5*rounds { // their homes are on 5.5 nodes
+		t.Errorf("%.1f nodes are asked for 13 shards", float64(asked)/rounds)
+	}
+}

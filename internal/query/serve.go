@@ -3,14 +3,10 @@ package query
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -19,69 +15,11 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// The methods that nodes call on each other. A new encoding takes a new name, so that during an
-// upgrade a node of another version counts as unreachable.
-const (
-	methodScan = "query.scan/4"
-	methodPage = "query.page"
-)
-
 const (
 	// quickSync is how long a query waits for one node's inventory before it turns elsewhere.
 	quickSync    = 100 * time.Millisecond
 	syncAttempts = 3
 )
-
-// request asks a node to answer for some shards. It travels as JSON.
-type request[Body any] struct {
-	// Revision is that of the inventory on which the query was planned.
-	Revision uint64
-	Final    bool
-	Asker    string
-	// Weight is that of the assignment.
-	Weight float64
-	Shards []int
-	Body   Body
-}
-
-type scanRequest struct {
-	Question      *scan.Question
-	Metric, Match string
-	Slices        []uint32
-	// Sole tells that the query needs no other shards.
-	Sole bool
-}
-
-// replyHead begins every reply.
-type replyHead struct {
-	// stale tells that the node has a newer inventory than the plan, and so has done nothing.
-	stale bool
-	// failed are the shards that the rest of the reply leaves out, one of them for this cause.
-	failed []int
-	cause  string
-}
-
-func (v *replyHead) encode() []byte {
-	b := []byte{0}
-	if v.stale {
-		b[0] = 1
-	}
-	b = binary.AppendUvarint(b, uint64(len(v.failed)))
-	for _, shard := range v.failed {
-		b = binary.AppendUvarint(b, uint64(shard))
-	}
-	return codec.AppendSized(b, []byte(v.cause))
-}
-
-func decodeReplyHead(b []byte) (v replyHead, rest []byte, err error) {
-	r := codec.Reader{B: b}
-	v.stale = r.Byte() == 1
-	for range r.Int(len(b)) {
-		v.failed = append(v.failed, r.Int(math.MaxInt32))
-	}
-	v.cause = string(r.Sized())
-	return v, r.B, r.Err()
-}
 
 var errStarting = errors.New("the node is still reading its disk")
 
@@ -100,7 +38,7 @@ func (e *Service) views(ctx context.Context, shards []int) []View {
 // An inventory that an answer was about must never be missed by a later one. So two replicas of
 // each shard hold the plan's revision before the shard is read, and a newer one on either of them
 // sends the plan back.
-func admit[Body any](ctx context.Context, e *Service, from string, r *request[Body]) (map[int]scan.Shard, replyHead, error) {
+func admit(ctx context.Context, e *Service, from string, r *request) (map[int]scan.Shard, replyHead, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	if e.Inventory.Durable() < r.Revision {
@@ -176,41 +114,42 @@ func (e *Service) syncEither(ctx context.Context, nodes [2]string, attempt int) 
 }
 
 func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([]byte, error) {
-	var r request[scanRequest]
-	if err := json.Unmarshal(payload, &r); err != nil {
+	var r request
+	var body scanRequest
+	if _, err := decode(payload, &r, &body); err != nil {
 		return nil, err
 	}
 	shards, v, err := admit(ctx, e, from, &r)
 	if err != nil || v.stale || len(shards) == 0 {
-		return v.encode(), err
+		return encode(&v), err
 	}
 	in := &scan.Input{
-		Shards: shards, Sole: r.Body.Sole && len(v.failed) == 0,
+		Shards: shards, Sole: body.Sole && len(v.failed) == 0,
 		Asker: r.Asker, Weight: r.Weight, Memory: e.Account.Open(ctx, r.Asker),
-		Prefix: v.encode(), MaxBytes: peer.MaxPayload - 1<<20,
+		Prefix: encode(&v), MaxBytes: peer.MaxPayload - 1<<20,
 	}
 	defer in.Memory.Release()
 	if in.Inventory, err = e.Inventory.At(ctx, r.Revision, from); err != nil {
 		return nil, err
 	}
-	matchers, err := e.ParseMatchers(ctx, r.Asker, r.Body.Match, in.Memory)
+	matchers, err := e.ParseMatchers(ctx, r.Asker, body.Match, in.Memory)
 	if err == nil {
-		matchers, err = e.Narrow(ctx, r.Asker, in.Inventory, matchers, r.Body.Slices)
+		matchers, err = e.Narrow(ctx, r.Asker, in.Inventory, matchers, body.Slices)
 	}
 	if err != nil {
 		return nil, err
 	}
-	in.Selected = slices.Grow(in.Selected, len(r.Body.Slices))
-	for _, id := range r.Body.Slices {
-		if s := in.Inventory.SelectIn(id, r.Body.Metric, matchers); shards[s.Slice.Shard] != nil {
+	in.Selected = slices.Grow(in.Selected, len(body.Slices))
+	for _, id := range body.Slices {
+		if s := in.Inventory.SelectIn(id, body.Metric, matchers); shards[s.Slice.Shard] != nil {
 			in.Selected = append(in.Selected, s)
 		}
 	}
-	reply, err := e.scanner.Scan(ctx, r.Body.Question, in)
+	reply, err := e.scanner.Scan(ctx, &body.Question, in)
 	if from == e.Transport.Name() && wire.HasCode(err, wire.CodeTooLarge) {
 		return nil, overloaded() // here the scan counts on top of the answer, and on another replica it may fit
 	}
-	return reply, e.explain(err, r.Body.Question.Span)
+	return reply, e.explain(err, body.Question.Span)
 }
 
 // explain turns the errors of a scan that concern the user into refusals.

@@ -111,8 +111,8 @@ func New(cfg Config) *Service {
 		}),
 	}
 	e.scanner = scan.New(e.scheduler, cfg.Cache, min(cfg.Account.Limit()/4, maxSummaryBytes))
-	cfg.Transport.Handle(methodScan, e.serveScan)
-	cfg.Transport.Handle(methodPage, e.servePage)
+	cfg.Transport.HandleLent(methodScan, e.serveScan)
+	cfg.Transport.Handle(methodReadings, e.servePage)
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.warming.Go(func() { e.keepWarm(ctx) })

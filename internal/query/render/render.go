@@ -5,6 +5,7 @@
 package render
 
 import (
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
@@ -38,6 +39,16 @@ type Answer struct {
 	Buckets  int
 	// Plain leaves out what the first version of the binary encoding has no room for.
 	Plain bool
+	// Lent has the buffers that the subanswers lie in.
+	Lent [][]byte
+}
+
+// Close gives the answer's buffers back.
+func (a *Answer) Close() {
+	for _, b := range a.Lent {
+		buffers.Put(b)
+	}
+	a.Set, a.Lent = subanswer.Set{}, nil
 }
 
 // stretches returns how many groups make a series.

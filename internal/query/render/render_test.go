@@ -138,7 +138,6 @@ func TestAnswersOfAnySizeReadBackInEveryForm(t *testing.T) {
 }
 
 func readBack(t *testing.T, text *Text, small bool) (got wire.Answer) {
-	defer text.Close()
 	var b bytes.Buffer
 	n, err := text.WriteTo(&b)
 	if err != nil || n != int64(b.Len()) || text.Len() != n && (text.Len() != -1 || small) {

@@ -82,8 +82,9 @@ func (t *Text) Len() int64 {
 // Memory estimates what the text holds while it is written: its pieces, and the columns that they are made from.
 func (t *Text) Memory() int64 { return 2 * int64(t.largest) * int64(min(len(t.cuts)-1, PiecesAhead)) }
 
-// Close gives back the memory of the text.
+// Close gives back the memory of the text and of its answer.
 func (t *Text) Close() {
+	t.answer.Close()
 	if t.whole != nil {
 		recycle(t.whole)
 		t.whole = nil
@@ -129,6 +130,7 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 	default:
 		b = wire.AppendAnswerHead(b, &a.Head, a.SeriesCount(), len(a.Reports))
 	}
+	a.Preload(a.Reports[max(t.cuts[piece]-t.seriesItems, 0):max(t.cuts[piece+1]-t.seriesItems, 0)])
 	var err error
 	for item := t.cuts[piece]; item < t.cuts[piece+1] && err == nil; item++ {
 		if item < t.seriesItems {

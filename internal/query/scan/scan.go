@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -9,6 +8,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -86,15 +86,12 @@ type worker struct {
 	out    []byte
 }
 
-var (
-	workers = sync.Pool{New: func() any { return new(worker) }}
-	buffers = sync.Pool{New: func() any { return new([]byte) }}
-)
+var workers = sync.Pool{New: func() any { return new(worker) }}
 
 // taskBytes is roughly what a task holds while it waits.
 const taskBytes = 8 << 10
 
-// Scan returns the replica's part of the answer, encoded as package part says.
+// Scan returns the replica's subanswer, in a buffer that package buffers has lent.
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
 	s := &scan{Question: q, Input: in, summaries: sc.summaries, cache: sc.cache, groups: map[string]*group{}}
 	cost := s.divideTerms()
@@ -102,7 +99,8 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
 		return nil, err
 	}
-	written := make([]*[]byte, len(s.tasks))
+	pieces := make([][]byte, 1+len(s.tasks))
+	pieces[0] = in.Prefix
 	err := sc.scheduler.Run(ctx, sched.Job{Client: in.Asker, Cost: cost, Rank: time.Duration(in.Weight * float64(cost)), Tasks: len(s.tasks), Run: func(i int) error {
 		w := workers.Get().(*worker)
 		defer w.recycle()
@@ -110,26 +108,17 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 		if err := s.run(ctx, &s.tasks[i], w); err != nil {
 			return err
 		}
-		if out := w.out; cap(out) > maxPooled {
-			written[i] = &out // the worker is not used again
-		} else {
-			written[i] = buffers.Get().(*[]byte)
-			*written[i] = append((*written[i])[:0], out...)
+		if pieces[1+i] = w.out; cap(w.out) <= maxPooled { // or else the worker is not used again
+			pieces[1+i] = buffers.Join(w.out)
 		}
 		return s.account(len(w.out))
 	}})
 	if err != nil {
 		return nil, err
 	}
-	pieces := append(make([][]byte, 0, 1+len(written)), in.Prefix)
-	for _, b := range written {
-		pieces = append(pieces, *b)
-	}
-	result := bytes.Join(pieces, nil)
-	for _, b := range written {
-		if cap(*b) <= maxPooled {
-			buffers.Put(b)
-		}
+	result := buffers.Join(pieces...)
+	for _, b := range pieces[1:] {
+		buffers.Put(b)
 	}
 	return result, nil
 }

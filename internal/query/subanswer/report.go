@@ -3,6 +3,7 @@ package subanswer
 import (
 	"encoding/binary"
 	"math"
+	"runtime"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -93,6 +94,17 @@ func (s *Set) skipReport(r *codec.Reader) {
 	if r.Bytes(size) != nil {
 		s.Reports = append(s.Reports, report)
 	}
+}
+
+// Preload brings some reports into the processor's cache. In the order of names they lie all over the subanswers,
+// and here the waits for them overlap.
+func (s *Set) Preload(reports []Report) {
+	var seen byte
+	for _, r := range reports {
+		head := s.subanswers[r.subanswer][r.at:]
+		seen += head[0] + head[headSize-1]
+	}
+	runtime.KeepAlive(seen)
 }
 
 // ReadReport sets the counts and the flags of r, and returns its encoded holes.

@@ -1,0 +1,57 @@
+// Package buffers lends byte slices for large messages. Fresh memory must be cleared, lies in no processor's
+// cache, and brings the next garbage collection nearer; journal/answer-cost.md has what that costs.
+package buffers
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// Sizes between these are pooled. They are rounded up to four classes in each doubling.
+const (
+	leastBits, mostBits = 11, 23
+	classBits           = 2
+)
+
+var pools [(mostBits - leastBits) << classBits]sync.Pool
+
+// classOf returns the pool for a size, or nil, and the capacity of that pool's buffers.
+func classOf(size int) (pool *sync.Pool, capacity int) {
+	if size <= 1<<leastBits || size > 1<<mostBits {
+		return nil, size
+	}
+	doubling := bits.Len(uint(size-1)) - 1
+	steps := (size-1)>>(doubling-classBits) + 1 // from 5 to 8
+	return &pools[(doubling-leastBits-1)<<classBits+steps-1], steps << (doubling - classBits)
+}
+
+// Get returns an empty buffer with room for so many bytes, and at most a quarter more. It need not be given back.
+func Get(size int) []byte {
+	pool, capacity := classOf(size)
+	if pool != nil {
+		if b, ok := pool.Get().(*[]byte); ok {
+			return *b
+		}
+	}
+	return make([]byte, 0, capacity)
+}
+
+// Put gives a buffer back. Nothing may refer to it any more.
+func Put(b []byte) {
+	if pool, capacity := classOf(cap(b)); pool != nil && capacity == cap(b) {
+		pool.Put(new(b[:0]))
+	}
+}
+
+// Join returns a buffer that holds some pieces, one after the other.
+func Join(pieces ...[]byte) []byte {
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	b := Get(size)
+	for _, piece := range pieces {
+		b = append(b, piece...)
+	}
+	return b
+}
