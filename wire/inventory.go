@@ -58,8 +58,9 @@ type Stream struct {
 	// History lets the source have readings from this time on, before its start, in epochs
 	// of their own. The first epoch stays Start. It needs Backdate, and only moves earlier.
 	History *int64 `json:"history,omitempty"`
-	// Waiting says that the producer holds readings from this time on, which lie before the start.
-	// It changes no answer, only moves earlier, and disappears once History covers it.
+	// Waiting says that the producer holds readings from this time on, which lie before the start, or
+	// between this term and the one before. It changes no answer, only moves earlier, and disappears once
+	// History or Since covers it.
 	Waiting *int64 `json:"waiting,omitempty"`
 }
 

@@ -54,7 +54,7 @@ func writeHolesTable(out io.Writer, a *client.Answer) error {
 	if !a.Complete {
 		s := newSheet(out, "", "machine", "hole", "from", "to", "readings", "numbers", "epoch")
 		for _, r := range a.Sources {
-			machine := s.text(r.Machine)
+			machine := s.text(sourceText(&r))
 			for _, h := range holesOf(&r) {
 				switch {
 				case !h.isTail():

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 type machinesCmd struct {
 	List   machinesListCmd   `cmd:"" default:"withargs" help:"List machines and their sources (the default)."`
 	Apply  machinesApplyCmd  `cmd:"" help:"Declare the machines in an inventory file."`
+	Change machinesChangeCmd `cmd:"" help:"Begin a new term of machines: change their site, labels, periods, holds or limits."`
 	Silent machinesSilentCmd `cmd:"" help:"List the sources that have been silent for a given time."`
 	Retire machinesRetireCmd `cmd:"" help:"Set the end of machines, after which nothing is expected of them."`
 	Admit  machinesAdmitCmd  `cmd:"" help:"Take in the readings that agents and relays hold from before a declaration."`
@@ -52,34 +54,63 @@ func (c *machinesListCmd) Run(ctx context.Context, console *Console) error {
 	case formatCSV:
 		return writeSourcesCSV(console.Out, listing.Machines)
 	}
-	s := newSheet(console.Out, c.Format, "machine", "site", "start", "end", "labels", "metrics")
+	s := newSheet(console.Out, c.Format, "machine", "term", "site", "start", "end", "labels", "metrics")
 	for _, m := range listing.Machines {
-		s.row(s.text(m.Name), s.text(m.Site), optional(m.Start, clock), optional(m.End, clock), s.text(labelText(m.Labels)), s.text(strings.Join(metricsOf(&m), " ")))
+		s.row(s.text(m.Name), strconv.Itoa(m.Term), s.text(m.Site), optional(cmp.Or(m.Since, m.Start), clock),
+			optional(m.End, clock), s.text(labelText(m.Labels)), s.text(strings.Join(metricsOf(&m), " ")))
 	}
 	if err := s.flush(); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(console.Out, "\n%s in version %d of the inventory.\n", plural(len(listing.Machines), "machine"), listing.Inventory)
+	_, err = fmt.Fprintf(console.Out, "\n%s in version %d of the inventory.\n", plural(len(latestTerms(listing.Machines)), "machine"), listing.Inventory)
 	return err
 }
 
 // writeSourcesCSV prints a row for each source.
 func writeSourcesCSV(out io.Writer, machines []client.Machine) error {
-	s := newSheet(out, formatCSV, "machine", "site", "labels", "metric", "period", "min", "max", "start", "history", "end", "lowest", "highest")
+	s := newSheet(out, formatCSV, "machine", "site", "labels", "metric", "period", "min", "max", "start", "history", "end", "lowest", "highest",
+		"hold", "term", "since")
 	for _, m := range machines {
 		name, site, labels := s.text(m.Name), s.text(m.Site), s.text(labelText(m.Labels))
 		if len(m.Streams) == 0 {
-			s.row(name, site, labels, "", "", "", "", optional(m.Start, itoa), "", optional(m.End, itoa), "", "")
+			s.row(name, site, labels, "", "", "", "", optional(m.Start, itoa), "", optional(m.End, itoa), "", "",
+				"", strconv.Itoa(m.Term), optional(m.Since, itoa))
 		}
 		for _, metric := range metricsOf(&m) {
 			stream := m.Streams[metric]
 			s.row(name, site, labels, s.text(metric), stream.Period.String(),
 				optional(stream.Min, client.Float.String), optional(stream.Max, client.Float.String),
-				optional(stream.Start, itoa), optional(stream.History, itoa), optional(m.End, itoa),
-				optional(stream.Lowest, client.Float.String), optional(stream.Highest, client.Float.String))
+				optional(stream.Start, itoa), optional(stream.History, itoa), optional(cmp.Or(stream.End, m.End), itoa),
+				optional(stream.Lowest, client.Float.String), optional(stream.Highest, client.Float.String),
+				holdText(stream.Hold), strconv.Itoa(m.Term), optional(m.Since, itoa))
 		}
 	}
 	return s.flush()
+}
+
+func holdText(hold client.Duration) string {
+	if hold == 0 {
+		return ""
+	}
+	return hold.String()
+}
+
+// latestTerms returns the last entry of each machine in a listing.
+func latestTerms(entries []client.Machine) (latest []client.Machine) {
+	for i, m := range entries {
+		if i+1 == len(entries) || entries[i+1].Name != m.Name {
+			latest = append(latest, m)
+		}
+	}
+	return latest
+}
+
+// sourceText names a report's source: the machine, and from 2 on its term.
+func sourceText(r *client.Report) string {
+	if r.Term == 0 {
+		return r.Machine
+	}
+	return fmt.Sprintf("%s (term %d)", r.Machine, r.Term)
 }
 
 func metricsOf(m *client.Machine) []string { return slices.Sorted(maps.Keys(m.Streams)) }
@@ -135,7 +166,7 @@ func (c *machinesApplyCmd) Run(ctx context.Context, console *Console) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(console.Out, "Version %d of the inventory holds the file's %s.\n", version, plural(len(declaration.Machines), "machine"))
+	_, err = fmt.Fprintf(console.Out, "Version %d of the inventory holds the file's %s.\n", version, plural(len(latestTerms(declaration.Machines)), "machine"))
 	return err
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,9 +40,9 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	}
 	s := newSheet(console.Out, "", "machine", "from", "metrics")
 	for _, m := range admitted {
-		from := int64(math.MaxInt64)
+		from := *cmp.Or(m.Since, new(int64(math.MaxInt64)))
 		for _, stream := range m.Streams {
-			from = min(from, *stream.History)
+			from = min(from, *cmp.Or(stream.History, &from))
 		}
 		s.row(s.text(m.Name), clock(from), s.text(strings.Join(metricsOf(&m), " ")))
 	}
@@ -57,21 +58,30 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	_, err = fmt.Fprintf(console.Out, "\nAdmitted %s in version %d of the inventory. The readings will follow.\n",
-		plural(len(admitted), "machine"), version)
+		plural(len(latestTerms(admitted)), "machine"), version)
 	return err
 }
 
-// admissions returns the declarations that give each stream a history back to its waiting readings.
+// admissions returns the entries that take in the readings which wait. A stream gets a history back to
+// those before its start, and a term moves back to those between it and the one before.
 func admissions(machines []client.Machine) (admitted []client.Machine) {
-	for _, m := range machines {
-		streams := map[string]client.Stream{}
+	for i, m := range machines {
+		entry := client.Machine{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{}}
+		first := i == 0 || machines[i-1].Name != m.Name
 		for metric, stream := range m.Streams {
-			if stream.Waiting != nil {
-				streams[metric] = client.Stream{History: stream.Waiting}
+			if stream.Waiting == nil {
+				continue
+			}
+			early := *stream.Waiting < *cmp.Or(stream.History, stream.Start)
+			if entry.Streams[metric] = (client.Stream{}); early {
+				entry.Streams[metric] = client.Stream{History: stream.Waiting}
+			}
+			if m.Since != nil && (first || !early) && *stream.Waiting < *cmp.Or(entry.Since, m.Since) {
+				entry.Since = stream.Waiting
 			}
 		}
-		if len(streams) > 0 {
-			admitted = append(admitted, client.Machine{Name: m.Name, Streams: streams})
+		if len(entry.Streams) > 0 {
+			admitted = append(admitted, entry)
 		}
 	}
 	return admitted
@@ -100,7 +110,7 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 	}
 	if len(waiting) > 0 {
 		fmt.Fprintf(out, "Readings of %s WAIT in spools, from before their declaration: see lacuna machines admit.\n",
-			plural(len(waiting), "machine"))
+			plural(len(latestTerms(waiting)), "machine"))
 	}
 	if len(renamed) > 0 {
 		fmt.Fprintf(out, "%s had a NAME IN USE and took another, as %q did: see lacuna machines --match '{%s!=\"\"}'.\n",

@@ -86,15 +86,20 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client, now
 
 	// Each question is about a metric and a range. A source's last tail touches
 	// its last instant: the present one, or the one before its end.
-	byName, questions := map[string]*client.Machine{}, map[client.Selection]bool{}
+	type term struct {
+		machine string
+		number  int
+	}
+	terms, questions := map[term]*client.Machine{}, map[client.Selection]bool{}
 	for _, m := range machines {
-		byName[m.Name] = &m
-		for metric := range m.Streams {
+		terms[term{m.Name, m.Term}] = &m
+		for metric, stream := range m.Streams {
+			end := cmp.Or(stream.End, m.End)
 			s := client.Selection{Metric: metric, From: now.UnixMilli(), To: now.UnixMilli() + 1, Match: match}
 			if c.From != "" {
 				s.From = max(from, cluster.Horizon)
-			} else if m.End != nil && *m.End <= s.From {
-				s.From, s.To, s.Match = *m.End-1, *m.End, client.MatchMachines(m.Name)
+			} else if end != nil && *end <= s.From {
+				s.From, s.To, s.Match = *end-1, *end, client.MatchMachines(m.Name)
 			}
 			if (c.Metric == "" || c.Metric == metric) && s.From >= cluster.Horizon {
 				questions[s] = true
@@ -112,7 +117,7 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client, now
 			return nil, err
 		}
 		for _, r := range answer.Sources {
-			if m := byName[r.Machine]; m != nil && m.Streams[s.Metric].Period > 0 {
+			if m := terms[term{r.Machine, max(r.Term, 1)}]; m != nil && m.Streams[s.Metric].Period > 0 {
 				closings = append(closings, c.closingsOf(m, s.Metric, r.Tails, through, now.UnixMilli())...)
 			}
 		}
@@ -126,8 +131,8 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client, now
 func (c *machinesCloseCmd) closingsOf(m *client.Machine, metric string, tails []client.Tail, through, now int64) []closing {
 	period := int64(m.Streams[metric].Period)
 	limit := model.Floor(through, period)
-	if m.End != nil && *m.End <= through {
-		limit = model.Ceil(*m.End, period)
+	if end := cmp.Or(m.Streams[metric].End, m.End); end != nil && *end <= through {
+		limit = model.Ceil(*end, period)
 	}
 	var closings []closing
 	for _, t := range tails {

@@ -35,6 +35,7 @@ func (c *machinesResetCmd) Run(ctx context.Context, console *Console) error {
 	// A listing has a machine's terms in order, and a reset replaces only the latest.
 	slices.Reverse(machines)
 	machines = slices.CompactFunc(machines, func(a, b client.Machine) bool { return a.Name == b.Name })
+	machines = latestTerms(machines)
 	err = target.confirmed(fmt.Sprintf("Of %s, the readings up to now would stay. Later ones and all marks "+
 		"would be dropped, and starts in the future would become now.", plural(len(machines), "machine")))
 	for i := 0; i < len(machines) && err == nil; i++ {
@@ -85,7 +86,7 @@ func pastReadings(ctx context.Context, archive *client.Client, m *client.Machine
 	}
 	past := new(client.Write)
 	for metric, stream := range m.Streams {
-		from := max(*cmp.Or(stream.History, stream.Start), times.Horizon)
+		from := max(*cmp.Or(stream.History, stream.Start), *cmp.Or(m.Since, new(int64)), times.Horizon)
 		if from >= times.Now {
 			continue
 		}
@@ -96,6 +97,9 @@ func pastReadings(ctx context.Context, archive *client.Client, m *client.Machine
 			return nil, err
 		}
 		for _, source := range found.Sources {
+			if max(source.Term, 1) != m.Term { // only the latest term is reset
+				continue
+			}
 			for _, run := range source.Runs {
 				for i := 0; i < len(run.Values); i += resetRun {
 					end := min(i+resetRun, len(run.Values))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ type targetFlags struct {
 	Yes       bool            `help:"Make the change. Without this, it is only shown."`
 }
 
-// choose returns the machines that the names or matchers select, and matchers for them.
+// choose returns the terms that the names or matchers select, and matchers for them.
 func (f *targetFlags) choose(ctx context.Context, archive *client.Client) ([]client.Machine, string, error) {
 	match := f.Match
 	switch {
@@ -54,7 +55,8 @@ func (f *targetFlags) confirmed(consequence string) error {
 
 type machinesRetireCmd struct {
 	targetFlags
-	At string `default:"now" placeholder:"TIME" help:"The end: a time, or 'last' for when each machine was last heard of (default: ${default})."`
+	At     string `default:"now" placeholder:"TIME" help:"The end: a time, or 'last' for when each machine was last heard of (default: ${default})."`
+	Metric string `help:"End this stream alone."`
 	Connection
 }
 
@@ -76,7 +78,7 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 	silentSources, lastHeard := map[string]int{}, map[string]int64{}
 	needSilence := c.SilentFor != 0 || c.At == "last"
 	if needSilence {
-		silent, err := findSilent(ctx, archive, machines, match, "", now.UnixMilli(), now.UnixMilli()-int64(c.SilentFor))
+		silent, err := findSilent(ctx, archive, machines, match, c.Metric, now.UnixMilli(), now.UnixMilli()-int64(c.SilentFor))
 		if err != nil {
 			return err
 		}
@@ -89,17 +91,27 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 	var ends []client.Machine
 	s := newSheet(console.Out, "", "machine", "site", "end")
 	for _, m := range machines {
-		if m.End != nil || (needSilence && (silentSources[m.Name] == 0 || silentSources[m.Name] < len(m.Streams))) {
+		running := 0
+		for metric, stream := range m.Streams {
+			if m.End == nil && stream.End == nil && cmp.Or(c.Metric, metric) == metric {
+				running++
+			}
+		}
+		if m.End != nil || running == 0 && (needSilence || c.Metric != "") || needSilence && silentSources[m.Name] < running {
 			continue
 		}
 		end := at
 		if c.At == "last" {
 			end = lastHeard[m.Name]
 		}
-		if m.Start != nil {
-			end = max(end, *m.Start)
+		if began := cmp.Or(m.Since, m.Start); began != nil {
+			end = max(end, *began)
 		}
-		ends = append(ends, client.Machine{Name: m.Name, End: &end})
+		entry := client.Machine{Name: m.Name, Term: m.Term, End: &end}
+		if c.Metric != "" {
+			entry.End, entry.Streams = nil, map[string]client.Stream{c.Metric: {End: &end}}
+		}
+		ends = append(ends, entry)
 		s.row(s.text(m.Name), s.text(m.Site), clock(end))
 	}
 	if len(ends) == 0 {
@@ -109,14 +121,19 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 	if err := s.flush(); err != nil {
 		return err
 	}
-	if err := c.confirmed("Readings after a machine's end are refused, even if they were taken and come late."); err != nil {
+	if err := c.confirmed("Readings after an end are refused, even if they were taken and come late. " +
+		"A machine whose agent or relay still runs begins a new term."); err != nil {
 		return err
 	}
 	version, err := archive.Declare(ctx, client.Declaration{Machines: ends})
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(console.Out, "\nRetired %s in version %d of the inventory.\n", plural(len(ends), "machine"), version)
+	what := plural(len(ends), "machine")
+	if c.Metric != "" {
+		what = printable(c.Metric) + " of " + what
+	}
+	fmt.Fprintf(console.Out, "\nRetired %s in version %d of the inventory.\n", what, version)
 	if c.At != "last" {
 		fmt.Fprintln(console.Out, "A silence before the end stays unknown. If nothing was taken in it, say so with lacuna machines close.")
 	}

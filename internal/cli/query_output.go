@@ -94,10 +94,10 @@ func writeWorstSources(out io.Writer, reports []client.Report) error {
 	var broken []string
 	for i, r := range reports {
 		if i < worstShown {
-			s.row(s.text(r.Machine), itoa(r.Stored), itoa(r.GapCount), itoa(r.TailCount), lacks(r.Counts))
+			s.row(s.text(sourceText(&r)), itoa(r.Stored), itoa(r.GapCount), itoa(r.TailCount), lacks(r.Counts))
 		}
 		if r.LimitsBroken {
-			broken = append(broken, r.Machine)
+			broken = append(broken, sourceText(&r))
 		}
 	}
 	if err := s.flush(); err != nil {

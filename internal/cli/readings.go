@@ -64,7 +64,7 @@ type readingsTable struct{ out io.Writer }
 
 func (p readingsTable) source(source *client.SourceReadings) error {
 	s := newSheet(p.out, "", "machine", "time", "number", "value")
-	machine, holes := s.text(source.Machine), holesOf(&source.Report)
+	machine, holes := s.text(sourceText(&source.Report)), holesOf(&source.Report)
 	holesBefore := func(t int64) {
 		for ; len(holes) > 0 && holes[0].From <= t; holes = holes[1:] {
 			switch h := holes[0]; {

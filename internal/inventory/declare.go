@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -50,7 +51,14 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 			return nil, err
 		}
 	}
+	prepended := one(len(old) > 0 && m.Term() < old[0].Term())
+	if prepended == 1 {
+		if err := e.joinLater(); err != nil {
+			return nil, err
+		}
+	}
 	for i, before := range old {
+		i += prepended
 		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since &&
 			slices.Equal(m.Streams, before.Streams) {
 			e.terms[i] = before
@@ -149,6 +157,15 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	}
 	s.Min, s.Max = lo, hi
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
+	if in.Waiting != nil && *in.Waiting >= s.Origin() {
+		from := model.Floor(*in.Waiting, s.Period)
+		if before, ok := e.sourceBefore(at, id); ok {
+			from = max(from, before.End)
+		}
+		if from < s.Start {
+			s.Stranded = min(from, cmp.Or(s.Stranded, from))
+		}
+	}
 	if in.History != nil || in.Waiting != nil {
 		if err := e.declareHistory(id, in); err != nil {
 			return err
@@ -209,7 +226,7 @@ func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
 	return nil
 }
 
-// addStream adds a stream to the term with some index. If it ended in an earlier term, it keeps its
+// addStream adds a stream to the term with some index. If another term has it, it keeps its
 // start, so that its producer's numbers may carry on.
 func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *wire.Error {
 	m, period := e.edit(at), int64(in.Period)
@@ -227,9 +244,13 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 		in.Start = e.in.Start
 	}
 	before, resumed := e.sourceBefore(at, metric)
+	other, shared := before, resumed
+	if !shared {
+		other, shared = e.sourceAfter(at, metric)
+	}
 	switch {
-	case resumed:
-		s.FirstEpoch, s.Waiting = before.FirstEpoch, before.Waiting
+	case shared:
+		s.FirstEpoch, s.Waiting = other.FirstEpoch, other.Waiting
 	case in.Start != nil:
 		s.FirstEpoch = m.roundStart(*in.Start, period)
 	case newTerm && m.Term() > 1:
@@ -237,8 +258,8 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	default:
 		s.FirstEpoch = max(model.Floor(e.now, period)+period, m.Seam(period))
 	}
-	if m.setOrigin(&s, s.FirstEpoch); resumed {
-		m.setOrigin(&s, before.Origin())
+	if m.setOrigin(&s, s.FirstEpoch); shared {
+		m.setOrigin(&s, other.Origin())
 	}
 	// A name that begins with a later term, as in a restore, had earlier ones.
 	s.Carried = at == 0 && s.FirstEpoch < m.Seam(period)

@@ -67,8 +67,7 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 // resolve returns the machines that a declaration changes, and the sites that it adds.
 func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Machine, sites map[string]bool, err error) {
 	changed, sites = map[string][]*Machine{}, map[string]bool{}
-	for i := range declaration.Machines {
-		in := &declaration.Machines[i]
+	for _, in := range d.inOrder(declaration) {
 		if len(declaration.Restored) == 0 { // a backup's names come back as they were
 			if err := d.base.checkSpaces(in); err != nil {
 				return nil, nil, err
@@ -85,8 +84,8 @@ func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Ma
 		if !slices.Equal(old, terms) {
 			changed[in.Name] = terms
 		}
-		if site := terms[len(terms)-1].Site; d.base.sites[site] == nil && !d.newSites[site] {
-			sites[site] = true
+		if in.Site != "" && d.base.sites[in.Site] == nil && !d.newSites[in.Site] {
+			sites[in.Site] = true
 		}
 		if len(d.base.sites)+len(d.newSites)+len(sites) > maxSites || len(d.base.metrics)+len(d.newMetrics) > maxMetrics {
 			return nil, nil, wire.TooLargef(
@@ -94,6 +93,23 @@ func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Ma
 		}
 	}
 	return changed, sites, nil
+}
+
+// inOrder returns a declaration's entries in the order in which they apply. Terms before a machine's
+// first kept one come last, and backwards, so that each has its successor.
+func (d *Draft) inOrder(declaration *wire.Declaration) []*wire.Machine {
+	entries := make([]*wire.Machine, 0, len(declaration.Machines))
+	var earlier []*wire.Machine
+	for i := range declaration.Machines {
+		in := &declaration.Machines[i]
+		if terms := d.terms(in.Name); in.Term != 0 && len(terms) > 0 && in.Term < terms[0].Term() {
+			earlier = append(earlier, in)
+		} else {
+			entries = append(entries, in)
+		}
+	}
+	slices.Reverse(earlier)
+	return append(entries, earlier...)
 }
 
 func (d *Draft) terms(name string) []*Machine {

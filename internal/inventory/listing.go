@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -35,10 +36,17 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 	}
 	for _, in := range m.Streams {
 		stream := wire.Stream{Period: wire.Duration(in.Period), Start: new(in.FirstEpoch), Min: finite(in.Min), Max: finite(in.Max)}
+		// An omitted limit would carry over from the term before.
+		if before, ok := s.termBefore(m).Source(in.Metric); ok {
+			stream.Min = cmp.Or(stream.Min, lifted(before.Min, in.Min))
+			stream.Max = cmp.Or(stream.Max, lifted(before.Max, in.Max))
+		}
 		stream.Hold = wire.Duration(in.Hold)
 		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
 		if in.Waiting > 0 && in.Origin() > s.Horizon {
 			stream.Waiting = new(in.Origin() - in.Waiting)
+		} else if in.Stranded != 0 && in.Stranded < in.Start && in.Start > s.Horizon {
+			stream.Waiting = new(in.Stranded)
 		}
 		if in.Origin() < in.FirstEpoch {
 			stream.History = new(in.Origin())
@@ -49,6 +57,26 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		out.Streams[s.MetricName(in.Metric)] = stream
 	}
 	return out
+}
+
+// termBefore returns the kept term before one, or a machine without streams.
+func (s *Snapshot) termBefore(m *Machine) *Machine {
+	if m.Term() > 1 {
+		if terms := s.Terms(m.Name); terms[0].Term() < m.Term() {
+			return terms[m.Term()-terms[0].Term()-1]
+		}
+	}
+	return &noMachine
+}
+
+var noMachine Machine
+
+// lifted returns an infinite limit if it was finite before.
+func lifted(before, limit float64) *wire.Float {
+	if before == limit {
+		return nil
+	}
+	return new(wire.Float(limit))
 }
 
 func finite(limit float64) *wire.Float {

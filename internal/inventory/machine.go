@@ -56,10 +56,11 @@ type Stream struct {
 	Min, Max   float64   // infinite where undeclared
 	Outliers   *Outliers // nil if no limit is remembered to be broken
 
-	Age     int64 // at Start, since Origin; 0 in term 1
-	Resumes int64 // the seam at which a later term takes the metric up, or 0
-	Carried bool  // over from the term before
-	Ended   bool  // by an end of its own, so it does not carry over
+	Age      int64 // at Start, since Origin; 0 in term 1
+	Resumes  int64 // the seam at which a later term takes the metric up, or 0
+	Stranded int64 // when unsaved readings begin that lie before the seam and in no term; mostly 0
+	Carried  bool  // over from the term before
+	Ended    bool  // by an end of its own, so it does not carry over
 }
 
 // Origin returns the beginning of the stream's history, or else its start. All its terms share that.

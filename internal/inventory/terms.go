@@ -34,8 +34,11 @@ func (e *entry) findTerm() (at int, isNew bool, err error) {
 		return at, true, e.beginTerm()
 	case at > len(e.terms):
 		return 0, false, conflictf("machine %q is in term %d, so the next is %d, not %d", in.Name, latest, latest+1, in.Term)
+	case at == -1 && e.backdate && in.Site != "" && len(in.Streams) > 0:
+		return 0, true, e.prependTerm()
 	case at < 0:
-		return 0, false, conflictf("machine %q has only terms %d to %d; leave term %d out", in.Name, first, latest, in.Term)
+		return 0, false, conflictf("machine %q has only terms %d to %d; leave term %d out, or backdate it and all between",
+			in.Name, first, latest, in.Term)
 	}
 	if err := checkUnchanged(e.terms[at], in); err != nil {
 		return 0, false, err
@@ -62,8 +65,8 @@ func (e *entry) beginMachine() (err error) {
 func (e *entry) beginTerm() error {
 	in, at := e.in, len(e.terms)
 	last := e.edit(at - 1)
-	if at == maxTerms {
-		return wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", in.Name, maxTerms)
+	if err := e.checkRoom(); err != nil {
+		return err
 	}
 	m := &Machine{
 		Name: in.Name, Site: cmp.Or(in.Site, last.Site), Labels: last.Labels,
@@ -100,12 +103,62 @@ func (e *entry) beginTerm() error {
 	return nil
 }
 
+func (e *entry) checkRoom() error {
+	if len(e.terms) < maxTerms {
+		return nil
+	}
+	return wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", e.in.Name, maxTerms)
+}
+
+// prependTerm adds the term before the first that is kept, as when an older backup is restored.
+func (e *entry) prependTerm() error {
+	in, later := e.in, e.terms[0]
+	m := &Machine{
+		Name: in.Name, Site: in.Site, Labels: sortedLabels(in.Labels),
+		Start: later.Start, End: NoEnd, TermsBefore: in.Term - 1,
+	}
+	if m.Term() > 1 {
+		if in.Since == nil {
+			return wire.Invalidf(`machine %q: term %d lies before those that are kept; give its "since"`, in.Name, in.Term)
+		}
+		m.Since = *in.Since
+	}
+	err := firstError(e.checkRoom(), checkStart(later, in))
+	e.terms, e.copied[m] = slices.Insert(e.terms, 0, m), true
+	return err
+}
+
+// joinLater ends a prepended term, whose streams are declared, and hands them over to the later terms.
+func (e *entry) joinLater() error {
+	m, since := e.terms[0], e.terms[1].Since
+	if err := checkFollows(m, since); err != nil {
+		return err
+	}
+	if m.End == NoEnd {
+		if err := retire(m, since); err != nil {
+			return err
+		}
+	}
+	for i := range m.Streams {
+		s := &m.Streams[i]
+		if later, ok := e.sourceAfter(0, s.Metric); ok {
+			if s.Resumes = later.Machine.Seam(later.Period); s.End > max(s.Resumes, s.Start) {
+				return conflictf("machine %q, stream %q: a slot would lie in terms %d and %d; give an earlier end",
+					m.Name, e.metricName(s.Metric), m.Term(), later.Machine.Term())
+			}
+			later, _ = e.edit(later.Machine.Term() - m.Term()).Source(s.Metric)
+			later.Carried = !s.Ended
+		}
+	}
+	return nil
+}
+
 // carryOver returns a stream of the term before, as a new term declares it.
 func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	s := *before
 	s.Period, s.Hold = cmp.Or(int64(in.Period), s.Period), 0
 	s.Min, s.Max = limits(in, s.Min, s.Max)
-	s.End, s.Outliers, s.Carried = NoEnd, nil, true
+	s.End, s.Outliers, s.Carried, s.Stranded = NoEnd, nil, true, 0
 	if s.Min > s.Max {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}
@@ -233,6 +286,16 @@ func (e *entry) handOver(at int, s *Stream) {
 // sourceBefore returns the last source of a metric in the terms before some index.
 func (e *entry) sourceBefore(at int, metric uint32) (Source, bool) {
 	for _, m := range slices.Backward(e.terms[:at]) {
+		if s, ok := m.Source(metric); ok {
+			return s, true
+		}
+	}
+	return Source{}, false
+}
+
+// sourceAfter returns the first source of a metric in the terms after some index.
+func (e *entry) sourceAfter(at int, metric uint32) (Source, bool) {
+	for _, m := range e.terms[at+1:] {
 		if s, ok := m.Source(metric); ok {
 			return s, true
 		}

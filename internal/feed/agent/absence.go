@@ -88,7 +88,11 @@ func (m memo) sameBoot(now Moment) bool { return m.Boot != "" && m.Boot == now.B
 
 // resume makes a source ready for its reading at time t. It returns false if that slot is used.
 func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) bool {
-	last, period := recall(source), int64(a.Period)
+	last, period := recall(source), int64(a.pace())
+	if source.Next < source.Seam && source.Seam <= t && t-source.Next < period && !source.Broken {
+		tx.Cross(source)
+	}
+	tx.Turn(source, t)
 	next := memo{Moment: now}
 	if last.sameBoot(now) {
 		next.Jump = last.Jump
@@ -115,9 +119,9 @@ func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) 
 // explain numbers the slots before t in which a reading was due and none was taken: as a gap where the
 // machine was up, and as a pause where it was off. It returns false if some of that time is unknown.
 func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, now Moment) bool {
-	period := int64(a.Period)
+	period := int64(a.pace())
 	// With another period declared, the slots do not tell how many readings were due.
-	countable := source.Period == a.Period
+	countable := source.Period == a.pace()
 	switch {
 	case last.sameBoot(now):
 		awake := now.Awake - last.Awake

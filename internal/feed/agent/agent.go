@@ -2,6 +2,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type Agent struct {
 	states []state
 	// waiting is set while the clock is behind the last reading.
 	waiting bool
+	// hold is the shortest that the archive has for its sources, or zero.
+	hold client.Duration
 }
 
 type state struct {
@@ -42,14 +45,15 @@ type state struct {
 // Run takes readings at every tick until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
 	defer a.Stop()
-	period := int64(a.Period)
 	// Each agent has its own phase, so that a federation does not write all at once. It is not derived
 	// from the name: the readings of two clones must differ, or neither would learn of the other.
-	phase := rand.Int64N(max(period/4, 1))
-	last := model.Floor(a.Host.Now().Wall, period)
-	a.Announce(last + period + phase)
+	share := rand.Float64() / 4
+	last := a.Host.Now().Wall
+	a.Announce(model.Floor(last, int64(a.Period)) + int64(a.Period) + int64(share*float64(a.Period)))
 	for ctx.Err() == nil {
-		now := a.Host.Now().Wall
+		now, period := a.Host.Now().Wall, int64(a.pace())
+		phase := int64(share * float64(period))
+		last = model.Floor(last, period)
 		if wait := last + period + phase - now; wait > 0 && now >= last {
 			_ = sleep.For(ctx, min(time.Duration(wait)*time.Millisecond, a.glance())) // the loop tests ctx
 			continue
@@ -60,9 +64,13 @@ func (a *Agent) Run(ctx context.Context) {
 	}
 }
 
+// pace returns the time between readings. That is the period, unless a declared hold is shorter, as it
+// is until the seam when the period grows: the machine would seem off once that had run out.
+func (a *Agent) pace() client.Duration { return min(a.Period, cmp.Or(a.hold, a.Period)) }
+
 // glance is the longest wait between two looks at the wall clock. No timer notices that the clock was
 // set, or the machine suspended.
-func (a *Agent) glance() time.Duration { return min(time.Second, a.Period.Std()/8) }
+func (a *Agent) glance() time.Duration { return min(time.Second, a.pace().Std()/8) }
 
 // Announce has new sources declared ahead of their first reading, which is due at time t. Afterwards
 // only an administrator could declare them from that reading on.
@@ -70,10 +78,11 @@ func (a *Agent) Announce(t int64) {
 	// If the spool cannot be written, the first tick says so.
 	_ = a.Spool.Update(func(tx *spool.Tx) {
 		for _, collector := range a.Collectors {
-			if source, err := a.source(tx, collector); err == nil && source.Epoch == 0 {
+			if source, err := a.source(tx, collector); err == nil && (source.Epoch == 0 || source.Moved()) {
 				tx.Restart(source, t)
 			}
 		}
+		a.learnHold(tx)
 	})
 }
 
@@ -95,10 +104,11 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 			if err == nil && a.resume(tx, source, t, now) {
 				err = tx.Take(source, t, values[i])
 			} else if err == nil {
-				behind = max(behind, source.Next-t)
+				behind = max(behind, source.Next-t-int64(source.Period-min(a.Period, source.Period)))
 			}
 			failed = errors.Join(failed, err)
 		}
+		a.learnHold(tx)
 	})
 	if err = errors.Join(err, failed); err != nil {
 		a.Log.Error("readings were lost, and will show as unknown", "error", err)
@@ -107,6 +117,15 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		a.Log.Warn("taking no readings until the clock has passed the last slot used", "for", client.Duration(behind))
 	}
 	a.waiting = behind > int64(a.Period)
+}
+
+func (a *Agent) learnHold(tx *spool.Tx) {
+	a.hold = 0
+	for _, collector := range a.Collectors {
+		if source, err := a.source(tx, collector); err == nil && source.Hold != 0 {
+			a.hold = min(source.Hold, cmp.Or(a.hold, source.Hold))
+		}
+	}
 }
 
 // source returns a collector's source, with the hold and the limit that it needs now.
@@ -127,7 +146,7 @@ func (a *Agent) collect(ctx context.Context) []float64 {
 	if a.states == nil {
 		a.states = make([]state, len(a.Collectors))
 	}
-	patience := a.Period.Std() / 2
+	patience := a.pace().Std() / 2
 	running, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	values := make([]float64, len(a.Collectors))

@@ -31,6 +31,7 @@ type machine struct {
 	*feedtest.Forwarder
 	t       *testing.T
 	cluster *nodetest.Cluster
+	admin   *client.Client // if the cluster needs a token
 	link    feedtest.Link
 	config  spool.Config
 	agent   *agent.Agent

@@ -48,11 +48,17 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	}
 	header.Covered = covered(cluster.Horizon, header.Began, cluster.Forgotten)
 	byMetric := map[string][]string{}
-	for _, m := range listing.Machines {
-		header.Machines++
+	listed := map[sourceName]bool{}
+	for i, m := range listing.Machines {
+		if i == 0 || m.Name != listing.Machines[i-1].Name {
+			header.Machines++
+		}
 		for metric := range m.Streams {
 			header.Sources++
-			byMetric[metric] = append(byMetric[metric], m.Name)
+			listed[sourceName{m.Name, metric, m.Term}] = true
+			if names := byMetric[metric]; len(names) == 0 || names[len(names)-1] != m.Name {
+				byMetric[metric] = append(names, m.Name)
+			}
 		}
 	}
 
@@ -82,7 +88,7 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 			names = names[len(batch):]
 			group.Go(func() error {
 				s := client.Selection{Metric: metric, From: cluster.Horizon, To: client.MaxTime, Match: client.MatchMachines(batch...)}
-				frames, counted, err := fetch(groupCtx, c, s)
+				frames, counted, err := fetch(groupCtx, c, s, listed)
 				if err != nil {
 					return fmt.Errorf("reading %s of %s and %d more machines: %w", metric, batch[0], len(batch)-1, err)
 				}
@@ -128,10 +134,12 @@ func batchSize(names []string) int {
 }
 
 // fetch returns a selection as packed frames. It outlasts the death of a node, and
-// the expiry of a day or of the machines themselves.
-func fetch(ctx context.Context, c *client.Client, s client.Selection) (frames [][]byte, totals Totals, err error) {
+// the expiry of a day or of the machines themselves. It leaves out the terms that began after the listing.
+func fetch(
+	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]bool,
+) (frames [][]byte, totals Totals, err error) {
 	for range attempts {
-		frames, totals, err = fetchOnce(ctx, c, s)
+		frames, totals, err = fetchOnce(ctx, c, s, listed)
 		switch {
 		case client.HasCode(err, client.CodeNoMatch):
 			return nil, Totals{}, nil
@@ -151,7 +159,9 @@ func fetch(ctx context.Context, c *client.Client, s client.Selection) (frames []
 // frameBytes closes a frame of readings.
 const frameBytes = 4 << 20
 
-func fetchOnce(ctx context.Context, c *client.Client, s client.Selection) (frames [][]byte, totals Totals, err error) {
+func fetchOnce(
+	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]bool,
+) (frames [][]byte, totals Totals, err error) {
 	var contents []byte
 	closeFrame := func() error {
 		if len(contents) == 0 {
@@ -162,6 +172,9 @@ func fetchOnce(ctx context.Context, c *client.Client, s client.Selection) (frame
 		return err
 	}
 	_, err = c.StreamReadings(ctx, s, func(source *client.SourceReadings) error {
+		if !listed[sourceName{source.Machine, s.Metric, termOf(source)}] {
+			return nil
+		}
 		if len(contents) == 0 {
 			contents = appendSubject(contents, s.Metric, s.From)
 		}

@@ -62,6 +62,11 @@ func expectEqual(t *testing.T, got, want *client.Client) {
 		check(t, errors.Join(errA, errB))
 		return reflect.DeepEqual(a.Machines, b.Machines)
 	})
+	expectSameFacts(t, got, want)
+}
+
+func expectSameFacts(t *testing.T, got, want *client.Client) {
+	t.Helper()
 	for _, metric := range []string{"load", "quiet"} {
 		s := client.Selection{Metric: metric, To: client.MaxTime}
 		a, errA := got.Readings(t.Context(), s)

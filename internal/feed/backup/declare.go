@@ -15,26 +15,48 @@ import (
 // Renamed is a machine of a backup whose name another machine has in the archive.
 type Renamed struct{ From, To string }
 
+// terms is the entries of one machine in a listing, in order.
+type terms []client.Machine
+
+func (t terms) name() string { return t[0].Name }
+
+func (t terms) last() *client.Machine { return &t[len(t)-1] }
+
+func byMachine(entries []client.Machine) (machines []terms) {
+	for _, m := range entries {
+		if n := len(machines); n > 0 && machines[n-1].name() == m.Name {
+			machines[n-1] = append(machines[n-1], m)
+		} else {
+			machines = append(machines, terms{m})
+		}
+	}
+	return machines
+}
+
 // declare declares a backup's machines beside those that the archive has. One that cannot be
 // declared is noted, and does not stop the others.
-func (r *restorer) declare(ctx context.Context, machines []client.Machine) error {
-	for i := range machines {
-		m := &machines[i]
+func (r *restorer) declare(ctx context.Context, entries []client.Machine) error {
+	for i := range entries {
+		m := &entries[i]
+		m.Term = max(m.Term, 1) // format 1 has none
 		for metric, stream := range m.Streams {
 			l, ok := lifeOf(m, stream)
 			if !ok || m.Start == nil {
 				return fmt.Errorf("the backup is damaged: %s of %s has no period or start", metric, m.Name)
 			}
-			r.lives[sourceName{m.Name, metric}] = l
+			r.lives[sourceName{m.Name, metric, m.Term}] = l
 		}
 	}
-	machines = slices.DeleteFunc(machines, func(m client.Machine) bool { return m.End != nil && *m.End <= r.horizon })
+	machines := byMachine(slices.DeleteFunc(entries, func(m client.Machine) bool { return m.End != nil && *m.End <= r.horizon }))
 	known, err := r.list(ctx, "")
 	if err != nil {
 		return err
 	}
 	if len(machines) == 0 {
 		return r.declareAll(ctx, []client.Machine{})
+	}
+	for _, m := range machines {
+		r.firstKept[m.name()] = m[0].Term
 	}
 	for some := range slices.Chunk(machines, frameMachines) {
 		if err := r.declareSome(ctx, some, known); err != nil {
@@ -44,14 +66,14 @@ func (r *restorer) declare(ctx context.Context, machines []client.Machine) error
 	return nil
 }
 
-func (r *restorer) list(ctx context.Context, match string) (map[string]*client.Machine, error) {
+func (r *restorer) list(ctx context.Context, match string) (map[string]terms, error) {
 	listing, err := r.client.Machines(ctx, match)
 	if err != nil {
 		return nil, err
 	}
-	known := make(map[string]*client.Machine, len(listing.Machines))
-	for i := range listing.Machines {
-		known[listing.Machines[i].Name] = &listing.Machines[i]
+	known := make(map[string]terms, len(listing.Machines))
+	for _, m := range byMachine(listing.Machines) {
+		known[m.name()] = m
 	}
 	return known, nil
 }
@@ -68,18 +90,18 @@ func disagrees(err error) bool {
 }
 
 // declareSome halves a declaration that is refused, until it has found the machines that are at fault.
-func (r *restorer) declareSome(ctx context.Context, machines []client.Machine, known map[string]*client.Machine) error {
+func (r *restorer) declareSome(ctx context.Context, machines []terms, known map[string]terms) error {
 	if len(machines) == 1 {
 		return r.declareOne(ctx, machines[0])
 	}
-	if !slices.ContainsFunc(machines, func(m client.Machine) bool { return reusesName(&m, known[m.Name]) }) {
-		entries := make([]client.Machine, len(machines))
-		for i, m := range machines {
-			entries[i] = fit(m, known[m.Name])
+	if !slices.ContainsFunc(machines, func(m terms) bool { return reusesName(m, known[m.name()]) }) {
+		var entries []client.Machine
+		for _, m := range machines {
+			entries = append(entries, fitTerms(m, known[m.name()])...)
 		}
 		if err := r.declareAll(ctx, entries); !disagrees(err) {
 			for _, m := range machines {
-				r.names[m.Name] = m.Name
+				r.names[m.name()] = m.name()
 			}
 			return err
 		}
@@ -92,61 +114,81 @@ func (r *restorer) declareSome(ctx context.Context, machines []client.Machine, k
 }
 
 // declareOne looks the machine up afresh, since its agent may have declared it meanwhile.
-func (r *restorer) declareOne(ctx context.Context, m client.Machine) error {
-	alias := m
-	alias.Name += "@" + time.UnixMilli(*m.Start).UTC().Format("20060102T150405Z")
-	known, err := r.list(ctx, client.MatchMachines(m.Name, alias.Name))
+func (r *restorer) declareOne(ctx context.Context, m terms) error {
+	alias := slices.Clone(m)
+	for i := range alias {
+		alias[i].Name += "@" + time.UnixMilli(*m[0].Start).UTC().Format("20060102T150405Z")
+	}
+	known, err := r.list(ctx, client.MatchMachines(m.name(), alias.name()))
 	if err != nil {
 		return err
 	}
-	name, namesake := m.Name, known[m.Name]
-	apart := reusesName(&m, namesake)
+	name, namesake := m.name(), known[m.name()]
+	apart := reusesName(m, namesake)
 	if !apart {
-		err = r.declareAll(ctx, []client.Machine{fit(m, namesake)})
+		err = r.declareAll(ctx, fitTerms(m, namesake))
 		// It was declared anew since the backup, with another site, labels, period or hold.
-		if apart = disagrees(err) && namesake != nil && *namesake.Start >= r.began; apart {
-			alias.End = cmp.Or(m.End, namesake.Start)
+		if apart = disagrees(err) && namesake != nil && *namesake[0].Start >= r.began; apart {
+			alias.last().End = cmp.Or(m.last().End, namesake[0].Start)
 		}
 	}
 	if apart {
-		name, err = alias.Name, r.declareAll(ctx, []client.Machine{fit(alias, known[alias.Name])})
+		name, err = alias.name(), r.declareAll(ctx, fitTerms(alias, known[alias.name()]))
 	}
 	switch {
 	case disagrees(err):
-		r.refused.note(fmt.Errorf("machine %s, with all its readings: %w", m.Name, err))
+		r.refused.note(fmt.Errorf("machine %s, with all its readings: %w", m.name(), err))
 		return nil
 	case err != nil:
 		return fmt.Errorf("declaring the backup's machines: %w", err)
 	case apart:
-		r.renamed = append(r.renamed, Renamed{m.Name, name})
+		r.renamed = append(r.renamed, Renamed{m.name(), name})
 	}
-	r.names[m.Name] = name
+	r.names[m.name()] = name
 	return nil
 }
 
 // reusesName tells whether one of two machines of a name was retired before the other began.
-func reusesName(a, b *client.Machine) bool {
-	before := func(x, y *client.Machine) bool { return x.End != nil && *x.End <= *y.Start && *x.Start < *y.Start }
+func reusesName(a, b terms) bool {
+	before := func(x, y terms) bool {
+		end := x.last().End
+		return end != nil && *end <= *y[0].Start && *x[0].Start < *y[0].Start
+	}
 	return b != nil && (before(a, b) || before(b, a))
 }
 
-// fit returns the entry that adds a backup's machine to what the archive knows of it, if anything.
-// The archive's start stays, and an earlier one becomes history. The wider of each limit counts.
-// Every other field goes as the backup has it, for the archive to judge.
-func fit(m client.Machine, known *client.Machine) client.Machine {
+// fitTerms returns the entries that add a backup's machine to what the archive knows of it, if anything.
+func fitTerms(m, known terms) []client.Machine {
 	if known == nil {
 		return m
 	}
+	entries := make([]client.Machine, len(m))
+	for i := range m {
+		entries[i] = fit(m[i], known)
+	}
+	return entries
+}
+
+// fit returns the entry for one term. The archive's start stays, and an earlier one becomes history.
+// The wider of each limit counts, and the earlier since. Every other field goes as the backup has it,
+// for the archive to judge.
+func fit(m client.Machine, known terms) client.Machine {
 	m.Streams = maps.Clone(m.Streams)
-	for metric, s := range m.Streams {
-		has, declared := known.Streams[metric]
-		if !declared {
-			continue
+	for _, k := range known {
+		if k.Term == m.Term && k.Since != nil && m.Since != nil {
+			m.Since = new(min(*m.Since, *k.Since))
 		}
-		s.Start, s.History = nil, cmp.Or(s.History, s.Start, m.Start)
-		s.Min = new(min(limit(s.Min, -1), limit(has.Min, -1)))
-		s.Max = new(max(limit(s.Max, +1), limit(has.Max, +1)))
-		m.Streams[metric] = s
+		for metric, s := range m.Streams {
+			has, declared := k.Streams[metric]
+			if !declared {
+				continue
+			}
+			if s.Start, s.History = nil, cmp.Or(s.History, s.Start, m.Start); k.Term == m.Term {
+				s.Min = new(min(limit(s.Min, -1), limit(has.Min, -1)))
+				s.Max = new(max(limit(s.Max, +1), limit(has.Max, +1)))
+			}
+			m.Streams[metric] = s
+		}
 	}
 	m.Start = nil
 	return m

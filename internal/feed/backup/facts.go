@@ -18,7 +18,10 @@ type life struct {
 	period int64
 	// begin is the earliest time that the source may have a reading, and end is Forever unless it is retired.
 	begin, end int64
-	min, max   *client.Float
+	// term counts from 1, and seam is 0 in that one.
+	term     int
+	seam     int64
+	min, max *client.Float
 }
 
 func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
@@ -28,8 +31,12 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 	}
 	l := life{period: int64(s.Period), end: model.Forever, min: s.Min, max: s.Max}
 	l.begin = model.Floor(*begin, l.period)
-	if m.End != nil {
-		l.end = model.Ceil(*m.End, l.period)
+	if l.term = m.Term; m.Since != nil {
+		l.seam = model.Ceil(*m.Since, l.period)
+		l.begin = max(l.begin, l.seam)
+	}
+	if end := cmp.Or(s.End, m.End); end != nil {
+		l.end = model.Ceil(*end, l.period)
 	}
 	return l, true
 }
@@ -123,7 +130,7 @@ func (w *facts) add(metric string, s *client.SourceReadings, l life, from int64)
 	known := anchor{begin, 0, begin}
 	pauses := len(w.pauses)
 	mark := func(a anchor) {
-		p := pause{a.mark(s.Machine, metric), a.at}
+		p := pause{a.mark(s.Machine, metric), a.at, l}
 		if a.seq == 0 {
 			p.since = max(a.epoch, edge)
 		} else if a.epoch == known.epoch && a.seq == known.seq {
@@ -136,7 +143,7 @@ func (w *facts) add(metric string, s *client.SourceReadings, l life, from int64)
 	}
 
 	kept := stretches(s, l, from)
-	if len(kept) == 0 || kept[0].first.at > edge {
+	if (len(kept) == 0 || kept[0].first.at > edge) && (l.seam == 0 || l.seam < edge) {
 		// The source pauses at the edge. Without a mark, its expired readings would be a gap that reaches in.
 		if len(kept) > 0 && kept[0].first.epoch < begin {
 			mark(anchor{kept[0].first.epoch, kept[0].first.seq, edge})
@@ -147,6 +154,10 @@ func (w *facts) add(metric string, s *client.SourceReadings, l life, from int64)
 	for i, next := range kept {
 		if next.first.epoch > known.at {
 			mark(anchor{known.epoch, known.seq, next.first.epoch})
+		}
+		// A tail from a seam may end at an anchor of an epoch that began in an earlier term.
+		if i > 0 && kept[i-1].tail && next.first.epoch < l.seam && next.first.at > known.at {
+			mark(anchor{next.first.epoch, next.first.seq, known.at})
 		}
 
 		if next.run == nil {

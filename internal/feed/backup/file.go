@@ -19,7 +19,7 @@ import (
 
 const (
 	magic   = "LACUNABK"
-	version = 2 // format 1 is the same, less Header.Covered and the streams' holds
+	version = 2 // format 1 is the same, less Header.Covered and the machines' holds and terms
 )
 
 // The kinds of frame, in their order in a file.

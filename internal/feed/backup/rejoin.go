@@ -17,6 +17,7 @@ import (
 type pause struct {
 	client.Mark
 	since int64
+	life  life
 }
 
 // restate returns the anchors that tell an archive what a pause does, given the archive's stretches.
@@ -43,7 +44,7 @@ func restate(p pause, archive []stretch) (anchors []anchor, agrees bool) {
 }
 
 // rejoin restates a pause of a source that the archive has refused, for the reason given.
-func (r *restorer) rejoin(ctx context.Context, p pause, period int64, reason error) error {
+func (r *restorer) rejoin(ctx context.Context, p pause, reason error) error {
 	match := client.MatchMachines(p.Machine)
 	selection := client.Selection{Metric: p.Metric, From: r.horizon, To: client.MaxTime, Match: match}
 	readings, err := r.client.Readings(ctx, selection)
@@ -52,7 +53,9 @@ func (r *restorer) rejoin(ctx context.Context, p pause, period int64, reason err
 	}
 	var archive []stretch
 	for i := range readings.Sources {
-		archive = append(archive, stretches(&readings.Sources[i], life{period: period}, r.horizon)...)
+		if s := &readings.Sources[i]; termOf(s) == p.life.term {
+			archive = stretches(s, p.life, r.horizon)
+		}
 	}
 	anchors, agrees := restate(p, archive)
 	var w client.Write

@@ -30,7 +30,12 @@ type Restored struct {
 	Renamed        []Renamed
 }
 
-type sourceName struct{ machine, metric string }
+type sourceName struct {
+	machine, metric string
+	term            int
+}
+
+func termOf(s *client.SourceReadings) int { return max(s.Term, 1) }
 
 // refusals counts what the archive would not take.
 type refusals struct {
@@ -58,6 +63,8 @@ type restorer struct {
 	lives   map[sourceName]life
 	names   map[string]string
 	renamed []Renamed
+	// firstKept is each machine's first term that has not expired.
+	firstKept map[string]int
 
 	refused refusals
 	mu      sync.Mutex
@@ -80,7 +87,7 @@ func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progr
 	var sources int64
 	r := &restorer{
 		client: c, horizon: cluster.Horizon, began: file.header.Began, covered: file.header.Covered,
-		lives: map[sourceName]life{}, names: map[string]string{},
+		lives: map[sourceName]life{}, names: map[string]string{}, firstKept: map[string]int{},
 		done: func(n int64) {
 			sources += n
 			progress(sources, file.header.Sources)
@@ -178,14 +185,13 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 	var w facts
 	var sources, readings int64
 	var outliers []client.Machine
-	periods := map[string]int64{} // by the archive's name of a machine
 	flush := func() error {
 		if len(outliers) > 0 {
 			if _, err := r.client.Declare(ctx, client.Declaration{Machines: outliers}); err != nil {
 				return fmt.Errorf("declaring the limits that expired readings broke: %w", err)
 			}
 		}
-		if err := r.send(ctx, &w, periods); err != nil {
+		if err := r.send(ctx, &w); err != nil {
 			return err
 		}
 		r.mu.Lock()
@@ -195,19 +201,19 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		return nil
 	}
 	_, err = client.DecodeReadings(bytes.NewReader(stream), func(source *client.SourceReadings) error {
-		l, ok := r.lives[sourceName{source.Machine, metric}]
+		l, ok := r.lives[sourceName{source.Machine, metric, termOf(source)}]
 		if !ok {
 			return fmt.Errorf("the backup is damaged: it does not declare %s of %s", metric, source.Machine)
 		}
 		s := *source
 		sources++
-		if s.Machine, ok = r.names[source.Machine]; !ok {
+		if s.Machine, ok = r.names[source.Machine]; !ok || l.term < r.firstKept[source.Machine] {
 			return nil
 		}
 		if stream, found := expiredOutliers(&s, l, from); found {
-			outliers = append(outliers, client.Machine{Name: s.Machine, Streams: map[string]client.Stream{metric: stream}})
+			streams := map[string]client.Stream{metric: stream}
+			outliers = append(outliers, client.Machine{Name: s.Machine, Term: l.term, Streams: streams})
 		}
-		periods[s.Machine] = l.period
 		w.add(metric, &s, l, from)
 		if readings += s.Stored; readings < writeReadings && len(w.runs)+len(w.pauses) < writeFacts {
 			return nil
@@ -222,7 +228,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 
 // send writes w in requests of a size that lets other work pass between them. Marks that conflict
 // are restated last, when the archive has all else that the backup knows of their sources.
-func (r *restorer) send(ctx context.Context, w *facts, periods map[string]int64) error {
+func (r *restorer) send(ctx context.Context, w *facts) error {
 	var rejoins []func() error
 	for runs, pauses := w.runs, w.pauses; len(runs)+len(pauses) > 0; {
 		n := 0
@@ -249,7 +255,7 @@ func (r *restorer) send(ctx context.Context, w *facts, periods map[string]int64)
 			} else if p := pauses[*refusal.Mark]; refusal.Code != client.CodeConflict {
 				r.refused.note(reason(p.Metric, p.Machine))
 			} else {
-				rejoins = append(rejoins, func() error { return r.rejoin(ctx, p, periods[p.Machine], reason(p.Metric, p.Machine)) })
+				rejoins = append(rejoins, func() error { return r.rejoin(ctx, p, reason(p.Metric, p.Machine)) })
 			}
 		}
 		runs, pauses = runs[n:], pauses[len(request.Marks):]

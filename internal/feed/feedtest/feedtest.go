@@ -4,6 +4,7 @@ package feedtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,10 +55,10 @@ type Forwarder struct {
 	Stop func()
 }
 
-// Forward opens a spool of the site "ayr", by default with room for everything.
+// Forward opens a spool, by default of the site "ayr" and with room for everything.
 func Forward(t testing.TB, cfg spool.Config, archive *client.Client) *Forwarder {
 	t.Helper()
-	cfg.Site, cfg.Log = "ayr", Log(t)
+	cfg.Site, cfg.Log = cmp.Or(cfg.Site, "ayr"), Log(t)
 	if cfg.Limit == 0 {
 		cfg.Limit = 1 << 30
 	}

@@ -60,8 +60,12 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (waiting bool) {
 		r.unshown += len(d.samples)
 		return false
 	}
-	source.Interval = client.Duration(cadence.Hold(r.interval))
 	f := &feed{request: r, delivery: d, memo: loadMemo(source), tx: tx, source: source}
+	hold := client.Duration(cadence.Hold(r.interval))
+	if source.Interval != 0 && source.Interval != hold { // --interval has changed, and so has the pace
+		f.pace = cadence.Follower{}
+	}
+	source.Interval = hold
 	f.open()
 	if d.rule.Sum {
 		f.addUp()
@@ -163,6 +167,7 @@ func (f *feed) lose(s sample, format string, args ...any) {
 // put numbers a sample, wherever in time it lies. crowded is set if another is known to share its slot.
 func (f *feed) put(s sample, crowded bool) {
 	at, left, right := f.around(s.time)
+	f.cross(left, s.time)
 	pace, slot := f.pace.Pace(f.interval), f.slot(s.time)
 	switch {
 	case left != nil && left.replica != s.replica && (s.time-left.last <= pace/2 || s.time < left.next),
@@ -204,6 +209,21 @@ func (f *feed) put(s sample, crowded bool) {
 		f.stretches[at].first, f.stretches[at].touched = this.first, f.now
 		f.stretches = slices.Delete(f.stretches, at-1, at)
 	}
+}
+
+// cross prepares for a sample that may be the first in a new term, given the stretch before it. Neither
+// term sees the other's facts, so a pause over the seam takes a mark in one and an epoch in the other.
+func (f *feed) cross(left *stretch, t int64) {
+	seam := f.source.Seam
+	if left != nil && left.last < seam && seam <= t && left.next <= seam {
+		unbroken := !left.torn && !left.sealed && !cadence.Silent(t-left.last, f.pace.Pace(f.interval))
+		if left.sealed = !unbroken || seam > f.standsUntil(left.last); !left.sealed {
+			f.mark(left, seam)
+			left.epoch, left.seq = seam, 0
+		}
+	}
+	f.tx.Turn(f.source, t)
+	f.period = int64(f.source.Period)
 }
 
 // follow learns the pace from a sample, and returns its step from the one before, if that is known.

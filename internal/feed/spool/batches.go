@@ -47,7 +47,7 @@ func (s *Spool) count(entries []entry, sign int) {
 	for _, e := range entries {
 		if source := s.sources[e.source]; source != nil {
 			if source.waiting += sign; source.waiting == 0 {
-				source.voids, source.early = nil, 0
+				source.voids, source.early, source.stranded = nil, 0, 0
 			}
 		}
 	}

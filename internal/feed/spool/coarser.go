@@ -11,11 +11,13 @@ import (
 // It returns, by source, the slots of that period that hold several readings. To save one of those would
 // pass it off as all that was taken. An agent is left out: it samples at whatever period is declared.
 func (d *declarer) sharedSlots() (map[uint64][]span, error) {
-	periods := map[uint64]int64{}
+	periods, seams := map[uint64]int64{}, map[uint64]int64{}
 	for i := range d.copies {
 		source := &d.copies[i]
-		if period := d.known[source.Machine].Streams[source.Metric].Period; period > source.Period {
-			periods[source.id] = int64(period)
+		if lives := livesOf(d.known[source.Machine], source.Metric); len(lives) > 0 {
+			if l := lives[len(lives)-1]; l.Period > source.Period && source.Next > l.seam {
+				periods[source.id], seams[source.id] = int64(l.Period), l.seam
+			}
 		}
 	}
 	if len(periods) == 0 || d.cfg.OwnMachine {
@@ -28,7 +30,7 @@ func (d *declarer) sharedSlots() (map[uint64][]span, error) {
 	for id, bySlot := range counts {
 		for _, slot := range slices.Sorted(maps.Keys(bySlot)) {
 			switch list := shared[id]; {
-			case bySlot[slot] == 1:
+			case bySlot[slot] == 1, slot < seams[id]:
 			case len(list) > 0 && list[len(list)-1].until == slot:
 				list[len(list)-1].until += periods[id]
 			default:

@@ -3,10 +3,8 @@ package spool
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
 
@@ -21,20 +19,32 @@ type declarer struct {
 	copies  []Source
 	limits  map[string]Limits
 	expired int64
-	// known holds the site's machines, or at least those of the copies.
-	known map[string]client.Machine
+	// skew is how far the archive's clock is ahead of this machine's.
+	skew int64
+	// known holds the terms of the site's machines, or at least of those of the copies.
+	known map[string][]client.Machine
+	// tried holds the machines for which a term was considered, and foreign those that the token can
+	// neither move nor bring back.
+	tried, foreign map[string]bool
+	// By the id of a source, holding says that it waits for the outcome of a term, and applied has the
+	// flags that need none any more.
+	holding map[uint64]bool
+	applied map[uint64]flags
 	// taken holds the names that turned out to be another site's.
 	taken map[string]bool
 }
 
 // declare makes the archive know some sources, and learns their start, period and hold from it.
 func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []Source) error {
-	if _, err := s.askTime(ctx, archive); err != nil {
+	now, err := s.askTime(ctx, archive)
+	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, taken: map[string]bool{}}
 	s.mu.Unlock()
+	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
+	d.holding, d.applied = map[uint64]bool{}, map[uint64]flags{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
 	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.Next <= d.expired })
 	if len(d.copies) == 0 {
@@ -44,6 +54,13 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		return err
 	}
 	before := d.known
+	if asked, err := d.beginTerms(ctx); err != nil {
+		return err
+	} else if asked {
+		if err := d.list(ctx); err != nil {
+			return err
+		}
+	}
 	if wanted := d.lacking(); len(wanted) > 0 {
 		if err := d.submit(ctx, wanted); err != nil {
 			return err
@@ -56,12 +73,25 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err != nil {
 		return err
 	}
-	return s.change(d.copies, func(source *Source) {
+	checked := map[uint64]int64{}
+	for i := range d.copies {
+		checked[d.copies[i].id] = d.copies[i].doubted
+	}
+	changed := d.copies
+	for _, id := range slices.Concat(slices.Collect(maps.Keys(d.holding)), slices.Collect(maps.Keys(d.applied))) {
+		if _, has := checked[id]; !has {
+			changed, checked[id] = append(changed, Source{id: id}), 0
+		}
+	}
+	return s.change(changed, func(source *Source) {
+		if source.checked = max(source.checked, checked[source.id]); source.checked >= source.doubted {
+			source.heldFrom = 0
+		}
 		if _, old := before[source.Machine]; !old {
 			source.yieldUntil = time.Time{} // it came first to the name
 		}
-		if _, old := before[source.Machine].Streams[source.Metric]; !old {
-			source.startIsGuess = !s.cfg.OwnMachine && !s.mayBeDouble(source)
+		if len(livesOf(before[source.Machine], source.Metric)) == 0 {
+			source.startIsGuess = !s.cfg.OwnMachine && !source.double
 		}
 		for _, slots := range shared[source.id] {
 			source.voids = append(slices.Clip(source.voids), void{s.nextID, slots})
@@ -70,58 +100,116 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	})
 }
 
+// latest returns the latest term of a machine.
+func (d *declarer) latest(machine string) (_ client.Machine, known bool) {
+	terms := d.known[machine]
+	if len(terms) == 0 {
+		return client.Machine{}, false
+	}
+	return terms[len(terms)-1], true
+}
+
 // adopt gives a source what the archive has declared for it.
 func (d *declarer) adopt(source *Source) {
 	if d.taken[source.Machine] {
-		source.Machine, source.Start = siteName(source.local, d.cfg.Site), 0
+		source.Machine, source.Start, source.term = siteName(source.local, d.cfg.Site), 0, 0
+		source.site, source.applied.site = d.cfg.Site, d.cfg.Site
 		d.renamed[source.local] = source.Machine
 		return
 	}
-	machine := d.known[source.Machine]
-	stream, ok := machine.Streams[source.Metric]
-	if !ok {
+	if applied, ok := d.applied[source.id]; ok {
+		source.applied, source.wantsTerm = applied, false
+	} else if d.tried[source.Machine] && (source.wantsTerm || d.holding[source.id]) {
+		source.wantsTerm, source.askAgain = true, time.Now().Add(retryAfter)
+	}
+	machine, _ := d.latest(source.Machine)
+	lives := livesOf(d.known[source.Machine], source.Metric)
+	if len(lives) == 0 {
 		source.retry = time.Now().Add(retryAfter)
 		return
 	}
-	if source.undecided = d.mayBeDouble(source) && stream.History == nil; source.undecided && machine.End != nil {
+	stream := lives[len(lives)-1].Stream
+	if source.undecided = source.double && stream.History == nil; source.undecided && machine.End != nil {
 		d.dropDouble(source)
 		return
 	}
-	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start, machine.Start), int64(stream.Period)), 1)
+	source.site, source.term, source.since = machine.Site, machine.Term, *cmp.Or(machine.Since, new(int64))
+	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
+	if between := betweenTerms(lives); !slices.Equal(between, source.between) {
+		source.between, source.stranded = between, 0
+	}
 	if source.early >= source.Start || source.Start <= d.horizon {
 		source.early = 0
 	}
 	// The limits, or the early readings, may have changed since the copy was made.
-	source.Hold, source.outdated = stream.Hold, amendment(source, stream, d.cfg.Limits[source.Metric]) != client.Stream{}
-	if source.outdated {
+	if source.outdated = d.amendment(source, d.cfg.Limits) != (client.Stream{}); source.outdated {
 		source.retry = time.Now().Add(retryAfter / 2)
 	}
-	if stream.Period != source.Period {
+	present, coming := source.presentLife(lives)
+	if source.Hold, source.Seam, source.coming = present.Hold, 0, nil; present.Period != source.Period {
 		d.warnRefused.Do(func() {
 			d.cfg.Log.Warn("the source was declared with another period, which holds",
-				"machine", source.Machine, "metric", source.Metric, "period", stream.Period)
+				"machine", source.Machine, "metric", source.Metric, "period", present.Period)
 		})
-		source.Period, source.Next, source.Broken = stream.Period, model.Ceil(source.Next, int64(stream.Period)), true
+		source.Period, source.Next, source.Broken = present.Period, model.Ceil(source.Next, int64(present.Period)), true
+	}
+	if coming != nil {
+		source.expect(coming)
 	}
 }
 
-// list learns which machines of the copies are declared.
+// list learns which machines of the copies are declared. A machine is the spool's if it is at its site,
+// or if the spool has fed it at the site of one of its terms.
 func (d *declarer) list(ctx context.Context) (err error) {
 	first := d.copies[0].Machine
 	if slices.ContainsFunc(d.copies, func(other Source) bool { return other.Machine != first }) {
 		first = ""
 	}
-	d.known, err = d.lookUp(ctx, first)
-	return err
+	if d.known, err = d.lookUp(ctx, first); err != nil {
+		return err
+	}
+	elsewhere := map[string]bool{} // these may have other terms at other sites
+	for i := range d.copies {
+		source := &d.copies[i]
+		if latest, known := d.latest(source.Machine); latest.End != nil || known && latest.Term > len(d.known[source.Machine]) ||
+			!known && source.site != d.cfg.Site {
+			elsewhere[source.Machine] = true
+		}
+	}
+	if len(elsewhere) == 0 {
+		return nil
+	}
+	d.mu.Lock()
+	families := d.families(func(machine string) bool { return elsewhere[machine] })
+	d.mu.Unlock()
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(elsewhere)), 16) {
+		found, err := d.listTerms(ctx, client.MatchMachines(names...))
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			terms := found[name]
+			fed := slices.ContainsFunc(families[name], func(s Source) bool {
+				return s.term != 0 && slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
+			})
+			if delete(d.known, name); !d.foreign[name] && (fed || len(terms) > 0 && terms[len(terms)-1].Site == d.cfg.Site) {
+				d.known[name] = terms
+			}
+		}
+	}
+	return nil
 }
 
-// lookUp returns the site's machine of a name, or all of them for an empty name.
-func (d *declarer) lookUp(ctx context.Context, machine string) (map[string]client.Machine, error) {
-	match := fmt.Sprintf("{site=%q}", d.cfg.Site)
-	if machine != "" {
-		match = fmt.Sprintf("{site=%q,machine=%q}", d.cfg.Site, machine)
+// lookUp returns the terms at this site of the machine of a name, or of all machines for an empty name.
+func (d *declarer) lookUp(ctx context.Context, machine string) (map[string][]client.Machine, error) {
+	if machine == "" {
+		return d.listTerms(ctx, fmt.Sprintf("{site=%q}", d.cfg.Site))
 	}
-	known := map[string]client.Machine{}
+	return d.listTerms(ctx, fmt.Sprintf("{site=%q,machine=%q}", d.cfg.Site, machine))
+}
+
+func (d *declarer) listTerms(ctx context.Context, match string) (map[string][]client.Machine, error) {
+	known := map[string][]client.Machine{}
 	listing, err := d.archive.Machines(ctx, match)
 	if client.HasCode(err, client.CodeNoMatch) {
 		return known, nil
@@ -129,7 +217,7 @@ func (d *declarer) lookUp(ctx context.Context, machine string) (map[string]clien
 		return nil, err
 	}
 	for _, machine := range listing.Machines {
-		known[machine.Name] = machine
+		known[machine.Name] = append(known[machine.Name], machine)
 	}
 	return known, nil
 }
@@ -139,22 +227,29 @@ func (d *declarer) lacking() []client.Machine {
 	wanted := map[string]client.Machine{}
 	for i := range d.copies {
 		source := &d.copies[i]
-		declared, machineKnown := d.known[source.Machine]
+		_, machineKnown := d.latest(source.Machine)
 		stream := d.newStream(source)
-		if old, ok := declared.Streams[source.Metric]; ok {
-			stream = amendment(source, old, d.limits[source.Metric])
+		if len(livesOf(d.known[source.Machine], source.Metric)) > 0 {
+			stream = d.amendment(source, d.limits)
 		}
 		if stream == (client.Stream{}) {
 			continue
 		}
 		machine, ok := wanted[source.Machine]
 		if !ok {
-			machine = client.Machine{Name: source.Machine, Site: d.cfg.Site, Streams: map[string]client.Stream{}}
+			machine = client.Machine{Name: source.Machine, Streams: map[string]client.Stream{}}
+		}
+		if !machineKnown {
+			machine.Site = d.cfg.Site
+		}
+		// An archive that has lost the machine gets its term back, so that a backup's terms fit before it.
+		if !machineKnown && source.term > 1 && source.site == d.cfg.Site && !d.foreign[source.Machine] {
+			machine.Term, machine.Since = source.term, new(max(source.since, d.expired))
 		}
 		if !machineKnown && (machine.Start == nil || stream.Start != nil && *stream.Start < *machine.Start) {
-			machine.Labels, machine.Start = d.labels(source.local, source.Machine), stream.Start
+			machine.Labels, machine.Start = d.declaredLabels(source.local, source.Machine), stream.Start
 		}
-		if !machineKnown && d.mayBeDouble(source) {
+		if !machineKnown && source.double {
 			machine.Labels[MaybeDoubleLabel] = "true"
 		}
 		machine.Streams[source.Metric] = stream
@@ -163,13 +258,13 @@ func (d *declarer) lacking() []client.Machine {
 	return slices.SortedFunc(maps.Values(wanted), func(a, b client.Machine) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// labels returns those of a machine that the caller and the archive know by these names.
-func (d *declarer) labels(local, declared string) map[string]string {
-	if local == declared {
-		return d.cfg.Labels
+// declaredLabels returns the labels of a machine that the caller and the archive know by these names.
+func (d *declarer) declaredLabels(local, declared string) map[string]string {
+	labels := map[string]string{}
+	if maps.Copy(labels, d.cfg.Labels); local != declared {
+		labels[SharedNameLabel] = cmp.Or(labels[SharedNameLabel], local)
 	}
-	labels := map[string]string{SharedNameLabel: local}
-	maps.Copy(labels, d.cfg.Labels)
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
 	return labels
 }
 
@@ -178,16 +273,18 @@ func (d *declarer) newStream(source *Source) client.Stream {
 	if start < d.expired { // the machine may have been away, and retired, for most of the time since
 		start = max(source.Epoch, d.expired)
 	}
-	hold := client.Duration(model.Ceil(int64(max(source.Interval, source.Period)), int64(source.Period)))
+	hold := holdFor(source.Interval, source.Period)
 	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
-	if d.mayBeDouble(source) { // it starts now, so that there is always a history for an administrator to admit
+	if source.double { // it starts now, so that there is always a history for an administrator to admit
 		stream.Start, stream.Waiting = nil, &start
 	}
 	return stream
 }
 
-// amendment returns what a source's declared stream lacks: wider limits, and word of its early readings.
-func amendment(source *Source, old client.Stream, limits Limits) (stream client.Stream) {
+// amendment returns what a source's stream lacks in the latest term: wider limits, and word of its early readings.
+func (d *declarer) amendment(source *Source, byMetric map[string]Limits) (stream client.Stream) {
+	latest, _ := d.latest(source.Machine)
+	old, limits := latest.Streams[source.Metric], byMetric[source.Metric]
 	if old.Min != nil && limits.Min != nil && *limits.Min < *old.Min {
 		stream.Min = limits.Min
 	}
@@ -200,6 +297,9 @@ func amendment(source *Source, old client.Stream, limits Limits) (stream client.
 		} else {
 			stream.Waiting = new(source.early)
 		}
+	} else if latest.Since != nil && old.Period != 0 && source.stranded != 0 &&
+		source.stranded < *cmp.Or(old.Waiting, latest.Since) && source.stranded >= d.expired {
+		stream.Waiting = new(source.stranded)
 	}
 	return stream
 }
@@ -208,8 +308,8 @@ func amendment(source *Source, old client.Stream, limits Limits) (stream client.
 // up the others.
 func (d *declarer) submit(ctx context.Context, machines []client.Machine) error {
 	err := d.declareFromFirst(ctx, machines)
-	refused, ok := errors.AsType[*client.Error](err)
-	if !ok || refused.Temporary() || refused.Status == http.StatusUnauthorized || refused.Status >= 500 {
+	refused, ok := lastingRefusal(err)
+	if !ok {
 		return err
 	}
 	if half := len(machines) / 2; half > 0 {
@@ -251,8 +351,10 @@ func (d *declarer) tryAnotherName(ctx context.Context, machine client.Machine) (
 	refused := machine.Name
 	local := d.copies[slices.IndexFunc(d.copies, func(s Source) bool { return s.Machine == refused })].local
 	machine.Name = siteName(local, d.cfg.Site)
-	machine.Labels = d.labels(local, machine.Name)
-	if ours, err := d.lookUp(ctx, refused); err != nil || len(ours) > 0 || machine.Name == refused {
+	machine.Labels, machine.Term, machine.Since = d.declaredLabels(local, machine.Name), 0, nil
+	ours, err := d.lookUp(ctx, refused)
+	if terms := ours[refused]; err != nil || machine.Site == "" || machine.Name == refused ||
+		len(terms) > 0 && terms[len(terms)-1].End == nil {
 		return false, err
 	}
 	declared, err := d.lookUp(ctx, machine.Name)
@@ -278,7 +380,7 @@ func startingNow(machines []client.Machine) []client.Machine {
 			stream.Start, stream.History, stream.Waiting = nil, nil, cmp.Or(stream.History, stream.Waiting)
 			streams[metric] = stream
 		}
-		machines[i].Start, machines[i].Streams = nil, streams
+		machines[i].Start, machines[i].Since, machines[i].Streams = nil, nil, streams
 	}
 	return machines
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
-// Readings from before a source's start wait until an administrator admits them, or they expire.
+// Readings from before a source's start, or from between its terms, wait until an administrator admits them, or they expire.
 
 // isEarly tells whether an entry speaks of a time before the source's start.
 func (s *Source) isEarly(e entry) bool {
@@ -18,6 +18,7 @@ func (s *Source) isEarly(e entry) bool {
 // noteEarly has the archive told of an entry that waits for an administrator, if it is the earliest.
 func (s *Spool) noteEarly(source *Source, e entry) {
 	if !source.isEarly(e) {
+		s.noteStranded(source, e)
 		return
 	}
 	// An epoch from before the first belongs to the machine's time at another site.
@@ -33,6 +34,17 @@ func (s *Spool) noteEarly(source *Source, e entry) {
 	})
 }
 
+// noteStranded is noteEarly for a reading that lies in no term. Those after an end bring the machine back.
+func (s *Spool) noteStranded(source *Source, e entry) {
+	if e.isMark() || len(source.between) == 0 || !source.between[len(source.between)-1].contains(e.time) {
+		return
+	}
+	if from := earliest(source.stranded, source.Tick(e.time)); from != source.stranded {
+		source.stranded = from
+		s.redeclare(source)
+	}
+}
+
 // watch asks, ever more rarely, whether early readings have been admitted, and what has expired. It
 // also ends the disputes of sources that have fallen silent.
 func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
@@ -40,7 +52,7 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 	for pause := time.Second; sleep.For(ctx, pause) == nil; pause = min(pause+pause/4, time.Minute) {
 		s.mu.Lock()
 		for _, source := range s.sources {
-			if source.early != 0 || source.undecided {
+			if source.early != 0 || source.undecided || source.stranded != 0 {
 				s.redeclare(source)
 			}
 			if source.disputed != 0 && source.successor == 0 && !s.cfg.OwnMachine && !source.isLive() {

@@ -53,6 +53,10 @@ func flag(set bool) int64 {
 	return 0
 }
 
+// floatInt reverses a float's bytes, which makes a short number a short varint. intFloat undoes that.
+func floatInt(v float64) int64 { return int64(bits.ReverseBytes64(math.Float64bits(v))) }
+func intFloat(n int64) float64 { return math.Float64frombits(bits.ReverseBytes64(uint64(n))) }
+
 func encodeSource(s *Source) []byte {
 	b := appendTexts(make([]byte, 0, 128), s.Machine, s.Metric, string(s.Memo))
 	b = appendInts(b, int64(s.Period), s.Epoch, s.Seq, s.Next, s.first, flag(s.Broken))
@@ -69,7 +73,9 @@ func encodeSource(s *Source) []byte {
 	for _, v := range s.voids {
 		b = appendInts(b, int64(v.beforeBatch), v.from, v.until)
 	}
-	return b
+	f := &s.applied
+	b = appendInts(appendTexts(b, f.site), int64(f.labels), int64(f.period), int64(f.interval), floatInt(f.min), floatInt(f.max))
+	return appendInts(b, flag(s.double), int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 }
 
 // readNumbering reads the fields of a source that every format has.
@@ -98,6 +104,12 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	for range r.Int(len(r.B)) {
 		s.voids = append(s.voids, void{uint64(r.Varint()), span{r.Varint(), r.Varint()}})
 	}
+	s.applied = flags{
+		string(r.Sized()), uint64(r.Varint()), client.Duration(r.Varint()), client.Duration(r.Varint()),
+		intFloat(r.Varint()), intFloat(r.Varint()),
+	}
+	s.double, s.term, s.since = r.Varint() != 0, int(r.Varint()), r.Varint()
+	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
 	if r.Err() != nil || len(r.B) > 0 {
 		return nil, errMalformed
 	}
@@ -109,8 +121,7 @@ func encodeBatch(entries []entry) []byte {
 	var last int64
 	for _, e := range entries {
 		b = appendInts(b, int64(e.source)<<2|int64(e.attempt), e.time-last, e.time-e.epoch, e.seq)
-		// With its bytes reversed, a short number is a short varint.
-		b = binary.AppendUvarint(b, bits.ReverseBytes64(math.Float64bits(e.value)))
+		b = binary.AppendUvarint(b, uint64(floatInt(e.value)))
 		if last = e.time; e.attempt == inOwnEpoch {
 			b = appendInts(b, e.ownEpoch)
 		}
@@ -127,7 +138,7 @@ func decodeBatch(value []byte) ([]entry, error) {
 		last += r.Varint()
 		entries[i] = entry{
 			source: id >> 2, attempt: attempt(id & 3), time: last, epoch: last - r.Varint(), seq: r.Varint(),
-			value: math.Float64frombits(bits.ReverseBytes64(r.Uvarint())),
+			value: intFloat(int64(r.Uvarint())),
 		}
 		if entries[i].attempt == inOwnEpoch {
 			entries[i].ownEpoch = r.Varint()

@@ -135,6 +135,13 @@ func (s *Spool) route(batch uint64, e *entry) *Source {
 	// A source is missing if damage took its record.
 	for source != nil && !source.isVoid(batch, *e) && e.time >= s.horizon {
 		if !source.handsOver(*e) {
+			if e.attempt != inRun || !source.misnumbered.contains(e.last()) {
+				return source
+			}
+			if e.isMark() {
+				return nil
+			}
+			e.attempt, e.ownEpoch = inOwnEpoch, source.slotOf(e.time)
 			return source
 		}
 		if e.isMark() {

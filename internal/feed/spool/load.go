@@ -52,9 +52,12 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	}
 	var changes []recordlog.Change
 	for _, source := range s.sources {
-		moved := source.site != s.cfg.Site
-		if moved { // it must not be declared at the new site from a time that it spent at the old
-			source.site, source.first = s.cfg.Site, 0
+		moved := source.applied.site != s.cfg.Site
+		if moved { // should it be declared anew, that must not be from a time that it spent at the old site
+			source.first = 0
+		}
+		if moved && copied { // it came with an image of another machine, which must stay where it is
+			source.site, source.applied.site, source.term = s.cfg.Site, s.cfg.Site, 0
 		}
 		if damaged || copied || moved {
 			source.Broken = true

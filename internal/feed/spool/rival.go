@@ -104,6 +104,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		successor := &Source{
 			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.Period, Next: old.Next},
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
+			double: !s.cfg.OwnMachine, applied: old.applied,
 		}
 		old.successor, old.disputed = successor.id, successor.first
 		s.register(successor)
@@ -118,16 +119,11 @@ func (s *Source) handsOver(e entry) bool {
 	return s.successor != 0 && (e.attempt != inRun || e.last() >= s.disputed)
 }
 
-// mayBeDouble tells whether a source has given way to a rival that may have the same machine.
-func (s *Spool) mayBeDouble(source *Source) bool {
-	return !s.cfg.OwnMachine && source.Machine != source.local && source.Machine != siteName(source.local, source.site)
-}
-
 // dropDouble gives up what a source took under a name that has been retired, and returns it to its own.
 func (s *Spool) dropDouble(source *Source) {
 	source.voids = append(slices.Clip(source.voids), void{s.nextID, span{0, math.MaxInt64}})
 	source.Machine, source.Start, source.first, source.Broken = source.local, 0, 0, true
-	source.undecided, source.early = false, 0
+	source.undecided, source.double, source.early, source.term = false, false, 0, 0
 }
 
 // siteName is the name of a machine whose own belongs to another site.

@@ -63,16 +63,16 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		switch {
 		case source.first == 0, source.Next <= s.horizon:
 			source.outdated = false
-		case source.Start == 0, source.outdated:
+		case source.Start == 0, source.outdated, source.heldFrom != 0, source.wantsTerm && time.Now().After(source.askAgain):
 			list = &due.undeclared
 		case source.disputed != 0 && source.noticed == 0 && source.successor == 0:
 			list = &due.disputed
 		case len(source.claims) > 0:
 			list = &due.unproved
 		}
-		if list == nil {
+		if list == nil && !source.wantsTerm {
 			delete(s.unsettled, source)
-		} else if source.due() && len(*list) < settleAtOnce {
+		} else if list != nil && source.due() && len(*list) < settleAtOnce {
 			*list = append(*list, *source)
 		}
 	}
@@ -147,7 +147,8 @@ func (s *Spool) change(copies []Source, alter func(*Source)) error {
 		if alter(source); !slices.Equal(encodeSource(&old), encodeSource(source)) {
 			stored = append(stored, source)
 		}
-		freed = freed || source.Start != old.Start || source.undecided != old.undecided
+		freed = freed || source.Start != old.Start || source.undecided != old.undecided ||
+			source.heldFrom != old.heldFrom || !slices.Equal(source.between, old.between)
 	}
 	err := s.commit(stored, nil)
 	if err != nil {

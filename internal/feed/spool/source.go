@@ -24,9 +24,12 @@ type Source struct {
 	Hold client.Duration
 	// Start is when the archive says that the source began; zero until it has been asked.
 	Start int64
+	// Seam is where the source's latest term begins, or one that has been asked for; zero if there is none.
+	// Whoever takes its readings calls [Tx.Turn] before each.
+	Seam int64
 
 	id uint64
-	// local is the caller's name for the machine, and site is the site for which the source is numbered.
+	// local is the caller's name for the machine, and site is the site at which the spool knows it.
 	local, site string
 	// first is the earliest epoch in which the spool has numbered the source.
 	first int64
@@ -44,6 +47,17 @@ type Source struct {
 	disputed int64
 	// successor is the id of the source that took over under another name. Zero, the first id, means none.
 	successor uint64
+	// double says that the source has given way to a rival that may have the same machine.
+	double bool
+	// applied is the flags for which no term is to be asked any more.
+	applied flags
+	// term and since are those of the machine's latest term; zero until the archive has been asked.
+	term  int
+	since int64
+	// periodFrom is the seam at which the period last changed. The entries in misnumbered were taken at the
+	// old period after that.
+	periodFrom  int64
+	misnumbered span
 
 	// The rest is not stored.
 
@@ -62,11 +76,29 @@ type Source struct {
 	noticed int64
 	// yieldUntil holds back a new epoch, so that a machine that has the name already goes first.
 	yieldUntil time.Time
+	// wantedPeriod is the caller's; zero until it has used the source.
+	wantedPeriod client.Duration
+	// wantsTerm says that a term may have to be asked for, which is not tried before askAgain.
+	wantsTerm bool
+	askAgain  time.Time
+	// heldFrom holds back the entries from a time on, until the archive's listing has been seen.
+	heldFrom int64
+	// An entry from before doubted was refused as invalid. One from before checked was so before that
+	// listing was seen, which makes a second refusal final.
+	doubted, checked int64
+	// coming is the pace from the Seam on, if the source has yet to turn to it.
+	coming *pace
+	// between is the time that lies in no term, and stranded is the slot of the first reading in its last stretch.
+	between  []span
+	stranded int64
 	// retry is the earliest time at which to try again what the archive turned down.
 	retry time.Time
 	// touched is when the caller last asked for the source.
 	touched time.Time
 }
+
+// Moved tells whether the spool has been given another site, and the source has no epoch there yet.
+func (s *Source) Moved() bool { return s.first == 0 && s.Epoch != 0 }
 
 func (s *Source) name() name { return name{s.local, s.Metric} }
 
@@ -127,11 +159,13 @@ func (s *Source) isVoid(batch uint64, e entry) bool {
 	return slices.ContainsFunc(s.voids, func(v void) bool { return batch < v.beforeBatch && v.contains(e.last()) })
 }
 
-// held tells whether an entry must wait: for a declaration, an administrator, a proof or the end
+// held tells whether an entry must wait: for a declaration, a term, an administrator, a proof or the end
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) held(e entry) bool {
 	switch {
-	case s.Start == 0, s.isEarly(e), s.undecided:
+	case s.Start == 0, s.isEarly(e), s.undecided, s.isStranded(e):
+		return true
+	case s.heldFrom != 0 && e.last() >= s.heldFrom:
 		return true
 	case s.disputed != 0 && e.attempt != inRun:
 		return true
@@ -163,5 +197,5 @@ func (s *Source) shifted(e entry) entry {
 func (s *Source) mark(e entry) client.Mark {
 	e = s.shifted(e)
 	// The entry may have been made before the archive told of a different period.
-	return client.Mark{Machine: s.Machine, Metric: s.Metric, Epoch: e.epoch, Seq: e.seq, Through: s.Tick(e.time)}
+	return client.Mark{Machine: s.Machine, Metric: s.Metric, Epoch: e.epoch, Seq: e.seq, Through: s.slotOf(e.time)}
 }

@@ -27,7 +27,8 @@ type Config struct {
 	// Limit is the most bytes of readings to keep. Beyond it the oldest are dropped.
 	Limit int64
 	Site  string
-	// Labels go to each machine that the spool declares.
+	// Labels go to each machine that the spool declares. A change of them, of the site or of the limits
+	// begins a new term of each.
 	Labels map[string]string
 	// Limits holds the least and greatest value of each metric, where they are known.
 	Limits map[string]Limits
@@ -60,6 +61,11 @@ type Spool struct {
 	byName map[name]*Source
 	// renamed holds the archive's name for each machine whose own was in use.
 	renamed map[string]string
+	// labels is the checksum of the caller's, and measured has the metrics whose greatest value is no flag.
+	labels   uint64
+	measured map[string]bool
+	// lead is how far ahead a term is asked for. Only the goroutine that settles uses it.
+	lead time.Duration
 	// suffix ends the name that was last made up because of a rival.
 	suffix string
 	// unsettled holds the sources that may need a word with the archive, apart from their readings.
@@ -84,7 +90,7 @@ type Spool struct {
 	// changed is closed, and replaced, whenever a sender may have something new to do.
 	changed chan struct{}
 
-	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival rate.Sometimes
+	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -99,9 +105,10 @@ func Open(cfg Config) (*Spool, error) {
 		cfg: cfg, lock: flock.New(filepath.Join(cfg.Dir, "lock")), maxSources: MaxSources,
 		sources: map[uint64]*Source{}, byName: map[name]*Source{}, renamed: map[string]string{},
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
+		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
 	}
 	for _, warn := range []*rate.Sometimes{
-		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival,
+		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,
 	} {
 		warn.Interval = time.Minute
 	}
@@ -127,7 +134,7 @@ func (s *Spool) register(source *Source) {
 		return
 	}
 	s.byName[source.name()] = source
-	if source.Machine != source.local && !s.mayBeDouble(source) {
+	if source.Machine != source.local && !source.double {
 		s.renamed[source.local] = source.Machine
 	}
 }

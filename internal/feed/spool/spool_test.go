@@ -185,7 +185,7 @@ func TestSlotsThatACoarserPeriodJoinsAreFound(t *testing.T) {
 		_, err := take(s, 1, slot)
 		must(t, err)
 	}
-	known := map[string]client.Machine{"n0": {Streams: map[string]client.Stream{"load": {Period: client.Minute}}}}
+	known := map[string][]client.Machine{"n0": {{Streams: map[string]client.Stream{"load": {Period: client.Minute}}}}}
 	shared, err := (&declarer{Spool: s, copies: []Source{*s.sources[0]}, known: known}).sharedSlots()
 	const first = origin + 30_000
 	if want := []span{{first, first + 120_000}, {first + 180_000, first + 240_000}}; err != nil || !slices.Equal(shared[0], want) {

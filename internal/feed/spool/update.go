@@ -34,6 +34,9 @@ func (s *Spool) Update(take func(*Tx)) error {
 	if len(tx.before) == 0 {
 		return nil
 	}
+	for source := range tx.before {
+		s.noteFlags(source)
+	}
 	err := s.add(slices.Collect(maps.Keys(tx.before)), tx.entries)
 	if err == nil {
 		return nil
@@ -59,13 +62,14 @@ func (tx *Tx) Source(machine, metric string, period client.Duration) (*Source, e
 		source = &Source{
 			Counter: client.Counter{Machine: cmp.Or(s.renamed[machine], machine), Metric: metric, Period: period},
 			Broken:  true, id: s.nextSource, local: machine, site: s.cfg.Site,
+			applied: flags{site: s.cfg.Site, labels: s.labels},
 		}
 		s.register(source)
 	}
 	if _, ok := tx.before[source]; !ok {
 		tx.before[source] = *source
 	}
-	if source.touched = tx.began; source.Start == 0 {
+	if source.touched, source.wantedPeriod = tx.began, period; source.Start == 0 {
 		s.unsettled[source] = true
 	}
 	return source, nil
@@ -143,6 +147,7 @@ func (tx *Tx) Put(s *Source, epoch, seq, t int64, value float64) {
 // Widen raises the greatest value of a metric, if it has a lower one. The archive is told.
 func (tx *Tx) Widen(metric string, most client.Float) {
 	s := tx.spool
+	s.measured[metric] = true
 	limits := s.cfg.Limits[metric]
 	if limits.Max != nil && *limits.Max >= most {
 		return

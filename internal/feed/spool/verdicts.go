@@ -90,10 +90,19 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 	fate, warn := "they stay in the spool", &s.warnRefused
 	first := entries[0].entry
 	isFinal, epoch := final(refusal.Code, first.time), first.time
+	// The machine may have been retired, or given another period, since its listing was last seen.
+	if last := entries[len(entries)-1].last(); refusal.Code == client.CodeInvalid && last >= source.checked {
+		for _, e := range entries {
+			l.edits[e.batch].kept = append(l.edits[e.batch].kept, e.entry)
+		}
+		source.heldFrom, source.doubted = earliest(source.heldFrom, max(first.last(), 1)), max(source.doubted, last+1)
+		s.redeclare(source)
+		return nil
+	}
 	for _, e := range entries {
 		kept := &l.edits[e.batch].kept
 		switch {
-		case !isFinal, source.isEarly(e.entry) && refusal.Code != client.CodeExpired:
+		case !isFinal, (source.isEarly(e.entry) || source.isStranded(e.entry)) && refusal.Code != client.CodeExpired:
 			*kept = append(*kept, e.entry)
 		case e.isMark():
 			fate = "what they said stays unknown"
@@ -103,7 +112,7 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 		default:
 			fate = "they are sent again one by one"
 			e.attempt++
-			e.ownEpoch = max(source.Tick(min(epoch, e.time)), source.Start)
+			e.ownEpoch = max(source.slotOf(min(epoch, e.time)), source.Start)
 			*kept = append(*kept, e.entry)
 		}
 		epoch = e.time + int64(source.Period)
@@ -120,6 +129,7 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 	}
 	source.Broken = source.Broken || first.epoch == source.Epoch
 	if refusal.Code == client.CodeConflict {
+		s.redeclare(source) // a longer period has room for fewer numbers
 		return s.dispute(source, first)
 	}
 	return []*Source{source}

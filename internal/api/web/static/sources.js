@@ -96,7 +96,7 @@ async function load(signal) {
   const incomplete = reports.filter((r) => r.missing > 0).length;
   const rows = reports.filter((r, i) => i < wanted.sources || r.machine === view.machine).flatMap((r) => {
     const isOpen = r.machine === view.machine;
-    const name = h("span", {}, link(r.machine, () => go({ machine: isOpen ? "" : r.machine })), r.limits_broken ? " (outside its limits)" : "");
+    const name = h("span", {}, link(r.machine, () => go({ machine: isOpen ? "" : r.machine })), r.term ? ` (term ${r.term})` : "", r.limits_broken ? " (outside its limits)" : "");
     const line = row("td", name, strip(answer, r), format.count(r.stored), format.count(r.in_gaps), format.count(r.in_tail));
     return isOpen ? [line, holeList(r)] : [line];
   });

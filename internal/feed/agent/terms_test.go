@@ -1,0 +1,218 @@
+package agent_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/agent"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A term begins a little ahead of the archive's time, so these agents take readings in the near future.
+
+func (m *machine) administrator() *client.Client {
+	if m.admin == nil {
+		m.admin = m.cluster.Client()
+	}
+	return m.admin
+}
+
+func (m *machine) terms() []client.Machine {
+	listing, err := m.administrator().Machines(m.t.Context(), client.MatchMachines(m.t.Name()))
+	m.must(err)
+	return listing.Machines
+}
+
+// awaitTerm returns a term once the archive has it.
+func (m *machine) awaitTerm(term int) client.Machine {
+	m.t.Helper()
+	waittest.Eventually(m.t, fmt.Sprint("term ", term), func() bool { return len(m.terms()) >= term })
+	return m.terms()[term-1]
+}
+
+// reconfigure restarts the agent with other flags, ahead of a slot.
+func (m *machine) reconfigure(slot int64, every client.Duration, change func(*spool.Config)) {
+	m.Drained()
+	change(&m.config)
+	m.restart()
+	m.agent.Period = every
+	m.agent.Announce(m.origin + slot*period)
+}
+
+// tickEvery takes readings of 1 between two slots.
+func (m *machine) tickEvery(step, from, to int64) {
+	m.next.Store('1')
+	for m.wall = m.origin + from*period + 1000; m.wall < m.origin+to*period; m.wall += step {
+		m.agent.Tick(m.t.Context(), m.wall)
+	}
+}
+
+// awaitSeam waits until the spool has the outcome of a term.
+func (m *machine) awaitSeam() {
+	waittest.Eventually(m.t, "the outcome of the term", func() (known bool) {
+		m.must(m.Update(func(tx *spool.Tx) {
+			source, err := tx.Source(m.t.Name(), "jobs", m.agent.Period)
+			known = err == nil && source.Start != 0 && source.Seam != 0
+		}))
+		return known
+	})
+}
+
+// expectLevel checks the counts and the mean level of the slots up to one.
+func (m *machine) expectLevel(slots int64, want string) {
+	m.t.Helper()
+	m.Drained()
+	a, err := m.administrator().Query(m.t.Context(), client.Query{
+		Metric: "jobs", Match: client.MatchMachines(m.t.Name()), From: m.origin, To: m.origin + slots*period,
+	})
+	m.must(err)
+	s := a.Series[0]
+	if got := fmt.Sprintf("%d stored, %d missing, at least %.3g", a.Stored, a.Missing, s.Lower[0]); got != want {
+		m.t.Errorf("got %s, want %s: %+v", got, want, a.Sources)
+	}
+}
+
+func noChange(*spool.Config) {}
+
+var termStories = map[string]func(*machine){
+	"changed flags begin one term": func(m *machine) {
+		m.reconfigure(2, period, func(c *spool.Config) {
+			c.Labels, c.Limits = map[string]string{"gpu": "l4"}, limits(8)
+		})
+		if term := m.awaitTerm(2); term.Labels["gpu"] != "l4" || *term.Streams["jobs"].Max != 8 || *term.Since != m.origin+2*period {
+			m.t.Errorf("got %+v", term)
+		}
+		m.take(2, "11")
+		m.expectLevel(4, "4 stored, 0 missing, at least 1")
+		// Somebody else's change stands.
+		m.amend(client.Machine{Term: 3, Since: new(m.origin + 4*period), Labels: map[string]string{"gpu": "none"}})
+		m.reconfigure(4, period, noChange)
+		m.take(4, "1")
+		if m.expectLevel(5, "5 stored, 0 missing, at least 1"); len(m.terms()) != 3 {
+			m.t.Errorf("the terms are %+v", m.terms())
+		}
+	},
+	"readings that wait go to the term of their time": func(m *machine) {
+		m.Drained()
+		m.link.Down.Store(true)
+		m.take(2, "11")
+		m.config.Site = "troon"
+		m.restart()
+		m.agent.Announce(m.origin + 4*period)
+		m.link.Down.Store(false)
+		if term := m.awaitTerm(2); term.Site != "troon" || *term.Since != m.origin+4*period {
+			m.t.Errorf("got %+v", term)
+		}
+		m.take(4, "11")
+		m.expectLevel(6, "6 stored, 0 missing, at least 1")
+	},
+	"a machine moves only from the site that the spool knows": func(m *machine) {
+		m.Drained()
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 2*period), Site: "perth"})
+		m.reconfigure(2, period, func(c *spool.Config) { c.Site = "troon" })
+		m.take(2, "11")
+		if m.expectLevel(4, "4 stored, 0 missing, at least 1"); len(m.terms()) != 2 {
+			m.t.Errorf("the terms are %+v", m.terms())
+		}
+	},
+	"a shorter period": func(m *machine) {
+		m.reconfigure(2, period/3, noChange)
+		m.awaitTerm(2)
+		m.awaitSeam()
+		m.tickEvery(period/3, 2, 4)
+		m.expectLevel(4, "8 stored, 0 missing, at least 1")
+	},
+	"the old period holds until a seam in both": func(m *machine) {
+		m.reconfigure(2, 3*period, noChange)
+		if term := m.awaitTerm(2); *term.Since != m.origin+3*period || term.Streams["jobs"].Hold != 3*period {
+			m.t.Errorf("got %+v", term)
+		}
+		m.awaitSeam()
+		m.take(2, "1")
+		m.tickEvery(3*period, 3, 9)
+		m.expectLevel(9, "5 stored, 0 missing, at least 1")
+	},
+	"slots that were skipped at the old period are no pause": func(m *machine) {
+		m.Drained()
+		m.link.Down.Store(true)
+		m.take(2, "11")
+		finer := client.Stream{Period: period / 3, Hold: period / 3}
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 2*period), Streams: map[string]client.Stream{"jobs": finer}})
+		m.restart()
+		m.link.Down.Store(false)
+		m.expectLevel(4, "4 stored, 4 missing, at least 0.667")
+	},
+	"a retired machine returns": func(m *machine) {
+		m.Drained()
+		m.amend(client.Machine{End: new(m.origin + 2*period)})
+		m.take(2, "11")
+		if term := m.awaitTerm(2); *term.Since != m.origin+2*period {
+			m.t.Errorf("got %+v", term)
+		}
+		m.expectLevel(4, "4 stored, 0 missing, at least 1")
+	},
+}
+
+func (m *machine) amend(entry client.Machine) {
+	m.t.Helper()
+	entry.Name = m.t.Name()
+	_, err := m.administrator().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{entry}})
+	m.must(err)
+}
+
+func limits(most client.Float) map[string]spool.Limits {
+	return map[string]spool.Limits{"jobs": {Min: new(client.Float(0)), Max: &most}}
+}
+
+func TestTerms(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	for name, story := range termStories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := &machine{t: t, cluster: cluster, config: spool.Config{Dir: t.TempDir(), Limits: limits(9)}}
+			m.origin = model.Ceil(time.Now().UnixMilli()+period, 3*period)
+			m.start()
+			m.take(0, "11")
+			story(m)
+		})
+	}
+}
+
+// With a write token, a retired machine returns only from now on, and an administrator admits the rest.
+func TestReadingsFromBetweenTermsWait(t *testing.T) {
+	t.Parallel()
+	option, config := nodetest.Secured(t)
+	cluster := nodetest.Start(t, 3, option)
+	config.URLs = cluster.URLs()
+	admin, err := client.New(config)
+	m := &machine{t: t, cluster: cluster, admin: admin}
+	m.must(err)
+	m.origin = model.Floor(time.Now().UnixMilli(), period) - 10*period
+	token, err := admin.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
+	m.must(err)
+	config.Token = token
+	writer, err := client.New(config)
+	m.must(err)
+	jobs := client.Stream{Period: period, Hold: period}
+	m.amend(client.Machine{Site: "ayr", Start: &m.origin, End: new(m.origin + period), Streams: map[string]client.Stream{"jobs": jobs}})
+	m.Forwarder = feedtest.Forward(t, spool.Config{Dir: t.TempDir(), Limits: limits(9)}, writer)
+	m.agent = &agent.Agent{Machine: t.Name(), Period: period, Host: m, Spool: m.Spool, Log: feedtest.Log(t)}
+	m.agent.Collectors = []agent.Collector{{Metric: "jobs", Read: func(context.Context) (float64, error) { return 1, nil }}}
+	m.take(0, strings.Repeat("1", 4))
+	waittest.Eventually(t, "word of the readings", func() bool { return m.awaitTerm(2).Streams["jobs"].Waiting != nil })
+	waiting := m.awaitTerm(2).Streams["jobs"].Waiting
+	if *waiting != m.origin+period {
+		t.Errorf("readings wait from %d, want %d", *waiting, m.origin+period)
+	}
+	m.amend(client.Machine{Term: 2, Since: waiting})
+	m.expectLevel(4, "4 stored, 0 missing, at least 1")
+}

@@ -1,0 +1,91 @@
+package spool
+
+import (
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// flags is what the caller's settings say of a source. The spool stores those that it last applied, and
+// asks for a term when they change. It never asks because the archive's listing differs from them: two
+// feeders of one machine, or a feeder and an administrator, would then take turns for ever.
+type flags struct {
+	site string
+	// labels is a checksum, and 0 if there are none.
+	labels uint64
+	// period is 0 while the fields from here on are not known.
+	period, interval client.Duration
+	min, max         float64
+}
+
+func labelSum(labels map[string]string) uint64 {
+	if len(labels) == 0 {
+		return 0
+	}
+	sum := fnv.New64a()
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		fmt.Fprintf(sum, "%q%q", name, labels[name])
+	}
+	return sum.Sum64()
+}
+
+func figure(limit *client.Float, sign int) float64 {
+	if limit == nil {
+		return math.Inf(sign)
+	}
+	return float64(*limit)
+}
+
+// flagsFor returns the present flags of a source, given the period and the interval that the caller wants.
+func (s *Spool) flagsFor(source *Source, period, interval client.Duration) flags {
+	limits := s.cfg.Limits[source.Metric]
+	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1)}
+	if s.measured[source.Metric] {
+		f.max = math.Inf(1)
+	}
+	return f
+}
+
+// noteFlags compares the flags of a source that the caller has just used with those last applied.
+func (s *Spool) noteFlags(source *Source) {
+	now := s.flagsFor(source, source.wantedPeriod, source.Interval)
+	if known := &source.applied; known.period == 0 {
+		known.period, known.interval, known.min, known.max = now.period, now.interval, now.min, now.max
+	}
+	if now != source.applied && !source.wantsTerm {
+		source.wantsTerm, s.unsettled[source] = true, true
+	}
+}
+
+// holdFor returns the hold that lets a reading stand for an interval.
+func holdFor(interval, period client.Duration) client.Duration {
+	return client.Duration(model.Ceil(int64(max(interval, period)), int64(period)))
+}
+
+// changedStream returns what a new term must say of a listed stream, for a change of flags. Wider limits
+// need no term. A stream without a hold gets one, which nobody can take away again.
+func changedStream(listed client.Stream, old, now flags) (change client.Stream) {
+	period := listed.Period
+	if now.period != old.period || listed.Hold == 0 && now.period < period {
+		period = now.period
+	}
+	if period != listed.Period {
+		change.Period = period
+	}
+	hold := holdFor(now.interval, period)
+	if change.Period != 0 || listed.Hold == 0 || now.interval != old.interval && hold != listed.Hold {
+		change.Hold = hold
+	}
+	if now.min != old.min && now.min > figure(listed.Min, -1) {
+		change.Min = new(client.Float(now.min))
+	}
+	if now.max != old.max && now.max < figure(listed.Max, +1) {
+		change.Max = new(client.Float(now.max))
+	}
+	return change
+}

@@ -1,0 +1,281 @@
+package spool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// The spool asks for a new term of a machine when its flags have changed, when a stream lacks a hold,
+// and when a retired machine runs again.
+//
+//  1. It chooses a since that lies after all that it has numbered, and holds back what it takes from then
+//     on. One such fact in the old term would have the new one refused.
+//  2. It asks. If the reply is lost, the next listing tells the outcome.
+//  3. It keeps the old period until the seam; see seam.go.
+
+const (
+	// A term is asked for with the least lead, which doubles whenever the archive is slower than that.
+	leastLead = 2 * time.Second
+	mostLead  = time.Minute
+)
+
+// ask is a request for a term.
+type ask struct {
+	entry client.Machine
+	// family has copies of all the spool's sources of the machine, and wanted the flags of each.
+	family []Source
+	wanted []flags
+	// revives says that the machine is retired. Returned is the slot of its first reading since, or 0.
+	revives  bool
+	returned int64
+}
+
+// beginTerms asks for the terms that the machines of the copies need, and tells whether it has asked.
+func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
+	asks, err := d.planTerms()
+	if err != nil {
+		return false, err
+	}
+	var due, returning []*ask
+	for _, a := range asks {
+		switch {
+		case a.returned != 0:
+			returning = append(returning, a)
+		case a.changes() || a.revives:
+			due = append(due, a)
+		default:
+			d.settleFlags(a)
+		}
+	}
+	// An administrator's token can bring a machine back from its first reading on.
+	for _, a := range returning {
+		a.entry.Since = &a.returned
+	}
+	asked = len(due)+len(returning) > 0
+	err = d.submitTerms(ctx, returning, true, func(a *ask, _ *client.Error) { due = append(due, a) })
+	if err != nil {
+		return false, err
+	}
+	d.holdBack(due)
+	return asked, d.submitTerms(ctx, due, false, d.termRefused)
+}
+
+func (a *ask) changes() bool {
+	return a.entry.Site != "" || a.entry.Labels != nil || len(a.entry.Streams) > 0
+}
+
+// planTerms returns an ask for each machine that may need a term.
+func (d *declarer) planTerms() ([]*ask, error) {
+	inUse := map[string]*Source{} // a source of each such machine
+	for i := range d.copies {
+		source := &d.copies[i]
+		latest, known := d.latest(source.Machine)
+		stream, has := latest.Streams[source.Metric]
+		lacksHold := has && stream.Hold == 0 && stream.End == nil && source.wantedPeriod != 0
+		switch {
+		case !known || source.double || source.successor != 0 || time.Now().Before(source.askAgain):
+		case source.wantsTerm || lacksHold || latest.End != nil && source.Next > *latest.End || d.runsAgain(source):
+			inUse[source.Machine], d.tried[source.Machine] = source, true
+		}
+	}
+	if len(inUse) == 0 {
+		return nil, nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	families := d.families(func(machine string) bool { return inUse[machine] != nil })
+	returns, err := d.firstAfterEnd(families)
+	var asks []*ask
+	for _, name := range slices.Sorted(maps.Keys(families)) {
+		if latest, _ := d.latest(name); latest.End == nil || returns[name] != 0 || d.runsAgain(inUse[name]) {
+			asks = append(asks, d.planTerm(&latest, inUse[name], families[name], returns[name]))
+		}
+	}
+	return asks, err
+}
+
+// runsAgain tells whether an agent runs on a machine whose end has passed.
+func (d *declarer) runsAgain(source *Source) bool {
+	latest, _ := d.latest(source.Machine)
+	return d.cfg.OwnMachine && source.wantedPeriod != 0 && latest.End != nil && *latest.End <= time.Now().UnixMilli()+d.skew
+}
+
+// families returns copies of the sources of some machines, by the archive's names for those.
+func (s *Spool) families(wanted func(machine string) bool) map[string][]Source {
+	families := map[string][]Source{}
+	for _, source := range s.byName {
+		if wanted(source.Machine) {
+			families[source.Machine] = append(families[source.Machine], *source)
+		}
+	}
+	return families
+}
+
+// firstAfterEnd returns, for each retired machine, the slot of its first reading in the spool after its end.
+func (d *declarer) firstAfterEnd(families map[string][]Source) (map[string]int64, error) {
+	first, ends := map[string]int64{}, map[uint64]int64{}
+	for name, family := range families {
+		latest, _ := d.latest(name)
+		for _, source := range family {
+			if latest.End != nil && latest.Streams[source.Metric].End == nil && source.waiting > 0 {
+				ends[source.id] = max(model.Ceil(*latest.End, int64(source.Period)), d.horizon)
+			}
+		}
+	}
+	for i := 0; i < len(d.batches) && len(ends) > 0; i++ {
+		stored, err := d.read(d.batches[i])
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range stored.entries {
+			end, ended := ends[e.source]
+			if source := d.sources[e.source]; ended && e.time >= end && !e.isMark() && !source.isVoid(stored.id, e) {
+				first[source.Machine] = earliest(first[source.Machine], source.Tick(e.time))
+			}
+		}
+	}
+	return first, nil
+}
+
+// planTerm returns the ask that applies the flags of a source in use to all its machine's sources.
+func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Source, returned int64) *ask {
+	a := &ask{family: family, revives: latest.End != nil, returned: returned}
+	a.entry = client.Machine{Name: latest.Name, Term: latest.Term + 1, Streams: map[string]client.Stream{}}
+	for i := range family {
+		source := &family[i]
+		old := source.applied
+		now := d.flagsFor(source, old.period, old.interval)
+		switch {
+		case source.wantedPeriod != 0:
+			now.period, now.interval = source.wantedPeriod, source.Interval
+		case old.period == inUse.applied.period && old.interval == inUse.applied.interval && inUse.wantedPeriod != 0:
+			now.period, now.interval = inUse.wantedPeriod, inUse.Interval // it has yet to be heard from
+		}
+		if returned != 0 { // what waits was taken at the old period, so that changes in a term of its own
+			now.period, now.interval = old.period, old.interval
+		}
+		if a.revives && source.term == 0 { // the name has gone to a new machine
+			old.labels, old.min, old.max = 0, math.Inf(-1), math.Inf(1)
+		}
+		a.wanted = append(a.wanted, now)
+		if now.site != old.site && latest.Site == source.site && latest.Site != now.site {
+			a.entry.Site = now.site
+		}
+		if labels := d.declaredLabels(source.local, source.Machine); now.labels != old.labels && !maps.Equal(labels, latest.Labels) {
+			a.entry.Labels = labels
+		}
+		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {
+			if change := changedStream(listed, old, now); change != (client.Stream{}) {
+				a.entry.Streams[source.Metric] = change
+			}
+		}
+	}
+	return a
+}
+
+// holdBack gives each ask its since, and holds back what its sources take from then on.
+func (d *declarer) holdBack(asks []*ask) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, a := range asks {
+		latest, _ := d.latest(a.entry.Name)
+		since := max(time.Now().Add(d.lead).UnixMilli()+d.skew, *cmp.Or(latest.Since, latest.Start)+1)
+		var sources []*Source
+		for i := range a.family {
+			if source := d.sources[a.family[i].id]; source != nil {
+				sources, since = append(sources, source), max(since, source.Next)
+			}
+		}
+		// The archive would round it like this. The sources must know their seams before they reach them.
+		common := int64(1)
+		for metric, stream := range a.entry.Streams {
+			if stream.Period != 0 {
+				common = commonMultiple(commonMultiple(common, int64(stream.Period)), int64(latest.Streams[metric].Period))
+			}
+		}
+		if rounded := model.Ceil(since, common); common < 366*model.Day {
+			since = rounded
+		}
+		a.entry.Since = &since
+		for _, source := range sources {
+			source.heldFrom, source.Seam = since, model.Ceil(since, int64(source.Period))
+			source.coming, d.unsettled[source] = nil, true
+			d.holding[source.id] = true
+		}
+	}
+}
+
+// commonMultiple returns the least, or MaxTime if that is less.
+func commonMultiple(a, b int64) int64 {
+	divisor, rest := a, b
+	for rest != 0 {
+		divisor, rest = rest, divisor%rest
+	}
+	return min(a/divisor, model.MaxTime/b) * b
+}
+
+// submitTerms makes some asks. One that the archive refuses does not hold up the others.
+func (d *declarer) submitTerms(ctx context.Context, asks []*ask, backdate bool, refuse func(*ask, *client.Error)) error {
+	if len(asks) == 0 {
+		return nil
+	}
+	declaration := client.Declaration{Backdate: backdate}
+	for _, a := range asks {
+		declaration.Machines = append(declaration.Machines, a.entry)
+	}
+	_, err := d.archive.Declare(ctx, declaration)
+	refused, isRefused := lastingRefusal(err)
+	switch half := len(asks) / 2; {
+	case err == nil:
+		for _, a := range asks {
+			d.cfg.Log.Info("the machine begins a new term",
+				"machine", a.entry.Name, "term", a.entry.Term, "since", time.UnixMilli(*a.entry.Since).UTC())
+			d.settleFlags(a)
+		}
+	case !isRefused:
+		return err
+	case half > 0 && refused.Code != client.CodeBackdated && !(backdate && refused.Code == client.CodeForbidden):
+		return errors.Join(d.submitTerms(ctx, asks[:half], backdate, refuse), d.submitTerms(ctx, asks[half:], backdate, refuse))
+	default:
+		if refused.Code == client.CodeBackdated {
+			d.lead = min(2*d.lead, mostLead)
+		}
+		for _, a := range asks {
+			refuse(a, refused)
+		}
+	}
+	return nil
+}
+
+// lastingRefusal returns the archive's refusal of a declaration, if asking again would not help.
+func lastingRefusal(err error) (*client.Error, bool) {
+	refused, ok := errors.AsType[*client.Error](err)
+	return refused, ok && !refused.Temporary() && refused.Status != http.StatusUnauthorized && refused.Status < 500
+}
+
+func (d *declarer) settleFlags(a *ask) {
+	for i := range a.family {
+		d.applied[a.family[i].id] = a.wanted[i]
+	}
+}
+
+func (d *declarer) termRefused(a *ask, refusal *client.Error) {
+	d.warnTerm.Do(func() {
+		d.cfg.Log.Error("the archive refused a new term of a machine, which stays as it is declared",
+			"machine", a.entry.Name, "error", refusal)
+	})
+	// A token for one site cannot move a machine, nor see a later term of it at another site.
+	wasFed := slices.ContainsFunc(a.family, func(s Source) bool { return s.term != 0 })
+	if refusal.Code == client.CodeForbidden && (a.entry.Site != "" || !wasFed) {
+		d.foreign[a.entry.Name] = true
+	}
+}
