@@ -38,7 +38,7 @@ paths:
         - $ref: "#/components/parameters/match"
       responses:
         "200":
-          description: The machines, sorted by name.
+          description: An entry for each matching term, sorted by name and term.
           content:
             application/json:
               schema:
@@ -437,7 +437,7 @@ components:
         to: {$ref: "#/components/schemas/Time"}
     Machine:
       type: object
-      description: In a declaration, omitted fields stay as they are.
+      description: One term of a machine. In a declaration, omitted fields stay as they are, or carry over into a new term.
       additionalProperties: false
       required: [name]
       properties:
@@ -576,6 +576,7 @@ components:
           required: [machine, gap_count, tail_count]
           properties:
             machine: {type: string}
+            term: {type: integer, description: "The machine's term, from 2 on. Each term's stream is a source of its own."}
             gap_count: {$ref: "#/components/schemas/Count"}
             tail_count: {$ref: "#/components/schemas/Count"}
             limits_broken: {type: boolean}

@@ -155,9 +155,9 @@ Closed 1 tail.
 `)
 	o.expectNote(0, sinceTheGap, "")
 	o.expect(0, "machines --format csv", `
-machine,site,labels,metric,period,min,max,start,history,end,lowest,highest
-n1,ayr,,jobs,20m,0,64,1767225600000,,1767237600000,,
-n2,bude,"value=""=1+1""",jobs,1h,0,,1767225600000,,1767312600000,,
+machine,site,labels,metric,period,min,max,start,history,end,lowest,highest,hold,term,since
+n1,ayr,,jobs,20m,0,64,1767225600000,,1767237600000,,,,1,
+n2,bude,"value=""=1+1""",jobs,1h,0,,1767225600000,,1767312600000,,,,1,
 `)
 	listing, _ := o.run(0, "", "machines", "--format", "json")
 	o.run(0, listing, "machines", "apply", "-")
@@ -181,7 +181,7 @@ func TestBackupCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 	fresh.run(exitFailed, "", "restore", file)
-	fresh.expect(0, "machines --format csv", "machine,site,labels,metric,period,min,max,start,history,end,lowest,highest\n")
+	fresh.expect(0, "machines --format csv", "machine,site,labels,metric,period,min,max,start,history,end,lowest,highest,hold,term,since\n")
 
 	fresh.run(0, string(whole), "restore", "-")
 	want, _ := o.run(0, "", strings.Fields("readings jobs"+fourHours)...)

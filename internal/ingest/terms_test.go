@@ -75,7 +75,7 @@ func TestAFactGoesToTheTermOfItsTime(t *testing.T) {
 			t.Fatal(err)
 		}
 		var got []string
-		for _, p := range b.parts {
+		for _, p := range b.writes {
 			for _, f := range p.facts {
 				got = append(got, fmt.Sprintf("%d:%d+%d", c.fresh.MachineByID(f.Source.Machine()).Term(), f.Seq, f.Len()))
 			}

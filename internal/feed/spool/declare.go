@@ -118,6 +118,10 @@ func (d *declarer) adopt(source *Source) {
 		return
 	}
 	if applied, ok := d.applied[source.id]; ok {
+		// A relay's senders can each name an interval. Should they disagree, the terms must not run out.
+		if applied.period != source.applied.period || applied.interval != source.applied.interval {
+			source.askAgain, source.restraint = time.Now().Add(source.restraint), 2*source.restraint+retryAfter
+		}
 		source.applied, source.wantsTerm = applied, false
 	} else if d.tried[source.Machine] && (source.wantsTerm || d.holding[source.id]) {
 		source.wantsTerm, source.askAgain = true, time.Now().Add(retryAfter)

@@ -81,6 +81,8 @@ type Source struct {
 	// wantsTerm says that a term may have to be asked for, which is not tried before askAgain.
 	wantsTerm bool
 	askAgain  time.Time
+	// restraint is how long to wait after the next change of period or interval.
+	restraint time.Duration
 	// heldFrom holds back the entries from a time on, until the archive's listing has been seen.
 	heldFrom int64
 	// An entry from before doubted was refused as invalid. One from before checked was so before that

@@ -202,12 +202,9 @@ func (d *declarer) holdBack(asks []*ask) {
 				common = commonMultiple(commonMultiple(common, int64(stream.Period)), int64(latest.Streams[metric].Period))
 			}
 		}
-		if rounded := model.Ceil(since, common); common < 366*model.Day {
-			since = rounded
-		}
 		a.entry.Since = &since
 		for _, source := range sources {
-			source.heldFrom, source.Seam = since, model.Ceil(since, int64(source.Period))
+			source.heldFrom, source.Seam = since, model.Ceil(model.Ceil(since, common), int64(source.Period))
 			source.coming, d.unsettled[source] = nil, true
 			d.holding[source.id] = true
 		}
