@@ -16,6 +16,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/model"
@@ -73,9 +74,21 @@ func TestEveryReleasedFormatOpensWhole(t *testing.T) {
 				m := &want.Machines.Machines[i]
 				m.Term = max(m.Term, 1) // the first version had no other, and did not name it
 			}
-			want.check(t, "the sample", contentsOf(t, cluster.Client(), "m", sampleSpan))
+			c := cluster.Client()
+			want.checkThroughConversion(t, c, func() contents { return contentsOf(t, c, "m", sampleSpan) })
 		})
 	}
+}
+
+// checkThroughConversion compares again and again, the last time when every node has converted all its files.
+func (c contents) checkThroughConversion(t *testing.T, archive *client.Client, ask func() contents) {
+	waittest.Eventually(t, "every file is converted", func() bool {
+		cluster, err := archive.Cluster(t.Context())
+		must(t, err)
+		busy := slices.ContainsFunc(cluster.Nodes, func(n client.Node) bool { return n.State != "ready" || n.Unconverted > 0 })
+		c.check(t, fmt.Sprint("with files left to convert: ", busy), ask())
+		return !busy || t.Failed()
+	})
 }
 
 // throughJSON drops what a saved sample cannot tell apart, such as nil and empty lists.

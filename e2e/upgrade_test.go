@@ -178,6 +178,7 @@ func (u *upgrade) roll(n *localcluster.Node, program string) {
 
 // finish ends the check, and has it judge all but one kind of request.
 func (u *upgrade) finish(unjudged string) {
+	u.before.checkThroughConversion(u.t, u.client(), u.contents)
 	u.carryOn()
 	must(u.t, u.check.Process.Signal(syscall.SIGTERM))
 	if err := u.check.Wait(); err != nil {

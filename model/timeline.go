@@ -22,12 +22,7 @@ type Timeline struct {
 // NewTimeline returns the timeline of stretches that do not conflict or overlap, which it sorts.
 func NewTimeline(period int64, ending Ending, known []Known) (Timeline, error) {
 	t := Timeline{period: period, ending: ending}
-	slices.SortFunc(known, func(a, b Known) int {
-		if a.From != b.From {
-			return cmp.Compare(a.From, b.From)
-		}
-		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.To, b.To))
-	})
+	sortKnown(known)
 	holes := make([]Hole, 1, len(known)+2)
 	holes[0] = t.Tail()
 	for _, k := range known {
@@ -42,6 +37,15 @@ func NewTimeline(period int64, ending Ending, known []Known) (Timeline, error) {
 	}
 	t.replace(t.Tail(), holes)
 	return t, nil
+}
+
+func sortKnown(known []Known) {
+	slices.SortFunc(known, func(a, b Known) int {
+		if a.From != b.From {
+			return cmp.Compare(a.From, b.From)
+		}
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.To, b.To))
+	})
 }
 
 // Period returns the source's period, or 0 if the timeline knows nothing.

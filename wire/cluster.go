@@ -26,6 +26,8 @@ type Node struct {
 	Version string `json:"version,omitempty"`
 	// Bytes is the size of the node's shards on disk.
 	Bytes int64 `json:"bytes,omitempty"`
+	// Unconverted is how much of that is in an earlier version's format, and is slower to ask about until it is converted.
+	Unconverted int64 `json:"unconverted,omitempty"`
 }
 
 // Shard is a share of the machines, kept by three nodes.

@@ -651,6 +651,7 @@ components:
               version: {type: string}
               reason: {type: string, description: What a node that is not ready waits for.}
               bytes: {$ref: "#/components/schemas/Count"}
+              unconverted: {$ref: "#/components/schemas/Count"}
         shards:
           type: array
           items:

@@ -61,8 +61,22 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 		fmt.Fprintf(console.Out, "%d SHORT of a copy, %d of them too short to serve.\n", short, stopped)
 	}
 	writeRetention(console.Out, cluster)
+	writeConversion(console.Out, cluster)
 	writeFeedNotes(ctx, console.Out, archive)
 	return nil
+}
+
+func writeConversion(out io.Writer, cluster *client.Cluster) {
+	var left []string
+	for _, n := range cluster.Nodes {
+		if n.Unconverted > 0 {
+			left = append(left, fmt.Sprintf("%.1f MB on %s", float64(n.Unconverted)/1e6, printable(n.Name)))
+		}
+	}
+	if len(left) > 0 {
+		fmt.Fprintf(out, "Files of an earlier version are being converted, and are slower to ask about until then. Left: %s.\n",
+			strings.Join(left, ", "))
+	}
 }
 
 func writeNodes(out io.Writer, format string, cluster *client.Cluster) error {

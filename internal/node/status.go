@@ -200,6 +200,7 @@ func describeNode(member inventory.Node, r report, unreachable error) wire.Node 
 	}
 	for _, s := range r.Shards {
 		node.Bytes += s.Bytes
+		node.Unconverted += s.OldBytes
 	}
 	return node
 }

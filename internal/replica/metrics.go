@@ -60,6 +60,11 @@ func (set *Set) metrics() []prometheus.Collector {
 		),
 		gauge("stored_bytes", "Size of the shards' files.", sum(func(s ShardStatus) int64 { return s.Bytes })),
 		gauge(
+			"unconverted_bytes",
+			"Size of the files that are yet to be converted to the present format.",
+			sum(func(s ShardStatus) int64 { return s.OldBytes }),
+		),
+		gauge(
 			"lag_seconds",
 			"Age of the oldest batch that a present peer lacks.",
 			func() float64 { return set.Lag().Seconds() },

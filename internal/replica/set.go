@@ -105,6 +105,8 @@ func tuning(cores int) engine.Tuning {
 		CheckpointEvery:  600 * second,
 		HousekeepEvery:   60 * second,
 		CopyBytesPerTick: 128 << 20 / int64(second),
+		IndexBytes:       64 << 10,
+		ChoreRest:        max(0, 4/float64(max(cores, 1))-1), // a quarter of the cores, and at most one
 		Workers:          max(2, cores+1),
 		AtOnce:           max(8, 2*cores+2),
 	}

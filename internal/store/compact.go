@@ -14,8 +14,8 @@ const (
 	quietTime = model.Hour
 )
 
-// Compact merges some files of one day, if that is worth its cost, or else converts the newest day that
-// has a file of format 1. It tells whether it did either. Call it until it does not. Now is the time, in Unix milliseconds.
+// Compact merges some files of one day, if that is worth its cost, and tells whether it did. Call it until it
+// does not. It leaves files of format 1 to their conversion. Now is the time, in Unix milliseconds.
 func (s *Shard) Compact(now int64) (bool, error) {
 	s.work.Lock()
 	defer s.work.Unlock()
@@ -23,21 +23,15 @@ func (s *Shard) Compact(now int64) (bool, error) {
 		return false, err
 	}
 	var best []*part
-	for parts := range byDay(s.parts) {
+	for parts := range byDay(slices.DeleteFunc(slices.Clone(s.parts), isOld)) {
 		if due := dueForMerge(parts, now); len(due) > max(1, len(best)) {
 			best = due
 		}
 	}
 	if best == nil {
-		best = dueForConversion(s.parts)
-	}
-	if best == nil {
 		return false, nil
 	}
-	content, err := s.merge(best)
-	if err == nil && slices.ContainsFunc(best, isOld) {
-		err = s.compare(best, draft{best[0].day, content})
-	}
+	content, err := merge(best, always)
 	if err != nil {
 		return false, s.note(err)
 	}
@@ -80,13 +74,13 @@ func dueForMerge(parts []*part, now int64) []*part {
 }
 
 // merge joins parts of one day. A page that no other overlaps is copied without decoding.
-func (s *Shard) merge(parts []*part) ([]byte, error) {
+func merge(parts []*part, goOn func() error) ([]byte, error) {
 	w := newPartWriter(parts[0].day, sizeOf(parts))
 	var runs, marks []model.Fact
 	var copied model.SourceID // every source below this
 	err := eachSource(parts, func(id model.SourceID, at []*cursor) (err error) {
-		if id < copied {
-			return nil
+		if err := goOn(); err != nil || id < copied {
+			return err
 		}
 		if c := at[0]; c.lane == 0 && c.part.format > 1 && !slices.ContainsFunc(parts, func(p *part) bool {
 			i := p.pageFor(id)
@@ -102,11 +96,25 @@ func (s *Shard) merge(parts []*part) ([]byte, error) {
 			}
 		}
 		sortByTime(runs)
-		timeline := s.timeline(id)
-		w.add(id, runs, neededMarks(marks, &timeline))
+		w.add(id, runs, marksNeededBeside(runs, marks))
 		return nil
 	})
 	return w.finish(), err
+}
+
+// marksNeededBeside drops the marks that a source's other facts in the same file make pointless. Going by the
+// shard's timeline would drop more, for facts that a power cut can lose, and a merge must lose nothing.
+func marksNeededBeside(runs, marks []model.Fact) []model.Fact {
+	if len(marks) == 0 {
+		return marks
+	}
+	var t model.Timeline
+	for _, facts := range [][]model.Fact{runs, marks} {
+		for i := range facts {
+			t.Add(&facts[i], func(model.Fact, model.Span) {})
+		}
+	}
+	return neededMarks(marks, &t)
 }
 
 func (s *Shard) timeline(id model.SourceID) model.Timeline {

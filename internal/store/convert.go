@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,9 +10,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Files of format 1 are read source by source, which is several times slower, until Compact has merged
-// them into files of format 2. That is a merge like any other, so it is as safe under power loss and on a
-// full disk.
+// Files of format 1 are read source by source, which is several times slower, until a chore has merged
+// them into files of format 2. It commits like any merge, so it is as safe under power loss and on a full disk.
 
 // page1 is an open page of format 1.
 type page1 struct{ codec.Page1 }
@@ -40,14 +40,40 @@ func scanOld(p *part, ids []model.SourceID, to scanner) (err error) {
 	return nil
 }
 
-// dueForConversion returns the parts of the newest day that has one of format 1. Questions want that day most.
-func dueForConversion(parts []*part) (due []*part) {
-	for day := range byDay(parts) {
-		if slices.ContainsFunc(day, isOld) {
-			due = day
-		}
+// errUnconvertible is a fault in this program, which must not cost the original.
+var errUnconvertible = errors.New("a converted file differs from its original, which stays; please report this")
+
+// conversion returns the chore for the newest day that has files of format 1, or nil. Questions want that day most.
+func (s *Shard) conversion() *Chore {
+	old := slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return !isOld(p) || p.unconvertible })
+	if len(old) == 0 {
+		return nil
 	}
-	return due
+	old = old[slices.IndexFunc(old, func(p *part) bool { return p.day == old[len(old)-1].day }):]
+	c, converted := s.newChore(old), draft{day: old[0].day}
+	var mismatch error
+	c.prepare = func(goOn func() error) (err error) {
+		if converted.content, err = merge(old, goOn); err != nil {
+			return err
+		}
+		if err = compare(old, converted, goOn); errors.Is(err, errUnconvertible) {
+			mismatch, err = err, nil
+		}
+		return err
+	}
+	c.commit = func() error {
+		if !s.holdsAll(old) {
+			return errOvertaken
+		}
+		if mismatch != nil {
+			for _, p := range old {
+				p.unconvertible = true
+			}
+			return fmt.Errorf("%s: %w", old[0].path, mismatch)
+		}
+		return s.commit(change{add: []draft{converted}, remove: old})
+	}
+	return c
 }
 
 // OldBytes returns the size of the files that are yet to be converted.
@@ -59,17 +85,20 @@ func (s *Shard) OldBytes() int64 {
 
 // compare decodes the file that is to replace some others, and checks that it has the same facts, bit for
 // bit. Replicas compare only their holes, and all three would make the same mistake.
-func (s *Shard) compare(old []*part, merged draft) error {
+func compare(old []*part, merged draft, goOn func() error) error {
 	parts := old
 	if merged.content != nil {
 		p, err := merged.open()
 		if err != nil {
-			return fmt.Errorf("a converted file cannot be read: %s", err.Error())
+			return fmt.Errorf("%w: %s", errUnconvertible, err.Error())
 		}
 		parts = append(slices.Clip(old), p)
 	}
 	var runs, marks [2][]model.Fact
 	return eachSource(parts, func(id model.SourceID, at []*cursor) (err error) {
+		if err := goOn(); err != nil {
+			return err
+		}
 		runs[0], runs[1], marks[0], marks[1] = runs[0][:0], runs[1][:0], marks[0][:0], marks[1][:0]
 		for _, c := range at {
 			side := 1
@@ -79,13 +108,12 @@ func (s *Shard) compare(old []*part, merged draft) error {
 			if runs[side], marks[side], err = c.facts(runs[side], marks[side], model.Always); err != nil && side == 0 {
 				return err
 			} else if err != nil {
-				return fmt.Errorf("a converted file cannot be read: %s", err.Error())
+				return fmt.Errorf("%w: %s", errUnconvertible, err.Error())
 			}
 		}
 		sortByTime(runs[0])
-		timeline := s.timeline(id)
-		if !sameReadings(runs[0], runs[1]) || !slices.EqualFunc(neededMarks(marks[0], &timeline), neededMarks(marks[1], &timeline), sameMark) {
-			return fmt.Errorf("converting %s would change the facts of source %d, so the file stays as it is; please report this", old[0].path, id)
+		if !sameReadings(runs[0], runs[1]) || !slices.EqualFunc(marksNeededBeside(runs[0], marks[0]), marks[1], sameMark) {
+			return fmt.Errorf("%w (source %d)", errUnconvertible, id)
 		}
 		return nil
 	})

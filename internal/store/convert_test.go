@@ -45,8 +45,7 @@ func TestFormatOneServesAtOnceAndThroughoutItsConversion(t *testing.T) {
 			r.verifyFold(rng, reader, facttest.Grid{From: kept.From + 77, To: kept.To, Step: 47 * 60_000}, tile.Stat(stat), all)
 		}
 		reader.Close()
-		more, err := r.Compact(1)
-		if must(t, err); !more {
+		if !r.chore() {
 			break
 		}
 		r.Close()

@@ -18,35 +18,74 @@ var errStillNeeded = errors.New("an expired value is still needed")
 // Each source's last anchor in them stays, as a mark, so that no hole at the edge changes. The
 // days stay until a later call if mayForget, which may be nil, objects to any of their values.
 func (s *Shard) Expire(horizon int64, mayForget MayForget) error {
-	s.work.Lock()
-	defer s.work.Unlock()
 	if err := s.usable(); err != nil {
 		return err
 	}
 	// Only the caller's horizon deletes. A later one, taken from a peer, may be about to be recalled.
-	kept := s.raiseHorizon(horizon)
-	old := s.parts
-	if i := slices.IndexFunc(old, func(p *part) bool { return (p.day+1)*model.Day > horizon }); i >= 0 {
-		old = old[:i]
+	s.raiseHorizon(horizon)
+	for {
+		c := s.expiry(horizon, mayForget)
+		c.Prepare(always)
+		if err := c.finish(); !errors.Is(err, errOvertaken) {
+			return err
+		}
 	}
+}
+
+// expired returns the parts of the days that end by a horizon.
+func expired(parts []*part, horizon int64) []*part {
+	if i := slices.IndexFunc(parts, func(p *part) bool { return (p.day+1)*model.Day > horizon }); i >= 0 {
+		return parts[:i]
+	}
+	return parts
+}
+
+// expiry is a chore because it indexes every file that stays: a source's extremes may have been in an expired day.
+func (s *Shard) expiry(horizon int64, mayForget MayForget) *Chore {
+	s.work.Lock()
+	defer s.work.Unlock()
+	c, covers := s.newChore(s.parts), s.serial
+	var old []*part
+	var floor []byte
+	var saved savedIndex
+	c.prepare = func(goOn func() error) (err error) {
+		if old, floor, err = planExpiry(expired(c.parts, horizon), horizon, mayForget); err != nil || old == nil {
+			return err
+		}
+		index, err := buildIndex(savedIndex{}, c.parts[len(old):], goOn)
+		if err == nil {
+			saved = encodeIndex(&index, covers)
+		}
+		return err
+	}
+	c.commit = func() error {
+		switch {
+		case old == nil && s.keptFrom() == s.savedHorizon:
+			return nil
+		case old == nil:
+			return s.commit(change{})
+		case !slices.Equal(expired(s.parts, horizon), expired(c.parts, horizon)):
+			return errOvertaken // by late data, a merge or a conversion
+		}
+		return s.commit(change{add: []draft{{floorDay, floor}}, remove: old, reindex: &saved})
+	}
+	return c
+}
+
+// planExpiry returns as many of the expired parts as can go, if any can, and the floor that stands in for them.
+func planExpiry(old []*part, horizon int64, mayForget MayForget) (_ []*part, floor []byte, _ error) {
 	for len(old) > 0 && old[len(old)-1].day != floorDay {
 		floor, reach, err := makeFloor(old, horizon, mayForget)
 		if errors.Is(err, errStillNeeded) {
 			break
 		}
-		if err != nil {
-			return s.note(err)
-		}
-		if reach <= horizon {
-			return s.commit(change{add: []draft{{floorDay, floor}}, remove: old, reindex: true})
+		if err != nil || reach <= horizon {
+			return old, floor, err
 		}
 		// A reading's slot reaches past the horizon. Without the reading, that slot would be a gap.
 		old = old[:slices.IndexFunc(old, func(p *part) bool { return p.day == old[len(old)-1].day })]
 	}
-	if kept != s.savedHorizon {
-		return s.commit(change{})
-	}
-	return nil
+	return nil, nil, nil
 }
 
 // makeFloor returns the part that stands in for old ones, and the latest anchor in it.

@@ -28,7 +28,7 @@ func (s *Shard) Give(request []byte) ([]byte, error) {
 	}
 	defer r.Close()
 	if kind == askFiles {
-		return manifestOf(r.horizon, r.parts).encode(), nil
+		return manifestOf(r.horizon, r.parts).appendFiles(nil), nil
 	}
 	name, offset := partName{in.Varint(), in.Uvarint(), int64(in.Uvarint())}, int64(in.Uvarint())
 	if kind != askBytes || in.Err() != nil || offset < 0 || offset >= name.size {

@@ -6,11 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lacuna-archive/lacuna/internal/base/sourcemap"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// load reads the manifest and the anchors in every file. It keeps damage in s.failure.
+// load reads the manifest, the saved index, and the anchors in newer files. It keeps damage in s.failure.
 func (s *Shard) load() error {
 	if err := s.fs.MkdirAll(s.dir); err != nil {
 		return err
@@ -35,7 +34,7 @@ func (s *Shard) load() error {
 	err = s.openParts()
 	var index sourceIndex
 	if err == nil {
-		index, err = buildIndex(s.parts)
+		index, err = buildIndex(s.readIndex(), s.parts, always)
 	}
 	if errors.Is(s.note(err), ErrDamaged) {
 		return nil
@@ -50,7 +49,8 @@ func (s *Shard) load() error {
 // openParts opens every part that it can, and returns what was wrong with the others.
 func (s *Shard) openParts() error {
 	m, err := s.readManifest()
-	s.horizon, s.savedHorizon = m.horizon, m.horizon
+	s.horizon, s.savedHorizon, s.index = m.horizon, m.horizon, m.index
+	s.serial = max(s.serial, m.index.serial) // even if that file is gone, or new ones would count as covered
 	for _, name := range m.parts {
 		s.serial = max(s.serial, name.serial)
 		p, failure := s.openPart(name)
@@ -65,8 +65,6 @@ func (s *Shard) openParts() error {
 	}
 	return err
 }
-
-type sourceIndex = sourcemap.Map[*source]
 
 // anchors is what some parts say of one source's numbering.
 type anchors struct {
@@ -95,25 +93,6 @@ func (a *anchors) read(at []*cursor, src *source) error {
 		}
 	}
 	return nil
-}
-
-// buildIndex works out every timeline from the anchors. No file holds one.
-func buildIndex(parts []*part) (sourceIndex, error) {
-	var index sourceIndex
-	var a anchors
-	err := eachSource(parts, func(id model.SourceID, at []*cursor) error {
-		src := newSource(id)
-		index.Set(id, src)
-		err := a.read(at, src)
-		if err != nil {
-			return err
-		}
-		if src.timeline, err = model.NewTimeline(a.period, a.ending, a.known); err != nil {
-			return damaged(at[0].part.path, "the facts of source %d contradict each other: %v", id, err)
-		}
-		return nil
-	})
-	return index, err
 }
 
 // adopt replaces the sources with those of the files, and applies the head to them again.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
@@ -28,32 +29,52 @@ const (
 type manifest struct {
 	horizon int64
 	parts   []partName
+	index   indexName
+}
+
+// appendFiles appends the horizon and the parts. That much is also a message to other replicas, whatever the format.
+func (m manifest) appendFiles(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.horizon)), uint64(len(m.parts)))
+	for _, p := range m.parts {
+		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendVarint(b, p.day), p.serial), uint64(p.size))
+	}
+	return b
+}
+
+func readFiles(r *codec.Reader) (m manifest) {
+	m.horizon = int64(r.Uvarint())
+	m.parts = make([]partName, r.Int(len(r.B)))
+	for i := range m.parts {
+		m.parts[i] = partName{r.Varint(), r.Uvarint(), int64(r.Uvarint())}
+	}
+	return m
 }
 
 func (m manifest) encode() []byte {
-	b := binary.AppendUvarint(append([]byte(manifestMagic), formatVersion), uint64(m.horizon))
-	b = binary.AppendUvarint(b, uint64(len(m.parts)))
-	for _, p := range m.parts {
-		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendVarint(b, p.day), p.serial), uint64(p.size))
+	b := m.appendFiles(append([]byte(manifestMagic), formatVersion))
+	if m.index.serial != 0 {
+		for _, v := range [...]uint64{m.index.serial, m.index.covers, uint64(m.index.checksum)} {
+			b = binary.AppendUvarint(b, v)
+		}
 	}
 	return binary.LittleEndian.AppendUint32(b, codec.Checksum(b))
 }
 
 func decodeManifest(path string, b []byte) (m manifest, err error) {
 	n := len(b) - 4
-	if n <= len(manifestMagic) || codec.Checksum(b[:n]) != binary.LittleEndian.Uint32(b[n:]) || !strings.HasPrefix(string(b), manifestMagic) {
+	if n <= len(manifestMagic) || codec.Checksum(b[:n]) != binary.LittleEndian.Uint32(b[n:]) ||
+		!strings.HasPrefix(string(b), manifestMagic) {
 		return m, damaged(path, "it fails its checksum")
 	}
 	r := codec.Reader{B: b[len(manifestMagic):n]}
 	if version := r.Byte(); version < 1 || version > formatVersion {
-		return m, fmt.Errorf("%s has format version %d, and this program reads up to version %d; run a newer Lacuna", path, version, formatVersion)
+		return m, fmt.Errorf("%s has format version %d, and this program reads up to version %d; run a newer Lacuna",
+			path, version, formatVersion)
 	}
-	m.horizon = int64(r.Uvarint())
-	m.parts = make([]partName, r.Int(len(r.B)))
-	for i := range m.parts {
-		m.parts[i] = partName{r.Varint(), r.Uvarint(), int64(r.Uvarint())}
+	if m = readFiles(&r); len(r.B) > 0 {
+		m.index = indexName{r.Uvarint(), r.Uvarint(), uint32(r.Uvarint())}
 	}
-	if r.Err() != nil {
+	if r.Err() != nil || len(r.B) > 0 {
 		return manifest{}, damaged(path, "it is malformed")
 	}
 	return m, nil
@@ -126,35 +147,46 @@ func (s *Shard) write(drafts []draft) (parts []*part, err error) {
 
 // change is a change to the set of files.
 type change struct {
-	add     []draft
-	remove  []*part
-	reindex bool   // the facts in the files change, and not only their arrangement
-	atomic  func() // runs under the lock, as the new files take effect
+	add    []draft
+	remove []*part
+	// reindex is set if the facts in the files change, and not only their arrangement. It is what
+	// is known of them already, which may be nothing.
+	reindex *savedIndex
+	index   *indexName // takes the place of the saved index
+	atomic  func()     // runs under the lock, as the new files take effect
 }
 
 // commit makes a change durable, and then visible. The caller holds s.work.
 func (s *Shard) commit(c change) error {
+	invariant.Check(s.holdsAll(c.remove), "a reading is in one file, so a file is replaced only once")
 	added, err := s.write(c.add)
 	if err != nil {
 		return err
 	}
 	parts := slices.DeleteFunc(slices.Concat(s.parts, added), func(p *part) bool { return slices.Contains(c.remove, p) })
 	slices.SortFunc(parts, func(a, b *part) int { return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.serial, b.serial)) })
+	m := manifestOf(s.keptFrom(), parts)
+	m.index = *cmp.Or(c.index, &s.index)
 	var index sourceIndex
-	if c.reindex {
-		index, err = buildIndex(parts)
+	if c.reindex != nil {
+		m.index = indexName{}
+		index, err = buildIndex(*c.reindex, parts, always)
 	}
-	horizon := s.keptFrom()
 	if err == nil {
-		err = vfs.WriteFile(s.fs, s.manifestPath(), manifestOf(horizon, parts).encode())
+		err = vfs.WriteFile(s.fs, s.manifestPath(), m.encode())
 	}
 	if err != nil {
 		release(added) // the files stay, because the new manifest may yet prove durable
 		return s.note(err)
 	}
+	var saved savedIndex
+	if s.index = m.index; c.reindex != nil {
+		saved = encodeIndex(&index, s.serial) // before the head goes into it
+		s.reindexed++
+	}
 	s.mu.Lock()
-	s.parts, s.savedHorizon = parts, horizon
-	if c.reindex {
+	s.parts, s.savedHorizon = parts, m.horizon
+	if c.reindex != nil {
 		s.adopt(index)
 	}
 	if c.atomic != nil {
@@ -163,12 +195,16 @@ func (s *Shard) commit(c change) error {
 	s.mu.Unlock()
 	release(c.remove)
 	s.sweep()
+	if c.reindex != nil {
+		// Only now, since on a full disk the change may have had to make the room. If this fails, a chore tries again.
+		_ = s.saveIndex(saved)
+	}
 	return nil
 }
 
 // sweep removes what the manifest does not name. What it cannot remove waits for the next sweep.
 func (s *Shard) sweep() {
-	named := map[string]bool{manifestFile: true}
+	named := map[string]bool{manifestFile: true, s.index.fileName(): true}
 	for _, p := range s.parts {
 		named[p.fileName()] = true
 	}

@@ -41,11 +41,15 @@ type part struct {
 	file   partFile
 	pages  []codec.Location
 	format byte
+	// directoryBytes is the size of its pages' directories, which tells what indexing it costs.
+	directoryBytes int64
 	// cache, if not nil, keeps its pages and blocks under an id that no other file of this process has had.
 	cache *cache.Cache
 	id    uint64
 	refs  atomic.Int32
 	seen  int64 // when Compact first saw it
+	// unconvertible says that its conversion came out wrong, and is not to be tried again.
+	unconvertible bool
 }
 
 var lastPart atomic.Uint64
@@ -103,7 +107,7 @@ func (p *part) readIndex() error {
 		g.Last = g.First + model.SourceID(r.Uvarint())
 		g.Offset, g.Size = prev.Offset+prev.Size, int64(r.Int(int(p.size)))
 		g.Directory = int64(r.Int(int(g.Size)))
-		prev = *g
+		prev, p.directoryBytes = *g, p.directoryBytes+g.Directory
 	}
 	if r.Err() != nil || day != p.day {
 		return damaged(p.path, "the index is not that of this file")

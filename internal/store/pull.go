@@ -108,8 +108,9 @@ func (p *Pull) Take(reply []byte) ([]model.Fact, error) {
 	}
 	switch p.kind {
 	case askFiles:
-		m, err := decodeManifest("", reply)
-		if err != nil {
+		r := codec.Reader{B: reply}
+		m := readFiles(&r)
+		if r.Err() != nil || len(r.B) > 0 {
 			return nil, codec.ErrMalformed
 		}
 		p.shard.raiseHorizon(m.horizon)
@@ -214,5 +215,5 @@ func (s *Shard) install(drafts []draft) error {
 			return errors.New("a file from a peer fails its checksums")
 		}
 	}
-	return s.commit(change{add: drafts, reindex: true})
+	return s.commit(change{add: drafts, reindex: new(s.readIndex())})
 }

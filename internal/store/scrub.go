@@ -15,6 +15,7 @@ func (s *Shard) Scrub(pace func(bytes int) error) error {
 	parts, err := s.parts, s.usable()
 	if err == nil {
 		_, err = s.readManifest()
+		s.readIndex() // drops it if it is damaged, and a chore then saves another
 	}
 	s.work.Unlock()
 	for _, p := range parts {
@@ -87,7 +88,7 @@ func (s *Shard) Salvage() (days []int64, err error) {
 	if err := s.usable(); errors.Is(err, ErrClosed) {
 		return nil, err
 	}
-	c := change{reindex: true, atomic: func() { s.failure = nil }}
+	c := change{reindex: &savedIndex{}, atomic: func() { s.failure = nil }}
 	sound := map[string]bool{}
 	for _, p := range s.parts {
 		if err := s.verify(p.partName); errors.Is(err, ErrDamaged) {

@@ -36,6 +36,8 @@ type Shard struct {
 	work         sync.Mutex // held while the set of files changes; taken before mu
 	serial       uint64     // of the newest file
 	savedHorizon int64
+	index        indexName
+	reindexed    int // how often the facts in the files have changed other than by a flush
 
 	mu        sync.RWMutex
 	sources   sourceIndex

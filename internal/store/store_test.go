@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
@@ -83,8 +84,20 @@ func (r *replica) feed(rng *rand.Rand, facts []model.Fact) {
 			must(r.t, r.Flush())
 			r.Close()
 			r.open()
+		case 3:
+			r.chore()
 		}
 	}
+}
+
+// chore does one, if any is due.
+func (r *replica) chore() bool {
+	c := r.NextChore(0)
+	if c != nil {
+		c.Prepare(goOn)
+		must(r.t, c.Finish())
+	}
+	return c != nil
 }
 
 func (r *replica) pull(from *replica) (bytes int) {
@@ -364,6 +377,7 @@ func TestDamageIsFoundNeverServedAndRepaired(t *testing.T) {
 		must(t, r.Flush())
 		peer.pull(r)
 		paths, _ := filepath.Glob(filepath.Join(r.dir, "*"))
+		paths = slices.DeleteFunc(paths, func(path string) bool { return strings.Contains(path, "/index-") }) // holds no fact
 		path := paths[rng.IntN(len(paths))]
 		content, err := os.ReadFile(path)
 		must(t, err)

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/priority"
 )
 
 // LightCost is the most processor time that a light job is expected to take.
@@ -67,7 +69,7 @@ type Scheduler struct{ light, heavy *pool }
 
 // New starts a scheduler that keeps up to the given number of cores busy.
 func New(cores int) *Scheduler {
-	return &Scheduler{light: newPool(cores, maxLightWait, func() {}), heavy: newPool(cores, maxHeavyWait, lowerPriority)}
+	return &Scheduler{light: newPool(cores, maxLightWait, func() {}), heavy: newPool(cores, maxHeavyWait, priority.Lower)}
 }
 
 // Close ends the jobs that are left, and waits for the workers.

@@ -191,6 +191,7 @@ func (e *Engine) housekeep() {
 			e.housekeeping.kick()
 		}
 	}
+	e.chores.wanted.Store(true)
 	if whole && e.log.Damage() != nil {
 		_ = e.log.DiscardDamaged() // tried again next time
 	}

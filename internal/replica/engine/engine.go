@@ -60,8 +60,12 @@ type Tuning struct {
 	CheckpointEvery     int
 	HousekeepEvery      int
 	CopyBytesPerTick    int64
-	Workers             int // for each kind of background job
-	AtOnce              int // shards that are opened, or flushed at a stop, at once
+	// A shard's index is saved once a start would have to read IndexBytes of its files' directories.
+	IndexBytes int64
+	// After a chore, the node rests ChoreRest times as long as that took.
+	ChoreRest float64
+	Workers   int // for each kind of background job
+	AtOnce    int // shards that are opened, or flushed at a stop, at once
 }
 
 // Counters only grow.
@@ -82,6 +86,7 @@ type Engine struct {
 
 	syncing, noting, placing, checkpointing, housekeeping solo
 	flushes, gives, takes                                 pool
+	chores                                                chores
 
 	synced               atomic.Uint64
 	syncBegan            atomic.Int64 // one more than the tick at which the running sync began, or 0
@@ -136,6 +141,7 @@ func Open(cfg Config) (*Engine, error) {
 	e.placing.init(e, e.place)
 	e.checkpointing.init(e, e.checkpoint)
 	e.housekeeping.init(e, e.housekeep)
+	e.chores.engine = e
 	e.flushes.engine, e.gives.engine, e.takes.engine = e, e, e
 	e.nextCheckpoint.Store(int64(cfg.CheckpointEvery))
 
@@ -273,6 +279,7 @@ func (e *Engine) Tick(clock int64) {
 	if now%e.cfg.HousekeepEvery == 0 {
 		e.housekeeping.kick()
 	}
+	e.chores.begin()
 	if e.checkpointDue() && !e.inCheckpoint.Swap(true) {
 		e.checkpointing.kick()
 	}

@@ -19,6 +19,8 @@ type Status struct {
 	Progress float64
 	// Bytes is the size of the shard's files.
 	Bytes int64
+	// OldBytes is the size of those that are yet to be converted to the present format.
+	OldBytes int64
 
 	takingOver bool // it has just turned from the learner into a holder
 }
@@ -43,6 +45,7 @@ func (e *Engine) Status() []Status {
 		st := *r.status.Load()
 		st.Serving = st.Serving && r.serving.Load()
 		_, st.Bytes = r.store.Usage()
+		st.OldBytes = r.store.OldBytes()
 		all = append(all, st)
 	}
 	return all

@@ -21,6 +21,7 @@ const (
 type oracle struct {
 	sources [][]*source // by shard
 	retires bool        // the clients also try retirements, and lift them
+	askFrom int64       // earlier days may expire
 }
 
 // atom is a fact of at most one reading, in a form that can be compared.
@@ -246,7 +247,7 @@ func (n *node) query(shard int, final bool) *error {
 		n.tell("%s is asked about shard %d", n.name, shard)
 		n.engine.Barrier([]int{shard}, func(_ int, view engine.View) {
 			n.spawn(func() {
-				reader, err := view.Read(ids, model.Always)
+				reader, err := view.Read(ids, model.Span{From: n.askFrom, To: model.Forever})
 				for i := 0; i < len(ids) && err == nil; i++ {
 					err = n.checkAnswer(n.sources[shard][i], answer{reader, i}, owed[i], final)
 				}
@@ -286,7 +287,7 @@ func (n *node) checkAnswer(s *source, got answer, owed []atom, final bool) error
 		}
 	}
 	timeline := got.reader.Timeline(got.i)
-	for _, h := range timeline.Stretch(nil, 0, model.Forever) {
+	for _, h := range timeline.Stretch(nil, n.askFrom, model.Forever) {
 		if h.Epoch != model.NoEpoch {
 			shown = append(shown, atom{model.Mark, h.Epoch, h.Before, h.From, 0})
 		}

@@ -1,16 +1,16 @@
-package sched
+package priority
 
 import (
 	"runtime"
 	"syscall"
 )
 
-// niceness gives a heavy worker about a tenth of a core that an ordinary thread also wants.
+// niceness gives a thread about a tenth of a core that an ordinary thread also wants.
 const niceness = 10
 
-// lowerPriority binds the calling goroutine to its thread, which ends with it, and lowers that
-// thread's priority. If the system refuses, heavy work merely competes on equal terms.
-func lowerPriority() {
+// Lower binds the calling goroutine to its thread, which ends with it, and lowers that
+// thread's priority. If the system refuses, its work merely competes on equal terms.
+func Lower() {
 	runtime.LockOSThread()
 	thread := syscall.Gettid()
 	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, thread); err == nil {
