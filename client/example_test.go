@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
+// This prints the peak of each site's total in each of the last 24 hours. Without Then it would be the mean.
 func ExampleClient_Query() {
 	c, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7700", "http://127.0.0.1:7701"}})
 	if err != nil {
@@ -20,7 +21,7 @@ func ExampleClient_Query() {
 	to := time.Now().Truncate(time.Hour)
 	answer, err := c.Query(context.Background(), client.Query{
 		Metric: "running_jobs", From: to.Add(-24 * time.Hour).UnixMilli(), To: to.UnixMilli(),
-		Step: client.Hour, By: []string{"site"},
+		Step: client.Hour, By: []string{"site"}, Then: "max",
 	})
 	if err != nil {
 		log.Print(err)
@@ -31,7 +32,7 @@ func ExampleClient_Query() {
 			if missing == 0 {
 				fmt.Println(s.Labels["site"], hour, s.Observed[hour])
 			} else {
-				fmt.Println(s.Labels["site"], hour, "between", s.Lower[hour], "and", s.Upper[hour])
+				fmt.Println(s.Labels["site"], hour, "between", s.Lower[hour], "and", s.Upper[hour], "coverage", s.Coverage[hour])
 			}
 		}
 	}

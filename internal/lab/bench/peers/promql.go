@@ -148,7 +148,10 @@ func promCells(q question, body []byte) (cells, error) {
 	var doc struct {
 		Data struct {
 			Result []struct {
-				Metric struct{ Site, Machine string }
+				Metric struct {
+					Site, Machine string
+					Part          string `json:"__lacuna__"`
+				}
 				Values []prom.SamplePair
 			}
 		}
@@ -158,6 +161,9 @@ func promCells(q question, body []byte) (cells, error) {
 	}
 	found := cells{}
 	for _, series := range doc.Data.Result {
+		if series.Metric.Part == "missing" { // a count, which a --program of the first version adds unasked
+			continue
+		}
 		for _, point := range series.Values {
 			c := cell{series.Metric.Site, int64(point.Timestamp) + 1 - q.step}
 			switch q.row {
