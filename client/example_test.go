@@ -32,7 +32,8 @@ func ExampleClient_Query() {
 			if missing == 0 {
 				fmt.Println(s.Labels["site"], hour, s.Observed[hour])
 			} else {
-				fmt.Println(s.Labels["site"], hour, "between", s.Lower[hour], "and", s.Upper[hour], "coverage", s.Coverage[hour])
+				fmt.Println(s.Labels["site"], hour, "between", s.Lower[hour], "and", s.Upper[hour],
+					"with a coverage of", s.Coverage[hour])
 			}
 		}
 	}

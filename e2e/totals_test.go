@@ -79,7 +79,11 @@ func throughPromQL(url string) asker {
 		function := map[string]string{"": "avg", "min": "min", "max": "max"}[q.Then]
 		expr := fmt.Sprintf("%s_over_time(sum(%s%s)[%s:])", function, q.Metric, q.Match, q.Step)
 		// A window ends with its instant.
-		r := v1.Range{Start: time.UnixMilli(q.From + int64(q.Step) - 1), End: time.UnixMilli(q.To - 1), Step: q.Step.Std()}
+		r := v1.Range{
+			Start: time.UnixMilli(q.From + int64(q.Step) - 1),
+			End:   time.UnixMilli(q.To - 1),
+			Step:  q.Step.Std(),
+		}
 		result, warnings, _, err := v1.NewAPI(c).QueryRange(t.Context(), expr, r)
 		if err != nil || len(warnings) > 0 {
 			t.Fatalf("%s: %v, %q", expr, err, warnings)

@@ -110,12 +110,25 @@ func BenchmarkJSONAnswer(b *testing.B) {
 		for range 168 {
 			v := 3000 * rng.Float64()
 			s.Observed, s.Lower, s.Upper = append(s.Observed, v), append(s.Lower, v*0.99), append(s.Upper, v*1.01)
-			s.Stored, s.Missing, s.InTail = append(s.Stored, 15000), append(s.Missing, rng.Int64N(200)), append(s.InTail, 0)
+			s.Stored, s.Missing, s.InTail = append(
+				s.Stored,
+				15000,
+			), append(
+				s.Missing,
+				rng.Int64N(200),
+			), append(
+				s.InTail,
+				0,
+			)
 		}
 	}
 	for i := range a.Sources {
 		n := rng.Int64N(400)
-		a.Sources[i] = Report{Machine: fmt.Sprintf("n%04d.site000", i), Counts: Counts{20160 - n, n, n, n, 0}, GapCount: n / 6}
+		a.Sources[i] = Report{
+			Machine:  fmt.Sprintf("n%04d.site000", i),
+			Counts:   Counts{20160 - n, n, n, n, 0},
+			GapCount: n / 6,
+		}
 	}
 	text := must(stdjson.Marshal(a))
 	for name, decode := range map[string]func() error{

@@ -79,7 +79,8 @@ func (b *benchPeersCmd) Run(ctx context.Context, console *Console) (differences 
 	start := time.Now().UnixMilli()/sim.Day*sim.Day - peers.History - sim.Day
 	for _, metric := range b.Metrics {
 		f, err := sim.New(sim.Config{
-			Seed: b.Seed, Machines: b.Machines, NoHolds: b.NoHolds, Streams: []sim.Stream{{Metric: metric, Start: start}},
+			Seed: b.Seed, Machines: b.Machines, NoHolds: b.NoHolds,
+			Streams: []sim.Stream{{Metric: metric, Start: start}},
 		})
 		if err != nil {
 			return err

@@ -31,10 +31,14 @@ INCOMPLETE: 5 readings stored from 1 source; up to 3 missing (1 in gaps, 2 in un
 MACHINE  STORED  GAPS  TAILS  LACKS
 n1       5       1     1      up to 3 missing (1 in gaps, 2 in unknown tails), at least 1
 `)
-	o.expect(0, `query jobs --then max --step 1h --match {site="ayr"} --format csv --from 2026-01-01T02:00:00Z --to 2026-01-01T03:00:00Z`, `
+	o.expect(
+		0,
+		`query jobs --then max --step 1h --match {site="ayr"} --format csv --from 2026-01-01T02:00:00Z --to 2026-01-01T03:00:00Z`,
+		`
 from,to,complete,value,observed,lower,upper,stored,missing,in_tail,coverage
 1767232800000,1767236400000,true,0,0,0,0,0,0,0,1
-`)
+`,
+	)
 	for flags, cause := range map[string]string{
 		"--then avg --over avg": "then and over are two different questions", "--then p0": "p1 to p99", "--then sum": "integral",
 	} {

@@ -117,12 +117,14 @@ func (c *machinesHoldCmd) writePlan(out io.Writer, streams []*holds.Stream) erro
 		return err
 	}
 	if n := left[tooFewReadings]; n > 0 {
-		fmt.Fprintf(out, "\nLeft out, with too few readings to show a pace: %s. Name a hold with --hold.\n", plural(n, "stream"))
+		fmt.Fprintf(out, "\nLeft out, with too few readings to show a pace: %s. Name a hold with --hold.\n",
+			plural(n, "stream"))
 	}
 	if n := left[hasPauses]; n > 0 {
-		fmt.Fprintf(out, "\nLeft out, with PAUSES longer than the hold: %s. With a hold, a machine counts as off in a pause, "+
-			"but the first version's agent also claimed one whenever it was stopped while its machine ran on. "+
-			"Without a hold, that time stays unknown. If the machines were off, add --trust-pauses.\n", plural(n, "stream"))
+		fmt.Fprintf(out, "\nLeft out, with PAUSES longer than the hold: %s. With a hold, a machine counts as off "+
+			"in a pause, but the first version's agent also claimed one whenever it was stopped while its machine "+
+			"ran on. Without a hold, that time stays unknown. If the machines were off, add --trust-pauses.\n",
+			plural(n, "stream"))
 	}
 	return nil
 }

@@ -83,7 +83,8 @@ func history() []*source {
 		s := &source{machine: wire.Machine{
 			Name: m.name, Site: m.site, Labels: m.labels, Start: new(begin.UnixMilli()),
 			Streams: map[string]wire.Stream{"load": {
-				Period: period, Hold: [...]wire.Duration{period, 2 * period, 10 * period}[i%3], Min: new(wire.Float(-20)), Max: new(wire.Float(80)),
+				Period: period, Hold: [...]wire.Duration{period, 2 * period, 10 * period}[i%3],
+				Min: new(wire.Float(-20)), Max: new(wire.Float(80)),
 			}},
 		}}
 		for slot := range slots {

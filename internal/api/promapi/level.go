@@ -45,7 +45,10 @@ func compileSubquery(call *parser.Call, sub *parser.SubqueryExpr) (*plan, error)
 	case !p.isBare():
 		return nil, unsupported("a function inside a subquery", levelShape)
 	case len(p.steps) > 0:
-		return nil, unsupported("arithmetic inside a subquery", "move it outside, as in avg_over_time(sum(load)[1h:]) * 100")
+		return nil, unsupported(
+			"arithmetic inside a subquery",
+			"move it outside, as in avg_over_time(sum(load)[1h:]) * 100",
+		)
 	}
 	p.then, p.window, p.offset = then, sub.Range.Milliseconds(), p.offset+sub.OriginalOffset.Milliseconds()
 	return p, nil

@@ -22,7 +22,11 @@ func TestASubqueryReducesTheLevel(t *testing.T) {
 	for _, inner := range []string{"load", "sum(load)", "count(load offset 1m)", "min by (site) (load)", "avg without (machine) (load)"} {
 		for _, form := range []string{"avg_over_time(%s[1h:])", "-max_over_time((%s)[7m:] offset 2m) + 1", "min_over_time(%s[30s:])"} {
 			expr := fmt.Sprintf(form, inner)
-			r := v1.Range{Start: begin.Add(-time.Millisecond), End: begin.Add(170 * time.Minute), Step: 10 * time.Minute}
+			r := v1.Range{
+				Start: begin.Add(-time.Millisecond),
+				End:   begin.Add(170 * time.Minute),
+				Step:  10 * time.Minute,
+			}
 			got, warnings := ask(t, a, expr, r)
 			want, _ := oracle(t, a.sources, expr, r)
 			if pointsOf(got).mustEqual(t, expr, want); len(warnings) > 0 {
@@ -52,7 +56,9 @@ func (a *archive) declare(t *testing.T, m wire.Machine) {
 }
 
 func jobs(period, hold wire.Duration) map[string]wire.Stream {
-	return map[string]wire.Stream{"jobs": {Period: period, Hold: hold, Min: new(wire.Float(0)), Max: new(wire.Float(64))}}
+	return map[string]wire.Stream{
+		"jobs": {Period: period, Hold: hold, Min: new(wire.Float(0)), Max: new(wire.Float(64))},
+	}
 }
 
 // expect asks at a minute, and compares the values by series and part.
@@ -72,9 +78,24 @@ func (a *archive) expect(t *testing.T, expr string, minute int, want map[string]
 func TestAMachineThatIsOffOrRetiredStopsCounting(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)
-	a.steady(t, wire.Machine{Name: "retired", Site: "a", Start: minuteAt(0), End: minuteAt(10), Streams: jobs(wire.Minute, 0)}, 8, 10)
-	a.steady(t, wire.Machine{Name: "off", Site: "b", Start: minuteAt(0), Streams: jobs(wire.Minute, 2*wire.Minute)}, 4, 10)
-	a.steady(t, wire.Machine{Name: "idle", Site: "c", Start: minuteAt(0), Streams: jobs(wire.Minute, wire.Minute)}, 0, 20)
+	a.steady(
+		t,
+		wire.Machine{Name: "retired", Site: "a", Start: minuteAt(0), End: minuteAt(10), Streams: jobs(wire.Minute, 0)},
+		8,
+		10,
+	)
+	a.steady(
+		t,
+		wire.Machine{Name: "off", Site: "b", Start: minuteAt(0), Streams: jobs(wire.Minute, 2*wire.Minute)},
+		4,
+		10,
+	)
+	a.steady(
+		t,
+		wire.Machine{Name: "idle", Site: "c", Start: minuteAt(0), Streams: jobs(wire.Minute, wire.Minute)},
+		0,
+		20,
+	)
 	a.write(t, wire.Write{Marks: []wire.Mark{{Machine: "off", Metric: "jobs", Seq: 10, Through: *minuteAt(20)}}})
 
 	const siteA, siteB, siteC = `{site="a"}`, `{site="b"}`, `{site="c"}`
@@ -96,7 +117,9 @@ func TestAStreamWithoutAHoldIsUnknownBetweenItsReadings(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(warnings), "lacuna machines hold") {
 		t.Errorf("the warnings name no remedy: %q", warnings)
 	}
-	if holds, _, _, err := a.LabelValues(t.Context(), "__hold__", nil, begin, time.Now()); fmt.Sprint(holds) != "[1m 30s 5m none]" {
+	if holds, _, _, err := a.LabelValues(t.Context(), "__hold__", nil, begin, time.Now()); fmt.Sprint(
+		holds,
+	) != "[1m 30s 5m none]" {
 		t.Errorf("the holds are listed as %v, %v", holds, err)
 	}
 	a.expect(t, "sum(last_over_time(jobs[5m]))", 5, map[string]float64{"{}": 8})

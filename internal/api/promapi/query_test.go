@@ -166,7 +166,8 @@ func checkCompletePoints(t *testing.T, server v1.API, expr string, r v1.Range, t
 		want, taken := truth[point{at.series, "", at.time}]
 		lower, upper := got[point{at.series, "lower", at.time}], got[point{at.series, "upper", at.time}]
 		if !taken || lower != upper || !(math.Abs(lower-want) <= tolerance(want)) {
-			t.Fatalf("%s: %v is complete and truly %v (%t), but has bounds [%v, %v]", expr, at, want, taken, lower, upper)
+			t.Fatalf("%s: %v is complete and truly %v (%t), but has bounds [%v, %v]",
+				expr, at, want, taken, lower, upper)
 		}
 	}
 }

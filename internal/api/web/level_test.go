@@ -41,7 +41,12 @@ func TestPageShowsLevels(t *testing.T) {
 
 	// A source without a hold brings up the remedy.
 	day := totalstest.Cases[1]
-	old := client.Machine{Name: "old", Site: "brief", Start: &day.From, Streams: map[string]client.Stream{"jobs": {Period: client.Second}}}
+	old := client.Machine{
+		Name:    "old",
+		Site:    "brief",
+		Start:   &day.From,
+		Streams: map[string]client.Stream{"jobs": {Period: client.Second}},
+	}
 	if _, err := cluster.Client().Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{old}}); err != nil {
 		t.Fatal(err)
 	}

@@ -166,7 +166,10 @@ func holdFor(runs []client.StoredRun, period int64) int64 {
 func Declarations(streams []*Stream) (machines []client.Machine) {
 	for i, s := range streams {
 		if i == 0 || streams[i-1].Machine != s.Machine || streams[i-1].Term != s.Term {
-			machines = append(machines, client.Machine{Name: s.Machine, Term: s.Term, Streams: map[string]client.Stream{}})
+			machines = append(
+				machines,
+				client.Machine{Name: s.Machine, Term: s.Term, Streams: map[string]client.Stream{}},
+			)
 		}
 		machines[len(machines)-1].Streams[s.Metric] = client.Stream{Hold: s.Hold}
 	}

@@ -31,7 +31,11 @@ func question(site, then string, length, step client.Duration) client.Query {
 
 // Cases are about what [Load] stores.
 var Cases = []Case{
-	{"a steady site, in buckets shorter than the period", question("steady", "", 5*client.Minute, 10*client.Second), 4210},
+	{
+		"a steady site, in buckets shorter than the period",
+		question("steady", "", 5*client.Minute, 10*client.Second),
+		4210,
+	},
 	{"a day in which a machine is on for half an hour", question("brief", "", client.Day, client.Day), 11.25},
 	{"that day's minimum", question("brief", "min", client.Day, client.Day), 10},
 	{"the weekly peak of machines that peak in turn", question("turns", "max", week, week), 3500},
@@ -49,7 +53,10 @@ func Load(t *testing.T, c *client.Client) {
 		})
 		phase := int64(len(d.Machines)) * 7919 % int64(period)
 		w.Runs = append(w.Runs, client.Run{Machine: name, Metric: "jobs", Seq: 1, Time: start + phase, Values: values})
-		w.Marks = append(w.Marks, client.Mark{Machine: name, Metric: "jobs", Seq: int64(len(values)), Through: start + int64(week)})
+		w.Marks = append(
+			w.Marks,
+			client.Mark{Machine: name, Metric: "jobs", Seq: int64(len(values)), Through: start + int64(week)},
+		)
 	}
 	for range 100 {
 		add("steady", period, slices.Repeat([]float64{42}, 10))

@@ -123,7 +123,9 @@ func newLiveWriter(s setting, sources []liveSource, firstSlot int64) *liveWriter
 			w.values[tick*len(sources)+i] = v
 		}
 		// Sources differ in their numbers and their phases, as real ones do.
-		w.runs = append(w.runs, client.Run{Machine: m.Name, Metric: m.metric, Seq: 1 + m.Phase, Time: firstSlot*livePeriod + m.Phase%livePeriod})
+		w.runs = append(w.runs, client.Run{
+			Machine: m.Name, Metric: m.metric, Seq: 1 + m.Phase, Time: firstSlot*livePeriod + m.Phase%livePeriod,
+		})
 	}
 	return w
 }
