@@ -56,9 +56,9 @@ A turn covers only the key exchange and the signature, so a client that stalls h
 | queued producers are told to wait, come in as writes are saved, and return home first; [joined writes](joined-writes.md) (e339ee8, 58809f4) | no | 11, 23 s | 2.0 | 0 |
 | the same, with a wider window for small writes | frozen | 13, 34 s | 3.3 | 0 |
 | no quick hedge after arriving in a crowd (be9048b) | frozen | 11, 25 s | 2.2 | 0 |
-| gathering grows with the load (72531e9, less the next row) | frozen | 7, 20 s | 2.2 | 0 |
+| gathering grows with the load (part of 72531e9) | frozen | 7, 20 s | 2.2 | 0 |
 
-The final runs, in [performance.md](../docs/performance.md#40000-agents), also shed a queued producer after 14 s, since the slowest node
+The full runs, below and in [performance.md](../docs/performance.md#40000-agents), also shed a queued producer after 14 s, since the slowest node
 had finished seven seconds after nine agents in ten. The second row has four changes, and we did not measure them apart.
 
 **Shedding was our first answer, and it lost.** We took a shed connection to be nearly free. A node shed 61,000 for the 25,000 that it served,
@@ -85,6 +85,10 @@ that ends TLS. The price is that an agent stays with a node that says so promptl
 
 No question failed in them. `lacuna check` called P7 broken 63 to 149 times, every one at the instant when our `--settle 30s`, a quarter of the default, cut off its
 final read-back. So those runs prove nothing about the read-back, and we made them again.
+
+The new runs had no such wave, on the same machines: 965 ms where there had been 13 s. But the backlog took up to 3 s longer, and in one run 27 wide questions timed out,
+where the slowest had taken 6 s. Other work had landed between the two, so we do not know how much of that is the wider lane. Wide questions run at low priority, and
+nothing tells the handshake queue that they are starving. That is what we would build next; on these machines it would be paid for in the backlog's time.
 
 ## Released agents
 

@@ -34,4 +34,4 @@ Go's scheduler waking threads.
 
 In a storm a node takes only about 450 writes a second in each lane, so 10 ms gathered four or five. The wait is now half of what origins
 lately take, up to 60 ms, and a small write takes a quarter of its cost from the lane's window, since it spends its turn gathering. Together they took the
-median backlog from 11 to 7 s, and the last from 25 to 20.
+median backlog from 11 to 7 s, and the last from 25 to 20. The price is that a node which questions keep busy also gathers live writes for longer.
