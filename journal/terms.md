@@ -47,6 +47,8 @@ the range and whose terms share a group are taken out of their slices, and folde
   report. Those clients get one entry for all terms.
 - **A restore could not follow an agent** that had declared term 3 anew, since terms 1 and 2 came too late. Backdating
   may now add terms before the first kept one, which also lets backups be restored in any order.
+- **A term for a missing hold was begun for any machine with samples.** A relay that backfilled dead machines gave each a
+  term from now on, which is an endless tail and can no longer be retired in the past. It now waits for a present sample.
 
 ## The spool
 

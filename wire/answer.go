@@ -83,7 +83,7 @@ type Series struct {
 type Report struct {
 	Machine string `json:"machine"`
 	// Term is the machine's term, from 2 on. Each term's stream is a source of its own.
-	Term int `json:"term,omitempty"`
+	Term int `json:"term,omitzero"`
 	Counts
 	GapCount  int64 `json:"gap_count"`
 	TailCount int64 `json:"tail_count"`

@@ -22,7 +22,7 @@ type Machine struct {
 	Name string `json:"name"`
 	// Term counts from 1, and 0 means the latest. The next number begins a new term, in which the
 	// site, labels, periods, holds and limits may differ.
-	Term int `json:"term,omitempty"`
+	Term int `json:"term,omitzero"`
 	// Since is when a term after the first begins, by default 5 seconds ahead.
 	Since *int64 `json:"since,omitempty"`
 	Site  string `json:"site,omitempty"`
@@ -39,10 +39,10 @@ type Machine struct {
 // Stream declares one metric of a machine.
 type Stream struct {
 	// Period is the width of a slot: the source takes at most one reading in each.
-	Period Duration `json:"period,omitempty"`
+	Period Duration `json:"period,omitzero"`
 	// Hold is how long a reading stands for the source's level, if no other follows: a whole number
 	// of periods. Without one, level questions do not trust the source's pauses.
-	Hold Duration `json:"hold,omitempty"`
+	Hold Duration `json:"hold,omitzero"`
 	// Min and Max limit the values. A side that was never declared is infinite.
 	Min *Float `json:"min,omitempty"`
 	Max *Float `json:"max,omitempty"`

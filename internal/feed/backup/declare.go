@@ -79,8 +79,35 @@ func (r *restorer) list(ctx context.Context, match string) (map[string]terms, er
 }
 
 func (r *restorer) declareAll(ctx context.Context, machines []client.Machine) error {
+	machines, holds := deferHolds(machines)
 	_, err := r.client.Declare(ctx, client.Declaration{Backdate: true, Machines: machines, Restored: r.covered})
+	if err == nil && len(holds) > 0 {
+		_, err = r.client.Declare(ctx, client.Declaration{Backdate: true, Machines: holds})
+	}
 	return err
+}
+
+// deferHolds moves into entries of their own the holds that would carry over into a term that has none.
+func deferHolds(entries []client.Machine) (rest, holds []client.Machine) {
+	rest = slices.Clone(entries)
+	for i := len(rest) - 2; i >= 0; i-- {
+		m, next := &rest[i], &rest[i+1]
+		deferred := map[string]client.Stream{}
+		for metric, s := range m.Streams {
+			if later, has := next.Streams[metric]; next.Name == m.Name && has && later.Hold == 0 && s.Hold != 0 {
+				if len(deferred) == 0 {
+					m.Streams = maps.Clone(m.Streams)
+				}
+				deferred[metric], s.Hold = client.Stream{Hold: s.Hold}, 0
+				m.Streams[metric] = s
+			}
+		}
+		if len(deferred) > 0 {
+			holds = append(holds, client.Machine{Name: m.Name, Term: m.Term, Streams: deferred})
+		}
+	}
+	slices.Reverse(holds)
+	return rest, holds
 }
 
 // disagrees tells whether a declaration failed for something in it, so that a part of it may pass.

@@ -40,6 +40,15 @@ func TestARestoreCarriesTerms(t *testing.T) {
 	t.Parallel()
 	old, fresh := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
 	fillTerms(t, old, 150)
+	// Only the first term of this one has a hold.
+	unheld := map[string]client.Stream{"load": {Period: period}}
+	for _, entries := range [][]client.Machine{
+		{{Name: "x", Term: 1, Site: "ayr", Start: new(int64(t0)), Streams: unheld}, {Name: "x", Term: 2}},
+		{{Name: "x", Term: 1, Streams: map[string]client.Stream{"load": {Hold: period}}}},
+	} {
+		_, err := old.Declare(t.Context(), client.Declaration{Backdate: true, Machines: entries})
+		check(t, err)
+	}
 	var file bytes.Buffer
 	totals, err := Write(t.Context(), old, &file, quietly)
 	check(t, err)

@@ -15,6 +15,27 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
+func TestOnlyAMachineThatRunsNowGetsATermForItsHold(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir()}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 100*interval
+	s.declare(client.Stream{Period: client.Second})
+	s.start()
+	terms := func() []client.Machine {
+		listing, err := s.cluster.Client().Machines(t.Context(), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return listing.Machines
+	}
+	s.send(s.series(0, "11"))
+	if s.Drained(); len(terms()) != 1 {
+		t.Errorf("old samples began a term: %+v", terms())
+	}
+	s.send(s.series(99, "1"))
+	waittest.Eventually(t, "a term with a hold", func() bool { return len(terms()) == 2 && terms()[1].Streams["load"].Hold != 0 })
+}
+
 // A relay's period is finer than its interval, so it pauses over every seam.
 func TestChangedFlagsBeginATermAndLeaveNoHole(t *testing.T) {
 	t.Parallel()

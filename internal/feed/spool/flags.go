@@ -57,9 +57,16 @@ func (s *Spool) noteFlags(source *Source) {
 	if known := &source.applied; known.period == 0 {
 		known.period, known.interval, known.min, known.max = now.period, now.interval, now.min, now.max
 	}
-	if now != source.applied && !source.wantsTerm {
+	// A term is from now on. It is of no use to a machine of which a relay gets only old samples.
+	lacksHold := source.Start != 0 && source.Hold == 0 && source.coming == nil
+	if (now != source.applied || lacksHold) && !source.wantsTerm && s.runsNow(source) {
 		source.wantsTerm, s.unsettled[source] = true, true
 	}
+}
+
+// runsNow tells whether the caller takes readings of a source in the present.
+func (s *Spool) runsNow(source *Source) bool {
+	return source.wantedPeriod != 0 && (s.cfg.OwnMachine || source.isLive())
 }
 
 // holdFor returns the hold that lets a reading stand for an interval.

@@ -80,7 +80,7 @@ func (d *declarer) planTerms() ([]*ask, error) {
 		source := &d.copies[i]
 		latest, known := d.latest(source.Machine)
 		stream, has := latest.Streams[source.Metric]
-		lacksHold := has && stream.Hold == 0 && stream.End == nil && source.wantedPeriod != 0
+		lacksHold := has && stream.Hold == 0 && stream.End == nil && d.runsNow(source)
 		switch {
 		case !known || source.double || source.successor != 0 || time.Now().Before(source.askAgain):
 		case source.wantsTerm || lacksHold || latest.End != nil && source.Next > *latest.End || d.runsAgain(source):
