@@ -132,6 +132,7 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 		workers.Go(func() { r.pace(ctx, max(1, cfg.Rate/5), func() { r.produceAged(requests) }) })
 		workers.Go(func() { r.pace(ctx, max(1, cfg.Rate/5/repeats), func() { r.askAged(requests) }) })
 	}
+	workers.Go(func() { r.runMovers(ctx, requests) })
 	var imported []client.Query
 	workers.Go(func() { imported = r.runImports(ctx, requests, folder) })
 	var backups []savedBackup

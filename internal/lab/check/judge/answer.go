@@ -72,6 +72,15 @@ func (j *judge) checkAnswer(e *record.Event) {
 	}
 }
 
+// fits reports whether each column of a series has a figure for each bucket.
+func fits(s *client.Series, q *client.Query) bool {
+	lengths := []int{len(s.Observed), len(s.Lower), len(s.Upper), len(s.Stored), len(s.Missing), len(s.InTail)}
+	if q.Then != "" {
+		lengths = append(lengths, len(s.Coverage))
+	}
+	return slices.Min(lengths) == slices.Max(lengths) && lengths[0] == len(bucketEdges(q))-1
+}
+
 // checkFrame checks all of an answer but its cells, and returns its series by group. It takes
 // unavailable groups out of groups, and rules out the states that the reports deny.
 func (j *judge) checkFrame(e *record.Event, edges []int64, all []*outlook, groups map[string][]*outlook) map[string]*client.Series {
@@ -85,11 +94,7 @@ func (j *judge) checkFrame(e *record.Event, edges []int64, all []*outlook, group
 	for i := range a.Series {
 		s := &a.Series[i]
 		key := groupKey(q.By, s.Labels)
-		lengths := []int{len(s.Observed), len(s.Lower), len(s.Upper), len(s.Stored), len(s.Missing), len(s.InTail), len(edges) - 1}
-		if q.Then != "" {
-			lengths = append(lengths, len(s.Coverage))
-		}
-		if slices.Min(lengths) != slices.Max(lengths) || i > 0 && key <= groupKey(q.By, a.Series[i-1].Labels) {
+		if !fits(s, q) || i > 0 && key <= groupKey(q.By, a.Series[i-1].Labels) {
 			j.fail(Form, e, "series %q is out of order, or does not have %d cells", key, len(edges)-1)
 			return nil
 		}

@@ -38,13 +38,14 @@ const (
 	Form      Promise = "form of replies"
 	Feeds     Promise = "agent, relay and import"
 	Restores  Promise = "backup and restore"
+	Terms     Promise = "terms"
 	Retention Promise = "retention"
 )
 
 // Promises lists them in the order of a report.
 var Promises = []Promise{
 	Saved, Once, Honest, Monotonic, NotSilent, Narrowing, Available,
-	Conflicts, Inventory, Form, Feeds, Restores, Retention,
+	Conflicts, Inventory, Form, Feeds, Restores, Terms, Retention,
 }
 
 // Violation is a broken promise, with the event that shows it.
@@ -101,6 +102,8 @@ type judge struct {
 // Judge checks the events of a record. The faults, if any, divide it into phases. The retention,
 // if it is not zero, is the one that the nodes had in the end.
 func Judge(events []*record.Event, faults []Fault, retention time.Duration) *Verdict {
+	movers := slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return e.Mover == "" })
+	events = slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return e.Mover != "" })
 	j := &judge{Verdict: &Verdict{Exercised: map[Promise]map[string]int{}}, events: events,
 		machines: map[string]*machine{}, fed: map[string]*fedSource{}, shown: map[string][]showing{}}
 	j.layouts = slices.DeleteFunc(slices.Clone(events), func(e *record.Event) bool { return e.Kind != record.Layout })
@@ -118,6 +121,7 @@ func Judge(events []*record.Event, faults []Fault, retention time.Duration) *Ver
 	}
 	_ = answers.Wait()
 	j.checkRepeats()
+	j.checkMovers(movers)
 	j.checkAvailability()
 	slices.SortStableFunc(j.Violations, func(a, b Violation) int { return cmp.Compare(a.Event.Line, b.Event.Line) })
 	return j.Verdict

@@ -67,6 +67,8 @@ type Event struct {
 	End   time.Duration `json:"end"`
 	Node  string        `json:"node,omitempty"`
 	Way   Way           `json:"way,omitempty"`
+	// Mover is set on every event of a machine that begins new terms, to its name.
+	Mover string `json:"mover,omitempty"`
 
 	// Status is the HTTP status, or 0 if no whole reply came.
 	Status int    `json:"status,omitempty"`
