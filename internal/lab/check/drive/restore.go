@@ -67,17 +67,20 @@ func (r *run) restore(ctx context.Context, backups []savedBackup) error {
 			r.log.Add(&e)
 			continue
 		}
+		read := func(e record.Event, metric, match string, from int64) {
+			e.Query = &client.Query{Metric: metric, Match: match, From: from, To: time.Now().UnixMilli()}
+			e.Status = http.StatusOK
+			e.Readings, err = spare.Readings(ctx, e.Query.Selection())
+			noteError(&e, err)
+			r.log.Add(&e)
+		}
 		horizon, match := r.horizon.Load(), fmt.Sprintf(`{check=%q}`, r.id)
 		for _, metric := range metrics {
-			for _, from := range []int64{horizon, max(0, horizon-3*day)} {
-				e := e
-				e.Query = &client.Query{Metric: metric, Match: match, From: from, To: time.Now().UnixMilli()}
-				e.Status = http.StatusOK
-				e.Readings, err = spare.Readings(ctx, e.Query.Selection())
-				noteError(&e, err)
-				r.log.Add(&e)
-			}
+			read(e, metric, match, horizon)
+			read(e, metric, match, max(0, horizon-3*day))
 		}
+		e.Mover = r.moverName(0)
+		read(e, moverMetric, client.MatchMachines(e.Mover), horizon)
 	}
 	return nil
 }

@@ -12,8 +12,11 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
 )
 
-// termsEach is how many terms a mover has before the next machine takes its place.
-const termsEach = 5
+const (
+	moverMetric = "check_moved"
+	// termsEach is how many terms a mover has before the next machine takes its place.
+	termsEach = 5
+)
 
 // mover is a machine that keeps changing its site, hold and limits. Its requests go one at a time,
 // so that each answer has just one right state, and each to a random node, which may not know the newest term.
@@ -24,13 +27,15 @@ type mover struct {
 	since int64
 }
 
+func (r *run) moverName(n int) string { return fmt.Sprintf("mover%d.%s", n, r.id) }
+
 // runMovers runs one mover after another.
 func (r *run) runMovers(running, requests context.Context) {
 	for n := 0; running.Err() == nil; n++ {
 		period := oneOf[int64](1000, 7000)
 		start := time.Now().Add(-6*time.Hour).UnixMilli() / period * period
 		m := &mover{run: r, since: start, history: history{
-			machine: fmt.Sprintf("mover%d.%s", n, r.id), metric: "check_moved",
+			machine: r.moverName(n), metric: moverMetric,
 			period: period, start: start, epoch: start, next: start, hi: 64,
 		}}
 		for m.term < termsEach && sleep.For(running, time.Second/4) == nil && m.beginTerm(requests) {

@@ -29,14 +29,34 @@ func (j *judge) checkRestored(e *record.Event) {
 	for _, o := range all {
 		same := func(s client.SourceReadings) bool { return s.Machine == o.machine.name }
 		if i := slices.IndexFunc(e.Readings.Sources, same); i >= 0 {
-			j.checkRestoredSource(e, o, &e.Readings.Sources[i], horizon)
+			least := between(o.least().readings, horizon, forever)
+			j.checkRestoredSource(e, &e.Readings.Sources[i], least, o.greatest().readings, o.truth)
 		} else if !o.least().absent {
 			j.fail(Restores, e, "%v was declared before the backup began, and is not restored", o)
 		}
 	}
 }
 
-func (j *judge) checkRestoredSource(e *record.Event, o *outlook, got *client.SourceReadings, horizon int64) {
+// checkRestoredMover checks all the terms of a machine together, once its other events have been read.
+func (j *judge) checkRestoredMover(e *record.Event, m *mover) {
+	early := mover{terms: m.terms}
+	for _, w := range m.writes {
+		if w.End < e.Begin {
+			early.note(w)
+		}
+	}
+	if e.Status == 200 && len(e.Readings.Sources) > 0 {
+		j.count(Restores, "terms restored", len(e.Readings.Sources))
+		j.checkRestoredSource(e, joinTerms(e.Readings.Sources), early.saved, m.saved, m.taken)
+	} else if len(early.saved) > 0 {
+		j.fail(Restores, e, "%s had readings before the backup began, and got %d: %s", e.Mover, e.Status, e.Error)
+	}
+}
+
+// checkRestoredSource checks that a source has at least some readings and at most some others, and a
+// hole for the rest of the truth.
+func (j *judge) checkRestoredSource(e *record.Event, got *client.SourceReadings, least, most, truth []atom) {
+	name := e.Query.Metric + " of " + got.Machine
 	has := func(atoms []atom, a atom) bool {
 		_, found := slices.BinarySearchFunc(atoms, a, compareAtoms)
 		return found
@@ -44,19 +64,19 @@ func (j *judge) checkRestoredSource(e *record.Event, o *outlook, got *client.Sou
 	stored := storedAtoms(got.Runs)
 	j.count(Restores, "readings restored", len(stored))
 	for _, a := range stored {
-		if !has(o.greatest().readings, a) {
-			j.fail(Restores, e, "%v: %v is restored, but was not saved before the backup ended", o, a)
+		if !has(most, a) {
+			j.fail(Restores, e, "%v: %v is restored, but was not saved before the backup ended", name, a)
 			return
 		}
 	}
-	for _, a := range between(o.truth, e.Query.From, e.Query.To) {
+	for _, a := range between(truth, e.Query.From, e.Query.To) {
 		switch {
 		case has(stored, a):
-		case a.time >= horizon && has(o.least().readings, a):
-			j.fail(Restores, e, "%v: %v was saved before the backup began, and is not restored", o, a)
+		case has(least, a):
+			j.fail(Restores, e, "%v: %v was saved before the backup began, and is not restored", name, a)
 			return
 		case !inHole(&got.Report, a.time) || e.Readings.Complete:
-			j.fail(Restores, e, "%v: %v was taken and is absent, but no hole says so", o, a)
+			j.fail(Restores, e, "%v: %v was taken and is absent, but no hole says so", name, a)
 			return
 		default:
 			j.count(Restores, "absent readings found in holes", 1)

@@ -16,6 +16,8 @@ type mover struct {
 	terms []term
 	// taken is every reading, and saved those that were acknowledged. Both are in order.
 	taken, saved []atom
+	// writes are those that were acknowledged.
+	writes []*record.Event
 }
 
 // term is a mover's one stream from a seam to the next.
@@ -32,6 +34,8 @@ func (j *judge) checkMovers(events []*record.Event) {
 			movers[e.Mover] = &mover{}
 		}
 		switch m := movers[e.Mover]; {
+		case e.Kind == record.Restored:
+			j.checkRestoredMover(e, m)
 		case e.Kind != record.Taken && !e.Decided(): // It is sent again before anything else is.
 		case e.Kind != record.Taken && (e.Status != 200 || e.Malformed != ""):
 			j.fail(Terms, e, "a sound request got %d: %s", e.Status, cmp.Or(e.Malformed, e.Error, firstRefusal(e)))
@@ -70,6 +74,9 @@ func (m *mover) begin(d client.Machine) {
 func (m *mover) note(e *record.Event) {
 	add := func(all, more []atom) []atom {
 		return slices.Compact(slices.SortedFunc(slices.Values(append(all, more...)), compareAtoms))
+	}
+	if e.Kind == record.Write {
+		m.writes = append(m.writes, e)
 	}
 	for _, r := range e.Write.Runs {
 		atoms := m.terms[0].runAtoms(r)
