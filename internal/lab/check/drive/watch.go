@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	probeEvery    = 100 * time.Millisecond
-	probeTimeout  = 2 * time.Second
-	layoutTimeout = 10 * time.Second
-	layoutEvery   = 500 * time.Millisecond
+	probeEvery   = 100 * time.Millisecond
+	probeTimeout = 2 * time.Second
+	layoutEvery  = 500 * time.Millisecond
 )
 
 type node struct {
@@ -64,7 +63,7 @@ func (r *run) followLayout(ctx context.Context) {
 	for final := false; !final; _ = sleep.For(ctx, layoutEvery) {
 		final = ctx.Err() != nil
 		begin := r.log.Now()
-		looking, cancel := context.WithTimeout(context.WithoutCancel(ctx), layoutTimeout)
+		looking, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		cluster, err := r.failover.Cluster(looking)
 		cancel()
 		if err != nil {

@@ -20,11 +20,11 @@ func move() lines {
 	run := func(seq, count int64) client.Run {
 		return client.Run{Seq: seq, Time: (seq - 1) * halfMinute, Values: slices.Repeat([]float64{10}, int(count))}
 	}
-	series := func(site string, observed, upper, coverage float64) client.Series {
+	series := func(site string, observed, upper float64) client.Series {
 		return client.Series{
 			Labels: map[string]string{"site": site}, Observed: client.Floats{observed}, Lower: client.Floats{observed},
 			Upper: client.Floats{upper}, Stored: []int64{3}, Missing: []int64{1}, InTail: []int64{1},
-			Coverage: client.Floats{coverage},
+			Coverage: client.Floats{0.75},
 		}
 	}
 	events := lines{
@@ -36,7 +36,7 @@ func move() lines {
 			Kind:  record.Query,
 			Query: &client.Query{To: 8 * halfMinute, By: []string{"site"}, Then: "avg", Across: "sum"},
 			// Ayr's level is 0 once the machine has left, and troon has none before it comes.
-			Answer: &client.Answer{Series: []client.Series{series("ayr", 3.75, 11.75, 0.75), series("troon", 7.5, 23.5, 0.75)}},
+			Answer: &client.Answer{Series: []client.Series{series("ayr", 3.75, 11.75), series("troon", 7.5, 23.5)}},
 		},
 	}
 	for _, e := range events {
@@ -53,14 +53,19 @@ func TestTermsAreHeldToTheTruth(t *testing.T) {
 		"3 readings are saved of 4": func(_ lines, troon *client.Series) { troon.Missing[0] = 0 },
 		"stored 4":                  func(_ lines, troon *client.Series) { troon.Stored[0]++ },
 		"saved readings give 7.5":   func(_ lines, troon *client.Series) { troon.Observed[0] = 10 },
-		"[NaN, NaN]":                func(_ lines, troon *client.Series) { troon.Lower[0], troon.Upper[0] = math.NaN(), math.NaN() },
-		"1 series, for 2":           func(l lines, _ *client.Series) { l[lineAnswer].Answer.Series = l[lineAnswer].Answer.Series[:1] },
-		"got 422":                   func(l lines, _ *client.Series) { l[lineWrite].Status = 422 },
+		"[NaN, NaN]": func(_ lines, troon *client.Series) {
+			troon.Lower[0], troon.Upper[0] = math.NaN(), math.NaN()
+		},
+		"1 series, for 2": func(l lines, _ *client.Series) {
+			l[lineAnswer].Answer.Series = l[lineAnswer].Answer.Series[:1]
+		},
+		"got 422": func(l lines, _ *client.Series) { l[lineWrite].Status = 422 },
 	} {
 		l := move()
 		doctor(l, &l[lineAnswer].Answer.Series[1])
 		v := Judge(l, nil, 0)
-		found := slices.ContainsFunc(v.Broken(Terms), func(x Violation) bool { return strings.Contains(x.Detail, says) })
+		fits := func(x Violation) bool { return strings.Contains(x.Detail, says) }
+		found := slices.ContainsFunc(v.Broken(Terms), fits)
 		if found != (says != "") {
 			t.Errorf("want a violation that says %q, or none for \"\":\n%s", says, v.Text(5))
 		}
