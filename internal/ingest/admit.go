@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -47,6 +48,8 @@ type lane struct {
 	// hedgeAfter is the least time that an origin which seems healthy gets to itself.
 	hedgeAfter time.Duration
 	usual      atomic.Int64 // a moving average of origins' time to reply
+	origins    gauge.Usual
+	kind       gauge.Kind
 }
 
 // patience returns how long to wait for a healthy origin before asking another

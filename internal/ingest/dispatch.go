@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -37,6 +38,7 @@ type task struct {
 	*shardWrite
 	job     *job
 	done    bool
+	first   string   // the origin that was asked first
 	tried   []string // the origins of this attempt
 	pending []string // those that have not replied
 	due     time.Time
@@ -55,6 +57,8 @@ type attempt struct {
 	tasks    []*task
 	began    time.Time
 	outcomes []outcome
+	// trials are measured against this attempt.
+	trials []*gauge.Trial
 }
 
 // dispatcher runs the tasks of some jobs. Only its own goroutine touches them.
@@ -155,6 +159,10 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 			at, attempts = len(attempts), append(attempts, &attempt{node: node, only: only, began: now})
 		}
 		attempts[at].tasks = append(attempts[at].tasks, t)
+		if t.first == "" {
+			t.first = node
+			attempts[at].trials = append(attempts[at].trials, d.startTrials(&snapshot.Shards[t.shard], t, node)...)
+		}
 	}
 	for _, a := range attempts {
 		writes := make([]replica.ShardFacts, len(a.tasks))
@@ -163,6 +171,9 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 		}
 		go func() {
 			a.outcomes = d.origin.ask(ctx, a.node, d.op, d.lane.peer, writes)
+			for _, trial := range a.trials {
+				trial.Compare()
+			}
 			select {
 			case d.replies <- a:
 			case <-ctx.Done():
@@ -171,41 +182,9 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 	}
 }
 
-// choose returns the best replica of a shard that is not among tried, or "":
-// this node if it serves the shard, else a healthy one, else any.
-func (d *dispatcher) choose(shard *inventory.Shard, tried []string) string {
-	best, bestRank := "", uint64(0)
-	for _, seat := range shard.Seats {
-		if slices.Contains(tried, seat.Node) {
-			continue
-		}
-		rank := 1<<32 | uint64(shuffle(seat.Node, d.spread))
-		if seat.Node == d.transport.Name() {
-			if d.origin.serving(shard.ID) {
-				return seat.Node
-			}
-		} else if d.transport.Healthy(seat.Node) {
-			rank += 1 << 32
-		}
-		if rank > bestRank {
-			best, bestRank = seat.Node, rank
-		}
-	}
-	return best
-}
-
-// shuffle gives names an order that depends on seed.
-func shuffle(name string, seed uint32) uint32 {
-	for i := range len(name) {
-		seed = (seed ^ uint32(name[i])) * 0x9E3779B1
-		seed ^= seed >> 15
-	}
-	return seed
-}
-
 func (d *dispatcher) collect(a *attempt) {
 	if a.outcomes[0].err == nil {
-		d.lane.observe(time.Since(a.began))
+		d.measure(a)
 	}
 	for i, t := range a.tasks {
 		t.pending = slices.DeleteFunc(t.pending, func(node string) bool { return node == a.node })

@@ -28,9 +28,9 @@ type fakeReplica struct {
 
 func (r *fakeReplica) Serving(int) bool { return true }
 
-func (r *fakeReplica) Lag() time.Duration {
+func (r *fakeReplica) Lags() (quicker, slower time.Duration) {
 	r.lagChecks.Add(1)
-	return r.lag
+	return r.lag, r.lag
 }
 
 func (r *fakeReplica) Write(ctx context.Context, _ peer.Lane, writes []replica.ShardFacts) [][]error {

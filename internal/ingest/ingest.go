@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
@@ -39,7 +40,7 @@ type Replica interface {
 	Write(ctx context.Context, lane peer.Lane, writes []replica.ShardFacts) [][]error
 	Barrier(ctx context.Context, shards []int) []replica.View
 	Serving(shard int) bool
-	Lag() time.Duration
+	Lags() (quicker, slower time.Duration)
 }
 
 // Config connects a Service to the rest of its node.
@@ -57,6 +58,7 @@ type Config struct {
 // Service takes writes. It forwards all of them to other nodes until it is given a Replica.
 type Service struct {
 	transport     *peer.Transport
+	gauge         *gauge.Gauge
 	inventory     Inventory
 	origin        *origin
 	live, backlog *lane
@@ -76,9 +78,16 @@ func New(cfg Config) *Service {
 	s := &Service{
 		now:       cfg.Now,
 		transport: cfg.Transport,
+		gauge:     cfg.Transport.Gauge(),
 		origin:    newOrigin(cfg.Transport, cfg.Account),
-		live:      &lane{name: "live", peer: peer.Live, gate: newGate(room, cores*liveWindow, int(cores)*laneSlots), hedgeAfter: 120 * time.Millisecond},
-		backlog:   &lane{name: "backlog", peer: peer.Bulk, gate: newGate(room, cores*usualWindow, int(cores)*laneSlots), hedgeAfter: time.Second},
+		live: &lane{
+			name: "live", peer: peer.Live, kind: gauge.LiveWrite, hedgeAfter: 120 * time.Millisecond,
+			gate: newGate(room, cores*liveWindow, int(cores)*laneSlots),
+		},
+		backlog: &lane{
+			name: "backlog", peer: peer.Bulk, kind: gauge.Backlog, hedgeAfter: time.Second,
+			gate: newGate(room, cores*usualWindow, int(cores)*laneSlots),
+		},
 	}
 	for _, l := range []*lane{s.live, s.backlog} {
 		l.joiner.usual = &l.usual

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
@@ -13,15 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-const (
-	methodForward = "ingest.forward"
-	// Backlog waits while replication lags by more than maxLag, because lag is
-	// what a query's barrier waits for. It waits no longer than lagWait, so that
-	// one slow or frozen peer slows backlog down but does not stop it. What then
-	// piles up in the gate gets 429 there.
-	maxLag  = 100 * time.Millisecond
-	lagWait = 150 * time.Millisecond
-)
+const methodForward = "ingest.forward"
 
 // operation is what an origin is asked to do with facts.
 type operation byte
@@ -43,6 +34,7 @@ type outcome struct {
 type origin struct {
 	transport *peer.Transport
 	replica   atomic.Pointer[Replica]
+	brake     lagBrake
 }
 
 func newOrigin(t *peer.Transport, account *memory.Account) *origin {
@@ -109,19 +101,13 @@ func (o *origin) local(ctx context.Context, op operation, lane peer.Lane, writes
 		return checkEnds(ctx, r, writes)
 	}
 	if lane == peer.Bulk {
-		awaitPeers(r)
+		o.brake.await(r, forwardedBytes(writes))
 	}
 	outcomes := make([]outcome, len(writes))
 	for i, verdicts := range r.Write(ctx, lane, writes) {
 		outcomes[i] = judge(writes[i].Shard, verdicts)
 	}
 	return outcomes
-}
-
-func awaitPeers(r Replica) {
-	for deadline := time.Now().Add(lagWait); r.Lag() > maxLag && time.Now().Before(deadline); {
-		time.Sleep(watchEvery)
-	}
 }
 
 // judge fails a whole shard write if the fate of any fact is open. Sending the others again is harmless.

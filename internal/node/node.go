@@ -55,6 +55,7 @@ type Node struct {
 	// replica is set once the node has an inventory and has read its disk.
 	replica atomic.Pointer[replica.Set]
 	guard   expiryGuard
+	proof   proof
 
 	member, stopping atomic.Bool
 	// ctx ends when the node stops; its cause is the failure, if there was one.
@@ -190,6 +191,7 @@ func (n *Node) run() error {
 	n.replica.Store(r)
 	n.ingest.SetReplica(r)
 	n.queries.Serve(barrier(r))
+	n.spawn(func() error { return n.prove(r) })
 	for snapshot := range n.keeper.Watch(n.ctx) {
 		follow.update(snapshot)
 	}

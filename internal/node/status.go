@@ -64,7 +64,7 @@ func (n *Node) awaited() error {
 	if n.transport.Alone() {
 		return errors.New(n.cfg.Name + " cannot reach any other node: check the network, and whether they run")
 	}
-	return nil
+	return n.proof.err()
 }
 
 // logReadiness logs each change of readiness, and what a node waits for every ten seconds.

@@ -101,7 +101,7 @@ func mismatch(dialer, listener hello) error {
 func (t *Transport) dial(ctx context.Context, node, address, purpose string) (_ net.Conn, theirs hello, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	raw, err := t.cfg.Dial(ctx, node, address)
+	raw, err := t.connect(ctx, node, address)
 	if err != nil {
 		return nil, theirs, err
 	}

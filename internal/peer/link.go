@@ -44,13 +44,16 @@ type link struct {
 	suspectAt atomic.Int64           // the uptime from which the peer is suspected
 	seen      chan struct{}          // the peer has dialed us
 	overdue   chan struct{}          // a call has waited for it
+	wanted    chan struct{}          // a call has found it down
 
-	mu    sync.Mutex
-	conns [laneCount]*conn
+	mu     sync.Mutex
+	conns  [laneCount]*conn
+	dialed chan struct{} // closed when down is next set by watch
 }
 
 func newLink(t *Transport, node, address string) *link {
 	l := &link{t: t, node: node, address: address, seen: make(chan struct{}, 1), overdue: make(chan struct{}, 1)}
+	l.wanted, l.dialed = make(chan struct{}, 1), make(chan struct{})
 	l.ctx, l.stop = context.WithCancel(t.ctx)
 	l.life.Store(new(string))
 	return l
@@ -103,7 +106,7 @@ func (l *link) watch() {
 			log.Info("peer is reachable")
 			reported = ""
 			l.life.Store(&theirs.Life)
-			l.down.Store(nil)
+			l.setDown(nil)
 			err = l.beat(socket)
 			l.suspectAt.Store(0)
 			l.closeConns(err)
@@ -111,7 +114,7 @@ func (l *link) watch() {
 		if l.ctx.Err() != nil {
 			return
 		}
-		l.down.Store(&err)
+		l.setDown(&err)
 		// One line an outage, and one more if the peer turns out to be misconfigured.
 		if reported == "" || errors.As(err, new(refusal)) && reported != err.Error() {
 			reported = err.Error()
@@ -122,6 +125,8 @@ func (l *link) watch() {
 			return
 		case <-l.seen:
 			l.down.Store(nil)
+		case <-l.wanted:
+			time.Sleep(leastRedial)
 		case <-time.After(redialEvery):
 		}
 	}
@@ -145,6 +150,7 @@ func (l *link) beat(socket net.Conn) error {
 		if _, err := io.ReadFull(socket, beat[:]); err != nil {
 			return err
 		}
+		l.t.gauge.Pinged(l.node, time.Since(sent))
 		usual += (time.Since(sent) - usual) / 16
 		rest := min(longestRest, beatSpacing*time.Duration(max(1, len(*l.t.links.Load()))))
 		l.suspectAt.Store(l.t.uptime() + int64(rest+usual+suspectAfter))

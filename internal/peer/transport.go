@@ -20,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 )
 
 // Lane is a class of traffic with connections of its own.
@@ -75,6 +77,7 @@ type Transport struct {
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
 	streams *streamListener
+	gauge   gauge.Gauge
 
 	handlers  sync.Map // method → Handler
 	lenders   sync.Map // the methods of HandleLent
@@ -116,6 +119,10 @@ func New(cfg Config) *Transport {
 
 // Name returns this node's name.
 func (t *Transport) Name() string { return t.cfg.Name }
+
+// Gauge returns the node's one measure of how its peers, and it itself, answer. The transport gives it
+// the heartbeats' round trips, and callers what their work took.
+func (t *Transport) Gauge() *gauge.Gauge { return &t.gauge }
 
 // Handle makes h answer the calls of a method, such as "query.scan".
 func (t *Transport) Handle(method string, h Handler) { t.handlers.Store(method, h) }
@@ -169,8 +176,8 @@ func (t *Transport) SetPeers(addresses map[string]string) {
 	}
 }
 
-// Call asks a node and waits for its reply or the end of ctx. It fails at once
-// if the node is known to be down. A call to this node runs the handler directly.
+// Call asks a node and waits for its reply or the end of ctx. If the node was down, it
+// fails as soon as a fresh dial has, or within 250 ms. A call to this node runs the handler directly.
 func (t *Transport) Call(ctx context.Context, node string, lane Lane, method string, payload []byte) ([]byte, error) {
 	return t.call(ctx, node, lane, method, payload, beatEvery)
 }
@@ -187,6 +194,9 @@ func (t *Transport) call(ctx context.Context, node string, lane Lane, method str
 	}
 	if len(payload) > MaxPayload {
 		return nil, errTooLarge(method, len(payload))
+	}
+	if l := (*t.links.Load())[node]; l != nil {
+		l.awaitFreshDial(ctx)
 	}
 	l, err := t.linkTo(node)
 	if err != nil {
@@ -213,6 +223,14 @@ func (t *Transport) Healthy(node string) bool {
 	}
 	l := (*t.links.Load())[node]
 	return l != nil && l.healthy()
+}
+
+// Quicker reports whether a node is known to answer sooner than another: it is sound, and the other is
+// slow or clearly further away. It is a hint, like Healthy.
+func (t *Transport) Quicker(node, other string) bool {
+	slow := func(node string) bool { return t.gauge.Shunned(node, gauge.SmallQuestion) }
+	better := slow(other) || !gauge.Near(t.gauge.Distance(other), t.gauge.Distance(node))
+	return better && t.Healthy(node) && !slow(node)
 }
 
 // Alone reports whether this node has peers, and has suspected all of them for a while.

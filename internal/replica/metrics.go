@@ -67,7 +67,7 @@ func (set *Set) metrics() []prometheus.Collector {
 		gauge(
 			"lag_seconds",
 			"Age of the oldest batch that a present peer lacks.",
-			func() float64 { return set.Lag().Seconds() },
+			func() float64 { _, slower := set.Lags(); return slower.Seconds() },
 		),
 	}
 }

@@ -145,6 +145,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Go:        set.work.Go,
 		Send:      set.send,
 		Healthy:   cfg.Transport.Healthy,
+		Quicker:   cfg.Transport.Quicker,
 		Revision:  cfg.Inventory.Durable,
 		Random:    rand.Uint64,
 		Logger:    cfg.Logger,
@@ -252,10 +253,6 @@ func (set *Set) Ready() error { return set.engine.Ready() }
 
 // Status describes every shard of which the node has a copy, in order.
 func (set *Set) Status() []ShardStatus { return set.engine.Status() }
-
-// Lag returns how far the slowest peer that is present is behind this node. Backlog should wait
-// while it is high.
-func (set *Set) Lag() time.Duration { return time.Duration(set.engine.Lag()) * tick }
 
 // Close stops the replicas. Writes and barriers that are waiting fail.
 func (set *Set) Close() error {

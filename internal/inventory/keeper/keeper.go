@@ -103,7 +103,7 @@ type Keeper struct {
 
 	clock     clock
 	lease     lease
-	links     sync.Map // node → *sharedCall[probeReply]
+	links     sync.Map // node → *link
 	refreshes sharedCall[*inventory.Snapshot]
 
 	leader       atomic.Pointer[leader] // while this node leads

@@ -27,6 +27,10 @@ const (
 type probe struct {
 	// Starting asks a leader to confirm that it still leads.
 	Starting bool
+	// Revision is the sender's, in its Cluster. Records are those that the receiver lacked at the last exchange.
+	Cluster  string `json:",omitempty"`
+	Revision uint64 `json:",omitempty"`
+	Records  []byte `json:",omitempty"`
 }
 
 type probeReply struct {
@@ -38,14 +42,23 @@ type probeReply struct {
 	Leads  bool
 	Leader string
 	Clock  steady.Report
+	// Records are those that the probe's sender lacks, if they are few.
+	Records []byte `json:",omitempty"`
 }
 
-func (k *Keeper) tellProbe(_ context.Context, p probe) (probeReply, error) {
+func (k *Keeper) tellProbe(ctx context.Context, p probe) (probeReply, error) {
+	if k.learnCarried(p.Cluster, p.Records) {
+		_ = k.save(ctx) // the reply says what is durable, and the caller goes by that
+	}
 	l := k.leader.Load()
-	return probeReply{
+	reply := probeReply{
 		Leads: p.Starting && l != nil && l.reign.Verify(), CaughtUp: k.caughtUp.Load(), Leader: k.group.Leader(),
 		Cluster: k.Current().ID, Revision: k.Current().Revision, Durable: k.Durable(), Clock: k.clockReport(),
-	}, nil
+	}
+	if p.Cluster != "" && p.Cluster == reply.Cluster {
+		reply.Records = k.carried(p.Revision)
+	}
+	return reply, nil
 }
 
 func (k *Keeper) givePull(_ context.Context, _ string, payload []byte) ([]byte, error) {
@@ -103,18 +116,19 @@ func (k *Keeper) sync(ctx context.Context, node string) (probeReply, error) {
 	if node == k.cfg.Name {
 		return k.tellProbe(ctx, probe{Starting: !k.caughtUp.Load()})
 	}
-	link, ok := k.links.Load(node)
-	if !ok {
-		link, _ = k.links.LoadOrStore(node, new(sharedCall[probeReply]))
-	}
-	return link.(*sharedCall[probeReply]).do(ctx, func() (probeReply, error) { return k.exchange(node) })
+	return k.linkTo(node).exchanges.do(ctx, func() (probeReply, error) { return k.exchange(node) })
 }
 
 func (k *Keeper) exchange(node string) (probeReply, error) {
 	ctx, cancel := context.WithTimeout(k.ctx, syncTimeout)
 	defer cancel()
 	sent := k.uptime()
-	reply, err := call[probeReply](ctx, k, node, peer.Live, methodProbe, probe{Starting: !k.caughtUp.Load()})
+	known, current := &k.linkTo(node).revision, k.Current()
+	p := probe{Starting: !k.caughtUp.Load(), Cluster: current.ID, Revision: current.Revision}
+	if revision := known.Load(); revision > 0 {
+		p.Records = k.carried(revision)
+	}
+	reply, err := call[probeReply](ctx, k, node, peer.Live, methodProbe, p)
 	if err != nil {
 		return reply, err
 	}
@@ -125,7 +139,10 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 	if reply.Leader == node {
 		k.lastLeader.Store(&node)
 	}
-	// Records may be large, so they stay off the lane of barriers, and out of the way of backlog.
+	if k.learnCarried(reply.Cluster, reply.Records) {
+		go k.save(k.ctx) //nolint:errcheck // whoever needs it durable saves too, and gets the error
+	}
+	// Other records may be large, so they stay off the lane of barriers, and out of the way of backlog.
 	var payload []byte
 	own := k.Current().Revision
 	if own < reply.Revision {
@@ -134,11 +151,13 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 			go k.save(k.ctx) //nolint:errcheck // whoever needs it durable saves too, and gets the error
 		}
 	}
-	if err == nil && own > reply.Durable {
+	// What came with the reply is not pushed back. The other node saves it unasked.
+	if err == nil && (current.Revision > reply.Durable || own > reply.Revision) {
 		if payload, err = k.peers.Call(ctx, node, peer.Query, methodPush, ledger.AppendRecords(nil, k.ledger.Since(reply.Revision))); err == nil {
 			reply.Durable, err = strconv.ParseUint(string(payload), 10, 64)
 		}
 	}
+	known.Store(max(reply.Revision, reply.Durable))
 	return reply, err
 }
 

@@ -120,6 +120,17 @@ func (l *Ledger) Since(revision uint64) []inventory.Record {
 	return l.encode(s, 0)
 }
 
+// Latest returns the changes after a revision, or nil if they are not at hand or exceed some bytes.
+func (l *Ledger) Latest(revision uint64, bytes int) []inventory.Record {
+	records, _ := l.state.Load().since(revision)
+	for _, r := range records {
+		if bytes -= len(r); bytes < 0 {
+			return nil
+		}
+	}
+	return records
+}
+
 func (s *state) since(revision uint64) ([]inventory.Record, bool) {
 	behind := s.current().Revision - min(revision, s.current().Revision)
 	if behind > uint64(len(s.records)) {

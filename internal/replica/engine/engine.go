@@ -42,6 +42,8 @@ type Config struct {
 	Send func(node string, bulk bool, frame []byte)
 	// Healthy hints that a node answers.
 	Healthy func(node string) bool
+	// Quicker, if set, hints that one node answers sooner than another.
+	Quicker func(node, other string) bool
 	// Revision returns the durable revision of the node's inventory.
 	Revision func() uint64
 	Random   func() uint64

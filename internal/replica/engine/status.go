@@ -69,12 +69,13 @@ func (e *Engine) Store(shard int) *store.Shard {
 	return nil
 }
 
-// Lag returns the age, in ticks, of the oldest batch that a peer which is present still lacks.
-func (e *Engine) Lag() (ticks int) {
+// Lags returns the greatest QuickerLag and Lag of any shard, in ticks.
+func (e *Engine) Lags() (quicker, slower int) {
 	for _, r := range e.all() {
-		ticks = max(ticks, r.status.Load().Lag)
+		st := r.status.Load()
+		quicker, slower = max(quicker, st.QuickerLag), max(slower, st.Lag)
 	}
-	return ticks
+	return quicker, slower
 }
 
 // Ready returns nil if the node votes and answers for all its seats, and otherwise the reason.

@@ -91,6 +91,8 @@ type Config struct {
 	Limits    Limits
 	Store     Store
 	Env       Env
-	Random    func() uint64
-	Logger    *slog.Logger
+	// Quicker, if set, hints that one node answers sooner than another. A barrier asks that one first.
+	Quicker func(node, other string) bool
+	Random  func() uint64
+	Logger  *slog.Logger
 }

@@ -80,11 +80,15 @@ func (r *Replica) askNextBarrier() {
 	}
 }
 
-// spare returns the peer that a barrier need not ask at first: not the one that passed the last,
-// or else the later by name, so that the shards of one request share their frames.
+// spare returns the peer that a barrier need not ask at first: the one that is known to be
+// slower, or else not the one that passed the last, or else the later by name, so that the shards of
+// one request share their frames. The spared one is asked a tick later, so a wrong guess costs little.
 func (r *Replica) spare() *peer {
 	first, second := r.peers[0], r.peers[1]
 	if second.Node == r.passedBy || first.Node != r.passedBy && second.Node < first.Node {
+		first, second = second, first
+	}
+	if r.cfg.Quicker != nil && r.serves(second) && r.cfg.Quicker(second.Node, first.Node) {
 		first, second = second, first
 	}
 	if !r.serves(first) {

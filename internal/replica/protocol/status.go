@@ -24,6 +24,8 @@ type Status struct {
 	Open int
 	// Lag is the age, in ticks, of the oldest batch that a peer which is present still lacks.
 	Lag int
+	// QuickerLag is the same for batches that every peer which is present lacks.
+	QuickerLag int
 }
 
 // Status describes the replica.
@@ -57,10 +59,18 @@ func (r *Replica) Status() Status {
 	}
 	for b := range r.batches() {
 		st.Open += b.open().count()
+		lacked, had := false, false
 		for _, p := range r.peers {
-			if r.serves(p) && !b.has[p.seat].covers(b.durable) {
-				st.Lag = max(st.Lag, r.now-b.born)
+			if r.serves(p) {
+				has := b.has[p.seat].covers(b.durable)
+				lacked, had = lacked || !has, had || has
 			}
+		}
+		if lacked {
+			st.Lag = max(st.Lag, r.now-b.born)
+		}
+		if lacked && !had {
+			st.QuickerLag = max(st.QuickerLag, r.now-b.born)
 		}
 	}
 	return st
