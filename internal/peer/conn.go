@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/cork"
 )
 
 const (
@@ -72,7 +71,7 @@ func newConn(ctx context.Context, t *Transport, node string) *conn {
 func (c *conn) run(socket net.Conn) {
 	var tasks sync.WaitGroup
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	tasks.Go(func() { c.close(c.writeLoop(bufio.NewWriterSize(cork.Writer(socket, socket), writeBufferSize))) })
+	tasks.Go(func() { c.close(c.writeLoop(bufio.NewWriterSize(socket, writeBufferSize))) })
 	c.close(c.readLoop(&frameReader{r: bufio.NewReaderSize(socket, bufferSize), limit: MaxPayload}, &tasks))
 	tasks.Wait()
 }

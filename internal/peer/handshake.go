@@ -10,8 +10,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"github.com/lacuna-archive/lacuna/internal/base/cork"
 )
 
 // magic opens every connection, and names the version of the handshake and the framing. What is
@@ -108,7 +106,7 @@ func (t *Transport) dial(ctx context.Context, node, address, purpose string) (_ 
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 	socket := raw
 	if t.cfg.TLS != nil {
-		socket = tls.Client(&cork.Conn{Conn: raw}, t.cfg.TLS)
+		socket = tls.Client(raw, t.cfg.TLS)
 	}
 	if err = limitRetransmission(raw); err == nil {
 		theirs, err = t.greet(socket, t.hello(node, purpose))
@@ -195,7 +193,7 @@ func (t *Transport) serve(raw net.Conn) {
 	defer keep()
 	socket := raw
 	if t.cfg.TLS != nil {
-		socket = tls.Server(&cork.Conn{Conn: raw}, t.cfg.TLS)
+		socket = tls.Server(raw, t.cfg.TLS)
 	}
 	theirs, err := t.welcome(socket)
 	if err == nil {
