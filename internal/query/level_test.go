@@ -88,9 +88,11 @@ func TestAMachineCountsOnlyWhileItIsOn(t *testing.T) {
 // levelFederation declares machines with every kind of period, hold and value, and returns their facts.
 func (c *testCluster) levelFederation(rng *rand.Rand, length int64) (facts []model.Fact) {
 	var machines []wire.Machine
-	for i := range 24 + 270*(rng.IntN(4)/3) {
+	for i := range 32 + 270*(rng.IntN(4)/3) {
 		site, period, hold := "big", 20*minute, pick[int64](rng, 1, 1, 1, 1, 2, 0)
-		if i < 20 {
+		if i >= 20 && i < 28 {
+			site, period, hold = "d", 2*minute, 1
+		} else if i < 20 {
 			site, period = []string{"a", "b", "c"}[i%3], pick(rng, 2*minute, 2*minute, 5*minute, 7*minute+1, model.Hour, 5*model.Hour)
 			hold = pick[int64](rng, 0, 1, 1, 2, 3, 40)
 		}
@@ -152,8 +154,8 @@ func TestLevelsMatchTheSlowTwin(t *testing.T) {
 				if round == 3 {
 					c.declare(held("late", "a", 2*minute, 2, 0, 9))
 				}
-				tw := c.twin()
-				for i, r := range append(slices.Clip(requests), randomLevelRequest(rng, length), randomLevelRequest(rng, length)) {
+				tw, summarized := c.twin(), hours(20+int64(round))
+				for i, r := range append(slices.Clip(requests), randomLevelRequest(rng, length), summarized) {
 					if len(tw.matching(r.Match)) == 0 {
 						continue
 					}

@@ -110,8 +110,8 @@ func (e *Service) run(
 	switch {
 	case (q.Summarizable() || q.MayUseTotals()) && !q.ByMachine():
 		call.homeBonus = summaryBonus
-	case q.MaySlide():
-		call.homeBonus = memoBonus
+	default:
+		call.homeBonus = pageBonus
 	}
 	for _, s := range p.selected {
 		call.costs[s.Slice.Shard] += q.SliceCost(s)

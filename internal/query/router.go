@@ -23,8 +23,8 @@ const (
 	// gatheredCost is how much work a node that is asked anyway gets before another is involved. Its cores share
 	// that, while each further node costs half a millisecond of messages, barriers and waking.
 	gatheredCost = 4 * time.Millisecond
-	// How many times a shard's cost its summaries, and its memos, are worth waiting for.
-	summaryBonus, memoBonus = 25, 8
+	// How many times a shard's cost its summaries or totals, and its cached pages, are worth waiting for.
+	summaryBonus, pageBonus = 25, 8
 	// smallQuestion is the cost up to which the number of nodes matters more than an even spread.
 	smallQuestion = 3 * gatheredCost
 	// heavyWeight divides the heavy work in hand for a light request, which runs ahead of it.

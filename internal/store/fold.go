@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -107,7 +106,7 @@ func readAhead(parts []*part, ids []model.SourceID, to scanner) {
 		whole := to.Cuts(model.Span{From: p.base(), To: p.base() + model.Day})
 		for g := range p.pagesWith(ids) {
 			switch at := p.pages[g]; {
-			case p.cache != nil && p.cache.Peek(p.key(cache.Page, g, 0)) != nil:
+			case p.cache != nil && p.cache.Peek(p.key(g)) != nil:
 			case whole:
 				p.file.Expect(at.Offset, at.Size)
 			default:

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -25,33 +26,39 @@ type page interface {
 	Readings(lane int, span model.Span) (before int64, times []int64, values []float64, err error)
 }
 
+// heldPage is a page's directory, and those of its blocks that have been read. They are one entry of the
+// cache, since looking each block up would take a scan as long as an edge does.
+type heldPage struct {
+	*tile.Page
+	blocks []atomic.Pointer[tile.Block]
+	bytes  atomic.Int64
+}
+
+// Bytes implements [cache.Entry].
+func (h *heldPage) Bytes() int { return int(h.bytes.Load()) }
+
+// maxHeldBytes is the most that a page holds. A reader of a larger one, which has a very fine period, goes on
+// with an empty copy of its own.
+const maxHeldBytes = 32 << 20
+
 // page2 is an open page of format 2.
 type page2 struct {
-	*tile.Page
-	part  *part
-	index int
-	cache *cache.Cache // nil if every read goes to the file
-	// blocks has those that Readings has used. The next lane will need the same.
-	blocks   []*tile.Block
+	*heldPage
+	part     *part
+	index    int
+	cache    *cache.Cache // nil if the page is this reader's alone
 	readings tile.Readings
 	buffer   []byte
 	// waited tells that a read probably went to the disk. It decides only what is read ahead.
 	waited bool
 }
 
-func (p *part) key(kind cache.Kind, page, block int) cache.Key {
-	return cache.Key{Kind: kind, A: p.id, B: uint64(page), C: uint64(block)}
-}
+func (p *part) key(page int) cache.Key { return cache.Key{Kind: cache.Page, A: p.id, B: uint64(page)} }
 
-// uncache drops the entries of a part that is gone. A block whose directory has left the cache leaves in its own time.
+// uncache drops the pages of a part that is gone.
 func (p *part) uncache() {
 	for g := 0; p.cache != nil && g < len(p.pages); g++ {
-		if directory, ok := p.cache.Peek(p.key(cache.Page, g, 0)).(*tile.Page); ok {
-			for i := range directory.Blocks() {
-				p.cache.Drop(p.key(cache.Block, g, i))
-			}
-			p.cache.Drop(p.key(cache.Page, g, 0))
-		}
+		p.cache.Drop(p.key(g))
 	}
 }
 
@@ -66,59 +73,59 @@ func (g *page2) read(buffer []byte, offset, size int64) ([]byte, error) {
 }
 
 func (g *page2) open(p *part, index int, cached bool) error {
-	clear(g.blocks)
-	g.part, g.index, g.cache, g.Page, g.blocks = p, index, nil, nil, g.blocks[:0]
-	key, at := p.key(cache.Page, index, 0), p.pages[index]
+	g.part, g.index, g.cache, g.heldPage = p, index, nil, nil
 	if cached && p.cache != nil {
 		g.cache = p.cache
-		if g.Page, _ = g.cache.Get(key).(*tile.Page); g.Page != nil {
+		if g.heldPage, _ = g.cache.Get(p.key(index)).(*heldPage); g.heldPage != nil {
 			return nil
 		}
 	}
+	at := p.pages[index]
 	directory, err := g.read(make([]byte, 0, at.Directory+tile.DirectoryRoom), 0, at.Directory)
 	if err != nil {
 		return err
 	}
-	if g.Page, err = tile.Open(directory, at, p.base()); err == nil && g.cache != nil {
-		g.cache.Put(key, g.Page)
+	opened, err := tile.Open(directory, at, p.base())
+	if err != nil {
+		return err
 	}
-	return err
+	g.heldPage = &heldPage{Page: opened, blocks: make([]atomic.Pointer[tile.Block], opened.Blocks())}
+	g.grow(opened.Bytes() + 8*opened.Blocks())
+	return nil
 }
+
+// grow tells the cache that the page holds more.
+func (g *page2) grow(bytes int) {
+	if g.bytes.Add(int64(bytes)); g.cache != nil {
+		g.cache.Put(g.part.key(g.index), g.heldPage)
+	}
+}
+
+// Held implements [tile.Blocks].
+func (g *page2) Held(i int) *tile.Block { return g.blocks[i].Load() }
 
 // Block implements [tile.Blocks].
 func (g *page2) Block(i int) (b *tile.Block, err error) {
-	if i < len(g.blocks) && g.blocks[i] != nil {
-		return g.blocks[i], nil
+	if b = g.Held(i); b != nil {
+		return b, nil
 	}
-	key := g.part.key(cache.Block, g.index, i)
-	if g.cache != nil {
-		b, _ = g.cache.Get(key).(*tile.Block)
+	offset, size := g.Extent(i)
+	if g.buffer, err = g.read(g.buffer, offset, size); err != nil {
+		return nil, err
 	}
-	if b == nil {
-		offset, size := g.Extent(i)
-		if g.buffer, err = g.read(g.buffer, offset, size); err != nil {
-			return nil, err
-		}
-		if b, err = g.Load(i, g.buffer); err != nil {
-			return nil, err
-		}
-		if g.cache != nil {
-			g.cache.Put(key, b)
-		}
+	if b, err = g.Load(i, g.buffer); err != nil {
+		return nil, err
 	}
-	if i < len(g.blocks) {
-		g.blocks[i] = b
+	if g.Bytes() >= maxHeldBytes {
+		g.heldPage, g.cache = &heldPage{Page: g.Page, blocks: make([]atomic.Pointer[tile.Block], len(g.blocks))}, nil
+	}
+	if g.blocks[i].CompareAndSwap(nil, b) {
+		g.grow(b.Bytes())
 	}
 	return b, nil
 }
 
-// keptBlocks is the most blocks that an open page holds on to: a day of 64 sources at a period of a second.
-const keptBlocks = 128
-
 func (g *page2) Readings(lane int, span model.Span) (before int64, _ []int64, _ []float64, _ error) {
-	if len(g.blocks) == 0 {
-		g.blocks = append(g.blocks, make([]*tile.Block, min(g.Blocks(), keptBlocks))...)
-	}
 	err := g.Page.Readings(&g.readings, g, lane, span)
 	return g.readings.Before, g.readings.Times, g.readings.Values, err
 }

@@ -48,7 +48,7 @@ var stats = [...]tile.Stat{
 }
 
 // blockFigures is the most sources times buckets in a block.
-const blockFigures = 36 << 10
+const blockFigures = 22 << 10
 
 // fold adds the sources from some index on, each to the row that rows names for it, in targets that
 // have one reduction over time.

@@ -44,13 +44,15 @@ type task struct {
 	// summarized is the slice, if the task has all its sources and can use its summaries, or for a level
 	// question its totals.
 	summarized *inventory.Slice
+	// fromCensus tells that the slice's totals are at hand, and count as an over question does.
+	fromCensus bool
 	// machines is set if several sources are terms of one machine. It numbers each source's; see terms.go.
 	machines []uint8
 }
 
 // taskSize returns the number of sources in a task.
 func taskSize(sources int, each time.Duration) int {
-	if fit := int(2 * maxTaskCost / each); fit < pageSources {
+	if fit := int(2 * maxTaskCost / each); fit < pageSources/4 { // fewer than a page take as long as a page
 		return max(fit, 1)
 	}
 	target := lightTaskCost
@@ -79,6 +81,7 @@ func (s *scan) divide() (total time.Duration) {
 			}
 		case selected.Whole && s.Summarizable() && s.inOneGroup(selected.Sources):
 			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
+			s.tasks[len(s.tasks)-1].fromCensus = s.censusServes(selected)
 			if s.summaries.has(s.Question, selected) {
 				total += n*s.summarizedCost() + time.Duration(s.Buckets)*bucketCost
 			} else {

@@ -11,6 +11,7 @@ import (
 // Rough processor times of level questions. BenchmarkQuestions prints them beside the real ones.
 const (
 	readingCost     = 4 * time.Nanosecond   // decoding and adding one reading
+	rowCost         = 16 * time.Nanosecond  // summing a row of a page
 	totalBucketCost = 200 * time.Nanosecond // a slice's totals for one bucket
 	totalSlotCost   = time.Nanosecond       // merging one of their slots, for a peak
 	// finestPace is the time between readings that estimates assume at least. A finer period mostly
@@ -50,15 +51,21 @@ func (q *Question) totalsCost(s inventory.Selected) time.Duration {
 	return cost
 }
 
-func (q *Question) walkCost(like *inventory.Stream) time.Duration { return q.slots(like) * readingCost }
+// walkCost estimates the processor time for going through each of a source's readings.
+func (q *Question) walkCost(like *inventory.Stream) time.Duration {
+	if like.Hold == like.Period && q.Across != model.AcrossMin && q.Across != model.AcrossMax && !q.ByMachine() {
+		return q.slots(like) * rowCost / pageSources
+	}
+	return q.slots(like) * readingCost
+}
 
 // levelCost estimates the processor time for a source that is not taken from totals.
 func (q *Question) levelCost(like *inventory.Stream) time.Duration {
-	buckets, reading := time.Duration(q.Buckets), q.walkCost(like)
-	if like.Hold == like.Period && q.LevelReduction().Additive() {
-		reading = min(reading, q.days()*dayCost+2*buckets*(hourCost+cutCost))
+	buckets := time.Duration(q.Buckets)
+	cost := sourceCost + q.days()*dayCost + min(buckets, 48*q.days())*(hourCost+cutCost) + 3*buckets*bucketCost
+	if like.Hold != like.Period || !q.LevelReduction().Additive() {
+		cost += q.walkCost(like)
 	}
-	cost := sourceCost + reading + buckets*bucketCost
 	if q.ByMachine() {
 		cost += q.GroupCost()
 	}

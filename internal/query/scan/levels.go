@@ -87,8 +87,9 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	var cohorts []*level.Cohort
 	switch {
 	case totals:
-		cohorts = work.Cohorts(t.summarized.ID)
-		err = s.addTotals(ctx, w, t, cohorts)
+		if cohorts, err = s.loadTotals(ctx, w, t.summarized); err == nil {
+			err = s.addTotals(ctx, w, t, cohorts)
+		}
 	case len(t.groups) > 0:
 		err = s.addLevels(ctx, w, t.groups, func(i int) int { return int(t.rows[i]) })
 	default:
@@ -97,7 +98,7 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	if err != nil || s.CellsOnly {
 		return err
 	}
-	if !totals || slices.ContainsFunc(work.Sources, func(s level.Source) bool { return !s.Totalled() }) {
+	if !totals || slices.ContainsFunc(work.Sources, untotalled) {
 		err = w.countLevels()
 	} else {
 		err = w.countCohorts(cohorts)
@@ -109,14 +110,22 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	return nil
 }
 
+func untotalled(s level.Source) bool { return !s.Totalled() }
+
+// loadTotals returns the cohorts of a slice whose sources the worker has open, with their totals.
+func (s *scan) loadTotals(ctx context.Context, w *worker, slice *inventory.Slice) ([]*level.Cohort, error) {
+	cohorts := w.levels.Cohorts(slice.ID)
+	for _, c := range cohorts {
+		if err := w.levels.Load(ctx, c, s.cache, s.Span); err != nil {
+			return nil, err
+		}
+	}
+	return cohorts, nil
+}
+
 // addTotals adds a whole slice to its group.
 func (s *scan) addTotals(ctx context.Context, w *worker, t *task, cohorts []*level.Cohort) error {
 	work := &w.levels
-	for _, c := range cohorts {
-		if err := work.Load(ctx, c, s.cache, s.Span); err != nil {
-			return err
-		}
-	}
 	return s.eachStretch(w, t.groups, func(shares []level.Share) error {
 		for _, c := range cohorts {
 			if err := work.AddTotals(c, &shares[0]); err != nil {

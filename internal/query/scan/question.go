@@ -76,22 +76,17 @@ func (q *Question) Compare(a, b *inventory.Machine) int {
 	return 0
 }
 
-// MaySlide tells whether the store is likely to keep memos for the grid, if a dashboard that ends now repeats it.
-func (q *Question) MaySlide() bool {
-	return !q.Level && q.Step%minute == 0 && q.Step >= 15*minute && q.Step <= model.Day/2 && q.Buckets > 1
-}
-
 // cutsSlots tells whether edges lie inside the slots of a period.
 func cutsSlots(g *model.Grid, period int64) bool { return g.From%period != 0 || g.Step%period != 0 }
 
 // Rough processor times, by which work is cut into tasks, ordered and spread over nodes.
 // BenchmarkQuestions prints them beside the real ones.
 const (
-	sourceCost = 1200 * time.Nanosecond // its snapshot, totals and report
-	dayCost    = 70 * time.Nanosecond   // one source's totals and holes for a day
-	hourCost   = 25 * time.Nanosecond   // the same for an hour with an edge
-	cutCost    = 35 * time.Nanosecond   // and more if the edge lies inside the hour
-	bucketCost = 12 * time.Nanosecond
+	sourceCost = 400 * time.Nanosecond // its snapshot, totals and report
+	dayCost    = 30 * time.Nanosecond  // one source's totals and holes for a day
+	hourCost   = 6 * time.Nanosecond   // the same for an hour with an edge
+	cutCost    = 10 * time.Nanosecond  // and more if the edge lies inside the hour
+	bucketCost = 4 * time.Nanosecond
 	renderCost = 120 * time.Nanosecond // writing one cell
 )
 

@@ -1,6 +1,11 @@
 package scan
 
 import (
+	"context"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
@@ -8,7 +13,7 @@ import (
 )
 
 // report writes the totals and reports of a task whose cells have been delivered.
-func (s *scan) report(t *task, w *worker) error {
+func (s *scan) report(ctx context.Context, t *task, w *worker) error {
 	if s.CellsOnly {
 		return nil
 	}
@@ -16,13 +21,27 @@ func (s *scan) report(t *task, w *worker) error {
 		w.out = subanswer.AppendTotals(w.out, totalsOf(w.cells))
 		return nil
 	}
-	if t.summarized != nil || !s.Partitions() { // else each reading was folded once, and so counted
-		if err := w.takeCensus(); err != nil {
-			return err
+	var err error
+	switch {
+	case t.fromCensus && t.summarized != nil && !slices.ContainsFunc(w.levels.Sources, untotalled):
+		var cohorts []*level.Cohort
+		if cohorts, err = s.loadTotals(ctx, w, t.summarized); err == nil {
+			err = w.countCohorts(cohorts)
 		}
+	case t.summarized != nil || !s.Partitions(): // else each reading was folded once, and so counted
+		err = w.takeCensus()
 	}
-	s.writeReports(w)
-	return nil
+	if err == nil {
+		s.writeReports(w)
+	}
+	return err
+}
+
+// censusServes tells whether the reports of an over question are best taken from a slice's totals. With
+// a hold of one period, they are those of a level question.
+func (s *scan) censusServes(selected inventory.Selected) bool {
+	return !s.CellsOnly && s.Detail != wire.DetailSummary && s.hasTotals(selected) &&
+		!slices.ContainsFunc(selected.Sources, func(src inventory.Source) bool { return src.Hold != src.Period })
 }
 
 // writeReports writes the totals and reports of the worker's sources, whose stored readings are counted.

@@ -144,7 +144,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	if s.Level {
 		return s.runLevels(ctx, t, w)
 	}
-	if err := w.open(t.shard, t.sources, s.Span); err != nil {
+	if err := s.openTask(t, w); err != nil {
 		return err
 	}
 	defer w.close()
@@ -168,7 +168,17 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	if err != nil {
 		return err
 	}
-	return s.report(t, w)
+	return s.report(ctx, t, w)
+}
+
+// openTask takes the snapshot for an over question. The reports of a summarized slice come from the
+// census in its totals, if those are at hand.
+func (s *scan) openTask(t *task, w *worker) error {
+	if t.fromCensus && w.openLevels(t.shard, t.sources, s.Span, true, s.Inventory) == nil {
+		return nil
+	}
+	t.fromCensus = false
+	return w.open(t.shard, t.sources, s.Span)
 }
 
 // foldEach makes a group of each of the worker's sources.

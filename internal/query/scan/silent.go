@@ -71,14 +71,13 @@ func (f *folder) allSilent(sources []source, rows []uint8) bool {
 
 // addSilences adds the buckets that were set aside.
 func (f *folder) addSilences() {
-	f.touched.known = sized(f.touched.known, f.grid.Buckets)
 	for k, start := range f.silences.starts {
 		var sources int32
 		for i, change := range f.silences.changes[start:][:f.grid.Buckets] {
 			if sources += change; sources == 0 {
 				continue
 			}
-			slots := f.touched.slotsOf(i, f.grid.Bucket(i), k.period)
+			slots := model.SlotsOf(f.grid.Bucket(i), k.period)
 			b := model.Bucket{Missing: slots.Touch, AtLeast: slots.Inside}
 			if k.tail {
 				b.AtLeast, b.InTail = 0, slots.Touch

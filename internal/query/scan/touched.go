@@ -3,33 +3,12 @@ package scan
 import "github.com/lacuna-archive/lacuna/model"
 
 // touched is the buckets that one source's holes touch.
-type touched struct {
-	model.Sieve
-	known []knownSlots // by bucket
-}
-
-// knownSlots remembers a bucket's slots. When a site is cut off, a long hole covers the same
-// buckets in source after source.
-type knownSlots struct {
-	window model.Span
-	period int64
-	slots  model.Slots
-}
-
-func (t *touched) slotsOf(i int, window model.Span, period int64) model.Slots {
-	k := &t.known[i]
-	if k.window != window || k.period != period {
-		k.window, k.period, k.slots = window, period, model.SlotsOf(window, period)
-	}
-	return k.slots
-}
+type touched struct{ model.Sieve }
 
 // spread shares out a source's holes among the buckets of a grid, but for those that it leaves to
 // silences. It returns their counts for the whole grid.
 func (t *touched) spread(g *model.Grid, s *source, row uint8, silent *silences) model.Counts {
-	if t.Reset(g.Buckets); len(t.known) < g.Buckets {
-		t.known = make([]knownSlots, g.Buckets)
-	}
+	t.Reset(g.Buckets)
 	if g.Partitions() {
 		s.timeline.Sift(&t.Sieve, s.life(), g.Span, g.Step)
 	} else {
@@ -53,7 +32,7 @@ func (t *touched) spread(g *model.Grid, s *source, row uint8, silent *silences) 
 			if b.AtLeast+b.Doubtful == 0 {
 				t.Touched = append(t.Touched, int32(i))
 			}
-			fewest, most := h.Hide(length, t.slotsOf(i, w.Intersect(h.Span()), s.Period))
+			fewest, most := h.Hide(length, model.SlotsOf(w.Intersect(h.Span()), s.Period))
 			b.AtLeast, b.Doubtful, b.LastFrom = b.AtLeast+fewest, b.Doubtful+most-fewest, max(b.LastFrom, h.From)
 			if h.IsTail() {
 				b.InTail += most

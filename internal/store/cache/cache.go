@@ -17,13 +17,12 @@ type Kind uint8
 const (
 	// Totals is a day of a slice's level totals.
 	Totals Kind = iota
-	// Page is the directory of a page of a file, and Block some hours of its readings.
+	// Page is a page of a file, as far as it has been read.
 	Page
-	Block
 	kinds
 )
 
-var kindNames = [kinds]string{"totals", "page", "block"}
+var kindNames = [kinds]string{"totals", "page"}
 
 // Key names an entry. Each kind gives the numbers its own meaning.
 type Key struct {
@@ -31,7 +30,7 @@ type Key struct {
 	A, B, C uint64
 }
 
-// Entry is something cached. It is shared, and must not change size.
+// Entry is something cached. It is shared, and is put in again whenever it grows.
 type Entry interface {
 	// Bytes returns the memory that it holds.
 	Bytes() int

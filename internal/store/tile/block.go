@@ -23,6 +23,10 @@ type Block struct {
 	jitters []jitter
 	offsets []byte
 
+	// A scan's first look at the block then takes one trip to memory.
+	tileRoom   [blockRows/tileRows + 1]tile
+	jitterRoom [6]jitter
+
 	// Of a loose block: the runs of each of its lanes, which have only times and values.
 	runs  [][]model.Fact
 	bytes int
@@ -191,7 +195,7 @@ func (l *loader) readRows(r *codec.Reader, p *Page, h *head, b *Block) {
 			r.Fail()
 		}
 	}
-	b.bytes += cap(b.data) + cap(b.offsets) + cap(b.tiles)*int(unsafe.Sizeof(tile{})) + cap(b.jitters)*int(unsafe.Sizeof(jitter{}))
+	b.bytes += cap(b.data) + cap(b.offsets) + cap(b.jitters)*int(unsafe.Sizeof(jitter{}))
 }
 
 // readMasks returns the mask of each row, or the one of all, and the number of changes.
@@ -216,6 +220,7 @@ func (b *Block) readTimes(r *codec.Reader, h *head) {
 	for i, lanes := 0, h.lanes; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
 		b.phases[bits.TrailingZeros64(lanes)] = int32(min(max(phases.At(i), 0), h.width))
 	}
+	b.jitters = b.jitterRoom[:0]
 	for lanes := r.Uvarint() & h.lanes; lanes != 0; lanes &= lanes - 1 {
 		j := jitter{at: uint32(size), reach: int32(1 + r.Int(int(h.width))), lane: uint8(bits.TrailingZeros64(lanes))}
 		b.jitters, size = append(b.jitters, j), size+h.rows*offsetSize(j.reach)
@@ -225,7 +230,7 @@ func (b *Block) readTimes(r *codec.Reader, h *head) {
 
 // cutTiles decodes every row once, to lay out the tiles with their checkpoints and extremes.
 func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []byte) {
-	b.tiles, l.block, l.head = make([]tile, (h.rows+tileRows-1)/tileRows+1), b, h
+	b.tiles, l.block, l.head = b.tileRoom[:(h.rows+tileRows-1)/tileRows+1], b, h
 	l.tally, l.rows[0] = tally{}, row{}
 	data, patches, first := l.data[:0], l.patches, 0
 	for i := range b.tiles {

@@ -3,13 +3,17 @@ package tile
 import (
 	"math/bits"
 	"slices"
+	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Blocks gives the blocks of one page, from a cache or from its file.
 type Blocks interface {
 	Block(i int) (*Block, error)
+	// Held returns a block only if it is in memory.
+	Held(i int) *Block
 }
 
 // Columns says which lanes of a page are wanted, and in which column of a table each belongs.
@@ -63,6 +67,7 @@ func (t *Table) AddPage(p *Page, blocks Blocks, columns *Columns) error {
 		t.cursor = new(cursor)
 	}
 	span := t.Span()
+	t.prefetch(p, blocks)
 	for i := range p.blocks {
 		h := &p.blocks[i]
 		lanes := h.lanes & columns.lanes
@@ -90,6 +95,25 @@ func (t *Table) AddPage(p *Page, blocks Blocks, columns *Columns) error {
 		}
 	}
 	return nil
+}
+
+// prefetch asks for what a scan looks at first in each of a page's blocks, so that those waits overlap.
+func (t *Table) prefetch(p *Page, blocks Blocks) {
+	const usualBlocks = 8
+	if len(p.blocks) > usualBlocks {
+		return
+	}
+	vector.Prefetch(p.blocks)
+	for i := range p.blocks {
+		h := &p.blocks[i]
+		switch b := blocks.Held(i); {
+		case h.loose != nil || h.span().Intersect(t.Span()).Empty():
+		case !t.Cuts(h.span()):
+			vector.Prefetch(p.data[h.count.at : h.greatest.at+Lanes])
+		case b != nil:
+			vector.Prefetch(unsafe.Slice(b, 1))
+		}
+	}
 }
 
 // addWhole adds a block to one bucket, from what the directory says of it.

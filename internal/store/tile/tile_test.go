@@ -51,6 +51,8 @@ type opened struct {
 	bytes []byte
 }
 
+func (o opened) Held(int) *Block { return nil }
+
 func (o opened) Block(i int) (*Block, error) {
 	offset, size := o.Extent(i)
 	return o.Load(i, o.bytes[offset:offset+size])
