@@ -25,6 +25,7 @@ type Change struct {
 
 	Cluster  *Cluster    // nil: unchanged
 	Restored []wire.Span // likewise
+	Reborn   int64       // with Restored; see Snapshot.reborn
 	Tokens   []Token     // added, or replacing those with the same hash
 	Metrics  []string    // added
 	Slices   []SlicePlan // added
@@ -53,7 +54,7 @@ func (s *Snapshot) Whole() *Change {
 	c.Revision, c.Whole = s.Revision, true
 	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
 	c.Branches = s.branches
-	c.Restored = s.restored
+	c.Restored, c.Reborn = s.restored, s.reborn
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard})
 		c.Machines = append(c.Machines, slice.Machines...)
@@ -74,7 +75,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 		next.Cluster = c.Cluster
 	}
 	if c.Restored != nil {
-		next.restored = c.Restored
+		next.restored, next.reborn = c.Restored, c.Reborn
 	}
 	next.putTokens(c.Tokens)
 	next.addMetrics(c.Metrics)

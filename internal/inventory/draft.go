@@ -218,6 +218,9 @@ func (d *Draft) Change() *Change {
 	}
 	c.Version++
 	c.Metrics, c.Machines, c.Restored = d.newMetrics, d.sorted(), d.restored
+	if d.restored != nil {
+		c.Reborn = d.base.rebirth(d.now)
+	}
 	d.base.place(c)
 	return c
 }

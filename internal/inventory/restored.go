@@ -40,6 +40,30 @@ func (s *Snapshot) Forgotten() (spans []wire.Span) {
 	return spans
 }
 
+// A machine that was declared after the last backup is lost with its archive, and answers about that
+// time are complete without it. Only its producer knows of it. So a restore, which an administrator
+// runs, lets any token declare a stream that starts between the backup and this archive's beginning.
+
+// rebirth returns from when the archive has known machines by itself, given the time of a restore.
+func (s *Snapshot) rebirth(now int64) int64 {
+	if s.restored != nil {
+		return s.reborn
+	}
+	for m := range s.Machines() {
+		now = min(now, m.Start)
+	}
+	return now
+}
+
+// lostSinceBackup tells whether a new stream may have been declared in an archive that was lost.
+func (s *Snapshot) lostSinceBackup(stream *Stream) bool {
+	if len(s.restored) == 0 {
+		return false
+	}
+	backedUp := s.restored[len(s.restored)-1].To
+	return backedUp < s.reborn && backedUp < stream.Start+stream.Period && stream.Start <= s.reborn
+}
+
 // NamesKnownMachines tells whether matchers list machines by name, and the inventory has them all.
 // No forgotten machine could match those.
 func (s *Snapshot) NamesKnownMachines(matchers Matchers) bool {

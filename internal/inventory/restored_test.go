@@ -49,6 +49,39 @@ func TestTimeThatNoBackupCoveredIsForgotten(t *testing.T) {
 	}
 }
 
+func TestARestoreLetsWhatWasLostBeDeclaredFromItsStart(t *testing.T) {
+	const hour, backedUp = 3_600_000, now - 10*3_600_000
+	machine := func(name string, start int64) *wire.Declaration {
+		streams := map[string]wire.Stream{"load": {Period: wire.Second}}
+		return &wire.Declaration{Machines: []wire.Machine{{Name: name, Site: "ayr", Start: &start, Streams: streams}}}
+	}
+	for _, c := range []struct {
+		what         string
+		oldest, asks int64
+		allowed      bool
+	}{
+		{"since the backup", now, backedUp + hour, true},
+		{"before the backup", now, backedUp - hour, false},
+		{"before this archive began", backedUp + 2*hour, backedUp + hour, true},
+		{"while this archive ran", backedUp + 2*hour, backedUp + 3*hour, false},
+		{"in an archive that was never lost", backedUp - hour, backedUp + hour, false},
+	} {
+		own, backup := machine("own", c.oldest), machine("restored", backedUp-5*hour)
+		own.Backdate, backup.Backdate, backup.Restored = true, true, []wire.Span{{To: backedUp}}
+		s, err := declare(t, newArchive(), own)
+		if err == nil {
+			s, err = declare(t, s, backup)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = declare(t, Empty().Apply(s.Whole()), machine("lost", c.asks))
+		if c.allowed && err != nil || !c.allowed && !wire.HasCode(err, wire.CodeBackdated) {
+			t.Errorf("%s: got %v", c.what, err)
+		}
+	}
+}
+
 func TestOuterSpacesAreRefusedUnlessStored(t *testing.T) {
 	load := map[string]wire.Stream{"load": {Period: wire.Second}}
 	for _, m := range []wire.Machine{

@@ -36,6 +36,7 @@ type Snapshot struct {
 	tokens      []Token
 	intent      *Intent
 	restored    []wire.Span // what restored backups covered, in order
+	reborn      int64       // if so, from when this archive has known machines by itself
 	metrics     []string    // by id − 1
 	metricIDs   map[string]uint32
 	lastMachine uint32
