@@ -190,6 +190,10 @@ func promQL(q *client.Query) url.Values {
 	}
 }
 
+// longestUnsettled is how old a step may be that the Prometheus API leaves out as not yet due: the longest
+// hold that it waits for and the delivery, and a minute for the reply.
+const longestUnsettled = 5*time.Minute + 30*time.Second + time.Minute
+
 func decode(e *record.Event, body []byte) (err error) {
 	switch {
 	case e.Kind == record.Write:
@@ -213,6 +217,9 @@ func decode(e *record.Event, body []byte) (err error) {
 			rest := *e.Query
 			rest.To -= unsettled * int64(rest.Step)
 			e.Query = &rest
+			if time.Since(time.UnixMilli(rest.To+int64(rest.Step))) > longestUnsettled {
+				return fmt.Errorf("%d steps are left out, and the first of them was due long ago", unsettled)
+			}
 		}
 	case e.Kind == record.Query && e.Way == record.Binary:
 		e.Answer = &client.Answer{}
