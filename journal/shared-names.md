@@ -30,8 +30,25 @@ met by something that is still running. The refused readings are held until that
 
 With a period of 1 s, the original kept 45 readings of 45 under its name while its clone ran.
 
-## What is left
+## Two agents on one machine
 
-- A machine's own facts that are saved a few minutes ahead look like a rival, if the spool that knew of them is lost. It then takes a new name.
-- A clone that runs for under about four periods loses those readings.
-- While the original has no link, nothing shows that there are two.
+Somebody runs the agent by hand while the unit runs too. The two have different spools, so the second took a new name, and the machine
+counted twice in a complete total. That is likelier than a clone.
+
+| option | verdict |
+|---|---|
+| a lock file | the unit's user and the operator share no folder that both can write |
+| the second agent exits | containers with the host's network and one name would be in no total |
+| an abstract socket for each agent, and a rival on the same kernel is treated like a relay's | chosen. The total is incomplete until a person decides, and nothing is dropped |
+
+## What cannot be mended
+
+- **A new name is missing from totals about the time before it was declared,** if the token may only write. Those answers were given, and were
+  complete; a hole there would make `missing` grow, which P4 forbids to anyone but an administrator. Declaring the spare name beforehand, whenever a
+  rival is possible, would add a machine at every lost spool. So it waits for `machines admit`, like any reading from before a declaration.
+- **A clone that runs for under about four periods loses those readings,** which were never acknowledged. Its one conflict is just what a machine meets
+  after its own clock was ahead, and only a second, later one tells them apart. Renaming at the first would leave the true name a tail for ever.
+- **While the original has no link, nothing shows that there are two.** The clone's disk is the original's, bit for bit, as after a move to other
+  hardware, and the archive hears one producer.
+- **A machine's own facts that are saved a few minutes ahead look like a rival,** if the spool that knew of them is lost. It takes a new name. The old one
+  becomes a tail, so no total is wrongly complete.

@@ -22,6 +22,8 @@ exact, and a full gap needs no proof: whatever an old spool has forgotten either
 
 A changed boot id alone was rejected as proof of a pause. It does not say when the machine went down, and an agent may have been stopped
 for a week before. SIGTERM does not say it either. `wtmp` would, and would show boots without the agent, but not every system keeps it.
+It is now read as a veto: a second boot since the shutdown means that the machine ran without the agent, as in a maintenance, and the
+stretch is a tail. Requiring it instead would end all pauses on systems without it. It was tested on a file of hand-made records.
 The check for a shutdown was tested with a stand-in, not under a real systemd; if it fails, the result is a tail.
 
 Claims that a spool of format 1 had not sent yet become new epochs in the conversion.

@@ -54,6 +54,12 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 	if err := checkNames(c.Site, c.Machine, c.Label, limits); err != nil {
 		return err
 	}
+	presence, err := agent.ShowPresence(c.Site, c.Machine)
+	if err != nil {
+		return err
+	}
+	defer presence.Close()
+	c.hasTwin = presence.HasTwin
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	return c.spoolWhile(ctx, agentRole, limits, log, func(ctx context.Context, readings *spool.Spool) error {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)

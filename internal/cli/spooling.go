@@ -23,6 +23,8 @@ type Spooling struct {
 	Label     map[string]string `placeholder:"NAME=VALUE" help:"A label for each machine that is declared. May be repeated."`
 	Spool     string            `type:"path" placeholder:"DIR" help:"Folder for unsent readings (default: under $STATE_DIRECTORY, or else ~/.local/state/lacuna)."`
 	SpoolSize string            `default:"1GiB" help:"The most to keep unsent. Beyond it, the oldest readings become a gap."`
+
+	hasTwin func() bool
 }
 
 // checkNames refuses at once what the archive would refuse to declare.
@@ -57,6 +59,7 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	defer archive.Close()
 	readings, err := spool.Open(spool.Config{
 		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
+		HasTwin: f.hasTwin,
 	})
 	if err != nil {
 		return err

@@ -33,6 +33,8 @@ type Host interface {
 	Now() Moment
 	// ShuttingDown tells whether the machine is known to be powering off or restarting.
 	ShuttingDown() bool
+	// BootsSince counts the boots that the system has recorded after a time, the present one included.
+	BootsSince(t int64) int
 }
 
 // Linux is the machine on which the program runs.
@@ -135,7 +137,7 @@ func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, 
 			tx.Pause(source, t) // it was awake no longer than between any two readings
 			return true
 		}
-	case last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable:
+	case last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable && a.Host.BootsSince(last.Wall) <= 1:
 		tx.Lose(source, min(model.Ceil(last.Wall, period), t))
 		if tx.Pause(source, now.bootTime()); now.Up-now.Awake <= period/4 {
 			tx.Lose(source, t)

@@ -40,6 +40,8 @@ type machine struct {
 	// The kernel's boots are numbered. This one began at bootTime, and has been suspended for a while.
 	boot, bootTime, suspended, wall int64
 	shuttingDown                    bool
+	// unseenBoots came before this one, without an agent.
+	unseenBoots int
 }
 
 func (m *machine) Now() agent.Moment {
@@ -48,6 +50,8 @@ func (m *machine) Now() agent.Moment {
 }
 
 func (m *machine) ShuttingDown() bool { return m.shuttingDown }
+
+func (m *machine) BootsSince(int64) int { return 1 + m.unseenBoots }
 
 func (m *machine) restart() {
 	m.agent.Stop()
@@ -178,6 +182,13 @@ var stories = map[string]func(*machine){
 		m.reboot(true, 5)
 		m.take(7, "34")
 		m.expect("12...##34?")
+	},
+	"a boot without the agent is unknown": func(m *machine) {
+		m.take(0, "12")
+		m.reboot(true, 5)
+		m.unseenBoots = 1
+		m.take(7, "34")
+		m.expect("12?????34?")
 	},
 	"a crash, or a stop long before the shutdown, is unknown": func(m *machine) {
 		m.take(0, "12")

@@ -19,9 +19,9 @@ import (
 //  3. If an epoch conflicts that began after the dispute did, by the archive's clock, then somebody
 //     is still feeding the source. It takes another name, and its held readings with it.
 //
-// An agent's rival is another machine. A relay's may be a second relay of the same machine, which must
-// not count twice. So there the new name gets no reading, and is a tail, until an administrator either
-// admits it or retires it.
+// An agent's rival is another machine, unless it runs on the same kernel. That one, and a relay's, may
+// feed the same machine, which must not count twice. So there the new name gets no reading, and is a
+// tail, until an administrator either admits it or retires it.
 
 const (
 	// SharedNameLabel holds a machine's own name, if it was declared under another.
@@ -100,11 +100,12 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		s.cfg.Log.Error("another agent or relay of this site feeds a machine of the same name, so this one takes "+
 			"another: see lacuna status, and give each machine a name of its own", "machine", loser.local, "now", renamed)
 	})
+	double := !s.cfg.OwnMachine || s.cfg.HasTwin != nil && s.cfg.HasTwin()
 	for _, old := range slices.Clone(changed) {
 		successor := &Source{
 			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.Period, Next: old.Next},
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
-			double: !s.cfg.OwnMachine, applied: old.applied,
+			double: double, applied: old.applied,
 		}
 		old.successor, old.disputed = successor.id, successor.first
 		s.register(successor)

@@ -33,8 +33,10 @@ type Config struct {
 	// Limits holds the least and greatest value of each metric, where they are known.
 	Limits map[string]Limits
 	// OwnMachine says that the readings are those of the machine that holds the spool. Anyone else who
-	// feeds its sources is then another machine of the same name.
+	// feeds its sources is then another machine of the same name, unless HasTwin says that a second
+	// producer runs on this one.
 	OwnMachine bool
+	HasTwin    func() bool
 	Log        *slog.Logger
 }
 

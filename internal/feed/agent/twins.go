@@ -1,0 +1,58 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+)
+
+// To the archive, a second agent on one machine looks like a clone of it, and both would be counted. Only
+// the kernel knows better. So each agent holds one of a few abstract sockets that are named after its
+// machine. Unlike a lock file, those are the same for every user, and need no folder that all can write.
+
+const maxTwins = 8
+
+// Presence shows that an agent runs on this kernel, under some site and name.
+type Presence struct {
+	prefix string
+	place  int
+	socket net.PacketConn
+}
+
+// ShowPresence holds a place until [Presence.Close].
+func ShowPresence(site, machine string) (p *Presence, err error) {
+	p = &Presence{prefix: fmt.Sprintf("@lacuna-agent/%x/", sha256.Sum256([]byte(site+"\n"+machine)))}
+	for p.place = range maxTwins {
+		if p.socket, err = p.take(p.place); !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("looking for other agents of this machine, of which there may be %d: %w", maxTwins-1, err)
+	}
+	return p, nil
+}
+
+func (p *Presence) take(place int) (net.PacketConn, error) {
+	return net.ListenPacket("unixgram", fmt.Sprint(p.prefix, place))
+}
+
+// HasTwin tells whether another agent runs on this kernel with the same site and name.
+func (p *Presence) HasTwin() bool {
+	for place := range maxTwins {
+		if place == p.place {
+			continue
+		}
+		socket, err := p.take(place)
+		if err != nil {
+			return true
+		}
+		_ = socket.Close() // nothing was sent
+	}
+	return false
+}
+
+// Close gives the place up.
+func (p *Presence) Close() error { return p.socket.Close() }
