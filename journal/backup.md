@@ -77,3 +77,25 @@ would have had that pause turned into a tail. An epoch that took no reading and 
 expiry at all. So a refused mark is restated in the archive's own epochs instead, which serves old files and both orders.
 `TestBackupsJoinInAnyOrder` restores three backups of 10,000 random histories twice in a random order: nothing is
 refused, and each slot is as well known as in the best of the three, and never wrongly.
+
+## Three ways in which a restore was complete and wrong
+
+**A machine that was declared after the backup.** Its agent declared it again, but from that moment, as a write token must. The other machines'
+spools then filled the outage, and its total was complete without this one.
+
+| option | verdict |
+|---|---|
+| refuse questions about the time after the backup, until an administrator vouches | every "last week" fails after every restore and every copy |
+| the restore waits for producers, and admits them | they often come back only afterwards, when the address is switched |
+| any token may start a stream between the backup and the archive's own first machine | chosen. The restore is an administrator's act, and this archive was not there to answer for that time |
+
+It relaxes the rule that only an administrator backdates, for that span alone. A backup that is merged into an older archive opens none. Until the
+producer is heard, nothing anywhere in the archive knows of its machine, and no design can count it.
+
+**A machine that clashes with its namesake** was left out. If their sites differ they are two machines, and both are restored. At one site they may be
+one, so the backup's is declared without readings, as a hole.
+
+**A backup without holds, under a stream that an agent has declared with one.** The declarations merged, since an omitted hold stays as it is, and the
+first version's false pauses became trusted. Writing those pauses as tails would take new epochs, which conflict with the numbers that the agent goes
+on with. So the backup's machine is restored under its alias, without a hold. If the namesake's start is older than the backup, an administrator's
+token gave that past its hold, and the two are still merged.

@@ -79,3 +79,23 @@ the node said that it was ready and refused 85 requests: each waited for several
 
 Our first version moved the refusals to the healthy nodes, 8 in 105,129 requests. A refresh took its own first reply, made before its
 save, as final, and so waited for the slow node. Since 748e7f8 it asks again. The same faults then refused none of 103,435.
+
+## A limit on its size
+
+Only sites and metrics were counted, so a write token could declare until every node ran out of memory. A count of machines would not do: one
+machine can take 400 bytes or 230 KB. The limit is on an estimate of bytes, which each slice keeps for itself.
+
+| shape | heap, bytes a machine | estimate |
+|---|---|---|
+| one stream | 372 | 499 |
+| 50 streams | 5,734 | 8,337 |
+| a label of 1,000 bytes | 1,406 | 1,497 |
+
+It is a constant and no share of memory, because whichever node leads must decide alike. One limit for all would let one site's sender stop every
+other site's declarations for 90 days, so a site has its own. What the replicas keep for each source is not counted.
+
+## A refusal waits for its batch
+
+The leader refused a declaration as soon as it conflicted with an earlier one of its batch, which was not yet committed. The producer then looked for
+the machine, found none at its site, and took it for another site's: a relay renamed a machine for no reason, in one of about 30 runs of its
+tests. With four rivals for each of 50 names, 147 of 150 conflicts came before their cause could be listed.

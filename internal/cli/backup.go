@@ -129,6 +129,12 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		fmt.Fprintf(console.Out, "RENAMED %s to %s: the archive has another machine of that name, or another declaration of it.\n",
 			printable(m.From), printable(m.To))
 	}
+	if restored.Held.Sources > 0 {
+		admitted, admitErr := admitLost(ctx, archive)
+		if err = errors.Join(err, admitErr); admitted > 0 {
+			fmt.Fprintf(console.Out, "Admitted the earlier readings of %s that the backup lacks.\n", plural(admitted, "machine"))
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("%w\nWhat is restored so far is correct, and it is safe to run the restore again", err)
 	}
@@ -136,8 +142,8 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	if restored.Expired > 0 {
 		fmt.Fprintf(console.Out, "LEFT OUT %s older than this archive's retention. To keep them, lengthen the retention, and restore again.\n", plural(restored.Expired, "reading"))
 	}
-	fmt.Fprintln(console.Err, "A machine first declared after the backup is not in it. See lacuna machines admit for those "+
-		"of agents and relays, and declare any other with lacuna machines apply --backdate.")
+	fmt.Fprintln(console.Err, "A machine first declared after the backup is not in it. Agents and relays declare theirs "+
+		"again. Declare any other with lacuna machines apply, from its first start.")
 	cluster, err := archive.Cluster(ctx)
 	if err != nil {
 		return err

@@ -87,6 +87,24 @@ func admissions(machines []client.Machine) (admitted []client.Machine) {
 	return admitted
 }
 
+// admitLost admits the machines that were declared again before a restore, and that its backup does not
+// know. The archive takes those without backdating, and refuses any others.
+func admitLost(ctx context.Context, archive *client.Client) (admitted int, err error) {
+	listing, err := archive.Machines(ctx, "")
+	if err != nil {
+		return 0, err
+	}
+	for _, m := range admissions(slices.DeleteFunc(listing.Machines, mayBeDouble)) {
+		_, err := archive.Declare(ctx, client.Declaration{Machines: []client.Machine{m}})
+		if err == nil {
+			admitted++
+		} else if !client.HasCode(err, client.CodeBackdated) && !client.HasCode(err, client.CodeConflict) {
+			return admitted, err
+		}
+	}
+	return admitted, nil
+}
+
 // writeFeedNotes tells what agents and relays have left for an operator to look at.
 func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) {
 	ctx, cancel := context.WithTimeout(ctx, 2*askingPatience)
@@ -117,7 +135,7 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 			plural(len(renamed), "machine"), renamed[0].Name, spool.SharedNameLabel)
 	}
 	if len(undecided) > 0 {
-		fmt.Fprintf(out, "A relay has readings of %s whose NAME another relay or an agent feeds, such as %q, "+
+		fmt.Fprintf(out, "Readings wait of %s whose NAME a relay shares with another producer, or two agents on one host, such as %q, "+
 			"so totals are incomplete. If they are other machines, run lacuna machines admit --match '{%s=\"true\"}'; "+
 			"if the same, retire them.\n",
 			plural(len(undecided), "machine"), undecided[0].Name, spool.MaybeDoubleLabel)

@@ -194,7 +194,7 @@ func (e *entry) declareHistory(metric uint32, in wire.Stream) *wire.Error {
 			if in.History != nil {
 				origin = min(origin, m.roundStart(*in.History, s.Period))
 			}
-			if origin < s.Origin() && !e.backdate {
+			if origin < s.Origin() && !e.backdate && !e.base.lostSinceBackup(origin, s.Period) {
 				return backdatedf(`its history would begin earlier, which changes answers already given; %s`, askToBackdate)
 			}
 		}
@@ -266,7 +266,7 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	switch {
 	case resumed && (m.Seam(period) < before.End && before.End > before.Start):
 		return conflictf("it ends at %s in term %d, after this term begins; begin a new term", spell(before.End), before.Machine.Term())
-	case s.Start >= e.now || e.backdate, !resumed && e.base.lostSinceBackup(&s):
+	case s.Start >= e.now || e.backdate, !resumed && e.base.lostSinceBackup(s.Start, period):
 	case resumed:
 		return backdatedf("it would return at the beginning of term %d, in the past; begin a new term, or %s", m.Term(), askToBackdate)
 	default:

@@ -55,13 +55,13 @@ func (s *Snapshot) rebirth(now int64) int64 {
 	return now
 }
 
-// lostSinceBackup tells whether a new stream may have been declared in an archive that was lost.
-func (s *Snapshot) lostSinceBackup(stream *Stream) bool {
+// lostSinceBackup tells whether a stream with some start may have been declared in an archive that was lost.
+func (s *Snapshot) lostSinceBackup(start, period int64) bool {
 	if len(s.restored) == 0 {
 		return false
 	}
 	backedUp := s.restored[len(s.restored)-1].To
-	return backedUp < s.reborn && backedUp < stream.Start+stream.Period && stream.Start <= s.reborn
+	return backedUp < s.reborn && backedUp < start+period && start <= s.reborn
 }
 
 // NamesKnownMachines tells whether matchers list machines by name, and the inventory has them all.

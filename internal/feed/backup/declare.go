@@ -121,7 +121,9 @@ func (r *restorer) declareSome(ctx context.Context, machines []terms, known map[
 	if len(machines) == 1 {
 		return r.declareOne(ctx, machines[0])
 	}
-	if !slices.ContainsFunc(machines, func(m terms) bool { return reusesName(m, known[m.name()]) }) {
+	if !slices.ContainsFunc(machines, func(m terms) bool {
+		return reusesName(m, known[m.name()]) || r.wouldGainHold(m, known[m.name()])
+	}) {
 		var entries []client.Machine
 		for _, m := range machines {
 			entries = append(entries, fitTerms(m, known[m.name()])...)
@@ -152,11 +154,17 @@ func (r *restorer) declareOne(ctx context.Context, m terms) error {
 	}
 	name, namesake := m.name(), known[m.name()]
 	apart := reusesName(m, namesake)
+	if !apart && r.wouldGainHold(m, namesake) {
+		apart, alias.last().End = true, cmp.Or(m.last().End, namesake[0].Start)
+	}
 	if !apart {
 		err = r.declareAll(ctx, fitTerms(m, namesake))
-		// It was declared anew since the backup, with another site, labels, period or hold.
-		if apart = disagrees(err) && namesake != nil && *namesake[0].Start >= r.began; apart {
+		switch apart = disagrees(err) && namesake != nil; {
+		case !apart:
+		case *namesake[0].Start >= r.began: // it was declared anew, with another site, labels, period or hold
 			alias.last().End = cmp.Or(m.last().End, namesake[0].Start)
+		case sharesSite(m, namesake):
+			return r.leaveHole(ctx, m, fitTerms(alias, known[alias.name()]), err)
 		}
 	}
 	if apart {
@@ -173,6 +181,44 @@ func (r *restorer) declareOne(ctx context.Context, m terms) error {
 	}
 	r.names[m.name()] = name
 	return nil
+}
+
+// leaveHole deals with a machine that ran at the same time and site as its namesake, but is declared
+// otherwise. They may be one machine, which must not count twice, or two, which must both count. So its
+// alias is declared and gets no readings, and totals are incomplete until somebody says which.
+func (r *restorer) leaveHole(ctx context.Context, m terms, alias []client.Machine, why error) error {
+	err := r.declareAll(ctx, alias)
+	if err == nil {
+		why = fmt.Errorf("%w. It is declared as %s, without readings: if the archive has it already, "+
+			"close and retire that with lacuna machines", why, alias[0].Name)
+	} else if !disagrees(err) {
+		return fmt.Errorf("declaring the backup's machines: %w", err)
+	}
+	r.refused.note(fmt.Errorf("machine %s, with all its readings: %w", m.name(), why))
+	return nil
+}
+
+func sharesSite(a, b terms) bool {
+	return slices.ContainsFunc(a, func(x client.Machine) bool {
+		return slices.ContainsFunc(b, func(y client.Machine) bool { return x.Site == y.Site })
+	})
+}
+
+// wouldGainHold tells whether a machine was declared anew since the backup, with a hold that the backup's
+// stream lacks. The archive would join the two, and so trust pauses that an earlier agent only claimed.
+func (r *restorer) wouldGainHold(m, known terms) bool {
+	if known == nil || *known[0].Start < r.began {
+		return false
+	}
+	for _, term := range m {
+		at := slices.IndexFunc(known, func(k client.Machine) bool { return k.Term == term.Term })
+		for metric, s := range term.Streams {
+			if at >= 0 && s.Hold == 0 && known[at].Streams[metric].Hold != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // reusesName tells whether one of two machines of a name was retired before the other began.

@@ -69,21 +69,59 @@ func TestRestoreBesideLaterDeclarations(t *testing.T) {
 	declare(t, fresh, hourly("agent", "ayr", nil, 64), hourly("widened", "ayr", start, 128), hourly("narrowed", "ayr", nil, 32),
 		hourly("moved", "troon", nil, 64), hourly("reused", "ayr", nil, 64), hourly("rival", "troon", start, 64))
 	for range 2 {
-		restored, err := Restore(t.Context(), fresh, bytes.NewReader(file), quietly)
-		renamed := []Renamed{{"moved", "moved@20260101T000000Z"}, {"reused", "reused@20260101T000000Z"}}
-		if restored.Saved != 6*24 || !reflect.DeepEqual(restored.Renamed, renamed) ||
-			!client.HasCode(err, client.CodeConflict) || !strings.Contains(err.Error(), "refused 1 machines") {
-			t.Fatalf("got %+v, %v", restored, err)
+		restored := restore(t, fresh, file)
+		const at = "@20260101T000000Z"
+		renamed := []Renamed{{"moved", "moved" + at}, {"reused", "reused" + at}, {"rival", "rival" + at}}
+		if restored.Saved != 7*24 || !reflect.DeepEqual(restored.Renamed, renamed) {
+			t.Fatalf("got %+v", restored)
 		}
 	}
 	q := client.Query{Metric: "jobs", From: t0, To: t0 + model.Day, Over: "avg", Match: `site="ayr"`}
-	if a, err := fresh.Query(t.Context(), q); err != nil || !a.Complete || a.Series[0].Observed[0] != 6*8 {
+	if a, err := fresh.Query(t.Context(), q); err != nil || !a.Complete || a.Series[0].Observed[0] != 7*8 {
 		t.Errorf("the day of the backup: %+v, %v", a, err)
 	}
 	// What ran between the backup and the new declarations is unknown, within the wider limits.
 	q.From, q.To = t0+model.Day, t0+2*model.Day
-	if a, err := fresh.Query(t.Context(), q); err != nil || a.InTail != 5*24 || a.Series[0].Upper[0] != 4*64+128 {
+	if a, err := fresh.Query(t.Context(), q); err != nil || a.InTail != 6*24 || a.Series[0].Upper[0] != 5*64+128 {
 		t.Errorf("the day after: %+v, %v", a, err)
+	}
+}
+
+func TestAMachineThatMayBeItsNamesakeIsAHole(t *testing.T) {
+	t.Parallel()
+	old, fresh := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
+	m := hourly("n1", "ayr", new(int64(t0)), 64)
+	for c, gpu := range map[*client.Client]string{old: "a100", fresh: "h100"} {
+		m.Labels = map[string]string{"gpu": gpu}
+		declare(t, c, m)
+		write(t, c, client.Write{Runs: []client.Run{eights("n1", t0, 24)}})
+	}
+	_, err := Restore(t.Context(), fresh, bytes.NewReader(backUp(t, old)), quietly)
+	if !client.HasCode(err, client.CodeConflict) || !strings.Contains(err.Error(), "refused 1 machines") {
+		t.Errorf("got %v", err)
+	}
+	a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", From: t0, To: t0 + model.Day, Over: "avg"})
+	if err != nil || a.Complete || a.Series[0].Lower[0] != 8 || a.Series[0].Upper[0] < 16 {
+		t.Errorf("got %+v, %v", a, err)
+	}
+}
+
+func TestPausesWithoutAHoldGainNoTrustInARestore(t *testing.T) {
+	t.Parallel()
+	old, fresh := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
+	m := hourly("n1", "ayr", new(int64(t0)), 64)
+	m.Streams["jobs"] = client.Stream{Period: client.Hour, Min: new(client.Float(0)), Max: new(client.Float(64))}
+	declare(t, old, m)
+	// Its agent was stopped for 12 hours, and called that a pause.
+	evening := eights("n1", t0+18*model.Hour, 6)
+	evening.Seq = 7
+	write(t, old, client.Write{Runs: []client.Run{eights("n1", t0, 6), evening}})
+	file := backUp(t, old)
+	declare(t, fresh, hourly("n1", "ayr", nil, 64))
+	restore(t, fresh, file)
+	a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", From: t0, To: t0 + model.Day})
+	if err != nil || a.Stored != 12 || a.Missing != 12 || a.Series[0].Upper[0] < 8 {
+		t.Errorf("got %+v, %v", a, err)
 	}
 }
 
