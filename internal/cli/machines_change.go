@@ -69,7 +69,10 @@ func (c *machinesChangeCmd) Run(ctx context.Context, console *Console) error {
 		}
 	}
 	if len(entries) == 0 {
-		_, err := fmt.Fprintln(console.Out, "Nothing to change: each selected machine is like that already, or is retired (see --revive).")
+		_, err := fmt.Fprintln(
+			console.Out,
+			"Nothing to change: each selected machine is like that already, or is retired (see --revive).",
+		)
 		return err
 	}
 	if err := s.flush(); err != nil {
@@ -84,7 +87,12 @@ func (c *machinesChangeCmd) Run(ctx context.Context, console *Console) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(console.Out, "\nBegan a term of %s in version %d of the inventory.\n", plural(len(entries), "machine"), version)
+	_, err = fmt.Fprintf(
+		console.Out,
+		"\nBegan a term of %s in version %d of the inventory.\n",
+		plural(len(entries), "machine"),
+		version,
+	)
 	return err
 }
 
@@ -95,7 +103,8 @@ func (c *machinesChangeCmd) latest(ctx context.Context, archive *client.Client) 
 		return nil, err
 	}
 	selected = latestTerms(selected)
-	if c.Metric != "" && !slices.ContainsFunc(selected, func(m client.Machine) bool { return m.Streams[c.Metric].Period != 0 }) {
+	if c.Metric != "" &&
+		!slices.ContainsFunc(selected, func(m client.Machine) bool { return m.Streams[c.Metric].Period != 0 }) {
 		return nil, fmt.Errorf("no selected machine has the metric %s: see lacuna machines", c.Metric)
 	}
 	if c.Match == "" || !c.Revive {
@@ -125,7 +134,8 @@ func (c *machinesChangeCmd) nextTerm(m *client.Machine, wanted client.Stream) (e
 	keeps := func(wanted, listed *client.Float) bool { return wanted == nil || listed != nil && *wanted == *listed }
 	for metric, listed := range m.Streams {
 		same := cmp.Or(wanted.Period, listed.Period) == listed.Period && cmp.Or(wanted.Hold, listed.Hold) == listed.Hold &&
-			keeps(wanted.Min, listed.Min) && keeps(wanted.Max, listed.Max)
+			keeps(wanted.Min, listed.Min) &&
+			keeps(wanted.Max, listed.Max)
 		if listed.End == nil && !same && cmp.Or(c.Metric, metric) == metric {
 			entry.Streams[metric] = wanted
 		}

@@ -22,7 +22,13 @@ func TestChangingMachines(t *testing.T) {
 	run(0, "machines retire n1 --at 2026-01-04 --yes")
 	run(0, `machines change --match {site="ayr"} --revive --yes`) // its latest term is not at that site
 	run(0, "machines change n1 --revive --since 2026-01-06 --backdate --yes")
-	o.run(0, `{"machines": [{"name": "n1", "streams": {"jobs": {"waiting": 1767571200000}}}]}`, "machines", "apply", "-")
+	o.run(
+		0,
+		`{"machines": [{"name": "n1", "streams": {"jobs": {"waiting": 1767571200000}}}]}`,
+		"machines",
+		"apply",
+		"-",
+	)
 	run(0, "machines admit --yes")
 	o.expect(0, "machines", `
 MACHINE  TERM  SITE   START                 END                   LABELS    METRICS

@@ -46,7 +46,10 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 	}
 	fresh, err := s.inventory.Refresh(ctx)
 	if err != nil {
-		return nil, wire.Unavailablef("the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again", err)
+		return nil, wire.Unavailablef(
+			"the request names a source or a time that this node does not know, and it cannot confirm that its inventory is current (%v): send the request again",
+			err,
+		)
 	}
 	if fresh.Revision != snapshot.Revision || b.ahead {
 		b = s.resolveOn(fresh, w, mayWrite)
@@ -59,7 +62,8 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 }
 
 var errClocksDisagree error = wire.Unavailablef(
-	"the nodes' clocks disagree on whether a time in the request has come: send it again, and have their clocks checked")
+	"the nodes' clocks disagree on whether a time in the request has come: send it again, and have their clocks checked",
+)
 
 // resolver checks the facts of one write against one inventory.
 type resolver struct {
@@ -119,10 +123,18 @@ func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrit
 
 // run turns run i of the write into a fact without a source, and tells whether it has a valid form.
 func (r *resolver) run(i int, run *wire.Run, f *model.Fact) bool {
-	f.Kind, f.Epoch, f.Seq, f.Time, f.Step, f.Values = model.Run, run.Epoch, run.Seq, firstTime(run), int64(run.Step), run.Values
+	f.Kind, f.Epoch, f.Seq, f.Time, f.Step, f.Values = model.Run, run.Epoch, run.Seq, firstTime(
+		run,
+	), int64(
+		run.Step,
+	), run.Values
 	if len(run.Times) > 0 {
 		if f.Times = run.Times; run.Time != 0 || run.Step != 0 {
-			return r.refuse(i, wire.CodeInvalid, "the run has times, and also time or step: give either times, or time and step")
+			return r.refuse(
+				i,
+				wire.CodeInvalid,
+				"the run has times, and also time or step: give either times, or time and step",
+			)
 		}
 	}
 	return true
@@ -147,14 +159,24 @@ func (b *resolvedWrite) doubt(index int, code, format string, args ...any) bool 
 // route gives a fact to its source, or refuses it. The latest term of the machine of that name is m, or nil.
 func (r *resolver) route(i int, m *inventory.Machine, machine, metric string, f *model.Fact) {
 	if m == nil {
-		r.doubt(i, wire.CodeUnknownSource, "machine %.100q is not declared: declare it with POST /v1/machines first", machine)
+		r.doubt(
+			i,
+			wire.CodeUnknownSource,
+			"machine %.100q is not declared: declare it with POST /v1/machines first",
+			machine,
+		)
 		return
 	}
 	if m.Site != r.site {
 		r.site, r.allowed = m.Site, r.mayWrite(m.Site)
 	}
 	if !r.allowed {
-		r.doubt(i, wire.CodeForbidden, "this token may not write for the site of machine %q: use a token that names its site", machine)
+		r.doubt(
+			i,
+			wire.CodeForbidden,
+			"this token may not write for the site of machine %q: use a token that names its site",
+			machine,
+		)
 		return
 	}
 	id := r.metricID(metric)
@@ -165,7 +187,13 @@ func (r *resolver) route(i int, m *inventory.Machine, machine, metric string, f 
 		r.split.add(m.Shard, i, f)
 	}
 	if !found {
-		r.doubt(i, wire.CodeUnknownSource, "machine %q has no stream %.100q: declare it with POST /v1/machines first", machine, metric)
+		r.doubt(
+			i,
+			wire.CodeUnknownSource,
+			"machine %q has no stream %.100q: declare it with POST /v1/machines first",
+			machine,
+			metric,
+		)
 	}
 }
 
@@ -201,12 +229,23 @@ func (r *resolver) complete(i int, source inventory.Source, f *model.Fact) bool 
 	case last > r.now+inventory.MaxAhead.Milliseconds():
 		r.doubtful, r.ahead = true, true
 		r.untimely = r.untimely || last <= r.latest+inventory.MaxAhead.Milliseconds()
-		return r.refuse(i, wire.CodeFuture, "time %s is over 10 minutes ahead of the archive's time: correct the producer's clock, or send it when it is due", stamp(last))
+		return r.refuse(
+			i,
+			wire.CodeFuture,
+			"time %s is over 10 minutes ahead of the archive's time: correct the producer's clock, or send it when it is due",
+			stamp(last),
+		)
 	case f.Time < r.snapshot.Horizon:
 		if r.snapshot.Horizon > r.now {
 			r.doubtful, r.ahead, r.untimely = true, true, true
 		}
-		return r.refuse(i, wire.CodeExpired, "time %s lies before the oldest kept day, %s: send only what lies from then on", stamp(f.Time), stamp(r.snapshot.Horizon))
+		return r.refuse(
+			i,
+			wire.CodeExpired,
+			"time %s lies before the oldest kept day, %s: send only what lies from then on",
+			stamp(f.Time),
+			stamp(r.snapshot.Horizon),
+		)
 	case err != nil:
 		return r.doubt(i, wire.CodeConflict, "%v", err)
 	}

@@ -37,8 +37,15 @@ func TestAFactGoesToTheTermOfItsTime(t *testing.T) {
 		return s.Apply(draft.Change())
 	}
 	nodes := []inventory.Node{{Name: "n1"}, {Name: "n2"}, {Name: "n3"}}
-	first := declare(inventory.Empty().Apply(inventory.Found("test", nodes, inventory.NoHorizon)),
-		wire.Machine{Name: "a", Site: "ayr", Start: at(0), Streams: map[string]wire.Stream{"load": {Period: wire.Minute}}})
+	first := declare(
+		inventory.Empty().Apply(inventory.Found("test", nodes, inventory.NoHorizon)),
+		wire.Machine{
+			Name:    "a",
+			Site:    "ayr",
+			Start:   at(0),
+			Streams: map[string]wire.Stream{"load": {Period: wire.Minute}},
+		},
+	)
 	retired := declare(first, wire.Machine{Name: "a", Term: 2, Since: at(3), End: at(6)})
 	returned := declare(retired, wire.Machine{
 		Name: "a", Term: 3, Since: at(9), Streams: map[string]wire.Stream{"load": {Period: 30 * wire.Second}},
@@ -77,7 +84,10 @@ func TestAFactGoesToTheTermOfItsTime(t *testing.T) {
 		var got []string
 		for _, p := range b.writes {
 			for _, f := range p.facts {
-				got = append(got, fmt.Sprintf("%d:%d+%d", c.fresh.MachineByID(f.Source.Machine()).Term(), f.Seq, f.Len()))
+				got = append(
+					got,
+					fmt.Sprintf("%d:%d+%d", c.fresh.MachineByID(f.Source.Machine()).Term(), f.Seq, f.Len()),
+				)
 			}
 		}
 		result := b.result()

@@ -33,12 +33,23 @@ func (e *entry) findTerm() (at int, isNew bool, err error) {
 	case at == len(e.terms):
 		return at, true, e.beginTerm()
 	case at > len(e.terms):
-		return 0, false, conflictf("machine %q is in term %d, so the next is %d, not %d", in.Name, latest, latest+1, in.Term)
+		return 0, false, conflictf(
+			"machine %q is in term %d, so the next is %d, not %d",
+			in.Name,
+			latest,
+			latest+1,
+			in.Term,
+		)
 	case at == -1 && e.backdate && in.Site != "" && len(in.Streams) > 0:
 		return 0, true, e.prependTerm()
 	case at < 0:
-		return 0, false, conflictf("machine %q has only terms %d to %d; leave term %d out, or backdate it and all between",
-			in.Name, first, latest, in.Term)
+		return 0, false, conflictf(
+			"machine %q has only terms %d to %d; leave term %d out, or backdate it and all between",
+			in.Name,
+			first,
+			latest,
+			in.Term,
+		)
 	}
 	if err := checkUnchanged(e.terms[at], in); err != nil {
 		return 0, false, err
@@ -51,9 +62,18 @@ func (e *entry) add(m *Machine) { e.terms, e.copied[m] = append(e.terms, m), tru
 func (e *entry) beginMachine() (err error) {
 	in := e.in
 	if in.Site == "" || len(in.Streams) == 0 {
-		return wire.Invalidf("machine %q is not in the inventory; check the name, or give a site and streams to declare it", in.Name)
+		return wire.Invalidf(
+			"machine %q is not in the inventory; check the name, or give a site and streams to declare it",
+			in.Name,
+		)
 	}
-	m := &Machine{Name: in.Name, Site: in.Site, Labels: sortedLabels(in.Labels), End: NoEnd, TermsBefore: max(in.Term-1, 0)}
+	m := &Machine{
+		Name:        in.Name,
+		Site:        in.Site,
+		Labels:      sortedLabels(in.Labels),
+		End:         NoEnd,
+		TermsBefore: max(in.Term-1, 0),
+	}
 	if e.add(m); m.Term() > 1 {
 		m.Since = e.askedSince()
 		return e.checkTimely(m.Since)
@@ -107,7 +127,11 @@ func (e *entry) checkRoom() error {
 	if len(e.terms) < maxTerms {
 		return nil
 	}
-	return wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", e.in.Name, maxTerms)
+	return wire.Invalidf(
+		"machine %q has %d terms, which is the limit; wait until the oldest expires",
+		e.in.Name,
+		maxTerms,
+	)
 }
 
 // prependTerm adds the term before the first that is kept, as when an older backup is restored.
@@ -119,7 +143,11 @@ func (e *entry) prependTerm() error {
 	}
 	if m.Term() > 1 {
 		if in.Since == nil {
-			return wire.Invalidf(`machine %q: term %d lies before those that are kept; give its "since"`, in.Name, in.Term)
+			return wire.Invalidf(
+				`machine %q: term %d lies before those that are kept; give its "since"`,
+				in.Name,
+				in.Term,
+			)
 		}
 		m.Since = *in.Since
 	}
@@ -226,7 +254,10 @@ func checkFollows(before *Machine, since int64) error {
 func (e *entry) checkTimely(since int64) error {
 	switch in := e.in; {
 	case since < e.now && in.Since == nil:
-		return wire.Unavailablef("machine %q: the term's beginning passed while it was declared; send the declaration again", in.Name)
+		return wire.Unavailablef(
+			"machine %q: the term's beginning passed while it was declared; send the declaration again",
+			in.Name,
+		)
 	case e.backdate:
 	case since < e.now:
 		return backdatedf("machine %q: since %s is past, which would change answers already given; leave it out, or %s",
@@ -319,8 +350,12 @@ func (d *Draft) CheckSites(declaration *wire.Declaration, sites []string) error 
 			may = allowed[latest.Site] && (may || in.Site == "" || in.Term <= latest.Term())
 		}
 		if begun[in.Name] = true; !may {
-			return wire.Errorf(http.StatusForbidden, wire.CodeForbidden,
-				"this token may not declare machine %.100q: use a token for the machine's site, and for any to which it moves", in.Name)
+			return wire.Errorf(
+				http.StatusForbidden,
+				wire.CodeForbidden,
+				"this token may not declare machine %.100q: use a token for its site, and for any to which it moves",
+				in.Name,
+			)
 		}
 	}
 	return nil

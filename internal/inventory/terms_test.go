@@ -126,7 +126,11 @@ func TestWhatCarriesOver(t *testing.T) {
 func TestADefaultSinceThatPassesIsTriedAgain(t *testing.T) {
 	s, d := running(t), &wire.Declaration{Machines: []wire.Machine{{Name: "a", Term: 2}}}
 	first, second := s.Draft(now), s.Redraft(now, now+5000)
-	if err := errors.Join(first.Declare(d), second.Declare(d)); err != nil || !reflect.DeepEqual(first.Ends(), second.Ends()) {
+	if err := errors.Join(
+		first.Declare(d),
+		second.Declare(d),
+	); err != nil ||
+		!reflect.DeepEqual(first.Ends(), second.Ends()) {
 		t.Errorf("the second draft has other ends than were saved for the first: %v", err)
 	}
 	if err := s.Redraft(now, now+5001).Declare(d); codeOf(err) != wire.CodeUnavailable {
@@ -137,7 +141,9 @@ func TestADefaultSinceThatPassesIsTriedAgain(t *testing.T) {
 func TestATermIsAnnouncedToQueriesThatMatchEitherSide(t *testing.T) {
 	s := running(t)
 	draft, seam := s.Draft(now), int64(now+53_000)
-	if err := draft.Declare(&wire.Declaration{Machines: []wire.Machine{{Name: "a", Term: 2, Since: &seam, Site: "troon"}}}); err != nil {
+	if err := draft.Declare(
+		&wire.Declaration{Machines: []wire.Machine{{Name: "a", Term: 2, Since: &seam, Site: "troon"}}},
+	); err != nil {
 		t.Fatal(err)
 	}
 	change := s.Next()
@@ -152,9 +158,13 @@ func TestATermIsAnnouncedToQueriesThatMatchEitherSide(t *testing.T) {
 }
 
 func TestAListingOfTermsDeclaresThemAgain(t *testing.T) {
-	s := backdated(t, running(t), `"term": 1, "streams": {"load": {"end": @-3000, "history": @-9000}}`,
+	s := backdated(
+		t,
+		running(t),
+		`"term": 1, "streams": {"load": {"end": @-3000, "history": @-9000}}`,
 		`"term": 2, "since": @-2400, "site": "troon", "end": @-2000, "streams": {"jobs": {"max": "Infinity"}, "disk": {"period": "1m"}}`,
-		`"term": 3, "since": @-1000, "streams": {"jobs": {"period": "9s"}, "load": {"period": "2s"}, "disk": {"waiting": @-1500}}`)
+		`"term": 3, "since": @-1000, "streams": {"jobs": {"period": "9s"}, "load": {"period": "2s"}, "disk": {"waiting": @-1500}}`,
+	)
 	listed := s.Listing(nil).Machines
 	again := func(s *Snapshot, entries []wire.Machine) *Snapshot {
 		t.Helper()

@@ -51,7 +51,11 @@ func validateMachine(m *wire.Machine) error {
 	if len(m.Labels) > maxLabels {
 		return fmt.Errorf("it has %d labels, limit %d; drop some", len(m.Labels), maxLabels)
 	}
-	if err := firstError(wire.CheckText("site", m.Site, wire.MaxNameBytes), checkTime("start", m.Start), checkTime("end", m.End)); err != nil {
+	if err := firstError(
+		wire.CheckText("site", m.Site, wire.MaxNameBytes),
+		checkTime("start", m.Start),
+		checkTime("end", m.End),
+	); err != nil {
 		return err
 	}
 	if err := validateTerm(m); err != nil {
@@ -62,7 +66,11 @@ func validateMachine(m *wire.Machine) error {
 		case name == SiteLabel || name == MachineLabel || strings.HasPrefix(name, "__"):
 			return fmt.Errorf("the label name %.60q is reserved; choose another", name)
 		case !labelName.MatchString(name):
-			return fmt.Errorf("%.60q is no label name; use up to %d letters, digits and _, not starting with a digit", name, wire.MaxNameBytes)
+			return fmt.Errorf(
+				"%.60q is no label name; use up to %d letters, digits and _, not starting with a digit",
+				name,
+				wire.MaxNameBytes,
+			)
 		}
 		if err := wire.CheckText("the value", value, maxValueBytes); err != nil {
 			return fmt.Errorf("label %s: %w", name, err)
@@ -103,7 +111,14 @@ func validateStream(s wire.Stream) error {
 		return errors.New("lowest and highest are values that it took; give finite numbers, or leave them out")
 	}
 	return firstError(
-		checkTime("start", s.Start), checkTime("end", s.End), checkTime("history", s.History), checkTime("waiting", s.Waiting))
+		checkTime(
+			"start",
+			s.Start,
+		),
+		checkTime("end", s.End),
+		checkTime("history", s.History),
+		checkTime("waiting", s.Waiting),
+	)
 }
 
 func isValue(v float64) bool { return !math.IsNaN(v) && !math.IsInf(v, 0) }

@@ -38,7 +38,8 @@ func TestAMachineThatMovesWhileTwoReadingsAreAbsent(t *testing.T) {
 	reports := expect("", "[7.5] [7.5] [19.5] false 2").Sources
 	for i, r := range reports {
 		from := start + int64(3+i)*30*second
-		if r.Term != 2*i || len(r.Gaps) > 0 || len(r.Tails) != 1 || r.Tails[0].From != from || r.Tails[0].To != from+30*second {
+		if r.Term != 2*i || len(r.Gaps) > 0 || len(r.Tails) != 1 || r.Tails[0].From != from ||
+			r.Tails[0].To != from+30*second {
 			t.Errorf("report %d is %+v, want a tail of one slot from %d", i, r, from)
 		}
 	}
@@ -50,7 +51,17 @@ func TestAMachineThatMovesWhileTwoReadingsAreAbsent(t *testing.T) {
 // termsFederation declares machines that change in every way, and returns their facts.
 func (c *testCluster) termsFederation(rng *rand.Rand, length int64) (facts []model.Fact) {
 	stream := func() map[string]wire.Stream {
-		period, limits := pick(rng, 5*minute, 20*minute, 20*minute), pick(rng, [2]float64{0, 60}, [2]float64{-20, 100}, [2]float64{0, 59})
+		period, limits := pick(
+			rng,
+			5*minute,
+			20*minute,
+			20*minute,
+		), pick(
+			rng,
+			[2]float64{0, 60},
+			[2]float64{-20, 100},
+			[2]float64{0, 59},
+		)
 		return held("", "", period, pick[int64](rng, 1, 1, 3, 12), limits[0], limits[1]).Streams
 	}
 	for i := range 30 {
@@ -63,7 +74,9 @@ func (c *testCluster) termsFederation(rng *rand.Rand, length int64) (facts []mod
 			case 0: // it returns after its end
 				c.declare(wire.Machine{Name: name, End: new(since - rng.Int64N(30*minute))})
 			case 1: // the stream ends alone, and is declared again
-				c.declare(wire.Machine{Name: name, Streams: map[string]wire.Stream{"load": {End: new(since - 20*minute)}}})
+				c.declare(
+					wire.Machine{Name: name, Streams: map[string]wire.Stream{"load": {End: new(since - 20*minute)}}},
+				)
 				next.Streams = stream()
 			case 2:
 				next.Labels = map[string]string{"gpu": pick(rng, "", "a100", "l4")}
@@ -137,7 +150,11 @@ func TestTheAverageOfTermsWhoseSumOverflows(t *testing.T) {
 	c.save(c.run("a", 1, 1, math.MaxFloat64))
 	c.declare(wire.Machine{Name: "a", Term: 2, Since: new(start + minute)})
 	c.save(c.run("a", 2, 2, math.MaxFloat64))
-	a := c.nodes[0].answer(t, Request{Query: wire.Query{Metric: "load", From: start, To: start + 2*minute, Over: "avg"}}, JSON)
+	a := c.nodes[0].answer(
+		t,
+		Request{Query: wire.Query{Metric: "load", From: start, To: start + 2*minute, Over: "avg"}},
+		JSON,
+	)
 	if got := a.Series[0].Observed[0]; got != math.MaxFloat64 || !a.Complete {
 		t.Errorf("got %v, complete %v", got, a.Complete)
 	}
@@ -161,8 +178,12 @@ func TestPlainReadingsHaveOneEntryForAllTerms(t *testing.T) {
 		return got
 	}
 	n := c.nodes[0]
-	plain := entries(func(w *bytes.Buffer, s wire.Selection) error { return n.WritePlainReadings(t.Context(), "", s, w) })
-	latest := entries(func(w *bytes.Buffer, s wire.Selection) error { return n.WriteReadings(t.Context(), "", s, Binary, w) })
+	plain := entries(
+		func(w *bytes.Buffer, s wire.Selection) error { return n.WritePlainReadings(t.Context(), "", s, w) },
+	)
+	latest := entries(
+		func(w *bytes.Buffer, s wire.Selection) error { return n.WriteReadings(t.Context(), "", s, Binary, w) },
+	)
 	if !slices.Equal(plain, []string{"0 4 3 2 2"}) || !slices.Equal(latest, []string{"0 2 1 1 1", "2 2 2 1 1"}) {
 		t.Errorf("got %q and %q", plain, latest)
 	}

@@ -26,7 +26,7 @@ func (p *plan) byMachine(snapshot *inventory.Snapshot) []string {
 					continue
 				}
 				note := func(name, _ string) {
-					if m.Label(name) != other.Label(name) && !(p.without && slices.Contains(p.grouping, name)) {
+					if m.Label(name) != other.Label(name) && (!p.without || !slices.Contains(p.grouping, name)) {
 						changing[name] = true
 					}
 				}

@@ -87,7 +87,10 @@ var termStories = map[string]func(*machine){
 		m.reconfigure(2, period, func(c *spool.Config) {
 			c.Labels, c.Limits = map[string]string{"gpu": "l4"}, limits(8)
 		})
-		if term := m.awaitTerm(2); term.Labels["gpu"] != "l4" || *term.Streams["jobs"].Max != 8 || *term.Since != m.origin+2*period {
+		if term := m.awaitTerm(
+			2,
+		); term.Labels["gpu"] != "l4" || *term.Streams["jobs"].Max != 8 ||
+			*term.Since != m.origin+2*period {
 			m.t.Errorf("got %+v", term)
 		}
 		m.take(2, "11")
@@ -145,7 +148,9 @@ var termStories = map[string]func(*machine){
 		m.link.Down.Store(true)
 		m.take(2, "11")
 		finer := client.Stream{Period: period / 3, Hold: period / 3}
-		m.amend(client.Machine{Term: 2, Since: new(m.origin + 2*period), Streams: map[string]client.Stream{"jobs": finer}})
+		m.amend(
+			client.Machine{Term: 2, Since: new(m.origin + 2*period), Streams: map[string]client.Stream{"jobs": finer}},
+		)
 		m.restart()
 		m.link.Down.Store(false)
 		m.expectLevel(4, "4 stored, 4 missing, at least 0.667")
@@ -164,7 +169,8 @@ var termStories = map[string]func(*machine){
 func (m *machine) amend(entry client.Machine) {
 	m.t.Helper()
 	entry.Name = m.t.Name()
-	_, err := m.administrator().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{entry}})
+	_, err := m.administrator().
+		Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{entry}})
 	m.must(err)
 }
 
@@ -203,10 +209,19 @@ func TestReadingsFromBetweenTermsWait(t *testing.T) {
 	writer, err := client.New(config)
 	m.must(err)
 	jobs := client.Stream{Period: period, Hold: period}
-	m.amend(client.Machine{Site: "ayr", Start: &m.origin, End: new(m.origin + period), Streams: map[string]client.Stream{"jobs": jobs}})
+	m.amend(
+		client.Machine{
+			Site:    "ayr",
+			Start:   &m.origin,
+			End:     new(m.origin + period),
+			Streams: map[string]client.Stream{"jobs": jobs},
+		},
+	)
 	m.Forwarder = feedtest.Forward(t, spool.Config{Dir: t.TempDir(), Limits: limits(9)}, writer)
 	m.agent = &agent.Agent{Machine: t.Name(), Period: period, Host: m, Spool: m.Spool, Log: feedtest.Log(t)}
-	m.agent.Collectors = []agent.Collector{{Metric: "jobs", Read: func(context.Context) (float64, error) { return 1, nil }}}
+	m.agent.Collectors = []agent.Collector{
+		{Metric: "jobs", Read: func(context.Context) (float64, error) { return 1, nil }},
+	}
 	m.take(0, strings.Repeat("1", 4))
 	waittest.Eventually(t, "word of the readings", func() bool { return m.awaitTerm(2).Streams["jobs"].Waiting != nil })
 	waiting := m.awaitTerm(2).Streams["jobs"].Waiting

@@ -18,15 +18,22 @@ func fillTerms(t *testing.T, c *client.Client, machines int) {
 	d, w := client.Declaration{Backdate: true}, &client.Write{}
 	for i := range machines {
 		name, seam := fmt.Sprint("n", i), t0+(1+random.Int64N(slots/2))*period
-		d.Machines = append(d.Machines,
+		d.Machines = append(
+			d.Machines,
 			client.Machine{Name: name, Term: 1, Site: "ayr", Start: new(int64(t0)), Streams: map[string]client.Stream{
 				"load":  {Period: period, Hold: 2 * period, Max: new(client.Float(9))},
 				"quiet": {Period: 10 * client.Second, End: new(int64(t0 + period))},
 			}},
 			client.Machine{Name: name, Term: 2, Since: &seam, Site: fmt.Sprint("site", i%3)},
-			client.Machine{Name: name, Term: 3, Since: new(seam + (1+random.Int64N(slots/3))*period), Streams: map[string]client.Stream{
-				"quiet": {Period: period},
-			}})
+			client.Machine{
+				Name:  name,
+				Term:  3,
+				Since: new(seam + (1+random.Int64N(slots/3))*period),
+				Streams: map[string]client.Stream{
+					"quiet": {Period: period},
+				},
+			},
+		)
 		history := randomHistory(random, name, slots)
 		w.Runs, w.Marks = append(w.Runs, history.Runs...), append(w.Marks, history.Marks...)
 	}
@@ -65,9 +72,14 @@ func TestTermsFitBeforeTheOneThatAnAgentDeclaredAnew(t *testing.T) {
 	t.Parallel()
 	got, want := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
 	fillTerms(t, want, 3)
-	_, err := got.Declare(t.Context(), client.Declaration{Machines: []client.Machine{{
-		Name: "n1", Term: 3, Site: "site1", Streams: map[string]client.Stream{"load": {Period: period, Hold: 2 * period}},
-	}}})
+	_, err := got.Declare(t.Context(), client.Declaration{Machines: []client.Machine{
+		{
+			Name:    "n1",
+			Term:    3,
+			Site:    "site1",
+			Streams: map[string]client.Stream{"load": {Period: period, Hold: 2 * period}},
+		},
+	}})
 	check(t, err)
 	file, err := os.ReadFile("testdata/terms2.backup")
 	check(t, err)

@@ -33,7 +33,11 @@ func TestOnlyAMachineThatRunsNowGetsATermForItsHold(t *testing.T) {
 		t.Errorf("old samples began a term: %+v", terms())
 	}
 	s.send(s.series(99, "1"))
-	waittest.Eventually(t, "a term with a hold", func() bool { return len(terms()) == 2 && terms()[1].Streams["load"].Hold != 0 })
+	waittest.Eventually(
+		t,
+		"a term with a hold",
+		func() bool { return len(terms()) == 2 && terms()[1].Streams["load"].Hold != 0 },
+	)
 }
 
 // A relay's period is finer than its interval, so it pauses over every seam.
@@ -77,7 +81,11 @@ func TestChangedFlagsBeginATermAndLeaveNoHole(t *testing.T) {
 			const more = 6
 			send(restarted+c.interval, c.interval, more)
 			got, err := cluster.Client().Query(t.Context(), client.Query{
-				Metric: "load", Match: match, Over: "count", From: s.origin + 1000, To: s.origin + restarted + 1 + more*c.interval,
+				Metric: "load",
+				Match:  match,
+				Over:   "count",
+				From:   s.origin + 1000,
+				To:     s.origin + restarted + 1 + more*c.interval,
 			})
 			period := client.Duration(periodFor(c.interval))
 			if err != nil || got.Stored != 4+more || !got.Complete || terms[1].Streams["load"].Period != period ||

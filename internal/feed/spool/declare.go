@@ -175,7 +175,10 @@ func (d *declarer) list(ctx context.Context) (err error) {
 	elsewhere := map[string]bool{} // these may have other terms at other sites
 	for i := range d.copies {
 		source := &d.copies[i]
-		if latest, known := d.latest(source.Machine); latest.End != nil || known && latest.Term > len(d.known[source.Machine]) ||
+		if latest, known := d.latest(
+			source.Machine,
+		); latest.End != nil ||
+			known && latest.Term > len(d.known[source.Machine]) ||
 			!known && source.site != d.cfg.Site {
 			elsewhere[source.Machine] = true
 		}
@@ -194,9 +197,14 @@ func (d *declarer) list(ctx context.Context) (err error) {
 		for _, name := range names {
 			terms := found[name]
 			fed := slices.ContainsFunc(families[name], func(s Source) bool {
-				return s.term != 0 && slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
+				return s.term != 0 &&
+					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
 			})
-			if delete(d.known, name); !d.foreign[name] && (fed || len(terms) > 0 && terms[len(terms)-1].Site == d.cfg.Site) {
+			if delete(
+				d.known,
+				name,
+			); !d.foreign[name] &&
+				(fed || len(terms) > 0 && terms[len(terms)-1].Site == d.cfg.Site) {
 				d.known[name] = terms
 			}
 		}
@@ -295,14 +303,20 @@ func (d *declarer) amendment(source *Source, byMetric map[string]Limits) (stream
 	if old.Max != nil && limits.Max != nil && *limits.Max > *old.Max {
 		stream.Max = limits.Max
 	}
-	if known := cmp.Or(old.Waiting, old.History, old.Start); source.early != 0 && known != nil && source.early < *known {
+	if known := cmp.Or(
+		old.Waiting,
+		old.History,
+		old.Start,
+	); source.early != 0 && known != nil &&
+		source.early < *known {
 		if source.startIsGuess {
 			stream.History = new(source.early)
 		} else {
 			stream.Waiting = new(source.early)
 		}
 	} else if latest.Since != nil && old.Period != 0 && source.stranded != 0 &&
-		source.stranded < *cmp.Or(old.Waiting, latest.Since) && source.stranded >= d.expired {
+		source.stranded < *cmp.Or(old.Waiting, latest.Since) &&
+		source.stranded >= d.expired {
 		stream.Waiting = new(source.stranded)
 	}
 	return stream

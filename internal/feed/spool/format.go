@@ -74,7 +74,14 @@ func encodeSource(s *Source) []byte {
 		b = appendInts(b, int64(v.beforeBatch), v.from, v.until)
 	}
 	f := &s.applied
-	b = appendInts(appendTexts(b, f.site), int64(f.labels), int64(f.period), int64(f.interval), floatInt(f.min), floatInt(f.max))
+	b = appendInts(
+		appendTexts(b, f.site),
+		int64(f.labels),
+		int64(f.period),
+		int64(f.interval),
+		floatInt(f.min),
+		floatInt(f.max),
+	)
 	return appendInts(b, flag(s.double), int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 }
 

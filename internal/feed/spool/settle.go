@@ -63,7 +63,10 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		switch {
 		case source.first == 0, source.Next <= s.horizon:
 			source.outdated = false
-		case source.Start == 0, source.outdated, source.heldFrom != 0, source.wantsTerm && time.Now().After(source.askAgain):
+		case source.Start == 0,
+			source.outdated,
+			source.heldFrom != 0,
+			source.wantsTerm && time.Now().After(source.askAgain):
 			list = &due.undeclared
 		case source.disputed != 0 && source.noticed == 0 && source.successor == 0:
 			list = &due.disputed

@@ -34,8 +34,7 @@ type ask struct {
 	// family has copies of all the spool's sources of the machine, and wanted the flags of each.
 	family []Source
 	wanted []flags
-	// revives says that the machine is retired. Returned is the slot of its first reading since, or 0.
-	revives  bool
+	// returned is the slot of a retired machine's first reading after its end, or 0.
 	returned int64
 }
 
@@ -50,7 +49,7 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 		switch {
 		case a.returned != 0:
 			returning = append(returning, a)
-		case a.changes() || a.revives:
+		case a.changes():
 			due = append(due, a)
 		default:
 			d.settleFlags(a)
@@ -96,8 +95,13 @@ func (d *declarer) planTerms() ([]*ask, error) {
 	returns, err := d.firstAfterEnd(families)
 	var asks []*ask
 	for _, name := range slices.Sorted(maps.Keys(families)) {
-		if latest, _ := d.latest(name); latest.End == nil || returns[name] != 0 || d.runsAgain(inUse[name]) {
-			asks = append(asks, d.planTerm(&latest, inUse[name], families[name], returns[name]))
+		latest, _ := d.latest(name)
+		source, returned := inUse[name], returns[name]
+		if returned == 0 && d.runsAgain(source) { // its first reading is due in the next slot
+			returned = max(source.Tick(source.touched.UnixMilli())+int64(source.Period), *latest.End)
+		}
+		if latest.End == nil || returned != 0 {
+			asks = append(asks, d.planTerm(&latest, source, families[name], returned))
 		}
 	}
 	return asks, err
@@ -106,7 +110,8 @@ func (d *declarer) planTerms() ([]*ask, error) {
 // runsAgain tells whether an agent runs on a machine whose end has passed.
 func (d *declarer) runsAgain(source *Source) bool {
 	latest, _ := d.latest(source.Machine)
-	return d.cfg.OwnMachine && source.wantedPeriod != 0 && latest.End != nil && *latest.End <= time.Now().UnixMilli()+d.skew
+	return d.cfg.OwnMachine && source.wantedPeriod != 0 && latest.End != nil &&
+		*latest.End <= time.Now().UnixMilli()+d.skew
 }
 
 // families returns copies of the sources of some machines, by the archive's names for those.
@@ -148,7 +153,7 @@ func (d *declarer) firstAfterEnd(families map[string][]Source) (map[string]int64
 
 // planTerm returns the ask that applies the flags of a source in use to all its machine's sources.
 func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Source, returned int64) *ask {
-	a := &ask{family: family, revives: latest.End != nil, returned: returned}
+	a := &ask{family: family, returned: returned}
 	a.entry = client.Machine{Name: latest.Name, Term: latest.Term + 1, Streams: map[string]client.Stream{}}
 	for i := range family {
 		source := &family[i]
@@ -163,14 +168,18 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 		if returned != 0 { // what waits was taken at the old period, so that changes in a term of its own
 			now.period, now.interval = old.period, old.interval
 		}
-		if a.revives && source.term == 0 { // the name has gone to a new machine
+		if returned != 0 && source.term == 0 { // the name has gone to a new machine
 			old.labels, old.min, old.max = 0, math.Inf(-1), math.Inf(1)
 		}
 		a.wanted = append(a.wanted, now)
 		if now.site != old.site && latest.Site == source.site && latest.Site != now.site {
 			a.entry.Site = now.site
 		}
-		if labels := d.declaredLabels(source.local, source.Machine); now.labels != old.labels && !maps.Equal(labels, latest.Labels) {
+		if labels := d.declaredLabels(
+			source.local,
+			source.Machine,
+		); now.labels != old.labels &&
+			!maps.Equal(labels, latest.Labels) {
 			a.entry.Labels = labels
 		}
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {
@@ -199,7 +208,10 @@ func (d *declarer) holdBack(asks []*ask) {
 		common := int64(1)
 		for metric, stream := range a.entry.Streams {
 			if stream.Period != 0 {
-				common = commonMultiple(commonMultiple(common, int64(stream.Period)), int64(latest.Streams[metric].Period))
+				common = commonMultiple(
+					commonMultiple(common, int64(stream.Period)),
+					int64(latest.Streams[metric].Period),
+				)
 			}
 		}
 		a.entry.Since = &since
@@ -221,7 +233,12 @@ func commonMultiple(a, b int64) int64 {
 }
 
 // submitTerms makes some asks. One that the archive refuses does not hold up the others.
-func (d *declarer) submitTerms(ctx context.Context, asks []*ask, backdate bool, refuse func(*ask, *client.Error)) error {
+func (d *declarer) submitTerms(
+	ctx context.Context,
+	asks []*ask,
+	backdate bool,
+	refuse func(*ask, *client.Error),
+) error {
 	if len(asks) == 0 {
 		return nil
 	}
@@ -240,8 +257,11 @@ func (d *declarer) submitTerms(ctx context.Context, asks []*ask, backdate bool, 
 		}
 	case !isRefused:
 		return err
-	case half > 0 && refused.Code != client.CodeBackdated && !(backdate && refused.Code == client.CodeForbidden):
-		return errors.Join(d.submitTerms(ctx, asks[:half], backdate, refuse), d.submitTerms(ctx, asks[half:], backdate, refuse))
+	case half > 0 && refused.Code != client.CodeBackdated && (!backdate || refused.Code != client.CodeForbidden):
+		return errors.Join(
+			d.submitTerms(ctx, asks[:half], backdate, refuse),
+			d.submitTerms(ctx, asks[half:], backdate, refuse),
+		)
 	default:
 		if refused.Code == client.CodeBackdated {
 			d.lead = min(2*d.lead, mostLead)
