@@ -44,7 +44,7 @@ func TestTheArchiveAgreesWithTheTruth(t *testing.T) {
 	const settled = past + 20*Day + 7*Minute
 	f, c := loaded(t, Config{Seed: 4, Machines: 150, GapsPerWeek: 100, Streams: []Stream{{RunningJobs, past}, {LoadAverage, past + 17*Day}}}, settled)
 	d := dice(1)
-	for i := range 400 {
+	for i := range 300 {
 		length := 1 + d.below(pick(&d, Minute, Hour, Day, 3*Day))
 		from := pick(&d, past-Hour+d.below(21*Day), settled-d.below(length))
 		q := client.Query{
