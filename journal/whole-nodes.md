@@ -50,9 +50,12 @@ All on the first release's logic, with those changes and the busy loop below fix
 |---|---|
 | A write ignored the pause between its rounds while a silent origin was pending. Two shards of one request then woke each other without end. | Virtual time never moved again, and 12 of the first 26 seeds never ended. In real time it only burns a core. |
 | With `partial=true`, the Go client returned the blank answer of a node that was itself cut off. | P7, in about one seed of 20 |
-| A leader that was cut from two of its three peers kept Raft's quorum through the third, and could acknowledge no declaration for as long as that lasted. It now hands over to a voter that can. | P7, in 1 seed of 87 |
+| A leader that was cut from two of its three peers kept Raft's quorum through the third, and could acknowledge no declaration for as long as that lasted. It now hands over to a voter that can. My first fix let Raft choose the voter. It passed its own test, and failed 3 of 5 replays, because Raft picked one that was out of reach. | P7, in 2 seeds of 222 |
 | The importer took three equal losses in turn for two collectors, and called them complete, although `--period` was given. | a silence that was no hole, in 1 seed of 85 |
 | A new assertion panicked when a barrier had spared a peer whose seat then moved. It was on the main branch for two minutes. | 7 of 17 seeds |
+| A restore knew nothing of terms, and was refused for any machine that had two. | the check's own test, before terms were released |
+
+The last long run had every kind of fault, levels and terms: 74 seeds of 6 episodes, with no violation.
 
 ## Mistakes in the judge
 

@@ -73,12 +73,17 @@ func (l *leader) supervise() {
 		c := l.Current().Cluster
 		reports := l.gatherReports(l.lasting, c)
 		heard = stillSilent(c, reports, heard)
-		if !outOfReach(reports) && !outdone(c, reports, l.cfg.Name) {
+		better := betterLeader(c, reports, l.cfg.Name)
+		if !outOfReach(reports) && better == "" {
 			inReach = time.Now()
 		} else if time.Since(inReach) > cutOffPatience {
 			l.log.Warn("giving up the lead, since this node is cut off from others; " +
 				"check its address in --peers, and any firewall")
-			l.abdicate()
+			if better == "" {
+				l.abdicate()
+			} else {
+				l.warnOfDelay(l.reign.HandOver(better))
+			}
 			inReach = time.Now()
 		}
 		survey := &inventory.Survey{Shards: map[string]map[int]inventory.ShardReport{}, Lost: map[string]bool{}, Dead: map[string]bool{}}
@@ -118,11 +123,15 @@ func outOfReach(reports map[string]report) bool {
 	return len(reports) > 1 && callers <= 1
 }
 
-// outdone tells whether the leader reaches too few nodes to spread a change, while another voter
-// reaches enough. Raft is content with that too, if the leader still has a majority of the voters.
-func outdone(c *inventory.Cluster, reports map[string]report, leader string) bool {
-	able := func(name string) bool { return reports[name].CanSpread && reports[name].NoVote == "" }
-	return !reports[leader].CanSpread && slices.ContainsFunc(c.Voters, able)
+// betterLeader names a voter that reaches enough nodes to spread a change, if the leader does not.
+// Raft is content with such a leader too, as long as it has a majority of the voters.
+func betterLeader(c *inventory.Cluster, reports map[string]report, leader string) string {
+	for _, name := range c.Voters {
+		if !reports[leader].CanSpread && reports[name].CanSpread && reports[name].NoVote == "" {
+			return name
+		}
+	}
+	return ""
 }
 
 // stillSilent returns since when each member without a report has been silent.

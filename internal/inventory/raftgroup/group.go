@@ -235,3 +235,8 @@ func (r *Reign) RemoveVoter(name string) error {
 
 // Abdicate hands the lead to another voter, which spares the group an election timeout.
 func (r *Reign) Abdicate() error { return r.group.await(r.raft.LeadershipTransfer()) }
+
+// HandOver gives the lead to one voter. Abdicate leaves the choice to Raft, which may pick one out of reach.
+func (r *Reign) HandOver(name string) error {
+	return r.group.await(r.raft.LeadershipTransferToServer(raft.ServerID(name), raft.ServerAddress(name)))
+}
