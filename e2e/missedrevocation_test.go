@@ -11,25 +11,31 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
-func TestACutOffNodeGivesNoProfile(t *testing.T) {
-	t.Parallel()
+// withAnOutsider starts a secured cluster, whose administrator does not use the last node.
+func withAnOutsider(t *testing.T) (cluster *nodetest.Cluster, admin *client.Client, web *http.Client) {
 	secured, settings := nodetest.Secured(t)
-	cluster := nodetest.Start(t, 3, secured)
+	cluster = nodetest.Start(t, 3, secured)
 	settings.URLs = cluster.URLs()[:2]
 	admin, err := client.New(settings)
 	must(t, err)
-	defer admin.Close()
-	settings.Token, err = admin.CreateToken(t.Context(), client.Token{Name: "stolen", Role: "admin"})
+	web = &http.Client{Transport: client.NewTransport(settings.TLS)}
+	t.Cleanup(admin.Close)
+	t.Cleanup(web.CloseIdleConnections)
+	return cluster, admin, web
+}
+
+func TestACutOffNodeGivesNoProfile(t *testing.T) {
+	t.Parallel()
+	cluster, admin, web := withAnOutsider(t)
+	secret, err := admin.CreateToken(t.Context(), client.Token{Name: "stolen", Role: "admin"})
 	must(t, err)
-	web := &http.Client{Transport: client.NewTransport(settings.TLS)}
-	defer web.CloseIdleConnections()
 	const path = "/debug/pprof/goroutine"
 	waittest.Eventually(t, "the token works", func() bool {
-		return statusOf(t, web, cluster.URL(2)+path, settings.Token) == http.StatusOK
+		return statusOf(t, web, cluster.URL(2)+path, secret) == http.StatusOK
 	})
 	cluster.Isolate(2)
 	must(t, admin.RevokeToken(t.Context(), "stolen"))
-	if status := statusOf(t, web, cluster.URL(2)+path, settings.Token); status != http.StatusServiceUnavailable {
+	if status := statusOf(t, web, cluster.URL(2)+path, secret); status != http.StatusServiceUnavailable {
 		t.Errorf("got %d", status)
 	}
 }
@@ -49,18 +55,11 @@ func statusOf(t *testing.T, web *http.Client, url, token string) int {
 
 func TestANodeThatMissedARevocationGivesTheTokenNoAnswer(t *testing.T) {
 	t.Parallel()
-	secured, settings := nodetest.Secured(t)
-	cluster := nodetest.Start(t, 3, secured)
-	settings.URLs = cluster.URLs()[:2]
-	admin, err := client.New(settings)
-	must(t, err)
-	defer admin.Close()
-	_, err = admin.Declare(t.Context(), client.Declaration{Machines: []client.Machine{{
+	cluster, admin, web := withAnOutsider(t)
+	_, err := admin.Declare(t.Context(), client.Declaration{Machines: []client.Machine{{
 		Name: "m1", Site: "ayr", Streams: map[string]client.Stream{"jobs": {Period: client.Minute}},
 	}}})
 	must(t, err)
-	web := &http.Client{Transport: client.NewTransport(settings.TLS)}
-	defer web.CloseIdleConnections()
 	for i, path := range []string{"/v1/query?metric=jobs&from=now-1h&to=now", "/v1/machines", "/api/v1/query?query=jobs"} {
 		name := fmt.Sprint("reader", i)
 		secret, err := admin.CreateToken(t.Context(), client.Token{Name: name, Role: "read"})
