@@ -98,6 +98,8 @@ func (c *Client) do(ctx context.Context, req *request) (*reply, error) {
 				c.nodes[o.node].measured(time.Since(a.began))
 				if k.quiet {
 					k.settle(o.node, time.Now())
+				} else {
+					c.measure(req, o.reply, time.Since(a.began))
 				}
 				return o.reply, nil
 			}
@@ -200,8 +202,11 @@ func (k *call) start(ctx context.Context, i int, now time.Time) {
 	if k.quiet {
 		ctx, a.link = k.trace(ctx, k.client.nodes[i])
 	}
+	n := k.client.nodes[i]
+	n.flying.Add(1)
 	go func() {
-		reply, err := k.client.exchange(ctx, k.client.nodes[i], k.req)
+		reply, err := k.client.exchange(ctx, n, k.req)
+		n.flying.Add(-1)
 		k.outcomes <- outcome{i, reply, err}
 	}()
 }

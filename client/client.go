@@ -58,6 +58,7 @@ type Client struct {
 	nodes    []*node
 	turn     atomic.Uint64
 	home     home
+	speeds   speeds
 	producer bool
 	token    func() string
 	roots    func() *x509.CertPool

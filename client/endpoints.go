@@ -40,6 +40,7 @@ const secondOpinions = 2
 // is cut off, so it asks others too, and returns the fullest answer.
 func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 	req := &request{method: http.MethodGet, target: withParams("/v1/query", q.Values()), accept: c.format}
+	req.question = true
 	if len(req.target) > 4096 { // longer than proxies take in an address
 		req.method, req.target = http.MethodPost, "/v1/query"
 		req.contentType, req.body = "application/x-www-form-urlencoded", []byte(q.Values().Encode())

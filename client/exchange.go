@@ -37,6 +37,8 @@ type request struct {
 	producing bool
 	// prompt says that a node in good health answers at once, and that a second copy costs little.
 	prompt bool
+	// question says that its time is worth comparing between nodes, and that it may be repeated for that.
+	question bool
 	// answered holds the nodes whose reply is known already, and which are not asked.
 	answered []*node
 	// stream leaves the reply's body unread.

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,6 +40,8 @@ const (
 type node struct {
 	client *Client
 	base   string
+	// flying counts the calls that wait for it.
+	flying atomic.Int64
 
 	mu      sync.Mutex
 	suspect bool
@@ -126,24 +130,31 @@ func (n *node) distance() (_ time.Duration, known bool) {
 	return slices.Min(n.replies), true
 }
 
-// nextTurn returns the node with which a call begins: the next that is not far.
+// nextTurn returns the node with which a call begins: the next that is neither far nor slow.
 func (c *Client) nextTurn(now time.Time) int {
-	nearest := time.Hour
+	nearest, fewest := time.Hour, int64(math.MaxInt32)
 	for _, n := range c.nodes {
 		if d, known := n.distance(); known {
 			nearest = min(nearest, d)
+		}
+	}
+	far := func(n *node) bool { d, _ := n.distance(); return d > 2*nearest+farBy }
+	for _, n := range c.nodes {
+		if _, known := n.distance(); known && !far(n) && !n.slow(fewest) {
+			fewest = min(fewest, n.flying.Load())
 		}
 	}
 	turn := func() int { return int(c.turn.Add(1) % uint64(len(c.nodes))) }
 	i := turn()
 	for range c.nodes {
 		n := c.nodes[i]
-		if d, _ := n.distance(); d <= 2*nearest+farBy {
+		if far(n) {
+			n.mu.Lock()
+			n.probeAfter(remeasureEvery, now, false)
+			n.mu.Unlock()
+		} else if !n.slow(fewest) {
 			break
 		}
-		n.mu.Lock()
-		n.probeAfter(remeasureEvery, now, false)
-		n.mu.Unlock()
 		i = turn()
 	}
 	return i

@@ -40,7 +40,6 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	s.Ingest.NoteQuestion()
 	result, err := s.Queries.Query(r.Context(), query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}, negotiate(w, r))
 	if err != nil {
 		return err

@@ -172,7 +172,7 @@ func (d *dispatcher) launch(ctx context.Context, snapshot *inventory.Snapshot, g
 		go func() {
 			a.outcomes = d.origin.ask(ctx, a.node, d.op, d.lane.peer, writes)
 			for _, trial := range a.trials {
-				trial.Compare()
+				trial.Compare(time.Since(a.began))
 			}
 			select {
 			case d.replies <- a:

@@ -35,6 +35,8 @@ type call struct {
 	asker   string
 	method  string
 	final   bool
+	// background is for a bulk read. It waits for other work, so its time says nothing of a node.
+	background bool
 	// costs has the expected processor time for each shard.
 	costs map[int]time.Duration
 	// homeBonus is how many times a shard's cost it is worth waiting for its home.
@@ -108,9 +110,12 @@ type nodeRequest struct {
 	// for too long.
 	hedge, abandon chan struct{}
 	outcome        outcome
+	// answered says that its own node gave the outcome, and outrun that a hedge did.
+	answered, outrun bool
 
 	// Only the goroutine that watches the requests uses these.
 	ended, hedged bool
+	charged       bool          // its hedge was paid from the budget
 	silent        time.Duration // counted in ticks, since this node may itself be frozen for a while
 }
 
@@ -118,8 +123,13 @@ type nodeRequest struct {
 func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int, tried []string) (all outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chosen, left := c.service.router.assign(cluster, shards, c.costs, c.homeBonus, tried)
-	all.failed = left
+	router := c.service.router
+	chosen, left, shunned := router.assign(cluster, shards, c.costs, c.homeBonus, tried)
+	if all.failed = left; len(tried) == 0 && len(chosen) > 0 {
+		for _, trial := range c.startTrials(cluster, shunned, chosen) {
+			defer func(began time.Time) { trial.Compare(time.Since(began)) }(time.Now())
+		}
+	}
 	requests, ended := make([]nodeRequest, len(chosen)), make(chan *nodeRequest, len(chosen))
 	for i, a := range chosen {
 		l := &requests[i]
@@ -132,6 +142,9 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 	began, tick := time.Now(), time.NewTicker(checkEvery)
 	defer tick.Stop()
 	var usual time.Duration
+	if len(requests) == 1 {
+		usual = router.overhead.Typical()
+	}
 	for done := 0; done < len(requests); {
 		select {
 		case l := <-ended:
@@ -139,12 +152,19 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 			if all.add(l.outcome); all.fatal != nil || all.overloaded() && len(tried) == 0 {
 				return all
 			}
+			took := time.Since(began)
+			if l.outrun && l.charged {
+				router.refund(l.assignment)
+			}
+			if !c.background {
+				router.measure(l, progress{took, done >= len(requests)/2, usual}, len(requests) == 1)
+			}
 			if l.ended, done = true, done+1; done == len(requests)/2 {
-				usual = time.Since(began)
+				usual = took
 			}
 		case now := <-tick.C:
 			for i := range requests {
-				requests[i].watch(c.service.router, progress{now.Sub(began), done >= len(requests)/2, usual})
+				requests[i].watch(router, progress{now.Sub(began), done >= len(requests)/2 && !c.background, usual})
 			}
 		}
 	}
@@ -168,13 +188,13 @@ func (l *nodeRequest) watch(router *router, p progress) {
 	if l.ended {
 		return
 	}
-	slow, grace := p.half && p.took > max(2*p.usual, slowAfter+l.cost), (p.took-young)/2
+	slow, grace := p.half && p.took > max(2*p.usual, slowAfter+l.cost)+2*l.distance, (p.took-young)/2
 	if !p.half {
 		grace += young
 	}
 	up := router.up(l.node)
 	if !l.hedged && (!up && l.silent >= grace || slow && router.mayHedge(l.assignment)) {
-		l.hedged = true
+		l.hedged, l.charged = true, up
 		close(l.hedge)
 	}
 	if l.silent += checkEvery; up {
@@ -190,8 +210,8 @@ func (l *nodeRequest) watch(router *router, p progress) {
 // askNode gets a request answered: by its node, or else by the other replicas. If the node is slow or
 // falls silent, they race it.
 func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *nodeRequest, tried []string) outcome {
-	badly := false
-	defer func() { c.service.router.finished(l.assignment, badly) }()
+	refused := false
+	defer func() { c.service.router.finished(l.assignment, refused) }()
 	race, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan outcome, 1)
@@ -207,9 +227,10 @@ func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *nodeR
 			return outcome{fatal: ctx.Err()}
 		case o := <-first:
 			if o.fatal != nil || len(o.failed) == 0 {
+				l.answered = o.fatal == nil
 				return o
 			}
-			badly = true
+			refused = true
 			switch all := len(o.failed) == len(l.shards); {
 			case all && second != nil:
 				return o.retried(*second)
@@ -224,7 +245,7 @@ func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *nodeR
 			go func(hedge chan<- outcome) { hedge <- c.ask(race, cluster, l.shards, tried) }(hedge)
 		case o := <-hedge:
 			if o.fatal != nil || len(o.failed) == 0 {
-				badly = true
+				l.outrun = o.fatal == nil
 				return o
 			}
 			second, abandon = &o, l.abandon
@@ -244,14 +265,18 @@ func (o outcome) retried(again outcome) outcome {
 // send makes one request.
 func (c *call) send(ctx context.Context, a *assignment) outcome {
 	payload := encode(&request{
-		Revision: c.plan.snapshot.Revision, Final: c.final, Asker: c.asker,
+		Revision: c.plan.snapshot.Revision, Final: c.final, Background: c.background, Asker: c.asker,
 		Weight: float64(a.rank) / float64(max(1, a.cost)), Shards: a.shards,
 	}, c.body(a.shards))
 	ask := c.service.Transport.Call
 	if a.oneOfMany { // the others show when it is late
 		ask = c.service.Transport.LongCall
 	}
-	reply, err := ask(ctx, a.node, peer.Query, c.method, payload)
+	lane := peer.Query
+	if c.background {
+		lane = peer.Bulk
+	}
+	reply, err := ask(ctx, a.node, lane, c.method, payload)
 	var refusal *wire.Error
 	switch {
 	case errors.As(err, &refusal) && !refusal.Temporary():
@@ -267,7 +292,7 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	case v.stale && len(v.failed) == len(a.shards):
 		return outcome{fatal: &staleError{}}
 	case v.stale:
-		return outcome{fatal: &staleError{a.node}}
+		return outcome{fatal: &staleError{a.node, v.revision}}
 	case len(v.failed) > 0:
 		return outcome{
 			replies: [][]byte{body}, lent: [][]byte{reply}, failed: v.failed, cause: fmt.Errorf("%s: %s", a.node, v.cause),

@@ -3,6 +3,8 @@ package query
 import (
 	"testing"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 )
 
 func TestWhenALegIsHedged(t *testing.T) {
@@ -21,7 +23,7 @@ func TestWhenALegIsHedged(t *testing.T) {
 		"it freezes later":         {func(at time.Duration) bool { return at < time.Second }, never, time.Second, 2500 * ms},
 	} {
 		at := checkEvery
-		r := newRouter("self", func(string) bool { return c.up(at) })
+		r := newRouter("self", func(string) bool { return c.up(at) }, new(gauge.Gauge))
 		l := nodeRequest{assignment: &assignment{node: "other", cost: ms}, hedge: make(chan struct{})}
 		for ; at < never; at += checkEvery {
 			if l.watch(r, progress{at, at >= c.halfAt, c.halfAt}); l.hedged {

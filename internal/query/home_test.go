@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
@@ -20,9 +21,9 @@ func foundedOn(size int) []inventory.Shard {
 func TestHomesAreSpreadOverTheNodes(t *testing.T) {
 	for _, size := range []int{3, 4, 5, 6, 9, 12, 24} {
 		shards := foundedOn(size)
-		homes, r := map[string]int{}, newRouter("n1", func(string) bool { return true })
+		homes, r := map[string]int{}, newRouter("n1", func(string) bool { return true }, new(gauge.Gauge))
 		for i := range shards {
-			homes[r.home(&shards[i], nil)]++
+			homes[r.survey(nil, nil).home(&shards[i])]++
 		}
 		for i := range size {
 			name := fmt.Sprint("n", i+1)
@@ -38,10 +39,10 @@ func TestADeadHomeIsReplacedByManyNodes(t *testing.T) {
 		shards := foundedOn(size)
 		for dead := range size {
 			name, lost := fmt.Sprint("n", dead+1), 0
-			gained, r := map[string]int{}, newRouter("", func(node string) bool { return node != name })
+			gained, r := map[string]int{}, newRouter("", func(node string) bool { return node != name }, new(gauge.Gauge))
 			for i := range shards {
 				if shards[i].Seats[0].Node == name {
-					gained[r.home(&shards[i], nil)]++
+					gained[r.survey(nil, nil).home(&shards[i])]++
 					lost++
 				}
 			}

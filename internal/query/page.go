@@ -103,13 +103,14 @@ func (e *Service) servePage(ctx context.Context, from string, payload []byte) ([
 	}
 	pieces := make([][]byte, 1+len(r.Shards))
 	pieces[0] = encode(&v)
-	err = e.scheduler.Run(ctx, sched.Job{Client: r.Asker, Cost: body.Cost, Tasks: len(r.Shards), Run: func(i int) (err error) {
-		if shard := shards[r.Shards[i]]; shard != nil {
+	job := sched.Job{Client: r.Asker, Cost: body.Cost, Background: r.Background, Tasks: len(r.Shards)}
+	job.Run = func(i int) (err error) {
+		if shard := shards[r.Shards[i]]; shard != nil && pieces[1+i] == nil {
 			pieces[1+i], err = readPage(shard, body.Sources[i], body.Span)
 		}
 		return err
-	}})
-	if err != nil {
+	}
+	if err := e.runPage(ctx, job); err != nil {
 		return nil, e.explain(err, body.Span)
 	}
 	return bytes.Join(pieces, nil), nil

@@ -90,7 +90,8 @@ type plan struct {
 type staleError struct {
 	// node has a newer one, and has passed a barrier since the query began. Without such a node,
 	// only a quorum can tell.
-	node string
+	node     string
+	revision uint64
 }
 
 func (e *staleError) Error() string { return "the inventory may have changed" }
@@ -99,6 +100,7 @@ func (e *staleError) Error() string { return "the inventory may have changed" }
 // that and calls run once more. Every declaration that returned before the query began is in that
 // one, so whatever is newer still may be ignored.
 func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, run func(*plan) error) error {
+	e.Asked()
 	held := e.Account.Open(ctx, asker)
 	defer held.Release()
 	matchers, err := e.ParseMatchers(ctx, asker, s.Match, held)
@@ -118,17 +120,21 @@ func (e *Service) withPlan(ctx context.Context, asker string, s wire.Selection, 
 		if err := run(p); !errors.As(err, &stale) {
 			return err
 		}
-		if err := e.catchUp(ctx, stale.node); err != nil {
+		if err := e.catchUp(ctx, stale); err != nil {
 			return err
 		}
 	}
 }
 
 // catchUp learns the inventory of a node, or, without one or should that fail, of a quorum.
-func (e *Service) catchUp(ctx context.Context, node string) error {
-	quick, cancel := context.WithTimeout(ctx, quickSync)
+func (e *Service) catchUp(ctx context.Context, stale *staleError) error {
+	if stale.node == "" {
+		return e.refresh(ctx)
+	}
+	quick, cancel := context.WithTimeout(ctx, e.syncWait(stale.node))
 	defer cancel()
-	if node != "" && e.Inventory.SyncWith(quick, node) == nil {
+	// A change goes to all nodes at once, so it has mostly come here too while the reply was on its way.
+	if e.Inventory.Current().Revision >= stale.revision || e.Inventory.SyncWith(quick, stale.node) == nil {
 		return nil
 	}
 	return e.refresh(ctx)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -18,6 +19,8 @@ const (
 	pageReadings = 1 << 19
 	// pagesAhead is how many pages are fetched while one is written.
 	pagesAhead = 3
+	// A stream with more slots than bulkSlots, such as a backup's, is background work.
+	bulkSlots = 1 << 17
 
 	readingBytes = 24
 	readingCost  = 10 * time.Nanosecond
@@ -79,6 +82,7 @@ type readingsStream struct {
 	span  model.Span
 	each  func(*wire.SourceReadings) error
 	plain bool
+	bulk  bool
 
 	stored int64
 	counts model.Counts
@@ -127,6 +131,7 @@ func (r *readingsStream) run(ctx context.Context) error {
 		return err
 	}
 	pages, slots := r.pages()
+	r.bulk = slots > bulkSlots
 	expected := min(slots, (pagesAhead+1)*pageReadings) * readingBytes
 	if err := held.Grow(ctx, expected); err != nil {
 		return err
@@ -170,7 +175,7 @@ func (r *readingsStream) run(ctx context.Context) error {
 
 func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source, span model.Span, final bool) (map[model.SourceID]*pageEntry, error) {
 	call, now := r.newCall(r.plan, r.asker, methodReadings), time.Now().UnixMilli()
-	call.final = call.final || final
+	call.final, call.background = call.final || final, r.bulk
 	wanted := map[int][]pageSource{}
 	for _, s := range sources {
 		shard := s.Machine.Shard
@@ -190,12 +195,15 @@ func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source,
 		return nil, err
 	}
 	entries := make(map[model.SourceID]*pageEntry, len(sources))
-	for _, reply := range got.replies {
-		if err := decodePage(entries, reply); err != nil {
-			return nil, internalError(err)
+	err := r.runPage(ctx, sched.Job{Client: r.asker, Background: r.bulk, Tasks: 1, Run: func(int) error {
+		for _, reply := range got.replies {
+			if err := decodePage(entries, reply); err != nil {
+				return internalError(err)
+			}
 		}
-	}
-	return entries, nil
+		return nil
+	}})
+	return entries, r.explain(err, span)
 }
 
 // report sets the report of the entry that begins with the first of some sources.

@@ -20,7 +20,9 @@ type request struct {
 	// Revision is that of the inventory on which the query was planned.
 	Revision uint64
 	Final    bool
-	Asker    string
+	// Background is for a bulk read.
+	Background bool
+	Asker      string
 	// Weight is that of the assignment.
 	Weight float64
 	Shards []int
@@ -28,7 +30,7 @@ type request struct {
 
 func (r *request) code(c *coder) {
 	codeNumbers(c, &r.Revision)
-	c.flags(&r.Final)
+	c.flags(&r.Final, &r.Background)
 	c.text(&r.Asker)
 	c.float(&r.Weight)
 	codeList(c, &r.Shards, codeNumber)
@@ -70,8 +72,9 @@ func (r *readingsRequest) code(c *coder) {
 
 // replyHead begins every reply.
 type replyHead struct {
-	// stale tells that the node has a newer inventory than the plan, and so has done nothing.
-	stale bool
+	// stale tells that the node has a newer inventory than the plan, and so has done nothing. That has this revision.
+	stale    bool
+	revision uint64
 	// failed are the shards that the rest of the reply leaves out, one of them for this cause.
 	failed []int
 	cause  string
@@ -79,6 +82,7 @@ type replyHead struct {
 
 func (h *replyHead) code(c *coder) {
 	c.flags(&h.stale)
+	codeNumber(c, &h.revision)
 	codeList(c, &h.failed, codeNumber)
 	c.text(&h.cause)
 }

@@ -2,13 +2,13 @@ package query
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -25,13 +25,18 @@ const (
 	gatheredCost = 4 * time.Millisecond
 	// How many times a shard's cost its summaries or totals, and its cached pages, are worth waiting for.
 	summaryBonus, pageBonus = 25, 8
+	// Each node's cache has room only for the shards to which it is home. So a question that costs more
+	// than tinyQuestion waits for a home at least homePatience, and if it is not small, travels homeReach
+	// further to it than to the nearest replica.
+	tinyQuestion            = 500 * time.Microsecond
+	homePatience, homeReach = 50 * time.Millisecond, 40 * time.Millisecond
 	// smallQuestion is the cost up to which the number of nodes matters more than an even spread.
 	smallQuestion = 3 * gatheredCost
 	// heavyWeight divides the heavy work in hand for a light request, which runs ahead of it.
 	heavyWeight = 20
-	// suspectCost puts a node that misses heartbeats last.
-	suspectCost = time.Hour
-	// failureCost is added for each refusal, and for each race lost to a hedge. It then fades.
+	// A node that is too far comes after all near ones, then one that is shunned, and last one that misses heartbeats.
+	farCost, shunCost, suspectCost = time.Hour, 10 * time.Hour, 100 * time.Hour
+	// failureCost is added for each refusal. It then fades.
 	failureCost     = 100 * time.Millisecond
 	failureHalfLife = 500 * time.Millisecond
 )
@@ -50,7 +55,7 @@ const (
 
 // Hedges against slow nodes may add a tenth to the light work and a fortieth to the heavy, and a
 // second's worth of either at once. Without a limit they would double the load just when every node
-// is slow because of it.
+// is slow because of it. A hedge that wins gets half its price back, so at worst they add twice that.
 const (
 	lightHedgeShare = 10
 	heavyHedgeShare = 40
@@ -63,6 +68,9 @@ const (
 type router struct {
 	self    string
 	healthy func(node string) bool
+	gauge   *gauge.Gauge
+	// overhead is what sole requests take beyond their distance and their work.
+	overhead gauge.Usual
 
 	mu                       sync.Mutex
 	nodes                    map[string]*nodeLoad
@@ -87,8 +95,11 @@ func (l *nodeLoad) penaltyAt(now time.Time) time.Duration {
 	return time.Duration(float64(l.penalty) * math.Exp2(-float64(now.Sub(l.punished))/float64(failureHalfLife)))
 }
 
-func newRouter(self string, healthy func(string) bool) *router {
-	return &router{self: self, healthy: healthy, nodes: map[string]*nodeLoad{}, lightCredit: hedgeBurst, heavyCredit: hedgeBurst}
+func newRouter(self string, healthy func(string) bool, g *gauge.Gauge) *router {
+	return &router{
+		self: self, healthy: healthy, gauge: g,
+		nodes: map[string]*nodeLoad{}, lightCredit: hedgeBurst, heavyCredit: hedgeBurst,
+	}
 }
 
 func (r *router) up(node string) bool { return node == r.self || r.healthy(node) }
@@ -102,52 +113,6 @@ func (r *router) load(node string) *nodeLoad {
 	return l
 }
 
-// home returns the first replica that keeps a shard's summaries and may be asked, if there is one.
-func (r *router) home(shard *inventory.Shard, tried []string) string {
-	for _, seat := range shard.Seats[:scan.WarmReplicas] {
-		if r.up(seat.Node) && !slices.Contains(tried, seat.Node) {
-			return seat.Node
-		}
-	}
-	return ""
-}
-
-// homes returns the replica that each shard leans to. If that makes many small shares, they are
-// gathered on fewer of the warm replicas, in the same way whenever the same shards are asked for.
-func (r *router) homes(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, tried []string) map[int]string {
-	homes, warm, shares := make(map[int]string, len(shards)), map[string][]int{}, map[string]bool{}
-	var total time.Duration
-	for _, shard := range shards {
-		homes[shard] = r.home(&cluster.Shards[shard], tried)
-		shares[homes[shard]], total = true, total+costs[shard]
-	}
-	if len(shares) <= wantedNodes || total > smallShare*time.Duration(len(shares)) {
-		return homes
-	}
-	most := 0
-	for _, shard := range slices.Sorted(slices.Values(shards)) {
-		for _, seat := range cluster.Shards[shard].Seats[:scan.WarmReplicas] {
-			if r.up(seat.Node) && !slices.Contains(tried, seat.Node) {
-				warm[seat.Node] = append(warm[seat.Node], shard)
-				most = max(most, len(warm[seat.Node]))
-			}
-		}
-	}
-	clear(homes)
-	nodes := slices.Sorted(maps.Keys(warm))
-	for least := most; least > 0; least-- {
-		for _, node := range nodes {
-			left := slices.DeleteFunc(warm[node], func(shard int) bool { return homes[shard] != "" })
-			if warm[node] = left; len(left) >= least {
-				for _, shard := range left {
-					homes[shard] = node
-				}
-			}
-		}
-	}
-	return homes
-}
-
 // assignment is the shards that one node is to answer for.
 type assignment struct {
 	node   string
@@ -157,47 +122,50 @@ type assignment struct {
 	rank time.Duration
 	// oneOfMany tells that over half of wantedNodes nodes are asked.
 	oneOfMany bool
+	kind      gauge.Kind
+	// distance is the node's round trip, and ahead the work that it had in hand when it was chosen.
+	distance, ahead time.Duration
 }
 
 // assign spreads shards over the replicas that have not been tried, the costliest first, each to
-// the node that would finish soonest. It also returns the shards that have no replica left.
-func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, homeBonus time.Duration, tried []string) (chosen []*assignment, left []int) {
+// the node that would finish soonest. It also returns the shards that have no replica left, and the
+// nodes that it found shunned.
+func (r *router) assign(
+	cluster *inventory.Cluster, shards []int, costs map[int]time.Duration, homeBonus time.Duration, tried []string,
+) (chosen []*assignment, left []int, shunned []string) {
 	shards = slices.Clone(shards)
 	slices.SortFunc(shards, func(a, b int) int { return cmp.Or(cmp.Compare(costs[b], costs[a]), a-b) })
-	var whole time.Duration // a hedge is for only some of the shards
-	for _, cost := range costs {
-		whole += cost
-	}
-	type candidate struct {
-		assignment
-		wait time.Duration
+	v := r.survey(costs, tried)
+	whole, patience := v.whole, time.Duration(0)
+	if whole > tinyQuestion {
+		homeBonus, patience = max(homeBonus, pageBonus), homePatience
 	}
 	var homes map[int]string
 	if homeBonus > 0 {
-		homes = r.homes(cluster, shards, costs, tried)
+		homes = v.homes(cluster, shards, costs)
 	}
-	candidates, now := map[string]*candidate{}, time.Now()
+	// Both warm replicas keep the summaries. A small question takes either, and so needs fewer nodes.
+	eitherWarm := homeBonus == summaryBonus && whole <= smallQuestion
+	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, shard := range shards {
 		var best *candidate
 		var soonest time.Duration
-		for i, seat := range cluster.Shards[shard].Seats {
-			if slices.Contains(tried, seat.Node) {
+		for i, c := range v.replicas(&cluster.Shards[shard]) {
+			if c.candidate == nil {
 				continue
 			}
-			c := candidates[seat.Node]
-			if c == nil {
-				c = &candidate{assignment{node: seat.Node}, r.wait(seat.Node, whole <= sched.LightCost, now)}
-				candidates[seat.Node] = c
+			if !c.weighed {
+				c.weighed, c.ahead = true, r.ahead(c.node, whole <= sched.LightCost)
+				c.wait = c.ahead + r.reluctance(c.node, now)
 			}
-			wait := c.wait
-			// A small question takes either warm replica, and so needs fewer nodes.
-			if seat.Node == homes[shard] || i < scan.WarmReplicas && whole <= smallQuestion {
-				wait -= homeBonus * costs[shard]
+			wait := c.wait + c.handicap
+			if c.node == homes[shard] || i < scan.WarmReplicas && eitherWarm {
+				wait -= max(min(homeBonus*costs[shard], farCost/2), patience)
 			}
 			if best == nil || wait < soonest {
-				best, soonest = c, wait
+				best, soonest = c.candidate, wait
 			}
 		}
 		if best == nil {
@@ -219,33 +187,34 @@ func (r *router) assign(cluster *inventory.Cluster, shards []int, costs map[int]
 			*credit = min(hedgeBurst, *credit+a.cost/share)
 		}
 	}
-	return chosen, left
+	return chosen, left, v.shunned
 }
 
-// wait estimates how much stands before a new request to a node. A little chance breaks ties.
-func (r *router) wait(node string, light bool, now time.Time) time.Duration {
+// ahead estimates how much of this node's work stands before a new request to a node.
+func (r *router) ahead(node string, light bool) time.Duration {
 	l := r.load(node)
-	wait := l.heavy
 	if light {
-		wait /= heavyWeight
+		return l.light + l.heavy/heavyWeight
 	}
-	wait += l.light + l.penaltyAt(now) + rand.N(chance)
+	return l.light + l.heavy
+}
+
+// reluctance is what else speaks against a node. A little chance breaks ties.
+func (r *router) reluctance(node string, now time.Time) time.Duration {
+	wait := r.load(node).penaltyAt(now) + rand.N(chance)
 	if node != r.self {
 		wait += remoteCost
-	}
-	if !r.up(node) {
-		wait += suspectCost
 	}
 	return wait
 }
 
-// finished records the end of an assignment, and whether the node let us down.
-func (r *router) finished(a *assignment, badly bool) {
+// finished records the end of an assignment, and whether the node refused it.
+func (r *router) finished(a *assignment, refused bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l := r.load(a.node)
 	*l.inHand(a) -= a.cost
-	if badly {
+	if refused {
 		now := time.Now()
 		l.penalty, l.punished = l.penaltyAt(now)+failureCost, now
 	}
@@ -266,6 +235,18 @@ func (r *router) mayHedge(a *assignment) bool {
 	if *credit <= 0 {
 		return false
 	}
-	*credit -= a.cost + time.Duration(len(a.shards))*hedgeCost
+	*credit -= a.hedgePrice()
 	return true
+}
+
+// refund gives back half the price of a hedge that has won.
+func (r *router) refund(a *assignment) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	credit, _ := r.credit(a)
+	*credit = min(hedgeBurst, *credit+a.hedgePrice()/2)
+}
+
+func (a *assignment) hedgePrice() time.Duration {
+	return a.cost + time.Duration(len(a.shards))*hedgeCost
 }

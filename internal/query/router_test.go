@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -28,10 +29,10 @@ func scattered(cost time.Duration) (*inventory.Cluster, map[int]time.Duration) {
 }
 
 func TestOnlySmallPartsAreGatheredAndAlwaysOnTheSameWarmReplicas(t *testing.T) {
-	r := newRouter("n0", func(node string) bool { return node != "n1" })
+	r := newRouter("n0", func(node string) bool { return node != "n1" }, new(gauge.Gauge))
 	homes := func(cost time.Duration) (map[int]string, int) {
 		cluster, costs := scattered(cost)
-		homes := r.homes(cluster, slices.Collect(maps.Keys(costs)), costs, nil)
+		homes := r.survey(costs, nil).homes(cluster, slices.Collect(maps.Keys(costs)), costs)
 		for shard := range costs {
 			if seat := cluster.Shards[shard].SeatOf(homes[shard]); seat < 0 || seat >= scan.WarmReplicas || homes[shard] == "n1" {
 				t.Errorf("shard %d leans to %q", shard, homes[shard])
@@ -48,19 +49,23 @@ func TestOnlySmallPartsAreGatheredAndAlwaysOnTheSameWarmReplicas(t *testing.T) {
 	}
 }
 
-func TestNoShardHasAHomeIfAllNodesFallSilentMeanwhile(t *testing.T) {
+func TestNoShardLeansToANodeThatFallsSilentMeanwhile(t *testing.T) {
 	cluster, costs := scattered(time.Millisecond)
-	looks := 0
-	r := newRouter("", func(string) bool { looks++; return looks <= len(costs) })
-	if homes := r.homes(cluster, slices.Collect(maps.Keys(costs)), costs, nil); len(homes) > 0 {
-		t.Errorf("shards lean to %v", homes)
+	for _, seenUp := range []int{0, 1, 60} {
+		up := map[string]bool{"": true}
+		r := newRouter("", func(node string) bool { up[node] = len(up) <= seenUp; return up[node] }, new(gauge.Gauge))
+		for shard, home := range r.survey(costs, nil).homes(cluster, slices.Collect(maps.Keys(costs)), costs) {
+			if !up[home] {
+				t.Errorf("shard %d leans to %s", shard, home)
+			}
+		}
 	}
 }
 
 func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 	cluster, costs := scattered(2 * time.Millisecond)
-	r := newRouter("n0", func(string) bool { return true })
-	chosen, left := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, 0, nil)
+	r := newRouter("n0", func(string) bool { return true }, new(gauge.Gauge))
+	chosen, left, _ := r.assign(cluster, slices.Collect(maps.Keys(costs)), costs, 0, nil)
 	if len(left) > 0 || len(chosen) > len(cluster.Nodes)*3/4 {
 		t.Errorf("%d nodes are asked, and %d shards left", len(chosen), len(left))
 	}
@@ -72,7 +77,7 @@ func TestALargeQuestionInALargeClusterAsksFewNodesAndStaysHeavy(t *testing.T) {
 }
 
 func TestASmallQuestionAsksFewNodesAndOnlyWarmOnes(t *testing.T) {
-	cluster, r := &inventory.Cluster{Shards: foundedOn(6)}, newRouter("n1", func(string) bool { return true })
+	cluster, r := &inventory.Cluster{Shards: foundedOn(6)}, newRouter("n1", func(string) bool { return true }, new(gauge.Gauge))
 	const rounds = 200
 	asked := 0
 	for range rounds {
@@ -80,7 +85,7 @@ func TestASmallQuestionAsksFewNodesAndOnlyWarmOnes(t *testing.T) {
 		for _, shard := range shards {
 			costs[shard] = 400 * time.Microsecond
 		}
-		chosen, _ := r.assign(cluster, shards, costs, summaryBonus, nil)
+		chosen, _, _ := r.assign(cluster, shards, costs, summaryBonus, nil)
 		for _, a := range chosen {
 			if slices.ContainsFunc(a.shards, func(s int) bool { return cluster.Shards[s].SeatOf(a.node) >= scan.WarmReplicas }) {
 				t.Fatalf("%s is asked for %v, and does not keep all of them warm", a.node, a.shards)

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// quickSync is how long a query waits for one node's inventory before it turns elsewhere.
+	// quickSync is how long a query waits for a near node's inventory before it turns elsewhere.
 	quickSync    = 100 * time.Millisecond
 	syncAttempts = 3
 )
@@ -41,6 +41,9 @@ func (e *Service) views(ctx context.Context, shards []int) []View {
 func admit(ctx context.Context, e *Service, from string, r *request) (map[int]scan.Shard, replyHead, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
+	if !r.Background {
+		e.Asked()
+	}
 	if e.Inventory.Durable() < r.Revision {
 		if err := e.Inventory.SyncWith(ctx, from); err != nil {
 			return nil, replyHead{}, err
@@ -77,7 +80,8 @@ func admit(ctx context.Context, e *Service, from string, r *request) (map[int]sc
 		}
 		left = again
 	}
-	v.stale = !r.Final && e.Inventory.Durable() > r.Revision
+	v.revision = e.Inventory.Durable()
+	v.stale = !r.Final && v.revision > r.Revision
 	return shards, v, nil
 }
 
@@ -91,10 +95,15 @@ func (e *Service) thirdReplica(shard int, peer string) string {
 	return ""
 }
 
+// syncWait allows for a sync's way to a node: it may wait for one under way, and a large change takes two trips.
+func (e *Service) syncWait(node string) time.Duration {
+	return quickSync + 3*e.Transport.Gauge().Distance(node)
+}
+
 // syncEither syncs the inventory with the first node or, if that is slow, the second, if there is
 // one. Only the last attempt waits long.
 func (e *Service) syncEither(ctx context.Context, nodes [2]string, attempt int) error {
-	wait := quickSync
+	wait := e.syncWait(nodes[0])
 	if attempt == syncAttempts {
 		wait = patience
 	}

@@ -67,6 +67,8 @@ type Barrier func(ctx context.Context, shards []int) []View
 type Config struct {
 	Transport *peer.Transport
 	Inventory Inventory
+	// Asked, if set, is called for each question, each share of one, and each job of [Service.Run].
+	Asked func()
 	// Cores is how many cores questions may keep busy. Default: 2.
 	Cores int
 	// Account is the node's memory for requests. Summaries take up to a quarter as much again.
@@ -101,10 +103,13 @@ func New(cfg Config) *Service {
 	if cfg.Cores = cmp.Or(cfg.Cores, 2); cfg.Cache == nil {
 		cfg.Cache = cache.New(256<<20, nil)
 	}
+	if cfg.Asked == nil {
+		cfg.Asked = func() {}
+	}
 	e := &Service{
 		Config:    cfg,
 		scheduler: sched.New(cfg.Cores),
-		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy),
+		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy, cfg.Transport.Gauge()),
 		hedges: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "lacuna_query_hedges_total",
 			Help: "Shares of queries that were also asked of other replicas, because the first was slow or silent.",

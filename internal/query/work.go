@@ -14,6 +14,7 @@ import (
 // Run does a job in its asker's share of the node's cores. It is also for the work of requests that
 // are no questions, such as listings. The job must wait for neither clients nor memory.
 func (e *Service) Run(ctx context.Context, job sched.Job) error {
+	e.Asked()
 	switch err := e.scheduler.Run(ctx, job); {
 	case errors.Is(err, sched.ErrBusy):
 		return overloaded()
@@ -22,6 +23,24 @@ func (e *Service) Run(ctx context.Context, job sched.Job) error {
 	default:
 		return err
 	}
+}
+
+// backgroundWait is how long a page of a bulk read gives way to all other work. It then takes its
+// asker's share, so that a backup ends even if questions never do.
+const backgroundWait = time.Second
+
+// runPage does the work of a page of readings. The job's tasks may be run twice.
+func (e *Service) runPage(ctx context.Context, job sched.Job) error {
+	if !job.Background {
+		return e.scheduler.Run(ctx, job)
+	}
+	limited, cancel := context.WithTimeout(ctx, backgroundWait)
+	defer cancel()
+	if err := e.scheduler.Run(limited, job); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+		return err
+	}
+	job.Background, job.Rank = false, 2*sched.LightCost
+	return e.scheduler.Run(ctx, job)
 }
 
 // parseCost is the rough processor time for parsing a byte of a match.

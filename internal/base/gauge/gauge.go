@@ -179,14 +179,14 @@ func (g *Gauge) Shunned(node string, kind Kind) bool {
 	return false
 }
 
-// Shuns returns how often a node has been shunned.
-func (g *Gauge) Shuns(node string) (n int) {
+// Shuns returns how often a node has been shunned, and whether it is now, for any kind of work.
+func (g *Gauge) Shuns(node string) (n int, now bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, s := range g.record(node).standing {
-		n += s.shuns
+		n, now = n+s.shuns, now || time.Now().Before(s.until)
 	}
-	return n
+	return n, now
 }
 
 // Trial is a copy of some work, given to a shunned node to see whether it has recovered.
@@ -226,8 +226,8 @@ func (t *Trial) Start(work func(context.Context) bool) {
 	}()
 }
 
-// Compare says that the real work has just ended.
-func (t *Trial) Compare() { t.usual <- time.Since(t.began) }
+// Compare says how long the real work took.
+func (t *Trial) Compare(took time.Duration) { t.usual <- took }
 
 func (t *Trial) judge(done bool, reply Reply) {
 	now := time.Now()

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Such a node answers probes at once, and now and then a question too, so its distance tells nothing.
+func TestANodeThatIsSlowOnlyOverWorkIsLeftUntilItRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{}, 3, answering)
+		late := func(questions int) (n int) {
+			for range questions {
+				began := time.Now()
+				if must(ask(t, c)); time.Since(began) > 0 {
+					n++
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+			return n
+		}
+		late(30)
+		nodes[1].set(func() {
+			nodes[1].serve = func(w http.ResponseWriter, r *http.Request) {
+				pass(r.Context(), time.Second)
+				answering(w, r)
+			}
+		})
+		if n := late(3000); n > 3 {
+			t.Errorf("%d questions waited for it", n)
+		}
+		if asked := askedOf(nodes); asked[1] > 10+3+25 {
+			t.Errorf("with trials, asked %v", asked)
+		}
+		nodes[1].set(func() { nodes[1].serve = answering })
+		if late(900); askedOf(nodes)[1] < 200 {
+			t.Error("it has recovered, and is not asked")
+		}
+	})
+}
+
+func TestCallsDoNotPileUpAtANodeBeforeAnyHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{}, 3, answering)
+		nodes[1].serve = func(w http.ResponseWriter, r *http.Request) {
+			pass(r.Context(), 4*time.Second)
+			answering(w, r)
+		}
+		var calls sync.WaitGroup
+		for range 300 {
+			calls.Go(func() { must(ask(t, c)) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		if calls.Wait(); nodes[1].asked() > spareCalls+1 {
+			t.Errorf("asked %v", askedOf(nodes))
+		}
+	})
+}

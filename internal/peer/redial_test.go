@@ -1,0 +1,54 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+)
+
+func TestTheFirstCallOnAHealedLinkDialsAfresh(t *testing.T) {
+	var dials atomic.Int32
+	dial := func(context.Context, string, string) (net.Conn, error) {
+		return nil, errors.New("failure " + string(rune('a'+dials.Add(1))))
+	}
+	a := start(t, Config{Name: "a", Dial: dial}, "127.0.0.1:0")
+	a.SetPeers(map[string]string{"b": "cut"})
+	waittest.Within(t, 10*time.Second, "known down", func() bool { return a.Trouble("b") != nil })
+	old := a.Trouble("b").Error()
+	if _, err := a.Call(t.Context(), "b", Live, "echo", nil); !errors.Is(err, ErrUnreachable) || err.Error() == old {
+		t.Errorf("the call failed with %q, and the dial before it with %q", err, old)
+	}
+}
+
+func TestADialThatWasLostInACutHoldsUpNoLaterOne(t *testing.T) {
+	b := start(t, Config{Name: "b"}, "127.0.0.1:0")
+	var dials atomic.Int32
+	a := start(t, Config{Name: "a", Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+		if dials.Add(1) == 1 {
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}}, "127.0.0.1:0")
+	socket, _, err := a.dial(t.Context(), "b", addressOf(b), purposeHeartbeat)
+	if err == nil {
+		err = socket.Close()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANodeIsQuickerOnlyIfItIsClearlyNearerAndAnswers(t *testing.T) {
+	a, _ := pair(t)
+	a.gauge.Pinged("far", time.Hour)
+	a.gauge.Pinged("silent", 0)
+	waittest.Within(t, 10*time.Second, "b is quicker", func() bool { return a.Quicker("b", "far") })
+	if a.Quicker("far", "b") || a.Quicker("silent", "far") || a.Quicker("b", "b") {
+		t.Error("a node that is further, silent or as near counts as quicker")
+	}
+}

@@ -1,0 +1,133 @@
+package query
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+)
+
+// survey is the state of the nodes as one question finds it. It looks at each node once.
+type survey struct {
+	router *router
+	tried  []string
+	// whole is the cost of the question, of which a hedge is for only some shards.
+	whole   time.Duration
+	nodes   map[string]*candidate
+	shunned []string
+}
+
+// candidate is a node that may be asked, with what it has been given so far.
+type candidate struct {
+	assignment
+	// unfit is 0 for a sound node, and otherwise what puts it behind those.
+	unfit time.Duration
+	// wait is how long it would take to get to one more shard, once it is weighed.
+	wait    time.Duration
+	weighed bool
+}
+
+// replica is a candidate for one shard. Its handicap is 0 if it is sound, and near enough.
+type replica struct {
+	*candidate
+	handicap time.Duration
+}
+
+func (r *router) survey(costs map[int]time.Duration, tried []string) *survey {
+	v := &survey{router: r, tried: tried, nodes: map[string]*candidate{}}
+	for _, cost := range costs {
+		v.whole += cost
+	}
+	return v
+}
+
+func (v *survey) look(node string) *candidate {
+	c := v.nodes[node]
+	if c != nil {
+		return c
+	}
+	c = &candidate{assignment: assignment{node: node, kind: kindOf(v.whole), distance: v.router.gauge.Distance(node)}}
+	switch v.nodes[node] = c; {
+	case !v.router.up(node):
+		c.unfit = suspectCost
+	case v.router.gauge.Shunned(node, c.kind):
+		c.unfit, v.shunned = shunCost, append(v.shunned, node)
+	}
+	return c
+}
+
+// replicas returns those of a shard by seat. One that has been tried has no candidate.
+func (v *survey) replicas(shard *inventory.Shard) (all [inventory.Replicas]replica) {
+	nearest := farCost
+	for i, seat := range shard.Seats {
+		if !slices.Contains(v.tried, seat.Node) {
+			c := v.look(seat.Node)
+			all[i], nearest = replica{c, c.unfit}, min(nearest, c.distance+c.unfit)
+		}
+	}
+	if v.whole > smallQuestion {
+		nearest += homeReach
+	}
+	for i, r := range all {
+		if r.candidate != nil && !gauge.Near(r.distance, nearest) {
+			all[i].handicap += farCost + r.distance
+		}
+	}
+	return all
+}
+
+// warm returns the replicas that keep a shard's summaries and have no handicap, its home first.
+func (v *survey) warm(shard *inventory.Shard) (nodes []string) {
+	all := v.replicas(shard)
+	for _, r := range all[:scan.WarmReplicas] {
+		if r.candidate != nil && r.handicap == 0 {
+			nodes = append(nodes, r.node)
+		}
+	}
+	return nodes
+}
+
+// home returns the first of a shard's warm replicas, if there is one.
+func (v *survey) home(shard *inventory.Shard) string {
+	if warm := v.warm(shard); len(warm) > 0 {
+		return warm[0]
+	}
+	return ""
+}
+
+// homes returns the replica that each shard leans to. If that makes many small shares, they are
+// gathered on fewer of the warm replicas, in the same way whenever the same shards are asked for.
+func (v *survey) homes(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration) map[int]string {
+	homes, warm, shares := make(map[int]string, len(shards)), map[string][]int{}, map[string]bool{}
+	var total time.Duration
+	for _, shard := range shards {
+		homes[shard] = v.home(&cluster.Shards[shard])
+		shares[homes[shard]], total = true, total+costs[shard]
+	}
+	if len(shares) <= wantedNodes || total > smallShare*time.Duration(len(shares)) {
+		return homes
+	}
+	most := 0
+	for _, shard := range slices.Sorted(slices.Values(shards)) {
+		for _, node := range v.warm(&cluster.Shards[shard]) {
+			warm[node] = append(warm[node], shard)
+			most = max(most, len(warm[node]))
+		}
+	}
+	clear(homes)
+	nodes := slices.Sorted(maps.Keys(warm))
+	for least := most; least > 0; least-- {
+		for _, node := range nodes {
+			left := slices.DeleteFunc(warm[node], func(shard int) bool { return homes[shard] != "" })
+			if warm[node] = left; len(left) >= least {
+				for _, shard := range left {
+					homes[shard] = node
+				}
+			}
+		}
+	}
+	return homes
+}
