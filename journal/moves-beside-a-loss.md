@@ -123,3 +123,6 @@ loss with the seat.
 The changes also moved `TestWithdrawnVoteGoesToTheRival` onto a seed that broke its limit. The first version breaks it in 9 of
 300 seeds: when one clock runs twice as fast as the other, both replicas withdraw together every time. Each
 withdrawal now puts the next off by a random time, and none of 300 breaks the limit, which is unchanged.
+
+The seeds at first excused a second loss until the former holder was released. That is wider than the promise by the moments in which all three
+seats already serve, so they now allow one then. Seeds 1 to 2,400 pass with that.

@@ -135,7 +135,7 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 			plural(len(renamed), "machine"), renamed[0].Name, spool.SharedNameLabel)
 	}
 	if len(undecided) > 0 {
-		fmt.Fprintf(out, "Readings wait of %s whose NAME a relay shares with another producer, or two agents on one host, such as %q, "+
+		fmt.Fprintf(out, "The NAME of %s, such as %q, is fed by a relay and another producer, or twice from one host, "+
 			"so totals are incomplete. If they are other machines, run lacuna machines admit --match '{%s=\"true\"}'; "+
 			"if the same, retire them.\n",
 			plural(len(undecided), "machine"), undecided[0].Name, spool.MaybeDoubleLabel)

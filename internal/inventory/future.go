@@ -44,7 +44,8 @@ func (s *Snapshot) CheckSince(d *wire.Declaration, latest int64) error {
 		if known := s.Machine(in.Name); known == nil || in.Term > known.Term() {
 			return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeFuture,
 				`machine %q: since %s is too far ahead, since this token may plan only until %s; correct the clock, `+
-					`leave since out, or have an administrator send "backdate": true`, in.Name, spell(*in.Since), spell(latest))
+					`leave since out, or have an administrator send "backdate": true`,
+				in.Name, spell(*in.Since), spell(latest))
 		}
 	}
 	return nil

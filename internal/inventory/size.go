@@ -68,7 +68,8 @@ func (d *Draft) grow(changed map[string][]*Machine, quota Quota) error {
 	}
 	const remedy = "retire machines that are gone, which leave once their end has expired"
 	if more.all > 0 && d.base.size+d.grown.all+more.all > quota.All {
-		return wire.TooLargef("the inventory would take over %d MiB, the limit for this token; %s", quota.All>>20, remedy)
+		return wire.TooLargef("the inventory would take over %d MiB, the limit for this token; %s",
+			quota.All>>20, remedy)
 	}
 	for _, site := range slices.Sorted(maps.Keys(more.bySite)) {
 		size := d.grown.bySite[site] + more.bySite[site]

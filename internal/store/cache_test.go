@@ -15,7 +15,8 @@ func TestTheCacheKeepsWithinItsRoom(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	r := newReplica(t)
 	for id := range model.SourceID(40) {
-		run := model.Fact{Source: id, Period: 30_000, Step: 30_000, Epoch: origin, Seq: 1, Time: origin + rng.Int64N(30_000)}
+		run := model.Fact{Source: id, Period: 30_000, Step: 30_000, Epoch: origin, Seq: 1}
+		run.Time = origin + rng.Int64N(30_000)
 		for range days * 2880 {
 			run.Values = append(run.Values, float64(rng.IntN(9)))
 		}
@@ -33,7 +34,8 @@ func TestTheCacheKeepsWithinItsRoom(t *testing.T) {
 		defer reader.Close()
 		for i := range int64(12) {
 			from := origin + i%days*model.Day
-			r.verifyFold(rng, reader, facttest.Grid{From: from + 1 + i, To: from + model.Day, Step: model.Hour}, tile.Sum, all)
+			grid := facttest.Grid{From: from + 1 + i, To: from + model.Day, Step: model.Hour}
+			r.verifyFold(rng, reader, grid, tile.Sum, all)
 		}
 		waittest.Eventually(t, "a cache that is used, and within its room", func() bool {
 			return 0 < r.cache.Used() && r.cache.Used() <= room

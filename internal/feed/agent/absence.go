@@ -137,7 +137,8 @@ func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, 
 			tx.Pause(source, t) // it was awake no longer than between any two readings
 			return true
 		}
-	case last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable && a.Host.BootsSince(last.Wall) <= 1:
+	case last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable &&
+		a.Host.BootsSince(last.Wall) <= 1:
 		tx.Lose(source, min(model.Ceil(last.Wall, period), t))
 		if tx.Pause(source, now.bootTime()); now.Up-now.Awake <= period/4 {
 			tx.Lose(source, t)

@@ -30,7 +30,7 @@ func ShowPresence(site, machine string) (p *Presence, err error) {
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("looking for other agents of this machine, of which there may be %d: %w", maxTwins-1, err)
+		return nil, fmt.Errorf("registering among the at most %d agents of this machine: %w", maxTwins, err)
 	}
 	return p, nil
 }

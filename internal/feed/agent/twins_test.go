@@ -42,8 +42,8 @@ func TestTwoAgentsOnOneMachineDoNotCountItTwice(t *testing.T) {
 	defer stop()
 	for range 2 {
 		args := []string{
-			"agent", "--url", cluster.URL(0), "--site", "ayr", "--machine", name, "--period", "400ms", "--spool", t.TempDir(),
-			"--running-jobs", "echo 8", "--max-running-jobs", "64",
+			"agent", "--url", cluster.URL(0), "--site", "ayr", "--machine", name, "--period", "400ms",
+			"--spool", t.TempDir(), "--running-jobs", "echo 8", "--max-running-jobs", "64",
 		}
 		agents.Go(func() { cli.Main(ctx, args, &cli.Console{Out: io.Discard, Err: t.Output()}) })
 	}

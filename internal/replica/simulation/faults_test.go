@@ -48,8 +48,14 @@ func (n *node) whole() bool {
 	if n.ready() != nil || n.now < n.frozenUntil {
 		return false
 	}
-	if slices.ContainsFunc(n.placements(), func(p protocol.Placement) bool { return p.Former == n.name }) {
-		return false // what it has lost is not made good until its successor serves
+	// What a former holder has lost is not made good while the shard is short of a replica. Once all
+	// three serve, the promises allow another loss, though the move has not ended.
+	for _, p := range n.placements() {
+		for seat := range protocol.Seats {
+			if p.Former == n.name && !n.isRebuilt(seatOfShard{p.Shard, seat}) {
+				return false
+			}
+		}
 	}
 	for _, s := range n.engine.Stores() {
 		if s.Scrub(func(int) error { return nil }) != nil {
