@@ -30,6 +30,7 @@ type Change struct {
 	Metrics  []string    // added
 	Slices   []SlicePlan // added
 	Machines []*Machine  // added, or replacing those with the same id
+	Spare    []SpareIDs  // replacing those of the same slice
 	Dropped  []uint32    // ids of machines
 	Branches []Branch    // added
 
@@ -53,7 +54,7 @@ func (s *Snapshot) Whole() *Change {
 	c := s.Next()
 	c.Revision, c.Whole = s.Revision, true
 	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
-	c.Branches = s.branches
+	c.Branches, c.Spare = s.branches, s.spare
 	c.Restored, c.Reborn = s.restored, s.reborn
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard})
@@ -80,6 +81,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	next.putTokens(c.Tokens)
 	next.addMetrics(c.Metrics)
 	next.addBranches(c.Branches)
+	next.spare = s.spare.with(c.Spare)
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped) > 0 {
 		next.slices = slices.Clone(s.slices)
 		next.addSlices(c.Slices)

@@ -48,7 +48,8 @@ var selections = []string{
 
 func TestSelectAgreesWithTestingEveryMachine(t *testing.T) {
 	s := federation(t, 6000, 700)
-	a, b := s.MachineByID(5), s.MachineByID(4000)
+	all := slices.Collect(s.Machines())
+	a, b := all[4], all[3999]
 	for _, text := range append(selections, fmt.Sprintf(`{machine=%q}`, a.Name), fmt.Sprintf(`{machine=~%q,site=%q}`, a.Name+"|"+b.Name, b.Site)) {
 		matchers, err := ParseMatchers(text)
 		if err == nil {

@@ -39,8 +39,7 @@ func (s *Snapshot) place(c *Change) {
 		left := bySite[site]
 		fill := func(slice uint32, shard, n int) {
 			for _, m := range left[:n] {
-				c.LastMachine++
-				m.ID, m.Slice, m.Shard = c.LastMachine, slice, shard
+				m.Slice, m.Shard = slice, shard
 			}
 			left = left[n:]
 			load.add(shard, n)
@@ -62,6 +61,7 @@ func (s *Snapshot) place(c *Change) {
 	if len(later) > 0 {
 		s.placeTerms(c, later)
 	}
+	s.number(c)
 }
 
 func (s *Snapshot) hasOtherTerm(m *Machine) bool {
@@ -73,8 +73,9 @@ func (s *Snapshot) hasOtherTerm(m *Machine) bool {
 func (s *Snapshot) placeTerms(c *Change, indexes []int) {
 	added := map[uint32]int{}       // machines, by slice
 	fresh := map[SlicePlan]uint32{} // the last slice that the change adds there
-	for _, m := range c.Machines {
-		added[m.Slice] += one(m.ID > s.lastMachine)
+	for i, m := range c.Machines {
+		_, unplaced := slices.BinarySearch(indexes, i)
+		added[m.Slice] += one(m.ID == 0 && !unplaced)
 	}
 	for i, plan := range c.Slices {
 		fresh[plan] = uint32(len(s.slices) + i)
@@ -96,8 +97,7 @@ func (s *Snapshot) placeTerms(c *Change, indexes []int) {
 		if other == nil {
 			other = c.Machines[i-1]
 		}
-		c.LastMachine++
-		m.ID, m.Slice, m.Shard = c.LastMachine, room(SlicePlan{m.Site, other.Shard}), other.Shard
+		m.Slice, m.Shard = room(SlicePlan{m.Site, other.Shard}), other.Shard
 		added[m.Slice]++
 	}
 }

@@ -39,7 +39,8 @@ type Snapshot struct {
 	reborn      int64       // if so, from when this archive has known machines by itself
 	metrics     []string    // by id − 1
 	metricIDs   map[string]uint32
-	lastMachine uint32
+	lastMachine uint32 // the highest id that a machine or a slice has taken
+	spare       spareList
 	byName      nameTable
 	byID        idTable
 	slices      []*Slice // by id
