@@ -89,7 +89,7 @@ func (n *holeTree) splice(dst []holeTree, h Hole, with []Hole, period int64) []h
 		return appendBranches(dst, children)
 	}
 	holes := with
-	if h.To == Forever {
+	if h.To == Forever && len(n.packed) > 0 {
 		var room [leafHoles + 3]Hole
 		holes = append(UnpackHoles(room[:0], n.packed, period, -1, Forever), with...)
 	}
