@@ -66,8 +66,9 @@ func (c *cursor) prefetch(tile, row int) {
 	case row == 0:
 		vector.Prefetch(data[t.sum.at:t.masks])
 	default:
-		vector.Prefetch(data[t.row.at : t.masks+uint32(row*c.block.stride)+8])
-		vector.Prefetch(data[t.changes : t.changes+(t.patches-t.changes)*uint32(row)/tileRows+64])
+		end := uint32(len(data)) // the last tile may be short
+		vector.Prefetch(data[t.row.at:min(t.masks+uint32(row*c.block.stride)+8, end)])
+		vector.Prefetch(data[t.changes:min(t.changes+(t.patches-t.changes)*uint32(row)/tileRows+64, end)])
 		vector.Prefetch(data[t.patches:t.least.at])
 	}
 }
