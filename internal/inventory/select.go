@@ -15,6 +15,8 @@ type Selected struct {
 	Whole bool
 	// Terms is false if no machine of the Sources has the metric in another term.
 	Terms bool
+
+	ends ends // of the Sources, or of more
 }
 
 // Select returns the sources of a metric whose machines match, in order of slice id. Equal
@@ -44,7 +46,7 @@ func selectIn(slice *Slice, metric uint32, matched members) Selected {
 	left := all.members
 	left.subtract(&matched)
 	if left == (members{}) {
-		return Selected{Slice: slice, Sources: all.sources, Whole: true, Terms: all.terms}
+		return Selected{Slice: slice, Sources: all.sources, Whole: true, Terms: all.terms, ends: all.ends}
 	}
 	sources := make([]Source, 0, len(all.sources)-left.count())
 	next := 0
@@ -56,7 +58,7 @@ func selectIn(slice *Slice, metric uint32, matched members) Selected {
 			next++
 		}
 	}
-	return Selected{Slice: slice, Sources: sources, Terms: all.terms}
+	return Selected{Slice: slice, Sources: sources, Terms: all.terms, ends: all.ends}
 }
 
 // SelectMachines returns the terms that match, sorted by name and term.

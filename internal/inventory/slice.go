@@ -115,6 +115,7 @@ type metricSources struct {
 	members members
 	sources []Source
 	terms   bool // see Selected.Terms
+	ends    ends
 }
 
 // Sources returns the slice's sources of the metric with that id, sorted by machine.
@@ -143,6 +144,7 @@ func (s *Slice) metricSources(metric uint32) *metricSources {
 				c.terms = c.terms || m.Term() > 1 || source.Resumes != 0
 			}
 		}
+		c.ends = endsOf(c.sources)
 		known = append(known[:len(known):len(known)], c)
 		if s.byMetric.CompareAndSwap(old, &known) {
 			return c

@@ -20,6 +20,8 @@ const (
 	patience = 3 * time.Second
 	// movePatience is how long shards that failed are asked for again while seats move.
 	movePatience = time.Second
+	// longestPause is the most time between those tries. Each asks every replica, and a move can take hours.
+	longestPause = movePatience / 5
 	// slowAfter is how much longer than its expected cost a request may take before it is hedged.
 	slowAfter = 10 * time.Millisecond
 	// checkEvery is how often the health of a node that owes a reply is looked at.
@@ -90,13 +92,15 @@ func (o *outcome) failure(partial bool) error {
 func (c *call) run(ctx context.Context) outcome {
 	cluster := c.plan.snapshot.Cluster
 	got := c.ask(ctx, cluster, slices.Collect(maps.Keys(c.costs)), nil)
+	pause := checkEvery
 	for until := time.Now().Add(movePatience); len(got.failed) > 0 && got.fatal == nil && !got.overloaded() && time.Now().Before(until); {
 		if cluster == c.service.Inventory.Current().Cluster && cluster.Moves() == 0 {
 			break
 		}
-		if sleep.For(ctx, checkEvery) != nil {
+		if sleep.For(ctx, pause) != nil {
 			return outcome{fatal: ctx.Err()}
 		}
+		pause = min(2*pause, longestPause)
 		cluster = c.service.Inventory.Current().Cluster
 		got = got.retried(c.ask(ctx, cluster, got.failed, nil))
 	}

@@ -28,6 +28,8 @@ type Request struct {
 	// CellsOnly waives the totals and the reports, which need a look at every source. The answer is
 	// then never called complete.
 	CellsOnly bool
+	// OmitEnded waives the series of groups whose sources had all ended before the range.
+	OmitEnded bool
 	// Plain asks for the first version of the binary encoding, which has no then, coverage or hold_unknown.
 	Plain bool
 }
@@ -213,20 +215,6 @@ func noMatch(s wire.Selection, snapshot *inventory.Snapshot) error {
 	}
 	return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 		"no source of %.100q matches %.200q: check the labels against /v1/machines", s.Metric, s.Match)
-}
-
-// groups counts the groups. It may count a site's slices, or a machine's terms, apart, as long as that stays within the
-// limit on cells.
-func (p *plan) groups(q *scan.Question) int {
-	switch {
-	case len(q.By) == 0:
-		return 1
-	case q.ByMachine() && p.sources*q.Buckets <= MaxCells:
-		return p.sources
-	case q.BySliceAlone() && len(p.selected)*q.Buckets <= MaxCells:
-		return len(p.selected)
-	}
-	return len(representatives(q, p.selected))
 }
 
 // representatives returns one machine of each group among some sources, by the group's key.

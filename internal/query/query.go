@@ -87,18 +87,13 @@ func (e *Service) run(
 	ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation,
 ) (*render.Answer, error) {
 	held.Release()
-	groups := p.groups(q)
+	s, groups, err := p.scopeOf(q, r.OmitEnded)
+	if err != nil {
+		return nil, err
+	}
+	q.Sources = min(q.Sources, int64(s.sources))
 	cells := int64(groups) * int64(q.Buckets)
-	if cells > MaxCells {
-		return nil, wire.TooLargef(
-			"the query has %d series of %d buckets, and an answer may have %d cells: lengthen the step, shorten the range, or match or group fewer sources",
-			groups, q.Buckets, MaxCells)
-	}
-	if int64(p.sources)*int64(q.Buckets) > maxSourceBuckets {
-		return nil, wire.TooLargef("the query has %d sources in each of %d buckets, and the limit on their product is %d: "+
-			"lengthen the step, shorten the range, or match fewer sources", p.sources, q.Buckets, int64(maxSourceBuckets))
-	}
-	expected := queryBytes + cells*cellBytes + int64(p.sources)*reportBytes
+	expected := queryBytes + cells*cellBytes + int64(s.sources)*reportBytes
 	// This node may also be the replica that scans, which holds the cells twice.
 	if err := e.Account.Check(expected + 2*cells*cellBytes); err != nil {
 		return nil, err
@@ -113,20 +108,21 @@ func (e *Service) run(
 	default:
 		call.homeBonus = pageBonus
 	}
-	for _, s := range p.selected {
-		call.costs[s.Slice.Shard] += q.SliceCost(s)
+	for _, selected := range s.selected {
+		call.costs[selected.Slice.Shard] += q.SliceCost(selected)
 	}
 	call.body = func(shards []int) message {
 		body := &scanRequest{Question: *q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
-		for _, s := range p.selected {
-			if slices.Contains(shards, s.Slice.Shard) {
-				body.Slices = append(body.Slices, s.Slice.ID)
+		body.Thinned, body.Ended = s.thinned, s.ended
+		for _, selected := range s.selected {
+			if slices.Contains(shards, selected.Slice.Shard) {
+				body.Slices = append(body.Slices, selected.Slice.ID)
 			}
 		}
 		return body
 	}
 	got := call.run(ctx)
-	if err := got.failure(r.Partial); err != nil {
+	if err := got.failure(r.Partial && s.sources > 0); err != nil { // with no group, none can be named
 		return nil, err
 	}
 	// If no shard answered, no barrier has vouched for the plan. If no quorum can either, the answer
@@ -137,7 +133,7 @@ func (e *Service) run(
 	m := &merger{Service: e, Question: q, snapshot: p.snapshot, asker: r.Asker}
 	m.received.Groups = make([]subanswer.Group, 0, groups)
 	if q.Detail != wire.DetailSummary {
-		m.received.Reports = make([]subanswer.Report, 0, p.sources)
+		m.received.Reports = make([]subanswer.Report, 0, s.sources)
 	}
 	received := int64(0)
 	for _, reply := range got.replies {
@@ -153,7 +149,7 @@ func (e *Service) run(
 		return nil, err
 	}
 	if len(got.failed) > 0 {
-		m.unavailable = representatives(q, slices.DeleteFunc(slices.Clone(p.selected), func(s inventory.Selected) bool {
+		m.unavailable = representatives(q, slices.DeleteFunc(slices.Clone(s.selected), func(s inventory.Selected) bool {
 			return !slices.Contains(got.failed, s.Slice.Shard)
 		}))
 	}

@@ -5,13 +5,14 @@ import (
 	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 )
 
 // The methods that nodes call on each other. A new encoding takes a new name, so that during an
 // upgrade a node of another version counts as unreachable.
 const (
-	methodScan     = "query.scan/5"
+	methodScan     = "query.scan/6"
 	methodReadings = "query.readings"
 )
 
@@ -40,6 +41,9 @@ type scanRequest struct {
 	Question      scan.Question
 	Metric, Match string
 	Slices        []uint32
+	// Thinned has the slices, in order, whose Ended sources are left out.
+	Thinned []thinning
+	Ended   inventory.Ended
 	// Sole tells that the query needs no other shards.
 	Sole bool
 }
@@ -57,6 +61,12 @@ func (r *scanRequest) code(c *coder) {
 	c.text(&r.Metric)
 	c.text(&r.Match)
 	codeList(c, &r.Slices, codeNumber)
+	codeList(c, &r.Thinned, func(c *coder, t *thinning) {
+		codeNumber(c, &t.Slice)
+		codeList(c, &t.Kept, codeNumber)
+	})
+	codeNumber(c, &r.Ended.By)
+	c.flags(&r.Ended.Broken)
 }
 
 func (r *readingsRequest) code(c *coder) {

@@ -151,6 +151,9 @@ func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([
 	in.Selected = slices.Grow(in.Selected, len(body.Slices))
 	for _, id := range body.Slices {
 		if s := in.Inventory.SelectIn(id, body.Metric, matchers); shards[s.Slice.Shard] != nil {
+			if i, thinned := findThinning(body.Thinned, id); thinned {
+				s = body.Ended.Without(s, body.Thinned[i].Kept)
+			}
 			in.Selected = append(in.Selected, s)
 		}
 	}

@@ -199,6 +199,7 @@ func (s *server) ask(ctx context.Context, asker string, p *plan, at instants) (*
 	for err == nil {
 		q.By = by
 		request := query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: asker}
+		request.OmitEnded = p.then == "" || p.across == "" || p.isBare() // they have no point, but in a subquery's sum
 		var answer *wire.Answer
 		if answer, err = s.archive.Answer(ctx, request); err == nil && p.isBare() {
 			err = s.dropEmpty(ctx, request, answer)

@@ -79,7 +79,7 @@ func (s *scan) divide() (total time.Duration) {
 			if total += s.totalsCost(selected); !s.hasTotals(selected) {
 				total += n * s.walkCost(selected.Sources[0].Stream)
 			}
-		case selected.Whole && s.Summarizable() && s.inOneGroup(selected.Sources):
+		case selected.Whole && s.Summarizable() && s.InOneGroup(selected.Sources):
 			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
 			s.tasks[len(s.tasks)-1].fromCensus = s.censusServes(selected)
 			if s.summaries.has(s.Question, selected) {
@@ -110,8 +110,8 @@ func (s *scan) groupOf(m *inventory.Machine) *group {
 	return g
 }
 
-// inOneGroup tells whether the sources of one slice are.
-func (q *Question) inOneGroup(sources []inventory.Source) bool {
+// InOneGroup tells whether the sources of one slice are.
+func (q *Question) InOneGroup(sources []inventory.Source) bool {
 	first := sources[0].Machine
 	return !q.ByMachine() && (q.BySliceAlone() || !slices.ContainsFunc(sources, func(src inventory.Source) bool {
 		return q.Compare(first, src.Machine) != 0

@@ -108,7 +108,10 @@ func (q *Question) GroupCost() time.Duration {
 
 // SliceCost estimates the processor time for a slice's share, if the replica's cache is warm.
 func (q *Question) SliceCost(s inventory.Selected) time.Duration {
-	if q.usesTotals(s) {
+	switch {
+	case len(s.Sources) == 0:
+		return sourceCost
+	case q.usesTotals(s):
 		return q.totalsCost(s) + q.GroupCost()
 	}
 	return q.Cost(s.Sources[0].Stream)*time.Duration(len(s.Sources)) + q.GroupCost()

@@ -1,0 +1,71 @@
+package inventory
+
+import "slices"
+
+// EndedBy tells whether a stream, its last hold included, lies wholly before a time.
+func (s *Stream) EndedBy(t int64) bool { return s.lastHoldEnd() <= t }
+
+func (s *Stream) lastHoldEnd() int64 {
+	if s.End == NoEnd {
+		return NoEnd
+	}
+	return s.End + s.Reach()
+}
+
+// ends sums up when some sources end, so that most slices need no look at each of them.
+type ends struct {
+	first, last int64
+	broken      bool // a limit of one of them is remembered to be
+}
+
+func endsOf(sources []Source) ends {
+	e := ends{first: NoEnd}
+	for _, s := range sources {
+		e = ends{min(e.first, s.lastHoldEnd()), max(e.last, s.lastHoldEnd()), e.broken || s.Outliers != nil}
+	}
+	return e
+}
+
+// Ended describes the sources that have no part in a question, because they had ended before its range.
+type Ended struct {
+	// By is the beginning of the range.
+	By int64
+	// Broken includes those that have broken a limit. They get a report whatever the range.
+	Broken bool
+}
+
+// Has tells whether a source is among them.
+func (e Ended) Has(s Source) bool { return s.EndedBy(e.By) && (e.Broken || s.Outliers == nil) }
+
+// Count returns how many of the selected sources have ended.
+func (e Ended) Count(s *Selected) (n int) {
+	switch {
+	case s.ends.first > e.By:
+		return 0
+	case s.ends.last <= e.By && (e.Broken || !s.ends.broken):
+		return len(s.Sources)
+	}
+	for _, source := range s.Sources {
+		n += one(e.Has(source))
+	}
+	return n
+}
+
+// Without returns a selection less its ended sources, but for those of some machines, whose ids are
+// sorted. That may leave none.
+func (e Ended) Without(s Selected, kept []uint32) Selected {
+	n := e.Count(&s)
+	if n == 0 {
+		return s
+	}
+	left := make([]Source, 0, len(s.Sources)-n+len(kept))
+	if cap(left) > 0 {
+		for _, source := range s.Sources {
+			if _, keep := slices.BinarySearch(kept, source.Machine.ID); keep || !e.Has(source) {
+				left = append(left, source)
+			}
+		}
+	}
+	s.Sources, s.Whole = left, s.Whole && len(left) == len(s.Sources)
+	return s
+}
