@@ -35,9 +35,11 @@ func (s *server) accounted(serve endpoint, w *responseWriter, r *http.Request) e
 	if r = r.WithContext(ctx); r.ContentLength != 0 {
 		r.Body = watchedBody{r.Body, &w.client}
 	}
-	if r.Header.Get("Accept-Encoding") != "" && !isLoopback(r.RemoteAddr) {
+	if ctx.Value(compressingKey{}) != nil {
 		w.compressor = held
 		defer func() { w.compressor = nil }()
+	} else {
+		defer func() { s.thin.observe(r, w.sent, w.client.waited) }()
 	}
 	return serve(w, r)
 }
@@ -62,6 +64,7 @@ const (
 type clientWatch struct {
 	// credit is the time that the client's bytes have earned, less the waits that are over.
 	credit time.Duration
+	waited time.Duration // in all
 	// slowAt is when the wait in progress makes the client slow, in Unix nanoseconds, or else 0.
 	slowAt atomic.Int64
 }
@@ -72,7 +75,8 @@ func (c *clientWatch) time(move func([]byte) (int, error), b []byte) (int, error
 	c.slowAt.Store(began.Add(slowAfter + c.credit).UnixNano())
 	n, err := move(b)
 	c.slowAt.Store(0)
-	c.credit = min(c.credit+time.Duration(n)*time.Second/slowRate-time.Since(began), slowAfter)
+	took := time.Since(began)
+	c.credit, c.waited = min(c.credit+time.Duration(n)*time.Second/slowRate-took, slowAfter), c.waited+took
 	return n, err
 }
 

@@ -61,6 +61,7 @@ type Config struct {
 type server struct {
 	Config
 	metrics *metrics
+	thin    thinLinks
 }
 
 // endpoint serves a request. If it returns an error before it has written
@@ -82,7 +83,7 @@ func New(cfg Config) http.Handler {
 	for path, m := range s.routes() {
 		mux.Handle(path, s.handler(path, m))
 	}
-	return compressed(mux)
+	return s.compressed(mux)
 }
 
 func (s *server) routes() map[string]methods {

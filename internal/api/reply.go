@@ -12,7 +12,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzhttp"
-	"github.com/klauspost/compress/gzip"
 
 	"github.com/lacuna-archive/lacuna/internal/api/promapi"
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -24,8 +23,6 @@ const (
 	// an answer holds memory until it is sent.
 	writeChunk   = 1 << 20
 	writeTimeout = 30 * time.Second
-	// compressFrom is the size from which a reply is worth compressing.
-	compressFrom = 16 << 10
 	// statusClientGone is what the metrics call a request whose client has left.
 	statusClientGone = 499
 )
@@ -163,22 +160,4 @@ func (w *responseWriter) Write(b []byte) (written int, err error) {
 		written += n
 	}
 	return written, err
-}
-
-// compressed compresses large text replies, except on loopback, where sending
-// them as they are takes far less time.
-func compressed(h http.Handler) http.Handler {
-	wrap, err := gzhttp.NewWrapper(gzhttp.MinSize(compressFrom), gzhttp.CompressionLevel(gzip.BestSpeed),
-		gzhttp.ExceptContentTypes([]string{wire.MediaType, "application/octet-stream"}))
-	if err != nil {
-		panic(err) // the options are constant
-	}
-	compressing := wrap(h)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isLoopback(r.RemoteAddr) {
-			h.ServeHTTP(w, r)
-		} else {
-			compressing.ServeHTTP(w, r)
-		}
-	})
 }

@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -17,7 +19,7 @@ import (
 
 func serving(e endpoint) http.Handler {
 	s := &server{Config: Config{Account: memory.NewAccount(1 << 30), Logger: slog.New(slog.DiscardHandler)}, metrics: newMetrics(prometheus.NewRegistry())}
-	return compressed(s.handler("/", methods{http.MethodGet: {reader, e}}))
+	return s.compressed(s.handler("/", methods{http.MethodGet: {reader, e}}))
 }
 
 func TestOnlyLargeTextForOtherMachinesIsCompressed(t *testing.T) {
@@ -43,6 +45,45 @@ func TestOnlyLargeTextForOtherMachinesIsCompressed(t *testing.T) {
 			t.Errorf("%+v: got %q", c, got)
 		}
 	}
+}
+
+// slowReader takes so long for each write.
+type slowReader struct {
+	*httptest.ResponseRecorder
+	delay time.Duration
+}
+
+func (s slowReader) Write(b []byte) (int, error) {
+	time.Sleep(s.delay)
+	return s.ResponseRecorder.Write(b)
+}
+
+func TestANearbyClientGetsCompressedRepliesOnlyWhileItsLinkIsThin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := serving(func(w http.ResponseWriter, _ *http.Request) error {
+			w.Header().Set("Content-Type", "application/json")
+			_, err := w.Write(make([]byte, 1<<20))
+			return err
+		})
+		for i, step := range []struct {
+			after, roundTrip, delay time.Duration
+			want                    string
+		}{
+			{0, 2 * nearby, time.Second, "gzip"},
+			{0, nearby, thinGrace, ""},
+			{0, nearby, 2 * thinGrace, ""},
+			{0, nearby, time.Second, "gzip"},
+			{thinFor, nearby, 0, ""},
+		} {
+			time.Sleep(step.after)
+			r := httptest.NewRequestWithContext(WithRoundTrip(t.Context(), step.roundTrip), http.MethodGet, "http://localhost/", nil)
+			r.Header.Set("Accept-Encoding", "zstd, gzip")
+			w := slowReader{httptest.NewRecorder(), step.delay}
+			if handler.ServeHTTP(w, r); w.Header().Get("Content-Encoding") != step.want {
+				t.Errorf("step %d: the encoding is %q", i, w.Header().Get("Content-Encoding"))
+			}
+		}
+	})
 }
 
 func TestAReplyThatFailsHalfWayDoesNotEndCleanly(t *testing.T) {

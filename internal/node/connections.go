@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lacuna-archive/lacuna/internal/api"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 )
 
@@ -121,10 +122,7 @@ func (c *clientConn) moveTo(state *list.List) {
 
 // track is for [http.Server.ConnState].
 func (cs *connections) track(conn net.Conn, state http.ConnState) {
-	c, ours := conn.(*clientConn)
-	for ; !ours; c, ours = conn.(*clientConn) {
-		conn = conn.(interface{ NetConn() net.Conn }).NetConn() // TLS lies on top
-	}
+	c := underlying(conn)
 	var next *list.List
 	switch state {
 	case http.StateActive:
@@ -181,4 +179,21 @@ func (cs *connections) collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(connectionsDesc, prometheus.GaugeValue, float64(open))
 	out <- prometheus.MustNewConstMetric(connectionLimitDesc, prometheus.GaugeValue, float64(cs.limit))
 	out <- prometheus.MustNewConstMetric(evictedDesc, prometheus.CounterValue, float64(evicted))
+}
+
+// underlying returns the connection that was accepted, given the one that the HTTP server has.
+func underlying(conn net.Conn) *clientConn {
+	c, ours := conn.(*clientConn)
+	for ; !ours; c, ours = conn.(*clientConn) {
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn() // TLS lies on top
+	}
+	return c
+}
+
+// withDistance tells the API how far away a connection's client is.
+func withDistance(ctx context.Context, conn net.Conn) context.Context {
+	if took, known := roundTrip(underlying(conn).Conn); known {
+		return api.WithRoundTrip(ctx, took)
+	}
+	return ctx
 }

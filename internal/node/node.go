@@ -152,6 +152,7 @@ func (n *Node) assemble() (err error) {
 			Node: n, Keeper: n.keeper, Ingest: n.ingest, Queries: n.queries, Account: n.account,
 			Registry: n.registry, Logger: n.log, Tokens: cfg.Credentials != nil,
 		}),
+		ConnContext:       withDistance,
 		ConnState:         n.connections.track,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       2 * time.Minute,

@@ -20,8 +20,11 @@ type connKey struct{}
 // node for a frozen one, and the handshakes of their hedges turn an overload into a collapse. It is sent
 // only where the handshake has shown the Go client at the other end, as proxies take it for the reply.
 func tellProgress(server *http.Server) {
-	handler := server.Handler
+	handler, connContext := server.Handler, server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if connContext != nil {
+			ctx = connContext(ctx, conn)
+		}
 		return context.WithValue(ctx, connKey{}, conn)
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
