@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -62,7 +63,8 @@ func (e *Service) readings(
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, asker, s, func(p *plan) error {
 		stream := &readingsStream{Service: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each}
-		stream.plain = plain
+		stream.plain, stream.spelledOut = plain, spelledOuts.Get().(*spelledOut)
+		defer spelledOuts.Put(stream.spelledOut)
 		err := stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
 		return err
@@ -87,9 +89,16 @@ type readingsStream struct {
 	stored int64
 	counts model.Counts
 	out    wire.SourceReadings
+	*spelledOut
+}
+
+// spelledOut is the memory for one source's readings.
+type spelledOut struct {
 	times  []int64
 	values []float64
 }
+
+var spelledOuts = sync.Pool{New: func() any { return new(spelledOut) }}
 
 // slots returns the most readings that one page can hold of a source.
 func (r *readingsStream) slots(s *inventory.Source, now int64) int64 {
@@ -145,11 +154,16 @@ func (r *readingsStream) run(ctx context.Context) error {
 		for next := i + len(coming); len(coming) <= pagesAhead && next < len(pages); next++ {
 			result := make(chan fetched, 1)
 			coming = append(coming, result)
-			go func(next int) {
+			fetch := func() {
 				// Only the first page may send the plan back: nothing has been written yet.
 				entries, err := r.fetch(ctx, pages[next], r.span, next > 0)
 				result <- fetched{entries, err}
-			}(next)
+			}
+			if len(pages) == 1 {
+				fetch()
+			} else {
+				go fetch()
+			}
 		}
 		got := <-coming[0]
 		if coming = coming[1:]; got.err != nil {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"strconv"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -23,6 +24,9 @@ type ReadingsWriter struct {
 
 // Source writes a source, or more runs of the source that was written last.
 func (w *ReadingsWriter) Source(s *wire.SourceReadings) error {
+	if w.buf == nil {
+		w.buf = buffers.Get(2 * flushAt)
+	}
 	if w.Format == Binary {
 		w.buf = wire.AppendSourceReadings(w.buf, s)
 	} else {
@@ -74,5 +78,7 @@ func (w *ReadingsWriter) End(r *wire.Readings) error {
 		b = append(appendCounts(b, &r.Counts), "}\n"...)
 	}
 	_, err := w.W.Write(b)
+	buffers.Put(b)
+	w.buf = nil
 	return err
 }
