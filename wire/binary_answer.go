@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
@@ -207,16 +208,16 @@ func ReadHoles(r *Report, b []byte) error {
 // recordDecoder reads records, cutting their strings and slices from a few large allocations.
 type recordDecoder struct {
 	codec.Reader
-	text   textArena
-	floats arena[float64]
-	ints   arena[int64]
-	gaps   arena[Gap]
-	tails  arena[Tail]
+	text   arena.Text
+	floats arena.Of[float64]
+	ints   arena.Of[int64]
+	gaps   arena.Of[Gap]
+	tails  arena.Of[Tail]
 }
 
 func (d *recordDecoder) number() int64  { return int64(d.Uvarint()) }
 func (d *recordDecoder) float() float64 { return math.Float64frombits(d.Uint64()) }
-func (d *recordDecoder) string() string { return d.text.keep(d.Sized()) }
+func (d *recordDecoder) string() string { return d.text.Keep(d.Sized()) }
 
 // length reads the length of a list whose items take at least size bytes each.
 func (d *recordDecoder) length(size int) int { return d.Int(len(d.B) / size) }
@@ -237,10 +238,10 @@ func (d *recordDecoder) labels() map[string]string {
 func (d *recordDecoder) series(s *Series, coverage bool) {
 	s.Labels = d.labels()
 	n := d.length(9)
-	s.Observed, s.Lower, s.Upper = d.floats.take(n), d.floats.take(n), d.floats.take(n)
-	s.Stored, s.Missing, s.InTail = d.ints.take(n), d.ints.take(n), d.ints.take(n)
+	s.Observed, s.Lower, s.Upper = d.floats.Take(n), d.floats.Take(n), d.floats.Take(n)
+	s.Stored, s.Missing, s.InTail = d.ints.Take(n), d.ints.Take(n), d.ints.Take(n)
 	if coverage {
-		s.Coverage = d.floats.take(n)
+		s.Coverage = d.floats.Take(n)
 	}
 	for i := range n {
 		head, observed := d.Uvarint(), d.float()
@@ -265,7 +266,7 @@ func (d *recordDecoder) report(r *Report) {
 }
 
 func (d *recordDecoder) holes(r *Report) {
-	r.Gaps, r.Tails = d.gaps.take(d.length(5)), d.tails.take(d.length(4))
+	r.Gaps, r.Tails = d.gaps.Take(d.length(5)), d.tails.Take(d.length(4))
 	d.fillHoles(r)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
@@ -32,7 +33,7 @@ type previous struct {
 	epoch, seq, time int64
 	step             Duration
 	metrics          []string
-	names            textArena
+	names            arena.Text
 }
 
 // maxMetrics is the size of the table of metrics. Further ones are spelled out each time.
@@ -177,7 +178,7 @@ func (p *previous) append(b []byte, flags byte, machine, metric string, epoch, s
 func (p *previous) read(r *codec.Reader) (flags byte, metric string) {
 	flags = r.Byte()
 	if flags&newMachine != 0 {
-		p.machine = p.names.keep(r.Sized())
+		p.machine = p.names.Keep(r.Sized())
 	}
 	if i := r.Int(len(p.metrics)); i > 0 {
 		metric = p.metrics[i-1]

@@ -1,6 +1,10 @@
 package wire
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/lacuna-archive/lacuna/internal/base/arena"
+)
 
 // DecodeJSONAnswer reads an answer to the same result as a JSON library, in a fraction of the time
 // (journal/asking-fast.md). The answer shares no memory with b.
@@ -22,14 +26,14 @@ func DecodeJSONAnswer(b []byte) (*Answer, error) {
 // answerDecoder cuts an answer's strings and slices from a few large allocations.
 type answerDecoder struct {
 	jsonScanner
-	strings textArena
+	strings arena.Text
 	floats  lists[float64]
 	ints    lists[int64]
 	gaps    lists[Gap]
 	tails   lists[Tail]
 }
 
-func (d *answerDecoder) string() string { return d.strings.keep(d.text()) }
+func (d *answerDecoder) string() string { return d.strings.Keep(d.text()) }
 
 func (d *answerDecoder) answerField(a *Answer) {
 	switch name := d.name(); string(name) {
@@ -123,7 +127,7 @@ func (d *answerDecoder) labels() map[string]string {
 	}
 	labels := map[string]string{}
 	for more := d.open('{', '}'); more; more = d.more('}') {
-		name := d.strings.keep(d.name())
+		name := d.strings.Keep(d.name())
 		labels[name] = d.string()
 	}
 	return labels

@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/decimal"
 )
 
@@ -180,7 +181,7 @@ func (s *jsonScanner) boolean() bool {
 
 // lists reads arrays, whose lengths JSON does not announce, into an arena.
 type lists[T any] struct {
-	arena[T]
+	arena.Of[T]
 	scratch []T
 }
 
@@ -193,7 +194,7 @@ func (l *lists[T]) read(s *jsonScanner, item func() T) []T {
 		items = append(items, item())
 	}
 	l.scratch = items
-	kept := l.take(len(items))
+	kept := l.Take(len(items))
 	copy(kept, items)
 	return listed(kept)
 }

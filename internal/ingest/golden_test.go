@@ -14,7 +14,7 @@ import (
 )
 
 func TestAForwardedWriteKeepsItsBytes(t *testing.T) {
-	goldentest.Compare(t, "numbers", "1", fmt.Appendln(nil, methodForward, opSave, opCheck))
+	goldentest.Compare(t, "numbers", "2", fmt.Appendln(nil, methodForward, opSave, opCheck))
 	run := model.Fact{Source: 9, Period: 10, Epoch: 50, Seq: 3, Time: 100, Step: 10, Values: []float64{1, 2.5}}
 	mark := model.Fact{Source: 9, Kind: model.Mark, Period: 10, Epoch: 50, Seq: 7, Time: 200, Step: 10}
 	writes := []replica.ShardFacts{{Shard: 300, Facts: []model.Fact{run, mark}}}
@@ -28,7 +28,7 @@ func TestAForwardedWriteKeepsItsBytes(t *testing.T) {
 
 	outcomes := []outcome{{verdicts: []error{nil, &model.Conflict{Reason: "why"}}},
 		{err: wire.Overloadedf("busy")}, {err: wire.Unavailablef("away")}, {err: errors.New("other")}}
-	back, err := decodeOutcomes(goldentest.Compare(t, "outcomes", "1", encodeOutcomes(outcomes)), writes)
+	back, err := decodeOutcomes(goldentest.Compare(t, "outcomes", "2", encodeOutcomes(outcomes)), writes)
 	if err != nil || !reflect.DeepEqual(back, outcomes) {
 		t.Errorf("got %+v, %v", back, err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -28,8 +29,8 @@ const requiredFields = 4
 type jsonDecoder struct {
 	in     *jsontext.Decoder
 	write  wire.Write
-	values arena[float64]
-	times  arena[int64]
+	values arena.Of[float64]
+	times  arena.Of[int64]
 	// Consecutive facts mostly repeat these.
 	machine  string
 	metrics  []string

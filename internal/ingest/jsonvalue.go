@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/decimal"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -23,24 +24,9 @@ func text(v jsontext.Value) ([]byte, error) {
 	return jsontext.AppendUnquote(nil, v)
 }
 
-// arena hands out slices from a few large allocations.
-type arena[T any] struct {
-	free  []T
-	taken int
-}
-
-func (a *arena[T]) take(n int) []T {
-	if n > len(a.free) {
-		a.free = make([]T, max(n, min(a.taken, 32<<10)))
-	}
-	s := a.free[:n:n]
-	a.free, a.taken = a.free[n:], a.taken+n
-	return s
-}
-
 // parseArray reads a well-formed array of numbers. Anything else in it, even if
 // it holds commas, fails in parse at its first piece.
-func parseArray[T any](v jsontext.Value, from *arena[T], parse func([]byte) (T, error)) ([]T, error) {
+func parseArray[T any](v jsontext.Value, from *arena.Of[T], parse func([]byte) (T, error)) ([]T, error) {
 	if v[0] != '[' {
 		return nil, fmt.Errorf("expected an array of numbers, found %.60q", []byte(v))
 	}
@@ -48,7 +34,7 @@ func parseArray[T any](v jsontext.Value, from *arena[T], parse func([]byte) (T, 
 	if len(rest) == 0 {
 		return []T{}, nil
 	}
-	items := from.take(bytes.Count(rest, []byte(",")) + 1)
+	items := from.Take(bytes.Count(rest, []byte(",")) + 1)
 	for i := range items {
 		for rest[0] <= ' ' {
 			rest = rest[1:]

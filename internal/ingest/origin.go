@@ -12,7 +12,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-const methodForward = "ingest.forward"
+const methodForward = "ingest.forward/2"
 
 // operation is what an origin is asked to do with facts.
 type operation byte

@@ -10,7 +10,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A forwarded write is its operation, its lane, and then the shard and facts of each shard write.
@@ -41,11 +40,9 @@ func decodeForward(b []byte) (op operation, lane peer.Lane, writes []replica.Sha
 }
 
 // The reply has one of these for each shard write. A failure is followed by its
-// message; verdicts by the number of conflicts, and each one's index and reason.
+// encoding; verdicts by the number of conflicts, and each one's index and reason.
 const (
 	replyVerdicts = iota
-	replyOverloaded
-	replyUnavailable
 	replyFailed
 )
 
@@ -53,14 +50,7 @@ func encodeOutcomes(outcomes []outcome) []byte {
 	var b []byte
 	for _, o := range outcomes {
 		if o.err != nil {
-			kind, message := byte(replyFailed), o.err.Error()
-			if e, ok := errors.AsType[*wire.Error](o.err); ok {
-				kind, message = replyUnavailable, e.Message
-				if e.Code == wire.CodeOverloaded {
-					kind = replyOverloaded
-				}
-			}
-			b = codec.AppendSized(append(b, kind), []byte(message))
+			b = codec.AppendSized(append(b, replyFailed), peer.EncodeFailure(o.err))
 			continue
 		}
 		var conflicts []byte
@@ -81,12 +71,8 @@ func decodeOutcomes(b []byte, writes []replica.ShardFacts) ([]outcome, error) {
 	outcomes := make([]outcome, len(writes))
 	for i, p := range writes {
 		switch o := &outcomes[i]; r.Int(replyFailed) {
-		case replyOverloaded:
-			o.err = wire.Overloadedf("%s", r.Sized())
-		case replyUnavailable:
-			o.err = wire.Unavailablef("%s", r.Sized())
 		case replyFailed:
-			o.err = errors.New(string(r.Sized()))
+			o.err = peer.DecodeFailure(r.Sized())
 		case replyVerdicts:
 			for range r.Int(len(p.Facts)) {
 				if o.verdicts == nil {

@@ -196,7 +196,7 @@ func (c *conn) reply(call frame, payload []byte, err error) {
 		err = errTooLarge(call.method, len(payload))
 	}
 	if err != nil {
-		c.enqueue(frame{kind: kindFailure, id: call.id, payload: encodeFailure(err)})
+		c.enqueue(frame{kind: kindFailure, id: call.id, payload: EncodeFailure(err)})
 		return
 	}
 	_, lent := c.t.lenders.Load(call.method)
@@ -242,7 +242,7 @@ func (c *conn) call(ctx context.Context, method string, payload []byte, wait tim
 		select {
 		case f := <-reply:
 			if f.kind == kindFailure {
-				return nil, decodeFailure(f.payload)
+				return nil, DecodeFailure(f.payload)
 			}
 			return f.payload, nil
 		case <-late.C:

@@ -128,7 +128,9 @@ func (f *failure) Error() string { return f.Text }
 
 func (f *failure) Is(target error) bool { return f.Unreachable && target == ErrUnreachable }
 
-func encodeFailure(err error) []byte {
+// EncodeFailure encodes an error for another node. A *wire.Error arrives as such, and of any other only the
+// text and whether it is [ErrUnreachable].
+func EncodeFailure(err error) []byte {
 	f := failure{Text: err.Error(), Unreachable: errors.Is(err, ErrUnreachable)}
 	if e, ok := errors.AsType[*wire.Error](err); ok {
 		f = failure{Text: e.Message, Status: e.Status, Code: e.Code, RetryAfter: e.RetryAfter}
@@ -137,13 +139,17 @@ func encodeFailure(err error) []byte {
 	return payload
 }
 
-func decodeFailure(payload []byte) error {
+// DecodeFailure returns the error that [EncodeFailure] was given.
+func DecodeFailure(payload []byte) error {
 	f := new(failure)
 	if err := json.Unmarshal(payload, f); err != nil {
 		return fmt.Errorf("damaged error reply: %w", err)
 	}
 	if f.Code != "" {
 		return &wire.Error{Status: f.Status, Code: f.Code, Message: f.Text, RetryAfter: f.RetryAfter}
+	}
+	if !f.Unreachable {
+		return errors.New(f.Text)
 	}
 	return f
 }
