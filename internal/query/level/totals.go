@@ -104,6 +104,7 @@ func (c *Cohort) LastBytes() int64 {
 // members returns the sources that have a lane in a day, and their checksum. Machines that come and go
 // after that day make no difference to it.
 func (w *Worker) members(c *Cohort, midnight int64) (sources []int, checksum uint64) {
+	sources = make([]int, 0, len(c.sources))
 	for _, i := range c.sources {
 		if s := &w.Sources[i]; s.Life.From < midnight+model.Day && s.Life.To > midnight-s.Reach() {
 			sources, checksum = append(sources, i), s.addTo(checksum, midnight+model.Day)

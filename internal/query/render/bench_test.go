@@ -2,8 +2,10 @@ package render
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -45,6 +47,8 @@ func BenchmarkText(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			a, _ := asSent(b, whole, 168)
 			a.Machines = machines
+			// In the order of names, reports come from 300 sites in turn.
+			slices.SortStableFunc(a.Reports, func(x, y subanswer.Report) int { return int(x.Machine%133) - int(y.Machine%133) })
 			text, piece, size := a.Text(JSON), []byte(nil), 0
 			for b.Loop() {
 				size = 0

@@ -130,7 +130,6 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 	default:
 		b = wire.AppendAnswerHead(b, &a.Head, a.SeriesCount(), len(a.Reports))
 	}
-	a.Preload(a.Reports[max(t.cuts[piece]-t.seriesItems, 0):max(t.cuts[piece+1]-t.seriesItems, 0)])
 	var err error
 	for item := t.cuts[piece]; item < t.cuts[piece+1] && err == nil; item++ {
 		if item < t.seriesItems {
@@ -186,7 +185,11 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 }
 
 func (t *Text) appendReport(b []byte, r *wire.Report, i int) ([]byte, error) {
+	const preloaded = 64 // stay in the first cache until they are needed
 	a := t.answer
+	if i%preloaded == 0 {
+		a.Preload(a.Reports[i:min(i+preloaded, len(a.Reports))])
+	}
 	holes := a.readReport(r, a.Reports[i])
 	if t.format == Binary {
 		if b = wire.AppendReport(b, r); a.Head.HolesListed {

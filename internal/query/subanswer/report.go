@@ -64,11 +64,14 @@ func (t *Totals) appendHalves(b []byte, shift uint) []byte {
 	return pair(pair(pair(b, t.Stored, t.InGaps), t.InTail, t.AtLeast), t.Gaps, t.Tails)
 }
 
-func addHalves(r *wire.Report, b *[halvesSize]byte, shift uint) {
-	half := func(i int) int64 { return int64(binary.LittleEndian.Uint32(b[4*i:])) << shift }
-	r.Stored, r.InGaps, r.InTail = r.Stored|half(0), r.InGaps|half(1), r.InTail|half(2)
-	r.AtLeast, r.GapCount, r.TailCount = r.AtLeast|half(3), r.GapCount|half(4), r.TailCount|half(5)
+// addHalves adds the high halves.
+func addHalves(r *wire.Report, b *[halvesSize]byte) {
+	for i, count := range [...]*int64{&r.Stored, &r.InGaps, &r.InTail, &r.AtLeast, &r.GapCount, &r.TailCount} {
+		*count += half(b, i) << 32
+	}
 }
+
+func half(b *[halvesSize]byte, i int) int64 { return int64(binary.LittleEndian.Uint32(b[4*i:])) }
 
 // Report says where a source's report lies in a [Set]. It has no pointer, since an answer may have millions.
 type Report struct {
@@ -111,10 +114,11 @@ func (s *Set) Preload(reports []Report) {
 func (s *Set) ReadReport(r *wire.Report, from Report) (holes []byte) {
 	b := s.subanswers[from.subanswer][from.at:]
 	flags := binary.LittleEndian.Uint32(b[4:])
-	r.Counts, r.GapCount, r.TailCount = wire.Counts{}, 0, 0
-	addHalves(r, (*[halvesSize]byte)(b[8:]), 0)
+	low := (*[halvesSize]byte)(b[8:])
+	r.Stored, r.InGaps, r.InTail, r.AtLeast = half(low, 0), half(low, 1), half(low, 2), half(low, 3)
+	r.GapCount, r.TailCount = half(low, 4), half(low, 5)
 	if b = b[headSize:]; flags&flagWide != 0 {
-		addHalves(r, (*[halvesSize]byte)(b), 32)
+		addHalves(r, (*[halvesSize]byte)(b))
 		b = b[halvesSize:]
 	}
 	r.Missing = r.InGaps + r.InTail
