@@ -83,6 +83,7 @@ type Engine struct {
 	log      *wal.Log
 	replicas atomic.Pointer[roster]
 	outboxes outboxes
+	rounds   rounds
 	now      atomic.Int64 // ticks
 	closed   atomic.Bool
 
@@ -226,23 +227,6 @@ func (e *Engine) Write(shard int, facts []model.Fact, payload []byte, bulk bool,
 	}
 }
 
-// Barrier runs a barrier on each shard, and calls done once for each index. Done must not block.
-func (e *Engine) Barrier(shards []int, done func(i int, view View)) {
-	for i, shard := range shards {
-		r := e.find(shard)
-		if r == nil {
-			done(i, View{Err: ErrNotHere})
-			continue
-		}
-		r.mail.run(func() {
-			r.core.Barrier(func(p protocol.Passed, err error) {
-				done(i, View{Err: err, Peer: p.Peer, Revision: p.Revision, replica: r, life: p.Life})
-			})
-		})
-	}
-	e.flushOutboxes()
-}
-
 // Serving tells whether this node's replica of a shard votes and answers.
 func (e *Engine) Serving(shard int) bool {
 	r := e.find(shard)
@@ -269,6 +253,7 @@ func (e *Engine) Tick(clock int64) {
 		}
 	}
 	e.countHeads()
+	e.sendRound(anyRound)
 	e.flushOutboxes()
 
 	if now%e.cfg.Resend == 0 {

@@ -23,10 +23,12 @@ type Status struct {
 	OldBytes int64
 
 	takingOver bool // it has just turned from the learner into a holder
+	choice     protocol.Choice
 }
 
 func (r *replica) publish() {
 	st := &Status{Shard: r.shard, Status: r.core.Status(), Copied: r.learner.copied, takingOver: r.now < r.takingOverUntil}
+	st.choice = r.core.Choice()
 	for _, p := range r.pulls {
 		st.Progress = max(st.Progress, p.progress)
 	}

@@ -30,8 +30,12 @@ type barrier struct {
 	exchange
 	asked bool
 	// spared is the peer that has not been asked yet, if any.
-	spared  *peer
-	waiting []func(Passed, error)
+	spared *peer
+	// suggested is the node that its last caller would have it ask first, and first the peer that it did.
+	suggested string
+	first     *peer
+	waiting   []func(Passed, error)
+	queries   int // that wait through those functions
 }
 
 func (bar *barrier) done(p Passed, err error) {
@@ -52,14 +56,18 @@ func (r *Replica) newExchange() exchange { return exchange{id: r.newID(), began:
 // Barrier calls done once the store holds every fact that was acknowledged or shown anywhere
 // before this call. Such a fact is settled on two disks, so on this one or on that of either peer.
 // The barrier must begin after the call: one that is under way can miss a later acknowledgement.
-func (r *Replica) Barrier(done func(Passed, error)) {
+func (r *Replica) Barrier(done func(Passed, error)) { r.SharedBarrier("", 1, done) }
+
+// SharedBarrier is Barrier for a number of queries, all of which have arrived. It asks a suggested node
+// first, if that is in its Choice.
+func (r *Replica) SharedBarrier(suggested string, queries int, done func(Passed, error)) {
 	if err := r.unavailable(); err != nil {
 		done(Passed{}, err)
 		return
 	}
 	waiting := 0
 	for _, bar := range r.barriers {
-		waiting += len(bar.waiting)
+		waiting += bar.queries
 	}
 	if waiting >= r.cfg.Limits.Barriers {
 		done(Passed{}, ErrBusy)
@@ -68,7 +76,8 @@ func (r *Replica) Barrier(done func(Passed, error)) {
 	if waiting == 0 || r.lastBarrier().asked {
 		r.barriers = append(r.barriers, &barrier{exchange: exchange{began: r.now, sent: r.now}})
 	}
-	r.lastBarrier().waiting = append(r.lastBarrier().waiting, done)
+	bar := r.lastBarrier()
+	bar.waiting, bar.queries, bar.suggested = append(bar.waiting, done), bar.queries+queries, suggested
 	r.askNextBarrier()
 }
 
@@ -76,25 +85,13 @@ func (r *Replica) lastBarrier() *barrier { return r.barriers[len(r.barriers)-1] 
 
 func (r *Replica) askNextBarrier() {
 	if n := len(r.barriers); n > 0 && n <= r.cfg.Limits.BarriersAtOnce && !r.lastBarrier().asked {
-		r.sendBarrier(r.lastBarrier(), r.spare())
+		bar := r.lastBarrier()
+		if bar.first = r.firstToAsk(bar.suggested); bar.first == nil {
+			r.sendBarrier(bar, nil)
+		} else {
+			r.sendBarrier(bar, r.other(bar.first))
+		}
 	}
-}
-
-// spare returns the peer that a barrier need not ask at first: the one that is known to be
-// slower, or else not the one that passed the last, or else the later by name, so that the shards of
-// one request share their frames. The spared one is asked a tick later, so a wrong guess costs little.
-func (r *Replica) spare() *peer {
-	first, second := r.peers[0], r.peers[1]
-	if second.Node == r.passedBy || first.Node != r.passedBy && second.Node < first.Node {
-		first, second = second, first
-	}
-	if r.cfg.Quicker != nil && r.serves(second) && r.cfg.Quicker(second.Node, first.Node) {
-		first, second = second, first
-	}
-	if !r.serves(first) {
-		return nil
-	}
-	return second
 }
 
 // durableBut lists the facts that are settled and durable here, except for some of each batch.
@@ -247,7 +244,7 @@ func (r *Replica) advanceBarriers() {
 		for _, p := range r.peers {
 			if r.met(&bar.exchange, p) {
 				invariant.Check(r.mode == serving && bar.asked, "a barrier passes only on an answer to a serving replica")
-				r.passedBy = p.Node
+				r.notePassed(bar, p)
 				bar.done(Passed{p.Node, bar.answers[p.seat].revision, r.life}, nil)
 				return true
 			}

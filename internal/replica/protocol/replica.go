@@ -89,6 +89,8 @@ type peer struct {
 	pulled    pullCounter // what that was when the last successful pull began
 	pulling   bool
 	pullAfter int
+
+	outrunUntil int // the tick until which barriers ask the other peer first
 }
 
 // New returns a replica that has no seat yet.
