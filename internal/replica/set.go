@@ -61,6 +61,8 @@ type Config struct {
 	Inventory Inventory
 	// Cores is how many cores the node has.
 	Cores int
+	// Backlog, if set, returns for how long the queries in hand will keep all of them busy.
+	Backlog func() time.Duration
 	// Founding says that this disk was empty when the cluster formed, and has been kept since.
 	Founding bool
 	// TrustDisk is the operator's word that the disk is current. It lets each shard's first start
@@ -146,6 +148,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Send:      set.send,
 		Healthy:   cfg.Transport.Healthy,
 		Quicker:   cfg.Transport.Quicker,
+		Busy:      func() bool { return cfg.Backlog != nil && cfg.Backlog() >= tick },
 		Revision:  cfg.Inventory.Durable,
 		Random:    rand.Uint64,
 		Logger:    cfg.Logger,

@@ -65,17 +65,32 @@ func Single(client string, cost time.Duration, work func() error) Job {
 }
 
 // Scheduler runs jobs. It is safe for concurrent use.
-type Scheduler struct{ light, heavy *pool }
+type Scheduler struct {
+	cores        int
+	light, heavy *pool
+}
 
 // New starts a scheduler that keeps up to the given number of cores busy.
 func New(cores int) *Scheduler {
-	return &Scheduler{light: newPool(cores, maxLightWait, func() {}), heavy: newPool(cores, maxHeavyWait, priority.Lower)}
+	return &Scheduler{cores, newPool(cores, maxLightWait, func() {}), newPool(cores, maxHeavyWait, priority.Lower)}
 }
 
 // Close ends the jobs that are left, and waits for the workers.
 func (s *Scheduler) Close() {
 	s.light.close()
 	s.heavy.close()
+}
+
+// Backlog estimates for how long the light tasks that have not begun will keep all cores busy. Heavy ones do
+// not count, since a light job would pass them.
+func (s *Scheduler) Backlog() time.Duration {
+	s.light.mu.Lock()
+	defer s.light.mu.Unlock()
+	var work time.Duration
+	for _, q := range s.light.queues {
+		work += workLeft(q.jobs)
+	}
+	return work / time.Duration(s.cores)
 }
 
 // Run does a job. After a task fails or ctx ends, no further task begins. No task is running when

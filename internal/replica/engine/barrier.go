@@ -4,92 +4,69 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 )
 
-// round is barriers that begin together, and so share a frame to each peer. It holds those who wait, by shard.
-// Each shard still runs a barrier of its own: a round decides only when, and whom it asks first.
-type round map[int][]func(View)
+// round gathers the requests whose barriers will begin together, and so share a frame to each peer. Each shard
+// still runs a barrier of its own: a round decides only when, and whom it asks first. Nobody joins a round that
+// has been sent, since that could miss a fact acknowledged meanwhile. journal/shared-barriers.md has the designs
+// that lost.
+type round struct {
+	mu      sync.Mutex
+	waiting map[int][]func(View) // by shard
+}
 
-// rounds lets requests for several shards share barriers. They join the next round, never one that has been
-// sent, since that could miss a fact acknowledged meanwhile. The next is sent once the last has ended, and at
-// each tick, so that a shard which is behind holds up the others for no longer. journal/shared-barriers.md has
-// the designs that lost.
-type rounds struct {
-	mu   sync.Mutex
-	next round
-	// sent counts the rounds, and awaited is the number of the one for which the next waits, or 0.
-	sent, awaited uint64
+func (r *round) join(shards []int, done func(int, View)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.waiting == nil {
+		r.waiting = make(map[int][]func(View), len(shards))
+	}
+	for i, shard := range shards {
+		r.waiting[shard] = append(r.waiting[shard], func(view View) { done(i, view) })
+	}
+}
+
+func (r *round) take() (waiting map[int][]func(View)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waiting, r.waiting = r.waiting, nil
+	return waiting
 }
 
 // Barrier runs a barrier on each shard, and calls done once for each index. Done must not block.
+//
+// While the node is busy, a request for several shards waits until the next tick for others to share them with.
+// One for a single shard never does: it costs only a frame each way, and its question is the most urgent kind.
 func (e *Engine) Barrier(shards []int, done func(i int, view View)) {
-	switch len(shards) {
-	case 0:
-	case 1: // it costs one frame each way, and belongs to the kind of question that is most urgent
+	if len(shards) == 1 {
 		e.beginBarrier(shards[0], "", func(view View) { done(0, view) })
-		e.flushOutboxes()
-	default:
-		e.rounds.join(shards, done)
-		e.sendRound(0)
+	} else {
+		e.round.join(shards, done)
+		if e.cfg.Busy == nil || !e.cfg.Busy() || e.closed.Load() {
+			e.beginRound()
+		}
 	}
+	e.flushOutboxes()
 }
 
-func (rs *rounds) join(shards []int, done func(int, View)) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if rs.next == nil {
-		rs.next = make(round, len(shards))
-	}
-	for i, shard := range shards {
-		rs.next[shard] = append(rs.next[shard], func(view View) { done(i, view) })
-	}
-}
-
-// anyRound stands for whichever round is awaited.
-const anyRound = ^uint64(0)
-
-// take stops waiting for the round with some number. If none is awaited then, it hands out the next, if any.
-func (rs *rounds) take(ended uint64) (next round, number uint64) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if ended == rs.awaited || ended == anyRound {
-		rs.awaited = 0
-	}
-	if rs.awaited != 0 || rs.next == nil {
-		return nil, 0
-	}
-	rs.sent++
-	next, rs.next, rs.awaited = rs.next, nil, rs.sent
-	return next, rs.sent
-}
-
-// sendRound sends the next round, unless that waits for another than the one which has ended.
-func (e *Engine) sendRound(ended uint64) {
-	next, number := e.rounds.take(ended)
-	if next == nil {
+// beginRound begins the barriers of all who wait. The caller flushes the outboxes.
+func (e *Engine) beginRound() {
+	waiting := e.round.take()
+	if len(waiting) == 0 {
 		return
 	}
-	shards := slices.Sorted(maps.Keys(next))
+	shards := slices.Sorted(maps.Keys(waiting))
 	choices := make([]protocol.Choice, len(shards))
 	for i, shard := range shards {
 		if r := e.find(shard); r != nil {
 			choices[i] = r.status.Load().choice
 		}
 	}
-	var left atomic.Int64
-	left.Store(int64(len(shards)))
-	count := func(View) {
-		if left.Add(-1) == 0 {
-			e.cfg.Go(func() { e.sendRound(number) }) // this replica is busy, and would send a frame of its own
-		}
-	}
 	for i, peer := range fewestPeers(e.cfg.Name, choices) {
-		e.beginBarrier(shards[i], peer, append(next[shards[i]], count)...)
+		e.beginBarrier(shards[i], peer, waiting[shards[i]]...)
 	}
-	e.flushOutboxes()
 }
 
 // beginBarrier runs one barrier for all who wait for a shard. The caller flushes the outboxes.

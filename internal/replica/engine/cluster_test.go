@@ -14,15 +14,16 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 )
 
-const tick = 20 * time.Millisecond
+const tick, trip = 20 * time.Millisecond, 200 * time.Microsecond
 
 // cluster is engines with a new cluster's placement, in simulated time. Only frames take any.
 type cluster struct {
 	*rand.Rand
 	engines    map[string]*Engine
 	placements []protocol.Placement
-	delay      time.Duration // of a frame
-	deaf       string        // this node gets no frames
+	deaf       string // this node gets no frames
+	busy       bool   // of every node
+	instant    bool   // frames take no time
 	frames     int
 	now        time.Duration
 	agenda     []event // the next is last
@@ -50,11 +51,11 @@ func (c *cluster) pass(span time.Duration) {
 }
 
 // newCluster returns just after a tick of n00, the only node whose ticks are at whole multiples of tick.
-func newCluster(t testing.TB, size int, delay time.Duration) *cluster {
-	c := &cluster{Rand: rand.New(rand.NewPCG(1, 1)), engines: map[string]*Engine{}, delay: delay}
+func newCluster(t testing.TB, size int) *cluster {
+	c := &cluster{Rand: rand.New(rand.NewPCG(1, 1)), engines: map[string]*Engine{}}
 	nodes := make([]inventory.Node, size)
 	for i := range nodes {
-		nodes[i] = inventory.Node{Name: fmt.Sprintf("n%02d", i), Zone: fmt.Sprint(i * 3 / size)}
+		nodes[i] = inventory.Node{Name: fmt.Sprintf("n%02d", i), Zone: fmt.Sprint(i % 3)}
 	}
 	for _, shard := range inventory.Found("test", nodes, inventory.NoHorizon).Cluster.Shards {
 		p := protocol.Placement{Shard: shard.ID}
@@ -86,9 +87,14 @@ func (c *cluster) start(t testing.TB, name string) *Engine {
 	e, err := Open(Config{
 		Name: name, FS: memfs.New(), Founding: true, Random: c.Uint64, Logger: slog.New(slog.DiscardHandler),
 		Go: func(job func()) { c.after(0, job) }, Revision: func() uint64 { return 0 },
+		Busy: func() bool { return c.busy },
 		Send: func(to string, _ bool, frame []byte) {
 			if c.frames++; to != c.deaf {
-				c.after(c.delay, func() { _, _ = c.engines[to].Receive(name, frame) })
+				delay := trip / 2
+				if c.instant {
+					delay = 0
+				}
+				c.after(delay, func() { _, _ = c.engines[to].Receive(name, frame) })
 			}
 		},
 		Tuning: Tuning{
@@ -113,10 +119,10 @@ func (c *cluster) start(t testing.TB, name string) *Engine {
 func BenchmarkBarrierFrames(b *testing.B) {
 	const span = 48 * tick // a whole number of statuses
 	for _, size := range []int{6, 24, 96} {
-		for _, delay := range []time.Duration{100 * time.Microsecond, time.Millisecond, 5 * time.Millisecond} {
-			b.Run(fmt.Sprintf("%d-nodes/%v-trip", size, 2*delay), func(b *testing.B) {
-				c := newCluster(b, size, delay)
-				c.frames = 0
+		for _, busy := range []bool{false, true} {
+			b.Run(fmt.Sprintf("nodes=%d/busy=%v", size, busy), func(b *testing.B) {
+				c := newCluster(b, size)
+				c.frames, c.busy = 0, busy
 				c.pass(span)
 				idle, questions := c.frames, size*int(span/time.Millisecond)/6
 				var waits []time.Duration // of the wide questions

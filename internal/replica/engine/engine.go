@@ -44,6 +44,8 @@ type Config struct {
 	Healthy func(node string) bool
 	// Quicker, if set, hints that one node answers sooner than another.
 	Quicker func(node, other string) bool
+	// Busy, if set, hints that the cores have queries in hand for a whole tick, so that none idles if others wait.
+	Busy func() bool
 	// Revision returns the durable revision of the node's inventory.
 	Revision func() uint64
 	Random   func() uint64
@@ -83,7 +85,7 @@ type Engine struct {
 	log      *wal.Log
 	replicas atomic.Pointer[roster]
 	outboxes outboxes
-	rounds   rounds
+	round    round
 	now      atomic.Int64 // ticks
 	closed   atomic.Bool
 
@@ -253,7 +255,7 @@ func (e *Engine) Tick(clock int64) {
 		}
 	}
 	e.countHeads()
-	e.sendRound(anyRound)
+	e.beginRound() // after the replicas' ticks, which would have its barriers ask their second peers at once
 	e.flushOutboxes()
 
 	if now%e.cfg.Resend == 0 {
@@ -278,6 +280,7 @@ func (e *Engine) Stop() {
 	for _, r := range e.all() {
 		r.mail.queue(false, r.close)
 	}
+	e.beginRound() // which the closed replicas refuse
 }
 
 // Close empties the log into the stores, and closes the files. It follows Stop, once all that was

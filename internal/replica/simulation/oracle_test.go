@@ -236,30 +236,39 @@ func (n *node) promise(s *source, how string, told ...atom) {
 }
 
 // query reads a shard. Its result turns nil if it is answered. Final says that nothing is undecided.
+// About every other query reads the other shard too, if there is one, and so goes through a round.
 func (n *node) query(shard int, final bool) *error {
 	result := new(errNoReply)
 	n.later(0, func() {
-		var ids []model.SourceID
-		var owed [][]atom
-		for _, s := range n.sources[shard] {
-			ids, owed = append(ids, s.id), append(owed, s.promised)
+		shards, reads := []int{shard}, []func(engine.View){n.reading(shard, final, result)}
+		if other := (shard + 1) % len(n.sources); other != shard && n.now%2 == 1 {
+			shards, reads = append(shards, other), append(reads, n.reading(other, false, new(error)))
+			n.seen["queries of two shards"]++
 		}
-		n.tell("%s is asked about shard %d", n.name, shard)
-		n.engine.Barrier([]int{shard}, func(_ int, view engine.View) {
-			n.spawn(func() {
-				reader, err := view.Read(ids, model.Span{From: n.askFrom, To: model.Forever})
-				for i := 0; i < len(ids) && err == nil; i++ {
-					err = n.checkAnswer(n.sources[shard][i], answer{reader, i}, owed[i], final)
-				}
-				if reader != nil {
-					reader.Close()
-				}
-				n.tell("%s answers about shard %d, with %s: %v", n.name, shard, view.Peer, err)
-				*result = err
-			})
-		})
+		n.engine.Barrier(shards, func(i int, view engine.View) { n.spawn(func() { reads[i](view) }) })
 	})
 	return result
+}
+
+// reading notes what a query that arrives now is owed, and returns the function that reads and checks it.
+func (n *node) reading(shard int, final bool, result *error) func(engine.View) {
+	var ids []model.SourceID
+	var owed [][]atom
+	for _, s := range n.sources[shard] {
+		ids, owed = append(ids, s.id), append(owed, s.promised)
+	}
+	n.tell("%s is asked about shard %d", n.name, shard)
+	return func(view engine.View) {
+		reader, err := view.Read(ids, model.Span{From: n.askFrom, To: model.Forever})
+		for i := 0; i < len(ids) && err == nil; i++ {
+			err = n.checkAnswer(n.sources[shard][i], answer{reader, i}, owed[i], final)
+		}
+		if reader != nil {
+			reader.Close()
+		}
+		n.tell("%s answers about shard %d, with %s: %v", n.name, shard, view.Peer, err)
+		*result = err
+	}
 }
 
 // answer is one source of a snapshot.

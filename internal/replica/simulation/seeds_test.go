@@ -148,7 +148,7 @@ func TestSeeds(t *testing.T) {
 		"saved", "conflict", "ends lifted", "answers", "wiped", "rolled back", "disk full", "failed sync",
 		"failed rename", "power lost in mid-operation", "flipped in data/log", "flipped in data/shards",
 		"cut short in data/shards", "takes a seat", "restarts beside a dead peer",
-		"a disk is at risk in a move", "backed up while not ready",
+		"a disk is at risk in a move", "backed up while not ready", "queries of two shards",
 		"dropped: the peers hold rivals", "a peer has fenced this replica out; starting again",
 		"dropped: the peers have gone on without this replica, and hold all that was saved",
 	} {
