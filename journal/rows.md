@@ -76,6 +76,18 @@ Processor milliseconds of one question, from `go test ./internal/query -bench Qu
 - **That format 1's memos would still pay.** They remembered each source's totals at a dashboard's edges. They and the cache of directories are gone. Hourly
   summaries stay, since a week on the hour is still several times cheaper from them.
 
+## Writing
+
+Format 2 made a backlog dearer: values are turned on their side, one store at a time. Three things were tried on `BenchmarkWrite`, and judged by each function's share of a profile.
+
+| change | result |
+|---|---|
+| a vector compare finds a row's mask, and only the lanes that changed are visited | finding changes fell from 4.4 ns a reading to 2.2 to 3.5; kept |
+| filling rows in even runs, without the arithmetic of offsets | 4.7 ns before and after: it waits for its stores, not for arithmetic |
+| padding rows to five cache lines, so that a lane uses every set of the cache | 4.1 ns before, 5.2 after |
+
+What is untried is to transpose eight lanes at a time in registers.
+
 ## Conversion
 
 A node reads format 1 source by source, about ten times slower, and a chore merges each day into format 2, the newest first. It decodes what it wrote and compares

@@ -76,6 +76,8 @@ func Combine(by Combiner, figures, counts *[64]float64, lanes uint64, mean bool)
 }
 
 // keepLanes has, for each mask of four lanes, all ones in those that are set.
+//
+//nolint:unused // the assembly reads it
 var keepLanes = func() (table [16][4]int64) {
 	for m := range table {
 		for i := range 4 {

@@ -49,6 +49,19 @@ func packedAt(src []byte, width uint8, i int) int32 {
 	return int32(binary.LittleEndian.Uint32(src[4*i:]))
 }
 
+// differing returns the lanes in which two rows differ.
+func differing(a, b *row) (lanes uint64) {
+	if accelerated {
+		return differingKernel(a, b)
+	}
+	for lane := range a {
+		if a[lane] != b[lane] {
+			lanes |= 1 << lane
+		}
+	}
+	return lanes
+}
+
 // expand sets each row after the first to the one before, plus a change in each lane of its mask. The
 // masks lie stride bytes apart.
 func expand(rows []row, masks []byte, stride int, changes []int32) {
@@ -66,6 +79,8 @@ func expand(rows []row, masks []byte, stride int, changes []int32) {
 }
 
 // spread has, for each mask of eight lanes, 8 plus the rank of each lane that is set, and 0 for the others.
+//
+//nolint:unused // the assembly reads it
 var spread = func() (table [256][8]int32) {
 	for m := range table {
 		for i := range 8 {
@@ -149,6 +164,8 @@ func (s *scale) value(lane int, cells, n int32) float64 {
 }
 
 // keepLanes has, for each mask of four lanes, -1 in those that are set.
+//
+//nolint:unused // the assembly reads it
 var keepLanes = func() (table [16][4]int32) {
 	for m := range table {
 		for i := range 4 {

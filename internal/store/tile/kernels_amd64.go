@@ -21,3 +21,6 @@ func sumRowsKernel(sums *int32, present *uint64, rows *row, n int, keep *row)
 
 //go:noescape
 func emitKernel(values, counts *float64, figures, n *row, base *[Lanes]float64, lanes uint64, factor, power float64, stat int)
+
+//go:noescape
+func differingKernel(a, b *row) uint64

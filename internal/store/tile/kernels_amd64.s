@@ -382,3 +382,22 @@ sum:
 count:
 	COUNT
 	NEXT(count)
+
+// SAME sets the byte of the result for eight lanes, with a bit for each that is the same in both rows.
+#define SAME(at, v) \
+	VMOVDQU   at(DI), v;    \
+	VPCMPEQD  at(SI), v, v; \
+	VMOVMSKPS v, AX;        \
+	SHLQ      $(at/4), AX;  \
+	ORQ       AX, DX
+
+// func differingKernel(a, b *row) uint64
+TEXT ·differingKernel(SB), NOSPLIT, $0-24
+	MOVQ a+0(FP), DI
+	MOVQ b+8(FP), SI
+	XORL DX, DX
+	EACH(SAME)
+	NOTQ DX
+	MOVQ DX, ret+16(FP)
+	VZEROUPPER
+	RET

@@ -13,3 +13,4 @@ func sumRowsKernel(*int32, *uint64, *row, int, *row)   { panic("no kernel") }
 func emitKernel(_, _ *float64, _, _ *row, _ *[Lanes]float64, _ uint64, _, _ float64, _ int) {
 	panic("no kernel")
 }
+func differingKernel(_, _ *row) uint64 { panic("no kernel") }

@@ -12,7 +12,7 @@ import (
 // rowsDraft is the memory in which a block of rows is made.
 type rowsDraft struct {
 	cells                       [1 + blockRows]row // after one that is empty
-	changes                     [blockRows*Lanes + 1]int32
+	changes                     [blockRows * Lanes]int32
 	lanes                       [Lanes]laneInts
 	count, sum, least, greatest row
 	phases                      []int64
@@ -178,14 +178,13 @@ func (d *rowsDraft) appendChanges(dst []byte, h *head) []byte {
 	from, to := h.maskBytes()
 	masks, n := d.plain[:0], 0
 	for r := range h.rows {
-		var mask uint64
 		before, cells := &d.cells[r], &d.cells[r+1]
-		for lane := 8 * from; lane < 8*to; lane++ {
-			change := cells[lane%Lanes] - before[lane%Lanes]
-			changed := uint32(change|-change) >> 31
-			d.changes[n], mask, n = change, mask>>1|uint64(changed)<<63, n+int(changed)
+		mask := differing(before, cells)
+		for m := mask; m != 0; m, n = m&(m-1), n+1 {
+			lane := bits.TrailingZeros64(m) % Lanes
+			d.changes[n] = cells[lane] - before[lane]
 		}
-		masks = binary.LittleEndian.AppendUint64(masks, mask>>(64-8*(to-from)))[:len(masks)+to-from]
+		masks = binary.LittleEndian.AppendUint64(masks, mask>>(8*from))[:len(masks)+to-from]
 	}
 	// Where nearly every cell changes, the masks cost more than they save.
 	masked := 100*n <= 85*h.rows*bits.OnesCount64(h.lanes)
