@@ -48,7 +48,7 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 	if (count > fewEnded || count > 0 && !reports) && (omitEnded || !q.ByMachine()) {
 		// A whole slice in one group is answered from its summaries, which beats a scan of most of it.
 		s = s.thin(q, omitEnded, func(in *inventory.Selected, ended int) bool {
-			return 4*ended >= 3*len(in.Sources) || !in.Whole || !q.InOneGroup(in.Sources)
+			return 4*ended >= 3*len(in.Sources) || !in.Whole || !q.InOneGroup(*in)
 		})
 	}
 	groups = s.groups(q)

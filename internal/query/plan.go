@@ -222,9 +222,9 @@ func representatives(q *scan.Question, selected []inventory.Selected) map[string
 	found := map[string]*inventory.Machine{}
 	var key []byte
 	for _, s := range selected {
-		for _, src := range s.Sources {
-			if key = q.AppendKey(key[:0], src.Machine); found[string(key)] == nil {
-				found[string(key)] = src.Machine
+		for m := range s.Variety(q.By) {
+			if key = q.AppendKey(key[:0], m); found[string(key)] == nil {
+				found[string(key)] = m
 			}
 		}
 	}

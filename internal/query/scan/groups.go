@@ -79,7 +79,7 @@ func (s *scan) divide() (total time.Duration) {
 			if total += s.totalsCost(selected); !s.hasTotals(selected) {
 				total += n * s.walkCost(selected.Sources[0].Stream)
 			}
-		case selected.Whole && s.Summarizable() && s.InOneGroup(selected.Sources):
+		case selected.Whole && s.Summarizable() && s.InOneGroup(selected):
 			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
 			s.tasks[len(s.tasks)-1].fromCensus = s.censusServes(selected)
 			if s.summaries.has(s.Question, selected) {
@@ -110,12 +110,17 @@ func (s *scan) groupOf(m *inventory.Machine) *group {
 	return g
 }
 
-// InOneGroup tells whether the sources of one slice are.
-func (q *Question) InOneGroup(sources []inventory.Source) bool {
-	first := sources[0].Machine
-	return !q.ByMachine() && (q.BySliceAlone() || !slices.ContainsFunc(sources, func(src inventory.Source) bool {
-		return q.Compare(first, src.Machine) != 0
-	}))
+// InOneGroup tells whether the selected sources of one slice are.
+func (q *Question) InOneGroup(s inventory.Selected) bool {
+	if q.ByMachine() || q.BySliceAlone() {
+		return !q.ByMachine()
+	}
+	for m := range s.Variety(q.By) {
+		if q.Compare(s.Sources[0].Machine, m) != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // holdsGroupOf tells whether the scan has every matched source of a machine's group.

@@ -25,7 +25,7 @@ func (q *Question) MayUseTotals() bool {
 }
 
 func (q *Question) usesTotals(s inventory.Selected) bool {
-	return q.MayUseTotals() && s.Whole && q.InOneGroup(s.Sources)
+	return q.MayUseTotals() && s.Whole && q.InOneGroup(s)
 }
 
 // hasTotals guesses whether a slice's totals are in the cache, by its first source and the middle of the range.
