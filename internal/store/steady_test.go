@@ -11,9 +11,9 @@ import (
 
 // A short last tile whose values never change has almost no bytes, and a scan must not look beyond them.
 func TestValuesThatNeverChangeAreAddedSlotBySlot(t *testing.T) {
-	const period, sources = model.Day / 48, 64
+	const period, sources = model.Day / 96, 64
 	span := model.Span{From: origin, To: origin + model.Day}
-	for rows := 2; rows <= 48; rows++ {
+	for rows := 2; rows <= 96; rows++ {
 		r := openOn(t, memfs.New())
 		for id := range model.SourceID(sources) {
 			run := model.Fact{Source: id, Period: period, Step: period, Epoch: origin, Seq: 1, Time: origin,
@@ -27,7 +27,7 @@ func TestValuesThatNeverChangeAreAddedSlotBySlot(t *testing.T) {
 		slots.Reset(span, period, make([]int, sources), 1)
 		must(t, reader.AddSlots(&slots, 0, sources))
 		reader.Close()
-		want := slices.Concat([]float64{sources / 2}, slices.Repeat([]float64{sources}, rows-1), make([]float64, 48-rows))
+		want := slices.Concat([]float64{sources / 2}, slices.Repeat([]float64{sources}, rows-1), make([]float64, 96-rows))
 		if !slices.Equal(slots.Sums[0], want) {
 			t.Errorf("with %d rows, the sums are %v", rows, slots.Sums[0])
 		}
