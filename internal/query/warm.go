@@ -52,11 +52,22 @@ func (e *Service) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 		return
 	}
 	for i, view := range e.views(ctx, seated) {
-		if view.Err == nil {
+		if view.Err == nil && !beingConverted(view.Shard, model.Span{From: warming.Older.From, To: now}) {
 			warming.Shards[seated[i]] = view.Shard
 		}
 	}
 	if err := errors.Join(warmer.WarmTotals(ctx, warming), warmer.Warm(ctx, warming)); err != nil {
 		e.Logger.Debug("summaries were not brought up to date", "error", err)
 	}
+}
+
+// beingConverted tells whether a shard has files of an old format. Warming those would cost more than
+// converting them, and take the cores that would do that.
+func beingConverted(shard scan.Shard, span model.Span) bool {
+	reader, err := shard.Read(nil, span)
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	return reader.HasOldFiles()
 }

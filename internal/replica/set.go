@@ -108,9 +108,11 @@ func tuning(cores int) engine.Tuning {
 		HousekeepEvery:   60 * second,
 		CopyBytesPerTick: 128 << 20 / int64(second),
 		IndexBytes:       64 << 10,
-		ChoreRest:        max(0, 4/float64(max(cores, 1))-1), // a quarter of the cores, and at most one
-		Workers:          max(2, cores+1),
-		AtOnce:           max(8, 2*cores+2),
+		// Half the cores: questions about unconverted days cost ten times as much, so that should end soon.
+		ChoresAtOnce: cores / 2,
+		ChoreRest:    max(0, 2/float64(max(cores, 1))-1),
+		Workers:      max(2, cores+1),
+		AtOnce:       max(8, 2*cores+2),
 	}
 }
 

@@ -83,6 +83,9 @@ func (s *Shard) OldBytes() int64 {
 	return sizeOf(slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return !isOld(p) }))
 }
 
+// HasOldFiles tells whether a day of the snapshot is yet to be converted.
+func (r *Reader) HasOldFiles() bool { return slices.ContainsFunc(r.parts, isOld) }
+
 // compare decodes the file that is to replace some others, and checks that it has the same facts, bit for
 // bit. Replicas compare only their holes, and all three would make the same mistake.
 func compare(old []*part, merged draft, goOn func() error) error {

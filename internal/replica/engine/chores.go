@@ -8,31 +8,38 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/store"
 )
 
-// chores saves the stores' indexes, and converts their old files. Nothing waits for these, so they run
-// one at a time, at a low priority. The shards take turns, so that all convert their newest days first.
+// chores saves the stores' indexes, and converts their old files. Nothing waits for these, so they run at
+// a low priority, a few at a time. The shards take turns, so that all convert their newest days first.
 type chores struct {
-	engine       *Engine
-	wanted, busy atomic.Bool
-	restUntil    atomic.Int64 // tick
-	turn         int          // belongs to whoever set busy
+	engine    *Engine
+	wanted    atomic.Bool
+	running   atomic.Int64
+	restUntil atomic.Int64 // tick
+	turn      atomic.Int64
 }
 
 // begin starts a chore, if one may be due and it is time.
 func (c *chores) begin() {
 	e := c.engine
-	if c.wanted.Load() && e.now.Load() >= c.restUntil.Load() && !e.closed.Load() && !c.busy.Swap(true) {
-		e.cfg.Go(c.prepare)
+	if !c.wanted.Load() || e.now.Load() < c.restUntil.Load() || e.closed.Load() {
+		return
 	}
+	if c.running.Add(1) > int64(max(e.cfg.ChoresAtOnce, 1)) {
+		c.running.Add(-1)
+		return
+	}
+	e.cfg.Go(c.run)
 }
 
-func (c *chores) prepare() {
+func (c *chores) run() {
 	e := c.engine
 	c.wanted.Store(false)
 	r, chore := c.next()
 	if chore == nil {
-		c.busy.Store(false)
+		c.running.Add(-1)
 		return
 	}
+	c.wanted.Store(true) // another shard may have one too
 	began := e.now.Load()
 	priority.Low(func() { chore.Prepare(c.goOn) })
 	e.cfg.Go(func() {
@@ -42,9 +49,12 @@ func (c *chores) prepare() {
 			r.logger.Warn("saving the index or converting a day failed, and will be tried again", "error", err)
 			rest = int64(e.cfg.HousekeepEvery)
 		}
-		c.restUntil.Store(e.now.Load() + rest)
+		if rest > 0 {
+			c.restUntil.Store(e.now.Load() + rest)
+		}
+		r.inChore.Store(false)
 		c.wanted.Store(true)
-		c.busy.Store(false)
+		c.running.Add(-1)
 		c.begin()
 	})
 }
@@ -56,13 +66,17 @@ func (c *chores) next() (*replica, *store.Chore) {
 		return nil, nil
 	}
 	all := e.all()
-	for range all {
-		c.turn = (c.turn + 1) % len(all)
-		if r := all[c.turn]; r.serving.Load() {
-			if chore := r.store.NextChore(e.cfg.IndexBytes); chore != nil {
-				return r, chore
-			}
+	first := int(c.turn.Load())
+	for i := range all {
+		r := all[(first+i)%len(all)]
+		if !r.serving.Load() || r.inChore.Swap(true) {
+			continue
 		}
+		if chore := r.store.NextChore(e.cfg.IndexBytes); chore != nil {
+			c.turn.Store(int64(first+i+1) % int64(len(all)))
+			return r, chore
+		}
+		r.inChore.Store(false)
 	}
 	return nil, nil
 }

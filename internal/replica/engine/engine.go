@@ -66,10 +66,11 @@ type Tuning struct {
 	CopyBytesPerTick    int64
 	// A shard's index is saved once a start would have to read IndexBytes of its files' directories.
 	IndexBytes int64
-	// After a chore, the node rests ChoreRest times as long as that took.
-	ChoreRest float64
-	Workers   int // for each kind of background job
-	AtOnce    int // shards that are opened, or flushed at a stop, at once
+	// ChoresAtOnce chores may run. After one, the node rests ChoreRest times as long as that took.
+	ChoresAtOnce int
+	ChoreRest    float64
+	Workers      int // for each kind of background job
+	AtOnce       int // shards that are opened, or flushed at a stop, at once
 }
 
 // Counters only grow.

@@ -25,6 +25,7 @@ type replica struct {
 	awaited                  atomic.Uint64 // the position of its last urgent record
 	told                     uint64        // the last position passed to Synced; belongs to Engine.sync
 	tidy                     atomic.Bool   // no damaged file has been set aside since DropDamaged
+	inChore                  atomic.Bool
 	headBytes                atomic.Int64
 	mailLoad                 [2]atomic.Int64 // bytes waiting: live, and bulk
 	status                   atomic.Pointer[Status]

@@ -50,6 +50,7 @@ func (w *world) loadFormatOne(t *testing.T) {
 func runUpgrade(t *testing.T, seed uint64, story io.Writer) (*world, error) {
 	w := newWorld(seed, 3+int(seed%2), 1, story)
 	w.tuning.ChoreRest = pick(w, 0.0, 20, 100) // so that the conversion may last through the storm
+	w.tuning.ChoresAtOnce = pick(w, 1, 2)
 	w.tuning.HousekeepEvery = pick(w, 10, 100)
 	w.loadFormatOne(t)
 	horizon := int64(100 * model.Day)
