@@ -143,7 +143,7 @@ func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metr
 
 func (s *server) labelNames(r *http.Request) (reply, error) {
 	return s.distinct(r, func(found map[string]bool, _ string, m *inventory.Machine) {
-		found[nameLabel], found[partLabel] = true, true
+		found[nameLabel], found[variantLabel] = true, true
 		eachLabel(m, func(name, _ string) { found[name] = true })
 	})
 }
@@ -151,8 +151,8 @@ func (s *server) labelNames(r *http.Request) (reply, error) {
 func (s *server) labelValues(r *http.Request) (reply, error) {
 	name := commonmodel.UnescapeName(r.PathValue("name"), commonmodel.ValueEncodingEscaping)
 	switch name {
-	case partLabel:
-		return reply{data: plain{[]part{lowerPart, missingPart, upperPart}}}, nil
+	case variantLabel:
+		return reply{data: plain{[]variant{lowerVariant, missingVariant, upperVariant}}}, nil
 	case intervalLabel:
 		return s.longestInterval(r)
 	case holdLabel:

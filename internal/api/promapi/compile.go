@@ -141,8 +141,9 @@ func compileAggregation(e *parser.AggregateExpr, lookback int64) (*plan, error) 
 		return nil, unsupported(name+" around a subquery", levelShape)
 	case len(p.steps) > 0:
 		return nil, unsupported("arithmetic inside "+name, "move it outside, as in sum(load) * 100")
-	case e.Without && slices.Contains(e.Grouping, partLabel):
-		return nil, unsupported("aggregating without "+partLabel, "it would mix bounds with values; select a part with a matcher")
+	case e.Without && slices.Contains(e.Grouping, variantLabel):
+		return nil, unsupported("aggregating without "+variantLabel,
+			"it would mix bounds with values; select a part with a matcher")
 	}
 	p.across, p.without = name, e.Without
 	p.grouping = slices.Compact(slices.Sorted(slices.Values(e.Grouping)))

@@ -52,19 +52,19 @@ type labelSets []labels.Labels
 
 func (sets labelSets) encode(w *bufio.Writer) {
 	encodeArray(w, inPieces(sets, pointsInPiece/4, slices.Values), func(b []byte, set labels.Labels) []byte {
-		return appendLabels(b, set, plainPart)
+		return appendLabels(b, set, plainVariant)
 	})
 }
 
 // series is one series of a result.
 type series struct {
-	labels labels.Labels
-	part   part
-	times  []int64
-	values []float64
+	labels  labels.Labels
+	variant variant
+	times   []int64
+	values  []float64
 }
 
-func (s *series) reset(l labels.Labels, p part) { *s = series{l, p, s.times[:0], s.values[:0]} }
+func (s *series) reset(l labels.Labels, p variant) { *s = series{l, p, s.times[:0], s.values[:0]} }
 
 func (s *series) add(t int64, v float64) { s.times, s.values = append(s.times, t), append(s.values, v) }
 
@@ -87,7 +87,7 @@ func (r *result) encode(w *bufio.Writer) {
 }
 
 func (r *result) appendSeries(b []byte, s *series) []byte {
-	b = appendLabels(append(b, `{"metric":`...), s.labels, s.part)
+	b = appendLabels(append(b, `{"metric":`...), s.labels, s.variant)
 	if r.kind == parser.ValueTypeVector {
 		return append(appendPoint(append(b, `,"value":`...), s.times[0], s.values[0]), '}')
 	}
@@ -98,7 +98,7 @@ func (r *result) appendSeries(b []byte, s *series) []byte {
 	return append(b[:len(b)-1], "]}"...)
 }
 
-func appendLabels(b []byte, set labels.Labels, p part) []byte {
+func appendLabels(b []byte, set labels.Labels, p variant) []byte {
 	b = append(b, '{')
 	empty := len(b)
 	add := func(l labels.Label) {
@@ -109,8 +109,8 @@ func appendLabels(b []byte, set labels.Labels, p part) []byte {
 		b, _ = jsontext.AppendQuote(b, l.Name)
 		b, _ = jsontext.AppendQuote(append(b, ':'), l.Value)
 	}
-	if p != plainPart {
-		add(labels.Label{Name: partLabel, Value: string(p)})
+	if p != plainVariant {
+		add(labels.Label{Name: variantLabel, Value: string(p)})
 	}
 	set.Range(add)
 	return append(b, '}')
@@ -125,8 +125,8 @@ func appendPoint(b []byte, ms int64, v float64) []byte {
 	at := len(b)
 	b = digits.Reserve(b, 2*digits.Room)
 	b = b[:digits.PutInt(b, at, ms/1000)]
-	if part := uint(ms % 1000); part != 0 {
-		b = append(b, '.', byte('0'+part/100), byte('0'+part/10%10), byte('0'+part%10))
+	if variant := uint(ms % 1000); variant != 0 {
+		b = append(b, '.', byte('0'+variant/100), byte('0'+variant/10%10), byte('0'+variant%10))
 	}
 	b = append(b, `,"`...)
 	if math.IsInf(v, 0) || math.IsNaN(v) {

@@ -104,7 +104,7 @@ func TestThePresentSettles(t *testing.T) {
 		var newest int64
 		for at, v := range got {
 			want := map[string]float64{`{site="dover"}`: 100, `{site="troon"}lower`: 90, `{site="troon"}upper`: 154}
-			if v != want[at.series+at.part] {
+			if v != want[at.series+at.variant] {
 				t.Errorf("%v is %v", at, v)
 			}
 			newest = max(newest, at.time)

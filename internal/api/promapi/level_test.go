@@ -61,13 +61,13 @@ func jobs(period, hold wire.Duration) map[string]wire.Stream {
 	}
 }
 
-// expect asks at a minute, and compares the values by series and part.
+// expect asks at a minute, and compares the values by series and variant.
 func (a *archive) expect(t *testing.T, expr string, minute int, want map[string]float64) v1.Warnings {
 	t.Helper()
 	value, warnings := ask(t, a, expr, v1.Range{Start: time.UnixMilli(*minuteAt(minute) + 29_999)})
 	got := map[string]float64{}
 	for at, v := range pointsOf(value) {
-		got[at.series+at.part] = v
+		got[at.series+at.variant] = v
 	}
 	if fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("%s in minute %d is %v, want %v", expr, minute, got, want)

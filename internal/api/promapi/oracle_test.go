@@ -18,8 +18,8 @@ import (
 type points map[point]float64
 
 type point struct {
-	series, part string
-	time         int64
+	series, variant string
+	time            int64
 }
 
 func (p points) add(l labels.Labels, t int64, v float64) {

@@ -169,7 +169,7 @@ func (s *server) cells(ctx context.Context, asker string, p *plan, at instants, 
 	if uncertain > 0 {
 		answer.warn("%d of %d points are uncertain, because readings are missing; "+
 			`the series labelled %s="lower" and "upper" give their bounds`,
-			uncertain, cells, partLabel)
+			uncertain, cells, variantLabel)
 	}
 	if uncertain > 0 && p.then != "" {
 		if err := s.warnOfHolds(ctx, asker, p, &answer); err != nil {
@@ -227,7 +227,9 @@ func (s *server) by(ctx context.Context, asker string, p *plan) ([]string, error
 	case p.perMachine():
 		return p.byMachine(s.inventory.Current()), nil
 	case !p.without:
-		return slices.DeleteFunc(slices.Clone(p.grouping), func(name string) bool { return name == nameLabel || name == partLabel }), nil
+		return slices.DeleteFunc(slices.Clone(p.grouping), func(name string) bool {
+			return name == nameLabel || name == variantLabel
+		}), nil
 	}
 	names := map[string]bool{inventory.SiteLabel: true}
 	err := s.eachSource(ctx, asker, p, func(source *inventory.Source) {

@@ -117,7 +117,7 @@ func TestUncertainCellsAreNeverPlainNumbers(t *testing.T) {
 
 	inHole := begin.Add(51 * time.Minute)
 	const series = `{__name__="load", gpu="a100", machine="n1.ayr", rack="r1", site="ayr"}`
-	at := func(part string) point { return point{series, part, inHole.UnixMilli()} }
+	at := func(variant string) point { return point{series, variant, inHole.UnixMilli()} }
 	for expr, want := range map[string]points{
 		`load{machine="n1.ayr"}`:                           {at("lower"): -20, at("upper"): 80},
 		`load{machine="n1.ayr"} offset -2m`:                {at(""): s[0].values[106]},
@@ -160,7 +160,7 @@ func checkCompletePoints(t *testing.T, server v1.API, expr string, r v1.Range, t
 	value, _ := ask(t, server, parsed.String(), r)
 	got := pointsOf(value)
 	for at, missing := range got {
-		if at.part != "missing" || missing > 0 {
+		if at.variant != "missing" || missing > 0 {
 			continue
 		}
 		want, taken := truth[point{at.series, "", at.time}]
@@ -178,7 +178,7 @@ func checkBounds(t *testing.T, expr string, got, truth points) bool {
 	t.Helper()
 	plain, exact, bounded := points{}, points{}, map[string]bool{}
 	for at, v := range got {
-		switch at.part {
+		switch at.variant {
 		case "":
 			plain[at] = v
 		case "lower", "upper":

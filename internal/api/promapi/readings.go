@@ -68,18 +68,18 @@ func (s *server) readings(ctx context.Context, asker string, p *plan, t int64, l
 	var answer reply
 	if incomplete > 0 {
 		answer.warn(`%d of %d sources have holes in the range; %s="missing" gives how many readings may be absent`,
-			incomplete, len(sources), partLabel)
+			incomplete, len(sources), variantLabel)
 	}
 	slices.SortFunc(sources, func(a, b *source) int { return labels.Compare(a.labels, b.labels) })
-	parts := p.wanted()
-	withPlain, withMissing := slices.Contains(parts, plainPart), slices.Contains(parts, missingPart)
+	variants := p.wanted()
+	withPlain, withMissing := slices.Contains(variants, plainVariant), slices.Contains(variants, missingVariant)
 	var all []*series
 	for _, source := range truncate(sources, limit, &answer) {
 		if withPlain && len(source.times) > 0 {
 			all = append(all, &source.series)
 		}
 		if withMissing && (source.missing > 0 || !withPlain) {
-			companion := &series{labels: source.labels, part: missingPart}
+			companion := &series{labels: source.labels, variant: missingVariant}
 			companion.add(selection.To-1, float64(source.missing))
 			all = append(all, companion)
 		}

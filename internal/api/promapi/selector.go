@@ -10,27 +10,27 @@ import (
 
 const (
 	nameLabel = "__name__"
-	// partLabel marks a companion series. Its values are the parts other than plainPart.
-	partLabel = "__lacuna__"
+	// variantLabel marks a companion series. Its values are the variants other than plainVariant.
+	variantLabel = "__lacuna__"
 	// intervalLabel is on no series. Its one value is the shortest window that sees every matching source.
 	intervalLabel = "__interval__"
 	// holdLabel is on no series either. Its values are the matching sources' holds, and "none".
 	holdLabel = "__hold__"
 )
 
-// part is one of the series into which a group's cells are split.
-type part string
+// variant is one of the series into which a group's cells are split.
+type variant string
 
 const (
-	plainPart   part = ""
-	lowerPart   part = "lower"
-	upperPart   part = "upper"
-	missingPart part = "missing"
+	plainVariant   variant = ""
+	lowerVariant   variant = "lower"
+	upperVariant   variant = "upper"
+	missingVariant variant = "missing"
 )
 
 // selector is a PromQL selector's matchers, sorted by what they choose.
 type selector struct {
-	names, parts, machines inventory.Matchers
+	names, variants, machines inventory.Matchers
 }
 
 // newSelector takes matchers that [parse] has checked.
@@ -43,8 +43,8 @@ func newSelector(matchers []*labels.Matcher) (s selector) {
 		switch m.Name {
 		case nameLabel:
 			s.names = append(s.names, m)
-		case partLabel:
-			s.parts = append(s.parts, m)
+		case variantLabel:
+			s.variants = append(s.variants, m)
 		default:
 			s.machines = append(s.machines, m)
 		}
@@ -60,16 +60,16 @@ func (s selector) metric() string {
 	return s.names[0].Value
 }
 
-func (p part) isBound() bool { return p == lowerPart || p == upperPart }
+func (p variant) isBound() bool { return p == lowerVariant || p == upperVariant }
 
-// wanted returns the parts that the selector chooses. The missing count must be asked for: it is not in
+// wanted returns the variants that the selector chooses. The missing count must be asked for: it is not in
 // the metric's unit, and a threshold would be applied to it too.
-func (s selector) wanted() []part {
-	if len(s.parts) == 0 {
-		return []part{plainPart, lowerPart, upperPart}
+func (s selector) wanted() []variant {
+	if len(s.variants) == 0 {
+		return []variant{plainVariant, lowerVariant, upperVariant}
 	}
-	return slices.DeleteFunc([]part{plainPart, lowerPart, upperPart, missingPart}, func(p part) bool {
-		return !matchAll(s.parts, string(p))
+	return slices.DeleteFunc([]variant{plainVariant, lowerVariant, upperVariant, missingVariant}, func(p variant) bool {
+		return !matchAll(s.variants, string(p))
 	})
 }
 

@@ -42,20 +42,20 @@ func allCertain(cells *wire.Series, from, to int) bool {
 // and an alert restarts when its series has a break. A selector that allows only one of the two forms
 // gets that form for every group, the plain series with just its certain points.
 func (p *plan) split(groups []group, at instants) iter.Seq[*series] {
-	parts := p.wanted()
-	either := slices.Contains(parts, plainPart) && slices.ContainsFunc(parts, part.isBound)
+	variants := p.wanted()
+	either := slices.Contains(variants, plainVariant) && slices.ContainsFunc(variants, variant.isBound)
 	return func(yield func(*series) bool) {
 		var s series
 		for _, g := range groups {
 			exact := either && allCertain(g.Series, 0, at.count)
-			for _, part := range parts {
-				if either && (part == plainPart && !exact || part.isBound() && exact) {
+			for _, variant := range variants {
+				if either && (variant == plainVariant && !exact || variant.isBound() && exact) {
 					continue
 				}
-				s.reset(g.labels, part)
+				s.reset(g.labels, variant)
 				for i := range at.count {
-					if present(g.Series, i) && (part != plainPart || certain(g.Series, i)) {
-						s.add(at.at(i), p.figure(g.Series, i, part))
+					if present(g.Series, i) && (variant != plainVariant || certain(g.Series, i)) {
+						s.add(at.at(i), p.figure(g.Series, i, variant))
 					}
 				}
 				if len(s.times) > 0 && !yield(&s) {
@@ -66,14 +66,14 @@ func (p *plan) split(groups []group, at instants) iter.Seq[*series] {
 	}
 }
 
-// figure returns one part of cell i.
-func (p *plan) figure(cells *wire.Series, i int, which part) float64 {
+// figure returns one variant of cell i.
+func (p *plan) figure(cells *wire.Series, i int, which variant) float64 {
 	switch {
-	case which == missingPart:
+	case which == missingVariant:
 		return float64(cells.Missing[i])
 	case cells.Missing[i] == 0:
 		return p.value(cells.Observed[i])
-	case which == upperPart:
+	case which == upperVariant:
 		return max(p.value(cells.Lower[i]), p.value(cells.Upper[i]))
 	}
 	// A certain point's value is its bounds', which may differ from what the stored readings give.

@@ -47,7 +47,7 @@ func (s *Spool) countBySlot(periods map[uint64]int64) (map[uint64]map[int64]int,
 	for id := range periods {
 		counts[id] = map[int64]int{}
 	}
-	for _, id := range s.batches {
+	for _, id := range s.bundles {
 		stored, err := s.read(id)
 		if err != nil {
 			return nil, err

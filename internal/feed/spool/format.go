@@ -12,12 +12,12 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
 )
 
-// The kinds of key in the spool's log. The values of sources and batches are varints and
+// The kinds of key in the spool's log. The values of sources and bundles are varints and
 // length-prefixed bytes, in the order written below. The log checksums them with their keys.
 const (
 	kindStamp = 1 + iota
 	kindSource
-	kindBatch
+	kindBundle
 )
 
 var (
@@ -26,7 +26,7 @@ var (
 )
 
 func sourceKey(id uint64) recordlog.Key { return recordlog.Key{Kind: kindSource, ID: id} }
-func batchKey(id uint64) recordlog.Key  { return recordlog.Key{Kind: kindBatch, ID: id} }
+func bundleKey(id uint64) recordlog.Key { return recordlog.Key{Kind: kindBundle, ID: id} }
 
 func sourceChange(s *Source) recordlog.Change {
 	return recordlog.Change{Key: sourceKey(s.id), Value: encodeSource(s)}
@@ -71,7 +71,7 @@ func encodeSource(s *Source) []byte {
 	b = appendInts(b, int64(s.Interval), int64(s.Hold), s.disputed, int64(s.successor), s.ahead.from, s.ahead.until)
 	b = binary.AppendUvarint(b, uint64(len(s.voids)))
 	for _, v := range s.voids {
-		b = appendInts(b, int64(v.beforeBatch), v.from, v.until)
+		b = appendInts(b, int64(v.beforeBundle), v.from, v.until)
 	}
 	f := &s.applied
 	b = appendInts(
@@ -123,7 +123,7 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	return s, nil
 }
 
-func encodeBatch(entries []entry) []byte {
+func encodeBundle(entries []entry) []byte {
 	b := binary.AppendUvarint(make([]byte, 0, 24*len(entries)), uint64(len(entries)))
 	var last int64
 	for _, e := range entries {
@@ -136,7 +136,7 @@ func encodeBatch(entries []entry) []byte {
 	return b
 }
 
-func decodeBatch(value []byte) ([]entry, error) {
+func decodeBundle(value []byte) ([]entry, error) {
 	r := &codec.Reader{B: value}
 	entries := make([]entry, r.Int(len(r.B)))
 	var last int64

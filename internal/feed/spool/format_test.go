@@ -23,24 +23,24 @@ var (
 )
 
 func TestRecordsComeBackAndTakeNothingMore(t *testing.T) {
-	source, batch := encodeSource(sampleSource), encodeBatch(sampleEntries)
+	source, bundle := encodeSource(sampleSource), encodeBundle(sampleEntries)
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, sampleSource) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if got, err := decodeBatch(batch); err != nil || !reflect.DeepEqual(got, sampleEntries) {
+	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, sampleEntries) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	if _, err := decodeSource(3, append(source, 1)); err == nil {
 		t.Error("a source with an unknown field passed")
 	}
-	if _, err := decodeBatch(append(batch, 1)); err == nil {
+	if _, err := decodeBundle(append(bundle, 1)); err == nil {
 		t.Error("a batch with an unknown field passed")
 	}
 }
 
 func FuzzRecords(f *testing.F) {
 	f.Add(encodeSource(sampleSource))
-	f.Add(encodeBatch(sampleEntries))
+	f.Add(encodeBundle(sampleEntries))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if source, err := decodeSource(0, value); err == nil {
 			again, err := decodeSource(0, encodeSource(source))
@@ -48,9 +48,9 @@ func FuzzRecords(f *testing.F) {
 				t.Errorf("%+v came back as %+v, %v", source, again, err)
 			}
 		}
-		if entries, err := decodeBatch(value); err == nil {
-			again, err := decodeBatch(encodeBatch(entries))
-			if err != nil || !bytes.Equal(encodeBatch(again), encodeBatch(entries)) {
+		if entries, err := decodeBundle(value); err == nil {
+			again, err := decodeBundle(encodeBundle(entries))
+			if err != nil || !bytes.Equal(encodeBundle(again), encodeBundle(entries)) {
 				t.Errorf("%+v came back as %+v, %v", entries, again, err)
 			}
 		}

@@ -64,9 +64,9 @@ func (q queue) Take(ctx context.Context, lane client.Lane) (client.Batch, error)
 	}
 }
 
-// loan is some batches, and the write made of them.
+// loan is some bundles, and the write made of them.
 type loan struct {
-	// edits holds each batch, with the entries that stay in the spool.
+	// edits holds each bundle, with the entries that stay in the spool.
 	edits []edit
 	write client.Write
 	// runs and marks hold the entries behind each fact of the write.
@@ -75,11 +75,11 @@ type loan struct {
 
 type lentEntry struct {
 	entry
-	// batch is the entry's place in the loan's edits.
-	batch int
+	// bundle is the entry's place in the loan's edits.
+	bundle int
 }
 
-// lend takes the newest batches for the live lane, and leaves the rest to the backlog lane, which
+// lend takes the newest bundles for the live lane, and leaves the rest to the backlog lane, which
 // goes from old to new.
 func (s *Spool) lend(lane client.Lane) *loan {
 	l := &loan{}
@@ -106,8 +106,8 @@ func (s *Spool) lend(lane client.Lane) *loan {
 	}
 	live := s.position(s.liveFrom)
 	if lane == client.Live {
-		for i := len(s.batches) - 1; i >= live && read < liveEntries; i-- {
-			add(s.batches[i])
+		for i := len(s.bundles) - 1; i >= live && read < liveEntries; i-- {
+			add(s.bundles[i])
 		}
 		if s.liveFrom != s.nextID {
 			s.liveFrom = s.nextID
@@ -118,7 +118,7 @@ func (s *Spool) lend(lane client.Lane) *loan {
 			s.sweptTo, s.sweptAt = 0, time.Now()
 		}
 		for i := s.position(s.sweptTo); i < live && read < backlogEntries; i++ {
-			id := s.batches[i]
+			id := s.bundles[i]
 			if s.sweptTo = id + 1; !s.lent[id] && !s.parked[id] {
 				add(id)
 			}
@@ -128,12 +128,12 @@ func (s *Spool) lend(lane client.Lane) *loan {
 	return l
 }
 
-// route returns the source under which an entry of a batch is to be sent, and renumbers the entry if
+// route returns the source under which an entry of a bundle is to be sent, and renumbers the entry if
 // that is a successor. It returns nil for an entry that is given up.
-func (s *Spool) route(batch uint64, e *entry) *Source {
+func (s *Spool) route(bundle uint64, e *entry) *Source {
 	source := s.sources[e.source]
 	// A source is missing if damage took its record.
-	for source != nil && !source.isVoid(batch, *e) && e.time >= s.horizon {
+	for source != nil && !source.isVoid(bundle, *e) && e.time >= s.horizon {
 		if !source.handsOver(*e) {
 			if e.attempt != inRun || !source.misnumbered.contains(e.last()) {
 				return source

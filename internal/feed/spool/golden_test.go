@@ -36,8 +36,8 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, sampleSource) {
 		t.Errorf("the source reads as %+v, %v", got, err)
 	}
-	batch := goldentest.Compare(t, "batch", "2", encodeBatch(sampleEntries))
-	if got, err := decodeBatch(batch); err != nil || !reflect.DeepEqual(got, sampleEntries) {
+	bundle := goldentest.Compare(t, "batch", "2", encodeBundle(sampleEntries))
+	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, sampleEntries) {
 		t.Errorf("the batch reads as %+v, %v", got, err)
 	}
 }
@@ -129,7 +129,7 @@ func TestFormat1KeepsEveryFieldButItsUnprovedPauses(t *testing.T) {
 	if got := s.sources[0]; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
-	if got, err := s.read(s.batches[0]); err != nil || !reflect.DeepEqual(got.entries, sampleEntries) {
+	if got, err := s.read(s.bundles[0]); err != nil || !reflect.DeepEqual(got.entries, sampleEntries) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -13,12 +13,12 @@ func (s *Spool) load() error {
 	if err := s.upgrade(); err != nil {
 		return err
 	}
-	found := contents{sources: map[uint64]*Source{}, batches: map[uint64]bool{}}
+	found := contents{sources: map[uint64]*Source{}, bundles: map[uint64]bool{}}
 	log, damaged, err := recordlog.Open(s.cfg.Dir, found.replay)
 	if err != nil {
 		return err
 	}
-	s.log, s.nextSource, s.nextID = log, found.nextSource, found.nextBatch
+	s.log, s.nextSource, s.nextID = log, found.nextSource, found.nextBundle
 	if found.err != nil {
 		return found.err
 	}
@@ -26,11 +26,11 @@ func (s *Spool) load() error {
 		source := found.sources[id]
 		s.register(source)
 		for _, v := range source.voids {
-			s.nextID = max(s.nextID, v.beforeBatch)
+			s.nextID = max(s.nextID, v.beforeBundle)
 		}
 	}
-	s.batches, s.liveFrom = slices.Sorted(maps.Keys(found.batches)), s.nextID
-	for _, id := range s.batches {
+	s.bundles, s.liveFrom = slices.Sorted(maps.Keys(found.bundles)), s.nextID
+	for _, id := range s.bundles {
 		stored, err := s.read(id)
 		if err != nil {
 			return err
@@ -86,11 +86,11 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 // contents is what the records of a spool add up to.
 type contents struct {
 	sources map[uint64]*Source
-	batches map[uint64]bool
+	bundles map[uint64]bool
 	stamp   []byte
 	// These lie beyond every id in any record, since damage may bring a deleted one back.
-	nextSource, nextBatch uint64
-	err                   error
+	nextSource, nextBundle uint64
+	err                    error
 }
 
 func (c *contents) replay(change recordlog.Change) {
@@ -103,15 +103,15 @@ func (c *contents) replay(change recordlog.Change) {
 		if delete(c.sources, change.ID); change.Value != nil {
 			c.sources[change.ID], err = decodeSource(change.ID, change.Value)
 		}
-	case kindBatch:
-		c.nextBatch = max(c.nextBatch, change.ID+1)
-		if delete(c.batches, change.ID); change.Value != nil {
+	case kindBundle:
+		c.nextBundle = max(c.nextBundle, change.ID+1)
+		if delete(c.bundles, change.ID); change.Value != nil {
 			var entries []entry
-			entries, err = decodeBatch(change.Value)
+			entries, err = decodeBundle(change.Value)
 			for _, e := range entries {
 				c.nextSource = max(c.nextSource, e.source+1)
 			}
-			c.batches[change.ID] = true
+			c.bundles[change.ID] = true
 		}
 	default:
 		err = errMalformed

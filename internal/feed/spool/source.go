@@ -114,7 +114,7 @@ func (s span) contains(t int64) bool { return s.from <= t && t < s.until }
 
 // void names the entries in a span, among those that were in the spool at some moment.
 type void struct {
-	beforeBatch uint64
+	beforeBundle uint64
 	span
 }
 
@@ -156,9 +156,9 @@ func (e entry) last() int64 {
 // follows tells whether the entry's number counts on from an anchor.
 func (e entry) follows(a anchor) bool { return e.epoch == a.epoch && e.last() >= a.through }
 
-// isVoid tells whether an entry of a batch must never be sent.
-func (s *Source) isVoid(batch uint64, e entry) bool {
-	return slices.ContainsFunc(s.voids, func(v void) bool { return batch < v.beforeBatch && v.contains(e.last()) })
+// isVoid tells whether an entry of a bundle must never be sent.
+func (s *Source) isVoid(bundle uint64, e entry) bool {
+	return slices.ContainsFunc(s.voids, func(v void) bool { return bundle < v.beforeBundle && v.contains(e.last()) })
 }
 
 // held tells whether an entry must wait: for a declaration, a term, an administrator, a proof or the end

@@ -79,11 +79,11 @@ type Spool struct {
 	// searchedAt is when a search for idle sources last found none.
 	searchedAt time.Time
 
-	// batches holds the ids of the stored batches, which only grow.
-	batches []uint64
+	// bundles holds the ids of the stored bundles, which only grow.
+	bundles []uint64
 	size    int64
 	dropped int64
-	// Batches from liveFrom on belong to the live lane. The backlog lane sweeps over the others, and
+	// Bundles from liveFrom on belong to the live lane. The backlog lane sweeps over the others, and
 	// has got to sweptTo in the sweep begun at sweptAt. It passes over those that are lent to a lane,
 	// and those that are parked because all their entries are held.
 	nextID, liveFrom, sweptTo uint64

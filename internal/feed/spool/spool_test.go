@@ -98,14 +98,14 @@ func TestRefusedRunIsSentAgainOneByOne(t *testing.T) {
 	}
 	lane := client.Live
 	for _, want := range []string{"0/1x2 ", "0/1x1 30000/1x1 ", "0/1x1 0/2x1 "} {
-		batch, err := queue{s}.Take(t.Context(), lane)
+		bundle, err := queue{s}.Take(t.Context(), lane)
 		var got string
 		var result client.WriteResult
-		for i, run := range batch.Runs {
+		for i, run := range bundle.Runs {
 			got += fmt.Sprintf("%d/%dx%d ", run.Epoch-origin, run.Seq, len(run.Values))
 			result.Refused = append(result.Refused, client.Refusal{Run: &i, Code: client.CodeConflict})
 		}
-		if err != nil || got != want || batch.Done(result) != nil {
+		if err != nil || got != want || bundle.Done(result) != nil {
 			t.Fatalf("got the runs %q, %v; want %q", got, err, want)
 		}
 		lane = client.Backlog
@@ -120,12 +120,12 @@ func TestReadingsStayUntilSaved(t *testing.T) {
 	if _, err := take(s, 3, 0); err != nil {
 		t.Fatal(err)
 	}
-	batch, err := queue{s}.Take(t.Context(), client.Live)
+	bundle, err := queue{s}.Take(t.Context(), client.Live)
 	if err != nil {
 		t.Fatal(err)
 	}
 	refused := []client.Refusal{{Run: new(1), Code: client.CodeForbidden}, {Run: new(2), Code: client.CodeExpired}}
-	if err := batch.Done(client.WriteResult{Refused: refused}); err != nil {
+	if err := bundle.Done(client.WriteResult{Refused: refused}); err != nil {
 		t.Fatal(err)
 	}
 	again, err := queue{s}.Take(t.Context(), client.Backlog)

@@ -136,8 +136,8 @@ func (d *declarer) firstAfterEnd(families map[string][]Source) (map[string]int64
 			}
 		}
 	}
-	for i := 0; i < len(d.batches) && len(ends) > 0; i++ {
-		stored, err := d.read(d.batches[i])
+	for i := 0; i < len(d.bundles) && len(ends) > 0; i++ {
+		stored, err := d.read(d.bundles[i])
 		if err != nil {
 			return nil, err
 		}

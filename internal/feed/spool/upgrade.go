@@ -96,13 +96,13 @@ type converter struct {
 }
 
 func (c *converter) convert(path string) error {
-	var sources, batches uint64
+	var sources, bundles uint64
 	steps := []struct {
 		bucket string
 		take   func(key, value []byte)
 	}{
 		{"sources", func(key, value []byte) { c.takeSource(sources, key, value); sources++ }},
-		{"batches", func(_, value []byte) { c.takeBatch(batches, value); batches++ }},
+		{"batches", func(_, value []byte) { c.takeBundle(bundles, value); bundles++ }},
 		{"meta", c.takeStamp},
 	}
 	for _, step := range steps {
@@ -157,13 +157,13 @@ func (c *converter) takeSource(position uint64, key, value []byte) {
 	c.add(sourceKey(position), encodeSource(source))
 }
 
-func (c *converter) takeBatch(id uint64, value []byte) {
+func (c *converter) takeBundle(id uint64, value []byte) {
 	value = unseal(value)
-	if _, err := decodeBatch(value); err != nil {
+	if _, err := decodeBundle(value); err != nil {
 		c.damaged = true
 		return
 	}
-	c.add(batchKey(id), value)
+	c.add(bundleKey(id), value)
 }
 
 // takeStamp leaves the stamp behind after damage, so that every source begins a new epoch.

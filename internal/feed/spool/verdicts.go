@@ -44,7 +44,7 @@ func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
 	}))
 }
 
-// takeBack ends the loan of a batch, and says when the backlog lane is to look at it again.
+// takeBack ends the loan of a bundle, and says when the backlog lane is to look at it again.
 func (s *Spool) takeBack(e edit) {
 	delete(s.lent, e.id)
 	held := 0
@@ -53,7 +53,7 @@ func (s *Spool) takeBack(e edit) {
 		case source != nil && !source.handsOver(kept) && !source.isVoid(e.id, kept) && source.held(kept):
 			held++
 		case source == nil || source.due():
-			// The sweep may have passed the batch while it was lent, and its entries been freed since.
+			// The sweep may have passed the bundle while it was lent, and its entries been freed since.
 			s.sweptTo = min(s.sweptTo, e.id)
 			s.wake()
 			return
@@ -93,14 +93,14 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 	// The machine may have been retired, or given another period, since its listing was last seen.
 	if last := entries[len(entries)-1].last(); refusal.Code == client.CodeInvalid && last >= source.checked {
 		for _, e := range entries {
-			l.edits[e.batch].kept = append(l.edits[e.batch].kept, e.entry)
+			l.edits[e.bundle].kept = append(l.edits[e.bundle].kept, e.entry)
 		}
 		source.heldFrom, source.doubted = earliest(source.heldFrom, max(first.last(), 1)), max(source.doubted, last+1)
 		s.redeclare(source)
 		return nil
 	}
 	for _, e := range entries {
-		kept := &l.edits[e.batch].kept
+		kept := &l.edits[e.bundle].kept
 		switch {
 		case !isFinal, (source.isEarly(e.entry) || source.isStranded(e.entry)) && refusal.Code != client.CodeExpired:
 			*kept = append(*kept, e.entry)

@@ -9,36 +9,36 @@ import (
 )
 
 const (
-	// batchEntries is the most entries in a batch, which is the unit of sending and of dropping.
-	batchEntries = 2000
-	// batchOverhead is roughly what the log and its index add to each batch.
-	batchOverhead = 32
+	// bundleEntries is the most entries in a bundle, which is the unit of sending and of dropping.
+	bundleEntries = 2000
+	// bundleOverhead is roughly what the log and its index add to each bundle.
+	bundleOverhead = 32
 )
 
-// batch is some entries as they are stored.
-type batch struct {
+// bundle is some entries as they are stored.
+type bundle struct {
 	id      uint64
 	size    int64
 	entries []entry
 }
 
-// edit replaces the entries of a batch, or removes it if there are none. A new batch has only an id.
+// edit replaces the entries of a bundle, or removes it if there are none. A new bundle has only an id.
 type edit struct {
-	batch
+	bundle
 	kept []entry
 }
 
-// read returns a stored batch. One that is damaged has no entries.
-func (s *Spool) read(id uint64) (batch, error) {
-	b := batch{id: id, size: int64(s.log.Size(batchKey(id))) + batchOverhead}
-	value, err := s.log.Get(batchKey(id))
+// read returns a stored bundle. One that is damaged has no entries.
+func (s *Spool) read(id uint64) (bundle, error) {
+	b := bundle{id: id, size: int64(s.log.Size(bundleKey(id))) + bundleOverhead}
+	value, err := s.log.Get(bundleKey(id))
 	if errors.Is(err, recordlog.ErrDamaged) {
-		s.warnDamage.Do(func() { s.cfg.Log.Error("a batch in the spool is damaged: its readings will show as a hole") })
+		s.warnDamage.Do(func() { s.cfg.Log.Error("some readings in the spool are damaged, and will show as a hole") })
 		return b, nil
 	} else if err != nil {
 		return b, fmt.Errorf("reading the spool in %s: %w", s.cfg.Dir, err)
 	}
-	b.entries, err = decodeBatch(value)
+	b.entries, err = decodeBundle(value)
 	return b, err
 }
 
@@ -53,25 +53,25 @@ func (s *Spool) count(entries []entry, sign int) {
 	}
 }
 
-// add stores new entries with their sources, and drops the oldest batches that leave no room for them.
+// add stores new entries with their sources, and drops the oldest bundles that leave no room for them.
 func (s *Spool) add(sources []*Source, entries []entry) error {
 	var edits []edit
-	for part := range slices.Chunk(entries, batchEntries) {
-		edits = append(edits, edit{batch{id: s.nextID + uint64(len(edits))}, part})
+	for part := range slices.Chunk(entries, bundleEntries) {
+		edits = append(edits, edit{bundle{id: s.nextID + uint64(len(edits))}, part})
 	}
 	if err := s.commit(sources, edits); err != nil {
 		return err
 	}
 	for _, e := range edits {
-		s.batches, s.nextID = append(s.batches, e.id), e.id+1
+		s.bundles, s.nextID = append(s.bundles, e.id), e.id+1
 	}
 	if s.size > s.cfg.Limit {
-		s.makeRoom(s.batches[:len(s.batches)-len(edits)])
+		s.makeRoom(s.bundles[:len(s.bundles)-len(edits)])
 	}
 	return nil
 }
 
-// makeRoom drops the first of some batches while the spool is over its limit. It spares those being sent.
+// makeRoom drops the first of some bundles while the spool is over its limit. It spares those being sent.
 func (s *Spool) makeRoom(ids []uint64) {
 	var edits []edit
 	excess := s.size - s.cfg.Limit
@@ -81,7 +81,7 @@ func (s *Spool) makeRoom(ids []uint64) {
 		}
 		if !s.lent[id] {
 			stored, _ := s.read(id) // it is dropped even if it cannot be read
-			edits, excess = append(edits, edit{batch: stored}), excess-stored.size
+			edits, excess = append(edits, edit{bundle: stored}), excess-stored.size
 			s.dropped += int64(len(stored.entries))
 		}
 	}
@@ -93,7 +93,7 @@ func (s *Spool) makeRoom(ids []uint64) {
 }
 
 // shrink commits edits that take entries away. If the disk is too full for that, it gives up the
-// emptied batches all the same: should they come back, sending them again does no harm.
+// emptied bundles all the same: should they come back, sending them again does no harm.
 func (s *Spool) shrink(sources []*Source, edits []edit) {
 	err := s.commit(sources, edits)
 	if err == nil {
@@ -103,13 +103,13 @@ func (s *Spool) shrink(sources []*Source, edits []edit) {
 	edits = slices.DeleteFunc(edits, func(e edit) bool { return len(e.kept) > 0 })
 	keys := make([]recordlog.Key, len(edits))
 	for i, e := range edits {
-		keys[i] = batchKey(e.id)
+		keys[i] = bundleKey(e.id)
 	}
 	s.log.Abandon(keys)
 	s.account(edits)
 }
 
-// commit writes sources and edits of batches, durably and at once.
+// commit writes sources and edits of bundles, durably and at once.
 func (s *Spool) commit(sources []*Source, edits []edit) error {
 	changes := make([]recordlog.Change, 0, len(sources)+len(edits))
 	for _, source := range sources {
@@ -117,10 +117,10 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 	}
 	var added int64
 	for _, e := range edits {
-		change := recordlog.Change{Key: batchKey(e.id)}
+		change := recordlog.Change{Key: bundleKey(e.id)}
 		if len(e.kept) > 0 {
-			change.Value = encodeBatch(e.kept)
-			added += int64(len(change.Value)) + batchOverhead
+			change.Value = encodeBundle(e.kept)
+			added += int64(len(change.Value)) + bundleOverhead
 		}
 		changes = append(changes, change)
 	}
@@ -135,7 +135,7 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 
 // account takes the old entries of some edits off the books, and counts the kept ones.
 func (s *Spool) account(edits []edit) {
-	removed, from := map[uint64]bool{}, len(s.batches)
+	removed, from := map[uint64]bool{}, len(s.bundles)
 	for _, e := range edits {
 		s.count(e.kept, 1)
 	}
@@ -146,14 +146,14 @@ func (s *Spool) account(edits []edit) {
 			delete(s.parked, e.id)
 		}
 	}
-	rest := slices.DeleteFunc(s.batches[from:], func(id uint64) bool { return removed[id] })
-	if s.batches = s.batches[:from+len(rest)]; len(removed) > 0 && len(s.batches) == 0 {
-		s.size = 0 // the log may have forgotten the size of a damaged batch
+	rest := slices.DeleteFunc(s.bundles[from:], func(id uint64) bool { return removed[id] })
+	if s.bundles = s.bundles[:from+len(rest)]; len(removed) > 0 && len(s.bundles) == 0 {
+		s.size = 0 // the log may have forgotten the size of a damaged bundle
 	}
 }
 
-// position returns the place of the first batch from an id on.
+// position returns the place of the first bundle from an id on.
 func (s *Spool) position(id uint64) int {
-	i, _ := slices.BinarySearch(s.batches, id)
+	i, _ := slices.BinarySearch(s.bundles, id)
 	return i
 }
