@@ -47,7 +47,7 @@ forwards, 3.3 backwards and 4.9 at random (`BenchmarkGaps`, first version).
 
 ## In memory, and not stored
 
-Timelines are rebuilt from the parts at start, at about 0.7 µs a source-day (`BenchmarkOpen`).
+Timelines are rebuilt from the parts at about 0.7 µs a source-day (`BenchmarkOpen`), so [they are now saved](saved-index.md).
 Writing them at every flush would rewrite all history's gaps each time. Keeping holes only in the day
 files would bound memory wholly, but every count would then stitch 90 days, and every late write would read files.
 The price is memory that grows with the number of gaps inside retention.
