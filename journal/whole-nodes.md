@@ -65,6 +65,7 @@ These never showed in 400,000 requests on real machines.
 - It held that a version which one declaration was told cannot hold another that was told a later one. They are committed together.
   The old rule stays for declarations that are quicker than an election.
 - It forgot a seat's former holder, which a shard needs until it has handed over.
+  That excuse ends once the shard's three replicas have been seen to serve, or a node that was replaced long ago would excuse any failure.
 - It allowed nodes 5 s to learn of a horizon, though one that is cut off cannot. And it did not look at the horizon after the last request.
 
 Declarations, and writes of a future time, get 503 while most clocks are wrong. That is [the design](clocks.md), so it is excused

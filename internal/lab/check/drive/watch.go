@@ -75,7 +75,7 @@ func (r *run) followLayout(ctx context.Context) {
 			layout.Nodes = append(layout.Nodes, client.Node{Name: n.Name, Zone: n.Zone})
 		}
 		for _, s := range cluster.Shards {
-			shard := client.Shard{ID: s.ID, Replicas: s.Replicas}
+			shard := client.Shard{ID: s.ID, Replicas: s.Replicas, Short: s.Short}
 			for _, name := range s.Sites {
 				if ours[name] {
 					shard.Sites = append(shard.Sites, name)

@@ -217,7 +217,7 @@ func (j *judge) lacksQuorum(e *record.Event, down []string) bool {
 	two := func(nodes []string) bool {
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return !slices.Contains(down, n) })) > 1
 	}
-	// A node that lost a seat while it was down is needed until it has handed over.
+	// A node that lost a seat while it was down may be needed, until the shard has three replicas that serve.
 	since := e.Begin
 	for _, node := range down {
 		since = min(since, j.outages.began(node, e.Begin))
@@ -233,8 +233,10 @@ func (j *judge) lacksQuorum(e *record.Event, down []string) bool {
 				zones[cmp.Or(n.Zone, n.Name)] = true
 			}
 		}
+		current := i+1 == len(j.layouts) || j.layouts[i+1].End >= e.Begin
 		if !settled && len(zones) > 1 || slices.ContainsFunc(l.Cluster.Shards, func(s client.Shard) bool {
-			return slices.ContainsFunc(s.Sites, func(site string) bool { return sites[site] }) && two(s.Replicas)
+			return slices.ContainsFunc(s.Sites, func(site string) bool { return sites[site] }) && two(s.Replicas) &&
+				(current || !wasWhole(s.ID, j.layouts[i+1:], e.Begin))
 		}) {
 			return true
 		}
@@ -269,4 +271,12 @@ func (j *judge) sitesOf(e *record.Event) (sites map[string]bool, settled bool) {
 		})
 	}
 	return sites, settled
+}
+
+// wasWhole reports whether any of some layouts, seen before a time, has all of a shard's replicas serving.
+func wasWhole(shard int, layouts []*record.Event, before time.Duration) bool {
+	return slices.ContainsFunc(layouts, func(l *record.Event) bool {
+		return l.End < before &&
+			slices.ContainsFunc(l.Cluster.Shards, func(s client.Shard) bool { return s.ID == shard && len(s.Short) == 0 })
+	})
 }
