@@ -35,6 +35,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the requests to {{ $labels.route }} fail."
+      - alert: LacunaDiskFilling
+        # Two days span the daily expiry, and the offset waits for a day of history.
+        expr: predict_linear(lacuna_disk_free_bytes[2d], 7 * 86400) < 0 and lacuna_disk_free_bytes offset 1d
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a week. Add room, or shorten the retention."
       - alert: LacunaDiskFailing
         expr: increase(lacuna_replica_log_sync_failures_total[5m]) > 0 or lacuna_inventory_unsaved_revisions > 0
         for: 1m

@@ -13,6 +13,7 @@ func (n *Node) registerMetrics() {
 		collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.CollectorFunc(n.collect),
+		prometheus.CollectorFunc(n.collectDisk),
 		prometheus.CollectorFunc(n.account.Collect),
 		prometheus.CollectorFunc(n.connections.collect),
 	)

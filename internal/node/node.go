@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -42,6 +43,7 @@ type Node struct {
 	log      *slog.Logger
 	registry *prometheus.Registry
 	lock     *flock.Flock
+	reserve  *vfs.Reserve
 
 	account     *memory.Account
 	cache       *cache.Cache
@@ -125,6 +127,7 @@ func lockFolder(dir string) (*flock.Flock, error) {
 // assemble builds every part that needs no inventory to exist.
 func (n *Node) assemble() (err error) {
 	cfg := n.cfg
+	n.reserve = vfs.NewReserve(cmp.Or(cfg.FS, vfs.OS), filepath.Join(cfg.Dir, "reserve"))
 	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Account: n.account, Now: cfg.Now, Registerer: n.registry})
 	var firstAdmin func() *inventory.Token
 	if cfg.Credentials != nil {
@@ -135,7 +138,7 @@ func (n *Node) assemble() (err error) {
 		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
 		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Shards: n.shardReports, Outliers: n.outliers,
-		Account: n.account,
+		Account: n.account, Reserve: n.reserve,
 	})
 	if err != nil {
 		return err
@@ -182,7 +185,7 @@ func (n *Node) run() error {
 	r, err := replica.Open(replica.Config{
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
 		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget,
-		FS: n.cfg.FS, Cache: n.cache, Logger: n.log, Registerer: n.registry,
+		FS: n.reserve, Cache: n.cache, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {
 		return err
@@ -190,6 +193,7 @@ func (n *Node) run() error {
 	follow := follower{replica: r}
 	follow.update(n.keeper.Current())
 	n.replica.Store(r)
+	n.spawn(n.holdRoom)
 	n.ingest.SetReplica(r)
 	n.queries.Serve(barrier(r))
 	n.spawn(func() error { return n.prove(r) })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -17,19 +18,26 @@ var errStillNeeded = errors.New("an expired value is still needed")
 // Expire refuses reads before horizon from now on, and deletes the days that no later read needs.
 // Each source's last anchor in them stays, as a mark, so that no hole at the edge changes. The
 // days stay until a later call if mayForget, which may be nil, objects to any of their values.
+// If the shard's file system is a [vfs.Reserve], this works on a full disk too.
 func (s *Shard) Expire(horizon int64, mayForget MayForget) error {
 	if err := s.usable(); err != nil {
 		return err
 	}
 	// Only the caller's horizon deletes. A later one, taken from a peer, may be about to be recalled.
 	s.raiseHorizon(horizon)
-	for {
-		c := s.expiry(horizon, mayForget)
-		c.Prepare(always)
-		if err := c.finish(); !errors.Is(err, errOvertaken) {
-			return err
+	expire := func(disk vfs.FS) error {
+		for {
+			c := s.expiry(horizon, mayForget, disk)
+			c.Prepare(always)
+			if err := c.finish(); !errors.Is(err, errOvertaken) {
+				return err
+			}
 		}
 	}
+	if reserve, ok := s.fs.(*vfs.Reserve); ok {
+		return reserve.Do(expire)
+	}
+	return expire(s.fs)
 }
 
 // expired returns the parts of the days that end by a horizon.
@@ -41,7 +49,7 @@ func expired(parts []*part, horizon int64) []*part {
 }
 
 // expiry is a chore because it indexes every file that stays: a source's extremes may have been in an expired day.
-func (s *Shard) expiry(horizon int64, mayForget MayForget) *Chore {
+func (s *Shard) expiry(horizon int64, mayForget MayForget, disk vfs.FS) *Chore {
 	s.work.Lock()
 	defer s.work.Unlock()
 	c, covers := s.newChore(s.parts), s.serial
@@ -63,11 +71,11 @@ func (s *Shard) expiry(horizon int64, mayForget MayForget) *Chore {
 		case old == nil && s.keptFrom() == s.savedHorizon:
 			return nil
 		case old == nil:
-			return s.commit(change{})
+			return s.commit(change{disk: disk})
 		case !slices.Equal(expired(s.parts, horizon), expired(c.parts, horizon)):
 			return errOvertaken // by late data, a merge or a conversion
 		}
-		return s.commit(change{add: []draft{{floorDay, floor}}, remove: old, reindex: &saved})
+		return s.commit(change{add: []draft{{floorDay, floor}}, remove: old, reindex: &saved, disk: disk})
 	}
 	return c
 }

@@ -113,7 +113,7 @@ type draft struct {
 }
 
 // write makes new files durable, and opens them. They belong to the shard only after commit.
-func (s *Shard) write(drafts []draft) (parts []*part, err error) {
+func (s *Shard) write(disk vfs.FS, drafts []draft) (parts []*part, err error) {
 	var names []partName
 	var files []vfs.Content
 	defer func() {
@@ -132,7 +132,7 @@ func (s *Shard) write(drafts []draft) (parts []*part, err error) {
 		name := partName{d.day, s.serial, int64(len(d.content))}
 		names, files = append(names, name), append(files, vfs.Content{Name: filepath.Join(s.dir, name.fileName()), Data: d.content})
 	}
-	if err := vfs.WriteAllSynced(s.fs, files); err != nil {
+	if err := vfs.WriteAllSynced(disk, files); err != nil {
 		return nil, err
 	}
 	for _, name := range names {
@@ -154,12 +154,14 @@ type change struct {
 	reindex *savedIndex
 	index   *indexName // takes the place of the saved index
 	atomic  func()     // runs under the lock, as the new files take effect
+	disk    vfs.FS     // takes the place of the shard's, for the writes that the change cannot do without
 }
 
 // commit makes a change durable, and then visible. The caller holds s.work.
 func (s *Shard) commit(c change) error {
 	invariant.Check(s.holdsAll(c.remove), "a reading is in one file, so a file is replaced only once")
-	added, err := s.write(c.add)
+	disk := cmp.Or(c.disk, s.fs)
+	added, err := s.write(disk, c.add)
 	if err != nil {
 		return err
 	}
@@ -173,7 +175,7 @@ func (s *Shard) commit(c change) error {
 		index, err = buildIndex(*c.reindex, parts, always)
 	}
 	if err == nil {
-		err = vfs.WriteFile(s.fs, s.manifestPath(), m.encode())
+		err = vfs.WriteFile(disk, s.manifestPath(), m.encode())
 	}
 	if err != nil {
 		release(added) // the files stay, because the new manifest may yet prove durable

@@ -75,6 +75,8 @@ type Config struct {
 	Now func() time.Time
 	// FS replaces the file system of the ledger and the identity.
 	FS vfs.FS
+	// Reserve, if set, lets Raft write on a full disk.
+	Reserve *vfs.Reserve
 
 	lostAfter time.Duration // replaces defaultLostAfter
 	features  featureRange  // replaces this program's
@@ -137,6 +139,7 @@ func Open(cfg Config) (*Keeper, error) {
 	}
 	k.group, err = raftgroup.Open(raftgroup.Config{
 		Dir: filepath.Join(cfg.Dir, "raft"), Transport: k.peers, Ledger: k.ledger, TrustDisk: cfg.TrustDisk, Logger: k.log,
+		Reserve: cfg.Reserve,
 	})
 	if err != nil {
 		return nil, errors.Join(err, k.ledger.Close())

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/ledger"
 	"github.com/lacuna-archive/lacuna/internal/peer"
@@ -36,7 +37,9 @@ type Config struct {
 	Ledger    *ledger.Ledger
 	// TrustDisk vouches that the disk is current, so that recovery does not wait for silent voters.
 	TrustDisk bool
-	Logger    *slog.Logger
+	// Reserve, if set, has room for entries and terms on a full disk. Only a new horizon can empty that.
+	Reserve *vfs.Reserve
+	Logger  *slog.Logger
 }
 
 // Group is one node's part in the Raft group.
@@ -62,6 +65,7 @@ func Open(cfg Config) (*Group, error) {
 	if g.stores, err = openStores(cfg.Dir, cfg.Logger); err != nil {
 		return nil, err
 	}
+	g.stores.bolt.reserve = cfg.Reserve
 	g.waiting.Store(new("the cluster has not formed"))
 	cfg.Transport.Handle(methodPosition, g.tellPosition)
 	return g, nil

@@ -90,11 +90,25 @@ type boltStore struct {
 	*raftbolt.BoltStore
 	log      *slog.Logger
 	stopping chan struct{}
+	reserve  *vfs.Reserve
 }
 
 // IsMonotonic makes Raft drop its log when it installs a snapshot. Otherwise the entries of an old
 // disk stay behind, and could be sent to a follower as if they were committed.
 func (*boltStore) IsMonotonic() bool { return true }
+
+// StoreLogs, Set and DeleteRange draw on the reserve, since bbolt never overwrites a page in use.
+func (s *boltStore) StoreLogs(entries []*raft.Log) error {
+	return s.reserve.DoSparingly(func() error { return s.BoltStore.StoreLogs(entries) })
+}
+
+func (s *boltStore) Set(key, value []byte) error {
+	return s.reserve.DoSparingly(func() error { return s.BoltStore.Set(key, value) })
+}
+
+func (s *boltStore) DeleteRange(first, last uint64) error {
+	return s.reserve.DoSparingly(func() error { return s.BoltStore.DeleteRange(first, last) })
+}
 
 // SetUint64 waits for a disk that is full or failing. Raft panics if it cannot save its term, which
 // would take the node's readings down with it. Once the node stops, the value may be lost, since
@@ -104,7 +118,7 @@ func (s *boltStore) SetUint64(key []byte, value uint64) error {
 		return nil
 	}
 	for {
-		err := s.BoltStore.SetUint64(key, value)
+		err := s.reserve.DoSparingly(func() error { return s.BoltStore.SetUint64(key, value) })
 		if err == nil {
 			return nil
 		}

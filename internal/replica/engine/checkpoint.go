@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/base/invariant"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
 )
 
@@ -25,6 +26,9 @@ func (e *Engine) sync() {
 		if e.logError.Swap(&err) == nil {
 			e.cfg.Logger.Error("the log cannot be written, so this node takes no readings until it can; "+
 				"make room on the disk, or replace it", "error", err)
+			if vfs.IsFull(err) {
+				e.housekeeping.kick()
+			}
 		}
 		return
 	}
@@ -172,17 +176,19 @@ func (e *Engine) housekeep() {
 	whole := e.Ready() == nil
 	for _, r := range e.all() {
 		r.store.Recall(e.horizon.Load(), e.clock.Load()) // also while it starts, or its peers would take it over
-		if !r.serving.Load() || e.closed.Load() {
+		// A start must write, so on a full disk it ends only once days have been deleted.
+		serving, cramped := r.serving.Load(), r.cramped.Swap(false) || vfs.IsFull(e.diskError())
+		if !serving && !cramped || e.closed.Load() {
 			continue
 		}
 		err := r.store.Expire(e.horizon.Load(), e.cfg.MayForget)
-		if err == nil && !r.tidy.Swap(true) {
+		if err == nil && serving && !r.tidy.Swap(true) {
 			if err = r.store.DropDamaged(); err != nil {
 				r.tidy.Store(false)
 			}
 		}
 		more := false
-		if err == nil {
+		if err == nil && serving {
 			more, err = r.store.Compact(e.clock.Load())
 		}
 		if err != nil && !errors.Is(err, store.ErrClosed) {

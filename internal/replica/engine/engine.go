@@ -195,6 +195,9 @@ func (e *Engine) restore(records [][]byte) error {
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		group.Go(func() error {
 			r, err := e.openReplica(shard, e.cfg.TrustDisk)
+			if vfs.IsFull(err) && len(byShard[shard]) == 0 && !e.logDamaged.Load() {
+				return nil // only a store that was never begun needs room to open, and place begins it once there is some
+			}
 			if err != nil {
 				return err
 			}
@@ -290,7 +293,10 @@ func (e *Engine) Close() error {
 	if err := e.lastCheckpoint(); err != nil {
 		e.cfg.Logger.Warn("the log could not be emptied; the next start will read it", "error", err)
 	}
-	return e.closeFiles()
+	if err := e.closeFiles(); !vfs.IsFull(err) { // what a full disk does not take was never acknowledged
+		return err
+	}
+	return nil
 }
 
 func (e *Engine) closeFiles() error {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
@@ -26,6 +27,7 @@ type replica struct {
 	told                     uint64        // the last position passed to Synced; belongs to Engine.sync
 	tidy                     atomic.Bool   // no damaged file has been set aside since DropDamaged
 	inChore                  atomic.Bool
+	cramped                  atomic.Bool   // a background job has found the disk full since the last housekeeping
 	headBytes                atomic.Int64
 	mailLoad                 [2]atomic.Int64 // bytes waiting: live, and bulk
 	status                   atomic.Pointer[Status]
@@ -90,6 +92,9 @@ func (r *replica) close() {
 func (r *replica) background(p *pool, job func() error, done func(error)) {
 	p.add(func() {
 		err := job()
+		if vfs.IsFull(err) {
+			r.cramped.Store(true)
+		}
 		r.mail.queue(false, func() { done(err) })
 	})
 }

@@ -48,6 +48,21 @@ func (m *FS) SetRoom(bytes int64) {
 	m.room = bytes
 }
 
+// Fill makes the disk just as large as its files. Unlike after SetRoom, a removal then makes room.
+func (m *FS) Fill() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.capacity = m.root.bytes()
+}
+
+func (n *node) bytes() int64 {
+	size := int64(len(n.data))
+	for _, child := range n.names {
+		size += child.bytes()
+	}
+	return size
+}
+
 // PowerCut returns what the disk might hold if the power failed now: all that was synced, and a
 // random part of the rest. The result has no faults set, and m is unchanged.
 func (m *FS) PowerCut(random *rand.Rand) *FS {

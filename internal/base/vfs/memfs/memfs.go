@@ -22,6 +22,7 @@ type FS struct {
 	unsynced []change
 	fault    func(op Op, name string) error
 	room     int64 // bytes that may still be written; negative means no limit
+	capacity int64 // the most bytes that all files may have together; 0 means no limit
 }
 
 // node is a folder if it has names, and otherwise a file.
@@ -234,6 +235,11 @@ func (f *file) Write(p []byte) (int, error) {
 	err := f.check(OpWrite)
 	if err != nil {
 		return 0, err
+	}
+	if f.fs.capacity > 0 {
+		if room := max(f.fs.capacity-f.fs.root.bytes(), 0); int64(len(p)) > room {
+			p, err = p[:room], &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
+		}
 	}
 	if room := f.fs.room; room >= 0 {
 		if int64(len(p)) > room {
