@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
@@ -16,8 +17,9 @@ type MayForget func(id model.SourceID, least, greatest float64) bool
 var errStillNeeded = errors.New("an expired value is still needed")
 
 // Expire refuses reads before horizon from now on, and deletes the days that no later read needs.
-// Each source's last anchor in them stays, as a mark, so that no hole at the edge changes. The
-// days stay until a later call if mayForget, which may be nil, objects to any of their values.
+// Each source's last anchor in them stays, as a mark, so that no hole at the edge changes. So does a
+// reading whose slot reaches past the horizon. The days stay until a later call if mayForget, which may be nil,
+// objects to any of their values.
 // If the shard's file system is a [vfs.Reserve], this works on a full disk too.
 func (s *Shard) Expire(horizon int64, mayForget MayForget) error {
 	if err := s.usable(); err != nil {
@@ -54,10 +56,10 @@ func (s *Shard) expiry(horizon int64, mayForget MayForget, disk vfs.FS) *Chore {
 	defer s.work.Unlock()
 	c, covers := s.newChore(s.parts), s.serial
 	var old []*part
-	var floor []byte
+	var rest []draft
 	var saved savedIndex
 	c.prepare = func(goOn func() error) (err error) {
-		if old, floor, err = planExpiry(expired(c.parts, horizon), horizon, mayForget); err != nil || old == nil {
+		if old, rest, err = planExpiry(expired(c.parts, horizon), horizon, mayForget); err != nil || old == nil {
 			return err
 		}
 		index, err := buildIndex(savedIndex{}, c.parts[len(old):], goOn)
@@ -75,50 +77,91 @@ func (s *Shard) expiry(horizon int64, mayForget MayForget, disk vfs.FS) *Chore {
 		case !slices.Equal(expired(s.parts, horizon), expired(c.parts, horizon)):
 			return errOvertaken // by late data, a merge or a conversion
 		}
-		return s.commit(change{add: []draft{{floorDay, floor}}, remove: old, reindex: &saved, disk: disk})
+		return s.commit(change{add: rest, remove: old, reindex: &saved, disk: disk})
 	}
 	return c
 }
 
-// planExpiry returns as many of the expired parts as can go, if any can, and the floor that stands in for them.
-func planExpiry(old []*part, horizon int64, mayForget MayForget) (_ []*part, floor []byte, _ error) {
-	for len(old) > 0 && old[len(old)-1].day != floorDay {
-		floor, reach, err := makeFloor(old, horizon, mayForget)
-		if errors.Is(err, errStillNeeded) {
-			break
-		}
-		if err != nil || reach <= horizon {
-			return old, floor, err
-		}
-		// A reading's slot reaches past the horizon. Without the reading, that slot would be a gap.
-		old = old[:slices.IndexFunc(old, func(p *part) bool { return p.day == old[len(old)-1].day })]
+// planExpiry returns the expired parts, unless nothing in them can go, and the files that take their place.
+func planExpiry(old []*part, horizon int64, mayForget MayForget) ([]*part, []draft, error) {
+	if len(old) == 0 || old[len(old)-1].day == floorDay {
+		return nil, nil, nil
 	}
-	return nil, nil, nil
+	r := remains{horizon: horizon, mayForget: mayForget, days: map[int64]*partWriter{}}
+	switch err := eachSource(old, r.take); {
+	case errors.Is(err, errStillNeeded) || err == nil && !r.shrunk:
+		return nil, nil, nil
+	case err != nil:
+		return nil, nil, err
+	}
+	var drafts []draft
+	for _, day := range slices.Sorted(maps.Keys(r.days)) {
+		drafts = append(drafts, draft{day, r.days[day].finish()})
+	}
+	return old, drafts, nil
 }
 
-// makeFloor returns the part that stands in for old ones, and the latest anchor in it.
-func makeFloor(old []*part, horizon int64, mayForget MayForget) (content []byte, reach int64, err error) {
-	w := newPartWriter(floorDay, 0)
-	var a anchors
-	err = eachSource(old, func(id model.SourceID, at []*cursor) error {
-		src := newSource(id)
+// remains is what stays of expired parts: the floor, and the days of sources whose slots reach past the horizon.
+type remains struct {
+	horizon   int64
+	mayForget MayForget
+	days      map[int64]*partWriter
+	shrunk    bool // some facts of a day are gone
+	anchors   anchors
+}
+
+func (r *remains) add(day int64, id model.SourceID, runs, marks []model.Fact) {
+	if r.days[day] == nil {
+		r.days[day] = newPartWriter(day, 0)
+	}
+	r.days[day].add(id, runs, marks)
+}
+
+// take adds what stays of one source, whose cursors are in the order of days.
+func (r *remains) take(id model.SourceID, at []*cursor) error {
+	a, src := &r.anchors, newSource(id)
+	if err := a.read(at, src); err != nil {
+		return err
+	}
+	if r.mayForget != nil && src.least <= src.top && !r.mayForget(id, src.least, src.top) {
+		return errStillNeeded
+	}
+	// Without its reading, a slot that reaches past the horizon would be a gap. With a long period, that is
+	// so for up to a year, which is why the source keeps its last days and not the whole shard.
+	ended := a.ending.End() <= r.horizon
+	reaches := func(k model.Known) bool { return k.To > r.horizon }
+	for !ended && slices.ContainsFunc(a.known, reaches) && at[len(at)-1].part.day != floorDay {
+		first := slices.IndexFunc(at, func(c *cursor) bool { return c.part.day == at[len(at)-1].part.day })
+		if err := r.keep(id, at[first:]); err != nil {
+			return err
+		}
+		at = at[:first]
 		if err := a.read(at, src); err != nil {
 			return err
 		}
-		if mayForget != nil && src.least <= src.top && !mayForget(id, src.least, src.top) {
-			return errStillNeeded
-		}
-		if len(a.known) == 0 || a.ending.End() <= horizon {
-			return nil
-		}
-		last := slices.MaxFunc(a.known, func(x, y model.Known) int {
-			return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.To, y.To))
-		})
-		reach = max(reach, last.To)
-		w.add(id, nil, []model.Fact{markAt(id, a.period, last.Epoch, last.To, last.Before+last.Count)})
+	}
+	r.shrunk = r.shrunk || len(at) > 0 && at[len(at)-1].part.day != floorDay
+	if len(a.known) == 0 || a.ending.End() <= r.horizon {
 		return nil
+	}
+	last := slices.MaxFunc(a.known, func(x, y model.Known) int {
+		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.To, y.To))
 	})
-	return w.finish(), reach, err
+	r.add(floorDay, id, nil, []model.Fact{markAt(id, a.period, last.Epoch, last.To, last.Before+last.Count)})
+	return nil
+}
+
+// keep adds all of a source's facts of one day.
+func (r *remains) keep(id model.SourceID, at []*cursor) (err error) {
+	var runs, marks []model.Fact
+	for _, c := range at {
+		if runs, marks, err = c.facts(runs, marks, model.Always); err != nil {
+			return err
+		}
+	}
+	sortByTime(runs)
+	r.add(at[0].part.day, id, runs, marks)
+	return nil
 }
 
 func markAt(id model.SourceID, period, epoch, through, count int64) model.Fact {

@@ -157,7 +157,7 @@ func (r *replica) verify(rng *rand.Rand, from int64) {
 		facts := bySource[id]
 		life := model.Span{From: model.Ceil(origin, facts[0].Period), To: model.Forever}
 		holes, _ := facttest.Holes(facts, facts[0].Period, life)
-		holes = slices.DeleteFunc(holes, func(h model.Hole) bool { return h.To <= from })
+		holes = slices.DeleteFunc(holes, func(h model.Hole) bool { return h.To <= from || h.From >= span.To })
 		if got := reader.Timeline(i).Holes(nil, life, span); !slices.Equal(got, holes) {
 			r.t.Fatalf("source %d: holes\n%v, want\n%v", id, got, holes)
 		}

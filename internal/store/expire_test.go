@@ -1,0 +1,56 @@
+package store_test
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func TestALongPeriodKeepsOnlyItsOwnReadingFromExpiring(t *testing.T) {
+	eachSeed(t, 12, func(t *testing.T, rng *rand.Rand) {
+		r := newReplica(t)
+		busy := model.Fact{
+			Source: 1, Period: model.Hour / 60, Step: model.Hour / 60, Epoch: origin, Seq: 1, Time: origin,
+			Values: make([]float64, days*1440),
+		}
+		for i := range busy.Values {
+			busy.Values[i] = rng.Float64()
+		}
+		var facts []model.Fact
+		for i, period := range []int64{7 * model.Hour, model.Day * 5 / 4, 2 * model.Day} {
+			start, slots := model.Ceil(origin, period), int(days*model.Day/period)
+			facts = append(facts, facttest.History(rng, model.SourceID(2+i), period, start, slots, 10)...)
+		}
+		const long = 250 * model.Day // origin is a multiple of it
+		r.feed(rng, append(facttest.Scatter(rng, facts), busy, model.Fact{
+			Source: 9, Period: long, Step: long, Epoch: origin, Seq: 1, Time: origin + 5, Values: []float64{1},
+		}))
+		must(t, r.Flush())
+		files := func() []string {
+			names, err := filepath.Glob(filepath.Join(r.dir, "*.part"))
+			must(t, err)
+			return names
+		}
+		for _, kept := range []int64{days - 1, days - 2, days - 3} {
+			horizon := origin + (days-kept)*model.Day
+			must(t, r.Expire(horizon, nil))
+			before := files()
+			if must(t, r.Expire(horizon, nil)); !slices.Equal(files(), before) {
+				t.Fatalf("the same horizon turns %v into %v", before, files())
+			}
+			r.Close()
+			r.open()
+			r.verify(rng, horizon)
+			fresh := newReplica(t)
+			fresh.pull(r)
+			fresh.verify(rng, horizon)
+			if _, bytes := r.Usage(); bytes > kept*1440*8+5000 {
+				t.Fatalf("%d days take %d bytes", kept, bytes)
+			}
+		}
+	})
+}
