@@ -1,6 +1,10 @@
 package inventory
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
 
 // EndedBy tells whether a stream, its last hold included, lies wholly before a time.
 func (s *Stream) EndedBy(t int64) bool { return s.lastHoldEnd() <= t }
@@ -15,15 +19,23 @@ func (s *Stream) lastHoldEnd() int64 {
 // ends sums up when some sources end, so that most slices need no look at each of them.
 type ends struct {
 	first, last int64
-	broken      bool // a limit of one of them is remembered to be
+	start       int64 // the earliest
+	broken      bool  // a limit of one of them is remembered to be
 }
 
 func endsOf(sources []Source) ends {
-	e := ends{first: NoEnd}
+	e := ends{first: NoEnd, start: NoEnd}
 	for _, s := range sources {
-		e = ends{min(e.first, s.lastHoldEnd()), max(e.last, s.lastHoldEnd()), e.broken || s.Outliers != nil}
+		e.first, e.last = min(e.first, s.lastHoldEnd()), max(e.last, s.lastHoldEnd())
+		e.start, e.broken = min(e.start, s.Start), e.broken || s.Outliers != nil
 	}
 	return e
+}
+
+// Life returns the time from the first start of a slice's sources of a metric to the end of their last hold.
+func (s *Slice) Life(metric uint32) model.Span {
+	e := s.metricSources(metric).ends
+	return model.Span{From: e.start, To: e.last}
 }
 
 // Ended describes the sources that have no part in a question, because they had ended before its range.

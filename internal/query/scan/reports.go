@@ -70,7 +70,8 @@ func (f *folder) takeCensus() error {
 			f.prefetch(f.sources[i:min(i+pageSources, len(f.sources))], f.span, false)
 		}
 		s := &f.sources[i]
-		inner, counts := f.innerSlots(s), model.Counts{}
+		inner := f.innerSlots(s)
+		var counts model.Counts
 		var err error
 		if s.stored, counts, err = f.countWhole(i, inner); err != nil {
 			return err

@@ -1,12 +1,13 @@
 package scan
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"math"
+	"math/big"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -40,10 +41,12 @@ type Warming struct {
 // Warmer keeps a scanner's hourly summaries up to date. It is for one goroutine.
 type Warmer struct {
 	scanner *Scanner
-	// What the last pass that succeeded was about, and what it found.
-	revision      uint64
-	from, checked int64
-	columns       map[columnKey]*column
+	// What the last pass that succeeded was about.
+	revision uint64
+	checked  int64
+	shards   map[int]bool
+	// began has the store's last stamp at the beginning of the last two passes, the earlier first.
+	began [2]uint64
 	// settled is the store's last stamp when the totals were last looked at.
 	settled uint64
 }
@@ -56,43 +59,40 @@ type columnKey struct {
 	metric uint32
 }
 
-// column is the hours of one metric in one shard, which share their stamps.
-type column struct{ hours []hourState }
-
-// hourState tells whether an hour is due in this pass, or unsettled and so waits for a later one.
-type hourState struct {
-	stamp          uint64
-	due, unsettled bool
+// column tells which hours of one metric in one shard, which share their stamps, are due in this pass.
+// There may be tens of thousands, so it has a bit for each hour, and those only if it needs them.
+type column struct {
+	all   bool
+	hours big.Int
 }
 
-// survey brings a column up to date from a snapshot of one source, which has the stamps of them all.
-// An hour that has changed since the pass before is left to questions: in a storm it would be out of
-// date again before it was used.
-func (c *column) survey(shard Shard, source model.SourceID, hours model.Span, recheck bool) (anyDue bool, _ error) {
+// survey makes a column from a snapshot of one source, which has the stamps of them all. An hour is due if
+// its stamp is after one given and no later than another.
+func survey(shard Shard, source model.SourceID, hours model.Span, after, upTo uint64) (*column, error) {
 	reader, err := shard.Read([]model.SourceID{source}, hours)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer reader.Close()
-	for i := range int((hours.To - hours.From) / model.Hour) {
-		stamp := reader.Stamp(hours.From + int64(i)*model.Hour)
-		if i == len(c.hours) {
-			c.hours = append(c.hours, hourState{stamp: stamp, unsettled: true})
+	latest := reader.LatestStamp(hours)
+	c := &column{all: after == 0 && latest <= upTo}
+	for i := int((hours.To-hours.From)/model.Hour) - 1; i >= 0 && !c.all && latest > after; i-- {
+		if stamp := reader.Stamp(hours.From + int64(i)*model.Hour); stamp > after && stamp <= upTo {
+			c.hours.SetBit(&c.hours, i, 1)
 		}
-		h := &c.hours[i]
-		changed := h.stamp != stamp
-		*h = hourState{stamp: stamp, unsettled: changed, due: !changed && (recheck || h.unsettled)}
-		anyDue = anyDue || h.due
 	}
-	return anyDue, nil
+	return c, nil
 }
+
+func (c *column) anyDue() bool { return c.all || c.hours.Sign() > 0 }
 
 // dueIn returns the stretch of some hours from the first that is due to the last. The column begins at origin.
 func (c *column) dueIn(hours model.Span, origin int64) model.Span {
-	for !hours.Empty() && !c.hours[(hours.From-origin)/model.Hour].due {
+	due := func(t int64) bool { return c.all || c.hours.Bit(int((t-origin)/model.Hour)) == 1 }
+	for !hours.Empty() && !due(hours.From) {
 		hours.From += model.Hour
 	}
-	for !hours.Empty() && !c.hours[(hours.To-origin)/model.Hour-1].due {
+	for !hours.Empty() && !due(hours.To-model.Hour) {
 		hours.To -= model.Hour
 	}
 	return hours
@@ -112,18 +112,29 @@ type warmTask struct {
 	hours model.Span
 }
 
+// wholeLife returns the time for which a slice's sources of a metric are worth warming: from the unit of time in
+// which the first starts, to the end of the day in which the last has ended. Where machines come and go, most
+// slices are retired for most of the days that are kept.
+func wholeLife(slice *inventory.Slice, metric uint32, unit int64) model.Span {
+	life := slice.Life(metric)
+	if life.From = model.Floor(life.From, unit); life.To != inventory.NoEnd {
+		life.To = model.Ceil(life.To, model.Day)
+	}
+	return life
+}
+
 // plan lists what is due among what is worth warming, the most useful first, up to a number of
 // pages: the default reduction of recent hours for every shard, then the rest by rank.
 func (w *Warming) plan(holdings []holding, pages int) (tasks []warmTask) {
-	starts := make([]int64, len(holdings))
+	lives := make([]model.Span, len(holdings))
 	for i, h := range holdings {
-		starts[i] = model.Floor(slices.MinFunc(h.sources, func(a, b inventory.Source) int { return cmp.Compare(a.Start, b.Start) }).Start, model.Hour)
+		lives[i] = wholeLife(h.slice, h.sources[0].Metric, model.Hour)
 	}
 	add := func(hours model.Span, over model.Over, ranked func(int) bool) {
 		for to := hours.To; to > hours.From; {
 			from := max(hours.From, model.Floor(to, model.Day)-warmDays*model.Day)
 			for i := range holdings {
-				h, lived := &holdings[i], model.Span{From: max(from, starts[i]), To: to}
+				h, lived := &holdings[i], lives[i].Intersect(model.Span{From: from, To: to})
 				if pages <= 0 || lived.Empty() || !ranked(w.Rank(h.slice.Shard)) {
 					continue
 				}
@@ -151,28 +162,37 @@ func (w *Warming) plan(holdings []holding, pages int) (tasks []warmTask) {
 // Warm brings hourly summaries up to date, as many as fit in nine tenths of their room. The rest
 // is left for what questions bring.
 func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
-	next := Warmer{wr.scanner, w.Inventory.Revision, w.Older.From, w.Now / recheckEvery, map[columnKey]*column{}, wr.settled}
-	known := wr.columns
-	if wr.columns = nil; next.from != wr.from { // after a failure, everything is due
-		known = nil
+	next := *wr
+	next.revision, next.checked, next.shards = w.Inventory.Revision, w.Now/recheckEvery, map[int]bool{}
+	next.began = [2]uint64{wr.began[1], store.LastStamp()}
+	// An hour that has changed since the last pass began is left for the next: in a storm it would be out of date
+	// again before it was used.
+	after, upTo := wr.began[0], wr.began[1]
+	if next.revision != wr.revision || next.checked != wr.checked {
+		after = 0
 	}
 	var holdings []holding
-	anyDue, recheck := false, next.revision != wr.revision || next.checked != wr.checked
+	anyDue, columns := false, map[columnKey]*column{}
 	for _, slice := range w.Inventory.Slices() {
 		if w.Shards[slice.Shard] == nil {
 			continue
 		}
+		next.shards[slice.Shard] = true
+		after, upTo := after, upTo
+		if !wr.shards[slice.Shard] {
+			after, upTo = 0, math.MaxUint64
+		}
 		for _, metric := range slice.Metrics() {
 			key, sources := columnKey{slice.Shard, metric}, slice.Sources(metric)
-			if next.columns[key] == nil {
-				c := cmp.Or(known[key], new(column))
-				due, err := c.survey(w.Shards[slice.Shard], sources[0].ID, model.Span{From: w.Older.From, To: w.Recent.To}, recheck)
+			if columns[key] == nil {
+				hours := model.Span{From: w.Older.From, To: w.Recent.To}
+				c, err := survey(w.Shards[slice.Shard], sources[0].ID, hours, after, upTo)
 				if err != nil {
 					return err
 				}
-				next.columns[key], anyDue = c, anyDue || due
+				columns[key], anyDue = c, anyDue || c.anyDue()
 			}
-			holdings = append(holdings, holding{slice, sources, next.columns[key]})
+			holdings = append(holdings, holding{slice, sources, columns[key]})
 		}
 	}
 	var tasks []warmTask

@@ -18,11 +18,15 @@ import (
 func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
 	settled := wr.settled
 	wr.settled = store.LastStamp()
+	recheck := w.Now/recheckEvery != wr.checked
 	var holdings []totalsHolding
 	for _, slice := range w.Inventory.Slices() {
 		if w.Shards[slice.Shard] != nil && w.Rank(slice.Shard) < WarmReplicas {
 			for _, metric := range slice.Metrics() {
-				holdings = append(holdings, totalsHolding{slice: slice, sources: slice.Sources(metric)})
+				// A look takes a snapshot of every source, and late data for long retired ones is rare.
+				if recheck || slice.Life(metric).To > w.Now-model.Day {
+					holdings = append(holdings, totalsHolding{slice: slice, sources: slice.Sources(metric)})
+				}
 			}
 		}
 	}
@@ -75,11 +79,13 @@ type totalsPass struct {
 const derivedDays = 2
 
 func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
-	earliest := int64(model.Forever)
-	for i := range h.sources {
-		h.left.From, earliest = max(h.left.From, earliestLevel(&h.sources[i], p.Inventory)), min(earliest, h.sources[i].Start)
+	if h.left = h.left.Intersect(wholeLife(h.slice, h.sources[0].Metric, model.Day)); h.left.Empty() {
+		return nil
 	}
-	if h.left.From = max(h.left.From, model.Floor(earliest, model.Day)); h.left.Empty() {
+	for i := range h.sources {
+		h.left.From = max(h.left.From, earliestLevel(&h.sources[i], p.Inventory))
+	}
+	if h.left.Empty() {
 		return nil
 	}
 	w := workers.Get().(*worker)

@@ -1,0 +1,56 @@
+package query
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// watchedShard notes how far the snapshots of more than one source reach.
+type watchedShard struct {
+	*store.Shard
+	mu    sync.Mutex
+	reach int64
+}
+
+func (s *watchedShard) Read(sources []model.SourceID, span model.Span) (*store.Reader, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(sources) > 1 {
+		s.reach = max(s.reach, span.To)
+	}
+	return s.Shard.Read(sources, span)
+}
+
+func TestRetiredSlicesAreWarmedOnlyForTheirLivesAndSeldom(t *testing.T) {
+	c := newCluster(t, 3)
+	c.churn("cloud", "old", 5, start+model.Hour, rand.New(rand.NewPCG(1, 2)))
+	c.save(c.run("old0", 1, 6, 8))
+	id := c.source("old0").Machine.Shard
+	shard, warmer, now := &watchedShard{Shard: c.stores[id]}, c.nodes[0].scanner.NewWarmer(), start+30*model.Day
+	pass := func(later int64) int64 {
+		w := &scan.Warming{
+			Inventory: c.latest(), Shards: map[int]scan.Shard{id: shard}, Rank: func(int) int { return 0 },
+			Older: model.Span{From: start, To: now - 8*model.Day}, Recent: model.Span{From: now - 8*model.Day, To: now},
+			Now: now + later,
+		}
+		shard.reach = 0
+		must(t, warmer.WarmTotals(t.Context(), w))
+		must(t, warmer.Warm(t.Context(), w))
+		return shard.reach
+	}
+	if reach := pass(0); reach == 0 || reach > start+2*model.Day {
+		t.Errorf("the first pass reads up to %d, and the machines ended at %d", reach, start+model.Hour)
+	}
+	if reach := pass(2 * second); reach != 0 {
+		t.Errorf("a pass with nothing new reads up to %d", reach)
+	}
+	c.save(c.run("old1", 1, 6, 8))
+	if pass(4*second) != 0 || pass(6*second) == 0 {
+		t.Error("late data is not warmed in the pass after the one that finds it")
+	}
+}
