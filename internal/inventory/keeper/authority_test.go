@@ -52,12 +52,7 @@ func TestARevokedTokenChangesNothing(t *testing.T) {
 
 func TestAStartFarAheadIsRefused(t *testing.T) {
 	t.Parallel()
-	n := formed(t, 3, nil).node("n1")
-	token := inventory.Token{Name: "agent", Hash: [32]byte{1}, Role: inventory.Write, Sites: []string{"ayr"}}
-	if err := n.AddToken(t.Context(), token); err != nil {
-		t.Fatal(err)
-	}
-	agent := WithToken(t.Context(), token.Hash)
+	n, agent := withAnAgent(t)
 	for name, c := range map[string]struct {
 		by               context.Context
 		ahead            time.Duration

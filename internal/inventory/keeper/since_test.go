@@ -9,14 +9,19 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-func TestATermFarAheadIsRefused(t *testing.T) {
-	t.Parallel()
+// withAnAgent returns a node, and a context with a write token for the site.
+func withAnAgent(t *testing.T) (*Keeper, context.Context) {
 	n := formed(t, 3, nil).node("n1")
 	token := inventory.Token{Name: "agent", Hash: [32]byte{1}, Role: inventory.Write, Sites: []string{"ayr"}}
 	if err := n.AddToken(t.Context(), token); err != nil {
 		t.Fatal(err)
 	}
-	agent := WithToken(t.Context(), token.Hash)
+	return n.Keeper, WithToken(t.Context(), token.Hash)
+}
+
+func TestATermFarAheadIsRefused(t *testing.T) {
+	t.Parallel()
+	n, agent := withAnAgent(t)
 	for name, c := range map[string]struct {
 		by            context.Context
 		ahead         time.Duration
