@@ -30,7 +30,7 @@ type Text struct {
 	// Piece i has the items from cuts[i] to cuts[i+1]-1.
 	cuts    []int
 	largest int
-	whole   *[]byte // a text of one piece
+	whole   *[]byte // a text of one short piece
 	damage  atomic.Pointer[error]
 }
 
@@ -55,7 +55,7 @@ func (a *Answer) Text(f Format) *Text {
 	for _, r := range a.Reports {
 		add(usual.report + usual.holeByte*int(r.HoleBytes))
 	}
-	if t.cuts = append(t.cuts, t.items); len(t.cuts) == 2 {
+	if t.cuts = append(t.cuts, t.items); len(t.cuts) == 2 && t.largest <= 2*pieceBytes {
 		t.whole = pieceBuffers.Get().(*[]byte)
 		*t.whole = t.appendPiece((*t.whole)[:0], 0)
 	}
