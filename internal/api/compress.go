@@ -14,7 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Compressing an answer takes as long as making and sending it. So it is left out for a client in the same data
+// Compressing an answer takes longer than making and sending it. So it is left out for a client in the same data
 // centre, unless that has lately been slow to take a reply. journal/answer-cost.md has the measurements.
 const (
 	// compressFrom is the size from which a reply is worth compressing.

@@ -40,7 +40,8 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	result, err := s.Queries.Query(r.Context(), query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}, negotiate(w, r))
+	request := query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}
+	result, err := s.Queries.Query(r.Context(), request, negotiate(w, r))
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,8 @@ func (s *server) fail(w *responseWriter, r *http.Request, err error) {
 		defer func() { w.status = statusClientGone }()
 	case known:
 	case errors.Is(err, context.DeadlineExceeded):
-		e = wire.Unavailablef("the cluster did not reply in time (%v): try again, and see lacuna status if this lasts", err)
+		e = wire.Unavailablef("the cluster did not reply in time (%v): try again, and see lacuna status if this lasts",
+			err)
 	default:
 		s.Logger.Error("a request failed", "path", r.URL.Path, "error", err)
 		e = wire.Errorf(http.StatusInternalServerError, wire.CodeInternal, "%v: see this node's log", err)

@@ -13,7 +13,9 @@ func TestVarietyHasEachCombinationOfTheSelectedAndNoOther(t *testing.T) {
 	for i := range d.Machines {
 		m := &d.Machines[i]
 		m.Site = fmt.Sprint("site", i/400)
-		m.Labels = map[string]string{"hall": m.Site, "os": fmt.Sprint(i % 3), "rack": fmt.Sprint(i / 4), "seat": fmt.Sprint(i % 7)}
+		m.Labels = map[string]string{
+			"hall": m.Site, "os": fmt.Sprint(i % 3), "rack": fmt.Sprint(i / 4), "seat": fmt.Sprint(i % 7),
+		}
 		if i%100 == 70 {
 			m.Labels["gpu"] = "yes"
 		}
@@ -24,7 +26,8 @@ func TestVarietyHasEachCombinationOfTheSelectedAndNoOther(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, by := range [][]string{nil, {"site", "hall"}, {"gpu"}, {"os", "gpu", "none"}, {"rack", "seat"}, {"machine"}} {
+		for _, by := range [][]string{nil, {"site", "hall"}, {"gpu"}, {"os", "gpu", "none"}, {"rack", "seat"},
+			{"machine"}} {
 			for _, selected := range s.Select(s.Metrics()[0], matchers) {
 				got, want, looks := map[string]bool{}, map[string]bool{}, 0
 				key := func(m *Machine) (key string) {

@@ -225,7 +225,9 @@ func (c *conn) forget(id uint64) chan frame {
 
 // call signals overdue after wait, then less and less often for as long as the reply is late,
 // and if the caller gives up on it.
-func (c *conn) call(ctx context.Context, method string, payload []byte, wait time.Duration, overdue chan<- struct{}) ([]byte, error) {
+func (c *conn) call(
+	ctx context.Context, method string, payload []byte, wait time.Duration, overdue chan<- struct{},
+) ([]byte, error) {
 	reply := make(chan frame, 1)
 	c.mu.Lock()
 	c.lastID++

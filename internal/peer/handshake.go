@@ -68,13 +68,15 @@ func writeHello(w io.Writer, h hello) error {
 func readHello(r io.Reader) (h hello, err error) {
 	var head [len(magic) + 2]byte
 	if _, err := io.ReadFull(r, head[:]); err != nil {
-		return h, fmt.Errorf("no greeting (does the other node run an older lacuna, or lack the cluster's credentials?): %w", err)
+		return h, fmt.Errorf("no greeting (does the other node run an older lacuna, "+
+			"or lack the cluster's credentials?): %w", err)
 	}
 	if string(head[:len(magic)]) == unscreenedMagic {
 		return h, errUnscreened
 	}
 	if string(head[:len(magic)]) != magic {
-		return h, refusal("the other end does not speak this version's peer protocol; check that the address is a node's --peer-listen, and that both nodes have the cluster's credentials")
+		return h, refusal("the other end does not speak this version's peer protocol; " +
+			"check that the address is a node's --peer-listen, and that both nodes have the cluster's credentials")
 	}
 	body := make([]byte, binary.BigEndian.Uint16(head[len(magic):]))
 	if _, err := io.ReadFull(r, body); err != nil {
@@ -86,7 +88,8 @@ func readHello(r io.Reader) (h hello, err error) {
 // mismatch says why the senders of two greetings must not talk.
 func mismatch(dialer, listener hello) error {
 	if dialer.To != listener.From {
-		return refusal(fmt.Sprintf("the address given for node %q belongs to node %q; correct --peers", dialer.To, listener.From))
+		return refusal(fmt.Sprintf("the address given for node %q belongs to node %q; correct --peers", dialer.To,
+			listener.From))
 	}
 	if dialer.Cluster != "" && listener.Cluster != "" && dialer.Cluster != listener.Cluster {
 		return fmt.Errorf("%w: node %q belongs to cluster %q and node %q to cluster %q; check their --data and --peers",

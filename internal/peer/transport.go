@@ -108,7 +108,9 @@ func New(cfg Config) *Transport {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	t := &Transport{cfg: cfg, began: time.Now(), life: rand.Text(), twin: make(chan error, 1), screenSet: make(chan struct{})}
+	t := &Transport{
+		cfg: cfg, began: time.Now(), life: rand.Text(), twin: make(chan error, 1), screenSet: make(chan struct{}),
+	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.streams = newStreamListener(t.ctx, cfg.Listener.Addr())
 	t.cluster.Store(new(string))
@@ -184,11 +186,15 @@ func (t *Transport) Call(ctx context.Context, node string, lane Lane, method str
 
 // LongCall is Call for work that takes a while. It sends fewer heartbeats, and so is slower to
 // find that the node has fallen silent.
-func (t *Transport) LongCall(ctx context.Context, node string, lane Lane, method string, payload []byte) ([]byte, error) {
+func (t *Transport) LongCall(
+	ctx context.Context, node string, lane Lane, method string, payload []byte,
+) ([]byte, error) {
 	return t.call(ctx, node, lane, method, payload, slowestBeat)
 }
 
-func (t *Transport) call(ctx context.Context, node string, lane Lane, method string, payload []byte, due time.Duration) ([]byte, error) {
+func (t *Transport) call(
+	ctx context.Context, node string, lane Lane, method string, payload []byte, due time.Duration,
+) ([]byte, error) {
 	if node == t.cfg.Name {
 		return t.dispatch(ctx, node, method, payload)
 	}
@@ -314,5 +320,6 @@ func unreachable(node string, cause error) error {
 }
 
 func errTooLarge(method string, size int) error {
-	return fmt.Errorf("%s needs a message of %d bytes, and nodes exchange at most %d; ask for less at a time", method, size, MaxPayload)
+	return fmt.Errorf("%s needs a message of %d bytes, and nodes exchange at most %d; ask for less at a time", method,
+		size, MaxPayload)
 }

@@ -167,7 +167,8 @@ func (s *scope) checkLimits(q *scan.Question, groups int) error {
 			"lengthen the step, shorten the range, or match or group fewer sources", groups, q.Buckets, MaxCells)
 	case int64(s.sources)*int64(q.Buckets) > maxSourceBuckets:
 		return wire.TooLargef("the query has %d sources in each of %d buckets, and the limit on their product is %d: "+
-			"lengthen the step, shorten the range, or match fewer sources", s.sources, q.Buckets, int64(maxSourceBuckets))
+			"lengthen the step, shorten the range, or match fewer sources", s.sources, q.Buckets,
+			int64(maxSourceBuckets))
 	}
 	return nil
 }

@@ -83,8 +83,9 @@ func (o *outcome) failure(partial bool) error {
 	case partial:
 		return nil
 	}
-	return wire.Unavailablef("%d of the shards that the question needs cannot be read, shard %d among them (%v): each needs two of its three replicas; "+
-		"try again, see /v1/cluster, or query with partial=true for the other groups", len(o.failed), slices.Min(o.failed), o.cause)
+	return wire.Unavailablef("%d of the shards that the question needs cannot be read, shard %d among them (%v): "+
+		"each needs two of its three replicas; try again, see /v1/cluster, "+
+		"or query with partial=true for the other groups", len(o.failed), slices.Min(o.failed), o.cause)
 }
 
 // run asks each replica once, unless seats are moving. A node that loses a seat then fails the
@@ -93,7 +94,8 @@ func (c *call) run(ctx context.Context) outcome {
 	cluster := c.plan.snapshot.Cluster
 	got := c.ask(ctx, cluster, slices.Collect(maps.Keys(c.costs)), nil)
 	pause := checkEvery
-	for until := time.Now().Add(movePatience); len(got.failed) > 0 && got.fatal == nil && !got.overloaded() && time.Now().Before(until); {
+	until := time.Now().Add(movePatience)
+	for len(got.failed) > 0 && got.fatal == nil && !got.overloaded() && time.Now().Before(until) {
 		if cluster == c.service.Inventory.Current().Cluster && cluster.Moves() == 0 {
 			break
 		}
@@ -297,10 +299,10 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 		return outcome{fatal: &staleError{}}
 	case v.stale:
 		return outcome{fatal: &staleError{a.node, v.revision}}
-	case len(v.failed) > 0:
-		return outcome{
-			replies: [][]byte{body}, lent: [][]byte{reply}, failed: v.failed, cause: fmt.Errorf("%s: %s", a.node, v.cause),
-		}
 	}
-	return outcome{replies: [][]byte{body}, lent: [][]byte{reply}}
+	got := outcome{replies: [][]byte{body}, lent: [][]byte{reply}, failed: v.failed}
+	if len(v.failed) > 0 {
+		got.cause = fmt.Errorf("%s: %s", a.node, v.cause)
+	}
+	return got
 }

@@ -15,7 +15,8 @@ func checkRemembered(s wire.Selection, matchers inventory.Matchers, snapshot *in
 		if s.From < span.To && span.From < s.To && !snapshot.NamesKnownMachines(matchers) {
 			return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeExpired,
 				"the range reaches before %s, into days that had expired when the restored backup was made, so their "+
-					"machines are not all known: begin at %d or later, restore an older backup too, or see lacuna machines vouch",
+					"machines are not all known: begin at %d or later, restore an older backup too, "+
+					"or see lacuna machines vouch",
 				time.UnixMilli(span.To).UTC().Format(time.RFC3339), span.To)
 		}
 	}

@@ -61,7 +61,8 @@ func (m *merger) merge(ctx context.Context, head wire.Answer, plain bool) (*rend
 	m.received.Groups = groups
 	m.received.Reports = byName(&m.order, m.snapshot, reports, func(r *subanswer.Report) uint32 { return r.Machine })
 	return &render.Answer{
-		Head: head, Set: m.received, Machines: m.order.directory(m.snapshot), By: m.By, Buckets: m.Buckets, Plain: plain,
+		Head: head, Set: m.received, Machines: m.order.directory(m.snapshot), By: m.By, Buckets: m.Buckets,
+		Plain: plain,
 	}, nil
 }
 

@@ -45,7 +45,8 @@ func holeFields(h *model.Hole) [5]*int64 {
 }
 
 func (p *pageEntry) append(b []byte, id model.SourceID) []byte {
-	for _, v := range [...]uint64{uint64(id), uint64(p.stored), uint64(p.until), math.Float64bits(p.least), math.Float64bits(p.greatest)} {
+	least, greatest := math.Float64bits(p.least), math.Float64bits(p.greatest)
+	for _, v := range [...]uint64{uint64(id), uint64(p.stored), uint64(p.until), least, greatest} {
 		b = binary.LittleEndian.AppendUint64(b, v)
 	}
 	b = binary.AppendUvarint(b, uint64(len(p.holes)))

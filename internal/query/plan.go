@@ -36,7 +36,8 @@ type Request struct {
 
 func checkRange(s wire.Selection) error {
 	if s.From < 0 || s.To > wire.MaxTime || s.From >= s.To {
-		return wire.Invalidf("the range from %d to %d is empty or outside the years 1970 to 9999: give Unix milliseconds, with from before to", s.From, s.To)
+		return wire.Invalidf("the range from %d to %d is empty or outside the years 1970 to 9999: "+
+			"give Unix milliseconds, with from before to", s.From, s.To)
 	}
 	return nil
 }
@@ -46,7 +47,9 @@ func (r *Request) question() (*scan.Question, error) {
 	if err := checkRange(r.Selection()); err != nil {
 		return nil, err
 	}
-	q := &scan.Question{By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Level: r.Over == "", CellsOnly: r.CellsOnly}
+	q := &scan.Question{
+		By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Level: r.Over == "", CellsOnly: r.CellsOnly,
+	}
 	var errs [3]error
 	q.Then, errs[2] = model.ParseThen(r.Then)
 	q.Over, errs[0] = model.ParseOver(r.Over)
@@ -73,7 +76,8 @@ func (r *Request) question() (*scan.Question, error) {
 	}
 	if buckets > MaxCells {
 		return nil, wire.TooLargef(
-			"the query has %d buckets, and an answer may have %d cells: lengthen the step or shorten the range", buckets, MaxCells)
+			"the query has %d buckets, and an answer may have %d cells: lengthen the step or shorten the range",
+			buckets, MaxCells)
 	}
 	q.Buckets = int(buckets)
 	return q, nil
@@ -154,7 +158,8 @@ func inventoryError(ctx context.Context, err error) error {
 	if err == nil || errors.As(err, &known) || ctx.Err() != nil {
 		return err
 	}
-	return wire.Unavailablef("this node cannot confirm that its inventory is current (%v): try again, or ask another node", err)
+	return wire.Unavailablef("this node cannot confirm that its inventory is current (%v): try again, "+
+		"or ask another node", err)
 }
 
 // bytes returns the memory of the plan's own lists of sources. Whole slices lend it theirs.
@@ -169,7 +174,9 @@ func (p *plan) bytes() (n int64) {
 
 const sourceBytes = int64(unsafe.Sizeof(inventory.Source{}))
 
-func (e *Service) plan(ctx context.Context, asker string, s wire.Selection, matchers inventory.Matchers) (*plan, error) {
+func (e *Service) plan(
+	ctx context.Context, asker string, s wire.Selection, matchers inventory.Matchers,
+) (*plan, error) {
 	quick := matchers
 	if matchers.Costly() {
 		quick = nil // wait for any half-made declaration, rather than test its machines here
@@ -196,7 +203,8 @@ func (e *Service) plan(ctx context.Context, asker string, s wire.Selection, matc
 		case forgotten != nil: // an older backup may just have been restored
 		case int64(p.sources) > math.MaxInt64/(s.To-s.From+1): // a source may have a slot for each millisecond
 			return nil, wire.TooLargef(
-				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources, s.From, s.To)
+				"%d sources from %d to %d may have more readings than 63 bits can count: shorten the range", p.sources,
+				s.From, s.To)
 		case p.sources > 0:
 			return p, nil
 		case refreshed:

@@ -127,7 +127,8 @@ func (e *Service) run(
 	}
 	// If no shard answered, no barrier has vouched for the plan. If no quorum can either, the answer
 	// holds nothing, and names the groups that this node knows of.
-	if len(got.failed) == len(call.costs) && !p.final && e.refresh(ctx) == nil && e.Inventory.Current().Revision > p.snapshot.Revision {
+	if len(got.failed) == len(call.costs) && !p.final && e.refresh(ctx) == nil &&
+		e.Inventory.Current().Revision > p.snapshot.Revision {
 		return nil, &staleError{}
 	}
 	m := &merger{Service: e, Question: q, snapshot: p.snapshot, asker: r.Asker}

@@ -39,7 +39,9 @@ func (e *Service) WritePlainReadings(ctx context.Context, asker string, s wire.S
 	return e.writeReadings(ctx, asker, s, &render.ReadingsWriter{W: w, Format: Binary}, true)
 }
 
-func (e *Service) writeReadings(ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool) error {
+func (e *Service) writeReadings(
+	ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool,
+) error {
 	totals, err := e.readings(ctx, asker, s, plain, out.Source)
 	if err != nil {
 		return err
@@ -50,7 +52,9 @@ func (e *Service) writeReadings(ctx context.Context, asker string, s wire.Select
 // Readings calls each with every matched source in order, and returns the totals. A source with
 // very many readings comes in several calls, of which only the first has its report. The argument
 // is valid until each returns.
-func (e *Service) Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error) {
+func (e *Service) Readings(
+	ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error,
+) (*wire.Readings, error) {
 	return e.readings(ctx, asker, s, false, each)
 }
 
@@ -62,7 +66,9 @@ func (e *Service) readings(
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, asker, s, func(p *plan) error {
-		stream := &readingsStream{Service: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each}
+		stream := &readingsStream{
+			Service: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each,
+		}
 		stream.plain, stream.spelledOut = plain, spelledOuts.Get().(*spelledOut)
 		defer spelledOuts.Put(stream.spelledOut)
 		err := stream.run(ctx)
@@ -187,7 +193,9 @@ func (r *readingsStream) run(ctx context.Context) error {
 	return nil
 }
 
-func (r *readingsStream) fetch(ctx context.Context, sources []*inventory.Source, span model.Span, final bool) (map[model.SourceID]*pageEntry, error) {
+func (r *readingsStream) fetch(
+	ctx context.Context, sources []*inventory.Source, span model.Span, final bool,
+) (map[model.SourceID]*pageEntry, error) {
 	call, now := r.newCall(r.plan, r.asker, methodReadings), time.Now().UnixMilli()
 	call.final, call.background = call.final || final, r.bulk
 	wanted := map[int][]pageSource{}
@@ -254,7 +262,8 @@ func (r *readingsStream) write(ctx context.Context, s *inventory.Source, first *
 	for entry := first; ; {
 		r.setRuns(outside(entry.runs, first.holes))
 		err := r.each(&r.out)
-		if r.out.Report = (wire.Report{Machine: r.out.Machine, Term: r.out.Term}); err != nil || entry.until >= r.span.To {
+		r.out.Report = wire.Report{Machine: r.out.Machine, Term: r.out.Term}
+		if err != nil || entry.until >= r.span.To {
 			return err
 		}
 		more, err := r.fetch(ctx, []*inventory.Source{s}, model.Span{From: entry.until, To: r.span.To}, true)
@@ -297,7 +306,8 @@ func (r *readingsStream) setRuns(runs []model.Fact) {
 	out, start := r.out.Runs[:0], 0
 	for i := range runs {
 		f := &runs[i]
-		if last := len(out) - 1; last < 0 || out[last].Epoch != f.Epoch || out[last].Seq+int64(len(out[last].Times)) != f.Seq {
+		last := len(out) - 1
+		if last < 0 || out[last].Epoch != f.Epoch || out[last].Seq+int64(len(out[last].Times)) != f.Seq {
 			out, start = append(out, wire.StoredRun{Epoch: f.Epoch, Seq: f.Seq}), len(times)
 		}
 		for j := range f.Len() {

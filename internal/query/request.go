@@ -97,7 +97,7 @@ func (h *replyHead) code(c *coder) {
 	c.text(&h.cause)
 }
 
-// message names its fields to a coder, once for both directions. Reflection on JSON took a tenth of a small question.
+// message names its fields to a coder, once for both directions. JSON took a twentieth of a small question.
 type message interface{ code(*coder) }
 
 func encode(messages ...message) []byte {

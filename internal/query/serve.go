@@ -171,7 +171,8 @@ func (e *Service) explain(err error, span model.Span) error {
 		return overloaded()
 	case errors.Is(err, scan.ErrTooLarge):
 		return wire.TooLargef(
-			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, or for less detail", peer.MaxPayload>>20)
+			"one node's share of the answer is over %d MiB: ask for fewer sources or a shorter range at a time, "+
+				"or for less detail", peer.MaxPayload>>20)
 	case errors.Is(err, store.ErrExpired):
 		return cmp.Or(scan.CheckKept(span.From, e.Inventory.Current()), err)
 	}

@@ -56,7 +56,8 @@ func TestFloatsAreSpelledAsByStrconv(t *testing.T) {
 }
 
 func TestFiguresThatJSONLacksAreStrings(t *testing.T) {
-	for want, f := range map[string]float64{`"NaN"`: -math.NaN(), `"Infinity"`: math.Inf(1), `"-Infinity"`: math.Inf(-1)} {
+	for want, f := range map[string]float64{`"NaN"`: -math.NaN(), `"Infinity"`: math.Inf(1),
+		`"-Infinity"`: math.Inf(-1)} {
 		if got := spell(t, PutFigure, f); got != want {
 			t.Errorf("%v is spelled %s", f, got)
 		}
@@ -74,7 +75,8 @@ func TestWholeNumbersAreSpelledAsByStrconv(t *testing.T) {
 	}
 	for _, n := range numbers {
 		want := strconv.FormatInt(n, 10)
-		if got, appended := spell(t, PutInt, n), AppendInt([]byte("x"), n); got != want || string(appended) != "x"+want {
+		if got, appended := spell(t, PutInt, n), AppendInt([]byte("x"), n); got != want ||
+			string(appended) != "x"+want {
 			t.Fatalf("%d is spelled %s, and appended as %s", n, got, appended)
 		}
 	}

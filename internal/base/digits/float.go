@@ -34,7 +34,7 @@ var grids = func() (table [maxPoint + 1]decimalGrid) {
 // nearest returns the shortest decimal, in units, that reads back as a fraction of 64 bits.
 //
 // The decimals that do so lie within reach of the fraction. That span is under ten units long, so it holds at most
-// one multiple of ten, and any shorter text would be that one. Failing that, the closest unit wins, and of two the even.
+// one multiple of ten, and any shorter text would be that one. Or else the closest unit wins, or the even of two.
 func (g *decimalGrid) nearest(fraction uint64) uint64 {
 	whole, part := bits.Mul64(fraction, g.units)
 	_, carry := bits.Add64(part, g.reach[1], 0)

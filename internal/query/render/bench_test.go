@@ -48,7 +48,8 @@ func BenchmarkText(b *testing.B) {
 			a, _ := asSent(b, whole, 168)
 			a.Machines = machines
 			// In the order of names, reports come from 300 sites in turn.
-			slices.SortStableFunc(a.Reports, func(x, y subanswer.Report) int { return int(x.Machine%133) - int(y.Machine%133) })
+			slices.SortStableFunc(a.Reports,
+				func(x, y subanswer.Report) int { return int(x.Machine%133) - int(y.Machine%133) })
 			text, piece, size := a.Text(JSON), []byte(nil), 0
 			for b.Loop() {
 				size = 0

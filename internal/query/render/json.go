@@ -42,34 +42,28 @@ func appendInt(b []byte, before string, v int64) []byte {
 }
 
 // put writes at b[at], like the functions of package digits, and returns the end. The inner loops reserve
-// their room once and then use these, which saves a third of their time.
+// their room once and then use these.
 func put(b []byte, at int, text string) int { return len(append(b[:at], text...)) }
 
 // fieldRoom is enough for a number, with its name and punctuation.
 const fieldRoom = digits.Room + 16
 
-// appendNumbers follows each with a comma.
-func appendNumbers(b []byte, numbers []int64) []byte {
+// appendEach follows each number with a comma.
+func appendEach[T any](b []byte, numbers []T, put func([]byte, int, T) int) []byte {
 	at := len(b)
 	for _, v := range numbers {
 		b = withRoom(b, at)
-		at = digits.PutInt(b, at, v)
+		at = put(b, at, v)
 		b[at] = ','
 		at++
 	}
 	return b[:at]
 }
 
-// appendFigures is appendNumbers for floats.
+func appendNumbers(b []byte, numbers []int64) []byte { return appendEach(b, numbers, digits.PutInt) }
+
 func appendFigures(b []byte, figures []float64) []byte {
-	at := len(b)
-	for _, v := range figures {
-		b = withRoom(b, at)
-		at = digits.PutFigure(b, at, v)
-		b[at] = ','
-		at++
-	}
-	return b[:at]
+	return appendEach(b, figures, digits.PutFigure)
 }
 
 // withRoom returns b with room for a number at b[at].

@@ -151,7 +151,9 @@ func ListHoles(r *wire.Report, holes []model.Hole) {
 	for _, h := range holes {
 		switch {
 		case !h.IsTail():
-			r.Gaps = append(r.Gaps, wire.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
+			r.Gaps = append(r.Gaps, wire.Gap{
+				Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To,
+			})
 		case h.To == model.Forever:
 			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From})
 		default:

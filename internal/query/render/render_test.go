@@ -52,7 +52,8 @@ func someSeries(id, buckets int, level bool) wire.Series {
 		observed, missing := float64(i)/7, i/3%2*int64(id%2)
 		s.Observed = append(s.Observed, observed)
 		s.Lower, s.Upper = append(s.Lower, observed-float64(missing)), append(s.Upper, observed/float64(1-missing))
-		s.Stored, s.Missing, s.InTail = append(s.Stored, i<<(id%3*20)), append(s.Missing, 2*missing), append(s.InTail, missing)
+		s.Stored = append(s.Stored, i<<(id%3*20))
+		s.Missing, s.InTail = append(s.Missing, 2*missing), append(s.InTail, missing)
 		if level {
 			s.Coverage = append(s.Coverage, 1-float64(missing)/3)
 		}
@@ -63,12 +64,15 @@ func someSeries(id, buckets int, level bool) wire.Series {
 func someReport(i int64) wire.Report {
 	r := wire.Report{
 		Counts:   wire.Counts{Stored: i << (i % 40), InGaps: 3, InTail: i << (i % 31), AtLeast: 2},
-		GapCount: i % 5, TailCount: 1, Gaps: []wire.Gap{}, Tails: []wire.Tail{}, LimitsBroken: i%7 == 0, HoldUnknown: i%3 == 0,
+		GapCount: i % 5, TailCount: 1, Gaps: []wire.Gap{}, Tails: []wire.Tail{}, LimitsBroken: i%7 == 0,
+		HoldUnknown: i%3 == 0,
 	}
 	r.Machine, r.Term = numbered{}.Name(uint32(i))
 	r.Missing = r.InGaps + r.InTail
 	for j := range i % 5 {
-		r.Gaps = append(r.Gaps, wire.Gap{Epoch: j / 2, First: 9 * j, Last: 9*j + 1, From: 1e12 + 20*j, To: 1e12 + 20*j + i%3})
+		r.Gaps = append(r.Gaps, wire.Gap{
+			Epoch: j / 2, First: 9 * j, Last: 9*j + 1, From: 1e12 + 20*j, To: 1e12 + 20*j + i%3,
+		})
 	}
 	if i%2 == 0 {
 		r.Tails = append(r.Tails, wire.Tail{From: 2e12, Epoch: 5, Seq: i})
@@ -89,13 +93,17 @@ func asSent(t testing.TB, want *wire.Answer, buckets int) (*Answer, []byte) {
 				Stored: s.Stored[first:end], Missing: s.Missing[first:end], InTail: s.InTail[first:end],
 				Coverage: s.Coverage[min(first, len(s.Coverage)):min(end, len(s.Coverage))],
 			})
-			a.Groups = append(a.Groups, subanswer.Group{Machine: uint32(id), First: uint32(first), Whole: true, Data: data})
+			a.Groups = append(a.Groups, subanswer.Group{
+				Machine: uint32(id), First: uint32(first), Whole: true, Data: data,
+			})
 		}
 	}
 	var b []byte
 	for i := range want.Sources {
 		r := &want.Sources[i]
-		counts := model.Counts{InGaps: r.InGaps, InTail: r.InTail, AtLeast: r.AtLeast, Gaps: r.GapCount, Tails: r.TailCount}
+		counts := model.Counts{
+			InGaps: r.InGaps, InTail: r.InTail, AtLeast: r.AtLeast, Gaps: r.GapCount, Tails: r.TailCount,
+		}
 		tally := subanswer.Tally{LimitsBroken: r.LimitsBroken, HoldUnknown: r.HoldUnknown}
 		tally.Stored, tally.Counts = r.Stored, counts
 		b = subanswer.AppendReport(b, uint32(i), &tally, r)
@@ -111,7 +119,9 @@ func TestAnswersOfAnySizeReadBackInEveryForm(t *testing.T) {
 		{0, 1, 0}, {1, 1, 0}, {0, 1, 1}, {6, 10, 300}, {100, 100, 20_000}, {2, 2*subanswer.Stretch + 1, 3},
 	} {
 		for _, listed := range []bool{true, false} {
-			want := wire.Answer{Metric: "load", Step: wire.Hour, HolesListed: listed, Series: []wire.Series{}, Sources: []wire.Report{}}
+			want := wire.Answer{
+				Metric: "load", Step: wire.Hour, HolesListed: listed, Series: []wire.Series{}, Sources: []wire.Report{},
+			}
 			if want.Over = "avg"; listed {
 				want.Over, want.Then = "", "max"
 			}
@@ -129,7 +139,8 @@ func TestAnswersOfAnySizeReadBackInEveryForm(t *testing.T) {
 				t.Errorf("%+v, holes listed %t: the figures differ (%v)", size, listed, err)
 			}
 			for _, format := range []Format{JSON, Binary} {
-				if got := readBack(t, a.Text(format), size.reports <= 300 && size.buckets <= 10); !reflect.DeepEqual(got, want) {
+				small := size.reports <= 300 && size.buckets <= 10
+				if got := readBack(t, a.Text(format), small); !reflect.DeepEqual(got, want) {
 					t.Errorf("%+v in format %d, holes listed %t: read back differently", size, format, listed)
 				}
 			}
@@ -159,7 +170,9 @@ func TestDamageEndsTheAnswer(t *testing.T) {
 		"columns": func(a *Answer, _ []byte) { a.Groups[0].Data = a.Groups[0].Data[:9] },
 		"holes":   func(_ *Answer, report []byte) { report[len(report)-2] = 100 }, // the number of gaps
 	} {
-		whole := wire.Answer{HolesListed: true, Series: []wire.Series{someSeries(0, 2, false)}, Sources: []wire.Report{{}}}
+		whole := wire.Answer{
+			HolesListed: true, Series: []wire.Series{someSeries(0, 2, false)}, Sources: []wire.Report{{}},
+		}
 		a, report := asSent(t, &whole, 2)
 		damage(a, report)
 		if _, err := a.Text(JSON).WriteTo(io.Discard); err == nil {

@@ -183,7 +183,8 @@ func (p *pool) add(j *job) error {
 	if p.closed {
 		return ErrClosed
 	}
-	if i := slices.IndexFunc(p.queues, func(q *queue) bool { return q.client == j.Client && q.background == j.Background }); i >= 0 {
+	its := func(q *queue) bool { return q.client == j.Client && q.background == j.Background }
+	if i := slices.IndexFunc(p.queues, its); i >= 0 {
 		j.queue = p.queues[i]
 	} else {
 		// A newcomer starts level with the least served: idle time earns no credit.

@@ -89,7 +89,9 @@ func (s *Set) skipReport(r *codec.Reader) {
 		return
 	}
 	last, flags := len(s.subanswers)-1, binary.LittleEndian.Uint32(r.B[4:])
-	report := Report{binary.LittleEndian.Uint32(r.B), flags / holesUnit, uint32(last), uint32(len(s.subanswers[last]) - len(r.B))}
+	report := Report{
+		binary.LittleEndian.Uint32(r.B), flags / holesUnit, uint32(last), uint32(len(s.subanswers[last]) - len(r.B)),
+	}
 	size := headSize + int(report.HoleBytes)
 	if flags&flagWide != 0 {
 		size += halvesSize
