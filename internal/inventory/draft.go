@@ -22,6 +22,7 @@ type Draft struct {
 	newSites   map[string]bool
 	restored   []wire.Span // nil: unchanged
 	grown      growth
+	inUse      *namesInUse // of base, once they are needed
 }
 
 // Draft begins a change at the time now, which decides what is past and which slot is next.
@@ -87,9 +88,8 @@ func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Ma
 		if in.Site != "" && d.base.sites[in.Site] == nil && !d.newSites[in.Site] {
 			sites[in.Site] = true
 		}
-		if len(d.base.sites)+len(d.newSites)+len(sites) > maxSites || len(d.base.metrics)+len(d.newMetrics) > maxMetrics {
-			return nil, nil, wire.TooLargef(
-				"machine %q would take the inventory past %d sites or %d metrics; use labels to tell machines apart", in.Name, maxSites, maxMetrics)
+		if err := d.checkNames(in.Name, len(d.newSites)+len(sites)); err != nil {
+			return nil, nil, err
 		}
 	}
 	return changed, sites, nil

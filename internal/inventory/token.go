@@ -59,8 +59,12 @@ func (s *Snapshot) AddToken(t Token) (*Change, error) {
 		return nil, nil
 	case slices.ContainsFunc(s.tokens, func(o Token) bool { return o.Name == t.Name && !o.Revoked }):
 		return nil, conflictf("a token named %q exists; revoke it, or choose another name", t.Name)
-	case len(s.tokens) >= maxTokens:
-		return nil, conflictf("the cluster has issued its limit of %d tokens; let a site's machines share one", maxTokens)
+	case len(s.tokens) >= everFactor*maxTokens:
+		return nil, conflictf("the cluster has issued its limit of %d tokens; let a site's machines share one",
+			everFactor*maxTokens)
+	case len(slices.DeleteFunc(slices.Clone(s.tokens), func(o Token) bool { return o.Revoked })) >= maxTokens:
+		return nil, conflictf("the cluster has its limit of %d tokens; revoke some, and let a site's machines share one",
+			maxTokens)
 	}
 	c := s.Next()
 	c.Tokens = []Token{t}

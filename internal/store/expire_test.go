@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -53,4 +55,31 @@ func TestALongPeriodKeepsOnlyItsOwnReadingFromExpiring(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestThreeYearsOfPassingSourcesLeaveAShardLevel(t *testing.T) {
+	const kept, daily = 5, 20
+	s, err := store.Open(memfs.New(), "shard", nil)
+	must(t, err)
+	defer s.Close()
+	var first int64
+	for day := range int64(3 * 365) {
+		start := origin + day*model.Day
+		for i := range int64(daily) {
+			id := model.SourceID(day*daily + i)
+			s.Apply([]model.Fact{
+				{Source: id, Period: 60_000, Step: 60_000, Epoch: start, Seq: 1, Time: start, Values: make([]float64, 60)},
+				{Source: id, Kind: model.End, Period: 60_000, Step: 60_000, Seq: 2, Time: start + model.Hour},
+			})
+		}
+		must(t, s.Flush())
+		must(t, s.Expire(start-(kept-1)*model.Day, nil))
+		_, bytes := s.Usage()
+		if day == kept {
+			first = bytes
+		}
+		if sources := len(s.Sources()); day > kept && (sources != kept*daily || bytes > first*11/10) {
+			t.Fatalf("on day %d, %d sources take %d bytes, and they took %d", day, sources, bytes, first)
+		}
+	}
 }

@@ -27,7 +27,7 @@ type replica struct {
 	told                     uint64        // the last position passed to Synced; belongs to Engine.sync
 	tidy                     atomic.Bool   // no damaged file has been set aside since DropDamaged
 	inChore                  atomic.Bool
-	cramped                  atomic.Bool   // a background job has found the disk full since the last housekeeping
+	cramped                  atomic.Bool // a background job has found the disk full since the last housekeeping
 	headBytes                atomic.Int64
 	mailLoad                 [2]atomic.Int64 // bytes waiting: live, and bulk
 	status                   atomic.Pointer[Status]
