@@ -32,3 +32,19 @@ of them within about a minute. To keep that delay out of ordinary answers, those
 ended sources.
 
 A question by machine that stays within the limits still scans, and lists, every retired machine.
+
+With the 180,000 retired machines, the site's total takes 12 ms, against 4 ms without them (the median of nine, from Python,
+on a loaded machine). Where the other 8 ms go was not looked into.
+
+## The idle node
+
+With 180,000 retired machines of five metrics, each of three idle nodes used 1.0 to 1.1 cores and 1.3 to 1.6 GB, measured
+over 30 s, beginning 15 s after the last declaration. The profile showed the warmer. It made summaries for every slice from
+its first start to the present, though most slices lived for a few hours.
+
+It now stops at the day in which a slice's last source ended, and looks at the totals of such slices once a minute. That gave
+0.09 to 0.13 cores and 0.6 to 1.05 GB. The price is that the first question over a long range makes the empty cells after
+those ends itself.
+
+The warmer also kept 16 bytes for each hour of each metric of each shard, to see which had changed. Stamps come from one
+rising counter, so the counter's value at the last two passes says the same, and it now keeps only those.

@@ -82,6 +82,7 @@ func writeWhole(name string, write func(io.Writer) error) error {
 type restoreCmd struct {
 	File  string `arg:"" help:"The backup to read, or - for standard input."`
 	Check bool   `help:"Only verify the backup's checksums. This needs no archive."`
+	Merge bool   `help:"Restore even into an archive that has other machines and sites. This cannot be undone."`
 	Connection
 }
 
@@ -124,7 +125,14 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	restored, err := backup.Restore(ctx, archive, in, sourceProgress(console, "Restoring"))
+	restore := backup.RestoreOwn
+	if c.Merge {
+		restore = backup.Restore
+	}
+	restored, err := restore(ctx, archive, in, sourceProgress(console, "Restoring"))
+	if errors.Is(err, backup.ErrForeign) {
+		return fmt.Errorf("%w. Nothing was changed: check --url, or add --merge to join the two for good", err)
+	}
 	for _, m := range restored.Renamed {
 		fmt.Fprintf(console.Out, "RENAMED %s to %s: the archive has another machine of that name, or another declaration of it.\n",
 			printable(m.From), printable(m.To))

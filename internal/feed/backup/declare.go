@@ -35,7 +35,7 @@ func byMachine(entries []client.Machine) (machines []terms) {
 
 // declare declares a backup's machines beside those that the archive has. One that cannot be
 // declared is noted, and does not stop the others.
-func (r *restorer) declare(ctx context.Context, entries []client.Machine) error {
+func (r *restorer) declare(ctx context.Context, entries []client.Machine, merge bool) error {
 	for i := range entries {
 		m := &entries[i]
 		m.Term = max(m.Term, 1) // format 1 has none
@@ -47,11 +47,14 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 			r.lives[sourceName{m.Name, metric, m.Term}] = l
 		}
 	}
-	machines := byMachine(slices.DeleteFunc(entries, func(m client.Machine) bool { return m.End != nil && *m.End <= r.horizon }))
 	known, err := r.list(ctx, "")
 	if err != nil {
 		return err
 	}
+	if !merge && foreign(entries, r.began, known) {
+		return ErrForeign
+	}
+	machines := byMachine(slices.DeleteFunc(entries, func(m client.Machine) bool { return m.End != nil && *m.End <= r.horizon }))
 	if len(machines) == 0 {
 		return r.declareAll(ctx, []client.Machine{})
 	}

@@ -76,6 +76,15 @@ type restorer struct {
 // itself, so the archive stays honest if this stops half way, and running it again
 // finishes the job. Machines and facts that are refused do not stop the others.
 func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
+	return restoreInto(ctx, c, in, progress, true)
+}
+
+// RestoreOwn is Restore, but fails with ErrForeign where the backup seems to be another archive's.
+func RestoreOwn(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
+	return restoreInto(ctx, c, in, progress, false)
+}
+
+func restoreInto(ctx context.Context, c *client.Client, in io.Reader, progress Progress, merge bool) (Restored, error) {
 	file, err := newFileReader(in)
 	if err != nil {
 		return Restored{}, err
@@ -106,7 +115,7 @@ func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progr
 		}
 		r.covered = covered(from, r.began, nil)
 	}
-	if err = r.declare(ctx, machines); err == nil && first != nil {
+	if err = r.declare(ctx, machines, merge); err == nil && first != nil {
 		err = r.restoreFrames(ctx, file, first)
 	}
 	restored := Restored{Saved: r.saved, Renamed: r.renamed}

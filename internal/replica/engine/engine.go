@@ -196,7 +196,8 @@ func (e *Engine) restore(records [][]byte) error {
 		group.Go(func() error {
 			r, err := e.openReplica(shard, e.cfg.TrustDisk)
 			if vfs.IsFull(err) && len(byShard[shard]) == 0 && !e.logDamaged.Load() {
-				return nil // only a store that was never begun needs room to open, and place begins it once there is some
+				// Only a store that was never begun needs room to open, and place begins it once there is some.
+				return nil
 			}
 			if err != nil {
 				return err
