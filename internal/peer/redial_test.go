@@ -14,7 +14,7 @@ import (
 func TestTheFirstCallOnAHealedLinkDialsAfresh(t *testing.T) {
 	var dials atomic.Int32
 	dial := func(context.Context, string, string) (net.Conn, error) {
-		return nil, errors.New("failure " + string(rune('a'+dials.Add(1))))
+		return nil, errors.New("failure " + string('a'+dials.Add(1)))
 	}
 	a := start(t, Config{Name: "a", Dial: dial}, "127.0.0.1:0")
 	a.SetPeers(map[string]string{"b": "cut"})

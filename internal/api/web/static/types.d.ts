@@ -25,6 +25,7 @@ export interface Counts {
 
 export interface Report extends Counts {
   machine: string;
+  term?: number;
   limits_broken?: boolean;
   gaps?: { first: number; last: number; from: number; to: number }[];
   tails?: { from: number; to?: number }[];
