@@ -32,9 +32,15 @@ func newSample(rng *rand.Rand) *sample {
 	s.span.From = model.Ceil(day, s.period)
 	s.span.To = s.span.From + slots*s.period
 	w, calm, sameKind := Writer{Day: day}, 8<<rng.IntN(9), rng.Uint64()
+	// Values that never change leave a tile almost no bytes, so that nothing hides a look beyond its end.
+	steady := sameKind%4 == 0
 	for id := range model.SourceID([]int{3, 20, 64, 64}[rng.IntN(4)]) {
 		history := facttest.History(rng, id, s.period, s.span.From, int(slots), calm)
-		if rng.IntN(12) > 0 {
+		if steady {
+			for _, f := range history {
+				clear(f.Values)
+			}
+		} else if rng.IntN(12) > 0 {
 			facttest.Walk(rand.New(rand.NewPCG(sameKind, uint64(id/48))), history, 24)
 		}
 		if runs := slices.DeleteFunc(history, func(f model.Fact) bool { return f.Kind != model.Run }); len(runs) > 0 && w.Add(id, runs, nil) {
