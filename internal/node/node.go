@@ -79,7 +79,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.lock.Unlock())
 	}
-	n.account, n.cache = memory.NewAccount(cfg.requestMemory()), cache.New(cfg.cacheMemory(), n.registry)
+	n.account, n.cache = memory.NewAccount(cfg.requestMemory()), cfg.newCache(n.registry)
 	n.connections = limitConnections(clients, cfg.maxConnections(), n.account)
 	clients = n.connections
 	var peerTLS *tls.Config

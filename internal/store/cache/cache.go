@@ -42,13 +42,12 @@ const entryBytes = 160
 // Cache is safe for concurrent use.
 type Cache struct {
 	entries      *otter.Cache[Key, Entry]
-	size         int64
 	hits, misses [kinds]prometheus.Counter
 }
 
 // New returns a cache of so many bytes. The registerer may be nil.
 func New(bytes int64, r prometheus.Registerer) *Cache {
-	c := &Cache{size: bytes, entries: otter.Must(&otter.Options[Key, Entry]{
+	c := &Cache{entries: otter.Must(&otter.Options[Key, Entry]{
 		MaximumWeight: uint64(max(bytes, 1)),
 		Weigher:       func(_ Key, e Entry) uint32 { return uint32(min(entryBytes+int64(e.Bytes()), math.MaxUint32)) },
 	})}
@@ -61,8 +60,8 @@ func New(bytes int64, r prometheus.Registerer) *Cache {
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lacuna_cache_bytes", Help: "Memory that the node's cache holds."},
 		func() float64 { return float64(c.Used()) })
-	metrics.NewGauge(prometheus.GaugeOpts{Name: "lacuna_cache_limit_bytes", Help: "Memory that the node's cache may hold."}).
-		Set(float64(bytes))
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lacuna_cache_limit_bytes", Help: "Memory that the node's cache may hold."},
+		func() float64 { return float64(c.Size()) })
 	return c
 }
 
@@ -90,7 +89,10 @@ func (c *Cache) Put(key Key, e Entry) { c.entries.Set(key, e) }
 func (c *Cache) Drop(key Key) { c.entries.Invalidate(key) }
 
 // Size returns the bytes that the cache may hold.
-func (c *Cache) Size() int64 { return c.size }
+func (c *Cache) Size() int64 { return int64(c.entries.GetMaximum()) }
+
+// Resize sets the bytes that the cache may hold, and evicts what is beyond them.
+func (c *Cache) Resize(bytes int64) { c.entries.SetMaximum(uint64(max(bytes, 1))) }
 
 // Used returns the bytes that it holds.
 func (c *Cache) Used() int64 { return int64(c.entries.WeightedSize()) }
