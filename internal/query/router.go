@@ -30,6 +30,9 @@ const (
 	// further to it than to the nearest replica.
 	tinyQuestion            = 500 * time.Microsecond
 	homePatience, homeReach = 50 * time.Millisecond, 40 * time.Millisecond
+	// coldCost is added for the replica that keeps no summaries or totals of a shard. Making them takes twenty
+	// times as long as using them, so sending it work to relieve a busy cluster would overload it.
+	coldCost = time.Second
 	// smallQuestion is the cost up to which the number of nodes matters more than an even spread.
 	smallQuestion = 3 * gatheredCost
 	// heavyWeight divides the heavy work in hand for a light request, which runs ahead of it.
@@ -163,6 +166,8 @@ func (r *router) assign(
 			wait := c.wait + c.handicap
 			if c.node == homes[shard] || i < scan.WarmReplicas && eitherWarm {
 				wait -= max(min(homeBonus*costs[shard], farCost/2), patience)
+			} else if homeBonus == summaryBonus && i >= scan.WarmReplicas && patience > 0 {
+				wait += coldCost
 			}
 			if best == nil || wait < soonest {
 				best, soonest = c.candidate, wait

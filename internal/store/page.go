@@ -51,6 +51,8 @@ type page2 struct {
 	buffer   []byte
 	// waited tells that a read probably went to the disk. It decides only what is read ahead.
 	waited bool
+	// sparing makes a page that is not in the cache this reader's alone.
+	sparing bool
 }
 
 func (p *part) key(page int) cache.Key { return cache.Key{Kind: cache.Page, A: p.id, B: uint64(page)} }
@@ -78,6 +80,9 @@ func (g *page2) open(p *part, index int, cached bool) error {
 		g.cache = p.cache
 		if g.heldPage, _ = g.cache.Get(p.key(index)).(*heldPage); g.heldPage != nil {
 			return nil
+		}
+		if g.sparing {
+			g.cache = nil
 		}
 	}
 	at := p.pages[index]

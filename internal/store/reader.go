@@ -90,6 +90,9 @@ func (r *Reader) Close() {
 	readers.Put(r)
 }
 
+// SpareCache makes the reader's scans add no page to the cache.
+func (r *Reader) SpareCache() { r.scanned.sparing = true }
+
 // Timeline returns the holes of source i, for all time.
 func (r *Reader) Timeline(i int) *model.Timeline { return &r.sources[i].timeline }
 

@@ -200,7 +200,7 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 		tasks = w.plan(holdings, wr.scanner.summaries.hourly.capacity()*9/10)
 	}
 	err := wr.scanner.scheduler.Run(ctx, sched.Job{Background: true, Tasks: len(tasks), Run: func(i int) error {
-		return wr.scanner.summaries.warm(&tasks[i], w.Shards[tasks[i].slice.Shard])
+		return wr.scanner.summaries.warm(&tasks[i], w)
 	}})
 	if err == nil {
 		*wr = next
@@ -208,8 +208,8 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 	return err
 }
 
-func (m *summaries) warm(t *warmTask, shard Shard) error {
-	w := workers.Get().(*worker)
+func (m *summaries) warm(t *warmTask, warming *Warming) error {
+	w, shard := workers.Get().(*worker), warming.Shards[t.slice.Shard]
 	defer w.recycle()
 	grid := model.Grid{Span: t.hours, Step: model.Hour, Width: model.Hour, Buckets: int((t.hours.To - t.hours.From) / model.Hour)}
 	q := &Question{Grid: grid, Reduction: model.Reduction{Over: t.over}}
@@ -224,6 +224,7 @@ func (m *summaries) warm(t *warmTask, shard Shard) error {
 		return err
 	}
 	defer w.close()
+	warming.spareCache(w, t.slice)
 	return m.fill(q, t.slice, w)
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // WarmTotals derives the totals that a question would otherwise wait for, the newest days first, until
-// they take half of the cache. A day that has changed since the pass before is left to questions: in a
+// they take a third of the cache. A day that has changed since the pass before is left to questions: in a
 // storm it would be out of date again before it was used.
 func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
 	settled := wr.settled
@@ -31,7 +31,7 @@ func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
 		}
 	}
 	pass := &totalsPass{Warming: w, cache: wr.scanner.cache, settled: settled}
-	pass.room.Store(pass.cache.Size() / 2)
+	pass.room.Store(pass.cache.Size() / 3)
 	for _, days := range [...]model.Span{w.Recent, w.Older} {
 		for i := range holdings {
 			holdings[i].left = days
@@ -94,6 +94,7 @@ func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
 		return err
 	}
 	defer w.close()
+	p.spareCache(w, h.slice)
 	kept, cohorts := &quietCache{Cache: p.cache}, w.levels.Cohorts(h.slice.ID)
 	for ; !h.left.Empty() && kept.puts < derivedDays && p.room.Load() > 0; h.left.To = model.Floor(h.left.To-1, model.Day) {
 		day := h.left.Intersect(model.Span{From: model.Floor(h.left.To-1, model.Day), To: h.left.To})
@@ -105,4 +106,12 @@ func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
 		}
 	}
 	return nil
+}
+
+// spareCache keeps the pages that a worker reads out of the cache, unless this node is home to their shard.
+// Only a home is asked for them, and a stand-in's would push out its own.
+func (w *Warming) spareCache(reading *worker, slice *inventory.Slice) {
+	if w.Rank(slice.Shard) > 0 {
+		reading.reader.SpareCache()
+	}
 }

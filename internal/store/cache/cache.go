@@ -4,6 +4,7 @@ package cache
 
 import (
 	"math"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,17 +41,25 @@ type Entry interface {
 const entryBytes = 160
 
 // Cache is safe for concurrent use.
+//
+// Totals may take up to half of it, and pages have the rest. If they competed as equals, a scan of many pages
+// would evict totals, and deriving those again reads several times their size in pages.
 type Cache struct {
-	entries      *otter.Cache[Key, Entry]
+	entries      [kinds]*otter.Cache[Key, Entry]
+	size         atomic.Int64
 	hits, misses [kinds]prometheus.Counter
 }
 
 // New returns a cache of so many bytes. The registerer may be nil.
 func New(bytes int64, r prometheus.Registerer) *Cache {
-	c := &Cache{entries: otter.Must(&otter.Options[Key, Entry]{
-		MaximumWeight: uint64(max(bytes, 1)),
-		Weigher:       func(_ Key, e Entry) uint32 { return uint32(min(entryBytes+int64(e.Bytes()), math.MaxUint32)) },
-	})}
+	c := new(Cache)
+	for kind := range c.entries {
+		c.entries[kind] = otter.Must(&otter.Options[Key, Entry]{
+			MaximumWeight: 1,
+			Weigher:       func(_ Key, e Entry) uint32 { return uint32(min(entryBytes+int64(e.Bytes()), math.MaxUint32)) },
+		})
+	}
+	c.Resize(bytes)
 	metrics := promauto.With(r)
 	lookups := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_cache_lookups_total", Help: "Look-ups in the node's cache, by the kind of entry and whether it was there.",
@@ -67,7 +76,7 @@ func New(bytes int64, r prometheus.Registerer) *Cache {
 
 // Get returns an entry, or nil.
 func (c *Cache) Get(key Key) Entry {
-	e, found := c.entries.GetIfPresent(key)
+	e, found := c.entries[key.Kind].GetIfPresent(key)
 	if found {
 		c.hits[key.Kind].Inc()
 	} else {
@@ -78,21 +87,36 @@ func (c *Cache) Get(key Key) Entry {
 
 // Peek is Get for background work: it does not count as a use.
 func (c *Cache) Peek(key Key) Entry {
-	e, _ := c.entries.GetEntryQuietly(key)
+	e, _ := c.entries[key.Kind].GetEntryQuietly(key)
 	return e.Value
 }
 
 // Put adds or replaces an entry.
-func (c *Cache) Put(key Key, e Entry) { c.entries.Set(key, e) }
+func (c *Cache) Put(key Key, e Entry) {
+	if c.entries[key.Kind].Set(key, e); key.Kind == Totals {
+		c.fitPages()
+	}
+}
 
 // Drop removes an entry that nobody will ask for again.
-func (c *Cache) Drop(key Key) { c.entries.Invalidate(key) }
+func (c *Cache) Drop(key Key) { c.entries[key.Kind].Invalidate(key) }
 
 // Size returns the bytes that the cache may hold.
-func (c *Cache) Size() int64 { return int64(c.entries.GetMaximum()) }
+func (c *Cache) Size() int64 { return c.size.Load() }
 
 // Resize sets the bytes that the cache may hold, and evicts what is beyond them.
-func (c *Cache) Resize(bytes int64) { c.entries.SetMaximum(uint64(max(bytes, 1))) }
+func (c *Cache) Resize(bytes int64) {
+	c.size.Store(bytes)
+	c.entries[Totals].SetMaximum(uint64(max(bytes/2, 1)))
+	c.fitPages()
+}
+
+// fitPages gives the pages what the totals leave.
+func (c *Cache) fitPages() {
+	c.entries[Page].SetMaximum(uint64(max(c.Size()-c.used(Totals), c.Size()/2, 1)))
+}
 
 // Used returns the bytes that it holds.
-func (c *Cache) Used() int64 { return int64(c.entries.WeightedSize()) }
+func (c *Cache) Used() int64 { return c.used(Totals) + c.used(Page) }
+
+func (c *Cache) used(kind Kind) int64 { return int64(c.entries[kind].WeightedSize()) }
