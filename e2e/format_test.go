@@ -22,7 +22,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-var newSample = flag.String("sample", "", "write the data folders of this version to a zip file, such as testdata/format-2.zip")
+var newSample = flag.String("sample", "",
+	"write the data folders of this version to a zip file, such as testdata/format-2.zip")
 
 var sampleSpan = model.Span{From: 20_000 * model.Day, To: 20_002 * model.Day}
 
@@ -85,7 +86,9 @@ func (c contents) checkThroughConversion(t *testing.T, archive *client.Client, a
 	waittest.Eventually(t, "every file is converted", func() bool {
 		cluster, err := archive.Cluster(t.Context())
 		must(t, err)
-		busy := slices.ContainsFunc(cluster.Nodes, func(n client.Node) bool { return n.State != "ready" || n.Unconverted > 0 })
+		busy := slices.ContainsFunc(cluster.Nodes, func(n client.Node) bool {
+			return n.State != "ready" || n.Unconverted > 0
+		})
 		c.check(t, fmt.Sprint("with files left to convert: ", busy), ask())
 		return !busy || t.Failed()
 	})
@@ -118,7 +121,8 @@ func sameSeries(a, b client.Series) bool {
 	near := func(x, y float64) bool {
 		return x == y || math.IsNaN(x) && math.IsNaN(y) || math.Abs(x-y) <= 1e-9*math.Abs(y)
 	}
-	return slices.Equal(a.Stored, b.Stored) && slices.Equal(a.Missing, b.Missing) && slices.EqualFunc(a.Observed, b.Observed, near)
+	return slices.Equal(a.Stored, b.Stored) && slices.Equal(a.Missing, b.Missing) &&
+		slices.EqualFunc(a.Observed, b.Observed, near)
 }
 
 func TestWriteASample(t *testing.T) {
@@ -132,17 +136,20 @@ func TestWriteASample(t *testing.T) {
 	for i := range 24 {
 		name, period := fmt.Sprint("n", i), []int64{60_000, 300_000, 3_600_000}[i%3]
 		machine := client.Machine{Name: name, Site: fmt.Sprint("s", i%2), Start: &sampleSpan.From,
-			Streams: map[string]client.Stream{"m": {Period: client.Duration(period), Min: new(client.Float(-100))}}}
+			Streams: map[string]client.Stream{"m": {Period: client.Duration(period), Hold: client.Duration(int64(i%4) * period),
+				Min: new(client.Float(-100))}}}
 		if i%5 == 0 {
 			machine.End, machine.Labels = &sampleSpan.To, map[string]string{"state": "retired"}
 		}
 		_, err := c.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{machine}})
 		must(t, err)
-		facts := facttest.Scatter(rng, facttest.History(rng, 0, period, sampleSpan.From, int(2*model.Day/period), int(model.Day/4/period)))
+		facts := facttest.Scatter(rng, facttest.History(rng, 0, period, sampleSpan.From,
+			int(2*model.Day/period), int(model.Day/4/period)))
 		for _, f := range facts {
 			w := &writes[rng.IntN(4)/3]
 			if f.Kind == model.Mark {
-				w.Marks = append(w.Marks, client.Mark{Machine: name, Metric: "m", Epoch: f.Epoch, Seq: f.Seq, Through: f.Time})
+				w.Marks = append(w.Marks, client.Mark{Machine: name, Metric: "m",
+					Epoch: f.Epoch, Seq: f.Seq, Through: f.Time})
 				continue
 			}
 			run := client.Run{Machine: name, Metric: "m", Epoch: f.Epoch, Seq: f.Seq, Values: f.Values}

@@ -20,9 +20,9 @@ import (
 )
 
 var (
-	earlierProgram = flag.String("upgrade-from", "", "an earlier lacuna, from which a loaded cluster is upgraded to this one")
+	earlierProgram = flag.String("upgrade-from", "", "an earlier lacuna, from which a loaded cluster is upgraded")
 	stopAll        = flag.Bool("stop-all", false, "the changelog asks for a stop of all nodes in that upgrade")
-	changedKind    = flag.String("changed", "", "a kind of request in the check's record whose reply the changelog changes")
+	changedKind    = flag.String("changed", "", "a kind of recorded request whose reply the changelog changes")
 )
 
 // nextRelease is the name under which the test binary claims one more set of features.
@@ -68,7 +68,9 @@ func TestAnUpgradeRollsAndThenSwitchesFeaturesOn(t *testing.T) {
 	must(t, os.Symlink(self, next))
 	u := beginUpgrade(t, self)
 	switchedOn := func() bool {
-		return slices.ContainsFunc(u.Nodes, func(n *localcluster.Node) bool { return logHas(t, n, "switching features on") })
+		return slices.ContainsFunc(u.Nodes, func(n *localcluster.Node) bool {
+			return logHas(t, n, "switching features on")
+		})
 	}
 	u.roll(u.Nodes[0], next)
 	u.roll(u.Nodes[1], next)

@@ -27,7 +27,8 @@ func TestRestoringIsAddingEachFact(t *testing.T) {
 			newer.Add(&f, func(part model.Fact, _ model.Span) { known = append(known, part.Known()) })
 		}
 		got, err := restorer.Restore(period, model.Ending{}, saved.Stretch(nil, -1, model.Forever), known)
-		if g, w := got.Stretch(nil, -1, model.Forever), want.Stretch(nil, -1, model.Forever); err != nil || !slices.Equal(g, w) {
+		g, w := got.Stretch(nil, -1, model.Forever), want.Stretch(nil, -1, model.Forever)
+		if err != nil || !slices.Equal(g, w) {
 			t.Fatalf("seed %d: %v, holes\n%v, want\n%v", seed, err, g, w)
 		}
 	}

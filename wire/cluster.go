@@ -26,7 +26,7 @@ type Node struct {
 	Version string `json:"version,omitempty"`
 	// Bytes is the size of the node's shards on disk.
 	Bytes int64 `json:"bytes,omitempty"`
-	// Unconverted is how much of that is in an earlier version's format, and is slower to ask about until it is converted.
+	// Unconverted is how much of that is in an earlier format, which slows questions until it is converted.
 	Unconverted int64 `json:"unconverted,omitempty"`
 }
 

@@ -74,7 +74,7 @@ func writeConversion(out io.Writer, cluster *client.Cluster) {
 		}
 	}
 	if len(left) > 0 {
-		fmt.Fprintf(out, "Files of an earlier version are being converted, and are slower to ask about until then. Left: %s.\n",
+		fmt.Fprintf(out, "Files of an earlier version slow questions until they are converted. Left: %s.\n",
 			strings.Join(left, ", "))
 	}
 }

@@ -12,7 +12,8 @@ import (
 func TestMessagesKeepTheirBytes(t *testing.T) {
 	head := &replyHead{stale: true, revision: 300, failed: []int{1, 2}, cause: "why"}
 	sample := fmt.Appendln(nil, methodScan, methodReadings)
-	for _, m := range []message{goldentest.Full[request](), goldentest.Full[scanRequest](), goldentest.Full[readingsRequest](), head} {
+	for _, m := range []message{goldentest.Full[request](), goldentest.Full[scanRequest](),
+		goldentest.Full[readingsRequest](), head} {
 		sample = fmt.Appendf(sample, "%x\n", encode(m))
 	}
 	sample = fmt.Appendf(sample, "%d %d %d\n",
@@ -23,10 +24,12 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 }
 
 func TestReadingsKeepTheirBytes(t *testing.T) {
-	want := &pageEntry{stored: 2, until: 900, least: -1, greatest: 2.5, holes: []model.Hole{*goldentest.Full[model.Hole]()},
-		runs: []model.Fact{{Source: 9, Period: 10, Epoch: 50, Seq: 3, Time: 100, Step: 10, Values: []float64{-1, 2.5}}}}
+	want := &pageEntry{stored: 2, until: 900, least: -1, greatest: 2.5,
+		holes: []model.Hole{*goldentest.Full[model.Hole]()},
+		runs:  []model.Fact{{Source: 9, Period: 10, Epoch: 50, Seq: 3, Time: 100, Step: 10, Values: []float64{-1, 2.5}}}}
 	got := map[model.SourceID]*pageEntry{}
-	if err := decodePage(got, goldentest.Compare(t, "readings", "1", want.append(nil, 9))); err != nil || !reflect.DeepEqual(got[9], want) {
+	err := decodePage(got, goldentest.Compare(t, "readings", "1", want.append(nil, 9)))
+	if err != nil || !reflect.DeepEqual(got[9], want) {
 		t.Errorf("got %+v, %v", got[9], err)
 	}
 }

@@ -40,7 +40,8 @@ func (r *replica) index(from int64) (lines []string) {
 	for i, id := range ids {
 		least, greatest := reader.Extremes(i)
 		t := reader.Timeline(i)
-		lines = append(lines, fmt.Sprint(id, t.Period(), t.Ending(), least, greatest, t.Stretch(nil, -1, model.Forever)))
+		lines = append(lines, fmt.Sprint(id, t.Period(), t.Ending(), least, greatest,
+			t.Stretch(nil, -1, model.Forever)))
 	}
 	return lines
 }
@@ -194,7 +195,8 @@ func TestAConversionSurvivesAPowerCutAtEveryStepAndAFullDisk(t *testing.T) {
 	readings, holes := openOn(t, sample).everything()
 	check := func(when string, r *replica, fs *memfs.FS) {
 		for _, stage := range []string{"straight after", "after finishing"} {
-			if gotReadings, gotHoles := r.everything(); !slices.Equal(gotReadings, readings) || !slices.Equal(gotHoles, holes) {
+			gotReadings, gotHoles := r.everything()
+			if !slices.Equal(gotReadings, readings) || !slices.Equal(gotHoles, holes) {
 				t.Fatalf("%s, the facts differ %s", when, stage)
 			}
 			must(t, r.doChores())

@@ -115,7 +115,8 @@ func compare(old []*part, merged draft, goOn func() error) error {
 			}
 		}
 		sortByTime(runs[0])
-		if !sameReadings(runs[0], runs[1]) || !slices.EqualFunc(marksNeededBeside(runs[0], marks[0]), marks[1], sameMark) {
+		if !sameReadings(runs[0], runs[1]) ||
+			!slices.EqualFunc(marksNeededBeside(runs[0], marks[0]), marks[1], sameMark) {
 			return fmt.Errorf("%w (source %d)", errUnconvertible, id)
 		}
 		return nil
@@ -123,7 +124,8 @@ func compare(old []*part, merged draft, goOn func() error) error {
 }
 
 func sameMark(a, b model.Fact) bool {
-	return a.Source == b.Source && a.Kind == b.Kind && a.Period == b.Period && a.Epoch == b.Epoch && a.Seq == b.Seq && a.Time == b.Time
+	return a.Source == b.Source && a.Kind == b.Kind && a.Period == b.Period &&
+		a.Epoch == b.Epoch && a.Seq == b.Seq && a.Time == b.Time
 }
 
 // sameReadings compares runs in time order, wherever they are cut.

@@ -165,7 +165,8 @@ func (r *remains) keep(id model.SourceID, at []*cursor) (err error) {
 }
 
 func markAt(id model.SourceID, period, epoch, through, count int64) model.Fact {
-	return model.Fact{Source: id, Kind: model.Mark, Period: period, Step: period, Epoch: epoch, Seq: count, Time: through}
+	return model.Fact{Source: id, Kind: model.Mark, Period: period, Step: period,
+		Epoch: epoch, Seq: count, Time: through}
 }
 
 func (s *Shard) raiseHorizon(horizon int64) int64 {

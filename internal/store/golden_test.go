@@ -22,7 +22,8 @@ func TestTheManifestAndTheIndexKeepTheirBytes(t *testing.T) {
 }
 
 func TestAPullKeepsItsBytes(t *testing.T) {
-	run := model.Fact{Source: 7, Period: 1000, Step: 1000, Epoch: origin, Seq: 1, Time: origin, Values: []float64{1, 2.5, 3, 4, 5}}
+	run := model.Fact{Source: 7, Period: 1000, Step: 1000, Epoch: origin, Seq: 1, Time: origin,
+		Values: []float64{1, 2.5, 3, 4, 5}}
 	end := model.Fact{Source: 7, Kind: model.End, Period: 1000, Step: 1000, Seq: 2, Time: origin + 9000}
 	giver, taker := openOn(t, memfs.New()), openOn(t, memfs.New())
 	giver.Apply([]model.Fact{run, end})

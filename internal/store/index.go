@@ -91,7 +91,8 @@ func encodeIndex(index *sourceIndex, covers uint64) savedIndex {
 		src := index.Find(id)
 		t, tail := &src.timeline, src.timeline.Tail()
 		b, prev = binary.AppendUvarint(b, uint64(id-prev)), id
-		for _, v := range [...]int64{t.Period(), t.Ending().Seq, t.Ending().Time() + 1, tail.Epoch + 1, tail.From, tail.Before} {
+		end := t.Ending()
+		for _, v := range [...]int64{t.Period(), end.Seq, end.Time() + 1, tail.Epoch + 1, tail.From, tail.Before} {
 			b = binary.AppendUvarint(b, uint64(v))
 		}
 		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(src.least))
@@ -177,7 +178,8 @@ func (b *indexBuilder) restore(src *source) (err error) {
 	number := func() int64 { return int64(r.Uvarint()) }
 	period, ending := number(), model.NewEnding(number(), number()-1)
 	tail := model.Hole{Epoch: number() - 1, From: number(), To: model.Forever, Before: number()}
-	src.least, src.top = min(src.least, math.Float64frombits(r.Uint64())), max(src.top, math.Float64frombits(r.Uint64()))
+	src.least = min(src.least, math.Float64frombits(r.Uint64()))
+	src.top = max(src.top, math.Float64frombits(r.Uint64()))
 	packed := r.Sized()
 	if r.Err() != nil || period < 1 {
 		return codec.ErrMalformed

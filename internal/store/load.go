@@ -28,7 +28,8 @@ func (s *Shard) load() error {
 			s.serial = max(s.serial, serial)
 		}
 	}
-	if !slices.ContainsFunc(names, func(name string) bool { return name == manifestFile || strings.HasSuffix(name, ".part") }) {
+	isPart := func(name string) bool { return strings.HasSuffix(name, ".part") }
+	if !slices.Contains(names, manifestFile) && !slices.ContainsFunc(names, isPart) {
 		return s.commit(change{})
 	}
 	err = s.openParts()

@@ -130,7 +130,8 @@ func (s *Shard) write(disk vfs.FS, drafts []draft) (parts []*part, err error) {
 		}
 		s.serial++
 		name := partName{d.day, s.serial, int64(len(d.content))}
-		names, files = append(names, name), append(files, vfs.Content{Name: filepath.Join(s.dir, name.fileName()), Data: d.content})
+		names = append(names, name)
+		files = append(files, vfs.Content{Name: filepath.Join(s.dir, name.fileName()), Data: d.content})
 	}
 	if err := vfs.WriteAllSynced(disk, files); err != nil {
 		return nil, err
@@ -165,8 +166,12 @@ func (s *Shard) commit(c change) error {
 	if err != nil {
 		return err
 	}
-	parts := slices.DeleteFunc(slices.Concat(s.parts, added), func(p *part) bool { return slices.Contains(c.remove, p) })
-	slices.SortFunc(parts, func(a, b *part) int { return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.serial, b.serial)) })
+	parts := slices.DeleteFunc(slices.Concat(s.parts, added), func(p *part) bool {
+		return slices.Contains(c.remove, p)
+	})
+	slices.SortFunc(parts, func(a, b *part) int {
+		return cmp.Or(cmp.Compare(a.day, b.day), cmp.Compare(a.serial, b.serial))
+	})
 	m := manifestOf(s.keptFrom(), parts)
 	m.index = *cmp.Or(c.index, &s.index)
 	var index sourceIndex

@@ -27,7 +27,8 @@ func TestValuesThatNeverChangeAreAddedSlotBySlot(t *testing.T) {
 		slots.Reset(span, period, make([]int, sources), 1)
 		must(t, reader.AddSlots(&slots, 0, sources))
 		reader.Close()
-		want := slices.Concat([]float64{sources / 2}, slices.Repeat([]float64{sources}, rows-1), make([]float64, 96-rows))
+		want := slices.Concat([]float64{sources / 2}, slices.Repeat([]float64{sources}, rows-1),
+			make([]float64, 96-rows))
 		if !slices.Equal(slots.Sums[0], want) {
 			t.Errorf("with %d rows, the sums are %v", rows, slots.Sums[0])
 		}

@@ -10,7 +10,8 @@ import (
 
 func TestAShareKeepsItsBytes(t *testing.T) {
 	var share Share
-	share.Reset(model.Grid{Span: model.Span{From: 100, To: 200}, Width: 100, Buckets: 1}, model.LevelReduction{Across: model.AcrossSum}, nil)
+	share.Reset(model.Grid{Span: model.Span{From: 100, To: 200}, Width: 100, Buckets: 1},
+		model.LevelReduction{Across: model.AcrossSum}, nil)
 	share.Start, share.Cells[0] = 50, *goldentest.Full[model.LevelCell]()
 	goldentest.Compare(t, "share", "1", share.Append(nil, new(Merger), math.MaxInt64))
 
