@@ -23,3 +23,12 @@ member reports it. A silent member holds it back, since it may return with the o
 The first release cannot take part. Giving it a false cluster id would have put our own text in its log, but it answers that
 by advising an empty data folder. So the magic changed. A new node among old ones then advised `--trust-disk`, because they
 seemed absent; readiness now names a refusal first.
+
+## Testing an upgrade
+
+The earlier program loads the cluster, and its own `lacuna check` drives and judges the upgrade, so the test also shows that its
+clients keep working. From the first release it found 18 violations, of which the five that it spelled out were in PromQL replies, whose series changed on purpose.
+Without those replies it finds none. So the test is told which kind of request the changelog changes, and the new program's check judges that afterwards.
+
+No second set of features exists yet. Building a second program with another constant would cost CI a compilation of most of the tree, so the test binary claims
+one more set when it runs under another name. That shows the agreement, the way back and the switch, but no real difference in messages.
