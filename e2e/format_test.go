@@ -176,6 +176,7 @@ func TestWriteASample(t *testing.T) {
 	staged := t.TempDir()
 	for i := range 3 {
 		must(t, os.CopyFS(filepath.Join(staged, cluster.Config(i).Name), os.DirFS(cluster.Config(i).Dir)))
+		must(t, os.Remove(filepath.Join(staged, cluster.Config(i).Name, "inventory", "ledger.spare"))) // it only takes room
 	}
 	text, err := json.Marshal(got)
 	must(t, err)

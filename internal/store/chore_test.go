@@ -153,10 +153,12 @@ func TestADamagedIndexCostsNothingAndIsSavedAgain(t *testing.T) {
 	}
 }
 
-func formatOneDisk(t *testing.T) *memfs.FS {
+func formatOneDisk(t *testing.T) *memfs.FS { return sampleDisk(t, "testdata/format-1") }
+
+func sampleDisk(t *testing.T, folder string) *memfs.FS {
 	fs := memfs.New()
 	must(t, fs.MkdirAll("shard"))
-	paths, _ := filepath.Glob("testdata/format-1/shard/*")
+	paths, _ := filepath.Glob(folder + "/shard/*")
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		must(t, err)

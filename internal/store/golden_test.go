@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
@@ -44,4 +45,16 @@ func TestAPullKeepsItsBytes(t *testing.T) {
 	_, err = p.Take(reply)
 	must(t, err)
 	goldentest.Compare(t, "pull", "2", fmt.Appendf(talk, "%x\n%x\n", reply, p.Request()))
+}
+
+// The sample of format 2 is that of format 1, as the program that introduced format 2 converted it. Never replace it.
+func TestFormatTwoOpensWhole(t *testing.T) {
+	wantReadings, wantHoles := openOn(t, formatOneDisk(t)).everything()
+	fs := sampleDisk(t, "testdata/format-2")
+	r := openOn(t, fs)
+	if readings, holes := r.everything(); !slices.Equal(readings, wantReadings) || !slices.Equal(holes, wantHoles) {
+		t.Error("the readings or the holes differ")
+	}
+	must(t, r.Scrub(func(int) error { return nil }))
+	checkIndex(t, fs)
 }
