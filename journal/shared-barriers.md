@@ -56,6 +56,21 @@ Both steps, with zones named in turn: 6.5 / 24.1 / 28.9 before, 5.3 / 24.1 / 28.
 and does nothing for a cluster that keeps up. At 96 nodes a round gains least, since each part has only one or two shards, and a
 request for one shard does not wait.
 
+## On real nodes
+
+Six processes on three shared cores, with counters patched in, 8,000 machines, and 12 seconds of the mix, two runs
+each. Both builds have step 1. The cores were overloaded in every run, so the counts show only that the rule takes effect.
+Frames are all the replicas' frames, with those of loading, writes and statuses.
+
+| questions a second | | requests for several shards | rounds | frames, thousands | small questions' p99, s |
+|---|---|---|---|---|---|
+| 100 | at once | 2,076; 1,968 | as many | 73; 73 | 3.6; 3.4 |
+| | rounds | 1,923; 1,655 | 967; 1,056 | 68; 68 | 5.2; 5.1 |
+| 300 | at once | 6,051; 4,106 | as many | 106; 98 | timed out; 9.7 |
+| | rounds | 3,651; 5,023 | 1,572; 1,387 | 76; 76 | 6.0; 7.9 |
+
+The waits point both ways, on cores that other programs used too. Whether capacity rises is still to be timed.
+
 ## Why it is safe
 
 A round only delays the start of each shard's own barrier, and suggests a peer. The listing, the debts and the peer's

@@ -186,6 +186,7 @@ func (n *Node) run() error {
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
 		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget,
 		FS: n.reserve, Cache: n.cache, Logger: n.log, Registerer: n.registry,
+		Backlog: n.queries.Backlog,
 	})
 	if err != nil {
 		return err
