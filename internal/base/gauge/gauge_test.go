@@ -62,6 +62,15 @@ func TestASlowNodeIsWaitedForThriceAndReturnsWhenItRecovers(t *testing.T) {
 	})
 }
 
+func TestOneLostRaceShunsForBacklogAlone(t *testing.T) {
+	for kind := range kinds {
+		g := ofSix()
+		if g.Report("n1", kind, Reply{Took: time.Second, Outrun: true}); g.Shunned("n1", kind) != (kind == Backlog) {
+			t.Errorf("kind %d: shunned is %v", kind, g.Shunned("n1", kind))
+		}
+	}
+}
+
 func TestAVerdictLapsesWithoutTrials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := ofSix()
