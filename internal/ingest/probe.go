@@ -33,7 +33,14 @@ func (s *Service) steer() {
 
 // probe times a barrier on any shard that this node serves. It passes through the queues of two
 // replicas and the link between them, so it shows what a question would meet, even if none is asked here.
+//
+// A node that hands its backlog on because it is slow would time only its own sickness, and narrow the
+// window for work that sound nodes do. Its probes count as instant, and only live writes narrow it.
 func (s *Service) probe() {
+	if self, now := s.transport.Name(), time.Now(); s.gauge.Shunned(self, s.backlog.kind) {
+		s.pacer.probed(self, now, now)
+		return
+	}
 	shards := len(s.inventory.Current().Shards)
 	first := rand.IntN(shards)
 	for i := range shards {

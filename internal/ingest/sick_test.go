@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
@@ -106,4 +107,13 @@ func TestBacklogFollowsTheQuickerPeerWithinABound(t *testing.T) {
 			t.Error("what was owed is never forgotten")
 		}
 	})
+}
+
+func TestASickNodeDoesNotPaceBacklogByItsOwnBarriers(t *testing.T) {
+	s, _ := services(t, nil, nil, nil)
+	s.gauge.Report("n0", s.backlog.kind, gauge.Reply{Took: time.Second, Outrun: true})
+	s.probe() // a barrier would need an inventory and a replica, and this node has neither
+	if _, probed := s.pacer.best["n0"]; !probed {
+		t.Error("the pacer was not told that nothing is held up")
+	}
 }
