@@ -15,7 +15,8 @@ import (
 func saveOne(t *testing.T, s *Service, snapshot *inventory.Snapshot) {
 	t.Helper()
 	writes := []shardWrite{{facts: []model.Fact{{Kind: model.Mark, Period: 10, Time: 100}}}}
-	if err := s.dispatch(t.Context(), opSave, s.live, func() *inventory.Snapshot { return snapshot }, writes); err != nil {
+	placement := func() *inventory.Snapshot { return snapshot }
+	if err := s.dispatch(t.Context(), opSave, s.live, placement, writes); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -46,7 +47,10 @@ func TestANodeWithAStuckDiskHandsItsWritesOnUntilItRecovers(t *testing.T) {
 
 func TestOriginsAreRankedByFitnessAndThenDistance(t *testing.T) {
 	const ms = time.Millisecond
-	best := []candidate{{sound, 0, 9}, {sound, 33 * ms, 1}, {sound, 30 * ms, 2}, {sound, 80 * ms, 0}, {shunned, 0, 0}, {silent, 0, 0}}
+	best := []candidate{
+		{sound, 0, 9}, {sound, 33 * ms, 1}, {sound, 30 * ms, 2}, {sound, 80 * ms, 0},
+		{shunned, 0, 0}, {silent, 0, 0},
+	}
 	for i, a := range best {
 		for j, b := range best {
 			if a.before(b) != (i < j) {

@@ -47,11 +47,15 @@ func TestASoundClusterAsksEachShardsHome(t *testing.T) {
 	for _, q := range []struct {
 		shards      int
 		cost, bonus time.Duration
-	}{{1, ms, 0}, {1, time.Second, 0}, {3, ms, pageBonus}, {all, ms / 20, 0}, {all, ms, summaryBonus}, {all, 50 * ms, 0}} {
+	}{
+		{1, ms, 0}, {1, time.Second, 0}, {3, ms, pageBonus},
+		{all, ms / 20, 0}, {all, ms, summaryBonus}, {all, 50 * ms, 0},
+	} {
 		for from := 0; from+q.shards <= all; from++ {
 			for _, a := range route(r, cluster, from, from+q.shards, q.cost, q.bonus) {
 				r.finished(a, false)
-				if slices.ContainsFunc(a.shards, func(shard int) bool { return cluster.Shards[shard].SeatOf(a.node) != 0 }) {
+				away := func(shard int) bool { return cluster.Shards[shard].SeatOf(a.node) != 0 }
+				if slices.ContainsFunc(a.shards, away) {
 					t.Fatalf("%+v: %s is asked for %v", q, a.node, a.shards)
 				}
 			}
@@ -106,7 +110,8 @@ func TestTheBusiestNodeIsNotTakenForSick(t *testing.T) {
 	for ahead, sick := range map[time.Duration]bool{0: true, 300 * time.Millisecond: false} {
 		synctest.Test(t, func(t *testing.T) {
 			_, r := sixInThreeZones()
-			l := &nodeRequest{assignment: &assignment{node: "n1", kind: gauge.WideQuestion, ahead: ahead}, answered: true}
+			a := &assignment{node: "n1", kind: gauge.WideQuestion, ahead: ahead}
+			l := &nodeRequest{assignment: a, answered: true}
 			for range 10 {
 				time.Sleep(time.Second)
 				r.measure(l, progress{took: 500 * time.Millisecond, half: true, usual: 20 * time.Millisecond}, false)
@@ -165,13 +170,15 @@ func TestABulkPageGivesWayButNotForEver(t *testing.T) {
 		defer e.scheduler.Close()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go e.scheduler.Run(ctx, sched.Job{Client: "asker", Cost: time.Second, Tasks: 1e6, Run: func(int) error { //nolint:errcheck // it is cancelled
+		endless := sched.Job{Client: "asker", Cost: time.Second, Tasks: 1e6, Run: func(int) error {
 			time.Sleep(time.Millisecond)
 			return nil
-		}})
+		}}
+		go e.scheduler.Run(ctx, endless) //nolint:errcheck // it is cancelled
 		synctest.Wait()
 		began := time.Now()
-		must(t, e.runPage(ctx, sched.Job{Client: "backup", Background: true, Tasks: 1, Run: func(int) error { return nil }}))
+		page := sched.Job{Client: "backup", Background: true, Tasks: 1, Run: func(int) error { return nil }}
+		must(t, e.runPage(ctx, page))
 		if waited := time.Since(began); waited < backgroundWait || waited > backgroundWait+10*time.Millisecond {
 			t.Errorf("it waited %v", waited)
 		}
