@@ -292,6 +292,22 @@ func TestPartialAnswerGetsASecondOpinion(t *testing.T) {
 	}
 }
 
+func TestAFinalRefusalOutranksAPartialAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{JSON: true}, 3, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusUnprocessableEntity)
+			fmt.Fprint(w, `{"error":{"code":"expired","message":"the range has expired"}}`)
+		})
+		nodes[0].serve = func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, `{"metric":"jobs","unavailable":[{"labels":{}}]}`)
+		}
+		_, err := c.Query(t.Context(), Query{Metric: "jobs", To: 1, Partial: true})
+		if refusal := (*Error)(nil); !errors.As(err, &refusal) || refusal.Code != "expired" || askedOf(nodes)[0] != 1 {
+			t.Errorf("got %v after asking %v", err, askedOf(nodes))
+		}
+	})
+}
+
 func TestFarNodeIsPassedByUntilItIsNearAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, nodes := fakeCluster(t, Config{}, 3, answering)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -54,6 +55,10 @@ func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 	defer cancel()
 	for range min(secondOpinions, len(c.nodes)-1) {
 		other, err := c.query(ctx, req)
+		// A node that reaches the shards may find that the question can never be answered, as when it has expired.
+		if refusal := (*Error)(nil); errors.As(err, &refusal) && refusal.Status == http.StatusUnprocessableEntity {
+			return nil, err
+		}
 		if err == nil && len(other.Unavailable) < len(best.Unavailable) {
 			best = other
 		}
