@@ -176,7 +176,9 @@ func TestWriteASample(t *testing.T) {
 	staged := t.TempDir()
 	for i := range 3 {
 		must(t, os.CopyFS(filepath.Join(staged, cluster.Config(i).Name), os.DirFS(cluster.Config(i).Dir)))
-		must(t, os.Remove(filepath.Join(staged, cluster.Config(i).Name, "inventory", "ledger.spare"))) // it only takes room
+		for _, ballast := range []string{"reserve", "inventory/ledger.spare"} { // these only take room
+			must(t, os.RemoveAll(filepath.Join(staged, cluster.Config(i).Name, ballast)))
+		}
 	}
 	text, err := json.Marshal(got)
 	must(t, err)
