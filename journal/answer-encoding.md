@@ -1,5 +1,7 @@
 # Who writes the answer
 
+Series and reports have since moved to the asked node: see [what a question costs beside its scan](answer-cost.md).
+
 ## The problem
 
 The weekly question over 40,000 sources has 50,400 cells and nearly 40,000 reports: 8.2 MB of JSON, of
