@@ -71,7 +71,8 @@ func TestACallerThatLeavesHarmsNoOther(t *testing.T) {
 			})
 		}
 		writers.Wait()
-		if time.Sleep(time.Second); j.underWay != 0 {
+		time.Sleep(time.Second)
+		if synctest.Wait(); j.underWay != 0 {
 			t.Errorf("%d writes are still counted", j.underWay)
 		}
 	})
