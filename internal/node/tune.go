@@ -67,7 +67,6 @@ func TuneProcess() (Resources, error) {
 	if err != nil {
 		return r, fmt.Errorf("cannot tell how much memory there is; set GOMEMLIMIT: %w", err)
 	}
-	preferHugePages(min(r.Memory/4*3, 16<<30))
 	if os.Getenv("GOGC") == "" {
 		keepHeadroom(min(r.Memory/32, 256<<20))
 	}
