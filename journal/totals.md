@@ -58,8 +58,7 @@ Levels of wildly different sizes could take a thousand halvings, so after some t
 
 ## One cache
 
-Pages and totals share one cache, on `otter`, which admits by frequency. With least-recently-used eviction, one question about 90 days would push out what the small questions need.
-That was reasoned, and not measured.
+Pages and totals began as equals in one cache, on `otter`, which admits by frequency. That was a mistake: see [the cache](cache.md).
 
 ## Left
 
