@@ -67,3 +67,9 @@ past that is only opened again, while an agent past the limit costs a handshake 
 A replica's reply is counted once it has arrived, where it is larger than the estimate (listed holes). A write that
 another node forwards is counted once it is decoded. The inventory itself is not on the account: nothing bounds how many
 sources are declared, one request after another.
+
+## Questions kept writes out
+
+With 1,000 questions a second, far more than six nodes could answer, a quarter of the live writes got 429 for want of memory. The last eighth was kept for small requests, but
+most questions are small, and thousands were waiting. The benchmark also asks and writes with one token from one address, as a scheduler might, so its writes queued in its questions' share.
+A question can be asked again, while a refused reading makes every answer less complete. Writes now have shares of their own, and only they may take the last thirty-second, which is 67 MB on a node of 8 GiB.

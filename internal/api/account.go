@@ -29,6 +29,9 @@ const (
 func (s *server) accounted(serve endpoint, w *responseWriter, r *http.Request) error {
 	ctx, held := s.Account.Begin(r.Context(), asker(r), w.cutIfSlow)
 	defer held.Release()
+	if r.Pattern == writePath {
+		held.ForWrite()
+	}
 	if err := held.Grow(ctx, requestBytes+textCopies*int64(len(r.RequestURI))); err != nil {
 		return err
 	}

@@ -64,6 +64,8 @@ type server struct {
 	thin    thinLinks
 }
 
+const writePath = "/v1/write"
+
 // endpoint serves a request. If it returns an error before it has written
 // anything, that becomes the reply.
 type endpoint func(w http.ResponseWriter, r *http.Request) error
@@ -93,7 +95,7 @@ func (s *server) routes() map[string]methods {
 	return map[string]methods{
 		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},
 		"/v1/labels":       {get: {reader, s.joined(s.listLabels)}},
-		"/v1/write":        {post: {writer, s.joined(s.write)}},
+		writePath:          {post: {writer, s.joined(s.write)}},
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
 		"/v1/ready":        {get: {probe, s.ready}},

@@ -46,6 +46,7 @@ func newOrigin(t *peer.Transport, account *memory.Account) *origin {
 		}
 		held := account.Open(ctx, from)
 		defer held.Release()
+		held.ForWrite()
 		if held.TryGrow(forwardedBytes(writes)) != nil {
 			return encodeOutcomes(allFailed(writes, overloaded("node "+t.Name()+" has no memory for more writes"))), nil
 		}

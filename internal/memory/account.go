@@ -3,7 +3,8 @@
 //
 // An asker may hold no more than is still free afterwards. So one asker gets half of the account,
 // n busy ones get equal shares, and one more share stays free for the next to come. An asker's small
-// and large requests count apart, so that its dashboards do not wait for its exports.
+// and large requests count apart, so that its dashboards do not wait for its exports. Writes count apart
+// too, and have the last of the account to themselves, so that no flood of questions keeps a reading out.
 // journal/request-memory.md has the reasons.
 package memory
 
@@ -35,8 +36,8 @@ type Account struct {
 }
 
 type shareKey struct {
-	asker string
-	large bool
+	asker          string
+	large, writing bool
 }
 
 // share is what one asker's small requests hold, or its large ones.
@@ -48,11 +49,12 @@ type share struct {
 
 // request is all that one request holds on this node.
 type request struct {
-	asker string
-	age   uint64
-	held  int64
-	share *share // nil while it holds nothing
-	yield func() bool
+	asker   string
+	writing bool
+	age     uint64
+	held    int64
+	share   *share // nil while it holds nothing
+	yield   func() bool
 }
 
 // NewAccount returns an account of so many bytes.
@@ -78,7 +80,7 @@ func (a *Account) Held() int64 {
 func (a *Account) isLarge(bytes int64) bool { return bytes > a.limit/256 }
 
 func (a *Account) keyAfter(r *request, more int64) shareKey {
-	return shareKey{r.asker, a.isLarge(r.held + more)}
+	return shareKey{r.asker, a.isLarge(r.held + more), r.writing}
 }
 
 // heldBeside returns what the asker's other requests hold, in the share that r has once it has grown.
@@ -93,12 +95,14 @@ func (a *Account) heldBeside(r *request, more int64) int64 {
 	return 0
 }
 
-// fits tells whether a request may grow now. Large requests leave the last eighth to small ones.
-// An asker's only large request may pass its share, or the largest could never run.
+// fits tells whether a request may grow now. Large requests leave the last eighth to small ones, and a quarter of
+// that is for writes alone. An asker's only large request may pass its share, or the largest could never run.
 func (a *Account) fits(r *request, more int64) bool {
 	free, beside, want := a.limit-a.held-more, a.heldBeside(r, more), r.held+more
 	if a.isLarge(want) {
 		free -= a.limit / 8
+	} else if !r.writing && free < a.limit/32 {
+		return false
 	}
 	return free >= 0 && (beside == 0 || beside+want <= free)
 }

@@ -80,6 +80,26 @@ func TestGreedyAskersLeaveRoomForOthers(t *testing.T) {
 	hold(t, a, "newcomer", 4)
 }
 
+func TestNoFloodOfQuestionsKeepsAWriteOut(t *testing.T) {
+	a := NewAccount(testMiB * mib)
+	for asker := range testMiB {
+		for size := int64(8 * mib); size >= 1<<10; size /= 2 {
+			for a.Open(t.Context(), strconv.Itoa(asker)).TryGrow(size) == nil {
+				continue
+			}
+		}
+	}
+	if a.Open(t.Context(), "another").TryGrow(1<<10) == nil {
+		t.Fatal("the questions have left room")
+	}
+	for _, asker := range []string{"0", "another"} {
+		write := a.Open(t.Context(), asker)
+		if write.ForWrite(); write.TryGrow(mib) != nil {
+			t.Errorf("a write by %s is refused", asker)
+		}
+	}
+}
+
 func TestWaitersAreServedInTurnOrGiveUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := NewAccount(testMiB * mib)

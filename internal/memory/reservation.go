@@ -39,6 +39,9 @@ func (a *Account) Open(ctx context.Context, asker string) *Reservation {
 	return &Reservation{account: a, request: &request{asker: asker}}
 }
 
+// ForWrite marks the reservation's request, which holds nothing yet, as one that saves readings.
+func (r *Reservation) ForWrite() { r.request.writing = true }
+
 func from(ctx context.Context) *Reservation {
 	r, _ := ctx.Value(contextKey{}).(*Reservation)
 	return r
