@@ -1,10 +1,10 @@
 package model
 
-// Prefetch reads a byte in each cache line of b, so that the processor fetches them all at once
+// touch reads a byte in each cache line of b, so that the processor fetches them all at once
 // and not one by one as a decoder reaches them. The result means nothing.
 //
 //go:noinline
-func Prefetch(b []byte) (sum byte) {
+func touch(b []byte) (sum byte) {
 	const line = 64
 	for i := len(b) - 1; i > -line && len(b) > 0; i -= line {
 		sum += b[max(i, 0)]
@@ -37,7 +37,7 @@ func (p *Prefetcher) Fetch(w Span, between bool) {
 	}
 	for len(p.level) > 0 {
 		for _, n := range p.level {
-			p.sum += int64(Prefetch(n.packed))
+			p.sum += int64(touch(n.packed))
 			for i := range n.children {
 				p.sum += n.children[i].from + int64(len(n.children[i].children))
 			}

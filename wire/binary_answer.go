@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/arena"
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
@@ -198,7 +198,7 @@ func (rd *ReportDecoder) Decode(b []byte) (*Report, error) {
 func ReadHoles(r *Report, b []byte) error {
 	d := recordDecoder{Reader: codec.Reader{B: b}}
 	gaps, tails := d.length(5), d.length(4)
-	r.Gaps, r.Tails = slices.Grow(r.Gaps[:0], gaps)[:gaps], slices.Grow(r.Tails[:0], tails)[:tails]
+	r.Gaps, r.Tails = buffers.Sized(r.Gaps, gaps), buffers.Sized(r.Tails, tails)
 	if d.fillHoles(r); d.Err() != nil || len(d.B) > 0 {
 		return errDamagedAnswer
 	}

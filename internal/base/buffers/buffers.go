@@ -4,6 +4,7 @@ package buffers
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -55,3 +56,6 @@ func Join(pieces ...[]byte) []byte {
 	}
 	return b
 }
+
+// Sized returns a slice of n items, in the memory of s if they fit. They may hold what s held.
+func Sized[S ~[]T, T any](s S, n int) S { return slices.Grow(s[:0], n)[:n] }

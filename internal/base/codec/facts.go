@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -82,7 +83,7 @@ func (d *FactBuffer) Decode(b []byte) ([]model.Fact, error) {
 }
 
 func (d *FactBuffer) read(r *Reader) []model.Fact {
-	facts := sized(d.facts, r.Int(len(r.B)/6))
+	facts := buffers.Sized(d.facts, r.Int(len(r.B)/6))
 	total := r.Int(len(r.B) * Expansion)
 	values, times := slices.Grow(d.values[:0], total), d.times[:0]
 	var metric, machine uint32

@@ -1,6 +1,10 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+)
 
 // AppendTimes packs times as their distances from an even schedule, so that jitter costs only its
 // own bits and drift little. Their number is not recorded. Any integers come back exactly.
@@ -15,7 +19,7 @@ func AppendTimes(dst []byte, times []int64) []byte {
 	}
 	room := intPool.Get().(*[]int64)
 	defer intPool.Put(room)
-	*room = sized(*room, len(times))
+	*room = buffers.Sized(*room, len(times))
 	step := (times[len(times)-1] - first + int64(len(times)-1)/2) / int64(len(times)-1)
 	var union uint64
 	for i, t := range times {

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 )
 
 // A column of values begins with a byte that holds its number of decimal places, or rawPlaces.
@@ -123,7 +125,7 @@ func AppendValues(dst []byte, values []float64) []byte {
 	}
 	room := intPool.Get().(*[]int64)
 	defer intPool.Put(room)
-	*room = sized(*room, len(values))
+	*room = buffers.Sized(*room, len(values))
 	switch places, factor := ToInts(*room, values); {
 	case places == rawPlaces:
 		return appendRaw(dst, values)
@@ -212,5 +214,3 @@ func Extremes(values []float64, least, top float64) (float64, float64) {
 	}
 	return least, top
 }
-
-func sized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

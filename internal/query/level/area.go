@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -38,7 +39,7 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 	}
 	p, row := &w.panes, &shares[0].LevelRow
 	p.reset(row, w.Sources[w.summed[0].source].Period, 0)
-	w.sums = sized(w.sums, len(shares))
+	w.sums = buffers.Sized(w.sums, len(shares))
 	for i := range w.sums {
 		w.sums[i].reset(p)
 	}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -109,10 +110,8 @@ func (c *curve) column(k column) []float64 {
 	return c.columns[k]
 }
 
-func sized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
-
 func zeroed[T any](s []T, n int) []T {
-	s = sized(s, n)
+	s = buffers.Sized(s, n)
 	clear(s)
 	return s
 }

@@ -3,6 +3,7 @@ package level
 import (
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -41,7 +42,7 @@ func (d *draft) count(k column, i, j int, by float64) {
 // derive returns a day that has some whole hours anew. Members are the sources of its lanes.
 func (w *Worker) derive(old *day, members []int, hours model.Span, period int64) (*day, error) {
 	d, slots := &w.draft, int(hours.Length()/period)
-	d.Span, d.period, d.flips, d.phases = hours, period, zeroed(d.flips, slots+1), sized(d.phases, len(members))
+	d.Span, d.period, d.flips, d.phases = hours, period, zeroed(d.flips, slots+1), buffers.Sized(d.phases, len(members))
 	for k := alive; k < totalColumns; k++ {
 		d.changes[k] = zeroed(d.changes[k], slots+1)
 	}

@@ -1,6 +1,7 @@
 package level
 
 import (
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -54,7 +55,7 @@ func (m *Merger) sum() *[3][]float64 {
 	if c := m.curve; m.sums[0] == nil {
 		for i, k := range [...]column{observed, lower, upper} {
 			if m.sums[i] = c.column(exact); len(c.columns[k]) > 0 {
-				m.room[i] = sized(m.room[i], c.steps)
+				m.room[i] = buffers.Sized(m.room[i], c.steps)
 				vector.Add(m.room[i], m.sums[i], c.columns[k])
 				m.sums[i] = m.room[i]
 			}

@@ -3,6 +3,7 @@ package level
 import (
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -38,7 +39,7 @@ func (p *panes) reset(row *model.LevelRow, period, reach int64) {
 		return
 	}
 	p.grid, p.period, p.reach, p.last = row.Grid, period, reach, last
-	p.cuts, p.edges, p.buckets = p.cuts[:0], p.edges[:0], sized(p.buckets, row.Buckets)
+	p.cuts, p.edges, p.buckets = p.cuts[:0], p.edges[:0], buffers.Sized(p.buckets, row.Buckets)
 	back, inOrder := reach/period, row.Partitions() && reach == 0
 	cut := func(slot int64) {
 		if n := len(p.cuts); !inOrder || n == 0 || slot > p.cuts[n-1] {

@@ -3,6 +3,7 @@ package level
 import (
 	"math/bits"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -14,7 +15,7 @@ import (
 // sumSlots sets the worker's slots to those of some sources of one period, each in the group of its share.
 func (w *Worker) sumSlots(picks []pick, shares int, window model.Span) error {
 	first, end := picks[0].source, picks[len(picks)-1].source+1
-	w.groups = sized(w.groups, end-first)
+	w.groups = buffers.Sized(w.groups, end-first)
 	for i := range w.groups {
 		w.groups[i] = -1
 	}
@@ -99,7 +100,7 @@ func (w *Worker) summedRuns(sources []int, window model.Span) ([][]model.Fact, e
 		return nil, err
 	}
 	period := w.Sources[sources[0]].Period
-	w.runs, w.zeros = sized(w.runs, len(w.groups)), sized(w.zeros, len(w.slots.Flips))
+	w.runs, w.zeros = buffers.Sized(w.runs, len(w.groups)), buffers.Sized(w.zeros, len(w.slots.Flips))
 	for i := range w.runs {
 		w.runs[i] = w.runs[i][:0]
 	}

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -198,7 +199,7 @@ func (w *Worker) loadDay(c *Cohort, days Days, hours model.Span) (*day, error) {
 func (w *Worker) AddTotals(c *Cohort, share *Share) error {
 	p := &w.panes
 	p.reset(&share.LevelRow, c.period, c.reach())
-	w.sums = sized(w.sums, 1)
+	w.sums = buffers.Sized(w.sums, 1)
 	sums, slots := &w.sums[0], int(model.Hour/c.period)
 	sums.reset(p)
 	span, first := p.span(), exact

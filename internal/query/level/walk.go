@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -24,7 +25,7 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 			w.addHole(shares, p, h)
 		}
 	}
-	w.builders = sized(w.builders, len(shares))
+	w.builders = buffers.Sized(w.builders, len(shares))
 	days := w.Reader.Days()
 	for from := span.From; from < span.To; {
 		if ctx.Err() != nil {

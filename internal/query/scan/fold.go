@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -53,7 +54,7 @@ const blockFigures = 22 << 10
 // fold adds the sources from some index on, each to the row that rows names for it, in targets that
 // have one reduction over time.
 func (f *folder) fold(g model.Grid, first int, rows []uint8, targets ...target) error {
-	f.targets, f.over, f.shared = append(f.targets[:0], targets...), targets[0].Over, sized(f.shared, g.Buckets)
+	f.targets, f.over, f.shared = append(f.targets[:0], targets...), targets[0].Over, buffers.Sized(f.shared, g.Buckets)
 	clear(f.shared)
 	f.huge = nil
 	blocks := (g.Buckets*min(len(rows), tile.Lanes)-1)/blockFigures + 1
@@ -98,7 +99,7 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 
 // addColumns adds up to 64 sources from some index on, which some buckets have from some column on.
 func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) error {
-	f.holed, f.members = sized(f.holed, f.grid.Buckets), f.members[:0]
+	f.holed, f.members = buffers.Sized(f.holed, f.grid.Buckets), f.members[:0]
 	clear(f.holed)
 	f.prefetch(f.sources[first:first+len(rows)], f.grid.Span, f.grid.Bucket(0) != f.span)
 	for lane, row := range rows {

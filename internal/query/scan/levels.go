@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -34,7 +35,7 @@ const maxSharedCells = 2 * subanswer.Stretch
 // openLevels takes a snapshot of sources with all that their levels in a range rest on, and, if totals
 // is set, all that their totals do. The caller must call close.
 func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
-	list, needed := sized(w.levels.Sources, len(sources)), span
+	list, needed := buffers.Sized(w.levels.Sources, len(sources)), span
 	for i := range sources {
 		in, s := &sources[i], &list[i]
 		s.ID, s.LevelSource = in.ID, model.LevelSource{
@@ -181,7 +182,7 @@ func (s *scan) addLevels(ctx context.Context, w *worker, groups []*group, groupO
 // eachStretch has add fill a share for each group, a stretch of buckets at a time, and delivers them.
 func (s *scan) eachStretch(w *worker, groups []*group, add func([]level.Share) error) error {
 	work := &w.levels
-	work.shares = sized(work.shares, len(groups))
+	work.shares = buffers.Sized(work.shares, len(groups))
 	for first := 0; first < s.Buckets; first += subanswer.Stretch {
 		grid := s.Cut(first, min(first+subanswer.Stretch, s.Buckets))
 		for i, g := range groups {
@@ -259,7 +260,7 @@ func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (comp
 // countCohorts is countLevels for sources that all have their totals loaded.
 func (w *worker) countCohorts(cohorts []*level.Cohort) error {
 	work := &w.levels
-	work.counts = sized(work.counts, len(w.sources))
+	work.counts = buffers.Sized(work.counts, len(w.sources))
 	for _, c := range cohorts {
 		if err := work.Count(c, w.span, work.counts); err != nil {
 			return err

@@ -1,8 +1,7 @@
 package scan
 
 import (
-	"slices"
-
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -77,7 +76,7 @@ func (p *panes) join(in *tile.Buckets, sources int) *tile.Buckets {
 
 func (p *panes) joinSource(in *tile.Buckets, source int) {
 	pane := func(i int) reading { return readingAt(in, i*in.Stride+source) }
-	p.rest = sized(p.rest, len(p.edges))
+	p.rest = buffers.Sized(p.rest, len(p.edges))
 	var recent reading
 	split, next := 0, 0
 	for i, first := range p.first {
@@ -114,5 +113,3 @@ func (r reading) then(later reading, stat tile.Stat) reading {
 	later.count += r.count
 	return later
 }
-
-func sized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -206,7 +206,7 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 			return ctx.Err()
 		}
 		n := min(stretch, s.Buckets-first)
-		w.cells = sized(w.cells, n*len(groups))
+		w.cells = buffers.Sized(w.cells, n*len(groups))
 		clear(w.cells)
 		if err := w.fold(s.Cut(first, first+n), source, rows, target{s.Reduction, w.cells}); err != nil {
 			return err

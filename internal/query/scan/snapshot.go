@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
@@ -49,7 +50,7 @@ func inStoreOrder(sources []inventory.Source) []inventory.Source {
 
 // open takes a snapshot of some sources of one shard, in store order. The caller must call close.
 func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span) (err error) {
-	f.span, f.sources, f.ids = span, sized(f.sources, len(sources)), sized(f.ids, len(sources))
+	f.span, f.sources, f.ids = span, buffers.Sized(f.sources, len(sources)), buffers.Sized(f.ids, len(sources))
 	for i := range sources {
 		f.ids[i] = sources[i].ID
 	}

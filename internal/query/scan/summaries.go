@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -144,7 +145,8 @@ func (f *folder) stamp(bucket model.Span, width int64) (sum uint64) {
 // fill sets the worker's cells to those of the slice whose sources it has open.
 func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 	metric, limits, work := w.sources[0].Metric, w.brokenLimits(), &w.pages
-	w.cells, work.stamps, work.stale = sized(w.cells, q.Buckets), sized(work.stamps, q.Buckets), sized(work.stale, q.Buckets)
+	w.cells = buffers.Sized(w.cells, q.Buckets)
+	work.stamps, work.stale = buffers.Sized(work.stamps, q.Buckets), buffers.Sized(work.stale, q.Buckets)
 	work.additive = q.Partitions()
 	current := func(key pageKey) *page {
 		if p := m.get(key, slice); p != nil && p.limits == limits {
@@ -219,13 +221,13 @@ func (p *pageWork) nextStale(start int) (from, to int) {
 func (w *worker) tally(g model.Grid, over model.Over) error {
 	rows := &w.pages.rows
 	for i, across := range model.TallyParts {
-		rows[i] = target{model.Reduction{Over: over, Across: across}, sized(rows[i].cells, g.Buckets)}
+		rows[i] = target{model.Reduction{Over: over, Across: across}, buffers.Sized(rows[i].cells, g.Buckets)}
 		clear(rows[i].cells)
 	}
 	if err := w.fold(g, 0, make([]uint8, len(w.sources)), rows[:]...); err != nil {
 		return err
 	}
-	w.pages.made = sized(w.pages.made, g.Buckets)
+	w.pages.made = buffers.Sized(w.pages.made, g.Buckets)
 	for i := range w.pages.made {
 		w.pages.made[i] = model.NewTally(&rows[0].cells[i], &rows[1].cells[i], &rows[2].cells[i])
 	}

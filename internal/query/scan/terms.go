@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -120,7 +121,7 @@ func (s *scan) foldTerms(ctx context.Context, t *task, w *worker) error {
 		if err := w.joinTerms(&g, stats[s.Over], t.machines, buckets); err != nil {
 			return err
 		}
-		w.cells = sized(w.cells, len(t.groups)*g.Buckets)
+		w.cells = buffers.Sized(w.cells, len(t.groups)*g.Buckets)
 		clear(w.cells)
 		for m := range machines {
 			row := int(t.rows[slices.Index(t.machines, uint8(m))])

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -48,14 +49,12 @@ func (w *ColumnWriter) AppendLevels(b []byte, cells []model.LevelCell) []byte {
 }
 
 func resizeColumns(s *wire.Series, n int, coverage bool) {
-	s.Observed, s.Lower, s.Upper = resized(s.Observed, n), resized(s.Lower, n), resized(s.Upper, n)
-	s.Stored, s.Missing, s.InTail = resized(s.Stored, n), resized(s.Missing, n), resized(s.InTail, n)
+	s.Observed, s.Lower, s.Upper = buffers.Sized(s.Observed, n), buffers.Sized(s.Lower, n), buffers.Sized(s.Upper, n)
+	s.Stored, s.Missing, s.InTail = buffers.Sized(s.Stored, n), buffers.Sized(s.Missing, n), buffers.Sized(s.InTail, n)
 	if s.Coverage = s.Coverage[:0]; coverage {
-		s.Coverage = resized(s.Coverage, n)
+		s.Coverage = buffers.Sized(s.Coverage, n)
 	}
 }
-
-func resized[S ~[]T, T any](s S, n int) S { return slices.Grow(s[:0], n)[:n] }
 
 func formOf(s *wire.Series) (form byte) {
 	var counts, inexact uint64

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -176,7 +177,7 @@ func (l *loader) readRows(r *codec.Reader, p *Page, h *head, b *Block) {
 	b.width, b.stride = readWidth(r), 8*r.Int(1)
 	masks, n := l.readMasks(r, h, b)
 	changes := readCoded(r, &l.changes, packedSize(n, b.width))
-	l.patches = sized(l.patches, r.Int(n))
+	l.patches = buffers.Sized(l.patches, r.Int(n))
 	for i, index := 0, -1; i < len(l.patches); i++ {
 		index += 1 + r.Int(n)
 		if l.patches[i] = (patch{int32(index), int32(r.Varint())}); index >= n {
@@ -206,7 +207,7 @@ func (l *loader) readMasks(r *codec.Reader, h *head, b *Block) (masks []byte, ch
 	}
 	from, to := h.maskBytes()
 	narrow := append(readCoded(r, &l.changes, h.rows*(to-from)), make([]byte, 8)...)
-	l.masks = sized(l.masks, 8*h.rows)
+	l.masks = buffers.Sized(l.masks, 8*h.rows)
 	for i := range h.rows {
 		mask := binary.LittleEndian.Uint64(narrow[i*(to-from):]) << (8 * from) & h.lanes
 		binary.LittleEndian.PutUint64(l.masks[8*i:], mask)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 )
 
@@ -132,7 +133,7 @@ func appendCoded(dst, plain []byte) []byte {
 
 // readCoded returns the n bytes that appendCoded wrote, in room.
 func readCoded(r *codec.Reader, room *[]byte, n int) []byte {
-	*room = sized(*room, n)
+	*room = buffers.Sized(*room, n)
 	plain := (*room)[:n:n]
 	switch r.Byte() {
 	case asIs:

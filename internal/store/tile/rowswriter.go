@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -80,7 +81,7 @@ func (d *rowsDraft) scale(w *Writer, lanes uint64) (suited uint64, places int, f
 	var needing [codec.MaxPlaces + 1]int
 	for lane := range eachLane(lanes) {
 		l, values := &d.lanes[lane], w.lanes[lane].values
-		l.ints = sized(l.ints, len(values))
+		l.ints = buffers.Sized(l.ints, len(values))
 		if l.places, l.factor = codec.ToInts(l.ints, values); l.places > codec.MaxPlaces {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -49,10 +50,11 @@ type groupLanes struct {
 // from 0 to n-1, or -1 for one that is left out. The others must have that period.
 func (s *Slots) Reset(span model.Span, period int64, groups []int, n int) {
 	slots := int(span.Length() / period)
-	s.span, s.period, s.groups, s.Sums, s.Flips = span, period, groups, sized(s.Sums, n), sized(s.Flips, slots+1)
+	s.span, s.period, s.groups = span, period, groups
+	s.Sums, s.Flips = buffers.Sized(s.Sums, n), buffers.Sized(s.Flips, slots+1)
 	clear(s.Flips)
 	for i := range s.Sums {
-		s.Sums[i] = sized(s.Sums[i], slots)
+		s.Sums[i] = buffers.Sized(s.Sums[i], slots)
 		clear(s.Sums[i])
 	}
 	for column := range groups {

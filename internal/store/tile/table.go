@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -51,7 +52,7 @@ func (b *Buckets) Reset(sources, buckets int, stat Stat) {
 		b.Stride += 8 // or one source's buckets would all fall in the same few cache sets
 	}
 	n := buckets * b.Stride
-	b.counts, b.values = sized(b.counts, n+2*margin), sized(b.values, n+2*margin)
+	b.counts, b.values = buffers.Sized(b.counts, n+2*margin), buffers.Sized(b.values, n+2*margin)
 	b.Count, b.Value = b.counts[margin:], b.values[margin:]
 	clear(b.Count[:n])
 	if stat != Count {
@@ -61,12 +62,10 @@ func (b *Buckets) Reset(sources, buckets int, stat Stat) {
 	case Min, Max:
 		vector.Raise(b.Value[:n], empty[stat])
 	case Last:
-		b.Time = sized(b.Time, n)
+		b.Time = buffers.Sized(b.Time, n)
 		clear(b.Time)
 	}
 }
-
-func sized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
 // At returns one bucket of the columns from some on. What lies past the last column belongs to other
 // buckets. For Count, the values mean nothing.
