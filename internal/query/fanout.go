@@ -24,8 +24,9 @@ const (
 	longestPause = movePatience / 5
 	// slowAfter is how much longer than its expected cost a request may take before it is hedged.
 	slowAfter = 10 * time.Millisecond
-	// checkEvery is how often the health of a node that owes a reply is looked at.
-	checkEvery = 5 * time.Millisecond
+	// checkEvery is how often the health of a node that owes a reply is looked at. For an old request
+	// that slows to rarestCheck.
+	checkEvery, rarestCheck = 5 * time.Millisecond, 80 * time.Millisecond
 	// young is the age by which a request has found out that its node was silent from the start.
 	young = 200 * time.Millisecond
 )
@@ -148,6 +149,7 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 	began, tick := time.Now(), time.NewTicker(checkEvery)
 	defer tick.Stop()
 	var usual time.Duration
+	interval := checkEvery
 	if len(requests) == 1 {
 		usual = router.overhead.Typical()
 	}
@@ -170,7 +172,12 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 			}
 		case now := <-tick.C:
 			for i := range requests {
-				requests[i].watch(router, progress{now.Sub(began), done >= len(requests)/2 && !c.background, usual})
+				requests[i].watch(router, progress{now.Sub(began), done >= len(requests)/2 && !c.background, usual}, interval)
+			}
+			// In an overload thousands of calls wait, and looking at each so often would take a tenth of the cores.
+			if now.Sub(began) > 20*interval && interval < rarestCheck {
+				interval *= 2
+				tick.Reset(interval)
 			}
 		}
 	}
@@ -190,7 +197,7 @@ type progress struct {
 // A request is slow only beside the others: when half of them have ended, and it has taken twice as
 // long. If all are slow, the cluster is busy, and hedges would make it busier. A busy node also
 // misses a heartbeat now and then, so the older a request, the longer the silence that it sits out.
-func (l *nodeRequest) watch(router *router, p progress) {
+func (l *nodeRequest) watch(router *router, p progress, tick time.Duration) {
 	if l.ended {
 		return
 	}
@@ -203,7 +210,7 @@ func (l *nodeRequest) watch(router *router, p progress) {
 		l.hedged, l.charged = true, up
 		close(l.hedge)
 	}
-	if l.silent += checkEvery; up {
+	if l.silent += tick; up {
 		l.silent = 0
 	} else if l.silent > patience {
 		select {

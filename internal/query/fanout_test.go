@@ -26,7 +26,7 @@ func TestWhenALegIsHedged(t *testing.T) {
 		r := newRouter("self", func(string) bool { return c.up(at) }, new(gauge.Gauge))
 		l := nodeRequest{assignment: &assignment{node: "other", cost: ms}, hedge: make(chan struct{})}
 		for ; at < never; at += checkEvery {
-			if l.watch(r, progress{at, at >= c.halfAt, c.halfAt}); l.hedged {
+			if l.watch(r, progress{at, at >= c.halfAt, c.halfAt}, checkEvery); l.hedged {
 				break
 			}
 		}

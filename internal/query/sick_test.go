@@ -93,7 +93,7 @@ func TestHedgesAddLittleToAnOverload(t *testing.T) {
 		for i := range 20000 {
 			shard := i % len(cluster.Shards)
 			l := nodeRequest{assignment: route(r, cluster, shard, shard+1, cost, 0)[0], hedge: make(chan struct{})}
-			if l.watch(r, progress{took: time.Minute, half: true}); l.hedged {
+			if l.watch(r, progress{took: time.Minute, half: true}, checkEvery); l.hedged {
 				hedged += cost
 				r.refund(l.assignment)
 			}

@@ -224,7 +224,7 @@ func (m *summaries) warm(t *warmTask, warming *Warming) error {
 		return err
 	}
 	defer w.close()
-	warming.spareCache(w, t.slice)
+	warming.spareCache(w, t.slice, t.hours)
 	return m.fill(q, t.slice, w)
 }
 

@@ -94,7 +94,7 @@ func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
 		return err
 	}
 	defer w.close()
-	p.spareCache(w, h.slice)
+	p.spareCache(w, h.slice, h.left)
 	kept, cohorts := &quietCache{Cache: p.cache}, w.levels.Cohorts(h.slice.ID)
 	for ; !h.left.Empty() && kept.puts < derivedDays && p.room.Load() > 0; h.left.To = model.Floor(h.left.To-1, model.Day) {
 		day := h.left.Intersect(model.Span{From: model.Floor(h.left.To-1, model.Day), To: h.left.To})
@@ -108,10 +108,10 @@ func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
 	return nil
 }
 
-// spareCache keeps the pages that a worker reads out of the cache, unless this node is home to their shard.
-// Only a home is asked for them, and a stand-in's would push out its own.
-func (w *Warming) spareCache(reading *worker, slice *inventory.Slice) {
-	if w.Rank(slice.Shard) > 0 {
+// spareCache keeps the pages that a worker reads out of the cache, if they are old and this node is not home to
+// their shard. They would push out its own. It keeps recent ones, which it needs at once when the home fails.
+func (w *Warming) spareCache(reading *worker, slice *inventory.Slice, span model.Span) {
+	if w.Rank(slice.Shard) > 0 && span.To <= w.Recent.From {
 		reading.reader.SpareCache()
 	}
 }
