@@ -54,10 +54,15 @@ func TestNoShardLeansToANodeThatFallsSilentMeanwhile(t *testing.T) {
 	for _, seenUp := range []int{0, 1, 60} {
 		up := map[string]bool{"": true}
 		r := newRouter("", func(node string) bool { up[node] = len(up) <= seenUp; return up[node] }, new(gauge.Gauge))
+		leaning := false
 		for shard, home := range r.survey(costs, nil).homes(cluster, slices.Collect(maps.Keys(costs)), costs) {
 			if !up[home] {
 				t.Errorf("shard %d leans to %s", shard, home)
 			}
+			leaning = leaning || home != ""
+		}
+		if leaning != (seenUp > 0) {
+			t.Errorf("with %d nodes up, some shard has a home: %t", seenUp, leaning)
 		}
 	}
 }

@@ -69,6 +69,9 @@ func TestWholeNumbersAreSpelledAsByStrconv(t *testing.T) {
 	for power := int64(1); power <= 1e18 && power > 0; power *= 10 {
 		numbers = append(numbers, power-1, power, power+1, -power)
 	}
+	for half := range int64(10_000) { // every group of four digits, in each half of eight
+		numbers = append(numbers, half, half*10_000+9_999-half)
+	}
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 100_000 {
 		numbers = append(numbers, random.Int64()>>random.IntN(63))
