@@ -27,6 +27,29 @@ which is a linear pass, and a sample of it is kept and compared with the truth a
 size that compares about 170,000 cells and 190,000 reports a run. About 3% of answers have no cell small
 enough for the budget; their reports are still checked, and `lacuna sim verify` checks any one answer whole.
 
+## Knowing what was sent
+
+The judge requires everything before a run's backlog to be stored, so the run first sends what is lacking. It found that from about
+32 witnesses, or one a site. But a machine sends paced backlog only with its own tick, once in 30 s, so a shorter run leaves some machines
+out. Once repeated runs had reached every witness, nothing was sent, and the holes of the others were called wrong answers.
+
+Reproduced with 600 machines on three nodes, by runs of 31 s whose backlogs lay 8 minutes apart. The fourth run had 513 wrong answers.
+
+- One said that a source had 12 readings fewer than the judge required. Over that stretch `/v1/readings` gave 33 readings on each node, and the
+  query gave 33 stored, 12 missing and the same maximum. So the answer was true to what was stored.
+- Forty machines lacked that stretch. All take their readings between 9.0 and 11.6 s into a slot, and the third run had fed from about second 11 of
+  one slot to second 9 of the next. So those readings were never sent, rather than lost. No witness had such a phase.
+- On the same archive, the corrected benchmark sent 162,175 readings first, and found no wrong answer.
+
+| option | verdict |
+|---|---|
+| always send the last hour again | it hides the fault only while a backlog's edge is within that hour |
+| count every source over all history, for senders and judges | a reading that the archive lost would pass for unsent. It would be sent again, or excuse all later answers. It also warms every cache before a measurement |
+| **senders count every source of every metric in the two days before the witnesses' frontier** | chosen: `Unsent`. No sender leaves a longer ragged edge. The judge is unchanged |
+
+The price: a reading that the archive lost in those two days, before the run, is sent again. The log shows from when. `bench single`, `bench growth` and
+`sim verify` send nothing, so they keep the witnesses, and can still blame the archive for a load that was cut short.
+
 ## Open loop, and refusals as infinite waits
 
 Questions are due at Poisson times, and a wait runs from when a question was due. A closed loop would have

@@ -66,8 +66,9 @@ Following the quicker peer outright was rejected: in a healthy storm the third r
 ## A wrong answer that was none
 
 From the seventh run of 20 s on one archive, `lacuna bench` called up to 7 of 1,500 answers wrong, on both programs and mostly at the same sites. Each
-that I read lacked a few readings from two hours before, and reported them as missing. The runs are too short for their paced backlog, and the next run's catch-up samples
-only one machine a site in steps of ten minutes, so its judge counted readings as stored that were never sent. After `lacuna sim load` had filled them in, none of 8,179 answers was wrong.
+that I read lacked a few readings from two hours before, and reported them as missing. A run of under 30 s leaves some machines' backlog unsent, and the next run's catch-up looked at
+only one machine a site. That was later reproduced, checked against the raw readings and corrected: see [measuring](measuring.md#knowing-what-was-sent).
+After `lacuna sim load` had filled them in, none of 8,179 answers was wrong.
 
 ## Open
 

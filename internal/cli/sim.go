@@ -146,7 +146,7 @@ func (l *simLiveCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	frontier, err := f.Frontier(ctx, c, sites, time.Now().UnixMilli())
+	frontier, err := f.Unsent(ctx, c, sites, time.Now().UnixMilli())
 	if err != nil {
 		return err
 	}

@@ -157,7 +157,7 @@ func (r *run) prepare(ctx context.Context) error {
 
 // catchUp sends what the sites took before until and the archive lacks.
 func catchUp(ctx context.Context, c *client.Client, f *sim.Federation, sites []*sim.Site, until int64, log Log) error {
-	from, err := f.Frontier(ctx, c, sites, until)
+	from, err := f.Unsent(ctx, c, sites, until)
 	if err != nil || from >= until {
 		return err
 	}
@@ -165,7 +165,7 @@ func catchUp(ctx context.Context, c *client.Client, f *sim.Federation, sites []*
 	if err != nil {
 		return fmt.Errorf("loading history: %w", err)
 	}
-	fmt.Fprintf(log.Notes, "loaded %s\n", sent)
+	fmt.Fprintf(log.Notes, "loaded %s, from %s on\n", sent, time.UnixMilli(from).UTC().Format(time.RFC3339))
 	return nil
 }
 

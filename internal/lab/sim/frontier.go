@@ -9,9 +9,10 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
-// Frontier returns a time, no later than limit, before which the archive holds
-// every reading of some sites that is not lost. It judges by the first machines of each
-// in the last week, and allows an hour for the others being behind.
+// Frontier estimates a time, no later than limit, before which some sites have sent every reading
+// that is not lost. It goes by the first machines of each in the last week and, if one of them is behind,
+// allows an hour for the others. A judge needs no more: were all machines asked, a reading that the
+// archive had lost would pass for one that was never sent. A sender needs [Federation.Unsent].
 func (f *Federation) Frontier(ctx context.Context, c *client.Client, sites []*Site, limit int64) (int64, error) {
 	const step = 10 * Minute
 	const witnesses = 32 // so that some are not silent

@@ -74,6 +74,11 @@ func TestTheArchiveAgreesWithTheTruth(t *testing.T) {
 	if frontier, err := f.Frontier(t.Context(), c, f.AllSites, settled+Day); err != nil || frontier > settled || frontier < settled-2*Hour {
 		t.Errorf("the frontier is %d ms from where loading stopped: %v", frontier-settled, err)
 	}
+	for _, sites := range [][]*Site{f.AllSites, f.AllSites[1:2]} {
+		if unsent, err := f.Unsent(t.Context(), c, sites, settled); err != nil || unsent != settled {
+			t.Errorf("%d sites that sent everything must send %d ms again: %v", len(sites), settled-unsent, err)
+		}
+	}
 }
 
 func TestTheFrontierOfOneSiteIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
