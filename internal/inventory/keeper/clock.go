@@ -98,11 +98,14 @@ func (k *Keeper) stepClock() {
 	k.clock.Step(steady.Evidence{
 		Uptime: k.uptime(), Wall: k.wall(), Alive: k.peers.Healthy, Expired: steady.Micros(1000 * s.ExpiredAt()),
 	})
-	after := k.clock.Jump()
+	after, basis := k.clock.Jump(), k.clock.State(k.uptime()).Basis
 	k.clock.mu.Unlock()
-	if before == 0 && after != 0 {
+	switch {
+	case before == 0 && after > 0 && basis == steady.Recorded: // no node saw whether that time really passed
+		k.log.Warn("all nodes were stopped for a while, or else the clocks have jumped", "detail", k.disagreement())
+	case before == 0 && after != 0:
 		k.log.Warn("the clocks have jumped", "detail", k.disagreement())
-	} else if before != 0 && after == 0 {
+	case before != 0 && after == 0:
 		k.log.Info("the time is settled again", "time", spellTime(k.now()))
 	}
 }

@@ -2,6 +2,7 @@ package steady
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -187,4 +188,27 @@ func TestEvenASmallStepDeletesNothingUntilItHasLasted(t *testing.T) {
 	w.expect(t, "after nine minutes", 3*minute, 0)
 	w.pass(2 * minute)
 	w.expect(t, "after eleven", 3*minute, 3*minute)
+}
+
+// On a busy node a probe can take any time, and a thread can be put aside between reading the uptime and the clock.
+func TestDelaysAreNoJump(t *testing.T) {
+	const began = 57 * year
+	for _, peers := range []int{1, 2, 5} {
+		rng, uptime := rand.New(rand.NewPCG(1, 1)), Micros(0)
+		// delay lets up to so much time pass, and returns the uptime.
+		delay := func(most Micros) Micros {
+			uptime += Micros(rng.Int64N(int64(most))) >> rng.IntN(20)
+			return uptime
+		}
+		c := New(State{Basis: Recorded, Time: began})
+		for range 20_000 {
+			sent := uptime
+			r := Report{began + delay(hour), State{Basis: Checked, Time: began + delay(minute)}}
+			c.Hear(fmt.Sprint(rng.IntN(peers)), r, sent, delay(hour), began+delay(minute))
+			c.Step(Evidence{Uptime: uptime, Wall: began + delay(minute), Alive: func(string) bool { return true }})
+			if off := c.State(uptime).Time - began - uptime; c.Jump() != 0 || abs(off) > minute {
+				t.Fatalf("with %d peers, the jump is %d µs, and the time is off by %d µs", peers, c.Jump(), off)
+			}
+		}
+	}
 }
