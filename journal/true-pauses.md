@@ -30,7 +30,7 @@ Claims that a spool of format 1 had not sent yet become new epochs in the conver
 
 ## The Producer
 
-`Sample` knows that a reading is due in every slot, so the slots that it misses are a gap. `Record` is harder: the contract lets a program skip
+`Sample` knows that a reading is due in every slot, so the slots that it misses are a gap. `Record` is harder: the model lets a program skip
 slots, and one whose times jitter declares a finer period, so it skips some at every reading.
 
 | option | verdict |
