@@ -49,3 +49,10 @@ by the inventory's alone. The horizon returns to today and no further: a source'
 readings are a gap, but retired machines were dropped and would leave no hole.
 
 Facts merge in any order, so one in the future cannot be taken back. A reset gives the machine a new id, and copies its past.
+
+## A jump that was a stop
+
+Three of six overloaded nodes logged that the clocks had jumped, and we suspected slow probes. Delays cannot do that: a probe's duration only
+widens the range in which a peer's clock counts as ours, and a pause between reading the uptime and the clock would have to last five minutes
+(`TestDelaysAreNoJump`). A start on old data does. After five minutes off, two of three idle nodes logged the same, and settled within 17 ms,
+before they were ready; the third followed a peer. The overloaded nodes' own logs were not looked at. The warning now names a stop as the likely cause.

@@ -37,7 +37,7 @@ Reproduced with 600 machines on three nodes, by runs of 31 s whose backlogs lay 
 
 - One said that a source had 12 readings fewer than the judge required. Over that stretch `/v1/readings` gave 33 readings on each node, and the
   query gave 33 stored, 12 missing and the same maximum. So the answer was true to what was stored.
-- Forty machines lacked that stretch. All take their readings between 9.0 and 11.6 s into a slot, and the third run had fed from about second 11 of
+- 39 machines lacked that stretch without having lost it. All take their readings between 9.0 and 11.6 s into a slot, and the third run had fed from about second 11 of
   one slot to second 9 of the next. So those readings were never sent, rather than lost. No witness had such a phase.
 - On the same archive, the corrected benchmark sent 162,175 readings first, and found no wrong answer.
 
