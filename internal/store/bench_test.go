@@ -108,6 +108,7 @@ func BenchmarkFold(b *testing.B) {
 		}{
 			{"sum-83s", 83_000, tile.Sum}, {"sum-5m", 300_000, tile.Sum}, {"sum-1h", model.Hour, tile.Sum}, {"sum-1d", model.Day, tile.Sum},
 			{"max-83s", 83_000, tile.Max}, {"max-1h", model.Hour, tile.Max}, {"last-1h", model.Hour, tile.Last},
+			{"last-1d", model.Day, tile.Last},
 			{"count-1h", model.Hour, tile.Count}, {"count-7d", 7 * model.Day, tile.Count},
 		} {
 			b.Run(string(metric)+"/"+c.name, func(b *testing.B) {

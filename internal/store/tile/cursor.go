@@ -145,20 +145,34 @@ func (c *cursor) raiseUpTo(end int) {
 	if c.tile >= 0 {
 		c.raise(c.rows[1+c.at:1+c.rowsOf(c.tile)], c.tile*tileRows+c.at)
 	}
+	if c.stat == Last {
+		c.raiseLatest(end)
+		return
+	}
 	for i := c.tile + 1; i < end; i++ {
-		t, rows, data := &c.block.tiles[i], c.rowsOf(i), c.block.data
-		switch {
-		case c.stat == Min:
-			t.least.widen(&c.rows[0], data)
-		case c.stat == Max:
-			t.greatest.widen(&c.rows[0], data)
-		case t.ended == 0:
-			c.block.tiles[i+1].row.widen(&c.rows[0], data)
-		default:
-			c.decode(t, rows)
-			c.raise(c.rows[1:1+rows], i*tileRows)
-			continue
+		extremes := &c.block.tiles[i].greatest
+		if c.stat == Min {
+			extremes = &c.block.tiles[i].least
 		}
-		c.raise(c.rows[:1], i*tileRows+rows-1)
+		extremes.widen(&c.rows[0], c.block.data)
+		c.raise(c.rows[:1], 0)
+	}
+}
+
+// raiseLatest takes into the keys each lane's last reading in the whole tiles between that in hand and
+// another. It goes backwards, so that most lanes are settled by one checkpoint.
+func (c *cursor) raiseLatest(end int) {
+	tiles, data := c.block.tiles, c.block.data
+	for i, open := end-1, c.head.lanes; i > c.tile && open != 0; i-- {
+		tiles[i].count.widen(&c.rows[0], data)
+		tiles[i+1].count.widen(&c.rows[1], data)
+		settled, rows := open&differing(&c.rows[0], &c.rows[1]), c.rowsOf(i)
+		if open &^= settled; tiles[i].ended&settled != 0 {
+			c.decode(&tiles[i], rows)
+			c.raise(c.rows[1:1+rows], i*tileRows)
+		} else if settled != 0 {
+			tiles[i+1].row.widen(&c.rows[0], data)
+			c.raise(c.rows[:1], i*tileRows+rows-1)
+		}
 	}
 }
