@@ -36,6 +36,10 @@ for, since warming a stand-in's totals had loaded them. The next three changes w
 
 After them, at 150 a second, a node missed 30 of 466,000 look-ups of totals, deriving was 3% of its time, and the cache held 2.0 to 2.6 GB. The run before had missed 1% of them in a full cache, but at twice the rate.
 
+Sparing all of a stand-in's pages would leave it cold just when its home fails. So it keeps those of the last eight days (97a317e). That took the cache from 2.6 GB to 3.2, and was not timed by itself.
+
+On one host with 24 cores, the fixed quarter had made this version slower than the first, with timeouts at 200 questions a second.
+
 **Why not just a larger fixed share?** Requests may hold a third of the memory, and unflushed readings a gigabyte. A fixed 3.6 GB beside both would put the live heap over the limit in a storm, where the collector
 then runs without pause. So the size is set after each collection, from the live heap. It is not set on a timer: the live figure is only as new as the last collection, so
 after shrinking, a timer would see the same heap beside a smaller cache and shrink it again.

@@ -76,6 +76,10 @@ Processor milliseconds of one question, from `go test ./internal/query -bench Qu
 - **That format 1's memos would still pay.** They remembered each source's totals at a dashboard's edges. They and the cache of directories are gone. Hourly
   summaries stay, since a week on the hour is still several times cheaper from them.
 
+**`over=last` went through every tile of a bucket,** and decoded each in which some lane's readings end. With 64 lanes and ordinary gaps that is often. No benchmark had long buckets of
+`last`, and it showed only in a profile of the whole mix, where that loop was 17%. It now goes backwards from the edge, and stops once every lane has a reading (e55f13a). Daily buckets fell from 766, 727 and 750 ns a
+source-day to 306, 159 and 279, in alternate runs. Hourly ones did not change.
+
 ## Writing
 
 Format 2 made a backlog dearer: values are turned on their side, one store at a time. Three things were tried on `BenchmarkWrite`, and judged by each function's share of a profile.
@@ -86,13 +90,22 @@ Format 2 made a backlog dearer: values are turned on their side, one store at a 
 | filling rows in even runs, without the arithmetic of offsets | 4.7 ns before and after: it waits for its stores, not for arithmetic |
 | padding rows to five cache lines, so that a lane uses every set of the cache | 4.1 ns before, 5.2 after |
 
-What is untried is to transpose eight lanes at a time in registers.
+Loading 13.6 billion readings into six machines of four cores took 247 s before the first of these, where the first version took about 190. What is untried is to transpose eight lanes at a time in registers.
 
 ## Conversion
 
 A node reads format 1 source by source, about ten times slower, and a chore merges each day into format 2, the newest first. It decodes what it wrote and compares
 every reading bit for bit before the manifest names it. Replicas compare only their holes, so a fault in the converter would otherwise cost all three copies alike.
 The assembly has a portable twin, and a fuzz test holds the two together.
+
+## What the whole mix gained
+
+Far less than the tables above promise. On the same six machines, the store's share of an `over` question of the mix fell 1.8 times, and the question as a whole about 1.3 to 1.4 times. The goal was four.
+
+The roofline for a week at an offset: 168 edges in each of about 780 pages, at a mean of 30 rows, is 3.9 million rows. A row is eight dependent steps of mask, count, permute and add, so
+about 25 cycles at best, or 30 ms in all. Widening changes, summing rows and turning cells into floats are each about half as much again. Holes cost as much as all that, since each source's timeline
+is a separate trip to memory. So this design cannot go much below 150 ms on these cores, and it takes 470. The first version took 730. A thousand questions a second needs about 100.
+For `over`, that takes something that shares work between questions, as totals do for levels.
 
 ## Left
 
