@@ -27,14 +27,25 @@ func Kill(cmd *exec.Cmd) {
 }
 
 // Link is the way from a producer to an archive.
-type Link struct{ Down atomic.Bool }
+type Link struct {
+	Down atomic.Bool
+	// DropsDeclaration takes the link down once the archive has accepted a declaration, whose reply is lost.
+	DropsDeclaration atomic.Bool
+}
 
 // RoundTrip implements [http.RoundTripper].
 func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
 	if l.Down.Load() {
 		return nil, errors.New("the link is down")
 	}
-	return http.DefaultTransport.RoundTrip(r)
+	reply, err := http.DefaultTransport.RoundTrip(r)
+	declared := err == nil && reply.StatusCode == http.StatusOK &&
+		r.Method == http.MethodPost && r.URL.Path == "/v1/machines" && r.Header.Get("Content-Type") == "application/json"
+	if declared && l.DropsDeclaration.Swap(false) {
+		l.Down.Store(true)
+		return nil, errors.Join(errors.New("the link went down"), reply.Body.Close())
+	}
+	return reply, err
 }
 
 // Client returns a client that uses the link.

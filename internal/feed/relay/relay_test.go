@@ -220,6 +220,16 @@ var stories = map[string]func(*site){
 		s.expect("1234?")
 		s.expectComplete(0, 3)
 	},
+	"the earliest sample may come after a restart, even one that missed the declaration's reply": func(s *site) {
+		s.link.DropsDeclaration.Store(true)
+		s.send(s.series(2, "34"))
+		waittest.Eventually(s.t, "the source is declared", s.link.Down.Load)
+		s.restart("")
+		s.link.Down.Store(false)
+		s.send(s.series(0, "12"))
+		s.expect("1234?")
+		s.expectComplete(0, 3)
+	},
 	"a silence is unknown from when a sample was due": func(s *site) {
 		s.send(s.series(0, "12345 6"))
 		if held := s.held(6); len(held.Tails) != 1 || held.Tails[0].From != s.origin+5*interval {

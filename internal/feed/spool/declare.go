@@ -53,6 +53,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	if err := d.list(ctx); err != nil {
 		return err
 	}
+	if err := d.noteGuesses(); err != nil {
+		return err
+	}
 	before := d.known
 	if asked, err := d.beginTerms(ctx); err != nil {
 		return err
@@ -90,14 +93,28 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		if _, old := before[source.Machine]; !old {
 			source.yieldUntil = time.Time{} // it came first to the name
 		}
-		if len(livesOf(before[source.Machine], source.Metric)) == 0 {
-			source.startIsGuess = !s.cfg.OwnMachine && !source.double
-		}
 		for _, slots := range shared[source.id] {
 			source.voids = append(slices.Clip(source.voids), void{s.nextID, slots})
 		}
 		d.adopt(source)
 	})
+}
+
+// noteGuesses saves which sources are about to be declared from a guess. After a restart or a lost reply, the
+// listing could not tell those from sources that an administrator has declared, whose start must stand.
+func (d *declarer) noteGuesses() error {
+	isGuess := func(source *Source) bool { return !d.cfg.OwnMachine && !source.double }
+	var changed []Source
+	for i := range d.copies {
+		source := &d.copies[i]
+		if source.startIsGuess != isGuess(source) && len(livesOf(d.known[source.Machine], source.Metric)) == 0 {
+			changed = append(changed, *source)
+		}
+	}
+	if len(changed) == 0 {
+		return nil
+	}
+	return d.change(changed, func(source *Source) { source.startIsGuess = isGuess(source) })
 }
 
 // latest returns the latest term of a machine.

@@ -82,7 +82,8 @@ func encodeSource(s *Source) []byte {
 		floatInt(f.min),
 		floatInt(f.max),
 	)
-	return appendInts(b, flag(s.double), int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
+	bits := flag(s.double) | flag(s.startIsGuess)<<1
+	return appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 }
 
 // readNumbering reads the fields of a source that every format has.
@@ -115,9 +116,11 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 		string(r.Sized()), uint64(r.Varint()), client.Duration(r.Varint()), client.Duration(r.Varint()),
 		intFloat(r.Varint()), intFloat(r.Varint()),
 	}
-	s.double, s.term, s.since = r.Varint() != 0, int(r.Varint()), r.Varint()
+	bits := r.Varint()
+	s.double, s.startIsGuess = bits&1 != 0, bits&2 != 0
+	s.term, s.since = int(r.Varint()), r.Varint()
 	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
-	if r.Err() != nil || len(r.B) > 0 {
+	if r.Err() != nil || len(r.B) > 0 || bits&^3 != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

@@ -17,7 +17,7 @@ var (
 		claims: []anchor{{60_000, 3, 300_000}}, shifts: []anchor{{60_000, 1, 90_000}},
 		voids: []void{{5, span{120_000, 150_000}}}, ahead: span{930_000, 960_000}, disputed: 600_000, successor: 4,
 		double: true, applied: flags{"troon", 1 << 63, 10_000, 15_000, -1.5, math.Inf(1)}, term: 3, since: 119_000,
-		periodFrom: 120_000, misnumbered: span{120_000, 180_000},
+		periodFrom: 120_000, misnumbered: span{120_000, 180_000}, startIsGuess: true,
 	}
 	sampleEntries = []entry{{0, 60_000, 7, 870_004, 0.1, inRun, 0}, {2, 30_000, 1, 30_000, -math.MaxFloat64, inOwnEpoch, 30_000}}
 )

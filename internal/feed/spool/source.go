@@ -49,6 +49,9 @@ type Source struct {
 	successor uint64
 	// double says that the source has given way to a rival that may have the same machine.
 	double bool
+	// startIsGuess says that this spool declared a relayed source from the first sample that came,
+	// which need not be the earliest. It may then move the start back, if its token allows.
+	startIsGuess bool
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
 	// term and since are those of the machine's latest term; zero until the archive has been asked.
@@ -65,9 +68,6 @@ type Source struct {
 	waiting int
 	// early is when the entries from before Start begin, if any have been seen.
 	early int64
-	// startIsGuess says that this process declared a relayed source from the first sample that came,
-	// which need not be the earliest. It may then move the start back, if its token allows.
-	startIsGuess bool
 	// outdated says that the source's declaration must be looked at again.
 	outdated bool
 	// undecided holds all entries, until an administrator says that the machine is no double.
