@@ -80,6 +80,10 @@ Processor milliseconds of one question, from `go test ./internal/query -bench Qu
 `last`, and it showed only in a profile of the whole mix, where that loop was 17%. It now goes backwards from the edge, and stops once every lane has a reading (e55f13a). Daily buckets fell from 766, 727 and 750 ns a
 source-day to 306, 159 and 279, in alternate runs. Hourly ones did not change.
 
+**Picking one lane's changes straight from the packed bytes lost.** Reading one source widens all of a tile's changes to use 60 of them, which looks wasteful: it was 16% of a node's time
+while a question for each machine's peak ran. Fetching only those 60, and stepping through the patches beside them, took 88 µs a source-day in place of 65, and 98 in place of 85 for `load`. The vector pass over 3,840 numbers is cheaper than 60 scalar
+look-ups. What would help is to decode a block's rows once for all the lanes that a question walks.
+
 ## Writing
 
 Format 2 made a backlog dearer: values are turned on their side, one store at a time. Three things were tried on `BenchmarkWrite`, and judged by each function's share of a profile.
