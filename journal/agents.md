@@ -58,7 +58,7 @@ A turn covers only the key exchange and the signature, so a client that stalls h
 | no quick hedge after arriving in a crowd (be9048b) | frozen | 11, 25 s | 2.2 | 0 |
 | gathering grows with the load (part of 72531e9) | frozen | 7, 20 s | 2.2 | 0 |
 
-The full runs, below and in [performance.md](../docs/performance.md#40000-agents), also shed a queued producer after 14 s, since the slowest node
+The full runs below also shed a queued producer after 14 s, since the slowest node
 had finished seven seconds after nine agents in ten. The second row has four changes, and we did not measure them apart.
 
 **Shedding was our first answer, and it lost.** We took a shed connection to be nearly free. A node shed 61,000 for the 25,000 that it served,
@@ -89,6 +89,55 @@ final read-back. So those runs prove nothing about the read-back, and we made th
 The new runs had no such wave, on the same machines: 965 ms where there had been 13 s. But the backlog took up to 3 s longer, and in one run 27 wide questions timed out,
 where the slowest had taken 6 s. Other work had landed between the two, so we do not know how much of that is the wider lane. Wide questions run at low priority, and
 nothing tells the handshake queue that they are starving. That is what we would build next; on these machines it would be paid for in the backlog's time.
+
+## The same runs, after the scan was rewritten
+
+The scan, the answer path, routing and barriers then changed, so we made the three runs once more, at ff285f2, on fresh machines. The commands are those in
+[performance.md](../docs/performance.md#40000-agents), and n1, n3 and n6 were destroyed. No run was repeated.
+
+| runs 1, 2 and 3 | f6c97bb | ff285f2 |
+|---|---|---|
+| all have started, s | 8.3, 10.6, 10.3 | 8.2, 9.9, 8.6 |
+| a live write before the cut: median, ms | 83, 109, 97 | 79, 99, 85 |
+| the same: p99 (goal 100) | 200, 259, 324 | 170, 262, 193 |
+| the backlog: median, s | 8.1, 9.8, 9.4 | 8.8, 8.9, 8.8 |
+| the same: last (goal 20) | 18.7, 22.2, 20.03 | 19.5, 19.8, 19.1 |
+| a live write after the return, p99, ms | 266, 965, 1,119 | 529, 1,271, 1,033 |
+| connections an agent | 2.17, 2.46, 2.44 | 2.30, 2.32, 2.32 |
+| questions that failed, of about 43,800 | 0, 27, 0 | 0, 0, 0 |
+| the slowest wide question, s | 4.6, over 10, 8.1 | 2.2, 3.2, 4.9 |
+| `light`, p99, ms | 140, 286, 273 | 187, 289, 310 |
+| a question on a new connection, p99, ms | 346, 463, 396 | 366, 467, 450 |
+| the same, in its worst ten seconds | 601, 1,679, 1,956 | 787, 1,906, 2,005 |
+| wrong answers; promises broken | none | none |
+| real agents' readings that are missing | none of 10,500 | 0, 0, 2 of 12,000 |
+
+No question failed, the slowest wide one took half as long, and the backlog met its goal, by under a second. The machines differ between the columns,
+so we cannot say how much of that is the code. Live writes and small questions still miss their goals. Small questions do so even on the ordinary day
+(p99 64 to 115 ms), and reach 390 to 920 ms after the return.
+
+Lacuna used about 1.2 cores a node on the ordinary day, and 2.2 in the storm. The machines were busy on 2.0 and 3.4 of their four; the tunnels are most of the
+difference, we think. No process that we read passed 3.4 GiB.
+
+**A regression that we suspected.** Median waits were a fifth to a half above those at 72531e9: 15 to 18 ms against 11 to 13 for `light`. So we put f6c97bb and ff285f2
+on the same five machines, with the same load, and took turns: 100 questions a second for 20 s, beside sites that send for their machines, three times each.
+These are means, on two such sets of machines.
+
+| | first set: f6c97bb, ff285f2 | second set |
+|---|---|---|
+| `light`, median, ms | 14.8, 16.3 | 12.9, 13.7 |
+| `week-offset`, median, ms | 142, 142 | 104, 103 |
+| processor time of a run, all nodes, s | 188, 182 | 186, 172 |
+
+The sets differ by more than the programs do. But `light` was slower in five pairs of six, by about a millisecond, and we did not find out why. This load
+got only 3 to 8% cheaper, so a cheaper scan alone does not explain the better storm.
+
+**What the runs do not show.**
+
+- The check's 96 sites were declared after the federation, and landed on 7 or 8 of the 72 shards (14 to 18 at 72531e9). Its verdicts are about those. The benchmark's
+  own checks, of its answers and of the backlog's count, cover the whole federation. P5 was not exercised, and the real agents were not cut off.
+- In run 3, the host of the 300 real agents reached a load average of 50 on four cores. Twice during the run, `echo` had ended but its output was not read within the
+  second that the agent allows. The agent logged that, and the archive shows each as a gap of one reading.
 
 ## Released agents
 
