@@ -24,7 +24,7 @@ type checkRunCmd struct {
 	Record string            `arg:"" help:"The file to write, which must not exist."`
 	For    time.Duration     `default:"1m" help:"How long to run. An interrupt ends the run early, and leaves a whole record."`
 	Names  []string          `placeholder:"NAME" help:"The nodes' names, in the order of --url (default: n1,n2,…)."`
-	Sites  int               `default:"96" help:"How many sites to feed. More than there are shards reach them all."`
+	Sites  int               `default:"96" help:"How many sites to feed. More sites reach more shards; the verdict says how many."`
 	Rate   int               `default:"100" help:"Writes a second, and about as many questions."`
 	Settle time.Duration     `default:"2m" help:"How long to wait at the end for what is outstanding."`
 	Relay  string            `placeholder:"URL" help:"Also feed this remote-write URL, of a relay run with --metric check_relayed --interval 1s."`
