@@ -212,8 +212,6 @@ func (w *world) stepClocks(hosts []*host) {
 		h.ahead.Store(int64(step))
 		w.undo = append(w.undo, func() { h.ahead.Store(0) })
 	}
-	wrong := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return h.ahead.Load() == 0 })
-	w.clocksWrong = len(wrong) > 1
 	w.note(fmt.Sprintf("step the clocks of %v by %v", names(hit), step))
 }
 

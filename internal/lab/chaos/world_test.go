@@ -52,7 +52,7 @@ type world struct {
 	draining *host
 	// out names the nodes that count as down, whatever they say, until the cluster is whole again.
 	out map[string]bool
-	// clocksWrong is set from when two clocks are wrong until then.
+	// clocksWrong is set from when the time may be in doubt until then.
 	clocksWrong bool
 	faults      []judge.Fault
 	// afterBurst holds what takes time, and would keep the faults of a burst from coming together.
@@ -172,6 +172,7 @@ func (w *world) note(name string, out ...*host) {
 	for _, h := range out {
 		w.out[h.name] = true
 	}
+	w.clocksWrong = w.clocksWrong || w.noRightClock()
 	w.log.note("%s", name)
 	w.faults = append(w.faults, judge.Fault{
 		At: time.Now(), Name: name, Out: slices.Sorted(maps.Keys(w.out)), ClocksWrong: w.clocksWrong,
@@ -240,4 +241,17 @@ func (w *world) lacking() error {
 // between draws a duration, with each order of magnitude as likely as the next.
 func (w *world) between(least, most time.Duration) time.Duration {
 	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), w.random.Float64()))
+}
+
+// noRightClock reports whether several clocks are wrong, and every member with a right one is out.
+func (w *world) noRightClock() bool {
+	wrong := 0
+	for _, h := range w.members() {
+		if h.ahead.Load() != 0 {
+			wrong++
+		} else if !w.out[h.name] {
+			return false
+		}
+	}
+	return wrong > 1
 }

@@ -19,12 +19,12 @@ type Fault struct {
 	Name string
 	// Out names nodes that count as down although they may say that they are ready, as in a partition.
 	Out []string
-	// ClocksWrong says that several nodes' clocks are wrong. What needs the time may then be put off.
+	// ClocksWrong says that no node in reach has a right clock. What needs the time may then be put off.
 	ClocksWrong bool
 }
 
 // ReadFaults reads lines of a time, a name and the nodes that are out, with spaces between.
-// A name that begins with "clocks" says that several are wrong.
+// A name that begins with "clocks" says that all are wrong.
 func ReadFaults(in io.Reader) ([]Fault, error) {
 	var faults []Fault
 	lines := bufio.NewScanner(in)
@@ -214,8 +214,9 @@ func (j *judge) backlog(e *record.Event) bool {
 // of its shards or, if it depends on the inventory, members in two zones.
 func (j *judge) lacksQuorum(e *record.Event, down []string) bool {
 	sites, settled := j.sitesOf(e)
-	two := func(nodes []string) bool {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return !slices.Contains(down, n) })) > 1
+	two := func(s client.Shard) bool {
+		spared := func(n string) bool { return !slices.Contains(down, n) || !j.awaited(e, n, s.ID) }
+		return len(slices.DeleteFunc(slices.Clone(s.Replicas), spared)) > 1
 	}
 	// A node that lost a seat while it was down may be needed, until the shard has three replicas that serve.
 	since := e.Begin
@@ -235,11 +236,31 @@ func (j *judge) lacksQuorum(e *record.Event, down []string) bool {
 		}
 		current := i+1 == len(j.layouts) || j.layouts[i+1].End >= e.Begin
 		if !settled && len(zones) > 1 || slices.ContainsFunc(l.Cluster.Shards, func(s client.Shard) bool {
-			return slices.ContainsFunc(s.Sites, func(site string) bool { return sites[site] }) && two(s.Replicas) &&
+			return slices.ContainsFunc(s.Sites, func(site string) bool { return sites[site] }) && two(s) &&
 				(current || !wasWhole(s.ID, j.layouts[i+1:], e.Begin))
 		}) {
 			return true
 		}
+	}
+	return false
+}
+
+// awaitedFor is how long a node may have been away when it loses a seat, and still be waited for.
+const awaitedFor = 30 * time.Second
+
+// awaited reports whether a shard may need a node that was down during e. It does if the node has a seat
+// there, or lost one early in this outage.
+func (j *judge) awaited(e *record.Event, node string, shard int) bool {
+	seated := func(s client.Shard) bool { return s.ID == shard && slices.Contains(s.Replicas, node) }
+	for i, l := range slices.Backward(j.layouts) {
+		if l.Begin > e.End || !slices.ContainsFunc(l.Cluster.Shards, seated) {
+			continue
+		}
+		if i+1 == len(j.layouts) || j.layouts[i+1].End >= e.Begin {
+			return true
+		}
+		since := j.outages.began(node, e.Begin)
+		return j.layouts[i+1].End >= since && j.layouts[i+1].Begin <= since+awaitedFor
 	}
 	return false
 }

@@ -92,7 +92,7 @@ type judge struct {
 	fed map[string]*fedSource
 	// layouts are the events of that kind.
 	layouts []*record.Event
-	// outages are those of nodes, and wrongClocks the times when several clocks were wrong.
+	// outages are those of nodes, and wrongClocks the times when all clocks were wrong.
 	outages, wrongClocks outages
 
 	shownMu sync.Mutex
