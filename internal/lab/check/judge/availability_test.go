@@ -8,22 +8,22 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
 )
 
-func TestAFormerHolderIsAwaitedOnlyIfItLostItsSeatEarlyInItsOutage(t *testing.T) {
-	layout := func(at time.Duration, replicas ...string) *record.Event {
-		shards := []client.Shard{{ID: 7, Replicas: replicas}}
-		return &record.Event{Begin: at, End: at + time.Second, Cluster: &client.Cluster{Shards: shards}}
+// Node a has died, and d has its seat. Then b dies too, and a write fails.
+func TestADeadNodeIsNoExcuseOnceItIsReplaced(t *testing.T) {
+	layout := func(at time.Duration, first string, short ...string) *record.Event {
+		shard := client.Shard{Sites: []string{"ayr"}, Replicas: []string{first, "b", "c"}, Short: short}
+		return &record.Event{Begin: at, End: at, Cluster: &client.Cluster{Shards: []client.Shard{shard}}}
 	}
-	const left = time.Minute
-	request := &record.Event{Begin: time.Hour, End: time.Hour + time.Second}
-	for moved, want := range map[time.Duration]bool{
-		left - 10*time.Second: false, left + 10*time.Second: true, left + 40*time.Second: false, 2 * time.Hour: true,
-	} {
+	for excused, stillShort := range map[bool][]string{true: {"d"}, false: nil} {
 		j := &judge{
-			layouts: []*record.Event{layout(0, "n1", "n2", "n3"), layout(moved, "n4", "n2", "n3")},
-			outages: outages{{"n1", left, never}},
+			layouts:  []*record.Event{layout(2, "a", "a"), layout(3, "d", "d"), layout(4, "d", stillShort...)},
+			outages:  outages{{"a", 1, 9}, {"b", 5, 9}},
+			machines: map[string]*machine{"m": {labels: map[string]string{"site": "ayr"}}},
 		}
-		if got := j.awaited(request, "n1", 7); got != want {
-			t.Errorf("n1 left at %v and its seat moved at %v: awaited is %v", left, moved, got)
+		write := &record.Event{Kind: record.Write, Begin: 6, End: 7}
+		write.Write = &client.Write{Runs: []client.Run{{Machine: "m"}}}
+		if got := j.lacksQuorum(write, []string{"a", "b"}); got != excused {
+			t.Errorf("with %v short, the write is excused: %v", stillShort, got)
 		}
 	}
 }
