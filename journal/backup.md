@@ -99,3 +99,18 @@ one, so the backup's is declared without readings, as a hole.
 first version's false pauses became trusted. Writing those pauses as tails would take new epochs, which conflict with the numbers that the agent goes
 on with. So the backup's machine is restored under its alias, without a hold. If the namesake's start is older than the backup, an administrator's
 token gave that past its hold, and the two are still merged.
+
+## History that is declared during a backup
+
+A backup lists the machines first and reads them later. On starved cores the checker's import moved a stream's `history`
+back in between, and the restore refused the readings from before the listed start. A term's `since` can move back in
+the same way. Ends never move, and terms that the listing lacks were already left out.
+
+| option | verdict |
+|---|---|
+| list the machines last | the race turns round and gets worse: history declared after the read would be restored as a pause, complete and empty |
+| list again after each read, and write the changes | needs machines among the readings in the file, and a restore that declares half way |
+| read only from the listed start | holes come whole, and an imported epoch may run on past that start, so they are still refused |
+| cut each source back to its listed life | chosen. All that is cut was saved after the backup began, and what is cut within the life becomes a tail |
+
+`TestALifeThatChangesDuringABackup` makes each change between the listing and the first read, on 100 random histories.

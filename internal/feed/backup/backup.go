@@ -48,14 +48,14 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	}
 	header.Covered = covered(cluster.Horizon, header.Began, cluster.Forgotten)
 	byMetric := map[string][]string{}
-	listed := map[sourceName]bool{}
+	listed := map[sourceName]life{}
 	for i, m := range listing.Machines {
 		if i == 0 || m.Name != listing.Machines[i-1].Name {
 			header.Machines++
 		}
-		for metric := range m.Streams {
+		for metric, stream := range m.Streams {
 			header.Sources++
-			listed[sourceName{m.Name, metric, m.Term}] = true
+			listed[sourceName{m.Name, metric, m.Term}], _ = lifeOf(&m, stream) // a listing has every period and start
 			if names := byMetric[metric]; len(names) == 0 || names[len(names)-1] != m.Name {
 				byMetric[metric] = append(names, m.Name)
 			}
@@ -134,9 +134,10 @@ func batchSize(names []string) int {
 }
 
 // fetch returns a selection as packed frames. It outlasts the death of a node, and
-// the expiry of a day or of the machines themselves. It leaves out the terms that began after the listing.
+// the expiry of a day or of the machines themselves. It leaves out the terms and the past that were
+// declared after the listing.
 func fetch(
-	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]bool,
+	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]life,
 ) (frames [][]byte, totals Totals, err error) {
 	for range attempts {
 		frames, totals, err = fetchOnce(ctx, c, s, listed)
@@ -160,7 +161,7 @@ func fetch(
 const frameBytes = 4 << 20
 
 func fetchOnce(
-	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]bool,
+	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]life,
 ) (frames [][]byte, totals Totals, err error) {
 	var contents []byte
 	closeFrame := func() error {
@@ -172,9 +173,11 @@ func fetchOnce(
 		return err
 	}
 	_, err = c.StreamReadings(ctx, s, func(source *client.SourceReadings) error {
-		if !listed[sourceName{source.Machine, s.Metric, termOf(source)}] {
+		l, ok := listed[sourceName{source.Machine, s.Metric, termOf(source)}]
+		if !ok {
 			return nil
 		}
+		clip(source, l)
 		if len(contents) == 0 {
 			contents = appendSubject(contents, s.Metric, s.From)
 		}

@@ -18,6 +18,8 @@ type life struct {
 	period int64
 	// begin is the earliest time that the source may have a reading, and end is Forever unless it is retired.
 	begin, end int64
+	// origin is the earliest epoch that it may have. In a later term that is before begin.
+	origin int64
 	// term counts from 1, and seam is 0 in that one.
 	term     int
 	seam     int64
@@ -30,7 +32,8 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 		return life{}, false
 	}
 	l := life{period: int64(s.Period), end: model.Forever, min: s.Min, max: s.Max}
-	l.begin = model.Floor(*begin, l.period)
+	l.origin = model.Floor(*begin, l.period)
+	l.begin = l.origin
 	if l.term = m.Term; m.Since != nil {
 		l.seam = model.Ceil(*m.Since, l.period)
 		l.begin = max(l.begin, l.seam)
