@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -23,10 +24,10 @@ import (
 )
 
 // command runs lacuna with some arguments until stop is called, or the test ends.
-func command(t *testing.T, args ...string) (stop func()) {
+func command(t *testing.T, log io.Writer, args ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { cli.Main(ctx, args, &cli.Console{Out: t.Output(), Err: t.Output()}) })
+	running.Go(func() { cli.Main(ctx, args, &cli.Console{Out: t.Output(), Err: log}) })
 	stop = func() { cancel(); running.Wait() }
 	t.Cleanup(stop)
 	return stop
@@ -47,19 +48,26 @@ func TestAgentsRelaysAndRestoresTellWhatTheMachinesDid(t *testing.T) {
 	spare := nodetest.Start(t, 3)
 	folder, urls, relayAddress := t.TempDir(), strings.Join(cluster.URLs(), ","), freeAddress(t)
 	log := filepath.Join(folder, "taken.log")
-	if err := os.WriteFile(log, nil, 0o600); err != nil {
+	logFile, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { logFile.Close() })
+	agentLog := io.MultiWriter(logFile, t.Output())
 	const period = 400 * time.Millisecond
 	startFeeds := func() (stop func()) {
-		stopAgent := command(t, "agent", "--url", urls, "--site", "ayr", "--machine", "a1", "--period", period.String(),
-			"--spool", filepath.Join(folder, "agent"), "--running-jobs", fmt.Sprintf("date +%%s%%3N | tee -a %q", log))
-		stopRelay := command(t, "relay", "--url", urls, "--site", "ayr", "--listen", relayAddress, "--interval", "1s",
-			"--spool", filepath.Join(folder, "relay"), "--metric", drive.RelayMetric)
+		stopAgent := command(t, agentLog, "agent", "--url", urls, "--site", "ayr", "--machine", "a1",
+			"--period", period.String(), "--spool", filepath.Join(folder, "agent"),
+			"--running-jobs", fmt.Sprintf("date +%%s%%3N | tee -a %q", log))
+		stopRelay := command(t, t.Output(), "relay", "--url", urls, "--site", "ayr", "--listen", relayAddress,
+			"--interval", "1s", "--spool", filepath.Join(folder, "relay"), "--metric", drive.RelayMetric)
 		return func() { stopAgent(); stopRelay() }
 	}
 	awaitTicks := func(n int) {
-		lines := func() int { text, _ := os.ReadFile(log); return bytes.Count(text, []byte("\n")) }
+		lines := func() int {
+			text, _ := os.ReadFile(log)
+			return bytes.Count(text, []byte("\n")) - bytes.Count(text, []byte(" level="))
+		}
 		want := lines() + n
 		waittest.Eventually(t, "the agent's ticks", func() bool { return lines() >= want })
 	}

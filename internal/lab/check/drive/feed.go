@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,6 +38,10 @@ type feed struct {
 	last float64
 	// logged is the time in the newest line of an agent's log that has been recorded.
 	logged int64
+	// givenUp is the time of the newest sample that has been recorded as given up.
+	givenUp int64
+	// awaited is set once the feed takes no more samples. An agent's log may still tell the fate of the last.
+	awaited bool
 	// period is the one that an agent has declared, once it is known.
 	period client.Duration
 	// late is samples that a relay will be given out of order.
@@ -81,8 +86,13 @@ func (f *feed) work(running, requests context.Context) {
 }
 
 // await waits until the archive shows the feed's last value, and no gap that may be backlog.
+// If an agent gave up on that value, a later one stands in for it.
 func (f *feed) await(ctx context.Context) {
+	f.awaited = true
 	for stored := int64(-1); f.last != 0 && sleep.For(ctx, time.Second) == nil; {
+		if file, ok := f.Agents[f.machine]; ok {
+			f.readLog(file)
+		}
 		e := f.send(ctx, record.Event{Kind: record.Readings, Query: new(f.question())})
 		if e.Readings == nil || len(e.Readings.Sources) == 0 {
 			continue
@@ -91,7 +101,7 @@ func (f *feed) await(ctx context.Context) {
 		var arrived bool
 		for _, run := range e.Readings.Sources[0].Runs {
 			for _, v := range run.Values {
-				if arrived = arrived || v == f.last; v <= f.last {
+				if arrived = arrived || v == f.last || v > f.last && float64(f.givenUp) == f.last; v <= f.last {
 					older++
 				}
 			}
@@ -166,13 +176,34 @@ func (f *feed) learnPeriod(ctx context.Context) {
 
 // readLog records the values that an agent's collector has printed since the last look.
 // Whoever kills the agent adds a line with "killed" and the time, or "off" if its machine went down too.
+// The agent's own log may be in the file as well, and tells which values it gave up on.
 func (f *feed) readLog(file string) {
 	e := record.Event{Kind: record.Fed, Way: record.Agent, Begin: f.log.Now(), Status: http.StatusOK, Period: f.period}
 	text, err := os.ReadFile(file)
 	sample := record.Sample{Machine: f.machine, Metric: f.metric}
+	giveUp := func() {
+		recorded := sample.Time >= f.begun && sample.Time <= f.logged
+		if sample.GivenUp = true; recorded && sample.Time > f.givenUp && sample.Killed == 0 {
+			f.givenUp, e.Samples = sample.Time, append(e.Samples, sample)
+		}
+	}
+	failing := false
 	for line := range strings.Lines(string(text)) {
 		if !strings.HasSuffix(line, "\n") {
 			break
+		}
+		if strings.HasPrefix(line, "time=") {
+			if !slices.Contains(strings.Fields(line), "metric="+f.metric) {
+				continue
+			}
+			if failing = strings.Contains(line, `msg="a collector fails`); failing {
+				giveUp()
+			}
+			continue
+		}
+		// An agent logs only the first of several failures. Had this tick succeeded, it would have said so by now.
+		if failing {
+			giveUp()
 		}
 		number, killed := strings.CutPrefix(strings.TrimSpace(line), "killed ")
 		number, off := strings.CutPrefix(number, "off ")
@@ -181,11 +212,11 @@ func (f *feed) readLog(file string) {
 			break
 		}
 		if killed || off {
-			sample.Killed, sample.Off = at, off
+			sample.Killed, sample.Off, failing = at, off, false
 		} else {
 			sample = record.Sample{Machine: f.machine, Metric: f.metric, Time: at, Value: client.Float(at)}
 		}
-		if sample.Time >= f.begun && at > f.logged {
+		if sample.Time >= f.begun && at > f.logged && !f.awaited {
 			f.last, f.logged = float64(sample.Value), at
 			e.Samples = append(e.Samples, sample)
 		}

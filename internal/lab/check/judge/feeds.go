@@ -74,6 +74,9 @@ func (j *judge) readFeeds() {
 			} else if s.Killed != 0 {
 				f.samples[i] = s
 				j.count(Feeds, "kills of an agent", 1)
+			} else if s.GivenUp {
+				f.samples[i].GivenUp = true
+				j.count(Feeds, "samples that an agent gave up on", 1)
 			}
 			if n == 0 && e.Way == record.Import && e.Decided() {
 				f.imports = append(f.imports, e)
@@ -141,6 +144,8 @@ func (j *judge) checkFed(e *record.Event, f *fedSource, finish time.Duration) {
 			j.fail(Feeds, e, "%s: the sample at %d is absent, but line %d showed it", got.Machine, s.Time, earlier.Line)
 		case !stored[v] && s.Killed != 0 && s.Killed-s.Time <= agentTick && holeAt(s.Time):
 			continue // The agent may have died before it spooled this value.
+		case !stored[v] && s.GivenUp && holeAt(s.Time):
+			continue // The collector printed it, but did not end in time, and the agent said so.
 		case !stored[v] && !math.IsNaN(v) && !s.Late && e.Begin >= finish:
 			j.fail(Feeds, e, "%s: the sample at %d never arrived", got.Machine, s.Time)
 		case !stored[v] && !math.IsNaN(v) && file != nil:

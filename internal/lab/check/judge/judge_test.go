@@ -81,6 +81,12 @@ func killAgent(l lines, last int, after int64) {
 	run.Values[0] = float64(fed.Samples[0].Value)
 }
 
+// giveUp makes the two samples an agent's, loses the second, and names one as given up.
+func giveUp(l lines, which int) {
+	killAgent(l, which, 0)
+	l[lineFed].Samples[2].Killed, l[lineFed].Samples[2].GivenUp = 0, true
+}
+
 // stopAgent makes the two samples an agent's, with a slot between them in which it took nothing.
 func stopAgent(l lines) {
 	killAgent(l, 0, 1)
@@ -120,6 +126,7 @@ func TestSoundRecordsPass(t *testing.T) {
 		"an import":                        func(l lines) []Fault { asImport(l); return nil },
 		"a range from the horizon":         func(l lines) []Fault { l[lineLayout].Cluster.Horizon = midnight; return nil },
 		"an agent is killed within a tick": func(l lines) []Fault { killAgent(l, 1, 500); leaveTail(l); return nil },
+		"an agent gives up on a value":     func(l lines) []Fault { giveUp(l, 1); leaveTail(l); return nil },
 		"a stopped agent leaves a hole":    func(l lines) []Fault { stopAgent(l); leaveTail(l); return nil },
 		"a machine that was off pauses": func(l lines) []Fault {
 			stopAgent(l)
@@ -224,6 +231,8 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{Feeds, "never arrived", func(l lines) { killAgent(l, 0, 500); leaveTail(l) }},
 		{Feeds, "never arrived", func(l lines) { killAgent(l, 1, 1500); leaveTail(l) }},
 		{Feeds, "never arrived", func(l lines) { killAgent(l, 1, 500) }},
+		{Feeds, "never arrived", func(l lines) { giveUp(l, 0); leaveTail(l) }},
+		{Feeds, "never arrived", func(l lines) { giveUp(l, 1) }},
 		{Feeds, "the machine was running", stopAgent},
 		{Feeds, "no hole says so", overtake},
 		{Restores, "no hole says so", func(l lines) { restore(l).Gaps = nil }},

@@ -112,6 +112,8 @@ type Sample struct {
 	Killed int64 `json:"killed,omitempty"`
 	// Off says, on such a sample, that the whole machine was off from then until the next one.
 	Off bool `json:"off,omitempty"`
+	// GivenUp says, on a sample that is named again, that the agent logged its collector as failing at that tick.
+	GivenUp bool `json:"given_up,omitempty"`
 	// Late marks a sample that a relay was given after newer ones. It may end as a hole.
 	Late bool `json:"late,omitempty"`
 }
