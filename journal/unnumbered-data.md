@@ -65,6 +65,11 @@ The agent now declares ahead of its first tick. What is still too early stays in
 now and then whether an administrator has declared the history. Keeping it for ever was not chosen, because the relay's first sample of every
 source would be read again in each sweep of the spool.
 
+A relay whose token may backdate moves a start back by itself, but only one that it declared. It first knew those in memory alone,
+so after a restart earlier samples waited for an administrator; the story of samples in any order failed that way now and then. The spool now saves
+the fact before it declares, since the reply can be lost too. That is a second write of each new source: for 200,000 of them the relay took
+27 s of processor time instead of 21, and 4 to 7% longer, in two runs each on a busy machine.
+
 ## The usual interval
 
 In the worst file, extra rows lie between the regular ones. Its median step is 162 s, which would make
