@@ -209,6 +209,10 @@ func TestWorkEndsWhenItsClientLeaves(t *testing.T) {
 func TestAQueryOfEndlessWorkIsRefused(t *testing.T) {
 	c := startSmallNodes(t)
 	c.declare(500, 2500)
+	// A node that has yet to hear of those machines refuses the query for its memory instead.
+	if status, reply := c.send(call{path: "/v1/machines"}); status != 200 {
+		t.Fatalf("%d %.300s", status, reply)
+	}
 	status, reply := c.send(call{"/v1/query", jobs(10_000_000, "step=1m")})
 	if status != 413 || !strings.Contains(reply, "product") {
 		t.Errorf("%d %.300s", status, reply)

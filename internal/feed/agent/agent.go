@@ -94,6 +94,7 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 		return
 	}
 	if a.Host.Now().Up-now.Up > int64(a.Period) { // frozen or suspended meanwhile: they may be of a later time
+		a.Log.Warn("a tick took longer than the period: its readings will show as a gap")
 		values = slices.Repeat([]float64{math.NaN()}, len(values))
 	}
 	var behind int64

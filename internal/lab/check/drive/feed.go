@@ -193,6 +193,9 @@ func (f *feed) readLog(file string) {
 			break
 		}
 		if strings.HasPrefix(line, "time=") {
+			if strings.Contains(line, `msg="a tick took longer than the period`) {
+				giveUp()
+			}
 			if !slices.Contains(strings.Fields(line), "metric="+f.metric) {
 				continue
 			}

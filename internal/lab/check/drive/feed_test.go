@@ -19,6 +19,7 @@ func TestOnlyWhatAnAgentSaysItGaveUpOnIsExcused(t *testing.T) {
 	lines := []string{
 		"1", fails + "load", "2", fails + AgentMetric, "3", "4", works + AgentMetric, "5",
 		"6", fails + AgentMetric, "killed 7", "8", "9",
+		"10", `time=T level=WARN msg="a tick took longer than the period: its readings will show as a gap"`, "11",
 	}
 	var out bytes.Buffer
 	f := &feed{run: &run{log: record.NewWriter(&out, nil)}, machine: "a1", metric: AgentMetric, begun: 1}
@@ -44,7 +45,7 @@ func TestOnlyWhatAnAgentSaysItGaveUpOnIsExcused(t *testing.T) {
 			}
 		}
 	}
-	if want := []int64{2, 3, 6}; !slices.Equal(slices.Compact(givenUp), want) {
+	if want := []int64{2, 3, 6, 10}; !slices.Equal(slices.Compact(givenUp), want) {
 		t.Errorf("gave up on %v, want %v", givenUp, want)
 	}
 }
