@@ -42,20 +42,20 @@ Only partitions, and a full disk beside a second fault, were named to the judge 
 
 ## Results
 
-| | timetable, bddf6ed | storm, d919b01 | another storm, de92cee | timetable, 3cf613a |
-|---|---|---|---|---|
-| `lacuna check`: answers | 69,884 | 42,607 | 42,764 | 70,010 |
-| facts acknowledged | 180,835 | 109,549 | 109,718 | 179,158 |
-| cells against the true value | 3,203,970 | 1,595,463 | 1,963,968 | 3,084,788 |
-| cells against the true level | 1,023,701 | 553,934 | 483,825 | 973,266 |
-| violations | **2, of P7** | 0 | 0 | 0 |
-| second judge: answers | 47,610 | 29,891 | 31,183 | 46,992 |
-| readings acknowledged | 100,666 | 81,856 | 85,450 | 99,573 |
-| cells | 620,813 | 378,252 | 396,235 | 611,130 |
-| of those, complete | 416,716 | 253,867 | 273,044 | 416,423 |
-| listed holes compared | 94,511 | 55,584 | 57,707 | 91,398 |
-| pairs of answers, for P4 and P6 | 777,403 | 442,200 | 571,257 | 759,301 |
-| violations | 0 | 0 | 0 | 0 |
+| | timetable, bddf6ed | storm, d919b01 | another storm, de92cee | timetable, 3cf613a | storm with the two expiries, fd9b0b3 |
+|---|---|---|---|---|---|
+| `lacuna check`: answers | 69,884 | 42,607 | 42,764 | 70,010 | 42,426 |
+| facts acknowledged | 180,835 | 109,549 | 109,718 | 179,158 | 109,145 |
+| cells against the true value | 3,203,970 | 1,595,463 | 1,963,968 | 3,084,788 | 1,532,226 |
+| cells against the true level | 1,023,701 | 553,934 | 483,825 | 973,266 | 529,425 |
+| violations | **2, of P7** | 0 | 0 | 0 | 0 |
+| second judge: answers | 47,610 | 29,891 | 31,183 | 46,992 | 30,231 |
+| readings acknowledged | 100,666 | 81,856 | 85,450 | 99,573 | 82,259 |
+| cells | 620,813 | 378,252 | 396,235 | 611,130 | 386,815 |
+| of those, complete | 416,716 | 253,867 | 273,044 | 416,423 | 270,707 |
+| listed holes compared | 94,511 | 55,584 | 57,707 | 91,398 | 55,498 |
+| pairs of answers, for P4 and P6 | 777,403 | 442,200 | 571,257 | 759,301 | 519,975 |
+| violations | 0 | 0 | 0 | 0 | 0 |
 
 The second judge does not judge P7. After each storm, 9 to 20 questions about the backlog agreed with the simulator's truth. The agents on their own
 machines logged 1,074 values. None was stored twice or under a wrong slot, and no time in which they ran showed as a pause.
@@ -80,8 +80,9 @@ machines logged 1,074 values. None was stored twice or under a wrong slot, and n
 | near a moving horizon, a question may be refused, and a node that was down may save an expired fact | yes: the promises hold within retention | yes |
 | with two clocks wrong, declarations, imports and writes of future times may get 503 | only if all clocks jump | **it was not.** While one clock is right, the manual says that nothing changes. The seeded test now gives the excuse only if no member in reach has a right clock (5e34471) |
 | a killed agent's last value must lie in a hole | yes: the agent now leaves a gap for time that it missed | yes, and stricter: a pause no longer passes |
+| a value that the agent's own log says it gave up on may lie in a hole | yes: the manual makes a late collector a gap | yes. It rests on the agent's word, but a pause or a silent loss still fails |
 
-With those two tightened, 20 seeds of the [test of whole nodes](whole-nodes.md) passed, and so did five runs of the two that CI uses. Runs from 3cf613a on were judged by the tightened rules.
+With the rules on former holders and clocks tightened, 20 seeds of the [test of whole nodes](whole-nodes.md) passed, and so did five runs of the two that CI uses. Runs from 3cf613a on were judged by the tightened rules.
 
 ## Not exercised
 
