@@ -1,0 +1,56 @@
+# The second version, as measured
+
+Every run of the headline and the peers since ff3dba6, with the bad ones. [docs/performance.md](../docs/performance.md) has the commands.
+Each series had a fresh virtual machine of 32 cores. No answer was wrong in any run.
+
+## The headline
+
+JSON, 90 days, a node killed half-way, 30 s (the last 15 s). Waits are p99 in ms of `light`, `site-week`, `week-hourly`, `week-offset`, `labels` and `everything`.
+Each row is one run.
+
+| series | commit | mix, rate | waits | saved | failed | cores | GiB |
+|---|---|---|---|---|---|---|---|
+| 1 | ff3dba6 | over, 200 | 32, 79, 110, 509, 149, 772 | 36 | none | 17.3 | 8.4 |
+| 1 | 9308de3 | over, 200 | 390, 710, 3,135, ∞, 2,917, ∞ | 68 | 10 questions | 20.7 | 27.1 |
+| 1 | 9308de3 | over, 1,000 | all ∞ | ∞ | 57% of questions, 29% of live writes | 21.7 | 31.2 |
+| 1 | 9308de3 | levels, 1,000 | all ∞ | ∞ | 49% of questions, 24% of live writes | 21.7 | 29.9 |
+| 3 | ff3dba6 | over, 200 | 37, 75, 147, 708, 293, 784 | 35 | none | 17.9 | 9.4 |
+| 3 | d009e5e | over, 200 | 26, 43, 80, 535, 137, 713 | 26 | none | 14.3 | 36.1 |
+| 3 | d009e5e | levels, 300 | 74, 92, 295, 289, 728, 507 | 59 | none | 14.4 | 35.9 |
+| 3 | d009e5e | over, 1,000 | all ∞ | 421 | 37% of questions, no live write | 21.8 | 36.4 |
+
+**At full size, 9308de3 was slower than the first version.** Its cache was a fixed quarter of the memory, 1.6 GB a node. Under overload, profiles showed
+decompression near the top for both mixes, and the nodes were still busy 180 s after the load. Questions also took the memory that live writes needed.
+
+Series 2 ran 7cd1fda, whose [cache](cache.md) takes the memory that is free. A node's cache held 2.4 to 3.1 GB and hardly missed, and the nodes were quiet
+12 s after the load. Other changes came between the two commits, so the cache's part was not measured alone. The lesson is that format 2 is
+fast only while the decoded pages fit; all 52 billion readings on 8 GiB a node were not tried, and may not.
+
+That series gave the costs by class, and saturation at 362 `over` or 495 level questions a second. What is left:
+
+- In the `over` mix, expanding and widening tiles is 22%, holes are 15%, and summaries made on demand are 15%.
+- In the level mix, `labels` is the dearest class in sum. 43% of the time goes to levels that the cached totals do not give.
+- Saturated nodes hedge: 169 times in 200 `week-offset` questions.
+
+Loading 13.7 billion readings took 117 and 125 s at ff3dba6, and 166, 185 and 193 s in the three series.
+
+## The peers
+
+Through the Prometheus API, as Lacuna / VictoriaMetrics 1.151.0. The last three columns are 97a317e.
+
+| | ff3dba6 | run 1 | run 2 | run 3 |
+|---|---|---|---|---|
+| the mix, a second | 1,389 / 19.0 | 2,360 / 21.7 | 2,154 / 19.8 | 1,937 / 23.7 |
+| a week at an offset, ms | 34.5 / 414 | 16.4 / 419 | 17.6 / 366 | 18.2 / 349 |
+| the same, natively in JSON | 29.2 | 15.3 | 25.3 | 27.7 |
+| the same as a level, in JSON | | 6.4 | 7.9 | 8.5 |
+| on the hour | 8.4 / 406 | 6.4 / 363 | 5.7 / 343 | 5.2 / 342 |
+| the largest site | 8.1 / 18.5 | 4.5 / 19.1 | 5.1 / 18.3 | 5.3 / 20.1 |
+| a raw day | 1.6 / 1.6 | 1.4 / 1.9 | 1.6 / 1.8 | 1.8 / 2.0 |
+| backlog in binary, million a second | 44.2 / 16.5 | 44.2 / 17.4 | 48.2 / 17.9 | 46.7 / 16.7 |
+| the same in JSON | 44.2 | 37.0 | 35.0 | 34.5 |
+| live in binary, million a second | 1.79 / 4.40 | 1.75 / 4.41 | 1.84 / 4.75 | 1.67 / 4.61 |
+| bytes a reading | 0.380 / 0.358 | 0.238 / 0.358 | 0.238 / 0.357 | 0.238 / 0.358 |
+
+The first version's backlog is noisy: a second binary load in the same run reached 66.3, where 97a317e had 41 to 48. The run for bytes hit its time limit
+before `disk_free`, which was measured in series 3.
