@@ -37,3 +37,12 @@ inferred, since nothing recorded the writes. The runs below have the fix, and no
 
 The collapse is not explained. The nodes used 11.6 cores when it began, logged nothing and refused nothing, and most failed writes never reached them. They served 12,000 handshakes. That points at the asking machine or its tunnel, and then at a
 client that opens a connection for each waiting request. It was not run again.
+
+## With a node killed
+
+Two last runs at 100 a second, on fd9b0b3, with the script mended. The node was killed 10 and 24 s into them.
+
+| mix | result |
+|---|---|
+| levels | nothing failed, and no answer was wrong. p99 in the order above: 68, 201, 398, 390, 1,474, 1,238 and 117. The longest stall was 228 ms |
+| `over` | spoilt: it began late, and the script restarted all nodes for the next run after 33 s. The failures that it listed date from then. No answer was wrong |
