@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // CreateToken makes a token, and returns its secret.
@@ -35,4 +37,10 @@ func (c *Client) Members(ctx context.Context) ([]Member, error) {
 // SetMemberState makes a node active, or begins to drain or remove it.
 func (c *Client) SetMemberState(ctx context.Context, name, state string) error {
 	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/nodes"}, MemberState{Name: name, State: state}, nil)
+}
+
+// SpreadRegion begins to move the machines that share a value of the cell label to so many cells.
+func (c *Client) SpreadRegion(ctx context.Context, region string, cells int) error {
+	spread := wire.Spread{Region: region, Cells: cells}
+	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/cells"}, spread, nil)
 }

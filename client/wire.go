@@ -32,6 +32,7 @@ type (
 	Node           = wire.Node
 	Shard          = wire.Shard
 	Move           = wire.Move
+	NodeCell       = wire.NodeCell
 	Error          = wire.Error
 	ErrorBody      = wire.ErrorBody
 	Declaration    = wire.Declaration

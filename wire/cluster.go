@@ -13,6 +13,27 @@ type Cluster struct {
 	// Forgotten is the kept time, in order, whose machines had expired before a restored backup was
 	// made. Questions about it are refused as expired, unless they name machines that are known.
 	Forgotten []Span `json:"forgotten,omitempty"`
+	// CellLabel names the label that chooses a machine's cell, if the cluster is divided into Cells.
+	CellLabel string     `json:"cell_label,omitempty"`
+	Cells     []NodeCell `json:"cells,omitempty"`
+}
+
+// NodeCell is a group of nodes with shards of its own.
+type NodeCell struct {
+	ID       int      `json:"id"`
+	Nodes    []string `json:"nodes"`
+	Shards   int      `json:"shards"`
+	Machines int      `json:"machines"`
+	// Regions is the values of the cell label that it holds, in whole or in part.
+	Regions []string `json:"regions"`
+	// Load is how much of their cores its running nodes used over ten recent seconds, in percent.
+	Load int `json:"load"`
+}
+
+// Spread is the body of POST /v1/cells. It gives a region a number of cells.
+type Spread struct {
+	Region string `json:"region"`
+	Cells  int    `json:"cells"`
 }
 
 // Node is one archive process, as the node that was asked sees it.

@@ -90,3 +90,15 @@ func (s *server) setNodeState(w http.ResponseWriter, r *http.Request) error {
 	s.Logger.Info("changed a node's state", "member", change.Name, "state", change.State, "by", callerOf(r).Name())
 	return writeJSON(w, http.StatusOK, s.Keeper.Current().Members())
 }
+
+func (s *server) spreadRegion(w http.ResponseWriter, r *http.Request) error {
+	var spread wire.Spread
+	if err := readSmallJSON(w, r, &spread); err != nil {
+		return err
+	}
+	if err := s.Keeper.SpreadRegion(r.Context(), spread); err != nil {
+		return err
+	}
+	s.Logger.Info("spread a region", "region", spread.Region, "cells", spread.Cells, "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, struct{}{})
+}

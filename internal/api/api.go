@@ -105,6 +105,7 @@ func (s *server) routes() map[string]methods {
 		"/metrics":         {get: {reader, holding(stateBytes, plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{})))}},
 
 		"/v1/nodes":  {get: {reader, s.joined(s.listNodes)}, post: {admin, s.joined(s.setNodeState)}},
+		"/v1/cells":  {post: {admin, s.joined(s.spreadRegion)}},
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
 
 		"/v1/retention":      {post: {admin, s.joined(s.setRetention)}},

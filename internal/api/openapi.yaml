@@ -234,6 +234,28 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Members"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cells:
+    post:
+      operationId: spreadRegion
+      summary: Give a region a number of cells (administrators)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [region, cells]
+              additionalProperties: false
+              properties:
+                region: {type: string, description: A value of the cell label.}
+                cells: {type: integer, minimum: 1}
+      responses:
+        "200":
+          description: It is recorded. The moves follow in the background.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/retention:
     post:
       operationId: setRetention
@@ -634,6 +656,19 @@ components:
       properties:
         retention: {type: string, description: "A duration, or forever."}
         warnings: {$ref: "#/components/schemas/Names"}
+        cell_label: {type: string, description: "The label that chooses a machine's cell, if there are cells."}
+        cells:
+          type: array
+          items:
+            type: object
+            required: [id, nodes, shards, machines, regions, load]
+            properties:
+              id: {type: integer}
+              nodes: {$ref: "#/components/schemas/Names"}
+              shards: {type: integer}
+              machines: {type: integer}
+              regions: {$ref: "#/components/schemas/Names"}
+              load: {type: integer, description: Percent of its running nodes' cores in use over ten recent seconds.}
         horizon: {$ref: "#/components/schemas/Time"}
         forgotten:
           type: array

@@ -25,6 +25,7 @@ type serveCmd struct {
 	PeerListen   string          `required:"" placeholder:"HOST:PORT" help:"Address to listen on for other nodes."`
 	Peers        []string        `required:"" placeholder:"NAME=HOST:PORT" help:"Where the founding nodes reach each other; the same at every start. A node that is not a founder joins their cluster."`
 	Zone         string          `help:"Failure zone, such as a rack. A shard's replicas go to different zones."`
+	CellLabel    string          `placeholder:"LABEL" help:"Divide a new cluster into cells of six nodes or more, and keep machines that share this label's value in one."`
 	Retention    *retention      `placeholder:"DURATION" help:"How long to keep readings, or forever. A new cluster records it (default: 90d); later it can only lengthen that."`
 	ReplaceAfter client.Duration `default:"10m" help:"How long a node may be silent before its shards are copied to others (default: ${default})."`
 	Credentials  string          `env:"LACUNA_CREDENTIALS" placeholder:"DIR" help:"Folder that lacuna init made. Needed to listen beyond loopback."`
@@ -50,7 +51,7 @@ func (r *retention) UnmarshalText(text []byte) error {
 func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	cfg := node.Config{
 		Name: c.Name, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, PeerListen: c.PeerListen,
-		ReplaceAfter: c.ReplaceAfter.Std(), Retention: keeper.NoRetention, TrustDisk: c.TrustDisk,
+		ReplaceAfter: c.ReplaceAfter.Std(), Retention: keeper.NoRetention, TrustDisk: c.TrustDisk, CellLabel: c.CellLabel,
 	}
 	if c.Retention != nil {
 		cfg.Retention = time.Duration(*c.Retention)

@@ -35,6 +35,13 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 
+	if len(cluster.Cells) > 0 {
+		fmt.Fprintln(console.Out)
+		if err := writeCells(console.Out, cluster); err != nil {
+			return err
+		}
+	}
+
 	var listed []client.Shard
 	var short, stopped int
 	for _, shard := range cluster.Shards {
@@ -92,6 +99,15 @@ func writeNodes(out io.Writer, format string, cluster *client.Cluster) error {
 	s := newSheet(out, format, "node", "state", "zone", "shards", "serving", "disk", "reason", "version")
 	for _, n := range cluster.Nodes {
 		s.row(s.text(n.Name), s.text(n.State), s.text(n.Zone), itoa(held[n.Name]), itoa(held[n.Name]-short[n.Name]), s.size(n.Bytes), s.text(n.Reason), s.text(n.Version))
+	}
+	return s.flush()
+}
+
+func writeCells(out io.Writer, cluster *client.Cluster) error {
+	s := newSheet(out, "", "cell", "load", "shards", "machines", "nodes", printable(cluster.CellLabel))
+	for _, cell := range cluster.Cells {
+		s.row(strconv.Itoa(cell.ID), fmt.Sprintf("%d%%", cell.Load), strconv.Itoa(cell.Shards), strconv.Itoa(cell.Machines),
+			s.text(strings.Join(cell.Nodes, " ")), s.text(strings.Join(cell.Regions, " ")))
 	}
 	return s.flush()
 }

@@ -42,6 +42,8 @@ type Change struct {
 type SlicePlan struct {
 	Site  string
 	Shard int
+	// Region is the value of the cell label by which it was placed, if any.
+	Region string
 }
 
 // Next returns a change that only raises the revision and ends any intent, for the caller to fill in.
@@ -57,7 +59,7 @@ func (s *Snapshot) Whole() *Change {
 	c.Branches, c.Spare = s.branches, s.spare
 	c.Restored, c.Reborn = s.restored, s.reborn
 	for _, slice := range s.slices {
-		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard})
+		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard, slice.Region})
 		c.Machines = append(c.Machines, slice.Machines...)
 	}
 	return c
@@ -129,7 +131,7 @@ func (s *Snapshot) addSlices(plans []SlicePlan) {
 	maps.Copy(sites, s.sites)
 	for _, p := range plans {
 		id := uint32(len(s.slices))
-		s.slices = append(s.slices, &Slice{ID: id, Site: p.Site, Shard: p.Shard})
+		s.slices = append(s.slices, &Slice{ID: id, Site: p.Site, Region: p.Region, Shard: p.Shard})
 		sites[p.Site] = append(slices.Clip(sites[p.Site]), id)
 	}
 	s.sites = sites
@@ -158,7 +160,9 @@ func (s *Snapshot) putMachines(parent *Snapshot, put []*Machine, dropped []uint3
 			}
 		}
 		slices.SortFunc(machines, byName)
-		s.slices[id] = &Slice{ID: id, Site: old.Site, Shard: old.Shard, Machines: machines, size: sizeOf(machines)}
+		s.slices[id] = &Slice{
+			ID: id, Site: old.Site, Region: old.Region, Shard: old.Shard, Machines: machines, size: sizeOf(machines),
+		}
 		s.size += s.slices[id].size - old.size
 	}
 }

@@ -20,6 +20,8 @@ type Cluster struct {
 	Retention int64
 	// Features is the set that is switched on.
 	Features Features
+	// CellLabel names the label that chooses a machine's cell. If it is empty, every Cell is 0.
+	CellLabel string
 }
 
 // NodeState says what is to become of a node.
@@ -48,6 +50,8 @@ type Node struct {
 	Retention int64
 	// FoundingDisk names the empty disk with which the node took part in formation, if it did.
 	FoundingDisk string
+	// Cell is the cell whose shards it takes.
+	Cell int
 }
 
 // Shard is where one shard's replicas are.
@@ -60,6 +64,8 @@ type Shard struct {
 	// Former is the node that last gave up a seat. It keeps its data while it is named here,
 	// which is until the new holder serves.
 	Former string
+	// Cell is the cell whose nodes should hold it.
+	Cell int
 }
 
 // Seat is one replica of a shard. Generation is 0 at formation, and grows by one with each holder.

@@ -9,17 +9,28 @@ import (
 // node's load wider, but has more pairs of nodes whose failure stops a shard, and more messages.
 const groupSize = 8
 
-// foundingGroups deals the founders into as many groups as can each keep a shard's zones apart.
-func foundingGroups(founders []Node) [][]Node {
-	byZone := slices.SortedStableFunc(slices.Values(founders), func(a, b Node) int { return strings.Compare(a.domain(), b.domain()) })
+// foundingGroups deals the founders into as many groups of at least some size as can each keep a shard's
+// zones apart.
+func foundingGroups(founders []Node, size int) [][]Node {
+	byZone := slices.SortedStableFunc(slices.Values(founders), func(a, b Node) int {
+		return strings.Compare(a.domain(), b.domain())
+	})
 	wanted := min(Replicas, countZones(founders))
-	for n := len(founders) / groupSize; n > 1; n-- {
-		groups := make([][]Node, n)
+	unfit := func(g []Node) bool {
+		return len(g) < size || countZones(g) < wanted || crowded(g) && !crowded(founders)
+	}
+	for n := len(founders) / size; n > 1; n-- {
+		// Dealing straight on keeps the groups' sizes level. Beginning again with each zone keeps their zones level.
+		straight, zoneByZone, dealt := make([][]Node, n), make([][]Node, n), map[string]int{}
 		for i, node := range byZone {
-			groups[i%n] = append(groups[i%n], node)
+			j := dealt[node.domain()] % n
+			straight[i%n], zoneByZone[j] = append(straight[i%n], node), append(zoneByZone[j], node)
+			dealt[node.domain()]++
 		}
-		if !slices.ContainsFunc(groups, func(g []Node) bool { return countZones(g) < wanted || crowded(g) && !crowded(founders) }) {
-			return groups
+		for _, groups := range [][][]Node{straight, zoneByZone} {
+			if !slices.ContainsFunc(groups, unfit) {
+				return groups
+			}
 		}
 	}
 	return [][]Node{founders}
@@ -50,7 +61,7 @@ func crowded(nodes []Node) bool {
 // then to a node that shares few shards with the others, so a failed node's load falls on many.
 // First seats, which do more of the work of queries, are spread evenly too, and so are the
 // second seats behind each node's first, which take that work over when it fails.
-func (c *Cluster) addShards(group []Node, count int) {
+func (c *Cluster) addShards(group []Node, cell, count int) {
 	seats, firsts, shared := make([]int, len(group)), make([]int, len(group)), map[[2]int]int{}
 	seconds := map[[2]int]int{}  // by first and second seat
 	unfilled := map[string]int{} // in seats times the group's size
@@ -58,7 +69,7 @@ func (c *Cluster) addShards(group []Node, count int) {
 		unfilled[n.domain()] += count * Replicas
 	}
 	for range count {
-		shard, chosen := Shard{ID: len(c.Shards)}, []int(nil)
+		shard, chosen := Shard{ID: len(c.Shards), Cell: cell}, []int(nil)
 		for range Replicas {
 			best, bestCost := -1, []int(nil)
 			for i, n := range group {

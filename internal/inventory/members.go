@@ -41,13 +41,27 @@ func (n Node) domain() string { return cmp.Or(n.Zone, "/"+n.Name) }
 
 // Found returns the first revision of a cluster of at least three founders.
 func Found(id string, founders []Node, horizon int64) *Change {
-	c := &Cluster{ID: id, Nodes: slices.Clone(founders)}
+	return FoundInCells(id, founders, horizon, "")
+}
+
+// FoundInCells is Found for a cluster that is divided into cells, unless cellLabel is empty.
+func FoundInCells(id string, founders []Node, horizon int64, cellLabel string) *Change {
+	c := &Cluster{ID: id, Nodes: slices.Clone(founders), CellLabel: cellLabel}
 	slices.SortFunc(c.Nodes, func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
 	for i := range c.Nodes {
 		c.Nodes[i].State = Active
 	}
-	for _, group := range foundingGroups(c.Nodes) {
-		c.addShards(group, max(minShards, shardsPerFounder*len(group)))
+	size := groupSize
+	if cellLabel != "" {
+		size = cellSize
+	}
+	for i, group := range foundingGroups(c.Nodes, size) {
+		cell := one(cellLabel != "") * (i + 1)
+		for _, n := range group {
+			at, _ := c.nodeIndex(n.Name)
+			c.Nodes[at].Cell = cell
+		}
+		c.addShards(group, cell, max(minShards, shardsPerFounder*len(group)))
 	}
 	for len(c.Voters) < c.WantedVoters() {
 		c.Voters = append(c.Voters, c.nextVoter(c.Voters, func(string) bool { return true }))
@@ -74,7 +88,9 @@ func (c *Cluster) Join(n Node) (*Cluster, error) {
 		next.Nodes[i].moveTo(n.Addr)
 		next.Nodes[i].Zone = n.Zone
 	} else {
-		next.Nodes = slices.Insert(next.Nodes, i, Node{Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: NoRetentionFlag, State: Active})
+		next.Nodes = slices.Insert(next.Nodes, i, Node{
+			Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: NoRetentionFlag, State: Active, Cell: c.cellForNewcomer(n),
+		})
 	}
 	return next, nil
 }

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"math"
 	"slices"
 )
 
@@ -56,7 +55,8 @@ func (v *Survey) needsFormer(s *Shard) bool {
 }
 
 // Rebalance returns the cluster one step nearer to its goal, or nil if there is no step to take.
-// The goal is that only live, active nodes hold seats, each shard in three zones, each node its share.
+// The goal is that only live, active nodes hold seats, each shard in three zones and in its cell,
+// and each node its share.
 //
 // A move has three steps, each a revision of its own: a learner is named and copies the bulk; it
 // takes the seat, with the next generation; and once it serves, the former holder is released.
@@ -77,17 +77,20 @@ func (c *Cluster) Rebalance(v *Survey) *Cluster {
 			m.pair(holder, &s, seat)
 		}
 	}
+	m.refillCells()
 	for m.begin() {
 	}
 	m.Nodes = slices.DeleteFunc(m.Nodes, func(n Node) bool {
 		return n.State == Leaving && !slices.Contains(c.Voters, n.Name) &&
 			!slices.ContainsFunc(m.Cluster.Shards, func(s Shard) bool { return s.Keeps(n.Name) })
 	})
-	if slices.Equal(m.Cluster.Shards, c.Shards) && len(m.Nodes) == len(c.Nodes) {
+	if slices.Equal(m.Cluster.Shards, c.Shards) && slices.EqualFunc(m.Nodes, c.Nodes, sameCell) {
 		return nil
 	}
 	return m.Cluster
 }
+
+func sameCell(a, b Node) bool { return a.Cell == b.Cell }
 
 type mover struct {
 	*Cluster
@@ -142,23 +145,26 @@ func (m *mover) calm(node string) bool { return m.up(node) || m.Lost[node] }
 // begin starts the most useful move, and reports whether there was one.
 func (m *mover) begin() bool {
 	var takers []Node
-	fewest := math.MaxInt
+	fewest := map[int]int{} // by cell
 	for _, n := range m.Nodes {
 		if m.up(n.Name) && !m.evicts(n.Name) {
-			takers, fewest = append(takers, n), min(fewest, m.seats[n.Name])
+			takers = append(takers, n)
+			if least, known := fewest[n.Cell]; !known || m.seats[n.Name] < least {
+				fewest[n.Cell] = m.seats[n.Name]
+			}
 		}
 	}
 	var best *Shard
 	var bestSeat int
 	var bestTaker string
-	var bestGain [6]int
+	var bestGain [7]int
 	for i := range m.Cluster.Shards {
 		s := &m.Cluster.Shards[i]
 		for seat := range s.Seats {
 			if s.Learner != "" || !m.othersServe(s, seat) {
 				continue
 			}
-			taker, gain := m.bestTaker(s, seat, takers, fewest)
+			taker, gain := m.bestTaker(s, seat, takers, fewest[s.Cell])
 			// The move waits for the best taker rather than go to a worse one that is idle.
 			if taker != "" && m.learning[taker] < learnersPerNode && (best == nil || slices.Compare(gain[:], bestGain[:]) > 0) {
 				best, bestSeat, bestTaker, bestGain = s, seat, taker, gain
@@ -179,9 +185,9 @@ func (m *mover) begin() bool {
 }
 
 // bestTaker returns the node that should take a seat, if any, and what that gains, most
-// important first: a missing copy, an eviction, a zone, balance, partners that it has
-// already, and balance of first seats. No taker has fewer seats than fewest.
-func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, gain [6]int) {
+// important first: a missing copy, an eviction, a zone, the shard's cell, balance, partners that it has
+// already, and balance of first seats. No taker in the cell has fewer seats than fewest.
+func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, gain [7]int) {
 	holder := m.node(s.Seats[seat].Node)
 	evicted := m.evicts(holder.Name)
 	if !evicted && (s.Former != "" || !m.serves(s, seat)) {
@@ -192,21 +198,24 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker 
 		return one(n.Zone != "" && n.Zone == a.Zone) + one(n.Zone != "" && n.Zone == b.Zone)
 	}
 	held := m.seats[holder.Name]
-	if !evicted && clashes(holder) == 0 && held-1 <= fewest {
+	stray := func(n Node) int { return one(n.Cell != s.Cell) }
+	if !evicted && clashes(holder) == 0 && stray(holder) == 0 && held-1 <= fewest {
 		return "", gain
 	}
-	var best [4]int
+	var best [5]int
 	for _, n := range takers {
 		if s.SeatOf(n.Name) >= 0 {
 			continue
 		}
 		known := one(m.partners[[2]string{n.Name, a.Name}]) + one(m.partners[[2]string{n.Name, b.Name}])
-		merit := [4]int{clashes(holder) - clashes(n), held - m.seats[n.Name] - 1, -m.learning[n.Name], known}
-		useful := evicted || merit[0] > 0 || merit[0] == 0 && merit[1] > 0
+		merit := [5]int{
+			clashes(holder) - clashes(n), stray(holder) - stray(n), held - m.seats[n.Name] - 1, -m.learning[n.Name], known,
+		}
+		useful := evicted || slices.Compare(merit[:3], []int{0, 0, 0}) > 0
 		if useful && (taker == "" || slices.Compare(merit[:], best[:]) > 0) {
 			taker, best = n.Name, merit
 		}
 	}
 	evener := one(seat == 0) * (m.firsts[holder.Name] - m.firsts[taker] - 1)
-	return taker, [6]int{one(evicted && !m.up(holder.Name)), one(evicted), best[0], best[1], best[3], evener}
+	return taker, [7]int{one(evicted && !m.up(holder.Name)), one(evicted), best[0], best[1], best[2], best[4], evener}
 }

@@ -16,6 +16,7 @@ const SliceSize = 256
 type Slice struct {
 	ID       uint32
 	Site     string
+	Region   string // see SlicePlan
 	Shard    int
 	Machines []*Machine // sorted by name
 

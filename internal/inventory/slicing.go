@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
@@ -17,10 +18,14 @@ const (
 // question and write about the site a request of its own, which is worth it only for much work.
 const slicesTogether = 4
 
+// siteInRegion is what the machines of one slice share.
+type siteInRegion struct{ name, region string }
+
 // place gives each new machine of a change its id and slice, adding slices as needed. The
 // machines are in the order of names and terms.
 func (s *Snapshot) place(c *Change) {
-	bySite := map[string][]*Machine{}
+	load := s.loads()
+	bySite := map[siteInRegion][]*Machine{}
 	var later []int
 	for i, m := range c.Machines {
 		switch {
@@ -28,13 +33,13 @@ func (s *Snapshot) place(c *Change) {
 		case i > 0 && c.Machines[i-1].Name == m.Name || s.hasOtherTerm(m):
 			later = append(later, i)
 		default:
-			bySite[m.Site] = append(bySite[m.Site], m)
+			site := siteInRegion{m.Site, load.regionOf(m)}
+			bySite[site] = append(bySite[site], m)
 		}
 	}
-	load := s.loads()
 	// Large sites go first, so that small ones can level what they leave.
-	for _, site := range slices.SortedFunc(maps.Keys(bySite), func(a, b string) int {
-		return cmp.Or(len(bySite[b])-len(bySite[a]), strings.Compare(a, b))
+	for _, site := range slices.SortedFunc(maps.Keys(bySite), func(a, b siteInRegion) int {
+		return cmp.Or(len(bySite[b])-len(bySite[a]), strings.Compare(a.name, b.name), strings.Compare(a.region, b.region))
 	}) {
 		left := bySite[site]
 		fill := func(slice uint32, shard, n int) {
@@ -42,9 +47,9 @@ func (s *Snapshot) place(c *Change) {
 				m.Slice, m.Shard = slice, shard
 			}
 			left = left[n:]
-			load.add(shard, n)
+			load.add(shard, site.region, n)
 		}
-		existing := s.SiteSlices(site)
+		existing := slices.DeleteFunc(s.SiteSlices(site.name), func(slice *Slice) bool { return slice.Region != site.region })
 		slices.SortStableFunc(existing, func(a, b *Slice) int { return load.shards[a.Shard] - load.shards[b.Shard] })
 		var used []int
 		for _, slice := range existing {
@@ -52,10 +57,10 @@ func (s *Snapshot) place(c *Change) {
 			used = append(used, slice.Shard)
 		}
 		for n := (len(left) + SliceSize - 1) / SliceSize; n > 0; n-- {
-			shard := load.shardForSlice(used)
+			shard := load.shardForSlice(used, load.cellsFor(site.region))
 			used = append(used, shard)
 			fill(uint32(len(s.slices)+len(c.Slices)), shard, len(left)/n)
-			c.Slices = append(c.Slices, SlicePlan{site, shard})
+			c.Slices = append(c.Slices, SlicePlan{site.name, shard, site.region})
 		}
 	}
 	if len(later) > 0 {
@@ -78,7 +83,7 @@ func (s *Snapshot) placeTerms(c *Change, indexes []int) {
 		added[m.Slice] += one(m.ID == 0 && !unplaced)
 	}
 	for i, plan := range c.Slices {
-		fresh[plan] = uint32(len(s.slices) + i)
+		fresh[SlicePlan{Site: plan.Site, Shard: plan.Shard}] = uint32(len(s.slices) + i)
 	}
 	room := func(plan SlicePlan) uint32 {
 		for _, slice := range s.SiteSlices(plan.Site) {
@@ -97,20 +102,25 @@ func (s *Snapshot) placeTerms(c *Change, indexes []int) {
 		if other == nil {
 			other = c.Machines[i-1]
 		}
-		m.Slice, m.Shard = room(SlicePlan{m.Site, other.Shard}), other.Shard
+		m.Slice, m.Shard = room(SlicePlan{Site: m.Site, Shard: other.Shard}), other.Shard
 		added[m.Slice]++
 	}
 }
 
 // loads counts the machines on each shard and node.
 type loads struct {
+	cluster       *Cluster
+	regions       map[string][]int // the cells that hold each
 	shards, nodes []int
 	seats         []int           // by node
 	holders       [][Replicas]int // by shard
 }
 
 func (s *Snapshot) loads() *loads {
-	l := &loads{make([]int, len(s.Shards)), make([]int, len(s.Nodes)), make([]int, len(s.Nodes)), make([][Replicas]int, len(s.Shards))}
+	l := &loads{
+		cluster: s.Cluster, regions: map[string][]int{}, shards: make([]int, len(s.Shards)), nodes: make([]int, len(s.Nodes)),
+		seats: make([]int, len(s.Nodes)), holders: make([][Replicas]int, len(s.Shards)),
+	}
 	for i := range s.Shards {
 		for j, seat := range s.Shards[i].Seats {
 			l.holders[i][j], _ = s.nodeIndex(seat.Node)
@@ -118,12 +128,15 @@ func (s *Snapshot) loads() *loads {
 		}
 	}
 	for _, slice := range s.slices {
-		l.add(slice.Shard, len(slice.Machines))
+		l.add(slice.Shard, slice.Region, len(slice.Machines))
 	}
 	return l
 }
 
-func (l *loads) add(shard, machines int) {
+func (l *loads) add(shard int, region string, machines int) {
+	if cell := l.cluster.Shards[shard].Cell; region != "" && !slices.Contains(l.regions[region], cell) {
+		l.regions[region] = append(l.regions[region], cell)
+	}
 	l.shards[shard] += machines
 	for _, node := range l.holders[shard] {
 		l.nodes[node] += machines
@@ -131,8 +144,9 @@ func (l *loads) add(shard, machines int) {
 }
 
 // shardForSlice returns a lightly loaded shard on lightly loaded nodes, away from the shards that
-// hold the site already. A node's load counts by the seat, since moves even out the seats.
-func (l *loads) shardForSlice(used []int) int {
+// hold the site already. A node's load counts by the seat, since moves even out the seats. If cells
+// is not nil, the shard is in one of those.
+func (l *loads) shardForSlice(used, cells []int) int {
 	held := map[int]int{}
 	for _, shard := range used {
 		held[shard]++
@@ -150,6 +164,9 @@ func (l *loads) shardForSlice(used []int) int {
 	for i, holders := range l.holders {
 		for _, node := range holders {
 			cost[i] += onNode[node] + l.nodes[node]*shardsPerFounder/l.seats[node]
+		}
+		if cells != nil && !slices.Contains(cells, l.cluster.Shards[i].Cell) {
+			cost[i] = math.MaxInt
 		}
 	}
 	return slices.Index(cost, slices.Min(cost))

@@ -10,11 +10,14 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
 // Config describes a node. Its errors speak of the flags of "lacuna serve".
 type Config struct {
 	Name, Zone string
+	// CellLabel, if set, divides a new cluster into cells.
+	CellLabel string
 	// Dir is the data folder.
 	Dir string
 	// Listen and PeerListen are the addresses to listen on, for clients and for peers.
@@ -45,6 +48,9 @@ type Config struct {
 }
 
 func (cfg *Config) check() error {
+	if err := inventory.CheckCellLabel(cfg.CellLabel); cfg.CellLabel != "" && err != nil {
+		return fmt.Errorf("--cell-label: %w", err)
+	}
 	owners := map[string]string{}
 	for name, address := range cfg.Peers {
 		if other, taken := owners[address]; taken {

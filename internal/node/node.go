@@ -60,6 +60,7 @@ type Node struct {
 	proof   proof
 
 	member, stopping atomic.Bool
+	load             atomic.Int64 // in percent of its cores
 	// ctx ends when the node stops; its cause is the failure, if there was one.
 	ctx   context.Context
 	stop  context.CancelCauseFunc
@@ -97,6 +98,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	n.spawn(func() error { return n.http.Serve(clients) })
 	n.spawn(n.run)
 	n.spawn(n.logReadiness)
+	n.spawn(n.measureLoad)
 	n.spawn(func() error {
 		select {
 		case err := <-n.keeper.Failed():
@@ -135,7 +137,8 @@ func (n *Node) assemble() (err error) {
 	}
 	n.keeper, err = keeper.Open(keeper.Config{
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
-		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
+		CellLabel: cfg.CellLabel,
+		Peers:     cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
 		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Shards: n.shardReports, Outliers: n.outliers,
 		Account: n.account, Reserve: n.reserve,

@@ -93,6 +93,7 @@ type report struct {
 	NotReady string
 	Version  string
 	Shards   map[int]replica.ShardStatus
+	Load     int
 }
 
 func (n *Node) shardStatus() []replica.ShardStatus {
@@ -103,7 +104,7 @@ func (n *Node) shardStatus() []replica.ShardStatus {
 }
 
 func (n *Node) serveStatus(context.Context, string, []byte) ([]byte, error) {
-	r := report{Version: n.cfg.Version, Shards: map[int]replica.ShardStatus{}}
+	r := report{Version: n.cfg.Version, Shards: map[int]replica.ShardStatus{}, Load: int(n.load.Load())}
 	if err := n.Ready(); err != nil {
 		r.NotReady = err.Error()
 	}
@@ -157,11 +158,26 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	for i, member := range members {
 		byName[member.Name] = reports[i]
 	}
+	c.CellLabel, c.Cells = snapshot.CellLabel, snapshot.Cells()
+	for i, cell := range c.Cells {
+		c.Cells[i].Load = meanLoad(cell.Nodes, byName)
+	}
 	slicesOf := snapshot.ShardSlices()
 	for i := range snapshot.Shards {
 		c.Shards = append(c.Shards, describeShard(&snapshot.Shards[i], slicesOf[i], byName))
 	}
 	return c
+}
+
+// meanLoad returns the mean load of those of some nodes that have reported.
+func meanLoad(nodes []string, reports map[string]report) int {
+	var sum, reported int
+	for _, name := range nodes {
+		if r := reports[name]; r.Shards != nil {
+			sum, reported = sum+r.Load, reported+1
+		}
+	}
+	return sum / max(1, reported)
 }
 
 func (n *Node) credentialWarnings() []string {

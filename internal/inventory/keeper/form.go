@@ -21,13 +21,14 @@ const helloTimeout = time.Second
 
 // hello is what a node says about itself.
 type hello struct {
-	Node     inventory.Node
-	Life     string
-	Disk     string
-	Cluster  string // empty if the node is
-	Founders []string
-	Now      int64
-	Features inventory.Features
+	Node      inventory.Node
+	Life      string
+	Disk      string
+	Cluster   string // empty if the node is
+	Founders  []string
+	Now       int64
+	Features  inventory.Features
+	CellLabel string
 }
 
 func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peers)) }
@@ -35,7 +36,7 @@ func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peer
 func (k *Keeper) tellHello(context.Context, struct{}) (hello, error) {
 	id := k.identity.Load()
 	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Cluster: id.Cluster, Founders: k.founders(), Now: k.cfg.Now().UnixMilli()}
-	h.Features = k.cfg.features.Newest
+	h.Features, h.CellLabel = k.cfg.features.Newest, k.cfg.CellLabel
 	if s := k.Current(); s.ID != "" {
 		h.Cluster = s.ID
 	}
@@ -62,6 +63,10 @@ func (k *Keeper) findCluster() error {
 	cluster := k.Current().ID
 	if known := k.identity.Load().Cluster; known != "" && known != cluster {
 		return fmt.Errorf("%s mixes files of the clusters %s and %s; start this node on an empty --data folder", k.cfg.Dir, known, cluster)
+	}
+	if asked := k.cfg.CellLabel; asked != "" && asked != k.Current().CellLabel {
+		return fmt.Errorf("this cluster was not founded with --cell-label %s, and that cannot change: "+
+			"leave the flag out, or restore a backup into a new cluster that has it", asked)
 	}
 	k.peers.SetCluster(cluster)
 	k.setPeers(k.Current().Cluster)
@@ -92,6 +97,8 @@ func (k *Keeper) lookAround() error {
 			obstacles = append(obstacles, name+" is a member of a cluster, but has not supplied its inventory")
 		case founder && !slices.Equal(h.Founders, founders):
 			obstacles = append(obstacles, fmt.Sprintf("%s was given other --peers (%s)", name, strings.Join(h.Founders, ", ")))
+		case founder && h.CellLabel != k.cfg.CellLabel:
+			obstacles = append(obstacles, fmt.Sprintf("%s was given another --cell-label (%q)", name, h.CellLabel))
 		}
 	}
 	switch {
@@ -118,7 +125,7 @@ func (k *Keeper) found(hellos map[string]hello) error {
 		h.Node.FoundingDisk = h.Disk
 		nodes, clocks = append(nodes, h.Node), append(clocks, h.Now)
 	}
-	first := inventory.Found(randomID(), nodes, inventory.NoHorizon)
+	first := inventory.FoundInCells(randomID(), nodes, inventory.NoHorizon, k.cfg.CellLabel)
 	first.Horizon = first.Cluster.AgreedHorizon(clocks)
 	first.Cluster.Features = features
 	if admin := k.firstAdmin(); admin != nil {

@@ -41,6 +41,8 @@ type EndsFunc func(context.Context, *inventory.Snapshot, []model.Fact) ([]error,
 type Config struct {
 	Name string
 	Zone string
+	// CellLabel, if set, divides a new cluster into cells. An existing one must have been founded with it.
+	CellLabel string
 	// Addr is where peers reach this node, if Peers does not say.
 	Addr string
 	// Dir is the folder for the inventory.

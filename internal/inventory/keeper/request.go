@@ -33,6 +33,7 @@ type request struct {
 	AddToken     *inventory.Token  `json:",omitempty"`
 	RevokeToken  *string           `json:",omitempty"`
 	SetRetention *retentionRequest `json:",omitempty"`
+	Spread       *wire.Spread      `json:",omitempty"`
 	// RecallHorizon is a confirmed time, and ResetMachine an id.
 	RecallHorizon *int64  `json:",omitempty"`
 	ResetMachine  *uint32 `json:",omitempty"`
@@ -72,6 +73,12 @@ func (k *Keeper) RevokeToken(ctx context.Context, name string) error {
 // SetState begins to drain or remove a node, or makes it active again.
 func (k *Keeper) SetState(ctx context.Context, node string, state inventory.NodeState) error {
 	_, err := k.request(ctx, request{SetState: &inventory.Node{Name: node, State: state}})
+	return err
+}
+
+// SpreadRegion begins to move a region to so many cells; see [inventory.Snapshot.SpreadRegion].
+func (k *Keeper) SpreadRegion(ctx context.Context, spread wire.Spread) error {
+	_, err := k.request(ctx, request{Spread: &spread})
 	return err
 }
 
@@ -193,6 +200,10 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		s, err = l.editFor(r.By, clusterPlan(func(c *inventory.Cluster) (*inventory.Cluster, error) {
 			return c.SetState(r.SetState.Name, r.SetState.State)
 		}))
+	case r.Spread != nil:
+		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
+			return s.SpreadRegion(r.Spread.Region, r.Spread.Cells)
+		})
 	case r.SetRetention != nil:
 		s, err = l.setRetention(ctx, r.By, r.SetRetention)
 	case r.RecallHorizon != nil:
