@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -36,11 +37,23 @@ func newQuestioner(f *sim.Federation, mix Mix, seed uint64) *questioner {
 
 // Draw returns n questions of a mix, as asked at one time.
 func Draw(f *sim.Federation, mix Mix, seed uint64, now int64, n int) []client.Query {
-	g, questions := newQuestioner(f, mix, seed), make([]client.Query, n)
-	for i := range questions {
-		questions[i] = g.question(g.nextClass(), now)
+	var questions []client.Query
+	for _, q := range DrawClasses(f, mix, seed, now, n) {
+		questions = append(questions, q)
 	}
 	return questions
+}
+
+// DrawClasses is Draw with the class of each question.
+func DrawClasses(f *sim.Federation, mix Mix, seed uint64, now int64, n int) iter.Seq2[Class, client.Query] {
+	return func(yield func(Class, client.Query) bool) {
+		g := newQuestioner(f, mix, seed)
+		for range n {
+			if class := g.nextClass(); !yield(class, g.question(class, now)) {
+				return
+			}
+		}
+	}
 }
 
 // nextClass deals from a shuffled deck, so every hundred questions have the exact shares.

@@ -142,7 +142,7 @@ func (a *agent) declare(ctx context.Context, c *client.Client) error {
 	if !client.HasCode(err, client.CodeNoMatch) && (err != nil || len(listing.Machines) > 0) {
 		return err
 	}
-	d := client.Declaration{Machines: []client.Machine{a.f.declaration(a.machine)}}
+	d := client.Declaration{Machines: []client.Machine{a.f.Declaration(a.machine)}}
 	if _, err = c.Declare(ctx, d); client.HasCode(err, client.CodeBackdated) {
 		d.Backdate = true
 		_, err = c.Declare(ctx, d)

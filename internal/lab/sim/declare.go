@@ -45,7 +45,7 @@ func (f *Federation) Declare(ctx context.Context, c *client.Client, sites []*Sit
 	for machines := range slices.Chunk(MachinesOf(sites), machinesPerDeclaration) {
 		d := client.Declaration{Backdate: true}
 		for _, m := range machines {
-			d.Machines = append(d.Machines, f.declaration(m))
+			d.Machines = append(d.Machines, f.Declaration(m))
 		}
 		if _, err := c.Declare(ctx, d); err != nil {
 			return fmt.Errorf("declaring the simulated machines: %w", err)
@@ -63,7 +63,8 @@ func MachinesOf(sites []*Site) []*Machine {
 	return machines
 }
 
-func (f *Federation) declaration(m *Machine) client.Machine {
+// Declaration returns what is declared of a machine.
+func (f *Federation) Declaration(m *Machine) client.Machine {
 	d := client.Machine{
 		Name: m.Name, Site: m.Site.Name, Start: &m.Start,
 		Labels: map[string]string{}, Streams: map[string]client.Stream{},

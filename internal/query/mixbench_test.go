@@ -1,0 +1,167 @@
+package query
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/lab/bench"
+	"github.com/lacuna-archive/lacuna/internal/lab/sim"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+var (
+	mixQuestions = flag.Int("questions", 2000, "questions of the mix that BenchmarkMix draws")
+	mixProfiles  = flag.String("profiles", "", "a folder for a processor profile of each part of BenchmarkMix")
+)
+
+// headline is the simulated federation of the headline run, on six nodes that share their stores and cache.
+type headline struct {
+	*testCluster
+	*sim.Federation
+	now int64
+}
+
+// newHeadline has -days of running_jobs and a week of the other metrics. The last minutes are in no file
+// yet, and one site in ten has been silent for two hours.
+func newHeadline(b *testing.B) *headline {
+	dir := fmt.Sprint(cmp.Or(*benchDir, b.TempDir()), "/mix-", *benchMachines, "-", *benchDays)
+	shared := cache.New(16<<30, nil)
+	h := &headline{testCluster: newClusterOn(b, 6, vfs.OS, dir, shared)}
+	h.now = start + *benchDays*model.Day - 5*model.Hour + 1_234_567
+	streams := sim.AllStreams(max(start, h.now-8*model.Day))
+	streams[0].Start = start
+	var err error
+	h.Federation, err = sim.New(sim.Config{Seed: 1, Machines: *benchMachines, Streams: streams})
+	must(b, err)
+	var machines []wire.Machine
+	for _, m := range h.AllMachines {
+		machines = append(machines, h.Declaration(m))
+	}
+	h.declare(machines...)
+	var loading errgroup.Group
+	loading.SetLimit(runtime.GOMAXPROCS(0))
+	for shard, slices := range h.latest().ShardSlices() {
+		loading.Go(func() error {
+			files, _ := h.stores[shard].Usage()
+			flushed := h.now - 10*minute
+			for day := start; day < flushed && files == 0; day += model.Day {
+				h.feed(slices, model.Span{From: day, To: min(day+model.Day, flushed)})
+				if err := h.stores[shard].Flush(); err != nil {
+					return err
+				}
+			}
+			h.feed(slices, model.Span{From: flushed, To: h.now})
+			return nil
+		})
+	}
+	must(b, loading.Wait())
+	for _, n := range h.nodes {
+		n.Cache, n.scanner = shared, scan.New(n.scheduler, shared, 1<<30)
+	}
+	return h
+}
+
+// feed saves what the machines of some slices send in a span.
+func (h *headline) feed(all []*inventory.Slice, span model.Span) {
+	var batch sim.Batch
+	for _, slice := range all {
+		for _, stream := range h.Streams {
+			metric, _ := h.latest().MetricID(string(stream.Metric))
+			for _, s := range slice.Sources(metric) {
+				src, _ := h.Machine(s.Machine.Name).Source(stream)
+				to := span.To
+				if src.Site.Index%10 == 9 {
+					to = min(to, h.now-2*model.Hour)
+				}
+				if batch.Reset(); span.From < to {
+					batch.Add(src, span.From/sim.Period, to/sim.Period)
+				}
+				for _, r := range batch.Runs {
+					h.stores[slice.Shard].Apply([]model.Fact{{
+						Source: s.ID, Period: s.Period, Step: s.Period, Epoch: cmp.Or(r.Epoch, s.Start),
+						Seq: r.Seq, Time: sim.ReadingTime(&r, 0), Times: r.Times, Values: r.Values,
+					}})
+				}
+			}
+		}
+	}
+}
+
+// askAll asks questions side by side, each at the next node, and returns their processor time in milliseconds.
+func (h *headline) askAll(b *testing.B, questions []wire.Query) float64 {
+	var asking errgroup.Group
+	asking.SetLimit(runtime.GOMAXPROCS(0))
+	began := processorTime()
+	for i, q := range questions {
+		asking.Go(func() error {
+			result, err := h.nodes[i%len(h.nodes)].Query(b.Context(), Request{Query: q, Asker: fmt.Sprint(i)}, JSON)
+			if err != nil {
+				return fmt.Errorf("%+v: %w", q, err)
+			}
+			defer result.Close()
+			_, err = result.WriteTo(io.Discard)
+			return err
+		})
+	}
+	must(b, asking.Wait())
+	return (processorTime() - began).Seconds() * 1000
+}
+
+// warmUp reads every page once, and derives all totals. It returns the processor time in milliseconds.
+func (h *headline) warmUp(b *testing.B) (spent float64) {
+	for _, s := range h.Streams {
+		for from := s.Start; from < h.now; from += sim.Week {
+			spent += h.askAll(b, []wire.Query{{
+				Metric: string(s.Metric), From: from, To: min(from+sim.Week, h.now), Then: "avg", Detail: wire.DetailSummary,
+			}})
+		}
+	}
+	return spent
+}
+
+// BenchmarkMix reports what each class of the headline run's level questions costs, with its means and its
+// peaks apart, and what that adds to the mean question. Each question is asked once, so run it with
+// -benchtime 1x, and say -args -machines 40000 -days 90 -dir DIR.
+func BenchmarkMix(b *testing.B) {
+	h := newHeadline(b)
+	b.Logf("warming took %.0f ms, and the cache holds %d MB", h.warmUp(b), h.cache.Used()>>20)
+	parts, mean := map[string][]wire.Query{}, 0.0
+	for class, q := range bench.DrawClasses(h.Federation, bench.LevelMix, 1, h.now, *mixQuestions) {
+		name := string(class) + "/" + strings.NewReplacer("min", "peak", "max", "peak").Replace(q.Then)
+		parts[name] = append(parts[name], q)
+	}
+	for _, name := range slices.Sorted(maps.Keys(parts)) {
+		b.Run(name, func(b *testing.B) {
+			if *mixProfiles != "" {
+				file, err := os.Create(filepath.Join(*mixProfiles, strings.ReplaceAll(name, "/", "-")))
+				must(b, err)
+				defer file.Close()
+				must(b, pprof.StartCPUProfile(file))
+				defer pprof.StopCPUProfile()
+			}
+			spent := h.askAll(b, parts[name])
+			mean += spent / float64(*mixQuestions)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(spent/float64(len(parts[name])), "cpu-ms")
+			b.ReportMetric(spent/float64(*mixQuestions), "ms-of-mix")
+		})
+	}
+	b.Logf("the mean question took %.2f ms", mean)
+}
