@@ -53,3 +53,7 @@ func (s *Snapshot) Expire(horizon int64) *Change {
 func (m *Machine) outlasts(horizon int64) bool {
 	return slices.ContainsFunc(m.Streams, func(s Stream) bool { return s.HeldTo() > horizon })
 }
+
+// HasExpired tells whether the term with some id has left the inventory, rather than being in it or yet to come.
+// That is final, since no id is given twice.
+func (s *Snapshot) HasExpired(id uint32) bool { return s.MachineByID(id) == nil && s.hasGiven(id) }

@@ -69,7 +69,7 @@ func (s *Stream) remember(least, greatest float64) {
 func (s *Snapshot) Covers(id model.SourceID, least, greatest float64) bool {
 	m := s.MachineByID(id.Machine())
 	if m == nil {
-		return s.hasGiven(id.Machine()) // it has expired, rather than being yet to come
+		return s.HasExpired(id.Machine())
 	}
 	source, ok := m.Source(id.Metric())
 	return ok && source.Covers(least, greatest)

@@ -43,6 +43,9 @@ type Config struct {
 	Dial func(ctx context.Context, node, address string) (net.Conn, error)
 	// Now replaces the wall clock, which says what time it is. Waits and time-outs do not use it.
 	Now func() time.Time
+	// TidyEvery replaces the minutes that pass between checkpoints, and before expiry relies on a snapshot
+	// of the inventory. It is for tests in which days pass within seconds.
+	TidyEvery time.Duration
 	// FS replaces the file system under Dir, for all but the folder's lock and Raft's own files.
 	FS vfs.FS
 }

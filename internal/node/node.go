@@ -149,7 +149,7 @@ func (n *Node) assemble() (err error) {
 	n.ingest.SetInventory(n.keeper)
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
-		Cache: n.cache, Asked: n.ingest.NoteQuestion,
+		Cache: n.cache, Asked: n.ingest.NoteQuestion, Now: cfg.Now,
 	})
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.registerMetrics()
@@ -187,9 +187,9 @@ func (n *Node) run() error {
 	n.spawn(n.settle)
 	r, err := replica.Open(replica.Config{
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
-		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.guard.mayForget,
+		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.mayForget,
 		FS: n.reserve, Cache: n.cache, Logger: n.log, Registerer: n.registry,
-		Backlog: n.queries.Backlog,
+		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery,
 	})
 	if err != nil {
 		return err

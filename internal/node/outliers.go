@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -25,18 +27,23 @@ type expiryGuard struct {
 	held atomic.Bool
 }
 
-func (g *expiryGuard) mayForget(id model.SourceID, least, greatest float64) bool {
-	covered := g.settled.Load().Covers(id, least, greatest)
-	if !covered {
-		g.held.Store(true)
+func (n *Node) mayForget(id model.SourceID, least, greatest float64) store.Forgettable {
+	switch {
+	case least <= greatest && !n.guard.settled.Load().Covers(id, least, greatest):
+		n.guard.held.Store(true)
+		return store.ForgetNothing
+	case n.keeper.Current().HasExpired(id.Machine()):
+		return store.ForgetSource
 	}
-	return covered
+	return store.ForgetValues
 }
 
-// settle keeps the guard's snapshot behind the current one.
+// settle keeps the guard's snapshot behind the current one, and lets go of those before it.
 func (n *Node) settle() error {
-	for s := n.keeper.Current(); sleep.For(n.ctx, settleAfter) == nil; s = n.keeper.Current() {
+	after := cmp.Or(n.cfg.TidyEvery, settleAfter)
+	for s := n.keeper.Current(); sleep.For(n.ctx, after) == nil; s = n.keeper.Current() {
 		n.guard.settled.Store(s)
+		n.keeper.ForgetBefore(s.Revision)
 	}
 	return nil
 }

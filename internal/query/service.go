@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -69,6 +70,8 @@ type Config struct {
 	Inventory Inventory
 	// Asked, if set, is called for each question, each share of one, and each job of [Service.Run].
 	Asked func()
+	// Now is the wall clock, by which recent days are kept warm. Default: time.Now.
+	Now func() time.Time
 	// Cores is how many cores questions may keep busy. Default: 2.
 	Cores int
 	// Account is the node's memory for requests. Summaries take up to a quarter as much again.
@@ -102,6 +105,9 @@ func New(cfg Config) *Service {
 	cfg.Account, cfg.Logger = cmp.Or(cfg.Account, memory.NewAccount(2<<30)), cmp.Or(cfg.Logger, slog.Default())
 	if cfg.Cores = cmp.Or(cfg.Cores, 2); cfg.Cache == nil {
 		cfg.Cache = cache.New(256<<20, nil)
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
 	}
 	if cfg.Asked == nil {
 		cfg.Asked = func() {}

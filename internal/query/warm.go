@@ -27,7 +27,7 @@ func (e *Service) keepWarm(ctx context.Context) {
 			return
 		}
 		began := time.Now()
-		e.warm(ctx, warmer, began.UnixMilli())
+		e.warm(ctx, warmer, e.Now().UnixMilli())
 		rest = min(max(leastRest, 2*time.Since(began)), mostRest)
 	}
 }

@@ -68,6 +68,9 @@ type Config struct {
 	// TrustDisk is the operator's word that the disk is current. It lets each shard's first start
 	// finish without peers that are absent or rebuilding.
 	TrustDisk bool
+	// Now and CheckpointEvery, if set, replace the wall clock and the usual time between checkpoints.
+	Now             func() time.Time
+	CheckpointEvery time.Duration
 	// MayForget, if set, can put off the deletion of expired days.
 	MayForget  store.MayForget
 	Logger     *slog.Logger          // nil discards
@@ -135,6 +138,10 @@ func Open(cfg Config) (*Set, error) { return open(cfg, tuning(cfg.Cores)) }
 
 func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	tuning.CheckpointEvery = cmp.Or(int(cfg.CheckpointEvery/tick), tuning.CheckpointEvery)
 	set := &Set{cfg: cfg}
 	var err error
 	set.engine, err = engine.Open(engine.Config{
@@ -216,8 +223,8 @@ func (set *Set) keepTime() {
 	defer ticker.Stop()
 	for {
 		select {
-		case now := <-ticker.C:
-			set.engine.Tick(now.UnixMilli())
+		case <-ticker.C:
+			set.engine.Tick(set.cfg.Now().UnixMilli())
 		case <-set.ctx.Done():
 			return
 		}

@@ -10,8 +10,22 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// MayForget tells whether a source's expired values, from least to greatest, may be deleted yet.
-type MayForget func(id model.SourceID, least, greatest float64) bool
+// MayForget tells what may be deleted of a source, whose expired values go from least to greatest.
+// If it has none, least is the greater.
+type MayForget func(id model.SourceID, least, greatest float64) Forgettable
+
+// Forgettable is how much of a source's expired facts may be deleted.
+type Forgettable int
+
+const (
+	// ForgetNothing holds the expired days back, since their values are still needed.
+	ForgetNothing Forgettable = iota
+	// ForgetValues leaves the source's last anchor, unless it has an End fact before the horizon.
+	ForgetValues
+	// ForgetSource leaves nothing. One that was declared together with its end, as by an import or a
+	// restore, has no End fact, so only the inventory can tell that it is gone.
+	ForgetSource
+)
 
 // errStillNeeded stops the making of a floor.
 var errStillNeeded = errors.New("an expired value is still needed")
@@ -123,8 +137,14 @@ func (r *remains) take(id model.SourceID, at []*cursor) error {
 	if err := a.read(at, src); err != nil {
 		return err
 	}
-	if r.mayForget != nil && src.least <= src.top && !r.mayForget(id, src.least, src.top) {
-		return errStillNeeded
+	if r.mayForget != nil {
+		switch may := r.mayForget(id, src.least, src.top); {
+		case may == ForgetNothing && src.least <= src.top:
+			return errStillNeeded
+		case may == ForgetSource:
+			r.shrunk = true
+			return nil
+		}
 	}
 	// Without its reading, a slot that reaches past the horizon would be a gap. With a long period, that is
 	// so for up to a year, which is why the source keeps its last days and not the whole shard.

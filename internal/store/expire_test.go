@@ -83,3 +83,27 @@ func TestThreeYearsOfPassingSourcesLeaveAShardLevel(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceWithoutAnEndLeavesOnceItsOwnerSaysThatItIsGone(t *testing.T) {
+	s, err := store.Open(memfs.New(), "shard", nil)
+	must(t, err)
+	defer s.Close()
+	for day := range int64(3) {
+		start := origin + day*model.Day
+		s.Apply([]model.Fact{{
+			Source: model.SourceID(day), Period: 60_000, Step: 60_000, Epoch: start, Seq: 1, Time: start,
+			Values: []float64{1},
+		}})
+		must(t, s.Flush())
+		// Source 1 goes with its day, and source 0 later, when only the floor has it.
+		must(t, s.Expire(start+model.Day, func(id model.SourceID, _, _ float64) store.Forgettable {
+			if id == 1 || id == 0 && day == 2 {
+				return store.ForgetSource
+			}
+			return store.ForgetValues
+		}))
+		if got, want := s.Sources(), [][]model.SourceID{{0}, {0}, {2}}[day]; !slices.Equal(got, want) {
+			t.Errorf("after day %d the sources are %v, want %v", day, got, want)
+		}
+	}
+}

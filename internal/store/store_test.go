@@ -356,7 +356,9 @@ func TestExpiredDaysStayUntilTheyMayBeForgotten(t *testing.T) {
 		_, before := r.Usage()
 		const horizon = origin + 3*model.Day
 		for _, may := range []bool{false, true} {
-			must(t, r.Expire(horizon, func(model.SourceID, float64, float64) bool { return may }))
+			must(t, r.Expire(horizon, func(model.SourceID, float64, float64) store.Forgettable {
+				return map[bool]store.Forgettable{false: store.ForgetNothing, true: store.ForgetValues}[may]
+			}))
 			r.Close()
 			r.open()
 			r.verify(rng, horizon)

@@ -101,3 +101,6 @@ func shorterFlag(c *inventory.Cluster, n inventory.Node) string {
 		"drop the flag, or run lacuna retention set %[2]s",
 		n.Name, inventory.SpellRetention(flag), inventory.SpellRetention(c.KeptFor()))
 }
+
+// ForgetBefore frees the snapshots before a revision, for which At fails from then on.
+func (k *Keeper) ForgetBefore(revision uint64) { k.ledger.ForgetBefore(revision) }

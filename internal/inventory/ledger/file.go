@@ -16,10 +16,11 @@ import (
 // has its own format version and checksum.
 const magic = "lacuna inventory\n"
 
-// The file is rewritten once this many records, or bytes, follow its whole record.
+// The file is rewritten once this many records follow its whole record, or they take over a quarter of
+// its bytes, and this many. A start then takes a time that follows the inventory's size, not its past.
 const (
 	longRecords = 2048
-	longBytes   = 32 << 20
+	longBytes   = 1 << 20
 )
 
 // AppendRecords appends each record after its length, as 4 big-endian bytes.
@@ -150,7 +151,7 @@ func (f *file) count(records []inventory.Record) {
 	}
 }
 
-func (f *file) long() bool { return f.records >= longRecords || f.bytes >= longBytes }
+func (f *file) long() bool { return f.records >= longRecords || f.bytes >= max(f.first/4, longBytes) }
 
 func (f *file) close() error {
 	open := f.open

@@ -22,7 +22,7 @@ import (
 const (
 	keptSnapshots   = 256
 	fewestSnapshots = 4
-	keptCopies      = 2_000_000 // entries that the snapshots do not share, at about 40 bytes each
+	keptCopies      = 2_000_000 // entries that the snapshots do not share, at about 85 bytes each
 	keptRecords     = 4096
 	keptRecordBytes = 16 << 20
 )
@@ -109,6 +109,17 @@ func (l *Ledger) At(revision uint64) *inventory.Snapshot {
 		return s.snapshots[i]
 	}
 	return nil
+}
+
+// ForgetBefore frees the snapshots before a revision, but never the current one. The records stay.
+func (l *Ledger) ForgetBefore(revision uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := *l.state.Load()
+	if n := slices.IndexFunc(s.snapshots, func(kept *inventory.Snapshot) bool { return kept.Revision >= revision }); n > 0 {
+		s.snapshots, s.copies = slices.Clone(s.snapshots[n:]), slices.Clone(s.copies[n:])
+		l.state.Store(&s)
+	}
 }
 
 // Since returns the records that bring a copy at some revision up to date.

@@ -75,7 +75,8 @@ func (g *Group) raftConfig() *raft.Config {
 	c := raft.DefaultConfig()
 	c.LocalID = raft.ServerID(g.name)
 	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
-	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 30*time.Second, 4096, 1024
+	// These count entries, and one declaration of many machines may take megabytes. So the log is kept short.
+	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 30*time.Second, 256, 128
 	c.ShutdownOnRemove = false // a node that is removed may be added again
 	c.Logger = newLogger(g.cfg.Logger)
 	return c
