@@ -27,12 +27,16 @@ type Change struct {
 	Restored []wire.Span // likewise
 	Reborn   int64       // with Restored; see Snapshot.reborn
 	Tokens   []Token     // added, or replacing those with the same hash
-	Metrics  []string    // added
+	Metrics  []string    // added; an empty name takes up the id of a dropped one
 	Slices   []SlicePlan // added
 	Machines []*Machine  // added, or replacing those with the same id
 	Spare    []SpareIDs  // replacing those of the same slice
 	Dropped  []uint32    // ids of machines
 	Branches []Branch    // added
+
+	// These leave before anything is added.
+	DroppedTokens  [][32]byte // hashes
+	DroppedMetrics []uint32   // ids, which are not given again
 
 	// Parent is the branch of the revision before, or 0 if that is not known.
 	Parent uint64
@@ -80,8 +84,8 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	if c.Restored != nil {
 		next.restored, next.reborn = c.Restored, c.Reborn
 	}
-	next.putTokens(c.Tokens)
-	next.addMetrics(c.Metrics)
+	next.putTokens(c.Tokens, c.DroppedTokens)
+	next.putMetrics(c.Metrics, c.DroppedMetrics)
 	next.addBranches(c.Branches)
 	next.spare = s.spare.with(c.Spare)
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped) > 0 {
@@ -98,11 +102,11 @@ func (s *Snapshot) Copies(c *Change) int {
 	return min(len(c.Machines)+len(c.Dropped), nameBlocks) * s.MachineCount() / nameBlocks
 }
 
-func (s *Snapshot) putTokens(tokens []Token) {
-	if len(tokens) == 0 {
+func (s *Snapshot) putTokens(tokens []Token, dropped [][32]byte) {
+	if len(tokens)+len(dropped) == 0 {
 		return
 	}
-	s.tokens = slices.Clone(s.tokens)
+	s.tokens = slices.DeleteFunc(slices.Clone(s.tokens), func(t Token) bool { return slices.Contains(dropped, t.Hash) })
 	for _, t := range tokens {
 		if i := s.tokenIndex(t.Hash); i >= 0 {
 			s.tokens[i] = t
@@ -112,14 +116,19 @@ func (s *Snapshot) putTokens(tokens []Token) {
 	}
 }
 
-func (s *Snapshot) addMetrics(names []string) {
-	if len(names) == 0 {
+func (s *Snapshot) putMetrics(names []string, dropped []uint32) {
+	if len(names)+len(dropped) == 0 {
 		return
 	}
 	s.metrics = slices.Concat(s.metrics, names)
-	s.metricIDs = make(map[string]uint32, len(s.metrics))
+	for _, id := range dropped {
+		s.metrics[id-1] = ""
+	}
+	s.metricIDs, s.keptMetrics = make(map[string]uint32, len(s.metricIDs)+len(names)-len(dropped)), nil
 	for i, name := range s.metrics {
-		s.metricIDs[name] = uint32(i + 1)
+		if name != "" {
+			s.metricIDs[name], s.keptMetrics = uint32(i+1), append(s.keptMetrics, name)
+		}
 	}
 }
 

@@ -236,7 +236,8 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	case m.End != NoEnd:
 		return conflictf("term %d has ended and takes no new streams; add it to the latest term, or begin a new one", m.Term())
 	case len(m.Streams) == maxStreams:
-		return wire.Invalidf("a machine may have %d streams; spread them over several machines", maxStreams)
+		return wire.Invalidf("a machine may have %d streams in a term; begin a new term, which leaves the ended "+
+			"ones behind, or spread them over several machines", maxStreams)
 	}
 	s := Stream{Metric: metric, Period: period, End: NoEnd}
 	s.Min, s.Max = limits(in, math.Inf(-1), math.Inf(1))

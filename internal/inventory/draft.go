@@ -22,7 +22,7 @@ type Draft struct {
 	newSites   map[string]bool
 	restored   []wire.Span // nil: unchanged
 	grown      growth
-	inUse      *namesInUse // of base, once they are needed
+	sitesInUse *int // of base, once that is needed
 }
 
 // Draft begins a change at the time now, which decides what is past and which slot is next.

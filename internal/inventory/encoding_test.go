@@ -176,7 +176,7 @@ func TestMachinesThatDifferInOneValueStayApart(t *testing.T) {
 
 func TestAWholeChangeHoldsAllOfASnapshot(t *testing.T) {
 	c := fullChange()
-	c.Dropped, c.Parent, c.LastMachine = nil, 0, 1000
+	c.Dropped, c.DroppedTokens, c.DroppedMetrics, c.Parent, c.LastMachine = nil, nil, nil, 0, 1000
 	for i, m := range c.Machines {
 		m.Slice = uint32(i)
 	}

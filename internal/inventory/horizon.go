@@ -28,20 +28,30 @@ func (s *Snapshot) ExpiredAt() int64 {
 	return s.Horizon + s.KeptFor() + model.Day
 }
 
-// Expire returns the change that advances the horizon and drops the ended terms that lie
-// wholly before it, or nil if the horizon is there already.
+// Expire returns the change that advances the horizon and drops the ended terms that lie wholly before
+// it, with the metrics that only they had. It returns nil if the horizon is there already.
 func (s *Snapshot) Expire(horizon int64) *Change {
 	if horizon <= s.Horizon {
 		return nil
 	}
 	c := s.Next()
 	c.Horizon = horizon
+	inUse := make([]bool, len(s.metrics))
 	for m := range s.Machines() {
 		// Terms leave in order, so that the latest stays the latest.
 		if !m.outlasts(horizon) && !slices.ContainsFunc(s.Terms(m.Name), func(earlier *Machine) bool {
 			return earlier.Term() < m.Term() && earlier.outlasts(horizon)
 		}) {
 			c.Dropped = append(c.Dropped, m.ID)
+			continue
+		}
+		for i := range m.Streams {
+			inUse[m.Streams[i].Metric-1] = true
+		}
+	}
+	for i, name := range s.metrics {
+		if name != "" && !inUse[i] {
+			c.DroppedMetrics = append(c.DroppedMetrics, uint32(i+1))
 		}
 	}
 	if len(c.Dropped) > 0 {

@@ -37,7 +37,8 @@ type Snapshot struct {
 	intent      *Intent
 	restored    []wire.Span // what restored backups covered, in order
 	reborn      int64       // if so, from when this archive has known machines by itself
-	metrics     []string    // by id − 1
+	metrics     []string    // by id − 1; empty for those that have been dropped
+	keptMetrics []string    // the same without those
 	metricIDs   map[string]uint32
 	lastMachine uint32 // the highest id that a machine or a slice has taken
 	spare       spareList
@@ -84,8 +85,8 @@ func (s *Snapshot) Machines() iter.Seq[*Machine] {
 	}
 }
 
-// Metrics returns the name of every metric ever declared. A metric's id is its index plus one.
-func (s *Snapshot) Metrics() []string { return s.metrics }
+// Metrics returns the name of every metric, in the order of their ids. One leaves with its last machine.
+func (s *Snapshot) Metrics() []string { return s.keptMetrics }
 
 // MetricID returns the id of a metric.
 func (s *Snapshot) MetricID(name string) (uint32, bool) {
@@ -93,7 +94,7 @@ func (s *Snapshot) MetricID(name string) (uint32, bool) {
 	return id, ok
 }
 
-// MetricName returns the name of a metric whose id came from this or an earlier snapshot.
+// MetricName returns the name of a metric that one of this snapshot's machines has.
 func (s *Snapshot) MetricName(id uint32) string { return s.metrics[id-1] }
 
 // Source returns one metric of one machine, in its latest term.

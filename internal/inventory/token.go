@@ -17,7 +17,12 @@ const (
 	Admin Role = "admin" // everything
 )
 
-const maxTokens = 10_000
+const (
+	maxTokens = 10_000 // that are not revoked
+	// keptRevoked tokens are remembered, so that their holders are told why they are refused. An unknown token
+	// is refused too. Revoked admin tokens all stay, or a node whose credentials have one would add it again.
+	keptRevoked = 1000
+)
 
 // Token is a client's credential. The inventory holds only the hash of its secret.
 type Token struct {
@@ -29,7 +34,7 @@ type Token struct {
 	Revoked bool
 }
 
-// Tokens returns every token, revoked ones included.
+// Tokens returns every token, with the revoked ones that are remembered.
 func (s *Snapshot) Tokens() []Token { return s.tokens }
 
 // Token returns the token whose secret has that hash, even if it is revoked.
@@ -59,9 +64,6 @@ func (s *Snapshot) AddToken(t Token) (*Change, error) {
 		return nil, nil
 	case slices.ContainsFunc(s.tokens, func(o Token) bool { return o.Name == t.Name && !o.Revoked }):
 		return nil, conflictf("a token named %q exists; revoke it, or choose another name", t.Name)
-	case len(s.tokens) >= everFactor*maxTokens:
-		return nil, conflictf("the cluster has issued its limit of %d tokens; let a site's machines share one",
-			everFactor*maxTokens)
 	case len(slices.DeleteFunc(slices.Clone(s.tokens), func(o Token) bool { return o.Revoked })) >= maxTokens:
 		return nil, conflictf("the cluster has its limit of %d tokens; revoke some, and let a site's machines share one",
 			maxTokens)
@@ -104,6 +106,15 @@ func (s *Snapshot) RevokeToken(name string) (*Change, error) {
 	}
 	t.Revoked = true
 	c := s.Next()
-	c.Tokens = []Token{t}
+	// It moves to the end of the list, so revoked tokens are in the order of their revocation.
+	c.Tokens, c.DroppedTokens = []Token{t}, [][32]byte{t.Hash}
+	newer := 1
+	for _, old := range slices.Backward(s.tokens) {
+		if old.Revoked && old.Role != Admin {
+			if newer++; newer > keptRevoked {
+				c.DroppedTokens = append(c.DroppedTokens, old.Hash)
+			}
+		}
+	}
 	return c, nil
 }

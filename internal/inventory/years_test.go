@@ -1,7 +1,9 @@
 package inventory
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -88,5 +90,52 @@ func TestRevokedTokensDoNotCount(t *testing.T) {
 	s.tokens[0].Revoked = true
 	if _, err := s.AddToken(fresh); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOnlyTheLatestRevokedTokensAndAdminTokensAreRemembered(t *testing.T) {
+	s := founded("a", "b", "c")
+	apply := func(c *Change, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		s = s.Apply(c)
+	}
+	token := func(name string, role Role) Token {
+		return Token{Name: name, Hash: sha256.Sum256([]byte(name)), Role: role}
+	}
+	for _, early := range []Token{token("admin", Admin), token("lost", Admin), token("old", Read)} {
+		apply(s.AddToken(early))
+	}
+	apply(s.RevokeToken("lost"))
+	for i := range keptRevoked + 50 {
+		apply(s.AddToken(token(fmt.Sprint("t", i), Read)))
+		apply(s.RevokeToken(fmt.Sprint("t", i)))
+	}
+	apply(s.RevokeToken("old"))
+	if n := len(s.Tokens()); n != keptRevoked+2 {
+		t.Errorf("%d tokens are remembered", n)
+	}
+	for name, want := range map[string]bool{"admin": true, "lost": true, "old": true, "t50": false, "t51": true} {
+		if got, known := s.Token(token(name, Read).Hash); known != want || known && got.Revoked == (name == "admin") {
+			t.Errorf("%s: known is %v, as %+v", name, known, got)
+		}
+	}
+}
+
+func TestAMetricLeavesWithItsLastMachineAndReturnsUnderANewID(t *testing.T) {
+	s := founded("a", "b", "c")
+	for day, metric := range []string{"gone", "jobs", "gone"} {
+		var err error
+		if s, err = passing(expireBefore(s, int64(day-1)), int64(day), 1, always("cloud"), always(metric)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, s := range []*Snapshot{s, Empty().Apply(reread(t, s.Whole().Encode()))} {
+		source, _ := s.Source("vm2-0", "gone")
+		if !slices.Equal(s.Metrics(), []string{"jobs", "gone"}) || source.ID.Metric() != 3 || s.MetricName(2) != "jobs" {
+			t.Errorf("the metrics are %q, and the returned one is number %d", s.Metrics(), source.ID.Metric())
+		}
 	}
 }

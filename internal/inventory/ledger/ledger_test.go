@@ -232,3 +232,15 @@ func TestAnotherHistoryIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestForgottenSnapshotsLeaveTheLaterOnesAndTheRecords(t *testing.T) {
+	l := open(t, memfs.New())
+	records := history("x", 6)
+	take(t, l, records[:5]...)
+	l.ForgetBefore(9)
+	l.ForgetBefore(4)
+	take(t, l, records[5])
+	if l.At(3) != nil || l.At(4).Revision != 4 || l.At(6) != l.Current() || len(l.Since(1)) != 5 {
+		t.Errorf("revision 3 is %v, and %d records follow the first", l.At(3), len(l.Since(1)))
+	}
+}
