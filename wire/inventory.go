@@ -59,8 +59,8 @@ type Stream struct {
 	// of their own. The first epoch stays Start. It needs Backdate, and only moves earlier.
 	History *int64 `json:"history,omitempty"`
 	// Waiting says that the producer holds readings from this time on, which lie before the start, or
-	// between this term and the one before. It changes no answer, only moves earlier, and disappears once
-	// History or Since covers it.
+	// between this term and the one before. That time is a tail, and takes no readings until History or
+	// Since covers it. Any token may declare it. It only moves earlier.
 	Waiting *int64 `json:"waiting,omitempty"`
 }
 

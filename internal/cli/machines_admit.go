@@ -51,7 +51,7 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	}
 	if !c.Yes {
 		return usageError(errors.New("nothing is changed yet. These machines would count from an earlier time, " +
-			"so answers already given about it would no longer hold: add --yes to go ahead"))
+			"which is unknown until then: add --yes to go ahead"))
 	}
 	version, err := archive.Declare(ctx, client.Declaration{Backdate: true, Machines: admitted})
 	if err != nil {
@@ -69,7 +69,7 @@ func admissions(machines []client.Machine) (admitted []client.Machine) {
 		entry := client.Machine{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{}}
 		first := i == 0 || machines[i-1].Name != m.Name
 		for metric, stream := range m.Streams {
-			if stream.Waiting == nil {
+			if end := cmp.Or(stream.End, m.End); stream.Waiting == nil || end != nil && *end <= *stream.Waiting {
 				continue
 			}
 			early := *stream.Waiting < *cmp.Or(stream.History, stream.Start)
@@ -137,7 +137,7 @@ func writeFeedNotes(ctx context.Context, out io.Writer, archive *client.Client) 
 	if len(undecided) > 0 {
 		fmt.Fprintf(out, "The NAME of %s, such as %q, is fed by a relay and another producer, or twice from one host, "+
 			"so totals are incomplete. If they are other machines, run lacuna machines admit --match '{%s=\"true\"}'; "+
-			"if the same, retire them.\n",
+			"if the same, retire them with --at last.\n",
 			plural(len(undecided), "machine"), undecided[0].Name, spool.MaybeDoubleLabel)
 	}
 }

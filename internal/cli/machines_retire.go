@@ -104,9 +104,11 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 		if c.At == "last" {
 			end = lastHeard[m.Name]
 		}
-		if began := cmp.Or(m.Since, m.Start); began != nil {
-			end = max(end, *began)
+		began := *cmp.Or(m.Since, m.Start, &end)
+		for _, stream := range m.Streams {
+			began = min(began, *cmp.Or(stream.Waiting, &began))
 		}
+		end = max(end, began)
 		entry := client.Machine{Name: m.Name, Term: m.Term, End: &end}
 		if c.Metric != "" {
 			entry.End, entry.Streams = nil, map[string]client.Stream{c.Metric: {End: &end}}

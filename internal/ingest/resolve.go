@@ -206,13 +206,13 @@ func (r *resolver) complete(i int, source inventory.Source, f *model.Fact) bool 
 	if f.Epoch = cmp.Or(f.Epoch, source.FirstEpoch); f.Epoch > 0 {
 		f.Epoch = model.Floor(f.Epoch, source.Period)
 	}
-	if f.Time < source.Start || f.Epoch < source.Start {
+	if start := source.TakesFrom(f); f.Time < start || f.Epoch < start {
 		// An epoch may have begun in an earlier term. A time in one that is no longer kept has expired.
-		origin := model.Floor(source.Origin(), source.Period)
+		origin := min(model.Floor(source.Origin(), source.Period), start)
 		if f.Time < origin || f.Epoch < origin {
 			return r.doubt(i, wire.CodeInvalid, "%s", tooEarly(f, origin))
 		}
-		if f.Time < source.Start && f.Time >= r.snapshot.Horizon {
+		if f.Time < start && f.Time >= r.snapshot.Horizon {
 			return r.doubt(i, wire.CodeInvalid, "%s", betweenTerms(f, source))
 		}
 	}

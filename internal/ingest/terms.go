@@ -55,5 +55,5 @@ func canCut(f *model.Fact) bool {
 func betweenTerms(f *model.Fact, first inventory.Source) string {
 	return fmt.Sprintf("time %s lies before term %d, which begins at %s, and in no earlier one: "+
 		"send only what lies from then on, or have an administrator backdate the term",
-		stamp(f.Time), first.Machine.Term(), stamp(first.Start))
+		stamp(f.Time), first.Machine.Term(), stamp(first.TakesFrom(f)))
 }

@@ -157,14 +157,8 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	}
 	s.Min, s.Max = lo, hi
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
-	if in.Waiting != nil && *in.Waiting >= s.Origin() {
-		from := model.Floor(*in.Waiting, s.Period)
-		if before, ok := e.sourceBefore(at, id); ok {
-			from = max(from, before.End)
-		}
-		if from < s.Start {
-			s.Stranded = min(from, cmp.Or(s.Stranded, from))
-		}
+	if in.Waiting != nil && (at == 0 || *in.Waiting >= s.Origin()) {
+		e.declareStranded(at, s, *in.Waiting)
 	}
 	if in.History != nil || in.Waiting != nil {
 		if err := e.declareHistory(id, in); err != nil {
@@ -200,8 +194,8 @@ func (e *entry) declareHistory(metric uint32, in wire.Stream) *wire.Error {
 		}
 		if waiting := max(origin-earliest, 0); origin != s.Origin() || waiting != s.Waiting {
 			s, _ = e.edit(at).Source(metric)
-			s.Machine.setOrigin(s.Stream, origin)
 			s.Waiting = waiting
+			s.Machine.setOrigin(s.Stream, origin)
 		}
 	}
 	return nil
@@ -289,7 +283,8 @@ func (m *Machine) roundStart(t, period int64) int64 {
 
 // setOrigin sets the origin of one of the term's streams, and all that follows from it.
 func (m *Machine) setOrigin(s *Stream, origin int64) {
-	s.Start = max(model.Floor(origin, s.Period), m.Seam(s.Period))
+	seam := m.Seam(s.Period)
+	s.Start = max(model.Floor(origin-s.Waiting, s.Period), min(seam, cmp.Or(s.Stranded, seam)))
 	s.Age = s.Start - origin
 	if m.End != NoEnd && !s.Ended {
 		s.End = max(model.Ceil(m.End, s.Period), s.Start)

@@ -64,7 +64,9 @@ func (s *Snapshot) Reset(id uint32, now int64) *Change {
 	for i := range m.Streams {
 		stream := &m.Streams[i]
 		stream.FirstEpoch = min(stream.FirstEpoch, model.Floor(now, stream.Period)+stream.Period)
-		m.setOrigin(stream, min(stream.Origin(), stream.FirstEpoch))
+		origin := min(stream.Origin(), stream.FirstEpoch)
+		stream.Waiting = max(origin-(stream.Origin()-stream.Waiting), 0)
+		m.setOrigin(stream, origin)
 	}
 	if m.Start > now {
 		m.Start = firstEpoch(m.Streams)

@@ -45,7 +45,7 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
 		if in.Waiting > 0 && in.Origin() > s.Horizon {
 			stream.Waiting = new(in.Origin() - in.Waiting)
-		} else if in.Stranded != 0 && in.Stranded < in.Start && in.Start > s.Horizon {
+		} else if seam := m.Seam(in.Period); in.Stranded != 0 && in.Stranded < seam && seam > s.Horizon {
 			stream.Waiting = new(in.Stranded)
 		}
 		if in.Origin() < in.FirstEpoch {

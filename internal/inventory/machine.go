@@ -49,14 +49,14 @@ type Stream struct {
 	Metric     uint32
 	Period     int64
 	Hold       int64     // a whole number of periods, or 0 if none was declared
-	Start      int64     // the first slot in which it can have a reading: at Origin, or at the seam if that is later
+	Start      int64     // the first slot in which it can have taken a reading; see waiting.go
 	FirstEpoch int64     // the declared start, rounded down to the period that it had then
 	Waiting    int64     // how long before Origin the producer's unsaved readings begin; mostly 0
 	End        int64     // a slot boundary, or NoEnd
 	Min, Max   float64   // infinite where undeclared
 	Outliers   *Outliers // nil if no limit is remembered to be broken
 
-	Age      int64 // at Start, since Origin; 0 in term 1
+	Age      int64 // at Start, since Origin; negative if readings wait before that
 	Resumes  int64 // the seam at which a later term takes the metric up, or 0
 	Stranded int64 // when unsaved readings begin that lie before the seam and in no term; mostly 0
 	Carried  bool  // over from the term before

@@ -175,7 +175,10 @@ func (e *entry) joinLater() error {
 					m.Name, e.metricName(s.Metric), m.Term(), later.Machine.Term())
 			}
 			later, _ = e.edit(later.Machine.Term() - m.Term()).Source(s.Metric)
-			later.Carried = !s.Ended
+			if later.Carried = !s.Ended; later.Stranded != 0 { // what waits in this term's time is no longer stranded
+				later.Machine.strand(later.Stream, max(later.Stranded, model.Ceil(s.End, later.Period)))
+				s.Resumes = min(s.Resumes, later.Start)
+			}
 		}
 	}
 	return nil
@@ -310,7 +313,7 @@ func (e *entry) setSince(at int, since int64) {
 func (e *entry) handOver(at int, s *Stream) {
 	if before, ok := e.sourceBefore(at, s.Metric); ok {
 		before, _ = e.edit(before.Machine.Term() - e.terms[0].Term()).Source(s.Metric)
-		before.Resumes = e.terms[at].Seam(s.Period)
+		before.Resumes = min(e.terms[at].Seam(s.Period), s.Start)
 	}
 }
 

@@ -407,12 +407,13 @@ func (d *declarer) tryAnotherName(ctx context.Context, machine client.Machine) (
 	return true, nil
 }
 
+// startingNow says in the same declaration that the earlier readings wait, so that no answer is complete without them.
 func startingNow(machines []client.Machine) []client.Machine {
 	machines = slices.Clone(machines)
 	for i := range machines {
 		streams := map[string]client.Stream{}
 		for metric, stream := range machines[i].Streams {
-			stream.Start, stream.History, stream.Waiting = nil, nil, cmp.Or(stream.History, stream.Waiting)
+			stream.Start, stream.History, stream.Waiting = nil, nil, cmp.Or(stream.History, stream.Waiting, stream.Start)
 			streams[metric] = stream
 		}
 		machines[i].Start, machines[i].Since, machines[i].Streams = nil, nil, streams
