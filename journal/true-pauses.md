@@ -14,7 +14,7 @@ With each source it keeps the boot id and three clocks: the wall, the time since
 |---|---|
 | same boot, not suspended, clock not set | a gap with a reading in every slot |
 | same boot, suspended, and awake no longer than one period | a pause |
-| another boot, and the agent was stopped while systemd said `stopping` | a pause up to the boot, then a gap |
+| another boot, the agent was stopped while systemd said `stopping`, and `--trust-shutdowns` | a pause up to the boot, then a gap |
 | anything else | a new epoch, so a tail |
 
 A tail for every absence would be simpler, and as honest. But a gap says that the machine was there, which keeps a count of machines
@@ -22,9 +22,17 @@ exact, and a full gap needs no proof: whatever an old spool has forgotten either
 
 A changed boot id alone was rejected as proof of a pause. It does not say when the machine went down, and an agent may have been stopped
 for a week before. SIGTERM does not say it either. `wtmp` would, and would show boots without the agent, but not every system keeps it.
-It is now read as a veto: a second boot since the shutdown means that the machine ran without the agent, as in a maintenance, and the
-stretch is a tail. Requiring it instead would end all pauses on systems without it. It was tested on a file of hand-made records.
+It was first read only as a veto, so a boot without the agent passed for a pause where there was no such file. Now it must reach back to the
+shutdown and show just one boot since. It was tested on a file of hand-made records.
 The check for a shutdown was tested with a stand-in, not under a real systemd; if it fails, the result is a tail.
+
+Even that is no proof. A disk that is rolled back to the shutdown takes `wtmp` with it, and if the life in between had no link, the archive knows
+nothing of it either. Counters outside the disk (a drive's power cycles, a TPM's resets) need root, and virtual machines, which are the ones
+that get rolled back, lack them. So a shutdown is a tail unless the operator gives `--trust-shutdowns`. That costs less than it seems: the
+time was a tail anyway until the machine came back, and the boot always left a gap, so no range across a restart was ever complete.
+
+A suspension stays a pause, since the running kernel counted it. Only rolling back the machine's memory to a suspension, after a life without
+a link, could forge that.
 
 Claims that a spool of format 1 had not sent yet become new epochs in the conversion.
 

@@ -33,7 +33,8 @@ type Host interface {
 	Now() Moment
 	// ShuttingDown tells whether the machine is known to be powering off or restarting.
 	ShuttingDown() bool
-	// BootsSince counts the boots that the system has recorded after a time, the present one included.
+	// BootsSince counts the boots that the system has recorded after a time, the present one included. It returns 0
+	// if the record does not reach back that far.
 	BootsSince(t int64) int
 }
 
@@ -137,8 +138,8 @@ func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, 
 			tx.Pause(source, t) // it was awake no longer than between any two readings
 			return true
 		}
-	case last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable &&
-		a.Host.BootsSince(last.Wall) <= 1:
+	case a.TrustShutdowns && last.ShutDown && now.Boot != "" && now.bootTime() > last.Wall && countable &&
+		a.Host.BootsSince(last.Wall) == 1:
 		tx.Lose(source, min(model.Ceil(last.Wall, period), t))
 		if tx.Pause(source, now.bootTime()); now.Up-now.Awake <= period/4 {
 			tx.Lose(source, t)
@@ -151,7 +152,7 @@ func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, 
 // Stop records a shutdown of the machine, if that is why the agent stops. Only then can the time until
 // the next boot be a pause: after any other end, the machine may have run on for any part of it.
 func (a *Agent) Stop() {
-	if !a.Host.ShuttingDown() {
+	if !a.TrustShutdowns || !a.Host.ShuttingDown() {
 		return
 	}
 	now := a.Host.Now()

@@ -39,8 +39,8 @@ type machine struct {
 	next    atomic.Int64
 	// The kernel's boots are numbered. This one began at bootTime, and has been suspended for a while.
 	boot, bootTime, suspended, wall int64
-	shuttingDown                    bool
-	// unseenBoots came before this one, without an agent.
+	shuttingDown, trustShutdowns    bool
+	// unseenBoots came before this one, without an agent. With -1, the system keeps no record of boots.
 	unseenBoots int
 }
 
@@ -83,9 +83,11 @@ func (m *machine) start() {
 	}
 	m.agent = &agent.Agent{
 		Machine: m.t.Name(), Period: period, Host: m, Spool: m.Spool, Log: feedtest.Log(m.t),
-		Collectors: []agent.Collector{{Metric: "jobs", Read: read}},
+		Collectors: []agent.Collector{{Metric: "jobs", Read: read}}, TrustShutdowns: m.trustShutdowns,
 	}
 }
+
+func (m *machine) trust() { m.trustShutdowns, m.agent.TrustShutdowns = true, true }
 
 // take ticks once for each character, from a slot on. A digit is the value, x a failure, and z a freeze
 // in the middle of the reading.
@@ -177,13 +179,36 @@ var stories = map[string]func(*machine){
 			})
 		}
 	},
-	"a shutdown is a pause, and the boot a gap": func(m *machine) {
+	"a disk rolled back to a shutdown, of which the archive knows nothing": func(m *machine) {
+		m.take(0, "12")
+		m.Drained()
+		m.link.Down.Store(true)
+		m.reboot(true, 2)
+		rollBack := m.snapshot()
+		m.take(3, "34")
+		rollBack()
+		m.reboot(false, 7)
+		m.link.Down.Store(false)
+		m.take(8, "56")
+		m.expect("12??????56?")
+	},
+	"a shutdown without a record of boots is unknown": func(m *machine) {
+		m.trust()
+		m.take(0, "12")
+		m.reboot(true, 5)
+		m.unseenBoots = -1
+		m.take(7, "34")
+		m.expect("12?????34?")
+	},
+	"a trusted shutdown is a pause, and the boot a gap": func(m *machine) {
+		m.trust()
 		m.take(0, "12")
 		m.reboot(true, 5)
 		m.take(7, "34")
 		m.expect("12...##34?")
 	},
 	"a boot without the agent is unknown": func(m *machine) {
+		m.trust()
 		m.take(0, "12")
 		m.reboot(true, 5)
 		m.unseenBoots = 1
@@ -191,12 +216,14 @@ var stories = map[string]func(*machine){
 		m.expect("12?????34?")
 	},
 	"a crash, or a stop long before the shutdown, is unknown": func(m *machine) {
+		m.trust()
 		m.take(0, "12")
 		m.reboot(false, 5)
 		m.take(7, "34")
 		m.expect("12?????34?")
 	},
 	"a shutdown that did not happen is a gap": func(m *machine) {
+		m.trust()
 		m.take(0, "12")
 		m.shuttingDown = true
 		m.restart()
@@ -216,6 +243,7 @@ var stories = map[string]func(*machine){
 		m.expect("12????34?")
 	},
 	"a disk rolled back to a shutdown": func(m *machine) {
+		m.trust()
 		m.take(0, "12")
 		m.reboot(true, 2)
 		rollBack := m.snapshot()
@@ -401,7 +429,8 @@ var stories = map[string]func(*machine){
 		m.awaitStored(2)
 		m.take(4, "56")
 		m.awaitStored(4)
-		feedtest.Expect(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, period, "..3456?")
+		waittest.Eventually(m.t, "word of the readings", func() bool { return m.awaitTerm(1).Streams["jobs"].Waiting != nil })
+		feedtest.Expect(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, period, "??3456?")
 		_, err := m.cluster.Client().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
 			{Name: m.t.Name(), Streams: map[string]client.Stream{"jobs": {History: &m.origin}}},
 		}})

@@ -3,7 +3,6 @@ package agent
 import (
 	"bufio"
 	"encoding/binary"
-	"io"
 	"os"
 )
 
@@ -24,20 +23,24 @@ const bootRecord = 2
 func (Linux) BootsSince(t int64) int { return countBoots(t, "/var/log/wtmp", "/var/log/wtmp.1") }
 
 func countBoots(since int64, files ...string) (n int) {
+	reachesBack := false
 	for _, name := range files {
-		if file, err := os.Open(name); err == nil { // not every system keeps them
-			n += bootsIn(bufio.NewReader(file), since)
-			_ = file.Close() // it was only read
+		file, err := os.Open(name)
+		if err != nil { // not every system keeps them
+			continue
 		}
+		records := bufio.NewReader(file)
+		for r := (login{}); binary.Read(records, binary.NativeEndian, &r) == nil; {
+			if int64(r.Seconds)*1000 <= since {
+				reachesBack = true
+			} else if r.Kind == bootRecord {
+				n++
+			}
+		}
+		_ = file.Close() // it was only read
 	}
-	return n
-}
-
-func bootsIn(records io.Reader, since int64) (n int) {
-	for r := (login{}); binary.Read(records, binary.NativeEndian, &r) == nil; {
-		if r.Kind == bootRecord && int64(r.Seconds)*1000 > since {
-			n++
-		}
+	if !reachesBack {
+		return 0
 	}
 	return n
 }

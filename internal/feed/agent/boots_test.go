@@ -20,7 +20,7 @@ func TestBootsAreCountedInTheSystemsRecord(t *testing.T) {
 	if err := os.WriteFile(name, append(records, 2, 0), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for since, want := range map[int64]int{200_000: 2, 360_000: 1, 500_000: 0} {
+	for since, want := range map[int64]int{50_000: 0, 200_000: 2, 360_000: 1, 500_000: 0} {
 		if got := countBoots(since, name, name+".1"); got != want {
 			t.Errorf("%d boots since %d, want %d", got, since, want)
 		}

@@ -6,9 +6,7 @@ import (
 	"math"
 	"os/exec"
 	"strconv"
-	"strings"
 	"syscall"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -19,14 +17,12 @@ func Command(metric, command string, most *client.Float) Collector {
 	return Collector{Metric: metric, Limits: upTo(most), Read: func(ctx context.Context) (float64, error) {
 		commands.RLock()
 		defer commands.RUnlock()
-		var out, complaint head
 		cmd := exec.CommandContext(ctx, "bash", "-o", "pipefail", "-c", command)
-		cmd.Stdout, cmd.Stderr = &out, &complaint
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-		cmd.WaitDelay = time.Second
-		if err := cmd.Run(); err != nil {
-			return 0, fmt.Errorf("%w: %s", err, complaint.text())
+		out, err := outputOf(ctx, cmd)
+		if err != nil {
+			return 0, err
 		}
 		value, err := strconv.ParseFloat(out.text(), 64)
 		if err != nil || len(out) == headSize || value < 0 || math.IsNaN(value) || math.IsInf(value, 0) {
@@ -35,15 +31,3 @@ func Command(metric, command string, most *client.Float) Collector {
 		return value, nil
 	}}
 }
-
-// head keeps the beginning of a command's output.
-type head []byte
-
-const headSize = 512
-
-func (h *head) Write(b []byte) (int, error) {
-	*h = append(*h, b[:min(len(b), headSize-len(*h))]...)
-	return len(b), nil
-}
-
-func (h head) text() string { return strings.TrimSpace(string(h)) }

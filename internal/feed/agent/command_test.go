@@ -10,8 +10,16 @@ import (
 )
 
 func TestCommand(t *testing.T) {
-	if got, err := Command("jobs", "printf 'a\\nb\\n' | wc -l", nil).Read(t.Context()); got != 2 || err != nil {
-		t.Errorf("got %v, %v; want 2", got, err)
+	for _, command := range []string{
+		"printf 'a\\nb\\n' | wc -l",
+		"seq 2 > >(wc -l)",
+		"seq 100000 >&2; printf 2",
+		// This daemon keeps the output open until the agent closes it.
+		"(while echo >&2; do sleep 0.1; done) & echo 2",
+	} {
+		if got, err := Command("jobs", command, nil).Read(t.Context()); got != 2 || err != nil {
+			t.Errorf("%s: got %v, %v; want 2", command, got, err)
+		}
 	}
 	for _, command := range []string{"no-such-program | wc -l", "echo 0; exit 1", "true", "echo 1 2", "echo NaN", "echo -1", "yes 0 | head -c 1000000"} {
 		if got, err := Command("jobs", command, nil).Read(t.Context()); err == nil {

@@ -228,6 +228,13 @@ func TestReadingsFromBetweenTermsWait(t *testing.T) {
 	if *waiting != m.origin+period {
 		t.Errorf("readings wait from %d, want %d", *waiting, m.origin+period)
 	}
+	waittest.Eventually(t, "the first term's reading", func() bool {
+		return feedtest.Held(t, admin, t.Name(), "jobs", m.origin, m.origin+period).Stored == 1
+	})
+	a, err := admin.Query(t.Context(), client.Query{Metric: "jobs", From: m.origin, To: m.origin + 4*period})
+	if err != nil || a.Complete || a.Stored != 1 || a.InTail != 3 {
+		t.Errorf("while three readings wait: %+v, %v", a, err)
+	}
 	m.amend(client.Machine{Term: 2, Since: waiting})
 	m.expectLevel(4, "4 stored, 0 missing, at least 1")
 }
