@@ -106,7 +106,7 @@ func tuning(cores int) engine.Tuning {
 			BarriersAtOnce: 4,
 		},
 		LogBytes:         128 << 20,
-		HeadBytes:        512 << 20,
+		HeadBytes:        256 << 20,
 		CheckpointEvery:  600 * second,
 		HousekeepEvery:   60 * second,
 		CopyBytesPerTick: 128 << 20 / int64(second),

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -12,7 +13,7 @@ import (
 type frozenHead struct {
 	id       model.SourceID
 	timeline model.Timeline
-	facts    []model.Fact
+	facts    []keptFact
 }
 
 // Flush makes every fact that was applied before the call durable, in one new file for each day
@@ -37,32 +38,60 @@ func (s *Shard) Flush() error {
 	return s.commit(change{add: encodeHeads(heads), atomic: func() { s.dropFrozen(frozenBytes) }})
 }
 
+// dayShare is one source's facts of one day, in time order.
+type dayShare struct {
+	head  *frozenHead
+	facts []*keptFact
+}
+
+// encodeHeads writes one day after another, so that one writer's memory serves all, and stays in the processor's cache.
 func encodeHeads(heads []frozenHead) (drafts []draft) {
-	slices.SortFunc(heads, func(a, b frozenHead) int { return cmp.Compare(a.id, b.id) })
-	writers := map[int64]*partWriter{}
-	var facts, runs, marks []model.Fact
-	for _, head := range heads {
-		facts = append(facts[:0], head.facts...)
-		sortByTime(facts)
-		for i, f := range facts {
-			if f.Kind == model.Run {
-				runs = append(runs, f)
-			} else {
-				marks = append(marks, f)
+	days := sharesByDay(heads)
+	var runs, marks []model.Fact
+	for _, d := range slices.Sorted(maps.Keys(days)) {
+		w := newPartWriter(d, 0)
+		for _, share := range days[d] {
+			packed := 0
+			for _, f := range share.facts {
+				packed += f.packed.Len()
 			}
-			if d := day(f.Time); i+1 == len(facts) || day(facts[i+1].Time) != d {
-				if writers[d] == nil {
-					writers[d] = newPartWriter(d, 0)
+			room := w.room(packed)
+			runs, marks = runs[:0], marks[:0]
+			for _, f := range share.facts {
+				if f.fact.Kind == model.Run {
+					runs, room = append(runs, f.whole(room)), room[f.packed.Len():]
+				} else {
+					marks = append(marks, f.fact)
 				}
-				writers[d].add(head.id, runs, neededMarks(marks, &head.timeline))
-				runs, marks = runs[:0], marks[:0]
 			}
+			w.add(share.head.id, runs, neededMarks(marks, &share.head.timeline))
 		}
-	}
-	for _, d := range slices.Sorted(maps.Keys(writers)) {
-		drafts = append(drafts, draft{d, writers[d].finish()})
+		drafts = append(drafts, draft{d, w.finish()})
 	}
 	return drafts
+}
+
+// sharesByDay returns what each source has in each day, in the order of the sources.
+func sharesByDay(heads []frozenHead) map[int64][]dayShare {
+	slices.SortFunc(heads, func(a, b frozenHead) int { return cmp.Compare(a.id, b.id) })
+	days := map[int64][]dayShare{}
+	var room arena.Of[*keptFact]
+	for h := range heads {
+		head := &heads[h]
+		facts := room.Take(len(head.facts))
+		for i := range facts {
+			facts[i] = &head.facts[i]
+		}
+		slices.SortFunc(facts, func(a, b *keptFact) int { return cmp.Compare(a.fact.Time, b.fact.Time) })
+		for from, to := 0, 0; from < len(facts); from = to {
+			d := day(facts[from].fact.Time)
+			for to < len(facts) && day(facts[to].fact.Time) == d {
+				to++
+			}
+			days[d] = append(days[d], dayShare{head, facts[from:to]})
+		}
+	}
+	return days
 }
 
 // neededMarks drops the marks that later facts have made pointless.
@@ -76,7 +105,7 @@ func (s *Shard) dropFrozen(bytes int64) {
 	s.dirty = slices.DeleteFunc(s.dirty, func(src *source) bool {
 		src.frozen, src.dirty = pile{}, false
 		for f := range src.head() {
-			src.dirty, s.headDays[day(f.Time)] = true, true
+			src.dirty, s.headDays[day(f.fact.Time)] = true, true
 		}
 		return !src.dirty
 	})

@@ -104,7 +104,7 @@ func (s *Shard) adopt(index sourceIndex) {
 	s.stamps.reset()
 	for _, src := range head {
 		for f := range src.head() {
-			s.apply([]model.Fact{*f}, s.stamps.all)
+			s.apply([]model.Fact{f.whole(make([]float64, f.packed.Len()))}, s.stamps.all)
 		}
 	}
 }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -13,14 +15,36 @@ type partWriter struct {
 	day     int64
 	content []byte
 	pages   []codec.Location
-	page    tile.Writer
+	*pageRoom
 }
+
+// pageRoom is the memory in which pages are made. It is over a megabyte, and most parts are far smaller.
+type pageRoom struct {
+	page tile.Writer
+	// values has room for those of each source in the page, and of one that does not fit in it. They take turns.
+	values [tile.Lanes + 1][]float64
+	turn   int
+}
+
+var pageRooms = sync.Pool{New: func() any { return new(pageRoom) }}
 
 // newPartWriter begins a part, with room for about size bytes.
 func newPartWriter(day, size int64) *partWriter {
 	w := &partWriter{day: day, content: append(append(make([]byte, 0, size), partMagic...), formatVersion)}
+	w.pageRoom = pageRooms.Get().(*pageRoom)
 	w.page.Day = partName{day: day}.base()
 	return w
+}
+
+// room returns memory for n values of the source that is added next.
+func (w *partWriter) room(n int) []float64 {
+	const mostKept = 1 << 14
+	if n == 0 || n > mostKept {
+		return make([]float64, n)
+	}
+	w.turn = (w.turn + 1) % len(w.values)
+	w.values[w.turn] = buffers.Sized(w.values[w.turn], n)
+	return w.values[w.turn]
 }
 
 // add encodes a source from its runs, in time order, and its marks.
@@ -64,9 +88,11 @@ func (w *partWriter) convertPage(c *cursor) error {
 	return c.damage(err)
 }
 
-// finish returns the file's content, or nil if it has no source.
+// finish returns the file's content, or nil if it has no source. The writer cannot be used afterwards.
 func (w *partWriter) finish() []byte {
-	if w.endPage(); len(w.pages) == 0 {
+	w.endPage()
+	pageRooms.Put(w.pageRoom)
+	if w.pageRoom = nil; len(w.pages) == 0 {
 		return nil
 	}
 	index := binary.AppendUvarint(binary.AppendVarint(nil, w.day), uint64(len(w.pages)))

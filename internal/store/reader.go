@@ -154,7 +154,10 @@ func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs 
 			return nil, r.shard.note(c.damage(err))
 		}
 	}
-	src.eachRun(span, func(f *model.Fact) { runs = append(runs, *f) })
+	src.eachRun(span, func(f *model.Fact) {
+		runs = append(runs, *f)
+		runs[len(runs)-1].Values = slices.Clone(f.Values)
+	})
 	kept := runs[:0]
 	for j := range runs {
 		if f, ok := runs[j].Within(span); ok {

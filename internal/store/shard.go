@@ -159,9 +159,8 @@ func (s *Shard) keep(src *source, f *model.Fact) {
 		s.headBytes += int64(12 * (f.Len() + len(f.Times)))
 		return
 	}
-	src.begin(f)
 	s.headDays[day(f.Time)] = true
-	s.headBytes += factBytes + int64(8*(f.Len()+len(f.Times)))
+	s.headBytes += factBytes + int64(src.begin(f))
 }
 
 func day(t int64) int64 { return t / model.Day }

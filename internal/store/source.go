@@ -3,14 +3,13 @@ package store
 import (
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 const (
-	factBytes = 160 // the memory of a fact in the head, with slack for growing slices
+	factBytes = 240 // the memory of a fact in the head, with slack for growing slices
 	shortRun  = 32  // a run of up to this many readings is joined to the one before
 )
 
@@ -59,22 +58,22 @@ func (s *source) extend(f *model.Fact) bool {
 	return true
 }
 
-// begin adds a fact of its own to the head.
-func (s *source) begin(f *model.Fact) {
-	kept := *f
-	kept.Values, kept.Times = slices.Clone(f.Values), slices.Clone(f.Times)
-	if f.Kind != model.Run {
-		s.closed.add(&kept)
-		return
-	}
-	s.close()
-	s.open = kept
+// begin adds a fact of its own to the head, and returns the memory of its readings.
+func (s *source) begin(f *model.Fact) (bytes int) {
+	kept := keep(f)
 	s.least, s.top = codec.Extremes(f.Values, s.least, s.top)
+	if f.Kind == model.Run && f.Len() <= shortRun {
+		s.close()
+		s.open = kept.fact
+	} else {
+		s.closed.add(&kept)
+	}
+	return kept.bytes()
 }
 
 func (s *source) close() {
 	if s.open.Len() > 0 {
-		s.closed.add(&s.open)
+		s.closed.add(&keptFact{fact: s.open, last: s.open.Last()})
 		s.open = model.Fact{}
 	}
 }
@@ -93,9 +92,9 @@ func (s *source) freeze() {
 }
 
 // head yields every fact that is in no file yet.
-func (s *source) head() iter.Seq[*model.Fact] {
-	return func(yield func(*model.Fact) bool) {
-		for _, facts := range [...][]model.Fact{s.frozen.facts, s.closed.facts} {
+func (s *source) head() iter.Seq[*keptFact] {
+	return func(yield func(*keptFact) bool) {
+		for _, facts := range [...][]keptFact{s.frozen.facts, s.closed.facts} {
 			for i := range facts {
 				if !yield(&facts[i]) {
 					return
@@ -103,16 +102,17 @@ func (s *source) head() iter.Seq[*model.Fact] {
 			}
 		}
 		if s.open.Len() > 0 {
-			yield(&s.open)
+			yield(&keptFact{fact: s.open, last: s.open.Last()})
 		}
 	}
 }
 
-// eachRun visits, in no order, the head's runs that reach into a span.
+// eachRun visits, in no order, the head's runs that reach into a span. They may be cut to it, and their
+// values last only until visit returns.
 func (s *source) eachRun(span model.Span, visit func(*model.Fact)) {
 	s.frozen.eachRun(span, visit)
 	s.closed.eachRun(span, visit)
-	if reaches(&s.open, span) {
-		visit(&s.open)
+	if o := &s.open; o.Len() > 0 && o.Time < span.To && o.Last() >= span.From {
+		visit(o)
 	}
 }

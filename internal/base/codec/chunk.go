@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 const (
@@ -20,24 +23,20 @@ const (
 	formDense  = 2 << 6 // the least integer; then each one's distance from it
 )
 
-// summary describes the integers of a chunk.
-type summary struct{ sum, least, top, last int64 }
-
 // appendChunk packs from 1 to chunkLen integers that follow prev, in the smallest form.
-func appendChunk(dst []byte, prev int64, v []int64) ([]byte, summary) {
-	var changed [2]uint64
-	s := summary{least: v[0], top: v[0], last: prev}
-	for half := range (len(v) + 63) / 64 {
-		changed[half] = s.scan(v[half*64 : min(half*64+64, len(v))])
+func appendChunk(dst []byte, prev int64, v []int64, sizes *[chunkLen]int64) []byte {
+	changed := [2]uint64{vector.Changes(v[:min(len(v), 64)], prev)}
+	if len(v) > 64 {
+		changed[1] = vector.Changes(v[64:], v[63])
 	}
 	count := bits.OnesCount64(changed[0]) + bits.OnesCount64(changed[1])
 	if count == 0 {
-		return append(dst, formSame), s
+		return append(dst, formSame)
 	}
-	width := bits.Len64(uint64(s.top - s.least))
+	least, top := vector.Bounds(v)
+	width := bits.Len64(uint64(top - least))
 	// Narrow integers that change nearly everywhere are not worth trying sparse.
 	if width > 1 && (count < len(v)*7/8 || width > 12) {
-		var sizes [chunkLen]int64
 		union, before, n := int64(0), prev, uint(0)
 		for half, m := range changed {
 			for ; m != 0; m, n = m&(m-1), n+1 {
@@ -49,22 +48,10 @@ func appendChunk(dst []byte, prev int64, v []int64) ([]byte, summary) {
 		if narrow := bits.Len64(uint64(union)); len(v)+narrow*count < width*len(v) {
 			end := len(dst) + 1 + (len(v)+7)/8
 			dst = binary.LittleEndian.AppendUint64(append(dst, byte(formSparse|narrow)), changed[0])
-			return appendBits(binary.LittleEndian.AppendUint64(dst, changed[1])[:end], sizes[:count], 0, uint(narrow)), s
+			return appendBits(binary.LittleEndian.AppendUint64(dst, changed[1])[:end], sizes[:count], 0, uint(narrow))
 		}
 	}
-	return appendBits(binary.AppendVarint(append(dst, byte(formDense|width)), s.least-prev), v, s.least, uint(width)), s
-}
-
-// scan adds up to 64 integers to the summary, and returns a bit for each that is a change.
-func (s *summary) scan(v []int64) (changed uint64) {
-	sum, least, top, last := s.sum, s.least, s.top, s.last
-	for _, x := range v {
-		d := uint64(x ^ last)
-		changed = changed>>1 | (d|-d)&(1<<63)
-		sum, least, top, last = sum+x, min(least, x), max(top, x), x
-	}
-	*s = summary{sum, least, top, last}
-	return changed >> (64 - len(v))
+	return appendBits(binary.AppendVarint(append(dst, byte(formDense|width)), least-prev), v, least, uint(width))
 }
 
 // chunk is a parsed chunk. One in which nothing changes is sparse, with no bit set.
@@ -96,69 +83,100 @@ func (c *chunk) parse(b []byte, at uint, n int, prev int64) {
 	c.at = at * 8
 }
 
-// end returns the offset of the byte after the chunk.
-func (c *chunk) end() int {
-	n := c.n
-	if !c.dense {
-		n = bits.OnesCount64(c.changed[0]) + bits.OnesCount64(c.changed[1])
-	}
-	return int(c.at+uint(n)*c.width+7) / 8
-}
-
-// expand returns the chunk's integers, in room.
-func (c *chunk) expand(room *[chunkLen]int64) []int64 {
-	out := room[:c.n]
+// count returns how many numbers are packed in the chunk.
+func (c *chunk) count() int {
 	if c.dense {
-		unpack(out, c.b, c.at, c.width, c.ref)
-		return out
+		return c.n
 	}
-	clear(out)
-	b, at, width, mask := c.b, c.at, c.width, lowBits(c.width)
-	for half, m := range c.changed {
-		for ; m != 0; m, at = m&(m-1), at+width {
-			room[uint(half<<6+bits.TrailingZeros64(m))%chunkLen] = unzigzag(bitsAt(b, at)&mask + 1)
-		}
-	}
-	v := c.ref
-	for i, d := range out {
-		v += d
-		out[i] = v
-	}
-	return out
+	return bits.OnesCount64(c.changed[0]) + bits.OnesCount64(c.changed[1])
 }
 
-// appendInts packs integers below maxInt in size: the first, then, if there are more, their chunks.
+// end returns the offset of the byte after the chunk.
+func (c *chunk) end() int { return int(c.at+uint(c.count())*c.width+7) / 8 }
+
+// chunkRoom is the memory in which chunks are decoded.
+type chunkRoom struct {
+	chunk  chunk
+	ints   [1 + chunkLen + vector.RepeatRoom]int64
+	floats [1 + chunkLen + vector.RepeatRoom]float64
+}
+
+var chunkRooms = sync.Pool{New: func() any { return new(chunkRoom) }}
+
+// steps returns the integer before a sparse chunk, and then the one that each change leads to.
+func (c *chunk) steps(room *chunkRoom) []int64 {
+	steps, v := room.ints[:1+c.count()], c.ref
+	unpack(steps[1:], c.b, c.at, c.width, 1)
+	steps[0] = v
+	for i, size := range steps[1:] {
+		v += unzigzag(uint64(size))
+		steps[1+i] = v
+	}
+	return steps
+}
+
+// repeat fills in a sparse chunk from its steps.
+func repeat[T int64 | float64](c *chunk, out, steps []T) {
+	vector.Repeat(out[:min(c.n, 64)], steps, c.changed[0])
+	if c.n > 64 {
+		vector.Repeat(out[64:c.n], steps[bits.OnesCount64(c.changed[0]):], c.changed[1])
+	}
+}
+
+// integers sets out to the chunk's integers, and returns the last.
+func (c *chunk) integers(out []int64, room *chunkRoom) int64 {
+	if c.dense {
+		unpack(out[:c.n], c.b, c.at, c.width, c.ref)
+	} else {
+		c.steps(room)
+		repeat(c, out, room.ints[:])
+	}
+	return out[c.n-1]
+}
+
+// values sets out to the values of the chunk's integers, and returns the last integer. Each change is scaled once.
+func (c *chunk) values(out []float64, room *chunkRoom, s scale) int64 {
+	if c.dense {
+		last := c.integers(room.ints[:], room)
+		s.applyAll(out, room.ints[:c.n])
+		return last
+	}
+	steps := c.steps(room)
+	s.applyAll(room.floats[:], steps)
+	repeat(c, out, room.floats[:])
+	return steps[len(steps)-1]
+}
+
+// appendInts packs integers below [vector.MaxInt] in size: the first, then, if there are more, their chunks.
 func appendInts(dst []byte, v []int64) []byte {
-	s := summary{last: v[0]}
-	if dst = binary.AppendVarint(dst, v[0]); len(v) == 1 {
+	prev := v[0]
+	if dst = binary.AppendVarint(dst, prev); len(v) == 1 {
 		return dst
 	}
-	for ; len(v) > 0; v = v[min(len(v), chunkLen):] {
-		dst, s = appendChunk(dst, s.last, v[:min(len(v), chunkLen)])
+	var sizes [chunkLen]int64
+	for some := range slices.Chunk(v, chunkLen) {
+		dst, prev = appendChunk(dst, prev, some, &sizes), some[len(some)-1]
 	}
 	return dst
 }
 
-// readInts appends the n integers that appendInts wrote.
-func readInts[T int64 | float64](dst []T, r *Reader, n int) []T {
+// readChunks appends the two or more numbers that appendInts wrote. Expand returns a chunk's last integer.
+func readChunks[T any](dst []T, r *Reader, n int, expand func(*chunk, []T, *chunkRoom) int64) []T {
 	prev := r.Varint()
-	if n == 1 {
-		return append(dst, T(prev))
-	}
 	if n > len(r.B)*Expansion {
 		r.Fail()
 		return dst
 	}
 	begin := len(dst)
 	dst = slices.Grow(dst, n)[:begin+n]
-	var room [chunkLen]int64
-	var c chunk
+	room := chunkRooms.Get().(*chunkRoom)
+	c := &room.chunk
 	for out := dst[begin:]; len(out) > 0 && !r.failed; out = out[c.n:] {
 		c.parse(r.B, 0, min(len(out), chunkLen), prev)
-		for i, v := range c.expand(&room) {
-			out[i], prev = T(v), v
-		}
+		prev = expand(c, out, room)
 		r.Bytes(c.end())
 	}
+	c.b = nil
+	chunkRooms.Put(room)
 	return dst
 }

@@ -69,3 +69,51 @@ func FuzzFacts(f *testing.F) {
 		}
 	})
 }
+
+func TestAnyStretchOfPackedValuesComesBackBitForBit(t *testing.T) {
+	widths := map[int]int{}
+	for seed := range uint64(1500) {
+		rng := rand.New(rand.NewPCG(seed, 4))
+		value, values := facttest.Values(rng), make([]float64, 1+rng.IntN(1<<(seed%11)))
+		if reach, unit := int64(1)<<(seed%37), []int64{1, 3, 4096}[seed%3]; seed%2 == 0 {
+			value = func() float64 { return float64(unit*(rng.Int64N(reach+1)-9)) / math.Pow10(int(seed%5)) }
+		}
+		for i := range values {
+			values[i] = value()
+		}
+		packed := codec.Pack(values)
+		if widths[packed.Bytes()/len(values)]++; packed.Len() == 0 {
+			continue
+		}
+		from := rng.IntN(len(values))
+		got := slices.Repeat([]float64{7}, len(values)-from)
+		if packed.Unpack(got, from); packed.Len() != len(values) || !slices.EqualFunc(got, values[from:], sameBits) {
+			t.Fatalf("seed %d: got %v, want %v", seed, got, values[from:])
+		}
+	}
+	if len(widths) != 4 {
+		t.Errorf("by bytes for each value, the cases were %v", widths)
+	}
+}
+
+// BenchmarkValues times what a node does to each reading of a backlog, with everything in the processor's cache.
+func BenchmarkValues(b *testing.B) {
+	rng, values := rand.New(rand.NewPCG(1, 1)), make([]float64, 720)
+	for i := range values[1:] {
+		values[i+1] = values[i] + float64(rng.IntN(7)/6-rng.IntN(7)/6)
+	}
+	encoded, packed := codec.AppendValues(nil, values), codec.Pack(values)
+	for name, step := range map[string]func(){
+		"encode": func() { codec.AppendValues(encoded[:0], values) },
+		"decode": func() { (&codec.Reader{B: encoded}).Values(values[:0], len(values)) },
+		"pack":   func() { codec.Pack(values) },
+		"unpack": func() { packed.Unpack(values, 0) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				step()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(values)), "ns/value")
+		})
+	}
+}

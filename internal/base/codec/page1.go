@@ -296,7 +296,7 @@ func (p *Page1) Readings(lane int, span model.Span) (before int64, _ []int64, va
 	base, rhythm := p.dir[dirBase].at(slot), p.rhythm(slot)
 	values = make([]float64, 0, max(min(p.dir[dirCount].at(slot), int64(last-first+1)*chunkLen), 0))
 	p.times = p.times[:0]
-	var room [chunkLen]int64
+	var room chunkRoom
 	var times clock
 	var c chunk
 	for t := first; t <= last; t++ {
@@ -318,10 +318,7 @@ func (p *Page1) Readings(lane int, span model.Span) (before int64, _ []int64, va
 		}
 		c.parse(p.cells, at, times.n, base+p.rows[rowPrev].at(slot))
 		values = slices.Grow(values, c.n)[:len(values)+c.n]
-		out := values[len(values)-c.n:]
-		for i, v := range c.expand(&room) {
-			out[i] = s.apply(float64(v))
-		}
+		c.values(values[len(values)-c.n:], &room, s)
 	}
 	return before, p.times, values, nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // AppendTimes packs times as their distances from an even schedule, so that jitter costs only its
@@ -24,9 +25,9 @@ func AppendTimes(dst []byte, times []int64) []byte {
 	var union uint64
 	for i, t := range times {
 		offset := t - first - int64(i)*step
-		(*room)[i], union = offset, union|uint64(offset+maxInt)
+		(*room)[i], union = offset, union|uint64(offset+vector.MaxInt)
 	}
-	if union < 2*maxInt {
+	if union < 2*vector.MaxInt {
 		return appendInts(binary.AppendVarint(append(dst, 0), step), *room)
 	}
 	// No real source has such times, but the receiver should be able to name them.
@@ -50,7 +51,7 @@ func (r *Reader) Times(dst []int64, n int) []int64 {
 		return dst
 	}
 	step, begin := r.Varint(), len(dst)
-	dst = readInts(dst, r, n)
+	dst = readChunks(dst, r, n, (*chunk).integers)
 	for i := range dst[begin:] {
 		dst[begin+i] += first + int64(i)*step
 	}

@@ -8,13 +8,13 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // A column of values begins with a byte that holds its number of decimal places, or rawPlaces.
 const (
 	rawPlaces = 15     // the values are not short decimals, and are kept as they are
 	hasFactor = 1 << 4 // a common factor of the integers follows
-	maxInt    = 1 << 52
 )
 
 var powers = [16]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1}
@@ -31,6 +31,13 @@ func (s scale) apply(v float64) float64 {
 	return v * s.factor / s.power
 }
 
+func (s scale) applyAll(dst []float64, ints []int64) {
+	dst = dst[:len(ints)]
+	for i, v := range ints {
+		dst[i] = s.apply(float64(v))
+	}
+}
+
 func readScale(r *Reader) (s scale, raw bool) {
 	form := r.Byte()
 	s = scale{1, powers[form&15]}
@@ -40,21 +47,10 @@ func readScale(r *Reader) (s scale, raw bool) {
 	return s, form == rawPlaces
 }
 
-// scaled returns v times 10^places, if that is an integer which gives v back bit for bit.
-func scaled(v float64, places int) (int64, bool) {
-	i := int64(v)
-	back := float64(i)
-	if places > 0 {
-		i = int64(math.RoundToEven(v * powers[places&15]))
-		back = float64(i) / powers[places&15]
-	}
-	return i, math.Float64bits(back) == math.Float64bits(v) && uint64(i+maxInt) < 2*maxInt
-}
-
 // decimal returns v as an integer with the fewest decimal places from places on, or rawPlaces.
 func decimal(v float64, places int) (int64, int) {
 	for ; places < rawPlaces; places++ {
-		if i, ok := scaled(v, places); ok {
+		if i, ok := vector.Scaled(v, powers[places&15]); ok {
 			return i, places
 		}
 	}
@@ -68,21 +64,13 @@ const MaxPlaces = rawPlaces - 1
 // its integer times factor, divided by 10^places. It returns more than MaxPlaces if it cannot.
 func ToInts(ints []int64, values []float64) (places int, factor int64) {
 	ints = ints[:len(values)]
-	var differs uint64
-	for i, v := range values {
-		x := int64(v)
-		ints[i] = x
-		if differs = (math.Float64bits(float64(x)) ^ math.Float64bits(v)) | uint64(x+maxInt)/(2*maxInt); differs != 0 {
+	for {
+		done := vector.ScaleAll(ints, values, powers[places&15])
+		if done == len(values) {
 			break
 		}
-	}
-	for i := 0; differs != 0 && i < len(values); i++ {
-		var ok bool
-		if ints[i], ok = scaled(values[i], places); !ok {
-			if _, places = decimal(values[i], places+1); places == rawPlaces {
-				return rawPlaces, 1
-			}
-			i = -1
+		if _, places = decimal(values[done], places+1); places == rawPlaces {
+			return rawPlaces, 1
 		}
 	}
 	return places, takeFactor(ints)
@@ -90,9 +78,8 @@ func ToInts(ints []int64, values []float64) (places int, factor int64) {
 
 // takeFactor divides the integers by their greatest common divisor, and returns it.
 func takeFactor(ints []int64) int64 {
-	var g int64
-	var prev int64
-	for _, v := range ints {
+	var g, prev, union int64
+	for i, v := range ints {
 		if v == prev {
 			continue
 		}
@@ -102,6 +89,16 @@ func takeFactor(ints []int64) int64 {
 		if g = max(v, -v); g == 1 {
 			return 1
 		}
+		if g&(g-1) == 0 { // as for sizes in bytes. Only the lowest bit of the others can matter now
+			for _, v := range ints[i:] {
+				union |= v
+			}
+			shift := bits.TrailingZeros64(uint64(union | g))
+			for i := 0; i < len(ints) && shift > 0; i++ {
+				ints[i] >>= shift & 63
+			}
+			return 1 << shift
+		}
 	}
 	if g == 0 {
 		return 1
@@ -110,6 +107,12 @@ func takeFactor(ints []int64) int64 {
 		ints[i] = int64(float64(v) / float64(g)) // exact, and quicker than dividing integers
 	}
 	return g
+}
+
+// Extremes widens least and top to cover some finite values.
+func Extremes(values []float64, least, top float64) (float64, float64) {
+	low, high := vector.Extremes(values)
+	return min(least, low), max(top, high)
 }
 
 // AppendValues packs values so that they come back bit for bit. Their number is not recorded.
@@ -166,14 +169,7 @@ func (r *Reader) Values(dst []float64, n int) []float64 {
 	if n == 1 {
 		return append(dst, s.apply(float64(r.Varint())))
 	}
-	first := len(dst)
-	dst = readInts(dst, r, n)
-	if s != (scale{1, 1}) {
-		for i, v := range dst[first:] {
-			dst[first+i] = s.apply(v)
-		}
-	}
-	return dst
+	return readChunks(dst, r, n, func(c *chunk, out []float64, room *chunkRoom) int64 { return c.values(out, room, s) })
 }
 
 // raw appends n values that appendRaw wrote, after its first byte.
@@ -200,17 +196,4 @@ func (r *Reader) raw(dst []float64, n int) []float64 {
 		}
 	}
 	return dst
-}
-
-// Extremes widens least and top to cover some finite values.
-func Extremes(values []float64, least, top float64) (float64, float64) {
-	for _, v := range values {
-		if v < least {
-			least = v
-		}
-		if v > top {
-			top = v
-		}
-	}
-	return least, top
 }

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var accelerated = cpu.X86.HasAVX2
+var accelerated = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
 
 // In each kernel, n is a positive multiple of block.
 

@@ -74,7 +74,7 @@ func Split(v []float64, pivot float64) (count int, below, above float64) {
 	return count, below, above
 }
 
-// Scale turns a code into the number (Base + code × Unit) / Divisor. Unit is a power of two, so the
+// Scale turns a code into the number (Base + code × Unit) / Divisor. Unit must be such that the
 // product is exact whether or not it is fused with the sum.
 type Scale struct{ Base, Unit, Divisor float64 }
 

@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
 // list is a number for each lane, in some bytes that a kernel can widen: each less bias, in width bits.
@@ -36,26 +38,9 @@ func packedSize(n int, width uint8) int { return (n*int(width) + 7) / 8 }
 
 // appendPacked appends the low bits of each number less bias.
 func appendPacked(dst []byte, numbers []int32, bias int32, width uint8) []byte {
-	at := len(dst)
-	dst = append(dst, make([]byte, packedSize(len(numbers), width))...)
-	switch out := dst[at:]; width {
-	case 4:
-		for i, x := range numbers {
-			out[i/2] |= byte(x-bias) & 15 << (i % 2 * 4)
-		}
-	case 8:
-		for i, x := range numbers {
-			out[i] = byte(x - bias)
-		}
-	case 16:
-		for i, x := range numbers {
-			binary.LittleEndian.PutUint16(out[2*i:], uint16(x-bias))
-		}
-	case 32:
-		for i, x := range numbers {
-			binary.LittleEndian.PutUint32(out[4*i:], uint32(x-bias))
-		}
-	}
+	at, size := len(dst), packedSize(len(numbers), width)
+	dst = slices.Grow(dst, size)[:at+size]
+	vector.Pack(dst[at:], numbers, bias, int(width))
 	return dst
 }
 

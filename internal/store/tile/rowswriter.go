@@ -7,13 +7,16 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // rowsDraft is the memory in which a block of rows is made.
 type rowsDraft struct {
 	cells                       [1 + blockRows]row // after one that is empty
-	changes                     [blockRows * Lanes]int32
+	columns                     columns            // the same, lane by lane
+	changes                     [(1 + blockRows) * Lanes]int32
+	masks                       [blockRows]uint64
 	lanes                       [Lanes]laneInts
 	count, sum, least, greatest row
 	phases                      []int64
@@ -44,7 +47,7 @@ func (w *Writer) addRows(lanes uint64, b beat) (taken uint64) {
 	start := b.startOf(model.Floor(b.rowOf(first), tileRows))
 	rows, readings := int((last-start)/b.width)+1, 0
 	for lane := range eachLane(taken) {
-		readings += len(w.lanes[lane].times)
+		readings += len(w.lanes[lane].values)
 	}
 	if 2*readings < 3*int((last-first)/b.width+1) { // rows would take more memory than loose readings do
 		return 0
@@ -85,10 +88,7 @@ func (d *rowsDraft) scale(w *Writer, lanes uint64) (suited uint64, places int, f
 		if l.places, l.factor = codec.ToInts(l.ints, values); l.places > codec.MaxPlaces {
 			continue
 		}
-		l.least, l.greatest = l.ints[0], l.ints[0]
-		for _, x := range l.ints {
-			l.least, l.greatest = min(l.least, x), max(l.greatest, x)
-		}
+		l.least, l.greatest = vector.Bounds(l.ints)
 		if l.greatest-l.least < maxCell {
 			suited, needing[l.places] = suited|1<<lane, needing[l.places]+1
 		}
@@ -144,71 +144,82 @@ func (d *rowsDraft) chooseBases(lanes uint64) {
 
 // fill sets the cells, and what describes each lane's cells and times. It returns the lanes that jitter.
 func (d *rowsDraft) fill(w *Writer, lanes uint64, start, width int64, rows int) (jittered uint64) {
-	clear(d.cells[:1+rows])
 	d.phases, d.reaches, d.offsets = d.phases[:0], d.reaches[:0], d.offsets[:0]
+	for lane := range d.columns {
+		clear(d.columns[lane][:rows])
+	}
 	for lane := range eachLane(lanes) {
-		l, times := &d.lanes[lane], w.lanes[lane].times
-		var offsets [blockRows]int32
-		var sum int32
-		earliest, latest := int64(math.MaxInt64), int64(0)
-		for i, r, begins := 0, 0, start; i < len(times); i, r, begins = i+1, r+1, begins+width {
-			offset := times[i] - begins
-			if offset >= width {
-				r, begins, offset = r+int(offset/width), begins+offset-offset%width, offset%width
-			}
-			cell := int32(l.ints[i]*l.factor - l.base)
-			d.cells[1+r][lane%Lanes], offsets[r], sum = cell, int32(offset), sum+cell
-			earliest, latest = min(earliest, offset), max(latest, offset)
-		}
-		d.count[lane], d.sum[lane] = int32(len(times)), sum
-		d.least[lane], d.greatest[lane] = int32(l.least-l.base), int32(l.greatest-l.base)
-		if d.phases = append(d.phases, earliest); earliest < latest {
-			for r := range offsets[:rows] {
-				offsets[r] = max(offsets[r], int32(earliest))
-			}
-			reach := int32(latest - earliest)
-			jittered, d.reaches = jittered|1<<lane, binary.AppendUvarint(d.reaches, uint64(reach-1))
-			d.offsets = appendPacked(d.offsets, offsets[:rows], int32(earliest), uint8(8*offsetSize(reach)))
+		l := &d.lanes[lane]
+		d.count[lane], d.least[lane], d.greatest[lane] = int32(len(l.ints)), int32(l.least-l.base), int32(l.greatest-l.base)
+		if phase, same := w.lanes[lane].phase(start, width); same {
+			d.phases = append(d.phases, phase)
+			d.fillEven(lane, w.lanes[lane].pieces, start, width)
+		} else if d.fillUneven(lane, w.lanes[lane].allTimes(), start, width, rows) {
+			jittered |= 1 << lane
 		}
 	}
+	transpose(d.cells[1:], &d.columns, rows)
 	return jittered
+}
+
+// fillEven sets the cells of a lane whose runs have a reading in every row.
+func (d *rowsDraft) fillEven(lane int, runs []model.Fact, start, width int64) {
+	l := &d.lanes[lane]
+	d.sum[lane] = 0
+	for i, ints := 0, l.ints; i < len(runs); i, ints = i+1, ints[runs[i].Len():] {
+		d.sum[lane] += vector.Narrow(d.columns[lane][(runs[i].Time-start)/width:], ints[:runs[i].Len()], l.factor, l.base)
+	}
+}
+
+// fillUneven sets the cells and the times of any lane, and tells whether it jitters.
+func (d *rowsDraft) fillUneven(lane int, times []int64, start, width int64, rows int) bool {
+	l := &d.lanes[lane]
+	var cells, offsets [blockRows]int32
+	d.sum[lane] = vector.Narrow(cells[:], l.ints, l.factor, l.base)
+	earliest, latest := int64(math.MaxInt64), int64(0)
+	for i, r, begins := 0, 0, start; i < len(times); i, r, begins = i+1, r+1, begins+width {
+		offset := times[i] - begins
+		if offset >= width {
+			r, begins, offset = r+int(offset/width), begins+offset-offset%width, offset%width
+		}
+		d.columns[lane][r], offsets[r] = cells[i], int32(offset)
+		earliest, latest = min(earliest, offset), max(latest, offset)
+	}
+	if d.phases = append(d.phases, earliest); earliest == latest {
+		return false
+	}
+	for r := range offsets[:rows] {
+		offsets[r] = max(offsets[r], int32(earliest))
+	}
+	reach := int32(latest - earliest)
+	d.reaches = binary.AppendUvarint(d.reaches, uint64(reach-1))
+	d.offsets = appendPacked(d.offsets, offsets[:rows], int32(earliest), uint8(8*offsetSize(reach)))
+	return true
 }
 
 // appendChanges appends the cells, as the changes from row to row.
 func (d *rowsDraft) appendChanges(dst []byte, h *head) []byte {
-	from, to := h.maskBytes()
-	masks, n := d.plain[:0], 0
-	for r := range h.rows {
-		before, cells := &d.cells[r], &d.cells[r+1]
-		mask := differing(before, cells)
-		for m := mask; m != 0; m, n = m&(m-1), n+1 {
-			lane := bits.TrailingZeros64(m) % Lanes
-			d.changes[n] = cells[lane] - before[lane]
-		}
-		masks = binary.LittleEndian.AppendUint64(masks, mask>>(8*from))[:len(masks)+to-from]
-	}
+	n := differences(d.changes[:], d.masks[:], d.cells[:1+h.rows], 0)
 	// Where nearly every cell changes, the masks cost more than they save.
 	masked := 100*n <= 85*h.rows*bits.OnesCount64(h.lanes)
 	if !masked {
-		n = 0
-		for r := range h.rows {
-			for lanes := h.lanes; lanes != 0; lanes, n = lanes&(lanes-1), n+1 {
-				lane := bits.TrailingZeros64(lanes) % Lanes
-				d.changes[n] = d.cells[r+1][lane] - d.cells[r][lane]
-			}
-		}
+		n = differences(d.changes[:], d.masks[:], d.cells[:1+h.rows], h.lanes)
 	}
-	changes := d.changes[:n]
+	changes, masks := d.changes[:n], d.plain[:0]
 	width, patches := chooseWidth(changes)
 	if dst = append(dst, width, 0); masked {
+		from, to := h.maskBytes()
+		for _, mask := range d.masks[:h.rows] {
+			masks = binary.LittleEndian.AppendUint64(masks, mask>>(8*from))[:len(masks)+to-from]
+		}
 		dst[len(dst)-1] = 1
 		dst = appendCoded(dst, masks)
 	}
 	patched, last := binary.AppendUvarint(masks[:0], uint64(patches)), -1
-	for i, change := range changes {
-		if unused := 32 - width; change<<unused>>unused != change {
+	for i, unused := 0, 32-width; patches > 0; i++ {
+		if change := changes[i]; change<<(unused&31)>>(unused&31) != change {
 			patched = binary.AppendVarint(binary.AppendUvarint(patched, uint64(i-last-1)), int64(change))
-			changes[i], last = 0, i
+			changes[i], last, patches = 0, i, patches-1
 		}
 	}
 	d.plain = appendPacked(patched, changes, 0, width)
@@ -217,13 +228,9 @@ func (d *rowsDraft) appendChanges(dst []byte, h *head) []byte {
 
 // chooseWidth returns the width at which the changes take least memory, and how many then need a patch.
 func chooseWidth(changes []int32) (width uint8, patches int) {
-	var over [3]int // 4, 8 and 16 bits
-	for _, change := range changes {
-		size := change ^ change>>31
-		over[0], over[1], over[2] = over[0]+int(uint32(7-size)>>31), over[1]+int(uint32(127-size)>>31), over[2]+int(uint32(32767-size)>>31)
-	}
 	width, best := 32, packedSize(len(changes), 32)
-	for i, n := range over {
+	for i := range 3 {
+		n := vector.Wider(changes, 4<<i)
 		if size := packedSize(len(changes), 4<<i) + patchSize*n; size < best {
 			width, best, patches = 4<<i, size, n
 		}

@@ -104,6 +104,9 @@ func TestKernelsAndPortableLoopsGiveBackWhatWasWritten(t *testing.T) {
 		var found [2][]any
 		for i := range found {
 			accelerated = kernels && i == 0
+			if again := newSample(rand.New(rand.NewPCG(seed, 1))); !slices.Equal(again.bytes, s.bytes) {
+				t.Fatalf("seed %d: the kernels and the portable loops write different pages", seed)
+			}
 			var err error
 			if found[i], err = s.use(s.bytes, rand.New(rand.NewPCG(seed, 2))); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)

@@ -3,8 +3,8 @@ package tile
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
@@ -33,9 +33,10 @@ type laneDraft struct {
 	beat                   beat
 	runs                   []model.Fact
 	next                   int // the first of the runs that has readings in no block yet
-	// Its readings in the block that is being made.
-	times  []int64
+	// Its readings in the block that is being made: the pieces of its runs, and all their values.
+	pieces []model.Fact
 	values []float64
+	times  []int64 // only where allTimes is called
 }
 
 // Len returns the number of sources in the page so far.
@@ -88,6 +89,7 @@ func (w *Writer) Finish(dst []byte) ([]byte, codec.Location) {
 		l := &w.lanes[i]
 		lists[0][i], lists[1][i], lists[2][i], lists[3][i] = int64(id-w.ids[0]), l.period, l.step, l.numbered
 		clear(l.runs)
+		clear(l.pieces[:cap(l.pieces)])
 	}
 	for i := range lists {
 		dst = codec.AppendList(dst, lists[i][:w.Len()])
@@ -150,32 +152,50 @@ func (l *laneDraft) timeAfter(n int) int64 {
 
 // take makes the readings before a time those of the block, and tells whether there are any.
 func (l *laneDraft) take(end int64) bool {
-	l.times, l.values = l.times[:0], l.values[:0]
+	l.pieces, l.values = l.pieces[:0], l.values[:0]
 	for ; l.next < len(l.runs) && l.runs[l.next].Time < end; l.next++ {
 		f := &l.runs[l.next]
-		n, at := f.Before(end), len(l.times)
-		if l.values = append(l.values, f.Values[:n]...); f.Times != nil {
-			l.times = append(l.times, f.Times[:n]...)
-		} else {
-			l.times = slices.Grow(l.times, n)[:at+n]
-			for i := range l.times[at:] {
-				l.times[at+i] = f.Time + int64(i)*f.Step
-			}
-		}
+		n := f.Before(end)
+		l.pieces, l.values = append(l.pieces, f.Slice(0, n)), append(l.values, f.Values[:n]...)
 		if n < f.Len() {
 			*f = f.Slice(n, f.Len())
 			break
 		}
 	}
-	return len(l.times) > 0
+	return len(l.pieces) > 0
+}
+
+// allTimes returns the times of the lane's readings in the block.
+func (l *laneDraft) allTimes() []int64 {
+	l.times = buffers.Sized(l.times, len(l.values))
+	rest := l.times
+	for i := range l.pieces {
+		f := &l.pieces[i]
+		for j := copy(rest, f.Times); j < f.Len(); j++ {
+			rest[j] = f.Time + int64(j)*f.Step
+		}
+		rest = rest[f.Len():]
+	}
+	return l.times
+}
+
+// phase returns where in its row each of the lane's readings in the block lies, if that is plainly the same for all.
+func (l *laneDraft) phase(start, width int64) (phase int64, same bool) {
+	phase = (l.pieces[0].Time - start) % width
+	for i := range l.pieces {
+		if f := &l.pieces[i]; f.Len() > 1 && (f.Times != nil || f.Step != width) || (f.Time-start)%width != phase {
+			return 0, false
+		}
+	}
+	return phase, true
 }
 
 // spanOf returns the times of the first and the last reading that some lanes have in the block.
 func (w *Writer) spanOf(lanes uint64) (first, last int64) {
 	first = model.Forever
 	for lane := range eachLane(lanes) {
-		times := w.lanes[lane].times
-		first, last = min(first, times[0]), max(last, times[len(times)-1])
+		pieces := w.lanes[lane].pieces
+		first, last = min(first, pieces[0].Time), max(last, pieces[len(pieces)-1].Last())
 	}
 	return first, last
 }
@@ -193,7 +213,7 @@ func (w *Writer) addHead(kind byte, lanes uint64, begin int) {
 func (w *Writer) addLoose(lanes uint64) {
 	begin := len(w.body)
 	for lane := range eachLane(lanes) {
-		w.body = codec.AppendValues(codec.AppendTimes(w.body, w.lanes[lane].times), w.lanes[lane].values)
+		w.body = codec.AppendValues(codec.AppendTimes(w.body, w.lanes[lane].allTimes()), w.lanes[lane].values)
 	}
 	w.addHead(kindLoose, lanes, begin)
 	for lane := range eachLane(lanes) {
