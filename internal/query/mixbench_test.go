@@ -28,6 +28,7 @@ import (
 
 var (
 	mixQuestions = flag.Int("questions", 2000, "questions of the mix that BenchmarkMix draws")
+	mixKind      = flag.String("mix", "levels", "the mix of BenchmarkMix: levels or over")
 	mixProfiles  = flag.String("profiles", "", "a folder for a processor profile of each part of BenchmarkMix")
 )
 
@@ -136,14 +137,14 @@ func (h *headline) warmUp(b *testing.B) (spent float64) {
 	return spent
 }
 
-// BenchmarkMix reports what each class of the headline run's level questions costs, with its means and its
+// BenchmarkMix reports what each class of the headline run's questions costs, with means and
 // peaks apart, and what that adds to the mean question. Each question is asked once, so run it with
 // -benchtime 1x, and say -args -machines 40000 -days 90 -dir DIR.
 func BenchmarkMix(b *testing.B) {
 	h := newHeadline(b)
 	b.Logf("warming took %.0f ms, and the cache holds %d MB", h.warmUp(b), h.cache.Used()>>20)
 	parts, mean := map[string][]wire.Query{}, 0.0
-	for class, q := range bench.DrawClasses(h.Federation, bench.LevelMix, 1, h.now, *mixQuestions) {
+	for class, q := range bench.DrawClasses(h.Federation, bench.Mix(*mixKind), 1, h.now, *mixQuestions) {
 		name := string(class) + "/" + strings.NewReplacer("min", "peak", "max", "peak").Replace(q.Then)
 		parts[name] = append(parts[name], q)
 	}
