@@ -65,7 +65,7 @@ func Open(cfg Config) (*Group, error) {
 	if g.stores, err = openStores(cfg.Dir, cfg.Logger); err != nil {
 		return nil, err
 	}
-	g.stores.bolt.reserve = cfg.Reserve
+	g.stores.log.reserve = cfg.Reserve
 	g.waiting.Store(new("the cluster has not formed"))
 	cfg.Transport.Handle(methodPosition, g.tellPosition)
 	return g, nil
@@ -75,7 +75,8 @@ func (g *Group) raftConfig() *raft.Config {
 	c := raft.DefaultConfig()
 	c.LocalID = raft.ServerID(g.name)
 	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
-	// These count entries, and one declaration of many machines may take megabytes. So the log is kept short.
+	// These count entries, and one declaration of many machines may take megabytes. The log is in memory too, so it
+	// is kept short.
 	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 30*time.Second, 256, 128
 	c.ShutdownOnRemove = false // a node that is removed may be added again
 	c.Logger = newLogger(g.cfg.Logger)
@@ -89,7 +90,7 @@ func (g *Group) Start(ctx context.Context) error {
 		return err
 	}
 	transport := newTransport(g.cfg.Transport, floor, g.stalled, g.cfg.Logger)
-	r, err := raft.NewRaft(g.raftConfig(), g.machine, timedLog{g.stores.bolt, &g.logWrites}, g.stores.bolt, g.stores.snapshots, transport)
+	r, err := raft.NewRaft(g.raftConfig(), g.machine, timedLog{g.stores.log, &g.logWrites}, g.stores.log, g.stores.snapshots, transport)
 	if err != nil {
 		return errors.Join(fmt.Errorf("starting Raft in %s (removing that folder is safe): %w", g.cfg.Dir, err), transport.Close())
 	}
@@ -105,10 +106,10 @@ func (g *Group) Close() error {
 		// Raft waits for its calls before it closes the transport, and a call to a dead node is slow.
 		stopped := r.Shutdown()
 		err = r.transport.Close()
-		close(g.stores.bolt.stopping)
+		close(g.stores.log.stopping)
 		err = errors.Join(err, stopped.Error())
 	}
-	return errors.Join(err, g.stores.bolt.Close())
+	return errors.Join(err, g.stores.log.Close())
 }
 
 // await returns a future's outcome. Raft never resolves those that its queues hold at shutdown, or
@@ -120,7 +121,7 @@ func (g *Group) await(future raft.Future) error {
 		select {
 		case err := <-outcome:
 			return err
-		case <-g.stores.bolt.stopping:
+		case <-g.stores.log.stopping:
 			return raft.ErrRaftShutdown
 		case <-check:
 		}

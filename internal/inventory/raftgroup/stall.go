@@ -46,7 +46,7 @@ func (g *Group) stalled() bool { return g.logWrites.overdue() || g.machine.write
 
 // timedLog is a log store whose appends are timed.
 type timedLog struct {
-	*boltStore
+	*logStore
 	writes *writeTimer
 }
 
@@ -55,7 +55,7 @@ func (l timedLog) StoreLogs(entries []*raft.Log) error {
 	for _, entry := range entries {
 		bytes += len(entry.Data)
 	}
-	return l.writes.time(bytes, func() error { return l.boltStore.StoreLogs(entries) })
+	return l.writes.time(bytes, func() error { return l.logStore.StoreLogs(entries) })
 }
 
 func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {

@@ -6,25 +6,20 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
+	"slices"
+	"strings"
 	"syscall"
-	"time"
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
-	raftbolt "github.com/hashicorp/raft-boltdb/v2"
-	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
-// termKey is where hashicorp/raft keeps the current term in its stable store.
-var termKey = []byte("CurrentTerm")
-
 // stores is what Raft keeps on disk.
 type stores struct {
-	bolt      *boltStore
+	log       *logStore
 	snapshots *raft.FileSnapshotStore
 	voters    []string // as found at opening
 }
@@ -48,87 +43,48 @@ func openStores(dir string, log *slog.Logger) (*stores, error) {
 	return s, s.open(dir, log)
 }
 
-// open reads all that Raft will read at its start. Both libraries report damage by panicking.
+// open reads all that Raft will read at its start.
 func (s *stores) open(dir string, log *slog.Logger) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if p := recover(); p != nil {
-			err = fmt.Errorf("%v", p)
-		}
-		if err != nil && s.bolt != nil {
-			err = errors.Join(err, s.bolt.Close())
-		}
-	}()
 	if err := vfs.OS.MkdirAll(dir); err != nil {
 		return err
 	}
 	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, newLogger(log)); err != nil {
 		return err
 	}
-	db, err := raftbolt.New(raftbolt.Options{
-		Path:                    filepath.Join(dir, "raft.db"),
-		BoltOptions:             &bbolt.Options{Timeout: time.Second},
-		MsgpackUseNewTimeFormat: true,
-	})
-	if err != nil {
+	s.log = &logStore{
+		InmemStore: raft.NewInmemStore(), path: filepath.Join(dir, "raft.db"), log: log, stopping: make(chan struct{}),
+	}
+	if err := guarded(s.load); err != nil {
+		s.log.abandon()
 		return err
 	}
-	s.bolt = &boltStore{BoltStore: db, log: log, stopping: make(chan struct{})}
-	config := raft.DefaultConfig()
-	config.LocalID, config.Logger = "reader", hclog.NewNullLogger()
-	_, transport := raft.NewInmemTransport("")
-	found, err := raft.GetConfiguration(config, snapshotChecker{}, s.bolt, s.bolt, s.snapshots, transport)
-	if err != nil {
-		return err
-	}
-	s.voters = voterNames(found)
 	return vfs.OS.SyncDir(dir)
 }
 
-// boltStore is the log store and the stable store.
-type boltStore struct {
-	*raftbolt.BoltStore
-	log      *slog.Logger
-	stopping chan struct{}
-	reserve  *vfs.Reserve
-}
-
-// IsMonotonic makes Raft drop its log when it installs a snapshot. Otherwise the entries of an old
-// disk stay behind, and could be sent to a follower as if they were committed.
-func (*boltStore) IsMonotonic() bool { return true }
-
-// StoreLogs, Set and DeleteRange draw on the reserve, since bbolt never overwrites a page in use.
-func (s *boltStore) StoreLogs(entries []*raft.Log) error {
-	return s.reserve.DoSparingly(func() error { return s.BoltStore.StoreLogs(entries) })
-}
-
-func (s *boltStore) Set(key, value []byte) error {
-	return s.reserve.DoSparingly(func() error { return s.BoltStore.Set(key, value) })
-}
-
-func (s *boltStore) DeleteRange(first, last uint64) error {
-	return s.reserve.DoSparingly(func() error { return s.BoltStore.DeleteRange(first, last) })
-}
-
-// SetUint64 waits for a disk that is full or failing. Raft panics if it cannot save its term, which
-// would take the node's readings down with it. Once the node stops, the value may be lost, since
-// Raft can no longer speak and the next start recovers.
-func (s *boltStore) SetUint64(key []byte, value uint64) error {
-	if old, _ := s.GetUint64(key); old == value { // an absent key reads as 0
-		return nil
+func (s *stores) load() error {
+	if err := errors.Join(s.log.load(), s.checkSnapshots()); err != nil {
+		return err
 	}
-	for {
-		err := s.reserve.DoSparingly(func() error { return s.BoltStore.SetUint64(key, value) })
-		if err == nil {
-			return nil
-		}
-		s.log.Error("cannot save the Raft term; this node does not vote until its disk works", "error", err)
-		select {
-		case <-s.stopping:
-			return nil
-		case <-time.After(5 * time.Second):
+	config := raft.DefaultConfig()
+	config.LocalID, config.Logger = "reader", hclog.NewNullLogger()
+	_, transport := raft.NewInmemTransport("")
+	found, err := raft.GetConfiguration(config, snapshotChecker{}, s.log, s.log, s.snapshots, transport)
+	s.voters = voterNames(found)
+	return err
+}
+
+// checkSnapshots compares the parts of a snapshot's description that repeat each other. Its checksum
+// covers only the content.
+func (s *stores) checkSnapshots() error {
+	snapshots, err := s.snapshots.List()
+	for _, meta := range snapshots {
+		odd := func(v raft.Server) bool { return string(v.ID) != string(v.Address) || v.Suffrage != raft.Voter }
+		if !strings.HasPrefix(meta.ID, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)) ||
+			len(meta.Configuration.Servers) == 0 || slices.ContainsFunc(meta.Configuration.Servers, odd) {
+			return fmt.Errorf("%w: snapshot %s is not as it was written", errDamaged, meta.ID)
 		}
 	}
+	return err
 }
 
 // entryID names an entry of the log.
@@ -155,19 +111,17 @@ func (s *stores) position() (p position, err error) {
 	if len(snapshots) > 0 {
 		p.Last = entryID{snapshots[0].Term, snapshots[0].Index}
 	}
-	index, err := s.bolt.LastIndex()
+	index, err := s.log.LastIndex()
 	if err != nil {
 		return p, err
 	}
 	if index > p.Last.Index {
 		var last raft.Log
-		if err := s.bolt.GetLog(index, &last); err != nil {
+		if err := s.log.GetLog(index, &last); err != nil {
 			return p, err
 		}
 		p.Last = entryID{last.Term, last.Index}
 	}
-	if p.Term, err = s.bolt.GetUint64(termKey); errors.Is(err, raftbolt.ErrKeyNotFound) {
-		err = nil
-	}
+	p.Term, err = s.log.GetUint64(termKey)
 	return p, err
 }
