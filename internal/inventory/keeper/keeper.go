@@ -124,7 +124,7 @@ func Open(cfg Config) (*Keeper, error) {
 		cfg: cfg, log: cfg.Logger, peers: cfg.Transport, life: randomID(),
 		admitted: make(chan struct{}), failed: make(chan error, 1), declarations: make(chan struct{}, maxDeclarations),
 	}
-	id, err := loadIdentity(cfg.FS, cfg.Dir, cfg.Name)
+	id, err := loadIdentity(cfg.FS, cfg.Dir, cfg.Name, k.log)
 	if err != nil {
 		return nil, err
 	}
