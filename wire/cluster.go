@@ -56,8 +56,10 @@ type Shard struct {
 	ID       int      `json:"id"`
 	Sites    []string `json:"sites"`
 	Replicas []string `json:"replicas"`
-	// Short names the replicas that do not serve the shard at the moment.
+	// Short names the replicas that are absent or behind at the moment.
 	Short []string `json:"short,omitempty"`
+	// Stopped says that no two replicas serve and hear each other, so the shard refuses requests.
+	Stopped bool `json:"stopped,omitempty"`
 	// Move is set while a replica is being moved to another node.
 	Move *Move `json:"move,omitempty"`
 }

@@ -697,6 +697,7 @@ components:
               sites: {$ref: "#/components/schemas/Names"}
               replicas: {$ref: "#/components/schemas/Names"}
               short: {$ref: "#/components/schemas/Names"}
+              stopped: {type: boolean}
               move:
                 type: object
                 required: [from, to, progress]

@@ -51,7 +51,7 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 		if len(shard.Short) > 0 {
 			short++
 		}
-		if len(shard.Short) > 1 {
+		if shard.Stopped {
 			stopped++
 		}
 	}

@@ -238,6 +238,7 @@ func describeShard(shard *inventory.Shard, held []*inventory.Slice, reports map[
 			d.Short = append(d.Short, holder)
 		}
 	}
+	d.Stopped = !anyPairServes(shard, reports)
 	if shard.Learner != "" {
 		d.Move = &wire.Move{
 			From: shard.Seats[shard.LearnerSeat].Node, To: shard.Learner,
@@ -245,4 +246,20 @@ func describeShard(shard *inventory.Shard, held []*inventory.Slice, reports map[
 		}
 	}
 	return d
+}
+
+// anyPairServes tells whether two replicas serve and hear each other. Both may still be short: a
+// replica that is behind, as after every move, catches up within the request that needs it.
+func anyPairServes(shard *inventory.Shard, reports map[string]report) bool {
+	hears := func(node, other string) bool {
+		st := reports[node].Shards[shard.ID]
+		return st.Serving && !slices.Contains(st.Short, other)
+	}
+	holders := shard.Holders()
+	for i, a := range holders {
+		if b := holders[(i+1)%len(holders)]; hears(a, b) && hears(b, a) {
+			return true
+		}
+	}
+	return false
 }
