@@ -38,8 +38,10 @@ type call struct {
 	outcomes chan outcome
 	// connected wakes a quiet call when an attempt has its connection.
 	connected chan struct{}
-	// paused holds back all nodes, when the archive paces writes.
+	// paused holds back all nodes, when the archive paces writes or is overloaded.
 	paused time.Time
+	// turnedAway tells that a node has answered 429.
+	turnedAway bool
 	// failure is what the call reports if it gives up.
 	failure error
 }
@@ -235,8 +237,12 @@ func (k *call) note(i int, err error, now time.Time) bool {
 	}
 	k.failure = err
 	a.next, a.final = now.Add(jitter(max(backoff, refusal.RetryAfter))), !refusal.Temporary()
-	if refusal.Status == http.StatusTooManyRequests && (k.req.paced || k.quiet) {
-		k.paused = a.next
+	if refusal.Status == http.StatusTooManyRequests {
+		// One busy node may be alone in that. Two mean a busy archive, which asking all the rest would add to.
+		if k.req.paced || k.quiet || k.turnedAway {
+			k.paused = a.next
+		}
+		k.turnedAway = true
 	}
 	if refusal.Status >= http.StatusInternalServerError {
 		k.client.nodes[i].failed()

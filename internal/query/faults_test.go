@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -163,7 +164,7 @@ func TestReplicasWithoutRoomRefuseHeavyQueriesOnly(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("a", "ayr", minute, 0, 9))
 	for _, n := range c.nodes {
-		jobs := 60 * c.nodes[0].Cores // more than the backlog that a node accepts
+		jobs := int(4*time.Second/sched.LightCost) * c.nodes[0].Cores // more than the backlog that a node accepts
 		refused, release := make(chan error, jobs), make(chan bool)
 		defer close(release)
 		for range jobs {

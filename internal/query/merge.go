@@ -32,7 +32,8 @@ type merger struct {
 	*Service
 	*scan.Question
 	snapshot *inventory.Snapshot
-	asker    string
+	// turn is the question's place among this node's jobs.
+	turn     sched.Job
 	received subanswer.Set
 	// unavailable has a member of each group that needs a shard which nobody answered for, by key.
 	unavailable map[string]*inventory.Machine
@@ -98,7 +99,7 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) ([]subans
 	compare := func(a, b share) int { return cmp.Or(m.Compare(a.member, b.member), cmp.Compare(a.First, b.First)) }
 	slices.SortFunc(shares, compare)
 	var split []splitGroup
-	job := sched.Job{Client: m.asker}
+	job := m.turn
 	for len(shares) > 0 {
 		if shares[0].Whole {
 			series, shares = append(series, *shares[0].Group), shares[1:]

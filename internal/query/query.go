@@ -5,11 +5,13 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -108,9 +110,18 @@ func (e *Service) run(
 	default:
 		call.homeBonus = pageBonus
 	}
+	var whole time.Duration
 	for _, selected := range s.selected {
-		call.costs[selected.Slice.Shard] += q.SliceCost(selected)
+		cost := q.SliceCost(selected)
+		call.costs[selected.Slice.Shard] += cost
+		whole += cost
 	}
+	// This node's own queue shows how busy the replicas are, since it is one of them.
+	turn := sched.Job{Client: r.Asker, Cost: whole / time.Duration(len(p.snapshot.Nodes)), Rank: whole / rankedShares}
+	if !e.scheduler.Admits(turn) {
+		return nil, overloaded()
+	}
+	turn.Cost, turn.Since = 0, time.Now()
 	call.body = func(shards []int) message {
 		body := &scanRequest{Question: *q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
 		body.Thinned, body.Ended = s.thinned, s.ended
@@ -131,7 +142,7 @@ func (e *Service) run(
 		e.Inventory.Current().Revision > p.snapshot.Revision {
 		return nil, &staleError{}
 	}
-	m := &merger{Service: e, Question: q, snapshot: p.snapshot, asker: r.Asker}
+	m := &merger{Service: e, Question: q, snapshot: p.snapshot, turn: turn}
 	m.received.Groups = make([]subanswer.Group, 0, groups)
 	if q.Detail != wire.DetailSummary {
 		m.received.Reports = make([]subanswer.Report, 0, s.sources)
@@ -166,7 +177,8 @@ func (e *Service) run(
 	}
 	answer, err := m.merge(ctx, head, r.Plain)
 	if err == nil {
-		answer.Lent = got.lent
+		turn.Cost = render.PieceCost
+		answer.Lent, answer.Start = got.lent, func(work func()) { e.scheduler.Go(turn, work) }
 	}
 	return answer, err
 }

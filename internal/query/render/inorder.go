@@ -22,6 +22,14 @@ func recycle(buffer *[]byte) {
 // InOrder yields n pieces of a reply, each valid until the next. Printing figures takes longer than
 // sending them, so it has several pieces appended at once. None is being made once it has returned.
 func InOrder(n int, appendPiece func(b []byte, i int) []byte) iter.Seq[[]byte] {
+	return Starter(nil).InOrder(n, appendPiece)
+}
+
+// Starter has work done in the background, like the go statement, which nil stands for.
+type Starter func(work func())
+
+// InOrder is [InOrder] with the pieces made where the starter says. A sole piece is made at once.
+func (start Starter) InOrder(n int, appendPiece func(b []byte, i int) []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var slots [PiecesAhead]struct {
 			buffer *[]byte
@@ -33,25 +41,33 @@ func InOrder(n int, appendPiece func(b []byte, i int) []byte) iter.Seq[[]byte] {
 				recycle(slots[i].buffer)
 			}
 		}()
-		fill := func(i int) {
-			b := slots[i%PiecesAhead].buffer
-			*b = appendPiece((*b)[:0], i)
+		begin := func(i int) {
+			slot := &slots[i%PiecesAhead]
+			slot.made.Add(1)
+			fill := func() {
+				*slot.buffer = appendPiece((*slot.buffer)[:0], i)
+				slot.made.Done()
+			}
+			switch {
+			case n == 1:
+				fill()
+			case start == nil:
+				go fill()
+			default:
+				start(fill)
+			}
 		}
 		for i := range min(n, PiecesAhead) {
-			if slots[i].buffer = pieceBuffers.Get().(*[]byte); i > 0 {
-				slots[i].made.Go(func() { fill(i) })
-			}
+			slots[i].buffer = pieceBuffers.Get().(*[]byte)
+			begin(i)
 		}
 		for i := range n {
 			slot := &slots[i%PiecesAhead]
-			if i == 0 {
-				fill(0) // a small reply needs no other goroutine
-			}
 			if slot.made.Wait(); !yield(*slot.buffer) {
 				return
 			}
 			if next := i + PiecesAhead; next < n {
-				slot.made.Go(func() { fill(next) })
+				begin(next)
 			}
 		}
 	}

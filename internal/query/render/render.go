@@ -41,6 +41,8 @@ type Answer struct {
 	Plain bool
 	// Lent has the buffers that the subanswers lie in.
 	Lent [][]byte
+	// Start has the pieces of a long text made.
+	Start Starter
 }
 
 // Close gives the answer's buffers back.

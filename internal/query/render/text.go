@@ -4,6 +4,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -12,6 +13,9 @@ import (
 // pieceBytes is about how much text is made at a time. It is still in the core's cache when it is sent, and is
 // enough to make the system call and the hand-over between goroutines cheap beside it.
 const pieceBytes = 384 << 10
+
+// PieceCost is the rough processor time for making a piece.
+const PieceCost = 500 * time.Microsecond
 
 // sizes are the usual lengths of an answer's parts, in bytes. Only the cutting into pieces depends on them.
 type sizes struct{ series, cell, report, holeByte int }
@@ -106,7 +110,7 @@ func (t *Text) WriteTo(w io.Writer) (written int64, err error) {
 	if t.whole != nil {
 		write(*t.whole)
 	} else {
-		InOrder(len(t.cuts)-1, t.appendPiece)(write)
+		t.answer.Start.InOrder(len(t.cuts)-1, t.appendPiece)(write)
 	}
 	return written, err
 }

@@ -9,23 +9,19 @@ package sched
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/priority"
 )
 
-// LightCost is the most processor time that a light job is expected to take.
-const LightCost = 60 * time.Millisecond
+// LightCost is the most processor time that a light job is expected to take. A week of every site must lie
+// above it: such questions are most of a busy node's work, and every message waits behind light workers.
+const LightCost = 10 * time.Millisecond
 
 // How many times its own cost a job lets later, cheaper jobs pass. While a client's jobs are keeping
 // up, little patience gives the shortest longest wait. Once they are not, the costliest must give
 // way to all others.
 const calmPatience, strainedPatience = 2, 100
-
-// A queue is strained from when it holds a third of the most work, until that is down to a twelfth.
-const strainedShare, calmShare = 3, 12
 
 // A job is refused if the jobs of its client that would run before it need all cores for this long.
 const (
@@ -50,9 +46,14 @@ type Job struct {
 	Rank time.Duration
 	// Background is for a job that nobody waits for. It runs only while no other heavy job does.
 	Background bool
-	Tasks      int
+	// Since, if set, is when the request that the job is a later part of was admitted. The job takes its turn
+	// from then, and is never refused, since that would waste the earlier parts.
+	Since time.Time
+	Tasks int
 	// queued makes even a light job of one task wait for a worker.
 	queued bool
+	// certain makes it run even if the scheduler is closed meanwhile.
+	certain bool
 	// Run does one task. It is called from many goroutines at once.
 	Run func(task int) error
 }
@@ -96,200 +97,28 @@ func (s *Scheduler) Backlog() time.Duration {
 // Run does a job. After a task fails or ctx ends, no further task begins. No task is running when
 // Run returns.
 func (s *Scheduler) Run(ctx context.Context, j Job) error {
-	j.Rank = max(j.Rank, j.Cost)
-	switch {
+	switch p := s.classify(&j); {
 	case j.Tasks == 0:
 		return nil
-	case j.Rank > LightCost || j.Background:
-		return s.heavy.run(ctx, j)
-	case j.Tasks == 1 && !j.queued:
+	case p == s.light && j.Tasks == 1 && !j.queued:
 		return j.Run(0)
-	}
-	return s.light.run(ctx, j)
-}
-
-type pool struct {
-	maxAhead time.Duration
-
-	mu      sync.Mutex
-	work    sync.Cond
-	queues  []*queue // one for each client with a task that has not begun
-	closed  bool
-	workers sync.WaitGroup
-}
-
-// queue holds one client's jobs, the most urgent first.
-type queue struct {
-	client     string
-	background bool
-	served     time.Duration
-	patience   time.Duration // a factor
-	jobs       []*job
-}
-
-type job struct {
-	Job
-	queue         *queue
-	came          time.Time
-	next, running int
-	err           error
-	done          chan struct{}
-}
-
-func newPool(workers int, maxWait time.Duration, prepare func()) *pool {
-	p := &pool{maxAhead: maxWait * time.Duration(workers)}
-	p.work.L = &p.mu
-	for range workers {
-		p.workers.Go(func() {
-			prepare()
-			p.serve()
-		})
-	}
-	return p
-}
-
-func (p *pool) close() {
-	p.mu.Lock()
-	p.closed = true
-	for len(p.queues) > 0 {
-		p.stop(p.queues[0].jobs[0], ErrClosed)
-	}
-	p.work.Broadcast()
-	p.mu.Unlock()
-	p.workers.Wait()
-}
-
-func (p *pool) run(ctx context.Context, spec Job) error {
-	j := &job{Job: spec, came: time.Now(), done: make(chan struct{})}
-	if err := p.add(j); err != nil {
-		return err
-	}
-	select {
-	case <-j.done:
-	case <-ctx.Done():
-		p.mu.Lock()
-		p.stop(j, ctx.Err())
-		p.mu.Unlock()
-		<-j.done
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return j.err
-}
-
-func (p *pool) add(j *job) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.closed {
-		return ErrClosed
-	}
-	its := func(q *queue) bool { return q.client == j.Client && q.background == j.Background }
-	if i := slices.IndexFunc(p.queues, its); i >= 0 {
-		j.queue = p.queues[i]
-	} else {
-		// A newcomer starts level with the least served: idle time earns no credit.
-		j.queue = &queue{client: j.Client, background: j.Background, patience: calmPatience}
-		if least := p.leastServed(); least != nil {
-			j.queue.served = least.served
-		}
-		p.queues = append(p.queues, j.queue)
-	}
-	j.queue.adapt(p.maxAhead)
-	at, _ := slices.BinarySearchFunc(j.queue.jobs, j, byUrgency)
-	if workLeft(j.queue.jobs[:at]) > p.maxAhead {
-		return ErrBusy
-	}
-	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
-	p.work.Signal()
-	return nil
-}
-
-func byUrgency(a, b *job) int {
-	due := func(j *job) time.Time { return j.came.Add(j.queue.patience * min(j.Rank, time.Hour)) }
-	return due(a).Compare(due(b))
-}
-
-// workLeft estimates the processor time of the tasks that have not begun.
-func workLeft(jobs []*job) (work time.Duration) {
-	for _, j := range jobs {
-		work += j.Cost / time.Duration(j.Tasks) * time.Duration(j.Tasks-j.next)
-	}
-	return work
-}
-
-// adapt fits the queue's patience to the work that it holds.
-func (q *queue) adapt(most time.Duration) {
-	was := q.patience
-	switch work := workLeft(q.jobs); {
-	case work > most/strainedShare:
-		q.patience = strainedPatience
-	case work < most/calmShare:
-		q.patience = calmPatience
-	}
-	if q.patience != was {
-		slices.SortStableFunc(q.jobs, byUrgency)
+	default:
+		return p.run(ctx, j)
 	}
 }
 
-func (p *pool) leastServed() (least *queue) {
-	for _, q := range p.queues {
-		if least == nil || least.background || !q.background && q.served < least.served {
-			least = q
-		}
-	}
-	return least
-}
-
-// stop lets no further task of j begin.
-func (p *pool) stop(j *job, err error) {
-	if j.err == nil {
-		j.err = err
-	}
-	if j.next < j.Tasks {
-		j.next = j.Tasks
-		p.dequeue(j)
-		if j.running == 0 {
-			close(j.done)
-		}
+// Go is the go statement for work that should wait its turn. Like describes it, and must have Since set.
+func (s *Scheduler) Go(like Job, work func()) {
+	like.Tasks, like.certain, like.Run = 1, true, func(int) error { work(); return nil }
+	if p := s.classify(&like); p.add(newJob(like)) != nil {
+		go work()
 	}
 }
 
-func (p *pool) dequeue(j *job) {
-	q := j.queue
-	if q.jobs = slices.DeleteFunc(q.jobs, func(o *job) bool { return o == j }); len(q.jobs) == 0 {
-		p.queues = slices.DeleteFunc(p.queues, func(o *queue) bool { return o == q })
+// classify completes a job's rank, and returns its pool.
+func (s *Scheduler) classify(j *Job) *pool {
+	if j.Rank = max(j.Rank, j.Cost); j.Rank > LightCost || j.Background {
+		return s.heavy
 	}
-}
-
-func (p *pool) serve() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for !p.closed {
-		q := p.leastServed()
-		if q == nil {
-			p.work.Wait()
-			continue
-		}
-		j := q.jobs[0]
-		task := j.next
-		j.running++
-		if j.next++; j.next == j.Tasks {
-			p.dequeue(j)
-		}
-		if len(p.queues) > 0 {
-			p.work.Signal()
-		}
-		p.mu.Unlock()
-		began := time.Now()
-		err := j.Run(task)
-		took := time.Since(began)
-		p.mu.Lock()
-		q.served += took
-		if err != nil {
-			p.stop(j, err)
-		}
-		if j.running--; j.running == 0 && j.next == j.Tasks {
-			close(j.done)
-		}
-	}
+	return s.light
 }

@@ -1,0 +1,227 @@
+package sched
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// pool is the workers and the waiting jobs of one class.
+type pool struct {
+	size    time.Duration // the number of workers, as a divisor
+	maxWait time.Duration
+
+	mu     sync.Mutex
+	work   sync.Cond
+	queues []*queue // one for each client with a task that has not begun
+	// fair is how much a client would have been served that had always had work.
+	fair    time.Duration
+	pace    pace
+	closed  bool
+	workers sync.WaitGroup
+}
+
+// queue holds one client's jobs, the most urgent first.
+type queue struct {
+	client     string
+	background bool
+	served     time.Duration
+	patience   time.Duration // a factor
+	jobs       []*job
+}
+
+type job struct {
+	Job
+	queue         *queue
+	came          time.Time
+	next, running int
+	err           error
+	done          chan struct{}
+}
+
+func newPool(workers int, maxWait time.Duration, prepare func()) *pool {
+	p := &pool{size: time.Duration(workers), maxWait: maxWait}
+	p.work.L = &p.mu
+	for range workers {
+		p.workers.Go(func() {
+			prepare()
+			p.serve()
+		})
+	}
+	return p
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	p.closed = true
+	for _, q := range slices.Clone(p.queues) {
+		for _, j := range slices.Clone(q.jobs) {
+			if !j.certain {
+				p.stop(j, ErrClosed)
+			}
+		}
+	}
+	p.work.Broadcast()
+	p.mu.Unlock()
+	p.workers.Wait()
+}
+
+func newJob(spec Job) *job {
+	j := &job{Job: spec, came: spec.Since, done: make(chan struct{})}
+	if j.came.IsZero() {
+		j.came = time.Now()
+	}
+	return j
+}
+
+func (p *pool) run(ctx context.Context, spec Job) error {
+	j := newJob(spec)
+	if err := p.add(j); err != nil {
+		return err
+	}
+	select {
+	case <-j.done:
+	case <-ctx.Done():
+		p.mu.Lock()
+		p.stop(j, ctx.Err())
+		p.mu.Unlock()
+		<-j.done
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return j.err
+}
+
+func (p *pool) add(j *job) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return ErrClosed
+	}
+	if j.queue = p.queueOf(&j.Job); j.queue == nil {
+		// Idle time earns no credit. Level with the least served is not enough for that: in a stream of
+		// newcomers that is always another newcomer, and whoever has had one task would never get a second.
+		j.queue = &queue{client: j.Client, background: j.Background, served: p.fair, patience: calmPatience}
+		if least := p.leastServed(); least != nil && !least.background {
+			j.queue.served = max(p.fair, least.served)
+		}
+		p.queues = append(p.queues, j.queue)
+	}
+	j.queue.adapt(p.wait(workLeft(j.queue.jobs)), p.maxWait)
+	at, _ := slices.BinarySearchFunc(j.queue.jobs, j, byUrgency)
+	if j.Since.IsZero() && workLeft(j.queue.jobs[:at]) > p.maxWait*p.size {
+		return ErrBusy
+	}
+	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
+	p.work.Signal()
+	return nil
+}
+
+// queueOf returns nil if the job's client has none waiting.
+func (p *pool) queueOf(j *Job) *queue {
+	for _, q := range p.queues {
+		if q.client == j.Client && q.background == j.Background {
+			return q
+		}
+	}
+	return nil
+}
+
+func byUrgency(a, b *job) int {
+	due := func(j *job) time.Time { return j.came.Add(j.queue.patience * min(j.Rank, time.Hour)) }
+	return due(a).Compare(due(b))
+}
+
+// workLeft estimates the processor time of the tasks that have not begun.
+func workLeft(jobs []*job) (work time.Duration) {
+	for _, j := range jobs {
+		work += j.Cost / time.Duration(j.Tasks) * time.Duration(j.Tasks-j.next)
+	}
+	return work
+}
+
+// A queue is strained from when its work takes a sixth of the longest wait, until that is down to a 24th.
+const strainedShare, calmShare = 6, 24
+
+// adapt fits the queue's patience to how long its work will take.
+func (q *queue) adapt(wait, most time.Duration) {
+	was := q.patience
+	switch {
+	case wait > most/strainedShare:
+		q.patience = strainedPatience
+	case wait < most/calmShare:
+		q.patience = calmPatience
+	}
+	if q.patience != was {
+		slices.SortStableFunc(q.jobs, byUrgency)
+	}
+}
+
+func (p *pool) leastServed() (least *queue) {
+	for _, q := range p.queues {
+		if least == nil || least.background || !q.background && q.served < least.served {
+			least = q
+		}
+	}
+	return least
+}
+
+// stop lets no further task of j begin.
+func (p *pool) stop(j *job, err error) {
+	if j.err == nil {
+		j.err = err
+	}
+	if j.next < j.Tasks {
+		j.next = j.Tasks
+		p.dequeue(j)
+		if j.running == 0 {
+			close(j.done)
+		}
+	}
+}
+
+func (p *pool) dequeue(j *job) {
+	q := j.queue
+	if q.jobs = slices.DeleteFunc(q.jobs, func(o *job) bool { return o == j }); len(q.jobs) == 0 {
+		p.queues = slices.DeleteFunc(p.queues, func(o *queue) bool { return o == q })
+	}
+}
+
+// serve does not defer its unlock. Tasks run without the lock, so after a panic in one the runtime would
+// report the unlock instead.
+func (p *pool) serve() {
+	p.mu.Lock()
+	for !p.closed || len(p.queues) > 0 {
+		q := p.leastServed()
+		if q == nil {
+			p.work.Wait()
+			continue
+		}
+		j := q.jobs[0]
+		task, sharing := j.next, time.Duration(len(p.queues))
+		j.running++
+		if j.next++; j.next == j.Tasks {
+			p.dequeue(j)
+		}
+		if len(p.queues) > 0 {
+			p.work.Signal()
+		}
+		p.mu.Unlock()
+		began := time.Now()
+		err := j.Run(task)
+		took := time.Since(began)
+		p.mu.Lock()
+		if q.served += took; !q.background {
+			p.fair += took / sharing
+		}
+		p.pace.add(j.Cost/time.Duration(j.Tasks), took)
+		if err != nil {
+			p.stop(j, err)
+		}
+		if j.running--; j.running == 0 && j.next == j.Tasks {
+			close(j.done)
+		}
+	}
+	p.mu.Unlock()
+}

@@ -1,0 +1,52 @@
+# A busy cluster, and an overloaded one
+
+## The problem
+
+At 1,000 questions a second 37% failed, and at 300 level questions a second the light ones had a p99 of 74 ms against a goal of 20.
+This entry changes parts of [scheduling](query-scheduling.md).
+
+It was measured on six nodes of one core each, with 40,000 machines and eight days of `running_jobs`. They can do about 330 level questions
+a second (`then=avg`, in JSON). The asker sends at random times and never repeats a question. The host was shared, with a load of 40 to 60 on 32 cores.
+
+## Causes
+
+- **Totals had made a week of every site a light job.** The limit was 60 ms, from when that question took 700. So half of all the work ran
+  at normal priority, in the same queue as the small questions, and with it every message and barrier waited for a core.
+- **Rendering was outside the scheduler.** Each large answer started six goroutines at normal priority.
+- **A question was refused late,** by a replica, after planning, fan-out and barriers, and was then offered to the two other replicas,
+  which have not cached the shard. The Go client then asked each of the other nodes, and again every second.
+- **Waits were judged by estimates alone,** and those were a third of the real times.
+- **Newcomers starved everyone who had begun.** A new client's queue started level with the least served. With many clients that was always another
+  newcomer, so a job that had had one task waited up to 19 s for its second. The new test found this; no run had many askers.
+
+## What was built
+
+A job is light up to 10 ms. Merging and rendering take the question's class and its place in the queue, and are never refused.
+
+The asked node turns a question away **before it asks anyone**, if 32 jobs are waiting there and its own share would wait over a second. It is itself
+a replica, so its queue is a fair sample of the others', and no message is needed. If it alone is busy, the client's next try
+goes to another node; a second 429 makes the client pause. Waits are estimates times the *pace*: what recent tasks took over what was expected.
+Under strain cheap jobs pass costly ones, so the costliest are the ones refused. If a job has been passed for two seconds, nothing new of its
+class comes in until it has run.
+
+| considered | why not |
+|---|---|
+| each reply carries its node's backlog | the asked node's own queue says nearly the same, and is never stale |
+| CoDel: refuse while the oldest job has waited a second | it learns of an overload a second late, and then swings between an empty queue and two seconds |
+| a limit on time alone | twenty panels of a cold dashboard would be refused, though their askers wait for each answer and so limit themselves |
+| `SCHED_IDLE`, or long time slices, for heavy workers | beside a spinning thread of niceness 10, a sleeper already wakes within 0.2 ms at p99; with those, 0.7 to 1.1 and 0.2 |
+
+## Measurements
+
+One run of 10 s each. Waits in ms.
+
+| offered a second | build | answered a second | light p50, p99 | week p99 | refused; their median wait | timeouts |
+|---|---|---|---|---|---|---|
+| 250 | before | 254 | 8.2, 106 | 399 | 0 | 0 |
+| | after | 251 | 5.1, 27 | 422 | 0 | 0 |
+| 450 | before | 376, and the queues still grew | 16, 713 | 2,703 | 0 | 0 |
+| | after | 420 | 5.2, 34 | 1,432 | 131; 2 | 0 |
+| 900 | before | 593 | 37, 4,353 | 9,894 | 989; 2,078 | 19 |
+| | after | 748 | 6.4, 63 | 2,909 | 788; 1.6 | 0 |
+
+More than 330 are answered because the refused ones are the costly ones.
