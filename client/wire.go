@@ -38,6 +38,7 @@ type (
 	Declaration    = wire.Declaration
 	Machine        = wire.Machine
 	Stream         = wire.Stream
+	Span           = wire.Span
 	Declared       = wire.Declared
 	Listing        = wire.Listing
 	Selection      = wire.Selection

@@ -29,6 +29,8 @@ type Bucket struct {
 	AtLeast, Missing, InTail int64
 	// OpenEnd tells that a hole touches the window after its last stored reading.
 	OpenEnd bool
+	// Retracted tells that one of the stored readings is, so that Value may be false.
+	Retracted bool
 }
 
 // AddCounts adds what some holes may hide in the window.
@@ -61,6 +63,8 @@ func (o Over) Bounds(b *Bucket, l Limits) (lower, upper float64) {
 	case b.Missing == 0:
 		v := o.Observed(n, value)
 		return v, v
+	case b.Retracted:
+		n, value, fewest, most = 0, 0, fewest+float64(n), most+float64(n)
 	case n == 0:
 		value, fewest = 0, max(fewest, 1)
 	}

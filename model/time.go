@@ -1,6 +1,10 @@
 package model
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 const (
 	// Hour and Day are in milliseconds. Days are UTC days.
@@ -35,3 +39,33 @@ func (s Span) Length() int64 { return max(s.To-s.From, 0) }
 
 // Whole widens the span, which must end before Forever, to whole multiples of period.
 func (s Span) Whole(period int64) Span { return Span{Floor(s.From, period), Ceil(s.To, period)} }
+
+// Union sorts some spans and joins those that touch. If more than most are left, it joins the nearest too.
+func Union(spans []Span, most int) []Span {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	var apart []int64
+	joined := spans[:0]
+	for _, s := range spans {
+		last := len(joined) - 1
+		if last >= 0 && s.From <= joined[last].To {
+			joined[last].To = max(joined[last].To, s.To)
+			continue
+		}
+		if last >= 0 {
+			apart = append(apart, s.From-joined[last].To)
+		}
+		joined = append(joined, s)
+	}
+	if len(joined) <= most {
+		return joined
+	}
+	nearest := make([]int, len(apart))
+	for i := range nearest {
+		nearest[i] = i
+	}
+	slices.SortStableFunc(nearest, func(i, j int) int { return cmp.Compare(apart[i], apart[j]) })
+	for _, i := range nearest[:len(joined)-most] {
+		joined[i].To += apart[i]
+	}
+	return Union(joined, most)
+}

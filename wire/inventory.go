@@ -16,6 +16,9 @@ type Span struct {
 	To   int64 `json:"to"`
 }
 
+// MaxRetracted is the most retracted spans that a source keeps. Beyond that the nearest are joined.
+const MaxRetracted = 256
+
 // Machine declares one term of a machine, or describes it in a [Listing]. In a declaration,
 // an omitted field stays as it is, or in a new term carries over.
 type Machine struct {
@@ -34,6 +37,9 @@ type Machine struct {
 	End *int64 `json:"end,omitempty"`
 	// Streams holds the machine's sources by metric.
 	Streams map[string]Stream `json:"streams,omitempty"`
+	// Retracted holds, by metric, spans in which what was written turned out to be false. Their readings
+	// stay stored, but they count as tails for good. Each goes to the term of its time.
+	Retracted map[string][]Span `json:"retracted,omitempty"`
 }
 
 // Stream declares one metric of a machine.
@@ -43,6 +49,9 @@ type Stream struct {
 	// Hold is how long a reading stands for the source's level, if no other follows: a whole number
 	// of periods. Without one, level questions do not trust the source's pauses.
 	Hold Duration `json:"hold,omitzero"`
+	// Interval is how often readings are due, if the period is finer: a whole number of periods. Tails
+	// then count one absent reading for each interval that they touch. Within a term it only shortens.
+	Interval Duration `json:"interval,omitzero"`
 	// Min and Max limit the values. A side that was never declared is infinite.
 	Min *Float `json:"min,omitempty"`
 	Max *Float `json:"max,omitempty"`

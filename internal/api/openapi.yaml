@@ -470,6 +470,10 @@ components:
         labels: {$ref: "#/components/schemas/Labels"}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
+        retracted:
+          type: object
+          description: By metric, the spans whose facts turned out to be false. They count as tails.
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
         streams:
           type: object
           description: The machine's sources, by metric.
@@ -479,6 +483,7 @@ components:
             properties:
               period: {$ref: "#/components/schemas/Duration"}
               hold: {$ref: "#/components/schemas/Duration"}
+              interval: {$ref: "#/components/schemas/Duration"}
               min: {$ref: "#/components/schemas/Figure"}
               max: {$ref: "#/components/schemas/Figure"}
               lowest: {type: number, description: The least value below min that the archive remembers.}

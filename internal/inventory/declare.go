@@ -57,6 +57,9 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 			return nil, err
 		}
 	}
+	if err := e.retract(); err != nil {
+		return nil, err
+	}
 	for i, before := range old {
 		i += prepended
 		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since &&
@@ -153,6 +156,9 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		return conflictf("it already has limits %v to %v; begin a new term to narrow them", wire.Float(s.Min), wire.Float(s.Max))
 	}
 	if err := declareHold(s, int64(in.Hold), e.backdate || !exists); err != nil {
+		return err
+	}
+	if err := declareInterval(s, int64(in.Interval), e.backdate || !exists); err != nil {
 		return err
 	}
 	s.Min, s.Max = lo, hi

@@ -170,6 +170,10 @@ func pack(machines []*Machine) packedMachines {
 			for _, v := range [...]float64{s.Min, s.Max, s.outliers().Lowest, s.outliers().Highest} {
 				key = binary.BigEndian.AppendUint64(key, math.Float64bits(v))
 			}
+			key = binary.AppendVarint(binary.AppendVarint(key, s.Interval), int64(len(s.retracted())))
+			for _, span := range s.retracted() {
+				key = binary.AppendVarint(binary.AppendVarint(key, span.From), span.To)
+			}
 		}
 		out.Streams = intern(&p.Streams, streams, key, m.Streams)
 		p.Machines[i] = out

@@ -25,6 +25,7 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		Labels:  make(map[string]string, len(m.Labels)),
 		Streams: make(map[string]wire.Stream, len(m.Streams)),
 	}
+	out.Retracted = s.describeRetracted(m)
 	if m.Term() > 1 {
 		out.Since = new(m.Since)
 	}
@@ -40,8 +41,11 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		if before, ok := s.termBefore(m).Source(in.Metric); ok {
 			stream.Min = cmp.Or(stream.Min, lifted(before.Min, in.Min))
 			stream.Max = cmp.Or(stream.Max, lifted(before.Max, in.Max))
+			if before.Interval != 0 { // and so would an interval
+				stream.Interval = stream.Period
+			}
 		}
-		stream.Hold = wire.Duration(in.Hold)
+		stream.Hold, stream.Interval = wire.Duration(in.Hold), cmp.Or(wire.Duration(in.Interval), stream.Interval)
 		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
 		if in.Waiting > 0 && in.Origin() > s.Horizon {
 			stream.Waiting = new(in.Origin() - in.Waiting)

@@ -61,6 +61,9 @@ type Stream struct {
 	Stranded int64 // when unsaved readings begin that lie before the seam and in no term; mostly 0
 	Carried  bool  // over from the term before
 	Ended    bool  // by an end of its own, so it does not carry over
+
+	Interval   int64       // a whole number of periods, or 0 if none was declared; see [model.Amendments]
+	Retraction *Retraction // nil if nothing is retracted
 }
 
 // Origin returns the beginning of the stream's history, or else its start. All its terms share that.

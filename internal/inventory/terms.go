@@ -193,7 +193,8 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	if s.Min > s.Max {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}
-	err := declareHold(&s, cmp.Or(int64(in.Hold), before.Hold), true)
+	s.Retraction = nil
+	err := cmp.Or(declareHold(&s, cmp.Or(int64(in.Hold), before.Hold), true), carryInterval(&s, int64(in.Interval)))
 	return s, err
 }
 

@@ -58,7 +58,7 @@ func validateMachine(m *wire.Machine) error {
 	); err != nil {
 		return err
 	}
-	if err := validateTerm(m); err != nil {
+	if err := firstError(validateTerm(m), validateRetracted(m.Retracted)); err != nil {
 		return err
 	}
 	for name, value := range m.Labels {
@@ -103,6 +103,8 @@ func validateStream(s wire.Stream) error {
 		return fmt.Errorf("period must be from 1ms to %v", maxPeriod)
 	case s.Hold < 0 || s.Hold > maxPeriod:
 		return fmt.Errorf("hold must be from one period to %v", maxPeriod)
+	case s.Interval < 0 || s.Interval > maxPeriod:
+		return fmt.Errorf("interval must be from one period to %v", maxPeriod)
 	case math.IsNaN(lo) || math.IsNaN(hi) || math.IsInf(lo, 1) || math.IsInf(hi, -1):
 		return errors.New("its limits allow no finite value; give numbers, or leave a side out")
 	case lo > hi:

@@ -22,9 +22,12 @@ func (s *twinSource) hides(w model.Span) (c model.Counts) {
 		inFullGap := slices.ContainsFunc(s.holes, func(h model.Hole) bool {
 			return h.From <= slot && slot < h.To && h.Count*s.Period == h.To-h.From
 		})
-		if !inFullGap && len(s.within(model.Span{From: slot, To: slot + s.Period})) == 0 {
+		if !inFullGap && len(s.standing(model.Span{From: slot, To: slot + s.Period})) == 0 {
 			c.InTail++
 		}
+	}
+	if s.Hold != 0 {
+		c.InTail -= s.excess(w)
 	}
 	blind := s.Carried && len(s.within(model.Span{From: s.Start, To: s.Start + s.Period})) == 0
 	for slot := s.Start - s.Reach(); blind && slot < s.Start; slot += s.Period {
@@ -54,7 +57,7 @@ func (s *twinSource) instant(t int64) model.Bucket {
 	b, known := s.instants[slot]
 	if !known {
 		w := s.levelWindow(model.Span{From: slot, To: slot + s.Period})
-		b = *s.bucket(w, model.OverLast)
+		b = *s.bucket(w, model.OverLast, s.standing(w))
 		b.AtLeast, b.Missing, b.InTail = 0, 0, 0
 		b.AddCounts(s.hides(w))
 		if s.instants == nil {

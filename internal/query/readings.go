@@ -236,9 +236,8 @@ func (r *readingsStream) report(sources []*inventory.Source, entries map[model.S
 	report := wire.Report{Machine: sources[0].Machine.Name}
 	for i := 0; i == 0 || i < len(sources) && r.sharesEntry(sources[0], sources[i]); i++ {
 		s, entry := sources[i], entries[sources[i].ID]
-		for _, h := range entry.holes {
-			counts.Add(h.Counts(s.Period, r.span))
-		}
+		a, alive := s.Amendments(), r.span.Intersect(model.Span{From: s.Start, To: s.End})
+		counts.Add(a.Counts(a.Retract(entry.holes, s.Period, alive), s.Period, r.span))
 		if stored += entry.stored; i == 0 {
 			holes = slices.Clip(entry.holes)
 		} else {

@@ -44,6 +44,7 @@ func (c *testCluster) twin() *twin {
 		if len(s.holes) > 0 && s.holes[0].From < s.Start { // a gap from before the seam is a tail too
 			s.holes[0] = model.Hole{Epoch: s.Start, From: s.Start, To: s.holes[0].To}
 		}
+		s.retract()
 		s.limits = model.Limits{Min: s.Min, Max: s.Max}
 		if values := facttest.ValuesOf(s.readings, model.Always); len(values) > 0 {
 			s.limits, s.broken = s.limits.Effective(slices.Min(values), slices.Max(values))
@@ -78,12 +79,16 @@ func (s *twinSource) report(w model.Span) wire.Report {
 		}
 		c := h.Counts(s.Period, w)
 		addCounts(&r.Counts, wire.Counts{Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail})
+		if h.Epoch == model.NoEpoch { // retracted
+			continue
+		}
 		if h.IsTail() {
 			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To % model.Forever})
 		} else {
 			r.Gaps = append(r.Gaps, wire.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
 		}
 	}
+	addCounts(&r.Counts, wire.Counts{Missing: -s.excess(w), InTail: -s.excess(w)})
 	r.GapCount, r.TailCount = int64(len(r.Gaps)), int64(len(r.Tails))
 	return r
 }
@@ -95,8 +100,7 @@ func addCounts(sum *wire.Counts, c wire.Counts) {
 	}
 }
 
-func (s *twinSource) bucket(w model.Span, over model.Over) *model.Bucket {
-	readings := s.within(w)
+func (s *twinSource) bucket(w model.Span, over model.Over, readings []facttest.Reading) *model.Bucket {
 	b := &model.Bucket{Stored: int64(len(readings))}
 	b.Value = facttest.Reduce(strings.Replace(over.String(), "avg", "sum", 1), facttest.ValuesOf(readings, w))
 	for _, h := range s.holes {
@@ -199,7 +203,12 @@ func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) 
 				n++
 			}
 			one := joinTerms(sources[i:i+n], w)
-			r.Add(&cell, one.bucket(w, r.Over), one.limits)
+			b := one.bucket(w, r.Over, one.within(w))
+			for _, term := range sources[i : i+n] {
+				b.AddCounts(model.Counts{InTail: -term.excess(w)})
+				b.Retracted = b.Retracted || len(term.standing(w)) < len(term.within(w))
+			}
+			r.Add(&cell, b, one.limits)
 		}
 		observed, lower, upper := r.Across.Figures(&cell)
 		s.Observed, s.Lower, s.Upper = append(s.Observed, observed), append(s.Lower, lower), append(s.Upper, upper)

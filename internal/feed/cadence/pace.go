@@ -75,6 +75,12 @@ func (s *Series) Judge(i int) (pace int64, silent bool) {
 	return pace, Silent(step, pace)
 }
 
+// LastPace returns the pace at which readings are due after the last one.
+func (s *Series) LastPace() int64 {
+	before, _ := s.around(len(s.Times) - 1)
+	return fasterPace(before, s.Usual)
+}
+
 // isOrdinary tells whether step i and its nearest neighbours all keep the usual interval. Nearly
 // every step does, so this spares them the rest of Judge.
 func (s *Series) isOrdinary(i int) bool {

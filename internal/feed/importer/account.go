@@ -39,6 +39,7 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 		if i+1 == len(times) {
 			if inFiles[i] {
 				add(slot.From, min(series.Closes(i, pace, s.period), s.standsUntil(t)))
+				s.fastest = min(s.fastest, series.LastPace())
 			}
 			break
 		}
@@ -78,7 +79,7 @@ func (p *placer) unknownAfter(series *cadence.Series, i int, blanks []row) (pace
 		}
 		return pace, model.Span{}
 	}
-	s.silences++
+	s.silences, s.fastest = s.silences+1, min(s.fastest, pace)
 	// All of it stays open, and not only the times at which rows were due: any later rows then fit, and
 	// coverage counts the silent time. See journal/unnumbered-data.md.
 	whole := series.Unknown(i, pace, s.period)

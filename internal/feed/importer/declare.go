@@ -11,6 +11,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // machinesPerDeclaration keeps a declaration well under the size of a request.
@@ -117,6 +118,13 @@ func (j *job) declare(ctx context.Context) error {
 		stream := client.Stream{Period: client.Duration(s.period), Min: j.Min, Max: j.Max}
 		if s.stream == nil || s.hold != int64(s.stream.Hold) {
 			stream.Hold, backdate = client.Duration(s.hold), true
+		}
+		// Only rows that show all of a source may give it an interval, as with a hold. Any may shorten it.
+		if stream.Hold != 0 || s.stream != nil && s.stream.Interval != 0 {
+			stream.Interval = client.Duration(max(model.Floor(s.fastest, s.period), s.period))
+		}
+		for _, span := range model.Union(s.retracted, wire.MaxRetracted) {
+			machine.Retracted = map[string][]client.Span{j.Metric: append(machine.Retracted[j.Metric], client.Span(span))}
 		}
 		if begins := max(s.begins(), s.seam); begins < s.start {
 			s.start, backdate = model.Floor(begins, s.period), true

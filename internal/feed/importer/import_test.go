@@ -93,7 +93,7 @@ func (h *history) expect(picture string, missing int64) {
 var stories = map[string]func(*history){
 	"an empty value and a silence are unknown": func(h *history) {
 		s := h.load(rows(0, "e12e34  567e"))
-		h.expect("?12?34??567?", 5*300)
+		h.expect("?12?34??567?", 5)
 		if before := h.held(begin+interval, begin+3*interval); before.Missing != 0 {
 			h.t.Errorf("the hole spreads to the readings before it: %+v", before.Report)
 		}
@@ -115,14 +115,14 @@ var stories = map[string]func(*history){
 			!reflect.DeepEqual(before, h.held(0, begin+model.Day)) {
 			h.t.Errorf("got %+v, then %+v", first, second)
 		}
-		h.expect("12?3??56?7?", 5*300)
+		h.expect("12?3??56?7?", 5)
 	},
 	"the next file, an earlier one, and one in between": func(h *history) {
 		h.load(rows(8, "123"))
 		h.load(rows(11, "456"))
 		h.expect("........123456", 0)
 		h.load(rows(0, "123"))
-		h.expect("123?????123456", 5*300)
+		h.expect("123?????123456", 5)
 		h.load(rows(3, "45678"))
 		h.expect("12345678123456", 0)
 	},
@@ -152,6 +152,36 @@ var stories = map[string]func(*history){
 			h.t.Errorf("got %+v", s)
 		}
 		h.expect("12345", 0)
+	},
+	"a row that is left out leaves no complete answer behind": func(h *history) {
+		h.load(rows(0, "12345678"))
+		h.options.OnConflict = KeepFirst
+		h.load(rows(0, "1294") + fmt.Sprintf("%d,9\n%d,7\n", begin+interval+100_000, begin+5*interval+500))
+		h.expect("12345678", 2)
+		h.options.OnConflict = Skip
+		h.load(rows(0, "1294"))
+		h.expect("12345678", 3)
+	},
+	"a stray row does not inflate the count of a lost one": func(h *history) {
+		h.load(rows(0, "1111111111111111 11111111") + fmt.Sprintf("%d,1\n", begin+4*interval+1000))
+		h.expect("1111111111111111?11111111", 2) // it may have come as early as the stray did
+	},
+	"a faster file shortens the interval": func(h *history) {
+		h.load(rows(0, "11111  111"))
+		h.load(steady(begin+10*interval, 60_000, 10) + steady(begin+13*interval, 60_000, 10))
+		h.expect("11111??11111?11", 3*5)
+	},
+	"an import that was cut short before its marks": func(h *history) {
+		h.declareWithoutHold()
+		_, err := h.archive.Write(h.t.Context(), &client.Write{Runs: []client.Run{
+			{Machine: h.t.Name(), Metric: "load", Seq: 1, Time: begin, Step: interval, Values: []float64{1, 2, 3}},
+			{Machine: h.t.Name(), Metric: "load", Epoch: begin + 4*interval, Seq: 1, Time: begin + 4*interval, Values: []float64{5}},
+		}})
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		h.load(rows(0, "123 5678"))
+		h.expect("123?5678", 1)
 	},
 	"a lost row counts once if the period is the interval": func(h *history) {
 		h.options.Resolution = interval
@@ -195,7 +225,8 @@ var stories = map[string]func(*history){
 		if s := h.load(rows(2, "123")); s.Outlasted != 2 {
 			h.t.Errorf("got %+v", s)
 		}
-		if held := h.held(begin+2*interval, begin+3*interval); held.InTail != 300-90 {
+		if held := h.held(begin+2*interval, begin+3*interval); len(held.Tails) != 1 ||
+			held.Tails[0] != (client.Tail{From: begin + 2*interval + 90_000, To: begin + 3*interval, Epoch: begin + 2*interval, Seq: 1}) {
 			h.t.Errorf("got %+v, want a tail from the end of the hold", held.Report)
 		}
 	},
@@ -205,7 +236,7 @@ var stories = map[string]func(*history){
 	},
 	"every other value is empty": func(h *history) {
 		h.load(rows(0, "1e2e3e4e5"))
-		h.expect("1?2?3?4?5", 4*300)
+		h.expect("1?2?3?4?5", 4)
 	},
 	"a slot with two rows stays unknown": func(h *history) {
 		h.options.Resolution, h.options.OnConflict = interval/2, KeepFirst
@@ -262,7 +293,7 @@ var stories = map[string]func(*history){
 		h.refuse(rows(0, "1"), "--period")
 		h.options.Interval = interval
 		h.load(rows(0, "1"))
-		h.expect("1?", 300)
+		h.expect("1?", 1)
 	},
 	"jitter and drift, over files in any order": func(h *history) {
 		random := rand.New(rand.NewPCG(7, 8))
@@ -301,7 +332,7 @@ var stories = map[string]func(*history){
 			h.t.Fatal(err, result)
 		}
 		h.load(rows(0, "12e4e6 78"))
-		h.expect("12#4#6?78", 2+2)
+		h.expect("12#4#6?78", 2+1)
 	},
 }
 

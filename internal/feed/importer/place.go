@@ -8,6 +8,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // maxRun keeps a run, which cannot be split, well under the 1 MiB that proxies allow by default.
@@ -44,6 +45,9 @@ func (j *job) placeChunk(s *source, c *chunk, view *client.SourceReadings) *clie
 	}
 	for i, gap := range view.Gaps {
 		p.fillGap(gap, within(rows, gaps[i]))
+	}
+	for _, slot := range subtract(subtract(p.crowdedSlots(rows), tails), gaps) {
+		s.retract(slot)
 	}
 	for _, slot := range intersect(p.crowdedSlots(rows), tails) {
 		s.crowdedOut += int64(len(withoutBlanks(within(rows, slot))))
@@ -82,12 +86,23 @@ func (p *placer) compare(r row) {
 	switch {
 	case i == len(p.times) || p.times[i] >= slot+s.period:
 		p.misfit(s, r, func() string { return "the archive has it that no reading was taken then" })
+		s.retract(s.slot(r.time))
 	case r.empty():
 	case p.times[i] == r.time && p.values[i] == r.value:
 		s.known++
 	default:
 		p.misfit(s, r,
 			func() string { return fmt.Sprintf("the archive holds %v at %s", p.values[i], formatTime(p.times[i])) })
+		if p.values[i] != r.value && (p.times[i] != r.time || p.OnConflict == Skip) {
+			s.retract(s.slot(r.time))
+		}
+	}
+}
+
+// retract notes a slot that must not stay complete, since a row for it is left out.
+func (s *source) retract(slot model.Span) {
+	if s.retracted = append(s.retracted, slot); len(s.retracted) >= 16*wire.MaxRetracted {
+		s.retracted = model.Union(s.retracted, wire.MaxRetracted)
 	}
 }
 

@@ -44,6 +44,10 @@ type source struct {
 	crowdedOut int64
 	// holdNeeded is the hold that would span every step that is no hole.
 	holdNeeded int64
+	// fastest is the shortest pace at which readings were due in a silence, or after the last row.
+	fastest int64
+	// retracted are the slots in which the archive would be complete without a row that is left out.
+	retracted []model.Span
 	// outlasted counts the steps that are no silence, but longer than the declared hold.
 	outlasted int64
 	// hasRows is set if any row lies in the term.

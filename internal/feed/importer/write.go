@@ -25,7 +25,7 @@ const neighbourhood = 16
 func (j *job) check(ctx context.Context) error {
 	err := j.stage(ctx, "checking", func(ctx context.Context, s *source, advance func(int64)) error {
 		s.nothingNew = true
-		s.holdNeeded = cadence.Hold(s.interval)
+		s.holdNeeded, s.fastest = cadence.Hold(s.interval), s.interval
 		err := j.chunks(ctx, s, advance, func(c *chunk) error {
 			view := &client.SourceReadings{}
 			if s.stream != nil {
@@ -51,7 +51,8 @@ func (j *job) check(ctx context.Context) error {
 	}
 	return j.complain(func(s *source) *complaints { return &s.misfits }, "rows do not fit what the archive holds",
 		"what is saved never changes: "+
-			"load these under another machine or metric, or leave them out with --on-conflict first or skip")
+			"load these under another machine or metric, or leave them out with --on-conflict first or skip\n"+
+			"where the archive had no reading, the time of a row that is left out then becomes unknown for good")
 }
 
 // write places every row again, and sends the facts.
@@ -157,16 +158,16 @@ type sender struct {
 }
 
 func (s *sender) add(ctx context.Context, facts *client.Write) error {
-	// Marks go first, so that what an interrupted import lacks is a gap that the next one fills.
-	for _, mark := range facts.Marks {
-		s.write.Marks = append(s.write.Marks, mark)
+	// Runs go first. A mark alone would turn a tail into a gap, which may count more than the tail did.
+	for _, run := range facts.Runs {
+		s.write.Runs = append(s.write.Runs, run)
+		s.readings += len(run.Values)
 		if err := s.flushIfFull(ctx); err != nil {
 			return err
 		}
 	}
-	for _, run := range facts.Runs {
-		s.write.Runs = append(s.write.Runs, run)
-		s.readings += len(run.Values)
+	for _, mark := range facts.Marks {
+		s.write.Marks = append(s.write.Marks, mark)
 		if err := s.flushIfFull(ctx); err != nil {
 			return err
 		}

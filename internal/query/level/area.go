@@ -21,7 +21,7 @@ const (
 // storeCanSum tells whether a source's share follows from sums of its readings: between a few times if
 // the question is additive, and else in each slot.
 func storeCanSum(s *Source, share *Share) bool {
-	if s.Hold != s.Period || s.Huge {
+	if s.Hold != s.Period || s.Huge || s.Amendments.Retracted != nil {
 		return false
 	}
 	return share.Additive() || (share.Across.Adds() || share.Across == model.AcrossAvg) && model.Day%s.Period == 0 && model.Day/s.Period <= maxSlots

@@ -26,7 +26,8 @@ func Totalled(period int64) bool { return period >= leastTotalledPeriod && model
 // Totalled tells whether the source is in its slice's totals. Near a seam, a hold makes the counts of a
 // bucket depend on the source, so such a source is left out.
 func (s *Source) Totalled() bool {
-	return Totalled(s.Period) && !s.Huge && (s.Reach() == 0 || s.Until == model.Forever && !s.Blind)
+	return Totalled(s.Period) && !s.Huge && s.Amendments.Retracted == nil &&
+		(s.Reach() == 0 || s.Until == model.Forever && !s.Blind)
 }
 
 // TotalsSpan returns the time that the totals of a source are derived from, for a question's range.

@@ -20,8 +20,7 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 	}
 	for _, p := range w.picked {
 		s := &w.Sources[p.source]
-		w.holes = w.Reader.Timeline(p.source).Holes(w.holes[:0], s.Life, s.Around(span))
-		for _, h := range w.holes {
+		for _, h := range w.holesOf(p.source, s.Around(span)) {
 			w.addHole(shares, p, h)
 		}
 	}
@@ -121,16 +120,18 @@ func (w *Worker) sweep(source int, window model.Span) (runs []model.Fact, err er
 	s := &w.Sources[source]
 	// Only the last reading before the window matters, so a long hold is searched in growing strides.
 	around, seen := s.Around(window), window
+	var standing []model.Fact
 	for stride := min(s.Reach(), 16*s.Period); ; stride *= 16 {
 		seen.From = max(window.From-stride, around.From, w.Reader.Span().From)
 		if runs, err = w.Reader.Runs(source, seen); err != nil {
 			return nil, err
 		}
-		if seen.From <= max(around.From, s.Life.From, w.Reader.Span().From) || len(runs) > 0 && runs[0].Time < window.From {
+		standing = s.Amendments.Standing(runs)
+		found := len(standing) > 0 && standing[0].Time < window.From
+		if found || seen.From <= max(around.From, s.Life.From, w.Reader.Span().From) {
 			break
 		}
 	}
-	w.holes = w.Reader.Timeline(source).Holes(w.holes[:0], s.Life, seen)
-	w.stretches = s.Stretches(w.stretches[:0], runs, w.holes, window)
+	w.stretches = s.Stretches(w.stretches[:0], standing, w.holesOf(source, seen), window)
 	return runs, nil
 }

@@ -14,6 +14,8 @@ type Source struct {
 	ID model.SourceID
 	// Huge tells that sums of its values or limits may overflow.
 	Huge bool
+	// Amendments change what its holes hide. A source with a retraction is always walked.
+	Amendments model.Amendments
 }
 
 // Worker adds the sources of one snapshot to shares. It reuses its memory.

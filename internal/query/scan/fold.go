@@ -147,7 +147,9 @@ const (
 // addHoled adds the source with some index to the buckets that its holes touch.
 func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets) error {
 	s, g, t := &f.sources[index], &f.grid, &f.touched
-	if g.Bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
+	if s.Amended() {
+		f.spreadAmended(s)
+	} else if g.Bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
 		f.spreadByTotals(s, column, b)
 	} else if counts := t.spread(g, s, row, &f.silences); g.Span == f.span {
 		s.counts, s.counted = counts, true
@@ -164,6 +166,12 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets) error {
 		bucket.OpenEnd = f.over == model.OverLast && h.LastFrom > b.Time[at]
 		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
 			f.shared[f.offset+int(i)] = true
+		}
+		if s.Retraction != nil {
+			var err error
+			if bucket.Retracted, err = f.storesRetracted(index, g.Bucket(int(i))); err != nil {
+				return err
+			}
 		}
 		if !s.huge {
 			for j := range f.targets {

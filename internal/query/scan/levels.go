@@ -41,6 +41,7 @@ func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.
 		s.ID, s.LevelSource = in.ID, model.LevelSource{
 			Period: in.Period, Hold: in.Hold, Life: model.Span{From: in.Start, To: in.End}, Until: until(in),
 		}
+		s.Amendments = levelAmendments(in)
 		if i > 0 && s.Period == list[i-1].Period && s.Hold == list[i-1].Hold {
 			continue
 		}
@@ -133,6 +134,7 @@ func (s *scan) addTotals(ctx context.Context, w *worker, t *task, cohorts []*lev
 				return err
 			}
 		}
+		work.CountByInterval(shares, func(int) int { return 0 })
 		return work.Add(ctx, shares, func(i int) int {
 			if work.Sources[i].Totalled() {
 				return -1
@@ -165,12 +167,14 @@ func (s *scan) addLevels(ctx context.Context, w *worker, groups []*group, groupO
 	together := max(maxSharedCells/s.Buckets, 1)
 	for first := 0; first < len(groups); first += together {
 		err := s.eachStretch(w, groups[first:min(first+together, len(groups))], func(shares []level.Share) error {
-			return w.levels.Add(ctx, shares, func(i int) int {
+			shareOf := func(i int) int {
 				if share := groupOf(i) - first; share < len(shares) {
 					return share
 				}
 				return -1
-			})
+			}
+			w.levels.CountByInterval(shares, shareOf)
+			return w.levels.Add(ctx, shares, shareOf)
 		})
 		if err != nil {
 			return err
@@ -302,6 +306,10 @@ func (w *worker) distrustPauses(i int) error {
 	}
 	slots := window.Whole(src.Period)
 	stored, _, err := w.countWhole(i, slots)
+	if err != nil {
+		return err
+	}
+	retracted, err := w.countRetracted(i, slots)
 	counts.InGaps, counts.AtLeast = 0, 0
 	w.holes = src.timeline.Holes(w.holes[:0], src.life(), window)
 	for _, h := range w.holes {
@@ -310,6 +318,6 @@ func (w *worker) distrustPauses(i int) error {
 			counts.InGaps, counts.AtLeast = counts.InGaps+c.InGaps, counts.AtLeast+c.AtLeast
 		}
 	}
-	counts.InTail = slots.Length()/src.Period - stored - counts.InGaps
+	counts.InTail = slots.Length()/src.Period - stored + retracted - counts.InGaps
 	return err
 }

@@ -46,6 +46,7 @@ func (s *scan) censusServes(selected inventory.Selected) bool {
 
 // writeReports writes the totals and reports of the worker's sources, whose stored readings are counted.
 func (s *scan) writeReports(w *worker) {
+	s.recountAmended(w)
 	var totals subanswer.Totals
 	for i := range w.sources {
 		src := &w.sources[i]

@@ -59,7 +59,8 @@ func (n *silences) note(g *model.Grid, s *source, row uint8, h *model.Hole) (fro
 func (f *folder) allSilent(sources []source, rows []uint8) bool {
 	g := &f.grid
 	for i := range sources {
-		if s := &sources[i]; max(s.Start, s.timeline.Tail().From) > g.From || s.End < g.To || g.Buckets <= shortSilence {
+		if s := &sources[i]; max(s.Start, s.timeline.Tail().From) > g.From || s.End < g.To || s.Amended() ||
+			g.Buckets <= shortSilence {
 			return false
 		}
 	}

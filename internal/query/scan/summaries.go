@@ -111,6 +111,7 @@ func members(key pageKey, slice *inventory.Slice) (sum uint64) {
 			for _, v := range [...]uint64{uint64(s.ID), uint64(s.Start), uint64(min(s.End, to)), math.Float64bits(s.Min), math.Float64bits(s.Max)} {
 				sum = mix(sum, v)
 			}
+			sum = mixAmendments(sum, &s)
 		}
 	}
 	return sum

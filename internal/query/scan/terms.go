@@ -100,8 +100,9 @@ func (s *scan) joinedTask(machines [][]inventory.Source) (t task) {
 // joinedBucket is what is known of a machine's terms in one bucket.
 type joinedBucket struct {
 	reading
-	hidden   model.Counts
-	lastHole int64 // where it begins
+	hidden    model.Counts
+	lastHole  int64 // where it begins
+	retracted bool  // see [model.Bucket]
 	// limits are the widest of the terms that overlap the bucket, if any does.
 	limits   model.Limits
 	overlaps bool
@@ -163,14 +164,15 @@ func (w *worker) joinTerms(g *model.Grid, stat tile.Stat, machines []uint8, buck
 			src, row := &w.sources[first+lane], buckets[int(machines[first+lane])*g.Buckets:]
 			for i, end := g.Overlapping(src.life()); i < end; i++ {
 				row[i].addTerm(readingAt(folded, i*folded.Stride+lane), stat, src.limits)
-			}
-			w.holes = src.timeline.Holes(w.holes[:0], src.life(), g.Span)
-			for _, h := range w.holes {
-				for i, end := g.Overlapping(h.Span()); i < end; i++ {
-					row[i].hidden.Add(h.Counts(src.Period, g.Bucket(i)))
-					row[i].lastHole = max(row[i].lastHole, h.From)
+				retracted, err := w.storesRetracted(first+lane, g.Bucket(i))
+				if row[i].retracted = row[i].retracted || retracted; err != nil {
+					return err
 				}
 			}
+			src.eachAmended(g, func(i int, c model.Counts, lastFrom int64) {
+				row[i].hidden.Add(c)
+				row[i].lastHole = max(row[i].lastHole, lastFrom)
+			})
 		}
 	}
 	return nil
@@ -190,7 +192,7 @@ func (b *joinedBucket) addTerm(stored reading, stat tile.Stat, limits model.Limi
 
 // joinedCell returns the cell of one of a task's machines.
 func (s *scan) joinedCell(t *task, w *worker, machine uint8, window model.Span, b *joinedBucket) (model.Cell, error) {
-	bucket := model.Bucket{Stored: b.count, Value: b.value, OpenEnd: b.lastHole > b.time}
+	bucket := model.Bucket{Stored: b.count, Value: b.value, OpenEnd: b.lastHole > b.time, Retracted: b.retracted}
 	bucket.AddCounts(b.hidden)
 	overflowed := stats[s.Over] == tile.Sum && !(math.Abs(b.value) <= math.MaxFloat64)
 	if overflowed {

@@ -1,0 +1,30 @@
+package level
+
+import "github.com/lacuna-archive/lacuna/model"
+
+// holesOf returns the holes that count for a source in a window, in memory that the next call reuses.
+func (w *Worker) holesOf(source int, window model.Span) []model.Hole {
+	s := &w.Sources[source]
+	w.holes = s.Amendments.Holes(w.holes[:0], w.Reader.Timeline(source), s.Period, s.Life, window)
+	return w.holes
+}
+
+// CountByInterval corrects the counts of sources that have an interval, whose tails have been added to
+// the shares slot by slot. No figure of a level depends on counts, so totals and sums serve such
+// sources too. shareOf is as in [Worker.Add].
+func (w *Worker) CountByInterval(shares []Share, shareOf func(source int) int) {
+	for i := range w.Sources {
+		s := &w.Sources[i]
+		if s.Amendments.Interval == 0 || shareOf(i) < 0 {
+			continue
+		}
+		share := &shares[shareOf(i)]
+		holes := w.holesOf(i, s.Around(share.Span))
+		share.EachTouched(holes, s.Reach(), func(bucket int, _ *model.Hole) {
+			window, c := s.Window(share.Bucket(bucket)), &share.Cells[bucket]
+			bySlot := new(model.Amendments).Counts(holes, s.Period, window)
+			excess := bySlot.InTail - s.Amendments.Counts(holes, s.Period, window).InTail
+			c.Missing, c.InTail = c.Missing-excess, c.InTail-excess
+		})
+	}
+}
