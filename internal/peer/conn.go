@@ -28,7 +28,7 @@ const (
 var errCongested = errors.New("too much is waiting for it already")
 
 // conn multiplexes calls and messages on one socket. The side that dialed
-// sends them, and the other side replies.
+// sends them, and the other side replies; but see shared.go.
 type conn struct {
 	t     *Transport
 	node  string

@@ -39,5 +39,5 @@ func TestTheHandshakeAndFramesKeepTheirBytes(t *testing.T) {
 	}
 	goldentest.Compare(t, "numbers", "3", fmt.Appendln(nil,
 		kindMessage, kindCall, kindCancel, kindReply, kindFailure, int(Live), int(Query), int(Bulk),
-		purposeFrames, purposeHeartbeat, purposeStream, purposeIdentify))
+		purposeFrames, purposeHeartbeat, purposeStream, purposeIdentify, purposeLive))
 }

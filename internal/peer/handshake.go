@@ -28,6 +28,7 @@ const handshakeTimeout = 3 * time.Second
 // What a connection is for.
 const (
 	purposeFrames    = "frames"
+	purposeLive      = "live" // frames of that lane, which may carry messages both ways
 	purposeHeartbeat = "heartbeat"
 	purposeStream    = "stream"
 	purposeIdentify  = "identify" // the greetings are all
@@ -215,8 +216,12 @@ func (t *Transport) serve(raw net.Conn) {
 	switch theirs.Purpose {
 	case purposeHeartbeat:
 		echo(socket, t.untilTwinReturns(theirs))
-	case purposeFrames:
-		newConn(t.ctx, t, theirs.From).run(socket)
+	case purposeFrames, purposeLive:
+		c := newConn(t.ctx, t, theirs.From)
+		if theirs.Purpose == purposeLive && theirs.From < t.cfg.Name {
+			defer t.share(c, theirs.Life)()
+		}
+		c.run(socket)
 	}
 }
 

@@ -85,8 +85,12 @@ func (l *link) conn(lane Lane) *conn {
 	}
 	c := newConn(l.ctx, l.t, l.node)
 	l.conns[lane] = c
+	purpose := purposeFrames
+	if lane == Live {
+		purpose = purposeLive
+	}
 	l.t.spawn(func() {
-		socket, _, err := l.t.dial(c.ctx, l.node, l.address, purposeFrames)
+		socket, _, err := l.t.dial(c.ctx, l.node, l.address, purpose)
 		if err != nil {
 			c.close(err)
 			return
@@ -184,5 +188,8 @@ func (l *link) closeConns(cause error) {
 		if c != nil {
 			c.close(cause)
 		}
+	}
+	if c := l.shared(); c != nil {
+		c.close(cause)
 	}
 }

@@ -82,6 +82,7 @@ type Transport struct {
 	handlers  sync.Map // method → Handler
 	lenders   sync.Map // the methods of HandleLent
 	receivers sync.Map // method → Receiver
+	accepted  sync.Map // node → sharedConn
 
 	life      string // tells this process from others of the same name
 	twin      chan error
@@ -212,12 +213,12 @@ func (t *Transport) call(
 }
 
 // Send queues a one-way message for another node, and never blocks. Messages
-// of one lane arrive in order, but any may be lost. It returns false if the
+// of one lane arrive in order while its connection stays, but any may be lost. It returns false if the
 // message was dropped already: the node is down, or the lane's queue is full.
 func (t *Transport) Send(node string, lane Lane, method string, payload []byte) bool {
 	l, err := t.linkTo(node)
 	return err == nil && len(payload) <= MaxPayload &&
-		l.conn(lane).enqueue(frame{kind: kindMessage, method: method, payload: payload})
+		l.messageConn(lane).enqueue(frame{kind: kindMessage, method: method, payload: payload})
 }
 
 // Healthy reports whether a node answers heartbeats. A dead, frozen or cut-off
