@@ -223,11 +223,9 @@ func (c *conn) forget(id uint64) chan frame {
 	return reply
 }
 
-// call signals overdue after wait, then less and less often for as long as the reply is late,
-// and if the caller gives up on it.
-func (c *conn) call(
-	ctx context.Context, method string, payload []byte, wait time.Duration, overdue chan<- struct{},
-) ([]byte, error) {
+// call tells the link of the reply. It signals overdue after wait, then less and less often for as long as
+// the reply is late, and if the caller gives up on it.
+func (c *conn) call(ctx context.Context, method string, payload []byte, wait time.Duration, l *link) ([]byte, error) {
 	reply := make(chan frame, 1)
 	c.mu.Lock()
 	c.lastID++
@@ -243,18 +241,19 @@ func (c *conn) call(
 	for {
 		select {
 		case f := <-reply:
+			l.replied.Store(c.t.uptime())
 			if f.kind == kindFailure {
 				return nil, DecodeFailure(f.payload)
 			}
 			return f.payload, nil
 		case <-late.C:
-			signal(overdue)
+			signal(l.overdue)
 			wait = min(3*wait, slowestBeat)
 			late.Reset(wait)
 		case <-c.ctx.Done():
 			return nil, unreachable(c.node, context.Cause(c.ctx))
 		case <-ctx.Done():
-			signal(overdue)
+			signal(l.overdue)
 			c.forget(id)
 			c.enqueue(frame{kind: kindCancel, id: id})
 			return nil, ctx.Err()

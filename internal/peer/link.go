@@ -13,12 +13,15 @@ import (
 const (
 	// A peer that owes a reply gets a heartbeat after beatEvery, and then more
 	// seldom, down to one in slowestBeat: nobody expects a long call to end soon. The others
-	// take turns, one every beatSpacing, but none waits longer than longestRest.
+	// take turns, one every beatSpacing, but none goes unheard for longer than longestRest.
 	// So a failure is found as quickly, and as cheaply, in a cluster of any size.
 	beatEvery   = 30 * time.Millisecond
 	slowestBeat = 270 * time.Millisecond
 	beatSpacing = 50 * time.Millisecond
 	longestRest = 1500 * time.Millisecond
+	// longestTurn is the most time between heartbeats while replies stand in for them. The gauge needs their
+	// round trips, and the other end closes a connection that stays silent.
+	longestTurn = 5 * time.Second
 	// suspectAfter is how much longer than usual a heartbeat may take.
 	suspectAfter = 100 * time.Millisecond
 	// giveUpAfter is the silence after which a link's connections are closed.
@@ -42,6 +45,7 @@ type link struct {
 	down      atomic.Pointer[error]  // why the last dial or heartbeat failed
 	life      atomic.Pointer[string] // of the process that last answered at the address
 	suspectAt atomic.Int64           // the uptime from which the peer is suspected
+	replied   atomic.Int64           // the uptime of its last reply to a call
 	seen      chan struct{}          // the peer has dialed us
 	overdue   chan struct{}          // a call has waited for it
 	wanted    chan struct{}          // a call has found it down
@@ -156,12 +160,31 @@ func (l *link) beat(socket net.Conn) error {
 		}
 		l.t.gauge.Pinged(l.node, time.Since(sent))
 		usual += (time.Since(sent) - usual) / 16
-		rest := min(longestRest, beatSpacing*time.Duration(max(1, len(*l.t.links.Load()))))
-		l.suspectAt.Store(l.t.uptime() + int64(rest+usual+suspectAfter))
+		if err := l.rest(int64(sent.Sub(l.t.began)), usual); err != nil {
+			return err
+		}
+	}
+}
+
+// rest returns when the next heartbeat is due, given the uptime at which the last was sent. A reply to a call
+// does as well as an echo. No other frame does: it would not show that this node can still reach the peer.
+func (l *link) rest(sent int64, usual time.Duration) error {
+	turn := min(longestTurn, beatSpacing*time.Duration(max(1, len(*l.t.links.Load()))))
+	for echoed := l.t.uptime(); ; {
+		due := min(echoed+int64(turn), max(echoed, l.replied.Load())+int64(longestRest))
+		left := time.Duration(due - l.t.uptime())
+		if left <= 0 {
+			return nil
+		}
+		l.suspectAt.Store(due + int64(usual+suspectAfter))
 		select {
-		case <-time.After(rest):
+		case <-time.After(left):
 		case <-l.overdue:
-			time.Sleep(beatEvery - time.Since(sent))
+			replied := l.replied.Load()
+			time.Sleep(beatEvery - time.Duration(l.t.uptime()-max(sent, replied)))
+			if l.replied.Load() == replied {
+				return nil
+			}
 		case <-l.ctx.Done():
 			return l.ctx.Err()
 		}

@@ -209,7 +209,7 @@ func (t *Transport) call(
 	if err != nil {
 		return nil, err
 	}
-	return l.conn(lane).call(ctx, method, payload, due, l.overdue)
+	return l.conn(lane).call(ctx, method, payload, due, l)
 }
 
 // Send queues a one-way message for another node, and never blocks. Messages
