@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/lab/bench"
@@ -16,6 +18,8 @@ type benchGrowthCmd struct {
 	Duration  time.Duration `default:"10s" help:"Length of the idle, live and churn steps (default: ${default})."`
 	Steps     []string      `enum:"light,site-week,week-hourly,week-offset,labels,everything,mix,live,backlog,churn,light-in-churn" help:"Take only these steps: ${enum}."`
 	Churn     float64       `help:"At the end, add and retire this many machines a second. Answers can no longer be verified afterwards."`
+	Weights   []uint8       `name:"grid-weights" placeholder:"3,1,0" help:"How popular the first grids are. Each further one counts as 1."`
+	Begin     time.Time     `placeholder:"TIME" help:"Only measure capacity: ask the mix without pause, and count for --duration from this time, in RFC 3339. Any --churn runs beside it."`
 	Questions uint64        `help:"Seed of the questions (default: from the clock)."`
 }
 
@@ -31,9 +35,13 @@ func (b *benchGrowthCmd) Run(ctx context.Context, console *Console) error {
 		if err := a.canJudge(b.Mix); err != nil {
 			return err
 		}
+		if grids := a.federation.Grids; len(b.Weights) > grids || len(b.Weights) == grids && slices.Max(b.Weights) == 0 {
+			return fmt.Errorf("--grid-weights must name at most the federation's %s, and leave one above 0", plural(grids, "grid"))
+		}
 		record, err := bench.Growth{
 			Archive: a.config, Federation: a.federation, Questions: b.Count, Askers: b.Askers,
 			Mix: b.Mix, Seed: questionSeed(b.Questions), Duration: b.Duration, Churn: b.Churn, Steps: b.Steps,
+			GridWeights: b.Weights, Begin: b.Begin,
 		}.Run(ctx, console.Out)
 		if err != nil {
 			return err

@@ -34,8 +34,11 @@ func (r *growing) churn(ctx context.Context, stop <-chan struct{}) (requests int
 	defer declaring.Wait()
 	sites := newQuestioner(r.Federation, r.Mix, r.Seed)
 	for tick := time.Tick(time.Duration(float64(time.Second) / r.Churn)); ; {
-		site := sites.site().Name
-		m := client.Machine{Name: fmt.Sprintf("x%d.%s", time.Now().UnixNano(), site), Site: site, Streams: streams}
+		site := sites.site()
+		m := client.Machine{Name: fmt.Sprintf("x%d.%s", time.Now().UnixNano(), site.Name), Site: site.Name, Streams: streams}
+		if grid := site.Machines[0].Label("grid"); grid != "" {
+			m.Labels = map[string]string{"grid": grid}
+		}
 		requests += 2
 		declaring.Go(func() {
 			if declare(m) == nil {

@@ -45,8 +45,9 @@ func (s spread) minus(earlier spread) spread {
 // gauges is what the nodes' processes say of themselves.
 type gauges struct{ cpuSeconds, resident, files, hedges spread }
 
-// scrape reads /metrics at every address of an archive.
-func scrape(ctx context.Context, web *http.Client, archive client.Config) (gauges, error) {
+// scrape reads /metrics at every address of an archive. A node that has gone since an earlier scrape keeps
+// its last counts.
+func scrape(ctx context.Context, web *http.Client, archive client.Config, earlier *gauges) (gauges, error) {
 	n := len(archive.URLs)
 	g := gauges{make(spread, n), make(spread, n), make(spread, n), make(spread, n)}
 	group, ctx := errgroup.WithContext(ctx)
@@ -60,6 +61,10 @@ func scrape(ctx context.Context, web *http.Client, archive client.Config) (gauge
 				req.Header.Set("Authorization", "Bearer "+archive.Token)
 			}
 			resp, err := web.Do(req)
+			if err != nil && earlier != nil {
+				g.cpuSeconds[i], g.hedges[i] = earlier.cpuSeconds[i], earlier.hedges[i]
+				return ctx.Err()
+			}
 			if err != nil {
 				return err
 			}

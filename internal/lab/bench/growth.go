@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -38,6 +39,10 @@ type Growth struct {
 	// Churn is how many machines a second are added, and as many retired, in the last steps.
 	// They stay in the inventory, so later answers cannot be checked.
 	Churn float64
+	// GridWeights says how popular the first grids are. Each further one counts as 1.
+	GridWeights []uint8
+	// Begin, if set, makes the peak the only step after the idle one, and says when it begins.
+	Begin time.Time
 }
 
 // step is one kind of work, as measured.
@@ -55,6 +60,7 @@ type growing struct {
 	client *client.Client
 	web    *http.Client
 	steps  []step
+	gauges gauges // at the end of the last step
 
 	mu      sync.Mutex
 	record  Record // in which At is the number of the step
@@ -75,7 +81,11 @@ func (g Growth) Run(ctx context.Context, out io.Writer) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.measureAll(ctx); err != nil {
+	run := r.measureAll
+	if !g.Begin.IsZero() {
+		run = r.measurePeak
+	}
+	if err := run(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.record.verify(ctx, g.Federation, settled, r.samples); err != nil {
@@ -91,7 +101,7 @@ func (r *growing) measureAll(ctx context.Context) (err error) {
 		}
 	}
 	measure("idle", "second", r.idle)
-	questions := newQuestioner(r.Federation, r.Mix, r.Seed)
+	questions := newQuestioner(r.Federation, r.Mix, r.Seed).weighGrids(r.GridWeights)
 	asking := func(c classInfo, checked bool) func(context.Context, *step) error {
 		return func(ctx context.Context, s *step) error {
 			return r.ask(ctx, s, questions, func() Class { return c.class }, (r.Questions*c.share+99)/100, checked)
@@ -120,7 +130,7 @@ func (r *growing) measureAll(ctx context.Context) (err error) {
 }
 
 func (r *growing) measure(ctx context.Context, s step, work func(context.Context, *step) error) error {
-	before, err := scrape(ctx, r.web, r.Archive)
+	before, err := scrape(ctx, r.web, r.Archive, nil)
 	if err != nil {
 		return err
 	}
@@ -129,12 +139,14 @@ func (r *growing) measure(ctx context.Context, s step, work func(context.Context
 		return fmt.Errorf("%s: %w", s.name, err)
 	}
 	s.took = time.Since(began)
-	after, err := scrape(ctx, r.web, r.Archive)
+	after, err := scrape(ctx, r.web, r.Archive, &before)
 	if err != nil {
 		return err
 	}
 	s.cpu, s.hedges = after.cpuSeconds.minus(before.cpuSeconds), after.hedges.sum()-before.hedges.sum()
-	r.steps = append(r.steps, s)
+	r.mu.Lock() // the askers of the peak outlast its step
+	defer r.mu.Unlock()
+	r.steps, r.gauges = append(r.steps, s), after
 	return nil
 }
 
@@ -161,22 +173,28 @@ func (r *growing) ask(ctx context.Context, s *step, questions *questioner, next 
 		class := next()
 		q, rng := questions.question(class, time.Now().UnixMilli()), questions.fork()
 		askers.Go(func() error {
-			began := time.Now()
-			answer, end, err := query(ctx, r.client, q, singleTimeout)
-			var sample *sim.Sample
-			if err == nil {
-				if sources.Add(answer.SourceCount); checked && i < checkedPerStep {
-					sample, err = r.Federation.Sample(q, answer, sampleLimit, rng)
-					err = wrong(err)
-				}
-			}
-			r.note(class, end.Sub(began), q.Values().Encode(), sample, err)
+			sources.Add(r.askOne(ctx, class, q, rng, checked && i < checkedPerStep))
 			return ctx.Err()
 		})
 	}
 	err := askers.Wait()
 	s.count, s.sources = int64(n), sources.Load()
 	return err
+}
+
+// askOne asks a question, notes its wait, and returns how many sources it matched.
+func (r *growing) askOne(ctx context.Context, class Class, q client.Query, rng *rand.Rand, check bool) (sources int64) {
+	began := time.Now()
+	answer, end, err := query(ctx, r.client, q, singleTimeout)
+	var sample *sim.Sample
+	if err == nil {
+		if sources = answer.SourceCount; check {
+			sample, err = r.Federation.Sample(q, answer, sampleLimit, rng)
+			err = wrong(err)
+		}
+	}
+	r.note(class, end.Sub(began), q.Values().Encode(), sample, err)
+	return sources
 }
 
 // live has every site send its readings as it takes them.
@@ -209,15 +227,12 @@ func (r *growing) print(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	g, err := scrape(ctx, r.web, r.Archive)
-	if err != nil {
-		return err
-	}
+	g := r.gauges
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s\n%d nodes, %d of them measured; %d shards; %d requests at once\n\n",
 		r.record.Federation, len(cluster.Nodes), len(r.Archive.URLs), len(cluster.Shards), r.Askers)
 	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(table, "step\tunit\tcount\ta second\tCPU ms each\tless idle\tµs a source\tbusiest node\thedges\tp50 ms\tp99 ms")
+	fmt.Fprintln(table, "step\tunit\tcount\ta second\tsources a second\tCPU ms each\tless idle\tµs a source\tbusiest node\thedges\tp50 ms\tp99 ms")
 	idleCores := r.steps[0].cpu.sum() / r.steps[0].took.Seconds()
 	for i, s := range r.steps {
 		net := max(0, s.cpu.sum()-idleCores*s.took.Seconds())
@@ -228,8 +243,9 @@ func (r *growing) print(ctx context.Context, out io.Writer) error {
 		if ws := r.stepWaits(i); len(ws) > 0 {
 			p50, p99 = fmt.Sprintf("%.1f", ws.quantile(0.5)), fmt.Sprintf("%.1f", ws.quantile(0.99))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.2f\t%.2f\t%s\t%.2f\t%.0f\t%s\t%s\n", s.name, s.unit, s.count,
-			float64(s.count)/s.took.Seconds(), 1000*s.cpu.sum()/float64(s.count), 1000*net/float64(s.count), perSource, s.cpu.peak(), s.hedges, p50, p99)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.0f\t%.2f\t%.2f\t%s\t%.2f\t%.0f\t%s\t%s\n", s.name, s.unit, s.count,
+			float64(s.count)/s.took.Seconds(), float64(s.sources)/s.took.Seconds(),
+			1000*s.cpu.sum()/float64(s.count), 1000*net/float64(s.count), perSource, s.cpu.peak(), s.hedges, p50, p99)
 	}
 	if err := table.Flush(); err != nil {
 		return err

@@ -16,7 +16,8 @@ type questioner struct {
 	f          *sim.Federation
 	mix        Mix
 	rng        *rand.Rand
-	popularity []float64 // running total by site
+	sites      []*sim.Site // each as often as its grid is popular
+	popularity []float64   // running total by site
 	deck       []Class
 	asked      map[string]bool
 	// repeats counts questions for which nothing new could be drawn, as
@@ -26,9 +27,22 @@ type questioner struct {
 
 func newQuestioner(f *sim.Federation, mix Mix, seed uint64) *questioner {
 	g := &questioner{f: f, mix: mix, rng: rand.New(rand.NewPCG(seed, 1)), asked: map[string]bool{}}
+	return g.weighGrids(nil)
+}
+
+// weighGrids sets how popular the first grids are. Each further one counts as 1.
+func (g *questioner) weighGrids(weights []uint8) *questioner {
+	g.sites, g.popularity = nil, nil
+	for i, site := range g.f.AllSites {
+		weight := 1
+		if grid := i / g.f.SitesInGrid(); grid < len(weights) {
+			weight = int(weights[grid])
+		}
+		g.sites = append(g.sites, slices.Repeat([]*sim.Site{site}, weight)...)
+	}
 	// Zipf's law, with the largest sites the most popular: the hard way round.
 	var total float64
-	for _, site := range f.AllSites {
+	for _, site := range g.sites {
 		total += 1 / float64(site.Rank+1)
 		g.popularity = append(g.popularity, total)
 	}
@@ -138,11 +152,11 @@ func (g *questioner) anyGrid() string {
 	if g.f.Grids == 1 {
 		return ""
 	}
-	return fmt.Sprintf("{grid=%q}", oneOf(g, g.f.AllSites...).Machines[0].Label("grid"))
+	return fmt.Sprintf("{grid=%q}", oneOf(g, g.sites...).Machines[0].Label("grid"))
 }
 
 func (g *questioner) byLabels(q *client.Query, now, history int64, endsNow bool) {
-	machine := oneOf(g, g.f.AllSites...).Machines[0] // so that something matches
+	machine := oneOf(g, g.sites...).Machines[0] // so that something matches
 	is := func(label string) string { return fmt.Sprintf("%s=%q", label, machine.Label(label)) }
 	within := ""
 	if g.f.Grids > 1 {
@@ -191,7 +205,7 @@ func (g *questioner) place(q *client.Query, now, history, length, buckets int64,
 
 func (g *questioner) site() *sim.Site {
 	i, _ := slices.BinarySearch(g.popularity, g.rng.Float64()*g.popularity[len(g.popularity)-1])
-	return g.f.AllSites[i]
+	return g.sites[i]
 }
 
 // between draws a number from lo to hi, evenly on a logarithmic scale.
