@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -12,7 +13,7 @@ import (
 )
 
 // withAnOutsider starts a secured cluster, whose administrator does not use the last node.
-func withAnOutsider(t *testing.T) (cluster *nodetest.Cluster, admin *client.Client, web *http.Client) {
+func withAnOutsider(t *testing.T) (cluster *nodetest.Cluster, admin *client.Client, web *http.Client, first string) {
 	secured, settings := nodetest.Secured(t)
 	cluster = nodetest.Start(t, 3, secured)
 	settings.URLs = cluster.URLs()[:2]
@@ -21,23 +22,41 @@ func withAnOutsider(t *testing.T) (cluster *nodetest.Cluster, admin *client.Clie
 	web = &http.Client{Transport: client.NewTransport(settings.TLS)}
 	t.Cleanup(admin.Close)
 	t.Cleanup(web.CloseIdleConnections)
-	return cluster, admin, web
+	return cluster, admin, web, settings.Token
 }
 
-func TestACutOffNodeGivesNoProfile(t *testing.T) {
+func TestACutOffNodeShowsARevokedTokenNothing(t *testing.T) {
 	t.Parallel()
-	cluster, admin, web := withAnOutsider(t)
+	cluster, admin, web, first := withAnOutsider(t)
 	secret, err := admin.CreateToken(t.Context(), client.Token{Name: "stolen", Role: "admin"})
 	must(t, err)
-	const path = "/debug/pprof/goroutine"
-	waittest.Eventually(t, "the token works", func() bool {
-		return statusOf(t, web, cluster.URL(2)+path, secret) == http.StatusOK
-	})
+	_, err = admin.Declare(t.Context(), client.Declaration{Machines: []client.Machine{{
+		Name: "m1", Site: "ayr", Streams: map[string]client.Stream{"jobs": {Period: client.Minute}},
+	}}})
+	must(t, err)
+	paths := []string{
+		"/debug/pprof/goroutine", "/metrics", "/v1/cluster", "/v1/nodes", "/v1/labels",
+		"/v1/query?metric=jobs&from=now-1h&to=now&by=machine&partial=true",
+	}
+	for _, path := range paths {
+		waittest.Eventually(t, "the token works", func() bool {
+			return statusOf(t, web, cluster.URL(2)+path, secret) == http.StatusOK
+		})
+	}
 	cluster.Isolate(2)
 	must(t, admin.RevokeToken(t.Context(), "stolen"))
-	if status := statusOf(t, web, cluster.URL(2)+path, secret); status != http.StatusServiceUnavailable {
-		t.Errorf("got %d", status)
+	var asking sync.WaitGroup
+	for _, path := range paths {
+		asking.Go(func() {
+			if status := statusOf(t, web, cluster.URL(2)+path, secret); status != http.StatusServiceUnavailable {
+				t.Errorf("%s: got %d", path, status)
+			}
+		})
 	}
+	if status := statusOf(t, web, cluster.URL(2)+"/v1/cluster", first); status != http.StatusOK {
+		t.Errorf("the token that the node's credentials name got %d", status)
+	}
+	asking.Wait()
 }
 
 func statusOf(t *testing.T, web *http.Client, url, token string) int {
@@ -55,7 +74,7 @@ func statusOf(t *testing.T, web *http.Client, url, token string) int {
 
 func TestANodeThatMissedARevocationGivesTheTokenNoAnswer(t *testing.T) {
 	t.Parallel()
-	cluster, admin, web := withAnOutsider(t)
+	cluster, admin, web, _ := withAnOutsider(t)
 	_, err := admin.Declare(t.Context(), client.Declaration{Machines: []client.Machine{{
 		Name: "m1", Site: "ayr", Streams: map[string]client.Stream{"jobs": {Period: client.Minute}},
 	}}})

@@ -36,3 +36,8 @@ was just back in touch let a revoked token write, retire a machine and create an
 `BenchmarkKnowingATokenIsCurrent` measures both. A renewal asks only one shard's holders.
 A lease alone still let a thief open a request, wait for the revocation and
 then send the body. So it is checked after each piece of the body, and the leader checks again as it plans a change.
+
+Status, metrics, label names and the groups of a partial answer pass no barrier, so a node that was cut off still showed them to a revoked token. They
+now need the lease too. Alone, that would leave an operator without `lacuna status` just when most nodes are down. Trusting requests from loopback
+fails behind a proxy, so the exception is the token that the node's own `node.pem` names, which can be withdrawn without a quorum. A scrape of such a
+node fails, and the alert on `up` fires.

@@ -91,20 +91,21 @@ func New(cfg Config) http.Handler {
 func (s *server) routes() map[string]methods {
 	const get, post = http.MethodGet, http.MethodPost
 	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.Queries, s.Keeper, asker)))}
+	metrics := plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
 	page := route{anyone, plain(web.Handler())}
 	return map[string]methods{
 		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},
-		"/v1/labels":       {get: {reader, s.joined(s.listLabels)}},
+		"/v1/labels":       {get: {reader, s.joined(s.confirmed(s.listLabels))}},
 		writePath:          {post: {writer, s.joined(s.write)}},
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
 		"/v1/ready":        {get: {probe, s.ready}},
-		"/v1/cluster":      {get: {reader, holding(stateBytes, s.cluster)}},
+		"/v1/cluster":      {get: {reader, s.confirmed(holding(stateBytes, s.cluster))}},
 		"/v1/time":         {get: {anyToken, s.joined(s.tellTime)}},
 		"/v1/openapi.yaml": {get: {anyone, openAPI}},
-		"/metrics":         {get: {reader, holding(stateBytes, plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{})))}},
+		"/metrics":         {get: {reader, s.confirmed(holding(stateBytes, metrics))}},
 
-		"/v1/nodes":  {get: {reader, s.joined(s.listNodes)}, post: {admin, s.joined(s.setNodeState)}},
+		"/v1/nodes":  {get: {reader, s.joined(s.confirmed(s.listNodes))}, post: {admin, s.joined(s.setNodeState)}},
 		"/v1/cells":  {post: {admin, s.joined(s.spreadRegion)}},
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
 
@@ -165,13 +166,17 @@ const startGrace = 2 * time.Second
 // on it takes them, ready or not, and leaves to others the shards that it cannot serve.
 func (s *server) joined(serve endpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		grace, cancel := context.WithTimeout(r.Context(), startGrace)
-		defer cancel()
-		if err := s.Node.AwaitMember(grace); err != nil {
+		if err := s.awaitMember(r); err != nil {
 			return wire.Unavailablef("%v: try again, or ask another node", err)
 		}
 		return s.onCurrentToken(serve, w, r)
 	}
+}
+
+func (s *server) awaitMember(r *http.Request) error {
+	grace, cancel := context.WithTimeout(r.Context(), startGrace)
+	defer cancel()
+	return s.Node.AwaitMember(grace)
 }
 
 func (s *server) ready(w http.ResponseWriter, r *http.Request) error {

@@ -7,6 +7,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // changing is the mark, in a request's context, that it changes something on a token's authority, or
@@ -28,6 +29,33 @@ func (s *server) onCurrentToken(serve endpoint, w http.ResponseWriter, r *http.R
 	err := serve(w, r)
 	if err != nil && body.refusal != nil {
 		return body.refusal // and not what a decoder made of it
+	}
+	return err
+}
+
+// confirmed guards a read that passes no barrier, and so would not learn of a revocation that this node has missed.
+func (s *server) confirmed(serve endpoint) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.confirmToken(r); err != nil {
+			return err
+		}
+		return serve(w, r)
+	}
+}
+
+// confirmToken returns nil once this node knows of every revocation, which the reply's own check then applies. The
+// token that the node's own credentials name needs no quorum, so that an operator can look into a cluster that has none.
+func (s *server) confirmToken(r *http.Request) error {
+	if !s.Tokens || s.Keeper.IsFirstAdmin(callerOf(r).Hash()) {
+		return nil
+	}
+	err := s.awaitMember(r)
+	if err == nil {
+		_, err = s.Keeper.Leased(r.Context())
+	}
+	if err != nil && r.Context().Err() == nil {
+		return wire.Unavailablef("this node cannot tell whether the token has been revoked (%v). "+
+			"Without a quorum it answers only the admin.token that lacuna init wrote", err)
 	}
 	return err
 }
