@@ -98,7 +98,8 @@ one, so the backup's is declared without readings, as a hole.
 **A backup without holds, under a stream that an agent has declared with one.** The declarations merged, since an omitted hold stays as it is, and the
 first version's false pauses became trusted. Writing those pauses as tails would take new epochs, which conflict with the numbers that the agent goes
 on with. So the backup's machine is restored under its alias, without a hold. If the namesake's start is older than the backup, an administrator's
-token gave that past its hold, and the two are still merged.
+token gave that past its hold, and an alias would count the machine twice. Such a source is left out if it has pauses, until `--trust-pauses`. An
+upgraded agent no longer causes this: it declares what its old spool knew without a hold, and then begins a term.
 
 ## History that is declared during a backup
 
@@ -114,3 +115,10 @@ the same way. Ends never move, and terms that the listing lacks were already lef
 | cut each source back to its listed life | chosen. All that is cut was saved after the backup began, and what is cut within the life becomes a tail |
 
 `TestALifeThatChangesDuringABackup` makes each change between the listing and the first read, on 100 random histories.
+
+## A source that ends during a backup
+
+It was restored without its end, so a retired machine came back as an endless tail. Adding the ends at the close of the file is not enough. A
+pause that runs up to the end needs a mark there, which the restore can only make if it knows the end first. And an end without the term that
+follows it would turn a machine that ran on into a retired one, in a complete total. So a source whose read shows no endless tail is put off, the
+machines are listed again, and it follows a frame that has all the terms of its machine.

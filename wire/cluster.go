@@ -12,7 +12,8 @@ type Cluster struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Forgotten is the kept time, in order, whose machines had expired before a restored backup was
 	// made. Questions about it are refused as expired, unless they name machines that are known.
-	Forgotten []Span `json:"forgotten,omitempty"`
+	Forgotten []Span  `json:"forgotten,omitempty"`
+	Lineage   Lineage `json:"lineage,omitzero"`
 	// CellLabel names the label that chooses a machine's cell, if the cluster is divided into Cells.
 	CellLabel string     `json:"cell_label,omitempty"`
 	Cells     []NodeCell `json:"cells,omitempty"`
@@ -70,4 +71,13 @@ type Move struct {
 	To   string `json:"to"`
 	// Progress runs from 0 to 1.
 	Progress float64 `json:"progress"`
+}
+
+// Lineage says whose history an archive holds, so that a restore can tell the right archive from a wrong one.
+type Lineage struct {
+	ID string `json:"id"`
+	// RestoredFrom has the ids of the archives whose history was restored into this one.
+	RestoredFrom []string `json:"restored_from,omitempty"`
+	// FirstDeclared is when its first machine was declared: 0 if none has been, and 1 if that was not recorded.
+	FirstDeclared int64 `json:"first_declared,omitzero"`
 }

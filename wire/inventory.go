@@ -8,6 +8,8 @@ type Declaration struct {
 	// Restored says that the machines come from a backup, which knew all of its archive's in these
 	// spans. Earlier time that no backup covered becomes [Cluster.Forgotten]. It needs Backdate.
 	Restored []Span `json:"restored,omitempty"`
+	// RestoredFrom goes with Restored, and has the ids of the archives whose history the backup holds.
+	RestoredFrom []string `json:"restored_from,omitempty"`
 }
 
 // Span is the time [From, To), in Unix milliseconds.

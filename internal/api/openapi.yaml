@@ -450,6 +450,7 @@ components:
           type: array
           description: For a restore. The spans in which the backup knew all its archive's machines. Needs backdate.
           items: {$ref: "#/components/schemas/Span"}
+        restored_from: {$ref: "#/components/schemas/Names"}
     Span:
       type: object
       additionalProperties: false
@@ -675,6 +676,13 @@ components:
               regions: {$ref: "#/components/schemas/Names"}
               load: {type: integer, description: Percent of its running nodes' cores in use over ten recent seconds.}
         horizon: {$ref: "#/components/schemas/Time"}
+        lineage:
+          type: object
+          description: Whose history the archive holds, and when its first machine was declared. A restore checks it.
+          properties:
+            id: {type: string}
+            restored_from: {$ref: "#/components/schemas/Names"}
+            first_declared: {$ref: "#/components/schemas/Time"}
         forgotten:
           type: array
           description: Kept time whose machines had expired before a restored backup was made. Questions about it get 422.

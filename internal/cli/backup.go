@@ -80,9 +80,10 @@ func writeWhole(name string, write func(io.Writer) error) error {
 }
 
 type restoreCmd struct {
-	File  string `arg:"" help:"The backup to read, or - for standard input."`
-	Check bool   `help:"Only verify the backup's checksums. This needs no archive."`
-	Merge bool   `help:"Restore even into an archive that has other machines and sites. This cannot be undone."`
+	File        string `arg:"" help:"The backup to read, or - for standard input."`
+	Check       bool   `help:"Only verify the backup's checksums. This needs no archive."`
+	Merge       bool   `help:"Restore even into an archive that has a history of its own. This cannot be undone."`
+	TrustPauses bool   `help:"Restore the pauses of streams that have a hold only in the archive. Their machines then count as off."`
 	Connection
 }
 
@@ -125,11 +126,8 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	restore := backup.RestoreOwn
-	if c.Merge {
-		restore = backup.Restore
-	}
-	restored, err := restore(ctx, archive, in, sourceProgress(console, "Restoring"))
+	options := backup.Options{Merge: c.Merge, TrustPauses: c.TrustPauses}
+	restored, err := options.Restore(ctx, archive, in, sourceProgress(console, "Restoring"))
 	if errors.Is(err, backup.ErrForeign) {
 		return fmt.Errorf("%w. Nothing was changed: check --url, or add --merge to join the two for good", err)
 	}

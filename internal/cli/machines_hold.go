@@ -76,6 +76,7 @@ func (c *machinesHoldCmd) Run(ctx context.Context, console *Console) error {
 const (
 	tooFewReadings = "too few readings"
 	hasPauses      = "has pauses"
+	oldAgent       = "old agent"
 )
 
 func (c *machinesHoldCmd) obstacle(s *holds.Stream) string {
@@ -84,6 +85,8 @@ func (c *machinesHoldCmd) obstacle(s *holds.Stream) string {
 		return tooFewReadings
 	case s.Pauses > 0 && !c.TrustPauses:
 		return hasPauses
+	case s.OldAgent && !c.TrustPauses:
+		return oldAgent
 	}
 	return ""
 }
@@ -124,6 +127,11 @@ func (c *machinesHoldCmd) writePlan(out io.Writer, streams []*holds.Stream) erro
 		fmt.Fprintf(out, "\nLeft out, with PAUSES longer than the hold: %s. With a hold, a machine counts as off "+
 			"in a pause, but the first version's agent also claimed one whenever it was stopped while its machine "+
 			"ran on. Without a hold, that time stays unknown. If the machines were off, add --trust-pauses.\n",
+			plural(n, "stream"))
+	}
+	if n := left[oldAgent]; n > 0 {
+		fmt.Fprintf(out, "\nLeft out, as still fed by the first version's AGENT, which may yet claim a false pause: %s. "+
+			"Upgrade the agent or retire the machine first. If no such agent feeds them, add --trust-pauses.\n",
 			plural(n, "stream"))
 	}
 	return nil

@@ -38,6 +38,9 @@ type Change struct {
 	DroppedTokens  [][32]byte // hashes
 	DroppedMetrics []uint32   // ids, which are not given again
 
+	Ancestors     []string // added: the ids of archives whose history is restored
+	FirstDeclared int64    // 0: unchanged
+
 	// Parent is the branch of the revision before, or 0 if that is not known.
 	Parent uint64
 }
@@ -62,6 +65,7 @@ func (s *Snapshot) Whole() *Change {
 	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
 	c.Branches, c.Spare = s.branches, s.spare
 	c.Restored, c.Reborn = s.restored, s.reborn
+	c.Ancestors, c.FirstDeclared = s.ancestors, s.firstDeclared
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard, slice.Region})
 		c.Machines = append(c.Machines, slice.Machines...)
@@ -84,6 +88,8 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	if c.Restored != nil {
 		next.restored, next.reborn = c.Restored, c.Reborn
 	}
+	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)
+	next.firstDeclared = max(s.firstDeclared, c.FirstDeclared)
 	next.putTokens(c.Tokens, c.DroppedTokens)
 	next.putMetrics(c.Metrics, c.DroppedMetrics)
 	next.addBranches(c.Branches)

@@ -21,6 +21,7 @@ type Draft struct {
 	metricIDs  map[string]uint32 // of newMetrics
 	newSites   map[string]bool
 	restored   []wire.Span // nil: unchanged
+	ancestors  []string    // added
 	grown      growth
 	sitesInUse *int // of base, once that is needed
 }
@@ -58,6 +59,7 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 	}
 	maps.Copy(d.changed, changed)
 	maps.Copy(d.newSites, sites)
+	d.descendFrom(declaration.RestoredFrom)
 	all := joinSpans(d.base.restored, slices.Concat(d.restored, declaration.Restored))
 	if !slices.Equal(all, d.base.restored) {
 		d.restored = all
@@ -137,7 +139,7 @@ func (d *Draft) metricName(id uint32) string {
 }
 
 // Empty reports whether the declarations change nothing.
-func (d *Draft) Empty() bool { return len(d.changed) == 0 && d.restored == nil }
+func (d *Draft) Empty() bool { return len(d.changed) == 0 && d.restored == nil && d.ancestors == nil }
 
 // sorted returns the terms that are new, and so have no id, or changed.
 func (d *Draft) sorted() (changed []*Machine) {
@@ -218,6 +220,9 @@ func (d *Draft) Change() *Change {
 	}
 	c.Version++
 	c.Metrics, c.Machines, c.Restored = d.newMetrics, d.sorted(), d.restored
+	if c.Ancestors = d.ancestors; d.base.Version == 0 {
+		c.FirstDeclared = d.now
+	}
 	if d.restored != nil {
 		c.Reborn = d.base.rebirth(d.now)
 	}

@@ -85,5 +85,5 @@ func validateRestored(d *wire.Declaration) error {
 				`"restored" has a span from %d to %d; give Unix milliseconds, with from before to`, s.From, s.To)
 		}
 	}
-	return nil
+	return validateAncestors(d)
 }

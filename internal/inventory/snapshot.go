@@ -47,6 +47,9 @@ type Snapshot struct {
 	slices      []*Slice // by id
 	sites       map[string][]uint32
 	size        int64 // of all slices
+
+	ancestors     []string // see lineage.go
+	firstDeclared int64
 }
 
 // Empty returns the inventory of a cluster that has not formed.

@@ -139,7 +139,7 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 		members = n.expectedMembers()
 	}
 	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
-	c.Forgotten = snapshot.Forgotten()
+	c.Forgotten, c.Lineage = snapshot.Forgotten(), snapshot.Lineage()
 	if snapshot.ID != "" {
 		c.Retention = inventory.SpellRetention(snapshot.KeptFor())
 	}

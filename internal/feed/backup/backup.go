@@ -47,71 +47,103 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 		return Totals{}, err
 	}
 	header.Covered = covered(cluster.Horizon, header.Began, cluster.Forgotten)
-	byMetric := map[string][]string{}
-	listed := map[sourceName]life{}
-	for i, m := range listing.Machines {
-		if i == 0 || m.Name != listing.Machines[i-1].Name {
-			header.Machines++
-		}
-		for metric, stream := range m.Streams {
-			header.Sources++
-			listed[sourceName{m.Name, metric, m.Term}], _ = lifeOf(&m, stream) // a listing has every period and start
-			if names := byMetric[metric]; len(names) == 0 || names[len(names)-1] != m.Name {
-				byMetric[metric] = append(names, m.Name)
-			}
-		}
-	}
+	header.Archives = append([]string{cluster.Lineage.ID}, cluster.Lineage.RestoredFrom...)
+	listed := livesOf(listing.Machines)
+	header.Machines, header.Sources = int64(len(byMachine(listing.Machines))), int64(len(listed))
 
-	file, err := newFileWriter(out)
-	if err == nil {
-		err = file.writeJSON(headerFrame, header)
+	w := &writer{client: c, horizon: cluster.Horizon, done: func(n int64) { progress(n, header.Sources) }}
+	if w.file, err = newFileWriter(out); err != nil {
+		return Totals{}, err
 	}
-	for machines := range slices.Chunk(listing.Machines, frameMachines) {
-		if err == nil {
-			err = file.writeJSON(machinesFrame, machines)
-		}
+	if err := w.file.writeJSON(headerFrame, header); err != nil {
+		return Totals{}, err
 	}
+	putOff, err := w.copy(ctx, machinesFrame, listing.Machines, listed)
 	if err != nil {
 		return Totals{}, err
 	}
+	if listing, err = c.Machines(ctx, ""); err != nil {
+		return Totals{}, err
+	}
+	ended := newlyEnded(listing.Machines, listed)
+	rest := livesOf(ended)
+	maps.DeleteFunc(rest, func(name sourceName, _ life) bool { return !putOff[name] })
+	if _, err := w.copy(ctx, endsFrame, ended, rest); err != nil {
+		return Totals{}, err
+	}
+	return w.totals, w.file.writeJSON(endFrame, w.totals)
+}
 
-	var (
-		mu     sync.Mutex
-		totals Totals
-	)
-	progress(0, header.Sources)
-	group, groupCtx := errgroup.WithContext(ctx)
+type writer struct {
+	client  *client.Client
+	horizon int64
+
+	mu     sync.Mutex
+	file   *fileWriter
+	totals Totals
+	done   func(sources int64)
+}
+
+// copy writes machines in frames of some kind, and then the readings of some of their sources. It returns those
+// that it has left out because they have ended meanwhile.
+func (w *writer) copy(
+	ctx context.Context, kind byte, machines []client.Machine, sources map[sourceName]life,
+) (putOff map[sourceName]bool, _ error) {
+	for some := range slices.Chunk(byMachine(machines), frameMachines) {
+		if err := w.file.writeJSON(kind, slices.Concat(some...)); err != nil {
+			return nil, err
+		}
+	}
+	byMetric := map[string][]string{}
+	for name := range sources {
+		byMetric[name.metric] = append(byMetric[name.metric], name.machine)
+	}
+	w.done(w.totals.Sources)
+	putOff = map[sourceName]bool{}
+	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
-		for names := byMetric[metric]; len(names) > 0 && groupCtx.Err() == nil; {
+		slices.Sort(byMetric[metric])
+		for names := slices.Compact(byMetric[metric]); len(names) > 0 && running.Err() == nil; {
 			batch := names[:batchSize(names)]
 			names = names[len(batch):]
 			group.Go(func() error {
-				s := client.Selection{Metric: metric, From: cluster.Horizon, To: client.MaxTime, Match: client.MatchMachines(batch...)}
-				frames, counted, err := fetch(groupCtx, c, s, listed)
+				s := client.Selection{Metric: metric, From: w.horizon, To: client.MaxTime, Match: client.MatchMachines(batch...)}
+				got, err := fetch(running, w.client, s, sources)
 				if err != nil {
 					return fmt.Errorf("reading %s of %s and %d more machines: %w", metric, batch[0], len(batch)-1, err)
 				}
-				mu.Lock()
-				defer mu.Unlock()
-				for _, frame := range frames {
-					if err := file.write(readingsFrame, frame); err != nil {
-						return err
-					}
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				for _, name := range got.ended {
+					putOff[name] = true
 				}
-				totals.add(counted)
-				progress(totals.Sources, header.Sources)
-				return nil
+				return w.add(got)
 			})
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return Totals{}, err
+		return nil, err
 	}
-	if err := ctx.Err(); err != nil {
-		return Totals{}, err
+	return putOff, ctx.Err()
+}
+
+func (w *writer) add(got fetched) error {
+	for _, frame := range got.frames {
+		if err := w.file.write(readingsFrame, frame); err != nil {
+			return err
+		}
 	}
-	return totals, file.writeJSON(endFrame, totals)
+	w.totals.add(got.totals)
+	w.done(w.totals.Sources)
+	return nil
+}
+
+// fetched is some sources as packed frames, less those that have ended since they were listed.
+type fetched struct {
+	frames [][]byte
+	totals Totals
+	ended  []sourceName
 }
 
 // covered returns the time from one instant to another, less some spans in it that are in order.
@@ -138,23 +170,23 @@ func batchSize(names []string) int {
 // declared after the listing.
 func fetch(
 	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]life,
-) (frames [][]byte, totals Totals, err error) {
+) (got fetched, err error) {
 	for range attempts {
-		frames, totals, err = fetchOnce(ctx, c, s, listed)
+		got, err = fetchOnce(ctx, c, s, listed)
 		switch {
 		case client.HasCode(err, client.CodeNoMatch):
-			return nil, Totals{}, nil
+			return fetched{}, nil
 		case client.HasCode(err, client.CodeExpired):
 			cluster, err := c.Cluster(ctx)
 			if err != nil {
-				return nil, Totals{}, err
+				return fetched{}, err
 			}
 			s.From = cluster.Horizon
 		case !errors.Is(err, client.ErrBrokenOff):
-			return frames, totals, err
+			return got, err
 		}
 	}
-	return nil, Totals{}, err
+	return fetched{}, err
 }
 
 // frameBytes closes a frame of readings.
@@ -162,19 +194,24 @@ const frameBytes = 4 << 20
 
 func fetchOnce(
 	ctx context.Context, c *client.Client, s client.Selection, listed map[sourceName]life,
-) (frames [][]byte, totals Totals, err error) {
+) (got fetched, err error) {
 	var contents []byte
 	closeFrame := func() error {
 		if len(contents) == 0 {
 			return nil
 		}
 		frame, err := pack(client.AppendReadingsEnd(contents, &client.Readings{}))
-		frames, contents = append(frames, frame), contents[:0]
+		got.frames, contents = append(got.frames, frame), contents[:0]
 		return err
 	}
 	_, err = c.StreamReadings(ctx, s, func(source *client.SourceReadings) error {
-		l, ok := listed[sourceName{source.Machine, s.Metric, termOf(source)}]
+		name := sourceName{source.Machine, s.Metric, termOf(source)}
+		l, ok := listed[name]
 		if !ok {
+			return nil
+		}
+		if hasEnded(source, l) {
+			got.ended = append(got.ended, name)
 			return nil
 		}
 		clip(source, l)
@@ -182,7 +219,7 @@ func fetchOnce(
 			contents = appendSubject(contents, s.Metric, s.From)
 		}
 		contents = client.AppendSourceReadings(contents, source)
-		totals.add(Totals{Sources: 1, Readings: source.Stored, Holes: int64(len(source.Gaps) + len(source.Tails))})
+		got.totals.add(Totals{Sources: 1, Readings: source.Stored, Holes: int64(len(source.Gaps) + len(source.Tails))})
 		if len(contents) < frameBytes {
 			return nil
 		}
@@ -191,7 +228,7 @@ func fetchOnce(
 	if err == nil {
 		err = closeFrame()
 	}
-	return frames, totals, err
+	return got, err
 }
 
 // appendSubject begins a frame of readings with their metric, and the time from which they are whole.

@@ -33,9 +33,7 @@ func byMachine(entries []client.Machine) (machines []terms) {
 	return machines
 }
 
-// declare declares a backup's machines beside those that the archive has. One that cannot be
-// declared is noted, and does not stop the others.
-func (r *restorer) declare(ctx context.Context, entries []client.Machine, merge bool) error {
+func (r *restorer) learnLives(entries []client.Machine) error {
 	for i := range entries {
 		m := &entries[i]
 		m.Term = max(m.Term, 1) // format 1 has none
@@ -47,13 +45,27 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine, merge 
 			r.lives[sourceName{m.Name, metric, m.Term}] = l
 		}
 	}
+	return nil
+}
+
+// declare declares a backup's machines beside those that the archive has. One that cannot be
+// declared is noted, and does not stop the others.
+func (r *restorer) declare(ctx context.Context, entries []client.Machine) error {
+	if err := r.learnLives(entries); err != nil {
+		return err
+	}
 	known, err := r.list(ctx, "")
 	if err != nil {
 		return err
 	}
-	if !merge && foreign(entries, r.began, known) {
-		return ErrForeign
+	cluster, err := r.client.Cluster(ctx)
+	if err != nil {
+		return err
 	}
+	if err := checkKin(r.header, entries, cluster.Lineage, known); err != nil && !r.Merge {
+		return err
+	}
+	r.horizon = cluster.Horizon
 	machines := byMachine(slices.DeleteFunc(entries, func(m client.Machine) bool { return m.End != nil && *m.End <= r.horizon }))
 	if len(machines) == 0 {
 		return r.declareAll(ctx, []client.Machine{})
@@ -83,7 +95,9 @@ func (r *restorer) list(ctx context.Context, match string) (map[string]terms, er
 
 func (r *restorer) declareAll(ctx context.Context, machines []client.Machine) error {
 	machines, holds := deferHolds(machines)
-	_, err := r.client.Declare(ctx, client.Declaration{Backdate: true, Machines: machines, Restored: r.covered})
+	_, err := r.client.Declare(ctx, client.Declaration{
+		Backdate: true, Machines: machines, Restored: r.header.Covered, RestoredFrom: r.header.Archives,
+	})
 	if err == nil && len(holds) > 0 {
 		_, err = r.client.Declare(ctx, client.Declaration{Backdate: true, Machines: holds})
 	}
@@ -164,7 +178,7 @@ func (r *restorer) declareOne(ctx context.Context, m terms) error {
 		err = r.declareAll(ctx, fitTerms(m, namesake))
 		switch apart = disagrees(err) && namesake != nil; {
 		case !apart:
-		case *namesake[0].Start >= r.began: // it was declared anew, with another site, labels, period or hold
+		case *namesake[0].Start >= r.header.Began: // it was declared anew, with another site, labels, period or hold
 			alias.last().End = cmp.Or(m.last().End, namesake[0].Start)
 		case sharesSite(m, namesake):
 			return r.leaveHole(ctx, m, fitTerms(alias, known[alias.name()]), err)
@@ -210,7 +224,7 @@ func sharesSite(a, b terms) bool {
 // wouldGainHold tells whether a machine was declared anew since the backup, with a hold that the backup's
 // stream lacks. The archive would join the two, and so trust pauses that an earlier agent only claimed.
 func (r *restorer) wouldGainHold(m, known terms) bool {
-	if known == nil || *known[0].Start < r.began {
+	if known == nil || *known[0].Start < r.header.Began {
 		return false
 	}
 	for _, term := range m {

@@ -111,18 +111,32 @@ func TestPausesWithoutAHoldGainNoTrustInARestore(t *testing.T) {
 	old, fresh := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
 	m := hourly("n1", "ayr", new(int64(t0)), 64)
 	m.Streams["jobs"] = client.Stream{Period: client.Hour, Min: new(client.Float(0)), Max: new(client.Float(64))}
-	declare(t, old, m)
+	backdated := m
+	backdated.Name = "backdated"
+	declare(t, old, m, backdated)
 	// Its agent was stopped for 12 hours, and called that a pause.
 	evening := eights("n1", t0+18*model.Hour, 6)
 	evening.Seq = 7
 	write(t, old, client.Write{Runs: []client.Run{eights("n1", t0, 6), evening}})
+	evening.Machine = "backdated"
+	write(t, old, client.Write{Runs: []client.Run{eights("backdated", t0, 6), evening}})
 	file := backUp(t, old)
-	declare(t, fresh, hourly("n1", "ayr", nil, 64))
-	restore(t, fresh, file)
-	a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", From: t0, To: t0 + model.Day})
-	if err != nil || a.Stored != 12 || a.Missing != 12 || a.Series[0].Upper[0] < 8 {
-		t.Errorf("got %+v, %v", a, err)
+	declare(t, fresh, hourly("n1", "ayr", nil, 64), hourly("backdated", "ayr", new(int64(t0)), 64))
+	expect := func(match string, stored, missing int64) {
+		t.Helper()
+		a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", Match: match, From: t0, To: t0 + model.Day})
+		if err != nil || a.Stored != stored || a.Missing != missing || missing > 0 && a.Series[0].Upper[0] < 8 {
+			t.Errorf("%s: got %+v, %v", match, a, err)
+		}
 	}
+	if _, err := Restore(t.Context(), fresh, bytes.NewReader(file), quietly); !errors.Is(err, errUntrustedPauses) {
+		t.Errorf("got %v", err)
+	}
+	expect(`machine!="backdated"`, 12, 12)
+	expect(`machine="backdated"`, 0, 24)
+	_, err := Options{TrustPauses: true}.Restore(t.Context(), fresh, bytes.NewReader(file), quietly)
+	check(t, err)
+	expect(`machine="backdated"`, 12, 0)
 }
 
 func TestExpiredDaysAreRefusedUntilAnOlderBackupIsRestored(t *testing.T) {

@@ -15,7 +15,7 @@ const runReadings = 1 << 16
 
 // life is what the inventory says of a source. Its times are slot boundaries.
 type life struct {
-	period int64
+	period, hold int64
 	// begin is the earliest time that the source may have a reading, and end is Forever unless it is retired.
 	begin, end int64
 	// origin is the earliest epoch that it may have. In a later term that is before begin.
@@ -31,7 +31,7 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 	if s.Period <= 0 || begin == nil {
 		return life{}, false
 	}
-	l := life{period: int64(s.Period), end: model.Forever, min: s.Min, max: s.Max}
+	l := life{period: int64(s.Period), hold: int64(s.Hold), end: model.Forever, min: s.Min, max: s.Max}
 	l.origin = model.Floor(*begin, l.period)
 	l.begin = l.origin
 	if l.term = m.Term; m.Since != nil {
@@ -42,6 +42,17 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 		l.end = model.Ceil(*end, l.period)
 	}
 	return l, true
+}
+
+// livesOf returns the sources of a listing, which has every period and start.
+func livesOf(machines []client.Machine) map[sourceName]life {
+	lives := map[sourceName]life{}
+	for _, m := range machines {
+		for metric, stream := range m.Streams {
+			lives[sourceName{m.Name, metric, m.Term}], _ = lifeOf(&m, stream)
+		}
+	}
+	return lives
 }
 
 // expiredOutliers declares the values beyond a source's limits among its readings before from. The

@@ -19,7 +19,7 @@ import (
 
 const (
 	magic   = "LACUNABK"
-	version = 2 // format 1 is the same, less Header.Covered and the machines' holds and terms
+	version = 2 // format 1 is the same, less Header.Covered and Archives, frames of ends, holds and terms
 )
 
 // The kinds of frame, in their order in a file.
@@ -27,6 +27,7 @@ const (
 	headerFrame   = 'H'
 	machinesFrame = 'M'
 	readingsFrame = 'R'
+	endsFrame     = 'N' // more frames of readings may follow
 	endFrame      = 'E'
 )
 
@@ -53,6 +54,8 @@ type Header struct {
 	// Covered is the time for which the archive knew all its machines: from its horizon on, less
 	// what a restore had left forgotten.
 	Covered []wire.Span `json:"covered"`
+	// Archives has the id of the archive, and then those of the ones that were restored into it.
+	Archives []string `json:"archives"`
 }
 
 // Totals counts what a backup holds.

@@ -7,42 +7,63 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 func TestARestoreIntoAnotherArchiveMustBeAskedFor(t *testing.T) {
 	t.Parallel()
 	old, other := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
+	declare(t, other, hourly("n1", "ayr", new(int64(t0)), 64), hourly("x1", "elsewhere", new(int64(t0)), 64))
 	declare(t, old, hourly("n1", "ayr", new(int64(t0)), 64))
 	write(t, old, client.Write{Runs: []client.Run{eights("n1", t0, 24)}})
 	file := backUp(t, old)
-	declare(t, other, hourly("x1", "elsewhere", new(int64(t0)), 64))
 
-	_, err := RestoreOwn(t.Context(), other, bytes.NewReader(file), quietly)
+	_, err := Options{}.Restore(t.Context(), other, bytes.NewReader(file), quietly)
 	listing, listErr := other.Machines(t.Context(), "")
-	if check(t, listErr); !errors.Is(err, ErrForeign) || len(listing.Machines) != 1 {
+	if check(t, listErr); !errors.Is(err, ErrForeign) || len(listing.Machines) != 2 {
 		t.Fatalf("got %v, and the archive has %+v", err, listing.Machines)
 	}
 	if restored := restore(t, other, file); restored.Saved != 24 {
 		t.Errorf("a merge saves %d readings", restored.Saved)
 	}
-	_, err = RestoreOwn(t.Context(), other, bytes.NewReader(file), quietly) // as after an interruption
+	_, err = Options{}.Restore(t.Context(), other, bytes.NewReader(file), quietly) // as after an interruption
+	check(t, err)
+	_, err = Options{}.Restore(t.Context(), old, bytes.NewReader(file), quietly)
 	check(t, err)
 }
 
 func TestWhichArchivesAreForeign(t *testing.T) {
 	const began = 1000
-	backup := []client.Machine{hourly("n1", "ayr", new(int64(0)), 64)}
-	for _, c := range []struct {
-		name, site string
-		start      int64
-		want       bool
-	}{{"x", "troon", 0, true}, {"n1", "troon", 0, false}, {"x", "ayr", 0, false}, {"x", "troon", began, false}} {
-		archive := map[string]terms{c.name: {hourly(c.name, c.site, &c.start, 64)}}
-		if foreign(backup, began, archive) != c.want {
-			t.Errorf("%+v", c)
+	machine := func(name, site string, start int64) client.Machine { return hourly(name, site, &start, 64) }
+	type machines = []client.Machine
+	n1, named := machine("n1", "ayr", 0), []string{"own", "parent"}
+	for name, c := range map[string]struct {
+		archives []string
+		lineage  wire.Lineage
+		has      machines
+		foreign  bool
+	}{
+		"an empty one":               {named, wire.Lineage{ID: "x"}, nil, false},
+		"its own":                    {named, wire.Lineage{ID: "own", FirstDeclared: 1}, machines{machine("x", "troon", 0)}, false},
+		"one in use, with its names": {named, wire.Lineage{ID: "x", FirstDeclared: 1}, machines{n1}, true},
+		"the one that it copies":     {named, wire.Lineage{ID: "parent", FirstDeclared: 1}, machines{n1}, true},
+		"a copy of another":          {named, wire.Lineage{ID: "x", RestoredFrom: []string{"y"}, FirstDeclared: began}, machines{n1}, true},
+		"a new one, with its agent":  {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{n1}, false},
+		"a new one, with its site":   {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{machine("x", "ayr", 0)}, false},
+		"a new one, with its name":   {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{machine("n1", "troon", 0)}, false},
+		"a new one, with a new site": {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{machine("x", "troon", began)}, false},
+		"a new one, with other past": {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{machine("x", "troon", 0)}, true},
+		"format 1 and its own":       {nil, wire.Lineage{ID: "x", FirstDeclared: 1}, machines{n1, machine("x", "ayr", began)}, false},
+		"format 1 and a namesake":    {nil, wire.Lineage{ID: "x", FirstDeclared: 1}, machines{machine("n1", "ayr", 5)}, true},
+		"format 1 and more machines": {nil, wire.Lineage{ID: "x", FirstDeclared: 1}, machines{n1, machine("x", "ayr", 0)}, true},
+	} {
+		known := map[string]terms{}
+		for _, m := range c.has {
+			known[m.Name] = terms{m}
 		}
-	}
-	if foreign(backup, began, nil) {
-		t.Error("an empty archive is foreign")
+		err := checkKin(&Header{Began: began, Archives: c.archives}, machines{n1}, c.lineage, known)
+		if errors.Is(err, ErrForeign) != c.foreign {
+			t.Errorf("%s: got %v", name, err)
+		}
 	}
 }

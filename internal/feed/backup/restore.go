@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A write is sent once it has this many readings or facts.
@@ -53,18 +53,21 @@ func (r *refusals) note(err error) {
 }
 
 type restorer struct {
+	Options
 	client *client.Client
-	// horizon is the archive's. Began and covered are the backup's; see [Header].
-	horizon, began int64
-	covered        []wire.Span
+	header *Header
+	// horizon is the archive's.
+	horizon int64
 
-	// These are settled before any reading is written. Names has the archive's name for each machine
+	// These change only while no reading is being written. Names has the archive's name for each machine
 	// of the backup, unless it has expired or was refused.
 	lives   map[sourceName]life
 	names   map[string]string
 	renamed []Renamed
 	// firstKept is each machine's first term that has not expired.
 	firstKept map[string]int
+	// gainedHolds has the archive's hold for each source that has none in the backup.
+	gainedHolds map[sourceName]client.Duration
 
 	refused refusals
 	mu      sync.Mutex
@@ -72,30 +75,30 @@ type restorer struct {
 	saved   int64
 }
 
+// Options override what a restore refuses for safety.
+type Options struct {
+	// Merge restores into an archive that seems to be the wrong one, which otherwise gives [ErrForeign].
+	Merge bool
+	// TrustPauses restores the pauses of streams that have no hold in the backup, and one in the archive.
+	TrustPauses bool
+}
+
+// Restore is [Options.Restore] into any archive.
+func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
+	return Options{Merge: true}.Restore(ctx, c, in, progress)
+}
+
 // Restore declares a backup's machines and writes its facts. Every fact is true by
 // itself, so the archive stays honest if this stops half way, and running it again
 // finishes the job. Machines and facts that are refused do not stop the others.
-func Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
-	return restoreInto(ctx, c, in, progress, true)
-}
-
-// RestoreOwn is Restore, but fails with ErrForeign where the backup seems to be another archive's.
-func RestoreOwn(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
-	return restoreInto(ctx, c, in, progress, false)
-}
-
-func restoreInto(ctx context.Context, c *client.Client, in io.Reader, progress Progress, merge bool) (Restored, error) {
+func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, progress Progress) (Restored, error) {
 	file, err := newFileReader(in)
-	if err != nil {
-		return Restored{}, err
-	}
-	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return Restored{}, err
 	}
 	var sources int64
 	r := &restorer{
-		client: c, horizon: cluster.Horizon, began: file.header.Began, covered: file.header.Covered,
+		Options: o, client: c, header: &file.header, gainedHolds: map[sourceName]client.Duration{},
 		lives: map[sourceName]life{}, names: map[string]string{}, firstKept: map[string]int{},
 		done: func(n int64) {
 			sources += n
@@ -103,21 +106,7 @@ func restoreInto(ctx context.Context, c *client.Client, in io.Reader, progress P
 		},
 	}
 	r.done(0)
-
-	machines, first, err := readMachines(file)
-	if err != nil {
-		return Restored{}, err
-	}
-	if r.covered == nil && first != nil { // format 1 gives its horizon only with the readings
-		_, from, _, err := unpackReadings(first)
-		if err != nil {
-			return Restored{}, err
-		}
-		r.covered = covered(from, r.began, nil)
-	}
-	if err = r.declare(ctx, machines, merge); err == nil && first != nil {
-		err = r.restoreFrames(ctx, file, first)
-	}
+	err = r.restoreFile(ctx, file)
 	restored := Restored{Saved: r.saved, Renamed: r.renamed}
 	if err != nil {
 		return restored, err
@@ -131,49 +120,71 @@ func restoreInto(ctx context.Context, c *client.Client, in io.Reader, progress P
 	return restored, nil
 }
 
-// readMachines returns the backup's machines, and the first frame of readings if there is one.
-func readMachines(file *fileReader) (machines []client.Machine, readings []byte, _ error) {
-	for {
-		kind, packed, err := file.next()
-		switch {
-		case errors.Is(err, io.EOF):
-			return machines, nil, nil
-		case err != nil:
-			return nil, nil, err
-		case kind == readingsFrame:
-			return machines, packed, nil
-		case kind != machinesFrame:
-			return nil, nil, file.damaged()
+// frame is one of a file, or has the kind 0 after the last.
+type frame struct {
+	kind   byte
+	packed []byte
+}
+
+func nextFrame(file *fileReader) (frame, error) {
+	kind, packed, err := file.next()
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return frame{kind, packed}, err
+}
+
+func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
+	machines, next, err := readMachines(file)
+	if err != nil {
+		return err
+	}
+	if r.header.Covered == nil && next.kind == readingsFrame { // format 1 gives its horizon only with the readings
+		_, from, _, err := unpackReadings(next.packed)
+		if err != nil {
+			return err
 		}
+		r.header.Covered = covered(from, r.header.Began, nil)
+	}
+	if err = r.declare(ctx, machines); err == nil {
+		err = r.learnGainedHolds(ctx)
+	}
+	for err == nil && next.kind != 0 {
+		switch next.kind {
+		case readingsFrame:
+			next, err = r.restoreFrames(ctx, file, next)
+		case endsFrame:
+			if err = r.declareEnds(ctx, next.packed); err == nil {
+				next, err = nextFrame(file)
+			}
+		default:
+			err = file.damaged()
+		}
+	}
+	return err
+}
+
+// readMachines returns the backup's machines, and the frame after them.
+func readMachines(file *fileReader) (machines []client.Machine, next frame, err error) {
+	for next, err = nextFrame(file); err == nil && next.kind == machinesFrame; next, err = nextFrame(file) {
 		var some []client.Machine
-		if err := unpackJSON(packed, &some); err != nil {
-			return nil, nil, err
+		if err := unpackJSON(next.packed, &some); err != nil {
+			return nil, frame{}, err
 		}
 		machines = append(machines, some...)
 	}
+	return machines, next, err
 }
 
-// restoreFrames restores a frame of readings, and all that follow it.
-func (r *restorer) restoreFrames(ctx context.Context, file *fileReader, first []byte) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(workers + 1)
-	group.Go(func() error { return r.restoreFrame(ctx, first) })
-	group.Go(func() error {
-		for ctx.Err() == nil {
-			kind, packed, err := file.next()
-			switch {
-			case errors.Is(err, io.EOF):
-				return nil
-			case err != nil:
-				return err
-			case kind != readingsFrame:
-				return file.damaged()
-			}
-			group.Go(func() error { return r.restoreFrame(ctx, packed) })
-		}
-		return ctx.Err()
-	})
-	return group.Wait()
+// restoreFrames restores frames of readings from some first one on, and returns the frame after them.
+func (r *restorer) restoreFrames(ctx context.Context, file *fileReader, next frame) (_ frame, err error) {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for ; err == nil && running.Err() == nil && next.kind == readingsFrame; next, err = nextFrame(file) {
+		packed := next.packed
+		group.Go(func() error { return r.restoreFrame(running, packed) })
+	}
+	return next, cmp.Or(group.Wait(), err, ctx.Err())
 }
 
 // unpackReadings returns a frame's metric, the time from which its readings are whole, and their stream.
@@ -210,13 +221,18 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		return nil
 	}
 	_, err = client.DecodeReadings(bytes.NewReader(stream), func(source *client.SourceReadings) error {
-		l, ok := r.lives[sourceName{source.Machine, metric, termOf(source)}]
+		name := sourceName{source.Machine, metric, termOf(source)}
+		l, ok := r.lives[name]
 		if !ok {
 			return fmt.Errorf("the backup is damaged: it does not declare %s of %s", metric, source.Machine)
 		}
 		s := *source
 		sources++
 		if s.Machine, ok = r.names[source.Machine]; !ok || l.term < r.firstKept[source.Machine] {
+			return nil
+		}
+		if r.wouldGainTrust(name, source, from) {
+			r.refused.note(fmt.Errorf("%s of %s: %w", metric, s.Machine, errUntrustedPauses))
 			return nil
 		}
 		if stream, found := expiredOutliers(&s, l, from); found {

@@ -26,6 +26,8 @@ type Stream struct {
 	Hold client.Duration
 	// Pauses counts the stretches in which that hold would have the machine off.
 	Pauses int64
+	// OldAgent says that the first version's agent still feeds it, and so may yet claim a false pause.
+	OldAgent bool
 
 	start, end int64
 }
@@ -47,8 +49,9 @@ func Lacking(machines []client.Machine, metrics []string, hold client.Duration) 
 			}
 			streams = append(streams, &Stream{
 				Machine: m.Name, Metric: metric, Term: max(m.Term, 1), Period: stream.Period, Hold: hold,
-				start: max(*cmp.Or(stream.History, stream.Start, m.Start), *cmp.Or(m.Since, new(int64))),
-				end:   *cmp.Or(stream.End, m.End, new(client.MaxTime)),
+				OldAgent: stream.End == nil && hasOldAgent(&m),
+				start:    max(*cmp.Or(stream.History, stream.Start, m.Start), *cmp.Or(m.Since, new(int64))),
+				end:      *cmp.Or(stream.End, m.End, new(client.MaxTime)),
 			})
 		}
 	}
@@ -58,6 +61,15 @@ func Lacking(machines []client.Machine, metrics []string, hold client.Duration) 
 		}
 	}
 	return streams, nil
+}
+
+// hasOldAgent tells whether a term is open, and has the streams that every agent has, without holds. An upgraded
+// agent would have ended it.
+func hasOldAgent(m *client.Machine) bool {
+	return m.End == nil && !slices.ContainsFunc([]string{"free_cpus", "disk_free", "load"}, func(metric string) bool {
+		stream, has := m.Streams[metric]
+		return !has || stream.Hold != 0
+	})
 }
 
 // Survey reads the kept history of streams, which match selects. It fits a hold to each that has
@@ -106,6 +118,12 @@ func (s *Stream) fit(history *client.SourceReadings, from, to int64) {
 	if s.Hold == 0 {
 		s.Hold = client.Duration(holdFor(history.Runs, period) * period)
 	}
+	s.Pauses = Pauses(history, s.Period, s.Hold, from, to)
+}
+
+// Pauses counts the stretches of [from, to) in which a hold would have a source's machine off.
+func Pauses(history *client.SourceReadings, slot, hold client.Duration, from, to int64) (pauses int64) {
+	period := int64(slot)
 	var holes []model.Span
 	for _, gap := range history.Gaps {
 		holes = append(holes, model.Span{From: gap.From, To: gap.To})
@@ -117,11 +135,11 @@ func (s *Stream) fit(history *client.SourceReadings, from, to int64) {
 
 	// A reading, or one that a hole may hide, is held for this long after its slot. So may one from
 	// before the history be.
-	reach := int64(s.Hold) - period
+	reach := int64(hold) - period
 	known := from + reach
 	pass := func(span model.Span) {
 		if span.From > known {
-			s.Pauses++
+			pauses++
 		}
 		known = max(known, span.To+reach)
 	}
@@ -136,6 +154,7 @@ func (s *Stream) fit(history *client.SourceReadings, from, to int64) {
 	for _, hole := range append(holes, model.Span{From: to - to%period}) {
 		pass(hole)
 	}
+	return pauses
 }
 
 // holdFor returns a hold in periods, or 0 if no two readings follow each other. That is one period if

@@ -1,0 +1,25 @@
+package holds
+
+import (
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+func TestOnlyAnOpenTermWithAnAgentsStreamsHasAnOldAgent(t *testing.T) {
+	plain, start := client.Stream{Period: client.Minute}, new(int64(0))
+	agents := map[string]client.Stream{"free_cpus": plain, "disk_free": plain, "load": plain, "running_jobs": plain}
+	streams, err := Lacking([]client.Machine{
+		{Name: "running", Start: start, Streams: agents},
+		{Name: "upgraded", Start: start, End: new(int64(client.Hour)), Streams: agents},
+		{Name: "imported", Start: start, Streams: map[string]client.Stream{"load": plain}},
+	}, nil, 0)
+	if err != nil || len(streams) != 9 {
+		t.Fatalf("got %v, %v", streams, err)
+	}
+	for _, s := range streams {
+		if s.OldAgent != (s.Machine == "running") {
+			t.Errorf("got %+v", s)
+		}
+	}
+}
