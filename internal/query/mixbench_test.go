@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
@@ -36,7 +37,8 @@ var (
 type headline struct {
 	*testCluster
 	*sim.Federation
-	now int64
+	now   int64
+	ticks int // how many times a machine has sent its live readings
 }
 
 // newHeadline has -days of running_jobs and a week of the other metrics. The last minutes are in no file
@@ -86,31 +88,61 @@ func (h *headline) feed(all []*inventory.Slice, span model.Span) {
 		for _, stream := range h.Streams {
 			metric, _ := h.latest().MetricID(string(stream.Metric))
 			for _, s := range slice.Sources(metric) {
-				src, _ := h.Machine(s.Machine.Name).Source(stream)
-				to := span.To
-				if src.Site.Index%10 == 9 {
-					to = min(to, h.now-2*model.Hour)
-				}
-				if batch.Reset(); span.From < to {
-					batch.Add(src, span.From/sim.Period, to/sim.Period)
-				}
-				for _, r := range batch.Runs {
-					h.stores[slice.Shard].Apply([]model.Fact{{
-						Source: s.ID, Period: s.Period, Step: s.Period, Epoch: cmp.Or(r.Epoch, s.Start),
-						Seq: r.Seq, Time: sim.ReadingTime(&r, 0), Times: r.Times, Values: r.Values,
-					}})
-				}
+				batch.Reset()
+				h.stores[slice.Shard].Apply(h.appendFacts(nil, &batch, s, stream, span))
 			}
 		}
 	}
 }
 
-// askAll asks questions side by side, each at the next node, and returns their processor time in milliseconds.
-func (h *headline) askAll(b *testing.B, questions []wire.Query) float64 {
+// appendFacts appends what a source sends in a span. The facts use the batch's memory.
+func (h *headline) appendFacts(facts []model.Fact, batch *sim.Batch, s inventory.Source, stream sim.Stream, span model.Span) []model.Fact {
+	src, _ := h.Machine(s.Machine.Name).Source(stream)
+	if src.Site.Index%10 == 9 {
+		span.To = min(span.To, h.now-2*model.Hour)
+	}
+	if !span.Empty() {
+		batch.Add(src, span.From/sim.Period, span.To/sim.Period)
+	}
+	for _, r := range batch.Runs {
+		facts = append(facts, model.Fact{
+			Source: s.ID, Period: s.Period, Step: s.Period, Epoch: cmp.Or(r.Epoch, s.Start),
+			Seq: r.Seq, Time: sim.ReadingTime(&r, 0), Times: r.Times, Values: r.Values,
+		})
+	}
+	return facts
+}
+
+// liveWrites returns the next writes of single machines, for so many milliseconds.
+func (h *headline) liveWrites(length int64) (writes []func()) {
+	const scatter = 7919 // a prime, so that each machine has one turn in each slot
+	n := len(h.AllMachines)
+	for end := h.ticks + int(length*int64(n)/sim.Period); h.ticks < end; h.ticks++ {
+		m, from := h.AllMachines[h.ticks*scatter%n], h.now+int64(h.ticks/n)*sim.Period
+		var facts []model.Fact
+		for _, stream := range h.Streams {
+			if s, ok := h.latest().Source(m.Name, string(stream.Metric)); ok {
+				facts = h.appendFacts(facts, new(sim.Batch), s, stream, model.Span{From: from, To: from + sim.Period})
+			}
+		}
+		if len(facts) > 0 {
+			shard := h.stores[h.latest().MachineByID(facts[0].Source.Machine()).Shard]
+			writes = append(writes, func() { shard.Apply(facts) })
+		}
+	}
+	return writes
+}
+
+// askAll asks questions side by side, each at the next node, with some writes between them. It returns
+// their processor time in milliseconds.
+func (h *headline) askAll(b *testing.B, questions []wire.Query, writes ...func()) float64 {
 	var asking errgroup.Group
 	asking.SetLimit(runtime.GOMAXPROCS(0))
 	began := processorTime()
 	for i, q := range questions {
+		for _, write := range writes[i*len(writes)/len(questions) : (i+1)*len(writes)/len(questions)] {
+			write()
+		}
 		asking.Go(func() error {
 			result, err := h.nodes[i%len(h.nodes)].Query(b.Context(), Request{Query: q, Asker: fmt.Sprint(i)}, JSON)
 			if err != nil {
@@ -143,13 +175,16 @@ func (h *headline) warmUp(b *testing.B) (spent float64) {
 func BenchmarkMix(b *testing.B) {
 	h := newHeadline(b)
 	b.Logf("warming took %.0f ms, and the cache holds %d MB", h.warmUp(b), h.cache.Used()>>20)
-	parts, mean := map[string][]wire.Query{}, 0.0
+	parts, inClass, mean := map[string][]wire.Query{}, map[string]int{}, 0.0
 	for class, q := range bench.DrawClasses(h.Federation, bench.Mix(*mixKind), 1, h.now, *mixQuestions) {
 		name := string(class) + "/" + strings.NewReplacer("min", "peak", "max", "peak").Replace(q.Then)
 		parts[name] = append(parts[name], q)
+		inClass[string(class)]++
 	}
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		b.Run(name, func(b *testing.B) {
+			// Each class sees all the writes that come while the mix is asked at 1,000 questions a second.
+			writes := h.liveWrites(int64(*mixQuestions * len(parts[name]) / inClass[path.Dir(name)]))
 			if *mixProfiles != "" {
 				file, err := os.Create(filepath.Join(*mixProfiles, strings.ReplaceAll(name, "/", "-")))
 				must(b, err)
@@ -157,7 +192,7 @@ func BenchmarkMix(b *testing.B) {
 				must(b, pprof.StartCPUProfile(file))
 				defer pprof.StopCPUProfile()
 			}
-			spent := h.askAll(b, parts[name])
+			spent := h.askAll(b, parts[name], writes...)
 			mean += spent / float64(*mixQuestions)
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(spent/float64(len(parts[name])), "cpu-ms")

@@ -139,6 +139,7 @@ func (s *Shard) take(src *source, f *model.Fact, changed model.Span, stamp uint6
 	if !changed.Empty() {
 		changed.To++ // a hole that went on in the next slot now begins there
 	}
+	src.stamp = stamp
 	s.stamps.touch(f.Source.Metric(), changed, stamp)
 	if f.Len() <= 1 {
 		s.keep(src, f)

@@ -17,6 +17,7 @@ const (
 // Each fact of the head lies within one day.
 type source struct {
 	timeline   model.Timeline
+	stamp      uint64 // of its last change since the shard was loaded
 	dirty      bool
 	least, top float64    // of every stored value
 	open       model.Fact // the newest run, if it has readings

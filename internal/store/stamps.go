@@ -21,6 +21,7 @@ func newStamp() uint64 { return lastStamp.Add(1) }
 // stamps records when each hour of each metric last changed, so that summaries are invalidated
 // exactly where data landed.
 type stamps struct {
+	loaded uint64 // when the shard was read from its files
 	all    uint64 // the last change that may have touched any hour
 	latest uint64 // the last change of all
 	days   map[uint64]*dayStamps
@@ -40,7 +41,7 @@ func stampKey(metric uint32, day int64) uint64 { return uint64(metric)<<32 | uin
 
 func (s *stamps) reset() {
 	stamp := newStamp()
-	*s = stamps{all: stamp, latest: stamp, days: map[uint64]*dayStamps{}}
+	*s = stamps{loaded: stamp, all: stamp, latest: stamp, days: map[uint64]*dayStamps{}}
 }
 
 func (s *stamps) touch(metric uint32, changed model.Span, stamp uint64) {
@@ -71,14 +72,14 @@ func (s *stamps) hoursOf(metric uint32, day int64) *dayStamps {
 
 // stampView is a copy of one metric's stamps for some days.
 type stampView struct {
-	all, latest uint64
-	firstDay    int64
-	days        []dayStamps
+	loaded, all, latest uint64
+	firstDay            int64
+	days                []dayStamps
 }
 
 func (v *stampView) copyFrom(s *stamps, metric uint32, span model.Span) {
 	first, last := day(max(span.From, 0)), day(span.To-1)
-	v.all, v.latest, v.firstDay, v.days = s.all, s.latest, first, v.days[:0]
+	v.loaded, v.all, v.latest, v.firstDay, v.days = s.loaded, s.all, s.latest, first, v.days[:0]
 	if last-first > stampDays {
 		return
 	}
@@ -104,3 +105,7 @@ func (v *stampView) latestIn(span model.Span) uint64 {
 	}
 	return stamp
 }
+
+// Changed returns the stamp of the last change to source i, at any time. If two snapshots of a shard give the
+// same, they agree on all of that source.
+func (r *Reader) Changed(i int) uint64 { return max(r.sources[i].stamp, r.stamps.loaded) }

@@ -70,7 +70,10 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 				sums.early[e] += sums.early[e-1]
 			}
 		}
-		p.addTo(&shares[i].LevelRow, sums, true)
+		for cut := 1; cut < len(p.cuts); cut++ {
+			sums.stored[cut] += sums.stored[cut-1]
+		}
+		p.addTo(&shares[i].LevelRow, sums)
 	}
 	for some := range slices.Chunk(w.summed, tile.Lanes) {
 		for _, picked := range some {
@@ -131,7 +134,7 @@ func (w *Worker) addFolded(at *paneCursor, times []int64) {
 			}
 			sum, count, _ := vector.Combine(vector.Sum, values, counts, l.lanes, false)
 			sums := &w.sums[l.share]
-			sums.stored[at.pane] += count
+			sums.stored[at.pane+1] += int64(count)
 			if sums.column(exact)[at.pane] += sum; !atCut {
 				sums.early[at.edge] += int64(count)
 			}

@@ -3,8 +3,9 @@ package level
 import (
 	"math/bits"
 	"slices"
-	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -13,8 +14,8 @@ import (
 type census struct {
 	fullGaps, tails []holePart
 	looseGaps       []looseGap
-	// sums has each lane's whole day, once every hour is derived.
-	sums []laneSums
+	// sums has each lane's whole day, packed, once every hour is derived.
+	sums []int64
 }
 
 // holePart is the slots of a day, from one to another, that a hole has.
@@ -31,12 +32,13 @@ type looseGap struct {
 	lane uint8
 }
 
-type laneSums struct{ stored, inGaps, gaps uint16 }
-
-func (c *census) bytes() int {
-	return int(unsafe.Sizeof(holePart{}))*(cap(c.fullGaps)+cap(c.tails)) +
-		int(unsafe.Sizeof(looseGap{}))*cap(c.looseGaps) + int(unsafe.Sizeof(laneSums{}))*cap(c.sums)
-}
+// A lane's packed sums are its readings, the slots of its full gaps, and how many of those begin. One addition
+// then adds a day. They have room for packedDays of the finest period that has totals.
+const (
+	packedBits             = 21
+	inGapsShift, gapsShift = packedBits, 2 * packedBits
+	packedDays             = 1 << packedBits / (model.Day / leastTotalledPeriod)
+)
 
 // copyWithout sets the census to another, less what lies in some hours, which are those slots of the day.
 func (c *census) copyWithout(o *census, hours model.Span, from, to uint16) {
@@ -57,22 +59,16 @@ func (c *census) copyWithout(o *census, hours model.Span, from, to uint16) {
 	})
 }
 
-// sealed returns a copy with no room to spare. Stored, if not nil, has each lane's readings in the whole day.
-func (c *census) sealed(stored []int64) census {
-	next := census{fullGaps: slices.Clone(c.fullGaps), tails: slices.Clone(c.tails), looseGaps: slices.Clone(c.looseGaps)}
-	if stored == nil {
-		return next
+// addPacked adds to each lane's packed sums its readings in some of the day's slots, and the full gaps in others.
+func (d *day) addPacked(sums *[tile.MaxColumns]int64, first, end, from, to int) {
+	vector.Prefetch(d.hours[:])
+	vector.Prefetch(d.presence)
+	vector.Prefetch(d.census.fullGaps)
+	d.countStored(sums, first, end)
+	for _, p := range d.census.fullGaps {
+		slots, begun := p.within(from, to)
+		sums[p.lane] += (slots<<inGapsShift + begun<<gapsShift) & (-slots >> 63) // none unless slots > 0
 	}
-	next.sums = make([]laneSums, len(stored))
-	for lane, n := range stored {
-		next.sums[lane].stored = uint16(n)
-	}
-	for _, p := range c.fullGaps {
-		if next.sums[p.lane].inGaps += p.to - p.from; p.begins {
-			next.sums[p.lane].gaps++
-		}
-	}
-	return next
 }
 
 // Count is what a source has, and may lack, in the range of a level question.
@@ -89,14 +85,26 @@ func (w *Worker) Count(c *Cohort, span model.Span, counts []Count) error {
 	for _, i := range c.sources {
 		counts[i] = Count{}
 	}
-	for midnight := model.Floor(slots.From, model.Day); midnight < slots.To; midnight += model.Day {
-		if d := c.dayAt(midnight); d != nil {
-			in := dayCount{day: d, Span: model.Span{From: midnight, To: midnight + model.Day}, period: c.period, counts: counts}
-			in.members = w.lanesOf(c, d, midnight)
-			in.addWholeSlots(own, slots, &w.stored)
-			in.addHoleEnds(window, slots, c.hold != 0)
+	in := dayCount{period: c.period, counts: counts, packed: &w.laneSums}
+	clear(w.laneSums[:len(c.sources)])
+	days := c.days[(slots.From-c.first)/model.Day : (slots.To-1-c.first)/model.Day+1]
+	for i, d := range days {
+		if i+lookahead < len(days)-1 {
+			vector.Prefetch(days[i+lookahead].census.sums)
 		}
+		if d.lanes() == 0 {
+			continue
+		}
+		in.From = model.Floor(slots.From, model.Day) + int64(i)*model.Day
+		if in.day == nil || in.day.members != d.members || in.packedDays == packedDays {
+			in.unpack()
+			in.members = w.lanesOf(c, d, in.From)
+		}
+		in.day, in.To = d, in.From+model.Day
+		in.addWholeSlots(own, slots)
+		in.addHoleEnds(window, slots, c.hold != 0)
 	}
+	in.unpack()
 	for i := 0; i < len(c.sources) && c.hold == 0; i++ { // every other slot counts as a tail's
 		n, s := &counts[c.sources[i]], &w.Sources[c.sources[i]]
 		n.InTail = own.Intersect(s.Life).Length()/c.period - n.Stored - n.InGaps
@@ -107,24 +115,28 @@ func (w *Worker) Count(c *Cohort, span model.Span, counts []Count) error {
 	return w.dropOutside(c, span.To, false, counts)
 }
 
-// lanesOf returns the source of each of a day's lanes. Most days have the same as the one before.
-func (w *Worker) lanesOf(c *Cohort, d *day, midnight int64) []int {
-	if len(d.presence.phases) == len(c.sources) {
-		return c.sources
-	}
-	if c.lanes == nil || c.lanesOf != d.members {
-		c.lanes, c.lanesOf = w.members(c, midnight)
-	}
-	return c.lanes
-}
-
-// dayCount adds one day to the counts of its members.
+// dayCount adds one day after another to the counts of their members.
 type dayCount struct {
 	*day
 	model.Span
 	period  int64
 	members []int
 	counts  []Count
+	// packed has what the counts lack of so many days, which have the same members.
+	packed     *[tile.MaxColumns]int64
+	packedDays int
+}
+
+// unpack moves the packed sums to the counts.
+func (d *dayCount) unpack() {
+	const mask = 1<<packedBits - 1
+	for lane, source := range d.members {
+		n, sums := &d.counts[source], d.packed[lane]
+		inGaps := sums >> inGapsShift & mask
+		n.Stored, n.InGaps, n.AtLeast, n.Gaps = n.Stored+sums&mask, n.InGaps+inGaps, n.AtLeast+inGaps, n.Gaps+sums>>gapsShift
+	}
+	clear(d.packed[:len(d.members)])
+	d.packedDays = 0
 }
 
 // slotsOf returns the day's slots, from one to another, that lie in a span of whole ones.
@@ -137,27 +149,17 @@ func (d *dayCount) slotsOf(s model.Span) (from, to int) {
 
 // addWholeSlots counts the readings in one span of whole slots, and the holes that begin in another, which
 // contains it, with their slots there.
-func (d *dayCount) addWholeSlots(own, window model.Span, stored *[]int64) {
-	from, to := d.slotsOf(window)
-	if own.From <= d.From && d.To <= own.To {
-		for lane, s := range d.census.sums[:len(d.members)] {
-			n := &d.counts[d.members[lane]]
-			n.Stored, n.InGaps, n.AtLeast = n.Stored+int64(s.stored), n.InGaps+int64(s.inGaps), n.AtLeast+int64(s.inGaps)
-			n.Gaps += int64(s.gaps)
+func (d *dayCount) addWholeSlots(own, window model.Span) {
+	from, to := 0, dayHours*d.slots
+	if d.packedDays++; own.From <= d.From && d.To <= own.To {
+		packed := d.packed[:len(d.members)]
+		for lane, sums := range d.census.sums[:len(packed)] {
+			packed[lane] += sums
 		}
 	} else {
 		first, end := d.slotsOf(own)
-		*stored = zeroed(*stored, len(d.members))
-		d.presence.count(*stored, first, end, int(model.Hour/d.period))
-		for lane, n := range *stored {
-			d.counts[d.members[lane]].Stored += n
-		}
-		for _, p := range d.census.fullGaps {
-			if slots, begun := p.within(from, to); slots > 0 {
-				n := &d.counts[d.members[p.lane]]
-				n.InGaps, n.AtLeast, n.Gaps = n.InGaps+slots, n.AtLeast+slots, n.Gaps+begun
-			}
-		}
+		from, to = d.slotsOf(window)
+		d.addPacked(d.packed, first, end, from, to)
 	}
 	for _, p := range d.census.tails {
 		if slots, begun := p.within(from, to); slots > 0 {
@@ -169,17 +171,20 @@ func (d *dayCount) addWholeSlots(own, window model.Span, stored *[]int64) {
 
 // within returns how many of the slots from one to another the part has, and 1 if its hole begins among them.
 func (p holePart) within(from, to int) (slots, begun int64) {
-	if p.begins && int(p.from) >= from {
+	if p.begins {
 		begun = 1
 	}
-	return int64(min(int(p.to), to) - max(int(p.from), from)), begun
+	return int64(min(int(p.to), to) - max(int(p.from), from)), begun &^ (int64(int(p.from)-from) >> 63)
 }
 
 // addHoleEnds adds what depends on the ends of a window, given its whole slots: the holes that began before
 // it, the readings of full gaps that may lie outside it, and the loose gaps.
 func (d *dayCount) addHoleEnds(window, slots model.Span, trusted bool) {
-	from, to := d.slotsOf(slots)
 	first, last := d.From <= slots.From, slots.To <= d.To
+	if !first && !last && len(d.census.looseGaps) == 0 {
+		return
+	}
+	from, to := d.slotsOf(slots)
 	head := first && window.From > slots.From
 	tail := last && window.To < slots.To && (slots.Length() > d.period || !head)
 	for i := 0; i < len(d.census.fullGaps) && (first || last); i++ {
@@ -210,7 +215,7 @@ func (d *dayCount) addHoleEnds(window, slots model.Span, trusted bool) {
 	}
 }
 
-func (p holePart) has(slot int) bool { return int(p.from) <= slot && slot < int(p.to) }
+func (p holePart) has(slot int) bool { return uint(slot-int(p.from)) < uint(p.to-p.from) }
 
 // continues returns 1 if the hole began before a slot that the part has.
 func (p holePart) continues(slot int) int64 {
@@ -223,27 +228,33 @@ func (p holePart) continues(slot int) int64 {
 // dropOutside takes away the readings in the slot of a time that lie before it, or else those that do not.
 func (w *Worker) dropOutside(c *Cohort, t int64, early bool, counts []Count) error {
 	offset := t % c.period
-	if offset == 0 || c.dayAt(t) == nil {
+	if offset == 0 || c.dayAt(t).lanes() == 0 {
 		return nil
 	}
 	d := c.dayAt(t)
-	present := d.presence.at(int(t%model.Day/model.Hour), int(t%model.Hour/c.period))
-	surely, maybe := d.presence.before(int32(offset))
+	var r roll
+	r.begin(d, int(t%model.Day/model.Hour))
+	r.advance(int(t % model.Hour / c.period))
+	var surely, maybe tile.Set
+	d.before(int32(offset), &surely, &maybe)
 	members := w.lanesOf(c, d, model.Floor(t, model.Day))
-	for i := range present {
-		for rest := present[i]; rest != 0; rest &= rest - 1 {
-			lane := i*64 + bits.TrailingZeros64(rest)
-			before := int64(surely[i] >> (lane % 64) & 1)
-			if maybe.Has(lane) {
-				var err error
-				if before, err = w.Reader.Count(members[lane], model.Span{From: t - offset, To: t}); err != nil {
-					return err
-				}
+	outside := model.Span{From: t, To: t - offset + c.period}
+	if early {
+		outside = model.Span{From: t - offset, To: t}
+	}
+	for i, present := range r.present {
+		if !early {
+			surely[i] = ^(surely[i] | maybe[i])
+		}
+		for rest := present & surely[i]; rest != 0; rest &= rest - 1 {
+			counts[members[i*64+bits.TrailingZeros64(rest)]].Stored--
+		}
+		for rest := present & maybe[i]; rest != 0; rest &= rest - 1 {
+			source := members[i*64+bits.TrailingZeros64(rest)]
+			if err := w.Reader.Fold(&w.table, source, source+1, []int64{outside.From, outside.To}, tile.Count); err != nil {
+				return err
 			}
-			if !early {
-				before = 1 - before
-			}
-			counts[members[lane]].Stored -= before
+			counts[source].Stored -= int64(w.table.Count[0])
 		}
 	}
 	return nil

@@ -4,166 +4,163 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 )
 
 // Totals have the first four columns of a curve, and these counts of sources in each slot.
 const (
-	alive      = upper + 1 + iota // between their start and their end
-	inFullGap                     // in a gap that has a reading for each slot
-	inTail                        // in a tail
-	idle                          // alive, without a stored reading, and in neither of those
-	inLooseGap                    // in any other gap; they are idle too
-	heldOver                      // without a stored reading, but with an earlier one that stands
-	totalColumns
-)
+	alive      = iota // between their start and their end
+	inFullGap         // in a gap that has a reading for each slot
+	inTail            // in a tail
+	idle              // alive, without a stored reading, and in neither of those
+	inLooseGap        // in any other gap; they are idle too
+	heldOver          // without a stored reading, but with an earlier one that stands
+	countColumns
 
-const dayHours = 24
+	levelColumns = int(upper) + 1
+	dayHours     = 24
+)
 
 // day is a cohort's totals for each slot of some hours of one day. It never changes once it is shared,
 // except for the notes of what it was last checked against.
+//
+// A question visits tens of thousands of days, so its time goes to waiting for memory. A day's slices
+// therefore lie in one block, and what a bucket's edge needs of an hour lies together.
 type day struct {
 	// members is a checksum of what is declared about the cohort's sources in this day, and
 	// cohort that of a whole cohort which had those members.
 	members uint64
 	cohort  atomic.Uint64
-	// stamps has the state of the store that each hour was derived from, or 0 if it is absent. current
-	// is a state of the whole day in which every hour was found to be up to date.
-	stamps  [dayHours]uint64
+	// current is a state of the store's whole day in which every hour was found to be up to date.
 	current atomic.Uint64
 
-	columns  [totalColumns]*dayColumn // nil if 0 throughout
-	presence presence
-	census   census
+	// kept has the columns of levels that are not 0 throughout, and sums the whole day of each.
+	kept     [levelColumns]column
+	columns  uint8 // how many those are
+	slots    int   // in an hour
+	sums     [levelColumns]float64
+	hourSums [][dayHours]float64 // of each kept column
+	levels   []hourLevel         // by hour, and then by kept column
+	hours    *[dayHours + 1]hour // the last has only what lies before it
+
+	levelCodes, countCodes, presence []byte
+	phases
+	census census
+
+	bytes  int
+	stamps *[dayHours]stamp
 }
 
-// dayColumn is one column of a day.
-type dayColumn struct {
-	sum   float64
-	codes []byte
-	hours [dayHours]hourColumn
-}
+// stamp is the state of the store that an hour was derived from: the last change to that hour in the
+// shard, and the last change to the cohort's own sources in any hour. It is zero if the hour is absent.
+type stamp struct{ hour, cohort uint64 }
 
-type hourColumn struct {
-	total uint64 // of its codes
+// hourLevel is an hour of a column of levels.
+type hourLevel struct {
 	packing
-	at uint32 // in the codes
+	total uint64 // of its codes
 }
 
-// Bytes implements [cache.Entry].
-func (d *day) Bytes() int {
-	n := int(unsafe.Sizeof(*d)) + d.presence.bytes() + d.census.bytes()
-	for _, c := range &d.columns {
-		if c != nil {
-			n += int(unsafe.Sizeof(*c)) + cap(c.codes)
-		}
-	}
-	return n
+// hour has the counts of an hour, in one line of a processor's cache. A slot's count is its base plus
+// its code, if the column has any.
+type hour struct {
+	before [countColumns]uint32 // the sum over the day's earlier slots
+	base   [countColumns]uint16
+	width  [countColumns]uint8 // of a code, in bytes
+	// listed tells that its presence is a list of changes.
+	listed bool
+	// Its bytes begin at these indexes of the day's, and end where those of the next hour begin.
+	levelsAt, countsAt, presenceAt uint32
+	_                              [8]byte
 }
 
-// With more than manyPanes in a day, most of its memory is read, and waiting for it line by line takes
-// longer than the sums do.
-const manyPanes = 16
+// noDay is a day in which no source of the cohort had begun.
+var noDay = &day{hours: new([dayHours + 1]hour), stamps: new([dayHours]stamp)}
 
-// prefetch asks for the columns from some on, and the presence, all at once.
-func (d *day) prefetch(first column) {
-	for _, c := range d.columns[first:] {
-		if c != nil {
-			vector.Prefetch(c.hours[:])
-		}
-	}
-	vector.Prefetch(d.presence.words)
-	for _, c := range d.columns[first:] {
-		if c != nil {
-			vector.Prefetch(c.codes)
-		}
-	}
+func (d *day) lanes() int { return len(d.latest) }
+
+// levelsOf returns the kept columns of an hour, and their codes.
+func (d *day) levelsOf(hour int) ([]hourLevel, []byte) {
+	n := int(d.columns)
+	return d.levels[hour*n:][:n], d.levelCodes[d.hours[hour].levelsAt:d.hours[hour+1].levelsAt]
 }
 
-// addPanes adds each pane's slots in this day to its sum. Origin is the day's first slot, an hour has so many,
-// and the first pane is the first that overlaps the day.
-func (c *dayColumn) addPanes(sums []float64, cuts []int64, origin int64, slots int) {
-	first := int(max(cuts[0]-origin, 0))
-	if first == 0 && cuts[1]-origin >= int64(dayHours*slots) {
-		sums[0] += c.sum
+func (d *day) countCodesOf(hour int) []byte {
+	return d.countCodes[d.hours[hour].countsAt:d.hours[hour+1].countsAt]
+}
+
+func (d *day) presenceOf(hour int) []byte {
+	return d.presence[d.hours[hour].presenceAt:d.hours[hour+1].presenceAt]
+}
+
+// prefetch asks for the fields that a question reads.
+func (d *day) prefetch() { vector.Prefetch(unsafe.Slice(d, 1)) }
+
+// addSlots adds the levels of the slots from some slot of the day on to a curve.
+func (d *day) addSlots(c *curve, first int) {
+	if d.columns == 0 {
 		return
 	}
-	pane, from := 0, first%slots
-	for hour := first / slots; hour < dayHours; hour, from = hour+1, 0 {
-		h, begin := &c.hours[hour], origin+int64(hour*slots)
-		codes, before := c.codes[h.at:], uint64(0)
-		if from > 0 {
-			before = h.codesBefore(codes, 0, 0, from, slots)
+	var columns [levelColumns][]float64
+	for i, k := range d.kept[:d.columns] {
+		columns[i] = c.column(k)
+	}
+	hour, from, end := first/d.slots, first%d.slots, (first+c.steps-1)/d.slots+1
+	vector.Prefetch(d.levels[hour*int(d.columns) : end*int(d.columns)])
+	vector.Prefetch(d.levelCodes[d.hours[hour].levelsAt:d.hours[end].levelsAt])
+	codes := d.levelCodes[d.hours[hour].levelsAt:]
+	for at := 0; hour < end; hour, from = hour+1, 0 {
+		n, levels := min(c.steps-at, d.slots-from), d.levels[hour*int(d.columns):][:d.columns]
+		for i := range levels {
+			levels[i].addTo(columns[i][at:at+n], codes, from)
+			codes = codes[d.slots*int(levels[i].width):]
 		}
-		for from < slots {
-			end := cuts[pane+1] - begin
-			to := int(min(end, int64(slots)))
-			if h.width == 8 {
-				sums[pane] += sumRaw(codes[8*from : 8*to])
-			} else {
-				upTo := h.codesBefore(codes, from, before, to, slots)
-				sums[pane], before = sums[pane]+h.sum(upTo-before, to-from), upTo
-			}
-			if from = to; end <= int64(slots) {
-				if pane++; pane == len(cuts)-1 {
-					return
-				}
-			}
-		}
+		at += n
 	}
 }
 
-// codesBefore returns the sum of an hour's codes before one slot, given that before an earlier one. It
-// starts from whichever is nearer, that slot or the hour's end. Whole numbers lose nothing by subtraction.
-func (h *hourColumn) codesBefore(codes []byte, from int, before uint64, to, slots int) uint64 {
-	switch width := int(h.width); {
-	case to == slots || width&7 == 0:
-		return h.total
-	case to == from+1:
-		return before + uint64(vector.Code(codes, width, from))
-	case to-from <= slots-to:
-		return before + vector.SumCodes(codes[from*width:to*width], width)
-	default:
-		return h.total - vector.SumCodes(codes[to*width:slots*width], width)
+// block hands out the slices of one piece of memory. Their elements must hold no pointers.
+type block struct {
+	words []uint64
+	used  int
+}
+
+// place moves a slice into the block. While that has no memory, it only counts the room that is needed.
+// Kernels may read past the slice's end, as far as its capacity.
+func place[T any](b *block, s *[]T) {
+	const word = 8
+	size, at := int(unsafe.Sizeof((*s)[0])), b.used
+	b.used += (len(*s)*size + word - 1) / word
+	if b.words != nil {
+		moved := unsafe.Slice((*T)(unsafe.Pointer(&b.words[at])), (len(b.words)-at)*word/size)
+		*s = moved[:copy(moved, *s)]
 	}
 }
 
-// addSlots adds the slots from some slot of the day on to dst.
-func (c *dayColumn) addSlots(dst []float64, first, slots int) {
-	for hour, from := first/slots, first%slots; len(dst) > 0; hour, from = hour+1, 0 {
-		h, n := &c.hours[hour], min(len(dst), slots-from)
-		h.addTo(dst[:n], c.codes[h.at:], from)
-		dst = dst[n:]
-	}
-}
-
-// withHours returns a column that has other figures from some hour on. The receiver may be nil. Codes
-// is memory to work in.
-func (c *dayColumn) withHours(first int, figures []float64, slots int, codes *[]byte) *dayColumn {
-	if c == nil && len(figures) == 0 {
-		return nil
-	}
-	next, packed, used := new(dayColumn), (*codes)[:0], false
-	for hour := range next.hours {
-		h, at := &next.hours[hour], len(packed)
-		if i := (hour - first) * slots; i >= 0 && i < len(figures) {
-			packed, h.packing = pack(packed, figures[i:i+slots])
-			if h.width&7 != 0 {
-				h.total = vector.SumCodes(packed[at:], int(h.width))
-			}
-		} else if c != nil {
-			*h = c.hours[hour]
-			packed = append(packed, c.codes[h.at:][:slots*int(h.width)]...)
+// seal moves the slices of a new day, which are borrowed, to memory of its own.
+func (d *day) seal() {
+	var b block
+	hours, stamps := d.hours[:], d.stamps[:]
+	for range 2 {
+		if b.used > 0 {
+			b = block{words: buffers.Sized[[]uint64](nil, b.used+len(tile.Set{})+1)}
 		}
-		if h.at, used = uint32(at), used || h.packing != (packing{}); h.width == 8 {
-			next.sum += sumRaw(packed[at:])
-		} else {
-			next.sum += h.sum(h.total, slots)
-		}
+		place(&b, &hours)
+		place(&b, &d.levels)
+		place(&b, &d.hourSums)
+		place(&b, &d.latest)
+		place(&b, &d.jittered)
+		place(&b, &d.census.sums)
+		place(&b, &d.census.tails)
+		place(&b, &d.census.looseGaps)
+		place(&b, &d.levelCodes)
+		place(&b, &d.countCodes)
+		place(&b, &d.presence)
+		place(&b, &d.census.fullGaps)
+		place(&b, &stamps)
 	}
-	if *codes = packed; !used {
-		return nil
-	}
-	next.codes = append(make([]byte, 0, len(packed)+vector.Overread), packed...)
-	return next
+	d.hours, d.stamps = (*[dayHours + 1]hour)(hours), (*[dayHours]stamp)(stamps)
+	d.bytes = int(unsafe.Sizeof(*d)) + 8*cap(b.words)
 }

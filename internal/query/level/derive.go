@@ -1,8 +1,6 @@
 package level
 
 import (
-	"slices"
-
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 
@@ -12,17 +10,23 @@ import (
 // draft is the memory in which some hours of a day are derived.
 type draft struct {
 	model.Span
-	period int64
-	first  int // its first slot, in the day
-	census census
+	period  int64
+	first   int // its first slot, in the day
+	members []int
 	// changes has, for each column of counts, the difference from the slot before. A stretch of any
 	// length then takes two writes.
-	changes [totalColumns][]float64
+	changes [countColumns][]int32
 	flips   []tile.Set
-	phases  []phase
-	zeros   []float64
-	codes   []byte
-	words   []uint32
+	byLane  []phase
+
+	// What the new day borrows until it is sealed.
+	hours                            [dayHours + 1]hour
+	levels                           [dayHours][levelColumns]hourLevel
+	kept                             []hourLevel
+	hourSums                         [levelColumns][dayHours]float64
+	levelCodes, countCodes, presence []byte
+	phases                           phases
+	census                           census
 }
 
 func (d *draft) slotsOf(s model.Span) (i, j int) {
@@ -34,7 +38,7 @@ func (d *draft) slotsOf(s model.Span) (i, j int) {
 	return int(uint32(s.From-d.From) / uint32(d.period)), int(uint32(s.To-d.From) / uint32(d.period))
 }
 
-func (d *draft) count(k column, i, j int, by float64) {
+func (d *draft) count(k, i, j int, by int32) {
 	d.changes[k][i] += by
 	d.changes[k][j] -= by
 }
@@ -42,12 +46,11 @@ func (d *draft) count(k column, i, j int, by float64) {
 // derive returns a day that has some whole hours anew. Members are the sources of its lanes.
 func (w *Worker) derive(old *day, members []int, hours model.Span, period int64) (*day, error) {
 	d, slots := &w.draft, int(hours.Length()/period)
-	d.Span, d.period, d.flips, d.phases = hours, period, zeroed(d.flips, slots+1), buffers.Sized(d.phases, len(members))
-	for k := alive; k < totalColumns; k++ {
+	d.Span, d.period, d.first = hours, period, int(hours.From%model.Day/period)
+	d.flips, d.byLane = zeroed(d.flips, slots+1), buffers.Sized(d.byLane, len(members))
+	for k := range d.changes {
 		d.changes[k] = zeroed(d.changes[k], slots+1)
 	}
-	next := &day{members: old.members, stamps: old.stamps}
-	d.first = int(hours.From % model.Day / period)
 	d.census.copyWithout(&old.census, hours, uint16(d.first), uint16(d.first+slots))
 	levels := newCurve(model.AcrossSum, hours, period)
 	defer levels.release()
@@ -58,29 +61,7 @@ func (w *Worker) derive(old *day, members []int, hours model.Span, period int64)
 	if err := add(levels, members); err != nil {
 		return nil, err
 	}
-	first, hourSlots := int(hours.From%model.Day/model.Hour), int(model.Hour/period)
-	for k := range totalColumns {
-		var figures []float64
-		if k <= upper {
-			figures = levels.columns[k]
-		} else {
-			figures = runningTotals(d.changes[k][:slots])
-		}
-		if len(figures) == 0 && old.columns[k] != nil {
-			d.zeros = zeroed(d.zeros, slots)
-			figures = d.zeros
-		}
-		next.columns[k] = old.columns[k].withHours(first, figures, hourSlots, &d.codes)
-	}
-	next.presence = old.presence.withHours(first, d.flips[:slots], hourSlots, d.phases, &d.words)
-	var stored []int64
-	if !slices.Contains(slices.Concat(old.stamps[:first], old.stamps[first+slots/hourSlots:]), 0) {
-		w.stored = zeroed(w.stored, len(members))
-		stored = w.stored
-		next.presence.count(stored, 0, dayHours*hourSlots, hourSlots)
-	}
-	next.census = d.census.sealed(stored)
-	return next, nil
+	return d.assemble(old, levels, &w.laneSums), nil
 }
 
 // deriveEach adds each member to the draft, reading by reading.
@@ -91,7 +72,7 @@ func (w *Worker) deriveEach(levels *curve, members []int) error {
 		if err != nil {
 			return err
 		}
-		d.phases[lane] = phaseOf(runs, d.period)
+		d.byLane[lane] = phaseOf(runs, d.period)
 		d.addStretches(levels, lane, &w.Sources[source], w.stretches, true)
 		d.addHoles(uint8(lane), w.holes)
 	}
@@ -110,7 +91,7 @@ func (w *Worker) deriveSummed(levels *curve, members []int) error {
 		s, column := &w.Sources[source], source-members[0]
 		w.holes = w.Reader.Timeline(source).Holes(w.holes[:0], s.Life, d.Span)
 		w.stretches = s.Stretches(w.stretches[:0], runs[column], w.holes, d.Span)
-		d.phases[lane] = phase{earliest: w.slots.Earliest[column], latest: w.slots.Latest[column]}
+		d.byLane[lane] = phase{earliest: w.slots.Earliest[column], latest: w.slots.Latest[column]}
 		d.addStretches(levels, lane, s, w.stretches, false)
 		d.addHoles(uint8(lane), w.holes)
 	}
@@ -156,20 +137,6 @@ func (d *draft) addHoles(lane uint8, holes []model.Hole) {
 			d.census.looseGaps = append(d.census.looseGaps, looseGap{h, lane})
 		}
 	}
-}
-
-// runningTotals turns changes into counts, or into nothing if all are 0.
-func runningTotals(changes []float64) []float64 {
-	first := slices.IndexFunc(changes, func(v float64) bool { return v != 0 })
-	if first < 0 {
-		return nil
-	}
-	var sum int64 // adding floats would wait four cycles for each
-	for i := first; i < len(changes); i++ {
-		sum += int64(changes[i])
-		changes[i] = float64(sum)
-	}
-	return changes
 }
 
 func phaseOf(runs []model.Fact, period int64) phase {

@@ -42,15 +42,15 @@ func pack(codes []byte, figures []float64) ([]byte, packing) {
 		}
 	}
 	for places, power := range powersOfTen[:maxPlaces+1] {
-		if max(-low, high)*power >= 1<<53 {
+		if max(-low, high)*power >= 1<<53 || (high-low)*power >= vector.MaxSpread {
 			break
 		}
-		p := packing{base: int64(math.RoundToEven(low * power)), places: uint8(places)}
-		if union, whole := differences(figures, power, p.base); whole {
-			p.shift = uint8(bits.TrailingZeros64(union) % 64)
+		base := math.RoundToEven(low * power)
+		if union, whole := vector.Whole(figures, power, base, roundingNoise); whole {
+			p := packing{base: int64(base), shift: uint8(bits.TrailingZeros64(union) % 64), places: uint8(places)}
 			if size := bits.Len64(union >> p.shift); size < 32 {
 				p.width = 1 << bits.Len(uint(max(size-1, 0)/8))
-				return p.appendCodes(codes, figures), p
+				return vector.AppendCodes(codes, figures, power, base, int(p.shift), int(p.width)), p
 			}
 			break
 		}
@@ -74,30 +74,6 @@ func appendInfinite(codes []byte, figures []float64, infinity float64) []byte {
 		}
 	}
 	return codes
-}
-
-// differences tells whether the figures times power are whole, and returns every bit that is set in
-// any of their distances from base.
-func differences(figures []float64, power float64, base int64) (union uint64, whole bool) {
-	for _, f := range figures {
-		x := f * power
-		r := math.RoundToEven(x)
-		if math.Abs(x-r) > math.Abs(x)*roundingNoise {
-			return 0, false
-		}
-		union |= uint64(int64(r) - base)
-	}
-	return union, true
-}
-
-func (p *packing) appendCodes(codes []byte, figures []float64) []byte {
-	at, width, power := len(codes), int(p.width), powersOfTen[p.places]
-	codes = append(codes, make([]byte, width*len(figures)+4)...)
-	for _, f := range figures {
-		binary.LittleEndian.PutUint32(codes[at:], uint32((int64(math.RoundToEven(f*power))-p.base)>>(p.shift&63)))
-		at += width
-	}
-	return codes[:at]
 }
 
 func (p *packing) constant() float64 { return math.Float64frombits(uint64(p.base)) }

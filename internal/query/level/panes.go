@@ -17,6 +17,43 @@ type panes struct {
 	cuts    []int64 // in slots; pane i is from cuts[i] to cuts[i+1]
 	buckets []bucketPanes
 	edges   []edge // those that lie inside a slot, in time order
+
+	// For totals: the hours that have cuts, and how many slots of its hour lie before each cut.
+	stops  []stop
+	inHour []uint16
+}
+
+// stop is an hour that has cuts. One at the hour's end is its own, and one at its beginning only if
+// it is the first of all, so no stop lies outside the panes.
+type stop struct {
+	day, hour          int   // the first cut's day is 0
+	origin             int64 // its first slot
+	firstCut, endCut   int
+	firstEdge, endEdge int
+	inside             bool // some cut is not at its end
+	firstOfDay         bool
+}
+
+// findStops sets the stops, unless it has them already.
+func (p *panes) findStops() {
+	if len(p.stops) > 0 {
+		return
+	}
+	slots, firstDay, edges := model.Hour/p.period, p.cuts[0]*p.period/model.Day, 0
+	p.inHour = buffers.Sized(p.inHour, len(p.cuts))
+	for i := 0; i < len(p.cuts); {
+		hour := max(p.cuts[i]-1, p.cuts[0]) / slots
+		s := stop{day: int(hour/dayHours - firstDay), hour: int(hour % dayHours), origin: hour * slots}
+		s.firstCut, s.firstEdge, s.inside = i, edges, p.cuts[i] < s.origin+slots
+		for ; i < len(p.cuts) && p.cuts[i] <= s.origin+slots; i++ {
+			p.inHour[i] = uint16(p.cuts[i] - s.origin)
+		}
+		for edges < len(p.edges) && p.edges[edges].slot < s.origin+slots {
+			edges++
+		}
+		s.endCut, s.endEdge, s.firstOfDay = i, edges, s.firstCut == 0 || p.stops[len(p.stops)-1].day < s.day
+		p.stops = append(p.stops, s)
+	}
 }
 
 // bucketPanes is where a bucket lies among the panes.
@@ -38,7 +75,7 @@ func (p *panes) reset(row *model.LevelRow, period, reach int64) {
 	if p.grid == row.Grid && p.period == period && p.reach == reach && p.last == last {
 		return
 	}
-	p.grid, p.period, p.reach, p.last = row.Grid, period, reach, last
+	p.grid, p.period, p.reach, p.last, p.stops = row.Grid, period, reach, last, p.stops[:0]
 	p.cuts, p.edges, p.buckets = p.cuts[:0], p.edges[:0], buffers.Sized(p.buckets, row.Buckets)
 	back, inOrder := reach/period, row.Partitions() && reach == 0
 	cut := func(slot int64) {
@@ -106,85 +143,99 @@ func (p *panes) span() model.Span {
 	return model.Span{From: p.cuts[0] * p.period, To: p.cuts[len(p.cuts)-1] * p.period}
 }
 
-// paneSums has, for some sources, the sum of each column over the slots of each pane. An empty column is all 0.
+// paneSums has, for some sources, the sum of each column of levels over the slots of each pane. An empty
+// column is all 0.
 type paneSums struct {
-	columns [totalColumns][]float64
-	// stored is the number of readings in each pane, and early those of each edge's slot that lie before it.
-	stored []float64
-	early  []int64
+	columns [levelColumns][]float64
+	// stored is the number of readings before each cut, from any beginning, and early those of each edge's
+	// slot that lie before it.
+	stored, early []int64
 }
 
 func (s *paneSums) reset(p *panes) {
 	for k := range s.columns {
 		s.columns[k] = s.columns[k][:0]
 	}
-	s.stored, s.early = zeroed(s.stored, len(p.cuts)-1), zeroed(s.early, len(p.edges))
+	s.stored, s.early = zeroed(s.stored, len(p.cuts)), zeroed(s.early, len(p.edges))
 }
 
 func (s *paneSums) column(k column) []float64 {
 	if len(s.columns[k]) == 0 {
-		s.columns[k] = zeroed(s.columns[k], len(s.stored))
+		s.columns[k] = zeroed(s.columns[k], len(s.stored)-1)
 	}
 	return s.columns[k]
-}
-
-func total(sums []float64, first, last int32) (sum float64) {
-	if len(sums) > 0 {
-		for _, v := range sums[first : last+1] {
-			sum += v
-		}
-	}
-	return sum
-}
-
-// time returns the milliseconds that a column of counts has in a bucket.
-func (p *panes) time(counts []float64, b *bucketPanes) int64 {
-	if len(counts) == 0 {
-		return 0
-	}
-	return int64(total(counts, b.first, b.last))*p.period - int64(counts[b.first])*b.head - int64(counts[b.last])*b.tail
 }
 
 // area returns the sum of a column's levels in a bucket, each times the milliseconds for which it lasts.
 func (p *panes) area(levels []float64, b *bucketPanes) float64 {
 	switch {
-	case len(levels) == 0:
-		return 0
 	case p.last:
 		return levels[b.last]
 	case b.first == b.last:
 		return levels[b.first] * float64(p.period-b.head-b.tail)
 	}
-	inner := total(levels, b.first+1, b.last-1) * float64(p.period)
-	return levels[b.first]*float64(p.period-b.head) + inner + levels[b.last]*float64(p.period-b.tail)
+	var inner float64
+	for _, v := range levels[b.first+1 : b.last] {
+		inner += v
+	}
+	return levels[b.first]*float64(p.period-b.head) + inner*float64(p.period) + levels[b.last]*float64(p.period-b.tail)
 }
 
-// addTo adds sums to the cells of a row. Trusted tells that the sources have a hold.
-func (p *panes) addTo(row *model.LevelRow, s *paneSums, trusted bool) {
-	additive, weight, columns := row.Additive(), row.Weight(1, true), &s.columns
+// addTo adds sums to the cells of a row.
+func (p *panes) addTo(row *model.LevelRow, s *paneSums) {
+	additive, weight := row.Additive(), row.Weight(1, true)
 	for i := range p.buckets {
 		b, c := &p.buckets[i], &row.Cells[i]
-		touched := int64(total(s.stored, b.first, b.last))
-		c.Stored, c.Seen = c.Stored+touched, c.Seen || touched > 0 || total(columns[heldOver], b.first, b.last) > 0
+		touched := s.stored[b.last+1] - s.stored[b.first]
+		c.Stored, c.Seen = c.Stored+touched, c.Seen || touched > 0
 		if b.from >= 0 {
 			c.Stored -= s.early[b.from]
 		}
 		if b.to >= 0 {
-			c.Stored -= int64(s.stored[b.last]) - s.early[b.to]
+			c.Stored -= s.stored[b.last+1] - s.stored[b.last] - s.early[b.to]
 		}
-		tails := total(columns[inTail], b.window, b.last)
-		if !trusted {
-			tails += total(columns[idle], b.window, b.last)
+		if !additive {
+			continue
 		}
-		c.InTail += int64(tails)
-		c.Missing += int64(tails + total(columns[inFullGap], b.window, b.last))
-		c.Alive += p.time(columns[alive], b)
-		c.Holed += p.time(columns[inFullGap], b) + p.time(columns[inTail], b) + p.time(columns[inLooseGap], b)
-		if additive {
-			sure := p.area(columns[exact], b)
-			c.Observed += weight * (sure + p.area(columns[observed], b))
-			c.Lower += weight * (sure + p.area(columns[lower], b))
-			c.Upper += weight * (sure + p.area(columns[upper], b))
+		var areas [levelColumns]float64
+		for k := range s.columns {
+			if len(s.columns[k]) > 0 {
+				areas[k] = p.area(s.columns[k], b)
+			}
 		}
+		c.Observed += weight * (areas[exact] + areas[observed])
+		c.Lower += weight * (areas[exact] + areas[lower])
+		c.Upper += weight * (areas[exact] + areas[upper])
 	}
+}
+
+func (n *counts) holed() int64 { return n[inFullGap] + n[inTail] + n[inLooseGap] }
+
+// addCounts adds to the cells of a row, given the counts before each cut, and sets the readings before each.
+// Trusted tells that the sources have a hold.
+func (p *panes) addCounts(row *model.LevelRow, before []counts, stored []int64, trusted bool) {
+	for i := range before {
+		n := &before[i]
+		stored[i] = n[alive] - n[inFullGap] - n[inTail] - n[idle]
+	}
+	for i := range p.buckets {
+		b, c := &p.buckets[i], &row.Cells[i]
+		window, first, second := &before[b.window], &before[b.first], &before[b.first+1]
+		last, end := &before[b.last], &before[b.last+1]
+		tails := end[inTail] - window[inTail]
+		if !trusted {
+			tails += end[idle] - window[idle]
+		}
+		c.InTail += tails
+		c.Missing += tails + end[inFullGap] - window[inFullGap]
+		c.Seen = c.Seen || end[heldOver] > first[heldOver]
+		c.Alive += p.time(b, first[alive], second[alive], last[alive], end[alive])
+		c.Holed += p.time(b, first.holed(), second.holed(), last.holed(), end.holed())
+	}
+}
+
+// time returns the milliseconds that a count has in a bucket, given its sums at both ends of the bucket's
+// first pane and of its last.
+func (p *panes) time(b *bucketPanes, first, second, last, end int64) int64 {
+	return (end-first)*p.period - (second-first)*b.head - (end-last)*b.tail
 }

@@ -1,35 +1,161 @@
 package level
 
 import (
-	"cmp"
+	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
-	"sort"
-	"unsafe"
 
-	"github.com/lacuna-archive/lacuna/internal/store/tile"
-
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 )
+
+// Presence tells who has a reading in each slot of a day, and phases about where in the slot. A reading is
+// counted in the bucket that its time lies in, so an edge inside a slot needs both.
+//
+// An hour's presence is a bit for each lane in its first slot. The same follows for each other slot or, if
+// that is shorter, two bytes for each change: the slots since the change before, and the lane.
 
 // A lane is a source of a cohort that is a member in some day. A set has room for a whole slice.
 var _ [tile.MaxColumns - inventory.SliceSize]struct{}
 
-// presence tells who has a reading in each slot of a day, and about where in the slot. A reading is
-// counted in the bucket that its time lies in, so an edge inside a slot needs both.
-type presence struct {
-	// An hour is the lanes of its first slot, then either those of each other slot or, if that is
-	// shorter, slot × 256 + lane for each change.
-	words  []uint32
-	ends   [dayHours]uint32
-	listed uint32 // a bit for each hour that lists changes
-	width  int    // the words of one slot's lanes
+// setBytes returns the bytes of one slot's lanes.
+func setBytes(lanes int) int { return (lanes + 7) / 8 }
 
-	// phases has every lane, by latest. passed[i] has the first i × phaseStride of them.
-	phases   []phase
-	passed   []tile.Set
-	jittered []phase // those whose earliest is not their latest
+// firstLanes has a set of the lanes from 0 to n-1, for each n.
+var firstLanes = func() (sets [tile.MaxColumns + 1]tile.Set) {
+	for lane := range tile.MaxColumns {
+		sets[lane+1] = sets[lane]
+		sets[lane+1].Flip(lane)
+	}
+	return sets
+}()
+
+// readSet reads a set of some lanes, and looks past its end.
+func readSet(s *tile.Set, b []byte, lanes int) {
+	b = b[:8*len(s)]
+	for i, all := range &firstLanes[lanes] {
+		s[i] = binary.LittleEndian.Uint64(b[8*i:]) & all
+	}
+}
+
+// roll goes forwards through an hour's presence.
+type roll struct {
+	present tile.Set
+	rest    []byte // the changes to come, or all the hour's slots
+	slot    int    // of the last change
+	lanes   int
+	listed  bool
+}
+
+func (r *roll) begin(d *day, hour int) {
+	r.rest, r.slot, r.lanes, r.listed = d.presenceOf(hour), 0, d.lanes(), d.hours[hour].listed
+	if r.listed {
+		readSet(&r.present, r.rest, r.lanes)
+		r.rest = r.rest[setBytes(r.lanes):]
+	}
+}
+
+// advance makes the present lanes those of a slot of the hour.
+func (r *roll) advance(slot int) {
+	if !r.listed {
+		readSet(&r.present, r.rest[slot*setBytes(r.lanes):], r.lanes)
+		return
+	}
+	rest, at := r.rest, r.slot
+	for ; len(rest) >= 2 && at+int(rest[0]) <= slot; rest = rest[2:] {
+		at += int(rest[0])
+		r.present[rest[1]/64] ^= 1 << (rest[1] % 64)
+	}
+	r.rest, r.slot = rest, at
+}
+
+// countStored adds to each lane's count its readings in the slots of the day from one to another.
+func (d *day) countStored(counts *[tile.MaxColumns]int64, from, to int) {
+	// A lane gains the slot at which it goes, and loses that at which it comes.
+	var present tile.Set
+	flip := func(lane uint8, slot int) {
+		word := present[lane/64]
+		counts[lane] += int64(slot) * (2*int64(word>>(lane%64)&1) - 1)
+		present[lane/64] = word ^ 1<<(lane%64)
+	}
+	become := func(next *tile.Set, slot int) {
+		for i := range next {
+			for changed := next[i] ^ present[i]; changed != 0; changed &= changed - 1 {
+				flip(uint8(i*64+bits.TrailingZeros64(changed)), slot)
+			}
+		}
+	}
+	var r roll
+	for hour, at := from/d.slots, from; at < to; hour, at = hour+1, (hour+1)*d.slots {
+		begin := hour * d.slots
+		if r.begin(d, hour); !r.listed {
+			become(&tile.Set{}, at)
+			size := setBytes(r.lanes)
+			countRows(counts, r.rest[(at-begin)*size:min(to-begin, d.slots)*size], r.lanes)
+			continue
+		}
+		r.advance(at - begin)
+		become(&r.present, at)
+		for rest, slot := r.rest, begin+r.slot; len(rest) >= 2 && slot+int(rest[0]) < to; rest = rest[2:] {
+			slot += int(rest[0])
+			flip(rest[1], slot)
+		}
+	}
+	become(&tile.Set{}, to)
+}
+
+// countRows is countStored for the lanes of each of up to 1,023 slots. It counts 64 lanes side by side, with a
+// word for each binary digit.
+func countRows(counts *[tile.MaxColumns]int64, rows []byte, lanes int) {
+	for word, size := 0, setBytes(lanes); 8*word < size; word++ {
+		var digits [10]uint64
+		for i := 8 * word; i < len(rows); i += size {
+			carry := binary.LittleEndian.Uint64(rows[i:i+8]) & firstLanes[lanes][word]
+			for digit := 0; carry != 0; digit++ {
+				digits[digit], carry = digits[digit]^carry, digits[digit]&carry
+			}
+		}
+		for digit, set := range digits {
+			for ; set != 0; set &= set - 1 {
+				counts[64*word+bits.TrailingZeros64(set)] += 1 << digit
+			}
+		}
+	}
+}
+
+// countBoth returns how many lanes are in both of two sets.
+func countBoth(l, o *tile.Set) int {
+	return bits.OnesCount64(l[0]&o[0]) + bits.OnesCount64(l[1]&o[1]) +
+		bits.OnesCount64(l[2]&o[2]) + bits.OnesCount64(l[3]&o[3])
+}
+
+// appendPresence appends an hour, given the lanes that come or go in each of its slots. It moves the present
+// lanes on to the hour's end.
+func appendPresence(b []byte, present *tile.Set, flips []tile.Set, lanes int) (_ []byte, listed bool) {
+	changes, size := 0, setBytes(lanes)
+	for i := range flips[1:] {
+		changes += countBoth(&flips[1+i], &flips[1+i])
+	}
+	listed = 2*changes <= (len(flips)-1)*size
+	for slot, last := 0, 0; slot < len(flips); slot++ {
+		for i, word := range &flips[slot] {
+			for present[i] ^= word; listed && slot > 0 && word != 0; word &= word - 1 {
+				for ; slot-last > math.MaxUint8; last += math.MaxUint8 {
+					b = append(b, math.MaxUint8, 0, 0, 0) // lane 0 changes twice, which only passes time
+				}
+				b, last = append(b, byte(slot-last), byte(i*64+bits.TrailingZeros64(word))), slot
+			}
+		}
+		if slot == 0 || !listed {
+			end := len(b) + size
+			for _, word := range present {
+				b = binary.LittleEndian.AppendUint64(b, word)
+			}
+			b = b[:end]
+		}
+	}
+	return b, listed
 }
 
 // phase is the earliest and the latest that a lane's readings lie in their slots.
@@ -38,178 +164,41 @@ type phase struct {
 	lane             uint8
 }
 
-const phaseStride = 16
-
 // noPhase is that of a lane without readings.
 var noPhase = phase{earliest: math.MaxInt32, latest: -1}
 
-func (p *presence) bytes() int {
-	return 4*cap(p.words) + int(unsafe.Sizeof(phase{}))*(cap(p.phases)+cap(p.jittered)) + int(unsafe.Sizeof(tile.Set{}))*cap(p.passed)
+// phases is those of all lanes.
+type phases struct {
+	latest   []int32
+	jittered []phase // those whose earliest is not their latest
 }
 
-func (p *presence) hour(hour int) []uint32 {
-	if hour == 0 {
-		return p.words[:p.ends[0]]
-	}
-	return p.words[p.ends[hour-1]:p.ends[hour]]
-}
-
-// at returns the lanes that have a reading in a slot of an hour.
-func (p *presence) at(hour, slot int) (l tile.Set) {
-	words, listed := p.hour(hour), p.listed>>hour&1 != 0
-	if !listed {
-		words = words[slot*p.width:]
-	}
-	for i, word := range words[:p.width] {
-		l[i/2%len(l)] |= uint64(word) << (i % 2 * 32)
-	}
-	if listed {
-		for _, change := range words[p.width:] {
-			if int(change>>8) > slot {
-				break
-			}
-			l.Flip(int(change & 0xff))
-		}
-	}
-	return l
-}
-
-// count adds to each lane's count its readings in the slots of the day from one to another.
-func (p *presence) count(counts []int64, from, to, slots int) {
-	// A lane gains the slot at which it goes, and loses that at which it comes.
-	var present tile.Set
-	flip := func(lane, slot int) {
-		counts[lane] += int64(slot) * (2*int64(present[lane/64%len(present)]>>(lane%64)&1) - 1)
-		present.Flip(lane)
-	}
-	become := func(next tile.Set, slot int) {
-		for i := range next {
-			for changed := next[i] ^ present[i]; changed != 0; changed &= changed - 1 {
-				flip(i*64+bits.TrailingZeros64(changed), slot)
-			}
-		}
-	}
-	for at := from; at < to; at += slots - at%slots {
-		hour, begin := at/slots, at-at%slots
-		if p.listed>>hour&1 == 0 {
-			become(tile.Set{}, at)
-			p.countRows(counts, p.hour(hour)[(at-begin)*p.width:min(to-begin, slots)*p.width])
-			continue
-		}
-		become(p.at(hour, at-begin), at)
-		for _, change := range p.hour(hour)[p.width:] {
-			if slot := begin + int(change>>8); slot > at && slot < to {
-				flip(int(change&0xff), slot)
-			}
-		}
-	}
-	become(tile.Set{}, to)
-}
-
-// countRows is count for the lanes of each of up to 1,023 slots. It counts 32 lanes side by side, with a
-// word for each binary digit.
-func (p *presence) countRows(counts []int64, rows []uint32) {
-	for word := range p.width {
-		var digits [10]uint32
-		for i := word; i < len(rows); i += p.width {
-			for digit, carry := 0, rows[i]; carry != 0; digit++ {
-				digits[digit], carry = digits[digit]^carry, digits[digit]&carry
-			}
-		}
-		for digit, set := range digits {
-			for ; set != 0; set &= set - 1 {
-				counts[32*word+bits.TrailingZeros32(set)] += 1 << digit
-			}
-		}
-	}
-}
-
-// before returns the lanes whose readings surely lie before an offset in their slots, and those whose
+// before sets the lanes whose readings surely lie before an offset in their slots, and those whose
 // readings may lie on either side.
-func (p *presence) before(offset int32) (surely, maybe tile.Set) {
-	n := sort.Search(len(p.phases), func(i int) bool { return p.phases[i].latest >= offset })
-	surely = p.passed[n/phaseStride]
-	for _, ph := range p.phases[n/phaseStride*phaseStride : n] {
-		surely.Flip(int(ph.lane))
-	}
-	for _, ph := range p.jittered {
-		if ph.earliest < offset && offset <= ph.latest {
+func (p *phases) before(offset int32, surely, maybe *tile.Set) {
+	*maybe = tile.Set{}
+	vector.Below(surely[:], p.latest, offset)
+	for i := range p.jittered {
+		if ph := &p.jittered[i]; uint32(offset-ph.earliest-1) < uint32(ph.latest-ph.earliest) {
 			maybe.Flip(int(ph.lane))
 		}
 	}
-	return surely, maybe
 }
 
-// countBoth returns how many lanes are in both of two sets.
-func countBoth(l, o *tile.Set) (n int) {
-	for i := range l {
-		n += bits.OnesCount64(l[i] & o[i])
+// widen sets the phases to those of each lane, widened by what others have, if they have any.
+func (p *phases) widen(byLane []phase, old *phases) {
+	for _, ph := range old.jittered {
+		byLane[ph.lane].earliest = min(byLane[ph.lane].earliest, ph.earliest)
 	}
-	return n
-}
-
-// withHours returns a presence that has other hours from some on, given the lanes that come or go in each
-// of their slots, and the phases of their readings by lane.
-func (p *presence) withHours(first int, flips []tile.Set, slots int, phases []phase, room *[]uint32) presence {
-	next := presence{width: (len(phases) + 31) / 32, listed: p.listed}
-	words := (*room)[:0]
-	var present tile.Set
-	for hour := range dayHours {
-		if i := (hour - first) * slots; i >= 0 && i < len(flips) {
-			words = next.appendHour(words, hour, &present, flips[i:i+slots])
-		} else {
-			words = append(words, p.hour(hour)...)
-		}
-		next.ends[hour] = uint32(len(words))
-	}
-	*room, next.words = words, slices.Clone(words)
-	widened := len(p.phases) != len(phases)
-	for _, old := range p.phases {
-		ph := &phases[old.lane]
-		widened = widened || ph.earliest < old.earliest || ph.latest > old.latest
-		ph.earliest, ph.latest = min(ph.earliest, old.earliest), max(ph.latest, old.latest)
-	}
-	if next.phases, next.passed, next.jittered = p.phases, p.passed, p.jittered; widened || p.passed == nil {
-		next.order(phases)
-	}
-	return next
-}
-
-func (p *presence) appendHour(words []uint32, hour int, present *tile.Set, flips []tile.Set) []uint32 {
-	changes := 0
-	for i := range flips[1:] {
-		changes += countBoth(&flips[1+i], &flips[1+i])
-	}
-	listed := changes < (len(flips)-1)*p.width
-	if p.listed &^= 1 << hour; listed {
-		p.listed |= 1 << hour
-	}
-	for slot := range flips {
-		for i, word := range &flips[slot] {
-			for present[i] ^= word; listed && slot > 0 && word != 0; word &= word - 1 {
-				words = append(words, uint32(slot<<8|i*64+bits.TrailingZeros64(word)))
-			}
-		}
-		for i := 0; i < p.width && (slot == 0 || !listed); i++ {
-			words = append(words, uint32(present[i/2]>>(i%2*32)))
+	for lane, latest := range old.latest {
+		if ph := &byLane[lane]; latest != noPhase.latest {
+			ph.earliest, ph.latest = min(ph.earliest, latest), max(ph.latest, latest)
 		}
 	}
-	return words
-}
-
-func (p *presence) order(byLane []phase) {
-	p.phases, p.passed, p.jittered = slices.Clone(byLane), make([]tile.Set, len(byLane)/phaseStride+1), nil
-	for lane := range p.phases {
-		p.phases[lane].lane = uint8(lane)
-	}
-	slices.SortFunc(p.phases, func(a, b phase) int { return cmp.Compare(a.latest, b.latest) })
-	var passed tile.Set
-	for i, ph := range p.phases {
-		if passed.Flip(int(ph.lane)); (i+1)%phaseStride == 0 {
-			p.passed[(i+1)/phaseStride] = passed
-		}
-		if ph.earliest < ph.latest {
-			p.jittered = append(p.jittered, ph)
+	p.latest, p.jittered = p.latest[:0], p.jittered[:0]
+	for lane, ph := range byLane {
+		if p.latest = append(p.latest, ph.latest); ph.earliest < ph.latest {
+			p.jittered = append(p.jittered, phase{ph.earliest, ph.latest, uint8(lane)})
 		}
 	}
 }

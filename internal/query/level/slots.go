@@ -2,6 +2,7 @@ package level
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -113,4 +114,18 @@ func (w *Worker) summedRuns(sources []int, window model.Span) ([][]model.Fact, e
 		since[column] = slot
 	})
 	return w.runs, nil
+}
+
+// runningTotals turns changes into counts, or into nothing if all are 0.
+func runningTotals(changes []float64) []float64 {
+	first := slices.IndexFunc(changes, func(v float64) bool { return v != 0 })
+	if first < 0 {
+		return nil
+	}
+	var sum int64 // adding floats would wait four cycles for each
+	for i := first; i < len(changes); i++ {
+		sum += int64(changes[i])
+		changes[i] = float64(sum)
+	}
+	return changes
 }

@@ -43,7 +43,9 @@ type Worker struct {
 	panes     panes
 	sums      []paneSums
 	draft     draft
-	stored    []int64
+	counts    []counts // before each cut
+	volumes   []*volume
+	laneSums  [tile.MaxColumns]int64
 }
 
 // pick is a source by its index, and the index of its share.

@@ -32,7 +32,7 @@ func (q *Question) usesTotals(s inventory.Selected) bool {
 func (s *scan) hasTotals(selected inventory.Selected) bool {
 	like := selected.Sources[0]
 	middle := (max(s.From, min(like.Start, s.To)) + s.To) / 2
-	return s.cache.Peek(level.Key(selected.Slice.ID, like.Metric, like.Period, like.Hold, middle)) != nil
+	return level.Cached(s.cache, selected.Slice.ID, like.Metric, like.Period, like.Hold, middle)
 }
 
 func (q *Question) slots(like *inventory.Stream) time.Duration {

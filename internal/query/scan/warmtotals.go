@@ -48,18 +48,10 @@ func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
 	return nil
 }
 
-// quietCache looks at the cache without counting as a use, and notes what is put in.
-type quietCache struct {
-	*cache.Cache
-	puts int
-}
+// quietCache looks at the cache without counting as a use.
+type quietCache struct{ *cache.Cache }
 
-func (c *quietCache) Get(key cache.Key) cache.Entry { return c.Peek(key) }
-
-func (c *quietCache) Put(key cache.Key, e cache.Entry) {
-	c.puts++
-	c.Cache.Put(key, e)
-}
+func (c quietCache) Get(key cache.Key) cache.Entry { return c.Peek(key) }
 
 // totalsHolding is a slice's sources of one metric, and the days that a pass has yet to look at.
 type totalsHolding struct {
@@ -95,14 +87,15 @@ func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
 	}
 	defer w.close()
 	p.spareCache(w, h.slice, h.left)
-	kept, cohorts := &quietCache{Cache: p.cache}, w.levels.Cohorts(h.slice.ID)
-	for ; !h.left.Empty() && kept.puts < derivedDays && p.room.Load() > 0; h.left.To = model.Floor(h.left.To-1, model.Day) {
+	kept, cohorts, derived := quietCache{p.cache}, w.levels.Cohorts(h.slice.ID), 0
+	for ; !h.left.Empty() && derived < derivedDays && p.room.Load() > 0; h.left.To = model.Floor(h.left.To-1, model.Day) {
 		day := h.left.Intersect(model.Span{From: model.Floor(h.left.To-1, model.Day), To: h.left.To})
 		for i := 0; i < len(cohorts) && w.reader.LatestStamp(day) <= p.settled; i++ {
 			if err := w.levels.Load(ctx, cohorts[i], kept, day); err != nil {
 				return err
 			}
 			p.room.Add(-cohorts[i].LastBytes())
+			derived = max(derived, cohorts[i].Derived)
 		}
 	}
 	return nil

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package vector
+
+func wholeKernel(*float64, int, float64, float64, float64) (uint64, bool) { panic("no kernel") }
+func codesKernel(*byte, *float64, int, float64, float64, int, int)        { panic("no kernel") }
+func belowKernel(*uint64, *int32, int, int32)                             { panic("no kernel") }
