@@ -41,13 +41,23 @@ counted twice in a complete total. That is likelier than a clone.
 | the second agent exits | containers with the host's network and one name would be in no total |
 | an abstract socket for each agent, and a rival on the same kernel is treated like a relay's | chosen. The total is incomplete until a person decides, and nothing is dropped |
 
+## A clone that does not stay
+
+Telling a rival from one's own past takes about four periods. A clone that stopped sooner was in no total, and the total was complete. So was one
+in which a clone had won a slot and gone, since the original's reading was dropped.
+
+| option | verdict |
+|---|---|
+| rename at the first conflict | a machine that meets its own past would leave its true name a tail for ever |
+| leave a hole when the agent stops with a dispute open | misses a clone that is killed |
+| declare the new name at the first conflict, and retire it if there was no rival | chosen. It costs one retired entry for each such conflict. A lost or rolled-back spool alone causes none |
+
+With a write token, the time before the new name's declaration is [a tail too](waiting-readings.md).
+
 ## What cannot be mended
 
-- **A new name is missing from totals about the time before it was declared,** if the token may only write. Those answers were given, and were
-  complete; a hole there would make `missing` grow, which P4 forbids to anyone but an administrator. Declaring the spare name beforehand, whenever a
-  rival is possible, would add a machine at every lost spool. So it waits for `machines admit`, like any reading from before a declaration.
-- **A clone that runs for under about four periods loses those readings,** which were never acknowledged. Its one conflict is just what a machine meets
-  after its own clock was ahead, and only a second, later one tells them apart. Renaming at the first would leave the true name a tail for ever.
+- **A clone that stops before it has sent a reading,** within two periods of its start, has told the archive nothing. Its declaration is the original's,
+  word for word, and any fact that could show a difference would end the original's epoch if it were saved.
 - **While the original has no link, nothing shows that there are two.** The clone's disk is the original's, bit for bit, as after a move to other
   hardware, and the archive hears one producer.
 - **A machine's own facts that are saved a few minutes ahead look like a rival,** if the spool that knew of them is lost. It takes a new name. The old one

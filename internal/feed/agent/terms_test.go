@@ -117,6 +117,18 @@ var termStories = map[string]func(*machine){
 		m.take(4, "11")
 		m.expectLevel(6, "6 stored, 0 missing, at least 1")
 	},
+	"a stream that is new with a term keeps its readings from before the seam": func(m *machine) {
+		m.Drained()
+		m.link.Down.Store(true)
+		m.config.Labels = map[string]string{"gpu": "l4"}
+		m.restart()
+		m.agent.Collectors = append(m.agent.Collectors, agent.Collector{Metric: "queue", Read: m.agent.Collectors[0].Read})
+		m.take(2, "12")
+		m.link.Down.Store(false)
+		m.awaitTerm(2)
+		m.Drained()
+		feedtest.Expect(m.t, m.administrator(), m.t.Name(), "queue", m.origin+2*period, period, "12")
+	},
 	"a machine moves only from the site that the spool knows": func(m *machine) {
 		m.Drained()
 		m.amend(client.Machine{Term: 2, Since: new(m.origin + 2*period), Site: "perth"})

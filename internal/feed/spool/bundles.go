@@ -46,6 +46,9 @@ func (s *Spool) read(id uint64) (bundle, error) {
 func (s *Spool) count(entries []entry, sign int) {
 	for _, e := range entries {
 		if source := s.sources[e.source]; source != nil {
+			if e.attempt != inRun {
+				source.resent += sign
+			}
 			if source.waiting += sign; source.waiting == 0 {
 				source.voids, source.early, source.stranded = nil, 0, 0
 			}

@@ -57,6 +57,12 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		return err
 	}
 	before := d.known
+	// A term takes no reading from before its seam, so a stream that is new with it must be in the term before too.
+	if added := slices.DeleteFunc(d.lacking(), d.addsNoStream); len(added) > 0 {
+		if err := d.submitAndList(ctx, added); err != nil {
+			return err
+		}
+	}
 	if asked, err := d.beginTerms(ctx); err != nil {
 		return err
 	} else if asked {
@@ -65,10 +71,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		}
 	}
 	if wanted := d.lacking(); len(wanted) > 0 {
-		if err := d.submit(ctx, wanted); err != nil {
-			return err
-		}
-		if err := d.list(ctx); err != nil {
+		if err := d.submitAndList(ctx, wanted); err != nil {
 			return err
 		}
 	}
@@ -174,6 +177,7 @@ func (d *declarer) adopt(source *Source) {
 		})
 		source.Period, source.Next, source.Broken = present.Period, model.Ceil(source.Next, int64(present.Period)), true
 	}
+	source.unheld = source.unheld && present.Hold == 0
 	if coming != nil {
 		source.expect(coming)
 	}
@@ -304,6 +308,9 @@ func (d *declarer) newStream(source *Source) client.Stream {
 	}
 	hold := holdFor(source.Interval, source.Period)
 	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
+	if source.unheld && source.term <= 1 {
+		stream.Hold = 0
+	}
 	if source.double { // it starts now, so that there is always a history for an administrator to admit
 		stream.Start, stream.Waiting = nil, &start
 	}
@@ -337,6 +344,21 @@ func (d *declarer) amendment(source *Source, byMetric map[string]Limits) (stream
 		stream.Waiting = new(source.stranded)
 	}
 	return stream
+}
+
+// addsNoStream tells whether an entry is other than one that adds a stream to an open term at this site.
+func (d *declarer) addsNoStream(entry client.Machine) bool {
+	latest, _ := d.latest(entry.Name)
+	isNew := func(s client.Stream) bool { return s.Period != 0 }
+	return latest.Site != d.cfg.Site || latest.End != nil ||
+		!slices.ContainsFunc(slices.Collect(maps.Values(entry.Streams)), isNew)
+}
+
+func (d *declarer) submitAndList(ctx context.Context, machines []client.Machine) error {
+	if err := d.submit(ctx, machines); err != nil {
+		return err
+	}
+	return d.list(ctx)
 }
 
 // submit declares machines. One that the archive will not have is left out, so that it does not hold

@@ -82,8 +82,12 @@ func encodeSource(s *Source) []byte {
 		floatInt(f.min),
 		floatInt(f.max),
 	)
-	bits := flag(s.double) | flag(s.startIsGuess)<<1
-	return appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
+	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
+	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
+	if s.spare.name != "" {
+		b = appendInts(appendTexts(b, s.spare.name), s.spare.from, s.spare.until)
+	}
+	return b
 }
 
 // readNumbering reads the fields of a source that every format has.
@@ -117,10 +121,13 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 		intFloat(r.Varint()), intFloat(r.Varint()),
 	}
 	bits := r.Varint()
-	s.double, s.startIsGuess = bits&1 != 0, bits&2 != 0
+	s.double, s.startIsGuess, s.unheld = bits&1 != 0, bits&2 != 0, bits&4 != 0
 	s.term, s.since = int(r.Varint()), r.Varint()
 	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
-	if r.Err() != nil || len(r.B) > 0 || bits&^3 != 0 {
+	if bits&8 != 0 {
+		s.spare = spare{string(r.Sized()), span{r.Varint(), r.Varint()}}
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^15 != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

@@ -123,11 +123,14 @@ func TestFormat1KeepsEveryFieldButItsUnprovedPauses(t *testing.T) {
 	s := open(t, dir)
 	want := &Source{
 		Counter: client.Counter{Machine: "n1", Metric: "load", Period: 30_000, Epoch: 60_000, Seq: 7, Next: 900_000},
-		Broken:  true, Memo: []byte{1, 2}, local: "n1", first: 30_000, waiting: 1,
+		Broken:  true, Memo: []byte{1, 2}, local: "n1", first: 30_000, waiting: 1, unheld: true,
 		shifts: []anchor{{60_000, 1, 90_000}, {60_000, 3, 300_000}},
 	}
 	if got := s.sources[0]; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+	if stream := (&declarer{Spool: s}).newStream(s.sources[0]); stream.Hold != 0 {
+		t.Errorf("a past with pauses of format 1 would be declared with the hold %v", stream.Hold)
 	}
 	if got, err := s.read(s.bundles[0]); err != nil || !reflect.DeepEqual(got.entries, sampleEntries) {
 		t.Errorf("got %+v, %v", got, err)

@@ -1,10 +1,8 @@
 package spool
 
 import (
-	"crypto/rand"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -18,6 +16,8 @@ import (
 //  2. If a fact of a later epoch is saved, there is no rival, and the held readings go on their way.
 //  3. If an epoch conflicts that began after the dispute did, by the archive's clock, then somebody
 //     is still feeding the source. It takes another name, and its held readings with it.
+//
+// Meanwhile an agent's held readings show as a tail; see spare.go.
 //
 // An agent's rival is another machine, unless it runs on the same kernel. That one, and a relay's, may
 // feed the same machine, which must not count twice. So there the new name gets no reading, and is a
@@ -67,6 +67,9 @@ func (s *Spool) dispute(source *Source, e entry) []*Source {
 		source.disputed = earliest(source.disputed, source.Tick(e.last()))
 		s.unsettled[source] = true
 	}
+	if s.cfg.OwnMachine && !e.isMark() && !source.ahead.contains(e.last()) {
+		return append(s.reserveSpare(source), source)
+	}
 	return []*Source{source}
 }
 
@@ -86,9 +89,13 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 	from, changed := loser.disputed, []*Source{loser}
 	// A relay's sources give way one by one, and those of a machine must come to the same name.
 	if s.cfg.OwnMachine || s.suffix == "" {
-		s.suffix = strings.ToLower(rand.Text()[:6])
+		s.suffix = newSuffix()
 	}
 	renamed := siteName(loser.local, s.cfg.Site) + "-" + s.suffix
+	double := !s.cfg.OwnMachine || s.cfg.HasTwin != nil && s.cfg.HasTwin()
+	if loser.spare.name != "" && !double {
+		renamed = loser.spare.name
+	}
 	if s.cfg.OwnMachine {
 		for _, source := range s.byName {
 			if source.local == loser.local && source != loser {
@@ -100,8 +107,10 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		s.cfg.Log.Error("another agent or relay of this site feeds a machine of the same name, so this one takes "+
 			"another: see lacuna status, and give each machine a name of its own", "machine", loser.local, "now", renamed)
 	})
-	double := !s.cfg.OwnMachine || s.cfg.HasTwin != nil && s.cfg.HasTwin()
 	for _, old := range slices.Clone(changed) {
+		if old.spare.name == renamed {
+			old.spare = spare{}
+		}
 		successor := &Source{
 			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.Period, Next: old.Next},
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),

@@ -81,7 +81,7 @@ func (s site) clash(machine string, ownMachine bool) (second *feedtest.Forwarder
 		if err == nil && len(listing.Machines) > 0 {
 			renamed = listing.Machines[0].Name
 		}
-		return renamed != ""
+		return renamed != "" && (!ownMachine || len(s.values(renamed)) > 0) // until then it is only a spare name
 	})
 	return second, renamed, stop
 }
@@ -113,7 +113,31 @@ func TestNamesAndStarts(t *testing.T) {
 		"both clones are counted": func(s site) {
 			second, renamed, stop := s.clash("clone", true)
 			s.expectApart("clone", renamed, second, stop())
+			s.awaitSpare("clone", false) // it has no third name
 			s.command("NAME IN USE", "status")
+		},
+		"a clone that stops at its first conflict leaves a tail": func(s site) {
+			s.feed(s.spool(true), "brief", 20*period, 8)
+			waittest.Eventually(s, "the first machine's readings", func() bool { return len(s.values("brief")) > 20 })
+			t := model.Floor(time.Now().UnixMilli(), period)
+			s.take(s.spool(true), "brief", t)
+			s.awaitSpare("brief", false)
+			s.expectUnknown("brief", t, 1)
+		},
+		"a reading that loses its slot to a clone which is gone leaves a tail": func(s site) {
+			t := s.began - 8*period
+			s.declare("beaten", t)
+			run := client.Run{Machine: "beaten", Metric: "jobs", Seq: 1, Time: t, Values: []float64{8}}
+			if _, err := s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{run}}); err != nil {
+				s.Fatal(err)
+			}
+			f := s.spool(true)
+			s.take(f, "beaten", t)
+			s.awaitSpare("beaten", false)
+			s.take(f, "beaten", t+period)
+			s.awaitSpare("beaten", true)
+			s.expectUnknown("beaten", t, 1)
+			s.expectUnknown("beaten", t+period, 0)
 		},
 		"a relay's rival counts once it is admitted": func(s site) {
 			second, renamed, stop := s.clash("other", false)
@@ -172,6 +196,38 @@ func TestNamesAndStarts(t *testing.T) {
 			t.Parallel()
 			story(site{t, cluster, cluster.Client(), model.Floor(time.Now().UnixMilli(), period)})
 		})
+	}
+}
+
+func (s site) take(f *feedtest.Forwarder, machine string, t int64) {
+	err := f.Update(func(tx *spool.Tx) {
+		source, _ := tx.Source(machine, "jobs", period)
+		if source.Broken {
+			tx.Restart(source, t)
+		}
+		if err := tx.Take(source, t, 40); err != nil {
+			s.Error(err)
+		}
+	})
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s site) awaitSpare(machine string, retired bool) {
+	waittest.Eventually(s, "the spare name", func() bool {
+		listing, err := s.archive.Machines(s.Context(), fmt.Sprintf("{shared_name=%q}", machine))
+		return err == nil && len(listing.Machines) == 1 && (listing.Machines[0].End != nil) == retired
+	})
+}
+
+// expectUnknown checks a slot of a machine under all its names: one reading is stored, and some may be missing.
+func (s site) expectUnknown(machine string, t, missing int64) {
+	s.Helper()
+	match := fmt.Sprintf(`{machine=~"%s(@.*)?"}`, machine)
+	a, err := s.archive.Query(s.Context(), client.Query{Metric: "jobs", Over: "sum", Match: match, From: t, To: t + period})
+	if err != nil || a.Stored != 1 || a.Missing != missing {
+		s.Errorf("got %+v, %v; want %d missing", a, err, missing)
 	}
 }
 

@@ -49,6 +49,11 @@ type Source struct {
 	successor uint64
 	// double says that the source has given way to a rival that may have the same machine.
 	double bool
+	// spare is set from the first conflict of an agent's reading until all is known that can be.
+	spare spare
+	// unheld says that the source comes from format 1, whose pauses may be false, and has no hold yet. Should the
+	// archive lose it, it is declared without one again, and gets it with a new term.
+	unheld bool
 	// startIsGuess says that this spool declared a relayed source from the first sample that came,
 	// which need not be the earliest. It may then move the start back, if its token allows.
 	startIsGuess bool
@@ -64,8 +69,10 @@ type Source struct {
 
 	// The rest is not stored.
 
-	// waiting counts the source's entries in the spool.
-	waiting int
+	// waiting counts the source's entries in the spool, and resent those of them that have been refused.
+	waiting, resent int
+	// spareDeclared says that the archive is known to have the spare name.
+	spareDeclared bool
 	// early is when the entries from before Start begin, if any have been seen.
 	early int64
 	// outdated says that the source's declaration must be looked at again.

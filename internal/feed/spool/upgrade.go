@@ -154,6 +154,7 @@ func (c *converter) takeSource(position uint64, key, value []byte) {
 	// The agent of format 1 claimed a pause whenever it had not been running. What it has not sent of
 	// those claims becomes the beginning of an epoch, so that the time before stays unknown.
 	source.shifts, source.claims = append(source.shifts, source.claims...), nil
+	source.unheld = true
 	c.add(sourceKey(position), encodeSource(source))
 }
 

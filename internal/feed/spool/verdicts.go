@@ -86,7 +86,7 @@ func (s *Spool) postpone(source *Source, code string) {
 
 // handleRefusal keeps, renumbers or drops the entries of a refused fact. It returns the sources that
 // it has changed.
-func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refusal client.Refusal) []*Source {
+func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refusal client.Refusal) (changed []*Source) {
 	fate, warn := "they stay in the spool", &s.warnRefused
 	first := entries[0].entry
 	isFinal, epoch := final(refusal.Code, first.time), first.time
@@ -109,6 +109,10 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 		case e.attempt == alone || refusal.Code == client.CodeExpired:
 			fate, warn = "they are dropped", &s.warnDropped
 			s.dropped++
+			if refusal.Code == client.CodeConflict && source.spare.name != "" {
+				source.spare.until = max(source.spare.until, source.Tick(e.time)+int64(source.Period))
+				changed = []*Source{source}
+			}
 		default:
 			fate = "they are sent again one by one"
 			e.attempt++
@@ -125,7 +129,7 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 		s.postpone(source, refusal.Code)
 	}
 	if !isFinal || refusal.Code == client.CodeExpired || first.attempt != inRun || source.successor != 0 {
-		return nil
+		return changed
 	}
 	source.Broken = source.Broken || first.epoch == source.Epoch
 	if refusal.Code == client.CodeConflict {

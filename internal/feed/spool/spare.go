@@ -1,0 +1,109 @@
+package spool
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// A dispute takes some periods, and a clone may be gone before then. Its readings would be in no total, and nothing
+// would show it. So as soon as a reading of an agent's machine meets a conflict, the machine is declared under a spare
+// name too, which is a tail from that slot on:
+//
+//	the dispute finds a rival        the machine takes the spare name, and its readings fill the tail
+//	it finds none                    the spare name is retired. It stays a tail only as far as readings were dropped
+//	the agent never comes back       the tail stays
+
+// spare is a name that a source has reserved, and the time in which its readings may be another machine's.
+type spare struct {
+	name string
+	span
+}
+
+func newSuffix() string { return strings.ToLower(rand.Text()[:6]) }
+
+// reserveSpare gives all the sources of a disputed one's machine a spare name, and returns those that it has changed.
+func (s *Spool) reserveSpare(disputed *Source) (changed []*Source) {
+	if disputed.spare.name != "" || s.cfg.HasTwin != nil && s.cfg.HasTwin() { // a twin's readings count already
+		return nil
+	}
+	name := siteName(disputed.local, s.cfg.Site) + "-" + newSuffix()
+	for _, source := range s.byName {
+		if source.local == disputed.local && source.spare.name == "" {
+			from := source.Tick(disputed.disputed)
+			source.spare, source.spareDeclared = spare{name, span{from, from}}, false
+			changed = append(changed, source)
+		}
+	}
+	return changed
+}
+
+// settleSpares declares the spare names that are new, and retires those that are no longer needed.
+func (s *Spool) settleSpares(ctx context.Context, archive *client.Client) (err error) {
+	if !s.cfg.OwnMachine {
+		return nil
+	}
+	families := map[string][]Source{}
+	s.mu.Lock()
+	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits}
+	for _, source := range s.sources {
+		if name := source.spare.name; name != "" {
+			families[name] = append(families[name], *source)
+		}
+	}
+	s.mu.Unlock()
+	for _, family := range families {
+		err = errors.Join(err, d.settleSpare(ctx, family))
+	}
+	return err
+}
+
+func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
+	open := slices.ContainsFunc(family, func(s Source) bool { return s.successor == 0 && (s.disputed != 0 || s.resent > 0) })
+	if open && family[0].spareDeclared {
+		return nil
+	}
+	name := family[0].spare.name
+	known, err := d.lookUp(ctx, name)
+	if err != nil {
+		return err
+	}
+	machine, ends := d.describeSpare(family)
+	dropped := slices.ContainsFunc(family, func(s Source) bool { return s.spare.until > s.spare.from })
+	declared := len(known) > 0
+	if !declared && (open || dropped) {
+		declared, err = true, d.declareFromFirst(ctx, []client.Machine{machine})
+	}
+	if err == nil && declared && !open {
+		_, err = d.archive.Declare(ctx, client.Declaration{Machines: []client.Machine{ends}})
+	}
+	if _, refused := lastingRefusal(err); refused {
+		d.cfg.Log.Error("the archive refused the spare name of a machine whose readings conflict", "name", name, "error", err)
+	} else if err != nil {
+		return err
+	}
+	return d.change(family, func(source *Source) {
+		if source.spareDeclared = open; !open {
+			source.spare = spare{}
+		}
+	})
+}
+
+// describeSpare returns the declaration of a spare name, and that of its end.
+func (d *declarer) describeSpare(family []Source) (machine, ends client.Machine) {
+	name := family[0].spare.name
+	machine = client.Machine{Name: name, Site: d.cfg.Site, Streams: map[string]client.Stream{}}
+	machine.Labels = d.declaredLabels(family[0].local, name)
+	ends = client.Machine{Name: name, End: new(int64), Streams: map[string]client.Stream{}}
+	for i := range family {
+		source := &family[i]
+		stream := d.newStream(&Source{Counter: source.Counter, Interval: source.Interval, first: source.spare.from})
+		machine.Streams[source.Metric] = stream
+		ends.Streams[source.Metric], *ends.End = client.Stream{End: &source.spare.until}, max(*ends.End, source.spare.until)
+	}
+	return machine, ends
+}
