@@ -34,6 +34,7 @@ func (e *Service) keepWarm(ctx context.Context) {
 
 func (e *Service) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 	snapshot := e.Inventory.Current()
+	warmer.Expire(snapshot.Horizon)
 	back := func(days int64) int64 { return max(snapshot.Horizon, model.Floor(now, model.Day)-days*model.Day) }
 	warming := &scan.Warming{
 		Inventory: snapshot, Shards: map[int]scan.Shard{},

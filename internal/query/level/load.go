@@ -48,6 +48,9 @@ func key(slice, metric uint32, period, hold, t int64) cache.Key {
 	}
 }
 
+// EndOf returns the end of the last day that the totals under a key in the cache can have.
+func EndOf(key cache.Key) int64 { return (int64(key.B>>32) + 1) * volumeDays * model.Day }
+
 // Cached tells whether a cache has any of a cohort's totals for the day of a time.
 func Cached(c *cache.Cache, slice, metric uint32, period, hold, t int64) bool {
 	v, _ := c.Peek(key(slice, metric, period, hold, t)).(*volume)

@@ -50,6 +50,24 @@ func (c *pageCache) put(key pageKey, p *page) {
 	}
 }
 
+// dropBefore removes the pages whose last cell begins before a time.
+func (c *pageCache) dropBefore(t int64) {
+	c.mu.Lock()
+	keys := c.pages.Keys()
+	c.mu.Unlock()
+	for _, key := range keys {
+		if key.from+(pageSize-1)*key.step >= t {
+			continue
+		}
+		c.mu.Lock()
+		if p, ok := c.pages.Peek(key); ok {
+			c.bytes -= p.bytes()
+			c.pages.Remove(key)
+		}
+		c.mu.Unlock()
+	}
+}
+
 // capacity estimates how many pages fit, by those that are there. Without many, it expects large ones.
 func (c *pageCache) capacity() int {
 	const few, large = 256, 4 << 10

@@ -3,6 +3,7 @@ package scan
 import (
 	"math"
 	"slices"
+	"weak"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -38,7 +39,8 @@ type pageKey struct {
 // page is consecutive cells of one slice. It never changes once it is in the cache.
 type page struct {
 	// The cells hold for this slice, or a later one with the same members, with these limits broken.
-	slice           *inventory.Slice
+	// The pointer is weak, or a small page would keep all the machines of an old slice in memory.
+	slice           weak.Pointer[inventory.Slice]
 	members, limits uint64
 	// stamps holds the state of each cell's hours, or 0 if there is no cell.
 	stamps [pageSize]uint64
@@ -92,13 +94,13 @@ func (m *summaries) has(q *Question, selected inventory.Selected) bool {
 func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
 	p := m.cache(key).get(key)
 	switch {
-	case p == nil || p.slice == slice:
+	case p == nil || p.slice.Value() == slice:
 		return p
 	case p.members != members(key, slice):
 		return nil
 	}
 	renewed := *p
-	renewed.slice = slice
+	renewed.slice = weak.Make(slice)
 	m.cache(key).put(key, &renewed)
 	return &renewed
 }
@@ -175,7 +177,7 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 		}
 		for i := from; i < to; {
 			key, at := locate(q, slice, metric, i)
-			first, p := i, &page{slice: slice, limits: limits}
+			first, p := i, &page{slice: weak.Make(slice), limits: limits}
 			for ; i < to && i-first < pageSize-at; i++ {
 				w.cells[i] = work.made[i-from].Cell(q.Across)
 				work.additive = work.additive && !w.shared[i-from]

@@ -6,8 +6,10 @@ import (
 	"math/big"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -49,10 +51,24 @@ type Warmer struct {
 	began [2]uint64
 	// settled is the store's last stamp when the totals were last looked at.
 	settled uint64
+	// horizon is that of the last call of Expire.
+	horizon int64
 }
 
 // NewWarmer returns a warmer for the scanner.
 func (sc *Scanner) NewWarmer() *Warmer { return &Warmer{scanner: sc} }
+
+// Expire frees the totals and summaries of the days before a horizon. The caches would evict them only once
+// full, so a node's memory would rise for months after its data had stopped growing.
+func (wr *Warmer) Expire(horizon int64) {
+	if horizon <= wr.horizon {
+		return
+	}
+	wr.horizon = horizon
+	wr.scanner.cache.DropIf(cache.Totals, func(key cache.Key) bool { return level.EndOf(key) <= horizon })
+	wr.scanner.summaries.hourly.dropBefore(horizon)
+	wr.scanner.summaries.others.dropBefore(horizon)
+}
 
 type columnKey struct {
 	shard  int

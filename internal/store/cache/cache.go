@@ -101,6 +101,15 @@ func (c *Cache) Put(key Key, e Entry) {
 // Drop removes an entry that nobody will ask for again.
 func (c *Cache) Drop(key Key) { c.entries[key.Kind].Invalidate(key) }
 
+// DropIf is Drop for all the entries of a kind whose keys pass a test.
+func (c *Cache) DropIf(kind Kind, unwanted func(Key) bool) {
+	for key := range c.entries[kind].Keys() {
+		if unwanted(key) {
+			c.Drop(key)
+		}
+	}
+}
+
 // Size returns the bytes that the cache may hold.
 func (c *Cache) Size() int64 { return c.size.Load() }
 
