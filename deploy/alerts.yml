@@ -74,7 +74,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 60 days. Run lacuna init again."
+          summary: "The certificate of {{ $labels.instance }} expires within 60 days. See lacuna status."
       - alert: LacunaLiveWritesSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(lacuna_write_duration_seconds_bucket{lane="live"}[5m]))) > 0.5
         for: 15m

@@ -9,11 +9,24 @@ import (
 )
 
 type initCmd struct {
-	Dir   string   `arg:"" optional:"" default:"lacuna-credentials" help:"Folder for the credentials (default: ${default}). What it holds already is kept."`
-	Hosts []string `name:"host" placeholder:"HOST" help:"Names or IP addresses by which clients reach the nodes, such as *.archive.example.org. Run again to add more."`
+	Dir      string     `arg:"" optional:"" default:"lacuna-credentials" help:"Folder for the credentials (default: ${default}). What it holds already is kept."`
+	Hosts    []string   `name:"host" placeholder:"HOST" help:"Names or IP addresses by which clients reach the nodes, such as *.archive.example.org. Run again to add more."`
+	ChangeCA *auth.Step `name:"change-ca" enum:"add,switch,drop" placeholder:"STEP" help:"Replace the CA while serving, in three steps: add, switch, drop. Hand out the files after each."`
+}
+
+// afterStep says what follows each step of a change of the CA.
+var afterStep = map[auth.Step]string{
+	auth.AddCA:    "Give node.pem to every node and ca.pem to every client. Only then run this with --change-ca switch.",
+	auth.SwitchCA: "Give node.pem to every node. Only then run this with --change-ca drop.",
+	auth.DropCA:   "Give node.pem to every node and ca.pem to every client. That ends the trust in the old CA.",
 }
 
 func (c *initCmd) Run(console *Console) error {
+	if c.ChangeCA != nil {
+		if err := auth.ChangeCA(c.Dir, *c.ChangeCA); err != nil {
+			return err
+		}
+	}
 	hosts, err := auth.Init(c.Dir, c.Hosts)
 	if err != nil {
 		return err
@@ -28,5 +41,8 @@ func (c *initCmd) Run(console *Console) error {
 		return err
 	}
 	_, err = fmt.Fprintf(console.Out, "\nClients may reach the nodes as %s. Add others with --host.\n", strings.Join(hosts, ", "))
+	if err == nil && c.ChangeCA != nil {
+		_, err = fmt.Fprintln(console.Out, afterStep[*c.ChangeCA])
+	}
 	return err
 }

@@ -20,12 +20,15 @@ const (
 	reserveEvery = 10 * time.Second
 )
 
-// holdRoom keeps the reserve in proportion to the node's data.
+// holdRoom keeps the reserve in proportion to the node's data, and notes what room is left.
 func (n *Node) holdRoom() error {
 	for failed := false; ; {
 		var stored int64
 		for _, s := range n.shardStatus() {
 			stored += s.Bytes
+		}
+		if free, err := n.freeBytes(); err == nil {
+			n.room.note(time.Now(), free, stored)
 		}
 		err := n.reserve.Hold(min(leastReserve+stored/reserveShare, mostReserve))
 		if err != nil && !failed && !vfs.IsFull(err) {
@@ -39,11 +42,16 @@ func (n *Node) holdRoom() error {
 
 var freeDesc = prometheus.NewDesc("lacuna_disk_free_bytes", "The room left on the disk of the data folder.", nil, nil)
 
-func (n *Node) collectDisk(out chan<- prometheus.Metric) {
-	free := math.NaN()
+func (n *Node) freeBytes() (int64, error) {
 	var disk unix.Statfs_t
-	if unix.Statfs(n.cfg.Dir, &disk) == nil {
-		free = float64(disk.Bavail) * float64(disk.Bsize)
+	err := unix.Statfs(n.cfg.Dir, &disk)
+	return int64(disk.Bavail * uint64(disk.Bsize)), err
+}
+
+func (n *Node) collectDisk(out chan<- prometheus.Metric) {
+	value := math.NaN()
+	if free, err := n.freeBytes(); err == nil {
+		value = float64(free)
 	}
-	out <- prometheus.MustNewConstMetric(freeDesc, prometheus.GaugeValue, free)
+	out <- prometheus.MustNewConstMetric(freeDesc, prometheus.GaugeValue, value)
 }

@@ -9,7 +9,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,6 +43,7 @@ type Node struct {
 	registry *prometheus.Registry
 	lock     *flock.Flock
 	reserve  *vfs.Reserve
+	room     room
 
 	account     *memory.Account
 	cache       *cache.Cache
@@ -83,11 +83,12 @@ func Start(cfg Config) (_ *Node, err error) {
 	n.account, n.cache = memory.NewAccount(cfg.requestMemory()), cfg.newCache(n.registry)
 	n.connections = limitConnections(clients, cfg.maxConnections(), n.account)
 	clients = n.connections
-	var peerTLS *tls.Config
+	links := peer.Config{Name: cfg.Name, Listener: peers, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true}
 	if cfg.Credentials != nil {
-		peerTLS, clients = cfg.Credentials.PeerTLS(), listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.registry)
+		links.TLS, links.DroppedCAs = cfg.Credentials.PeerTLS(), cfg.Credentials.DroppedCAs
+		clients = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.registry)
 	}
-	n.transport = peer.New(peer.Config{Name: cfg.Name, Listener: peers, TLS: peerTLS, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true})
+	n.transport = peer.New(links)
 	if err := n.assemble(); err != nil {
 		return nil, errors.Join(err, clients.Close(), n.transport.Close(), n.lock.Unlock())
 	}
@@ -98,6 +99,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	n.spawn(func() error { return n.http.Serve(clients) })
 	n.spawn(n.run)
 	n.spawn(n.logReadiness)
+	n.spawn(n.logWarnings)
 	n.spawn(n.measureLoad)
 	n.spawn(func() error {
 		select {

@@ -92,6 +92,7 @@ func (n *Node) logReadiness() error {
 type report struct {
 	NotReady string
 	Version  string
+	Warnings []string
 	Shards   map[int]replica.ShardStatus
 	Load     int
 }
@@ -104,7 +105,7 @@ func (n *Node) shardStatus() []replica.ShardStatus {
 }
 
 func (n *Node) serveStatus(context.Context, string, []byte) ([]byte, error) {
-	r := report{Version: n.cfg.Version, Shards: map[int]replica.ShardStatus{}, Load: int(n.load.Load())}
+	r := report{Version: n.cfg.Version, Warnings: n.warnings(), Shards: map[int]replica.ShardStatus{}, Load: int(n.load.Load())}
 	if err := n.Ready(); err != nil {
 		r.NotReady = err.Error()
 	}
@@ -143,7 +144,7 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	if snapshot.ID != "" {
 		c.Retention = inventory.SpellRetention(snapshot.KeptFor())
 	}
-	c.Warnings = append(n.keeper.Warnings(), n.credentialWarnings()...)
+	c.Warnings = n.keeper.Warnings()
 	reports := make([]report, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
@@ -157,6 +158,7 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	byName := make(map[string]report, len(members))
 	for i, member := range members {
 		byName[member.Name] = reports[i]
+		c.Warnings = append(c.Warnings, reports[i].Warnings...)
 	}
 	c.CellLabel, c.Cells = snapshot.CellLabel, snapshot.Cells()
 	for i, cell := range c.Cells {
@@ -178,16 +180,6 @@ func meanLoad(nodes []string, reports map[string]report) int {
 		}
 	}
 	return sum / max(1, reported)
-}
-
-func (n *Node) credentialWarnings() []string {
-	if n.cfg.Credentials == nil {
-		return nil
-	}
-	if err := n.cfg.Credentials.Trouble(); err != nil {
-		return []string{fmt.Sprintf("on node %s, %v", n.cfg.Name, err)}
-	}
-	return nil
 }
 
 // expectedMembers stands in for the inventory's list before the cluster has formed.

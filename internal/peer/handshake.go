@@ -110,7 +110,7 @@ func (t *Transport) dial(ctx context.Context, node, address, purpose string) (_ 
 	keep := context.AfterFunc(ctx, func() { raw.Close() })
 	socket := raw
 	if t.cfg.TLS != nil {
-		socket = tls.Client(raw, t.cfg.TLS)
+		socket = t.whileTrusted(tls.Client(raw, t.cfg.TLS))
 	}
 	if err = limitRetransmission(raw); err == nil {
 		theirs, err = t.greet(socket, t.hello(node, purpose))
@@ -197,7 +197,7 @@ func (t *Transport) serve(raw net.Conn) {
 	defer keep()
 	socket := raw
 	if t.cfg.TLS != nil {
-		socket = tls.Server(raw, t.cfg.TLS)
+		socket = t.whileTrusted(tls.Server(raw, t.cfg.TLS))
 	}
 	theirs, err := t.welcome(socket)
 	if err == nil {

@@ -62,6 +62,8 @@ type Config struct {
 	Listener net.Listener
 	// TLS, if set, secures both accepted and dialed connections.
 	TLS *tls.Config
+	// DroppedCAs, if set, counts the CAs that TLS has stopped trusting. Each rise ends all connections.
+	DroppedCAs func() uint64
 	// Dial opens a connection to a node. The default dials TCP; tests cut links here.
 	Dial   func(ctx context.Context, node, address string) (net.Conn, error)
 	Logger *slog.Logger

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -149,7 +150,7 @@ func TestARenewedFileIsUsedWithoutARestart(t *testing.T) {
 	dir, other := t.TempDir(), t.TempDir()
 	c := initAndLoad(t, dir)
 	initAndLoad(t, dir, "new.example.net")
-	client := &tls.Config{RootCAs: c.PeerTLS().RootCAs, ServerName: "new.example.net"}
+	client := &tls.Config{RootCAs: c.file.Get().roots, ServerName: "new.example.net"}
 	server := c.ServerTLS()
 	waittest.Eventually(t, "the new name is served", func() bool { return handshake(t, client, server) == nil })
 
@@ -157,7 +158,7 @@ func TestARenewedFileIsUsedWithoutARestart(t *testing.T) {
 	if err := os.Rename(filepath.Join(other, NodeFile), filepath.Join(dir, NodeFile)); err != nil {
 		t.Fatal(err)
 	}
-	waittest.Eventually(t, "another CA's file is reported", func() bool { return c.Trouble() != nil })
+	waittest.Eventually(t, "another CA's file is reported", func() bool { return c.Trouble(time.Now()) != nil })
 	if err := handshake(t, client, server); err != nil {
 		t.Errorf("the last good certificate is gone: %v", err)
 	}

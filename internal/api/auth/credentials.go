@@ -5,11 +5,12 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/reread"
@@ -29,59 +30,88 @@ const (
 	peerName = "node.lacuna.invalid"
 	// adminBlock is the PEM block of NodeFile that holds the hash of the first admin token.
 	adminBlock = "LACUNA ADMIN TOKEN HASH"
+	// While the CA is being changed, one of these blocks holds the one that is trusted but does not sign.
+	nextBlock, previousBlock = "LACUNA NEXT CA", "LACUNA PREVIOUS CA"
 )
 
 // Credentials are a node's. They follow its NodeFile when that is renewed.
 type Credentials struct {
-	file *reread.Files[*issued]
+	file    *reread.Files[*issued]
+	dropped atomic.Uint64
 }
 
 // issued is the content of a NodeFile.
 type issued struct {
-	certificate tls.Certificate // the node's, then the CA's
-	roots       *x509.CertPool
+	certificate tls.Certificate     // the node's, then the CA's
+	authorities []*x509.Certificate // that CA, and during a change the other one
+	roots       *x509.CertPool      // of those
+	switched    bool                // the other one is the older
 	adminHash   [32]byte
 }
 
 // Load reads NodeFile from a folder.
 func Load(dir string) (*Credentials, error) {
-	path := filepath.Join(dir, NodeFile)
-	var first *issued
-	file, err := reread.New(func(contents [][]byte) (*issued, error) {
-		c, err := parseCredentials(contents[0])
-		if err == nil {
-			first = cmp.Or(first, c)
-			// Connections made under the first CA stay open, so only a restart can end the trust in it.
-			_, err = c.certificate.Leaf.Verify(x509.VerifyOptions{DNSName: peerName, Roots: first.roots})
-		}
+	c, path := new(Credentials), filepath.Join(dir, NodeFile)
+	var last *issued
+	var err error
+	c.file, err = reread.New(func(contents [][]byte) (*issued, error) {
+		next, err := parseCredentials(contents[0])
 		if err != nil {
-			return nil, fmt.Errorf("%s cannot be used (copy it again, or run lacuna init to renew it; "+
-				"another CA takes a restart of all nodes): %w", path, err)
+			return nil, fmt.Errorf("%s cannot be used (copy it again, or run lacuna init to renew it): %w", path, err)
 		}
-		return c, nil
+		// Another cluster's file, copied here by mistake, would cut the node off.
+		if last != nil && !slices.ContainsFunc(last.authorities, next.trusts) {
+			return nil, fmt.Errorf("%s is not used, since it shares no CA with the file before; "+
+				"if it is the right one, restart the node", path)
+		}
+		if last != nil && slices.ContainsFunc(last.authorities, func(ca *x509.Certificate) bool { return !next.trusts(ca) }) {
+			c.dropped.Add(1)
+		}
+		last = next
+		return next, nil
 	}, path)
 	if errors.As(err, new(*fs.PathError)) {
 		return nil, fmt.Errorf("the credentials folder needs the %s that lacuna init made: %w", NodeFile, err)
 	} else if err != nil {
 		return nil, err
 	}
-	return &Credentials{file}, nil
+	return c, nil
 }
 
-// Expiry returns when the node's certificate ends.
-func (c *Credentials) Expiry() time.Time { return c.file.Get().certificate.Leaf.NotAfter }
+func (i *issued) trusts(ca *x509.Certificate) bool {
+	return slices.ContainsFunc(i.authorities, ca.Equal)
+}
+
+// DroppedCAs returns how often a CA has lost the node's trust. It does not look at the file, so it is quick.
+func (c *Credentials) DroppedCAs() uint64 { return c.dropped.Load() }
+
+// Expiry returns when the node's certificate ends, or its CA's if that is earlier.
+func (c *Credentials) Expiry() time.Time {
+	i := c.file.Get()
+	return slices.MinFunc([]time.Time{i.certificate.Leaf.NotAfter, i.authorities[0].NotAfter}, time.Time.Compare)
+}
 
 // expiryWarning is how long before its certificate ends a node says so.
 const expiryWarning = 60 * 24 * time.Hour
 
-// Trouble returns why a renewed file is not in use, or that the certificate ends soon, or nil.
-func (c *Credentials) Trouble() error {
-	expiry := c.Expiry()
-	if err := c.file.Err(); err != nil || time.Until(expiry) > expiryWarning {
+// Trouble returns what the operator has to do about the credentials at some time, or nil.
+func (c *Credentials) Trouble(now time.Time) error {
+	i, expiry := c.file.Get(), c.Expiry()
+	switch ca, err := i.authorities[0], c.file.Err(); {
+	case err != nil:
 		return err
+	case i.switched:
+		return fmt.Errorf("%s is at the step switch; once every node is, run lacuna init --change-ca drop", NodeFile)
+	case len(i.authorities) > 1:
+		return fmt.Errorf("%s is at the step add; once every node is, and every client has the new %s, "+
+			"run lacuna init --change-ca switch", NodeFile, CAFile)
+	case ca.NotAfter.Sub(now) <= expiryWarning:
+		return fmt.Errorf("the CA expires on %s; run lacuna init --change-ca add", ca.NotAfter.Format(time.DateOnly))
+	case expiry.Sub(now) <= expiryWarning:
+		return fmt.Errorf("%s expires on %s; run lacuna init again, and hand out the new file",
+			NodeFile, expiry.Format(time.DateOnly))
 	}
-	return fmt.Errorf("%s expires on %s; run lacuna init again, and hand out the new file",
-		NodeFile, expiry.Format(time.DateOnly))
+	return nil
 }
 
 func parseCredentials(data []byte) (*issued, error) {
@@ -89,19 +119,31 @@ func parseCredentials(data []byte) (*issued, error) {
 	if err != nil {
 		return nil, err
 	}
-	ca, err := x509.ParseCertificate(certificate.Certificate[len(certificate.Certificate)-1])
-	if err != nil {
-		return nil, err
-	}
 	c := &issued{certificate: certificate, roots: x509.NewCertPool()}
-	c.roots.AddCert(ca)
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == adminBlock && len(block.Bytes) == len(c.adminHash) {
-			c.adminHash = [32]byte(block.Bytes)
-			return c, nil
-		}
+	encoded := [][]byte{certificate.Certificate[len(certificate.Certificate)-1]}
+	if other := cmp.Or(string(findPEM(data, nextBlock)), string(findPEM(data, previousBlock))); other != "" {
+		encoded = append(encoded, []byte(other))
 	}
-	return nil, errors.New("it lacks the hash of the admin token")
+	for _, der := range encoded {
+		ca, err := x509.ParseCertificate(der)
+		if err != nil {
+			return nil, err
+		}
+		c.authorities = append(c.authorities, ca)
+		c.roots.AddCert(ca)
+	}
+	hash := findPEM(data, adminBlock)
+	if len(hash) != len(c.adminHash) {
+		return nil, errors.New("it lacks the hash of the admin token")
+	}
+	c.adminHash, c.switched = [32]byte(hash), findPEM(data, previousBlock) != nil
+	return c, c.verify(certificate.Leaf)
+}
+
+// verify accepts only a node certificate of a trusted CA.
+func (i *issued) verify(leaf *x509.Certificate) error {
+	_, err := leaf.Verify(x509.VerifyOptions{DNSName: peerName, Roots: i.roots})
+	return err
 }
 
 // PeerTLS returns the settings for both ends of a connection between nodes. Each end must show a
@@ -111,10 +153,16 @@ func (c *Credentials) PeerTLS() *tls.Config {
 		MinVersion:           tls.VersionTLS13,
 		GetCertificate:       c.serverCertificate,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.serverCertificate(nil) },
-		RootCAs:              c.file.Get().roots,
 		ServerName:           peerName,
-		ClientCAs:            c.file.Get().roots,
-		ClientAuth:           tls.RequireAndVerifyClientCert,
+		// The library's own checks take a fixed list of CAs. VerifyConnection makes them with today's.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := c.file.Get().verify(state.PeerCertificates[0]); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
+		},
 	}
 }
 

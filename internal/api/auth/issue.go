@@ -72,7 +72,16 @@ func Init(dir string, hosts []string) ([]string, error) {
 		return nil, err
 	}
 	public, hash := encodePEM("CERTIFICATE", ca.Leaf.Raw), Hash(strings.TrimSpace(string(secret)))
-	if err := vfs.WriteFile(vfs.OS, filepath.Join(dir, NodeFile), slices.Concat(node, public, encodePEM(adminBlock, hash[:]))); err != nil {
+	node = slices.Concat(node, public, encodePEM(adminBlock, hash[:]))
+	other, err := otherCA(dir)
+	if err != nil {
+		return nil, err
+	}
+	if other != nil {
+		node = append(node, pem.EncodeToMemory(other)...)
+		public = append(public, encodePEM("CERTIFICATE", other.Bytes)...)
+	}
+	if err := vfs.WriteFile(vfs.OS, filepath.Join(dir, NodeFile), node); err != nil {
 		return nil, err
 	}
 	if err := vfs.WriteFile(vfs.OS, filepath.Join(dir, CAFile), public); err != nil {
@@ -90,11 +99,7 @@ func authority(dir string) (tls.Certificate, error) {
 				return nil, fmt.Errorf("%s has a %s but no %s; run lacuna init where the credentials were made, or name an empty folder for a new cluster", dir, name, CAKeyFile)
 			}
 		}
-		return issue(&x509.Certificate{
-			Subject:  pkix.Name{CommonName: "Lacuna CA " + rand.Text()[:8]},
-			KeyUsage: x509.KeyUsageCertSign,
-			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
-		}, caYears, nil)
+		return newAuthority()
 	})
 	if err != nil {
 		return tls.Certificate{}, err
@@ -104,6 +109,14 @@ func authority(dir string) (tls.Certificate, error) {
 		return ca, fmt.Errorf("%s: %w", path, err)
 	}
 	return ca, nil
+}
+
+func newAuthority() ([]byte, error) {
+	return issue(&x509.Certificate{
+		Subject:  pkix.Name{CommonName: "Lacuna CA " + rand.Text()[:8]},
+		KeyUsage: x509.KeyUsageCertSign,
+		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}, caYears, nil)
 }
 
 func keepOrMake(path string, produce func() ([]byte, error)) ([]byte, error) {
@@ -155,4 +168,14 @@ func issue(template *x509.Certificate, years int, signer *tls.Certificate) ([]by
 
 func encodePEM(kind string, data []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data})
+}
+
+// findPEM returns the content of the first block of a kind, or nil.
+func findPEM(data []byte, kind string) []byte {
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == kind {
+			return block.Bytes
+		}
+	}
+	return nil
 }

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+)
+
+// warnings returns what will stop this node unless an operator acts.
+func (n *Node) warnings() (found []string) {
+	troubles := []error{n.room.trouble()}
+	if n.cfg.Credentials != nil {
+		troubles = append(troubles, n.cfg.Credentials.Trouble(time.Now()))
+	}
+	for _, err := range troubles {
+		if err != nil {
+			found = append(found, fmt.Sprintf("on node %s, %v", n.cfg.Name, err))
+		}
+	}
+	return found
+}
+
+// logWarnings logs each warning when it is new, and then daily. Looking for them rereads the credentials,
+// so a node drops a CA within a second even if nobody connects to it.
+func (n *Node) logWarnings() error {
+	var said []string
+	for day := time.Now(); sleep.For(n.ctx, time.Second) == nil; {
+		if time.Since(day) > 24*time.Hour {
+			said, day = nil, time.Now()
+		}
+		found := n.warnings()
+		for _, warning := range found {
+			if !slices.Contains(said, warning) {
+				n.log.Warn("this node needs attention", "detail", warning)
+			}
+		}
+		said = found
+	}
+	return nil
+}
