@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -25,7 +26,7 @@ type Slice struct {
 	index       map[string][]posting
 	metricsOnce sync.Once
 	metrics     []uint32
-	byMetric    atomic.Pointer[[]*metricSources]
+	byMetric    atomic.Pointer[[]*metricSources] // in the order of metrics
 }
 
 // members is a set of indexes into Slice.Machines.
@@ -129,10 +130,11 @@ func (s *Slice) metricSources(metric uint32) *metricSources {
 		if old != nil {
 			known = *old
 		}
-		for _, c := range known {
-			if c.metric == metric {
-				return c
-			}
+		at, found := slices.BinarySearchFunc(known, metric, func(c *metricSources, metric uint32) int {
+			return cmp.Compare(c.metric, metric)
+		})
+		if found {
+			return known[at]
 		}
 		if _, has := slices.BinarySearch(s.Metrics(), metric); !has {
 			return &noSources
@@ -146,7 +148,7 @@ func (s *Slice) metricSources(metric uint32) *metricSources {
 			}
 		}
 		c.ends = endsOf(c.sources)
-		known = append(known[:len(known):len(known)], c)
+		known = slices.Insert(slices.Clip(known), at, c)
 		if s.byMetric.CompareAndSwap(old, &known) {
 			return c
 		}

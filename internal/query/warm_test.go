@@ -5,8 +5,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -52,5 +55,41 @@ func TestRetiredSlicesAreWarmedOnlyForTheirLivesAndSeldom(t *testing.T) {
 	c.save(c.run("old1", 1, 6, 8))
 	if pass(4*second) != 0 || pass(6*second) == 0 {
 		t.Error("late data is not warmed in the pass after the one that finds it")
+	}
+}
+
+func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
+	c := newCluster(t, 3)
+	c.churn("cloud", "old", 5, start+model.Hour, rand.New(rand.NewPCG(1, 2)))
+	old := c.source("old0")
+	id, kept := old.Machine.Shard, cache.New(64<<20, nil)
+	warmer, now := scan.New(c.nodes[0].scheduler, kept, 64<<20).NewWarmer(), start+30*model.Day
+
+	warm := func(stored scan.Shard) {
+		for range 2 {
+			now += model.Hour
+			w := &scan.Warming{
+				Inventory: c.latest(), Shards: map[int]scan.Shard{id: stored}, Rank: func(int) int { return 0 },
+				Older: model.Span{From: start, To: now - 8*model.Day}, Recent: model.Span{From: now - 8*model.Day, To: now},
+				Now: now,
+			}
+			must(t, warmer.WarmTotals(t.Context(), w))
+			must(t, warmer.Warm(t.Context(), w))
+		}
+	}
+	cached := func() bool { return level.Cached(kept, old.Machine.Slice, old.Metric, old.Period, old.Hold, start) }
+	empty, err := store.Open(memfs.New(), "empty", nil)
+	must(t, err)
+	defer empty.Close()
+	if warm(empty); cached() {
+		t.Error("sources without readings have totals")
+	}
+	c.save(c.run("old0", 1, 6, 8))
+	warm(c.stores[id])
+	if warmer.Expire(start); !cached() {
+		t.Error("the totals of a kept day are not there")
+	}
+	if warmer.Expire(start + 100*model.Day); cached() {
+		t.Error("the totals of an expired day are still there")
 	}
 }

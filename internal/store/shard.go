@@ -193,6 +193,12 @@ func (s *Shard) Extremes(ids []model.SourceID, visit func(i int, least, greatest
 	}
 }
 
+// HasReadings tells whether a source has a stored value.
+func (s *Shard) HasReadings(id model.SourceID) (has bool) {
+	s.Extremes([]model.SourceID{id}, func(int, float64, float64) { has = true })
+	return has
+}
+
 // Sources returns, in order, every source of which the shard knows anything.
 func (s *Shard) Sources() []model.SourceID {
 	s.mu.RLock()

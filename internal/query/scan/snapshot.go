@@ -13,6 +13,8 @@ import (
 // Shard is a store that has passed a read barrier.
 type Shard interface {
 	Read(sources []model.SourceID, span model.Span) (*store.Reader, error)
+	// HasReadings is a quick guess, for deciding what is worth warming.
+	HasReadings(model.SourceID) bool
 }
 
 // source is one source in a snapshot.

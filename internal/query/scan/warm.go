@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/big"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
@@ -139,6 +140,13 @@ func wholeLife(slice *inventory.Slice, metric uint32, unit int64) model.Span {
 	return life
 }
 
+// hasReadings tells whether any of a slice's sources of a metric has one. Warming the others would cost
+// kilobytes for each day of each metric that is merely declared.
+func (w *Warming) hasReadings(slice *inventory.Slice, metric uint32) bool {
+	shard := w.Shards[slice.Shard]
+	return slices.ContainsFunc(slice.Sources(metric), func(s inventory.Source) bool { return shard.HasReadings(s.ID) })
+}
+
 // plan lists what is due among what is worth warming, the most useful first, up to a number of
 // pages: the default reduction of recent hours for every shard, then the rest by rank.
 func (w *Warming) plan(holdings []holding, pages int) (tasks []warmTask) {
@@ -200,6 +208,9 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 		}
 		for _, metric := range slice.Metrics() {
 			key, sources := columnKey{slice.Shard, metric}, slice.Sources(metric)
+			if !w.hasReadings(slice, metric) {
+				continue
+			}
 			if columns[key] == nil {
 				hours := model.Span{From: w.Older.From, To: w.Recent.To}
 				c, err := survey(w.Shards[slice.Shard], sources[0].ID, hours, after, upTo)

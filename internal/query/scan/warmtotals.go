@@ -24,7 +24,7 @@ func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
 		if w.Shards[slice.Shard] != nil && w.Rank(slice.Shard) < WarmReplicas {
 			for _, metric := range slice.Metrics() {
 				// A look takes a snapshot of every source, and late data for long retired ones is rare.
-				if recheck || slice.Life(metric).To > w.Now-model.Day {
+				if (recheck || slice.Life(metric).To > w.Now-model.Day) && w.hasReadings(slice, metric) {
 					holdings = append(holdings, totalsHolding{slice: slice, sources: slice.Sources(metric)})
 				}
 			}

@@ -159,6 +159,11 @@ type View struct {
 	life    uint64
 }
 
+// HasReadings tells whether a source has a stored value. The barrier does not vouch for that.
+func (v View) HasReadings(id model.SourceID) bool {
+	return v.Err == nil && v.replica.store.HasReadings(id)
+}
+
 // Read takes a snapshot that holds every fact acknowledged or shown before the barrier began.
 func (v View) Read(sources []model.SourceID, span model.Span) (*store.Reader, error) {
 	if v.Err != nil {
