@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Files of format 1 are read source by source, which is several times slower, until a chore has merged
-// them into files of format 2. It commits like any merge, so it is as safe under power loss and on a full disk.
+// Files of format 1 are scanned cell by cell, until a chore has merged them into files of format 2. It commits
+// like any merge, so it is as safe under power loss and on a full disk.
 
 // page1 is an open page of format 1.
 type page1 struct{ codec.Page1 }
@@ -21,24 +23,54 @@ func (g *page1) verify() ([]byte, error)               { return nil, g.Verify() 
 
 func isOld(p *part) bool { return p.format == 1 }
 
+// oldScan adds the wanted sources of a page of format 1 to a scanner.
+type oldScan struct {
+	page    codec.Page1
+	columns [tile.Lanes]int
+	scanner
+}
+
+var oldScans = sync.Pool{New: func() any { return new(oldScan) }}
+
 // scanOld is scanPart for format 1.
-func scanOld(p *part, ids []model.SourceID, to scanner) (err error) {
-	var c cursor
-	var runs []model.Fact
-	c.reset(p, false)
-	for column, id := range ids {
-		if err = c.seek(id); err == nil && c.id == id {
-			runs, err = c.runs(runs[:0], to.Span())
-			for i := range runs {
-				to.AddRun(column, &runs[i])
+func scanOld(p *part, ids []model.SourceID, to scanner) error {
+	s := oldScans.Get().(*oldScan)
+	defer oldScans.Put(s)
+	s.scanner = to
+	for g := range p.pagesWith(ids) {
+		if err := s.page.Open(p, p.pages[g], p.base()); err != nil {
+			return err
+		}
+		var wanted uint64
+		column, _ := slices.BinarySearch(ids, p.pages[g].First)
+		for ; column < len(ids) && ids[column] <= p.pages[g].Last; column++ {
+			if slot := s.page.Seek(ids[column]); slot < s.page.Len() && s.page.Source(slot) == ids[column] {
+				wanted, s.columns[slot] = wanted|1<<slot, column
 			}
 		}
-		if err != nil {
+		table, _ := to.(*tile.Table)
+		if err := s.page.Scan(wanted, table != nil && (table.Stat == tile.Min || table.Stat == tile.Max), s); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// EdgeAfter implements [codec.Scanner1]. Only a table has buckets.
+func (s *oldScan) EdgeAfter(time int64) int64 {
+	if table, ok := s.scanner.(*tile.Table); ok {
+		return table.EdgeAfter(time)
+	}
+	return time
+}
+
+// AddOutlines implements [codec.Scanner1].
+func (s *oldScan) AddOutlines(from int64, outlines []codec.Outline) {
+	s.scanner.(*tile.Table).AddOutlines(from, outlines, &s.columns)
+}
+
+// AddCell implements [codec.Scanner1].
+func (s *oldScan) AddCell(slot int, f *model.Fact) { s.AddRun(s.columns[slot], f) }
 
 // errUnconvertible is a fault in this program, which must not cost the original.
 var errUnconvertible = errors.New("a converted file differs from its original, which stays; please report this")
@@ -135,11 +167,11 @@ func sameReadings(a, b []model.Fact) bool {
 		if x.Period != y.Period || x.Epoch != y.Epoch || x.Seq+int64(i) != y.Seq+int64(j) {
 			return false
 		}
-		for ; i < x.Len() && j < y.Len(); i, j = i+1, j+1 {
-			if x.At(i) != y.At(j) || math.Float64bits(x.Values[i]) != math.Float64bits(y.Values[j]) {
-				return false
-			}
+		n := min(x.Len()-i, y.Len()-j)
+		if !sameRuns(x.Slice(i, i+n), y.Slice(j, j+n)) {
+			return false
 		}
+		i, j = i+n, j+n
 		if i == x.Len() {
 			a, i = a[1:], 0
 		}
@@ -148,4 +180,18 @@ func sameReadings(a, b []model.Fact) bool {
 		}
 	}
 	return len(a) == 0 && len(b) == 0
+}
+
+// sameRuns compares the times and values of runs of one length.
+func sameRuns(x, y model.Fact) bool {
+	times := x.Len()
+	if x.Times == nil && y.Times == nil {
+		times = min(times, 2) // the others follow from the step
+	}
+	for i := range times {
+		if x.At(i) != y.At(i) {
+			return false
+		}
+	}
+	return slices.EqualFunc(x.Values, y.Values, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) })
 }

@@ -55,3 +55,23 @@ func TestFormatOneServesAtOnceAndThroughoutItsConversion(t *testing.T) {
 		t.Errorf("%d bytes are still of format 1", r.OldBytes())
 	}
 }
+
+// Buckets of every length meet whole days, whole tiles and cut ones, in batches with and without raw floats.
+func TestFormatOneIsScannedOnAnyGrid(t *testing.T) {
+	r, rng, kept := formatOne(t), rand.New(rand.NewPCG(2, 1)), model.Span{From: origin + model.Day, To: origin + 5*model.Day}
+	reader, err := r.Read(r.Sources(), kept)
+	must(t, err)
+	defer reader.Close()
+	all := r.readings(kept)
+	for i := range 200 {
+		unit := []int64{1, 30_000, model.Hour, model.Day}[i/5%4]
+		grid := facttest.Grid{From: kept.From + model.Floor(rng.Int64N(2*model.Day), unit)}
+		grid.Step = unit + model.Floor(5*60_000+rng.Int64N(model.Hour<<rng.IntN(7)), unit)
+		grid.To = kept.To - model.Floor(rng.Int64N(model.Day), unit)
+		r.verifyFold(rng, reader, grid, tile.Stat(i%5), all)
+		source, edges := rng.IntN(len(all)), grid.Edges()
+		var table tile.Table
+		must(t, reader.Fold(&table, source, source+1, edges, tile.Stat(i%5)))
+		r.verifyBuckets(&table, 0, grid, all[source])
+	}
+}

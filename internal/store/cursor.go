@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -113,6 +114,8 @@ func eachSource(parts []*part, visit func(id model.SourceID, at []*cursor) error
 	cursors := make([]cursor, len(parts))
 	for i, p := range parts {
 		cursors[i].reset(p, false)
+		cursors[i].new.readings.Unfolded = tile.NewUnfolded()
+		defer cursors[i].new.readings.Unfolded.Release()
 	}
 	var at []*cursor
 	for from := model.SourceID(0); ; {

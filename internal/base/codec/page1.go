@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -84,10 +85,8 @@ type Page1 struct {
 	checksums []byte // of the sections
 	floats    []byte // the sum, least, greatest and last value of each source that has no integers
 
-	// The loaded tile.
-	start int64
-	rows  [rowLists]List
-	cells []byte
+	*tile1         // the one that is loaded
+	parsed []tile1 // those of the window
 
 	buffer     []byte
 	window     []byte // sections from windowFrom to windowTo-1
@@ -96,6 +95,19 @@ type Page1 struct {
 	numbers    []byte
 	hasNumbers bool
 	times      []int64
+	values     []float64
+	extremes   []byte
+	room       chunkRoom
+	run        model.Fact
+	sources    [pageSources]source1
+	outlines   [pageSources]Outline
+}
+
+// tile1 is a parsed tile, or with no cells one that is not parsed yet.
+type tile1 struct {
+	start int64
+	rows  [rowLists]List
+	cells []byte
 }
 
 // Open reads a page's directory. Day is the time at which its day begins.
@@ -109,7 +121,7 @@ func (p *Page1) Open(storage Storage, at Location, day int64) error {
 	if size := len(b) - 4; size < 0 || Checksum(b[:size]) != binary.LittleEndian.Uint32(b[size:]) {
 		return p.failure(ErrChecksum)
 	}
-	p.storage, p.day, p.windowTo, p.hasNumbers = storage, day, 0, false
+	p.storage, p.day, p.windowTo, p.hasNumbers, p.extremes = storage, day, 0, false, p.extremes[:0]
 	r := Reader{B: b[:len(b)-4]}
 	first, n := model.SourceID(r.Uvarint()), r.Int(pageSources)
 	p.width, p.tiles = int64(r.Int(model.Day)), r.Int(len(r.B))
@@ -197,15 +209,22 @@ func (p *Page1) load(t, upTo int) error {
 		if err != nil {
 			return err
 		}
-		p.window, p.windowFrom, p.windowTo = b, i, j
+		p.window, p.windowFrom, p.windowTo, p.parsed = b, i, j, buffers.Sized(p.parsed, j-i)
+		for k := range p.parsed {
+			p.parsed[k].cells = nil
+		}
+	}
+	if p.tile1 = &p.parsed[i-p.windowFrom]; p.cells != nil {
+		return nil
 	}
 	r := Reader{B: p.window[p.sectionStart(i)-p.sectionStart(p.windowFrom):]}
 	for k := range p.rows {
 		p.rows[k].read(&r, p.n)
 	}
-	if p.start, p.cells = p.tileStart(t), r.B; r.failed {
+	if r.failed {
 		return p.failure(ErrMalformed)
 	}
+	p.start, p.cells = p.tileStart(t), r.B
 	return nil
 }
 
@@ -241,7 +260,7 @@ func (p *Page1) cell(c *clock, offset uint, r rhythm) uint {
 	if c.step = r.step; offset&1 != 0 {
 		return c.parse(p.cells, offset>>1, p.start)
 	}
-	c.n, c.kind, c.first = r.full, timesEven, p.start+r.phase
+	c.n, c.kind, c.first, c.late = r.full, timesEven, p.start+r.phase, 0
 	return offset >> 1
 }
 
@@ -292,13 +311,10 @@ func (p *Page1) Number(n *Numbering, slot int) (err error) {
 func (p *Page1) Readings(lane int, span model.Span) (before int64, _ []int64, values []float64, err error) {
 	slot := uint(lane)
 	first, last := p.tilesOf(span)
-	s, raw := p.scale(slot)
-	base, rhythm := p.dir[dirBase].at(slot), p.rhythm(slot)
 	values = make([]float64, 0, max(min(p.dir[dirCount].at(slot), int64(last-first+1)*chunkLen), 0))
 	p.times = p.times[:0]
-	var room chunkRoom
+	source := p.source(slot)
 	var times clock
-	var c chunk
 	for t := first; t <= last; t++ {
 		if err := p.load(t, last); err != nil {
 			return 0, nil, nil, err
@@ -306,27 +322,42 @@ func (p *Page1) Readings(lane int, span model.Span) (before int64, _ []int64, va
 		if t == first {
 			before = max(p.rows[rowCount].at(slot), 0)
 		}
-		at := p.cell(&times, uint(p.rows[rowOffset].at(slot)), rhythm)
-		if p.times = times.appendAll(p.times); times.n == 0 {
-			continue
+		if values, err = p.appendCell(values, &times, &source); err != nil {
+			return 0, nil, nil, err
 		}
-		if raw {
-			if values, err = p.appendFloats(values, at, times.n); err != nil {
-				return 0, nil, nil, err
-			}
-			continue
-		}
-		c.parse(p.cells, at, times.n, base+p.rows[rowPrev].at(slot))
-		values = slices.Grow(values, c.n)[:len(values)+c.n]
-		c.values(values[len(values)-c.n:], &room, s)
+		p.times = times.appendAll(p.times)
 	}
 	return before, p.times, values, nil
 }
 
-func (p *Page1) appendFloats(dst []float64, at uint, n int) ([]float64, error) {
-	r := Reader{B: p.cells[min(at, uint(len(p.cells))):]}
-	if dst = r.Values(dst, n); r.failed {
-		return nil, p.failure(ErrMalformed)
+// source1 is what the directory says of a source that all its cells need.
+type source1 struct {
+	slot   uint
+	base   int64
+	rhythm rhythm
+	scale  scale
+	raw    bool
+}
+
+func (p *Page1) source(slot uint) source1 {
+	s := source1{slot: slot, base: p.dir[dirBase].at(slot), rhythm: p.rhythm(slot)}
+	s.scale, s.raw = p.scale(slot)
+	return s
+}
+
+// appendCell appends the values of a source's cell in the loaded tile, and sets its times.
+func (p *Page1) appendCell(values []float64, times *clock, s *source1) ([]float64, error) {
+	at := p.cell(times, uint(p.rows[rowOffset].at(s.slot)), s.rhythm)
+	switch c := &p.room.chunk; {
+	case s.raw:
+		r := Reader{B: p.cells[min(at, uint(len(p.cells))):]}
+		if values = r.Values(values, times.n); r.failed {
+			return nil, p.failure(ErrMalformed)
+		}
+	case times.n > 0:
+		c.parse(p.cells, at, times.n, s.base+p.rows[rowPrev].at(s.slot))
+		values = slices.Grow(values, c.n)[:len(values)+c.n]
+		c.values(values[len(values)-c.n:], &p.room, s.scale)
 	}
-	return dst, nil
+	return values, nil
 }

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"slices"
+	"sort"
 )
 
 // The ways in which a cell's times can follow from its first.
@@ -15,6 +16,7 @@ const (
 type clock struct {
 	n           int
 	first, step int64
+	late        int64 // the time since the reading before them, less a step
 	kind        uint8
 	breaks      []byte
 	offsets     List
@@ -24,9 +26,9 @@ type clock struct {
 func (c *clock) parse(b []byte, at uint, start int64) uint {
 	tag, next := uvarint(b, int(min(at, uint(len(b)))))
 	first, next := uvarint(b, next)
-	_, next = uvarint(b, next) // the time since the reading before
+	late, next := uvarint(b, next)
 	c.n, c.kind = int(min(tag>>2, chunkLen)), uint8(min(tag&3, timesLoose))
-	c.first = start + unzigzag(first)
+	c.first, c.late = start+unzigzag(first), unzigzag(late)
 	r := Reader{B: b[min(next, len(b)):]}
 	switch c.kind {
 	case timesBroken:
@@ -52,14 +54,38 @@ func (c *clock) at(i int) int64 {
 	return t
 }
 
+// before returns how many of the readings lie before a time.
+func (c *clock) before(time int64) int {
+	n := int(min(max(time-c.first+c.step-1, 0)/c.step, int64(c.n)))
+	if c.kind == timesEven || c.n == 0 {
+		return n
+	}
+	if (n == 0 || c.at(n-1) < time) && (n == c.n || c.at(n) >= time) {
+		return n // as it mostly is with jitter
+	}
+	return sort.Search(c.n, func(i int) bool { return c.at(i) >= time })
+}
+
 func (c *clock) appendAll(dst []int64) []int64 {
 	dst = slices.Grow(dst, c.n)[:len(dst)+c.n]
 	out, t := dst[len(dst)-c.n:], c.first
-	for i := range out {
-		if c.kind != timesEven {
-			t = c.at(i)
+	if c.kind == timesLoose {
+		unpack(out, c.offsets.b, 0, c.offsets.width, c.offsets.least)
+		for i := range out {
+			out[i], t = out[i]+t, t+c.step
 		}
-		out[i], t = t, t+c.step
+		return dst
+	}
+	for at := 0; len(out) > 0; {
+		n, shift := len(out), uint64(0)
+		if c.kind == timesBroken && at < len(c.breaks) {
+			n = min(int(c.breaks[at]), n)
+			shift, at = uvarint(c.breaks, at+1)
+		}
+		for i := range out[:n] {
+			out[i], t = t, t+c.step
+		}
+		out, t = out[n:], t+unzigzag(shift)
 	}
 	return dst
 }

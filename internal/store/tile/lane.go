@@ -14,6 +14,8 @@ type Readings struct {
 	Before int64
 	Times  []int64
 	Values []float64
+	// Unfolded, if set, makes reading all the lanes of a page quicker, and reading a few slower.
+	Unfolded *Unfolded
 }
 
 // Readings decodes at least those of a lane that lie in a span. It reuses the memory of the times, and
@@ -52,8 +54,12 @@ func (p *Page) Readings(out *Readings, blocks Blocks, lane int, span model.Span)
 		l.head, l.block = h, b
 		first, last := l.tilesOf(span)
 		out.Before += int64(b.tiles[first].count.get(b.data, lane))
-		for tile := first; tile <= last; tile++ {
-			l.appendLane(out, tile, lane)
+		if rows := out.Unfolded.rows(p, i, &l.cursor); rows != nil {
+			l.appendUnfolded(out, rows, first, last, lane)
+		} else {
+			for tile := first; tile <= last; tile++ {
+				l.appendLane(out, tile, lane)
+			}
 		}
 		l.head, l.block = nil, nil
 	}
@@ -78,7 +84,7 @@ func (out *Readings) addRuns(runs []model.Fact) {
 // appendLane appends the readings of one lane in a tile. It finds the lane's changes among those of each
 // row, which takes a third of the time that decoding the rows would.
 func (c *cursor) appendLane(out *Readings, tile, lane int) {
-	h, b := c.head, c.block
+	b := c.block
 	t, rows := &b.tiles[tile], c.rowsOf(tile)
 	changes, masks := c.widenChanges(t, rows)
 	var cells [tileRows]int32
@@ -88,7 +94,12 @@ func (c *cursor) appendLane(out *Readings, tile, lane int) {
 		cell += changes[at+bits.OnesCount64(mask&below)] & -int32(mask>>(lane%Lanes)&1)
 		cells[r], at = cell, at+bits.OnesCount64(mask)
 	}
-	n := len(out.Times)
+	c.appendCells(out, tile, lane, &cells)
+}
+
+// appendCells appends the readings that the cells of one lane in a tile stand for.
+func (c *cursor) appendCells(out *Readings, tile, lane int, cells *[tileRows]int32) {
+	h, b, rows, n := c.head, c.block, c.rowsOf(tile), len(out.Times)
 	times, values := slices.Grow(out.Times, rows)[:n+rows], slices.Grow(out.Values, rows)[:n+rows]
 	var offsets [tileRows]int32
 	if jitter := b.jitterOf(lane); jitter != nil {

@@ -1,0 +1,62 @@
+package tile
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// Unfolded holds every cell of a page's blocks, for a merge that reads one lane after another. Picking each lane's
+// changes out of everyone's takes several times as long.
+type Unfolded struct {
+	page   *Page
+	blocks [unfoldedBlocks]*[blockRows]row
+	done   [unfoldedBlocks]bool
+}
+
+const (
+	// unfoldedBlocks bounds the memory, to 6 MB. That is a day at a period of 4 s.
+	unfoldedBlocks = 32
+	// unfoldedLanes is the fewest for which unfolding pays.
+	unfoldedLanes = 4
+)
+
+var unfoldeds = sync.Pool{New: func() any { return new(Unfolded) }}
+
+// NewUnfolded returns one that is empty.
+func NewUnfolded() *Unfolded { return unfoldeds.Get().(*Unfolded) }
+
+// Release ends its use.
+func (u *Unfolded) Release() {
+	u.page = nil
+	unfoldeds.Put(u)
+}
+
+// rows returns the cells of block i of a page, which is the cursor's, or nil. So does a nil Unfolded.
+func (u *Unfolded) rows(p *Page, i int, c *cursor) *[blockRows]row {
+	if u == nil || i >= unfoldedBlocks || bits.OnesCount64(c.head.lanes) < unfoldedLanes {
+		return nil
+	}
+	if u.page != p {
+		u.page, u.done = p, [unfoldedBlocks]bool{}
+	}
+	if u.blocks[i] == nil {
+		u.blocks[i] = new([blockRows]row)
+	}
+	for tile := 0; !u.done[i] && c.rowsOf(tile) > 0; tile++ {
+		c.decode(&c.block.tiles[tile], c.rowsOf(tile))
+		copy(u.blocks[i][tile*tileRows:], c.rows[1:1+c.rowsOf(tile)])
+	}
+	u.done[i] = true
+	return u.blocks[i]
+}
+
+// appendUnfolded is appendLane for the tiles from first to last of a block whose cells are known.
+func (c *cursor) appendUnfolded(out *Readings, rows *[blockRows]row, first, last, lane int) {
+	var cells [tileRows]int32
+	for tile := first; tile <= last; tile++ {
+		for r, some := 0, (*[tileRows]row)(rows[tile*tileRows:]); r < tileRows; r++ {
+			cells[r] = some[r][lane&(Lanes-1)]
+		}
+		c.appendCells(out, tile, lane, &cells)
+	}
+}
