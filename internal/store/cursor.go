@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"sort"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
@@ -27,6 +28,9 @@ type cursor struct {
 	// numbering is that of a lane, or of none with -1. A day may have millions of segments, so it is kept.
 	numbering codec.Numbering
 	numbered  int
+	// walking tells that the values of runs are needed only until the next source is read, and so share some memory.
+	walking bool
+	values  []float64
 }
 
 func (c *cursor) reset(p *part, cached bool) {
@@ -96,9 +100,12 @@ func (c *cursor) runs(runs []model.Fact, span model.Span) ([]model.Fact, error) 
 	if err := c.number(); err != nil {
 		return nil, err
 	}
-	before, times, values, err := c.page.Readings(c.lane, span)
+	before, times, values, err := c.page.Readings(c.lane, span, c.values)
 	if err != nil {
 		return nil, c.damage(err)
+	}
+	if c.walking {
+		c.values = values
 	}
 	return c.numbering.AppendRuns(runs, before, times, values, span), nil
 }
@@ -109,13 +116,17 @@ func (c *cursor) facts(runs, marks []model.Fact, span model.Span) (_, _ []model.
 	return runs, append(marks, c.numbering.Marks...), err
 }
 
-// eachSource calls visit for every source of some parts, in order, with the cursors that are at it.
+var unfoldeds = sync.Pool{New: func() any { return new(tile.Unfolded) }}
+
+// eachSource calls visit for every source of some parts, in order, with the cursors that are at it. The values
+// that a cursor gives last until it is read again.
 func eachSource(parts []*part, visit func(id model.SourceID, at []*cursor) error) error {
 	cursors := make([]cursor, len(parts))
 	for i, p := range parts {
 		cursors[i].reset(p, false)
-		cursors[i].new.readings.Unfolded = tile.NewUnfolded()
-		defer cursors[i].new.readings.Unfolded.Release()
+		unfolded := unfoldeds.Get().(*tile.Unfolded)
+		defer unfoldeds.Put(unfolded)
+		cursors[i].new.readings.Unfolded, cursors[i].walking = unfolded, true
 	}
 	var at []*cursor
 	for from := model.SourceID(0); ; {

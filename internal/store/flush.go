@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/arena"
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -48,6 +49,7 @@ type dayShare struct {
 func encodeHeads(heads []frozenHead) (drafts []draft) {
 	days := sharesByDay(heads)
 	var runs, marks []model.Fact
+	var values []float64
 	for _, d := range slices.Sorted(maps.Keys(days)) {
 		w := newPartWriter(d, 0)
 		for _, share := range days[d] {
@@ -55,7 +57,8 @@ func encodeHeads(heads []frozenHead) (drafts []draft) {
 			for _, f := range share.facts {
 				packed += f.packed.Len()
 			}
-			room := w.room(packed)
+			values = buffers.Sized(values, packed)
+			room := values
 			runs, marks = runs[:0], marks[:0]
 			for _, f := range share.facts {
 				if f.fact.Kind == model.Run {

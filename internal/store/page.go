@@ -22,8 +22,9 @@ type page interface {
 	Period(lane int) int64
 	Extremes(lane int) (least, greatest float64)
 	Number(n *codec.Numbering, lane int) error
-	// Readings returns at least those of a span, and how many of the page's come before them.
-	Readings(lane int, span model.Span) (before int64, times []int64, values []float64, err error)
+	// Readings returns at least those of a span, and how many of the page's come before them. The values
+	// are in room, if that is large enough.
+	Readings(lane int, span model.Span, room []float64) (before int64, times []int64, values []float64, err error)
 }
 
 // heldPage is a page's directory, and those of its blocks that have been read. They are one entry of the
@@ -130,7 +131,8 @@ func (g *page2) Block(i int) (b *tile.Block, err error) {
 	return b, nil
 }
 
-func (g *page2) Readings(lane int, span model.Span) (before int64, _ []int64, _ []float64, _ error) {
+func (g *page2) Readings(lane int, span model.Span, room []float64) (before int64, _ []int64, _ []float64, _ error) {
+	g.readings.Values = room
 	err := g.Page.Readings(&g.readings, g, lane, span)
 	return g.readings.Before, g.readings.Times, g.readings.Values, err
 }

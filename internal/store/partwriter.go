@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -15,39 +14,21 @@ type partWriter struct {
 	day     int64
 	content []byte
 	pages   []codec.Location
-	*pageRoom
+	page    *tile.Writer
 }
 
-// pageRoom is the memory in which pages are made. It is over a megabyte, and most parts are far smaller.
-type pageRoom struct {
-	page tile.Writer
-	// values has room for those of each source in the page, and of one that does not fit in it. They take turns.
-	values [tile.Lanes + 1][]float64
-	turn   int
-}
-
-var pageRooms = sync.Pool{New: func() any { return new(pageRoom) }}
+// pageWriters go round, since each holds some megabytes and most parts are far smaller.
+var pageWriters = sync.Pool{New: func() any { return new(tile.Writer) }}
 
 // newPartWriter begins a part, with room for about size bytes.
 func newPartWriter(day, size int64) *partWriter {
 	w := &partWriter{day: day, content: append(append(make([]byte, 0, size), partMagic...), formatVersion)}
-	w.pageRoom = pageRooms.Get().(*pageRoom)
+	w.page = pageWriters.Get().(*tile.Writer)
 	w.page.Day = partName{day: day}.base()
 	return w
 }
 
-// room returns memory for n values of the source that is added next.
-func (w *partWriter) room(n int) []float64 {
-	const mostKept = 1 << 14
-	if n == 0 || n > mostKept {
-		return make([]float64, n)
-	}
-	w.turn = (w.turn + 1) % len(w.values)
-	w.values[w.turn] = buffers.Sized(w.values[w.turn], n)
-	return w.values[w.turn]
-}
-
-// add encodes a source from its runs, in time order, and its marks.
+// add encodes a source from its runs, in time order, and its marks. It does not keep their values.
 func (w *partWriter) add(id model.SourceID, runs, marks []model.Fact) {
 	for len(runs)+len(marks) > 0 && !w.page.Add(id, runs, marks) {
 		w.endPage()
@@ -91,8 +72,8 @@ func (w *partWriter) convertPage(c *cursor) error {
 // finish returns the file's content, or nil if it has no source. The writer cannot be used afterwards.
 func (w *partWriter) finish() []byte {
 	w.endPage()
-	pageRooms.Put(w.pageRoom)
-	if w.pageRoom = nil; len(w.pages) == 0 {
+	pageWriters.Put(w.page)
+	if w.page = nil; len(w.pages) == 0 {
 		return nil
 	}
 	index := binary.AppendUvarint(binary.AppendVarint(nil, w.day), uint64(len(w.pages)))

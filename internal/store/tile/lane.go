@@ -18,8 +18,7 @@ type Readings struct {
 	Unfolded *Unfolded
 }
 
-// Readings decodes at least those of a lane that lie in a span. It reuses the memory of the times, and
-// gives the values their own.
+// Readings decodes at least those of a lane that lie in a span. It reuses the memory of out.
 func (p *Page) Readings(out *Readings, blocks Blocks, lane int, span model.Span) error {
 	var size int64
 	for i := range p.blocks {
@@ -31,7 +30,7 @@ func (p *Page) Readings(out *Readings, blocks Blocks, lane int, span model.Span)
 			size += min(max(n, 0), looseReadings)
 		}
 	}
-	out.Before, out.Times, out.Values = 0, out.Times[:0], make([]float64, 0, size)
+	out.Before, out.Times, out.Values = 0, out.Times[:0], slices.Grow(out.Values[:0], int(size))
 	l := loaders.Get().(*loader)
 	defer loaders.Put(l)
 	for i := range p.blocks {

@@ -2,7 +2,6 @@ package tile
 
 import (
 	"math/bits"
-	"sync"
 )
 
 // Unfolded holds every cell of a page's blocks, for a merge that reads one lane after another. Picking each lane's
@@ -19,17 +18,6 @@ const (
 	// unfoldedLanes is the fewest for which unfolding pays.
 	unfoldedLanes = 4
 )
-
-var unfoldeds = sync.Pool{New: func() any { return new(Unfolded) }}
-
-// NewUnfolded returns one that is empty.
-func NewUnfolded() *Unfolded { return unfoldeds.Get().(*Unfolded) }
-
-// Release ends its use.
-func (u *Unfolded) Release() {
-	u.page = nil
-	unfoldeds.Put(u)
-}
 
 // rows returns the cells of block i of a page, which is the cursor's, or nil. So does a nil Unfolded.
 func (u *Unfolded) rows(p *Page, i int, c *cursor) *[blockRows]row {

@@ -3,6 +3,7 @@ package tile
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -32,7 +33,8 @@ type laneDraft struct {
 	period, step, numbered int64
 	beat                   beat
 	runs                   []model.Fact
-	next                   int // the first of the runs that has readings in no block yet
+	next                   int       // the first of the runs that has readings in no block yet
+	all, rest              []float64 // the values of the runs, and those of them that are in no block yet
 	// Its readings in the block that is being made: the pieces of its runs, and all their values.
 	pieces []model.Fact
 	values []float64
@@ -43,7 +45,8 @@ type laneDraft struct {
 func (w *Writer) Len() int { return len(w.ids) }
 
 // Add adds a source, which is later than the others and has at least one fact. Its runs are in time
-// order and lie in the day. Add returns false if the source needs a new page: Finish this one first.
+// order and lie in the day. It copies their values. Add returns
+// false if the source needs a new page: Finish this one first.
 func (w *Writer) Add(id model.SourceID, runs, marks []model.Fact) bool {
 	n := w.Len()
 	if n == Lanes || n > 0 && (id.Metric() != w.ids[0].Metric() || w.readings >= pageReadings) {
@@ -55,10 +58,7 @@ func (w *Writer) Add(id model.SourceID, runs, marks []model.Fact) bool {
 	} else {
 		l.period = marks[0].Period
 	}
-	count := 0
-	for i := range runs {
-		count += runs[i].Len()
-	}
+	count := l.keepValues()
 	if n == 0 {
 		like = beat{}
 	}
@@ -67,6 +67,21 @@ func (w *Writer) Add(id model.SourceID, runs, marks []model.Fact) bool {
 	w.ids, w.readings = append(w.ids, id), w.readings+count
 	w.numbers = codec.AppendNumbering(w.numbers, runs, marks, w.Day, l.period, l.step)
 	return true
+}
+
+// keepValues gives the lane's runs a copy of their values, and returns how many those are.
+func (l *laneDraft) keepValues() (count int) {
+	for i := range l.runs {
+		count += l.runs[i].Len()
+	}
+	l.all = slices.Grow(l.all[:0], count)
+	for i := range l.runs {
+		f := &l.runs[i]
+		l.all = append(l.all, f.Values...)
+		f.Values = l.all[len(l.all)-f.Len():]
+	}
+	l.rest = l.all
+	return count
 }
 
 // Finish appends the page, and says where it is, but for its offset. The writer is then empty.
@@ -90,6 +105,9 @@ func (w *Writer) Finish(dst []byte) ([]byte, codec.Location) {
 		lists[0][i], lists[1][i], lists[2][i], lists[3][i] = int64(id-w.ids[0]), l.period, l.step, l.numbered
 		clear(l.runs)
 		clear(l.pieces[:cap(l.pieces)])
+		if cap(l.all) > pageReadings/Lanes { // or each lane in turn could come to hold a whole page
+			l.all, l.rest, l.values = nil, nil, nil
+		}
 	}
 	for i := range lists {
 		dst = codec.AppendList(dst, lists[i][:w.Len()])
@@ -152,11 +170,11 @@ func (l *laneDraft) timeAfter(n int) int64 {
 
 // take makes the readings before a time those of the block, and tells whether there are any.
 func (l *laneDraft) take(end int64) bool {
-	l.pieces, l.values = l.pieces[:0], l.values[:0]
+	l.pieces, l.values = l.pieces[:0], l.rest[:0]
 	for ; l.next < len(l.runs) && l.runs[l.next].Time < end; l.next++ {
 		f := &l.runs[l.next]
 		n := f.Before(end)
-		l.pieces, l.values = append(l.pieces, f.Slice(0, n)), append(l.values, f.Values[:n]...)
+		l.pieces, l.values, l.rest = append(l.pieces, f.Slice(0, n)), l.values[:len(l.values)+n], l.rest[n:]
 		if n < f.Len() {
 			*f = f.Slice(n, f.Len())
 			break
