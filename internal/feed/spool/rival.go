@@ -108,13 +108,13 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 			"another: see lacuna status, and give each machine a name of its own", "machine", loser.local, "now", renamed)
 	})
 	for _, old := range slices.Clone(changed) {
-		if old.spare.name == renamed {
-			old.spare = spare{}
-		}
 		successor := &Source{
 			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.Period, Next: old.Next},
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
 			double: double, applied: old.applied,
+		}
+		if old.spare.name == renamed { // the name may have been declared from a later reading than the first
+			old.spare, successor.startIsGuess = spare{}, true
 		}
 		old.successor, old.disputed = successor.id, successor.first
 		s.register(successor)

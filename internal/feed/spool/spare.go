@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -26,18 +27,23 @@ type spare struct {
 
 func newSuffix() string { return strings.ToLower(rand.Text()[:6]) }
 
-// reserveSpare gives all the sources of a disputed one's machine a spare name, and returns those that it has changed.
+// reserveSpare gives all the sources of a disputed one's machine a spare name from the time of the dispute, which moves
+// back if an earlier reading is refused later. It returns the sources that it has changed.
 func (s *Spool) reserveSpare(disputed *Source) (changed []*Source) {
-	if disputed.spare.name != "" || s.cfg.HasTwin != nil && s.cfg.HasTwin() { // a twin's readings count already
+	if s.cfg.HasTwin != nil && s.cfg.HasTwin() { // a twin's readings count already
 		return nil
 	}
-	name := siteName(disputed.local, s.cfg.Site) + "-" + newSuffix()
+	name := cmp.Or(disputed.spare.name, siteName(disputed.local, s.cfg.Site)+"-"+newSuffix())
 	for _, source := range s.byName {
-		if source.local == disputed.local && source.spare.name == "" {
-			from := source.Tick(disputed.disputed)
-			source.spare, source.spareDeclared = spare{name, span{from, from}}, false
-			changed = append(changed, source)
+		from, old := source.Tick(disputed.disputed), source.spare
+		if source.local != disputed.local || old.name == name && old.from <= from {
+			continue
 		}
+		source.spare, source.spareDeclared = spare{name, span{from, from}}, false
+		if old.until > old.from {
+			source.spare.until = old.until
+		}
+		changed = append(changed, source)
 	}
 	return changed
 }
@@ -64,7 +70,7 @@ func (s *Spool) settleSpares(ctx context.Context, archive *client.Client) (err e
 
 func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 	open := slices.ContainsFunc(family, func(s Source) bool { return s.successor == 0 && (s.disputed != 0 || s.resent > 0) })
-	if open && family[0].spareDeclared {
+	if open && !slices.ContainsFunc(family, func(s Source) bool { return !s.spareDeclared }) {
 		return nil
 	}
 	name := family[0].spare.name
@@ -72,13 +78,13 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 	if err != nil {
 		return err
 	}
-	machine, ends := d.describeSpare(family)
+	machine, ends := d.describeSpare(family, known[name])
 	dropped := slices.ContainsFunc(family, func(s Source) bool { return s.spare.until > s.spare.from })
-	declared := len(known) > 0
-	if !declared && (open || dropped) {
-		declared, err = true, d.declareFromFirst(ctx, []client.Machine{machine})
+	needed := len(known) > 0 || open || dropped
+	if needed {
+		err = d.declareFromFirst(ctx, []client.Machine{machine})
 	}
-	if err == nil && declared && !open {
+	if err == nil && needed && !open {
 		_, err = d.archive.Declare(ctx, client.Declaration{Machines: []client.Machine{ends}})
 	}
 	if _, refused := lastingRefusal(err); refused {
@@ -87,6 +93,9 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 		return err
 	}
 	return d.change(family, func(source *Source) {
+		if !slices.ContainsFunc(family, func(s Source) bool { return s.id == source.id && s.spare == source.spare }) {
+			return // it has changed meanwhile, and is looked at again
+		}
 		if source.spareDeclared = open; !open {
 			source.spare = spare{}
 		}
@@ -94,7 +103,7 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 }
 
 // describeSpare returns the declaration of a spare name, and that of its end.
-func (d *declarer) describeSpare(family []Source) (machine, ends client.Machine) {
+func (d *declarer) describeSpare(family []Source, known []client.Machine) (machine, ends client.Machine) {
 	name := family[0].spare.name
 	machine = client.Machine{Name: name, Site: d.cfg.Site, Streams: map[string]client.Stream{}}
 	machine.Labels = d.declaredLabels(family[0].local, name)
@@ -102,6 +111,9 @@ func (d *declarer) describeSpare(family []Source) (machine, ends client.Machine)
 	for i := range family {
 		source := &family[i]
 		stream := d.newStream(&Source{Counter: source.Counter, Interval: source.Interval, first: source.spare.from})
+		if len(livesOf(known, source.Metric)) > 0 {
+			stream = client.Stream{History: stream.Start}
+		}
 		machine.Streams[source.Metric] = stream
 		ends.Streams[source.Metric], *ends.End = client.Stream{End: &source.spare.until}, max(*ends.End, source.spare.until)
 	}
