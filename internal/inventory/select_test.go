@@ -133,8 +133,8 @@ func TestFewerSlicesThanShardsFillTheNodesEvenly(t *testing.T) {
 		t.Fatal(err)
 	}
 	const share = 40000 * Replicas / 96
-	for i, n := range s.loads().nodes {
-		if n < share*8/10 || n > share*12/10 {
+	for i, node := range s.loads().nodes {
+		if n := node.machines; n < share*8/10 || n > share*12/10 {
 			t.Errorf("%s has %d machines, and its share is %d", s.Nodes[i].Name, n, share)
 		}
 	}

@@ -3,20 +3,9 @@ package inventory
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 )
-
-// What it costs, counted in machines, to put a site's slice beside another of the same site.
-const (
-	sameShardCost = 4 * SliceSize
-	sameNodeCost  = SliceSize / 2
-)
-
-// slicesTogether is how many slices of a site may share a shard. Each further shard costs every
-// question and write about the site a request of its own, which is worth it only for much work.
-const slicesTogether = 4
 
 // siteInRegion is what the machines of one slice share.
 type siteInRegion struct{ name, region string }
@@ -42,12 +31,16 @@ func (s *Snapshot) place(c *Change) {
 		return cmp.Or(len(bySite[b])-len(bySite[a]), strings.Compare(a.name, b.name), strings.Compare(a.region, b.region))
 	}) {
 		left := bySite[site]
+		size := len(left)
+		for _, slice := range s.SiteSlices(site.name) {
+			size += len(slice.Machines)
+		}
 		fill := func(slice uint32, shard, n int) {
 			for _, m := range left[:n] {
 				m.Slice, m.Shard = slice, shard
 			}
 			left = left[n:]
-			load.add(shard, site.region, n)
+			load.add(shard, site.region, n, size)
 		}
 		existing := slices.DeleteFunc(s.SiteSlices(site.name), func(slice *Slice) bool { return slice.Region != site.region })
 		slices.SortStableFunc(existing, func(a, b *Slice) int { return load.shards[a.Shard] - load.shards[b.Shard] })
@@ -57,7 +50,7 @@ func (s *Snapshot) place(c *Change) {
 			used = append(used, slice.Shard)
 		}
 		for n := (len(left) + SliceSize - 1) / SliceSize; n > 0; n-- {
-			shard := load.shardForSlice(used, load.cellsFor(site.region))
+			shard := load.shardForSlice(used, load.cellsFor(site.region), size)
 			used = append(used, shard)
 			fill(uint32(len(s.slices)+len(c.Slices)), shard, len(left)/n)
 			c.Slices = append(c.Slices, SlicePlan{site.name, shard, site.region})
@@ -105,69 +98,4 @@ func (s *Snapshot) placeTerms(c *Change, indexes []int) {
 		m.Slice, m.Shard = room(SlicePlan{Site: m.Site, Shard: other.Shard}), other.Shard
 		added[m.Slice]++
 	}
-}
-
-// loads counts the machines on each shard and node.
-type loads struct {
-	cluster       *Cluster
-	regions       map[string][]int // the cells that hold each
-	shards, nodes []int
-	seats         []int           // by node
-	holders       [][Replicas]int // by shard
-}
-
-func (s *Snapshot) loads() *loads {
-	l := &loads{
-		cluster: s.Cluster, regions: map[string][]int{}, shards: make([]int, len(s.Shards)), nodes: make([]int, len(s.Nodes)),
-		seats: make([]int, len(s.Nodes)), holders: make([][Replicas]int, len(s.Shards)),
-	}
-	for i := range s.Shards {
-		for j, seat := range s.Shards[i].Seats {
-			l.holders[i][j], _ = s.nodeIndex(seat.Node)
-			l.seats[l.holders[i][j]]++
-		}
-	}
-	for _, slice := range s.slices {
-		l.add(slice.Shard, slice.Region, len(slice.Machines))
-	}
-	return l
-}
-
-func (l *loads) add(shard int, region string, machines int) {
-	if cell := l.cluster.Shards[shard].Cell; region != "" && !slices.Contains(l.regions[region], cell) {
-		l.regions[region] = append(l.regions[region], cell)
-	}
-	l.shards[shard] += machines
-	for _, node := range l.holders[shard] {
-		l.nodes[node] += machines
-	}
-}
-
-// shardForSlice returns a lightly loaded shard on lightly loaded nodes, away from the shards that
-// hold the site already. A node's load counts by the seat, since moves even out the seats. If cells
-// is not nil, the shard is in one of those.
-func (l *loads) shardForSlice(used, cells []int) int {
-	held := map[int]int{}
-	for _, shard := range used {
-		held[shard]++
-	}
-	if i := slices.IndexFunc(used, func(shard int) bool { return held[shard] < slicesTogether }); i >= 0 {
-		return used[i]
-	}
-	cost, onNode := slices.Clone(l.shards), make([]int, len(l.nodes))
-	for _, shard := range used {
-		cost[shard] += sameShardCost
-		for _, node := range l.holders[shard] {
-			onNode[node] += sameNodeCost
-		}
-	}
-	for i, holders := range l.holders {
-		for _, node := range holders {
-			cost[i] += onNode[node] + l.nodes[node]*shardsPerFounder/l.seats[node]
-		}
-		if cells != nil && !slices.Contains(cells, l.cluster.Shards[i].Cell) {
-			cost[i] = math.MaxInt
-		}
-	}
-	return slices.Index(cost, slices.Min(cost))
 }
