@@ -69,6 +69,7 @@ func (c *Cluster) Rebalance(v *Survey) *Cluster {
 	for _, s := range m.Cluster.Shards {
 		for seat, holder := range s.Holders() {
 			if s.Learner != "" && seat == s.LearnerSeat {
+				m.crossing = m.crossing || m.node(holder).Cell != m.node(s.Learner).Cell
 				holder = s.Learner
 				m.learning[holder]++
 			}
@@ -99,6 +100,9 @@ type mover struct {
 	firsts   map[string]int // likewise, first seats alone
 	learning map[string]int
 	partners map[[2]string]bool // nodes that will share a shard
+	// crossing says that a seat is on its way to another cell. Balance then waits, or it would move seats to
+	// make up for those that have left, and back again when the others have.
+	crossing bool
 }
 
 // pair notes that a node will share a shard with the holders of its other seats.
@@ -175,6 +179,7 @@ func (m *mover) begin() bool {
 		return false
 	}
 	best.Learner, best.LearnerSeat = bestTaker, bestSeat
+	m.crossing = m.crossing || m.node(best.Seats[bestSeat].Node).Cell != m.node(bestTaker).Cell
 	m.seats[best.Seats[bestSeat].Node]--
 	m.seats[bestTaker]++
 	m.firsts[best.Seats[bestSeat].Node] -= one(bestSeat == 0)
@@ -199,7 +204,7 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker 
 	}
 	held := m.seats[holder.Name]
 	stray := func(n Node) int { return one(n.Cell != s.Cell) }
-	if !evicted && clashes(holder) == 0 && stray(holder) == 0 && held-1 <= fewest {
+	if !evicted && clashes(holder) == 0 && stray(holder) == 0 && (held-1 <= fewest || m.crossing) {
 		return "", gain
 	}
 	var best [5]int
