@@ -3,11 +3,11 @@ package relay
 import "slices"
 
 // A sample that lies inside a stretch cannot be stored, since the archive has been told that nothing
-// was taken there. Mostly it is a retry. If it is not, that stretch is wrongly complete, the sender must
-// hear of it, and the relay must stop joining steps that long. So it remembers which times it has taken.
+// was taken there. Mostly it is a retry. If it is not, that stretch is wrongly complete: the relay must
+// retract the slot, and stop joining steps that long. So it remembers which times it has taken.
 
-// beat is count samples of one sender, a step apart. A punctual sender needs only one.
-type beat struct{ first, step, count, replica int64 }
+// beat is count samples of one sender, a step apart give or take slack. A punctual sender needs only one.
+type beat struct{ first, step, count, replica, slack int64 }
 
 func (b *beat) last() int64 { return b.first + (b.count-1)*b.step }
 
@@ -27,7 +27,7 @@ type beats struct {
 	forgotten int64
 }
 
-const maxBeats = 16
+const maxBeats = 64
 
 // jitter is how far a sample may lie from its beat.
 func (f *feed) jitter() int64 { return min(f.period, f.interval) / 4 }
@@ -44,7 +44,7 @@ func (f *feed) noteTaken(s sample) {
 		case b.count == 1 || max(step-b.step, b.step-step) > f.jitter():
 			continue
 		}
-		b.count++
+		b.count, b.slack = b.count+1, max(b.slack, step-b.step, b.step-step)
 		return
 	}
 	if len(f.recent) == maxBeats {
@@ -56,8 +56,13 @@ func (f *feed) noteTaken(s sample) {
 // wasTaken tells whether a sample, or a twin's of that scrape, may have been taken.
 func (f *feed) wasTaken(s sample) bool {
 	return s.time <= f.forgotten || slices.ContainsFunc(f.recent, func(b beat) bool {
-		return b.distance(s.time) <= f.jitter() || b.replica != s.replica && b.distance(s.time) <= f.interval
+		return b.distance(s.time) <= b.slack || b.replica != s.replica && b.distance(s.time) <= f.interval
 	})
+}
+
+// isAmongBeats tells whether time t lies among samples that were taken, which is known for longer than their stretch.
+func (f *feed) isAmongBeats(t int64) bool {
+	return slices.ContainsFunc(f.recent, func(b beat) bool { return b.first <= t && t <= b.last() })
 }
 
 // meetInside deals with a sample that lies inside a stretch.
@@ -70,4 +75,5 @@ func (f *feed) meetInside(s sample) {
 	f.pace.Hasten(max(f.pace.Pace(f.interval)/2, f.period))
 	f.lose(s, "%s of %s has a sample between two that were already stored as consecutive: "+
 		"--interval must be the scrape interval")
+	f.noteTaken(s) // so that a retry of it changes nothing
 }

@@ -87,6 +87,9 @@ func (f *feed) offer(s sample, later []sample) {
 	case f.owner == 0 && !f.contested:
 		f.owner, f.since = s.series, s.time
 	}
+	if f.contested { // what was stored for this scrape is one series of several
+		f.retractAround(s.time)
+	}
 	switch {
 	case s.series == f.owner:
 		f.since, f.until, f.alone = min(f.since, s.time), max(f.until, s.time), 0

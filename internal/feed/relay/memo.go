@@ -17,6 +17,10 @@ type memo struct {
 	// newest is the time of the latest sample, whatever became of it, and newestReplica its sender.
 	newest, newestReplica int64
 	pace                  cadence.Follower
+	// clash is the time of the latest sample that shared a slot, and keepsClashing tells that one of the
+	// scrape before did too.
+	clash         int64
+	keepsClashing bool
 	choice
 	sums
 	beats
@@ -41,14 +45,17 @@ func (m *memo) code(c *coder) {
 		})
 	}
 	c.ints(&m.membersHeard, &m.membersChanged)
-	codeList(c, &m.members, func(s *member) { c.ints(&s.series, &s.first, &s.last, &s.awayFrom, &s.awayTo, &s.unheard) })
+	codeList(c, &m.members, func(s *member) {
+		c.ints(&s.series, &s.first, &s.last, &s.awayFrom, &s.awayTo, &s.unheard, &s.lateFrom, &s.lateTo)
+	})
 	codeList(c, &m.scrapes, func(s *scrape) {
 		c.ints(&s.time, &s.replica, &s.arrived)
 		c.float(&s.sum)
 		codeList(c, &s.added, func(word *int64) { c.ints(word) })
 	})
-	c.ints(&m.forgotten)
-	codeList(c, &m.recent, func(b *beat) { c.ints(&b.first, &b.step, &b.count, &b.replica) })
+	c.ints(&m.clash, &m.forgotten)
+	c.flags(&m.keepsClashing)
+	codeList(c, &m.recent, func(b *beat) { c.ints(&b.first, &b.step, &b.count, &b.replica, &b.slack) })
 }
 
 func (m *memo) bytes() []byte {

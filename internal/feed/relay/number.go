@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -54,16 +53,18 @@ type feed struct {
 
 // spoolDelivery takes a delivery into the spool, and tells whether sums are left waiting.
 func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (waiting bool) {
-	source, err := tx.Source(d.machine, d.rule.As, client.Duration(periodFor(r.interval)))
+	period := client.Duration(periodFor(r.interval))
+	source, err := tx.Source(d.machine, d.rule.As, period)
 	if err != nil {
-		r.reject(len(d.samples), "%w: relay fewer metrics, or share the machines among several relays", err)
-		r.unshown += len(d.samples)
-		return false
+		r.reject(len(d.samples), "%w: relay fewer metrics, or share the machines among several relays. "+
+			"Totals are incomplete until the machine %s is retired", err, r.Unnamed)
+		d = &delivery{key: key{r.Unnamed, d.rule}, due: d.begins(r.now)}
+		source = tx.SourceBeyondLimit(d.machine, d.rule.As, period)
 	}
 	f := &feed{request: r, delivery: d, memo: loadMemo(source), tx: tx, source: source}
 	hold := client.Duration(cadence.Hold(r.interval))
 	if source.Interval != 0 && source.Interval != hold { // --interval has changed, and so has the pace
-		f.pace = cadence.Follower{}
+		f.pace, source.Pace = cadence.Follower{}, 0
 	}
 	source.Interval = hold
 	f.open()
@@ -88,7 +89,7 @@ func (f *feed) open() {
 	f.period = period
 	// These were stamped by a clock that has been put right since.
 	if !f.isPlausible(f.newest) {
-		f.newest = 0
+		f.newest, f.clash = 0, 0
 	}
 }
 
@@ -103,17 +104,14 @@ func (f *feed) close() {
 		f.source.Epoch, f.source.Seq, f.source.Next, f.source.Broken = newest.epoch, newest.seq, newest.next, false
 	} else {
 		// An epoch with no reading has the source declared, as one tail.
-		due := f.due
-		if i := slices.IndexFunc(f.samples, func(s sample) bool { return !s.isStale() }); i >= 0 {
-			due = min(cmp.Or(due, math.MaxInt64), f.samples[i].time)
-		}
-		if due != 0 {
+		if due := f.begins(0); due != 0 {
 			f.tx.Restart(f.source, due)
 		}
 		if f.due != 0 { // or the spool would take it for idle
 			f.tx.Restart(f.source, f.now)
 		}
 	}
+	f.tx.Quicken(f.source, client.Duration(f.pace.Pace(f.interval)))
 	f.source.Memo = f.bytes()
 }
 
@@ -150,13 +148,27 @@ func (f *feed) standsUntil(t int64) int64 {
 	return f.slot(t) + int64(f.source.Hold)
 }
 
-// lose leaves a sample out, and sees to it that a tail shows where it was.
+// isSettled tells whether the archive has been told all that was taken in the slot of time t.
+func (f *feed) isSettled(t int64) bool {
+	_, left, right := f.around(t)
+	return left != nil && t < left.next || right != nil && f.slot(t) >= f.slot(right.first) ||
+		left == nil && f.isAmongBeats(t)
+}
+
+// retractAround takes back whatever has been numbered for the scrape nearest to time t.
+func (f *feed) retractAround(t int64) {
+	if f.covers(t, f.interval/2) || f.isSettled(t) {
+		f.tx.Retract(f.source, model.Span{From: t - f.interval/2, To: t + f.interval/2 + 1})
+	}
+}
+
+// lose leaves a sample out, and sees to it that its time counts as unknown.
 func (f *feed) lose(s sample, format string, args ...any) {
 	switch _, left, right := f.around(s.time); {
-	case left != nil && (s.time < left.next || f.joins(left.last, s.time)):
-		if left.torn = true; s.time < left.next && slices.Contains(f.samples, s) {
-			f.unshown++
-		}
+	case f.isSettled(s.time):
+		f.tx.Retract(f.source, model.Span{From: s.time, To: s.time + 1})
+	case left != nil && f.joins(left.last, s.time):
+		left.torn = true
 	case left == nil && right != nil && (f.source.Start == 0 || s.time < f.source.Start):
 		// An epoch with no reading makes the source reach back that far.
 		f.tx.Put(f.source, f.slot(s.time), 0, f.slot(s.time), math.NaN())
@@ -174,7 +186,7 @@ func (f *feed) put(s sample, crowded bool) {
 		right != nil && right.replica != s.replica && right.first-s.time <= pace/2:
 		f.count(spare)
 		return
-	case left != nil && s.time <= left.last:
+	case left != nil && s.time <= left.last, left == nil && f.isAmongBeats(s.time):
 		f.meetInside(s)
 		return
 	}
@@ -182,7 +194,7 @@ func (f *feed) put(s sample, crowded bool) {
 	// One sample of several in a slot would pass for all of them, so such slots stay unknown.
 	tooFast := min(step, f.interval) < f.period*9/10
 	slotTaken := left != nil && slot < left.next || right != nil && slot >= f.slot(right.first)
-	if crowded || tooFast || slotTaken {
+	if f.shuns(s.time, crowded || tooFast || slotTaken) {
 		f.lose(
 			s,
 			"%s of %s has several samples in a slot of %v, its declared period: --interval must be the scrape interval, "+
@@ -209,6 +221,20 @@ func (f *feed) put(s sample, crowded bool) {
 		f.stretches[at].first, f.stretches[at].touched = this.first, f.now
 		f.stretches = slices.Delete(f.stretches, at-1, at)
 	}
+}
+
+// shuns tells whether a sample is to be left out for sharing a slot, given whether it is known to. Where that
+// happens in scrape after scrape, the first of each is left out too, or it would only have to be retracted.
+func (f *feed) shuns(t int64, clashes bool) bool {
+	since := t - f.clash
+	if !clashes {
+		return f.keepsClashing && since > 0 && !cadence.Silent(since, f.interval)
+	}
+	if since >= f.period {
+		f.keepsClashing = !cadence.Silent(since, f.interval)
+	}
+	f.clash = max(f.clash, t)
+	return true
 }
 
 // cross prepares for a sample that may be the first in a new term, given the stretch before it. Neither

@@ -236,6 +236,14 @@ var stories = map[string]func(*site){
 			s.t.Errorf("got %+v", held.Report)
 		}
 	},
+	"a missed scrape counts as the intervals that it touches, also once the sender is faster": func(s *site) {
+		s.send(later(-4000, s.series(0, "12345   6")))
+		if missing := s.held(8).Missing; missing != 3+1 {
+			s.t.Errorf("%d may be missing", missing)
+		}
+		s.send(later(-4000, s.series(9, "777")), later(interval/2-4000, s.series(9, "777")))
+		waittest.Eventually(s.t, "a shorter interval", func() bool { return s.held(8).Missing == 6+1 })
+	},
 	"a sender that speeds up is followed": func(s *site) {
 		fast := s.series(4, "")
 		for _, i := range []int64{0, 1, 2, 3, 4, 6, 7} {
@@ -246,24 +254,19 @@ var stories = map[string]func(*site){
 		feedtest.Expect(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+4*interval, interval/5, "55555?55?")
 	},
 	"a slot with two samples stays unknown": func(s *site) {
-		s.send(s.series(0, "123"), later(500, s.series(1, "9")))
-		expectReply(s.t, s.handler, post(later(500, s.series(2, "9"))), http.StatusBadRequest, notShown)
-		s.send(s.series(3, "4"))
-		s.expect("1?34?")
-		if between := feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+2*interval, s.origin+3*interval); between.InTail == 0 {
-			s.t.Errorf("no hole shows the sample that came too late to keep its slot open: %+v", between.Report)
-		}
+		s.send(s.series(0, "1234"), later(500, s.series(1, "9")))
+		s.send(later(500, s.series(3, "9")))
+		s.send(s.series(4, "5"))
+		s.expect("1?345?")
+		s.expectRetracted("   x ")
 	},
 	"a source that is too coarse for the sender is never complete": func(s *site) {
 		s.declare(client.Stream{Period: 3 * interval})
 		for i, c := range "119119119" {
-			if sample := s.series(int64(i), string(c)); i == 1 || i == 2 { // the first has their slot
-				expectReply(s.t, s.handler, post(sample), http.StatusBadRequest, notShown)
-			} else {
-				s.send(sample)
-			}
+			s.send(s.series(int64(i), string(c)))
 			s.Drained()
 		}
+		s.expectRetracted("xxx") // the first was stored before the period was known
 		feedtest.Expect(s.t, s.cluster.Client(), s.t.Name(), "load", s.origin+3*interval, interval, "??????")
 	},
 	"no pause outlasts the declared hold": func(s *site) {

@@ -40,6 +40,14 @@ type delivery struct {
 	due int64
 }
 
+// begins returns the time from which the source must exist, or some other if the delivery says nothing of that.
+func (d *delivery) begins(otherwise int64) int64 {
+	if i := slices.IndexFunc(d.samples, func(s sample) bool { return !s.isStale() }); i >= 0 {
+		return min(cmp.Or(d.due, d.samples[i].time), d.samples[i].time)
+	}
+	return cmp.Or(d.due, otherwise)
+}
+
 const (
 	// earliestTime, in 1973, is later than any time in seconds.
 	earliestTime = 100_000_000_000

@@ -37,6 +37,7 @@ var storiesOfSeveralSeries = map[string]func(*site){
 		s.send(s.series(6, "999", b))
 		s.send(s.series(6, "111", a))
 		s.expect("111??????")
+		s.expectRetracted("xxx")
 	},
 	"the series that is left takes over, with what it sent meanwhile": func(s *site) {
 		s.send(s.series(0, "12", a))
@@ -92,6 +93,7 @@ var storiesOfSeveralSeries = map[string]func(*site){
 		s.Drained()
 		s.send(s.series(0, "99999", b))
 		s.expect("???11?")
+		s.expectRetracted("   xx")
 	},
 	"two jobs that scrape at different times are rivals": func(s *site) {
 		for i := range int64(4) {
@@ -248,8 +250,8 @@ func TestMemoFormats(t *testing.T) {
 			23,
 			[]sample{{5, 6, 7, 8}},
 		},
-		sums:  sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
-		beats: beats{[]beat{{37, 38, 39, 40}}, 41},
+		sums:  sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29, 42, 43}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
+		beats: beats{[]beat{{37, 38, 39, 40, 44}}, 41}, clash: 45, keepsClashing: true,
 	}
 	stored := goldentest.Compare(t, "memo", "2", full.bytes())
 	if got := loadMemo(&spool.Source{Memo: stored}); !reflect.DeepEqual(got, full) {

@@ -28,6 +28,8 @@ type member struct {
 	awayFrom, awayTo int64
 	// unheard is how long other members have been heard without it.
 	unheard int64
+	// Sums from lateFrom to lateTo may have been stored without the series, which turns out to have had a part.
+	lateFrom, lateTo int64
 }
 
 type scrape struct {
@@ -82,18 +84,32 @@ func (f *feed) addUp() {
 			place = f.join(s)
 			places[s.series] = place
 		}
-		if place >= 0 && (!known || s.time < f.members[place].first) && f.lacksPart(s) {
-			f.lose(s, "the sum of %s for %s was stored before one of its series was first seen, and lacks that")
+		if place >= 0 && f.isLate(&f.members[place], s, known) {
+			f.retractAround(s.time)
+			f.refuse("the sum of %s for %s was stored before one of its series came, and is retracted",
+				f.rule.Name, f.machine)
 		}
 		f.add(s, place)
 	}
 	f.release()
 }
 
-// lacksPart tells whether the sum to which a sample belongs has been numbered, if its series is new then.
-func (f *feed) lacksPart(s sample) bool {
-	return slices.ContainsFunc(f.recent,
-		func(b beat) bool { return b.replica == s.replica && b.distance(s.time) <= f.jitter() })
+// isLate tells whether a member's sample belongs to a sum that was stored without waiting for it: the
+// series was not known then, or was taken to be away.
+func (f *feed) isLate(m *member, s sample, known bool) bool {
+	var excused int64 // up to here
+	switch {
+	case !known:
+		excused = f.newest
+	case s.time < m.first:
+		excused = min(m.first-1, f.newest)
+	case m.awayFrom <= s.time && s.time < m.awayTo:
+		excused = min(m.awayTo-1, f.newest)
+	}
+	if s.time <= excused {
+		m.lateFrom, m.lateTo = min(cmp.Or(m.lateFrom, s.time), s.time), max(m.lateTo, excused)
+	}
+	return m.lateFrom <= s.time && s.time <= m.lateTo && f.isSettled(s.time)
 }
 
 func (m *member) leave(t int64) {

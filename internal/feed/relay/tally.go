@@ -1,10 +1,7 @@
 package relay
 
 import (
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -38,8 +35,6 @@ type tally struct {
 	// rejected counts the refused samples that were unusable in themselves, and rejection is the first.
 	rejected  int
 	rejection error
-	// unshown counts the refused samples that lie in no hole, so that the request must not be acknowledged.
-	unshown int
 	// slowPace is the step of a series that is steadily slower than the interval, if there is one.
 	slowPace client.Duration
 }
@@ -58,12 +53,8 @@ func (t *tally) refuse(format string, args ...any) {
 
 // failure returns why a request is not acknowledged, or nil. usable says that a sample had a source.
 func (t *tally) failure(usable bool) error {
-	switch {
-	case t.rejected > 0 && !usable:
+	if t.rejected > 0 && !usable {
 		return fmt.Errorf("%d samples were refused; the first: %w", t.rejected, t.rejection)
-	case t.unshown > 0:
-		return fmt.Errorf("%d samples are neither stored nor shown as a hole, and the others are dealt with: %w",
-			t.unshown, errors.Join(slices.Collect(maps.Values(t.reasons))...))
 	}
 	return nil
 }

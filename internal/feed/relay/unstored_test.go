@@ -2,23 +2,79 @@ package relay
 
 import (
 	"math/rand/v2"
-	"net/http"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 )
 
-const notShown = "neither stored nor shown as a hole"
+// expectRetracted waits until the scrapes from the first on are retracted where a picture has an x, and no others.
+func (s *site) expectRetracted(want string) {
+	s.t.Helper()
+	s.Drained()
+	waittest.Eventually(s.t, "the retraction "+want, func() bool {
+		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		got := []byte(strings.Repeat(" ", len(want)))
+		for i := range got {
+			at := s.origin + int64(i)*interval + 4000
+			if slices.ContainsFunc(listing.Machines[0].Retracted["load"], func(r client.Span) bool { return r.From <= at && at < r.To }) {
+				got[i] = 'x'
+			}
+		}
+		return string(got) == want
+	})
+}
+
+// awaitHole waits until the answer about one millisecond is not complete.
+func (s *site) awaitHole(at int64) {
+	s.t.Helper()
+	s.Drained()
+	waittest.Eventually(s.t, "a hole", func() bool {
+		return feedtest.Held(s.t, s.cluster.Client(), s.t.Name(), "load", at, at+1).Missing > 0
+	})
+}
 
 var storiesOfUnstoredSamples = map[string]func(*site){
-	"a new sample in a complete stretch is refused, and the next ones find room": func(s *site) {
+	"a new sample in a complete stretch is a hole, and the next ones find room": func(s *site) {
 		s.send(s.series(0, "111"))
-		s.restart("")
-		expectReply(s.t, s.handler, post(later(interval/2, s.series(0, "9"))), http.StatusBadRequest, notShown)
+		s.Drained()
+		s.link.Down.Store(true)
+		for range 3 { // retries make the relay expect no faster pace
+			s.send(later(interval/2, s.series(0, "9")))
+			s.restart("")
+		}
+		s.link.Down.Store(false)
 		s.send(s.series(3, "22"))
 		s.send(later(interval/2, s.series(2, "99")))
-		if held := s.held(5); held.Stored != 7 || held.InTail == 0 {
+		s.awaitHole(s.origin + 4000 + interval/2)
+		s.expectComplete(1, 4)
+		if held := s.held(5); held.Stored != 7 {
 			s.t.Errorf("got %+v", held)
 		}
+	},
+	"so is one just after a stored sample, or in a stretch of hours ago": func(s *site) {
+		s.send(s.series(0, "1111  11"))
+		s.send(later(300, s.series(1, "9")))
+		s.expectRetracted(" x      ")
+		s.ahead = 2 * time.Hour
+		s.send(s.series(10, "1 1"))
+		s.send(later(interval/2, s.series(2, "9")))
+		s.awaitHole(s.origin + 4000 + 5*interval/2)
+	},
+	"a slot that is shared in every scrape is retracted only at first": func(s *site) {
+		for i := range int64(6) {
+			s.send(s.series(i, "1"))
+			s.send(later(300, s.series(i, "9")))
+		}
+		s.send(s.series(6, "234"))
+		s.expect("11?????34?")
+		s.expectRetracted("xx       ")
 	},
 	"retries of a sender that jitters and stalls are no news": func(s *site) {
 		random := rand.New(rand.NewPCG(1, 2))
@@ -34,18 +90,25 @@ var storiesOfUnstoredSamples = map[string]func(*site){
 		s.expectComplete(13, 30)
 		s.expectComplete(34, 60)
 	},
-	"a series that comes too late for its sum is refused": func(s *site) {
+	"a series that comes too late for its sums has them retracted": func(s *site) {
 		s.restart("sum(node_load1)")
-		s.send(s.series(0, "11", a))
+		s.send(s.series(0, "1111", a))
 		s.wait(settling)
-		s.send(s.series(0, "11", a))
-		expectReply(s.t, s.handler, post(s.series(1, "55", b)), http.StatusBadRequest, notShown)
-		s.send(s.series(2, "11", a), s.series(3, "5", b))
+		s.send(s.series(0, "1111", a))
+		s.send(s.series(1, "5", b))
+		s.send(s.series(2, "5555", b), s.series(4, "11", a))
 		s.wait(settling)
-		s.expect("1166?")
-		if held := s.held(3); held.InTail == 0 {
-			s.t.Errorf("no hole follows the sum: %+v", held)
-		}
+		s.send(s.series(4, "55", b))
+		s.expect("111166?")
+		s.expectRetracted(" xxx  ")
+	},
+	"so has one that had left, and is late in coming back": func(s *site) {
+		s.restart("sum(node_load1)")
+		s.send(s.series(0, "1111", a), s.series(0, "5s", b))
+		s.wait(settling)
+		s.send(s.series(3, "5", b))
+		s.expect("6111?")
+		s.expectRetracted("   x")
 	},
 	"a sample without a machine is a hole in its site": func(s *site) {
 		s.handler.Unnamed = s.t.Name() + "@ayr"

@@ -32,6 +32,8 @@ type declarer struct {
 	applied map[uint64]flags
 	// taken holds the names that turned out to be another site's.
 	taken map[string]bool
+	// retracted holds the spans that the archive has accepted, by its names for the sources.
+	retracted map[name][]client.Span
 }
 
 // declare makes the archive know some sources, and learns their start, period and hold from it.
@@ -44,7 +46,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, taken: map[string]bool{}}
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
-	d.holding, d.applied = map[uint64]bool{}, map[uint64]flags{}
+	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
 	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.Next <= d.expired })
 	if len(d.copies) == 0 {
@@ -169,6 +171,7 @@ func (d *declarer) adopt(source *Source) {
 	if source.outdated = d.amendment(source, d.cfg.Limits) != (client.Stream{}); source.outdated {
 		source.retry = time.Now().Add(retryAfter / 2)
 	}
+	d.dropRetracted(source)
 	present, coming := source.presentLife(lives)
 	if source.Hold, source.Seam, source.coming = present.Hold, 0, nil; present.Period != source.Period {
 		d.warnRefused.Do(func() {
@@ -265,7 +268,7 @@ func (d *declarer) lacking() []client.Machine {
 		if len(livesOf(d.known[source.Machine], source.Metric)) > 0 {
 			stream = d.amendment(source, d.limits)
 		}
-		if stream == (client.Stream{}) {
+		if stream == (client.Stream{}) && len(source.retracted) == 0 {
 			continue
 		}
 		machine, ok := wanted[source.Machine]
@@ -285,7 +288,9 @@ func (d *declarer) lacking() []client.Machine {
 		if !machineKnown && source.double {
 			machine.Labels[MaybeDoubleLabel] = "true"
 		}
-		machine.Streams[source.Metric] = stream
+		if addRetracted(&machine, source); stream != (client.Stream{}) {
+			machine.Streams[source.Metric] = stream
+		}
 		wanted[source.Machine] = machine
 	}
 	return slices.SortedFunc(maps.Values(wanted), func(a, b client.Machine) int { return cmp.Compare(a.Name, b.Name) })
@@ -308,6 +313,7 @@ func (d *declarer) newStream(source *Source) client.Stream {
 	}
 	hold := holdFor(source.Interval, source.Period)
 	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
+	stream.Interval = intervalFor(source.Pace, source.Period)
 	if source.unheld && source.term <= 1 {
 		stream.Hold = 0
 	}
@@ -321,6 +327,9 @@ func (d *declarer) newStream(source *Source) client.Stream {
 func (d *declarer) amendment(source *Source, byMetric map[string]Limits) (stream client.Stream) {
 	latest, _ := d.latest(source.Machine)
 	old, limits := latest.Streams[source.Metric], byMetric[source.Metric]
+	if old.Interval != 0 && intervalFor(source.Pace, old.Period) < old.Interval {
+		stream.Interval = intervalFor(source.Pace, old.Period)
+	}
 	if old.Min != nil && limits.Min != nil && *limits.Min < *old.Min {
 		stream.Min = limits.Min
 	}
@@ -365,6 +374,9 @@ func (d *declarer) submitAndList(ctx context.Context, machines []client.Machine)
 // up the others.
 func (d *declarer) submit(ctx context.Context, machines []client.Machine) error {
 	err := d.declareFromFirst(ctx, machines)
+	if err == nil {
+		d.noteRetracted(machines)
+	}
 	refused, ok := lastingRefusal(err)
 	if !ok {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // The kinds of key in the spool's log. The values of sources and bundles are varints and
@@ -87,6 +88,10 @@ func encodeSource(s *Source) []byte {
 	if s.spare.name != "" {
 		b = appendInts(appendTexts(b, s.spare.name), s.spare.from, s.spare.until)
 	}
+	b = binary.AppendUvarint(appendInts(b, int64(s.Pace)), uint64(len(s.retracted)))
+	for _, wrong := range s.retracted {
+		b = appendInts(b, wrong.From, wrong.To)
+	}
 	return b
 }
 
@@ -126,6 +131,10 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
 	if bits&8 != 0 {
 		s.spare = spare{string(r.Sized()), span{r.Varint(), r.Varint()}}
+	}
+	s.Pace = client.Duration(r.Varint())
+	for range r.Int(len(r.B)) {
+		s.retracted = append(s.retracted, model.Span{From: r.Varint(), To: r.Varint()})
 	}
 	if r.Err() != nil || len(r.B) > 0 || bits&^15 != 0 {
 		return nil, errMalformed

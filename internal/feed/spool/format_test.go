@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 var (
@@ -19,6 +20,7 @@ var (
 		double: true, applied: flags{"troon", 1 << 63, 10_000, 15_000, -1.5, math.Inf(1)}, term: 3, since: 119_000,
 		periodFrom: 120_000, misnumbered: span{120_000, 180_000}, startIsGuess: true,
 		unheld: true, spare: spare{"n1@ayr-x7k2qd", span{600_000, 630_000}},
+		Pace: 20_000, retracted: []model.Span{{From: 60_000, To: 90_000}},
 	}
 	sampleEntries = []entry{{0, 60_000, 7, 870_004, 0.1, inRun, 0}, {2, 30_000, 1, 30_000, -math.MaxFloat64, inOwnEpoch, 30_000}}
 )

@@ -63,7 +63,7 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		var list *[]Source
 		switch {
 		case source.first == 0, source.Next <= s.horizon:
-			source.outdated = false
+			source.outdated, source.retracted = false, nil
 		case source.Start == 0,
 			source.outdated,
 			source.heldFrom != 0,

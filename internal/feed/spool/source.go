@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Source is the numbering of one metric of one machine.
@@ -20,6 +21,9 @@ type Source struct {
 	// Interval is how long a reading stands. The caller sets it, and a new stream is declared with
 	// that hold, rounded up to whole periods. Zero means one period.
 	Interval client.Duration
+	// Pace is the shortest step at which readings have been due, or zero if every slot has one. The stream
+	// is declared with that interval. [Tx.Quicken] sets it, and the caller clears it for a new Interval.
+	Pace client.Duration
 	// Hold is the hold that the archive has for the source; zero if it has none, or has not been asked.
 	Hold client.Duration
 	// Start is when the archive says that the source began; zero until it has been asked.
@@ -66,6 +70,8 @@ type Source struct {
 	// old period after that.
 	periodFrom  int64
 	misnumbered span
+	// retracted is what the archive has yet to be told is false. It is replaced, never changed.
+	retracted []model.Span
 
 	// The rest is not stored.
 

@@ -157,13 +157,13 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 	a.entry = client.Machine{Name: latest.Name, Term: latest.Term + 1, Streams: map[string]client.Stream{}}
 	for i := range family {
 		source := &family[i]
-		old := source.applied
+		old, pace := source.applied, source.Pace
 		now := d.flagsFor(source, old.period, old.interval)
 		switch {
 		case source.wantedPeriod != 0:
 			now.period, now.interval = source.wantedPeriod, source.Interval
 		case old.period == inUse.applied.period && old.interval == inUse.applied.interval && inUse.wantedPeriod != 0:
-			now.period, now.interval = inUse.wantedPeriod, inUse.Interval // it has yet to be heard from
+			now.period, now.interval, pace = inUse.wantedPeriod, inUse.Interval, inUse.Pace // it has yet to be heard from
 		}
 		if returned != 0 { // what waits was taken at the old period, so that changes in a term of its own
 			now.period, now.interval = old.period, old.interval
@@ -184,6 +184,9 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 		}
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {
 			if change := changedStream(listed, old, now); change != (client.Stream{}) {
+				if change.Hold != 0 {
+					change.Interval = intervalFor(pace, cmp.Or(change.Period, listed.Period))
+				}
 				a.entry.Streams[source.Metric] = change
 			}
 		}

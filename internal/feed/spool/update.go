@@ -54,11 +54,17 @@ func (s *Spool) Update(take func(*Tx)) error {
 // Broken, and has the given period until the archive says otherwise.
 func (tx *Tx) Source(machine, metric string, period client.Duration) (*Source, error) {
 	s := tx.spool
+	if len(s.sources) >= s.maxSources && s.byName[name{machine, metric}] == nil && !s.forgetIdle(tx.before) {
+		return nil, ErrTooManySources
+	}
+	return tx.SourceBeyondLimit(machine, metric, period), nil
+}
+
+// SourceBeyondLimit is Source for the few that must have room, to show that others have none.
+func (tx *Tx) SourceBeyondLimit(machine, metric string, period client.Duration) *Source {
+	s := tx.spool
 	source := s.byName[name{machine, metric}]
 	if source == nil {
-		if len(s.sources) >= s.maxSources && !s.forgetIdle(tx.before) {
-			return nil, ErrTooManySources
-		}
 		source = &Source{
 			Counter: client.Counter{Machine: cmp.Or(s.renamed[machine], machine), Metric: metric, Period: period},
 			Broken:  true, id: s.nextSource, local: machine, site: s.cfg.Site,
@@ -72,7 +78,7 @@ func (tx *Tx) Source(machine, metric string, period client.Duration) (*Source, e
 	if source.touched, source.wantedPeriod = tx.began, period; source.Start == 0 {
 		s.unsettled[source] = true
 	}
-	return source, nil
+	return source
 }
 
 // Restart begins a new epoch at the slot of t, or at the first free slot if that is later.

@@ -1,0 +1,68 @@
+package spool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A relay numbers samples on a guess of when they are due. When a later sample proves a guess wrong, the
+// facts that rest on it may be saved already, so the spool amends the source's declaration instead.
+
+// Quicken says that readings are due at some pace, if that is faster than the source's.
+func (tx *Tx) Quicken(s *Source, pace client.Duration) {
+	if s.Pace != 0 && intervalFor(pace, s.Period) >= intervalFor(s.Pace, s.Period) {
+		return
+	}
+	if s.Pace = pace; s.Start != 0 {
+		tx.spool.redeclare(s)
+	}
+}
+
+// intervalFor returns the interval to declare for a pace, which jitter may have made a little short.
+func intervalFor(pace, period client.Duration) client.Duration {
+	if pace == 0 {
+		return 0
+	}
+	return max(period, (pace+pace/20)/period*period)
+}
+
+// Retract says that what the source has numbered in some time is false. The archive counts it as a tail.
+func (tx *Tx) Retract(s *Source, wrong model.Span) {
+	s.retracted = model.Union(append(slices.Clip(s.retracted), wrong.Whole(int64(s.Period))), wire.MaxRetracted)
+	tx.spool.redeclare(s)
+}
+
+// addRetracted adds what a source has yet to retract to its machine's declaration.
+func addRetracted(machine *client.Machine, source *Source) {
+	for _, wrong := range source.retracted {
+		if machine.Retracted == nil {
+			machine.Retracted = map[string][]client.Span{}
+		}
+		machine.Retracted[source.Metric] = append(machine.Retracted[source.Metric], client.Span(wrong))
+	}
+}
+
+// noteRetracted takes note that the archive has accepted the declarations of some machines.
+func (d *declarer) noteRetracted(machines []client.Machine) {
+	for _, m := range machines {
+		for metric, spans := range m.Retracted {
+			d.retracted[name{m.Name, metric}] = spans
+		}
+	}
+}
+
+// dropRetracted forgets what the archive now has as retracted. What has been added meanwhile goes next time.
+func (d *declarer) dropRetracted(source *Source) {
+	done := d.retracted[name{source.Machine, source.Metric}]
+	if len(done) > 0 {
+		source.retracted = slices.DeleteFunc(slices.Clone(source.retracted),
+			func(wrong model.Span) bool { return slices.Contains(done, client.Span(wrong)) })
+	}
+	if len(source.retracted) > 0 {
+		source.outdated, source.retry = true, time.Now().Add(retryAfter/10)
+	}
+}
