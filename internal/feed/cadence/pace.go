@@ -17,6 +17,8 @@ type Series struct {
 	Usual int64
 	// Stated is set if somebody vouches for Usual. Longer steps are then silences, however steady.
 	Stated bool
+	// History is that of all the source's readings, of which Times may be a part.
+	History History
 }
 
 // around returns the steps before and after step i, which leads from reading i to the next. Each
@@ -37,6 +39,21 @@ func (s *Series) step(i int) int64 { return s.Times[i+1] - s.Times[i] }
 
 // Judge returns the pace at step i, and whether the step is a silence at that pace.
 func (s *Series) Judge(i int) (pace int64, silent bool) {
+	if faster := s.History.thinnedFrom(s.Times[i], s.step(i)); faster != 0 && !s.Stated {
+		return faster, true
+	}
+	return s.judgeNearby(i)
+}
+
+// MayBeSlower tells whether step i, which is a silence, would be none if Usual were stated as that step.
+// A hold should span it, so that its owner can still say so.
+func (s *Series) MayBeSlower(i int) bool {
+	before, after := s.around(i)
+	differs := func(step int64) bool { return !alike(step, s.step(i), 0.1) }
+	return !s.Stated && 1+len(slices.DeleteFunc(slices.Concat(before, after), differs)) >= slowerSteps
+}
+
+func (s *Series) judgeNearby(i int) (pace int64, silent bool) {
 	step := s.step(i)
 	if s.isOrdinary(i) {
 		return s.Usual, false
@@ -47,12 +64,15 @@ func (s *Series) Judge(i int) (pace int64, silent bool) {
 		pace = max(pace, slowerPace(step, before, after, pace))
 	}
 	for _, side := range [][]int64{before, after} {
-		turns := takingTurns(side)
+		turns := s.takingTurns(side)
 		if turns == nil {
 			continue
 		}
-		shortest := slices.Min(turns)
-		expected := func(turn int64) bool { return abs(step-turn) <= shortest/2 }
+		// Collectors drift, by more than their offset if that is small. A loss would make a whole cycle.
+		shortest, cycle := slices.Min(turns), sum(turns)
+		expected := func(turn int64) bool {
+			return abs(step-turn) <= shortest/2 || abs(step-turn) <= cycle/100 && step < cycle-shortest/2 && len(turns) == 2
+		}
 		if s.Stated && Silent(step, s.Usual) {
 			return min(shortest, s.Usual), true
 		}
@@ -75,10 +95,22 @@ func (s *Series) Judge(i int) (pace int64, silent bool) {
 	return pace, Silent(step, pace)
 }
 
+// Due returns how often readings were due in silence i, given its pace. Where collectors take turns, the
+// pace is their shortest step, which would count far too many.
+func (s *Series) Due(i int, pace int64) int64 {
+	before, after := s.around(i)
+	for _, side := range [][]int64{before, after} {
+		if turns := s.takingTurns(side); turns != nil && pace <= 2*slices.Min(turns) {
+			return max(pace, sum(turns)/int64(len(turns)))
+		}
+	}
+	return pace
+}
+
 // LastPace returns the pace at which readings are due after the last one.
 func (s *Series) LastPace() int64 {
 	before, _ := s.around(len(s.Times) - 1)
-	return fasterPace(before, s.Usual)
+	return s.Due(len(s.Times)-1, fasterPace(before, s.Usual))
 }
 
 // isOrdinary tells whether step i and its nearest neighbours all keep the usual interval. Nearly
@@ -167,14 +199,14 @@ func steadyStep(steps []int64, n int, share float64, test func(int64) bool) int6
 
 // takingTurns returns the steps that repeat in turn on a side, as those of two or three collectors
 // with one interval do, or nil.
-func takingTurns(side []int64) []int64 {
+func (s *Series) takingTurns(side []int64) []int64 {
 	const repeats = 3
 	for n := 2; n <= 3; n++ {
 		for steps := side; len(steps) >= repeats*n; steps = steps[1:] {
 			turns := steps[:n]
 			slack := slices.Min(turns) / 4
 			same := func(a, b int64) bool { return abs(a-b) <= slack }
-			if slices.EqualFunc(steps[:(repeats-1)*n], steps[n:repeats*n], same) && !looksLikeOnePace(turns) {
+			if slices.EqualFunc(steps[:(repeats-1)*n], steps[n:repeats*n], same) && !s.looksLikeOnePace(turns) {
 				return turns
 			}
 		}
@@ -184,26 +216,35 @@ func takingTurns(side []int64) []int64 {
 
 // looksLikeOnePace tells whether steps could also come from one collector, with jitter or with
 // regular losses.
-func looksLikeOnePace(turns []int64) bool {
+func (s *Series) looksLikeOnePace(turns []int64) bool {
 	shortest := slices.Min(turns)
 	if !Silent(slices.Max(turns), shortest) {
 		return true
 	}
-	equal := 0
+	var equal, most int64
 	multiples := true
 	for _, step := range turns {
 		if alike(step, shortest, 0.1) {
 			equal++
 		}
-		times := (step + shortest/2) / shortest
-		multiples = multiples && times <= 3 && abs(step-times*shortest) <= shortest/10
+		n := multiple(step, shortest)
+		multiples, most = multiples && n > 0, max(most, n)
 	}
-	return equal > 1 || multiples
+	// Many losses in turn are less likely than a second collector, unless the source keeps that pace elsewhere.
+	plausible := most <= 4 || s.History.find(shortest) != nil
+	return equal > 1 || multiples && plausible && !alike(sum(turns), s.Usual, 0.05)
 }
 
 // alike tells whether a step differs from another by at most a share of that one.
 func alike(step, other int64, share float64) bool {
 	return float64(abs(step-other)) <= share*float64(other)
+}
+
+func sum(steps []int64) (total int64) {
+	for _, step := range steps {
+		total += step
+	}
+	return total
 }
 
 func abs(n int64) int64 { return max(n, -n) }

@@ -25,6 +25,9 @@ func unknown(times []int64) (spans []model.Span) {
 	for i := range len(times) - 1 {
 		steps = append(steps, s.step(i))
 	}
+	for _, t := range times {
+		s.History.Observe(t)
+	}
 	s.Usual = Usual(steps)
 	for i := range steps {
 		if pace, silent := s.Judge(i); silent {
@@ -54,6 +57,7 @@ func TestLossesAreFoundAtAnyPace(t *testing.T) {
 		"a fast spell":     {slices.Concat(repeat(40, 300), repeat(20, 70), repeat(40, 300)), 0},
 		"two collectors":   {repeat(30, 22, 78), 900},
 		"two, close":       {repeat(30, 5, 55), 0},
+		"two that drift":   {slices.Concat(repeat(20, 1, 299), repeat(20, 2, 298)), 0},
 		"three collectors": {repeat(20, 13, 22, 65), 0},
 		"three paces":      {slices.Concat(repeat(30, 3600), repeat(30, 420), repeat(70, 60)), 0},
 	} {
@@ -76,8 +80,37 @@ func TestLossesAreFoundAtAnyPace(t *testing.T) {
 }
 
 func TestRegularLossesAreNoSecondCollector(t *testing.T) {
-	if holes := unknown(series(repeat(20, 60, 120), 0, rand.New(rand.NewPCG(1, 2)))); len(holes) != 20 {
-		t.Errorf("got %d holes, want 20", len(holes))
+	for _, steps := range [][]int64{
+		repeat(20, 60, 120), repeat(20, 30, 120), repeat(10, 30, 120, 90),
+		slices.Concat(repeat(50, 30), repeat(20, 30, 210)),
+	} {
+		if holes := unknown(series(steps, 500, rand.New(rand.NewPCG(1, 2)))); len(holes) != 20 {
+			t.Errorf("%v: got %d holes, want 20", steps, len(holes))
+		}
+	}
+}
+
+func TestASecondCollectorThatJoinsAtAQuarterIsNoLoss(t *testing.T) {
+	times := series(slices.Concat(repeat(60, 300), repeat(20, 75, 225)), 0, rand.New(rand.NewPCG(1, 2)))
+	if holes := unknown(times); holes != nil {
+		t.Errorf("got the holes %v", holes)
+	}
+}
+
+func TestReadingsAreDueAtTheMeanStepOfCollectorsThatTakeTurns(t *testing.T) {
+	steps := slices.Concat(repeat(20, 4, 296), []int64{300}, repeat(20, 4, 296))
+	s := &Series{Times: series(steps, 0, rand.New(rand.NewPCG(1, 2))), Usual: 300_000}
+	if pace, silent := s.Judge(40); !silent || s.Due(40, pace) != 150_000 {
+		t.Errorf("silent is %v, and readings are due every %d ms", silent, s.Due(40, pace))
+	}
+}
+
+func TestRegularLossesAreNoSlowerPaceIfTheFasterComesBack(t *testing.T) {
+	for _, c := range []struct{ fast, slow, step, holes int }{{50, 40, 120, 40}, {9, 300, 180, 300}, {50, 40, 300, 0}} {
+		steps := slices.Concat(repeat(c.fast, 60), repeat(c.slow, int64(c.step)), repeat(c.fast, 60))
+		if holes := unknown(series(steps, 500, rand.New(rand.NewPCG(1, 2)))); len(holes) != c.holes {
+			t.Errorf("%+v: got %d holes", c, len(holes))
+		}
 	}
 }
 

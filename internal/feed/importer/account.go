@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -14,7 +15,7 @@ import (
 func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 	s := p.source
 	times, inFiles := merge(withoutBlanks(c.rows), p.times)
-	series := &cadence.Series{Times: times, Usual: s.interval, Stated: p.Interval != 0}
+	series := &cadence.Series{Times: times, Usual: s.interval, Stated: p.Interval != 0, History: s.paces}
 	own := model.Span{To: model.Forever}
 	if c.from > 0 {
 		own.From = s.slot(c.rows[c.from].time).From
@@ -47,11 +48,16 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 			continue
 		}
 		between := model.Span{From: slot.To, To: s.slot(times[i+1]).From}
-		if len(p.times) > 0 && !touches(gaps, between) && !touches(tails, between) {
+		complete := len(p.times) > 0 && !touches(gaps, between) && !touches(tails, between)
+		if complete {
 			s.holdNeeded = max(s.holdNeeded, between.To-slot.From)
 		}
 		var unknown model.Span
+		silences := s.silences
 		pace, unknown = p.unknownAfter(series, i, within(blanks, model.Span{From: t + 1, To: times[i+1]}))
+		if complete && s.stream != nil && s.silences > silences && inFiles[i] && inFiles[i+1] {
+			p.reveal(unknown)
+		}
 		from := slot.From
 		if !unknown.Empty() {
 			add(from, max(unknown.From, between.From))
@@ -79,13 +85,33 @@ func (p *placer) unknownAfter(series *cadence.Series, i int, blanks []row) (pace
 		}
 		return pace, model.Span{}
 	}
-	s.silences, s.fastest = s.silences+1, min(s.fastest, pace)
+	s.silences, s.fastest = s.silences+1, min(s.fastest, series.Due(i, pace))
+	if series.MayBeSlower(i) {
+		s.regular, s.holdNeeded = s.regular+1, max(s.holdNeeded, cadence.Hold(next-t))
+	}
 	// All of it stays open, and not only the times at which rows were due: any later rows then fit, and
 	// coverage counts the silent time. See journal/unnumbered-data.md.
 	whole := series.Unknown(i, pace, s.period)
 	whole.From = min(whole.From, s.standsUntil(t))
 	s.holdNeeded = max(s.holdNeeded, whole.From-s.slot(t).From)
 	return pace, whole
+}
+
+// reveal deals with a silence that the archive has as complete. These rows know better than an earlier
+// import if --period states their pace, or if that import did not follow paces, and so declared no hold.
+func (p *placer) reveal(silence model.Span) {
+	s := p.source
+	listed := func(r model.Span) bool { return r.From <= silence.From && silence.To <= r.To }
+	knowsBetter := s.stream.Hold == 0 || p.Interval != 0 && s.stream.Interval != 0
+	if silence.Empty() || !knowsBetter || slices.ContainsFunc(s.retractedBefore, listed) {
+		return
+	}
+	s.hidden.add(func() string {
+		return fmt.Sprintf("%s from %s to %s", s.machine, formatTime(silence.From), formatTime(silence.To))
+	})
+	if p.OnConflict == Skip {
+		s.retract(silence)
+	}
 }
 
 // standsUntil returns when the hold of a reading at time t runs out.

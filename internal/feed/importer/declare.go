@@ -59,6 +59,9 @@ func (s *source) adopt(machine client.Machine, metric string) {
 		s.stream, s.period, s.hold = &stream, int64(stream.Period), int64(stream.Hold)
 		s.start = model.Floor(*cmp.Or(stream.History, stream.Start, machine.Start), s.period)
 	}
+	for _, span := range machine.Retracted[metric] {
+		s.retractedBefore = append(s.retractedBefore, model.Span(span))
+	}
 	if machine.Since != nil {
 		s.seam = model.Ceil(*machine.Since, s.period)
 	}
@@ -123,7 +126,8 @@ func (j *job) declare(ctx context.Context) error {
 		if stream.Hold != 0 || s.stream != nil && s.stream.Interval != 0 {
 			stream.Interval = client.Duration(max(model.Floor(s.fastest, s.period), s.period))
 		}
-		for _, span := range model.Union(s.retracted, wire.MaxRetracted) {
+		s.retracted = model.Union(s.retracted, wire.MaxRetracted)
+		for _, span := range s.retracted {
 			machine.Retracted = map[string][]client.Span{j.Metric: append(machine.Retracted[j.Metric], client.Span(span))}
 		}
 		if begins := max(s.begins(), s.seam); begins < s.start {

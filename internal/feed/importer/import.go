@@ -69,10 +69,14 @@ type Summary struct {
 	Saved, Known int64
 	// Empty rows have no value. Silences, which they may be part of, are tails.
 	Empty, Silences int64
+	// Regular silences come so evenly that they may be the pace. Changing machines keep several paces.
+	Regular, Changing int64
 	// Repeats counts rows identical to another, and Conflicts the times with several values.
 	Repeats, Conflicts int64
 	// Expired rows are older than the archive keeps. LeftOut rows contradict what it holds.
 	Expired, LeftOut int64
+	// Retracted counts the stretches that were complete in the archive, and are now unknown.
+	Retracted int64
 	// BeyondLimits counts the values outside Min and Max.
 	BeyondLimits int64
 	// Outlasted counts the steps that are no silence, but longer than their source's declared hold.
@@ -90,6 +94,8 @@ type Skipped struct {
 	Others int64
 	// Short rows are cut off, or may be.
 	Short int64
+	// Unended rows are not skipped. They end a file without a line end, and show no other sign of a cut.
+	Unended int64
 }
 
 // workers is how many machines are worked on at once.
@@ -164,6 +170,8 @@ func (j *job) summary(skipped Skipped) *Summary {
 		sum.Known += s.known
 		sum.LeftOut += s.misfits.count + s.crowdedOut
 		sum.Silences += s.silences
+		sum.Retracted += int64(len(s.retracted))
+		sum.Regular += s.regular
 		sum.Outlasted += s.outlasted
 		if s.hasRows && s.hold == 0 {
 			sum.WithoutHold++
@@ -174,7 +182,9 @@ func (j *job) summary(skipped Skipped) *Summary {
 		if sum.Expired += s.expired; s.count == 0 {
 			continue
 		}
-		sum.Machines++
+		if sum.Machines++; s.paces.Changes() && j.Interval == 0 {
+			sum.Changing++
+		}
 		sum.From, sum.To = min(sum.From, s.first), max(sum.To, s.last)
 		sum.Intervals[client.Duration(s.interval)]++
 		sum.Empty += s.empty

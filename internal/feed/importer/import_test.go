@@ -166,6 +166,31 @@ var stories = map[string]func(*history){
 		h.load(rows(0, "1111111111111111 11111111") + fmt.Sprintf("%d,1\n", begin+4*interval+1000))
 		h.expect("1111111111111111?11111111", 2) // it may have come as early as the stray did
 	},
+	"regular losses are unknown until --period says that they are the pace": func(h *history) {
+		lines := rows(0, "1111111111"+strings.Repeat(" 1", 40)+"111111111")
+		if s := h.load(lines); s.Regular != 40 {
+			h.t.Errorf("got %+v", s)
+		}
+		h.expect("1111111111?1?1", 2)
+		h.options.Interval = 2 * interval
+		h.load(lines)
+		h.expect("1111111111.1.1", 0)
+	},
+	"--period reveals the losses that an import took for the pace": func(h *history) {
+		lines := rows(0, "1 1 1 1")
+		h.load(lines)
+		h.options.Interval = interval
+		h.refuse(lines, "as complete", "--on-conflict skip")
+		h.options.OnConflict = Skip
+		if s := h.load(lines); s.Retracted != 3 {
+			h.t.Errorf("got %+v", s)
+		}
+		h.options.OnConflict = Stop
+		h.load(lines)
+		if held := h.held(begin, begin+6*interval); held.Missing < 3 || held.Missing > 6 {
+			h.t.Errorf("got %+v", held.Report)
+		}
+	},
 	"a faster file shortens the interval": func(h *history) {
 		h.load(rows(0, "11111  111"))
 		h.load(steady(begin+10*interval, 60_000, 10) + steady(begin+13*interval, 60_000, 10))

@@ -38,6 +38,7 @@ func readFiles(ctx context.Context, o *Options, rows *sorter) (skipped Skipped, 
 		}
 		skipped.Notes += f.table.skipped.Notes
 		skipped.Others += f.table.skipped.Others + f.otherMetrics
+		skipped.Unended += f.table.skipped.Unended
 		skipped.Short += f.table.skipped.Short
 	}
 	if rows.total == 0 && skipped.Others > 0 {

@@ -229,12 +229,14 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 	case len(record) < t.width && (t.value <= last || t.separator == ' ' && t.width > len(t.times)+1):
 		doubt = fmt.Sprintf("has %d cells where %d are expected, so it may be cut off, or its cells out of place",
 			len(record), t.width)
-	case unended && t.rowsSeen >= 3 && text != "" && len(text) < t.shortestEnd && !t.isFree(last):
-		doubt = fmt.Sprintf("has no line end, and %q is shorter than that cell of any other row, so it may be cut off", text)
+	case unended && !t.isFree(last):
+		if why := t.endings.doubt(text, t.size); why != "" {
+			doubt = "has no line end, and " + why + ", so it may be cut off"
+		} else {
+			t.skipped.Unended++
+		}
 	}
-	if t.rowsSeen++; text != "" && !noValue[text] && (t.shortestEnd == 0 || len(text) < t.shortestEnd) {
-		t.shortestEnd = len(text)
-	}
+	t.endings.note(text)
 	if doubt == "" || t.ShortRows == Keep || t.ShortRows == Skip {
 		return doubt == "" || t.ShortRows == Keep, nil
 	}

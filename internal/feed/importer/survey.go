@@ -23,6 +23,7 @@ type source struct {
 	first, last, firstReading int64
 	// steps is a random sample of the steps, kept only if there are too few to tell the interval.
 	steps []int64
+	paces cadence.History
 
 	// machineKnown and stream tell what was declared before this import.
 	machineKnown bool
@@ -40,6 +41,8 @@ type source struct {
 	// These are filled in as rows are placed.
 	saved, known, silences int64
 	misfits                complaints
+	// hidden are the silences that the archive has as complete.
+	hidden complaints
 	// crowdedOut counts the rows that are left out because a later one shares their slot.
 	crowdedOut int64
 	// holdNeeded is the hold that would span every step that is no hole.
@@ -47,7 +50,10 @@ type source struct {
 	// fastest is the shortest pace at which readings were due in a silence, or after the last row.
 	fastest int64
 	// retracted are the slots in which the archive would be complete without a row that is left out.
-	retracted []model.Span
+	// retractedBefore are those that it has as retracted already.
+	retracted, retractedBefore []model.Span
+	// regular counts the silences that come so regularly that they may be the pace.
+	regular int64
 	// outlasted counts the steps that are no silence, but longer than the declared hold.
 	outlasted int64
 	// hasRows is set if any row lies in the term.
@@ -184,6 +190,7 @@ func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) 
 		if r.blank() {
 			return nil
 		}
+		s.paces.Observe(r.time)
 		step := r.time - previous
 		previous = r.time
 		if seen++; seen == 0 {

@@ -21,7 +21,9 @@ const maxLine = 1 << 20
 type table struct {
 	*Options
 	*layout
-	file    *os.File
+	file *os.File
+	// size is that of the file, or -1 for a pipe or a packed file, whose checksum shows a cut.
+	size    int64
 	records *csv.Reader
 	// text counts the bytes that records has been given, and knows the last.
 	text    *lineGuard
@@ -31,8 +33,7 @@ type table struct {
 	headings []heading
 	// inOtherTable is set under a header that lacks the wanted columns.
 	hadRow, inOtherTable bool
-	// shortestEnd is the least length of a last cell, among rowsSeen rows.
-	shortestEnd, rowsSeen int
+	endings              endings
 	// onlyHost is what the host column has said so far.
 	onlyHost string
 	// zoneInHeader is the zone that checkedHeading, which heads the times, names.
@@ -90,10 +91,13 @@ func openTable(ctx context.Context, name string, o *Options, advance func(int64)
 	}()
 	raw := bufio.NewReaderSize(&meter{t.file, func(n int) error { advance(int64(n)); return ctx.Err() }}, maxLine)
 	var in io.Reader = raw
+	t.size = -1
 	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
 		if in, err = gzip.NewReader(raw); err != nil {
 			return nil, err
 		}
+	} else if info, err := t.file.Stat(); err == nil && info.Mode().IsRegular() {
+		t.size = info.Size()
 	}
 	text := bufio.NewReaderSize(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), maxLine)
 	top, err := text.Peek(maxLine)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
@@ -49,10 +50,13 @@ func (j *job) check(ctx context.Context) error {
 	if err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
 		return err
 	}
-	return j.complain(func(s *source) *complaints { return &s.misfits }, "rows do not fit what the archive holds",
+	err = j.complain(func(s *source) *complaints { return &s.hidden }, "the archive has silences of these rows as complete",
+		"if readings were due then, make that time unknown for good with --on-conflict skip\n"+
+			"if none were, correct --period, or leave the time as it is with --on-conflict first")
+	return errors.Join(err, j.complain(func(s *source) *complaints { return &s.misfits }, "rows do not fit what the archive holds",
 		"what is saved never changes: "+
 			"load these under another machine or metric, or leave them out with --on-conflict first or skip\n"+
-			"where the archive had no reading, the time of a row that is left out then becomes unknown for good")
+			"where the archive had no reading, the time of a row that is left out then becomes unknown for good"))
 }
 
 // write places every row again, and sends the facts.
@@ -65,6 +69,9 @@ func (j *job) write(ctx context.Context) error {
 				continue
 			}
 			s.saved, s.known, s.silences, s.outlasted, s.crowdedOut, s.misfits = 0, 0, 0, 0, 0, complaints{}
+			s.regular = 0
+			declared := s.retracted
+			s.retracted = nil
 			err := j.chunks(ctx, s, advance, func(c *chunk) error {
 				view := &client.SourceReadings{Report: client.Report{Tails: []client.Tail{{From: max(s.start, s.seam)}}}}
 				if s.stream != nil || c.from > 0 {
@@ -78,7 +85,7 @@ func (j *job) write(ctx context.Context) error {
 				}
 				return out.add(ctx, j.placeChunk(s, c, view))
 			})
-			if err != nil {
+			if s.retracted = declared; err != nil {
 				return err
 			}
 		}
