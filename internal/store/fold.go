@@ -2,8 +2,10 @@ package store
 
 import (
 	"iter"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -26,7 +28,11 @@ func (r *Reader) Batch(i, upTo, most int) int {
 
 // Fold sets a table to the readings of a batch, the sources from i to j-1, in the buckets between edges.
 func (r *Reader) Fold(t *tile.Table, i, j int, edges []int64, stat tile.Stat) error {
-	t.Reset(j-i, edges, stat)
+	var period int64
+	for k := i; k < j && period == 0; k++ {
+		period = r.Timeline(k).Period()
+	}
+	t.Reset(j-i, edges, stat, period)
 	return r.scan(i, j, t)
 }
 
@@ -42,26 +48,93 @@ type scanner interface {
 	AddRun(column int, f *model.Fact)
 }
 
+// deferrer is a scanner that may go on using a page's columns until Finish.
+type deferrer interface{ Finish() }
+
+func finish(to scanner) {
+	if d, defers := to.(deferrer); defers {
+		d.Finish()
+	}
+}
+
+// stop is a page that a scan is to visit.
+type stop struct {
+	part *part
+	held *heldPage // if it is in memory
+	// page is its index in the part, and nth how many of the part's stops come before it.
+	page, nth int32
+}
+
+const (
+	// pagesAhead is by how many stops a page is asked from memory early.
+	pagesAhead = 3
+	// A scan of more than shortScan parts tells the cache of only one use in rareUse. Looking a page up takes as
+	// long as scanning it does, and what small questions need should stay in the cache first.
+	shortScan, rareUse = 4, 16
+)
+
 func (r *Reader) scan(i, j int, to scanner) error {
 	span, ids := to.Span(), r.ids[i:j]
 	first, end := overlapping(r.parts, span)
-	r.forgetColumns()
-	r.scanned.waited = false
-	for k, ahead := first, false; k < end; k++ {
-		if r.scanned.waited && !ahead {
-			readAhead(r.parts[k:end], ids, to)
-			ahead = true
+	r.stops = r.stops[:0]
+	for _, p := range slices.Backward(r.parts[first:end]) {
+		if p.format != 1 {
+			r.addStops(p, ids)
+		} else if err := scanOld(p, ids, to); err != nil {
+			return r.shard.note(p.damage(err))
 		}
-		scanPart := r.scanPart
-		if r.parts[k].format == 1 {
-			scanPart = scanOld
-		}
-		if err := scanPart(r.parts[k], ids, to); err != nil {
-			return r.shard.note(r.parts[k].damage(err))
-		}
+	}
+	defer clear(r.stops)
+	if err := r.visitStops(ids, to, end-first <= shortScan); err != nil {
+		return r.shard.note(err)
 	}
 	for column := range ids {
 		r.sources[i+column].eachRun(span, func(f *model.Fact) { to.AddRun(column, f) })
+	}
+	return nil
+}
+
+func (r *Reader) addStops(p *part, ids []model.SourceID) {
+	var nth int32
+	for g := range p.pagesWith(ids) {
+		r.stops, nth = append(r.stops, stop{p, p.held[g].Load(), int32(g), nth}), nth+1
+	}
+}
+
+func (r *Reader) visitStops(ids []model.SourceID, to scanner, short bool) error {
+	r.forgetColumns()
+	r.scanned.waited = false
+	unseen, fetched, ahead := 0, 0, false
+	for k := range r.stops {
+		for ; fetched < min(k+1+pagesAhead, len(r.stops)); fetched++ {
+			if held := r.stops[fetched].held; held != nil {
+				held.prefetch()
+			}
+		}
+		if r.scanned.waited && !ahead {
+			readAhead(r.stops[k:], to)
+			ahead = true
+		}
+		s := &r.stops[k]
+		if s.held != nil && !short && rand.Uint32()%rareUse != 0 {
+			r.scanned.take(s.part, int(s.page), s.held)
+			unseen++
+		} else if err := r.scanned.open(s.part, int(s.page), true); err != nil {
+			return s.part.damage(err)
+		}
+		page, columns := &r.scanned.Page, &r.columns[int(s.nth)%len(r.columns)]
+		if !columns.Suit(page) {
+			if k > int(s.nth) || int(s.nth) >= len(r.columns) { // else they are not in use yet
+				finish(to)
+			}
+			columns.Match(page, ids)
+		}
+		if err := to.AddPage(page, &r.scanned, columns); err != nil {
+			return s.part.damage(err)
+		}
+	}
+	if finish(to); unseen > 0 {
+		r.shard.cache.CountHits(cache.Page, unseen)
 	}
 	return nil
 }
@@ -70,22 +143,6 @@ func (r *Reader) forgetColumns() {
 	for i := range r.columns {
 		r.columns[i].Forget()
 	}
-}
-
-func (r *Reader) scanPart(p *part, ids []model.SourceID, to scanner) error {
-	n := 0
-	for g := range p.pagesWith(ids) {
-		if err := r.scanned.open(p, g, true); err != nil {
-			return err
-		}
-		columns := &r.columns[n%len(r.columns)]
-		columns.Match(r.scanned.Page, ids)
-		if err := to.AddPage(r.scanned.Page, &r.scanned, columns); err != nil {
-			return err
-		}
-		n++
-	}
-	return nil
 }
 
 // pagesWith yields each page that spans any of some rising sources.
@@ -99,19 +156,16 @@ func (p *part) pagesWith(ids []model.SourceID) iter.Seq[int] {
 	}
 }
 
-// readAhead asks the disk for what a scan will read of some parts. A scan of many days makes many small
+// readAhead asks the disk for what a scan will read at some stops. A scan of many days makes many small
 // reads, and a disk serves those together in little more than the time of one.
-func readAhead(parts []*part, ids []model.SourceID, to scanner) {
-	for _, p := range parts {
-		whole := to.Cuts(model.Span{From: p.base(), To: p.base() + model.Day})
-		for g := range p.pagesWith(ids) {
-			switch at := p.pages[g]; {
-			case p.cache != nil && p.cache.Peek(p.key(g)) != nil:
-			case whole:
-				p.file.Expect(at.Offset, at.Size)
-			default:
-				p.file.Expect(at.Offset, at.Directory)
-			}
+func readAhead(stops []stop, to scanner) {
+	for _, s := range stops {
+		switch p, at := s.part, s.part.pages[s.page]; {
+		case s.held != nil:
+		case to.Cuts(model.Span{From: p.base(), To: p.base() + model.Day}):
+			p.file.Expect(at.Offset, at.Size)
+		default:
+			p.file.Expect(at.Offset, at.Directory)
 		}
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -30,10 +32,20 @@ type page interface {
 // heldPage is a page's directory, and those of its blocks that have been read. They are one entry of the
 // cache, since looking each block up would take a scan as long as an edge does.
 type heldPage struct {
-	*tile.Page
-	blocks []atomic.Pointer[tile.Block]
-	bytes  atomic.Int64
+	blocks    []atomic.Pointer[tile.Block]
+	blockRoom [4]atomic.Pointer[tile.Block]
+	tile.Page
+	bytes atomic.Int64
+	place *atomic.Pointer[heldPage] // in its part
 }
+
+func (h *heldPage) prefetch() {
+	vector.Prefetch(h.blockRoom[:1])
+	h.Prefetch()
+}
+
+// Evicted implements [cache.Watcher].
+func (h *heldPage) Evicted() { h.place.Store(nil) }
 
 // Bytes implements [cache.Entry].
 func (h *heldPage) Bytes() int { return int(h.bytes.Load()) }
@@ -79,7 +91,11 @@ func (g *page2) open(p *part, index int, cached bool) error {
 	g.part, g.index, g.cache, g.heldPage = p, index, nil, nil
 	if cached && p.cache != nil {
 		g.cache = p.cache
-		if g.heldPage, _ = g.cache.Get(p.key(index)).(*heldPage); g.heldPage != nil {
+		g.heldPage, _ = g.cache.Get(p.key(index)).(*heldPage)
+		if p.held[index].Load() != g.heldPage {
+			p.held[index].Store(g.heldPage)
+		}
+		if g.heldPage != nil {
 			return nil
 		}
 		if g.sparing {
@@ -91,28 +107,31 @@ func (g *page2) open(p *part, index int, cached bool) error {
 	if err != nil {
 		return err
 	}
-	opened, err := tile.Open(directory, at, p.base())
-	if err != nil {
+	h := &heldPage{place: &p.held[index]}
+	if err := h.Open(directory, at, p.base()); err != nil {
 		return err
 	}
-	g.heldPage = &heldPage{Page: opened, blocks: make([]atomic.Pointer[tile.Block], opened.Blocks())}
-	g.grow(opened.Bytes() + 8*opened.Blocks())
+	g.heldPage, h.blocks = h, buffers.Sized(h.blockRoom[:0], h.Blocks())
+	g.grow(h.Page.Bytes() + 8*h.Blocks())
 	return nil
+}
+
+// take opens a page that is in the cache, without a look there.
+func (g *page2) take(p *part, index int, h *heldPage) {
+	g.part, g.index, g.cache, g.heldPage = p, index, p.cache, h
 }
 
 // grow tells the cache that the page holds more.
 func (g *page2) grow(bytes int) {
 	if g.bytes.Add(int64(bytes)); g.cache != nil {
+		g.place.Store(g.heldPage)
 		g.cache.Put(g.part.key(g.index), g.heldPage)
 	}
 }
 
-// Held implements [tile.Blocks].
-func (g *page2) Held(i int) *tile.Block { return g.blocks[i].Load() }
-
 // Block implements [tile.Blocks].
 func (g *page2) Block(i int) (b *tile.Block, err error) {
-	if b = g.Held(i); b != nil {
+	if b = g.blocks[i].Load(); b != nil {
 		return b, nil
 	}
 	offset, size := g.Extent(i)

@@ -46,8 +46,10 @@ type part struct {
 	// cache, if not nil, keeps its pages and blocks under an id that no other file of this process has had.
 	cache *cache.Cache
 	id    uint64
-	refs  atomic.Int32
-	seen  int64 // when Compact first saw it
+	// held has each page while the cache does, so that a long scan need not look them up.
+	held []atomic.Pointer[heldPage]
+	refs atomic.Int32
+	seen int64 // when Compact first saw it
 	// unconvertible says that its conversion came out wrong, and is not to be tried again.
 	unconvertible bool
 }
@@ -112,7 +114,7 @@ func (p *part) readIndex() error {
 	if r.Err() != nil || day != p.day {
 		return damaged(p.path, "the index is not that of this file")
 	}
-	p.pages = pages
+	p.pages, p.held = pages, make([]atomic.Pointer[heldPage], len(pages))
 	return nil
 }
 

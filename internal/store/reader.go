@@ -22,6 +22,7 @@ type Reader struct {
 	cursors []cursor // for Runs, one for each part
 	stamps  stampView
 	scanned page2
+	stops   []stop
 	columns [tile.MaxColumns/tile.Lanes + 2]tile.Columns // for the pages of a batch, which most days share
 	counted counts
 }

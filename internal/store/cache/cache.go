@@ -37,6 +37,18 @@ type Entry interface {
 	Bytes() int
 }
 
+// Watcher is an entry that is also held elsewhere for as long as the cache has it.
+type Watcher interface {
+	// Evicted tells that the cache has let it go. It must not use the cache.
+	Evicted()
+}
+
+func noteDeletion(e otter.DeletionEvent[Key, Entry]) {
+	if w, watches := e.Value.(Watcher); watches && e.Cause != otter.CauseReplacement {
+		w.Evicted()
+	}
+}
+
 // entryBytes is what the cache itself holds for each entry.
 const entryBytes = 160
 
@@ -55,8 +67,9 @@ func New(bytes int64, r prometheus.Registerer) *Cache {
 	c := new(Cache)
 	for kind := range c.entries {
 		c.entries[kind] = otter.Must(&otter.Options[Key, Entry]{
-			MaximumWeight: 1,
-			Weigher:       func(_ Key, e Entry) uint32 { return uint32(min(entryBytes+int64(e.Bytes()), math.MaxUint32)) },
+			MaximumWeight:    1,
+			OnAtomicDeletion: noteDeletion,
+			Weigher:          func(_ Key, e Entry) uint32 { return uint32(min(entryBytes+int64(e.Bytes()), math.MaxUint32)) },
 		})
 	}
 	c.Resize(bytes)
@@ -84,6 +97,9 @@ func (c *Cache) Get(key Key) Entry {
 	}
 	return e
 }
+
+// CountHits counts uses of entries that were not looked up.
+func (c *Cache) CountHits(kind Kind, n int) { c.hits[kind].Add(float64(n)) }
 
 // Peek is Get for background work: it does not count as a use.
 func (c *Cache) Peek(key Key) Entry {

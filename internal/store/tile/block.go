@@ -25,8 +25,8 @@ type Block struct {
 	offsets []byte
 
 	// A scan's first look at the block then takes one trip to memory.
-	tileRoom   [blockRows/tileRows + 1]tile
 	jitterRoom [6]jitter
+	tileRoom   [blockRows/tileRows + 1]tile
 
 	// Of a loose block: the runs of each of its lanes, which have only times and values.
 	runs  [][]model.Fact

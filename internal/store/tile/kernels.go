@@ -5,8 +5,8 @@ import (
 	"math/bits"
 )
 
-// This file has the loops over rows. Each has a portable form here, and one in AVX2 that gives the
-// same result bit for bit. The kernels check no bounds: Page.Load validates a block before they see it,
+// This file has the loops over rows. Each has a portable form here, and kernels in AVX2 or AVX-512 that give
+// the same result bit for bit. The kernels check no bounds: Page.Load validates a block before they see it,
 // and leaves room for them to read past its end.
 
 // row has a number for each lane.
@@ -22,6 +22,7 @@ type tally struct {
 	bucketSum, bucketCount row    // between the last two edges
 	early                  [1]row // the cells of the last edge's row that lie before it
 	key                    row    // the greatest key since the last edge, unsigned
+	cells, rest            row    // the last row that was decoded, and those of its cells that are not passed
 }
 
 // widen sets dst to signed numbers of 0, 4, 8, 16 or 32 bits, plus bias. It may write on to a multiple of 16.
@@ -175,35 +176,107 @@ var keepLanes = func() (table [16][4]int32) {
 	return table
 }()
 
+// figures is a closed bucket of one block, lane by lane.
+type figures struct {
+	counts, cells *row // the cells are a sum or a key
+	scale
+	// For Last: the time of each reading within its row, and where the rows lie.
+	times        *row
+	start, width int64
+}
+
 // emit adds some lanes of a closed bucket to the columns from some index on, which lane 0 would have.
-// The statistic is not Last.
-func (b *Buckets) emit(at int, t *tally, s *scale, lanes uint64) {
-	figures := &t.bucketSum
-	if b.Stat > Sum {
-		figures = &t.key
-	}
-	if accelerated && bits.OnesCount64(lanes) > fewLanes {
-		values, counts := b.values[margin+at:][:Lanes], b.counts[margin+at:][:Lanes]
-		emitKernel(&values[0], &counts[0], figures, &t.bucketCount, s.base, lanes, s.factor, s.power, int(b.Stat))
-		return
-	}
-	for ; lanes != 0; lanes &= lanes - 1 {
-		lane := bits.TrailingZeros64(lanes) % Lanes
-		b.emitLane(at+lane, s, lane, figures[lane], t.bucketCount[lane])
+func (b *Buckets) emit(at int, f *figures, lanes uint64) {
+	few := bits.OnesCount64(lanes) <= fewLanes
+	switch values, counts := b.values[margin+at:][:Lanes], b.counts[margin+at:][:Lanes]; {
+	case wide && lanes != 0 && b.Stat == Last:
+		emitLastKernel(&values[0], &counts[0], &b.times[margin+at:][:Lanes][0], f, lanes)
+	case wide && lanes != 0:
+		emitWideKernel(&values[0], &counts[0], f, lanes, int(b.Stat))
+	case accelerated && !few && b.Stat != Last:
+		emitKernel(&values[0], &counts[0], f.cells, f.counts, f.base, lanes, f.factor, f.power, int(b.Stat))
+	default:
+		for ; lanes != 0; lanes &= lanes - 1 {
+			lane := bits.TrailingZeros64(lanes) % Lanes
+			b.emitLane(at+lane, f, lane)
+		}
 	}
 }
 
 // fewLanes is the most that are quicker one by one.
 const fewLanes = 6
 
-func (b *Buckets) emitLane(at int, s *scale, lane int, figure, n int32) {
+func (b *Buckets) emitLane(at int, f *figures, lane int) {
+	cell, n := f.cells[lane], f.counts[lane]
 	switch b.Count[at] += float64(n); {
 	case b.Stat == Sum:
-		b.Value[at] += s.value(lane, figure, n)
+		b.Value[at] += f.value(lane, cell, n)
 	case n == 0:
 	case b.Stat == Min:
-		b.Value[at] = min(b.Value[at], s.value(lane, -figure, 1))
+		b.Value[at] = min(b.Value[at], f.value(lane, -cell, 1))
 	case b.Stat == Max:
-		b.Value[at] = max(b.Value[at], s.value(lane, figure, 1))
+		b.Value[at] = max(b.Value[at], f.value(lane, cell, 1))
+	case b.Stat == Last:
+		if time := f.start + int64(uint32(cell)>>cellBits)*f.width + int64(f.times[lane]); time >= b.Time[at] {
+			b.Value[at], b.Time[at] = f.value(lane, cell&(1<<cellBits-1), 1), time
+		}
 	}
+}
+
+// pack moves some lanes of a row side by side, to the first of another.
+func pack(dst, src *row, lanes uint64) {
+	if wide {
+		packKernel(dst, src, lanes)
+		return
+	}
+	for i := 0; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
+		dst[i] = src[bits.TrailingZeros64(lanes)%Lanes]
+	}
+}
+
+// packBits is pack for a bit in each lane.
+func packBits(src, lanes uint64) (dst uint64) {
+	if wide {
+		return packBitsKernel(src, lanes)
+	}
+	for i := 0; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
+		dst |= src >> bits.TrailingZeros64(lanes) & 1 << i
+	}
+	return dst
+}
+
+// move is a step from one edge to the next, within a tile. The kernel knows its layout.
+type move struct {
+	masks   []byte
+	stride  int
+	changes []int32
+	// rows is how many are decoded. The edge lies in the last of them, at an offset, or with none in the row in hand.
+	rows   int
+	phases *row
+	offset int32
+	// The key of a cell in the row in hand is cell × sign + tag; see raiseKeys. With a sign of 0 there are no keys.
+	sign, tag, step int32
+}
+
+var noCells row
+
+// advance makes a move and closes a bucket. It returns the number of changes that it used, the lanes that have a
+// cell in the edge's row, and those of them in which it lies at or after the edge.
+func (c *cursor) advance(m *move) (changes int, present, late uint64) {
+	if wide {
+		return advanceKernel(&c.tally, m)
+	}
+	rows := c.rows[:1+m.rows]
+	if m.rows > 0 {
+		rows[0] = c.cells
+		expand(rows, m.masks, m.stride, m.changes)
+		c.cells, changes = rows[m.rows], changesIn(m.masks, m.stride, m.rows)
+	}
+	rows[0] = c.rest
+	c.pass(rows, m.phases, m.offset)
+	if c.rest = rows[m.rows]; m.sign != 0 {
+		rows[m.rows] = c.early[0]
+		raiseKeys(&c.key, rows, m.sign, m.tag, m.step)
+	}
+	return changes, differing(&c.cells, &noCells), differing(&c.rest, &noCells)
 }

@@ -3,7 +3,7 @@
 package tile
 
 // Without kernels, the portable loops do everything, and these are never called.
-var accelerated = false
+var accelerated, wide = false, false
 
 func widenKernel(_ *int32, _ *byte, _, _ int, _ int32) { panic("no kernel") }
 func expandKernel(*row, *byte, int, *int32, int)       { panic("no kernel") }
@@ -14,3 +14,9 @@ func emitKernel(_, _ *float64, _, _ *row, _ *[Lanes]float64, _ uint64, _, _ floa
 	panic("no kernel")
 }
 func differingKernel(_, _ *row) uint64 { panic("no kernel") }
+
+func advanceKernel(*tally, *move) (int, uint64, uint64)            { panic("no kernel") }
+func emitWideKernel(_, _ *float64, _ *figures, _ uint64, _ int)    { panic("no kernel") }
+func emitLastKernel(_, _ *float64, _ *int64, _ *figures, _ uint64) { panic("no kernel") }
+func packKernel(_, _ *row, _ uint64)                               { panic("no kernel") }
+func packBitsKernel(_, _ uint64) uint64                            { panic("no kernel") }

@@ -68,7 +68,7 @@ func (p *Page) Readings(out *Readings, blocks Blocks, lane int, span model.Span)
 // tilesOf returns the first and the last tile that overlap a span, which overlaps the block.
 func (c *cursor) tilesOf(span model.Span) (first, last int) {
 	in := c.head.span().Intersect(span)
-	return c.placeOf(in.From).tile, c.placeOf(in.To - 1).tile
+	return c.head.placeOf(in.From).tile, c.head.placeOf(in.To - 1).tile
 }
 
 func (out *Readings) addRuns(runs []model.Fact) {

@@ -15,9 +15,12 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unique"
 	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -42,15 +45,24 @@ const (
 
 // Page is a page's directory: all but its blocks. It never changes.
 type Page struct {
-	first    model.SourceID
-	day      int64
-	machines []uint32 // of each lane, less the first
+	// What every scan looks at comes first, and in one piece of memory.
+	sources  unique.Handle[string] // the same for pages that have the same sources
+	data     []byte
+	blocks   []head
+	headRoom [usualBlocks]head
 
-	data                     []byte
+	first                    model.SourceID
+	day                      int64
+	machines                 []uint32 // of each lane, less the first
 	periods, steps, numbered codec.List
 	numbers                  []byte
-	blocks                   []head
 }
+
+// usualBlocks is how many a day has at a period of 30 s.
+const usualBlocks = 4
+
+// byteBases are the bases of every block whose values are small whole numbers.
+var byteBases = (*[Lanes]float64)(slices.Repeat([]float64{-1}, Lanes))
 
 // head is what the directory says of a block.
 type head struct {
@@ -77,11 +89,17 @@ type looseLane struct {
 // Open reads the directory of a page of the day that begins at some time. It keeps the bytes, and
 // appends to them.
 func Open(directory []byte, at codec.Location, day int64) (*Page, error) {
+	p := new(Page)
+	return p, p.Open(directory, at, day)
+}
+
+// Open is the function of that name for a zero Page.
+func (p *Page) Open(directory []byte, at codec.Location, day int64) error {
 	if err := VerifyDirectory(directory); err != nil {
-		return nil, err
+		return err
 	}
 	size := len(directory) - 4
-	p := &Page{day: day, data: append(directory[:size], make([]byte, overread)...)}
+	p.day, p.data = day, append(directory[:size], make([]byte, overread)...)
 	r := codec.Reader{B: p.data[:size]}
 	p.first, p.machines = model.SourceID(r.Uvarint()), make([]uint32, r.Int(Lanes))
 	machines := r.List(p.Len())
@@ -90,17 +108,18 @@ func Open(directory []byte, at codec.Location, day int64) (*Page, error) {
 			r.Fail()
 		}
 	}
+	p.sources = unique.Make(string(p.data[:size-len(r.B)]))
 	p.periods, p.steps, p.numbered = r.List(p.Len()), r.List(p.Len()), r.List(p.Len())
-	p.blocks = make([]head, r.Int(len(r.B)/16))
+	p.blocks = buffers.Sized(p.headRoom[:0], r.Int(len(r.B)/16))
 	next := at.Directory
 	for i := range p.blocks {
 		p.readHead(&r, i, size)
 		p.blocks[i].at, next = next, next+p.blocks[i].size
 	}
 	if p.numbers = r.B; r.Err() != nil || p.Len() == 0 || p.first != at.First || p.Source(p.Len()-1) != at.Last || next != at.Size {
-		return nil, codec.ErrMalformed
+		return codec.ErrMalformed
 	}
-	return p, nil
+	return nil
 }
 
 // VerifyDirectory checks a directory's checksum.
@@ -142,7 +161,9 @@ func (p *Page) readHead(r *codec.Reader, i, size int) {
 		h.base[lane] = float64(bases.At(lane))
 		h.largeBases = h.largeBases || math.Abs(h.base[lane]) >= 1<<53/Lanes
 	}
-	if i > 0 && p.blocks[i-1].base != nil && *p.blocks[i-1].base == *h.base {
+	if slices.Equal(h.base[:p.Len()], byteBases[:p.Len()]) {
+		h.base = byteBases
+	} else if i > 0 && p.blocks[i-1].base != nil && *p.blocks[i-1].base == *h.base {
 		h.base = p.blocks[i-1].base
 	}
 	h.count, h.sum = readList(r, p.Len(), size), readList(r, p.Len(), size)
@@ -151,14 +172,23 @@ func (p *Page) readHead(r *codec.Reader, i, size int) {
 
 // Bytes returns the memory that the directory holds.
 func (p *Page) Bytes() int {
-	n := int(unsafe.Sizeof(*p)) + cap(p.data) + 4*cap(p.machines) + int(unsafe.Sizeof(head{}))*cap(p.blocks)
+	n := int(unsafe.Sizeof(*p)) + cap(p.data) + 4*cap(p.machines)
+	if len(p.blocks) > usualBlocks {
+		n += int(unsafe.Sizeof(head{})) * cap(p.blocks)
+	}
 	for i := range p.blocks {
 		h := &p.blocks[i]
-		if n += int(unsafe.Sizeof(looseLane{})) * cap(h.loose); h.base != nil && (i == 0 || h.base != p.blocks[i-1].base) {
+		if n += int(unsafe.Sizeof(looseLane{})) * cap(h.loose); h.base != nil && h.base != byteBases &&
+			(i == 0 || h.base != p.blocks[i-1].base) {
 			n += int(unsafe.Sizeof(*h.base))
 		}
 	}
 	return n
+}
+
+// Prefetch asks for what every scan looks at.
+func (p *Page) Prefetch() {
+	vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Offsetof(p.first)))
 }
 
 // Len returns the number of sources.

@@ -9,96 +9,47 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Stat is what a scan works out for each bucket, besides the number of readings.
-type Stat uint8
-
-// The statistics. Count is the cheapest.
-const (
-	Count Stat = iota
-	Sum
-	Min
-	Max
-	Last
-)
-
-// empty is, for each statistic, the value of a bucket with no reading.
-var empty = [...]float64{Min: math.Inf(1), Max: math.Inf(-1), Last: 0}
-
-// MaxColumns is the most sources in a table.
-const MaxColumns = 4 * Lanes
-
-// margin is the room before and after a table, into which the kernels may add nothing.
-const margin = Lanes
-
-// Buckets holds the readings of some sources side by side: what the source of column c has in bucket b
-// is at index b·Stride + c. It reuses its memory.
-type Buckets struct {
-	Stat   Stat
-	Stride int
-	// Count is a float so that vectors can divide by it. It is exact: no source has 2^53 slots.
-	Count []float64
-	Value []float64 // the statistic; without a reading, +Inf for Min, -Inf for Max, and else 0
-	Time  []int64   // for Last alone: the time of that reading
-
-	counts, values []float64 // with their margins
-}
-
-// Reset makes room for some empty buckets.
-func (b *Buckets) Reset(sources, buckets int, stat Stat) {
-	if b.Stat, b.Stride = stat, sources; sources > fewLanes {
-		b.Stride = (sources + 7) &^ 7
-	}
-	if b.Stride%32 == 0 {
-		b.Stride += 8 // or one source's buckets would all fall in the same few cache sets
-	}
-	n := buckets * b.Stride
-	b.counts, b.values = buffers.Sized(b.counts, n+2*margin), buffers.Sized(b.values, n+2*margin)
-	b.Count, b.Value = b.counts[margin:], b.values[margin:]
-	clear(b.Count[:n])
-	if stat != Count {
-		clear(b.Value[:n])
-	}
-	switch stat {
-	case Min, Max:
-		vector.Raise(b.Value[:n], empty[stat])
-	case Last:
-		b.Time = buffers.Sized(b.Time, n)
-		clear(b.Time)
-	}
-}
-
-// At returns one bucket of the columns from some on. What lies past the last column belongs to other
-// buckets. For Count, the values mean nothing.
-func (b *Buckets) At(bucket, column int) (counts, values *[Lanes]float64) {
-	i := bucket*b.Stride + column
-	return (*[Lanes]float64)(b.Count[i:]), (*[Lanes]float64)(b.Value[i:])
-}
-
-// add adds n > 0 readings, with their statistic and the time of the last, at an index.
-func (b *Buckets) add(i, n int, v float64, time int64) {
-	switch {
-	case b.Stat == Sum:
-		b.Value[i] += v
-	case b.Stat == Last && time >= b.Time[i]:
-		b.Value[i], b.Time[i] = v, time
-	case b.Stat == Min && v < b.Value[i], b.Stat == Max && v > b.Value[i]:
-		b.Value[i] = v
-	}
-	b.Count[i] += float64(n)
-}
-
 // Table gathers Buckets from pages and runs, in any order. Bucket i is [edges[i], edges[i+1]).
+// It is complete after Finish.
 type Table struct {
 	Buckets
+	// Period, unless it is 0, is the length of the slots that the edges cut. It divides a day.
+	Period int64
+	// Cut has each edge's slot. With it, a bucket's count tells how many of its slots have no reading.
+	Cut []CutSlot
+	// Unslotted has the columns of which Cut knows nothing, since their rows are not the slots.
+	Unslotted Set
+
 	edges   []int64
+	span    model.Span
 	sources int
-	cursor  *cursor
+	sweep   *sweep
 }
 
-// Reset empties the table. Edges must rise, and are not copied.
-func (t *Table) Reset(sources int, edges []int64, stat Stat) {
-	t.edges, t.sources = edges, sources
+// CutSlot is the slot in which an edge lies.
+type CutSlot struct {
+	Slot   int64 // its number
+	Offset int32 // of the edge in it
+	// Early and Late have the columns with a reading in the slot before the edge, and at or after it.
+	// Both are empty if the offset is 0.
+	Early, Late Set
+}
+
+// Reset empties the table. Edges must rise, and are not copied. Period is that of most sources, or 0.
+func (t *Table) Reset(sources int, edges []int64, stat Stat, period int64) {
+	t.edges, t.sources, t.span = edges, sources, model.Span{From: edges[0], To: edges[len(edges)-1]}
 	t.Buckets.Reset(sources, len(edges)-1, stat)
+	if t.Period, t.Unslotted = 0, (Set{}); t.sweep != nil {
+		t.sweep.forget()
+	}
+	if period <= 0 || model.Day%period != 0 || t.span.From < 0 || t.span.To > math.MaxInt64-model.Day {
+		return
+	}
+	t.Period, t.span, t.Cut = period, t.span.Whole(period), buffers.Sized(t.Cut, len(edges))
+	clear(t.Cut)
+	for i, edge := range edges {
+		t.Cut[i].Slot, t.Cut[i].Offset = edge/period, int32(edge%period)
+	}
 }
 
 // Stored sets each source's number of readings in all the buckets.
@@ -110,8 +61,8 @@ func (t *Table) Stored(stored *[MaxColumns]float64) {
 	}
 }
 
-// Span returns the time of all the buckets.
-func (t *Table) Span() model.Span { return model.Span{From: t.edges[0], To: t.edges[len(t.edges)-1]} }
+// Span returns the time of all the buckets, and of the slots that their edges cut.
+func (t *Table) Span() model.Span { return t.span }
 
 // Cuts tells whether an edge lies inside a span.
 func (t *Table) Cuts(s model.Span) bool {
@@ -121,12 +72,28 @@ func (t *Table) Cuts(s model.Span) bool {
 
 // bucketOf returns the bucket that has a time: -1 before the first, and their number after the last.
 func (t *Table) bucketOf(time int64) int {
-	i, _ := slices.BinarySearch(t.edges, time+1)
+	edges := t.edges
+	if time < edges[0] {
+		return -1
+	}
+	if step := edges[1] - edges[0]; step > 0 { // most edges are evenly spaced
+		if i := (time - edges[0]) / step; uint64(i) < uint64(len(edges)-1) && edges[i] <= time && time < edges[i+1] {
+			return int(i)
+		}
+	}
+	i, _ := slices.BinarySearch(edges, time+1)
 	return i - 1
 }
 
 // AddRun adds a run of the source of some column.
 func (t *Table) AddRun(column int, f *model.Fact) {
+	if t.Period != 0 && f.Times == nil && (f.Step == t.Period || f.Len() == 1) {
+		t.addEvenRun(column, f)
+		return
+	}
+	if t.Period != 0 {
+		t.noteCuts(column, f)
+	}
 	i, end := f.Before(t.edges[0]), f.Before(t.edges[len(t.edges)-1])
 	if i >= end {
 		return
@@ -148,22 +115,50 @@ func (t *Table) AddRun(column int, f *model.Fact) {
 	}
 }
 
-// reduce returns a statistic of one or more values.
-func reduce(stat Stat, values []float64) (v float64) {
-	switch stat {
-	case Sum:
-		for ; len(values) >= 8; values = values[4:] { // in pairs, so that few additions wait for the last
-			v += (values[0] + values[1]) + (values[2] + values[3])
+// addEvenRun is AddRun for a reading in each slot, all at one offset.
+func (t *Table) addEvenRun(column int, f *model.Fact) {
+	first, phase, n := f.Time/t.Period, int32(f.Time%t.Period), int64(f.Len())
+	word, bit := column/Lanes%len(Set{}), uint64(1)<<(column%Lanes)
+	var from int64 // the first reading of the bucket that the edge closes
+	for e := t.bucketOf(first*t.Period) + 1; e < len(t.edges); e++ {
+		cut := &t.Cut[e]
+		to := min(cut.Slot-first, n)
+		switch {
+		case to == n || cut.Offset == 0:
+		case phase < cut.Offset:
+			cut.Early[word], to = cut.Early[word]|bit, to+1
+		default:
+			cut.Late[word] |= bit
 		}
-		for _, x := range values {
-			v += x
+		if e > 0 && from < to {
+			t.add((e-1)*t.Stride+column, int(to-from), reduce(t.Stat, f.Values[from:to]), f.Time+(to-1)*t.Period)
 		}
-	case Min:
-		v, _ = vector.Extremes(values)
-	case Max:
-		_, v = vector.Extremes(values)
-	case Last:
-		v = values[len(values)-1]
+		if from = to; cut.Slot-first >= n {
+			return
+		}
 	}
-	return v
+}
+
+// noteCuts enters the readings of a run that lie in the slots of edges.
+func (t *Table) noteCuts(column int, f *model.Fact) {
+	last, i := f.Last(), 0
+	for e := t.bucketOf(model.Floor(f.Time, t.Period)) + 1; e < len(t.edges); e++ {
+		cut := &t.Cut[e]
+		begins := cut.Slot * t.Period
+		if begins > last {
+			return
+		}
+		for near := i + 4; f.At(i) < begins; {
+			if i++; i == near {
+				i = f.Before(begins)
+			}
+		}
+		switch at := f.At(i); {
+		case cut.Offset == 0 || at >= begins+t.Period:
+		case at < t.edges[e]:
+			cut.Early.add(column, 1)
+		default:
+			cut.Late.add(column, 1)
+		}
+	}
 }

@@ -57,8 +57,6 @@ type opened struct {
 	bytes []byte
 }
 
-func (o opened) Held(int) *Block { return nil }
-
 func (o opened) Block(i int) (*Block, error) {
 	offset, size := o.Extent(i)
 	return o.Load(i, o.bytes[offset:offset+size])
@@ -80,30 +78,46 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 		found = append(found, facttest.Readings(numbering.AppendRuns(nil, r.Before, r.Times, r.Values, model.Always), model.Always))
 	}
 	var columns Columns
-	columns.Match(p, s.ids)
 	var table Table
 	for stat := Count; stat <= Last; stat++ {
+		ids := s.ids
+		if rng.IntN(3) == 0 {
+			ids = slices.DeleteFunc(slices.Clone(ids), func(id model.SourceID) bool { return id != ids[0] && rng.IntN(3) == 0 })
+		}
+		columns.Match(p, ids)
 		grid := facttest.Grid{From: s.span.From + rng.Int64N(40*s.period), To: s.span.To, Step: s.period/2 + rng.Int64N(s.period<<rng.IntN(11))}
-		table.Reset(len(s.ids), grid.Edges(), stat)
+		table.Reset(len(ids), grid.Edges(), stat, s.period)
 		if err := table.AddPage(p, blocks, &columns); err != nil {
 			return nil, err
 		}
-		found = append(found, fmt.Sprint(table.Count[:grid.Len()*table.Stride], table.Value[:min(int(stat), 1)*grid.Len()*table.Stride]))
+		table.Finish()
+		n := grid.Len() * table.Stride
+		found = append(found, fmt.Sprint(table.Count[:n], table.Value[:min(int(stat), 1)*n], table.Time[:int(stat/Last)*n], table.Cut))
 	}
+	columns.Match(p, s.ids)
 	var slots Slots
 	slots.Reset(s.span, s.period, make([]int, len(s.ids)), 1)
 	err = slots.AddPage(p, blocks, &columns)
 	return append(found, fmt.Sprint(slots.Sums, slots.Flips)), err
 }
 
+// eachKernelSet runs a loop with the portable code, with AVX2 and with AVX-512, as far as the processor has them.
+func eachKernelSet(yield func(int) bool) {
+	hasAVX2, hasAVX512 := accelerated, wide
+	defer func() { accelerated, wide = hasAVX2, hasAVX512 }()
+	for i := range 3 {
+		if accelerated, wide = hasAVX2 && i > 0, hasAVX512 && i > 1; !yield(i) {
+			return
+		}
+	}
+}
+
 func TestKernelsAndPortableLoopsGiveBackWhatWasWritten(t *testing.T) {
-	defer func(was bool) { accelerated = was }(accelerated)
-	kernels, withRows := accelerated, 0
+	withRows := 0
 	for seed := range uint64(40) {
 		s := newSample(rand.New(rand.NewPCG(seed, 1)))
-		var found [2][]any
-		for i := range found {
-			accelerated = kernels && i == 0
+		var found [3][]any
+		for i := range eachKernelSet {
 			if again := newSample(rand.New(rand.NewPCG(seed, 1))); !slices.Equal(again.bytes, s.bytes) {
 				t.Fatalf("seed %d: the kernels and the portable loops write different pages", seed)
 			}
@@ -117,7 +131,7 @@ func TestKernelsAndPortableLoopsGiveBackWhatWasWritten(t *testing.T) {
 				}
 			}
 		}
-		if !slices.Equal(found[0][len(s.runs):], found[1][len(s.runs):]) {
+		if !slices.Equal(found[0][len(s.runs):], found[1][len(s.runs):]) || !slices.Equal(found[0][len(s.runs):], found[2][len(s.runs):]) {
 			t.Fatalf("seed %d: the kernels and the portable loops disagree", seed)
 		}
 		if p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day); slices.ContainsFunc(p.blocks, func(h head) bool { return h.rows > 0 }) {
@@ -214,12 +228,11 @@ func FuzzPage(f *testing.F) {
 		f.Add(uint8(rng.Uint32()), uint32(rng.IntN(1<<(6+rng.IntN(11)))), []byte{byte(rng.Uint32())})
 	}
 	f.Fuzz(func(t *testing.T, which uint8, offset uint32, change []byte) {
-		defer func(was bool) { accelerated = was }(accelerated)
 		s := samples[int(which)%len(samples)]
 		bytes := slices.Clone(s.bytes)
 		copy(bytes[int(offset)%len(bytes):], change)
 		s.mend(bytes)
-		for _, accelerated = range []bool{false, accelerated} {
+		for range eachKernelSet {
 			if _, err := s.use(bytes, rand.New(rand.NewPCG(uint64(offset), 2))); err != nil && slices.Equal(bytes, s.bytes) {
 				t.Fatal(err)
 			}

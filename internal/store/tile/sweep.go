@@ -1,0 +1,287 @@
+package tile
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+)
+
+// sweep takes a table's visits from edge to edge, and adds the buckets that they close.
+type sweep struct {
+	cursor
+	move
+	at int // how many rows of the tile in hand are decoded
+
+	// queue has the visits from some on. The memory of those before located and fetched has been asked for.
+	queue                  []visit
+	next, located, fetched int
+
+	edgePhases, times row
+	packed            [3]row
+	spare             *cursor // for a look back, while a tile is in hand
+}
+
+// lookAhead is by how many visits a tile's bytes are asked for early, and its place in the block as many again.
+const lookAhead = 4
+
+func (s *sweep) add(v visit) { s.queue = append(s.queue, v) }
+
+// forget empties the queue.
+func (s *sweep) forget() {
+	clear(s.queue)
+	s.queue, s.next, s.located, s.fetched = s.queue[:0], 0, 0, 0
+}
+
+// run makes visits until only so many are left.
+func (s *sweep) run(t *Table, left int) {
+	for ; s.next < len(s.queue)-left; s.next++ {
+		for ; s.located < min(s.next+2*lookAhead, len(s.queue)); s.located++ {
+			s.queue[s.located].locate(t.Stat)
+		}
+		for ; s.fetched < min(s.next+lookAhead, len(s.queue)); s.fetched++ {
+			s.queue[s.fetched].fetch(t.Stat)
+		}
+		if v := &s.queue[s.next]; v.block == nil {
+			s.addWhole(t, v)
+		} else {
+			s.visit(t, v)
+		}
+	}
+	if s.next == len(s.queue) {
+		s.forget()
+		s.head, s.block, s.move = nil, nil, move{}
+	} else if s.next > 256 {
+		kept := copy(s.queue, s.queue[s.next:])
+		clear(s.queue[kept:])
+		s.queue, s.next, s.located, s.fetched = s.queue[:kept], 0, s.located-s.next, s.fetched-s.next
+	}
+}
+
+// locate asks for what says where a visit's bytes lie.
+func (v *visit) locate(stat Stat) {
+	h, b := v.head, v.block
+	if v.after <= 0 && h.base != byteBases && stat != Count {
+		vector.Prefetch(h.base[:])
+	}
+	if b == nil {
+		counts, other := v.directory[h.count.at:h.sum.at], [...]*list{Sum: &h.sum, Min: &h.least, Max: &h.greatest, Last: nil}[stat]
+		if vector.Prefetch(counts); other != nil {
+			vector.Prefetch(v.directory[other.at:][:packedSize(Lanes, other.width)])
+		}
+		return
+	}
+	if v.after < 0 {
+		vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(b)), unsafe.Offsetof(b.tileRoom)))
+	}
+	first := v.tile
+	if v.needsExtremes(stat) {
+		first = max(v.after, 0)
+	}
+	vector.Prefetch(b.tileRoom[first : v.tile+1])
+}
+
+// needsExtremes tells whether the tiles before that of the visit give theirs to a bucket.
+func (v *visit) needsExtremes(stat Stat) bool { return (stat == Min || stat == Max) && v.edge > 0 }
+
+// fetch asks for a visit's bytes.
+func (v *visit) fetch(stat Stat) {
+	b := v.block
+	if b == nil {
+		return
+	}
+	for i := max(v.after, 0); i < v.tile && v.needsExtremes(stat); i++ {
+		extremes := b.tiles[i].extremes(stat)
+		vector.Prefetch(b.data[extremes.at:][:packedSize(Lanes, extremes.width)])
+	}
+	b.prefetchRows(v.tile, v.rows)
+	for i := 0; i < len(b.jitters) && stat == Last; i++ {
+		j := &b.jitters[i]
+		vector.Prefetch(b.offsets[int(j.at)+(min(v.tile*tileRows+max(v.rows, 1), v.head.rows)-1)*offsetSize(j.reach):][:1])
+	}
+}
+
+func (t *tile) extremes(stat Stat) *list {
+	if stat == Min {
+		return &t.least
+	}
+	return &t.greatest
+}
+
+// signs has the sign of each statistic's keys.
+var signs = [...]int32{Min: -1, Max: 1, Last: 1}
+
+// addWhole adds a block to one bucket, from what the directory says of it.
+func (s *sweep) addWhole(t *Table, v *visit) {
+	h, stat := v.head, t.Stat
+	h.count.widen(&s.bucketCount, v.directory)
+	switch {
+	case v.countOnly:
+		t.Stat = Count
+	case stat == Sum:
+		h.sum.widen(&s.bucketSum, v.directory)
+	case stat == Max:
+		h.greatest.widen(&s.key, v.directory)
+	case stat == Min:
+		h.least.widen(&s.cursor.rows[0], v.directory)
+		s.key = row{}
+		raiseKeys(&s.key, s.cursor.rows[:1], -1, 0, 0)
+	}
+	s.emit(t, v, v.edge-1)
+	t.Stat = stat
+}
+
+// visit closes a bucket at each of a visit's edges.
+func (s *sweep) visit(t *Table, v *visit) {
+	h, b := v.head, v.block
+	if v.after < 0 {
+		s.head, s.block, s.stride, s.sign, s.step = h, b, b.stride, signs[t.Stat], 0
+		if s.lastSum, s.lastCount = (row{}), (row{}); t.Stat > Sum {
+			s.key = row{}
+		}
+	}
+	if v.needsExtremes(t.Stat) {
+		s.raiseUpTo(v, t.Stat)
+	}
+	s.enter(v, t.Stat)
+	slotted, begins := t.slotted(h), h.start+int64(v.tile)*tileRows*h.width
+	for e := v.edge; e == v.edge || e < v.end; e++ {
+		var rows int // that have a cell before the edge
+		var offset int32
+		if e < v.end {
+			since := t.edges[e] - begins
+			rows, offset = int(since/h.width), int32(since%h.width)
+		}
+		if offset == 0 {
+			s.moveTo(v.tile, rows, math.MaxInt32)
+		} else if present, late := s.moveTo(v.tile, rows+1, offset); slotted {
+			v.columns.addTo(&t.Cut[e].Early, present&^late)
+			v.columns.addTo(&t.Cut[e].Late, late)
+		}
+		if e > 0 {
+			if t.Stat == Last {
+				s.findLast(v, e == v.edge)
+			}
+			s.emit(t, v, e-1)
+		}
+		if t.Stat > Sum {
+			s.key = row{}
+		}
+	}
+}
+
+// enter takes a tile in hand, at its checkpoint.
+func (s *sweep) enter(v *visit, stat Stat) {
+	t, data := &v.block.tiles[v.tile], v.block.data
+	if t.count.widen(&s.count, data); stat == Sum {
+		t.sum.widen(&s.sum, data)
+	}
+	if s.at, s.rest = 0, (row{}); v.rows > 0 || stat == Last {
+		t.row.widen(&s.cells, data)
+	}
+	if v.rows > 0 {
+		s.move.changes, s.masks = s.widenChanges(t, v.rows)
+	}
+	if stat == Last && v.tile > 0 { // a lane's last reading is mostly in the last row
+		s.cursor.rows[0] = s.cells
+		raiseKeys(&s.key, s.cursor.rows[:1], 1, tagOf(min(v.tile*tileRows, v.head.rows)-1), 0)
+	}
+	if stat == Last {
+		s.step = 1 << cellBits
+	}
+}
+
+// tagOf returns what the keys for Last have above the cells of a block's row.
+func tagOf(row int) int32 { return int32(uint32(row) << cellBits) }
+
+// moveTo closes a bucket at an offset in the last of so many rows of the tile in hand.
+func (s *sweep) moveTo(tile, rows int, offset int32) (present, late uint64) {
+	if s.move.rows, s.offset, s.phases, s.tag = rows-s.at, offset, &s.block.phases, 0; s.step != 0 {
+		s.tag = tagOf(tile*tileRows + s.at - 1)
+	}
+	if offset != math.MaxInt32 {
+		s.settlePhases(tile*tileRows + rows - 1)
+	}
+	used, present, late := s.advance(&s.move)
+	s.at, s.move.changes, s.masks = rows, s.move.changes[used:], s.masks[s.move.rows*s.stride:]
+	return present, late
+}
+
+// settlePhases gives each lane that jitters its own time in a row of the block, if the edge is that near.
+func (s *sweep) settlePhases(row int) {
+	b := s.block
+	for i := range b.jitters {
+		if j := &b.jitters[i]; uint32(s.offset-b.phases[j.lane%Lanes]-1) < uint32(j.reach) {
+			if s.phases == &b.phases {
+				s.edgePhases, s.phases = b.phases, &s.edgePhases
+			}
+			s.edgePhases[j.lane%Lanes] += b.offset(j, row)
+		}
+	}
+}
+
+// raiseUpTo takes into the keys the rest of the tile in hand, and the whole tiles before that of a visit.
+func (s *sweep) raiseUpTo(v *visit, stat Stat) {
+	first := max(v.after, 0)
+	if v.after >= 0 && s.at > 0 {
+		counted := s.lastCount
+		s.moveTo(v.after, s.rowsOf(v.after), math.MaxInt32)
+		s.lastCount, first = counted, v.after+1
+	}
+	for i := first; i < v.tile; i++ {
+		v.block.tiles[i].extremes(stat).widen(&s.cursor.rows[0], v.block.data)
+		raiseKeys(&s.key, s.cursor.rows[:1], s.sign, 0, 0)
+	}
+}
+
+// findLast completes the keys of a closed bucket, which may have begun before the tile in hand, and finds their times.
+func (s *sweep) findLast(v *visit, beganBefore bool) {
+	if beganBefore {
+		s.lookBack(v.tile, differing(&s.bucketCount, &noCells)&^differing(&s.key, &noCells)&v.columns.lanes)
+	}
+	b := s.block
+	s.times = b.phases
+	for i := range b.jitters {
+		j := &b.jitters[i]
+		s.times[j.lane%Lanes] += b.offset(j, int(uint32(s.key[j.lane%Lanes])>>cellBits))
+	}
+}
+
+// lookBack takes into the keys the last reading of some lanes before a tile.
+func (s *sweep) lookBack(tile int, lanes uint64) {
+	if lanes != 0 && s.spare == nil {
+		s.spare = new(cursor)
+	}
+	c, tiles, data := s.spare, s.block.tiles, s.block.data
+	for i := tile - 1; i >= 0 && lanes != 0; i-- {
+		tiles[i].count.widen(&c.rows[0], data)
+		tiles[i+1].count.widen(&c.rows[1], data)
+		if found, rows := lanes&differing(&c.rows[0], &c.rows[1]), s.rowsOf(i); found != 0 {
+			c.block, lanes = s.block, lanes&^found
+			c.decode(&tiles[i], rows)
+			raiseKeys(&s.key, c.rows[1:1+rows], 1, tagOf(i*tileRows), 1<<cellBits)
+			c.block = nil
+		}
+	}
+}
+
+// emit adds the bucket that was closed.
+func (s *sweep) emit(t *Table, v *visit, bucket int) {
+	h, c := v.head, v.columns
+	f := figures{counts: &s.bucketCount, cells: &s.bucketSum, scale: h.scale, times: &s.times, start: h.start, width: h.width}
+	if t.Stat > Sum {
+		f.cells = &s.key
+	}
+	if c.packed {
+		pack(&s.packed[0], f.counts, c.lanes)
+		pack(&s.packed[1], f.cells, c.lanes)
+		if t.Stat == Last {
+			pack(&s.packed[2], f.times, c.lanes)
+		}
+		f.counts, f.cells, f.times, f.base = &s.packed[0], &s.packed[1], &s.packed[2], c.packBases(h.base)
+	}
+	lanes := c.shifted(h.lanes)
+	for _, shift := range c.shifts {
+		t.emit(bucket*t.Stride+shift.by, &f, lanes&shift.lanes)
+	}
+}
