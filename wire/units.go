@@ -128,7 +128,7 @@ type Float float64
 // AppendFloat appends the JSON form of a [Float].
 func AppendFloat(b []byte, f float64) []byte {
 	var text [digits.Room]byte
-	return append(b, text[:digits.PutFigure(text[:], 0, f)]...)
+	return append(b, text[:digits.PutFloat(text[:], 0, f)]...)
 }
 
 // String spells f as JSON does, without quotes.

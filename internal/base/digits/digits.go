@@ -44,6 +44,39 @@ func putOctet(b []byte, at int, n uint32) int {
 	return at + 8 - int(zeros)
 }
 
+// Small is the limit of [PutSmall].
+const Small = 10_000
+
+// PutSmall writes a number below [Small]. It is short enough to be inlined.
+func PutSmall(b []byte, at int, n int64) int {
+	word := quartets[n]
+	zeros := uint(bits.TrailingZeros32(word|1<<24)) / 8
+	binary.LittleEndian.PutUint32(b[at:], (word|ascii>>32)>>(8*zeros&31))
+	return at + 4 - int(zeros)
+}
+
+// AppendInts appends whole numbers, each followed by a comma. It may overwrite b's spare capacity beyond the text.
+func AppendInts(b []byte, numbers []int64) []byte {
+	var all int64
+	for _, n := range numbers {
+		all |= n
+	}
+	at := len(b)
+	b = Reserve(b, len(numbers)*(bits.Len64(uint64(all))/3+2)+Room)
+	if uint64(all) < Small { // as most columns of absent readings are
+		for _, n := range numbers {
+			at = PutSmall(b, at, n) + 1
+			b[at-1] = ','
+		}
+		return b[:at]
+	}
+	for _, n := range numbers {
+		at = PutInt(b, at, n) + 1
+		b[at-1] = ','
+	}
+	return b[:at]
+}
+
 // PutInt writes a whole number.
 func PutInt(b []byte, at int, n int64) int {
 	switch u := uint64(n); {

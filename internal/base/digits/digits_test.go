@@ -29,7 +29,7 @@ func checkFloat(t *testing.T, f float64) {
 	if size := math.Abs(f); size != 0 && (size < 1e-6 || size >= 1e21) {
 		format = 'e'
 	}
-	if got, want := spell(t, PutFigure, f), strconv.FormatFloat(f, format, -1, 64); got != want {
+	if got, want := spell(t, PutFloat, f), strconv.FormatFloat(f, format, -1, 64); got != want {
 		t.Fatalf("%b is spelled %s, not %s", f, got, want)
 	}
 }
@@ -58,7 +58,7 @@ func TestFloatsAreSpelledAsByStrconv(t *testing.T) {
 func TestFiguresThatJSONLacksAreStrings(t *testing.T) {
 	for want, f := range map[string]float64{`"NaN"`: -math.NaN(), `"Infinity"`: math.Inf(1),
 		`"-Infinity"`: math.Inf(-1)} {
-		if got := spell(t, PutFigure, f); got != want {
+		if got := spell(t, PutFloat, f); got != want {
 			t.Errorf("%v is spelled %s", f, got)
 		}
 	}

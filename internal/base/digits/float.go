@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 )
 
@@ -48,8 +49,8 @@ func (g *decimalGrid) nearest(fraction uint64) uint64 {
 	return best
 }
 
-// PutFloat writes the shortest text that reads back as a finite f. As in JavaScript, that has an exponent only
-// below 1e-6 and from 1e21.
+// PutFloat writes the shortest text that reads back as f. As in JavaScript, that has an exponent only
+// below 1e-6 and from 1e21. What JSON has no number for is the string "NaN", "Infinity" or "-Infinity".
 func PutFloat(b []byte, at int, f float64) int {
 	const bias, implicit = 1075, 1 << 52
 	raw := math.Float64bits(f)
@@ -58,7 +59,11 @@ func PutFloat(b []byte, at int, f float64) int {
 		return putUnusual(b, at, f)
 	}
 	mantissa := raw%implicit + implicit
-	at = PutInt(b, at, int64(mantissa>>(point&63)))
+	if whole := int64(mantissa >> (point & 63)); whole < Small {
+		at = PutSmall(b, at, whole)
+	} else {
+		at = PutInt(b, at, whole)
+	}
 	fraction := mantissa << ((64 - point) & 63)
 	if fraction == 0 {
 		return at
@@ -80,6 +85,12 @@ func PutFloat(b []byte, at int, f float64) int {
 func putUnusual(b []byte, at int, f float64) int {
 	format := byte('f')
 	switch {
+	case math.IsNaN(f):
+		return at + copy(b[at:], `"NaN"`)
+	case f > math.MaxFloat64:
+		return at + copy(b[at:], `"Infinity"`)
+	case f < -math.MaxFloat64:
+		return at + copy(b[at:], `"-Infinity"`)
 	case math.Signbit(f):
 		b[at] = '-'
 		return PutFloat(b, at+1, math.Abs(f))
@@ -91,15 +102,17 @@ func putUnusual(b []byte, at int, f float64) int {
 	return len(strconv.AppendFloat(b[:at], f, format, -1, 64))
 }
 
-// PutFigure is [PutFloat] for any float in JSON, where the others are the strings "NaN", "Infinity" and "-Infinity".
-func PutFigure(b []byte, at int, f float64) int {
-	switch {
-	case f-f == 0:
-		return PutFloat(b, at, f)
-	case f > 0:
-		return at + copy(b[at:], `"Infinity"`)
-	case f < 0:
-		return at + copy(b[at:], `"-Infinity"`)
+// AppendFigures is [AppendInts] for [PutFloat].
+func AppendFigures(b []byte, figures []float64) []byte {
+	const longest, together = len("-0.0000012345678901234567,"), 256 // room for the longest only a few at a time
+	for some := range slices.Chunk(figures, together) {
+		at := len(b)
+		b = Reserve(b, len(some)*longest+Room)
+		for _, f := range some {
+			at = PutFloat(b, at, f) + 1
+			b[at-1] = ','
+		}
+		b = b[:at]
 	}
-	return at + copy(b[at:], `"NaN"`)
+	return b
 }

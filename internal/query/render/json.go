@@ -48,24 +48,6 @@ func put(b []byte, at int, text string) int { return len(append(b[:at], text...)
 // fieldRoom is enough for a number, with its name and punctuation.
 const fieldRoom = digits.Room + 16
 
-// appendEach follows each number with a comma.
-func appendEach[T any](b []byte, numbers []T, put func([]byte, int, T) int) []byte {
-	at := len(b)
-	for _, v := range numbers {
-		b = withRoom(b, at)
-		at = put(b, at, v)
-		b[at] = ','
-		at++
-	}
-	return b[:at]
-}
-
-func appendNumbers(b []byte, numbers []int64) []byte { return appendEach(b, numbers, digits.PutInt) }
-
-func appendFigures(b []byte, figures []float64) []byte {
-	return appendEach(b, figures, digits.PutFigure)
-}
-
 // withRoom returns b with room for a number at b[at].
 func withRoom(b []byte, at int) []byte {
 	if at+digits.Room > cap(b) {
@@ -141,9 +123,9 @@ func (s *scratch) appendColumns(b []byte, from, to int, begins, ends bool) []byt
 		}
 		switch figures := [...][]float64{cells.Observed, cells.Lower, cells.Upper, 6: cells.Coverage}[column]; {
 		case column >= 3 && column < 6:
-			b = appendNumbers(b, [...][]int64{cells.Stored, cells.Missing, cells.InTail}[column-3])
+			b = digits.AppendInts(b, [...][]int64{cells.Stored, cells.Missing, cells.InTail}[column-3])
 		case column == 6 || from > 0:
-			b = appendFigures(b, figures)
+			b = digits.AppendFigures(b, figures)
 		case column == 0:
 			b = s.appendObserved(b)
 		default:
@@ -156,13 +138,13 @@ func (s *scratch) appendColumns(b []byte, from, to int, begins, ends bool) []byt
 	return b
 }
 
-// appendObserved is appendFigures, and notes where each figure's text lies.
+// appendObserved is [digits.AppendFigures], and notes where each figure's text lies.
 func (s *scratch) appendObserved(b []byte) []byte {
 	at := len(b)
 	ends := append(s.ends[:0], at)
 	for _, v := range s.series.Observed {
 		b = withRoom(b, at)
-		at = digits.PutFigure(b, at, v)
+		at = digits.PutFloat(b, at, v)
 		b[at] = ','
 		at++
 		ends = append(ends, at)
@@ -182,7 +164,7 @@ func (s *scratch) appendBounds(b []byte, bounds []float64) []byte {
 		if copied {
 			b = append(append(b, b[s.ends[first]:s.ends[end]-1]...), ',') // the last comma has become a bracket
 		} else {
-			b = appendFigures(b, bounds[first:end])
+			b = digits.AppendFigures(b, bounds[first:end])
 		}
 	}
 	return b
@@ -194,11 +176,11 @@ func appendReport(b []byte, r *wire.Report) []byte {
 	if r.Term != 0 {
 		b = appendInt(b, `,"term":`, int64(r.Term))
 	}
-	b = appendCounts(b, &r.Counts)
-	at := len(b)
-	b = digits.Reserve(b, 2*fieldRoom)
-	at = digits.PutInt(b, put(b, at, `,"gap_count":`), r.GapCount)
-	b = b[:digits.PutInt(b, put(b, at, `,"tail_count":`), r.TailCount)]
+	if uint64(r.Missing|r.AtLeast|r.InGaps|r.InTail|r.GapCount|r.TailCount) < digits.Small {
+		b = appendFewAbsent(b, r)
+	} else {
+		b = appendInt(appendInt(appendCounts(b, &r.Counts), `,"gap_count":`, r.GapCount), `,"tail_count":`, r.TailCount)
+	}
 	if r.LimitsBroken {
 		b = append(b, `,"limits_broken":true`...)
 	}
@@ -206,6 +188,19 @@ func appendReport(b []byte, r *wire.Report) []byte {
 		b = append(b, `,"hold_unknown":true`...)
 	}
 	return b
+}
+
+// appendFewAbsent appends the counts of a usual report without a call or a branch for each.
+func appendFewAbsent(b []byte, r *wire.Report) []byte {
+	at := len(b)
+	b = digits.Reserve(b, 3*fieldRoom)
+	at = digits.PutInt(b, put(b, at, `,"stored":`), r.Stored)
+	at = digits.PutSmall(b, put(b, at, `,"missing":`), r.Missing)
+	at = digits.PutSmall(b, put(b, at, `,"at_least":`), r.AtLeast)
+	at = digits.PutSmall(b, put(b, at, `,"in_gaps":`), r.InGaps)
+	at = digits.PutSmall(b, put(b, at, `,"in_tail":`), r.InTail)
+	at = digits.PutSmall(b, put(b, at, `,"gap_count":`), r.GapCount)
+	return b[:digits.PutSmall(b, put(b, at, `,"tail_count":`), r.TailCount)]
 }
 
 func appendHoles(b []byte, r *wire.Report) []byte {

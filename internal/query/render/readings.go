@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/digits"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -57,8 +58,8 @@ func (w *ReadingsWriter) appendJSON(s *wire.SourceReadings) {
 		run := &s.Runs[i]
 		b = appendInt(b, `{"epoch":`, run.Epoch)
 		b = appendInt(b, `,"seq":`, run.Seq)
-		b = closeList(appendNumbers(append(b, `,"times":[`...), run.Times))
-		b = closeList(appendFigures(append(b, `,"values":[`...), run.Values))
+		b = closeList(digits.AppendInts(append(b, `,"times":[`...), run.Times))
+		b = closeList(digits.AppendFigures(append(b, `,"values":[`...), run.Values))
 		b = append(b, "},"...)
 	}
 	w.buf = b
