@@ -60,7 +60,9 @@ func (m *merger) merge(ctx context.Context, head wire.Answer, plain bool) (*rend
 		head.Unavailable = append(head.Unavailable, wire.Group{Labels: render.Labels(m.By, member)})
 	}
 	m.received.Groups = groups
-	m.received.Reports = byName(&m.order, m.snapshot, reports, func(r *subanswer.Report) uint32 { return r.Machine })
+	m.received.Reports = byName(subanswer.ReportLists.Get(len(reports)), &m.order, m.snapshot, reports,
+		func(r *subanswer.Report) uint32 { return r.Machine })
+	subanswer.ReportLists.Put(reports)
 	return &render.Answer{
 		Head: head, Set: m.received, Machines: m.order.directory(m.snapshot), By: m.By, Buckets: m.Buckets,
 		Plain: plain,
@@ -85,7 +87,7 @@ func (m *merger) sortTerms(groups []subanswer.Group) {
 func (m *merger) series(ctx context.Context, groups []subanswer.Group) ([]subanswer.Group, error) {
 	stretches := (m.Buckets-1)/subanswer.Stretch + 1
 	if stretches == 1 && len(m.By) > 0 && m.By[0] == inventory.MachineLabel {
-		sorted := byName(&m.order, m.snapshot, groups, func(g *subanswer.Group) uint32 { return g.Machine })
+		sorted := byName(nil, &m.order, m.snapshot, groups, func(g *subanswer.Group) uint32 { return g.Machine })
 		if len(m.By) > 1 { // a machine's terms may be in several groups
 			m.sortTerms(sorted)
 		}

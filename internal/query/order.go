@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
@@ -73,58 +74,59 @@ func (d *directory) Name(id uint32) (name string, term int) {
 	return m.Name, m.ReportedTerm()
 }
 
-// byName returns a copy of items, in the order of their machines' names and terms. No two may have
+// byName appends items to sorted, in the order of their machines' names and terms. No two may have
 // the same term of a machine.
-func byName[T any](o *machineOrder, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []T {
-	keys := make([]uint64, len(items)) // a place, and below it the item's index
-	place := func(known *ranking) bool {
+func byName[T any](sorted []T, o *machineOrder, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []T {
+	sorted = slices.Grow(sorted, len(items))
+	if all, ok := byPlace(sorted, o.ranking(), items, machine); ok {
+		return all
+	}
+	if len(items) < snapshot.MachineCount()/32 { // cheaper than a pass over every machine
+		return byComparison(sorted, snapshot, items, machine)
+	}
+	sorted, _ = byPlace(sorted, o.learn(snapshot), items, machine)
+	return sorted
+}
+
+var slotLists buffers.Of[uint32]
+
+// byPlace is byName, unless some machine has no place.
+func byPlace[T any](sorted []T, known *ranking, items []T, machine func(*T) uint32) (_ []T, ok bool) {
+	if len(items) <= len(known.sorted)/128 {
+		keys := make([]uint64, len(items)) // a place, and below it the item's index
 		for i := range items {
-			place := known.place(machine(&items[i]))
-			if place == 0 {
-				return false
-			}
-			keys[i] = uint64(place)<<32 | uint64(i)
+			keys[i] = uint64(known.place(machine(&items[i])))<<32 | uint64(i)
 		}
-		return true
-	}
-	known := o.ranking()
-	if !place(known) {
-		if len(items) < snapshot.MachineCount()/32 { // cheaper than a pass over every machine
-			return byComparison(snapshot, items, machine)
-		}
-		known = o.learn(snapshot)
-		place(known)
-	}
-	sorted := make([]T, 0, len(items))
-	if len(items) < len(known.sorted)/32 {
 		slices.Sort(keys)
 		for _, key := range keys {
 			sorted = append(sorted, items[uint32(key)])
 		}
-		return sorted
+		return sorted, len(keys) == 0 || keys[0]>>32 > 0
 	}
-	slots := make([]uint32, len(known.sorted)+1) // an item's index plus one
-	for _, key := range keys {
-		slots[key>>32] = uint32(key) + 1
+	slots := buffers.Sized(slotLists.Get(len(known.sorted)+1), len(known.sorted)+1) // an item's index plus one
+	defer slotLists.Put(slots)
+	clear(slots)
+	for i := range items {
+		slots[known.place(machine(&items[i]))] = uint32(i) + 1
 	}
 	for _, slot := range slots {
 		if slot > 0 {
 			sorted = append(sorted, items[slot-1])
 		}
 	}
-	return sorted
+	return sorted, slots[0] == 0
 }
 
 // byComparison is byName for machines that have no places.
-func byComparison[T any](snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []T {
-	names, sorted := make([]namedMachine, len(items)), make([]T, len(items))
+func byComparison[T any](sorted []T, snapshot *inventory.Snapshot, items []T, machine func(*T) uint32) []T {
+	names := make([]namedMachine, len(items))
 	for i := range items {
 		names[i] = named(snapshot.MachineByID(machine(&items[i])))
 		names[i].id = uint32(i)
 	}
 	slices.SortFunc(names, compareNames)
-	for i, m := range names {
-		sorted[i] = items[m.id]
+	for _, m := range names {
+		sorted = append(sorted, items[m.id])
 	}
 	return sorted
 }

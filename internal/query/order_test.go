@@ -26,7 +26,7 @@ func TestOnlyALargeAnswerPaysForRankingNewMachines(t *testing.T) {
 			ids = append(ids, snapshot.Machine(m.Name).ID)
 		}
 		var names []string
-		for _, id := range byName(&order, snapshot, ids, func(id *uint32) uint32 { return *id }) {
+		for _, id := range byName(nil, &order, snapshot, ids, func(id *uint32) uint32 { return *id }) {
 			names = append(names, snapshot.MachineByID(id).Name)
 		}
 		if ranked := order.known.Load() != nil; len(names) != step.size || !slices.IsSorted(names) || ranked != step.ranked {

@@ -145,7 +145,7 @@ func (e *Service) run(
 	m := &merger{Service: e, Question: q, snapshot: p.snapshot, turn: turn}
 	m.received.Groups = make([]subanswer.Group, 0, groups)
 	if q.Detail != wire.DetailSummary {
-		m.received.Reports = make([]subanswer.Report, 0, s.sources)
+		m.received.Reports = subanswer.ReportLists.Get(s.sources)
 	}
 	received := int64(0)
 	for _, reply := range got.replies {

@@ -120,7 +120,8 @@ func (r *readingsStream) pages() (pages [][]*inventory.Source, total int64) {
 			all = append(all, &s.Sources[i])
 		}
 	}
-	sources := byName(&r.order, r.plan.snapshot, all, func(s **inventory.Source) uint32 { return (*s).ID.Machine() })
+	sources := byName(nil, &r.order, r.plan.snapshot, all,
+		func(s **inventory.Source) uint32 { return (*s).ID.Machine() })
 	now, first, inPage := time.Now().UnixMilli(), 0, int64(0)
 	for i, s := range sources {
 		slots := r.slots(s, now)

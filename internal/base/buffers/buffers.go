@@ -14,35 +14,44 @@ const (
 	classBits           = 2
 )
 
-var pools [(mostBits - leastBits) << classBits]sync.Pool
+// Of lends slices of some type, by their number of items. The zero value is ready.
+type Of[T any] [(mostBits - leastBits) << classBits]sync.Pool
+
+var bytes Of[byte]
 
 // classOf returns the pool for a size, or nil, and the capacity of that pool's buffers.
-func classOf(size int) (pool *sync.Pool, capacity int) {
+func (o *Of[T]) classOf(size int) (pool *sync.Pool, capacity int) {
 	if size <= 1<<leastBits || size > 1<<mostBits {
 		return nil, size
 	}
 	doubling := bits.Len(uint(size-1)) - 1
 	steps := (size-1)>>(doubling-classBits) + 1 // from 5 to 8
-	return &pools[(doubling-leastBits-1)<<classBits+steps-1], steps << (doubling - classBits)
+	return &o[(doubling-leastBits-1)<<classBits+steps-1], steps << (doubling - classBits)
 }
 
-// Get returns an empty buffer with room for so many bytes, and at most a quarter more. It need not be given back.
-func Get(size int) []byte {
-	pool, capacity := classOf(size)
+// Get returns an empty buffer with room for so many items, and at most a quarter more. It need not be given back.
+func (o *Of[T]) Get(size int) []T {
+	pool, capacity := o.classOf(size)
 	if pool != nil {
-		if b, ok := pool.Get().(*[]byte); ok {
+		if b, ok := pool.Get().(*[]T); ok {
 			return *b
 		}
 	}
-	return make([]byte, 0, capacity)
+	return make([]T, 0, capacity)
 }
 
 // Put gives a buffer back. Nothing may refer to it any more.
-func Put(b []byte) {
-	if pool, capacity := classOf(cap(b)); pool != nil && capacity == cap(b) {
+func (o *Of[T]) Put(b []T) {
+	if pool, capacity := o.classOf(cap(b)); pool != nil && capacity == cap(b) {
 		pool.Put(new(b[:0]))
 	}
 }
+
+// Get is [Of.Get] for bytes.
+func Get(size int) []byte { return bytes.Get(size) }
+
+// Put is [Of.Put] for bytes.
+func Put(b []byte) { bytes.Put(b) }
 
 // Join returns a buffer that holds some pieces, one after the other.
 func Join(pieces ...[]byte) []byte {

@@ -50,6 +50,7 @@ func (a *Answer) Close() {
 	for _, b := range a.Lent {
 		buffers.Put(b)
 	}
+	subanswer.ReportLists.Put(a.Reports)
 	a.Set, a.Lent = subanswer.Set{}, nil
 }
 

@@ -2,6 +2,7 @@ package render
 
 import (
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,7 +120,11 @@ func (t *Text) WriteTo(w io.Writer) (written int64, err error) {
 type scratch struct {
 	series wire.Series
 	ends   []int // of the text of each observed figure
-	report wire.Report
+	// reports are read together, so that the waits for their records and names overlap. They then stay in the
+	// first cache until they are written.
+	reports [32]wire.Report
+	holes   [32][]byte
+	listing wire.Report
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -135,12 +140,12 @@ func (t *Text) appendPiece(b []byte, piece int) []byte {
 		b = wire.AppendAnswerHead(b, &a.Head, a.SeriesCount(), len(a.Reports))
 	}
 	var err error
-	for item := t.cuts[piece]; item < t.cuts[piece+1] && err == nil; item++ {
-		if item < t.seriesItems {
-			b, err = t.appendSeries(b, s, item)
-		} else {
-			b, err = t.appendReport(b, &s.report, item-t.seriesItems)
-		}
+	item, end := t.cuts[piece], t.cuts[piece+1]
+	for ; item < min(end, t.seriesItems) && err == nil; item++ {
+		b, err = t.appendSeries(b, s, item)
+	}
+	for ; item < end && err == nil; item += len(s.reports) {
+		b, err = t.appendReports(b, s, item-t.seriesItems, min(len(s.reports), end-item))
 	}
 	if err != nil {
 		t.damage.Store(new(err))
@@ -188,29 +193,38 @@ func (t *Text) appendSeries(b []byte, s *scratch, item int) ([]byte, error) {
 	return b, nil
 }
 
-func (t *Text) appendReport(b []byte, r *wire.Report, i int) ([]byte, error) {
-	const preloaded = 64 // stay in the first cache until they are needed
+// appendReports appends n reports from the first on.
+func (t *Text) appendReports(b []byte, s *scratch, first, n int) ([]byte, error) {
 	a := t.answer
-	if i%preloaded == 0 {
-		a.Preload(a.Reports[i:min(i+preloaded, len(a.Reports))])
+	a.Preload(a.Reports[first:][:n])
+	var seen byte
+	for i, from := range a.Reports[first:][:n] {
+		s.holes[i] = a.readReport(&s.reports[i], from)
 	}
-	holes := a.readReport(r, a.Reports[i])
-	if t.format == Binary {
-		if b = wire.AppendReport(b, r); a.Head.HolesListed {
-			b = append(b, holes...)
+	for i := range n {
+		seen += s.reports[i].Machine[0]
+	}
+	runtime.KeepAlive(seen)
+	defer clear(s.holes[:n])
+	for i := range n {
+		if t.format == Binary {
+			if b = wire.AppendReport(b, &s.reports[i]); a.Head.HolesListed {
+				b = append(b, s.holes[i]...)
+			}
+			continue
 		}
-		return b, nil
-	}
-	if i == 0 {
-		b = append(b, beforeReports...)
-	} else {
-		b = append(b, ',')
-	}
-	if b = appendReport(b, r); a.Head.HolesListed {
-		if err := wire.ReadHoles(r, holes); err != nil {
-			return b, err
+		if first+i == 0 {
+			b = append(b, beforeReports...)
+		} else {
+			b = append(b, ',')
 		}
-		b = appendHoles(b, r)
+		if b = appendReport(b, &s.reports[i]); a.Head.HolesListed {
+			if err := wire.ReadHoles(&s.listing, s.holes[i]); err != nil {
+				return b, err
+			}
+			b = appendHoles(b, &s.listing)
+		}
+		b = append(b, '}')
 	}
-	return append(b, '}'), nil
+	return b, nil
 }

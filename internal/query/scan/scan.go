@@ -99,28 +99,25 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
 		return nil, err
 	}
-	pieces := make([][]byte, 1+len(s.tasks))
-	pieces[0] = in.Prefix
-	err := sc.scheduler.Run(ctx, sched.Job{Client: in.Asker, Cost: cost, Rank: time.Duration(in.Weight * float64(cost)), Tasks: len(s.tasks), Run: func(i int) error {
+	out := reply{prefix: in.Prefix, expected: s.expectedBytes()}
+	job := sched.Job{Client: in.Asker, Cost: cost, Rank: time.Duration(in.Weight * float64(cost)), Tasks: len(s.tasks)}
+	job.Run = func(i int) error {
 		w := workers.Get().(*worker)
 		defer w.recycle()
 		w.out = w.out[:0]
 		if err := s.run(ctx, &s.tasks[i], w); err != nil {
 			return err
 		}
-		if pieces[1+i] = w.out; cap(w.out) <= maxPooled { // or else the worker is not used again
-			pieces[1+i] = buffers.Join(w.out)
+		if err := s.account(len(w.out)); err != nil {
+			return err
 		}
-		return s.account(len(w.out))
-	}})
-	if err != nil {
+		out.add(w.out)
+		return nil
+	}
+	if err := sc.scheduler.Run(ctx, job); err != nil {
 		return nil, err
 	}
-	result := buffers.Join(pieces...)
-	for _, b := range pieces[1:] {
-		buffers.Put(b)
-	}
-	return result, nil
+	return out.join(), nil
 }
 
 // maxPooled is the size of the largest buffer that is kept for later queries.

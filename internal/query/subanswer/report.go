@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -82,23 +83,27 @@ type Report struct {
 	subanswer, at uint32
 }
 
-// skipReport passes over a report's record in the subanswer that was added last.
-func (s *Set) skipReport(r *codec.Reader) {
-	if len(r.B) < headSize {
-		r.Fail()
-		return
+// ReportLists lends the lists of a [Set]. A week of every site has two of 640 KB.
+var ReportLists buffers.Of[Report]
+
+// skipReports passes over the records of reports that come next in the subanswer that was added last. The tag of
+// the first has been read.
+func (s *Set) skipReports(r *codec.Reader) {
+	last := len(s.subanswers) - 1
+	b, reports := s.subanswers[last], s.Reports
+	for at := len(b) - len(r.B); at+headSize <= len(b); at++ {
+		head := binary.LittleEndian.Uint64(b[at:])
+		flags := uint32(head >> 32)
+		reports = append(reports, Report{uint32(head), flags / holesUnit, uint32(last), uint32(at)})
+		if at += headSize + int(flags/holesUnit); flags&flagWide != 0 {
+			at += halvesSize
+		}
+		if at == len(b) || at < len(b) && b[at] != tagReport {
+			s.Reports, r.B = reports, b[at:]
+			return
+		}
 	}
-	last, flags := len(s.subanswers)-1, binary.LittleEndian.Uint32(r.B[4:])
-	report := Report{
-		binary.LittleEndian.Uint32(r.B), flags / holesUnit, uint32(last), uint32(len(s.subanswers[last]) - len(r.B)),
-	}
-	size := headSize + int(report.HoleBytes)
-	if flags&flagWide != 0 {
-		size += halvesSize
-	}
-	if r.Bytes(size) != nil {
-		s.Reports = append(s.Reports, report)
-	}
+	r.Fail()
 }
 
 // Preload brings some reports into the processor's cache. In the order of names they lie all over the subanswers,

@@ -96,7 +96,7 @@ func (s *Set) Decode(b []byte) error {
 		case tagCells:
 			s.Groups = append(s.Groups, Group{Machine: r.Uint32(), First: r.Uint32(), Data: sized()})
 		case tagReport:
-			s.skipReport(&r)
+			s.skipReports(&r)
 		case tagTotals:
 			var t Totals
 			for _, v := range t.fields() {
