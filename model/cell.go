@@ -60,6 +60,13 @@ func (a Across) AddComplete(c *Cell, figure float64, stored int64, sources int32
 	c.Stored, c.Complete = c.Stored+stored, c.Complete+sources
 }
 
+// AddSeen is AddComplete for sources that have a reading, and others missing in gaps.
+func (a Across) AddSeen(c *Cell, stored, missing int64, observed, lower, upper float64, sources int32) {
+	c.Observed = a.combine(c.Observed, c.Seen, observed, sources)
+	c.Lower, c.Upper = a.combine(c.Lower, c.Certain, lower, sources), a.combine(c.Upper, c.Certain, upper, sources)
+	c.Stored, c.Missing, c.Seen, c.Certain = c.Stored+stored, c.Missing+missing, c.Seen+sources, c.Certain+sources
+}
+
 // Add adds one source to a cell.
 func (r Reduction) Add(c *Cell, b *Bucket, l Limits) {
 	a := r.Across
@@ -130,21 +137,26 @@ func (a Across) Merge(cells, from []Cell) {
 		if a == AcrossAvg && (c.nearOverflow() || d.nearOverflow()) {
 			*c, d = c.shrunk(), new(d.shrunk())
 		}
-		c.Stored += d.Stored
-		c.Exact = a.combine(c.Exact, c.Complete, d.Exact, d.Complete)
-		c.Complete += d.Complete
-		if d.Missing == 0 {
-			continue
-		}
-		c.Missing += d.Missing
-		c.InTail += d.InTail
-		c.Observed = a.combine(c.Observed, c.Seen, d.Observed, d.Seen)
-		c.Seen += d.Seen
-		c.Lower = a.combine(c.Lower, c.Certain, d.Lower, d.Certain)
-		c.Upper = a.combine(c.Upper, c.Certain, d.Upper, d.Certain)
-		c.Certain += d.Certain
-		a.addOptional(c, d.Least, d.Greatest, d.Optional)
+		a.Join(c, d)
 	}
+}
+
+// Join adds the sources of one cell to another, whose figures are on the same scale.
+func (a Across) Join(c, d *Cell) {
+	c.Stored += d.Stored
+	c.Exact = a.combine(c.Exact, c.Complete, d.Exact, d.Complete)
+	c.Complete += d.Complete
+	if d.Missing == 0 {
+		return
+	}
+	c.Missing += d.Missing
+	c.InTail += d.InTail
+	c.Observed = a.combine(c.Observed, c.Seen, d.Observed, d.Seen)
+	c.Seen += d.Seen
+	c.Lower = a.combine(c.Lower, c.Certain, d.Lower, d.Certain)
+	c.Upper = a.combine(c.Upper, c.Certain, d.Upper, d.Certain)
+	c.Certain += d.Certain
+	a.addOptional(c, d.Least, d.Greatest, d.Optional)
 }
 
 // Figures returns a cell's result on the stored readings, and the bounds of

@@ -15,6 +15,7 @@ const (
 // it lands, and old roots stay valid. Children lie side by side, so a search touches little memory.
 type holeTree struct {
 	from, to int64 // of the first and the last hole
+	steadiness
 	holeSums
 	digest   uint64
 	packed   []byte
@@ -33,7 +34,9 @@ func (h Hole) digest() uint64 {
 func newLeaf(holes []Hole, period int64) holeTree {
 	var room [8 * leafHoles]byte
 	n := holeTree{from: holes[0].From, to: holes[len(holes)-1].To, packed: slices.Clone(AppendHoles(room[:0], holes, period))}
+	n.steadiness = holes[0].steadiness(period)
 	for _, h := range holes {
+		n.follow(h.steadiness(period), h.From)
 		n.add(h.sums(period))
 		n.digest += h.digest()
 	}
@@ -42,8 +45,10 @@ func newLeaf(holes []Hole, period int64) holeTree {
 
 func newBranch(children []holeTree) holeTree {
 	n := holeTree{from: children[0].from, to: children[len(children)-1].to, children: children}
+	n.steadiness = children[0].steadiness
 	for i := range children {
 		c := &children[i]
+		n.follow(c.steadiness, c.from)
 		n.add(c.holeSums)
 		n.digest += c.digest
 	}

@@ -29,13 +29,13 @@ func (s *Sieve) Reset(buckets int) {
 	s.Touched, s.Counted, s.Others = s.Touched[:0], Counts{}, s.Others[:0]
 }
 
-// Sift sorts the holes that Holes would list for a window, which is cut into buckets of a step.
-func (t *Timeline) Sift(s *Sieve, life, window Span, step int64) {
+// Sift sorts the holes that Holes would list for a window, among buckets of a step that begin at an origin.
+func (t *Timeline) Sift(s *Sieve, life, window Span, origin, step int64) {
 	alive := window.Intersect(life)
 	if alive.Empty() {
 		return
 	}
-	s.tree(t.closed, alive, window.From, step, t.period)
+	s.tree(t.closed, alive, origin, step, t.period)
 	s.Others = t.withTail(s.Others, 0, life, alive)
 	s.Counted.AtLeast = s.Counted.InGaps
 }

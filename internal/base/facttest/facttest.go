@@ -139,3 +139,28 @@ func Holes(facts []model.Fact, period int64, life model.Span) (holes []model.Hol
 	}
 	return holes, true
 }
+
+// MostlySteady is History for a source that takes a reading in nearly every slot, in short runs.
+func MostlySteady(rng *rand.Rand, id model.SourceID, period, start int64, slots int) (facts []model.Fact) {
+	value, jitter := Values(rng), rng.IntN(5) == 0
+	epoch, taken, phase := start, int64(0), rng.Int64N(period)
+	for at, end := start, start+int64(slots)*period; at < end; {
+		n := min(1+rng.Int64N(1<<rng.IntN(6)), (end-at)/period)
+		switch rng.IntN(150) {
+		case 0:
+			epoch, taken = at, 0
+		case 1:
+			at += n * period
+			continue
+		}
+		f := model.Fact{Source: id, Period: period, Step: period, Epoch: epoch, Seq: taken + 1, Time: at + phase}
+		for i := range n {
+			if f.Values = append(f.Values, value()); jitter {
+				f.Times = append(f.Times, at+i*period+rng.Int64N(period))
+				f.Time = f.Times[0]
+			}
+		}
+		facts, taken, at = append(facts, f), taken+n, at+n*period
+	}
+	return facts
+}

@@ -151,7 +151,7 @@ func (w *Worker) addFolded(at *paneCursor, times []int64) {
 func (w *Worker) addHoles(shares []Share, p pick) {
 	s, share, sieve := &w.Sources[p.source], &shares[p.share], &w.sieve
 	if sieve.Reset(share.Buckets); share.Partitions() && share.Then != model.ThenLast {
-		w.Reader.Timeline(p.source).Sift(sieve, s.Life, share.Span, share.Step)
+		w.Reader.Timeline(p.source).Sift(sieve, s.Life, share.Span, share.From, share.Step)
 	} else {
 		sieve.Others = w.Reader.Timeline(p.source).Holes(sieve.Others, s.Life, share.Span)
 	}

@@ -34,10 +34,9 @@ func (s *source) eachAmended(g *model.Grid, visit func(bucket int, c model.Count
 	g.EachTouched(holes, 0, func(i int, last *model.Hole) { visit(i, a.Counts(holes, s.Period, g.Bucket(i)), last.From) })
 }
 
-// spreadAmended is [touched.spread] for an amended source.
+// spreadAmended is [folder.spread] for an amended source.
 func (f *folder) spreadAmended(s *source) {
 	t := &f.touched
-	t.Reset(f.grid.Buckets)
 	s.eachAmended(&f.grid, func(i int, c model.Counts, lastFrom int64) {
 		t.Touched, f.shared[f.offset+i] = append(t.Touched, int32(i)), true
 		t.Hidden[i] = model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast, InTail: c.InTail, LastFrom: lastFrom}

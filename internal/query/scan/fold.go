@@ -1,8 +1,9 @@
 package scan
 
 import (
+	"math"
+
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -23,12 +24,15 @@ type folder struct {
 	panes    panes
 	table    tile.Table
 	stored   [tile.MaxColumns]float64
-	touched  touched
+	touched  model.Sieve
 	silences silences
-	// holed has, for each bucket, a bit for each of 64 sources that a hole touches there.
-	holed   []uint64
-	members []rowSources
-	huge    []hugeCell
+	// holed has, for each bucket, a bit for each of 64 sources that was added by its holes. Unsteady has one for each
+	// that is steady in just one of that bucket and the one before.
+	holed, unsteady []uint64
+	spans           []model.Span
+	lanes           bucketLanes
+	members         []rowSources
+	huge            []hugeCell
 }
 
 // target is rows of cells, one after another, and how sources are combined in them.
@@ -99,33 +103,48 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 
 // addColumns adds up to 64 sources from some index on, which some buckets have from some column on.
 func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) error {
-	f.holed, f.members = buffers.Sized(f.holed, f.grid.Buckets), f.members[:0]
+	f.holed, f.unsteady = buffers.Sized(f.holed, f.grid.Buckets), buffers.Sized(f.unsteady, f.grid.Buckets+1)
 	clear(f.holed)
-	f.prefetch(f.sources[first:first+len(rows)], f.grid.Span, f.grid.Bucket(0) != f.span)
+	clear(f.unsteady)
+	sources := f.sources[first : first+len(rows)]
+	for i := range sources {
+		f.fetcher.Add(sources[i].timeline)
+	}
+	f.fetcher.FetchUnsteady(f.grid.Span)
+	f.members = f.members[:0]
 	for lane, row := range rows {
-		f.sources[first+lane].stored += int64(f.stored[column+lane])
-		if err := f.addHoled(first+lane, column+lane, row, b); err != nil {
+		sources[lane].stored += int64(f.stored[column+lane])
+		if err := f.addUnsteady(first+lane, column+lane, row, b); err != nil {
 			return err
 		}
 		f.enrol(lane, row)
 	}
+	l := &f.lanes
+	l.begin(sources, f.over, f.table.Period)
+	l.steady = math.MaxUint64
+	cutsSlots := f.table.Period != 0 && cutsSlots(&f.grid, f.table.Period)
 	for i, holed := range f.holed {
-		counts, figures := b.At(i, column)
-		if f.over == model.OverCount {
-			figures = counts
+		if l.counts, l.values = b.At(i, column); f.over == model.OverCount {
+			l.values = l.counts
+		} else if f.over == model.OverLast {
+			l.times = (*[tile.Lanes]int64)(b.Time[i*b.Stride+column:])
+		}
+		if l.steady ^= f.unsteady[i]; f.table.Period != 0 {
+			from, to := f.panes.edgesOf(i)
+			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes)
 		}
 		for _, m := range f.members {
 			for j := range f.targets {
 				t := &f.targets[j]
-				figure, stored, sources := vector.Combine(combiners[t.Across], figures, counts, m.sources&^holed, f.over == model.OverAvg)
-				t.Across.AddComplete(&t.cells[f.cellOf(m.row, i)], figure, int64(stored), int32(sources))
+				if l.addTo(&t.cells[f.cellOf(m.row, i)], t.Reduction, m.sources&^holed) && cutsSlots {
+					f.shared[f.offset+i] = true
+				}
 			}
 		}
 	}
+	l.sources = nil
 	return nil
 }
-
-var combiners = [model.AcrossMax + 1]vector.Combiner{model.AcrossMin: vector.Least, model.AcrossMax: vector.Greatest}
 
 func (f *folder) enrol(lane int, row uint8) {
 	for i := len(f.members) - 1; i >= 0; i-- {
@@ -135,79 +154,4 @@ func (f *folder) enrol(lane int, row uint8) {
 		}
 	}
 	f.members = append(f.members, rowSources{row, 1 << lane})
-}
-
-// Where buckets are wider than wideBucket, and have over manyHoles each, the timeline's running
-// totals are faster than a visit to each hole.
-const (
-	wideBucket = 2 * model.Day
-	manyHoles  = 48
-)
-
-// addHoled adds the source with some index to the buckets that its holes touch.
-func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets) error {
-	s, g, t := &f.sources[index], &f.grid, &f.touched
-	if s.Amended() {
-		f.spreadAmended(s)
-	} else if g.Bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets) {
-		f.spreadByTotals(s, column, b)
-	} else if counts := t.spread(g, s, row, &f.silences); g.Span == f.span {
-		s.counts, s.counted = counts, true
-	}
-	if s.huge {
-		f.touchAll(column, b)
-	}
-	first := f.cellOf(row, 0)
-	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
-	for _, i := range t.Touched {
-		h, at := &t.Hidden[i], int(i)*b.Stride+column
-		bucket.Stored, bucket.Value = int64(b.Count[at]), b.Value[at]
-		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
-		bucket.OpenEnd = f.over == model.OverLast && h.LastFrom > b.Time[at]
-		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
-			f.shared[f.offset+int(i)] = true
-		}
-		if s.Retraction != nil {
-			var err error
-			if bucket.Retracted, err = f.storesRetracted(index, g.Bucket(int(i))); err != nil {
-				return err
-			}
-		}
-		if !s.huge {
-			for j := range f.targets {
-				target := &f.targets[j]
-				target.Add(&target.cells[first+int(i)], &bucket, s.limits)
-			}
-		} else if err := f.addHuge(index, row, int(i), bucket); err != nil {
-			return err
-		}
-		f.holed[i] |= 1 << (column % tile.Lanes)
-		*h = model.Hidden{}
-	}
-	return nil
-}
-
-// spreadByTotals asks the timeline about each bucket.
-func (f *folder) spreadByTotals(s *source, column int, b *tile.Buckets) {
-	t := &f.touched
-	t.Reset(f.grid.Buckets)
-	for i := range f.grid.Buckets {
-		var c model.Counts
-		window := f.grid.Bucket(i)
-		if window == f.span {
-			c = *f.count(s)
-		} else {
-			c = s.timeline.Counts(s.Period, s.life(), window)
-		}
-		if c.Missing() == 0 {
-			continue
-		}
-		h := model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast, InTail: c.InTail}
-		if at := i*b.Stride + column; f.over == model.OverLast && b.Count[at] > 0 {
-			if window.From = b.Time[at]; s.timeline.Counts(s.Period, s.life(), window).Missing() > 0 {
-				h.LastFrom = window.To
-			}
-		}
-		t.Touched, t.Hidden[i] = append(t.Touched, int32(i)), h
-	}
 }

@@ -60,6 +60,14 @@ func (p *panes) reset(g *model.Grid) {
 	}
 }
 
+// edgesOf returns the indexes of a bucket's edges.
+func (p *panes) edgesOf(bucket int) (from, to int) {
+	if len(p.first) == 0 {
+		return bucket, bucket + 1
+	}
+	return p.first[bucket], p.end[bucket]
+}
+
 // join turns the figures of panes into those of buckets. The panes of a bucket are some before a
 // split, summed up backwards once, and some after it, summed up as they come. So the cost does not
 // grow with the overlap, and nothing is ever subtracted.

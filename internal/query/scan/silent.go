@@ -30,15 +30,16 @@ func (n *silences) reset() {
 	n.changes = n.changes[:0]
 }
 
-// note sets aside the buckets from..to-1 that lie wholly in a source's hole, if they are worth sharing.
-func (n *silences) note(g *model.Grid, s *source, row uint8, h *model.Hole) (from, to int) {
+// note sets aside the buckets from..to-1 that lie wholly in a source's hole, among those from first to end-1,
+// if they are worth sharing.
+func (n *silences) note(g *model.Grid, first, end int, s *source, row uint8, h *model.Hole) (from, to int) {
 	if h.To-h.From <= shortSilence*g.Step && h.To < g.To || !h.IsTail() && h.Count*s.Period != h.To-h.From {
 		return 0, 0
 	}
 	if from, to = int((max(h.From-g.From, 0)+g.Step-1)/g.Step), g.Buckets; h.To < g.To {
 		to = g.FirstAfter(h.To)
 	}
-	if to-from <= shortSilence {
+	if from, to = max(from, first), min(to, end); to-from <= shortSilence {
 		return 0, 0
 	}
 	kind := silence{row, h.IsTail(), s.Period, s.limits}
@@ -65,7 +66,7 @@ func (f *folder) allSilent(sources []source, rows []uint8) bool {
 		}
 	}
 	for i := range sources {
-		f.silences.note(g, &sources[i], rows[i], &model.Hole{To: model.Forever})
+		f.silences.note(g, 0, g.Buckets, &sources[i], rows[i], &model.Hole{To: model.Forever})
 	}
 	return true
 }

@@ -1,0 +1,154 @@
+package scan
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Where a source is not steady, its stored readings do not tell what is missing. Its holes are then shared
+// out among the buckets, and it is added by itself to those that they touch.
+
+// addUnsteady does that for the source with some index, and notes the buckets in which it is not steady.
+func (f *folder) addUnsteady(index, column int, row uint8, b *tile.Buckets) error {
+	s, g := &f.sources[index], &f.grid
+	if s.Period != f.table.Period || f.table.Unslotted.Has(column) || s.huge || s.Amended() {
+		return f.addHoled(index, column, row, b, 0, g.Buckets)
+	}
+	f.spans = s.timeline.Unsteady(f.spans[:0], s.life(), g.Span)
+	first, end := 0, 0
+	for _, span := range f.spans {
+		from, to := g.Overlapping(span)
+		if from >= to {
+			continue
+		}
+		if from > end {
+			if err := f.addHoled(index, column, row, b, first, end); err != nil {
+				return err
+			}
+			first = from
+		}
+		end = max(end, to)
+	}
+	return f.addHoled(index, column, row, b, first, end)
+}
+
+// Where buckets are wider than wideBucket, and have over manyHoles each, the timeline's running
+// totals are faster than a visit to each hole.
+const (
+	wideBucket = 2 * model.Day
+	manyHoles  = 48
+)
+
+// addHoled adds the source with some index to those of the buckets from first to end-1 that its holes touch.
+func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, end int) error {
+	if first == end {
+		return nil
+	}
+	s, g, t, lane := &f.sources[index], &f.grid, &f.touched, uint64(1)<<(column%tile.Lanes)
+	f.unsteady[first] ^= lane
+	f.unsteady[end] ^= lane
+	switch t.Reset(g.Buckets); {
+	case s.Amended():
+		f.spreadAmended(s)
+	case g.Bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets):
+		f.spreadByTotals(s, column, b, first, end)
+	default:
+		f.spread(s, row, first, end)
+	}
+	if s.huge {
+		f.touchAll(column, b)
+	}
+	cells := f.cellOf(row, 0)
+	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
+	for _, i := range t.Touched {
+		h, at := &t.Hidden[i], int(i)*b.Stride+column
+		bucket.Stored, bucket.Value = int64(b.Count[at]), b.Value[at]
+		bucket.AtLeast, bucket.Missing, bucket.InTail = h.AtLeast, h.AtLeast+h.Doubtful, h.InTail
+		bucket.OpenEnd = f.over == model.OverLast && h.LastFrom > b.Time[at]
+		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
+			f.shared[f.offset+int(i)] = true
+		}
+		*h = model.Hidden{}
+		if s.Retraction != nil {
+			var err error
+			if bucket.Retracted, err = f.storesRetracted(index, g.Bucket(int(i))); err != nil {
+				return err
+			}
+		}
+		if !s.huge {
+			for j := range f.targets {
+				target := &f.targets[j]
+				target.Add(&target.cells[cells+int(i)], &bucket, s.limits)
+			}
+		} else if err := f.addHuge(index, row, int(i), bucket); err != nil {
+			return err
+		}
+		f.holed[i] |= lane
+	}
+	return nil
+}
+
+// spread shares out a source's holes among the buckets from first to end-1, but for those that it leaves to the silences.
+func (f *folder) spread(s *source, row uint8, first, end int) {
+	g, t := &f.grid, &f.touched
+	window := model.Span{From: g.Bucket(first).From, To: g.Bucket(end - 1).To}
+	if g.Partitions() {
+		s.timeline.Sift(t, s.life(), window, g.From, g.Step)
+	} else {
+		t.Others = s.timeline.Holes(t.Others, s.life(), window)
+	}
+	total, whole := t.Counted, window == f.span
+	for j := range t.Others {
+		h := &t.Others[j]
+		if whole {
+			total.Add(h.Counts(s.Period, window))
+		}
+		length := (h.To - h.From) / s.Period
+		from, to := f.silences.note(g, first, end, s, row, h)
+		for i := max(g.FirstAfter(h.From), first); i < end; i++ {
+			if from <= i && i < to {
+				i = to - 1
+				continue
+			}
+			b, w := &t.Hidden[i], g.Bucket(i)
+			if w.From >= h.To {
+				break
+			}
+			if b.AtLeast+b.Doubtful == 0 {
+				t.Touched = append(t.Touched, int32(i))
+			}
+			fewest, most := h.Hide(length, model.SlotsOf(w.Intersect(h.Span()), s.Period))
+			b.AtLeast, b.Doubtful, b.LastFrom = b.AtLeast+fewest, b.Doubtful+most-fewest, max(b.LastFrom, h.From)
+			if h.IsTail() {
+				b.InTail += most
+			}
+		}
+	}
+	if whole {
+		s.counts, s.counted = total, true
+	}
+}
+
+// spreadByTotals asks the timeline about each of the buckets from first to end-1.
+func (f *folder) spreadByTotals(s *source, column int, b *tile.Buckets, first, end int) {
+	t := &f.touched
+	for i := first; i < end; i++ {
+		var c model.Counts
+		window := f.grid.Bucket(i)
+		if window == f.span {
+			c = *f.count(s)
+		} else {
+			c = s.timeline.Counts(s.Period, s.life(), window)
+		}
+		if c.Missing() == 0 {
+			continue
+		}
+		h := model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast, InTail: c.InTail}
+		if at := i*b.Stride + column; f.over == model.OverLast && b.Count[at] > 0 {
+			if window.From = b.Time[at]; s.timeline.Counts(s.Period, s.life(), window).Missing() > 0 {
+				h.LastFrom = window.To
+			}
+		}
+		t.Touched, t.Hidden[i] = append(t.Touched, int32(i)), h
+	}
+}
