@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -35,6 +36,7 @@ type conn struct {
 	ctx   context.Context
 	close context.CancelCauseFunc
 	wake  chan struct{}
+	life  atomic.Pointer[string] // of the process that answered, once this side has dialed
 
 	mu      sync.Mutex
 	whole   []outgoing // to be written in one piece each, in order

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 )
 
 const (
@@ -94,11 +97,12 @@ func (l *link) conn(lane Lane) *conn {
 		purpose = purposeLive
 	}
 	l.t.spawn(func() {
-		socket, _, err := l.t.dial(c.ctx, l.node, l.address, purpose)
+		socket, theirs, err := l.t.dial(c.ctx, l.node, l.address, purpose)
 		if err != nil {
 			c.close(err)
 			return
 		}
+		c.life.Store(&theirs.Life)
 		c.run(socket)
 	})
 	return c
@@ -117,7 +121,10 @@ func (l *link) watch() {
 			l.setDown(nil)
 			err = l.beat(socket)
 			l.suspectAt.Store(0)
-			l.closeConns(err)
+			silent := os.IsTimeout(err)
+			if l.closeConns(theirs.Life, silent, err); !silent && sleep.For(l.ctx, leastRedial) == nil {
+				continue // that process has ended, perhaps a whole rest ago, and the next may be serving calls
+			}
 		}
 		if l.ctx.Err() != nil {
 			return
@@ -204,11 +211,15 @@ func echo(socket net.Conn, welcome func() bool) {
 	}
 }
 
-func (l *link) closeConns(cause error) {
+// closeConns closes the connections to one process of the peer, or after a silence all of them.
+func (l *link) closeConns(life string, silent bool, cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, c := range l.conns {
-		if c != nil {
+		if c == nil {
+			continue
+		}
+		if theirs := c.life.Load(); silent || theirs != nil && *theirs == life {
 			c.close(cause)
 		}
 	}

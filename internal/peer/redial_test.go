@@ -52,3 +52,27 @@ func TestANodeIsQuickerOnlyIfItIsClearlyNearerAndAnswers(t *testing.T) {
 		t.Error("a node that is further, silent or as near counts as quicker")
 	}
 }
+
+// A heartbeat finds only after its rest that the peer's process has ended.
+func TestTheEndOfAProcessFailsNoCallToTheNext(t *testing.T) {
+	var address atomic.Pointer[string]
+	a := start(t, Config{Name: "a", Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", *address.Load())
+	}}, "127.0.0.1:0")
+	first, next := start(t, Config{Name: "b"}, "127.0.0.1:0"), start(t, Config{Name: "b"}, "127.0.0.1:0")
+	address.Store(new(addressOf(first)))
+	a.SetPeers(map[string]string{"b": "b"})
+	waittest.Within(t, 10*time.Second, "b answers", func() bool { return a.Healthy("b") })
+
+	address.Store(new(addressOf(next)))
+	next.Handle("outlast", func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+		first.Close()
+		for *(*a.links.Load())["b"].life.Load() != next.life && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		return nil, nil
+	})
+	if _, err := a.Call(t.Context(), "b", Query, "outlast", nil); err != nil {
+		t.Error(err)
+	}
+}
