@@ -64,6 +64,12 @@ const (
 	noLeap
 	awaitExcludedFormer
 	newHolderStartsAlone
+	twoSponsors
+	sponsorVoids
+	lateResignation
+	resignUnderSameTicket
+	vouchForAResignedDisk
+	excludeALaterLife
 
 	countDestroyedDisks
 	keepDeadMessages
@@ -76,6 +82,10 @@ type config struct {
 	reads  bool
 	budget
 	variant variant
+
+	pardons, resignations uint8 // how many there may be
+	fencesOutAfresh       bool  // a survivor may leave a pardoned exclusion for a new one
+	survivorDies          bool  // for good, while both exclude the third
 
 	moves bool // the first seat gets a new holder
 	// backupsMidStart lets a disk be copied at any moment, and not only while its replica serves.

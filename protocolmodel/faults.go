@@ -4,7 +4,8 @@ package main
 // survivor excludes does not count.
 func (x *stepper) mayLoseData() bool {
 	for k := range x.old.links {
-		if j, p := x.peer(k); p.damaged && (!x.safetyOnly && !p.dead || !x.before.linkBack(j, k).excluded) {
+		j, p := x.peer(k)
+		if p.damaged && (!x.safetyOnly && !p.dead || !x.before.linkBack(j, k).excluded || x.hasSponsors()) {
 			return x.twoAtOnce
 		}
 	}
@@ -22,10 +23,13 @@ func (x *stepper) erase() {
 
 func (x *stepper) fail() {
 	s, o := x.before, x.old
-	if o.mode == serving { // any number of crashes, after which the disk is current and trusted
+	if o.mode == serving && !x.survivorDies { // any number of crashes, after which the disk is current and trusted
 		x.try()
 		x.r.crash()
 		x.announce(x.after, x.i, o.pending, 0)
+		for k := range o.links {
+			x.r.links[k].excluded = o.links[k].isFirm() || o.links[k].excluded && x.variant == vouchForAResignedDisk
+		}
 		if x.variant == fenceNotDurable {
 			x.r.links[0].known, x.r.links[1].known = 0, 0
 		}

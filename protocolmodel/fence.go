@@ -30,10 +30,9 @@ func (c *config) recordThird(l *link, word reply) {
 
 // alone tells what a replica's word to its kth peer is worth without the third's.
 func (c *config) alone(r *replica, k int) uint8 {
-	switch asker, third := r.links[k], r.links[1-k]; {
-	case c.variant == returnThroughOne && r.mode == serving && asker.void != 0 &&
-		asker.known/rounds <= asker.void/rounds+1:
-		return aloneServing
+	switch third := r.links[1-k]; {
+	case r.resigned:
+		return notAlone
 	case !third.excluded && third.copied, third.excluded && c.variant == neverAlone:
 		return onlyCopied
 	case !third.excluded:
@@ -50,6 +49,9 @@ func (c *config) suffices(r *replica, k int, word reply) bool {
 		return false
 	}
 	third := r.links[1-k]
+	if third.pardonRead != 0 && word.third <= third.pardonRead {
+		return false
+	}
 	return word.alone == aloneServing || word.alone == aloneStarting && third.excluded && third.known == word.third
 }
 
@@ -85,20 +87,22 @@ func (c *config) wantsCopy(r *replica, k int) bool {
 	case r.doomed != 0:
 		return !c.endsWithdrawal(r, k)
 	default:
-		return isOut(third.known) && !third.excluded
+		return isOut(third.known) && !third.isFirm() && !r.resigned
 	}
 }
 
 // keepsOut is the end of rule 19. It rests on timeouts, so safety must not depend on it.
 func (x *stepper) keepsOut(k int) bool {
+	_, outcast := x.peer(k)
 	_, other := x.peer(1 - k)
-	return x.old.links[k].excluded && x.old.mode == serving && other.mode != serving
+	l := &x.old.links[k]
+	return l.excluded && x.old.mode == serving && (other.dead || other.mode != serving && outcast.pardoned < l.known)
 }
 
 // recordFence is rules 9 and 10, at the receiver.
 func (x *stepper) recordFence(k int) {
 	j, p := x.peer(k)
-	if x.awaitsFormer(x.old) {
+	if x.awaitsFormer(x.old) || x.old.resigned || x.survivorDies && x.keepsOut(k) {
 		return
 	}
 	for t := x.old.links[k].known; t <= p.highest && x.old.mode != started; t++ {
@@ -140,7 +144,7 @@ func (c *config) copiesPromptly(r *replica) bool {
 func (x *stepper) takeCopy(k int) {
 	got := x.old.links[k].copy
 	_, p := x.peer(k)
-	gives := x.before.talks(x.i, k) && p.mode == serving && p.links[1-k].known == x.old.ticket
+	gives := x.before.talks(x.i, k) && p.mode == serving && !p.resigned && p.links[1-k].known == x.old.ticket
 	if gives && x.copiesPromptly(x.old) && x.wantsCopy(x.old, k) {
 		got = x.word(p, 1-k)
 	}
@@ -200,9 +204,9 @@ func (c *config) out(t ticket) ticket {
 	case isOut(t):
 		return t
 	case c.variant == outWithinIncarnation:
-		return t/rounds*rounds + rounds - 1
+		return t/rounds*rounds + outRound
 	}
-	return (t/rounds+1)*rounds + rounds - 1
+	return (t/rounds+1)*rounds + outRound
 }
 
 // fenceOut is rule 18. Timeouts may fire at any time, so the peer may be in any state.

@@ -18,7 +18,7 @@ var quick = []string{
 	"without/19-copy-before-excluding",
 	"without/20-starting-alone",
 	"without/12-naming-a-starting-peer",
-	"limit/return-through-one-survivor",
+	"without/27-keeping-the-survivors-votes",
 	"holds/move+one-W0-O0-R0-X0-F0",
 	"without/22-waiting-for-the-former",
 }

@@ -12,7 +12,7 @@ func (x *stepper) start() {
 			j, p := x.peer(k)
 			asker := *o
 			asker.awaiting = o.awaiting && p.links[1-k].void < newGeneration
-			if x.before.talks(x.i, k) && x.suffices(&asker, k, x.word(p, 1-k)) {
+			if x.before.talks(x.i, k) && !p.dead && x.suffices(&asker, k, x.word(p, 1-k)) {
 				x.examine(j, &p.links[1-k])
 			}
 		}

@@ -4,12 +4,13 @@ package main
 type facts = uint8
 
 // A ticket is incarnation*rounds + round. A start takes a new incarnation, and a withdrawal a new
-// round. The last round is never taken: it marks a ticket that fences a replica out.
+// round. The last two rounds are never taken: they mark a ticket that fences a replica out.
 type ticket = uint8
 
-const rounds, tickets = 4, 48
+const rounds, outRound, tickets = 5, 3, 56
 
-func isOut(t ticket) bool { return t%rounds == rounds-1 }
+func isOut(t ticket) bool     { return t%rounds >= outRound }
+func isLastOut(t ticket) bool { return t%rounds == rounds-1 }
 
 // The modes of a replica.
 const (
@@ -63,7 +64,12 @@ type link struct {
 	lateOffers, lateHaves facts
 	answered              bool   // its copy has come, though not yet the facts in it
 	lateTicket            ticket // the highest that they named
-	_                     [1]uint8
+
+	pardon     ticket // the peer's exclusion for which the inventory names this seat as the sponsor
+	pardonRead ticket // the peer's last exclusion that was pardoned when this start began
+	// A resignation on its way to the other survivor: of which exclusion, and under which own ticket.
+	resignedFrom, resignedUnder ticket
+	_                           [5]uint8
 }
 
 type disk struct {
@@ -100,11 +106,14 @@ type core struct {
 	// What was sent under a ticket below this may have been for the new holder, and so never reaches the former.
 	forgotMoveAt ticket
 
+	resigned, consulted bool
+	pardoned            ticket // in the inventory: this seat's last exclusion that was
+
 	// Only the checker knows these.
 	highest       ticket
 	damaged, dead bool
 	newHolder     bool
-	_             [1]uint8
+	_             [5]uint8
 }
 
 // The phases of a query.
@@ -120,11 +129,12 @@ type replica struct {
 }
 
 type ghost struct {
-	acked, shown, everSettled facts
-	used                      budget
-	violation                 violation
-	stage                     uint8 // of the move
-	_                         [6]uint8
+	acked, shown, everSettled     facts
+	used                          budget
+	violation                     violation
+	stage                         uint8 // of the move
+	pardonsUsed, resignationsUsed uint8
+	_                             [4]uint8
 }
 
 // state is one shard. Each step is one atomic durable write, and a replica that is down is one
@@ -182,6 +192,7 @@ func (r *replica) endQuery() {
 
 func (r *replica) crash() {
 	r.unsynced, r.confirmed, r.doomed = 0, 0, 0
+	r.resigned, r.consulted = false, false
 	r.links[0].copied, r.links[1].copied = false, false
 	r.wasServing, r.formerTicket, r.formerKnown = false, 0, [2]ticket{}
 	r.endFence()

@@ -23,6 +23,11 @@ type stepper struct {
 // steps calls emit for each successor of s, which is then in next.
 func (c *config) steps(s, next *state, emit func(action)) {
 	x := stepper{config: c, after: next, emit: emit}
+	if c.hasSponsors() && s.used.fenceOuts == 0 {
+		x.before = s
+		x.beginExcluded()
+		return
+	}
 	var turned *state
 	if s.stage != notMoved {
 		turned = new(*s)
@@ -47,6 +52,8 @@ func (x *stepper) stepsOf(s *state, i int) {
 	}
 	x.learnOfMove()
 	x.fail()
+	x.dieAsSurvivor()
+	x.stopResigned()
 	if i == 0 && x.old.moved && !x.old.newHolder {
 		return
 	}
@@ -61,6 +68,8 @@ func (x *stepper) stepsOf(s *state, i int) {
 		x.takeCopy(k)
 		x.barrier(k)
 		x.fenceOut(k)
+		x.returnThroughOne(k)
+		x.hearOfLaterLife(k)
 		x.startWithWitness(k)
 	}
 	x.takeOver()
@@ -77,6 +86,9 @@ func (x *stepper) must(name string, peer int, m facts) { x.end(action{name, x.i,
 
 func (x *stepper) end(a action) {
 	x.forgetUnwantedCopies(x.after)
+	if x.pardons > 0 {
+		x.readPardons(x.after)
+	}
 	if x.after.stage == notMoved {
 		x.forgetDeadMessages(x.after)
 	}
