@@ -64,6 +64,8 @@ type Shard struct {
 	// Former is the node that last gave up a seat. It keeps its data while it is named here,
 	// which is until the new holder serves.
 	Former string
+	// Pardons holds the last of each seat.
+	Pardons [Replicas]Pardon
 	// Cell is the cell whose nodes should hold it.
 	Cell int
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
@@ -18,7 +19,7 @@ type follower struct {
 func (f *follower) update(s *inventory.Snapshot) {
 	if s.Cluster != f.cluster {
 		f.cluster = s.Cluster
-		f.replica.SetPlacement(placements(s.Shards))
+		f.replica.SetPlacement(placements(s.Cluster))
 	}
 	if s.Horizon > 0 && s.Horizon != f.horizon {
 		f.horizon = s.Horizon
@@ -26,15 +27,39 @@ func (f *follower) update(s *inventory.Snapshot) {
 	}
 }
 
-func placements(shards []inventory.Shard) []replica.Placement {
-	all := make([]replica.Placement, len(shards))
-	for i, shard := range shards {
+func placements(c *inventory.Cluster) []replica.Placement {
+	all := make([]replica.Placement, len(c.Shards))
+	for i, shard := range c.Shards {
 		all[i] = replica.Placement{Shard: shard.ID, Learner: shard.Learner, Former: shard.Former}
+		all[i].Witnessed, all[i].Pardons = c.CanWitness(), pardons(shard.Pardons)
 		for j, seat := range shard.Seats {
 			all[i].Seats[j] = replica.Seat(seat)
 		}
 	}
 	return all
+}
+
+func pardons(recorded [inventory.Replicas]inventory.Pardon) (all [inventory.Replicas]replica.Pardon) {
+	for i, p := range recorded {
+		all[i] = replica.Pardon(p)
+	}
+	return all
+}
+
+// witness lets the replicas keep their pardons in the inventory.
+type witness struct{ keeper *keeper.Keeper }
+
+func (w witness) Pardons(ctx context.Context, shard int) ([inventory.Replicas]replica.Pardon, error) {
+	recorded, err := w.keeper.Pardons(ctx, shard)
+	return pardons(recorded), err
+}
+
+func (w witness) Pardon(ctx context.Context, p replica.Placement, seat int, pardon replica.Pardon) error {
+	var seats [inventory.Replicas]inventory.Seat
+	for i, s := range p.Seats {
+		seats[i] = inventory.Seat(s)
+	}
+	return w.keeper.Pardon(ctx, p.Shard, seats, seat, inventory.Pardon(pardon))
 }
 
 // shardReports tells the inventory how far this node has come with its shards, which paces moves.

@@ -190,7 +190,7 @@ func (n *Node) run() error {
 	r, err := replica.Open(replica.Config{
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
 		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.mayForget,
-		FS: n.reserve, Cache: n.cache, Logger: n.log, Registerer: n.registry,
+		FS: n.reserve, Cache: n.cache, Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
 		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery,
 	})
 	if err != nil {
@@ -213,6 +213,7 @@ func (n *Node) run() error {
 func (n *Node) Run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
+		n.prepareToStop()
 		return n.Close()
 	case <-n.ctx.Done():
 		cause := context.Cause(n.ctx)

@@ -30,6 +30,8 @@ type (
 	Placement = protocol.Placement
 	// Seat is one replica's place in a shard.
 	Seat = protocol.Seat
+	// Pardon ends the exclusion of a replica.
+	Pardon = protocol.Pardon
 	// View is the result of a barrier on one shard.
 	View = engine.View
 	// ShardStatus describes this node's copy of one shard.
@@ -59,6 +61,8 @@ type Config struct {
 	Cache     *cache.Cache // for the stores; may be nil
 	Transport *peer.Transport
 	Inventory Inventory
+	// Witness is needed if any placement is Witnessed.
+	Witness Witness
 	// Cores is how many cores the node has.
 	Cores int
 	// Backlog, if set, returns for how long the queries in hand will keep all of them busy.
@@ -159,6 +163,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Quicker:   cfg.Transport.Quicker,
 		Busy:      func() bool { return cfg.Backlog != nil && cfg.Backlog() >= tick },
 		Revision:  cfg.Inventory.Durable,
+		Witness:   witness{set},
 		Random:    rand.Uint64,
 		Logger:    cfg.Logger,
 	})
@@ -265,6 +270,14 @@ func (set *Set) Ready() error { return set.engine.Ready() }
 
 // Status describes every shard of which the node has a copy, in order.
 func (set *Set) Status() []ShardStatus { return set.engine.Status() }
+
+// PrepareToStop has the replicas leave their shards so that the node can restart, also beside an absent
+// peer. They go on serving. The function that it returns tells whether they are done.
+func (set *Set) PrepareToStop() (done func() bool) {
+	done = func() bool { return true }
+	set.enter(func() { done = set.engine.PrepareToStop() })
+	return done
+}
 
 // Close stops the replicas. Writes and barriers that are waiting fail.
 func (set *Set) Close() error {

@@ -104,6 +104,7 @@ type Keeper struct {
 	waiting  atomic.Pointer[string]
 	caughtUp atomic.Bool
 	ready    atomic.Bool
+	leaving  atomic.Bool
 
 	clock     clock
 	lease     lease

@@ -35,8 +35,9 @@ type request struct {
 	SetRetention *retentionRequest `json:",omitempty"`
 	Spread       *wire.Spread      `json:",omitempty"`
 	// RecallHorizon is a confirmed time, and ResetMachine an id.
-	RecallHorizon *int64  `json:",omitempty"`
-	ResetMachine  *uint32 `json:",omitempty"`
+	RecallHorizon *int64         `json:",omitempty"`
+	ResetMachine  *uint32        `json:",omitempty"`
+	Pardon        *pardonRequest `json:",omitempty"`
 
 	By *authority `json:",omitempty"`
 	// Relay asks a node that does not lead to pass the request to the one that does.
@@ -214,6 +215,8 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
 			return s.Reset(*r.ResetMachine, l.now()), nil
 		})
+	case r.Pardon != nil:
+		s, err = l.editCluster(r.Pardon.plan)
 	case r.AddToken != nil:
 		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.AddToken(*r.AddToken) })
 	case r.RevokeToken != nil:

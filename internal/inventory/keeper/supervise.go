@@ -30,6 +30,8 @@ type report struct {
 	CutOff bool
 	// CanSpread says that it reaches two holders of every shard, as a leader must to acknowledge a change.
 	CanSpread bool
+	// WaitsToStop says that it has been told to stop, and the other voters that answer are no majority.
+	WaitsToStop bool `json:",omitempty"`
 	// Features is the newest set that its program has.
 	Features inventory.Features
 }
@@ -43,6 +45,7 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
 	s := k.Current()
 	r.CanSpread = s.Quorums(k.peers.Healthy) == len(s.Shards)
+	r.WaitsToStop = k.leaving.Load() && k.isKeystone()
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -90,8 +93,12 @@ func (l *leader) supervise() {
 		for name, r := range reports {
 			survey.Shards[name] = r.Shards
 		}
+		lostAfter := l.cfg.lostAfter
+		if hurried(reports) {
+			lostAfter = min(lostAfter, lostBeforeAStop)
+		}
 		for name, since := range heard {
-			survey.Lost[name], survey.Dead[name] = time.Since(since) > l.cfg.lostAfter, time.Since(since) > l.cfg.ReplaceAfter
+			survey.Lost[name], survey.Dead[name] = time.Since(since) > lostAfter, time.Since(since) > l.cfg.ReplaceAfter
 		}
 		for _, err := range []error{l.healVoters(reports, survey), l.rebalance(survey), l.expire(reports), l.seedAdmin()} {
 			l.warnOfDelay(err)

@@ -48,8 +48,10 @@ type Config struct {
 	Busy func() bool
 	// Revision returns the durable revision of the node's inventory.
 	Revision func() uint64
-	Random   func() uint64
-	Logger   *slog.Logger
+	// Witness is that inventory, for placements that are Witnessed. It may call back on any goroutine.
+	Witness protocol.Witness
+	Random  func() uint64
+	Logger  *slog.Logger
 	// MayForget, if set, can put off the deletion of expired days.
 	MayForget store.MayForget
 }

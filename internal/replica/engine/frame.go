@@ -12,7 +12,7 @@ import (
 
 // A frame is the version, the sender's inventory revision, and then items for any of the shards.
 // An item is its shard, its kind and its body.
-const frameVersion = 2
+const frameVersion = 3
 
 const (
 	itemMessage = iota

@@ -36,6 +36,7 @@ type Store interface {
 // Env is the world around a replica. No method calls the replica back at once: each done is
 // called later, one at a time with all other calls.
 type Env interface {
+	Witness
 	// Send sends a message, or loses it. It does not keep m.
 	Send(node string, m *Message)
 	// Log appends a record, in two parts, and returns its position. Synced follows an urgent one.

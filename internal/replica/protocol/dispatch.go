@@ -12,10 +12,11 @@ func flagIf(condition bool, f flags) flags {
 func (r *Replica) send(p *peer, m *Message) {
 	third := r.other(p)
 	m.target, m.known, m.third, m.left = p.Generation, r.state.known[p.seat], r.state.known[third.seat], p.left
-	m.flags |= flagIf(r.suspects(third), flagSuspects) | flagIf(r.state.excluded == third.seat, flagAlone)
+	alone := r.state.excluded == third.seat && !r.resignation.begun
+	m.flags |= flagIf(r.suspects(third), flagSuspects) | flagIf(alone, flagAlone)
 	m.flags |= flagIf(r.hasCopiedWithout(third), flagCopied) | flagIf(r.stalled(), flagStalled)
-	m.flags |= flagIf(r.awaitsFormer(), flagAwaits)
-	if r.mode != idle {
+	m.flags |= flagIf(r.awaitsFormer(), flagAwaits) | r.leavingFlags(p)
+	if r.mode != idle && r.resignation.begun == r.resignation.durable { // a resignation is durable before it shows
 		r.sendTo(p.Node, m)
 	}
 }
@@ -81,6 +82,7 @@ func (r *Replica) dispatch(p *peer, m *Message) {
 	case m.kind == kindProbed:
 		if m.id.life == r.life && r.mode != serving && (!r.start.ticketed || r.start.probed[p.seat] == nil) {
 			r.start.probed[p.seat] = m
+			r.readPardons(m)
 		}
 		return
 	case fenced: // a late offer from a lost disk could otherwise settle a fact beside its rival
@@ -133,7 +135,16 @@ func (r *Replica) hear(p *peer, m *Message) {
 	}
 	p.serial, p.toPull, p.mode, p.lost = m.serial, pullCounter{m.life, m.left}, m.mode, m.lost
 	p.stalled, p.suspects = m.flags&flagStalled != 0, m.flags&flagSuspects != 0
-	p.awaits = m.flags&flagAwaits != 0
+	p.awaits, p.excludes = m.flags&flagAwaits != 0, m.flags&flagAlone != 0
+	p.seesLeaving, p.seesResigned = m.flags&flagSeesLeaving != 0, m.flags&flagSeesResigned != 0
+	if !p.stalled {
+		p.sound = r.now
+	}
+	r.readPardons(m)
+	wasLeaving := p.leaving
+	if p.leaving = m.flags&flagLeaving != 0; p.leaving && !wasLeaving {
+		r.send(p, &Message{kind: kindStatus}) // it waits to hear that this replica lives
+	}
 	if m.mode >= joining {
 		p.followed = r.now
 	}

@@ -20,11 +20,11 @@ func (r *Replica) holdsUp(p *peer) bool {
 }
 
 // overdue tells whether it is time to consent to fencing a peer out. That comes sooner if the other
-// two hold rivals, since neither can withdraw its own while that peer might have settled it.
+// two hold rivals, since neither can withdraw its own while that peer might have settled it, and if one
+// of them is about to stop.
 func (r *Replica) overdue(p *peer) bool {
 	o := r.other(p)
-	silent := r.now-max(p.heard, p.met, r.servingSince) > r.cfg.Timing.FenceOut
-	return silent || r.holdsUp(p) && (o.suspects || r.needsAnswer(o))
+	return r.unsoundFor(p) > r.cfg.Timing.FenceOut || r.isHastened(p) || r.holdsUp(p) && (o.suspects || r.needsAnswer(o))
 }
 
 // needsAnswer tells whether something cannot go on until the third seat answers or is excluded: a
@@ -48,19 +48,21 @@ func (r *Replica) suspects(p *peer) bool {
 }
 
 // onStatus fences the third seat out, if the sender consents too. One that is heard is fenced out
-// only if it holds something up, so a slow disk alone never costs a replica its place.
+// only if it holds something up or has long written nothing, so a slow disk never costs a replica its place.
 func (r *Replica) onStatus(p *peer, m *Message) {
 	if r.mode != serving || m.mode != serving {
 		return
 	}
 	r.record(p, m.ticket)
+	r.keepResignation(p, m)
 	dead := r.other(p)
-	if !r.suspects(dead) || !p.suspects || m.serial != p.serial {
+	if r.resignation.begun || m.flags&flagResigned != 0 || !r.suspects(dead) || !p.suspects || m.serial != p.serial {
 		return
 	}
 	own := r.state.known[dead.seat].max(ticket{generation: dead.Generation})
-	if !r.hears(dead) || r.holdsUp(dead) && r.needsAnswer(p) || m.third.isOut() && own.less(m.third) {
-		r.record(dead, own.out().max(m.third.out()))
+	unsound := !r.hears(dead) || r.unsoundFor(dead) > r.cfg.Timing.FenceOut || r.isHastened(dead)
+	if unsound || r.holdsUp(dead) && r.needsAnswer(p) || m.third.isOut() && own.less(m.third) {
+		r.record(dead, r.out(own).max(r.out(m.third)))
 	}
 }
 
@@ -74,7 +76,14 @@ func (r *Replica) suspect(seat int) {
 
 func (r *Replica) tickExclusion() {
 	for _, p := range r.peers {
+		if r.mustResign(p) {
+			r.resign(p)
+		}
+		if r.resignation.begun {
+			return
+		}
 		dead := r.other(p)
+		r.tickSponsor(dead)
 		out := r.state.known[dead.seat].isOut()
 		if r.state.suspect < 0 && (out || r.overdue(dead) && r.canVote(p) && !r.stalled()) {
 			r.suspect(dead.seat)
@@ -86,7 +95,7 @@ func (r *Replica) tickExclusion() {
 		if back := r.canVote(dead) && !out; back != c.retracted {
 			c.retracted, c.exchange = back, nil
 		}
-		if (c.retracted || out && r.state.excluded != dead.seat) && r.serves(p) && !r.flushing {
+		if (c.retracted || out && !r.excludesFirmly(dead)) && r.serves(p) && !r.flushing {
 			r.consult(c, p)
 		}
 	}
@@ -137,7 +146,7 @@ func (r *Replica) exclude(p *peer, a *answer) {
 		return // its seat moved while the copy was being made durable
 	}
 	dead := r.other(p)
-	if a.flags&flagCopied != 0 && a.third == r.state.known[dead.seat] && r.state.excluded != dead.seat {
+	if a.flags&flagCopied != 0 && a.third == r.state.known[dead.seat] && !r.excludesFirmly(dead) {
 		r.state.excluded = dead.seat
 		r.void(dead, a.third)
 		r.logState()
@@ -149,6 +158,9 @@ func (r *Replica) exclude(p *peer, a *answer) {
 func (r *Replica) void(p *peer, t ticket) {
 	if r.state.since[p.seat].less(t) {
 		r.state.since[p.seat] = t
+		if r.state.excluded == p.seat && r.state.known[p.seat].less(t) {
+			r.state.excluded = -1 // it has served since, through the other survivor
+		}
 		r.logState()
 		r.forgetWords(p, func(a *answer) bool { return a.since[p.seat].less(t) })
 	}
@@ -180,7 +192,8 @@ func (r *Replica) dropVoidVotes(t ticket) {
 }
 
 // keepsOut tells whether a peer that is excluded must wait for the other survivor to serve. Letting it
-// in would end the exclusion, on which that survivor can start alone.
+// in would end the exclusion, on which that survivor can start alone, or this replica act as a sponsor.
 func (r *Replica) keepsOut(p *peer) bool {
-	return r.state.excluded == p.seat && r.mode == serving && !r.serves(r.other(p))
+	o := r.other(p)
+	return r.state.excluded == p.seat && r.mode == serving && !r.canVote(o) && (!r.isPardoned(p) || !r.hears(o) || o.stalled)
 }

@@ -11,10 +11,10 @@ func (r *Replica) record(p *peer, t ticket) {
 	// If the seat's former holder was excluded to the end, both peers have all its facts, and the new
 	// one need not wait for it. A starting replica cannot know that: its disk may be from before a return.
 	replaced := r.state.known[p.seat].generation < t.generation
-	if replaced && r.state.excluded == p.seat && r.mode == serving && !r.stalled() {
+	if replaced && r.excludesFirmly(p) && !r.isPardoned(p) && r.mode == serving && !r.stalled() {
 		r.state.since[p.seat] = ticket{generation: t.generation}
 	}
-	r.state.known[p.seat], p.met = t, r.now
+	r.state.known[p.seat], p.met, p.resigned = t, r.now, ticket{}
 	if r.state.excluded == p.seat {
 		r.state.excluded = -1
 	}
@@ -41,7 +41,7 @@ func (r *Replica) forgetWords(p *peer, stale func(*answer) bool) {
 // onFence records a ticket, and then gives a copy if it may. The ticket is durable first, so that
 // nothing from an earlier life of the asker can settle here after the copy.
 func (r *Replica) onFence(p *peer, m *Message) {
-	if r.mode < fencing || r.awaitsFormer() || r.env.DiskError() != nil {
+	if r.mode < fencing || r.awaitsFormer() || r.resignation.begun || r.env.DiskError() != nil {
 		return
 	}
 	if r.keepsOut(p) && m.flags&flagForce == 0 {
@@ -53,7 +53,7 @@ func (r *Replica) onFence(p *peer, m *Message) {
 		switch {
 		case r.synced < r.stateLogged:
 			r.afterSyncInThisLife(reply)
-		case m.ticket != r.state.known[p.seat] || !r.isPresent(p):
+		case m.ticket != r.state.known[p.seat] || !r.isPresent(p) || r.resignation.begun:
 		case r.givesCopy(m):
 			r.offerRefused(p)
 			r.list(p, m.id)

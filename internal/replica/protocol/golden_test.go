@@ -109,17 +109,18 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 		payload: []byte("facts"),
 	}
 	mustFill(t, sample)
-	r := &codec.Reader{B: goldentest.Compare(t, "message", "2", sample.Append(nil))}
+	r := &codec.Reader{B: goldentest.Compare(t, "message", "3", sample.Append(nil))}
 	if got := ReadMessage(r); !reflect.DeepEqual(*got, sample) || r.Err() != nil || len(r.B) > 0 {
 		t.Errorf("got %+v, %v", got, r.Err())
 	}
-	goldentest.Compare(t, "numbers", "2", fmt.Appendln(nil,
+	goldentest.Compare(t, "numbers", "3", fmt.Appendln(nil,
 		[]kind{
 			kindStatus, kindProbe, kindProbed, kindFence, kindFenced, kindBarrier, kindListing, kindOffer, kindRefuse,
 			kindHave, kindWant, kindGone, kindTakeOver, kindVotes, kinds,
 		},
 		[]flags{
-			flagSuspects, flagAlone, flagAsk, flagForce, flagBulk, flagStalled, flagCopied, flagAwaits, flagCurrent, flagsEnd,
+			flagSuspects, flagAlone, flagAsk, flagForce, flagBulk, flagStalled, flagCopied, flagAwaits, flagCurrent,
+			flagLeaving, flagSeesLeaving, flagResigned, flagSeesResigned, flagsEnd,
 		},
 		[]mode{idle, probing, fencing, joining, serving}))
 }

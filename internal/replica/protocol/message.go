@@ -29,15 +29,19 @@ const (
 type flags uint16
 
 const (
-	flagSuspects flags = 1 << iota // the sender consents to fencing the third seat out
-	flagAlone                      // the sender excludes the third seat, and so holds all that was confirmed
-	flagAsk                        // have: say whether you have them too
-	flagForce                      // fence: the operator wants a copy even from a replica that is rebuilding
-	flagBulk                       // the batch is backlog
-	flagStalled                    // the sender's disk is full, fails or hangs
-	flagCopied                     // the third seat is fenced out, and the sender has since copied from the receiver
-	flagAwaits                     // the sender is a new holder, and waits for the former one
-	flagCurrent                    // votes: the sender served until it lost its seat, and has told no other life so
+	flagSuspects     flags = 1 << iota // the sender consents to fencing the third seat out
+	flagAlone                          // the sender excludes the third seat, and so holds all that was confirmed
+	flagAsk                            // have: say whether you have them too
+	flagForce                          // fence: the operator wants a copy even from a replica that is rebuilding
+	flagBulk                           // the batch is backlog
+	flagStalled                        // the sender's disk is full, fails or hangs
+	flagCopied                         // the third seat is fenced out, and the sender has since copied from the receiver
+	flagAwaits                         // the sender is a new holder, and waits for the former one
+	flagCurrent                        // votes: the sender served until it lost its seat, and has told no other life so
+	flagLeaving                        // the sender is about to stop
+	flagSeesLeaving                    // the sender knows that the receiver is
+	flagResigned                       // the sender gives its word about the third seat's exclusion to no later start
+	flagSeesResigned                   // the sender knows that the receiver does not
 	flagsEnd
 )
 

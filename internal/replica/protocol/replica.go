@@ -65,6 +65,9 @@ type Replica struct {
 	withdrawalDelay     int // ticks by which the next one is put off
 	suspicion           suspicion
 	handover            *handover
+	pardoning           inquiry
+	leaving             *leaving
+	resignation         resignation
 	flushing, salvaging bool
 	flushFailed         bool // so that a run of failures is logged once
 }
@@ -74,6 +77,7 @@ type peer struct {
 	Seat
 	seat                         int
 	met, heard, followed, served int // ticks
+	sound                        int // the tick at which it was last heard with a working disk
 	serial                       uint64
 	mode                         mode
 	lost                         loss
@@ -81,6 +85,11 @@ type peer struct {
 	stalled                      bool // its disk takes nothing
 	suspects                     bool // it consents to fencing the third seat out
 	vouched                      bool // its ticket is known, so its HAVEs count
+
+	excludes                  bool   // it says that it excludes the third seat
+	leaving                   bool   // it is about to stop
+	seesLeaving, seesResigned bool   // it knows that of this replica
+	resigned                  ticket // of the third seat's exclusion, if it has given up its word about that
 
 	awaits bool // it is a new holder, and waits for the former one
 
@@ -107,6 +116,7 @@ func (r *Replica) newPeer(seat int) *peer {
 		seat:     seat,
 		met:      r.now,
 		heard:    never,
+		sound:    never,
 		followed: never,
 		served:   never,
 		left:     1,
@@ -128,6 +138,9 @@ func (r *Replica) hears(p *peer) bool  { return r.now-p.heard <= r.cfg.Timing.Si
 func (r *Replica) serves(p *peer) bool { return r.hears(p) && p.mode == serving }
 
 func (r *Replica) canVote(p *peer) bool { return r.serves(p) && !p.stalled }
+
+// unsoundFor returns for how many ticks this replica has served while a peer was silent, or its disk took nothing.
+func (r *Replica) unsoundFor(p *peer) int { return r.now - max(p.sound, p.met, r.servingSince) }
 
 // follows tells whether a peer takes batches, so that it is worth keeping them for it.
 func (r *Replica) follows(p *peer) bool { return r.hears(p) && p.mode >= joining }

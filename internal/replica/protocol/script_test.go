@@ -62,14 +62,16 @@ func (w world) Pull(node string, _ uint64, done func(error)) {
 	w.Flush(done)
 }
 
-func (w world) Log([]byte, []byte, bool) uint64   { w.a.logEnd++; return w.a.logEnd }
-func (w world) Flush(done func(error))            { w.a.stage.jobs = append(w.a.stage.jobs, func() { done(nil) }) }
-func (w world) Salvage(done func([]int64, error)) { w.Flush(func(err error) { done(nil, err) }) }
-func (world) DiskError() error                    { return nil }
-func (world) Revision() uint64                    { return 0 }
-func (world) Living(uint64)                       {}
-func (world) Serving()                            {}
-func (world) Dropped(*model.Fact, string)         {}
+func (w world) Log([]byte, []byte, bool) uint64          { w.a.logEnd++; return w.a.logEnd }
+func (w world) Flush(done func(error))                   { w.a.stage.jobs = append(w.a.stage.jobs, func() { done(nil) }) }
+func (w world) Salvage(done func([]int64, error))        { w.Flush(func(err error) { done(nil, err) }) }
+func (world) Pardons(int, func([Seats]Pardon, error))    {}
+func (world) Pardon(Placement, int, Pardon, func(error)) {}
+func (world) DiskError() error                           { return nil }
+func (world) Revision() uint64                           { return 0 }
+func (world) Living(uint64)                              {}
+func (world) Serving()                                   {}
+func (world) Dropped(*model.Fact, string)                {}
 
 func newStage(t *testing.T) (s *stage, a, b, c *actor) {
 	s = &stage{t: t, actors: map[string]*actor{}}

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/lacuna-archive/lacuna/internal/base/invariant"
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
+)
 
 // start is the progress of a replica towards serving. A disk from a backup looks like a current one,
 // so every start asks the peers which ticket they know, has them record a higher one, and copies
@@ -13,6 +17,9 @@ type start struct {
 	copies      *exchange
 	finishing   bool
 	retryAfter  int
+
+	reading inquiry
+	pardons *[Seats]Pardon // as read in this life
 
 	pullingFormer bool     // the store of the seat's former holder is being pulled
 	former        *history // its state and votes, once that is done
@@ -36,6 +43,7 @@ func (r *Replica) stop() {
 	r.env.Living(r.life)
 	r.failWaits(ErrUnavailable)
 	r.start, r.withdrawal, r.suspicion, r.flushing, r.handover = start{}, nil, suspicion{}, false, nil
+	r.pardoning, r.resignation = inquiry{}, resignation{}
 	for i := range r.peers {
 		seat := (r.state.seat + 1 + i) % Seats
 		r.peers[i] = r.newPeer(seat)
@@ -102,11 +110,14 @@ func (r *Replica) tickStart() {
 		if m := r.start.probed[p.seat]; m != nil && r.state.ticket.less(m.known) {
 			return
 		}
-		stuck = stuck || !r.hears(p) || p.lost != 0 || p.awaits || p.mode < joining
+		stuck = stuck || !r.hears(p) || p.stalled || p.lost != 0 || p.awaits || p.mode < joining
 	}
 	if stuck && r.synced >= r.stateLogged {
 		r.cfg.Logger.Warn("serving without a copy from both peers, on the operator's word that the disk is current")
 		r.start.finishing = true
+		if !slices.ContainsFunc(r.peers[:], r.excludesFirmly) {
+			r.state.excluded = -1 // this replica may have resigned, and the other survivor gone on as a sponsor
+		}
 		r.renewVotes()
 		r.afterSyncInThisLife(r.serve)
 	}
@@ -190,7 +201,7 @@ func (r *Replica) takeTicket() {
 // the move may exclude the third seat too, and would later let that peer start from an old disk.
 func (r *Replica) suffices(p *peer, m *Message) bool {
 	dead := r.other(p).seat
-	return m.flags&flagAlone != 0 && !r.awaitsFormer() &&
+	return m.flags&flagAlone != 0 && !r.awaitsFormer() && r.stillHolds(dead, m.third) &&
 		(m.mode == serving || r.state.excluded == dead && r.state.known[dead] == m.third)
 }
 

@@ -20,6 +20,8 @@ type Status struct {
 	Alone bool
 	// Excludes names the peer of whose seat, under any holder so far, this replica has every fact.
 	Excludes string
+	// MayStop says that the replica has been told to prepare for a stop, and has nothing left to wait for.
+	MayStop bool
 	// Open counts the facts that are pending, or settled and not confirmed.
 	Open int
 	// Lag is the age, in ticks, of the oldest batch that a peer which is present still lacks.
@@ -32,7 +34,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	st := Status{
 		Seated: r.seated(), Serving: r.mode == serving, Rebuilding: r.state.rebuilding() || r.state.isNewHolder(),
-		Generation: r.state.ticket.generation, Alone: r.state.excluded >= 0,
+		Generation: r.state.ticket.generation, Alone: r.state.excluded >= 0, MayStop: r.leaving != nil && r.mayStop(),
 	}
 	if !st.Seated {
 		return st
@@ -44,10 +46,10 @@ func (r *Replica) Status() Status {
 		} else if !p.pulled.covers(p.toPull) {
 			behind = true
 		}
-		if r.state.suspect == p.seat || r.state.known[p.seat].isOut() {
+		if r.state.suspect == p.seat || r.state.known[p.seat].isOut() && st.FencedOut == "" {
 			st.FencedOut = p.Node
 		}
-		if st.Serving && r.state.excluded == p.seat && r.state.since[p.seat].generation == p.Generation {
+		if st.Serving && r.excludesFirmly(p) && !r.isPardoned(p) && r.state.since[p.seat].generation == p.Generation {
 			st.Excludes = p.Node
 		}
 	}
@@ -85,12 +87,14 @@ func (r *Replica) isFencedOut() bool {
 }
 
 func (r *Replica) waiting() string {
-	var absent, rebuilding []string
+	var absent, stalled, rebuilding []string
 	needsFormer := false
 	for _, p := range r.peers {
 		needsFormer = needsFormer || r.hears(p) && p.awaits || r.awaitsFormer() && !r.serves(p)
 		if !r.hears(p) {
 			absent = append(absent, p.Node)
+		} else if p.stalled {
+			stalled = append(stalled, p.Node)
 		} else if !p.lost.canRebuild(r.state.lost) && p.mode != serving {
 			rebuilding = append(rebuilding, p.Node)
 		}
@@ -105,18 +109,25 @@ func (r *Replica) waiting() string {
 	case needsFormer && r.placement.Former != "":
 		return fmt.Sprintf("waiting for %[1]s to hand over its copy, which may be the only one of some saved readings; "+
 			"bring %[1]s back, on an empty disk if its own is gone for good", r.placement.Former)
+	case len(absent)+len(stalled) > 0 && r.start.pardons == nil && r.start.reading != inquiry{}:
+		return fmt.Sprintf("waiting for the inventory to confirm that it may start without %s; "+
+			"bring that back, or most of the inventory's voters", strings.Join(append(absent, stalled...), " and "))
 	case len(absent) > 0 && (r.state.blank() || r.state.rebuilding() || r.state.isNewHolder()):
 		return fmt.Sprintf(
 			"waiting for %s to return, since this disk may lack facts that are saved there",
 			strings.Join(absent, " and "),
 		)
 	case len(absent) > 0 && r.isFencedOut():
-		return fmt.Sprintf("waiting for %s to return or be replaced: the peers went on without this replica, "+
-			"and it takes both to let it back in; until then it counts as down", strings.Join(absent, " and "))
+		return fmt.Sprintf("waiting for %s to return, on an empty disk if its own is gone for good: the peers went on "+
+			"without this replica, and it takes both to let it back in, or one and the inventory of four or more nodes; "+
+			"until then it counts as down", strings.Join(absent, " and "))
 	case len(absent) > 0:
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
 			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk",
 			strings.Join(absent, " and "))
+	case len(stalled) > 0:
+		return fmt.Sprintf("waiting for %s, whose disk is full, fails or hangs; make room there, or start it on an empty disk",
+			strings.Join(stalled, " and "))
 	case len(rebuilding) > 0 && r.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
 			"to go on with all that the three still hold, restart this node once with --trust-disk",

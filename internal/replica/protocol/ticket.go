@@ -25,6 +25,10 @@ type Placement struct {
 	Learner string
 	// Former, if set, has given up a seat whose new holder does not serve yet.
 	Former string
+	// Witnessed says that the inventory can do without two of the seats' nodes, so exclusions may rest on it.
+	Witnessed bool
+	// Pardons holds the last of each seat.
+	Pardons [Seats]Pardon
 }
 
 // SeatOf returns the index of a node's seat, or -1.
@@ -36,8 +40,13 @@ func (p *Placement) SeatOf(node string) int {
 // and a withdrawal the round. A disk that has never started has incarnation 0.
 type ticket struct{ generation, incarnation, round uint64 }
 
-// outRound marks a ticket that no replica holds: its peers made it up to fence that replica out.
-const outRound = 1 << 62
+const (
+	// Rounds from outRound on mark a ticket that no replica holds: its peers made it up to fence it out.
+	outRound = 1 << 62
+	// Those from witnessedRound on also say that the inventory may pardon the replica. Both survivors
+	// exclude under one ticket, so they cannot differ on whether a start must read the pardons.
+	witnessedRound = outRound + 1<<61
+)
 
 func (t ticket) less(o ticket) bool {
 	return cmp.Or(cmp.Compare(t.generation, o.generation), cmp.Compare(t.incarnation, o.incarnation),
@@ -51,7 +60,11 @@ func (t ticket) max(o ticket) ticket {
 	return t
 }
 
-func (t ticket) isOut() bool { return t.round == outRound }
+func (t ticket) isOut() bool       { return t.round >= outRound }
+func (t ticket) isWitnessed() bool { return t.round >= witnessedRound }
+
+// next tells a later exclusion from an earlier one, though the replica has not served in between.
+func (t ticket) next() ticket { return ticket{t.generation, t.incarnation, t.round + 1} }
 
 // out returns a ticket above any that the seat can take while its peers know no more than t.
 func (t ticket) out() ticket {
@@ -64,7 +77,7 @@ func (t ticket) out() ticket {
 // outdates tells whether a recorded ticket shows that the seat has had a later life than a disk's.
 func (t ticket) outdates(disk ticket) bool {
 	if t.isOut() {
-		disk = disk.out()
+		t.round, disk = outRound, disk.out()
 	}
 	return disk.less(t)
 }

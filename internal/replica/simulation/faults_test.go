@@ -242,6 +242,11 @@ var faults = []func(w *world, n *node, ticks int){
 	(*world).loseADiskInAMove, // twice, as most of its chances to do harm come to nothing
 	func(w *world, n *node, ticks int) { n.uninformedUntil = w.now + ticks*tick },
 	func(w *world, n *node, ticks int) { n.unsavedUntil = w.now + ticks*tick },
+	func(w *world, n *node, _ int) { n.stop(func() { w.after(w.IntN(30*tick), n.start) }) },
+	func(w *world, _ *node, ticks int) { w.witness.downUntil = w.now + ticks*tick },
+	func(w *world, _ *node, _ int) { w.setWitnessed(w.chance(0.7)) },
+	(*world).loseASponsor,
+	(*world).loseASponsor, // twice, as it takes long to unfold
 	// A node is backed up at some point of a start, loses its disk, and later gets that backup back.
 	func(w *world, n *node, ticks int) {
 		w.mute(n, 8)
@@ -311,6 +316,65 @@ func (w *world) loseADiskInAMove(_ *node, ticks int) {
 	}
 }
 
+// loseASponsor has a replica excluded, and then return while a survivor is stopped or cut off. The other
+// survivor, or the outcast, then loses data, and meets the absent survivor first.
+func (w *world) loseASponsor(*node, int) {
+	outcast, sponsor, absent := w.shuffledHolders(0)
+	w.isolate(outcast, never, false)
+	meanwhile := func(ticks int, do func()) {
+		w.after(w.IntN(ticks*tick), func() {
+			if w.stormy {
+				do()
+			}
+		})
+	}
+	victim := pick(w, sponsor, sponsor, outcast)
+	betray := func() {
+		other := pick(w, outcast, sponsor)
+		w.lose(victim, pick(w, victim.rollBack, victim.rollBack, victim.wipe))
+		w.reconnect(absent)
+		w.isolate(other, 20+w.IntN(40), false)
+		if w.chance(0.3) {
+			absent.kill()
+		}
+		absent.trust = absent.engine == nil && w.hurt != absent && w.chance(0.3)
+		absent.start()
+	}
+	admit := func() {
+		w.reconnect(outcast)
+		w.isolate(absent, never, false)
+		w.when(func() bool { return sponsor.status(0).FencedOut == absent.name }, func() { meanwhile(40, betray) })
+	}
+	w.when(func() bool { return sponsor.status(0).Alone }, victim.backUp)
+	if w.chance(0.5) {
+		meanwhile(20, func() {
+			absent.stop(func() {
+				if w.after(w.IntN(150*tick), absent.start); w.stormy {
+					admit()
+				}
+			})
+		})
+	} else {
+		w.when(func() bool { return sponsor.status(0).Alone && absent.status(0).Alone }, admit)
+	}
+}
+
+// when does something once a condition holds, unless the storm ends first.
+func (w *world) when(condition func() bool, do func()) {
+	switch {
+	case !w.stormy:
+	case condition():
+		do()
+	default:
+		w.after(tick, func() { w.when(condition, do) })
+	}
+}
+
+func (w *world) shuffledHolders(shard int) (a, b, c *node) {
+	holders, order := w.holders(shard), w.Perm(protocol.Seats)
+	return holders[order[0]], holders[order[1]], holders[order[2]]
+}
+
 // storm runs clients and a random choice of the faults for some ticks.
 func (w *world) storm(ticks int) {
 	w.loss, w.repeats, w.delays = pick(w, 0, 0.02, 0.15), pick(w, 0, 0.05, 0.3), pick(w, 0, 0.02, 0.2)
@@ -349,7 +413,7 @@ func (w *world) load() {
 func (w *world) heal() {
 	w.tell("the faults end")
 	w.pass(8) // for those that are under way
-	w.loss, w.repeats, w.delays, w.jitter = 0, 0, 0, 0
+	w.loss, w.repeats, w.delays, w.jitter, w.witness.downUntil = 0, 0, 0, 0, 0
 	clear(w.links)
 	for _, n := range w.nodes {
 		n.fuse, n.failUntil, n.slowUntil, n.uninformedUntil, n.unsavedUntil = 0, 0, 0, 0, 0

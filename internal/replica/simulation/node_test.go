@@ -75,7 +75,7 @@ func (n *node) start() {
 	e, err := engine.Open(engine.Config{
 		Healthy: func(string) bool { return true },
 		Name:    n.name, FS: n.fs, Dir: "data", Founding: n.founding, TrustDisk: n.trust, Tuning: n.tuning,
-		Go: n.spawn, Random: n.Uint64, Logger: slog.New(listener{node: n}),
+		Go: n.spawn, Witness: n, Random: n.Uint64, Logger: slog.New(listener{node: n}),
 		Revision: func() uint64 { return uint64(n.revision) },
 		Busy:     func() bool { return n.now/tick%8 < 4 },
 		Send: func(to string, _ bool, frame []byte) {
@@ -163,6 +163,28 @@ func (n *node) kill() {
 	n.tell("%s stops", n.name)
 	n.life++
 	n.engine, n.frozenUntil = nil, 0
+}
+
+// stopPatience is the ticks for which a node that is told to stop waits for its peers.
+const stopPatience = 150
+
+// stop ends the process once its replicas have prepared for that, and then calls stopped.
+func (n *node) stop(stopped func()) {
+	if n.engine == nil {
+		return
+	}
+	n.tell("%s is told to stop", n.name)
+	done, end := n.engine.PrepareToStop(), n.now+stopPatience*tick
+	var check func()
+	check = func() {
+		if !done() && n.now < end {
+			n.later(tick/2, check)
+			return
+		}
+		n.kill()
+		stopped()
+	}
+	n.later(0, check)
 }
 
 func (n *node) cutPower() {

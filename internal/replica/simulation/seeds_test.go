@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 )
 
 var (
@@ -36,11 +38,16 @@ func runSeed(seed uint64, story io.Writer) (*world, error) {
 	w := newWorld(seed, 3+int(seed%3), 1+int(seed/3%2), story)
 	return w, try(func() {
 		w.retires = seed%5 == 0
+		w.setWitnessed(len(w.nodes) > protocol.Seats)
 		w.storm(400)
 		w.heal()
 		w.pass(200) // for the last requests, frames and restarts of the storm
 		w.heal()
 		pick(w, w.loseOneNode, w.loseOneNodeInAMove, w.restartBesideADeadPeer)()
+		w.heal()
+		if seed%2 == 1 {
+			pick(w, w.stopBesideAnAbsentPeer, w.returnThroughOneSurvivor)()
+		}
 		w.heal()
 		if seed%4 == 0 {
 			w.fillOneDisk()
@@ -89,20 +96,10 @@ func (w *world) restartBesideADeadPeer() {
 	if w.tuning.FenceOut > deadline {
 		return
 	}
-	holders, order := w.holders(0), w.Perm(3)
-	dead, a, b := holders[order[0]], holders[order[1]], holders[order[2]]
+	dead, a, b := w.shuffledHolders(0)
 	dead.kill()
 	w.mustServe()
-	w.await("the dead peer is not fenced out", func() error {
-		for _, n := range w.nodes {
-			for _, st := range n.statuses() {
-				if st.Seated && w.placements()[st.Shard].SeatOf(dead.name) >= 0 && !st.Alone {
-					return failure(n.name + " is not complete without it")
-				}
-			}
-		}
-		return nil
-	})
+	w.awaitExclusion(dead)
 	a.backUp()
 	w.mustServe()
 	if a.cutPower(); w.chance(0.3) {
@@ -114,6 +111,55 @@ func (w *world) restartBesideADeadPeer() {
 	a.start()
 	b.start()
 	w.mustServe()
+}
+
+// stopBesideAnAbsentPeer stops a node in good order just after a peer has failed. Either of them may return.
+func (w *world) stopBesideAnAbsentPeer() {
+	absent, a, b := w.shuffledHolders(0)
+	absent.kill()
+	w.pass(w.IntN(30))
+	a.mustStop()
+	switch w.IntN(3) {
+	case 0:
+		absent.start()
+	case 1:
+		b.mustStop()
+		b.start()
+		fallthrough
+	default:
+		a.start()
+	}
+	w.mustServe()
+}
+
+// returnThroughOneSurvivor loses one replica for long, and another for good just before the first returns.
+func (w *world) returnThroughOneSurvivor() {
+	if w.tuning.FenceOut > deadline {
+		return
+	}
+	w.setWitnessed(true)
+	w.heal()
+	outcast, dead, _ := w.shuffledHolders(0)
+	outcast.kill()
+	w.awaitExclusion(outcast)
+	w.mustServe()
+	dead.cutPower()
+	w.pass(30)
+	outcast.start()
+	w.mustServe()
+}
+
+func (w *world) awaitExclusion(dead *node) {
+	w.await("the dead peer is not fenced out", func() error {
+		for _, n := range w.nodes {
+			for _, st := range n.statuses() {
+				if st.Seated && w.placements()[st.Shard].SeatOf(dead.name) >= 0 && !st.Alone {
+					return failure(n.name + " is not complete without it")
+				}
+			}
+		}
+		return nil
+	})
 }
 
 func TestSeeds(t *testing.T) {
@@ -149,6 +195,7 @@ func TestSeeds(t *testing.T) {
 		"failed rename", "power lost in mid-operation", "flipped in data/log", "flipped in data/shards",
 		"cut short in data/shards", "takes a seat", "restarts beside a dead peer",
 		"a disk is at risk in a move", "backed up while not ready", "queries of two shards",
+		"gets a pardon", "letting a fenced-out peer back in without the third replica, which is fenced out instead",
 		"dropped: the peers hold rivals", "a peer has fenced this replica out; starting again",
 		"dropped: the peers have gone on without this replica, and hold all that was saved",
 	} {

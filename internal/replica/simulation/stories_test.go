@@ -77,6 +77,19 @@ func (n *node) restart(trust bool) {
 	n.start()
 }
 
+// mustStop stops a node in good order, which must not take all its patience.
+func (n *node) mustStop() {
+	n.stop(func() {})
+	if n.within(stopPatience-1, func() error {
+		if n.engine != nil {
+			return failure(n.name)
+		}
+		return nil
+	}) != nil {
+		n.failf("%s does not get ready to stop", n.name)
+	}
+}
+
 func (w *world) awaitAlone(nodes ...*node) {
 	for _, n := range nodes {
 		w.await("no peer is fenced out", func() error {
@@ -282,13 +295,18 @@ func TestRivalsAreDecidedWhileTheThirdCannotBeginItsStart(t *testing.T) {
 	})
 }
 
-func TestFullDisksFenceNobodyOutAndStillAnswer(t *testing.T) {
+func TestDisksThatFillTogetherFenceNobodyOutAndStillAnswer(t *testing.T) {
 	story(t, 40, func(w *world, a, b, c *node) {
 		a.save(3)
 		w.heal()
+		var refused []*error
 		for _, n := range []*node{c, b, a} {
 			n.fs.SetRoom(0)
-			w.mustRefuse(n.write(0, w.readings(1)), protocol.ErrDisk)
+			refused = append(refused, n.write(0, w.readings(1)))
+			w.pass(5)
+		}
+		for _, result := range refused {
+			w.mustRefuse(result, protocol.ErrDisk)
 		}
 		for _, n := range []*node{a, b, c} {
 			if n.mustAnswer(); n.status(0).FencedOut != "" {
@@ -298,7 +316,7 @@ func TestFullDisksFenceNobodyOutAndStillAnswer(t *testing.T) {
 	})
 }
 
-func TestRestartSoonAfterAPeerDiedNeedsTheOperator(t *testing.T) {
+func TestCrashSoonAfterAPeerDiedNeedsTheOperator(t *testing.T) {
 	story(t, never, func(w *world, a, b, c *node) {
 		c.kill()
 		b.save(1)

@@ -30,6 +30,8 @@ type world struct {
 	// history holds the placements of each revision of the inventory.
 	history [][]protocol.Placement
 
+	witness witness
+
 	loss, repeats, delays float64 // chances for each frame
 	jitter                int
 	links                 map[[2]*node]link
@@ -71,6 +73,7 @@ func (w *world) chance(p float64) bool { return p > 0 && w.Float64() < p }
 // newWorld starts a cluster, with queues and logs so small that they overflow all the time.
 func newWorld(seed uint64, nodes, shards int, story io.Writer) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), story: story, seen: map[string]int{}, links: map[[2]*node]link{}}
+	w.witness.confirmed = map[int][protocol.Seats]protocol.Pardon{}
 	w.tuning = engine.Tuning{
 		Timing: protocol.Timing{Resend: 3, Status: 5, Silence: 20, Patience: 60, FenceOut: pick(w, 40, 80, 1<<30)},
 		Limits: protocol.Limits{
@@ -212,5 +215,13 @@ func (w *world) isolate(n *node, ticks int, holds bool) {
 			w.cut(n, o, ticks, holds)
 			w.cut(o, n, ticks, holds)
 		}
+	}
+}
+
+func (w *world) reconnect(n *node) {
+	w.tell("%s is connected again", n.name)
+	for _, o := range w.nodes {
+		delete(w.links, [2]*node{n, o})
+		delete(w.links, [2]*node{o, n})
 	}
 }

@@ -1,0 +1,94 @@
+package protocol
+
+// A start needs both peers, unless one is excluded. So a replica that is told to stop first lets a
+// starting peer finish, and has an absent one excluded at once.
+//
+// That one may only be paused, and this one may never return. Where the inventory could not pardon the
+// outcast, this replica therefore resigns: it gives its word about that exclusion to no later start, so
+// that the other survivor may act as the outcast's sponsor.
+
+// leaving is the progress of a replica that has been told to stop.
+type leaving struct {
+	hastens bool // nobody was excluded when it was told
+}
+
+// resignation belongs to one life.
+type resignation struct{ begun, durable bool }
+
+// PrepareToStop has the replica leave its shard so that it can restart. Status says when it has.
+func (r *Replica) PrepareToStop() {
+	r.leaving = &leaving{hastens: r.state.excluded < 0}
+	r.sendStatus()
+}
+
+// isHastened tells whether a peer must be excluded now, because one of the other two is about to stop.
+func (r *Replica) isHastened(p *peer) bool {
+	return (r.leaving != nil || r.other(p).leaving) && (p.stalled || r.unsoundFor(p) > r.cfg.Timing.Silence)
+}
+
+// keepResignation notes a peer's resignation, which lasts until that takes a new ticket.
+func (r *Replica) keepResignation(p *peer, m *Message) {
+	dead := r.other(p)
+	if known := r.state.known[dead.seat]; m.flags&flagResigned != 0 && m.third == known.next() &&
+		r.state.excluded == dead.seat && p.resigned != known {
+		p.resigned = known
+		r.send(p, &Message{kind: kindStatus})
+	}
+}
+
+// leavingFlags says how far this replica is with its stop, and what it knows of a peer's.
+func (r *Replica) leavingFlags(p *peer) flags {
+	return flagIf(r.leaving != nil, flagLeaving) | flagIf(r.resignation.durable, flagResigned) |
+		flagIf(p.leaving, flagSeesLeaving) | flagIf(p.resigned.isOut(), flagSeesResigned)
+}
+
+// mustResign tells whether a resignation is due, given the other survivor. If that one has resigned, this
+// one must follow before it stops, so that their disks agree again.
+func (r *Replica) mustResign(p *peer) bool {
+	dead := r.other(p)
+	known := r.state.known[dead.seat]
+	if r.leaving == nil || r.resignation.begun || !r.excludesFirmly(dead) || known.isWitnessed() {
+		return false
+	}
+	return p.resigned == known || r.leaving.hastens && r.canVote(p) && p.excludes && !p.leaving
+}
+
+// resign raises the outcast's ticket. This disk then agrees with no copy of the other survivor's from
+// before that became a sponsor, so the two cannot start from each other without the outcast's facts.
+func (r *Replica) resign(p *peer) {
+	dead := r.other(p).seat
+	r.state.known[dead], r.resignation.begun = r.state.known[dead].next(), true
+	r.logState()
+	r.afterSyncInThisLife(func() {
+		r.resignation.durable = true
+		r.sendStatus()
+	})
+}
+
+// mayStop tells whether waiting any longer would do nothing for the shard.
+func (r *Replica) mayStop() bool {
+	if r.mode != serving || r.stalled() {
+		return true
+	}
+	return r.synced >= r.stateLogged && !r.waitsOn(r.peers[0]) && !r.waitsOn(r.peers[1])
+}
+
+// waitsOn tells whether a replica that is about to stop has business left with a peer.
+func (r *Replica) waitsOn(p *peer) bool {
+	o := r.other(p)
+	excluded := r.state.excluded == o.seat
+	switch {
+	case r.mustResign(p):
+		return true
+	case !r.hears(p) || p.stalled:
+		return r.state.excluded != p.seat && r.canVote(o) // until it is excluded
+	case !p.seesLeaving:
+		// It may have just died. If it has just stopped, and the third is stopping too, all three are.
+		return !p.leaving || r.canVote(o) && !o.leaving
+	case p.mode != serving:
+		return !r.resignation.begun && (excluded || r.canVote(o)) // until it has started
+	case r.resignation.begun:
+		return !p.seesResigned && !p.leaving
+	}
+	return excluded && (!p.excludes || !r.excludesFirmly(o)) && !p.resigned.isOut()
+}
