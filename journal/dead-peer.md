@@ -90,15 +90,15 @@ had together with rule 20. Suppose that C did return through A alone:
 4. A and B answer without f, although only one disk was old.
 
 No rule for A or B can tell the two runs apart, so one of the two starts has to wait. The model keeps this
-as `limit/return-through-one-survivor`, among the cases that `go test` runs.
+as `without/26-reading-the-pardons`.
 
 | way out | verdict |
 |---|---|
 | give up rule 20 | A restart beside a long-dead peer would wait. That state lasts for days; an outcast's return takes seconds. |
 | let B's word expire | Safety would depend on clocks, and a survivor that was down for long could not start. |
-| a witness outside the shard, such as the inventory | A cluster of three has none: its voters are the same three disks. Larger ones could use it, but every start from one peer would then need the inventory's quorum, where today it needs none. Not built. |
+| a witness outside the shard, such as the inventory | A cluster of three has none: its voters are the same three disks. Larger ones could use it, but every start from one peer would then need the inventory's quorum, where it needed none. [Built later](sponsors.md). |
 
-So such a replica counts as down until it is ready, and `/v1/ready` says so. `--trust-disk` is refused, as
+So in a cluster of three, such a replica counts as down until it is ready, and `/v1/ready` says so. `--trust-disk` is refused, as
 the fault is in what B believes, not in C's disk. Starting B's name on an empty disk ends the wait and loses nothing.
 
 ## What the model covers

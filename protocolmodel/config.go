@@ -60,7 +60,7 @@ const (
 	renewWhenFenced
 	moveIsAWipe
 	takeVoidVotes
-	anyWitness
+	anyGuarantor
 	noLeap
 	awaitExcludedFormer
 	newHolderStartsAlone

@@ -106,15 +106,15 @@ func (x *stepper) takeOver() {
 	x.must("takes over the disk of A", nobody, former.settled)
 }
 
-// startWithWitness is rule 23. The kth peer is probed and fenced in one step.
-func (x *stepper) startWithWitness(k int) {
+// startWithGuarantor is rule 23. The kth peer is probed and fenced in one step.
+func (x *stepper) startWithGuarantor(k int) {
 	j, p := x.peer(k)
 	o, back := x.old, p.links[1-k]
 	if !o.wasServing || !o.newHolder || o.mode != started || !x.before.talks(x.i, k) || p.mode != serving {
 		return
 	}
 	knowsLaterLife := back.known > o.formerTicket || back.void > o.since
-	if knowsLaterLife && x.variant != anyWitness || p.ticket < o.formerKnown[k] {
+	if knowsLaterLife && x.variant != anyGuarantor || p.ticket < o.formerKnown[k] {
 		return
 	}
 	x.try()

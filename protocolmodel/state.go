@@ -93,7 +93,7 @@ type core struct {
 	owesAcked, owesShown, own facts // what the answer must hold, and what the barrier pushes
 
 	// wasServing says that the former holder served until it stopped, so that its disk is current.
-	// The new holder then keeps its tickets, with which it judges a witness.
+	// The new holder then keeps its tickets, with which it judges a guarantor.
 	wasServing   bool
 	formerTicket ticket
 	formerKnown  [2]ticket

@@ -70,7 +70,7 @@ func (x *stepper) stepsOf(s *state, i int) {
 		x.fenceOut(k)
 		x.returnThroughOne(k)
 		x.hearOfLaterLife(k)
-		x.startWithWitness(k)
+		x.startWithGuarantor(k)
 	}
 	x.takeOver()
 	x.withdraw()

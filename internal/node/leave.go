@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"time"
 )
 
@@ -9,6 +10,9 @@ const (
 	leaveTimeout = 15 * time.Second
 	leaveEvery   = 10 * time.Millisecond
 )
+
+// ErrAbrupt, as the cause of the end of Run's context, stops the node without waiting for its peers.
+var ErrAbrupt = errors.New("the node is to stop at once")
 
 // prepareToStop lets peers that are starting finish, and has absent ones given up at once. Otherwise this
 // node's next start would wait for them. It serves meanwhile, though it says that it is not ready.

@@ -213,7 +213,9 @@ func (n *Node) run() error {
 func (n *Node) Run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
-		n.prepareToStop()
+		if !errors.Is(context.Cause(ctx), ErrAbrupt) {
+			n.prepareToStop()
+		}
 		return n.Close()
 	case <-n.ctx.Done():
 		cause := context.Cause(n.ctx)

@@ -24,12 +24,14 @@ func (k *Keeper) PrepareToStop() (done func() bool) {
 	}
 }
 
-// isKeystone tells whether this voter is the one that makes a majority, of a group that can shrink.
+// isKeystone tells whether this voter is the one that makes a majority, of a group that has yet to drop
+// a silent voter or to replace one.
 func (k *Keeper) isKeystone() bool {
-	voters := k.Current().Voters
-	healthy := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return !k.peers.Healthy(name) })
-	return slices.Contains(voters, k.cfg.Name) && k.group.Waiting() == "" &&
-		len(healthy) < len(voters) && len(healthy) == len(voters)/2+1
+	c := k.Current().Cluster
+	healthy := slices.DeleteFunc(slices.Clone(c.Voters), func(name string) bool { return !k.peers.Healthy(name) })
+	add, remove := c.HealVoters(c.Voters, k.peers.Healthy, func(name string) bool { return !k.peers.Healthy(name) })
+	return slices.Contains(c.Voters, k.cfg.Name) && k.group.Waiting() == "" &&
+		len(healthy) == len(c.Voters)/2+1 && add+remove != ""
 }
 
 // hurried tells whether any node waits to stop until a silent voter is dropped.

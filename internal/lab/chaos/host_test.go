@@ -38,7 +38,7 @@ type life struct {
 	node    *node.Node
 	log     *logbook
 	process *memnet.Process
-	stop    context.CancelFunc
+	stop    context.CancelCauseFunc
 	ended   chan struct{}
 	// crashed is set from the moment of a crash. What the node does after that reaches nobody.
 	crashed atomic.Bool
@@ -85,7 +85,7 @@ func (h *host) start() {
 		return
 	}
 	var running context.Context
-	running, l.stop = context.WithCancel(context.Background())
+	running, l.stop = context.WithCancelCause(context.Background())
 	h.life = l
 	go func() {
 		defer close(l.ended)
@@ -132,7 +132,10 @@ func (l *life) exited() bool {
 // stop ends the node in good order.
 func (h *host) stop() {
 	if l := h.life; l != nil {
-		l.stop()
+		if l.crashed.Load() {
+			l.stop(node.ErrAbrupt)
+		}
+		l.stop(nil)
 		<-l.ended
 		h.life = nil
 	}

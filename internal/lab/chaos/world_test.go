@@ -98,7 +98,7 @@ func (w *world) run(episodes int) {
 	time.Sleep(time.Until(midnight.Add(-w.between(5*time.Second, time.Duration(episodes)*15*time.Second))))
 	w.network = memnet.New(w.between(200*time.Microsecond, 20*time.Millisecond))
 	w.log.written = make(chan struct{})
-	cfg := w.found()
+	cfg := w.found(3 + w.random.IntN(2))
 	defer w.close()
 	if !w.awaitWhole() {
 		return
@@ -122,9 +122,8 @@ func (w *world) run(episodes int) {
 	loading.Wait()
 }
 
-// found starts three or four nodes, and provides for one more that may join.
-func (w *world) found() drive.Config {
-	founders := 3 + w.random.IntN(2)
+// found starts some nodes, and provides for one more that may join.
+func (w *world) found(founders int) drive.Config {
 	users := w.network.Start("users")
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return users.Dial(ctx, address) }
 	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}

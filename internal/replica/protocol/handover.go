@@ -15,7 +15,7 @@ const (
 	handedOver                // the seat has passed on, and no older placement may bring it back
 )
 
-// leap is added to the incarnation of a new holder that has heard only its witness. An earlier disk
+// leap is added to the incarnation of a new holder that has heard only its guarantor. An earlier disk
 // of its own may have sent the other peer a ticket, which would then make this disk look old.
 const leap = 1 << 16
 
@@ -127,10 +127,10 @@ func (r *Replica) passOverFormer(void ticket) {
 	}
 }
 
-// witness returns a peer with which a new holder can serve at once, so that a move survives the
-// death of the other. The disk that was taken over must be current. The witness serves, and knows
+// guarantor returns a peer with which a new holder can serve at once, so that a move survives the
+// death of the other. The disk that was taken over must be current. The guarantor serves, and knows
 // of no later life of the seat than the one that was handed over.
-func (r *Replica) witness() *peer {
+func (r *Replica) guarantor() *peer {
 	if !r.start.current {
 		return nil
 	}
@@ -149,9 +149,9 @@ func (r *Replica) witness() *peer {
 	return found
 }
 
-// hasWitness tells whether a witness has recorded this life's fence.
-func (r *Replica) hasWitness() bool {
-	p := r.witness()
+// hasGuarantor tells whether a guarantor has recorded this life's fence.
+func (r *Replica) hasGuarantor() bool {
+	p := r.guarantor()
 	return p != nil && r.start.recorded[p.seat] && r.env.Revision() >= r.start.probed[p.seat].revision
 }
 

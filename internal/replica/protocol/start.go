@@ -134,7 +134,7 @@ func (r *Replica) advanceStart() {
 		})
 	case !st.ticketed:
 		r.takeTicket()
-	case r.mode >= fencing && r.hasWitness():
+	case r.mode >= fencing && r.hasGuarantor():
 		r.finish(r.keepFormersConsent)
 	case r.mode == joining:
 		if !r.hasRenewed() && r.mayRenew() {
@@ -158,7 +158,7 @@ func (r *Replica) takeTicket() {
 		}
 	}
 	if answers < len(r.peers) && !enough {
-		if r.witness() == nil {
+		if r.guarantor() == nil {
 			return
 		}
 		highest = ticket{own.generation, own.incarnation + leap, 0}

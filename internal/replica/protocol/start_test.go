@@ -107,7 +107,7 @@ func records(votes []byte) (all [][]byte) {
 }
 
 // An earlier disk of the new holder may have sent C any ticket that a few restarts reach.
-func TestNewHolderThatHearsOnlyItsWitnessLeaps(t *testing.T) {
+func TestNewHolderThatHearsOnlyItsGuarantorLeaps(t *testing.T) {
 	s, a, b, _ := newStage(t)
 	d := s.movesFirstSeat(a, b)
 	for range 5 {

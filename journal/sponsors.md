@@ -1,0 +1,79 @@
+# A shard with two sound replicas comes back by itself
+
+## The problem
+
+Three sequences stopped a shard although two replicas ran on sound disks. Each was reproduced with real processes.
+
+| sequence | what happened |
+|---|---|
+| C is away for 36 s, B dies, C returns | In a cluster of five, 18 of 60 sites stayed refused. No command ended it. |
+| C dies, and A is restarted cleanly 5 s later | Everything got 503 until C returned. |
+| C's disk is full for 40 s, and A is restarted | A waited for ever, "catching up with its peers". |
+
+[dead-peer.md](dead-peer.md) proves that the first cannot be solved by the shard alone. If C returns through A, then B,
+which may only be cut off, still believes that it holds everything, and would tell A so once that is on an old disk.
+So the question is always the same: how does B's word stop counting?
+
+## The inventory as witness
+
+| option | verdict |
+|---|---|
+| give B's seat a new generation | Reasoned only. B would drop its unconfirmed facts while their one other copy is on A, so a fence-out would cost data again. |
+| a fourth node as the witness | Reasoned only. Its disk and A's could both be lost within the promises, as they need share no shard. |
+| always read the inventory before a start from one peer | Safe in any cluster, since a Raft voter's recovery hears every other. But three nodes gain nothing, and their restarts would need a leader. |
+| read it only in clusters of four or more | Unsafe as it stands: an old A and a cut-off B can both believe that the cluster still has three nodes. |
+| let the ticket of the fence-out say whether it is witnessed | Chosen: rule 26. Both survivors exclude under one ticket, so they agree, whatever they know of the cluster's size. No stored record changed. |
+
+The inventory records a *pardon*: this exclusion of C is over, and A is its sponsor. A then excludes B in place of C, and
+C's start is an ordinary one from one peer. Details that matter:
+
+- A acts on the reply to its request, which comes once the pardon is spread. Seeing it in a placement is not enough.
+- A must not void B's votes until C has copied (`without/27-keeping-the-survivors-votes`, 9 steps). So there are now
+  exclusions that are not *firm*.
+- A second exclusion of a replica that never served in between needs a higher ticket than the pardoned one. A higher
+  incarnation would make its disk look old, so the round is raised.
+
+The price is that a start from one peer, in a cluster of four or more, needs a barrier of the inventory. That takes two
+caught-up holders of any one shard, or a leader. It is lacking only when more nodes are down than the one dead peer.
+
+## Settling before a stop
+
+A node that is told to stop can have the absent peer excluded at once. Alone, that trades one outage for another. If the
+peer was only paused and the stopped node stays away, three nodes used to serve, and would now be stuck.
+
+| option | verdict |
+|---|---|
+| exclude only a peer that refuses connections | Reasoned only. No harm, but a machine without power refuses nothing. |
+| the stopping node drops its exclusion, so the other may sponsor | Reasoned only. If both survivors then stop, neither can start. |
+| it raises the outcast's ticket, and so does the other if it stops without having sponsored | Chosen: rule 28. Equal tickets on both disks prove that no sponsoring came in between. |
+
+Only an exclusion that the stop itself caused is resigned. After a resignation, a crash of the other survivor waits for the
+outcast or the operator, as it did before. Resigning older exclusions would have taken that restart away.
+
+The inventory has the same problem, since a restarting voter must hear from all others. A voter that makes the majority
+therefore stays until the silent one is dropped and, if possible, replaced. With three nodes there is no resignation for
+that: if the stopped node stays away, declarations wait for it although the paused one is back. That was so after 10 s
+of silence anyway.
+
+## A full disk
+
+A start needs each peer to record its fence, which a full disk cannot. Keeping the fence in memory was rejected unbuilt: it
+makes the full node's next restart a second old disk. So a disk that takes nothing for 30 s counts as absent. Disks that
+fill together fence nobody out, since consent must be logged. Disks that fill in turn leave two replicas that still answer.
+
+## What went wrong on the way
+
+I took "the peer's votes are void from its present ticket on" as the sign of a firm exclusion. A scripted story failed on
+one of its 20 seeds. A resigned node restarted with `--trust-disk`, and a late message from the outcast, which had served
+in between, voided that one's earlier votes. The exclusion looked firm, and an old disk started from it. The model had
+missed this, because its replicas heard nothing before they had examined their disks, and so had 3,000 seeds. Word of a
+later life now ends an exclusion (`without/27-ending-at-a-later-life`).
+
+The first model cases took the fence-out step by step, and one counterexample needed 64 million states. They now begin
+with the exclusion made, and the same one takes 9 million.
+
+## The 503 in rolling restarts
+
+A heartbeat rests for up to 1.5 s, and only then finds that the peer's process has ended. It closed every connection to the
+peer, also those already dialed to its next process. It now closes only those of the process that ended, and dials again
+before it calls the link down. 800 restarts did not show the race on this machine; a test that holds a call open does every time.
