@@ -28,8 +28,8 @@ stale node would answer "no series" about a machine that has just been declared.
 ## What it costs
 
 A source that has broken a limit gets a report whatever the range, so those that the inventory knows of are scanned. It learns
-of them within about a minute. To keep that delay out of ordinary answers, those with reports are thinned only past 1,024
-ended sources.
+of them within about a minute, and at first reports were late by that much. Now a replica looks up the stored extremes of each
+slice that it thins, and keeps what breaks a limit. So an answer with reports asks about wholly retired slices too.
 
 A question by machine that stays within the limits still scans, and lists, every retired machine.
 

@@ -14,8 +14,7 @@ import (
 // had ended before the range adds nothing to a cell or a total, so it is not scanned. It does show that
 // its group exists and has begun, so a group keeps one such source if it needs that. See journal/ended-sources.md.
 
-// fewEnded is how many ended sources an answer with reports scans all the same. They cost little, and
-// one of them may have broken a limit so lately that only its replicas know.
+// fewEnded is how many ended sources an answer with reports scans all the same, since they cost little.
 const fewEnded = 1024
 
 // scope is the part of a plan that is scanned.
@@ -52,8 +51,12 @@ func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, 
 		})
 	}
 	groups = s.groups(q)
-	if s.checkLimits(q, groups) != nil {
-		s = &scope{selected: p.selected, ended: inventory.Ended{By: q.From, Broken: true}}
+	// Those with a broken limit go last, since they are owed a report.
+	for _, broken := range []bool{!reports, true} {
+		if s.checkLimits(q, groups) == nil {
+			break
+		}
+		s = &scope{selected: p.selected, ended: inventory.Ended{By: q.From, Broken: broken}}
 		s = s.thin(q, true, func(*inventory.Selected, int) bool { return true })
 		groups = s.groups(q)
 	}
@@ -80,7 +83,8 @@ func (s *scope) thin(q *scan.Question, omitEnded bool, worth func(in *inventory.
 			}
 		}
 		// If nothing is left, one shard is asked all the same: its barrier shows that the plan is current.
-		if len(selected.Sources) == 0 && (left.sources > 0 || i < len(rest)-1) {
+		// For reports every slice is, since only its replicas know of a limit that has just been broken.
+		if len(selected.Sources) == 0 && s.ended.Broken && (left.sources > 0 || i < len(rest)-1) {
 			continue
 		}
 		left.selected, left.sources = append(left.selected, selected), left.sources+len(selected.Sources)
@@ -89,6 +93,25 @@ func (s *scope) thin(q *scan.Question, omitEnded bool, worth func(in *inventory.
 		}
 	}
 	return left
+}
+
+// withoutEnded is a replica's thinning of a slice. If reports are wanted, it also keeps the sources that have broken a
+// limit so lately that the inventory does not know yet.
+func withoutEnded(s inventory.Selected, ended inventory.Ended, kept []uint32, shard scan.Shard) inventory.Selected {
+	if !ended.Broken {
+		ids := make([]model.SourceID, len(s.Sources))
+		for i := range s.Sources {
+			ids[i] = s.Sources[i].ID
+		}
+		kept = slices.Clone(kept)
+		shard.Extremes(ids, func(i int, least, greatest float64) {
+			if source := &s.Sources[i]; least < source.Min || greatest > source.Max {
+				kept = append(kept, source.Machine.ID)
+			}
+		})
+		slices.Sort(kept)
+	}
+	return ended.Without(s, kept)
 }
 
 // groupSet is the groups of the sources that are scanned.

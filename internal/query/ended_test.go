@@ -52,6 +52,8 @@ func TestSkippingEndedSourcesChangesNoAnswer(t *testing.T) {
 	c.churn("cloud", "broken", 1, start+model.Hour, rng)
 	c.save(c.run("broken0", 1, 6, 99))
 	c.change(c.latest().Remember([]inventory.Extremes{{Source: c.source("broken0").ID, Least: 99, Greatest: 99}}))
+	c.churn("closed", "lately", 1, start+model.Hour, rng) // only its replicas know of this one
+	c.save(c.run("lately0", 1, 6, 99))
 	future := held("next", "closed", 10*minute, 1, 0, 64) // only the retired ones show that its site had begun
 	future.Start = new(start + 160*minute)
 	c.declare(future)
@@ -101,6 +103,19 @@ func TestRetiredMachinesCountAgainstNeitherLimitsNorCost(t *testing.T) {
 		if _, err := c.nodes[0].Query(t.Context(), r, JSON); !wire.HasCode(err, wire.CodeTooLarge) {
 			t.Errorf("over=%q, while they ran: %v", over, err)
 		}
+	}
+}
+
+func TestABrokenLimitIsReportedEvenPastTheLimitOnCells(t *testing.T) {
+	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 2))
+	c.churn("cloud", "old", 200, start+model.Hour, rng)
+	c.save(c.run("old7", 1, 6, 99), c.run("old8", 1, 6, 99))
+	c.change(c.latest().Remember([]inventory.Extremes{{Source: c.source("old7").ID, Least: 99, Greatest: 99}}))
+	a := c.nodes[0].answer(t, Request{Query: wire.Query{
+		Metric: "load", From: start + model.Day, To: start + 2*model.Day, By: []string{"machine"}, Step: wire.Second,
+	}}, Binary)
+	if len(a.Sources) != 2 || !a.Sources[0].LimitsBroken || !a.Sources[1].LimitsBroken {
+		t.Errorf("the reports are %+v", a.Sources)
 	}
 }
 

@@ -152,7 +152,7 @@ func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([
 	for _, id := range body.Slices {
 		if s := in.Inventory.SelectIn(id, body.Metric, matchers); shards[s.Slice.Shard] != nil {
 			if i, thinned := findThinning(body.Thinned, id); thinned {
-				s = body.Ended.Without(s, body.Thinned[i].Kept)
+				s = withoutEnded(s, body.Ended, body.Thinned[i].Kept, shards[s.Slice.Shard])
 			}
 			in.Selected = append(in.Selected, s)
 		}

@@ -164,6 +164,13 @@ func (v View) HasReadings(id model.SourceID) bool {
 	return v.Err == nil && v.replica.store.HasReadings(id)
 }
 
+// Extremes is [store.Shard.Extremes], over at least the facts acknowledged before the barrier began.
+func (v View) Extremes(ids []model.SourceID, visit func(i int, least, greatest float64)) {
+	if v.Err == nil {
+		v.replica.store.Extremes(ids, visit)
+	}
+}
+
 // Read takes a snapshot that holds every fact acknowledged or shown before the barrier began.
 func (v View) Read(sources []model.SourceID, span model.Span) (*store.Reader, error) {
 	if v.Err != nil {
