@@ -28,6 +28,11 @@ Preventing it means hearing from every member before leading, and one dead node 
 cannot name a history either, since wiped voters reuse terms. So each reign draws a random id, and nodes compare it when they
 connect and when they apply a record. The odd node is kept out, and says why. Two wiped disks are beyond the promises, so it is not mended by itself.
 
+That reasoning missed that voters need not share a shard. In a cluster of groups or cells, most of them can be wiped with no shard losing two
+replicas, and an acknowledged declaration would then be overwritten. Hearing from every member is not needed against that: an acknowledged
+revision is on two holders of every shard, so a new leader first hears enough of one (`keeper/succession.go`). Requiring all three holders would
+keep a cluster of three from starting with one node dead, so two of every shard will do as well. The rule is tested alone, and not on such a cluster.
+
 ## Failed saves
 
 `SyncWith` returned nil after a failed save on either side, and a barrier shows only durable revisions. A node with a full

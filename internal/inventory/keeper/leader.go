@@ -48,7 +48,7 @@ func (k *Keeper) lead(reign *raftgroup.Reign) {
 	defer l.end()
 	// Raft has delivered everything, unless its log was damaged. Peers' ledgers then have the rest.
 	k.reachHealthy(l.lasting)
-	if k.Current().Revision < k.group.Committed() {
+	if !k.inherit(l.lasting) || k.Current().Revision < k.group.Committed() {
 		l.abdicate()
 		return
 	}

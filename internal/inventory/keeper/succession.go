@@ -1,0 +1,33 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+// Raft keeps a committed change only while most voters keep their disks. But voters need not share a shard, so most of
+// them can lose theirs while no shard has lost more than one replica. A leader that went by Raft alone would then give
+// the number of an acknowledged revision to another change. Every such revision is also on two holders of each shard,
+// so a new leader first learns what those have.
+
+// inherit tells whether the node has synced with enough others to have every acknowledged change.
+func (k *Keeper) inherit(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	enough := func(replies map[string]probeReply) bool { return k.cfg.TrustDisk || mayLead(k.Current().Cluster, replies) }
+	_, ok := k.canvass(ctx, k.Current().Cluster, anyReply, enough)
+	return ok
+}
+
+// mayLead tells whether some nodes that have replied are enough for that.
+func mayLead(c *inventory.Cluster, replies map[string]probeReply) bool {
+	replied := func(node string) bool { _, ok := replies[node]; return ok }
+	whole := func(shard inventory.Shard) bool {
+		return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })
+	}
+	// The last lets a cluster start with a node away. It errs only if every single shard has a holder that lost its disk.
+	return c.Quorums(func(node string) bool { return replies[node].CaughtUp }) > 0 ||
+		slices.ContainsFunc(c.Shards, whole) || c.Quorums(replied) == len(c.Shards)
+}
