@@ -24,7 +24,8 @@ func TestReadingsThatWaitAreUnknownUntilAnAdministratorDecides(t *testing.T) {
 		"off":    {"machines close off.late --from now-1d", 8},
 		"double": {"machines retire double.late --at last", 8},
 	} {
-		jobs := client.Stream{Period: client.Hour, Hold: client.Hour, Min: new(client.Float(0)), Max: new(client.Float(64))}
+		jobs := client.Stream{Period: client.Hour, Hold: client.Hour}
+		jobs.Min, jobs.Max = new(client.Float(0)), new(client.Float(64))
 		declare := func(name string, start *int64) {
 			_, err := archive.Declare(t.Context(), client.Declaration{Backdate: start != nil, Machines: []client.Machine{
 				{Name: site + name, Site: site, Start: start, Streams: map[string]client.Stream{"jobs": jobs}},
@@ -32,17 +33,19 @@ func TestReadingsThatWaitAreUnknownUntilAnAdministratorDecides(t *testing.T) {
 			must(t, err)
 		}
 		write := func(name string, value float64) error {
-			run := client.Run{Machine: site + name, Metric: "jobs", Epoch: from, Seq: 1, Time: from, Values: []float64{value}}
+			run := client.Run{Machine: site + name, Metric: "jobs", Epoch: from, Seq: 1, Time: from}
+			run.Values = []float64{value}
 			result, err := archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}})
 			must(t, err)
 			return result.Err()
 		}
 		expect := func(lower, upper client.Float) {
 			t.Helper()
-			match := fmt.Sprintf("{site=%q}", site)
-			a, err := archive.Query(t.Context(), client.Query{Metric: "jobs", Match: match, From: from, To: from + model.Hour})
+			q := client.Query{Metric: "jobs", Match: fmt.Sprintf("{site=%q}", site), From: from, To: from + model.Hour}
+			a, err := archive.Query(t.Context(), q)
 			must(t, err)
-			if s := a.Series[0]; a.Complete != (lower == upper) || client.Float(s.Lower[0]) != lower || client.Float(s.Upper[0]) != upper {
+			s := a.Series[0]
+			if a.Complete != (lower == upper) || client.Float(s.Lower[0]) != lower || client.Float(s.Upper[0]) != upper {
 				t.Errorf("%s: got %+v, want %v to %v", site, a, lower, upper)
 			}
 		}

@@ -429,7 +429,9 @@ var stories = map[string]func(*machine){
 		m.awaitStored(2)
 		m.take(4, "56")
 		m.awaitStored(4)
-		waittest.Eventually(m.t, "word of the readings", func() bool { return m.awaitTerm(1).Streams["jobs"].Waiting != nil })
+		waittest.Eventually(m.t, "word of the readings", func() bool {
+			return m.awaitTerm(1).Streams["jobs"].Waiting != nil
+		})
 		feedtest.Expect(m.t, m.cluster.Client(), m.t.Name(), "jobs", m.origin, period, "??3456?")
 		_, err := m.cluster.Client().Declare(m.t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
 			{Name: m.t.Name(), Streams: map[string]client.Stream{"jobs": {History: &m.origin}}},

@@ -15,7 +15,7 @@ import (
 
 // outputOf runs a command, and returns the beginning of what it printed. It does not wait for the end of the output,
 // which a daemon that the command started may hold open for ever, as ssh's connection sharing does. Nor does it give
-// the output a time limit of its own, which a busy machine would miss: all that the command wrote is in the pipe by then.
+// the output a time limit of its own, which a busy machine would miss: all that it wrote is in the pipe by then.
 func outputOf(ctx context.Context, cmd *exec.Cmd) (head, error) {
 	out, err := newCapture()
 	if err != nil {

@@ -122,7 +122,8 @@ var termStories = map[string]func(*machine){
 		m.link.Down.Store(true)
 		m.config.Labels = map[string]string{"gpu": "l4"}
 		m.restart()
-		m.agent.Collectors = append(m.agent.Collectors, agent.Collector{Metric: "queue", Read: m.agent.Collectors[0].Read})
+		queue := agent.Collector{Metric: "queue", Read: m.agent.Collectors[0].Read}
+		m.agent.Collectors = append(m.agent.Collectors, queue)
 		m.take(2, "12")
 		m.link.Down.Store(false)
 		m.awaitTerm(2)

@@ -108,7 +108,8 @@ func (w *writer) copy(
 			batch := names[:batchSize(names)]
 			names = names[len(batch):]
 			group.Go(func() error {
-				s := client.Selection{Metric: metric, From: w.horizon, To: client.MaxTime, Match: client.MatchMachines(batch...)}
+				s := client.Selection{Metric: metric, From: w.horizon, To: client.MaxTime}
+				s.Match = client.MatchMachines(batch...)
 				got, err := fetch(running, w.client, s, sources)
 				if err != nil {
 					return fmt.Errorf("reading %s of %s and %d more machines: %w", metric, batch[0], len(batch)-1, err)

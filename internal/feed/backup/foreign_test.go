@@ -37,6 +37,9 @@ func TestWhichArchivesAreForeign(t *testing.T) {
 	machine := func(name, site string, start int64) client.Machine { return hourly(name, site, &start, 64) }
 	type machines = []client.Machine
 	n1, named := machine("n1", "ayr", 0), []string{"own", "parent"}
+	fresh, used := wire.Lineage{ID: "x", FirstDeclared: began}, wire.Lineage{ID: "x", FirstDeclared: 1}
+	own := wire.Lineage{ID: "own", FirstDeclared: 1}
+	copied := wire.Lineage{ID: "x", RestoredFrom: []string{"y"}, FirstDeclared: began}
 	for name, c := range map[string]struct {
 		archives []string
 		lineage  wire.Lineage
@@ -44,18 +47,18 @@ func TestWhichArchivesAreForeign(t *testing.T) {
 		foreign  bool
 	}{
 		"an empty one":               {named, wire.Lineage{ID: "x"}, nil, false},
-		"its own":                    {named, wire.Lineage{ID: "own", FirstDeclared: 1}, machines{machine("x", "troon", 0)}, false},
-		"one in use, with its names": {named, wire.Lineage{ID: "x", FirstDeclared: 1}, machines{n1}, true},
+		"its own":                    {named, own, machines{machine("x", "troon", 0)}, false},
+		"one in use, with its names": {named, used, machines{n1}, true},
 		"the one that it copies":     {named, wire.Lineage{ID: "parent", FirstDeclared: 1}, machines{n1}, true},
-		"a copy of another":          {named, wire.Lineage{ID: "x", RestoredFrom: []string{"y"}, FirstDeclared: began}, machines{n1}, true},
-		"a new one, with its agent":  {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{n1}, false},
-		"a new one, with its site":   {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{machine("x", "ayr", 0)}, false},
-		"a new one, with its name":   {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{machine("n1", "troon", 0)}, false},
-		"a new one, with a new site": {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{machine("x", "troon", began)}, false},
-		"a new one, with other past": {named, wire.Lineage{ID: "x", FirstDeclared: began}, machines{machine("x", "troon", 0)}, true},
-		"format 1 and its own":       {nil, wire.Lineage{ID: "x", FirstDeclared: 1}, machines{n1, machine("x", "ayr", began)}, false},
-		"format 1 and a namesake":    {nil, wire.Lineage{ID: "x", FirstDeclared: 1}, machines{machine("n1", "ayr", 5)}, true},
-		"format 1 and more machines": {nil, wire.Lineage{ID: "x", FirstDeclared: 1}, machines{n1, machine("x", "ayr", 0)}, true},
+		"a copy of another":          {named, copied, machines{n1}, true},
+		"a new one, with its agent":  {named, fresh, machines{n1}, false},
+		"a new one, with its site":   {named, fresh, machines{machine("x", "ayr", 0)}, false},
+		"a new one, with its name":   {named, fresh, machines{machine("n1", "troon", 0)}, false},
+		"a new one, with a new site": {named, fresh, machines{machine("x", "troon", began)}, false},
+		"a new one, with other past": {named, fresh, machines{machine("x", "troon", 0)}, true},
+		"format 1 and its own":       {nil, used, machines{n1, machine("x", "ayr", began)}, false},
+		"format 1 and a namesake":    {nil, used, machines{machine("n1", "ayr", 5)}, true},
+		"format 1 and more machines": {nil, used, machines{n1, machine("x", "ayr", 0)}, true},
 	} {
 		known := map[string]terms{}
 		for _, m := range c.has {

@@ -39,5 +39,6 @@ func (r *restorer) learnGainedHolds(ctx context.Context) error {
 // wouldGainTrust tells whether a source has pauses, from a time on, that only the archive's hold would vouch for.
 func (r *restorer) wouldGainTrust(name sourceName, s *client.SourceReadings, from int64) bool {
 	l, hold := r.lives[name], r.gainedHolds[name]
-	return hold != 0 && holds.Pauses(s, client.Duration(l.period), hold, max(from, l.begin), min(l.end, r.header.Began)) > 0
+	from, to := max(from, l.begin), min(l.end, r.header.Began)
+	return hold != 0 && holds.Pauses(s, client.Duration(l.period), hold, from, to) > 0
 }

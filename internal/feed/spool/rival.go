@@ -67,7 +67,7 @@ func (s *Spool) dispute(source *Source, e entry) []*Source {
 		source.disputed = earliest(source.disputed, source.Tick(e.last()))
 		s.unsettled[source] = true
 	}
-	if s.cfg.OwnMachine && !e.isMark() && !source.ahead.contains(e.last()) {
+	if s.cfg.OwnMachine && !e.isMark() {
 		return append(s.reserveSpare(source), source)
 	}
 	return []*Source{source}

@@ -124,21 +124,7 @@ func TestNamesAndStarts(t *testing.T) {
 			s.awaitSpare("brief", false)
 			s.expectUnknown("brief", t, 1)
 		},
-		"a reading that loses its slot to a clone which is gone leaves a tail": func(s site) {
-			t := s.began - 8*period
-			s.declare("beaten", t)
-			run := client.Run{Machine: "beaten", Metric: "jobs", Seq: 1, Time: t, Values: []float64{8}}
-			if _, err := s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{run}}); err != nil {
-				s.Fatal(err)
-			}
-			f := s.spool(true)
-			s.take(f, "beaten", t)
-			s.awaitSpare("beaten", false)
-			s.take(f, "beaten", t+period)
-			s.awaitSpare("beaten", true)
-			s.expectUnknown("beaten", t, 1)
-			s.expectUnknown("beaten", t+period, 0)
-		},
+		"a reading that loses its slot to a clone which is gone leaves a tail": func(s site) { s.loseASlot(s.spool(true)) },
 		"a relay's rival counts once it is admitted": func(s site) {
 			second, renamed, stop := s.clash("other", false)
 			s.command("totals are incomplete", "status")
@@ -199,6 +185,55 @@ func TestNamesAndStarts(t *testing.T) {
 	}
 }
 
+func (s site) loseASlot(f *feedtest.Forwarder) {
+	t := s.began - 8*period
+	s.declare("beaten", t)
+	run := client.Run{Machine: "beaten", Metric: "jobs", Seq: 1, Time: t, Values: []float64{8}}
+	if _, err := s.archive.Write(s.Context(), &client.Write{Runs: []client.Run{run}}); err != nil {
+		s.Fatal(err)
+	}
+	s.take(f, "beaten", t)
+	s.awaitSpare("beaten", false)
+	s.take(f, "beaten", t+period)
+	s.awaitSpare("beaten", true)
+	s.expectUnknown("beaten", t, 1)
+	s.expectUnknown("beaten", t+period, 0)
+}
+
+func TestAWriteTokenLeavesNoPastCompleteWithoutItsMachine(t *testing.T) {
+	t.Parallel()
+	option, config := nodetest.Secured(t)
+	cluster := nodetest.Start(t, 3, option)
+	config.URLs = cluster.URLs()
+	connect := func() *client.Client {
+		c, err := client.New(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(c.Close)
+		return c
+	}
+	s := site{t, cluster, connect(), model.Floor(time.Now().UnixMilli(), period)}
+	var err error
+	config.Token, err = s.archive.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := feedtest.Forward(t, spool.Config{Dir: t.TempDir(), OwnMachine: true}, connect())
+	s.loseASlot(f)
+
+	// The first answer that knows of a machine has its earlier reading as a tail.
+	early := s.began - 8*period
+	s.take(f, "late", early)
+	waittest.Eventually(t, "the declaration", func() bool {
+		held := feedtest.Held(t, s.archive, "late", "jobs", early, early+period)
+		if held != nil && held.InTail != 1 {
+			t.Fatalf("got %+v", held)
+		}
+		return held != nil
+	})
+}
+
 func (s site) take(f *feedtest.Forwarder, machine string, t int64) {
 	err := f.Update(func(tx *spool.Tx) {
 		source, _ := tx.Source(machine, "jobs", period)
@@ -225,7 +260,8 @@ func (s site) awaitSpare(machine string, retired bool) {
 func (s site) expectUnknown(machine string, t, missing int64) {
 	s.Helper()
 	match := fmt.Sprintf(`{machine=~"%s(@.*)?"}`, machine)
-	a, err := s.archive.Query(s.Context(), client.Query{Metric: "jobs", Over: "sum", Match: match, From: t, To: t + period})
+	q := client.Query{Metric: "jobs", Over: "sum", Match: match, From: t, To: t + period}
+	a, err := s.archive.Query(s.Context(), q)
 	if err != nil || a.Stored != 1 || a.Missing != missing {
 		s.Errorf("got %+v, %v; want %d missing", a, err, missing)
 	}

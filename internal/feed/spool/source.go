@@ -59,7 +59,8 @@ type Source struct {
 	// archive lose it, it is declared without one again, and gets it with a new term.
 	unheld bool
 	// startIsGuess says that this spool declared a relayed source from the first sample that came, or a
-	// spare name from the first conflict, which need not be the earliest. It may then move the start back, if its token allows.
+	// spare name from the first conflict, which need not be the earliest. It may then move the start back,
+	// if its token allows.
 	startIsGuess bool
 	// applied is the flags for which no term is to be asked any more.
 	applied flags

@@ -69,7 +69,9 @@ func (s *Spool) settleSpares(ctx context.Context, archive *client.Client) (err e
 }
 
 func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
-	open := slices.ContainsFunc(family, func(s Source) bool { return s.successor == 0 && (s.disputed != 0 || s.resent > 0) })
+	open := slices.ContainsFunc(family, func(s Source) bool {
+		return s.successor == 0 && (s.disputed != 0 || s.resent > 0)
+	})
 	if open && !slices.ContainsFunc(family, func(s Source) bool { return !s.spareDeclared }) {
 		return nil
 	}
@@ -88,7 +90,8 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 		_, err = d.archive.Declare(ctx, client.Declaration{Machines: []client.Machine{ends}})
 	}
 	if _, refused := lastingRefusal(err); refused {
-		d.cfg.Log.Error("the archive refused the spare name of a machine whose readings conflict", "name", name, "error", err)
+		d.cfg.Log.Error("the archive refused the spare name of a machine whose readings conflict",
+			"name", name, "error", err)
 	} else if err != nil {
 		return err
 	}
@@ -115,7 +118,8 @@ func (d *declarer) describeSpare(family []Source, known []client.Machine) (machi
 			stream = client.Stream{History: stream.Start}
 		}
 		machine.Streams[source.Metric] = stream
-		ends.Streams[source.Metric], *ends.End = client.Stream{End: &source.spare.until}, max(*ends.End, source.spare.until)
+		ends.Streams[source.Metric] = client.Stream{End: &source.spare.until}
+		*ends.End = max(*ends.End, source.spare.until)
 	}
 	return machine, ends
 }

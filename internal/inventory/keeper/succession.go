@@ -16,7 +16,9 @@ import (
 func (k *Keeper) inherit(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
-	enough := func(replies map[string]probeReply) bool { return k.cfg.TrustDisk || mayLead(k.Current().Cluster, replies) }
+	enough := func(replies map[string]probeReply) bool {
+		return k.cfg.TrustDisk || mayLead(k.Current().Cluster, replies)
+	}
 	_, ok := k.canvass(ctx, k.Current().Cluster, anyReply, enough)
 	return ok
 }
