@@ -74,7 +74,9 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader) ([]byte, error) {
 	}
 	ids := slices.Sorted(maps.Keys(asked))
 	if kind == askTails {
-		ids = slices.DeleteFunc(s.Sources(), func(id model.SourceID) bool { return id < from || id >= upTo })
+		ids = s.sourcesFrom(from)
+		n, _ := slices.BinarySearch(ids, upTo)
+		ids = ids[:n]
 	}
 	r, err := s.snapshot(ids, model.Always)
 	if err != nil {

@@ -101,6 +101,7 @@ func (s *Shard) adopt(index sourceIndex) {
 	head := s.dirty
 	s.sources, s.dirty, s.headBytes = index, nil, 0
 	clear(s.headDays)
+	s.relist()
 	s.stamps.reset()
 	for _, src := range head {
 		for f := range src.head() {

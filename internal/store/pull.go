@@ -63,9 +63,8 @@ func (p *Pull) Request() []byte {
 		b = binary.AppendUvarint(binary.AppendVarint(b, p.files[0].day), p.files[0].serial)
 		return binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.files[0].size)), uint64(len(p.content)))
 	case askTails:
-		ids := p.shard.Sources()
-		first, _ := slices.BinarySearch(ids, p.from)
-		if ids, p.upTo = ids[first:], noSource; len(ids) > pullSources {
+		ids := p.shard.sourcesFrom(p.from)
+		if p.upTo = noSource; len(ids) > pullSources {
 			ids, p.upTo = ids[:pullSources], ids[pullSources]
 		}
 		b, _ = p.describe(b, ids)

@@ -41,7 +41,8 @@ type Shard struct {
 
 	mu        sync.RWMutex
 	sources   sourceIndex
-	dirty     []*source // those with facts in the head
+	listed    func() []model.SourceID // their ids, in order
+	dirty     []*source               // those with facts in the head
 	headBytes int64
 	headDays  map[int64]bool
 	parts     []*part // by day, then age; replaced, never changed
@@ -55,6 +56,7 @@ type Shard struct {
 func Open(fs vfs.FS, dir string, c *cache.Cache) (*Shard, error) {
 	s := &Shard{fs: fs, dir: dir, cache: c, headDays: map[int64]bool{}}
 	s.stamps.reset()
+	s.relist()
 	if err := s.load(); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
@@ -121,6 +123,7 @@ func (s *Shard) apply(facts []model.Fact, stamp uint64) {
 	if src == nil {
 		src = newSource(f.Source)
 		s.sources.Set(f.Source, src)
+		s.relist()
 	}
 	if changed, ok := src.timeline.Continue(f); ok {
 		s.take(src, f, changed, stamp)
@@ -200,10 +203,26 @@ func (s *Shard) HasReadings(id model.SourceID) (has bool) {
 }
 
 // Sources returns, in order, every source of which the shard knows anything.
-func (s *Shard) Sources() []model.SourceID {
+func (s *Shard) Sources() []model.SourceID { return slices.Clone(s.sourcesFrom(0)) }
+
+// sourcesFrom returns the sources from one on, in a list that must not be changed. It is kept, since a pull goes
+// through it in many requests, and sorting it for each would take a time that grows with its square.
+func (s *Shard) sourcesFrom(first model.SourceID) []model.SourceID {
 	s.mu.RLock()
-	ids := slices.Collect(s.sources.IDs())
+	list := s.listed
 	s.mu.RUnlock()
-	slices.Sort(ids)
-	return ids
+	ids := list()
+	at, _ := slices.BinarySearch(ids, first)
+	return ids[at:]
+}
+
+// relist follows each change to the set of sources. The caller holds s.mu.
+func (s *Shard) relist() {
+	s.listed = sync.OnceValue(func() []model.SourceID {
+		s.mu.RLock()
+		ids := slices.Collect(s.sources.IDs())
+		s.mu.RUnlock()
+		slices.Sort(ids)
+		return ids
+	})
 }
