@@ -136,6 +136,16 @@ func (*osFS) SyncAll(files []File) error {
 	return syncs.Wait()
 }
 
+var zeros [64 << 10]byte
+
+// Pad stops at any trouble, which the next write meets.
+func (f osFile) Pad(size int64) {
+	end, err := f.Size()
+	for n := 0; size > 0 && err == nil; end, size = end+int64(n), size-int64(n) {
+		n, err = f.WriteAt(zeros[:min(size, int64(len(zeros)))], end)
+	}
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

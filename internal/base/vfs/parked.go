@@ -127,3 +127,5 @@ func (f *parkedFile) Close() error {
 	}
 	return nil
 }
+
+func (*parkedFile) Pad(int64) {} // it is open only for reading

@@ -57,6 +57,12 @@ func (f *yieldingFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
+func (f *yieldingFile) Pad(size int64) {
+	if !f.reserve.lent.Load() {
+		f.File.Pad(size)
+	}
+}
+
 // Hold makes the reserve about so many bytes, or as many as there is room for.
 func (r *Reserve) Hold(size int64) error {
 	r.mu.Lock()

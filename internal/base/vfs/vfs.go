@@ -37,6 +37,9 @@ type File interface {
 	Size() (int64, error)
 	// Expect hints that some bytes will soon be read. It does not wait for them.
 	Expect(offset, size int64)
+	// Pad may put zeros after all that has been written, for later writes to replace. Those then sync sooner,
+	// since the file does not grow. Any that are not replaced stay at its end.
+	Pad(size int64)
 }
 
 // ReadFile returns the whole of a file.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -145,7 +146,7 @@ func scan(data []byte, s segment) (c contents, damage error) {
 	var frames []frame
 	end := int64(segmentHeader) // of the unbroken run of frames
 	c.synced = max(s.length, end)
-	for offset := end; offset < size; {
+	for offset, padding := end, int64(len(bytes.TrimRight(data, "\x00"))); offset < padding; {
 		body, before, ok := frameAt(data, s.number, offset)
 		if !ok {
 			offset++

@@ -25,6 +25,9 @@ const (
 	damagedFolder = "damaged"
 	// maxSpare is the size of the largest buffer that is kept for the next group.
 	maxSpare = 8 << 20
+	// A segment is padded by as much as it holds, within these limits, unless a group is larger than the least: for
+	// those, writing each byte twice would cost more than it saves.
+	leastPadding, mostPadding = 64 << 10, 1 << 20
 )
 
 // Position counts the records that were appended since Open.
@@ -44,6 +47,7 @@ type Log struct {
 	writing sync.Mutex
 	file    vfs.File // of the last segment; nil until the first Sync, and after a failure
 	offset  int64
+	padded  int64 // where the file's padding ends
 	spare   []byte
 	synced  Position
 	// unproven is records that Open read from the end of the log, where they may be only in memory:
@@ -119,6 +123,13 @@ func (l *Log) write(frame []byte) error {
 	if err := l.put(frame); err != nil {
 		return errors.Join(err, l.giveUpFile())
 	}
+	if l.padded == 0 { // the first group may be the only one, as at a stop
+		l.padded = l.offset
+	} else if l.offset+frameHeader > l.padded && len(frame) <= leastPadding {
+		size := min(max(l.offset, leastPadding), mostPadding)
+		l.file.Pad(size)
+		l.padded = max(l.offset, l.padded) + size
+	}
 	if err := l.file.Sync(); err != nil {
 		return errors.Join(err, l.giveUpFile())
 	}
@@ -184,7 +195,7 @@ func (l *Log) begin() error {
 	}); err != nil {
 		return errors.Join(err, f.Close())
 	}
-	l.file, l.offset, l.unproven = f, int64(len(content)), nil
+	l.file, l.offset, l.padded, l.unproven = f, int64(len(content)), 0, nil
 	_ = l.sweep() // DropBefore tries again, and reports it
 	return nil
 }

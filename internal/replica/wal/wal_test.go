@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -160,6 +161,25 @@ func TestRecordsOfAFailedSyncAreWrittenAgainAfterARestart(t *testing.T) {
 	l, got := open(t, fs.PowerCut(rand.New(rand.NewPCG(1, 1))))
 	if l.Damage() != nil || !slices.Equal(got, []string{"one", "two", "three"}) {
 		t.Fatalf("got %q, %v", got, l.Damage())
+	}
+}
+
+// On a real disk, records take the place of the padding, and outlive the process without a Close.
+func TestRecordsReplaceThePadding(t *testing.T) {
+	t.Chdir(t.TempDir())
+	l, _ := open(t, vfs.OS)
+	defer l.Close()
+	var want []string
+	for _, size := range []int{1, leastPadding / 2, leastPadding/2 - 90, 9, 3 * leastPadding, 1, 1} {
+		want = append(want, strings.Repeat("x", size)+"\x00")
+		write(t, l, want[len(want)-1])
+		if again, got := open(t, vfs.OS); again.Damage() != nil || !slices.Equal(got, want) {
+			t.Fatalf("of %d records, %d are read: %v", len(want), len(got), again.Damage())
+		}
+	}
+	data, err := vfs.ReadFile(vfs.OS, l.path(segmentName(1)))
+	if must(t, err); int64(len(data)) < l.offset+leastPadding {
+		t.Errorf("the segment has %d bytes, for %d of frames", len(data), l.offset)
 	}
 }
 

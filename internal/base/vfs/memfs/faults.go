@@ -80,8 +80,10 @@ func (m *FS) PowerCut(random *rand.Rand) *FS {
 			c.apply(names)
 		}
 	}
-	return &FS{room: -1, root: copyTree(m.root, names, func(n *node) []byte {
-		data := slices.Clone(n.data)
+	return &FS{room: -1, root: copyTree(m.root, names, func(n *node) (data []byte) {
+		if data = slices.Clone(n.data); n.padded {
+			defer func() { data = append(data, make([]byte, len(n.data)-len(data)+64)...) }()
+		}
 		for _, r := range n.lost {
 			clear(data[r[0]:r[1]])
 		}

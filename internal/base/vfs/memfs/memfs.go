@@ -31,6 +31,7 @@ type node struct {
 
 	data   []byte
 	synced int
+	padded bool     // so a power cut leaves zeros at its end
 	lost   [][2]int // ranges whose sync failed; no later sync makes them durable
 }
 
@@ -300,3 +301,9 @@ func (m *FS) SyncAll(files []vfs.File) error {
 }
 
 func (*file) Expect(_, _ int64) {}
+
+func (f *file) Pad(int64) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	f.node.padded = true
+}
