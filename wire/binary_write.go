@@ -214,6 +214,9 @@ type WriteDecoder struct {
 	times  []int64
 }
 
+// KeepReadings leaves the values and times of the last write to the caller, so that the next call does not change them.
+func (d *WriteDecoder) KeepReadings() { d.values, d.times = nil, nil }
+
 // Decode returns a write whose slices are valid until the next call. It keeps
 // nothing of b. Its errors are of type *[Error].
 func (d *WriteDecoder) Decode(b []byte) (*Write, error) {

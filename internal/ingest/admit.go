@@ -68,18 +68,23 @@ type admission struct {
 	lane    *lane
 	site    string
 	permit  *permit
+	decoder *wire.WriteDecoder
 }
 
 var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
 // admit reads a request, waits for its turn, and decodes it.
 func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error) {
-	head, err := readUpTo(req.Body, make([]byte, 0, headSize))
+	room := int64(headSize)
+	if req.Size >= 0 {
+		room = min(req.Size+1, room)
+	}
+	head, err := readUpTo(req.Body, make([]byte, 0, room))
 	if err != nil {
 		return nil, err
 	}
 	size := req.Size
-	if len(head) < headSize {
+	if len(head) < cap(head) {
 		size = int64(len(head))
 	}
 	first := peek(head, req.Binary)
@@ -112,7 +117,7 @@ func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error)
 	if err := memory.TryGrow(ctx, decodedBytes(*body, first, req.Binary)); err != nil {
 		return nil, err
 	}
-	w, err := decode(*body, req.Binary)
+	w, err := a.decode(*body, req.Binary)
 	if err != nil || lane != a.service.live || !mostlyBacklog(w, liveSince) {
 		return w, err
 	}
@@ -144,11 +149,30 @@ func peek(head []byte, binary bool) (first wire.WriteHead) {
 	return first
 }
 
-func decode(body []byte, binary bool) (*wire.Write, error) {
-	if binary {
-		return new(wire.WriteDecoder).Decode(body)
+var decoders = sync.Pool{New: func() any { return new(wire.WriteDecoder) }}
+
+// mostKeptFacts bounds the writes whose decoder is used again.
+const mostKeptFacts = 4096
+
+// decode returns a write that lasts until finish. Its values and times last for good, since a replica may read them
+// after the request has ended.
+func (a *admission) decode(body []byte, binary bool) (*wire.Write, error) {
+	if !binary {
+		return decodeJSON(body)
 	}
-	return decodeJSON(body)
+	d := decoders.Get().(*wire.WriteDecoder)
+	w, err := d.Decode(body)
+	if d.KeepReadings(); err == nil && len(w.Runs)+len(w.Marks) <= mostKeptFacts {
+		a.decoder = d
+	}
+	return w, err
+}
+
+// finish gives back all that the request holds.
+func (a *admission) finish() {
+	if a.leave(); a.decoder != nil {
+		decoders.Put(a.decoder)
+	}
 }
 
 func mostlyBacklog(w *wire.Write, liveSince int64) bool {
@@ -212,8 +236,6 @@ func (a *admission) enter(l *lane, size int64) error {
 }
 
 func (a *admission) wait(ctx context.Context, cost int64) error {
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
-	defer cancel()
 	if cost <= smallWrite {
 		cost = (cost + requestCost) / joinedShare
 	} else {

@@ -92,7 +92,7 @@ func (g *gate) enter(site string, size int64) *permit {
 	return &permit{gate: g, site: site, size: size, index: -1, turn: make(chan struct{})}
 }
 
-// wait waits for the permit's turn.
+// wait waits for the permit's turn, at most for maxWait.
 func (t *permit) wait(ctx context.Context, cost int64) error {
 	g := t.gate
 	g.mu.Lock()
@@ -101,7 +101,13 @@ func (t *permit) wait(ctx context.Context, cost int64) error {
 	t.cost, t.finish = cost, s.finish
 	heap.Push(&g.waiting, t)
 	g.admit()
+	running := t.running
 	g.mu.Unlock()
+	if running {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
 	select {
 	case <-t.turn:
 		return nil

@@ -124,7 +124,7 @@ type Request struct {
 func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, error) {
 	began := time.Now()
 	a := admission{service: s}
-	defer a.leave()
+	defer a.finish()
 	w, err := a.admit(ctx, req)
 	if err != nil {
 		return wire.WriteResult{}, err

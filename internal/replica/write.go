@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
@@ -36,37 +35,36 @@ type ShardFacts struct {
 //
 // The facts may be read after Write returns, so they must never be changed or reused.
 func (set *Set) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) [][]error {
-	type batch struct {
-		ShardFacts
-		verdicts []error
-		rank     int
-	}
 	verdicts := make([][]error, len(writes))
 	var batches []batch
 	for i, w := range writes {
 		verdicts[i] = make([]error, len(w.Facts))
 		for from, rank := 0, 0; from < len(w.Facts); rank++ {
 			to := from + batchLength(w.Facts[from:])
-			batches = append(batches, batch{ShardFacts{w.Shard, w.Facts[from:to]}, verdicts[i][from:to], rank})
+			batches = append(batches, batch{ShardFacts: ShardFacts{w.Shard, w.Facts[from:to]}, verdicts: verdicts[i][from:to], rank: rank})
 			from = to
 		}
 	}
 	// Shards take turns, so that they work in parallel.
 	slices.SortStableFunc(batches, func(a, b batch) int { return a.rank - b.rank })
-	var group errgroup.Group
-	group.SetLimit(batchesAtOnce)
-	for _, b := range batches {
-		group.Go(func() error {
-			if copy(b.verdicts, set.writeBatch(ctx, b.ShardFacts, lane == peer.Bulk)) == 0 {
-				for i := range b.verdicts {
-					b.verdicts[i] = errTimeout
-				}
-			}
-			return nil
-		})
+	for some := range slices.Chunk(batches, batchesAtOnce) {
+		set.writeBatches(ctx, some, lane == peer.Bulk)
 	}
-	_ = group.Wait() // no batch returns an error
+	for i := range batches {
+		for j := 0; !batches[i].judged && j < len(batches[i].verdicts); j++ {
+			batches[i].verdicts[j] = errTimeout
+		}
+	}
 	return verdicts
+}
+
+// batch is facts of one shard that are voted on together.
+type batch struct {
+	ShardFacts
+	rank     int // among those of its shard
+	payload  []byte
+	verdicts []error
+	judged   bool
 }
 
 func batchLength(facts []model.Fact) (n int) {
@@ -76,37 +74,59 @@ func batchLength(facts []model.Fact) (n int) {
 	return n
 }
 
-// writeBatch sends a batch again while its shard is busy, or the rivals of a fact are undecided.
-// It returns nil if it got no verdicts in time.
-func (set *Set) writeBatch(ctx context.Context, w ShardFacts, bulk bool) []error {
-	var verdicts []error
+// writeBatches sends each batch again while its shard is busy, or the rivals of a fact are undecided.
+func (set *Set) writeBatches(ctx context.Context, batches []batch, bulk bool) {
 	if ctx.Err() != nil {
-		return nil
+		return
 	}
-	payload := codec.AppendFacts(nil, w.Facts)
+	open := make([]*batch, len(batches))
+	for i := range batches {
+		open[i], batches[i].payload = &batches[i], codec.AppendFacts(nil, batches[i].Facts)
+	}
 	var first time.Time
-	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
-		done := make(chan []error, 1)
-		if !set.enter(func() { set.engine.Write(w.Shard, w.Facts, payload, bulk, func(v []error) { done <- v }) }) {
-			return verdicts
-		}
-		select {
-		case verdicts = <-done:
-		case <-ctx.Done():
-			return verdicts
-		case <-set.ctx.Done():
-			return verdicts
-		}
-		if !slices.ContainsFunc(verdicts, passing) {
-			return verdicts
-		}
+	for pause := time.Millisecond; set.tryBatches(ctx, open, bulk); pause = min(2*pause, 50*time.Millisecond) {
+		open = slices.DeleteFunc(open, func(b *batch) bool { return !slices.ContainsFunc(b.verdicts, passing) })
 		if first.IsZero() {
 			first = time.Now()
 		}
-		if time.Since(first) > retryFor || sleep.For(ctx, pause) != nil {
-			return verdicts
+		if len(open) == 0 || time.Since(first) > retryFor || sleep.For(ctx, pause) != nil {
+			return
 		}
 	}
+}
+
+// tryBatches hands the engine some batches at one instant, so that they share a sync and frames. It tells whether
+// all have got their verdicts.
+func (set *Set) tryBatches(ctx context.Context, batches []*batch, bulk bool) bool {
+	type judgement struct {
+		*batch
+		found []error
+	}
+	judged, all := make(chan judgement, len(batches)), make(chan struct{})
+	var count atomic.Int64
+	if !set.enter(func() {
+		for _, b := range batches {
+			set.engine.Write(b.Shard, b.Facts, b.payload, bulk, func(verdicts []error) {
+				if judged <- (judgement{b, verdicts}); count.Add(1) == int64(cap(judged)) {
+					close(all)
+				}
+			})
+		}
+	}) {
+		return false
+	}
+	select {
+	case <-all:
+	case <-ctx.Done():
+	case <-set.ctx.Done():
+	}
+	n := len(judged)
+	for range n {
+		j := <-judged
+		j.judged = true
+		copy(j.verdicts, j.found)
+	}
+	return n == len(batches)
 }
 
 func passing(err error) bool {

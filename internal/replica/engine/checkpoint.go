@@ -43,7 +43,7 @@ func (e *Engine) sync() {
 	for _, r := range e.all() {
 		if r.told < min(r.awaited.Load(), uint64(position)) {
 			r.told = uint64(position)
-			r.mail.queue(false, func() { r.core.Synced(uint64(position)) })
+			r.mail.share(false, int(r.logged.Swap(0)), func() { r.core.Synced(uint64(position)) })
 		}
 	}
 }

@@ -88,6 +88,7 @@ type Engine struct {
 	log      *wal.Log
 	replicas atomic.Pointer[roster]
 	outboxes outboxes
+	crew     crew
 	round    round
 	now      atomic.Int64 // ticks
 	closed   atomic.Bool
@@ -149,7 +150,7 @@ func Open(cfg Config) (*Engine, error) {
 	e.placing.init(e, e.place)
 	e.checkpointing.init(e, e.checkpoint)
 	e.housekeeping.init(e, e.housekeep)
-	e.chores.engine = e
+	e.chores.engine, e.crew.engine = e, e
 	e.flushes.engine, e.gives.engine, e.takes.engine = e, e, e
 	e.nextCheckpoint.Store(int64(cfg.CheckpointEvery))
 
@@ -232,7 +233,7 @@ func (e *Engine) Write(shard int, facts []model.Fact, payload []byte, bulk bool,
 	case bulk && e.headsFull():
 		refuse(protocol.ErrBusy)
 	default:
-		r.mail.queue(bulk, func() { r.core.Write(facts, payload, bulk, done) })
+		r.mail.share(bulk, len(payload), func() { r.core.Write(facts, payload, bulk, done) })
 	}
 }
 

@@ -26,9 +26,10 @@ type route struct {
 	bulk bool
 }
 
-// outboxes gathers the items for each route until the event, or frame, that caused them is done.
+// outboxes gathers the items for each route until the events, or the frame, that caused them are done. It holds back
+// the log's sync for as long, or all their records but the first would wait for the next.
 type outboxes struct {
-	dirty atomic.Bool
+	dirty, syncDue atomic.Bool
 
 	mu     sync.Mutex
 	frames []outFrame
@@ -57,6 +58,9 @@ func (e *Engine) send(node string, bulk bool, shard int, kind byte, body func([]
 
 func (e *Engine) flushOutboxes() {
 	o := &e.outboxes
+	if o.syncDue.Load() && o.syncDue.Swap(false) {
+		e.syncing.kick()
+	}
 	if !o.dirty.Load() {
 		return
 	}
@@ -110,7 +114,7 @@ func (r *replica) deliver(from string, m *protocol.Message, size int) {
 		r.core.Receive(from, m)
 	}
 	if m.Heavy() || m.Bulk() {
-		r.mail.queue(m.Bulk(), event)
+		r.mail.share(m.Bulk(), size, event)
 	} else {
 		r.mail.run(event)
 	}

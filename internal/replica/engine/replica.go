@@ -24,6 +24,7 @@ type replica struct {
 	life                     atomic.Uint64
 	serving, ticking, closed atomic.Bool
 	awaited                  atomic.Uint64 // the position of its last urgent record
+	logged                   atomic.Int64  // the bytes of facts in urgent records since it was last told of a sync
 	told                     uint64        // the last position passed to Synced; belongs to Engine.sync
 	tidy                     atomic.Bool   // no damaged file has been set aside since DropDamaged
 	inChore                  atomic.Bool
@@ -107,7 +108,8 @@ func (r *replica) Log(head, tail []byte, urgent bool) uint64 {
 	position := uint64(r.engine.log.Append(r.prefix, head, tail))
 	if urgent {
 		r.awaited.Store(position)
-		r.engine.syncing.kick()
+		r.logged.Add(int64(len(tail)))
+		r.engine.outboxes.syncDue.Store(true)
 	}
 	return position
 }

@@ -19,6 +19,7 @@ type mailbox struct {
 
 	mu           sync.Mutex
 	free         bool
+	listed       bool // it waits for the crew, and has only brief events
 	urgent, bulk []func()
 }
 
@@ -28,7 +29,7 @@ func (m *mailbox) run(event func()) {
 	m.mu.Lock()
 	if !m.free {
 		m.urgent = append(m.urgent, event)
-		m.mu.Unlock()
+		m.wake() // a barrier must not wait for the crew, nor a tick for one that is stuck
 		return
 	}
 	m.free = false
@@ -40,17 +41,61 @@ func (m *mailbox) run(event func()) {
 // queue has an event handled on another goroutine.
 func (m *mailbox) queue(bulk bool, event func()) {
 	m.mu.Lock()
+	m.add(bulk, event)
+	m.wake()
+}
+
+// share is queue for an event that works through so many bytes of facts. If those are few, it is left to the crew.
+func (m *mailbox) share(bulk bool, bytes int, event func()) {
+	if bytes > briefBytes {
+		m.queue(bulk, event)
+		return
+	}
+	m.mu.Lock()
+	m.add(bulk, event)
+	list := m.free
+	m.free, m.listed = false, m.listed || list
+	m.mu.Unlock()
+	if list {
+		m.engine.crew.add(m)
+	}
+}
+
+func (m *mailbox) add(bulk bool, event func()) {
 	if bulk {
 		m.bulk = append(m.bulk, event)
 	} else {
 		m.urgent = append(m.urgent, event)
 	}
-	wake := m.free
-	m.free = false
+}
+
+// wake unlocks the mailbox, and gives it a goroutine of its own unless one is handling its events.
+func (m *mailbox) wake() {
+	wake := m.free || m.listed
+	m.free, m.listed = false, false
 	m.mu.Unlock()
 	if wake {
 		m.engine.cfg.Go(m.drain)
 	}
+}
+
+// takeListed handles the events that there are now, if they still wait for the crew.
+func (m *mailbox) takeListed() {
+	m.mu.Lock()
+	listed, urgent, bulk := m.listed, m.urgent, m.bulk
+	if listed {
+		m.listed, m.urgent, m.bulk = false, nil, nil
+	}
+	m.mu.Unlock()
+	if !listed {
+		return
+	}
+	for _, events := range [...][]func(){urgent, bulk} {
+		for _, event := range events {
+			event()
+		}
+	}
+	m.release()
 }
 
 func (m *mailbox) release() {
@@ -81,9 +126,9 @@ func (m *mailbox) drain() {
 	}
 }
 
-func pop(queue *[]func()) (first func()) {
+func pop[T any](queue *[]T) (first T) {
 	if q := *queue; len(q) > 0 {
-		first, q[0], *queue = q[0], nil, q[1:]
+		first, q[0], *queue = q[0], first, q[1:]
 	}
 	return first
 }
