@@ -10,6 +10,6 @@ func (e *Engine) PrepareToStop() (done func() bool) {
 		r.mail.queue(false, r.core.PrepareToStop)
 	}
 	return func() bool {
-		return !slices.ContainsFunc(all, func(r *replica) bool { return !r.closed.Load() && !r.status.Load().MayStop })
+		return !slices.ContainsFunc(all, func(r *replica) bool { return !r.closed.Load() && !r.mayStop.Load() })
 	}
 }

@@ -27,6 +27,7 @@ type replica struct {
 	logged                   atomic.Int64  // the bytes of facts in urgent records since it was last told of a sync
 	told                     uint64        // the last position passed to Synced; belongs to Engine.sync
 	tidy                     atomic.Bool   // no damaged file has been set aside since DropDamaged
+	mayStop                  atomic.Bool
 	inChore                  atomic.Bool
 	cramped                  atomic.Bool // a background job has found the disk full since the last housekeeping
 	headBytes                atomic.Int64

@@ -38,6 +38,7 @@ func (r *replica) publish() {
 		st.Waiting += fmt.Sprintf(" (%.0f%% copied)", 100*st.Progress)
 	}
 	r.status.Store(st)
+	r.mayStop.Store(r.core.MayStop())
 }
 
 // Status describes every shard of which the node has a copy, in order.

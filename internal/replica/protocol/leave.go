@@ -15,7 +15,7 @@ type leaving struct {
 // resignation belongs to one life.
 type resignation struct{ begun, durable bool }
 
-// PrepareToStop has the replica leave its shard so that it can restart. Status says when it has.
+// PrepareToStop has the replica leave its shard so that it can restart. MayStop says when it has.
 func (r *Replica) PrepareToStop() {
 	r.leaving = &leaving{hastens: r.state.excluded < 0}
 	r.sendStatus()
@@ -65,10 +65,10 @@ func (r *Replica) resign(p *peer) {
 	})
 }
 
-// mayStop tells whether waiting any longer would do nothing for the shard.
-func (r *Replica) mayStop() bool {
-	if r.mode != serving || r.stalled() {
-		return true
+// MayStop tells whether the replica has been told to prepare for a stop, and has nothing left to wait for.
+func (r *Replica) MayStop() bool {
+	if r.leaving == nil || r.mode != serving || r.stalled() {
+		return r.leaving != nil
 	}
 	return r.synced >= r.stateLogged && !r.waitsOn(r.peers[0]) && !r.waitsOn(r.peers[1])
 }

@@ -20,8 +20,6 @@ type Status struct {
 	Alone bool
 	// Excludes names the peer of whose seat, under any holder so far, this replica has every fact.
 	Excludes string
-	// MayStop says that the replica has been told to prepare for a stop, and has nothing left to wait for.
-	MayStop bool
 	// Open counts the facts that are pending, or settled and not confirmed.
 	Open int
 	// Lag is the age, in ticks, of the oldest batch that a peer which is present still lacks.
@@ -34,7 +32,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	st := Status{
 		Seated: r.seated(), Serving: r.mode == serving, Rebuilding: r.state.rebuilding() || r.state.isNewHolder(),
-		Generation: r.state.ticket.generation, Alone: r.state.excluded >= 0, MayStop: r.leaving != nil && r.mayStop(),
+		Generation: r.state.ticket.generation, Alone: r.state.excluded >= 0,
 	}
 	if !st.Seated {
 		return st
