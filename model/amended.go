@@ -98,9 +98,6 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 			due := h.Span().Intersect(window).Whole(a.Interval)
 			c.InTail, counted = (due.To-max(due.From, counted))/a.Interval, due.To
 		}
-		if h.Epoch == NoEpoch { // it is not listed
-			c.Tails = 0
-		}
 		total.Add(c)
 	}
 	return total

@@ -117,6 +117,10 @@ type Tail struct {
 	Seq   int64 `json:"seq,omitempty"`
 }
 
+// Retracted tells whether the tail is the part of a range that [Machine.Retracted] lists. Its Epoch is -1.
+// Nothing can fill or close it, and it may have stored readings.
+func (t Tail) Retracted() bool { return t.Epoch < 0 }
+
 // Readings is the reply to GET /v1/readings.
 type Readings struct {
 	Metric    string `json:"metric"`

@@ -238,11 +238,14 @@ func (r *readingsStream) report(sources []*inventory.Source, entries map[model.S
 	for i := 0; i == 0 || i < len(sources) && r.sharesEntry(sources[0], sources[i]); i++ {
 		s, entry := sources[i], entries[sources[i].ID]
 		a, alive := s.Amendments(), r.span.Intersect(model.Span{From: s.Start, To: s.End})
-		counts.Add(a.Counts(a.Retract(entry.holes, s.Period, alive), s.Period, r.span))
+		own := a.Retract(entry.holes, s.Period, alive)
+		if counts.Add(a.Counts(own, s.Period, r.span)); r.plain { // the first version's backup takes tails for facts
+			counts.Tails, own = counts.Tails-int64(len(own)-len(entry.holes)), entry.holes
+		}
 		if stored += entry.stored; i == 0 {
-			holes = slices.Clip(entry.holes)
+			holes = slices.Clip(own)
 		} else {
-			holes = append(holes, entry.holes...)
+			holes = append(holes, own...)
 		}
 		_, broken := s.Limits(entry.least, entry.greatest)
 		report.LimitsBroken = report.LimitsBroken || broken

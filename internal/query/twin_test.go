@@ -79,10 +79,9 @@ func (s *twinSource) report(w model.Span) wire.Report {
 		}
 		c := h.Counts(s.Period, w)
 		addCounts(&r.Counts, wire.Counts{Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail})
-		if h.Epoch == model.NoEpoch { // retracted
-			continue
-		}
-		if h.IsTail() {
+		if last := len(r.Tails) - 1; h.Epoch == model.NoEpoch && last >= 0 && r.Tails[last].Retracted() && r.Tails[last].To == h.From {
+			r.Tails[last].To = h.To
+		} else if h.IsTail() {
 			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To % model.Forever})
 		} else {
 			r.Gaps = append(r.Gaps, wire.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})

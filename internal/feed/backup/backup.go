@@ -211,6 +211,7 @@ func fetchOnce(
 		if !ok {
 			return nil
 		}
+		source.Tails = slices.DeleteFunc(source.Tails, client.Tail.Retracted) // the listing has those
 		if hasEnded(source, l) {
 			got.ended = append(got.ended, name)
 			return nil

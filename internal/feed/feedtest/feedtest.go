@@ -127,7 +127,9 @@ func Expect(t testing.TB, archive *client.Client, machine, metric string, from, 
 		}
 	}
 	for _, tail := range held.Tails {
-		paint(tail.From, tail.To, '?')
+		if !tail.Retracted() {
+			paint(tail.From, tail.To, '?')
+		}
 	}
 	for _, gap := range held.Gaps {
 		paint(gap.From, gap.To, '#')

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
@@ -151,6 +152,7 @@ func (j *job) fetch(ctx context.Context, s *source, c *chunk) (*client.SourceRea
 	}
 	for i := range held.Sources {
 		if max(held.Sources[i].Term, 1) == max(s.term, 1) {
+			held.Sources[i].Tails = slices.DeleteFunc(held.Sources[i].Tails, client.Tail.Retracted) // they take no rows
 			return &held.Sources[i], nil
 		}
 	}

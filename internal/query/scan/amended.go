@@ -58,7 +58,7 @@ func (f *snapshot) storesRetracted(i int, window model.Span) (bool, error) {
 func (s *scan) recountAmended(w *worker) {
 	for i := range w.sources {
 		src := &w.sources[i]
-		if !src.Amended() || s.Level && src.Hold == 0 { // countLevels has dealt with that
+		if !src.Amended() {
 			continue
 		}
 		a, window := src.Amendments(), s.Span
@@ -69,8 +69,13 @@ func (s *scan) recountAmended(w *worker) {
 			unseen = level.Unseen().Counts(src.Period, window).InTail
 		}
 		w.holes = a.Holes(w.holes[:0], src.timeline, src.Period, src.life(), window)
-		src.counts, src.counted = a.Counts(w.holes, src.Period, window), true
-		src.counts.InTail += unseen
+		counts := a.Counts(w.holes, src.Period, window)
+		if s.Level && src.Hold == 0 { // every slot without a standing reading is counted already
+			w.count(src).Tails = counts.Tails
+			continue
+		}
+		counts.InTail += unseen
+		src.counts, src.counted = counts, true
 	}
 }
 

@@ -137,7 +137,8 @@ func (s *scan) writeReport(w *worker, i int, list bool) {
 		if s.Level {
 			window = w.levels.Sources[i].Window(window)
 		}
-		w.holes, listing = src.timeline.Holes(w.holes[:0], src.life(), window), &w.report
+		a := src.Amendments()
+		w.holes, listing = a.Holes(w.holes[:0], src.timeline, src.Period, src.life(), window), &w.report
 		render.ListHoles(listing, w.holes)
 	}
 	w.out = subanswer.AppendReport(w.out, src.ID.Machine(), &tally, listing)
