@@ -60,5 +60,15 @@ the part of a stored sum from a series that was not known. No hole can be made t
 | ask the archive | a write token cannot read, and the link may be down |
 | remember the times taken, as runs of even steps | chosen. One run, about 20 bytes, for a punctual sender |
 
-So the stretch that was joined on the operator's `--interval` stays complete. The sender gets 400, and later steps of that length are
-left open. The memory is 16 runs: a new sample that is older than those still passes for a retry, and Telegraf is never told.
+At first the stretch stayed complete, and the sender got 400, or 204 if it was Telegraf. The relay now [retracts](unnumbered-data.md#retraction) the slot, so
+204 is true for everybody. Looking for other callers found three more wrong answers that had passed for retries:
+
+- Only the first late sample of a sum's new series was noticed. A member now remembers for which time it was excused.
+- A series that had left with a stale marker, and came back late, was not noticed at all.
+- A sample within a quarter period of a stored one. Each run now remembers how far its samples really strayed.
+
+Two unlabelled senders that share a slot in every scrape would cost a change of the inventory each time. From the second such scrape on, the
+first sample is left out too, so there is nothing to retract.
+
+The memory is 64 runs. A new sample that is older than those passes for a retry. Asking the archive by a write would tell, since it refuses a
+reading in a pause. That was not built: the backlog of a twin that was cut off looks the same, and would retract hours of good data.

@@ -8,7 +8,7 @@ provided by Bitbrains IT Services Inc. through the Grid Workloads Archive. All b
 5 minutes.
 
 The sections up to "Speed" are the first design. "The second design" says what replaced its period, its gaps
-for empty values and its one interval for a file.
+for empty values and its one interval for a file. ["The third design"](#the-third-design) added a declared interval, and retraction.
 
 ## A silence is a tail
 
@@ -111,7 +111,7 @@ finer rows later. Everything below is about where to give way.
 | option | gains | loses | built |
 |---|---|---|---|
 | the interval as the period, and a new term for a finer file | exact `missing` and `coverage` | a term is for all of a machine's metrics, and cannot begin before a saved fact of any. An earlier or interleaved finer file does not fit | no |
-| a period of 1 s, and one tail for each silence | any later file fits; exact `coverage` | `missing` is 300 for a row of 5 minutes, and `over` bounds follow it | chosen in the end |
+| a period of 1 s, and one tail for each silence | any later file fits; exact `coverage` | `missing` is 300 for a row of 5 minutes, and `over` bounds follow it | chosen, and then given an interval |
 | a period of 1 s, and a tail of one slot at each time that a row was due | exact `missing`; the hold keeps the level unknown from one such tail to the next | only those rows fit later; `coverage` counts one slot for each | ba11d25, for punctual rows |
 
 At first the default took the third, and the figures below are with it. [It was withdrawn](#tails-at-the-ticks-were-withdrawn). It applied only where the rows on both sides keep one schedule to the millisecond, and at most 32 are lost. The claim
@@ -192,3 +192,81 @@ two samples, both are left out. Keeping one was the old wrong answer: a maximum 
 
 A run with real vmagent found what the scripts had not: its first scrapes can arrive out of order too, so the source was declared from the second.
 The spool now moves such a start back, if its token may.
+
+## The third design
+
+The second gave up its last aim: on the traces `missing` was hundreds or thousands of times the rows due. Its argument was that `missing`, `coverage`
+and the room for later rows are all measured in slots. They need not be. The period does two jobs: it is the grid on which facts are stored,
+and it is the rate that a tail is counted at. Only the first is in the store.
+
+| option | verdict |
+|---|---|
+| a period that can be made finer in place, the cure named above | not built. It is in every page, packed hole and saved index, and a reading would vouch for less of its old slot, so replicas would differ by order of arrival. It is no cure either: one row a second after its neighbour needs a period of a second at once, and a lost row then counts as 300 again |
+| tails at the ticks (ba11d25) | withdrawn, as above |
+| a ceiling on each tail, as a new kind of fact | exact for each silence, but a new stored format, and a finer file could not raise it |
+| **an `interval` in the inventory, by which tails are counted** (93bdf59) | chosen. No fact changes, so any rows still fit, and coverage and levels are as before. It can shorten in place, as a limit can widen |
+
+It departs from "`in_tail` is the slots touched" only for streams that declare it, and rests on a promise as the period does. The promise
+is a guess: a source with a stray row could have had two in a silence. The bounds of a level, the default question, do not use it.
+
+### How to count
+
+| rule | fault |
+|---|---|
+| each tail's length ÷ the interval, rounded up | grows when a late row splits a tail: 3 intervals become 2 and 2. That breaks P4 |
+| all the tails' slots ÷ the interval, rounded up | never grows, and needs only the tree's sums. But five tails of 0.6 intervals count as 3, so it is no upper bound |
+| **the intervals that any tail touches, each once** | never grows among tails, and is a bound. One lost row off the grid counts as 2, and the holes must be walked |
+
+A tail that turns into a gap can still add one, if the rest of the tail shares its interval. So the importer now sends runs before marks,
+and an import that is cut short leaves no gap. No figure of a level depends on a count, so the cached totals serve these sources as before, and a pass over
+their holes corrects the counts afterwards.
+
+The 33 traces, imported whole, and then with 2% of their rows hidden:
+
+| traces | rows due | `missing`: first design | second | now | rows hidden | `missing` that they add |
+|---|---|---|---|---|---|---|
+| 20 of NAB | 675 | 1,437 | over 1,900,000 | 693 | 2,124 | 2,467 |
+| 11 of Bitbrains | 1,238 | 2,474 | 372,220 | 1,300 | 896 | 1,250 |
+| 2 of Bitbrains with extra rows | 8 | 3,974 | 15,319 | 54 | 481 | 943 |
+
+Every row was stored, every hidden row lay in a hole, and importing the whole file afterwards restored the same `missing`. Unknown time was 1.00
+times the silent time in the first two groups (1.08 in the worst file), 2.3 times in the third, and `coverage` within about 0.001 of the time that was not silent.
+
+A wrong guess: that the interval alone would do for the third group. It came out as 1 s, and `missing` stayed at 15,318. Those files have a second
+collector whose offset drifts from 1 s through the whole period. A step of 2 s after many of 1 s was called a silence, and so were steps of 226 s
+between those of 74 s, as three times the shorter. Turns may now drift by a hundredth of their cycle, are no losses if they add up to the usual
+step, and are counted by their mean step. What is left there are rows that the second collector really lacks, which "rows due" does not count.
+
+Imported by the first version and then again, 31 traces got a hold and an interval, and a `missing` of 1,916 for 1,913 due. The other two stop, because the
+first version had called the second collector's losses complete, and a hold would have made that trusted.
+
+### Retraction
+
+Every remaining wrong answer had one cause: a guess was saved as a fact, and later evidence had nowhere to go. That is a late sample or row in a complete
+stretch, the late part of a sum, the first of two samples in a slot, the first samples of a rival series, and losses that were taken for a slower pace.
+
+| option | verdict |
+|---|---|
+| refuse the evidence | the archive stays wrong, and Telegraf cannot even be told |
+| a made-up machine that is a tail then | a question about the real machine misses it, and no lower bound moves |
+| take the stream's hold away | all its past becomes unknown, and `over` questions stay complete |
+| delete or replace the facts | repair compares holes, so a replica that missed it would bring them back |
+| **a list of spans in the inventory, which count as tails** | chosen |
+
+`missing` grows then, under a new inventory version. P4 is a promise for sources that keep their declaration, and this one has been shown not to. The
+alternative is to keep P4 by repeating an answer that is known to break P3. A broken limit is treated the same way.
+
+### Regular losses, and a cut cell
+
+A file with every other row lost throughout is, byte for byte, a file of half the pace. Only evidence elsewhere in it can tell.
+
+| rule for a slower stretch whose step is a multiple of a faster pace | verdict |
+|---|---|
+| always losses | 5 minutes and then 1 minute, an ordinary change, would leave the first part unknown |
+| **losses if it is twice or three times, and the faster pace comes back** | chosen. A setting is seldom changed and changed back, and a hole can be closed later |
+
+The hold spans such steps, or `--period` could not close them afterwards.
+
+A last cell without a line end is as undecidable. Leaving that row out, stopping, or retracting it would each penalise every file that an editor
+saved that way. So the importer stops on any sign of a cut, and otherwise names the row in its summary. The sign used to be a cell shorter than any
+other, which one idle 0 defeats. It is now a length that is rare, and also a file that ends at a disk block, as a full disk leaves it.

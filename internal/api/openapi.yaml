@@ -630,7 +630,7 @@ components:
                 properties:
                   from: {$ref: "#/components/schemas/Time"}
                   to: {$ref: "#/components/schemas/Time"}
-                  epoch: {$ref: "#/components/schemas/Time"}
+                  epoch: {type: integer, format: int64, description: "A time, or -1 for retracted time."}
                   seq: {$ref: "#/components/schemas/Count"}
     Readings:
       allOf:

@@ -18,7 +18,7 @@ import (
 type Retraction struct{ Spans []model.Span }
 
 // Amended tells whether the stream's holes count otherwise than its facts alone say.
-func (s *Stream) Amended() bool { return s.Interval > s.Period || s.Retraction != nil }
+func (s *Stream) Amended() bool { return s.hasInterval() || s.Retraction != nil }
 
 // Amendments returns how they count.
 func (s *Stream) Amendments() model.Amendments {
@@ -48,10 +48,13 @@ func declareInterval(s *Stream, interval int64, mayChangePast bool) *wire.Error 
 	return nil
 }
 
-// carryInterval gives the stream of a new term its interval, which is at first that of the term before.
-func carryInterval(s *Stream, declared int64) *wire.Error {
-	if declared == 0 && s.Interval != 0 {
-		declared = max(model.Floor(s.Interval, s.Period), s.Period)
+// hasInterval tells whether the stream has one that makes a difference. One of a single period does not.
+func (s *Stream) hasInterval() bool { return s.Interval > s.Period }
+
+// carryInterval gives the stream of a new term its interval, by default that of the term before.
+func carryInterval(s, before *Stream, declared int64) *wire.Error {
+	if declared == 0 && before.hasInterval() {
+		declared = max(model.Floor(before.Interval, s.Period), s.Period)
 	}
 	s.Interval = 0
 	return declareInterval(s, declared, true)

@@ -41,11 +41,13 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		if before, ok := s.termBefore(m).Source(in.Metric); ok {
 			stream.Min = cmp.Or(stream.Min, lifted(before.Min, in.Min))
 			stream.Max = cmp.Or(stream.Max, lifted(before.Max, in.Max))
-			if before.Interval != 0 { // and so would an interval
+			if before.hasInterval() { // and so would an interval
 				stream.Interval = stream.Period
 			}
 		}
-		stream.Hold, stream.Interval = wire.Duration(in.Hold), cmp.Or(wire.Duration(in.Interval), stream.Interval)
+		if stream.Hold = wire.Duration(in.Hold); in.hasInterval() {
+			stream.Interval = wire.Duration(in.Interval)
+		}
 		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
 		if in.Waiting > 0 && in.Origin() > s.Horizon {
 			stream.Waiting = new(in.Origin() - in.Waiting)

@@ -194,8 +194,8 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}
 	s.Retraction = nil
-	err := cmp.Or(declareHold(&s, cmp.Or(int64(in.Hold), before.Hold), true), carryInterval(&s, int64(in.Interval)))
-	return s, err
+	err := declareHold(&s, cmp.Or(int64(in.Hold), before.Hold), true)
+	return s, cmp.Or(err, carryInterval(&s, before, int64(in.Interval)))
 }
 
 func (e *entry) askedSince() int64 {

@@ -52,6 +52,10 @@ func TestARestoreCarriesTerms(t *testing.T) {
 	for _, entries := range [][]client.Machine{
 		{{Name: "x", Term: 1, Site: "ayr", Start: new(int64(t0)), Streams: unheld}, {Name: "x", Term: 2}},
 		{{Name: "x", Term: 1, Streams: map[string]client.Stream{"load": {Hold: period}}}},
+		{{
+			Name: "n1", Term: 1, Streams: map[string]client.Stream{"load": {Interval: 3 * period}},
+			Retracted: map[string][]client.Span{"load": {{From: t0 + period, To: t0 + slots*period}}},
+		}},
 	} {
 		_, err := old.Declare(t.Context(), client.Declaration{Backdate: true, Machines: entries})
 		check(t, err)
