@@ -62,21 +62,15 @@ func (v *Survey) needsFormer(s *Shard) bool {
 // takes the seat, with the next generation; and once it serves, the former holder is released.
 // No other seat of the shard changes hands before that, since a holder that is not named deletes its copy.
 func (c *Cluster) Rebalance(v *Survey) *Cluster {
-	m := mover{Cluster: c.Clone(), Survey: v, seats: map[string]int{}, firsts: map[string]int{}, learning: map[string]int{}, partners: map[[2]string]bool{}}
+	m := mover{
+		Cluster: c.Clone(), Survey: v, seats: map[string]int{}, firsts: map[string]int{},
+		learning: map[string]int{}, partners: map[[2]string]int{},
+	}
 	for i := range m.Cluster.Shards {
 		m.advance(&m.Cluster.Shards[i])
 	}
-	for _, s := range m.Cluster.Shards {
-		for seat, holder := range s.Holders() {
-			if s.Learner != "" && seat == s.LearnerSeat {
-				m.crossing = m.crossing || m.node(holder).Cell != m.node(s.Learner).Cell
-				holder = s.Learner
-				m.learning[holder]++
-			}
-			m.seats[holder]++
-			m.firsts[holder] += one(seat == 0)
-			m.pair(holder, &s, seat)
-		}
+	for i := range m.Cluster.Shards {
+		m.count(&m.Cluster.Shards[i], 1)
 	}
 	m.refillCells()
 	for m.begin() {
@@ -99,18 +93,25 @@ type mover struct {
 	seats    map[string]int // by node, once the moves under way are done
 	firsts   map[string]int // likewise, first seats alone
 	learning map[string]int
-	partners map[[2]string]bool // nodes that will share a shard
+	partners map[[2]string]int // how many shards two nodes will share
 	// crossing says that a seat is on its way to another cell. Balance then waits, or it would move seats to
 	// make up for those that have left, and back again when the others have.
 	crossing bool
 }
 
-// pair notes that a node will share a shard with the holders of its other seats.
-func (m *mover) pair(node string, s *Shard, seat int) {
-	for i, other := range s.Seats {
-		if i != seat {
-			m.partners[[2]string{node, other.Node}] = true
-		}
+// count adds a shard to the mover's figures as it will be after its move. A sign of -1 takes it out again.
+func (m *mover) count(s *Shard, sign int) {
+	holders := s.Holders()
+	if s.Learner != "" {
+		m.crossing = m.crossing || m.node(holders[s.LearnerSeat]).Cell != m.node(s.Learner).Cell
+		holders[s.LearnerSeat] = s.Learner
+		m.learning[s.Learner] += sign
+	}
+	m.firsts[holders[0]] += sign
+	for seat, holder := range holders {
+		m.seats[holder] += sign
+		m.partners[[2]string{holder, holders[(seat+1)%Replicas]}] += sign
+		m.partners[[2]string{holder, holders[(seat+2)%Replicas]}] += sign
 	}
 }
 
@@ -178,20 +179,15 @@ func (m *mover) begin() bool {
 	if best == nil {
 		return false
 	}
+	m.count(best, -1)
 	best.Learner, best.LearnerSeat = bestTaker, bestSeat
-	m.crossing = m.crossing || m.node(best.Seats[bestSeat].Node).Cell != m.node(bestTaker).Cell
-	m.seats[best.Seats[bestSeat].Node]--
-	m.seats[bestTaker]++
-	m.firsts[best.Seats[bestSeat].Node] -= one(bestSeat == 0)
-	m.firsts[bestTaker] += one(bestSeat == 0)
-	m.learning[bestTaker]++
-	m.pair(bestTaker, best, bestSeat)
+	m.count(best, 1)
 	return true
 }
 
 // bestTaker returns the node that should take a seat, if any, and what that gains, most
-// important first: a missing copy, an eviction, a zone, the shard's cell, balance, partners that it has
-// already, and balance of first seats. No taker in the cell has fewer seats than fewest.
+// important first: a missing copy, an eviction, a zone, the shard's cell, balance, balance of first seats,
+// and fewer pairs of nodes that share shards. No taker in the cell has fewer seats than fewest.
 func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker string, gain [7]int) {
 	holder := m.node(s.Seats[seat].Node)
 	evicted := m.evicts(holder.Name)
@@ -207,14 +203,18 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker 
 	if !evicted && clashes(holder) == 0 && stray(holder) == 0 && (held-1 <= fewest || m.crossing) {
 		return "", gain
 	}
-	var best [5]int
+	// sharing counts the other two holders with which a node shares at least so many shards.
+	sharing := func(node string, least int) int {
+		return one(m.partners[[2]string{node, a.Name}] >= least) + one(m.partners[[2]string{node, b.Name}] >= least)
+	}
+	var best [6]int
 	for _, n := range takers {
 		if s.SeatOf(n.Name) >= 0 {
 			continue
 		}
-		known := one(m.partners[[2]string{n.Name, a.Name}]) + one(m.partners[[2]string{n.Name, b.Name}])
-		merit := [5]int{
-			clashes(holder) - clashes(n), stray(holder) - stray(n), held - m.seats[n.Name] - 1, -m.learning[n.Name], known,
+		merit := [6]int{
+			clashes(holder) - clashes(n), stray(holder) - stray(n), held - m.seats[n.Name] - 1,
+			-m.learning[n.Name], sharing(n.Name, 1), -one(seat == 0) * m.firsts[n.Name],
 		}
 		useful := evicted || slices.Compare(merit[:3], []int{0, 0, 0}) > 0
 		if useful && (taker == "" || slices.Compare(merit[:], best[:]) > 0) {
@@ -222,5 +222,7 @@ func (m *mover) bestTaker(s *Shard, seat int, takers []Node, fewest int) (taker 
 		}
 	}
 	evener := one(seat == 0) * (m.firsts[holder.Name] - m.firsts[taker] - 1)
-	return taker, [7]int{one(evicted && !m.up(holder.Name)), one(evicted), best[0], best[1], best[2], best[4], evener}
+	tidier := sharing(taker, 1) - sharing(holder.Name, 2)
+	missing := evicted && !m.up(holder.Name)
+	return taker, [7]int{one(missing), one(evicted), best[0], best[1], best[2], evener, tidier}
 }
