@@ -182,16 +182,18 @@ func (r *growing) ask(ctx context.Context, s *step, questions *questioner, next 
 	return err
 }
 
-// askOne asks a question, notes its wait, and returns how many sources it matched.
+// askOne asks a question, notes its wait, and returns how many sources it matched. One that is refused at first
+// is noted as failed, but its sources count once it is answered: the work was done.
 func (r *growing) askOne(ctx context.Context, class Class, q client.Query, rng *rand.Rand, check bool) (sources int64) {
 	began := time.Now()
 	answer, end, err := query(ctx, r.client, q, singleTimeout)
 	var sample *sim.Sample
-	if err == nil {
-		if sources = answer.SourceCount; check {
-			sample, err = r.Federation.Sample(q, answer, sampleLimit, rng)
-			err = wrong(err)
-		}
+	if answer != nil {
+		sources = answer.SourceCount
+	}
+	if err == nil && check {
+		sample, err = r.Federation.Sample(q, answer, sampleLimit, rng)
+		err = wrong(err)
 	}
 	r.note(class, end.Sub(began), q.Values().Encode(), sample, err)
 	return sources
@@ -256,7 +258,10 @@ func (r *growing) print(ctx context.Context, out io.Writer) error {
 	}
 	fmt.Fprintf(&b, "\na node has %.0f MiB on disk (fullest %.2f), %.0f MiB in memory (fullest %.2f) and %.0f open files\n",
 		disk.mean()/(1<<20), disk.peak(), g.resident.mean()/(1<<20), g.resident.peak(), g.files.mean())
-	r.record.printChecks(&b)
+	if failed := r.record.printChecks(&b); failed > 0 {
+		fmt.Fprintf(&b, "%d of %d requests failed, %d of them only by being refused at first\n",
+			failed, len(r.record.Waits), r.record.refusedAtFirst())
+	}
 	_, err = io.WriteString(out, b.String())
 	return err
 }

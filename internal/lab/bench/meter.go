@@ -26,6 +26,8 @@ type trace struct {
 	refusal  atomic.Int64 // the status of a 429 or 503, which the client may have retried
 }
 
+const refusedPrefix = "refused with "
+
 type traceKey struct{}
 
 // Measure makes one call of a metered client and returns when the last byte of
@@ -38,7 +40,7 @@ func Measure(ctx context.Context, limit time.Duration, call func(context.Context
 		return time.Time{}, err
 	}
 	if status := t.refusal.Load(); status != 0 {
-		return time.Time{}, fmt.Errorf("refused with %d before it was taken", status)
+		return time.Time{}, fmt.Errorf(refusedPrefix+"%d before it was taken", status)
 	}
 	return *t.lastByte.Load(), nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,7 +49,7 @@ func (r *growing) measurePeak(ctx context.Context) error {
 }
 
 // keepAsking has each asker ask one question after another, until stop is called. It tells how many sources
-// each matched, which is 0 for one that failed.
+// each matched, which is 0 for one that got no answer.
 func (r *growing) keepAsking(ctx context.Context, tell func(matched int64)) (stop func()) {
 	questions := newQuestioner(r.Federation, r.Mix, r.Seed).weighGrids(r.GridWeights)
 	asking, cancel := context.WithCancel(ctx)
@@ -68,7 +69,7 @@ func (r *growing) keepAsking(ctx context.Context, tell func(matched int64)) (sto
 				drawing.Unlock()
 				if now.After(r.Begin) {
 					tell(r.askOne(ctx, class, q, rng, check))
-				} else if answer, _, err := query(ctx, r.client, q, singleTimeout); err == nil {
+				} else if answer, _, _ := query(ctx, r.client, q, singleTimeout); answer != nil {
 					tell(answer.SourceCount)
 				}
 			}
@@ -78,4 +79,14 @@ func (r *growing) keepAsking(ctx context.Context, tell func(matched int64)) (sto
 		cancel()
 		askers.Wait()
 	}
+}
+
+// refusedAtFirst counts the requests that were refused, and then taken when the client tried again.
+func (r *Record) refusedAtFirst() (n int) {
+	for _, w := range r.Waits {
+		if strings.HasPrefix(w.Failure, refusedPrefix) {
+			n++
+		}
+	}
+	return n
 }
