@@ -184,7 +184,11 @@ func (r *LevelRow) weigh(st *Stretch, period int64, in Span) (sum float64) {
 		return st.Values[last] * r.Weight(in.Length(), true)
 	}
 	whole := r.Weight(period, false)
-	for _, v := range st.Values[first+1 : last] {
+	inner := st.Values[first+1 : last]
+	for ; len(inner) >= 4; inner = inner[4:] { // in pairs, so that few additions wait for the last
+		sum += (inner[0]*whole + inner[1]*whole) + (inner[2]*whole + inner[3]*whole)
+	}
+	for _, v := range inner {
 		sum += v * whole
 	}
 	head, tail := st.From+(first+1)*period-in.From, in.To-st.From-last*period

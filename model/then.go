@@ -178,13 +178,17 @@ func (s *side) percentile(p int64, negated bool) float64 {
 	if s.length+s.open == 0 {
 		return math.NaN()
 	}
-	reached := func(certain, open int64) bool {
-		if negated {
-			return 100*(certain+open) > (100-p)*(s.length+open)
-		}
-		return certain+open > 0 && 100*(certain+open) >= p*(s.length+open)
-	}
+	reached := func(certain, open int64) bool { return Reaches(p, negated, certain, open, s.length) }
 	return leastReaching(s.levels, s.opens, reached)
+}
+
+// Reaches tells whether a level can be percentile p, given the certain and the open time at or below it, and
+// all the certain time. With fromAbove the times are those at or above it.
+func Reaches(p int64, fromAbove bool, certain, open, length int64) bool {
+	if fromAbove {
+		return 100*(certain+open) > (100-p)*(length+open)
+	}
+	return certain+open > 0 && 100*(certain+open) >= p*(length+open)
 }
 
 // leastReaching returns the least level x for which the times at or below x, in two lists, have

@@ -59,3 +59,34 @@ func Below(set []uint64, values []int32, limit int32) {
 		set[i/64] |= uint64(int64(values[i])-int64(limit)) >> 63 << (i % 64)
 	}
 }
+
+// AppendBeyond appends the values that lie above a bound, or with a sign of -1 below it. They may lie in dst's
+// own memory, at or after its end.
+func AppendBeyond(dst, values []float64, bound, sign float64) []float64 {
+	n, i := len(dst), blocks(len(values))
+	dst = slices.Grow(dst, len(values))[:n+len(values)]
+	if i > 0 {
+		n += beyondKernel(&dst[n], &values[0], i, bound*sign, sign)
+	}
+	for _, v := range values[i:] {
+		if dst[n] = v; v*sign > bound*sign {
+			n++
+		}
+	}
+	return dst[:n]
+}
+
+// squeeze has, for each mask of four floats, the halves of those that are set.
+//
+//nolint:unused // the assembly reads it
+var squeeze = func() (table [16][8]int32) {
+	for m := range table {
+		halves := table[m][:0]
+		for i := range int32(4) {
+			if m>>i&1 != 0 {
+				halves = append(halves, 2*i, 2*i+1)
+			}
+		}
+	}
+	return table
+}()

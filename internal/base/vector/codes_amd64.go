@@ -8,3 +8,6 @@ func codesKernel(codes *byte, figures *float64, n int, power, base float64, shif
 
 //go:noescape
 func belowKernel(set *uint64, values *int32, n int, limit int32)
+
+//go:noescape
+func beyondKernel(dst, values *float64, n int, bound, sign float64) (kept int)

@@ -105,3 +105,31 @@ loop:
 	JNZ       loop
 	VZEROUPPER
 	RET
+
+// func beyondKernel(dst, values *float64, n int, bound, sign float64) (kept int)
+TEXT ·beyondKernel(SB), NOSPLIT, $0-48
+	MOVQ         dst+0(FP), DI
+	MOVQ         values+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VBROADCASTSD bound+24(FP), Y0
+	VBROADCASTSD sign+32(FP), Y1
+	LEAQ         ·squeeze(SB), R8
+	XORL         DX, DX
+
+loop:
+	VMOVUPD   (SI), Y2
+	VMULPD    Y1, Y2, Y3
+	VCMPPD    $1, Y3, Y0, Y3
+	VMOVMSKPD Y3, AX
+	POPCNTL   AX, BX
+	SHLL      $5, AX
+	VMOVDQU   (R8)(AX*1), Y3
+	VPERMD    Y2, Y3, Y2
+	VMOVUPD   Y2, (DI)(DX*8)
+	ADDQ      BX, DX
+	ADDQ      $32, SI
+	SUBQ      $4, CX
+	JNZ       loop
+	MOVQ      DX, kept+40(FP)
+	VZEROUPPER
+	RET

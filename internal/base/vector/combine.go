@@ -20,7 +20,8 @@ func (by Combiner) Neutral() float64 { return neutrals[by] }
 
 var neutrals = [...]float64{0, math.Inf(1), math.Inf(-1)}
 
-func (by Combiner) join(a, b float64) float64 {
+// Join returns one figure for two.
+func (by Combiner) Join(a, b float64) float64 {
 	switch {
 	case by == Sum:
 		return a + b
@@ -37,7 +38,7 @@ func (by Combiner) Each(dst, src []float64) {
 		return
 	}
 	for i, v := range src[:len(dst)] {
-		dst[i] = by.join(dst[i], v)
+		dst[i] = by.Join(dst[i], v)
 	}
 }
 
@@ -48,7 +49,7 @@ func (by Combiner) All(dst []float64, v float64) {
 		return
 	}
 	for i := range dst {
-		dst[i] = by.join(dst[i], v)
+		dst[i] = by.Join(dst[i], v)
 	}
 }
 
@@ -69,10 +70,10 @@ func Combine(by Combiner, figures, counts *[64]float64, lanes uint64, mean bool)
 			if mean {
 				v /= counts[i]
 			}
-			quarters[i%4], count, n = by.join(quarters[i%4], v), count+counts[i], n+1
+			quarters[i%4], count, n = by.Join(quarters[i%4], v), count+counts[i], n+1
 		}
 	}
-	return by.join(by.join(quarters[0], quarters[2]), by.join(quarters[1], quarters[3])), count, n
+	return by.Join(by.Join(quarters[0], quarters[2]), by.Join(quarters[1], quarters[3])), count, n
 }
 
 // keepLanes has, for each mask of four lanes, all ones in those that are set.

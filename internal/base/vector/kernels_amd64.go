@@ -8,7 +8,7 @@ import (
 
 var accelerated = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
 
-// In each kernel, n is a positive multiple of block.
+// In each kernel, n is a positive multiple of Block.
 
 //go:noescape
 func addKernel(dst, a, b *float64, n int)
@@ -16,6 +16,8 @@ func addKernel(dst, a, b *float64, n int)
 //go:noescape
 func raiseKernel(dst *float64, n int, v float64)
 
+// Here n is any number from Block on.
+//
 //go:noescape
 func extremesKernel(v *float64, n int) (least, greatest float64)
 

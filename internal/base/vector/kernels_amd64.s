@@ -59,10 +59,11 @@ loop:
 TEXT ·extremesKernel(SB), NOSPLIT, $0-32
 	MOVQ    v+0(FP), SI
 	MOVQ    n+8(FP), CX
-	VMOVUPD (SI), Y0
-	VMOVUPD Y0, Y1
+	VMOVUPD -64(SI)(CX*8), Y0 // the last eight, which may overlap the others
+	VMOVUPD -32(SI)(CX*8), Y1
 	VMOVUPD Y0, Y2
-	VMOVUPD Y0, Y3
+	VMOVUPD Y1, Y3
+	ANDQ    $-8, CX
 
 loop:
 	VMINPD (SI), Y0, Y0

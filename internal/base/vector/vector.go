@@ -9,15 +9,15 @@ import (
 	"unsafe"
 )
 
-// block is how many numbers a kernel takes at a time.
-const block = 8
+// Block is how many numbers a kernel takes at a time.
+const Block = 8
 
 // blocks returns how many of n numbers the kernels take.
 func blocks(n int) int {
 	if !accelerated {
 		return 0
 	}
-	return n &^ (block - 1)
+	return n &^ (Block - 1)
 }
 
 // Add sets dst to a + b. It may be either of them.
@@ -45,12 +45,11 @@ func Raise(dst []float64, v float64) {
 
 // Extremes returns the least and the greatest of v: +Inf and -Inf if it is empty.
 func Extremes(v []float64) (least, greatest float64) {
-	least, greatest = math.Inf(1), math.Inf(-1)
-	i := blocks(len(v))
-	if i > 0 {
-		least, greatest = extremesKernel(&v[0], i)
+	if blocks(len(v)) > 0 {
+		return extremesKernel(&v[0], len(v))
 	}
-	for _, x := range v[i:] {
+	least, greatest = math.Inf(1), math.Inf(-1)
+	for _, x := range v {
 		least, greatest = min(least, x), max(greatest, x)
 	}
 	return least, greatest

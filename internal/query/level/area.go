@@ -24,12 +24,15 @@ func storeCanSum(s *Source, share *Share) bool {
 	if s.Hold != s.Period || s.Huge || s.Amendments.Retracted != nil {
 		return false
 	}
+	if share.reduced {
+		return share.Then == model.ThenMin || share.Then == model.ThenMax
+	}
 	return share.Additive() || (share.Across.Adds() || share.Across == model.AcrossAvg) && model.Day%s.Period == 0 && model.Day/s.Period <= maxSlots
 }
 
 // worthSumming tells whether the store is quicker than a walk for the sources that it can sum.
 func (w *Worker) worthSumming(share *Share) bool {
-	return len(w.summed) > fewSources || len(w.summed) > 0 && share.Additive() && share.Step >= manySlots*w.Sources[w.summed[0].source].Period
+	return len(w.summed) > fewSources || len(w.summed) > 0 && (share.Additive() || share.reduced) && share.Step >= manySlots*w.Sources[w.summed[0].source].Period
 }
 
 // addAreas adds the sources that the store can sum, which have one period, to the cells.
@@ -43,8 +46,16 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 	for i := range w.sums {
 		w.sums[i].reset(p)
 	}
-	times, stat := p.times(), tile.Sum
-	if row.Across == model.AcrossCount || !row.Additive() {
+	times, stat, by := p.times(), tile.Sum, vector.Sum
+	switch {
+	case shares[0].reduced:
+		if stat, by = tile.Max, peakCombiner(row.Then); by == vector.Least {
+			stat = tile.Min
+		}
+		for i := range w.sums {
+			vector.Raise(w.sums[i].column(exact), by.Neutral())
+		}
+	case row.Across == model.AcrossCount || !row.Additive():
 		stat = tile.Count
 	}
 	for rest := w.summed; len(rest) > 0 && ctx.Err() == nil; {
@@ -59,7 +70,7 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 			if err := w.Reader.Fold(&w.table, first, rest[n-1].source+1, some, stat); err != nil {
 				return err
 			}
-			w.addFolded(&at, some)
+			w.addFolded(&at, some, by)
 		}
 		rest = rest[n:]
 	}
@@ -123,7 +134,7 @@ func (w *Worker) gatherLanes(batch []pick) {
 }
 
 // addFolded adds the table, which has the readings of a batch between some times, to their shares' sums.
-func (w *Worker) addFolded(at *paneCursor, times []int64) {
+func (w *Worker) addFolded(at *paneCursor, times []int64, by vector.Combiner) {
 	p := &w.panes
 	for i, end := range times[1:] {
 		atCut := end == p.cuts[at.pane+1]*p.period
@@ -132,10 +143,11 @@ func (w *Worker) addFolded(at *paneCursor, times []int64) {
 			if w.table.Stat == tile.Count {
 				values = counts
 			}
-			sum, count, _ := vector.Combine(vector.Sum, values, counts, l.lanes, false)
+			sum, count, _ := vector.Combine(by, values, counts, l.lanes, false)
 			sums := &w.sums[l.share]
 			sums.stored[at.pane+1] += int64(count)
-			if sums.column(exact)[at.pane] += sum; !atCut {
+			figure := &sums.column(exact)[at.pane]
+			if *figure = by.Join(*figure, sum); !atCut {
 				sums.early[at.edge] += int64(count)
 			}
 		}
@@ -154,6 +166,9 @@ func (w *Worker) addHoles(shares []Share, p pick) {
 		w.Reader.Timeline(p.source).Sift(sieve, s.Life, share.Span, share.From, share.Step)
 	} else {
 		sieve.Others = w.Reader.Timeline(p.source).Holes(sieve.Others, s.Life, share.Span)
+	}
+	if share.reduced {
+		w.reducePeaks(s, share, &w.sums[p.share])
 	}
 	limits := s.Limits
 	if share.Across == model.AcrossCount {

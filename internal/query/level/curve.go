@@ -274,3 +274,30 @@ func (c *curve) join(o *curve) {
 		}
 	}
 }
+
+// putHoles adds the holes of a source whose hold is one period, which is the curve's too. Their bounds
+// then depend on no reading.
+func (c *curve) putHoles(s *Source, holes []model.Hole) {
+	// A curve with a step for each slot is at most a day long, so 32 bits do, in which a division is quicker.
+	whole, period := c.Whole(c.period), uint32(c.period)
+	for k := range holes {
+		h := &holes[k]
+		in := h.Span().Intersect(whole)
+		if in.Empty() {
+			continue
+		}
+		i, j := int(uint32(in.From-whole.From)/period), int(uint32(in.To-whole.From)/period)
+		st := model.Stretch{Doubtful: true, Certain: h.Full(c.period)}
+		if c.across != model.AcrossSum {
+			c.put(i, j, &st, nil, s.Limits)
+			continue
+		}
+		low, high := st.Bounds(s.Limits)
+		if low != 0 {
+			vector.Raise(c.column(lower)[i:j], low)
+		}
+		if high != 0 {
+			vector.Raise(c.column(upper)[i:j], high)
+		}
+	}
+}

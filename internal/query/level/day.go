@@ -16,7 +16,7 @@ const (
 	inTail            // in a tail
 	idle              // alive, without a stored reading, and in neither of those
 	inLooseGap        // in any other gap; they are idle too
-	heldOver          // without a stored reading, but with an earlier one that stands
+	standing          // with a level from a stored reading, if that can be one of an earlier slot
 	countColumns
 
 	levelColumns = int(upper) + 1

@@ -55,7 +55,7 @@ func (w *Worker) derive(old *day, members []int, hours model.Span, period int64)
 	levels := newCurve(model.AcrossSum, hours, period)
 	defer levels.release()
 	add := w.deriveEach
-	if len(members) > 0 && w.Sources[members[0]].Reach() == 0 {
+	if len(members) > 0 && w.Sources[members[0]].Hold == period {
 		add = w.deriveSummed
 	}
 	if err := add(levels, members); err != nil {
@@ -67,54 +67,92 @@ func (w *Worker) derive(old *day, members []int, hours model.Span, period int64)
 // deriveEach adds each member to the draft, reading by reading.
 func (w *Worker) deriveEach(levels *curve, members []int) error {
 	d := &w.draft
-	for lane, source := range members {
-		runs, err := w.sweep(source, d.Span)
-		if err != nil {
-			return err
-		}
-		d.byLane[lane] = phaseOf(runs, d.period)
-		d.addStretches(levels, lane, &w.Sources[source], w.stretches, true)
+	lane := 0
+	return w.eachSwept(w.pickAll(members), d.Span, func(p pick, runs []model.Fact) {
+		d.byLane[lane] = d.addRuns(lane, runs)
+		d.addStretches(levels, &w.Sources[p.source], w.stretches)
 		d.addHoles(uint8(lane), w.holes)
-	}
-	return nil
+		lane++
+	})
 }
 
-// deriveSummed is deriveEach for members whose readings the store can sum.
+// pickAll returns some sources as those of one share.
+func (w *Worker) pickAll(sources []int) []pick {
+	w.summed = w.summed[:0]
+	for _, source := range sources {
+		w.summed = append(w.summed, pick{source: source})
+	}
+	return w.summed
+}
+
+// deriveSummed is deriveEach for members whose hold is one period. The store sums their readings.
 func (w *Worker) deriveSummed(levels *curve, members []int) error {
 	d := &w.draft
-	runs, err := w.summedRuns(members, d.Span)
-	if err != nil {
+	w.groups = w.groups[:0]
+	for lane, source := range members {
+		for len(w.groups) < source-members[0] {
+			w.groups = append(w.groups, -1)
+		}
+		w.groups, w.laneOf[source-members[0]] = append(w.groups, 0), uint8(lane)
+	}
+	w.slots.Reset(d.Span, d.period, w.groups, 1)
+	if err := w.Reader.AddSlots(&w.slots, members[0], members[len(members)-1]+1); err != nil {
 		return err
 	}
 	copy(levels.column(exact), w.slots.Sums[0])
+	eachFlip(w.slots.Flips, func(column, slot int, comes bool) {
+		d.flips[slot].Flip(int(w.laneOf[column]))
+		d.changes[idle][slot] += 1 - 2*int32(index(comes))
+	})
+	for _, source := range members {
+		w.fetcher.Add(w.Reader.Timeline(source))
+	}
+	w.fetcher.Fetch(d.Span, true)
 	for lane, source := range members {
 		s, column := &w.Sources[source], source-members[0]
-		w.holes = w.Reader.Timeline(source).Holes(w.holes[:0], s.Life, d.Span)
-		w.stretches = s.Stretches(w.stretches[:0], runs[column], w.holes, d.Span)
 		d.byLane[lane] = phase{earliest: w.slots.Earliest[column], latest: w.slots.Latest[column]}
-		d.addStretches(levels, lane, s, w.stretches, false)
-		d.addHoles(uint8(lane), w.holes)
+		d.addLife(s)
+		holes := w.holesOf(source, d.Span)
+		levels.putHoles(s, holes)
+		d.addHoles(uint8(lane), holes)
 	}
 	return nil
 }
 
-// addStretches adds those of a lane. The values of its stored readings are added too if it says so.
-func (d *draft) addStretches(levels *curve, lane int, s *Source, stretches []model.Stretch, withValues bool) {
+func (d *draft) addLife(s *Source) {
 	i, j := d.slotsOf(s.Life)
 	d.count(alive, i, j, 1)
 	d.count(idle, i, j, 1)
+}
+
+// addRuns adds the slots in which a lane has readings, and returns where in them those lie.
+func (d *draft) addRuns(lane int, runs []model.Fact) phase {
+	p, period := noPhase, uint32(d.period)
+	for i := range runs {
+		run := &runs[i]
+		for j, end, n := run.Before(d.From), run.Before(d.To), 1; j < end; j += n {
+			if run.Times == nil && run.Step == d.period {
+				n = end - j
+			}
+			since := uint32(run.At(j) - d.From)
+			slot, offset := int(since/period), int32(since%period)
+			p.earliest, p.latest = min(p.earliest, offset), max(p.latest, offset)
+			d.count(idle, slot, slot+n, -1)
+			d.flips[slot].Flip(lane)
+			d.flips[slot+n].Flip(lane)
+		}
+	}
+	return p
+}
+
+// addStretches adds a source's life and its levels.
+func (d *draft) addStretches(levels *curve, s *Source, stretches []model.Stretch) {
+	d.addLife(s)
 	for k := range stretches {
 		st := &stretches[k]
 		i, j := d.slotsOf(st.Span)
-		if st.Values == nil || withValues {
-			levels.put(i, j, st, st.Values, s.Limits)
-		}
-		if st.Values != nil {
-			d.count(idle, i, j, -1)
-			d.flips[i].Flip(lane)
-			d.flips[j].Flip(lane)
-		} else if st.Held {
-			d.count(heldOver, i, j, 1)
+		if levels.put(i, j, st, st.Values, s.Limits); s.Reach() > 0 && (st.Held || st.Values != nil) {
+			d.count(standing, i, j, 1)
 		}
 	}
 }
@@ -137,22 +175,4 @@ func (d *draft) addHoles(lane uint8, holes []model.Hole) {
 			d.census.looseGaps = append(d.census.looseGaps, looseGap{h, lane})
 		}
 	}
-}
-
-func phaseOf(runs []model.Fact, period int64) phase {
-	p := noPhase
-	for i := range runs {
-		run, n := &runs[i], runs[i].Len()
-		if run.Times == nil && run.Step%period == 0 {
-			n = 1
-		}
-		for j, slot := 0, model.Floor(run.Time, period); j < n; j, slot = j+1, slot+period {
-			offset := run.At(j) - slot
-			if offset >= period {
-				slot, offset = slot+offset-offset%period, offset%period
-			}
-			p.earliest, p.latest = min(p.earliest, int32(offset)), max(p.latest, int32(offset))
-		}
-	}
-	return p
 }

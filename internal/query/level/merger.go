@@ -20,6 +20,7 @@ type Merger struct {
 	room    [3][]float64
 	reducer model.Reducer
 	levels  [3]levels
+	cuts    [3][]timed // the levels beside those that last for less than a slot
 }
 
 func (m *Merger) reset(s *Share) { m.share, m.tracks = s, s.allTracks() }
@@ -116,10 +117,8 @@ func (m *Merger) extremesOfSum(i, j int) model.Figures {
 	for k, values := range sums {
 		if k > 0 && &values[0] == &sums[0][0] {
 			extremes[k] = extremes[0]
-		} else if floor, peak := vector.Extremes(values[i:j]); m.share.Then == model.ThenMin {
-			extremes[k] = floor
 		} else {
-			extremes[k] = peak
+			extremes[k] = extreme(m.share.Then, values[i:j])
 		}
 	}
 	return model.Figures{Observed: extremes[0], Lower: extremes[1], Upper: extremes[2]}
@@ -130,7 +129,8 @@ func (m *Merger) percentileOfSum(span model.Span) (_ model.Figures, ok bool) {
 	var period int64
 	differs := [3]bool{true}
 	for k := range m.levels {
-		m.levels[k].reset()
+		m.levels[k].reset(m.share.Then.Percent(), span.Length())
+		m.cuts[k] = m.cuts[k][:0]
 	}
 	for rest := span; !rest.Empty(); rest.From = m.curve.To {
 		m.seek(rest.From)
@@ -144,20 +144,29 @@ func (m *Merger) percentileOfSum(span model.Span) (_ model.Figures, ok bool) {
 		}
 		sums := m.sum()
 		for k, values := range sums {
-			l := &m.levels[k]
 			if !differs[k] && &values[0] != &sums[0][0] {
-				differs[k] = true
-				l.copyEarlier(&m.levels[0])
+				differs[k], m.cuts[k] = true, append(m.cuts[k], m.cuts[0]...)
+				m.levels[k].copy(&m.levels[0])
 			}
-			if differs[k] {
-				l.add(values[i:j], min(c.start(i+1), in.To)-in.From, in.To-c.start(j-1))
+		}
+		head, tail := min(c.start(i+1), in.To)-in.From, in.To-c.start(j-1)
+		for k, values := range sums {
+			if !differs[k] {
+				continue
 			}
+			if values = values[i:j]; head != period {
+				values, m.cuts[k] = values[1:], append(m.cuts[k], timed{value: values[0], length: head})
+			}
+			if last := len(values) - 1; last >= 0 && tail != period {
+				values, m.cuts[k] = values[:last], append(m.cuts[k], timed{value: values[last], length: tail})
+			}
+			m.levels[k].add(values, period)
 		}
 	}
 	var results [3]float64
 	for k := range results {
 		if results[k] = results[0]; differs[k] {
-			results[k] = m.levels[k].percentile(m.share.Then.Percent(), period, span.Length())
+			results[k] = m.levels[k].percentile(m.cuts[k], false)
 		}
 	}
 	return model.Figures{Observed: results[0], Lower: results[1], Upper: results[2]}, true

@@ -228,7 +228,7 @@ func (p *panes) addCounts(row *model.LevelRow, before []counts, stored []int64, 
 		}
 		c.InTail += tails
 		c.Missing += tails + end[inFullGap] - window[inFullGap]
-		c.Seen = c.Seen || end[heldOver] > first[heldOver]
+		c.Seen = c.Seen || end[standing] > first[standing]
 		c.Alive += p.time(b, first[alive], second[alive], last[alive], end[alive])
 		c.Holed += p.time(b, first.holed(), second.holed(), last.holed(), end.holed())
 	}

@@ -2,65 +2,171 @@ package level
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
-// levels is one figure of a group's level throughout a bucket.
+// levels gathers the slots of a bucket for a percentile. It keeps only those that can matter: for p95 about
+// the highest twentieth, since all others count alike. Its zero value is ready for reset.
 type levels struct {
-	slots []float64 // each lasts for a period
-	cuts  []cutSlot
-	// How many of each there were before the last add.
-	earlierSlots, earlierCuts int
+	p, length int64
+	period    int64 // of the slots, once there are any
+	slots     []float64
+	// So many slots were left out, and count as the bound. Sign is 1 if they lay at or below it, and else -1.
+	dropped     int64
+	bound, sign float64
+	limit       int // of the slots, before more are left out
 }
 
-// cutSlot is a level at the end of a piece, where it may last for less than a period.
-type cutSlot struct {
+// timed is a level that lasts for some milliseconds. Open tells that there may be none instead.
+type timed struct {
 	value  float64
 	length int64
+	open   bool
 }
 
-func (l *levels) reset() { l.slots, l.cuts = l.slots[:0], l.cuts[:0] }
+// addTimed appends a level to others, or lengthens a recent one that is the same. NaN is no level.
+func addTimed(others []timed, t timed) []timed {
+	const recent = 4
+	for i := max(len(others)-recent, 0); i < len(others); i++ {
+		if o := &others[i]; o.value == t.value && o.open == t.open {
+			o.length += t.length
+			return others
+		}
+	}
+	if math.IsNaN(t.value) {
+		return others
+	}
+	return append(others, t)
+}
 
-// add adds consecutive steps, of which the first and the last have the lengths given.
-func (l *levels) add(values []float64, first, last int64) {
-	l.earlierSlots, l.earlierCuts = len(l.slots), len(l.cuts)
-	if l.cuts = append(l.cuts, cutSlot{values[0], first}); len(values) > 1 {
-		l.slots, l.cuts = append(l.slots, values[1:len(values)-1]...), append(l.cuts, cutSlot{values[len(values)-1], last})
+// leastPruned is the fewest slots that are worth leaving any out of.
+const leastPruned = 256
+
+// reset prepares for percentile p of a bucket of some length.
+func (l *levels) reset(p, length int64) {
+	*l = levels{p: p, length: length, slots: l.slots[:0], sign: math.Copysign(1, float64(p-50)), limit: leastPruned}
+}
+
+// neededSlots returns how many slots, counted from the nearer end of a bucket's levels, surely reach to percentile p.
+func neededSlots(p, length, period int64) int64 { return length/period*min(p, 100-p)/100 + 2 }
+
+// mostSlots returns about how many slots are held at most.
+func mostSlots(p, length, period int64) int64 {
+	return min(length/period, max(4*neededSlots(p, length, period), leastPruned))
+}
+
+func (l *levels) copy(o *levels) {
+	slots := append(l.slots[:0], o.slots...)
+	*l, l.slots = *o, slots
+}
+
+// add adds some levels that each last for a period, which is the same in every call.
+func (l *levels) add(values []float64, period int64) {
+	l.period = period
+	if size := len(l.slots) + len(values); size > cap(l.slots) { // in long strides, since append would copy five times as much
+		l.slots = slices.Grow(l.slots, min(int(mostSlots(l.p, l.length, period)), 16*size)+len(values))
+	}
+	if l.dropped == 0 {
+		l.slots = append(l.slots, values...)
+	} else {
+		l.sift(l.slots, values)
+	}
+	if len(l.slots) >= l.limit {
+		l.prune()
 	}
 }
 
-// copyEarlier takes what another had before its last add.
-func (l *levels) copyEarlier(o *levels) {
-	l.slots, l.cuts = append(l.slots, o.slots[:o.earlierSlots]...), append(l.cuts, o.cuts[:o.earlierCuts]...)
+// sift sets the slots to some that are kept, and those of some values that lie beyond the bound.
+func (l *levels) sift(kept, values []float64) {
+	l.slots = vector.AppendBeyond(kept, values, l.bound, l.sign)
+	l.dropped += int64(len(kept) + len(values) - len(l.slots))
 }
 
-// percentile returns the least level at or below which p% of the total time lies. It halves the range
-// of levels, and each pass moves that range's ends to levels that occur. A pass takes a twentieth of the
-// time that partitioning would, and a total has few distinct levels.
-func (l *levels) percentile(p, period, total int64) float64 {
+// prune moves the bound on to a level that has at least the needed slots at or beyond it, and not many more.
+func (l *levels) prune() {
+	needed := int(neededSlots(l.p, l.length, l.period))
+	if l.limit = max(4*needed, leastPruned); len(l.slots) < l.limit {
+		return
+	}
 	low, high := vector.Extremes(l.slots)
-	for _, c := range l.cuts {
-		low, high = min(low, c.value), max(high, c.value)
+	for pass, beyond := 0, len(l.slots); low < high && beyond > 2*needed; pass++ {
+		count, below, above := vector.Split(l.slots, between(low, high, pass))
+		switch higher := len(l.slots) - count; {
+		case l.sign > 0 && higher >= needed:
+			low, beyond = above, higher
+		case l.sign > 0:
+			high = below
+		case count >= needed:
+			high, beyond = below, count
+		default:
+			low = above
+		}
+	}
+	if l.bound = low; l.sign < 0 {
+		l.bound = high
+	}
+	l.sift(l.slots[:0], l.slots)
+}
+
+// percentile returns the percentile of the slots and some other levels, or NaN if there are none. Open levels
+// count where they lower it, or for an upper bound where they raise it.
+//
+// It halves the range of levels, and each pass moves that range's ends to levels that occur. A pass takes a
+// twentieth of the time that partitioning would, and a total has few distinct levels.
+func (l *levels) percentile(others []timed, isUpper bool) float64 {
+	if l.dropped > 0 {
+		others = append(others, timed{value: l.bound, length: l.dropped * l.period})
+	}
+	// Repeats of the first slot fill the last vector.
+	slots := l.slots
+	for len(slots)%vector.Block != 0 {
+		slots = append(slots, slots[0])
+	}
+	l.slots = slots[:len(l.slots)]
+	low, high := vector.Extremes(slots)
+	all := [2]int64{int64(len(l.slots)) * l.period} // the time that is certain, and that which is open
+	for _, o := range others {
+		low, high = min(low, o.value), max(high, o.value)
+		all[index(o.open)] += o.length
+	}
+	if low > high {
+		return math.NaN()
 	}
 	for pass := 0; low < high; pass++ {
 		pivot := between(low, high, pass)
-		count, below, above := vector.Split(l.slots, pivot)
-		time := int64(count) * period
-		for _, c := range l.cuts {
-			if c.value <= pivot {
-				time, below = time+c.length, max(below, c.value)
+		count, below, above := vector.Split(slots, pivot)
+		if count > 0 && slots[0] <= pivot {
+			count -= len(slots) - len(l.slots)
+		}
+		time := [2]int64{int64(count) * l.period}
+		for _, o := range others {
+			if o.value <= pivot {
+				time[index(o.open)], below = time[index(o.open)]+o.length, max(below, o.value)
 			} else {
-				above = min(above, c.value)
+				above = min(above, o.value)
 			}
 		}
-		if 100*time >= p*total {
+		reached := model.Reaches(l.p, false, time[0], time[1], all[0])
+		if isUpper {
+			reached = !model.Reaches(l.p, true, all[0]-time[0], all[1]-time[1], all[0])
+		}
+		if reached {
 			high = below
 		} else {
 			low = above
 		}
 	}
 	return low
+}
+
+func index(second bool) int {
+	if second {
+		return 1
+	}
+	return 0
 }
 
 // between returns a number from low up to, but not including, high. Levels of very different sizes

@@ -23,6 +23,8 @@ type Share struct {
 	// The shares of a group's tasks have one in common.
 	Walked *Walked
 	tracks []Track
+	// reduced tells that the cells have their figures already, though the question is not additive.
+	reduced bool
 }
 
 // Walked is the level of the sources that have no totals. It is safe for concurrent use.
@@ -51,7 +53,7 @@ func (w *Walked) add(c *curve) (grown int64) {
 func (s *Share) Reset(grid model.Grid, r model.LevelReduction, walked *Walked) {
 	s.Forget()
 	s.Grid, s.LevelReduction, s.Cells = grid, r, zeroed(s.Cells, grid.Buckets)
-	s.Start, s.Walked = model.Forever, walked
+	s.Start, s.Walked, s.reduced = model.Forever, walked, false
 }
 
 // Forget lets go of the tracks, so that a share that waits to be used again holds only its own memory.
@@ -128,6 +130,10 @@ func (s *Share) Receive(data []byte) error {
 
 // Finish turns the cells of a share that has the whole group into the result.
 func (s *Share) Finish(m *Merger) error {
+	if s.reduced {
+		s.LevelRow.Finish(s.Start, func(span model.Span) model.Figures { return s.Cells[s.FirstAfter(span.From)].Figures })
+		return nil
+	}
 	m.reset(s)
 	defer m.close()
 	s.LevelRow.Finish(s.Start, m.figures)

@@ -90,32 +90,6 @@ func (w *Worker) addSummedCurves(window model.Span, stored bool) error {
 	return nil
 }
 
-// summedRuns returns, for some sources of one period, runs that say in which slots of a window each has
-// readings. Their values are all 0, and the worker's slots have the sums.
-func (w *Worker) summedRuns(sources []int, window model.Span) ([][]model.Fact, error) {
-	w.summed = w.summed[:0]
-	for _, source := range sources {
-		w.summed = append(w.summed, pick{source: source})
-	}
-	if err := w.sumSlots(w.summed, 1, window); err != nil {
-		return nil, err
-	}
-	period := w.Sources[sources[0]].Period
-	w.runs, w.zeros = buffers.Sized(w.runs, len(w.groups)), buffers.Sized(w.zeros, len(w.slots.Flips))
-	for i := range w.runs {
-		w.runs[i] = w.runs[i][:0]
-	}
-	var since [tile.MaxColumns]int
-	eachFlip(w.slots.Flips, func(column, slot int, comes bool) {
-		if from := since[column]; !comes {
-			run := model.Fact{Time: window.From + int64(from)*period, Step: period, Values: w.zeros[:slot-from]}
-			w.runs[column] = append(w.runs[column], run)
-		}
-		since[column] = slot
-	})
-	return w.runs, nil
-}
-
 // runningTotals turns changes into counts, or into nothing if all are 0.
 func runningTotals(changes []float64) []float64 {
 	first := slices.IndexFunc(changes, func(v float64) bool { return v != 0 })

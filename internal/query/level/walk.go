@@ -14,14 +14,17 @@ const maxWindowReadings = 1 << 20
 // walk adds the picked sources reading by reading, a window of at most a day at a time. If the question is
 // not additive, it also adds the curves of those that the store sums.
 func (w *Worker) walk(ctx context.Context, shares []Share) error {
-	span, additive := shares[0].Span, shares[0].Additive()
-	if len(w.picked) == 0 && additive {
+	span, curved := shares[0].Span, !shares[0].Additive() && !shares[0].reduced
+	if len(w.picked) == 0 && !curved {
 		return nil
 	}
 	for _, p := range w.picked {
 		s := &w.Sources[p.source]
 		for _, h := range w.holesOf(p.source, s.Around(span)) {
 			w.addHole(shares, p, h)
+		}
+		if share := &shares[p.share]; share.reduced {
+			w.alone[p.share].reset(s, share)
 		}
 	}
 	w.builders = buffers.Sized(w.builders, len(shares))
@@ -37,24 +40,25 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 		for i := range w.builders {
 			w.builders[i].reset(shares[i].Across, window)
 		}
-		for _, p := range w.picked {
-			if err := w.walkSource(p, &shares[p.share], window); err != nil {
-				return err
-			}
+		err = w.eachSwept(w.picked, window, func(p pick, runs []model.Fact) { w.addSwept(p, &shares[p.share], runs, window) })
+		if _, stored := slices.BinarySearch(days, model.Floor(from, model.Day)); err == nil && curved {
+			err = w.finishCurves(shares, window, stored)
 		}
-		if _, stored := slices.BinarySearch(days, model.Floor(from, model.Day)); !additive {
-			if err := w.addSummedCurves(window, stored); err != nil {
-				return err
-			}
-		}
-		for i := 0; i < len(shares) && !additive; i++ {
-			if err := w.Grow(shares[i].Walked.add(w.builders[i].finish())); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 		from = window.To
 	}
 	return nil
+}
+
+// finishCurves adds the builders' curves to the shares. Stored tells that the window's day has readings.
+func (w *Worker) finishCurves(shares []Share, window model.Span, stored bool) error {
+	err := w.addSummedCurves(window, stored)
+	for i := 0; i < len(shares) && err == nil; i++ {
+		err = w.Grow(shares[i].Walked.add(w.builders[i].finish()))
+	}
+	return err
 }
 
 // window returns the beginning of a span: a day that has readings, or less if it has very many, or
@@ -85,18 +89,20 @@ func (w *Worker) window(span model.Span, days []int64) (model.Span, error) {
 	}
 }
 
-func (w *Worker) walkSource(p pick, share *Share, window model.Span) error {
+// addSwept adds the worker's stretches, which are a source's in a window, and the runs that they rest on.
+func (w *Worker) addSwept(p pick, share *Share, runs []model.Fact, window model.Span) {
 	s := &w.Sources[p.source]
-	runs, err := w.sweep(p.source, window.Whole(s.Period))
-	if err != nil {
-		return err
-	}
 	for i := range runs {
-		if run, ok := runs[i].Within(window); ok {
-			share.AddRun(&run)
+		if run := &runs[i]; run.Time >= window.From && run.Last() < window.To {
+			share.AddRun(run)
+		} else if within, ok := run.Within(window); ok {
+			share.AddRun(&within)
 		}
 	}
-	if !share.Additive() {
+	switch {
+	case share.reduced:
+		w.alone[p.share].add(w.stretches, window)
+	case !share.Additive():
 		w.builders[p.share].addSource(s, w.stretches, false)
 	}
 	// A slot that lies in two windows belongs to the first.
@@ -111,27 +117,4 @@ func (w *Worker) walkSource(p pick, share *Share, window model.Span) error {
 			share.AddStretch(&s.LevelSource, &st, 1)
 		}
 	}
-	return nil
-}
-
-// sweep sets the worker's stretches to those of a source in a window of whole slots, and its holes to
-// those that they rest on. It returns the runs that they rest on.
-func (w *Worker) sweep(source int, window model.Span) (runs []model.Fact, err error) {
-	s := &w.Sources[source]
-	// Only the last reading before the window matters, so a long hold is searched in growing strides.
-	around, seen := s.Around(window), window
-	var standing []model.Fact
-	for stride := min(s.Reach(), 16*s.Period); ; stride *= 16 {
-		seen.From = max(window.From-stride, around.From, w.Reader.Span().From)
-		if runs, err = w.Reader.Runs(source, seen); err != nil {
-			return nil, err
-		}
-		standing = s.Amendments.Standing(runs)
-		found := len(standing) > 0 && standing[0].Time < window.From
-		if found || seen.From <= max(around.From, s.Life.From, w.Reader.Span().From) {
-			break
-		}
-	}
-	w.stretches = s.Stretches(w.stretches[:0], standing, w.holesOf(source, seen), window)
-	return runs, nil
 }

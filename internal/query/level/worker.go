@@ -2,6 +2,7 @@ package level
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
@@ -32,13 +33,16 @@ type Worker struct {
 	holes     []model.Hole
 	stretches []model.Stretch
 	builders  []builder
+	alone     []loner // of each share
+	holeTimes []holeTimes
+	series    tile.Series
+	even      evener
 	sieve     model.Sieve
 	table     tile.Table
 	fetcher   model.Prefetcher
 	slots     tile.Slots
 	groups    []int // of each source, for the slots
-	runs      [][]model.Fact
-	zeros     []float64
+	laneOf    [tile.MaxColumns]uint8
 	lanes     []shareLanes
 	panes     panes
 	sums      []paneSums
@@ -93,6 +97,7 @@ func (w *Worker) Add(ctx context.Context, shares []Share, shareOf func(source in
 	w.alike[last] += repeats
 	if !w.worthSumming(&shares[0]) {
 		w.picked, w.summed = append(w.picked, w.summed...), w.summed[:0]
+		slices.SortFunc(w.picked, func(a, b pick) int { return a.source - b.source })
 	}
 	if err := w.addAreas(ctx, shares); err != nil {
 		return err

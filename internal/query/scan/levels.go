@@ -93,7 +93,7 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 			err = s.addTotals(ctx, w, t, cohorts)
 		}
 	case len(t.groups) > 0:
-		err = s.addLevels(ctx, w, t.groups, func(i int) int { return int(t.rows[i]) })
+		err = s.addLevels(ctx, w, work.Add, t.groups, func(i int) int { return int(t.rows[i]) })
 	default:
 		err = s.addEachLevel(ctx, w)
 	}
@@ -147,23 +147,31 @@ func (s *scan) addTotals(ctx context.Context, w *worker, t *task, cohorts []*lev
 // addEachLevel makes a group of each of the worker's sources.
 func (s *scan) addEachLevel(ctx context.Context, w *worker) error {
 	var groups [pageSources]*group
-	for first, n := 0, 1; first < len(w.sources); first += n {
-		if s.LevelReduction().Additive() { // else a source's whole level is held until its group is written
-			n = w.reader.Batch(first, len(w.sources), pageSources) - first
+	for first, n := 0, 0; first < len(w.sources); first += n {
+		most, add := pageSources, w.levels.Add
+		if !s.LevelReduction().Additive() {
+			most, add = min(most, level.AloneTogether(&s.Grid, s.Then, &w.levels.Sources[first])), w.levels.AddAlone
+			if most == 0 || s.Buckets > subanswer.Stretch { // a source's whole level is held until its group is written
+				most, add = 1, w.levels.Add
+			}
 		}
+		n = w.reader.Batch(first, len(w.sources), most) - first
 		for i := range n {
 			w.alone[i] = group{member: w.sources[first+i].Machine, whole: true, tasks: 1}
 			groups[i] = &w.alone[i]
 		}
-		if err := s.addLevels(ctx, w, groups[:n], func(i int) int { return i - first }); err != nil {
+		if err := s.addLevels(ctx, w, add, groups[:n], func(i int) int { return i - first }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// adder is [level.Worker.Add], or one like it.
+type adder func(ctx context.Context, shares []level.Share, shareOf func(source int) int) error
+
 // addLevels adds sources to groups. Those for which groupOf gives no index of one are left out.
-func (s *scan) addLevels(ctx context.Context, w *worker, groups []*group, groupOf func(source int) int) error {
+func (s *scan) addLevels(ctx context.Context, w *worker, add adder, groups []*group, groupOf func(source int) int) error {
 	together := max(maxSharedCells/s.Buckets, 1)
 	for first := 0; first < len(groups); first += together {
 		err := s.eachStretch(w, groups[first:min(first+together, len(groups))], func(shares []level.Share) error {
@@ -174,7 +182,7 @@ func (s *scan) addLevels(ctx context.Context, w *worker, groups []*group, groupO
 				return -1
 			}
 			w.levels.CountByInterval(shares, shareOf)
-			return w.levels.Add(ctx, shares, shareOf)
+			return add(ctx, shares, shareOf)
 		})
 		if err != nil {
 			return err

@@ -1,0 +1,244 @@
+package level
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A source that is a group by itself meets no other in time, so it needs no curve. Its stretches go straight
+// to the reduction, and for a peak the store's extremes stand for all its readings.
+
+// maxHeldSlots bounds the memory of the percentiles that a worker has under way.
+const maxHeldSlots = 1 << 21
+
+// AloneTogether returns how many sources like one AddAlone may take at a time, for a question that is not additive.
+// That is 0 if the buckets overlap.
+func AloneTogether(grid *model.Grid, then model.Then, like *Source) int {
+	switch {
+	case grid.Width > grid.Step:
+		return 0
+	case then.Percent() == 0:
+		return math.MaxInt
+	}
+	return int(max(maxHeldSlots/max(mostSlots(then.Percent(), grid.Width, max(like.Period, like.Hold/maxFilled)), 1), 1))
+}
+
+// AddAlone is Add for shares that each get one source and no other, and that are not sent to another node.
+func (w *Worker) AddAlone(ctx context.Context, shares []Share, shareOf func(source int) int) error {
+	w.alone = buffers.Sized(w.alone, len(shares))
+	for i := range shares {
+		shares[i].reduced = true
+	}
+	return w.Add(ctx, shares, shareOf)
+}
+
+// figuresOf returns the level of a lone source in a stretch, or where it is off with nil, and whether it may
+// have none. Value stands for a stored reading.
+func figuresOf(across model.Across, s *Source, st *model.Stretch, value float64) (f model.Figures, open bool) {
+	none, limits := math.NaN(), s.Limits
+	if across.Adds() {
+		none = 0
+	}
+	if across == model.AcrossCount { // a count is a sum of ones
+		value, limits = 1, model.Limits{Min: 1, Max: 1}
+	}
+	switch {
+	case st == nil:
+		return model.Figures{Observed: none, Lower: none, Upper: none}, false
+	case !st.Doubtful:
+		return model.Figures{Observed: value, Lower: value, Upper: value}, false
+	}
+	if f = (model.Figures{Observed: none, Lower: limits.Min, Upper: limits.Max}); st.Held {
+		f.Observed = value
+	}
+	if across.Adds() {
+		f.Lower, f.Upper = st.Bounds(limits)
+	}
+	return f, !across.Adds() && !st.Certain
+}
+
+// loner reduces the stretches of a source that is alone in its share, which come in time order.
+type loner struct {
+	source *Source
+	share  *Share
+	bucket int   // the first that is not finished
+	at     int64 // all before is taken
+
+	reducer model.Reducer
+	// For a percentile: the stored slots, and the other levels of each figure.
+	stored levels
+	others [3][]timed
+}
+
+func (l *loner) reset(s *Source, share *Share) {
+	l.source, l.share, l.bucket, l.at = s, share, 0, max(share.From, s.Life.From)
+	l.begin()
+}
+
+func (l *loner) begin() {
+	l.reducer.Reset(l.share.Then, l.share.Width)
+	l.stored.reset(l.share.Then.Percent(), l.share.Width)
+	for k := range l.others {
+		l.others[k] = l.others[k][:0]
+	}
+}
+
+// add takes the stretches of a window, which follows the one before.
+func (l *loner) add(stretches []model.Stretch, window model.Span) {
+	for i := range stretches {
+		st := &stretches[i]
+		l.pass(nil, min(st.From, window.To))
+		l.pass(st, min(st.To, window.To))
+	}
+	l.pass(nil, window.To)
+}
+
+// pass goes on to a time, through a stretch or, with nil, while the source is off.
+func (l *loner) pass(st *model.Stretch, to int64) {
+	for l.at < to && l.bucket < l.share.Buckets {
+		b := l.share.Bucket(l.bucket)
+		if in := b.Intersect(model.Span{From: l.at, To: to}); !in.Empty() {
+			l.take(st, in)
+		}
+		if l.at = max(l.at, min(to, b.To)); l.at >= b.To {
+			l.finish()
+		}
+	}
+}
+
+// take adds the part of a stretch that lies in one bucket.
+func (l *loner) take(st *model.Stretch, in model.Span) {
+	switch {
+	case st == nil:
+		l.takeLevel(nil, 0, in.Length())
+		return
+	case st.Values == nil || l.share.Across == model.AcrossCount:
+		l.takeLevel(st, st.Value, in.Length())
+		return
+	}
+	period, values := l.source.Period, st.Values
+	if in == st.Span {
+		l.takeSlots(st, values)
+		return
+	}
+	first, last := (in.From-st.From)/period, (in.To-1-st.From)/period
+	if first == last {
+		l.takeLevel(st, values[first], in.Length())
+		return
+	}
+	l.takeLevel(st, values[first], st.From+(first+1)*period-in.From)
+	l.takeSlots(st, values[first+1:last])
+	l.takeLevel(st, values[last], in.To-st.From-last*period)
+}
+
+func (l *loner) takeLevel(st *model.Stretch, value float64, length int64) {
+	f, open := figuresOf(l.share.Across, l.source, st, value)
+	if l.share.Then.Percent() == 0 {
+		l.reducer.Add(f, open, length)
+		return
+	}
+	l.others[0] = addTimed(l.others[0], timed{f.Observed, length, false})
+	l.others[1] = addTimed(l.others[1], timed{f.Lower, length, open})
+	l.others[2] = addTimed(l.others[2], timed{f.Upper, length, open})
+}
+
+// takeSlots adds the values of whole slots.
+func (l *loner) takeSlots(st *model.Stretch, values []float64) {
+	period := l.source.Period
+	switch then, length := l.share.Then, int64(len(values))*period; {
+	case length == 0:
+	case then.Percent() > 0:
+		l.stored.add(values, period)
+	case then == model.ThenMin, then == model.ThenMax:
+		l.takeLevel(st, extreme(then, values), length)
+	case then == model.ThenLast:
+		l.takeLevel(st, values[len(values)-1], length)
+	default:
+		for _, v := range values {
+			l.takeLevel(st, v, period)
+		}
+	}
+}
+
+// extreme returns the floor or the peak of some values.
+func extreme(then model.Then, values []float64) float64 {
+	floor, peak := vector.Extremes(values)
+	if then == model.ThenMin {
+		return floor
+	}
+	return peak
+}
+
+func (l *loner) finish() {
+	c := &l.share.Cells[l.bucket]
+	if l.share.Then.Percent() == 0 {
+		c.Figures = l.reducer.Figures()
+	} else {
+		c.Observed = l.stored.percentile(l.others[0], false)
+		if c.Lower = c.Observed; !slices.Equal(l.others[1], l.others[0]) {
+			c.Lower = l.stored.percentile(l.others[1], false)
+		}
+		if c.Upper = c.Observed; !slices.Equal(l.others[2], l.others[0]) {
+			c.Upper = l.stored.percentile(l.others[2], true)
+		}
+	}
+	l.bucket++
+	l.begin()
+}
+
+// holeTimes is the milliseconds of a bucket in which a source is in a full gap, and in any other hole.
+type holeTimes struct{ full, other int64 }
+
+// reducePeaks sets the figures of a lone source whose readings stand for their own slots, given their extreme
+// in each pane, and the holes that the sieve has.
+func (w *Worker) reducePeaks(s *Source, share *Share, sums *paneSums) {
+	p, by := &w.panes, peakCombiner(share.Then)
+	w.holeTimes = zeroed(w.holeTimes, share.Buckets)
+	for _, i := range w.sieve.Touched {
+		w.holeTimes[i].full += w.sieve.Hidden[i].AtLeast * s.Period
+	}
+	for _, h := range w.sieve.Others {
+		for i, j := share.Overlapping(h.Span()); i < j; i++ {
+			if length := share.Bucket(i).Intersect(h.Span()).Length(); h.Full(s.Period) {
+				w.holeTimes[i].full += length
+			} else {
+				w.holeTimes[i].other += length
+			}
+		}
+	}
+	l := &w.alone[0]
+	l.source, l.share = s, share
+	for i, holed := range w.holeTimes {
+		b, peak := &p.buckets[i], by.Neutral()
+		for pane := b.first; pane <= b.last; pane++ {
+			peak = by.Join(peak, sums.columns[exact][pane])
+		}
+		stored := p.time(b, sums.stored[b.first], sums.stored[b.first+1], sums.stored[b.last], sums.stored[b.last+1])
+		off := share.Bucket(i).Intersect(model.Span{From: s.Life.From, To: model.Forever}).Length() - stored - holed.full - holed.other
+		l.reducer.Reset(share.Then, share.Width)
+		for _, part := range [...]struct {
+			*model.Stretch
+			length int64
+		}{{&storedSlots, stored}, {&fullGap, holed.full}, {&otherHole, holed.other}, {nil, off}} {
+			if part.length > 0 {
+				l.takeLevel(part.Stretch, peak, part.length)
+			}
+		}
+		share.Cells[i].Figures = l.reducer.Figures()
+	}
+}
+
+// The kinds of stretch of a source whose readings stand for their own slots.
+var storedSlots, fullGap, otherHole = model.Stretch{}, model.Stretch{Doubtful: true, Certain: true}, model.Stretch{Doubtful: true}
+
+func peakCombiner(then model.Then) vector.Combiner {
+	if then == model.ThenMin {
+		return vector.Least
+	}
+	return vector.Greatest
+}
