@@ -95,6 +95,7 @@ func (w *Worker) deriveSummed(levels *curve, members []int) error {
 		}
 		w.groups, w.laneOf[source-members[0]] = append(w.groups, 0), uint8(lane)
 	}
+	w.Reader.PrefetchNewest(d.Span)
 	w.slots.Reset(d.Span, d.period, w.groups, 1)
 	if err := w.Reader.AddSlots(&w.slots, members[0], members[len(members)-1]+1); err != nil {
 		return err

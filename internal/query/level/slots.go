@@ -14,7 +14,7 @@ import (
 // of sources, and says only who has a reading when.
 
 // sumSlots sets the worker's slots to those of some sources of one period, each in the group of its share.
-func (w *Worker) sumSlots(picks []pick, shares int, window model.Span) error {
+func (w *Worker) sumSlots(picks []pick, shares int, window model.Span, counted bool) error {
 	first, end := picks[0].source, picks[len(picks)-1].source+1
 	w.groups = buffers.Sized(w.groups, end-first)
 	for i := range w.groups {
@@ -23,7 +23,11 @@ func (w *Worker) sumSlots(picks []pick, shares int, window model.Span) error {
 	for _, p := range picks {
 		w.groups[p.source-first] = p.share
 	}
-	w.slots.Reset(window, w.Sources[first].Period, w.groups, shares)
+	if counted {
+		w.slots.Reset(window, w.Sources[first].Period, w.groups, shares)
+	} else {
+		w.slots.ResetSums(window, w.Sources[first].Period, w.groups, shares)
+	}
 	return w.Reader.AddSlots(&w.slots, first, end)
 }
 
@@ -43,6 +47,45 @@ func eachFlip(flips []tile.Set, visit func(column, slot int, comes bool)) {
 	}
 }
 
+// listedHoles has the holes of some sources for several windows in a row. Finding a source's first takes
+// longer than to list a week of them.
+type listedHoles struct {
+	model.Span
+	holes []model.Hole
+	left  [][2]int // of each source, the indexes from one to another that no window has passed
+}
+
+// listedDays is how many days are listed at a time.
+const listedDays = 8
+
+// listHoles lists those of the summed sources, unless it has them for a window.
+func (w *Worker) listHoles(window model.Span) {
+	l := &w.listed
+	if window.To <= l.To {
+		return
+	}
+	l.Span = model.Span{From: window.From, To: min(max(window.To, window.From+listedDays*model.Day), w.Reader.Span().To)}
+	l.holes, l.left = l.holes[:0], l.left[:0]
+	for _, p := range w.summed {
+		first := len(l.holes)
+		l.holes = w.Reader.Timeline(p.source).Holes(l.holes, w.Sources[p.source].Life, l.Span)
+		l.left = append(l.left, [2]int{first, len(l.holes)})
+	}
+}
+
+// take returns the holes of source i in a window, which follows the one before.
+func (l *listedHoles) take(i int, window model.Span) []model.Hole {
+	first, end := l.left[i][0], l.left[i][0]
+	for first < l.left[i][1] && l.holes[first].To <= window.From {
+		first++
+	}
+	for end = first; end < l.left[i][1] && l.holes[end].From < window.To; {
+		end++
+	}
+	l.left[i][0] = max(first, end-1)
+	return l.holes[first:end]
+}
+
 // addSummedCurves adds the sources that the store sums to the builders. Stored tells that the window's day has readings.
 func (w *Worker) addSummedCurves(window model.Span, stored bool) error {
 	if len(w.summed) == 0 {
@@ -50,16 +93,20 @@ func (w *Worker) addSummedCurves(window model.Span, stored bool) error {
 	}
 	period, across := w.Sources[w.summed[0].source].Period, w.builders[0].across
 	whole := window.Whole(period)
-	for _, p := range w.summed {
-		s := &w.Sources[p.source]
-		w.holes = w.Reader.Timeline(p.source).Holes(w.holes[:0], s.Life, whole)
-		w.stretches = s.Stretches(w.stretches[:0], nil, w.holes, whole)
-		w.builders[p.share].addSource(s, w.stretches, stored)
+	w.listHoles(whole)
+	for i, p := range w.summed {
+		s, holes := &w.Sources[p.source], w.listed.take(i, whole)
+		if stored {
+			w.builders[p.share].slots(period).putHoles(s, holes)
+		} else {
+			w.stretches = s.Stretches(w.stretches[:0], nil, holes, whole)
+			w.builders[p.share].addSource(s, w.stretches, false)
+		}
 	}
 	if !stored {
 		return nil
 	}
-	if err := w.sumSlots(w.summed, len(w.builders), whole); err != nil {
+	if err := w.sumSlots(w.summed, len(w.builders), whole, across != model.AcrossSum); err != nil {
 		return err
 	}
 	for i := 0; i < len(w.builders) && across != model.AcrossCount; i++ {

@@ -29,6 +29,7 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 	}
 	w.builders = buffers.Sized(w.builders, len(shares))
 	days := w.Reader.Days()
+	w.listed.Span = model.Span{}
 	for from := span.From; from < span.To; {
 		if ctx.Err() != nil {
 			return ctx.Err()

@@ -36,6 +36,7 @@ type Worker struct {
 	alone     []loner // of each share
 	holeTimes []holeTimes
 	series    tile.Series
+	listed    listedHoles
 	even      evener
 	sieve     model.Sieve
 	table     tile.Table

@@ -23,6 +23,8 @@ type Block struct {
 	phases  row
 	jitters []jitter
 	offsets []byte
+	// flips has, in order, where the lanes begin and cease to have readings.
+	flips []flip
 
 	// A scan's first look at the block then takes one trip to memory.
 	jitterRoom [6]jitter
@@ -162,6 +164,7 @@ type loader struct {
 	cursor
 	masks, changes, data []byte
 	patches              []patch
+	flips                []flip
 }
 
 type patch struct{ index, change int32 }
@@ -196,7 +199,7 @@ func (l *loader) readRows(r *codec.Reader, p *Page, h *head, b *Block) {
 			r.Fail()
 		}
 	}
-	b.bytes += cap(b.data) + cap(b.offsets) + cap(b.jitters)*int(unsafe.Sizeof(jitter{}))
+	b.bytes += cap(b.data) + cap(b.offsets) + 2*cap(b.flips) + cap(b.jitters)*int(unsafe.Sizeof(jitter{}))
 }
 
 // readMasks returns the mask of each row, or the one of all, and the number of changes.
@@ -232,7 +235,7 @@ func (b *Block) readTimes(r *codec.Reader, h *head) {
 // cutTiles decodes every row once, to lay out the tiles with their checkpoints and extremes.
 func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []byte) {
 	b.tiles, l.block, l.head = b.tileRoom[:(h.rows+tileRows-1)/tileRows+1], b, h
-	l.tally, l.rows[0] = tally{}, row{}
+	l.tally, l.rows[0], l.flips = tally{}, row{}, l.flips[:0]
 	data, patches, first := l.data[:0], l.patches, 0
 	for i := range b.tiles {
 		t, rows := &b.tiles[i], l.rowsOf(i)
@@ -271,11 +274,12 @@ func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []b
 		}
 		data, t.least = keepList(data, &least)
 		data, t.greatest = keepList(data, &greatest)
+		l.flips = appendFlips(l.flips, l.rows[:1+rows], i*tileRows-1)
 		l.pass(l.rows[1:2+rows], &b.phases, 0)
 		l.rows[0] = l.rows[rows]
 	}
 	l.data, b.data = data, append(make([]byte, 0, len(data)+overread), data...)[:len(data)+overread]
-	l.block, l.head = nil, nil
+	b.flips, l.block, l.head = slices.Clone(l.flips), nil, nil
 }
 
 // changesIn returns the number of changes in the first rows of some masks.

@@ -4,19 +4,16 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"unsafe"
 
-	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Series gathers, from pages and runs in any order, the readings of some sources, each by itself. A block's
 // rows are decoded once for all of them. It reuses its memory.
 type Series struct {
+	wholeRows
 	runs   [MaxColumns][]model.Fact
 	wanted Set
-	span   model.Span
-	cursor *cursor
 	// The runs lie in these, or in earlier ones that were too small.
 	values []float64
 	times  []int64
@@ -25,7 +22,8 @@ type Series struct {
 // Reset prepares for the readings of some columns in a span.
 func (s *Series) Reset(span model.Span, wanted Set) {
 	s.Forget()
-	s.span, s.wanted, s.values, s.times = span, wanted, s.values[:0], s.times[:0]
+	s.reset(span)
+	s.wanted, s.values, s.times = wanted, s.values[:0], s.times[:0]
 }
 
 // Forget lets go of the store's memory.
@@ -54,12 +52,6 @@ func (s *Series) Runs(column int) []model.Fact {
 	return runs
 }
 
-// Span returns the time that is wanted.
-func (s *Series) Span() model.Span { return s.span }
-
-// Cuts tells whether the readings of a span are needed one by one, as all are.
-func (s *Series) Cuts(model.Span) bool { return true }
-
 // AddRun adds a run of the source of some column. It copies what it keeps.
 func (s *Series) AddRun(column int, f *model.Fact) {
 	own, ok := f.Within(s.span)
@@ -81,56 +73,13 @@ func (s *Series) keep(column int, f *model.Fact) {
 	}
 }
 
-// AddPage adds the wanted lanes of a page.
+// AddPage adds the wanted lanes of a page. The columns must stay as they are until Finish.
 func (s *Series) AddPage(p *Page, blocks Blocks, columns *Columns) error {
-	if s.cursor == nil {
-		s.cursor = new(cursor)
-	}
-	wanted := columns.among(&s.wanted)
-	return p.eachBlock(blocks, wanted, s.span, func(h *head, b *Block) {
-		if h.loose == nil {
-			s.cursor.head, s.cursor.block = h, b
-			s.addRows(h.lanes&wanted, columns)
-			s.cursor.head, s.cursor.block = nil, nil
-			return
-		}
-		for lane := range eachLane(h.lanes & wanted) {
-			for runs := b.runs[h.rank(lane)]; len(runs) > 0; runs = runs[1:] {
-				s.keep(int(columns.of[lane]), &runs[0])
-			}
-		}
-	})
+	return s.addPage(p, blocks, columns, columns.among(&s.wanted), s.addBlock)
 }
 
-// among returns the lanes whose columns are in a set.
-func (c *Columns) among(set *Set) (lanes uint64) {
-	for lane := range eachLane(c.lanes) {
-		if set.Has(int(c.of[lane])) {
-			lanes |= 1 << lane
-		}
-	}
-	return lanes
-}
-
-// eachBlock visits the blocks that have some lanes in a span.
-func (p *Page) eachBlock(blocks Blocks, lanes uint64, span model.Span, visit func(*head, *Block)) error {
-	needed := func(h *head) bool { return h.lanes&lanes != 0 && !h.span().Intersect(span).Empty() }
-	for i := range p.blocks {
-		if b := blocks.Held(i); b != nil && needed(&p.blocks[i]) {
-			vector.Prefetch(unsafe.Slice(b, 1))
-		}
-	}
-	for i := range p.blocks {
-		if h := &p.blocks[i]; needed(h) {
-			b, err := blocks.Block(i)
-			if err != nil {
-				return err
-			}
-			visit(h, b)
-		}
-	}
-	return nil
-}
+// Finish adds what is left of the pages.
+func (s *Series) Finish() { s.run(len(s.queue), s.addBlock) }
 
 // take returns room for n more in a buffer. It leaves a full one to its users.
 func take[T any](buffer *[]T, n int) []T {
@@ -142,10 +91,12 @@ func take[T any](buffer *[]T, n int) []T {
 	return (*buffer)[at : at+n : at+n]
 }
 
-// addRows adds some lanes of the cursor's block.
-func (s *Series) addRows(lanes uint64, columns *Columns) {
-	c := s.cursor
-	first, last := c.tilesOf(s.span)
+func (s *Series) addBlock(q *queued) {
+	if q.head.loose != nil {
+		q.eachLoose(s.keep)
+		return
+	}
+	c, lanes, columns, first, last := s.cursor, q.lanes&q.head.lanes, q.columns, q.first, q.last
 	origin, size := first*tileRows, (last+1-first)*tileRows
 	values := take(&s.values, size*bits.OnesCount64(lanes))
 	var since [Lanes]int // the row at which each lane's open run began
@@ -156,7 +107,7 @@ func (s *Series) addRows(lanes uint64, columns *Columns) {
 	}
 	for tile := first; tile <= last; tile++ {
 		begin, rows := tile*tileRows, c.rowsOf(tile)
-		c.prefetch(tile+1, tileRows-1)
+		s.fetchAhead(q, tile)
 		c.decode(&c.block.tiles[tile], rows)
 		own := values[begin-origin:]
 		for rest := lanes; rest != 0; rest, own = rest&(rest-1), own[min(size, len(own)):] {

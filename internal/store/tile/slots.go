@@ -2,7 +2,7 @@ package tile
 
 import (
 	"math"
-	"math/bits"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -19,7 +19,7 @@ func (s *Set) Flip(column int) { s[column/Lanes%len(s)] ^= 1 << (column % Lanes)
 func (s *Set) Has(column int) bool { return s[column/Lanes%len(s)]>>(column%Lanes)&1 != 0 }
 
 // Slots gathers, from pages and runs in any order, the readings of some sources slot by slot: the sum
-// of each group of them, and who has a reading when. It reuses its memory.
+// of each group of them, and who has a reading when. It is complete after Finish, and reuses its memory.
 type Slots struct {
 	// Sums has, for each group, the sum in each slot.
 	Sums [][]float64
@@ -29,44 +29,51 @@ type Slots struct {
 	// Earliest and Latest bound where in its slot each reading of a column lies. They may be wider than needed.
 	Earliest, Latest [MaxColumns]int32
 
-	span    model.Span
-	period  int64
-	groups  []int
-	cursor  *cursor
-	members []groupLanes
-	single  Readings
+	wholeRows
+	period int64
+	groups []int
+	wanted Set
+	// members has the groups of the lanes that were last gathered, and memberOf each lane's index there.
+	members  []member
+	memberOf [Lanes]uint8
+	gathered *Columns
+	single   Readings
 }
 
-// groupLanes is the lanes of a block that belong to one group.
-type groupLanes struct {
-	keep  row // -1 in those lanes
+// member is the lanes of a page that belong to one group.
+type member struct {
+	lanes uint64
 	group int
-	// present has those of them with a reading in the last row that was added, and bases the sum of their bases.
-	present uint64
-	bases   float64
+	// steps has, for each row of a block, how the sum of their cells and bases differs from the row before.
+	steps [blockRows]float64
 }
 
 // Reset prepares for whole slots of a period of at most a day. Groups has the group of each column,
 // from 0 to n-1, or -1 for one that is left out. The others must have that period.
 func (s *Slots) Reset(span model.Span, period int64, groups []int, n int) {
-	slots := int(span.Length() / period)
-	s.span, s.period, s.groups = span, period, groups
-	s.Sums, s.Flips = buffers.Sized(s.Sums, n), buffers.Sized(s.Flips, slots+1)
+	s.ResetSums(span, period, groups, n)
+	s.Flips = buffers.Sized(s.Flips, int(span.Length()/period)+1)
 	clear(s.Flips)
-	for i := range s.Sums {
-		s.Sums[i] = buffers.Sized(s.Sums[i], slots)
-		clear(s.Sums[i])
-	}
 	for column := range groups {
 		s.Earliest[column], s.Latest[column] = math.MaxInt32, -1
 	}
 }
 
-// Span returns the time of all the slots.
-func (s *Slots) Span() model.Span { return s.span }
-
-// Cuts tells whether the readings of a span are needed one by one, as all are.
-func (s *Slots) Cuts(model.Span) bool { return true }
+// ResetSums is Reset for the sums alone.
+func (s *Slots) ResetSums(span model.Span, period int64, groups []int, n int) {
+	s.reset(span)
+	s.period, s.groups, s.wanted, s.gathered = period, groups, Set{}, nil
+	s.Sums, s.Flips = buffers.Sized(s.Sums, n), s.Flips[:0]
+	for i := range s.Sums {
+		s.Sums[i] = buffers.Sized(s.Sums[i], int(span.Length()/period))
+		clear(s.Sums[i])
+	}
+	for column, group := range groups {
+		if group >= 0 {
+			s.wanted.Flip(column)
+		}
+	}
+}
 
 func (s *Slots) widen(column int, earliest, latest int32) {
 	s.Earliest[column], s.Latest[column] = min(s.Earliest[column], earliest), max(s.Latest[column], latest)
@@ -76,140 +83,147 @@ func (s *Slots) widen(column int, earliest, latest int32) {
 func (s *Slots) AddRun(column int, f *model.Fact) {
 	group, i, end := s.groups[column], f.Before(s.span.From), f.Before(s.span.To)
 	for n := 1; group >= 0 && i < end; i += n {
-		if f.Times == nil && f.Step == s.period {
-			n = end - i
-		}
 		since := f.At(i) - s.span.From
 		slot, offset := since/s.period, int32(since%s.period)
-		vector.Sum.Each(s.Sums[group][slot:][:n], f.Values[i:])
-		s.Flips[slot].Flip(column)
-		s.Flips[int(slot)+n].Flip(column)
-		s.widen(column, offset, offset)
+		earliest, latest := offset, offset
+		if n = 1; f.Times == nil && f.Step == s.period {
+			n = end - i
+		}
+		for begins := f.At(i) - int64(offset); f.Times != nil && i+n < end; n++ { // while they fill one slot after another
+			next := f.Times[i+n] - begins - int64(n)*s.period
+			if next < 0 || next >= s.period {
+				break
+			}
+			earliest, latest = min(earliest, int32(next)), max(latest, int32(next))
+		}
+		if vector.Sum.Each(s.Sums[group][slot:][:n], f.Values[i:]); len(s.Flips) > 0 {
+			s.Flips[slot].Flip(column)
+			s.Flips[int(slot)+n].Flip(column)
+			s.widen(column, earliest, latest)
+		}
 	}
 }
 
-// AddPage adds the wanted lanes of a page.
+// AddPage adds the wanted lanes of a page. The columns must stay as they are until Finish.
 func (s *Slots) AddPage(p *Page, blocks Blocks, columns *Columns) error {
-	if s.cursor == nil {
-		s.cursor = new(cursor)
-	}
-	for i := range p.blocks {
-		h, lanes := &p.blocks[i], uint64(0)
-		for lane := range eachLane(h.lanes & columns.lanes) {
-			if s.groups[columns.of[lane]] >= 0 {
-				lanes |= 1 << lane
-			}
-		}
-		if lanes == 0 || h.span().Intersect(s.span).Empty() {
-			continue
-		}
-		b, err := blocks.Block(i)
-		if err != nil {
-			return err
-		}
-		s.cursor.head, s.cursor.block = h, b
-		if h.width == s.period && h.start%s.period == 0 && bits.OnesCount64(lanes) > 2 {
-			s.addRows(lanes, columns)
-		} else {
-			s.addLanes(lanes, columns)
-		}
-		s.cursor.head, s.cursor.block = nil, nil
-	}
-	return nil
+	return s.addPage(p, blocks, columns, columns.among(&s.wanted), s.addBlock)
 }
 
-// addLanes adds some lanes of the cursor's block, one by one.
-func (s *Slots) addLanes(lanes uint64, columns *Columns) {
-	c, one := s.cursor, &s.single
-	for lane := range eachLane(lanes) {
-		column := int(columns.of[lane])
-		if c.head.loose != nil {
-			for runs := c.block.runs[c.head.rank(lane)]; len(runs) > 0; runs = runs[1:] {
-				s.AddRun(column, &runs[0])
-			}
-			continue
-		}
+// Finish adds what is left of the pages.
+func (s *Slots) Finish() {
+	s.run(len(s.queue), s.addBlock)
+	s.gathered = nil
+}
+
+func (s *Slots) addBlock(q *queued) {
+	switch h := q.head; {
+	case h.loose != nil:
+		q.eachLoose(s.AddRun)
+	case h.width == s.period && h.start%s.period == 0 && !h.largeBases:
+		s.addRows(q)
+	default:
+		s.addLanes(q)
+	}
+}
+
+// addLanes adds the lanes of a block one by one.
+func (s *Slots) addLanes(q *queued) {
+	one := &s.single
+	for lane := range eachLane(q.lanes & q.head.lanes) {
 		one.Times, one.Values = one.Times[:0], one.Values[:0]
-		for tile, last := c.tilesOf(s.span); tile <= last; tile++ {
-			c.appendLane(one, tile, lane)
+		for tile := q.first; tile <= q.last; tile++ {
+			s.appendLane(one, tile, lane)
 		}
 		if len(one.Times) > 0 {
-			s.AddRun(column, &model.Fact{Time: one.Times[0], Times: one.Times, Values: one.Values})
+			s.AddRun(int(q.columns.of[lane]), &model.Fact{Time: one.Times[0], Times: one.Times, Values: one.Values})
 		}
 	}
 }
 
-// addRows adds some lanes of the cursor's block, whose rows are the slots.
-func (s *Slots) addRows(lanes uint64, columns *Columns) {
-	c := s.cursor
-	h, b := c.head, c.block
-	s.gatherMembers(lanes, columns)
+// addRows adds a block whose rows are the slots. It decodes no row: a group's sum moves by the changes of
+// its lanes, and by a lane's base where that comes or goes.
+func (s *Slots) addRows(q *queued) {
+	h, b := q.head, q.block
+	s.gatherMembers(q)
 	origin := int((h.start - s.span.From) / s.period) // the slot of the block's first row
-	var sums [tileRows]int32
-	var present [tileRows]uint64
-	end := 0
-	for tile, last := c.tilesOf(s.span); tile <= last; tile++ {
-		first := origin + tile*tileRows
-		from, to := max(-first, 0), min(c.rowsOf(tile), len(s.Flips)-1-first)
-		c.prefetch(tile+1, tileRows-1)
-		c.decode(&b.tiles[tile], to)
+	begin, end := q.first*tileRows, q.last*tileRows+s.rowsOf(q.last)
+	from, to := max(-origin, begin), min(len(s.Sums[0])-origin, end)
+	for tile := q.first; tile <= q.last; tile++ {
+		s.fetchAhead(q, tile)
+		rows := min(to-tile*tileRows, tileRows)
+		changes, masks := s.widenChanges(&b.tiles[tile], rows)
 		for i := range s.members {
 			m := &s.members[i]
-			sumRows(sums[:], present[:], c.rows[1+from:1+to], &m.keep)
-			out := s.Sums[m.group][first+from : first+to]
-			for r := range out {
-				if present[r] != m.present {
-					s.flip(m, present[r], first+from+r, columns)
-				}
-				if sum := (float64(sums[r]) + m.bases) * h.factor; h.power == 1 {
-					out[r] += sum
-				} else {
-					out[r] += sum / h.power
-				}
-			}
+			sumChanges(m.steps[tile*tileRows:][:rows], masks, b.stride, changes, m.lanes)
 		}
-		end = first + to
 	}
+	if q.first > 0 {
+		b.tiles[q.first].row.widen(&s.rows[0], b.data)
+		for lane := range eachLane(q.lanes) {
+			s.members[s.memberOf[lane]].steps[begin] += float64(s.rows[0][lane])
+		}
+	}
+	s.addFlips(q, origin, from, to)
 	for i := range s.members {
-		s.flip(&s.members[i], 0, end, columns)
+		m, before := &s.members[i], 0.0
+		for _, step := range m.steps[begin:from] {
+			before += step
+		}
+		addRunning(s.Sums[m.group][origin+from:origin+to], m.steps[from:to], before, h.factor, h.power)
 	}
-	for lane := range eachLane(lanes) {
-		s.widen(int(columns.of[lane]), b.phases[lane], b.phases[lane])
+}
+
+// addFlips notes who comes and goes in a block's rows from one to another. Origin is the slot of its first row.
+func (s *Slots) addFlips(q *queued, origin, from, to int) {
+	h, b, columns := q.head, q.block, &q.columns.of
+	var present uint64
+	for _, f := range b.flips {
+		lane, row := f.lane(), max(f.row(), from)
+		if row >= to {
+			break
+		}
+		// A lane that is not wanted adds 0 to any member, which is quicker than to branch.
+		bit := q.lanes & (1 << lane)
+		present ^= bit
+		sign := 2*int(present>>lane&1) - int(bit>>lane)
+		s.members[s.memberOf[lane]].steps[row] += h.base[lane] * float64(sign)
+		if len(s.Flips) > 0 && bit != 0 {
+			s.Flips[origin+row].Flip(int(columns[lane]))
+		}
+	}
+	if len(s.Flips) == 0 {
+		return
+	}
+	var open Set
+	q.columns.addTo(&open, present)
+	for i := range open {
+		s.Flips[origin+to][i] ^= open[i]
+	}
+	for lane := range eachLane(q.lanes & h.lanes) {
+		s.widen(int(columns[lane]), b.phases[lane], b.phases[lane])
 	}
 	for _, j := range b.jitters {
-		if lanes>>j.lane&1 != 0 {
-			s.widen(int(columns.of[j.lane]), b.phases[j.lane], b.phases[j.lane]+j.reach)
+		if q.lanes>>j.lane&1 != 0 {
+			s.widen(int(columns[j.lane]), b.phases[j.lane], b.phases[j.lane]+j.reach)
 		}
 	}
 }
 
-func (s *Slots) gatherMembers(lanes uint64, columns *Columns) {
-	s.members = s.members[:0]
-	for lane := range eachLane(lanes) {
-		group, i := s.groups[columns.of[lane]], len(s.members)-1
+// gatherMembers sorts the wanted lanes of a page into their groups, unless they are.
+func (s *Slots) gatherMembers(q *queued) {
+	if s.gathered == q.columns {
+		return
+	}
+	s.gathered, s.members, s.memberOf = q.columns, s.members[:0], [Lanes]uint8{}
+	for lane := range eachLane(q.lanes) {
+		group, i := s.groups[q.columns.of[lane]], len(s.members)-1
 		for i >= 0 && s.members[i].group != group {
 			i--
 		}
 		if i < 0 {
-			i, s.members = len(s.members), append(s.members, groupLanes{group: group})
+			i, s.members = len(s.members), slices.Grow(s.members, 1)[:len(s.members)+1]
+			s.members[i].lanes, s.members[i].group = 0, group
 		}
-		s.members[i].keep[lane] = -1
-	}
-}
-
-// flip notes that other lanes of a group have a reading from some slot on.
-func (s *Slots) flip(m *groupLanes, present uint64, slot int, columns *Columns) {
-	base := s.cursor.head.base
-	for changed := m.present ^ present; changed != 0; changed &= changed - 1 {
-		lane := bits.TrailingZeros64(changed) % Lanes
-		s.Flips[slot].Flip(int(columns.of[lane]))
-		m.bases += base[lane] * float64(2*int(present>>lane&1)-1)
-	}
-	// Bases are whole numbers, so below 2^53 their sum loses nothing as they come and go.
-	if m.present = present; s.cursor.head.largeBases {
-		m.bases = 0
-		for lane := range eachLane(present) {
-			m.bases += base[lane]
-		}
+		s.members[i].lanes, s.memberOf[lane] = s.members[i].lanes|1<<lane, uint8(i)
 	}
 }

@@ -98,6 +98,7 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 	var slots Slots
 	slots.Reset(s.span, s.period, make([]int, len(s.ids)), 1)
 	err = slots.AddPage(p, blocks, &columns)
+	slots.Finish()
 	return append(found, fmt.Sprint(slots.Sums, slots.Flips)), err
 }
 
@@ -162,6 +163,7 @@ func TestSlotsAddUpTheReadings(t *testing.T) {
 		if err := got.AddPage(p, opened{p, s.bytes}, &columns); err != nil {
 			t.Fatal(err)
 		}
+		got.Finish()
 		for column, runs := range s.runs {
 			for _, r := range facttest.Readings(runs, span) {
 				v := math.Float64frombits(r.Bits)
