@@ -70,6 +70,9 @@ func newHeadline(b *testing.B) *headline {
 					return err
 				}
 			}
+			if files > 0 && len(slices) > 0 && !holds(h.stores[shard].Sources(), slices[0]) {
+				return fmt.Errorf("the machines in %s are placed otherwise than now: delete it", dir)
+			}
 			h.feed(slices, model.Span{From: flushed, To: h.now})
 			return nil
 		})
@@ -79,6 +82,11 @@ func newHeadline(b *testing.B) *headline {
 		n.Cache, n.scanner = shared, scan.New(n.scheduler, shared, 1<<30)
 	}
 	return h
+}
+
+// holds tells whether some sources have one of a slice's first machine.
+func holds(sources []model.SourceID, slice *inventory.Slice) bool {
+	return slices.ContainsFunc(sources, func(id model.SourceID) bool { return id.Machine() == slice.Machines[0].ID })
 }
 
 // feed saves what the machines of some slices send in a span.
