@@ -86,7 +86,7 @@ func encodeSource(s *Source) []byte {
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.spare.name != "" {
-		b = appendInts(appendTexts(b, s.spare.name), s.spare.from, s.spare.until)
+		b = appendInts(appendTexts(b, s.spare.name), flag(s.spare.double), s.spare.from, s.spare.until)
 	}
 	b = binary.AppendUvarint(appendInts(b, int64(s.Pace)), uint64(len(s.retracted)))
 	for _, wrong := range s.retracted {
@@ -130,7 +130,7 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	s.term, s.since = int(r.Varint()), r.Varint()
 	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
 	if bits&8 != 0 {
-		s.spare = spare{string(r.Sized()), span{r.Varint(), r.Varint()}}
+		s.spare = spare{string(r.Sized()), r.Varint() != 0, span{r.Varint(), r.Varint()}}
 	}
 	s.Pace = client.Duration(r.Varint())
 	for range r.Int(len(r.B)) {

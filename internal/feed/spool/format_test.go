@@ -19,7 +19,7 @@ var (
 		voids: []void{{5, span{120_000, 150_000}}}, ahead: span{930_000, 960_000}, disputed: 600_000, successor: 4,
 		double: true, applied: flags{"troon", 1 << 63, 10_000, 15_000, -1.5, math.Inf(1)}, term: 3, since: 119_000,
 		periodFrom: 120_000, misnumbered: span{120_000, 180_000}, startIsGuess: true,
-		unheld: true, spare: spare{"n1@ayr-x7k2qd", span{600_000, 630_000}},
+		unheld: true, spare: spare{"n1@ayr-x7k2qd", true, span{600_000, 630_000}},
 		Pace: 20_000, retracted: []model.Span{{From: 60_000, To: 90_000}},
 	}
 	sampleEntries = []entry{{0, 60_000, 7, 870_004, 0.1, inRun, 0}, {2, 30_000, 1, 30_000, -math.MaxFloat64, inOwnEpoch, 30_000}}

@@ -92,8 +92,8 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		s.suffix = newSuffix()
 	}
 	renamed := siteName(loser.local, s.cfg.Site) + "-" + s.suffix
-	double := !s.cfg.OwnMachine || s.cfg.HasTwin != nil && s.cfg.HasTwin()
-	if loser.spare.name != "" && !double {
+	double := !s.cfg.OwnMachine || s.hasTwin()
+	if loser.spare.name != "" && loser.spare.double == double {
 		renamed = loser.spare.name
 	}
 	if s.cfg.OwnMachine {
@@ -114,7 +114,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 			double: double, applied: old.applied, Pace: old.Pace,
 		}
 		if old.spare.name == renamed { // the name may have been declared from a later reading than the first
-			old.spare, successor.startIsGuess = spare{}, true
+			old.spare, successor.startIsGuess = spare{}, !double
 		}
 		old.successor, old.disputed = successor.id, successor.first
 		s.register(successor)
@@ -123,6 +123,8 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 	s.resweep()
 	return changed
 }
+
+func (s *Spool) hasTwin() bool { return s.cfg.HasTwin != nil && s.cfg.HasTwin() }
 
 // handsOver tells whether an entry belongs to the source's successor.
 func (s *Source) handsOver(e entry) bool {

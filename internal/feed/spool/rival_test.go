@@ -124,6 +124,18 @@ func TestNamesAndStarts(t *testing.T) {
 			s.awaitSpare("brief", false)
 			s.expectUnknown("brief", t, 1)
 		},
+		"so does a twin, whose readings wait for a decision": func(s site) {
+			s.feed(s.spool(true), "twin", 20*period, 8)
+			waittest.Eventually(s, "the first agent's readings", func() bool { return len(s.values("twin")) > 20 })
+			t := model.Floor(time.Now().UnixMilli(), period)
+			config := spool.Config{Dir: s.TempDir(), OwnMachine: true, HasTwin: func() bool { return true }}
+			s.take(feedtest.Forward(s, config, s.archive), "twin", t)
+			s.awaitSpare("twin", false)
+			s.expectUnknown("twin", t, 1)
+			s.command("Retired", "machines", "retire", "--match", `{maybe_double="true",shared_name="twin"}`,
+				"--at", "last", "--yes")
+			s.expectUnknown("twin", t, 0)
+		},
 		"a reading that loses its slot to a clone which is gone leaves a tail": func(s site) { s.loseASlot(s.spool(true)) },
 		"a relay's rival counts once it is admitted": func(s site) {
 			second, renamed, stop := s.clash("other", false)

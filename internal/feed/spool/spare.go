@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,6 +21,8 @@ import (
 // spare is a name that a source has reserved, and the time in which its readings may be another machine's.
 type spare struct {
 	name string
+	// double says that a twin ran, so that the name must take no reading until an administrator decides.
+	double bool
 	span
 }
 
@@ -30,16 +31,16 @@ func newSuffix() string { return strings.ToLower(rand.Text()[:6]) }
 // reserveSpare gives all the sources of a disputed one's machine a spare name from the time of the dispute, which moves
 // back if an earlier reading is refused later. It returns the sources that it has changed.
 func (s *Spool) reserveSpare(disputed *Source) (changed []*Source) {
-	if s.cfg.HasTwin != nil && s.cfg.HasTwin() { // a twin's readings count already
-		return nil
+	name, double := disputed.spare.name, disputed.spare.double
+	if name == "" {
+		name, double = siteName(disputed.local, s.cfg.Site)+"-"+newSuffix(), s.hasTwin()
 	}
-	name := cmp.Or(disputed.spare.name, siteName(disputed.local, s.cfg.Site)+"-"+newSuffix())
 	for _, source := range s.byName {
 		from, old := source.Tick(disputed.disputed), source.spare
 		if source.local != disputed.local || old.name == name && old.from <= from {
 			continue
 		}
-		source.spare, source.spareDeclared = spare{name, span{from, from}}, false
+		source.spare, source.spareDeclared = spare{name, double, span{from, from}}, false
 		if old.until > old.from {
 			source.spare.until = old.until
 		}
@@ -110,12 +111,17 @@ func (d *declarer) describeSpare(family []Source, known []client.Machine) (machi
 	name := family[0].spare.name
 	machine = client.Machine{Name: name, Site: d.cfg.Site, Streams: map[string]client.Stream{}}
 	machine.Labels = d.declaredLabels(family[0].local, name)
+	if family[0].spare.double {
+		machine.Labels[MaybeDoubleLabel] = "true"
+	}
 	ends = client.Machine{Name: name, End: new(int64), Streams: map[string]client.Stream{}}
 	for i := range family {
 		source := &family[i]
-		stream := d.newStream(&Source{Counter: source.Counter, Interval: source.Interval, first: source.spare.from})
+		stream := d.newStream(&Source{
+			Counter: source.Counter, Interval: source.Interval, first: source.spare.from, double: source.spare.double,
+		})
 		if len(livesOf(known, source.Metric)) > 0 {
-			stream = client.Stream{History: stream.Start}
+			stream = client.Stream{History: stream.Start, Waiting: stream.Waiting}
 		}
 		machine.Streams[source.Metric] = stream
 		ends.Streams[source.Metric] = client.Stream{End: &source.spare.until}
