@@ -13,6 +13,9 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
+// exactDigits is the most with which every whole number is a float64 too.
+const exactDigits = 15
+
 // text returns the content of a JSON string.
 func text(v jsontext.Value) ([]byte, error) {
 	if v[0] != '"' {
@@ -25,8 +28,8 @@ func text(v jsontext.Value) ([]byte, error) {
 }
 
 // parseArray reads a well-formed array of numbers. Anything else in it, even if
-// it holds commas, fails in parse at its first piece.
-func parseArray[T any](v jsontext.Value, from *arena.Of[T], parse func([]byte) (T, error)) ([]T, error) {
+// it holds commas, fails in parse at its first piece. Short whole numbers, which most are, never reach parse.
+func parseArray[T int64 | float64](v jsontext.Value, from *arena.Of[T], parse func([]byte) (T, error)) ([]T, error) {
 	if v[0] != '[' {
 		return nil, fmt.Errorf("expected an array of numbers, found %.60q", []byte(v))
 	}
@@ -39,7 +42,14 @@ func parseArray[T any](v jsontext.Value, from *arena.Of[T], parse func([]byte) (
 		for rest[0] <= ' ' {
 			rest = rest[1:]
 		}
-		end := 0
+		end, whole := 0, int64(0)
+		for ; end < len(rest) && rest[end]-'0' <= 9; end++ {
+			whole = 10*whole + int64(rest[end]-'0')
+		}
+		if end < len(rest) && rest[end] == ',' && end <= exactDigits {
+			items[i], rest = T(whole), rest[end+1:]
+			continue
+		}
 		for end < len(rest) && rest[end] != ',' {
 			end++
 		}
