@@ -57,6 +57,7 @@ type Client struct {
 	http     *http.Client
 	nodes    []*node
 	turn     atomic.Uint64
+	calls    atomic.Int64 // that took a turn
 	home     home
 	speeds   speeds
 	producer bool

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -26,6 +27,13 @@ const (
 	// pass it by, and a probe measures it again after each remeasureEvery.
 	farBy          = 25 * time.Millisecond
 	remeasureEvery = time.Second
+	// Where every call has to cross to another data centre, that hides the way to the node itself. So all
+	// nodes are also probed, and one is far if that takes elsewhereBy more than a quarter over the nearest.
+	// The first probes come quickly, since one may include a handshake.
+	elsewhereBy                   = 15 * time.Millisecond
+	firstSurveyEvery, surveyEvery = 250 * time.Millisecond, 10 * time.Second
+	// keptTimes is how many of a node's latest probes and replies count.
+	keptTimes = 4
 )
 
 const (
@@ -117,42 +125,67 @@ func (n *node) replied() {
 func (n *node) measured(took time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.replies = append(n.replies[max(0, len(n.replies)-3):], took)
+	n.replies = append(n.replies[max(0, len(n.replies)+1-keptTimes):], took)
 }
 
-// distance returns the least time that the node has lately taken, if it has replied and is in good health.
-func (n *node) distance() (_ time.Duration, known bool) {
+// way is the least time that a node has lately taken over anything, and over a probe. Either is 0 if unknown.
+type way struct{ reply, trip time.Duration }
+
+// distance returns that of a node in good health.
+func (n *node) distance() (d way) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.suspect || len(n.replies) == 0 {
-		return 0, false
+	if !n.suspect && len(n.replies) > 0 {
+		d.reply = max(slices.Min(n.replies), 1)
 	}
-	return slices.Min(n.replies), true
+	if !n.suspect && len(n.trips) > 1 {
+		d.trip = max(slices.Min(n.trips), 1)
+	}
+	return d
 }
 
-// nextTurn returns the node with which a call begins: the next that is neither far nor slow.
-func (c *Client) nextTurn(now time.Time) int {
-	nearest, fewest := time.Hour, int64(math.MaxInt32)
-	for _, n := range c.nodes {
-		if d, known := n.distance(); known {
-			nearest = min(nearest, d)
-		}
+func (d way) beyond(nearest way) bool {
+	return d.reply > 2*nearest.reply+farBy || d.trip > nearest.trip*5/4+elsewhereBy
+}
+
+// survey probes the node, if it is time to measure the way to it.
+func (n *node) survey(now time.Time, far bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	pause := surveyEvery
+	if len(n.trips) < keptTimes {
+		pause = firstSurveyEvery
+	} else if far {
+		pause = remeasureEvery
 	}
-	far := func(n *node) bool { d, _ := n.distance(); return d > 2*nearest+farBy }
+	if !n.suspect && !n.probing && now.Sub(n.probed) >= pause {
+		n.probing, n.probed = true, now
+		go n.probe(now, false, far)
+	}
+}
+
+// nextTurn returns the node with which a call begins: the next that is in good health, and neither far nor slow.
+func (c *Client) nextTurn(now time.Time) int {
+	nearest, fewest := way{time.Hour, time.Hour}, int64(math.MaxInt32)
 	for _, n := range c.nodes {
-		if _, known := n.distance(); known && !far(n) && !n.slow(fewest) {
+		d := n.distance()
+		nearest = way{min(nearest.reply, cmp.Or(d.reply, time.Hour)), min(nearest.trip, cmp.Or(d.trip, time.Hour))}
+	}
+	// A program that makes a few calls and ends has no use for a survey.
+	surveying := len(c.nodes) > 1 && c.calls.Add(1) > 2*int64(len(c.nodes))
+	for _, n := range c.nodes {
+		d := n.distance()
+		if surveying || d.beyond(nearest) {
+			n.survey(now, d.beyond(nearest))
+		}
+		if d.reply > 0 && !d.beyond(nearest) && !n.slow(fewest) {
 			fewest = min(fewest, n.flying.Load())
 		}
 	}
 	turn := func() int { return int(c.turn.Add(1) % uint64(len(c.nodes))) }
 	i := turn()
 	for range c.nodes {
-		n := c.nodes[i]
-		if far(n) {
-			n.mu.Lock()
-			n.probeAfter(remeasureEvery, now, false)
-			n.mu.Unlock()
-		} else if !n.slow(fewest) {
+		if n := c.nodes[i]; n.usable(now, false) && !n.distance().beyond(nearest) && !n.slow(fewest) {
 			break
 		}
 		i = turn()
@@ -193,10 +226,12 @@ func (n *node) probeAfter(pause time.Duration, now time.Time, producing bool) {
 		return
 	}
 	n.probing, n.probed = true, now
-	go n.probe(now, producing)
+	go n.probe(now, producing, true)
 }
 
-func (n *node) probe(began time.Time, producing bool) {
+// probe asks whether the node is ready. If it is asked as a second chance, its time counts among the replies. Otherwise
+// it does not, since beside it any node that had only done real work would look far.
+func (n *node) probe(began time.Time, producing, secondChance bool) {
 	ctx, cancel := context.WithTimeout(n.client.life, probeTimeout)
 	defer cancel()
 	resp, err := n.client.send(ctx, n, &request{method: http.MethodGet, target: "/v1/ready", producing: producing})
@@ -204,7 +239,7 @@ func (n *node) probe(began time.Time, producing bool) {
 		_, err = io.Copy(io.Discard, io.LimitReader(resp.Body, maxErrorBytes))
 		resp.Body.Close()
 	}
-	if err == nil {
+	if err == nil && secondChance {
 		n.measured(time.Since(began))
 	}
 
@@ -214,6 +249,6 @@ func (n *node) probe(began time.Time, producing bool) {
 	n.suspect = err != nil || resp.StatusCode >= http.StatusInternalServerError
 	if err == nil {
 		n.heard = time.Now()
-		n.trips = append(n.trips[max(0, len(n.trips)-3):], n.heard.Sub(began))
+		n.trips = append(n.trips[max(0, len(n.trips)+1-keptTimes):], n.heard.Sub(began))
 	}
 }

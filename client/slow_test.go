@@ -59,3 +59,33 @@ func TestCallsDoNotPileUpAtANodeBeforeAnyHasEnded(t *testing.T) {
 		}
 	})
 }
+
+// Every call crosses from the nearest centre to the next, so replies differ by far less than the ways to the nodes do.
+func TestCallsStayInTheNearestCentre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{}, 6, func(w http.ResponseWriter, r *http.Request) {
+			pass(r.Context(), 35*time.Millisecond)
+			answering(w, r)
+		})
+		for i, n := range nodes {
+			n.distance = []time.Duration{80, 30, 1}[i%3] * time.Millisecond
+		}
+		askOften := func() []int {
+			for range 200 {
+				must(ask(t, c))
+			}
+			return askedOf(nodes)
+		}
+		askOften()
+		if asked := askOften(); asked[2] != 100 || asked[5] != 100 {
+			t.Errorf("asked %v", asked)
+		}
+		for _, n := range []*fakeNode{nodes[2], nodes[5]} {
+			n.set(func() { n.dead = true })
+		}
+		askOften()
+		if asked := askOften(); asked[1] != 100 || asked[4] != 100 {
+			t.Errorf("with the nearest centre lost, asked %v", asked)
+		}
+	})
+}
