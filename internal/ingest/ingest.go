@@ -85,7 +85,7 @@ func New(cfg Config) *Service {
 			gate: newGate(room, cores*liveWindow, int(cores)*laneSlots),
 		},
 		backlog: &lane{
-			name: "backlog", peer: peer.Bulk, kind: gauge.Backlog, hedgeAfter: time.Second,
+			name: "backlog", peer: peer.Bulk, kind: gauge.Backlog, hedgeAfter: 400 * time.Millisecond,
 			gate: newGate(room, cores*usualWindow, int(cores)*laneSlots),
 		},
 	}

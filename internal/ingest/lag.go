@@ -11,9 +11,9 @@ const (
 	// not stop it. What then piles up in the gate gets 429 there.
 	maxLag  = 100 * time.Millisecond
 	lagWait = 150 * time.Millisecond
-	// For the slower of a shard's two peers, backlog pauses only once in pauseEvery. That lets a sound
-	// one catch up, and a sick one costs a third of the time. It pulls what it missed later.
-	pauseEvery = 3 * lagWait
+	// For the slower of a shard's two peers, backlog pauses only once in pauseEvery times its lag, or lagWait if that
+	// is more. That lets a sound one catch up, and a sick one, which cannot, costs little. It pulls what it missed later.
+	pauseEvery = 3
 	// maxOwed bounds the backlog that is saved on only two disks in this way, as forwardedBytes counts
 	// it: about 50 million readings. The count begins again once no peer has lagged for levelAfter.
 	maxOwed    = 2 << 30
@@ -46,7 +46,7 @@ func (b *lagBrake) holds(r Replica, bytes int64, deadline time.Time) bool {
 	if now.Sub(b.lagged) > levelAfter {
 		b.owed = 0
 	}
-	if b.lagged = now; now.Sub(b.paused) >= pauseEvery {
+	if b.lagged = now; now.Sub(b.paused) >= pauseEvery*max(slower, lagWait) {
 		b.paused = now
 	}
 	if now.Before(deadline) && (quicker > maxLag || b.owed > maxOwed || now.Sub(b.paused) < lagWait) {

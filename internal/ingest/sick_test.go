@@ -98,7 +98,10 @@ func TestBacklogFollowsTheQuickerPeerWithinABound(t *testing.T) {
 		if got := slowdown(laggingPeers{}, 1); got != 1 {
 			t.Errorf("with sound peers backlog takes %.1f times as long", got)
 		}
-		if got := slowdown(oneSlow, 1); got < 1.3 || got > 1.6 {
+		if got := slowdown(laggingPeers{slower: lagWait}, 1); got < 1.3 || got > 1.6 {
+			t.Errorf("with one peer a little behind backlog takes %.1f times as long", got)
+		}
+		if got := slowdown(oneSlow, 1); got <= 1 || got > 1.1 {
 			t.Errorf("with one slow peer backlog takes %.1f times as long", got)
 		}
 		if got := slowdown(laggingPeers{quicker: time.Second, slower: time.Second}, 1); got < 30 {

@@ -131,7 +131,7 @@ func (g *Gauge) Report(node string, kind Kind, reply Reply) {
 	defer g.mu.Unlock()
 	r := g.record(node)
 	s, strikes := &r.standing[kind], r.strikes(reply)
-	// Backlog is hedged only after a second, while its senders all come to wait. Any origin does it as well.
+	// Backlog is hedged late, while its senders all come to wait. Any origin does it as well.
 	if kind == Backlog && reply.Outrun {
 		strikes = shunAt
 	}
