@@ -65,7 +65,7 @@ func Open(cfg Config) (*Group, error) {
 	if g.stores, err = openStores(cfg.Dir, cfg.Logger); err != nil {
 		return nil, err
 	}
-	g.stores.log.reserve = cfg.Reserve
+	g.stores.bolt.reserve = cfg.Reserve
 	g.waiting.Store(new("the cluster has not formed"))
 	cfg.Transport.Handle(methodPosition, g.tellPosition)
 	return g, nil
@@ -90,7 +90,7 @@ func (g *Group) Start(ctx context.Context) error {
 		return err
 	}
 	transport := newTransport(g.cfg.Transport, floor, g.stalled, g.cfg.Logger)
-	r, err := raft.NewRaft(g.raftConfig(), g.machine, timedLog{g.stores.log, &g.logWrites}, g.stores.log, g.stores.snapshots, transport)
+	r, err := raft.NewRaft(g.raftConfig(), g.machine, timedLog{g.stores.bolt, &g.logWrites}, g.stores.bolt, g.stores.snapshots, transport)
 	if err != nil {
 		return errors.Join(fmt.Errorf("starting Raft in %s (removing that folder is safe): %w", g.cfg.Dir, err), transport.Close())
 	}
@@ -106,10 +106,10 @@ func (g *Group) Close() error {
 		// Raft waits for its calls before it closes the transport, and a call to a dead node is slow.
 		stopped := r.Shutdown()
 		err = r.transport.Close()
-		close(g.stores.log.stopping)
+		close(g.stores.bolt.stopping)
 		err = errors.Join(err, stopped.Error())
 	}
-	return errors.Join(err, g.stores.log.Close())
+	return errors.Join(err, g.stores.bolt.Close())
 }
 
 // await returns a future's outcome. Raft never resolves those that its queues hold at shutdown, or
@@ -121,7 +121,7 @@ func (g *Group) await(future raft.Future) error {
 		select {
 		case err := <-outcome:
 			return err
-		case <-g.stores.log.stopping:
+		case <-g.stores.bolt.stopping:
 			return raft.ErrRaftShutdown
 		case <-check:
 		}

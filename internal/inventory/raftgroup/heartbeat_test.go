@@ -37,7 +37,7 @@ func TestALeaderThatHeardOfItsSuccessorAppendsNothing(t *testing.T) {
 			t.Fatal("a deposed leader committed a change")
 		}
 		var entry raft.Log
-		if reign.group.stores.log.GetLog(next, &entry) == nil && entry.Type == raft.LogCommand {
+		if reign.group.stores.bolt.GetLog(next, &entry) == nil && entry.Type == raft.LogCommand {
 			t.Fatalf("the leader of term %d appended a change in term %d", reign.term, entry.Term)
 		}
 	}

@@ -37,7 +37,7 @@ func fill(t *testing.T, s *stores) (entries []*raft.Log) {
 	for index := range uint64(30) {
 		entries = append(entries, entryAt(index+1))
 	}
-	check(t, errors.Join(s.log.SetUint64(termKey, 2), s.log.StoreLogs(entries)))
+	check(t, errors.Join(s.bolt.SetUint64(termKey, 2), s.bolt.StoreLogs(entries)))
 	return entries
 }
 
@@ -45,12 +45,12 @@ func fill(t *testing.T, s *stores) (entries []*raft.Log) {
 func mustGoOn(t *testing.T, s *stores, dir string, entries []*raft.Log) {
 	t.Helper()
 	want := append(slices.Clone(entries), entryAt(uint64(len(entries)+1)))
-	check(t, errors.Join(s.log.SetUint64(termKey, 3), s.log.StoreLog(want[len(entries)]), s.log.Close()))
+	check(t, errors.Join(s.bolt.SetUint64(termKey, 3), s.bolt.StoreLog(want[len(entries)]), s.bolt.Close()))
 	s = mustOpen(t, dir)
-	defer s.log.Close()
-	term, _ := s.log.GetUint64(termKey)
+	defer s.bolt.Close()
+	term, _ := s.bolt.GetUint64(termKey)
 	// Damage that does not show at one start may at the next, and then costs the whole store.
-	got := s.log.entries()
+	got := s.bolt.entries()
 	if _, err := os.Stat(dir + ".damaged"); err == nil && got == nil {
 		return
 	}
@@ -65,7 +65,7 @@ func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "raft")
 	path, s := filepath.Join(dir, "raft.db"), mustOpen(t, dir)
 	entries := fill(t, s)
-	check(t, s.log.Close())
+	check(t, s.bolt.Close())
 	sound, err := os.ReadFile(path)
 	check(t, err)
 	var bits []int
@@ -86,7 +86,7 @@ func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 		damaged[bit/8] ^= 1 << (bit % 8)
 		check(t, errors.Join(os.RemoveAll(dir+".damaged"), os.Remove(path), os.WriteFile(path, damaged, 0o600)))
 		s := mustOpen(t, dir)
-		kept := s.log.entries()
+		kept := s.bolt.entries()
 		if len(kept) > 0 && !reflect.DeepEqual(kept, entries[:len(kept)]) {
 			t.Fatalf("bit %d changed an entry", bit)
 		}
@@ -105,7 +105,7 @@ func TestFileThatBreaksWhileOpenIsWrittenAfresh(t *testing.T) {
 			dir := filepath.Join(t.TempDir(), "raft")
 			s := mustOpen(t, dir)
 			entries := fill(t, s)
-			check(t, damage(s.log.path))
+			check(t, damage(s.bolt.path))
 			mustGoOn(t, s, dir, entries)
 			if _, err := os.Stat(dir + ".damaged"); err == nil {
 				t.Error("the store was lost")
@@ -120,8 +120,8 @@ func TestEntriesOfTheFirstVersionNeedNoChecksum(t *testing.T) {
 	check(t, err)
 	check(t, errors.Join(old.SetUint64(termKey, 2), old.StoreLog(entryAt(1)), old.Close()))
 	s := mustOpen(t, dir)
-	defer s.log.Close()
-	if got := s.log.entries(); !reflect.DeepEqual(got, []*raft.Log{entryAt(1)}) {
+	defer s.bolt.Close()
+	if got := s.bolt.entries(); !reflect.DeepEqual(got, []*raft.Log{entryAt(1)}) {
 		t.Errorf("it holds %v", got)
 	}
 }

@@ -121,12 +121,12 @@ func (g *Group) prepare(own, floor position) error {
 		}
 		// Bootstrapping writes the term and then the entry. A crash in between left only the term.
 		if own.Term == 1 {
-			if err := g.stores.log.setNumber(termKey, 0); err != nil {
+			if err := g.stores.bolt.setNumber(termKey, 0); err != nil {
 				return err
 			}
 		}
 		_, unused := raft.NewInmemTransport("")
-		if err := raft.BootstrapCluster(g.raftConfig(), g.stores.log, impatient{g.stores.log}, g.stores.snapshots, unused, first); err != nil {
+		if err := raft.BootstrapCluster(g.raftConfig(), g.stores.bolt, impatient{g.stores.bolt}, g.stores.snapshots, unused, first); err != nil {
 			return err
 		}
 		own.Term = 1
@@ -134,5 +134,5 @@ func (g *Group) prepare(own, floor position) error {
 	if floor.Term <= own.Term {
 		return nil
 	}
-	return g.stores.log.setNumber(termKey, floor.Term)
+	return g.stores.bolt.setNumber(termKey, floor.Term)
 }

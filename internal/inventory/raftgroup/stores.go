@@ -19,7 +19,7 @@ import (
 
 // stores is what Raft keeps on disk.
 type stores struct {
-	log       *logStore
+	bolt      *logStore
 	snapshots *raft.FileSnapshotStore
 	voters    []string // as found at opening
 }
@@ -51,24 +51,24 @@ func (s *stores) open(dir string, log *slog.Logger) (err error) {
 	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, newLogger(log)); err != nil {
 		return err
 	}
-	s.log = &logStore{
+	s.bolt = &logStore{
 		InmemStore: raft.NewInmemStore(), path: filepath.Join(dir, "raft.db"), log: log, stopping: make(chan struct{}),
 	}
 	if err := guarded(s.load); err != nil {
-		s.log.abandon()
+		s.bolt.abandon()
 		return err
 	}
 	return vfs.OS.SyncDir(dir)
 }
 
 func (s *stores) load() error {
-	if err := errors.Join(s.log.load(), s.checkSnapshots()); err != nil {
+	if err := errors.Join(s.bolt.load(), s.checkSnapshots()); err != nil {
 		return err
 	}
 	config := raft.DefaultConfig()
 	config.LocalID, config.Logger = "reader", hclog.NewNullLogger()
 	_, transport := raft.NewInmemTransport("")
-	found, err := raft.GetConfiguration(config, snapshotChecker{}, s.log, s.log, s.snapshots, transport)
+	found, err := raft.GetConfiguration(config, snapshotChecker{}, s.bolt, s.bolt, s.snapshots, transport)
 	s.voters = voterNames(found)
 	return err
 }
@@ -111,17 +111,17 @@ func (s *stores) position() (p position, err error) {
 	if len(snapshots) > 0 {
 		p.Last = entryID{snapshots[0].Term, snapshots[0].Index}
 	}
-	index, err := s.log.LastIndex()
+	index, err := s.bolt.LastIndex()
 	if err != nil {
 		return p, err
 	}
 	if index > p.Last.Index {
 		var last raft.Log
-		if err := s.log.GetLog(index, &last); err != nil {
+		if err := s.bolt.GetLog(index, &last); err != nil {
 			return p, err
 		}
 		p.Last = entryID{last.Term, last.Index}
 	}
-	p.Term, err = s.log.GetUint64(termKey)
+	p.Term, err = s.bolt.GetUint64(termKey)
 	return p, err
 }
