@@ -47,13 +47,14 @@ func TestYearsOfPassingMachinesLeaveNodesLevel(t *testing.T) {
 		if c.today < full || (c.today-full)%c.every != 0 {
 			continue
 		}
-		now := c.checkUp()
+		now := c.checkUp(first.heapLimit())
 		t.Logf("day %4d: %v", c.today, now)
 		if c.today == full {
 			first = now
 		}
 		// Raft and the inventory's ledger drop their logs only now and then, so those have a fixed allowance.
-		if now.heap > first.heap*5/4+8<<20 || now.shards > first.shards*11/10 || now.others > 2*first.others+32<<20 {
+		if c.today > full && now.heap > first.heapLimit() ||
+			now.shards > first.shards*11/10 || now.others > 2*first.others+32<<20 {
 			t.Errorf("the nodes have grown since day %d", full)
 		}
 	}
@@ -150,7 +151,9 @@ func (u checkUp) String() string {
 		u.hour.Round(10*time.Microsecond), u.all.Round(10*time.Microsecond))
 }
 
-func (c *aging) checkUp() (u checkUp) {
+func (u checkUp) heapLimit() int64 { return u.heap*5/4 + 8<<20 }
+
+func (c *aging) checkUp(heapLimit int64) (u checkUp) {
 	for i := range 3 {
 		waittest.Eventually(c.t, "the shards hold the kept days, and no others", func() bool {
 			var tidy bool
@@ -162,11 +165,11 @@ func (c *aging) checkUp() (u checkUp) {
 	u.hour = c.ask(hour, hour+model.Hour, -1)
 	u.all = c.ask(c.midnight()-(c.kept-1)*model.Day, c.evening(), c.kept*(c.daily*passingReadings-c.daily/10))
 
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.GC() // which empties the pools
-	runtime.ReadMemStats(&memory)
-	u.heap = int64(memory.HeapAlloc) / 3
+	// Expiry and warming hold memory for a moment, and a leak for good. So a heap that is too large is weighed again.
+	u.heap = weighHeap()
+	for tries := 0; c.today > c.kept+3 && u.heap > heapLimit && tries < 10; tries++ {
+		u.heap = weighHeap()
+	}
 
 	c.Stop(2)
 	began := time.Now()
@@ -174,6 +177,15 @@ func (c *aging) checkUp() (u checkUp) {
 	c.WaitReady()
 	u.start = time.Since(began)
 	return u
+}
+
+// weighHeap returns a node's share of the live heap.
+func weighHeap() int64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&memory)
+	return int64(memory.HeapAlloc) / 3
 }
 
 // ask returns the least of several times that a total takes. Its count of readings is checked, unless that is -1.

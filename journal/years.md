@@ -37,6 +37,15 @@ A bubble of `testing/synctest` would tick every replica 50 times for each simula
 which the replicas and the warmer now take from the node too, and shortens the two waits that run on real time. Two nodes are never
 restarted, so their leaks add up. It judges sizes alone: times are printed, since a busy machine would fail them.
 
+The full run in the manual was made before totals were cached in volumes of 16 days. A second one after that, at a load of 150, was
+stopped at day 493 for lack of time. Its heaps were 333, 330, 356, 489 and 350 MB. The fourth failed the test and was gone at the next
+check-up, so it was no leak, but no profile was taken of it. Since then the test weighs a heap that is over its limit again, up to ten times.
+
+## A relay's declarations
+
+After each declaration, a relay listed its whole site, retired machines included, to learn the terms of the new ones. With 2,500
+machines of 20 metrics arriving at a time, the fifth batch had not been saved after a minute. It now asks for them by name.
+
 ## Caps for life
 
 - **Tokens.** Revoked ones were kept so that none could come back, and every request searched them all. Only one kind can come back:

@@ -5,7 +5,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/url"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -189,11 +192,7 @@ func (d *declarer) adopt(source *Source) {
 // list learns which machines of the copies are declared. A machine is the spool's if it is at its site,
 // or if the spool has fed it at the site of one of its terms.
 func (d *declarer) list(ctx context.Context) (err error) {
-	first := d.copies[0].Machine
-	if slices.ContainsFunc(d.copies, func(other Source) bool { return other.Machine != first }) {
-		first = ""
-	}
-	if d.known, err = d.lookUp(ctx, first); err != nil {
+	if d.known, err = d.lookUpCopies(ctx); err != nil {
 		return err
 	}
 	elsewhere := map[string]bool{} // these may have other terms at other sites
@@ -236,12 +235,36 @@ func (d *declarer) list(ctx context.Context) (err error) {
 	return nil
 }
 
-// lookUp returns the terms at this site of the machine of a name, or of all machines for an empty name.
-func (d *declarer) lookUp(ctx context.Context, machine string) (map[string][]client.Machine, error) {
-	if machine == "" {
-		return d.listTerms(ctx, fmt.Sprintf("{site=%q}", d.cfg.Site))
+// namesPerLookUp is in bytes of names, once escaped for a URL. Proxies commonly take a URL of 8 KiB.
+const namesPerLookUp = 5000
+
+// lookUpCopies returns the terms at this site of the copies' machines. It asks by name, since a listing of
+// the whole site has every retired machine too, and would make each arrival cost as much as all of those.
+func (d *declarer) lookUpCopies(ctx context.Context) (map[string][]client.Machine, error) {
+	names := make([]string, len(d.copies))
+	for i := range d.copies {
+		names[i] = d.copies[i].Machine
 	}
-	return d.listTerms(ctx, fmt.Sprintf("{site=%q,machine=%q}", d.cfg.Site, machine))
+	slices.Sort(names)
+	known := map[string][]client.Machine{}
+	for names = slices.Compact(names); len(names) > 0; {
+		n := 0
+		for size := 0; n < len(names) && size < namesPerLookUp; n++ {
+			size += len(url.QueryEscape(strconv.Quote(regexp.QuoteMeta(names[n]))))
+		}
+		found, err := d.lookUp(ctx, names[:n]...)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(known, found)
+		names = names[n:]
+	}
+	return known, nil
+}
+
+// lookUp returns the terms at this site of the machines of some names.
+func (d *declarer) lookUp(ctx context.Context, machines ...string) (map[string][]client.Machine, error) {
+	return d.listTerms(ctx, fmt.Sprintf("{site=%q,%s", d.cfg.Site, client.MatchMachines(machines...)[1:]))
 }
 
 func (d *declarer) listTerms(ctx context.Context, match string) (map[string][]client.Machine, error) {
