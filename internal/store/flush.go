@@ -27,7 +27,8 @@ func (s *Shard) Flush() error {
 	}
 	s.mu.Lock()
 	heads := make([]frozenHead, len(s.dirty))
-	for i, src := range s.dirty {
+	for i, id := range s.dirty {
+		src := s.toChange(id)
 		src.freeze()
 		heads[i] = frozenHead{src.id, src.timeline, src.frozen.facts}
 	}
@@ -105,7 +106,8 @@ func neededMarks(marks []model.Fact, t *model.Timeline) []model.Fact {
 func (s *Shard) dropFrozen(bytes int64) {
 	s.headBytes -= bytes
 	clear(s.headDays)
-	s.dirty = slices.DeleteFunc(s.dirty, func(src *source) bool {
+	s.dirty = slices.DeleteFunc(s.dirty, func(id model.SourceID) bool {
+		src := s.toChange(id)
 		src.frozen, src.dirty = pile{}, false
 		for f := range src.head() {
 			src.dirty, s.headDays[day(f.fact.Time)] = true, true

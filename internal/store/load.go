@@ -98,13 +98,13 @@ func (a *anchors) read(at []*cursor, src *source) error {
 
 // adopt replaces the sources with those of the files, and applies the head to them again.
 func (s *Shard) adopt(index sourceIndex) {
-	head := s.dirty
+	old, head := s.sources, s.dirty
 	s.sources, s.dirty, s.headBytes = index, nil, 0
 	clear(s.headDays)
 	s.relist()
 	s.stamps.reset()
-	for _, src := range head {
-		for f := range src.head() {
+	for _, id := range head {
+		for f := range old.Find(id).head() {
 			s.apply([]model.Fact{f.whole(make([]float64, f.packed.Len()))}, s.stamps.all)
 		}
 	}

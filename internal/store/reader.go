@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -17,7 +18,7 @@ type Reader struct {
 	horizon int64
 	span    model.Span
 	ids     []model.SourceID
-	sources []source
+	sources []*source
 	parts   []*part
 	cursors []cursor // for Runs, one for each part
 	stamps  stampView
@@ -59,12 +60,14 @@ func (r *Reader) capture(s *Shard, ids []model.SourceID, span model.Span) error 
 	}
 	sources := s.sources.Cursor()
 	for _, id := range ids {
-		if src := sources.Get(id); src != nil {
-			r.sources = append(r.sources, *src)
-		} else {
-			r.sources = append(r.sources, *newSource(id))
+		src := sources.Get(id)
+		if src == nil {
+			src = newSource(id)
 		}
+		vector.PrefetchAt(&src.least)
+		r.sources = append(r.sources, src)
 	}
+	s.readers.Add(1)
 	if len(ids) > 0 {
 		r.stamps.copyFrom(&s.stamps, ids[0].Metric(), span)
 	}
@@ -83,6 +86,7 @@ func overlapping(parts []*part, span model.Span) (from, to int) {
 
 // Close ends the snapshot. Nothing that it returned by pointer may be used afterwards.
 func (r *Reader) Close() {
+	r.shard.readers.Add(-1)
 	release(r.parts)
 	clear(r.sources)
 	clear(r.cursors)
@@ -143,7 +147,7 @@ func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
 
 // runs is Runs, given a cursor for each part by its index.
 func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs []model.Fact, _ error) {
-	src := &r.sources[i]
+	src := r.sources[i]
 	from, to := overlapping(r.parts, span)
 	for j := from; j < to; j++ {
 		c := cursorOf(j)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
@@ -39,10 +40,12 @@ type Shard struct {
 	index        indexName
 	reindexed    int // how often the facts in the files have changed other than by a flush
 
-	mu        sync.RWMutex
-	sources   sourceIndex
-	listed    func() []model.SourceID // their ids, in order
-	dirty     []*source               // those with facts in the head
+	mu      sync.RWMutex
+	sources sourceIndex
+	listed  func() []model.SourceID // their ids, in order
+	dirty   []model.SourceID        // those with facts in the head
+	// readers counts the open ones. It rises only under mu, so it cannot rise while a source changes.
+	readers   atomic.Int64
 	headBytes int64
 	headDays  map[int64]bool
 	parts     []*part // by day, then age; replaced, never changed
@@ -119,12 +122,7 @@ func (s *Shard) Apply(facts []model.Fact) {
 // apply takes in facts of one source.
 func (s *Shard) apply(facts []model.Fact, stamp uint64) {
 	f := &facts[0]
-	src := s.sources.Find(f.Source)
-	if src == nil {
-		src = newSource(f.Source)
-		s.sources.Set(f.Source, src)
-		s.relist()
-	}
+	src := s.toChange(f.Source)
 	if changed, ok := src.timeline.Continue(f); ok {
 		s.take(src, f, changed, stamp)
 		facts = facts[1:]
@@ -134,10 +132,27 @@ func (s *Shard) apply(facts []model.Fact, stamp uint64) {
 	}
 }
 
+// toChange returns a source that no reader has. Readers outnumber changes by far, so they take sources without a
+// copy, and a change makes one while any reader is open. The caller holds mu.
+func (s *Shard) toChange(id model.SourceID) *source {
+	src := s.sources.Find(id)
+	switch {
+	case src == nil:
+		src = newSource(id)
+		s.relist()
+	case s.readers.Load() > 0:
+		src = new(*src)
+	default:
+		return src
+	}
+	s.sources.Set(id, src)
+	return src
+}
+
 // take adds to the head a fact that is all new.
 func (s *Shard) take(src *source, f *model.Fact, changed model.Span, stamp uint64) {
 	if !src.dirty {
-		src.dirty, s.dirty = true, append(s.dirty, src)
+		src.dirty, s.dirty = true, append(s.dirty, src.id)
 	}
 	if !changed.Empty() {
 		changed.To++ // a hole that went on in the next slot now begins there

@@ -16,10 +16,10 @@ const (
 // source is what memory holds of one source. Its slices only grow, so a copy is a snapshot.
 // Each fact of the head lies within one day.
 type source struct {
-	timeline   model.Timeline
 	stamp      uint64 // of its last change since the shard was loaded
 	dirty      bool
-	least, top float64    // of every stored value
+	least, top float64 // of every stored value
+	timeline   model.Timeline
 	open       model.Fact // the newest run, if it has readings
 	id         model.SourceID
 	frozen     pile // being written to files

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
@@ -138,6 +139,9 @@ func (s *scan) account(written int) error {
 }
 
 func (s *scan) run(ctx context.Context, t *task, w *worker) error {
+	for i := range t.sources {
+		vector.PrefetchAt(t.sources[i].Stream)
+	}
 	if s.Level {
 		return s.runLevels(ctx, t, w)
 	}
