@@ -98,6 +98,40 @@ the bytes for a thin link. So gzip is preferred to zstd, and a client within a m
 wide link, so a host that takes a plain reply at under 150 MiB a second gets compressed ones for half a minute. Only a reply that fills the
 socket's buffer can show that. This has not been measured between machines.
 
+### A gzip of our own
+
+On separate machines, whose tunnels put them over a millisecond apart, gzip was 8 to 15% of a node. "Nothing cheaper" had meant nothing
+in a library. A gzip stream may bring its own Huffman code, so package `numzip` always sends the same one, in which the 14 numerals have
+four bits. Eight are packed with a dozen operations, and only other text is looked up.
+
+| least of six runs, on a host with a load of 140 | gzip level 1: ms, MB | `numzip`: ms, MB |
+|---|---|---|
+| the weekly answer, 9.0 MB | 38.5, 1.74 | 13.5, 2.84 |
+| a site's day with its holes, 0.39 MB | 1.32, 0.062 | 0.51, 0.099 |
+| a week by site through the Prometheus API, 3.2 MB | 17.4, 0.89 | 8.1, 1.37 |
+
+Reading takes the same time for both: 35 ms in Go and 18 in zlib. I had expected 3.5 ms for writing, from the bytes. But each of the 700,000 tokens
+waits for the length of the one before, some 35 cycles. A first version kept its output in a struct too large for registers, and took 27 ms.
+
+It is used within 10 ms. Further away, bytes cost more than cores. That also removes a way to collapse: a busy node or client is slow to move a
+plain reply, the link then counts as thin, and every reply used to cost 38 ms more.
+
+## Sources, reports and memory
+
+Each of these was measured with half of six nodes on either build, from one profile of the level mix. Figures are ms a question of the mix, on a host
+so loaded that all are about twice what they would be.
+
+| change | before | after |
+|---|---|---|
+| a snapshot takes pointers to sources, and a write copies the source while a reader is open; their streams are prefetched | 1.54 | 1.27 |
+| prefetching holes before they are listed, tried again and dropped again | 0.67 | 0.70 |
+
+A snapshot still waits about 45 ns for each source, which is one miss of the cache and of the address table. Only not looking at the source would
+save that: a slice's limits and cohorts could be kept for as long as no value breaks a limit.
+
+Huge pages would shorten those misses. Gathering the heap with `MADV_COLLAPSE` saved 9% of the level mix once, and in five later runs
+from −4 to 9%, for a copy of the whole heap. This virtual machine's host may well map small pages anyway. It was not kept.
+
 ## What did not pay
 
 | tried | result |

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"compress/gzip"
 	"errors"
 	"io"
 	"log/slog"
@@ -84,6 +85,31 @@ func TestANearbyClientGetsCompressedRepliesOnlyWhileItsLinkIsThin(t *testing.T) 
 			}
 		}
 	})
+}
+
+func TestOnlyAFarClientGetsThoroughCompression(t *testing.T) {
+	text := strings.Repeat("1234.5678901,", 5000)
+	var sizes []int
+	for _, roundTrip := range []time.Duration{far, 2 * far} {
+		r := httptest.NewRequestWithContext(WithRoundTrip(t.Context(), roundTrip), http.MethodGet, "http://localhost/", nil)
+		r.Header.Set("Accept-Encoding", "gzip")
+		w := httptest.NewRecorder()
+		serving(func(w http.ResponseWriter, _ *http.Request) error {
+			_, err := io.WriteString(w, text)
+			return err
+		}).ServeHTTP(w, r)
+		sizes = append(sizes, w.Body.Len())
+		inflated, err := gzip.NewReader(w.Body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := io.ReadAll(inflated); err != nil || string(got) != text {
+			t.Errorf("at %v, %d of %d bytes came: %v", roundTrip, len(got), len(text), err)
+		}
+	}
+	if sizes[1] >= sizes[0] {
+		t.Errorf("the nearer client got %d bytes, and the far one %d", sizes[0], sizes[1])
+	}
 }
 
 func TestAReplyThatFailsHalfWayDoesNotEndCleanly(t *testing.T) {
