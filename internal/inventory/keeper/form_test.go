@@ -164,3 +164,29 @@ func TestTrustedDiskVotesWithoutTheSilentVoter(t *testing.T) {
 	c.declare("n2", "b")
 	c.knows("n3", "a", "b")
 }
+
+func TestFoundersMustAgreeOnTheCellLabelWhichThenStays(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	start := func(name, label string) {
+		c.adjust = func(cfg *Config) { cfg.CellLabel = label }
+		c.start(name)
+	}
+	start("n1", "grid")
+	start("n2", "grid")
+	start("n3", "")
+	c.await("n1 objects", func() bool { return strings.Contains(c.node("n1").Waiting(), "another --cell-label") })
+	c.kill("n3")
+	start("n3", "grid")
+	c.awaitReady(c.running()...)
+	c.kill("n3")
+	start("n3", "")
+	if c.awaitReady("n3"); c.node("n3").Current().CellLabel != "grid" {
+		t.Error("a start without the flag has lost the label")
+	}
+	c.kill("n3")
+	start("n3", "region")
+	if err := c.failure("n3"); err == nil || !strings.Contains(err.Error(), "not founded with --cell-label region") {
+		t.Errorf("a start with another label: %v", err)
+	}
+}
