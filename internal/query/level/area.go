@@ -71,6 +71,7 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 				return err
 			}
 			w.addFolded(&at, some, by)
+			w.countFolded(rest[:n], some, row.Span)
 		}
 		rest = rest[n:]
 	}
@@ -159,6 +160,31 @@ func (w *Worker) addFolded(at *paneCursor, times []int64, by vector.Combiner) {
 	}
 }
 
+// countOf returns where a source is counted, if a span is the whole range that is counted.
+func (w *Worker) countOf(source int, span model.Span) *Count {
+	if span != w.counted {
+		return nil
+	}
+	return &w.Counts[source]
+}
+
+// countFolded adds to the counts of a batch its readings in a span, from the table, which has those between some times.
+func (w *Worker) countFolded(batch []pick, times []int64, span model.Span) {
+	if span != w.counted {
+		return
+	}
+	first := batch[0].source
+	w.stored = zeroed(w.stored, batch[len(batch)-1].source+1-first)
+	for i, from := range times[:len(times)-1] {
+		if from >= span.From && from < span.To {
+			vector.Add(w.stored, w.stored, w.table.Count[i*w.table.Stride:])
+		}
+	}
+	for _, p := range batch {
+		w.Counts[p.source].Stored += int64(w.stored[p.source-first])
+	}
+}
+
 // addHoles adds the counts and bounds of a source whose readings the store has summed.
 func (w *Worker) addHoles(shares []Share, p pick) {
 	s, share, sieve := &w.Sources[p.source], &shares[p.share], &w.sieve
@@ -169,6 +195,12 @@ func (w *Worker) addHoles(shares []Share, p pick) {
 	}
 	if share.reduced {
 		w.reducePeaks(s, share, &w.sums[p.share])
+	}
+	if n := w.countOf(p.source, share.Span); n != nil {
+		n.Counts, n.Known = sieve.Counted, true
+		for i := range sieve.Others {
+			n.Add(sieve.Others[i].Counts(s.Period, share.Span))
+		}
 	}
 	limits := s.Limits
 	if share.Across == model.AcrossCount {

@@ -75,15 +75,23 @@ func (d *day) addPacked(sums *[tile.MaxColumns]int64, first, end, from, to int) 
 type Count struct {
 	Stored int64
 	model.Counts
+	// Known tells that it is complete.
+	Known bool
 }
 
-// Count sets the count of each of a cohort's sources, by its index in the worker, for the span that was loaded.
-func (w *Worker) Count(c *Cohort, span model.Span, counts []Count) error {
-	own := span.Whole(c.period)
+// BeginCounts empties the worker's counts. Adding sources to shares that have a whole range then counts those
+// of them for which that takes little more. The zero span counts none.
+func (w *Worker) BeginCounts(span model.Span) {
+	w.counted, w.Counts = span, zeroed(w.Counts, len(w.Sources))
+}
+
+// Count sets the worker's count of each of a cohort's sources, for the span that was loaded.
+func (w *Worker) Count(c *Cohort, span model.Span) error {
+	own, counts := span.Whole(c.period), w.Counts
 	window := model.Span{From: max(span.From-c.reach(), 0), To: span.To}
 	slots := window.Whole(c.period)
 	for _, i := range c.sources {
-		counts[i] = Count{}
+		counts[i] = Count{Known: true}
 	}
 	in := dayCount{period: c.period, counts: counts, packed: &w.laneSums}
 	clear(w.laneSums[:len(c.sources)])

@@ -15,7 +15,7 @@ func (w *Worker) AddTotals(c *Cohort, share *Share) error {
 	p := &w.panes
 	p.reset(&share.LevelRow, c.period, c.reach())
 	p.findStops()
-	w.sums, w.counts = buffers.Sized(w.sums, 1), buffers.Sized(w.counts, len(p.cuts))
+	w.sums, w.cutCounts = buffers.Sized(w.sums, 1), buffers.Sized(w.cutCounts, len(p.cuts))
 	w.sums[0].reset(p)
 	span := p.span()
 	t := tour{
@@ -26,7 +26,7 @@ func (w *Worker) AddTotals(c *Cohort, share *Share) error {
 	if err := w.settle(t.doubts, t.sums.early); err != nil {
 		return err
 	}
-	p.addCounts(&share.LevelRow, w.counts, t.sums.stored, c.hold != 0)
+	p.addCounts(&share.LevelRow, w.cutCounts, t.sums.stored, c.hold != 0)
 	p.addTo(&share.LevelRow, t.sums)
 	source := model.LevelSource{Period: c.period, Hold: c.hold, Life: model.Always, Until: model.Forever}
 	for i := 0; i < len(t.days) && c.hold != 0; i++ {
@@ -152,7 +152,7 @@ func (t *tour) addHours(d *day, end, cut int) {
 
 func (t *tour) addCounts(d *day, s *stop) {
 	h, next := &d.hours[s.hour], &d.hours[s.hour+1]
-	slots, out := t.panes.inHour[s.firstCut:s.endCut], t.counts[s.firstCut:s.endCut]
+	slots, out := t.panes.inHour[s.firstCut:s.endCut], t.cutCounts[s.firstCut:s.endCut]
 	if !s.inside && s.firstCut > 0 {
 		for k, n := range &next.before {
 			out[0][k] = t.midnight[k] + int64(n)

@@ -11,6 +11,9 @@ import (
 // maxWindowReadings bounds the readings that are decoded for one window.
 const maxWindowReadings = 1 << 20
 
+// blockLength is that of the store's blocks at the usual period.
+const blockLength = 6 * model.Hour
+
 // walk adds the picked sources reading by reading, a window of at most a day at a time. If the question is
 // not additive, it also adds the curves of those that the store sums.
 func (w *Worker) walk(ctx context.Context, shares []Share) error {
@@ -34,7 +37,7 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		window, err := w.window(model.Span{From: from, To: span.To}, days)
+		window, err := w.window(model.Span{From: from, To: span.To}, days, curved)
 		if err != nil {
 			return err
 		}
@@ -64,7 +67,7 @@ func (w *Worker) finishCurves(shares []Share, window model.Span, stored bool) er
 
 // window returns the beginning of a span: a day that has readings, or less if it has very many, or
 // else all the time up to the next such day.
-func (w *Worker) window(span model.Span, days []int64) (model.Span, error) {
+func (w *Worker) window(span model.Span, days []int64, curved bool) (model.Span, error) {
 	midnight := model.Floor(span.From, model.Day)
 	next, stored := slices.BinarySearch(days, midnight)
 	if !stored {
@@ -73,7 +76,11 @@ func (w *Worker) window(span model.Span, days []int64) (model.Span, error) {
 		}
 		return span, nil
 	}
-	for span.To = min(span.To, midnight+model.Day); ; span.To = span.From + span.Length()/2 {
+	end := midnight + model.Day
+	if len(w.picked) > fewSources && !curved { // what a batch decodes then stays in a core's cache
+		end = model.Floor(span.From, blockLength) + blockLength
+	}
+	for span.To = min(span.To, end); ; span.To = span.From + span.Length()/2 {
 		var readings int64
 		for _, p := range w.picked {
 			if span.Length()/w.Sources[p.source].Period > maxSlots {

@@ -26,6 +26,9 @@ type Worker struct {
 	Sources []Source
 	// Grow is told of the memory that walked curves take, and may refuse it.
 	Grow func(bytes int64) error
+	// Counts has that of each source; see [Worker.BeginCounts].
+	Counts  []Count
+	counted model.Span
 
 	picked    []pick // sources to walk
 	summed    []pick // sources for the store to add up
@@ -48,7 +51,8 @@ type Worker struct {
 	panes     panes
 	sums      []paneSums
 	draft     draft
-	counts    []counts // before each cut
+	cutCounts []counts // before each cut
+	stored    []float64
 	volumes   []*volume
 	laneSums  [tile.MaxColumns]int64
 }

@@ -19,7 +19,6 @@ type levelWork struct {
 	level.Worker
 	shares []level.Share
 	merger level.Merger
-	counts []level.Count
 }
 
 // levelStretch is up to [subanswer.Stretch] of a group's cells, while tasks add to them.
@@ -87,7 +86,7 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	work.Grow = s.Memory.TryGrow
 	defer func() { work.Grow, work.Reader = nil, nil }()
 	var cohorts []*level.Cohort
-	switch {
+	switch work.BeginCounts(s.Span); {
 	case totals:
 		if cohorts, err = s.loadTotals(ctx, w, t.summarized); err == nil {
 			err = s.addTotals(ctx, w, t, cohorts)
@@ -100,12 +99,7 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	if err != nil || s.CellsOnly {
 		return err
 	}
-	if !totals || slices.ContainsFunc(work.Sources, untotalled) {
-		err = w.countLevels()
-	} else {
-		err = w.countCohorts(cohorts)
-	}
-	if err != nil {
+	if err := w.countLevels(cohorts); err != nil {
 		return err
 	}
 	s.writeReports(w)
@@ -269,24 +263,33 @@ func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (comp
 	return complete, nil
 }
 
-// countCohorts is countLevels for sources that all have their totals loaded.
+// countCohorts is countLevels for a snapshot whose sources have not been added to any share.
 func (w *worker) countCohorts(cohorts []*level.Cohort) error {
+	w.levels.BeginCounts(model.Span{})
+	return w.countLevels(cohorts)
+}
+
+// countLevels sets each source's stored readings and counts for a level question. The cohorts have their totals loaded.
+func (w *worker) countLevels(cohorts []*level.Cohort) error {
 	work := &w.levels
-	work.counts = buffers.Sized(work.counts, len(w.sources))
-	for _, c := range cohorts {
-		if err := work.Count(c, w.span, work.counts); err != nil {
-			return err
+	if !slices.ContainsFunc(work.Sources, untotalled) {
+		for _, c := range cohorts {
+			if err := work.Count(c, w.span); err != nil {
+				return err
+			}
 		}
 	}
+	if slices.ContainsFunc(work.Counts, func(n level.Count) bool { return !n.Known }) {
+		return w.countFromTimelines()
+	}
 	for i := range w.sources {
-		src, n := &w.sources[i], &work.counts[i]
+		src, n := &w.sources[i], &work.Counts[i]
 		src.stored, src.counts, src.counted = n.Stored, n.Counts, true
 	}
 	return nil
 }
 
-// countLevels sets each source's stored readings and counts for a level question.
-func (w *worker) countLevels() error {
+func (w *worker) countFromTimelines() error {
 	if err := w.takeCensus(); err != nil {
 		return err
 	}
