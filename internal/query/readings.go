@@ -197,6 +197,9 @@ func (r *readingsStream) run(ctx context.Context) error {
 func (r *readingsStream) fetch(
 	ctx context.Context, sources []*inventory.Source, span model.Span, final bool,
 ) (map[model.SourceID]*pageEntry, error) {
+	if r.bulk {
+		defer r.bulkPace.await(ctx)()
+	}
 	call, now := r.newCall(r.plan, r.asker, methodReadings), time.Now().UnixMilli()
 	call.final, call.background = call.final || final, r.bulk
 	wanted := map[int][]pageSource{}

@@ -43,6 +43,7 @@ func admit(ctx context.Context, e *Service, from string, r *request) (map[int]sc
 	defer cancel()
 	if !r.Background {
 		e.Asked()
+		e.bulkPace.question()
 	}
 	if e.Inventory.Durable() < r.Revision {
 		if err := e.Inventory.SyncWith(ctx, from); err != nil {

@@ -91,6 +91,7 @@ type Service struct {
 	scheduler *sched.Scheduler
 	scanner   *scan.Scanner
 	router    *router
+	bulkPace  *bulkPace
 	order     machineOrder
 	hedges    prometheus.Counter
 
@@ -114,6 +115,7 @@ func New(cfg Config) *Service {
 	}
 	e := &Service{
 		Config:    cfg,
+		bulkPace:  newBulkPace(),
 		scheduler: sched.New(cfg.Cores),
 		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy, cfg.Transport.Gauge()),
 		hedges: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
