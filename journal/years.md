@@ -44,7 +44,8 @@ check-up, so it was no leak, but no profile was taken of it. Since then the test
 ## A relay's declarations
 
 After each declaration, a relay listed its whole site, retired machines included, to learn the terms of the new ones. With 2,500
-machines of 20 metrics arriving at a time, the fifth batch had not been saved after a minute. It now asks for them by name.
+machines of 20 metrics arriving at a time, 20 such batches were not saved within 210 s, in three runs. It now asks for them by name, and the next
+run saved them in that time. The load differed between runs, so the gain is not known more exactly.
 
 ## Caps for life
 
