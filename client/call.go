@@ -133,7 +133,7 @@ func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error
 		if k.quiet {
 			a.overdue, look = k.watchQuietly(i, now)
 		} else {
-			a.overdue = n.watch(now, quietLimit)
+			a.overdue = n.watch(now, k.probePause(now.Sub(a.began)))
 		}
 		if limit := k.client.silenceLimit(); n.silence(now) > limit && now.Sub(a.began) > limit {
 			k.failure = fmt.Errorf("%s has not answered for %v: check the node, or name others too", n.base, limit)

@@ -332,3 +332,22 @@ func TestFarNodeIsPassedByUntilItIsNearAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyLongQuestionsAmongManyNodesAreProbedLessOften(t *testing.T) {
+	for _, c := range []struct {
+		nodes     int
+		question  bool
+		age, want time.Duration
+	}{
+		{6, true, time.Minute, quietLimit},
+		{96, false, time.Minute, quietLimit},
+		{96, true, 2 * quietLimit, quietLimit},
+		{96, true, 6 * quietLimit, 3 * quietLimit},
+		{96, true, time.Minute, 8 * quietLimit},
+	} {
+		k := &call{client: &Client{nodes: make([]*node, c.nodes)}, req: &request{question: c.question}}
+		if got := k.probePause(c.age); got != c.want {
+			t.Errorf("%+v: the pause is %v", c, got)
+		}
+	}
+}

@@ -18,6 +18,8 @@ import (
 // that does not is suspect, and only then is the call sent to another node too.
 const (
 	quietLimit = 40 * time.Millisecond
+	// fewNodes is how many nodes a client may have before it probes less often during long questions.
+	fewNodes = 12
 	// probeGrace is how much longer than three round trips a probe may take.
 	probeGrace   = 100 * time.Millisecond
 	probeTimeout = 3 * time.Second
@@ -42,6 +44,15 @@ const (
 	stayAway   = 30 * time.Second
 	maxOutruns = 5
 )
+
+// probePause returns how long a node may be silent before it is probed, for a call of some age. Among many
+// nodes, few other replies stand in for the probes, and those of long questions would outnumber all calls.
+func (k *call) probePause(age time.Duration) time.Duration {
+	if !k.req.question {
+		return quietLimit
+	}
+	return max(quietLimit, min(age/2, quietLimit*time.Duration(len(k.client.nodes))/fewNodes))
+}
 
 // node is what a client knows of one node's health. All calls share it, so a
 // node has at most one probe in flight.
