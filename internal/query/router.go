@@ -123,7 +123,8 @@ type assignment struct {
 	cost   time.Duration
 	// rank is the cost by which it is told from light work.
 	rank time.Duration
-	// oneOfMany tells that over half of wantedNodes nodes are asked.
+	// oneOfMany tells that it is not worth heartbeats of its own: over half of wantedNodes nodes are asked, or
+	// several in a cluster so large that few other replies would stand in for them.
 	oneOfMany bool
 	kind      gauge.Kind
 	// distance is the node's round trip, and ahead the work that it had in hand when it was chosen.
@@ -185,8 +186,9 @@ func (r *router) assign(
 		best.cost += costs[shard]
 		best.wait += costs[shard]
 	}
+	oneOfMany := len(chosen) > wantedNodes/2 || len(chosen) > inventory.Replicas && len(cluster.Nodes) > wantedNodes
 	for _, a := range chosen {
-		a.rank, a.oneOfMany = max(a.cost, whole/rankedShares), len(chosen) > wantedNodes/2
+		a.rank, a.oneOfMany = max(a.cost, whole/rankedShares), oneOfMany
 		*r.load(a.node).inHand(a) += a.cost
 		if credit, share := r.credit(a); len(tried) == 0 {
 			*credit = min(hedgeBurst, *credit+a.cost/share)
