@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -119,6 +120,34 @@ func (l *loads) cellsFor(region string) []int {
 	return []int{slices.MinFunc(slices.Sorted(maps.Keys(machines)), func(a, b int) int {
 		return machines[a]*len(members[b]) - machines[b]*len(members[a])
 	})}
+}
+
+// regionIndex is shared by the snapshots that have the same slices, and built when a question first needs it.
+type regionIndex struct {
+	once   sync.Once
+	slices map[string][]uint32
+}
+
+// slicesByCellLabel returns the slices in which some machine has each value of the cell label, the empty one
+// included. It goes by the labels, since a slice's Region says only why it was put where it is.
+func (s *Snapshot) slicesByCellLabel() map[string][]uint32 {
+	if s.regions == nil {
+		return nil
+	}
+	s.regions.once.Do(func() {
+		index := map[string][]uint32{}
+		for _, slice := range s.slices {
+			postings := slice.postings(s.CellLabel)
+			if len(postings) == 0 {
+				index[""] = append(index[""], slice.ID)
+			}
+			for _, p := range postings {
+				index[p.value] = append(index[p.value], slice.ID)
+			}
+		}
+		s.regions.slices = index
+	})
+	return s.regions.slices
 }
 
 // SpreadRegion returns the change that deals a region's shards over so many cells, or nil if it lies on that many.

@@ -98,6 +98,25 @@ func TestEachRegionStaysInACellOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestSelectingByTheCellLabelFindsMachinesWhereverTheyLie(t *testing.T) {
+	s := withGrid(t, withGrid(t, inCells(12), "north", 3, 2), "", 2, 2)
+	count := func(text string) int {
+		matchers, err := ParseMatchers(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(s.SelectMachines(matchers))
+	}
+	before := count(`{grid="north"}`)
+	relabelled, change := *s.Machine("m0"), s.Next()
+	relabelled.Labels, change.Machines = []Label{{Name: "grid", Value: "south"}}, []*Machine{&relabelled}
+	s = s.Apply(change)
+	got := []int{before, count(`{grid="north"}`), count(`{grid="south"}`), count(`{grid=""}`), count(`{grid=~"south|"}`)}
+	if want := []int{6, 5, 1, 4, 5}; !slices.Equal(got, want) {
+		t.Errorf("the selections have %v machines, want %v", got, want)
+	}
+}
+
 func TestValuesPastTheLimitOfRegionsShareSlices(t *testing.T) {
 	l := inCells(12).loads()
 	for i := range maxRegions + 1 {

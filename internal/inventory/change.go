@@ -95,7 +95,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	next.addBranches(c.Branches)
 	next.spare = s.spare.with(c.Spare)
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped) > 0 {
-		next.slices = slices.Clone(s.slices)
+		next.slices, next.regions = slices.Clone(s.slices), new(regionIndex)
 		next.addSlices(c.Slices)
 		next.putMachines(s, c.Machines, c.Dropped)
 	}

@@ -110,10 +110,16 @@ func (s *Snapshot) match(matchers Matchers, visit func(*Slice, members)) {
 		}
 		return
 	}
-	if sites := matchers.only(SiteLabel); sites != nil {
+	values, index := matchers.only(SiteLabel), s.sites
+	if values == nil && s.CellLabel != "" {
+		if values = matchers.only(s.CellLabel); values != nil {
+			index = s.slicesByCellLabel()
+		}
+	}
+	if values != nil {
 		var ids []uint32
-		for _, site := range sites {
-			ids = append(ids, s.sites[site]...)
+		for _, value := range values {
+			ids = append(ids, index[value]...)
 		}
 		slices.Sort(ids)
 		for _, id := range slices.Compact(ids) {

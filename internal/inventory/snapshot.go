@@ -46,7 +46,8 @@ type Snapshot struct {
 	byID        idTable
 	slices      []*Slice // by id
 	sites       map[string][]uint32
-	size        int64 // of all slices
+	regions     *regionIndex // nil if there are no slices
+	size        int64        // of all slices
 
 	ancestors     []string // see lineage.go
 	firstDeclared int64
