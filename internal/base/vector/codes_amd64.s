@@ -133,3 +133,26 @@ loop:
 	MOVQ      DX, kept+40(FP)
 	VZEROUPPER
 	RET
+
+#define OUTER(op, loop) \
+loop:                     \
+	VMOVUPD (SI), Y0;     \
+	op      (DI), Y0, Y0; \
+	VMOVUPD Y0, (DI);     \
+	ADDQ    DX, SI;       \
+	ADDQ    $32, DI;      \
+	SUBQ    $4, CX;       \
+	JNZ     loop;         \
+	VZEROUPPER;           \
+	RET
+
+// func outerKernel(dst, src *float64, n, stride int, least bool)
+TEXT ·outerKernel(SB), NOSPLIT, $0-33
+	MOVQ dst+0(FP), DI
+	MOVQ src+8(FP), SI
+	MOVQ n+16(FP), CX
+	MOVQ stride+24(FP), DX
+	CMPB least+32(FP), $0
+	JNE  lesser
+	OUTER(VMAXPD, greater)
+	OUTER(VMINPD, lesser)

@@ -37,8 +37,13 @@ func (by Combiner) Each(dst, src []float64) {
 		Add(dst, dst, src)
 		return
 	}
-	for i, v := range src[:len(dst)] {
-		dst[i] = by.Join(dst[i], v)
+	src = src[:len(dst)]
+	i := blocks(len(dst))
+	if i > 0 {
+		outerKernel(&dst[0], &src[0], i, 4*8, by == Least)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = by.Join(dst[i], src[i])
 	}
 }
 
@@ -48,7 +53,11 @@ func (by Combiner) All(dst []float64, v float64) {
 		Raise(dst, v)
 		return
 	}
-	for i := range dst {
+	i := blocks(len(dst))
+	if i > 0 {
+		outerKernel(&dst[0], &[]float64{v, v, v, v}[0], i, 0, by == Least)
+	}
+	for ; i < len(dst); i++ {
 		dst[i] = by.Join(dst[i], v)
 	}
 }

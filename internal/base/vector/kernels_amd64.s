@@ -123,15 +123,31 @@ loop:
 	VZEROUPPER
 	RET
 
-// SCALE turns the eight codes in Y0 into numbers, in Y0 and Y1, before their division.
-#define SCALE \
-	VEXTRACTI128 $1, Y0, X1; \
-	VCVTDQ2PD    X0, Y0;     \
-	VCVTDQ2PD    X1, Y1;     \
-	VMULPD       Y3, Y0, Y0; \
-	VMULPD       Y3, Y1, Y1; \
-	VADDPD       Y2, Y0, Y0; \
-	VADDPD       Y2, Y1, Y1
+// CODES4 adds to four numbers those of the next codes, which an instruction loads into X0.
+#define CODES4(load, in, out, divide) \
+	load(in);                 \
+	VCVTDQ2PD   X0, Y0;       \
+	VMULPD      Y3, Y0, Y0;   \
+	VADDPD      Y2, Y0, Y0;   \
+	divide;                   \
+	VADDPD      out(DI), Y0, Y0; \
+	VMOVUPD     Y0, out(DI)
+
+#define CODES(loop, load, width, divide) \
+loop:                                    \
+	CODES4(load, 0, 0, divide);          \
+	CODES4(load, 4*width, 32, divide);   \
+	ADDQ $(8*width), SI;                 \
+	ADDQ $64, DI;                        \
+	SUBQ $8, CX;                         \
+	JNZ  loop;                           \
+	VZEROUPPER;                          \
+	RET
+
+#define ONE_BYTE(at) VPMOVZXBD (at)(SI), X0
+#define TWO_BYTES(at) VPMOVZXWD (at)(SI), X0
+#define FOUR_BYTES(at) VPAND (at)(SI), X5, X0
+#define DIVIDE VDIVPD Y4, Y0, Y0
 
 // func addCodesKernel(dst *float64, codes *byte, n, width int, base, unit, divisor float64)
 TEXT ·addCodesKernel(SB), NOSPLIT, $0-56
@@ -142,42 +158,25 @@ TEXT ·addCodesKernel(SB), NOSPLIT, $0-56
 	VBROADCASTSD base+32(FP), Y2
 	VBROADCASTSD unit+40(FP), Y3
 	VBROADCASTSD divisor+48(FP), Y4
-	SPREAD(0x7fffffff7fffffff, X5, Y5)
+	VPCMPEQD     X5, X5, X5
+	VPSRLD       $1, X5, X5
 	MOVQ         $ONE, BX
-	SUBQ         divisor+48(FP), BX // 0 if there is nothing to divide by
+	CMPQ         BX, divisor+48(FP)
+	JNE          divided
+	CMPQ         DX, $2
+	JA           four
+	JEQ          two
+	CODES(one, ONE_BYTE, 1, NOP)
+	CODES(two, TWO_BYTES, 2, NOP)
+	CODES(four, FOUR_BYTES, 4, NOP)
 
-loop:
-	CMPQ      DX, $2
-	JA        four
-	JEQ       two
-	VPMOVZXBD (SI), Y0
-	JMP       scale
-
-four:
-	VPAND (SI), Y5, Y0
-	JMP   scale
-
-two:
-	VPMOVZXWD (SI), Y0
-
-scale:
-	SCALE
-	TESTQ  BX, BX
-	JZ     add
-	VDIVPD Y4, Y0, Y0
-	VDIVPD Y4, Y1, Y1
-
-add:
-	VADDPD  (DI), Y0, Y0
-	VADDPD  32(DI), Y1, Y1
-	VMOVUPD Y0, (DI)
-	VMOVUPD Y1, 32(DI)
-	LEAQ    (SI)(DX*8), SI
-	ADDQ    $64, DI
-	SUBQ    $8, CX
-	JNZ     loop
-	VZEROUPPER
-	RET
+divided:
+	CMPQ DX, $2
+	JA   fourDivided
+	JEQ  twoDivided
+	CODES(oneDivided, ONE_BYTE, 1, DIVIDE)
+	CODES(twoDivided, TWO_BYTES, 2, DIVIDE)
+	CODES(fourDivided, FOUR_BYTES, 4, DIVIDE)
 
 // The 32 bytes that begin n before the middle of firstBytes keep the first n of a vector.
 DATA  firstBytes<>+0(SB)/8, $-1

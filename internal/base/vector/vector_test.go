@@ -31,8 +31,21 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 			}
 			figure, stored, n := Combine(Combiner(rng.IntN(3)), &figures, &counts, rng.Uint64()>>rng.IntN(64)<<rng.IntN(9), rng.IntN(2) == 0)
 			least, greatest := Extremes(v)
+			by, joined, below7 := Combiner(rng.IntN(3)), slices.Clone(v), make([]uint64, 2)
+			by.Each(joined, decoded)
+			by.All(joined[len(v)/2:], 3)
+			whole, numbers := make([]float64, len(v)), make([]int32, len(v))
+			for i := range whole {
+				numbers[i] = rng.Int32N(1<<rng.IntN(20)) - 3
+				whole[i] = float64(8*numbers[i])/100 + float64(rng.IntN(100)/99)/1000
+			}
+			Below(below7, numbers, 7)
+			union, isWhole := Whole(whole, 100, -24, 0x1p-45)
+			packed := AppendCodes([]byte{1}, whole, 100, -24, 3, 1<<rng.IntN(3))
+			beyond := AppendBeyond([]float64{1}, v, float64(rng.IntN(9)), float64(2*rng.IntN(2)-1))
 			count, below, above := Split(v, float64(rng.IntN(9)))
 			return fmt.Sprint(figure, stored, n, sum, raised, decoded, least, greatest, count, below, above,
+				joined, below7, union, isWhole, packed, beyond,
 				SumCodes(codes[1:1+4*rng.IntN(50)], 1<<rng.IntN(3)))
 		}
 		accelerated = kernels

@@ -35,7 +35,7 @@ func (d *draft) assemble(old *day, levels *curve, sums *[tile.MaxColumns]int64) 
 	d.presence = slices.Grow(d.presence, 8*len(present)) // for readSet
 	d.phases.widen(d.byLane, &old.phases)
 	next := &day{
-		slots: slots, hours: &d.hours, levelCodes: d.levelCodes, countCodes: d.countCodes, presence: d.presence,
+		slots: slots, hours: d.hours[:], levelCodes: d.levelCodes, countCodes: d.countCodes, presence: d.presence,
 		phases: d.phases, census: d.census, stamps: old.stamps,
 	}
 	d.keepColumns(next)

@@ -61,7 +61,7 @@ func (c *census) copyWithout(o *census, hours model.Span, from, to uint16) {
 
 // addPacked adds to each lane's packed sums its readings in some of the day's slots, and the full gaps in others.
 func (d *day) addPacked(sums *[tile.MaxColumns]int64, first, end, from, to int) {
-	vector.Prefetch(d.hours[:])
+	vector.Prefetch(d.hours)
 	vector.Prefetch(d.presence)
 	vector.Prefetch(d.census.fullGaps)
 	d.countStored(sums, first, end)

@@ -43,7 +43,7 @@ type day struct {
 	sums     [levelColumns]float64
 	hourSums [][dayHours]float64 // of each kept column
 	levels   []hourLevel         // by hour, and then by kept column
-	hours    *[dayHours + 1]hour // the last has only what lies before it
+	hours    []hour              // and one more, which has only what lies before it
 
 	levelCodes, countCodes, presence []byte
 	phases
@@ -77,7 +77,7 @@ type hour struct {
 }
 
 // noDay is a day in which no source of the cohort had begun.
-var noDay = &day{hours: new([dayHours + 1]hour), stamps: new([dayHours]stamp)}
+var noDay = &day{hours: make([]hour, dayHours+1), stamps: new([dayHours]stamp)}
 
 func (d *day) lanes() int { return len(d.latest) }
 
@@ -142,12 +142,12 @@ func place[T any](b *block, s *[]T) {
 // seal moves the slices of a new day, which are borrowed, to memory of its own.
 func (d *day) seal() {
 	var b block
-	hours, stamps := d.hours[:], d.stamps[:]
+	stamps := d.stamps[:]
 	for range 2 {
 		if b.used > 0 {
 			b = block{words: buffers.Sized[[]uint64](nil, b.used+len(tile.Set{})+1)}
 		}
-		place(&b, &hours)
+		place(&b, &d.hours)
 		place(&b, &d.levels)
 		place(&b, &d.hourSums)
 		place(&b, &d.latest)
@@ -161,6 +161,6 @@ func (d *day) seal() {
 		place(&b, &d.census.fullGaps)
 		place(&b, &stamps)
 	}
-	d.hours, d.stamps = (*[dayHours + 1]hour)(hours), (*[dayHours]stamp)(stamps)
+	d.stamps = (*[dayHours]stamp)(stamps)
 	d.bytes = int(unsafe.Sizeof(*d)) + 8*cap(b.words)
 }

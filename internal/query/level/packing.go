@@ -117,8 +117,12 @@ func (p *packing) sum(codes uint64, n int) float64 {
 
 // sumRaw adds up figures that are kept as their own bits.
 func sumRaw(raw []byte) (sum float64) {
+	figure := func(raw []byte) float64 { return math.Float64frombits(binary.LittleEndian.Uint64(raw)) }
+	for ; len(raw) >= 32; raw = raw[32:] { // in pairs, so that few additions wait for the last
+		sum += (figure(raw) + figure(raw[8:])) + (figure(raw[16:]) + figure(raw[24:]))
+	}
 	for ; len(raw) >= 8; raw = raw[8:] {
-		sum += math.Float64frombits(binary.LittleEndian.Uint64(raw))
+		sum += figure(raw)
 	}
 	return sum
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/level"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -35,6 +37,9 @@ const maxSharedCells = 2 * subanswer.Stretch
 // is set, all that their totals do. The caller must call close.
 func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
 	list, needed := buffers.Sized(w.levels.Sources, len(sources)), span
+	for i := range sources {
+		vector.Prefetch(unsafe.Slice(sources[i].Stream, 1))
+	}
 	for i := range sources {
 		in, s := &sources[i], &list[i]
 		s.ID, s.LevelSource = in.ID, model.LevelSource{
