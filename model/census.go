@@ -89,9 +89,21 @@ func (t *Timeline) Counts(period int64, life, window Span) Counts {
 		return Counts{}
 	}
 	var from, to position
-	t.seek(&from, window.From)
-	t.seek(&to, window.To)
+	t.seekNext(&from, window.From)
+	if from.next.To > window.To { // as for most short windows
+		return between(&from, &from, period, life, window)
+	}
+	t.seekNext(&to, window.To)
 	return between(&from, &to, period, life, window)
+}
+
+// seekNext is seek for a caller that needs no last hole. Most windows end after it, and then no leaf is read.
+func (t *Timeline) seekNext(p *position, time int64) {
+	if t.closed != nil && t.closed.to <= time {
+		p.next = t.Tail()
+	} else {
+		t.seek(p, time)
+	}
 }
 
 // Census is what a timeline alone can tell of a window.

@@ -107,13 +107,19 @@ func (h *Hole) unpackNext(b []byte, period int64) (rest []byte) {
 	return rest
 }
 
+// varints reads what [binary.AppendVarint] wrote. Every leaf begins with five, so they are read without a call.
 func varints(b []byte, v *[5]int64) (rest []byte) {
-	for i := range v {
-		var n int
-		if v[i], n = binary.Varint(b); n <= 0 {
-			return nil
+	var zigzag uint64
+	var read, shift uint
+	for i, c := range b {
+		zigzag, shift = zigzag|uint64(c&0x7f)<<(shift%64), shift+7
+		if c >= 0x80 {
+			continue
 		}
-		b = b[n:]
+		v[read], zigzag, shift = int64(zigzag>>1)^-int64(zigzag&1), 0, 0
+		if read++; read == uint(len(v)) {
+			return b[i+1:]
+		}
 	}
-	return b
+	return nil
 }

@@ -50,6 +50,9 @@ func (s *scan) writeReports(w *worker) {
 	var totals subanswer.Totals
 	for i := range w.sources {
 		src := &w.sources[i]
+		if i%pageSources == 0 && !src.counted {
+			w.prefetch(w.sources[i:min(i+pageSources, len(w.sources))], w.span, false)
+		}
 		totals.Add(subanswer.Totals{Stored: src.stored, Counts: *w.count(src)})
 	}
 	list := s.mayList(s.holes.Add(totals.Gaps+totals.Tails), s.sources.Add(int64(len(w.sources))))
