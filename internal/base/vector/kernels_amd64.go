@@ -37,3 +37,9 @@ func prefetchKernel(p unsafe.Pointer, bytes int)
 
 //go:noescape
 func combineKernel(figures, counts *[64]float64, lanes uint64, by int, mean bool) (figure, count float64, n int)
+
+//go:noescape
+func shortKernel(counts *[64]float64, total float64) (one, two, three uint64)
+
+//go:noescape
+func notZeroKernel(counts *[64]float64) uint64

@@ -17,3 +17,5 @@ func prefetchKernel(unsafe.Pointer, int)                            { panic("no 
 func combineKernel(_, _ *[64]float64, _ uint64, _ int, _ bool) (_, _ float64, _ int) {
 	panic("no kernel")
 }
+func shortKernel(*[64]float64, float64) (_, _, _ uint64) { panic("no kernel") }
+func notZeroKernel(*[64]float64) uint64                  { panic("no kernel") }

@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"math"
-
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -121,7 +119,7 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 	}
 	l := &f.lanes
 	l.begin(sources, f.over, f.table.Period)
-	l.steady = math.MaxUint64
+	steady := ^uint64(0) >> (tile.Lanes - len(rows))
 	cutsSlots := f.table.Period != 0 && cutsSlots(&f.grid, f.table.Period)
 	for i, holed := range f.holed {
 		if l.counts, l.values = b.At(i, column); f.over == model.OverCount {
@@ -129,9 +127,9 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 		} else if f.over == model.OverLast {
 			l.times = (*[tile.Lanes]int64)(b.Time[i*b.Stride+column:])
 		}
-		if l.steady ^= f.unsteady[i]; f.table.Period != 0 {
+		if steady, l.holed = steady^f.unsteady[i], 0; steady != 0 {
 			from, to := f.panes.edgesOf(i)
-			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes)
+			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes, steady)
 		}
 		for _, m := range f.members {
 			for j := range f.targets {

@@ -10,13 +10,14 @@ import (
 
 // bucketLanes is one bucket of up to 64 sources, each in a lane. Where a source is steady (see [model.Timeline.Unsteady]),
 // its missing readings are the slots that the bucket touches, less those with a stored reading. So its bounds
-// follow from the stored readings alone, for all lanes at once. The kernels know its layout.
+// follow from the stored readings alone, for all lanes at once. The kernel knows its layout.
 type bucketLanes struct {
 	counts, values *[tile.Lanes]float64
 	// least and greatest are the limits, or ones where readings are counted.
 	least, greatest [tile.Lanes]float64
 	touch           float64
-	steady          uint64
+	// holed has the steady lanes that have a reading missing.
+	holed uint64
 	// before and after have the lanes with a reading in a slot that the bucket touches, but outside the bucket.
 	before, after uint64
 	// emptyFirst and emptyLast have those with no reading in a slot that the bucket's first or last edge cuts.
@@ -54,8 +55,8 @@ func (b *bucketLanes) begin(sources []source, over model.Over, period int64) {
 	}
 }
 
-// cut takes a bucket's edges, and the word of their sets that has the lanes.
-func (b *bucketLanes) cut(from, to *tile.CutSlot, word int) {
+// cut takes the edges of the bucket, the word of their sets that has the lanes, and the lanes that are steady.
+func (b *bucketLanes) cut(from, to *tile.CutSlot, word int, steady uint64) {
 	first, end := from.Slot, to.Slot
 	b.before, b.after, b.emptyFirst, b.emptyLast, b.inside = from.Early[word], to.Late[word], 0, 0, end-first
 	if from.Offset > 0 {
@@ -65,6 +66,8 @@ func (b *bucketLanes) cut(from, to *tile.CutSlot, word int) {
 		b.emptyLast, end = ^(to.Early[word] | to.Late[word]), end+1
 	}
 	b.touch, b.lastSlot = float64(end-first), (end-1)*b.period
+	one, two, three := vector.Short(b.counts, b.touch, steady)
+	b.holed = three | two&^(b.before&b.after) | one&^(b.before|b.after)
 }
 
 func bit(lanes uint64, lane int) int64 { return int64(lanes >> (lane % tile.Lanes) & 1) }
@@ -85,42 +88,24 @@ var combiners = [model.AcrossMax + 1]vector.Combiner{model.AcrossMin: vector.Lea
 
 // addTo adds some lanes to a cell, and tells whether any has a reading missing. Those that are not steady have none.
 func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) bool {
-	by, mean, many := combiners[r.Across], r.Over == model.OverAvg, bits.OnesCount64(lanes) > fewLanes
-	var figure, stored float64
-	var complete int
-	var holed, seen uint64
-	if wide && many {
-		figure, stored, holed, seen = completeKernel(b, lanes, int(by), mean)
-		complete = bits.OnesCount64(seen &^ holed)
-	} else {
-		holed, seen = b.findHoled(lanes & b.steady)
-		figure, stored, complete = vector.Combine(by, b.values, b.counts, lanes&^holed, mean)
-	}
+	holed := b.holed & lanes
+	figure, stored, complete := vector.Combine(combiners[r.Across], b.values, b.counts, lanes&^holed, r.Over == model.OverAvg)
 	if r.Across.AddComplete(c, figure, int64(stored), int32(complete)); holed == 0 {
 		return false
 	}
-	if some := holed & seen; wide && bits.OnesCount64(some) > fewLanes {
-		b.addSeen(c, r, some)
-		holed &^= some
-	}
-	if some := holed &^ (seen | b.before | b.after); bits.OnesCount64(some) > fewLanes {
-		r.Across.Join(c, b.blankCell(r, some))
-		holed &^= some
+	if bits.OnesCount64(holed) > fewLanes {
+		seen := vector.NotZero(b.counts) & holed
+		if accelerated && bits.OnesCount64(seen) > fewLanes {
+			b.addSeen(c, r, seen)
+			holed &^= seen
+		}
+		if some := holed &^ (seen | b.before | b.after); bits.OnesCount64(some) > fewLanes {
+			r.Across.Join(c, b.blankCell(r, some))
+			holed &^= some
+		}
 	}
 	b.addEach(c, r, holed)
 	return true
-}
-
-// findHoled returns those of some steady lanes that have a reading missing, and those of them that have one stored.
-func (b *bucketLanes) findHoled(lanes uint64) (holed, seen uint64) {
-	for ; lanes != 0; lanes &= lanes - 1 {
-		if lane := bits.TrailingZeros64(lanes) % tile.Lanes; b.missing(lane) > 0 {
-			if holed |= 1 << lane; b.counts[lane] > 0 {
-				seen |= 1 << lane
-			}
-		}
-	}
-	return holed, seen
 }
 
 // addEach adds steady lanes one by one.

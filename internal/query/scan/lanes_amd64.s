@@ -1,187 +1,138 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// Both kernels take eight lanes at a time, and pass over eights that have none. BX is the first lane of the eight.
-// R13 is the combiner: 0 to add, 1 for the least and 2 for the greatest.
-
+// The figures for no source, when adding, for the least and for the greatest. And then 1.
 DATA  neutrals<>+0(SB)/8, $0
 DATA  neutrals<>+8(SB)/8, $0x7ff0000000000000
 DATA  neutrals<>+16(SB)/8, $0xfff0000000000000
-DATA  neutrals<>+24(SB)/8, $0x3ff0000000000000 // and then 1
+DATA  neutrals<>+24(SB)/8, $0x3ff0000000000000
 GLOBL neutrals<>(SB), RODATA|NOPTR, $32
 
-// BEGIN takes the bucket in DI. It leaves the neutral figure in Z16, 0 in Z29, 1 in Z30 and the slots touched in Z31.
-#define BEGIN \
-	MOVQ         bucketLanes_counts(DI), DX;  \
-	MOVQ         bucketLanes_values(DI), SI;  \
-	LEAQ         neutrals<>(SB), AX;          \
-	VBROADCASTSD (AX)(R13*8), Z16;            \
-	VPXORQ       Z29, Z29, Z29;               \
-	VBROADCASTSD 24(AX), Z30;                 \
-	VBROADCASTSD bucketLanes_touch(DI), Z31
+// Shifting by these, less the first of four lanes, puts each one's bit at the top.
+DATA  toTop<>+0(SB)/8, $63
+DATA  toTop<>+8(SB)/8, $62
+DATA  toTop<>+16(SB)/8, $61
+DATA  toTop<>+24(SB)/8, $60
+GLOBL toTop<>(SB), RODATA|NOPTR, $32
 
-// NEXT takes the next eight out of R10, and leaves their lanes in K1, their counts in Z20, their
-// values in Z21, and in Z22 how many readings they have missing if they are steady. CX is BX / 8.
-#define NEXT \
-	TZCNTQ  R10, BX;                          \
-	ANDL    $56, BX;                          \
-	SHRXQ   BX, R10, AX;                      \
-	KMOVB   AX, K1;                           \
-	MOVBLZX AX, AX;                           \
-	SHLXQ   BX, AX, AX;                       \
-	XORQ    AX, R10;                          \
-	MOVL    BX, CX;                           \
-	SHRL    $3, CX;                           \
-	VMOVUPD (DX)(BX*8), Z20;                  \
-	VMOVUPD (SI)(BX*8), Z21;                  \
-	KMOVB   bucketLanes_before(DI)(CX*1), K2; \
-	KMOVB   bucketLanes_after(DI)(CX*1), K3;  \
-	VSUBPD  Z20, Z31, Z22;                    \
-	VSUBPD  Z30, Z22, K2, Z22;                \
-	VSUBPD  Z30, Z22, K3, Z22
+// SIGNS sets the signs of a register to the bits that a set has for the four lanes in hand.
+#define SIGNS(set, v) \
+	VPBROADCASTQ set, v; \
+	VPSLLVQ      Y10, v, v
 
-// FOLD stores the result of op on the eight figures of a register.
-#define FOLD(op, z, y, x, result) \
-	VEXTRACTF64X4 $1, z, Y28;   \
-	op            Y28, y, y;    \
-	VEXTRACTF64X2 $1, y, X28;   \
-	op            X28, x, x;    \
-	VPERMILPD     $1, x, X28;   \
-	op            X28, x, x;    \
-	VMOVSD        x, result
+// DROP takes 1 from those of four figures whose lanes are in a set.
+#define DROP(set, v) \
+	SIGNS(set, Y11);               \
+	VBLENDVPD Y11, Y14, Y13, Y11;  \
+	VSUBPD    Y11, v, v
 
-// COMBINE joins the figures in Z21 and their bounds in Z23 and Z24 with those so far, and goes on or ends.
+// FOLD stores the result of op on the four figures of a register.
+#define FOLD(op, x, y, result) \
+	VEXTRACTF128 $1, y, X11; \
+	op           X11, x, x;  \
+	VPERMILPD    $1, x, X11; \
+	op           X11, x, x;  \
+	VMOVSD       x, result
+
+// COMBINE joins the figures and their bounds with those so far, and goes on or ends.
 #define COMBINE(op) \
-	op    Z21, Z16, K1, Z16;                   \
-	op    Z23, Z17, K1, Z17;                   \
-	op    Z24, Z18, K1, Z18;                   \
-	TESTQ R10, R10;                            \
-	JNZ   loop;                                \
-	FOLD(op, Z16, Y16, X16, observed+64(FP));  \
-	FOLD(op, Z17, Y17, X17, lower+72(FP));     \
-	FOLD(op, Z18, Y18, X18, upper+80(FP));     \
+	op    Y6, Y0, Y0;                   \
+	op    Y8, Y1, Y1;                   \
+	op    Y9, Y2, Y2;                   \
+	TESTQ R10, R10;                     \
+	JNZ   loop;                         \
+	FOLD(op, X0, Y0, observed+64(FP));  \
+	FOLD(op, X1, Y1, lower+72(FP));     \
+	FOLD(op, X2, Y2, upper+80(FP));     \
 	JMP   done
 
-// func completeKernel(b *bucketLanes, lanes uint64, by int, mean bool) (figure, stored float64, holed, seen uint64)
-TEXT ·completeKernel(SB), NOSPLIT, $0-64
-	MOVQ    b+0(FP), DI
-	MOVQ    lanes+8(FP), R10
-	MOVQ    by+16(FP), R13
-	MOVBLZX mean+24(FP), R12
-	BEGIN
-	VMOVAPD Z29, Z17
-	XORL    R8, R8
-	XORL    R9, R9
-
-loop:
-	NEXT
-	KMOVB  bucketLanes_steady(DI)(CX*1), K2
-	KANDB  K1, K2, K2
-	VCMPPD $14, Z29, Z22, K2, K2            // above 0
-	VCMPPD $14, Z29, Z20, K1, K3
-	KMOVB  K2, AX
-	KMOVB  K3, R11
-	SHLXQ  BX, AX, AX
-	SHLXQ  BX, R11, R11
-	ORQ    AX, R8
-	ORQ    R11, R9
-	KANDNB K3, K2, K1
-	VADDPD Z20, Z17, K1, Z17
-	TESTL  R12, R12
-	JZ     combine
-	VDIVPD Z20, Z21, K1, Z21
-
-combine:
-	CMPQ   R13, $1
-	JEQ    least
-	JA     greatest
-	VADDPD Z21, Z16, K1, Z16
-	TESTQ  R10, R10
-	JNZ    loop
-	FOLD(VADDPD, Z16, Y16, X16, figure+32(FP))
-	JMP    done
-
-least:
-	VMINPD Z21, Z16, K1, Z16
-	TESTQ  R10, R10
-	JNZ    loop
-	FOLD(VMINPD, Z16, Y16, X16, figure+32(FP))
-	JMP    done
-
-greatest:
-	VMAXPD Z21, Z16, K1, Z16
-	TESTQ  R10, R10
-	JNZ    loop
-	FOLD(VMAXPD, Z16, Y16, X16, figure+32(FP))
-
-done:
-	FOLD(VADDPD, Z17, Y17, X17, stored+40(FP))
-	MOVQ R8, holed+48(FP)
-	MOVQ R9, seen+56(FP)
-	RET
-
+// It takes four lanes at a time, from BX on, and passes over fours that have none. Y5 has their counts, Y6 their
+// figures, Y7 their missing readings, and Y8 and Y9 their bounds. Y0 to Y4 have the results so far.
+//
 // func holedKernel(b *bucketLanes, lanes, low, high uint64, way, by int) (stored, missing, observed, lower, upper float64)
 TEXT ·holedKernel(SB), NOSPLIT, $0-88
-	MOVQ    b+0(FP), DI
-	MOVQ    lanes+8(FP), R10
-	MOVQ    low+16(FP), R8
-	MOVQ    high+24(FP), R9
-	MOVQ    way+32(FP), R12
-	MOVQ    by+40(FP), R13
-	BEGIN
-	VMOVAPD Z16, Z17
-	VMOVAPD Z16, Z18
-	VMOVAPD Z29, Z19
-	VMOVAPD Z29, Z27
+	MOVQ         b+0(FP), DI
+	MOVQ         lanes+8(FP), R10
+	MOVQ         way+32(FP), R12
+	MOVQ         by+40(FP), R13
+	MOVQ         bucketLanes_counts(DI), DX
+	MOVQ         bucketLanes_values(DI), SI
+	LEAQ         neutrals<>(SB), AX
+	VBROADCASTSD (AX)(R13*8), Y12
+	VXORPD       Y13, Y13, Y13
+	VBROADCASTSD 24(AX), Y14
+	VMOVDQU      toTop<>(SB), Y15
+	VMOVAPD      Y12, Y0
+	VMOVAPD      Y12, Y1
+	VMOVAPD      Y12, Y2
+	VMOVAPD      Y13, Y3
+	VMOVAPD      Y13, Y4
 
 loop:
-	NEXT
-	VADDPD  Z20, Z19, K1, Z19
-	VADDPD  Z22, Z27, K1, Z27
-	VMOVUPD bucketLanes_least(DI)(BX*8), Z23
-	VMOVUPD bucketLanes_greatest(DI)(BX*8), Z24
-	CMPQ    R12, $const_widenSum
-	JEQ     sum
-	JA      limits
-	VMULPD  Z22, Z23, Z23
-	VMULPD  Z22, Z24, Z24
-	VADDPD  Z21, Z23, Z23
-	VADDPD  Z21, Z24, Z24
-	VADDPD  Z20, Z22, Z22
-	VDIVPD  Z22, Z23, K1, Z23
-	VDIVPD  Z22, Z24, K1, Z24
-	VDIVPD  Z20, Z21, K1, Z21
-	JMP     combine
+	BSFQ         R10, CX
+	ANDL         $60, CX
+	MOVL         CX, BX
+	MOVQ         $-16, AX
+	SHLQ         CX, AX
+	ANDQ         AX, R10
+	VMOVQ        BX, X10
+	VPBROADCASTQ X10, Y10
+	VPSUBQ       Y10, Y15, Y10
+	VMOVUPD      (DX)(BX*8), Y5
+	VMOVUPD      (SI)(BX*8), Y6
+	VBROADCASTSD bucketLanes_touch(DI), Y7
+	VSUBPD       Y5, Y7, Y7
+	DROP(bucketLanes_before(DI), Y7)
+	DROP(bucketLanes_after(DI), Y7)
+	VMOVUPD      bucketLanes_least(DI)(BX*8), Y8
+	VMOVUPD      bucketLanes_greatest(DI)(BX*8), Y9
+	SIGNS(lanes+8(FP), Y11)
+	VBLENDVPD    Y11, Y7, Y13, Y7
+	VADDPD       Y7, Y4, Y4
+	VBLENDVPD    Y11, Y5, Y13, Y11
+	VADDPD       Y11, Y3, Y3
+	CMPQ         R12, $const_widenSum
+	JEQ          sum
+	JA           limits
+	VMULPD       Y7, Y8, Y8
+	VMULPD       Y7, Y9, Y9
+	VADDPD       Y6, Y8, Y8
+	VADDPD       Y6, Y9, Y9
+	VADDPD       Y5, Y7, Y7
+	VDIVPD       Y7, Y8, Y8
+	VDIVPD       Y7, Y9, Y9
+	VDIVPD       Y5, Y6, Y6
+	JMP          combine
 
 	// A sum takes the most missing readings where their limit widens it, and else the fewest.
 sum:
-	KMOVB     bucketLanes_emptyFirst(DI)(CX*1), K2
-	KMOVB     bucketLanes_emptyLast(DI)(CX*1), K3
-	VMOVAPD   Z22, Z25
-	VSUBPD    Z30, Z25, K2, Z25
-	VSUBPD    Z30, Z25, K3, Z25
-	VCMPPD    $1, Z29, Z23, K2                     // below 0
-	VCMPPD    $14, Z29, Z24, K3
-	VBLENDMPD Z22, Z25, K2, Z26
-	VBLENDMPD Z22, Z25, K3, Z25
-	VMULPD    Z26, Z23, Z23
-	VMULPD    Z25, Z24, Z24
-	VADDPD    Z21, Z23, Z23
-	VADDPD    Z21, Z24, Z24
+	VMOVAPD   Y7, Y5
+	DROP(bucketLanes_emptyFirst(DI), Y5)
+	DROP(bucketLanes_emptyLast(DI), Y5)
+	VCMPPD    $1, Y13, Y8, Y11           // below 0
+	VBLENDVPD Y11, Y7, Y5, Y11
+	VMULPD    Y11, Y8, Y8
+	VCMPPD    $14, Y13, Y9, Y11          // above 0
+	VBLENDVPD Y11, Y7, Y5, Y11
+	VMULPD    Y11, Y9, Y9
+	VADDPD    Y6, Y8, Y8
+	VADDPD    Y6, Y9, Y9
 	JMP       combine
 
 limits:
-	SHRXQ     BX, R8, AX
-	KMOVB     AX, K2
-	SHRXQ     BX, R9, AX
-	KMOVB     AX, K3
-	VBLENDMPD Z23, Z21, K2, Z23
-	VBLENDMPD Z24, Z21, K3, Z24
+	SIGNS(low+16(FP), Y11)
+	VBLENDVPD Y11, Y8, Y6, Y8
+	SIGNS(high+24(FP), Y11)
+	VBLENDVPD Y11, Y9, Y6, Y9
 
 combine:
-	CMPQ R13, $1
-	JEQ  least
-	JA   greatest
+	SIGNS(lanes+8(FP), Y11)
+	VBLENDVPD Y11, Y6, Y12, Y6
+	VBLENDVPD Y11, Y8, Y12, Y8
+	VBLENDVPD Y11, Y9, Y12, Y9
+	CMPQ      R13, $1
+	JEQ       least
+	JA        greatest
 	COMBINE(VADDPD)
 
 least:
@@ -191,6 +142,7 @@ greatest:
 	COMBINE(VMAXPD)
 
 done:
-	FOLD(VADDPD, Z19, Y19, X19, stored+48(FP))
-	FOLD(VADDPD, Z27, Y27, X27, missing+56(FP))
+	FOLD(VADDPD, X3, Y3, stored+48(FP))
+	FOLD(VADDPD, X4, Y4, missing+56(FP))
+	VZEROUPPER
 	RET

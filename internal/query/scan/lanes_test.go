@@ -13,8 +13,8 @@ import (
 // Lanes that are added together, with kernels or without, make the cell that they make one by one.
 func TestLanesAddUpAsSourcesDo(t *testing.T) {
 	const period = 10
-	defer func(was bool) { wide = was }(wide)
-	rng, kernels := rand.New(rand.NewPCG(1, 2)), wide
+	defer func(was bool) { accelerated = was }(accelerated)
+	rng, kernels := rand.New(rand.NewPCG(1, 2)), accelerated
 	for range 2000 {
 		r := model.Reduction{Over: facttest.Overs[rng.IntN(len(facttest.Overs))], Across: facttest.Acrosses[rng.IntN(len(facttest.Acrosses))]}
 		sources := make([]source, tile.Lanes)
@@ -40,19 +40,19 @@ func TestLanesAddUpAsSourcesDo(t *testing.T) {
 				}
 			}
 		}
-		if b.steady = math.MaxUint64; r.Over == model.OverCount {
+		if r.Over == model.OverCount {
 			b.values = b.counts
 		}
 		b.begin(sources, r.Over, period)
-		b.cut(&from, &to, 0)
+		b.cut(&from, &to, 0, math.MaxUint64)
 		lanes := rng.Uint64() | rng.Uint64()>>rng.IntN(70)
 		var want model.Cell
 		b.addEach(&want, r, lanes)
-		for _, wide = range []bool{false, kernels} {
+		for _, accelerated = range []bool{false, kernels} {
 			var got model.Cell
 			b.addTo(&got, r, lanes)
 			if !nearlyEqual(r.Across, got, want) {
-				t.Fatalf("%v, with kernels %v:\ngot  %+v\nwant %+v", r, wide, got, want)
+				t.Fatalf("%v, with kernels %v:\ngot  %+v\nwant %+v", r, accelerated, got, want)
 			}
 		}
 	}

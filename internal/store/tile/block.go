@@ -18,6 +18,7 @@ type Block struct {
 	tiles  []tile // and one more, with only the checkpoint
 	data   []byte // of the tiles, one after another
 	width  uint8  // of a change, in bits
+	narrow bool   // see words.go
 	stride int    // between the masks of two rows, which is 0 if every lane has a change in each
 	// phases has where in its row each lane's readings lie, or for a lane that jitters the earliest.
 	phases  row
@@ -43,8 +44,6 @@ type tile struct {
 	least, greatest         list
 	// n is the number of changes, and skip 1 if the first of them belongs to the tile before.
 	n, skip uint16
-	// ended has the lanes with a reading in the tile, but none in its last row.
-	ended uint64
 }
 
 // A change that does not fit the block's width is a patch: two bytes of its index in the tile, and four of it.
@@ -237,6 +236,7 @@ func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []b
 	b.tiles, l.block, l.head = b.tileRoom[:(h.rows+tileRows-1)/tileRows+1], b, h
 	l.tally, l.rows[0], l.flips = tally{}, row{}, l.flips[:0]
 	data, patches, first := l.data[:0], l.patches, 0
+	b.narrow = b.width <= 16
 	for i := range b.tiles {
 		t, rows := &b.tiles[i], l.rowsOf(i)
 		data, t.row = keepList(data, &l.rows[0])
@@ -268,9 +268,7 @@ func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []b
 				r.Fail()
 				return
 			}
-			if greatest[lane] > 0 && l.rows[rows][lane] == 0 {
-				t.ended |= 1 << lane
-			}
+			b.narrow = b.narrow && greatest[lane] < 1<<narrowBits
 		}
 		data, t.least = keepList(data, &least)
 		data, t.greatest = keepList(data, &greatest)
@@ -287,7 +285,10 @@ func changesIn(masks []byte, stride, rows int) (n int) {
 	if stride == 0 {
 		return rows * bits.OnesCount64(binary.LittleEndian.Uint64(masks))
 	}
-	for masks = masks[:8*rows]; len(masks) >= 8; masks = masks[8:] {
+	if masks = masks[:8*rows]; accelerated && rows > 0 {
+		return onesKernel(&masks[0], rows)
+	}
+	for ; len(masks) >= 8; masks = masks[8:] {
 		n += bits.OnesCount64(binary.LittleEndian.Uint64(masks))
 	}
 	return n

@@ -76,3 +76,12 @@ func (b *Block) prefetchRows(tile, rows int) {
 		vector.Prefetch(data[t.patches : t.patches+(end-t.patches)*uint32(rows+tileRows/4)/tileRows])
 	}
 }
+
+// prefetchLastRows asks for about the rows of a tile from some on, and for the next checkpoint.
+func (b *Block) prefetchLastRows(tile, from int) {
+	t, next, data := &b.tiles[tile], &b.tiles[tile+1], b.data
+	vector.Prefetch(data[min(t.masks+uint32(from*b.stride), t.changes):t.changes])
+	vector.Prefetch(data[t.changes+(t.patches-t.changes)*uint32(from-tileRows/10)/tileRows : t.patches])
+	vector.Prefetch(data[t.patches+(t.least.at-t.patches)*uint32(from-tileRows/4)/tileRows : t.least.at])
+	vector.Prefetch(data[next.row.at:next.masks])
+}

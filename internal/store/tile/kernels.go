@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-// This file has the loops over rows. Each has a portable form here, and kernels in AVX2 or AVX-512 that give
+// This file has the loops over rows. Each has a portable form here, and one in AVX2 that gives
 // the same result bit for bit. The kernels check no bounds: Page.Load validates a block before they see it,
 // and leaves room for them to read past its end.
 
@@ -22,7 +22,8 @@ type tally struct {
 	bucketSum, bucketCount row    // between the last two edges
 	early                  [1]row // the cells of the last edge's row that lie before it
 	key                    row    // the greatest key since the last edge, unsigned
-	cells, rest            row    // the last row that was decoded, and those of its cells that are not passed
+	cells                  row    // of the row in hand, which is the last that was decoded
+	rest                   [1]row // those of them that are not passed
 }
 
 // widen sets dst to signed numbers of 0, 4, 8, 16 or 32 bits, plus bias. It may write on to a multiple of 16.
@@ -187,24 +188,22 @@ type figures struct {
 
 // emit adds some lanes of a closed bucket to the columns from some index on, which lane 0 would have.
 func (b *Buckets) emit(at int, f *figures, lanes uint64) {
-	few := bits.OnesCount64(lanes) <= fewLanes
-	switch values, counts := b.values[margin+at:][:Lanes], b.counts[margin+at:][:Lanes]; {
-	case wide && lanes != 0 && b.Stat == Last:
-		emitLastKernel(&values[0], &counts[0], &b.times[margin+at:][:Lanes][0], f, lanes)
-	case wide && lanes != 0:
-		emitWideKernel(&values[0], &counts[0], f, lanes, int(b.Stat))
-	case accelerated && !few && b.Stat != Last:
-		emitKernel(&values[0], &counts[0], f.cells, f.counts, f.base, lanes, f.factor, f.power, int(b.Stat))
-	default:
-		for ; lanes != 0; lanes &= lanes - 1 {
-			lane := bits.TrailingZeros64(lanes) % Lanes
-			b.emitLane(at+lane, f, lane)
+	if accelerated && bits.OnesCount64(lanes) > fewLanes {
+		var times *int64
+		if b.Stat == Last {
+			times = &b.times[margin+at:][:Lanes][0]
 		}
+		emitKernel(&b.values[margin+at:][:Lanes][0], &b.counts[margin+at:][:Lanes][0], times, f, lanes, int(b.Stat))
+		return
+	}
+	for ; lanes != 0; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(lanes) % Lanes
+		b.emitLane(at+lane, f, lane)
 	}
 }
 
 // fewLanes is the most that are quicker one by one.
-const fewLanes = 6
+const fewLanes = 2
 
 func (b *Buckets) emitLane(at int, f *figures, lane int) {
 	cell, n := f.cells[lane], f.counts[lane]
@@ -223,9 +222,21 @@ func (b *Buckets) emitLane(at int, f *figures, lane int) {
 	}
 }
 
-// pack moves some lanes of a row side by side, to the first of another.
+// gather has, for each mask of eight lanes, those that are set.
+//
+//nolint:unused // the assembly reads it
+var gather = func() (table [256][8]uint8) {
+	for m := range table {
+		for lane := range eachLane(uint64(m)) {
+			table[m][bits.OnesCount(uint(m)&(1<<lane-1))] = uint8(lane)
+		}
+	}
+	return table
+}()
+
+// pack moves some lanes of a row side by side, to the first of another. It may change the rest of that.
 func pack(dst, src *row, lanes uint64) {
-	if wide {
+	if accelerated {
 		packKernel(dst, src, lanes)
 		return
 	}
@@ -236,7 +247,7 @@ func pack(dst, src *row, lanes uint64) {
 
 // packBits is pack for a bit in each lane.
 func packBits(src, lanes uint64) (dst uint64) {
-	if wide {
+	if accelerated {
 		return packBitsKernel(src, lanes)
 	}
 	for i := 0; lanes != 0; i, lanes = i+1, lanes&(lanes-1) {
@@ -245,38 +256,10 @@ func packBits(src, lanes uint64) (dst uint64) {
 	return dst
 }
 
-// move is a step from one edge to the next, within a tile. The kernel knows its layout.
-type move struct {
-	masks   []byte
-	stride  int
-	changes []int32
-	// rows is how many are decoded. The edge lies in the last of them, at an offset, or with none in the row in hand.
-	rows   int
-	phases *row
-	offset int32
-	// The key of a cell in the row in hand is cell × sign + tag; see raiseKeys. With a sign of 0 there are no keys.
-	sign, tag, step int32
-}
-
-var noCells row
-
-// advance makes a move and closes a bucket. It returns the number of changes that it used, the lanes that have a
-// cell in the edge's row, and those of them in which it lies at or after the edge.
-func (c *cursor) advance(m *move) (changes int, present, late uint64) {
-	if wide {
-		return advanceKernel(&c.tally, m)
+// nonzero returns the lanes in which a row is not 0.
+func nonzero(r *row) uint64 {
+	if accelerated {
+		return nonzeroKernel(r)
 	}
-	rows := c.rows[:1+m.rows]
-	if m.rows > 0 {
-		rows[0] = c.cells
-		expand(rows, m.masks, m.stride, m.changes)
-		c.cells, changes = rows[m.rows], changesIn(m.masks, m.stride, m.rows)
-	}
-	rows[0] = c.rest
-	c.pass(rows, m.phases, m.offset)
-	if c.rest = rows[m.rows]; m.sign != 0 {
-		rows[m.rows] = c.early[0]
-		raiseKeys(&c.key, rows, m.sign, m.tag, m.step)
-	}
-	return changes, differing(&c.cells, &noCells), differing(&c.rest, &noCells)
+	return differing(r, new(row))
 }

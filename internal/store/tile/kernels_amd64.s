@@ -327,30 +327,60 @@ whole:
 	VBLENDVPD Y0, Y1, Y2, Y2;  \
 	VMOVUPD   Y2, (DI)(BX*8)
 
-// func emitKernel(values, counts *float64, figures, n *row, base *[64]float64, lanes uint64, factor, power float64, stat int)
-TEXT ·emitKernel(SB), NOSPLIT, $0-72
+// func emitKernel(values, counts *float64, times *int64, f *figures, lanes uint64, stat int)
+TEXT ·emitKernel(SB), NOSPLIT, $0-48
 	MOVQ         values+0(FP), DI
 	MOVQ         counts+8(FP), R8
-	MOVQ         figures+16(FP), SI
-	MOVQ         n+24(FP), DX
-	MOVQ         base+32(FP), R9
-	MOVQ         lanes+40(FP), R10
-	VBROADCASTSD factor+48(FP), Y13
-	VBROADCASTSD power+56(FP), Y14
+	MOVQ         f+24(FP), R13
+	MOVQ         figures_cells(R13), SI
+	MOVQ         figures_counts(R13), DX
+	MOVQ         (figures_scale+scale_base)(R13), R9
+	MOVQ         lanes+32(FP), R10
+	VBROADCASTSD (figures_scale+scale_factor)(R13), Y13
+	VBROADCASTSD (figures_scale+scale_power)(R13), Y14
 	MOVQ         $ONE, R12
-	SUBQ         power+56(FP), R12
+	SUBQ         (figures_scale+scale_power)(R13), R12
 	LEAQ         ·keepLanes(SB), R11
 	VPXOR        Y15, Y15, Y15
 	BSFQ         R10, CX             // begin at the first four that have a lane
 	ANDQ         $60, CX
 	SHRQ         CX, R10
 	MOVQ         CX, BX
-	MOVQ         stat+64(FP), CX
+	MOVQ         stat+40(FP), CX
 	CMPQ         CX, $const_Sum
 	JEQ          sum
 	JB           count
-	CMPQ         CX, $const_Min
-	JEQ          least
+	CMPQ         CX, $const_Max
+	JB           least
+	JEQ          greatest
+	VPBROADCASTQ figures_start(R13), Y11
+	VPBROADCASTQ figures_width(R13), Y12
+	MOVQ         figures_times(R13), R13
+	MOVQ         times+16(FP), CX
+
+last:
+	COUNT
+	VPMOVZXDQ X1, Y3
+	VPSRLQ    $const_cellBits, Y3, Y3
+	VPMULUDQ  Y12, Y3, Y3
+	VPMOVSXDQ (R13)(BX*4), Y4
+	VPADDQ    Y11, Y3, Y3
+	VPADDQ    Y4, Y3, Y3              // the readings' times
+	VMOVDQU   (CX)(BX*8), Y4
+	VPCMPGTQ  Y3, Y4, Y5
+	VCMPPD    $4, Y15, Y0, Y0
+	VPANDN    Y0, Y5, Y0              // the lanes that have one, and no later one in the table
+	VBLENDVPD Y0, Y3, Y4, Y4
+	VMOVDQU   Y4, (CX)(BX*8)
+	VPSLLD    $(32-const_cellBits), X1, X1
+	VPSRLD    $(32-const_cellBits), X1, X1
+	VCVTDQ2PD X1, Y1
+	VADDPD    (R9)(BX*8), Y1, Y1
+	SCALE(wholeLast)
+	VMOVUPD   (DI)(BX*8), Y2
+	VBLENDVPD Y0, Y1, Y2, Y2
+	VMOVUPD   Y2, (DI)(BX*8)
+	NEXT(last)
 
 greatest:
 	COUNT
@@ -400,4 +430,56 @@ TEXT ·differingKernel(SB), NOSPLIT, $0-24
 	NOTQ DX
 	MOVQ DX, ret+16(FP)
 	VZEROUPPER
+	RET
+
+// ZERO32 leaves in a register a bit for each of 32 lanes that is 0. Packing keeps any other number from 0.
+#define ZERO32(at, bits) \
+	VMOVDQU   at(SI), Y0;          \
+	VMOVDQU   (at+64)(SI), Y1;     \
+	VPACKSSDW (at+32)(SI), Y0, Y0; \
+	VPACKSSDW (at+96)(SI), Y1, Y1; \
+	VPACKSSWB Y1, Y0, Y0;          \
+	VPERMD    Y0, Y13, Y0;         \
+	VPCMPEQB  Y15, Y0, Y0;         \
+	VPMOVMSKB Y0, bits
+
+// func nonzeroKernel(r *row) uint64
+TEXT ·nonzeroKernel(SB), NOSPLIT, $0-16
+	MOVQ    r+0(FP), SI
+	VMOVDQU packedOrder<>(SB), Y13
+	VPXOR   Y15, Y15, Y15
+	ZERO32(0, AX)
+	ZERO32(128, BX)
+	SHLQ    $32, BX
+	ORQ     BX, AX
+	NOTQ    AX
+	MOVQ    AX, ret+8(FP)
+	VZEROUPPER
+	RET
+
+// PACK writes the lanes of the next byte of the mask at DI, and other numbers after them.
+#define PACK(at, v) \
+	MOVBLZX   DX, AX;         \
+	SHRQ      $8, DX;         \
+	VPMOVZXBD (R8)(AX*8), v;  \
+	VPERMD    at(SI), v, v;   \
+	VMOVDQU   v, (DI);        \
+	POPCNTL   AX, AX;         \
+	LEAQ      (DI)(AX*4), DI
+
+// func packKernel(dst, src *row, lanes uint64)
+TEXT ·packKernel(SB), NOSPLIT, $0-24
+	MOVQ dst+0(FP), DI
+	MOVQ src+8(FP), SI
+	MOVQ lanes+16(FP), DX
+	LEAQ ·gather(SB), R8
+	EACH(PACK)
+	VZEROUPPER
+	RET
+
+// func packBitsKernel(src, lanes uint64) uint64
+TEXT ·packBitsKernel(SB), NOSPLIT, $0-24
+	MOVQ  src+0(FP), AX
+	PEXTQ lanes+8(FP), AX, AX
+	MOVQ  AX, ret+16(FP)
 	RET

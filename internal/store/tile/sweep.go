@@ -11,7 +11,9 @@ import (
 type sweep struct {
 	cursor
 	move
-	at int // how many rows of the tile in hand are decoded
+	at    int // how many rows of the tile in hand are decoded
+	used  int // and how many of its changes
+	words words
 
 	// queue has the visits from some on. The memory of those before located and fetched has been asked for.
 	queue                  []visit
@@ -20,6 +22,15 @@ type sweep struct {
 	edgePhases, times row
 	packed            [3]row
 	spare             *cursor // for a look back, while a tile is in hand
+}
+
+// move is a step from one edge to the next, within a tile.
+type move struct {
+	masks  []byte
+	stride int
+	rows   int // how many are decoded
+	stat   Stat
+	tag    int32 // of the row in hand, for Last
 }
 
 // lookAhead is by how many visits a tile's bytes are asked for early, and its place in the block as many again.
@@ -74,12 +85,23 @@ func (v *visit) locate(stat Stat) {
 	if v.after < 0 {
 		vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(b)), unsafe.Offsetof(b.tileRoom)))
 	}
-	first := v.tile
+	first, last := v.tile, v.tile
+	if v.mayGoBack(stat) {
+		last++
+	}
 	if v.needsExtremes(stat) {
 		first = max(v.after, 0)
 	}
-	vector.Prefetch(b.tileRoom[first : v.tile+1])
+	vector.Prefetch(b.tileRoom[first : last+1])
 }
+
+// mayGoBack tells whether the visit's one edge is nearer to the next checkpoint, and needs nothing else of the tile.
+func (v *visit) mayGoBack(stat Stat) bool {
+	return stat <= Sum && v.rows > tileRows/2 && v.end == v.edge+1
+}
+
+// inWords tells whether the kernels for narrow blocks apply.
+func (b *Block) inWords() bool { return accelerated && b.narrow }
 
 // needsExtremes tells whether the tiles before that of the visit give theirs to a bucket.
 func (v *visit) needsExtremes(stat Stat) bool { return (stat == Min || stat == Max) && v.edge > 0 }
@@ -94,7 +116,11 @@ func (v *visit) fetch(stat Stat) {
 		extremes := b.tiles[i].extremes(stat)
 		vector.Prefetch(b.data[extremes.at:][:packedSize(Lanes, extremes.width)])
 	}
-	b.prefetchRows(v.tile, v.rows)
+	if b.inWords() && v.mayGoBack(stat) {
+		b.prefetchLastRows(v.tile, v.rows)
+	} else {
+		b.prefetchRows(v.tile, v.rows)
+	}
 	for i := 0; i < len(b.jitters) && stat == Last; i++ {
 		j := &b.jitters[i]
 		vector.Prefetch(b.offsets[int(j.at)+(min(v.tile*tileRows+max(v.rows, 1), v.head.rows)-1)*offsetSize(j.reach):][:1])
@@ -135,7 +161,7 @@ func (s *sweep) addWhole(t *Table, v *visit) {
 func (s *sweep) visit(t *Table, v *visit) {
 	h, b := v.head, v.block
 	if v.after < 0 {
-		s.head, s.block, s.stride, s.sign, s.step = h, b, b.stride, signs[t.Stat], 0
+		s.head, s.block, s.stride, s.stat = h, b, b.stride, t.Stat
 		if s.lastSum, s.lastCount = (row{}), (row{}); t.Stat > Sum {
 			s.key = row{}
 		}
@@ -143,7 +169,11 @@ func (s *sweep) visit(t *Table, v *visit) {
 	if v.needsExtremes(t.Stat) {
 		s.raiseUpTo(v, t.Stat)
 	}
-	s.enter(v, t.Stat)
+	if b.inWords() && v.mayGoBack(t.Stat) {
+		s.enterBackwards(v)
+	} else {
+		s.enter(v, t.Stat)
+	}
 	slotted, begins := t.slotted(h), h.start+int64(v.tile)*tileRows*h.width
 	for e := v.edge; e == v.edge || e < v.end; e++ {
 		var rows int // that have a cell before the edge
@@ -154,8 +184,9 @@ func (s *sweep) visit(t *Table, v *visit) {
 		}
 		if offset == 0 {
 			s.moveTo(v.tile, rows, math.MaxInt32)
-		} else if present, late := s.moveTo(v.tile, rows+1, offset); slotted {
-			v.columns.addTo(&t.Cut[e].Early, present&^late)
+		} else if s.moveTo(v.tile, rows+1, offset); slotted {
+			late := nonzero(&s.rest[0])
+			v.columns.addTo(&t.Cut[e].Early, nonzero(&s.cells)&^late)
 			v.columns.addTo(&t.Cut[e].Late, late)
 		}
 		if e > 0 {
@@ -170,54 +201,89 @@ func (s *sweep) visit(t *Table, v *visit) {
 	}
 }
 
+// restart takes the counts and the sums from a checkpoint.
+func (s *sweep) restart(t *tile) {
+	if t.count.widen(&s.count, s.block.data); s.stat == Sum {
+		t.sum.widen(&s.sum, s.block.data)
+	}
+}
+
 // enter takes a tile in hand, at its checkpoint.
 func (s *sweep) enter(v *visit, stat Stat) {
-	t, data := &v.block.tiles[v.tile], v.block.data
-	if t.count.widen(&s.count, data); stat == Sum {
-		t.sum.widen(&s.sum, data)
+	b := v.block
+	t := &b.tiles[v.tile]
+	s.restart(t)
+	if s.at, s.rest[0] = 0, (row{}); v.rows > 0 || stat == Last {
+		t.row.widen(&s.cells, b.data)
 	}
-	if s.at, s.rest = 0, (row{}); v.rows > 0 || stat == Last {
-		t.row.widen(&s.cells, data)
-	}
-	if v.rows > 0 {
-		s.move.changes, s.masks = s.widenChanges(t, v.rows)
+	if s.used, s.masks = int(t.skip), b.data[t.masks:]; v.rows > 0 && b.inWords() {
+		s.words.widen(b, t, 0, s.used+changesIn(s.masks, b.stride, v.rows))
+	} else if v.rows > 0 {
+		s.widenChanges(t, v.rows)
 	}
 	if stat == Last && v.tile > 0 { // a lane's last reading is mostly in the last row
-		s.cursor.rows[0] = s.cells
-		raiseKeys(&s.key, s.cursor.rows[:1], 1, tagOf(min(v.tile*tileRows, v.head.rows)-1), 0)
+		raiseKeys(&s.key, unsafe.Slice(&s.cells, 1), 1, tagOf(min(v.tile*tileRows, v.head.rows)-1), 0)
 	}
-	if stat == Last {
-		s.step = 1 << cellBits
-	}
+}
+
+// enterBackwards takes a narrow tile in hand at the row of a visit's edge, from the next checkpoint.
+func (s *sweep) enterBackwards(v *visit) {
+	b, rows := v.block, s.rowsOf(v.tile)
+	t, next := &b.tiles[v.tile], &b.tiles[v.tile+1]
+	s.restart(next)
+	next.row.widen(&s.cells, b.data)
+	masks := b.data[t.masks:]
+	s.words.widen(b, t, int(t.n)-changesIn(masks[v.rows*b.stride:], b.stride, rows-v.rows), int(t.n))
+	wordRowsBackKernel(&s.tally, &masks[(rows-1)*b.stride], b.stride, &s.words[t.n], rows-v.rows)
+	s.at = v.rows
 }
 
 // tagOf returns what the keys for Last have above the cells of a block's row.
 func tagOf(row int) int32 { return int32(uint32(row) << cellBits) }
 
 // moveTo closes a bucket at an offset in the last of so many rows of the tile in hand.
-func (s *sweep) moveTo(tile, rows int, offset int32) (present, late uint64) {
-	if s.move.rows, s.offset, s.phases, s.tag = rows-s.at, offset, &s.block.phases, 0; s.step != 0 {
-		s.tag = tagOf(tile*tileRows + s.at - 1)
+func (s *sweep) moveTo(tile, rows int, offset int32) {
+	var step int32
+	if s.move.rows, s.tag = rows-s.at, 0; s.stat == Last {
+		s.tag, step = tagOf(tile*tileRows+s.at-1), tagOf(1)
 	}
-	if offset != math.MaxInt32 {
-		s.settlePhases(tile*tileRows + rows - 1)
+	passed := s.rest[:] // and then the edge's row
+	switch {
+	case s.move.rows == 0:
+	case s.block.inWords():
+		s.used += s.forwards(&s.move, s.words[s.used:])
+	default:
+		passed = s.cursor.rows[:1+s.move.rows]
+		passed[0] = s.cells
+		expand(passed, s.masks, s.stride, s.changes[s.used:])
+		passed[0], s.cells = s.rest[0], passed[s.move.rows]
+		s.used += changesIn(s.masks, s.stride, s.move.rows)
 	}
-	used, present, late := s.advance(&s.move)
-	s.at, s.move.changes, s.masks = rows, s.move.changes[used:], s.masks[s.move.rows*s.stride:]
-	return present, late
-}
-
-// settlePhases gives each lane that jitters its own time in a row of the block, if the edge is that near.
-func (s *sweep) settlePhases(row int) {
-	b := s.block
-	for i := range b.jitters {
-		if j := &b.jitters[i]; uint32(s.offset-b.phases[j.lane%Lanes]-1) < uint32(j.reach) {
-			if s.phases == &b.phases {
-				s.edgePhases, s.phases = b.phases, &s.edgePhases
-			}
-			s.edgePhases[j.lane%Lanes] += b.offset(j, row)
+	s.pass(passed, s.phasesAt(tile*tileRows+rows-1, offset), offset)
+	if last := len(passed) - 1; last > 0 {
+		if s.rest[0] = passed[last]; s.stat > Sum {
+			raiseKeys(&s.key, passed[:last], signs[s.stat], s.tag, step)
 		}
 	}
+	if s.stat > Sum {
+		raiseKeys(&s.key, s.early[:], signs[s.stat], s.tag+int32(s.move.rows)*step, 0)
+	}
+	s.at, s.masks = rows, s.masks[s.move.rows*s.stride:]
+}
+
+// phasesAt returns where the readings of a block's row lie. For a lane that jitters it looks only if an offset is near.
+func (s *sweep) phasesAt(r int, offset int32) *row {
+	b := s.block
+	phases := &b.phases
+	for i := range b.jitters {
+		if j := &b.jitters[i]; uint32(offset-b.phases[j.lane%Lanes]-1) < uint32(j.reach) {
+			if phases == &b.phases {
+				s.edgePhases, phases = b.phases, &s.edgePhases
+			}
+			phases[j.lane%Lanes] += b.offset(j, r)
+		}
+	}
+	return phases
 }
 
 // raiseUpTo takes into the keys the rest of the tile in hand, and the whole tiles before that of a visit.
@@ -230,14 +296,14 @@ func (s *sweep) raiseUpTo(v *visit, stat Stat) {
 	}
 	for i := first; i < v.tile; i++ {
 		v.block.tiles[i].extremes(stat).widen(&s.cursor.rows[0], v.block.data)
-		raiseKeys(&s.key, s.cursor.rows[:1], s.sign, 0, 0)
+		raiseKeys(&s.key, s.cursor.rows[:1], signs[stat], 0, 0)
 	}
 }
 
 // findLast completes the keys of a closed bucket, which may have begun before the tile in hand, and finds their times.
 func (s *sweep) findLast(v *visit, beganBefore bool) {
 	if beganBefore {
-		s.lookBack(v.tile, differing(&s.bucketCount, &noCells)&^differing(&s.key, &noCells)&v.columns.lanes)
+		s.lookBack(v.tile, nonzero(&s.bucketCount)&^nonzero(&s.key)&v.columns.lanes)
 	}
 	b := s.block
 	s.times = b.phases

@@ -102,12 +102,12 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 	return append(found, fmt.Sprint(slots.Sums, slots.Flips)), err
 }
 
-// eachKernelSet runs a loop with the portable code, with AVX2 and with AVX-512, as far as the processor has them.
+// eachKernelSet runs a loop with the portable code, and then with the kernels if the processor has them.
 func eachKernelSet(yield func(int) bool) {
-	hasAVX2, hasAVX512 := accelerated, wide
-	defer func() { accelerated, wide = hasAVX2, hasAVX512 }()
-	for i := range 3 {
-		if accelerated, wide = hasAVX2 && i > 0, hasAVX512 && i > 1; !yield(i) {
+	kernels := accelerated
+	defer func() { accelerated = kernels }()
+	for i := range 2 {
+		if accelerated = kernels && i > 0; !yield(i) {
 			return
 		}
 	}
@@ -117,7 +117,7 @@ func TestKernelsAndPortableLoopsGiveBackWhatWasWritten(t *testing.T) {
 	withRows := 0
 	for seed := range uint64(40) {
 		s := newSample(rand.New(rand.NewPCG(seed, 1)))
-		var found [3][]any
+		var found [2][]any
 		for i := range eachKernelSet {
 			if again := newSample(rand.New(rand.NewPCG(seed, 1))); !slices.Equal(again.bytes, s.bytes) {
 				t.Fatalf("seed %d: the kernels and the portable loops write different pages", seed)
@@ -132,7 +132,7 @@ func TestKernelsAndPortableLoopsGiveBackWhatWasWritten(t *testing.T) {
 				}
 			}
 		}
-		if !slices.Equal(found[0][len(s.runs):], found[1][len(s.runs):]) || !slices.Equal(found[0][len(s.runs):], found[2][len(s.runs):]) {
+		if !slices.Equal(found[0][len(s.runs):], found[1][len(s.runs):]) {
 			t.Fatalf("seed %d: the kernels and the portable loops disagree", seed)
 		}
 		if p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day); slices.ContainsFunc(p.blocks, func(h head) bool { return h.rows > 0 }) {

@@ -1,0 +1,71 @@
+#include "textflag.h"
+
+// Packing leaves the first two of each four counts in one half of a vector, and the last two in the other. Once
+// its middle quarters have changed places, this order puts them back.
+DATA  pairs<>+0(SB)/8, $0x0b0a030209080100
+DATA  pairs<>+8(SB)/8, $0x0f0e07060d0c0504
+GLOBL pairs<>(SB), RODATA|NOPTR, $16
+
+// EIGHT leaves in a register the low 32 bits of what make gives for each of eight counts.
+#define EIGHT(make, at, v) \
+	make(at, v);      \
+	make(at+32, Y4);  \
+	VSHUFPS $0x88, Y4, v, v
+
+// BYTES leaves in a register what make gives for each of 32 counts, as bytes that saturate.
+#define BYTES(make, at, v) \
+	EIGHT(make, at, v);       \
+	EIGHT(make, at+64, Y1);   \
+	EIGHT(make, at+128, Y2);  \
+	EIGHT(make, at+192, Y3);  \
+	VPACKSSDW Y1, v, v;       \
+	VPACKSSDW Y3, Y2, Y2;     \
+	VPACKSSWB Y2, v, v;       \
+	VPERMQ    $0xd8, v, v;    \
+	VPSHUFB   Y14, v, v
+
+// BITS stores the signs of the bytes in Y1 and Y2.
+#define BITS(result) \
+	VPMOVMSKB Y1, AX;  \
+	VPMOVMSKB Y2, BX;  \
+	SHLQ      $32, BX; \
+	ORQ       BX, AX;  \
+	MOVQ      AX, result
+
+// ABOVE stores which of the bytes in Y5 and Y6 are above those in Y7, and adds 1 to those.
+#define ABOVE(result) \
+	VPCMPGTB Y7, Y5, Y1; \
+	VPCMPGTB Y7, Y6, Y2; \
+	BITS(result);        \
+	VPSUBB   Y8, Y7, Y7
+
+#define SHORT(at, v) VSUBPD (at)(SI), Y15, v
+#define NOT_ZERO(at, v) VCMPPD $4, (at)(SI), Y15, v
+
+// func shortKernel(counts *[64]float64, total float64) (one, two, three uint64)
+TEXT ·shortKernel(SB), NOSPLIT, $0-40
+	MOVQ           counts+0(FP), SI
+	VBROADCASTSD   total+8(FP), Y15
+	VBROADCASTI128 pairs<>(SB), Y14
+	BYTES(SHORT, 0, Y5)
+	BYTES(SHORT, 256, Y6)
+	VPXOR          Y7, Y7, Y7
+	VPCMPEQB       Y8, Y8, Y8
+	ABOVE(one+16(FP))
+	ABOVE(two+24(FP))
+	ABOVE(three+32(FP))
+	VZEROUPPER
+	RET
+
+// func notZeroKernel(counts *[64]float64) uint64
+TEXT ·notZeroKernel(SB), NOSPLIT, $0-16
+	MOVQ           counts+0(FP), SI
+	VPXOR          Y15, Y15, Y15
+	VBROADCASTI128 pairs<>(SB), Y14
+	BYTES(NOT_ZERO, 0, Y5)
+	BYTES(NOT_ZERO, 256, Y6)
+	VMOVDQA        Y5, Y1
+	VMOVDQA        Y6, Y2
+	BITS(ret+8(FP))
+	VZEROUPPER
+	RET

@@ -1,0 +1,69 @@
+package tile
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// Most blocks are narrow: their cells are so small that a kernel can keep a whole row, its sums and its counts
+// in registers, as words of 16 bits. It can also undo rows from the next checkpoint, which halves the mean way
+// to an edge. Other blocks, and processors without the kernels, decode rows into memory and then add them up.
+
+const (
+	// narrowBits holds each cell of a narrow block. A word then has room for the sum of wordRows rows, or for a
+	// cell and the number of its row.
+	narrowBits = 11
+	wordRows   = 31
+)
+
+// spreadWords has, for each mask of eight lanes, the bytes of the change that each lane takes, or of none.
+//
+//nolint:unused // the assembly reads it
+var spreadWords = func() (table [256][8]uint16) {
+	for m := range table {
+		for i := range 8 {
+			if table[m][i] = 0x8080; m>>i&1 != 0 {
+				table[m][i] = 0x0100 + 0x0202*uint16(bits.OnesCount(uint(m)&(1<<i-1)))
+			}
+		}
+	}
+	return table
+}()
+
+// words is the changes of a narrow tile.
+type words [tileRows*Lanes + 64]int16
+
+// widen decodes a tile's changes from one index to another. They keep their indexes.
+func (w *words) widen(b *Block, t *tile, from, to int) {
+	if from &^= 1; from >= to {
+		return
+	}
+	widenWordsKernel(&w[from:to][0], &b.data[int(t.changes)+packedSize(from, b.width)], to-from, int(b.width))
+	patches := b.data[t.patches:t.least.at]
+	if from > 0 {
+		for ; len(patches) >= patchSize; patches = patches[:len(patches)-patchSize] {
+			if !w.patch(patches[len(patches)-patchSize:], from, to) {
+				return
+			}
+		}
+	}
+	for len(patches) >= patchSize && w.patch(patches, from, to) {
+		patches = patches[patchSize:]
+	}
+}
+
+// patch applies a patch, and tells whether it lies from one index to another.
+func (w *words) patch(patch []byte, from, to int) bool {
+	both := binary.LittleEndian.Uint32(patch)
+	index := int(uint16(both))
+	w[index] = int16(both >> 16)
+	return from <= index && index < to
+}
+
+// forwards passes the row in hand and all but the last of a move's, in a narrow block. It returns the changes that it used.
+func (t *tally) forwards(m *move, changes []int16) (used int) {
+	for done := 0; done < m.rows; done += wordRows {
+		used += wordRowsKernel(t, &m.masks[done*m.stride], m.stride, &changes[used], min(m.rows-done, wordRows), int(m.stat), m.tag+tagOf(done))
+	}
+	return used
+}
