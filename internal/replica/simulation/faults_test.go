@@ -245,8 +245,7 @@ var faults = []func(w *world, n *node, ticks int){
 	func(w *world, n *node, _ int) { n.stop(func() { w.after(w.IntN(30*tick), n.start) }) },
 	func(w *world, _ *node, ticks int) { w.witness.downUntil = w.now + ticks*tick },
 	func(w *world, _ *node, _ int) { w.setWitnessed(w.chance(0.7)) },
-	(*world).loseASponsor,
-	(*world).loseASponsor, // twice, as it takes long to unfold
+	func(w *world, _ *node, _ int) { w.loseASponsor() },
 	// A node is backed up at some point of a start, loses its disk, and later gets that backup back.
 	func(w *world, n *node, ticks int) {
 		w.mute(n, 8)
@@ -318,7 +317,7 @@ func (w *world) loseADiskInAMove(_ *node, ticks int) {
 
 // loseASponsor has a replica excluded, and then return while a survivor is stopped or cut off. The other
 // survivor, or the outcast, then loses data, and meets the absent survivor first.
-func (w *world) loseASponsor(*node, int) {
+func (w *world) loseASponsor() {
 	outcast, sponsor, absent := w.shuffledHolders(0)
 	w.isolate(outcast, never, false)
 	meanwhile := func(ticks int, do func()) {
@@ -328,35 +327,38 @@ func (w *world) loseASponsor(*node, int) {
 			}
 		})
 	}
-	victim := pick(w, sponsor, sponsor, outcast)
 	betray := func() {
-		other := pick(w, outcast, sponsor)
+		victim, other := sponsor, outcast
+		if w.chance(0.2) {
+			victim, other = other, victim
+		}
 		w.lose(victim, pick(w, victim.rollBack, victim.rollBack, victim.wipe))
 		w.reconnect(absent)
-		w.isolate(other, 20+w.IntN(40), false)
-		if w.chance(0.3) {
-			absent.kill()
+		w.isolate(other, 20+w.IntN(60), w.chance(0.5))
+		if absent.engine == nil || w.chance(0.3) {
+			absent.restart(w.hurt != absent && w.chance(0.5))
 		}
-		absent.trust = absent.engine == nil && w.hurt != absent && w.chance(0.3)
-		absent.start()
 	}
 	admit := func() {
+		sponsor.backUp()
+		outcast.backUp()
 		w.reconnect(outcast)
-		w.isolate(absent, never, false)
-		w.when(func() bool { return sponsor.status(0).FencedOut == absent.name }, func() { meanwhile(40, betray) })
+		w.isolate(absent, never, w.chance(0.5))
+		w.when(func() bool { return sponsor.status(0).FencedOut == absent.name }, func() { meanwhile(pick(w, 5, 40), betray) })
 	}
-	w.when(func() bool { return sponsor.status(0).Alone }, victim.backUp)
-	if w.chance(0.5) {
-		meanwhile(20, func() {
-			absent.stop(func() {
-				if w.after(w.IntN(150*tick), absent.start); w.stormy {
-					admit()
-				}
-			})
-		})
-	} else {
+	if w.tuning.FenceOut < never && w.placements()[0].Witnessed && w.chance(0.7) {
 		w.when(func() bool { return sponsor.status(0).Alone && absent.status(0).Alone }, admit)
+		return
 	}
+	meanwhile(20, func() {
+		absent.stop(func() {
+			w.after(200*tick, absent.start)
+			if w.chance(0.3) {
+				absent.start()
+			}
+			meanwhile(pick(w, 1, 15), admit)
+		})
+	})
 }
 
 // when does something once a condition holds, unless the storm ends first.
@@ -383,6 +385,10 @@ func (w *world) storm(ticks int) {
 	w.jitter = pick(w, 0, tick/2, 2*tick)
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*world, *node, int)) bool { return w.chance(0.5) })
 	gap, longest := pick(w, 8.0, 20, 50), pick(w, 10, 40, 150)
+	if w.chance(0.2) { // this fault takes long to unfold, and others usually spoil it
+		gap = 300
+		w.when(func() bool { return w.converged() == nil }, w.loseASponsor)
+	}
 	for range ticks {
 		w.load()
 		if n := pick(w, w.nodes...); w.chance(0.03) {
