@@ -96,7 +96,8 @@ func (x *stepper) keepsOut(k int) bool {
 	_, outcast := x.peer(k)
 	_, other := x.peer(1 - k)
 	l := &x.old.links[k]
-	return l.excluded && x.old.mode == serving && (other.dead || other.mode != serving && outcast.pardoned < l.known)
+	away := other.dead || other.resigned || other.mode != serving && outcast.pardoned < l.known
+	return l.excluded && x.old.mode == serving && away
 }
 
 // recordFence is rules 9 and 10, at the receiver.

@@ -75,7 +75,8 @@ func (x *stepper) returnThroughOne(k int) {
 		x.r.sendFence()
 		x.may("fences out afresh", j, 0)
 	}
-	if x.before.resignationsUsed < x.resignations && l.isFirm() && !isLastOut(l.known) {
+	if x.before.resignationsUsed < x.resignations && l.isFirm() && !isLastOut(l.known) &&
+		(!x.survivorDies || x.before.excluded(j)) {
 		x.resign(k)
 	}
 }
@@ -143,7 +144,7 @@ func (x *stepper) dieAsSurvivor() {
 		if x.survivorDies && mayDie && s.excluded(peerOf(x.i, k)) && other.mode == serving && !other.dead {
 			x.try()
 			x.r.dead = true
-			x.may("DIES", nobody, 0)
+			x.end(action{"DIES", x.i, nobody, 0, x.old.resigned})
 		}
 	}
 }

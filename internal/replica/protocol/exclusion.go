@@ -195,5 +195,11 @@ func (r *Replica) dropVoidVotes(t ticket) {
 // in would end the exclusion, on which that survivor can start alone, or this replica act as a sponsor.
 func (r *Replica) keepsOut(p *peer) bool {
 	o := r.other(p)
-	return r.state.excluded == p.seat && r.mode == serving && !r.canVote(o) && (!r.isPardoned(p) || !r.hears(o) || o.stalled)
+	switch {
+	case r.state.excluded != p.seat || r.mode != serving:
+		return false
+	case !r.hears(o) || o.stalled || o.resigned == r.state.known[p.seat]:
+		return true // it would record no fence
+	}
+	return o.mode != serving && !r.isPardoned(p) // after a pardon, it needs the outcast to start
 }

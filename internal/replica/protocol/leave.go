@@ -50,7 +50,8 @@ func (r *Replica) mustResign(p *peer) bool {
 	if r.leaving == nil || r.resignation.begun || !r.excludesFirmly(dead) || known.isWitnessed() {
 		return false
 	}
-	return p.resigned == known || r.leaving.hastens && r.canVote(p) && p.excludes && !p.leaving
+	returning := r.hears(dead) && !dead.stalled // it needs this replica to answer its fence
+	return p.resigned == known || r.leaving.hastens && r.canVote(p) && p.excludes && !p.leaving && !returning
 }
 
 // resign raises the outcast's ticket. This disk then agrees with no copy of the other survivor's from
