@@ -55,9 +55,14 @@ func (f *feed) noteTaken(s sample) {
 
 // wasTaken tells whether a sample, or a twin's of that scrape, may have been taken.
 func (f *feed) wasTaken(s sample) bool {
-	return s.time <= f.forgotten || slices.ContainsFunc(f.recent, func(b beat) bool {
-		return b.distance(s.time) <= b.slack || b.replica != s.replica && b.distance(s.time) <= f.interval
-	})
+	return s.time <= f.forgotten || f.twinGave(s) ||
+		slices.ContainsFunc(f.recent, func(b beat) bool { return b.distance(s.time) <= b.slack })
+}
+
+// twinGave tells whether another sender's sample has been taken within an interval of this one.
+func (f *feed) twinGave(s sample) bool {
+	return slices.ContainsFunc(f.recent,
+		func(b beat) bool { return b.replica != s.replica && b.distance(s.time) <= f.interval })
 }
 
 // isAmongBeats tells whether time t lies among samples that were taken, which is known for longer than their stretch.

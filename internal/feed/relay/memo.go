@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // memo is what the relay remembers of a source between requests. The spool stores it with the readings.
@@ -17,10 +18,7 @@ type memo struct {
 	// newest is the time of the latest sample, whatever became of it, and newestReplica its sender.
 	newest, newestReplica int64
 	pace                  cadence.Follower
-	// clash is the time of the latest sample that shared a slot, and keepsClashing tells that one of the
-	// scrape before did too.
-	clash         int64
-	keepsClashing bool
+	losses
 	choice
 	sums
 	beats
@@ -34,7 +32,7 @@ func (m *memo) code(c *coder) {
 	c.ints(&m.period, &m.newest, &m.newestReplica, &m.pace.Last, &m.pace.Repeats, &m.pace.Steady)
 	codeList(c, &m.stretches, func(s *stretch) {
 		c.ints(&s.first, &s.last, &s.epoch, &s.seq, &s.next, &s.replica, &s.touched)
-		c.flags(&s.sealed, &s.torn)
+		c.flags(&s.sealed)
 	})
 	c.ints(&m.owner, &m.since, &m.until, &m.alone, &m.candidateHeard, &m.strayArrived)
 	c.flags(&m.contested)
@@ -55,6 +53,7 @@ func (m *memo) code(c *coder) {
 	})
 	c.ints(&m.clash, &m.forgotten)
 	c.flags(&m.keepsClashing)
+	codeList(c, &m.lost, func(s *model.Span) { c.ints(&s.From, &s.To) })
 	codeList(c, &m.recent, func(b *beat) { c.ints(&b.first, &b.step, &b.count, &b.replica, &b.slack) })
 }
 
@@ -77,9 +76,11 @@ func loadMemo(source *spool.Source) (m memo) {
 		c.ints(&labels, &unbroken, &contested, &m.pace.Last, &m.pace.Repeats, &m.pace.Steady)
 		m.period, m.newest, m.forgotten = int64(source.Period), first, first
 		m.stretches = []stretch{{
-			first: min(source.Epoch,
-				first), last: first, epoch: source.Epoch, seq: source.Seq, next: source.Next, torn: unbroken == 0,
+			first: min(source.Epoch, first), last: first, epoch: source.Epoch, seq: source.Seq, next: source.Next,
 		}}
+		if unbroken == 0 { // a sample after the last was left out
+			m.lost = []model.Span{{From: source.Next, To: source.Next + m.period}}
+		}
 	}
 	if c.failed {
 		return memo{}

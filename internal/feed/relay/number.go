@@ -23,8 +23,6 @@ type stretch struct {
 	touched int64
 	// sealed is set if the epoch's numbers are in doubt, so that only a new one can follow.
 	sealed bool
-	// torn is set if a sample after the last was not stored, so that a tail must follow.
-	torn bool
 }
 
 const (
@@ -91,6 +89,7 @@ func (f *feed) open() {
 	if !f.isPlausible(f.newest) {
 		f.newest, f.clash = 0, 0
 	}
+	f.lost = slices.DeleteFunc(f.lost, func(span model.Span) bool { return span.From > f.now && !f.isPlausible(span.From) })
 }
 
 // close stores the memo, and gives the spool the source's newest numbers.
@@ -98,6 +97,7 @@ func (f *feed) close() {
 	for len(f.stretches) > maxStretches ||
 		len(f.stretches) > 1 && f.now-max(f.stretches[0].touched, f.stretches[1].touched) > stretchLife.Milliseconds() {
 		f.stretches = f.stretches[1:]
+		f.forgetLost(f.stretches[0].first)
 	}
 	if n := len(f.stretches); n > 0 {
 		newest := f.stretches[n-1]
@@ -138,7 +138,8 @@ func (f *feed) covers(t, margin int64) bool {
 // joins tells whether nothing was due between two samples. A pause must not outlast the hold, or it
 // would say that the machine was off.
 func (f *feed) joins(from, to int64) bool {
-	return !cadence.Silent(to-from, f.pace.Pace(f.interval)) && f.slot(to) <= f.standsUntil(from)
+	return !cadence.Silent(to-from, f.pace.Pace(f.interval)) && f.slot(to) <= f.standsUntil(from) &&
+		!f.lostIn(from, to)
 }
 
 func (f *feed) standsUntil(t int64) int64 {
@@ -148,34 +149,6 @@ func (f *feed) standsUntil(t int64) int64 {
 	return f.slot(t) + int64(f.source.Hold)
 }
 
-// isSettled tells whether the archive has been told all that was taken in the slot of time t.
-func (f *feed) isSettled(t int64) bool {
-	_, left, right := f.around(t)
-	return left != nil && t < left.next || right != nil && f.slot(t) >= f.slot(right.first) ||
-		left == nil && f.isAmongBeats(t)
-}
-
-// retractAround takes back whatever has been numbered for the scrape nearest to time t.
-func (f *feed) retractAround(t int64) {
-	if f.covers(t, f.interval/2) || f.isSettled(t) {
-		f.tx.Retract(f.source, model.Span{From: t - f.interval/2, To: t + f.interval/2 + 1})
-	}
-}
-
-// lose leaves a sample out, and sees to it that its time counts as unknown.
-func (f *feed) lose(s sample, format string, args ...any) {
-	switch _, left, right := f.around(s.time); {
-	case f.isSettled(s.time):
-		f.tx.Retract(f.source, model.Span{From: s.time, To: s.time + 1})
-	case left != nil && f.joins(left.last, s.time):
-		left.torn = true
-	case left == nil && right != nil && (f.source.Start == 0 || s.time < f.source.Start):
-		// An epoch with no reading makes the source reach back that far.
-		f.tx.Put(f.source, f.slot(s.time), 0, f.slot(s.time), math.NaN())
-	}
-	f.refuse(format, append([]any{f.rule.Name, f.machine}, args...)...)
-}
-
 // put numbers a sample, wherever in time it lies. crowded is set if another is known to share its slot.
 func (f *feed) put(s sample, crowded bool) {
 	at, left, right := f.around(s.time)
@@ -183,7 +156,8 @@ func (f *feed) put(s sample, crowded bool) {
 	pace, slot := f.pace.Pace(f.interval), f.slot(s.time)
 	switch {
 	case left != nil && left.replica != s.replica && (s.time-left.last <= pace/2 || s.time < left.next),
-		right != nil && right.replica != s.replica && right.first-s.time <= pace/2:
+		right != nil && right.replica != s.replica && right.first-s.time <= pace/2,
+		f.twinGave(s) && f.isSettled(s.time):
 		f.count(spare)
 		return
 	case left != nil && s.time <= left.last, left == nil && f.isAmongBeats(s.time):
@@ -203,12 +177,8 @@ func (f *feed) put(s sample, crowded bool) {
 		)
 		return
 	}
-	if left != nil && left.torn && slot == left.next {
-		f.lose(s, "%s of %s lost a sample, and the next slot is left unknown to show it")
-		return
-	}
 	this := left
-	if left == nil || left.torn || !f.joins(left.last, s.time) {
+	if left == nil || !f.joins(left.last, s.time) {
 		if left != nil {
 			f.vouch(left, slot)
 		}
@@ -223,26 +193,12 @@ func (f *feed) put(s sample, crowded bool) {
 	}
 }
 
-// shuns tells whether a sample is to be left out for sharing a slot, given whether it is known to. Where that
-// happens in scrape after scrape, the first of each is left out too, or it would only have to be retracted.
-func (f *feed) shuns(t int64, clashes bool) bool {
-	since := t - f.clash
-	if !clashes {
-		return f.keepsClashing && since > 0 && !cadence.Silent(since, f.interval)
-	}
-	if since >= f.period {
-		f.keepsClashing = !cadence.Silent(since, f.interval)
-	}
-	f.clash = max(f.clash, t)
-	return true
-}
-
 // cross prepares for a sample that may be the first in a new term, given the stretch before it. Neither
 // term sees the other's facts, so a pause over the seam takes a mark in one and an epoch in the other.
 func (f *feed) cross(left *stretch, t int64) {
 	seam := f.source.Seam
 	if left != nil && left.last < seam && seam <= t && left.next <= seam {
-		unbroken := !left.torn && !left.sealed && !cadence.Silent(t-left.last, f.pace.Pace(f.interval))
+		unbroken := !f.lostIn(left.next, t) && !left.sealed && !cadence.Silent(t-left.last, f.pace.Pace(f.interval))
 		if left.sealed = !unbroken || seam > f.standsUntil(left.last); !left.sealed {
 			f.mark(left, seam)
 			left.epoch, left.seq = seam, 0
@@ -302,12 +258,12 @@ func (f *feed) mark(s *stretch, through int64) {
 // vouch shortens the tail between a stretch and a later slot, to begin when the next sample was due.
 // It leaves room for jitter: little if the pace is steady.
 func (f *feed) vouch(s *stretch, slot int64) {
-	if s.torn || s.sealed {
+	if s.sealed {
 		return
 	}
 	quiet := f.pace.Pace(f.interval) / 2
 	if f.pace.Steady != 0 {
 		quiet = f.pace.Pace(f.interval) * 9 / 10
 	}
-	f.mark(s, min(f.slot(s.last+quiet), slot-f.period, f.standsUntil(s.last)))
+	f.mark(s, min(f.slot(s.last+quiet), slot-f.period, f.standsUntil(s.last), f.firstLost(s.next, slot)))
 }

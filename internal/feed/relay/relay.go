@@ -3,7 +3,7 @@
 // A request is decoded (decode.go) and sorted by source (series.go). A source then takes one series
 // (choice.go) or the sum of several (sum.go), and numbers its samples in whatever order they come
 // (number.go). The reply waits until all of that is durable. A sample that cannot be stored leaves a
-// hole, and its reason goes to the log.
+// hole (lost.go), and its reason goes to the log.
 package relay
 
 import (

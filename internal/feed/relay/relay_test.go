@@ -386,6 +386,7 @@ func TestStories(t *testing.T) {
 	all := maps.Clone(stories)
 	maps.Copy(all, storiesOfSeveralSeries)
 	maps.Copy(all, storiesOfUnstoredSamples)
+	maps.Copy(all, randomStories)
 	for name, story := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

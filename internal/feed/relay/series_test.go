@@ -19,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 var a, b, c = label("disk", "a"), label("disk", "b"), label("disk", "c")
@@ -236,7 +237,7 @@ func TestARuleThatMatchesNothingIsLogged(t *testing.T) {
 
 func TestMemoFormats(t *testing.T) {
 	full := memo{
-		stretches: []stretch{{1, 2, 3, 4, 5, 6, 7, true, true}}, period: 8, newest: 9, newestReplica: 10,
+		stretches: []stretch{{1, 2, 3, 4, 5, 6, 7, true}}, period: 8, newest: 9, newestReplica: 10,
 		pace: cadence.Follower{Last: 11, Repeats: 12, Steady: 13},
 		choice: choice{
 			14,
@@ -251,7 +252,7 @@ func TestMemoFormats(t *testing.T) {
 			[]sample{{5, 6, 7, 8}},
 		},
 		sums:  sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29, 42, 43}}, 30, 31, []scrape{{32, 33, -34.5, []int64{35}, 36}}},
-		beats: beats{[]beat{{37, 38, 39, 40, 44}}, 41}, clash: 45, keepsClashing: true,
+		beats: beats{[]beat{{37, 38, 39, 40, 44}}, 41}, losses: losses{[]model.Span{{From: 46, To: 47}}, 45, true},
 	}
 	stored := goldentest.Compare(t, "memo", "2", full.bytes())
 	if got := loadMemo(&spool.Source{Memo: stored}); !reflect.DeepEqual(got, full) {
