@@ -70,5 +70,9 @@ At first the stretch stayed complete, and the sender got 400, or 204 if it was T
 Two unlabelled senders that share a slot in every scrape would cost a change of the inventory each time. From the second such scrape on, the
 first sample is left out too, so there is nothing to retract.
 
-The memory is 64 runs. A new sample that is older than those passes for a retry. Asking the archive by a write would tell, since it refuses a
+Random stories (a fast sender, a pair and a sum, each out of order) then found three more. A sample that was left out in a tail was remembered only at the
+end of a stretch, so later ones closed the tail over it, in at least 4 of 30 seeds; lost slots are now a list of their own. A twin's sample in the first
+slot of a stretch was retracted as news, in 2 of 30. And jitter with disorder used up the 64 runs within 80 samples, in 1 of 160.
+
+So a sample that is older than those runs passes for a retry only if its sender has never been faster than its interval. Asking the archive by a write would tell, since it refuses a
 reading in a pause. That was not built: the backlog of a twin that was cut off looks the same, and would retract hours of good data.

@@ -79,7 +79,8 @@ func (s *twinSource) report(w model.Span) wire.Report {
 		}
 		c := h.Counts(s.Period, w)
 		addCounts(&r.Counts, wire.Counts{Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail})
-		if last := len(r.Tails) - 1; h.Epoch == model.NoEpoch && last >= 0 && r.Tails[last].Retracted() && r.Tails[last].To == h.From {
+		last := len(r.Tails) - 1
+		if h.Epoch == model.NoEpoch && last >= 0 && r.Tails[last].Retracted() && r.Tails[last].To == h.From {
 			r.Tails[last].To = h.To
 		} else if h.IsTail() {
 			r.Tails = append(r.Tails, wire.Tail{Epoch: h.Epoch, Seq: h.Before, From: h.From, To: h.To % model.Forever})

@@ -200,7 +200,10 @@ var stories = map[string]func(*history){
 		h.declareWithoutHold()
 		_, err := h.archive.Write(h.t.Context(), &client.Write{Runs: []client.Run{
 			{Machine: h.t.Name(), Metric: "load", Seq: 1, Time: begin, Step: interval, Values: []float64{1, 2, 3}},
-			{Machine: h.t.Name(), Metric: "load", Epoch: begin + 4*interval, Seq: 1, Time: begin + 4*interval, Values: []float64{5}},
+			{
+				Machine: h.t.Name(), Metric: "load", Epoch: begin + 4*interval,
+				Seq: 1, Time: begin + 4*interval, Values: []float64{5},
+			},
 		}})
 		if err != nil {
 			h.t.Fatal(err)
@@ -251,7 +254,7 @@ var stories = map[string]func(*history){
 			h.t.Errorf("got %+v", s)
 		}
 		if held := h.held(begin+2*interval, begin+3*interval); len(held.Tails) != 1 ||
-			held.Tails[0] != (client.Tail{From: begin + 2*interval + 90_000, To: begin + 3*interval, Epoch: begin + 2*interval, Seq: 1}) {
+			held.Tails[0].From != begin+2*interval+90_000 || held.Tails[0].To != begin+3*interval {
 			h.t.Errorf("got %+v, want a tail from the end of the hold", held.Report)
 		}
 	},

@@ -1,6 +1,11 @@
 package relay
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+)
 
 // A sample that lies inside a stretch cannot be stored, since the archive has been told that nothing
 // was taken there. Mostly it is a retry. If it is not, that stretch is wrongly complete: the relay must
@@ -23,7 +28,8 @@ func (b *beat) distance(t int64) int64 {
 // beats are the times of the samples that a source has taken.
 type beats struct {
 	recent []beat
-	// forgotten is the latest time of a beat that has made room. Samples up to then pass for retries.
+	// forgotten is the latest time of a beat that has made room. Samples up to then pass for retries, unless
+	// the sender has been faster than its interval: only such a one has samples between two that were joined.
 	forgotten int64
 }
 
@@ -55,8 +61,13 @@ func (f *feed) noteTaken(s sample) {
 
 // wasTaken tells whether a sample, or a twin's of that scrape, may have been taken.
 func (f *feed) wasTaken(s sample) bool {
-	return s.time <= f.forgotten || f.twinGave(s) ||
+	return s.time <= f.forgotten && !f.hasBeenFaster() || f.twinGave(s) ||
 		slices.ContainsFunc(f.recent, func(b beat) bool { return b.distance(s.time) <= b.slack })
+}
+
+func (f *feed) hasBeenFaster() bool {
+	fastest := min(f.pace.Pace(f.interval), cmp.Or(int64(f.source.Pace), f.interval))
+	return !cadence.Silent(2*fastest, f.interval)
 }
 
 // twinGave tells whether another sender's sample has been taken within an interval of this one.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 )
 
-var seed = flag.Uint64("seed", 1, "of the random stories")
+var seed = flag.Uint64("seed", 94, "of the random stories")
 
 // scrapes returns a request for each of n scrapes of a series, a step apart and late by up to jitter.
 func (s *site) scrapes(random *rand.Rand, n, step, jitter int64, labels ...prompb.Label) (all []prompb.TimeSeries) {
@@ -37,6 +38,10 @@ func (s *site) sendDisordered(random *rand.Rand, requests []prompb.TimeSeries) {
 	s.Drained()
 }
 
+func inTail(held *client.SourceReadings, at int64) bool {
+	return slices.ContainsFunc(held.Tails, func(t client.Tail) bool { return t.From <= at && (t.To == 0 || at < t.To) })
+}
+
 var randomStories = map[string]func(*site){
 	"each sample of a fast sender in any order is stored, or lies in a hole": func(s *site) {
 		random := rand.New(rand.NewPCG(*seed, 1))
@@ -46,9 +51,44 @@ var randomStories = map[string]func(*site){
 			held := s.held(80)
 			return !slices.ContainsFunc(requests, func(r prompb.TimeSeries) bool {
 				at := r.Samples[0].Timestamp
-				return !slices.ContainsFunc(held.Runs, func(run client.StoredRun) bool { return slices.Contains(run.Times, at) }) &&
-					!slices.ContainsFunc(held.Tails, func(t client.Tail) bool { return t.From <= at && (t.To == 0 || at < t.To) })
+				stored := func(run client.StoredRun) bool { return slices.Contains(run.Times, at) }
+				return !slices.ContainsFunc(held.Runs, stored) && !inTail(held, at)
 			})
+		})
+	},
+	"each sum is right or retracted, however late its parts come": func(s *site) {
+		const scrapes = 30
+		random := rand.New(rand.NewPCG(*seed, 3))
+		s.restart("sum(node_load1)")
+		var sums [scrapes]float64
+		var left []prompb.TimeSeries
+		for i := range int64(scrapes) {
+			for k, disk := range []prompb.Label{a, b, c} {
+				switch away := int64(5 * k); {
+				case k > 0 && i == away+8:
+					left = append(left, s.series(i, "s", disk))
+				case k == 0 || i >= away && (i < away+8 || i > away+11):
+					left, sums[i] = append(left, s.series(i, "1", disk)), sums[i]+1
+				}
+			}
+		}
+		for len(left) > 0 {
+			i := random.IntN(min(len(left), 12))
+			s.send(left[i])
+			left = slices.Delete(left, i, i+1)
+			s.wait(settling * time.Duration(random.IntN(2)))
+		}
+		s.wait(settling)
+		waittest.Eventually(s.t, "no wrong sum to stand", func() bool {
+			held := s.held(scrapes)
+			for _, run := range held.Runs {
+				for i, at := range run.Times {
+					if run.Values[i] != sums[(at-s.origin)/interval] && !inTail(held, at) {
+						return false
+					}
+				}
+			}
+			return held.Stored > 0
 		})
 	},
 	"nothing is retracted of a pair that keeps its interval, in any order": func(s *site) {

@@ -23,7 +23,8 @@ func (s *site) expectRetracted(want string) {
 		got := []byte(strings.Repeat(" ", len(want)))
 		for i := range got {
 			at := s.origin + int64(i)*interval + 4000
-			if slices.ContainsFunc(listing.Machines[0].Retracted["load"], func(r client.Span) bool { return r.From <= at && at < r.To }) {
+			has := func(r client.Span) bool { return r.From <= at && at < r.To }
+			if slices.ContainsFunc(listing.Machines[0].Retracted["load"], has) {
 				got[i] = 'x'
 			}
 		}
