@@ -27,16 +27,20 @@ func isOld(p *part) bool { return p.format == 1 }
 type oldScan struct {
 	page    codec.Page1
 	columns [tile.Lanes]int
+	span    model.Span
 	scanner
 }
 
 var oldScans = sync.Pool{New: func() any { return new(oldScan) }}
 
-// scanOld is scanPart for format 1.
+// scanOld scans a part of format 1.
 func scanOld(p *part, ids []model.SourceID, to scanner) error {
 	s := oldScans.Get().(*oldScan)
 	defer oldScans.Put(s)
-	s.scanner = to
+	table, _ := to.(*tile.Table)
+	if s.scanner, s.span = to, to.Span(); table != nil {
+		s.span = table.BeginOutlines()
+	}
 	for g := range p.pagesWith(ids) {
 		if err := s.page.Open(p, p.pages[g], p.base()); err != nil {
 			return err
@@ -48,13 +52,15 @@ func scanOld(p *part, ids []model.SourceID, to scanner) error {
 				wanted, s.columns[slot] = wanted|1<<slot, column
 			}
 		}
-		table, _ := to.(*tile.Table)
 		if err := s.page.Scan(wanted, table != nil && (table.Stat == tile.Min || table.Stat == tile.Max), s); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// Span implements [codec.Scanner1].
+func (s *oldScan) Span() model.Span { return s.span }
 
 // EdgeAfter implements [codec.Scanner1]. Only a table has buckets.
 func (s *oldScan) EdgeAfter(time int64) int64 {

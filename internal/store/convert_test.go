@@ -73,5 +73,6 @@ func TestFormatOneIsScannedOnAnyGrid(t *testing.T) {
 		var table tile.Table
 		must(t, reader.Fold(&table, source, source+1, edges, tile.Stat(i%5)))
 		r.verifyBuckets(&table, 0, grid, all[source])
+		r.verifyCuts(&table, 0, edges, all[source])
 	}
 }

@@ -33,6 +33,11 @@ func (r *Reader) Fold(t *tile.Table, i, j int, edges []int64, stat tile.Stat) er
 		period = r.Timeline(k).Period()
 	}
 	t.Reset(j-i, edges, stat, period)
+	for k := i; k < j; k++ {
+		if r.Timeline(k).Period() != period {
+			t.Unslotted.Flip(k - i)
+		}
+	}
 	return r.scan(i, j, t)
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 
@@ -203,6 +204,22 @@ func (r *replica) verifyFold(rng *rand.Rand, reader *store.Reader, grid facttest
 		}
 		for k := range to - i {
 			r.verifyBuckets(&got, k, grid, all[i+k])
+			r.verifyCuts(&got, k, edges, all[i+k])
+		}
+	}
+}
+
+// verifyCuts checks what a table claims of the slots that its edges cut, as far as the readings given tell.
+func (r *replica) verifyCuts(got *tile.Table, source int, edges []int64, readings []facttest.Reading) {
+	before := func(t int64) int {
+		return sort.Search(len(readings), func(i int) bool { return readings[i].Time >= t })
+	}
+	for e := 0; e < len(edges) && got.Period != 0 && !got.Unslotted.Has(source); e++ {
+		slot := model.Span{From: edges[e], To: edges[e]}.Whole(got.Period)
+		early, late := before(slot.From) < before(edges[e]), before(edges[e]) < before(slot.To)
+		gotEarly, gotLate := got.Cut[e].Early.Has(source), got.Cut[e].Late.Has(source)
+		if gotEarly != early && (early || e > 0) || gotLate != late && (late || e < len(edges)-1) {
+			r.t.Fatalf("the edge at %d has readings before and after it: %v and %v, want %v and %v", edges[e], gotEarly, gotLate, early, late)
 		}
 	}
 }

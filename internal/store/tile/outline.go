@@ -1,6 +1,20 @@
 package tile
 
-import "github.com/lacuna-archive/lacuna/internal/base/codec"
+import (
+	"math"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// BeginOutlines returns the time of the buckets alone, and gives up on the slots that their edges cut: an outline
+// does not tell which of those have a reading.
+func (t *Table) BeginOutlines() model.Span {
+	for i := range t.Unslotted {
+		t.Unslotted[i] = math.MaxUint64
+	}
+	return model.Span{From: t.edges[0], To: t.edges[len(t.edges)-1]}
+}
 
 // EdgeAfter returns the end of the bucket that has a time, or the time itself if none has.
 func (t *Table) EdgeAfter(time int64) int64 {

@@ -17,7 +17,7 @@ type Table struct {
 	Period int64
 	// Cut has each edge's slot. With it, a bucket's count tells how many of its slots have no reading.
 	Cut []CutSlot
-	// Unslotted has the columns of which Cut knows nothing, since their rows are not the slots.
+	// Unslotted has the columns of which Cut knows nothing, such as those whose rows are not these slots.
 	Unslotted Set
 
 	edges   []int64
