@@ -219,7 +219,8 @@ is a guess: a source with a stray row could have had two in a silence. The bound
 
 A tail that turns into a gap can still add one, if the rest of the tail shares its interval. So the importer now sends runs before marks,
 and an import that is cut short leaves no gap. No figure of a level depends on a count, so the cached totals serve these sources as before, and a pass over
-their holes corrects the counts afterwards.
+their holes corrects the counts afterwards. That pass is the price. With an interval given to all 2,000 machines of `BenchmarkQuestions`, a warm week by
+site and hour took 20 ms of processor time instead of 4.4 as a level, and 8 to 9 instead of 2 to 4.5 with `over` (single runs on a busy machine). Sources without one pay nothing.
 
 The 33 traces, imported whole, and then with 2% of their rows hidden:
 

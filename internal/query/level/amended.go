@@ -15,7 +15,7 @@ func (w *Worker) holesOf(source int, window model.Span) []model.Hole {
 func (w *Worker) CountByInterval(shares []Share, shareOf func(source int) int) {
 	for i := range w.Sources {
 		s := &w.Sources[i]
-		if s.Amendments.Interval == 0 || shareOf(i) < 0 {
+		if s.Amendments.Interval <= s.Period || shareOf(i) < 0 {
 			continue
 		}
 		share := &shares[shareOf(i)]
