@@ -72,7 +72,8 @@ func TestSelectAgreesWithTestingEveryMachine(t *testing.T) {
 				t.Errorf("%s: slice %d is wrongly whole or not", text, selected.Slice.ID)
 			}
 		}
-		if !slices.Equal(got, want) || len(s.SelectMachines(matchers)) != matched {
+		same := func(a, b Source) bool { return a.ID == b.ID && a.Machine == b.Machine && *a.Stream == *b.Stream }
+		if !slices.EqualFunc(got, want, same) || len(s.SelectMachines(matchers)) != matched {
 			t.Errorf("%s: got %d sources, want %d", text, len(got), len(want))
 		}
 	}

@@ -147,10 +147,21 @@ func (s *Slice) metricSources(metric uint32) *metricSources {
 				c.terms = c.terms || m.Term() > 1 || source.Resumes != 0
 			}
 		}
+		shareStreams(c.sources)
 		c.ends = endsOf(c.sources)
 		known = slices.Insert(slices.Clip(known), at, c)
 		if s.byMetric.CompareAndSwap(old, &known) {
 			return c
+		}
+	}
+}
+
+// shareStreams gives neighbours that declare the same one stream. A wide question reads each, and would
+// otherwise wait for memory once for every machine.
+func shareStreams(sources []Source) {
+	for i := 1; i < len(sources); i++ {
+		if *sources[i].Stream == *sources[i-1].Stream {
+			sources[i].Stream = sources[i-1].Stream
 		}
 	}
 }

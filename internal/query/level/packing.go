@@ -102,7 +102,7 @@ func (p *packing) addTo(dst []float64, codes []byte, first int) {
 
 // sum returns the sum of up to a thousand figures that are not kept as their own bits, given that of their codes.
 func (p *packing) sum(codes uint64, n int) float64 {
-	switch whole := float64(p.base*int64(n) + int64(codes<<(p.shift&63))); {
+	switch whole := float64(p.whole(codes, n)); {
 	case p.width == 0:
 		return p.constant() * float64(n)
 	case p.places == 0:
@@ -113,6 +113,11 @@ func (p *packing) sum(codes uint64, n int) float64 {
 		return p.constant()
 	}
 	return 0
+}
+
+// whole returns the sum of some figures times their power of ten, given that of their codes.
+func (p *packing) whole(codes uint64, n int) int64 {
+	return p.base*int64(n) + int64(codes<<(p.shift&63))
 }
 
 // sumRaw adds up figures that are kept as their own bits.

@@ -2,6 +2,7 @@ package level
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -153,82 +154,84 @@ func (t *tour) addHours(d *day, end, cut int) {
 func (t *tour) addCounts(d *day, s *stop) {
 	h, next := &d.hours[s.hour], &d.hours[s.hour+1]
 	slots, out := t.panes.inHour[s.firstCut:s.endCut], t.cutCounts[s.firstCut:s.endCut]
-	if !s.inside && s.firstCut > 0 {
+	if !s.inside {
 		for k, n := range &next.before {
 			out[0][k] = t.midnight[k] + int64(n)
 		}
 		return
 	}
+	for i, slot := range slots {
+		for k, base := range &h.base {
+			out[i][k] = t.midnight[k] + int64(h.before[k]+uint32(base)*uint32(slot))
+		}
+	}
 	codes := d.countCodesOf(s.hour)
-	for k, width := range &h.width {
-		first, base := t.midnight[k]+int64(h.before[k]), int64(h.base[k])
-		if width == 0 {
-			for i, slot := range slots {
-				out[i][k] = first + base*int64(slot)
+	for k := 0; len(codes) > 0; k++ {
+		if width := int(h.width[k]); width > 0 {
+			total := next.before[k] - h.before[k] - uint32(h.base[k])*uint32(t.hourSlots)
+			for i, sum := range t.codesBefore(codes, width, uint64(total), slots) {
+				out[i][k] += int64(sum)
 			}
-			continue
+			codes = codes[t.hourSlots*width:]
 		}
-		total := uint64(next.before[k]-h.before[k]) - uint64(base)*uint64(t.hourSlots)
-		sum := codeSum{codes: codes, width: int(width), slots: t.hourSlots, total: total}
-		for i, slot := range slots {
-			sum.advance(int(slot))
-			out[i][k] = first + base*int64(slot) + int64(sum.before)
-		}
-		codes = codes[t.hourSlots*int(width):]
 	}
 }
 
 // addLevels adds each piece of a stop's hour to its pane.
 func (t *tour) addLevels(d *day, s *stop) {
-	if !s.inside && s.firstCut > 0 {
+	if !s.inside {
 		t.hour--
 		t.addHours(d, s.hour+1, s.firstCut)
 		return
 	}
 	levels, codes := d.levelsOf(s.hour)
+	slots := t.panes.inHour[s.firstCut:s.endCut]
 	for i := range levels {
 		h, out := &levels[i], t.sums.column(d.kept[i])
-		sum := codeSum{codes: codes, width: int(h.width), slots: t.hourSlots, total: h.total}
-		for cut := s.firstCut; cut <= s.endCut && cut <= len(out); cut++ {
-			from, before, to := sum.slot, sum.before, t.hourSlots
-			if cut < s.endCut {
-				to = int(t.panes.inHour[cut])
+		// The piece before the first cut of all, and that after the last, lie in no pane.
+		pane, from, before := s.firstCut-1, 0, uint64(0)
+		for j, upTo := range append(t.codesBefore(codes, int(h.width), h.total, slots), h.total) {
+			to := t.hourSlots
+			if j < len(slots) {
+				to = int(slots[j])
 			}
-			switch sum.advance(to); {
-			case cut == 0 || from == to:
+			switch {
+			case uint(pane) >= uint(len(out)) || from == to:
+			case h.places == 0 && h.width&7 != 0: // as most are
+				out[pane] += float64(h.whole(upTo-before, to-from))
 			case h.width == 8:
-				out[cut-1] += sumRaw(codes[8*from : 8*to])
+				out[pane] += sumRaw(codes[8*from : 8*to])
 			default:
-				out[cut-1] += h.sum(sum.before-before, to-from)
+				out[pane] += h.sum(upTo-before, to-from)
 			}
+			pane, from, before = pane+1, to, upTo
 		}
 		codes = codes[t.hourSlots*int(h.width):]
 	}
 }
 
-// codeSum goes forwards through an hour's codes. Those of 0 or 8 bytes count for nothing.
-type codeSum struct {
-	codes        []byte
-	width, slots int
-	total        uint64
-	slot         int
-	before       uint64 // the sum of the codes before that slot
-}
-
-// advance moves on to a slot, from here or from the hour's end, whichever is nearer. Whole numbers lose
-// nothing by subtraction.
-func (c *codeSum) advance(to int) {
-	switch from := c.slot; {
-	case to == c.slots || c.width&7 == 0:
-		c.before = c.total
-	case to == from+1:
-		c.before += uint64(vector.Code(c.codes, c.width, from))
-	case to-from <= c.slots-to:
-		c.before += vector.SumCodes(c.codes[from*c.width:to*c.width], c.width)
-	default:
-		c.before = c.total - vector.SumCodes(c.codes[to*c.width:c.slots*c.width], c.width)
+// codesBefore returns the sum of an hour's codes before each of some slots, given that of all. Codes of 0 or 8
+// bytes count for nothing. It goes on from the slot before or back from the hour's end, whichever is nearer:
+// whole numbers lose nothing by subtraction.
+func (t *tour) codesBefore(codes []byte, width int, total uint64, slots []uint16) []uint64 {
+	sums := t.codeSums[:len(slots)]
+	if width&7 == 0 {
+		clear(sums)
+		return sums
 	}
-	c.slot = to
+	from, sum, end := 0, uint64(0), t.hourSlots*width
+	for i, slot := range slots {
+		switch to := int(slot) * width; {
+		case to == from+width:
+			sum += uint64(binary.LittleEndian.Uint32(codes[from:from+4])) & (1<<(8*width&63) - 1)
+		case to-from <= end-to:
+			sum += vector.SumCodes(codes[from:to], width)
+		default:
+			sum = total - vector.SumCodes(codes[to:end], width)
+		}
+		sums[i], from = sum, int(slot)*width
+	}
+	return sums
 }
 
 // doubt is a reading that may lie on either side of an edge.

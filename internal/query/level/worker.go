@@ -52,6 +52,7 @@ type Worker struct {
 	sums      []paneSums
 	draft     draft
 	cutCounts []counts // before each cut
+	codeSums  [model.Hour/leastTotalledPeriod + 2]uint64
 	stored    []float64
 	volumes   []*volume
 	laneSums  [tile.MaxColumns]int64

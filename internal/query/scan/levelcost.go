@@ -10,9 +10,10 @@ import (
 
 // Rough processor times of level questions. BenchmarkQuestions prints them beside the real ones.
 const (
-	readingCost     = 4 * time.Nanosecond   // decoding and adding one reading
-	rowCost         = 16 * time.Nanosecond  // summing a row of a page
-	totalBucketCost = 200 * time.Nanosecond // a slice's totals for one bucket
+	readingCost     = 3 * time.Nanosecond   // decoding and adding one reading
+	rowCost         = 12 * time.Nanosecond  // summing a row of a page
+	totalBucketCost = 150 * time.Nanosecond // a slice's totals for one bucket
+	totalDayCost    = 1 * time.Microsecond  // and for one day
 	totalSlotCost   = time.Nanosecond       // merging one of their slots, for a peak
 	// finestPace is the time between readings that estimates assume at least. A finer period mostly
 	// stands for times that jitter.
@@ -44,7 +45,7 @@ func (q *Question) totalsCost(s inventory.Selected) time.Duration {
 	if !level.Totalled(like.Period) {
 		return n * q.levelCost(like)
 	}
-	cost := n*sourceCost + time.Duration(q.Buckets)*totalBucketCost
+	cost := n*sourceCost + time.Duration(q.Buckets)*totalBucketCost + q.days()*totalDayCost
 	if !q.LevelReduction().Additive() {
 		cost += q.slots(like) * totalSlotCost
 	}
@@ -53,7 +54,11 @@ func (q *Question) totalsCost(s inventory.Selected) time.Duration {
 
 // walkCost estimates the processor time for going through each of a source's readings.
 func (q *Question) walkCost(like *inventory.Stream) time.Duration {
-	if like.Hold == like.Period && q.Across != model.AcrossMin && q.Across != model.AcrossMax && !q.ByMachine() {
+	switch {
+	case like.Hold != like.Period:
+	case q.ByMachine() && (q.Then == model.ThenMin || q.Then == model.ThenMax): // the store has the extremes
+		return 0
+	case !q.ByMachine() && q.Across != model.AcrossMin && q.Across != model.AcrossMax:
 		return q.slots(like) * rowCost / pageSources
 	}
 	return q.slots(like) * readingCost

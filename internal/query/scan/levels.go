@@ -37,8 +37,10 @@ const maxSharedCells = 2 * subanswer.Stretch
 // is set, all that their totals do. The caller must call close.
 func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.Span, totals bool, snapshot *inventory.Snapshot) error {
 	list, needed := buffers.Sized(w.levels.Sources, len(sources)), span
-	for i := range sources {
-		vector.Prefetch(unsafe.Slice(sources[i].Stream, 1))
+	for i := 1; i < len(sources); i++ {
+		if sources[i].Stream != sources[i-1].Stream {
+			vector.Prefetch(unsafe.Slice(sources[i].Stream, 1))
+		}
 	}
 	for i := range sources {
 		in, s := &sources[i], &list[i]

@@ -95,11 +95,29 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 		found = append(found, fmt.Sprint(table.Count[:n], table.Value[:min(int(stat), 1)*n], table.Time[:int(stat/Last)*n], table.Cut))
 	}
 	columns.Match(p, s.ids)
+	series, err := s.series(p, blocks, s.span, Set{rng.Uint64()})
+	if found = append(found, fmt.Sprint(series)); err != nil {
+		return nil, err
+	}
 	var slots Slots
 	slots.Reset(s.span, s.period, make([]int, len(s.ids)), 1)
 	err = slots.AddPage(p, blocks, &columns)
 	slots.Finish()
 	return append(found, fmt.Sprint(slots.Sums, slots.Flips)), err
+}
+
+// series returns the readings of some columns in a span.
+func (s *sample) series(p *Page, blocks Blocks, span model.Span, wanted Set) (found [][]facttest.Reading, _ error) {
+	var columns Columns
+	var series Series
+	columns.Match(p, s.ids)
+	series.Reset(span, wanted)
+	err := series.AddPage(p, blocks, &columns)
+	series.Finish()
+	for column := range s.ids {
+		found = append(found, facttest.Readings(series.Runs(column), model.Always))
+	}
+	return found, err
 }
 
 // eachKernelSet runs a loop with the portable code, and then with the kernels if the processor has them.
@@ -141,6 +159,28 @@ func TestKernelsAndPortableLoopsGiveBackWhatWasWritten(t *testing.T) {
 	}
 	if withRows < 20 {
 		t.Errorf("only %d of the pages have rows", withRows)
+	}
+}
+
+func TestSeriesHaveTheWantedReadings(t *testing.T) {
+	for seed := range uint64(20) {
+		rng := rand.New(rand.NewPCG(seed, 4))
+		s, wanted := newSample(rng), Set{rng.Uint64()}
+		span := model.Span{From: s.span.From + rng.Int64N(70*s.period), To: s.span.To - rng.Int64N(20*s.period)}
+		p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
+		got, err := s.series(p, opened{p, s.bytes}, span, wanted)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for column, runs := range s.runs {
+			if !wanted.Has(column) {
+				runs = nil
+			}
+			same := func(a, b facttest.Reading) bool { return a.Time == b.Time && a.Bits == b.Bits }
+			if !slices.EqualFunc(got[column], facttest.Readings(runs, span), same) {
+				t.Fatalf("seed %d: column %d comes back changed", seed, column)
+			}
+		}
 	}
 }
 

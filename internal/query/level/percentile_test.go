@@ -1,0 +1,56 @@
+package level
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// The reducer keeps every level, and is itself checked against all possible histories.
+func TestAPercentileThatLeavesSlotsOutIsTheReducers(t *testing.T) {
+	const period = 1000
+	shapes := []func(rng *rand.Rand, slot int) float64{
+		func(rng *rand.Rand, _ int) float64 { return float64(rng.IntN(5)) },
+		func(rng *rand.Rand, _ int) float64 { return rng.NormFloat64() },
+		func(_ *rand.Rand, slot int) float64 { return float64(slot) },
+		func(_ *rand.Rand, slot int) float64 { return float64(-slot / 50) },
+		func(rng *rand.Rand, _ int) float64 { return math.Ldexp(rng.NormFloat64(), rng.IntN(2000)-1000) },
+		func(rng *rand.Rand, _ int) float64 { return []float64{7, 7, 7, math.Inf(1)}[rng.IntN(4)] },
+	}
+	pruned := 0
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		p, slots, shape := []int64{1, 5, 20, 50, 80, 95, 99}[rng.IntN(7)], rng.IntN(3000), shapes[rng.IntN(len(shapes))]
+		var reducer model.Reducer
+		reducer.Reset(model.ThenLast+model.Then(p), model.Day)
+		var others []timed
+		length := int64(slots) * period
+		for range rng.IntN(8) {
+			o := timed{shape(rng, rng.IntN(3000)), 1 + rng.Int64N(period<<rng.IntN(11)), rng.IntN(2) == 0}
+			reducer.Add(model.Figures{Lower: o.value, Upper: o.value}, o.open, o.length)
+			others, length = addTimed(others, o), length+o.length
+		}
+		var l levels
+		l.reset(p, length)
+		for slot := 0; slot < slots; {
+			values := make([]float64, min(rng.IntN(400), slots-slot))
+			for i := range values {
+				values[i], slot = shape(rng, slot), slot+1
+				reducer.Add(model.Figures{Lower: values[i], Upper: values[i]}, false, period)
+			}
+			l.add(values, period)
+		}
+		got, want := model.Figures{Lower: l.percentile(others, false), Upper: l.percentile(others, true)}, reducer.Figures()
+		if want.Observed = 0; got != want && length > 0 {
+			t.Fatalf("seed %d, p%d: got %v, want %v", seed, p, got, want)
+		}
+		if l.dropped > 0 {
+			pruned++
+		}
+	}
+	if pruned < 100 {
+		t.Errorf("slots were left out only %d times", pruned)
+	}
+}
