@@ -18,6 +18,7 @@ type holeTree struct {
 	steadiness
 	holeSums
 	digest   uint64
+	firstTo  int64 // where the first child ends
 	packed   []byte
 	children []holeTree
 }
@@ -44,7 +45,7 @@ func newLeaf(holes []Hole, period int64) holeTree {
 }
 
 func newBranch(children []holeTree) holeTree {
-	n := holeTree{from: children[0].from, to: children[len(children)-1].to, children: children}
+	n := holeTree{from: children[0].from, to: children[len(children)-1].to, firstTo: children[0].to, children: children}
 	n.steadiness = children[0].steadiness
 	for i := range children {
 		c := &children[i]

@@ -1,54 +1,56 @@
 package model
 
-// touch reads a byte in each cache line of b, so that the processor fetches them all at once
-// and not one by one as a decoder reaches them. The result means nothing.
-//
-//go:noinline
-func touch(b []byte) (sum byte) {
-	const line = 64
-	for i := len(b) - 1; i > -line && len(b) > 0; i -= line {
-		sum += b[max(i, 0)]
-	}
-	return sum
-}
+import "github.com/lacuna-archive/lacuna/internal/base/vector"
 
 // Prefetcher brings the holes of many timelines into a core's cache together. Each step down a tree
 // waits for memory, and side by side those waits overlap.
-type Prefetcher struct {
-	level, next []*holeTree
-	sum         int64
-}
+type Prefetcher struct{ level, next []*holeTree }
 
 // maxPrefetched is the most nodes of one level that are worth fetching ahead.
 const maxPrefetched = 1024
 
-// Add adds a timeline to the next Fetch.
+// Add adds a timeline to the next Fetch or FetchUnsteady.
 func (p *Prefetcher) Add(t *Timeline) {
 	if t.closed != nil {
 		p.level = append(p.level, t.closed)
+		vector.PrefetchAt(t.closed)
 	}
 }
 
 // Fetch fetches the holes at both ends of a window and, with between, those between them. It
 // forgets the timelines.
 func (p *Prefetcher) Fetch(w Span, between bool) {
-	for _, n := range p.level {
-		p.sum += n.from + int64(len(n.children))
-	}
+	p.descend(w, func(n *holeTree) bool { return n.to > w.From }, func(n, child *holeTree) bool {
+		return between || child.from <= w.From || child == &n.children[0] || w.To < n.to && child == &n.children[n.childAt(w.To)]
+	})
+}
+
+// FetchUnsteady fetches what Unsteady looks at for a window. It forgets the timelines.
+func (p *Prefetcher) FetchUnsteady(w Span) {
+	p.descend(w, func(n *holeTree) bool { return n.since > max(n.from, w.From) }, func(_, _ *holeTree) bool { return true })
+}
+
+// descend fetches the insides of the nodes that are wanted, and goes on to those of their children in a window
+// that are chosen.
+func (p *Prefetcher) descend(w Span, wanted func(n *holeTree) bool, chosen func(n, child *holeTree) bool) {
 	for len(p.level) > 0 {
-		for _, n := range p.level {
-			p.sum += int64(touch(n.packed))
-			for i := range n.children {
-				p.sum += n.children[i].from + int64(len(n.children[i].children))
+		for i, n := range p.level {
+			switch {
+			case !wanted(n):
+				p.level[i] = nil
+			case n.children == nil:
+				p.level[i] = nil
+				vector.Prefetch(n.packed)
+			default: // a search goes backwards, and children are mostly alike in length
+				vector.Prefetch(n.children[n.guessChild(w.From):])
 			}
 		}
 		for _, n := range p.level {
-			if n.children == nil {
+			if n == nil {
 				continue
 			}
-			first, last := n.childAt(w.From), n.childAt(w.To)
-			for i := first; i <= last; i++ {
-				if i == first || i == last || between && len(p.next) < maxPrefetched {
+			for i, last := n.childAt(w.From), n.childAt(w.To); i <= last && len(p.next) < maxPrefetched; i++ {
+				if chosen(n, &n.children[i]) {
 					p.next = append(p.next, &n.children[i])
 				}
 			}
@@ -56,4 +58,11 @@ func (p *Prefetcher) Fetch(w Span, between bool) {
 		clear(p.level)
 		p.level, p.next = p.next, p.level[:0]
 	}
+}
+
+// guessChild returns about the child that has a time, or an earlier one, without a look at them. A timeline's first
+// hole begins in 1970, so it goes by the time since the first child ended.
+func (n *holeTree) guessChild(t int64) int {
+	later := float64(max(n.to-t, 0)) / float64(n.to-n.firstTo+1) * float64(len(n.children)-1)
+	return max(len(n.children)-2-int(min(later, fanout)), 0)
 }

@@ -58,7 +58,7 @@ func (w *driftWalk) tree(n *holeTree) {
 		w.anchor(n.since, n.drift)
 		w.anchor(n.to, n.drift)
 	case n.children != nil:
-		for i := range n.children {
+		for i := n.childAt(w.window.From); i < len(n.children); i++ {
 			w.tree(&n.children[i])
 		}
 	default:
@@ -100,27 +100,4 @@ func (t *Timeline) Unsteady(dst []Span, life, window Span) []Span {
 		}
 	}
 	return append(w.spans, Span{max(min(t.from, alive.To), alive.From), window.To})
-}
-
-// FetchUnsteady fetches what Unsteady looks at for a window. It forgets the timelines.
-func (p *Prefetcher) FetchUnsteady(w Span) {
-	for _, n := range p.level {
-		p.sum += n.from + n.since + int64(len(n.children))
-	}
-	for len(p.level) > 0 {
-		for _, n := range p.level {
-			if n.since <= max(n.from, w.From) || n.from >= w.To {
-				continue
-			}
-			p.sum += int64(touch(n.packed))
-			for i := range n.children {
-				p.sum += n.children[i].from + int64(len(n.children[i].children))
-				if len(p.next) < maxPrefetched {
-					p.next = append(p.next, &n.children[i])
-				}
-			}
-		}
-		clear(p.level)
-		p.level, p.next = p.next, p.level[:0]
-	}
 }

@@ -68,11 +68,12 @@ type stop struct {
 	held *heldPage // if it is in memory
 	// page is its index in the part, and nth how many of the part's stops come before it.
 	page, nth int32
+	cut       bool // its directory is not enough
 }
 
 const (
 	// pagesAhead is by how many stops a page is asked from memory early.
-	pagesAhead = 3
+	pagesAhead = 6
 	// A scan of more than shortScan parts tells the cache of only one use in rareUse. Looking a page up takes as
 	// long as scanning it does, and what small questions need should stay in the cache first.
 	shortScan, rareUse = 4, 16
@@ -84,7 +85,7 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	r.stops = r.stops[:0]
 	for _, p := range slices.Backward(r.parts[first:end]) {
 		if p.format != 1 {
-			r.addStops(p, ids)
+			r.addStops(p, ids, to.Cuts(model.Span{From: p.base(), To: p.base() + model.Day}))
 		} else if err := scanOld(p, ids, to); err != nil {
 			return r.shard.note(p.damage(err))
 		}
@@ -99,10 +100,10 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	return nil
 }
 
-func (r *Reader) addStops(p *part, ids []model.SourceID) {
+func (r *Reader) addStops(p *part, ids []model.SourceID, cut bool) {
 	var nth int32
 	for g := range p.pagesWith(ids) {
-		r.stops, nth = append(r.stops, stop{p, p.held[g].Load(), int32(g), nth}), nth+1
+		r.stops, nth = append(r.stops, stop{p, p.held[g].Load(), int32(g), nth, cut}), nth+1
 	}
 }
 
@@ -112,12 +113,12 @@ func (r *Reader) visitStops(ids []model.SourceID, to scanner, short bool) error 
 	unseen, fetched, ahead := 0, 0, false
 	for k := range r.stops {
 		for ; fetched < min(k+1+pagesAhead, len(r.stops)); fetched++ {
-			if held := r.stops[fetched].held; held != nil {
-				held.prefetch()
+			if s := &r.stops[fetched]; s.held != nil {
+				s.held.prefetch(s.cut)
 			}
 		}
 		if r.scanned.waited && !ahead {
-			readAhead(r.stops[k:], to)
+			readAhead(r.stops[k:])
 			ahead = true
 		}
 		s := &r.stops[k]
@@ -163,11 +164,11 @@ func (p *part) pagesWith(ids []model.SourceID) iter.Seq[int] {
 
 // readAhead asks the disk for what a scan will read at some stops. A scan of many days makes many small
 // reads, and a disk serves those together in little more than the time of one.
-func readAhead(stops []stop, to scanner) {
+func readAhead(stops []stop) {
 	for _, s := range stops {
 		switch p, at := s.part, s.part.pages[s.page]; {
 		case s.held != nil:
-		case to.Cuts(model.Span{From: p.base(), To: p.base() + model.Day}):
+		case s.cut:
 			p.file.Expect(at.Offset, at.Size)
 		default:
 			p.file.Expect(at.Offset, at.Directory)

@@ -39,9 +39,11 @@ type heldPage struct {
 	place *atomic.Pointer[heldPage] // in its part
 }
 
-func (h *heldPage) prefetch() {
-	vector.Prefetch(h.blockRoom[:1])
-	h.Prefetch()
+func (h *heldPage) prefetch(cut bool) {
+	if cut {
+		vector.PrefetchAt(&h.blocks)
+	}
+	h.Prefetch(cut)
 }
 
 // Evicted implements [cache.Watcher].

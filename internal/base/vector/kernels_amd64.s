@@ -238,12 +238,14 @@ four:
 TEXT ·prefetchKernel(SB), NOSPLIT, $0-16
 	MOVQ p+0(FP), SI
 	MOVQ bytes+8(FP), CX
+	ADDQ SI, CX
+	ANDQ $-64, SI       // or the last line may be left out
 
 loop:
 	PREFETCHT0 (SI)
 	ADDQ       $64, SI
-	SUBQ       $64, CX
-	JG         loop
+	CMPQ       SI, CX
+	JB         loop
 	RET
 
 // COMBINE is the loop over the lanes in R10, with the neutral figure in Y14. It keeps the figures in Y0,

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // entryBytes is the memory of a page apart from its tallies, with its place in the cache.
@@ -56,7 +57,7 @@ func (c *pageCache) dropBefore(t int64) {
 	keys := c.pages.Keys()
 	c.mu.Unlock()
 	for _, key := range keys {
-		if key.from+(pageSize-1)*key.step >= t {
+		if key.from+(pageSize-1)*model.Hour >= t {
 			continue
 		}
 		c.mu.Lock()

@@ -12,28 +12,22 @@ import (
 
 const (
 	minute = 60_000
-	// pageSize is the number of cells in a page: for hourly cells, a day.
+	// pageSize is the number of cells in a page: a day's.
 	pageSize = model.MaxTallies
-	// Grids that are finer or longer than this would only push the others out.
-	minSummaryStep    = 5 * minute
+	// maxSummaryBuckets keeps a very long question from pushing out all other pages.
 	maxSummaryBuckets = 100 * pageSize
-	// maxSummaryRange bounds the number of hours whose stamps a question reads.
-	maxSummaryRange = 400 * model.Day
 )
 
-// summaries keeps the finished cells of whole slices, for grids that questions have in common. One
+// summaries keeps the finished hourly cells of whole slices, since many questions have those in common. One
 // cell serves every reduction across sources.
 // They are made when first asked for, and checked against the store's stamps at each use, so late
 // data costs just the buckets that it changed.
-type summaries struct {
-	// Pages of whole hours have a cache of their own, so that rarer grids cannot push them out.
-	hourly, others *pageCache
-}
+type summaries struct{ pages *pageCache }
 
 type pageKey struct {
-	slice, metric     uint32
-	over              model.Over
-	step, width, from int64
+	slice, metric uint32
+	over          model.Over
+	from          int64
 }
 
 // page is consecutive cells of one slice. It never changes once it is in the cache.
@@ -58,29 +52,20 @@ type pageWork struct {
 	made     []model.Tally
 }
 
-func newSummaries(bytes int64) *summaries {
-	return &summaries{hourly: newPageCache(bytes - bytes/5), others: newPageCache(bytes / 5)}
-}
+func newSummaries(bytes int64) *summaries { return &summaries{newPageCache(bytes)} }
 
-func (m *summaries) cache(key pageKey) *pageCache {
-	if key.step == model.Hour && key.width == model.Hour && key.from%model.Hour == 0 {
-		return m.hourly
-	}
-	return m.others
-}
-
-// Summarizable tells whether other questions are likely to have the same buckets: those that begin
-// on whole minutes or, as those of Prometheus do, a millisecond later.
+// Summarizable tells whether the buckets are whole hours or, as those of Prometheus do, begin a millisecond later.
+// Summaries of other grids were seldom used twice, and cost more to make than a scan; see journal/steady-sources.md.
 func (q *Question) Summarizable() bool {
-	return !q.Level && q.Step >= minSummaryStep && q.Step%minute == 0 && q.Width%minute == 0 && q.From%minute <= 1 &&
-		q.Buckets > 1 && q.Buckets <= maxSummaryBuckets && q.To-q.From <= maxSummaryRange && q.Width <= pageSize*q.Step
+	return !q.Level && q.Step == model.Hour && q.Width == model.Hour && q.From%model.Hour <= 1 &&
+		q.Buckets > 1 && q.Buckets <= maxSummaryBuckets
 }
 
 // locate returns the page that has bucket i of a question, and the bucket's place there.
 func locate(q *Question, slice *inventory.Slice, metric uint32, i int) (pageKey, int) {
 	from := q.From + int64(i)*q.Step
 	at := from / q.Step % pageSize
-	return pageKey{slice.ID, metric, q.Over, q.Step, q.Width, from - at*q.Step}, int(at)
+	return pageKey{slice.ID, metric, q.Over, from - at*q.Step}, int(at)
 }
 
 // has guesses whether most of a question's cells are there.
@@ -92,7 +77,7 @@ func (m *summaries) has(q *Question, selected inventory.Selected) bool {
 // get returns a page, if there is one that holds for a slice. Machines that come and go after the
 // page's time make no difference to it.
 func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
-	p := m.cache(key).get(key)
+	p := m.pages.get(key)
 	switch {
 	case p == nil || p.slice.Value() == slice:
 		return p
@@ -101,13 +86,13 @@ func (m *summaries) get(key pageKey, slice *inventory.Slice) *page {
 	}
 	renewed := *p
 	renewed.slice = weak.Make(slice)
-	m.cache(key).put(key, &renewed)
+	m.pages.put(key, &renewed)
 	return &renewed
 }
 
 // members returns a checksum of what a slice declares about the time of a page.
 func members(key pageKey, slice *inventory.Slice) (sum uint64) {
-	to := key.from + (pageSize-1)*key.step + key.width
+	to := key.from + model.Day
 	for _, s := range slice.Sources(key.metric) {
 		if s.Start < to && s.End > key.from {
 			for _, v := range [...]uint64{uint64(s.ID), uint64(s.Start), uint64(min(s.End, to)), math.Float64bits(s.Min), math.Float64bits(s.Max)} {
@@ -196,7 +181,7 @@ func (m *summaries) fill(q *Question, slice *inventory.Slice, w *worker) error {
 			copy(p.stamps[at:], work.stamps[first:][:whole])
 			copy(p.shared[at:], w.shared[first-from:][:whole])
 			p.cells = p.cells.With(at, work.made[first-from:][:whole])
-			m.cache(key).put(key, p)
+			m.pages.put(key, p)
 		}
 	}
 	return nil

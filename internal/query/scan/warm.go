@@ -67,8 +67,7 @@ func (wr *Warmer) Expire(horizon int64) {
 	}
 	wr.horizon = horizon
 	wr.scanner.cache.DropIf(cache.Totals, func(key cache.Key) bool { return level.EndOf(key) <= horizon })
-	wr.scanner.summaries.hourly.dropBefore(horizon)
-	wr.scanner.summaries.others.dropBefore(horizon)
+	wr.scanner.summaries.pages.dropBefore(horizon)
 }
 
 type columnKey struct {
@@ -224,7 +223,7 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 	}
 	var tasks []warmTask
 	if anyDue {
-		tasks = w.plan(holdings, wr.scanner.summaries.hourly.capacity()*9/10)
+		tasks = w.plan(holdings, wr.scanner.summaries.pages.capacity()*9/10)
 	}
 	err := wr.scanner.scheduler.Run(ctx, sched.Job{Background: true, Tasks: len(tasks), Run: func(i int) error {
 		return wr.scanner.summaries.warm(&tasks[i], w)

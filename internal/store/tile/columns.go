@@ -21,7 +21,7 @@ type Columns struct {
 	bases       [Lanes]float64
 	packedBases *[Lanes]float64
 
-	// settled has the lanes that have a reading in one bucket from some time on; see Table.planBlock.
+	// settled has the lanes that have a reading in one bucket from some time on; for Last.
 	settled struct {
 		bucket int
 		since  int64

@@ -36,7 +36,7 @@ func (t *Table) AddPage(p *Page, blocks Blocks, columns *Columns) error {
 	if t.sweep == nil {
 		t.sweep = new(sweep)
 	}
-	for i := len(p.blocks) - 1; i >= 0; i-- {
+	for i, whole := len(p.blocks)-1, t.planWhole(p, columns); i >= 0 && !whole; i-- {
 		h := &p.blocks[i]
 		if h.lanes&columns.lanes != 0 && h.last >= t.span.From && h.first < t.span.To {
 			if err := t.planBlock(p, i, blocks, columns); err != nil {
@@ -58,6 +58,21 @@ func (t *Table) Finish() {
 // slotted tells whether a block's rows are the table's slots.
 func (t *Table) slotted(h *head) bool { return h.width == t.Period && h.start%h.width == 0 }
 
+// planWhole queues a page as if it were one block, if it can be, and tells whether it did.
+func (t *Table) planWhole(p *Page, columns *Columns) bool {
+	h := &p.whole
+	if h.lanes == 0 || !t.slotted(h) {
+		return false
+	}
+	span := h.span().Whole(t.Period)
+	bucket := t.bucketOf(span.From)
+	if bucket < 0 || bucket+1 == len(t.edges) || t.edges[bucket+1] < span.To || t.Stat == Last && !columns.superseded(h, bucket) {
+		return false
+	}
+	t.sweep.add(visit{head: h, columns: columns, directory: p.wholeData, edge: bucket + 1, countOnly: t.Stat == Last})
+	return true
+}
+
 func (t *Table) planBlock(p *Page, i int, blocks Blocks, columns *Columns) error {
 	h := &p.blocks[i]
 	span, lanes := h.span(), h.lanes&columns.lanes
@@ -73,7 +88,10 @@ func (t *Table) planBlock(p *Page, i int, blocks Blocks, columns *Columns) error
 		return nil
 	}
 	whole := t.edges[bucket+1] >= span.To
-	superseded := t.Stat == Last && columns.supersede(h, bucket, whole)
+	superseded := whole && t.Stat == Last && columns.superseded(h, bucket)
+	if whole && t.Stat == Last && !superseded {
+		columns.settle(h, bucket)
+	}
 	if whole && h.loose == nil && (t.Stat != Last || superseded) {
 		t.sweep.add(visit{head: h, columns: columns, directory: p.data, edge: bucket + 1, countOnly: superseded})
 		return nil
@@ -99,21 +117,19 @@ func (t *Table) planBlock(p *Page, i int, blocks Blocks, columns *Columns) error
 	return nil
 }
 
-// supersede tells whether a block lies wholly in a bucket in which each of its lanes is known to have a later
-// reading. If not, it notes the block's own.
-func (c *Columns) supersede(h *head, bucket int, whole bool) bool {
-	s, lanes := &c.settled, h.lanes&c.lanes
-	switch {
-	case !whole:
-		return false
-	case s.bucket != bucket || s.lanes == 0:
-		s.bucket, s.since, s.lanes = bucket, h.first, lanes
-	case h.last < s.since && lanes&^s.lanes == 0:
-		return true
-	default:
-		s.since, s.lanes = min(s.since, h.first), s.lanes|lanes
+// superseded tells whether each lane of a block is known to have a later reading in its bucket.
+func (c *Columns) superseded(h *head, bucket int) bool {
+	s := &c.settled
+	return s.bucket == bucket && h.last < s.since && h.lanes&c.lanes&^s.lanes == 0
+}
+
+// settle notes that the lanes of a block have readings in a bucket.
+func (c *Columns) settle(h *head, bucket int) {
+	s := &c.settled
+	if s.bucket != bucket || s.lanes == 0 {
+		s.bucket, s.since, s.lanes = bucket, h.first, 0
 	}
-	return false
+	s.since, s.lanes = min(s.since, h.first), s.lanes|h.lanes&c.lanes
 }
 
 // planTiles queues a visit for each tile of a block that has an edge, from that of the first visit on.

@@ -46,10 +46,13 @@ const (
 // Page is a page's directory: all but its blocks. It never changes.
 type Page struct {
 	// What every scan looks at comes first, and in one piece of memory.
-	sources  unique.Handle[string] // the same for pages that have the same sources
-	data     []byte
-	blocks   []head
-	headRoom [usualBlocks]head
+	sources unique.Handle[string] // the same for pages that have the same sources
+	data    []byte
+	blocks  []head
+	// whole, unless it has no lanes, is all the blocks as if they were one. Its lists are in wholeData.
+	whole     head
+	wholeData []byte
+	headRoom  [usualBlocks]head
 
 	first                    model.SourceID
 	day                      int64
@@ -119,7 +122,46 @@ func (p *Page) Open(directory []byte, at codec.Location, day int64) error {
 	if p.numbers = r.B; r.Err() != nil || p.Len() == 0 || p.first != at.First || p.Source(p.Len()-1) != at.Last || next != at.Size {
 		return codec.ErrMalformed
 	}
+	p.joinBlocks()
 	return nil
+}
+
+// joinBlocks sets whole, if there are several blocks that are alike. Most of a long range's days lie within one bucket.
+func (p *Page) joinBlocks() {
+	if len(p.blocks) < 2 {
+		return
+	}
+	whole := p.blocks[0]
+	var count, sum, least, greatest, next row
+	for i := range p.blocks {
+		h := &p.blocks[i]
+		if h.loose != nil || h.scale != whole.scale || h.width != whole.width || (h.start-whole.start)%h.width != 0 {
+			return
+		}
+		for _, list := range [...]struct {
+			from *list
+			to   *row
+		}{{&h.count, &count}, {&h.sum, &sum}} {
+			list.from.widen(&next, p.data)
+			for lane := range eachLane(h.lanes) {
+				if list.to[lane] += next[lane]; list.to[lane] < 0 || next[lane] < 0 {
+					return
+				}
+			}
+		}
+		for lane := range eachLane(h.lanes) {
+			if cell := h.least.get(p.data, lane); least[lane] == 0 || cell < least[lane] {
+				least[lane] = cell
+			}
+			greatest[lane] = max(greatest[lane], h.greatest.get(p.data, lane))
+		}
+		whole.lanes, whole.first, whole.last = whole.lanes|h.lanes, min(whole.first, h.first), max(whole.last, h.last)
+	}
+	p.wholeData, whole.count = keepList(make([]byte, 0, 6*Lanes+overread), &count)
+	p.wholeData, whole.sum = keepList(p.wholeData, &sum)
+	p.wholeData, whole.least = keepList(p.wholeData, &least)
+	p.wholeData, whole.greatest = keepList(p.wholeData, &greatest)
+	p.whole, p.wholeData = whole, append(p.wholeData, make([]byte, overread)...)
 }
 
 // VerifyDirectory checks a directory's checksum.
@@ -172,7 +214,7 @@ func (p *Page) readHead(r *codec.Reader, i, size int) {
 
 // Bytes returns the memory that the directory holds.
 func (p *Page) Bytes() int {
-	n := int(unsafe.Sizeof(*p)) + cap(p.data) + 4*cap(p.machines)
+	n := int(unsafe.Sizeof(*p)) + cap(p.data) + cap(p.wholeData) + 4*cap(p.machines)
 	if len(p.blocks) > usualBlocks {
 		n += int(unsafe.Sizeof(head{})) * cap(p.blocks)
 	}
@@ -186,9 +228,13 @@ func (p *Page) Bytes() int {
 	return n
 }
 
-// Prefetch asks for what every scan looks at.
-func (p *Page) Prefetch() {
-	vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Offsetof(p.first)))
+// Prefetch asks for what a scan looks at first, which is more if it cuts the page's day.
+func (p *Page) Prefetch(cut bool) {
+	size := unsafe.Offsetof(p.headRoom)
+	if cut {
+		size = unsafe.Offsetof(p.first)
+	}
+	vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(p)), size))
 }
 
 // Len returns the number of sources.

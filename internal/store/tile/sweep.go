@@ -34,7 +34,7 @@ type move struct {
 }
 
 // lookAhead is by how many visits a tile's bytes are asked for early, and its place in the block as many again.
-const lookAhead = 4
+const lookAhead = 6
 
 func (s *sweep) add(v visit) { s.queue = append(s.queue, v) }
 
