@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -46,11 +47,12 @@ type Cohort struct {
 	// Derived counts the days that loading has derived any hours of.
 	Derived int
 	// lanes is the members of the days that have that checksum.
-	lanes   []int
-	lanesOf uint64
+	lanes, room []int
+	lanesOf     uint64
 }
 
-// Cohorts returns the cohorts of a slice, all of whose sources of one metric the worker has.
+// Cohorts returns the cohorts of a slice, all of whose sources of one metric the worker has. They serve
+// it until the next call.
 func (w *Worker) Cohorts(slice uint32) (cohorts []*Cohort) {
 	var c *Cohort
 	for i := range w.Sources {
@@ -62,7 +64,11 @@ func (w *Worker) Cohorts(slice uint32) (cohorts []*Cohort) {
 			at := slices.IndexFunc(cohorts, has)
 			if at < 0 {
 				c = &Cohort{slice: slice, metric: s.ID.Metric(), period: s.Period, hold: s.Hold, start: model.Forever}
-				at, cohorts, c.sources = len(cohorts), append(cohorts, c), make([]int, 0, len(w.Sources)-i)
+				if at, cohorts = len(cohorts), append(cohorts, c); at == 0 { // mostly the only one
+					n := len(w.Sources)
+					w.indexes = buffers.Sized(w.indexes, 2*n)
+					c.sources, c.room = w.indexes[:0:n], w.indexes[n:n]
+				}
 			}
 			c = cohorts[at]
 		}
@@ -116,7 +122,8 @@ func (w *Worker) lanesOf(c *Cohort, d *day, midnight int64) []int {
 		return c.sources
 	}
 	if c.lanes == nil || c.lanesOf != d.members {
-		c.lanes, c.lanesOf = w.members(slices.Grow(c.lanes[:0], len(c.sources)), c, midnight), d.members
+		c.lanes, c.lanesOf = w.members(c.room[:0], c, midnight), d.members
+		c.room = c.lanes
 	}
 	return c.lanes
 }

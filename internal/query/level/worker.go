@@ -34,6 +34,7 @@ type Worker struct {
 	summed    []pick // sources for the store to add up
 	alike     map[likeness]int64
 	holes     []model.Hole
+	indexes   []int // of a cohort
 	stretches []model.Stretch
 	builders  []builder
 	alone     []loner // of each share

@@ -1,15 +1,20 @@
 package scan
 
 import (
+	"sync"
+
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // stretch is up to [subanswer.Stretch] of a group's cells, while tasks add to them.
 type stretch struct {
-	cells []model.Cell
+	cells *[]model.Cell
 	added int // cells, by all tasks together
 }
+
+var gatheredCells = sync.Pool{New: func() any { return new([]model.Cell) }}
 
 // deliver adds a task's cells to a group's, from bucket first on, and writes out the stretches
 // that this completes.
@@ -23,7 +28,8 @@ func (s *scan) deliver(w *worker, g *group, first int, cells []model.Cell) error
 		} else if all, err := s.gather(g, first, size, cells[:n]); err != nil {
 			return err
 		} else if all != nil {
-			s.writeStretch(w, g, begin, all)
+			s.writeStretch(w, g, begin, *all)
+			gatheredCells.Put(all)
 			s.Memory.Shrink(int64(size) * CellSize)
 		}
 		first, cells = first+n, cells[n:]
@@ -32,7 +38,7 @@ func (s *scan) deliver(w *worker, g *group, first int, cells []model.Cell) error
 }
 
 // gather adds cells that lie in one stretch of some size. It returns the stretch once that is complete.
-func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete []model.Cell, _ error) {
+func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete *[]model.Cell, _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.stretches == nil {
@@ -43,9 +49,11 @@ func (s *scan) gather(g *group, first, size int, cells []model.Cell) (complete [
 		if err := s.Memory.TryGrow(int64(size) * CellSize); err != nil {
 			return nil, err
 		}
-		st.cells = make([]model.Cell, size)
+		st.cells = gatheredCells.Get().(*[]model.Cell)
+		*st.cells = buffers.Sized(*st.cells, size)
+		clear(*st.cells)
 	}
-	s.Across.Merge(st.cells[first%subanswer.Stretch:], cells)
+	s.Across.Merge((*st.cells)[first%subanswer.Stretch:], cells)
 	if st.added += len(cells); st.added == g.tasks*size {
 		complete, st.cells = st.cells, nil
 	}

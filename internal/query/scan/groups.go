@@ -13,6 +13,8 @@ import (
 const (
 	lightTaskCost = 1500 * time.Microsecond
 	maxTaskCost   = 10 * time.Millisecond
+	// leastTaskCost is worth waking a core for.
+	leastTaskCost = 300 * time.Microsecond
 )
 
 // The store reads sources by the page, so a task has whole pages' worth unless that takes too long.
@@ -51,22 +53,25 @@ type task struct {
 }
 
 // taskSize returns the number of sources in a task.
-func taskSize(sources int, each time.Duration) int {
+func taskSize(sources int, each time.Duration, idleCores int) int {
 	if fit := int(2 * maxTaskCost / each); fit < pageSources/4 { // fewer than a page take as long as a page
 		return max(fit, 1)
 	}
-	target := lightTaskCost
-	if total := time.Duration(sources) * each; total > sched.LightCost {
+	target, total := lightTaskCost, time.Duration(sources)*each
+	if total > sched.LightCost {
 		target = maxTaskCost
+	}
+	if idleCores > 1 { // smaller tasks cost more in all, so they are only for cores that have nothing else to do
+		target = min(target, max(total/time.Duration(idleCores), leastTaskCost))
 	}
 	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
 }
 
 // divide sorts the sources into groups, and cuts them into tasks. It returns their expected cost.
-func (s *scan) divide() (total time.Duration) {
+func (s *scan) divide(idleCores int) (total time.Duration) {
 	var scanned int
 	var scanning time.Duration
-	byShard := map[int][]inventory.Source{}
+	byShard := map[int][][]inventory.Source{}
 	for _, selected := range s.Selected {
 		if len(selected.Sources) == 0 {
 			continue
@@ -88,12 +93,17 @@ func (s *scan) divide() (total time.Duration) {
 				total += cold
 			}
 		default:
-			byShard[shard] = append(byShard[shard], selected.Sources...)
+			byShard[shard] = append(byShard[shard], selected.Sources)
 			scanned, scanning = scanned+len(selected.Sources), scanning+cold
 		}
 	}
-	for shard, sources := range byShard {
-		for some := range slices.Chunk(inStoreOrder(sources), taskSize(scanned, scanning/time.Duration(scanned))) {
+	for shard, lists := range byShard {
+		sources := lists[0]
+		if len(lists) > 1 {
+			sources = slices.Concat(lists...)
+		}
+		size := taskSize(scanned, scanning/time.Duration(scanned), idleCores)
+		for some := range slices.Chunk(inStoreOrder(sources), size) {
 			s.addTask(shard, some, nil)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -230,6 +231,8 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 		if share, err = s.gatherShare(g, st, share); share == nil {
 			return err
 		}
+		defer gathered.Put(share)
+		defer share.Forget()
 		defer s.Memory.Shrink(int64(share.Buckets) * level.CellSize)
 	}
 	defer func() { s.Memory.Shrink(st.walked.Release()) }()
@@ -252,6 +255,8 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 	return nil
 }
 
+var gathered = sync.Pool{New: func() any { return new(level.Share) }}
+
 // gatherShare adds a share to a stretch, and returns the stretch's once every task has.
 func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (complete *level.Share, _ error) {
 	g.mu.Lock()
@@ -260,7 +265,7 @@ func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (comp
 		if err := s.Memory.TryGrow(int64(share.Buckets) * level.CellSize); err != nil {
 			return nil, err
 		}
-		st.share = new(level.Share)
+		st.share = gathered.Get().(*level.Share)
 		st.share.Reset(share.Grid, share.LevelReduction, &st.walked)
 	}
 	st.share.Add(share)

@@ -96,7 +96,7 @@ const taskBytes = 8 << 10
 func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, error) {
 	s := &scan{Question: q, Input: in, summaries: sc.summaries, cache: sc.cache, groups: map[string]*group{}}
 	cost := s.divideTerms()
-	cost += s.divide()
+	cost += s.divide(sc.scheduler.IdleCores())
 	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
 		return nil, err
 	}

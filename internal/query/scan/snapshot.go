@@ -48,7 +48,9 @@ func inStoreOrder(sources []inventory.Source) []inventory.Source {
 	if slices.IsSortedFunc(sources, byID) {
 		return sources
 	}
-	return slices.SortedFunc(slices.Values(sources), byID)
+	sources = slices.Clone(sources)
+	slices.SortFunc(sources, byID)
+	return sources
 }
 
 // open takes a snapshot of some sources of one shard, in store order. The caller must call close.

@@ -67,7 +67,7 @@ func (s *scan) takeJoined() map[int][][]inventory.Source {
 func (s *scan) divideTerms() (total time.Duration) {
 	for shard, machines := range s.takeJoined() {
 		each := 2 * s.Cost(machines[0][0].Stream)
-		for some := range slices.Chunk(machines, min(taskSize(len(machines), each), pageSources)) {
+		for some := range slices.Chunk(machines, min(taskSize(len(machines), each, 0), pageSources)) {
 			t := s.joinedTask(some)
 			t.shard, total = s.Shards[shard], total+time.Duration(len(t.sources))*each
 			s.tasks = append(s.tasks, t)

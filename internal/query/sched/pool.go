@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +12,7 @@ import (
 type pool struct {
 	size    time.Duration // the number of workers, as a divisor
 	maxWait time.Duration
+	running atomic.Int32 // tasks
 
 	mu     sync.Mutex
 	work   sync.Cond
@@ -201,6 +203,7 @@ func (p *pool) serve() {
 		j := q.jobs[0]
 		task, sharing := j.next, time.Duration(len(p.queues))
 		j.running++
+		p.running.Add(1)
 		if j.next++; j.next == j.Tasks {
 			p.dequeue(j)
 		}
@@ -211,6 +214,7 @@ func (p *pool) serve() {
 		began := time.Now()
 		err := j.Run(task)
 		took := time.Since(began)
+		p.running.Add(-1)
 		p.mu.Lock()
 		if q.served += took; !q.background {
 			p.fair += took / sharing

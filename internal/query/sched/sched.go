@@ -94,6 +94,11 @@ func (s *Scheduler) Backlog() time.Duration {
 	return work / time.Duration(s.cores)
 }
 
+// IdleCores returns how many cores have no task at this moment.
+func (s *Scheduler) IdleCores() int {
+	return max(s.cores-int(s.light.running.Load()+s.heavy.running.Load()), 0)
+}
+
 // Run does a job. After a task fails or ctx ends, no further task begins. No task is running when
 // Run returns.
 func (s *Scheduler) Run(ctx context.Context, j Job) error {
