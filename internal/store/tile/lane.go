@@ -30,7 +30,7 @@ func (p *Page) Readings(out *Readings, blocks Blocks, lane int, span model.Span)
 			size += min(max(n, 0), looseReadings)
 		}
 	}
-	out.Before, out.Times, out.Values = 0, out.Times[:0], slices.Grow(out.Values[:0], int(size))
+	out.Before, out.Times, out.Values = 0, slices.Grow(out.Times[:0], int(size)), slices.Grow(out.Values[:0], int(size))
 	l := loaders.Get().(*loader)
 	defer loaders.Put(l)
 	for i := range p.blocks {
