@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
@@ -148,7 +149,7 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 	}
 	began, tick := time.Now(), time.NewTicker(checkEvery)
 	defer tick.Stop()
-	var usual time.Duration
+	var usual, first time.Duration
 	interval := checkEvery
 	if len(requests) == 1 {
 		usual = router.overhead.Typical()
@@ -163,6 +164,9 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 			took := time.Since(began)
 			if l.outrun && l.charged {
 				router.refund(l.assignment)
+			}
+			if first = cmp.Or(first, took); l.oneOfMany && l.kind == gauge.WideQuestion && !c.background {
+				router.noteLag(l.node, took-first)
 			}
 			if !c.background {
 				router.measure(l, progress{took, done >= len(requests)/2, usual}, len(requests) == 1)

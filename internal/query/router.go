@@ -85,6 +85,8 @@ type nodeLoad struct {
 	light, heavy time.Duration // the expected cost of our requests that it has not answered
 	penalty      time.Duration
 	punished     time.Time
+	lag          time.Duration // as of lagged; see lag.go
+	lagged       time.Time
 }
 
 func (l *nodeLoad) inHand(a *assignment) *time.Duration {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ type candidate struct {
 	// wait is how long it would take to get to one more shard, once it is weighed.
 	wait    time.Duration
 	weighed bool
+	lag     time.Duration
 }
 
 // replica is a candidate for one shard. Its handicap is 0 if it is sound, and near enough.
@@ -50,6 +52,9 @@ func (v *survey) look(node string) *candidate {
 		return c
 	}
 	c = &candidate{assignment: assignment{node: node, kind: kindOf(v.whole), distance: v.router.gauge.Distance(node)}}
+	if v.whole > smallQuestion {
+		c.lag = v.router.lag(node)
+	}
 	switch v.nodes[node] = c; {
 	case !v.router.up(node):
 		c.unfit = suspectCost
@@ -90,16 +95,20 @@ func (v *survey) warm(shard *inventory.Shard) (nodes []string) {
 	return nodes
 }
 
-// home returns the first of a shard's warm replicas, if there is one.
+// home returns the first of a shard's warm replicas, if there is one, or the second if the first lags.
 func (v *survey) home(shard *inventory.Shard) string {
-	if warm := v.warm(shard); len(warm) > 0 {
+	switch warm := v.warm(shard); {
+	case len(warm) > 1 && relieves(shard.ID, v.nodes[warm[0]].lag, v.nodes[warm[1]].lag):
+		return warm[1]
+	case len(warm) > 0:
 		return warm[0]
 	}
 	return ""
 }
 
 // homes returns the replica that each shard leans to. If that makes many small shares, they are
-// gathered on fewer of the warm replicas, in the same way whenever the same shards are asked for.
+// gathered on fewer of the warm replicas, in the same way whenever the same shards are asked for,
+// unless some lag.
 func (v *survey) homes(cluster *inventory.Cluster, shards []int, costs map[int]time.Duration) map[int]string {
 	homes, warm, shares := make(map[int]string, len(shards)), map[string][]int{}, map[string]bool{}
 	var total time.Duration
@@ -118,7 +127,9 @@ func (v *survey) homes(cluster *inventory.Cluster, shards []int, costs map[int]t
 		}
 	}
 	clear(homes)
-	nodes := slices.Sorted(maps.Keys(warm))
+	nodes := slices.SortedFunc(maps.Keys(warm), func(a, b string) int {
+		return cmp.Or(cmp.Compare(v.nodes[a].lag/homePatience, v.nodes[b].lag/homePatience), cmp.Compare(a, b))
+	})
 	for least := most; least > 0; least-- {
 		for _, node := range nodes {
 			left := slices.DeleteFunc(warm[node], func(shard int) bool { return homes[shard] != "" })
