@@ -36,7 +36,8 @@ func (b *benchGrowthCmd) Run(ctx context.Context, console *Console) error {
 			return err
 		}
 		if grids := a.federation.Grids; len(b.Weights) > grids || len(b.Weights) == grids && slices.Max(b.Weights) == 0 {
-			return fmt.Errorf("--grid-weights must name at most the federation's %s, and leave one above 0", plural(grids, "grid"))
+			return fmt.Errorf("--grid-weights must name at most the federation's %s, and leave one above 0",
+				plural(grids, "grid"))
 		}
 		record, err := bench.Growth{
 			Archive: a.config, Federation: a.federation, Questions: b.Count, Askers: b.Askers,

@@ -51,7 +51,8 @@ func (r *retention) UnmarshalText(text []byte) error {
 func (c *serveCmd) Run(ctx context.Context, console *Console) (err error) {
 	cfg := node.Config{
 		Name: c.Name, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, PeerListen: c.PeerListen,
-		ReplaceAfter: c.ReplaceAfter.Std(), Retention: keeper.NoRetention, TrustDisk: c.TrustDisk, CellLabel: c.CellLabel,
+		ReplaceAfter: c.ReplaceAfter.Std(), Retention: keeper.NoRetention, TrustDisk: c.TrustDisk,
+		CellLabel: c.CellLabel,
 	}
 	if c.Retention != nil {
 		cfg.Retention = time.Duration(*c.Retention)

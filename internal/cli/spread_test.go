@@ -40,7 +40,8 @@ func TestARegionKeepsItsReadingsWhenItIsSpreadOverCells(t *testing.T) {
 		if got, _ := o.run(0, "", "status"); !regexp.MustCompile(cells).MatchString(got) {
 			t.Errorf("status has no %q:\n%s", cells, got)
 		}
-		a, err := archive.Query(t.Context(), client.Query{Over: "avg", Metric: "jobs", From: newYear, To: newYear + 1000})
+		q := client.Query{Over: "avg", Metric: "jobs", From: newYear, To: newYear + 1000}
+		a, err := archive.Query(t.Context(), q)
 		if err != nil || !a.Complete || a.Stored != 3 {
 			t.Fatalf("a question about both regions: %+v, %v", a, err)
 		}

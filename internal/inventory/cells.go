@@ -27,7 +27,8 @@ const (
 // CheckCellLabel checks the name of the label that chooses a machine's cell.
 func CheckCellLabel(name string) error {
 	if name == MachineLabel || strings.HasPrefix(name, "__") || !labelName.MatchString(name) {
-		return fmt.Errorf("%.60q is no label that machines can share; name one that a whole region has, such as grid", name)
+		return fmt.Errorf("%.60q is no label that machines can share; name one that a whole region has, such as grid",
+			name)
 	}
 	return nil
 }
@@ -65,7 +66,8 @@ func (c *Cluster) cellForNewcomer(n Node) int {
 		return 0
 	}
 	return slices.MinFunc(slices.Sorted(maps.Keys(members)), func(a, b int) int {
-		return cmp.Or(zoneSizes(members[a])[n.domain()]-zoneSizes(members[b])[n.domain()], len(members[a])-len(members[b]))
+		inZone := zoneSizes(members[a])[n.domain()] - zoneSizes(members[b])[n.domain()]
+		return cmp.Or(inZone, len(members[a])-len(members[b]))
 	})
 }
 

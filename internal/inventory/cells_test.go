@@ -121,7 +121,8 @@ func TestValuesPastTheLimitOfRegionsShareSlices(t *testing.T) {
 	l := inCells(12).loads()
 	for i := range maxRegions + 1 {
 		value := fmt.Sprint(i)
-		if got := l.regionOf(&Machine{Labels: []Label{{Name: "grid", Value: value}}}); (got == value) != (i < maxRegions) {
+		got := l.regionOf(&Machine{Labels: []Label{{Name: "grid", Value: value}}})
+		if (got == value) != (i < maxRegions) {
 			t.Fatalf("value %d has the region %q", i, got)
 		}
 	}

@@ -89,7 +89,8 @@ func (c *Cluster) Join(n Node) (*Cluster, error) {
 		next.Nodes[i].Zone = n.Zone
 	} else {
 		next.Nodes = slices.Insert(next.Nodes, i, Node{
-			Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: NoRetentionFlag, State: Active, Cell: c.cellForNewcomer(n),
+			Name: n.Name, Addr: n.Addr, Zone: n.Zone, Retention: NoRetentionFlag, State: Active,
+			Cell: c.cellForNewcomer(n),
 		})
 	}
 	return next, nil

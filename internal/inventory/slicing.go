@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 )
 
 // siteInRegion is what the machines of one slice share.
@@ -28,7 +27,7 @@ func (s *Snapshot) place(c *Change) {
 	}
 	// Large sites go first, so that small ones can level what they leave.
 	for _, site := range slices.SortedFunc(maps.Keys(bySite), func(a, b siteInRegion) int {
-		return cmp.Or(len(bySite[b])-len(bySite[a]), strings.Compare(a.name, b.name), strings.Compare(a.region, b.region))
+		return cmp.Or(len(bySite[b])-len(bySite[a]), cmp.Compare(a.name, b.name), cmp.Compare(a.region, b.region))
 	}) {
 		left := bySite[site]
 		size := len(left)
@@ -42,7 +41,7 @@ func (s *Snapshot) place(c *Change) {
 			left = left[n:]
 			load.add(shard, site.region, n, size)
 		}
-		existing := slices.DeleteFunc(s.SiteSlices(site.name), func(slice *Slice) bool { return slice.Region != site.region })
+		existing := slices.DeleteFunc(s.SiteSlices(site.name), func(s *Slice) bool { return s.Region != site.region })
 		slices.SortStableFunc(existing, func(a, b *Slice) int { return load.shards[a.Shard] - load.shards[b.Shard] })
 		var used []int
 		for _, slice := range existing {

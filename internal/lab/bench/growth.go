@@ -234,7 +234,8 @@ func (r *growing) print(ctx context.Context, out io.Writer) error {
 	fmt.Fprintf(&b, "%s\n%d nodes, %d of them measured; %d shards; %d requests at once\n\n",
 		r.record.Federation, len(cluster.Nodes), len(r.Archive.URLs), len(cluster.Shards), r.Askers)
 	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
-	fmt.Fprintln(table, "step\tunit\tcount\ta second\tsources a second\tCPU ms each\tless idle\tµs a source\tbusiest node\thedges\tp50 ms\tp99 ms")
+	fmt.Fprintln(table, "step\tunit\tcount\ta second\tsources a second\t"+
+		"CPU ms each\tless idle\tµs a source\tbusiest node\thedges\tp50 ms\tp99 ms")
 	idleCores := r.steps[0].cpu.sum() / r.steps[0].took.Seconds()
 	for i, s := range r.steps {
 		net := max(0, s.cpu.sum()-idleCores*s.took.Seconds())
