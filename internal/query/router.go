@@ -50,10 +50,13 @@ const (
 	// share it: none counts as smaller than if there were this many.
 	rankedShares = 2
 	// wantedNodes is how many nodes are worth asking, since each costs a request and a barrier. A
-	// node that is asked anyway gets more shards until it has that share.
+	// node that is asked anyway gets more shards until it has that share, or smallShare.
 	wantedNodes = 24
 	// smallShare is the mean cost below which shares are gathered.
 	smallShare = 10 * time.Millisecond
+	// denseShare is the mean number of shards from which they are not. Questions about nearly everything would
+	// all be gathered on the same nodes.
+	denseShare = 4
 )
 
 // Hedges against slow nodes may add a tenth to the light work and a fortieth to the heavy, and a
@@ -182,7 +185,7 @@ func (r *router) assign(
 		}
 		if len(best.shards) == 0 {
 			chosen = append(chosen, &best.assignment)
-			best.wait -= max(gatheredCost, whole/wantedNodes)
+			best.wait -= min(max(gatheredCost, whole/wantedNodes), smallShare)
 		}
 		best.shards = append(best.shards, shard)
 		best.cost += costs[shard]

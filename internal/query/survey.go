@@ -116,7 +116,8 @@ func (v *survey) homes(cluster *inventory.Cluster, shards []int, costs map[int]t
 		homes[shard] = v.home(&cluster.Shards[shard])
 		shares[homes[shard]], total = true, total+costs[shard]
 	}
-	if len(shares) <= wantedNodes || total > smallShare*time.Duration(len(shares)) {
+	if len(shares) <= wantedNodes || total > smallShare*time.Duration(len(shares)) ||
+		len(shards) >= denseShare*len(shares) {
 		return homes
 	}
 	most := 0
