@@ -24,7 +24,8 @@ type Reader struct {
 	stamps  stampView
 	scanned page2
 	stops   []stop
-	columns [tile.MaxColumns/tile.Lanes + 2]tile.Columns // for the pages of a batch, which most days share
+	// columns are for the pages of a batch, which most days share. A sparse selection has many.
+	columns [32]tile.Columns
 	counted counts
 }
 

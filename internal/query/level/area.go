@@ -1,6 +1,7 @@
 package level
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,6 +17,8 @@ const (
 	fewSources, manySlots = 4, 64
 	// foldedEdges is the most edges in one fold, whose table should stay in a core's cache.
 	foldedEdges = 144
+	// With fewer sources than this in a group, on average, the store is quicker at keeping all apart.
+	sourcesPerGroup = 6
 )
 
 // storeCanSum tells whether a source's share follows from sums of its readings: between a few times if
@@ -42,47 +45,23 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 	}
 	p, row := &w.panes, &shares[0].LevelRow
 	p.reset(row, w.Sources[w.summed[0].source].Period, 0)
-	w.sums = buffers.Sized(w.sums, len(shares))
-	for i := range w.sums {
-		w.sums[i].reset(p)
+	done := false
+	var err error
+	if len(shares)*sourcesPerGroup <= len(w.summed) && !shares[0].reduced {
+		done, err = w.sumGroups(ctx, shares)
 	}
-	times, stat, by := p.times(), tile.Sum, vector.Sum
-	switch {
-	case shares[0].reduced:
-		if stat, by = tile.Max, peakCombiner(row.Then); by == vector.Least {
-			stat = tile.Min
-		}
-		for i := range w.sums {
-			vector.Raise(w.sums[i].column(exact), by.Neutral())
-		}
-	case row.Across == model.AcrossCount || !row.Additive():
-		stat = tile.Count
+	if !done && err == nil {
+		err = w.sumEach(ctx, shares)
 	}
-	for rest := w.summed; len(rest) > 0 && ctx.Err() == nil; {
-		first, n := rest[0].source, 0
-		for end := w.Reader.Batch(first, len(w.Sources), tile.MaxColumns); n < len(rest) && rest[n].source < end; {
-			n++
-		}
-		w.gatherLanes(rest[:n])
-		var at paneCursor
-		for i := 0; i < len(times)-1; i += foldedEdges {
-			some := times[i:min(i+foldedEdges+1, len(times))]
-			if err := w.Reader.Fold(&w.table, first, rest[n-1].source+1, some, stat); err != nil {
-				return err
-			}
-			w.addFolded(&at, some, by)
-			w.countFolded(rest[:n], some, row.Span)
-		}
-		rest = rest[n:]
+	if err != nil {
+		return err
 	}
 	for i := range shares {
 		sums := &w.sums[i]
-		for e := 1; e < len(p.edges); e++ {
-			if p.edges[e].slot == p.edges[e-1].slot {
-				sums.early[e] += sums.early[e-1]
-			}
-		}
 		for cut := 1; cut < len(p.cuts); cut++ {
+			if row.Across == model.AcrossCount && row.Additive() { // a count is a sum of ones
+				sums.column(exact)[cut-1] = float64(sums.stored[cut])
+			}
 			sums.stored[cut] += sums.stored[cut-1]
 		}
 		p.addTo(&shares[i].LevelRow, sums)
@@ -99,12 +78,115 @@ func (w *Worker) addAreas(ctx context.Context, shares []Share) error {
 	return ctx.Err()
 }
 
+// resetSums empties the sums of some shares, and the summed sources' counts of readings.
+func (w *Worker) resetSums(shares []Share) {
+	w.sums = buffers.Sized(w.sums, len(shares))
+	for i := range w.sums {
+		w.sums[i].reset(&w.panes)
+	}
+	for _, p := range w.summed {
+		if n := w.countOf(p.source, shares[0].Span); n != nil {
+			n.Stored = 0
+		}
+	}
+}
+
+// batches yields the summed sources, as many at a time as the store takes.
+func (w *Worker) batches(yield func([]pick) bool) {
+	for rest, n := w.summed, 0; len(rest) > 0; rest, n = rest[n:], 0 {
+		for end := w.Reader.Batch(rest[0].source, len(w.Sources), tile.MaxColumns); n < len(rest) && rest[n].source < end; {
+			n++
+		}
+		if !yield(rest[:n]) {
+			return
+		}
+	}
+}
+
+// setGroups sets the share of each source from the first of some to the last, and returns those two ends.
+func (w *Worker) setGroups(picks []pick) (first, end int) {
+	first, end = picks[0].source, picks[len(picks)-1].source+1
+	w.groups = buffers.Sized(w.groups, end-first)
+	for i := range w.groups {
+		w.groups[i] = -1
+	}
+	for _, p := range picks {
+		w.groups[p.source-first] = p.share
+	}
+	return first, end
+}
+
+// sumGroups sets the shares' sums, with the readings of each pane in place of those before each cut. The store
+// adds a share's sources up, unless it tells that their readings are unsuited to that.
+func (w *Worker) sumGroups(ctx context.Context, shares []Share) (done bool, _ error) {
+	p, row := &w.panes, &shares[0].LevelRow
+	w.resetSums(shares)
+	w.groupSums = buffers.Sized(w.groupSums, len(shares))
+	for i := range shares {
+		sums := &w.sums[i]
+		if w.groupSums[i] = (tile.PaneSums{Stored: sums.stored, Early: sums.early}); row.Additive() && row.Across == model.AcrossSum {
+			w.groupSums[i].Sums = sums.column(exact)
+		}
+	}
+	for batch := range w.batches {
+		first, end := w.setGroups(batch)
+		w.grouped.Reset(row.Span, p.period, p.cuts, p.edges, w.groups, w.groupSums)
+		if err := cmp.Or(w.Reader.AddPanes(&w.grouped, first, end), ctx.Err()); err != nil || w.grouped.Unsuited {
+			return false, err
+		}
+		for _, picked := range batch {
+			if n := w.countOf(picked.source, row.Span); n != nil {
+				n.Stored = w.grouped.Stored[picked.source-first]
+			}
+		}
+	}
+	return true, nil
+}
+
+// sumEach is sumGroups by way of a table that has each source. For a lone source's peak, a pane has its extreme.
+func (w *Worker) sumEach(ctx context.Context, shares []Share) error {
+	p, row := &w.panes, &shares[0].LevelRow
+	w.resetSums(shares)
+	times, stat, by := p.times(), tile.Sum, vector.Sum
+	switch {
+	case shares[0].reduced:
+		if stat, by = tile.Max, peakCombiner(row.Then); by == vector.Least {
+			stat = tile.Min
+		}
+		for i := range w.sums {
+			vector.Raise(w.sums[i].column(exact), by.Neutral())
+		}
+	case row.Across == model.AcrossCount || !row.Additive():
+		stat = tile.Count
+	}
+	for batch := range w.batches {
+		w.gatherLanes(batch)
+		var at paneCursor
+		for i := 0; i < len(times)-1; i += foldedEdges {
+			some := times[i:min(i+foldedEdges+1, len(times))]
+			if err := cmp.Or(w.Reader.Fold(&w.table, batch[0].source, batch[len(batch)-1].source+1, some, stat), ctx.Err()); err != nil {
+				return err
+			}
+			w.addFolded(&at, some, by)
+			w.countFolded(batch, some, row.Span)
+		}
+	}
+	for i := range w.sums {
+		for e, early := 1, w.sums[i].early; e < len(p.edges); e++ {
+			if p.edges[e].Slot == p.edges[e-1].Slot {
+				early[e] += early[e-1]
+			}
+		}
+	}
+	return nil
+}
+
 // times returns the cuts and the edges, in order.
 func (p *panes) times() []int64 {
 	times, edges := make([]int64, 0, len(p.cuts)+len(p.edges)), p.edges
 	for _, slot := range p.cuts {
-		for times = append(times, slot*p.period); len(edges) > 0 && edges[0].slot == slot; edges = edges[1:] {
-			times = append(times, slot*p.period+edges[0].offset)
+		for times = append(times, slot*p.period); len(edges) > 0 && edges[0].Slot == slot; edges = edges[1:] {
+			times = append(times, slot*p.period+edges[0].Offset)
 		}
 	}
 	return times

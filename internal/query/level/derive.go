@@ -88,16 +88,13 @@ func (w *Worker) pickAll(sources []int) []pick {
 // deriveSummed is deriveEach for members whose hold is one period. The store sums their readings.
 func (w *Worker) deriveSummed(levels *curve, members []int) error {
 	d := &w.draft
-	w.groups = w.groups[:0]
+	first, end := w.setGroups(w.pickAll(members))
 	for lane, source := range members {
-		for len(w.groups) < source-members[0] {
-			w.groups = append(w.groups, -1)
-		}
-		w.groups, w.laneOf[source-members[0]] = append(w.groups, 0), uint8(lane)
+		w.laneOf[source-first] = uint8(lane)
 	}
 	w.Reader.PrefetchNewest(d.Span)
 	w.slots.Reset(d.Span, d.period, w.groups, 1)
-	if err := w.Reader.AddSlots(&w.slots, members[0], members[len(members)-1]+1); err != nil {
+	if err := w.Reader.AddSlots(&w.slots, first, end); err != nil {
 		return err
 	}
 	copy(levels.column(exact), w.slots.Sums[0])
@@ -110,7 +107,7 @@ func (w *Worker) deriveSummed(levels *curve, members []int) error {
 	}
 	w.fetcher.Fetch(d.Span, true)
 	for lane, source := range members {
-		s, column := &w.Sources[source], source-members[0]
+		s, column := &w.Sources[source], source-first
 		d.byLane[lane] = phase{earliest: w.slots.Earliest[column], latest: w.slots.Latest[column]}
 		d.addLife(s)
 		holes := w.holesOf(source, d.Span)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -16,7 +17,7 @@ type panes struct {
 
 	cuts    []int64 // in slots; pane i is from cuts[i] to cuts[i+1]
 	buckets []bucketPanes
-	edges   []edge // those that lie inside a slot, in time order
+	edges   []tile.Edge // those that lie inside a slot, in time order
 
 	// For totals: the hours that have cuts, and how many slots of its hour lie before each cut.
 	stops  []stop
@@ -48,7 +49,7 @@ func (p *panes) findStops() {
 		for ; i < len(p.cuts) && p.cuts[i] <= s.origin+slots; i++ {
 			p.inHour[i] = uint16(p.cuts[i] - s.origin)
 		}
-		for edges < len(p.edges) && p.edges[edges].slot < s.origin+slots {
+		for edges < len(p.edges) && p.edges[edges].Slot < s.origin+slots {
 			edges++
 		}
 		s.endCut, s.endEdge, s.firstOfDay = i, edges, s.firstCut == 0 || p.stops[len(p.stops)-1].day < s.day
@@ -66,9 +67,6 @@ type bucketPanes struct {
 	head, tail int64
 }
 
-// edge is a time inside a slot.
-type edge struct{ slot, offset int64 }
-
 // reset cuts the panes, unless it has them already.
 func (p *panes) reset(row *model.LevelRow, period, reach int64) {
 	last := row.Then == model.ThenLast
@@ -85,32 +83,32 @@ func (p *panes) reset(row *model.LevelRow, period, reach int64) {
 	}
 	for i := range p.buckets {
 		from, to := p.edgesOf(i)
-		cut(max(from.slot-back, 0))
-		if cut(from.slot); from.offset > 0 {
-			cut(from.slot + 1)
+		cut(max(from.Slot-back, 0))
+		if cut(from.Slot); from.Offset > 0 {
+			cut(from.Slot + 1)
 			p.edges = append(p.edges, from)
 		}
-		if last && to.offset == 0 {
-			cut(to.slot - 1)
+		if last && to.Offset == 0 {
+			cut(to.Slot - 1)
 		}
-		if cut(to.slot); to.offset > 0 {
-			cut(to.slot + 1)
+		if cut(to.Slot); to.Offset > 0 {
+			cut(to.Slot + 1)
 			p.edges = append(p.edges, to)
 		}
 	}
 	if !inOrder {
 		slices.Sort(p.cuts)
-		slices.SortFunc(p.edges, func(a, b edge) int { return int((a.slot-b.slot)*period + a.offset - b.offset) })
+		slices.SortFunc(p.edges, func(a, b tile.Edge) int { return int((a.Slot-b.Slot)*period + a.Offset - b.Offset) })
 	}
 	p.cuts, p.edges = slices.Compact(p.cuts), slices.Compact(p.edges)
 	var at bucketPanes // each index only rises from one bucket to the next
 	for i := range p.buckets {
 		from, to := p.edgesOf(i)
-		end := to.slot + min(to.offset, 1)
-		for p.cuts[at.window] < from.slot-back {
+		end := to.Slot + min(to.Offset, 1)
+		for p.cuts[at.window] < from.Slot-back {
 			at.window++
 		}
-		for p.cuts[at.first] < from.slot {
+		for p.cuts[at.first] < from.Slot {
 			at.first++
 		}
 		for p.cuts[at.last+1] < end {
@@ -118,18 +116,19 @@ func (p *panes) reset(row *model.LevelRow, period, reach int64) {
 		}
 		b := &p.buckets[i]
 		*b = at
-		b.from, b.to, b.head, b.tail = p.find(&at.from, from), p.find(&at.to, to), from.offset, (period-to.offset)%period
+		b.from, b.to, b.head, b.tail = p.find(&at.from, from), p.find(&at.to, to), from.Offset, (period-to.Offset)%period
 	}
 }
 
-func (p *panes) edgesOf(bucket int) (from, to edge) {
+func (p *panes) edgesOf(bucket int) (from, to tile.Edge) {
 	b := p.grid.Bucket(bucket)
-	return edge{b.From / p.period, b.From % p.period}, edge{b.To / p.period, b.To % p.period}
+	return tile.Edge{Slot: b.From / p.period, Offset: b.From % p.period},
+		tile.Edge{Slot: b.To / p.period, Offset: b.To % p.period}
 }
 
 // find moves an index on to an edge and returns it, or -1 if the edge is at a slot boundary.
-func (p *panes) find(index *int32, e edge) int32 {
-	if e.offset == 0 {
+func (p *panes) find(index *int32, e tile.Edge) int32 {
+	if e.Offset == 0 {
 		return -1
 	}
 	for p.edges[*index] != e {

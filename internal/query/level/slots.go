@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -15,14 +14,7 @@ import (
 
 // sumSlots sets the worker's slots to those of some sources of one period, each in the group of its share.
 func (w *Worker) sumSlots(picks []pick, shares int, window model.Span, counted bool) error {
-	first, end := picks[0].source, picks[len(picks)-1].source+1
-	w.groups = buffers.Sized(w.groups, end-first)
-	for i := range w.groups {
-		w.groups[i] = -1
-	}
-	for _, p := range picks {
-		w.groups[p.source-first] = p.share
-	}
+	first, end := w.setGroups(picks)
 	if counted {
 		w.slots.Reset(window, w.Sources[first].Period, w.groups, shares)
 	} else {

@@ -243,16 +243,16 @@ func (t *tour) countEarly(d *day, s *stop) {
 	r.begin(d, s.hour)
 	for i := s.firstEdge; i < s.endEdge; i++ {
 		e := &t.panes.edges[i]
-		if e.offset != t.offset {
-			t.offset = e.offset
-			d.before(int32(e.offset), &t.surely, &t.maybe)
+		if e.Offset != t.offset {
+			t.offset = e.Offset
+			d.before(int32(e.Offset), &t.surely, &t.maybe)
 		}
-		r.advance(int(e.slot - s.origin))
+		r.advance(int(e.Slot - s.origin))
 		t.sums.early[i] = int64(countBoth(&r.present, &t.surely))
 		if t.maybe == (tile.Set{}) {
 			continue
 		}
-		members := t.lanesOf(t.cohort, d, model.Floor(e.slot*t.cohort.period, model.Day))
+		members := t.lanesOf(t.cohort, d, model.Floor(e.Slot*t.cohort.period, model.Day))
 		for _, ph := range d.jittered {
 			if lane := int(ph.lane); t.maybe.Has(lane) && r.present.Has(lane) {
 				t.doubts = append(t.doubts, doubt{members[lane], i})
@@ -268,16 +268,16 @@ func (w *Worker) settle(doubts []doubt, early []int64) error {
 	var times []int64
 	for n := 0; len(doubts) > 0; doubts = doubts[n:] {
 		times = times[:0]
-		midnight := model.Floor(p.edges[doubts[0].edge].slot*p.period, model.Day)
+		midnight := model.Floor(p.edges[doubts[0].edge].Slot*p.period, model.Day)
 		for n = 0; n < len(doubts) && doubts[n].source == doubts[0].source; n++ {
 			e := p.edges[doubts[n].edge]
-			if e.slot*p.period >= midnight+model.Day {
+			if e.Slot*p.period >= midnight+model.Day {
 				break
 			}
-			if len(times) == 0 || times[len(times)-1] < e.slot*p.period {
-				times = append(times, e.slot*p.period)
+			if len(times) == 0 || times[len(times)-1] < e.Slot*p.period {
+				times = append(times, e.Slot*p.period)
 			}
-			times = append(times, e.slot*p.period+e.offset)
+			times = append(times, e.Slot*p.period+e.Offset)
 		}
 		if err := w.Reader.Fold(&w.table, doubts[0].source, doubts[0].source+1, times, tile.Count); err != nil {
 			return err

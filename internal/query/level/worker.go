@@ -40,6 +40,8 @@ type Worker struct {
 	alone     []loner // of each share
 	holeTimes []holeTimes
 	series    tile.Series
+	grouped   tile.Panes
+	groupSums []tile.PaneSums
 	listed    listedHoles
 	even      evener
 	sieve     model.Sieve

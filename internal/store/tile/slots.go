@@ -2,7 +2,6 @@ package tile
 
 import (
 	"math"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -30,22 +29,12 @@ type Slots struct {
 	Earliest, Latest [MaxColumns]int32
 
 	wholeRows
+	grouper
 	period int64
-	groups []int
-	wanted Set
-	// members has the groups of the lanes that were last gathered, and memberOf each lane's index there.
-	members  []member
-	memberOf [Lanes]uint8
-	gathered *Columns
-	single   Readings
-}
-
-// member is the lanes of a page that belong to one group.
-type member struct {
-	lanes uint64
-	group int
-	// steps has, for each row of a block, how the sum of their cells and bases differs from the row before.
-	steps [blockRows]float64
+	// steps has, for each member and each row of a block, how the sum of its cells and bases differs from the
+	// row before. The last is for the lanes that are not wanted.
+	steps  [][blockRows]float64
+	single Readings
 }
 
 // Reset prepares for whole slots of a period of at most a day. Groups has the group of each column,
@@ -62,16 +51,11 @@ func (s *Slots) Reset(span model.Span, period int64, groups []int, n int) {
 // ResetSums is Reset for the sums alone.
 func (s *Slots) ResetSums(span model.Span, period int64, groups []int, n int) {
 	s.reset(span)
-	s.period, s.groups, s.wanted, s.gathered = period, groups, Set{}, nil
-	s.Sums, s.Flips = buffers.Sized(s.Sums, n), s.Flips[:0]
+	s.setGroups(groups)
+	s.period, s.Sums, s.Flips = period, buffers.Sized(s.Sums, n), s.Flips[:0]
 	for i := range s.Sums {
 		s.Sums[i] = buffers.Sized(s.Sums[i], int(span.Length()/period))
 		clear(s.Sums[i])
-	}
-	for column, group := range groups {
-		if group >= 0 {
-			s.wanted.Flip(column)
-		}
 	}
 }
 
@@ -106,13 +90,13 @@ func (s *Slots) AddRun(column int, f *model.Fact) {
 
 // AddPage adds the wanted lanes of a page. The columns must stay as they are until Finish.
 func (s *Slots) AddPage(p *Page, blocks Blocks, columns *Columns) error {
-	return s.addPage(p, blocks, columns, columns.among(&s.wanted), s.addBlock)
+	return s.addPage(p, blocks, columns, s.groupingOf(columns).wanted, s.addBlock)
 }
 
 // Finish adds what is left of the pages.
 func (s *Slots) Finish() {
 	s.run(len(s.queue), s.addBlock)
-	s.gathered = nil
+	s.forgetGroupings()
 }
 
 func (s *Slots) addBlock(q *queued) {
@@ -143,8 +127,8 @@ func (s *Slots) addLanes(q *queued) {
 // addRows adds a block whose rows are the slots. It decodes no row: a group's sum moves by the changes of
 // its lanes, and by a lane's base where that comes or goes.
 func (s *Slots) addRows(q *queued) {
-	h, b := q.head, q.block
-	s.gatherMembers(q)
+	h, b, g := q.head, q.block, s.groupingOf(q.columns)
+	s.steps = buffers.Sized(s.steps, len(g.members)+1)
 	origin := int((h.start - s.span.From) / s.period) // the slot of the block's first row
 	begin, end := q.first*tileRows, q.last*tileRows+s.rowsOf(q.last)
 	from, to := max(-origin, begin), min(len(s.Sums[0])-origin, end)
@@ -152,29 +136,26 @@ func (s *Slots) addRows(q *queued) {
 		s.fetchAhead(q, tile)
 		rows := min(to-tile*tileRows, tileRows)
 		changes, masks := s.widenChanges(&b.tiles[tile], rows)
-		for i := range s.members {
-			m := &s.members[i]
-			sumChanges(m.steps[tile*tileRows:][:rows], masks, b.stride, changes, m.lanes)
+		for i := range g.members {
+			sumChanges(s.steps[i][tile*tileRows:][:rows], masks, b.stride, changes, g.members[i].lanes)
 		}
 	}
+	var checkpoint [Lanes]int64
 	if q.first > 0 {
-		b.tiles[q.first].row.widen(&s.rows[0], b.data)
-		for lane := range eachLane(q.lanes) {
-			s.members[s.memberOf[lane]].steps[begin] += float64(s.rows[0][lane])
-		}
+		g.sumList(checkpoint[:], &b.tiles[q.first].row, b.data, &s.rows[0])
 	}
-	s.addFlips(q, origin, from, to)
-	for i := range s.members {
-		m, before := &s.members[i], 0.0
-		for _, step := range m.steps[begin:from] {
+	s.addFlips(q, g, origin, from, to)
+	for i := range g.members {
+		steps, before := &s.steps[i], float64(checkpoint[i])
+		for _, step := range steps[begin:from] {
 			before += step
 		}
-		addRunning(s.Sums[m.group][origin+from:origin+to], m.steps[from:to], before, h.factor, h.power)
+		addRunning(s.Sums[g.members[i].group][origin+from:origin+to], steps[from:to], before, h.factor, h.power)
 	}
 }
 
 // addFlips notes who comes and goes in a block's rows from one to another. Origin is the slot of its first row.
-func (s *Slots) addFlips(q *queued, origin, from, to int) {
+func (s *Slots) addFlips(q *queued, g *grouping, origin, from, to int) {
 	h, b, columns := q.head, q.block, &q.columns.of
 	var present uint64
 	for _, f := range b.flips {
@@ -182,12 +163,9 @@ func (s *Slots) addFlips(q *queued, origin, from, to int) {
 		if row >= to {
 			break
 		}
-		// A lane that is not wanted adds 0 to any member, which is quicker than to branch.
-		bit := q.lanes & (1 << lane)
-		present ^= bit
-		sign := 2*int(present>>lane&1) - int(bit>>lane)
-		s.members[s.memberOf[lane]].steps[row] += h.base[lane] * float64(sign)
-		if len(s.Flips) > 0 && bit != 0 {
+		present ^= 1 << lane
+		s.steps[g.memberOf[lane]][row] += h.base[lane] * float64(2*int(present>>lane&1)-1)
+		if len(s.Flips) > 0 && q.lanes>>lane&1 != 0 {
 			s.Flips[origin+row].Flip(int(columns[lane]))
 		}
 	}
@@ -195,7 +173,7 @@ func (s *Slots) addFlips(q *queued, origin, from, to int) {
 		return
 	}
 	var open Set
-	q.columns.addTo(&open, present)
+	q.columns.addTo(&open, present&q.lanes)
 	for i := range open {
 		s.Flips[origin+to][i] ^= open[i]
 	}
@@ -206,24 +184,5 @@ func (s *Slots) addFlips(q *queued, origin, from, to int) {
 		if q.lanes>>j.lane&1 != 0 {
 			s.widen(int(columns[j.lane]), b.phases[j.lane], b.phases[j.lane]+j.reach)
 		}
-	}
-}
-
-// gatherMembers sorts the wanted lanes of a page into their groups, unless they are.
-func (s *Slots) gatherMembers(q *queued) {
-	if s.gathered == q.columns {
-		return
-	}
-	s.gathered, s.members, s.memberOf = q.columns, s.members[:0], [Lanes]uint8{}
-	for lane := range eachLane(q.lanes) {
-		group, i := s.groups[q.columns.of[lane]], len(s.members)-1
-		for i >= 0 && s.members[i].group != group {
-			i--
-		}
-		if i < 0 {
-			i, s.members = len(s.members), slices.Grow(s.members, 1)[:len(s.members)+1]
-			s.members[i].lanes, s.members[i].group = 0, group
-		}
-		s.members[i].lanes, s.memberOf[lane] = s.members[i].lanes|1<<lane, uint8(i)
 	}
 }

@@ -99,11 +99,45 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 	if found = append(found, fmt.Sprint(series)); err != nil {
 		return nil, err
 	}
+	panes, sums := s.randomPanes(rng)
+	if err = panes.AddPage(p, blocks, &columns); err != nil {
+		return nil, err
+	}
+	panes.Finish()
+	found = append(found, fmt.Sprint(sums, panes.Stored))
 	var slots Slots
 	slots.Reset(s.span, s.period, make([]int, len(s.ids)), 1)
 	err = slots.AddPage(p, blocks, &columns)
 	slots.Finish()
 	return append(found, fmt.Sprint(slots.Sums, slots.Flips)), err
+}
+
+// randomPanes returns panes that are reset for some buckets, and for two groups of some of the sources.
+func (s *sample) randomPanes(rng *rand.Rand) (*Panes, []PaneSums) {
+	unit := []int64{1, s.period}[rng.IntN(2)]
+	grid := facttest.Grid{
+		From: s.span.From + model.Floor(rng.Int64N(90*s.period), unit), To: s.span.To - model.Floor(rng.Int64N(9*s.period), unit),
+		Step: model.Ceil(s.period/3+rng.Int64N(s.period<<rng.IntN(12)), unit),
+	}
+	var cuts []int64
+	var edges []Edge
+	for _, time := range grid.Edges() {
+		if cuts = append(cuts, time/s.period, model.Ceil(time, s.period)/s.period); time%s.period > 0 {
+			edges = append(edges, Edge{time / s.period, time % s.period})
+		}
+	}
+	slices.Sort(cuts)
+	cuts = slices.Compact(cuts)
+	groups, sums, summed := make([]int, len(s.ids)), make([]PaneSums, 2), min(rng.IntN(4), 1)
+	for i := range groups {
+		groups[i] = rng.IntN(3) - 1
+	}
+	for i := range sums {
+		sums[i] = PaneSums{make([]float64, summed*(len(cuts)-1)), make([]int64, len(cuts)), make([]int64, len(edges))}
+	}
+	panes := new(Panes)
+	panes.Reset(model.Span{From: grid.From, To: grid.To}, s.period, cuts, edges, groups, sums)
+	return panes, sums
 }
 
 // series returns the readings of some columns in a span.
@@ -181,6 +215,60 @@ func TestSeriesHaveTheWantedReadings(t *testing.T) {
 				t.Fatalf("seed %d: column %d comes back changed", seed, column)
 			}
 		}
+	}
+}
+
+func TestPanesAddUpTheReadings(t *testing.T) {
+	suited := 0
+	for seed := range uint64(60) {
+		s := newSample(rand.New(rand.NewPCG(seed, 5)))
+		p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
+		var columns Columns
+		columns.Match(p, s.ids)
+		panes, got := s.randomPanes(rand.New(rand.NewPCG(seed, 6)))
+		if err := panes.AddPage(p, opened{p, s.bytes}, &columns); err != nil {
+			t.Fatal(err)
+		}
+		if panes.Finish(); panes.Unsuited {
+			continue
+		}
+		suited++
+		_, want := s.randomPanes(rand.New(rand.NewPCG(seed, 6)))
+		_, sizes := s.randomPanes(rand.New(rand.NewPCG(seed, 6)))
+		for column, group := range panes.groups {
+			if group < 0 {
+				continue
+			}
+			if n := len(facttest.Readings(s.runs[column], panes.span)); panes.Stored[column] != int64(n) {
+				t.Fatalf("seed %d: column %d has %d readings, want %d", seed, column, panes.Stored[column], n)
+			}
+			for _, r := range facttest.Readings(s.runs[column], panes.Span()) {
+				slot, v := r.Time/s.period, math.Float64frombits(r.Bits)
+				cut := panes.cutAfter(slot)
+				if want[group].Stored[cut]++; panes.summed {
+					want[group].Sums[cut-1] += v
+					sizes[group].Sums[cut-1] += math.Abs(v)
+				}
+				for e := panes.edgeFrom(slot); e < len(panes.edges) && panes.edges[e].Slot == slot; e++ {
+					if r.Time%s.period < panes.edges[e].Offset {
+						want[group].Early[e]++
+					}
+				}
+			}
+		}
+		for g := range got {
+			if !slices.Equal(got[g].Stored, want[g].Stored) || !slices.Equal(got[g].Early, want[g].Early) {
+				t.Fatalf("seed %d: got %v, want %v", seed, got[g], want[g])
+			}
+			for i, sum := range got[g].Sums {
+				if math.Abs(sum-want[g].Sums[i]) > 1e-12*sizes[g].Sums[i] {
+					t.Fatalf("seed %d, pane %d: got %v, want %v", seed, i, sum, want[g].Sums[i])
+				}
+			}
+		}
+	}
+	if suited < 20 {
+		t.Errorf("only %d pages were suited", suited)
 	}
 }
 

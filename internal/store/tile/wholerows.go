@@ -104,15 +104,6 @@ func (q *queued) eachLoose(visit func(column int, f *model.Fact)) {
 	}
 }
 
-// among returns the lanes whose columns are in a set.
-func (c *Columns) among(set *Set) (lanes uint64) {
-	for rest := c.lanes; rest != 0; rest &= rest - 1 {
-		lane := bits.TrailingZeros64(rest) % Lanes
-		lanes |= set[c.of[lane]/Lanes] >> (c.of[lane] % Lanes) & 1 << lane
-	}
-	return lanes
-}
-
 // flip is a row in which a lane has a reading and had none in the row before, or the reverse.
 type flip uint16
 
