@@ -50,8 +50,9 @@ peer was only paused and the stopped node stays away, three nodes used to serve,
 Only an exclusion that the stop itself caused is resigned. After a resignation, a crash of the other survivor waits for the
 outcast or the operator, as it did before. Resigning older exclusions would have taken that restart away.
 
-The inventory has the same problem, since a restarting voter must hear from all others. A voter that makes the majority
-therefore stays until the silent one is dropped and, if possible, replaced. With three nodes there is no resignation for
+The inventory has the same problem, since a restarting voter must hear from all others. A stopping voter
+therefore stays until the silent one is dropped and, if its majority depends on that, replaced. At first only a voter that made the
+majority stayed, and with five voters the second of two restarts then left the inventory without a leader. With three nodes there is no resignation for
 that: if the stopped node stays away, declarations wait for it although the paused one is back. That was so after 10 s
 of silence anyway.
 

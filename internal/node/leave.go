@@ -25,7 +25,8 @@ func (n *Node) prepareToStop() {
 	shardsDone, inventoryDone := r.PrepareToStop(), n.keeper.PrepareToStop()
 	for began := time.Now(); !shardsDone() || !inventoryDone(); time.Sleep(leaveEvery) {
 		if time.Since(began) > leaveTimeout {
-			n.log.Warn("stopping although a peer is absent or starting; the next start may have to wait for it")
+			n.log.Warn("stopping although a peer is absent or starting; the next start may have to wait for it",
+				"shards_ready", shardsDone(), "inventory_ready", inventoryDone())
 			return
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A voter that restarts must hear from every other voter. If one is dead, and the rest are no majority
-// without the restarting one, nobody can take the dead one's vote away. So that is done before the stop.
+// A voter that restarts must hear from every other voter. Beside a dead one, each restart therefore
+// costs the group a vote, until too few are left to drop the dead one. So that is done before the stop.
 
 // lostBeforeAStop replaces lostAfter while a voter waits to stop.
 const lostBeforeAStop = 1500 * time.Millisecond
@@ -20,18 +20,19 @@ func (k *Keeper) PrepareToStop() (done func() bool) {
 		if k.group.Leader() != "" {
 			led = time.Now()
 		}
-		return !k.isKeystone() || time.Since(led) > raftPatience
+		return !k.isNeededToHeal() || time.Since(led) > raftPatience
 	}
 }
 
-// isKeystone tells whether this voter is the one that makes a majority, of a group that has yet to drop
-// a silent voter or to replace one.
-func (k *Keeper) isKeystone() bool {
+// isNeededToHeal tells whether this node is a voter of a group that can drop a silent voter, or that must
+// add one to keep its majority without this node.
+func (k *Keeper) isNeededToHeal() bool {
 	c := k.Current().Cluster
-	healthy := slices.DeleteFunc(slices.Clone(c.Voters), func(name string) bool { return !k.peers.Healthy(name) })
-	add, remove := c.HealVoters(c.Voters, k.peers.Healthy, func(name string) bool { return !k.peers.Healthy(name) })
+	silent := func(name string) bool { return !k.peers.Healthy(name) }
+	healthy, majority := len(slices.DeleteFunc(slices.Clone(c.Voters), silent)), len(c.Voters)/2+1
+	add, remove := c.HealVoters(c.Voters, k.peers.Healthy, silent)
 	return slices.Contains(c.Voters, k.cfg.Name) && k.group.Waiting() == "" &&
-		len(healthy) == len(c.Voters)/2+1 && add+remove != ""
+		(remove != "" && silent(remove) && healthy >= majority || add != "" && healthy == majority)
 }
 
 // hurried tells whether any node waits to stop until a silent voter is dropped.

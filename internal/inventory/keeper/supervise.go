@@ -30,7 +30,7 @@ type report struct {
 	CutOff bool
 	// CanSpread says that it reaches two holders of every shard, as a leader must to acknowledge a change.
 	CanSpread bool
-	// WaitsToStop says that it has been told to stop, and the other voters that answer are no majority.
+	// WaitsToStop says that it has been told to stop, and stays until a silent voter is dropped.
 	WaitsToStop bool `json:",omitempty"`
 	// Features is the newest set that its program has.
 	Features inventory.Features
@@ -45,7 +45,7 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
 	s := k.Current()
 	r.CanSpread = s.Quorums(k.peers.Healthy) == len(s.Shards)
-	r.WaitsToStop = k.leaving.Load() && k.isKeystone()
+	r.WaitsToStop = k.leaving.Load() && k.isNeededToHeal()
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}

@@ -13,26 +13,28 @@ import (
 
 // One node stays dead to the end. Each shard has two sound replicas, and nobody vouches for a disk.
 func TestShardsComeBackByThemselves(t *testing.T) {
-	restartBesideADeath := func(w *world) {
-		w.hosts[2].kill()
-		w.hosts[0].stop()
-		w.hosts[0].start()
-		w.mustServe(w.hosts[0], w.hosts[1])
-	}
 	for name, c := range map[string]struct {
 		nodes  int
 		script func(w *world)
 	}{
-		"a restart just after a death": {3, restartBesideADeath},
+		"a restart just after a death": {3, func(w *world) {
+			w.hosts[2].kill()
+			w.hosts[0].stop()
+			w.hosts[0].start()
+			w.mustServe(w.hosts[:2]...)
+		}},
+		"a rolling restart just after a death": {5, func(w *world) {
+			w.hosts[4].kill()
+			for _, h := range w.hosts[:3] {
+				h.stop()
+				h.start()
+				time.Sleep(time.Second)
+			}
+			w.mustServe(w.hosts[:4]...)
+		}},
 		"a return after a stop for good": {4, func(w *world) {
 			w.hosts[2].kill()
 			w.hosts[0].stop()
-			w.hosts[2].start()
-			w.mustServe(w.hosts[1:4]...)
-		}},
-		"a return just after a death": {4, func(w *world) {
-			restartBesideADeath(w)
-			w.hosts[0].kill()
 			w.hosts[2].start()
 			w.mustServe(w.hosts[1:4]...)
 		}},

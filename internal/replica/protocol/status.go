@@ -84,6 +84,9 @@ func (r *Replica) isFencedOut() bool {
 	})
 }
 
+// isWaitingOutcast tells whether a peer could not join this replica even if that were vouched for.
+func (r *Replica) isWaitingOutcast(p *peer) bool { return r.state.excluded == p.seat && r.hears(p) }
+
 func (r *Replica) waiting() string {
 	var absent, stalled, rebuilding []string
 	needsFormer := false
@@ -119,6 +122,9 @@ func (r *Replica) waiting() string {
 		return fmt.Sprintf("waiting for %s to return, on an empty disk if its own is gone for good: the peers went on "+
 			"without this replica, and it takes both to let it back in, or one and the inventory of four or more nodes; "+
 			"until then it counts as down", strings.Join(absent, " and "))
+	case len(absent) > 0 && slices.ContainsFunc(r.peers[:], r.isWaitingOutcast):
+		return fmt.Sprintf("waiting for %s to return, on an empty disk if its own is gone for good, "+
+			"since the third replica was fenced out", strings.Join(absent, " and "))
 	case len(absent) > 0:
 		return fmt.Sprintf("waiting for %s to return and prove that this disk is current; "+
 			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk",

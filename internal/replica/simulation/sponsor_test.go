@@ -180,3 +180,17 @@ func TestCrashBesideADiskThatHasJustFilledSaysSo(t *testing.T) {
 		a.mustWait("waiting for C, whose disk is full")
 	})
 }
+
+func TestRemedyForAnOutcastBesideARestartedSurvivorLosesNothing(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		w.goOnWithout(c, a, b, 3)
+		b.kill()
+		a.restart(false)
+		c.start()
+		a.mustWait("waiting for B", "on an empty disk")
+		w.mayHurt(b)
+		b.wipe()
+		b.start()
+		w.mustServe()
+	})
+}
