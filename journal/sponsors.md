@@ -70,6 +70,12 @@ in between, voided that one's earlier votes. The exclusion looked firm, and an o
 missed this, because its replicas heard nothing before they had examined their disks, and so had 3,000 seeds. Word of a
 later life now ends an exclusion (`without/27-ending-at-a-later-life`).
 
+With real processes, a stop sometimes waited its full 15 s. A survivor still held its consent about an outcast that had
+returned, and could take it back only with the answer of the third, which had just died. So it never consented about that one.
+The first version has this too. Simply switching the consent fails in the model: with a wipe, or an old disk, a sound disk
+is discarded within 16 steps. Consent now names a life, and lapses when the outcast begins another. The model takes consent
+as one step, so only the seeds check that.
+
 The first model cases took the fence-out step by step, and one counterexample needed 64 million states. They now begin
 with the exclusion made, and the same one takes 9 million.
 

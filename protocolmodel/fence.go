@@ -145,7 +145,8 @@ func (c *config) copiesPromptly(r *replica) bool {
 func (x *stepper) takeCopy(k int) {
 	got := x.old.links[k].copy
 	_, p := x.peer(k)
-	gives := x.before.talks(x.i, k) && p.mode == serving && !p.resigned && p.links[1-k].known == x.old.ticket
+	gives := x.before.talks(x.i, k) && p.mode == serving && !p.resigned &&
+		p.links[1-k].known == x.old.ticket
 	if gives && x.copiesPromptly(x.old) && x.wantsCopy(x.old, k) {
 		got = x.word(p, 1-k)
 	}

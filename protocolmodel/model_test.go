@@ -19,6 +19,8 @@ var quick = []string{
 	"without/20-starting-alone",
 	"without/12-naming-a-starting-peer",
 	"without/27-keeping-the-survivors-votes",
+	"holds/pardon-survivor-dies-W0-O0-R0-X0-F2",
+	"holds/resignation-survivor-dies-W0-O0-R0-X0-F2",
 	"holds/move+one-W0-O0-R0-X0-F0",
 	"without/22-waiting-for-the-former",
 }

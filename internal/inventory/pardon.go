@@ -22,7 +22,7 @@ func (c *Cluster) Pardon(shard int, seats [Replicas]Seat, seat int, p Pardon) (*
 	case s.Pardons[seat] == p:
 		return nil, nil
 	case slices.Compare(ticket(p), ticket(s.Pardons[seat])) <= 0:
-		return nil, conflictf("in shard %d, %s is the sponsor of %s already", shard, s.Pardons[seat].Sponsor, seats[seat].Node)
+		return nil, conflictf("shard %d has a sponsor already, %s", shard, s.Pardons[seat].Sponsor)
 	}
 	next := c.Clone()
 	next.Shards[shard].Pardons[seat] = p

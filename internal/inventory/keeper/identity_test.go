@@ -28,7 +28,8 @@ func TestDamagedIdentityIsReplacedUnlessItNamesAnotherNode(t *testing.T) {
 		flipped[bit/8] ^= 1 << (bit % 8)
 		for _, damaged := range [][]byte{flipped, sound[:bit/8], make([]byte, bit/8)} {
 			err := load(damaged, "n1")
-			if aside, _ := vfs.ReadFile(disk, identityPath("d")+".damaged"); err != nil || !bytes.Equal(aside, damaged) {
+			aside, _ := vfs.ReadFile(disk, identityPath("d")+".damaged")
+			if err != nil || !bytes.Equal(aside, damaged) {
 				t.Fatalf("%q was not set aside: %v", damaged, err)
 			}
 		}

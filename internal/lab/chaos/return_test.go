@@ -59,7 +59,8 @@ func TestShardsComeBackByThemselves(t *testing.T) {
 // mustServe waits until some nodes are ready, and the inventory takes a declaration.
 func (w *world) mustServe(hosts ...*host) {
 	machine := client.Machine{
-		Name: fmt.Sprint("m", time.Now().Unix()), Site: "s", Streams: map[string]client.Stream{"load": {Period: client.Second}},
+		Name: fmt.Sprint("m", time.Now().Unix()), Site: "s",
+		Streams: map[string]client.Stream{"load": {Period: client.Second}},
 	}
 	for deadline := time.Now().Add(healWithin); ; time.Sleep(200 * time.Millisecond) {
 		var err error

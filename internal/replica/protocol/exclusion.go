@@ -9,8 +9,10 @@ package protocol
 type suspicion struct {
 	durable   bool // state.suspect is, so the consent may be given
 	retracted bool
-	copied    ticket    // the suspect's, as named by a copy that is durable here
-	exchange  *exchange // for a copy, or for the answer to the retraction
+	// lapsed says that the suspect was fenced out and has begun a new life, about which no consent was given.
+	lapsed   bool
+	copied   ticket    // the suspect's, as named by a copy that is durable here
+	exchange *exchange // for a copy, or for the answer to the retraction
 }
 
 // holdsUp tells whether a peer keeps the other two from withdrawing their rivals: its disk takes
@@ -24,7 +26,8 @@ func (r *Replica) holdsUp(p *peer) bool {
 // of them is about to stop.
 func (r *Replica) overdue(p *peer) bool {
 	o := r.other(p)
-	return r.unsoundFor(p) > r.cfg.Timing.FenceOut || r.isHastened(p) || r.holdsUp(p) && (o.suspects || r.needsAnswer(o))
+	return r.unsoundFor(p) > r.cfg.Timing.FenceOut || r.isHastened(p) ||
+		r.holdsUp(p) && (o.suspects || r.needsAnswer(o))
 }
 
 // needsAnswer tells whether something cannot go on until the third seat answers or is excluded: a
@@ -44,7 +47,7 @@ func (r *Replica) isRefusedBy(p *peer) bool {
 }
 
 func (r *Replica) suspects(p *peer) bool {
-	return r.state.suspect == p.seat && r.suspicion.durable && !r.suspicion.retracted
+	return r.state.suspect == p.seat && r.suspicion.durable && !r.suspicion.retracted && !r.suspicion.lapsed
 }
 
 // onStatus fences the third seat out, if the sender consents too. One that is heard is fenced out
@@ -60,6 +63,9 @@ func (r *Replica) onStatus(p *peer, m *Message) {
 		return
 	}
 	own := r.state.known[dead.seat].max(ticket{generation: dead.Generation})
+	if known := r.state.known[dead.seat]; r.out(m.third).less(known) && !known.isOut() {
+		return // the consent is about an earlier life, and the sender may have dropped it since
+	}
 	unsound := !r.hears(dead) || r.unsoundFor(dead) > r.cfg.Timing.FenceOut || r.isHastened(dead)
 	if unsound || r.holdsUp(dead) && r.needsAnswer(p) || m.third.isOut() && own.less(m.third) {
 		r.record(dead, r.out(own).max(r.out(m.third)))
@@ -90,6 +96,10 @@ func (r *Replica) tickExclusion() {
 		}
 		c := &r.suspicion
 		if r.state.suspect != dead.seat || !c.durable {
+			continue
+		}
+		if c.lapsed = c.lapsed && !out && r.hears(dead) && !r.holdsUp(dead); c.lapsed && r.canVote(dead) {
+			r.suspect(-1) // the other peer may be dead by now, and this replica must be free to consent about it
 			continue
 		}
 		if back := r.canVote(dead) && !out; back != c.retracted {

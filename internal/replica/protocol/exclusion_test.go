@@ -190,3 +190,19 @@ func TestStartCountsNoFenceThatALostDiskRecorded(t *testing.T) {
 		t.Error("C believes that both peers have recorded its fence")
 	}
 }
+
+// A drops such a consent without asking, and may then consent about B.
+func TestConsentAboutAnEarlierLifeFencesNobodyOut(t *testing.T) {
+	s, a, b, c := newStage(t)
+	for _, r := range []*actor{a, b} {
+		r.suspect(2)
+		r.sync()
+	}
+	s.letters = nil
+	a.sendStatus()
+	later := ticket{0, c.state.ticket.incarnation + 2, 0}
+	b.state.known[2], b.peers[0].heard = later, -100
+	if b.takes(kindStatus, a); b.state.known[2] != later {
+		t.Errorf("B has recorded %v", b.state.known[2])
+	}
+}

@@ -14,6 +14,9 @@ func (r *Replica) record(p *peer, t ticket) {
 	if replaced && r.excludesFirmly(p) && !r.isPardoned(p) && r.mode == serving && !r.stalled() {
 		r.state.since[p.seat] = ticket{generation: t.generation}
 	}
+	if r.state.suspect == p.seat && r.state.known[p.seat].isOut() && !t.isOut() {
+		r.suspicion.lapsed = true
+	}
 	r.state.known[p.seat], p.met, p.resigned = t, r.now, ticket{}
 	if r.state.excluded == p.seat {
 		r.state.excluded = -1

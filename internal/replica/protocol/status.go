@@ -119,9 +119,10 @@ func (r *Replica) waiting() string {
 			strings.Join(absent, " and "),
 		)
 	case len(absent) > 0 && r.isFencedOut():
-		return fmt.Sprintf("waiting for %s to return, on an empty disk if its own is gone for good: the peers went on "+
-			"without this replica, and it takes both to let it back in, or one and the inventory of four or more nodes; "+
-			"until then it counts as down", strings.Join(absent, " and "))
+		return fmt.Sprintf("waiting for %s to return, on an empty disk if its own is gone for good: "+
+			"the peers went on without this replica, and it takes both to let it back in, "+
+			"or one and the inventory of four or more nodes; until then it counts as down",
+			strings.Join(absent, " and "))
 	case len(absent) > 0 && slices.ContainsFunc(r.peers[:], r.isWaitingOutcast):
 		return fmt.Sprintf("waiting for %s to return, on an empty disk if its own is gone for good, "+
 			"since the third replica was fenced out", strings.Join(absent, " and "))
@@ -130,7 +131,8 @@ func (r *Replica) waiting() string {
 			"if it certainly is (not restored from a backup or snapshot), restart this node once with --trust-disk",
 			strings.Join(absent, " and "))
 	case len(stalled) > 0:
-		return fmt.Sprintf("waiting for %s, whose disk is full, fails or hangs; make room there, or start it on an empty disk",
+		return fmt.Sprintf("waiting for %s, whose disk is full, fails or hangs; "+
+			"make room there, or start it on an empty disk",
 			strings.Join(stalled, " and "))
 	case len(rebuilding) > 0 && r.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+

@@ -344,7 +344,8 @@ func (w *world) loseASponsor() {
 		outcast.backUp()
 		w.reconnect(outcast)
 		w.isolate(absent, never, w.chance(0.5))
-		w.when(func() bool { return sponsor.status(0).FencedOut == absent.name }, func() { meanwhile(pick(w, 5, 40), betray) })
+		sponsors := func() bool { return sponsor.status(0).FencedOut == absent.name }
+		w.when(sponsors, func() { meanwhile(pick(w, 5, 40), betray) })
 	}
 	if w.tuning.FenceOut < never && w.placements()[0].Witnessed && w.chance(0.7) {
 		w.when(func() bool { return sponsor.status(0).Alone && absent.status(0).Alone }, admit)

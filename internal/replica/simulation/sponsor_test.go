@@ -194,3 +194,16 @@ func TestRemedyForAnOutcastBesideARestartedSurvivorLosesNothing(t *testing.T) {
 		w.mustServe()
 	})
 }
+
+// A could take back its consent about C only with B's answer, and so never consented about B.
+func TestSurvivorDiesJustAsTheOutcastIsBack(t *testing.T) {
+	story(t, 40, func(w *world, a, b, c *node) {
+		w.goOnWithout(c, a, b, 3)
+		c.start()
+		for c.ready() != nil {
+			w.passTo(w.now + tick/10)
+		}
+		b.kill()
+		w.awaitAlone(a, c)
+	})
+}
