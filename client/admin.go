@@ -15,11 +15,18 @@ func (c *Client) CreateToken(ctx context.Context, t Token) (string, error) {
 	return out.Secret, err
 }
 
-// Tokens lists the tokens that have not been revoked.
+// Tokens lists the tokens that have not been revoked, lately expired ones included.
 func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
 	var out Tokens
 	err := c.Call(ctx, http.MethodGet, "/v1/tokens", nil, nil, &out)
 	return out.Tokens, err
+}
+
+// Token describes the client's own token.
+func (c *Client) Token(ctx context.Context) (Token, error) {
+	var out Token
+	err := c.Call(ctx, http.MethodGet, "/v1/token", nil, nil, &out)
+	return out, err
 }
 
 // RevokeToken revokes the token of a name.

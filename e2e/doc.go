@@ -26,6 +26,7 @@
 //
 //	http STATUS NODE METHOD PATH [FILE | 'JSON' | 'Header: value']…
 //	token NAME ROLE [SITE…]             make a token, and keep it in $NAME
+//	confined NODE WORD…                 read in every way that there is, and find none of the words
 //	lacuna ARG…                         run a command of the program against the cluster
 //
 // Every reply is also checked against the OpenAPI file. $T0 is minute 0, $T1

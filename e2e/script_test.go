@@ -41,13 +41,14 @@ var commands = map[string]command{
 		w.cluster.Wipe(index(args[0]))
 		return os.CopyFS(w.cluster.Config(index(args[0])).Dir, os.DirFS(w.ts.MkAbs(args[0]+".copy")))
 	},
-	"declare": (*world).declare,
-	"write":   (*world).write,
-	"mark":    (*world).mark,
-	"ask":     (*world).ask,
-	"token":   (*world).token,
-	"http":    (*world).http,
-	"lacuna":  (*world).lacuna,
+	"declare":  (*world).declare,
+	"write":    (*world).write,
+	"mark":     (*world).mark,
+	"ask":      (*world).ask,
+	"confined": (*world).confined,
+	"token":    (*world).token,
+	"http":     (*world).http,
+	"lacuna":   (*world).lacuna,
 }
 
 func TestScripts(t *testing.T) {

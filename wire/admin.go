@@ -4,9 +4,11 @@ package wire
 type Token struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
-	// Sites are those for which a write token may declare and write.
+	// Sites are those that the token is limited to. A write token needs some, and a read token may have some.
 	Sites   []string `json:"sites,omitempty"`
 	Created int64    `json:"created,omitempty"`
+	// Expires is when the token stops working. Zero means never.
+	Expires int64 `json:"expires,omitempty"`
 	// Secret is what clients send. Only the reply to its creation has it.
 	Secret string `json:"secret,omitempty"`
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/json"
 )
 
@@ -19,10 +20,15 @@ type Counts struct {
 
 // Answer is the reply to a [Query].
 type Answer struct {
-	Metric string   `json:"metric"`
-	From   int64    `json:"from"`
-	To     int64    `json:"to"`
-	Step   Duration `json:"step"`
+	Metric string `json:"metric"`
+	From   int64  `json:"from"`
+	To     int64  `json:"to"`
+	// Step is the width of a bucket, unless those follow a Calendar in a Zone. Bucket i then runs from Edges[i]
+	// to Edges[i+1]. [Answer.Bucket] serves for both.
+	Step     Duration `json:"step,omitzero"`
+	Calendar string   `json:"calendar,omitempty"`
+	Zone     string   `json:"tz,omitempty"`
+	Edges    []int64  `json:"edges,omitempty"`
 	// An answer names its Then, if it is about a level, or else its Over.
 	Then   string `json:"then,omitempty"`
 	Over   string `json:"over,omitempty"`
@@ -41,6 +47,18 @@ type Answer struct {
 	Sources []Report `json:"sources"`
 	// Unavailable names the groups that a partial answer leaves out.
 	Unavailable []Group `json:"unavailable,omitempty"`
+	// Sites are those that the asker's token is limited to, if it is. The answer is about no others.
+	Sites []string `json:"sites,omitempty"`
+}
+
+// Bucket returns the range of bucket i.
+func (a *Answer) Bucket(i int) (from, to int64) {
+	if a.Edges != nil {
+		return a.Edges[i], a.Edges[i+1]
+	}
+	step := cmp.Or(int64(a.Step), a.To-a.From)
+	from = a.From + int64(i)*step
+	return from, min(from+step, a.To)
 }
 
 // MarshalJSON leaves the totals out of a partial answer, so that they cannot be read as zero.

@@ -45,6 +45,14 @@ func (d *answerDecoder) answerField(a *Answer) {
 		a.To = d.integer()
 	case "step":
 		d.decode(&a.Step)
+	case "calendar":
+		a.Calendar = d.string()
+	case "tz":
+		a.Zone = d.string()
+	case "edges":
+		d.decode(&a.Edges)
+	case "sites":
+		d.decode(&a.Sites)
 	case "then":
 		a.Then = d.string()
 	case "over":

@@ -38,6 +38,11 @@ type Query struct {
 	Match string
 	// Step is the width of a bucket. Default: one bucket.
 	Step Duration
+	// Calendar, in place of Step, has buckets follow the calendar: day, week, month, year, or a number of
+	// them such as 2w or 3mo.
+	Calendar string
+	// Zone is the IANA name of the calendar's time zone. Default: UTC.
+	Zone string
 	// By lists the labels to group by. Default: one group.
 	By []string
 	// Then reduces a group's level, which combines its sources at each instant, over the time in a
@@ -73,6 +78,11 @@ func (q Query) Values() url.Values {
 	if q.Step != 0 {
 		v.Set("step", q.Step.String())
 	}
+	if q.Calendar != "" {
+		v.Add("step", q.Calendar) // beside a Step, that is refused
+		q.Zone = cmp.Or(q.Zone, "UTC")
+	}
+	setUnlessEmpty(v, "tz", q.Zone)
 	setUnlessEmpty(v, "by", strings.Join(q.By, ","))
 	setUnlessEmpty(v, "then", q.Then)
 	setUnlessEmpty(v, "over", q.Over)
@@ -105,7 +115,7 @@ func CheckParameters(v url.Values, known ...string) error {
 
 // ParseSelection reads the parameters of /v1/readings. Its errors are of type *[Error].
 func ParseSelection(v url.Values, now time.Time) (Selection, error) {
-	if err := CheckParameters(v, "metric", "from", "to", "match"); err != nil {
+	if err := CheckParameters(v, "metric", "from", "to", "tz", "match"); err != nil {
 		return Selection{}, err
 	}
 	return parseSelection(v, now)
@@ -118,10 +128,14 @@ func parseSelection(v url.Values, now time.Time) (s Selection, err error) {
 		}
 	}
 	s.Metric, s.Match = v.Get("metric"), v.Get("match")
-	if s.From, err = ParseTime(v.Get("from"), now); err != nil {
+	zone, err := LoadZone(v.Get("tz"))
+	if err != nil {
+		return s, err
+	}
+	if s.From, err = ParseTimeIn(v.Get("from"), now, zone); err != nil {
 		return s, Invalidf("from: %v", err)
 	}
-	if s.To, err = ParseTime(v.Get("to"), now); err != nil {
+	if s.To, err = ParseTimeIn(v.Get("to"), now, zone); err != nil {
 		return s, Invalidf("to: %v", err)
 	}
 	if s.From >= s.To {
@@ -133,7 +147,8 @@ func parseSelection(v url.Values, now time.Time) (s Selection, err error) {
 // ParseQuery reads the parameters of /v1/query, and fills in Across, Detail and, without Over,
 // Then if they are absent. Its errors are of type *[Error].
 func ParseQuery(v url.Values, now time.Time) (Query, error) {
-	err := CheckParameters(v, "metric", "from", "to", "step", "match", "by", "then", "over", "across", "detail", "partial")
+	err := CheckParameters(v,
+		"metric", "from", "to", "tz", "step", "match", "by", "then", "over", "across", "detail", "partial")
 	if err != nil {
 		return Query{}, err
 	}
@@ -142,9 +157,11 @@ func ParseQuery(v url.Values, now time.Time) (Query, error) {
 		return Query{}, err
 	}
 	q := Query{Metric: s.Metric, From: s.From, To: s.To, Match: s.Match}
-	if step := v.Get("step"); step != "" {
+	if step := v.Get("step"); isCalendar(step, v.Get("tz")) {
+		q.Calendar, q.Zone = step, v.Get("tz")
+	} else if step != "" {
 		if q.Step, err = ParseDuration(step); err != nil {
-			return Query{}, Invalidf("step: %v", err)
+			return Query{}, Invalidf("step: %v; or write day, week, month or year", err)
 		}
 		if q.Step == 0 {
 			return Query{}, Invalidf("step must be at least 1ms: leave it out for one bucket")

@@ -72,12 +72,21 @@ func (d *Duration) UnmarshalText(b []byte) (err error) {
 // MaxTime is the latest time that a request may name: the end of the year 9999.
 const MaxTime int64 = model.MaxTime
 
-// ParseTime reads Unix milliseconds, RFC 3339, "now", or "now" with an offset
-// such as now-7d, and returns Unix milliseconds.
-func ParseTime(s string, now time.Time) (int64, error) {
+// ParseTime reads Unix milliseconds, RFC 3339, "now", "now" with an offset such as now-7d, or a plain
+// 2027-01, 2027-01-05 or 2027-01-05T14:00 in UTC. It returns Unix milliseconds.
+func ParseTime(s string, now time.Time) (int64, error) { return ParseTimeIn(s, now, time.UTC) }
+
+// ParseTimeIn is [ParseTime] with the zone of plain dates and times.
+func ParseTimeIn(s string, now time.Time, zone *time.Location) (ms int64, err error) {
 	ms, ok := parseTime(s, now)
 	if !ok {
-		return 0, fmt.Errorf("%.60q is not a time: write Unix milliseconds, RFC 3339 such as 2027-01-05T14:00:00Z, now or now-7d", s)
+		if ms, ok, err = parsePlainTime(s, zone); err != nil {
+			return 0, err
+		}
+	}
+	if !ok {
+		return 0, fmt.Errorf("%.60q is not a time: write Unix milliseconds, a date such as 2027-01-05, "+
+			"RFC 3339 such as 2027-01-05T14:00:00Z, now or now-7d", s)
 	}
 	if date, ok := compactDate(s); ok {
 		return 0, fmt.Errorf(

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -15,9 +16,13 @@ type access int
 
 const (
 	admin access = iota
-	// writer and reader include administrators. Which sites a writer may touch is up to the endpoint.
+	// writer includes administrators. Which sites a writer may touch is up to the endpoint.
 	writer
+	// overseer may read every site, and so what concerns the whole cluster.
+	overseer
+	// reader is any token. The request's context limits all its selections to the token's sites.
 	reader
+	// anyToken leaves it to the endpoint what the caller may see.
 	anyToken
 	// probe needs no token, so that load balancers and clients can watch a node.
 	probe
@@ -47,12 +52,15 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 	case caller.IsAdmin():
 	case need == admin:
 		return r, forbidden("this needs an administrator's token")
-	case need == reader && !caller.CanRead():
-		return r, forbidden("this token may only write: use a read token")
-	case need == writer && caller.CanRead():
+	case need == overseer && !caller.ReadsAll():
+		return r, forbidden("this concerns the whole archive, and the token is limited to sites: use a read token for all")
+	case need == writer && !caller.IsWriter():
 		return r, forbidden("this token may only read: use a write token for the site")
 	}
 	ctx := context.WithValue(r.Context(), callerKey{}, caller)
+	if need == reader && !caller.ReadsAll() {
+		ctx = query.WithinSites(ctx, caller.Token().Sites)
+	}
 	if s.Tokens && (need == admin || need == writer && r.Method != http.MethodGet && r.Method != http.MethodHead) {
 		ctx = context.WithValue(ctx, changing{}, true)
 	}

@@ -31,10 +31,23 @@ func (s *server) listTokens(w http.ResponseWriter, r *http.Request) error {
 	var list wire.Tokens
 	for _, t := range snapshot.Tokens() {
 		if !t.Revoked {
-			list.Tokens = append(list.Tokens, wire.Token{Name: t.Name, Role: string(t.Role), Sites: t.Sites, Created: t.Created})
+			list.Tokens = append(list.Tokens, describeToken(t))
 		}
 	}
 	return writeJSON(w, http.StatusOK, list)
+}
+
+func describeToken(t inventory.Token) wire.Token {
+	return wire.Token{Name: t.Name, Role: string(t.Role), Sites: t.Sites, Created: t.Created, Expires: t.Expires}
+}
+
+// showToken tells callers what their own token allows, and until when.
+func (s *server) showToken(w http.ResponseWriter, r *http.Request) error {
+	if err := noParameters(r); err != nil {
+		return err
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	return writeJSON(w, http.StatusOK, describeToken(callerOf(r).Token()))
 }
 
 func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
@@ -46,10 +59,13 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	case !s.Tokens:
 		return wire.Invalidf("this node has no credentials, so it would ignore a token: run lacuna init, and start the nodes with --credentials")
 	case t.Secret != "" || t.Created != 0:
-		return wire.Invalidf("the archive chooses a token's secret and time: send only name, role and sites")
+		return wire.Invalidf("the archive chooses a token's secret and time: send only name, role, sites and expires")
 	}
 	t.Secret = auth.NewSecret()
-	if err := s.Keeper.AddToken(r.Context(), inventory.Token{Name: t.Name, Hash: auth.Hash(t.Secret), Role: inventory.Role(t.Role), Sites: t.Sites}); err != nil {
+	token := inventory.Token{
+		Name: t.Name, Hash: auth.Hash(t.Secret), Role: inventory.Role(t.Role), Sites: t.Sites, Expires: t.Expires,
+	}
+	if err := s.Keeper.AddToken(r.Context(), token); err != nil {
 		return err
 	}
 	s.Logger.Info("created a token", "token", t.Name, "role", t.Role, "by", callerOf(r).Name())

@@ -100,12 +100,13 @@ func (s *server) routes() map[string]methods {
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
 		"/v1/ready":        {get: {probe, s.ready}},
-		"/v1/cluster":      {get: {reader, s.confirmed(holding(stateBytes, s.cluster))}},
+		"/v1/cluster":      {get: {overseer, s.confirmed(holding(stateBytes, s.cluster))}},
 		"/v1/time":         {get: {anyToken, s.joined(s.tellTime)}},
+		"/v1/token":        {get: {anyToken, s.confirmed(s.showToken)}},
 		"/v1/openapi.yaml": {get: {anyone, openAPI}},
-		"/metrics":         {get: {reader, s.confirmed(holding(stateBytes, metrics))}},
+		"/metrics":         {get: {overseer, s.confirmed(holding(stateBytes, metrics))}},
 
-		"/v1/nodes":  {get: {reader, s.joined(s.confirmed(s.listNodes))}, post: {admin, s.joined(s.setNodeState)}},
+		"/v1/nodes":  {get: {overseer, s.joined(s.confirmed(s.listNodes))}, post: {admin, s.joined(s.setNodeState)}},
 		"/v1/cells":  {post: {admin, s.joined(s.spreadRegion)}},
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
 

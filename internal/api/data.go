@@ -44,6 +44,13 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	request := query.Request{Query: q, Asker: asker(r), Plain: firstVersion(r)}
+	// The binary encoding has no room for edges or sites, so those answers are JSON.
+	if q.Calendar != "" {
+		return s.queryByCalendar(w, r, q)
+	}
+	if !callerOf(r).ReadsAll() {
+		r.Header.Del("Accept")
+	}
 	result, err := s.Queries.Query(r.Context(), request, negotiate(w, r))
 	if err != nil {
 		return err

@@ -32,13 +32,13 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 		used = append(used, m.Name)
 	}
 	// Only a refusal needs the newest inventory, so that partial answers can be had without a quorum.
-	known := s.Keeper.Current().LabelNames()
+	known := s.Keeper.Current().LabelNames(callerOf(r).CanRead)
 	if inventory.CheckLabels(used, known) != nil {
 		snapshot, err := s.Keeper.Refresh(r.Context())
 		if err != nil {
 			return err
 		}
-		known = snapshot.LabelNames()
+		known = snapshot.LabelNames(callerOf(r).CanRead)
 		if err := inventory.CheckLabels(used, known); err != nil {
 			return err
 		}

@@ -71,8 +71,11 @@ type leasedBody struct {
 
 func (b *leasedBody) check() error {
 	s, err := b.keeper.Leased(b.request.Context())
-	if err != nil || s == b.checked {
+	if err != nil {
 		return err
+	}
+	if s == b.checked { // only time has passed
+		return b.keeper.CheckToken(new(callerOf(b.request).Token()))
 	}
 	b.checked = s
 	_, err = auth.Identify(b.keeper, b.request)

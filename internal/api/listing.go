@@ -100,9 +100,9 @@ func (s *server) selectMachines(
 		machines = snapshot.SelectMachines(matchers)
 		return nil
 	}))
-	// A producer needs to see its own sources, and no others.
+	// A producer also needs the terms that its machines had at other sites.
 	hidden := func(m *inventory.Machine) bool {
-		return !caller.CanRead() && !caller.CanWrite(m.Site) && !caller.CanWrite(snapshot.Machine(m.Name).Site)
+		return !caller.CanRead(m.Site) && !caller.CanWrite(snapshot.Machine(m.Name).Site)
 	}
 	return snapshot, slices.DeleteFunc(machines, hidden), err
 }

@@ -33,7 +33,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listMachines
-      summary: List machines; a write token sees only those of its sites
+      summary: List machines; a token with sites sees only theirs
       parameters:
         - $ref: "#/components/parameters/match"
       responses:
@@ -97,11 +97,14 @@ paths:
         - $ref: "#/components/parameters/metric"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/tz"
         - $ref: "#/components/parameters/match"
         - name: step
           in: query
-          description: The width of a bucket; the last is cut at `to`. By default there is one bucket.
-          schema: {$ref: "#/components/schemas/Duration"}
+          description: >
+            The width of a bucket; the last is cut at `to`. By default there is one bucket. `day`, `week`, `month`,
+            `year` and `3mo` follow the calendar, and with `tz` so do `1d`, `2w` and `1y`.
+          schema: {type: string, example: 1h30m}
         - name: by
           in: query
           description: Comma-separated labels to group by. By default there is one group.
@@ -150,6 +153,7 @@ paths:
         - $ref: "#/components/parameters/metric"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/tz"
         - $ref: "#/components/parameters/match"
       responses: &readingsResponses
         "200":
@@ -320,6 +324,17 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/token:
+    get:
+      operationId: showToken
+      summary: What the caller's own token allows, and until when
+      responses:
+        "200":
+          description: The token, without its secret.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Token"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -385,7 +400,7 @@ components:
       name: from
       in: query
       required: true
-      description: The beginning of the range, as Unix milliseconds, RFC 3339, `now` or `now-7d`.
+      description: The beginning of the range, as Unix milliseconds, RFC 3339, `now`, `now-7d`, or a plain `2027-01`, `2027-01-05` or `2027-01-05T14:00`.
       schema: {type: string}
     to:
       name: to
@@ -393,6 +408,12 @@ components:
       required: true
       description: The end of the range, which is not part of it. Spelled like `from`.
       schema: {type: string}
+    tz:
+      name: tz
+      in: query
+      description: The time zone of plain dates and times, and of calendar steps.
+      example: Europe/London
+      schema: {type: string, default: UTC}
     match:
       name: match
       in: query
@@ -568,9 +589,13 @@ components:
       allOf:
         - $ref: "#/components/schemas/Head"
         - type: object
-          required: [step, across, series, source_count, holes_listed]
+          required: [across, series, source_count, holes_listed]
           properties:
             step: {$ref: "#/components/schemas/Duration"}
+            calendar: {type: string, description: "A calendar step. The answer then has `tz` and `edges`, and no `step`."}
+            tz: {type: string}
+            edges: {type: array, description: Bucket i runs from edge i to edge i+1., items: {$ref: "#/components/schemas/Time"}}
+            sites: {type: array, description: Those that the token is limited to., items: {type: string}}
             then: {type: string, description: "An answer names its `then` or its `over`."}
             over: {type: string}
             across: {type: string}
@@ -752,4 +777,5 @@ components:
         role: {type: string, enum: [read, write, admin]}
         sites: {$ref: "#/components/schemas/Names"}
         created: {type: integer, format: int64, readOnly: true}
+        expires: {$ref: "#/components/schemas/Time"}
         secret: {type: string, readOnly: true, description: Shown only when the token is made.}

@@ -40,7 +40,7 @@ func (s *server) handler(path string, m methods) http.Handler {
 		}
 		if err == nil {
 			// A node that was out of touch may learn of a revocation only from the read's own barrier.
-			if s.Tokens && (found.need == reader || found.need == anyToken) {
+			if s.Tokens && (found.need == overseer || found.need == reader || found.need == anyToken) {
 				w.permit = func() error { _, err := s.authorize(r, found.need); return err }
 			}
 			if found.need == probe { // a node that is short of memory is not down

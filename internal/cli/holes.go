@@ -42,6 +42,7 @@ func (c *holesCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	writeSites(console.Err, answer.Sites)
 	return c.conclude(answer.Complete)
 }
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 	"time"
-	_ "time/tzdata" // --timezone must work on a machine without a zone database
+	_ "time/tzdata" // --timezone, --tz and the nodes' calendars must work on a machine without a zone database
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"

@@ -28,11 +28,8 @@ func checkLabels(ctx context.Context, archive *client.Client, match string, by .
 	slices.Sort(names)
 	params := url.Values{"by": {strings.Join(slices.Compact(names), ",")}}
 	err = archive.Call(ctx, http.MethodGet, "/v1/labels", params, nil, new(struct{}))
-	switch {
-	case client.HasCode(err, client.CodeInvalid):
+	if client.HasCode(err, client.CodeInvalid) {
 		return usageError(err)
-	case client.HasCode(err, client.CodeForbidden): // a write token may list its machines, but not all labels
-		return nil
 	}
 	return err
 }

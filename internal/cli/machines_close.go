@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 type machinesCloseCmd struct {
@@ -79,8 +81,8 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client, now
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := archive.Cluster(ctx)
-	if err != nil {
+	var times wire.Times
+	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
 		return nil, err
 	}
 
@@ -97,11 +99,11 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client, now
 			end := cmp.Or(stream.End, m.End)
 			s := client.Selection{Metric: metric, From: now.UnixMilli(), To: now.UnixMilli() + 1, Match: match}
 			if c.From != "" {
-				s.From = max(from, cluster.Horizon)
+				s.From = max(from, times.Horizon)
 			} else if end != nil && *end <= s.From {
 				s.From, s.To, s.Match = *end-1, *end, client.MatchMachines(m.Name)
 			}
-			if (c.Metric == "" || c.Metric == metric) && s.From >= cluster.Horizon {
+			if (c.Metric == "" || c.Metric == metric) && s.From >= times.Horizon {
 				questions[s] = true
 			}
 		}

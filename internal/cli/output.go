@@ -111,7 +111,7 @@ func writeJSON(out io.Writer, v any) error { return json.NewEncoder(out).Encode(
 func itoa(n int64) string { return strconv.FormatInt(n, 10) }
 
 // clock spells a time in RFC 3339, so that it can be given back as --from or --to.
-func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.999Z") }
+func clock(ms int64) string { return clockIn(ms, time.UTC) }
 
 // plural counts things whose name takes an s.
 func plural[N int | int64](n N, thing string) string {

@@ -11,7 +11,7 @@ import (
 
 type queryCmd struct {
 	selectionFlags
-	Step    string   `placeholder:"DURATION" help:"Width of a bucket, such as 5m (default: one bucket)."`
+	Step    string   `placeholder:"STEP" help:"Width of a bucket, such as 5m; or day, week, month or year by the calendar (default: one bucket)."`
 	By      []string `placeholder:"LABEL" help:"Labels to group by (default: one group)."`
 	Then    string   `placeholder:"avg" help:"How to reduce a group's level over the time in a bucket: avg, integral, min, max, last, or p1 to p99."`
 	Over    string   `placeholder:"HOW" help:"Instead of --then, reduce each source's readings in a bucket first: avg, sum, count, min, max or last."`
@@ -61,7 +61,7 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	case formatCSV:
 		err = writeAnswerCSV(console.Out, answer, q.By)
 	default:
-		err = writeAnswerTable(console.Out, answer, q.By)
+		err = writeAnswerTable(console.Out, answer, q.By, c.zone())
 	}
 	if err != nil {
 		return err
@@ -71,5 +71,6 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 	} else {
 		writeLackingHolds(console.Out, "\n", answer.Sources)
 	}
+	writeSites(console.Err, answer.Sites)
 	return c.conclude(answer.Complete)
 }

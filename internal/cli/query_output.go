@@ -7,18 +7,13 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
 
 // worstShown is how many sources the table reports on.
 const worstShown = 10
-
-func bucket(a *client.Answer, i int) (from, to int64) {
-	step := cmp.Or(int64(a.Step), a.To-a.From)
-	from = a.From + int64(i)*step
-	return from, min(from+step, a.To)
-}
 
 func labelCells(s *sheet, labels map[string]string, by []string) []string {
 	cells := make([]string, len(by), len(by)+len(cellColumns))
@@ -30,23 +25,23 @@ func labelCells(s *sheet, labels map[string]string, by []string) []string {
 
 // writeAnswerTable prints a row for each cell. Only a complete cell shows a plain
 // number as its value; any other shows its bounds, and says INCOMPLETE.
-func writeAnswerTable(out io.Writer, a *client.Answer, by []string) error {
+func writeAnswerTable(out io.Writer, a *client.Answer, by []string, zone *time.Location) error {
 	asked := fmt.Sprintf("%s across sources of the %s over time", a.Across, a.Over)
 	if a.Then != "" {
 		asked = fmt.Sprintf("%s over time of the %s across sources", a.Then, a.Across)
 	}
-	fmt.Fprintf(out, "%s: %s, %s to %s\n\n", printable(a.Metric), asked, clock(a.From), clock(a.To))
+	fmt.Fprintf(out, "%s: %s, %s to %s\n\n", printable(a.Metric), asked, clockIn(a.From, zone), clockIn(a.To, zone))
 	s := newSheet(out, "", slices.Concat(by, []string{"from", "value", "stored", "state"})...)
 	for _, series := range a.Series {
 		labels := labelCells(s, series.Labels, by)
 		for i, stored := range series.Stored {
-			from, _ := bucket(a, i)
+			from, _ := a.Bucket(i)
 			value, state := describeCell(&series, i)
-			s.row(append(labels, clock(from), value, itoa(stored), state)...)
+			s.row(append(labels, clockIn(from, zone), value, itoa(stored), state)...)
 		}
 	}
 	for _, group := range a.Unavailable {
-		s.row(append(labelCells(s, group.Labels, by), clock(a.From), "?", "?", "UNAVAILABLE: its shard cannot be reached")...)
+		s.row(append(labelCells(s, group.Labels, by), clockIn(a.From, zone), "?", "?", "UNAVAILABLE: its shard cannot be reached")...)
 	}
 	if err := s.flush(); err != nil {
 		return err
@@ -141,7 +136,7 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 	for _, series := range a.Series {
 		labels := labelCells(s, series.Labels, by)
 		for i, stored := range series.Stored {
-			from, to := bucket(a, i)
+			from, to := a.Bucket(i)
 			complete, observed, value := series.Missing[i] == 0, client.Float(series.Observed[i]).String(), ""
 			if complete && !math.IsNaN(series.Observed[i]) {
 				value = observed

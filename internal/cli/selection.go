@@ -7,9 +7,11 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // selectionFlags are shared by the commands that ask about a metric. Embed them.
@@ -17,21 +19,41 @@ type selectionFlags struct {
 	Metric          string `arg:"" help:"The metric to ask about."`
 	From            string `default:"now-1h" placeholder:"TIME" help:"Beginning of the range: a date, RFC 3339, Unix ms, now or now-7d (default: ${default})."`
 	To              string `default:"now" placeholder:"TIME" help:"End of the range, not included (default: ${default})."`
+	Zone            string `name:"tz" placeholder:"ZONE" help:"Time zone of plain dates and calendar steps, such as Europe/London (default: UTC)."`
 	Match           string `placeholder:"MATCHERS" help:"Label matchers, such as '{site=\"ayr\",gpu=~\"a.*\"}'."`
 	RequireComplete bool   `help:"Exit with status 3 unless the answer is complete."`
 }
 
 // values returns the flags as the API's parameters.
 func (f *selectionFlags) values(now time.Time) (url.Values, error) {
-	from, err := parseTime(f.From, now)
+	zone, err := wire.LoadZone(f.Zone)
+	if err != nil {
+		return nil, usageError(err)
+	}
+	from, err := parseTimeIn(f.From, now, zone)
 	if err != nil {
 		return nil, usageError(fmt.Errorf("--from: %w", err))
 	}
-	to, err := parseTime(f.To, now)
+	to, err := parseTimeIn(f.To, now, zone)
 	if err != nil {
 		return nil, usageError(fmt.Errorf("--to: %w", err))
 	}
-	return url.Values{"metric": {f.Metric}, "from": {clock(from)}, "to": {clock(to)}, "match": {f.Match}}, nil
+	return url.Values{
+		"metric": {f.Metric}, "from": {clock(from)}, "to": {clock(to)}, "tz": {f.Zone}, "match": {f.Match},
+	}, nil
+}
+
+// zone returns the zone of --tz, which values has checked.
+func (f *selectionFlags) zone() *time.Location {
+	zone, _ := wire.LoadZone(f.Zone)
+	return zone
+}
+
+// writeSites says that an answer is about only some sites.
+func writeSites(out io.Writer, sites []string) {
+	if sites != nil {
+		fmt.Fprintf(out, "The token is limited to %s, so this is about no other site.\n", printable(strings.Join(sites, ", ")))
+	}
 }
 
 func (f *selectionFlags) selection() (client.Selection, error) {

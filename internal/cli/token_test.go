@@ -44,6 +44,28 @@ func TestTokensFromInitToRevocation(t *testing.T) {
 	o.expectNote(exitFailed, "token create all --role write"+admin, "named sites")
 	o.expectNote(exitFailed, "token revoke "+credentials.FirstAdmin().Name+admin, "only admin token")
 
+	// A site sees, closes and retires its own machines, and no others.
+	past := func(site string) string {
+		return `{"name": "old.` + site + `", "site": "` + site + `", "start": 1767225600000, "streams": {"jobs": {"period": "1h"}}}`
+	}
+	o.run(0, `{"machines": [`+past("ayr")+","+past("bude")+`]}`, strings.Fields("machines apply - --backdate"+admin)...)
+	const hour = " jobs --from 2026-01-01 --to 2026-01-01T01:00 --over count --require-complete"
+	o.expectNote(exitIncomplete, "query"+hour+ayr, "limited to ayr")
+	o.expectNote(exitFailed, "machines close old.bude --yes"+ayr, "no machine is named")
+	o.expectNote(0, "machines close old.ayr --through 2026-01-02 --yes"+ayr, "")
+	o.expectNote(0, "query"+hour+ayr, "limited to ayr")
+	o.expectNote(0, "machines retire --silent-for 1d --at last --yes"+ayr, "")
+	if silent, _ := o.run(0, "", strings.Fields("machines silent --for 1d"+reader)...); strings.Contains(silent, "ayr") ||
+		!strings.Contains(silent, "old.bude") {
+		t.Errorf("after ayr has retired its silent machines, these are left:\n%s", silent)
+	}
+	o.expectNote(exitFailed, "backup "+filepath.Join(dir, "part.backup")+ayr, "limited to sites")
+
+	o.expectNote(exitUsage, "token create late --role read --expires 2026-01-01"+admin, "not in the future")
+	passing := create("passing --role admin --expires 1h")
+	o.expectNote(0, "status"+passing, "")
+	o.expectNote(exitFailed, "token revoke "+credentials.FirstAdmin().Name+passing, "only admin token")
+
 	o.expectNote(0, "token revoke grafana"+admin, "Revoked")
 	o.expectNote(exitFailed, "status"+reader, "revoked")
 	if list, _ := o.run(0, "", strings.Fields("token list"+admin)...); strings.Contains(list, "grafana") || !strings.Contains(list, "ayr") || strings.Contains(list, "lacuna_") {

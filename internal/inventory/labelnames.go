@@ -8,10 +8,13 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// LabelNames returns the sorted names of the labels that machines have, site and machine included.
-func (s *Snapshot) LabelNames() []string {
+// LabelNames returns the sorted names of the labels that the machines at some sites have, site and machine included.
+func (s *Snapshot) LabelNames(at func(site string) bool) []string {
 	names := map[string]bool{SiteLabel: true, MachineLabel: true}
 	for _, slice := range s.slices {
+		if !at(slice.Site) {
+			continue
+		}
 		slice.indexOnce.Do(slice.buildIndex)
 		for name := range slice.index {
 			names[name] = true

@@ -3,6 +3,7 @@ package inventory
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -45,6 +46,18 @@ func (s *MatcherSet) New(kind labels.MatchType, name, value string) (*Matcher, e
 	}
 	return m, nil
 }
+
+// MatchSites returns the matcher for the machines of some sites.
+func MatchSites(sites []string) (*Matcher, error) {
+	quoted := make([]string, len(sites))
+	for i, site := range sites {
+		quoted[i] = regexp.QuoteMeta(site)
+	}
+	return new(MatcherSet).New(labels.MatchRegexp, SiteLabel, strings.Join(quoted, "|"))
+}
+
+// NamedSites returns the sites that the matchers ask for by name, if they do.
+func (ms Matchers) NamedSites() []string { return ms.only(SiteLabel) }
 
 // Memory returns the most bytes that the set's regular expressions take once they are used.
 func (s *MatcherSet) Memory() int64 { return int64(s.steps) * stepBytes }

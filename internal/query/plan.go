@@ -47,6 +47,9 @@ func (r *Request) question() (*scan.Question, error) {
 	if err := checkRange(r.Selection()); err != nil {
 		return nil, err
 	}
+	if r.Calendar != "" {
+		return nil, wire.Invalidf("this question takes no calendar step: give a fixed one, such as 24h")
+	}
 	q := &scan.Question{
 		By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Level: r.Over == "", CellsOnly: r.CellsOnly,
 	}
@@ -177,6 +180,9 @@ const sourceBytes = int64(unsafe.Sizeof(inventory.Source{}))
 func (e *Service) plan(
 	ctx context.Context, asker string, s wire.Selection, matchers inventory.Matchers,
 ) (*plan, error) {
+	if err := checkSitesNamed(ctx, matchers); err != nil {
+		return nil, err
+	}
 	quick := matchers
 	if matchers.Costly() {
 		quick = nil // wait for any half-made declaration, rather than test its machines here
@@ -208,7 +214,7 @@ func (e *Service) plan(
 		case p.sources > 0:
 			return p, nil
 		case refreshed:
-			return nil, noMatch(s, snapshot)
+			return nil, noMatch(ctx, s, snapshot)
 		}
 		if err := e.refresh(ctx); err != nil {
 			return nil, err
@@ -216,7 +222,11 @@ func (e *Service) plan(
 	}
 }
 
-func noMatch(s wire.Selection, snapshot *inventory.Snapshot) error {
+func noMatch(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot) error {
+	if _, limited := SitesOf(ctx); limited { // which metrics other sites have is their affair
+		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
+			"no source of %.100q at the token's sites matches %.200q: check both against /v1/machines", s.Metric, s.Match)
+	}
 	if _, declared := snapshot.MetricID(s.Metric); !declared {
 		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 			"no machine declares the metric %.100q: check its spelling against /v1/machines", s.Metric)

@@ -50,12 +50,20 @@ func (e *Service) Query(ctx context.Context, r Request, format Format) (*Result,
 // Answer is [Service.Query] for callers that want the figures rather than their encoding.
 // The figures stay on the account of the request that ctx carries.
 func (e *Service) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
+	if r.Calendar != "" {
+		return e.answerByCalendar(ctx, r)
+	}
 	held := e.Account.Open(ctx, r.Asker)
 	defer held.Release()
 	answer, err := e.gather(ctx, &r, held)
 	if err != nil {
 		return nil, err
 	}
+	return figuresOf(ctx, answer)
+}
+
+// figuresOf decodes an answer, and closes it.
+func figuresOf(ctx context.Context, answer *render.Answer) (*wire.Answer, error) {
 	defer answer.Close()
 	eachSeries := decodedSeriesBytes + int64(answer.Buckets)*decodedCellBytes
 	if err := memory.Grow(ctx, int64(answer.SeriesCount())*eachSeries); err != nil {
@@ -75,14 +83,38 @@ func (e *Service) gather(ctx context.Context, r *Request, held *memory.Reservati
 		return nil, err
 	}
 	err = e.withPlan(ctx, r.Asker, r.Selection(), func(p *plan) (err error) {
-		guessing := *q
-		guessing.Sources = int64(p.sources)
-		if answer, err = e.run(ctx, r, &guessing, p, held); errors.Is(err, errUnlisted) {
-			answer, err = e.run(ctx, r, q, p, held)
-		}
+		answer, err = e.gatherOn(ctx, r, q, p, held)
 		return err
 	})
 	return answer, err
+}
+
+// gatherOn is gather on a given plan.
+func (e *Service) gatherOn(
+	ctx context.Context, r *Request, q *scan.Question, p *plan, held *memory.Reservation,
+) (*render.Answer, error) {
+	guessing := *q
+	guessing.Sources = int64(p.sources)
+	answer, err := e.run(ctx, r, &guessing, p, held)
+	if errors.Is(err, errUnlisted) {
+		return e.run(ctx, r, q, p, held)
+	}
+	return answer, err
+}
+
+// answerOn is [Service.Answer] on a given plan, for a question that is made of several.
+func (e *Service) answerOn(ctx context.Context, r Request, p *plan) (*wire.Answer, error) {
+	q, err := r.question()
+	if err != nil {
+		return nil, err
+	}
+	held := e.Account.Open(ctx, r.Asker)
+	defer held.Release()
+	answer, err := e.gatherOn(ctx, &r, q, p, held)
+	if err != nil {
+		return nil, err
+	}
+	return figuresOf(ctx, answer)
 }
 
 func (e *Service) run(
@@ -170,6 +202,7 @@ func (e *Service) run(
 		Across:    q.Across.String(),
 		Inventory: p.snapshot.Version, SourceCount: int64(p.sources),
 	}
+	head.Sites, _ = SitesOf(ctx)
 	if !q.Level {
 		head.Over = q.Over.String()
 	} else if !r.Plain {

@@ -69,12 +69,14 @@ func (e *Service) ParseMatchers(
 }
 
 // Narrow makes matchers cheap to select by, on one snapshot; see [inventory.Snapshot.Narrow]. Costly
-// ones are run in the asker's share of the cores, and no further once ctx ends.
+// ones are run in the asker's share of the cores, and no further once ctx ends. It also applies
+// [WithinSites].
 func (e *Service) Narrow(
 	ctx context.Context, asker string, snapshot *inventory.Snapshot, matchers inventory.Matchers, in []uint32,
 ) (inventory.Matchers, error) {
-	if !matchers.Costly() {
-		return matchers, nil
+	matchers, err := limitToSites(ctx, matchers)
+	if err != nil || !matchers.Costly() {
+		return matchers, err
 	}
 	held := e.Account.Open(ctx, asker)
 	defer held.Release()

@@ -136,7 +136,7 @@ func TestIdentify(t *testing.T) {
 		"Bearer lacuna_revoked": {}, "Bearer lacuna_unknown": {}, "Basic lacuna_admin": {}, "Bearer ": {}, "": {},
 	} {
 		p, err := identify(tokens{stale, fresh}, header)
-		got := [4]bool{p.IsAdmin(), p.CanRead(), p.CanWrite("ayr"), p.CanWrite("troon")}
+		got := [4]bool{p.IsAdmin(), p.ReadsAll(), p.CanWrite("ayr"), p.CanWrite("troon")}
 		if got != want || wire.HasCode(err, wire.CodeUnauthorized) != (want == [4]bool{}) {
 			t.Errorf("%q: got %v and %v, want %v", header, got, err, want)
 		}
@@ -163,3 +163,5 @@ func TestARenewedFileIsUsedWithoutARestart(t *testing.T) {
 		t.Errorf("the last good certificate is gone: %v", err)
 	}
 }
+
+func (tokens) CheckToken(t *inventory.Token) error { return t.Check(0) }

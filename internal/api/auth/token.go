@@ -35,10 +35,23 @@ func (p Principal) Hash() [32]byte { return p.token.Hash }
 // IsAdmin reports whether the principal may do everything.
 func (p Principal) IsAdmin() bool { return p.token.Role == inventory.Admin }
 
-// CanRead reports whether the principal may read every site.
-func (p Principal) CanRead() bool { return p.IsAdmin() || p.token.Role == inventory.Read }
+// Token returns the principal's token.
+func (p Principal) Token() inventory.Token { return p.token }
 
-// CanWrite reports whether the principal may declare, list and write for the machines of a site.
+// IsWriter reports whether the principal may write for any site.
+func (p Principal) IsWriter() bool { return p.IsAdmin() || p.token.Role == inventory.Write }
+
+// ReadsAll reports whether the principal may read every site.
+func (p Principal) ReadsAll() bool {
+	return p.IsAdmin() || p.token.Role == inventory.Read && len(p.token.Sites) == 0
+}
+
+// CanRead reports whether the principal may list and read the machines of a site.
+func (p Principal) CanRead(site string) bool {
+	return p.ReadsAll() || slices.Contains(p.token.Sites, site)
+}
+
+// CanWrite reports whether the principal may declare and write for the machines of a site.
 func (p Principal) CanWrite(site string) bool {
 	return p.IsAdmin() || p.token.Role == inventory.Write && slices.Contains(p.token.Sites, site)
 }
@@ -47,6 +60,8 @@ func (p Principal) CanWrite(site string) bool {
 type Inventory interface {
 	Current() *inventory.Snapshot
 	Refresh(context.Context) (*inventory.Snapshot, error)
+	// CheckToken refuses a token that is revoked or has expired.
+	CheckToken(*inventory.Token) error
 }
 
 // Identify returns who a request is from. Its error is a 401, or a 503 if a token that this node
@@ -65,11 +80,11 @@ func Identify(tokens Inventory, r *http.Request) (Principal, error) {
 		}
 		token, known = fresh.Token(hash)
 	}
-	switch {
-	case !known:
+	if !known {
 		return Principal{}, unauthorized("this archive does not know the token; ask an administrator to run lacuna token create")
-	case token.Revoked:
-		return Principal{}, unauthorized("the token has been revoked; ask an administrator for a new one")
+	}
+	if err := tokens.CheckToken(&token); err != nil {
+		return Principal{}, err
 	}
 	return Principal{token}, nil
 }

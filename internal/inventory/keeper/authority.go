@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/inventory/steady"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Once a revocation has returned, its token must change nothing, also at a node that missed it.
@@ -33,7 +31,7 @@ type authority [32]byte
 
 type authorityKey struct{}
 
-// WithToken returns a context whose changes are made only if a token is not revoked by then.
+// WithToken returns a context whose changes are made only if a token is neither revoked nor expired by then.
 func WithToken(ctx context.Context, hash [32]byte) context.Context {
 	return context.WithValue(ctx, authorityKey{}, (*authority)(&hash))
 }
@@ -43,15 +41,26 @@ func authorityOf(ctx context.Context) *authority {
 	return by
 }
 
-func (a *authority) check(s *inventory.Snapshot) error {
+func (a *authority) check(s *inventory.Snapshot, now int64) error {
 	if a == nil {
 		return nil
 	}
-	if token, known := s.Token(*a); !known || token.Revoked {
-		return wire.Errorf(http.StatusUnauthorized, wire.CodeUnauthorized,
-			"the token has been revoked; ask an administrator for a new one")
+	token, known := s.Token(*a)
+	token.Revoked = token.Revoked || !known // and since forgotten
+	return token.Check(now)
+}
+
+// CheckToken returns why a token is refused now, or nil. Expiry goes by the steady time, so that one wrong
+// clock neither ends a token nor revives it. If only the clock says that it has expired, and the steady time
+// is in doubt, nobody can tell.
+func (k *Keeper) CheckToken(t *inventory.Token) error {
+	if t.Expires == 0 {
+		return t.Check(0)
 	}
-	return nil
+	if err := t.Check(k.now()); err != nil || !t.Expired(k.wall().Millis()) {
+		return err
+	}
+	return k.doubt()
 }
 
 func (a *authority) isAdmin(s *inventory.Snapshot) bool {
@@ -74,7 +83,7 @@ func (k *Keeper) IsFirstAdmin(hash [32]byte) bool {
 // editFor is edit on somebody's authority.
 func (l *leader) editFor(by *authority, plan changePlan) (*inventory.Snapshot, error) {
 	return l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
-		if err := by.check(s); err != nil {
+		if err := by.check(s, l.now()); err != nil {
 			return nil, err
 		}
 		return plan(s)

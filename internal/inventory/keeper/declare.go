@@ -211,7 +211,8 @@ func (l *leader) announce(change *inventory.Change) (*inventory.Snapshot, error)
 func plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed failedEnds) (*inventory.Draft, []*queued) {
 	draft := s.Redraft(began, now)
 	return draft, slices.DeleteFunc(batch, func(q *queued) bool {
-		err := cmp.Or(q.by.check(s), q.by.mayDeclare(s, draft, q.Declaration), failed.against(q.Declaration))
+		err := cmp.Or(q.by.check(s, now), q.by.mayDeclare(s, draft, q.Declaration),
+			failed.against(q.Declaration))
 		if err == nil {
 			err = draft.DeclareWithin(q.Declaration, q.by.quota(s))
 		}

@@ -92,6 +92,9 @@ func appendHead(b []byte, a *wire.Answer) []byte {
 	} else {
 		b = appendMarshaled(append(b, `,"unavailable":`...), a.Unavailable)
 	}
+	if a.Sites != nil {
+		b = appendMarshaled(append(b, `,"sites":`...), a.Sites)
+	}
 	b = appendInt(b, `,"source_count":`, a.SourceCount)
 	b = strconv.AppendBool(append(b, `,"holes_listed":`...), a.HolesListed)
 	return append(b, `,"series":[`...)

@@ -1,0 +1,112 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Replicas scan buckets of one width, and a calendar's differ. So its range is cut into pieces whose buckets
+// are alike, which are asked one by one on the same plan. See journal/calendar.md.
+
+// maxPieces allows for 25 years by month, and for twice that by day where clocks change twice a year.
+const maxPieces = 256
+
+func (e *Service) answerByCalendar(ctx context.Context, r Request) (answer *wire.Answer, _ error) {
+	if err := checkRange(r.Selection()); err != nil {
+		return nil, err
+	}
+	calendar, err := wire.ParseCalendar(r.Calendar, r.Zone)
+	if err != nil {
+		return nil, err
+	}
+	edges, err := calendar.Edges(r.From, r.To)
+	if err != nil {
+		return nil, err
+	}
+	r.Calendar = ""
+	pieces := evenPieces(r, edges)
+	if len(pieces) > maxPieces {
+		return nil, wire.TooLargef("the length of the buckets changes %d times, limit %d: shorten the range",
+			len(pieces), maxPieces)
+	}
+	err = e.withPlan(ctx, r.Asker, r.Selection(), func(p *plan) (err error) {
+		if len(pieces) == 1 {
+			answer, err = e.answerOn(ctx, pieces[0], p)
+		} else {
+			answer, err = e.joinPieces(ctx, r, pieces, len(edges)-1, p)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	answer.Step, answer.Calendar, answer.Zone, answer.Edges = 0, calendar.String(), calendar.Zone.String(), edges
+	return answer, nil
+}
+
+// evenPieces returns the fewest requests with a fixed step whose buckets have some edges.
+func evenPieces(r Request, edges []int64) (pieces []Request) {
+	for len(edges) > 1 {
+		step, n := edges[1]-edges[0], 1
+		for n+1 < len(edges) && edges[n+1]-edges[n] == step {
+			n++
+		}
+		if n+1 < len(edges) && edges[n+1]-edges[n] < step { // a last bucket may be cut
+			n++
+		}
+		r.From, r.To, r.Step = edges[0], edges[n], wire.Duration(step)
+		pieces, edges = append(pieces, r), edges[n:]
+	}
+	return pieces
+}
+
+// joinPieces answers a request with so many buckets from its pieces. The totals and reports take a question
+// of their own, since a gap at the edge of two pieces counts only once in them. That goes first: holes only
+// shrink, so the reports then name every hole that a cell has, and a complete answer has only complete cells.
+func (e *Service) joinPieces(
+	ctx context.Context, r Request, pieces []Request, buckets int, p *plan,
+) (*wire.Answer, error) {
+	q, err := r.question()
+	if err != nil {
+		return nil, err
+	}
+	q.Buckets = buckets
+	all := scope{selected: p.selected, sources: p.sources}
+	if err := all.checkLimits(q, all.groups(q)); err != nil {
+		return nil, err
+	}
+	r.Then, r.Across = "", "" // no reduction changes the counts, and these are the cheapest
+	answer, err := e.answerOn(ctx, r, p)
+	if err != nil {
+		return nil, err
+	}
+	for i := range answer.Series {
+		answer.Series[i] = wire.Series{Labels: answer.Series[i].Labels}
+	}
+	sameGroup := func(a, b wire.Series) bool { return maps.Equal(a.Labels, b.Labels) }
+	for _, request := range pieces {
+		request.CellsOnly, request.Detail = true, wire.DetailSummary
+		piece, err := e.answerOn(ctx, request, p)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.EqualFunc(answer.Series, piece.Series, sameGroup) {
+			return nil, wire.Unavailablef("a shard came or went while the partial answer was made: ask again")
+		}
+		for i := range piece.Series {
+			appendCells(&answer.Series[i], &piece.Series[i])
+		}
+		answer.Then, answer.Across = piece.Then, piece.Across
+	}
+	return answer, nil
+}
+
+func appendCells(s, more *wire.Series) {
+	s.Observed, s.Coverage = append(s.Observed, more.Observed...), append(s.Coverage, more.Coverage...)
+	s.Lower, s.Upper = append(s.Lower, more.Lower...), append(s.Upper, more.Upper...)
+	s.Stored, s.Missing = append(s.Stored, more.Stored...), append(s.Missing, more.Missing...)
+	s.InTail = append(s.InTail, more.InTail...)
+}
