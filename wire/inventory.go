@@ -73,6 +73,9 @@ type Stream struct {
 	// between this term and the one before. That time is a tail, and takes no readings until History or
 	// Since covers it. Any token may declare it. It only moves earlier.
 	Waiting *int64 `json:"waiting,omitempty"`
+	// GivenUp says that the producer has nothing more to send from before this time, so the holes there will stay.
+	// Only an availability report heeds it, and a late reading is still saved. It only moves later, up to now.
+	GivenUp *int64 `json:"given_up,omitempty"`
 }
 
 // Declared is the reply to a [Declaration].

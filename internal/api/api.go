@@ -99,6 +99,7 @@ func (s *server) routes() map[string]methods {
 		writePath:          {post: {writer, s.joined(s.write)}},
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
+		"/v1/availability": {get: {reader, s.joined(s.availability)}, post: {reader, s.joined(s.availability)}},
 		"/v1/ready":        {get: {probe, s.ready}},
 		"/v1/cluster":      {get: {overseer, s.confirmed(holding(stateBytes, s.cluster))}},
 		"/v1/time":         {get: {anyToken, s.joined(s.tellTime)}},

@@ -169,6 +169,33 @@ paths:
       summary: The same as GET, for parameters that are too long for a URL
       requestBody: {$ref: "#/components/requestBodies/Form"}
       responses: *readingsResponses
+  /v1/availability:
+    get:
+      operationId: availability
+      summary: The shares of time that sources were reporting, off, lost and unknown, and which have long been silent
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/tz"
+        - $ref: "#/components/parameters/match"
+        - {name: by, in: query, description: Comma-separated labels to group by., schema: {type: string}}
+        - name: silent_for
+          in: query
+          description: How long a source must have been silent to be listed.
+          schema: {type: string, default: 1d}
+      responses: &availabilityResponses
+        "200":
+          description: The report. Its range ends now at the latest.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Availability"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: availabilityByForm
+      summary: The same as GET, for parameters that are too long for a URL
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses: *availabilityResponses
   /v1/ready:
     get:
       operationId: ready
@@ -514,6 +541,7 @@ components:
               end: {$ref: "#/components/schemas/Time"}
               history: {$ref: "#/components/schemas/Time"}
               waiting: {$ref: "#/components/schemas/Time"}
+              given_up: {$ref: "#/components/schemas/Time"}
     Write:
       type: object
       additionalProperties: false
@@ -681,6 +709,64 @@ components:
                             seq: {$ref: "#/components/schemas/Count"}
                             times: {type: array, items: {$ref: "#/components/schemas/Time"}}
                             values: {type: array, items: {type: number, format: double}}
+    Availability:
+      type: object
+      required: [metric, from, to, inventory, complete, total, groups, silent_for, silent]
+      properties:
+        metric: {type: string}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        inventory: {$ref: "#/components/schemas/Count"}
+        complete: {type: boolean}
+        sites: {$ref: "#/components/schemas/Names"}
+        total: {$ref: "#/components/schemas/Shares"}
+        groups:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Shares"
+              - $ref: "#/components/schemas/Narrowing"
+              - type: object
+                required: [labels, silent]
+                properties:
+                  labels: {$ref: "#/components/schemas/Labels"}
+                  silent: {$ref: "#/components/schemas/Count"}
+        silent_for: {$ref: "#/components/schemas/Duration"}
+        silent:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Narrowing"
+              - type: object
+                required: [machine, site, labels, since]
+                properties:
+                  machine: {type: string}
+                  site: {type: string}
+                  labels: {$ref: "#/components/schemas/Labels"}
+                  since: {$ref: "#/components/schemas/Time"}
+    Shares:
+      type: object
+      description: >
+        Two divisions of the sources' time in service: `reporting`, `off`, `lost` and `unknown` add up to 1,
+        and so do `coverage`, `may_fill` and `given_up`.
+      required: [sources, seconds, reporting, "off", lost, unknown, coverage, may_fill, given_up]
+      properties:
+        sources: {$ref: "#/components/schemas/Count"}
+        seconds: {type: number}
+        reporting: {$ref: "#/components/schemas/Figure"}
+        "off": {$ref: "#/components/schemas/Figure"}
+        lost: {$ref: "#/components/schemas/Figure"}
+        unknown: {$ref: "#/components/schemas/Figure"}
+        coverage: {$ref: "#/components/schemas/Figure"}
+        may_fill: {$ref: "#/components/schemas/Figure"}
+        given_up: {$ref: "#/components/schemas/Figure"}
+    Narrowing:
+      type: object
+      description: The least by which retiring silent sources would move the bounds on their group's mean total.
+      required: [lower_rises, upper_falls]
+      properties:
+        lower_rises: {$ref: "#/components/schemas/Figure"}
+        upper_falls: {$ref: "#/components/schemas/Figure"}
     Cluster:
       type: object
       required: [nodes, shards]

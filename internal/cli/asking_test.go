@@ -98,6 +98,37 @@ label_value,from,to,complete,value,observed,lower,upper,stored,missing,in_tail
 '=1+1,1767225600000,1767229200000,false,,NaN,0,Infinity,0,1,1
 '=1+1,1767229200000,1767232800000,false,,NaN,0,Infinity,0,1,1
 `)
+	o.expectNote(exitUsage, "machines give-up n1 --before 2026-01-01T02:00", "--yes")
+	o.expect(0, "machines give-up n1 --before 2026-01-01T02:00 --yes",
+		"Gave up the holes of 1 source before 2026-01-01T02:00:00Z.\n")
+	o.expect(0, "availability jobs --tz Europe/Paris --from 2026-01-01T01:00 --to 2026-01-01T05:00", `
+jobs: shares of the time in service, 2026-01-01T01:00:00+01:00 to 2026-01-01T05:00:00+01:00
+
+SITE   SOURCES  REPORTING  OFF  LOST   UNKNOWN  COVERAGE  MAY_FILL  GIVEN_UP
+ayr    1        41.67%     0    8.33%  50.00%   75.00%    16.67%    8.33%
+bude   1        0          0    0      100%     0         100%      0
+(all)  2        20.83%     0    4.17%  75.00%   37.50%    58.33%    4.17%
+
+The sources were on for 25% to 100% of the time.
+
+2 machines silent for 1d or longer. Retiring one moves the bounds on its group's mean total by at least:
+
+MACHINE  SITE  SINCE                      LOWER_RISES  UPPER_FALLS
+n2       bude  2026-01-01T01:00:00+01:00  0            +inf
+n1       ayr   2026-01-01T04:20:00+01:00  0            10.6666
+
+If one died when it fell silent: lacuna machines retire MACHINE --at last
+`)
+	o.expect(0, `availability jobs --month 2026-02 --by machine --match {site="ayr"} --format csv`, `
+machine,from,to,sources,seconds,reporting,off,lost,unknown,coverage,may_fill,given_up,silent,lower_rises,upper_falls
+n1,1769904000000,1772323200000,1,2419200,0,0,0,1,0,1,0,1,0,64
+`)
+	o.expect(0, "query jobs --over count --step month --tz America/Nuuk --from 2025-12-31 --to 2026-01-02 --format csv "+
+		`--match {site="ayr"}`, `
+from,to,complete,value,observed,lower,upper,stored,missing,in_tail
+1767146400000,1767232800000,false,,5,6,6,5,1,0
+1767232800000,1767319200000,false,,NaN,0,68,0,68,68
+`)
 	o.expect(0, "holes jobs"+fourHours, `
 MACHINE  HOLE  FROM                  TO                    READINGS  NUMBERS  EPOCH
 n1       gap   2026-01-01T01:20:00Z  2026-01-01T01:40:00Z  1         5        2026-01-01T00:00:00Z

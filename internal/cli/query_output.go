@@ -121,17 +121,24 @@ func writeLackingHolds(out io.Writer, lead string, reports []client.Report) {
 // cellColumns follow the labels in CSV.
 var cellColumns = []string{"from", "to", "complete", "value", "observed", "lower", "upper", "stored", "missing", "in_tail"}
 
-// writeAnswerCSV prints a row for each cell. Its value is empty unless it is complete.
-func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
-	header := slices.Concat(by, cellColumns)
-	if a.Then != "" {
-		header = append(header, "coverage")
-	}
+// labelledHeader returns the names of some labels and of other columns. A label gives way if two are alike.
+func labelledHeader(by, columns []string) []string {
+	header := slices.Concat(by, columns)
 	for i := range by {
 		for slices.Contains(header[i+1:], header[i]) || slices.Contains(header[:i], header[i]) {
 			header[i] = "label_" + header[i]
 		}
 	}
+	return header
+}
+
+// writeAnswerCSV prints a row for each cell. Its value is empty unless it is complete.
+func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
+	columns := cellColumns
+	if a.Then != "" {
+		columns = append(slices.Clip(columns), "coverage")
+	}
+	header := labelledHeader(by, columns)
 	s := newSheet(out, formatCSV, header...)
 	for _, series := range a.Series {
 		labels := labelCells(s, series.Labels, by)

@@ -15,11 +15,12 @@ import (
 // root lists the commands.
 type root struct {
 	// Asking.
-	Query    queryCmd    `cmd:"" help:"Ask for figures, with bounds where readings are missing."`
-	Readings readingsCmd `cmd:"" help:"Print the stored readings."`
-	Holes    holesCmd    `cmd:"" help:"List the gaps and unknown tails."`
-	Machines machinesCmd `cmd:"" help:"List, declare and retire machines."`
-	Status   statusCmd   `cmd:"" help:"Show the nodes, and any shard that is short of a copy."`
+	Query        queryCmd        `cmd:"" help:"Ask for figures, with bounds where readings are missing."`
+	Readings     readingsCmd     `cmd:"" help:"Print the stored readings."`
+	Holes        holesCmd        `cmd:"" help:"List the gaps and unknown tails."`
+	Availability availabilityCmd `cmd:"" help:"Report the shares of time that machines were reporting, off, lost and unknown."`
+	Machines     machinesCmd     `cmd:"" help:"List, declare and retire machines."`
+	Status       statusCmd       `cmd:"" help:"Show the nodes, and any shard that is short of a copy."`
 
 	// Keeping a copy.
 	Backup  backupCmd  `cmd:"" help:"Copy a running archive into a file."`

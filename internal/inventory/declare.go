@@ -162,6 +162,9 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		return err
 	}
 	s.Min, s.Max = lo, hi
+	if in.GivenUp != nil {
+		s.GivenUp = max(s.GivenUp, min(*in.GivenUp, e.now))
+	}
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
 	if in.Waiting != nil && (at == 0 || *in.Waiting >= s.Origin()) {
 		e.declareStranded(at, s, *in.Waiting)

@@ -57,6 +57,9 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		if in.Origin() < in.FirstEpoch {
 			stream.History = new(in.Origin())
 		}
+		if in.GivenUp != 0 {
+			stream.GivenUp = new(in.GivenUp)
+		}
 		if in.Ended {
 			stream.End = new(in.End)
 		}

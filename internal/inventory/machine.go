@@ -64,6 +64,7 @@ type Stream struct {
 
 	Interval   int64       // a whole number of periods, or 0 if none was declared; see [model.Amendments]
 	Retraction *Retraction // nil if nothing is retracted
+	GivenUp    int64       // the producer will send nothing more from before this time; mostly 0
 }
 
 // Origin returns the beginning of the stream's history, or else its start. All its terms share that.

@@ -120,6 +120,7 @@ func validateStream(s wire.Stream) error {
 		checkTime("end", s.End),
 		checkTime("history", s.History),
 		checkTime("waiting", s.Waiting),
+		checkTime("given_up", s.GivenUp),
 	)
 }
 

@@ -1,0 +1,24 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+func (s *server) availability(w http.ResponseWriter, r *http.Request) error {
+	v, err := formParameters(w, r)
+	if err != nil {
+		return err
+	}
+	q, err := wire.ParseAvailabilityQuery(v, time.Now())
+	if err != nil {
+		return err
+	}
+	report, err := s.Queries.Availability(r.Context(), asker(r), q)
+	if err != nil {
+		return err
+	}
+	return s.writeLargeJSON(w, r, report, 2*len(report.Groups)+len(report.Silent))
+}

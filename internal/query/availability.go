@@ -1,0 +1,215 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/scan"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// The number of a group's sources that are on is a level. Its integral is their time on: observed for the stored
+// readings, and within bounds for all that were taken. So an availability report is one level question, with
+// holds, terms and retractions already accounted for, and the inventory says what it is a share of.
+// See journal/availability.md.
+
+// Availability reports how the sources of a metric spent a range. The report stays on the account of the request
+// that ctx carries.
+func (e *Service) Availability(
+	ctx context.Context, asker string, q wire.AvailabilityQuery,
+) (report *wire.Availability, _ error) {
+	if err := checkRange(q.Selection()); err != nil {
+		return nil, err
+	}
+	now := e.Now().UnixMilli()
+	if q.To = min(q.To, now); q.From >= q.To {
+		return nil, wire.Invalidf("the range lies in the future: a report is about the past")
+	}
+	q.SilentFor = cmp.Or(q.SilentFor, wire.DefaultSilentFor)
+	err := e.withPlan(ctx, asker, q.Selection(), func(p *plan) (err error) {
+		a := &availability{Service: e, AvailabilityQuery: q, asker: asker, plan: p}
+		report, err = a.report(ctx, now)
+		return err
+	})
+	return report, err
+}
+
+// availability is the making of one report.
+type availability struct {
+	*Service
+	wire.AvailabilityQuery
+	asker string
+	plan  *plan
+	// groups has the times of each group, by [scan.Question.AppendKey], and sources each source with its group's.
+	groups  map[string]*serviceTimes
+	sources map[termName]servedSource
+}
+
+// termName names a source as reports do.
+type termName struct {
+	machine string
+	term    int
+}
+
+type servedSource struct {
+	*inventory.Source
+	group *serviceTimes
+}
+
+// servedBytes is the memory for a source and, at worst, a group of its own.
+const servedBytes = 512
+
+// serviceTimes is how some sources spent a range. Times are milliseconds, summed over the sources.
+type serviceTimes struct {
+	sources int64
+	// life lies between their starts and ends, and held also has the holds that outlast those.
+	life, held float64
+	// They were on for reporting by their stored readings, and for between least and most in truth.
+	reporting, least, most float64
+	inHoles, givenUp       float64
+
+	// The rest is for a group alone. Its level begins at start.
+	start int64
+	// slotsLeast and slotsMost are the time in the slots of absent readings, among the sources whose readings
+	// each stand for exactly their own slot. mixed tells that there are others.
+	slotsLeast, slotsMost float64
+	mixed                 bool
+	silent                int64
+	narrowing             wire.Narrowing
+}
+
+func (a *availability) span() model.Span { return model.Span{From: a.From, To: a.To} }
+
+// timeIn returns how much of the time from one instant to another lies in the range.
+func (a *availability) timeIn(from, to int64) float64 {
+	return float64(max(0, min(to, a.To)-max(from, a.From)))
+}
+
+func (a *availability) report(ctx context.Context, now int64) (*wire.Availability, error) {
+	answer, err := a.answerOn(ctx, Request{Asker: a.asker, OmitEnded: true, Query: wire.Query{
+		Metric: a.Metric, From: a.From, To: a.To, Match: a.Match, By: a.By, Then: "integral", Across: "count",
+	}}, a.plan)
+	if err == nil {
+		err = memory.Grow(ctx, int64(a.plan.sources)*servedBytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.addLives()
+	a.addSlots(answer.Sources)
+	if err := a.addGivenUp(ctx, answer.Sources); err != nil {
+		return nil, err
+	}
+	report := &wire.Availability{
+		Metric: a.Metric, From: a.From, To: a.To, Inventory: answer.Inventory, Complete: answer.Complete,
+		Sites: answer.Sites, SilentFor: a.SilentFor, Groups: []wire.AvailabilityGroup{},
+	}
+	if report.Silent, err = a.findSilent(ctx, now-int64(a.SilentFor)); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(report.Silent, func(a, b wire.SilentSource) int {
+		return cmp.Or(cmp.Compare(a.Since, b.Since), strings.Compare(a.Machine, b.Machine))
+	})
+	var total serviceTimes
+	for i := range answer.Series {
+		series := &answer.Series[i]
+		g := a.groups[a.keyOf(series.Labels)]
+		if g.sources == 0 {
+			continue
+		}
+		g.addLevel(series)
+		total.add(g)
+		report.Groups = append(report.Groups, wire.AvailabilityGroup{
+			Labels: series.Labels, Shares: g.shares(), Silent: g.silent, Narrowing: g.narrowing,
+		})
+	}
+	report.Total = total.shares()
+	return report, nil
+}
+
+// keyOf returns the key of the group that has some labels.
+func (a *availability) keyOf(labels map[string]string) string {
+	m := inventory.Machine{Name: labels[inventory.MachineLabel], Site: labels[inventory.SiteLabel]}
+	for name, value := range labels {
+		m.Labels = append(m.Labels, inventory.Label{Name: name, Value: value})
+	}
+	return string((&scan.Question{By: a.By}).AppendKey(nil, &m))
+}
+
+// addLives sorts the sources into groups, and adds up their time in service.
+func (a *availability) addLives() {
+	a.groups, a.sources = map[string]*serviceTimes{}, make(map[termName]servedSource, a.plan.sources)
+	grouping := scan.Question{By: a.By}
+	var key []byte
+	for _, selected := range a.plan.selected {
+		for i := range selected.Sources {
+			s := &selected.Sources[i]
+			key = grouping.AppendKey(key[:0], s.Machine)
+			g := a.groups[string(key)]
+			if g == nil {
+				g = &serviceTimes{start: s.Start}
+				a.groups[string(key)] = g
+			}
+			g.start = min(g.start, s.Start)
+			a.sources[termName{s.Machine.Name, s.Machine.ReportedTerm()}] = servedSource{s, g}
+			if life := a.timeIn(s.Start, s.End); life > 0 {
+				g.sources, g.life = g.sources+1, g.life+life
+			}
+			g.held += a.timeIn(s.Start, s.HeldTo())
+		}
+	}
+}
+
+// addSlots notes what the numbers of absent readings say. A level's bounds cannot use that: in a gap of 3 readings
+// and 10 slots, no instant is certainly on, and yet exactly 3 slots are.
+func (a *availability) addSlots(reports []wire.Report) {
+	for i := range reports {
+		r := &reports[i]
+		s := a.sources[termName{r.Machine, r.Term}]
+		if s.Reach() > 0 || s.Amended() {
+			s.group.mixed = true
+			continue
+		}
+		s.group.slotsLeast += float64(r.AtLeast) * float64(s.Period)
+		s.group.slotsMost += float64(r.Missing) * float64(s.Period)
+	}
+}
+
+// addLevel takes in the integral of the number of the group's sources that are on.
+func (g *serviceTimes) addLevel(s *wire.Series) {
+	milliseconds := func(seconds float64) float64 {
+		if math.IsNaN(seconds) {
+			return 0
+		}
+		return min(math.Round(1000*seconds), g.held)
+	}
+	g.reporting = milliseconds(s.Observed[0])
+	g.least, g.most = max(milliseconds(s.Lower[0]), g.reporting+g.slotsLeast), milliseconds(s.Upper[0])
+	if !g.mixed {
+		g.most = min(g.most, g.reporting+g.slotsMost)
+	}
+	g.inHoles = math.Round((1 - s.Coverage[0]) * g.life)
+}
+
+func (g *serviceTimes) add(o *serviceTimes) {
+	g.sources, g.life, g.held = g.sources+o.sources, g.life+o.life, g.held+o.held
+	g.reporting, g.least, g.most = g.reporting+o.reporting, g.least+o.least, g.most+o.most
+	g.inHoles, g.givenUp = g.inHoles+o.inHoles, g.givenUp+o.givenUp
+}
+
+func (g *serviceTimes) shares() wire.Shares {
+	ofHeld := func(time float64) wire.Float { return wire.Float(time / g.held) }
+	ofLife := func(time float64) wire.Float { return wire.Float(time / g.life) }
+	return wire.Shares{
+		Sources: g.sources, Seconds: g.life / 1000,
+		Reporting: ofHeld(g.reporting), Lost: ofHeld(g.least - g.reporting),
+		Unknown: ofHeld(g.most - g.least), Off: ofHeld(g.held - g.most),
+		Coverage: ofLife(g.life - g.inHoles), MayFill: ofLife(g.inHoles - g.givenUp), GivenUp: ofLife(g.givenUp),
+	}
+}
