@@ -48,7 +48,7 @@ func (d oddData) load(b *testing.B) *testCluster {
 				f := model.Fact{Source: s.ID, Period: s.Period, Epoch: s.Start, Seq: (from-s.Start)/interval + 1, Step: interval}
 				f.Time, f.Values = from+int64(i)*7919%(interval-d.jitter), make([]float64, 715)
 				for j := range f.Values {
-					if level += rng.IntN(11)/10 - rng.IntN(11)/10; d.jitter > 0 {
+					if level += pick(rng, -1, 1) * (rng.IntN(5) / 4); d.jitter > 0 {
 						f.Times = append(f.Times, f.Time+int64(j)*interval+rng.Int64N(d.jitter)*int64(min(j, 1)))
 					}
 					f.Values[j] = float64(level) * d.unit

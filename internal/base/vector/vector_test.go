@@ -45,7 +45,7 @@ func TestKernelsAgreeWithThePortableLoops(t *testing.T) {
 			beyond := AppendBeyond([]float64{1}, v, float64(rng.IntN(9)), float64(2*rng.IntN(2)-1))
 			count, below, above := Split(v, float64(rng.IntN(9)))
 			return fmt.Sprint(figure, stored, n, sum, raised, decoded, least, greatest, count, below, above,
-				joined, below7, union, isWhole, packed, beyond,
+				joined, below7, union, isWhole, string(packed), beyond,
 				SumCodes(codes[1:1+4*rng.IntN(50)], 1<<rng.IntN(3)))
 		}
 		accelerated = kernels

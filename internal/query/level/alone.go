@@ -31,6 +31,7 @@ func AloneTogether(grid *model.Grid, then model.Then, like *Source) int {
 // AddAlone is Add for shares that each get one source and no other, and that are not sent to another node.
 func (w *Worker) AddAlone(ctx context.Context, shares []Share, shareOf func(source int) int) error {
 	w.alone = buffers.Sized(w.alone, len(shares))
+	clear(w.alone[len(shares):cap(w.alone)]) // or each would keep the most memory that it ever needed
 	for i := range shares {
 		shares[i].reduced = true
 	}

@@ -3,12 +3,15 @@
 //
 // A source reaches a group's [Share] by one of three ways, which give the same result:
 //
-//   - totals.go: a whole slice is summed slot by slot once, and kept in the node's cache.
-//   - area.go: where only sums over long buckets matter, the store adds the readings up.
-//   - walk.go: anything else is read reading by reading.
+//   - totals.go: a whole slice is summed slot by slot once, and kept in the node's cache. cohort.go says which
+//     sources go together, load.go keeps their days current, and derive.go makes one.
+//   - area.go and slots.go: where a reading stands for its own slot alone, the store adds the readings up,
+//     between the buckets' edges or in each slot.
+//   - walk.go and sweep.go: anything else is read reading by reading.
 //
 // If the question is additive, the share's cells are all there is to it. Otherwise the sources must meet
-// in time: the share then also has tracks, which a [Merger] combines and reduces a day at a time.
+// in time: the share then also has tracks, which a [Merger] combines and reduces a day at a time. A source
+// that is a group by itself meets no other, and alone.go reduces it directly.
 package level
 
 import (

@@ -76,12 +76,15 @@ func (m *Merger) figures(span model.Span) model.Figures {
 			return f
 		}
 	}
+	if m.seek(span.From); span.To <= m.curve.To && m.hasPlainExtremes() { // as most buckets do
+		return m.extremesOfSum(m.curve.stepsOf(span))
+	}
 	m.reducer.Reset(then, m.share.Width)
 	for rest := span; !rest.Empty(); rest.From = m.curve.To {
 		m.seek(rest.From)
 		c, in := m.curve, rest.Intersect(m.curve.Span)
 		i, j := c.stepsOf(in)
-		if c.across.Adds() && !c.shrunk && (then == model.ThenMin || then == model.ThenMax) {
+		if m.hasPlainExtremes() {
 			m.reducer.Add(m.extremesOfSum(i, j), false, in.Length())
 			continue
 		}
@@ -108,6 +111,11 @@ func (m *Merger) level(i int) (f model.Figures, open bool) {
 	cell := c.cell(i)
 	f.Observed, f.Lower, f.Upper = c.across.Figures(&cell)
 	return f, cell.Complete+cell.Certain == 0
+}
+
+// hasPlainExtremes tells whether the question is for the floor or the peak of a curve that is a plain sum.
+func (m *Merger) hasPlainExtremes() bool {
+	return m.curve.across.Adds() && !m.curve.shrunk && (m.share.Then == model.ThenMin || m.share.Then == model.ThenMax)
 }
 
 // extremesOfSum returns the floor or the peak of the steps from i to j-1.

@@ -67,11 +67,12 @@ func (w *Worker) listHoles(window model.Span) {
 
 // take returns the holes of source i in a window, which follows the one before.
 func (l *listedHoles) take(i int, window model.Span) []model.Hole {
-	first, end := l.left[i][0], l.left[i][0]
+	first := l.left[i][0]
 	for first < l.left[i][1] && l.holes[first].To <= window.From {
 		first++
 	}
-	for end = first; end < l.left[i][1] && l.holes[end].From < window.To; {
+	end := first
+	for end < l.left[i][1] && l.holes[end].From < window.To {
 		end++
 	}
 	l.left[i][0] = max(first, end-1)

@@ -58,9 +58,6 @@ func (h *head) placeOf(time int64) place {
 	return place{row / tileRows, row % tileRows, int32(time - h.start - int64(row)*h.width)}
 }
 
-// prefetch asks for a tile's bytes, as far as about some row.
-func (c *cursor) prefetch(tile, row int) { c.block.prefetchRows(tile, row+1) }
-
 // prefetchRows asks for a tile's checkpoint, and for about so many of its rows.
 func (b *Block) prefetchRows(tile, rows int) {
 	t, data := &b.tiles[tile], b.data

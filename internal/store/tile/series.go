@@ -129,7 +129,7 @@ func (s *Series) addBlock(q *queued) {
 
 // addRun adds the values that a lane of the cursor's block has from some row on.
 func (s *Series) addRun(column, lane, row int, values []float64) {
-	h, b := s.cursor.head, s.cursor.block
+	h, b := s.head, s.block
 	f := model.Fact{Time: h.start + int64(row)*h.width + int64(b.phases[lane]), Step: h.width, Values: values}
 	if jitter := b.jitterOf(lane); jitter != nil {
 		f.Times = take(&s.times, len(values))

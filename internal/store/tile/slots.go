@@ -66,11 +66,11 @@ func (s *Slots) widen(column int, earliest, latest int32) {
 // AddRun adds a run of the source of some column.
 func (s *Slots) AddRun(column int, f *model.Fact) {
 	group, i, end := s.groups[column], f.Before(s.span.From), f.Before(s.span.To)
-	for n := 1; group >= 0 && i < end; i += n {
+	for group >= 0 && i < end {
 		since := f.At(i) - s.span.From
 		slot, offset := since/s.period, int32(since%s.period)
-		earliest, latest := offset, offset
-		if n = 1; f.Times == nil && f.Step == s.period {
+		earliest, latest, n := offset, offset, 1
+		if f.Times == nil && f.Step == s.period {
 			n = end - i
 		}
 		for begins := f.At(i) - int64(offset); f.Times != nil && i+n < end; n++ { // while they fill one slot after another
@@ -85,6 +85,7 @@ func (s *Slots) AddRun(column int, f *model.Fact) {
 			s.Flips[int(slot)+n].Flip(column)
 			s.widen(column, earliest, latest)
 		}
+		i += n
 	}
 }
 

@@ -119,6 +119,9 @@ func (s *sample) randomPanes(rng *rand.Rand) (*Panes, []PaneSums) {
 		From: s.span.From + model.Floor(rng.Int64N(90*s.period), unit), To: s.span.To - model.Floor(rng.Int64N(9*s.period), unit),
 		Step: model.Ceil(s.period/3+rng.Int64N(s.period<<rng.IntN(12)), unit),
 	}
+	if rng.IntN(3) == 0 { // whole blocks lie in one pane
+		grid.From, grid.Step = s.span.From-s.period-unit, 1000*s.period
+	}
 	var cuts []int64
 	var edges []Edge
 	for _, time := range grid.Edges() {
