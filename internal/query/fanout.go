@@ -43,6 +43,8 @@ type call struct {
 	background bool
 	// costs has the expected processor time for each shard.
 	costs map[int]time.Duration
+	// reporting is that of writing the answer's reports. It counts towards the rank of every share.
+	reporting time.Duration
 	// homeBonus is how many times a shard's cost it is worth waiting for its home.
 	homeBonus time.Duration
 	// body returns the request for some of the shards.
@@ -169,14 +171,16 @@ func (c *call) ask(ctx context.Context, cluster *inventory.Cluster, shards []int
 				router.noteLag(l.node, took-first)
 			}
 			if !c.background {
-				router.measure(l, progress{took, done >= len(requests)/2, usual}, len(requests) == 1)
+				router.measure(l, progress{took: took, half: done >= len(requests)/2, usual: usual}, len(requests) == 1)
 			}
 			if l.ended, done = true, done+1; done == len(requests)/2 {
 				usual = took
 			}
 		case now := <-tick.C:
+			p := progress{took: now.Sub(began), half: done >= len(requests)/2 && !c.background, usual: usual}
+			p.busy = c.service.scheduler.IdleCores() == 0
 			for i := range requests {
-				requests[i].watch(router, progress{now.Sub(began), done >= len(requests)/2 && !c.background, usual}, interval)
+				requests[i].watch(router, p, interval)
 			}
 			// In an overload thousands of calls wait, and looking at each so often would take a tenth of the cores.
 			if now.Sub(began) > 20*interval && interval < rarestCheck {
@@ -194,18 +198,34 @@ type progress struct {
 	// half tells that half of them have ended, and usual how long that took.
 	half  bool
 	usual time.Duration
+	// busy tells that this node has no idle core, and so probably nor have the others.
+	busy bool
+}
+
+// How many times as long as usual a request takes before it is slow. The shares of a wide question differ twofold
+// on a sound cluster, and their hedges go to replicas that have not cached them.
+const smallSlowFactor, wideSlowFactor, busySlowFactor = 2, 3, 10
+
+func (p progress) slowFrom(a *assignment) time.Duration {
+	factor := time.Duration(smallSlowFactor)
+	if a.kind == gauge.WideQuestion {
+		if factor = wideSlowFactor; p.busy {
+			factor = busySlowFactor
+		}
+	}
+	return max(factor*p.usual, slowAfter+a.cost) + 2*a.distance
 }
 
 // watch looks at a request once a tick, and hedges it if it is slow or silent.
 //
-// A request is slow only beside the others: when half of them have ended, and it has taken twice as
-// long. If all are slow, the cluster is busy, and hedges would make it busier. A busy node also
+// A request is slow only beside the others: when half of them have ended, and it has taken much
+// longer. If all are slow, the cluster is busy, and hedges would make it busier. A busy node also
 // misses a heartbeat now and then, so the older a request, the longer the silence that it sits out.
 func (l *nodeRequest) watch(router *router, p progress, tick time.Duration) {
 	if l.ended {
 		return
 	}
-	slow, grace := p.half && p.took > max(2*p.usual, slowAfter+l.cost)+2*l.distance, (p.took-young)/2
+	slow, grace := p.half && p.took > p.slowFrom(l.assignment), (p.took-young)/2
 	if !p.half {
 		grace += young
 	}
@@ -283,7 +303,7 @@ func (o outcome) retried(again outcome) outcome {
 func (c *call) send(ctx context.Context, a *assignment) outcome {
 	payload := encode(&request{
 		Revision: c.plan.snapshot.Revision, Final: c.final, Background: c.background, Asker: c.asker,
-		Weight: float64(a.rank) / float64(max(1, a.cost)), Shards: a.shards,
+		Weight: float64(a.rank+c.reporting/rankedShares) / float64(max(1, a.cost)), Shards: a.shards,
 	}, c.body(a.shards))
 	ask := c.service.Transport.Call
 	if a.oneOfMany { // the others show when it is late

@@ -26,12 +26,25 @@ func TestWhenALegIsHedged(t *testing.T) {
 		r := newRouter("self", func(string) bool { return c.up(at) }, new(gauge.Gauge))
 		l := nodeRequest{assignment: &assignment{node: "other", cost: ms}, hedge: make(chan struct{})}
 		for ; at < never; at += checkEvery {
-			if l.watch(r, progress{at, at >= c.halfAt, c.halfAt}, checkEvery); l.hedged {
+			if l.watch(r, progress{took: at, half: at >= c.halfAt, usual: c.halfAt}, checkEvery); l.hedged {
 				break
 			}
 		}
 		if at < c.from || at > c.end {
 			t.Errorf("%s: hedged at %s, and not from %s to %s", name, at, c.from, c.end)
+		}
+	}
+}
+
+func TestAWideShareIsHedgedLateAndLaterWithoutIdleCores(t *testing.T) {
+	const usual = 50 * time.Millisecond
+	for _, c := range []struct {
+		took         time.Duration
+		busy, hedged bool
+	}{{3 * usual, false, false}, {4 * usual, false, true}, {10 * usual, true, false}, {11 * usual, true, true}} {
+		l := nodeRequest{assignment: &assignment{node: "self", kind: gauge.WideQuestion}, hedge: make(chan struct{})}
+		if l.watch(newRouter("self", nil, new(gauge.Gauge)), progress{c.took, true, usual, c.busy}, 0); l.hedged != c.hedged {
+			t.Errorf("%+v: hedged is %t", c, l.hedged)
 		}
 	}
 }

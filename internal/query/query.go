@@ -148,8 +148,12 @@ func (e *Service) run(
 		call.costs[selected.Slice.Shard] += cost
 		whole += cost
 	}
+	if !q.CellsOnly && q.Detail != wire.DetailSummary {
+		call.reporting = time.Duration(s.sources) * render.ReportCost
+	}
 	// This node's own queue shows how busy the replicas are, since it is one of them.
-	turn := sched.Job{Client: r.Asker, Cost: whole / time.Duration(len(p.snapshot.Nodes)), Rank: whole / rankedShares}
+	turn := sched.Job{Client: r.Asker, Cost: whole / time.Duration(len(p.snapshot.Nodes))}
+	turn.Rank = (whole + call.reporting) / rankedShares
 	if !e.scheduler.Admits(turn) {
 		return nil, overloaded()
 	}

@@ -171,7 +171,7 @@ func (r *router) assign(
 			}
 			wait := c.wait + c.handicap
 			if c.node == homes[shard] || i < scan.WarmReplicas && eitherWarm {
-				wait -= max(min(homeBonus*costs[shard], farCost/2), patience)
+				wait -= max(min(homeBonus*costs[shard], farCost/2), patience, c.ahead/2) // long queues differ by chance
 			} else if homeBonus == summaryBonus && i >= scan.WarmReplicas && patience > 0 {
 				wait += coldCost
 			}

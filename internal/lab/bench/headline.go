@@ -101,18 +101,27 @@ func (h Headline) Run(ctx context.Context) (*Record, error) {
 	}
 	fmt.Fprintf(h.Log.Notes, "running from %s for %s\n", r.Begin.Format(time.TimeOnly), h.Duration)
 
-	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.ask(running) })
-	group.Go(func() error { return r.askAnew(running) })
-	group.Go(func() error { return r.feed(running) })
-	group.Go(func() error { return r.flush(running) })
-	group.Go(func() error { return r.direct(running) })
-	if err := group.Wait(); err != nil {
+	if err := r.load(ctx); err != nil {
 		return nil, err
 	}
 	fmt.Fprintf(h.Log.Notes, "checking %d answers\n", len(r.samples))
 	settled, _, _ := r.backlog()
 	return &r.record, r.record.verify(ctx, r.Federation, settled, r.samples)
+}
+
+// load asks, writes and causes the fault.
+func (r *run) load(ctx context.Context) error {
+	// A weekly answer takes 15 ms to decode. While all of Go's threads do that, no other reply is even noticed, and
+	// the wait would be the benchmark's own. With spare threads the system runs whichever has just woken.
+	if r.Rate > 0 {
+		runtime.GOMAXPROCS(3 * runtime.GOMAXPROCS(0))
+		defer runtime.SetDefaultGOMAXPROCS()
+	}
+	group, running := errgroup.WithContext(ctx)
+	for _, part := range []func(context.Context) error{r.ask, r.askAnew, r.feed, r.flush, r.direct} {
+		group.Go(func() error { return part(running) })
+	}
+	return group.Wait()
 }
 
 // prepare fixes Begin, and loads what the archive lacks before the backlog.

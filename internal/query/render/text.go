@@ -15,8 +15,8 @@ import (
 // enough to make the system call and the hand-over between goroutines cheap beside it.
 const pieceBytes = 384 << 10
 
-// PieceCost is the rough processor time for making a piece.
-const PieceCost = 500 * time.Microsecond
+// The rough processor times for making a piece, and for ordering, writing and sending a report.
+const PieceCost, ReportCost = 500 * time.Microsecond, 400 * time.Nanosecond
 
 // sizes are the usual lengths of an answer's parts, in bytes. Only the cutting into pieces depends on them.
 type sizes struct{ series, cell, report, holeByte int }

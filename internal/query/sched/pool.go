@@ -12,7 +12,7 @@ import (
 type pool struct {
 	size    time.Duration // the number of workers, as a divisor
 	maxWait time.Duration
-	running atomic.Int32 // tasks
+	running atomic.Int32 // tasks that somebody waits for
 
 	mu     sync.Mutex
 	work   sync.Cond
@@ -203,7 +203,6 @@ func (p *pool) serve() {
 		j := q.jobs[0]
 		task, sharing := j.next, time.Duration(len(p.queues))
 		j.running++
-		p.running.Add(1)
 		if j.next++; j.next == j.Tasks {
 			p.dequeue(j)
 		}
@@ -211,10 +210,7 @@ func (p *pool) serve() {
 			p.work.Signal()
 		}
 		p.mu.Unlock()
-		began := time.Now()
-		err := j.Run(task)
-		took := time.Since(began)
-		p.running.Add(-1)
+		took, err := p.do(j, task)
 		p.mu.Lock()
 		if q.served += took; !q.background {
 			p.fair += took / sharing
@@ -228,4 +224,14 @@ func (p *pool) serve() {
 		}
 	}
 	p.mu.Unlock()
+}
+
+func (p *pool) do(j *job, task int) (time.Duration, error) {
+	if !j.Background {
+		p.running.Add(1)
+		defer p.running.Add(-1)
+	}
+	began := time.Now()
+	err := j.Run(task)
+	return time.Since(began), err
 }

@@ -16,7 +16,7 @@ import (
 
 // LightCost is the most processor time that a light job is expected to take. A week of every site must lie
 // above it: such questions are most of a busy node's work, and every message waits behind light workers.
-const LightCost = 10 * time.Millisecond
+const LightCost = 15 * time.Millisecond
 
 // How many times its own cost a job lets later, cheaper jobs pass. While a client's jobs are keeping
 // up, little patience gives the shortest longest wait. Once they are not, the costliest must give
@@ -94,7 +94,7 @@ func (s *Scheduler) Backlog() time.Duration {
 	return work / time.Duration(s.cores)
 }
 
-// IdleCores returns how many cores have no task at this moment.
+// IdleCores returns how many cores have no task at this moment, or only one in the background.
 func (s *Scheduler) IdleCores() int {
 	return max(s.cores-int(s.light.running.Load()+s.heavy.running.Load()), 0)
 }
