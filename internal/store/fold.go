@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -82,6 +83,9 @@ const (
 func (r *Reader) scan(i, j int, to scanner) error {
 	span, ids := to.Span(), r.ids[i:j]
 	first, end := overlapping(r.parts, span)
+	for _, src := range r.sources[i:j] {
+		vector.PrefetchAt(src)
+	}
 	r.stops = r.stops[:0]
 	for _, p := range slices.Backward(r.parts[first:end]) {
 		if p.format != 1 {
@@ -91,6 +95,9 @@ func (r *Reader) scan(i, j int, to scanner) error {
 		}
 	}
 	defer clear(r.stops)
+	for _, src := range r.sources[i:j] {
+		src.prefetchHead(span)
+	}
 	if err := r.visitStops(ids, to, end-first <= shortScan); err != nil {
 		return r.shard.note(err)
 	}
@@ -113,9 +120,7 @@ func (r *Reader) visitStops(ids []model.SourceID, to scanner, short bool) error 
 	unseen, fetched, ahead := 0, 0, false
 	for k := range r.stops {
 		for ; fetched < min(k+1+pagesAhead, len(r.stops)); fetched++ {
-			if s := &r.stops[fetched]; s.held != nil {
-				s.held.prefetch(s.cut)
-			}
+			r.stops[fetched].held.prefetch(r.stops[fetched].cut)
 		}
 		if r.scanned.waited && !ahead {
 			readAhead(r.stops[k:])

@@ -39,7 +39,11 @@ type heldPage struct {
 	place *atomic.Pointer[heldPage] // in its part
 }
 
+// prefetch takes a nil page too, or the check for one would itself wait for memory.
 func (h *heldPage) prefetch(cut bool) {
+	if h == nil {
+		return
+	}
 	if cut {
 		vector.PrefetchAt(&h.blocks)
 	}

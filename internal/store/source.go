@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -116,4 +117,13 @@ func (s *source) eachRun(span model.Span, visit func(*model.Fact)) {
 	if o := &s.open; o.Len() > 0 && o.Time < span.To && o.Last() >= span.From {
 		visit(o)
 	}
+}
+
+// prefetchHead asks for what eachRun looks at first.
+func (s *source) prefetchHead(span model.Span) {
+	const few = 32
+	if o := &s.open; o.Time < span.To {
+		vector.Prefetch(o.Values[:min(o.Len(), few)])
+	}
+	vector.Prefetch(s.closed.facts[max(len(s.closed.facts)-2, 0):])
 }

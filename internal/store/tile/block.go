@@ -15,11 +15,11 @@ import (
 // Block is a block as a scan needs it in memory. It has been checked, and never changes.
 type Block struct {
 	// Of a block of rows.
-	tiles  []tile // and one more, with only the checkpoint
-	data   []byte // of the tiles, one after another
-	width  uint8  // of a change, in bits
-	narrow bool   // see words.go
-	stride int    // between the masks of two rows, which is 0 if every lane has a change in each
+	tiles    []tile // and one more, with only the checkpoint
+	data     []byte // of the tiles, one after another
+	width    uint8  // of a change, in bits
+	wordBits uint8  // of a cell, if the block is narrow; see words.go
+	stride   int    // between the masks of two rows, which is 0 if every lane has a change in each
 	// phases has where in its row each lane's readings lie, or for a lane that jitters the earliest.
 	phases  row
 	jitters []jitter
@@ -236,7 +236,7 @@ func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []b
 	b.tiles, l.block, l.head = b.tileRoom[:(h.rows+tileRows-1)/tileRows+1], b, h
 	l.tally, l.rows[0], l.flips = tally{}, row{}, l.flips[:0]
 	data, patches, first := l.data[:0], l.patches, 0
-	b.narrow = b.width <= 16
+	var top int32
 	for i := range b.tiles {
 		t, rows := &b.tiles[i], l.rowsOf(i)
 		data, t.row = keepList(data, &l.rows[0])
@@ -268,7 +268,7 @@ func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []b
 				r.Fail()
 				return
 			}
-			b.narrow = b.narrow && greatest[lane] < 1<<narrowBits
+			top = max(top, greatest[lane])
 		}
 		data, t.least = keepList(data, &least)
 		data, t.greatest = keepList(data, &greatest)
@@ -277,6 +277,7 @@ func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []b
 		l.rows[0] = l.rows[rows]
 	}
 	l.data, b.data = data, append(make([]byte, 0, len(data)+overread), data...)[:len(data)+overread]
+	b.wordBits = wordBits(top, b.width)
 	b.flips, l.block, l.head = slices.Clone(l.flips), nil, nil
 }
 

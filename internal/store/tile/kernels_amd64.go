@@ -47,10 +47,10 @@ func widenWordsKernel(dst *int16, src *byte, n, width int)
 // the last. Passing adds to the counts, and to the sums or the keys. Tag is that of the row in hand, for Last.
 //
 //go:noescape
-func wordRowsKernel(t *tally, masks *byte, stride int, changes *int16, n, stat int, tag int32) (used int)
+func wordRowsKernel(t *tally, masks *byte, stride int, changes *int16, n, stat, bits int, tag int32) (used int)
 
-// wordRowsBackKernel undoes under wordRows rows, given the mask of the one in hand and the end of its changes. It takes
-// them and the row that is then in hand out of the sums and the counts.
+// wordRowsBackKernel takes from 1 to wordRows rows out of the sums and the counts, from the one in hand back. It undoes
+// the changes of each, but of no more than some, given the mask of the one in hand and the end of its changes.
 //
 //go:noescape
-func wordRowsBackKernel(t *tally, masks *byte, stride int, changes *int16, n int)
+func wordRowsBackKernel(t *tally, masks *byte, stride int, changes *int16, n, undo int) (used int)

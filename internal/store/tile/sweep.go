@@ -100,9 +100,6 @@ func (v *visit) mayGoBack(stat Stat) bool {
 	return stat <= Sum && v.rows > tileRows/2 && v.end == v.edge+1
 }
 
-// inWords tells whether the kernels for narrow blocks apply.
-func (b *Block) inWords() bool { return accelerated && b.narrow }
-
 // needsExtremes tells whether the tiles before that of the visit give theirs to a bucket.
 func (v *visit) needsExtremes(stat Stat) bool { return (stat == Min || stat == Max) && v.edge > 0 }
 
@@ -234,7 +231,7 @@ func (s *sweep) enterBackwards(v *visit) {
 	next.row.widen(&s.cells, b.data)
 	masks := b.data[t.masks:]
 	s.words.widen(b, t, int(t.n)-changesIn(masks[v.rows*b.stride:], b.stride, rows-v.rows), int(t.n))
-	wordRowsBackKernel(&s.tally, &masks[(rows-1)*b.stride], b.stride, &s.words[t.n], rows-v.rows)
+	s.backwards(b, masks, rows-1, v.rows-1, &s.words, int(t.n))
 	s.at = v.rows
 }
 
@@ -251,7 +248,7 @@ func (s *sweep) moveTo(tile, rows int, offset int32) {
 	switch {
 	case s.move.rows == 0:
 	case s.block.inWords():
-		s.used += s.forwards(&s.move, s.words[s.used:])
+		s.used += s.forwards(s.block, &s.move, s.words[s.used:])
 	default:
 		passed = s.cursor.rows[:1+s.move.rows]
 		passed[0] = s.cells

@@ -275,6 +275,32 @@ func TestPanesAddUpTheReadings(t *testing.T) {
 	}
 }
 
+// The wider the cells, the fewer rows a kernel can add up in its words.
+func TestKernelsAddUpTheWidestCellsOfEachSize(t *testing.T) {
+	for size := leastBits; size <= mostBits+1; size++ {
+		rng, w := rand.New(rand.NewPCG(uint64(size), 5)), Writer{Day: day}
+		s := &sample{period: 30_000, span: model.Span{From: day, To: day + 200*30_000}}
+		for id := range model.SourceID(20) {
+			run := model.Fact{Source: id, Period: s.period, Step: s.period, Epoch: day, Seq: 1, Time: day + int64(id), Values: []float64{0}}
+			for range 199 {
+				run.Values = append(run.Values, float64(1<<size-2-rng.IntN(2)))
+			}
+			s.ids = append(s.ids, id)
+			w.Add(id, []model.Fact{run}, nil)
+		}
+		s.bytes, s.at = w.Finish(nil)
+		for seed := range uint64(8) {
+			var found [2][]any
+			for i := range eachKernelSet {
+				found[i], _ = s.use(s.bytes, rand.New(rand.NewPCG(seed, 2)))
+			}
+			if len(found[0]) == 0 || !slices.Equal(found[0][len(s.ids):], found[1][len(s.ids):]) {
+				t.Fatalf("%d bits, seed %d: the kernels and the portable loops disagree", size, seed)
+			}
+		}
+	}
+}
+
 func TestSlotsAddUpTheReadings(t *testing.T) {
 	for seed := range uint64(30) {
 		rng := rand.New(rand.NewPCG(seed, 3))

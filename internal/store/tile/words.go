@@ -9,12 +9,23 @@ import (
 // in registers, as words of 16 bits. It can also undo rows from the next checkpoint, which halves the mean way
 // to an edge. Other blocks, and processors without the kernels, decode rows into memory and then add them up.
 
-const (
-	// narrowBits holds each cell of a narrow block. A word then has room for the sum of wordRows rows, or for a
-	// cell and the number of its row.
-	narrowBits = 11
-	wordRows   = 31
-)
+// The cells of a narrow block have from leastBits to mostBits. The other bits of a word make room for the sum of
+// several rows, or for the number of a row.
+const leastBits, mostBits = 11, 13
+
+// wordBits returns the bits of a narrow block with some greatest cell and width of changes, or 0 if it is not narrow.
+func wordBits(greatest int32, width uint8) uint8 {
+	if greatest >= 1<<mostBits || width > 16 {
+		return 0
+	}
+	return uint8(max(bits.Len32(uint32(greatest)), leastBits))
+}
+
+// inWords tells whether the kernels for narrow blocks apply.
+func (b *Block) inWords() bool { return accelerated && b.wordBits != 0 }
+
+// wordRows returns the most rows of a narrow block that a kernel takes at a time.
+func (b *Block) wordRows() int { return 1<<(16-b.wordBits) - 1 }
 
 // spreadWords has, for each mask of eight lanes, the bytes of the change that each lane takes, or of none.
 //
@@ -61,9 +72,18 @@ func (w *words) patch(patch []byte, from, to int) bool {
 }
 
 // forwards passes the row in hand and all but the last of a move's, in a narrow block. It returns the changes that it used.
-func (t *tally) forwards(m *move, changes []int16) (used int) {
-	for done := 0; done < m.rows; done += wordRows {
-		used += wordRowsKernel(t, &m.masks[done*m.stride], m.stride, &changes[used], min(m.rows-done, wordRows), int(m.stat), m.tag+tagOf(done))
+func (t *tally) forwards(b *Block, m *move, changes []int16) (used int) {
+	for done, most := 0, b.wordRows(); done < m.rows; done += most {
+		used += wordRowsKernel(t, &m.masks[done*b.stride], b.stride, &changes[used], min(m.rows-done, most),
+			int(m.stat), int(b.wordBits), m.tag+tagOf(done))
 	}
 	return used
+}
+
+// backwards goes from the last of some rows of a narrow tile to an earlier one, and takes all those out of the sums
+// and the counts. End is the number of the tile's changes.
+func (t *tally) backwards(b *Block, masks []byte, from, to int, w *words, end int) {
+	for most := b.wordRows(); from >= to; from -= most {
+		end -= wordRowsBackKernel(t, &masks[from*b.stride], b.stride, &w[end], min(from-to+1, most), from-to)
+	}
 }

@@ -184,9 +184,9 @@ done:
 
 // RETAG moves the number of the row to above a cell of 32 bits, and adds the tag in Y14.
 #define RETAG(v) \
-	VPSRLD  $const_narrowBits, v, Y13;             \
-	VPSLLD  $(32-const_narrowBits), v, v;          \
-	VPSRLD  $(32-const_narrowBits), v, v;          \
+	VPSRLD  cellBits-48(SP), v, Y13;                \
+	VPSLLD  spareBits-64(SP), v, v;                \
+	VPSRLD  spareBits-64(SP), v, v;                \
 	VPSLLD  $const_cellBits, Y13, Y13;             \
 	VPADDD  Y14, Y13, Y13;                         \
 	VPSIGND v, Y13, Y13;                           \
@@ -194,8 +194,8 @@ done:
 
 #define KEEP_TAGGED(at, cells, key, count) WIDEN(VPMOVZXWD, key); RETAG(Y12); RETAG(Y15); JOIN(VPMAXUD, tally_key, at)
 
-// func wordRowsKernel(t *tally, masks *byte, stride int, changes *int16, n, stat int, tag int32) (used int)
-TEXT ·wordRowsKernel(SB), NOSPLIT, $32-64
+// func wordRowsKernel(t *tally, masks *byte, stride int, changes *int16, n, stat, bits int, tag int32) (used int)
+TEXT ·wordRowsKernel(SB), NOSPLIT, $64-72
 	MOVQ t+0(FP), DI
 	MOVQ masks+8(FP), SI
 	MOVQ stride+16(FP), R9
@@ -215,7 +215,7 @@ finish:
 	EACH(KEEP_CELLS)
 	SUBQ changes+24(FP), DX
 	SHRQ $1, DX
-	MOVQ DX, used+56(FP)
+	MOVQ DX, used+64(FP)
 	VZEROUPPER
 	RET
 
@@ -232,21 +232,29 @@ extreme:
 	JMP finish
 
 last:
-	VPSLLW       $const_narrowBits, Y13, Y14
+	MOVQ         bits+48(FP), AX
+	VMOVQ        AX, X15
+	VMOVDQU      X15, cellBits-48(SP)
+	VPSLLW       X15, Y13, Y14
+	NEGQ         AX
+	ADDQ         $32, AX
+	VMOVQ        AX, X15
+	VMOVDQU      X15, spareBits-64(SP)
 	VMOVDQU      Y14, tagStep-32(SP)
 	VPXOR        Y14, Y14, Y14
 	FORWARDS(RAISE_TAGGED, NEXT_TAG, lastRow, lastAll, lastNext, tagged)
-	VBROADCASTSS tag+48(FP), Y14
+	VBROADCASTSS tag+56(FP), Y14
 	EACH(KEEP_TAGGED)
 	JMP          finish
 
-// func wordRowsBackKernel(t *tally, masks *byte, stride int, changes *int16, n int)
-TEXT ·wordRowsBackKernel(SB), NOSPLIT, $0-40
+// func wordRowsBackKernel(t *tally, masks *byte, stride int, changes *int16, n, undo int) (used int)
+TEXT ·wordRowsBackKernel(SB), NOSPLIT, $0-56
 	MOVQ t+0(FP), DI
 	MOVQ masks+8(FP), SI
 	MOVQ stride+16(FP), R9
 	MOVQ changes+24(FP), R10
-	MOVQ n+32(FP), CX
+	MOVQ n+32(FP), R11
+	MOVQ undo+40(FP), CX
 	LEAQ ·spreadWords(SB), R8
 	SPLAT(0x00010001, X13, Y13)
 	EACH(CLEAR)
@@ -263,15 +271,21 @@ row:
 	CMPQ    AX, $64
 	JEQ     all
 	EACH(UNDO)
-	SUBQ    R9, SI
-	JMP     row
+	JMP     next
 
 all:
 	EACH(UNDO_ALL)
+
+next:
 	SUBQ R9, SI
-	JMP  row
+	DECQ R11
+	JNZ  row
 
 done:
+	MOVQ changes+24(FP), AX
+	SUBQ R10, AX
+	SHRQ $1, AX
+	MOVQ AX, used+48(FP)
 	EACH(TAKE_SUMS)
 	EACH(KEEP_COUNTS)
 	EACH(KEEP_CELLS)
