@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -24,6 +25,7 @@ type relayCmd struct {
 	Interval     client.Duration `required:"" placeholder:"DURATION" help:"The sender's scrape interval. A longer silence is unknown."`
 	MachineLabel string          `default:"instance" help:"The label that names the machine. A port is left off."`
 	ReplicaLabel []string        `default:"replica,*_replica,__replica__,replica_id" placeholder:"NAME" help:"Labels that tell apart senders which scrape the same targets. One sender's samples are enough (default: ${default})."`
+	PassLabel    []string        `placeholder:"NAME" help:"Labels of the series that become those of their machines, such as gpu,rack."`
 	Listen       string          `default:"127.0.0.1:7690" help:"Where to listen. Beyond loopback, it takes --secret-file, --tls-cert and --tls-key."`
 	SecretFile   string          `placeholder:"FILE" help:"File with the bearer token that senders must present."`
 	TLSCert      string          `name:"tls-cert" and:"tls" placeholder:"FILE" help:"The relay's certificate, in PEM."`
@@ -36,7 +38,12 @@ const shortestSecret = 16
 func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
-	cfg.Unnamed = "unnamed@" + c.Site
+	cfg.Unnamed, cfg.PassLabels = "unnamed@"+c.Site, c.PassLabel
+	labels := map[string]string{}
+	for _, name := range c.PassLabel {
+		labels[name] = "any"
+	}
+	maps.Copy(labels, c.Label)
 	limits := map[string]spool.Limits{}
 	for _, spec := range c.Metric {
 		rule, err := relay.ParseRule(spec)
@@ -49,7 +56,7 @@ func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 		}
 		cfg.Rules, limits[rule.As] = append(cfg.Rules, rule), rule.Limits
 	}
-	if err := errors.Join(relay.CheckInterval(c.Interval), checkNames(c.Site, "any", c.Label, limits)); err != nil {
+	if err := errors.Join(relay.CheckInterval(c.Interval), checkNames(c.Site, "any", labels, limits)); err != nil {
 		return err
 	}
 	if c.SecretFile != "" {

@@ -59,6 +59,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (waiting bool) {
 		d = &delivery{key: key{r.Unnamed, d.rule}, due: d.begins(r.now)}
 		source = tx.SourceBeyondLimit(d.machine, d.rule.As, period)
 	}
+	r.passLabels(d.machine, source)
 	f := &feed{request: r, delivery: d, memo: loadMemo(source), tx: tx, source: source}
 	hold := client.Duration(cadence.Hold(r.interval))
 	if source.Interval != 0 && source.Interval != hold { // --interval has changed, and so has the pace
@@ -238,6 +239,7 @@ func (f *feed) extend(this *stretch, s sample) {
 		f.mark(this, slot) // keep the gap to its own slot
 		this.seq++
 		f.mark(this, slot+f.period)
+		f.tx.GiveUp(f.source, slot+f.period)
 	} else {
 		this.seq, this.next = this.seq+1, slot+f.period
 		f.tx.Put(f.source, this.epoch, this.seq, s.time, s.value)

@@ -42,6 +42,8 @@ type Config struct {
 	// ReplicaLabels name the labels that tell apart senders which scrape the same targets. A name may
 	// begin with *, for any beginning.
 	ReplicaLabels []string
+	// PassLabels name the labels of series that become those of their machines.
+	PassLabels []string
 	// Interval is the usual time between a series' samples, unless a request's URL gives another.
 	Interval client.Duration
 	// Secret, if set, returns what must come with each request as a bearer token.
@@ -68,6 +70,7 @@ type Relay struct {
 	outcomes    *prometheus.CounterVec
 	targets     targets
 	watch       watch
+	labels      map[string]*machineLabels
 	// warnings holds a [rate.Sometimes] for each kind of warning.
 	warnings sync.Map
 	// settling holds the interval of each source with a sum that waits only for time to pass.
@@ -81,6 +84,7 @@ func New(cfg Config) *Relay {
 	}
 	cfg.Unnamed = cmp.Or(cfg.Unnamed, "unnamed")
 	r := &Relay{Config: cfg, rulesByName: map[string][]*Rule{}, turns: make(chan struct{}, maxRequests)}
+	r.labels = map[string]*machineLabels{}
 	r.watch = watch{unmatched: map[*Rule]bool{}, names: map[string]bool{}, began: cfg.Now().UnixMilli()}
 	r.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_relay_samples_total", Help: "Samples received, by what became of them.",
@@ -224,6 +228,7 @@ func (r *request) store() error {
 				r.settling.Delete(d.key)
 			}
 		}
+		r.applyOtherSightings()
 	})
 	if err != nil {
 		return err

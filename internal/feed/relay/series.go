@@ -64,6 +64,8 @@ type request struct {
 	sender     string
 	deliveries []*delivery
 	bySource   map[key]*delivery
+	// sightings holds what series say of the labels that are passed on, by machine.
+	sightings map[string][]sighting
 }
 
 func (r *request) deliveryFor(k key) *delivery {
@@ -93,6 +95,9 @@ func (r *request) read(message []byte, decode decoder) error {
 		if !wanted {
 			r.counts[ignored] += len(s.samples) + s.histograms
 			r.watch.sawUnwanted(name, s.samples)
+		}
+		if wanted || name == "up" {
+			r.sight(s)
 		}
 		if name == "up" {
 			reports = append(reports, r.reportsIn(s)...)

@@ -86,6 +86,9 @@ func (s *Spool) makeRoom(ids []uint64) {
 			stored, _ := s.read(id) // it is dropped even if it cannot be read
 			edits, excess = append(edits, edit{bundle: stored}), excess-stored.size
 			s.dropped += int64(len(stored.entries))
+			for _, e := range stored.entries {
+				s.noteDropped(e)
+			}
 		}
 	}
 	s.shrink(nil, edits)

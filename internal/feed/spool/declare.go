@@ -306,7 +306,7 @@ func (d *declarer) lacking() []client.Machine {
 			machine.Term, machine.Since = source.term, new(max(source.since, d.expired))
 		}
 		if !machineKnown && (machine.Start == nil || stream.Start != nil && *stream.Start < *machine.Start) {
-			machine.Labels, machine.Start = d.declaredLabels(source.local, source.Machine), stream.Start
+			machine.Labels, machine.Start = d.declaredLabels(source, source.Machine), stream.Start
 		}
 		if !machineKnown && source.double {
 			machine.Labels[MaybeDoubleLabel] = "true"
@@ -319,11 +319,11 @@ func (d *declarer) lacking() []client.Machine {
 	return slices.SortedFunc(maps.Values(wanted), func(a, b client.Machine) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// declaredLabels returns the labels of a machine that the caller and the archive know by these names.
-func (d *declarer) declaredLabels(local, declared string) map[string]string {
-	labels := map[string]string{}
-	if maps.Copy(labels, d.cfg.Labels); local != declared {
-		labels[SharedNameLabel] = cmp.Or(labels[SharedNameLabel], local)
+// declaredLabels returns the labels of a source's machine, if the archive knows that by some name.
+func (d *declarer) declaredLabels(source *Source, declared string) map[string]string {
+	labels := d.labelsOf(source)
+	if source.local != declared {
+		labels[SharedNameLabel] = cmp.Or(labels[SharedNameLabel], source.local)
 	}
 	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
 	return labels
@@ -441,9 +441,10 @@ func (d *declarer) declareFromFirst(ctx context.Context, machines []client.Machi
 // If that is refused too, the token is at fault, and there is no use in trying other machines.
 func (d *declarer) tryAnotherName(ctx context.Context, machine client.Machine) (handled bool, err error) {
 	refused := machine.Name
-	local := d.copies[slices.IndexFunc(d.copies, func(s Source) bool { return s.Machine == refused })].local
+	source := &d.copies[slices.IndexFunc(d.copies, func(s Source) bool { return s.Machine == refused })]
+	local := source.local
 	machine.Name = siteName(local, d.cfg.Site)
-	machine.Labels, machine.Term, machine.Since = d.declaredLabels(local, machine.Name), 0, nil
+	machine.Labels, machine.Term, machine.Since = d.declaredLabels(source, machine.Name), 0, nil
 	ours, err := d.lookUp(ctx, refused)
 	if terms := ours[refused]; err != nil || machine.Site == "" || machine.Name == refused ||
 		len(terms) > 0 && terms[len(terms)-1].End == nil {

@@ -34,6 +34,14 @@ func labelSum(labels map[string]string) uint64 {
 	return sum.Sum64()
 }
 
+// labelsOf returns the spool's labels with those of a source's machine.
+func (s *Spool) labelsOf(source *Source) map[string]string {
+	labels := map[string]string{}
+	maps.Copy(labels, s.cfg.Labels)
+	maps.Copy(labels, source.Labels)
+	return labels
+}
+
 func figure(limit *client.Float, sign int) float64 {
 	if limit == nil {
 		return math.Inf(sign)
@@ -45,6 +53,9 @@ func figure(limit *client.Float, sign int) float64 {
 func (s *Spool) flagsFor(source *Source, period, interval client.Duration) flags {
 	limits := s.cfg.Limits[source.Metric]
 	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1)}
+	if len(source.Labels) > 0 {
+		f.labels = labelSum(s.labelsOf(source))
+	}
 	if s.measured[source.Metric] {
 		f.max = math.Inf(1)
 	}

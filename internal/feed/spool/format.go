@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
@@ -84,9 +86,16 @@ func encodeSource(s *Source) []byte {
 		floatInt(f.max),
 	)
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
+	bits |= flag(len(s.Labels) > 0) << 4
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.spare.name != "" {
 		b = appendInts(appendTexts(b, s.spare.name), flag(s.spare.double), s.spare.from, s.spare.until)
+	}
+	if len(s.Labels) > 0 {
+		b = binary.AppendUvarint(b, uint64(len(s.Labels)))
+		for _, name := range slices.Sorted(maps.Keys(s.Labels)) {
+			b = appendTexts(b, name, s.Labels[name])
+		}
 	}
 	b = binary.AppendUvarint(appendInts(b, int64(s.Pace)), uint64(len(s.retracted)))
 	for _, wrong := range s.retracted {
@@ -132,11 +141,18 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&8 != 0 {
 		s.spare = spare{string(r.Sized()), r.Varint() != 0, span{r.Varint(), r.Varint()}}
 	}
+	if bits&16 != 0 {
+		s.Labels = map[string]string{}
+		for range r.Int(len(r.B)) {
+			name := string(r.Sized())
+			s.Labels[name] = string(r.Sized())
+		}
+	}
 	s.Pace = client.Duration(r.Varint())
 	for range r.Int(len(r.B)) {
 		s.retracted = append(s.retracted, model.Span{From: r.Varint(), To: r.Varint()})
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^15 != 0 {
+	if r.Err() != nil || len(r.B) > 0 || bits&^31 != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

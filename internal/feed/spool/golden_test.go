@@ -36,6 +36,12 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, sampleSource) {
 		t.Errorf("the source reads as %+v, %v", got, err)
 	}
+	labelled := *sampleSource
+	labelled.Labels = map[string]string{"gpu": "a100", "rack": "7"}
+	source = goldentest.Compare(t, "labelled-source", "2", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the labelled source reads as %+v, %v", got, err)
+	}
 	bundle := goldentest.Compare(t, "batch", "2", encodeBundle(sampleEntries))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, sampleEntries) {
 		t.Errorf("the batch reads as %+v, %v", got, err)

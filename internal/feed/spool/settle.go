@@ -25,7 +25,7 @@ func (s *Spool) settle(ctx context.Context, archive *client.Client) error {
 			err, mendedAt = s.mendClock(ctx, archive), time.Now()
 		}
 		due, changed := s.chores()
-		err = errors.Join(err, s.settleSpares(ctx, archive))
+		err = errors.Join(err, s.settleSpares(ctx, archive), s.giveUp(ctx, archive))
 		if len(due.disputed) > 0 {
 			err = errors.Join(err, s.notice(ctx, archive, due.disputed))
 		}

@@ -110,7 +110,7 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 func (d *declarer) describeSpare(family []Source, known []client.Machine) (machine, ends client.Machine) {
 	name := family[0].spare.name
 	machine = client.Machine{Name: name, Site: d.cfg.Site, Streams: map[string]client.Stream{}}
-	machine.Labels = d.declaredLabels(family[0].local, name)
+	machine.Labels = d.declaredLabels(&family[0], name)
 	if family[0].spare.double {
 		machine.Labels[MaybeDoubleLabel] = "true"
 	}

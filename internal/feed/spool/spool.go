@@ -72,6 +72,10 @@ type Spool struct {
 	suffix string
 	// unsettled holds the sources that may need a word with the archive, apart from their readings.
 	unsettled map[*Source]bool
+	// losses holds, by the id of a source, the end of the latest loss that the archive has not been told of. It is
+	// not told before giveUpAt.
+	losses   map[uint64]int64
+	giveUpAt time.Time
 	// latest is no earlier than any source's Next.
 	latest int64
 	// horizon is where the archive's oldest kept day begins, as far as is known.
@@ -108,6 +112,7 @@ func Open(cfg Config) (*Spool, error) {
 		sources: map[uint64]*Source{}, byName: map[name]*Source{}, renamed: map[string]string{},
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
 		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
+		losses: map[uint64]int64{}, giveUpAt: time.Now().Add(lookForLosses),
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,

@@ -155,8 +155,13 @@ func (d *declarer) firstAfterEnd(families map[string][]Source) (map[string]int64
 func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Source, returned int64) *ask {
 	a := &ask{family: family, returned: returned}
 	a.entry = client.Machine{Name: latest.Name, Term: latest.Term + 1, Streams: map[string]client.Stream{}}
+	// A source that has not been heard from lately may have the machine's old labels.
+	newest := slices.MaxFunc(family, func(a, b Source) int {
+		return cmp.Or(a.touched.Compare(b.touched), cmp.Compare(a.Next, b.Next))
+	})
 	for i := range family {
 		source := &family[i]
+		source.Labels = newest.Labels
 		old, pace := source.applied, source.Pace
 		now := d.flagsFor(source, old.period, old.interval)
 		switch {
@@ -175,11 +180,8 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 		if now.site != old.site && latest.Site == source.site && latest.Site != now.site {
 			a.entry.Site = now.site
 		}
-		if labels := d.declaredLabels(
-			source.local,
-			source.Machine,
-		); now.labels != old.labels &&
-			!maps.Equal(labels, latest.Labels) {
+		labels := d.declaredLabels(source, source.Machine)
+		if now.labels != old.labels && !maps.Equal(labels, latest.Labels) {
 			a.entry.Labels = labels
 		}
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {

@@ -109,6 +109,7 @@ func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refu
 		case e.attempt == alone || refusal.Code == client.CodeExpired:
 			fate, warn = "they are dropped", &s.warnDropped
 			s.dropped++
+			s.noteDropped(e.entry)
 			if refusal.Code == client.CodeConflict && source.spare.name != "" {
 				source.spare.until = max(source.spare.until, source.Tick(e.time)+int64(source.Period))
 				changed = []*Source{source}
