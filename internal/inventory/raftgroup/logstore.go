@@ -35,6 +35,7 @@ type logStore struct {
 	reserve  *vfs.Reserve
 
 	writing sync.Mutex
+	closed  bool
 	file    *raftbolt.BoltStore // nil from a break until the file has been written afresh
 }
 
@@ -126,6 +127,9 @@ func (s *logStore) entries() (all []*raft.Log) {
 func (s *logStore) write(inFile func(*raftbolt.BoltStore) error, inMemory func()) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	if s.closed {
+		return os.ErrClosed
+	}
 	change := func() error {
 		if s.file == nil {
 			if err := s.rewrite(); err != nil {
@@ -136,8 +140,8 @@ func (s *logStore) write(inFile func(*raftbolt.BoltStore) error, inMemory func()
 	}
 	err := s.reserve.DoSparingly(func() error {
 		err := guarded(change)
-		if errors.Is(err, errDamaged) {
-			s.log.Warn("the Raft log's file is damaged; writing it afresh", "file", s.path, "error", err)
+		if err != nil && !vfs.IsFull(err) && s.file != nil { // bbolt has many errors for a damaged page
+			s.log.Warn("the Raft log's file cannot be changed; writing it afresh", "file", s.path, "error", err)
 			s.abandon()
 			err = guarded(change)
 		}
@@ -252,7 +256,7 @@ func (s impatient) SetUint64(key []byte, value uint64) error { return s.setNumbe
 func (s *logStore) Close() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if s.file == nil {
+	if s.closed = true; s.file == nil {
 		return nil
 	}
 	return s.file.Close()

@@ -45,7 +45,7 @@ func fill(t *testing.T, s *stores) (entries []*raft.Log) {
 func mustGoOn(t *testing.T, s *stores, dir string, entries []*raft.Log) {
 	t.Helper()
 	want := append(slices.Clone(entries), entryAt(uint64(len(entries)+1)))
-	check(t, errors.Join(s.bolt.SetUint64(termKey, 3), s.bolt.StoreLog(want[len(entries)]), s.bolt.Close()))
+	check(t, errors.Join(s.bolt.setNumber(termKey, 3), s.bolt.StoreLog(want[len(entries)]), s.bolt.Close()))
 	s = mustOpen(t, dir)
 	defer s.bolt.Close()
 	term, _ := s.bolt.GetUint64(termKey)
@@ -59,7 +59,7 @@ func mustGoOn(t *testing.T, s *stores, dir string, entries []*raft.Log) {
 	}
 }
 
-// The links between pages lie near their beginnings. LACUNA_EVERY_BIT tries all bits there, for minutes.
+// The links between pages lie near their beginnings. LACUNA_EVERY_BIT tries all bits there.
 func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "raft")
@@ -79,6 +79,9 @@ func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 		bits = append(bits[:40], 8*bytes.Index(sound, entries[7].Data))
 		for page := 2 * os.Getpagesize(); page < len(sound) && sound[page] != 0; page += os.Getpagesize() {
 			bits = append(bits, 8*(page+15)+6, 8*(page+pageHeader+8)+1) // the overflow, and a branch's first child
+			if at := bytes.Index(sound[page:page+os.Getpagesize()], termKey); at > 0 {
+				bits = append(bits, 8*(page+at-16)) // the term is a bucket, so that it cannot be set
+			}
 		}
 	}
 	for _, bit := range bits {
