@@ -13,21 +13,32 @@ import (
 // chain of cache misses. It is only a guess, so ids may share a place.
 type successors [1 << 19]atomic.Uint32
 
-// find returns the latest term of a name, or nil. Previous is the machine before it in the write, or nil.
-func (s *successors) find(snapshot *inventory.Snapshot, previous *inventory.Machine, name string) *inventory.Machine {
-	if previous == nil {
-		return snapshot.Machine(name)
+// finder finds the machines of one write.
+type finder struct {
+	successors *successors
+	snapshot   *inventory.Snapshot
+	last       *inventory.Machine
+	// id is that of last, but taken from the guess. So the next guess need not wait for a machine to come from
+	// memory, and the processor fetches several at once.
+	id uint32
+}
+
+// find returns the latest term of a name, or nil.
+func (f *finder) find(name string) *inventory.Machine {
+	if f.last != nil && f.last.Name == name {
+		return f.last
 	}
-	if previous.Name == name {
-		return previous
-	}
-	guess := &s[int(previous.ID)%len(s)]
-	m := snapshot.MachineByID(guess.Load())
+	guess := &f.successors[int(f.id)%len(f.successors)]
+	id := guess.Load()
+	m := f.snapshot.MachineByID(id)
 	if m == nil || m.Name != name || m.End != inventory.NoEnd { // a term that has ended may not be the latest
-		if m = snapshot.Machine(name); m != nil {
-			guess.Store(m.ID)
+		if m = f.snapshot.Machine(name); m != nil {
+			if id = m.ID; f.last != nil {
+				guess.Store(id)
+			}
 		}
 	}
+	f.last, f.id = m, id
 	return m
 }
 

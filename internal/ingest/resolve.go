@@ -90,12 +90,13 @@ func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrit
 	r := resolver{resolvedWrite: &resolvedWrite{write: w}, snapshot: snapshot, mayWrite: mayWrite}
 	r.now, r.latest = s.inventory.Present()
 	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
-	var m *inventory.Machine
+	names := finder{successors: &s.successors, snapshot: snapshot}
 	r.split = newSplitter(len(snapshot.Shards), len(machines), func(i int) int {
+		var m *inventory.Machine
 		if i < len(w.Runs) {
-			m = s.successors.find(snapshot, m, w.Runs[i].Machine)
+			m = names.find(w.Runs[i].Machine)
 		} else {
-			m = s.successors.find(snapshot, m, w.Marks[i-len(w.Runs)].Machine)
+			m = names.find(w.Marks[i-len(w.Runs)].Machine)
 		}
 		if machines[i] = m; m == nil {
 			return noShard

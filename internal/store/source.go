@@ -55,8 +55,9 @@ func (s *source) extend(f *model.Fact) bool {
 			o.Times = append(o.Times, t)
 		}
 	}
-	o.Values = append(o.Values, f.Values...)
-	s.least, s.top = codec.Extremes(f.Values, s.least, s.top)
+	for _, v := range f.Values {
+		o.Values, s.least, s.top = append(o.Values, v), min(s.least, v), max(s.top, v)
+	}
 	return true
 }
 

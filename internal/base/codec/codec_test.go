@@ -100,7 +100,7 @@ func TestAnyStretchOfPackedValuesComesBackBitForBit(t *testing.T) {
 func BenchmarkValues(b *testing.B) {
 	rng, values := rand.New(rand.NewPCG(1, 1)), make([]float64, 720)
 	for i := range values[1:] {
-		values[i+1] = values[i] + float64(rng.IntN(7)/6-rng.IntN(7)/6)
+		values[i+1] = values[i] + [7]float64{-1, 1}[rng.IntN(7)]
 	}
 	encoded, packed := codec.AppendValues(nil, values), codec.Pack(values)
 	for name, step := range map[string]func(){

@@ -32,7 +32,7 @@ func TestIntegerKernelsAgreeWithThePortableLoops(t *testing.T) {
 			least, greatest := Bounds(ints)
 			sum := Narrow(cells, ints, rng.Int64N(9), rng.Int64())
 			Pack(packed, cells, rng.Int32(), 2<<rng.IntN(5)&^2)
-			return fmt.Sprint(scaled, least, greatest, Changes(ints, rng.Int64N(2)), cells, sum, packed,
+			return fmt.Sprint(scaled, least, greatest, Changes(ints, rng.Int64N(2)), cells, sum, string(packed),
 				Wider(cells, 4<<rng.IntN(3)))
 		}
 		accelerated = kernels
