@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -34,11 +37,20 @@ func (r *run) flush(ctx context.Context) error {
 		return nil
 	}
 	from, to, reconnect := r.backlog()
-	if err := sleep.Until(ctx, reconnect); err != nil {
-		return err
-	}
 	history := sim.History{From: from, To: to, Sites: r.Sites, Writers: len(r.Sites)}
-	sent, err := r.Federation.Load(ctx, history, sim.ClientSink(r.sources))
+	// Real sites have processors of their own. Here their writes are made up beforehand, and encoded on half the cores:
+	// with hundreds of goroutines busy, the waits that this process measures would be its own.
+	encoding := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	sent, err := r.Federation.Load(ctx, history, func(ctx context.Context, w *client.Write) error {
+		if err := sleep.Until(ctx, reconnect); err != nil {
+			return err
+		}
+		encoding <- struct{}{}
+		encoded := sync.OnceFunc(func() { <-encoding })
+		defer encoded()
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { encoded() }})
+		return sim.ClientSink(r.sources)(ctx, w)
+	})
 	if err != nil {
 		return fmt.Errorf("flushing the backlog: %w", err)
 	}
