@@ -67,6 +67,7 @@ func TuneProcess() (Resources, error) {
 	if err != nil {
 		return r, fmt.Errorf("cannot tell how much memory there is; set GOMEMLIMIT: %w", err)
 	}
+	r.preferHugePages()
 	if os.Getenv("GOGC") == "" {
 		keepHeadroom(min(r.Memory/32, 256<<20))
 	}
