@@ -63,6 +63,16 @@ usual window did nothing, because that is also about one large write.
 
 Following the quicker peer outright was rejected: in a healthy storm the third replica would fall behind without limit, and questions there would wait.
 
+Later, the pause for the slower peer was made rarer the further that is behind, and backlog's hedge came after 400 ms in place of a second. Six nodes of one core on a quiet machine took 3.0, 2.8 and 3.2 s when healthy and 3.9, 5.5 and 5.5 s with the slow disk.
+87510c8 took 7.0 and 6.6 s, and 14.9 and 16.1; a third run of it timed out. Other changes to the write path lie between the two.
+
+## Backups, and the client in three centres
+
+A backup had 32 pages under way. While a node has questions, it now fetches one at a time and rests as long again. In one run each on an overloaded machine, a backup raised the median of small questions 2.2 times before and 1.1 times after, and that of wide ones 3.3 and 1.7 times.
+Live writes went from 2.3 to 1.2 times.
+
+The client judged distance by whole replies. Those all cross to a second centre, so one 30 ms away looked under twice as far as the nearest, and one 80 ms away came back with each probe. It now probes all nodes, and compares probes with probes. That is tested on a virtual clock, and was not measured on machines.
+
 ## A wrong answer that was none
 
 From the seventh run of 20 s on one archive, `lacuna bench` called up to 7 of 1,500 answers wrong, on both programs and mostly at the same sites. Each

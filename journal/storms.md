@@ -67,3 +67,8 @@ was refused. Lag now holds each round back by at most 150 ms (1f9181e), and refu
 Live p99 was 100 to 140 ms when a load went on long enough for flushes and merges to run beside it, and 140 to 170 ms when the
 storm came as 40,000 small requests on 3,000 connections. Charging each request a fixed cost lowered the median there from 34 to
 about 20 ms, and did not help the p99.
+
+## The benchmark was in its own way
+
+With the backlog unpaced, `lacuna bench` showed a live p99 of 47 to 507 ms in six runs on a quiet machine. I suspected the collector and the window. But where it reported a stall of 367 ms, the histogram of the node that I looked at had no live write over 100 ms: 300 goroutines
+were making up and encoding the backlog in the process that measures. They now do the first beforehand, and the second on half its cores. In one pair of runs on three nodes, the p99 went from 100 to 45 ms and the stall to 70, and the backlog took 1.1 s instead of 1.3.

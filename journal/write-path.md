@@ -77,3 +77,16 @@ random order was dearer for its cache misses, and gathered a shuffled write's fa
 took 900,000 gaps from 14.8, 13.7 and 14.3 s of processor time to 13.7, 12.7 and 14.1, against 11.2 in order. It did let a source's facts be applied
 together, with one change to a leaf for all that fall in it (d64ec26), and that halved both: 5.1 s in order and 6.3 s at random.
 The difference in seconds halved too, but as a share it is still a quarter. It is spread over the tree, the head's index and the warming of summaries.
+
+## A third pass at live readings
+
+The goal is 3.8 million a second on eight cores, or 2 µs a reading. **It is missed:** 2.0 to 2.4 million, at 2.6 to 3.3 µs. [The quiet runs](backlog-memory.md#on-a-quiet-machine) have the totals. Unless it says otherwise, each row here is from an overloaded machine.
+
+| change | before | after |
+|---|---|---|
+| the log is padded with zeros, and only its data is synced. Median of a bare sync of 8 KB, with three writers | 956 and 704 µs | 489 and 548 µs |
+| the small events of many shards share a worker, which syncs and sends once. Reads and writes of all nodes, for a request of 1,000 readings | 41 | 24 |
+| the same: processor time of a write of five readings, on six nodes, without TLS | 0.65 ms | 0.45 ms |
+| asking memory for a batch's sources ahead, again; million a second on the quiet machine; not kept | 1.59, 2.01, 2.09 | 2.14, 1.87, 1.98 |
+
+What is left is as thin as before: the store 17%, warming the new sources' empty past 15%, system calls 11%, names 8%, allocation 7% and the scheduler 6%.
