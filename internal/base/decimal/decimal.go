@@ -34,8 +34,7 @@ func Scan(b []byte) (n Number, length int) {
 	}
 	digits := length
 	if length < len(b) && b[length] == '.' {
-		n.Digits, length = addEights(n.Digits, b, length+1)
-		n.Digits, length = addDigits(n.Digits, b, length)
+		n.Digits, length = addDigits(n.Digits, b, length+1)
 		if n.Places = length - digits - 1; n.Places == 0 {
 			return Number{}, 0
 		}
@@ -46,25 +45,22 @@ func Scan(b []byte) (n Number, length int) {
 	return n, length
 }
 
-// addDigits appends to v the digits of b from a position on, and returns where they end.
+// addDigits appends to v the digits of b from a position on, and returns where they end. It takes up to eight at
+// once, without a branch on how many: the lengths of numbers follow no pattern.
 func addDigits(v uint64, b []byte, at int) (uint64, int) {
-	for ; at < len(b) && b[at]-'0' <= 9; at++ {
-		v = v*10 + uint64(b[at]-'0')
-	}
-	return v, at
-}
-
-// addEights is addDigits for as long as eight digits follow, which it takes at once.
-func addEights(v uint64, b []byte, at int) (uint64, int) {
 	const everyByte = 0x0101010101010101
 	for ; at+8 <= len(b); at += 8 {
 		x := binary.LittleEndian.Uint64(b[at:]) ^ '0'*everyByte
-		if (x|(x+6*everyByte))&(0xf0*everyByte) != 0 { // some byte is over 9
-			break
-		}
+		n := bits.TrailingZeros64((x|(x+6*everyByte))&(0xf0*everyByte)) / 8 // the bytes before one that is over 9
+		x <<= uint(64 - 8*n)
 		x = (x*10 + x>>8) & 0x00ff00ff00ff00ff   // four numbers of two digits
 		x = (x*100 + x>>16) & 0x0000ffff0000ffff // two of four
-		v = v*1e8 + uint64(uint32(x*10000+x>>32))
+		if v = v*powersOfTen[n] + uint64(uint32(x*10000+x>>32)); n < 8 {
+			return v, at + n
+		}
+	}
+	for ; at < len(b) && b[at]-'0' <= 9; at++ {
+		v = v*10 + uint64(b[at]-'0')
 	}
 	return v, at
 }
