@@ -179,7 +179,8 @@ func (k *call) choose(now time.Time, hedge bool) (best int, when time.Time) {
 		if a.cancel != nil || a.final || (again && at.Sub(k.began) > k.client.patience) {
 			continue
 		}
-		usable := k.client.nodes[i].usable(now, k.quiet)
+		n := k.client.nodes[i]
+		usable := n.usable(now, k.quiet) && (!hedge || k.quiet || n.steady(now))
 		if usable && !at.After(now) {
 			return i, now
 		}

@@ -25,6 +25,7 @@ const (
 	probeTimeout = 3 * time.Second
 	// recheckEvery spaces the probes of a suspect node.
 	recheckEvery = 250 * time.Millisecond
+	steadyAfter  = 4 * recheckEvery
 	// A node is far if its quickest reply takes farBy more than twice that of the nearest. Calls then
 	// pass it by, and a probe measures it again after each remeasureEvery.
 	farBy          = 25 * time.Millisecond
@@ -64,6 +65,8 @@ type node struct {
 
 	mu      sync.Mutex
 	suspect bool
+	// recovered is when a probe last ended a suspicion.
+	recovered time.Time
 	// heard is when the node last replied to anything.
 	heard   time.Time
 	probing bool
@@ -96,6 +99,15 @@ func (n *node) usable(now time.Time, quiet bool) bool {
 		n.probeAfter(0, now, true)
 	}
 	return !n.suspect
+}
+
+// steady reports whether a node may get second copies of calls. If it has only just recovered, the fault was probably
+// the client's own link, and the others are about to recover too. Otherwise the first one back would get a copy of
+// every waiting call, each on a new connection.
+func (n *node) steady(now time.Time) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return now.Sub(n.recovered) > steadyAfter
 }
 
 // watch is called now and then while a call waits for the node, and probes it after each pause
@@ -257,7 +269,10 @@ func (n *node) probe(began time.Time, producing, secondChance bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.probing = false
-	n.suspect = err != nil || resp.StatusCode >= http.StatusInternalServerError
+	was := n.suspect
+	if n.suspect = err != nil || resp.StatusCode >= http.StatusInternalServerError; was && !n.suspect {
+		n.recovered = time.Now()
+	}
 	if err == nil {
 		n.heard = time.Now()
 		n.trips = append(n.trips[max(0, len(n.trips)+1-keptTimes):], n.heard.Sub(began))

@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -86,6 +87,29 @@ func TestCallsStayInTheNearestCentre(t *testing.T) {
 		askOften()
 		if asked := askOften(); asked[1] != 100 || asked[4] != 100 {
 			t.Errorf("with the nearest centre lost, asked %v", asked)
+		}
+	})
+}
+
+func TestTheFirstNodeBackAfterAStallGetsNoCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 60
+		c, nodes := fakeCluster(t, Config{}, 3, answering)
+		for i, n := range nodes { // all replies are held up, and one node's come first
+			n.distance = 2*time.Second + time.Duration(min(i, 1))*500*time.Millisecond
+		}
+		var asking sync.WaitGroup
+		back := time.Now().Add(nodes[0].distance)
+		for range calls {
+			asking.Go(func() {
+				if _, err := c.Query(t.Context(), Query{Metric: "load", From: 1, To: 2}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		asking.Wait()
+		if last := slices.MaxFunc(nodes[0].calls, time.Time.Compare); !last.Before(back) {
+			t.Errorf("it was asked again, %d times in all", nodes[0].asked())
 		}
 	})
 }

@@ -124,6 +124,7 @@ so loaded that all are about twice what they would be.
 | change | before | after |
 |---|---|---|
 | a snapshot takes pointers to sources, and a write copies the source while a reader is open; their streams are prefetched | 1.54 | 1.27 |
+| an `over` question's counts: trees of holes are prefetched, and a window that ends after the last hole reads no leaf for its end (`over` mix) | 3.24 | 2.25 |
 | prefetching holes before they are listed, tried again and dropped again | 0.67 | 0.70 |
 
 A snapshot still waits about 45 ns for each source, which is one miss of the cache and of the address table. Only not looking at the source would
@@ -131,6 +132,32 @@ save that: a slice's limits and cohorts could be kept for as long as no value br
 
 Huge pages would shorten those misses. Gathering the heap with `MADV_COLLAPSE` saved 9% of the level mix once, and in five later runs
 from −4 to 9%, for a copy of the whole heap. This virtual machine's host may well map small pages anyway. It was not kept.
+
+Other changes are each too small for that method: counts under 10,000 are spelled inline (4.2 to 3.8 ms for 40,000 reports), a subanswer is copied once in
+place of twice, and lists of reports, cohorts and gathered cells are reused. The reuse matters most for the tail: a collection takes 125 ms of a node with 21 days
+of one metric, and comes as often as the heap fills. The client reads digits without a branch on their number, which took a weekly answer from 20.3 to 17.5 ms.
+
+## Waking
+
+A question of the mix makes about 90 context switches, which cost some 25 µs each on this virtual machine. Of those 25 are Go's monitor thread,
+21 threads that found no work, 21 preemptions, 13 waits for the network, 6 pauses before stealing and 4 hand-overs to heavy workers.
+
+The monitor sleeps when the process is idle, and afterwards looks around every 20 µs. A goroutine that sleeps in a raw system call keeps that from happening.
+It saved 14% when only light questions came, 17% of an idle node, and 0 to 1% of the mix. It also leaves a thread that blocks on the disk holding its processor for up
+to 10 ms. We did not keep it.
+
+## The wait on an idle cluster
+
+Three nodes, 10,000 machines. One traced request each, in µs, on a host with a load of 23, where `/v1/ready` alone waits 600 to 900.
+
+| | parse and plan | barrier | wake the workers | read or scan | merge and write text | send | in the node |
+|---|---|---|---|---|---|---|---|
+| a machine's raw day | 440 | 700 | | 460 | 310 | 150 | 2,060 |
+| the largest site's day | 410 | 600 | 900 in all, beside the scan | 2,300 | 600 | 140 | 4,070 |
+
+The goals of 0.9 and 1.9 ms are out of reach here. Waking an idle core takes 170 µs, code then runs from cold caches, and Go wakes its threads one after another.
+A question needs four wakes in a row at least, two of them for the barrier. Reading before the barrier has passed, and checking afterwards that nothing came, would save up to 0.5 ms; it
+was not built. Scans are now cut into as many tasks as there are idle cores, which took the site's day from 6.3 and 7.0 ms to 5.9 and 5.4, at the median.
 
 ## What did not pay
 

@@ -21,7 +21,7 @@ a second (`then=avg`, in JSON). The asker sends at random times and never repeat
 
 ## What was built
 
-A job is light up to 10 ms. Merging and rendering take the question's class and its place in the queue, and are never refused.
+A job is light up to 10 ms, and later 15. Merging and rendering take the question's class and its place in the queue, and are never refused.
 
 The asked node turns a question away **before it asks anyone**, if 32 jobs are waiting there and its own share would wait over a second. It is itself
 a replica, so its queue is a fair sample of the others', and no message is needed. If it alone is busy, the client's next try
@@ -50,3 +50,36 @@ One run of 10 s each. Waits in ms.
 | | after | 748 | 6.4, 63 | 2,909 | 788; 1.6 | 0 |
 
 More than 330 are answered because the refused ones are the costly ones.
+
+## Hedges and homes near saturation
+
+On a sound cluster, hedges were 3 to 7% of the wide work by its estimate, and more in truth, since they go to replicas that have not cached it. At
+saturation another 3 to 8% left its home because queues of a second differed by 50 ms. A wide share is now slow at three times the others' time, and at ten times
+while the asked node has no idle core. A home keeps its shard until its queue is twice another's. At 300 `over` questions a second, which is just
+too many, hedges in 12 s fell from 437 to 178. The gain in capacity was within the noise.
+
+The slowest light questions were the largest sites grouped by a label. Their estimates reach those of a week of every site, which left out that
+week's 40,000 reports. Reports now count towards the rank, and the limit for a light job is 15 ms. At 65% load the light p99 was 23 ms before and 18 after, in one run each.
+
+Rounds of [shared barriers](shared-barriers.md) begin only with 20 ms of light work waiting, which is now rare. Letting heavy requests wait for a round would save
+about 2.5% at saturation, by an estimate from the frames. It was not built.
+
+## The client after a stall
+
+One run on separate machines collapsed with 12,000 handshakes. We put the Go client behind a link that was 85% full, and stopped that for 2.5 s. All nodes
+became suspects. The first to be heard again then got a copy of every waiting call, each on a new connection, just when the link was fullest.
+A copy now goes only to a node that has been well for a second.
+
+| three runs of 4,501 calls each | extra requests | connections | timeouts |
+|---|---|---|---|
+| before | 68, 179, 219 | 499, 689, 723 | 0, 10, 0 |
+| after | 7, 9, 6 | 480, 485, 430 | 0, 0, 0 |
+
+My first guess was that a reply which is still arriving should count as a sign of life. One run showed no gain. This model always recovered in the end, so
+**the collapse itself was not reproduced,** and this may not be its cause. [Thorough gzip for slow replies](answer-cost.md#a-gzip-of-our-own) was another amplifier.
+
+## Two watchers
+
+`ingest/dispatch.go` and `query/fanout.go` both look at requests in flight on a ticker, and share the gauge and the heartbeats. They were not joined. A write
+takes the first verdict for each shard, and tries failed replicas again until a deadline. A question's reply is merged over its shards, so a hedge wins only as a whole, and
+its lateness is judged against the question's other shares. What is left in common is the ticker.
