@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"unsafe"
 
+	"github.com/lacuna-archive/lacuna/internal/base/spelling"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/scan"
 	"github.com/lacuna-archive/lacuna/model"
@@ -228,8 +229,12 @@ func noMatch(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot
 			"no source of %.100q at the token's sites matches %.200q: check both against /v1/machines", s.Metric, s.Match)
 	}
 	if _, declared := snapshot.MetricID(s.Metric); !declared {
+		if nearest := spelling.Nearest(s.Metric, snapshot.Metrics()); nearest != "" {
+			return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
+				"no machine declares the metric %.255q: the nearest is %q", s.Metric, nearest)
+		}
 		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
-			"no machine declares the metric %.100q: check its spelling against /v1/machines", s.Metric)
+			"no machine declares the metric %.100q, or any other: start an agent, or import a file", s.Metric)
 	}
 	return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
 		"no source of %.100q matches %.200q: check the labels against /v1/machines", s.Metric, s.Match)

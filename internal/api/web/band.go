@@ -3,11 +3,14 @@ package web
 import (
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/go-analyze/charts/chartdraw"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// band is the chart library's view of one series. A bucket is drawn as a level stretch over its
+// band is the chart library's view of a chart's series. A bucket is drawn as a level stretch over its
 // whole width, and nothing is drawn across a bucket that has no value. Shapes carry class names
 // and no colours: the page's style sheet paints them.
 type band struct {
@@ -23,65 +26,78 @@ func (*band) GetYAxis() chartdraw.YAxisType { return chartdraw.YAxisPrimary }
 func (*band) GetStyle() chartdraw.Style     { return chartdraw.Style{} }
 func (*band) Validate() error               { return nil }
 
-// extent returns the least and the greatest finite figure, or +Inf and -Inf if there is none.
-//
-// A last bucket that is still filling has a band so wide that it would flatten all the others. That
-// band may run off the chart, as long as some of it shows.
-func (b *band) extent() (lo, hi float64) {
-	lo, hi = math.Inf(1), math.Inf(-1)
-	s := b.Series
-	for i := range s.Observed {
-		if i == len(s.Observed)-1 && s.InTail[i] > 0 && lo <= hi && s.Lower[i] <= hi && s.Upper[i] >= lo {
-			break
-		}
-		for _, v := range [...]float64{s.Observed[i], s.Lower[i], s.Upper[i]} {
-			if !math.IsNaN(v) && !math.IsInf(v, 0) {
-				lo, hi = min(lo, v), max(hi, v)
-			}
-		}
-	}
-	return lo, hi
-}
-
-// Render draws the grid, the shading, the band and the line, in that order.
+// Render draws the grid, the shading, the bands and the lines, in that order.
 func (b *band) Render(r chartdraw.Renderer, area chartdraw.Box, xs, ys chartdraw.Range, _ chartdraw.Style) {
 	b.area = area
-	s := b.Series
 	p := pen{
-		r: r, buckets: len(s.Observed),
-		x: func(edge int) int {
-			return area.Left + xs.Translate(float64(min(b.From+int64(edge)*b.Step, b.To)))
-		},
+		r: r, buckets: len(b.Series.Observed),
+		x: func(edge int) int { return area.Left + xs.Translate(float64(b.edge(edge))) },
 		y: func(v float64) int { return area.Bottom - ys.Translate(min(max(v, ys.GetMin()), ys.GetMax())) },
 	}
-	top := func(int) float64 { return math.Inf(1) }
-	bottom := func(int) float64 { return math.Inf(-1) }
-	observed := func(i int) float64 { return s.Observed[i] }
-	lower := func(i int) float64 { return s.Lower[i] }
-	upper := func(i int) float64 { return s.Upper[i] }
-
 	r.SetClassName("grid")
 	for _, tick := range b.grid {
 		p.trace([]point{{area.Left, p.y(tick.Value)}, {area.Right, p.y(tick.Value)}})
 	}
 	r.Stroke()
+	// Shading fills the whole height, so it could not say whose hole it is. An expression has no kinds of hole.
+	if len(b.Others) == 0 && b.Series.Presence == nil {
+		p.shade(b.Series)
+	}
+	for _, layer := range []func(pen, series){pen.bounds, pen.line} {
+		for i, s := range b.all() {
+			p.hue = " hue" + strconv.Itoa(i)
+			layer(p, s)
+		}
+	}
+}
+
+func top(int) float64    { return math.Inf(1) }
+func bottom(int) float64 { return math.Inf(-1) }
+
+func (s series) observed(i int) float64 { return s.Observed[i] }
+func (s series) lower(i int) float64    { return s.Lower[i] }
+func (s series) upper(i int) float64    { return s.Upper[i] }
+
+// exact tells whether bucket i has one known value, or is known to have none.
+func (s series) exact(i int) bool {
+	if s.Presence != nil {
+		return s.Presence[i] == wire.PresenceAbsent || !s.possible(i) && !math.IsNaN(s.Observed[i])
+	}
+	return s.Missing[i] == 0
+}
+
+// possible tells whether point i may be in an expression's result, or may not.
+func (s series) possible(i int) bool {
+	return s.Presence != nil && s.Presence[i] == wire.PresencePossible
+}
+
+func (p pen) shade(s series) {
 	p.fill("gap", bottom, top, func(i int) bool { return s.Missing[i] > s.InTail[i] })
 	p.fill("tail", bottom, top, func(i int) bool { return s.InTail[i] > 0 })
 	// In a large group nearly every bucket lacks something, so the shading is faint unless much is absent.
 	much := func(i int, absent int64) bool { return absent > 0 && 10*absent >= s.Stored[i]+s.Missing[i] }
 	p.fill("wide-gap", bottom, top, func(i int) bool { return much(i, s.Missing[i]-s.InTail[i]) })
 	p.fill("wide-tail", bottom, top, func(i int) bool { return much(i, s.InTail[i]) })
-	p.fill("band", lower, upper, func(i int) bool { return s.Missing[i] > 0 && !math.IsNaN(lower(i)) && !math.IsNaN(upper(i)) })
-	p.stroke("unbounded", top, func(i int) bool { return math.IsInf(upper(i), 1) })
-	p.stroke("unbounded", bottom, func(i int) bool { return math.IsInf(lower(i), -1) })
-	p.stroke("incomplete", observed, func(i int) bool { return s.Missing[i] > 0 && !math.IsNaN(observed(i)) })
-	p.stroke("complete", observed, func(i int) bool { return s.Missing[i] == 0 && !math.IsNaN(observed(i)) })
+}
+
+func (p pen) bounds(s series) {
+	bounded := func(i int) bool { return !s.exact(i) && !math.IsNaN(s.Lower[i]) && !math.IsNaN(s.Upper[i]) }
+	p.fill("band", s.lower, s.upper, func(i int) bool { return bounded(i) && !s.possible(i) })
+	p.fill("possible", s.lower, s.upper, func(i int) bool { return bounded(i) && s.possible(i) })
+	p.stroke("unbounded", top, func(i int) bool { return math.IsInf(s.Upper[i], 1) })
+	p.stroke("unbounded", bottom, func(i int) bool { return math.IsInf(s.Lower[i], -1) })
+}
+
+func (p pen) line(s series) {
+	p.stroke("incomplete", s.observed, func(i int) bool { return !s.exact(i) && !math.IsNaN(s.Observed[i]) })
+	p.stroke("complete", s.observed, func(i int) bool { return s.exact(i) && !math.IsNaN(s.Observed[i]) })
 }
 
 // pen draws one path over the runs of buckets that meet a condition.
 type pen struct {
 	r       chartdraw.Renderer
 	buckets int
+	hue     string // added to class names
 	x       func(edge int) int
 	y       func(v float64) int
 }
@@ -123,13 +139,13 @@ func (p pen) trace(corners []point) {
 }
 
 func (p pen) stroke(class string, level func(int) float64, where func(int) bool) {
-	p.r.SetClassName(class)
+	p.r.SetClassName(class + p.hue)
 	p.runs(where, func(first, end int) { p.trace(p.stairs(level, first, end)) })
 	p.r.Stroke()
 }
 
 func (p pen) fill(class string, lower, upper func(int) float64, where func(int) bool) {
-	p.r.SetClassName(class)
+	p.r.SetClassName(class + p.hue)
 	p.runs(where, func(first, end int) {
 		back := p.stairs(lower, first, end)
 		slices.Reverse(back)

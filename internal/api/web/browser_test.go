@@ -3,12 +3,14 @@ package web_test
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 )
 
@@ -104,6 +106,7 @@ func (b *tab) place(selector string, across, down float64) (x, y float64) {
 
 func (b *tab) click(selector string) {
 	b.t.Helper()
+	evaluate[bool](b, fmt.Sprintf(`(document.querySelector(%q).scrollIntoView({block: "nearest"}), true)`, selector))
 	b.do(chromedp.MouseClickXY(b.place(selector, 0.5, 0.5)))
 }
 
@@ -112,4 +115,58 @@ func (b *tab) enter(selector, text string) {
 	b.t.Helper()
 	evaluate[bool](b, fmt.Sprintf("(document.querySelector(%q).value = '', true)", selector))
 	b.do(chromedp.SendKeys(chromedp.CSS(selector), text+"\r"))
+}
+
+// open goes to an address, in which the last value of a parameter counts, and waits for its answer.
+func (b *tab) open(address string) {
+	b.t.Helper()
+	u, err := url.Parse(address)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	view := u.Query()
+	for name, values := range view {
+		view[name] = values[len(values)-1:]
+	}
+	u.RawQuery = view.Encode()
+	b.do(chromedp.Navigate(u.String()))
+	b.counts("#answer[aria-busy=false]", 1)
+}
+
+// choose picks an option of a list.
+func (b *tab) choose(selector, value string) {
+	b.t.Helper()
+	evaluate[bool](b, fmt.Sprintf(
+		`Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event("change"))`, selector, value))
+}
+
+// press presses keys on an element, or, given no selector, on whatever has the focus.
+func (b *tab) press(selector, keys string) {
+	b.t.Helper()
+	if selector != "" {
+		b.until(fmt.Sprintf("[document.querySelector(%q)].every(e => (e?.focus(), e === document.activeElement))", selector))
+	}
+	b.do(chromedp.KeyEvent(keys))
+}
+
+// phone makes the screen a touch screen of 360 pixels, and returns the function that undoes that.
+func (b *tab) phone() (undo func()) {
+	b.t.Helper()
+	b.do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch))
+	return func() { b.do(chromedp.EmulateViewport(1400, 1400)) }
+}
+
+// tap touches the point at the given fractions of an element's width and height.
+func (b *tab) tap(selector string, across, down float64) {
+	b.t.Helper()
+	evaluate[bool](b, fmt.Sprintf(`(document.querySelector(%q).scrollIntoView({block: "center"}), true)`, selector))
+	x, y := b.place(selector, across, down)
+	for _, event := range []input.DispatchTouchEventParams{
+		{Type: "touchStart", TouchPoints: []*input.TouchPoint{{X: x, Y: y}}},
+		{Type: "touchEnd", TouchPoints: []*input.TouchPoint{}},
+	} {
+		if _, err := chromedp.Call(b.ctx, input.DispatchTouchEvent, event); err != nil {
+			b.t.Fatal(err)
+		}
+	}
 }

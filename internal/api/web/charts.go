@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-analyze/charts/chartdraw"
 
@@ -14,19 +16,41 @@ import (
 // Limits of one chart.
 const (
 	maxBuckets    = 20_000
+	maxSeries     = 12 // the style sheet has a hue for each
 	maxChartBytes = 4 << 20
 	minPixels     = 100
 	maxPixels     = 10_000
 )
 
-// chartRequest is one series of an answer, and the size at which to draw it.
+// chartRequest is some series with the same buckets, and the size and the scale at which to draw them.
 type chartRequest struct {
-	From   int64       `json:"from"`
-	To     int64       `json:"to"`
-	Step   int64       `json:"step"`
-	Width  int         `json:"width"`
-	Height int         `json:"height"`
-	Series wire.Series `json:"series"`
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
+	// Buckets are Step long, unless there are Edges, which run from From to To.
+	Step  int64   `json:"step"`
+	Edges []int64 `json:"edges"`
+	// Zone is the IANA name of the time zone in which to label times. Default: UTC.
+	Zone   string `json:"tz"`
+	Width  int    `json:"width"`
+	Height int    `json:"height"`
+	// Scale has the least and the greatest value to show. The page chooses them, as its charts share scales.
+	Scale  [2]float64 `json:"scale"`
+	Series series     `json:"series"`
+	// Others share the chart with Series.
+	Others []series `json:"others"`
+}
+
+// series has a row for each bucket. It is from a query's answer, or from an expression's if it has a Presence.
+type series struct {
+	Labels map[string]string `json:"labels"` // never drawn
+	// Observed, in an expression's series, has the exact values.
+	Observed wire.Floats `json:"observed"`
+	Lower    wire.Floats `json:"lower"`
+	Upper    wire.Floats `json:"upper"`
+	Stored   []int64     `json:"stored"`
+	Missing  []int64     `json:"missing"`
+	InTail   []int64     `json:"in_tail"`
+	Presence []string    `json:"presence"`
 }
 
 // chart is a drawing. It holds no text from the request.
@@ -64,7 +88,11 @@ func drawRequested(w http.ResponseWriter, r *http.Request) (chart, *wire.Error) 
 	if problem := c.check(); problem != nil {
 		return chart{}, problem
 	}
-	drawn, err := c.draw()
+	zone, err := wire.LoadZone(c.Zone)
+	if err != nil {
+		return chart{}, wire.Invalidf("%.60q is no time zone: give a name such as Europe/London", c.Zone)
+	}
+	drawn, err := c.draw(zone)
 	if err != nil {
 		return chart{}, wire.Errorf(http.StatusInternalServerError, wire.CodeInternal, "drawing the chart: %v", err)
 	}
@@ -75,27 +103,57 @@ func (c *chartRequest) check() *wire.Error {
 	if min(c.Width, c.Height) < minPixels || max(c.Width, c.Height) > maxPixels {
 		return wire.Invalidf("width and height must be from %d to %d pixels", minPixels, maxPixels)
 	}
-	if c.From < 0 || c.From >= c.To || c.To > wire.MaxTime || c.Step < 1 || c.Step > wire.MaxTime {
+	if c.From < 0 || c.From >= c.To || c.To > wire.MaxTime || c.Edges == nil && (c.Step < 1 || c.Step > wire.MaxTime) {
 		return wire.Invalidf("from, to and step must be milliseconds, with from before to")
 	}
-	n, s := int((c.To-c.From-1)/c.Step+1), c.Series
+	n := len(c.Edges) - 1
+	if c.Edges == nil {
+		n = int((c.To-c.From-1)/c.Step + 1)
+	} else if n < 1 || c.Edges[0] != c.From || c.Edges[n] != c.To || !slices.IsSorted(c.Edges) {
+		return wire.Invalidf("edges must rise from from to to")
+	}
 	if n > maxBuckets {
 		return wire.Invalidf("the chart has %d buckets, limit %d: choose a longer step", n, maxBuckets)
 	}
-	for _, length := range []int{len(s.Observed), len(s.Lower), len(s.Upper), len(s.Stored), len(s.Missing), len(s.InTail)} {
-		if length != n {
-			return wire.Invalidf("the range has %d buckets and a column of the series has %d: send one series of one answer", n, length)
+	if len(c.Others) >= maxSeries {
+		return wire.Invalidf("the chart has %d series, limit %d", 1+len(c.Others), maxSeries)
+	}
+	for _, s := range c.all() {
+		for _, length := range s.lengths() {
+			if length != n {
+				return wire.Invalidf("the range has %d buckets and a column of the series has %d: "+
+					"send series of one range", n, length)
+			}
 		}
 	}
 	return nil
 }
 
-func (c *chartRequest) draw() (chart, error) {
+func (c *chartRequest) all() []series { return append([]series{c.Series}, c.Others...) }
+
+// edge returns when bucket i begins, which is when the one before it ends.
+func (c *chartRequest) edge(i int) int64 {
+	if c.Edges != nil {
+		return c.Edges[i]
+	}
+	return min(c.From+int64(i)*c.Step, c.To)
+}
+
+// lengths returns those of the columns that s is drawn from.
+func (s series) lengths() []int {
+	figures := []int{len(s.Observed), len(s.Lower), len(s.Upper)}
+	if s.Presence != nil {
+		return append(figures, len(s.Presence))
+	}
+	return append(figures, len(s.Stored), len(s.Missing), len(s.InTail))
+}
+
+func (c *chartRequest) draw(zone *time.Location) (chart, error) {
 	// Room for each tick's label, in pixels.
 	const tickWidth, tickHeight = 80, 28
 	b := &band{chartRequest: c}
-	lo, hi := b.extent()
-	times, values := timeAxis(c.From, c.To, max(2, c.Width/tickWidth)), valueAxis(lo, hi, min(c.Height/tickHeight, 8))
+	times := timeAxis(c.From, c.To, max(2, c.Width/tickWidth), zone)
+	values := valueAxis(c.Scale[0], c.Scale[1], min(c.Height/tickHeight, 8))
 	b.grid = values.ticks
 	// The library gives its grid lines inline styles, which the page's policy forbids.
 	hidden := chartdraw.Hidden()

@@ -12,7 +12,8 @@ import (
 )
 
 // fiveBuckets is a complete cell, a gap, a pause, a complete cell and an unbounded tail.
-const fiveBuckets = `{"from": 1798761600000, "to": 1798761900000, "step": 60000, "width": 600, "height": 200, "series": {
+const fiveBuckets = `{"from": 1798761600000, "to": 1798761900000, "step": 60000, "width": 600, "height": 200,
+	"scale": [0, 9], "series": {
 	"labels": {"site": "<script>"},
 	"observed": [4, 3, "NaN", 5, "NaN"], "lower": [4, 2, "NaN", 5, 0], "upper": [4, 9, "NaN", 5, "Infinity"],
 	"stored": [2, 1, 0, 2, 0], "missing": [0, 1, 0, 0, 2], "in_tail": [0, 0, 0, 0, 2]}}`
@@ -66,6 +67,10 @@ func TestChartRefusesWhatItCannotDraw(t *testing.T) {
 		{`"step": 60000`, `"step": 1`, "limit 20000"},
 		{`"width": 600`, `"width": 60000`, "pixels"},
 		{`[0, 0, 0, 0, 2]`, `[0]`, "a column of the series has 1"},
+		{`"step": 60000`, `"edges": [1798761600000, 5, 1798761900000]`, "edges must rise"},
+		{`"step": 60000`, `"step": 60000, "tz": "Mars"`, "no time zone"},
+		{`"step": 60000`, `"step": 60000, "others": [{}]`, "a column of the series has 0"},
+		{`"step": 60000`, `"step": 60000, "others": [{}` + strings.Repeat(", {}", 11) + "]", "limit 12"},
 		{`"height"`, `"tall"`, "tall"},
 		{`<script>`, strings.Repeat("x", 5<<20), "too_large"},
 	} {
@@ -78,8 +83,8 @@ func TestChartRefusesWhatItCannotDraw(t *testing.T) {
 
 func FuzzChart(f *testing.F) {
 	f.Add(fiveBuckets)
-	f.Add(strings.NewReplacer("9,", "1.7e308,", " 2,", " -1.7e308,").Replace(fiveBuckets))
-	f.Add(`{"from":1,"to":2,"step":5,"width":100,"height":100,"series":{"observed":[5e-324],"lower":["NaN"],"upper":[0],"stored":[1],"missing":[1],"in_tail":[0]}}`)
+	f.Add(strings.NewReplacer("9,", "1.7e308,", " 2,", " -1.7e308,", "[0, 9]", "[-1.7e308, 1.7e308]").Replace(fiveBuckets))
+	f.Add(`{"from":1,"to":2,"step":5,"width":100,"height":100,"scale":[0,5e-324],"series":{"observed":[5e-324],"lower":["NaN"],"upper":[0],"stored":[1],"missing":[1],"in_tail":[0]}}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		if w := postChart(body); w.Code/100 != 4 {
 			pieces(t, w)

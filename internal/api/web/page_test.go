@@ -174,7 +174,6 @@ func TestPageAsksAndDownloads(t *testing.T) {
 	if err != nil || len(rows) != 5 {
 		t.Fatalf("%v: %s", err, file)
 	}
-	at := func(minutes time.Duration) string { return begin.Add(minutes * time.Minute).Format(time.RFC3339) }
 	for i, want := range map[int][]string{
 		0: {"owner", "from", "to", "state", "value", "observed", "lower", "upper", "stored", "missing", "in_tail", "coverage"},
 		1: {"'" + hostile, at(0), at(30), "complete", "16", "16", "16", "16", "120", "0", "0", "1"},

@@ -26,8 +26,8 @@ var timeSteps = []time.Duration{
 	time.Hour, 2 * time.Hour, 3 * time.Hour, 6 * time.Hour, 12 * time.Hour, day, 2 * day, 7 * day, 14 * day,
 }
 
-// timeAxis spans [from, to] with no more than most intervals between ticks, labelled in UTC.
-func timeAxis(from, to int64, most int) *axis {
+// timeAxis spans [from, to] with no more than most intervals between ticks, at round times of a zone.
+func timeAxis(from, to int64, most int, zone *time.Location) *axis {
 	least := (to-from)/int64(most) + 1
 	step := (least/day.Milliseconds() + 1) * day.Milliseconds()
 	for _, s := range timeSteps {
@@ -37,20 +37,31 @@ func timeAxis(from, to int64, most int) *axis {
 		}
 	}
 	a := &axis{ContinuousRange: chartdraw.ContinuousRange{Min: float64(from), Max: float64(to)}}
-	for t := (from + step - 1) / step * step; t <= to; t += step {
+	// Ticks step through what the zone's clocks show, written as if in UTC, so that they stay round when those change.
+	_, offset := time.UnixMilli(from).In(zone).Zone()
+	for wall := (from + 1000*int64(offset)) / step * step; ; wall += step {
+		w := time.UnixMilli(wall).UTC()
+		at := time.Date(w.Year(), w.Month(), w.Day(), w.Hour(), w.Minute(), w.Second(), 0, zone)
+		t := at.UnixMilli()
+		if t > to {
+			break
+		}
+		if t < from || len(a.ticks) > 0 && float64(t) <= a.ticks[len(a.ticks)-1].Value {
+			continue
+		}
 		layout := "15:04"
 		switch {
 		case step >= 30*day.Milliseconds():
 			layout = time.DateOnly
-		case t%day.Milliseconds() == 0:
+		case wall%day.Milliseconds() == 0:
 			layout = "2 Jan"
 		case step < time.Minute.Milliseconds():
 			layout = time.TimeOnly
 		}
-		a.ticks = append(a.ticks, chartdraw.Tick{Value: float64(t), Label: time.UnixMilli(t).UTC().Format(layout)})
+		a.ticks = append(a.ticks, chartdraw.Tick{Value: float64(t), Label: at.Format(layout)})
 	}
 	if len(a.ticks) == 0 {
-		a.ticks = []chartdraw.Tick{{Value: float64(from), Label: time.UnixMilli(from).UTC().Format("15:04:05.000")}}
+		a.ticks = []chartdraw.Tick{{Value: float64(from), Label: time.UnixMilli(from).In(zone).Format("15:04:05.000")}}
 	}
 	return a
 }

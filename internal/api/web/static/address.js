@@ -1,25 +1,77 @@
 // The view lives in the address, so that it can be shared, reloaded and gone back from.
 
-/**
- * The form's fields, then the cell of the heat map that is open (site, since, until) and the
- * machine whose holes are listed.
- */
+const question = {
+  ask: "history", metric: "", match: "", by: "site", across: "sum", then: "", over: "",
+  from: "now-1h", to: "now", step: "", tz: "",
+  expr: "", when: "range", bound: "", estimate: "", silent_for: "",
+};
+
 const defaults = {
-  metric: "", match: "", by: "site", across: "sum", then: "", over: "", from: "now-1h", to: "now", step: "",
-  partial: "", live: "on",
+  ...question, charts: "", partial: "", live: "on",
+  // The cell of the heat map that is open, and the machine whose holes are listed.
   site: "", since: "", until: "", machine: "",
+  // How many are on show, if more were asked for.
+  groups: "", sources: "", holes: "",
 };
 
 /** @typedef {typeof defaults} View */
 
 const names = /** @type {(keyof View)[]} */ (Object.keys(defaults));
 
-/** Reads the view from the address. */
+let read = { search: "", view: defaults };
+
+/**
+ * Reads the view from the address.
+ * @returns {Readonly<View>}
+ */
 export function currentView() {
-  const given = new URLSearchParams(location.search);
-  const view = { ...defaults };
-  for (const name of names) view[name] = given.get(name) ?? view[name];
-  return view;
+  if (read.search !== location.search) {
+    const given = new URLSearchParams(location.search);
+    read = { search: location.search, view: { ...defaults } };
+    for (const name of names) read.view[name] = given.get(name) ?? defaults[name];
+  }
+  return read.view;
+}
+
+/**
+ * Names what a view asks, as opposed to how it shows the answer.
+ * @param {View} view
+ */
+export const questionOf = (view) => JSON.stringify(names.filter((name) => name in question).map((name) => view[name]));
+
+/**
+ * Lists a view's metrics, of which there is at least one. Commas part them, except within quotes.
+ * @param {View} view
+ */
+export function metricsOf(view) {
+  const metrics = new Set([...view.metric.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$)|[^,]+/g)]
+    .map(([plain, quoted]) => quoted?.replaceAll('""', '"') ?? plain.trim()).filter(Boolean));
+  if (metrics.size === 0) throw new Error("name a metric, or several with commas between them");
+  return [...metrics];
+}
+
+/**
+ * Writes a metric's name as the Metric field reads it.
+ * @param {string} name
+ */
+export const spellMetric = (name) => (/,|^[\s"]|\s$/.test(name) ? `"${name.replaceAll('"', '""')}"` : name);
+
+/**
+ * Closes whatever was opened in the answer to one question, and need not exist in the answer to the next.
+ * @param {View} before
+ * @param {View} after
+ * @returns {Partial<View>}
+ */
+function outdated(before, after) {
+  if (!before.metric) return {}; // the page is only filling in its default
+  const changed = (/** @type {(keyof View)[]} */ ...some) => some.some((name) => before[name] !== after[name]);
+  return {
+    ...(questionOf(before) !== questionOf(after) && { groups: "" }),
+    ...(changed("metric", "match", "from", "to", "tz") && { since: "", until: "" }),
+    ...(changed("metric", "match") && { site: "", machine: "" }),
+    ...(changed("metric", "match", "site", "since", "until") && { sources: "" }),
+    ...(changed("metric", "match", "machine") && { holes: "" }),
+  };
 }
 
 /**
@@ -28,7 +80,8 @@ export function currentView() {
  * @param {"pushState" | "replaceState"} how
  */
 export function go(changes, how = "pushState") {
-  const view = { ...currentView(), ...changes };
+  const before = currentView();
+  const view = { ...before, ...outdated(before, { ...before, ...changes }), ...changes };
   const search = `?${new URLSearchParams(names.filter((n) => view[n] !== defaults[n]).map((n) => [n, view[n]]))}`;
   history[search === location.search ? "replaceState" : how](null, "", search);
   dispatchEvent(new PopStateEvent("popstate"));

@@ -1,5 +1,6 @@
 // Requests to the node that served the page.
 
+import { Problem } from "./problem.js";
 import { askForToken, token } from "./token.js";
 
 /** @import { Answer, Chart, ChartRequest, Cluster } from "./types.js" */
@@ -26,19 +27,18 @@ async function request(path, init = {}) {
   if (response.ok) return response.json();
   if (response.status === 401) askForToken();
   const body = await response.json().catch(() => null);
-  throw new Error(body?.error?.message ?? body?.error ?? `the node answered ${response.status} ${response.statusText}`);
+  const message = body?.error?.message ?? body?.error ?? `the node answered ${response.status} ${response.statusText}`;
+  throw new Problem(message, body?.error?.code ?? "");
 }
 
-/**
- * Asks a question. Empty parameters are left out.
- * @param {Record<string, string | number>} parameters
- * @param {AbortSignal} signal
- * @returns {Promise<Answer>}
- */
-export function query(parameters, signal) {
-  const given = Object.entries(parameters).filter(([, value]) => value !== "");
-  return request(`v1/query?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`, { signal });
-}
+/** @typedef {Record<string, string | number>} Asked a question's parameters, of which the empty ones are left out */
+
+/** @param {Asked} parameters */
+const encode = (parameters) =>
+  new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => (value === "" ? [] : [[name, String(value)]])));
+
+/** @type {(parameters: Asked, signal: AbortSignal) => Promise<Answer>} */
+export const query = (parameters, signal) => request(`v1/query?${encode(parameters)}`, { signal });
 
 /**
  * Fails if a question names a label that no machine has.

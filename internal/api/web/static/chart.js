@@ -1,100 +1,117 @@
-// One series as a chart: the node draws it, and this module makes it answer to the pointer.
+// One chart of one or more lines: the node draws it, and this module makes it readable.
 
-import { go } from "./address.js";
+import { currentView, go } from "./address.js";
 import { draw } from "./api.js";
-import { h, hideTip, showTip, span } from "./dom.js";
+import { h, span, update } from "./dom.js";
 import * as format from "./format.js";
-import { bucket, parseDuration } from "./time.js";
+import { Reader } from "./reader.js";
+import { bucketAt, edgesOf } from "./time.js";
 
-/** @import { Answer, Chart, Series } from "./types.js" */
+/** @import { Chart, Line, Plot } from "./types.js" */
+/** @import { Cell } from "./reader.js" */
 
 // The one string that becomes markup is a drawing, and drawings are made from numbers alone.
 const drawings = globalThis.trustedTypes?.createPolicy("chart", { createHTML: (svg) => svg });
 
-/** A drag of fewer pixels than this is a click. */
-const shortestDrag = 6;
+/**
+ * Writes text after a sample of the colour of a chart's line.
+ * @param {number} i
+ * @param {string} text
+ */
+const keyed = (i, text) => h("span", {}, h("i", { className: `key hue hue${i}` }), text);
 
 export class Figure {
-  #title = h("h3");
-  #note = h("span", { className: "note" });
+  #caption = h("figcaption");
   #picture = h("div");
   #cursor = h("div", { className: "cursor", hidden: true });
-  #plot = h("div", { className: "plot", role: "img" }, this.#picture, this.#cursor);
-  element = h("figure", {}, h("figcaption", {}, this.#title, this.#note), this.#plot);
+  #plot = h("div", { className: "plot" }, this.#picture, this.#cursor);
+  element = h("figure", {}, this.#caption, this.#plot);
 
-  /** @type {{answer: Answer, series: Series, chart: Chart} | undefined} */
-  #shown;
-  /** @type {number | undefined} where a drag began */
-  #pressed;
+  /** @type {Line[]} */
+  #lines = [];
+  /** @type {number[]} */
+  #edges = [];
+  /** @type {Plot["when"]} */
+  #when = () => "";
+  /** @type {Chart} */
+  #chart = { svg: "", left: 0, right: 1 };
 
-  constructor() {
-    this.#plot.onpointerdown = (event) => {
-      if (event.button !== 0) return;
-      this.#pressed = event.clientX;
-      this.#plot.setPointerCapture(event.pointerId);
-    };
-    this.#plot.onpointermove = (event) => this.#point(event);
-    this.#plot.onpointerup = (event) => this.#release(event);
-    this.#plot.onpointerleave = this.#plot.onpointercancel = () => {
-      this.#pressed = undefined;
-      this.#cursor.hidden = true;
-      hideTip();
-    };
-  }
+  #reader = new Reader(this.#plot, {
+    size: () => ({ columns: this.#edges.length - 1, rows: Math.min(this.#lines.length, 1) }),
+    locate: (event) => this.#locate(event),
+    describe: (cell, since) => this.#describe(cell, since),
+    mark: (cell, since) => {
+      const [from, to] = this.#range(cell, since);
+      return Object.assign(span(this.#cursor, this.#placeOf(from), this.#placeOf(to)), { hidden: false });
+    },
+    unmark: () => (this.#cursor.hidden = true),
+    select: (cell, since) => {
+      const [from, to] = this.#range(cell, since).map(format.time);
+      go({ from, to, step: "" });
+    },
+  });
 
   /**
-   * Has a series drawn at the figure's present size, and returns the function that shows it.
-   * @param {Answer} answer
-   * @param {Series} series
+   * Has lines drawn at the figure's present size, and returns the function that shows them.
+   * @param {Plot} plot
+   * @param {Line[]} lines
+   * @param {[number, number]} scale
    * @param {AbortSignal} signal
    */
-  async prepare(answer, series, signal) {
+  async prepare(plot, lines, scale, signal) {
+    const [series, ...others] = lines.map((line) => line.drawn);
     const chart = await draw({
-      from: answer.from, to: answer.to, step: parseDuration(answer.step), series: { ...series, labels: {}, coverage: undefined },
+      ...plot.timeline, tz: currentView().tz, scale, series, others,
       width: Math.max(this.#plot.clientWidth, 200), height: Math.max(this.#plot.clientHeight, 100),
     }, signal);
     return () => {
-      // Counts of missing readings do not add up: a hole counts in every bucket in which it may lie.
-      const incomplete = series.missing.filter((n) => n > 0).length;
-      this.#shown = { answer, series, chart };
-      this.#title.textContent = format.group(series.labels);
-      this.#note.textContent = incomplete
-        ? `${format.count(incomplete)} of ${format.counted(series.missing.length, "bucket")} incomplete` : "complete";
-      this.#plot.ariaLabel = `${answer.metric} of ${this.#title.textContent}: ${this.#note.textContent}`;
+      const edges = edgesOf(plot.timeline);
+      // A live range moves on, and the bucket that is being read moves with it.
+      const { column } = this.#reader.cell;
+      const shift = column < this.#edges.length ? bucketAt(edges, this.#edges[column]) - column : 0;
+      [this.#lines, this.#edges, this.#when, this.#chart] = [lines, edges, plot.when, chart];
+      this.element.classList.toggle("shared", others.length > 0);
+      update(this.#caption, others.length > 0 ? lines.map((line, i) => keyed(i, line.name))
+        : [h("h3", {}, lines[0].name), h("span", { className: "note" }, lines[0].note)]);
+      this.#plot.ariaLabel = `Chart of ${lines.map((line) => `${line.name}, ${line.note}`).join("; ")}`;
       this.#picture.innerHTML = drawings?.createHTML(chart.svg) ?? chart.svg;
+      this.#reader.redrawn(shift);
     };
-  }
-
-  /**
-   * Marks the buckets between where a drag began, if one did, and the pointer.
-   * @param {PointerEvent} event
-   * @returns {[number, number] | undefined} their range
-   */
-  #point(event) {
-    if (!this.#shown) return;
-    const { answer, series, chart } = this.#shown;
-    const box = this.#plot.getBoundingClientRect();
-    const length = answer.to - answer.from;
-    const bucketAt = (/** @type {number} */ x) => {
-      const part = ((x - box.left) / box.width - chart.left) / (chart.right - chart.left);
-      return Math.max(0, Math.min(Math.floor((part * length) / parseDuration(answer.step)), series.stored.length - 1));
-    };
-    const placeOf = (/** @type {number} */ t) => chart.left + ((t - answer.from) / length) * (chart.right - chart.left);
-
-    const [here, began] = [bucketAt(event.clientX), bucketAt(this.#pressed ?? event.clientX)];
-    const [from, to] = [bucket(answer, Math.min(here, began))[0], bucket(answer, Math.max(here, began))[1]];
-    span(this.#cursor, placeOf(from), placeOf(to)).hidden = false;
-    showTip(event, [format.range(from, to), ...(here === began ? format.cell(series, here) : ["release to zoom in"])]);
-    return [from, to];
   }
 
   /** @param {PointerEvent} event */
-  #release(event) {
-    const range = this.#point(event);
-    const dragged = Math.abs(event.clientX - (this.#pressed ?? event.clientX)) >= shortestDrag;
-    this.#pressed = undefined;
-    if (!range || !dragged) return;
-    hideTip();
-    go({ from: format.time(range[0]), to: format.time(range[1]), step: "" });
+  #locate(event) {
+    const [box, edges, { left, right }] = [this.#plot.getBoundingClientRect(), this.#edges, this.#chart];
+    const part = ((event.clientX - box.left) / box.width - left) / (right - left);
+    return { column: bucketAt(edges, edges[0] + part * (edges[edges.length - 1] - edges[0])), row: 0 };
+  }
+
+  /**
+   * Gives a time's place, as a fraction of the width.
+   * @param {number} t
+   */
+  #placeOf(t) {
+    const [edges, { left, right }] = [this.#edges, this.#chart];
+    return left + ((t - edges[0]) / (edges[edges.length - 1] - edges[0])) * (right - left);
+  }
+
+  /**
+   * @param {Cell} a
+   * @param {Cell} b
+   * @returns {[number, number]}
+   */
+  #range(a, b) {
+    return [this.#edges[Math.min(a.column, b.column)], this.#edges[Math.max(a.column, b.column) + 1]];
+  }
+
+  /**
+   * @param {Cell} cell
+   * @param {Cell} since
+   */
+  #describe(cell, since) {
+    if (cell.column !== since.column) return [format.range(...this.#range(cell, since)), "release, or press Enter, to zoom in"];
+    const figures = this.#lines.length === 1 ? this.#lines[0].cell(cell.column)
+      : this.#lines.map((line, i) => keyed(i, `${line.name}: ${line.cell(cell.column)[0]}`));
+    return [this.#when(cell.column), ...figures];
   }
 }

@@ -1,35 +1,66 @@
 // The cluster's nodes and shards, as the node that served the page sees them.
 
 import * as api from "./api.js";
-import { find, h, setPill } from "./dom.js";
-import { count, counted, time } from "./format.js";
+import { find, h, setPill, update } from "./dom.js";
+import { count, counted, iso } from "./format.js";
 import { Panel } from "./panel.js";
+import { hasCode } from "./problem.js";
+import { Reader } from "./reader.js";
 
-/** @import { Tone } from "./types.js" */
+/** @import { Cluster, Tone } from "./types.js" */
 
 const size = new Intl.NumberFormat("en", { style: "unit", unit: "megabyte", maximumSignificantDigits: 3 });
 const health = find("#health", HTMLElement);
 const summary = find("#cluster-summary", HTMLElement);
+const squares = find("#shards", HTMLElement);
+
+/** @type {Cluster["shards"]} */
+let shards = [];
+
+const unmark = () => squares.querySelector(".marked")?.classList.remove("marked");
+const reader = new Reader(squares, {
+  size: () => ({ columns: shards.length, rows: 1 }),
+  locate({ clientX, clientY }) {
+    const boxes = [...squares.children].map((square) => square.getBoundingClientRect());
+    return { column: boxes.findLastIndex(({ left, top }) => left <= clientX && top <= clientY), row: 0 };
+  },
+  describe({ column }) {
+    const { id, replicas, sites, short, move } = shards[column];
+    return [
+      `shard ${id}`, `${counted(sites?.length ?? 0, "site")}, on ${replicas.join(", ")}`,
+      short?.length ? `not served by ${short.join(", ")}` : "",
+      move ? `moving from ${move.from} to ${move.to}, ${Math.floor(100 * move.progress)}% copied` : "",
+    ].filter(Boolean);
+  },
+  mark({ column }) {
+    unmark();
+    const square = squares.querySelectorAll("i")[column];
+    square.classList.add("marked");
+    return square;
+  },
+  unmark,
+});
 
 /** @param {AbortSignal} signal */
 async function load(signal) {
-  const { nodes, shards, horizon } = await api.cluster(signal);
+  // A token that is limited to some sites may not see the cluster.
+  const cluster = await api.cluster(signal).catch((error) => (hasCode(error, "forbidden") ? undefined : Promise.reject(error)));
+  find("#cluster", HTMLElement).hidden = health.hidden = !cluster;
+  if (!cluster) return;
+  const { nodes, horizon } = cluster;
+  shards = cluster.shards;
   const ready = nodes.filter((node) => node.state === "ready");
   /** @param {number} short how many copies a shard lacks @returns {Tone} */
   const toneOf = (short) => (short === 0 ? "good" : short === 1 ? "warn" : "bad");
 
-  find("#nodes", HTMLElement).replaceChildren(...nodes.map((node) => {
+  update(find("#nodes", HTMLElement), nodes.map((node) => {
     const held = shards.filter((shard) => shard.replicas.includes(node.name)).length;
     const tone = ready.includes(node) ? "good" : node.state === "down" ? "bad" : "warn";
     return h("div", { className: `node ${tone}` }, h("b", {}, node.name), h("span", {}, node.state),
       h("div", { className: "note" }, [counted(held, "shard"), node.bytes && size.format(node.bytes / 1e6), node.zone && `zone ${node.zone}`, node.reason].filter(Boolean).join(" · ")));
   }));
-  find("#shards", HTMLElement).replaceChildren(...shards.map((shard) => h("i", {
-    className: `shard ${toneOf(shard.short?.length ?? 0)}`,
-    title: `shard ${shard.id} on ${shard.replicas.join(", ")}: ${counted(shard.sites?.length ?? 0, "site")}` +
-      (shard.short?.length ? `; not served by ${shard.short.join(", ")}` : "") +
-      (shard.move ? `; moving from ${shard.move.from} to ${shard.move.to}, ${Math.floor(100 * shard.move.progress)}% copied` : ""),
-  })));
+  update(squares, shards.map((shard) => h("i", { className: `shard ${toneOf(shard.short?.length ?? 0)}` })));
+  reader.redrawn();
 
   const lacking = shards.map((shard) => shard.short?.length ?? 0);
   const [short, out] = [lacking.filter((n) => n === 1).length, lacking.filter((n) => n > 1).length];
@@ -41,7 +72,7 @@ async function load(signal) {
     short > 0 && `${count(short)} short of a copy`,
     out > 0 && `${count(out)} out of service`,
     moving > 0 && `${count(moving)} moving`,
-    horizon && `data kept from ${time(horizon).slice(0, 10)}`,
+    horizon && `data kept from ${iso(horizon).slice(0, 10)}`,
   ].filter(Boolean).join(", ");
 }
 

@@ -9,8 +9,18 @@
  */
 export function h(tag, properties = {}, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
+  element.append(...children.flatMap((child) => (typeof child === "string" ? unbroken(child) : [child])));
   return element;
+}
+
+/**
+ * Keeps each date in some text on one line. Browsers would break it at a hyphen.
+ * @param {string} text
+ * @returns {(Node | string)[]}
+ */
+function unbroken(text) {
+  return text.split(/(\d{4}-\d\d-\d\d)/).filter(Boolean).map((part) =>
+    /^\d{4}-\d\d-\d\d$/.test(part) ? Object.assign(document.createElement("time"), { textContent: part }) : part);
 }
 
 /**
@@ -30,9 +40,10 @@ export function find(selector, type, within = document) {
  * Makes a button that looks like a link.
  * @param {string} text
  * @param {() => void} onclick
+ * @param {string} name tells it from the buttons near it, so that it keeps the focus through an update
  */
-export function link(text, onclick) {
-  return h("button", { type: "button", className: "link", onclick }, text);
+export function link(text, onclick, name = text) {
+  return h("button", { type: "button", className: "link", name, onclick }, text);
 }
 
 /**
@@ -68,22 +79,50 @@ export function span(element, left, right) {
   return element;
 }
 
-const tip = find("#tip", HTMLElement);
-
 /**
- * Shows lines of text beside the pointer.
- * @param {MouseEvent} at
- * @param {string[]} lines
+ * Makes a change within an element, and leaves the focus on what had it, or on the button of the same name.
+ * @param {HTMLElement} parent
+ * @param {() => void} change
  */
-export function showTip(at, lines) {
-  tip.replaceChildren(...lines.map((line) => h("div", {}, line)));
-  tip.hidden = false;
-  const beside = (/** @type {number} */ p, /** @type {number} */ size, /** @type {number} */ room) =>
-    `${p + 16 + size < room ? p + 16 : Math.max(0, p - 16 - size)}px`;
-  tip.style.left = beside(at.clientX, tip.offsetWidth, innerWidth);
-  tip.style.top = beside(at.clientY, tip.offsetHeight, innerHeight);
+export function keepingFocus(parent, change) {
+  const focused = document.activeElement;
+  if (!(focused instanceof HTMLElement) || !parent.contains(focused)) return change();
+  const name = focused.getAttribute("name");
+  change();
+  const heir = name === null ? focused : [...parent.querySelectorAll("button")].find((button) => button.name === name);
+  // If that has gone, the next Tab at least starts from here.
+  (heir?.isConnected ? heir : Object.assign(parent, { tabIndex: -1 })).focus({ preventScroll: true });
 }
 
-export function hideTip() {
-  tip.hidden = true;
+/**
+ * Gives an element new children, by changing only what differs. The focus, selected text, a press under way
+ * and how far a table is scrolled then outlast a live refresh.
+ * @param {HTMLElement} parent
+ * @param {Node[]} children
+ */
+export function update(parent, children) {
+  keepingFocus(parent, () => patch(parent, children));
+}
+
+/**
+ * @param {HTMLElement} parent
+ * @param {Node[]} children
+ */
+function patch(parent, children) {
+  const present = [...parent.childNodes];
+  for (const extra of present.slice(children.length)) extra.remove();
+  children.forEach((next, i) => {
+    const old = present[i];
+    if (!old) return parent.append(next);
+    if (!(old instanceof HTMLElement && next instanceof HTMLElement && old.tagName === next.tagName)) {
+      return old.isEqualNode(next) || old.replaceWith(next);
+    }
+    for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+    for (const { name, value } of next.attributes) {
+      if (name === "style") old.style.cssText = value; // the page's policy forbids setting that attribute
+      else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+    }
+    old.onclick = next.onclick;
+    patch(old, [...next.childNodes]);
+  });
 }

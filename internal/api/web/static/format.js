@@ -1,11 +1,27 @@
 // Figures, times and labels as people read them.
 
+import { instantsOf, wallTime } from "./zone.js";
+
+/** @import { Figure } from "./types.js" */
+
+/** @type {Intl.NumberFormatOptions} six digits, and all those before the point */
+const digits = { maximumSignificantDigits: 6, maximumFractionDigits: 0, roundingPriority: "morePrecision" };
 const whole = new Intl.NumberFormat("en");
-const significant = new Intl.NumberFormat("en", { maximumSignificantDigits: 6 });
+const significant = new Intl.NumberFormat("en", digits);
 // Bounds round outward, so that what is shown still contains the true value.
-const downward = new Intl.NumberFormat("en", { maximumSignificantDigits: 6, roundingMode: "floor" });
-const upward = new Intl.NumberFormat("en", { maximumSignificantDigits: 6, roundingMode: "ceil" });
+const downward = new Intl.NumberFormat("en", { ...digits, roundingMode: "floor" });
+const upward = new Intl.NumberFormat("en", { ...digits, roundingMode: "ceil" });
 const percent = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 2, roundingMode: "floor" });
+
+/** @param {Figure} v */
+export const figure = (v) => significant.format(Number(v));
+
+/**
+ * @param {Figure} lower
+ * @param {Figure} upper
+ */
+export const bounds = (lower, upper) =>
+  lower === "NaN" ? "no value" : `between ${downward.format(Number(lower))} and ${upward.format(Number(upper))}`;
 
 /** @param {number} n */
 export const count = (n) => whole.format(n);
@@ -19,8 +35,15 @@ export const counted = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 /** @param {number} ms */
 export const iso = (ms) => new Date(ms).toISOString().replace(".000Z", "Z");
 
-/** @param {number} ms */
-export const time = (ms) => iso(ms).replace("T", " ").replace(/(:00)?Z$/, "");
+/**
+ * Writes a time as the view's zone has it, in a form that the time fields read. One that its clocks show twice
+ * is written in UTC, with a Z.
+ * @param {number} ms
+ */
+export function time(ms) {
+  const wall = wallTime(ms);
+  return instantsOf(wall).length > 1 ? iso(ms).replace("T", " ") : iso(wall).replace("T", " ").replace(/(:00)?Z$/, "");
+}
 
 /**
  * Writes a range, with the date once if both ends share it.
@@ -41,6 +64,12 @@ export function group(labels) {
 }
 
 /**
+ * Says, if an answer is about some sites only, which those are.
+ * @param {string[] | undefined} sites
+ */
+export const confinement = (sites) => (sites ? [`Your token reads only these sites: ${sites.join(", ")}.`] : []);
+
+/**
  * Says how many readings are absent, by kind of hole.
  * @param {number} missing
  * @param {number} inTail
@@ -59,11 +88,9 @@ export function absent(missing, inTail) {
  */
 export function cell(s, i) {
   const isObserved = s.observed[i] !== "NaN";
-  const observed = isObserved ? significant.format(Number(s.observed[i])) : "none";
+  const observed = isObserved ? figure(s.observed[i]) : "none";
   const counts = `${count(s.stored[i])} stored, ${absent(s.missing[i], s.in_tail[i])}`;
   if (s.missing[i] === 0) return [isObserved ? `${observed}, complete` : "no reading was taken", counts];
-  const bounds = s.lower[i] === "NaN" ? "no value"
-    : `between ${downward.format(Number(s.lower[i]))} and ${upward.format(Number(s.upper[i]))}`;
   const coverage = s.coverage ? [`coverage ${percent.format(s.coverage[i])}`] : [];
-  return [bounds, `from stored readings only: ${observed}`, counts, ...coverage];
+  return [bounds(s.lower[i], s.upper[i]), `from stored readings only: ${observed}`, counts, ...coverage];
 }

@@ -1,14 +1,18 @@
 // Completeness by site and hour. A click on a cell or a site opens its sources.
 
-import { currentView, go } from "./address.js";
+import { currentView, go, metricsOf } from "./address.js";
 import * as api from "./api.js";
-import { find, h, hideTip, link, showTip, span } from "./dom.js";
+import { find, h, link, span, update } from "./dom.js";
 import * as format from "./format.js";
-import { Order } from "./order.js";
+import { missingShare, Order } from "./order.js";
 import { Panel } from "./panel.js";
-import { bucket, day, floor, hour, parseTime, roundStep } from "./time.js";
+import { hasCode } from "./problem.js";
+import { pastRange, respell } from "./range.js";
+import { Reader } from "./reader.js";
+import { followOnlySite } from "./sources.js";
+import { bucketAt, day, edgesOf, floor, hour, roundStep, timelineOf } from "./time.js";
 
-/** @import { Answer, Series } from "./types.js" */
+/** @import { Series } from "./types.js" */
 
 /** Ranges of more hours than this get longer columns. */
 const mostColumns = 200;
@@ -19,47 +23,66 @@ const title = find("#heat-title", HTMLElement);
 const times = find("#heat-times", HTMLElement);
 const sites = find("#heat-sites", HTMLElement);
 const canvas = find("#heat canvas", HTMLCanvasElement);
+const cursor = find("#heat .cursor", HTMLElement);
+const note = find("#heat-note", HTMLElement);
 const order = new Order();
 
-/** @type {{answer: Answer, rows: Series[]} | undefined} */
-let shown;
+/** @type {Series[]} */
+let rows = [];
+/** @type {number[]} */
+let edges = [];
 
 /** @param {import("./address.js").View} view */
-const subjectOf = (view) => JSON.stringify([view.metric, view.match, view.from, view.to]);
+const subjectOf = (view) => JSON.stringify([view.metric, view.match, view.from, view.to, view.tz]);
+
+/**
+ * @param {import("./address.js").View} view
+ * @param {AbortSignal} signal
+ */
+async function ask(view, signal) {
+  const range = pastRange(view);
+  const { to } = range;
+  // The last day is always kept, so a live map may reach back that far.
+  const from = Math.min(range.from, view.to === "now" ? to - day + hour : Infinity);
+  const step = roundStep(Math.max(hour, (to - from) / mostColumns));
+  await api.checkLabels(view.match, "", signal);
+  return api.query({
+    metric: metricsOf(view)[0], match: view.match, by: "site", over: "count", from: floor(from, hour), to, step,
+    detail: "summary", partial: view.partial && "true",
+  }, signal);
+}
 
 /** @param {AbortSignal} signal */
 async function load(signal) {
   const view = currentView();
-  const now = floor(api.now(), 1000);
-  const to = parseTime(view.to, now);
-  // The last day is always kept, so a live map may reach back that far.
-  const from = Math.min(parseTime(view.from, now), view.to === "now" ? now - day + hour : Infinity);
-  const step = roundStep(Math.max(hour, (to - from) / mostColumns));
-  await api.checkLabels(view.match, "", signal);
-  const answer = await api.query({
-    metric: view.metric, match: view.match, by: "site", over: "count", from: floor(from, hour), to, step,
-    detail: "summary", partial: view.partial && "true",
-  }, signal);
+  const answer = await ask(view, signal).catch((error) => (hasCode(error, "future") ? undefined : Promise.reject(respell(error, view))));
+  const isEmpty = !answer || (answer.complete && answer.stored === 0);
+  note.textContent = !answer ? "The range is in the future." : isEmpty ? "The range has no data." : "";
+  const ranked = isEmpty ? [] : answer.series.map((s) => ({ s, key: s.labels.site, rank: missingShare(s) }));
+  const read = edges[reader.cell.column];
+  rows = order.arrange(ranked, subjectOf(view)).map(({ s }) => s);
+  edges = isEmpty ? [] : edgesOf(timelineOf(answer));
 
-  shown = { answer, rows: order.arrange(answer.series, subjectOf(view)) };
-  const left = answer.unavailable?.length;
-  title.textContent = `Completeness by site and ${step === "1h" ? "hour" : step}` +
-    (left ? ` (${format.counted(left, "site")} unavailable)` : "");
-  const names = shown.rows.map((s) => s.labels.site);
-  if (sites.children.length !== names.length || names.some((site, i) => sites.children[i].textContent !== site)) {
-    sites.replaceChildren(...names.map((site) => link(site, () => shown && open(site, shown.answer.from, shown.answer.to))));
-  }
+  const left = answer?.unavailable?.length;
+  title.textContent = `Completeness ${metricsOf(view).length > 1 ? `of ${metricsOf(view)[0]} ` : ""}` +
+    `by site and ${!answer || answer.step === "1h" ? "hour" : answer.step}${left ? ` (${format.counted(left, "site")} unavailable)` : ""}`;
+  // The map is one stop for Tab, however many sites it has. Space on it does what a site's name does.
+  update(sites, rows.map(({ labels }, row) => Object.assign(link(labels.site, () => openSite(row)), { tabIndex: -1 })));
+  find("#heat", HTMLElement).hidden = times.hidden = isEmpty;
   paintHeatMap();
+  reader.redrawn(read === undefined ? 0 : bucketAt(edges, read) - reader.cell.column);
+  followOnlySite(rows.length === 1 && !left ? rows[0].labels.site : "");
 }
 
 /**
- * @param {string} site
- * @param {number} since
- * @param {number} until
+ * Opens a row's sources, from one column up to another.
+ * @param {number} row
+ * @param {number} first
+ * @param {number} end
  */
-function open(site, since, until) {
-  const growing = until === shown?.answer.to && currentView().to === "now";
-  go({ site, since: format.iso(since), until: growing ? "now" : format.iso(until), machine: "" });
+function openSite(row, first = 0, end = edges.length - 1) {
+  const growing = end === edges.length - 1 && currentView().to === "now";
+  go({ site: rows[row].labels.site, since: format.iso(edges[first]), until: growing ? "now" : format.iso(edges[end]), machine: "" });
 }
 
 /**
@@ -71,9 +94,9 @@ const colour = (selector) => getComputedStyle(find(`#completeness ${selector}`, 
 /** Draws the last answer, and marks the part that is open. */
 export function paintHeatMap() {
   const context = canvas.getContext("2d");
-  if (!shown || !context) return;
-  const { answer, rows } = shown;
-  const columns = rows[0]?.stored.length ?? 0;
+  if (!context) return;
+  if (rows.length === 0 || canvas.clientWidth === 0) return context.reset();
+  const columns = edges.length - 1;
   const rowHeight = Math.max(16, Math.min(Math.floor(384 / rows.length), 32)); // a few sites fill the panel
   const height = rows.length * rowHeight;
   sites.style.setProperty("--row", `${rowHeight}px`);
@@ -97,7 +120,7 @@ export function paintHeatMap() {
     }
   });
 
-  const starts = Array.from({ length: columns }, (_, i) => bucket(answer, i)[0]);
+  const starts = edges.slice(0, -1);
   const view = currentView();
   const openRow = rows.findIndex((s) => s.labels.site === view.site);
   const openColumns = starts.flatMap((t, i) => (t >= Date.parse(view.since) && !(t >= Date.parse(view.until)) ? [i] : []));
@@ -109,29 +132,32 @@ export function paintHeatMap() {
   }
 
   const every = Math.ceil((columns * 85) / canvas.clientWidth);
-  const label = (/** @type {number} */ t) => format.time(t).slice(answer.to - answer.from > day ? 5 : 11);
+  const label = (/** @type {number} */ t) => format.time(t).slice(edges[columns] - edges[0] > day ? 5 : 11);
   times.replaceChildren(...starts.flatMap((t, i) =>
     i % every === 0 && (i === 0 || i + every <= columns) ? [span(h("span", {}, label(t)), i / columns, (i + every) / columns)] : []));
 }
 
-/** @param {MouseEvent} event */
-function cellAt(event) {
-  const s = shown?.rows[Math.floor((event.offsetY / canvas.clientHeight) * shown.rows.length)];
-  if (!shown || !s) return;
-  const i = Math.min(Math.floor((event.offsetX / canvas.clientWidth) * s.stored.length), s.stored.length - 1);
-  return { s, i, range: bucket(shown.answer, i) };
-}
-
-canvas.addEventListener("mousemove", (event) => {
-  const cell = cellAt(event);
-  if (!cell) return;
-  const { s, i, range } = cell;
-  showTip(event, [s.labels.site, format.range(...range), `${format.count(s.stored[i])} stored, ${format.absent(s.missing[i], s.in_tail[i])}`]);
+const reader = new Reader(canvas, {
+  size: () => ({ columns: edges.length - 1, rows: rows.length }),
+  locate: ({ offsetX, offsetY }) => ({
+    column: Math.floor((offsetX / canvas.clientWidth) * (edges.length - 1)),
+    row: Math.floor((offsetY / canvas.clientHeight) * rows.length),
+  }),
+  describe({ column: i, row }) {
+    const s = rows[row];
+    return [s.labels.site, format.range(edges[i], edges[i + 1]), `${format.count(s.stored[i])} stored, ${format.absent(s.missing[i], s.in_tail[i])}`];
+  },
+  mark({ column, row }) {
+    Object.assign(cursor.style, { top: `${(100 * row) / rows.length}%`, height: `${100 / rows.length}%` });
+    return Object.assign(span(cursor, column / (edges.length - 1), (column + 1) / (edges.length - 1)), { hidden: false });
+  },
+  unmark: () => (cursor.hidden = true),
+  open: ({ column, row }) => openSite(row, column, column + 1),
 });
-canvas.addEventListener("mouseleave", hideTip);
-canvas.addEventListener("click", (event) => {
-  const cell = cellAt(event);
-  if (cell) open(cell.s.labels.site, ...cell.range);
+canvas.addEventListener("keydown", (event) => {
+  if (event.key !== " " || !rows[reader.cell.row]) return;
+  event.preventDefault();
+  openSite(reader.cell.row);
 });
 
 export const heatMapPanel = new Panel("#completeness", load, { subject: () => subjectOf(currentView()) });

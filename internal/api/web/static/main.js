@@ -1,80 +1,52 @@
 // Ties the form, the address and the panels together.
 
-import { currentView, go } from "./address.js";
+import { currentView, go, questionOf } from "./address.js";
 import { answerPanel } from "./answer.js";
-import * as api from "./api.js";
 import { clusterPanel } from "./cluster.js";
-import { find, h } from "./dom.js";
+import { find } from "./dom.js";
+import { choicesPanel, entered, fillForm } from "./form.js";
 import { heatMapPanel, paintHeatMap } from "./heatmap.js";
-import { Panel } from "./panel.js";
 import { sourcesPanel } from "./sources.js";
 import { token } from "./token.js";
 
-/** @import { View } from "./address.js" */
-
-const form = find("#query", HTMLFormElement);
-const fields = [...form.elements].filter((e) => e instanceof HTMLInputElement || e instanceof HTMLSelectElement);
-const isBox = (/** @type {Element} */ field) => field instanceof HTMLInputElement && field.type === "checkbox";
-
-/** @param {View} view */
-function fillForm(view) {
-  for (const field of fields) {
-    const value = view[/** @type {keyof View} */ (field.name)];
-    Object.assign(field, isBox(field) ? { checked: value !== "" } : { value });
-  }
-}
-
-/** Offers the archive's metrics and labels in the form, and picks a metric if the address has none. */
-async function loadChoices() {
-  const [metrics, labels] = await Promise.all([api.metrics(), api.labels()]);
-  find("#metrics", HTMLElement).replaceChildren(...metrics.map((value) => h("option", { value })));
-  find("#labels", HTMLElement).replaceChildren(...labels.map((value) => h("option", { value })));
-  if (metrics.length === 0) throw new Error("the archive has no machines yet; start an agent, or import a file");
-  if (!currentView().metric) go({ metric: metrics.includes("running_jobs") ? "running_jobs" : metrics[0] }, "replaceState");
-}
-
-const choicesPanel = new Panel("#query", loadChoices);
-
-/** The form's part of the view, and the token, when the charts were last asked for. */
-let shownQuestion = "";
+/** The form's part of the view with the token, and the number of groups, when the answer was last asked for. */
+let shown = { form: "", groups: "" };
 
 function render() {
   const view = currentView();
   const live = view.live !== "";
-  const { site, since, until, machine, ...rest } = view;
-  const question = JSON.stringify([rest, token()]);
-  document.title = view.metric ? `${view.metric} · Lacuna` : "Lacuna";
-  if (question !== shownQuestion) {
+  const form = JSON.stringify([questionOf(view), view.charts, view.partial, live, token()]);
+  const isNew = form !== shown.form;
+  const about = view.ask === "expression" ? view.expr : view.metric;
+  document.title = about ? `${about} · Lacuna` : "Lacuna";
+  find("#zone", HTMLElement).textContent = view.tz || "UTC";
+  if (isNew) {
     fillForm(view);
     choicesPanel.refresh(!view.metric); // an empty archive is watched for its first metric
     clusterPanel.refresh(true);
-    if (view.metric) for (const panel of [answerPanel, heatMapPanel]) panel.refresh(live);
-  } else {
-    paintHeatMap();
   }
-  sourcesPanel.refresh(live);
-  then.placeholder = view.over ? "" : "avg";
-  shownQuestion = question;
+  if (view.metric && (isNew || view.groups !== shown.groups)) answerPanel.refresh(live);
+  if (!view.metric || find(".split", HTMLElement).hidden) {
+    for (const panel of [heatMapPanel, sourcesPanel]) panel.stop();
+  } else {
+    if (isNew) heatMapPanel.refresh(live);
+    else paintHeatMap();
+    sourcesPanel.refresh(live);
+  }
+  shown = { form, groups: view.groups };
 }
 
-form.addEventListener("submit", (event) => {
+find("#query", HTMLFormElement).onsubmit = (event) => {
   event.preventDefault();
-  const entered = new FormData(form);
-  shownQuestion = "";
-  go(Object.fromEntries(fields.map(({ name }) => [name, String(entered.get(name) ?? "").trim()])));
-});
-for (const field of fields) {
-  if (isBox(field) || field instanceof HTMLSelectElement) field.onchange = () => form.requestSubmit();
-}
+  shown.form = "";
+  go(entered());
+};
 
-// A question has a "then" or an "over", so choosing one drops the other.
-const [then, over] = [find("[name=then]", HTMLInputElement), find("[name=over]", HTMLSelectElement)];
-then.oninput = () => (over.value = "");
-over.oninput = () => (then.value = "");
-
-// Charts are drawn for a width, and the heat map for a theme.
-let resizing = 0;
+// Charts are drawn for a width, and the heat map for a theme. A phone's height changes whenever it scrolls.
+let [resizing, width] = [0, innerWidth];
 addEventListener("resize", () => {
+  if (innerWidth === width) return;
+  width = innerWidth;
   clearTimeout(resizing);
   resizing = setTimeout(() => {
     paintHeatMap();

@@ -1,16 +1,23 @@
-// The order of charts and of the heat map's rows.
-
-/** @import { Series } from "./types.js" */
+// The order of charts, of the heat map's rows and of sources.
 
 /** @param {number[]} counts */
 const total = (counts) => counts.reduce((a, b) => a + b, 0);
 
-/** @param {Series} s */
-export const keyOf = (s) => JSON.stringify(Object.entries(s.labels).sort());
+/** @param {Record<string, string>} labels */
+export const keyOf = (labels) => JSON.stringify(Object.entries(labels).sort());
 
 /**
- * Puts the least complete series first. Places then stay as they are until the question changes
- * or is submitted again, so that a series does not move away while someone watches its holes fill.
+ * Gives the share of a series' readings that may be missing.
+ * @param {import("./types.js").Series} s
+ */
+export function missingShare(s) {
+  const missing = total(s.missing);
+  return missing && missing / (missing + total(s.stored));
+}
+
+/**
+ * Puts the highest rank first. Places then stay as they are until the question changes or is
+ * submitted again, so that a series does not move away while someone watches its holes fill.
  */
 export class Order {
   #question = "";
@@ -22,19 +29,16 @@ export class Order {
   }
 
   /**
-   * @param {Series[]} series
+   * @template {{key: string, rank: number}} Item
+   * @param {Item[]} items
    * @param {string} question
    */
-  arrange(series, question) {
+  arrange(items, question) {
     if (question !== this.#question) this.#places.clear();
     this.#question = question;
-    const ranked = series.map((s) => {
-      const missing = total(s.missing);
-      return { s, key: keyOf(s), share: missing && missing / (missing + total(s.stored)) };
-    });
-    for (const { key } of ranked.sort((a, b) => b.share - a.share)) {
+    for (const { key } of items.toSorted((a, b) => b.rank - a.rank)) {
       if (!this.#places.has(key)) this.#places.set(key, this.#places.size);
     }
-    return ranked.sort((a, b) => (this.#places.get(a.key) ?? 0) - (this.#places.get(b.key) ?? 0)).map(({ s }) => s);
+    return items.toSorted((a, b) => (this.#places.get(a.key) ?? 0) - (this.#places.get(b.key) ?? 0));
   }
 }

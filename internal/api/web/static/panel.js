@@ -1,6 +1,9 @@
 // A part of the page that loads by itself, shows its own errors and refreshes while live.
 
-import { find, hideTip } from "./dom.js";
+import { go } from "./address.js";
+import { find, h, link, update } from "./dom.js";
+import { Problem } from "./problem.js";
+import { stopReading } from "./reader.js";
 
 /** The shortest wait between refreshes. */
 const refreshMs = 2000;
@@ -25,6 +28,8 @@ export class Panel {
   #shown;
   #current = new AbortController();
   #timer = 0;
+  /** @type {Element | null} what had the focus when the panel was dimmed */
+  #focused = null;
 
   /**
    * @param {string} selector
@@ -38,13 +43,18 @@ export class Panel {
     this.#options = options;
   }
 
+  /** Abandons any load under way, and refreshes no more. */
+  stop() {
+    clearTimeout(this.#timer);
+    this.#current.abort();
+  }
+
   /**
    * Abandons any load under way and starts another.
    * @param {boolean} live whether to go on refreshing
    */
   async refresh(live) {
-    clearTimeout(this.#timer);
-    this.#current.abort();
+    this.stop();
     const { signal } = (this.#current = new AbortController());
     const { seconds, advice } = this.#options.patience ?? forQuestions;
     const subject = this.#options.subject?.();
@@ -53,10 +63,12 @@ export class Panel {
     const began = performance.now();
     this.#section.ariaBusy = "true";
     let failure = "";
+    let remedy;
     try {
       await this.#load(AbortSignal.any([signal, deadline]));
     } catch (error) {
       failure = error instanceof Error ? error.message : String(error);
+      if (error instanceof Problem) remedy = error.remedy;
       if (deadline.aborted) failure = `no answer in ${seconds} s; ${advice}`;
     }
     if (signal.aborted) return;
@@ -64,7 +76,7 @@ export class Panel {
       this.#shown = subject;
       this.#setStale(false);
     }
-    this.#showError(failure);
+    this.#showError(failure, remedy);
     this.#section.ariaBusy = "false";
     if (live) this.#schedule(Math.min(1000 * seconds, Math.max(refreshMs, restFactor * (performance.now() - began))));
   }
@@ -75,18 +87,25 @@ export class Panel {
    */
   #setStale(stale) {
     this.#section.classList.toggle("stale", stale);
+    if (stale && this.#section.contains(document.activeElement)) this.#focused = document.activeElement;
     for (const content of this.#section.querySelectorAll(".content")) content.toggleAttribute("inert", stale);
-    if (!stale) return;
-    hideTip();
-    this.#options.onNewSubject?.();
+    if (stale) {
+      stopReading();
+      this.#options.onNewSubject?.();
+      return;
+    }
+    // What is inert loses the focus.
+    if (this.#focused instanceof HTMLElement && document.activeElement === document.body) this.#focused.focus({ preventScroll: true });
+    this.#focused = null;
   }
 
   /**
    * Shows a message and dims what the panel showed before. An empty message undoes that.
    * @param {string} message
+   * @param {Problem["remedy"]} remedy
    */
-  #showError(message) {
-    if (this.#error.textContent !== message) this.#error.textContent = message;
+  #showError(message, remedy) {
+    update(this.#error, [h("span", {}, message), ...(remedy ? [link(remedy.text, () => go(remedy.changes))] : [])]);
     this.#error.hidden = !message;
     this.#section.classList.toggle("failed", message !== "");
     if (message) this.#options.onFailure?.();

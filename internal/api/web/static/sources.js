@@ -1,11 +1,13 @@
 // The incomplete sources of one site, and the holes of one of them.
 
-import { currentView, go, narrow } from "./address.js";
+import { currentView, go, metricsOf, narrow } from "./address.js";
 import * as api from "./api.js";
-import { find, h, link, row, span } from "./dom.js";
+import { find, h, link, row, span, update } from "./dom.js";
 import * as format from "./format.js";
+import { Order } from "./order.js";
 import { Panel } from "./panel.js";
-import { floor, parseTime } from "./time.js";
+import { hasCode } from "./problem.js";
+import { pastRange, respell } from "./range.js";
 
 /** @import { Answer, Report } from "./types.js" */
 
@@ -16,19 +18,34 @@ const title = find("#sources-title", HTMLElement);
 const list = find("#source-list", HTMLElement);
 const chartSite = find("#chart-site", HTMLButtonElement);
 
+const order = new Order();
 let shownCell = "";
-const wanted = { sources: pageSize, holes: pageSize };
+/** The site to show if none is chosen, and the question that matches it alone. */
+let only = { site: "", selection: "" };
+
+const selectionOf = (/** @type {import("./address.js").View} */ view) => JSON.stringify([view.metric, view.match]);
+
+/**
+ * Has the panel show, unless another is chosen, the one site that the question is about.
+ * @param {string} site empty if there are several
+ */
+export function followOnlySite(site) {
+  const [view, before] = [currentView(), only];
+  only = { site, selection: selectionOf(view) };
+  if (!view.site && (site !== before.site || (site && only.selection !== before.selection))) sourcesPanel.refresh(view.live !== "");
+}
+
+/** @param {"sources" | "holes"} what */
+const wanted = (what) => Number(currentView()[what]) || pageSize;
 
 /**
  * Makes the button that lists more sources or holes, if there are more.
- * @param {keyof typeof wanted} what
+ * @param {"sources" | "holes"} what
  * @param {number} all
  */
 function showMore(what, all) {
-  return all <= wanted[what] ? "" : link(`${format.count(all - wanted[what])} more ${what}`, () => {
-    wanted[what] += Math.max(pageSize, wanted[what]);
-    sourcesPanel.refresh(currentView().live !== "");
-  });
+  const more = () => go({ [what]: String(2 * wanted(what)) }, "replaceState");
+  return all <= wanted(what) ? "" : link(`${format.count(all - wanted(what))} more ${what}`, more, `more ${what}`);
 }
 
 /** @param {Report} report */
@@ -63,49 +80,61 @@ function strip(answer, report) {
 function holeList(report) {
   const holes = holesOf(report);
   const table = h("table", { className: "holes" }, row("th", "hole", "when", "readings"),
-    ...holes.slice(0, wanted.holes).map(({ kind, from, to, readings }) =>
+    ...holes.slice(0, wanted("holes")).map(({ kind, from, to, readings }) =>
       row("td", kind, to === Infinity ? `since ${format.time(from)}` : format.range(from, to), readings)));
-  const chart = link("Chart this machine", () => go({ match: narrow("", "machine", report.machine), by: "machine" }));
+  const { machine } = report;
+  const chart = link("Chart this machine", () => go({ ask: "history", match: narrow("", "machine", machine), by: "machine", machine }));
   return h("tr", {}, h("td", { colSpan: 5 }, table, h("div", { className: "bar" }, showMore("holes", holes.length), chart)));
 }
+
+/**
+ * @param {Answer} answer
+ * @param {string} open the machine whose holes are listed
+ */
+function sourceList(answer, open) {
+  const ranked = (answer.sources ?? []).map((r) => ({ r, key: `${r.machine} ${r.term}`, rank: r.missing }));
+  const rows = order.arrange(ranked, shownCell).filter(({ r }, i) => i < wanted("sources") || r.machine === open).flatMap(({ r, key }) => {
+    const isOpen = r.machine === open;
+    const name = h("span", { className: "name" }, link(r.machine, () => go({ machine: isOpen ? "" : r.machine }), key),
+      r.term ? ` (term ${r.term})` : "", r.limits_broken ? " (outside its limits)" : "");
+    const line = row("td", name, strip(answer, r), format.count(r.stored), format.count(r.in_gaps), format.count(r.in_tail));
+    return isOpen ? [line, holeList(r)] : [line];
+  });
+  const incomplete = ranked.filter(({ r }) => r.missing > 0).length;
+  const counts = `${format.count(incomplete)} of ${format.counted(answer.source_count, "source")} incomplete`;
+  return h("div", {},
+    h("p", { className: "note" }, `${format.range(answer.from, answer.to)}: ${counts}`),
+    rows.length > 0 ? h("table", {}, row("th", "machine", "", "stored", "in gaps", "in tail"), ...rows) : "",
+    showMore("sources", ranked.length));
+}
+
+/** @param {string} text */
+const say = (text) => update(list, [h("p", { className: "note" }, text)]);
 
 /** @param {AbortSignal} signal */
 async function load(signal) {
   const view = currentView();
+  const site = view.site || (only.selection === selectionOf(view) ? only.site : "");
+  const range = { from: view.since || view.from, to: view.until || view.to };
+  const match = narrow(view.match, "site", site);
   chartSite.hidden = !view.site;
-  title.textContent = view.site ? `Sources of ${view.site}` : "Sources";
-  const cell = JSON.stringify([view.metric, view.match, view.site, view.since || view.from, view.until || view.to]);
-  if (cell !== shownCell) {
-    Object.assign(wanted, { sources: pageSize, holes: pageSize });
-    list.replaceChildren();
-  }
+  chartSite.onclick = () => go({ ask: "history", match, by: "site", site, machine: view.machine });
+  title.textContent = site ? `Sources of ${site}` : "Sources";
+  const cell = JSON.stringify([selectionOf(view), site, range]);
+  if (cell !== shownCell) list.replaceChildren();
   shownCell = cell;
-  if (!view.site || !view.metric) {
-    list.replaceChildren(h("p", { className: "note" }, "Choose a cell or a site in the heat map to see its sources and their holes."));
-    return;
+  if (!site) return say("Choose a cell or a site in the heat map to see its sources and their holes.");
+
+  try {
+    const { from, to } = pastRange(range);
+    await api.checkLabels(view.match, "", signal);
+    const answer = await api.query({ metric: metricsOf(view)[0], match, from, to, over: "count", detail: "holes" }, signal);
+    update(list, [sourceList(answer, view.machine)]);
+  } catch (error) {
+    if (hasCode(error, "future")) say("The range is in the future.");
+    else if (hasCode(error, "no_match")) say(`The question has no source at ${site}.`);
+    else throw respell(error, range);
   }
-
-  const match = narrow(view.match, "site", view.site);
-  chartSite.onclick = () => go({ match, by: "site" });
-  const now = floor(api.now(), 1000);
-  const [from, to] = [view.since || view.from, view.until || view.to].map((t) => parseTime(t, now));
-  await api.checkLabels(view.match, "", signal);
-  const answer = await api.query({ metric: view.metric, match, from, to, over: "count", detail: "holes" }, signal);
-
-  const reports = (answer.sources ?? []).sort((a, b) => b.missing - a.missing);
-  const incomplete = reports.filter((r) => r.missing > 0).length;
-  const rows = reports.filter((r, i) => i < wanted.sources || r.machine === view.machine).flatMap((r) => {
-    const isOpen = r.machine === view.machine;
-    const name = h("span", {}, link(r.machine, () => go({ machine: isOpen ? "" : r.machine })), r.term ? ` (term ${r.term})` : "", r.limits_broken ? " (outside its limits)" : "");
-    const line = row("td", name, strip(answer, r), format.count(r.stored), format.count(r.in_gaps), format.count(r.in_tail));
-    return isOpen ? [line, holeList(r)] : [line];
-  });
-  const next = h("div", {},
-    h("p", { className: "note" }, `${format.range(from, to)}: ${format.count(incomplete)} of ${format.counted(answer.source_count, "source")} incomplete`),
-    rows.length > 0 ? h("table", {}, row("th", "machine", "", "stored", "in gaps", "in tail"), ...rows) : "",
-    showMore("sources", reports.length));
-  // A refresh that changes nothing leaves the keyboard's focus and any selected text alone.
-  if (!next.isEqualNode(list.firstChild)) list.replaceChildren(next);
 }
 
 export const sourcesPanel = new Panel("#sources", load);

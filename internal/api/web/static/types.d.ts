@@ -36,8 +36,14 @@ export interface Answer extends Counts {
   metric: string;
   from: number;
   to: number;
-  step: string;
+  /** An answer has a step, or else a calendar and edges. */
+  step?: string;
+  calendar?: string;
+  edges?: number[];
   then?: string;
+  over?: string;
+  across: string;
+  sites?: string[];
   complete: boolean;
   series: Series[];
   source_count: number;
@@ -57,13 +63,63 @@ export interface Cluster {
   horizon?: number;
 }
 
-export interface ChartRequest {
+/** Buckets of one length, or between edges. */
+export interface Timeline {
   from: number;
   to: number;
-  step: number;
+  step?: number;
+  edges?: number[];
+}
+
+/** The columns that a series is drawn from: counts for a query's, and presence for an expression's. */
+export type Drawn = Pick<Series, "observed" | "lower" | "upper"> &
+  Partial<Pick<Series, "stored" | "missing" | "in_tail">> & { presence?: string[] };
+
+/** A series as a chart shows it. */
+export interface Line {
+  key: string;
+  /** The lines of the highest rank are shown first. */
+  rank: number;
+  metric: string;
+  name: string;
+  note: string;
+  drawn: Drawn;
+  /** Describes a bucket. The first string says what is known of its value. */
+  cell(i: number): string[];
+}
+
+export interface Plot {
+  timeline: Timeline;
+  when(i: number): string;
+  lines: Line[];
+}
+
+/** A CSV file. */
+export interface Sheet {
+  name: string;
+  parts: string[];
+}
+
+/** What the answer's panel shows, whatever the kind of question. */
+export interface Outcome {
+  tone: Tone;
+  verdict: string;
+  totals: string;
+  notes?: string[];
+  lacksHolds?: boolean;
+  asked?: string;
+  plot?: Plot;
+  tables?: HTMLElement[];
+  csv?(): Sheet;
+}
+
+export interface ChartRequest extends Timeline {
+  tz: string;
   width: number;
   height: number;
-  series: Series;
+  scale: [number, number];
+  series: Drawn;
+  others: Drawn[];
 }
 
 export interface Chart {
