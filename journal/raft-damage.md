@@ -22,7 +22,7 @@ The log is short (256 entries between snapshots, and 128 kept), so it fits in me
 `Extensions`, which Raft leaves to its user, so old files read unchanged.
 
 Flipping each bit in the first 256 bytes of every page (`LACUNA_EVERY_BIT=1`) found one more kind. Some damage makes bbolt
-return an ordinary error at every write, such as a key that has become a bucket, and the voter then waited for ever for its
+return an ordinary error at every write, and the voter then waited for ever for its
 disk to work. So the file is written afresh after any error but a full disk.
 
 ## What is left

@@ -84,3 +84,29 @@ with the exclusion made, and the same one takes 9 million.
 A heartbeat rests for up to 1.5 s, and only then finds that the peer's process has ended. It closed every connection to the
 peer, also those already dialed to its next process. It now closes only those of the process that ended, and dials again
 before it calls the link down. 800 restarts did not show the race on this machine; a test that holds a call open does every time.
+
+## Growing and shrinking on starved cores
+
+`TestGrowAndShrinkUnderLoadWithCrashes` had failed once, and its output was lost. It was run niced on a machine with a load of
+40 to 140. With one to three copies on two cores, 14 runs of 14 passed, and with two copies on one core, 5 of 6. Four copies of
+the earlier program on one core all failed. In every failure a declaration got 503 first: Raft's leader lost its lease of 400 ms
+again and again. None gave a wrong answer. The library cannot change a lease while it runs, and a longer one would slow every
+failover, so it stays. One of those runs also showed the 503 from an old connection.
+
+## What the model covers
+
+`go -C protocolmodel run . -run '^holds/(pardon|resignation)' -bits 29`. Each case begins with the exclusion made, and has prompt
+copies. These finished, and hold:
+
+| facts | besides one pardon, or one resignation | checked | million states |
+|---|---|---|---|
+| one | an old disk | safety | 25; 76 |
+| one | a wipe | safety | 5.0; 16 |
+| one | two wipes | safety | 47; 136 |
+| one | a restart | safety | 12; 35 |
+| two rivals | a withdrawal | safety | 31; 100 |
+| one | nothing, or a wipe; all return | safety, progress | 0.2, 6.1; 0.7, 19 |
+| two rivals | a survivor dies for good | safety, progress | 0.1; 0.1 |
+
+The others were not run to their end. A move beside a sponsor, and a pardon that is not yet spread, are left to the seeds. At first
+no seed in 600 noticed a start that ignored the pardons. A fifth of the storms now aim at a sponsor, and 2 of 300 do.

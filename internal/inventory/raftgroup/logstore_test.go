@@ -79,9 +79,6 @@ func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 		bits = append(bits[:40], 8*bytes.Index(sound, entries[7].Data))
 		for page := 2 * os.Getpagesize(); page < len(sound) && sound[page] != 0; page += os.Getpagesize() {
 			bits = append(bits, 8*(page+15)+6, 8*(page+pageHeader+8)+1) // the overflow, and a branch's first child
-			if at := bytes.Index(sound[page:page+os.Getpagesize()], termKey); at > 0 {
-				bits = append(bits, 8*(page+at-16)) // the term is a bucket, so that it cannot be set
-			}
 		}
 	}
 	for _, bit := range bits {
@@ -99,16 +96,17 @@ func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 
 func TestFileThatBreaksWhileOpenIsWrittenAfresh(t *testing.T) {
 	t.Parallel()
-	for name, damage := range map[string]func(path string) error{
-		"emptied":   func(path string) error { return os.Truncate(path, 0) },
-		"cut short": func(path string) error { return os.Truncate(path, 2*int64(os.Getpagesize())) },
-		"zeroed":    func(path string) error { return os.WriteFile(path, make([]byte, 1<<16), 0o600) },
+	for name, damage := range map[string]func(*logStore) error{
+		"refusing":  func(s *logStore) error { return s.file.Close() },
+		"emptied":   func(s *logStore) error { return os.Truncate(s.path, 0) },
+		"cut short": func(s *logStore) error { return os.Truncate(s.path, 2*int64(os.Getpagesize())) },
+		"zeroed":    func(s *logStore) error { return os.WriteFile(s.path, make([]byte, 1<<16), 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := filepath.Join(t.TempDir(), "raft")
 			s := mustOpen(t, dir)
 			entries := fill(t, s)
-			check(t, damage(s.bolt.path))
+			check(t, damage(s.bolt))
 			mustGoOn(t, s, dir, entries)
 			if _, err := os.Stat(dir + ".damaged"); err == nil {
 				t.Error("the store was lost")
