@@ -43,7 +43,7 @@ type fakeNetwork map[string]*fakeNode
 func (f fakeNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	n, probe := f[r.URL.Host], r.URL.Path == "/v1/ready"
 	n.mu.Lock()
-	dead, serve := n.dead, n.serve
+	dead, serve, distance := n.dead, n.serve, n.distance
 	if !probe {
 		n.calls = append(n.calls, time.Now())
 	} else {
@@ -57,7 +57,7 @@ func (f fakeNetwork) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !probe {
 		serve(w, r)
 	}
-	pass(r.Context(), n.distance)
+	pass(r.Context(), distance)
 	n.mu.Lock()
 	frozen := n.frozen
 	n.mu.Unlock()
