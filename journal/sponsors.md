@@ -89,7 +89,7 @@ before it calls the link down. 800 restarts did not show the race on this machin
 
 `TestGrowAndShrinkUnderLoadWithCrashes` had failed once, and its output was lost. It was run niced on a machine with a load of
 40 to 140. With one to three copies on two cores, 14 runs of 14 passed, and with two copies on one core, 5 of 6. Four copies of
-the earlier program on one core all failed. In every failure a declaration got 503 first: Raft's leader lost its lease of 400 ms
+the earlier program on one core all failed. In every failure a declaration got 503: Raft's leader lost its lease of 400 ms
 again and again. None gave a wrong answer. The library cannot change a lease while it runs, and a longer one would slow every
 failover, so it stays. One of those runs also showed the 503 from an old connection.
 
