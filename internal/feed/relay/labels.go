@@ -47,7 +47,8 @@ func (r *request) sight(s *sent) {
 	}
 	for _, name := range r.PassLabels {
 		value := strings.Clone(strings.TrimSpace(s.labels.get(name)))
-		if err := wire.CheckText("its value", value, maxLabelBytes); err != nil { // the archive would refuse the machine
+		// The archive would refuse the whole machine for such a value.
+		if err := wire.CheckText("its value", value, maxLabelBytes); err != nil {
 			r.warn("label", "a label is not passed on", "label", name, "error", err)
 			value = ""
 		}

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -66,4 +68,33 @@ func TestPassedLabelsChangeOnlyOnceNoSeriesShowsTheOldValue(t *testing.T) {
 		s.send(s.series(slot, "1", own...), up(slot, label("rack", "8")))
 	}
 	expectTerms("map[gpu:a100 rack:7]; map[gpu:a100 rack:8]")
+}
+
+func BenchmarkPassedLabels(b *testing.B) {
+	const machines, perRequest = 40_000, 500
+	for _, passed := range [][]string{nil, {"gpu", "rack"}} {
+		b.Run(fmt.Sprint(len(passed)), func(b *testing.B) {
+			cfg := config(b, openSpool(b))
+			cfg.PassLabels = passed
+			handler, origin := New(cfg), time.Now().UnixMilli()-365*model.Day
+			for n := 0; b.Loop(); {
+				b.StopTimer()
+				series := make([]prompb.TimeSeries, perRequest)
+				for i := range series {
+					series[i].Labels = []prompb.Label{
+						label("__name__", "node_load1"), label("gpu", "a100"),
+						label("instance", fmt.Sprint("n", n%machines)), label("rack", fmt.Sprint(n%machines/40)),
+					}
+					series[i].Samples = []prompb.Sample{{Timestamp: origin + int64(n/machines)*interval, Value: 1}}
+					n++
+				}
+				r, reply := post(series...), httptest.NewRecorder()
+				b.StartTimer()
+				if handler.ServeHTTP(reply, r); reply.Code != http.StatusNoContent {
+					b.Fatal(reply.Body)
+				}
+			}
+			b.ReportMetric(float64(b.N*perRequest)/b.Elapsed().Seconds(), "samples/s")
+		})
+	}
 }

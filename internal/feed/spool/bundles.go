@@ -51,6 +51,7 @@ func (s *Spool) count(entries []entry, sign int) {
 			}
 			if source.waiting += sign; source.waiting == 0 {
 				source.voids, source.early, source.stranded = nil, 0, 0
+				s.noteDrained(source)
 			}
 		}
 	}

@@ -21,15 +21,23 @@ const (
 )
 
 // noteLoss notes that some of a source's time before t will stay a hole.
-func (s *Spool) noteLoss(source uint64, t int64) { s.losses[source] = max(s.losses[source], t) }
+func (s *Source) noteLoss(t int64) { s.lostTo = max(s.lostTo, t) }
+
+// noteDrained makes a source's loss due to be declared, at the moment when nothing of it waits. A look at some
+// other moment could find a fresh reading every time.
+func (s *Spool) noteDrained(source *Source) {
+	if source.lostTo != 0 {
+		s.losses[source.id], source.lostTo = max(s.losses[source.id], source.lostTo), 0
+	}
+}
 
 // GiveUp says that the caller has numbered a reading before t that has no value.
-func (tx *Tx) GiveUp(s *Source, t int64) { tx.spool.noteLoss(s.id, t) }
+func (tx *Tx) GiveUp(s *Source, t int64) { s.noteLoss(t) }
 
 // noteDropped is noteLoss for an entry that leaves the spool without being saved.
 func (s *Spool) noteDropped(e entry) {
 	if source := s.sources[e.source]; source != nil {
-		s.noteLoss(e.source, source.Tick(e.last())+int64(source.Period))
+		source.noteLoss(source.Tick(e.last()) + int64(source.Period))
 	}
 }
 
@@ -50,7 +58,7 @@ func (s *Spool) giveUp(ctx context.Context, archive *client.Client) error {
 	return nil
 }
 
-// lossesToDeclare returns the declarations for the sources that have a loss and nothing left to send, and those losses.
+// lossesToDeclare returns the declarations of the losses that are due, and those losses.
 func (s *Spool) lossesToDeclare(now time.Time) (_ []client.Machine, told map[uint64]int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -63,7 +71,7 @@ func (s *Spool) lossesToDeclare(now time.Time) (_ []client.Machine, told map[uin
 		switch source := s.sources[id]; {
 		case source == nil, source.successor != 0, t <= max(source.Start, s.horizon):
 			delete(s.losses, id)
-		case source.Start != 0 && source.waiting == 0 && len(told) < settleAtOnce:
+		case source.Start != 0 && len(told) < settleAtOnce:
 			if machines[source.Machine].Name == "" {
 				machines[source.Machine] = client.Machine{Name: source.Machine, Streams: map[string]client.Stream{}}
 			}

@@ -37,7 +37,10 @@ func TestALossIsGivenUpOnceNothingWaits(t *testing.T) {
 	if givenUp() != 0 {
 		t.Error("a source was given up while its readings wait")
 	}
-	if first, before := drain(), givenUp(); before != first || first <= origin+30_000 {
+	first := drain()
+	_, err = take(s, 1, 21) // a busy source always has a reading on its way
+	must(t, err)
+	if before := givenUp(); before != first || first <= origin+30_000 {
 		t.Errorf("the first kept reading is at %d, and the time before %d is given up", first, before)
 	}
 }

@@ -81,6 +81,8 @@ type Source struct {
 
 	// waiting counts the source's entries in the spool, and resent those of them that have been refused.
 	waiting, resent int
+	// lostTo is the end of its latest loss, while entries from before that may still wait.
+	lostTo int64
 	// spareDeclared says that the archive is known to have the spare name.
 	spareDeclared bool
 	// early is when the entries from before Start begin, if any have been seen.
