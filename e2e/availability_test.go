@@ -43,7 +43,8 @@ func checkAvailability(t *testing.T, archive *client.Client, sources []knownSour
 			"tightness": g.Labels["site"] != "ayr" || span != knownSpan || near(float64(g.Unknown), inTails/held),
 		} {
 			if !holds {
-				t.Errorf("%v: wrong %s in %+v; in truth %v was on and %v is stored", span, what, g, on/held, stored/held)
+				t.Errorf("%v: wrong %s in %+v; in truth %v was on and %v is stored",
+					span, what, g, on/held, stored/held)
 			}
 		}
 	}

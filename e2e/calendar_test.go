@@ -32,7 +32,8 @@ func checkCalendar(t *testing.T, archive *client.Client, sources []knownSource, 
 	}
 	for k, s := range a.Series {
 		if got, want := cell(&s, middle), cell(&one.Series[k], 0); got != want || len(s.Lower) != len(a.Edges)-1 {
-			t.Fatalf("%s in %s: bucket %d of %d is %s, and alone %s", a.Calendar, a.Zone, middle, len(s.Lower), got, want)
+			t.Fatalf("%s in %s: bucket %d of %d is %s, and alone %s",
+				a.Calendar, a.Zone, middle, len(s.Lower), got, want)
 		}
 		for i := range s.Lower {
 			truth := 0.0

@@ -64,7 +64,8 @@ func startKnown(t *testing.T, rng *rand.Rand) (*client.Client, []knownSource) {
 		d.Machines = append(d.Machines, m)
 		for _, f := range s.sent {
 			if f.Kind == model.Mark {
-				w.Marks = append(w.Marks, client.Mark{Machine: s.machine, Metric: "jobs", Epoch: f.Epoch, Seq: f.Seq, Through: f.Time})
+				mark := client.Mark{Machine: s.machine, Metric: "jobs", Epoch: f.Epoch, Seq: f.Seq, Through: f.Time}
+				w.Marks = append(w.Marks, mark)
 				continue
 			}
 			run := client.Run{Machine: s.machine, Metric: "jobs", Epoch: f.Epoch, Seq: f.Seq, Values: f.Values}
@@ -105,7 +106,8 @@ func atMost(a, b float64) bool { return a <= b || near(a, b) }
 // inGroup returns the sources that have some labels.
 func inGroup(sources []knownSource, labels map[string]string) []knownSource {
 	return slices.DeleteFunc(slices.Clone(sources), func(s knownSource) bool {
-		return labels["site"] != "" && labels["site"] != s.site || labels["machine"] != "" && labels["machine"] != s.machine
+		return labels["site"] != "" && labels["site"] != s.site ||
+			labels["machine"] != "" && labels["machine"] != s.machine
 	})
 }
 

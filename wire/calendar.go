@@ -86,7 +86,8 @@ func (c Calendar) Edges(from, to int64) ([]int64, error) {
 			edges = append(edges, edge)
 		}
 	}
-	return nil, TooLargef("the range has over %d calendar buckets: shorten it, or lengthen the step", maxCalendarBuckets)
+	return nil, TooLargef("the range has over %d calendar buckets: shorten it, or lengthen the step",
+		maxCalendarBuckets)
 }
 
 // instantsOf returns when a zone's clocks show a time, which is given as if in UTC: once, twice if they are put

@@ -20,7 +20,8 @@ func TestCalendarEdgesAreWhereTheDateTurns(t *testing.T) {
 	}
 	// Clocks skip midnight, repeat it, move by half an hour, and skip 30 December 2011.
 	for _, name := range []string{
-		"", "Europe/London", "America/Sao_Paulo", "America/Havana", "Australia/Lord_Howe", "Pacific/Apia", "Asia/Kathmandu",
+		"", "Europe/London", "America/Sao_Paulo", "America/Havana", "Australia/Lord_Howe",
+		"Pacific/Apia", "Asia/Kathmandu",
 	} {
 		for step, unit := range units {
 			c, err := ParseCalendar(step, name)
@@ -59,7 +60,8 @@ func TestPlainTimesAreReadInTheirZone(t *testing.T) {
 		{"2027-01-05", "Local", "no time zone"},
 		{"2027-01-05", "Europe/Londres", "no time zone"},
 	} {
-		s, err := ParseSelection(url.Values{"metric": {"m"}, "from": {c.text}, "to": {"2060-01"}, "tz": {c.zone}}, time.Now())
+		v := url.Values{"metric": {"m"}, "from": {c.text}, "to": {"2060-01"}, "tz": {c.zone}}
+		s, err := ParseSelection(v, time.Now())
 		got := time.UnixMilli(s.From).UTC().Format(time.RFC3339Nano)
 		if err != nil {
 			got = err.Error()
@@ -78,7 +80,8 @@ func TestWhichStepsFollowTheCalendar(t *testing.T) {
 		v, _ := url.ParseQuery("metric=m&from=2027-01&to=2027-02&" + params)
 		q, err := ParseQuery(v, time.Now())
 		again, errAgain := ParseQuery(q.Values(), time.Now())
-		if err != nil || errAgain != nil || (q.Calendar != "") != want || (q.Step == 0) != want || again.Calendar != q.Calendar {
+		if err != nil || errAgain != nil || (q.Calendar != "") != want || (q.Step == 0) != want ||
+			again.Calendar != q.Calendar {
 			t.Errorf("%s: %+v, then %+v (%v, %v)", params, q, again, err, errAgain)
 		}
 	}

@@ -53,7 +53,7 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 	case need == admin:
 		return r, forbidden("this needs an administrator's token")
 	case need == overseer && !caller.ReadsAll():
-		return r, forbidden("this concerns the whole archive, and the token is limited to sites: use a read token for all")
+		return r, forbidden("the token is limited to sites, and this concerns all: use a read token for all sites")
 	case need == writer && !caller.IsWriter():
 		return r, forbidden("this token may only read: use a write token for the site")
 	}

@@ -92,10 +92,11 @@ func (s *server) routes() map[string]methods {
 	const get, post = http.MethodGet, http.MethodPost
 	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.Queries, s.Keeper, asker)))}
 	metrics := plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
+	labels := route{reader, s.joined(s.confirmed(s.listLabels))}
 	page := route{anyone, plain(web.Handler())}
 	return map[string]methods{
 		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},
-		"/v1/labels":       {get: {reader, s.joined(s.confirmed(s.listLabels))}},
+		"/v1/labels":       {get: labels, post: labels},
 		writePath:          {post: {writer, s.joined(s.write)}},
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},

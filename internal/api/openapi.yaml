@@ -78,7 +78,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/match"
         - {name: by, in: query, schema: {type: string}}
-      responses:
+      responses: &labelsResponses
         "200":
           description: The names, sorted, with site and machine.
           content:
@@ -89,6 +89,11 @@ paths:
                 properties:
                   labels: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: listLabelsByForm
+      summary: The same as GET, for parameters that are too long for a URL
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses: *labelsResponses
   /v1/query:
     get:
       operationId: query

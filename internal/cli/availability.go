@@ -150,7 +150,8 @@ func writeSilentSources(out io.Writer, a *client.Availability, zone *time.Locati
 		_, err := fmt.Fprintf(out, "No machine has been silent for %s.\n", a.SilentFor)
 		return err
 	}
-	fmt.Fprintf(out, "\n%s silent for %s or longer. Retiring one moves the bounds on its group's mean total by at least:\n\n",
+	fmt.Fprintf(out, "\n%s silent for %s or longer. Retiring one moves "+
+		"the bounds on its group's mean total by at least:\n\n",
 		plural(len(a.Silent), "machine"), a.SilentFor)
 	s := newSheet(out, "", "machine", "site", "since", "lower_rises", "upper_falls")
 	for _, m := range a.Silent {
@@ -166,7 +167,8 @@ func writeSilentSources(out io.Writer, a *client.Availability, zone *time.Locati
 
 func writeAvailabilityCSV(out io.Writer, a *client.Availability, by []string) error {
 	s := newSheet(out, formatCSV, labelledHeader(by, slices.Concat(
-		[]string{"from", "to", "sources", "seconds"}, shareColumns, []string{"silent", "lower_rises", "upper_falls"}))...)
+		[]string{"from", "to", "sources", "seconds"}, shareColumns,
+		[]string{"silent", "lower_rises", "upper_falls"}))...)
 	for i := range a.Groups {
 		g := &a.Groups[i]
 		cells := append(labelCells(s, g.Labels, by),

@@ -115,6 +115,9 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client, now
 	var closings []closing
 	for s := range maps.Keys(questions) {
 		answer, err := askHoles(ctx, archive, s)
+		if client.HasCode(err, client.CodeNoMatch) { // only a term at a site that the token cannot read has the metric
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}

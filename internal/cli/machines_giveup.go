@@ -25,7 +25,7 @@ func (c *machinesGiveUpCmd) Run(ctx context.Context, console *Console) error {
 	case err != nil:
 		return usageError(fmt.Errorf("--before: %w", err))
 	case before > now.UnixMilli():
-		return usageError(fmt.Errorf("--before %s is in the future: to expect nothing more, see machines retire", c.Before))
+		return usageError(fmt.Errorf("--before %s is in the future: to end a machine, retire it", c.Before))
 	case len(c.Names) == 0 && c.Match == "":
 		return usageError(errors.New("name the machines, or give --match"))
 	}

@@ -76,6 +76,9 @@ func findSilent(ctx context.Context, archive *client.Client, machines []client.M
 		}
 		// Holes are listed whole, so one instant shows how far back a tail reaches.
 		answer, err := askHoles(ctx, archive, client.Selection{Metric: name, From: now, To: now + 1, Match: match})
+		if client.HasCode(err, client.CodeNoMatch) { // only a term at a site that the token cannot read has the metric
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}

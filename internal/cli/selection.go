@@ -52,7 +52,8 @@ func (f *selectionFlags) zone() *time.Location {
 // writeSites says that an answer is about only some sites.
 func writeSites(out io.Writer, sites []string) {
 	if sites != nil {
-		fmt.Fprintf(out, "The token is limited to %s, so this is about no other site.\n", printable(strings.Join(sites, ", ")))
+		fmt.Fprintf(out, "The token is limited to %s, so this is about no other site.\n",
+			printable(strings.Join(sites, ", ")))
 	}
 }
 

@@ -39,7 +39,7 @@ func (c *tokenCreateCmd) expiry(now time.Time) (int64, error) {
 	case err != nil:
 		return 0, fmt.Errorf("--expires: %w, or a duration such as 90d", err)
 	case at <= now.UnixMilli():
-		return 0, fmt.Errorf("--expires %s is not in the future: leave it out for a token that never expires", c.Expires)
+		return 0, fmt.Errorf("--expires %s is not in the future: leave it out for no expiry", c.Expires)
 	}
 	return at, nil
 }
@@ -86,14 +86,17 @@ func (c *tokenListCmd) Run(ctx context.Context, console *Console) error {
 func writeTokens(out io.Writer, format string, tokens ...client.Token) error {
 	s := newSheet(out, format, "name", "role", "created", "sites", "expires")
 	for _, t := range tokens {
-		expires := ""
+		var created, expires string
+		if t.Created != 0 {
+			created = s.time(t.Created)
+		}
 		if t.Expires != 0 {
 			expires = s.time(t.Expires)
 		}
 		if t.Expires != 0 && t.Expires <= time.Now().UnixMilli() && format != formatCSV {
 			expires += " EXPIRED"
 		}
-		s.row(s.text(t.Name), s.text(t.Role), s.time(t.Created), s.text(strings.Join(t.Sites, " ")), expires)
+		s.row(s.text(t.Name), s.text(t.Role), created, s.text(strings.Join(t.Sites, " ")), expires)
 	}
 	return s.flush()
 }

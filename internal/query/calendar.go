@@ -11,7 +11,7 @@ import (
 // Replicas scan buckets of one width, and a calendar's differ. So its range is cut into pieces whose buckets
 // are alike, which are asked one by one on the same plan. See journal/calendar.md.
 
-// maxPieces allows for 25 years by month, and for twice that by day where clocks change twice a year.
+// maxPieces allows for 40 years by month, and for more by day.
 const maxPieces = 256
 
 func (e *Service) answerByCalendar(ctx context.Context, r Request) (answer *wire.Answer, _ error) {
