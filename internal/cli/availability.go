@@ -70,14 +70,11 @@ func (c *availabilityCmd) Run(ctx context.Context, console *Console) error {
 	}
 	q.SilentFor = c.SilentFor
 
-	archive, err := c.asker()
+	archive, err := c.askerAbout(ctx, q.Match, q.By...)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	if err := checkLabels(ctx, archive, q.Match, q.By...); err != nil {
-		return err
-	}
 	report, err := archive.Availability(ctx, q)
 	if err != nil {
 		return err

@@ -19,14 +19,11 @@ func (c *holesCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	archive, err := c.asker()
+	archive, err := c.askerAbout(ctx, s.Match)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	if err := checkLabels(ctx, archive, s.Match); err != nil {
-		return err
-	}
 	answer, err := askHoles(ctx, archive, s)
 	if err != nil {
 		return err

@@ -34,6 +34,19 @@ func checkLabels(ctx context.Context, archive *client.Client, match string, by .
 	return err
 }
 
+// askerAbout returns a client for a question whose labels it has checked.
+func (c *Connection) askerAbout(ctx context.Context, match string, by ...string) (*client.Client, error) {
+	archive, err := c.asker()
+	if err != nil {
+		return nil, err
+	}
+	if err := checkLabels(ctx, archive, match, by...); err != nil {
+		archive.Close()
+		return nil, err
+	}
+	return archive, nil
+}
+
 // listMachines lists the machines that a person's matchers select.
 func listMachines(ctx context.Context, archive *client.Client, match string) (*client.Listing, error) {
 	if err := checkLabels(ctx, archive, match); err != nil {

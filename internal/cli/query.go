@@ -43,14 +43,11 @@ func (c *queryCmd) Run(ctx context.Context, console *Console) error {
 		q.Detail = client.DetailSummary
 	}
 
-	archive, err := c.asker()
+	archive, err := c.askerAbout(ctx, q.Match, q.By...)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	if err := checkLabels(ctx, archive, q.Match, q.By...); err != nil {
-		return err
-	}
 	answer, err := archive.Query(ctx, q)
 	if err != nil {
 		return err

@@ -27,14 +27,11 @@ func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	archive, err := c.asker()
+	archive, err := c.askerAbout(ctx, s.Match)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	if err := checkLabels(ctx, archive, s.Match); err != nil {
-		return err
-	}
 
 	var printer readingsPrinter
 	switch c.Format {

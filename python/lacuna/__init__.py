@@ -1,0 +1,6 @@
+"""Ask a Lacuna archive, and get pandas frames with bounds beside each value. See docs/python.md."""
+
+from lacuna._client import Client
+from lacuna._connection import LacunaError
+
+__all__ = ["Client", "LacunaError"]

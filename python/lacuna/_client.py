@@ -1,0 +1,178 @@
+"""The questions, and how their arguments are spelled for the API."""
+
+import os
+from collections.abc import Mapping, Sequence
+from datetime import date, timedelta
+from pathlib import Path
+from typing import Literal, TypeAlias
+
+import pandas as pd
+
+from lacuna import _frames
+from lacuna._connection import Connection, Document
+
+# Text as the API takes it, Unix milliseconds, a date, or a datetime. Without an offset it is in the client's tz.
+Time: TypeAlias = str | int | date
+# Text such as "1h", or a timedelta.
+Duration: TypeAlias = str | timedelta
+# Prometheus label matchers, or the value that each label must have.
+Match: TypeAlias = str | Mapping[str, str]
+Across: TypeAlias = Literal["sum", "count", "min", "max", "avg"]
+Over: TypeAlias = Literal["avg", "sum", "count", "min", "max", "last"]
+
+
+def _quote(text: str) -> str:
+    return '"' + text.replace("\\", "\\\\").replace('"', '\\"').replace("\n", "\\n") + '"'
+
+
+def _spell(value: object) -> str:
+    if isinstance(value, bool):
+        return str(value).lower()
+    if isinstance(value, date):
+        return value.isoformat()
+    if isinstance(value, timedelta):
+        return f"{value // timedelta(milliseconds=1)}ms"
+    if isinstance(value, Mapping):
+        return "{" + ",".join(f"{_quote(name)}={_quote(wanted)}" for name, wanted in value.items()) + "}"
+    if isinstance(value, list):
+        return ",".join(value)
+    return str(value)
+
+
+def _names(by: str | Sequence[str]) -> list[str]:
+    return [name.strip() for name in (by.split(",") if isinstance(by, str) else by) if name]
+
+
+class Client:
+    """Asks an archive. What is left out comes from the variables that the lacuna command reads.
+
+    `tz` is the zone of times without an offset, of calendar steps, and of the times in frames. A node gets
+    `timeout` seconds to reply, and a call goes from node to node for `patience` seconds before it raises LacunaError.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca: str | None = None,
+        tz: str | None = None,
+        timeout: float = 60,
+        patience: float = 10,
+    ) -> None:
+        if url is None:
+            url = os.environ.get("LACUNA_URL") or "http://127.0.0.1:7700"
+        if token is None:
+            file = os.environ.get("LACUNA_TOKEN_FILE")
+            token = Path(file).read_text(encoding="utf-8-sig") if file else os.environ.get("LACUNA_TOKEN", "")
+        urls = url.split(",") if isinstance(url, str) else url
+        self._connection = Connection(urls, token.strip(), ca or os.environ.get("LACUNA_CA") or None, timeout, patience)
+        self._tz = tz
+
+    def query(
+        self,
+        metric: str,
+        start: Time = "now-1h",
+        end: Time = "now",
+        *,
+        step: Duration | None = None,
+        match: Match | None = None,
+        by: str | Sequence[str] = (),
+        then: str | None = None,
+        over: Over | None = None,
+        across: Across = "sum",
+    ) -> pd.DataFrame:
+        """Returns a row for each group and bucket. `value` is NaN unless the row is `complete`."""
+        by = _names(by)
+        answer = self._select(
+            "/v1/query", metric, start, end, match, by, step=step, then=then, over=over, across=across, detail="summary"
+        )
+        return _frames.cells(answer, by, self._tz)
+
+    def eval(
+        self,
+        expr: str,
+        start: Time | None = None,
+        end: Time | None = None,
+        *,
+        step: Duration | None = None,
+        time: Time | None = None,
+        bound: Literal["lower", "upper"] | None = None,
+        certain: bool = False,
+        estimate: bool = False,
+    ) -> pd.DataFrame:
+        """Returns a row for each point of a PromQL expression: over a range, at a time, or else at present."""
+        when = {"from": start, "to": end, "step": step, "time": time, "tz": self._tz}
+        options = {"bound": bound, "certain": certain, "estimate": estimate}
+        return _frames.points(self._ask("POST", "/v1/eval", {"expr": expr, **when, **options}), self._tz)
+
+    def now(
+        self,
+        metric: str,
+        *,
+        match: Match | None = None,
+        by: str | Sequence[str] = (),
+        across: Across = "sum",
+        estimate: bool = False,
+    ) -> pd.DataFrame:
+        """Returns each group's level at the newest instant whose readings were all due."""
+        by = _names(by)
+        self._check_labels(match, by)
+        parameters = {"metric": metric, "match": match, "by": by, "across": across, "estimate": estimate}
+        return _frames.points(self._ask("GET", "/v1/now", parameters), self._tz)
+
+    def readings(
+        self, metric: str, start: Time = "now-1h", end: Time = "now", *, match: Match | None = None
+    ) -> pd.DataFrame:
+        """Returns the stored readings. `attrs["complete"]` tells whether they are all that were taken."""
+        return _frames.readings(self._select("/v1/readings", metric, start, end, match), self._tz)
+
+    def holes(
+        self, metric: str, start: Time = "now-1h", end: Time = "now", *, match: Match | None = None
+    ) -> pd.DataFrame:
+        """Returns the gaps and tails that touch a range, whole."""
+        answer = self._select("/v1/query", metric, start, end, match, over="count", detail="holes")
+        return _frames.holes(answer, self._tz)
+
+    def availability(
+        self,
+        metric: str,
+        start: Time,
+        end: Time = "now",
+        *,
+        match: Match | None = None,
+        by: str | Sequence[str] = "site",
+        silent_for: Duration = "1d",
+    ) -> tuple[pd.DataFrame, pd.DataFrame]:
+        """Returns each group's shares of time, and the machines that have long been silent."""
+        by = _names(by)
+        report = self._select("/v1/availability", metric, start, end, match, by, silent_for=silent_for)
+        return _frames.shares(report, by), _frames.silent(report, self._tz)
+
+    def machines(self, match: Match | None = None) -> pd.DataFrame:
+        """Returns a row for each term of each machine."""
+        self._check_labels(match, [])
+        return _frames.machines(self._ask("GET", "/v1/machines", {"match": match}), self._tz)
+
+    def _select(
+        self,
+        path: str,
+        metric: str,
+        start: Time,
+        end: Time,
+        match: Match | None,
+        by: Sequence[str] = (),
+        **more: object,
+    ) -> Document:
+        self._check_labels(match, by)
+        selection = {"metric": metric, "from": start, "to": end, "tz": self._tz, "match": match, "by": by or None}
+        return self._ask("POST", path, {**selection, **more})
+
+    def _check_labels(self, match: Match | None, by: Sequence[str]) -> None:
+        """Refuses a label that no machine has. It would count as empty, so a typing mistake would group them all."""
+        if match or set(by) - {"site", "machine"}:
+            self._ask("POST", "/v1/labels", {"match": match, "by": list(by)})
+
+    def _ask(self, method: str, path: str, parameters: Mapping[str, object]) -> Document:
+        spelled = {name: _spell(value) for name, value in parameters.items() if value is not None}
+        return self._connection.ask(method, path, spelled)

@@ -1,0 +1,165 @@
+"""The API's documents as frames, with a row for each cell."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain
+from typing import Any
+
+import pandas as pd
+
+from lacuna._connection import Document
+
+_UNITS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
+_SHARES = ("seconds", "reporting", "off", "lost", "unknown", "coverage", "may_fill", "given_up")
+_NARROWING = ("lower_rises", "upper_falls")
+
+
+def _times(milliseconds: Iterable[int | None], tz: str | None) -> pd.Series:
+    return pd.to_datetime(pd.Series(list(milliseconds), dtype="Int64"), unit="ms", utc=True).dt.tz_convert(tz or "UTC")
+
+
+def _floats(figures: Iterable[float | str]) -> pd.Series:
+    """The API spells what is not finite as "NaN", "Infinity" and "-Infinity", which float reads."""
+    return pd.Series(list(map(float, figures)), dtype="float64")
+
+
+def _joined(items: Sequence[Document], name: str) -> list[Any]:
+    return list(chain.from_iterable(item[name] for item in items))
+
+
+def _frame(
+    columns: Mapping[str, pd.Series],
+    document: Document,
+    labels: Sequence[Mapping[str, str]] = (),
+    names: Iterable[str] = (),
+    repeat: int = 1,
+) -> pd.DataFrame:
+    """Puts a column for each label before the others, and the document's plain fields into attrs."""
+    first: dict[str, pd.Series] = {}
+    for name in names:
+        column = name
+        while column in columns or column in first:
+            column = "label_" + column
+        values = pd.Series([group.get(name, "") for group in labels], dtype="object")
+        first[column] = values.repeat(repeat).reset_index(drop=True)
+    frame = pd.DataFrame({**first, **columns})
+    bulky = ("series", "sources", "groups", "silent", "machines", "times", "edges")
+    frame.attrs = {name: value for name, value in document.items() if name not in bulky}
+    return frame
+
+
+def _edges(answer: Document) -> list[int]:
+    if "edges" in answer:
+        return list(answer["edges"])
+    step = sum(int(n) * _UNITS[unit] for n, unit in re.findall(r"(\d+)(ms|s|m|h|d)", answer["step"]))
+    return [*range(answer["from"], answer["to"], step), answer["to"]]
+
+
+def cells(answer: Document, by: Sequence[str], tz: str | None) -> pd.DataFrame:
+    series, edges = answer["series"], _edges(answer)
+    observed = _floats(_joined(series, "observed"))
+    counts = {name: pd.Series(_joined(series, name), dtype="int64") for name in ("stored", "missing", "in_tail")}
+    complete = counts["missing"] == 0
+    columns = {
+        "start": _times(edges[:-1] * len(series), tz),
+        "end": _times(edges[1:] * len(series), tz),
+        "value": observed.where(complete),
+        "lower": _floats(_joined(series, "lower")),
+        "upper": _floats(_joined(series, "upper")),
+        "complete": complete,
+        "observed": observed,
+        **counts,
+    }
+    if "then" in answer:
+        columns["coverage"] = _floats(_joined(series, "coverage"))
+    return _frame(columns, answer, [s["labels"] for s in series], by, len(edges) - 1)
+
+
+def points(evaluation: Document, tz: str | None) -> pd.DataFrame:
+    series, times = evaluation["series"], evaluation["times"]
+    missing = pd.Series(_joined(series, "missing"), dtype="int64")
+    presence = pd.Series(_joined(series, "presence"), dtype="object")
+    columns = {
+        "time": _times(times * len(series), tz),
+        **{name: _floats(_joined(series, name)) for name in ("value", "lower", "upper")},
+        "complete": (missing == 0) & (presence == "certain"),
+        "presence": presence,
+        "missing": missing,
+    }
+    if any("estimate" in s for s in series):
+        columns["estimate"] = _floats(chain.from_iterable(s.get("estimate", ["NaN"] * len(times)) for s in series))
+    labels = [s["labels"] for s in series]
+    frame = _frame(columns, evaluation, labels, sorted(set(chain.from_iterable(labels))), len(times))
+    return frame[presence != "absent"].reset_index(drop=True)
+
+
+def readings(document: Document, tz: str | None) -> pd.DataFrame:
+    machines: list[str] = []
+    complete: list[bool] = []
+    runs: list[Document] = []
+    for source in document["sources"]:
+        count = sum(len(run["values"]) for run in source["runs"])
+        machines += [source["machine"]] * count
+        complete += [source["missing"] == 0] * count
+        runs += source["runs"]
+    columns = {
+        "machine": pd.Series(machines, dtype="object"),
+        "time": _times(_joined(runs, "times"), tz),
+        "value": _floats(_joined(runs, "values")),
+        "source_complete": pd.Series(complete, dtype="bool"),
+    }
+    return _frame(columns, document)
+
+
+def holes(answer: Document, tz: str | None) -> pd.DataFrame:
+    rows = [
+        (source["machine"], hole)
+        for source in answer["sources"]
+        for hole in sorted(source.get("gaps", []) + source.get("tails", []), key=lambda h: int(h["from"]))
+    ]
+    columns = {
+        "machine": pd.Series([machine for machine, _ in rows], dtype="object"),
+        "hole": pd.Series(["gap" if "first" in h else "tail" for _, h in rows], dtype="object"),
+        "start": _times((h["from"] for _, h in rows), tz),
+        "end": _times((h.get("to") for _, h in rows), tz),
+        "readings": pd.Series([h["last"] - h["first"] + 1 if "first" in h else None for _, h in rows], dtype="Int64"),
+    }
+    return _frame(columns, answer)
+
+
+def shares(report: Document, by: Sequence[str]) -> pd.DataFrame:
+    groups = report["groups"]
+    columns = {
+        "sources": pd.Series([g["sources"] for g in groups], dtype="int64"),
+        **{name: _floats(g[name] for g in groups) for name in _SHARES},
+        "silent": pd.Series([g["silent"] for g in groups], dtype="int64"),
+        **{name: _floats(g[name] for g in groups) for name in _NARROWING},
+    }
+    columns["lower"] = columns["reporting"] + columns["lost"]
+    columns["upper"] = columns["lower"] + columns["unknown"]
+    columns["complete"] = (columns["coverage"] == 1) & (columns["lost"] + columns["unknown"] == 0)
+    return _frame(columns, report, [g["labels"] for g in groups], by)
+
+
+def silent(report: Document, tz: str | None) -> pd.DataFrame:
+    sources = report["silent"]
+    columns = {
+        **{name: pd.Series([s[name] for s in sources], dtype="object") for name in ("machine", "site")},
+        "since": _times((s["since"] for s in sources), tz),
+        **{name: _floats(s[name] for s in sources) for name in _NARROWING},
+    }
+    return _frame(columns, report)
+
+
+def machines(listing: Document, tz: str | None) -> pd.DataFrame:
+    terms = listing["machines"]
+    columns = {
+        "machine": pd.Series([m["name"] for m in terms], dtype="object"),
+        "term": pd.Series([m["term"] for m in terms], dtype="int64"),
+        "site": pd.Series([m["site"] for m in terms], dtype="object"),
+        "start": _times((m.get("since", m["start"]) for m in terms), tz),
+        "end": _times((m.get("end") for m in terms), tz),
+        "metrics": pd.Series([sorted(m.get("streams", {})) for m in terms], dtype="object"),
+    }
+    labels = [m.get("labels", {}) for m in terms]
+    return _frame(columns, listing, labels, sorted(set(chain.from_iterable(labels))))

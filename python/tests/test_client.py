@@ -1,0 +1,73 @@
+"""Runs against the cluster that TestPythonClient in e2e starts and fills. LACUNA_URL names a dead node too."""
+
+import math
+import os
+import unittest
+from collections.abc import Sequence
+from datetime import date, datetime, timedelta, timezone
+
+import pandas as pd
+
+from lacuna import Client, LacunaError
+
+START = datetime(2026, 1, 1, tzinfo=timezone.utc)
+END = START + timedelta(hours=4)
+AYR = {"site": "ayr"}
+ODD = 'a "b\\c'
+
+
+class ClientTest(unittest.TestCase):
+    archive = Client()
+
+    def assert_column(self, frame: pd.DataFrame, name: str, want: Sequence[object]) -> None:
+        self.assertEqual([None if pd.isna(value) else value for value in frame[name]], want, name)
+
+    def test_only_a_complete_cell_has_a_value(self) -> None:
+        frame = self.archive.query("jobs", START, END, step=timedelta(hours=1), by="site")
+        self.assert_column(frame, "site", ["ayr"] * 4 + ["bude"] * 4)
+        self.assert_column(frame, "complete", [True, False, True, False] + [False] * 4)
+        self.assert_column(frame, "value", [6, None, 0, None] + [None] * 4)
+        self.assert_column(frame, "lower", [6, 4, 0, 0] + [0] * 4)
+        self.assert_column(frame, "upper", [6, 24, 0, 40] + [math.inf] * 4)
+        self.assertEqual((frame["start"][5], frame["end"][7]), (START + timedelta(hours=1), END))
+        self.assertEqual((frame.attrs["complete"], frame.attrs["stored"]), (False, 5))
+
+    def test_days_follow_the_zone(self) -> None:
+        frame = Client(tz="Europe/London").query("jobs", date(2026, 3, 28), "2026-03-31", step="day", over="count")
+        self.assertEqual(list((frame["end"] - frame["start"]) / timedelta(hours=1)), [24, 23, 24])
+        self.assert_column(frame, "missing", [96, 92, 96])
+        self.assertEqual(str(frame["start"][2]), "2026-03-30 00:00:00+01:00")
+
+    def test_a_label_stays_text_and_gives_way_to_a_column(self) -> None:
+        frame = self.archive.query("jobs", START, END, match={"value": ODD}, by=["value"])
+        self.assert_column(frame, "label_value", [ODD])
+        self.assert_column(self.archive.machines(), "value", ["", ODD])
+
+    def test_readings_and_holes(self) -> None:
+        readings = self.archive.readings("jobs", "2026-01-01T01:00", END)
+        self.assert_column(readings, "time", [START + timedelta(minutes=m) for m in (60, 100)])
+        self.assert_column(readings, "source_complete", [False, False])
+        holes = self.archive.holes("jobs", START, END, match=AYR)
+        self.assert_column(holes, "readings", [1, None])
+        self.assert_column(holes, "end", [START + timedelta(minutes=100), None])
+        self.assertTrue(self.archive.holes("jobs", START, "2026-01-01T01:00", match=AYR).empty)
+        self.assertTrue(self.archive.readings("jobs", START, END, match='site="bude"').empty)
+
+    def test_availability(self) -> None:
+        shares, silent = self.archive.availability("jobs", START, END)
+        for name, want in {"reporting": 5, "off": 4, "lost": 1, "unknown": 2, "lower": 6, "upper": 8}.items():
+            self.assertAlmostEqual(shares[name][0], want / 12, msg=name)
+        self.assert_column(silent, "machine", ["n2", "n1"])
+        self.assert_column(silent, "upper_falls", [math.inf, 10])
+
+    def test_errors_name_their_cause(self) -> None:
+        for client, by, code, cause in [
+            (self.archive, "sight", "invalid", 'nearest is "site"'),
+            (Client(token="lacuna_wrong"), "site", "unauthorized", "does not know the token"),
+            (Client(os.environ["LACUNA_URL"].split(",")[0], patience=0), "site", "unavailable", "check the address"),
+        ]:
+            with self.assertRaisesRegex(LacunaError, cause) as caught:
+                client.query("jobs", START, END, by=by)
+            self.assertEqual(caught.exception.code, code)
+        with self.assertRaisesRegex(ValueError, "in the clear"):
+            Client("http://archive.invalid:7700")  # refused before any connection
