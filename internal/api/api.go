@@ -90,7 +90,7 @@ func New(cfg Config) http.Handler {
 
 func (s *server) routes() map[string]methods {
 	const get, post = http.MethodGet, http.MethodPost
-	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.Queries, s.Keeper, asker)))}
+	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.engine(), asker)))}
 	metrics := plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
 	labels := route{reader, s.joined(s.confirmed(s.listLabels))}
 	page := route{anyone, plain(web.Handler())}
@@ -101,6 +101,8 @@ func (s *server) routes() map[string]methods {
 		"/v1/query":        {get: {reader, s.joined(s.query)}, post: {reader, s.joined(s.query)}},
 		"/v1/readings":     {get: {reader, s.joined(s.readings)}, post: {reader, s.joined(s.readings)}},
 		"/v1/availability": {get: {reader, s.joined(s.availability)}, post: {reader, s.joined(s.availability)}},
+		"/v1/eval":         {get: {reader, s.joined(s.eval)}, post: {reader, s.joined(s.eval)}},
+		"/v1/now":          {get: {reader, s.joined(s.present)}, post: {reader, s.joined(s.present)}},
 		"/v1/ready":        {get: {probe, s.ready}},
 		"/v1/cluster":      {get: {overseer, s.confirmed(holding(stateBytes, s.cluster))}},
 		"/v1/time":         {get: {anyToken, s.joined(s.tellTime)}},

@@ -201,6 +201,54 @@ paths:
       summary: The same as GET, for parameters that are too long for a URL
       requestBody: {$ref: "#/components/requestBodies/Form"}
       responses: *availabilityResponses
+  /v1/eval:
+    get:
+      operationId: eval
+      summary: A PromQL expression with bounds, at one time, over a range, or with neither for the settled present
+      parameters:
+        - {name: expr, in: query, required: true, schema: {type: string}}
+        - {name: time, in: query, description: The one instant., schema: {type: string}}
+        - {name: from, in: query, description: The first instant of a range., schema: {type: string}}
+        - {name: to, in: query, description: "The end of a range, which is included.", schema: {type: string, default: now}}
+        - {name: step, in: query, description: The time from one instant of a range to the next., schema: {type: string}}
+        - name: bound
+          in: query
+          description: Filters and top-k that are inside no aggregation or window judge each series by this bound.
+          schema: {type: string, enum: [lower, upper]}
+        - {name: certain, in: query, description: Leave out the points that are only possible., schema: {type: boolean}}
+        - &estimate
+          name: estimate
+          in: query
+          description: Add an estimate from each silent source's last known value. For levels at one instant.
+          schema: {type: boolean}
+      responses: &evaluationResponses
+        "200":
+          description: The series that are, or may be, in the result.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Evaluation"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: evalByForm
+      summary: The same as GET, for parameters that are too long for a URL
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses: *evaluationResponses
+  /v1/now:
+    get:
+      operationId: now
+      summary: A metric's level at the newest instant whose readings were all due
+      parameters:
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/match"
+        - {name: by, in: query, description: Comma-separated labels to group by., schema: {type: string}}
+        - {name: across, in: query, schema: {type: string, enum: [sum, count, min, max, avg], default: sum}}
+        - *estimate
+      responses: *evaluationResponses
+    post:
+      operationId: nowByForm
+      summary: The same as GET, for parameters that are too long for a URL
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses: *evaluationResponses
   /v1/ready:
     get:
       operationId: ready
@@ -655,6 +703,32 @@ components:
         missing: {$ref: "#/components/schemas/Counts"}
         in_tail: {$ref: "#/components/schemas/Counts"}
         coverage: {$ref: "#/components/schemas/Figures"}
+    Evaluation:
+      type: object
+      required: [expr, times, exact, series]
+      properties:
+        expr: {type: string}
+        times: {type: array, items: {type: integer, format: int64}, description: The instants that were answered.}
+        age: {type: string, description: "In an answer about the present, how long ago its instant was."}
+        exact: {type: boolean, description: "No missing reading can change any point, or which points there are."}
+        warnings: {type: array, items: {type: string}}
+        infos: {type: array, items: {type: string}}
+        series:
+          type: array
+          items:
+            type: object
+            description: >-
+              Each array has an entry for each of `times`. `value` is NaN unless the point is certain and exact.
+              `estimate` is a guess, and no bound.
+            required: [labels, value, lower, upper, presence, missing]
+            properties:
+              labels: {$ref: "#/components/schemas/Labels"}
+              value: {$ref: "#/components/schemas/Figures"}
+              lower: {$ref: "#/components/schemas/Figures"}
+              upper: {$ref: "#/components/schemas/Figures"}
+              presence: {type: array, items: {type: string, enum: [certain, possible, absent]}}
+              missing: {$ref: "#/components/schemas/Counts"}
+              estimate: {$ref: "#/components/schemas/Figures"}
     Report:
       allOf:
         - $ref: "#/components/schemas/Totals"

@@ -16,6 +16,8 @@ import (
 type root struct {
 	// Asking.
 	Query        queryCmd        `cmd:"" help:"Ask for figures, with bounds where readings are missing."`
+	Now          nowCmd          `cmd:"" help:"Show the state now: the newest instant that has settled, with its bounds and age."`
+	Eval         evalCmd         `cmd:"" help:"Evaluate a PromQL expression, with bounds."`
 	Readings     readingsCmd     `cmd:"" help:"Print the stored readings."`
 	Holes        holesCmd        `cmd:"" help:"List the gaps and unknown tails."`
 	Availability availabilityCmd `cmd:"" help:"Report the shares of time that machines were reporting, off, lost and unknown."`

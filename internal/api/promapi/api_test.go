@@ -35,17 +35,8 @@ func TestEndpoints(t *testing.T) {
 
 	t.Run("unsupported expressions are refused by name", func(t *testing.T) {
 		for expr, name := range map[string]string{
-			`rate(load[5m])`: "function rate", `sum(abs(load))`: "function abs", `time()`: "function time",
-			`topk(3, load)`: "aggregation topk", `max(sum by (site) (load))`: "nested aggregation (max of sum)",
-			`load / load`: "operator / between two series", `load or load`: "operator or", `load % 2`: "operator %",
-			`load == 1`: "operator ==", `1 / load`: "dividing by a series", `load * 0`: "operator * with 0",
-			`sum(load * 2)`: "arithmetic inside sum", `load * scalar(load)`: "function scalar",
-			`avg_over_time(load[1h:5m])`: "subquery", `load @ 100`: "@ modifier", `"text"`: "string",
-			`load[1h:]`: "subquery by itself", `sum_over_time(load[1h:])`: "sum_over_time of a subquery",
-			`sum(max_over_time(load[1h:]))`:        "sum around a subquery",
-			`quantile_over_time(0.999, load[1h:])`: "quantile 0.999",
-			`max_over_time((-load)[1h:])`:          "arithmetic inside a subquery", `avg_over_time(load[1h:] @ 5)`: "@ modifier",
-			`max_over_time(avg_over_time(load[5m])[1h:])`: "function inside a subquery",
+			`"text"`: "string", `load[1h:]`: "subquery by itself", `timestamp(load)`: "function timestamp",
+			`count_values("v", load)`: "aggregation count_values", `histogram_sum(load)`: "function histogram_sum",
 			`{site="ayr"}`: "exactly one metric", `{__name__=~"lo.*"}`: "exactly one metric",
 			`sum without (__lacuna__) (load)`: "without __lacuna__",
 		} {
@@ -74,7 +65,7 @@ func TestEndpoints(t *testing.T) {
 			{"metadata", "limit=1&limit_per_metric=1", 200, `"load":[`},
 			{"labels", "start=-292273086-05-16T16:47:06Z&end=292277025-08-18T07:12:54.999999999Z", 200, `"site"`},
 			{"query", "query=count(load)&step=300s" + at, 200, `"5"]`}, // as vmalert asks
-			{"label/__lacuna__/values", "", 200, `["lower","missing","upper"]`},
+			{"label/__lacuna__/values", "", 200, `["certain","lower","missing","possible","upper"]`},
 			{"rules", "", 200, `"groups":[]`},
 			{"query_exemplars", "query=load", 200, `"data":[]`},
 			{"label/absent/values", "", 200, `"data":[]`},

@@ -17,9 +17,17 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
+)
+
+const (
+	// intervalLabel is on no series. Its one value is the shortest window that sees every matching source.
+	intervalLabel = "__interval__"
+	// holdLabel is on no series either. Its values are the matching sources' holds, and "none".
+	holdLabel = "__hold__"
 )
 
 // maxSelectors bounds the passes that one request makes over the inventory.
@@ -45,7 +53,7 @@ func (s *server) eachDeclared(r *http.Request, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := s.inventory.Refresh(r.Context())
+	snapshot, err := s.Inventory.Refresh(r.Context())
 	for i := 0; i < len(selectors) && err == nil; i++ {
 		err = s.eachSelected(r, snapshot, selectors[i], model.Span{From: start, To: end}, visit)
 	}
@@ -55,20 +63,20 @@ func (s *server) eachDeclared(r *http.Request, visit visitor) error {
 // eachSelected visits the sources of one selector that were in service at some time from during.From to
 // during.To, both included. Each metric is a task in the asker's share of the cores.
 func (s *server) eachSelected(
-	r *http.Request, snapshot *inventory.Snapshot, by selector, during model.Span, visit visitor,
+	r *http.Request, snapshot *inventory.Snapshot, by expr.Selector, during model.Span, visit visitor,
 ) error {
 	metrics := snapshot.Metrics()
-	if only := by.metric(); only != "" {
+	if only := by.Metric(); only != "" {
 		metrics = []string{only}
 	}
 	// Most machines have few of the metrics, if there are many.
-	cost := sourceCost * time.Duration(snapshot.MostMatched(by.machines)*min(len(metrics), 32)+len(metrics))
-	machines, err := s.archive.Narrow(r.Context(), s.asker(r), snapshot, by.machines, nil)
+	cost := sourceCost * time.Duration(snapshot.MostMatched(by.Machines)*min(len(metrics), 32)+len(metrics))
+	machines, err := s.Archive.Narrow(r.Context(), s.asker(r), snapshot, by.Machines, nil)
 	if err != nil {
 		return err
 	}
 	visitMetric := func(i int) error {
-		if !matchAll(by.names, metrics[i]) {
+		if !expr.MatchAll(by.Names, metrics[i]) {
 			return nil
 		}
 		return visit(metrics[i], func(yield func(*inventory.Source) bool) {
@@ -83,7 +91,7 @@ func (s *server) eachSelected(
 	}
 	job := sched.Single(s.asker(r), cost, nil)
 	job.Tasks, job.Run = len(metrics), visitMetric
-	return s.archive.Run(r.Context(), job)
+	return s.Archive.Run(r.Context(), job)
 }
 
 func limitOf(r *http.Request) (int, error) {
@@ -92,24 +100,24 @@ func limitOf(r *http.Request) (int, error) {
 	return limit, f.err
 }
 
-func parseSelectors(ctx context.Context, texts []string) ([]selector, error) {
+func parseSelectors(ctx context.Context, texts []string) ([]expr.Selector, error) {
 	switch {
 	case len(texts) == 0:
-		return []selector{{}}, nil
+		return []expr.Selector{{}}, nil
 	case len(texts) > maxSelectors:
 		return nil, wire.Invalidf("match[] is given %d times, limit %d: join them with regular expressions", len(texts), maxSelectors)
 	}
-	selectors := make([]selector, len(texts))
+	selectors := make([]expr.Selector, len(texts))
 	for i, text := range texts {
-		expr, err := parse(ctx, text)
+		parsed, err := expr.Parse(ctx, text)
 		if err != nil {
 			return nil, err
 		}
-		e, ok := expr.(*parser.VectorSelector)
+		e, ok := parsed.(*parser.VectorSelector)
 		if !ok {
 			return nil, wire.Invalidf(`match[]=%.60q is not a selector: write one such as load{site="ayr"}`, text)
 		}
-		selectors[i] = newSelector(e.LabelMatchers)
+		selectors[i] = expr.NewSelector(e.LabelMatchers)
 	}
 	return selectors, nil
 }
@@ -143,23 +151,23 @@ func (s *server) distinct(r *http.Request, pick func(found map[string]bool, metr
 
 func (s *server) labelNames(r *http.Request) (reply, error) {
 	return s.distinct(r, func(found map[string]bool, _ string, m *inventory.Machine) {
-		found[nameLabel], found[variantLabel] = true, true
-		eachLabel(m, func(name, _ string) { found[name] = true })
+		found[expr.NameLabel], found[expr.VariantLabel] = true, true
+		expr.EachLabel(m, func(name, _ string) { found[name] = true })
 	})
 }
 
 func (s *server) labelValues(r *http.Request) (reply, error) {
 	name := commonmodel.UnescapeName(r.PathValue("name"), commonmodel.ValueEncodingEscaping)
 	switch name {
-	case variantLabel:
-		return reply{data: plain{[]variant{lowerVariant, missingVariant, upperVariant}}}, nil
+	case expr.VariantLabel:
+		return reply{data: plain{[]expr.Variant{expr.Certain, expr.Lower, expr.Missing, expr.Possible, expr.Upper}}}, nil
 	case intervalLabel:
 		return s.longestInterval(r)
 	case holdLabel:
 		return s.holds(r)
 	}
 	return s.distinct(r, func(found map[string]bool, metric string, m *inventory.Machine) {
-		if name == nameLabel {
+		if name == expr.NameLabel {
 			found[metric] = true
 		} else {
 			found[m.Label(name)] = true
@@ -198,7 +206,7 @@ func (s *server) longestInterval(r *http.Request) (reply, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		for source := range sources {
-			longest = max(longest, interval(source))
+			longest = max(longest, expr.Interval(source))
 		}
 		return nil
 	})
@@ -221,8 +229,8 @@ func (s *server) series(r *http.Request) (reply, error) {
 		var reserved int64
 		for source := range sources {
 			b.Reset()
-			b.Add(nameLabel, metric)
-			eachLabel(source.Machine, b.Add)
+			b.Add(expr.NameLabel, metric)
+			expr.EachLabel(source.Machine, b.Add)
 			b.Sort()
 			if some.add(b.Labels()); some.bytes > reserved {
 				more := max(some.bytes-reserved, reserved/4)
@@ -242,7 +250,7 @@ func (s *server) series(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	err = s.archive.Run(r.Context(), sched.Single(s.asker(r), time.Duration(len(found.sets))*5*sourceCost, func() error {
+	err = s.Archive.Run(r.Context(), sched.Single(s.asker(r), time.Duration(len(found.sets))*5*sourceCost, func() error {
 		found.settle()
 		return nil
 	}))
@@ -303,13 +311,13 @@ func (s *server) metadata(r *http.Request) (reply, error) {
 	if f.err != nil {
 		return reply{}, f.err
 	}
-	snapshot, err := s.inventory.Refresh(r.Context())
+	snapshot, err := s.Inventory.Refresh(r.Context())
 	if err != nil {
 		return reply{}, err
 	}
-	var by selector
+	var by expr.Selector
 	if only := r.Form.Get("metric"); only != "" {
-		by.names = inventory.Matchers{{Type: labels.MatchEqual, Name: nameLabel, Value: only}}
+		by.Names = inventory.Matchers{{Type: labels.MatchEqual, Name: expr.NameLabel, Value: only}}
 	}
 	var mu sync.Mutex
 	described := map[string][]description{}

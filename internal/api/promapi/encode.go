@@ -10,9 +10,11 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/base/digits"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 )
 
@@ -52,21 +54,20 @@ type labelSets []labels.Labels
 
 func (sets labelSets) encode(w *bufio.Writer) {
 	encodeArray(w, inPieces(sets, pointsInPiece/4, slices.Values), func(b []byte, set labels.Labels) []byte {
-		return appendLabels(b, set, plainVariant)
+		return appendLabels(b, set, expr.Plain)
 	})
 }
 
 // series is one series of a result.
 type series struct {
 	labels  labels.Labels
-	variant variant
-	times   []int64
-	values  []float64
+	variant expr.Variant
+	points  []promql.FPoint
 }
 
-func (s *series) reset(l labels.Labels, p variant) { *s = series{l, p, s.times[:0], s.values[:0]} }
+func (s *series) reset(l labels.Labels, v expr.Variant) { *s = series{l, v, s.points[:0]} }
 
-func (s *series) add(t int64, v float64) { s.times, s.values = append(s.times, t), append(s.values, v) }
+func (s *series) add(t int64, v float64) { s.points = append(s.points, promql.FPoint{T: t, F: v}) }
 
 // result is the data of a query. No series is empty, and in a scalar or a vector each has one point.
 type result struct {
@@ -78,7 +79,7 @@ func (r *result) encode(w *bufio.Writer) {
 	_, _ = fmt.Fprintf(w, `{"resultType":"%s","result":`, r.kind)
 	if r.kind == parser.ValueTypeScalar {
 		for s := range r.pieces[0] {
-			_, _ = w.Write(appendPoint(nil, s.times[0], s.values[0]))
+			_, _ = w.Write(appendPoint(nil, s.points[0].T, s.points[0].F))
 		}
 	} else {
 		encodeArray(w, r.pieces, r.appendSeries)
@@ -89,16 +90,16 @@ func (r *result) encode(w *bufio.Writer) {
 func (r *result) appendSeries(b []byte, s *series) []byte {
 	b = appendLabels(append(b, `{"metric":`...), s.labels, s.variant)
 	if r.kind == parser.ValueTypeVector {
-		return append(appendPoint(append(b, `,"value":`...), s.times[0], s.values[0]), '}')
+		return append(appendPoint(append(b, `,"value":`...), s.points[0].T, s.points[0].F), '}')
 	}
 	b = append(b, `,"values":[`...)
-	for i, t := range s.times {
-		b = append(appendPoint(b, t, s.values[i]), ',')
+	for _, p := range s.points {
+		b = append(appendPoint(b, p.T, p.F), ',')
 	}
 	return append(b[:len(b)-1], "]}"...)
 }
 
-func appendLabels(b []byte, set labels.Labels, p variant) []byte {
+func appendLabels(b []byte, set labels.Labels, p expr.Variant) []byte {
 	b = append(b, '{')
 	empty := len(b)
 	add := func(l labels.Label) {
@@ -109,8 +110,8 @@ func appendLabels(b []byte, set labels.Labels, p variant) []byte {
 		b, _ = jsontext.AppendQuote(b, l.Name)
 		b, _ = jsontext.AppendQuote(append(b, ':'), l.Value)
 	}
-	if p != plainVariant {
-		add(labels.Label{Name: variantLabel, Value: string(p)})
+	if p != expr.Plain {
+		add(labels.Label{Name: expr.VariantLabel, Value: string(p)})
 	}
 	set.Range(add)
 	return append(b, '}')
@@ -125,8 +126,8 @@ func appendPoint(b []byte, ms int64, v float64) []byte {
 	at := len(b)
 	b = digits.Reserve(b, 2*digits.Room)
 	b = b[:digits.PutInt(b, at, ms/1000)]
-	if variant := uint(ms % 1000); variant != 0 {
-		b = append(b, '.', byte('0'+variant/100), byte('0'+variant/10%10), byte('0'+variant%10))
+	if part := uint(ms % 1000); part != 0 {
+		b = append(b, '.', byte('0'+part/100), byte('0'+part/10%10), byte('0'+part%10))
 	}
 	b = append(b, `,"`...)
 	if math.IsInf(v, 0) || math.IsNaN(v) {

@@ -1,41 +1,18 @@
 // Package promapi answers the query side of the Prometheus HTTP API.
 //
-// An expression is compiled to one native query, so it has that query's speed and bounds. A group
-// whose points are all certain is a plain series. Any other is two series, labelled __lacuna__,
-// of its lower and its upper bound. Whatever cannot be given such bounds is refused by name.
+// Package expr evaluates the expressions. A series whose points are all certain is given as it is. Any other is
+// two series, labelled __lacuna__, of its lower and its upper bound.
 package promapi
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"net/http"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
-	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/wire"
 )
-
-// Archive answers native questions, as a [query.Service] does.
-type Archive interface {
-	Answer(ctx context.Context, r query.Request) (*wire.Answer, error)
-	Readings(ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error) (*wire.Readings, error)
-	// Narrow and Run work in the asker's share of the cores.
-	Narrow(
-		ctx context.Context, asker string, s *inventory.Snapshot, m inventory.Matchers, in []uint32,
-	) (inventory.Matchers, error)
-	Run(ctx context.Context, job sched.Job) error
-}
-
-// Inventory says which machines there are.
-type Inventory interface {
-	// Current returns the node's own copy.
-	Current() *inventory.Snapshot
-	// Refresh returns a copy that holds every declaration acknowledged so far.
-	Refresh(ctx context.Context) (*inventory.Snapshot, error)
-}
 
 // maxFormBytes leaves room for a selector that lists some thousands of machines.
 const maxFormBytes = 1 << 20
@@ -48,9 +25,8 @@ const formCopies = 4
 const semantics = "3.0.0"
 
 type server struct {
-	archive   Archive
-	inventory Inventory
-	asker     func(*http.Request) string
+	*expr.Engine
+	asker func(*http.Request) string
 }
 
 // endpoint answers one request, whose form is parsed.
@@ -58,8 +34,8 @@ type endpoint func(r *http.Request) (reply, error)
 
 // New returns the handler for everything under /api/v1/. It only reads, whatever the method.
 // asker names who sent a request, so that the archive is shared fairly.
-func New(archive Archive, inventory Inventory, asker func(*http.Request) string) http.Handler {
-	s := &server{archive, inventory, asker}
+func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
+	s := &server{engine, asker}
 	mux := http.NewServeMux()
 	for path, e := range map[string]endpoint{
 		// vmalert sends a step with each instant query, where it means nothing.

@@ -70,7 +70,8 @@ func (p points) mustEqual(t *testing.T, what string, want points) {
 }
 
 var engine = promql.NewEngine(promql.EngineOpts{
-	MaxSamples: 1e7, Timeout: time.Minute, EnableNegativeOffset: true, Parser: parser.NewParser(parser.Options{}),
+	MaxSamples: 1e7, Timeout: time.Minute, EnableNegativeOffset: true, EnableAtModifier: true,
+	Parser:                   parser.NewParser(parser.Options{}),
 	NoStepSubqueryIntervalFn: func(int64) int64 { return period },
 })
 
@@ -94,6 +95,14 @@ func (l *seriesList) Next() bool {
 // without a step stands for an instant query at its start.
 func oracle(t *testing.T, sources []*source, expr string, r v1.Range) (points, parser.ValueType) {
 	t.Helper()
+	p, kind, err := prometheusOn(t, sources, expr, r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p, kind
+}
+
+func prometheusOn(t *testing.T, sources []*source, expr string, r v1.Range) (points, parser.ValueType, error) {
 	truth := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 			list := &seriesList{SeriesSet: storage.EmptySeriesSet()}
@@ -121,12 +130,12 @@ func oracle(t *testing.T, sources []*source, expr string, r v1.Range) (points, p
 		query, err = engine.NewRangeQuery(t.Context(), truth, nil, expr, r.Start, r.End, r.Step)
 	}
 	if err != nil {
-		t.Fatal(err)
+		return nil, "", err
 	}
 	defer query.Close()
 	result := query.Exec(t.Context())
 	if result.Err != nil {
-		t.Fatal(result.Err)
+		return nil, "", result.Err
 	}
 	p := points{}
 	switch v := result.Value.(type) {
@@ -143,7 +152,7 @@ func oracle(t *testing.T, sources []*source, expr string, r v1.Range) (points, p
 			}
 		}
 	}
-	return p, result.Value.Type()
+	return p, result.Value.Type(), nil
 }
 
 // ask is oracle for a server.

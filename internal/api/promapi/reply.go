@@ -6,37 +6,26 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// What a reply holds until it is sent: for a series with its labels, for a point, and for the text
+// What a reply holds until it is sent: for a series with its labels, and for the text
 // that is being written.
 const (
 	seriesBytes = 256
-	pointBytes  = 64
 	textBytes   = 32 << 10
 )
 
 // reply is a successful response.
 type reply struct {
 	// data writes itself as JSON, and stops early once the writer has failed.
-	data     interface{ encode(w *bufio.Writer) }
-	warnings []string
-	// infos say what was answered, where nothing is amiss.
-	infos []string
-}
-
-func (r *reply) inform(format string, args ...any) {
-	r.infos = append(r.infos, fmt.Sprintf(format, args...))
-}
-
-func (r *reply) warn(format string, args ...any) {
-	r.warnings = append(r.warnings, fmt.Sprintf(format, args...))
+	data interface{ encode(w *bufio.Writer) }
+	expr.Notes
 }
 
 // truncate cuts results to the asker's limit, if there is one, and warns as Prometheus does.
@@ -44,7 +33,7 @@ func truncate[T any](results []T, limit int, r *reply) []T {
 	if limit == 0 || len(results) <= limit {
 		return results
 	}
-	r.warn("results truncated due to limit")
+	r.Warn("results truncated due to limit")
 	return results[:limit]
 }
 
@@ -54,13 +43,13 @@ func (r *reply) write(w http.ResponseWriter) {
 	out := bufio.NewWriterSize(w, textBytes)
 	_, _ = out.WriteString(`{"status":"success","data":`)
 	r.data.encode(out)
-	if len(r.warnings) > 0 {
+	if len(r.Warnings) > 0 {
 		_, _ = out.WriteString(`,"warnings":`)
-		plain{r.warnings}.encode(out)
+		plain{r.Warnings}.encode(out)
 	}
-	if len(r.infos) > 0 {
+	if len(r.Infos) > 0 {
 		_, _ = out.WriteString(`,"infos":`)
-		plain{r.infos}.encode(out)
+		plain{r.Infos}.encode(out)
 	}
 	_ = out.WriteByte('}')
 	_ = out.Flush()

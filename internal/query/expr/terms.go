@@ -1,4 +1,4 @@
-package promapi
+package expr
 
 import (
 	"maps"
@@ -13,12 +13,12 @@ import (
 // byMachine returns the labels that tell the series of single machines apart: the name, and those
 // that change from one term to another.
 func (p *plan) byMachine(snapshot *inventory.Snapshot) []string {
-	matchers := p.machines
+	matchers := p.Machines
 	if matchers.Costly() {
 		matchers = nil // more labels than are needed do no harm
 	}
 	changing := map[string]bool{}
-	for _, selected := range snapshot.Select(p.metric(), matchers) {
+	for _, selected := range snapshot.Select(p.Metric(), matchers) {
 		for i := 0; selected.Terms && i < len(selected.Sources); i++ {
 			m := selected.Sources[i].Machine
 			for _, other := range snapshot.Terms(m.Name) {
@@ -30,8 +30,8 @@ func (p *plan) byMachine(snapshot *inventory.Snapshot) []string {
 						changing[name] = true
 					}
 				}
-				eachLabel(m, note)
-				eachLabel(other, note)
+				EachLabel(m, note)
+				EachLabel(other, note)
 			}
 		}
 	}
@@ -52,13 +52,12 @@ terms:
 	return nil
 }
 
-// termLabels returns all the labels of a machine's term, which is numbered as in a report.
-func termLabels(snapshot *inventory.Snapshot, machine string, term int) map[string]string {
-	labels := map[string]string{inventory.MachineLabel: machine}
+// reportedTerm returns the term of a machine that a report is about, or nil.
+func reportedTerm(snapshot *inventory.Snapshot, machine string, term int) *inventory.Machine {
 	for _, m := range snapshot.Terms(machine) {
 		if m.ReportedTerm() == term {
-			eachLabel(m, func(name, value string) { labels[name] = value })
+			return m
 		}
 	}
-	return labels
+	return nil
 }

@@ -1,4 +1,4 @@
-package promapi
+package expr
 
 import (
 	"context"
@@ -21,11 +21,11 @@ const maxTokens = 2000
 
 var promQL = parser.NewParser(parser.Options{})
 
-// parse reads an expression, and reserves the memory for its regular expressions.
+// Parse reads an expression, and reserves the memory for its regular expressions.
 //
 // PromQL's parser would compile each of those, whatever that takes. So it sees only a number in the
-// place of each, and the matchers in the result hold text alone: [newSelector] makes them usable.
-func parse(ctx context.Context, text string) (parser.Expr, error) {
+// place of each, and the matchers in the result hold text alone: [NewSelector] makes them usable.
+func Parse(ctx context.Context, text string) (parser.Expr, error) {
 	if err := memory.Grow(ctx, inventory.ParseMemory(len(text))); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// The request and the reply of [Client.Evaluate].
+type (
+	Expression      = wire.Expression
+	Evaluation      = wire.Evaluation
+	EvaluatedSeries = wire.EvaluatedSeries
+)
+
+// Evaluate asks for the value of a PromQL expression, with bounds.
+func (c *Client) Evaluate(ctx context.Context, x Expression) (*Evaluation, error) {
+	req := &request{method: http.MethodPost, target: "/v1/eval", question: true}
+	req.contentType, req.body = "application/x-www-form-urlencoded", []byte(x.Values().Encode())
+	var out Evaluation
+	if err := c.callJSON(ctx, req, nil, &out); err != nil {
+		return nil, err
+	}
+	return &out, nil
+}

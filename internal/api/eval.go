@@ -1,0 +1,149 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// What the reply to an expression holds, as figures and as text, for a series and for a point.
+const evaluatedSeriesBytes, evaluatedPointBytes = 1 << 10, 200
+
+func (s *server) engine() *expr.Engine { return &expr.Engine{Archive: s.Queries, Inventory: s.Keeper} }
+
+func (s *server) eval(w http.ResponseWriter, r *http.Request) error {
+	v, err := formParameters(w, r)
+	if err != nil {
+		return err
+	}
+	x, err := wire.ParseExpression(v, time.Now())
+	if err != nil {
+		return err
+	}
+	return s.evaluate(w, r, x)
+}
+
+func (s *server) present(w http.ResponseWriter, r *http.Request) error {
+	v, err := formParameters(w, r)
+	if err != nil {
+		return err
+	}
+	x, err := wire.ParseNow(v)
+	if err != nil {
+		return err
+	}
+	// The match becomes part of an expression, so it must be nothing but matchers.
+	held := s.Account.Open(r.Context(), asker(r))
+	defer held.Release()
+	if _, err := s.Queries.ParseMatchers(r.Context(), asker(r), v.Get("match"), held); err != nil {
+		return err
+	}
+	return s.evaluate(w, r, x)
+}
+
+func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Expression) error {
+	parsed, err := expr.Parse(r.Context(), x.Expr)
+	if err != nil {
+		return err
+	}
+	now := time.Now().UnixMilli()
+	request := expr.Request{
+		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate, MustMatch: !asksForAbsence(parsed),
+	}
+	switch {
+	case x.Step != 0:
+		request.At, request.Settling = expr.Range(x.From, x.To, int64(x.Step)), expr.LeaveOut
+	case x.Time != 0:
+		request.At = expr.Instant(x.Time)
+	default:
+		request.At, request.Settling = expr.Instant(now), expr.Present
+	}
+	result, err := s.engine().Evaluate(r.Context(), request)
+	if err != nil {
+		return err
+	}
+	eachSeries := evaluatedSeriesBytes + evaluatedPointBytes*int64(result.At.Count)
+	if err := memory.Grow(r.Context(), int64(len(result.Series)+1)*eachSeries); err != nil {
+		return err
+	}
+	reply := evaluation(x, result)
+	if request.Settling == expr.Present {
+		reply.Age = wire.Duration(now - result.At.First)
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	return writeJSON(w, http.StatusOK, reply)
+}
+
+// asksForAbsence reports whether an expression has a use for a selector that matches nothing. In any other,
+// that is a typing mistake, which must not give an empty, exact answer.
+func asksForAbsence(e parser.Expr) (found bool) {
+	parser.Inspect(e, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.Call:
+			found = found || node.Func.Name == "absent" || node.Func.Name == "absent_over_time"
+		case *parser.BinaryExpr:
+			found = found || node.Op == parser.LOR
+		}
+		return nil
+	})
+	return found
+}
+
+var presences = [...]string{
+	bounds.Absent: wire.PresenceAbsent, bounds.Possible: wire.PresencePossible, bounds.Certain: wire.PresenceCertain,
+}
+
+func evaluation(x wire.Expression, result *expr.Result) *wire.Evaluation {
+	reply := &wire.Evaluation{
+		Expr: x.Expr, Times: make([]int64, result.At.Count), Exact: result.Exact(),
+		Series: make([]wire.EvaluatedSeries, 0, len(result.Series)), Warnings: result.Warnings, Infos: result.Infos,
+	}
+	for i := range reply.Times {
+		reply.Times[i] = result.At.At(i)
+	}
+	least := bounds.Possible
+	if x.Certain {
+		least = bounds.Certain
+	}
+	for i, series := range result.Series {
+		if !slices.ContainsFunc(series.Points, func(p bounds.Point) bool { return p.Presence >= least }) {
+			continue
+		}
+		columns := evaluatedSeries(series, least)
+		if x.Estimate {
+			columns.Estimate = wire.Floats{result.Estimates[i]}
+		}
+		reply.Series = append(reply.Series, columns)
+	}
+	return reply
+}
+
+// evaluatedSeries gives no figures for the points whose presence is below the least.
+func evaluatedSeries(series expr.Series, least bounds.Presence) wire.EvaluatedSeries {
+	n := len(series.Points)
+	figures := slices.Repeat(wire.Floats{math.NaN()}, 3*n)
+	s := wire.EvaluatedSeries{
+		Labels: series.Labels.Map(), Value: figures[:n], Lower: figures[n : 2*n], Upper: figures[2*n:],
+		Presence: make([]string, n), Missing: make([]int64, n),
+	}
+	for i, p := range series.Points {
+		if s.Presence[i] = presences[p.Presence]; p.Presence == bounds.Absent {
+			continue
+		}
+		if s.Missing[i] = p.Missing; p.Presence >= least {
+			s.Lower[i], s.Upper[i] = p.Lower, p.Upper
+		}
+		if p.Settled() {
+			s.Value[i] = p.Upper
+		}
+	}
+	return s
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+type evalCmd struct {
+	Expr    string `arg:"" help:"A PromQL expression, such as 'sum by (site) (queue_length) > 100'."`
+	Time    string `placeholder:"TIME" help:"The one instant to ask about (default: the newest that has settled)."`
+	From    string `placeholder:"TIME" help:"Instead, the first instant of a range: a date, RFC 3339, Unix ms or now-7d."`
+	To      string `placeholder:"TIME" help:"The end of the range, included (default: now)."`
+	Step    string `placeholder:"DURATION" help:"The time from one instant of the range to the next, such as 1h."`
+	Bound   string `placeholder:"lower|upper" help:"Have filters and top-k judge each series by this bound."`
+	Certain bool   `help:"Leave out what is only possibly in the result."`
+	evaluationFlags
+}
+
+// evaluationFlags are shared by the commands that evaluate an expression. Embed them.
+type evaluationFlags struct {
+	Estimate     bool `help:"Add an estimate from each silent source's last known value. It is a guess, and no bound."`
+	RequireExact bool `help:"Exit with status 3 if a missing reading could change the answer."`
+	formatFlag
+	Connection
+}
+
+func (c *evalCmd) Run(ctx context.Context, console *Console) error {
+	now := time.Now()
+	v := url.Values{
+		"expr": {c.Expr}, "step": {c.Step}, "bound": {c.Bound},
+		"certain": {strconv.FormatBool(c.Certain)}, "estimate": {strconv.FormatBool(c.Estimate)},
+	}
+	for name, text := range map[string]string{"time": c.Time, "from": c.From, "to": c.To} {
+		if text == "" {
+			continue
+		}
+		ms, err := parseTime(text, now)
+		if err != nil {
+			return usageError(fmt.Errorf("--%s: %w", name, err))
+		}
+		v.Set(name, clock(ms))
+	}
+	x, err := wire.ParseExpression(v, now)
+	if err != nil {
+		return usageError(err)
+	}
+	return c.evaluate(ctx, console, x, func(*client.Client) error { return nil })
+}
+
+type nowCmd struct {
+	Metric string   `arg:"" help:"The metric to ask about."`
+	Match  string   `placeholder:"MATCHERS" help:"Label matchers, such as '{site=\"ayr\",gpu=~\"a.*\"}'."`
+	By     []string `placeholder:"LABEL" help:"Labels to group by (default: one group)."`
+	Across string   `placeholder:"sum" help:"How to combine the sources of a group: sum, count, min, max or avg."`
+	evaluationFlags
+}
+
+func (c *nowCmd) Run(ctx context.Context, console *Console) error {
+	x, err := wire.ParseNow(url.Values{
+		"metric": {c.Metric}, "match": {c.Match}, "by": {strings.Join(c.By, ",")}, "across": {c.Across},
+		"estimate": {strconv.FormatBool(c.Estimate)},
+	})
+	if err != nil {
+		return usageError(err)
+	}
+	return c.evaluate(ctx, console, x, func(archive *client.Client) error {
+		return checkLabels(ctx, archive, c.Match, c.By...)
+	})
+}
+
+// evaluate asks once a check has passed, and prints the answer.
+func (f *evaluationFlags) evaluate(
+	ctx context.Context, console *Console, x client.Expression, check func(*client.Client) error,
+) error {
+	archive, err := f.asker()
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	if err := check(archive); err != nil {
+		return err
+	}
+	answer, err := archive.Evaluate(ctx, x)
+	if client.HasCode(err, client.CodeInvalid) {
+		return usageError(err)
+	} else if err != nil {
+		return err
+	}
+	notes := console.Err
+	switch f.Format {
+	case formatJSON:
+		err = writeJSON(console.Out, answer)
+	case formatCSV:
+		err = writeEvaluationCSV(console.Out, answer, x)
+	default:
+		notes, err = console.Out, writeEvaluationTable(console.Out, answer, x)
+	}
+	if err != nil {
+		return err
+	}
+	writeEvaluationNotes(notes, answer)
+	if f.RequireExact && !answer.Exact {
+		return exitError{errors.New("the answer is not exact"), exitIncomplete}
+	}
+	return nil
+}

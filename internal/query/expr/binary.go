@@ -1,0 +1,242 @@
+package expr
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+)
+
+func isScalar(e parser.Expr) bool { return e.Type() == parser.ValueTypeScalar }
+
+func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
+	if e.Op.IsSetOperator() {
+		return c.setOperator(e, s)
+	}
+	// With a scalar on the left, the sides change places, so that the series come first.
+	series, other, flipped := e.LHS, e.RHS, isScalar(e.LHS) && !isScalar(e.RHS)
+	if flipped {
+		series, other = other, series
+	}
+	comparison, compares := bounds.Comparisons[e.Op.String()]
+	if flipped {
+		comparison = comparison.Flipped()
+	}
+	op, known := bounds.Operators[e.Op.String()]
+	switch arithmetic := op; {
+	case compares && e.ReturnBool:
+		op = comparison.Bool
+	case compares:
+		op = filter(comparison, c.judgeOf(series, s, true), c.judgeOf(other, s, false))
+	case !known:
+		return c.fail(unsupported("the operator "+e.Op.String(), "it is for histograms, which are not stored"))
+	case flipped:
+		op = func(a, b bounds.Point) bounds.Point { return arithmetic(b, a) }
+	case c.isShare(e):
+		op = bounds.Share
+	}
+	keepsName := compares && !e.ReturnBool
+	if !isScalar(other) {
+		m := matching{c.evaluation, e.VectorMatching, op, keepsName}
+		return both(c.node(series, s), c.node(other, s), m.combine)
+	}
+	n := c.filtering(c.node(series, s), c.scalars([]parser.Expr{other}, s),
+		func(p bounds.Point, scalars []bounds.Point) bounds.Point { return op(p, scalars[0]) })
+	if keepsName {
+		return n
+	}
+	return n.then(vector.withoutNames)
+}
+
+// filter is a comparison without bool. One that judges by a bound leaves both as they are, since the other
+// need not pass.
+func filter(comparison bounds.Comparison, left, right judge) bounds.Operator {
+	if left == judge(Plain) && right == judge(Plain) {
+		return comparison.Filter
+	}
+	return func(a, b bounds.Point) bounds.Point {
+		r := a.Needing(b)
+		r.Presence = min(r.Presence, comparison.Passes(left.see(a), right.see(b)))
+		return r
+	}
+}
+
+// isShare reports whether an expression is a / (a + b) or a / (b + a), where a is one native question.
+func (c *compiler) isShare(e *parser.BinaryExpr) bool {
+	plainly := func(e *parser.BinaryExpr) bool {
+		m := e.VectorMatching
+		return m == nil || m.Card == parser.CardOneToOne && !m.On && len(m.MatchingLabels) == 0
+	}
+	whole, ok := Unwrap(e.RHS).(*parser.BinaryExpr)
+	if !ok || e.Op != parser.DIV || whole.Op != parser.ADD || !plainly(e) || !plainly(whole) {
+		return false
+	}
+	part := c.planOf(e.LHS, c.Lookback)
+	return part != nil && slices.ContainsFunc([]parser.Expr{whole.LHS, whole.RHS}, func(term parser.Expr) bool {
+		p := c.planOf(term, c.Lookback)
+		return p != nil && p.question() == part.question() && p.shift == part.shift && slices.Equal(p.scales, part.scales)
+	})
+}
+
+// both is the node of an operator between two vectors.
+func both(left, right node, combine func(left, right vector, steps int) (vector, error)) node {
+	return func(at Instants) (vector, error) {
+		l, err := left(at)
+		if err != nil {
+			return nil, err
+		}
+		r, err := right(at)
+		if err != nil {
+			return nil, err
+		}
+		return combine(l, r, at.Count)
+	}
+}
+
+// matching is arithmetic or a comparison between two vectors.
+type matching struct {
+	*evaluation
+	*parser.VectorMatching
+	op        bounds.Operator
+	keepsName bool
+}
+
+// combine makes a series of every pair that matches. A key may have several series on the side that should have
+// one, if they take turns, as a machine's terms do.
+func (m matching) combine(left, right vector, steps int) (vector, error) {
+	many, one, op := left, right, m.op
+	if m.Card == parser.CardOneToMany {
+		many, one, op = right, left, func(a, b bounds.Point) bounds.Point { return m.op(b, a) }
+	}
+	by := newGrouping(m.MatchingLabels, !m.On)
+	groups, index := by.split(one)
+	if err := checkOneSide(groups, many, steps); err != nil {
+		return nil, err
+	}
+	partners, starts := make([]vector, len(many)), make([]int, len(many)+1)
+	var key []byte
+	for i, s := range many {
+		key = by.key(key, s.Labels)
+		if group, found := index[string(key)]; found {
+			partners[i] = groups[group]
+		}
+		starts[i+1] = starts[i] + len(partners[i])
+	}
+	v, err := m.newVector(starts[len(many)], steps)
+	if err != nil {
+		return nil, err
+	}
+	err = m.inRuns(len(many), steps*max(1, len(v)/max(1, len(many))), func(from, to int) error {
+		builder := labels.NewBuilder(labels.EmptyLabels())
+		for i := from; i < to; i++ {
+			for j, partner := range partners[i] {
+				s := &v[starts[i]+j]
+				s.Labels = m.labels(builder, many[i].Labels, partner.Labels)
+				for step, p := range many[i].Points {
+					if q := partner.Points[step]; p.Presence != bounds.Absent && q.Presence != bounds.Absent {
+						s.Points[step] = op(p, q)
+					}
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return v.merged()
+}
+
+// checkOneSide refuses a match that is certainly many to many.
+func checkOneSide(groups []vector, many vector, steps int) error {
+	for _, group := range groups {
+		for step := 0; len(group) > 1 && step < steps; step++ {
+			isThere := func(s Series) bool { return s.Points[step].Presence == bounds.Certain }
+			first := slices.IndexFunc(group, isThere)
+			if second := slices.IndexFunc(group[first+1:], isThere); second >= 0 && slices.ContainsFunc(many, isThere) {
+				return unanswerable("many-to-many matching is not allowed: %.200s and %.200s match the same series; "+
+					"match on more labels, or aggregate one side", group[first].Labels.String(), group[first+1+second].Labels.String())
+			}
+		}
+	}
+	return nil
+}
+
+func (m matching) labels(b *labels.Builder, many, one labels.Labels) labels.Labels {
+	if b.Reset(many); !m.keepsName {
+		b.Del(NameLabel)
+	}
+	if m.Card == parser.CardOneToOne && m.On {
+		b.Keep(m.MatchingLabels...)
+	} else if m.Card == parser.CardOneToOne {
+		b.Del(m.MatchingLabels...)
+	}
+	for _, name := range m.Include {
+		b.Set(name, one.Get(name))
+	}
+	return b.Labels()
+}
+
+// setOperator is "and", "unless" or "or", which is the left side and the right unless the left.
+func (c *compiler) setOperator(e *parser.BinaryExpr, s scope) node {
+	by := newGrouping(e.VectorMatching.MatchingLabels, !e.VectorMatching.On)
+	return both(c.node(e.LHS, s), c.node(e.RHS, s), func(left, right vector, steps int) (vector, error) {
+		switch e.Op {
+		case parser.LAND:
+			return left, c.depend(left, right, by, steps, bounds.Point.Needing)
+		case parser.LUNLESS:
+			return left, c.depend(left, right, by, steps, bounds.Point.Unless)
+		}
+		return c.union(left, right, by, steps)
+	})
+}
+
+// depend applies op to each point of v, and to one that is there if any matching series of another vector is.
+func (e *evaluation) depend(v, on vector, by grouping, steps int, op bounds.Operator) error {
+	groups, index := by.split(on)
+	there, err := e.reduce(append(groups, nil), steps, func(_ int, points []bounds.Point) bounds.Point {
+		return bounds.Any(points)
+	})
+	if err != nil {
+		return err
+	}
+	return e.each(len(v), steps, func(i int) {
+		group, found := index[string(by.key(nil, v[i].Labels))]
+		if !found {
+			group = len(groups)
+		}
+		for step, p := range v[i].Points {
+			v[i].Points[step] = op(p, there[group].Points[step])
+		}
+	})
+}
+
+// union is "or". A series that certainly is on the right certainly is in the result, from one side or the other,
+// unless another series on the left matches it. So `x > 5 or vector(0)` is never only possible.
+func (e *evaluation) union(left, right vector, by grouping, steps int) (vector, error) {
+	groups, index := by.split(left)
+	var alone, others vector
+	for _, s := range right {
+		i, found := index[string(by.key(nil, s.Labels))]
+		if !found || len(groups[i]) > 1 || !labels.Equal(groups[i][0].Labels, s.Labels) {
+			others = append(others, s)
+			continue
+		}
+		alone = append(alone, groups[i][0], s)
+	}
+	if err := e.depend(others, left, by, steps, bounds.Point.Unless); err != nil {
+		return nil, err
+	}
+	if err := e.each(len(alone)/2, steps, func(i int) {
+		for step, p := range alone[2*i].Points {
+			if p.Presence != bounds.Certain {
+				alone[2*i].Points[step] = bounds.Either(p, alone[2*i+1].Points[step])
+			}
+		}
+	}); err != nil {
+		return nil, err
+	}
+	return append(left, others...).merged()
+}

@@ -1,0 +1,218 @@
+package bounds
+
+import (
+	"math"
+	"slices"
+	"sort"
+)
+
+// Aggregation reduces some points, of which none is absent. The result is there if any of them is.
+type Aggregation func(points []Point) Point
+
+// Aggregations holds those of PromQL that take no parameter, by name.
+var Aggregations = map[string]Aggregation{
+	"sum": sum, "avg": avg, "count": count, "min": least, "max": greatest,
+	"group":  func(points []Point) Point { return Any(points).At(1) },
+	"stdvar": variance,
+	"stddev": func(points []Point) Point { return Functions["sqrt"](variance(points)) },
+}
+
+// Any returns a point without a value, which is there if any of some is.
+func Any(points []Point) (r Point) {
+	for i := range points {
+		r.Presence, r.Missing = max(r.Presence, points[i].Presence), r.Missing+points[i].Missing
+	}
+	return r
+}
+
+// count and sum allow 0 where no point may be there. A threshold on the lower bound would otherwise take
+// a result that is only possible for a certain one.
+func count(points []Point) Point {
+	certain := 0
+	for i := range points {
+		if points[i].Presence == Certain {
+			certain++
+		}
+	}
+	return Any(points).within(float64(certain), float64(len(points)), false)
+}
+
+func sum(points []Point) Point {
+	total := Exactly(minusZero)
+	for _, p := range points {
+		if p.Presence == Possible {
+			p = Either(p, Exactly(0))
+		}
+		total = Add(total, p)
+	}
+	total.Presence = Any(points).Presence
+	return total
+}
+
+func avg(points []Point) Point {
+	total := sum(points)
+	if total.onlyNaN() || !slices.ContainsFunc(points, func(p Point) bool { return p.Presence == Possible }) {
+		return Div(total, Exactly(float64(len(points))))
+	}
+	lower := leastMean(points, func(p Point) float64 { return p.Lower })
+	upper := -leastMean(points, func(p Point) float64 { return -p.Upper })
+	if lower > upper {
+		return total.unknown()
+	}
+	return total.within(lower, upper, total.MayBeNaN)
+}
+
+// leastMean takes in the possible points, least first, for as long as they lower the mean.
+func leastMean(points []Point, value func(Point) float64) float64 {
+	certain, possible := sortedValues(points, value)
+	total, n := 0.0, float64(len(certain))
+	for _, v := range certain {
+		total += v
+	}
+	for _, v := range possible {
+		if n == 0 || v < total/n {
+			total, n = total+v, n+1
+		}
+	}
+	return total / n
+}
+
+// sortedValues returns one value of each point, for the certain ones and the others. NaN counts as −∞.
+func sortedValues(points []Point, value func(Point) float64) (certain, possible []float64) {
+	certain = make([]float64, 0, len(points))
+	for _, p := range points {
+		v := value(p)
+		if v != v {
+			v = -inf
+		}
+		if p.Presence == Certain {
+			certain = append(certain, v)
+		} else {
+			possible = append(possible, v)
+		}
+	}
+	slices.Sort(certain)
+	slices.Sort(possible)
+	return certain, possible
+}
+
+// greatest and least ignore NaN, unless there is nothing else.
+func greatest(points []Point) Point {
+	r := hull(points)
+	for _, p := range points {
+		if p.Presence == Certain && !p.MayBeNaN {
+			r.Lower, r.MayBeNaN = max(r.Lower, p.Lower), false
+		}
+	}
+	return r
+}
+
+func least(points []Point) Point {
+	r := hull(points)
+	for _, p := range points {
+		if p.Presence == Certain && !p.MayBeNaN {
+			r.Upper, r.MayBeNaN = min(r.Upper, p.Upper), false
+		}
+	}
+	return r
+}
+
+// variance is at least what the exact points' own spread adds, and at most that of points at the two ends.
+func variance(points []Point) Point {
+	var n, mean, squares float64
+	for _, p := range points {
+		if p.exact() {
+			n++
+			off := p.Lower - mean
+			mean += off / n
+			squares += off * (p.Lower - mean)
+		}
+	}
+	all, lower := hull(points), squares/float64(len(points))
+	if int(n) == len(points) || lower != lower {
+		return all.At(lower)
+	}
+	half, upper := (all.Upper-all.Lower)/2, 0.0
+	for _, p := range points { // the squares about any centre are at least those about the mean
+		if !p.exact() {
+			upper += math.Pow(max(p.Upper-mean, mean-p.Lower), 2)
+		}
+	}
+	if upper = (squares + upper) / max(n, 1); !(upper < half*half) {
+		upper = half * half
+	}
+	return all.within(lower, max(lower, upper), all.MayBeNaN || all.isInfinite())
+}
+
+// Quantile is PromQL's, which interpolates between neighbours and sorts NaN first.
+func Quantile(share Point, points []Point) Point {
+	all := hull(points).Needing(share)
+	if share.Known() && !slices.ContainsFunc(points, func(p Point) bool { return !p.exact() }) {
+		values := make([]float64, len(points))
+		for i := range points {
+			values[i] = points[i].Lower
+		}
+		slices.Sort(values)
+		return all.At(quantileOf(share.Lower, len(values), func(i int) float64 { return values[i] }))
+	}
+	if all.MayBeNaN || share.MayBeNaN {
+		return all.unknown()
+	}
+	lower := leastQuantile(share.Lower, points, func(p Point) float64 { return p.Lower })
+	upper := -leastQuantile(1-share.Upper, points, func(p Point) float64 { return -p.Upper })
+	return all.within(min(lower, upper), max(lower, upper), all.Lower == -inf && all.Upper == inf)
+}
+
+// leastQuantile tries each number of possible points, since for any number the least ones give the least quantile.
+func leastQuantile(share float64, points []Point, value func(Point) float64) float64 {
+	certain, possible := sortedValues(points, value)
+	lower := inf
+	for j := max(0, 1-len(certain)); j <= len(possible); j++ {
+		lower = min(lower, quantileOf(share, len(certain)+j, func(i int) float64 { return nth(certain, possible[:j], i) }))
+	}
+	return lower
+}
+
+// nth returns item n of two sorted lists, merged.
+func nth(a, b []float64, n int) float64 {
+	first := max(0, n-len(b))
+	fromA := first + sort.Search(min(n, len(a))-first, func(i int) bool { return a[first+i] >= b[n-first-i-1] })
+	v := inf
+	if fromA < len(a) {
+		v = a[fromA]
+	}
+	if n-fromA < len(b) {
+		v = min(v, b[n-fromA])
+	}
+	return v
+}
+
+func quantileOf(share float64, n int, sorted func(int) float64) float64 {
+	switch {
+	case n == 0 || share != share:
+		return nan
+	case share < 0 || share > 1:
+		return math.Copysign(inf, share)
+	}
+	below, weight := math.Modf(share * float64(n-1))
+	if weight == 0 {
+		return sorted(int(below))
+	}
+	return sorted(int(below))*(1-weight) + sorted(int(below)+1)*weight
+}
+
+// Scalar is PromQL's scalar: the one point, or NaN if there are none or several.
+func Scalar(points []Point) Point {
+	r, n := hull(points), count(points)
+	switch {
+	case n.Lower > 1 || n.Upper == 0:
+		r = r.At(nan)
+	case n.Lower == 1:
+		one := points[slices.IndexFunc(points, func(p Point) bool { return p.Presence == Certain })]
+		r.Lower, r.Upper, r.MayBeNaN = one.Lower, one.Upper, one.MayBeNaN || n.Upper > 1
+	default:
+		r.MayBeNaN = true
+	}
+	r.Presence = Certain
+	return r
+}

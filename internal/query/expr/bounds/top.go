@@ -1,0 +1,84 @@
+package bounds
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// rank is a value that a point may have, and which point that is.
+type rank struct {
+	value float64
+	point int
+}
+
+// Top lowers the presence of some points, which may be absent, to that of being among the k greatest. NaN
+// is less than any number. Of two points that are equal, tie tells which comes first.
+//
+// A point certainly is among them if, at its least, fewer than k others can be ahead of it. It possibly is
+// if, at its greatest, fewer than k must be.
+func Top(k Point, points []Point, tie func(i, j int) int) {
+	order := func(a, b rank) int {
+		if by := cmp.Compare(b.value, a.value); by != 0 || a.point == b.point {
+			return by
+		}
+		return tie(a.point, b.point)
+	}
+	worst := func(i int) rank {
+		if points[i].MayBeNaN {
+			return rank{nan, i}
+		}
+		return rank{points[i].Lower, i}
+	}
+	size := func(k float64) int { return int(math.Floor(max(0, min(k, float64(len(points)))))) }
+	fewest, most := size(k.Lower), size(k.Upper)
+	canLead, mustLead := leaders{n: fewest + 1, order: order}, leaders{n: max(most, 1), order: order}
+	missing := k.Missing
+	for i := range points {
+		if p := &points[i]; p.Presence != Absent {
+			canLead.add(rank{p.Upper, i})
+			if missing += p.Missing; p.Presence == Certain {
+				mustLead.add(worst(i))
+			}
+		}
+	}
+	rival, rivalled := canLead.last()
+	bar, barred := mustLead.last()
+	for i := range points {
+		switch p := &points[i]; {
+		case p.Presence == Absent:
+		case most == 0 || barred && order(rank{p.Upper, i}, bar) > 0:
+			*p = Point{}
+		case rivalled && order(worst(i), rival) >= 0:
+			p.Presence, p.Missing = Possible, missing
+		}
+	}
+}
+
+// leaders finds the nth rank of many, while holding few.
+type leaders struct {
+	n     int
+	order func(a, b rank) int
+	held  []rank
+	// full tells that the first n of held are in order, and nothing behind them matters.
+	full bool
+}
+
+func (l *leaders) add(r rank) {
+	if l.full && l.order(r, l.held[l.n-1]) > 0 {
+		return
+	}
+	if l.held = append(l.held, r); len(l.held) >= 2*l.n+16 {
+		l.last()
+	}
+}
+
+// last returns the nth rank, if there are so many.
+func (l *leaders) last() (rank, bool) {
+	if l.full = len(l.held) >= l.n; !l.full {
+		return rank{}, false
+	}
+	slices.SortFunc(l.held, l.order)
+	l.held = l.held[:l.n]
+	return l.held[l.n-1], true
+}

@@ -1,0 +1,279 @@
+package bounds
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// Window is what is known of one series in the time (From, To], in milliseconds.
+type Window struct {
+	From, To int64
+	// Samples are certainly there, and exact. They are in time order.
+	Samples []promql.FPoint
+	Doubts  []Doubt
+	// Missing is the most readings that the window can lack.
+	Missing int64
+}
+
+// Doubt is up to Count samples, at times from First to Last, of which little is known: a hole, or an
+// uncertain point of a subquery. If it is certainly there, it is one sample.
+type Doubt struct {
+	Point
+	First, Last int64
+	Count       int
+}
+
+// WindowFunction is one of PromQL's functions of a range vector.
+type WindowFunction struct {
+	name string
+	// fewest is how many samples it needs to give a point.
+	fewest int
+	// bound is for a window with doubts. It sets only the value.
+	bound func(w *doubtful) Point
+}
+
+// doubtful is a window with doubts, while a function of it is bounded.
+type doubtful struct {
+	*Window
+	parameter Point
+	// all may be any of the samples, and doubted counts those that are in doubt.
+	all     Point
+	doubted float64
+	// known is the function of the exact samples alone.
+	known func(name string) (float64, bool)
+}
+
+// WindowFunctionNamed returns one, and whether there is such a function.
+func WindowFunctionNamed(name string) (WindowFunction, bool) {
+	f, ok := windowFunctions[name]
+	f.name = name
+	return f, ok
+}
+
+var windowFunctions = map[string]WindowFunction{
+	"sum_over_time": unordered("sum"), "avg_over_time": unordered("avg"), "count_over_time": unordered("count"),
+	"min_over_time": unordered("min"), "max_over_time": unordered("max"), "present_over_time": unordered("group"),
+	"stddev_over_time": unordered("stddev"), "stdvar_over_time": unordered("stdvar"),
+	"quantile_over_time": {fewest: 1, bound: func(w *doubtful) Point { return Quantile(w.parameter, w.points()) }},
+
+	"first_over_time": {fewest: 1, bound: (*doubtful).first}, "last_over_time": {fewest: 1, bound: (*doubtful).last},
+	"changes": {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }},
+	"resets":  {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }},
+
+	"delta":    {fewest: 2, bound: func(w *doubtful) Point { return Mul(Sub(w.last(), w.first()), w.extrapolation()) }},
+	"increase": {fewest: 2, bound: (*doubtful).increase},
+	"rate":     {fewest: 2, bound: func(w *doubtful) Point { return Div(w.increase(), Exactly(seconds(w.To-w.From))) }},
+	"idelta":   {fewest: 2, bound: func(w *doubtful) Point { return w.latest("idelta", Sub(w.last(), w.all)) }},
+	"irate":    {fewest: 2, bound: (*doubtful).instantRate},
+
+	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { slope, _ := w.regression(); return slope }},
+	"predict_linear": {fewest: 2, bound: (*doubtful).prediction},
+}
+
+func seconds(ms int64) float64 { return float64(ms) / 1000 }
+
+// Caller calls window functions. It holds their scratch memory, so each goroutine needs its own.
+type Caller struct {
+	helper    promql.EvalNodeHelper
+	selector  parser.MatrixSelector
+	arguments parser.Expressions
+	parameter []promql.Vector
+	matrix    promql.Matrix
+}
+
+// NewCaller returns a Caller.
+func NewCaller() *Caller {
+	c := &Caller{parameter: []promql.Vector{{{}}}, matrix: promql.Matrix{{}}}
+	c.selector.VectorSelector, c.helper.Out = &parser.VectorSelector{}, make(promql.Vector, 0, 1)
+	c.arguments = parser.Expressions{&c.selector, &c.selector}
+	return c
+}
+
+// prometheus has Prometheus's own code compute a function of the exact samples.
+func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64, bool) {
+	if len(w.Samples) == 0 {
+		return 0, false
+	}
+	c.helper.Ts, c.selector.Range = w.To, time.Duration(w.To-w.From)*time.Millisecond
+	c.parameter[0][0].F, c.matrix[0].Floats = parameter, w.Samples
+	out, _ := promql.FunctionCalls[name](c.parameter, c.matrix, c.arguments, &c.helper)
+	if len(out) == 0 {
+		return 0, false
+	}
+	return out[0].F, true
+}
+
+// Call returns a function of a window. The parameter is the share of quantile_over_time, or how many
+// seconds after the window predict_linear looks. For other functions it is exactly 0.
+func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
+	missing := w.Missing + parameter.Missing
+	if len(w.Doubts) == 0 && parameter.Known() {
+		v, ok := c.prometheus(f.name, w, parameter.Lower)
+		return Point{Missing: missing, Presence: presenceOf(ok, true)}.At(v)
+	}
+	d := doubtful{Window: w, parameter: parameter}
+	d.known = func(name string) (float64, bool) { return c.prometheus(name, w, 0) }
+	for _, s := range w.Samples {
+		d.all = Either(d.all, Exactly(s.F))
+	}
+	certain := len(w.Samples)
+	for _, doubt := range w.Doubts {
+		d.all, d.doubted = Either(d.all, doubt.Point), d.doubted+float64(doubt.Count)
+		if doubt.Presence == Certain {
+			certain++
+		}
+	}
+	presence := presenceOf(len(w.Samples)+int(d.doubted) >= f.fewest, certain >= f.fewest)
+	if presence == Absent {
+		return Point{}
+	}
+	r := f.bound(&d)
+	r.Presence, r.Missing = presence, missing
+	return r
+}
+
+func unordered(aggregation string) WindowFunction {
+	return WindowFunction{fewest: 1, bound: func(w *doubtful) Point { return Aggregations[aggregation](w.points()) }}
+}
+
+// mostSpelled bounds the memory for a hole's slots, which are very many if its source's period is fine.
+const mostSpelled = 1 << 10
+
+// points lists the samples, in no order. Only readings have doubts of several samples, and their sum and
+// count are native questions. For the other functions, two points that may be anything stand for a long hole's window.
+func (w *doubtful) points() []Point {
+	if w.doubted > float64(len(w.Doubts)+4*len(w.Samples)+mostSpelled) {
+		return []Point{w.all, w.all}
+	}
+	points := make([]Point, 0, len(w.Samples)+int(w.doubted))
+	for _, s := range w.Samples {
+		points = append(points, Exactly(s.F))
+	}
+	for _, d := range w.Doubts {
+		for range d.Count {
+			points = append(points, d.Point)
+		}
+	}
+	return points
+}
+
+// first may be any sample up to the first that is certainly there.
+func (w *doubtful) first() (r Point) {
+	until := w.To
+	if len(w.Samples) > 0 {
+		r, until = Exactly(w.Samples[0].F), w.Samples[0].T
+	}
+	for _, d := range w.Doubts {
+		if d.Presence == Certain && d.Last < until {
+			r, until = Point{}, d.Last
+		}
+	}
+	for _, d := range w.Doubts {
+		if d.First <= until {
+			r = Either(r, d.Point)
+		}
+	}
+	return r
+}
+
+func (w *doubtful) last() (r Point) {
+	since := w.From
+	if n := len(w.Samples); n > 0 {
+		r, since = Exactly(w.Samples[n-1].F), w.Samples[n-1].T
+	}
+	for _, d := range w.Doubts {
+		if d.Presence == Certain && d.First > since {
+			r, since = Point{}, d.First
+		}
+	}
+	for _, d := range w.Doubts {
+		if d.Last >= since {
+			r = Either(r, d.Point)
+		}
+	}
+	return r
+}
+
+// steps bounds a count of steps between neighbours, to which each further sample adds at most so many.
+func (w *doubtful) steps(name string, each float64) Point {
+	known, _ := w.known(name)
+	if w.all.MayBeNaN {
+		known, each = 0, inf // NaN between two samples hides a reset
+	}
+	return w.all.within(known, min(known+each*max(w.doubted, 1), float64(len(w.Samples))+w.doubted-1), false)
+}
+
+// extrapolation bounds the factor by which Prometheus stretches a change from the first sample to the last.
+// It goes no further than the window, nor than 1.1 mean intervals to each side.
+func (w *doubtful) extrapolation() Point {
+	most := 1 + 2.2/float64(max(len(w.Samples)-1, 1))
+	if n := len(w.Samples); n > 1 {
+		most = min(most, float64(w.To-w.From)/float64(w.Samples[n-1].T-w.Samples[0].T))
+	}
+	return Exactly(1).within(1, most, false)
+}
+
+// increase uses that a further sample never lowers a counter's increase, and raises it by at most the
+// greatest value, which a reset adds. That holds only if no value is negative.
+func (w *doubtful) increase() Point {
+	if w.all.Lower < 0 || w.all.MayBeNaN {
+		return w.all.unknown()
+	}
+	known := 0.0
+	for i := 1; i < len(w.Samples); i++ {
+		if known += w.Samples[i].F; w.Samples[i].F >= w.Samples[i-1].F {
+			known -= w.Samples[i-1].F
+		}
+	}
+	return Mul(w.all.within(known, known+w.doubted*w.all.Upper, w.all.Upper == inf), w.extrapolation())
+}
+
+// latest is a function of the last two samples. It is exact if no doubt can be one of them.
+func (w *doubtful) latest(name string, otherwise Point) Point {
+	known, ok := w.known(name)
+	if !ok || slices.ContainsFunc(w.Doubts, func(d Doubt) bool { return d.Last > w.Samples[len(w.Samples)-2].T }) {
+		return otherwise
+	}
+	return Exactly(known)
+}
+
+// instantRate allows two samples a millisecond apart.
+func (w *doubtful) instantRate() Point {
+	change := Either(w.last(), ClampMin(Sub(w.last(), w.all), Exactly(0)))
+	return w.latest("irate", Mul(change, Exactly(0).within(0, 1000, false)))
+}
+
+// regression bounds the line of least squares by that of the exact samples. Their residuals pull it
+// nowhere, so only the doubts' do. It returns the slope, and the line's value at the window's end.
+func (w *doubtful) regression() (slope, atEnd Point) {
+	known, ok := w.known("deriv")
+	if !ok || w.all.MayBeNaN || w.all.isInfinite() {
+		return w.all.unknown(), w.all.unknown()
+	}
+	end, _ := w.known("predict_linear")
+	n, length := float64(len(w.Samples)), seconds(w.To-w.From)
+	var meanTime, spread, residuals, squares float64
+	for _, s := range w.Samples {
+		meanTime += seconds(s.T-w.To) / n
+	}
+	for _, s := range w.Samples {
+		spread += math.Pow(seconds(s.T-w.To)-meanTime, 2)
+	}
+	for _, d := range w.Doubts {
+		a, b := end+known*seconds(d.First-w.To), end+known*seconds(d.Last-w.To)
+		residual := max(d.Upper-min(a, b), max(a, b)-d.Lower)
+		residuals, squares = residuals+float64(d.Count)*residual, squares+float64(d.Count)*residual*residual
+	}
+	tilt := min(math.Sqrt(squares/spread), residuals*length/spread)
+	shift := residuals/n + tilt*length
+	return w.all.within(known-tilt, known+tilt, false), w.all.within(end-shift, end+shift, false)
+}
+
+func (w *doubtful) prediction() Point {
+	slope, atEnd := w.regression()
+	return Add(atEnd, Mul(slope, w.parameter))
+}

@@ -1,0 +1,106 @@
+package expr
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+)
+
+// withScalars holds the functions of a point and of some scalars.
+var withScalars = map[string]pointFunction{
+	"clamp":     func(p bounds.Point, s []bounds.Point) bounds.Point { return bounds.Clamp(p, s[0], s[1]) },
+	"clamp_min": func(p bounds.Point, s []bounds.Point) bounds.Point { return bounds.ClampMin(p, s[0]) },
+	"clamp_max": func(p bounds.Point, s []bounds.Point) bounds.Point { return bounds.ClampMax(p, s[0]) },
+	"round": func(p bounds.Point, s []bounds.Point) bounds.Point {
+		if len(s) == 0 {
+			return bounds.Round(p, bounds.Exactly(1))
+		}
+		return bounds.Round(p, s[0])
+	},
+}
+
+func (c *compiler) call(e *parser.Call, s scope) node {
+	name, clock := e.Func.Name, c.scalar(func(t int64) float64 { return float64(t) / 1000 })
+	if f, ok := bounds.Functions[name]; ok {
+		operand := clock // of the calendar's functions, if they have no other
+		if len(e.Args) > 0 {
+			operand = c.node(e.Args[0], s)
+		}
+		return c.pointwise(operand, nil, func(p bounds.Point, _ []bounds.Point) bounds.Point { return f(p) })
+	}
+	if f, ok := withScalars[name]; ok {
+		return c.pointwise(c.node(e.Args[0], s), c.scalars(e.Args[1:], s), f)
+	}
+	if _, ok := bounds.WindowFunctionNamed(name); ok {
+		return c.windowed(name, e.Args, s)
+	}
+	switch name {
+	case "time":
+		return clock
+	case "pi":
+		return c.scalar(func(int64) float64 { return math.Pi })
+	case "vector":
+		return c.node(e.Args[0], s)
+	case "scalar":
+		return c.whole(c.node(e.Args[0], s.reduced()), labels.EmptyLabels(), bounds.Scalar)
+	case "sort", "sort_desc":
+		judge := c.judgeOf(e.Args[0], s, true)
+		c.ordered = c.ordered || !s.inner
+		return c.node(e.Args[0], s).then(func(v vector) (vector, error) { return v.sorted(name != "sort", judge), nil })
+	case "absent", "absent_over_time":
+		return c.absent(Unwrap(e.Args[0]), s.reduced())
+	case "label_replace", "label_join":
+		return c.relabel(e, s)
+	case "timestamp":
+		return c.fail(unsupported("the function timestamp",
+			`a level has none; to find silent sources, write count_over_time(load{__lacuna__="missing"}[5m]) > 0`))
+	}
+	return c.fail(unsupported("the function "+name, "it is for histograms or other kinds of data that are not stored"))
+}
+
+// whole is the node of a function that makes one series of all its operand's, even if there are none.
+func (c *compiler) whole(operand node, set labels.Labels, f bounds.Aggregation) node {
+	return func(at Instants) (vector, error) {
+		v, err := operand(at)
+		if err != nil {
+			return nil, err
+		}
+		v, err = c.reduce([]vector{v}, at.Count, func(_ int, points []bounds.Point) bounds.Point { return f(points) })
+		if err == nil {
+			v[0].Labels = set
+		}
+		return v, err
+	}
+}
+
+// absent is also absent_over_time. A selector's sources are counted by the scan.
+func (c *compiler) absent(operand parser.Expr, s scope) node {
+	set := absentLabels(operand)
+	if operand.Type() == parser.ValueTypeMatrix {
+		operand = &parser.Call{Func: parser.Functions["count_over_time"], Args: parser.Expressions{operand}}
+	}
+	counted := c.node(&parser.AggregateExpr{Op: parser.COUNT, Expr: operand}, s)
+	return c.whole(counted, set, func(points []bounds.Point) bounds.Point {
+		return bounds.Exactly(1).Unless(bounds.Any(points))
+	})
+}
+
+// absentLabels returns the labels that a selector fixes, by having one matcher on each that is an equality.
+func absentLabels(e parser.Expr) labels.Labels {
+	if ranged, ok := e.(*parser.MatrixSelector); ok {
+		e = ranged.VectorSelector
+	}
+	b, seen := labels.NewBuilder(labels.EmptyLabels()), map[string]bool{NameLabel: true, VariantLabel: true}
+	if selector, ok := e.(*parser.VectorSelector); ok {
+		for _, m := range selector.LabelMatchers {
+			if b.Del(m.Name); m.Type == labels.MatchEqual && !seen[m.Name] {
+				b.Set(m.Name, m.Value)
+				seen[m.Name] = true
+			}
+		}
+	}
+	return b.Labels()
+}

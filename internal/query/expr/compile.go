@@ -1,0 +1,230 @@
+package expr
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// node evaluates a part of an expression. A scalar is one series without labels, which is never absent.
+type node func(at Instants) (vector, error)
+
+// program is a compiled expression.
+type program struct {
+	root   node
+	leaves []*leaf
+	// ordered tells that the expression sorts its series, which counts at a single instant.
+	ordered bool
+	// direct tells that the whole expression is one native question.
+	direct bool
+}
+
+// scope is where in an expression a part stands.
+type scope struct {
+	// when returns the part's instants for the whole expression's, and how many points of one of its series
+	// the operators above will then visit.
+	when func(Instants) (_ Instants, visits float64)
+	// shift is that of the subqueries around the part, together.
+	shift shift
+	// inner tells that the part's series are reduced to others, so that a filter must keep all that may pass.
+	inner bool
+}
+
+// below returns the scope of an operator's operand.
+func (s scope) below() scope {
+	above := s.when
+	s.when = func(whole Instants) (Instants, float64) {
+		at, visits := above(whole)
+		return at, visits + float64(at.Count)
+	}
+	return s
+}
+
+func (s scope) reduced() scope {
+	s.inner = true
+	return s
+}
+
+// compiler makes a program. It keeps the first error, after which its nodes must not be run.
+type compiler struct {
+	*evaluation
+	program
+	// guessing makes the program of an estimate.
+	guessing bool
+	// uses counts the leaves that ask each native question.
+	uses map[string]int
+	err  error
+}
+
+func (e *evaluation) compile(guessing bool) (*program, error) {
+	c := &compiler{evaluation: e, guessing: guessing, uses: map[string]int{}}
+	if n := len(parser.ExtractSelectors(e.Expr)); n > maxSelectors {
+		return nil, tooLarge("the expression has %d selectors, limit %d: join them with regular expressions, or split it",
+			n, maxSelectors)
+	}
+	c.root = c.node(e.Expr, scope{when: func(at Instants) (Instants, float64) { return at, 0 }})
+	c.direct = c.pushDown(Unwrap(e.Expr)) != nil
+	return &c.program, c.err
+}
+
+func (c *compiler) fail(err error) node {
+	if c.err == nil {
+		c.err = err
+	}
+	return nil
+}
+
+// Unwrap returns an expression without the parentheses around it.
+func Unwrap(e parser.Expr) parser.Expr {
+	for {
+		paren, ok := e.(*parser.ParenExpr)
+		if !ok {
+			return e
+		}
+		e = paren.Expr
+	}
+}
+
+// node compiles a part. Once that has run, only its result stays on the account of memory.
+func (c *compiler) node(e parser.Expr, s scope) node {
+	run := c.operator(Unwrap(e), s.below())
+	return func(at Instants) (vector, error) {
+		before := c.held - c.sharedBytes()
+		v, err := run(at)
+		if err != nil {
+			return nil, err
+		}
+		if e.Type() == parser.ValueTypeVector {
+			v = v.withoutAbsent()
+		}
+		return v, c.hold(before + c.sharedBytes() + v.bytes())
+	}
+}
+
+func (c *compiler) operator(e parser.Expr, s scope) node {
+	if p := c.pushDown(e); p != nil {
+		return c.scanned(p, s)
+	}
+	switch e := e.(type) {
+	case *parser.NumberLiteral:
+		return c.scalar(func(int64) float64 { return e.Val })
+	case *parser.UnaryExpr:
+		if e.Op != parser.SUB {
+			return c.node(e.Expr, s)
+		}
+		return c.pointwise(c.node(e.Expr, s), nil, func(p bounds.Point, _ []bounds.Point) bounds.Point {
+			return bounds.Neg(p)
+		})
+	case *parser.BinaryExpr:
+		return c.binary(e, s)
+	case *parser.AggregateExpr:
+		return c.aggregation(e, s)
+	case *parser.Call:
+		return c.call(e, s)
+	case *parser.SubqueryExpr:
+		return c.fail(unsupported("a subquery by itself", "put it in a function, as in max_over_time(sum(load)[1d:])"))
+	case *parser.MatrixSelector:
+		return c.fail(wire.Invalidf("a range vector has no value at a step: wrap it in a function such as avg_over_time"))
+	}
+	return c.fail(unsupported("a "+parser.DocumentedType(e.Type())+" expression", "write one that gives numbers"))
+}
+
+// scalar is the node of a number that depends on the instant alone.
+func (c *compiler) scalar(value func(t int64) float64) node {
+	return func(at Instants) (vector, error) {
+		v, err := c.newVector(1, at.Count)
+		for i := 0; err == nil && i < at.Count; i++ {
+			v[0].Points[i] = bounds.Exactly(value(at.At(i)))
+		}
+		return v, err
+	}
+}
+
+// scalars compiles the parameters of an operator.
+func (c *compiler) scalars(parameters []parser.Expr, s scope) (nodes []node) {
+	for _, e := range parameters {
+		nodes = append(nodes, c.node(e, s.reduced()))
+	}
+	return nodes
+}
+
+// evaluateScalars returns, for each instant, the value of each scalar.
+func evaluateScalars(scalars []node, at Instants) (func(step int) []bounds.Point, error) {
+	n := len(scalars)
+	points := make([]bounds.Point, n*at.Count)
+	for i, scalar := range scalars {
+		v, err := scalar(at)
+		if err != nil {
+			return nil, err
+		}
+		for step, p := range v[0].Points {
+			points[step*n+i] = p
+		}
+	}
+	return func(step int) []bounds.Point { return points[step*n : (step+1)*n] }, nil
+}
+
+// pointFunction makes a point of another, and of the values of some scalars at its instant.
+type pointFunction func(p bounds.Point, scalars []bounds.Point) bounds.Point
+
+// filtering is the node of an operator that works on each point by itself, and keeps the metric's name.
+func (c *compiler) filtering(operand node, scalars []node, f pointFunction) node {
+	return func(at Instants) (vector, error) {
+		scalarsAt, err := evaluateScalars(scalars, at)
+		if err != nil {
+			return nil, err
+		}
+		v, err := operand(at)
+		if err != nil {
+			return nil, err
+		}
+		return v, c.update(v, at.Count, func(p bounds.Point, step int) bounds.Point { return f(p, scalarsAt(step)) })
+	}
+}
+
+// pointwise is filtering for an operator that drops the name.
+func (c *compiler) pointwise(operand node, scalars []node, f pointFunction) node {
+	return c.filtering(operand, scalars, f).then(vector.withoutNames)
+}
+
+// then returns a node that does something more to n's result.
+func (n node) then(f func(vector) (vector, error)) node {
+	return func(at Instants) (vector, error) {
+		v, err := n(at)
+		if err != nil {
+			return nil, err
+		}
+		return f(v)
+	}
+}
+
+// judge is a variant by which a filter or a top-k sees its operand. Plain sees both bounds.
+type judge Variant
+
+// judgeOf returns the one bound, or the missing count, that an operand's selector names. If it names none, the
+// operand whose series come out is seen by the request's bound.
+func (c *compiler) judgeOf(operand parser.Expr, s scope, comesOut bool) judge {
+	switch named := Variants(operand); {
+	case s.inner:
+	case len(named) == 1 && slices.Contains([]Variant{Lower, Upper, Missing}, named[0]):
+		return judge(named[0])
+	case comesOut:
+		return judge(c.Bound)
+	}
+	return judge(Plain)
+}
+
+func (j judge) see(p bounds.Point) bounds.Point {
+	switch Variant(j) {
+	case Lower:
+		return p.At(p.Lower)
+	case Upper:
+		return p.At(p.Upper)
+	case Missing:
+		return p.At(float64(p.Missing))
+	}
+	return p
+}

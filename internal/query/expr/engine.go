@@ -1,0 +1,219 @@
+// Package expr evaluates PromQL with bounds.
+//
+// An expression is compiled to a tree. Each leaf is the largest part that one native question can answer,
+// so that it has the speed of the scan; functions that need the readings themselves stream them. The
+// operators above work on whole series of [bounds.Point]. What the work will take is estimated from the
+// inventory before any is done, and a long range is evaluated a stretch at a time.
+// journal/bounded-expressions.md has the reasons.
+package expr
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Archive answers native questions, as a [query.Service] does.
+type Archive interface {
+	Answer(ctx context.Context, r query.Request) (*wire.Answer, error)
+	Readings(
+		ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error,
+	) (*wire.Readings, error)
+	// Narrow and Run work in the asker's share of the cores.
+	Narrow(
+		ctx context.Context, asker string, s *inventory.Snapshot, m inventory.Matchers, in []uint32,
+	) (inventory.Matchers, error)
+	Run(ctx context.Context, job sched.Job) error
+}
+
+// Inventory says which machines there are.
+type Inventory interface {
+	// Current returns the node's own copy.
+	Current() *inventory.Snapshot
+	// Refresh returns a copy that holds every declaration acknowledged so far.
+	Refresh(ctx context.Context) (*inventory.Snapshot, error)
+}
+
+// Engine evaluates expressions. It is safe for concurrent use.
+type Engine struct {
+	Archive   Archive
+	Inventory Inventory
+}
+
+// Settling says what becomes of instants whose readings are not all due yet.
+type Settling int
+
+const (
+	// AsAsked answers for them, with wide bounds.
+	AsAsked Settling = iota
+	// LeaveOut ends a range before them, unless they are exact anyway.
+	LeaveOut
+	// MoveBack answers for the newest settled instant instead of the one instant, unless that is exact anyway.
+	MoveBack
+	// Present always does so.
+	Present
+)
+
+// Request is an expression, and who asks about it when.
+type Request struct {
+	// Expr comes from [Parse].
+	Expr     parser.Expr
+	At       Instants
+	Settling Settling
+	Asker    string
+	// Lookback, unless 0, makes a bare selector the last reading in so many milliseconds, and not the level.
+	Lookback int64
+	// Bound, unless Plain, is the variant by which the outer filters and top-k judge a series.
+	Bound Variant
+	// MustMatch makes a selector that matches no source an error. Otherwise it is empty, with a warning.
+	MustMatch bool
+	// Estimate asks for [Result.Estimates]. It needs one instant.
+	Estimate bool
+}
+
+// Series has a point for each instant of an evaluation.
+type Series struct {
+	Labels labels.Labels
+	Points []bounds.Point
+}
+
+// Exact reports whether no missing reading can change any point.
+func (s Series) Exact() bool {
+	return !slices.ContainsFunc(s.Points, func(p bounds.Point) bool { return !p.Settled() })
+}
+
+// Notes are what an asker should know besides the figures.
+type Notes struct {
+	// Warnings name what is amiss. Infos say what was answered.
+	Warnings, Infos []string
+}
+
+// Warn adds a warning, unless it is there already.
+func (n *Notes) Warn(format string, args ...any) { note(&n.Warnings, fmt.Sprintf(format, args...)) }
+
+func (n *Notes) inform(format string, args ...any) { note(&n.Infos, fmt.Sprintf(format, args...)) }
+
+func note(notes *[]string, text string) {
+	if !slices.Contains(*notes, text) {
+		*notes = append(*notes, text)
+	}
+}
+
+// Result is the value of an expression. Its memory stays on the account of the request.
+type Result struct {
+	Notes
+	// At are the instants that were answered, which may be fewer or earlier than those asked about.
+	At Instants
+	// Series each have a point that is not absent. A scalar is one series without labels.
+	Series []Series
+	// Estimates has a figure for each series, on request.
+	Estimates []float64
+}
+
+// Exact reports whether every series is.
+func (r *Result) Exact() bool { return vector(r.Series).exact() }
+
+// evaluation is the state of one request.
+type evaluation struct {
+	*Engine
+	Request
+	Notes
+	ctx context.Context
+	now int64
+	// held is the memory of the vectors in hand, and shared those of the leaves that the expression repeats.
+	held   int64
+	shared map[sharedKey]vector
+}
+
+func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
+	return &evaluation{Engine: g, Request: r, ctx: ctx, now: time.Now().UnixMilli(), shared: map[sharedKey]vector{}}
+}
+
+// Evaluate answers a request whose expression is a scalar or an instant vector. Errors are of type
+// *[wire.Error], or are those of ctx.
+func (g *Engine) Evaluate(ctx context.Context, r Request) (*Result, error) {
+	e := g.begin(ctx, r)
+	result, err := e.evaluate()
+	if err != nil {
+		return nil, e.explain(err)
+	}
+	result.Notes = e.Notes
+	return result, nil
+}
+
+func (e *evaluation) evaluate() (*Result, error) {
+	p, err := e.compile(false)
+	if err != nil {
+		return nil, err
+	}
+	var guess *program
+	if e.Estimate {
+		if guess, err = e.compile(true); err != nil {
+			return nil, err
+		}
+	}
+	result := &Result{}
+	if result.At, err = e.skipExpired(p, e.At); err != nil {
+		return nil, err
+	}
+	if result.Series, result.At, err = e.runSettled(p, result.At); err != nil {
+		return nil, err
+	}
+	if !p.ordered || e.At.Count > 1 {
+		slices.SortFunc(result.Series, func(a, b Series) int { return labels.Compare(a.Labels, b.Labels) })
+	}
+	if !result.Exact() {
+		err = e.warnOfHolds(p)
+	}
+	if err == nil && guess != nil {
+		result.Estimates, err = e.estimates(guess, result)
+	}
+	return result, err
+}
+
+// explain gives an error the form that askers get. What is too large is the work and not the request,
+// and Prometheus's clients show no message with a 413.
+func (e *evaluation) explain(err error) error {
+	if refusal, _ := errors.AsType[*wire.Error](err); wire.HasCode(err, wire.CodeTooLarge) {
+		return tooLarge("%s", refusal.Message)
+	}
+	if e.ctx.Err() != nil {
+		return e.ctx.Err()
+	}
+	return err
+}
+
+func tooLarge(format string, args ...any) error {
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeTooLarge, format, args...)
+}
+
+// unanswerable is the error for an expression that is well formed, but has no value.
+func unanswerable(format string, args ...any) error {
+	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeInvalid, format, args...)
+}
+
+func unsupported(what, remedy string) error {
+	return unanswerable("%s is not supported: %s", what, remedy)
+}
+
+// excuseNoMatch turns the refusal of a selector that matches nothing into a warning.
+func (e *evaluation) excuseNoMatch(p *plan, err error) error {
+	if e.MustMatch || !wire.HasCode(err, wire.CodeNoMatch) {
+		return err
+	}
+	e.Warn("no declared source matches the selector of %.100q, so its empty result says nothing about completeness",
+		p.Metric())
+	return nil
+}

@@ -1,0 +1,232 @@
+package expr
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// The limits of one expression. Those on work allow some tens of seconds of processor time.
+const (
+	maxSelectors = 32
+	// maxPoints is for the result, and for any part of the expression at the instants that it needs at once.
+	maxPoints = query.MaxCells
+	// maxVisits is for the points that all operators work on together.
+	maxVisits = 1_000_000_000
+	// samplesInPoint is how many samples of a window count as one point.
+	samplesInPoint = 4
+	// maxReadings is for the functions that need the readings themselves, and maxListed for a bare range selector.
+	maxReadings, maxListed = 500_000_000, 2_000_000
+	// maxScanned is for sources × steps in all native questions together. It is the limit of a single one.
+	maxScanned = 20_000_000_000
+)
+
+// stretchPoints is how many points a part of an expression should have at once. Tests lower it.
+var stretchPoints = 4_000_000.0
+
+func errPoints(points float64) error {
+	return tooLarge("the expression needs %.0f points (series × steps) at once, limit %d: "+
+		"aggregate, select fewer sources, or lengthen the step or the subquery's resolution", points, maxPoints)
+}
+
+// leaf is a selector, where it stands. One without a plan stands for a subquery's instants.
+type leaf struct {
+	plan   *plan
+	scope  scope
+	survey *survey
+}
+
+// span returns the native range that a leaf reads for the whole expression's instants, which may be empty.
+func (l *leaf) span(whole Instants) model.Span {
+	at, _ := l.scope.when(whole)
+	from, to := l.plan.span(l.plan.of(at))
+	return model.Span{From: from, To: to}
+}
+
+// survey is what the inventory says of a leaf's sources.
+type survey struct {
+	// sources counts those that live in the request's range, and series is about how many the leaf makes of them.
+	sources, series float64
+	// density is the most readings that they take in a millisecond of that range, on average.
+	density float64
+	// reach is how long before a window a reading may have been taken, and still count in it.
+	reach int64
+	// due is the time before which every reading should have arrived.
+	due int64
+	// withoutHold counts those whose level is unknown between readings.
+	withoutHold int
+}
+
+// eachSource visits the sources that a selector chooses in this node's inventory.
+func (e *evaluation) eachSource(s Selector, visit func(*inventory.Source)) error {
+	selection, err := e.selection(s)
+	for _, selected := range selection {
+		for i := range selected.Sources {
+			visit(&selected.Sources[i])
+		}
+	}
+	return err
+}
+
+func (e *evaluation) selection(s Selector) ([]inventory.Selected, error) {
+	snapshot := e.Inventory.Current()
+	machines, err := e.Archive.Narrow(e.ctx, e.Asker, snapshot, s.Machines, nil)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Select(s.Metric(), machines), nil
+}
+
+// spacing returns the least time that a source takes for each reading.
+func spacing(source *inventory.Source) int64 { return max(source.Period, source.Interval) }
+
+// eachSurvey visits the leaves that have a selector. It passes over the sources of each only once.
+func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
+	for _, l := range p.leaves {
+		if l.plan == nil {
+			continue
+		}
+		if l.survey == nil {
+			selection, err := e.selection(l.plan.Selector)
+			if err != nil {
+				return err
+			}
+			l.survey = e.takeSurvey(l.plan, selection, l.span(e.At))
+		}
+		visit(l)
+	}
+	return nil
+}
+
+func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span model.Span) *survey {
+	s := &survey{due: e.now + 1}
+	var seen inventory.Stream
+	for _, selected := range selection {
+		for i := range selected.Sources {
+			source := &selected.Sources[i]
+			if source.Start < span.To && !source.EndedBy(span.From) {
+				s.sources++
+			}
+			if p.isRangeSelector() {
+				lived := min(span.To, source.End, e.now) - max(span.From, source.Start)
+				s.density += float64(max(lived, 0)) / float64(spacing(source)) / float64(max(span.To-span.From, 1))
+			}
+			if source.Hold == 0 && p.then != "" {
+				s.withoutHold++
+			}
+			if source.Period != seen.Period || source.Hold != seen.Hold || source.End != seen.End { // most are alike
+				seen.Period, seen.Hold, seen.End = source.Period, source.Hold, source.End
+				s.reach, s.due = max(s.reach, source.Reach()), min(s.due, due(source, e.now))
+			}
+		}
+		if !p.without && len(p.grouping) > 0 {
+			for range selected.Variety(p.grouping) {
+				s.series++
+			}
+		}
+	}
+	if p.then == "" {
+		s.reach = 0
+	}
+	if p.across == "" || p.without || slices.Contains(p.grouping, inventory.MachineLabel) {
+		s.series = s.sources
+	}
+	s.series = max(1, min(s.series, s.sources))
+	return s
+}
+
+// cost is what evaluating a program at some instants takes.
+type cost struct {
+	// points is the most that one leaf has.
+	points, visits, readings, scanned float64
+}
+
+func (p *program) cost(whole Instants) (c cost) {
+	for _, l := range p.leaves {
+		at, visits := l.scope.when(whole)
+		series, steps := 1.0, float64(at.Count)
+		if l.plan != nil {
+			series = l.survey.series
+			if span := l.span(whole); l.plan.isRangeSelector() {
+				c.readings += l.survey.density * float64(span.To-span.From)
+				c.visits += l.survey.density * float64(l.plan.window) * steps / samplesInPoint
+			} else {
+				c.scanned += l.survey.sources * steps
+			}
+		}
+		c.points, c.visits = max(c.points, series*steps), c.visits+series*visits
+	}
+	return c
+}
+
+// stretchLength returns how many instants to evaluate at once, or the limit that a program is past.
+func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
+	if p.direct {
+		return at.Count, nil // the native question has limits of its own
+	}
+	if err := e.eachSurvey(p, func(*leaf) {}); err != nil {
+		return 0, err
+	}
+	length, points := at.Count, p.cost(at).points
+	for points > stretchPoints && length > 1 {
+		// Shorter stretches gain nothing once a subquery's range is most of what each needs.
+		half := (length + 1) / 2
+		fewer := p.cost(at.head(half)).points
+		if fewer > 0.8*points && points <= maxPoints {
+			break
+		}
+		length, points = half, fewer
+	}
+	c, stretches := p.cost(at.head(length)), float64(at.Count)/float64(length)
+	const remedy = "select fewer sources, shorten the range, or lengthen the step"
+	switch {
+	case points > maxPoints:
+		return 0, errPoints(points)
+	case c.readings*stretches > maxReadings:
+		return 0, tooLarge("the expression's functions need about %.0f readings, limit %d: select fewer sources, "+
+			"or shorten the range", c.readings*stretches, maxReadings)
+	case c.visits*stretches > maxVisits:
+		return 0, tooLarge("the expression's operators would visit about %.0f points, limit %d: %s",
+			c.visits*stretches, maxVisits, remedy)
+	case c.scanned*stretches > maxScanned:
+		return 0, tooLarge("the expression's selectors have about %.0f sources × steps, limit %d: %s",
+			c.scanned*stretches, int64(maxScanned), remedy)
+	}
+	return length, nil
+}
+
+// run evaluates a program a stretch at a time, so that only the result grows with the range.
+func (e *evaluation) run(p *program, at Instants) (all vector, _ error) {
+	length, err := e.stretchLength(p, at)
+	if err != nil {
+		return nil, err
+	}
+	before, index := e.held, map[string]int{}
+	for first := 0; first < at.Count; first += length {
+		v, err := p.root(at.after(first).head(length))
+		clear(e.shared)
+		if err != nil {
+			return nil, err
+		}
+		if length == at.Count {
+			return v, e.hold(before + v.bytes())
+		}
+		for _, s := range v {
+			key := string(s.Labels.Bytes(nil))
+			if _, found := index[key]; !found {
+				if err := e.reserve(len(all), 1, at.Count); err != nil {
+					return nil, err
+				}
+				index[key], all = len(all), append(all, Series{s.Labels, make([]bounds.Point, at.Count)})
+			}
+			copy(all[index[key]].Points[first:], s.Points)
+		}
+		if err := e.hold(before + all.bytes()); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,213 @@
+package expr
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// plan is a part of an expression that is one native question: an optional aggregation and a reduction over a
+// window, in either order, of a selector.
+type plan struct {
+	Selector
+	shift
+	window int64
+	// over reduces each source's readings before the aggregation, and then reduces the level after it.
+	// Both are empty for a range selector, which stands for the readings themselves.
+	over, then string
+	// across is empty if each source is a series of its own.
+	across   string
+	grouping []string
+	without  bool
+	// scales are the products and quotients with a positive number, innermost first. Each reduction
+	// but a count gives the same whether they come before it or after.
+	scales []scale
+	// observed asks for the result on the stored readings alone, as if it were exact.
+	observed bool
+}
+
+type scale struct {
+	op parser.ItemType
+	by float64
+}
+
+// overs maps PromQL's functions to the native reductions of a source's readings, and thens to those of a level.
+var (
+	overs = map[string]string{
+		"avg_over_time": "avg", "sum_over_time": "sum", "count_over_time": "count",
+		"min_over_time": "min", "max_over_time": "max", "last_over_time": "last",
+	}
+	thens = map[string]string{"avg_over_time": "avg", "min_over_time": "min", "max_over_time": "max"}
+)
+
+// acrosses lists the aggregations that are native reductions of a group, under the same names.
+var acrosses = []string{"sum", "avg", "count", "min", "max"}
+
+// pushDown returns the plan of an expression, or nil if no native question has its shape.
+func (c *compiler) pushDown(e parser.Expr) *plan {
+	if _, bare := e.(*parser.VectorSelector); c.guessing && !bare {
+		return nil // each source is estimated by itself
+	}
+	return c.planOf(e, c.Lookback)
+}
+
+// planOf takes a bare selector for each source's level or, with a lookback, its last reading in that.
+func (c *compiler) planOf(e parser.Expr, lookback int64) *plan {
+	switch e := Unwrap(e).(type) {
+	case *parser.VectorSelector:
+		p := c.planSelector(e, max(lookback, 1))
+		if lookback == 0 {
+			p.then = "last"
+		} else {
+			p.over = "last"
+		}
+		return p
+	case *parser.Call:
+		return c.planCall(e)
+	case *parser.AggregateExpr:
+		if !slices.Contains(acrosses, e.Op.String()) || slices.Contains(e.Grouping, VariantLabel) && e.Without {
+			return nil
+		}
+		return c.planOf(e.Expr, lookback).aggregated(e.Op.String(), e.Grouping, e.Without)
+	case *parser.BinaryExpr:
+		series, number := e.LHS, e.RHS
+		if _, leading := Unwrap(series).(*parser.NumberLiteral); leading && e.Op == parser.MUL {
+			series, number = number, series
+		}
+		by, ok := Unwrap(number).(*parser.NumberLiteral)
+		if ok && by.Val > 0 && !math.IsInf(by.Val, 0) && (e.Op == parser.MUL || e.Op == parser.DIV) {
+			if p := c.planOf(series, lookback); p != nil {
+				p.scales = append(p.scales, scale{e.Op, by.Val})
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// aggregated returns the plan with an aggregation around it, or nil. p may be nil.
+func (p *plan) aggregated(across string, grouping []string, without bool) *plan {
+	if p == nil || p.across != "" || p.then != "" && !p.isBare() || across == "count" && len(p.scales) > 0 {
+		return nil
+	}
+	p.across, p.without, p.grouping = across, without, slices.Compact(slices.Sorted(slices.Values(grouping)))
+	return p
+}
+
+func (c *compiler) planCall(call *parser.Call) *plan {
+	if len(call.Args) == 0 {
+		return nil
+	}
+	switch last := Unwrap(call.Args[len(call.Args)-1]).(type) {
+	case *parser.MatrixSelector:
+		if over, ok := overs[call.Func.Name]; ok {
+			p := c.planRange(last)
+			p.over = over
+			return p
+		}
+	case *parser.SubqueryExpr:
+		then := thenOf(call)
+		if then == "" || last.Step != 0 || last.StepExpr != nil {
+			return nil
+		}
+		if p := c.planOf(last.Expr, 0); p != nil && p.isBare() && !p.pinned {
+			inner := p.offset
+			p.then, p.window = then, c.length(last.Range.Milliseconds(), last.RangeExpr)
+			p.shift = c.subqueryShift(last)
+			p.offset += inner
+			return p
+		}
+	}
+	return nil
+}
+
+// thenOf returns the native reduction of a level that a function is, or "".
+func thenOf(call *parser.Call) string {
+	if share, ok := Unwrap(call.Args[0]).(*parser.NumberLiteral); ok && call.Func.Name == "quantile_over_time" {
+		if percent := math.Round(100 * share.Val); percent >= 1 && percent <= 99 && math.Abs(100*share.Val-percent) < 1e-9 {
+			return fmt.Sprintf("p%.0f", percent)
+		}
+	}
+	return thens[call.Func.Name]
+}
+
+func (c *compiler) planRange(e *parser.MatrixSelector) *plan {
+	return c.planSelector(e.VectorSelector.(*parser.VectorSelector), c.length(e.Range.Milliseconds(), e.RangeExpr))
+}
+
+func (c *compiler) planSelector(e *parser.VectorSelector, window int64) *plan {
+	p := &plan{Selector: NewSelector(e.LabelMatchers), window: window}
+	p.shift = c.shiftOf(e.OriginalOffset.Milliseconds(), e.OriginalOffsetExpr, e.Timestamp, e.StartOrEnd)
+	if e.Anchored || e.Smoothed {
+		c.fail(unsupported("an anchored or smoothed selector", "it would carry values across holes; leave the modifier out"))
+	}
+	if p.Metric() == "" {
+		c.fail(unsupported("a selector that does not name exactly one metric", `write it as load{site="ayr"}`))
+	}
+	return p
+}
+
+// length checks a range or a resolution.
+func (c *compiler) length(ms int64, arithmetic *parser.DurationExpr) int64 {
+	if arithmetic != nil {
+		c.fail(unsupported("arithmetic in a range", "write a plain duration, such as [90m]"))
+	} else if ms < 1 {
+		c.fail(wire.Invalidf("the range is shorter than 1ms: widen it"))
+	}
+	return max(ms, 1)
+}
+
+func (c *compiler) subqueryShift(e *parser.SubqueryExpr) shift {
+	return c.shiftOf(e.OriginalOffset.Milliseconds(), e.OriginalOffsetExpr, e.Timestamp, e.StartOrEnd)
+}
+
+func (c *compiler) shiftOf(offset int64, arithmetic *parser.DurationExpr, pin *int64, edge parser.ItemType) shift {
+	switch {
+	case arithmetic != nil:
+		c.fail(unsupported("arithmetic in an offset", "write a plain duration, such as offset 90m"))
+	case edge == parser.START:
+		return shift{offset, true, c.At.First}
+	case edge == parser.END:
+		return shift{offset, true, c.At.last()}
+	case pin != nil && (*pin < -wire.MaxTime || *pin > wire.MaxTime):
+		c.fail(wire.Invalidf("the time after @ is out of range: give Unix seconds"))
+	case pin != nil:
+		return shift{offset, true, *pin}
+	}
+	return shift{offset: offset}
+}
+
+// span returns the native range [from, to) that holds the same milliseconds as PromQL's windows
+// (t − window, t] that end at some instants.
+func (p *plan) span(ends Instants) (from, to int64) {
+	return ends.First - p.window + 1, ends.last() + 1
+}
+
+// isBare reports whether the plan asks for the level at each instant.
+func (p *plan) isBare() bool { return p.then == "last" }
+
+func (p *plan) isRangeSelector() bool { return p.over == "" && p.then == "" }
+
+// perMachine reports whether each source makes a series of its own with all its labels, less any
+// that "without" names.
+func (p *plan) perMachine() bool {
+	return p.across == "" || p.without && !slices.Contains(p.grouping, inventory.MachineLabel)
+}
+
+// keepsName reports whether results carry the metric's name, as they would in Prometheus.
+func (p *plan) keepsName() bool {
+	named := p.across == "" || !p.without && slices.Contains(p.grouping, NameLabel)
+	return named && len(p.scales) == 0 && (p.over == "last" || p.isBare() || p.isRangeSelector())
+}
+
+// question names the plan's native question, apart from its instants.
+func (p *plan) question() string {
+	return fmt.Sprintf("%q %s %d %s/%s/%s %q %t %t", p.Metric(), p.Machines, p.window, p.over, p.then, p.across,
+		strings.Join(p.grouping, "\x00"), p.without, p.keepsName())
+}

@@ -1,0 +1,250 @@
+package expr
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// scanned is the node of a native question.
+func (c *compiler) scanned(p *plan, s scope) node {
+	c.leaves = append(c.leaves, &leaf{plan: p, scope: s})
+	question := p.question()
+	c.uses[question]++
+	return func(at Instants) (v vector, err error) {
+		ends := p.of(at)
+		if c.uses[question] > 1 {
+			v, err = c.scanOnce(p, sharedKey{question, ends})
+		} else {
+			v, err = c.scan(p, ends)
+		}
+		if err == nil && c.guessing {
+			err = c.guess(p, ends.First, v)
+		}
+		for i := 0; i < len(p.scales) && err == nil; i++ {
+			op, by := bounds.Operators[p.scales[i].op.String()], bounds.Exactly(p.scales[i].by)
+			err = c.update(v, at.Count, func(p bounds.Point, _ int) bounds.Point { return op(p, by) })
+		}
+		return v, err
+	}
+}
+
+type sharedKey struct {
+	question string
+	ends     Instants
+}
+
+func (e *evaluation) sharedBytes() (n int64) {
+	for _, v := range e.shared {
+		n += v.bytes()
+	}
+	return n
+}
+
+// scanOnce is scan for a question that the expression repeats. Each use sees the same answer, even while
+// readings arrive, which [bounds.Share] relies on.
+func (e *evaluation) scanOnce(p *plan, key sharedKey) (_ vector, err error) {
+	shared, found := e.shared[key]
+	if !found {
+		if shared, err = e.scan(p, key.ends); err != nil {
+			return nil, err
+		}
+		e.shared[key] = shared
+	}
+	if err := e.reserve(0, len(shared), key.ends.Count); err != nil {
+		return nil, err
+	}
+	v := slices.Clone(shared)
+	return v, e.each(len(v), key.ends.Count, func(i int) { v[i].Points = slices.Clone(v[i].Points) })
+}
+
+// scan answers a plan for the windows that end at some instants.
+func (e *evaluation) scan(p *plan, ends Instants) (vector, error) {
+	p, asked, err := e.keepAfter1970(p, ends.distinct())
+	if err != nil || asked.Count == 0 {
+		return nil, e.excuseNoMatch(p, err)
+	}
+	answer, err := e.ask(p, asked)
+	if err != nil {
+		return nil, e.excuseNoMatch(p, err)
+	}
+	defer memory.Shrink(e.ctx, query.AnswerBytes(answer))
+	if err := e.reserve(0, len(answer.Series), ends.Count); err != nil {
+		return nil, err
+	}
+	const labelling = 64 // a series' labels take as long as so many points
+	v, snapshot := make(vector, len(answer.Series)), e.Inventory.Current()
+	return v, e.inRuns(len(v), ends.Count+labelling, func(from, to int) error {
+		var builder labels.ScratchBuilder
+		for i := from; i < to; i++ {
+			cells, points := &answer.Series[i], make([]bounds.Point, ends.Count)
+			v[i] = Series{p.labels(&builder, snapshot, cells.Labels), points}
+			for j := range points {
+				if ends.Step == 0 {
+					points[j] = p.point(cells, 0)
+				} else if cell := j - (ends.Count - asked.Count); cell >= 0 {
+					points[j] = p.point(cells, cell)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// point returns what a cell says. A stored reading shows that the group has a value, and so does the total of a
+// subquery, which is 0 while no source is on.
+func (p *plan) point(cells *wire.Series, i int) bounds.Point {
+	observed := cells.Observed[i]
+	if cells.Missing[i] == 0 || p.observed {
+		if math.IsNaN(observed) {
+			return bounds.Point{}
+		}
+		return bounds.Exactly(observed)
+	}
+	point := bounds.Point{Lower: cells.Lower[i], Upper: cells.Upper[i], Missing: cells.Missing[i]}
+	switch {
+	case math.IsNaN(point.Lower):
+		return bounds.Point{}
+	case !math.IsNaN(observed) || p.then != "" && !p.isBare() && (p.across == "sum" || p.across == "count"):
+		point.Presence = bounds.Certain
+	default:
+		point.Presence = bounds.Possible
+	}
+	return point
+}
+
+// ask runs a plan's native query.
+func (e *evaluation) ask(p *plan, ends Instants) (*wire.Answer, error) {
+	q := wire.Query{
+		Metric: p.Metric(), Match: p.Machines.String(), Step: wire.Duration(ends.Step),
+		Over: p.over, Then: p.then, Across: cmp.Or(p.across, "sum"), Detail: wire.DetailSummary,
+	}
+	if p.across == "" && p.then != "" {
+		q.Across = "max" // of one source. Unlike a sum, it has no level while that is off.
+	}
+	if ends.Count == 1 {
+		q.Step = wire.Duration(p.window)
+	}
+	q.From, q.To = p.span(ends)
+	by, err := e.by(p)
+	for err == nil {
+		q.By = by
+		request := query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: e.Asker}
+		request.OmitEnded = p.then == "" || p.across == "" || p.isBare() // they have no point, but in a subquery's sum
+		var answer *wire.Answer
+		if answer, err = e.Archive.Answer(e.ctx, request); err == nil && p.isBare() {
+			err = e.dropEmpty(request, answer)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// A machine declared meanwhile may have brought a label that "without" must group by.
+		if by, err = e.by(p); err == nil && slices.Equal(by, q.By) {
+			return answer, nil
+		}
+	}
+	return nil, err
+}
+
+// dropEmpty takes the value from the cells of a bare selector's sum or count in which no source is on.
+// Their level is 0, but PromQL gives no point for an aggregation of nothing.
+func (e *evaluation) dropEmpty(r query.Request, answer *wire.Answer) error {
+	isZero := func(cells *wire.Series, i int) bool { return cells.Missing[i] == 0 && cells.Observed[i] == 0 }
+	hasZero := func(cells wire.Series) bool {
+		for i := range cells.Observed {
+			if isZero(&cells, i) {
+				return true
+			}
+		}
+		return false
+	}
+	if r.Across != "sum" && r.Across != "count" || !slices.ContainsFunc(answer.Series, hasZero) {
+		return nil
+	}
+	counts := answer
+	if r.Across == "sum" { // which is 0 too if the sources are on and idle
+		var err error
+		r.Across = "count"
+		if counts, err = e.Archive.Answer(e.ctx, r); err != nil {
+			return err
+		}
+		defer memory.Shrink(e.ctx, query.AnswerBytes(counts))
+	}
+	// A complete cell never changes, but the second answer may have groups that the first has not.
+	key := func(cells *wire.Series) string { return fmt.Sprintf("%q", cells.Labels) }
+	countsOf := make(map[string]*wire.Series, len(counts.Series))
+	for i := range counts.Series {
+		countsOf[key(&counts.Series[i])] = &counts.Series[i]
+	}
+	for i := range answer.Series {
+		cells := &answer.Series[i]
+		count := countsOf[key(cells)]
+		for j := range cells.Observed {
+			if count != nil && isZero(cells, j) && isZero(count, j) {
+				cells.Observed[j] = math.NaN()
+			}
+		}
+	}
+	return nil
+}
+
+// by returns the labels by which the native query groups.
+func (e *evaluation) by(p *plan) ([]string, error) {
+	switch {
+	case p.perMachine():
+		return p.byMachine(e.Inventory.Current()), nil
+	case !p.without:
+		return slices.DeleteFunc(slices.Clone(p.grouping), func(name string) bool {
+			return name == NameLabel || name == VariantLabel
+		}), nil
+	}
+	names := map[string]bool{inventory.SiteLabel: true}
+	err := e.eachSource(p.Selector, func(source *inventory.Source) {
+		for _, l := range source.Machine.Labels {
+			names[l.Name] = true
+		}
+	})
+	maps.DeleteFunc(names, func(name string, _ bool) bool { return slices.Contains(p.grouping, name) })
+	return slices.Sorted(maps.Keys(names)), err
+}
+
+// labels returns what Prometheus would label a native group with.
+func (p *plan) labels(b *labels.ScratchBuilder, snapshot *inventory.Snapshot, native map[string]string) labels.Labels {
+	var machine *inventory.Machine
+	if p.perMachine() {
+		machine = termWith(snapshot, native)
+	}
+	return p.labelsOf(b, machine, native)
+}
+
+// labelsOf takes a machine's labels or, if that is nil, a group's.
+func (p *plan) labelsOf(b *labels.ScratchBuilder, machine *inventory.Machine, group map[string]string) labels.Labels {
+	b.Reset()
+	if p.keepsName() {
+		b.Add(NameLabel, p.Metric())
+	}
+	add := func(name, value string) {
+		if value != "" && (!p.without || !slices.Contains(p.grouping, name)) {
+			b.Add(name, value)
+		}
+	}
+	if machine != nil {
+		EachLabel(machine, add)
+	} else {
+		for name, value := range group {
+			add(name, value)
+		}
+	}
+	b.Sort()
+	return b.Labels()
+}

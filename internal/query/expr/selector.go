@@ -1,0 +1,99 @@
+package expr
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+)
+
+// The labels that are no machine's.
+const (
+	NameLabel = "__name__"
+	// VariantLabel marks a companion series. Its values are the variants other than Plain.
+	VariantLabel = "__lacuna__"
+)
+
+// Variant is one of the figures of a point. To Prometheus's clients each is a series of its own.
+type Variant string
+
+// The variants. Certain and Possible are 1 where a point certainly, or at least possibly, is in the result.
+const (
+	Plain    Variant = ""
+	Lower    Variant = "lower"
+	Upper    Variant = "upper"
+	Missing  Variant = "missing"
+	Certain  Variant = "certain"
+	Possible Variant = "possible"
+)
+
+// IsBound reports whether v is Lower or Upper.
+func (v Variant) IsBound() bool { return v == Lower || v == Upper }
+
+// Selector is a PromQL selector's matchers, sorted by what they choose.
+type Selector struct {
+	Names, Machines inventory.Matchers
+	variants        inventory.Matchers
+}
+
+// NewSelector takes matchers that [Parse] has checked.
+func NewSelector(matchers []*labels.Matcher) (s Selector) {
+	for _, text := range matchers {
+		m, err := new(inventory.MatcherSet).New(text.Type, text.Name, text.Value)
+		if err != nil {
+			panic(err)
+		}
+		switch m.Name {
+		case NameLabel:
+			s.Names = append(s.Names, m)
+		case VariantLabel:
+			s.variants = append(s.variants, m)
+		default:
+			s.Machines = append(s.Machines, m)
+		}
+	}
+	return s
+}
+
+// Metric returns the one metric that the selector names, or "".
+func (s Selector) Metric() string {
+	if len(s.Names) != 1 || s.Names[0].Type != labels.MatchEqual {
+		return ""
+	}
+	return s.Names[0].Value
+}
+
+// Variants returns those that an expression chooses, by its first selector with a matcher on [VariantLabel].
+// What is not in the result's unit must be asked for, since a threshold would be applied to it too.
+func Variants(e parser.Expr) []Variant {
+	for _, matchers := range parser.ExtractSelectors(e) {
+		on := slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return m.Name != VariantLabel })
+		if len(on) == 0 {
+			continue
+		}
+		choices, chosen := []Variant{Plain, Lower, Upper, Missing}, NewSelector(on).variants
+		if on[0].Type == labels.MatchEqual {
+			choices = append(choices, Certain, Possible)
+		}
+		return slices.DeleteFunc(choices, func(v Variant) bool { return !MatchAll(chosen, string(v)) })
+	}
+	return []Variant{Plain, Lower, Upper}
+}
+
+// MatchAll reports whether a value passes every matcher.
+func MatchAll(matchers inventory.Matchers, value string) bool {
+	return !slices.ContainsFunc(matchers, func(m *inventory.Matcher) bool { return !m.Matches(value) })
+}
+
+// EachLabel calls visit for every label of a machine that is not empty, site and machine included.
+func EachLabel(m *inventory.Machine, visit func(name, value string)) {
+	visit(inventory.MachineLabel, m.Name)
+	visit(inventory.SiteLabel, m.Site)
+	for _, l := range m.Labels {
+		if l.Value != "" {
+			visit(l.Name, l.Value)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package expr
+
+import (
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/sched"
+)
+
+// vector is the value of a part of an expression. No two of its series have the same labels. Whoever
+// gets one owns it, and may write the next result over it.
+type vector []Series
+
+const (
+	pointBytes = int64(unsafe.Sizeof(bounds.Point{}))
+	// seriesBytes is for a series with labels of the usual length, and its entries in maps.
+	seriesBytes = 256
+	// pointCost is the rough processor time of one operator for one point.
+	pointCost = 15 * time.Nanosecond
+	// pointsInTask is about a millisecond of work.
+	pointsInTask = 1 << 16
+)
+
+func (v vector) exact() bool {
+	return !slices.ContainsFunc(v, func(s Series) bool { return !s.Exact() })
+}
+
+func (v vector) bytes() (n int64) {
+	for i := range v {
+		n += max(seriesBytes, int64(v[i].Labels.ByteSize())) + pointBytes*int64(len(v[i].Points))
+	}
+	return n
+}
+
+// withoutAbsent drops the series that have no point.
+func (v vector) withoutAbsent() vector {
+	return slices.DeleteFunc(v, func(s Series) bool {
+		return !slices.ContainsFunc(s.Points, func(p bounds.Point) bool { return p.Presence != bounds.Absent })
+	})
+}
+
+// hold sets the memory that the evaluation has on its request's account.
+func (e *evaluation) hold(bytes int64) error {
+	if bytes < e.held {
+		memory.Shrink(e.ctx, e.held-bytes)
+	} else if err := memory.Grow(e.ctx, bytes-e.held); err != nil {
+		return err
+	}
+	e.held = bytes
+	return nil
+}
+
+// reserve makes room for more series of a vector that has some already.
+func (e *evaluation) reserve(had, more, steps int) error {
+	if points := float64(had+more) * float64(steps); points > maxPoints {
+		return errPoints(points)
+	}
+	return e.hold(e.held + int64(more)*(seriesBytes+pointBytes*int64(steps)))
+}
+
+// newVector returns series without labels, whose points are absent. Each has memory of its own, so that a
+// filter frees what it drops.
+func (e *evaluation) newVector(series, steps int) (vector, error) {
+	if err := e.reserve(0, series, steps); err != nil {
+		return nil, err
+	}
+	v := make(vector, series)
+	return v, e.each(series, steps, func(i int) { v[i].Points = make([]bounds.Point, steps) })
+}
+
+// each calls do for n items of so many points.
+func (e *evaluation) each(n, points int, do func(i int)) error {
+	return e.inRuns(n, points, func(from, to int) error {
+		for i := from; i < to; i++ {
+			do(i)
+		}
+		return nil
+	})
+}
+
+// inRuns works on n items of so many points, in the asker's share of the cores. do must not wait.
+func (e *evaluation) inRuns(n, points int, do func(from, to int) error) error {
+	if n*points <= pointsInTask/16 {
+		if err := e.ctx.Err(); err != nil {
+			return err
+		}
+		return do(0, n)
+	}
+	length := max(1, pointsInTask/points)
+	return e.Archive.Run(e.ctx, sched.Job{
+		Client: e.Asker, Cost: pointCost * time.Duration(n*points), Tasks: (n + length - 1) / length,
+		Run: func(task int) error { return do(task*length, min(n, (task+1)*length)) },
+	})
+}
+
+// update replaces each point that is not absent.
+func (e *evaluation) update(v vector, steps int, f func(p bounds.Point, step int) bounds.Point) error {
+	return e.each(len(v), steps, func(i int) {
+		for step, p := range v[i].Points {
+			if p.Presence != bounds.Absent {
+				v[i].Points[step] = f(p, step)
+			}
+		}
+	})
+}
+
+// grouping says which labels tell groups apart: the named ones, or all but those and the metric's name.
+type grouping struct {
+	names   []string
+	without bool
+}
+
+func newGrouping(names []string, without bool) grouping {
+	if without {
+		names = append(slices.Clone(names), NameLabel)
+	}
+	return grouping{slices.Compact(slices.Sorted(slices.Values(names))), without}
+}
+
+func (g grouping) key(buffer []byte, set labels.Labels) []byte {
+	if g.without {
+		return set.BytesWithoutLabels(buffer, g.names...)
+	}
+	return set.BytesWithLabels(buffer, g.names...)
+}
+
+func (g grouping) labels(set labels.Labels) labels.Labels {
+	if g.without {
+		return labels.NewBuilder(set).Del(g.names...).Labels()
+	}
+	return set.MatchLabels(true, g.names...)
+}
+
+// split returns the groups of a vector in the order of their first series, and where each key's is.
+func (g grouping) split(v vector) (groups []vector, index map[string]int) {
+	index = map[string]int{}
+	var key []byte
+	for _, s := range v {
+		key = g.key(key, s.Labels)
+		i, found := index[string(key)]
+		if !found {
+			i, groups = len(groups), append(groups, nil)
+			index[string(key)] = i
+		}
+		groups[i] = append(groups[i], s)
+	}
+	return groups, index
+}
+
+// everyLabel tells all series apart.
+var everyLabel = grouping{without: true}
+
+// merged joins the series that have come to have the same labels. As in Prometheus, it is an error if two have a
+// point at one instant. If they only possibly do, the bounds are for the cases without that error.
+func (v vector) merged() (vector, error) {
+	groups, _ := everyLabel.split(v)
+	v = v[:len(groups)]
+	for i, group := range groups {
+		v[i] = group[0]
+		for _, other := range group[1:] {
+			for step, p := range other.Points {
+				into := &v[i].Points[step]
+				if into.Presence == bounds.Certain && p.Presence == bounds.Certain {
+					return nil, unanswerable("two series of a result have the labels %.200s at one instant: "+
+						"keep a label that tells them apart, or match with group_left or group_right", other.Labels.String())
+				}
+				*into = bounds.Either(*into, p)
+			}
+		}
+	}
+	return v, nil
+}
+
+func dropName(set labels.Labels) labels.Labels {
+	return set.DropReserved(func(name string) bool { return name == NameLabel })
+}
+
+// withoutNames drops the metric's name, as every operator does that changes what a value means.
+func (v vector) withoutNames() (vector, error) {
+	mixed := slices.ContainsFunc(v, func(s Series) bool { return s.Labels.Get(NameLabel) != v[0].Labels.Get(NameLabel) })
+	for i := range v {
+		v[i].Labels = dropName(v[i].Labels)
+	}
+	if mixed {
+		return v.merged()
+	}
+	return v, nil
+}
+
+// columnsAtOnce is how many instants of a group are gathered in one pass, so that each line of the cache is
+// fetched once.
+const columnsAtOnce = 4
+
+// columnWork is given the points of a group's series at one instant, absent ones included.
+type columnWork func(group, step int, column []bounds.Point)
+
+// eachColumn calls work for every group and instant. The points are copies.
+func (e *evaluation) eachColumn(groups []vector, steps int, work columnWork) error {
+	blocks, series := (steps+columnsAtOnce-1)/columnsAtOnce, 0
+	for _, group := range groups {
+		series += len(group)
+	}
+	return e.inRuns(len(groups)*blocks, min(steps, columnsAtOnce)*series/max(1, len(groups)), func(from, to int) error {
+		var columns []bounds.Point
+		for task := from; task < to; task++ {
+			g, first := task/blocks, task%blocks*columnsAtOnce
+			n, width := len(groups[g]), min(columnsAtOnce, steps-first)
+			columns = slices.Grow(columns[:0], n*width)[:n*width]
+			for i := range groups[g] {
+				for j, p := range groups[g][i].Points[first : first+width] {
+					columns[j*n+i] = p
+				}
+			}
+			for j := range width {
+				work(g, first+j, columns[j*n:(j+1)*n])
+			}
+		}
+		return nil
+	})
+}
+
+// reduce makes one series without labels of each group, from the points that are not absent.
+func (e *evaluation) reduce(
+	groups []vector, steps int, f func(step int, points []bounds.Point) bounds.Point,
+) (vector, error) {
+	v, err := e.newVector(len(groups), steps)
+	if err != nil {
+		return nil, err
+	}
+	return v, e.eachColumn(groups, steps, func(group, step int, column []bounds.Point) {
+		v[group].Points[step] = f(step, slices.DeleteFunc(column, func(p bounds.Point) bool {
+			return p.Presence == bounds.Absent
+		}))
+	})
+}

@@ -1,0 +1,190 @@
+package expr
+
+import (
+	"context"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// windows is a function of a range vector, at some instants.
+type windows struct {
+	function  bounds.WindowFunction
+	length    int64
+	ends      Instants
+	parameter []bounds.Point
+}
+
+// windowed is the node of a function of a range vector that no native question answers.
+func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node {
+	if c.guessing {
+		return c.fail(unsupported("an estimate of "+name, "estimates are for levels; leave out the estimate, or the range"))
+	}
+	var ranged, parameter parser.Expr = nil, &parser.NumberLiteral{}
+	for _, argument := range arguments {
+		if isScalar(argument) {
+			parameter = argument
+		} else {
+			ranged = Unwrap(argument)
+		}
+	}
+	var apply func(*windows) (vector, error)
+	var moved shift
+	var length int64
+	if selector, ok := ranged.(*parser.MatrixSelector); ok {
+		if name == "present_over_time" {
+			counted := c.node(&parser.Call{Func: parser.Functions["count_over_time"], Args: arguments}, s)
+			return c.filtering(counted, nil, func(p bounds.Point, _ []bounds.Point) bounds.Point { return p.At(1) })
+		}
+		p := c.planRange(selector)
+		c.leaves = append(c.leaves, &leaf{plan: p, scope: s})
+		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) { return c.ofReadings(p, w) }
+	} else {
+		sub := ranged.(*parser.SubqueryExpr)
+		moved, length = c.subqueryShift(sub), c.length(sub.Range.Milliseconds(), sub.RangeExpr)
+		apply = c.subquery(sub, moved, length, s)
+	}
+	scalar := c.node(parameter, s.reduced())
+	function, _ := bounds.WindowFunctionNamed(name)
+	n := node(func(at Instants) (vector, error) {
+		v, err := scalar(at)
+		if err != nil {
+			return nil, err
+		}
+		w := &windows{function, length, moved.of(at), v[0].Points}
+		for i := 0; name == "predict_linear" && i < at.Count; i++ { // it looks ahead of the instant, not of the window
+			w.parameter[i] = bounds.Add(w.parameter[i], bounds.Exactly(float64(at.At(i)-w.ends.At(i))/1000))
+		}
+		return apply(w)
+	})
+	if name == "last_over_time" || name == "first_over_time" {
+		return n
+	}
+	return n.then(vector.withoutNames)
+}
+
+// subquery evaluates its expression once, at each multiple of its resolution that any window holds.
+func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s scope) func(*windows) (vector, error) {
+	resolution, above := c.resolution(e), s.when
+	s.inner, s.shift.offset, s.shift.pinned = true, s.shift.offset+moved.offset, s.shift.pinned || moved.pinned
+	s.when = func(whole Instants) (Instants, float64) {
+		at, visits := above(whole)
+		return moved.of(at).inside(length, resolution), visits + float64(at.Count)*float64(length/resolution+1)/samplesInPoint
+	}
+	c.leaves = append(c.leaves, &leaf{scope: s})
+	operand := c.node(e.Expr, s)
+	return func(w *windows) (vector, error) {
+		inside := w.ends.inside(length, resolution)
+		if inside.Count == 0 {
+			return nil, nil
+		}
+		v, err := operand(inside)
+		if err == nil {
+			err = c.reserve(0, len(v), w.ends.Count)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return v, c.inRuns(len(v), inside.Count+w.visits(int(length/resolution)), func(from, to int) error {
+			var h history
+			for i := from; i < to; i++ {
+				h.fromPoints(v[i].Points, inside)
+				if v[i].Points = w.of(c.ctx, &h); v[i].Points == nil {
+					return c.ctx.Err()
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// resolution returns a subquery's. If it names none, that is the shortest period of its sources, since a level
+// changes only from one slot to the next.
+func (c *compiler) resolution(e *parser.SubqueryExpr) int64 {
+	if e.Step != 0 || e.StepExpr != nil {
+		return c.length(e.Step.Milliseconds(), e.StepExpr)
+	}
+	shortest := int64(model.Forever)
+	for _, matchers := range parser.ExtractSelectors(e.Expr) {
+		if err := c.eachSource(NewSelector(matchers), func(source *inventory.Source) {
+			shortest = min(shortest, spacing(source))
+		}); err != nil {
+			c.fail(err)
+		}
+	}
+	if shortest == model.Forever {
+		return int64(wire.Minute)
+	}
+	return shortest
+}
+
+// visits returns the work for one series, in points, if each window has so many samples.
+func (w *windows) visits(samples int) int { return w.ends.Count * (4 + samples/samplesInPoint) }
+
+// of returns the function of each window of a series, or nil once ctx has ended.
+func (w *windows) of(ctx context.Context, h *history) []bounds.Point {
+	points, caller := make([]bounds.Point, w.ends.Count), bounds.NewCaller()
+	var window bounds.Window
+	for i := range points {
+		if h.cut(&window, w.ends.At(i)-w.length, w.ends.At(i)); i%64 == 0 && ctx.Err() != nil {
+			return nil
+		}
+		points[i] = caller.Call(w.function, &window, w.parameter[i])
+	}
+	return points
+}
+
+// history is what is known of one series: the readings and holes of a source, or the points of a subquery.
+type history struct {
+	labels  labels.Labels
+	missing int64
+	samples []promql.FPoint
+	// holes are in time order, and apart.
+	holes []hole
+}
+
+// hole is a doubt that a window may take part of. It has at most one sample in each of its periods.
+type hole struct {
+	bounds.Doubt
+	period int64
+}
+
+func (h *history) fromPoints(points []bounds.Point, at Instants) {
+	h.samples, h.holes = h.samples[:0], h.holes[:0]
+	for i, p := range points {
+		switch t := at.At(i); {
+		case p.Presence == bounds.Certain && p.Known():
+			h.samples = append(h.samples, promql.FPoint{T: t, F: p.Lower})
+			if p.Missing > 0 { // exact, but not complete
+				h.holes = append(h.holes, hole{bounds.Doubt{Point: p, First: t, Last: t}, 1})
+			}
+		case p.Presence != bounds.Absent:
+			h.holes = append(h.holes, hole{bounds.Doubt{Point: p, First: t, Last: t, Count: 1}, 1})
+		}
+	}
+}
+
+// cut sets a window to the part of the history in (from, to].
+func (h *history) cut(w *bounds.Window, from, to int64) {
+	samples := h.samples[sort.Search(len(h.samples), func(i int) bool { return h.samples[i].T > from }):]
+	samples = samples[:sort.Search(len(samples), func(i int) bool { return samples[i].T > to })]
+	*w = bounds.Window{From: from, To: to, Samples: samples, Doubts: w.Doubts[:0]}
+	for _, hole := range h.holes[sort.Search(len(h.holes), func(i int) bool { return h.holes[i].Last > from }):] {
+		if hole.First > to {
+			break
+		}
+		hole.First, hole.Last = max(hole.First, from+1), min(hole.Last, to)
+		slots := int(model.Floor(hole.Last, hole.period)-model.Floor(hole.First, hole.period))/int(hole.period) + 1
+		hole.Count = min(hole.Count, slots)
+		if w.Missing += hole.Missing * int64(max(hole.Count, 1)); hole.Count > 0 {
+			w.Doubts = append(w.Doubts, hole.Doubt)
+		}
+	}
+}
