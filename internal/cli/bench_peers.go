@@ -26,6 +26,7 @@ type benchPeersCmd struct {
 	Metrics         []sim.Metric  `default:"running_jobs" help:"Metrics to compare on, each in a table of its own (default: ${default})."`
 	LoadOnly        bool          `xor:"only" help:"Measure only the backlog and the bytes."`
 	LiveOnly        bool          `xor:"only" help:"Measure only the live readings."`
+	Expressions     bool          `xor:"only" help:"Measure only PromQL expressions over the whole federation, of running_jobs and free_cpus."`
 	LiveFor         time.Duration `default:"10s" help:"How long live readings are timed, after half as long to warm up (default: ${default})."`
 	MixFor          time.Duration `default:"20s" help:"How long the mix of questions is asked (default: ${default})."`
 	CPUs            bench.CPUs    `name:"cpus" placeholder:"0-7" help:"Confine each store to these CPUs, and this program to the others."`
@@ -77,6 +78,19 @@ func (b *benchPeersCmd) Run(ctx context.Context, console *Console) (differences 
 		return err
 	}
 	start := time.Now().UnixMilli()/sim.Day*sim.Day - peers.History - sim.Day
+	if b.Expressions {
+		config := sim.Config{Seed: b.Seed, Machines: b.Machines}
+		for _, metric := range peers.ExpressionMetrics {
+			config.Streams = append(config.Streams, sim.Stream{Metric: metric, Start: start})
+		}
+		f, err := sim.New(config)
+		if err != nil {
+			return err
+		}
+		return peers.Comparison{
+			Federation: f, Peers: stores, CPUs: b.CPUs, Dir: b.Data, Port: int(b.Port), Log: benchLog(console),
+		}.Expressions(ctx, console.Out)
+	}
 	for _, metric := range b.Metrics {
 		f, err := sim.New(sim.Config{
 			Seed: b.Seed, Machines: b.Machines, NoHolds: b.NoHolds,

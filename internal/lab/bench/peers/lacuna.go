@@ -87,8 +87,7 @@ func (l *lacuna) ask(ctx context.Context, ask question) (reply, error) {
 		if ask.row == held { // it would give bounds on the readings taken, not the number stored
 			return reply{}, errNoSuchThing
 		}
-		urls := l.local.URLs()
-		return promAPI{base: urls[l.turn.Add(1)%uint64(len(urls))], levels: !l.f.NoHolds}.ask(ctx, l.metric, ask)
+		return l.api().ask(ctx, l.metric, ask)
 	}
 	q := ask.native()
 	switch q.Metric = l.metric; {

@@ -108,7 +108,7 @@ func (p *promQL) settle(ctx context.Context) error {
 }
 
 func (p *promQL) ask(ctx context.Context, q question) (reply, error) {
-	return promAPI{base: p.base, noCache: true}.ask(ctx, p.metric, q)
+	return p.api().ask(ctx, p.metric, q)
 }
 
 // promAPI is a server's Prometheus API.
