@@ -5,11 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -52,7 +57,37 @@ func (c *evalCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	return c.evaluate(ctx, console, x, func(*client.Client) error { return nil })
+	return c.evaluate(ctx, console, x)
+}
+
+// labelsIn returns the machines' labels that an expression selects, groups or matches by. It returns none if the
+// expression makes labels of its own, and leaves it to the archive to explain one that is not PromQL.
+func labelsIn(ctx context.Context, text string) (names []string) {
+	parsed, err := expr.Parse(ctx, text)
+	if err != nil {
+		return nil
+	}
+	relabels := false
+	parser.Inspect(parsed, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.VectorSelector:
+			for _, m := range node.LabelMatchers {
+				names = append(names, m.Name)
+			}
+		case *parser.AggregateExpr:
+			names = append(names, node.Grouping...)
+		case *parser.BinaryExpr:
+			if m := node.VectorMatching; m != nil {
+				names = slices.Concat(names, m.MatchingLabels, m.Include)
+			}
+		case *parser.Call:
+			relabels = relabels || strings.HasPrefix(node.Func.Name, "label_")
+		}
+		return nil
+	})
+	return slices.DeleteFunc(names, func(name string) bool {
+		return relabels || name == expr.NameLabel || name == expr.VariantLabel
+	})
 }
 
 type nowCmd struct {
@@ -71,21 +106,19 @@ func (c *nowCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	return c.evaluate(ctx, console, x, func(archive *client.Client) error {
-		return checkLabels(ctx, archive, c.Match, c.By...)
-	})
+	if _, err := inventory.ParseMatchers(c.Match); err != nil {
+		return usageError(err)
+	}
+	return c.evaluate(ctx, console, x)
 }
 
-// evaluate asks once a check has passed, and prints the answer.
-func (f *evaluationFlags) evaluate(
-	ctx context.Context, console *Console, x client.Expression, check func(*client.Client) error,
-) error {
+func (f *evaluationFlags) evaluate(ctx context.Context, console *Console, x client.Expression) error {
 	archive, err := f.asker()
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	if err := check(archive); err != nil {
+	if err := checkLabels(ctx, archive, "", labelsIn(ctx, x.Expr)...); err != nil {
 		return err
 	}
 	answer, err := archive.Evaluate(ctx, x)

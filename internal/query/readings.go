@@ -42,7 +42,7 @@ func (e *Service) WritePlainReadings(ctx context.Context, asker string, s wire.S
 func (e *Service) writeReadings(
 	ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool,
 ) error {
-	totals, err := e.readings(ctx, asker, s, plain, out.Source)
+	totals, err := e.readings(ctx, s, &readingsStream{asker: asker, plain: plain, each: out.Source})
 	if err != nil {
 		return err
 	}
@@ -51,25 +51,23 @@ func (e *Service) writeReadings(
 
 // Readings calls each with every matched source in order, and returns the totals. A source with
 // very many readings comes in several calls, of which only the first has its report. The argument
-// is valid until each returns.
+// is valid until each returns. Somebody waits for it, so it is never background work.
 func (e *Service) Readings(
 	ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error,
 ) (*wire.Readings, error) {
-	return e.readings(ctx, asker, s, false, each)
+	return e.readings(ctx, s, &readingsStream{asker: asker, awaited: true, each: each})
 }
 
-func (e *Service) readings(
-	ctx context.Context, asker string, s wire.Selection, plain bool, each func(*wire.SourceReadings) error,
-) (*wire.Readings, error) {
+// readings runs a copy of a stream on each plan.
+func (e *Service) readings(ctx context.Context, s wire.Selection, like *readingsStream) (*wire.Readings, error) {
 	if err := checkRange(s); err != nil {
 		return nil, err
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
-	err := e.withPlan(ctx, asker, s, func(p *plan) error {
-		stream := &readingsStream{
-			Service: e, plan: p, asker: asker, span: model.Span{From: s.From, To: s.To}, each: each,
-		}
-		stream.plain, stream.spelledOut = plain, spelledOuts.Get().(*spelledOut)
+	err := e.withPlan(ctx, like.asker, s, func(p *plan) error {
+		stream := *like
+		stream.Service, stream.plan, stream.span = e, p, model.Span{From: s.From, To: s.To}
+		stream.spelledOut = spelledOuts.Get().(*spelledOut)
 		defer spelledOuts.Put(stream.spelledOut)
 		err := stream.run(ctx)
 		totals.Inventory, totals.Counts = p.snapshot.Version, render.Counts(stream.stored, stream.counts)
@@ -90,7 +88,8 @@ type readingsStream struct {
 	span  model.Span
 	each  func(*wire.SourceReadings) error
 	plain bool
-	bulk  bool
+	// A stream that is not awaited is bulk if it is long.
+	awaited, bulk bool
 
 	stored int64
 	counts model.Counts
@@ -147,7 +146,7 @@ func (r *readingsStream) run(ctx context.Context) error {
 		return err
 	}
 	pages, slots := r.pages()
-	r.bulk = slots > bulkSlots
+	r.bulk = slots > bulkSlots && !r.awaited
 	expected := min(slots, (pagesAhead+1)*pageReadings) * readingBytes
 	if err := held.Grow(ctx, expected); err != nil {
 		return err

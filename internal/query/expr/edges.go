@@ -19,7 +19,7 @@ func (e *evaluation) oldest(p *plan) int64 {
 	if spans := snapshot.Forgotten(); len(spans) > 0 && !snapshot.NamesKnownMachines(p.Machines) {
 		return spans[len(spans)-1].To
 	}
-	return snapshot.Horizon
+	return max(snapshot.Horizon, 0)
 }
 
 // skipExpired leaves out the first steps of a dashboard that reaches back beyond the oldest day. If all

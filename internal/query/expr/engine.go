@@ -50,6 +50,8 @@ type Inventory interface {
 type Engine struct {
 	Archive   Archive
 	Inventory Inventory
+	// StretchPoints is how many points a part of an expression should have at once. Default: 4 million.
+	StretchPoints int
 }
 
 // Settling says what becomes of instants whose readings are not all due yet.

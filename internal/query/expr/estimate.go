@@ -54,7 +54,7 @@ func (e *evaluation) guess(p *plan, at int64, levels vector) error {
 			s.Points[0], unknown = bounds.Point{}, unknown+1
 		}
 	}
-	e.inform("the estimate is a guess, and no bound: of the uncertain sources of %.100q, it takes the last known value of %d, "+
-		"and leaves out %d that have no reading in %s", p.Metric(), carried, unknown, estimateLookback)
+	e.inform("the estimate is a guess, and no bound. Uncertain sources of %.100q: %d at their last known value, "+
+		"and %d left out for having no reading in %s", p.Metric(), carried, unknown, estimateLookback)
 	return nil
 }

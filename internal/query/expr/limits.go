@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -24,8 +25,7 @@ const (
 	maxScanned = 20_000_000_000
 )
 
-// stretchPoints is how many points a part of an expression should have at once. Tests lower it.
-var stretchPoints = 4_000_000.0
+const defaultStretchPoints = 4_000_000
 
 func errPoints(points float64) error {
 	return tooLarge("the expression needs %.0f points (series × steps) at once, limit %d: "+
@@ -171,7 +171,7 @@ func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
 		return 0, err
 	}
 	length, points := at.Count, p.cost(at).points
-	for points > stretchPoints && length > 1 {
+	for points > float64(cmp.Or(e.StretchPoints, defaultStretchPoints)) && length > 1 {
 		// Shorter stretches gain nothing once a subquery's range is most of what each needs.
 		half := (length + 1) / 2
 		fewer := p.cost(at.head(half)).points
