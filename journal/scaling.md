@@ -3,7 +3,7 @@
 The goal is ten times the sources on up to 100 small nodes, at 80% or more of the capacity per core that six
 nodes give, and a federation of 300 sites that comes back all at once. The first half of this page ran on one machine of 32
 cores, most of it beside other heavy work, so we compared processor time and took rates as hints. From
-[Real machines](#real-machines) on, each node had a virtual machine. The figures of today are in [performance.md](../docs/performance.md#growth).
+[Real machines](#real-machines) on, each node had a virtual machine. This page is about the first version, and [growth.md](growth.md) goes on from it.
 
 ## A reconnection took the cluster down for minutes
 
@@ -168,5 +168,5 @@ for half a minute. The simulator's sites open a connection for each of up to 64 
 - Every node holds the whole inventory, and connections to all others: about 50 MB of buffers at 96 nodes.
 
 On one node's sockets, replica frames and their bare TCP acknowledgements were about 40% of the packets, and heartbeats 30%. We would next answer a barrier on the
-connection that asked, and let heavy parts share barriers. Neither is built. Placing the sites that are asked about together on one group of nodes would gain more,
+connection that asked, and let heavy parts share barriers. [Both were built later](shared-barriers.md). Placing the sites that are asked about together on one group of nodes would gain more,
 but the archive does not know which those are.

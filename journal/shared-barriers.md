@@ -76,3 +76,21 @@ The waits point both ways, on cores that other programs used too. Whether capaci
 A round only delays the start of each shard's own barrier, and suggests a peer. The listing, the debts and the peer's
 revision are as before, and all come after the last request joined. In the seeds with two shards about half the queries
 read both, and nodes are busy half the time.
+
+## Step 3: the transport
+
+24 processes on loopback, in three zones, with 4,000 machines. The level mix ran at 200 questions a second for 8 s, twice, and
+TCP's own counters gave the packets between nodes. They include the idle traffic of the benchmark's 13 s, about 39 a question. The cores were overloaded by other work.
+
+| packets for each question | all | with data | bare acknowledgements |
+|---|---|---|---|
+| each node sends on the connection that it dialed | 132, 129 | 75, 72 | 57, 56 |
+| both send live messages on one connection (6b65388) | 103, 96 | 73, 68 | 30, 29 |
+| and replies stand in for heartbeats (394e951) | 103, 94 | 73, 67 | 30, 28 |
+
+- **One connection** halves the bare acknowledgements. It is the one that the first name dialed, and not whichever asked: that would
+  reorder a sender's messages at every turn. It is used only if it comes from the process that answers at the peer's address.
+- **Replies as heartbeats showed nothing here.** With 24 nodes a peer's turn comes every 1.15 s, before replies could put it off, and at this
+  rate few calls overlap. By arithmetic it can cut a resting node's 63 heartbeats a second to 20 at 96 nodes. That was not measured apart.
+  Only a reply counts. A message that arrives shows nothing about the other direction.
+- Neither step was timed apart on separate machines; the runs for that were lost to a mistake in a script. Both are in all of [those runs](growth.md).

@@ -16,7 +16,7 @@ const (
 const slicesTogether = 4
 
 // What a home's machines and heat count for, beside the machines on each of a shard's three nodes. More of either
-// evens out the questions no further, and makes the disks uneven; see journal/scaling.md.
+// evens out the questions no further, and makes the disks uneven; see journal/growth.md.
 const homeWeight, heatWeight = 2, 0.5
 
 // loads counts what the slices put on each shard and node.
