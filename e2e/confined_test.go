@@ -16,14 +16,20 @@ func (w *world) confined(args []string) error {
 		"/v1/query" + native + "&then=max&across=max&partial=true",
 		"/v1/query" + native + "&by=site&step=day&match=" + url.QueryEscape(`site=~".+"`),
 		"/v1/query" + native + "&by=site&match=" + url.QueryEscape(`machine=~"(.?){40}[0-9]"`), // a costly match
+		"/v1/now?metric=jobs&by=site&estimate=true",
+		fmt.Sprintf("/v1/eval?expr=max(jobs)&estimate=true&time=%d", minute(11)),
 		"/api/v1/labels", "/api/v1/metadata", "/api/v1/series?match[]=" + url.QueryEscape(`{__name__=~".+"}`),
 	}
 	for _, label := range []string{"site", "machine", "__name__", "__interval__", "__hold__"} {
 		paths = append(paths, "/api/v1/label/"+label+"/values")
 	}
 	at := fmt.Sprint(minute(9) / 1000)
-	for _, expr := range []string{"jobs", "max(jobs)", "max_over_time(jobs[9m])", "max_over_time(max(jobs)[9m:])"} {
-		paths = append(paths, "/api/v1/query?time="+at+"&query="+url.QueryEscape(expr),
+	for _, expr := range []string{
+		"jobs", "max(jobs)", "max_over_time(jobs[9m])", "max_over_time(max(jobs)[9m:])",
+		"quantile_over_time(0.5, jobs[9m])", "topk(1, jobs)", "max without (gpu) (jobs)",
+	} {
+		paths = append(paths, fmt.Sprintf("/v1/eval?time=%d&expr=%s", minute(9), url.QueryEscape(expr)),
+			"/api/v1/query?time="+at+"&query="+url.QueryEscape(expr),
 			"/api/v1/query_range?step=60&start="+at+"&end="+at+"&query="+url.QueryEscape(expr))
 	}
 	paths = append(paths, "/api/v1/query?time="+at+"&query="+url.QueryEscape("jobs[9m]"))

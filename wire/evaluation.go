@@ -48,6 +48,8 @@ type Evaluation struct {
 	// Exact is true if no missing reading can change any point, or which points there are.
 	Exact  bool              `json:"exact"`
 	Series []EvaluatedSeries `json:"series"`
+	// Sites are those that the asker's token is limited to, if it is. The answer is about no others.
+	Sites []string `json:"sites,omitempty"`
 	// Warnings name what is amiss. Infos say what was answered.
 	Warnings []string `json:"warnings,omitempty"`
 	Infos    []string `json:"infos,omitempty"`
@@ -91,7 +93,8 @@ func (x Expression) Values() url.Values {
 
 // ParseExpression reads the parameters of /v1/eval. Its errors are of type *[Error].
 func ParseExpression(v url.Values, now time.Time) (x Expression, err error) {
-	if err := CheckParameters(v, "expr", "time", "from", "to", "step", "bound", "certain", "estimate"); err != nil {
+	err = CheckParameters(v, "expr", "time", "from", "to", "tz", "step", "bound", "certain", "estimate")
+	if err != nil {
 		return x, err
 	}
 	if x.Expr = v.Get("expr"); strings.TrimSpace(x.Expr) == "" {
@@ -107,13 +110,17 @@ func ParseExpression(v url.Values, now time.Time) (x Expression, err error) {
 	return x, cmp.Or(errs[:]...)
 }
 
-func (x *Expression) parseInstants(v url.Values, now time.Time) (err error) {
+func (x *Expression) parseInstants(v url.Values, now time.Time) error {
+	zone, err := LoadZone(v.Get("tz"))
+	if err != nil {
+		return err
+	}
 	at, from, to, step := v.Get("time"), v.Get("from"), v.Get("to"), v.Get("step")
 	switch {
 	case from+to+step == "" && at == "":
 		return nil
 	case from+to+step == "":
-		if x.Time, err = ParseTime(at, now); err != nil {
+		if x.Time, err = ParseTimeIn(at, now, zone); err != nil {
 			return Invalidf("time: %v", err)
 		}
 		x.Time = max(x.Time, 1) // 0 stands for the present
@@ -125,10 +132,10 @@ func (x *Expression) parseInstants(v url.Values, now time.Time) (err error) {
 	case x.Estimate:
 		return Invalidf("an estimate is for one instant: leave out from, to and step")
 	}
-	if x.From, err = ParseTime(from, now); err != nil {
+	if x.From, err = ParseTimeIn(from, now, zone); err != nil {
 		return Invalidf("from: %v", err)
 	}
-	if x.To, err = ParseTime(cmp.Or(to, "now"), now); err != nil {
+	if x.To, err = ParseTimeIn(cmp.Or(to, "now"), now, zone); err != nil {
 		return Invalidf("to: %v", err)
 	}
 	if x.Step, err = ParseDuration(step); err != nil {

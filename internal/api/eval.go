@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -75,6 +76,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 		return err
 	}
 	reply := evaluation(x, result)
+	reply.Sites, _ = query.SitesOf(r.Context())
 	if request.Settling == expr.Present {
 		reply.Age = wire.Duration(now - result.At.First)
 	}

@@ -210,6 +210,7 @@ paths:
         - {name: time, in: query, description: The one instant., schema: {type: string}}
         - {name: from, in: query, description: The first instant of a range., schema: {type: string}}
         - {name: to, in: query, description: "The end of a range, which is included.", schema: {type: string, default: now}}
+        - {name: tz, in: query, description: The time zone of plain dates and times. Steps stay fixed., schema: {type: string}}
         - {name: step, in: query, description: The time from one instant of a range to the next., schema: {type: string}}
         - name: bound
           in: query
@@ -707,6 +708,7 @@ components:
       type: object
       required: [expr, times, exact, series]
       properties:
+        sites: {$ref: "#/components/schemas/Names"}
         expr: {type: string}
         times: {type: array, items: {type: integer, format: int64}, description: The instants that were answered.}
         age: {type: string, description: "In an answer about the present, how long ago its instant was."}

@@ -24,6 +24,7 @@ type evalCmd struct {
 	From    string `placeholder:"TIME" help:"Instead, the first instant of a range: a date, RFC 3339, Unix ms or now-7d."`
 	To      string `placeholder:"TIME" help:"The end of the range, included (default: now)."`
 	Step    string `placeholder:"DURATION" help:"The time from one instant of the range to the next, such as 1h."`
+	Zone    string `name:"tz" placeholder:"ZONE" help:"Time zone of plain dates and times (default: UTC)."`
 	Bound   string `placeholder:"lower|upper" help:"Have filters and top-k judge each series by this bound."`
 	Certain bool   `help:"Leave out what is only possibly in the result."`
 	evaluationFlags
@@ -38,6 +39,10 @@ type evaluationFlags struct {
 }
 
 func (c *evalCmd) Run(ctx context.Context, console *Console) error {
+	zone, err := wire.LoadZone(c.Zone)
+	if err != nil {
+		return usageError(err)
+	}
 	now := time.Now()
 	v := url.Values{
 		"expr": {c.Expr}, "step": {c.Step}, "bound": {c.Bound},
@@ -47,7 +52,7 @@ func (c *evalCmd) Run(ctx context.Context, console *Console) error {
 		if text == "" {
 			continue
 		}
-		ms, err := parseTime(text, now)
+		ms, err := parseTimeIn(text, now, zone)
 		if err != nil {
 			return usageError(fmt.Errorf("--%s: %w", name, err))
 		}
@@ -113,14 +118,11 @@ func (c *nowCmd) Run(ctx context.Context, console *Console) error {
 }
 
 func (f *evaluationFlags) evaluate(ctx context.Context, console *Console, x client.Expression) error {
-	archive, err := f.asker()
+	archive, err := f.askerAbout(ctx, "", labelsIn(ctx, x.Expr)...)
 	if err != nil {
 		return err
 	}
 	defer archive.Close()
-	if err := checkLabels(ctx, archive, "", labelsIn(ctx, x.Expr)...); err != nil {
-		return err
-	}
 	answer, err := archive.Evaluate(ctx, x)
 	if client.HasCode(err, client.CodeInvalid) {
 		return usageError(err)
@@ -140,6 +142,7 @@ func (f *evaluationFlags) evaluate(ctx context.Context, console *Console, x clie
 		return err
 	}
 	writeEvaluationNotes(notes, answer)
+	writeSites(console.Err, answer.Sites)
 	if f.RequireExact && !answer.Exact {
 		return exitError{errors.New("the answer is not exact"), exitIncomplete}
 	}

@@ -60,6 +60,16 @@ class ClientTest(unittest.TestCase):
         self.assert_column(silent, "machine", ["n2", "n1"])
         self.assert_column(silent, "upper_falls", [math.inf, 10])
 
+    def test_expressions(self) -> None:
+        paris = Client(tz="Europe/Paris")
+        frame = paris.eval('sum(jobs{site="ayr"}) > 5', "2026-01-01T02:10", "2026-01-01T03:10", step="20m")
+        self.assert_column(frame, "presence", ["certain", "possible", "certain"])
+        self.assert_column(frame, "value", [6, None, 6])
+        self.assert_column(frame, "complete", [True, False, True])
+        present = self.archive.now("jobs", by="site")
+        self.assert_column(present, "upper", [60, math.inf])
+        self.assert_column(present, "complete", [False, False])
+
     def test_errors_name_their_cause(self) -> None:
         for client, by, code, cause in [
             (self.archive, "sight", "invalid", 'nearest is "site"'),
