@@ -11,8 +11,9 @@ import (
 // maxWindowReadings bounds the readings that are decoded for one window.
 const maxWindowReadings = 1 << 20
 
-// blockLength is that of the store's blocks at the usual period.
-const blockLength = 6 * model.Hour
+// A decoded day of cachedSources stays in a core's cache. More go by blockLength, which is that of the store's
+// blocks at the usual period.
+const cachedSources, blockLength = 16, 6 * model.Hour
 
 // walk adds the picked sources reading by reading, a window of at most a day at a time. If the question is
 // not additive, it also adds the curves of those that the store sums.
@@ -77,7 +78,7 @@ func (w *Worker) window(span model.Span, days []int64, curved bool) (model.Span,
 		return span, nil
 	}
 	end := midnight + model.Day
-	if len(w.picked) > fewSources && !curved { // what a batch decodes then stays in a core's cache
+	if len(w.picked) > cachedSources && !curved {
 		end = model.Floor(span.From, blockLength) + blockLength
 	}
 	for span.To = min(span.To, end); ; span.To = span.From + span.Length()/2 {
