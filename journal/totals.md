@@ -17,7 +17,7 @@ figures, with bounds that stay hard when a hold carries a reading across a hole.
 | **the walk**: reading by reading | everything else | 4 to 13 times that |
 
 All three are tested against one slow twin that follows the definition, on random histories. Totals exist for sums, and periods of at least 5 s that divide an hour. Holds of
-several periods in a cut slice, and `across=min` or `max`, are walked.
+several periods in a cut slice, and `across=min` or `max`, are walked. The figures on this page are those of the first design.
 
 **Totals are derived, and never written.** The choices were to keep them on disk, to update them on each write, or to derive them when asked. A prototype had
 priced the first at a quarter more bytes, and the second had left a float total wrong by 2e-4. Neither was built here. A day of totals records the stamp of
@@ -60,7 +60,8 @@ Levels of wildly different sizes could take a thousand halvings, so after some t
 
 Pages and totals began as equals in one cache, on `otter`, which admits by frequency. That was a mistake: see [the cache](cache.md).
 
-## Left
+## Later
 
-- A selection that cuts slices pays for each source, so its peaks are the dearest questions of the mix.
-- A level whose first slot, or a hold that reaches into it, lies before the oldest kept day is refused as expired. Answering would need readings that are gone.
+[The cost of the level mix](level-mix.md) has the next round: a new layout for a day, cut slices, peaks by machine, and holds. It also lists what is left.
+
+A level whose first slot, or a hold that reaches into it, lies before the oldest kept day is refused as expired. Answering would need readings that are gone.

@@ -104,7 +104,9 @@ func (h *headline) feed(all []*inventory.Slice, span model.Span) {
 }
 
 // appendFacts appends what a source sends in a span. The facts use the batch's memory.
-func (h *headline) appendFacts(facts []model.Fact, batch *sim.Batch, s inventory.Source, stream sim.Stream, span model.Span) []model.Fact {
+func (h *headline) appendFacts(
+	facts []model.Fact, batch *sim.Batch, s inventory.Source, stream sim.Stream, span model.Span,
+) []model.Fact {
 	src, _ := h.Machine(s.Machine.Name).Source(stream)
 	if src.Site.Index%10 == 9 {
 		span.To = min(span.To, h.now-2*model.Hour)

@@ -45,7 +45,8 @@ func (d oddData) load(b *testing.B) *testCluster {
 			s, level := c.source(m.Name), 100
 			span := model.Span{From: day, To: day + model.Day}.Intersect(model.Span{From: s.Start, To: s.End})
 			for from := span.From; from < span.To; from += 6 * model.Hour { // each ends with a gap
-				f := model.Fact{Source: s.ID, Period: s.Period, Epoch: s.Start, Seq: (from-s.Start)/interval + 1, Step: interval}
+				f := model.Fact{Source: s.ID, Period: s.Period, Epoch: s.Start, Step: interval}
+				f.Seq = (from-s.Start)/interval + 1
 				f.Time, f.Values = from+int64(i)*7919%(interval-d.jitter), make([]float64, 715)
 				for j := range f.Values {
 					if level += pick(rng, -1, 1) * (rng.IntN(5) / 4); d.jitter > 0 {
@@ -93,7 +94,8 @@ func BenchmarkOddLevels(b *testing.B) {
 				ask := func() {
 					r := Request{Query: q.Query}
 					asked++
-					r.Metric, r.Step, r.From = "load", max(r.Step, 3601*wire.Second), start+model.Hour+asked*7919%model.Hour
+					r.Metric, r.Step = "load", max(r.Step, 3601*wire.Second)
+					r.From = start + model.Hour + asked*7919%model.Hour
 					if r.To = r.From + 7*model.Day; q.name == "cold" {
 						keepTotals()
 					}

@@ -66,7 +66,8 @@ func TestReportsOfALongRangeAtTheFinestPeriod(t *testing.T) {
 	r := levelHours(days*24, "avg")
 	r.Step = 0
 	a := c.nodes[0].answer(t, r, JSON)
-	if got := a.Sources[0]; got.Stored != 2 || got.InGaps != days*slots-2 || len(got.Gaps) != 1 || a.Series[0].Missing[0] != got.InGaps {
+	got := a.Sources[0]
+	if got.Stored != 2 || got.InGaps != days*slots-2 || len(got.Gaps) != 1 || a.Series[0].Missing[0] != got.InGaps {
 		t.Errorf("got %+v and %+v, want one gap of %d", got, a.Series[0], days*slots-2)
 	}
 }
@@ -86,11 +87,13 @@ func TestAReadingOutdatesOnlyTheTotalsOfItsOwnSlice(t *testing.T) {
 	c.save(c.run("a", 1, 90, 2))
 	c.flush()
 	for _, n := range c.nodes {
-		n.scanner = c.nodes[0].scanner
+		warmer := n.scanner.NewWarmer()
+		for range 2 { // days are derived once they have settled
+			n.warm(t.Context(), warmer, start+2*model.Hour)
+		}
 	}
 	r := levelHours(2, "avg")
 	r.Match, r.CellsOnly = `{site="ayr"}`, true
-	c.nodes[0].answer(t, r, Binary)
 	fs.SetFault(func(memfs.Op, string) error { return errors.New("the disk was read") })
 	c.save(c.run(neighbour, 1, 90, 5))
 	if got := c.nodes[0].answer(t, r, Binary).Series[0].Observed; got[0] != 2 || got[1] != 1 {

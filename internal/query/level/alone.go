@@ -220,7 +220,8 @@ func (w *Worker) reducePeaks(s *Source, share *Share, sums *paneSums) {
 			peak = by.Join(peak, sums.columns[exact][pane])
 		}
 		stored := p.time(b, sums.stored[b.first], sums.stored[b.first+1], sums.stored[b.last], sums.stored[b.last+1])
-		off := share.Bucket(i).Intersect(model.Span{From: s.Life.From, To: model.Forever}).Length() - stored - holed.full - holed.other
+		begun := share.Bucket(i).Intersect(model.Span{From: s.Life.From, To: model.Forever})
+		off := begun.Length() - stored - holed.full - holed.other
 		l.reducer.Reset(share.Then, share.Width)
 		for _, part := range [...]struct {
 			*model.Stretch
@@ -235,7 +236,11 @@ func (w *Worker) reducePeaks(s *Source, share *Share, sums *paneSums) {
 }
 
 // The kinds of stretch of a source whose readings stand for their own slots.
-var storedSlots, fullGap, otherHole = model.Stretch{}, model.Stretch{Doubtful: true, Certain: true}, model.Stretch{Doubtful: true}
+var (
+	storedSlots = model.Stretch{}
+	fullGap     = model.Stretch{Doubtful: true, Certain: true}
+	otherHole   = model.Stretch{Doubtful: true}
+)
 
 func peakCombiner(then model.Then) vector.Combiner {
 	if then == model.ThenMin {

@@ -35,7 +35,10 @@ func storeCanSum(s *Source, share *Share) bool {
 
 // worthSumming tells whether the store is quicker than a walk for the sources that it can sum.
 func (w *Worker) worthSumming(share *Share) bool {
-	return len(w.summed) > fewSources || len(w.summed) > 0 && (share.Additive() || share.reduced) && share.Step >= manySlots*w.Sources[w.summed[0].source].Period
+	if n := len(w.summed); n == 0 || n > fewSources {
+		return n > 0
+	}
+	return (share.Additive() || share.reduced) && share.Step >= manySlots*w.Sources[w.summed[0].source].Period
 }
 
 // addAreas adds the sources that the store can sum, which have one period, to the cells.
@@ -94,7 +97,8 @@ func (w *Worker) resetSums(shares []Share) {
 // batches yields the summed sources, as many at a time as the store takes.
 func (w *Worker) batches(yield func([]pick) bool) {
 	for rest, n := w.summed, 0; len(rest) > 0; rest, n = rest[n:], 0 {
-		for end := w.Reader.Batch(rest[0].source, len(w.Sources), tile.MaxColumns); n < len(rest) && rest[n].source < end; {
+		end := w.Reader.Batch(rest[0].source, len(w.Sources), tile.MaxColumns)
+		for n < len(rest) && rest[n].source < end {
 			n++
 		}
 		if !yield(rest[:n]) {
@@ -124,7 +128,8 @@ func (w *Worker) sumGroups(ctx context.Context, shares []Share) (done bool, _ er
 	w.groupSums = buffers.Sized(w.groupSums, len(shares))
 	for i := range shares {
 		sums := &w.sums[i]
-		if w.groupSums[i] = (tile.PaneSums{Stored: sums.stored, Early: sums.early}); row.Additive() && row.Across == model.AcrossSum {
+		w.groupSums[i] = tile.PaneSums{Stored: sums.stored, Early: sums.early}
+		if row.Additive() && row.Across == model.AcrossSum {
 			w.groupSums[i].Sums = sums.column(exact)
 		}
 	}
@@ -164,7 +169,8 @@ func (w *Worker) sumEach(ctx context.Context, shares []Share) error {
 		var at paneCursor
 		for i := 0; i < len(times)-1; i += foldedEdges {
 			some := times[i:min(i+foldedEdges+1, len(times))]
-			if err := cmp.Or(w.Reader.Fold(&w.table, batch[0].source, batch[len(batch)-1].source+1, some, stat), ctx.Err()); err != nil {
+			err := w.Reader.Fold(&w.table, batch[0].source, batch[len(batch)-1].source+1, some, stat)
+			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
 			w.addFolded(&at, some, by)

@@ -141,7 +141,8 @@ func (d *dayCount) unpack() {
 	for lane, source := range d.members {
 		n, sums := &d.counts[source], d.packed[lane]
 		inGaps := sums >> inGapsShift & mask
-		n.Stored, n.InGaps, n.AtLeast, n.Gaps = n.Stored+sums&mask, n.InGaps+inGaps, n.AtLeast+inGaps, n.Gaps+sums>>gapsShift
+		n.Stored, n.Gaps = n.Stored+sums&mask, n.Gaps+sums>>gapsShift
+		n.InGaps, n.AtLeast = n.InGaps+inGaps, n.AtLeast+inGaps
 	}
 	clear(d.packed[:len(d.members)])
 	d.packedDays = 0
@@ -246,9 +247,9 @@ func (w *Worker) dropOutside(c *Cohort, t int64, early bool, counts []Count) err
 	var surely, maybe tile.Set
 	d.before(int32(offset), &surely, &maybe)
 	members := w.lanesOf(c, d, model.Floor(t, model.Day))
-	outside := model.Span{From: t, To: t - offset + c.period}
+	outside := []int64{t, t - offset + c.period}
 	if early {
-		outside = model.Span{From: t - offset, To: t}
+		outside = []int64{t - offset, t}
 	}
 	for i, present := range r.present {
 		if !early {
@@ -259,7 +260,7 @@ func (w *Worker) dropOutside(c *Cohort, t int64, early bool, counts []Count) err
 		}
 		for rest := present & maybe[i]; rest != 0; rest &= rest - 1 {
 			source := members[i*64+bits.TrailingZeros64(rest)]
-			if err := w.Reader.Fold(&w.table, source, source+1, []int64{outside.From, outside.To}, tile.Count); err != nil {
+			if err := w.Reader.Fold(&w.table, source, source+1, outside, tile.Count); err != nil {
 				return err
 			}
 			counts[source].Stored -= int64(w.table.Count[0])

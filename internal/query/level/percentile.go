@@ -66,7 +66,8 @@ func (l *levels) copy(o *levels) {
 // add adds some levels that each last for a period, which is the same in every call.
 func (l *levels) add(values []float64, period int64) {
 	l.period = period
-	if size := len(l.slots) + len(values); size > cap(l.slots) { // in long strides, since append would copy five times as much
+	if size := len(l.slots) + len(values); size > cap(l.slots) {
+		// In long strides, since append would copy five times as much.
 		l.slots = slices.Grow(l.slots, min(int(mostSlots(l.p, l.length, period)), 16*size)+len(values))
 	}
 	if l.dropped == 0 {

@@ -42,7 +42,8 @@ func TestAPercentileThatLeavesSlotsOutIsTheReducers(t *testing.T) {
 			}
 			l.add(values, period)
 		}
-		got, want := model.Figures{Lower: l.percentile(others, false), Upper: l.percentile(others, true)}, reducer.Figures()
+		got := model.Figures{Lower: l.percentile(others, false), Upper: l.percentile(others, true)}
+		want := reducer.Figures()
 		if want.Observed = 0; got != want && length > 0 {
 			t.Fatalf("seed %d, p%d: got %v, want %v", seed, p, got, want)
 		}

@@ -131,7 +131,8 @@ func (s *Share) Receive(data []byte) error {
 // Finish turns the cells of a share that has the whole group into the result.
 func (s *Share) Finish(m *Merger) error {
 	if s.reduced {
-		s.LevelRow.Finish(s.Start, func(span model.Span) model.Figures { return s.Cells[s.FirstAfter(span.From)].Figures })
+		kept := func(span model.Span) model.Figures { return s.Cells[s.FirstAfter(span.From)].Figures }
+		s.LevelRow.Finish(s.Start, kept)
 		return nil
 	}
 	m.reset(s)

@@ -45,7 +45,9 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 		for i := range w.builders {
 			w.builders[i].reset(shares[i].Across, window)
 		}
-		err = w.eachSwept(w.picked, window, func(p pick, runs []model.Fact) { w.addSwept(p, &shares[p.share], runs, window) })
+		err = w.eachSwept(w.picked, window, func(p pick, runs []model.Fact) {
+			w.addSwept(p, &shares[p.share], runs, window)
+		})
 		if _, stored := slices.BinarySearch(days, model.Floor(from, model.Day)); err == nil && curved {
 			err = w.finishCurves(shares, window, stored)
 		}

@@ -173,7 +173,7 @@ func (s *scan) addEachLevel(ctx context.Context, w *worker) error {
 type adder func(ctx context.Context, shares []level.Share, shareOf func(source int) int) error
 
 // addLevels adds sources to groups. Those for which groupOf gives no index of one are left out.
-func (s *scan) addLevels(ctx context.Context, w *worker, add adder, groups []*group, groupOf func(source int) int) error {
+func (s *scan) addLevels(ctx context.Context, w *worker, add adder, groups []*group, groupOf func(int) int) error {
 	together := max(maxSharedCells/s.Buckets, 1)
 	for first := 0; first < len(groups); first += together {
 		err := s.eachStretch(w, groups[first:min(first+together, len(groups))], func(shares []level.Share) error {

@@ -241,7 +241,8 @@ func (w *paneWalk) addEarly(s *Panes, v *paneVisit, e, row int) {
 	vector.Below(before[:], b.phases[:], offset)
 	for i := range b.jitters {
 		j := &b.jitters[i]
-		if phase := b.phases[j.lane%Lanes]; uint32(offset-phase-1) < uint32(j.reach) && phase+b.offset(j, row) >= offset {
+		phase := b.phases[j.lane%Lanes]
+		if uint32(offset-phase-1) < uint32(j.reach) && phase+b.offset(j, row) >= offset {
 			before[0] &^= 1 << (j.lane % Lanes)
 		}
 	}

@@ -73,7 +73,8 @@ func (s *Slots) AddRun(column int, f *model.Fact) {
 		if f.Times == nil && f.Step == s.period {
 			n = end - i
 		}
-		for begins := f.At(i) - int64(offset); f.Times != nil && i+n < end; n++ { // while they fill one slot after another
+		// Uneven readings go together for as long as they fill one slot after another.
+		for begins := f.At(i) - int64(offset); f.Times != nil && i+n < end; n++ {
 			next := f.Times[i+n] - begins - int64(n)*s.period
 			if next < 0 || next >= s.period {
 				break
