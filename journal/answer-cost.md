@@ -135,7 +135,7 @@ from −4 to 9%, for a copy of the whole heap. This virtual machine's host may w
 
 Other changes are each too small for that method: counts under 10,000 are spelled inline (4.2 to 3.8 ms for 40,000 reports), a subanswer is copied once in
 place of twice, and lists of reports, cohorts and gathered cells are reused. The reuse matters most for the tail: a collection takes 125 ms of a node with 21 days
-of one metric, and comes as often as the heap fills. The client reads digits without a branch on their number, which took a weekly answer from 20.3 to 17.5 ms.
+of one metric, and comes as often as the heap fills. A level question now allocates 0.3 MB, down from 1.5. The client reads digits without a branch on their number, which took a weekly answer from 20.3 to 17.5 ms.
 
 ## Waking
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 )
@@ -67,6 +68,8 @@ func taskSize(sources int, each time.Duration, idleCores int) int {
 	return min(max(int(target/each)/pageSources, 1)*pageSources, maxTaskSources)
 }
 
+var sourceLists buffers.Of[inventory.Source]
+
 // divide sorts the sources into groups, and cuts them into tasks. It returns their expected cost.
 func (s *scan) divide(idleCores int) (total time.Duration) {
 	var scanned int
@@ -97,13 +100,16 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 			scanned, scanning = scanned+len(selected.Sources), scanning+cold
 		}
 	}
+	s.sorted = sourceLists.Get(scanned)
 	for shard, lists := range byShard {
-		sources := lists[0]
-		if len(lists) > 1 {
-			sources = slices.Concat(lists...)
+		first := len(s.sorted)
+		for _, list := range lists {
+			s.sorted = append(s.sorted, list...)
 		}
+		sources := slices.Clip(s.sorted[first:])
+		slices.SortFunc(sources, byID)
 		size := taskSize(scanned, scanning/time.Duration(scanned), idleCores)
-		for some := range slices.Chunk(inStoreOrder(sources), size) {
+		for some := range slices.Chunk(sources, size) {
 			s.addTask(shard, some, nil)
 		}
 	}

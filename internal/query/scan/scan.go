@@ -68,6 +68,7 @@ type scan struct {
 	cache     *cache.Cache
 	groups    map[string]*group // by key
 	key       []byte
+	sorted    []inventory.Source // of the tasks that have no whole slice
 	tasks     []task
 	holes     atomic.Int64 // counted so far
 	sources   atomic.Int64 // likewise
@@ -97,6 +98,7 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 	s := &scan{Question: q, Input: in, summaries: sc.summaries, cache: sc.cache, groups: map[string]*group{}}
 	cost := s.divideTerms()
 	cost += s.divide(sc.scheduler.IdleCores())
+	defer sourceLists.Put(s.sorted)
 	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
 		return nil, err
 	}

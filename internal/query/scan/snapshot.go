@@ -42,9 +42,10 @@ type snapshot struct {
 	fetcher model.Prefetcher
 }
 
+func byID(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }
+
 // inStoreOrder returns sources in the order of their IDs, in which the store files them.
 func inStoreOrder(sources []inventory.Source) []inventory.Source {
-	byID := func(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }
 	if slices.IsSortedFunc(sources, byID) {
 		return sources
 	}
