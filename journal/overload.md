@@ -21,7 +21,8 @@ a second (`then=avg`, in JSON). The asker sends at random times and never repeat
 
 ## What was built
 
-A job is light up to 10 ms, and later 15. Merging and rendering take the question's class and its place in the queue, and are never refused.
+A job is light up to 10 ms, and later 15. Merging and rendering take the question's class and its place in the queue, and are never refused. If no worker comes back for 10 ms, as
+with a slow disk, they run by themselves.
 
 The asked node turns a question away **before it asks anyone**, if 32 jobs are waiting there and its own share would wait over a second. It is itself
 a replica, so its queue is a fair sample of the others', and no message is needed. If it alone is busy, the client's next try

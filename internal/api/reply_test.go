@@ -91,7 +91,8 @@ func TestOnlyAFarClientGetsThoroughCompression(t *testing.T) {
 	text := strings.Repeat("1234.5678901,", 5000)
 	var sizes []int
 	for _, roundTrip := range []time.Duration{far, 2 * far} {
-		r := httptest.NewRequestWithContext(WithRoundTrip(t.Context(), roundTrip), http.MethodGet, "http://localhost/", nil)
+		ctx := WithRoundTrip(t.Context(), roundTrip)
+		r := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/", nil)
 		r.Header.Set("Accept-Encoding", "gzip")
 		w := httptest.NewRecorder()
 		serving(func(w http.ResponseWriter, _ *http.Request) error {

@@ -65,13 +65,8 @@ func closeList(b []byte) []byte {
 }
 
 func appendCounts(b []byte, c *wire.Counts) []byte {
-	at := len(b)
-	b = digits.Reserve(b, 5*fieldRoom)
-	at = digits.PutInt(b, put(b, at, `,"stored":`), c.Stored)
-	at = digits.PutInt(b, put(b, at, `,"missing":`), c.Missing)
-	at = digits.PutInt(b, put(b, at, `,"at_least":`), c.AtLeast)
-	at = digits.PutInt(b, put(b, at, `,"in_gaps":`), c.InGaps)
-	return b[:digits.PutInt(b, put(b, at, `,"in_tail":`), c.InTail)]
+	b = appendInt(appendInt(b, `,"stored":`, c.Stored), `,"missing":`, c.Missing)
+	return appendInt(appendInt(appendInt(b, `,"at_least":`, c.AtLeast), `,"in_gaps":`, c.InGaps), `,"in_tail":`, c.InTail)
 }
 
 func appendHead(b []byte, a *wire.Answer) []byte {

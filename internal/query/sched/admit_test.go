@@ -87,3 +87,17 @@ func TestTheRestOfAnAdmittedRequestRunsWhateverHappens(t *testing.T) {
 		ran.Wait()
 	})
 }
+
+func TestTheRestOfARequestDoesNotWaitForWorkersThatAreStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(2)
+		defer s.Close()
+		go func() { _ = s.Run(t.Context(), taking("a", time.Minute, 1)) }()
+		synctest.Wait()
+		began, ran := time.Now(), 0
+		err := s.Run(t.Context(), Job{Rank: time.Second, Since: began, Tasks: 3, Run: func(int) error { ran++; return nil }})
+		if took := time.Since(began); err != nil || ran != 3 || took != stuckAfter {
+			t.Errorf("%d tasks ran in %v: %v", ran, took, err)
+		}
+	})
+}

@@ -20,6 +20,7 @@ type pool struct {
 	// fair is how much a client would have been served that had always had work.
 	fair    time.Duration
 	pace    pace
+	turns   uint64 // counts the tasks that workers have begun
 	closed  bool
 	workers sync.WaitGroup
 }
@@ -40,6 +41,7 @@ type job struct {
 	next, running int
 	err           error
 	done          chan struct{}
+	rescuer       *time.Timer
 }
 
 func newPool(workers int, maxWait time.Duration, prepare func()) *pool {
@@ -115,7 +117,9 @@ func (p *pool) add(j *job) error {
 	if j.Since.IsZero() && workLeft(j.queue.jobs[:at]) > p.maxWait*p.size {
 		return ErrBusy
 	}
-	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
+	if j.queue.jobs = slices.Insert(j.queue.jobs, at, j); !j.Since.IsZero() {
+		p.rescue(j)
+	}
 	p.work.Signal()
 	return nil
 }
@@ -184,6 +188,9 @@ func (p *pool) stop(j *job, err error) {
 }
 
 func (p *pool) dequeue(j *job) {
+	if j.rescuer != nil {
+		j.rescuer.Stop()
+	}
 	q := j.queue
 	if q.jobs = slices.DeleteFunc(q.jobs, func(o *job) bool { return o == j }); len(q.jobs) == 0 {
 		p.queues = slices.DeleteFunc(p.queues, func(o *queue) bool { return o == q })
@@ -200,30 +207,54 @@ func (p *pool) serve() {
 			p.work.Wait()
 			continue
 		}
-		j := q.jobs[0]
-		task, sharing := j.next, time.Duration(len(p.queues))
-		j.running++
-		if j.next++; j.next == j.Tasks {
-			p.dequeue(j)
-		}
-		if len(p.queues) > 0 {
-			p.work.Signal()
-		}
-		p.mu.Unlock()
-		took, err := p.do(j, task)
-		p.mu.Lock()
-		if q.served += took; !q.background {
-			p.fair += took / sharing
-		}
-		p.pace.add(j.Cost/time.Duration(j.Tasks), took)
-		if err != nil {
-			p.stop(j, err)
-		}
-		if j.running--; j.running == 0 && j.next == j.Tasks {
-			close(j.done)
-		}
+		p.turns++
+		p.step(q.jobs[0])
 	}
 	p.mu.Unlock()
+}
+
+// step runs a job's next task. The caller holds the lock, which is free meanwhile.
+func (p *pool) step(j *job) {
+	q, task, sharing := j.queue, j.next, time.Duration(len(p.queues))
+	j.running++
+	if j.next++; j.next == j.Tasks {
+		p.dequeue(j)
+	}
+	if len(p.queues) > 0 {
+		p.work.Signal()
+	}
+	p.mu.Unlock()
+	took, err := p.do(j, task)
+	p.mu.Lock()
+	if q.served += took; !q.background {
+		p.fair += took / sharing
+	}
+	p.pace.add(j.Cost/time.Duration(j.Tasks), took)
+	if err != nil {
+		p.stop(j, err)
+	}
+	if j.running--; j.running == 0 && j.next == j.Tasks {
+		close(j.done)
+	}
+}
+
+// stuckAfter is longer than nearly every task that only computes.
+const stuckAfter = 10 * time.Millisecond
+
+// rescue runs the later part of a request by itself if no worker comes back for a while. They are then waiting for
+// the disk, and an answer that other nodes have given must not wait with them. The caller holds the lock.
+func (p *pool) rescue(j *job) {
+	turns := p.turns
+	j.rescuer = time.AfterFunc(stuckAfter, func() {
+		p.mu.Lock()
+		for p.turns == turns && j.next < j.Tasks {
+			p.step(j)
+		}
+		if j.next < j.Tasks {
+			p.rescue(j)
+		}
+		p.mu.Unlock()
+	})
 }
 
 func (p *pool) do(j *job, task int) (time.Duration, error) {
