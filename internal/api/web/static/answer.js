@@ -1,8 +1,10 @@
 // The answer to the form's question: its verdict, its totals, and its charts or tables.
 
 import { currentView, go, metricsOf, questionOf, spellMetric } from "./address.js";
+import { askAvailability } from "./availability.js";
 import { download } from "./csv.js";
 import { find, h, setPill, update } from "./dom.js";
+import { askExpression, askNow } from "./expression.js";
 import * as format from "./format.js";
 import { prepareCharts } from "./gallery.js";
 import { askHistory } from "./history.js";
@@ -14,7 +16,7 @@ import { respell } from "./range.js";
 /** @import { Outcome } from "./types.js" */
 
 /** @type {Record<string, (view: View, signal: AbortSignal) => Promise<Outcome>>} */
-const questions = { history: askHistory };
+const questions = { history: askHistory, now: askNow, expression: askExpression, availability: askAvailability };
 
 const moreCharts = 24;
 

@@ -3,7 +3,7 @@
 import { Problem } from "./problem.js";
 import { askForToken, token } from "./token.js";
 
-/** @import { Answer, Chart, ChartRequest, Cluster } from "./types.js" */
+/** @import { Answer, Availability, Chart, ChartRequest, Cluster, Evaluation } from "./types.js" */
 
 // Ranges that end now follow the node's clock, to the second, when the browser's is far from it.
 let clockError = 0;
@@ -39,6 +39,15 @@ const encode = (parameters) =>
 
 /** @type {(parameters: Asked, signal: AbortSignal) => Promise<Answer>} */
 export const query = (parameters, signal) => request(`v1/query?${encode(parameters)}`, { signal });
+
+/** @type {(parameters: Asked, signal: AbortSignal) => Promise<Evaluation>} */
+export const evaluate = (parameters, signal) => request("v1/eval", { method: "POST", body: encode(parameters), signal });
+
+/** @type {(parameters: Asked, signal: AbortSignal) => Promise<Evaluation>} */
+export const present = (parameters, signal) => request(`v1/now?${encode(parameters)}`, { signal });
+
+/** @type {(parameters: Asked, signal: AbortSignal) => Promise<Availability>} */
+export const availability = (parameters, signal) => request(`v1/availability?${encode(parameters)}`, { signal });
 
 /**
  * Fails if a question names a label that no machine has.

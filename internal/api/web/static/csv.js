@@ -3,7 +3,7 @@
 import { iso } from "./format.js";
 import { edgesOf, timelineOf } from "./time.js";
 
-/** @import { Answer, Sheet } from "./types.js" */
+/** @import { Answer, Availability, Evaluation, Sheet } from "./types.js" */
 
 /**
  * Quotes text that users chose. An apostrophe goes before what a spreadsheet would run as a formula.
@@ -50,6 +50,29 @@ export function answersCsv(answers) {
     ];
   });
   return sheet(answers.map((a) => a.metric).join("+"), ["from", "to", "state", "value", ...figures], groups);
+}
+
+/**
+ * Lays out expressions' values, one row a point that is or may be in the result. The value column is empty unless
+ * the point is certain and exact. Estimates are left out, since a spreadsheet would not keep them apart.
+ * @param {string} name
+ * @param {Evaluation[]} evaluations
+ */
+export function evaluationsCsv(name, evaluations) {
+  const groups = evaluations.flatMap(({ expr, times, series }) => series.map((s) => ({
+    labels: { ...(evaluations.length > 1 && { __expr__: expr }), ...s.labels },
+    rows: times.flatMap((t, i) => (s.presence[i] === "absent" ? []
+      : [[iso(t), s.presence[i], s.value[i] === "NaN" ? "" : s.value[i], s.lower[i], s.upper[i], s.missing[i]]])),
+  })));
+  return sheet(name, ["time", "presence", "value", "lower", "upper", "missing"], groups);
+}
+
+/** @param {Availability} report */
+export function availabilityCsv({ metric, from, to, groups }) {
+  const columns = /** @type {const} */ (["sources", "seconds", "reporting", "off", "lost", "unknown", "coverage", "may_fill",
+    "given_up", "silent", "lower_rises", "upper_falls"]);
+  return sheet(`${metric}-availability`, ["from", "to", ...columns],
+    groups.map((g) => ({ labels: g.labels, rows: [[iso(from), iso(to), ...columns.map((name) => g[name])]] })));
 }
 
 /** @param {Sheet} sheet */

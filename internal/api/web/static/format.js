@@ -1,8 +1,9 @@
 // Figures, times and labels as people read them.
 
+import { parseDuration } from "./time.js";
 import { instantsOf, wallTime } from "./zone.js";
 
-/** @import { Figure } from "./types.js" */
+/** @import { EvaluatedSeries, Figure } from "./types.js" */
 
 /** @type {Intl.NumberFormatOptions} six digits, and all those before the point */
 const digits = { maximumSignificantDigits: 6, maximumFractionDigits: 0, roundingPriority: "morePrecision" };
@@ -11,6 +12,8 @@ const significant = new Intl.NumberFormat("en", digits);
 // Bounds round outward, so that what is shown still contains the true value.
 const downward = new Intl.NumberFormat("en", { ...digits, roundingMode: "floor" });
 const upward = new Intl.NumberFormat("en", { ...digits, roundingMode: "ceil" });
+const rough = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const nearestPercent = new Intl.NumberFormat("en", { style: "percent", minimumFractionDigits: 2 });
 const percent = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 2, roundingMode: "floor" });
 
 /** @param {Figure} v */
@@ -22,6 +25,38 @@ export const figure = (v) => significant.format(Number(v));
  */
 export const bounds = (lower, upper) =>
   lower === "NaN" ? "no value" : `between ${downward.format(Number(lower))} and ${upward.format(Number(upper))}`;
+
+/** @param {Figure} v */
+export const roughly = (v) => rough.format(Number(v));
+
+/** @param {Figure} v */
+export const atLeast = (v) => (v === 0 ? "0" : v === "Infinity" ? "∞" : `at least ${downward.format(Number(v))}`);
+
+/**
+ * Writes a share. Only none reads 0%, and only all reads 100%.
+ * @param {Figure} v
+ */
+export function share(v) {
+  const n = Number(v);
+  if (n === 0 || n === 1) return `${100 * n}%`;
+  return n < 0.0001 ? "<0.01%" : n > 0.9999 ? ">99.99%" : nearestPercent.format(n);
+}
+
+/**
+ * Writes how old something is, rounded up to a second.
+ * @param {string | undefined} duration
+ */
+export const age = (duration) => `${count(duration ? Math.ceil(parseDuration(duration) / 1000) : 0)} s`;
+
+/**
+ * Says what is known of the value of an expression's point, if it is in the result.
+ * @param {EvaluatedSeries} s
+ * @param {number} i
+ */
+export function point(s, i) {
+  if (s.value[i] !== "NaN") return `${figure(s.value[i])}, exact`;
+  return s.lower[i] === "NaN" ? "not a number" : bounds(s.lower[i], s.upper[i]);
+}
 
 /** @param {number} n */
 export const count = (n) => whole.format(n);
@@ -72,13 +107,15 @@ export const confinement = (sites) => (sites ? [`Your token reads only these sit
 /**
  * Says how many readings are absent, by kind of hole.
  * @param {number} missing
- * @param {number} inTail
+ * @param {number} [inTail] unknown for an expression
  */
 export function absent(missing, inTail) {
+  if (missing === 0) return "none missing";
+  if (inTail === undefined) return `up to ${count(missing)} missing`;
   const kinds = [];
   if (missing > inTail) kinds.push(`${count(missing - inTail)} in gaps`);
   if (inTail > 0) kinds.push(`${count(inTail)} in tails`);
-  return missing === 0 ? "none missing" : `up to ${count(missing)} missing (${kinds.join(", ")})`;
+  return `up to ${count(missing)} missing (${kinds.join(", ")})`;
 }
 
 /**

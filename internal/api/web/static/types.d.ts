@@ -51,6 +51,44 @@ export interface Answer extends Counts {
   unavailable?: { labels: Record<string, string> }[];
 }
 
+export interface EvaluatedSeries {
+  labels: Record<string, string>;
+  /** NaN unless the point is certainly in the result and has one known value. */
+  value: Figure[];
+  lower: Figure[];
+  upper: Figure[];
+  presence: ("certain" | "possible" | "absent")[];
+  missing: number[];
+  estimate?: Figure[];
+}
+
+export interface Evaluation {
+  expr: string;
+  times: number[];
+  age?: string;
+  exact: boolean;
+  series: EvaluatedSeries[];
+  warnings?: string[];
+  infos?: string[];
+}
+
+export type Shares = { sources: number; seconds: number } &
+  Record<"reporting" | "off" | "lost" | "unknown" | "coverage" | "may_fill" | "given_up", Figure>;
+
+export type Narrowing = Record<"lower_rises" | "upper_falls", Figure>;
+
+export interface Availability {
+  metric: string;
+  from: number;
+  to: number;
+  complete: boolean;
+  sites?: string[];
+  total: Shares;
+  groups: (Shares & Narrowing & { labels: Record<string, string>; silent: number })[];
+  silent_for: string;
+  silent: (Narrowing & { machine: string; site: string; since: number })[];
+}
+
 export interface Cluster {
   nodes: { name: string; state: string; zone?: string; reason?: string; bytes?: number }[];
   shards: {

@@ -1,0 +1,107 @@
+// The questions that are answered as expressions are: PromQL, and the state now.
+
+import { metricsOf } from "./address.js";
+import * as api from "./api.js";
+import { evaluationsCsv } from "./csv.js";
+import * as format from "./format.js";
+import { instantTable } from "./instant.js";
+import { keyOf } from "./order.js";
+import { buckets } from "./range.js";
+import { isCalendar, parseDuration } from "./time.js";
+
+/** @import { View } from "./address.js" */
+/** @import { EvaluatedSeries, Evaluation, Line, Outcome } from "./types.js" */
+
+/**
+ * @param {Evaluation[]} evaluations
+ * @param {string} name of the CSV file
+ * @returns {Outcome}
+ */
+function summarise(evaluations, name) {
+  const series = evaluations.flatMap((e) => e.series);
+  const certain = series.filter((s) => s.presence.includes("certain")).length;
+  const exact = evaluations.every((e) => e.exact);
+  const totals = series.length === 0 ? "No series is in the result"
+    : certain === series.length ? `${format.count(certain)} series`
+    : `${format.count(certain)} series certainly in the result, and ${format.count(series.length - certain)} possibly`;
+  return {
+    tone: exact ? "good" : "warn", verdict: exact ? "Exact" : "Bounded", totals,
+    notes: [...new Set(evaluations.flatMap((e) => [...(e.warnings ?? []), ...(e.infos ?? [])]))],
+    csv: () => evaluationsCsv(name, evaluations),
+  };
+}
+
+/**
+ * @param {Evaluation[]} evaluations
+ * @param {string[]} titles one for each
+ * @param {View} view
+ * @returns {Outcome}
+ */
+function present(evaluations, titles, view) {
+  const outcome = summarise(evaluations, "now");
+  const tables = evaluations.map((e, i) => {
+    const title = `${titles[i]} at ${format.time(e.times[0])}, ${format.age(e.age)} ago`;
+    return instantTable(title, e);
+  });
+  const guessed = "An estimate takes each silent source at its last known value. It is a guess: only the bounds are certain.";
+  return { ...outcome, tables, notes: [...(outcome.notes ?? []), ...(view.estimate ? [guessed] : [])] };
+}
+
+/**
+ * @param {View} view
+ * @param {AbortSignal} signal
+ */
+export async function askNow(view, signal) {
+  const { match, across } = view;
+  const [metrics, by] = [metricsOf(view), view.by.replaceAll(" ", "")];
+  await api.checkLabels(match, by, signal);
+  const evaluations = await Promise.all(metrics.map((metric) =>
+    api.present({ metric, match, by, across, estimate: view.estimate && "true" }, signal)));
+  return present(evaluations, metrics, view);
+}
+
+/**
+ * @param {EvaluatedSeries} s
+ * @returns {Line}
+ */
+function lineOf(s) {
+  const possible = s.presence.filter((p) => p === "possible").length;
+  const bounded = s.presence.filter((p, i) => p === "certain" && s.value[i] === "NaN" && s.missing[i] > 0).length;
+  const parts = [bounded && `${format.count(bounded)} bounded`, possible && `${format.count(possible)} possible`].filter(Boolean);
+  return {
+    key: keyOf(s.labels), rank: possible + bounded, metric: "", name: format.group(s.labels),
+    note: parts.length > 0 ? `${parts.join(" and ")} of ${format.counted(s.presence.length, "point")}` : "exact",
+    drawn: { observed: s.value, lower: s.lower, upper: s.upper, presence: s.presence },
+    cell: (i) => (s.presence[i] === "absent" ? ["certainly not in the result"]
+      : [`${s.presence[i] === "possible" ? "possibly in the result, " : ""}${format.point(s, i)}`, format.absent(s.missing[i])]),
+  };
+}
+
+/**
+ * @param {View} view
+ * @param {AbortSignal} signal
+ * @returns {Promise<Outcome>}
+ */
+export async function askExpression(view, signal) {
+  const { expr, bound } = view;
+  if (!expr) return { tone: "", verdict: "No question", totals: "Write a PromQL expression above, and press Enter." };
+  if (view.when === "now") {
+    return present([await api.evaluate({ expr, bound, estimate: view.estimate && "true" }, signal)], ["The value"], view);
+  }
+  if (isCalendar(view.step, "")) throw new Error(`an expression's step is a fixed length, such as 1h or 1d, and "${view.step}" is not`);
+  const { notes, ...range } = buckets({ ...view, tz: "" }, 0);
+  const evaluation = await api.evaluate({ expr, bound, ...range }, signal);
+  const { times, series } = evaluation;
+  const outcome = summarise([evaluation], "expression");
+  outcome.notes?.unshift(...notes);
+  if (times.length === 0) return outcome;
+
+  // Each point is drawn as wide as a step, with its instant in the middle.
+  const step = parseDuration(range.step);
+  const from = Math.max(0, times[0] - Math.floor(step / 2));
+  return {
+    ...outcome,
+    asked: `${format.range(times[0], times[times.length - 1])}, every ${range.step}`,
+    plot: { timeline: { from, to: from + times.length * step, step }, when: (i) => format.time(times[i]), lines: series.map(lineOf) },
+  };
+}
