@@ -40,10 +40,15 @@ func TestPageInUse(t *testing.T) {
 	b := openBrowser(t)
 	cluster := nodetest.Start(t, 3)
 	page := cluster.URL(0) + populate(t, cluster.Client()) + "&metric=jobs"
-	addCPUs(t, cluster.Client())
 	run := func(name string, part func(*tab, string)) {
 		t.Run(name, func(t *testing.T) { part(&tab{t, b.ctx}, page) })
 	}
+	run("asks and downloads", asksAndDownloads)
+	run("answers what was asked", func(b *tab, _ string) { answersWhatWasAsked(b, cluster.URL(0)) })
+	run("expressions", chartsExpressions)
+	run("the present", tellsThePresent)
+	run("availability", reportsAvailability)
+	addCPUs(t, cluster.Client())
 	run("charts and scales", sharesChartsAndScales)
 	run("touch", readsByTouch)
 	run("ranges without data", explainsEmptyAnswers)

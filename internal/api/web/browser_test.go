@@ -1,15 +1,19 @@
 package web_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/csv"
 	"fmt"
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 )
@@ -169,4 +173,34 @@ func (b *tab) tap(selector string, across, down float64) {
 			b.t.Fatal(err)
 		}
 	}
+}
+
+// download presses the button for CSV, and reads the file that arrives.
+func (b *tab) download(name string) [][]string {
+	b.t.Helper()
+	dir := b.t.TempDir()
+	allow := browser.SetDownloadBehaviorParams{
+		Behavior: browser.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir, EventsEnabled: new(true),
+	}
+	if _, err := chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, allow); err != nil {
+		b.t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, 30*time.Second)
+	defer cancel()
+	progress := chromedp.BrowserEvents(ctx, browser.DownloadProgress)
+	b.click("#csv")
+	for event, err := range progress {
+		if err != nil || event.State != browser.DownloadProgressStateInProgress {
+			break
+		}
+	}
+	file, err := os.ReadFile(filepath.Join(dir, name))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	rows, err := csv.NewReader(bytes.NewReader(file)).ReadAll()
+	if err != nil {
+		b.t.Fatalf("%v: %s", err, file)
+	}
+	return rows
 }

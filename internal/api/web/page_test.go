@@ -1,21 +1,17 @@
 package web_test
 
 import (
-	"encoding/csv"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/security"
 	"github.com/chromedp/chromedp"
 
@@ -143,36 +139,18 @@ func TestPageFollowsAnOutage(t *testing.T) {
 	b.shows("#answer .error", "does not answer")
 }
 
-func TestPageAsksAndDownloads(t *testing.T) {
-	t.Parallel()
-	b := openBrowser(t)
-	cluster := nodetest.Start(t, 3)
-	b.do(chromedp.Navigate(cluster.URL(0) + populate(t, cluster.Client())))
+func asksAndDownloads(b *tab, page string) {
+	t := b.t
+	b.open(page)
 	b.counts(".plot svg", 2)
 
 	b.enter("[name=by]", "owner")
 	b.shows("figure h3", hostile)
 	b.counts("main img", 0)
 
-	dir := t.TempDir()
-	allow := browser.SetDownloadBehaviorParams{Behavior: browser.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir, EventsEnabled: new(true)}
-	if _, err := chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, allow); err != nil {
-		t.Fatal(err)
-	}
-	progress := chromedp.BrowserEvents(b.ctx, browser.DownloadProgress)
-	b.click("#csv")
-	for event, err := range progress {
-		if err != nil || event.State != browser.DownloadProgressStateInProgress {
-			break
-		}
-	}
-	file, err := os.ReadFile(filepath.Join(dir, "jobs.csv"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	rows, err := csv.NewReader(strings.NewReader(string(file))).ReadAll()
-	if err != nil || len(rows) != 5 {
-		t.Fatalf("%v: %s", err, file)
+	rows := b.download("jobs.csv")
+	if len(rows) != 5 {
+		t.Fatalf("the file has %q", rows)
 	}
 	for i, want := range map[int][]string{
 		0: {"owner", "from", "to", "state", "value", "observed", "lower", "upper", "stored", "missing", "in_tail", "coverage"},
@@ -226,6 +204,19 @@ func TestPageAsksForAToken(t *testing.T) {
 	if address := evaluate[string](b, "location.href"); strings.Contains(address, admin.Token) {
 		t.Errorf("the address %s gives the token away", address)
 	}
+
+	// A site's own token sees that site, and is not asked for another on account of the cluster.
+	secret, err := c.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "read", Sites: []string{"ayr"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.click("#token-open")
+	b.enter("dialog input", secret)
+	b.shows("#notes", "only these sites: ayr")
+	b.shows("#sources-title", "Sources of ayr")
+	b.counts(".plot svg", 1)
+	b.counts("#cluster[hidden]", 1)
+	b.counts("dialog[open], .error:not([hidden])", 0)
 }
 
 // freezable returns the address of a proxy to a node, and the switch that makes it hold all requests.
@@ -264,12 +255,8 @@ func TestPageNoticesAFrozenNode(t *testing.T) {
 	b.shows("#health", "3 of 3 nodes ready")
 }
 
-func TestPageAnswersWhatWasAsked(t *testing.T) {
-	t.Parallel()
-	b := openBrowser(t)
-	cluster := nodetest.Start(t, 3)
-	front, frozen := freezable(t, cluster.URL(0))
-	populate(t, cluster.Client())
+func answersWhatWasAsked(b *tab, node string) {
+	front, frozen := freezable(b.t, node)
 	// The fixture's readings are a few hours old, so a range that is cut back to a whole step loses them.
 	for _, view := range []string{"from=now-1y", "from=now-7d&step=7d", "from=now-6h&to=now-1h&step=4h"} {
 		b.do(chromedp.Navigate(front + "/?" + view))

@@ -37,7 +37,7 @@ function tablesOf(report, question) {
   const legend = h("div", { className: "bar legend" },
     ...states.map((state) => h("span", {}, h("i", { className: `key ${state}` }), state)),
     h("span", { className: "grow" }, "Time in holes may still fill, unless its producer has given it up."));
-  const shares = table(`Shares of time in service, ${format.range(report.from, report.to)}`,
+  const shares = table(`Shares of time in service, ${format.range(report.from, report.to - (report.to % 1000))}`,
     ["group", "", ...states, "may fill", "given up", "sources", "silent"], groups,
     (g) => [format.group(g.labels), bar(g), ...[...states.map((state) => g[state]), g.may_fill, g.given_up].map(format.share),
       format.count(g.sources), format.count(g.silent)]);

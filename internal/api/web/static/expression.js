@@ -69,7 +69,7 @@ function lineOf(s) {
   const bounded = s.presence.filter((p, i) => p === "certain" && s.value[i] === "NaN" && s.missing[i] > 0).length;
   const parts = [bounded && `${format.count(bounded)} bounded`, possible && `${format.count(possible)} possible`].filter(Boolean);
   return {
-    key: keyOf(s.labels), rank: possible + bounded, metric: "", name: format.group(s.labels),
+    key: keyOf(s.labels), rank: possible + bounded, metric: "", name: format.group(s.labels, "the result"),
     note: parts.length > 0 ? `${parts.join(" and ")} of ${format.counted(s.presence.length, "point")}` : "exact",
     drawn: { observed: s.value, lower: s.lower, upper: s.upper, presence: s.presence },
     cell: (i) => (s.presence[i] === "absent" ? ["certainly not in the result"]

@@ -93,9 +93,10 @@ export function range(from, to) {
 /**
  * Names a group.
  * @param {Record<string, string>} labels
+ * @param {string} only the name of a group without labels
  */
-export function group(labels) {
-  return Object.entries(labels).map(([name, value]) => value || `no ${name}`).join(" · ") || "all machines";
+export function group(labels, only = "all machines") {
+  return Object.entries(labels).map(([name, value]) => value || `no ${name}`).join(" · ") || only;
 }
 
 /**

@@ -39,7 +39,7 @@ function guess(s) {
 export function instantTable(title, { series }) {
   const draw = ruler(series);
   /** @type {[heading: string, cell: (s: EvaluatedSeries) => Node | string][]} */
-  const columns = [["group", (s) => format.group(s.labels)]];
+  const columns = [["group", (s) => format.group(s.labels, "the result")]];
   if (series.some((s) => s.presence[0] === "possible")) {
     columns.push(["in the result", (s) => (s.presence[0] === "certain"
       ? h("span", { className: "pill good" }, "certainly") : h("span", { className: "pill warn" }, "possibly"))]);

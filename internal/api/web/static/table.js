@@ -2,7 +2,7 @@
 
 import { currentView, go } from "./address.js";
 import { h, link } from "./dom.js";
-import { count } from "./format.js";
+import { counted } from "./format.js";
 
 const firstRows = 50;
 
@@ -25,5 +25,5 @@ export function table(title, columns, items, cells) {
   return h("div", { className: "report" },
     title && h("h3", {}, title),
     h("table", {}, h("tr", {}, ...columns.map((name) => h("th", { scope: "col" }, name))), ...rows),
-    items.length > wanted ? link(`${count(items.length - wanted)} more rows`, more, `more ${title}`) : "");
+    items.length > wanted ? link(counted(items.length - wanted, "more row"), more, `more ${columns[0]}`) : "");
 }
