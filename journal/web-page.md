@@ -25,7 +25,7 @@ nearly every site-hour has some gap, so the charts were amber from end to end an
 tint. Shading is now faint unless a tenth of a bucket may be absent, and the heat map's scale is
 logarithmic. A translucent blue band over amber came out grey, so the band is nearly opaque.
 
-Groups get a chart each, because gaps and tails of several series cannot be shaded in one. They are
+By default groups get a chart each, because gaps and tails of several series cannot be shaded in one. They are
 sorted least complete first, and keep their places while live: otherwise a site would move out of
 sight just as its backlog arrived.
 
@@ -55,3 +55,28 @@ bucket that is still filling, and says so. In the demo its band doubled every ch
 
 A caption summed its buckets' missing readings: 240, under a total of 8. A second question with one bucket would give the
 right figure, but from another state of the archive than the chart. So it counts incomplete buckets.
+
+## One scale
+
+With a scale each, a site of 750 jobs and one of 5,000 drew the same line. The charts of a metric now share a scale by default.
+The price is that a small site's band is a pixel or two high, and that one site's outage stretches every chart, so scales of
+their own remain as a choice. A shared chart drops the shading and keeps a translucent band for each line; twelve hues is
+where neighbours stopped being easy to tell apart.
+
+The node used to choose the scale. To share one, it would need all the series in one request (30 charts of 20,000 buckets
+are far over the 4 MiB limit) or a second round trip. So the page chooses it and sends two numbers.
+
+## Touch and keyboard
+
+A tap showed nothing because a finger sends `pointerleave` as it lifts. At 360 pixels a chart has under two pixels a bucket, so
+no tap can pick one: the box of figures has Previous and Next, and a slide reads instead of zooming. One class gives that, and the
+keys, to the charts, the heat map and the shards. Each is a single stop for Tab; a button a site would be 300 stops.
+
+The refresh dropped the focus because it replaced any list that had changed, and a live list always has. Focusing the new
+button would still lose a press that straddles the refresh, and selected text. So the page changes only the nodes that differ,
+and sources keep their places as charts do.
+
+## Estimates
+
+An estimate has a column of its own, three digits, and the word "guess" in each cell, so that it cannot be copied without it.
+It is left out of the drawing and of the CSV, where nothing would keep it apart from the bounds.
