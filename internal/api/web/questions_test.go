@@ -23,7 +23,7 @@ func chartsExpressions(b *tab, page string) {
 	b.open(page + "&from=" + at(20) + "&to=" + at(110))
 	b.click("[value=expression]")
 	b.shows("#verdict", "No question")
-	b.enter("[name=expr]", "sum by (site) (jobs) > 5")
+	b.enter("[name=expr]", "sum by (site) (jobs) >= 5")
 	b.shows("#totals", "2 series")
 	b.shows("#verdict", "Bounded")
 	b.shows("figure", "1 possible of 4 points")
@@ -45,7 +45,9 @@ func chartsExpressions(b *tab, page string) {
 		}
 	}
 
-	b.enter("[name=expr]", "sum by (owner) (jobs)")
+	b.enter("[name=expr]", "sum by (owner) (jbos)")
+	b.shows("#answer .error", `the nearest is "jobs"`)
+	b.click("#answer .error button")
 	b.shows("figure h3", hostile)
 	b.counts(".plot .band", 1)
 	b.enter("[name=expr]", "sum(<b>")
@@ -57,14 +59,14 @@ func chartsExpressions(b *tab, page string) {
 func tellsThePresent(b *tab, page string) {
 	defer b.phone()()
 	b.open(page + "&ask=now&by=owner")
-	hasRow(b, hostile, "between 0 and 128")
-	b.shows("#tables h3", "s ago")
+	hasRow(b, hostile, "possibly", "between 0 and 128")
+	b.shows("#tables h3", " ago")
 	b.counts(".guess, main img", 0)
 
 	// An estimate stands apart, is called a guess, and changes neither the bounds nor the verdict.
 	b.click("[name=estimate]")
 	b.shows(".guess", "guess: about 16")
-	hasRow(b, hostile, "between 0 and 128")
+	hasRow(b, hostile, "possibly", "between 0 and 128")
 	b.shows("#verdict", "Bounded")
 	b.counts(".ruler i", 1)
 	fits(b, 360)

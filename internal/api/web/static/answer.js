@@ -36,8 +36,13 @@ function offerNearest(error, view) {
   const quoted = /the metric (".*"): the nearest is (".*")$/.exec(error.message);
   if (!quoted || /\\[^"\\]/.test(error.message)) return error; // Go's other escapes are not JSON's
   const [wrong, nearest] = quoted.slice(1).map((name) => JSON.parse(name));
+  const text = `Ask about ${nearest}`;
+  if (view.ask === "expression") {
+    const around = view.expr.split(wrong); // if the name stands twice, one of them may be something else
+    return around.length === 2 ? new Problem(error.message, error.code, { text, changes: { expr: around.join(nearest) } }) : error;
+  }
   const metric = metricsOf(view).map((name) => spellMetric(name === wrong ? nearest : name)).join(", ");
-  return new Problem(error.message, error.code, { text: `Ask about ${nearest}`, changes: { metric } });
+  return new Problem(error.message, error.code, { text, changes: { metric } });
 }
 
 /**

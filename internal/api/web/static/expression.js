@@ -34,17 +34,11 @@ function summarise(evaluations, name) {
 /**
  * @param {Evaluation[]} evaluations
  * @param {string[]} titles one for each
- * @param {View} view
  * @returns {Outcome}
  */
-function present(evaluations, titles, view) {
-  const outcome = summarise(evaluations, "now");
-  const tables = evaluations.map((e, i) => {
-    const title = `${titles[i]} at ${format.time(e.times[0])}, ${format.age(e.age)} ago`;
-    return instantTable(title, e);
-  });
-  const guessed = "An estimate takes each silent source at its last known value. It is a guess: only the bounds are certain.";
-  return { ...outcome, tables, notes: [...(outcome.notes ?? []), ...(view.estimate ? [guessed] : [])] };
+function present(evaluations, titles) {
+  const tables = evaluations.map((e, i) => instantTable(`${titles[i]} at ${format.time(e.times[0])}, ${format.age(e.age)} ago`, e));
+  return { ...summarise(evaluations, "now"), tables };
 }
 
 /**
@@ -57,7 +51,11 @@ export async function askNow(view, signal) {
   await api.checkLabels(match, by, signal);
   const evaluations = await Promise.all(metrics.map((metric) =>
     api.present({ metric, match, by, across, estimate: view.estimate && "true" }, signal)));
-  return present(evaluations, metrics, view);
+  const outcome = present(evaluations, metrics);
+  if (evaluations.some((e) => e.series.some((s) => s.presence[0] === "possible"))) {
+    outcome.notes?.push("A group is only possibly in the result if all its machines may be off.");
+  }
+  return outcome;
 }
 
 /**
@@ -86,7 +84,7 @@ export async function askExpression(view, signal) {
   const { expr, bound } = view;
   if (!expr) return { tone: "", verdict: "No question", totals: "Write a PromQL expression above, and press Enter." };
   if (view.when === "now") {
-    return present([await api.evaluate({ expr, bound, estimate: view.estimate && "true" }, signal)], ["The value"], view);
+    return present([await api.evaluate({ expr, bound, estimate: view.estimate && "true" }, signal)], ["The value"]);
   }
   if (isCalendar(view.step, "")) throw new Error(`an expression's step is a fixed length, such as 1h or 1d, and "${view.step}" is not`);
   const { notes, ...range } = buckets({ ...view, tz: "" }, 0);

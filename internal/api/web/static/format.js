@@ -46,7 +46,7 @@ export function share(v) {
  * Writes how old something is, rounded up to a second.
  * @param {string | undefined} duration
  */
-export const age = (duration) => `${count(duration ? Math.ceil(parseDuration(duration) / 1000) : 0)} s`;
+export const age = (duration) => `${count(duration ? Math.ceil(parseDuration(duration) / 1000) : 0)}\u00a0s`;
 
 /**
  * Says what is known of the value of an expression's point, if it is in the result.

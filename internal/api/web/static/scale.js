@@ -14,7 +14,7 @@ export function scaleOf(all) {
     let [low, high] = [Infinity, -Infinity];
     s.observed.forEach((observed, i) => {
       const [lower, upper] = [Number(s.lower[i]), Number(s.upper[i])];
-      const filling = i === s.observed.length - 1 && (s.presence || s.in_tail?.[i]) && lower < upper;
+      const filling = i === s.observed.length - 1 && s.in_tail?.[i];
       if (filling && low <= high && lower <= high && upper >= low) return;
       for (const v of [Number(observed), lower, upper]) {
         if (Number.isFinite(v)) [low, high] = [Math.min(low, v), Math.max(high, v)];
