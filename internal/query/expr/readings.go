@@ -115,7 +115,8 @@ func (r *reader) addHoles(report *wire.Report, machine *inventory.Machine) {
 	if report.Missing == 0 {
 		return
 	}
-	reading := bounds.Point{Lower: math.Inf(-1), Upper: math.Inf(1), Missing: 1, Presence: bounds.Possible}
+	reading := bounds.Point{Lower: math.Inf(-1), Upper: math.Inf(1), Missing: 1}
+	reading.Presence = bounds.Possible
 	period := int64(1)
 	if metric, known := r.Inventory.Current().MetricID(r.span.Metric); known && machine != nil {
 		if source, ok := machine.Source(metric); ok {

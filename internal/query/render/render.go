@@ -5,6 +5,8 @@
 package render
 
 import (
+	"errors"
+
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
@@ -86,10 +88,37 @@ func (a *Answer) readReport(r *wire.Report, from subanswer.Report) (holes []byte
 func (a *Answer) Figures() (*wire.Answer, error) {
 	answer := a.Head
 	answer.Series, answer.Sources = make([]wire.Series, a.SeriesCount()), make([]wire.Report, len(a.Reports))
-	cells, level := len(answer.Series)*a.Buckets, a.Head.Then != ""
+	length := max(1, figuresInPiece/(a.Buckets+16))
+	errs := make([]error, (len(answer.Series)+length-1)/length)
+	pieces := a.Start.InOrder(len(errs), func(text []byte, i int) []byte {
+		errs[i] = a.readSeries(answer.Series[i*length:min((i+1)*length, len(answer.Series))], i*length)
+		return text
+	})
+	for range pieces { // they fill in the series, and have no text
+	}
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	for i, from := range a.Reports {
+		r := &answer.Sources[i]
+		if holes := a.readReport(r, from); answer.HolesListed {
+			if err := wire.ReadHoles(r, holes); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &answer, nil
+}
+
+// figuresInPiece is a millisecond or two of decoding cells. A series' labels count as 16.
+const figuresInPiece = 1 << 16
+
+// readSeries fills in some series, from the answer's series first on.
+func (a *Answer) readSeries(series []wire.Series, first int) error {
+	cells, level := len(series)*a.Buckets, a.Head.Then != ""
 	floats, counts := make([]float64, cells*(a.columns()-3)), make([]int64, cells*3)
-	for i := range a.Groups {
-		g, s := &a.Groups[i], &answer.Series[i/a.stretches()]
+	for i := range len(series) * a.stretches() {
+		g, s := &a.Groups[first*a.stretches()+i], &series[i/a.stretches()]
 		if g.First == 0 {
 			s.Labels = Labels(a.By, a.Machines.MachineByID(g.Machine))
 			s.Observed, s.Lower, s.Upper = cut(&floats, a.Buckets), cut(&floats, a.Buckets), cut(&floats, a.Buckets)
@@ -106,18 +135,10 @@ func (a *Answer) Figures() (*wire.Answer, error) {
 			stretch.Coverage = s.Coverage[g.First:]
 		}
 		if err := a.readColumns(&stretch, g); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	for i, from := range a.Reports {
-		r := &answer.Sources[i]
-		if holes := a.readReport(r, from); answer.HolesListed {
-			if err := wire.ReadHoles(r, holes); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return &answer, nil
+	return nil
 }
 
 // cut takes n items from the front of a block.

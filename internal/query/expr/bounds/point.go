@@ -36,7 +36,12 @@ type Point struct {
 	// Here −0 lies below 0, since dividing by them gives opposite infinities.
 	Lower, Upper float64
 	// Missing is the most readings that the point can lack.
-	Missing  int64
+	Missing int64
+	Flags
+}
+
+// Flags are the rest of a [Point]. They are one field because Go keeps no struct of over four in registers.
+type Flags struct {
 	Presence Presence
 	// MayBeNaN allows the value to be NaN too, as in 0/0.
 	MayBeNaN bool
@@ -49,7 +54,7 @@ var (
 )
 
 // Exactly returns a point that is certainly there, and has a known value.
-func Exactly(v float64) Point { return Point{Lower: v, Upper: v, Presence: Certain, MayBeNaN: v != v} }
+func Exactly(v float64) Point { return Point{Lower: v, Upper: v, Flags: Flags{Certain, v != v}} }
 
 // Settled reports whether the point has one known value, or is known to be absent.
 func (p Point) Settled() bool {

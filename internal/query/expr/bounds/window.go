@@ -113,7 +113,7 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
 	if len(w.Doubts) == 0 && parameter.Known() {
 		v, ok := c.prometheus(f.name, w, parameter.Lower)
-		return Point{Missing: missing, Presence: presenceOf(ok, true)}.At(v)
+		return Point{Missing: missing, Flags: Flags{Presence: presenceOf(ok, true)}}.At(v)
 	}
 	d := doubtful{Window: w, parameter: parameter}
 	d.known = func(name string) (float64, bool) { return c.prometheus(name, w, 0) }
