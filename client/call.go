@@ -19,6 +19,8 @@ const (
 	leastSilence = 5 * time.Second
 	firstBackoff = 25 * time.Millisecond
 	lastBackoff  = 2 * time.Second
+	// mostDoublings limits the pause after repeated replies of 429.
+	mostDoublings = 3
 )
 
 // call takes one request from node to node until one serves it. A node that
@@ -40,8 +42,8 @@ type call struct {
 	connected chan struct{}
 	// paused holds back all nodes, when the archive paces writes or is overloaded.
 	paused time.Time
-	// turnedAway tells that a node has answered 429.
-	turnedAway bool
+	// turnedAway counts the replies of 429.
+	turnedAway int
 	// failure is what the call reports if it gives up.
 	failure error
 }
@@ -239,11 +241,14 @@ func (k *call) note(i int, err error, now time.Time) bool {
 	k.failure = err
 	a.next, a.final = now.Add(jitter(max(backoff, refusal.RetryAfter))), !refusal.Temporary()
 	if refusal.Status == http.StatusTooManyRequests {
-		// One busy node may be alone in that. Two mean a busy archive, which asking all the rest would add to.
-		if k.req.paced || k.quiet || k.turnedAway {
+		// One busy node may be alone in that. Two mean a busy archive, which asking all the rest would add to. The
+		// pauses double, or in a long overload the refusals themselves would take a sixth of its cores.
+		switch k.turnedAway++; {
+		case k.req.paced || k.quiet:
 			k.paused = a.next
+		case k.turnedAway > 1:
+			k.paused = now.Add(a.next.Sub(now) << min(k.turnedAway-2, mostDoublings))
 		}
-		k.turnedAway = true
 	}
 	if refusal.Status >= http.StatusInternalServerError {
 		k.client.nodes[i].failed()

@@ -113,3 +113,17 @@ func TestTheFirstNodeBackAfterAStallGetsNoCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOverloadedArchiveIsAskedLessAndLessOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := fakeCluster(t, Config{}, 6, refusing(http.StatusTooManyRequests, CodeOverloaded, "1"))
+		_, err := c.Query(t.Context(), Query{Metric: "load", From: 1, To: 2})
+		asked := 0
+		for _, n := range nodes {
+			asked += n.asked()
+		}
+		if err == nil || asked != 7 { // twice at once, and then after about 1, 3, 7, 15 and 23 of its 30 s
+			t.Errorf("asked %d times: %v", asked, err)
+		}
+	})
+}

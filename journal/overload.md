@@ -52,6 +52,13 @@ One run of 10 s each. Waits in ms.
 
 More than 330 are answered because the refused ones are the costly ones.
 
+`lacuna bench` uses the Go client, which asks again after a 429, and counts such a call as failed even if it then gets through. At 700 a second, over twice
+the capacity, with the storm: no live write failed, nor any but 4 to 13 of 6,000 to 10,000 light questions, but 95 to 97% of the weekly ones were refused at least once. Second
+tries were then most of all requests. With pauses that double, the light p99 went from 232 and 360 ms to 159. Some nodes shunned each other now and then in that overload, which is not mended.
+
+At 280 a second, on six nodes of two cores that used about six together, and with one killed, every class met its goal: 14, 29, 64, 72, 93 and 67 ms. That is one
+run, on 21 days of one metric.
+
 ## Hedges and homes near saturation
 
 On a sound cluster, hedges were 3 to 7% of the wide work by its estimate, and more in truth, since they go to replicas that have not cached it. At
