@@ -23,7 +23,8 @@ func addCPUs(t *testing.T, c *client.Client) {
 		Name: "n2.ayr", Site: "ayr", Start: new(begin.UnixMilli()),
 		Streams: map[string]wire.Stream{metric: {Period: 30 * wire.Second, Hold: 30 * wire.Second}},
 	}
-	if _, err := c.Declare(t.Context(), wire.Declaration{Backdate: true, Machines: []wire.Machine{machine}}); err != nil {
+	declaration := wire.Declaration{Backdate: true, Machines: []wire.Machine{machine}}
+	if _, err := c.Declare(t.Context(), declaration); err != nil {
 		t.Fatal(err)
 	}
 	run := readings(machine.Name, 1, 240)
@@ -45,6 +46,8 @@ func TestPageInUse(t *testing.T) {
 	}
 	run("asks and downloads", asksAndDownloads)
 	run("answers what was asked", func(b *tab, _ string) { answersWhatWasAsked(b, cluster.URL(0)) })
+	run("a frozen node", func(b *tab, _ string) { noticesAFrozenNode(b, cluster.URL(0)) })
+	run("levels", showsLevels)
 	run("expressions", chartsExpressions)
 	run("the present", tellsThePresent)
 	run("availability", reportsAvailability)
@@ -116,7 +119,8 @@ func keepsTimeInAZone(b *tab, page string) {
 	day := begin.In(zone)
 	yesterday := day.AddDate(0, 0, -1).Format(time.DateOnly)
 	b.open(page + "&tz=Asia/Kathmandu&step=day&from=" + yesterday)
-	b.shows("#asked", yesterday+" 00:00 to "+begin.Add(2*time.Hour).In(zone).Format("2006-01-02 15:04")+", by calendar day")
+	end := day.Add(2 * time.Hour).Format("2006-01-02 15:04")
+	b.shows("#asked", yesterday+" 00:00 to "+end+", by calendar day")
 	b.press(".plot", kb.Home)
 	b.shows("#tip", yesterday+" 00:00 to "+day.Format(time.DateOnly)+" 00:00")
 

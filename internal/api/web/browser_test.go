@@ -34,7 +34,11 @@ func openBrowser(t *testing.T) *tab {
 		chromedp.ExecPath(program), chromedp.Headless, chromedp.DisableGPU, chromedp.NoFirstRun, chromedp.WindowSize(1400, 1400),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium does not start as root otherwise
 	}
-	for _, flag := range []string{"disable-quic", "disable-background-networking", "disable-component-update", "disable-sync", "disable-dev-shm-usage"} {
+	for _, flag := range []string{
+		"disable-quic", "disable-background-networking", "disable-component-update", "disable-sync",
+		"disable-dev-shm-usage", "disable-extensions", "disable-default-apps", "disable-software-rasterizer",
+		"disable-back-forward-cache",
+	} {
 		options = append(options, chromedp.Flag(flag, true))
 	}
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
@@ -80,9 +84,11 @@ func evaluate[T any](b *tab, expression string) T {
 // until waits for a JavaScript condition to hold.
 func (b *tab) until(condition string) {
 	b.t.Helper()
-	deadline, ticks := time.Now().Add(30*time.Second), time.Tick(20*time.Millisecond)
+	began := time.Now()
+	deadline := began.Add(30 * time.Second)
 	for !evaluate[bool](b, "Boolean("+condition+")") {
-		if now := <-ticks; now.After(deadline) {
+		// Each look costs the browser work, so a long wait looks less often.
+		if now := <-time.After(min(20*time.Millisecond+time.Since(began)/2, 400*time.Millisecond)); now.After(deadline) {
 			b.t.Fatalf("never true: %s; the page says:\n%s", condition, evaluate[string](b, "document.body.innerText"))
 		}
 	}
@@ -148,7 +154,8 @@ func (b *tab) choose(selector, value string) {
 func (b *tab) press(selector, keys string) {
 	b.t.Helper()
 	if selector != "" {
-		b.until(fmt.Sprintf("[document.querySelector(%q)].every(e => (e?.focus(), e === document.activeElement))", selector))
+		b.until(fmt.Sprintf(
+			"[document.querySelector(%q)].every(e => (e?.focus(), e === document.activeElement))", selector))
 	}
 	b.do(chromedp.KeyEvent(keys))
 }

@@ -83,8 +83,10 @@ func TestChartRefusesWhatItCannotDraw(t *testing.T) {
 
 func FuzzChart(f *testing.F) {
 	f.Add(fiveBuckets)
-	f.Add(strings.NewReplacer("9,", "1.7e308,", " 2,", " -1.7e308,", "[0, 9]", "[-1.7e308, 1.7e308]").Replace(fiveBuckets))
-	f.Add(`{"from":1,"to":2,"step":5,"width":100,"height":100,"scale":[0,5e-324],"series":{"observed":[5e-324],"lower":["NaN"],"upper":[0],"stored":[1],"missing":[1],"in_tail":[0]}}`)
+	huge := strings.NewReplacer("9,", "1.7e308,", " 2,", " -1.7e308,", "[0, 9]", "[-1.7e308, 1.7e308]")
+	f.Add(huge.Replace(fiveBuckets))
+	f.Add(`{"from":1,"to":2,"step":5,"width":100,"height":100,"scale":[0,5e-324],
+		"series":{"observed":[5e-324],"lower":["NaN"],"upper":[0],"stored":[1],"missing":[1],"in_tail":[0]}}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		if w := postChart(body); w.Code/100 != 4 {
 			pieces(t, w)

@@ -2,7 +2,6 @@ package web_test
 
 import (
 	"strings"
-	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/dustin/go-humanize"
@@ -12,9 +11,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/totalstest"
 )
 
-func TestPageShowsLevels(t *testing.T) {
-	t.Parallel()
-	b := openBrowser(t)
+func showsLevels(b *tab, _ string) {
+	t := b.t
 	cluster := nodetest.Start(t, 3)
 	totalstest.Load(t, cluster.Client())
 	pointsAt := func(text string) {

@@ -241,12 +241,9 @@ func freezable(t *testing.T, address string) (string, *atomic.Bool) {
 	return front.URL, frozen
 }
 
-func TestPageNoticesAFrozenNode(t *testing.T) {
-	t.Parallel()
-	b := openBrowser(t)
-	cluster := nodetest.Start(t, 3)
-	front, frozen := freezable(t, cluster.URL(0))
-	b.do(chromedp.Navigate(front + populate(t, cluster.Client())))
+func noticesAFrozenNode(b *tab, node string) {
+	front, frozen := freezable(b.t, node)
+	b.open(front + "/?live=")
 	b.shows("#health", "3 of 3 nodes ready")
 	frozen.Store(true)
 	b.shows("#health", "Cluster unknown")

@@ -86,7 +86,8 @@ func reportsAvailability(b *tab, page string) {
 	fits(b, 360)
 	b.enter("[name=by]", "owner")
 	hasRow(b, hostile, "", "87.50%")
-	if rows := b.download("jobs-availability.csv"); len(rows) != 2 || rows[1][0] != "'"+hostile || rows[1][5] != "0.875" {
+	rows := b.download("jobs-availability.csv")
+	if len(rows) != 2 || rows[1][0] != "'"+hostile || rows[1][5] != "0.875" {
 		b.t.Errorf("the file has %q", rows)
 	}
 }

@@ -45,7 +45,8 @@ func sharesChartsAndScales(b *tab, page string) {
 // keepsTheFocus makes a change, waits for the live refresh to show it, and checks that the focus has stayed.
 func keepsTheFocus(b *tab, change func()) {
 	b.t.Helper()
-	evaluate[bool](b, `(window.focused = document.activeElement, focused.addEventListener("blur", () => window.focused = null), true)`)
+	evaluate[bool](b, `(window.focused = document.activeElement,
+		focused.addEventListener("blur", () => window.focused = null), true)`)
 	change()
 	b.until(`window.focused === document.activeElement && focused !== document.body`)
 }

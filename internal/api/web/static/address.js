@@ -1,17 +1,38 @@
 // The view lives in the address, so that it can be shared, reloaded and gone back from.
 
 const question = {
-  ask: "history", metric: "", match: "", by: "site", across: "sum", then: "", over: "",
-  from: "now-1h", to: "now", step: "", tz: "",
-  expr: "", when: "range", bound: "", estimate: "", silent_for: "",
+  ask: "history",
+  metric: "",
+  match: "",
+  by: "site",
+  across: "sum",
+  then: "",
+  over: "",
+  from: "now-1h",
+  to: "now",
+  step: "",
+  tz: "",
+  expr: "",
+  when: "range",
+  bound: "",
+  estimate: "",
+  silent_for: "",
 };
 
 const defaults = {
-  ...question, charts: "", partial: "", live: "on",
+  ...question,
+  charts: "",
+  partial: "",
+  live: "on",
   // The cell of the heat map that is open, and the machine whose holes are listed.
-  site: "", since: "", until: "", machine: "",
+  site: "",
+  since: "",
+  until: "",
+  machine: "",
   // How many are on show, if more were asked for.
-  groups: "", sources: "", holes: "",
+  groups: "",
+  sources: "",
+  holes: "",
 };
 
 /** @typedef {typeof defaults} View */
@@ -44,8 +65,11 @@ export const questionOf = (view) => JSON.stringify(names.filter((name) => name i
  * @param {View} view
  */
 export function metricsOf(view) {
-  const metrics = new Set([...view.metric.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$)|[^,]+/g)]
-    .map(([plain, quoted]) => quoted?.replaceAll('""', '"') ?? plain.trim()).filter(Boolean));
+  const metrics = new Set(
+    [...view.metric.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$)|[^,]+/g)]
+      .map(([plain, quoted]) => quoted?.replaceAll('""', '"') ?? plain.trim())
+      .filter(Boolean),
+  );
   if (metrics.size === 0) throw new Error("name a metric, or several with commas between them");
   return [...metrics];
 }
@@ -95,7 +119,10 @@ export function go(changes, how = "pushState") {
  */
 export function narrow(match, label, value) {
   const added = `${label}=${JSON.stringify(value)}`;
-  const rest = match.trim().replace(/^\{(.*)\}$/s, "$1").trim();
+  const rest = match
+    .trim()
+    .replace(/^\{(.*)\}$/s, "$1")
+    .trim();
   if (rest === added || rest.startsWith(`${added},`)) return `{${rest}}`;
   return `{${added}${rest && ","}${rest}}`;
 }

@@ -39,9 +39,13 @@ function offerNearest(error, view) {
   const text = `Ask about ${nearest}`;
   if (view.ask === "expression") {
     const around = view.expr.split(wrong); // if the name stands twice, one of them may be something else
-    return around.length === 2 ? new Problem(error.message, error.code, { text, changes: { expr: around.join(nearest) } }) : error;
+    return around.length === 2
+      ? new Problem(error.message, error.code, { text, changes: { expr: around.join(nearest) } })
+      : error;
   }
-  const metric = metricsOf(view).map((name) => spellMetric(name === wrong ? nearest : name)).join(", ");
+  const metric = metricsOf(view)
+    .map((name) => spellMetric(name === wrong ? nearest : name))
+    .join(", ");
   return new Problem(error.message, error.code, { text, changes: { metric } });
 }
 
@@ -68,7 +72,10 @@ async function load(signal) {
 
   setPill(verdict, outcome.tone, outcome.verdict);
   update(totals, [h("span", {}, outcome.totals)]);
-  update(find("#notes", HTMLElement), (outcome.notes ?? []).map((note) => h("p", { className: "note" }, note)));
+  update(
+    find("#notes", HTMLElement),
+    (outcome.notes ?? []).map((note) => h("p", { className: "note" }, note)),
+  );
   update(find("#tables", HTMLElement), outcome.tables ?? []);
   update(find("#asked", HTMLElement), [h("span", {}, outcome.asked ?? "")]);
   find("#no-hold", HTMLElement).hidden = !outcome.lacksHolds;

@@ -35,13 +35,16 @@ async function request(path, init = {}) {
 
 /** @param {Asked} parameters */
 const encode = (parameters) =>
-  new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => (value === "" ? [] : [[name, String(value)]])));
+  new URLSearchParams(
+    Object.entries(parameters).flatMap(([name, value]) => (value === "" ? [] : [[name, String(value)]])),
+  );
 
 /** @type {(parameters: Asked, signal: AbortSignal) => Promise<Answer>} */
 export const query = (parameters, signal) => request(`v1/query?${encode(parameters)}`, { signal });
 
 /** @type {(parameters: Asked, signal: AbortSignal) => Promise<Evaluation>} */
-export const evaluate = (parameters, signal) => request("v1/eval", { method: "POST", body: encode(parameters), signal });
+export const evaluate = (parameters, signal) =>
+  request("v1/eval", { method: "POST", body: encode(parameters), signal });
 
 /** @type {(parameters: Asked, signal: AbortSignal) => Promise<Evaluation>} */
 export const present = (parameters, signal) => request(`v1/now?${encode(parameters)}`, { signal });
@@ -71,7 +74,12 @@ export const cluster = (signal) => request("v1/cluster", { signal });
  * @returns {Promise<Chart>}
  */
 export const draw = (what, signal) =>
-  request("ui/charts", { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(what), signal });
+  request("ui/charts", {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(what),
+    signal,
+  });
 
 /** @returns {Promise<string[]>} */
 export const metrics = async () => (await request("api/v1/label/__name__/values")).data;

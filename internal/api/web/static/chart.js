@@ -60,10 +60,18 @@ export class Figure {
    */
   async prepare(plot, lines, scale, signal) {
     const [series, ...others] = lines.map((line) => line.drawn);
-    const chart = await draw({
-      ...plot.timeline, tz: currentView().tz, scale, series, others,
-      width: Math.max(this.#plot.clientWidth, 200), height: Math.max(this.#plot.clientHeight, 100),
-    }, signal);
+    const chart = await draw(
+      {
+        ...plot.timeline,
+        tz: currentView().tz,
+        scale,
+        series,
+        others,
+        width: Math.max(this.#plot.clientWidth, 200),
+        height: Math.max(this.#plot.clientHeight, 100),
+      },
+      signal,
+    );
     return () => {
       const edges = edgesOf(plot.timeline);
       // A live range moves on, and the bucket that is being read moves with it.
@@ -71,8 +79,12 @@ export class Figure {
       const shift = column < this.#edges.length ? bucketAt(edges, this.#edges[column]) - column : 0;
       [this.#lines, this.#edges, this.#when, this.#chart] = [lines, edges, plot.when, chart];
       this.element.classList.toggle("shared", others.length > 0);
-      update(this.#caption, others.length > 0 ? lines.map((line, i) => keyed(i, line.name))
-        : [h("h3", {}, lines[0].name), h("span", { className: "note" }, lines[0].note)]);
+      update(
+        this.#caption,
+        others.length > 0
+          ? lines.map((line, i) => keyed(i, line.name))
+          : [h("h3", {}, lines[0].name), h("span", { className: "note" }, lines[0].note)],
+      );
       this.#plot.ariaLabel = `Chart of ${lines.map((line) => `${line.name}, ${line.note}`).join("; ")}`;
       this.#picture.innerHTML = drawings?.createHTML(chart.svg) ?? chart.svg;
       this.#reader.redrawn(shift);
@@ -109,9 +121,12 @@ export class Figure {
    * @param {Cell} since
    */
   #describe(cell, since) {
-    if (cell.column !== since.column) return [format.range(...this.#range(cell, since)), "release, or press Enter, to zoom in"];
-    const figures = this.#lines.length === 1 ? this.#lines[0].cell(cell.column)
-      : this.#lines.map((line, i) => keyed(i, `${line.name}: ${line.cell(cell.column)[0]}`));
+    if (cell.column !== since.column)
+      return [format.range(...this.#range(cell, since)), "release, or press Enter, to zoom in"];
+    const figures =
+      this.#lines.length === 1
+        ? this.#lines[0].cell(cell.column)
+        : this.#lines.map((line, i) => keyed(i, `${line.name}: ${line.cell(cell.column)[0]}`));
     return [this.#when(cell.column), ...figures];
   }
 }

@@ -27,7 +27,8 @@ const reader = new Reader(squares, {
   describe({ column }) {
     const { id, replicas, sites, short, move } = shards[column];
     return [
-      `shard ${id}`, `${counted(sites?.length ?? 0, "site")}, on ${replicas.join(", ")}`,
+      `shard ${id}`,
+      `${counted(sites?.length ?? 0, "site")}, on ${replicas.join(", ")}`,
       short?.length ? `not served by ${short.join(", ")}` : "",
       move ? `moving from ${move.from} to ${move.to}, ${Math.floor(100 * move.progress)}% copied` : "",
     ].filter(Boolean);
@@ -44,7 +45,9 @@ const reader = new Reader(squares, {
 /** @param {AbortSignal} signal */
 async function load(signal) {
   // A token that is limited to some sites may not see the cluster.
-  const cluster = await api.cluster(signal).catch((error) => (hasCode(error, "forbidden") ? undefined : Promise.reject(error)));
+  const cluster = await api
+    .cluster(signal)
+    .catch((error) => (hasCode(error, "forbidden") ? undefined : Promise.reject(error)));
   find("#cluster", HTMLElement).hidden = health.hidden = !cluster;
   if (!cluster) return;
   const { nodes, horizon } = cluster;
@@ -53,19 +56,45 @@ async function load(signal) {
   /** @param {number} short how many copies a shard lacks @returns {Tone} */
   const toneOf = (short) => (short === 0 ? "good" : short === 1 ? "warn" : "bad");
 
-  update(find("#nodes", HTMLElement), nodes.map((node) => {
-    const held = shards.filter((shard) => shard.replicas.includes(node.name)).length;
-    const tone = ready.includes(node) ? "good" : node.state === "down" ? "bad" : "warn";
-    return h("div", { className: `node ${tone}` }, h("b", {}, node.name), h("span", {}, node.state),
-      h("div", { className: "note" }, [counted(held, "shard"), node.bytes && size.format(node.bytes / 1e6), node.zone && `zone ${node.zone}`, node.reason].filter(Boolean).join(" · ")));
-  }));
-  update(squares, shards.map((shard) => h("i", { className: `shard ${toneOf(shard.short?.length ?? 0)}` })));
+  update(
+    find("#nodes", HTMLElement),
+    nodes.map((node) => {
+      const held = shards.filter((shard) => shard.replicas.includes(node.name)).length;
+      const tone = ready.includes(node) ? "good" : node.state === "down" ? "bad" : "warn";
+      return h(
+        "div",
+        { className: `node ${tone}` },
+        h("b", {}, node.name),
+        h("span", {}, node.state),
+        h(
+          "div",
+          { className: "note" },
+          [
+            counted(held, "shard"),
+            node.bytes && size.format(node.bytes / 1e6),
+            node.zone && `zone ${node.zone}`,
+            node.reason,
+          ]
+            .filter(Boolean)
+            .join(" · "),
+        ),
+      );
+    }),
+  );
+  update(
+    squares,
+    shards.map((shard) => h("i", { className: `shard ${toneOf(shard.short?.length ?? 0)}` })),
+  );
   reader.redrawn();
 
   const lacking = shards.map((shard) => shard.short?.length ?? 0);
   const [short, out] = [lacking.filter((n) => n === 1).length, lacking.filter((n) => n > 1).length];
   const moving = shards.filter((shard) => shard.move).length;
-  setPill(health, toneOf(Math.max(ready.length < nodes.length ? 1 : 0, ...lacking)), `${ready.length} of ${counted(nodes.length, "node")} ready`);
+  setPill(
+    health,
+    toneOf(Math.max(ready.length < nodes.length ? 1 : 0, ...lacking)),
+    `${ready.length} of ${counted(nodes.length, "node")} ready`,
+  );
   summary.textContent = [
     counted(shards.length, "shard"),
     short + out === 0 && "all with three copies",
@@ -73,10 +102,15 @@ async function load(signal) {
     out > 0 && `${count(out)} out of service`,
     moving > 0 && `${count(moving)} moving`,
     horizon && `data kept from ${iso(horizon).slice(0, 10)}`,
-  ].filter(Boolean).join(", ");
+  ]
+    .filter(Boolean)
+    .join(", ");
 }
 
 // A node waits two seconds at most for the others, so a longer silence is its own.
 const patience = { seconds: 6, advice: "this node may be frozen or cut off, and any other node serves the same page" };
 
-export const clusterPanel = new Panel("#cluster", load, { onFailure: () => setPill(health, "bad", "Cluster unknown"), patience });
+export const clusterPanel = new Panel("#cluster", load, {
+  onFailure: () => setPill(health, "bad", "Cluster unknown"),
+  patience,
+});

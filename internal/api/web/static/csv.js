@@ -45,8 +45,10 @@ export function answersCsv(answers) {
           return [edges[i], edges[i + 1], ...state, ...figures.map((name) => s[name]?.[i])];
         }),
       })),
-      ...(a.unavailable ?? []).map(({ labels }) =>
-        ({ labels: { ...metric, ...labels }, rows: [[iso(a.from), iso(a.to), "unavailable", "", ...figures.map(() => "")]] })),
+      ...(a.unavailable ?? []).map(({ labels }) => ({
+        labels: { ...metric, ...labels },
+        rows: [[iso(a.from), iso(a.to), "unavailable", "", ...figures.map(() => "")]],
+      })),
     ];
   });
   return sheet(answers.map((a) => a.metric).join("+"), ["from", "to", "state", "value", ...figures], groups);
@@ -59,20 +61,40 @@ export function answersCsv(answers) {
  * @param {Evaluation[]} evaluations
  */
 export function evaluationsCsv(name, evaluations) {
-  const groups = evaluations.flatMap(({ expr, times, series }) => series.map((s) => ({
-    labels: { ...(evaluations.length > 1 && { __expr__: expr }), ...s.labels },
-    rows: times.flatMap((t, i) => (s.presence[i] === "absent" ? []
-      : [[iso(t), s.presence[i], s.value[i] === "NaN" ? "" : s.value[i], s.lower[i], s.upper[i], s.missing[i]]])),
-  })));
+  const groups = evaluations.flatMap(({ expr, times, series }) =>
+    series.map((s) => ({
+      labels: { ...(evaluations.length > 1 && { __expr__: expr }), ...s.labels },
+      rows: times.flatMap((t, i) =>
+        s.presence[i] === "absent"
+          ? []
+          : [[iso(t), s.presence[i], s.value[i] === "NaN" ? "" : s.value[i], s.lower[i], s.upper[i], s.missing[i]]],
+      ),
+    })),
+  );
   return sheet(name, ["time", "presence", "value", "lower", "upper", "missing"], groups);
 }
 
 /** @param {Availability} report */
 export function availabilityCsv({ metric, from, to, groups }) {
-  const columns = /** @type {const} */ (["sources", "seconds", "reporting", "off", "lost", "unknown", "coverage", "may_fill",
-    "given_up", "silent", "lower_rises", "upper_falls"]);
-  return sheet(`${metric}-availability`, ["from", "to", ...columns],
-    groups.map((g) => ({ labels: g.labels, rows: [[iso(from), iso(to), ...columns.map((name) => g[name])]] })));
+  const columns = /** @type {const} */ ([
+    "sources",
+    "seconds",
+    "reporting",
+    "off",
+    "lost",
+    "unknown",
+    "coverage",
+    "may_fill",
+    "given_up",
+    "silent",
+    "lower_rises",
+    "upper_falls",
+  ]);
+  return sheet(
+    `${metric}-availability`,
+    ["from", "to", ...columns],
+    groups.map((g) => ({ labels: g.labels, rows: [[iso(from), iso(to), ...columns.map((name) => g[name])]] })),
+  );
 }
 
 /** @param {Sheet} sheet */

@@ -19,8 +19,12 @@ export function h(tag, properties = {}, ...children) {
  * @returns {(Node | string)[]}
  */
 function unbroken(text) {
-  return text.split(/(\d{4}-\d\d-\d\d)/).filter(Boolean).map((part) =>
-    /^\d{4}-\d\d-\d\d$/.test(part) ? Object.assign(document.createElement("time"), { textContent: part }) : part);
+  return text
+    .split(/(\d{4}-\d\d-\d\d)/)
+    .filter(Boolean)
+    .map((part) =>
+      /^\d{4}-\d\d-\d\d$/.test(part) ? Object.assign(document.createElement("time"), { textContent: part }) : part,
+    );
 }
 
 /**
@@ -119,7 +123,8 @@ function patch(parent, children) {
     }
     for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
     for (const { name, value } of next.attributes) {
-      if (name === "style") old.style.cssText = value; // the page's policy forbids setting that attribute
+      if (name === "style")
+        old.style.cssText = value; // the page's policy forbids setting that attribute
       else if (old.getAttribute(name) !== value) old.setAttribute(name, value);
     }
     old.onclick = next.onclick;

@@ -20,12 +20,18 @@ import { isCalendar, parseDuration } from "./time.js";
 function summarise(evaluations, name) {
   const series = evaluations.flatMap((e) => e.series);
   const certain = series.filter((s) => s.presence.includes("certain")).length;
+  const possible = format.count(series.length - certain);
   const exact = evaluations.every((e) => e.exact);
-  const totals = series.length === 0 ? "No series is in the result"
-    : certain === series.length ? `${format.count(certain)} series`
-    : `${format.count(certain)} series certainly in the result, and ${format.count(series.length - certain)} possibly`;
+  const totals =
+    series.length === 0
+      ? "No series is in the result"
+      : certain === series.length
+        ? `${format.count(certain)} series`
+        : `${format.count(certain)} series certainly in the result, and ${possible} possibly`;
   return {
-    tone: exact ? "good" : "warn", verdict: exact ? "Exact" : "Bounded", totals,
+    tone: exact ? "good" : "warn",
+    verdict: exact ? "Exact" : "Bounded",
+    totals,
     notes: [...new Set(evaluations.flatMap((e) => [...(e.warnings ?? []), ...(e.infos ?? [])]))],
     csv: () => evaluationsCsv(name, evaluations),
   };
@@ -37,7 +43,9 @@ function summarise(evaluations, name) {
  * @returns {Outcome}
  */
 function present(evaluations, titles) {
-  const tables = evaluations.map((e, i) => instantTable(`${titles[i]} at ${format.time(e.times[0])}, ${format.age(e.age)} ago`, e));
+  const tables = evaluations.map((e, i) =>
+    instantTable(`${titles[i]} at ${format.time(e.times[0])}, ${format.age(e.age)} ago`, e),
+  );
   return { ...summarise(evaluations, "now"), tables };
 }
 
@@ -49,8 +57,9 @@ export async function askNow(view, signal) {
   const { match, across } = view;
   const [metrics, by] = [metricsOf(view), view.by.replaceAll(" ", "")];
   await api.checkLabels(match, by, signal);
-  const evaluations = await Promise.all(metrics.map((metric) =>
-    api.present({ metric, match, by, across, estimate: view.estimate && "true" }, signal)));
+  const evaluations = await Promise.all(
+    metrics.map((metric) => api.present({ metric, match, by, across, estimate: view.estimate && "true" }, signal)),
+  );
   const outcome = present(evaluations, metrics);
   if (evaluations.some((e) => e.series.some((s) => s.presence[0] === "possible"))) {
     outcome.notes?.push("A group is only possibly in the result if all its machines may be off.");
@@ -65,13 +74,24 @@ export async function askNow(view, signal) {
 function lineOf(s) {
   const possible = s.presence.filter((p) => p === "possible").length;
   const bounded = s.presence.filter((p, i) => p === "certain" && s.value[i] === "NaN" && s.missing[i] > 0).length;
-  const parts = [bounded && `${format.count(bounded)} bounded`, possible && `${format.count(possible)} possible`].filter(Boolean);
+  const parts = [
+    bounded && `${format.count(bounded)} bounded`,
+    possible && `${format.count(possible)} possible`,
+  ].filter(Boolean);
   return {
-    key: keyOf(s.labels), rank: possible + bounded, metric: "", name: format.group(s.labels, "the result"),
+    key: keyOf(s.labels),
+    rank: possible + bounded,
+    metric: "",
+    name: format.group(s.labels, "the result"),
     note: parts.length > 0 ? `${parts.join(" and ")} of ${format.counted(s.presence.length, "point")}` : "exact",
     drawn: { observed: s.value, lower: s.lower, upper: s.upper, presence: s.presence },
-    cell: (i) => (s.presence[i] === "absent" ? ["certainly not in the result"]
-      : [`${s.presence[i] === "possible" ? "possibly in the result, " : ""}${format.point(s, i)}`, format.absent(s.missing[i])]),
+    cell: (i) =>
+      s.presence[i] === "absent"
+        ? ["certainly not in the result"]
+        : [
+            `${s.presence[i] === "possible" ? "possibly in the result, " : ""}${format.point(s, i)}`,
+            format.absent(s.missing[i]),
+          ],
   };
 }
 
@@ -86,7 +106,8 @@ export async function askExpression(view, signal) {
   if (view.when === "now") {
     return present([await api.evaluate({ expr, bound, estimate: view.estimate && "true" }, signal)], ["The value"]);
   }
-  if (isCalendar(view.step, "")) throw new Error(`an expression's step is a fixed length, such as 1h or 1d, and "${view.step}" is not`);
+  if (isCalendar(view.step, ""))
+    throw new Error(`an expression's step is a fixed length, such as 1h or 1d, and "${view.step}" is not`);
   const { notes, ...range } = buckets({ ...view, tz: "" }, 0);
   const evaluation = await api.evaluate({ expr, bound, ...range }, signal);
   const { times, series } = evaluation;
@@ -100,6 +121,10 @@ export async function askExpression(view, signal) {
   return {
     ...outcome,
     asked: `${format.range(times[0], times[times.length - 1])}, every ${range.step}`,
-    plot: { timeline: { from, to: from + times.length * step, step }, when: (i) => format.time(times[i]), lines: series.map(lineOf) },
+    plot: {
+      timeline: { from, to: from + times.length * step, step },
+      when: (i) => format.time(times[i]),
+      lines: series.map(lineOf),
+    },
   };
 }

@@ -8,8 +8,9 @@ import { Panel } from "./panel.js";
 /** @import { View } from "./address.js" */
 
 const form = find("#query", HTMLFormElement);
-const fields = [...form.elements].filter((e) =>
-  e instanceof HTMLInputElement || e instanceof HTMLSelectElement || e instanceof HTMLTextAreaElement);
+const fields = [...form.elements].filter(
+  (e) => e instanceof HTMLInputElement || e instanceof HTMLSelectElement || e instanceof HTMLTextAreaElement,
+);
 const isChoice = (/** @type {{type: string}} */ field) => field.type === "checkbox" || field.type === "radio";
 const [then, over] = [find("[name=then]", HTMLInputElement), find("[name=over]", HTMLSelectElement)];
 
@@ -27,7 +28,10 @@ function fitFields() {
 export function fillForm(view) {
   for (const field of fields) {
     const value = view[/** @type {keyof View} */ (field.name)];
-    Object.assign(field, isChoice(field) ? { checked: field.type === "radio" ? value === field.value : value !== "" } : { value });
+    Object.assign(
+      field,
+      isChoice(field) ? { checked: field.type === "radio" ? value === field.value : value !== "" } : { value },
+    );
   }
   then.placeholder = view.over ? "" : "avg";
   fitFields();
@@ -43,14 +47,16 @@ async function loadChoices() {
   offer("#metrics", metrics.map(spellMetric));
   offer("#labels", labels);
   if (metrics.length === 0) throw new Error("the archive has no machines yet; start an agent, or import a file");
-  if (!currentView().metric) go({ metric: metrics.includes("running_jobs") ? "running_jobs" : spellMetric(metrics[0]) }, "replaceState");
+  if (!currentView().metric)
+    go({ metric: metrics.includes("running_jobs") ? "running_jobs" : spellMetric(metrics[0]) }, "replaceState");
 }
 
 /**
  * @param {string} list
  * @param {string[]} values
  */
-const offer = (list, values) => find(list, HTMLElement).replaceChildren(...values.map((value) => h("option", { value })));
+const offer = (list, values) =>
+  find(list, HTMLElement).replaceChildren(...values.map((value) => h("option", { value })));
 
 export const choicesPanel = new Panel("#query", loadChoices);
 

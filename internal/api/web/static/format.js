@@ -77,7 +77,11 @@ export const iso = (ms) => new Date(ms).toISOString().replace(".000Z", "Z");
  */
 export function time(ms) {
   const wall = wallTime(ms);
-  return instantsOf(wall).length > 1 ? iso(ms).replace("T", " ") : iso(wall).replace("T", " ").replace(/(:00)?Z$/, "");
+  return instantsOf(wall).length > 1
+    ? iso(ms).replace("T", " ")
+    : iso(wall)
+        .replace("T", " ")
+        .replace(/(:00)?Z$/, "");
 }
 
 /**
@@ -96,7 +100,11 @@ export function range(from, to) {
  * @param {string} only the name of a group without labels
  */
 export function group(labels, only = "all machines") {
-  return Object.entries(labels).map(([name, value]) => value || `no ${name}`).join(" · ") || only;
+  return (
+    Object.entries(labels)
+      .map(([name, value]) => value || `no ${name}`)
+      .join(" · ") || only
+  );
 }
 
 /**

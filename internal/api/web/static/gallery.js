@@ -25,7 +25,8 @@ let figures = new Map();
  */
 export async function prepareCharts(plot, view, question, signal) {
   const together = view.charts === "together";
-  const lines = order.arrange(plot?.lines ?? [], question)
+  const lines = order
+    .arrange(plot?.lines ?? [], question)
     .slice(0, Number(view.groups) || (together ? mostLines : firstCharts));
   const each = together ? mostLines : 1;
   const charts = Array.from({ length: Math.ceil(lines.length / each) }, (_, i) => {
@@ -42,9 +43,14 @@ export async function prepareCharts(plot, view, question, signal) {
 
   // Metrics have different units, so they share a scale only when they share a chart.
   const scaleKey = (/** @type {Line} */ line) => (together ? "" : view.charts === "own" ? line.key : line.metric);
-  const scales = new Map([...new Set(lines.map(scaleKey))].map((key) =>
-    [key, scaleOf(lines.filter((line) => scaleKey(line) === key).map((line) => line.drawn))]));
-  const drawn = await Promise.all(charts.map(({ own, figure }) =>
-    plot && figure.prepare(plot, own, scales.get(scaleKey(own[0])) ?? [0, 0], signal)));
+  const scales = new Map(
+    [...new Set(lines.map(scaleKey))].map((key) => [
+      key,
+      scaleOf(lines.filter((line) => scaleKey(line) === key).map((line) => line.drawn)),
+    ]),
+  );
+  const drawn = await Promise.all(
+    charts.map(({ own, figure }) => plot && figure.prepare(plot, own, scales.get(scaleKey(own[0])) ?? [0, 0], signal)),
+  );
   return { shown: lines.length, show: () => drawn.forEach((show) => show?.()) };
 }

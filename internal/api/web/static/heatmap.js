@@ -46,16 +46,28 @@ async function ask(view, signal) {
   const from = Math.min(range.from, view.to === "now" ? to - day + hour : Infinity);
   const step = roundStep(Math.max(hour, (to - from) / mostColumns));
   await api.checkLabels(view.match, "", signal);
-  return api.query({
-    metric: metricsOf(view)[0], match: view.match, by: "site", over: "count", from: floor(from, hour), to, step,
-    detail: "summary", partial: view.partial && "true",
-  }, signal);
+  return api.query(
+    {
+      metric: metricsOf(view)[0],
+      match: view.match,
+      by: "site",
+      over: "count",
+      from: floor(from, hour),
+      to,
+      step,
+      detail: "summary",
+      partial: view.partial && "true",
+    },
+    signal,
+  );
 }
 
 /** @param {AbortSignal} signal */
 async function load(signal) {
   const view = currentView();
-  const answer = await ask(view, signal).catch((error) => (hasCode(error, "future") ? undefined : Promise.reject(respell(error, view))));
+  const answer = await ask(view, signal).catch((error) =>
+    hasCode(error, "future") ? undefined : Promise.reject(respell(error, view)),
+  );
   const isEmpty = !answer || (answer.complete && answer.stored === 0);
   note.textContent = !answer ? "The range is in the future." : isEmpty ? "The range has no data." : "";
   const ranked = isEmpty ? [] : answer.series.map((s) => ({ s, key: s.labels.site, rank: missingShare(s) }));
@@ -64,10 +76,20 @@ async function load(signal) {
   edges = isEmpty ? [] : edgesOf(timelineOf(answer));
 
   const left = answer?.unavailable?.length;
-  title.textContent = `Completeness ${metricsOf(view).length > 1 ? `of ${metricsOf(view)[0]} ` : ""}` +
-    `by site and ${!answer || answer.step === "1h" ? "hour" : answer.step}${left ? ` (${format.counted(left, "site")} unavailable)` : ""}`;
+  title.textContent =
+    `Completeness ${metricsOf(view).length > 1 ? `of ${metricsOf(view)[0]} ` : ""}` +
+    `by site and ${!answer || answer.step === "1h" ? "hour" : answer.step}` +
+    (left ? ` (${format.counted(left, "site")} unavailable)` : "");
   // The map is one stop for Tab, however many sites it has. Space on it does what a site's name does.
-  update(sites, rows.map(({ labels }, row) => Object.assign(link(labels.site, () => openSite(row)), { tabIndex: -1 })));
+  update(
+    sites,
+    rows.map(({ labels }, row) =>
+      Object.assign(
+        link(labels.site, () => openSite(row)),
+        { tabIndex: -1 },
+      ),
+    ),
+  );
   find("#heat", HTMLElement).hidden = times.hidden = isEmpty;
   paintHeatMap();
   reader.redrawn(read === undefined ? 0 : bucketAt(edges, read) - reader.cell.column);
@@ -82,7 +104,12 @@ async function load(signal) {
  */
 function openSite(row, first = 0, end = edges.length - 1) {
   const growing = end === edges.length - 1 && currentView().to === "now";
-  go({ site: rows[row].labels.site, since: format.iso(edges[first]), until: growing ? "now" : format.iso(edges[end]), machine: "" });
+  go({
+    site: rows[row].labels.site,
+    since: format.iso(edges[first]),
+    until: growing ? "now" : format.iso(edges[end]),
+    machine: "",
+  });
 }
 
 /**
@@ -123,7 +150,9 @@ export function paintHeatMap() {
   const starts = edges.slice(0, -1);
   const view = currentView();
   const openRow = rows.findIndex((s) => s.labels.site === view.site);
-  const openColumns = starts.flatMap((t, i) => (t >= Date.parse(view.since) && !(t >= Date.parse(view.until)) ? [i] : []));
+  const openColumns = starts.flatMap((t, i) =>
+    t >= Date.parse(view.since) && !(t >= Date.parse(view.until)) ? [i] : [],
+  );
   [...sites.children].forEach((button, row) => (button.ariaCurrent = String(row === openRow)));
   if (openRow >= 0 && openColumns.length > 0) {
     const [left, right] = [x(openColumns[0]), x(openColumns[0] + openColumns.length)];
@@ -133,8 +162,13 @@ export function paintHeatMap() {
 
   const every = Math.ceil((columns * 85) / canvas.clientWidth);
   const label = (/** @type {number} */ t) => format.time(t).slice(edges[columns] - edges[0] > day ? 5 : 11);
-  times.replaceChildren(...starts.flatMap((t, i) =>
-    i % every === 0 && (i === 0 || i + every <= columns) ? [span(h("span", {}, label(t)), i / columns, (i + every) / columns)] : []));
+  times.replaceChildren(
+    ...starts.flatMap((t, i) =>
+      i % every === 0 && (i === 0 || i + every <= columns)
+        ? [span(h("span", {}, label(t)), i / columns, (i + every) / columns)]
+        : [],
+    ),
+  );
 }
 
 const reader = new Reader(canvas, {
@@ -145,11 +179,17 @@ const reader = new Reader(canvas, {
   }),
   describe({ column: i, row }) {
     const s = rows[row];
-    return [s.labels.site, format.range(edges[i], edges[i + 1]), `${format.count(s.stored[i])} stored, ${format.absent(s.missing[i], s.in_tail[i])}`];
+    return [
+      s.labels.site,
+      format.range(edges[i], edges[i + 1]),
+      `${format.count(s.stored[i])} stored, ${format.absent(s.missing[i], s.in_tail[i])}`,
+    ];
   },
   mark({ column, row }) {
     Object.assign(cursor.style, { top: `${(100 * row) / rows.length}%`, height: `${100 / rows.length}%` });
-    return Object.assign(span(cursor, column / (edges.length - 1), (column + 1) / (edges.length - 1)), { hidden: false });
+    return Object.assign(span(cursor, column / (edges.length - 1), (column + 1) / (edges.length - 1)), {
+      hidden: false,
+    });
   },
   unmark: () => (cursor.hidden = true),
   open: ({ column, row }) => openSite(row, column, column + 1),

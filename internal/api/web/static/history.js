@@ -34,8 +34,13 @@ function lineOf(metric, s, name) {
   // Counts of missing readings do not add up: a hole counts in every bucket in which it may lie.
   const incomplete = missing.filter((n) => n > 0).length;
   return {
-    key: metric + keyOf(s.labels), rank: missingShare(s), metric, name,
-    note: incomplete ? `${format.count(incomplete)} of ${format.counted(missing.length, "bucket")} incomplete` : "complete",
+    key: metric + keyOf(s.labels),
+    rank: missingShare(s),
+    metric,
+    name,
+    note: incomplete
+      ? `${format.count(incomplete)} of ${format.counted(missing.length, "bucket")} incomplete`
+      : "complete",
     drawn: { observed, lower, upper, stored, missing, in_tail },
     cell: (i) => format.cell(s, i),
   };
@@ -50,19 +55,33 @@ function summarise(answers, nameOf) {
   const unavailable = answers.flatMap((a) => (a.unavailable ?? []).map(({ labels }) => nameOf(a, labels)));
   if (unavailable.length > 0) {
     const names = `${unavailable.slice(0, 20).join(", ")}${unavailable.length > 20 ? " and more" : ""}`;
-    return { tone: "bad", verdict: "Partial", totals: `${format.counted(unavailable.length, "group")} unavailable: ${names}` };
+    return {
+      tone: "bad",
+      verdict: "Partial",
+      totals: `${format.counted(unavailable.length, "group")} unavailable: ${names}`,
+    };
   }
-  const [sources, stored, missing, inTail] = /** @type {const} */ (["source_count", "stored", "missing", "in_tail"])
-    .map((name) => answers.reduce((sum, a) => sum + a[name], 0));
-  const totals = `${format.counted(sources, "source")}, ${format.counted(stored, "reading")} stored, ${format.absent(missing, inTail)}`;
-  return answers.every((a) => a.complete) ? { tone: "good", verdict: "Complete", totals } : { tone: "warn", verdict: "Incomplete", totals };
+  const [sources, stored, missing, inTail] = /** @type {const} */ ([
+    "source_count",
+    "stored",
+    "missing",
+    "in_tail",
+  ]).map((name) => answers.reduce((sum, a) => sum + a[name], 0));
+  const totals =
+    `${format.counted(sources, "source")}, ${format.counted(stored, "reading")} stored, ` +
+    format.absent(missing, inTail);
+  return answers.every((a) => a.complete)
+    ? { tone: "good", verdict: "Complete", totals }
+    : { tone: "warn", verdict: "Incomplete", totals };
 }
 
 /**
  * Tells whether nothing was read in an answer's range, and no earlier reading's hold reaches into it.
  * @param {Answer} a
  */
-const isEmpty = (a) => a.complete && a.stored === 0 &&
+const isEmpty = (a) =>
+  a.complete &&
+  a.stored === 0 &&
   (Boolean(a.over) || a.series.every((s) => s.observed.every((v) => v === "NaN" || (v === 0 && a.across === "count"))));
 
 /**
@@ -76,15 +95,23 @@ export async function askHistory(view, signal) {
   const period = view.step ? 0 : Math.max(...(await Promise.all(metrics.map((metric) => periodOf(metric, signal)))));
   const { notes, ...range } = buckets(view, period);
   await api.checkLabels(match, by, signal);
-  const answers = await Promise.all(metrics.map((metric) => api.query(
-    { metric, match, by, then, over, across, ...range, tz, detail: "summary", partial: view.partial && "true" }, signal)));
+  const answers = await Promise.all(
+    metrics.map((metric) =>
+      api.query(
+        { metric, match, by, then, over, across, ...range, tz, detail: "summary", partial: view.partial && "true" },
+        signal,
+      ),
+    ),
+  );
   if (answers.every(isEmpty)) {
-    const totals = `There is no reading ${spell(view)}, and none is missing. ` +
+    const totals =
+      `There is no reading ${spell(view)}, and none is missing. ` +
       "The range is before any data, or every machine was off or retired.";
     return { tone: "", verdict: "No data", totals, notes };
   }
-  const lacksHolds = await Promise.all(answers.map((a) =>
-    !over && a.in_tail > 0 && api.lacksHolds(narrow(match, "__name__", a.metric), range, signal)));
+  const lacksHolds = await Promise.all(
+    answers.map((a) => !over && a.in_tail > 0 && api.lacksHolds(narrow(match, "__name__", a.metric), range, signal)),
+  );
 
   const nameOf = (/** @type {Answer} */ a, /** @type {Record<string, string>} */ labels) =>
     (answers.length > 1 ? `${a.metric} · ` : "") + format.group(labels);
@@ -95,9 +122,12 @@ export async function askHistory(view, signal) {
     ...summarise(answers, nameOf),
     notes: [...notes, ...format.confinement(first.sites)],
     lacksHolds: lacksHolds.includes(true),
-    asked: `${format.range(first.from, first.to)}, ${first.calendar ? `by calendar ${first.calendar}` : `in steps of ${first.step}`}`,
+    asked:
+      `${format.range(first.from, first.to)}, ` +
+      (first.calendar ? `by calendar ${first.calendar}` : `in steps of ${first.step}`),
     plot: {
-      timeline, when: (i) => format.range(edges[i], edges[i + 1]),
+      timeline,
+      when: (i) => format.range(edges[i], edges[i + 1]),
       lines: answers.flatMap((a) => a.series.map((s) => lineOf(a.metric, s, nameOf(a, s.labels)))),
     },
     csv: () => answersCsv(answers),

@@ -41,10 +41,20 @@ export function instantTable(title, { series }) {
   /** @type {[heading: string, cell: (s: EvaluatedSeries) => Node | string][]} */
   const columns = [["group", (s) => format.group(s.labels, "the result")]];
   if (series.some((s) => s.presence[0] === "possible")) {
-    columns.push(["in the result", (s) => (s.presence[0] === "certain"
-      ? h("span", { className: "pill good" }, "certainly") : h("span", { className: "pill warn" }, "possibly"))]);
+    columns.push([
+      "in the result",
+      (s) =>
+        s.presence[0] === "certain"
+          ? h("span", { className: "pill good" }, "certainly")
+          : h("span", { className: "pill warn" }, "possibly"),
+    ]);
   }
   columns.push(["true value", (s) => format.point(s, 0)], ["", draw], ["readings", (s) => format.absent(s.missing[0])]);
   if (series.some((s) => s.estimate)) columns.push(["estimate, not a bound", guess]);
-  return table(title, columns.map(([heading]) => heading), series, (s) => columns.map(([, cell]) => cell(s)));
+  return table(
+    title,
+    columns.map(([heading]) => heading),
+    series,
+    (s) => columns.map(([, cell]) => cell(s)),
+  );
 }

@@ -95,7 +95,8 @@ export class Panel {
       return;
     }
     // What is inert loses the focus.
-    if (this.#focused instanceof HTMLElement && document.activeElement === document.body) this.#focused.focus({ preventScroll: true });
+    if (this.#focused instanceof HTMLElement && document.activeElement === document.body)
+      this.#focused.focus({ preventScroll: true });
     this.#focused = null;
   }
 

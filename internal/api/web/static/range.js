@@ -24,7 +24,10 @@ export function pastRange(range) {
   const [from, to] = [parseTime(range.from, latest), parseTime(range.to, latest)];
   const present = format.time(latest);
   if (from >= latest && (from < to || range.to === "now")) {
-    throw new Problem(`The range ${spell(range)} is in the future, so it has no readings yet. It is now ${present}.`, "future");
+    throw new Problem(
+      `The range ${spell(range)} is in the future, so it has no readings yet. It is now ${present}.`,
+      "future",
+    );
   }
   if (from >= to) throw new Error(`the range ${spell(range)} is empty; From must be before To`);
   const notes = to > latest ? [`"${range.to}" is in the future, so the range ends now, at ${present}.`] : [];
@@ -57,7 +60,8 @@ export function buckets(view, period) {
  */
 export function respell(error, range) {
   if (!hasCode(error, "expired")) return error;
-  const reason = error.message.replace(/ \(\d+ in Unix milliseconds\)/, "")
+  const reason = error.message
+    .replace(/ \(\d+ in Unix milliseconds\)/, "")
     .replace(/\b\d{12,13}\b/g, (ms) => format.time(Number(ms)));
   return new Problem(`the range ${spell(range)} cannot be answered: ${reason}`, error.code);
 }

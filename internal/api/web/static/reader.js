@@ -20,8 +20,14 @@ const shortestDrag = 6;
 
 /** @type {Record<string, [number, number]>} how many columns and rows each key moves by */
 const moves = {
-  ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1],
-  PageUp: [-10, 0], PageDown: [10, 0], Home: [-Infinity, 0], End: [Infinity, 0],
+  ArrowLeft: [-1, 0],
+  ArrowRight: [1, 0],
+  ArrowUp: [0, -1],
+  ArrowDown: [0, 1],
+  PageUp: [-10, 0],
+  PageDown: [10, 0],
+  Home: [-Infinity, 0],
+  End: [Infinity, 0],
 };
 
 /** @type {Reader | undefined} the one that has the tip */
@@ -87,15 +93,22 @@ export class Reader {
     if (columns * rows === 0) return this.stop();
     if (active !== this) stopReading();
     active = this;
-    const within = (/** @type {Cell} */ { column, row }) =>
-      ({ column: Math.max(0, Math.min(column, columns - 1)), row: Math.max(0, Math.min(row, rows - 1)) });
+    const within = (/** @type {Cell} */ { column, row }) => ({
+      column: Math.max(0, Math.min(column, columns - 1)),
+      row: Math.max(0, Math.min(row, rows - 1)),
+    });
     this.#cell = within(cell);
     this.#since &&= within(this.#since);
     const lines = this.#picture.describe(this.#cell, this.#since ?? this.#cell);
     const mark = this.#picture.mark(this.#cell, this.#since ?? this.#cell);
-    showTip(mark.getBoundingClientRect(), lines, this.#touched ? (by) => (by ? this.#move(by, 0) : this.stop()) : undefined);
+    showTip(
+      mark.getBoundingClientRect(),
+      lines,
+      this.#touched ? (by) => (by ? this.#move(by, 0) : this.stop()) : undefined,
+    );
     Object.assign(this.#element, {
-      ariaValueMax: columns - 1, ariaValueNow: this.#cell.column,
+      ariaValueMax: columns - 1,
+      ariaValueNow: this.#cell.column,
       ariaValueText: lines.map((line) => (typeof line === "string" ? line : line.textContent)).join("; "),
     });
     return mark;
@@ -152,7 +165,7 @@ export class Reader {
     const move = moves[event.key];
     if (!move) return;
     event.preventDefault();
-    this.#since = event.shiftKey && this.#picture.select ? this.#since ?? this.#cell : undefined;
+    this.#since = event.shiftKey && this.#picture.select ? (this.#since ?? this.#cell) : undefined;
     this.#move(...move);
   }
 }

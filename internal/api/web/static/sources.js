@@ -32,7 +32,8 @@ const selectionOf = (/** @type {import("./address.js").View} */ view) => JSON.st
 export function followOnlySite(site) {
   const [view, before] = [currentView(), only];
   only = { site, selection: selectionOf(view) };
-  if (!view.site && (site !== before.site || (site && only.selection !== before.selection))) sourcesPanel.refresh(view.live !== "");
+  if (!view.site && (site !== before.site || (site && only.selection !== before.selection)))
+    sourcesPanel.refresh(view.live !== "");
 }
 
 /** @param {"sources" | "holes"} what */
@@ -52,10 +53,17 @@ function showMore(what, all) {
 function holesOf(report) {
   return [
     ...(report.gaps ?? []).map((gap) => ({
-      kind: "gap", from: gap.from, to: gap.to,
+      kind: "gap",
+      from: gap.from,
+      to: gap.to,
       readings: `${format.count(gap.last - gap.first + 1)} (numbers ${gap.first} to ${gap.last})`,
     })),
-    ...(report.tails ?? []).map((tail) => ({ kind: "tail", from: tail.from, to: tail.to ?? Infinity, readings: "unknown" })),
+    ...(report.tails ?? []).map((tail) => ({
+      kind: "tail",
+      from: tail.from,
+      to: tail.to ?? Infinity,
+      readings: "unknown",
+    })),
   ].sort((a, b) => a.from - b.from);
 }
 
@@ -79,12 +87,25 @@ function strip(answer, report) {
 /** @param {Report} report */
 function holeList(report) {
   const holes = holesOf(report);
-  const table = h("table", { className: "holes" }, row("th", "hole", "when", "readings"),
-    ...holes.slice(0, wanted("holes")).map(({ kind, from, to, readings }) =>
-      row("td", kind, to === Infinity ? `since ${format.time(from)}` : format.range(from, to), readings)));
+  const table = h(
+    "table",
+    { className: "holes" },
+    row("th", "hole", "when", "readings"),
+    ...holes
+      .slice(0, wanted("holes"))
+      .map(({ kind, from, to, readings }) =>
+        row("td", kind, to === Infinity ? `since ${format.time(from)}` : format.range(from, to), readings),
+      ),
+  );
   const { machine } = report;
-  const chart = link("Chart this machine", () => go({ ask: "history", match: narrow("", "machine", machine), by: "machine", machine }));
-  return h("tr", {}, h("td", { colSpan: 5 }, table, h("div", { className: "bar" }, showMore("holes", holes.length), chart)));
+  const chart = link("Chart this machine", () =>
+    go({ ask: "history", match: narrow("", "machine", machine), by: "machine", machine }),
+  );
+  return h(
+    "tr",
+    {},
+    h("td", { colSpan: 5 }, table, h("div", { className: "bar" }, showMore("holes", holes.length), chart)),
+  );
 }
 
 /**
@@ -93,19 +114,37 @@ function holeList(report) {
  */
 function sourceList(answer, open) {
   const ranked = (answer.sources ?? []).map((r) => ({ r, key: `${r.machine} ${r.term}`, rank: r.missing }));
-  const rows = order.arrange(ranked, shownCell).filter(({ r }, i) => i < wanted("sources") || r.machine === open).flatMap(({ r, key }) => {
-    const isOpen = r.machine === open;
-    const name = h("span", { className: "name" }, link(r.machine, () => go({ machine: isOpen ? "" : r.machine }), key),
-      r.term ? ` (term ${r.term})` : "", r.limits_broken ? " (outside its limits)" : "");
-    const line = row("td", name, strip(answer, r), format.count(r.stored), format.count(r.in_gaps), format.count(r.in_tail));
-    return isOpen ? [line, holeList(r)] : [line];
-  });
+  const rows = order
+    .arrange(ranked, shownCell)
+    .filter(({ r }, i) => i < wanted("sources") || r.machine === open)
+    .flatMap(({ r, key }) => {
+      const isOpen = r.machine === open;
+      const name = h(
+        "span",
+        { className: "name" },
+        link(r.machine, () => go({ machine: isOpen ? "" : r.machine }), key),
+        r.term ? ` (term ${r.term})` : "",
+        r.limits_broken ? " (outside its limits)" : "",
+      );
+      const line = row(
+        "td",
+        name,
+        strip(answer, r),
+        format.count(r.stored),
+        format.count(r.in_gaps),
+        format.count(r.in_tail),
+      );
+      return isOpen ? [line, holeList(r)] : [line];
+    });
   const incomplete = ranked.filter(({ r }) => r.missing > 0).length;
   const counts = `${format.count(incomplete)} of ${format.counted(answer.source_count, "source")} incomplete`;
-  return h("div", {},
+  return h(
+    "div",
+    {},
     h("p", { className: "note" }, `${format.range(answer.from, answer.to)}: ${counts}`),
     rows.length > 0 ? h("table", {}, row("th", "machine", "", "stored", "in gaps", "in tail"), ...rows) : "",
-    showMore("sources", ranked.length));
+    showMore("sources", ranked.length),
+  );
 }
 
 /** @param {string} text */
@@ -128,7 +167,10 @@ async function load(signal) {
   try {
     const { from, to } = pastRange(range);
     await api.checkLabels(view.match, "", signal);
-    const answer = await api.query({ metric: metricsOf(view)[0], match, from, to, over: "count", detail: "holes" }, signal);
+    const answer = await api.query(
+      { metric: metricsOf(view)[0], match, from, to, over: "count", detail: "holes" },
+      signal,
+    );
     update(list, [sourceList(answer, view.machine)]);
   } catch (error) {
     if (hasCode(error, "future")) say("The range is in the future.");

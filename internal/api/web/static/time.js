@@ -33,19 +33,24 @@ export function parseTime(text, now) {
   if (text.startsWith("now+")) return now + parseDuration(text.slice(4));
   if (/^\d+$/.test(text)) {
     // As milliseconds, a year, a count of seconds or a date such as 20270105 would lie in the 1970s or the 2600s.
-    if (text === "0" || Number(text) >= 1e11 && !/^(19|20)\d\d[01]\d[0-3]\d(\d{4}|\d{6})$/.test(text)) return Number(text);
+    if (text === "0" || (Number(text) >= 1e11 && !/^(19|20)\d\d[01]\d[0-3]\d(\d{4}|\d{6})$/.test(text)))
+      return Number(text);
     throw new Error(`"${text}" is not a time; a number is Unix milliseconds, so write a date as 2027-01-05`);
   }
   const parts = /^(\d{4}-\d\d-\d\d)(?:[T ]([\d:.]+)(Z|[+-]\d\d:\d\d)?)?$/.exec(text.replace(/^\d{4}-\d\d$/, "$&-01"));
   // Date.parse takes 30 February for 2 March, so the date must survive a round trip.
   const real = parts && new Date(parts[1]).toJSON()?.startsWith(parts[1]);
   const ms = real ? Date.parse(`${parts[1]}T${parts[2] ?? "00:00"}${parts[3] ?? "Z"}`) : NaN;
-  if (Number.isNaN(ms)) throw new Error(`"${text}" is not a time; write now, now-7d, 2027-01-05 14:00 or Unix milliseconds`);
+  if (Number.isNaN(ms))
+    throw new Error(`"${text}" is not a time; write now, now-7d, 2027-01-05 14:00 or Unix milliseconds`);
   if (parts?.[3]) return ms;
   if (!parts?.[2]) return dayStart(ms);
   const instants = instantsOf(ms);
   if (instants.length === 1) return instants[0];
-  throw new Error(`the clocks change around "${text}", and ${instants.length ? "show it twice" : "skip it"}; add an offset, such as +01:00`);
+  throw new Error(
+    `the clocks change around "${text}", and ${instants.length ? "show it twice" : "skip it"}; ` +
+      "add an offset, such as +01:00",
+  );
 }
 
 /**
@@ -73,7 +78,7 @@ export function roundStep(least) {
  */
 export function grain(length, step) {
   const most = Math.min(length / 50, day);
-  return step <= most ? step : roundSteps.map(parseDuration).findLast((ms) => ms <= most) ?? 1;
+  return step <= most ? step : (roundSteps.map(parseDuration).findLast((ms) => ms <= most) ?? 1);
 }
 
 /**
@@ -81,13 +86,15 @@ export function grain(length, step) {
  * @param {string} step
  * @param {string} zone
  */
-export const isCalendar = (step, zone) => /^(day|week|month|year|\d+mo)$/.test(step) || (zone !== "" && /^\d+[dwy]$/.test(step));
+export const isCalendar = (step, zone) =>
+  /^(day|week|month|year|\d+mo)$/.test(step) || (zone !== "" && /^\d+[dwy]$/.test(step));
 
 /**
  * @param {Answer} answer
  * @returns {Timeline}
  */
-export const timelineOf = ({ from, to, step = "", edges }) => (edges ? { from, to, edges } : { from, to, step: parseDuration(step) });
+export const timelineOf = ({ from, to, step = "", edges }) =>
+  edges ? { from, to, edges } : { from, to, step: parseDuration(step) };
 
 /**
  * Lists when each bucket begins, and then when the last one ends.
@@ -101,4 +108,11 @@ export const edgesOf = ({ from, to, step = 1, edges }) =>
  * @param {number[]} edges
  * @param {number} t
  */
-export const bucketAt = (edges, t) => Math.max(0, Math.min(edges.findLastIndex((edge) => edge <= t), edges.length - 2));
+export const bucketAt = (edges, t) =>
+  Math.max(
+    0,
+    Math.min(
+      edges.findLastIndex((edge) => edge <= t),
+      edges.length - 2,
+    ),
+  );

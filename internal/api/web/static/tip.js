@@ -17,14 +17,18 @@ tip.addEventListener("mousedown", (event) => event.preventDefault());
  *   It is given 0 for Close.
  */
 export function showTip(part, lines, step) {
-  update(text, lines.map((line) => h("div", {}, line)));
+  update(
+    text,
+    lines.map((line) => h("div", {}, line)),
+  );
   steps.hidden = !step;
   for (const button of steps.querySelectorAll("button")) button.onclick = () => step?.(Number(button.value));
   tip.hidden = false;
   tip.style.left = "0"; // so that it is measured at its full width
   const room = document.documentElement.clientWidth;
-  const beside = step ? undefined : [part.right + 16, part.left - 16 - tip.offsetWidth]
-    .find((x) => x >= 0 && x + tip.offsetWidth <= room);
+  const beside = step
+    ? undefined
+    : [part.right + 16, part.left - 16 - tip.offsetWidth].find((x) => x >= 0 && x + tip.offsetWidth <= room);
   tip.style.left = `${beside ?? Math.max(0, Math.min(part.left - tip.offsetWidth / 2, room - tip.offsetWidth - 4))}px`;
   const top = beside === undefined ? part.bottom + 4 : Math.max(0, Math.min(part.top, innerHeight - tip.offsetHeight));
   tip.style.top = `${scrollY + top}px`;

@@ -41,4 +41,5 @@ export function instantsOf(wall) {
  * Gives the first instant of a date, which is not at midnight if the clocks skip that.
  * @param {number} midnight a wall time
  */
-export const dayStart = (midnight) => instantsOf(midnight)[0] ?? midnight - (wallTime(midnight - day) - (midnight - day));
+export const dayStart = (midnight) =>
+  instantsOf(midnight)[0] ?? midnight - (wallTime(midnight - day) - (midnight - day));
