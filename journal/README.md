@@ -10,6 +10,6 @@ are those of their time; [docs/performance.md](../docs/performance.md) has the c
 | storage | [day files](store-layout.md); [expiry on full disks](full-disks.md); [three years of passing machines](years.md); [block encoding](block-encoding.md); [rows of 64 sources](rows.md); [sweeping tiles](sweep.md); [steady sources](steady-sources.md); [the cache](cache.md); [the gap structure](gap-structure.md); [starting and converting](saved-index.md); [unconverted days](unconverted-days.md); [limits broken by expired readings](broken-limits.md) |
 | replication | [no leader, and the draft that failed](no-leader.md); [restarting beside a dead peer](dead-peer.md); [returning through one survivor](sponsors.md); [a move beside a lost disk](moves-beside-a-loss.md); [sharing barriers](shared-barriers.md); [the seeded simulation](simulation.md) |
 | writing | [forwarding and hedging](write-path.md); [admission in a storm](storms.md); [joining small writes](joined-writes.md); [parsing JSON](json-parsing.md); [the memory of a backlog](backlog-memory.md) |
-| asking | [scanning](scanning.md); [summaries](summaries.md); [ended sources](ended-sources.md); [levels from totals](totals.md); [the cost of the level mix](level-mix.md); [scheduling](query-scheduling.md); [overload](overload.md); [memory and connections](request-memory.md); [matchers](matchers.md); [who writes the answer](answer-encoding.md); [what a question costs beside its scan](answer-cost.md); [the Prometheus API](prometheus-api.md); [the page](web-page.md); [availability](availability.md); [calendar steps](calendar.md); [levels in PromQL, and holds for old streams](asking-levels.md) |
+| asking | [scanning](scanning.md); [summaries](summaries.md); [ended sources](ended-sources.md); [levels from totals](totals.md); [the cost of the level mix](level-mix.md); [scheduling](query-scheduling.md); [overload](overload.md); [memory and connections](request-memory.md); [matchers](matchers.md); [who writes the answer](answer-encoding.md); [what a question costs beside its scan](answer-cost.md); [the Prometheus API](prometheus-api.md); [PromQL with bounds](bounded-expressions.md); [the page](web-page.md); [availability](availability.md); [calendar steps](calendar.md); [levels in PromQL, and holds for old streams](asking-levels.md) |
 | the cluster | [the inventory](inventory.md); [machine ids](machine-ids.md); [terms](terms.md); [a Raft voter on an old disk](raft-recovery.md); [damage to its file](raft-damage.md); [moving replicas](membership.md); [credentials](credentials.md); [sites that run themselves](site-tokens.md); [changing the CA](changing-the-ca.md); [clocks](clocks.md); [copies and forks](copies.md); [formats and versions](formats-and-versions.md); [folders by role](layout.md); [backups](backup.md); [a restore into the wrong cluster](wrong-cluster.md); [a sick node](sick-node.md); [scaling](scaling.md); [cells, and 96 nodes again](growth.md) |
 | clients | [the binary encoding](binary-encoding.md); [failover](client-failover.md); [40,000 agents](agents.md); [the producer](producer.md); [the spool](spool.md); [its log](spool-log.md); [true pauses](true-pauses.md); [machines that share a name](shared-names.md); [readings that wait](waiting-readings.md); [a producer's clock](producer-clocks.md); [batch commands](batch-commands.md) |

@@ -39,6 +39,14 @@ func isExact(s *client.EvaluatedSeries, i int) bool {
 	return s.Presence[i] == wire.PresenceCertain && (!math.IsNaN(s.Value[i]) || math.IsNaN(s.Lower[i]))
 }
 
+// bound is figure for a bound. The filter "> 0" leaves the least number above 0, which is rounded outward too.
+func bound(f float64, direction int) string {
+	if f == -float64(direction)*math.SmallestNonzeroFloat64 {
+		return "0"
+	}
+	return figure(f, direction)
+}
+
 // writeEvaluationTable prints a row for each point. Only an exact one shows a plain number.
 func writeEvaluationTable(out io.Writer, a *client.Evaluation, x client.Expression) error {
 	when := "at " + clock(a.Times[0])
@@ -58,7 +66,7 @@ func writeEvaluationTable(out io.Writer, a *client.Evaluation, x client.Expressi
 	eachPoint(a, x, func(series *client.EvaluatedSeries, i int) {
 		value, state := figure(series.Value[i], roundNearest), "exact"
 		if !isExact(series, i) {
-			value = "[" + figure(series.Lower[i], roundDown) + " .. " + figure(series.Upper[i], roundUp) + "]"
+			value = "[" + bound(series.Lower[i], roundDown) + " .. " + bound(series.Upper[i], roundUp) + "]"
 			state = fmt.Sprintf("certainly in the result; up to %d missing", series.Missing[i])
 		}
 		if series.Presence[i] == wire.PresencePossible {

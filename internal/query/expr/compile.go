@@ -3,6 +3,7 @@ package expr
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
@@ -38,7 +39,7 @@ func (s scope) below() scope {
 	above := s.when
 	s.when = func(whole Instants) (Instants, float64) {
 		at, visits := above(whole)
-		return at, visits + float64(at.Count)
+		return at, visits + float64(at.Count+labelPoints)
 	}
 	return s
 }
@@ -56,11 +57,32 @@ type compiler struct {
 	guessing bool
 	// uses counts the leaves that ask each native question.
 	uses map[string]int
-	err  error
+	// selectors has what is known of each, by its first matcher. Every operator above a selector may ask, and a
+	// regular expression is costly to compile or to select by.
+	selectors map[*labels.Matcher]*compiledSelector
+	err       error
+}
+
+type compiledSelector struct {
+	Selector
+	// spacing is the shortest of its sources, or 0 until that is needed.
+	spacing int64
+}
+
+func (e *evaluation) newCompiler() *compiler {
+	return &compiler{evaluation: e, uses: map[string]int{}, selectors: map[*labels.Matcher]*compiledSelector{}}
+}
+
+func (c *compiler) selector(matchers []*labels.Matcher) *compiledSelector {
+	if c.selectors[matchers[0]] == nil {
+		c.selectors[matchers[0]] = &compiledSelector{Selector: NewSelector(matchers)}
+	}
+	return c.selectors[matchers[0]]
 }
 
 func (e *evaluation) compile(guessing bool) (*program, error) {
-	c := &compiler{evaluation: e, guessing: guessing, uses: map[string]int{}}
+	c := e.newCompiler()
+	c.guessing = guessing
 	if n := len(parser.ExtractSelectors(e.Expr)); n > maxSelectors {
 		return nil, tooLarge("the expression has %d selectors, limit %d: join them with regular expressions, or split it",
 			n, maxSelectors)
@@ -70,6 +92,7 @@ func (e *evaluation) compile(guessing bool) (*program, error) {
 	return &c.program, c.err
 }
 
+// fail keeps an error, unless it is nil or comes after another.
 func (c *compiler) fail(err error) node {
 	if c.err == nil {
 		c.err = err
@@ -207,7 +230,8 @@ type judge Variant
 // judgeOf returns the one bound, or the missing count, that an operand's selector names. If it names none, the
 // operand whose series come out is seen by the request's bound.
 func (c *compiler) judgeOf(operand parser.Expr, s scope, comesOut bool) judge {
-	switch named := Variants(operand); {
+	named := variantsOf(operand, func(matchers []*labels.Matcher) Selector { return c.selector(matchers).Selector })
+	switch {
 	case s.inner:
 	case len(named) == 1 && slices.Contains([]Variant{Lower, Upper, Missing}, named[0]):
 		return judge(named[0])

@@ -61,6 +61,7 @@ func FuzzEvaluate(f *testing.F) {
 	f.Add(`quantile_over_time(0.95, sum by (site) (load)[1d:] offset 1h)`)
 	f.Add(`topk(scalar(a), label_replace(vector(1), "b", "$1", "c", "(.*)") or on (b) rate(x[1m] @ 5) > bool time())`)
 	f.Add(`predict_linear(clamp(absent(a{b="c"}), 0, 1)[1h:7s], 60) / ignoring (b) group_left (c) hour()`)
+	f.Add(`label_replace(a, "b", "", "", "(")`)
 	f.Fuzz(func(t *testing.T, text string) {
 		e, err := Parse(t.Context(), text)
 		if err == nil {

@@ -19,6 +19,8 @@ const (
 	maxVisits = 1_000_000_000
 	// samplesInPoint is how many samples of a window count as one point.
 	samplesInPoint = 4
+	// labelPoints is how many points take an operator as long as the labels of a series.
+	labelPoints = 32
 	// maxReadings is for the functions that need the readings themselves, and maxListed for a bare range selector.
 	maxReadings, maxListed = 500_000_000, 2_000_000
 	// maxScanned is for sources × steps in all native questions together. It is the limit of a single one.

@@ -142,7 +142,7 @@ func (c *compiler) planRange(e *parser.MatrixSelector) *plan {
 }
 
 func (c *compiler) planSelector(e *parser.VectorSelector, window int64) *plan {
-	p := &plan{Selector: NewSelector(e.LabelMatchers), window: window}
+	p := &plan{Selector: c.selector(e.LabelMatchers).Selector, window: window}
 	p.shift = c.shiftOf(e.OriginalOffset.Milliseconds(), e.OriginalOffsetExpr, e.Timestamp, e.StartOrEnd)
 	if e.Anchored || e.Smoothed {
 		c.fail(unsupported("an anchored or smoothed selector", "it would carry values across holes; leave the modifier out"))

@@ -117,23 +117,23 @@ func (r *reader) addHoles(report *wire.Report, machine *inventory.Machine) {
 	}
 	reading := bounds.Point{Lower: math.Inf(-1), Upper: math.Inf(1), Missing: 1}
 	reading.Presence = bounds.Possible
-	period := int64(1)
+	period, tailPeriod := int64(1), int64(1)
 	if metric, known := r.Inventory.Current().MetricID(r.span.Metric); known && machine != nil {
 		if source, ok := machine.Source(metric); ok {
-			if period = source.Period; !report.LimitsBroken {
+			if period, tailPeriod = source.Period, spacing(&source); !report.LimitsBroken {
 				reading.Lower, reading.Upper = source.Min, source.Max
 			}
 		}
 	}
 	h, had := r.current, len(r.current.holes)
-	add := func(from, to int64, most int) {
+	add := func(from, to int64, most int, period int64) {
 		h.holes = append(h.holes, hole{bounds.Doubt{Point: reading, First: from, Last: to - 1, Count: most}, period})
 	}
 	for _, gap := range report.Gaps {
-		add(gap.From, gap.To, int(gap.Last-gap.First+1))
+		add(gap.From, gap.To, int(gap.Last-gap.First+1), period)
 	}
 	for _, tail := range report.Tails {
-		add(tail.From, cmp.Or(tail.To, r.span.To), int(report.InTail))
+		add(tail.From, cmp.Or(tail.To, r.span.To), int(report.InTail), tailPeriod)
 	}
 	slices.SortFunc(h.holes[had:], func(a, b hole) int { return cmp.Compare(a.First, b.First) })
 }
@@ -166,7 +166,7 @@ type Stored struct {
 // Readings evaluates a request whose expression is a range selector, at its first instant. It returns the series
 // in order, and when their window ends.
 func (g *Engine) Readings(ctx context.Context, request Request) (all []Stored, end int64, _ Notes, _ error) {
-	c := &compiler{evaluation: g.begin(ctx, request)}
+	c := g.begin(ctx, request).newCompiler()
 	p := c.planRange(Unwrap(request.Expr).(*parser.MatrixSelector))
 	if c.err != nil {
 		return nil, 0, Notes{}, c.err

@@ -42,7 +42,7 @@ func (c *compiler) relabel(e *parser.Call, s scope) node {
 		if err := c.hold(c.held + int64(len(v))*2*maxLabelBytes); err != nil {
 			return nil, err
 		}
-		if err := c.inRuns(len(v), 32+8*cost, func(from, to int) error {
+		if err := c.inRuns(len(v), labelPoints+8*cost, func(from, to int) error {
 			for i := from; i < to; i++ {
 				text := value(v[i].Labels)
 				if len(text) > maxLabelBytes {
@@ -61,15 +61,16 @@ func (c *compiler) relabel(e *parser.Call, s scope) node {
 // pattern compiles a regular expression, within the limits of a matcher's.
 func (e *evaluation) pattern(text string) (*regexp.Regexp, error) {
 	var set inventory.MatcherSet
-	if _, err := set.New(labels.MatchRegexp, "", text); err != nil {
-		return nil, err
+	var pattern *regexp.Regexp
+	_, err := set.New(labels.MatchRegexp, "", text)
+	if err == nil {
+		if err := memory.Grow(e.ctx, set.Memory()); err != nil {
+			return nil, err
+		}
+		pattern, err = regexp.Compile("^(?s:" + text + ")$")
 	}
-	if err := memory.Grow(e.ctx, set.Memory()); err != nil {
-		return nil, err
-	}
-	pattern, err := regexp.Compile("^(?s:" + text + ")$")
 	if err != nil {
-		return nil, wire.Invalidf("the regular expression of label_replace is not valid: %.200s", err.Error())
+		return nil, wire.Invalidf("the regular expression of label_replace is refused: %.200s", err.Error())
 	}
 	return pattern, nil
 }

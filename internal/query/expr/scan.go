@@ -82,9 +82,8 @@ func (e *evaluation) scan(p *plan, ends Instants) (vector, error) {
 	if err := e.reserve(0, len(answer.Series), ends.Count); err != nil {
 		return nil, err
 	}
-	const labelling = 64 // a series' labels take as long as so many points
 	v, snapshot := make(vector, len(answer.Series)), e.Inventory.Current()
-	return v, e.inRuns(len(v), ends.Count+labelling, func(from, to int) error {
+	return v, e.inRuns(len(v), ends.Count+2*labelPoints, func(from, to int) error {
 		var builder labels.ScratchBuilder
 		for i := from; i < to; i++ {
 			cells, points := &answer.Series[i], make([]bounds.Point, ends.Count)

@@ -67,14 +67,15 @@ func (s Selector) Metric() string {
 
 // Variants returns those that an expression chooses, by its first selector with a matcher on [VariantLabel].
 // What is not in the result's unit must be asked for, since a threshold would be applied to it too.
-func Variants(e parser.Expr) []Variant {
+func Variants(e parser.Expr) []Variant { return variantsOf(e, NewSelector) }
+
+func variantsOf(e parser.Expr, selector func([]*labels.Matcher) Selector) []Variant {
 	for _, matchers := range parser.ExtractSelectors(e) {
-		on := slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return m.Name != VariantLabel })
-		if len(on) == 0 {
+		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == VariantLabel }) {
 			continue
 		}
-		choices, chosen := []Variant{Plain, Lower, Upper, Missing}, NewSelector(on).variants
-		if on[0].Type == labels.MatchEqual {
+		choices, chosen := []Variant{Plain, Lower, Upper, Missing}, selector(matchers).variants
+		if chosen[0].Type == labels.MatchEqual {
 			choices = append(choices, Certain, Possible)
 		}
 		return slices.DeleteFunc(choices, func(v Variant) bool { return !MatchAll(chosen, string(v)) })

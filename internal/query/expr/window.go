@@ -113,11 +113,12 @@ func (c *compiler) resolution(e *parser.SubqueryExpr) int64 {
 	}
 	shortest := int64(model.Forever)
 	for _, matchers := range parser.ExtractSelectors(e.Expr) {
-		if err := c.eachSource(NewSelector(matchers), func(source *inventory.Source) {
-			shortest = min(shortest, spacing(source))
-		}); err != nil {
-			c.fail(err)
+		s := c.selector(matchers)
+		if s.spacing == 0 {
+			s.spacing = model.Forever
+			c.fail(c.eachSource(s.Selector, func(source *inventory.Source) { s.spacing = min(s.spacing, spacing(source)) }))
 		}
+		shortest = min(shortest, s.spacing)
 	}
 	if shortest == model.Forever {
 		return int64(wire.Minute)
