@@ -217,8 +217,12 @@ is a guess: a source with a stray row could have had two in a silence. The bound
 | all the tails' slots ÷ the interval, rounded up | never grows, and needs only the tree's sums. But five tails of 0.6 intervals count as 3, so it is no upper bound |
 | **the intervals that any tail touches, each once** | never grows among tails, and is a bound. One lost row off the grid counts as 2, and the holes must be walked |
 
-A tail that turns into a gap can still add one, if the rest of the tail shares its interval. So the importer now sends runs before marks,
-and an import that is cut short leaves no gap. No figure of a level depends on a count, so the cached totals serve these sources as before, and a pass over
+Gaps were at first still counted by slots, which broke P4 in three ways. A gap that shared an interval with a tail added one. A window that cut a new gap
+counted all its readings, where the tail had counted its own few intervals. And a retracted gap became a longer tail once it was filled.
+Now `missing` is the most intervals that can be given an absent reading each, and a retracted slot is a tail's throughout. Whatever the later
+holes allow, the earlier ones allowed, so it cannot grow. A shared interval goes to `in_tail`, which then cannot grow either.
+
+No figure of a level depends on a count, so the cached totals serve these sources as before, and a pass over
 their holes corrects the counts afterwards. That pass is the price. With an interval given to all 2,000 machines of `BenchmarkQuestions`, a warm week by
 site and hour took 20 ms of processor time instead of 4.4 as a level, and 8 to 9 instead of 2 to 4.5 with `over` (single runs on a busy machine). Sources without one pay nothing.
 

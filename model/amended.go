@@ -10,7 +10,7 @@ import (
 // serve data that came without numbers, whose producer must guess where readings were due. Unlike a
 // period or a mark, they can follow what it learns later. See journal/unnumbered-data.md.
 type Amendments struct {
-	// Interval, unless zero, is a whole number of periods. It cuts time as the period does, and the tails
+	// Interval, unless zero, is a whole number of periods. It cuts time as the period does, and the holes
 	// together hide at most one reading in each piece.
 	Interval int64
 	// Retracted are whole slots, in order and apart, whose facts turned out to be false. They count as tails.
@@ -88,19 +88,75 @@ func (a *Amendments) Standing(runs []Fact) []Fact {
 	return kept
 }
 
-// Counts returns what some holes, as Holes gives them, may hide in a window. An interval that two tails
-// touch counts once. Otherwise `missing` would grow when a late reading splits a tail.
+// Counts returns what some holes, as Holes gives them, may hide in a window. Each interval hides at most one
+// reading, however many holes touch it, and a retracted slot is a tail's even within a gap. Otherwise
+// `missing` would grow when a late reading splits a hole, or fills a retracted one.
 func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Counts) {
-	var counted int64 // up to here
-	for _, h := range touching(holes, window) {
-		c := h.Counts(period, window)
-		if c.InTail > 0 && a.Interval != 0 {
-			due := h.Span().Intersect(window).Whole(a.Interval)
-			c.InTail, counted = (due.To-max(due.From, counted))/a.Interval, due.To
-		}
-		total.Add(c)
+	holes = touching(holes, window)
+	for _, h := range holes {
+		total.Add(h.Counts(period, window))
 	}
+	interval := max(a.Interval, period)
+	if interval == period && len(a.Retracted) == 0 {
+		return total
+	}
+	var room [8]Span
+	unknown := a.unknownIntervals(room[:0], holes, interval, window)
+	total.InGaps, total.InTail = 0, 0
+	for _, span := range unknown {
+		total.InTail += (span.To - span.From) / interval
+	}
+	// Each gap puts its readings into the earliest intervals that are left, which leaves most for the next.
+	var next int64
+	for _, h := range holes {
+		if h.IsTail() {
+			continue
+		}
+		if whole := h.Span().Whole(interval); h.Count > (whole.To-whole.From)/interval { // the interval was not kept
+			total.InGaps += h.Counts(period, window).InGaps
+			continue
+		}
+		free := h.Span().Intersect(window).Whole(interval)
+		free.From = max(free.From, next)
+		for left := h.Count; left > 0 && !free.Empty(); {
+			if len(unknown) > 0 && unknown[0].From <= free.From {
+				next = max(next, unknown[0].To)
+				free.From, unknown = max(free.From, next), unknown[1:]
+				continue
+			}
+			n := min(left, (free.To-free.From)/interval)
+			if len(unknown) > 0 {
+				n = min(n, (unknown[0].From-free.From)/interval)
+			}
+			free.From += n * interval
+			total.InGaps, left, next = total.InGaps+n, left-n, free.From
+		}
+	}
+	total.InGaps = max(total.InGaps, total.AtLeast-total.InTail)
 	return total
+}
+
+// unknownIntervals appends the intervals that a tail or a retracted part of a gap touches in a window, as spans
+// in order and apart.
+func (a *Amendments) unknownIntervals(dst []Span, holes []Hole, interval int64, window Span) []Span {
+	for _, h := range holes {
+		within := h.Span().Intersect(window)
+		parts := []Span{within}
+		if !h.IsTail() {
+			parts = a.RetractedIn(within)
+		}
+		for _, part := range parts {
+			if part = part.Intersect(within); part.Empty() {
+				continue
+			}
+			if part = part.Whole(interval); len(dst) > 0 && part.From <= dst[len(dst)-1].To {
+				dst[len(dst)-1].To = part.To
+			} else {
+				dst = append(dst, part)
+			}
+		}
+	}
+	return dst
 }
 
 // EachTouched visits, in order, the buckets that some holes touch or lie within reach before. It gives

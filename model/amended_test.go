@@ -28,6 +28,58 @@ func TestTailsCountedByIntervalNeverGrow(t *testing.T) {
 	}
 }
 
+// A source that keeps its interval sends its readings and marks in any order, so tails turn into gaps, and
+// gaps split and fill. Some of its time may be retracted.
+func TestAmendedCountsNeverGrowAndCoverWhatIsAbsent(t *testing.T) {
+	const period, slots = 10, 60
+	rng := rand.New(rand.NewPCG(2, 4))
+	for range 2000 {
+		from, every := period*rng.Int64N(slots), 1+rng.Int64N(9)
+		a := Amendments{Interval: period * every}
+		if every == 1 && rng.IntN(2) == 0 {
+			a.Interval = 0
+		}
+		a.Retracted = []Span{{from, from + period*(1+rng.Int64N(9))}, {from + 120, from + 130}}[:rng.IntN(3)]
+		var facts []Fact
+		var taken int64
+		for first := int64(0); first < slots; first += every {
+			facts = append(facts, Fact{Kind: Mark, Period: period, Seq: taken, Time: first * period})
+			if at := (first + rng.Int64N(every)) * period; rng.IntN(3) > 0 {
+				taken++
+				facts = append(facts, Fact{Period: period, Seq: taken, Time: at, Step: period, Values: []float64{1}})
+			}
+		}
+		rng.Shuffle(len(facts), func(i, j int) { facts[i], facts[j] = facts[j], facts[i] })
+		window := Span{rng.Int64N(300), 301 + rng.Int64N(300)}
+		var line Timeline
+		before := Counts{InTail: Forever}
+		for i := range facts {
+			line.Add(&facts[i], func(Fact, Span) {})
+			var absent int64
+			for _, f := range facts[i+1:] {
+				if f.Kind != Mark && window.From <= f.Time && f.Time < window.To {
+					absent++
+				}
+			}
+			holes := a.Holes(nil, &line, period, Always, window)
+			c := a.Counts(holes, period, window)
+			if c.Missing() > before.Missing() || c.InTail > before.InTail || c.InGaps < 0 ||
+				c.Missing() < absent || c.AtLeast > absent || (c.Missing() == 0) != (c.Gaps+c.Tails == 0) {
+				t.Fatalf("%+v in %v: %+v became %+v, with %d absent in the holes %v", a, window, before, c, absent, holes)
+			}
+			before = c
+		}
+	}
+}
+
+func TestAGapThatBreaksTheIntervalCountsInFull(t *testing.T) {
+	a := Amendments{Interval: 100}
+	holes := []Hole{{From: 0, To: 200, Count: 7}, {From: 210, To: 400}}
+	if c := a.Counts(holes, 10, Span{100, 400}); c.InGaps != 7 || c.InTail != 2 {
+		t.Errorf("got %+v", c)
+	}
+}
+
 func TestUnionJoinsTheNearestSpans(t *testing.T) {
 	got := Union([]Span{{50, 60}, {0, 10}, {5, 20}, {62, 70}, {20, 21}, {100, 101}, {72, 73}}, 3)
 	if want := []Span{{0, 21}, {50, 73}, {100, 101}}; !slices.Equal(got, want) {

@@ -37,16 +37,41 @@ func (s *twinSource) standing(w model.Span) []facttest.Reading {
 	return slices.DeleteFunc(slices.Clone(s.within(w)), func(r facttest.Reading) bool { return s.isRetracted(r.Time) })
 }
 
-// excess returns how many more slots than intervals the tails touch in a window.
-func (s *twinSource) excess(w model.Span) (slots int64) {
-	intervals := map[int64]bool{}
-	for i := 0; i < len(s.holes) && s.Interval != 0 && !w.Empty(); i++ {
-		h := s.holes[i]
-		for slot := max(h.From, model.Floor(w.From, s.Period)); h.IsTail() && slot < min(h.To, w.To); slot += s.Period {
-			slots, intervals[slot/s.Interval] = slots+1, true
+// correction returns by how much the counts of a window differ from those of its holes, each taken by itself.
+func (s *twinSource) correction(w model.Span) (c model.Counts) {
+	if !s.Amended() || w.Empty() {
+		return c
+	}
+	interval := max(s.Interval, s.Period)
+	// eachSlot visits the slots of a hole that touch the window.
+	eachSlot := func(h model.Hole, visit func(slot int64)) {
+		for slot := max(h.From, model.Floor(w.From, s.Period)); slot < min(h.To, w.To); slot += s.Period {
+			visit(slot)
 		}
 	}
-	return slots - int64(len(intervals))
+	var plain model.Counts
+	hiding := map[int64]bool{} // the intervals that hide a reading
+	for _, h := range s.holes {
+		plain.Add(h.Counts(s.Period, w))
+		eachSlot(h, func(slot int64) {
+			if h.IsTail() || s.isRetracted(slot) {
+				hiding[slot/interval] = true
+			}
+		})
+	}
+	c.InTail = int64(len(hiding))
+	for _, h := range s.holes {
+		left := h.Count
+		if left > (h.To-1)/interval-h.From/interval+1 {
+			c.InGaps, left = c.InGaps+h.Counts(s.Period, w).InGaps, 0
+		}
+		eachSlot(h, func(slot int64) {
+			if left > 0 && !hiding[slot/interval] {
+				hiding[slot/interval], left, c.InGaps = true, left-1, c.InGaps+1
+			}
+		})
+	}
+	return model.Counts{InGaps: max(c.InGaps, plain.AtLeast-c.InTail) - plain.InGaps, InTail: c.InTail - plain.InTail}
 }
 
 // amend shortens the interval of some terms, and retracts a little of some machines.

@@ -27,7 +27,7 @@ func (s *twinSource) hides(w model.Span) (c model.Counts) {
 		}
 	}
 	if s.Hold != 0 {
-		c.InTail -= s.excess(w)
+		c.Add(s.correction(w))
 	}
 	blind := s.Carried && len(s.within(model.Span{From: s.Start, To: s.Start + s.Period})) == 0
 	for slot := s.Start - s.Reach(); blind && slot < s.Start; slot += s.Period {

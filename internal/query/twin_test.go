@@ -88,7 +88,8 @@ func (s *twinSource) report(w model.Span) wire.Report {
 			r.Gaps = append(r.Gaps, wire.Gap{Epoch: h.Epoch, First: h.Before + 1, Last: h.Before + h.Count, From: h.From, To: h.To})
 		}
 	}
-	addCounts(&r.Counts, wire.Counts{Missing: -s.excess(w), InTail: -s.excess(w)})
+	c := s.correction(w)
+	addCounts(&r.Counts, wire.Counts{Missing: c.Missing(), InGaps: c.InGaps, InTail: c.InTail})
 	r.GapCount, r.TailCount = int64(len(r.Gaps)), int64(len(r.Tails))
 	return r
 }
@@ -205,7 +206,7 @@ func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) 
 			one := joinTerms(sources[i:i+n], w)
 			b := one.bucket(w, r.Over, one.within(w))
 			for _, term := range sources[i : i+n] {
-				b.AddCounts(model.Counts{InTail: -term.excess(w)})
+				b.AddCounts(term.correction(w))
 				b.Retracted = b.Retracted || len(term.standing(w)) < len(term.within(w))
 			}
 			r.Add(&cell, b, one.limits)

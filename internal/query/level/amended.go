@@ -9,13 +9,13 @@ func (w *Worker) holesOf(source int, window model.Span) []model.Hole {
 	return w.holes
 }
 
-// CountByInterval corrects the counts of sources that have an interval, whose tails have been added to
-// the shares slot by slot. No figure of a level depends on counts, so totals and sums serve such
-// sources too. shareOf is as in [Worker.Add].
-func (w *Worker) CountByInterval(shares []Share, shareOf func(source int) int) {
+// CountAmended corrects the counts of sources that have an interval or a retraction, whose holes have been
+// added to the shares slot by slot. No figure of a level depends on counts, so totals and sums serve
+// sources with an interval too. shareOf is as in [Worker.Add].
+func (w *Worker) CountAmended(shares []Share, shareOf func(source int) int) {
 	for i := range w.Sources {
 		s := &w.Sources[i]
-		if s.Amendments.Interval <= s.Period || shareOf(i) < 0 {
+		if s.Hold == 0 || s.Amendments.Interval <= s.Period && s.Amendments.Retracted == nil || shareOf(i) < 0 {
 			continue
 		}
 		share := &shares[shareOf(i)]
@@ -23,8 +23,9 @@ func (w *Worker) CountByInterval(shares []Share, shareOf func(source int) int) {
 		share.EachTouched(holes, s.Reach(), func(bucket int, _ *model.Hole) {
 			window, c := s.Window(share.Bucket(bucket)), &share.Cells[bucket]
 			bySlot := new(model.Amendments).Counts(holes, s.Period, window)
-			excess := bySlot.InTail - s.Amendments.Counts(holes, s.Period, window).InTail
-			c.Missing, c.InTail = c.Missing-excess, c.InTail-excess
+			amended := s.Amendments.Counts(holes, s.Period, window)
+			c.Missing += amended.Missing() - bySlot.Missing()
+			c.InTail += amended.InTail - bySlot.InTail
 		})
 	}
 }

@@ -136,7 +136,7 @@ func (s *scan) addTotals(ctx context.Context, w *worker, t *task, cohorts []*lev
 				return err
 			}
 		}
-		work.CountByInterval(shares, func(int) int { return 0 })
+		work.CountAmended(shares, func(int) int { return 0 })
 		return work.Add(ctx, shares, func(i int) int {
 			if work.Sources[i].Totalled() {
 				return -1
@@ -183,7 +183,7 @@ func (s *scan) addLevels(ctx context.Context, w *worker, add adder, groups []*gr
 				}
 				return -1
 			}
-			w.levels.CountByInterval(shares, shareOf)
+			w.levels.CountAmended(shares, shareOf)
 			return add(ctx, shares, shareOf)
 		})
 		if err != nil {
