@@ -47,7 +47,7 @@ func TestYearsOfPassingMachinesLeaveNodesLevel(t *testing.T) {
 		if c.today < full || (c.today-full)%c.every != 0 {
 			continue
 		}
-		now := c.checkUp(first.heapLimit())
+		now := c.checkUp()
 		t.Logf("day %4d: %v", c.today, now)
 		if c.today == full {
 			first = now
@@ -153,7 +153,7 @@ func (u checkUp) String() string {
 
 func (u checkUp) heapLimit() int64 { return u.heap*5/4 + 8<<20 }
 
-func (c *aging) checkUp(heapLimit int64) (u checkUp) {
+func (c *aging) checkUp() (u checkUp) {
 	for i := range 3 {
 		waittest.Eventually(c.t, "the shards hold the kept days, and no others", func() bool {
 			var tidy bool
@@ -165,10 +165,11 @@ func (c *aging) checkUp(heapLimit int64) (u checkUp) {
 	u.hour = c.ask(hour, hour+model.Hour, -1)
 	u.all = c.ask(c.midnight()-(c.kept-1)*model.Day, c.evening(), c.kept*(c.daily*passingReadings-c.daily/10))
 
-	// Expiry and warming hold memory for a moment, and a leak for good. So a heap that is too large is weighed again.
+	// Expiry and warming hold memory for a moment, and a leak for good, so the least of several weights counts.
+	// That holds for the first check-up too, where a passing peak would raise the limit of all the others.
 	u.heap = weighHeap()
-	for tries := 0; c.today > c.kept+3 && u.heap > heapLimit && tries < 10; tries++ {
-		u.heap = weighHeap()
+	for range 10 {
+		u.heap = min(u.heap, weighHeap())
 	}
 
 	c.Stop(2)

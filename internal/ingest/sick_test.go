@@ -101,7 +101,7 @@ func TestBacklogFollowsTheQuickerPeerWithinABound(t *testing.T) {
 		if got := slowdown(laggingPeers{slower: lagWait}, 1); got < 1.3 || got > 1.6 {
 			t.Errorf("with one peer a little behind backlog takes %.1f times as long", got)
 		}
-		if got := slowdown(oneSlow, 1); got <= 1 || got > 1.1 {
+		if got := slowdown(oneSlow, 1); got < 1.03 || got > 1.1 {
 			t.Errorf("with one slow peer backlog takes %.1f times as long", got)
 		}
 		if got := slowdown(laggingPeers{quicker: time.Second, slower: time.Second}, 1); got < 30 {
@@ -110,7 +110,7 @@ func TestBacklogFollowsTheQuickerPeerWithinABound(t *testing.T) {
 		if got := slowdown(oneSlow, maxOwed/100); got < 25 {
 			t.Errorf("past the bound backlog takes %.1f times as long", got)
 		}
-		if time.Sleep(levelAfter + time.Second); slowdown(oneSlow, 1) > 1.6 {
+		if time.Sleep(levelAfter + time.Second); slowdown(oneSlow, 1) > 1.1 {
 			t.Error("what was owed is never forgotten")
 		}
 	})
