@@ -1,38 +1,50 @@
 package model
 
-import "github.com/lacuna-archive/lacuna/internal/base/vector"
+import "unsafe"
+
+// Memory asks the processor for some bytes, and does not wait for them.
+type Memory interface {
+	Prefetch(at unsafe.Pointer, bytes int)
+}
+
+func prefetch[M Memory, T any](s []T) {
+	if len(s) > 0 {
+		var memory M
+		memory.Prefetch(unsafe.Pointer(&s[0]), len(s)*int(unsafe.Sizeof(s[0])))
+	}
+}
 
 // Prefetcher brings the holes of many timelines into a core's cache together. Each step down a tree
 // waits for memory, and side by side those waits overlap.
-type Prefetcher struct{ level, next []*holeTree }
+type Prefetcher[M Memory] struct{ level, next []*holeTree }
 
 // maxPrefetched is the most nodes of one level that are worth fetching ahead.
 const maxPrefetched = 1024
 
 // Add adds a timeline to the next Fetch or FetchUnsteady.
-func (p *Prefetcher) Add(t *Timeline) {
+func (p *Prefetcher[M]) Add(t *Timeline) {
 	if t.closed != nil {
 		p.level = append(p.level, t.closed)
-		vector.PrefetchAt(t.closed)
+		prefetch[M](unsafe.Slice(t.closed, 1))
 	}
 }
 
 // Fetch fetches the holes at both ends of a window and, with between, those between them. It
 // forgets the timelines.
-func (p *Prefetcher) Fetch(w Span, between bool) {
+func (p *Prefetcher[M]) Fetch(w Span, between bool) {
 	p.descend(w, func(n *holeTree) bool { return n.to > w.From }, func(n, child *holeTree) bool {
 		return between || child.from <= w.From || child == &n.children[0] || w.To < n.to && child == &n.children[n.childAt(w.To)]
 	})
 }
 
 // FetchUnsteady fetches what Unsteady looks at for a window. It forgets the timelines.
-func (p *Prefetcher) FetchUnsteady(w Span) {
+func (p *Prefetcher[M]) FetchUnsteady(w Span) {
 	p.descend(w, func(n *holeTree) bool { return n.since > max(n.from, w.From) }, func(_, _ *holeTree) bool { return true })
 }
 
 // descend fetches the insides of the nodes that are wanted, and goes on to those of their children in a window
 // that are chosen.
-func (p *Prefetcher) descend(w Span, wanted func(n *holeTree) bool, chosen func(n, child *holeTree) bool) {
+func (p *Prefetcher[M]) descend(w Span, wanted func(n *holeTree) bool, chosen func(n, child *holeTree) bool) {
 	for len(p.level) > 0 {
 		for i, n := range p.level {
 			switch {
@@ -40,9 +52,9 @@ func (p *Prefetcher) descend(w Span, wanted func(n *holeTree) bool, chosen func(
 				p.level[i] = nil
 			case n.children == nil:
 				p.level[i] = nil
-				vector.Prefetch(n.packed)
+				prefetch[M](n.packed)
 			default: // a search goes backwards, and children are mostly alike in length
-				vector.Prefetch(n.children[n.guessChild(w.From):])
+				prefetch[M](n.children[n.guessChild(w.From):])
 			}
 		}
 		for _, n := range p.level {

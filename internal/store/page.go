@@ -60,6 +60,9 @@ func (h *heldPage) Bytes() int { return int(h.bytes.Load()) }
 // with an empty copy of its own.
 const maxHeldBytes = 32 << 20
 
+// maxSpared is the most pages that a reader keeps for itself: a few days of a slice.
+const maxSpared = 16
+
 // page2 is an open page of format 2.
 type page2 struct {
 	*heldPage
@@ -70,8 +73,8 @@ type page2 struct {
 	buffer   []byte
 	// waited tells that a read probably went to the disk. It decides only what is read ahead.
 	waited bool
-	// sparing makes a page that is not in the cache this reader's alone.
-	sparing bool
+	// spared, unless it is nil, takes the pages that are not in the cache, as this reader's alone.
+	spared map[cache.Key]*heldPage
 }
 
 func (p *part) key(page int) cache.Key { return cache.Key{Kind: cache.Page, A: p.id, B: uint64(page)} }
@@ -104,8 +107,10 @@ func (g *page2) open(p *part, index int, cached bool) error {
 		if g.heldPage != nil {
 			return nil
 		}
-		if g.sparing {
-			g.cache = nil
+		if g.spared != nil {
+			if g.cache, g.heldPage = nil, g.spared[p.key(index)]; g.heldPage != nil {
+				return nil
+			}
 		}
 	}
 	at := p.pages[index]
@@ -118,6 +123,12 @@ func (g *page2) open(p *part, index int, cached bool) error {
 		return err
 	}
 	g.heldPage, h.blocks = h, buffers.Sized(h.blockRoom[:0], h.Blocks())
+	if g.spared != nil {
+		if len(g.spared) == maxSpared {
+			clear(g.spared)
+		}
+		g.spared[p.key(index)] = h
+	}
 	g.grow(h.Page.Bytes() + 8*h.Blocks())
 	return nil
 }

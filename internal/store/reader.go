@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -97,7 +98,7 @@ func (r *Reader) Close() {
 }
 
 // SpareCache makes the reader's scans add no page to the cache.
-func (r *Reader) SpareCache() { r.scanned.sparing = true }
+func (r *Reader) SpareCache() { r.scanned.spared = map[cache.Key]*heldPage{} }
 
 // Timeline returns the holes of source i, for all time.
 func (r *Reader) Timeline(i int) *model.Timeline { return &r.sources[i].timeline }

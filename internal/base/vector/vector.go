@@ -124,3 +124,9 @@ func Prefetch[T any](s []T) {
 		prefetchKernel(unsafe.Pointer(&s[0]), len(s)*int(unsafe.Sizeof(s[0])))
 	}
 }
+
+// Memory is [Prefetch] for a package that imports none.
+type Memory struct{}
+
+// Prefetch asks for some bytes.
+func (Memory) Prefetch(at unsafe.Pointer, bytes int) { Prefetch(unsafe.Slice((*byte)(at), bytes)) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
@@ -46,7 +47,7 @@ type Worker struct {
 	even      evener
 	sieve     model.Sieve
 	table     tile.Table
-	fetcher   model.Prefetcher
+	fetcher   model.Prefetcher[vector.Memory]
 	slots     tile.Slots
 	groups    []int // of each source, for the slots
 	laneOf    [tile.MaxColumns]uint8

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
@@ -39,7 +40,7 @@ type snapshot struct {
 	span    model.Span
 	sources []source
 	ids     []model.SourceID
-	fetcher model.Prefetcher
+	fetcher model.Prefetcher[vector.Memory]
 }
 
 func byID(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }

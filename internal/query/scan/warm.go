@@ -22,8 +22,8 @@ var warmOvers = []model.Over{model.OverAvg, model.OverMax, model.OverMin, model.
 const WarmReplicas = 2
 
 const (
-	// warmDays is the most history in one task, which a heavy query may have to wait for.
-	warmDays = 8
+	// warmDays is the most days times reductions in one task, which a heavy query may have to wait for.
+	warmDays = 12
 	// recheckEvery is how often pages are looked at although their hours have not changed. They may
 	// have been pushed out, or have room now.
 	recheckEvery = minute
@@ -33,6 +33,7 @@ const (
 type Warming struct {
 	Inventory *inventory.Snapshot
 	Shards    map[int]Shard
+	Cache     *cache.Cache
 	// Rank tells how many other replicas of a shard are asked first for its summaries.
 	Rank func(shard int) int
 	// Recent and Older are whole hours, and Older ends where Recent begins.
@@ -121,10 +122,11 @@ type holding struct {
 	column  *column
 }
 
-// warmTask is some of a holding's hourly cells, for one reduction.
+// warmTask is some of a holding's hourly cells, for some reductions. Those are made together, since reading
+// a page takes longer than all of them do.
 type warmTask struct {
 	*holding
-	over  model.Over
+	overs []model.Over
 	hours model.Span
 }
 
@@ -153,31 +155,27 @@ func (w *Warming) plan(holdings []holding, pages int) (tasks []warmTask) {
 	for i, h := range holdings {
 		lives[i] = wholeLife(h.slice, h.sources[0].Metric, model.Hour)
 	}
-	add := func(hours model.Span, over model.Over, ranked func(int) bool) {
+	add := func(hours model.Span, overs []model.Over, ranked func(int) bool) {
 		for to := hours.To; to > hours.From; {
-			from := max(hours.From, model.Floor(to, model.Day)-warmDays*model.Day)
+			from := max(hours.From, model.Floor(to, model.Day)-warmDays/int64(len(overs))*model.Day)
 			for i := range holdings {
 				h, lived := &holdings[i], lives[i].Intersect(model.Span{From: from, To: to})
 				if pages <= 0 || lived.Empty() || !ranked(w.Rank(h.slice.Shard)) {
 					continue
 				}
-				pages -= int((lived.To-1)/model.Day - lived.From/model.Day + 1)
+				pages -= len(overs) * int((lived.To-1)/model.Day-lived.From/model.Day+1)
 				if due := h.column.dueIn(lived, w.Older.From); !due.Empty() {
-					tasks = append(tasks, warmTask{h, over, due})
+					tasks = append(tasks, warmTask{h, overs, due})
 				}
 			}
 			to = from
 		}
 	}
-	add(w.Recent, warmOvers[0], func(int) bool { return true })
+	add(w.Recent, warmOvers[:1], func(int) bool { return true })
 	for rank := range WarmReplicas {
 		ranked := func(r int) bool { return r == rank }
-		for _, over := range warmOvers[1:] {
-			add(w.Recent, over, ranked)
-		}
-		for _, over := range warmOvers {
-			add(w.Older, over, ranked)
-		}
+		add(w.Recent, warmOvers[1:], ranked)
+		add(w.Older, warmOvers, ranked)
 	}
 	return tasks
 }
@@ -238,12 +236,16 @@ func (m *summaries) warm(t *warmTask, warming *Warming) error {
 	w, shard := workers.Get().(*worker), warming.Shards[t.slice.Shard]
 	defer w.recycle()
 	grid := model.Grid{Span: t.hours, Step: model.Hour, Width: model.Hour, Buckets: int((t.hours.To - t.hours.From) / model.Hour)}
-	q := &Question{Grid: grid, Reduction: model.Reduction{Over: t.over}}
 	if err := w.open(shard, t.sources[:1], t.hours); err != nil {
 		return err
 	}
-	current := m.current(q, t.slice, w)
-	if w.close(); current {
+	var due []*Question
+	for _, over := range t.overs {
+		if q := (&Question{Grid: grid, Reduction: model.Reduction{Over: over}}); !m.current(q, t.slice, w) {
+			due = append(due, q)
+		}
+	}
+	if w.close(); len(due) == 0 {
 		return nil
 	}
 	if err := w.open(shard, inStoreOrder(t.sources), t.hours); err != nil {
@@ -251,7 +253,12 @@ func (m *summaries) warm(t *warmTask, warming *Warming) error {
 	}
 	defer w.close()
 	warming.spareCache(w, t.slice, t.hours)
-	return m.fill(q, t.slice, w)
+	for _, q := range due {
+		if err := m.fill(q, t.slice, w); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // current tells whether no data has landed since a question's cells were made.

@@ -101,10 +101,10 @@ func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
 	return nil
 }
 
-// spareCache keeps the pages that a worker reads out of the cache, if they are old and this node is not home to
-// their shard. They would push out its own. It keeps recent ones, which it needs at once when the home fails.
+// spareCache keeps the pages that a worker reads out of the cache, if they are old and would push out others: if
+// it is nearly full, or this node is not home to their shard. It keeps recent ones, which it needs at once when the home fails.
 func (w *Warming) spareCache(reading *worker, slice *inventory.Slice, span model.Span) {
-	if w.Rank(slice.Shard) > 0 && span.To <= w.Recent.From {
+	if span.To <= w.Recent.From && (w.Rank(slice.Shard) > 0 || w.Cache.Used() > w.Cache.Size()/10*9) {
 		reading.reader.SpareCache()
 	}
 }
