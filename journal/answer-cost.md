@@ -137,6 +137,19 @@ Other changes are each too small for that method: counts under 10,000 are spelle
 place of twice, and lists of reports, cohorts and gathered cells are reused. The reuse matters most for the tail: a collection takes 125 ms of a node with 21 days
 of one metric, and comes as often as the heap fills. A level question now allocates 0.3 MB, down from 1.5. The client reads digits without a branch on their number, which took a weekly answer from 20.3 to 17.5 ms.
 
+Together, with the new layout of [totals](totals.md), against 87510c8. This count is wider than the first table's: it is every sample in the nodes, kernel included, that is
+neither a scan of values nor background work. The builds ran in turn, twice, on eight days, with a host load of 40 to 80.
+
+| ms a level question, `then=avg` | before | after | aim |
+|---|---|---|---|
+| light | 3.4, 4.2 | 2.9, 3.5 | 1.6 |
+| a week at an offset | 73, 93 | 66, 62 | 26 |
+| the mix | 14.2, 15.9 | 10.9, 13.2 | 5 |
+
+**No aim is met on this host,** and a quiet one was not measured. The profile is flat. Of 12 ms, waking threads takes 2.2, messages and barriers 2.4, snapshots, counts and
+reports 2.4, text 1.6, HTTP 1.0 and allocation 1.0. The largest step left is fewer messages: half of the light questions are about a site of several slices, and those lie on about
+three nodes, each with its own barriers.
+
 ## Waking
 
 A question of the mix makes about 90 context switches, which cost some 25 µs each on this virtual machine. Of those 25 are Go's monitor thread,
