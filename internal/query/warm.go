@@ -37,7 +37,7 @@ func (e *Service) warm(ctx context.Context, warmer *scan.Warmer, now int64) {
 	warmer.Expire(snapshot.Horizon)
 	back := func(days int64) int64 { return max(snapshot.Horizon, model.Floor(now, model.Day)-days*model.Day) }
 	warming := &scan.Warming{
-		Inventory: snapshot, Shards: map[int]scan.Shard{}, Cache: e.Cache,
+		Inventory: snapshot, Shards: map[int]scan.Shard{},
 		Rank:   func(shard int) int { return snapshot.Shards[shard].SeatOf(e.Transport.Name()) },
 		Recent: model.Span{From: back(recentDays), To: model.Floor(now, model.Hour)},
 		Older:  model.Span{From: back(olderDays), To: back(recentDays)},

@@ -33,7 +33,6 @@ const (
 type Warming struct {
 	Inventory *inventory.Snapshot
 	Shards    map[int]Shard
-	Cache     *cache.Cache
 	// Rank tells how many other replicas of a shard are asked first for its summaries.
 	Rank func(shard int) int
 	// Recent and Older are whole hours, and Older ends where Recent begins.
@@ -224,7 +223,7 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 		tasks = w.plan(holdings, wr.scanner.summaries.pages.capacity()*9/10)
 	}
 	err := wr.scanner.scheduler.Run(ctx, sched.Job{Background: true, Tasks: len(tasks), Run: func(i int) error {
-		return wr.scanner.summaries.warm(&tasks[i], w)
+		return wr.scanner.summaries.warm(&tasks[i], w, wr.scanner.cache)
 	}})
 	if err == nil {
 		*wr = next
@@ -232,7 +231,7 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 	return err
 }
 
-func (m *summaries) warm(t *warmTask, warming *Warming) error {
+func (m *summaries) warm(t *warmTask, warming *Warming, c *cache.Cache) error {
 	w, shard := workers.Get().(*worker), warming.Shards[t.slice.Shard]
 	defer w.recycle()
 	grid := model.Grid{Span: t.hours, Step: model.Hour, Width: model.Hour, Buckets: int((t.hours.To - t.hours.From) / model.Hour)}
@@ -252,7 +251,7 @@ func (m *summaries) warm(t *warmTask, warming *Warming) error {
 		return err
 	}
 	defer w.close()
-	warming.spareCache(w, t.slice, t.hours)
+	warming.spareCache(c, w, t.slice, t.hours)
 	for _, q := range due {
 		if err := m.fill(q, t.slice, w); err != nil {
 			return err
