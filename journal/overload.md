@@ -59,6 +59,9 @@ tries were then most of all requests. With pauses that double, the light p99 wen
 At 280 a second, on six nodes of two cores that used about six together, and with one killed, every class met its goal: 14, 29, 64, 72, 93 and 67 ms. That is one
 run, on 21 days of one metric.
 
+The first full-size runs refused 67 of 20,000 questions at 1,000 a second, all after the kill. So the limit became two seconds, and a passed job closes the door only
+after three, and only behind a second of work. The figures above are from before that.
+
 ## Hedges and homes near saturation
 
 On a sound cluster, hedges were 3 to 7% of the wide work by its estimate, and more in truth, since they go to replicas that have not cached it. At
@@ -68,6 +71,7 @@ too many, hedges in 12 s fell from 437 to 178. The gain in capacity was within t
 
 The slowest light questions were the largest sites grouped by a label. Their estimates reach those of a week of every site, which left out that
 week's 40,000 reports. Reports now count towards the rank, and the limit for a light job is 15 ms. At 65% load the light p99 was 23 ms before and 18 after, in one run each.
+A cut slice's buckets were also overestimated, 1.7 times beside other work, which kept the largest site with 1,000 buckets heavy. That estimate was halved; the gain was not measured.
 
 Rounds of [shared barriers](shared-barriers.md) begin only with 20 ms of light work waiting, which is now rare. Letting heavy requests wait for a round would save
 about 2.5% at saturation, by an estimate from the frames. It was not built.

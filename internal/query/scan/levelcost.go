@@ -67,7 +67,7 @@ func (q *Question) walkCost(like *inventory.Stream) time.Duration {
 // levelCost estimates the processor time for a source that is not taken from totals.
 func (q *Question) levelCost(like *inventory.Stream) time.Duration {
 	buckets := time.Duration(q.Buckets)
-	cost := sourceCost + q.days()*dayCost + min(buckets, 48*q.days())*(hourCost+cutCost) + 3*buckets*bucketCost
+	cost := sourceCost + q.days()*dayCost + min(buckets, 48*q.days())*(hourCost+cutCost) + 3*buckets*bucketCost/2
 	if like.Hold != like.Period || !q.LevelReduction().Additive() {
 		cost += q.walkCost(like)
 	}

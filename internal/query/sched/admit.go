@@ -9,6 +9,10 @@ import (
 // script, whose askers wait for their answers before they ask more, and gain nothing by a refusal.
 const crowd = 32
 
+// A request is turned away if it would wait over shedAfter. That rides out the seconds after a node has died, in which
+// its shards are not yet cached elsewhere. A job that has waited starvedAfter is not to be passed any more.
+const shedAfter, starvedAfter = 2 * time.Second, 3 * time.Second
+
 // Admits tells whether a request whose jobs will be like this one should begin. It says no well before
 // [Scheduler.Run] would, so that an overload is shed before any work is spent on it, here or on other nodes.
 // journal/overload.md has the reasons.
@@ -27,8 +31,8 @@ func (p *pool) admits(like Job) bool {
 	now, own, ahead := time.Now(), p.queueOf(&like), time.Duration(0)
 	if own != nil {
 		// Cheaper jobs would pass this one until its asker gave up, and all that was done for it would be lost.
-		starved := func(j *job) bool { return j.Since.IsZero() && now.Sub(j.came) > p.maxWait*2/3 }
-		if slices.ContainsFunc(own.jobs, starved) {
+		starved := func(j *job) bool { return j.Since.IsZero() && now.Sub(j.came) > starvedAfter }
+		if p.wait(workLeft(own.jobs)) > shedAfter/2 && slices.ContainsFunc(own.jobs, starved) {
 			return false
 		}
 		at, _ := slices.BinarySearchFunc(own.jobs, &job{Job: like, queue: own, came: now}, byUrgency)
@@ -40,7 +44,7 @@ func (p *pool) admits(like Job) bool {
 			work += min(workLeft(q.jobs), ahead+like.Cost) // others are served no more than its client meanwhile
 		}
 	}
-	return p.wait(work) <= p.maxWait/3
+	return p.wait(work) <= shedAfter
 }
 
 // wait returns how long all workers will take for so much expected work.

@@ -20,8 +20,8 @@ func TestAnOverloadIsShedAtOnceAndWhatIsAdmittedEnds(t *testing.T) {
 		name                    string
 		clients, times, longest time.Duration
 	}{
-		{"one client", 1, 1, 4 * time.Second},
-		{"estimates are low", 1, 4, 4 * time.Second},
+		{"one client", 1, 1, starvedAfter + shedAfter + time.Second},
+		{"estimates are low", 1, 4, starvedAfter + shedAfter + time.Second},
 		{"many clients", 50, 1, 7500 * time.Millisecond}, // two costly jobs, on a fiftieth of the cores
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -54,7 +54,7 @@ func TestOnlyACrowdIsTurnedAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(1)
 		defer s.Close()
-		flood := taking("flood", 50*time.Millisecond, 1)
+		flood := taking("flood", 80*time.Millisecond, 1)
 		for i := range crowd {
 			if !s.Admits(flood) {
 				t.Fatalf("turned away behind %d jobs", i)
@@ -63,7 +63,7 @@ func TestOnlyACrowdIsTurnedAway(t *testing.T) {
 			time.Sleep(time.Microsecond)
 		}
 		if s.Admits(flood) {
-			t.Error("admitted behind a crowd that takes 1.6 s")
+			t.Error("admitted behind a crowd that takes 2.5 s")
 		}
 		for _, j := range []Job{taking("other", flood.Cost, 1), taking("flood", 2*LightCost, 1), {Client: "flood"}} {
 			if !s.Admits(j) {
@@ -98,6 +98,23 @@ func TestTheRestOfARequestDoesNotWaitForWorkersThatAreStuck(t *testing.T) {
 		err := s.Run(t.Context(), Job{Rank: time.Second, Since: began, Tasks: 3, Run: func(int) error { ran++; return nil }})
 		if took := time.Since(began); err != nil || ran != 3 || took != stuckAfter {
 			t.Errorf("%d tasks ran in %v: %v", ran, took, err)
+		}
+	})
+}
+
+func TestOneLongJobTurnsNobodyAwayFromAShortQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		defer s.Close()
+		long := Job{Cost: 4 * time.Second, Tasks: 40, Run: func(int) error { time.Sleep(time.Second / 10); return nil }}
+		go func() { _ = s.Run(t.Context(), long) }()
+		time.Sleep(3850 * time.Millisecond)
+		short := taking("", 20*time.Millisecond, 1)
+		for range crowd {
+			go func() { _ = s.Run(t.Context(), short) }()
+		}
+		if synctest.Wait(); !s.Admits(short) {
+			t.Error("turned away behind 0.8 s of work")
 		}
 	})
 }
