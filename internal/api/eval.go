@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -55,6 +56,11 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	if err != nil {
 		return err
 	}
+	if used := labelsIn(parsed); len(used) > 0 {
+		if _, err := s.knownLabels(r, used); err != nil {
+			return err
+		}
+	}
 	now := time.Now().UnixMilli()
 	request := expr.Request{
 		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate, MustMatch: !asksForAbsence(parsed),
@@ -82,6 +88,34 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	return writeJSON(w, http.StatusOK, reply)
+}
+
+// labelsIn returns the machines' labels that an expression selects, groups or matches by. It returns none if the
+// expression makes labels of its own.
+func labelsIn(parsed parser.Expr) (names []string) {
+	relabels := false
+	parser.Inspect(parsed, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.VectorSelector:
+			for _, m := range node.LabelMatchers {
+				names = append(names, m.Name)
+			}
+		case *parser.AggregateExpr:
+			if !node.Without {
+				names = append(names, node.Grouping...)
+			}
+		case *parser.BinaryExpr:
+			if m := node.VectorMatching; m != nil && m.On {
+				names = append(names, m.MatchingLabels...)
+			}
+		case *parser.Call:
+			relabels = relabels || strings.HasPrefix(node.Func.Name, "label_")
+		}
+		return nil
+	})
+	return slices.DeleteFunc(names, func(name string) bool {
+		return relabels || name == expr.NameLabel || name == expr.VariantLabel
+	})
 }
 
 // asksForAbsence reports whether an expression has a use for a selector that matches nothing. In any other,

@@ -31,17 +31,23 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 	for _, m := range matchers {
 		used = append(used, m.Name)
 	}
+	known, err := s.knownLabels(r, used)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, map[string][]string{"labels": known})
+}
+
+// knownLabels returns the labels of the machines that a caller may see, if those include the ones that it uses.
+func (s *server) knownLabels(r *http.Request, used []string) ([]string, error) {
 	// Only a refusal needs the newest inventory, so that partial answers can be had without a quorum.
 	known := s.Keeper.Current().LabelNames(callerOf(r).CanRead)
 	if inventory.CheckLabels(used, known) != nil {
 		snapshot, err := s.Keeper.Refresh(r.Context())
 		if err != nil {
-			return err
+			return nil, err
 		}
 		known = snapshot.LabelNames(callerOf(r).CanRead)
-		if err := inventory.CheckLabels(used, known); err != nil {
-			return err
-		}
 	}
-	return writeJSON(w, http.StatusOK, map[string][]string{"labels": known})
+	return known, inventory.CheckLabels(used, known)
 }

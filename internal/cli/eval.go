@@ -5,16 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -65,36 +61,6 @@ func (c *evalCmd) Run(ctx context.Context, console *Console) error {
 	return c.evaluate(ctx, console, x)
 }
 
-// labelsIn returns the machines' labels that an expression selects, groups or matches by. It returns none if the
-// expression makes labels of its own, and leaves it to the archive to explain one that is not PromQL.
-func labelsIn(ctx context.Context, text string) (names []string) {
-	parsed, err := expr.Parse(ctx, text)
-	if err != nil {
-		return nil
-	}
-	relabels := false
-	parser.Inspect(parsed, func(node parser.Node, _ []parser.Node) error {
-		switch node := node.(type) {
-		case *parser.VectorSelector:
-			for _, m := range node.LabelMatchers {
-				names = append(names, m.Name)
-			}
-		case *parser.AggregateExpr:
-			names = append(names, node.Grouping...)
-		case *parser.BinaryExpr:
-			if m := node.VectorMatching; m != nil {
-				names = slices.Concat(names, m.MatchingLabels, m.Include)
-			}
-		case *parser.Call:
-			relabels = relabels || strings.HasPrefix(node.Func.Name, "label_")
-		}
-		return nil
-	})
-	return slices.DeleteFunc(names, func(name string) bool {
-		return relabels || name == expr.NameLabel || name == expr.VariantLabel
-	})
-}
-
 type nowCmd struct {
 	Metric string   `arg:"" help:"The metric to ask about."`
 	Match  string   `placeholder:"MATCHERS" help:"Label matchers, such as '{site=\"ayr\",gpu=~\"a.*\"}'."`
@@ -111,6 +77,7 @@ func (c *nowCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return usageError(err)
 	}
+	// The match has become part of an expression, so it must be nothing but matchers.
 	if _, err := inventory.ParseMatchers(c.Match); err != nil {
 		return usageError(err)
 	}
@@ -118,7 +85,7 @@ func (c *nowCmd) Run(ctx context.Context, console *Console) error {
 }
 
 func (f *evaluationFlags) evaluate(ctx context.Context, console *Console, x client.Expression) error {
-	archive, err := f.askerAbout(ctx, "", labelsIn(ctx, x.Expr)...)
+	archive, err := f.asker()
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,11 @@ WARNING: 1 of the sources of "jobs" declare no hold, so their level is unknown b
 	const csv, ayr = "\nsite,time,presence,exact,value,lower,upper,missing\n", "ayr,1767227400000,certain,true,8,8,8,0\n"
 	o.expect(exitIncomplete, "eval "+total+">=5 --certain --require-exact --format csv"+at, csv+ayr)
 	o.expect(0, "eval topk(1,"+total+">=5) --bound lower --require-exact --format csv"+at, csv+ayr)
-	o.expect(0, `eval sum(jobs{site="ayr"})by(site) --format csv --from 2026-01-01T00:30:00Z --to 2026-01-01T02:30:00Z --step 1h`,
-		csv+ayr+"ayr,1767231000000,possible,false,,0,64,1\n")
+	o.expect(
+		0,
+		`eval sum(jobs{site="ayr"})by(site) --format csv --from 2026-01-01T00:30:00Z --to 2026-01-01T02:30:00Z --step 1h`,
+		csv+ayr+"ayr,1767231000000,possible,false,,0,64,1\n",
+	)
 	if out, _ := o.run(0, "", "now", "jobs", "--by", "site", "--estimate"); !strings.Contains(out, "[0 .. 64]") ||
 		!strings.Contains(out, "2 left out for having no reading in 7d") {
 		t.Errorf("now printed:\n%s", out)

@@ -42,9 +42,16 @@ func TestWhatPassesCertainlyAndPossibly(t *testing.T) {
 		}
 		a.expect(t, total("certain")+" > 80", 20, want{siteA + "certain": 1, siteB + "certain": 1})
 		a.expect(t, total("possible")+" > 200", 20, want{siteC + "possible": 1})
-		a.expect(t, "topk(1, "+total("possible")+")", 20, want{siteA + "possible": 1, siteB + "possible": 1, siteC + "possible": 1})
+		a.expect(
+			t,
+			"topk(1, "+total("possible")+")",
+			20,
+			want{siteA + "possible": 1, siteB + "possible": 1, siteC + "possible": 1},
+		)
 		a.expect(t, "topk(2, "+total("certain")+")", 20, want{})
 		a.expect(t, "count("+total("")+" > 120) or vector(0)", 20, want{"{}lower": 0, "{}upper": 2})
+		a.expect(t, total("")+" > 120 or 0 * "+total(""), 20,
+			want{siteA: 0, siteB + "lower": 0, siteB + "upper": 154, siteC + "lower": 0, siteC + "upper": 640})
 		a.expect(t, `scalar(sum(running_jobs{site="b"}))`, 20, want{"{}lower": 90, "{}upper": 154})
 		a.expect(t, `absent(running_jobs{site="c",__lacuna__="certain"})`, 20, want{})
 		a.expect(t, `absent(running_jobs{site="c"})`, 20, want{siteC + "lower": 1, siteC + "upper": 1})
@@ -74,13 +81,19 @@ func TestWhatPassesCertainlyAndPossibly(t *testing.T) {
 	})
 
 	t.Run("an estimate stands beside the bounds", func(t *testing.T) {
-		answer, err := a.native.Evaluate(t.Context(), wire.Expression{Expr: total("") + " / 2", Time: *minuteAt(20), Estimate: true})
+		answer, err := a.native.Evaluate(
+			t.Context(),
+			wire.Expression{Expr: total("") + " / 2", Time: *minuteAt(20), Estimate: true},
+		)
 		if err != nil {
 			t.Fatal(err)
 		}
 		const want = "[{map[site:a] [50] [50] [50] [certain] [0] [50]} {map[site:b] [NaN] [45] [77] [certain] [1] [50]} " +
 			"{map[site:c] [NaN] [0] [320] [possible] [10] [50]}]"
-		if got := fmt.Sprint(answer.Series); got != want || answer.Exact || !strings.Contains(answer.Infos[0], "11 at their last") {
+		if got := fmt.Sprint(
+			answer.Series,
+		); got != want || answer.Exact ||
+			!strings.Contains(answer.Infos[0], "11 at their last") {
 			t.Errorf("got %s with %q", got, answer.Infos)
 		}
 	})

@@ -50,7 +50,7 @@ func TestTheDashboardDrawsTheTrueTotal(t *testing.T) {
 		}
 	}
 	text, err := os.ReadFile("../../../deploy/grafana-dashboard.json")
-	if err != nil || json.Unmarshal(text, &dashboard) != nil || len(dashboard.Panels) != 3 {
+	if err != nil || json.Unmarshal(text, &dashboard) != nil || len(dashboard.Panels) != 4 {
 		t.Fatal("the dashboard cannot be read:", err)
 	}
 	values := map[string]string{"metric": "slurm.jobs", "over": "avg", "across": "sum"}

@@ -33,7 +33,12 @@ func (s *server) ranged(r *http.Request) (reply, error) {
 		return reply{}, wire.Invalidf(
 			"the range has %d steps, limit %d: choose a longer step", (end-start)/step, wire.MaxSteps)
 	}
-	return s.evaluate(r, f, expr.Request{At: expr.Range(start, end, step), Settling: expr.LeaveOut}, parser.ValueTypeMatrix)
+	return s.evaluate(
+		r,
+		f,
+		expr.Request{At: expr.Range(start, end, step), Settling: expr.LeaveOut},
+		parser.ValueTypeMatrix,
+	)
 }
 
 // evaluate answers a query whose series are a vector or a matrix, unless its expression has another type.

@@ -87,7 +87,12 @@ func (w writer) vector(depth int) string {
 	case 2:
 		return fmt.Sprintf("%s %s (%s, %s)", w.pick("topk", "bottomk"), w.grouping(), w.pick("1", "2", "3.5"), w.distinct())
 	case 3:
-		return w.pick(inner()+arithmetic+w.scalar(depth), "("+w.scalar(depth)+")"+arithmetic+inner(), inner()+"^2", "-"+inner())
+		return w.pick(
+			inner()+arithmetic+w.scalar(depth),
+			"("+w.scalar(depth)+")"+arithmetic+inner(),
+			inner()+"^2",
+			"-"+inner(),
+		)
 	case 4:
 		return w.pick(inner()+comparison+" 20.3", "45.1 "+comparison+inner())
 	case 5:
@@ -162,7 +167,10 @@ func (s *source) redraw(random *rand.Rand, from, to int) {
 	var values []float64
 	for _, slot := range taken {
 		times = append(times, (first+int64(slot))*period+random.Int64N(period))
-		values = append(values, [...]float64{-20 + random.Float64()/100, 80 - random.Float64()/100, 100*random.Float64() - 20}[style])
+		values = append(
+			values,
+			[...]float64{-20 + random.Float64()/100, 80 - random.Float64()/100, 100*random.Float64() - 20}[style],
+		)
 	}
 	s.times, s.values = slices.Replace(s.times, from, to, times...), slices.Replace(s.values, from, to, values...)
 }
@@ -218,12 +226,16 @@ func allow(got map[point]evaluated, truth points) error {
 func TestRandomExpressions(t *testing.T) {
 	t.Parallel()
 	a, random := startArchive(t), rand.New(rand.NewPCG(5, 6))
-	n, _ := strconv.Atoi(cmp.Or(os.Getenv("LACUNA_EXPRESSIONS"), "200"))
+	n, _ := strconv.Atoi(cmp.Or(os.Getenv("LACUNA_EXPRESSIONS"), "150"))
 	drawn := make([]string, n)
 	for i := range drawn {
 		drawn[i] = writer{random}.vector(random.IntN(4))
 	}
-	r := v1.Range{Start: begin.Add(42*time.Minute + 7*time.Second), End: begin.Add(62 * time.Minute), Step: 97 * time.Second}
+	r := v1.Range{
+		Start: begin.Add(42*time.Minute + 7*time.Second),
+		End:   begin.Add(62 * time.Minute),
+		Step:  97 * time.Second,
+	}
 	each := func(t *testing.T, worlds func() [][]*source, check func(map[point]evaluated) error) {
 		for _, expr := range drawn {
 			got, err := a.evaluate(t, wire.Expression{

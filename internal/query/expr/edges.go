@@ -42,8 +42,8 @@ func (e *evaluation) skipExpired(p *program, at Instants) (Instants, error) {
 	if err != nil || gone == 0 || gone == at.Count {
 		return at, err
 	}
-	e.Warn("the first %d steps are left out: their windows begin before %s, the oldest kept day",
-		gone, time.UnixMilli(day).UTC().Format(time.DateOnly))
+	e.Warn("steps whose windows begin before %s, the oldest kept day, are left out",
+		time.UnixMilli(day).UTC().Format(time.DateOnly))
 	return at.after(gone), nil
 }
 
@@ -149,7 +149,7 @@ func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, erro
 			v, err = e.run(p, at)
 		}
 	case keep > 0:
-		e.inform("the last %d steps are left out: readings after %s are not all due yet", at.Count-keep, when)
+		e.inform("steps left out at the end: %d. Readings after %s are not all due yet", at.Count-keep, when)
 		at.Count = keep
 		for i := range v {
 			v[i].Points = v[i].Points[:keep]

@@ -79,7 +79,9 @@ func (r *reader) add(source *wire.SourceReadings) error {
 	}
 	if source.Stored+source.Missing > 0 {
 		machine := reportedTerm(r.Inventory.Current(), source.Machine, source.Term)
-		r.current = r.seriesOf(r.plan.labelsOf(&r.builder, machine, map[string]string{inventory.MachineLabel: source.Machine}))
+		r.current = r.seriesOf(
+			r.plan.labelsOf(&r.builder, machine, map[string]string{inventory.MachineLabel: source.Machine}),
+		)
 		r.current.missing += source.Missing
 		r.addHoles(&source.Report, machine)
 		r.current.samples = slices.Grow(r.current.samples, int(source.Stored))

@@ -63,7 +63,14 @@ func TestStretchesChangeNoResultAndKeepOnlyItsMemory(t *testing.T) {
 			held.Release()
 		}
 		if results[0] != results[1] || longest[0] < 50 || longest[1] > 10 {
-			t.Errorf("%s gives, in questions of %d steps,\n%s\nand of %d\n%s", text, longest[0], results[0], longest[1], results[1])
+			t.Errorf(
+				"%s gives, in questions of %d steps,\n%s\nand of %d\n%s",
+				text,
+				longest[0],
+				results[0],
+				longest[1],
+				results[1],
+			)
 		}
 	}
 }

@@ -35,6 +35,8 @@ var expressions = []expression{
 	{"max(sum by (site) (max_over_time(running_jobs[1h])) > 1000)", sim.Week, sim.Hour},
 	{"quantile_over_time(0.95, sum by (site) (running_jobs)[1d:])", 6 * sim.Day, sim.Day},
 	{"deriv(sum by (site) (running_jobs)[1h:5m])", sim.Day, sim.Hour},
+	{"topk(10, avg_over_time(running_jobs[1h]))", 0, 0},
+	{"count by (site) (running_jobs > 30)", 0, 0},
 	{"count by (site) (running_jobs > 30)", sim.Week, sim.Hour},
 	{"quantile(0.9, avg_over_time(running_jobs[1h]))", sim.Week, sim.Hour},
 	{"sum by (site) (delta(running_jobs[1h]))", sim.Day, sim.Hour},

@@ -213,7 +213,7 @@ func decode(e *record.Event, body []byte) (err error) {
 		e.Matrix = reply.Data.Result
 		// Steps whose readings are not yet due may be left out. The rest is judged as a question of its own.
 		var unsettled int64
-		if _, err := fmt.Sscanf(strings.Join(reply.Infos, ""), "the last %d steps are left out", &unsettled); err == nil {
+		if _, err := fmt.Sscanf(strings.Join(reply.Infos, ""), "steps left out at the end: %d", &unsettled); err == nil {
 			rest := *e.Query
 			rest.To -= unsettled * int64(rest.Step)
 			e.Query = &rest

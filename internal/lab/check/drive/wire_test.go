@@ -13,7 +13,7 @@ func TestOnlyRecentStepsMayBeLeftOut(t *testing.T) {
 	now := time.Now().UnixMilli()
 	for steps, sound := range map[int]bool{2: true, 30: false} {
 		q := &client.Query{From: now - int64(client.Hour), To: now, Step: client.Minute}
-		body := fmt.Appendf(nil, `{"infos": ["the last %d steps are left out: not due"]}`, steps)
+		body := fmt.Appendf(nil, `{"infos": ["steps left out at the end: %d. Not due"]}`, steps)
 		if err := decode(&record.Event{Kind: record.PromQL, Query: q}, body); (err == nil) != sound {
 			t.Errorf("%d steps: %v", steps, err)
 		}
