@@ -25,7 +25,8 @@ type state struct {
 	// since is the ticket before which a peer's votes are void. The replica's own entry is that of
 	// the last start that its peers answered, or the ticket for which it has since dropped its votes.
 	since [Seats]ticket
-	// returning says that the replica was fenced out, and its peers may not yet have let it back in.
+	// returning says that the replica was fenced out, or would not notice it if a sponsor did that, and that
+	// its peers may not yet have let it back in.
 	returning bool
 	tenure    tenure
 	// excluded is the seat, or -1, that both others have fenced out. They have since copied from

@@ -187,12 +187,22 @@ func (r *Replica) takeTicket() {
 	highest = highest.max(ticket{generation: own.generation})
 	// If the only peer that knew the disk's ticket has lost it, that ticket must not go down.
 	r.state.ticket = own.max(ticket{own.generation, highest.incarnation + 1, 0})
+	r.state.returning = r.state.returning || r.outrunsASponsor()
 	r.logState()
 	st.ticketed = true
 	r.afterSyncInThisLife(func() {
 		e := r.newExchange()
 		r.mode, r.speaks, r.start.copies = fencing, r.state.ticket, &e
 		r.askAround()
+	})
+}
+
+// outrunsASponsor tells whether the ticket is above the one with which a peer would fence this replica out
+// as the third's sponsor. That happens once the third alone has recorded an earlier start. If this replica were
+// then vouched for, it could save facts with the third while the sponsor believes that it holds everything.
+func (r *Replica) outrunsASponsor() bool {
+	return slices.ContainsFunc(r.start.probed[:], func(m *Message) bool {
+		return m != nil && m.third.isOut() && m.known.out().less(r.state.ticket)
 	})
 }
 

@@ -207,3 +207,58 @@ func TestSurvivorDiesJustAsTheOutcastIsBack(t *testing.T) {
 		w.awaitAlone(a, c)
 	})
 }
+
+// B's starts climb above any ticket with which A can fence it out, since only C records them. If B then
+// served with C, A would still believe that it holds everything, and tell C so once that is wiped.
+func TestOperatorCannotVouchForATicketThatASponsorWouldMiss(t *testing.T) {
+	witnessed(t, func(w *world, a, b, c *node) {
+		w.goOnWithout(c, a, b, 3)
+		a.fillDisk() // it answers probes, and records no fence
+		b.kill()
+		c.start()
+		for range 3 {
+			b.restart(false)
+			w.pass(10)
+		}
+		b.kill()
+		w.pass(5)
+		a.fs.SetRoom(-1)
+		for end := w.now + deadline*tick; !c.status(0).Serving; w.passTo(w.now + tick/50) {
+			if w.now > end {
+				w.failf("C does not return")
+			}
+		}
+		w.isolate(a, never, false)
+		b.restart(true)
+		w.pass(60)
+		c.write(0, w.readings(1))
+		w.pass(20)
+
+		b.kill()
+		w.reconnect(a)
+		w.mayHurt(c)
+		c.wipe()
+		c.start()
+		w.pass(100)
+		c.query(0, false) // any answer is checked
+		w.pass(20)
+	})
+}
+
+// The first to stop was fenced out by the second's stop, and the last cannot let it in alone: a backup of
+// its disk and the second's disk would start from each other. An empty disk for the second ends the wait.
+func TestFirstAndLastToStopGoOnWithAnEmptyDiskForTheSecond(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		a.mustStop()
+		b.save(3)
+		b.mustStop()
+		c.mustStop()
+		a.restart(w.chance(0.5))
+		c.restart(w.chance(0.5))
+		a.mustWait("waiting for B", "on an empty disk")
+		w.mayHurt(b)
+		b.wipe()
+		b.start()
+		w.mustServe()
+	})
+}
