@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 )
 
@@ -38,6 +39,7 @@ func (w *world) confined(args []string) error {
 		if err != nil || status != http.StatusOK {
 			return fmt.Errorf("%s: status %d: %s: %w", path, status, reply, err)
 		}
+		reply = agePattern.ReplaceAll(reply, nil)
 		for _, word := range args[1:] {
 			if strings.Contains(string(reply), word) {
 				return fmt.Errorf("%s shows %s: %s", path, word, reply)
@@ -46,3 +48,7 @@ func (w *world) confined(args []string) error {
 	}
 	return nil
 }
+
+// agePattern finds the age of an answer about the present. That comes from the clock, and may spell a word by chance,
+// as 1m20s spells m2. Its instant stays in the reply.
+var agePattern = regexp.MustCompile(`"age":"[0-9ms]+"`)
