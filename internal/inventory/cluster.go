@@ -136,6 +136,15 @@ func (c *Cluster) Quorums(passes func(node string) bool) (shards int) {
 	return shards
 }
 
+// MeetsEveryBarrier reports whether the nodes that pass a test include one of any two that a barrier may take
+// for holders of a shard. That takes two holders of every shard. Until a former holder is released, it and one
+// other may not have heard of the move, so at most one of those four nodes may fail.
+func (c *Cluster) MeetsEveryBarrier(passes func(node string) bool) bool {
+	return c.Quorums(passes) == len(c.Shards) && !slices.ContainsFunc(c.Shards, func(s Shard) bool {
+		return s.Former != "" && !passes(s.Former) && len(slices.DeleteFunc(s.Holders(), passes)) > 0
+	})
+}
+
 // Moves returns the number of shards in which a replica is moving.
 func (c *Cluster) Moves() (n int) {
 	for i := range c.Shards {

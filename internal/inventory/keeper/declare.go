@@ -155,7 +155,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 	l.planning.Lock()
 	defer l.planning.Unlock()
 	s := l.Current()
-	if s.Quorums(l.peers.Healthy) < len(s.Shards) {
+	if !s.MeetsEveryBarrier(l.peers.Healthy) {
 		// An intent would hold up queries, so open none while it may be unable to spread.
 		if err := l.spread(s); err != nil {
 			return nil, err

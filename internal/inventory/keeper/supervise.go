@@ -43,8 +43,7 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 		NoVote: k.group.Waiting(), Revision: k.Current().Revision,
 	}
 	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
-	s := k.Current()
-	r.CanSpread = s.Quorums(k.peers.Healthy) == len(s.Shards)
+	r.CanSpread = k.Current().MeetsEveryBarrier(k.peers.Healthy)
 	r.WaitsToStop = k.leaving.Load() && k.isNeededToHeal()
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()

@@ -214,11 +214,11 @@ func (k *Keeper) allHealthyIn(c *inventory.Cluster, replies map[string]probeRepl
 	})
 }
 
-// spread returns once a snapshot is durable on two holders of every shard.
+// spread returns once a snapshot is durable on two holders of every shard, as it is and as it was before a move.
 func (k *Keeper) spread(ctx context.Context, s *inventory.Snapshot) error {
 	holds := func(r probeReply) bool { return r.Durable >= s.Revision }
 	replies, ok := k.canvass(ctx, s.Cluster, holds, func(replies map[string]probeReply) bool {
-		return s.Quorums(func(node string) bool { return holds(replies[node]) }) == len(s.Shards)
+		return s.MeetsEveryBarrier(func(node string) bool { return holds(replies[node]) })
 	})
 	if !ok {
 		return wire.Unavailablef("a change to the inventory must reach two replicas of every shard, and %s did not save it; try again once they are back", absent(s.Cluster, replies, holds))
