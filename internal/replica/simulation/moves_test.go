@@ -170,3 +170,39 @@ func TestFormerHolderThatExcludesAPeerLetsNoOldDiskStart(t *testing.T) {
 		})
 	}
 }
+
+// B was only cut off, and still excludes C. The readings are on A and C alone when a seat changes hands. One of
+// those two loses them, and the other is away.
+func TestMoveAfterAReturnThroughOneSurvivor(t *testing.T) {
+	witnessed(t, func(w *world, a, b, c *node) {
+		d := w.nodes[3]
+		w.seatsStay = true
+		w.beginMove(0, d)
+		w.awaitCopy(d)
+		w.goOnWithout(c, a, b, 1)
+		a.backUp()
+		c.backUp()
+		w.isolate(b, never, false)
+		w.isolate(d, never, false)
+		c.start()
+		a.save(2)
+
+		w.swap(w.placements()[0], pick(w, 0, 1, 2, 2))
+		victim, away := a, c
+		if w.chance(0.3) {
+			victim, away = c, a
+		}
+		w.mayHurt(victim)
+		pick(w, victim.wipe, victim.rollBack)()
+		clear(w.links)
+		w.isolate(away, never, false)
+		victim.start()
+		for range 3 {
+			w.pass(50)
+			for _, n := range w.nodes {
+				n.query(0, false) // any answer is checked
+			}
+		}
+		w.pass(20)
+	})
+}

@@ -80,12 +80,7 @@ func (n *node) restart(trust bool) {
 // mustStop stops a node in good order, which must not take all its patience.
 func (n *node) mustStop() {
 	n.stop(func() {})
-	if n.within(stopPatience-1, func() error {
-		if n.engine != nil {
-			return failure(n.name)
-		}
-		return nil
-	}) != nil {
+	if n.within(stopPatience-1, n.isDown) != nil {
 		n.failf("%s does not get ready to stop", n.name)
 	}
 }
