@@ -2,13 +2,16 @@ package promapi
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -33,12 +36,23 @@ func (s *server) ranged(r *http.Request) (reply, error) {
 		return reply{}, wire.Invalidf(
 			"the range has %d steps, limit %d: choose a longer step", (end-start)/step, wire.MaxSteps)
 	}
-	return s.evaluate(
-		r,
-		f,
-		expr.Request{At: expr.Range(start, end, step), Settling: expr.LeaveOut},
-		parser.ValueTypeMatrix,
-	)
+	request := expr.Request{At: expr.Range(start, end, step), Settling: expr.LeaveOut}
+	return s.evaluate(r, f, request, parser.ValueTypeMatrix)
+}
+
+// querying gives the outcome of a query the form that Prometheus's clients need. They show no message with a 413,
+// and have no field for the sites of a token, without which a total would pass for the whole federation's.
+func querying(e endpoint) endpoint {
+	return func(r *http.Request) (reply, error) {
+		answer, err := e(r)
+		if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Code == wire.CodeTooLarge {
+			return reply{}, wire.Errorf(http.StatusUnprocessableEntity, refusal.Code, "%s", refusal.Message)
+		}
+		if sites, limited := query.SitesOf(r.Context()); limited {
+			answer.Infos = append(answer.Infos, "the token sees only these sites: "+strings.Join(sites, ", "))
+		}
+		return answer, err
+	}
 }
 
 // evaluate answers a query whose series are a vector or a matrix, unless its expression has another type.

@@ -84,7 +84,7 @@ func (e *evaluation) compile(guessing bool) (*program, error) {
 	c := e.newCompiler()
 	c.guessing = guessing
 	if n := len(parser.ExtractSelectors(e.Expr)); n > maxSelectors {
-		return nil, tooLarge("the expression has %d selectors, limit %d: join them with regular expressions, or split it",
+		return nil, wire.TooLargef("the expression has %d selectors, limit %d: join them with regular expressions, or split it",
 			n, maxSelectors)
 	}
 	c.root = c.node(e.Expr, scope{when: func(at Instants) (Instants, float64) { return at, 0 }})

@@ -9,7 +9,6 @@ package expr
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -185,20 +184,12 @@ func (e *evaluation) evaluate() (*Result, error) {
 	return result, err
 }
 
-// explain gives an error the form that askers get. What is too large is the work and not the request,
-// and Prometheus's clients show no message with a 413.
+// explain returns the cause of a failure: a limit, or else the end of the request if that has come.
 func (e *evaluation) explain(err error) error {
-	if refusal, _ := errors.AsType[*wire.Error](err); wire.HasCode(err, wire.CodeTooLarge) {
-		return tooLarge("%s", refusal.Message)
-	}
-	if e.ctx.Err() != nil {
+	if e.ctx.Err() != nil && !wire.HasCode(err, wire.CodeTooLarge) {
 		return e.ctx.Err()
 	}
 	return err
-}
-
-func tooLarge(format string, args ...any) error {
-	return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeTooLarge, format, args...)
 }
 
 // unanswerable is the error for an expression that is well formed, but has no value.

@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // The limits of one expression. Those on work allow some tens of seconds of processor time.
@@ -30,7 +31,7 @@ const (
 const defaultStretchPoints = 4_000_000
 
 func errPoints(points float64) error {
-	return tooLarge("the expression needs %.0f points (series × steps) at once, limit %d: "+
+	return wire.TooLargef("the expression needs %.0f points (series × steps) at once, limit %d: "+
 		"aggregate, select fewer sources, or lengthen the step or the subquery's resolution", points, maxPoints)
 }
 
@@ -188,13 +189,13 @@ func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
 	case points > maxPoints:
 		return 0, errPoints(points)
 	case c.readings*stretches > maxReadings:
-		return 0, tooLarge("the expression's functions need about %.0f readings, limit %d: select fewer sources, "+
+		return 0, wire.TooLargef("the expression's functions need about %.0f readings, limit %d: select fewer sources, "+
 			"or shorten the range", c.readings*stretches, maxReadings)
 	case c.visits*stretches > maxVisits:
-		return 0, tooLarge("the expression's operators would visit about %.0f points, limit %d: %s",
+		return 0, wire.TooLargef("the expression's operators would visit about %.0f points, limit %d: %s",
 			c.visits*stretches, maxVisits, remedy)
 	case c.scanned*stretches > maxScanned:
-		return 0, tooLarge("the expression's selectors have about %.0f sources × steps, limit %d: %s",
+		return 0, wire.TooLargef("the expression's selectors have about %.0f sources × steps, limit %d: %s",
 			c.scanned*stretches, int64(maxScanned), remedy)
 	}
 	return length, nil
