@@ -110,3 +110,38 @@ copies. These finished, and hold:
 
 The others were not run to their end. A move beside a sponsor, and a pardon that is not yet spread, are left to the seeds. At first
 no seed in 600 noticed a start that ignored the pardons. A fifth of the storms now aim at a sponsor, and 2 of 300 do.
+
+## A second reading
+
+The rules were read again for safety, and each doubt was written as a script.
+
+**A survivor could outrun its sponsor.** An ordinary fence-out takes the higher of two records of the absent replica's
+ticket. A sponsor has only its own. If B restarts twice while A's disk is full, only the outcast C records that, and B's ticket
+ends above A's fence. B, vouched for with `--trust-disk`, then saved a reading with C, and a wiped C started from A without it.
+The script failed on its first seed. The model cannot find this, since it vouches only for a replica that was serving.
+
+| option | verdict |
+|---|---|
+| the outcast raises the fence by its own record | Reasoned only. A wiped outcast has forgotten what it told B. |
+| the sponsor's fence leaps | Reasoned only. B's sound disk would look old, and be discarded. |
+| B counts as fenced out once it takes such a ticket | Chosen. B sees both records when it chooses, and the flag for this was already stored. |
+
+**A barrier of the inventory could miss a pardon.** A change was spread to two holders of every shard as the seats are now. A
+former holder and one other, cut off just as the seat moved, still took themselves for two holders, and their barrier passed.
+Declarations had the same hole from the first version on. Spreading now takes three of those four nodes, so one node that is down
+still delays nothing. Naming the moved seat would ask a little less, and needs a new stored field.
+
+**A sound disk can look old, and this is left.** A start from one peer takes its ticket without the third's record, which may be
+higher from starts of a lost disk. When the third returns, the replica rebuilds again. A script shows this with a sponsor, and with rule 20
+alone. It loses nothing unless another disk goes in those moments. A leap would break the fence-out's bound. Ignoring the third's
+answer beside a peer that suffices would only narrow the window.
+
+**The two new waits of three nodes stay.** After a stop of all in turn, the first version served from the first and the last
+only with `--trust-disk` on both. Letting the last be a sponsor is unsafe: a backup of its stopped disk agrees with the second's.
+Not excluding a peer that stopped cleanly would end the wait, and bring back the one that hurts more, a restart beside a node that is
+away for repair. An empty disk for the second ends it without loss. Likewise a stopping voter could leave the group to the one that stays,
+but then one wipe would take the whole group.
+
+**Walks** were added for what the storms seldom reach. Their first form drew up to 90 faults at random, and none of 500 noticed a start that
+ignored the pardons. Taking turns at being absent, 3 of 300 do. None of 300 notices a pardoned exclusion that lets a new holder pass over the
+former one, so that has a script. The padded log was tested with every choice of an unsynced group's sectors, and needed no change.

@@ -262,3 +262,23 @@ func TestFirstAndLastToStopGoOnWithAnEmptyDiskForTheSecond(t *testing.T) {
 		w.mustServe()
 	})
 }
+
+// Only B recorded the starts of C's lost disk, so its return makes the new disk look old.
+func TestTicketsThatOnlyTheAbsentSurvivorRecordedCostNoReading(t *testing.T) {
+	witnessed(t, func(w *world, a, b, c *node) {
+		w.goOnWithout(c, a, b, 3)
+		a.fillDisk()
+		b.restart(false)
+		for range 3 {
+			c.restart(false)
+			w.pass(10)
+		}
+		b.kill()
+		w.mayHurt(c)
+		c.wipe()
+		w.pass(5)
+		a.fs.SetRoom(-1)
+		c.start()
+		w.mustServe()
+	})
+}
