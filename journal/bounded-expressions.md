@@ -60,9 +60,11 @@ stretch makes again.
 
 [The figures](../docs/performance.md#expressions) fall in three classes.
 
-- **Aggregated first:** the scan's speed. The operators see 300 series.
+- **Aggregated first:** the scan's speed. The operators see 300 series. Busy machines make the ratio rough: a run ten minutes
+  earlier gave 32 to 154 times for these rows, against 45 to 201.
 - **A point for each machine:** the native answer is 56 bytes a cell, and was decoded on one core, which was 120 ms of a wait of 250 for
   1.7 million cells. It is now decoded in pieces. What is left is the scan: a level by machine sweeps every reading between
-  the steps, and takes 0.8 s of processor time where `over=last` takes 0.2 s.
+  the steps, and takes 0.8 s of processor time where `over=last` takes 0.2 s. At one instant, a third of the time
+  goes to labels, which pass from a machine to a map and back to the machine.
 - **Every reading** (`rate`, `delta`, `deriv`): they cross the network and are spelled out on one core. The remedy is to reduce on the replicas:
   first, last, their times, the count and the sum of resets are enough for a complete window. That needs new kernels, and was not built.
