@@ -140,7 +140,9 @@ answer beside a peer that suffices would only narrow the window.
 only with `--trust-disk` on both. Letting the last be a sponsor is unsafe: a backup of its stopped disk agrees with the second's.
 Not excluding a peer that stopped cleanly would end the wait, and bring back the one that hurts more, a restart beside a node that is
 away for repair. An empty disk for the second ends it without loss. Likewise a stopping voter could leave the group to the one that stays,
-but then one wipe would take the whole group.
+but then one wipe would take the whole group. With real processes, the first version took declarations after a peer's pause of 3 s and a
+stop, and this one does not until the stopped node is back. Not hurrying there would have them wait instead after a restart beside a machine
+without power. A stopped node is likelier to return than a silent one.
 
 **Walks** were added for what the storms seldom reach. Their first form drew up to 90 faults at random, and none of 500 noticed a start that
 ignored the pardons. Taking turns at being absent, 3 of 300 do. None of 300 notices a pardoned exclusion that lets a new holder pass over the
