@@ -6,7 +6,7 @@ groups:
       - alert: SiteIsSilent
         expr: count by (site) (count_over_time(running_jobs{__lacuna__="lower"}[5m])) == 0
         annotations:
-          summary: "No machine of {{ $labels.site }} has been heard from for five minutes, so its other rules are quiet."
+          summary: "No machine of {{ $labels.site }} was heard from in five minutes, so its other rules are quiet."
       - alert: SiteLacksReadings
         expr: sum by (site) (count_over_time(running_jobs{__lacuna__="missing"}[5m] offset 5m)) > 0
         for: 30m

@@ -43,7 +43,8 @@ func TestTheCAIsChangedWhileServing(t *testing.T) {
 		must(t, err)
 	})
 	flags := cli.Connection{
-		URL: c.URLs()[:1], CA: filepath.Join(operator, auth.CAFile), TokenFile: filepath.Join(operator, auth.AdminTokenFile),
+		URL: c.URLs()[:1], CA: filepath.Join(operator, auth.CAFile),
+		TokenFile: filepath.Join(operator, auth.AdminTokenFile),
 	}
 	archive, err := flags.Client()
 	must(t, err)

@@ -27,9 +27,10 @@ func TestReadingsThatWaitAreUnknownUntilAnAdministratorDecides(t *testing.T) {
 		jobs := client.Stream{Period: client.Hour, Hold: client.Hour}
 		jobs.Min, jobs.Max = new(client.Float(0)), new(client.Float(64))
 		declare := func(name string, start *int64) {
-			_, err := archive.Declare(t.Context(), client.Declaration{Backdate: start != nil, Machines: []client.Machine{
-				{Name: site + name, Site: site, Start: start, Streams: map[string]client.Stream{"jobs": jobs}},
-			}})
+			_, err := archive.Declare(t.Context(),
+				client.Declaration{Backdate: start != nil, Machines: []client.Machine{
+					{Name: site + name, Site: site, Start: start, Streams: map[string]client.Stream{"jobs": jobs}},
+				}})
 			must(t, err)
 		}
 		write := func(name string, value float64) error {
@@ -45,7 +46,8 @@ func TestReadingsThatWaitAreUnknownUntilAnAdministratorDecides(t *testing.T) {
 			a, err := archive.Query(t.Context(), q)
 			must(t, err)
 			s := a.Series[0]
-			if a.Complete != (lower == upper) || client.Float(s.Lower[0]) != lower || client.Float(s.Upper[0]) != upper {
+			if a.Complete != (lower == upper) || client.Float(s.Lower[0]) != lower ||
+				client.Float(s.Upper[0]) != upper {
 				t.Errorf("%s: got %+v, want %v to %v", site, a, lower, upper)
 			}
 		}

@@ -17,8 +17,11 @@ func TestTailsCountedByIntervalNeverGrow(t *testing.T) {
 		before := int64(Forever)
 		for _, slot := range rng.Perm(slots) {
 			at := int64(slot) * 10
-			line.Add(&Fact{Period: 10, Epoch: at, Seq: 1, Time: at, Step: 10, Values: []float64{1}}, func(Fact, Span) {})
-			holes := slices.DeleteFunc(a.Holes(nil, &line, 10, Always, window), func(h Hole) bool { return h.Span().Empty() })
+			line.Add(&Fact{Period: 10, Epoch: at, Seq: 1, Time: at, Step: 10, Values: []float64{1}},
+				func(Fact, Span) {})
+			holes := slices.DeleteFunc(a.Holes(nil, &line, 10, Always, window), func(h Hole) bool {
+				return h.Span().Empty()
+			})
 			missing := a.Counts(holes, 10, window).Missing()
 			if missing > before || (missing == 0) != (len(holes) == 0) {
 				t.Fatalf("%+v in %v: missing went from %d to %d, with the holes %v", a, window, before, missing, holes)
@@ -65,7 +68,8 @@ func TestAmendedCountsNeverGrowAndCoverWhatIsAbsent(t *testing.T) {
 			c := a.Counts(holes, period, window)
 			if c.Missing() > before.Missing() || c.InTail > before.InTail || c.InGaps < 0 ||
 				c.Missing() < absent || c.AtLeast > absent || (c.Missing() == 0) != (c.Gaps+c.Tails == 0) {
-				t.Fatalf("%+v in %v: %+v became %+v, with %d absent in the holes %v", a, window, before, c, absent, holes)
+				t.Fatalf("%+v in %v: %+v became %+v, with %d absent in the holes %v",
+					a, window, before, c, absent, holes)
 			}
 			before = c
 		}

@@ -33,13 +33,16 @@ func (p *Prefetcher[M]) Add(t *Timeline) {
 // forgets the timelines.
 func (p *Prefetcher[M]) Fetch(w Span, between bool) {
 	p.descend(w, func(n *holeTree) bool { return n.to > w.From }, func(n, child *holeTree) bool {
-		return between || child.from <= w.From || child == &n.children[0] || w.To < n.to && child == &n.children[n.childAt(w.To)]
+		return between || child.from <= w.From || child == &n.children[0] ||
+			w.To < n.to && child == &n.children[n.childAt(w.To)]
 	})
 }
 
 // FetchUnsteady fetches what Unsteady looks at for a window. It forgets the timelines.
 func (p *Prefetcher[M]) FetchUnsteady(w Span) {
-	p.descend(w, func(n *holeTree) bool { return n.since > max(n.from, w.From) }, func(_, _ *holeTree) bool { return true })
+	p.descend(w,
+		func(n *holeTree) bool { return n.since > max(n.from, w.From) },
+		func(_, _ *holeTree) bool { return true })
 }
 
 // descend fetches the insides of the nodes that are wanted, and goes on to those of their children in a window

@@ -25,7 +25,8 @@ func TestParseTime(t *testing.T) {
 			t.Errorf("ParseTime(%q) = %d, %v; want %d", text, got, err, want.UnixMilli())
 		}
 	}
-	for _, text := range []string{"", "now-", "now7d", "now--1h", "now-7", "now-100y", "yesterday", "1.5", "-1", "2027-01-32", "1799150400000000", "1799150400",
+	for _, text := range []string{"", "now-", "now7d", "now--1h", "now-7", "now-100y",
+		"yesterday", "1.5", "-1", "2027-01-32", "1799150400000000", "1799150400",
 		"20270105", "202701051400", "20270105140000"} {
 		if got, err := ParseTime(text, noon); err == nil {
 			t.Errorf("ParseTime(%q) = %d, want an error", text, got)

@@ -63,7 +63,8 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	}
 	now := time.Now().UnixMilli()
 	request := expr.Request{
-		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate, MustMatch: !asksForAbsence(parsed),
+		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate,
+		MustMatch: !asksForAbsence(parsed),
 	}
 	switch {
 	case x.Step != 0:

@@ -44,7 +44,8 @@ func (s *server) confirmed(serve endpoint) endpoint {
 }
 
 // confirmToken returns nil once this node knows of every revocation, which the reply's own check then applies. The
-// token that the node's own credentials name needs no quorum, so that an operator can look into a cluster that has none.
+// token that the node's own credentials name needs no quorum, so that an operator can look into a cluster that has
+// none.
 func (s *server) confirmToken(r *http.Request) error {
 	if !s.Tokens || s.Keeper.IsFirstAdmin(callerOf(r).Hash()) {
 		return nil

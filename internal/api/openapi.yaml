@@ -481,7 +481,9 @@ components:
       name: from
       in: query
       required: true
-      description: The beginning of the range, as Unix milliseconds, RFC 3339, `now`, `now-7d`, or a plain `2027-01`, `2027-01-05` or `2027-01-05T14:00`.
+      description: >-
+        The beginning of the range, as Unix milliseconds, RFC 3339, `now`, `now-7d`,
+        or a plain `2027-01`, `2027-01-05` or `2027-01-05T14:00`.
       schema: {type: string}
     to:
       name: to

@@ -123,8 +123,9 @@ If one died when it fell silent: lacuna machines retire MACHINE --at last
 machine,from,to,sources,seconds,reporting,off,lost,unknown,coverage,may_fill,given_up,silent,lower_rises,upper_falls
 n1,1769904000000,1772323200000,1,2419200,0,0,0,1,0,1,0,1,0,64
 `)
-	o.expect(0, "query jobs --over count --step month --tz America/Nuuk --from 2025-12-31 --to 2026-01-02 --format csv "+
-		`--match {site="ayr"}`, `
+	o.expect(0,
+		"query jobs --over count --step month --tz America/Nuuk --from 2025-12-31 --to 2026-01-02 --format csv "+
+			`--match {site="ayr"}`, `
 from,to,complete,value,observed,lower,upper,stored,missing,in_tail
 1767146400000,1767232800000,false,,5,6,6,5,1,0
 1767232800000,1767319200000,false,,NaN,0,68,0,68,68

@@ -35,7 +35,8 @@ func (b *benchGrowthCmd) Run(ctx context.Context, console *Console) error {
 		if err := a.canJudge(b.Mix); err != nil {
 			return err
 		}
-		if grids := a.federation.Grids; len(b.Weights) > grids || len(b.Weights) == grids && slices.Max(b.Weights) == 0 {
+		grids := a.federation.Grids
+		if len(b.Weights) > grids || len(b.Weights) == grids && slices.Max(b.Weights) == 0 {
 			return fmt.Errorf("--grid-weights must name at most the federation's %s, and leave one above 0",
 				plural(grids, "grid"))
 		}

@@ -91,7 +91,8 @@ func writeEvaluationTable(out io.Writer, a *client.Evaluation, x client.Expressi
 	case x.Certain:
 		fmt.Fprintf(out, "\nUNCERTAIN: %s certainly in the result; others may be.\n", plural(certain, "point"))
 	default:
-		fmt.Fprintf(out, "\nUNCERTAIN: %s certainly in the result, and %d possibly.\n", plural(certain, "point"), possible)
+		fmt.Fprintf(out, "\nUNCERTAIN: %s certainly in the result, and %d possibly.\n",
+			plural(certain, "point"), possible)
 	}
 	if x.Bound != "" {
 		fmt.Fprintf(out, "Filters and top-k judged each series by its %s bound.\n", x.Bound)
@@ -122,7 +123,8 @@ func writeEvaluationCSV(out io.Writer, a *client.Evaluation, x client.Expression
 		if exact {
 			value = text(series.Value[i])
 		}
-		row := append(labelCells(s, series.Labels, names), itoa(a.Times[i]), series.Presence[i], strconv.FormatBool(exact),
+		row := append(labelCells(s, series.Labels, names), itoa(a.Times[i]),
+			series.Presence[i], strconv.FormatBool(exact),
 			value, text(series.Lower[i]), text(series.Upper[i]), itoa(series.Missing[i]))
 		if x.Estimate {
 			row = append(row, text(series.Estimate[i]))

@@ -21,12 +21,14 @@ bude  2026-01-01T00:30:00Z  [5 .. +inf]  POSSIBLY in the result; up to 1 missing
 UNCERTAIN: 1 point certainly in the result, and 1 possibly.
 WARNING: 1 of the sources of "jobs" declare no hold, so their level is unknown between readings; `+
 		"an administrator can give them one with `lacuna machines hold`.\n")
-	const csv, ayr = "\nsite,time,presence,exact,value,lower,upper,missing\n", "ayr,1767227400000,certain,true,8,8,8,0\n"
+	const csv = "\nsite,time,presence,exact,value,lower,upper,missing\n"
+	const ayr = "ayr,1767227400000,certain,true,8,8,8,0\n"
 	o.expect(exitIncomplete, "eval "+total+">=5 --certain --require-exact --format csv"+at, csv+ayr)
 	o.expect(0, "eval topk(1,"+total+">=5) --bound lower --require-exact --format csv"+at, csv+ayr)
 	o.expect(
 		0,
-		`eval sum(jobs{site="ayr"})by(site) --format csv --from 2026-01-01T00:30:00Z --to 2026-01-01T02:30:00Z --step 1h`,
+		`eval sum(jobs{site="ayr"})by(site) --format csv `+
+			`--from 2026-01-01T00:30:00Z --to 2026-01-01T02:30:00Z --step 1h`,
 		csv+ayr+"ayr,1767231000000,possible,false,,0,64,1\n",
 	)
 	if out, _ := o.run(0, "", "now", "jobs", "--by", "site", "--estimate"); !strings.Contains(out, "[0 .. 64]") ||

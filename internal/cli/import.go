@@ -99,7 +99,8 @@ func (c *importCmd) report(out io.Writer, s *importer.Summary) {
 		{s.Known, "readings that the archive held already"},
 		{s.Empty, "rows without a value"},
 		{s.Silences, "silences, which are unknown"},
-		{s.Regular, "of them so regular that they may be the pace: if no rows were lost there, import again with --period"},
+		{s.Regular,
+			"of them so regular that they may be the pace: if no rows were lost there, import again with --period"},
 		{s.Changing, "machines whose pace changes: if the slower stretches lost rows, import again with --period"},
 		{s.Outlasted, "steps longer than the declared hold, whose rest is unknown"},
 		{s.WithoutHold, "machines without a hold, whose levels are unknown between readings: " +

@@ -16,7 +16,8 @@ type initCmd struct {
 
 // afterStep says what follows each step of a change of the CA.
 var afterStep = map[auth.Step]string{
-	auth.AddCA:    "Give node.pem to every node and ca.pem to every client. Only then run this with --change-ca switch.",
+	auth.AddCA: "Give node.pem to every node and ca.pem to every client. " +
+		"Only then run this with --change-ca switch.",
 	auth.SwitchCA: "Give node.pem to every node. Only then run this with --change-ca drop.",
 	auth.DropCA:   "Give node.pem to every node and ca.pem to every client. That ends the trust in the old CA.",
 }

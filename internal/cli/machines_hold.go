@@ -130,8 +130,9 @@ func (c *machinesHoldCmd) writePlan(out io.Writer, streams []*holds.Stream) erro
 			plural(n, "stream"))
 	}
 	if n := left[oldAgent]; n > 0 {
-		fmt.Fprintf(out, "\nLeft out, as still fed by the first version's AGENT, which may yet claim a false pause: %s. "+
-			"Upgrade the agent or retire the machine first. If no such agent feeds them, add --trust-pauses.\n",
+		fmt.Fprintf(out,
+			"\nLeft out, as still fed by the first version's AGENT, which may yet claim a false pause: %s. "+
+				"Upgrade the agent or retire the machine first. If no such agent feeds them, add --trust-pauses.\n",
 			plural(n, "stream"))
 	}
 	return nil

@@ -41,7 +41,8 @@ func writeAnswerTable(out io.Writer, a *client.Answer, by []string, zone *time.L
 		}
 	}
 	for _, group := range a.Unavailable {
-		s.row(append(labelCells(s, group.Labels, by), clockIn(a.From, zone), "?", "?", "UNAVAILABLE: its shard cannot be reached")...)
+		s.row(append(labelCells(s, group.Labels, by), clockIn(a.From, zone), "?", "?",
+			"UNAVAILABLE: its shard cannot be reached")...)
 	}
 	if err := s.flush(); err != nil {
 		return err

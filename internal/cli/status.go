@@ -106,7 +106,8 @@ func writeNodes(out io.Writer, format string, cluster *client.Cluster) error {
 func writeCells(out io.Writer, cluster *client.Cluster) error {
 	s := newSheet(out, "", "cell", "load", "shards", "machines", "nodes", printable(cluster.CellLabel))
 	for _, cell := range cluster.Cells {
-		s.row(strconv.Itoa(cell.ID), fmt.Sprintf("%d%%", cell.Load), strconv.Itoa(cell.Shards), strconv.Itoa(cell.Machines),
+		s.row(strconv.Itoa(cell.ID), fmt.Sprintf("%d%%", cell.Load), strconv.Itoa(cell.Shards),
+			strconv.Itoa(cell.Machines),
 			s.text(strings.Join(cell.Nodes, " ")), s.text(strings.Join(cell.Regions, " ")))
 	}
 	return s.flush()

@@ -46,7 +46,8 @@ func TestTokensFromInitToRevocation(t *testing.T) {
 
 	// A site sees, closes and retires its own machines, and no others.
 	past := func(site string) string {
-		return `{"name": "old.` + site + `", "site": "` + site + `", "start": 1767225600000, "streams": {"jobs": {"period": "1h"}}}`
+		return `{"name": "old.` + site + `", "site": "` + site +
+			`", "start": 1767225600000, "streams": {"jobs": {"period": "1h"}}}`
 	}
 	o.run(0, `{"machines": [`+past("ayr")+","+past("bude")+`]}`, strings.Fields("machines apply - --backdate"+admin)...)
 	const hour = " jobs --from 2026-01-01 --to 2026-01-01T01:00 --over count --require-complete"
@@ -55,7 +56,8 @@ func TestTokensFromInitToRevocation(t *testing.T) {
 	o.expectNote(0, "machines close old.ayr --through 2026-01-02 --yes"+ayr, "")
 	o.expectNote(0, "query"+hour+ayr, "limited to ayr")
 	o.expectNote(0, "machines retire --silent-for 1d --at last --yes"+ayr, "")
-	if silent, _ := o.run(0, "", strings.Fields("machines silent --for 1d"+reader)...); strings.Contains(silent, "ayr") ||
+	silent, _ := o.run(0, "", strings.Fields("machines silent --for 1d"+reader)...)
+	if strings.Contains(silent, "ayr") ||
 		!strings.Contains(silent, "old.bude") {
 		t.Errorf("after ayr has retired its silent machines, these are left:\n%s", silent)
 	}

@@ -12,7 +12,8 @@ const (
 	maxLag  = 100 * time.Millisecond
 	lagWait = 150 * time.Millisecond
 	// For the slower of a shard's two peers, backlog pauses only once in pauseEvery times its lag, or lagWait if that
-	// is more. That lets a sound one catch up, and a sick one, which cannot, costs little. It pulls what it missed later.
+	// is more. That lets a sound one catch up, and a sick one, which cannot, costs little. It pulls what it missed
+	// later.
 	pauseEvery = 3
 	// maxOwed bounds the backlog that is saved on only two disks in this way, as forwardedBytes counts
 	// it: about 50 million readings. The count begins again once no peer has lagged for levelAfter.

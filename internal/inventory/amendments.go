@@ -37,7 +37,8 @@ func declareInterval(s *Stream, interval int64, mayChangePast bool) *wire.Error 
 	switch {
 	case interval%s.Period != 0:
 		return wire.Invalidf("interval %v is no whole number of periods of %v; use a multiple, such as %v",
-			wire.Duration(interval), wire.Duration(s.Period), wire.Duration(max(model.Floor(interval, s.Period), s.Period)))
+			wire.Duration(interval), wire.Duration(s.Period),
+			wire.Duration(max(model.Floor(interval, s.Period), s.Period)))
 	case interval == 0, s.Interval != 0 && interval >= s.Interval:
 		return nil
 	case s.Interval == 0 && interval > s.Period && !mayChangePast:

@@ -22,7 +22,8 @@ func TestAnIntervalOnlyShortens(t *testing.T) {
 		{false, `"term": 2, "since": 1798848000000, "streams": {"jobs": {"period": "1m"}}`, "2m"},
 		{false, `"term": 3, "since": 1798934400000, "streams": {"jobs": {"interval": "1h"}}`, "1h"},
 	} {
-		next, err := declareJSON(t, s, fmt.Sprintf(`{"backdate": %v, "machines": [{"name": "a", %s}]}`, c.backdate, c.entry))
+		next, err := declareJSON(t, s,
+			fmt.Sprintf(`{"backdate": %v, "machines": [{"name": "a", %s}]}`, c.backdate, c.entry))
 		if wire.HasCode(err, c.outcome) {
 			continue
 		}

@@ -111,7 +111,8 @@ func TestSelectingByTheCellLabelFindsMachinesWhereverTheyLie(t *testing.T) {
 	relabelled, change := *s.Machine("m0"), s.Next()
 	relabelled.Labels, change.Machines = []Label{{Name: "grid", Value: "south"}}, []*Machine{&relabelled}
 	s = s.Apply(change)
-	got := []int{before, count(`{grid="north"}`), count(`{grid="south"}`), count(`{grid=""}`), count(`{grid=~"south|"}`)}
+	got := []int{before, count(`{grid="north"}`), count(`{grid="south"}`), count(`{grid=""}`),
+		count(`{grid=~"south|"}`)}
 	if want := []int{6, 5, 1, 4, 5}; !slices.Equal(got, want) {
 		t.Errorf("the selections have %v machines, want %v", got, want)
 	}

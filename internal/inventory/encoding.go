@@ -164,7 +164,8 @@ func pack(machines []*Machine) packedMachines {
 			for _, n := range [...]int64{int64(s.Metric), s.Period, s.Hold, s.Start, s.FirstEpoch, s.Waiting, s.End} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
-			for _, n := range [...]int64{s.Age, s.Resumes, s.Stranded, s.GivenUp, int64(one(s.Carried)), int64(one(s.Ended))} {
+			for _, n := range [...]int64{s.Age, s.Resumes, s.Stranded, s.GivenUp,
+				int64(one(s.Carried)), int64(one(s.Ended))} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
 			for _, v := range [...]float64{s.Min, s.Max, s.outliers().Lowest, s.outliers().Highest} {

@@ -29,7 +29,8 @@ func (d *Draft) checkNames(machine string, newSites int) error {
 		}
 		sites = *d.sitesInUse + newSites
 	}
-	if newSites > 0 && sites > maxSites || len(d.newMetrics) > 0 && len(d.base.metricIDs)+len(d.newMetrics) > maxMetrics {
+	if newSites > 0 && sites > maxSites ||
+		len(d.newMetrics) > 0 && len(d.base.metricIDs)+len(d.newMetrics) > maxMetrics {
 		return wire.TooLargef("machine %q would take the inventory past %d sites or %d metrics; "+
 			"use labels to tell machines apart", machine, maxSites, maxMetrics)
 	}

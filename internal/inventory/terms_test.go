@@ -126,11 +126,8 @@ func TestWhatCarriesOver(t *testing.T) {
 func TestADefaultSinceThatPassesIsTriedAgain(t *testing.T) {
 	s, d := running(t), &wire.Declaration{Machines: []wire.Machine{{Name: "a", Term: 2}}}
 	first, second := s.Draft(now), s.Redraft(now, now+5000)
-	if err := errors.Join(
-		first.Declare(d),
-		second.Declare(d),
-	); err != nil ||
-		!reflect.DeepEqual(first.Ends(), second.Ends()) {
+	err := errors.Join(first.Declare(d), second.Declare(d))
+	if err != nil || !reflect.DeepEqual(first.Ends(), second.Ends()) {
 		t.Errorf("the second draft has other ends than were saved for the first: %v", err)
 	}
 	if err := s.Redraft(now, now+5001).Declare(d); codeOf(err) != wire.CodeUnavailable {

@@ -135,7 +135,8 @@ func (s *Snapshot) RevokeToken(name string) (*Change, error) {
 	}
 	t := s.tokens[i]
 	lastingAdmin := func(o Token) bool { return o.Role == Admin && !o.Revoked && o.Expires == 0 }
-	if lastingAdmin(t) && !slices.ContainsFunc(s.tokens, func(o Token) bool { return lastingAdmin(o) && o.Name != name }) {
+	otherAdmin := func(o Token) bool { return lastingAdmin(o) && o.Name != name }
+	if lastingAdmin(t) && !slices.ContainsFunc(s.tokens, otherAdmin) {
 		return nil, conflictf("%q is the only admin token that never expires; create another first", name)
 	}
 	t.Revoked = true

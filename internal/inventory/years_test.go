@@ -134,7 +134,8 @@ func TestAMetricLeavesWithItsLastMachineAndReturnsUnderANewID(t *testing.T) {
 	}
 	for _, s := range []*Snapshot{s, Empty().Apply(reread(t, s.Whole().Encode()))} {
 		source, _ := s.Source("vm2-0", "gone")
-		if !slices.Equal(s.Metrics(), []string{"jobs", "gone"}) || source.ID.Metric() != 3 || s.MetricName(2) != "jobs" {
+		if !slices.Equal(s.Metrics(), []string{"jobs", "gone"}) || source.ID.Metric() != 3 ||
+			s.MetricName(2) != "jobs" {
 			t.Errorf("the metrics are %q, and the returned one is number %d", s.Metrics(), source.ID.Metric())
 		}
 	}

@@ -13,7 +13,8 @@ import (
 //
 // Each live reading is of another source, so with small pages a write mostly waits for address translation, and a
 // backlog for page faults. Many systems give huge pages only to memory that asks, and Go does not ask. The advice
-// stays with the addresses, so it is given on blocks that are then freed untouched. journal/backlog-memory.md has the gain.
+// stays with the addresses, so it is given on blocks that are then freed untouched. journal/backlog-memory.md has the
+// gain.
 func (r Resources) preferHugePages() {
 	// The runtime clears a block if any of it was used before, which only the first can have been.
 	const block, most = 64 << 20, 8 << 30

@@ -105,7 +105,8 @@ func (n *Node) shardStatus() []replica.ShardStatus {
 }
 
 func (n *Node) serveStatus(context.Context, string, []byte) ([]byte, error) {
-	r := report{Version: n.cfg.Version, Warnings: n.warnings(), Shards: map[int]replica.ShardStatus{}, Load: int(n.load.Load())}
+	r := report{Version: n.cfg.Version, Warnings: n.warnings(), Shards: map[int]replica.ShardStatus{},
+		Load: int(n.load.Load())}
 	if err := n.Ready(); err != nil {
 		r.NotReady = err.Error()
 	}

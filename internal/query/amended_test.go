@@ -83,7 +83,8 @@ func (c *testCluster) amend(rng *rand.Rand, length, periods int64) {
 		}
 		if from := start + rng.Int64N(length); rng.IntN(5) == 0 {
 			to := from + pick[int64](rng, 1, 1, 3*model.Hour)
-			in.Retracted = map[string][]wire.Span{"load": {{From: from, To: to}, {From: to + 50*minute, To: to + 51*minute}}}
+			in.Retracted = map[string][]wire.Span{"load": {{From: from, To: to},
+				{From: to + 50*minute, To: to + 51*minute}}}
 		}
 		draft := c.latest().Draft(start + 2*length)
 		must(c.t, draft.Declare(&wire.Declaration{Backdate: true, Machines: []wire.Machine{in}}))
@@ -99,7 +100,8 @@ func TestAnswersAboutAmendedSourcesMatchTheSlowTwin(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 14))
 			c := newCluster(t, 3)
-			facts := [...]func(*rand.Rand, int64) []model.Fact{c.levelFederation, c.termsFederation}[seed%2](rng, length)
+			federations := [...]func(*rand.Rand, int64) []model.Fact{c.levelFederation, c.termsFederation}
+			facts := federations[seed%2](rng, length)
 			c.save(facts[:len(facts)*9/10]...)
 			requests := []Request{hours(24), hours(24), levelHours(24, "")}
 			requests[1].Detail = wire.DetailSummary
@@ -136,7 +138,8 @@ func TestBoundsHoldWhateverARetractedReadingShouldHaveBeen(t *testing.T) {
 		{Name: "a", Retracted: map[string][]wire.Span{"load": {{From: start + minute, To: start + minute + 1}}}},
 	}}))
 	c.change(draft.Change())
-	for over, want := range map[string]string{"": "[9.833333333333334] [11.5]", "sum": "[0] [6100]", "min": "[0] [100]"} {
+	for over, want := range map[string]string{"": "[9.833333333333334] [11.5]",
+		"sum": "[0] [6100]", "min": "[0] [100]"} {
 		a := c.expectTwin(Request{Query: wire.Query{Metric: "load", From: start, To: start + model.Hour, Over: over}})
 		if got := fmt.Sprint(a.Series[0].Lower, a.Series[0].Upper); got != want || a.Stored != 60 || a.Missing != 1 {
 			t.Errorf("over=%q: got %s with %+v, want %s", over, got, a.Counts, want)

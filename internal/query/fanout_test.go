@@ -43,7 +43,8 @@ func TestAWideShareIsHedgedLateAndLaterWithoutIdleCores(t *testing.T) {
 		busy, hedged bool
 	}{{3 * usual, false, false}, {4 * usual, false, true}, {10 * usual, true, false}, {11 * usual, true, true}} {
 		l := nodeRequest{assignment: &assignment{node: "self", kind: gauge.WideQuestion}, hedge: make(chan struct{})}
-		if l.watch(newRouter("self", nil, new(gauge.Gauge)), progress{c.took, true, usual, c.busy}, 0); l.hedged != c.hedged {
+		l.watch(newRouter("self", nil, new(gauge.Gauge)), progress{c.took, true, usual, c.busy}, 0)
+		if l.hedged != c.hedged {
 			t.Errorf("%+v: hedged is %t", c, l.hedged)
 		}
 	}

@@ -172,7 +172,8 @@ func (h *headline) warmUp(b *testing.B) (spent float64) {
 	for _, s := range h.Streams {
 		for from := s.Start; from < h.now; from += sim.Week {
 			spent += h.askAll(b, []wire.Query{{
-				Metric: string(s.Metric), From: from, To: min(from+sim.Week, h.now), Then: "avg", Detail: wire.DetailSummary,
+				Metric: string(s.Metric), From: from, To: min(from+sim.Week, h.now),
+				Then: "avg", Detail: wire.DetailSummary,
 			}})
 		}
 	}

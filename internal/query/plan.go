@@ -226,7 +226,8 @@ func (e *Service) plan(
 func noMatch(ctx context.Context, s wire.Selection, snapshot *inventory.Snapshot) error {
 	if _, limited := SitesOf(ctx); limited { // which metrics other sites have is their affair
 		return wire.Errorf(http.StatusNotFound, wire.CodeNoMatch,
-			"no source of %.100q at the token's sites matches %.200q: check both against /v1/machines", s.Metric, s.Match)
+			"no source of %.100q at the token's sites matches %.200q: check both against /v1/machines",
+			s.Metric, s.Match)
 	}
 	if _, declared := snapshot.MetricID(s.Metric); !declared {
 		if nearest := spelling.Nearest(s.Metric, snapshot.Metrics()); nearest != "" {

@@ -70,8 +70,9 @@ func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
 			now += model.Hour
 			w := &scan.Warming{
 				Inventory: c.latest(), Shards: map[int]scan.Shard{id: stored}, Rank: func(int) int { return 0 },
-				Older: model.Span{From: start, To: now - 8*model.Day}, Recent: model.Span{From: now - 8*model.Day, To: now},
-				Now: now,
+				Older:  model.Span{From: start, To: now - 8*model.Day},
+				Recent: model.Span{From: now - 8*model.Day, To: now},
+				Now:    now,
 			}
 			must(t, warmer.WarmTotals(t.Context(), w))
 			must(t, warmer.Warm(t.Context(), w))

@@ -41,7 +41,8 @@ func (set *Set) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) 
 		verdicts[i] = make([]error, len(w.Facts))
 		for from, rank := 0, 0; from < len(w.Facts); rank++ {
 			to := from + batchLength(w.Facts[from:])
-			batches = append(batches, batch{ShardFacts: ShardFacts{w.Shard, w.Facts[from:to]}, verdicts: verdicts[i][from:to], rank: rank})
+			batches = append(batches,
+				batch{ShardFacts: ShardFacts{w.Shard, w.Facts[from:to]}, verdicts: verdicts[i][from:to], rank: rank})
 			from = to
 		}
 	}

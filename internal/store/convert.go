@@ -52,7 +52,8 @@ func scanOld(p *part, ids []model.SourceID, to scanner) error {
 				wanted, s.columns[slot] = wanted|1<<slot, column
 			}
 		}
-		if err := s.page.Scan(wanted, table != nil && (table.Stat == tile.Min || table.Stat == tile.Max), s); err != nil {
+		extremes := table != nil && (table.Stat == tile.Min || table.Stat == tile.Max)
+		if err := s.page.Scan(wanted, extremes, s); err != nil {
 			return err
 		}
 	}
@@ -199,5 +200,7 @@ func sameRuns(x, y model.Fact) bool {
 			return false
 		}
 	}
-	return slices.EqualFunc(x.Values, y.Values, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) })
+	return slices.EqualFunc(x.Values, y.Values, func(a, b float64) bool {
+		return math.Float64bits(a) == math.Float64bits(b)
+	})
 }

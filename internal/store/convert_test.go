@@ -58,7 +58,8 @@ func TestFormatOneServesAtOnceAndThroughoutItsConversion(t *testing.T) {
 
 // Buckets of every length meet whole days, whole tiles and cut ones, in batches with and without raw floats.
 func TestFormatOneIsScannedOnAnyGrid(t *testing.T) {
-	r, rng, kept := formatOne(t), rand.New(rand.NewPCG(2, 1)), model.Span{From: origin + model.Day, To: origin + 5*model.Day}
+	r, rng := formatOne(t), rand.New(rand.NewPCG(2, 1))
+	kept := model.Span{From: origin + model.Day, To: origin + 5*model.Day}
 	reader, err := r.Read(r.Sources(), kept)
 	must(t, err)
 	defer reader.Close()

@@ -19,5 +19,6 @@ func (r *Reader) PrefetchNewest(span model.Span) {
 	}
 }
 
-// AddPanes adds the readings of the sources from i to j-1, at most [tile.MaxColumns], to panes that were reset for them.
+// AddPanes adds the readings of the sources from i to j-1, at most [tile.MaxColumns], to panes that were reset for
+// them.
 func (r *Reader) AddPanes(panes *tile.Panes, i, j int) error { return r.scan(i, j, panes) }

@@ -219,7 +219,8 @@ func (r *replica) verifyCuts(got *tile.Table, source int, edges []int64, reading
 		early, late := before(slot.From) < before(edges[e]), before(edges[e]) < before(slot.To)
 		gotEarly, gotLate := got.Cut[e].Early.Has(source), got.Cut[e].Late.Has(source)
 		if gotEarly != early && (early || e > 0) || gotLate != late && (late || e < len(edges)-1) {
-			r.t.Fatalf("the edge at %d has readings before and after it: %v and %v, want %v and %v", edges[e], gotEarly, gotLate, early, late)
+			r.t.Fatalf("the edge at %d has readings before and after it: %v and %v, want %v and %v",
+				edges[e], gotEarly, gotLate, early, late)
 		}
 	}
 }

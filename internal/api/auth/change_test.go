@@ -43,7 +43,8 @@ func TestNodesAndClientsOfNeighbouringStepsWorkTogether(t *testing.T) {
 	for i := range peers {
 		for j := range peers {
 			accepts := strings.Contains(trusts[i], shows[j])
-			if err := handshake(t, peers[i], peers[j]); (err == nil) != (accepts && strings.Contains(trusts[j], shows[i])) {
+			err := handshake(t, peers[i], peers[j])
+			if (err == nil) != (accepts && strings.Contains(trusts[j], shows[i])) {
 				t.Errorf("nodes after runs %d and %d: %v", i, j, err)
 			}
 			server := &tls.Config{GetCertificate: peers[j].GetCertificate}
@@ -57,7 +58,8 @@ func TestNodesAndClientsOfNeighbouringStepsWorkTogether(t *testing.T) {
 func expectTrouble(t *testing.T, c *Credentials, want string) {
 	t.Helper()
 	time.Sleep(time.Second) // of the bubble, after which the file is read again
-	if err := c.Trouble(time.Now()); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+	err := c.Trouble(time.Now())
+	if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 		t.Errorf("got %v, want %q", err, want)
 	}
 }

@@ -64,7 +64,8 @@ func Load(dir string) (*Credentials, error) {
 			return nil, fmt.Errorf("%s is not used, since it shares no CA with the file before; "+
 				"if it is the right one, restart the node", path)
 		}
-		if last != nil && slices.ContainsFunc(last.authorities, func(ca *x509.Certificate) bool { return !next.trusts(ca) }) {
+		dropped := func(ca *x509.Certificate) bool { return !next.trusts(ca) }
+		if last != nil && slices.ContainsFunc(last.authorities, dropped) {
 			c.dropped.Add(1)
 		}
 		last = next

@@ -160,7 +160,8 @@ func (s *server) labelValues(r *http.Request) (reply, error) {
 	name := commonmodel.UnescapeName(r.PathValue("name"), commonmodel.ValueEncodingEscaping)
 	switch name {
 	case expr.VariantLabel:
-		return reply{data: plain{[]expr.Variant{expr.Certain, expr.Lower, expr.Missing, expr.Possible, expr.Upper}}}, nil
+		variants := []expr.Variant{expr.Certain, expr.Lower, expr.Missing, expr.Possible, expr.Upper}
+		return reply{data: plain{variants}}, nil
 	case intervalLabel:
 		return s.longestInterval(r)
 	case holdLabel:
@@ -250,7 +251,8 @@ func (s *server) series(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	err = s.Archive.Run(r.Context(), sched.Single(s.asker(r), time.Duration(len(found.sets))*5*sourceCost, func() error {
+	cost := time.Duration(len(found.sets)) * 5 * sourceCost
+	err = s.Archive.Run(r.Context(), sched.Single(s.asker(r), cost, func() error {
 		found.settle()
 		return nil
 	}))

@@ -59,7 +59,8 @@ func TestWhatPassesCertainlyAndPossibly(t *testing.T) {
 
 	t.Run("a named bound is what a filter compares, with steady labels", func(t *testing.T) {
 		for _, minute := range []int{2, 20} {
-			a.expect(t, total("upper")+` < 101 and on (site) running_jobs{site="a"}`, minute, want{siteA + "upper": 100})
+			a.expect(t, total("upper")+` < 101 and on (site) running_jobs{site="a"}`,
+				minute, want{siteA + "upper": 100})
 		}
 		a.expect(t, total("lower")+" > 95", 20, want{siteA + "lower": 100})
 		a.expect(t, total("lower")+" < 95", 20, want{siteB + "lower": 90, siteC + "lower": 0})
@@ -88,12 +89,11 @@ func TestWhatPassesCertainlyAndPossibly(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		const want = "[{map[site:a] [50] [50] [50] [certain] [0] [50]} {map[site:b] [NaN] [45] [77] [certain] [1] [50]} " +
+		const want = "[{map[site:a] [50] [50] [50] [certain] [0] [50]} " +
+			"{map[site:b] [NaN] [45] [77] [certain] [1] [50]} " +
 			"{map[site:c] [NaN] [0] [320] [possible] [10] [50]}]"
-		if got := fmt.Sprint(
-			answer.Series,
-		); got != want || answer.Exact ||
-			!strings.Contains(answer.Infos[0], "11 at their last") {
+		got := fmt.Sprint(answer.Series)
+		if got != want || answer.Exact || !strings.Contains(answer.Infos[0], "11 at their last") {
 			t.Errorf("got %s with %q", got, answer.Infos)
 		}
 	})
@@ -105,8 +105,9 @@ func TestWhatPassesCertainlyAndPossibly(t *testing.T) {
 			"max_over_time(running_jobs[1d:10ms])":                 "limit 10000000:",
 			"stddev_over_time(running_jobs[1d:1s])":                "limit 1000000000:",
 			strings.Repeat("running_jobs + ", 32) + "running_jobs": "limit 32:",
-			strings.Repeat(`label_join(`, 9) + "running_jobs" + strings.Repeat(`, "machine", "", "machine", "machine")`, 9): "limit 1024",
-			"running_jobs{site=\"a\"} + on (site) running_jobs":                                                             "many-to-many",
+			strings.Repeat(`label_join(`, 9) + "running_jobs" +
+				strings.Repeat(`, "machine", "", "machine", "machine")`, 9): "limit 1024",
+			"running_jobs{site=\"a\"} + on (site) running_jobs": "many-to-many",
 		} {
 			if _, _, _, err := a.QueryRange(t.Context(), expr, day); !strings.Contains(fmt.Sprint(err), limit) {
 				t.Errorf("%.60s gives %v, want %q", expr, err, limit)

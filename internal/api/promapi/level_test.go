@@ -117,9 +117,8 @@ func TestAStreamWithoutAHoldIsUnknownBetweenItsReadings(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(warnings), "lacuna machines hold") {
 		t.Errorf("the warnings name no remedy: %q", warnings)
 	}
-	if holds, _, _, err := a.LabelValues(t.Context(), "__hold__", nil, begin, time.Now()); fmt.Sprint(
-		holds,
-	) != "[1m 30s 5m none]" {
+	holds, _, _, err := a.LabelValues(t.Context(), "__hold__", nil, begin, time.Now())
+	if fmt.Sprint(holds) != "[1m 30s 5m none]" {
 		t.Errorf("the holds are listed as %v, %v", holds, err)
 	}
 	a.expect(t, "sum(last_over_time(jobs[5m]))", 5, map[string]float64{"{}": 8})

@@ -113,7 +113,7 @@ func warnOfDoubts(all []expr.Series, answer *reply) {
 			`the series labelled %s="lower" and "upper" give their bounds`, uncertain, points, expr.VariantLabel)
 	}
 	if possible > 0 {
-		answer.Warn(`%d points are only possibly in the result; %s="certain" in a selector marks those that certainly are`,
-			possible, expr.VariantLabel)
+		answer.Warn(`%d points are only possibly in the result; `+
+			`%s="certain" in a selector marks those that certainly are`, possible, expr.VariantLabel)
 	}
 }

@@ -81,11 +81,13 @@ func (w writer) vector(depth int) string {
 	arithmetic, comparison := w.pick("+", "-", "*", "/"), w.pick("<", "<=", ">", ">=", "!=", "==", "> bool", "<= bool")
 	switch w.IntN(14) {
 	case 0:
-		return fmt.Sprintf("%s %s %s", w.pick("sum", "avg", "count", "min", "max", "group", "stdvar"), w.grouping(), inner())
+		return fmt.Sprintf("%s %s %s", w.pick("sum", "avg", "count", "min", "max", "group", "stdvar"),
+			w.grouping(), inner())
 	case 1:
 		return fmt.Sprintf("quantile %s (%s, %s)", w.grouping(), w.pick("0.5", "0.9", "1"), inner())
 	case 2:
-		return fmt.Sprintf("%s %s (%s, %s)", w.pick("topk", "bottomk"), w.grouping(), w.pick("1", "2", "3.5"), w.distinct())
+		return fmt.Sprintf("%s %s (%s, %s)", w.pick("topk", "bottomk"), w.grouping(),
+			w.pick("1", "2", "3.5"), w.distinct())
 	case 3:
 		return w.pick(
 			inner()+arithmetic+w.scalar(depth),
@@ -101,16 +103,20 @@ func (w writer) vector(depth int) string {
 		op := w.pick("*", "-", "<", ">= bool")
 		return w.pick(
 			fmt.Sprintf("%s %s on (site) group_left () avg by (site) (load offset 9m)", inner(), op),
-			fmt.Sprintf(`max by (site, gpu) (load{gpu="a100"} offset 9m) %s on (site) group_right (gpu) %s`, op, inner()))
+			fmt.Sprintf(`max by (site, gpu) (load{gpu="a100"} offset 9m) %s on (site) group_right (gpu) %s`,
+				op, inner()))
 	case 7, 8:
-		return inner() + w.pick(" and ", " or ", " unless ") + w.pick("", "on (site) ", "on () ", "ignoring (gpu) ") + inner()
+		return inner() + w.pick(" and ", " or ", " unless ") +
+			w.pick("", "on (site) ", "on () ", "ignoring (gpu) ") + inner()
 	case 9:
 		return w.pick("abs", "atan", "sort", "sort_desc", "absent", "deg", "tanh", "asinh") + inner()
 	case 10:
-		return fmt.Sprintf(w.pick("ceil(%s)", "round(%s, 5)", "ln(%s)", "sqrt(%s)", "sgn(%s)", "%s %% 7", "1 / %s", "sin(%s)",
+		return fmt.Sprintf(w.pick("ceil(%s)", "round(%s, 5)", "ln(%s)", "sqrt(%s)",
+			"sgn(%s)", "%s %% 7", "1 / %s", "sin(%s)",
 			"%[1]s / (%[1]s + sum by (site) (load offset 1m))"), w.pick(w.matchers(), "sum by (site) (load)"))
 	case 11:
-		return fmt.Sprintf(w.pick("clamp(%s, 5, %s)", "clamp_min(%s, %s)", "clamp_max(%s, %s)"), inner(), w.scalar(depth))
+		return fmt.Sprintf(w.pick("clamp(%s, 5, %s)", "clamp_min(%s, %s)", "clamp_max(%s, %s)"),
+			inner(), w.scalar(depth))
 	case 12:
 		subquery := w.pick("[5m:1m]", "[10m:45s]", "[30s:1m]") + w.modifier()
 		return w.pick(w.window(inner()+subquery, true), w.window("abs(load)"+subquery, false))
@@ -239,12 +245,14 @@ func TestRandomExpressions(t *testing.T) {
 	each := func(t *testing.T, worlds func() [][]*source, check func(map[point]evaluated) error) {
 		for _, expr := range drawn {
 			got, err := a.evaluate(t, wire.Expression{
-				Expr: expr, From: r.Start.UnixMilli(), To: r.End.UnixMilli(), Step: wire.Duration(r.Step.Milliseconds()),
+				Expr: expr, From: r.Start.UnixMilli(), To: r.End.UnixMilli(),
+				Step: wire.Duration(r.Step.Milliseconds()),
 			})
 			for _, world := range worlds() {
 				truth, _, refusal := prometheusOn(t, world, expr, r)
 				switch {
-				case refusal != nil && !strings.Contains(refusal.Error(), "match") && !strings.Contains(refusal.Error(), "same label"):
+				case refusal != nil && !strings.Contains(refusal.Error(), "match") &&
+					!strings.Contains(refusal.Error(), "same label"):
 					t.Fatalf("%s: %v", expr, refusal)
 				case refusal == nil && err == nil:
 					err = cmp.Or(allow(got, truth), check(got))

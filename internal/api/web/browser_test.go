@@ -88,7 +88,8 @@ func (b *tab) until(condition string) {
 	deadline := began.Add(30 * time.Second)
 	for !evaluate[bool](b, "Boolean("+condition+")") {
 		// Each look costs the browser work, so a long wait looks less often.
-		if now := <-time.After(min(20*time.Millisecond+time.Since(began)/2, 400*time.Millisecond)); now.After(deadline) {
+		pause := min(20*time.Millisecond+time.Since(began)/2, 400*time.Millisecond)
+		if now := <-time.After(pause); now.After(deadline) {
 			b.t.Fatalf("never true: %s; the page says:\n%s", condition, evaluate[string](b, "document.body.innerText"))
 		}
 	}

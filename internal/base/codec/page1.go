@@ -308,7 +308,9 @@ func (p *Page1) Number(n *Numbering, slot int) (err error) {
 
 // Readings decodes a source's cells that overlap a span, and returns how many readings come before them.
 // The times are valid until the next call.
-func (p *Page1) Readings(lane int, span model.Span, room []float64) (before int64, _ []int64, values []float64, err error) {
+func (p *Page1) Readings(
+	lane int, span model.Span, room []float64,
+) (before int64, _ []int64, values []float64, err error) {
 	slot := uint(lane)
 	first, last := p.tilesOf(span)
 	values = slices.Grow(room[:0], int(max(min(p.dir[dirCount].at(slot), int64(last-first+1)*chunkLen), 0)))

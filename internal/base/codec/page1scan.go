@@ -129,7 +129,8 @@ func (p *Page1) progress(out *[pageSources]progress1, sources []source1, time in
 func (p *Page1) progressAtEnd(out *[pageSources]progress1, sources []source1) {
 	for i := range sources {
 		slot, dir := sources[i].slot, &p.dir
-		out[i] = progress1{dir[dirCount].at(slot), dir[dirTotal].at(slot), dir[dirLast].at(slot), p.day + dir[dirLastTime].at(slot)}
+		out[i] = progress1{dir[dirCount].at(slot), dir[dirTotal].at(slot),
+			dir[dirLast].at(slot), p.day + dir[dirLastTime].at(slot)}
 	}
 }
 

@@ -87,10 +87,8 @@ var termStories = map[string]func(*machine){
 		m.reconfigure(2, period, func(c *spool.Config) {
 			c.Labels, c.Limits = map[string]string{"gpu": "l4"}, limits(8)
 		})
-		if term := m.awaitTerm(
-			2,
-		); term.Labels["gpu"] != "l4" || *term.Streams["jobs"].Max != 8 ||
-			*term.Since != m.origin+2*period {
+		term := m.awaitTerm(2)
+		if term.Labels["gpu"] != "l4" || *term.Streams["jobs"].Max != 8 || *term.Since != m.origin+2*period {
 			m.t.Errorf("got %+v", term)
 		}
 		m.take(2, "11")

@@ -71,7 +71,8 @@ func (s *Series) judgeNearby(i int) (pace int64, silent bool) {
 		// Collectors drift, by more than their offset if that is small. A loss would make a whole cycle.
 		shortest, cycle := slices.Min(turns), sum(turns)
 		expected := func(turn int64) bool {
-			return abs(step-turn) <= shortest/2 || abs(step-turn) <= cycle/100 && step < cycle-shortest/2 && len(turns) == 2
+			return abs(step-turn) <= shortest/2 ||
+				abs(step-turn) <= cycle/100 && step < cycle-shortest/2 && len(turns) == 2
 		}
 		if s.Stated && Silent(step, s.Usual) {
 			return min(shortest, s.Usual), true

@@ -128,7 +128,8 @@ func (j *job) declare(ctx context.Context) error {
 		}
 		s.retracted = model.Union(s.retracted, wire.MaxRetracted)
 		for _, span := range s.retracted {
-			machine.Retracted = map[string][]client.Span{j.Metric: append(machine.Retracted[j.Metric], client.Span(span))}
+			spans := append(machine.Retracted[j.Metric], client.Span(span))
+			machine.Retracted = map[string][]client.Span{j.Metric: spans}
 		}
 		if begins := max(s.begins(), s.seam); begins < s.start {
 			s.start, backdate = model.Floor(begins, s.period), true

@@ -51,10 +51,12 @@ func (j *job) check(ctx context.Context) error {
 	if err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
 		return err
 	}
-	err = j.complain(func(s *source) *complaints { return &s.hidden }, "the archive has silences of these rows as complete",
+	hidden := func(s *source) *complaints { return &s.hidden }
+	err = j.complain(hidden, "the archive has silences of these rows as complete",
 		"if readings were due then, make that time unknown for good with --on-conflict skip\n"+
 			"if none were, correct --period, or leave the time as it is with --on-conflict first")
-	return errors.Join(err, j.complain(func(s *source) *complaints { return &s.misfits }, "rows do not fit what the archive holds",
+	misfits := func(s *source) *complaints { return &s.misfits }
+	return errors.Join(err, j.complain(misfits, "rows do not fit what the archive holds",
 		"what is saved never changes: "+
 			"load these under another machine or metric, or leave them out with --on-conflict first or skip\n"+
 			"where the archive had no reading, the time of a row that is left out then becomes unknown for good"))

@@ -58,7 +58,8 @@ func (f *feed) lose(s sample, format string, args ...any) {
 	// Scrapes that are lost in a row take one span.
 	if n := len(f.lost); n > 0 {
 		last := f.lost[n-1]
-		if last.To < slot.From && !cadence.Silent(slot.From-last.To, f.interval) && (left == nil || left.last < last.To) {
+		if last.To < slot.From && !cadence.Silent(slot.From-last.To, f.interval) &&
+			(left == nil || left.last < last.To) {
 			slot.From = last.To
 		}
 	}

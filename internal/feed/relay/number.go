@@ -90,7 +90,9 @@ func (f *feed) open() {
 	if !f.isPlausible(f.newest) {
 		f.newest, f.clash = 0, 0
 	}
-	f.lost = slices.DeleteFunc(f.lost, func(span model.Span) bool { return span.From > f.now && !f.isPlausible(span.From) })
+	f.lost = slices.DeleteFunc(f.lost, func(span model.Span) bool {
+		return span.From > f.now && !f.isPlausible(span.From)
+	})
 }
 
 // close stores the memo, and gives the spool the source's newest numbers.

@@ -198,10 +198,8 @@ func (d *declarer) list(ctx context.Context) (err error) {
 	elsewhere := map[string]bool{} // these may have other terms at other sites
 	for i := range d.copies {
 		source := &d.copies[i]
-		if latest, known := d.latest(
-			source.Machine,
-		); latest.End != nil ||
-			known && latest.Term > len(d.known[source.Machine]) ||
+		latest, known := d.latest(source.Machine)
+		if latest.End != nil || known && latest.Term > len(d.known[source.Machine]) ||
 			!known && source.site != d.cfg.Site {
 			elsewhere[source.Machine] = true
 		}
@@ -223,11 +221,8 @@ func (d *declarer) list(ctx context.Context) (err error) {
 				return s.term != 0 &&
 					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
 			})
-			if delete(
-				d.known,
-				name,
-			); !d.foreign[name] &&
-				(fed || len(terms) > 0 && terms[len(terms)-1].Site == d.cfg.Site) {
+			delete(d.known, name)
+			if !d.foreign[name] && (fed || len(terms) > 0 && terms[len(terms)-1].Site == d.cfg.Site) {
 				d.known[name] = terms
 			}
 		}
@@ -359,12 +354,8 @@ func (d *declarer) amendment(source *Source, byMetric map[string]Limits) (stream
 	if old.Max != nil && limits.Max != nil && *limits.Max > *old.Max {
 		stream.Max = limits.Max
 	}
-	if known := cmp.Or(
-		old.Waiting,
-		old.History,
-		old.Start,
-	); source.early != 0 && known != nil &&
-		source.early < *known {
+	known := cmp.Or(old.Waiting, old.History, old.Start)
+	if source.early != 0 && known != nil && source.early < *known {
 		if source.startIsGuess {
 			stream.History = new(source.early)
 		} else {
@@ -471,7 +462,8 @@ func startingNow(machines []client.Machine) []client.Machine {
 	for i := range machines {
 		streams := map[string]client.Stream{}
 		for metric, stream := range machines[i].Streams {
-			stream.Start, stream.History, stream.Waiting = nil, nil, cmp.Or(stream.History, stream.Waiting, stream.Start)
+			stream.Waiting = cmp.Or(stream.History, stream.Waiting, stream.Start)
+			stream.Start, stream.History = nil, nil
 			streams[metric] = stream
 		}
 		machines[i].Start, machines[i].Since, machines[i].Streams = nil, nil, streams

@@ -136,7 +136,9 @@ func TestNamesAndStarts(t *testing.T) {
 				"--at", "last", "--yes")
 			s.expectUnknown("twin", t, 0)
 		},
-		"a reading that loses its slot to a clone which is gone leaves a tail": func(s site) { s.loseASlot(s.spool(true)) },
+		"a reading that loses its slot to a clone which is gone leaves a tail": func(s site) {
+			s.loseASlot(s.spool(true))
+		},
 		"a relay's rival counts once it is admitted": func(s site) {
 			second, renamed, stop := s.clash("other", false)
 			s.command("totals are incomplete", "status")
@@ -227,7 +229,8 @@ func TestAWriteTokenLeavesNoPastCompleteWithoutItsMachine(t *testing.T) {
 	}
 	s := site{t, cluster, connect(), model.Floor(time.Now().UnixMilli(), period)}
 	var err error
-	config.Token, err = s.archive.CreateToken(t.Context(), client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
+	config.Token, err = s.archive.CreateToken(t.Context(),
+		client.Token{Name: "ayr", Role: "write", Sites: []string{"ayr"}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -168,7 +168,8 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 		case source.wantedPeriod != 0:
 			now.period, now.interval = source.wantedPeriod, source.Interval
 		case old.period == inUse.applied.period && old.interval == inUse.applied.interval && inUse.wantedPeriod != 0:
-			now.period, now.interval, pace = inUse.wantedPeriod, inUse.Interval, inUse.Pace // it has yet to be heard from
+			// It has yet to be heard from.
+			now.period, now.interval, pace = inUse.wantedPeriod, inUse.Interval, inUse.Pace
 		}
 		if returned != 0 { // what waits was taken at the old period, so that changes in a term of its own
 			now.period, now.interval = old.period, old.interval

@@ -86,7 +86,9 @@ func (s *Spool) postpone(source *Source, code string) {
 
 // handleRefusal keeps, renumbers or drops the entries of a refused fact. It returns the sources that
 // it has changed.
-func (s *Spool) handleRefusal(l *loan, source *Source, entries []lentEntry, refusal client.Refusal) (changed []*Source) {
+func (s *Spool) handleRefusal(
+	l *loan, source *Source, entries []lentEntry, refusal client.Refusal,
+) (changed []*Source) {
 	fate, warn := "they stay in the spool", &s.warnRefused
 	first := entries[0].entry
 	isFinal, epoch := final(refusal.Code, first.time), first.time

@@ -29,7 +29,8 @@ func mayLead(c *inventory.Cluster, replies map[string]probeReply) bool {
 	whole := func(shard inventory.Shard) bool {
 		return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })
 	}
-	// The last lets a cluster start with a node away. It errs only if every single shard has a holder that lost its disk.
+	// The last lets a cluster start with a node away. It errs only if every single shard has a holder that lost its
+	// disk.
 	return c.Quorums(func(node string) bool { return replies[node].CaughtUp }) > 0 ||
 		slices.ContainsFunc(c.Shards, whole) || c.Quorums(replied) == len(c.Shards)
 }

@@ -18,7 +18,9 @@ func TestNoPardonIsConfirmedBehindTheBacksOfAShardsEarlierHolders(t *testing.T) 
 	pair := slices.DeleteFunc(shards[0].Holders(), func(name string) bool { return name == leader.cfg.Name })
 	former, stays := pair[0], pair[1]
 	rest := slices.DeleteFunc(c.others(former), func(name string) bool { return name == stays })
-	c.await("both count in a barrier", func() bool { return c.node(former).caughtUp.Load() && c.node(stays).caughtUp.Load() })
+	c.await("both count in a barrier", func() bool {
+		return c.node(former).caughtUp.Load() && c.node(stays).caughtUp.Load()
+	})
 	for _, a := range []string{former, stays} {
 		for _, b := range rest {
 			c.cuts.Store([2]string{a, b}, true)
@@ -52,6 +54,8 @@ func TestNoPardonIsConfirmedBehindTheBacksOfAShardsEarlierHolders(t *testing.T) 
 		mustBeFound()
 	}
 	c.cuts.Clear()
-	c.await("the pardon is confirmed", func() bool { return leader.Pardon(t.Context(), still.ID, still.Seats, 0, pardon) == nil })
+	c.await("the pardon is confirmed", func() bool {
+		return leader.Pardon(t.Context(), still.ID, still.Seats, 0, pardon) == nil
+	})
 	mustBeFound()
 }

@@ -116,7 +116,8 @@ func (l *Ledger) ForgetBefore(revision uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := *l.state.Load()
-	if n := slices.IndexFunc(s.snapshots, func(kept *inventory.Snapshot) bool { return kept.Revision >= revision }); n > 0 {
+	needed := func(kept *inventory.Snapshot) bool { return kept.Revision >= revision }
+	if n := slices.IndexFunc(s.snapshots, needed); n > 0 {
 		s.snapshots, s.copies = slices.Clone(s.snapshots[n:]), slices.Clone(s.copies[n:])
 		l.state.Store(&s)
 	}

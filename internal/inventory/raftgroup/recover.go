@@ -126,7 +126,8 @@ func (g *Group) prepare(own, floor position) error {
 			}
 		}
 		_, unused := raft.NewInmemTransport("")
-		if err := raft.BootstrapCluster(g.raftConfig(), g.stores.bolt, impatient{g.stores.bolt}, g.stores.snapshots, unused, first); err != nil {
+		if err := raft.BootstrapCluster(g.raftConfig(), g.stores.bolt, impatient{g.stores.bolt},
+			g.stores.snapshots, unused, first); err != nil {
 			return err
 		}
 		own.Term = 1

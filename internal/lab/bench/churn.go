@@ -35,7 +35,8 @@ func (r *growing) churn(ctx context.Context, stop <-chan struct{}) (requests int
 	sites := newQuestioner(r.Federation, r.Mix, r.Seed)
 	for tick := time.Tick(time.Duration(float64(time.Second) / r.Churn)); ; {
 		site := sites.site()
-		m := client.Machine{Name: fmt.Sprintf("x%d.%s", time.Now().UnixNano(), site.Name), Site: site.Name, Streams: streams}
+		m := client.Machine{Name: fmt.Sprintf("x%d.%s", time.Now().UnixNano(), site.Name),
+			Site: site.Name, Streams: streams}
 		if grid := site.Machines[0].Label("grid"); grid != "" {
 			m.Labels = map[string]string{"grid": grid}
 		}

@@ -26,7 +26,8 @@ func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
 		parameters = append(parameters, e.Param)
 		reduce = func(points, share []bounds.Point) bounds.Point { return bounds.Quantile(share[0], points) }
 	case !plain:
-		return c.fail(unsupported("the aggregation "+name, "a missing reading could bring any label; count a filter instead"))
+		return c.fail(unsupported("the aggregation "+name,
+			"a missing reading could bring any label; count a filter instead"))
 	}
 	operand, scalars := c.node(e.Expr, s.reduced()), c.scalars(parameters, s)
 	return func(at Instants) (vector, error) {
@@ -68,7 +69,9 @@ func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
 					column[i] = bounds.Neg(column[i])
 				}
 			}
-			bounds.Top(k[0].Points[step], column, func(i, j int) int { return labels.Compare(group[i].Labels, group[j].Labels) })
+			bounds.Top(k[0].Points[step], column, func(i, j int) int {
+				return labels.Compare(group[i].Labels, group[j].Labels)
+			})
 			for i := range column {
 				p := &group[i].Points[step]
 				p.Presence, p.Missing = column[i].Presence, column[i].Missing

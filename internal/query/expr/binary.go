@@ -76,7 +76,8 @@ func (c *compiler) isShare(e *parser.BinaryExpr) bool {
 	part := c.planOf(e.LHS, c.Lookback)
 	return part != nil && slices.ContainsFunc([]parser.Expr{whole.LHS, whole.RHS}, func(term parser.Expr) bool {
 		p := c.planOf(term, c.Lookback)
-		return p != nil && p.question() == part.question() && p.shift == part.shift && slices.Equal(p.scales, part.scales)
+		return p != nil && p.question() == part.question() && p.shift == part.shift &&
+			slices.Equal(p.scales, part.scales)
 	})
 }
 
@@ -157,7 +158,8 @@ func checkOneSide(groups []vector, many vector, steps int) error {
 			first := slices.IndexFunc(group, isThere)
 			if second := slices.IndexFunc(group[first+1:], isThere); second >= 0 && slices.ContainsFunc(many, isThere) {
 				return unanswerable("many-to-many matching is not allowed: %.200s and %.200s match the same series; "+
-					"match on more labels, or aggregate one side", group[first].Labels.String(), group[first+1+second].Labels.String())
+					"match on more labels, or aggregate one side", group[first].Labels.String(),
+					group[first+1+second].Labels.String())
 			}
 		}
 	}

@@ -84,8 +84,8 @@ func (e *evaluation) compile(guessing bool) (*program, error) {
 	c := e.newCompiler()
 	c.guessing = guessing
 	if n := len(parser.ExtractSelectors(e.Expr)); n > maxSelectors {
-		return nil, wire.TooLargef("the expression has %d selectors, limit %d: join them with regular expressions, or split it",
-			n, maxSelectors)
+		return nil, wire.TooLargef("the expression has %d selectors, limit %d: "+
+			"join them with regular expressions, or split it", n, maxSelectors)
 	}
 	c.root = c.node(e.Expr, scope{when: func(at Instants) (Instants, float64) { return at, 0 }})
 	c.direct = c.pushDown(Unwrap(e.Expr)) != nil
@@ -150,7 +150,8 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 	case *parser.SubqueryExpr:
 		return c.fail(unsupported("a subquery by itself", "put it in a function, as in max_over_time(sum(load)[1d:])"))
 	case *parser.MatrixSelector:
-		return c.fail(wire.Invalidf("a range vector has no value at a step: wrap it in a function such as avg_over_time"))
+		return c.fail(wire.Invalidf(
+			"a range vector has no value at a step: wrap it in a function such as avg_over_time"))
 	}
 	return c.fail(unsupported("a "+parser.DocumentedType(e.Type())+" expression", "write one that gives numbers"))
 }

@@ -57,7 +57,8 @@ func (e *evaluation) keepAfter1970(p *plan, ends Instants) (*plan, Instants, err
 		return p, ends, err
 	}
 	start := int64(model.Forever)
-	if err := e.eachSource(p.Selector, func(source *inventory.Source) { start = min(start, source.Start) }); err != nil {
+	noteStart := func(source *inventory.Source) { start = min(start, source.Start) }
+	if err := e.eachSource(p.Selector, noteStart); err != nil {
 		return p, ends, err
 	}
 	if start == model.Forever {
@@ -137,7 +138,8 @@ func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, erro
 	before := e.held
 	v, err := e.run(p, at)
 	keep := at.upTo(settled)
-	if err != nil || !slices.ContainsFunc(v, func(s Series) bool { return !(Series{Points: s.Points[keep:]}).Exact() }) {
+	endsUncertain := func(s Series) bool { return !(Series{Points: s.Points[keep:]}).Exact() }
+	if err != nil || !slices.ContainsFunc(v, endsUncertain) {
 		return v, at, err
 	}
 	when := time.UnixMilli(settled).UTC().Format(time.RFC3339Nano)

@@ -189,8 +189,8 @@ func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
 	case points > maxPoints:
 		return 0, errPoints(points)
 	case c.readings*stretches > maxReadings:
-		return 0, wire.TooLargef("the expression's functions need about %.0f readings, limit %d: select fewer sources, "+
-			"or shorten the range", c.readings*stretches, maxReadings)
+		return 0, wire.TooLargef("the expression's functions need about %.0f readings, limit %d: "+
+			"select fewer sources, or shorten the range", c.readings*stretches, maxReadings)
 	case c.visits*stretches > maxVisits:
 		return 0, wire.TooLargef("the expression's operators would visit about %.0f points, limit %d: %s",
 			c.visits*stretches, maxVisits, remedy)

@@ -130,7 +130,8 @@ func (c *compiler) planCall(call *parser.Call) *plan {
 // thenOf returns the native reduction of a level that a function is, or "".
 func thenOf(call *parser.Call) string {
 	if share, ok := Unwrap(call.Args[0]).(*parser.NumberLiteral); ok && call.Func.Name == "quantile_over_time" {
-		if percent := math.Round(100 * share.Val); percent >= 1 && percent <= 99 && math.Abs(100*share.Val-percent) < 1e-9 {
+		percent := math.Round(100 * share.Val)
+		if percent >= 1 && percent <= 99 && math.Abs(100*share.Val-percent) < 1e-9 {
 			return fmt.Sprintf("p%.0f", percent)
 		}
 	}
@@ -145,7 +146,8 @@ func (c *compiler) planSelector(e *parser.VectorSelector, window int64) *plan {
 	p := &plan{Selector: c.selector(e.LabelMatchers).Selector, window: window}
 	p.shift = c.shiftOf(e.OriginalOffset.Milliseconds(), e.OriginalOffsetExpr, e.Timestamp, e.StartOrEnd)
 	if e.Anchored || e.Smoothed {
-		c.fail(unsupported("an anchored or smoothed selector", "it would carry values across holes; leave the modifier out"))
+		c.fail(unsupported("an anchored or smoothed selector",
+			"it would carry values across holes; leave the modifier out"))
 	}
 	if p.Metric() == "" {
 		c.fail(unsupported("a selector that does not name exactly one metric", `write it as load{site="ayr"}`))

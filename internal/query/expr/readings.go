@@ -67,7 +67,8 @@ func (r *reader) read(ends Instants, flush func([]*history) error) error {
 // add takes a source. One with very many readings comes in several calls, and only the first has its report.
 func (r *reader) add(source *wire.SourceReadings) error {
 	if r.total += source.Stored; r.total > r.limit {
-		return wire.TooLargef("the range selector covers over %d readings: narrow it, or stream them from /v1/readings", r.limit)
+		return wire.TooLargef("the range selector covers over %d readings: narrow it, or stream them from /v1/readings",
+			r.limit)
 	}
 	r.inBatch += source.Stored + holeSamples*(1+source.GapCount+source.TailCount)
 	if r.inBatch > r.paid {

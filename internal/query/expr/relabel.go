@@ -28,7 +28,8 @@ func (c *compiler) relabel(e *parser.Call, s scope) node {
 	case len(all) > maxLabelBytes:
 		return c.fail(wire.TooLargef("the texts of %s have %d bytes, limit %d", e.Func.Name, len(all), maxLabelBytes))
 	case target == "" || target == VariantLabel || !utf8.ValidString(all):
-		return c.fail(wire.Invalidf("%s cannot set the label %.60q: choose another name, in UTF-8", e.Func.Name, target))
+		return c.fail(wire.Invalidf("%s cannot set the label %.60q: choose another name, in UTF-8",
+			e.Func.Name, target))
 	}
 	value, cost := joining(texts[1], texts[2:]), len(texts)
 	if e.Func.Name == "label_replace" {
@@ -46,7 +47,8 @@ func (c *compiler) relabel(e *parser.Call, s scope) node {
 			for i := from; i < to; i++ {
 				text := value(v[i].Labels)
 				if len(text) > maxLabelBytes {
-					return wire.TooLargef("%s makes a label of %d bytes, limit %d", e.Func.Name, len(text), maxLabelBytes)
+					return wire.TooLargef("%s makes a label of %d bytes, limit %d",
+						e.Func.Name, len(text), maxLabelBytes)
 				}
 				v[i].Labels = labels.NewBuilder(v[i].Labels).Set(target, text).Labels()
 			}

@@ -167,7 +167,8 @@ func (v vector) merged() (vector, error) {
 				into := &v[i].Points[step]
 				if into.Presence == bounds.Certain && p.Presence == bounds.Certain {
 					return nil, unanswerable("two series of a result have the labels %.200s at one instant: "+
-						"keep a label that tells them apart, or match with group_left or group_right", other.Labels.String())
+						"keep a label that tells them apart, or match with group_left or group_right",
+						other.Labels.String())
 				}
 				*into = bounds.Either(*into, p)
 			}
@@ -182,7 +183,9 @@ func dropName(set labels.Labels) labels.Labels {
 
 // withoutNames drops the metric's name, as every operator does that changes what a value means.
 func (v vector) withoutNames() (vector, error) {
-	mixed := slices.ContainsFunc(v, func(s Series) bool { return s.Labels.Get(NameLabel) != v[0].Labels.Get(NameLabel) })
+	mixed := slices.ContainsFunc(v, func(s Series) bool {
+		return s.Labels.Get(NameLabel) != v[0].Labels.Get(NameLabel)
+	})
 	for i := range v {
 		v[i].Labels = dropName(v[i].Labels)
 	}

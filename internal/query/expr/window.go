@@ -25,7 +25,8 @@ type windows struct {
 // windowed is the node of a function of a range vector that no native question answers.
 func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node {
 	if c.guessing {
-		return c.fail(unsupported("an estimate of "+name, "estimates are for levels; leave out the estimate, or the range"))
+		return c.fail(unsupported("an estimate of "+name,
+			"estimates are for levels; leave out the estimate, or the range"))
 	}
 	var ranged, parameter parser.Expr = nil, &parser.NumberLiteral{}
 	for _, argument := range arguments {
@@ -76,7 +77,8 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 	s.inner, s.shift.offset, s.shift.pinned = true, s.shift.offset+moved.offset, s.shift.pinned || moved.pinned
 	s.when = func(whole Instants) (Instants, float64) {
 		at, visits := above(whole)
-		return moved.of(at).inside(length, resolution), visits + float64(at.Count)*float64(length/resolution+1)/samplesInPoint
+		return moved.of(at).inside(length, resolution),
+			visits + float64(at.Count)*float64(length/resolution+1)/samplesInPoint
 	}
 	c.leaves = append(c.leaves, &leaf{scope: s})
 	operand := c.node(e.Expr, s)
@@ -116,7 +118,9 @@ func (c *compiler) resolution(e *parser.SubqueryExpr) int64 {
 		s := c.selector(matchers)
 		if s.spacing == 0 {
 			s.spacing = model.Forever
-			c.fail(c.eachSource(s.Selector, func(source *inventory.Source) { s.spacing = min(s.spacing, spacing(source)) }))
+			c.fail(c.eachSource(s.Selector, func(source *inventory.Source) {
+				s.spacing = min(s.spacing, spacing(source))
+			}))
 		}
 		shortest = min(shortest, s.spacing)
 	}

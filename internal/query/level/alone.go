@@ -25,7 +25,8 @@ func AloneTogether(grid *model.Grid, then model.Then, like *Source) int {
 	case then.Percent() == 0:
 		return math.MaxInt
 	}
-	return int(max(maxHeldSlots/max(mostSlots(then.Percent(), grid.Width, max(like.Period, like.Hold/maxFilled)), 1), 1))
+	slots := mostSlots(then.Percent(), grid.Width, max(like.Period, like.Hold/maxFilled))
+	return int(max(maxHeldSlots/max(slots, 1), 1))
 }
 
 // AddAlone is Add for shares that each get one source and no other, and that are not sent to another node.

@@ -116,7 +116,8 @@ func (p *panes) reset(row *model.LevelRow, period, reach int64) {
 		}
 		b := &p.buckets[i]
 		*b = at
-		b.from, b.to, b.head, b.tail = p.find(&at.from, from), p.find(&at.to, to), from.Offset, (period-to.Offset)%period
+		b.from, b.to = p.find(&at.from, from), p.find(&at.to, to)
+		b.head, b.tail = from.Offset, (period-to.Offset)%period
 	}
 }
 

@@ -56,7 +56,8 @@ func (w *Worker) listHoles(window model.Span) {
 	if window.To <= l.To {
 		return
 	}
-	l.Span = model.Span{From: window.From, To: min(max(window.To, window.From+listedDays*model.Day), w.Reader.Span().To)}
+	l.Span = model.Span{From: window.From,
+		To: min(max(window.To, window.From+listedDays*model.Day), w.Reader.Span().To)}
 	l.holes, l.left = l.holes[:0], l.left[:0]
 	for _, p := range w.summed {
 		first := len(l.holes)

@@ -66,7 +66,8 @@ func closeList(b []byte) []byte {
 
 func appendCounts(b []byte, c *wire.Counts) []byte {
 	b = appendInt(appendInt(b, `,"stored":`, c.Stored), `,"missing":`, c.Missing)
-	return appendInt(appendInt(appendInt(b, `,"at_least":`, c.AtLeast), `,"in_gaps":`, c.InGaps), `,"in_tail":`, c.InTail)
+	b = appendInt(appendInt(b, `,"at_least":`, c.AtLeast), `,"in_gaps":`, c.InGaps)
+	return appendInt(b, `,"in_tail":`, c.InTail)
 }
 
 func appendHead(b []byte, a *wire.Answer) []byte {

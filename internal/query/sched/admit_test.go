@@ -95,7 +95,8 @@ func TestTheRestOfARequestDoesNotWaitForWorkersThatAreStuck(t *testing.T) {
 		go func() { _ = s.Run(t.Context(), taking("a", time.Minute, 1)) }()
 		synctest.Wait()
 		began, ran := time.Now(), 0
-		err := s.Run(t.Context(), Job{Rank: time.Second, Since: began, Tasks: 3, Run: func(int) error { ran++; return nil }})
+		err := s.Run(t.Context(),
+			Job{Rank: time.Second, Since: began, Tasks: 3, Run: func(int) error { ran++; return nil }})
 		if took := time.Since(began); err != nil || ran != 3 || took != stuckAfter {
 			t.Errorf("%d tasks ran in %v: %v", ran, took, err)
 		}

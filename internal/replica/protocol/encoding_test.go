@@ -51,10 +51,8 @@ func FuzzRecords(f *testing.F) {
 	fact := model.Fact{Period: 10, Seq: 1, Step: 10, Values: []float64{1}}
 	votes := codec.AppendSized(nil, st.append(nil))
 	votes = codec.AppendSized(votes, codec.AppendFacts(b.appendRecord(nil), []model.Fact{fact, fact, fact}))
-	if h, err := readVotes(
-		votes,
-	); err != nil || *h.state != st || len(h.batches) != 1 ||
-		h.batches[0].open() != (mask{3}) {
+	h, err := readVotes(votes)
+	if err != nil || *h.state != st || len(h.batches) != 1 || h.batches[0].open() != (mask{3}) {
 		f.Fatalf("got %+v, %v", h, err)
 	}
 	f.Add(votes)

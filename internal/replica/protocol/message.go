@@ -35,7 +35,7 @@ const (
 	flagForce                          // fence: the operator wants a copy even from a replica that is rebuilding
 	flagBulk                           // the batch is backlog
 	flagStalled                        // the sender's disk is full, fails or hangs
-	flagCopied                         // the third seat is fenced out, and the sender has since copied from the receiver
+	flagCopied                         // the third seat is fenced out; the sender has since copied from the receiver
 	flagAwaits                         // the sender is a new holder, and waits for the former one
 	flagCurrent                        // votes: the sender served until it lost its seat, and has told no other life so
 	flagLeaving                        // the sender is about to stop

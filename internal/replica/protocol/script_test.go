@@ -62,8 +62,10 @@ func (w world) Pull(node string, _ uint64, done func(error)) {
 	w.Flush(done)
 }
 
-func (w world) Log([]byte, []byte, bool) uint64          { w.a.logEnd++; return w.a.logEnd }
-func (w world) Flush(done func(error))                   { w.a.stage.jobs = append(w.a.stage.jobs, func() { done(nil) }) }
+func (w world) Log([]byte, []byte, bool) uint64 { w.a.logEnd++; return w.a.logEnd }
+func (w world) Flush(done func(error)) {
+	w.a.stage.jobs = append(w.a.stage.jobs, func() { done(nil) })
+}
 func (w world) Salvage(done func([]int64, error))        { w.Flush(func(err error) { done(nil, err) }) }
 func (world) Pardons(int, func([Seats]Pardon, error))    {}
 func (world) Pardon(Placement, int, Pardon, func(error)) {}
@@ -380,12 +382,8 @@ func TestManyBarriersAskForABatchOnce(t *testing.T) {
 		a.takes(kindBarrier, b)
 		b.takes(kindListing, a)
 	}
-	if wants := slices.DeleteFunc(
-		slices.Clone(s.letters),
-		func(l letter) bool { return l.kind != kindWant },
-	); len(
-		wants,
-	) != 1 {
+	wants := slices.DeleteFunc(slices.Clone(s.letters), func(l letter) bool { return l.kind != kindWant })
+	if len(wants) != 1 {
 		t.Errorf("the bytes were asked for %d times", len(wants))
 	}
 }

@@ -129,7 +129,8 @@ func TestWalks(t *testing.T) {
 		workers.Go(func() {
 			for seed := *first + worker; seed < *first+*walks; seed += count {
 				if err := runWalk(seed, nil); err != nil {
-					t.Error(fmt.Errorf("%w\nreplay: go test ./internal/replica/simulation -run Walks -v -seed %d", err, seed))
+					t.Error(fmt.Errorf("%w\nreplay: go test ./internal/replica/simulation -run Walks -v -seed %d",
+						err, seed))
 				}
 			}
 		})

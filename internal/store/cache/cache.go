@@ -69,7 +69,9 @@ func New(bytes int64, r prometheus.Registerer) *Cache {
 		c.entries[kind] = otter.Must(&otter.Options[Key, Entry]{
 			MaximumWeight:    1,
 			OnAtomicDeletion: noteDeletion,
-			Weigher:          func(_ Key, e Entry) uint32 { return uint32(min(entryBytes+int64(e.Bytes()), math.MaxUint32)) },
+			Weigher: func(_ Key, e Entry) uint32 {
+				return uint32(min(entryBytes+int64(e.Bytes()), math.MaxUint32))
+			},
 		})
 	}
 	c.Resize(bytes)

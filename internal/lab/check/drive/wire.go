@@ -213,7 +213,8 @@ func decode(e *record.Event, body []byte) (err error) {
 		e.Matrix = reply.Data.Result
 		// Steps whose readings are not yet due may be left out. The rest is judged as a question of its own.
 		var unsettled int64
-		if _, err := fmt.Sscanf(strings.Join(reply.Infos, ""), "steps left out at the end: %d", &unsettled); err == nil {
+		infos := strings.Join(reply.Infos, "")
+		if _, err := fmt.Sscanf(infos, "steps left out at the end: %d", &unsettled); err == nil {
 			rest := *e.Query
 			rest.To -= unsettled * int64(rest.Step)
 			e.Query = &rest

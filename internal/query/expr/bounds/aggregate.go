@@ -168,7 +168,9 @@ func leastQuantile(share float64, points []Point, value func(Point) float64) flo
 	certain, possible := sortedValues(points, value)
 	lower := inf
 	for j := max(0, 1-len(certain)); j <= len(possible); j++ {
-		lower = min(lower, quantileOf(share, len(certain)+j, func(i int) float64 { return nth(certain, possible[:j], i) }))
+		lower = min(lower, quantileOf(share, len(certain)+j, func(i int) float64 {
+			return nth(certain, possible[:j], i)
+		}))
 	}
 	return lower
 }

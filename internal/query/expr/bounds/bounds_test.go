@@ -136,7 +136,8 @@ func TestEveryWorldLiesWithinTheBounds(t *testing.T) {
 				for range 6 {
 					p, s := d.worlds(points), d.worlds(scalars)
 					if truth := all[name](p, s); !allows(got, truth) {
-						t.Fatalf("%v and %v give %v, but their world %v and %v gives %v", points, scalars, got, p, s, truth)
+						t.Fatalf("%v and %v give %v, but their world %v and %v gives %v",
+							points, scalars, got, p, s, truth)
 					}
 				}
 			}

@@ -18,7 +18,9 @@ var Functions = map[string]func(Point) Point{
 
 	"asin": monotone(math.Asin, -1, 1), "acos": monotone(math.Acos, -1, 1), "atan": monotone(math.Atan, -inf, inf),
 	"sinh": monotone(math.Sinh, -inf, inf), "tanh": monotone(math.Tanh, -inf, inf),
-	"asinh": monotone(math.Asinh, -inf, inf), "acosh": monotone(math.Acosh, 1, inf), "atanh": monotone(math.Atanh, -1, 1),
+	"asinh": monotone(math.Asinh, -inf, inf), "acosh": monotone(math.Acosh, 1, inf),
+	"atanh": monotone(math.Atanh, -1, 1),
+
 	"sin": periodic(math.Sin, -1, 1), "cos": periodic(math.Cos, -1, 1), "tan": periodic(math.Tan, -inf, inf),
 
 	"minute": calendar(time.Time.Minute, 0, 59), "hour": calendar(time.Time.Hour, 0, 23),

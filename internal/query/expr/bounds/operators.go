@@ -46,7 +46,8 @@ func Div(a, b Point) Point {
 	if a.Known() && b.Known() || a.onlyNaN() || b.onlyNaN() {
 		return r.At(a.Lower / b.Lower)
 	}
-	if r = r.corners(a, b, func(x, y float64) float64 { return x / y }); math.Signbit(b.Lower) != math.Signbit(b.Upper) {
+	r = r.corners(a, b, func(x, y float64) float64 { return x / y })
+	if math.Signbit(b.Lower) != math.Signbit(b.Upper) {
 		r.Lower, r.Upper = -inf, inf
 	}
 	r.MayBeNaN = r.MayBeNaN || a.holdsZero() && b.holdsZero() || a.isInfinite() && b.isInfinite()
