@@ -1,0 +1,100 @@
+package spool
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// list learns which machines of the copies are declared. A machine is the spool's if it is at its site,
+// or if the spool has fed it at the site of one of its terms.
+func (d *declarer) list(ctx context.Context) (err error) {
+	if d.known, err = d.lookUpCopies(ctx); err != nil {
+		return err
+	}
+	elsewhere := map[string]bool{} // these may have other terms at other sites
+	for i := range d.copies {
+		source := &d.copies[i]
+		latest, known := d.latest(source.Machine)
+		if latest.End != nil || known && latest.Term > len(d.known[source.Machine]) ||
+			!known && source.site != d.cfg.Site {
+			elsewhere[source.Machine] = true
+		}
+	}
+	if len(elsewhere) == 0 {
+		return nil
+	}
+	d.mu.Lock()
+	families := d.families(func(machine string) bool { return elsewhere[machine] })
+	d.mu.Unlock()
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(elsewhere)), 16) {
+		found, err := d.listTerms(ctx, client.MatchMachines(names...))
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			terms := found[name]
+			fed := slices.ContainsFunc(families[name], func(s Source) bool {
+				return s.term != 0 &&
+					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
+			})
+			delete(d.known, name)
+			if !d.foreign[name] && (fed || len(terms) > 0 && terms[len(terms)-1].Site == d.cfg.Site) {
+				d.known[name] = terms
+			}
+		}
+	}
+	return nil
+}
+
+// namesPerLookUp is in bytes of names, once escaped for a URL. Proxies commonly take a URL of 8 KiB.
+const namesPerLookUp = 5000
+
+// lookUpCopies returns the terms at this site of the copies' machines. It asks by name, since a listing of
+// the whole site has every retired machine too, and would make each arrival cost as much as all of those.
+func (d *declarer) lookUpCopies(ctx context.Context) (map[string][]client.Machine, error) {
+	names := make([]string, len(d.copies))
+	for i := range d.copies {
+		names[i] = d.copies[i].Machine
+	}
+	slices.Sort(names)
+	known := map[string][]client.Machine{}
+	for names = slices.Compact(names); len(names) > 0; {
+		n := 0
+		for size := 0; n < len(names) && size < namesPerLookUp; n++ {
+			size += len(url.QueryEscape(strconv.Quote(regexp.QuoteMeta(names[n]))))
+		}
+		found, err := d.lookUp(ctx, names[:n]...)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(known, found)
+		names = names[n:]
+	}
+	return known, nil
+}
+
+// lookUp returns the terms at this site of the machines of some names.
+func (d *declarer) lookUp(ctx context.Context, machines ...string) (map[string][]client.Machine, error) {
+	return d.listTerms(ctx, fmt.Sprintf("{site=%q,%s", d.cfg.Site, client.MatchMachines(machines...)[1:]))
+}
+
+func (d *declarer) listTerms(ctx context.Context, match string) (map[string][]client.Machine, error) {
+	known := map[string][]client.Machine{}
+	listing, err := d.archive.Machines(ctx, match)
+	if client.HasCode(err, client.CodeNoMatch) {
+		return known, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for _, machine := range listing.Machines {
+		known[machine.Name] = append(known[machine.Name], machine)
+	}
+	return known, nil
+}
