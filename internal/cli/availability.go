@@ -118,14 +118,14 @@ func writeAvailabilityTable(out io.Writer, a *client.Availability, by []string, 
 		printable(a.Metric), clockIn(a.From, zone), clockIn(a.To, zone))
 	s := newSheet(out, "", slices.Concat(by, []string{"sources"}, shareColumns)...)
 	row := func(labels []string, shares *client.Shares) {
-		cells := append(labels, itoa(shares.Sources))
+		fields := append(labels, itoa(shares.Sources))
 		for _, share := range sharesOf(shares) {
-			cells = append(cells, percent(share))
+			fields = append(fields, percent(share))
 		}
-		s.row(cells...)
+		s.row(fields...)
 	}
 	for i := range a.Groups {
-		row(labelCells(s, a.Groups[i].Labels, by), &a.Groups[i].Shares)
+		row(labelFields(s, a.Groups[i].Labels, by), &a.Groups[i].Shares)
 	}
 	if len(by) > 0 && len(a.Groups) != 1 {
 		row(slices.Repeat([]string{"(all)"}, len(by)), &a.Total)
@@ -168,12 +168,12 @@ func writeAvailabilityCSV(out io.Writer, a *client.Availability, by []string) er
 		[]string{"silent", "lower_rises", "upper_falls"}))...)
 	for i := range a.Groups {
 		g := &a.Groups[i]
-		cells := append(labelCells(s, g.Labels, by),
+		fields := append(labelFields(s, g.Labels, by),
 			itoa(a.From), itoa(a.To), itoa(g.Sources), strconv.FormatFloat(g.Seconds, 'f', -1, 64))
 		for _, share := range sharesOf(&g.Shares) {
-			cells = append(cells, share.String())
+			fields = append(fields, share.String())
 		}
-		s.row(append(cells, itoa(g.Silent), g.LowerRises.String(), g.UpperFalls.String())...)
+		s.row(append(fields, itoa(g.Silent), g.LowerRises.String(), g.UpperFalls.String())...)
 	}
 	return s.flush()
 }

@@ -74,7 +74,7 @@ func writeEvaluationTable(out io.Writer, a *client.Evaluation, x client.Expressi
 		} else {
 			certain++
 		}
-		row := append(labelCells(s, series.Labels, names), clock(a.Times[i]), value, state)
+		row := append(labelFields(s, series.Labels, names), clock(a.Times[i]), value, state)
 		if x.Estimate && (isExact(series, i) || math.IsNaN(series.Estimate[i])) {
 			row = append(row, "")
 		} else if x.Estimate {
@@ -123,7 +123,7 @@ func writeEvaluationCSV(out io.Writer, a *client.Evaluation, x client.Expression
 		if exact {
 			value = text(series.Value[i])
 		}
-		row := append(labelCells(s, series.Labels, names), itoa(a.Times[i]),
+		row := append(labelFields(s, series.Labels, names), itoa(a.Times[i]),
 			series.Presence[i], strconv.FormatBool(exact),
 			value, text(series.Lower[i]), text(series.Upper[i]), itoa(series.Missing[i]))
 		if x.Estimate {

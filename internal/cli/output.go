@@ -80,18 +80,18 @@ func (s *sheet) size(bytes int64) string {
 	return fmt.Sprintf("%.1f MB", float64(bytes)/1e6)
 }
 
-// row adds a row. In a table, an empty cell shows as a dash.
-func (s *sheet) row(cells ...string) {
+// row adds a row. In a table, an empty field shows as a dash.
+func (s *sheet) row(fields ...string) {
 	if s.csv != nil {
-		_ = s.csv.Write(cells)
+		_ = s.csv.Write(fields)
 		return
 	}
 	s.line = s.line[:0]
-	for i, cell := range cells {
+	for i, field := range fields {
 		if i > 0 {
 			s.line = append(s.line, '\t')
 		}
-		s.line = append(s.line, cmp.Or(cell, "-")...)
+		s.line = append(s.line, cmp.Or(field, "-")...)
 	}
 	_, _ = s.table.Write(append(s.line, '\n'))
 }

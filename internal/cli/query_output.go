@@ -15,12 +15,12 @@ import (
 // worstShown is how many sources the table reports on.
 const worstShown = 10
 
-func labelCells(s *sheet, labels map[string]string, by []string) []string {
-	cells := make([]string, len(by), len(by)+len(cellColumns))
+func labelFields(s *sheet, labels map[string]string, by []string) []string {
+	fields := make([]string, len(by), len(by)+len(cellColumns))
 	for i, name := range by {
-		cells[i] = s.text(labels[name])
+		fields[i] = s.text(labels[name])
 	}
-	return cells
+	return fields
 }
 
 // writeAnswerTable prints a row for each cell. Only a complete cell shows a plain
@@ -33,7 +33,7 @@ func writeAnswerTable(out io.Writer, a *client.Answer, by []string, zone *time.L
 	fmt.Fprintf(out, "%s: %s, %s to %s\n\n", printable(a.Metric), asked, clockIn(a.From, zone), clockIn(a.To, zone))
 	s := newSheet(out, "", slices.Concat(by, []string{"from", "value", "stored", "state"})...)
 	for _, series := range a.Series {
-		labels := labelCells(s, series.Labels, by)
+		labels := labelFields(s, series.Labels, by)
 		for i, stored := range series.Stored {
 			from, _ := a.Bucket(i)
 			value, state := describeCell(&series, i)
@@ -41,7 +41,7 @@ func writeAnswerTable(out io.Writer, a *client.Answer, by []string, zone *time.L
 		}
 	}
 	for _, group := range a.Unavailable {
-		s.row(append(labelCells(s, group.Labels, by), clockIn(a.From, zone), "?", "?",
+		s.row(append(labelFields(s, group.Labels, by), clockIn(a.From, zone), "?", "?",
 			"UNAVAILABLE: its shard cannot be reached")...)
 	}
 	if err := s.flush(); err != nil {
@@ -142,7 +142,7 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 	header := labelledHeader(by, columns)
 	s := newSheet(out, formatCSV, header...)
 	for _, series := range a.Series {
-		labels := labelCells(s, series.Labels, by)
+		labels := labelFields(s, series.Labels, by)
 		for i, stored := range series.Stored {
 			from, to := a.Bucket(i)
 			complete, observed, value := series.Missing[i] == 0, client.Float(series.Observed[i]).String(), ""
@@ -159,7 +159,7 @@ func writeAnswerCSV(out io.Writer, a *client.Answer, by []string) error {
 		}
 	}
 	for _, group := range a.Unavailable {
-		row := append(labelCells(s, group.Labels, by), itoa(a.From), itoa(a.To), "false")
+		row := append(labelFields(s, group.Labels, by), itoa(a.From), itoa(a.To), "false")
 		s.row(append(row, make([]string, len(header)-len(row))...)...)
 	}
 	return s.flush()

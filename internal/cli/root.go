@@ -34,7 +34,7 @@ type root struct {
 	Init      initCmd      `cmd:"" help:"Make a cluster's credentials."`
 	Token     tokenCmd     `cmd:"" help:"Create, list and revoke tokens."`
 	Node      nodeCmd      `cmd:"" help:"List, drain and remove nodes."`
-	Spread    spreadCmd    `cmd:"" help:"Give a region more cells, or fewer."`
+	Spread    spreadCmd    `cmd:"" help:"Give a region more cells of nodes, or fewer."`
 	Retention retentionCmd `cmd:"" help:"Show or change how long readings are kept."`
 	Clock     clockCmd     `cmd:"" help:"Confirm the time after the clocks have jumped."`
 

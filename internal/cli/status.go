@@ -37,7 +37,7 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 
 	if len(cluster.Cells) > 0 {
 		fmt.Fprintln(console.Out)
-		if err := writeCells(console.Out, cluster); err != nil {
+		if err := writeNodeCells(console.Out, cluster); err != nil {
 			return err
 		}
 	}
@@ -103,7 +103,7 @@ func writeNodes(out io.Writer, format string, cluster *client.Cluster) error {
 	return s.flush()
 }
 
-func writeCells(out io.Writer, cluster *client.Cluster) error {
+func writeNodeCells(out io.Writer, cluster *client.Cluster) error {
 	s := newSheet(out, "", "cell", "load", "shards", "machines", "nodes", printable(cluster.CellLabel))
 	for _, cell := range cluster.Cells {
 		s.row(strconv.Itoa(cell.ID), fmt.Sprintf("%d%%", cell.Load), strconv.Itoa(cell.Shards),

@@ -24,7 +24,7 @@ func (s *Series) Unknown(i int, pace, period int64) model.Span {
 }
 
 // Closes returns the slot boundary up to which reading i is the last, if nothing is known of a
-// later one. That is the end of its cell of the pace, as it would be if the pace were the period.
+// later one. That is where its slot would end if the pace were the period.
 // Files that are cut by the calendar meet there.
 func (s *Series) Closes(i int, pace, period int64) int64 {
 	t := s.Times[i]

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// columns are the indexes of the cells that make a row.
+// columns are the indexes of the fields that make a row.
 type columns struct {
 	times, machines []int
 	value           int
@@ -31,11 +31,11 @@ type filter struct {
 var (
 	timeOfDay = regexp.MustCompile(`^\d\d?:\d\d`)
 	meridiem  = regexp.MustCompile(`(?i)^[ap]\.?m\.?$`)
-	// zoneCell is an offset that no ordinary value looks like, a place, or a common abbreviation.
-	zoneCell = regexp.MustCompile(`^((UTC|GMT)?(\+\d\d:?|-0\d:?|-1[0-2]:)(00|30|45)|` +
+	// zoneField is an offset that no ordinary value looks like, a place, or a common abbreviation.
+	zoneField = regexp.MustCompile(`^((UTC|GMT)?(\+\d\d:?|-0\d:?|-1[0-2]:)(00|30|45)|` +
 		`(Africa|America|Antarctica|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/[\w/+-]+|` +
 		`Z|UTC|GMT|[CEWM]ES?T|(A[CEWK]|NZ|[ACEHIMNP])[SD]T|[BJKG]ST|MSK|SAST|[CEW]AT|HKT|SGT|PKT|WIB|BRT|ART|ICT|PHT)$`)
-	// likeZone is a cell that could be a zone as well as a word or a value.
+	// likeZone is a field that could be a zone as well as a word or a value.
 	likeZone = regexp.MustCompile(`^([A-Z]{2,4}T|(UTC|GMT)[-+]\d.*|(\+\d\d|-0\d)(00|30|45)?|-1[0-2]00)$`)
 	// plainlyTime heads no count of seconds, as uptime does.
 	plainlyTime   = regexp.MustCompile(`(?i)^_?(time|date|unix|epoch|ts$|t$)`)
@@ -44,19 +44,19 @@ var (
 	hostHeading   = regexp.MustCompile(`(?i)^(host([ _]?name)?|machine|instance|node|server)$`)
 )
 
-// continuesTime tells whether a cell could be a later part of the time before it.
-func continuesTime(cell string) bool {
-	return timeOfDay.MatchString(cell) || meridiem.MatchString(cell) || zoneCell.MatchString(cell)
+// continuesTime tells whether a field could be a later part of the time before it.
+func continuesTime(field string) bool {
+	return timeOfDay.MatchString(field) || meridiem.MatchString(field) || zoneField.MatchString(field)
 }
 
 // named returns the columns that have a name, or else that have it apart from case and spacing.
 func named(header []string, name string) []int {
 	loose := func(s string) string { return strings.Join(strings.Fields(strings.ReplaceAll(s, "_", " ")), " ") }
 	var exact, alike []int
-	for i, cell := range header {
-		if cell == name {
+	for i, field := range header {
+		if field == name {
 			exact = append(exact, i)
-		} else if strings.EqualFold(loose(cell), loose(name)) {
+		} else if strings.EqualFold(loose(field), loose(name)) {
 			alike = append(alike, i)
 		}
 	}
@@ -157,7 +157,7 @@ func (l *layout) isFree(i int) bool {
 
 // headed returns a column of words that is not chosen yet and has a kind of heading, or -1.
 func (l *layout) headed(heading *regexp.Regexp, rows []line) int {
-	for _, i := range l.columnsWhere(rows, func(cell string) bool { return cell != "" && !isNumber(cell) }) {
+	for _, i := range l.columnsWhere(rows, func(field string) bool { return field != "" && !isNumber(field) }) {
 		if l.header != nil && heading.MatchString(l.header[i]) {
 			return i
 		}
@@ -165,11 +165,12 @@ func (l *layout) headed(heading *regexp.Regexp, rows []line) int {
 	return -1
 }
 
-// columnsWhere returns the columns not chosen yet in which some cell passes a test.
+// columnsWhere returns the columns not chosen yet in which some field passes a test.
 func (l *layout) columnsWhere(rows []line, test func(string) bool) []int {
 	var columns []int
 	for i := range l.width {
-		if l.isFree(i) && slices.ContainsFunc(rows, func(r line) bool { return i < len(r.cells) && test(r.cells[i]) }) {
+		passes := func(r line) bool { return i < len(r.fields) && test(r.fields[i]) }
+		if l.isFree(i) && slices.ContainsFunc(rows, passes) {
 			columns = append(columns, i)
 		}
 	}
@@ -178,7 +179,7 @@ func (l *layout) columnsWhere(rows []line, test func(string) bool) []int {
 
 func (l *layout) findTime(rows []line) ([]int, error) {
 	found := l.columnsWhere(rows, couldBeTime)
-	dates := l.columnsWhere(rows, func(cell string) bool { return couldBeTime(cell) && !isNumber(cell) })
+	dates := l.columnsWhere(rows, func(field string) bool { return couldBeTime(field) && !isNumber(field) })
 	clocks := l.columnsWhere(rows, timeOfDay.MatchString)
 	if dates == nil && clocks != nil && (found == nil || l.date != "") {
 		found = clocks[:1]
@@ -200,8 +201,8 @@ func (l *layout) findTime(rows []line) ([]int, error) {
 	case dates != nil:
 		found = dates
 	case len(found) > 1:
-		// A large value looks like Unix time. Only a cell that can be none tells them apart.
-		others := l.columnsWhere(rows, func(cell string) bool { return isNumber(cell) && !couldBePast(cell) })
+		// A large value looks like Unix time. Only a field that can be none tells them apart.
+		others := l.columnsWhere(rows, func(field string) bool { return isNumber(field) && !couldBePast(field) })
 		found = slices.DeleteFunc(found, func(i int) bool { return slices.Contains(others, i) })
 	}
 	if len(found) != 1 {
@@ -210,8 +211,8 @@ func (l *layout) findTime(rows []line) ([]int, error) {
 	return found, nil
 }
 
-func couldBePast(cell string) bool {
-	t, err := (&timeReader{zone: time.UTC}).read(cell)
+func couldBePast(field string) bool {
+	t, err := (&timeReader{zone: time.UTC}).read(field)
 	return errors.Is(err, errUndecided) || err == nil && t.at <= time.Now().Add(futureSlack).UnixMilli()
 }
 
@@ -220,10 +221,10 @@ func couldBePast(cell string) bool {
 func (l *layout) completeTime(rows []line, wereNamed bool) error {
 	has := func(test func(string) bool) bool {
 		return slices.ContainsFunc(rows, func(r line) bool {
-			return slices.ContainsFunc(l.times, func(i int) bool { return i < len(r.cells) && test(r.cells[i]) })
+			return slices.ContainsFunc(l.times, func(i int) bool { return i < len(r.fields) && test(r.fields[i]) })
 		})
 	}
-	hasClock := func(cell string) bool { return strings.Contains(cell, ":") || len(cell) > 8 && isNumber(cell) }
+	hasClock := func(field string) bool { return strings.Contains(field, ":") || len(field) > 8 && isNumber(field) }
 	add := func(part *regexp.Regexp, heading func(string) bool) {
 		for _, i := range l.columnsWhere(rows, part.MatchString) {
 			if i == l.times[len(l.times)-1]+1 || l.header != nil && heading(l.header[i]) {
@@ -236,13 +237,13 @@ func (l *layout) completeTime(rows []line, wereNamed bool) error {
 		add(timeOfDay, isTimeHeading)
 	}
 	// Unix time, and a time with an offset, mean the same in any zone.
-	if !has(func(cell string) bool {
-		return isUnixTime(cell) || offsetEnd.MatchString(cell) || strings.HasSuffix(cell, "Z")
+	if !has(func(field string) bool {
+		return isUnixTime(field) || offsetEnd.MatchString(field) || strings.HasSuffix(field, "Z")
 	}) {
 		add(meridiem, zoneHeading.MatchString)
-		isZoned := func(cell string) bool { return zoneName.MatchString(cell) || zoneCell.MatchString(cell) }
+		isZoned := func(field string) bool { return zoneName.MatchString(field) || zoneField.MatchString(field) }
 		if !has(isZoned) {
-			add(zoneCell, zoneHeading.MatchString)
+			add(zoneField, zoneHeading.MatchString)
 		}
 		if i := l.possibleZone(rows); i >= 0 && !wereNamed && !has(isZoned) {
 			return fmt.Errorf("column %d may hold the times' zone: name each column of the time with --time-column, "+
@@ -259,8 +260,8 @@ func (l *layout) completeTime(rows []line, wereNamed bool) error {
 
 // possibleZone returns a column that is headed like a zone, or follows the time and looks like one, or -1.
 func (l *layout) possibleZone(rows []line) int {
-	filled := l.columnsWhere(rows, func(cell string) bool { return cell != "" })
-	unlike := l.columnsWhere(rows, func(cell string) bool { return !likeZone.MatchString(cell) })
+	filled := l.columnsWhere(rows, func(field string) bool { return field != "" })
+	unlike := l.columnsWhere(rows, func(field string) bool { return !likeZone.MatchString(field) })
 	if l.value < 0 && len(filled) < 2 {
 		return -1 // it is the value
 	}
@@ -282,7 +283,7 @@ func (l *layout) findValue(rows []line, metric string) (int, error) {
 	}
 	found := l.columnsWhere(rows, func(string) bool { return true })
 	if len(found) > 1 {
-		found = l.columnsWhere(rows, func(cell string) bool { return cell != "" })
+		found = l.columnsWhere(rows, func(field string) bool { return field != "" })
 	}
 	if len(found) > 1 {
 		found = l.columnsWhere(rows, isNumber)
@@ -302,7 +303,7 @@ func (l *layout) under(header []string, row line) (*layout, error) {
 		next.header = spreadOverTime(slices.Clone(header), row)
 	}
 	next.width = len(next.header)
-	sameName := func(a, b string) bool { return a == b || zoneCell.MatchString(a) && zoneCell.MatchString(b) }
+	sameName := func(a, b string) bool { return a == b || zoneField.MatchString(a) && zoneField.MatchString(b) }
 	if slices.EqualFunc(next.header, l.header, sameName) {
 		return &next, nil
 	}

@@ -5,10 +5,10 @@ import (
 	"strings"
 )
 
-// A file that was cut off in its last cell differs from one that was saved without a final line end only
-// by what that cell looks like, and by where the file ends.
+// A file that was cut off in its last field differs from one that was saved without a final line end only
+// by what that field looks like, and by where the file ends.
 
-// endings counts the last cells of a table's rows, by their length.
+// endings counts the last fields of a table's rows, by their length.
 type endings struct {
 	byLength [64]int
 	rows     int
@@ -24,7 +24,7 @@ func (e *endings) note(text string) {
 	}
 }
 
-// doubt returns why the last cell of a file of some size, which has no line end, may be cut off.
+// doubt returns why the last field of a file of some size, which has no line end, may be cut off.
 func (e *endings) doubt(text string, size int64) string {
 	const fewestRows, enoughRows, rare = 3, 20, 50
 	length, longer := min(len(text), len(e.byLength)-1), 0
@@ -38,9 +38,9 @@ func (e *endings) doubt(text string, size int64) string {
 	case strings.ContainsAny(text[len(text)-1:], ".,") && longer > 0:
 		return fmt.Sprintf("%q lacks its decimals", text)
 	case e.rows >= fewestRows && longer == e.rows:
-		return fmt.Sprintf("%q is shorter than that cell of any other row", text)
+		return fmt.Sprintf("%q is shorter than that field of any other row", text)
 	case e.rows >= enoughRows && rare*e.byLength[length] < e.rows && rare*longer > e.rows:
-		return fmt.Sprintf("that cell is seldom of the length of %q, and often longer", text)
+		return fmt.Sprintf("that field is seldom of the length of %q, and often longer", text)
 	}
 	return ""
 }

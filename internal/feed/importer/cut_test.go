@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestACutLastCell(t *testing.T) {
+func TestACutLastField(t *testing.T) {
 	var idleAndBusy string
 	for i := range 60 {
 		idleAndBusy += fmt.Sprintf("%d,%s\n", begin+i*interval, []string{"0", "41.333333"}[i%2])

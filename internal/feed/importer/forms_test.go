@@ -139,7 +139,7 @@ func TestAGuessThatCouldBeWrongNamesItsFlag(t *testing.T) {
 		{"# time cpu mem\n1706711400 1 9\n# time swap mem\n1706711700 9 2\n", cpu, "line 3 is another header"},
 		{"time,cpu,mem\n1706711400,1,9\n1706711500,7\n1706711700,2,9\n", cpu, "--short-rows"},
 		{"time,cpu\n1706711400,1450\n1706711500,1450\n1706711600,1450\n1706711700,14", cpu, "--short-rows"},
-		{"time free mem cpu\n1706711400 9 1\n", cpu, "4 names for rows of 3 cells"},
+		{"time free mem cpu\n1706711400 9 1\n", cpu, "4 names for rows of 3 fields"},
 		{"time,host,cpu\n1706711400,a,1\n1706711405,b,2\n", cpu, "--machine-column"},
 		{"time,_field,_value\n1706711400,a,1\n1706711405,b,2\n", Options{}, "--where _field="},
 	} {

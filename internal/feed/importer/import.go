@@ -32,7 +32,7 @@ type Options struct {
 	Metric, Site string
 	// Machine names the machine of every row, unless MachineColumns do.
 	Machine string
-	// Columns are given by name, or by position from 1. The cells of several MachineColumns are
+	// Columns are given by name, or by position from 1. The fields of several MachineColumns are
 	// joined with slashes, and those of several TimeColumns with spaces.
 	MachineColumns, TimeColumns []string
 	ValueColumn                 string

@@ -17,7 +17,7 @@ type layout struct {
 	// skip is the number of lines before the first row.
 	skip int
 	// header has a name for each column, which may be empty. It is nil if the file has none, or if
-	// its names cannot be matched with the cells; misaligned then says why.
+	// its names cannot be matched with the fields; misaligned then says why.
 	header     []string
 	misaligned string
 	// firstHeading is the header as the file has it.
@@ -33,7 +33,7 @@ const linesSniffed = 100
 
 var (
 	timeHeading = regexp.MustCompile(`(?i)time|date|^(ts|t|ds|epoch|when|zeit|datum)$`)
-	// freeText heads a last column whose cells may have spaces and quotes in them.
+	// freeText heads a last column whose fields may have spaces and quotes in them.
 	freeText = regexp.MustCompile(`(?im)(^| )(command|cmd|args|message|comment)\s*$`)
 	// annotation begins a line above a header of InfluxDB's.
 	annotation = regexp.MustCompile(`^#(group|datatype|default)$`)
@@ -51,7 +51,7 @@ func newCSV(in io.Reader, separator rune, hasFreeText bool) *csv.Reader {
 	}
 	r := csv.NewReader(in)
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
-	r.TrimLeadingSpace = separator != '\t' // which would swallow an empty cell
+	r.TrimLeadingSpace = separator != '\t' // which would swallow an empty field
 	return r
 }
 
@@ -73,38 +73,39 @@ func (r replacing) Read(b []byte) (int, error) {
 
 // line is a record that has been looked at closely.
 type line struct {
-	cells []string
-	// last is the number of its last line: a quoted cell may have several.
+	fields []string
+	// last is the number of its last line: a quoted field may have several.
 	last int
-	// timeAt is the first cell that could be a time, or -1.
+	// timeAt is the first field that could be a time, or -1.
 	timeAt int
-	// numbers includes the cells that say that there is none, such as NaN.
+	// numbers includes the fields that say that there is none, such as NaN.
 	filled, numbers int
 }
 
 func newLine(record []string, separator rune) line {
-	l := line{cells: slices.Clone(trimRecord(record, separator)), timeAt: -1}
-	for i := range l.cells {
-		cell := strings.TrimSpace(l.cells[i])
-		if l.cells[i] = cell; cell == "" {
+	l := line{fields: slices.Clone(trimRecord(record, separator)), timeAt: -1}
+	for i := range l.fields {
+		field := strings.TrimSpace(l.fields[i])
+		if l.fields[i] = field; field == "" {
 			continue
 		}
 		l.filled++
-		number := isNumber(cell)
+		number := isNumber(field)
 		// A large number may be Unix time, but gives way to a date.
-		if (l.timeAt < 0 || !number && isNumber(l.cells[l.timeAt])) && (couldBeTime(cell) || timeOfDay.MatchString(cell)) {
+		if (l.timeAt < 0 || !number && isNumber(l.fields[l.timeAt])) &&
+			(couldBeTime(field) || timeOfDay.MatchString(field)) {
 			if l.timeAt >= 0 {
 				l.numbers++
 			}
 			l.timeAt = i
-		} else if number || noValue[strings.ToLower(cell)] {
+		} else if number || noValue[strings.ToLower(field)] {
 			l.numbers++
 		}
 	}
 	return l
 }
 
-// trimRecord takes off the empty cell that spaces at the end of a line make.
+// trimRecord takes off the empty field that spaces at the end of a line make.
 func trimRecord(record []string, separator rune) []string {
 	if n := len(record); separator == ' ' && n > 1 && record[n-1] == "" {
 		return record[:n-1]
@@ -112,11 +113,13 @@ func trimRecord(record []string, separator rune) []string {
 	return record
 }
 
-func (l line) isEvent() bool { return l.timeAt >= 0 && slices.ContainsFunc(l.cells, event.MatchString) }
+func (l line) isEvent() bool {
+	return l.timeAt >= 0 && slices.ContainsFunc(l.fields, event.MatchString)
+}
 
 // isBanner tells whether the line is sysstat's first, which has the date.
 func (l line) isBanner() bool {
-	return strings.HasPrefix(l.cells[0], "Linux") && strings.HasSuffix(l.cells[len(l.cells)-1], "CPU)")
+	return strings.HasPrefix(l.fields[0], "Linux") && strings.HasSuffix(l.fields[len(l.fields)-1], "CPU)")
 }
 
 func (l line) isRow() bool { return l.timeAt >= 0 && l.numbers > 0 && !l.isEvent() && !l.isBanner() }
@@ -124,12 +127,12 @@ func (l line) isRow() bool { return l.timeAt >= 0 && l.numbers > 0 && !l.isEvent
 // names returns the line as a header, or nil if it can be none.
 func (l line) names(separator rune) []string {
 	// In sar's header, a time of day stands above the times.
-	timed := l.timeAt == 0 && timeOfDay.MatchString(l.cells[0]) && l.filled >= 3 && l.numbers == 0
+	timed := l.timeAt == 0 && timeOfDay.MatchString(l.fields[0]) && l.filled >= 3 && l.numbers == 0
 	if l.timeAt >= 0 && !timed || l.filled == 0 || l.numbers >= max(l.filled-1, 1) ||
-		l.isEvent() || annotation.MatchString(l.cells[0]) {
+		l.isEvent() || annotation.MatchString(l.fields[0]) {
 		return nil
 	}
-	names := slices.Clone(l.cells)
+	names := slices.Clone(l.fields)
 	if names[0] = strings.TrimLeft(names[0], "# "); timed {
 		names[0] = "time"
 	}
@@ -163,12 +166,12 @@ func splitLines(top string, separator rune) []line {
 	return lines
 }
 
-// couldBeTime tells whether a cell looks like a date, with or without a time of day.
-func couldBeTime(cell string) bool {
-	if len(cell) < 6 || len(cell) > 80 {
+// couldBeTime tells whether a field looks like a date, with or without a time of day.
+func couldBeTime(field string) bool {
+	if len(field) < 6 || len(field) > 80 {
 		return false
 	}
-	text, _ := tidy(cell)
+	text, _ := tidy(field)
 	_, err := (&timeReader{zone: time.UTC}).read(text)
 	return err == nil || errors.Is(err, errUndecided)
 }
@@ -182,7 +185,7 @@ func findSeparator(top string) (separator rune, lines []line) {
 		for _, one := range split {
 			if one.isRow() {
 				rows++
-			} else if len(one.cells) > 1 {
+			} else if len(one.fields) > 1 {
 				parted++
 			}
 		}
@@ -270,7 +273,7 @@ func rowsUnderOneHeader(lines []line, separator rune) (rows []line) {
 // noteDate takes the date from a title, for rows that have only a time of day.
 func (l *layout) noteDate(title line, o *Options) {
 	if o.Date == "" && title.isBanner() && title.timeAt >= 0 {
-		l.date = title.cells[title.timeAt]
+		l.date = title.fields[title.timeAt]
 	}
 }
 
@@ -278,7 +281,7 @@ func (l *layout) noteDate(title line, o *Options) {
 func findHeader(titles, rows []line, separator rune, o *Options) int {
 	// rrdtool ends each time with a colon, and gives that column no name.
 	fewest := 2
-	if len(rows) > 0 && strings.HasSuffix(rows[0].cells[0], ":") {
+	if len(rows) > 0 && strings.HasSuffix(rows[0].fields[0], ":") {
 		fewest = 1
 	}
 	at, best := -1, 0
@@ -308,11 +311,11 @@ func isTimeHeading(name string) bool {
 	return timeHeading.MatchString(name) && !strings.HasPrefix(name, "--")
 }
 
-// align makes the header as wide as the rows, or drops it if names and cells cannot be matched.
+// align makes the header as wide as the rows, or drops it if names and fields cannot be matched.
 func (l *layout) align(rows []line) {
-	widest := slices.MaxFunc(rows, func(a, b line) int { return len(a.cells) - len(b.cells) })
+	widest := slices.MaxFunc(rows, func(a, b line) int { return len(a.fields) - len(b.fields) })
 	if l.header == nil {
-		l.width = len(rows[0].cells)
+		l.width = len(rows[0].fields)
 		return
 	}
 	if l.separator == ' ' && rows[0].timeAt >= 0 {
@@ -320,11 +323,11 @@ func (l *layout) align(rows []line) {
 		widest = rows[0]
 	}
 	l.width = len(l.header)
-	tooMany := len(widest.cells) < l.width && widest.isRow()
-	tooFew := len(widest.cells) > l.width && l.separator == ' ' && !l.endsInFreeText()
+	tooMany := len(widest.fields) < l.width && widest.isRow()
+	tooFew := len(widest.fields) > l.width && l.separator == ' ' && !l.endsInFreeText()
 	if tooMany || tooFew {
-		l.misaligned = fmt.Sprintf("the header has %d names for rows of %d cells", l.width, len(widest.cells))
-		l.header, l.width = nil, len(widest.cells)
+		l.misaligned = fmt.Sprintf("the header has %d names for rows of %d fields", l.width, len(widest.fields))
+		l.header, l.width = nil, len(widest.fields)
 	}
 }
 
@@ -332,16 +335,16 @@ func (l *layout) endsInFreeText() bool {
 	return l.separator == ' ' && len(l.header) > 0 && freeText.MatchString(l.header[len(l.header)-1])
 }
 
-// spreadOverTime adds empty names to a header between spaces, where a time takes more cells of a row
+// spreadOverTime adds empty names to a header between spaces, where a time takes more fields of a row
 // than it has names.
 func spreadOverTime(header []string, row line) []string {
-	cells := 1
-	for row.timeAt+cells < len(row.cells) && continuesTime(row.cells[row.timeAt+cells]) {
-		cells++
+	fields := 1
+	for row.timeAt+fields < len(row.fields) && continuesTime(row.fields[row.timeAt+fields]) {
+		fields++
 	}
-	lacking := len(row.cells) - len(header)
+	lacking := len(row.fields) - len(header)
 	if lacking > 0 && freeText.MatchString(header[len(header)-1]) {
-		lacking = cells
+		lacking = fields
 		for _, name := range header[min(row.timeAt, len(header)):] {
 			if lacking == 0 || !isTimeHeading(name) && !continuesTime(name) {
 				break
@@ -349,8 +352,8 @@ func spreadOverTime(header []string, row line) []string {
 			lacking--
 		}
 	}
-	at := row.timeAt + cells - lacking
-	if lacking <= 0 || lacking > cells || at > len(header) {
+	at := row.timeAt + fields - lacking
+	if lacking <= 0 || lacking > fields || at > len(header) {
 		return header
 	}
 	return slices.Insert(header, at, make([]string, lacking)...)

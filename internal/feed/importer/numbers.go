@@ -32,20 +32,20 @@ var (
 	fromComma   = strings.NewReplacer(".", "", "_", "", ",", ".")
 )
 
-// read returns the value of a cell, or NaN if it has none.
-func (n *numberReader) read(cell string) (float64, error) {
-	if n.plain(cell) {
+// read returns the value of a field, or NaN if it has none.
+func (n *numberReader) read(field string) (float64, error) {
+	if n.plain(field) {
 		if n.decimal == ',' {
-			cell = strings.Replace(cell, ",", ".", 1)
+			field = strings.Replace(field, ",", ".", 1)
 		}
-		if v, err := strconv.ParseFloat(cell, 64); err == nil {
+		if v, err := strconv.ParseFloat(field, 64); err == nil {
 			return v, nil
 		}
 	}
-	if noValue[strings.ToLower(cell)] {
+	if noValue[strings.ToLower(field)] {
 		return math.NaN(), nil
 	}
-	text := numberSpelling.Replace(strings.TrimSpace(strings.TrimSuffix(cell, "%")))
+	text := numberSpelling.Replace(strings.TrimSpace(strings.TrimSuffix(field, "%")))
 	if inner, ok := strings.CutPrefix(text, "("); ok && strings.HasSuffix(inner, ")") {
 		text = "-" + strings.TrimSuffix(inner, ")")
 	}
@@ -55,7 +55,7 @@ func (n *numberReader) read(cell string) (float64, error) {
 		return 0, fmt.Errorf("value %.40q %w: "+
 			"its sign may set off decimals or thousands, and no other value in the file tells: "+
 			"give --decimal point or --decimal comma",
-			cell, errUndecided)
+			field, errUndecided)
 	case point && n.decimal != ',':
 		text = fromPoint.Replace(text)
 		if !comma {
@@ -66,7 +66,7 @@ func (n *numberReader) read(cell string) (float64, error) {
 	case point || comma:
 		return 0, fmt.Errorf("value %.40q does not fit the decimal sign %q of the other values or of --decimal: "+
 			"spell all values one way",
-			cell, n.decimal)
+			field, n.decimal)
 	default:
 		text = ""
 	}
@@ -74,25 +74,25 @@ func (n *numberReader) read(cell string) (float64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("value %.40q is not a finite number: "+
 			"correct it, empty it to leave a gap, or choose another --value-column",
-			cell)
+			field)
 	}
 	return v, nil
 }
 
-// plain tells whether a cell has only the characters of an ordinary number.
-func (n *numberReader) plain(cell string) bool {
-	for i := range len(cell) {
-		if c := cell[i]; !isDigit(c) && c != '-' && c != 'e' && c != 'E' && (c != n.decimal || c == 0) {
+// plain tells whether a field has only the characters of an ordinary number.
+func (n *numberReader) plain(field string) bool {
+	for i := range len(field) {
+		if c := field[i]; !isDigit(c) && c != '-' && c != 'e' && c != 'E' && (c != n.decimal || c == 0) {
 			return false
 		}
 	}
-	return cell != ""
+	return field != ""
 }
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
-// isNumber tells whether a cell could be a value.
-func isNumber(cell string) bool {
-	v, err := new(numberReader).read(cell)
+// isNumber tells whether a field could be a value.
+func isNumber(field string) bool {
+	v, err := new(numberReader).read(field)
 	return errors.Is(err, errUndecided) || err == nil && !math.IsNaN(v)
 }

@@ -83,8 +83,8 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 		}
 	}
 	f.separator = f.table.separator
-	// One goroutine cuts the text into cells while this one reads them.
-	ahead := make(chan []cells, 4)
+	// One goroutine cuts the text into fields while this one reads them.
+	ahead := make(chan []fields, 4)
 	var splitErr error
 	go func() {
 		defer close(ahead)
@@ -107,7 +107,7 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 	return f.folds.resolve(f.rows, f.Zone)
 }
 
-func (f *fileReader) add(c cells) (err error) {
+func (f *fileReader) add(c fields) (err error) {
 	if c.metric != f.wanted {
 		f.otherMetrics++
 		return nil
@@ -136,7 +136,7 @@ func (f *fileReader) add(c cells) (err error) {
 }
 
 // when returns the time of a row.
-func (f *fileReader) when(c cells) (when instant, err error) {
+func (f *fileReader) when(c fields) (when instant, err error) {
 	// Where many machines share a file, a time usually repeats.
 	if c.time == f.lastTimeText && c.date == f.lastDate && c.time != "" {
 		return f.lastTime, nil
@@ -159,7 +159,7 @@ func (f *fileReader) when(c cells) (when instant, err error) {
 	return when, err
 }
 
-func (c cells) dated() string {
+func (c fields) dated() string {
 	if c.date == "" {
 		return c.time
 	}
@@ -167,7 +167,7 @@ func (c cells) dated() string {
 }
 
 // again reads the file a second time, as far as it can and visit wants.
-func (f *fileReader) again(ctx context.Context, visit func(cells) (more bool)) {
+func (f *fileReader) again(ctx context.Context, visit func(fields) (more bool)) {
 	if info, err := os.Stat(f.Files[f.index]); err != nil || !info.Mode().IsRegular() {
 		return
 	}
@@ -188,7 +188,7 @@ func (f *fileReader) again(ctx context.Context, visit func(cells) (more bool)) {
 func (f *fileReader) chooseMetric(ctx context.Context) (string, error) {
 	const shown = 20
 	var names []string
-	f.again(ctx, func(c cells) bool {
+	f.again(ctx, func(c fields) bool {
 		if c.metric == f.Metric {
 			names = nil
 		} else if len(names) < shown && !slices.Contains(names, c.metric) {
@@ -209,22 +209,22 @@ func (f *fileReader) chooseMetric(ctx context.Context) (string, error) {
 
 // lookAhead reads the file a second time, for dates and numbers that settle what a row leaves
 // open. Whatever goes wrong here, the row stays ambiguous and is reported as that.
-func (f *fileReader) lookAhead(ctx context.Context, open cells) {
+func (f *fileReader) lookAhead(ctx context.Context, open fields) {
 	undecided := func() (date, number bool) {
 		_, timeErr := f.times.read(open.dated())
 		_, numberErr := f.numbers.read(open.value)
 		return errors.Is(timeErr, errUndecided), errors.Is(numberErr, errUndecided)
 	}
 	date, number := undecided()
-	f.again(ctx, func(c cells) bool {
-		// Reading a cell that has only one meaning teaches the reader.
+	f.again(ctx, func(c fields) bool {
+		// Reading a field that has only one meaning teaches the reader.
 		if date && !f.times.knowsOrder() {
 			_, _ = f.times.read(c.dated())
 		}
 		_, _ = f.numbers.read(c.value)
 		return date && !f.times.knowsOrder() || number && f.numbers.decimal == 0
 	})
-	// Where commas separate the cells, 1.234 is no thousand.
+	// Where commas separate the fields, 1.234 is no thousand.
 	if f.separator == ',' && f.numbers.decimal == 0 && !strings.Contains(open.value, ",") && number {
 		f.numbers.decimal = '.'
 	}

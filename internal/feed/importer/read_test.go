@@ -168,7 +168,7 @@ func TestBadInputNamesTheCause(t *testing.T) {
 		{"time,value\n13/02/2024,1\n02/14/2024,1", Options{}, []string{"line 3", "order dmy"}},
 		{"time;value\n2024-01-01;1,234", Options{}, []string{"line 2", "1,234", "thousands", "--decimal"}},
 		{"time;value\n2024-01-01;1,5\n2024-01-02;1.5", Options{}, []string{"line 3", "decimal sign"}},
-		{"time,value\n2024-01-01,1\n2024-01-02,1,5", Options{}, []string{"line 3", "3 cells"}},
+		{"time,value\n2024-01-01,1\n2024-01-02,1,5", Options{}, []string{"line 3", "3 fields"}},
 		{"time,value\n2024-01-01,high", Options{}, []string{"line 2", `"high"`}},
 		{"time,value\n2024-01-01,Inf", Options{}, []string{"line 2", "finite"}},
 		{"time,value\n2024-01-01,1e999", Options{}, []string{"line 2", "finite"}},

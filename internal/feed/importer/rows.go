@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// cells is the text of one row.
-type cells struct {
+// fields is the text of one row.
+type fields struct {
 	line                 int
 	machine, time, value string
 	// date is set if time is only a time of day. It is the day of the first row under the last title.
@@ -29,14 +29,14 @@ type heading struct {
 }
 
 // next returns the next row, or io.EOF.
-func (t *table) next() (cells, error) {
+func (t *table) next() (fields, error) {
 	for {
 		record, err := t.records.Read()
 		if broken := (*csv.ParseError)(nil); errors.As(err, &broken) {
-			return cells{}, fmt.Errorf("line %d: %w: a cell with a quote in it must be quoted, and the quote doubled",
+			return fields{}, fmt.Errorf("line %d: %w: a field with a quote in it must be quoted, and the quote doubled",
 				t.skip+broken.StartLine, broken.Err)
 		} else if err != nil {
-			return cells{}, err
+			return fields{}, err
 		}
 		record = trimRecord(record, t.separator)
 		number, _ := t.records.FieldPos(0)
@@ -46,7 +46,7 @@ func (t *table) next() (cells, error) {
 		}
 		if len(t.headings) > 0 {
 			if err := t.followHeadings(record); err != nil {
-				return cells{}, err
+				return fields{}, err
 			}
 		}
 		t.hadRow = true
@@ -55,12 +55,12 @@ func (t *table) next() (cells, error) {
 			continue
 		}
 		if whole, err := t.isWhole(record, number); err != nil {
-			return cells{}, err
+			return fields{}, err
 		} else if !whole {
 			t.skipped.Short++
 			continue
 		}
-		if slices.ContainsFunc(t.filters, func(f filter) bool { return cell(record, f.column) != f.text }) {
+		if slices.ContainsFunc(t.filters, func(f filter) bool { return field(record, f.column) != f.text }) {
 			t.skipped.Others++
 			continue
 		}
@@ -68,7 +68,7 @@ func (t *table) next() (cells, error) {
 	}
 }
 
-func cell(record []string, i int) string {
+func field(record []string, i int) string {
 	if i < 0 || i >= len(record) {
 		return ""
 	}
@@ -76,23 +76,23 @@ func cell(record []string, i int) string {
 }
 
 func (t *table) timeIn(record []string) string {
-	text := cell(record, t.times[0])
+	text := field(record, t.times[0])
 	for _, i := range t.times[1:] {
-		text += " " + cell(record, i)
+		text += " " + field(record, i)
 	}
 	return text
 }
 
-// pick takes the cells of a row out of a record.
-func (t *table) pick(record []string, number int) (cells, error) {
-	c := cells{
+// pick takes the fields of a row out of a record.
+func (t *table) pick(record []string, number int) (fields, error) {
+	c := fields{
 		line:   number,
 		time:   t.timeIn(record),
 		date:   t.date,
-		value:  cell(record, t.value),
-		metric: cell(record, t.metric),
+		value:  field(record, t.value),
+		metric: field(record, t.metric),
 	}
-	if heading := cell(t.header, t.times[0]); heading != t.checkedHeading {
+	if heading := field(t.header, t.times[0]); heading != t.checkedHeading {
 		t.checkedHeading, t.zoneInHeader = heading, zoneIn(heading)
 	}
 	if t.zoneInHeader != "" && t.Zone == time.UTC && endsInClock.MatchString(c.time) && !offsetEnd.MatchString(c.time) {
@@ -102,7 +102,7 @@ func (t *table) pick(record []string, number int) (cells, error) {
 	}
 	c.machine = t.Machine
 	for k, i := range t.machines {
-		part := cell(record, i)
+		part := field(record, i)
 		switch {
 		case part == "":
 			return c, fmt.Errorf("line %d: machine is empty in column %d: fill it in, or choose another --machine-column",
@@ -113,7 +113,7 @@ func (t *table) pick(record []string, number int) (cells, error) {
 			c.machine += "/" + part
 		}
 	}
-	if host := cell(record, t.host); host != t.onlyHost && host != "" {
+	if host := field(record, t.host); host != t.onlyHost && host != "" {
 		if t.onlyHost != "" {
 			return c, fmt.Errorf("line %d: the column %q has both %q and %q, whose rows --machine would mix: "+
 				"give it as --machine-column, or choose one with --where", number, t.header[t.host], t.onlyHost, host)
@@ -128,7 +128,7 @@ var endsInClock = regexp.MustCompile(`(?i):\d\d([.,]\d+)?( ?[AP]M)?$`)
 // zoneIn returns the zone that a heading names, as vmstat's does, unless that is UTC.
 func zoneIn(heading string) string {
 	for word := range strings.FieldsFuncSeq(heading, func(r rune) bool { return strings.ContainsRune(" ()[]", r) }) {
-		if zoneCell.MatchString(word) && !slices.Contains([]string{"UTC", "GMT", "Z", "Etc/UTC"}, word) {
+		if zoneField.MatchString(word) && !slices.Contains([]string{"UTC", "GMT", "Z", "Etc/UTC"}, word) {
 			return word
 		}
 	}
@@ -137,7 +137,7 @@ func zoneIn(heading string) string {
 
 // isPlainRow tells cheaply that a record is a row, as nearly all are.
 func (t *table) isPlainRow(record []string) bool {
-	when, value := cell(record, t.times[0]), cell(record, t.value)
+	when, value := field(record, t.times[0]), field(record, t.value)
 	return len(record) == t.width && when != "" && isDigit(when[0]) && value != "" && isDigit(value[len(value)-1]) &&
 		(isDigit(value[0]) || value[0] == '-') && !strings.HasPrefix(record[0], "#")
 }
@@ -147,11 +147,11 @@ var totalLabel = regexp.MustCompile(`(?i)^(grand |sub)?(totals?|sum|average|mean
 // isNote tells whether a line among the rows is plainly none: it is blank, a comment, a title, a
 // header, units, a total, or a remark.
 func (t *table) isNote(record []string, number int) bool {
-	at := slices.IndexFunc(record, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+	at := slices.IndexFunc(record, func(field string) bool { return strings.TrimSpace(field) != "" })
 	if at < 0 {
 		return true
 	}
-	first, when, value := cell(record, at), t.timeIn(record), cell(record, t.value)
+	first, when, value := field(record, at), t.timeIn(record), field(record, t.value)
 	isComment, timed := strings.HasPrefix(first, "#"), when != "" && isDigit(when[0])
 	if !isComment && timed && len(record) == t.width && (noValue[strings.ToLower(value)] || isNumber(value)) {
 		return false
@@ -186,13 +186,13 @@ func (t *table) followHeadings(record []string) error {
 		familiar := slices.ContainsFunc(h.names, func(name string) bool {
 			return isTimeHeading(name) || name != "" && len(named(t.header, name)) > 0
 		})
-		// A remark may have any words, but seldom as many as a row has cells.
-		fits := len(h.names) == len(row.cells)
+		// A remark may have any words, but seldom as many as a row has fields.
+		fits := len(h.names) == len(row.fields)
 		err := errors.New("the rows above it have no usable one")
 		if t.header != nil {
 			var next *layout
 			next, err = t.under(h.names, row)
-			fits = fits || next.width == len(row.cells)
+			fits = fits || next.width == len(row.fields)
 			if err == nil && (fits || !h.isComment || next.endsInFreeText()) {
 				t.layout, t.inOtherTable = next, false
 				return nil
@@ -202,7 +202,7 @@ func (t *table) followHeadings(record []string) error {
 		}
 		switch {
 		case !familiar && (!fits || h.isComment || t.width == 2 || t.separator == ' '):
-		case !fits && (h.isComment || len(h.names) < 2 || len(row.cells) == t.width && t.separator == ' '):
+		case !fits && (h.isComment || len(h.names) < 2 || len(row.fields) == t.width && t.separator == ' '):
 		case h.isComment && t.separator == ';' && t.header != nil && h.names[0] == t.header[0]:
 			t.inOtherTable = true // sadf prints a table for each kind of activity
 			return nil
@@ -214,20 +214,20 @@ func (t *table) followHeadings(record []string) error {
 	return refusal
 }
 
-// isWhole tells whether a row has all its cells, or is to be taken as if it had.
+// isWhole tells whether a row has all its fields, or is to be taken as if it had.
 func (t *table) isWhole(record []string, number int) (bool, error) {
 	if len(record) > t.width && !t.endsInFreeText() && strings.TrimSpace(strings.Join(record[t.width:], "")) != "" {
-		return false, fmt.Errorf("line %d has %d cells where %d are expected: a value with a %q in it must be quoted",
+		return false, fmt.Errorf("line %d has %d fields where %d are expected: a value with a %q in it must be quoted",
 			number, len(record), t.width, t.separator)
 	}
 	last, unended := len(record)-1, t.isUnended()
-	text := cell(record, last)
+	text := field(record, last)
 	var doubt string
 	switch {
 	case len(record) < t.width && unended && t.ShortRows != Keep:
 		return false, nil // the file was copied while it was being written
 	case len(record) < t.width && (t.value <= last || t.separator == ' ' && t.width > len(t.times)+1):
-		doubt = fmt.Sprintf("has %d cells where %d are expected, so it may be cut off, or its cells out of place",
+		doubt = fmt.Sprintf("has %d fields where %d are expected, so it may be cut off, or its fields out of place",
 			len(record), t.width)
 	case unended && !t.isFree(last):
 		if why := t.endings.doubt(text, t.size); why != "" {

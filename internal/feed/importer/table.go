@@ -124,11 +124,11 @@ func openTable(ctx context.Context, name string, o *Options, advance func(int64)
 func (t *table) close() { t.file.Close() }
 
 // split sends the rows in batches, up to the end of the file or the first error.
-func (t *table) split(ctx context.Context, out chan<- []cells) (err error) {
+func (t *table) split(ctx context.Context, out chan<- []fields) (err error) {
 	for err == nil {
-		batch, limit := make([]cells, 0, 1024), t.records.InputOffset()+maxLine
+		batch, limit := make([]fields, 0, 1024), t.records.InputOffset()+maxLine
 		for len(batch) < cap(batch) && t.records.InputOffset() < limit {
-			var c cells
+			var c fields
 			if c, err = t.next(); err != nil {
 				break
 			}

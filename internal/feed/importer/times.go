@@ -108,44 +108,46 @@ type instant struct{ at, again int64 }
 
 func (r *timeReader) knowsOrder() bool { return bits.OnesCount8(uint8(anyOrder&^r.excluded)) == 1 }
 
-// isUnixTime tells whether a cell that is a time counts from 1970, and so needs no zone.
-func isUnixTime(cell string) bool {
-	return isNumber(strings.TrimSuffix(cell, ":")) && !strings.HasPrefix(cell, "19") && !strings.HasPrefix(cell, "20")
+// isUnixTime tells whether a field that is a time counts from 1970, and so needs no zone.
+func isUnixTime(field string) bool {
+	return isNumber(strings.TrimSuffix(field, ":")) && !strings.HasPrefix(field, "19") &&
+		!strings.HasPrefix(field, "20")
 }
 
-func (r *timeReader) read(cell string) (instant, error) {
-	cell = strings.TrimSuffix(cell, ":") // as rrdtool writes it
-	whole, fraction, _ := strings.Cut(strings.Replace(cell, ",", ".", 1), ".")
+func (r *timeReader) read(field string) (instant, error) {
+	field = strings.TrimSuffix(field, ":") // as rrdtool writes it
+	whole, fraction, _ := strings.Cut(strings.Replace(field, ",", ".", 1), ".")
 	if allDigits(whole) && allDigits(fraction) {
 		if n, err := strconv.ParseInt(whole, 10, 64); err == nil {
 			return r.fromNumber(whole, n, fraction)
 		}
 	}
 	for _, s := range r.used {
-		if t, err := time.Parse(s.layout, cell); err == nil {
-			return r.locate(cell, t, s.zoned, "")
+		if t, err := time.Parse(s.layout, field); err == nil {
+			return r.locate(field, t, s.zoned, "")
 		}
 	}
-	if at := strings.LastIndexByte(cell, ' '); strings.Contains(cell[at+1:], "/") && zoneCell.MatchString(cell[at+1:]) {
-		if place := cell[at+1:]; at < 0 || place != r.zone.String() {
-			return instant{}, fmt.Errorf("time %.60q names its zone: give it with --timezone %s", cell, place)
+	at := strings.LastIndexByte(field, ' ')
+	if strings.Contains(field[at+1:], "/") && zoneField.MatchString(field[at+1:]) {
+		if place := field[at+1:]; at < 0 || place != r.zone.String() {
+			return instant{}, fmt.Errorf("time %.60q names its zone: give it with --timezone %s", field, place)
 		}
-		return r.read(cell[:at])
+		return r.read(field[:at])
 	}
-	text, name := tidy(cell)
+	text, name := tidy(field)
 	for _, s := range r.used {
 		if t, err := time.Parse(s.layout, text); err == nil {
-			return r.locate(cell, t, s.zoned, name)
+			return r.locate(field, t, s.zoned, name)
 		}
 	}
-	found, t, err := r.recognise(cell, text)
+	found, t, err := r.recognise(field, text)
 	if err != nil {
 		return instant{}, err
 	}
 	if found.order == 0 || r.knowsOrder() {
 		r.used = append(r.used, found)
 	}
-	return r.locate(cell, t, found.zoned, name)
+	return r.locate(field, t, found.zoned, name)
 }
 
 func allDigits(text string) bool {
@@ -158,8 +160,8 @@ func allDigits(text string) bool {
 }
 
 // tidy takes out of a time what does not bear on its meaning, and splits off the name of a zone.
-func tidy(cell string) (text, zone string) {
-	text = strings.Join(strings.Fields(strings.ToUpper(cell)), " ")
+func tidy(field string) (text, zone string) {
+	text = strings.Join(strings.Fields(strings.ToUpper(field)), " ")
 	text = filler.Replace(weekday.ReplaceAllString(text, ""))
 	text = unixDate.ReplaceAllString(ordinal.ReplaceAllString(text, "$1"), "$1 $3 $2")
 	if m := zoneName.FindStringSubmatch(text); m != nil {
@@ -172,7 +174,7 @@ func tidy(cell string) (text, zone string) {
 }
 
 // recognise finds the spelling of a time, and learns the file's order of dates from it if it can.
-func (r *timeReader) recognise(cell, text string) (found spelling, t time.Time, err error) {
+func (r *timeReader) recognise(field, text string) (found spelling, t time.Time, err error) {
 	var readable, possible order
 	agree := true
 	for _, date := range dateSpellings {
@@ -195,13 +197,13 @@ func (r *timeReader) recognise(cell, text string) (found spelling, t time.Time, 
 	case readable == 0:
 		return found, t, fmt.Errorf("%.40q is not a date and time that is understood: "+
 			"write it like 2024-01-31 14:30:00 or as Unix time, or choose another --time-column",
-			cell)
+			field)
 	case possible == 0 && readable&^r.excluded != 0:
-		return found, t, fmt.Errorf("date %.40q is not between 1970 and now: check --time-column", cell)
+		return found, t, fmt.Errorf("date %.40q is not between 1970 and now: check --time-column", field)
 	case possible == 0:
 		return found, t, fmt.Errorf("date %.40q does not fit the order %s of the other dates or of --date-order: "+
 			"spell all dates one way",
-			cell, anyOrder&^r.excluded)
+			field, anyOrder&^r.excluded)
 	}
 	if r.excluded = anyOrder &^ possible; agree {
 		return found, t, nil
@@ -212,7 +214,7 @@ func (r *timeReader) recognise(cell, text string) (found spelling, t time.Time, 
 	}
 	return found, t, fmt.Errorf("date %.40q %w: %s may come first, and no other date in the file tells: "+
 		"give --date-order %s",
-		cell, errUndecided, first, possible)
+		field, errUndecided, first, possible)
 }
 
 // parseAs reads a time whose date has a given spelling.
@@ -269,7 +271,7 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 }
 
 // locate finds when the zone's clocks showed a time, which was parsed as UTC unless it is zoned.
-func (r *timeReader) locate(cell string, t time.Time, zoned bool, name string) (instant, error) {
+func (r *timeReader) locate(field string, t time.Time, zoned bool, name string) (instant, error) {
 	t = t.Add(time.Duration(r.days) * 24 * time.Hour)
 	clock := t.UnixMilli()
 	switch {
@@ -291,10 +293,10 @@ func (r *timeReader) locate(cell string, t time.Time, zoned bool, name string) (
 	case len(found) == 0 && name != "":
 		return instant{}, fmt.Errorf("time %.40q names its zone as %s, and such names mean different zones in different "+
 			"countries: give the place with --timezone, such as America/New_York",
-			cell, name)
+			field, name)
 	case len(found) == 0:
 		return instant{}, fmt.Errorf("clocks in %s skipped the time %.40q when they were put forward: check --timezone",
-			r.zone, cell)
+			r.zone, field)
 	case len(found) == 1:
 		return instant{at: found[0]}, nil
 	case found[0] != found[1]:
