@@ -44,7 +44,7 @@ On one host with 24 cores, the fixed quarter had made this version slower than t
 then runs without pause. So the size is set after each collection, from the live heap. It is not set on a timer: the live figure is only as new as the last collection, so
 after shrinking, a timer would see the same heap beside a smaller cache and shrink it again.
 
-## Huge pages lost
+## Huge pages lost, for scans
 
 A scan jumps through gigabytes, so misses of the TLB looked like a cheap win. Commit f7f8a1c advises the kernel to use huge pages for the heap. Three nodes ran with it and three
 without, and then the other way round, so that the machines' own speeds cancel.
@@ -54,7 +54,8 @@ without, and then the other way round, so that the machines' own speeds cancel.
 | levels; huge pages on the first three, then on the others | 71.1, 80.5 | 62.0, 66.6 | 2.6% |
 | `over` | 93.3, 108.1 | 87.2, 94.1 | 3.6% |
 
-The same machines differed by 10% from one run to the next. For 3%, the advice had to be given by allocating and freeing one huge slice, trusting Go to reuse its addresses. It was taken out.
+The same machines differed by 10% from one run to the next. For 3%, the advice had to be given by allocating and freeing one huge slice, trusting Go to reuse its addresses. It was taken out, and
+came back later for what it gains in [a backlog](backlog-memory.md).
 
 ## What is left
 

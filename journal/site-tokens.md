@@ -19,7 +19,7 @@ its whole site, so reading it adds little to a theft. It now reads its own sites
 
 Replicas are not told. They scan the slices that the plan names, and a slice has one site. A site's week took 12 ms with its token, and 11 ms with a `match`.
 
-Narrowing in silence could pass a site's total off as the federation's. So answers name their `sites`, and naming another site is a 403. The binary encoding has
+Narrowing in silence could pass a site's total off as the federation's. So answers name their `sites` (the Prometheus API, which at first said nothing, in `infos`), and naming another site is a 403. The binary encoding has
 no room for that list, so these tokens get JSON. `/v1/cluster` stays closed to them, which also stops a backup: it would claim to know all machines.
 
 Two leaks lay outside `Narrow`: the list of label names, and the message that told whether anyone declares a metric. The test plants a site, machine, metric, label,
