@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -77,16 +78,18 @@ func TestAFederationWithoutHoldsGetsThemWhenItIsLoadedAgain(t *testing.T) {
 
 // Peers that are not installed are left out; Lacuna through JSON is always there to agree with.
 func TestPeersAgreeOnCompleteCells(t *testing.T) {
+	t.Parallel()
+	flags, peers := " --json --promql", 2
 	for flag, program := range map[string]string{
-		"--json": "", "--promql": "",
-		"--victoriametrics": "victoria-metrics", "--prometheus": "prometheus", "--clickhouse": "clickhouse-server", "--duckdb": "duckdb",
+		"--victoriametrics": "victoria-metrics", "--prometheus": "prometheus",
+		"--clickhouse": "clickhouse-server", "--duckdb": "duckdb",
 	} {
-		t.Run(flag[2:], func(t *testing.T) {
-			t.Parallel()
-			if _, err := exec.LookPath(program); program != "" && err != nil {
-				t.Skip(err)
-			}
-			expectOutput(t, "bench peers --port 0 --machines 5 --live-for 200ms --mix-for 200ms --metrics load "+flag+" "+program, `(?s)questions/s +\d.*figures that agree +- +\d{5}\n`)
-		})
+		if _, err := exec.LookPath(program); err != nil {
+			t.Log(err)
+			continue
+		}
+		flags, peers = flags+" "+flag+" "+program, peers+1
 	}
+	expectOutput(t, "bench peers --port 0 --machines 5 --live-for 200ms --mix-for 200ms --metrics load"+flags,
+		fmt.Sprintf(`(?s)questions/s( +\d\S*){%d}\n.*figures that agree +-( +\d{5}){%d}\n`, 1+peers, peers))
 }

@@ -87,7 +87,9 @@ type Reading struct {
 
 // Readings returns the distinct readings of some facts that lie in a span, in time order.
 func Readings(facts []model.Fact, span model.Span) (out []Reading) {
-	for _, f := range facts {
+	// Readings that are nearly in order sort several times as fast.
+	byTime := func(a, b model.Fact) int { return cmp.Compare(a.Time, b.Time) }
+	for _, f := range slices.SortedFunc(slices.Values(facts), byTime) {
 		for i, v := range f.Values {
 			if t := f.At(i); span.From <= t && t < span.To {
 				out = append(out, Reading{f.Epoch, f.Seq + int64(i), t, math.Float64bits(v)})
@@ -95,7 +97,10 @@ func Readings(facts []model.Fact, span model.Span) (out []Reading) {
 		}
 	}
 	slices.SortFunc(out, func(a, b Reading) int {
-		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Bits, b.Bits))
+		if a.Time != b.Time {
+			return cmp.Compare(a.Time, b.Time)
+		}
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Bits, b.Bits))
 	})
 	return slices.Compact(out)
 }
@@ -111,8 +116,10 @@ func Holes(facts []model.Fact, period int64, life model.Span) (holes []model.Hol
 			anchors = append(anchors, anchor{f.Epoch, f.Time, f.Seq})
 		}
 	}
-	stored := map[int64]bool{}
-	for _, r := range Readings(facts, model.Always) {
+	readings := Readings(facts, model.Always)
+	anchors = slices.Grow(anchors, 2*len(readings)+1)
+	stored := make(map[int64]bool, len(readings))
+	for _, r := range readings {
 		slot := model.Floor(r.Time, period)
 		if stored[slot] {
 			return nil, false
