@@ -34,9 +34,9 @@ func byMachine(entries []client.Machine) (machines []terms) {
 }
 
 func (r *restorer) learnLives(entries []client.Machine) error {
+	r.numberTerms(entries)
 	for i := range entries {
 		m := &entries[i]
-		m.Term = max(m.Term, 1) // format 1 has none
 		for metric, stream := range m.Streams {
 			l, ok := lifeOf(m, stream)
 			if !ok || m.Start == nil {

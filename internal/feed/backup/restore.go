@@ -66,6 +66,8 @@ type restorer struct {
 	renamed []Renamed
 	// firstKept is each machine's first term that has not expired.
 	firstKept map[string]int
+	// joinedTerms has the number of terms of each machine whose readings come in one entry for several.
+	joinedTerms map[string]int
 	// gainedHolds has the archive's hold for each source that has none in the backup.
 	gainedHolds map[sourceName]client.Duration
 
@@ -99,7 +101,8 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 	var sources int64
 	r := &restorer{
 		Options: o, client: c, header: &file.header, gainedHolds: map[sourceName]client.Duration{},
-		lives: map[sourceName]life{}, names: map[string]string{}, firstKept: map[string]int{},
+		joinedTerms: map[string]int{},
+		lives:       map[sourceName]life{}, names: map[string]string{}, firstKept: map[string]int{},
 		done: func(n int64) {
 			sources += n
 			progress(sources, file.header.Sources)
@@ -220,7 +223,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		w, sources, readings, outliers = facts{}, 0, 0, nil
 		return nil
 	}
-	_, err = client.DecodeReadings(bytes.NewReader(stream), func(source *client.SourceReadings) error {
+	add := func(source *client.SourceReadings) error {
 		name := sourceName{source.Machine, metric, termOf(source)}
 		l, ok := r.lives[name]
 		if !ok {
@@ -244,6 +247,14 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 			return nil
 		}
 		return flush()
+	}
+	_, err = client.DecodeReadings(bytes.NewReader(stream), func(entry *client.SourceReadings) error {
+		for _, source := range r.splitTerms(metric, entry) {
+			if err := add(source); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err != nil {
 		return err

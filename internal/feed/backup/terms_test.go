@@ -92,3 +92,16 @@ func TestTermsFitBeforeTheOneThatAnAgentDeclaredAnew(t *testing.T) {
 	}
 	expectSameFacts(t, got, want)
 }
+
+// The first version's program took the sample, of an archive with fillTerms(12).
+func TestTheFirstVersionsBackupOfTermsRestores(t *testing.T) {
+	t.Parallel()
+	got, want := nodetest.Start(t, 3).Client(), nodetest.Start(t, 3).Client()
+	fillTerms(t, want, 12)
+	file, err := os.ReadFile("testdata/terms1.backup")
+	check(t, err)
+	if restored := restore(t, got, file); restored.Saved != restored.Held.Readings || len(restored.Renamed) > 0 {
+		t.Errorf("got %+v", restored)
+	}
+	expectSameFacts(t, got, want)
+}
