@@ -209,9 +209,9 @@ paths:
         - {name: expr, in: query, required: true, schema: {type: string}}
         - {name: time, in: query, description: The one instant., schema: {type: string}}
         - {name: from, in: query, description: The first instant of a range., schema: {type: string}}
-        - {name: to, in: query, description: "The end of a range, which is included.", schema: {type: string, default: now}}
-        - {name: tz, in: query, description: The time zone of plain dates and times. Steps stay fixed., schema: {type: string}}
-        - {name: step, in: query, description: The time from one instant of a range to the next., schema: {type: string}}
+        - {name: to, in: query, description: "The end of a range, included.", schema: {type: string, default: now}}
+        - {name: tz, in: query, description: The zone of plain times. Steps stay fixed., schema: {type: string}}
+        - {name: step, in: query, description: The time between the instants of a range., schema: {type: string}}
         - name: bound
           in: query
           description: Filters and top-k that are inside no aggregation or window judge each series by this bound.
@@ -676,9 +676,12 @@ components:
           required: [across, series, source_count, holes_listed]
           properties:
             step: {$ref: "#/components/schemas/Duration"}
-            calendar: {type: string, description: "A calendar step. The answer then has `tz` and `edges`, and no `step`."}
+            calendar: {type: string, description: "A calendar step, with `tz` and `edges` in place of `step`."}
             tz: {type: string}
-            edges: {type: array, description: Bucket i runs from edge i to edge i+1., items: {$ref: "#/components/schemas/Time"}}
+            edges:
+              type: array
+              description: Bucket i runs from edge i to edge i+1.
+              items: {$ref: "#/components/schemas/Time"}
             sites: {type: array, description: Those that the token is limited to., items: {type: string}}
             then: {type: string, description: "An answer names its `then` or its `over`."}
             over: {type: string}
