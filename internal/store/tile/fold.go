@@ -36,15 +36,20 @@ func (t *Table) AddPage(p *Page, blocks Blocks, columns *Columns) error {
 	if t.sweep == nil {
 		t.sweep = new(sweep)
 	}
-	for i, whole := len(p.blocks)-1, t.planWhole(p, columns); i >= 0 && !whole; i-- {
-		h := &p.blocks[i]
-		if h.lanes&columns.lanes != 0 && h.last >= t.span.From && h.first < t.span.To {
-			if err := t.planBlock(p, i, blocks, columns); err != nil {
-				return err
-			}
-		}
+	if t.planWhole(p, columns) {
+		t.sweep.run(t, 2*lookAhead)
+		return nil
 	}
-	t.sweep.run(t, 2*lookAhead)
+	for i := len(p.blocks) - 1; i >= 0; i-- {
+		h := &p.blocks[i]
+		if h.lanes&columns.lanes == 0 || h.last < t.span.From || h.first >= t.span.To {
+			continue
+		}
+		if err := t.planBlock(p, i, blocks, columns); err != nil {
+			return err
+		}
+		t.sweep.run(t, 2*lookAhead) // now, since a fine period has more blocks than fit in memory
+	}
 	return nil
 }
 

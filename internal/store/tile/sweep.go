@@ -62,7 +62,7 @@ func (s *sweep) run(t *Table, left int) {
 	if s.next == len(s.queue) {
 		s.forget()
 		s.head, s.block, s.move = nil, nil, move{}
-	} else if s.next > 256 {
+	} else if s.next > 8*lookAhead {
 		kept := copy(s.queue, s.queue[s.next:])
 		clear(s.queue[kept:])
 		s.queue, s.next, s.located, s.fetched = s.queue[:kept], 0, s.located-s.next, s.fetched-s.next
