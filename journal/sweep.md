@@ -35,7 +35,7 @@ rows of one pair alternated on one machine. Other work landed between the pairs,
 | | light | a site's week | on the hour | at an offset | labels | 90 days | mean, with its range |
 |---|---|---|---|---|---|---|---|
 | before (cafd287) | 3.6 | 13.8 | 243 | 409 | 58 | 657 | 54.5 (53.6 to 54.9) |
-| the queue and [steady sources](steady-sources.md), with the AVX-512 kernels unusable (deaa759) | 4.8 | 14.4 | 221 | 416 | 61 | 442 | 50.8 (46.1 to 53.2) |
+| the queue and [regular sources](regular-sources.md), with the AVX-512 kernels unusable (deaa759) | 4.8 | 14.4 | 221 | 416 | 61 | 442 | 50.8 (46.1 to 53.2) |
 | words in AVX2, whole days, prefetches mended (8ba4d53) | 3.1 | 7.8 | 64 | 291 | 43 | 292 | 29.7 (28.4 to 32.4) |
 | and huge pages | 2.8 | 7.4 | 54 | 261 | 40 | 252 | 26.7 (25.6 to 29.5) |
 

@@ -15,7 +15,7 @@ const (
 // it lands, and old roots stay valid. Children lie side by side, so a search touches little memory.
 type holeTree struct {
 	from, to int64 // of the first and the last hole
-	steadiness
+	regularity
 	holeSums
 	digest   uint64
 	firstTo  int64 // where the first child ends
@@ -35,9 +35,9 @@ func (h Hole) digest() uint64 {
 func newLeaf(holes []Hole, period int64) holeTree {
 	var room [8 * leafHoles]byte
 	n := holeTree{from: holes[0].From, to: holes[len(holes)-1].To, packed: slices.Clone(AppendHoles(room[:0], holes, period))}
-	n.steadiness = holes[0].steadiness(period)
+	n.regularity = holes[0].regularity(period)
 	for _, h := range holes {
-		n.follow(h.steadiness(period), h.From)
+		n.follow(h.regularity(period), h.From)
 		n.add(h.sums(period))
 		n.digest += h.digest()
 	}
@@ -46,10 +46,10 @@ func newLeaf(holes []Hole, period int64) holeTree {
 
 func newBranch(children []holeTree) holeTree {
 	n := holeTree{from: children[0].from, to: children[len(children)-1].to, firstTo: children[0].to, children: children}
-	n.steadiness = children[0].steadiness
+	n.regularity = children[0].regularity
 	for i := range children {
 		c := &children[i]
-		n.follow(c.steadiness, c.from)
+		n.follow(c.regularity, c.from)
 		n.add(c.holeSums)
 		n.digest += c.digest
 	}

@@ -21,7 +21,7 @@ type Prefetcher[M Memory] struct{ level, next []*holeTree }
 // maxPrefetched is the most nodes of one level that are worth fetching ahead.
 const maxPrefetched = 1024
 
-// Add adds a timeline to the next Fetch or FetchUnsteady.
+// Add adds a timeline to the next Fetch or FetchIrregular.
 func (p *Prefetcher[M]) Add(t *Timeline) {
 	if t.closed != nil {
 		p.level = append(p.level, t.closed)
@@ -38,8 +38,8 @@ func (p *Prefetcher[M]) Fetch(w Span, between bool) {
 	})
 }
 
-// FetchUnsteady fetches what Unsteady looks at for a window. It forgets the timelines.
-func (p *Prefetcher[M]) FetchUnsteady(w Span) {
+// FetchIrregular fetches what Irregular looks at for a window. It forgets the timelines.
+func (p *Prefetcher[M]) FetchIrregular(w Span) {
 	p.descend(w,
 		func(n *holeTree) bool { return n.since > max(n.from, w.From) },
 		func(_, _ *holeTree) bool { return true })

@@ -10,7 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Values returns a maker of values of a random kind: steady, stepping, noisy, huge or arbitrary.
+// Values returns a maker of values of a random kind: regular, stepping, noisy, huge or arbitrary.
 func Values(rng *rand.Rand) func() float64 {
 	level, kind := float64(rng.IntN(50)), rng.IntN(8)
 	return func() float64 {
@@ -147,8 +147,8 @@ func Holes(facts []model.Fact, period int64, life model.Span) (holes []model.Hol
 	return holes, true
 }
 
-// MostlySteady is History for a source that takes a reading in nearly every slot, in short runs.
-func MostlySteady(rng *rand.Rand, id model.SourceID, period, start int64, slots int) (facts []model.Fact) {
+// MostlyRegular is History for a source that takes a reading in nearly every slot, in short runs.
+func MostlyRegular(rng *rand.Rand, id model.SourceID, period, start int64, slots int) (facts []model.Fact) {
 	value, jitter := Values(rng), rng.IntN(5) == 0
 	epoch, taken, phase := start, int64(0), rng.Int64N(period)
 	for at, end := start, start+int64(slots)*period; at < end; {

@@ -24,13 +24,13 @@ type folder struct {
 	stored   [tile.MaxColumns]float64
 	touched  model.Sieve
 	silences silences
-	// holed has, for each bucket, a bit for each of 64 sources that was added by its holes. Unsteady has one for each
-	// that is steady in just one of that bucket and the one before.
-	holed, unsteady []uint64
-	spans           []model.Span
-	lanes           bucketLanes
-	members         []rowSources
-	huge            []hugeCell
+	// holed has, for each bucket, a bit for each of 64 sources that was added by its holes. Irregular has one for each
+	// that is regular in just one of that bucket and the one before.
+	holed, irregular []uint64
+	spans            []model.Span
+	lanes            bucketLanes
+	members          []rowSources
+	huge             []hugeCell
 }
 
 // target is rows of cells, one after another, and how sources are combined in them.
@@ -101,25 +101,25 @@ func (f *folder) foldBatch(first int, rows []uint8) error {
 
 // addColumns adds up to 64 sources from some index on, which some buckets have from some column on.
 func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) error {
-	f.holed, f.unsteady = buffers.Sized(f.holed, f.grid.Buckets), buffers.Sized(f.unsteady, f.grid.Buckets+1)
+	f.holed, f.irregular = buffers.Sized(f.holed, f.grid.Buckets), buffers.Sized(f.irregular, f.grid.Buckets+1)
 	clear(f.holed)
-	clear(f.unsteady)
+	clear(f.irregular)
 	sources := f.sources[first : first+len(rows)]
 	for i := range sources {
 		f.fetcher.Add(sources[i].timeline)
 	}
-	f.fetcher.FetchUnsteady(f.grid.Span)
+	f.fetcher.FetchIrregular(f.grid.Span)
 	f.members = f.members[:0]
 	for lane, row := range rows {
 		sources[lane].stored += int64(f.stored[column+lane])
-		if err := f.addUnsteady(first+lane, column+lane, row, b); err != nil {
+		if err := f.addIrregular(first+lane, column+lane, row, b); err != nil {
 			return err
 		}
 		f.enrol(lane, row)
 	}
 	l := &f.lanes
 	l.begin(sources, f.over, f.table.Period)
-	steady := ^uint64(0) >> (tile.Lanes - len(rows))
+	regular := ^uint64(0) >> (tile.Lanes - len(rows))
 	cutsSlots := f.table.Period != 0 && cutsSlots(&f.grid, f.table.Period)
 	for i, holed := range f.holed {
 		if l.counts, l.values = b.At(i, column); f.over == model.OverCount {
@@ -127,9 +127,9 @@ func (f *folder) addColumns(b *tile.Buckets, column, first int, rows []uint8) er
 		} else if f.over == model.OverLast {
 			l.times = (*[tile.Lanes]int64)(b.Time[i*b.Stride+column:])
 		}
-		if steady, l.holed = steady^f.unsteady[i], 0; steady != 0 {
+		if regular, l.holed = regular^f.irregular[i], 0; regular != 0 {
 			from, to := f.panes.edgesOf(i)
-			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes, steady)
+			l.cut(&f.table.Cut[from], &f.table.Cut[to], column/tile.Lanes, regular)
 		}
 		for _, m := range f.members {
 			for j := range f.targets {

@@ -8,7 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// bucketLanes is one bucket of up to 64 sources, each in a lane. Where a source is steady (see [model.Timeline.Unsteady]),
+// bucketLanes is one bucket of up to 64 sources, each in a lane. Where a source is regular (see [model.Timeline.Irregular]),
 // its missing readings are the slots that the bucket touches, less those with a stored reading. So its bounds
 // follow from the stored readings alone, for all lanes at once. The kernel knows its layout.
 type bucketLanes struct {
@@ -16,7 +16,7 @@ type bucketLanes struct {
 	// least and greatest are the limits, or ones where readings are counted.
 	least, greatest [tile.Lanes]float64
 	touch           float64
-	// holed has the steady lanes that have a reading missing.
+	// holed has the regular lanes that have a reading missing.
 	holed uint64
 	// before and after have the lanes with a reading in a slot that the bucket touches, but outside the bucket.
 	before, after uint64
@@ -55,8 +55,8 @@ func (b *bucketLanes) begin(sources []source, over model.Over, period int64) {
 	}
 }
 
-// cut takes the edges of the bucket, the word of their sets that has the lanes, and the lanes that are steady.
-func (b *bucketLanes) cut(from, to *tile.CutSlot, word int, steady uint64) {
+// cut takes the edges of the bucket, the word of their sets that has the lanes, and the lanes that are regular.
+func (b *bucketLanes) cut(from, to *tile.CutSlot, word int, regular uint64) {
 	first, end := from.Slot, to.Slot
 	b.before, b.after, b.emptyFirst, b.emptyLast, b.inside = from.Early[word], to.Late[word], 0, 0, end-first
 	if from.Offset > 0 {
@@ -66,7 +66,7 @@ func (b *bucketLanes) cut(from, to *tile.CutSlot, word int, steady uint64) {
 		b.emptyLast, end = ^(to.Early[word] | to.Late[word]), end+1
 	}
 	b.touch, b.lastSlot = float64(end-first), (end-1)*b.period
-	one, two, three := vector.Short(b.counts, b.touch, steady)
+	one, two, three := vector.Short(b.counts, b.touch, regular)
 	b.holed = three | two&^(b.before&b.after) | one&^(b.before|b.after)
 }
 
@@ -86,7 +86,7 @@ const fewLanes = 2
 
 var combiners = [model.AcrossMax + 1]vector.Combiner{model.AcrossMin: vector.Least, model.AcrossMax: vector.Greatest}
 
-// addTo adds some lanes to a cell, and tells whether any has a reading missing. Those that are not steady have none.
+// addTo adds some lanes to a cell, and tells whether any has a reading missing. Those that are not regular have none.
 func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) bool {
 	holed := b.holed & lanes
 	figure, stored, complete := vector.Combine(combiners[r.Across], b.values, b.counts, lanes&^holed, r.Over == model.OverAvg)
@@ -108,7 +108,7 @@ func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) bool
 	return true
 }
 
-// addEach adds steady lanes one by one.
+// addEach adds regular lanes one by one.
 func (b *bucketLanes) addEach(c *model.Cell, r model.Reduction, lanes uint64) {
 	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
 	for ; lanes != 0; lanes &= lanes - 1 {

@@ -55,7 +55,7 @@ type pageWork struct {
 func newSummaries(bytes int64) *summaries { return &summaries{newPageCache(bytes)} }
 
 // Summarizable tells whether the buckets are whole hours or, as those of Prometheus do, begin a millisecond later.
-// Summaries of other grids were seldom used twice, and cost more to make than a scan; see journal/steady-sources.md.
+// Summaries of other grids were seldom used twice, and cost more to make than a scan; see journal/regular-sources.md.
 func (q *Question) Summarizable() bool {
 	return !q.Level && q.Step == model.Hour && q.Width == model.Hour && q.From%model.Hour <= 1 &&
 		q.Buckets > 1 && q.Buckets <= maxSummaryBuckets

@@ -2,33 +2,33 @@ package model
 
 import "encoding/binary"
 
-// Most of a source's history is steady: each slot has a stored reading, or lies in a gap that has a reading for
+// Most of a source's history is regular: each slot has a stored reading, or lies in a gap that has a reading for
 // each of its slots. There the stored readings alone tell what is missing, and a scan need not visit the holes.
 //
 // An anchor's drift is its time, less a period for each reading that its epoch had taken. It stays the same
-// through a steady stretch, and rises with a pause, a tail, and a gap with fewer readings than slots.
+// through a regular stretch, and rises with a pause, a tail, and a gap with fewer readings than slots.
 
 func (h *Hole) driftAtFrom(period int64) int64 { return h.From - h.Before*period }
 func (h *Hole) driftAtTo(period int64) int64   { return h.To - (h.Before+h.Count)*period }
 
-// steadiness describes the end of some holes.
-type steadiness struct {
+// regularity describes the end of some holes.
+type regularity struct {
 	drift int64 // at the end of the last
 	since int64 // the earliest edge of a hole that has that drift
 }
 
 // follow takes in later holes, which begin at some time.
-func (s *steadiness) follow(later steadiness, from int64) {
+func (s *regularity) follow(later regularity, from int64) {
 	if later.since > from || later.drift != s.drift {
 		*s = later
 	}
 }
 
-func (h *Hole) steadiness(period int64) steadiness {
+func (h *Hole) regularity(period int64) regularity {
 	if drift := h.driftAtTo(period); drift != h.driftAtFrom(period) {
-		return steadiness{drift, h.To}
+		return regularity{drift, h.To}
 	}
-	return steadiness{h.driftAtFrom(period), h.From}
+	return regularity{h.driftAtFrom(period), h.From}
 }
 
 // driftWalk goes from anchor to anchor, and notes the stretches of a window in which the drift changes.
@@ -36,7 +36,7 @@ type driftWalk struct {
 	window    Span
 	period    int64
 	at, drift int64
-	least     int64 // of the drifts of steady stretches in the window
+	least     int64 // of the drifts of regular stretches in the window
 	spans     []Span
 }
 
@@ -82,9 +82,9 @@ func (w *driftWalk) leaf(b []byte) {
 	}
 }
 
-// Unsteady appends spans that cover all of a window that is not steady, in the order of their beginnings.
+// Irregular appends spans that cover all of a window that is not regular, in the order of their beginnings.
 // They may overlap, and cover more. Life is the source's start and end.
-func (t *Timeline) Unsteady(dst []Span, life, window Span) []Span {
+func (t *Timeline) Irregular(dst []Span, life, window Span) []Span {
 	alive := window.Intersect(life)
 	if alive.Empty() || t.closed == nil {
 		return append(dst, window)

@@ -16,9 +16,9 @@ no pause, what is missing from a bucket is the slots that it touches less those 
 count. It lacked only the two slots that the bucket's edges cut, and the sweep gives those as two masks an edge: who has a reading in the slot
 before the edge, and who after it. The bounds of 64 sources then come from one pass.
 
-So the timeline is asked the opposite question: where is this source *not* steady? An anchor's time less a period for each reading taken, its drift, stays the same
+So the timeline is asked the opposite question: where is this source *not* regular? An anchor's time less a period for each reading taken, its drift, stays the same
 through readings and full gaps, and rises with a pause, a tail or a loose gap. Each node of the tree keeps its last drift and since when that has
-held. A week of a usual source is then answered by the root. Only the buckets that an unsteady stretch touches go the old way.
+held. A week of a usual source is then answered by the root. Only the buckets that an irregular stretch touches go the old way.
 
 After a site returns, and until its backlog is in, bucket after bucket has the same lanes empty. Their cell is made once and reused.
 
@@ -53,3 +53,6 @@ With the cheaper scan, the question was whether summaries still win. `BenchmarkM
 
 They win by more than 100 ms on a twentieth of the questions, which is several cores at the goal's rate. So hourly summaries stay, with their warming: about 50 s of processor time for the
 whole headline archive. Summaries of other grids were made on demand, for three reductions at once, and were seldom used twice. They were deleted (8ba4d53).
+
+Warming made each reduction in a pass of its own, and a stand-in keeps no old pages, so it read and decoded every old page six times. The six are now made together, from pages that the reader keeps for
+itself (a57622b). Old pages also stay out of a cache that is nearly full. That was found from a count of misses, 146,000 on a node whose home shards have 16,000 pages, and was not timed by itself.

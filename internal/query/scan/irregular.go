@@ -5,16 +5,16 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Where a source is not steady, its stored readings do not tell what is missing. Its holes are then shared
+// Where a source is not regular, its stored readings do not tell what is missing. Its holes are then shared
 // out among the buckets, and it is added by itself to those that they touch.
 
-// addUnsteady does that for the source with some index, and notes the buckets in which it is not steady.
-func (f *folder) addUnsteady(index, column int, row uint8, b *tile.Buckets) error {
+// addIrregular does that for the source with some index, and notes the buckets in which it is not regular.
+func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) error {
 	s, g := &f.sources[index], &f.grid
 	if s.Period != f.table.Period || f.table.Unslotted.Has(column) || s.huge || s.Amended() {
 		return f.addHoled(index, column, row, b, 0, g.Buckets)
 	}
-	f.spans = s.timeline.Unsteady(f.spans[:0], s.life(), g.Span)
+	f.spans = s.timeline.Irregular(f.spans[:0], s.life(), g.Span)
 	first, end := 0, 0
 	for _, span := range f.spans {
 		from, to := g.Overlapping(span)
@@ -45,8 +45,8 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 		return nil
 	}
 	s, g, t, lane := &f.sources[index], &f.grid, &f.touched, uint64(1)<<(column%tile.Lanes)
-	f.unsteady[first] ^= lane
-	f.unsteady[end] ^= lane
+	f.irregular[first] ^= lane
+	f.irregular[end] ^= lane
 	switch t.Reset(g.Buckets); {
 	case s.Amended():
 		f.spreadAmended(s)

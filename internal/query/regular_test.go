@@ -11,9 +11,9 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// Where sources are steady, the scan never looks at their holes. The steps here go from under a slot to
+// Where sources are regular, the scan never looks at their holes. The steps here go from under a slot to
 // many blocks, and the readings lie in files, in late files and in memory.
-func TestSteadySourcesMatchTheSlowTwin(t *testing.T) {
+func TestRegularSourcesMatchTheSlowTwin(t *testing.T) {
 	const period, length = 2 * minute, 30 * model.Hour
 	rng := rand.New(rand.NewPCG(1, 9))
 	c := newCluster(t, 3)
@@ -28,7 +28,7 @@ func TestSteadySourcesMatchTheSlowTwin(t *testing.T) {
 	var facts []model.Fact
 	for _, m := range machines {
 		s := c.source(m.Name)
-		for _, f := range facttest.MostlySteady(rng, s.ID, period, start, int(length/period)) {
+		for _, f := range facttest.MostlyRegular(rng, s.ID, period, start, int(length/period)) {
 			for i := range f.Values {
 				f.Values[i] = s.Min + float64(rng.IntN(600))/10
 			}

@@ -10,16 +10,16 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// In a steady slot, there is no stored reading exactly if a gap has one for it.
-func TestSteadySlotsAreStoredOrInAFullGap(t *testing.T) {
+// In a regular slot, there is no stored reading exactly if a gap has one for it.
+func TestRegularSlotsAreStoredOrInAFullGap(t *testing.T) {
 	const period, start = 10, 1000
-	steady, all := 0, 0
+	regular, all := 0, 0
 	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 7))
 		slots := []int{12, 200, 6000}[min(seed%40/20+seed%40/38, 2)]
 		facts := facttest.History(rng, 1, period, start, slots, 4)
 		if seed%2 == 0 {
-			facts = facttest.MostlySteady(rng, 1, period, start, slots)
+			facts = facttest.MostlyRegular(rng, 1, period, start, slots)
 		}
 		var kept keptRuns
 		for _, f := range facttest.Scatter(rng, facts) {
@@ -38,7 +38,7 @@ func TestSteadySlotsAreStoredOrInAFullGap(t *testing.T) {
 		for range 5 {
 			from := start/period - 5 + rng.Int64N(int64(slots))
 			to := from + 1 + rng.Int64N(int64(slots))
-			spans := kept.Unsteady(nil, life, model.Span{From: from * period, To: to * period})
+			spans := kept.Irregular(nil, life, model.Span{From: from * period, To: to * period})
 			if !slices.IsSortedFunc(spans, func(a, b model.Span) int { return cmp.Compare(a.From, b.From) }) {
 				t.Fatalf("seed %d: %v are out of order", seed, spans)
 			}
@@ -48,17 +48,17 @@ func TestSteadySlotsAreStoredOrInAFullGap(t *testing.T) {
 				}
 				covered := len(spans) > 0 && spans[0].From <= slot*period
 				if !covered && !full[slot] {
-					t.Fatalf("seed %d: slot %d passes for steady", seed, slot)
+					t.Fatalf("seed %d: slot %d passes for regular", seed, slot)
 				}
 				if seed%2 == 0 && full[slot] {
 					if all++; !covered {
-						steady++
+						regular++
 					}
 				}
 			}
 		}
 	}
-	if steady < all*8/10 {
-		t.Errorf("only %d of %d slots are found to be steady", steady, all)
+	if regular < all*8/10 {
+		t.Errorf("only %d of %d slots are found to be regular", regular, all)
 	}
 }
