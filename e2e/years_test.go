@@ -156,9 +156,8 @@ func (u checkUp) heapLimit() int64 { return u.heap*5/4 + 8<<20 }
 func (c *aging) checkUp() (u checkUp) {
 	for i := range 3 {
 		waittest.Eventually(c.t, "the shards hold the kept days, and no others", func() bool {
-			var tidy bool
-			u.shards, u.others, tidy = c.weighFolder(2 - i)
-			return tidy
+			f := c.weighFolder(i)
+			return f.tidy && f.flushed > 0
 		})
 	}
 	hour := c.midnight() + 21*model.Hour
@@ -172,7 +171,14 @@ func (c *aging) checkUp() (u checkUp) {
 		u.heap = min(u.heap, weighHeap())
 	}
 
+	// A checkpoint writes one shard after another. A clean stop writes them all, and so tells how many to wait for.
 	c.Stop(2)
+	want := c.weighFolder(2).flushed
+	waittest.Eventually(c.t, "the first node has written today's readings of every shard", func() bool {
+		f := c.weighFolder(0)
+		u.shards, u.others = f.shards, f.others
+		return f.tidy && f.flushed == want
+	})
 	began := time.Now()
 	c.Start(2)
 	c.WaitReady()
@@ -205,11 +211,16 @@ func (c *aging) ask(from, to, stored int64) time.Duration {
 	return slices.Min(times)
 }
 
-// weighFolder returns the sizes of a node's files. They are tidy if each shard that is in use has one file
-// for each kept day, and the floor that stands for the expired ones.
-func (c *aging) weighFolder(i int) (shards, others int64, tidy bool) {
+// folder describes a node's files.
+type folder struct {
+	shards, others int64
+	flushed        int  // shards with a file for today
+	tidy           bool // only the floor stands for the expired days
+}
+
+func (c *aging) weighFolder(i int) (f folder) {
 	oldest, newest := c.midnight()/model.Day-c.kept-1, c.midnight()/model.Day
-	tidy, flushed := true, false
+	tidy, flushed := true, map[string]bool{}
 	err := filepath.WalkDir(c.Config(i).Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
@@ -220,12 +231,15 @@ func (c *aging) weighFolder(i int) (shards, others int64, tidy bool) {
 		}
 		var number, serial int64 // a file's number is that of its day plus one, or 0 for the floor
 		if _, err := fmt.Sscanf(entry.Name(), "%d-%d.part", &number, &serial); err == nil {
-			shards += info.Size()
-			tidy, flushed = tidy && (number == 0 || number > oldest), flushed || number > newest
+			f.shards += info.Size()
+			if tidy = tidy && (number == 0 || number > oldest); number > newest {
+				flushed[filepath.Dir(path)] = true
+			}
 		} else {
-			others += info.Size()
+			f.others += info.Size()
 		}
 		return nil
 	})
-	return shards, others, err == nil && tidy && flushed
+	f.flushed, f.tidy = len(flushed), err == nil && tidy
+	return f
 }
