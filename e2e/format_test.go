@@ -141,7 +141,15 @@ func TestWriteASample(t *testing.T) {
 		if i%5 == 0 {
 			machine.End, machine.Labels = &sampleSpan.To, map[string]string{"state": "retired"}
 		}
-		_, err := c.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{machine}})
+		entries := []client.Machine{machine}
+		switch midway := sampleSpan.From + model.Day; i % 5 {
+		case 1:
+			entries[0].Term = 1
+			entries = append(entries, client.Machine{Name: name, Term: 2, Since: &midway, Site: "moved"})
+		case 2:
+			entries[0].Retracted = map[string][]client.Span{"m": {{From: midway, To: midway + model.Hour}}}
+		}
+		_, err := c.Declare(t.Context(), client.Declaration{Backdate: true, Machines: entries})
 		must(t, err)
 		facts := facttest.Scatter(rng, facttest.History(rng, 0, period, sampleSpan.From,
 			int(2*model.Day/period), int(model.Day/4/period)))
