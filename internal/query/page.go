@@ -58,21 +58,32 @@ func (p *pageEntry) append(b []byte, id model.SourceID) []byte {
 	return codec.AppendFacts(b, p.runs)
 }
 
+// read undoes append.
+func (p *pageEntry) read(r *codec.Reader) model.SourceID {
+	id := model.SourceID(r.Uint64())
+	p.stored, p.until = int64(r.Uint64()), int64(r.Uint64())
+	p.least, p.greatest = math.Float64frombits(r.Uint64()), math.Float64frombits(r.Uint64())
+	p.holes = make([]model.Hole, r.Int(len(r.B)/5))
+	for i := range p.holes {
+		for _, v := range holeFields(&p.holes[i]) {
+			*v = r.Varint()
+		}
+	}
+	p.runs = r.Facts()
+	return id
+}
+
+// describe sets the extremes and the holes to those of a reader's source i.
+func (p *pageEntry) describe(reader *store.Reader, i int, s pageSource, span model.Span) {
+	p.least, p.greatest = reader.Extremes(i)
+	p.holes = reader.Timeline(i).Holes(p.holes[:0], model.Span{From: s.Start, To: s.End}, span)
+}
+
 func decodePage(entries map[model.SourceID]*pageEntry, b []byte) error {
 	r := codec.Reader{B: b}
 	for len(r.B) > 0 && r.Err() == nil {
-		id := model.SourceID(r.Uint64())
-		p := &pageEntry{
-			stored: int64(r.Uint64()), until: int64(r.Uint64()),
-			least: math.Float64frombits(r.Uint64()), greatest: math.Float64frombits(r.Uint64()),
-		}
-		p.holes = make([]model.Hole, r.Int(len(r.B)/5))
-		for i := range p.holes {
-			for _, v := range holeFields(&p.holes[i]) {
-				*v = r.Varint()
-			}
-		}
-		p.runs, entries[id] = r.Facts(), p
+		p := new(pageEntry)
+		entries[p.read(&r)] = p
 	}
 	return r.Err()
 }
@@ -141,8 +152,7 @@ func readPage(shard scan.Shard, sources []pageSource, span model.Span) (b []byte
 		if p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until}); err != nil {
 			return nil, err
 		}
-		p.least, p.greatest = reader.Extremes(i)
-		p.holes = reader.Timeline(i).Holes(p.holes[:0], model.Span{From: s.Start, To: s.End}, span)
+		p.describe(reader, i, s, span)
 		b = p.append(b, s.ID)
 	}
 	return b, nil

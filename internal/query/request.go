@@ -14,6 +14,7 @@ import (
 const (
 	methodScan     = "query.scan/6"
 	methodReadings = "query.readings"
+	methodDigests  = "query.digests"
 )
 
 // request asks a node to answer for some shards. A body follows it.

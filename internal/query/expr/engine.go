@@ -1,8 +1,8 @@
 // Package expr evaluates PromQL with bounds.
 //
 // An expression is compiled to a tree. Each leaf is the largest part that one native question can answer,
-// so that it has the speed of the scan; functions that need the readings themselves stream them. The
-// operators above work on whole series of [bounds.Point]. What the work will take is estimated from the
+// so that it has the speed of the scan; delta, increase and rate get digests from the replicas, and the other
+// functions of a window stream its readings. The operators above work on whole series of [bounds.Point]. What the work will take is estimated from the
 // inventory before any is done, and a long range is evaluated a stretch at a time.
 // journal/bounded-expressions.md has the reasons.
 package expr
@@ -19,6 +19,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/digest"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -30,6 +31,9 @@ type Archive interface {
 	Readings(
 		ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error,
 	) (*wire.Readings, error)
+	Digests(
+		ctx context.Context, asker string, s wire.Selection, w digest.Windows, use func([]query.Digested) error,
+	) error
 	// Narrow and Run work in the asker's share of the cores.
 	Narrow(
 		ctx context.Context, asker string, s *inventory.Snapshot, m inventory.Matchers, in []uint32,

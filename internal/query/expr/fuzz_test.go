@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/digest"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -32,6 +33,13 @@ func (a emptyArchive) Readings(
 		a.t.Fatalf("the matchers %s reach the archive as %s", s.Match, again)
 	}
 	return nil, wire.Errorf(404, wire.CodeNoMatch, "no source matches")
+}
+
+func (a emptyArchive) Digests(
+	ctx context.Context, asker string, s wire.Selection, _ digest.Windows, _ func([]query.Digested) error,
+) error {
+	_, err := a.Readings(ctx, asker, s, nil)
+	return err
 }
 
 func (emptyArchive) Narrow(

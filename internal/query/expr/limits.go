@@ -84,7 +84,7 @@ func (e *evaluation) selection(s Selector) ([]inventory.Selected, error) {
 }
 
 // spacing returns the least time that a source takes for each reading.
-func spacing(source *inventory.Source) int64 { return max(source.Period, source.Interval) }
+func spacing(stream *inventory.Stream) int64 { return max(stream.Period, stream.Interval) }
 
 // eachSurvey visits the leaves that have a selector. It passes over the sources of each only once.
 func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
@@ -115,7 +115,7 @@ func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span mo
 			}
 			if p.isRangeSelector() {
 				lived := min(span.To, source.End, e.now) - max(span.From, source.Start)
-				s.density += float64(max(lived, 0)) / float64(spacing(source)) / float64(max(span.To-span.From, 1))
+				s.density += float64(max(lived, 0)) / float64(spacing(source.Stream)) / float64(max(span.To-span.From, 1))
 			}
 			if source.Hold == 0 && p.then != "" {
 				s.withoutHold++

@@ -84,7 +84,7 @@ func (r *reader) add(source *wire.SourceReadings) error {
 			r.plan.labelsOf(&r.builder, machine, map[string]string{inventory.MachineLabel: source.Machine}),
 		)
 		r.current.missing += source.Missing
-		r.addHoles(&source.Report, machine)
+		r.current.addHoles(&source.Report, r.streamOf(machine), r.span.To)
 		r.current.samples = slices.Grow(r.current.samples, int(source.Stored))
 	}
 	for _, run := range source.Runs {
@@ -113,22 +113,31 @@ func (r *reader) seriesOf(set labels.Labels) *history {
 	return h
 }
 
-// addHoles lets each absent reading have any value within its source's limits, while those hold.
-func (r *reader) addHoles(report *wire.Report, machine *inventory.Machine) {
+// streamOf returns a machine's stream of the metric, or nil. The machine may be nil.
+func (r *reader) streamOf(machine *inventory.Machine) *inventory.Stream {
+	if metric, known := r.Inventory.Current().MetricID(r.span.Metric); known && machine != nil {
+		if source, ok := machine.Source(metric); ok {
+			return source.Stream
+		}
+	}
+	return nil
+}
+
+// addHoles adds those of a report on the time before end. Each absent reading may have any value within the
+// stream's limits, while those hold. The stream may be nil.
+func (h *history) addHoles(report *wire.Report, stream *inventory.Stream, end int64) {
 	if report.Missing == 0 {
 		return
 	}
 	reading := bounds.Point{Lower: math.Inf(-1), Upper: math.Inf(1), Missing: 1}
 	reading.Presence = bounds.Possible
 	period, tailPeriod := int64(1), int64(1)
-	if metric, known := r.Inventory.Current().MetricID(r.span.Metric); known && machine != nil {
-		if source, ok := machine.Source(metric); ok {
-			if period, tailPeriod = source.Period, spacing(&source); !report.LimitsBroken {
-				reading.Lower, reading.Upper = source.Min, source.Max
-			}
+	if stream != nil {
+		if period, tailPeriod = stream.Period, spacing(stream); !report.LimitsBroken {
+			reading.Lower, reading.Upper = stream.Min, stream.Max
 		}
 	}
-	h, had := r.current, len(r.current.holes)
+	had := len(h.holes)
 	add := func(from, to int64, most int, period int64) {
 		h.holes = append(h.holes, hole{bounds.Doubt{Point: reading, First: from, Last: to - 1, Count: most}, period})
 	}
@@ -136,7 +145,7 @@ func (r *reader) addHoles(report *wire.Report, machine *inventory.Machine) {
 		add(gap.From, gap.To, int(gap.Last-gap.First+1), period)
 	}
 	for _, tail := range report.Tails {
-		add(tail.From, cmp.Or(tail.To, r.span.To), int(report.InTail), tailPeriod)
+		add(tail.From, cmp.Or(tail.To, end), int(report.InTail), tailPeriod)
 	}
 	slices.SortFunc(h.holes[had:], func(a, b hole) int { return cmp.Compare(a.First, b.First) })
 }

@@ -46,7 +46,12 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 		}
 		p := c.planRange(selector)
 		c.leaves = append(c.leaves, &leaf{plan: p, scope: s})
-		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) { return c.ofReadings(p, w) }
+		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) {
+			if w.function.TakesDigests {
+				return c.ofDigests(p, w)
+			}
+			return c.ofReadings(p, w)
+		}
 	} else {
 		sub := ranged.(*parser.SubqueryExpr)
 		moved, length = c.subqueryShift(sub), c.length(sub.Range.Milliseconds(), sub.RangeExpr)
@@ -119,7 +124,7 @@ func (c *compiler) resolution(e *parser.SubqueryExpr) int64 {
 		if s.spacing == 0 {
 			s.spacing = model.Forever
 			c.fail(c.eachSource(s.Selector, func(source *inventory.Source) {
-				s.spacing = min(s.spacing, spacing(source))
+				s.spacing = min(s.spacing, spacing(source.Stream))
 			}))
 		}
 		shortest = min(shortest, s.spacing)
@@ -179,8 +184,13 @@ func (h *history) fromPoints(points []bounds.Point, at Instants) {
 // cut sets a window to the part of the history in (from, to].
 func (h *history) cut(w *bounds.Window, from, to int64) {
 	samples := h.samples[sort.Search(len(h.samples), func(i int) bool { return h.samples[i].T > from }):]
-	samples = samples[:sort.Search(len(samples), func(i int) bool { return samples[i].T > to })]
-	*w = bounds.Window{From: from, To: to, Samples: samples, Doubts: w.Doubts[:0]}
+	w.Samples = samples[:sort.Search(len(samples), func(i int) bool { return samples[i].T > to })]
+	h.cutHoles(w, from, to)
+}
+
+// cutHoles is cut, but for the samples.
+func (h *history) cutHoles(w *bounds.Window, from, to int64) {
+	w.From, w.To, w.Doubts, w.Missing = from, to, w.Doubts[:0], 0
 	for _, hole := range h.holes[sort.Search(len(h.holes), func(i int) bool { return h.holes[i].Last > from }):] {
 		if hole.First > to {
 			break

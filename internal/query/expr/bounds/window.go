@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/query/digest"
 )
 
 // Window is what is known of one series in the time (From, To], in milliseconds.
@@ -17,6 +19,8 @@ type Window struct {
 	Doubts  []Doubt
 	// Missing is the most readings that the window can lack.
 	Missing int64
+	// digest, if it has any samples, stands for all the exact ones. Samples then has only the first and the last.
+	digest digest.Digest
 }
 
 // Doubt is up to Count samples, at times from First to Last, of which little is known: a hole, or an
@@ -34,6 +38,8 @@ type WindowFunction struct {
 	fewest int
 	// bound is for a window with doubts. It sets only the value.
 	bound func(w *doubtful) Point
+	// TakesDigests tells that a digest of the samples is enough, and OfCounter that it must be a counter's.
+	TakesDigests, OfCounter bool
 }
 
 // doubtful is a window with doubts, while a function of it is bounded.
@@ -64,9 +70,9 @@ var windowFunctions = map[string]WindowFunction{
 	"changes": {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }},
 	"resets":  {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }},
 
-	"delta":    {fewest: 2, bound: func(w *doubtful) Point { return Mul(Sub(w.last(), w.first()), w.extrapolation()) }},
-	"increase": {fewest: 2, bound: (*doubtful).increase},
-	"rate":     {fewest: 2, bound: func(w *doubtful) Point { return Div(w.increase(), Exactly(seconds(w.To-w.From))) }},
+	"delta":    {fewest: 2, bound: (*doubtful).delta, TakesDigests: true},
+	"increase": {fewest: 2, bound: (*doubtful).increase, TakesDigests: true, OfCounter: true},
+	"rate":     {fewest: 2, bound: (*doubtful).rate, TakesDigests: true, OfCounter: true},
 	"idelta":   {fewest: 2, bound: func(w *doubtful) Point { return w.latest("idelta", Sub(w.last(), w.all)) }},
 	"irate":    {fewest: 2, bound: (*doubtful).instantRate},
 
@@ -112,6 +118,9 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
 	if len(w.Doubts) == 0 && parameter.Known() {
+		if w.digest.Count >= 2 {
+			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofDigest(f))
+		}
 		v, ok := c.prometheus(f.name, w, parameter.Lower)
 		return Point{Missing: missing, Flags: Flags{Presence: presenceOf(ok, true)}}.At(v)
 	}
@@ -120,14 +129,17 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	for _, s := range w.Samples {
 		d.all = Either(d.all, Exactly(s.F))
 	}
-	certain := len(w.Samples)
+	if f.OfCounter && w.digest.Count > 0 {
+		d.all = Either(d.all, Either(Exactly(w.digest.Least), Exactly(w.digest.Greatest)))
+	}
+	certain := w.count()
 	for _, doubt := range w.Doubts {
 		d.all, d.doubted = Either(d.all, doubt.Point), d.doubted+float64(doubt.Count)
 		if doubt.Presence == Certain {
 			certain++
 		}
 	}
-	presence := presenceOf(len(w.Samples)+int(d.doubted) >= f.fewest, certain >= f.fewest)
+	presence := presenceOf(w.count()+int(d.doubted) >= f.fewest, certain >= f.fewest)
 	if presence == Absent {
 		return Point{}
 	}
@@ -210,12 +222,16 @@ func (w *doubtful) steps(name string, each float64) Point {
 // extrapolation bounds the factor by which Prometheus stretches a change from the first sample to the last.
 // It goes no further than the window, nor than 1.1 mean intervals to each side.
 func (w *doubtful) extrapolation() Point {
-	most := 1 + 2.2/float64(max(len(w.Samples)-1, 1))
+	most := 1 + 2.2/float64(max(w.count()-1, 1))
 	if n := len(w.Samples); n > 1 {
 		most = min(most, float64(w.To-w.From)/float64(w.Samples[n-1].T-w.Samples[0].T))
 	}
 	return Exactly(1).within(1, most, false)
 }
+
+func (w *doubtful) delta() Point { return Mul(Sub(w.last(), w.first()), w.extrapolation()) }
+
+func (w *doubtful) rate() Point { return Div(w.increase(), Exactly(seconds(w.To-w.From))) }
 
 // increase uses that a further sample never lowers a counter's increase, and raises it by at most the
 // greatest value, which a reset adds. That holds only if no value is negative.
@@ -223,8 +239,8 @@ func (w *doubtful) increase() Point {
 	if w.all.Lower < 0 || w.all.MayBeNaN {
 		return w.all.unknown()
 	}
-	known := 0.0
-	for i := 1; i < len(w.Samples); i++ {
+	known := w.digest.Last - w.digest.First + w.digest.Resets
+	for i := 1; i < len(w.Samples) && w.digest.Count == 0; i++ {
 		if known += w.Samples[i].F; w.Samples[i].F >= w.Samples[i-1].F {
 			known -= w.Samples[i-1].F
 		}

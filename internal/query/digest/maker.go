@@ -1,0 +1,100 @@
+package digest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+const (
+	// blockLength is that of the store's blocks at the usual period, which stay in a core's cache once decoded.
+	blockLength = 6 * model.Hour
+	// mostSlots bounds the readings that are decoded at once, and mostDigests the digests.
+	mostSlots, mostDigests = 1 << 20, 1 << 14
+)
+
+// Maker makes digests from a snapshot of the store. It reuses its memory, and its zero value is ready.
+type Maker struct {
+	series  tile.Series
+	digests []Digest
+}
+
+// Make returns the digests of the sources from first on, one source after another, for as many of those before
+// end as are best decoded together. None may have a period shorter than the one given. The digests are valid
+// until the next call.
+func (m *Maker) Make(
+	ctx context.Context, reader *store.Reader, w *Windows, first, end int, period int64,
+) ([]Digest, error) {
+	defer m.series.Forget()
+	length := int64(blockLength)
+	if length/period > mostSlots { // such a source mostly skips slots, and its readings may all fit
+		n, err := reader.Count(first, reader.Span())
+		if err != nil {
+			return nil, err
+		}
+		if n <= mostSlots {
+			m.digests = append(m.digests[:0], make([]Digest, w.Buckets)...)
+			runs, err := reader.Runs(first, reader.Span())
+			w.add(m.digests, runs)
+			return m.digests, cmp.Or(err, ctx.Err())
+		}
+		length = mostSlots * period
+	}
+	most := min(tile.Lanes, mostSlots/int(length/period+1), mostDigests/w.Buckets)
+	end = reader.Batch(first, end, max(most, 1))
+	m.digests = append(m.digests[:0], make([]Digest, (end-first)*w.Buckets)...)
+	for _, day := range reader.Days() {
+		rest := reader.Span().Intersect(model.Span{From: day, To: day + model.Day})
+		for !rest.Empty() {
+			i, j := w.Overlapping(rest)
+			if i >= j || ctx.Err() != nil {
+				break
+			}
+			from := max(rest.From, w.Bucket(i).From) // past what lies between two windows
+			piece := model.Span{From: from, To: min(rest.To, model.Floor(from, length)+length)}
+			if err := m.add(reader, w, first, end, piece); err != nil {
+				return nil, err
+			}
+			rest.From = piece.To
+		}
+	}
+	return m.digests, ctx.Err()
+}
+
+// add adds the readings that some sources have in a span.
+func (m *Maker) add(reader *store.Reader, w *Windows, first, end int, span model.Span) (err error) {
+	var wanted tile.Set
+	for i := range end - first {
+		wanted.Flip(i)
+	}
+	m.series.Reset(span, wanted)
+	if err := reader.AddSeries(&m.series, first, end); err != nil {
+		return err
+	}
+	source := first
+	for digests := range slices.Chunk(m.digests, w.Buckets) {
+		runs := m.series.Runs(source - first)
+		if interleaved(runs) {
+			if runs, err = reader.Runs(source, span); err != nil {
+				return err
+			}
+		}
+		w.add(digests, runs)
+		source++
+	}
+	return nil
+}
+
+// interleaved tells whether a run passes over late readings, which are in another.
+func interleaved(runs []model.Fact) bool {
+	for i := 1; i < len(runs); i++ {
+		if runs[i].Time < runs[i-1].Last() {
+			return true
+		}
+	}
+	return false
+}

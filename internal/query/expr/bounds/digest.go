@@ -1,0 +1,43 @@
+package bounds
+
+import (
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/lacuna-archive/lacuna/internal/query/digest"
+)
+
+// SetDigest gives a window its exact samples as a digest. Only a function that TakesDigests may be called on it.
+func (w *Window) SetDigest(d *digest.Digest) {
+	w.digest = *d
+	w.Samples = append(w.Samples[:0], promql.FPoint{T: d.FirstAt, F: d.First}, promql.FPoint{T: d.LastAt, F: d.Last})
+	w.Samples = w.Samples[:min(d.Count, 2)]
+}
+
+// count returns the number of exact samples.
+func (w *Window) count() int { return max(len(w.Samples), int(w.digest.Count)) }
+
+// ofDigest is Prometheus's delta, increase or rate of two or more samples. Its own code needs them all at hand.
+func (w *Window) ofDigest(f WindowFunction) float64 {
+	d := &w.digest
+	change, sampled := d.Last-d.First, seconds(d.LastAt-d.FirstAt)
+	mean := sampled / float64(d.Count-1)
+	// The change is stretched to an edge that is near, and otherwise by half an interval.
+	reach := func(ms int64) float64 {
+		if seconds(ms) < mean*1.1 {
+			return seconds(ms)
+		}
+		return mean / 2
+	}
+	before, after := reach(d.FirstAt-w.From), reach(w.To-d.LastAt)
+	if f.OfCounter {
+		change += d.Resets
+		if sinceZero := sampled * (d.First / change); change > 0 && d.First >= 0 && sinceZero < before {
+			before = sinceZero
+		}
+	}
+	factor := (sampled + before + after) / sampled
+	if f.name == "rate" {
+		factor /= seconds(w.To - w.From)
+	}
+	return change * factor
+}

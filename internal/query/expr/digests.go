@@ -1,0 +1,124 @@
+package expr
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/digest"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// digestPoints is how many points take an operator as long as a function of a digest.
+const digestPoints = 4
+
+// ofDigests is ofReadings for a function that needs only the digest of each window, which the replicas make.
+func (e *evaluation) ofDigests(p *plan, w *windows) (v vector, _ error) {
+	ends := w.ends.distinct()
+	from, to := p.span(ends)
+	if to <= 0 { // nothing was taken before 1970
+		return nil, nil
+	}
+	span := wire.Selection{Metric: p.Metric(), Match: p.Machines.String(), From: max(from, 0), To: to}
+	wanted := digest.Windows{Counter: w.function.OfCounter, Grid: model.Grid{
+		Span: model.Span{From: from, To: to}, Step: ends.Step, Width: p.window, Buckets: ends.Count,
+	}}
+	err := e.Archive.Digests(e.ctx, e.Asker, span, wanted, func(sources []query.Digested) error {
+		series := bySeries(sources)
+		if err := e.reserve(0, len(series), w.ends.Count); err != nil {
+			return err
+		}
+		v = make(vector, len(series))
+		return e.inRuns(len(v), w.ends.Count*digestPoints+labelPoints, func(first, end int) (err error) {
+			d := digestReader{windows: w, wanted: &wanted, caller: bounds.NewCaller()}
+			var builder labels.ScratchBuilder
+			for i := first; i < end && err == nil; i++ {
+				v[i].Labels = p.labelsOf(&builder, series[i][0].Source.Machine, nil)
+				v[i].Points, err = d.points(series[i])
+			}
+			return err
+		})
+	})
+	return v, e.excuseNoMatch(p, err)
+}
+
+// bySeries puts together the terms of a machine that have the same labels. It leaves out those with nothing to tell.
+func bySeries(sources []query.Digested) [][]query.Digested {
+	series, machineFrom := make([][]query.Digested, 0, len(sources)), 0
+	for i := range sources {
+		if len(sources[i].Digests) == 0 && sources[i].Counts.Missing() == 0 {
+			continue
+		}
+		m := sources[i].Source.Machine
+		if machineFrom < len(series) && series[machineFrom][0].Source.Machine.Name != m.Name {
+			machineFrom = len(series)
+		}
+		own := series[machineFrom:]
+		if j := slices.IndexFunc(own, func(s []query.Digested) bool { return alike(s[0].Source.Machine, m) }); j >= 0 {
+			own[j] = append(own[j], sources[i])
+		} else {
+			series = append(series, sources[i:i+1:i+1])
+		}
+	}
+	return series
+}
+
+// alike tells whether two terms of a machine make one series.
+func alike(a, b *inventory.Machine) bool {
+	same := true
+	compare := func(name, _ string) { same = same && a.Label(name) == b.Label(name) }
+	EachLabel(a, compare)
+	EachLabel(b, compare)
+	return same
+}
+
+// digestReader has the memory for turning digests into points.
+type digestReader struct {
+	*windows
+	wanted *digest.Windows
+	caller *bounds.Caller
+
+	report  wire.Report
+	history history
+	terms   []codec.Reader
+	window  bounds.Window
+}
+
+// points returns the function of each window of a series, given its terms in order.
+func (d *digestReader) points(terms []query.Digested) ([]bounds.Point, error) {
+	d.history.holes, d.terms = d.history.holes[:0], d.terms[:0]
+	for i := range terms {
+		t := &terms[i]
+		d.report.Counts, d.report.LimitsBroken = render.Counts(0, t.Counts), t.LimitsBroken
+		render.ListHoles(&d.report, t.Holes)
+		if d.history.addHoles(&d.report, t.Source.Stream, d.wanted.To); len(t.Digests) > 0 {
+			d.terms = append(d.terms, codec.Reader{B: t.Digests})
+		}
+	}
+	points := make([]bounds.Point, d.ends.Count)
+	for i := range d.wanted.Buckets {
+		var whole, part digest.Digest
+		for j := range d.terms {
+			d.wanted.Read(&d.terms[j], i, &part)
+			whole.Join(&part)
+		}
+		d.history.cutHoles(&d.window, d.ends.At(i)-d.length, d.ends.At(i))
+		d.window.SetDigest(&whole)
+		points[i] = d.caller.Call(d.function, &d.window, d.parameter[i])
+	}
+	for i := d.wanted.Buckets; i < len(points); i++ { // under @, all windows are one
+		points[i] = points[0]
+	}
+	var err error
+	for i := range d.terms {
+		err = cmp.Or(err, d.terms[i].Err())
+	}
+	return points, err
+}
