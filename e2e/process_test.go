@@ -39,6 +39,7 @@ func TestMain(m *testing.M) {
 		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		os.Exit(cli.Main(ctx, os.Args[1:], &cli.Console{In: os.Stdin, Out: os.Stdout, Err: os.Stderr}))
 	}
+	os.Unsetenv("GOGC") // so that the nodes that are processes pace their collections as they do for users
 	os.Exit(m.Run())
 }
 
