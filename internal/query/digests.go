@@ -1,13 +1,13 @@
 package query
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -49,10 +49,13 @@ func (e *Service) Digests(
 	}
 	held := e.Account.Open(ctx, asker)
 	defer held.Release()
+	g := digestGatherer{Service: e, asker: asker, held: held}
+	g.like = digestsRequest{Span: model.Span{From: s.From, To: s.To}, Windows: w}
+	defer func() { putAll(g.lent) }()
 	var all []Digested
 	err := e.withPlan(ctx, asker, s, func(p *plan) (err error) {
 		held.Release()
-		all, err = e.gatherDigests(ctx, p, asker, digestsRequest{Span: model.Span{From: s.From, To: s.To}, Windows: w}, held)
+		all, err = g.gather(ctx, p)
 		all = byName(nil, &e.order, p.snapshot, all, func(d *Digested) uint32 { return d.Source.ID.Machine() })
 		return err
 	})
@@ -62,10 +65,25 @@ func (e *Service) Digests(
 	return use(all)
 }
 
-// gatherDigests asks for a plan's sources a page at a time, in the order in which they are stored.
-func (e *Service) gatherDigests(
-	ctx context.Context, p *plan, asker string, like digestsRequest, held *memory.Reservation,
-) ([]Digested, error) {
+func putAll(lent [][]byte) {
+	for _, b := range lent {
+		buffers.Put(b)
+	}
+}
+
+// digestGatherer is the state of one request for digests.
+type digestGatherer struct {
+	*Service
+	asker string
+	like  digestsRequest
+	held  *memory.Reservation
+	// lent has the buffers that the digests lie in.
+	lent [][]byte
+}
+
+// gather asks for a plan's sources a page at a time, in the order in which they are stored.
+func (g *digestGatherer) gather(ctx context.Context, p *plan) ([]Digested, error) {
+	like, held := g.like, g.held
 	if err := held.Grow(ctx, queryBytes+int64(p.sources)*digestedBytes); err != nil {
 		return nil, err
 	}
@@ -76,7 +94,7 @@ func (e *Service) gatherDigests(
 		}
 	}
 	for rest := all; len(rest) > 0; {
-		call := e.newCall(p, asker, methodDigests)
+		call := g.newCall(p, g.asker, methodDigests)
 		call.final = call.final || len(rest) < len(all) // only the first page sends the plan back
 		wanted, index := map[int][]digestedSource{}, map[model.SourceID]*Digested{}
 		for cost := time.Duration(0); len(rest) > 0 && cost < digestPageCost; rest = rest[1:] {
@@ -98,6 +116,7 @@ func (e *Service) gatherDigests(
 			return nil, err
 		}
 		got := call.run(ctx)
+		g.lent = append(g.lent, got.lent...)
 		if err := got.failure(false); err != nil {
 			return nil, err
 		}
@@ -208,7 +227,8 @@ func (e *Service) serveDigests(ctx context.Context, from string, payload []byte)
 	if err := e.Run(ctx, job); err != nil {
 		return nil, e.explain(err, body.Span)
 	}
-	return bytes.Join(pieces, nil), nil
+	defer putAll(pieces[1:])
+	return buffers.Join(pieces...), nil
 }
 
 // digester is a worker's memory for digests.
@@ -251,5 +271,5 @@ func (r *digestsRequest) read(ctx context.Context, shard scan.Shard, sources []d
 			i++
 		}
 	}
-	return bytes.Clone(d.out), nil
+	return buffers.Join(d.out), nil
 }

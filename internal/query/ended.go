@@ -131,6 +131,9 @@ func (g *groupSet) begins(s inventory.Source) bool {
 
 // add takes sources of one slice.
 func (g *groupSet) add(sources []inventory.Source) {
+	if g.omitEnded && (!g.q.Level || !g.q.Across.Adds()) { // no group needs an ended source
+		return
+	}
 	for _, s := range sources {
 		g.key = g.q.AppendKey(g.key[:0], s.Machine)
 		begun, known := g.begun[string(g.key)]

@@ -5,7 +5,9 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
+	"github.com/lacuna-archive/lacuna/internal/query/digest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -21,6 +23,16 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 		[]model.Across{model.AcrossSum, model.AcrossAvg, model.AcrossMin, model.AcrossMax, model.AcrossCount},
 		[]model.Then{model.ThenAvg, model.ThenIntegral, model.ThenMin, model.ThenMax, model.ThenLast})
 	goldentest.Compare(t, "messages", "1", sample)
+}
+
+func TestDigestsKeepTheirBytes(t *testing.T) {
+	request, want := goldentest.Full[digestsRequest](), goldentest.Full[digest.Digest]()
+	goldentest.Compare(t, "digests-request", "1", append([]byte(methodDigests), encode(request)...))
+	r := codec.Reader{B: goldentest.Compare(t, "digests", "1", request.Windows.Append(nil, 0, want))}
+	var got digest.Digest
+	if request.Windows.Read(&r, 0, &got); r.Err() != nil || got != *want {
+		t.Errorf("got %+v, %v", got, r.Err())
+	}
 }
 
 func TestReadingsKeepTheirBytes(t *testing.T) {

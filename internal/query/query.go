@@ -62,6 +62,19 @@ func (e *Service) Answer(ctx context.Context, r Request) (*wire.Answer, error) {
 	return figuresOf(ctx, answer)
 }
 
+// Cells is [Service.Answer] for callers that read each series only once. It passes the answer to use as the replicas
+// wrote it, which is valid until that returns. The request must have no calendar.
+func (e *Service) Cells(ctx context.Context, r Request, use func(*render.Answer) error) error {
+	held := e.Account.Open(ctx, r.Asker)
+	defer held.Release()
+	answer, err := e.gather(ctx, &r, held)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	return use(answer)
+}
+
 // figuresOf decodes an answer, and closes it.
 func figuresOf(ctx context.Context, answer *render.Answer) (*wire.Answer, error) {
 	defer answer.Close()

@@ -29,6 +29,7 @@ func (c *compiler) aggregation(e *parser.AggregateExpr, s scope) node {
 		return c.fail(unsupported("the aggregation "+name,
 			"a missing reading could bring any label; count a filter instead"))
 	}
+	c.prune(e.Expr, by)
 	operand, scalars := c.node(e.Expr, s.reduced()), c.scalars(parameters, s)
 	return func(at Instants) (vector, error) {
 		scalarsAt, err := evaluateScalars(scalars, at)

@@ -60,7 +60,9 @@ type compiler struct {
 	// selectors has what is known of each, by its first matcher. Every operator above a selector may ask, and a
 	// regular expression is costly to compile or to select by.
 	selectors map[*labels.Matcher]*compiledSelector
-	err       error
+	// prunings has the parts of whose series only some labels are needed.
+	prunings map[parser.Expr]pruning
+	err      error
 }
 
 type compiledSelector struct {
@@ -70,7 +72,10 @@ type compiledSelector struct {
 }
 
 func (e *evaluation) newCompiler() *compiler {
-	return &compiler{evaluation: e, uses: map[string]int{}, selectors: map[*labels.Matcher]*compiledSelector{}}
+	return &compiler{
+		evaluation: e, uses: map[string]int{},
+		selectors: map[*labels.Matcher]*compiledSelector{}, prunings: map[parser.Expr]pruning{},
+	}
 }
 
 func (c *compiler) selector(matchers []*labels.Matcher) *compiledSelector {
@@ -129,6 +134,9 @@ func (c *compiler) node(e parser.Expr, s scope) node {
 
 func (c *compiler) operator(e parser.Expr, s scope) node {
 	if p := c.pushDown(e); p != nil {
+		if p.across == "" {
+			p.pruning = c.prunings[e]
+		}
 		return c.scanned(p, s)
 	}
 	switch e := e.(type) {

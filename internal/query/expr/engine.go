@@ -21,6 +21,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/digest"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -28,6 +29,7 @@ import (
 // Archive answers native questions, as a [query.Service] does.
 type Archive interface {
 	Answer(ctx context.Context, r query.Request) (*wire.Answer, error)
+	Cells(ctx context.Context, r query.Request, use func(*render.Answer) error) error
 	Readings(
 		ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error,
 	) (*wire.Readings, error)

@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/digest"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -21,6 +22,11 @@ func (a emptyArchive) Answer(ctx context.Context, r query.Request) (*wire.Answer
 	}
 	_, err := a.Readings(ctx, r.Asker, r.Selection(), nil)
 	return nil, err
+}
+
+func (a emptyArchive) Cells(ctx context.Context, r query.Request, _ func(*render.Answer) error) error {
+	_, err := a.Answer(ctx, r)
+	return err
 }
 
 func (a emptyArchive) Readings(

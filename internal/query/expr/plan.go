@@ -30,6 +30,7 @@ type plan struct {
 	scales []scale
 	// observed asks for the result on the stored readings alone, as if it were exact.
 	observed bool
+	pruning
 }
 
 type scale struct {
@@ -210,6 +211,6 @@ func (p *plan) keepsName() bool {
 
 // question names the plan's native question, apart from its instants.
 func (p *plan) question() string {
-	return fmt.Sprintf("%q %s %d %s/%s/%s %q %t %t", p.Metric(), p.Machines, p.window, p.over, p.then, p.across,
-		strings.Join(p.grouping, "\x00"), p.without, p.keepsName())
+	return fmt.Sprintf("%q %s %d %s/%s/%s %q %t %t %t %q", p.Metric(), p.Machines, p.window, p.over, p.then, p.across,
+		strings.Join(p.grouping, "\x00"), p.without, p.keepsName(), p.pruned, p.needed)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -74,30 +75,83 @@ func (e *evaluation) scan(p *plan, ends Instants) (vector, error) {
 	if err != nil || asked.Count == 0 {
 		return nil, e.excuseNoMatch(p, err)
 	}
-	answer, err := e.ask(p, asked)
+	var v vector
+	read := e.readGroups
+	if p.across == "" {
+		read = e.readSources
+	}
+	err = e.ask(p, asked, func(request query.Request) (err error) {
+		v, err = read(p, request, filler{p, ends, ends.Count - asked.Count})
+		return err
+	})
+	return v, e.excuseNoMatch(p, err)
+}
+
+// filler makes points of cells, which leave out some of the first instants.
+type filler struct {
+	*plan
+	ends    Instants
+	skipped int
+}
+
+// fill sets the points of some cells, of which the first has a given index.
+func (f filler) fill(points []bounds.Point, cells *wire.Series, first int) {
+	if f.ends.Step == 0 {
+		for i := range points {
+			points[i] = f.point(cells, 0)
+		}
+		return
+	}
+	points = points[f.skipped+first:]
+	for i := range cells.Observed {
+		points[i] = f.point(cells, i)
+	}
+}
+
+// readGroups answers the question of a plan with an aggregation.
+func (e *evaluation) readGroups(p *plan, request query.Request, f filler) (vector, error) {
+	answer, err := e.Archive.Answer(e.ctx, request)
 	if err != nil {
-		return nil, e.excuseNoMatch(p, err)
+		return nil, err
 	}
 	defer memory.Shrink(e.ctx, query.AnswerBytes(answer))
-	if err := e.reserve(0, len(answer.Series), ends.Count); err != nil {
+	if p.isBare() {
+		if err := e.dropEmpty(request, answer); err != nil {
+			return nil, err
+		}
+	}
+	if err := e.reserve(0, len(answer.Series), f.ends.Count); err != nil {
 		return nil, err
 	}
 	v, snapshot := make(vector, len(answer.Series)), e.Inventory.Current()
-	return v, e.inRuns(len(v), ends.Count+2*labelPoints, func(from, to int) error {
+	return v, e.inRuns(len(v), f.ends.Count+2*labelPoints, func(from, to int) error {
 		var builder labels.ScratchBuilder
 		for i := from; i < to; i++ {
-			cells, points := &answer.Series[i], make([]bounds.Point, ends.Count)
-			v[i] = Series{p.labels(&builder, snapshot, cells.Labels), points}
-			for j := range points {
-				if ends.Step == 0 {
-					points[j] = p.point(cells, 0)
-				} else if cell := j - (ends.Count - asked.Count); cell >= 0 {
-					points[j] = p.point(cells, cell)
-				}
-			}
+			v[i] = Series{p.labels(&builder, snapshot, answer.Series[i].Labels), make([]bounds.Point, f.ends.Count)}
+			f.fill(v[i].Points, &answer.Series[i], 0)
 		}
 		return nil
 	})
+}
+
+// readSources is readGroups for a plan without one. Its answer is far larger, so that is never decoded whole.
+func (e *evaluation) readSources(p *plan, request query.Request, f filler) (v vector, _ error) {
+	err := e.Archive.Cells(e.ctx, request, func(answer *render.Answer) error {
+		if err := e.reserve(0, answer.SeriesCount(), f.ends.Count); err != nil {
+			return err
+		}
+		v = make(vector, answer.SeriesCount())
+		return e.inRuns(len(v), f.ends.Count+labelPoints, func(from, to int) (err error) {
+			var builder labels.ScratchBuilder
+			var cells wire.Series
+			for i := from; i < to && err == nil; i++ {
+				v[i] = Series{p.labelsOf(&builder, answer.Member(i), nil), make([]bounds.Point, f.ends.Count)}
+				err = answer.EachStretch(i, &cells, func(first int) { f.fill(v[i].Points, &cells, first) })
+			}
+			return err
+		})
+	})
+	return v, err
 }
 
 // point returns what a cell says. A stored reading shows that the group has a value, and so does the total of a
@@ -122,8 +176,8 @@ func (p *plan) point(cells *wire.Series, i int) bounds.Point {
 	return point
 }
 
-// ask runs a plan's native query.
-func (e *evaluation) ask(p *plan, ends Instants) (*wire.Answer, error) {
+// ask has a plan's native query run, and again if its grouping has changed meanwhile.
+func (e *evaluation) ask(p *plan, ends Instants, run func(query.Request) error) error {
 	q := wire.Query{
 		Metric: p.Metric(), Match: p.Machines.String(), Step: wire.Duration(ends.Step),
 		Over: p.over, Then: p.then, Across: cmp.Or(p.across, "sum"), Detail: wire.DetailSummary,
@@ -140,19 +194,15 @@ func (e *evaluation) ask(p *plan, ends Instants) (*wire.Answer, error) {
 		q.By = by
 		request := query.Request{Query: q, Window: wire.Duration(p.window), CellsOnly: true, Asker: e.Asker}
 		request.OmitEnded = p.then == "" || p.across == "" || p.isBare() // they have no point, but in a subquery's sum
-		var answer *wire.Answer
-		if answer, err = e.Archive.Answer(e.ctx, request); err == nil && p.isBare() {
-			err = e.dropEmpty(request, answer)
-		}
-		if err != nil {
-			return nil, err
+		if err := run(request); err != nil {
+			return err
 		}
 		// A machine declared meanwhile may have brought a label that "without" must group by.
 		if by, err = e.by(p); err == nil && slices.Equal(by, q.By) {
-			return answer, nil
+			return nil
 		}
 	}
-	return nil, err
+	return err
 }
 
 // dropEmpty takes the value from the cells of a bare selector's sum or count in which no source is on.
@@ -229,6 +279,14 @@ func (p *plan) labels(b *labels.ScratchBuilder, snapshot *inventory.Snapshot, na
 // labelsOf takes a machine's labels or, if that is nil, a group's.
 func (p *plan) labelsOf(b *labels.ScratchBuilder, machine *inventory.Machine, group map[string]string) labels.Labels {
 	b.Reset()
+	if p.pruned && machine != nil {
+		for _, name := range p.needed {
+			if value := machine.Label(name); value != "" {
+				b.Add(name, value)
+			}
+		}
+		return b.Labels()
+	}
 	if p.keepsName() {
 		b.Add(NameLabel, p.Metric())
 	}

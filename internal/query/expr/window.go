@@ -37,6 +37,7 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 		}
 	}
 	var apply func(*windows) (vector, error)
+	function, _ := bounds.WindowFunctionNamed(name)
 	var moved shift
 	var length int64
 	if selector, ok := ranged.(*parser.MatrixSelector); ok {
@@ -45,6 +46,9 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 			return c.filtering(counted, nil, func(p bounds.Point, _ []bounds.Point) bounds.Point { return p.At(1) })
 		}
 		p := c.planRange(selector)
+		if function.TakesDigests { // a stream of readings tells series apart by their labels
+			p.pruning = c.prunings[selector]
+		}
 		c.leaves = append(c.leaves, &leaf{plan: p, scope: s})
 		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) {
 			if w.function.TakesDigests {
@@ -58,7 +62,6 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 		apply = c.subquery(sub, moved, length, s)
 	}
 	scalar := c.node(parameter, s.reduced())
-	function, _ := bounds.WindowFunctionNamed(name)
 	n := node(func(at Instants) (vector, error) {
 		v, err := scalar(at)
 		if err != nil {

@@ -75,6 +75,22 @@ func (a *Answer) readColumns(s *wire.Series, g *subanswer.Group) error {
 	return err
 }
 
+// Member returns a machine of the group of series i.
+func (a *Answer) Member(i int) *inventory.Machine {
+	return a.Machines.MachineByID(a.Groups[i*a.stretches()].Machine)
+}
+
+// EachStretch sets the columns of s to each stretch of series i in turn, and calls visit with its first bucket.
+func (a *Answer) EachStretch(i int, s *wire.Series, visit func(first int)) error {
+	for j := i * a.stretches(); j < (i+1)*a.stretches(); j++ {
+		if err := a.readColumns(s, &a.Groups[j]); err != nil {
+			return err
+		}
+		visit(int(a.Groups[j].First))
+	}
+	return nil
+}
+
 // readReport sets all of r but its holes, and returns those encoded.
 func (a *Answer) readReport(r *wire.Report, from subanswer.Report) (holes []byte) {
 	holes = a.ReadReport(r, from)

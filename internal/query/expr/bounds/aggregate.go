@@ -64,7 +64,7 @@ func avg(points []Point) Point {
 
 // leastMean takes in the possible points, least first, for as long as they lower the mean.
 func leastMean(points []Point, value func(Point) float64) float64 {
-	certain, possible := sortedValues(points, value)
+	certain, possible := splitValues(points, value)
 	total, n := 0.0, float64(len(certain))
 	for _, v := range certain {
 		total += v
@@ -77,8 +77,8 @@ func leastMean(points []Point, value func(Point) float64) float64 {
 	return total / n
 }
 
-// sortedValues returns one value of each point, for the certain ones and the others. NaN counts as −∞.
-func sortedValues(points []Point, value func(Point) float64) (certain, possible []float64) {
+// splitValues returns one value of each point, for the certain ones and, sorted, for the others. NaN counts as −∞.
+func splitValues(points []Point, value func(Point) float64) (certain, possible []float64) {
 	certain = make([]float64, 0, len(points))
 	for _, p := range points {
 		v := value(p)
@@ -91,7 +91,6 @@ func sortedValues(points []Point, value func(Point) float64) (certain, possible 
 			possible = append(possible, v)
 		}
 	}
-	slices.Sort(certain)
 	slices.Sort(possible)
 	return certain, possible
 }
@@ -152,7 +151,7 @@ func Quantile(share Point, points []Point) Point {
 		for i := range points {
 			values[i] = points[i].Lower
 		}
-		slices.Sort(values)
+		sortAround(values, share.Lower, 0)
 		return all.At(quantileOf(share.Lower, len(values), func(i int) float64 { return values[i] }))
 	}
 	if all.MayBeNaN || share.MayBeNaN {
@@ -165,7 +164,8 @@ func Quantile(share Point, points []Point) Point {
 
 // leastQuantile tries each number of possible points, since for any number the least ones give the least quantile.
 func leastQuantile(share float64, points []Point, value func(Point) float64) float64 {
-	certain, possible := sortedValues(points, value)
+	certain, possible := splitValues(points, value)
+	sortAround(certain, share, len(possible))
 	lower := inf
 	for j := max(0, 1-len(certain)); j <= len(possible); j++ {
 		lower = min(lower, quantileOf(share, len(certain)+j, func(i int) float64 {

@@ -1,0 +1,50 @@
+package expr
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+)
+
+// pruning says that a leaf's series get only the labels that an aggregation above groups by. Making all of a
+// machine's takes longer than its point at one instant. Such series may have the same labels, so no operator that
+// looks at labels may lie between the two.
+type pruning struct {
+	pruned bool
+	needed []string // in order
+}
+
+// prune notes the labels that an aggregation needs of its operand, as far down as operators take each point by itself.
+func (c *compiler) prune(operand parser.Expr, by grouping) {
+	if by.without || c.guessing || slices.Contains(by.names, NameLabel) {
+		return
+	}
+	for ; operand != nil; operand = soleOperand(operand) {
+		operand = Unwrap(operand)
+		c.prunings[operand] = pruning{true, by.names}
+	}
+}
+
+// soleOperand returns the one operand with series of an operator that is blind to their labels, or else nil.
+func soleOperand(e parser.Expr) parser.Expr {
+	var operands []parser.Expr
+	switch e := e.(type) {
+	case *parser.UnaryExpr:
+		return e.Expr
+	case *parser.SubqueryExpr:
+		return e.Expr
+	case *parser.BinaryExpr:
+		operands = []parser.Expr{e.LHS, e.RHS}
+	case *parser.Call:
+		_, windowed := bounds.WindowFunctionNamed(e.Func.Name)
+		if name := e.Func.Name; windowed || bounds.Functions[name] != nil || withScalars[name] != nil {
+			operands = slices.Clone(e.Args)
+		}
+	}
+	if operands = slices.DeleteFunc(operands, isScalar); len(operands) != 1 {
+		return nil
+	}
+	return operands[0]
+}
