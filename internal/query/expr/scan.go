@@ -184,6 +184,9 @@ func (e *evaluation) ask(p *plan, ends Instants, run func(query.Request) error) 
 	}
 	if p.across == "" && p.then != "" {
 		q.Across = "max" // of one source. Unlike a sum, it has no level while that is off.
+		if p.isBare() {
+			q.Then = "max" // of one instant. Unlike the last level, the store finds it without a sweep.
+		}
 	}
 	if ends.Count == 1 {
 		q.Step = wire.Duration(p.window)
