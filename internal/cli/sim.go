@@ -49,12 +49,13 @@ func (f *FederationFlags) federation() sim.Config {
 // ShareFlags split a federation over hosts. Embed them.
 type ShareFlags struct {
 	Host  int `group:"Federation" help:"Which of --hosts this is, from 0."`
-	Hosts int `default:"1" group:"Federation" help:"Number of hosts that share the sites."`
+	Hosts int `default:"1" group:"Federation" help:"Number of hosts that share the sites, or the machines if there are more hosts than sites."`
 }
 
 func (s *ShareFlags) share(f *sim.Federation) ([]*sim.Site, error) {
-	if s.Host < 0 || s.Host >= s.Hosts || s.Hosts > f.Sites {
-		return nil, fmt.Errorf("host %d of %d cannot share %d sites: count --host from 0, and give each host at least one site", s.Host, s.Hosts, f.Sites)
+	if s.Host < 0 || s.Host >= s.Hosts || s.Hosts > f.Machines {
+		return nil, fmt.Errorf("host %d of %d cannot share %d machines: count --host from 0, and give each host at least one",
+			s.Host, s.Hosts, f.Machines)
 	}
 	return f.Share(s.Host, s.Hosts), nil
 }
@@ -116,7 +117,7 @@ func (l *simLoadCmd) Run(ctx context.Context, console *Console) error {
 	sent, err := f.Load(ctx, sim.History{
 		From: max(from, f.Start), To: min(to, time.Now().UnixMilli()), Sites: sites, Order: l.Order,
 		Unruly: !l.Lost, Lost: l.Lost, Writers: int(l.Writers), Progress: progressOf(console),
-	}, sim.ClientSink(c))
+	}, sim.ClientSink(c).Patiently)
 	if err != nil {
 		return err
 	}

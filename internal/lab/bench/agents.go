@@ -46,11 +46,7 @@ func (r *run) agentStorm(ctx context.Context) error {
 	if err := r.runAgents(ctx, sim.Agents{Link: link, OwedFrom: from, OwedTo: to}); err != nil {
 		return err
 	}
-	names := make([]string, len(r.Sites))
-	for i, site := range r.Sites {
-		names[i] = site.Name
-	}
-	match := fmt.Sprintf("{site=~%q}", strings.Join(names, "|"))
+	match := r.Federation.Matching(r.Sites)
 	q := client.Query{Over: "avg", Match: match, From: from, To: to, Detail: client.DetailSummary}
 	for _, stream := range r.Federation.Streams {
 		q.Metric = string(stream.Metric)

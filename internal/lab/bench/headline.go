@@ -170,7 +170,8 @@ func catchUp(ctx context.Context, c *client.Client, f *sim.Federation, sites []*
 	if err != nil || from >= until {
 		return err
 	}
-	sent, err := f.Load(ctx, sim.History{From: from, To: until, Sites: sites, Unruly: true, Progress: log.Bar}, sim.ClientSink(c))
+	history := sim.History{From: from, To: until, Sites: sites, Unruly: true, Progress: log.Bar}
+	sent, err := f.Load(ctx, history, sim.ClientSink(c).Patiently)
 	if err != nil {
 		return fmt.Errorf("loading history: %w", err)
 	}

@@ -219,21 +219,6 @@ func (f *Federation) spreadLosses() {
 // Machine returns the machine with that name, or nil.
 func (f *Federation) Machine(name string) *Machine { return f.byName[name] }
 
-// Share returns the sites that host number index of hosts simulates. Every
-// site belongs to exactly one host, and large sites are dealt out evenly.
-func (f *Federation) Share(index, hosts int) []*Site {
-	var share []*Site
-	load := make([]int, hosts)
-	for _, s := range f.AllSites {
-		host := slices.Index(load, slices.Min(load))
-		load[host] += len(s.Machines)
-		if host == index {
-			share = append(share, s)
-		}
-	}
-	return share
-}
-
 // Stream returns the federation's stream of a metric.
 func (f *Federation) Stream(m Metric) (s Stream, found bool) {
 	for _, s := range f.Streams {

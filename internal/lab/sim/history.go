@@ -31,6 +31,16 @@ func ClientSink(c *client.Client) Sink {
 	}
 }
 
+// Patiently sends a write again for as long as the archive says that it is overloaded. The client soon loses
+// patience, and a load that ended there would leave a hole that makes right answers look wrong.
+func (s Sink) Patiently(ctx context.Context, w *client.Write) error {
+	for {
+		if err := s(ctx, w); !client.HasCode(err, client.CodeOverloaded) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
 // Order is the order in time in which a History is sent.
 type Order string
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -22,11 +21,7 @@ func (f *Federation) Unsent(ctx context.Context, c *client.Client, sites []*Site
 	if err != nil {
 		return 0, err
 	}
-	names := make([]string, len(sites))
-	for i, site := range sites {
-		names[i] = site.Name
-	}
-	match, edge := fmt.Sprintf("{site=~%q}", strings.Join(names, "|")), (unsent-raggedEdge)/Hour*Hour
+	match, edge := f.Matching(sites), (unsent-raggedEdge)/Hour*Hour
 	for _, stream := range f.Streams {
 		q := client.Query{
 			Metric: string(stream.Metric), Match: match, Over: "avg", Detail: client.DetailSummary,
