@@ -107,7 +107,7 @@ The assembly has a portable twin, and a fuzz test holds the two together.
 Far less than the tables above promise. On the same six machines, the store's share of an `over` question of the mix fell 1.8 times, and the question as a whole about 1.3 to 1.4 times. The goal was four.
 
 The roofline for a week at an offset: 168 edges in each of about 780 pages, at a mean of 30 rows, is 3.9 million rows. A row is eight dependent steps of mask, count, permute and add, so
-about 25 cycles at best, or 30 ms in all. Widening changes, summing rows and turning cells into floats are each about half as much again. Holes cost as much as all that, since each source's timeline
+about 25 cycles at best, or 30 ms in all. Widening changes, summing rows and turning heights into floats are each about half as much again. Holes cost as much as all that, since each source's timeline
 is a separate trip to memory. So this design cannot go much below 150 ms on these cores, and it takes 470. The first version took 730. A thousand questions a second needs about 100.
 For `over`, that takes something that shares work between questions, as totals do for levels.
 

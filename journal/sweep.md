@@ -23,7 +23,7 @@ And it needs about 1 KB, so even with every trip overlapped it cannot take under
   so what small questions need is also what stays.
 - **Fewer lines.** A page and its heads are one piece of memory. Pages with the same sources share one handle, where 256 bytes were compared, and small whole numbers share their bases.
 - **A day in one addition,** if it lies within a bucket.
-- **Words.** Cells of up to 13 bits are kept as 16-bit lanes, so a row, its sums and its counts fit twelve registers, and no row is stored. `PSHUFB` spreads the changes.
+- **Words.** Heights of up to 13 bits are kept as 16-bit lanes, so a row, its sums and its counts fit twelve registers, and no row is stored. `PSHUFB` spreads the changes.
   The 32-bit path needs `VPERMD`, which is slow on Zen 3. An edge in the second half of a tile is reached backwards from the next checkpoint.
 - **The newest page first,** so that `last` loads one block of a long bucket and counts the others from their directories.
 

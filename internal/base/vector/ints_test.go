@@ -27,13 +27,13 @@ func TestIntegerKernelsAgreeWithThePortableLoops(t *testing.T) {
 			if seed%2 == 0 {
 				v[rng.IntN(n)] = odd[rng.IntN(len(odd))]
 			}
-			scaled, cells, packed := make([]int64, n), make([]int32, n), slices.Repeat([]byte{0xa5}, 4*n+9)
+			scaled, heights, packed := make([]int64, n), make([]int32, n), slices.Repeat([]byte{0xa5}, 4*n+9)
 			scaled = scaled[:ScaleAll(scaled, v, power)]
 			least, greatest := Bounds(ints)
-			sum := Narrow(cells, ints, rng.Int64N(9), rng.Int64())
-			Pack(packed, cells, rng.Int32(), 2<<rng.IntN(5)&^2)
-			return fmt.Sprint(scaled, least, greatest, Changes(ints, rng.Int64N(2)), cells, sum, string(packed),
-				Wider(cells, 4<<rng.IntN(3)))
+			sum := Narrow(heights, ints, rng.Int64N(9), rng.Int64())
+			Pack(packed, heights, rng.Int32(), 2<<rng.IntN(5)&^2)
+			return fmt.Sprint(scaled, least, greatest, Changes(ints, rng.Int64N(2)), heights, sum, string(packed),
+				Wider(heights, 4<<rng.IntN(3)))
 		}
 		accelerated = kernels
 		fast := results()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"unsafe"
 
@@ -273,74 +272,4 @@ func (s *scan) gatherShare(g *group, st *levelStretch, share *level.Share) (comp
 		complete, st.share = st.share, nil
 	}
 	return complete, nil
-}
-
-// countCohorts is countLevels for a snapshot whose sources have not been added to any share.
-func (w *worker) countCohorts(cohorts []*level.Cohort) error {
-	w.levels.BeginCounts(model.Span{})
-	return w.countLevels(cohorts)
-}
-
-// countLevels sets each source's stored readings and counts for a level question. The cohorts have their totals loaded.
-func (w *worker) countLevels(cohorts []*level.Cohort) error {
-	work := &w.levels
-	if !slices.ContainsFunc(work.Sources, untotalled) {
-		for _, c := range cohorts {
-			if err := work.Count(c, w.span); err != nil {
-				return err
-			}
-		}
-	}
-	if slices.ContainsFunc(work.Counts, func(n level.Count) bool { return !n.Known }) {
-		return w.countFromTimelines()
-	}
-	for i := range w.sources {
-		src, n := &w.sources[i], &work.Counts[i]
-		src.stored, src.counts, src.counted = n.Stored, n.Counts, true
-	}
-	return nil
-}
-
-func (w *worker) countFromTimelines() error {
-	if err := w.takeCensus(); err != nil {
-		return err
-	}
-	for i := range w.sources {
-		src, s := &w.sources[i], &w.levels.Sources[i]
-		switch window := s.Window(w.span); {
-		case s.Hold == 0:
-			if err := w.distrustPauses(i); err != nil {
-				return err
-			}
-		case s.Reach() > 0:
-			src.counts, src.counted = src.timeline.Counts(s.Period, s.Life, window), true
-			src.counts.InTail += s.Unseen().Counts(s.Period, window).InTail
-		}
-	}
-	return nil
-}
-
-// distrustPauses counts as a tail's every slot of a source that has no stored reading and is in no full gap.
-func (w *worker) distrustPauses(i int) error {
-	src := &w.sources[i]
-	window, counts := w.span.Intersect(src.life()), w.count(src)
-	if window.Empty() {
-		return nil
-	}
-	slots := window.Whole(src.Period)
-	stored, _, err := w.countWhole(i, slots)
-	if err != nil {
-		return err
-	}
-	retracted, err := w.countRetracted(i, slots)
-	counts.InGaps, counts.AtLeast = 0, 0
-	w.holes = src.timeline.Holes(w.holes[:0], src.life(), window)
-	for _, h := range w.holes {
-		if h.Full(src.Period) {
-			c := h.Counts(src.Period, window)
-			counts.InGaps, counts.AtLeast = counts.InGaps+c.InGaps, counts.AtLeast+c.AtLeast
-		}
-	}
-	counts.InTail = slots.Length()/src.Period - stored + retracted - counts.InGaps
-	return err
 }

@@ -19,10 +19,10 @@
 	VDIVPD Y14, v, v; \
 whole:
 
-// func laneValuesKernel(values *float64, cells *int32, base, factor, power float64) (present uint64)
+// func laneValuesKernel(values *float64, heights *int32, base, factor, power float64) (present uint64)
 TEXT ·laneValuesKernel(SB), NOSPLIT, $0-48
 	MOVQ         values+0(FP), DI
-	MOVQ         cells+8(FP), SI
+	MOVQ         heights+8(FP), SI
 	VBROADCASTSD base+16(FP), Y12
 	SCALING(factor+24(FP), power+32(FP))
 	VPXOR        X11, X11, X11

@@ -18,7 +18,7 @@ type Block struct {
 	tiles    []tile // and one more, with only the checkpoint
 	data     []byte // of the tiles, one after another
 	width    uint8  // of a change, in bits
-	wordBits uint8  // of a cell, if the block is narrow; see words.go
+	wordBits uint8  // of a height, if the block is narrow; see words.go
 	stride   int    // between the masks of two rows, which is 0 if every lane has a change in each
 	// phases has where in its row each lane's readings lie, or for a lane that jitters the earliest.
 	phases  row
@@ -38,7 +38,7 @@ type Block struct {
 
 // tile is up to tileRows rows. Its bytes come in the order of these fields.
 type tile struct {
-	// The checkpoint: the row before the tile, and the sum and the count of the block's cells before it.
+	// The checkpoint: the row before the tile, and the sum and the count of the block's heights before it.
 	row, sum, count         list
 	masks, changes, patches uint32
 	least, greatest         list
@@ -264,7 +264,7 @@ func (l *loader) cutTiles(r *codec.Reader, h *head, b *Block, masks, changes []b
 		raiseKeys(&least, l.rows[1:1+rows], -1, 0, 0)
 		raiseKeys(&greatest, l.rows[1:1+rows], 1, 0, 0)
 		for lane := range Lanes {
-			if least[lane] = -least[lane]; uint32(greatest[lane]) > maxCell || uint32(least[lane]) > maxCell {
+			if least[lane] = -least[lane]; uint32(greatest[lane]) > maxHeight || uint32(least[lane]) > maxHeight {
 				r.Fail()
 				return
 			}

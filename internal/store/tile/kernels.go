@@ -17,12 +17,12 @@ const overread = 4 * Lanes
 
 // tally is the running state of a scan. The kernels know its layout.
 type tally struct {
-	sum, count             row    // of the cells that are passed, from the block's beginning
+	sum, count             row    // of the heights that are passed, from the block's beginning
 	lastSum, lastCount     row    // the same at the last edge
 	bucketSum, bucketCount row    // between the last two edges
-	early                  [1]row // the cells of the last edge's row that lie before it
+	early                  [1]row // the heights of the last edge's row that lie before it
 	key                    row    // the greatest key since the last edge, unsigned
-	cells                  row    // of the row in hand, which is the last that was decoded
+	heights                row    // of the row in hand, which is the last that was decoded
 	rest                   [1]row // those of them that are not passed
 }
 
@@ -92,7 +92,7 @@ var spread = func() (table [256][8]int32) {
 	return table
 }()
 
-// pass adds up all but the last of some rows, and moves the cells of the last whose phase is before offset
+// pass adds up all but the last of some rows, and moves the heights of the last whose phase is before offset
 // to early. It then closes a bucket.
 func (t *tally) pass(rows []row, phases *row, offset int32) {
 	n := len(rows) - 1
@@ -100,17 +100,17 @@ func (t *tally) pass(rows []row, phases *row, offset int32) {
 		passKernel(t, &rows[0], n, phases, offset)
 		return
 	}
-	for i, cell := range &rows[n] {
-		t.early[0][i] = cell & ((phases[i] - offset) >> 31)
-		rows[n][i] = cell - t.early[0][i]
+	for i, height := range &rows[n] {
+		t.early[0][i] = height & ((phases[i] - offset) >> 31)
+		rows[n][i] = height - t.early[0][i]
 	}
 	for r := range rows {
-		cells := &rows[r]
+		heights := &rows[r]
 		if r == n {
-			cells = &t.early[0]
+			heights = &t.early[0]
 		}
-		for i, cell := range cells {
-			t.sum[i], t.count[i] = t.sum[i]+cell, t.count[i]+int32(min(uint32(cell), 1))
+		for i, height := range heights {
+			t.sum[i], t.count[i] = t.sum[i]+height, t.count[i]+int32(min(uint32(height), 1))
 		}
 	}
 	for i := range Lanes {
@@ -119,23 +119,23 @@ func (t *tally) pass(rows []row, phases *row, offset int32) {
 	t.lastSum, t.lastCount = t.sum, t.count
 }
 
-// raiseKeys raises each key to that of its lane's cells: cell × sign + tag, where the tag grows by step with
-// each row. An empty cell has the key 0. So a sign of 1 finds the greatest cell, -1 the least, and a tag
-// above the cells the last.
+// raiseKeys raises each key to that of its lane's heights: height × sign + tag, where the tag grows by step with
+// each row. A height of 0 has the key 0. So a sign of 1 finds the greatest height, -1 the least, and a tag
+// above the heights the last.
 func raiseKeys(keys *row, rows []row, sign, tag, step int32) {
 	if accelerated && len(rows) > 0 {
 		raiseKeysKernel(keys, &rows[0], len(rows), sign, tag, step)
 		return
 	}
 	for r := range rows {
-		for i, cell := range &rows[r] {
-			keys[i] = int32(max(uint32(keys[i]), uint32((cell*sign+tag)&(-cell>>31))))
+		for i, height := range &rows[r] {
+			keys[i] = int32(max(uint32(keys[i]), uint32((height*sign+tag)&(-height>>31))))
 		}
 		tag += step
 	}
 }
 
-// sumRows sets, for each row, the sum of its cells in some lanes, and those of the lanes that have one.
+// sumRows sets, for each row, the sum of its heights in some lanes, and those of the lanes that have one.
 func sumRows(sums []int32, present []uint64, rows []row, keep *row) {
 	if accelerated && len(rows) > 0 {
 		sumRowsKernel(&sums[:len(rows)][0], &present[:len(rows)][0], &rows[0], len(rows), keep)
@@ -143,22 +143,22 @@ func sumRows(sums []int32, present []uint64, rows []row, keep *row) {
 	}
 	for r := range rows {
 		sums[r], present[r] = 0, 0
-		for i, cell := range &rows[r] {
-			cell &= keep[i]
-			sums[r], present[r] = sums[r]+cell, present[r]|uint64(min(cell, 1))<<i
+		for i, height := range &rows[r] {
+			height &= keep[i]
+			sums[r], present[r] = sums[r]+height, present[r]|uint64(min(height, 1))<<i
 		}
 	}
 }
 
-// scale turns a lane's cells into values: (cell + base) × factor / power.
+// scale turns a lane's heights into values: (height + base) × factor / power.
 type scale struct {
 	base          *[Lanes]float64
 	factor, power float64
 }
 
-// value returns the sum of n values of a lane, given that of their cells.
-func (s *scale) value(lane int, cells, n int32) float64 {
-	v := (float64(cells) + float64(float64(n)*s.base[lane%Lanes])) * s.factor
+// value returns the sum of n values of a lane, given that of their heights.
+func (s *scale) value(lane int, heights, n int32) float64 {
+	v := (float64(heights) + float64(float64(n)*s.base[lane%Lanes])) * s.factor
 	if s.power != 1 {
 		v /= s.power
 	}
@@ -179,7 +179,7 @@ var keepLanes = func() (table [16][4]int32) {
 
 // figures is a closed bucket of one block, lane by lane.
 type figures struct {
-	counts, cells *row // the cells are a sum or a key
+	counts, heights *row // the heights are a sum or a key
 	scale
 	// For Last: the time of each reading within its row, and where the rows lie.
 	times        *row
@@ -206,18 +206,18 @@ func (b *Buckets) emit(at int, f *figures, lanes uint64) {
 const fewLanes = 2
 
 func (b *Buckets) emitLane(at int, f *figures, lane int) {
-	cell, n := f.cells[lane], f.counts[lane]
+	height, n := f.heights[lane], f.counts[lane]
 	switch b.Count[at] += float64(n); {
 	case b.Stat == Sum:
-		b.Value[at] += f.value(lane, cell, n)
+		b.Value[at] += f.value(lane, height, n)
 	case n == 0:
 	case b.Stat == Min:
-		b.Value[at] = min(b.Value[at], f.value(lane, -cell, 1))
+		b.Value[at] = min(b.Value[at], f.value(lane, -height, 1))
 	case b.Stat == Max:
-		b.Value[at] = max(b.Value[at], f.value(lane, cell, 1))
+		b.Value[at] = max(b.Value[at], f.value(lane, height, 1))
 	case b.Stat == Last:
-		if time := f.start + int64(uint32(cell)>>cellBits)*f.width + int64(f.times[lane]); time >= b.Time[at] {
-			b.Value[at], b.Time[at] = f.value(lane, cell&(1<<cellBits-1), 1), time
+		if time := f.start + int64(uint32(height)>>heightBits)*f.width + int64(f.times[lane]); time >= b.Time[at] {
+			b.Value[at], b.Time[at] = f.value(lane, height&(1<<heightBits-1), 1), time
 		}
 	}
 }

@@ -128,31 +128,31 @@ all:
 	VMOVDQU (tally_sum+at)(DI), s; \
 	VMOVDQU (tally_count+at)(DI), c
 
-// ADD_CELLS adds the cells in Y8. Y14 is all ones.
-#define ADD_CELLS(s, c) \
+// ADD_HEIGHTS adds the heights in Y8. Y14 is all ones.
+#define ADD_HEIGHTS(s, c) \
 	VPADDD  Y8, s, s;    \
 	VPMINUD Y14, Y8, Y8; \
 	VPADDD  Y8, c, c
 
 #define ADD_ROW(at, s, c) \
 	VMOVDQU at(SI), Y8; \
-	ADD_CELLS(s, c)
+	ADD_HEIGHTS(s, c)
 
 // CLOSE splits the edge's row by the offset in Y15, and closes the bucket.
 #define CLOSE(at, s, c) \
-	VPCMPGTD at(DX), Y15, Y9;                  \
-	VPAND    at(SI), Y9, Y8;                   \
-	VPANDN   at(SI), Y9, Y9;                   \
-	VMOVDQU  Y9, at(SI);                       \
-	VMOVDQU  Y8, (tally_early+at)(DI);         \
-	ADD_CELLS(s, c);                           \
-	VPSUBD   (tally_lastSum+at)(DI), s, Y8;    \
-	VPSUBD   (tally_lastCount+at)(DI), c, Y9;  \
-	VMOVDQU  Y8, (tally_bucketSum+at)(DI);     \
-	VMOVDQU  Y9, (tally_bucketCount+at)(DI);   \
-	VMOVDQU  s, (tally_sum+at)(DI);            \
-	VMOVDQU  s, (tally_lastSum+at)(DI);        \
-	VMOVDQU  c, (tally_count+at)(DI);          \
+	VPCMPGTD at(DX), Y15, Y9;                 \
+	VPAND    at(SI), Y9, Y8;                  \
+	VPANDN   at(SI), Y9, Y9;                  \
+	VMOVDQU  Y9, at(SI);                      \
+	VMOVDQU  Y8, (tally_early+at)(DI);        \
+	ADD_HEIGHTS(s, c);                        \
+	VPSUBD   (tally_lastSum+at)(DI), s, Y8;   \
+	VPSUBD   (tally_lastCount+at)(DI), c, Y9; \
+	VMOVDQU  Y8, (tally_bucketSum+at)(DI);    \
+	VMOVDQU  Y9, (tally_bucketCount+at)(DI);  \
+	VMOVDQU  s, (tally_sum+at)(DI);           \
+	VMOVDQU  s, (tally_lastSum+at)(DI);       \
+	VMOVDQU  c, (tally_count+at)(DI);         \
 	VMOVDQU  c, (tally_lastCount+at)(DI)
 
 // func passKernel(t *tally, rows *row, n int, phases *row, offset int32)
@@ -233,8 +233,8 @@ done:
 	VZEROUPPER
 	RET
 
-// KEEP32 adds the kept cells of four vectors to Y8, and leaves in a register a bit for each that is not 0.
-// Packing keeps a cell above 0, and Y13 undoes the way in which it mixes the lanes.
+// KEEP32 adds the kept heights of four vectors to Y8, and leaves in a register a bit for each that is not 0.
+// Packing keeps a height above 0, and Y13 undoes the way in which it mixes the lanes.
 #define KEEP32(at, a, b, c, d, bits) \
 	VPAND     at(SI), a, Y9;        \
 	VPAND     (at+32)(SI), b, Y10;  \
@@ -303,7 +303,7 @@ loop:
 	VADDPD    (R8)(BX*8), Y0, Y2;  \
 	VMOVUPD   Y2, (R8)(BX*8)
 
-// SCALE turns the cells in Y1, with their bases, into values. R12 is 0 if the power is 1.
+// SCALE turns the heights in Y1, with their bases, into values. R12 is 0 if the power is 1.
 #define SCALE(whole) \
 	VMULPD Y13, Y1, Y1; \
 	TESTQ  R12, R12;    \
@@ -332,7 +332,7 @@ TEXT ·emitKernel(SB), NOSPLIT, $0-48
 	MOVQ         values+0(FP), DI
 	MOVQ         counts+8(FP), R8
 	MOVQ         f+24(FP), R13
-	MOVQ         figures_cells(R13), SI
+	MOVQ         figures_heights(R13), SI
 	MOVQ         figures_counts(R13), DX
 	MOVQ         (figures_scale+scale_base)(R13), R9
 	MOVQ         lanes+32(FP), R10
@@ -361,7 +361,7 @@ TEXT ·emitKernel(SB), NOSPLIT, $0-48
 last:
 	COUNT
 	VPMOVZXDQ X1, Y3
-	VPSRLQ    $const_cellBits, Y3, Y3
+	VPSRLQ    $const_heightBits, Y3, Y3
 	VPMULUDQ  Y12, Y3, Y3
 	VPMOVSXDQ (R13)(BX*4), Y4
 	VPADDQ    Y11, Y3, Y3
@@ -372,8 +372,8 @@ last:
 	VPANDN    Y0, Y5, Y0              // the lanes that have one, and no later one in the table
 	VBLENDVPD Y0, Y3, Y4, Y4
 	VMOVDQU   Y4, (CX)(BX*8)
-	VPSLLD    $(32-const_cellBits), X1, X1
-	VPSRLD    $(32-const_cellBits), X1, X1
+	VPSLLD    $(32-const_heightBits), X1, X1
+	VPSRLD    $(32-const_heightBits), X1, X1
 	VCVTDQ2PD X1, Y1
 	VADDPD    (R9)(BX*8), Y1, Y1
 	SCALE(wholeLast)

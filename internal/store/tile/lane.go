@@ -86,18 +86,18 @@ func (c *cursor) appendLane(out *Readings, tile, lane int) {
 	b := c.block
 	t, rows := &b.tiles[tile], c.rowsOf(tile)
 	changes, masks := c.widenChanges(t, rows)
-	var cells [tileRows]int32
-	cell, below, at := t.row.get(b.data, lane), uint64(1)<<lane-1, 0
-	for r := range cells[:rows] {
+	var heights [tileRows]int32
+	height, below, at := t.row.get(b.data, lane), uint64(1)<<lane-1, 0
+	for r := range heights[:rows] {
 		mask := binary.LittleEndian.Uint64(masks[r*b.stride:])
-		cell += changes[at+bits.OnesCount64(mask&below)] & -int32(mask>>(lane%Lanes)&1)
-		cells[r], at = cell, at+bits.OnesCount64(mask)
+		height += changes[at+bits.OnesCount64(mask&below)] & -int32(mask>>(lane%Lanes)&1)
+		heights[r], at = height, at+bits.OnesCount64(mask)
 	}
-	c.appendCells(out, tile, lane, &cells)
+	c.appendHeights(out, tile, lane, &heights)
 }
 
-// appendCells appends the readings that the cells of one lane in a tile stand for.
-func (c *cursor) appendCells(out *Readings, tile, lane int, cells *[tileRows]int32) {
+// appendHeights appends the readings that the heights of one lane in a tile stand for.
+func (c *cursor) appendHeights(out *Readings, tile, lane int, heights *[tileRows]int32) {
 	h, b, rows, n := c.head, c.block, c.rowsOf(tile), len(out.Times)
 	times, values := slices.Grow(out.Times, rows)[:n+rows], slices.Grow(out.Values, rows)[:n+rows]
 	var offsets [tileRows]int32
@@ -108,9 +108,9 @@ func (c *cursor) appendCells(out *Readings, tile, lane int, cells *[tileRows]int
 	}
 	time, width := h.start+int64(tile*tileRows)*h.width+int64(b.phases[lane]), h.width
 	first, base, factor := n, h.base[lane], h.factor
-	for r, cell := range cells[:rows] {
-		times[n], values[n] = time+int64(offsets[r]), (float64(cell)+base)*factor
-		n, time = n+int(uint32(-cell)>>31), time+width
+	for r, height := range heights[:rows] {
+		times[n], values[n] = time+int64(offsets[r]), (float64(height)+base)*factor
+		n, time = n+int(uint32(-height)>>31), time+width
 	}
 	for i := first; i < n && h.power != 1; i++ {
 		values[i] /= h.power

@@ -29,10 +29,10 @@ const (
 	Lanes     = 64
 	tileRows  = 60
 	blockRows = 12 * tileRows
-	// A cell is a reading's integer less its lane's base, from 1 to maxCell, or 0 for no reading. So the
-	// cells of a block add up within 31 bits, and a cell has room for its row's number above it.
-	maxCell  = math.MaxInt32 / blockRows
-	cellBits = 22
+	// A height is a reading's integer less its lane's base, from 1 to maxHeight, or 0 for no reading. So the
+	// heights of a block add up within 31 bits, and a height has room for its row's number above it.
+	maxHeight  = math.MaxInt32 / blockRows
+	heightBits = 22
 	// looseReadings is the most that a lane has in a loose block.
 	looseReadings = 1024
 )
@@ -150,8 +150,8 @@ func (p *Page) joinBlocks() {
 			}
 		}
 		for lane := range eachLane(h.lanes) {
-			if cell := h.least.get(p.data, lane); least[lane] == 0 || cell < least[lane] {
-				least[lane] = cell
+			if height := h.least.get(p.data, lane); least[lane] == 0 || height < least[lane] {
+				least[lane] = height
 			}
 			greatest[lane] = max(greatest[lane], h.greatest.get(p.data, lane))
 		}

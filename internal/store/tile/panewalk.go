@@ -7,7 +7,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 )
 
-// paneWalk takes blocks of rows from cut to cut. It spreads no change to its lane. A group's cells before a
+// paneWalk takes blocks of rows from cut to cut. It spreads no change to its lane. A group's heights before a
 // row are those at the tile's checkpoint, and follow from there by the sums of its lanes' changes. Its number
 // of readings, and their bases, follow from where its lanes come and go.
 type paneWalk struct {
@@ -22,10 +22,10 @@ type paneWalk struct {
 	flips   []flip // that are not passed
 	// sums has those of each member, and one more for the lanes that are not wanted.
 	sums [Lanes + 1]runningSums
-	// Of the tile in hand, for each member: its cells before some row, those of the row before, and their changes.
-	tile, at    int
-	cells, last [Lanes]int64
-	steps       [Lanes][tileRows]float64
+	// Of the tile in hand, for each member: its heights before some row, those of the row before, and their changes.
+	tile, at      int
+	heights, last [Lanes]int64
+	steps         [Lanes][tileRows]float64
 }
 
 // paneVisit is a block, and the first cut after the slot of its first reading.
@@ -120,22 +120,22 @@ func (w *paneWalk) run(s *Panes, left int) {
 
 // addWhole adds a block to one pane, from what the directory says of it.
 func (w *paneWalk) addWhole(s *Panes, v *paneVisit) {
-	h, counts, cells := v.head, &w.rows[0], &w.rows[1]
+	h, counts, heights := v.head, &w.rows[0], &w.rows[1]
 	h.count.widen(counts, v.directory)
-	h.sum.widen(cells, v.directory)
+	h.sum.widen(heights, v.directory)
 	for i := range v.members {
 		var count, total int64
 		for lanes := v.members[i].lanes & h.lanes; lanes != 0; lanes &= lanes - 1 {
 			lane := bits.TrailingZeros64(lanes) % Lanes
 			n := int64(counts[lane])
-			count, total = count+n, total+int64(cells[lane])+n*int64(h.base[lane])
+			count, total = count+n, total+int64(heights[lane])+n*int64(h.base[lane])
 			s.Stored[v.of[lane]] += n
 		}
 		s.addToPane(v, i, v.cut, count, total)
 	}
 }
 
-// addToPane adds readings of a block's member to the pane before a cut, given the sum of their cells and bases.
+// addToPane adds readings of a block's member to the pane before a cut, given the sum of their heights and bases.
 func (s *Panes) addToPane(v *paneVisit, member, cut int, count, total int64) {
 	out := &s.out[v.members[member].group]
 	if out.Stored[cut] += count; s.summed {
@@ -155,12 +155,12 @@ func (w *paneWalk) addRows(s *Panes, v *paneVisit) {
 	for cut := v.cut; cut < len(s.cuts) && r < h.rows; cut++ {
 		r = int(min(s.cuts[cut]-origin, int64(h.rows)))
 		if w.passFlips(v, r, s.summed && h.base != byteBases); s.summed {
-			w.passCells(s, v, cut, r)
+			w.passHeights(s, v, cut, r)
 		}
 		for i := range v.members {
 			m := &w.sums[i]
 			count := m.shift + int64(r*bits.OnesCount64(w.present&v.members[i].lanes))
-			total := w.cells[i] + m.baseShift + int64(r)*m.bases
+			total := w.heights[i] + m.baseShift + int64(r)*m.bases
 			if h.base == byteBases {
 				total += count * int64(byteBases[0])
 			}
@@ -208,13 +208,13 @@ func (w *paneWalk) passFlips(v *paneVisit, end int, withBases bool) {
 	}
 }
 
-// passCells sets each member's cells to those before the row of a cut.
-func (w *paneWalk) passCells(s *Panes, v *paneVisit, cut, end int) {
+// passHeights sets each member's heights to those before the row of a cut.
+func (w *paneWalk) passHeights(s *Panes, v *paneVisit, cut, end int) {
 	if b := v.block; w.tile < 0 || end >= min((w.tile+1)*tileRows, v.head.rows) {
 		tile, rows, _ := s.cutTile(v.head, cut)
 		t := &b.tiles[tile]
 		w.tile, w.at = tile, 0
-		if v.sumList(w.cells[:], &t.sum, b.data, &w.rows[0]); rows == 0 {
+		if v.sumList(w.heights[:], &t.sum, b.data, &w.rows[0]); rows == 0 {
 			return
 		}
 		v.sumList(w.last[:], &t.row, b.data, &w.rows[0])
@@ -224,12 +224,12 @@ func (w *paneWalk) passCells(s *Panes, v *paneVisit, cut, end int) {
 		}
 	}
 	for i := range v.members {
-		cells, last := w.cells[i], w.last[i]
+		heights, last := w.heights[i], w.last[i]
 		for _, step := range w.steps[i][w.at : end%tileRows] {
 			last += int64(step)
-			cells += last
+			heights += last
 		}
-		w.cells[i], w.last[i] = cells, last
+		w.heights[i], w.last[i] = heights, last
 	}
 	w.at = end % tileRows
 }

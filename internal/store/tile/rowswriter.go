@@ -13,7 +13,7 @@ import (
 
 // rowsDraft is the memory in which a block of rows is made.
 type rowsDraft struct {
-	cells                       [1 + blockRows]row // after one that is empty
+	heights                     [1 + blockRows]row // after one that is empty
 	columns                     columns            // the same, lane by lane
 	changes                     [(1 + blockRows) * Lanes]int32
 	masks                       [blockRows]uint64
@@ -89,7 +89,7 @@ func (d *rowsDraft) scale(w *Writer, lanes uint64) (suited uint64, places int, f
 			continue
 		}
 		l.least, l.greatest = vector.Bounds(l.ints)
-		if l.greatest-l.least < maxCell {
+		if l.greatest-l.least < maxHeight {
 			suited, needing[l.places] = suited|1<<lane, needing[l.places]+1
 		}
 	}
@@ -110,7 +110,7 @@ func (d *rowsDraft) scale(w *Writer, lanes uint64) (suited uint64, places int, f
 	for lane := range eachLane(suited) {
 		l := &d.lanes[lane]
 		l.factor /= factor
-		if l.least, l.greatest = l.least*l.factor, l.greatest*l.factor; l.greatest-l.least >= maxCell {
+		if l.least, l.greatest = l.least*l.factor, l.greatest*l.factor; l.greatest-l.least >= maxHeight {
 			suited &^= 1 << lane
 		}
 	}
@@ -142,7 +142,7 @@ func (d *rowsDraft) chooseBases(lanes uint64) {
 	}
 }
 
-// fill sets the cells, and what describes each lane's cells and times. It returns the lanes that jitter.
+// fill sets the heights, and what describes each lane's heights and times. It returns the lanes that jitter.
 func (d *rowsDraft) fill(w *Writer, lanes uint64, start, width int64, rows int) (jittered uint64) {
 	d.phases, d.reaches, d.offsets = d.phases[:0], d.reaches[:0], d.offsets[:0]
 	for lane := range d.columns {
@@ -158,11 +158,11 @@ func (d *rowsDraft) fill(w *Writer, lanes uint64, start, width int64, rows int) 
 			jittered |= 1 << lane
 		}
 	}
-	transpose(d.cells[1:], &d.columns, rows)
+	transpose(d.heights[1:], &d.columns, rows)
 	return jittered
 }
 
-// fillEven sets the cells of a lane whose runs have a reading in every row.
+// fillEven sets the heights of a lane whose runs have a reading in every row.
 func (d *rowsDraft) fillEven(lane int, runs []model.Fact, start, width int64) {
 	l := &d.lanes[lane]
 	d.sum[lane] = 0
@@ -171,18 +171,18 @@ func (d *rowsDraft) fillEven(lane int, runs []model.Fact, start, width int64) {
 	}
 }
 
-// fillUneven sets the cells and the times of any lane, and tells whether it jitters.
+// fillUneven sets the heights and the times of any lane, and tells whether it jitters.
 func (d *rowsDraft) fillUneven(lane int, times []int64, start, width int64, rows int) bool {
 	l := &d.lanes[lane]
-	var cells, offsets [blockRows]int32
-	d.sum[lane] = vector.Narrow(cells[:], l.ints, l.factor, l.base)
+	var heights, offsets [blockRows]int32
+	d.sum[lane] = vector.Narrow(heights[:], l.ints, l.factor, l.base)
 	earliest, latest := int64(math.MaxInt64), int64(0)
 	for i, r, begins := 0, 0, start; i < len(times); i, r, begins = i+1, r+1, begins+width {
 		offset := times[i] - begins
 		if offset >= width {
 			r, begins, offset = r+int(offset/width), begins+offset-offset%width, offset%width
 		}
-		d.columns[lane][r], offsets[r] = cells[i], int32(offset)
+		d.columns[lane][r], offsets[r] = heights[i], int32(offset)
 		earliest, latest = min(earliest, offset), max(latest, offset)
 	}
 	if d.phases = append(d.phases, earliest); earliest == latest {
@@ -197,13 +197,13 @@ func (d *rowsDraft) fillUneven(lane int, times []int64, start, width int64, rows
 	return true
 }
 
-// appendChanges appends the cells, as the changes from row to row.
+// appendChanges appends the heights, as the changes from row to row.
 func (d *rowsDraft) appendChanges(dst []byte, h *head) []byte {
-	n := differences(d.changes[:], d.masks[:], d.cells[:1+h.rows], 0)
-	// Where nearly every cell changes, the masks cost more than they save.
+	n := differences(d.changes[:], d.masks[:], d.heights[:1+h.rows], 0)
+	// Where nearly every height changes, the masks cost more than they save.
 	masked := 100*n <= 85*h.rows*bits.OnesCount64(h.lanes)
 	if !masked {
-		n = differences(d.changes[:], d.masks[:], d.cells[:1+h.rows], h.lanes)
+		n = differences(d.changes[:], d.masks[:], d.heights[:1+h.rows], h.lanes)
 	}
 	changes, masks := d.changes[:n], d.plain[:0]
 	width, patches := chooseWidth(changes)

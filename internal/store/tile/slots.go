@@ -31,7 +31,7 @@ type Slots struct {
 	wholeRows
 	grouper
 	period int64
-	// steps has, for each member and each row of a block, how the sum of its cells and bases differs from the
+	// steps has, for each member and each row of a block, how the sum of its heights and bases differs from the
 	// row before. The last is for the lanes that are not wanted.
 	steps  [][blockRows]float64
 	single Readings

@@ -173,7 +173,7 @@ func (s *sweep) visit(t *Table, v *visit) {
 	}
 	slotted, begins := t.slotted(h), h.start+int64(v.tile)*tileRows*h.width
 	for e := v.edge; e == v.edge || e < v.end; e++ {
-		var rows int // that have a cell before the edge
+		var rows int // that have a height before the edge
 		var offset int32
 		if e < v.end {
 			since := t.edges[e] - begins
@@ -183,7 +183,7 @@ func (s *sweep) visit(t *Table, v *visit) {
 			s.moveTo(v.tile, rows, math.MaxInt32)
 		} else if s.moveTo(v.tile, rows+1, offset); slotted {
 			late := nonzero(&s.rest[0])
-			v.columns.addTo(&t.Cut[e].Early, nonzero(&s.cells)&^late)
+			v.columns.addTo(&t.Cut[e].Early, nonzero(&s.heights)&^late)
 			v.columns.addTo(&t.Cut[e].Late, late)
 		}
 		if e > 0 {
@@ -211,7 +211,7 @@ func (s *sweep) enter(v *visit, stat Stat) {
 	t := &b.tiles[v.tile]
 	s.restart(t)
 	if s.at, s.rest[0] = 0, (row{}); v.rows > 0 || stat == Last {
-		t.row.widen(&s.cells, b.data)
+		t.row.widen(&s.heights, b.data)
 	}
 	if s.used, s.masks = int(t.skip), b.data[t.masks:]; v.rows > 0 && b.inWords() {
 		s.words.widen(b, t, 0, s.used+changesIn(s.masks, b.stride, v.rows))
@@ -219,7 +219,7 @@ func (s *sweep) enter(v *visit, stat Stat) {
 		s.widenChanges(t, v.rows)
 	}
 	if stat == Last && v.tile > 0 { // a lane's last reading is mostly in the last row
-		raiseKeys(&s.key, unsafe.Slice(&s.cells, 1), 1, tagOf(min(v.tile*tileRows, v.head.rows)-1), 0)
+		raiseKeys(&s.key, unsafe.Slice(&s.heights, 1), 1, tagOf(min(v.tile*tileRows, v.head.rows)-1), 0)
 	}
 }
 
@@ -228,15 +228,15 @@ func (s *sweep) enterBackwards(v *visit) {
 	b, rows := v.block, s.rowsOf(v.tile)
 	t, next := &b.tiles[v.tile], &b.tiles[v.tile+1]
 	s.restart(next)
-	next.row.widen(&s.cells, b.data)
+	next.row.widen(&s.heights, b.data)
 	masks := b.data[t.masks:]
 	s.words.widen(b, t, int(t.n)-changesIn(masks[v.rows*b.stride:], b.stride, rows-v.rows), int(t.n))
 	s.backwards(b, masks, rows-1, v.rows-1, &s.words, int(t.n))
 	s.at = v.rows
 }
 
-// tagOf returns what the keys for Last have above the cells of a block's row.
-func tagOf(row int) int32 { return int32(uint32(row) << cellBits) }
+// tagOf returns what the keys for Last have above the heights of a block's row.
+func tagOf(row int) int32 { return int32(uint32(row) << heightBits) }
 
 // moveTo closes a bucket at an offset in the last of so many rows of the tile in hand.
 func (s *sweep) moveTo(tile, rows int, offset int32) {
@@ -251,9 +251,9 @@ func (s *sweep) moveTo(tile, rows int, offset int32) {
 		s.used += s.forwards(s.block, &s.move, s.words[s.used:])
 	default:
 		passed = s.cursor.rows[:1+s.move.rows]
-		passed[0] = s.cells
+		passed[0] = s.heights
 		expand(passed, s.masks, s.stride, s.changes[s.used:])
-		passed[0], s.cells = s.rest[0], passed[s.move.rows]
+		passed[0], s.heights = s.rest[0], passed[s.move.rows]
 		s.used += changesIn(s.masks, s.stride, s.move.rows)
 	}
 	s.pass(passed, s.phasesAt(tile*tileRows+rows-1, offset), offset)
@@ -306,7 +306,7 @@ func (s *sweep) findLast(v *visit, beganBefore bool) {
 	s.times = b.phases
 	for i := range b.jitters {
 		j := &b.jitters[i]
-		s.times[j.lane%Lanes] += b.offset(j, int(uint32(s.key[j.lane%Lanes])>>cellBits))
+		s.times[j.lane%Lanes] += b.offset(j, int(uint32(s.key[j.lane%Lanes])>>heightBits))
 	}
 }
 
@@ -322,7 +322,7 @@ func (s *sweep) lookBack(tile int, lanes uint64) {
 		if found, rows := lanes&differing(&c.rows[0], &c.rows[1]), s.rowsOf(i); found != 0 {
 			c.block, lanes = s.block, lanes&^found
 			c.decode(&tiles[i], rows)
-			raiseKeys(&s.key, c.rows[1:1+rows], 1, tagOf(i*tileRows), 1<<cellBits)
+			raiseKeys(&s.key, c.rows[1:1+rows], 1, tagOf(i*tileRows), 1<<heightBits)
 			c.block = nil
 		}
 	}
@@ -331,17 +331,17 @@ func (s *sweep) lookBack(tile int, lanes uint64) {
 // emit adds the bucket that was closed.
 func (s *sweep) emit(t *Table, v *visit, bucket int) {
 	h, c := v.head, v.columns
-	f := figures{counts: &s.bucketCount, cells: &s.bucketSum, scale: h.scale, times: &s.times, start: h.start, width: h.width}
+	f := figures{counts: &s.bucketCount, heights: &s.bucketSum, scale: h.scale, times: &s.times, start: h.start, width: h.width}
 	if t.Stat > Sum {
-		f.cells = &s.key
+		f.heights = &s.key
 	}
 	if c.packed {
 		pack(&s.packed[0], f.counts, c.lanes)
-		pack(&s.packed[1], f.cells, c.lanes)
+		pack(&s.packed[1], f.heights, c.lanes)
 		if t.Stat == Last {
 			pack(&s.packed[2], f.times, c.lanes)
 		}
-		f.counts, f.cells, f.times, f.base = &s.packed[0], &s.packed[1], &s.packed[2], c.packBases(h.base)
+		f.counts, f.heights, f.times, f.base = &s.packed[0], &s.packed[1], &s.packed[2], c.packBases(h.base)
 	}
 	lanes := c.shifted(h.lanes)
 	for _, shift := range c.shifts {

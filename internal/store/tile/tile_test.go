@@ -275,8 +275,8 @@ func TestPanesAddUpTheReadings(t *testing.T) {
 	}
 }
 
-// The wider the cells, the fewer rows a kernel can add up in its words.
-func TestKernelsAddUpTheWidestCellsOfEachSize(t *testing.T) {
+// The wider the heights, the fewer rows a kernel can add up in its words.
+func TestKernelsAddUpTheWidestHeightsOfEachSize(t *testing.T) {
 	for size := leastBits; size <= mostBits+1; size++ {
 		rng, w := rand.New(rand.NewPCG(uint64(size), 5)), Writer{Day: day}
 		s := &sample{period: 30_000, span: model.Span{From: day, To: day + 200*30_000}}

@@ -2,10 +2,10 @@ package tile
 
 // This file has the writer's loops over rows, each in a portable form and in AVX2.
 
-// columns is the cells of a block, lane by lane.
+// columns is the heights of a block, lane by lane.
 type columns [Lanes][blockRows]int32
 
-// transpose sets the first n rows to the cells of some columns. It may set further ones, up to a multiple of 4.
+// transpose sets the first n rows to the heights of some columns. It may set further ones, up to a multiple of 4.
 func transpose(rows []row, c *columns, n int) {
 	if accelerated {
 		_ = rows[(n+3)&^3-1]
@@ -28,8 +28,8 @@ func differences(changes []int32, masks []uint64, rows []row, always uint64) (n 
 	}
 	for r := range rows[1:] {
 		masks[r] = 0
-		for lane, cell := range &rows[r+1] {
-			if change := cell - rows[r][lane]; change != 0 || always>>lane&1 != 0 {
+		for lane, height := range &rows[r+1] {
+			if change := height - rows[r][lane]; change != 0 || always>>lane&1 != 0 {
 				changes[n], masks[r], n = change, masks[r]|1<<lane, n+1
 			}
 		}

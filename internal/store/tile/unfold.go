@@ -4,7 +4,7 @@ import (
 	"math/bits"
 )
 
-// Unfolded holds every cell of a page's blocks, for a merge that reads one lane after another. Picking each lane's
+// Unfolded holds every height of a page's blocks, for a merge that reads one lane after another. Picking each lane's
 // changes out of everyone's takes several times as long.
 type Unfolded struct {
 	page   *Page
@@ -19,7 +19,7 @@ const (
 	unfoldedLanes = 4
 )
 
-// rows returns the cells of block i of a page, which is the cursor's, or nil. So does a nil Unfolded.
+// rows returns the heights of block i of a page, which is the cursor's, or nil. So does a nil Unfolded.
 func (u *Unfolded) rows(p *Page, i int, c *cursor) *[blockRows]row {
 	if u == nil || i >= unfoldedBlocks || bits.OnesCount64(c.head.lanes) < unfoldedLanes {
 		return nil
@@ -38,13 +38,13 @@ func (u *Unfolded) rows(p *Page, i int, c *cursor) *[blockRows]row {
 	return u.blocks[i]
 }
 
-// appendUnfolded is appendLane for the tiles from first to last of a block whose cells are known.
+// appendUnfolded is appendLane for the tiles from first to last of a block whose heights are known.
 func (c *cursor) appendUnfolded(out *Readings, rows *[blockRows]row, first, last, lane int) {
-	var cells [tileRows]int32
+	var heights [tileRows]int32
 	for tile := first; tile <= last; tile++ {
 		for r, some := 0, (*[tileRows]row)(rows[tile*tileRows:]); r < tileRows; r++ {
-			cells[r] = some[r][lane&(Lanes-1)]
+			heights[r] = some[r][lane&(Lanes-1)]
 		}
-		c.appendCells(out, tile, lane, &cells)
+		c.appendHeights(out, tile, lane, &heights)
 	}
 }

@@ -5,15 +5,15 @@ import (
 	"math/bits"
 )
 
-// Most blocks are narrow: their cells are so small that a kernel can keep a whole row, its sums and its counts
+// Most blocks are narrow: their heights are so small that a kernel can keep a whole row, its sums and its counts
 // in registers, as words of 16 bits. It can also undo rows from the next checkpoint, which halves the mean way
 // to an edge. Other blocks, and processors without the kernels, decode rows into memory and then add them up.
 
-// The cells of a narrow block have from leastBits to mostBits. The other bits of a word make room for the sum of
+// The heights of a narrow block have from leastBits to mostBits. The other bits of a word make room for the sum of
 // several rows, or for the number of a row.
 const leastBits, mostBits = 11, 13
 
-// wordBits returns the bits of a narrow block with some greatest cell and width of changes, or 0 if it is not narrow.
+// wordBits returns the bits of a narrow block with some greatest height and width of changes, or 0 if it is not narrow.
 func wordBits(greatest int32, width uint8) uint8 {
 	if greatest >= 1<<mostBits || width > 16 {
 		return 0

@@ -59,7 +59,8 @@ words:
 	VMOVDQU 32(SI), Y1
 	PUT32(64, words)
 
-// EACH applies a macro to each quarter of a row: its offset among 32-bit numbers, its cells, its sums or keys, and its counts.
+// EACH applies a macro to each quarter of a row: its offset among 32-bit numbers, its heights, its sums or keys,
+// and its counts.
 #define EACH(do) do(0, Y0, Y4, Y8); do(64, Y1, Y5, Y9); do(128, Y2, Y6, Y10); do(192, Y3, Y7, Y11)
 
 #define NARROW(field, at, v) \
@@ -67,34 +68,34 @@ words:
 	VPACKUSDW (field+at+32)(DI), v, v; \
 	VPERMQ    $0xd8, v, v
 
-#define LOAD_CELLS(at, cells, sum, count) NARROW(tally_cells, at, cells)
-#define LOAD_REST(at, cells, sum, count) NARROW(tally_rest, at, cells)
+#define LOAD_HEIGHTS(at, heights, sum, count) NARROW(tally_heights, at, heights)
+#define LOAD_REST(at, heights, sum, count) NARROW(tally_rest, at, heights)
 
-#define CLEAR(at, cells, sum, count) \
+#define CLEAR(at, heights, sum, count) \
 	VPXOR sum, sum, sum; \
 	VPXOR count, count, count
 
 // Y13 has 1 in each word.
-#define COUNT(cells, count) \
-	VPMINUW Y13, cells, Y12; \
+#define COUNT(heights, count) \
+	VPMINUW Y13, heights, Y12; \
 	VPADDW  Y12, count, count
 
-#define ADD(at, cells, sum, count) \
-	VPADDW cells, sum, sum; \
-	COUNT(cells, count)
+#define ADD(at, heights, sum, count) \
+	VPADDW heights, sum, sum; \
+	COUNT(heights, count)
 
 // Y14 has the sign.
-#define RAISE(at, cells, key, count) \
-	VPSIGNW Y14, cells, Y12; \
-	VPMAXUW Y12, key, key;   \
-	COUNT(cells, count)
+#define RAISE(at, heights, key, count) \
+	VPSIGNW Y14, heights, Y12; \
+	VPMAXUW Y12, key, key;     \
+	COUNT(heights, count)
 
-// Y14 has the number of the row, above the cells.
-#define RAISE_TAGGED(at, cells, key, count) \
-	VPADDW  Y14, cells, Y12; \
-	VPSIGNW cells, Y12, Y12; \
-	VPMAXUW Y12, key, key;   \
-	COUNT(cells, count)
+// Y14 has the number of the row, above the heights.
+#define RAISE_TAGGED(at, heights, key, count) \
+	VPADDW  Y14, heights, Y12; \
+	VPSIGNW heights, Y12, Y12; \
+	VPMAXUW Y12, key, key;     \
+	COUNT(heights, count)
 
 // SPREAD moves the next changes to the lanes of two bytes of the mask, in Y15.
 #define SPREAD(at) \
@@ -112,23 +113,23 @@ words:
 	ADDL        AX, BX;                    \
 	LEAQ        (DX)(BX*2), DX
 
-#define CHANGE(at, cells, sum, count) \
+#define CHANGE(at, heights, sum, count) \
 	SPREAD(at); \
-	VPADDW Y15, cells, cells
+	VPADDW Y15, heights, heights
 
-#define CHANGE_ALL(at, cells, sum, count) VPADDW (at/2)(DX), cells, cells
+#define CHANGE_ALL(at, heights, sum, count) VPADDW (at/2)(DX), heights, heights
 
-#define UNDO(at, cells, sum, count) \
+#define UNDO(at, heights, sum, count) \
 	SPREAD(at); \
-	VPSUBW Y15, cells, cells
+	VPSUBW Y15, heights, heights
 
-#define UNDO_ALL(at, cells, sum, count) VPSUBW (at/2)(DX), cells, cells
+#define UNDO_ALL(at, heights, sum, count) VPSUBW (at/2)(DX), heights, heights
 
 // FORWARDS takes the rest of the row in hand, and then every row that it decodes but the last. Step comes between rows.
 #define FORWARDS(take, step, row, all, next, done) \
-	EACH(LOAD_REST);  \
-	EACH(take);       \
-	EACH(LOAD_CELLS); \
+	EACH(LOAD_REST);    \
+	EACH(take);         \
+	EACH(LOAD_HEIGHTS); \
 row:                  \
 	CMPQ (SI), $-1;   \
 	JEQ  all;         \
@@ -165,34 +166,34 @@ done:
 	VMOVDQU Y12, (field+at)(DI);    \
 	VMOVDQU Y15, (field+at+32)(DI)
 
-#define KEEP_CELLS(at, cells, sum, count) \
-	WIDEN(VPMOVZXWD, cells);              \
-	VMOVDQU Y12, (tally_cells+at)(DI);    \
-	VMOVDQU Y15, (tally_cells+at+32)(DI); \
-	VMOVDQU Y12, (tally_rest+at)(DI);     \
+#define KEEP_HEIGHTS(at, heights, sum, count) \
+	WIDEN(VPMOVZXWD, heights);              \
+	VMOVDQU Y12, (tally_heights+at)(DI);    \
+	VMOVDQU Y15, (tally_heights+at+32)(DI); \
+	VMOVDQU Y12, (tally_rest+at)(DI);       \
 	VMOVDQU Y15, (tally_rest+at+32)(DI)
 
-#define KEEP_COUNTS(at, cells, sum, count) WIDEN(VPMOVSXWD, count); JOIN(VPADDD, tally_count, at)
-#define KEEP_SUMS(at, cells, sum, count) WIDEN(VPMOVZXWD, sum); JOIN(VPADDD, tally_sum, at)
-#define KEEP_KEYS(at, cells, key, count) WIDEN(VPMOVSXWD, key); JOIN(VPMAXUD, tally_key, at)
+#define KEEP_COUNTS(at, heights, sum, count) WIDEN(VPMOVSXWD, count); JOIN(VPADDD, tally_count, at)
+#define KEEP_SUMS(at, heights, sum, count) WIDEN(VPMOVZXWD, sum); JOIN(VPADDD, tally_sum, at)
+#define KEEP_KEYS(at, heights, key, count) WIDEN(VPMOVSXWD, key); JOIN(VPMAXUD, tally_key, at)
 
-#define TAKE_SUMS(at, cells, sum, count) \
+#define TAKE_SUMS(at, heights, sum, count) \
 	WIDEN(VPMOVZXWD, sum);       \
 	JOIN(VPSUBD, tally_sum, at); \
 	VPXOR  Y12, Y12, Y12;        \
 	VPSUBW count, Y12, count
 
-// RETAG moves the number of the row to above a cell of 32 bits, and adds the tag in Y14.
+// RETAG moves the number of the row to above a height of 32 bits, and adds the tag in Y14.
 #define RETAG(v) \
-	VPSRLD  cellBits-48(SP), v, Y13;                \
-	VPSLLD  spareBits-64(SP), v, v;                \
-	VPSRLD  spareBits-64(SP), v, v;                \
-	VPSLLD  $const_cellBits, Y13, Y13;             \
-	VPADDD  Y14, Y13, Y13;                         \
-	VPSIGND v, Y13, Y13;                           \
+	VPSRLD  heightBits-48(SP), v, Y13;   \
+	VPSLLD  spareBits-64(SP), v, v;      \
+	VPSRLD  spareBits-64(SP), v, v;      \
+	VPSLLD  $const_heightBits, Y13, Y13; \
+	VPADDD  Y14, Y13, Y13;               \
+	VPSIGND v, Y13, Y13;                 \
 	VPADDD  Y13, v, v
 
-#define KEEP_TAGGED(at, cells, key, count) WIDEN(VPMOVZXWD, key); RETAG(Y12); RETAG(Y15); JOIN(VPMAXUD, tally_key, at)
+#define KEEP_TAGGED(at, heights, key, count) WIDEN(VPMOVZXWD, key); RETAG(Y12); RETAG(Y15); JOIN(VPMAXUD, tally_key, at)
 
 // func wordRowsKernel(t *tally, masks *byte, stride int, changes *int16, n, stat, bits int, tag int32) (used int)
 TEXT ·wordRowsKernel(SB), NOSPLIT, $64-72
@@ -212,7 +213,7 @@ TEXT ·wordRowsKernel(SB), NOSPLIT, $64-72
 
 finish:
 	EACH(KEEP_COUNTS)
-	EACH(KEEP_CELLS)
+	EACH(KEEP_HEIGHTS)
 	SUBQ changes+24(FP), DX
 	SHRQ $1, DX
 	MOVQ DX, used+64(FP)
@@ -234,7 +235,7 @@ extreme:
 last:
 	MOVQ         bits+48(FP), AX
 	VMOVQ        AX, X15
-	VMOVDQU      X15, cellBits-48(SP)
+	VMOVDQU      X15, heightBits-48(SP)
 	VPSLLW       X15, Y13, Y14
 	NEGQ         AX
 	ADDQ         $32, AX
@@ -258,7 +259,7 @@ TEXT ·wordRowsBackKernel(SB), NOSPLIT, $0-56
 	LEAQ ·spreadWords(SB), R8
 	SPLAT(0x00010001, X13, Y13)
 	EACH(CLEAR)
-	EACH(LOAD_CELLS)
+	EACH(LOAD_HEIGHTS)
 
 row:
 	EACH(ADD)
@@ -288,7 +289,7 @@ done:
 	MOVQ AX, used+48(FP)
 	EACH(TAKE_SUMS)
 	EACH(KEEP_COUNTS)
-	EACH(KEEP_CELLS)
+	EACH(KEEP_HEIGHTS)
 	VZEROUPPER
 	RET
 
