@@ -108,11 +108,7 @@ func TestWhatANodeCanNeverHoldIsRefusedWithTheLimit(t *testing.T) {
 		{call{"/api/v1/labels", "match[]=" + huge}, memory},
 		{call{"/api/v1/query", "query=jobs" + huge}, memory},
 	} {
-		want := http.StatusRequestEntityTooLarge
-		if r.path == "/api/v1/query" {
-			want = http.StatusUnprocessableEntity // as Prometheus replies
-		}
-		if status, reply := c.send(r.call); status != want || !strings.Contains(reply, r.limit) {
+		if status, reply := c.send(r.call); status != 413 || !strings.Contains(reply, r.limit) {
 			t.Errorf("%.60s %.60s: %d %.300s", r.path, r.body, status, reply)
 		}
 	}

@@ -39,8 +39,8 @@ func New(engine *expr.Engine, asker func(*http.Request) string) http.Handler {
 	mux := http.NewServeMux()
 	for path, e := range map[string]endpoint{
 		// vmalert sends a step with each instant query, where it means nothing.
-		"query": taking(querying(s.instant), "query", "time", "step", "timeout", "lookback_delta", "limit", "stats"),
-		"query_range": taking(querying(s.ranged),
+		"query": taking(namingSites(s.instant), "query", "time", "step", "timeout", "lookback_delta", "limit", "stats"),
+		"query_range": taking(namingSites(s.ranged),
 			"query", "start", "end", "step", "timeout", "lookback_delta", "limit", "stats"),
 		"labels":              taking(s.labelNames, "match[]", "start", "end", "limit"),
 		"label/{name}/values": taking(s.labelValues, "match[]", "start", "end", "limit"),

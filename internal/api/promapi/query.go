@@ -40,19 +40,23 @@ func (s *server) ranged(r *http.Request) (reply, error) {
 	return s.evaluate(r, f, request, parser.ValueTypeMatrix)
 }
 
-// querying gives the outcome of a query the form that Prometheus's clients need. They show no message with a 413,
-// and have no field for the sites of a token, without which a total would pass for the whole federation's.
-func querying(e endpoint) endpoint {
+// namingSites adds the sites of a token that has some. Without them, its total would pass for the whole federation's.
+func namingSites(e endpoint) endpoint {
 	return func(r *http.Request) (reply, error) {
 		answer, err := e(r)
-		if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Code == wire.CodeTooLarge {
-			return reply{}, wire.Errorf(http.StatusUnprocessableEntity, refusal.Code, "%s", refusal.Message)
-		}
 		if sites, limited := query.SitesOf(r.Context()); limited {
 			answer.Infos = append(answer.Infos, "the token sees only these sites: "+strings.Join(sites, ", "))
 		}
 		return answer, err
 	}
+}
+
+// executionError gives too much work a 422, since Prometheus's clients show no message with a 413.
+func executionError(err error) error {
+	if refusal, ok := errors.AsType[*wire.Error](err); ok && refusal.Code == wire.CodeTooLarge {
+		return wire.Errorf(http.StatusUnprocessableEntity, refusal.Code, "%s", refusal.Message)
+	}
+	return err
 }
 
 // evaluate answers a query whose series are a vector or a matrix, unless its expression has another type.
@@ -73,11 +77,12 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 		return reply{}, err
 	}
 	if _, ranged := expr.Unwrap(request.Expr).(*parser.MatrixSelector); ranged && kind == parser.ValueTypeVector {
-		return s.readings(ctx, request, limit)
+		answer, err := s.readings(ctx, request, limit)
+		return answer, executionError(err)
 	}
 	value, err := s.Evaluate(ctx, request)
 	if err != nil {
-		return reply{}, err
+		return reply{}, executionError(err)
 	}
 	answer, variants := reply{Notes: value.Notes}, expr.Variants(request.Expr)
 	warnOfDoubts(value.Series, &answer)
