@@ -31,7 +31,9 @@ func mixAmendments(sum uint64, s *inventory.Source) uint64 {
 func (s *source) eachAmended(g *model.Grid, visit func(bucket int, c model.Counts, lastFrom int64)) {
 	a := s.Amendments()
 	holes := a.Holes(nil, s.timeline, s.Period, s.life(), g.Span)
-	g.EachTouched(holes, 0, func(i int, last *model.Hole) { visit(i, a.Counts(holes, s.Period, g.Bucket(i)), last.From) })
+	g.EachTouched(holes, 0, func(i int, last *model.Hole) {
+		visit(i, a.Counts(holes, s.Period, g.Bucket(i)), last.From)
+	})
 }
 
 // spreadAmended is [folder.spread] for an amended source.
@@ -39,7 +41,8 @@ func (f *folder) spreadAmended(s *source) {
 	t := &f.touched
 	s.eachAmended(&f.grid, func(i int, c model.Counts, lastFrom int64) {
 		t.Touched, f.shared[f.offset+i] = append(t.Touched, int32(i)), true
-		t.Hidden[i] = model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast, InTail: c.InTail, LastFrom: lastFrom}
+		t.Hidden[i] = model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast,
+			InTail: c.InTail, LastFrom: lastFrom}
 	})
 }
 

@@ -88,7 +88,8 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 	return nil
 }
 
-// spread shares out a source's holes among the buckets from first to end-1, but for those that it leaves to the silences.
+// spread shares out a source's holes among the buckets from first to end-1, but for those that it leaves to the
+// silences.
 func (f *folder) spread(s *source, row uint8, first, end int) {
 	g, t := &f.grid, &f.touched
 	window := model.Span{From: g.Bucket(first).From, To: g.Bucket(end - 1).To}

@@ -8,9 +8,9 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// bucketLanes is one bucket of up to 64 sources, each in a lane. Where a source is regular (see [model.Timeline.Irregular]),
-// its missing readings are the slots that the bucket touches, less those with a stored reading. So its bounds
-// follow from the stored readings alone, for all lanes at once. The kernel knows its layout.
+// bucketLanes is one bucket of up to 64 sources, each in a lane. Where a source is regular (see
+// [model.Timeline.Irregular]), its missing readings are the slots that the bucket touches, less those with a stored
+// reading. So its bounds follow from the stored readings alone, for all lanes at once. The kernel knows its layout.
 type bucketLanes struct {
 	counts, values *[tile.Lanes]float64
 	// least and greatest are the limits, or ones where readings are counted.
@@ -89,7 +89,8 @@ var combiners = [model.AcrossMax + 1]vector.Combiner{model.AcrossMin: vector.Lea
 // addTo adds some lanes to a cell, and tells whether any has a reading missing. Those that are not regular have none.
 func (b *bucketLanes) addTo(c *model.Cell, r model.Reduction, lanes uint64) bool {
 	holed := b.holed & lanes
-	figure, stored, complete := vector.Combine(combiners[r.Across], b.values, b.counts, lanes&^holed, r.Over == model.OverAvg)
+	figure, stored, complete := vector.Combine(combiners[r.Across], b.values, b.counts,
+		lanes&^holed, r.Over == model.OverAvg)
 	if r.Across.AddComplete(c, figure, int64(stored), int32(complete)); holed == 0 {
 		return false
 	}
@@ -153,7 +154,8 @@ func (b *bucketLanes) addSeen(c *model.Cell, r model.Reduction, lanes uint64) {
 
 func (b *bucketLanes) blankCell(r model.Reduction, lanes uint64) *model.Cell {
 	for i := range min(b.made, len(b.blanks)) {
-		if k := &b.blanks[i]; k.lanes == lanes && k.touch == int64(b.touch) && k.inside == b.inside && k.across == r.Across {
+		k := &b.blanks[i]
+		if k.lanes == lanes && k.touch == int64(b.touch) && k.inside == b.inside && k.across == r.Across {
 			return &k.cell
 		}
 	}

@@ -88,7 +88,8 @@ func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
 	defer w.close()
 	p.spareCache(p.cache, w, h.slice, h.left)
 	kept, cohorts, derived := quietCache{p.cache}, w.levels.Cohorts(h.slice.ID), 0
-	for ; !h.left.Empty() && derived < derivedDays && p.room.Load() > 0; h.left.To = model.Floor(h.left.To-1, model.Day) {
+	wanted := func() bool { return !h.left.Empty() && derived < derivedDays && p.room.Load() > 0 }
+	for ; wanted(); h.left.To = model.Floor(h.left.To-1, model.Day) {
 		day := h.left.Intersect(model.Span{From: model.Floor(h.left.To-1, model.Day), To: h.left.To})
 		for i := 0; i < len(cohorts) && w.reader.LatestStamp(day) <= p.settled; i++ {
 			if err := w.levels.Load(ctx, cohorts[i], kept, day); err != nil {
@@ -102,7 +103,8 @@ func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
 }
 
 // spareCache keeps the pages that a worker reads out of the cache, if they are old and would push out others: if
-// it is nearly full, or this node is not home to their shard. It keeps recent ones, which it needs at once when the home fails.
+// it is nearly full, or this node is not home to their shard. It keeps recent ones, which it needs at once when the
+// home fails.
 func (w *Warming) spareCache(c *cache.Cache, reading *worker, slice *inventory.Slice, span model.Span) {
 	if span.To <= w.Recent.From && (w.Rank(slice.Shard) > 0 || c.Used() > c.Size()/10*9) {
 		reading.reader.SpareCache()

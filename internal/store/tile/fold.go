@@ -71,7 +71,8 @@ func (t *Table) planWhole(p *Page, columns *Columns) bool {
 	}
 	span := h.span().Whole(t.Period)
 	bucket := t.bucketOf(span.From)
-	if bucket < 0 || bucket+1 == len(t.edges) || t.edges[bucket+1] < span.To || t.Stat == Last && !columns.superseded(h, bucket) {
+	if bucket < 0 || bucket+1 == len(t.edges) || t.edges[bucket+1] < span.To ||
+		t.Stat == Last && !columns.superseded(h, bucket) {
 		return false
 	}
 	t.sweep.add(visit{head: h, columns: columns, directory: p.wholeData, edge: bucket + 1, countOnly: t.Stat == Last})
@@ -165,6 +166,7 @@ func (t *Table) addWholeLoose(h *head, bucket int, columns *Columns) {
 	for lanes := h.lanes & columns.lanes; lanes != 0; lanes &= lanes - 1 {
 		lane := bits.TrailingZeros64(lanes)
 		l := &h.loose[h.rank(lane)]
-		t.add(bucket*t.Stride+int(columns.of[lane]), l.count, [...]float64{Sum: l.sum, Min: l.least, Max: l.greatest}[t.Stat], 0)
+		t.add(bucket*t.Stride+int(columns.of[lane]), l.count,
+			[...]float64{Sum: l.sum, Min: l.least, Max: l.greatest}[t.Stat], 0)
 	}
 }

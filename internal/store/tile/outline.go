@@ -29,7 +29,8 @@ func (t *Table) AddOutlines(time int64, outlines []codec.Outline, columns *[Lane
 	at := t.bucketOf(time) * t.Stride
 	for i := range outlines {
 		if o := &outlines[i]; o.Count > 0 {
-			t.add(at+columns[o.Slot], o.Count, [...]float64{Sum: o.Sum, Min: o.Least, Max: o.Top, Last: o.Last}[t.Stat], o.LastTime)
+			figure := [...]float64{Sum: o.Sum, Min: o.Least, Max: o.Top, Last: o.Last}[t.Stat]
+			t.add(at+columns[o.Slot], o.Count, figure, o.LastTime)
 		}
 	}
 }

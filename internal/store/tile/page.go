@@ -89,14 +89,8 @@ type looseLane struct {
 	sum, least, greatest float64
 }
 
-// Open reads the directory of a page of the day that begins at some time. It keeps the bytes, and
+// Open has a zero Page read the directory of a page of the day that begins at some time. It keeps the bytes, and
 // appends to them.
-func Open(directory []byte, at codec.Location, day int64) (*Page, error) {
-	p := new(Page)
-	return p, p.Open(directory, at, day)
-}
-
-// Open is the function of that name for a zero Page.
 func (p *Page) Open(directory []byte, at codec.Location, day int64) error {
 	if err := VerifyDirectory(directory); err != nil {
 		return err

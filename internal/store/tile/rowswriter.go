@@ -150,7 +150,8 @@ func (d *rowsDraft) fill(w *Writer, lanes uint64, start, width int64, rows int) 
 	}
 	for lane := range eachLane(lanes) {
 		l := &d.lanes[lane]
-		d.count[lane], d.least[lane], d.greatest[lane] = int32(len(l.ints)), int32(l.least-l.base), int32(l.greatest-l.base)
+		d.count[lane] = int32(len(l.ints))
+		d.least[lane], d.greatest[lane] = int32(l.least-l.base), int32(l.greatest-l.base)
 		if phase, same := w.lanes[lane].phase(start, width); same {
 			d.phases = append(d.phases, phase)
 			d.fillEven(lane, w.lanes[lane].pieces, start, width)
@@ -167,7 +168,8 @@ func (d *rowsDraft) fillEven(lane int, runs []model.Fact, start, width int64) {
 	l := &d.lanes[lane]
 	d.sum[lane] = 0
 	for i, ints := 0, l.ints; i < len(runs); i, ints = i+1, ints[runs[i].Len():] {
-		d.sum[lane] += vector.Narrow(d.columns[lane][(runs[i].Time-start)/width:], ints[:runs[i].Len()], l.factor, l.base)
+		d.sum[lane] += vector.Narrow(d.columns[lane][(runs[i].Time-start)/width:],
+			ints[:runs[i].Len()], l.factor, l.base)
 	}
 }
 

@@ -76,7 +76,8 @@ func (v *visit) locate(stat Stat) {
 		vector.Prefetch(h.base[:])
 	}
 	if b == nil {
-		counts, other := v.directory[h.count.at:h.sum.at], [...]*list{Sum: &h.sum, Min: &h.least, Max: &h.greatest, Last: nil}[stat]
+		counts := v.directory[h.count.at:h.sum.at]
+		other := [...]*list{Sum: &h.sum, Min: &h.least, Max: &h.greatest, Last: nil}[stat]
 		if vector.Prefetch(counts); other != nil {
 			vector.Prefetch(v.directory[other.at:][:packedSize(Lanes, other.width)])
 		}
@@ -120,7 +121,8 @@ func (v *visit) fetch(stat Stat) {
 	}
 	for i := 0; i < len(b.jitters) && stat == Last; i++ {
 		j := &b.jitters[i]
-		vector.Prefetch(b.offsets[int(j.at)+(min(v.tile*tileRows+max(v.rows, 1), v.head.rows)-1)*offsetSize(j.reach):][:1])
+		last := min(v.tile*tileRows+max(v.rows, 1), v.head.rows) - 1
+		vector.Prefetch(b.offsets[int(j.at)+last*offsetSize(j.reach):][:1])
 	}
 }
 
@@ -331,7 +333,8 @@ func (s *sweep) lookBack(tile int, lanes uint64) {
 // emit adds the bucket that was closed.
 func (s *sweep) emit(t *Table, v *visit, bucket int) {
 	h, c := v.head, v.columns
-	f := figures{counts: &s.bucketCount, heights: &s.bucketSum, scale: h.scale, times: &s.times, start: h.start, width: h.width}
+	f := figures{counts: &s.bucketCount, heights: &s.bucketSum, scale: h.scale,
+		times: &s.times, start: h.start, width: h.width}
 	if t.Stat > Sum {
 		f.heights = &s.key
 	}

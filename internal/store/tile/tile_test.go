@@ -64,7 +64,7 @@ func (o opened) Block(i int) (*Block, error) {
 
 // use reads a page in every way, and returns all that it found.
 func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
-	p, err := Open(slices.Clone(bytes[:s.at.Directory]), s.at, day)
+	p, err := openPage(slices.Clone(bytes[:s.at.Directory]), s.at, day)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,9 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 	for stat := Count; stat <= Last; stat++ {
 		ids := s.ids
 		if rng.IntN(3) == 0 {
-			ids = slices.DeleteFunc(slices.Clone(ids), func(id model.SourceID) bool { return id != ids[0] && rng.IntN(3) == 0 })
+			ids = slices.DeleteFunc(slices.Clone(ids), func(id model.SourceID) bool {
+				return id != ids[0] && rng.IntN(3) == 0
+			})
 		}
 		columns.Match(p, ids)
 		grid := facttest.Grid{From: s.span.From + rng.Int64N(40*s.period), To: s.span.To, Step: s.period/2 + rng.Int64N(s.period<<rng.IntN(11))}
@@ -92,7 +94,8 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 		}
 		table.Finish()
 		n := grid.Len() * table.Stride
-		found = append(found, fmt.Sprint(table.Count[:n], table.Value[:min(int(stat), 1)*n], table.Time[:int(stat/Last)*n], table.Cut))
+		found = append(found,
+			fmt.Sprint(table.Count[:n], table.Value[:min(int(stat), 1)*n], table.Time[:int(stat/Last)*n], table.Cut))
 	}
 	columns.Match(p, s.ids)
 	series, err := s.series(p, blocks, s.span, Set{rng.Uint64()})
@@ -116,7 +119,8 @@ func (s *sample) use(bytes []byte, rng *rand.Rand) (found []any, err error) {
 func (s *sample) randomPanes(rng *rand.Rand) (*Panes, []PaneSums) {
 	unit := []int64{1, s.period}[rng.IntN(2)]
 	grid := facttest.Grid{
-		From: s.span.From + model.Floor(rng.Int64N(90*s.period), unit), To: s.span.To - model.Floor(rng.Int64N(9*s.period), unit),
+		From: s.span.From + model.Floor(rng.Int64N(90*s.period), unit),
+		To:   s.span.To - model.Floor(rng.Int64N(9*s.period), unit),
 		Step: model.Ceil(s.period/3+rng.Int64N(s.period<<rng.IntN(12)), unit),
 	}
 	if rng.IntN(3) == 0 { // whole blocks lie in one pane
@@ -190,7 +194,8 @@ func TestKernelsAndPortableLoopsGiveBackWhatWasWritten(t *testing.T) {
 		if !slices.Equal(found[0][len(s.runs):], found[1][len(s.runs):]) {
 			t.Fatalf("seed %d: the kernels and the portable loops disagree", seed)
 		}
-		if p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day); slices.ContainsFunc(p.blocks, func(h head) bool { return h.rows > 0 }) {
+		p, _ := openPage(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
+		if slices.ContainsFunc(p.blocks, func(h head) bool { return h.rows > 0 }) {
 			withRows++
 		}
 	}
@@ -204,7 +209,7 @@ func TestSeriesHaveTheWantedReadings(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 4))
 		s, wanted := newSample(rng), Set{rng.Uint64()}
 		span := model.Span{From: s.span.From + rng.Int64N(70*s.period), To: s.span.To - rng.Int64N(20*s.period)}
-		p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
+		p, _ := openPage(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
 		got, err := s.series(p, opened{p, s.bytes}, span, wanted)
 		if err != nil {
 			t.Fatal(err)
@@ -225,7 +230,7 @@ func TestPanesAddUpTheReadings(t *testing.T) {
 	suited := 0
 	for seed := range uint64(60) {
 		s := newSample(rand.New(rand.NewPCG(seed, 5)))
-		p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
+		p, _ := openPage(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
 		var columns Columns
 		columns.Match(p, s.ids)
 		panes, got := s.randomPanes(rand.New(rand.NewPCG(seed, 6)))
@@ -281,7 +286,8 @@ func TestKernelsAddUpTheWidestHeightsOfEachSize(t *testing.T) {
 		rng, w := rand.New(rand.NewPCG(uint64(size), 5)), Writer{Day: day}
 		s := &sample{period: 30_000, span: model.Span{From: day, To: day + 200*30_000}}
 		for id := range model.SourceID(20) {
-			run := model.Fact{Source: id, Period: s.period, Step: s.period, Epoch: day, Seq: 1, Time: day + int64(id), Values: []float64{0}}
+			run := model.Fact{Source: id, Period: s.period, Step: s.period, Epoch: day,
+				Seq: 1, Time: day + int64(id), Values: []float64{0}}
 			for range 199 {
 				run.Values = append(run.Values, float64(1<<size-2-rng.IntN(2)))
 			}
@@ -310,7 +316,7 @@ func TestSlotsAddUpTheReadings(t *testing.T) {
 		for i := range groups {
 			groups[i] = rng.IntN(3) - 1
 		}
-		p, _ := Open(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
+		p, _ := openPage(slices.Clone(s.bytes[:s.at.Directory]), s.at, day)
 		var columns Columns
 		var got, want, sizes Slots
 		columns.Match(p, s.ids)
@@ -352,7 +358,7 @@ func TestAFinePeriodWithJitterAcrossTheEdgeOfItsStepStillGetsRows(t *testing.T) 
 		w.Add(id, []model.Fact{run}, nil)
 	}
 	bytes, at := w.Finish(nil)
-	p, err := Open(bytes[:at.Directory:at.Directory], at, day)
+	p, err := openPage(bytes[:at.Directory:at.Directory], at, day)
 	if err != nil || slices.ContainsFunc(p.blocks, func(h head) bool { return h.width != 30_000 }) {
 		t.Errorf("got %v, and blocks %+v", err, p.blocks)
 	}
@@ -363,7 +369,7 @@ func (s *sample) mend(bytes []byte) {
 	directory := bytes[:s.at.Directory-4]
 	seal := func() { binary.LittleEndian.PutUint32(bytes[len(directory):], codec.Checksum(directory)) }
 	seal()
-	p, err := Open(slices.Clone(bytes[:s.at.Directory]), s.at, day)
+	p, err := openPage(slices.Clone(bytes[:s.at.Directory]), s.at, day)
 	for i := 0; err == nil && i < len(p.blocks); i++ {
 		h := &p.blocks[i]
 		for at := range len(directory) - 3 {
@@ -397,4 +403,9 @@ func FuzzPage(f *testing.F) {
 			}
 		}
 	})
+}
+
+func openPage(directory []byte, at codec.Location, day int64) (*Page, error) {
+	p := new(Page)
+	return p, p.Open(directory, at, day)
 }

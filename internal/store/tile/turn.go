@@ -20,7 +20,8 @@ func transpose(rows []row, c *columns, n int) {
 }
 
 // differences is the reverse of expand. For each row after the first it sets a mask, of the lanes that differ from the
-// row before or are among always, and lists their changes. It returns how many those are, and needs room for a row more.
+// row before or are among always, and lists their changes. It returns how many those are, and needs room for a row
+// more.
 func differences(changes []int32, masks []uint64, rows []row, always uint64) (n int) {
 	_, _ = changes[len(rows)*Lanes-1], masks[len(rows)-2]
 	if accelerated {

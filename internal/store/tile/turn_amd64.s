@@ -4,7 +4,8 @@
 #define COLUMN (4*const_blockRows)
 #define ROW (4*const_Lanes)
 
-// HALVES loads four rows of a lane into the low half of a register, and those of the fourth lane after it into the high.
+// HALVES loads four rows of a lane into the low half of a register, and those of the fourth lane after it into
+// the high.
 #define HALVES(lane, x, y) \
 	VMOVDQU     (lane*COLUMN)(AX), x; \
 	VINSERTI128 $1, ((lane+4)*COLUMN)(AX), y, y

@@ -71,7 +71,8 @@ func (w *words) patch(patch []byte, from, to int) bool {
 	return from <= index && index < to
 }
 
-// forwards passes the row in hand and all but the last of a move's, in a narrow block. It returns the changes that it used.
+// forwards passes the row in hand and all but the last of a move's, in a narrow block. It returns the changes that it
+// used.
 func (t *tally) forwards(b *Block, m *move, changes []int16) (used int) {
 	for done, most := 0, b.wordRows(); done < m.rows; done += most {
 		used += wordRowsKernel(t, &m.masks[done*b.stride], b.stride, &changes[used], min(m.rows-done, most),
