@@ -29,6 +29,7 @@ func checkAvailability(t *testing.T, archive *client.Client, sources []knownSour
 				}
 				inHoles += overlap(h.Span(), span)
 				givenUp += overlap(model.Span{From: h.From, To: min(h.To, s.givenUp)}, span)
+				givenUp += overlap(h.Span().Intersect(s.lost), span)
 			}
 		}
 		least := float64(g.Reporting + g.Lost)

@@ -18,8 +18,10 @@ import (
 type knownSource struct {
 	machine, site         string
 	period, hold, givenUp int64
-	life                  model.Span
-	taken, sent           []model.Fact
+	// lost is given up too, and lies after givenUp.
+	lost        model.Span
+	life        model.Span
+	taken, sent []model.Fact
 }
 
 // knownSpan has the end of summer time in Europe and in America, and of a month.
@@ -59,6 +61,11 @@ func startKnown(t *testing.T, rng *rand.Rand) (*client.Client, []knownSource) {
 		if i%2 == 0 {
 			s.givenUp = knownSpan.From + rng.Int64N(knownSpan.Length())
 			stream.GivenUp = &s.givenUp
+		}
+		if i%3 == 0 {
+			from := model.Ceil(max(s.givenUp, knownSpan.From)+knownSpan.Length()/8, s.period)
+			s.lost = model.Span{From: from, To: from + 40*s.period}
+			m.GivenUp = map[string][]client.Span{"jobs": {client.Span(s.lost)}}
 		}
 		m.Streams, s.sent = map[string]client.Stream{"jobs": stream}, facttest.Scatter(rng, s.taken)
 		d.Machines = append(d.Machines, m)

@@ -31,7 +31,8 @@ I expected to infer this, and could not.
 
 So the producer says it. A new kind of fact would have changed the log, the day files and the protocol for a label in one report. It is
 instead one time for each stream in the inventory, `given_up`, which nothing else reads. Spans, as for retractions, would be exact for a relay, whose
-sender may still fill an earlier silence. But they grow, and one time is true of what the relay itself holds. A spool declares it only after a loss, only once
+sender may still fill an earlier silence. They were left out at first, because they grow. But one NaN then gave up every earlier silence, so a relay now declares spans. Stopping its one time at
+the first silence was not chosen: no later loss would ever have shown. Losses are stored with the source, since a restart used to forget them. A spool declares it only after a loss, only once
 nothing of the source waits, and at most hourly, since every declaration goes through Raft. The first build looked once a minute whether nothing waited. A real agent
 never declared anything, though the test passed: the loop is woken by each new reading, so it looked just when one did. The loss now falls due when the source drains.
 

@@ -74,5 +74,25 @@ Random stories (a fast sender, a pair and a sum, each out of order) then found t
 end of a stretch, so later ones closed the tail over it, in at least 4 of 30 seeds; lost slots are now a list of their own. A twin's sample in the first
 slot of a stretch was retracted as news, in 2 of 30. And jitter with disorder used up the 64 runs within 80 samples, in 1 of 160.
 
-So a sample that is older than those runs passes for a retry only if its sender has never been faster than its interval. Asking the archive by a write would tell, since it refuses a
-reading in a pause. That was not built: the backlog of a twin that was cut off looks the same, and would retract hours of good data.
+## Asking the archive after all
+
+A sample older than those runs then passed for a retry if its sender had never been fast, and a reading that met the facts of a lost spool was dropped.
+Both left complete time without an acknowledged sample. Write tokens can now read their sites, so the question can be put.
+
+| option | verdict |
+|---|---|
+| retract whatever is not remembered | a replay of last month would destroy last month |
+| ask by a write, which is refused in a pause | it may overtake the first copy in the spool, and start a dispute with itself |
+| ask while the sender waits | the link may be down |
+| keep the times in the source's record | that is rewritten with every sample, and a cap on it is the first option again |
+| keep each time as an entry of the spool, and read the archive later | chosen. It is durable, and bounded as readings are. One that a full spool drops is retracted |
+
+A hole is no answer while other entries of the source wait, since they may close it. A twin's backlog looks like news to the archive, so the relay decides
+that beforehand: it is a copy if another sender has been taken later. The price is that a new sample from a fast sender with a twin passes for a copy, as it
+does among remembered runs. Samples within a run's jitter are now asked about too, where they passed for retries.
+
+## Retractions and restores
+
+A backup has the false facts, and not a later retraction. Nothing tells a producer of a restore, and a write after one succeeds. So the spool keeps accepted
+retractions until they expire, and compares them with the listing once a minute. Only sources that have any are looked up. A machine that the archive lacks is
+not declared for this, since that could take its name before the restore does.

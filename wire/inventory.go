@@ -42,6 +42,9 @@ type Machine struct {
 	// Retracted holds, by metric, spans in which what was written turned out to be false. Their readings
 	// stay stored, but they count as tails for good. Each goes to the term of its time.
 	Retracted map[string][]Span `json:"retracted,omitempty"`
+	// GivenUp is [Stream.GivenUp] for a producer that may still fill earlier holes. It holds, by metric, spans from
+	// which nothing more will come. They are kept as retracted ones are.
+	GivenUp map[string][]Span `json:"given_up,omitempty"`
 }
 
 // Stream declares one metric of a machine.

@@ -579,6 +579,10 @@ components:
           type: object
           description: By metric, the spans whose facts turned out to be false. They count as tails.
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
+        given_up:
+          type: object
+          description: By metric, the spans from which the producer has nothing more to send.
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
         streams:
           type: object
           description: The machine's sources, by metric.

@@ -1,11 +1,6 @@
 package inventory
 
 import (
-	"errors"
-	"fmt"
-	"maps"
-	"slices"
-
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -59,75 +54,4 @@ func carryInterval(s, before *Stream, declared int64) *wire.Error {
 	}
 	s.Interval = 0
 	return declareInterval(s, declared, true)
-}
-
-// retract adds the entry's retracted spans, each to the terms in which it lies.
-func (e *entry) retract() error {
-	for _, metric := range slices.Sorted(maps.Keys(e.in.Retracted)) {
-		id, spans, known := e.metricID(metric), e.in.Retracted[metric], false
-		if slices.ContainsFunc(spans, func(s wire.Span) bool { return s.To > e.now+model.Day }) {
-			return aboutStream(wire.Invalidf("only what has been written can be retracted; end the span by now"),
-				e.in.Name, metric)
-		}
-		for at, m := range e.terms {
-			source, ok := m.Source(id)
-			if known = known || ok; !ok {
-				continue
-			}
-			kept := model.Span{From: max(m.Seam(source.Period), e.base.Horizon), To: source.End}
-			if all := source.retractedWith(spans, kept); len(all) > 0 && !slices.Equal(all, source.retracted()) {
-				source, _ = e.edit(at).Source(id)
-				source.Retraction = &Retraction{all}
-			}
-		}
-		if !known {
-			return wire.Invalidf("machine %q has no stream %q to retract from; check the name", e.in.Name, metric)
-		}
-	}
-	return nil
-}
-
-// retractedWith returns the stream's retracted spans with some more, as far as those lie in a kept span.
-// Earlier ones that have left that span go only if there is news.
-func (s *Stream) retractedWith(more []wire.Span, kept model.Span) []model.Span {
-	var spans []model.Span
-	for _, in := range more {
-		if span := model.Span(in).Intersect(kept); !span.Empty() {
-			spans = append(spans, span.Whole(s.Period))
-		}
-	}
-	spans = model.Union(append(spans, s.retracted()...), wire.MaxRetracted)
-	if slices.Equal(spans, s.retracted()) {
-		return spans
-	}
-	return slices.DeleteFunc(spans, func(span model.Span) bool { return span.To <= kept.From })
-}
-
-// describeRetracted returns what a term lists as retracted.
-func (s *Snapshot) describeRetracted(m *Machine) (byMetric map[string][]wire.Span) {
-	for i := range m.Streams {
-		for _, span := range m.Streams[i].retracted() {
-			if byMetric == nil {
-				byMetric = map[string][]wire.Span{}
-			}
-			metric := s.MetricName(m.Streams[i].Metric)
-			byMetric[metric] = append(byMetric[metric], wire.Span(span))
-		}
-	}
-	return byMetric
-}
-
-func validateRetracted(byMetric map[string][]wire.Span) error {
-	for metric, spans := range byMetric {
-		for _, s := range spans {
-			err := firstError(checkTime("from", &s.From), checkTime("to", &s.To))
-			if err == nil && s.From >= s.To {
-				err = errors.New("a span is empty; give from before to")
-			}
-			if err != nil {
-				return fmt.Errorf("retracted of %.60q: %w", metric, err)
-			}
-		}
-	}
-	return nil
 }

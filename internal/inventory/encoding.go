@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Record is an encoded Change, as it is stored and sent:
@@ -171,9 +172,12 @@ func pack(machines []*Machine) packedMachines {
 			for _, v := range [...]float64{s.Min, s.Max, s.outliers().Lowest, s.outliers().Highest} {
 				key = binary.BigEndian.AppendUint64(key, math.Float64bits(v))
 			}
-			key = binary.AppendVarint(binary.AppendVarint(key, s.Interval), int64(len(s.retracted())))
-			for _, span := range s.retracted() {
-				key = binary.AppendVarint(binary.AppendVarint(key, span.From), span.To)
+			key = binary.AppendVarint(key, s.Interval)
+			for _, spans := range [...][]model.Span{s.retracted(), s.Lost()} {
+				key = binary.AppendVarint(key, int64(len(spans)))
+				for _, span := range spans {
+					key = binary.AppendVarint(binary.AppendVarint(key, span.From), span.To)
+				}
 			}
 		}
 		out.Streams = intern(&p.Streams, streams, key, m.Streams)

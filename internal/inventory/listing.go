@@ -25,7 +25,7 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		Labels:  make(map[string]string, len(m.Labels)),
 		Streams: make(map[string]wire.Stream, len(m.Streams)),
 	}
-	out.Retracted = s.describeRetracted(m)
+	out.Retracted, out.GivenUp = s.describeSpans(retractions, m), s.describeSpans(losses, m)
 	if m.Term() > 1 {
 		out.Since = new(m.Since)
 	}

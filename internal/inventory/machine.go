@@ -46,7 +46,11 @@ type Label struct{ Name, Value string }
 
 // Stream is what is declared about one metric of a machine. Times are in milliseconds.
 type Stream struct {
-	Metric     uint32
+	// These three share a word, which keeps a stream within what [Machine.size] counts for it.
+	Metric  uint32
+	Carried bool // over from the term before
+	Ended   bool // by an end of its own, so it does not carry over
+
 	Period     int64
 	Hold       int64     // a whole number of periods, or 0 if none was declared
 	Start      int64     // the first slot in which it can have taken a reading; see waiting.go
@@ -59,12 +63,11 @@ type Stream struct {
 	Age      int64 // at Start, since Origin; negative if readings wait before that
 	Resumes  int64 // the seam at which a later term takes the metric up, or 0
 	Stranded int64 // when unsaved readings begin that lie before the seam and in no term; mostly 0
-	Carried  bool  // over from the term before
-	Ended    bool  // by an end of its own, so it does not carry over
 
 	Interval   int64       // a whole number of periods, or 0 if none was declared; see [model.Amendments]
 	Retraction *Retraction // nil if nothing is retracted
 	GivenUp    int64       // the producer will send nothing more from before this time; mostly 0
+	Losses     *Losses     // nor from these spans; mostly nil
 }
 
 // Origin returns the beginning of the stream's history, or else its start. All its terms share that.

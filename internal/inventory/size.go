@@ -25,7 +25,7 @@ func (m *Machine) size() int64 {
 	const machineBytes, labelBytes, streamBytes, spanBytes = 256, 64, 160, 16
 	n := machineBytes + len(m.Name) + len(m.Site) + streamBytes*len(m.Streams)
 	for i := range m.Streams {
-		n += spanBytes * len(m.Streams[i].retracted())
+		n += spanBytes * (len(m.Streams[i].retracted()) + len(m.Streams[i].Lost()))
 	}
 	for _, l := range m.Labels {
 		n += labelBytes + len(l.Name) + len(l.Value)

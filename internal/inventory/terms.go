@@ -193,7 +193,7 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	if s.Min > s.Max {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}
-	s.Retraction = nil
+	s.Retraction, s.Losses = nil, nil
 	err := declareHold(&s, cmp.Or(int64(in.Hold), before.Hold), true)
 	return s, cmp.Or(err, carryInterval(&s, before, int64(in.Interval)))
 }

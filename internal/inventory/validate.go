@@ -58,7 +58,7 @@ func validateMachine(m *wire.Machine) error {
 	); err != nil {
 		return err
 	}
-	if err := firstError(validateTerm(m), validateRetracted(m.Retracted)); err != nil {
+	if err := firstError(validateTerm(m), retractions.validate(m.Retracted), losses.validate(m.GivenUp)); err != nil {
 		return err
 	}
 	for name, value := range m.Labels {

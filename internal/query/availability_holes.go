@@ -39,7 +39,7 @@ func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) er
 	for i := range reports {
 		s := a.sources[termName{reports[i].Machine, reports[i].Term}]
 		s.group.givenUp += a.retractedIn(s, s.Start, s.End)
-		if a.givenUp(s) > a.From {
+		if a.givenUp(s) > a.From || s.Losses != nil {
 			names = append(names, s.Machine.Name)
 		}
 	}
@@ -51,18 +51,22 @@ func (a *availability) addGivenUp(ctx context.Context, reports []wire.Report) er
 		for i := range answer.Sources {
 			r := &answer.Sources[i]
 			if s, matched := a.sources[termName{r.Machine, r.Term}]; matched {
-				s.group.givenUp += a.holesBefore(s, r, a.givenUp(s))
+				s.group.givenUp += a.holesGivenUp(s, r)
 			}
 		}
 	}
 	return nil
 }
 
-// holesBefore returns a source's time in holes before an instant, less what is retracted.
-func (a *availability) holesBefore(s servedSource, r *wire.Report, before int64) (time float64) {
+// holesGivenUp returns a source's time in holes that its producer has given up, less what is retracted.
+func (a *availability) holesGivenUp(s servedSource, r *wire.Report) (time float64) {
+	givenUp := model.Union(append(slices.Clone(s.Lost()), model.Span{To: a.givenUp(s)}), wire.MaxRetracted+1)
 	add := func(from, to int64) {
-		to = min(to, before)
-		time += a.timeIn(from, to) - a.retractedIn(s, from, to)
+		for _, span := range givenUp {
+			if span = span.Intersect(model.Span{From: from, To: to}); !span.Empty() {
+				time += a.timeIn(span.From, span.To) - a.retractedIn(s, span.From, span.To)
+			}
+		}
 	}
 	for _, gap := range r.Gaps {
 		add(gap.From, gap.To)

@@ -55,6 +55,7 @@ func TestARestoreCarriesTerms(t *testing.T) {
 		{{
 			Name: "n1", Term: 1, Streams: map[string]client.Stream{"load": {Interval: 3 * period}},
 			Retracted: map[string][]client.Span{"load": {{From: t0 + period, To: t0 + slots*period}}},
+			GivenUp:   map[string][]client.Span{"load": {{From: t0, To: t0 + period}}},
 		}},
 	} {
 		_, err := old.Declare(t.Context(), client.Declaration{Backdate: true, Machines: entries})

@@ -1,15 +1,13 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
-
-	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 )
 
 // A sample that lies inside a stretch cannot be stored, since the archive has been told that nothing
 // was taken there. Mostly it is a retry. If it is not, that stretch is wrongly complete: the relay must
-// retract the slot, and stop joining steps that long. So it remembers which times it has taken.
+// retract the slot, and stop joining steps that long. So it remembers which times it has taken, and
+// has the archive asked about those that it no longer knows to the millisecond.
 
 // beat is count samples of one sender, a step apart give or take slack. A punctual sender needs only one.
 type beat struct{ first, step, count, replica, slack int64 }
@@ -28,9 +26,19 @@ func (b *beat) distance(t int64) int64 {
 // beats are the times of the samples that a source has taken.
 type beats struct {
 	recent []beat
-	// forgotten is the latest time of a beat that has made room. Samples up to then pass for retries, unless
-	// the sender has been faster than its interval: only such a one has samples between two that were joined.
-	forgotten int64
+	// forgotten is the latest time of a beat that has made room, and forgottenReplica its sender, or zero if that
+	// is not known. forgottenOfOthers is the latest such time of any other sender.
+	forgotten, forgottenReplica, forgottenOfOthers int64
+}
+
+func (b *beats) forgetOldest() {
+	last, replica := b.recent[0].last(), b.recent[0].replica
+	if b.recent = b.recent[1:]; replica != b.forgottenReplica && b.forgottenReplica != 0 {
+		b.forgottenOfOthers = max(b.forgottenOfOthers, min(last, b.forgotten))
+	}
+	if last >= b.forgotten {
+		b.forgotten, b.forgottenReplica = last, replica
+	}
 }
 
 const maxBeats = 64
@@ -54,20 +62,28 @@ func (f *feed) noteTaken(s sample) {
 		return
 	}
 	if len(f.recent) == maxBeats {
-		f.forgotten, f.recent = max(f.forgotten, f.recent[0].last()), f.recent[1:]
+		f.forgetOldest()
 	}
 	f.recent = append(f.recent, beat{first: s.time, count: 1, replica: s.replica})
 }
 
-// wasTaken tells whether a sample, or a twin's of that scrape, may have been taken.
+// wasTaken tells whether a sample, or a twin's of that scrape, is known to have been taken.
 func (f *feed) wasTaken(s sample) bool {
-	return s.time <= f.forgotten && !f.hasBeenFaster() || f.twinGave(s) ||
+	return f.twinGave(s) || s.time <= f.forgotten && f.twinWasAhead(s) ||
+		slices.ContainsFunc(f.recent, func(b beat) bool { return b.slack == 0 && b.distance(s.time) == 0 })
+}
+
+func (f *feed) mayHaveBeenTaken(s sample) bool {
+	return s.time <= f.forgotten ||
 		slices.ContainsFunc(f.recent, func(b beat) bool { return b.distance(s.time) <= b.slack })
 }
 
-func (f *feed) hasBeenFaster() bool {
-	fastest := min(f.pace.Pace(f.interval), cmp.Or(int64(f.source.Pace), f.interval))
-	return !cadence.Silent(2*fastest, f.interval)
+// twinWasAhead tells whether a sample has been taken from another sender that is later than this one. For time whose
+// beats are forgotten, that is the only sign of a twin's backlog, which must not retract what the other has given.
+func (f *feed) twinWasAhead(s sample) bool {
+	return s.time <= f.forgottenOfOthers ||
+		s.time <= f.forgotten && f.forgottenReplica != 0 && f.forgottenReplica != s.replica ||
+		slices.ContainsFunc(f.recent, func(b beat) bool { return b.replica != s.replica && s.time <= b.last() })
 }
 
 // twinGave tells whether another sender's sample has been taken within an interval of this one.
@@ -84,6 +100,11 @@ func (f *feed) isAmongBeats(t int64) bool {
 // meetInside deals with a sample that lies inside a stretch.
 func (f *feed) meetInside(s sample) {
 	if f.wasTaken(s) {
+		f.count(old)
+		return
+	}
+	if f.mayHaveBeenTaken(s) {
+		f.tx.Inquire(f.source, s.time)
 		f.count(old)
 		return
 	}

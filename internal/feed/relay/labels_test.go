@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
@@ -64,10 +65,18 @@ func TestPassedLabelsChangeOnlyOnceNoSeriesShowsTheOldValue(t *testing.T) {
 	s.Drained()
 	expectTerms("map[gpu:a100 rack:7]")
 
+	// A change leaves what was set by hand, even in place of another passed label.
+	_, err := s.cluster.Client().Declare(t.Context(), client.Declaration{Machines: []client.Machine{{
+		Name: t.Name(), Term: 2, Since: new(s.origin + 9*interval),
+		Labels: map[string]string{"gpu": "h100", "owner": "bio", "rack": "7"},
+	}}})
+	if err != nil {
+		t.Fatal(err)
+	}
 	for slot := int64(9); slot < 14; slot++ {
 		s.send(s.series(slot, "1", own...), up(slot, label("rack", "8")))
 	}
-	expectTerms("map[gpu:a100 rack:7]; map[gpu:a100 rack:8]")
+	expectTerms("map[gpu:a100 rack:7]; map[gpu:h100 owner:bio rack:7]; map[gpu:h100 owner:bio rack:8]")
 }
 
 func BenchmarkPassedLabels(b *testing.B) {

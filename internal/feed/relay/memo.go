@@ -51,7 +51,7 @@ func (m *memo) code(c *coder) {
 		c.float(&s.sum)
 		codeList(c, &s.added, func(word *int64) { c.ints(word) })
 	})
-	c.ints(&m.clash, &m.forgotten)
+	c.ints(&m.clash, &m.forgotten, &m.forgottenReplica, &m.forgottenOfOthers)
 	c.flags(&m.keepsClashing)
 	codeList(c, &m.lost, func(s *model.Span) { c.ints(&s.From, &s.To) })
 	codeList(c, &m.recent, func(b *beat) { c.ints(&b.first, &b.step, &b.count, &b.replica, &b.slack) })

@@ -241,12 +241,15 @@ func (f *feed) extend(this *stretch, s sample) {
 		f.mark(this, slot) // keep the gap to its own slot
 		this.seq++
 		f.mark(this, slot+f.period)
-		f.tx.GiveUp(f.source, slot+f.period)
+		f.tx.GiveUp(f.source, this.epoch, slot+f.period)
 	} else {
 		this.seq, this.next = this.seq+1, slot+f.period
 		f.tx.Put(f.source, this.epoch, this.seq, s.time, s.value)
 	}
 	this.last, this.replica, this.touched = s.time, s.replica, f.now
+	if f.twinWasAhead(s) {
+		f.source.TwinUntil = max(f.source.TwinUntil, s.time)
+	}
 	f.noteTaken(s)
 	f.count(taken)
 }

@@ -253,7 +253,8 @@ func TestMemoFormats(t *testing.T) {
 		},
 		sums: sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29, 42, 43}}, 30, 31,
 			[]scrape{{32, 33, -34.5, []int64{35}, 36}}},
-		beats: beats{[]beat{{37, 38, 39, 40, 44}}, 41}, losses: losses{[]model.Span{{From: 46, To: 47}}, 45, true},
+		beats:  beats{[]beat{{37, 38, 39, 40, 44}}, 41, 48, 49},
+		losses: losses{[]model.Span{{From: 46, To: 47}}, 45, true},
 	}
 	stored := goldentest.Compare(t, "memo", "2", full.bytes())
 	if got := loadMemo(&spool.Source{Memo: stored}); !reflect.DeepEqual(got, full) {

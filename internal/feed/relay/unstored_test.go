@@ -9,6 +9,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 )
 
 // expectRetracted waits until the scrapes from the first on are retracted where a picture has an x, and no others.
@@ -41,7 +42,53 @@ func (s *site) awaitHole(at int64) {
 	})
 }
 
+// manyRuns has more runs than the relay remembers, after a complete stretch of four samples.
+var manyRuns = "1111" + strings.Repeat(" 1", maxBeats+1)
+
 var storiesOfUnstoredSamples = map[string]func(*site){
+	"of samples older than every remembered run, only a new one is retracted": func(s *site) {
+		s.link.Down.Store(true) // so that the archive cannot have the first ones yet
+		s.send(s.series(0, manyRuns))
+		s.send(s.series(0, "1111 1"))
+		s.send(later(interval/2, s.series(1, "9")))
+		s.restart("")
+		s.link.Down.Store(false)
+		s.awaitHole(s.origin + 4000 + 3*interval/2)
+		s.expectRetracted("      ")
+		s.expectComplete(2, 3)
+	},
+	"a twin's backlog retracts nothing, however old": func(s *site) {
+		s.send(s.series(0, manyRuns, label("replica", "a")))
+		s.Drained()
+		s.send(later(interval/2, s.series(0, "2", label("replica", "b"))))
+		s.ahead = 2 * time.Hour // the stretches are forgotten too
+		s.send(s.series(200, "1", label("replica", "a")))
+		s.send(later(interval/2, s.series(1, "2", label("replica", "b"))))
+		s.send(later(300, s.series(200, "9", label("replica", "a"))))
+		s.awaitHole(s.origin + 200*interval + 4000)
+		s.expectComplete(0, 3)
+	},
+	"of samples that meet a lost spool, only a new one is retracted": func(s *site) {
+		s.send(s.series(0, "12345"))
+		s.Drained()
+		s.dir = s.t.TempDir()
+		s.restart("")
+		s.send(s.series(0, "12"), later(interval/2, s.series(2, "9")))
+		s.awaitHole(s.origin + 4000 + 5*interval/2)
+		s.expectComplete(0, 2)
+		s.expectComplete(3, 4)
+	},
+	"an archive that has lost a retraction gets it again": func(s *site) {
+		s.send(s.series(0, "111"))
+		s.send(later(300, s.series(1, "9")))
+		s.expectRetracted(" x ")
+		s.send(s.series(3, "1"))
+		s.Drained()
+		s.cluster = nodetest.Start(s.t, 3)
+		s.declare(client.Stream{Period: cheapPeriod})
+		s.restart("")
+		s.expectRetracted(" x ")
+	},
 	"a new sample in a complete stretch is a hole, and the next ones find room": func(s *site) {
 		s.send(s.series(0, "111"))
 		s.Drained()

@@ -31,9 +31,15 @@ func intervalFor(pace, period client.Duration) client.Duration {
 }
 
 // Retract says that what the source has numbered in some time is false. The archive counts it as a tail.
-func (tx *Tx) Retract(s *Source, wrong model.Span) {
-	s.retracted = model.Union(append(slices.Clip(s.retracted), wrong.Whole(int64(s.Period))), wire.MaxRetracted)
-	tx.spool.redeclare(s)
+func (tx *Tx) Retract(s *Source, wrong model.Span) { tx.spool.retract(s, wrong) }
+
+func (s *Spool) retract(source *Source, wrong ...model.Span) {
+	spans := slices.Clone(source.retracted)
+	for _, span := range wrong {
+		spans = append(spans, span.Whole(int64(source.Period)))
+	}
+	source.retracted = model.Union(spans, wire.MaxRetracted)
+	s.redeclare(source)
 }
 
 // addRetracted adds what a source has yet to retract to its machine's declaration.
@@ -55,10 +61,16 @@ func (d *declarer) noteRetracted(machines []client.Machine) {
 	}
 }
 
-// dropRetracted forgets what the archive now has as retracted. What has been added meanwhile goes next time.
+// dropRetracted moves what the archive has accepted to what is told. What has been added meanwhile goes next time.
 func (d *declarer) dropRetracted(source *Source) {
 	done := d.retracted[name{source.Machine, source.Metric}]
 	if len(done) > 0 {
+		told := slices.DeleteFunc(slices.Clone(source.told),
+			func(wrong model.Span) bool { return wrong.To <= d.horizon })
+		for _, wrong := range done {
+			told = append(told, model.Span(wrong))
+		}
+		source.told = model.Union(told, wire.MaxRetracted)
 		source.retracted = slices.DeleteFunc(slices.Clone(source.retracted),
 			func(wrong model.Span) bool { return slices.Contains(done, client.Span(wrong)) })
 	}

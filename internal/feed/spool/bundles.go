@@ -3,6 +3,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
@@ -46,7 +47,9 @@ func (s *Spool) read(id uint64) (bundle, error) {
 func (s *Spool) count(entries []entry, sign int) {
 	for _, e := range entries {
 		if source := s.sources[e.source]; source != nil {
-			if e.attempt != inRun {
+			if e.isInquiry() {
+				source.inquiring += sign
+			} else if e.attempt != inRun {
 				source.resent += sign
 			}
 			if source.waiting += sign; source.waiting == 0 {
@@ -79,6 +82,7 @@ func (s *Spool) add(sources []*Source, entries []entry) error {
 func (s *Spool) makeRoom(ids []uint64) {
 	var edits []edit
 	excess := s.size - s.cfg.Limit
+	losers, unanswered := map[*Source]bool{}, map[*Source][]int64{}
 	for _, id := range ids {
 		if excess <= 0 {
 			break
@@ -88,11 +92,20 @@ func (s *Spool) makeRoom(ids []uint64) {
 			edits, excess = append(edits, edit{bundle: stored}), excess-stored.size
 			s.dropped += int64(len(stored.entries))
 			for _, e := range stored.entries {
-				s.noteDropped(e)
+				source := s.sources[e.source]
+				if source == nil {
+					continue
+				}
+				if losers[source] = true; e.isInquiry() {
+					unanswered[source] = append(unanswered[source], e.time)
+				} else {
+					s.noteDropped(source, e)
+				}
 			}
 		}
 	}
-	s.shrink(nil, edits)
+	s.retractSlots(unanswered)
+	s.shrink(slices.Collect(maps.Keys(losers)), edits)
 	s.warnFull.Do(func() {
 		s.cfg.Log.Warn("the spool is full, so its oldest readings are dropped and will show as a gap: "+
 			"restore the link or raise --spool-size", "dropped", s.dropped)
@@ -151,6 +164,7 @@ func (s *Spool) account(edits []edit) {
 		if s.count(e.entries, -1); len(e.kept) == 0 {
 			removed[e.id], from = true, min(from, s.position(e.id))
 			delete(s.parked, e.id)
+			delete(s.inquiring, e.id)
 		}
 	}
 	rest := slices.DeleteFunc(s.bundles[from:], func(id uint64) bool { return removed[id] })

@@ -46,7 +46,7 @@ func (s *Spool) noteStranded(source *Source, e entry) {
 }
 
 // watch asks, ever more rarely, whether early readings have been admitted, and what has expired. It
-// also ends the disputes of sources that have fallen silent.
+// also ends the disputes of sources that have fallen silent, and sees that retractions still stand.
 func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 	var askedAt time.Time
 	for pause := time.Second; sleep.For(ctx, pause) == nil; pause = min(pause+pause/4, time.Minute) {
@@ -60,6 +60,9 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 			}
 		}
 		s.mu.Unlock()
+		if err := s.retell(ctx, archive); err != nil && ctx.Err() == nil {
+			s.linkTrouble(err)
+		}
 		if time.Since(askedAt) < time.Hour {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -16,11 +17,13 @@ import (
 // feeders of one machine, or a feeder and an administrator, would then take turns for ever.
 type flags struct {
 	site string
-	// labels is a checksum, and 0 if there are none.
+	// labels is a checksum of the spool's, and 0 if there are none.
 	labels uint64
 	// period is 0 while the fields from here on are not known.
 	period, interval client.Duration
 	min, max         float64
+	// own is the machine's own labels, as [appendLabels] writes them; empty if it has none.
+	own string
 }
 
 func labelSum(labels map[string]string) uint64 {
@@ -42,6 +45,25 @@ func (s *Spool) labelsOf(source *Source) map[string]string {
 	return labels
 }
 
+// relabel returns a machine's listed labels after a change of its own ones, from those last applied. Nobody at the
+// site has asked for that change, so it leaves every other label as it is, such as one that was set by hand.
+func (s *Spool) relabel(listed map[string]string, applied string, source *Source) map[string]string {
+	labels, old, wanted := map[string]string{}, readLabels(&codec.Reader{B: []byte(applied)}), s.labelsOf(source)
+	maps.Copy(labels, listed)
+	for name, value := range old {
+		if source.Labels[name] == "" && labels[name] == value {
+			labels[name] = wanted[name]
+		}
+	}
+	for name, value := range source.Labels {
+		if value != old[name] {
+			labels[name] = value
+		}
+	}
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+	return labels
+}
+
 func figure(limit *client.Float, sign int) float64 {
 	if limit == nil {
 		return math.Inf(sign)
@@ -52,9 +74,9 @@ func figure(limit *client.Float, sign int) float64 {
 // flagsFor returns the present flags of a source, given the period and the interval that the caller wants.
 func (s *Spool) flagsFor(source *Source, period, interval client.Duration) flags {
 	limits := s.cfg.Limits[source.Metric]
-	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1)}
+	f := flags{s.cfg.Site, s.labels, period, interval, figure(limits.Min, -1), figure(limits.Max, +1), ""}
 	if len(source.Labels) > 0 {
-		f.labels = labelSum(s.labelsOf(source))
+		f.own = string(appendLabels(nil, source.Labels))
 	}
 	if s.measured[source.Metric] {
 		f.max = math.Inf(1)

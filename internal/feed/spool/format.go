@@ -86,22 +86,51 @@ func encodeSource(s *Source) []byte {
 		floatInt(f.max),
 	)
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
-	bits |= flag(len(s.Labels) > 0) << 4
+	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.spare.name != "" {
 		b = appendInts(appendTexts(b, s.spare.name), flag(s.spare.double), s.spare.from, s.spare.until)
 	}
 	if len(s.Labels) > 0 {
-		b = binary.AppendUvarint(b, uint64(len(s.Labels)))
-		for _, name := range slices.Sorted(maps.Keys(s.Labels)) {
-			b = appendTexts(b, name, s.Labels[name])
-		}
+		b = appendLabels(b, s.Labels)
 	}
-	b = binary.AppendUvarint(appendInts(b, int64(s.Pace)), uint64(len(s.retracted)))
-	for _, wrong := range s.retracted {
-		b = appendInts(b, wrong.From, wrong.To)
+	b = appendSpans(appendInts(b, int64(s.Pace)), s.retracted)
+	if bits&32 != 0 {
+		b = appendSpans(appendSpans(appendTexts(appendInts(b, s.TwinUntil), f.own), s.told), s.lost)
 	}
 	return b
+}
+
+func appendLabels(b []byte, labels map[string]string) []byte {
+	b = binary.AppendUvarint(b, uint64(len(labels)))
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		b = appendTexts(b, name, labels[name])
+	}
+	return b
+}
+
+func readLabels(r *codec.Reader) map[string]string {
+	labels := map[string]string{}
+	for range r.Int(len(r.B)) {
+		name := string(r.Sized())
+		labels[name] = string(r.Sized())
+	}
+	return labels
+}
+
+func appendSpans(b []byte, spans []model.Span) []byte {
+	b = binary.AppendUvarint(b, uint64(len(spans)))
+	for _, span := range spans {
+		b = appendInts(b, span.From, span.To)
+	}
+	return b
+}
+
+func readSpans(r *codec.Reader) (spans []model.Span) {
+	for range r.Int(len(r.B)) {
+		spans = append(spans, model.Span{From: r.Varint(), To: r.Varint()})
+	}
+	return spans
 }
 
 // readNumbering reads the fields of a source that every format has.
@@ -132,7 +161,7 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	}
 	s.applied = flags{
 		string(r.Sized()), uint64(r.Varint()), client.Duration(r.Varint()), client.Duration(r.Varint()),
-		intFloat(r.Varint()), intFloat(r.Varint()),
+		intFloat(r.Varint()), intFloat(r.Varint()), "",
 	}
 	bits := r.Varint()
 	s.double, s.startIsGuess, s.unheld = bits&1 != 0, bits&2 != 0, bits&4 != 0
@@ -142,17 +171,13 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 		s.spare = spare{string(r.Sized()), r.Varint() != 0, span{r.Varint(), r.Varint()}}
 	}
 	if bits&16 != 0 {
-		s.Labels = map[string]string{}
-		for range r.Int(len(r.B)) {
-			name := string(r.Sized())
-			s.Labels[name] = string(r.Sized())
-		}
+		s.Labels = readLabels(r)
 	}
-	s.Pace = client.Duration(r.Varint())
-	for range r.Int(len(r.B)) {
-		s.retracted = append(s.retracted, model.Span{From: r.Varint(), To: r.Varint()})
+	s.Pace, s.retracted = client.Duration(r.Varint()), readSpans(r)
+	if bits&32 != 0 {
+		s.TwinUntil, s.applied.own, s.told, s.lost = r.Varint(), string(r.Sized()), readSpans(r), readSpans(r)
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^31 != 0 {
+	if r.Err() != nil || len(r.B) > 0 || bits&^63 != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

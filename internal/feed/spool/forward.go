@@ -26,6 +26,7 @@ func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
 	group.Go(func() error { return archive.Drain(running, queue{s}, s.linkTrouble) })
 	group.Go(func() error { return s.settle(running, archive) })
 	group.Go(func() error { return s.watch(running, archive) })
+	group.Go(func() error { return s.inquire(running, archive) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -150,7 +151,7 @@ func (s *Spool) route(bundle uint64, e *entry) *Source {
 		e.source, e.attempt, e.ownEpoch = source.successor, inOwnEpoch, source.Tick(e.time)
 		source = s.sources[e.source]
 	}
-	if !e.isMark() {
+	if !e.isMark() && !e.isInquiry() {
 		s.dropped++
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 func must(t *testing.T, err error) {
@@ -38,6 +39,9 @@ func TestGoldenRecords(t *testing.T) {
 	}
 	labelled := *sampleSource
 	labelled.Labels = map[string]string{"gpu": "a100", "rack": "7"}
+	labelled.TwinUntil, labelled.told = 450_000, []model.Span{{From: 30_000, To: 60_000}}
+	labelled.lost = []model.Span{{From: 480_000, To: 510_000}}
+	labelled.applied.own = string(appendLabels(nil, map[string]string{"gpu": "l4"}))
 	source = goldentest.Compare(t, "labelled-source", "2", encodeSource(&labelled))
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
 		t.Errorf("the labelled source reads as %+v, %v", got, err)
@@ -45,6 +49,11 @@ func TestGoldenRecords(t *testing.T) {
 	bundle := goldentest.Compare(t, "batch", "2", encodeBundle(sampleEntries))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, sampleEntries) {
 		t.Errorf("the batch reads as %+v, %v", got, err)
+	}
+	asked := []entry{sampleSource.inquiryAbout(870_004)}
+	bundle = goldentest.Compare(t, "inquiry", "2", encodeBundle(asked))
+	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, asked) {
+		t.Errorf("the inquiry reads as %+v, %v", got, err)
 	}
 }
 

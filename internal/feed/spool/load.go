@@ -59,12 +59,18 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 		if moved && copied { // it came with an image of another machine, which must stay where it is
 			source.site, source.applied.site, source.term = s.cfg.Site, s.cfg.Site, 0
 		}
+		if copied { // the original may still hold what this one has lost
+			source.lost = nil
+		}
+		if source.waiting == 0 {
+			s.noteDrained(source)
+		}
 		if damaged || copied || moved {
 			source.Broken = true
 			changes = append(changes, sourceChange(source))
 		}
 		// A source with nothing to send is left undeclared: its machine may be long gone.
-		if source.waiting > 0 || len(source.claims) > 0 {
+		if source.waiting > 0 || len(source.claims) > 0 || len(source.retracted) > 0 || source.lostTo() > source.first {
 			s.unsettled[source] = true
 		}
 	}

@@ -128,7 +128,7 @@ func (s *Spool) hasTwin() bool { return s.cfg.HasTwin != nil && s.cfg.HasTwin() 
 
 // handsOver tells whether an entry belongs to the source's successor.
 func (s *Source) handsOver(e entry) bool {
-	return s.successor != 0 && (e.attempt != inRun || e.last() >= s.disputed)
+	return s.successor != 0 && (e.attempt != inRun && !e.isInquiry() || e.last() >= s.disputed)
 }
 
 // dropDouble gives up what a source took under a name that has been retired, and returns it to its own.

@@ -34,6 +34,9 @@ type Source struct {
 	// Seam is where the source's latest term begins, or one that has been asked for; zero if there is none.
 	// Whoever takes its readings calls [Tx.Turn] before each.
 	Seam int64
+	// TwinUntil is the latest time of which a second sender may have given a sample. The caller sets it. A reading up
+	// to then that the archive has no room for is that scrape over again, and retracts nothing.
+	TwinUntil int64
 
 	id uint64
 	// local is the caller's name for the machine, and site is the site at which the spool knows it.
@@ -74,15 +77,16 @@ type Source struct {
 	// old period after that.
 	periodFrom  int64
 	misnumbered span
-	// retracted is what the archive has yet to be told is false. It is replaced, never changed.
-	retracted []model.Span
+	// retracted is what the archive has yet to be told is false, and told what it has accepted. Both are replaced,
+	// never changed.
+	retracted, told []model.Span
+	// lost is the time whose holes will stay, until the archive has been told of it. It too is only replaced.
+	lost []model.Span
 
 	// The rest is not stored.
 
-	// waiting counts the source's entries in the spool, and resent those of them that have been refused.
-	waiting, resent int
-	// lostTo is the end of its latest loss, while entries from before that may still wait.
-	lostTo int64
+	// waiting counts the source's entries in the spool. Of those, resent have been refused, and inquiring are inquiries.
+	waiting, resent, inquiring int
 	// spareDeclared says that the archive is known to have the spare name.
 	spareDeclared bool
 	// early is when the entries from before Start begin, if any have been seen.
@@ -160,7 +164,11 @@ const (
 	inOwnEpoch
 	// alone keeps its number, which fits if only its neighbours were at fault.
 	alone
+	// inquiry is never sent. It asks what the archive has at its time; see inquire.go.
+	inquiry
 )
+
+func (e entry) isInquiry() bool { return e.attempt == inquiry }
 
 func (e entry) isMark() bool { return math.IsNaN(e.value) }
 
@@ -180,9 +188,12 @@ func (s *Source) isVoid(bundle uint64, e entry) bool {
 	return slices.ContainsFunc(s.voids, func(v void) bool { return bundle < v.beforeBundle && v.contains(e.last()) })
 }
 
-// held tells whether an entry must wait: for a declaration, a term, an administrator, a proof or the end
+// held tells whether an entry is not to be sent now.
+func (s *Source) held(e entry) bool { return e.isInquiry() || s.waits(e) }
+
+// waits tells whether an entry must wait: for a declaration, a term, an administrator, a proof or the end
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
-func (s *Source) held(e entry) bool {
+func (s *Source) waits(e entry) bool {
 	switch {
 	case s.Start == 0, s.isEarly(e), s.undecided, s.isStranded(e):
 		return true

@@ -19,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Config describes a spool and the sources that use it.
@@ -72,9 +73,9 @@ type Spool struct {
 	suffix string
 	// unsettled holds the sources that may need a word with the archive, apart from their readings.
 	unsettled map[*Source]bool
-	// losses holds, by the id of a source, the end of the latest loss that the archive has not been told of. It is
-	// not told before giveUpAt.
-	losses   map[uint64]int64
+	// losses holds, by the id of a source, the losses that are due. The archive is not told of them
+	// before giveUpAt.
+	losses   map[uint64][]model.Span
 	giveUpAt time.Time
 	// latest is no earlier than any source's Next.
 	latest int64
@@ -93,10 +94,15 @@ type Spool struct {
 	nextID, liveFrom, sweptTo uint64
 	sweptAt                   time.Time
 	lent, parked              map[uint64]bool
+	// inquiring has the bundles with inquiries, and when those were last asked. newInquiry tells of another.
+	inquiring  map[uint64]time.Time
+	newInquiry chan struct{}
 	// changed is closed, and replaced, whenever a sender may have something new to do.
 	changed chan struct{}
 
 	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
+
+	warnRetracted rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -112,10 +118,12 @@ func Open(cfg Config) (*Spool, error) {
 		sources: map[uint64]*Source{}, byName: map[name]*Source{}, renamed: map[string]string{},
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
 		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
-		losses: map[uint64]int64{}, giveUpAt: time.Now().Add(lookForLosses),
+		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
+		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1),
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,
+		&s.warnRetracted,
 	} {
 		warn.Interval = time.Minute
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 const origin = 1_700_000_010_000
@@ -109,6 +110,12 @@ func TestRefusedRunIsSentAgainOneByOne(t *testing.T) {
 			t.Fatalf("got the runs %q, %v; want %q", got, err, want)
 		}
 		lane = client.Backlog
+	}
+	edits, bySource := s.lendInquiries()
+	bySource[0].find([]client.SourceReadings{{}}) // the archive has neither them nor a hole
+	s.settleInquiries(edits, bySource)
+	if got := s.sources[0].retracted; !slices.Equal(got, []model.Span{{From: origin, To: origin + 60_000}}) {
+		t.Errorf("%v is retracted", got)
 	}
 	if waiting, dropped := s.Status(); waiting != 0 || dropped != 2 || !s.sources[0].Broken {
 		t.Errorf("%d bytes wait, %d readings were dropped, and the source is %+v", waiting, dropped, s.sources[0])

@@ -159,6 +159,7 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 	newest := slices.MaxFunc(family, func(a, b Source) int {
 		return cmp.Or(a.touched.Compare(b.touched), cmp.Compare(a.Next, b.Next))
 	})
+	labels := latest.Labels
 	for i := range family {
 		source := &family[i]
 		source.Labels = newest.Labels
@@ -174,16 +175,18 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 		if returned != 0 { // what waits was taken at the old period, so that changes in a term of its own
 			now.period, now.interval = old.period, old.interval
 		}
+		replaces := now.labels != old.labels
 		if returned != 0 && source.term == 0 { // the name has gone to a new machine
-			old.labels, old.min, old.max = 0, math.Inf(-1), math.Inf(1)
+			replaces, old.min, old.max = now.labels != 0 || now.own != "", math.Inf(-1), math.Inf(1)
 		}
 		a.wanted = append(a.wanted, now)
 		if now.site != old.site && latest.Site == source.site && latest.Site != now.site {
 			a.entry.Site = now.site
 		}
-		labels := d.declaredLabels(source, source.Machine)
-		if now.labels != old.labels && !maps.Equal(labels, latest.Labels) {
-			a.entry.Labels = labels
+		if replaces {
+			labels = d.declaredLabels(source, source.Machine)
+		} else if now.own != old.own {
+			labels = d.relabel(labels, old.own, source)
 		}
 		if listed, has := latest.Streams[source.Metric]; has && listed.End == nil && now.period != 0 {
 			if change := changedStream(listed, old, now); change != (client.Stream{}) {
@@ -193,6 +196,9 @@ func (d *declarer) planTerm(latest *client.Machine, inUse *Source, family []Sour
 				a.entry.Streams[source.Metric] = change
 			}
 		}
+	}
+	if !maps.Equal(labels, latest.Labels) {
+		a.entry.Labels = labels
 	}
 	return a
 }

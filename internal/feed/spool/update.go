@@ -88,7 +88,7 @@ func (tx *Tx) Restart(s *Source, t int64) {
 	s.first = earliest(s.first, s.Epoch)
 	if tx.spool.cfg.OwnMachine {
 		tx.spool.yield(s, t)
-		s.noteLoss(s.Epoch) // unlike a relay's sender, an agent never fills the tail that this leaves
+		tx.spool.noteLoss(s, 0, s.Epoch) // unlike a relay's sender, an agent never fills the tail that this leaves
 	}
 }
 
@@ -115,7 +115,7 @@ func (tx *Tx) Lose(s *Source, t int64) {
 	if slots := (s.Tick(t) - s.Next) / int64(s.Period); slots > 0 {
 		s.Seq, s.Next = s.Seq+slots, s.Tick(t)
 		tx.Put(s, s.Epoch, s.Seq, s.Next, math.NaN())
-		s.noteLoss(s.Next)
+		tx.GiveUp(s, s.Epoch, s.Next)
 	}
 }
 
@@ -137,7 +137,7 @@ func (tx *Tx) Take(s *Source, t int64, value float64) error {
 	}
 	if lost {
 		t, value = mark.Through, math.NaN()
-		s.noteLoss(t)
+		tx.GiveUp(s, s.Epoch, t)
 	}
 	tx.Put(s, mark.Epoch, mark.Seq, t, value)
 	return nil

@@ -47,6 +47,7 @@ func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
 // takeBack ends the loan of a bundle, and says when the backlog lane is to look at it again.
 func (s *Spool) takeBack(e edit) {
 	delete(s.lent, e.id)
+	s.noteInquiries(e.id, e.kept)
 	held := 0
 	for _, kept := range e.kept {
 		switch source := s.sources[kept.source]; {
@@ -108,13 +109,16 @@ func (s *Spool) handleRefusal(
 			*kept = append(*kept, e.entry)
 		case e.isMark():
 			fate = "what they said stays unknown"
+		case e.attempt == alone && refusal.Code == client.CodeConflict && !s.cfg.OwnMachine && e.time > source.TwinUntil:
+			fate = "the archive is asked whether it has them already"
+			*kept = append(*kept, source.inquiryAbout(e.time))
 		case e.attempt == alone || refusal.Code == client.CodeExpired:
 			fate, warn = "they are dropped", &s.warnDropped
 			s.dropped++
-			s.noteDropped(e.entry)
+			s.noteDropped(source, e.entry)
+			changed = []*Source{source}
 			if refusal.Code == client.CodeConflict && source.spare.name != "" {
 				source.spare.until = max(source.spare.until, source.Tick(e.time)+int64(source.Period))
-				changed = []*Source{source}
 			}
 		default:
 			fate = "they are sent again one by one"

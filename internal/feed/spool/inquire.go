@@ -1,0 +1,237 @@
+package spool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A relayed sample for which the archive has no room is mostly a retry. If it is new, its time is wrongly complete.
+// Where the relay cannot tell, the sample's time stays in the spool as an inquiry, and the archive is asked:
+//
+//	it has a reading of that time     a retry, which changes nothing
+//	the time is in a hole             the inquiry waits for the source's other entries, which may fill that
+//	the time is complete              its slot is retracted
+
+// machinesPerInquiry keeps the URL within what proxies take.
+const machinesPerInquiry = 16
+
+// Inquire has the slot of time t retracted, unless the archive turns out to have a reading of that time, or a hole.
+func (tx *Tx) Inquire(s *Source, t int64) { tx.entries = append(tx.entries, s.inquiryAbout(t)) }
+
+func (s *Source) inquiryAbout(t int64) entry {
+	return entry{source: s.id, epoch: s.Tick(t), seq: 1, time: t, attempt: inquiry}
+}
+
+// finding is what the archive has at the time of an inquiry.
+type finding int
+
+const (
+	notAsked finding = iota
+	inHole
+	// accountedFor is a reading of that very time, or a slot that is retracted already.
+	accountedFor
+	wronglyComplete
+)
+
+// inquiries are those of one source.
+type inquiries struct {
+	machine, metric string
+	// final says that nothing else of the source waited before the archive was asked, so that its holes will stay.
+	final    bool
+	findings map[int64]finding
+}
+
+// inquire answers the inquiries, until ctx ends. It asks ever more rarely about those that have to wait.
+func (s *Spool) inquire(ctx context.Context, archive *client.Client) error {
+	const leastPause = 100 * time.Millisecond
+	for pause := leastPause; ; {
+		edits, bySource := s.lendInquiries()
+		if err := askAbout(ctx, archive, bySource); err != nil && ctx.Err() == nil {
+			s.linkTrouble(err)
+		}
+		if pause = min(2*pause, time.Minute); s.settleInquiries(edits, bySource) {
+			pause = leastPause
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.newInquiry:
+			pause = leastPause
+		case <-time.After(pause):
+		}
+	}
+}
+
+// noteInquiries keeps track of whether a bundle has any among its entries.
+func (s *Spool) noteInquiries(id uint64, entries []entry) {
+	if !slices.ContainsFunc(entries, entry.isInquiry) {
+		delete(s.inquiring, id)
+	} else if _, known := s.inquiring[id]; !known {
+		s.inquiring[id] = time.Time{}
+		select {
+		case s.newInquiry <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// lendInquiries takes the bundles whose inquiries have waited longest, and returns those by the id of their source.
+func (s *Spool) lendInquiries() (edits []edit, bySource map[uint64]*inquiries) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bySource, read := map[uint64]*inquiries{}, 0
+	longest := func(a, b uint64) int { return s.inquiring[a].Compare(s.inquiring[b]) }
+	for _, id := range slices.SortedFunc(maps.Keys(s.inquiring), longest) {
+		if s.lent[id] || read >= backlogEntries {
+			continue
+		}
+		stored, err := s.read(id)
+		if err != nil {
+			s.linkTrouble(err)
+			continue
+		}
+		edits, read = append(edits, edit{bundle: stored}), read+len(stored.entries)
+		s.lent[id], s.inquiring[id] = true, time.Now()
+		for _, e := range stored.entries {
+			source := s.sources[e.source]
+			if !e.isInquiry() || source == nil || source.waits(e) || source.handsOver(e) || e.time < s.horizon {
+				continue
+			}
+			if bySource[e.source] == nil {
+				final := source.waiting == source.inquiring
+				bySource[e.source] = &inquiries{source.Machine, source.Metric, final, map[int64]finding{}}
+			}
+			bySource[e.source].findings[e.time] = notAsked
+		}
+	}
+	return edits, bySource
+}
+
+// askAbout fills in the findings, as far as the archive answers.
+func askAbout(ctx context.Context, archive *client.Client, bySource map[uint64]*inquiries) (trouble error) {
+	byMetric := map[string][]*inquiries{}
+	for _, q := range bySource {
+		byMetric[q.metric] = append(byMetric[q.metric], q)
+	}
+	for _, all := range byMetric {
+		for some := range slices.Chunk(all, machinesPerInquiry) {
+			err := askAboutMetric(ctx, archive, some)
+			if _, refused := lastingRefusal(err); err != nil && !refused {
+				return err
+			}
+			trouble = errors.Join(trouble, err)
+		}
+	}
+	return trouble
+}
+
+func askAboutMetric(ctx context.Context, archive *client.Client, some []*inquiries) error {
+	selection := client.Selection{Metric: some[0].metric, From: model.Forever}
+	var machines []string
+	for _, q := range some {
+		machines = append(machines, q.machine)
+		for t := range q.findings {
+			selection.From, selection.To = min(selection.From, t), max(selection.To, t+1)
+		}
+	}
+	selection.Match = client.MatchMachines(machines...)
+	held, err := archive.Readings(ctx, selection)
+	if err != nil {
+		return err
+	}
+	for _, q := range some {
+		terms := slices.DeleteFunc(slices.Clone(held.Sources),
+			func(term client.SourceReadings) bool { return term.Machine != q.machine })
+		if len(terms) > 0 {
+			q.find(terms)
+		}
+	}
+	return nil
+}
+
+// find fills in the findings from what the archive holds in each of the machine's terms.
+func (q *inquiries) find(terms []client.SourceReadings) {
+	times := slices.Sorted(maps.Keys(q.findings))
+	set := func(from, to int64, f finding) {
+		for i, _ := slices.BinarySearch(times, from); i < len(times) && times[i] < to; i++ {
+			if q.findings[times[i]] != accountedFor {
+				q.findings[times[i]] = f
+			}
+		}
+	}
+	set(0, model.Forever, wronglyComplete)
+	for i := range terms {
+		for _, gap := range terms[i].Gaps {
+			set(gap.From, gap.To, inHole)
+		}
+		for _, tail := range terms[i].Tails {
+			if tail.Retracted() {
+				set(tail.From, tail.To, accountedFor)
+			} else {
+				set(tail.From, cmp.Or(tail.To, model.Forever), inHole)
+			}
+		}
+		for _, run := range terms[i].Runs {
+			for _, t := range run.Times {
+				set(t, t+1, accountedFor)
+			}
+		}
+	}
+}
+
+// settleInquiries ends the loan, and tells whether any inquiry has been answered.
+func (s *Spool) settleInquiries(edits []edit, bySource map[uint64]*inquiries) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wrong, changed := map[*Source][]int64{}, map[*Source]bool{}
+	for i := range edits {
+		edits[i].kept = slices.DeleteFunc(slices.Clone(edits[i].entries), func(e entry) bool {
+			q, source := bySource[e.source], s.sources[e.source]
+			if !e.isInquiry() || q == nil || source == nil {
+				return false
+			}
+			found := q.findings[e.time]
+			switch {
+			case found == accountedFor:
+				return true
+			case found == wronglyComplete:
+				wrong[source] = append(wrong[source], e.time)
+			case found == inHole && q.final:
+				s.noteDropped(source, e)
+			default:
+				return false
+			}
+			changed[source], s.dropped = true, s.dropped+1
+			return true
+		})
+		s.takeBack(edits[i])
+	}
+	edits = slices.DeleteFunc(edits, func(e edit) bool { return len(e.kept) == len(e.entries) })
+	if len(edits) > 0 {
+		s.retractSlots(wrong)
+		s.shrink(slices.Collect(maps.Keys(changed)), edits)
+	}
+	return len(edits) > 0
+}
+
+// retractSlots retracts the slots of some times of each source.
+func (s *Spool) retractSlots(times map[*Source][]int64) {
+	for source, times := range times {
+		s.warnRetracted.Do(func() {
+			s.cfg.Log.Warn("samples could not be stored in time that was complete, which is retracted",
+				"machine", source.Machine, "metric", source.Metric, "at", time.UnixMilli(times[0]).UTC())
+		})
+		var spans []model.Span
+		for _, t := range times {
+			spans = append(spans, model.Span{From: t, To: t + 1})
+		}
+		s.retract(source, spans...)
+	}
+}
