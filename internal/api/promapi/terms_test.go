@@ -35,7 +35,8 @@ func TestATermBeginsASeriesOnlyIfItsLabelsDiffer(t *testing.T) {
 		`sum_over_time(jobs[4m])`:                     `[{gpu="l4", ` + troon + `=4 {` + ayr + `=3 {` + troon + `=8]`,
 		`sum_over_time(jobs{site="ayr"}[4m])`:         `[{` + ayr + `=3]`,
 		`sum without (gpu) (sum_over_time(jobs[4m]))`: `[{` + ayr + `=3 {` + troon + `=12]`,
-		`jobs[4m]`: `[jobs{gpu="l4", ` + troon + `*1 jobs{` + ayr + `*2 jobs{` + troon + `*1]`,
+		`round(delta(jobs[4m]), 0.1)`:                 `[{` + ayr + `=1.5]`,
+		`jobs[4m]`:                                    `[jobs{gpu="l4", ` + troon + `*1 jobs{` + ayr + `*2 jobs{` + troon + `*1]`,
 	} {
 		value, _, _, err := connect(t, cluster.URL(0)).Query(t.Context(), expr, time.UnixMilli(*at(4)-1))
 		var got []string

@@ -24,6 +24,8 @@ const (
 	labelPoints = 32
 	// maxReadings is for the functions that need the readings themselves, and maxListed for a bare range selector.
 	maxReadings, maxListed = 500_000_000, 2_000_000
+	// digestedReadings is how many readings count as one if the replicas digest them.
+	digestedReadings = 10
 	// maxScanned is for sources × steps in all native questions together. It is the limit of a single one.
 	maxScanned = 20_000_000_000
 )
@@ -40,6 +42,8 @@ type leaf struct {
 	plan   *plan
 	scope  scope
 	survey *survey
+	// digested tells that the readings of a range selector stay on the replicas.
+	digested bool
 }
 
 // span returns the native range that a leaf reads for the whole expression's instants, which may be empty.
@@ -115,7 +119,8 @@ func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span mo
 			}
 			if p.isRangeSelector() {
 				lived := min(span.To, source.End, e.now) - max(span.From, source.Start)
-				s.density += float64(max(lived, 0)) / float64(spacing(source.Stream)) / float64(max(span.To-span.From, 1))
+				readings := float64(max(lived, 0)) / float64(spacing(source.Stream))
+				s.density += readings / float64(max(span.To-span.From, 1))
 			}
 			if source.Hold == 0 && p.then != "" {
 				s.withoutHold++
@@ -154,7 +159,11 @@ func (p *program) cost(whole Instants) (c cost) {
 		if l.plan != nil {
 			series = l.survey.series
 			if span := l.span(whole); l.plan.isRangeSelector() {
-				c.readings += l.survey.density * float64(span.To-span.From)
+				readings := l.survey.density * float64(span.To-span.From)
+				if l.digested {
+					readings /= digestedReadings
+				}
+				c.readings += readings
 				c.visits += l.survey.density * float64(l.plan.window) * steps / samplesInPoint
 			} else {
 				c.scanned += l.survey.sources * steps
@@ -189,8 +198,9 @@ func (e *evaluation) stretchLength(p *program, at Instants) (int, error) {
 	case points > maxPoints:
 		return 0, errPoints(points)
 	case c.readings*stretches > maxReadings:
-		return 0, wire.TooLargef("the expression's functions need about %.0f readings, limit %d: "+
-			"select fewer sources, or shorten the range", c.readings*stretches, maxReadings)
+		return 0, wire.TooLargef("the expression's functions need about %.0f readings, limit %d "+
+			"(for delta, increase and rate, ten count as one): select fewer sources, or shorten the range",
+			c.readings*stretches, maxReadings)
 	case c.visits*stretches > maxVisits:
 		return 0, wire.TooLargef("the expression's operators would visit about %.0f points, limit %d: %s",
 			c.visits*stretches, maxVisits, remedy)

@@ -49,7 +49,7 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 		if function.TakesDigests { // a stream of readings tells series apart by their labels
 			p.pruning = c.prunings[selector]
 		}
-		c.leaves = append(c.leaves, &leaf{plan: p, scope: s})
+		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, digested: function.TakesDigests})
 		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) {
 			if w.function.TakesDigests {
 				return c.ofDigests(p, w)

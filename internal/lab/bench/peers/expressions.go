@@ -40,6 +40,8 @@ var expressions = []expression{
 	{"count by (site) (running_jobs > 30)", sim.Week, sim.Hour},
 	{"quantile(0.9, avg_over_time(running_jobs[1h]))", sim.Week, sim.Hour},
 	{"sum by (site) (delta(running_jobs[1h]))", sim.Day, sim.Hour},
+	{"sum by (site) (rate(running_jobs[1h]))", sim.Week, sim.Hour},
+	{"sum by (site) (changes(running_jobs[1h]))", sim.Day, sim.Hour},
 }
 
 // speaksPromQL is a store with a Prometheus API.
