@@ -7,7 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
-	"github.com/lacuna-archive/lacuna/internal/query/digest"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -25,11 +25,11 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	goldentest.Compare(t, "messages", "1", sample)
 }
 
-func TestDigestsKeepTheirBytes(t *testing.T) {
-	request, want := goldentest.Full[digestsRequest](), goldentest.Full[digest.Digest]()
-	goldentest.Compare(t, "digests-request", "1", append([]byte(methodDigests), encode(request)...))
-	r := codec.Reader{B: goldentest.Compare(t, "digests", "1", request.Windows.Append(nil, 0, want))}
-	var got digest.Digest
+func TestGistsKeepTheirBytes(t *testing.T) {
+	request, want := goldentest.Full[gistsRequest](), goldentest.Full[gist.Gist]()
+	goldentest.Compare(t, "gists-request", "1", append([]byte(methodGists), encode(request)...))
+	r := codec.Reader{B: goldentest.Compare(t, "gists", "1", request.Windows.Append(nil, 0, want))}
+	var got gist.Gist
 	if request.Windows.Read(&r, 0, &got); r.Err() != nil || got != *want {
 		t.Errorf("got %+v, %v", got, r.Err())
 	}

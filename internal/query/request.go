@@ -14,7 +14,7 @@ import (
 const (
 	methodScan     = "query.scan/6"
 	methodReadings = "query.readings"
-	methodDigests  = "query.digests"
+	methodGists    = "query.gists"
 )
 
 // request asks a node to answer for some shards. A body follows it.

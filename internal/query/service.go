@@ -126,7 +126,7 @@ func New(cfg Config) *Service {
 	e.scanner = scan.New(e.scheduler, cfg.Cache, min(cfg.Account.Limit()/4, maxSummaryBytes))
 	cfg.Transport.HandleLent(methodScan, e.serveScan)
 	cfg.Transport.Handle(methodReadings, e.servePage)
-	cfg.Transport.HandleLent(methodDigests, e.serveDigests)
+	cfg.Transport.HandleLent(methodGists, e.serveGists)
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.warming.Go(func() { e.keepWarm(ctx) })

@@ -1,7 +1,7 @@
 // Package expr evaluates PromQL with bounds.
 //
 // An expression is compiled to a tree. Each leaf is the largest part that one native question can answer,
-// so that it has the speed of the scan; delta, increase and rate get digests from the replicas, and the other
+// so that it has the speed of the scan; delta, increase and rate get gists from the replicas, and the other
 // functions of a window stream its readings. The operators above work on whole series of [bounds.Point]. What
 // the work will take is estimated from the inventory before any is done, and a long range is evaluated a stretch
 // at a time. journal/bounded-expressions.md has the reasons.
@@ -19,8 +19,8 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/query/digest"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -33,8 +33,8 @@ type Archive interface {
 	Readings(
 		ctx context.Context, asker string, s wire.Selection, each func(*wire.SourceReadings) error,
 	) (*wire.Readings, error)
-	Digests(
-		ctx context.Context, asker string, s wire.Selection, w digest.Windows, use func([]query.Digested) error,
+	Gists(
+		ctx context.Context, asker string, s wire.Selection, w gist.Windows, use func([]query.SourceGists) error,
 	) error
 	// Narrow and Run work in the asker's share of the cores.
 	Narrow(

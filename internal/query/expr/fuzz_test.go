@@ -7,7 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/query/digest"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -41,8 +41,8 @@ func (a emptyArchive) Readings(
 	return nil, wire.Errorf(404, wire.CodeNoMatch, "no source matches")
 }
 
-func (a emptyArchive) Digests(
-	ctx context.Context, asker string, s wire.Selection, _ digest.Windows, _ func([]query.Digested) error,
+func (a emptyArchive) Gists(
+	ctx context.Context, asker string, s wire.Selection, _ gist.Windows, _ func([]query.SourceGists) error,
 ) error {
 	_, err := a.Readings(ctx, asker, s, nil)
 	return err

@@ -24,8 +24,8 @@ const (
 	labelPoints = 32
 	// maxReadings is for the functions that need the readings themselves, and maxListed for a bare range selector.
 	maxReadings, maxListed = 500_000_000, 2_000_000
-	// digestedReadings is how many readings count as one if the replicas digest them.
-	digestedReadings = 10
+	// reducedReadings is how many readings count as one if the replicas reduce them to gists.
+	reducedReadings = 10
 	// maxScanned is for sources × steps in all native questions together. It is the limit of a single one.
 	maxScanned = 20_000_000_000
 )
@@ -42,8 +42,8 @@ type leaf struct {
 	plan   *plan
 	scope  scope
 	survey *survey
-	// digested tells that the readings of a range selector stay on the replicas.
-	digested bool
+	// reduced tells that the readings of a range selector stay on the replicas.
+	reduced bool
 }
 
 // span returns the native range that a leaf reads for the whole expression's instants, which may be empty.
@@ -160,8 +160,8 @@ func (p *program) cost(whole Instants) (c cost) {
 			series = l.survey.series
 			if span := l.span(whole); l.plan.isRangeSelector() {
 				readings := l.survey.density * float64(span.To-span.From)
-				if l.digested {
-					readings /= digestedReadings
+				if l.reduced {
+					readings /= reducedReadings
 				}
 				c.readings += readings
 				c.visits += l.survey.density * float64(l.plan.window) * steps / samplesInPoint

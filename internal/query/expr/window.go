@@ -46,13 +46,12 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 			return c.filtering(counted, nil, func(p bounds.Point, _ []bounds.Point) bounds.Point { return p.At(1) })
 		}
 		p := c.planRange(selector)
-		if function.TakesDigests { // a stream of readings tells series apart by their labels
-			p.pruning = c.prunings[selector]
-		}
-		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, digested: function.TakesDigests})
+		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, reduced: function.TakesGists})
 		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) {
-			if w.function.TakesDigests {
-				return c.ofDigests(p, w)
+			if w.function.TakesGists && w.ends.Count <= mostGists {
+				pruned := *p // a stream of readings needs all labels, to tell series apart
+				pruned.pruning = c.prunings[selector]
+				return c.ofGists(&pruned, w)
 			}
 			return c.ofReadings(p, w)
 		}

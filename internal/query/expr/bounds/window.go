@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/query/digest"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
 )
 
 // Window is what is known of one series in the time (From, To], in milliseconds.
@@ -19,8 +19,8 @@ type Window struct {
 	Doubts  []Doubt
 	// Missing is the most readings that the window can lack.
 	Missing int64
-	// digest, if it has any samples, stands for all the exact ones. Samples then has only the first and the last.
-	digest digest.Digest
+	// gist, if it has any samples, stands for all the exact ones. Samples then has only the first and the last.
+	gist gist.Gist
 }
 
 // Doubt is up to Count samples, at times from First to Last, of which little is known: a hole, or an
@@ -38,8 +38,8 @@ type WindowFunction struct {
 	fewest int
 	// bound is for a window with doubts. It sets only the value.
 	bound func(w *doubtful) Point
-	// TakesDigests tells that a digest of the samples is enough, and OfCounter that it must be a counter's.
-	TakesDigests, OfCounter bool
+	// TakesGists tells that a gist of the samples is enough, and OfCounter that it must be a counter's.
+	TakesGists, OfCounter bool
 }
 
 // doubtful is a window with doubts, while a function of it is bounded.
@@ -70,9 +70,9 @@ var windowFunctions = map[string]WindowFunction{
 	"changes": {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }},
 	"resets":  {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }},
 
-	"delta":    {fewest: 2, bound: (*doubtful).delta, TakesDigests: true},
-	"increase": {fewest: 2, bound: (*doubtful).increase, TakesDigests: true, OfCounter: true},
-	"rate":     {fewest: 2, bound: (*doubtful).rate, TakesDigests: true, OfCounter: true},
+	"delta":    {fewest: 2, bound: (*doubtful).delta, TakesGists: true},
+	"increase": {fewest: 2, bound: (*doubtful).increase, TakesGists: true, OfCounter: true},
+	"rate":     {fewest: 2, bound: (*doubtful).rate, TakesGists: true, OfCounter: true},
 	"idelta":   {fewest: 2, bound: func(w *doubtful) Point { return w.latest("idelta", Sub(w.last(), w.all)) }},
 	"irate":    {fewest: 2, bound: (*doubtful).instantRate},
 
@@ -118,8 +118,8 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
 	if len(w.Doubts) == 0 && parameter.Known() {
-		if w.digest.Count >= 2 {
-			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofDigest(f))
+		if w.gist.Count >= 2 {
+			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofGist(f))
 		}
 		v, ok := c.prometheus(f.name, w, parameter.Lower)
 		return Point{Missing: missing, Flags: Flags{Presence: presenceOf(ok, true)}}.At(v)
@@ -129,8 +129,8 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	for _, s := range w.Samples {
 		d.all = Either(d.all, Exactly(s.F))
 	}
-	if f.OfCounter && w.digest.Count > 0 {
-		d.all = Either(d.all, Either(Exactly(w.digest.Least), Exactly(w.digest.Greatest)))
+	if f.OfCounter && w.gist.Count > 0 {
+		d.all = Either(d.all, Either(Exactly(w.gist.Least), Exactly(w.gist.Greatest)))
 	}
 	certain := w.count()
 	for _, doubt := range w.Doubts {
@@ -239,8 +239,8 @@ func (w *doubtful) increase() Point {
 	if w.all.Lower < 0 || w.all.MayBeNaN {
 		return w.all.unknown()
 	}
-	known := w.digest.Last - w.digest.First + w.digest.Resets
-	for i := 1; i < len(w.Samples) && w.digest.Count == 0; i++ {
+	known := w.gist.Last - w.gist.First + w.gist.Resets
+	for i := 1; i < len(w.Samples) && w.gist.Count == 0; i++ {
 		if known += w.Samples[i].F; w.Samples[i].F >= w.Samples[i-1].F {
 			known -= w.Samples[i-1].F
 		}

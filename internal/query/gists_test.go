@@ -8,13 +8,13 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
-	"github.com/lacuna-archive/lacuna/internal/query/digest"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-func slowDigest(readings []facttest.Reading, counter bool) (d digest.Digest) {
+func slowGist(readings []facttest.Reading, counter bool) (d gist.Gist) {
 	for i, r := range readings {
 		v := math.Float64frombits(r.Bits)
 		if i == 0 {
@@ -30,15 +30,15 @@ func slowDigest(readings []facttest.Reading, counter bool) (d digest.Digest) {
 	return d
 }
 
-func (tw *twin) expectDigests(t *testing.T, n *testNode, match string, w digest.Windows) {
+func (tw *twin) expectGists(t *testing.T, n *testNode, match string, w gist.Windows) {
 	t.Helper()
 	sources, s := tw.matching(match), wire.Selection{Metric: "load", Match: match, From: w.From, To: w.To}
-	must(t, n.Digests(t.Context(), "", s, w, func(all []Digested) error {
+	must(t, n.Gists(t.Context(), "", s, w, func(all []SourceGists) error {
 		if len(all) != len(sources) {
 			t.Fatalf("%+v: %d sources, want %d", s, len(all), len(sources))
 		}
 		for i, source := range sources {
-			want, r := source.report(w.Span), codec.Reader{B: all[i].Digests}
+			want, r := source.report(w.Span), codec.Reader{B: all[i].Gists}
 			report := wire.Report{}
 			render.ListHoles(&report, all[i].Holes)
 			if all[i].Counts.Missing() != want.Missing || all[i].LimitsBroken != want.LimitsBroken ||
@@ -46,11 +46,11 @@ func (tw *twin) expectDigests(t *testing.T, n *testNode, match string, w digest.
 				t.Fatalf("%+v: got %+v, want %+v", w, all[i], want)
 			}
 			for j := range w.Buckets {
-				var got digest.Digest
-				if len(all[i].Digests) > 0 {
+				var got gist.Gist
+				if len(all[i].Gists) > 0 {
 					w.Read(&r, j, &got)
 				}
-				want := slowDigest(source.within(w.Bucket(j)), w.Counter)
+				want := slowGist(source.within(w.Bucket(j)), w.Counter)
 				if math.Abs(got.Resets-want.Resets) < 1e-6 { // they are summed in another order
 					got.Resets = want.Resets
 				}
@@ -63,12 +63,12 @@ func (tw *twin) expectDigests(t *testing.T, n *testNode, match string, w digest.
 	}))
 }
 
-func windowsFrom(from, step, width int64, n int, counter bool) digest.Windows {
+func windowsFrom(from, step, width int64, n int, counter bool) gist.Windows {
 	span := model.Span{From: from, To: from + int64(n-1)*step + width}
-	return digest.Windows{Grid: model.Grid{Span: span, Step: step, Width: width, Buckets: n}, Counter: counter}
+	return gist.Windows{Grid: model.Grid{Span: span, Step: step, Width: width, Buckets: n}, Counter: counter}
 }
 
-func TestDigestsMatchTheSlowTwin(t *testing.T) {
+func TestGistsMatchTheSlowTwin(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 5))
 	c := newCluster(t, 3)
 	facts := c.randomFederation(rng, 2*model.Day)
@@ -80,24 +80,24 @@ func TestDigestsMatchTheSlowTwin(t *testing.T) {
 	for i := range 12 {
 		step, width := 1+rng.Int64N(8*model.Hour), 1+rng.Int64N(12*model.Hour)
 		w := windowsFrom(start-model.Hour+rng.Int64N(model.Day), step, width, 1+rng.IntN(8), i%2 == 0)
-		tw.expectDigests(t, c.nodes[i%3], pick(rng, "", `{site!="big"}`), w)
+		tw.expectGists(t, c.nodes[i%3], pick(rng, "", `{site!="big"}`), w)
 	}
 }
 
-func TestDigestsOfAFinePeriod(t *testing.T) {
+func TestGistsOfAFinePeriod(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(machine("few", "ayr", 1, 0, 9), machine("many", "ayr", 1, 0, 9))
 	c.save(c.run("few", 1, 50, 3), c.run("few", 80, 90, 1))
 	c.save(c.run("many", 1, 1<<20, 2), c.run("many", 1<<20+1, 1<<20+99, 1))
 	w := windowsFrom(start, model.Hour, model.Hour, 1, true)
-	want := []digest.Digest{
+	want := []gist.Gist{
 		{Count: 61, FirstAt: start, LastAt: start + 89, First: 3, Last: 1, Resets: 3, Least: 1, Greatest: 3},
 		{Count: 1<<20 + 99, FirstAt: start, LastAt: start + 1<<20 + 98, First: 2, Last: 1, Resets: 2, Least: 1, Greatest: 2},
 	}
-	must(t, c.nodes[0].Digests(t.Context(), "", hours(1).Selection(), w, func(all []Digested) error {
+	must(t, c.nodes[0].Gists(t.Context(), "", hours(1).Selection(), w, func(all []SourceGists) error {
 		for i := range want {
-			var got digest.Digest
-			if w.Read(&codec.Reader{B: all[i].Digests}, 0, &got); got != want[i] {
+			var got gist.Gist
+			if w.Read(&codec.Reader{B: all[i].Gists}, 0, &got); got != want[i] {
 				t.Errorf("got %+v, want %+v", got, want[i])
 			}
 		}

@@ -1,4 +1,4 @@
-package digest
+package gist
 
 import (
 	"cmp"
@@ -13,22 +13,22 @@ import (
 const (
 	// blockLength is that of the store's blocks at the usual period, which stay in a core's cache once decoded.
 	blockLength = 6 * model.Hour
-	// mostSlots bounds the readings that are decoded at once, and mostDigests the digests.
-	mostSlots, mostDigests = 1 << 20, 1 << 14
+	// mostSlots bounds the readings that are decoded at once, and mostGists the gists.
+	mostSlots, mostGists = 1 << 20, 1 << 14
 )
 
-// Maker makes digests from a snapshot of the store. It reuses its memory, and its zero value is ready.
+// Maker makes gists from a snapshot of the store. It reuses its memory, and its zero value is ready.
 type Maker struct {
-	series  tile.Series
-	digests []Digest
+	series tile.Series
+	gists  []Gist
 }
 
-// Make returns the digests of the sources from first on, one source after another, for as many of those before
-// end as are best decoded together. None may have a period shorter than the one given. The digests are valid
+// Make returns the gists of the sources from first on, one source after another, for as many of those before
+// end as are best decoded together. None may have a period shorter than the one given. The gists are valid
 // until the next call.
 func (m *Maker) Make(
 	ctx context.Context, reader *store.Reader, w *Windows, first, end int, period int64,
-) ([]Digest, error) {
+) ([]Gist, error) {
 	defer m.series.Forget()
 	length := int64(blockLength)
 	if length/period > mostSlots { // such a source mostly skips slots, and its readings may all fit
@@ -37,16 +37,16 @@ func (m *Maker) Make(
 			return nil, err
 		}
 		if n <= mostSlots {
-			m.digests = append(m.digests[:0], make([]Digest, w.Buckets)...)
+			m.gists = append(m.gists[:0], make([]Gist, w.Buckets)...)
 			runs, err := reader.Runs(first, reader.Span())
-			w.add(m.digests, runs)
-			return m.digests, cmp.Or(err, ctx.Err())
+			w.add(m.gists, runs)
+			return m.gists, cmp.Or(err, ctx.Err())
 		}
 		length = mostSlots * period
 	}
-	most := min(tile.Lanes, mostSlots/int(length/period+1), mostDigests/w.Buckets)
+	most := min(tile.Lanes, mostSlots/int(length/period+1), mostGists/w.Buckets)
 	end = reader.Batch(first, end, max(most, 1))
-	m.digests = append(m.digests[:0], make([]Digest, (end-first)*w.Buckets)...)
+	m.gists = append(m.gists[:0], make([]Gist, (end-first)*w.Buckets)...)
 	for _, day := range reader.Days() {
 		rest := reader.Span().Intersect(model.Span{From: day, To: day + model.Day})
 		for !rest.Empty() {
@@ -62,7 +62,7 @@ func (m *Maker) Make(
 			rest.From = piece.To
 		}
 	}
-	return m.digests, ctx.Err()
+	return m.gists, ctx.Err()
 }
 
 // add adds the readings that some sources have in a span.
@@ -76,14 +76,14 @@ func (m *Maker) add(reader *store.Reader, w *Windows, first, end int, span model
 		return err
 	}
 	source := first
-	for digests := range slices.Chunk(m.digests, w.Buckets) {
+	for gists := range slices.Chunk(m.gists, w.Buckets) {
 		runs := m.series.Runs(source - first)
 		if interleaved(runs) {
 			if runs, err = reader.Runs(source, span); err != nil {
 				return err
 			}
 		}
-		w.add(digests, runs)
+		w.add(gists, runs)
 		source++
 	}
 	return nil

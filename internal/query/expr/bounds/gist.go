@@ -3,22 +3,22 @@ package bounds
 import (
 	"github.com/prometheus/prometheus/promql"
 
-	"github.com/lacuna-archive/lacuna/internal/query/digest"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
 )
 
-// SetDigest gives a window its exact samples as a digest. Only a function that TakesDigests may be called on it.
-func (w *Window) SetDigest(d *digest.Digest) {
-	w.digest = *d
+// SetGist gives a window its exact samples as a gist. Only a function that TakesGists may be called on it.
+func (w *Window) SetGist(d *gist.Gist) {
+	w.gist = *d
 	w.Samples = append(w.Samples[:0], promql.FPoint{T: d.FirstAt, F: d.First}, promql.FPoint{T: d.LastAt, F: d.Last})
 	w.Samples = w.Samples[:min(d.Count, 2)]
 }
 
 // count returns the number of exact samples.
-func (w *Window) count() int { return max(len(w.Samples), int(w.digest.Count)) }
+func (w *Window) count() int { return max(len(w.Samples), int(w.gist.Count)) }
 
-// ofDigest is Prometheus's delta, increase or rate of two or more samples. Its own code needs them all at hand.
-func (w *Window) ofDigest(f WindowFunction) float64 {
-	d := &w.digest
+// ofGist is Prometheus's delta, increase or rate of two or more samples. Its own code needs them all at hand.
+func (w *Window) ofGist(f WindowFunction) float64 {
+	d := &w.gist
 	change, sampled := d.Last-d.First, seconds(d.LastAt-d.FirstAt)
 	mean := sampled / float64(d.Count-1)
 	// The change is stretched to an edge that is near, and otherwise by half an interval.

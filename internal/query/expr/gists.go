@@ -9,35 +9,39 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
-	"github.com/lacuna-archive/lacuna/internal/query/digest"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// digestPoints is how many points take an operator as long as a function of a digest.
-const digestPoints = 4
+const (
+	// gistPoints is how many points take an operator as long as a function of a gist.
+	gistPoints = 4
+	// mostGists is for one source, since they come in one reply. Only a fine subquery has more windows.
+	mostGists = 1 << 16
+)
 
-// ofDigests is ofReadings for a function that needs only the digest of each window, which the replicas make.
-func (e *evaluation) ofDigests(p *plan, w *windows) (v vector, _ error) {
+// ofGists is ofReadings for a function that needs only the gist of each window, which the replicas make.
+func (e *evaluation) ofGists(p *plan, w *windows) (v vector, _ error) {
 	ends := w.ends.distinct()
 	from, to := p.span(ends)
 	if to <= 0 { // nothing was taken before 1970
 		return nil, nil
 	}
 	span := wire.Selection{Metric: p.Metric(), Match: p.Machines.String(), From: max(from, 0), To: to}
-	wanted := digest.Windows{Counter: w.function.OfCounter, Grid: model.Grid{
+	wanted := gist.Windows{Counter: w.function.OfCounter, Grid: model.Grid{
 		Span: model.Span{From: from, To: to}, Step: ends.Step, Width: p.window, Buckets: ends.Count,
 	}}
-	err := e.Archive.Digests(e.ctx, e.Asker, span, wanted, func(sources []query.Digested) error {
+	err := e.Archive.Gists(e.ctx, e.Asker, span, wanted, func(sources []query.SourceGists) error {
 		series := bySeries(sources)
 		if err := e.reserve(0, len(series), w.ends.Count); err != nil {
 			return err
 		}
 		v = make(vector, len(series))
-		return e.inRuns(len(v), w.ends.Count*digestPoints+labelPoints, func(first, end int) (err error) {
-			d := digestReader{windows: w, wanted: &wanted, caller: bounds.NewCaller()}
+		return e.inRuns(len(v), w.ends.Count*gistPoints+labelPoints, func(first, end int) (err error) {
+			d := gistReader{windows: w, wanted: &wanted, caller: bounds.NewCaller()}
 			var builder labels.ScratchBuilder
 			for i := first; i < end && err == nil; i++ {
 				v[i].Labels = p.labelsOf(&builder, series[i][0].Source.Machine, nil)
@@ -50,10 +54,10 @@ func (e *evaluation) ofDigests(p *plan, w *windows) (v vector, _ error) {
 }
 
 // bySeries puts together the terms of a machine that have the same labels. It leaves out those with nothing to tell.
-func bySeries(sources []query.Digested) [][]query.Digested {
-	series, machineFrom := make([][]query.Digested, 0, len(sources)), 0
+func bySeries(sources []query.SourceGists) [][]query.SourceGists {
+	series, machineFrom := make([][]query.SourceGists, 0, len(sources)), 0
 	for i := range sources {
-		if len(sources[i].Digests) == 0 && sources[i].Counts.Missing() == 0 {
+		if len(sources[i].Gists) == 0 && sources[i].Counts.Missing() == 0 {
 			continue
 		}
 		m := sources[i].Source.Machine
@@ -61,7 +65,8 @@ func bySeries(sources []query.Digested) [][]query.Digested {
 			machineFrom = len(series)
 		}
 		own := series[machineFrom:]
-		if j := slices.IndexFunc(own, func(s []query.Digested) bool { return alike(s[0].Source.Machine, m) }); j >= 0 {
+		j := slices.IndexFunc(own, func(s []query.SourceGists) bool { return alike(s[0].Source.Machine, m) })
+		if j >= 0 {
 			own[j] = append(own[j], sources[i])
 		} else {
 			series = append(series, sources[i:i+1:i+1])
@@ -79,10 +84,10 @@ func alike(a, b *inventory.Machine) bool {
 	return same
 }
 
-// digestReader has the memory for turning digests into points.
-type digestReader struct {
+// gistReader has the memory for turning gists into points.
+type gistReader struct {
 	*windows
-	wanted *digest.Windows
+	wanted *gist.Windows
 	caller *bounds.Caller
 
 	report  wire.Report
@@ -92,25 +97,25 @@ type digestReader struct {
 }
 
 // points returns the function of each window of a series, given its terms in order.
-func (d *digestReader) points(terms []query.Digested) ([]bounds.Point, error) {
+func (d *gistReader) points(terms []query.SourceGists) ([]bounds.Point, error) {
 	d.history.holes, d.terms = d.history.holes[:0], d.terms[:0]
 	for i := range terms {
 		t := &terms[i]
 		d.report.Counts, d.report.LimitsBroken = render.Counts(0, t.Counts), t.LimitsBroken
 		render.ListHoles(&d.report, t.Holes)
-		if d.history.addHoles(&d.report, t.Source.Stream, d.wanted.To); len(t.Digests) > 0 {
-			d.terms = append(d.terms, codec.Reader{B: t.Digests})
+		if d.history.addHoles(&d.report, t.Source.Stream, d.wanted.To); len(t.Gists) > 0 {
+			d.terms = append(d.terms, codec.Reader{B: t.Gists})
 		}
 	}
 	points := make([]bounds.Point, d.ends.Count)
 	for i := range d.wanted.Buckets {
-		var whole, part digest.Digest
+		var whole, part gist.Gist
 		for j := range d.terms {
 			d.wanted.Read(&d.terms[j], i, &part)
 			whole.Join(&part)
 		}
 		d.history.cutHoles(&d.window, d.ends.At(i)-d.length, d.ends.At(i))
-		d.window.SetDigest(&whole)
+		d.window.SetGist(&whole)
 		points[i] = d.caller.Call(d.function, &d.window, d.parameter[i])
 	}
 	for i := d.wanted.Buckets; i < len(points); i++ { // under @, all windows are one

@@ -1,6 +1,6 @@
-// Package digest reduces a source's readings in a window to the few figures that delta, increase and rate need,
+// Package gist reduces a source's readings in a window to the few figures that delta, increase and rate need,
 // so that those cross the network in place of the readings. journal/bounded-expressions.md has the reasons.
-package digest
+package gist
 
 import (
 	"encoding/binary"
@@ -11,8 +11,8 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Digest stands for some consecutive readings. The zero Digest has none.
-type Digest struct {
+// Gist stands for some consecutive readings. The zero Gist has none.
+type Gist struct {
 	Count           int64
 	FirstAt, LastAt int64
 	First, Last     float64
@@ -21,7 +21,7 @@ type Digest struct {
 }
 
 // Join adds readings that come after d's.
-func (d *Digest) Join(later *Digest) {
+func (d *Gist) Join(later *Gist) {
 	switch {
 	case later.Count == 0:
 	case d.Count == 0:
@@ -35,20 +35,20 @@ func (d *Digest) Join(later *Digest) {
 	}
 }
 
-// Windows says which digests are wanted of each source: one for each bucket.
+// Windows says which gists are wanted of each source: one for each bucket.
 type Windows struct {
 	model.Grid
 	Counter bool
 }
 
-// add adds runs to a source's digests. They must be in time order, and after those that the digests have.
-func (w *Windows) add(digests []Digest, runs []model.Fact) {
+// add adds runs to a source's gists. They must be in time order, and after those that the gists have.
+func (w *Windows) add(gists []Gist, runs []model.Fact) {
 	for i := range runs {
-		w.addRun(digests, &runs[i])
+		w.addRun(gists, &runs[i])
 	}
 }
 
-func (w *Windows) addRun(digests []Digest, run *model.Fact) {
+func (w *Windows) addRun(gists []Gist, run *model.Fact) {
 	for i, end := w.Overlapping(model.Span{From: run.Time, To: run.Last() + 1}); i < end; i++ {
 		window := w.Bucket(i)
 		from, to := run.Before(window.From), run.Before(window.To)
@@ -56,7 +56,7 @@ func (w *Windows) addRun(digests []Digest, run *model.Fact) {
 			continue
 		}
 		values := run.Values[from:to]
-		d := Digest{
+		d := Gist{
 			Count: int64(to - from), FirstAt: run.At(from), LastAt: run.At(to - 1),
 			First: values[0], Last: values[len(values)-1],
 		}
@@ -64,7 +64,7 @@ func (w *Windows) addRun(digests []Digest, run *model.Fact) {
 			d.Resets = resets(values)
 			d.Least, d.Greatest = vector.Extremes(values)
 		}
-		digests[i].Join(&d)
+		gists[i].Join(&d)
 	}
 }
 
@@ -79,8 +79,8 @@ func resets(values []float64) (sum float64) {
 	return sum
 }
 
-// Append appends the digest of window i.
-func (w *Windows) Append(b []byte, i int, d *Digest) []byte {
+// Append appends the gist of window i.
+func (w *Windows) Append(b []byte, i int, d *Gist) []byte {
 	if b = binary.AppendUvarint(b, uint64(d.Count)); d.Count == 0 {
 		return b
 	}
@@ -93,8 +93,8 @@ func (w *Windows) Append(b []byte, i int, d *Digest) []byte {
 }
 
 // Read undoes Append.
-func (w *Windows) Read(r *codec.Reader, i int, d *Digest) {
-	if *d = (Digest{Count: int64(r.Uvarint())}); d.Count == 0 {
+func (w *Windows) Read(r *codec.Reader, i int, d *Gist) {
+	if *d = (Gist{Count: int64(r.Uvarint())}); d.Count == 0 {
 		return
 	}
 	window := w.Bucket(i)
