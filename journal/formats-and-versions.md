@@ -32,3 +32,8 @@ Without those replies it finds none. So the test is told which kind of request t
 
 No second set of features exists yet. Building a second program with another constant would cost CI a compilation of most of the tree, so the test binary claims
 one more set when it runs under another name. That shows the agreement, the way back and the switch, but no real difference in messages.
+
+By hand, with 36 million readings, running agents, relays and producers, and nodes both stopped and killed, all matched but one thing that
+the test never does: the *earlier* program backing up the *upgraded* cluster. Its file passed the check, but had no numbers for terms, so a restore
+refused every machine whose agent had been upgraded. A node cannot tell that backup from any other reader, so the restore now numbers the terms and
+splits their readings. For 300 machines with three random terms each, readings and holes then equal the original's.
