@@ -14,7 +14,7 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-func slowGist(readings []facttest.Reading, counter bool) (d gist.Gist) {
+func slowGist(readings []facttest.Reading, w *gist.Windows) (d gist.Gist) {
 	for i, r := range readings {
 		v := math.Float64frombits(r.Bits)
 		if i == 0 {
@@ -22,9 +22,12 @@ func slowGist(readings []facttest.Reading, counter bool) (d gist.Gist) {
 		} else if v < d.Last {
 			d.Resets += d.Last
 		}
+		if w.LastTwo && i > 0 {
+			d.FirstAt, d.First, d.Resets = d.LastAt, d.Last, 0
+		}
 		d.Count, d.LastAt, d.Last, d.Least, d.Greatest = d.Count+1, r.Time, v, min(d.Least, v), max(d.Greatest, v)
 	}
-	if !counter {
+	if !w.Counter {
 		d.Resets, d.Least, d.Greatest = 0, 0, 0
 	}
 	return d
@@ -50,7 +53,7 @@ func (tw *twin) expectGists(t *testing.T, n *testNode, match string, w gist.Wind
 				if len(all[i].Gists) > 0 {
 					w.Read(&r, j, &got)
 				}
-				want := slowGist(source.within(w.Bucket(j)), w.Counter)
+				want := slowGist(source.within(w.Bucket(j)), &w)
 				if math.Abs(got.Resets-want.Resets) < 1e-6 { // they are summed in another order
 					got.Resets = want.Resets
 				}
@@ -80,6 +83,7 @@ func TestGistsMatchTheSlowTwin(t *testing.T) {
 	for i := range 12 {
 		step, width := 1+rng.Int64N(8*model.Hour), 1+rng.Int64N(12*model.Hour)
 		w := windowsFrom(start-model.Hour+rng.Int64N(model.Day), step, width, 1+rng.IntN(8), i%2 == 0)
+		w.LastTwo = i%4 == 0
 		tw.expectGists(t, c.nodes[i%3], pick(rng, "", `{site!="big"}`), w)
 	}
 }

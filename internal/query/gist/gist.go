@@ -1,4 +1,4 @@
-// Package gist reduces a source's readings in a window to the few figures that delta, increase and rate need,
+// Package gist reduces a source's readings in a window to the few figures that the rates and deltas need,
 // so that those cross the network in place of the readings. journal/bounded-expressions.md has the reasons.
 package gist
 
@@ -21,14 +21,19 @@ type Gist struct {
 }
 
 // Join adds readings that come after d's.
-func (d *Gist) Join(later *Gist) {
+func (w *Windows) Join(d, later *Gist) {
 	switch {
 	case later.Count == 0:
 	case d.Count == 0:
 		*d = *later
 	default:
-		if d.Resets += later.Resets; later.First < d.Last {
+		if d.Resets += later.Resets; later.First < d.Last && w.Counter && !w.LastTwo {
 			d.Resets += d.Last
+		}
+		if w.LastTwo {
+			if d.FirstAt, d.First = d.LastAt, d.Last; later.Count > 1 {
+				d.FirstAt, d.First = later.FirstAt, later.First
+			}
 		}
 		d.Count, d.LastAt, d.Last = d.Count+later.Count, later.LastAt, later.Last
 		d.Least, d.Greatest = min(d.Least, later.Least), max(d.Greatest, later.Greatest)
@@ -39,6 +44,8 @@ func (d *Gist) Join(later *Gist) {
 type Windows struct {
 	model.Grid
 	Counter bool
+	// LastTwo puts the last reading but one in the place of the first, and leaves the resets unsummed.
+	LastTwo bool
 }
 
 // add adds runs to a source's gists. They must be in time order, and after those that the gists have.
@@ -60,11 +67,16 @@ func (w *Windows) addRun(gists []Gist, run *model.Fact) {
 			Count: int64(to - from), FirstAt: run.At(from), LastAt: run.At(to - 1),
 			First: values[0], Last: values[len(values)-1],
 		}
-		if w.Counter {
+		if w.LastTwo {
+			prior := max(to-2, from)
+			d.FirstAt, d.First = run.At(prior), run.Values[prior]
+		} else if w.Counter {
 			d.Resets = resets(values)
+		}
+		if w.Counter {
 			d.Least, d.Greatest = vector.Extremes(values)
 		}
-		gists[i].Join(&d)
+		w.Join(&gists[i], &d)
 	}
 }
 

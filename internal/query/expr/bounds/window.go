@@ -19,7 +19,7 @@ type Window struct {
 	Doubts  []Doubt
 	// Missing is the most readings that the window can lack.
 	Missing int64
-	// gist, if it has any samples, stands for all the exact ones. Samples then has only the first and the last.
+	// gist, if it has any samples, stands for all the exact ones. Samples then has only its two.
 	gist gist.Gist
 }
 
@@ -39,7 +39,8 @@ type WindowFunction struct {
 	// bound is for a window with doubts. It sets only the value.
 	bound func(w *doubtful) Point
 	// TakesGists tells that a gist of the samples is enough, and OfCounter that it must be a counter's.
-	TakesGists, OfCounter bool
+	// OfLastTwo tells that it must have the last two samples.
+	TakesGists, OfCounter, OfLastTwo bool
 }
 
 // doubtful is a window with doubts, while a function of it is bounded.
@@ -73,8 +74,8 @@ var windowFunctions = map[string]WindowFunction{
 	"delta":    {fewest: 2, bound: (*doubtful).delta, TakesGists: true},
 	"increase": {fewest: 2, bound: (*doubtful).increase, TakesGists: true, OfCounter: true},
 	"rate":     {fewest: 2, bound: (*doubtful).rate, TakesGists: true, OfCounter: true},
-	"idelta":   {fewest: 2, bound: func(w *doubtful) Point { return w.latest("idelta", Sub(w.last(), w.all)) }},
-	"irate":    {fewest: 2, bound: (*doubtful).instantRate},
+	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, TakesGists: true, OfCounter: true, OfLastTwo: true},
+	"irate":    {fewest: 2, bound: (*doubtful).instantRate, TakesGists: true, OfCounter: true, OfLastTwo: true},
 
 	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { slope, _ := w.regression(); return slope }},
 	"predict_linear": {fewest: 2, bound: (*doubtful).prediction},
@@ -118,7 +119,7 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
 	if len(w.Doubts) == 0 && parameter.Known() {
-		if w.gist.Count >= 2 {
+		if w.gist.Count >= 2 && !f.OfLastTwo {
 			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofGist(f))
 		}
 		v, ok := c.prometheus(f.name, w, parameter.Lower)
@@ -256,6 +257,8 @@ func (w *doubtful) latest(name string, otherwise Point) Point {
 	}
 	return Exactly(known)
 }
+
+func (w *doubtful) instantDelta() Point { return w.latest("idelta", Sub(w.last(), w.all)) }
 
 // instantRate allows two samples a millisecond apart.
 func (w *doubtful) instantRate() Point {
