@@ -39,7 +39,13 @@ restarted, so their leaks add up. It judges sizes alone: times are printed, sinc
 
 The full run in the manual was made before totals were cached in volumes of 16 days. A second one after that, at a load of 150, was
 stopped at day 493 for lack of time. Its heaps were 333, 330, 356, 489 and 350 MB. The fourth failed the test and was gone at the next
-check-up, so it was no leak, but no profile was taken of it. Since then the test weighs a heap that is over its limit again, up to ten times.
+check-up, so it was no leak, but no profile was taken of it. The test then weighed a heap again if it was over its limit, which left a passing peak in the
+first weight, and so in the limit. Now every check-up takes the least of eleven.
+
+**The full run still fails**, so those peaks were not momentary. At e668cb9 its heaps were 342, 450, 388, 507 and 497 MB, against a limit of 436.
+Much of that is the test's own: the node that it stops at each check-up sometimes stays reachable in the process, and then weighs as a fourth. In a
+small run, a restart took the heap from 99 to 130 MB for over a minute. Without the restarts, the full run gave 342, 359, 412 and 403 MB up to day 393. What holds
+a stopped node was not found, and the rise of a fifth is not explained.
 
 ## A relay's declarations
 
