@@ -58,13 +58,54 @@ stretch makes again.
 
 ## Speed
 
-[The figures](../docs/performance.md#expressions) fall in three classes.
+[The figures](../docs/performance.md#expressions) fall in four classes. Those below are processor time for 40,000 machines, on a machine so busy that
+the same program's varied by half from one minute to the next.
 
-- **Aggregated first:** the scan's speed. The operators see 300 series. Busy machines make the ratio rough: a run ten minutes
-  earlier gave 32 to 154 times for these rows, against 45 to 201.
-- **A point for each machine:** the native answer is 56 bytes a cell, and was decoded on one core, which was 120 ms of a wait of 250 for
-  1.7 million cells. It is now decoded in pieces. What is left is the scan: a level by machine sweeps every reading between
-  the steps, and takes 0.8 s of processor time where `over=last` takes 0.2 s. At one instant, a third of the time
-  goes to labels, which pass from a machine to a map and back to the machine.
-- **Every reading** (`rate`, `delta`, `deriv`): they cross the network and are spelled out on one core. The remedy is to reduce on the replicas:
-  first, last, their times, the count and the sum of resets are enough for a complete window. That needs new kernels, and was not built.
+### Aggregated first
+
+This has the scan's speed, and the operators see 300 series. Three runs gave 32 to 154, 45 to 201, and 31 to 192 times VictoriaMetrics.
+
+### A point for each machine
+
+The native answer was decoded into 56 bytes a cell and a map of labels for each series, and the machine was then looked up again by its name.
+
+| change | `count by (site) (x > 30)`, instant | the same, a week | `quantile(0.9, avg_over_time(x[1h]))`, a week |
+|---|---|---|---|
+| before | 270 ms | 5.5 s | 3.9 s |
+| d902b4a | 110 ms | 4.6 s | 2.9 s |
+| 0d7686d | no clear change | 2.7 to 3.7 s | not touched |
+
+The first commit has four changes, timed together. Their shares of the profile before were:
+
+- Points are made straight from the replicas' columns (`Service.Cells`): 50 ms of the instant, and 0.4 s of a week.
+- A leaf makes only the labels that an aggregation above it needs (`prune.go`): 20 to 30 ms of the instant.
+- Leaving out ended sources no longer lists every group when none can need one: 22 ms.
+- A quantile sorts only the ranks that it can rest on: 1.1 s of its week, now 0.13.
+
+The second asks for a machine's level at an instant as the peak of that instant. The store finds a peak without a sweep through the readings between steps, if
+the hold is one period. `over=last` is cheaper still, but cannot tell a gap that certainly has a reading from one that may have none, so its bounds would be looser.
+
+Stretches of 2, 1 and 0.5 million points were tried in place of 4, to spare fresh memory. The quantile's week went from 2.6 s to 2.0 and the count's from 3.0 to as much as 3.8,
+both within the noise, so that stayed. What is left of a week is two thirds the scan, at about 250 ns for each of 6.7 million cells, and their way over the
+network. The goal allows 140 ns in all. To reach it, the replicas would have to filter and count as they scan.
+
+### Rates and deltas
+
+They fetched every reading, and spelled it out on one core: 6.9 s for a day of hours, which has 115 million.
+
+| option | outcome |
+|---|---|
+| the scan's last, count, least and greatest | Not built. Prometheus's extrapolation needs the times of the first and last readings, and a counter its resets |
+| only the readings near each edge | Not built. It serves `delta` alone, and a tile of 64 rows is decoded whole anyway |
+| a **gist** of each window, made on the replicas (`query/gist`) | Chosen: 0.5 to 0.8 s. On the whole federation, values and bounds equalled the earlier ones to nine digits |
+
+A gist has the count, the first and last readings and, for a counter, the resets and the extremes. For `irate` and `idelta` it has the last two readings. The holes come
+with it from the same snapshot, so the rules for bounds are the same code as before. The gists of a machine's terms join. The price is that the extrapolation had to be written
+again, since Prometheus's code counts the samples that it is given; the random expressions check that.
+
+The replicas take a third of the time to decode the readings, at 1.1 ns each. That alone is half of what the goal allows, so reaching it needs a kernel that finds
+resets in the packed rows, 64 sources at a time.
+
+### Every reading
+
+`deriv`, `predict_linear`, `changes`, `resets`, and the first value, quantile and spread of a selector's window still cross the network. All but the quantile could have gists too.
