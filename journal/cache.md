@@ -62,4 +62,4 @@ came back later for what it gains in [a backlog](backlog-memory.md).
 The profile is then flat. For `over`, tiles are 28% of a node's time, holes 15%, summaries 11%, gzip 8% and reports 8%. For levels, sources outside totals are 24%, gzip 15%, and totals 14%.
 No one change gives the factor of two or more that the goal on separate machines needs.
 
-With all 52 billion readings, a node's home pages are several times its cache, and 90-day `over` questions about all five metrics would load blocks all the time. That was not measured.
+With all 52 billion readings, a node's home pages are several times its cache, and 90-day `over` questions about all five metrics load blocks all the time, [as was measured later](full-size.md#where-the-time-goes).

@@ -2,7 +2,7 @@
 
 Six virtual machines of four AMD EPYC cores, with TLS and `GOMEMLIMIT=6400MiB`, and two of eight cores to ask. Their traffic goes through tunnels, so a node gets under three
 of its cores. The archive had 90 days of `running_jobs` and a week of the others. Each run began 65 s after the nodes started, and was 40 s of `lacuna bench --json` with its paced backlog.
-The two versions took turns on the same machines, each with its own data.
+The two versions took turns on the same machines, each with its own data. [All 90 days of every metric](full-size.md) came later.
 
 ## 100 questions a second, no failure
 
