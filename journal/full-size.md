@@ -11,7 +11,7 @@ stayed full. A node's process then takes 6.1 to 6.4 GiB, which leaves under 2 Gi
 Five hosts of eight cores asked in JSON, and eight fed. Twelve loaded 51 billion readings in 13 minutes.
 
 Ten hours of the day before were left out, and the runs' backlogs went there. That keeps the last 14 hours full, which dashboards ask about, and gives each
-storm new readings. The price: from that hole on, answers are checked against bounds and not for exact counts. The cells checked are a sample of each answer, and 2 to 4% of
+storm new readings. The price: from that hole on, answers are checked against bounds and not for exact counts. The cells checked are a sample of each answer, and up to 4% of
 answers had none small enough.
 
 A run with `--agents` also has each asking host put ten small questions a second on new connections. So its rate has **50 more** than it says.
@@ -71,7 +71,7 @@ Run 5, all six nodes, for each question:
 | pages that miss the cache | 142, or 37% of look-ups |
 | totals that miss it | 0.2% of look-ups |
 
-In run 1, with every node warm, five nodes' counters give about 66 ms for a level question and 130 for `over`, at 100 a second. [With a quarter of the data](six-machines.md) the whole node took 70 to 110, a backlog included.
+In run 1, with every node warm, five nodes' counters give about 66 ms for a level question and 130 for `over`, at 100 a second. [With a quarter of the data](six-machines.md) this version took 67 to 107, a backlog included.
 
 | one node's profile | run 5, levels | run 8, `over`, during the cut |
 |---|---|---|
@@ -92,7 +92,7 @@ So there was no plain fault to mend. What we would try, in this order, none of i
 2. Keep a restarted node from being asked for wide shares until its totals are warm.
 3. Give the 0.7 GB of hourly summaries, which only `over` uses, to pages while nobody asks for them.
 
-Without any loading at all, a level question would still cost about 40 to 50 ms here.
+By the shares above, a level question would still cost about 35 to 55 ms here without any loading.
 
 ## 980 source hosts
 
