@@ -173,7 +173,7 @@ func (r *gistsRequest) code(c *coder) {
 	w := &r.Windows
 	codeNumbers(c, &r.Span.From, &r.Span.To, &w.From, &w.To, &w.Step, &w.Width)
 	codeNumber(c, &w.Buckets)
-	c.flags(&w.Counter, &w.LastTwo)
+	codeNumber(c, &w.Kind)
 	codeList(c, &r.Sources, func(c *coder, ofShard *[]gistSource) {
 		codeList(c, ofShard, func(c *coder, s *gistSource) {
 			codeNumber(c, &s.ID)

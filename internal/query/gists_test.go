@@ -19,16 +19,18 @@ func slowGist(readings []facttest.Reading, w *gist.Windows) (d gist.Gist) {
 		v := math.Float64frombits(r.Bits)
 		if i == 0 {
 			d.FirstAt, d.First, d.Least, d.Greatest = r.Time, v, v, v
-		} else if v < d.Last {
-			d.Resets += d.Last
+		} else if v < d.Last && w.Kind == gist.Counter {
+			d.Steps += d.Last
+		} else if v < d.Last && w.Kind == gist.Resets || v != d.Last && w.Kind == gist.Changes {
+			d.Steps++
 		}
-		if w.LastTwo && i > 0 {
-			d.FirstAt, d.First, d.Resets = d.LastAt, d.Last, 0
+		if w.Kind == gist.LastTwo && i > 0 {
+			d.FirstAt, d.First = d.LastAt, d.Last
 		}
 		d.Count, d.LastAt, d.Last, d.Least, d.Greatest = d.Count+1, r.Time, v, min(d.Least, v), max(d.Greatest, v)
 	}
-	if !w.Counter {
-		d.Resets, d.Least, d.Greatest = 0, 0, 0
+	if w.Kind == gist.Ends {
+		d.Steps, d.Least, d.Greatest = 0, 0, 0
 	}
 	return d
 }
@@ -54,8 +56,8 @@ func (tw *twin) expectGists(t *testing.T, n *testNode, match string, w gist.Wind
 					w.Read(&r, j, &got)
 				}
 				want := slowGist(source.within(w.Bucket(j)), &w)
-				if math.Abs(got.Resets-want.Resets) < 1e-6 { // they are summed in another order
-					got.Resets = want.Resets
+				if math.Abs(got.Steps-want.Steps) < 1e-6 { // they are summed in another order
+					got.Steps = want.Steps
 				}
 				if got != want || r.Err() != nil {
 					t.Fatalf("%+v, window %d of %s: got %+v, want %+v", w, j, source.Machine.Name, got, want)
@@ -66,9 +68,9 @@ func (tw *twin) expectGists(t *testing.T, n *testNode, match string, w gist.Wind
 	}))
 }
 
-func windowsFrom(from, step, width int64, n int, counter bool) gist.Windows {
+func windowsFrom(from, step, width int64, n int, kind gist.Kind) gist.Windows {
 	span := model.Span{From: from, To: from + int64(n-1)*step + width}
-	return gist.Windows{Grid: model.Grid{Span: span, Step: step, Width: width, Buckets: n}, Counter: counter}
+	return gist.Windows{Grid: model.Grid{Span: span, Step: step, Width: width, Buckets: n}, Kind: kind}
 }
 
 func TestGistsMatchTheSlowTwin(t *testing.T) {
@@ -82,8 +84,7 @@ func TestGistsMatchTheSlowTwin(t *testing.T) {
 	tw := c.twin()
 	for i := range 12 {
 		step, width := 1+rng.Int64N(8*model.Hour), 1+rng.Int64N(12*model.Hour)
-		w := windowsFrom(start-model.Hour+rng.Int64N(model.Day), step, width, 1+rng.IntN(8), i%2 == 0)
-		w.LastTwo = i%4 == 0
+		w := windowsFrom(start-model.Hour+rng.Int64N(model.Day), step, width, 1+rng.IntN(8), gist.Kind(1+i%5))
 		tw.expectGists(t, c.nodes[i%3], pick(rng, "", `{site!="big"}`), w)
 	}
 }
@@ -93,10 +94,10 @@ func TestGistsOfAFinePeriod(t *testing.T) {
 	c.declare(machine("few", "ayr", 1, 0, 9), machine("many", "ayr", 1, 0, 9))
 	c.save(c.run("few", 1, 50, 3), c.run("few", 80, 90, 1))
 	c.save(c.run("many", 1, 1<<20, 2), c.run("many", 1<<20+1, 1<<20+99, 1))
-	w := windowsFrom(start, model.Hour, model.Hour, 1, true)
+	w := windowsFrom(start, model.Hour, model.Hour, 1, gist.Counter)
 	want := []gist.Gist{
-		{Count: 61, FirstAt: start, LastAt: start + 89, First: 3, Last: 1, Resets: 3, Least: 1, Greatest: 3},
-		{Count: 1<<20 + 99, FirstAt: start, LastAt: start + 1<<20 + 98, First: 2, Last: 1, Resets: 2, Least: 1, Greatest: 2},
+		{Count: 61, FirstAt: start, LastAt: start + 89, First: 3, Last: 1, Steps: 3, Least: 1, Greatest: 3},
+		{Count: 1<<20 + 99, FirstAt: start, LastAt: start + 1<<20 + 98, First: 2, Last: 1, Steps: 2, Least: 1, Greatest: 2},
 	}
 	must(t, c.nodes[0].Gists(t.Context(), "", hours(1).Selection(), w, func(all []SourceGists) error {
 		for i := range want {

@@ -27,6 +27,7 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 
 func TestGistsKeepTheirBytes(t *testing.T) {
 	request, want := goldentest.Full[gistsRequest](), goldentest.Full[gist.Gist]()
+	request.Windows.Kind = gist.Counter
 	goldentest.Compare(t, "gists-request", "1", append([]byte(methodGists), encode(request)...))
 	r := codec.Reader{B: goldentest.Compare(t, "gists", "1", request.Windows.Append(nil, 0, want))}
 	var got gist.Gist

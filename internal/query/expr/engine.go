@@ -1,7 +1,7 @@
 // Package expr evaluates PromQL with bounds.
 //
 // An expression is compiled to a tree. Each leaf is the largest part that one native question can answer,
-// so that it has the speed of the scan; rates and deltas get gists from the replicas, and the other
+// so that it has the speed of the scan; rates and the like get gists from the replicas, and the other
 // functions of a window stream its readings. The operators above work on whole series of [bounds.Point]. What
 // the work will take is estimated from the inventory before any is done, and a long range is evaluated a stretch
 // at a time. journal/bounded-expressions.md has the reasons.

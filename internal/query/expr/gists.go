@@ -31,7 +31,7 @@ func (e *evaluation) ofGists(p *plan, w *windows) (v vector, _ error) {
 		return nil, nil
 	}
 	span := wire.Selection{Metric: p.Metric(), Match: p.Machines.String(), From: max(from, 0), To: to}
-	wanted := gist.Windows{Counter: w.function.OfCounter, LastTwo: w.function.OfLastTwo, Grid: model.Grid{
+	wanted := gist.Windows{Kind: w.function.Gist, Grid: model.Grid{
 		Span: model.Span{From: from, To: to}, Step: ends.Step, Width: p.window, Buckets: ends.Count,
 	}}
 	err := e.Archive.Gists(e.ctx, e.Asker, span, wanted, func(sources []query.SourceGists) error {

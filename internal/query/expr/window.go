@@ -46,9 +46,9 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 			return c.filtering(counted, nil, func(p bounds.Point, _ []bounds.Point) bounds.Point { return p.At(1) })
 		}
 		p := c.planRange(selector)
-		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, reduced: function.TakesGists})
+		c.leaves = append(c.leaves, &leaf{plan: p, scope: s, reduced: function.Gist != 0})
 		moved, length, apply = p.shift, p.window, func(w *windows) (vector, error) {
-			if w.function.TakesGists && w.ends.Count <= mostGists {
+			if w.function.Gist != 0 && w.ends.Count <= mostGists {
 				pruned := *p // a stream of readings needs all labels, to tell series apart
 				pruned.pruning = c.prunings[selector]
 				return c.ofGists(&pruned, w)

@@ -1,4 +1,4 @@
-// Package gist reduces a source's readings in a window to the few figures that the rates and deltas need,
+// Package gist reduces a source's readings in a window to the few figures that a rate or the like needs,
 // so that those cross the network in place of the readings. journal/bounded-expressions.md has the reasons.
 package gist
 
@@ -16,8 +16,47 @@ type Gist struct {
 	Count           int64
 	FirstAt, LastAt int64
 	First, Last     float64
-	// These are set only for a counter. Resets is the sum of the values that a lower one follows.
-	Resets, Least, Greatest float64
+	// These are not set for Ends. Steps is a sum over the steps from each reading to the next, as the kind says.
+	Steps, Least, Greatest float64
+}
+
+// Kind says what a gist keeps.
+type Kind uint8
+
+// The kinds. The zero Kind is none.
+const (
+	// Ends has only the count, and the first and last readings.
+	Ends Kind = iota + 1
+	// LastTwo has the last reading but one in the place of the first, and no steps.
+	LastTwo
+	// Counter sums the values that a lower one follows.
+	Counter
+	// Resets counts the steps down, and Changes those up or down.
+	Resets
+	Changes
+)
+
+// steps returns the sum over the steps from a value through some others.
+func (k Kind) steps(before float64, values ...float64) (sum float64) {
+	switch k {
+	case Counter:
+		for _, v := range values {
+			if v < before {
+				sum += before
+			}
+			before = v
+		}
+	case Resets, Changes:
+		n, up := 0, k == Changes
+		for _, v := range values {
+			if v < before || up && v > before {
+				n++
+			}
+			before = v
+		}
+		sum = float64(n)
+	}
+	return sum
 }
 
 // Join adds readings that come after d's.
@@ -27,10 +66,8 @@ func (w *Windows) Join(d, later *Gist) {
 	case d.Count == 0:
 		*d = *later
 	default:
-		if d.Resets += later.Resets; later.First < d.Last && w.Counter && !w.LastTwo {
-			d.Resets += d.Last
-		}
-		if w.LastTwo {
+		d.Steps += w.Kind.steps(d.Last, later.First) + later.Steps
+		if w.Kind == LastTwo {
 			if d.FirstAt, d.First = d.LastAt, d.Last; later.Count > 1 {
 				d.FirstAt, d.First = later.FirstAt, later.First
 			}
@@ -43,9 +80,7 @@ func (w *Windows) Join(d, later *Gist) {
 // Windows says which gists are wanted of each source: one for each bucket.
 type Windows struct {
 	model.Grid
-	Counter bool
-	// LastTwo puts the last reading but one in the place of the first, and leaves the resets unsummed.
-	LastTwo bool
+	Kind Kind
 }
 
 // add adds runs to a source's gists. They must be in time order, and after those that the gists have.
@@ -67,28 +102,16 @@ func (w *Windows) addRun(gists []Gist, run *model.Fact) {
 			Count: int64(to - from), FirstAt: run.At(from), LastAt: run.At(to - 1),
 			First: values[0], Last: values[len(values)-1],
 		}
-		if w.LastTwo {
+		if w.Kind == LastTwo {
 			prior := max(to-2, from)
 			d.FirstAt, d.First = run.At(prior), run.Values[prior]
-		} else if w.Counter {
-			d.Resets = resets(values)
 		}
-		if w.Counter {
+		if w.Kind != Ends {
+			d.Steps = w.Kind.steps(values[0], values[1:]...)
 			d.Least, d.Greatest = vector.Extremes(values)
 		}
 		w.Join(&gists[i], &d)
 	}
-}
-
-func resets(values []float64) (sum float64) {
-	before := values[0]
-	for _, v := range values[1:] {
-		if v < before {
-			sum += before
-		}
-		before = v
-	}
-	return sum
 }
 
 // Append appends the gist of window i.
@@ -98,8 +121,8 @@ func (w *Windows) Append(b []byte, i int, d *Gist) []byte {
 	}
 	window := w.Bucket(i)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(d.FirstAt-window.From)), uint64(window.To-d.LastAt))
-	if b = appendFloat(appendFloat(b, d.First), d.Last); w.Counter {
-		b = appendFloat(appendFloat(appendFloat(b, d.Resets), d.Least), d.Greatest)
+	if b = appendFloat(appendFloat(b, d.First), d.Last); w.Kind != Ends {
+		b = appendFloat(appendFloat(appendFloat(b, d.Steps), d.Least), d.Greatest)
 	}
 	return b
 }
@@ -111,8 +134,8 @@ func (w *Windows) Read(r *codec.Reader, i int, d *Gist) {
 	}
 	window := w.Bucket(i)
 	d.FirstAt, d.LastAt = window.From+int64(r.Uvarint()), window.To-int64(r.Uvarint())
-	if d.First, d.Last = readFloat(r), readFloat(r); w.Counter {
-		d.Resets, d.Least, d.Greatest = readFloat(r), readFloat(r), readFloat(r)
+	if d.First, d.Last = readFloat(r), readFloat(r); w.Kind != Ends {
+		d.Steps, d.Least, d.Greatest = readFloat(r), readFloat(r), readFloat(r)
 	}
 }
 

@@ -42,6 +42,7 @@ var expressions = []expression{
 	{"sum by (site) (delta(running_jobs[1h]))", sim.Day, sim.Hour},
 	{"sum by (site) (rate(running_jobs[1h]))", sim.Week, sim.Hour},
 	{"sum by (site) (changes(running_jobs[1h]))", sim.Day, sim.Hour},
+	{"sum by (site) (deriv(running_jobs[1h]))", sim.Day, sim.Hour},
 }
 
 // speaksPromQL is a store with a Prometheus API.

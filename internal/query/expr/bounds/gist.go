@@ -6,7 +6,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 )
 
-// SetGist gives a window its exact samples as a gist. Only a function that TakesGists may be called on it.
+// SetGist gives a window its exact samples as a gist. Only a function that takes that kind may be called on it.
 func (w *Window) SetGist(d *gist.Gist) {
 	w.gist = *d
 	w.Samples = append(w.Samples[:0], promql.FPoint{T: d.FirstAt, F: d.First}, promql.FPoint{T: d.LastAt, F: d.Last})
@@ -16,9 +16,12 @@ func (w *Window) SetGist(d *gist.Gist) {
 // count returns the number of exact samples.
 func (w *Window) count() int { return max(len(w.Samples), int(w.gist.Count)) }
 
-// ofGist is Prometheus's delta, increase or rate of two or more samples. Its own code needs them all at hand.
+// ofGist is Prometheus's function of two or more samples, where its own code would need them all at hand.
 func (w *Window) ofGist(f WindowFunction) float64 {
 	d := &w.gist
+	if f.Gist == gist.Resets || f.Gist == gist.Changes {
+		return d.Steps
+	}
 	change, sampled := d.Last-d.First, seconds(d.LastAt-d.FirstAt)
 	mean := sampled / float64(d.Count-1)
 	// The change is stretched to an edge that is near, and otherwise by half an interval.
@@ -29,8 +32,8 @@ func (w *Window) ofGist(f WindowFunction) float64 {
 		return mean / 2
 	}
 	before, after := reach(d.FirstAt-w.From), reach(w.To-d.LastAt)
-	if f.OfCounter {
-		change += d.Resets
+	if f.Gist == gist.Counter {
+		change += d.Steps
 		if sinceZero := sampled * (d.First / change); change > 0 && d.First >= 0 && sinceZero < before {
 			before = sinceZero
 		}

@@ -38,9 +38,8 @@ type WindowFunction struct {
 	fewest int
 	// bound is for a window with doubts. It sets only the value.
 	bound func(w *doubtful) Point
-	// TakesGists tells that a gist of the samples is enough, and OfCounter that it must be a counter's.
-	// OfLastTwo tells that it must have the last two samples.
-	TakesGists, OfCounter, OfLastTwo bool
+	// Gist, unless 0, is the kind that can stand for the samples.
+	Gist gist.Kind
 }
 
 // doubtful is a window with doubts, while a function of it is bounded.
@@ -68,14 +67,14 @@ var windowFunctions = map[string]WindowFunction{
 	"quantile_over_time": {fewest: 1, bound: func(w *doubtful) Point { return Quantile(w.parameter, w.points()) }},
 
 	"first_over_time": {fewest: 1, bound: (*doubtful).first}, "last_over_time": {fewest: 1, bound: (*doubtful).last},
-	"changes": {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }},
-	"resets":  {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }},
+	"changes": {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }, Gist: gist.Changes},
+	"resets":  {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }, Gist: gist.Resets},
 
-	"delta":    {fewest: 2, bound: (*doubtful).delta, TakesGists: true},
-	"increase": {fewest: 2, bound: (*doubtful).increase, TakesGists: true, OfCounter: true},
-	"rate":     {fewest: 2, bound: (*doubtful).rate, TakesGists: true, OfCounter: true},
-	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, TakesGists: true, OfCounter: true, OfLastTwo: true},
-	"irate":    {fewest: 2, bound: (*doubtful).instantRate, TakesGists: true, OfCounter: true, OfLastTwo: true},
+	"delta":    {fewest: 2, bound: (*doubtful).delta, Gist: gist.Ends},
+	"increase": {fewest: 2, bound: (*doubtful).increase, Gist: gist.Counter},
+	"rate":     {fewest: 2, bound: (*doubtful).rate, Gist: gist.Counter},
+	"idelta":   {fewest: 2, bound: (*doubtful).instantDelta, Gist: gist.LastTwo},
+	"irate":    {fewest: 2, bound: (*doubtful).instantRate, Gist: gist.LastTwo},
 
 	"deriv":          {fewest: 2, bound: func(w *doubtful) Point { slope, _ := w.regression(); return slope }},
 	"predict_linear": {fewest: 2, bound: (*doubtful).prediction},
@@ -119,7 +118,7 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
 	if len(w.Doubts) == 0 && parameter.Known() {
-		if w.gist.Count >= 2 && !f.OfLastTwo {
+		if w.gist.Count >= 2 && f.Gist != gist.LastTwo {
 			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofGist(f))
 		}
 		v, ok := c.prometheus(f.name, w, parameter.Lower)
@@ -130,7 +129,7 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	for _, s := range w.Samples {
 		d.all = Either(d.all, Exactly(s.F))
 	}
-	if f.OfCounter && w.gist.Count > 0 {
+	if f.Gist != gist.Ends && w.gist.Count > 0 {
 		d.all = Either(d.all, Either(Exactly(w.gist.Least), Exactly(w.gist.Greatest)))
 	}
 	certain := w.count()
@@ -213,11 +212,14 @@ func (w *doubtful) last() (r Point) {
 
 // steps bounds a count of steps between neighbours, to which each further sample adds at most so many.
 func (w *doubtful) steps(name string, each float64) Point {
-	known, _ := w.known(name)
+	known := w.gist.Steps
+	if w.gist.Count == 0 {
+		known, _ = w.known(name)
+	}
 	if w.all.MayBeNaN {
 		known, each = 0, inf // NaN between two samples hides a reset
 	}
-	return w.all.within(known, min(known+each*max(w.doubted, 1), float64(len(w.Samples))+w.doubted-1), false)
+	return w.all.within(known, min(known+each*max(w.doubted, 1), float64(w.count())+w.doubted-1), false)
 }
 
 // extrapolation bounds the factor by which Prometheus stretches a change from the first sample to the last.
@@ -240,7 +242,7 @@ func (w *doubtful) increase() Point {
 	if w.all.Lower < 0 || w.all.MayBeNaN {
 		return w.all.unknown()
 	}
-	known := w.gist.Last - w.gist.First + w.gist.Resets
+	known := w.gist.Last - w.gist.First + w.gist.Steps
 	for i := 1; i < len(w.Samples) && w.gist.Count == 0; i++ {
 		if known += w.Samples[i].F; w.Samples[i].F >= w.Samples[i-1].F {
 			known -= w.Samples[i-1].F
