@@ -97,7 +97,10 @@ func TestGistsOfAFinePeriod(t *testing.T) {
 	w := windowsFrom(start, model.Hour, model.Hour, 1, gist.Counter)
 	want := []gist.Gist{
 		{Count: 61, FirstAt: start, LastAt: start + 89, First: 3, Last: 1, Steps: 3, Least: 1, Greatest: 3},
-		{Count: 1<<20 + 99, FirstAt: start, LastAt: start + 1<<20 + 98, First: 2, Last: 1, Steps: 2, Least: 1, Greatest: 2},
+		{
+			Count: 1<<20 + 99, FirstAt: start, LastAt: start + 1<<20 + 98, First: 2, Last: 1,
+			Steps: 2, Least: 1, Greatest: 2,
+		},
 	}
 	must(t, c.nodes[0].Gists(t.Context(), "", hours(1).Selection(), w, func(all []SourceGists) error {
 		for i := range want {
