@@ -63,7 +63,7 @@ the same program's varied by half from one minute to the next.
 
 ### Aggregated first
 
-This has the scan's speed, and the operators see 300 series. Three runs gave 32 to 154, 45 to 201, and 31 to 192 times VictoriaMetrics.
+This has the scan's speed, and the operators see 300 series. Four runs gave 32 to 154, 45 to 201, 31 to 192 and 42 to 202 times VictoriaMetrics.
 
 ### A point for each machine
 
@@ -99,7 +99,8 @@ They fetched every reading, and spelled it out on one core: 6.9 s for a day of h
 | only the readings near each edge | Not built. It serves `delta` alone, and a tile of 64 rows is decoded whole anyway |
 | a **gist** of each window, made on the replicas (`query/gist`) | Chosen: 0.5 to 0.8 s. On the whole federation, values and bounds equalled the earlier ones to nine digits |
 
-A gist has the count, the first and last readings and, for a counter, the resets and the extremes. For `irate` and `idelta` it has the last two readings. The holes come
+A gist has the count, the first and last readings and, for a counter, the resets and the extremes. For `irate` and `idelta` it has the last two readings, and for `changes` and `resets`
+their count, which took a day of `changes` from 9.3 s to 1.1. The holes come
 with it from the same snapshot, so the rules for bounds are the same code as before. The gists of a machine's terms join. The price is that the extrapolation had to be written
 again, since Prometheus's code counts the samples that it is given; the random expressions check that.
 
@@ -108,4 +109,4 @@ resets in the packed rows, 64 sources at a time.
 
 ### Every reading
 
-`deriv`, `predict_linear`, `changes`, `resets`, and the first value, quantile and spread of a selector's window still cross the network. All but the quantile could have gists too.
+`deriv`, `predict_linear`, and the first value, quantile and spread of a selector's window still cross the network. All but the quantile could have gists too.
