@@ -54,8 +54,8 @@ type ShareFlags struct {
 
 func (s *ShareFlags) share(f *sim.Federation) ([]*sim.Site, error) {
 	if s.Host < 0 || s.Host >= s.Hosts || s.Hosts > f.Machines {
-		return nil, fmt.Errorf("host %d of %d cannot share %d machines: count --host from 0, and give each host at least one",
-			s.Host, s.Hosts, f.Machines)
+		return nil, fmt.Errorf("host %d of %d cannot share %d machines: "+
+			"count --host from 0, and give each host at least one", s.Host, s.Hosts, f.Machines)
 	}
 	return f.Share(s.Host, s.Hosts), nil
 }

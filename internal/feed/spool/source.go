@@ -85,7 +85,8 @@ type Source struct {
 
 	// The rest is not stored.
 
-	// waiting counts the source's entries in the spool. Of those, resent have been refused, and inquiring are inquiries.
+	// waiting counts the source's entries in the spool. Of those, resent have been refused, and inquiring are
+	// inquiries.
 	waiting, resent, inquiring int
 	// spareDeclared says that the archive is known to have the spare name.
 	spareDeclared bool

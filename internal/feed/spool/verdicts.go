@@ -109,7 +109,8 @@ func (s *Spool) handleRefusal(
 			*kept = append(*kept, e.entry)
 		case e.isMark():
 			fate = "what they said stays unknown"
-		case e.attempt == alone && refusal.Code == client.CodeConflict && !s.cfg.OwnMachine && e.time > source.TwinUntil:
+		case e.attempt == alone && refusal.Code == client.CodeConflict && !s.cfg.OwnMachine &&
+			e.time > source.TwinUntil:
 			fate = "the archive is asked whether it has them already"
 			*kept = append(*kept, source.inquiryAbout(e.time))
 		case e.attempt == alone || refusal.Code == client.CodeExpired:

@@ -17,9 +17,11 @@ func TestSharesCoverAndMatchEveryMachineOnce(t *testing.T) {
 			if each := f.Machines / hosts; hosts > f.Sites && len(machines) != each && len(machines) != each+1 {
 				t.Errorf("host %d of %d has %d machines", host, hosts, len(machines))
 			}
-			groups, err := f.Select(client.Query{Metric: string(f.Streams[0].Metric), Match: f.Matching(share), To: Never})
+			groups, err := f.Select(client.Query{Metric: string(f.Streams[0].Metric),
+				Match: f.Matching(share), To: Never})
 			if err != nil || len(groups) != 1 || len(groups[0].Sources) != len(machines) {
-				t.Fatalf("%s does not match the %d machines of host %d of %d: %v", f.Matching(share), len(machines), host, hosts, err)
+				t.Fatalf("%s does not match the %d machines of host %d of %d: %v",
+					f.Matching(share), len(machines), host, hosts, err)
 			}
 			for _, source := range groups[0].Sources {
 				if seen[source.Machine]++; !slices.Contains(machines, source.Machine) {
