@@ -76,8 +76,30 @@ func TestEveryReleasedFormatOpensWhole(t *testing.T) {
 				m.Term = max(m.Term, 1) // the first version had no other, and did not name it
 			}
 			c := cluster.Client()
-			want.checkThroughConversion(t, c, func() contents { return contentsOf(t, c, "m", sampleSpan) })
+			want.checkThroughConversion(t, c, func() contents {
+				got := contentsOf(t, c, "m", sampleSpan)
+				got.forgetTrueLowest()
+				return got
+			})
 		})
+	}
+}
+
+// forgetTrueLowest drops a stream's lowest, if that is its least reading. Nodes note a broken limit after some
+// seconds, and the samples were taken before.
+func (c contents) forgetTrueLowest() {
+	for _, s := range c.Readings.Sources {
+		least := math.Inf(1)
+		for _, run := range s.Runs {
+			least = min(least, slices.Min(run.Values))
+		}
+		for _, m := range c.Machines.Machines {
+			stream := m.Streams["m"]
+			if m.Name == s.Machine && m.Term == max(s.Term, 1) && stream.Lowest != nil && float64(*stream.Lowest) == least {
+				stream.Lowest = nil
+				m.Streams["m"] = stream
+			}
+		}
 	}
 }
 

@@ -26,3 +26,6 @@ would also fill the cores, but a starved node misses its leases.
 | temporary files in memory | It halves the tests of backups, but syncs would take no time in the fault tests. |
 | a packaged linter | It saves 150 s, but was an older version, with false findings. |
 | fewer seeds | weaker |
+
+A whole run from a cold cache then took 27.8 processor-minutes, and 16 minutes on two cores that it shared with other work, at a load of 60 to 85
+on 32. So the limit is not shown to hold, and there is little room. An idle machine was not measured.
