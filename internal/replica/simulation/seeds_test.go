@@ -118,10 +118,15 @@ func (w *world) stopBesideAnAbsentPeer() {
 	absent, a, b := w.shuffledHolders(0)
 	absent.kill()
 	w.pass(w.IntN(30))
+	// A fast clock may have fenced the peer out already. Without a witness, its return then takes both survivors.
+	needsBoth := !w.placements()[0].Witnessed && a.status(0).Excludes == absent.name
 	a.mustStop()
 	switch w.IntN(3) {
 	case 0:
-		absent.start()
+		if absent.start(); needsBoth {
+			w.note("stops after a fence-out", a)
+			a.start()
+		}
 	case 1:
 		b.mustStop()
 		b.start()
