@@ -89,3 +89,52 @@ With the rules on former holders and clocks tightened, 20 seeds of the [test of 
 Expiry at midnight; slow or hung disks; damaged files; `--trust-disk`; two lost disks; replacing a dead node; the
 upgrade from the first release; clocks that step behind the true time, or stay wrong long enough to be believed; a restart of all nodes under wrong clocks;
 and the full size, since a node held about 100 MB at most, and moves took seconds. Each run was made once for each commit.
+
+## Checked again, at 5a1dacd
+
+Since those runs the scan, the level totals, the return of fenced-out replicas, the peers' connections and the log's syncs had all changed.
+These promises were added:
+
+| promise | judged by |
+|---|---|
+| holes that the scan infers, and level totals, give the contract's figures | `lacuna check`, the second judge and `lacuna bench` |
+| with an `interval` or a retraction, `missing` covers what is absent, and neither it nor `in_tail` grows | a third judge |
+| an expression's bounds contain its true value and only narrow, in eight forms | the third |
+| a calendar's buckets have the right edges in three zones, and keep P1 to P6; the availability report brackets the time on | the third |
+| a site's token sees no other site, works at once, and gets no answer once revoked | the third |
+| a shard returns with any two sound replicas; a padded log survives power loss | all, through the faults |
+| the first version's folders give the same answers through a conversion | a comparison with the first version's answers |
+
+The third judge is like the second, and is not kept either. Cells, readings that wait, and the shedding of an overload were not exercised.
+
+Three clusters ran side by side with TLS, and their clients had hosts 20 ms away. The first two had six nodes of four cores, a paced
+backlog throughout, and 100 questions a second of both mixes. Each run was made once.
+
+| run | faults |
+|---|---|
+| network and power, 590 s, 2.4 billion readings | a node cut off both ways, and each way alone; halves, in which P7 was not judged; one link cut; 5% loss on all, and 30% on one; a link with delay, reordering and doubles; a disk of 20 operations a second; a freeze of 40 s; power loss on three nodes in turn, on two at once, and three times on all |
+| processes and disks, 590 s, 0.5 billion | a join beside a kill; a wipe; a drain beside an old disk; a rolling restart; a full disk, and a restart on it; a flipped bit in a day file, and in Raft's; a hung disk; clocks 4 minutes and 20 hours ahead; a freeze; a return through one survivor; a stop just after a death; a kill of all; a dead node removed |
+| conversion, 110 s, 1.2 billion | three nodes of two cores start on the first version's folders. Power is lost six times before the conversion ends, five of them on all nodes, the first a moment after the start |
+
+| | network and power | processes and disks | conversion |
+|---|---|---|---|
+| `lacuna check`: answers | 80,035 | 83,301 | 5,954 |
+| facts acknowledged | 205,295 | 219,793 | 18,377 |
+| cells against the true value or level | 4,887,810 | 5,649,155 | 192,509 |
+| violations | **6, of P7** | 0 | 0 |
+| second judge: cells | 734,674 | 792,448 | |
+| third judge: cells and points | 241,584 | 252,769 | 45,247 |
+| uses of a revoked token, none answered | 3,976 | 5,600 | 1,208 |
+
+The second judge's one complaint was that it could not read back through the node that had been removed. The third's were all of P6, as below.
+During and after the conversion, 149 answers with 8.3 million figures equalled the first version's. An earlier conversion passed `lacuna check` too, but
+its comparison was void, because the check's agents had joined the totals.
+
+| finding | outcome |
+|---|---|
+| P4: `missing` grew where a gap met an interval or a retraction. Found by reading, before the runs | fixed; see [unnumbered-data.md](unnumbered-data.md#how-to-count) |
+| P6: `over` bounds widen when a reading arrives beside a tail in its interval, or in retracted time | left, and stated in the manual. Taking a stored reading to use up its interval would be unsound for any source that jitters |
+| P7, five times: after a power loss on all nodes, five `Producer`s waited 64 s for writes that were in flight. The nodes were ready after 17 s | **open.** Nothing was lost. By reading: the attempt's connection is silently dead, the restarted node answers probes, so the call stops hedging until a producer's keep-alive of a minute ends it |
+| P7, once: the node that lost 30% of its packets gave a 503 after 4.8 s | **open.** It was not named as down, and its connections timed out |
+| seeds 1 to 100,000: 84421 failed | the test was wrong. A fast clock had fenced the peer out before the stop, which without a witness is a documented wait (6aa01ac) |
+| the model's `holds/resignation-twice-W0-O1-R1-X0-F2`, which had never been run to its end, discards a good disk at depth 17 | **open**, and not traced. It needs two resignations, an old disk and a restart |

@@ -108,7 +108,7 @@ copies. These finished, and hold:
 | one | nothing, or a wipe; all return | safety, progress | 0.2, 6.1; 0.7, 19 |
 | two rivals | a survivor dies for good | safety, progress | 0.1; 0.1 |
 
-The others were not run to their end. A move beside a sponsor, and a pardon that is not yet spread, are left to the seeds. At first
+The others were not run to their end then; one has since [failed](promises-checked.md#checked-again-at-5a1dacd). A move beside a sponsor, and a pardon that is not yet spread, are left to the seeds. At first
 no seed in 600 noticed a start that ignored the pardons. A fifth of the storms now aim at a sponsor, and 2 of 300 do.
 
 ## A second reading

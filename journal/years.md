@@ -44,7 +44,7 @@ first weight, and so in the limit. Now every check-up takes the least of eleven.
 
 **The full run still fails**, so those peaks were not momentary. At e668cb9 its heaps were 342, 450, 388, 507 and 497 MB, against a limit of 436.
 Much of that is the test's own: the node that it stops at each check-up sometimes stays reachable in the process, and then weighs as a fourth. In a
-small run, a restart took the heap from 99 to 130 MB for over a minute. Without the restarts, the full run gave 342, 359, 412 and 403 MB up to day 393. What holds
+small run, a restart took the heap from 99 to 130 MB for over a minute. Without the restarts, the full run gave 342, 359 and 412 MB, and then 403 to 425 MB up to day 893. What holds
 a stopped node was not found, and the rise of a fifth is not explained.
 
 ## A relay's declarations
