@@ -138,3 +138,6 @@ its comparison was void, because the check's agents had joined the totals.
 | P7, once: the node that lost 30% of its packets gave a 503 after 4.8 s | **open.** It was not named as down, and its connections timed out |
 | seeds 1 to 100,000: 84421 failed | the test was wrong. A fast clock had fenced the peer out before the stop, which without a witness is a documented wait (6aa01ac) |
 | the model's `holds/resignation-twice-W0-O1-R1-X0-F2`, which had never been run to its end, discards a good disk at depth 17 | **open**, and not traced. It needs two resignations, an old disk and a restart |
+
+`lacuna bench` compared 112,518 of its answers with the truth, and none was wrong. Of the model's 145 cases outside `vast/`, 118 gave the expected
+result, one did not, six were stopped after 330 s, and 20 were not finished or not reached.
