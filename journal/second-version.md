@@ -54,3 +54,29 @@ Through the Prometheus API, as Lacuna / VictoriaMetrics 1.151.0. The last three 
 
 The first version's backlog is noisy: a second binary load in the same run reached 66.3, where 97a317e had 41 to 48. The run for bytes hit its time limit
 before `disk_free`, which was measured in series 3.
+
+### At e668cb9, with ClickHouse
+
+One Zen 3 machine. Three runs of each, in turn: ff3dba6 with ClickHouse 26.7.2 (`chdb` 3.4.0), then e668cb9 with VictoriaMetrics 1.151.0.
+Waits are in ms, through the Prometheus API unless the row says otherwise. No cluster version of VictoriaMetrics could be had.
+
+| | ff3dba6 | e668cb9 | VictoriaMetrics | ClickHouse |
+|---|---|---|---|---|
+| the mix, a second | 1,423, 1,338, 1,351 | 2,359, 2,327, 2,300 | 24.0, 25.0, 23.3 | |
+| a week at an offset | 36.6, 30.3, 32.8 | 26.6, 27.3, 30.2 | 403, 334, 378 | 1,009, 952, 1,006 |
+| the same, natively in binary | 29.5, 28.0, 25.5 | 34.1, 20.5, 37.4 | | |
+| the same, natively in JSON | | 12.6, 10.3, 10.4 | | |
+| the same as a level, in JSON | | 5.6, 6.6, 6.4 | | |
+| on the hour | 8.3, 6.6, 7.7 | 4.8, 6.1, 4.6 | 428, 329, 366 | 6.7, 5.2, 5.1 |
+| the largest site | 8.6, 7.7, 8.5 | 5.1, 5.0, 4.8 | 24.3, 18.3, 18.8 | 80.0, 85.6, 81.5 |
+| a raw day | 1.7, 1.1, 1.4 | 1.3, 1.6, 1.2 | 1.8, 1.7, 2.2 | 12.3, 11.3, 13.8 |
+| readings per machine, in binary | 8.0, 6.6, 6.4 | 10.7, 9.5, 10.0 | 368, 325, 364 | 13.9, 14.3, 14.1 |
+| every gap, in binary | 13.5, 13.4, 12.7 | 15.9, 14.1, 16.1 | | 2,432, 2,357, 2,357 |
+| backlog in binary, million a second | 41.2, 68.8, 70.8 | 102, 109, 103 | 17.2, 17.7, 17.6 | 38.8, 38.2, 37.3 |
+| the same in JSON | | 69.0, 67.5, 65.3 | | |
+| live in binary, million a second | 1.75, 1.76, 1.81 | 2.38, 2.36, 2.37 | 4.68, 4.86, 4.74 | 1.52, 1.68, 1.62 |
+| bytes a reading | 0.380 | 0.238 | 0.356 to 0.358 | 7.3, without tuned codecs |
+
+**The week at an offset got slower since 97a317e**, wherever the load was binary: its first asking takes 65 to 80 ms, against 29 to 36 after the load in JSON.
+Each column has a load of its own, and the binary one is now so short that it ends partly unflushed. That is a guess at the cause, and was not tested.
+In binary, that row, readings per machine and every gap are slower than at ff3dba6.
