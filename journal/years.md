@@ -47,6 +47,9 @@ Much of that is the test's own: the node that it stops at each check-up sometime
 small run, a restart took the heap from 99 to 130 MB for over a minute. Without the restarts, the full run gave 342, 359 and 412 MB, and then 403 to 425 MB up to day 893. What holds
 a stopped node was not found, and the rise of a fifth is not explained.
 
+One more full run, at 6aa01ac on an idle machine, passed in 308 s, with a heap of 320 to 374 MB. Nothing had been mended since the runs that failed, so it does not
+explain them. Before the present caches a run had 289 to 339 MB.
+
 ## A relay's declarations
 
 After each declaration, a relay listed its whole site, retired machines included, to learn the terms of the new ones. With 2,500
