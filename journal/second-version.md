@@ -5,7 +5,7 @@ Each series had a fresh virtual machine of 32 cores. No answer was wrong in any 
 
 ## The headline
 
-JSON, 90 days, a node killed half-way, 30 s (the last 15 s). Waits are p99 in ms of `light`, `site-week`, `week-hourly`, `week-offset`, `labels` and `everything`.
+JSON, 90 days, a node killed half-way. The runs of series 1 to 3 took 30 s (the last 15 s). Waits are p99 in ms of `light`, `site-week`, `week-hourly`, `week-offset`, `labels` and `everything`.
 Each row is one run.
 
 | series | commit | mix, rate | waits | saved | failed | cores | GiB |
@@ -33,6 +33,46 @@ That series gave the costs by class, and saturation at 362 `over` or 495 level q
 - Saturated nodes hedge: 169 times in 200 `week-offset` questions.
 
 Loading 13.7 billion readings took 117 and 125 s at ff3dba6, and 166, 185 and 193 s in the three series.
+
+### Series 4: dec592e
+
+One Zen 3 machine, in the order of the rows. Each run had a fresh copy of the archive, since a used one already holds part of the backlog. It was warmed up
+for 30 s and measured for 20 s. The live waits are saved, visible, and visible at the smallest sites.
+
+| commit | mix, rate | waits | live | stall | failed | worst 10 s | cores | GiB |
+|---|---|---|---|---|---|---|---|---|
+| ff3dba6 | over, 200 | 36, 73, 130, 416, 192, 686 | 30, 54, 42 | 167 | 0 | 2.8 | 15.4 | 8.4 |
+| dec592e | over, 200 | 19, 35, 65, 170, 52, 389 | 15, 21, 18 | 177 | 0 | 2.3 | 9.3 | 36.0 |
+| dec592e | levels, 1,000 | 115, 129, ∞, ∞, 2,653, ∞ | 105, 185, 149 | 471 | 52 | ∞ | 20.2 | 35.9 |
+| ff3dba6 | over, 200 | 36, 85, 139, 461, 112, 560 | 35, 51, 34 | 137 | 0 | 3.2 | 15.7 | 8.2 |
+| dec592e | over, 200 | 18, 42, 139, 311, 76, 605 | 17, 23, 21 | 152 | 0 | 3.0 | 9.8 | 35.9 |
+| dec592e | levels, 1,000 | 111, 130, 610, 689, 2,640, 2,258 | 84, 152, 124 | 175 | 16 | ∞ | 21.0 | 36.1 |
+| ff3dba6 | over, 200 | 31, 88, 105, 436, 117, 478 | 31, 37, 71 | 107 | 0 | 3.9 | 14.7 | 9.0 |
+| dec592e | over, 200 | 16, 45, 100, 129, 67, 174 | 15, 15, 18 | 126 | 0 | 2.1 | 9.2 | 35.8 |
+| dec592e | levels, 1,000 | 382, 435, ∞, ∞, ∞, ∞ | 267, 292, 318 | 787 | 291 | ∞ | 20.2 | 36.0 |
+| dec592e | levels, 600, frozen | 18, 31, 94, 106, 112, 258 | 20, 28, 65 | 147 | 0 | 2.1 | 12.4 | 36.6 |
+| dec592e | over, 500 | 25, 43, 371, 711, 309, 3,413 | 24, 27, 30 | 155 | 0 | 11.5 | 19.6 | 35.8 |
+| dec592e | levels, 600, unpaced, no fault | 20, 32, 208, 236, 185, 238 | 27, 44, 37 | 113 | 0 | 4.1 | 13.0 | 36.2 |
+| dec592e | levels, 600 | 18, 33, 151, 148, 196, 237 | 20, 25, 25 | 147 | 0 | 2.6 | 13.8 | 36.6 |
+
+At 1,000 a second each run has about 20,000 questions. Only the four heavy classes failed, and each run's first failure was a refusal with 429. The medians of those
+runs were 6 to 7 ms for `light` and 100 to 126 ms for the weekly classes, against 3 and 27 at 600. The five nodes that survive have 20 cores and the mix costs about
+20 ms, so nothing is left for the storm. The benchmark itself used 6 of its 8 cores, which may add to the waits.
+
+Processor time in ms, from `bench growth`. Each pair is two runs on the same nodes; the first began just after their start, and the docs give the second.
+
+| | ff3dba6, over | dec592e, over | dec592e, levels |
+|---|---|---|---|
+| `light` | 8.8, 7.1 | 4.4, 4.4 | 2.7, 2.5 |
+| `site-week` | 24, 24 | 16, 11 | 6.1, 5.3 |
+| `week-hourly` | 155, 125 | 79, 59 | 70, 71 |
+| `week-offset` | 892, 540 | 309, 338 | 82, 85 |
+| `labels` | 125, 104 | 51, 56 | 65, 58 |
+| `everything` | 896, 706 | 395, 366 | 171, 140 |
+| the mix | 87, 72 | 36, 39 | 18, 21 |
+| a second | 268, 322 | 625, 584 | 969, 860 |
+
+`week-offset` is over two fifths of the `over` mix's cost, so that is where to go next. Loading took 140 s at ff3dba6 and 108 s at dec592e.
 
 ## The peers
 
