@@ -29,3 +29,7 @@ would also fill the cores, but a starved node misses its leases.
 
 A whole run from a cold cache then took 27.8 processor-minutes, and 16 minutes on two cores that it shared with other work, at a load of 60 to 85
 on 32. So the limit is not shown to hold, and there is little room. An idle machine was not measured.
+
+On two cores that nothing else used, a cold run at 6aa01ac took 12.4 minutes, and **failed** in its last step. The race detector's packages and the scripts then ran side by side,
+and in `p5-never-silently-wrong` two starved nodes elected no leader within 5 s of a cut, so a declaration got 503. Alone, that step takes 0.3 s, and the scripts passed eight times
+of eight on two cores each. The two now run in turn, which adds about a minute. The cause beneath is left: Raft's timeouts are a fixed 400 ms, and do not grow when a node is starved.
