@@ -130,6 +130,7 @@ func readsByTouch(b *tab, page string) {
 	b.tap("#heat canvas", 0.25, 0.75)
 	b.shows("#tip", "120 stored, none missing")
 	b.shows("#sources-title", "ayr")
+	b.counts("[aria-busy=true]", 0) // or the list arrives under the next tap, and moves the shards away
 	b.tap("#shards i:nth-child(3)", 0.5, 0.5)
 	b.shows("#tip", "shard 2")
 }
