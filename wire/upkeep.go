@@ -18,3 +18,6 @@ type ClockConfirmation struct {
 type MachineReset struct {
 	Name string `json:"name"`
 }
+
+// ErrNoReset refuses a reset.
+var ErrNoReset = Errorf(409, CodeConflict, "a machine cannot be reset, since that could lose its saved readings")

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -80,20 +79,6 @@ func (k *Keeper) SetState(ctx context.Context, node string, state inventory.Node
 // SpreadRegion begins to move a region to so many cells; see [inventory.Snapshot.SpreadRegion].
 func (k *Keeper) SpreadRegion(ctx context.Context, spread wire.Spread) error {
 	_, err := k.request(ctx, request{Spread: &spread})
-	return err
-}
-
-// ResetMachine gives a machine new, empty sources; see [inventory.Snapshot.Reset].
-func (k *Keeper) ResetMachine(ctx context.Context, name string) error {
-	s, err := k.Refresh(ctx)
-	if err = cmp.Or(err, k.doubt()); err != nil {
-		return err
-	}
-	m := s.Machine(name)
-	if m == nil {
-		return wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "no machine is named %.100q; see lacuna machines", name)
-	}
-	_, err = k.request(ctx, request{ResetMachine: &m.ID})
 	return err
 }
 
@@ -212,9 +197,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 			return s.RecallHorizon(*r.RecallHorizon), nil
 		})
 	case r.ResetMachine != nil:
-		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
-			return s.Reset(*r.ResetMachine, l.now()), nil
-		})
+		err = wire.ErrNoReset
 	case r.Pardon != nil:
 		s, err = l.editCluster(r.Pardon.plan)
 	case r.AddToken != nil:
