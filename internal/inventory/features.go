@@ -15,13 +15,16 @@ const (
 	// FirstFeatures is those of the first program that numbered them.
 	FirstFeatures Features = 1
 
+	// CheckedFeatures adds what lets nodes check a write or a change against the state that it was meant for.
+	CheckedFeatures Features = 2
+
 	// OldestFeatures is the earliest set that this program can keep to.
 	OldestFeatures = FirstFeatures
 )
 
 // NewestFeatures is the latest set that this program has. Only the test of upgrades changes it, to
 // stand in for the next release.
-var NewestFeatures = FirstFeatures
+var NewestFeatures = CheckedFeatures
 
 // Require refuses a request for something, named by what, that is not switched on yet.
 func (c *Cluster) Require(needed Features, what string) error {
