@@ -29,10 +29,7 @@ var (
 const nextRelease = "lacuna-next"
 
 func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
-	if *earlierProgram == "" {
-		t.Skip("runs only with -upgrade-from")
-	}
-	u := beginUpgrade(t, *earlierProgram)
+	u := beginUpgrade(t, needEarlierProgram(t))
 	if *stopAll {
 		// An operator who rolls all the same is told what to do, and the other nodes carry on.
 		u.restart(u.Nodes[0], os.Args[0])
@@ -101,6 +98,12 @@ type upgrade struct {
 }
 
 func beginUpgrade(t *testing.T, earlier string) *upgrade {
+	u := loadedBy(t, earlier)
+	u.beginCheck()
+	return u
+}
+
+func loadedBy(t *testing.T, earlier string) *upgrade {
 	cluster, err := localcluster.Start(localcluster.Config{Program: earlier, Nodes: 3, Dir: t.TempDir()})
 	must(t, err)
 	t.Cleanup(func() { must(t, cluster.Stop()) })
@@ -112,7 +115,6 @@ func beginUpgrade(t *testing.T, earlier string) *upgrade {
 	if u.before = u.contents(); u.before.Readings.Stored == 0 || u.before.Readings.Complete {
 		t.Fatal("the load should leave readings and holes")
 	}
-	u.beginCheck()
 	return u
 }
 
