@@ -68,7 +68,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	}
 	switch {
 	case x.Step != 0:
-		request.At, request.Settling = expr.Range(x.From, x.To, int64(x.Step)), expr.LeaveOut
+		request.At, request.End, request.Settling = expr.Range(x.From, x.To, int64(x.Step)), x.To, expr.LeaveOut
 	case x.Time != 0:
 		request.At = expr.Instant(x.Time)
 	default:

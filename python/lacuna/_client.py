@@ -104,7 +104,7 @@ class Client:
         """Returns a row for each point of a PromQL expression: over a range, at a time, or else at present."""
         when = {"from": start, "to": end, "step": step, "time": time, "tz": self._tz}
         options = {"bound": bound, "certain": certain, "estimate": estimate}
-        return _frames.points(self._ask("POST", "/v1/eval", {"expr": expr, **when, **options}), self._tz)
+        return _frames.points(self._ask("POST", "/v1/eval", {"expr": expr, **when, **options}), self._tz, certain)
 
     def now(
         self,

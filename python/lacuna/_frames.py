@@ -75,7 +75,7 @@ def cells(answer: Document, by: Sequence[str], tz: str | None) -> pd.DataFrame:
     return _frame(columns, answer, [s["labels"] for s in series], by, len(edges) - 1)
 
 
-def points(evaluation: Document, tz: str | None) -> pd.DataFrame:
+def points(evaluation: Document, tz: str | None, certain: bool = False) -> pd.DataFrame:
     series, times = evaluation["series"], evaluation["times"]
     missing = pd.Series(_joined(series, "missing"), dtype="int64")
     presence = pd.Series(_joined(series, "presence"), dtype="object")
@@ -90,7 +90,7 @@ def points(evaluation: Document, tz: str | None) -> pd.DataFrame:
         columns["estimate"] = _floats(chain.from_iterable(s.get("estimate", ["NaN"] * len(times)) for s in series))
     labels = [s["labels"] for s in series]
     frame = _frame(columns, evaluation, labels, sorted(set(chain.from_iterable(labels))), len(times))
-    return frame[presence != "absent"].reset_index(drop=True)
+    return frame[presence == "certain" if certain else presence != "absent"].reset_index(drop=True)
 
 
 def readings(document: Document, tz: str | None) -> pd.DataFrame:

@@ -66,6 +66,8 @@ class ClientTest(unittest.TestCase):
         self.assert_column(frame, "presence", ["certain", "possible", "certain"])
         self.assert_column(frame, "value", [6, None, 6])
         self.assert_column(frame, "complete", [True, False, True])
+        sure = paris.eval('sum(jobs{site="ayr"}) > 5', "2026-01-01T02:10", "2026-01-01T03:10", step="20m", certain=True)
+        self.assert_column(sure, "presence", ["certain", "certain"])
         present = self.archive.now("jobs", by="site")
         self.assert_column(present, "upper", [60, math.inf])
         self.assert_column(present, "complete", [False, False])

@@ -36,7 +36,7 @@ func (s *server) ranged(r *http.Request) (reply, error) {
 		return reply{}, wire.Invalidf(
 			"the range has %d steps, limit %d: choose a longer step", (end-start)/step, wire.MaxSteps)
 	}
-	request := expr.Request{At: expr.Range(start, end, step), Settling: expr.LeaveOut}
+	request := expr.Request{At: expr.Range(start, end, step), End: end, Settling: expr.LeaveOut}
 	return s.evaluate(r, f, request, parser.ValueTypeMatrix)
 }
 

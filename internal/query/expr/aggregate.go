@@ -65,12 +65,7 @@ func (c *compiler) top(e *parser.AggregateExpr, by grouping, s scope) node {
 		groups, _ := by.split(v)
 		err := c.eachColumn(groups, steps, func(g, step int, column []bounds.Point) {
 			group := groups[g]
-			for i := range column {
-				if column[i] = judge.see(column[i]); !descending {
-					column[i] = bounds.Neg(column[i])
-				}
-			}
-			bounds.Top(k[0].Points[step], column, func(i, j int) int {
+			c.rank(judge, descending, k[0].Points[step], column, step, func(i, j int) int {
 				return labels.Compare(group[i].Labels, group[j].Labels)
 			})
 			for i := range column {

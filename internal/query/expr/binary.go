@@ -11,74 +11,70 @@ import (
 
 func isScalar(e parser.Expr) bool { return e.Type() == parser.ValueTypeScalar }
 
+// stepOperator combines two points of a step.
+type stepOperator func(a, b bounds.Point, step int) bounds.Point
+
+func atAnyStep(op bounds.Operator) stepOperator {
+	return func(a, b bounds.Point, _ int) bounds.Point { return op(a, b) }
+}
+
 func (c *compiler) binary(e *parser.BinaryExpr, s scope) node {
 	if e.Op.IsSetOperator() {
 		return c.setOperator(e, s)
 	}
-	// With a scalar on the left, the sides change places, so that the series come first.
-	series, other, flipped := e.LHS, e.RHS, isScalar(e.LHS) && !isScalar(e.RHS)
-	if flipped {
-		series, other = other, series
-	}
-	comparison, compares := bounds.Comparisons[e.Op.String()]
-	if flipped {
-		comparison = comparison.Flipped()
-	}
-	op, known := bounds.Operators[e.Op.String()]
-	switch arithmetic := op; {
+	series, other, flipped := sides(e)
+	comparison, compares := comparisonOf(e)
+	arithmetic, known := bounds.Operators[e.Op.String()]
+	op := atAnyStep(arithmetic)
+	switch rest := c.restOfShare(e); {
 	case compares && e.ReturnBool:
-		op = comparison.Bool
+		op = atAnyStep(comparison.Bool)
 	case compares:
-		op = filter(comparison, c.judgeOf(series, s, true), c.judgeOf(other, s, false))
+		op = c.filterOperator(filter{comparison, c.judgeOf(series, s, true), c.judgeOf(other, s, false)})
 	case !known:
 		return c.fail(unsupported("the operator "+e.Op.String(), "it is for histograms, which are not stored"))
 	case flipped:
-		op = func(a, b bounds.Point) bounds.Point { return arithmetic(b, a) }
-	case c.isShare(e):
-		op = bounds.Share
+		op = func(a, b bounds.Point, _ int) bounds.Point { return arithmetic(b, a) }
+	case rest != nil:
+		op, other = atAnyStep(bounds.Share), rest
 	}
 	keepsName := compares && !e.ReturnBool
 	if !isScalar(other) {
 		m := matching{c.evaluation, e.VectorMatching, op, keepsName}
 		return both(c.node(series, s), c.node(other, s), m.combine)
 	}
-	n := c.filtering(c.node(series, s), c.scalars([]parser.Expr{other}, s),
-		func(p bounds.Point, scalars []bounds.Point) bounds.Point { return op(p, scalars[0]) })
+	n := c.stepwise(c.node(series, s), c.scalars([]parser.Expr{other}, s),
+		func(p bounds.Point, scalars []bounds.Point, step int) bounds.Point { return op(p, scalars[0], step) })
 	if keepsName {
 		return n
 	}
 	return n.then(vector.withoutNames)
 }
 
-// filter is a comparison without bool. One that judges by a bound leaves both as they are, since the other
-// need not pass.
-func filter(comparison bounds.Comparison, left, right judge) bounds.Operator {
-	if left == judge(Plain) && right == judge(Plain) {
-		return comparison.Filter
-	}
-	return func(a, b bounds.Point) bounds.Point {
-		r := a.Needing(b)
-		r.Presence = min(r.Presence, comparison.Passes(left.see(a), right.see(b)))
-		return r
-	}
-}
-
-// isShare reports whether an expression is a / (a + b) or a / (b + a), where a is one native question.
-func (c *compiler) isShare(e *parser.BinaryExpr) bool {
+// restOfShare returns b if an expression is a / (a + b) or a / (b + a), where a is one native question. Otherwise
+// it returns nil.
+func (c *compiler) restOfShare(e *parser.BinaryExpr) parser.Expr {
 	plainly := func(e *parser.BinaryExpr) bool {
 		m := e.VectorMatching
 		return m == nil || m.Card == parser.CardOneToOne && !m.On && len(m.MatchingLabels) == 0
 	}
 	whole, ok := Unwrap(e.RHS).(*parser.BinaryExpr)
 	if !ok || e.Op != parser.DIV || whole.Op != parser.ADD || !plainly(e) || !plainly(whole) {
-		return false
+		return nil
 	}
 	part := c.planOf(e.LHS, c.Lookback)
-	return part != nil && slices.ContainsFunc([]parser.Expr{whole.LHS, whole.RHS}, func(term parser.Expr) bool {
+	isPart := func(term parser.Expr) bool {
 		p := c.planOf(term, c.Lookback)
-		return p != nil && p.question() == part.question() && p.shift == part.shift &&
+		return part != nil && p != nil && p.question() == part.question() && p.shift == part.shift &&
 			slices.Equal(p.scales, part.scales)
-	})
+	}
+	switch {
+	case isPart(whole.LHS):
+		return whole.RHS
+	case isPart(whole.RHS):
+		return whole.LHS
+	}
+	return nil
 }
 
 // both is the node of an operator between two vectors.
@@ -100,7 +96,7 @@ func both(left, right node, combine func(left, right vector, steps int) (vector,
 type matching struct {
 	*evaluation
 	*parser.VectorMatching
-	op        bounds.Operator
+	op        stepOperator
 	keepsName bool
 }
 
@@ -109,7 +105,7 @@ type matching struct {
 func (m matching) combine(left, right vector, steps int) (vector, error) {
 	many, one, op := left, right, m.op
 	if m.Card == parser.CardOneToMany {
-		many, one, op = right, left, func(a, b bounds.Point) bounds.Point { return m.op(b, a) }
+		many, one, op = right, left, func(a, b bounds.Point, step int) bounds.Point { return m.op(b, a, step) }
 	}
 	by := newGrouping(m.MatchingLabels, !m.On)
 	groups, index := by.split(one)
@@ -137,7 +133,7 @@ func (m matching) combine(left, right vector, steps int) (vector, error) {
 				s.Labels = m.labels(builder, many[i].Labels, partner.Labels)
 				for step, p := range many[i].Points {
 					if q := partner.Points[step]; p.Presence != bounds.Absent && q.Presence != bounds.Absent {
-						s.Points[step] = op(p, q)
+						s.Points[step] = op(p, q, step)
 					}
 				}
 			}

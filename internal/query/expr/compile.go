@@ -1,12 +1,11 @@
 package expr
 
 import (
-	"slices"
-
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -21,6 +20,8 @@ type program struct {
 	ordered bool
 	// direct tells that the whole expression is one native question.
 	direct bool
+	// assumed is what the inventory had a say in. Two programs of one expression that agree in it are the same.
+	assumed []string
 }
 
 // scope is where in an expression a part stands.
@@ -67,8 +68,8 @@ type compiler struct {
 
 type compiledSelector struct {
 	Selector
-	// spacing is the shortest of its sources, or 0 until that is needed.
-	spacing int64
+	// lives is nil until [compiler.livesOf] needs it.
+	lives map[int64][]model.Span
 }
 
 func (e *evaluation) newCompiler() *compiler {
@@ -80,7 +81,12 @@ func (e *evaluation) newCompiler() *compiler {
 
 func (c *compiler) selector(matchers []*labels.Matcher) *compiledSelector {
 	if c.selectors[matchers[0]] == nil {
-		c.selectors[matchers[0]] = &compiledSelector{Selector: NewSelector(matchers)}
+		s := NewSelector(matchers)
+		c.selectors[matchers[0]] = &compiledSelector{Selector: s}
+		if len(s.variants) > 0 && len(s.chosenVariants()) == 0 {
+			c.fail(wire.Invalidf(`the matchers on %s choose nothing: write %[1]s="lower", "upper", "missing", `+
+				`"certain", "possible" or "". Only = chooses "certain" or "possible"`, VariantLabel))
+		}
 	}
 	return c.selectors[matchers[0]]
 }
@@ -92,8 +98,11 @@ func (e *evaluation) compile(guessing bool) (*program, error) {
 		return nil, wire.TooLargef("the expression has %d selectors, limit %d: "+
 			"join them with regular expressions, or split it", n, maxSelectors)
 	}
-	c.root = c.node(e.Expr, scope{when: func(at Instants) (Instants, float64) { return at, 0 }})
-	c.direct = c.pushDown(Unwrap(e.Expr)) != nil
+	whole := scope{when: func(at Instants) (Instants, float64) { return at, 0 }}
+	if c.root = c.node(e.Expr, whole); c.moodOf(e.Expr, whole) == certainly {
+		c.root = c.root.then(c.certainOnly)
+	}
+	c.direct = c.pushDown(Unwrap(e.Expr)) != nil && len(c.assumed) == 0
 	return &c.program, c.err
 }
 
@@ -133,7 +142,9 @@ func (c *compiler) node(e parser.Expr, s scope) node {
 }
 
 func (c *compiler) operator(e parser.Expr, s scope) node {
-	if p := c.pushDown(e); p != nil {
+	p := c.pushDown(e)
+	seams := c.hiddenSeams(p, s)
+	if p != nil && len(seams) == 0 {
 		if p.across == "" {
 			p.pruning = c.prunings[e]
 		}
@@ -152,7 +163,7 @@ func (c *compiler) operator(e parser.Expr, s scope) node {
 	case *parser.BinaryExpr:
 		return c.binary(e, s)
 	case *parser.AggregateExpr:
-		return c.aggregation(e, s)
+		return c.aggregation(keepingApart(e, seams), s)
 	case *parser.Call:
 		return c.call(e, s)
 	case *parser.SubqueryExpr:
@@ -204,6 +215,14 @@ type pointFunction func(p bounds.Point, scalars []bounds.Point) bounds.Point
 
 // filtering is the node of an operator that works on each point by itself, and keeps the metric's name.
 func (c *compiler) filtering(operand node, scalars []node, f pointFunction) node {
+	return c.stepwise(operand, scalars,
+		func(p bounds.Point, scalars []bounds.Point, _ int) bounds.Point { return f(p, scalars) })
+}
+
+// stepwise is filtering for an operator that needs to know the step.
+func (c *compiler) stepwise(
+	operand node, scalars []node, f func(p bounds.Point, scalars []bounds.Point, step int) bounds.Point,
+) node {
 	return func(at Instants) (vector, error) {
 		scalarsAt, err := evaluateScalars(scalars, at)
 		if err != nil {
@@ -213,7 +232,7 @@ func (c *compiler) filtering(operand node, scalars []node, f pointFunction) node
 		if err != nil {
 			return nil, err
 		}
-		return v, c.update(v, at.Count, func(p bounds.Point, step int) bounds.Point { return f(p, scalarsAt(step)) })
+		return v, c.update(v, at.Count, func(p bounds.Point, step int) bounds.Point { return f(p, scalarsAt(step), step) })
 	}
 }
 
@@ -231,33 +250,4 @@ func (n node) then(f func(vector) (vector, error)) node {
 		}
 		return f(v)
 	}
-}
-
-// judge is a variant by which a filter or a top-k sees its operand. Plain sees both bounds.
-type judge Variant
-
-// judgeOf returns the one bound, or the missing count, that an operand's selector names. If it names none, the
-// operand whose series come out is seen by the request's bound.
-func (c *compiler) judgeOf(operand parser.Expr, s scope, comesOut bool) judge {
-	named := variantsOf(operand, func(matchers []*labels.Matcher) Selector { return c.selector(matchers).Selector })
-	switch {
-	case s.inner:
-	case len(named) == 1 && slices.Contains([]Variant{Lower, Upper, Missing}, named[0]):
-		return judge(named[0])
-	case comesOut:
-		return judge(c.Bound)
-	}
-	return judge(Plain)
-}
-
-func (j judge) see(p bounds.Point) bounds.Point {
-	switch Variant(j) {
-	case Lower:
-		return p.At(p.Lower)
-	case Upper:
-		return p.At(p.Upper)
-	case Missing:
-		return p.At(float64(p.Missing))
-	}
-	return p
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -138,8 +139,7 @@ func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, erro
 	before := e.held
 	v, err := e.run(p, at)
 	keep := at.upTo(settled)
-	endsUncertain := func(s Series) bool { return !(Series{Points: s.Points[keep:]}).Exact() }
-	if err != nil || !slices.ContainsFunc(v, endsUncertain) {
+	if err != nil || !e.mayChange(v, keep, at.Count) {
 		return v, at, err
 	}
 	when := time.UnixMilli(settled).UTC().Format(time.RFC3339Nano)
@@ -159,6 +159,16 @@ func (e *evaluation) runSettled(p *program, at Instants) (vector, Instants, erro
 		v = v.withoutAbsent()
 	}
 	return v, at, err
+}
+
+// mayChange reports whether a late reading could change what the asker sees of a result, at some of its instants.
+func (e *evaluation) mayChange(v vector, from, to int) bool {
+	seesMissing := from < to && slices.Contains(Variants(e.Expr), Missing)
+	return e.ruledOnDoubt(from, to) || slices.ContainsFunc(v, func(s Series) bool {
+		return slices.ContainsFunc(s.Points[from:to], func(p bounds.Point) bool {
+			return !p.Settled() || seesMissing && p.Presence != bounds.Absent && p.Missing > 0
+		})
+	})
 }
 
 // warnOfHolds names the remedy if some sources of a level declare no hold.

@@ -9,9 +9,11 @@ package expr
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -76,8 +78,10 @@ const (
 // Request is an expression, and who asks about it when.
 type Request struct {
 	// Expr comes from [Parse].
-	Expr     parser.Expr
-	At       Instants
+	Expr parser.Expr
+	At   Instants
+	// End is where a range was asked to end, which may lie after its last instant.
+	End      int64
 	Settling Settling
 	Asker    string
 	// Lookback, unless 0, makes a bare selector the last reading in so many milliseconds, and not the level.
@@ -127,10 +131,12 @@ type Result struct {
 	Series []Series
 	// Estimates has a figure for each series, on request.
 	Estimates []float64
+	// ruled tells that a late reading could change what was judged by one bound.
+	ruled bool
 }
 
-// Exact reports whether every series is.
-func (r *Result) Exact() bool { return vector(r.Series).exact() }
+// Exact reports whether no missing reading can change any point, or which points there are.
+func (r *Result) Exact() bool { return !r.ruled && vector(r.Series).exact() }
 
 // evaluation is the state of one request.
 type evaluation struct {
@@ -142,6 +148,12 @@ type evaluation struct {
 	// held is the memory of the vectors in hand, and shared those of the leaves that the expression repeats.
 	held   int64
 	shared map[sharedKey]vector
+	// ruled has a flag for each instant of the latest run; see [evaluation.noteRuling]. The stretch that is being
+	// evaluated begins at the index stretch.
+	ruled   []atomic.Bool
+	stretch int
+	// overflowed tells that an attempt ended with errOverflow.
+	overflowed bool
 }
 
 func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
@@ -160,11 +172,34 @@ func (g *Engine) Evaluate(ctx context.Context, r Request) (*Result, error) {
 	return result, nil
 }
 
+// evaluate compiles on the node's own inventory, which the leaves' questions bring up to date. If the newer one gives
+// another program, it starts again.
 func (e *evaluation) evaluate() (*Result, error) {
-	p, err := e.compile(false)
-	if err != nil {
-		return nil, err
+	for {
+		version := e.Inventory.Current().Version
+		p, err := e.compile(false)
+		if err != nil {
+			return nil, err
+		}
+		result, err := e.answer(p)
+		switch {
+		case errors.Is(err, errOverflow):
+			e.overflowed = true
+		case err != nil || e.Inventory.Current().Version == version:
+			return result, err
+		default:
+			if newer, err := e.compile(false); err != nil || slices.Equal(newer.assumed, p.assumed) {
+				return result, err
+			}
+		}
+		e.Notes = Notes{}
+		if err := e.hold(0); err != nil {
+			return nil, err
+		}
 	}
+}
+
+func (e *evaluation) answer(p *program) (_ *Result, err error) {
 	var guess *program
 	if e.Estimate {
 		if guess, err = e.compile(true); err != nil {
@@ -177,6 +212,9 @@ func (e *evaluation) evaluate() (*Result, error) {
 	}
 	if result.Series, result.At, err = e.runSettled(p, result.At); err != nil {
 		return nil, err
+	}
+	if result.ruled = e.ruledOnDoubt(0, result.At.Count); result.ruled {
+		e.Warn("readings are missing, and could change which series pass where one bound was judged")
 	}
 	if !p.ordered || e.At.Count > 1 {
 		slices.SortFunc(result.Series, func(a, b Series) int { return labels.Compare(a.Labels, b.Labels) })

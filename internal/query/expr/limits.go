@@ -3,6 +3,7 @@ package expr
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
@@ -218,7 +219,9 @@ func (e *evaluation) run(p *program, at Instants) (all vector, _ error) {
 		return nil, err
 	}
 	before, index := e.held, map[string]int{}
+	e.ruled = make([]atomic.Bool, at.Count)
 	for first := 0; first < at.Count; first += length {
+		e.stretch = first
 		v, err := p.root(at.after(first).head(length))
 		clear(e.shared)
 		if err != nil {

@@ -28,6 +28,8 @@ type plan struct {
 	// scales are the products and quotients with a positive number, innermost first. Each reduction
 	// but a count gives the same whether they come before it or after.
 	scales []scale
+	// scaledInside tells that some of them were written inside a reduction. That is so only while its sum is finite.
+	scaledInside bool
 	// observed asks for the result on the stored readings alone, as if it were exact.
 	observed bool
 	pruning
@@ -55,7 +57,10 @@ func (c *compiler) pushDown(e parser.Expr) *plan {
 	if _, bare := e.(*parser.VectorSelector); c.guessing && !bare {
 		return nil // each source is estimated by itself
 	}
-	return c.planOf(e, c.Lookback)
+	if p := c.planOf(e, c.Lookback); p != nil && (!p.scaledInside || !c.overflowed) {
+		return p
+	}
+	return nil
 }
 
 // planOf takes a bare selector for each source's level or, with a lookback, its last reading in that.
@@ -97,6 +102,7 @@ func (p *plan) aggregated(across string, grouping []string, without bool) *plan 
 	if p == nil || p.across != "" || p.then != "" && !p.isBare() || across == "count" && len(p.scales) > 0 {
 		return nil
 	}
+	p.scaledInside = len(p.scales) > 0
 	p.across, p.without, p.grouping = across, without, slices.Compact(slices.Sorted(slices.Values(grouping)))
 	return p
 }
@@ -145,7 +151,7 @@ func (c *compiler) planRange(e *parser.MatrixSelector) *plan {
 
 func (c *compiler) planSelector(e *parser.VectorSelector, window int64) *plan {
 	p := &plan{Selector: c.selector(e.LabelMatchers).Selector, window: window}
-	p.shift = c.shiftOf(e.OriginalOffset.Milliseconds(), e.OriginalOffsetExpr, e.Timestamp, e.StartOrEnd)
+	p.shift = c.selectorShift(e)
 	if e.Anchored || e.Smoothed {
 		c.fail(unsupported("an anchored or smoothed selector",
 			"it would carry values across holes; leave the modifier out"))
@@ -166,6 +172,10 @@ func (c *compiler) length(ms int64, arithmetic *parser.DurationExpr) int64 {
 	return max(ms, 1)
 }
 
+func (c *compiler) selectorShift(e *parser.VectorSelector) shift {
+	return c.shiftOf(e.OriginalOffset.Milliseconds(), e.OriginalOffsetExpr, e.Timestamp, e.StartOrEnd)
+}
+
 func (c *compiler) subqueryShift(e *parser.SubqueryExpr) shift {
 	return c.shiftOf(e.OriginalOffset.Milliseconds(), e.OriginalOffsetExpr, e.Timestamp, e.StartOrEnd)
 }
@@ -177,7 +187,7 @@ func (c *compiler) shiftOf(offset int64, arithmetic *parser.DurationExpr, pin *i
 	case edge == parser.START:
 		return shift{offset, true, c.At.First}
 	case edge == parser.END:
-		return shift{offset, true, c.At.last()}
+		return shift{offset, true, max(c.End, c.At.last())}
 	case pin != nil && (*pin < -wire.MaxTime || *pin > wire.MaxTime):
 		c.fail(wire.Invalidf("the time after @ is out of range: give Unix seconds"))
 	case pin != nil:

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -32,12 +33,26 @@ func (c *compiler) scanned(p *plan, s scope) node {
 		if err == nil && c.guessing {
 			err = c.guess(p, ends.First, v)
 		}
+		if err == nil && p.scaledInside && v.overflows() {
+			return nil, errOverflow
+		}
 		for i := 0; i < len(p.scales) && err == nil; i++ {
 			op, by := bounds.Operators[p.scales[i].op.String()], bounds.Exactly(p.scales[i].by)
 			err = c.update(v, at.Count, func(p bounds.Point, _ int) bounds.Point { return op(p, by) })
 		}
 		return v, err
 	}
+}
+
+// errOverflow has an expression evaluated again, with each source scaled before it is summed.
+var errOverflow = errors.New("a sum is infinite before it is scaled")
+
+func (v vector) overflows() bool {
+	return slices.ContainsFunc(v, func(s Series) bool {
+		return slices.ContainsFunc(s.Points, func(p bounds.Point) bool {
+			return math.IsInf(p.Lower, 1) || math.IsInf(p.Upper, -1)
+		})
+	})
 }
 
 type sharedKey struct {
@@ -53,7 +68,7 @@ func (e *evaluation) sharedBytes() (n int64) {
 }
 
 // scanOnce is scan for a question that the expression repeats. Each use sees the same answer, even while
-// readings arrive, which [bounds.Share] relies on.
+// readings arrive.
 func (e *evaluation) scanOnce(p *plan, key sharedKey) (_ vector, err error) {
 	shared, found := e.shared[key]
 	if !found {

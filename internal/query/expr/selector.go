@@ -74,13 +74,18 @@ func variantsOf(e parser.Expr, selector func([]*labels.Matcher) Selector) []Vari
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == VariantLabel }) {
 			continue
 		}
-		choices, chosen := []Variant{Plain, Lower, Upper, Missing}, selector(matchers).variants
-		if chosen[0].Type == labels.MatchEqual {
-			choices = append(choices, Certain, Possible)
-		}
-		return slices.DeleteFunc(choices, func(v Variant) bool { return !MatchAll(chosen, string(v)) })
+		return selector(matchers).chosenVariants()
 	}
 	return []Variant{Plain, Lower, Upper}
+}
+
+// chosenVariants is for a selector with a matcher on [VariantLabel].
+func (s Selector) chosenVariants() []Variant {
+	choices := []Variant{Plain, Lower, Upper, Missing}
+	if s.variants[0].Type == labels.MatchEqual {
+		choices = append(choices, Certain, Possible)
+	}
+	return slices.DeleteFunc(choices, func(v Variant) bool { return !MatchAll(s.variants, string(v)) })
 }
 
 // MatchAll reports whether a value passes every matcher.

@@ -4,7 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // To Prometheus a series is its labels. So a machine's terms are one series while those stay the same,
@@ -13,29 +16,82 @@ import (
 // byMachine returns the labels that tell the series of single machines apart: the name, and those
 // that change from one term to another.
 func (p *plan) byMachine(snapshot *inventory.Snapshot) []string {
+	changing := slices.DeleteFunc(p.changingLabels(snapshot, anyTime), func(name string) bool {
+		return p.without && slices.Contains(p.grouping, name)
+	})
+	return append([]string{inventory.MachineLabel}, changing...)
+}
+
+// changingLabels returns, in order, the labels that differ between two terms of a selected machine in a span.
+func (p *plan) changingLabels(snapshot *inventory.Snapshot, span model.Span) []string {
 	matchers := p.Machines
 	if matchers.Costly() {
 		matchers = nil // more labels than are needed do no harm
 	}
-	changing := map[string]bool{}
+	changing, seen := map[string]bool{}, map[string]bool{}
 	for _, selected := range snapshot.Select(p.Metric(), matchers) {
 		for i := 0; selected.Terms && i < len(selected.Sources); i++ {
-			m := selected.Sources[i].Machine
-			for _, other := range snapshot.Terms(m.Name) {
-				if other.Site == m.Site && slices.Equal(other.Labels, m.Labels) {
-					continue
-				}
-				note := func(name, _ string) {
-					if m.Label(name) != other.Label(name) && (!p.without || !slices.Contains(p.grouping, name)) {
-						changing[name] = true
-					}
-				}
-				EachLabel(m, note)
-				EachLabel(other, note)
+			source := &selected.Sources[i]
+			if terms := snapshot.Terms(source.Machine.Name); len(terms) > 1 && !seen[source.Machine.Name] {
+				seen[source.Machine.Name] = true
+				noteChanges(changing, terms, source.Metric, span)
 			}
 		}
 	}
-	return append([]string{inventory.MachineLabel}, slices.Sorted(maps.Keys(changing))...)
+	return slices.Sorted(maps.Keys(changing))
+}
+
+// noteChanges adds the labels that change from one of a machine's terms to the next, but for those whose stream
+// of a metric lies outside a span.
+func noteChanges(changing map[string]bool, terms []*inventory.Machine, metric uint32, span model.Span) {
+	var before *inventory.Machine
+	for _, m := range terms {
+		if source, has := m.Source(metric); has && (source.Start >= span.To || source.EndedBy(span.From)) {
+			continue
+		}
+		if before != nil && (before.Site != m.Site || !slices.Equal(before.Labels, m.Labels)) {
+			note := func(name, _ string) {
+				if m.Label(name) != before.Label(name) {
+					changing[name] = true
+				}
+			}
+			EachLabel(m, note)
+			EachLabel(before, note)
+		}
+		before = m
+	}
+}
+
+// hiddenSeams returns the labels that tell a machine's series apart, and that a plan's groups do not. The scan
+// would reduce the readings of such series together. p may be nil.
+func (c *compiler) hiddenSeams(p *plan, s scope) []string {
+	if p == nil || p.over == "" || p.across == "" {
+		return nil
+	}
+	span := (&leaf{plan: p, scope: s}).span(c.At)
+	if c.Settling != AsAsked {
+		span.From -= longestAwaited + mostDelivery + clockSlack
+	}
+	hidden := slices.DeleteFunc(p.changingLabels(c.Inventory.Current(), span), func(name string) bool {
+		return slices.Contains(p.grouping, name) != p.without
+	})
+	c.assumed = append(c.assumed, hidden...)
+	return hidden
+}
+
+// keepingApart returns an aggregation in two steps, of which the first has groups for some more labels.
+func keepingApart(e *parser.AggregateExpr, names []string) *parser.AggregateExpr {
+	if len(names) == 0 || e.Op == parser.AVG { // a mean of means is none, so that takes each machine's series
+		return e
+	}
+	inner, outer := *e, *e
+	if inner.Grouping = slices.Concat(e.Grouping, names); e.Without {
+		inner.Grouping = slices.DeleteFunc(inner.Grouping, func(name string) bool { return slices.Contains(names, name) })
+	}
+	if outer.Expr = &inner; e.Op == parser.COUNT {
+		outer.Op = parser.SUM
+	}
+	return &outer
 }
 
 // termWith returns a term of the machine that has some labels, or nil.

@@ -8,10 +8,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // windows is a function of a range vector, at some instants.
@@ -76,65 +74,6 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 		return n
 	}
 	return n.then(vector.withoutNames)
-}
-
-// subquery evaluates its expression once, at each multiple of its resolution that any window holds.
-func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s scope) func(*windows) (vector, error) {
-	resolution, above := c.resolution(e), s.when
-	s.inner, s.shift.offset, s.shift.pinned = true, s.shift.offset+moved.offset, s.shift.pinned || moved.pinned
-	s.when = func(whole Instants) (Instants, float64) {
-		at, visits := above(whole)
-		return moved.of(at).inside(length, resolution),
-			visits + float64(at.Count)*float64(length/resolution+1)/samplesInPoint
-	}
-	c.leaves = append(c.leaves, &leaf{scope: s})
-	operand := c.node(e.Expr, s)
-	return func(w *windows) (vector, error) {
-		inside := w.ends.inside(length, resolution)
-		if inside.Count == 0 {
-			return nil, nil
-		}
-		v, err := operand(inside)
-		if err == nil {
-			err = c.reserve(0, len(v), w.ends.Count)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return v, c.inRuns(len(v), inside.Count+w.visits(int(length/resolution)), func(from, to int) error {
-			var h history
-			for i := from; i < to; i++ {
-				h.fromPoints(v[i].Points, inside)
-				if v[i].Points = w.of(c.ctx, &h); v[i].Points == nil {
-					return c.ctx.Err()
-				}
-			}
-			return nil
-		})
-	}
-}
-
-// resolution returns a subquery's. If it names none, that is the shortest period of its sources, since a level
-// changes only from one slot to the next.
-func (c *compiler) resolution(e *parser.SubqueryExpr) int64 {
-	if e.Step != 0 || e.StepExpr != nil {
-		return c.length(e.Step.Milliseconds(), e.StepExpr)
-	}
-	shortest := int64(model.Forever)
-	for _, matchers := range parser.ExtractSelectors(e.Expr) {
-		s := c.selector(matchers)
-		if s.spacing == 0 {
-			s.spacing = model.Forever
-			c.fail(c.eachSource(s.Selector, func(source *inventory.Source) {
-				s.spacing = min(s.spacing, spacing(source.Stream))
-			}))
-		}
-		shortest = min(shortest, s.spacing)
-	}
-	if shortest == model.Forever {
-		return int64(wire.Minute)
-	}
-	return shortest
 }
 
 // visits returns the work for one series, in points, if each window has so many samples.

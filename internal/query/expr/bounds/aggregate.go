@@ -49,7 +49,23 @@ func sum(points []Point) Point {
 	return total
 }
 
+// hugeScale keeps the sum of any number of finite values finite.
+const hugeScale = 0x1p64
+
 func avg(points []Point) Point {
+	huge := func(v float64) bool { return math.Abs(v) > math.MaxFloat64/hugeScale && !math.IsInf(v, 0) }
+	if r := mean(points); !r.isInfinite() && !r.MayBeNaN ||
+		!slices.ContainsFunc(points, func(p Point) bool { return huge(p.Lower) || huge(p.Upper) }) {
+		return r
+	}
+	scaled := make([]Point, len(points))
+	for i, p := range points {
+		scaled[i] = Div(p, Exactly(hugeScale))
+	}
+	return Mul(mean(scaled), Exactly(hugeScale))
+}
+
+func mean(points []Point) Point {
 	total := sum(points)
 	if total.onlyNaN() || !slices.ContainsFunc(points, func(p Point) bool { return p.Presence == Possible }) {
 		return Div(total, Exactly(float64(len(points))))

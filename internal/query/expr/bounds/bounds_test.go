@@ -86,7 +86,7 @@ func TestEveryWorldLiesWithinTheBounds(t *testing.T) {
 		"round":     func(p, s []Point) Point { return Round(p[0], s[0]) },
 		"clamp":     func(p, s []Point) Point { return Clamp(p[0], s[0], s[1]) },
 		"unless":    func(p, _ []Point) Point { return p[0].Unless(p[1]) },
-		"share":     func(p, _ []Point) Point { return Share(p[0], Add(p[0], p[1])) },
+		"share":     func(p, _ []Point) Point { return Share(p[0], p[1]) },
 		"scalar":    func(p, _ []Point) Point { return Scalar(present(p)) },
 		"1/filter":  func(p, _ []Point) Point { return Div(Exactly(1), Comparisons[">="].Filter(p[0], p[1])) },
 		"1/product": func(p, _ []Point) Point { return Div(Exactly(1), Mul(p[0], p[1])) },
@@ -220,7 +220,7 @@ func TestBoundsAreAsTightAsTheirInputs(t *testing.T) {
 	for i, c := range []struct{ got, want Point }{
 		{Sub(between(1, 2), between(10, 20)), between(-19, -8)},
 		{Div(between(1, 2), between(0, 4)), between(0.25, inf)},
-		{Share(between(10, 30), Add(between(10, 30), between(10, 30))), between(0.25, 0.75)},
+		{Share(between(10, 30), between(10, 30)), between(0.25, 0.75)},
 		{pow(between(-3, 2), Exactly(2)), between(0, 9)},
 		{Comparisons[">="].Filter(between(0, 9), Exactly(5)), maybe(between(5, 9))},
 		{Comparisons["<"].Filter(between(0, 4), Exactly(5)), between(0, 4)},

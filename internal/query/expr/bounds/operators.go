@@ -70,20 +70,19 @@ func (p Point) corners(a, b Point, f func(x, y float64) float64) Point {
 	return p.within(lower, upper, a.MayBeNaN || b.MayBeNaN)
 }
 
-// Share is part / whole, where whole is [Add] of that same part and some rest. Div would let the part
-// be least above the line and greatest below it, and so allow a share of over 1.
-func Share(part, whole Point) Point {
-	r := Div(part, whole)
-	restLower, restUpper := whole.Lower-part.Lower, whole.Upper-part.Upper
-	if r.Known() || math.Signbit(part.Lower) || !(restLower >= 0) {
+// Share is part / (part + rest). Div would let the part be least above the line and greatest below it, and so
+// allow a share of over 1.
+func Share(part, rest Point) Point {
+	r := Div(part, Add(part, rest))
+	if r.Known() || math.Signbit(part.Lower) || !(rest.Lower >= 0) || math.IsInf(part.Lower+rest.Lower, 0) {
 		return r
 	}
 	r.Upper = min(r.Upper, 1)
-	if least := part.Lower / (part.Lower + restUpper); least > r.Lower {
+	if least := part.Lower / (part.Lower + rest.Upper); least > r.Lower {
 		r.Lower = least
 	}
-	if most := part.Upper / (part.Upper + restLower); most < r.Upper {
-		r.Upper = most
+	if whole := part.Upper + rest.Lower; whole < inf && part.Upper/whole < r.Upper {
+		r.Upper = part.Upper / whole
 	}
 	r.Lower = min(r.Lower, r.Upper) // against rounding
 	return r
@@ -134,6 +133,9 @@ var Comparisons = map[string]Comparison{
 
 // Flipped returns the comparison with its sides swapped.
 func (c Comparison) Flipped() Comparison { return Comparison{c.greater, c.equal, c.less} }
+
+// AsksAbove reports whether the comparison is > or >=.
+func (c Comparison) AsksAbove() bool { return c.greater && !c.less }
 
 // Passes tells whether a stands in that order to b, if both are there. NaN passes != and nothing else.
 func (c Comparison) Passes(a, b Point) Presence {
