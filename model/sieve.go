@@ -13,7 +13,7 @@ type Hidden struct {
 // Sieve sorts one source's holes into buckets of equal length. Nearly every hole is a short gap
 // within one bucket, and those it counts straight from their packed form.
 type Sieve struct {
-	// Touched lists the buckets whose Hidden is not zero. The user zeroes each as it takes it.
+	// Touched lists the buckets whose Hidden is not zero.
 	Touched []int32
 	Hidden  []Hidden
 	// Counted is the counts of the gaps in Hidden, and Others are the holes that are left to the user.
@@ -23,6 +23,9 @@ type Sieve struct {
 
 // Reset makes the sieve ready for another source, with room for some buckets.
 func (s *Sieve) Reset(buckets int) {
+	for _, i := range s.Touched {
+		s.Hidden[i] = Hidden{}
+	}
 	if len(s.Hidden) < buckets {
 		s.Touched, s.Hidden = make([]int32, 0, buckets+1), make([]Hidden, buckets)
 	}

@@ -16,6 +16,14 @@ func (s *Stream) lastHoldEnd() int64 {
 	return s.End + s.Reach()
 }
 
+// LevelKeptFrom returns the time from which a stream's level rests on no reading from before a horizon.
+func (s *Stream) LevelKeptFrom(horizon int64) int64 {
+	if s.Start >= min(horizon, s.End) {
+		return 0
+	}
+	return min(model.Ceil(horizon, s.Period)+s.Reach(), s.HeldTo())
+}
+
 // ends sums up when some sources end, so that most slices need no look at each of them.
 type ends struct {
 	first, last int64

@@ -146,3 +146,11 @@ func TestBoundsHoldWhateverARetractedReadingShouldHaveBeen(t *testing.T) {
 		}
 	}
 }
+
+func (c *testCluster) retract(machine string, from, to int64) {
+	draft := c.latest().Draft(to)
+	must(c.t, draft.Declare(&wire.Declaration{Machines: []wire.Machine{
+		{Name: machine, Retracted: map[string][]wire.Span{"load": {{From: from, To: to}}}},
+	}}))
+	c.change(draft.Change())
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
@@ -223,9 +222,11 @@ func (e *Service) serveGists(ctx context.Context, from string, payload []byte) (
 	}
 	pieces := make([][]byte, 1+len(tasks))
 	pieces[0], job.Tasks = encode(&v), len(tasks)
-	job.Run = func(i int) (err error) {
-		pieces[1+i], err = body.read(ctx, tasks[i].shard, tasks[i].sources)
-		return err
+	job.Run = func(i int) error {
+		return gistWorkers.With(func(d *gistWorker) (err error) {
+			pieces[1+i], err = body.read(ctx, d, tasks[i].shard, tasks[i].sources)
+			return err
+		})
 	}
 	if err := e.Run(ctx, job); err != nil {
 		return nil, e.explain(err, body.Span)
@@ -241,10 +242,12 @@ type gistWorker struct {
 	encoded, out []byte
 }
 
-var gistWorkers = sync.Pool{New: func() any { return new(gistWorker) }}
+var gistWorkers sched.Rooms[gistWorker]
 
 // read returns an entry and the gists for each of some sources, which are in order, from one snapshot.
-func (r *gistsRequest) read(ctx context.Context, shard scan.Shard, sources []gistSource) ([]byte, error) {
+func (r *gistsRequest) read(
+	ctx context.Context, d *gistWorker, shard scan.Shard, sources []gistSource,
+) ([]byte, error) {
 	ids, period := make([]model.SourceID, len(sources)), int64(model.Forever)
 	for i, s := range sources {
 		ids[i], period = s.ID, min(period, s.Period)
@@ -254,8 +257,7 @@ func (r *gistsRequest) read(ctx context.Context, shard scan.Shard, sources []gis
 		return nil, err
 	}
 	defer reader.Close()
-	d, w := gistWorkers.Get().(*gistWorker), &r.Windows
-	defer gistWorkers.Put(d)
+	w := &r.Windows
 	d.out = d.out[:0]
 	for i := 0; i < len(sources); {
 		batch, err := d.Make(ctx, reader, w, i, len(sources), period)

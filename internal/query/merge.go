@@ -7,7 +7,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -125,7 +124,8 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) ([]subans
 	}
 	job.Tasks = min(len(split), int(job.Cost/(time.Millisecond/2))+1)
 	job.Run = func(task int) error {
-		return m.finish(series, split[task*len(split)/job.Tasks:(task+1)*len(split)/job.Tasks])
+		some := split[task*len(split)/job.Tasks : (task+1)*len(split)/job.Tasks]
+		return finishers.With(func(f *finisher) error { return m.finish(f, series, some) })
 	}
 	return series, m.Run(ctx, job)
 }
@@ -151,12 +151,10 @@ type finisher struct {
 	columns []byte
 }
 
-var finishers = sync.Pool{New: func() any { return new(finisher) }}
+var finishers sched.Rooms[finisher]
 
 // finish gives some of the series their finished columns.
-func (m *merger) finish(series []subanswer.Group, groups []splitGroup) error {
-	f := finishers.Get().(*finisher)
-	defer finishers.Put(f)
+func (m *merger) finish(f *finisher, series []subanswer.Group, groups []splitGroup) error {
 	merge := m.mergeCells
 	if m.Level {
 		merge = m.mergeLevels

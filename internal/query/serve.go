@@ -123,6 +123,17 @@ func (e *Service) syncEither(ctx context.Context, nodes [2]string, attempt int) 
 	return <-results
 }
 
+// guarded makes a panic in a handler the failure of its request.
+func (e *Service) guarded(serve peer.Handler) peer.Handler {
+	return func(ctx context.Context, from string, payload []byte) (reply []byte, _ error) {
+		err := e.scheduler.Guard(func() (err error) {
+			reply, err = serve(ctx, from, payload)
+			return err
+		})
+		return reply, err
+	}
+}
+
 func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([]byte, error) {
 	var r request
 	var body scanRequest
@@ -165,7 +176,7 @@ func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([
 	return reply, e.explain(err, body.Question.Span)
 }
 
-// explain turns the errors of a scan that concern the user into refusals.
+// explain turns the errors of a scan that concern the user into refusals, and logs the node's own failures.
 func (e *Service) explain(err error, span model.Span) error {
 	switch {
 	case errors.Is(err, sched.ErrBusy):
@@ -176,6 +187,16 @@ func (e *Service) explain(err error, span model.Span) error {
 				"or for less detail", peer.MaxPayload>>20)
 	case errors.Is(err, store.ErrExpired):
 		return cmp.Or(scan.CheckKept(span.From, e.Inventory.Current()), err)
+	case isFailure(err):
+		e.failures.Do(func() { e.Logger.Error("a task of a question failed", "error", err) })
 	}
 	return err
+}
+
+// isFailure tells whether an error is neither a refusal, nor the end of a request or the node, nor logged already.
+func isFailure(err error) bool {
+	var refusal *wire.Error
+	usual := []error{context.Canceled, context.DeadlineExceeded, sched.ErrClosed, sched.ErrPanicked}
+	return err != nil && !errors.As(err, &refusal) &&
+		!slices.ContainsFunc(usual, func(kind error) bool { return errors.Is(err, kind) })
 }

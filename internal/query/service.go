@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
@@ -94,6 +95,7 @@ type Service struct {
 	bulkPace  *bulkPace
 	order     machineOrder
 	hedges    prometheus.Counter
+	failures  rate.Sometimes // are logged
 
 	stop    context.CancelFunc
 	warming sync.WaitGroup
@@ -116,6 +118,7 @@ func New(cfg Config) *Service {
 	e := &Service{
 		Config:    cfg,
 		bulkPace:  newBulkPace(),
+		failures:  rate.Sometimes{First: 10, Interval: time.Second},
 		scheduler: sched.New(cfg.Cores),
 		router:    newRouter(cfg.Transport.Name(), cfg.Transport.Healthy, cfg.Transport.Gauge()),
 		hedges: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
@@ -123,10 +126,11 @@ func New(cfg Config) *Service {
 			Help: "Shares of queries that were also asked of other replicas, because the first was slow or silent.",
 		}),
 	}
+	e.scheduler.Logger = cfg.Logger
 	e.scanner = scan.New(e.scheduler, cfg.Cache, min(cfg.Account.Limit()/4, maxSummaryBytes))
-	cfg.Transport.HandleLent(methodScan, e.serveScan)
-	cfg.Transport.Handle(methodReadings, e.servePage)
-	cfg.Transport.HandleLent(methodGists, e.serveGists)
+	cfg.Transport.HandleLent(methodScan, e.guarded(e.serveScan))
+	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))
+	cfg.Transport.HandleLent(methodGists, e.guarded(e.serveGists))
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.warming.Go(func() { e.keepWarm(ctx) })

@@ -27,7 +27,7 @@ func (e *Service) keepWarm(ctx context.Context) {
 			return
 		}
 		began := time.Now()
-		e.warm(ctx, warmer, e.Now().UnixMilli())
+		_ = e.scheduler.Guard(func() error { e.warm(ctx, warmer, e.Now().UnixMilli()); return nil })
 		rest = min(max(leastRest, 2*time.Since(began)), mostRest)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -81,6 +82,10 @@ const (
 )
 
 func (r *Reader) scan(i, j int, to scanner) error {
+	if j-i > tile.MaxColumns {
+		return fmt.Errorf("a batch has %d sources, and the most is %d", j-i, tile.MaxColumns)
+	}
+	r.unfinished++
 	span, ids := to.Span(), r.ids[i:j]
 	first, end := overlapping(r.parts, span)
 	for _, src := range r.sources[i:j] {
@@ -104,6 +109,7 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	for column := range ids {
 		r.sources[i+column].eachRun(span, func(f *model.Fact) { to.AddRun(column, f) })
 	}
+	r.unfinished--
 	return nil
 }
 

@@ -28,6 +28,8 @@ type Reader struct {
 	// columns are for the pages of a batch, which most days share. A sparse selection has many.
 	columns [32]tile.Columns
 	counted counts
+	// unfinished counts the reads that have begun and not succeeded. They leave the reader's memory in any state.
+	unfinished int
 }
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
@@ -94,7 +96,9 @@ func (r *Reader) Close() {
 	clear(r.cursors)
 	r.forgetColumns()
 	r.shard, r.parts, r.scanned = nil, nil, page2{}
-	readers.Put(r)
+	if r.unfinished == 0 {
+		readers.Put(r)
+	}
 }
 
 // SpareCache makes the reader's scans add no page to the cache.
@@ -149,6 +153,7 @@ func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
 
 // runs is Runs, given a cursor for each part by its index.
 func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs []model.Fact, _ error) {
+	r.unfinished++
 	src := r.sources[i]
 	from, to := overlapping(r.parts, span)
 	for j := from; j < to; j++ {
@@ -173,6 +178,7 @@ func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs 
 		}
 	}
 	sortByTime(kept)
+	r.unfinished--
 	return kept, nil
 }
 

@@ -35,7 +35,7 @@ func (e *evaluation) skipExpired(p *program, at Instants) (Instants, error) {
 	}
 	err := e.eachSurvey(p, func(l *leaf) {
 		oldest := e.oldest(l.plan)
-		kept := func(i int) bool { return oldest <= 0 || l.span(at.after(i)).From-l.survey.reach >= oldest }
+		kept := func(i int) bool { return oldest <= 0 || l.span(at.after(i)).From >= l.survey.kept }
 		if n := sort.Search(at.Count, kept); n > gone {
 			gone, day = n, oldest
 		}

@@ -60,8 +60,8 @@ type survey struct {
 	sources, series float64
 	// density is the most readings that they take in a millisecond of that range, on average.
 	density float64
-	// reach is how long before a window a reading may have been taken, and still count in it.
-	reach int64
+	// kept is the earliest beginning of a window that rests on kept days alone.
+	kept int64
 	// due is the time before which every reading should have arrived.
 	due int64
 	// withoutHold counts those whose level is unknown between readings.
@@ -110,7 +110,8 @@ func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
 }
 
 func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span model.Span) *survey {
-	s := &survey{due: e.now + 1}
+	oldest := e.oldest(p)
+	s := &survey{due: e.now + 1, kept: oldest}
 	var seen inventory.Stream
 	for _, selected := range selection {
 		for i := range selected.Sources {
@@ -128,7 +129,10 @@ func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span mo
 			}
 			if source.Period != seen.Period || source.Hold != seen.Hold || source.End != seen.End { // most are alike
 				seen.Period, seen.Hold, seen.End = source.Period, source.Hold, source.End
-				s.reach, s.due = max(s.reach, source.Reach()), min(s.due, due(source, e.now))
+				s.due = min(s.due, due(source, e.now))
+			}
+			if p.then != "" {
+				s.kept = max(s.kept, source.LevelKeptFrom(oldest))
 			}
 		}
 		if !p.without && len(p.grouping) > 0 {
@@ -136,9 +140,6 @@ func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span mo
 				s.series++
 			}
 		}
-	}
-	if p.then == "" {
-		s.reach = 0
 	}
 	if p.across == "" || p.without || slices.Contains(p.grouping, inventory.MachineLabel) {
 		s.series = s.sources

@@ -301,7 +301,6 @@ func (w *Worker) addHoles(shares []Share, p pick) {
 		if c.Missing, c.Holed = c.Missing+slots, c.Holed+slots*s.Period; additive {
 			c.Lower, c.Upper = c.Lower+weight*limits.Min, c.Upper+weight*limits.Max
 		}
-		sieve.Hidden[i] = model.Hidden{}
 	}
 	for _, h := range sieve.Others {
 		w.addHole(shares, p, h)

@@ -64,11 +64,12 @@ func (w *Worker) Load(ctx context.Context, c *Cohort, days Days, span model.Span
 	c.days = make([]*day, (hours.To-c.first-1)/model.Day+1)
 	// All the days are asked for before any is looked at, so that the waits for memory overlap.
 	var v *volume
+	begin := max(c.start, model.Floor(w.Reader.Span().From, model.Day)) // a long hold may reach past the oldest day
 	w.volumes = w.volumes[:0]
 	defer func() { clear(w.volumes) }()
 	for i := range c.days {
 		midnight := c.first + int64(i)*model.Day
-		if c.days[i] = noDay; midnight+model.Day > c.start {
+		if c.days[i] = noDay; midnight+model.Day > begin {
 			if v == nil || midnight/model.Day%volumeDays == 0 {
 				if v, _ = days.Get(c.key(midnight)).(*volume); v == nil {
 					v = new(volume)

@@ -39,6 +39,7 @@ func (m *Merger) seek(t int64) {
 			return
 		}
 		m.curve.release()
+		m.curve = nil
 	}
 	span := model.Span{From: t, To: m.share.To}
 	for _, track := range m.tracks {

@@ -12,7 +12,7 @@ import (
 // Where a reading stands for its own slot alone, no single value matters. The store then sums whole rows
 // of sources, and says only who has a reading when.
 
-// sumSlots sets the worker's slots to those of some sources of one period, each in the group of its share.
+// sumSlots sets the worker's slots to those of a batch of one period, each source in the group of its share.
 func (w *Worker) sumSlots(picks []pick, shares int, window model.Span, counted bool) error {
 	first, end := w.setGroups(picks)
 	if counted {
@@ -85,7 +85,7 @@ func (w *Worker) addSummedCurves(window model.Span, stored bool) error {
 	if len(w.summed) == 0 {
 		return nil
 	}
-	period, across := w.Sources[w.summed[0].source].Period, w.builders[0].across
+	period := w.Sources[w.summed[0].source].Period
 	whole := window.Whole(period)
 	w.listHoles(whole)
 	for i, p := range w.summed {
@@ -100,7 +100,18 @@ func (w *Worker) addSummedCurves(window model.Span, stored bool) error {
 	if !stored {
 		return nil
 	}
-	if err := w.sumSlots(w.summed, len(w.builders), whole, across != model.AcrossSum); err != nil {
+	for batch := range w.batches {
+		if err := w.addSummedBatch(batch, whole); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addSummedBatch adds the readings of a batch in some whole slots to the builders.
+func (w *Worker) addSummedBatch(batch []pick, whole model.Span) error {
+	period, across := w.Sources[batch[0].source].Period, w.builders[0].across
+	if err := w.sumSlots(batch, len(w.builders), whole, across != model.AcrossSum); err != nil {
 		return err
 	}
 	for i := 0; i < len(w.builders) && across != model.AcrossCount; i++ {

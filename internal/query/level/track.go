@@ -59,14 +59,15 @@ func (t *Curves) cut(at int64) (grown int64) {
 		return 0
 	}
 	whole := t.pieces[i]
-	defer whole.release()
 	before := newCurve(whole.across, model.Span{From: whole.From, To: at}, 0)
 	after := newCurve(whole.across, model.Span{From: at, To: whole.To}, 0)
 	before.absorb(whole)
 	after.absorb(whole)
 	t.pieces[i] = after
 	t.insert(i, before)
-	return before.bytes() + after.bytes() - whole.bytes()
+	grown = before.bytes() + after.bytes() - whole.bytes()
+	whole.release()
+	return grown
 }
 
 func (t *Curves) release() {

@@ -1,7 +1,9 @@
 package render
 
 import (
+	"fmt"
 	"iter"
+	"runtime/debug"
 	"sync"
 )
 
@@ -34,6 +36,7 @@ func (start Starter) InOrder(n int, appendPiece func(b []byte, i int) []byte) it
 		var slots [PiecesAhead]struct {
 			buffer *[]byte
 			made   sync.WaitGroup
+			broken string // the panic that making it met
 		}
 		defer func() {
 			for i := range min(n, PiecesAhead) {
@@ -45,8 +48,13 @@ func (start Starter) InOrder(n int, appendPiece func(b []byte, i int) []byte) it
 			slot := &slots[i%PiecesAhead]
 			slot.made.Add(1)
 			fill := func() {
+				defer slot.made.Done()
+				defer func() {
+					if cause := recover(); cause != nil {
+						slot.broken = fmt.Sprintf("%v\n%s", cause, debug.Stack())
+					}
+				}()
 				*slot.buffer = appendPiece((*slot.buffer)[:0], i)
-				slot.made.Done()
 			}
 			switch {
 			case n == 1:
@@ -63,7 +71,10 @@ func (start Starter) InOrder(n int, appendPiece func(b []byte, i int) []byte) it
 		}
 		for i := range n {
 			slot := &slots[i%PiecesAhead]
-			if slot.made.Wait(); !yield(*slot.buffer) {
+			if slot.made.Wait(); slot.broken != "" {
+				panic(slot.broken) // in the request's goroutine, where it costs only the connection
+			}
+			if !yield(*slot.buffer) {
 				return
 			}
 			if next := i + PiecesAhead; next < n {

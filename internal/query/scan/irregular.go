@@ -68,7 +68,6 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
 			f.shared[f.offset+int(i)] = true
 		}
-		*h = model.Hidden{}
 		if s.Retraction != nil {
 			var err error
 			if bucket.Retracted, err = f.storesRetracted(index, g.Bucket(int(i))); err != nil {

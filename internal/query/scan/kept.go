@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -21,17 +20,9 @@ func CheckKept(from int64, snapshot *inventory.Snapshot) error {
 		spell(from), spell(snapshot.Horizon), snapshot.Horizon)
 }
 
-// earliestLevel returns the first time at which a source's level rests only on days that are kept.
-func earliestLevel(s *inventory.Source, snapshot *inventory.Snapshot) int64 {
-	if snapshot.Horizon <= 0 {
-		return 0
-	}
-	return model.Ceil(snapshot.Horizon, s.Period) + s.Reach()
-}
-
 // checkHeld refuses a level that may rest on a reading of a source from before the oldest kept day.
 func checkHeld(from int64, s *inventory.Source, snapshot *inventory.Snapshot) error {
-	earliest := earliestLevel(s, snapshot)
+	earliest := s.LevelKeptFrom(snapshot.Horizon)
 	if from >= earliest {
 		return nil
 	}

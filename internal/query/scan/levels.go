@@ -42,23 +42,26 @@ func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.
 			vector.Prefetch(unsafe.Slice(sources[i].Stream, 1))
 		}
 	}
+	var around model.Span
 	for i := range sources {
 		in, s := &sources[i], &list[i]
 		s.ID, s.LevelSource = in.ID, model.LevelSource{
 			Period: in.Period, Hold: in.Hold, Life: model.Span{From: in.Start, To: in.End}, Until: until(in),
 		}
 		s.Amendments = levelAmendments(in)
-		if i > 0 && s.Period == list[i-1].Period && s.Hold == list[i-1].Hold {
+		if i > 0 && in.Stream == sources[i-1].Stream {
 			continue
 		}
 		if err := checkHeld(span.From, in, snapshot); err != nil {
 			return err
 		}
-		around := s.Around(span)
-		if totals && level.Totalled(s.Period) {
-			around = s.TotalsSpan(span)
+		if i == 0 || s.Period != list[i-1].Period || s.Hold != list[i-1].Hold {
+			if around = s.Around(span); totals && level.Totalled(s.Period) {
+				around = s.TotalsSpan(span)
+			}
 		}
-		needed = model.Span{From: min(needed.From, max(around.From, snapshot.Horizon)), To: max(needed.To, around.To)}
+		from := max(around.From, snapshot.Horizon, model.Floor(in.Start, model.Day))
+		needed = model.Span{From: min(needed.From, from), To: max(needed.To, around.To)}
 	}
 	if err := w.open(shard, sources, needed); err != nil {
 		return err

@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -88,7 +87,10 @@ type worker struct {
 	out    []byte
 }
 
-var workers = sync.Pool{New: func() any { return new(worker) }}
+// maxPooled is the size of the largest buffer that is kept for later queries.
+const maxPooled = 4 << 20
+
+var workers = sched.Rooms[worker]{Keep: func(w *worker) bool { return cap(w.out) <= maxPooled }}
 
 // taskBytes is roughly what a task holds while it waits.
 const taskBytes = 8 << 10
@@ -105,31 +107,22 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 	out := reply{prefix: in.Prefix, expected: s.expectedBytes()}
 	job := sched.Job{Client: in.Asker, Cost: cost, Rank: time.Duration(in.Weight * float64(cost)), Tasks: len(s.tasks)}
 	job.Run = func(i int) error {
-		w := workers.Get().(*worker)
-		defer w.recycle()
-		w.out = w.out[:0]
-		if err := s.run(ctx, &s.tasks[i], w); err != nil {
-			return err
-		}
-		if err := s.account(len(w.out)); err != nil {
-			return err
-		}
-		out.add(w.out)
-		return nil
+		return workers.With(func(w *worker) error {
+			w.out = w.out[:0]
+			if err := s.run(ctx, &s.tasks[i], w); err != nil {
+				return err
+			}
+			if err := s.account(len(w.out)); err != nil {
+				return err
+			}
+			out.add(w.out)
+			return nil
+		})
 	}
 	if err := sc.scheduler.Run(ctx, job); err != nil {
 		return nil, err
 	}
 	return out.join(), nil
-}
-
-// maxPooled is the size of the largest buffer that is kept for later queries.
-const maxPooled = 4 << 20
-
-func (w *worker) recycle() {
-	if cap(w.out) <= maxPooled {
-		workers.Put(w)
-	}
 }
 
 // account claims the memory for written bytes, which are held twice in the end.

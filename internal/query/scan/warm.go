@@ -223,7 +223,9 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 		tasks = w.plan(holdings, wr.scanner.summaries.pages.capacity()*9/10)
 	}
 	err := wr.scanner.scheduler.Run(ctx, sched.Job{Background: true, Tasks: len(tasks), Run: func(i int) error {
-		return wr.scanner.summaries.warm(&tasks[i], w, wr.scanner.cache)
+		return workers.With(func(room *worker) error {
+			return wr.scanner.summaries.warm(room, &tasks[i], w, wr.scanner.cache)
+		})
 	}})
 	if err == nil {
 		*wr = next
@@ -231,9 +233,8 @@ func (wr *Warmer) Warm(ctx context.Context, w *Warming) error {
 	return err
 }
 
-func (m *summaries) warm(t *warmTask, warming *Warming, c *cache.Cache) error {
-	w, shard := workers.Get().(*worker), warming.Shards[t.slice.Shard]
-	defer w.recycle()
+func (m *summaries) warm(w *worker, t *warmTask, warming *Warming, c *cache.Cache) error {
+	shard := warming.Shards[t.slice.Shard]
 	grid := model.Grid{Span: t.hours, Step: model.Hour, Width: model.Hour, Buckets: int((t.hours.To - t.hours.From) / model.Hour)}
 	if err := w.open(shard, t.sources[:1], t.hours); err != nil {
 		return err

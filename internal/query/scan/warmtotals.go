@@ -38,7 +38,9 @@ func (wr *Warmer) WarmTotals(ctx context.Context, w *Warming) error {
 		}
 		// A task derives a few days and leaves the rest for the next round, so that no question waits long.
 		for left := slices.Clone(holdings); len(left) > 0 && pass.room.Load() > 0; {
-			job := sched.Job{Background: true, Tasks: len(left), Run: func(i int) error { return pass.warm(ctx, &left[i]) }}
+			job := sched.Job{Background: true, Tasks: len(left), Run: func(i int) error {
+				return workers.With(func(w *worker) error { return pass.warm(ctx, w, &left[i]) })
+			}}
 			if err := wr.scanner.scheduler.Run(ctx, job); err != nil {
 				return err
 			}
@@ -70,18 +72,16 @@ type totalsPass struct {
 // derivedDays is the most days that a task derives.
 const derivedDays = 2
 
-func (p *totalsPass) warm(ctx context.Context, h *totalsHolding) error {
+func (p *totalsPass) warm(ctx context.Context, w *worker, h *totalsHolding) error {
 	if h.left = h.left.Intersect(wholeLife(h.slice, h.sources[0].Metric, model.Day)); h.left.Empty() {
 		return nil
 	}
 	for i := range h.sources {
-		h.left.From = max(h.left.From, earliestLevel(&h.sources[i], p.Inventory))
+		h.left.From = max(h.left.From, h.sources[i].LevelKeptFrom(p.Inventory.Horizon))
 	}
 	if h.left.Empty() {
 		return nil
 	}
-	w := workers.Get().(*worker)
-	defer w.recycle()
 	if err := w.openLevels(p.Shards[h.slice.Shard], inStoreOrder(h.sources), h.left, true, p.Inventory); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 // pool is the workers and the waiting jobs of one class.
 type pool struct {
+	owner   *Scheduler
 	size    time.Duration // the number of workers, as a divisor
 	maxWait time.Duration
 	running atomic.Int32 // tasks that somebody waits for
@@ -44,10 +45,10 @@ type job struct {
 	rescuer       *time.Timer
 }
 
-func newPool(workers int, maxWait time.Duration, prepare func()) *pool {
-	p := &pool{size: time.Duration(workers), maxWait: maxWait}
+func newPool(owner *Scheduler, maxWait time.Duration, prepare func()) *pool {
+	p := &pool{owner: owner, size: time.Duration(owner.cores), maxWait: maxWait}
 	p.work.L = &p.mu
-	for range workers {
+	for range owner.cores {
 		p.workers.Go(func() {
 			prepare()
 			p.serve()
@@ -197,8 +198,6 @@ func (p *pool) dequeue(j *job) {
 	}
 }
 
-// serve does not defer its unlock. Tasks run without the lock, so after a panic in one the runtime would
-// report the unlock instead.
 func (p *pool) serve() {
 	p.mu.Lock()
 	for !p.closed || len(p.queues) > 0 {
@@ -263,6 +262,6 @@ func (p *pool) do(j *job, task int) (time.Duration, error) {
 		defer p.running.Add(-1)
 	}
 	began := time.Now()
-	err := j.Run(task)
+	err := p.owner.runTask(&j.Job, task)
 	return time.Since(began), err
 }

@@ -9,6 +9,7 @@ package sched
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/priority"
@@ -34,6 +35,8 @@ var (
 	ErrBusy = errors.New("too much work is waiting")
 	// ErrClosed is the result of a job that a closed Scheduler did not finish.
 	ErrClosed = errors.New("the node is shutting down")
+	// ErrPanicked is in the result of a job of which a task panicked.
+	ErrPanicked = errors.New("the node met a bug, which its log describes")
 )
 
 // Job is a number of independent tasks.
@@ -67,13 +70,17 @@ func Single(client string, cost time.Duration, work func() error) Job {
 
 // Scheduler runs jobs. It is safe for concurrent use.
 type Scheduler struct {
+	// Logger is told of panics. It may be replaced before the first job.
+	Logger       *slog.Logger
 	cores        int
 	light, heavy *pool
 }
 
 // New starts a scheduler that keeps up to the given number of cores busy.
 func New(cores int) *Scheduler {
-	return &Scheduler{cores, newPool(cores, maxLightWait, func() {}), newPool(cores, maxHeavyWait, priority.Lower)}
+	s := &Scheduler{Logger: slog.Default(), cores: cores}
+	s.light, s.heavy = newPool(s, maxLightWait, func() {}), newPool(s, maxHeavyWait, priority.Lower)
+	return s
 }
 
 // Close ends the jobs that are left, and waits for the workers.
@@ -106,7 +113,7 @@ func (s *Scheduler) Run(ctx context.Context, j Job) error {
 	case j.Tasks == 0:
 		return nil
 	case p == s.light && j.Tasks == 1 && !j.queued:
-		return j.Run(0)
+		return s.runTask(&j, 0)
 	default:
 		return p.run(ctx, j)
 	}
@@ -116,8 +123,12 @@ func (s *Scheduler) Run(ctx context.Context, j Job) error {
 func (s *Scheduler) Go(like Job, work func()) {
 	like.Tasks, like.certain, like.Run = 1, true, func(int) error { work(); return nil }
 	if p := s.classify(&like); p.add(newJob(like)) != nil {
-		go work()
+		go func() { _ = s.runTask(&like, 0) }()
 	}
+}
+
+func (s *Scheduler) runTask(j *Job, task int) error {
+	return s.Guard(func() error { return j.Run(task) })
 }
 
 // classify completes a job's rank, and returns its pool.
