@@ -191,7 +191,7 @@ func (d *dispatcher) collect(a *attempt) {
 		switch o := a.outcomes[i]; {
 		case !t.open():
 		case o.err == nil:
-			t.done, t.verdicts = true, o.verdicts
+			t.done, t.verdicts, t.revision = true, o.verdicts, o.revision
 			d.left--
 			if t.job.left--; t.job.left == 0 {
 				t.job.finish(nil)

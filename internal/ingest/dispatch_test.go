@@ -22,6 +22,8 @@ type fakeReplica struct {
 	Replica
 	verdict func(ctx context.Context, f model.Fact) error
 	lag     time.Duration
+	// revision is that of its inventory.
+	revision uint64
 
 	calls, lagChecks atomic.Int32
 }
@@ -33,7 +35,7 @@ func (r *fakeReplica) Lags() (quicker, slower time.Duration) {
 	return r.lag, r.lag
 }
 
-func (r *fakeReplica) Write(ctx context.Context, _ peer.Lane, writes []replica.ShardFacts) [][]error {
+func (r *fakeReplica) Write(ctx context.Context, _ peer.Lane, writes []replica.ShardFacts) ([][]error, uint64) {
 	r.calls.Add(1)
 	verdicts := make([][]error, len(writes))
 	for i, p := range writes {
@@ -41,7 +43,7 @@ func (r *fakeReplica) Write(ctx context.Context, _ peer.Lane, writes []replica.S
 			verdicts[i] = append(verdicts[i], r.verdict(ctx, f))
 		}
 	}
-	return verdicts
+	return verdicts, r.revision
 }
 
 func saves(context.Context, model.Fact) error { return nil }

@@ -32,4 +32,12 @@ func TestAForwardedWriteKeepsItsBytes(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(back, outcomes) {
 		t.Errorf("got %+v, %v", back, err)
 	}
+
+	for i := range outcomes {
+		outcomes[i].revision = 300
+	}
+	back, err = decodeOutcomes(goldentest.Compare(t, "outcomes", "3", encodeOutcomes(outcomes)), writes)
+	if err != nil || !reflect.DeepEqual(back, outcomes) {
+		t.Errorf("with a revision, got %+v, %v", back, err)
+	}
 }

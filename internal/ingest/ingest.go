@@ -5,7 +5,8 @@
 //  2. decodes it, resolves names through the inventory, and validates each fact;
 //  3. splits it by shard and hands each shard write to one replica, the origin, which
 //     replicates it. An origin that fails, falls silent or is slow is joined by
-//     another, which is safe because saving a fact twice changes nothing.
+//     another, which is safe because saving a fact twice changes nothing;
+//  4. begins again if the replicas know of an inventory that names other sources for its facts.
 package ingest
 
 import (
@@ -37,7 +38,7 @@ type Inventory interface {
 
 // Replica is this node's share of the shards; see [replica.Set].
 type Replica interface {
-	Write(ctx context.Context, lane peer.Lane, writes []replica.ShardFacts) [][]error
+	Write(ctx context.Context, lane peer.Lane, writes []replica.ShardFacts) (verdicts [][]error, revision uint64)
 	Barrier(ctx context.Context, shards []int) []replica.View
 	Serving(shard int) bool
 	Lags() (quicker, slower time.Duration)
@@ -134,8 +135,15 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 		if err == nil {
 			err = s.save(ctx, a.lane, b)
 		}
+		var misfiled bool
+		if err == nil {
+			misfiled, err = s.misfiled(ctx, b)
+		}
 		if err != nil {
 			return wire.WriteResult{}, err
+		}
+		if misfiled {
+			continue // on a later inventory, in which a source of this write has ended
 		}
 		if !b.metAnEnd() {
 			result := b.result()

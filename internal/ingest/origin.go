@@ -23,10 +23,11 @@ const (
 	opCheck
 )
 
-// outcome is an origin's reply about one shard write: verdicts as in shardWrite, or an
+// outcome is an origin's reply about one shard write: verdicts and revision as in shardWrite, or an
 // error, after which nothing is promised.
 type outcome struct {
 	verdicts []error
+	revision uint64
 	err      error
 }
 
@@ -105,8 +106,10 @@ func (o *origin) local(ctx context.Context, op operation, lane peer.Lane, writes
 		o.brake.await(r, forwardedBytes(writes))
 	}
 	outcomes := make([]outcome, len(writes))
-	for i, verdicts := range r.Write(ctx, lane, writes) {
+	all, revision := r.Write(ctx, lane, writes)
+	for i, verdicts := range all {
 		outcomes[i] = judge(writes[i].Shard, verdicts)
+		outcomes[i].revision = revision
 	}
 	return outcomes
 }

@@ -22,9 +22,10 @@ const (
 
 // resolvedWrite is a write whose facts are either refused or ready for the replicas.
 type resolvedWrite struct {
-	write   *wire.Write
-	writes  []shardWrite
-	refused []refusal
+	write    *wire.Write
+	snapshot *inventory.Snapshot
+	writes   []shardWrite
+	refused  []refusal
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
@@ -68,7 +69,6 @@ var errClocksDisagree error = wire.Unavailablef(
 // resolver checks the facts of one write against one inventory.
 type resolver struct {
 	*resolvedWrite
-	snapshot *inventory.Snapshot
 	mayWrite func(site string) bool
 	// A fact may lie up to MaxAhead after now. It is surely too late only that far after latest.
 	now, latest int64
@@ -87,7 +87,7 @@ type metricID struct {
 }
 
 func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool) *resolvedWrite {
-	r := resolver{resolvedWrite: &resolvedWrite{write: w}, snapshot: snapshot, mayWrite: mayWrite}
+	r := resolver{resolvedWrite: &resolvedWrite{write: w, snapshot: snapshot}, mayWrite: mayWrite}
 	r.now, r.latest = s.inventory.Present()
 	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
 	names := finder{successors: &s.successors, snapshot: snapshot}
@@ -223,7 +223,7 @@ func (r *resolver) complete(i int, source inventory.Source, f *model.Fact) bool 
 		return r.doubt(i, wire.CodeInvalid, "%v", err) // a newer term may have a shorter period
 	}
 	switch last := f.Last(); {
-	case last > source.End || last == source.End && f.Kind == model.Run:
+	case liesBeyond(f, source.End):
 		return r.doubt(i, wire.CodeInvalid,
 			"time %s lies beyond the source's end, %s: to bring it back, begin a new term of the machine",
 			stamp(last), stamp(source.End))

@@ -11,6 +11,8 @@ type shardWrite struct {
 	// verdicts is set by dispatch. It is nil if every fact is saved, and
 	// otherwise holds nil or a *model.Conflict for each.
 	verdicts []error
+	// revision is the newest inventory that the replicas had as they judged, or 0 if the origin's program does not tell.
+	revision uint64
 }
 
 // splitter groups facts by shard. It is told their shards first, so that each fact is written once,

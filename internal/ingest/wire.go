@@ -40,7 +40,8 @@ func decodeForward(b []byte) (op operation, lane peer.Lane, writes []replica.Sha
 }
 
 // The reply has one of these for each shard write. A failure is followed by its
-// encoding; verdicts by the number of conflicts, and each one's index and reason.
+// encoding; verdicts by the number of conflicts, and each one's index and reason. The revision ends
+// the reply. A program with only the first set of features neither writes nor reads that.
 const (
 	replyVerdicts = iota
 	replyFailed
@@ -48,7 +49,9 @@ const (
 
 func encodeOutcomes(outcomes []outcome) []byte {
 	var b []byte
+	var revision uint64
 	for _, o := range outcomes {
+		revision = max(revision, o.revision)
 		if o.err != nil {
 			b = codec.AppendSized(append(b, replyFailed), peer.EncodeFailure(o.err))
 			continue
@@ -62,6 +65,9 @@ func encodeOutcomes(outcomes []outcome) []byte {
 			}
 		}
 		b = append(binary.AppendUvarint(append(b, replyVerdicts), count), conflicts...)
+	}
+	if revision > 0 {
+		b = binary.AppendUvarint(b, revision)
 	}
 	return b
 }
@@ -81,6 +87,12 @@ func decodeOutcomes(b []byte, writes []replica.ShardFacts) ([]outcome, error) {
 				at := r.Int(len(p.Facts) - 1)
 				o.verdicts[at] = &model.Conflict{Reason: string(r.Sized())}
 			}
+		}
+	}
+	if len(r.B) > 0 {
+		revision := r.Uvarint()
+		for i := range outcomes {
+			outcomes[i].revision = revision
 		}
 	}
 	return outcomes, r.Err()

@@ -91,7 +91,8 @@ func run(machine int, seq int64, values ...float64) model.Fact {
 }
 
 func (c *trio) write(node int, facts ...model.Fact) []error {
-	return c.nodes[node].Write(c.t.Context(), peer.Live, []ShardFacts{{0, facts}})[0]
+	verdicts, _ := c.nodes[node].Write(c.t.Context(), peer.Live, []ShardFacts{{0, facts}})
+	return verdicts[0]
 }
 
 func (c *trio) save(node int, facts ...model.Fact) {
@@ -158,10 +159,8 @@ func TestEachFactGetsItsOwnVerdict(t *testing.T) {
 		}
 	}
 	c.expect(1, 2, 2000)
-	if err := c.nodes[0].Write(t.Context(), peer.Live, []ShardFacts{{7, facts[:1]}})[0][0]; !errors.Is(
-		err,
-		ErrUnavailable,
-	) {
+	verdicts, _ := c.nodes[0].Write(t.Context(), peer.Live, []ShardFacts{{7, facts[:1]}})
+	if err := verdicts[0][0]; !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("a shard that is not here: %v", err)
 	}
 }
@@ -216,7 +215,8 @@ func BenchmarkWrite(b *testing.B) {
 								writes[i].Facts[m] = run(p*load.machines+m, seq, values...)
 							}
 						}
-						for _, verdicts := range c.nodes[p%3].Write(b.Context(), load.lane, writes) {
+						all, _ := c.nodes[p%3].Write(b.Context(), load.lane, writes)
+						for _, verdicts := range all {
 							if verdicts[0] != nil {
 								b.Error(verdicts[0])
 							}

@@ -33,9 +33,12 @@ type ShardFacts struct {
 // for backlog. It returns a verdict for each fact: nil if two replicas hold it durably, a
 // *model.Conflict, or an error that promises nothing.
 //
+// No change to the inventory that was acknowledged before the call, or before a fact was saved by it, lies
+// beyond the revision. So the verdicts hold for the sources that this revision names.
+//
 // The facts may be read after Write returns, so they must never be changed or reused.
-func (set *Set) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) [][]error {
-	verdicts := make([][]error, len(writes))
+func (set *Set) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) (verdicts [][]error, revision uint64) {
+	verdicts = make([][]error, len(writes))
 	var batches []batch
 	for i, w := range writes {
 		verdicts[i] = make([]error, len(w.Facts))
@@ -56,7 +59,28 @@ func (set *Set) Write(ctx context.Context, lane peer.Lane, writes []ShardFacts) 
 			batches[i].verdicts[j] = errTimeout
 		}
 	}
-	return verdicts
+	return verdicts, set.revisionOf(ctx, batches)
+}
+
+// revisionOf returns the highest revision on this disk and on that of a peer in each batch's shard. Where no
+// peer took part, as when all was saved before, that takes a barrier. If it fails, so does the batch.
+func (set *Set) revisionOf(ctx context.Context, batches []batch) (revision uint64) {
+	var alone []int
+	for i := range batches {
+		b := &batches[i]
+		if revision = max(revision, b.revision); b.judgedAlone() && !slices.Contains(alone, b.Shard) {
+			alone = append(alone, b.Shard)
+		}
+	}
+	for at, view := range set.Barrier(ctx, alone) {
+		revision = max(revision, view.Revision)
+		for i := 0; view.Err != nil && i < len(batches); i++ {
+			if b := &batches[i]; b.Shard == alone[at] && b.judgedAlone() {
+				copy(b.verdicts, slices.Repeat([]error{view.Err}, len(b.verdicts)))
+			}
+		}
+	}
+	return max(revision, set.cfg.Inventory.Durable())
 }
 
 // batch is facts of one shard that are voted on together.
@@ -65,7 +89,16 @@ type batch struct {
 	rank     int // among those of its shard
 	payload  []byte
 	verdicts []error
+	revision uint64 // see [protocol.WriteDone]
 	judged   bool
+}
+
+// judgedAlone tells whether a fact is saved or in conflict on the word of this replica alone.
+func (b *batch) judgedAlone() bool {
+	return b.revision == 0 && slices.ContainsFunc(b.verdicts, func(verdict error) bool {
+		_, conflict := errors.AsType[*model.Conflict](verdict)
+		return verdict == nil || conflict
+	})
 }
 
 func batchLength(facts []model.Fact) (n int) {
@@ -102,13 +135,14 @@ func (set *Set) tryBatches(ctx context.Context, batches []*batch, bulk bool) boo
 	type judgement struct {
 		*batch
 		found []error
+		heard uint64
 	}
 	judged, all := make(chan judgement, len(batches)), make(chan struct{})
 	var count atomic.Int64
 	if !set.enter(func() {
 		for _, b := range batches {
-			set.engine.Write(b.Shard, b.Facts, b.payload, bulk, func(verdicts []error) {
-				if judged <- (judgement{b, verdicts}); count.Add(1) == int64(cap(judged)) {
+			set.engine.Write(b.Shard, b.Facts, b.payload, bulk, func(verdicts []error, revision uint64) {
+				if judged <- (judgement{b, verdicts, revision}); count.Add(1) == int64(cap(judged)) {
 					close(all)
 				}
 			})
@@ -124,7 +158,7 @@ func (set *Set) tryBatches(ctx context.Context, batches []*batch, bulk bool) boo
 	n := len(judged)
 	for range n {
 		j := <-judged
-		j.judged = true
+		j.judged, j.revision = true, j.heard
 		copy(j.verdicts, j.found)
 	}
 	return n == len(batches)

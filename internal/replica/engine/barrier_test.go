@@ -84,7 +84,7 @@ func TestARequestJustAfterARoundSeesWhatThatMissed(t *testing.T) {
 	facts := []model.Fact{{Period: 10, Seq: 1, Step: 10, Values: []float64{1, 2}}}
 	saved := false
 	c.deaf, c.instant = asker, true
-	c.engines[writer].Write(shard.Shard, facts, codec.AppendFacts(nil, facts), false, func(errs []error) {
+	c.engines[writer].Write(shard.Shard, facts, codec.AppendFacts(nil, facts), false, func(errs []error, _ uint64) {
 		saved = errors.Join(errs...) == nil
 	})
 	if c.pass(0); !saved || len(first.views) > 0 {

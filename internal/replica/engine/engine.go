@@ -225,8 +225,8 @@ func (e *Engine) restore(records [][]byte) error {
 var ErrNotHere = fmt.Errorf("%w: this node has no replica of it; try again shortly", protocol.ErrUnavailable)
 
 // Write is protocol.Replica.Write for a shard. Done must not block.
-func (e *Engine) Write(shard int, facts []model.Fact, payload []byte, bulk bool, done func([]error)) {
-	refuse := func(err error) { done(slices.Repeat([]error{err}, len(facts))) }
+func (e *Engine) Write(shard int, facts []model.Fact, payload []byte, bulk bool, done protocol.WriteDone) {
+	refuse := func(err error) { done(slices.Repeat([]error{err}, len(facts)), 0) }
 	switch r := e.find(shard); {
 	case r == nil:
 		refuse(ErrNotHere)

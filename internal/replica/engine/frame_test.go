@@ -78,7 +78,7 @@ func newTrio(t testing.TB) *trio {
 func FuzzReceive(f *testing.F) {
 	c := newTrio(f)
 	facts := []model.Fact{{Period: 10, Seq: 1, Step: 10, Values: []float64{1, 2}}}
-	c.engines["b"].Write(0, facts, codec.AppendFacts(nil, facts), false, func([]error) {})
+	c.engines["b"].Write(0, facts, codec.AppendFacts(nil, facts), false, func([]error, uint64) {})
 	c.engines["a"].Barrier([]int{0}, func(int, View) {})
 	c.pass(1)
 	for _, frame := range c.heard {

@@ -134,6 +134,9 @@ func (r *Replica) hear(p *peer, m *Message) {
 		return
 	}
 	p.serial, p.toPull, p.mode, p.lost = m.serial, pullCounter{m.life, m.left}, m.mode, m.lost
+	if p.revision = 0; m.mode == serving { // a starting peer may have an old disk
+		p.revision = m.revision
+	}
 	p.stalled, p.suspects = m.flags&flagStalled != 0, m.flags&flagSuspects != 0
 	p.awaits, p.excludes = m.flags&flagAwaits != 0, m.flags&flagAlone != 0
 	p.seesLeaving, p.seesResigned = m.flags&flagSeesLeaving != 0, m.flags&flagSeesResigned != 0

@@ -79,6 +79,7 @@ type peer struct {
 	met, heard, followed, served int // ticks
 	sound                        int // the tick at which it was last heard with a working disk
 	serial                       uint64
+	revision                     uint64 // of its inventory, or 0 while it does not serve
 	mode                         mode
 	lost                         loss
 	alone                        bool // its word would be enough for this replica to start

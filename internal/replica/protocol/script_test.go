@@ -147,7 +147,7 @@ func (a *actor) takes(k kind, from *actor) {
 // offers has a fact written, synced and offered.
 func (a *actor) offers(source model.SourceID) {
 	facts := []model.Fact{{Source: source, Period: 1, Seq: 1, Step: 1, Values: []float64{1}}}
-	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error) {})
+	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error, uint64) {})
 	a.sync()
 }
 
@@ -199,7 +199,7 @@ func TestNothingIsSaidOfAFactBeforeItIsSynced(t *testing.T) {
 		}
 	}
 	facts := []model.Fact{{Period: 1, Seq: 1, Step: 1, Values: []float64{1}}}
-	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error) {})
+	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error, uint64) {})
 	a.Tick()
 	silent()
 	a.sync()
@@ -288,7 +288,7 @@ func TestEveryAnswerToAWantHasTheBytes(t *testing.T) {
 		{Source: 1, Period: 1, Seq: 1, Step: 1, Values: []float64{1}},
 		{Source: 2, Period: 1, Seq: 1, Step: 1, Values: []float64{1}},
 	}
-	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error) {})
+	a.Write(facts, codec.AppendFacts(nil, facts), false, func([]error, uint64) {})
 	a.sync()
 	s.letters[1].facts.clear(1) // C is offered only the first fact
 	c.takes(kindOffer, a)
@@ -353,7 +353,7 @@ func TestAnEndTakesNoVoteAway(t *testing.T) {
 	}
 	a.offers(1)
 	end := []model.Fact{{Source: 1, Kind: model.End, Period: 1, Seq: 2, Step: 1}}
-	b.Write(end, codec.AppendFacts(nil, end), false, func([]error) {})
+	b.Write(end, codec.AppendFacts(nil, end), false, func([]error, uint64) {})
 	b.sync()
 	c.takes(kindOffer, b)
 	c.sync()

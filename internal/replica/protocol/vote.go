@@ -12,8 +12,14 @@ import (
 type write struct {
 	waiting  mask
 	verdicts []error
-	done     func([]error)
+	revision uint64
+	done     WriteDone
 }
+
+// WriteDone takes a verdict for each fact: nil once it is confirmed, a *model.Conflict if a rival is, or an error
+// that promises nothing. The revision is that of a serving peer's inventory, read after the write began. It is 0
+// if no such peer took part.
+type WriteDone func(verdicts []error, revision uint64)
 
 // endWrite answers the writer, with an error for each fact that is not confirmed.
 func (b *batch) endWrite(why error) {
@@ -24,16 +30,14 @@ func (b *batch) endWrite(why error) {
 	for i := range w.waiting.without(b.confirmed).all() {
 		w.verdicts[i] = why
 	}
-	w.done(w.verdicts)
+	w.done(w.verdicts, w.revision)
 }
 
-// Write takes at most MaxFacts valid facts, which it keeps, with their encoding. It calls done
-// with a verdict for each: nil once the fact is confirmed, a *model.Conflict if a rival is, or an
-// error that promises nothing.
+// Write takes at most MaxFacts valid facts, which it keeps, with their encoding. It calls done once.
 //
 // A fact gets this replica's vote only if no rival has it. The vote is durable before the fact is
 // offered, or a crash could free it for a rival while a peer counts it.
-func (r *Replica) Write(facts []model.Fact, payload []byte, bulk bool, done func([]error)) {
+func (r *Replica) Write(facts []model.Fact, payload []byte, bulk bool, done WriteDone) {
 	w := &write{waiting: firstFacts(len(facts)), verdicts: make([]error, len(facts)), done: done}
 	refusal := r.refusal()
 	if refusal == nil && r.weight[boolByte(bulk)] >= r.cfg.Limits.OpenBytes {
@@ -190,6 +194,9 @@ func (r *Replica) onHave(p *peer, m *Message) {
 	}
 	b := r.batch(m.id, m.Bulk())
 	b.has[p.seat] = b.has[p.seat].or(m.facts)
+	if b.write != nil {
+		b.write.revision = max(b.write.revision, p.revision)
+	}
 	if ask && m.facts.and(b.durable).any() {
 		r.have(p, b, 0, nil)
 	}

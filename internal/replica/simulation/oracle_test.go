@@ -185,7 +185,7 @@ func (n *node) write(shard int, facts []model.Fact) *error {
 			}
 		}
 		n.tell("%s is sent %v", n.name, facts)
-		n.engine.Write(shard, facts, codec.AppendFacts(nil, facts), n.chance(0.3), func(verdicts []error) {
+		n.engine.Write(shard, facts, codec.AppendFacts(nil, facts), n.chance(0.3), func(verdicts []error, _ uint64) {
 			if !n.dark {
 				n.tell("%s replies %q to %v", n.name, verdicts, facts)
 				*result = n.judge(facts, verdicts)
