@@ -57,6 +57,8 @@ type attempt struct {
 	// link is set for a quiet call, and overdue once the attempt has taken too long.
 	link    *link
 	overdue bool
+	// stuck says why the attempt was given up for another at the same node, if it was.
+	stuck error
 	// next is the earliest time of the next attempt. There is none if final is set.
 	next  time.Time
 	final bool
@@ -142,6 +144,7 @@ func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error
 			a.cancel()
 			a.final = true
 		}
+		k.leaveIfStuck(i, now)
 		flying, hopeful, wait = true, hopeful || !a.overdue, min(wait, look)
 	}
 	if hopeful || (flying && k.req.once) {
@@ -203,7 +206,7 @@ func later(a, b time.Time) time.Time {
 func (k *call) start(ctx context.Context, i int, now time.Time) {
 	a := &k.attempts[i]
 	ctx, a.cancel = context.WithCancel(ctx)
-	a.began, a.overdue = now, false
+	a.began, a.overdue, a.stuck = now, false, nil
 	if k.quiet {
 		ctx, a.link = k.trace(ctx, k.client.nodes[i])
 	}
@@ -221,6 +224,9 @@ func (k *call) note(i int, err error, now time.Time) bool {
 	a := &k.attempts[i]
 	if a.final { // cancelled for its silence, which k.failure already tells
 		return !k.req.once
+	}
+	if a.stuck != nil && errors.Is(err, context.Canceled) {
+		err = a.stuck
 	}
 	backoff := min(firstBackoff<<min(a.failures, 10), lastBackoff)
 	a.failures++

@@ -198,7 +198,7 @@ func (s *Source) renumber(code string, epoch int64, now instant) {
 		// The clock was ahead. The present slot may have been used before it jumped.
 		c.Next = 0
 		c.Restart(now.wall + int64(c.Period))
-		s.last, s.seen = now.wall, now
+		s.seen, s.stands = now, 0
 	case code == CodeConflict && c.Epoch == epoch:
 		// The archive holds facts that this numbering cannot be squared with, so
 		// all its later readings might be refused too. A new epoch is free of them.

@@ -72,7 +72,7 @@ func (r rig) at(second int) time.Time { return time.UnixMilli(r.began + int64(se
 
 func TestProducerNumbersAndStamps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, ProducerConfig{})
+		r := newRig(t, ProducerConfig{TrustSkips: true})
 		for i, step := range []struct {
 			do   func() error
 			fact string

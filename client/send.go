@@ -23,6 +23,9 @@ func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 		if len(w.Runs) == 0 {
 			return result, err
 		}
+		if run := &w.Runs[0]; len(run.Values) > 1 && (len(run.Times) == len(run.Values) || run.Step != 0) {
+			return c.writeHalves(ctx, w)
+		}
 		return WriteResult{Refused: []Refusal{{Run: new(0), Code: CodeTooLarge, Message: e.Message}}}, nil
 	}
 
@@ -43,6 +46,25 @@ func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 		}
 	}
 	return WriteResult{Saved: result.Saved + rest.Saved, Refused: append(result.Refused, rest.Refused...)}, nil
+}
+
+// writeHalves sends a write of one run as two. If either half is refused, the run is, though the other may be saved.
+func (c *Client) writeHalves(ctx context.Context, w *Write) (WriteResult, error) {
+	first, second, half := w.Runs[0], w.Runs[0], len(w.Runs[0].Values)/2
+	first.Values, second.Values, second.Seq = first.Values[:half], second.Values[half:], second.Seq+int64(half)
+	if len(first.Times) > half {
+		first.Times, second.Times = first.Times[:half], second.Times[half:]
+	} else {
+		second.Time += int64(half) * int64(second.Step)
+	}
+	for _, run := range []Run{first, second} {
+		part := *w
+		part.Runs = []Run{run}
+		if result, err := c.Write(ctx, &part); err != nil || len(result.Refused) > 0 {
+			return WriteResult{Refused: result.Refused}, err
+		}
+	}
+	return WriteResult{Saved: int64(w.Readings())}, nil
 }
 
 func (c *Client) writeWhole(ctx context.Context, w *Write) (result WriteResult, err error) {

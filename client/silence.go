@@ -22,38 +22,21 @@ func systemClock() func() instant {
 type rhythm struct {
 	// hold is the declared one, or zero if it is not known.
 	hold int64
-	// last is the time of the last reading, and seen is when that was recorded.
-	last int64
+	// seen is when the last reading was recorded, or else when the source was made.
 	seen instant
-	// pace is the shortest step between two readings so far, or zero.
-	pace int64
-	// begun is set by the first reading. Until then, last and seen tell when the source was made.
-	begun bool
+	// stands is the slot up to which the next reading may follow the last, which is held until then.
+	stands int64
 }
 
 // note takes in a reading of time t.
-func (r *rhythm) note(t int64, now instant) {
-	if step := t - r.last; r.begun && step > 0 && (r.pace == 0 || step < r.pace) {
-		r.pace = step
-	}
-	r.last, r.seen, r.begun = t, now, true
+func (r *rhythm) note(c *Counter, t int64, now instant) {
+	r.seen, r.stands = now, c.Tick(t)+r.hold
 }
 
-// stalled tells whether the program missed a reading that was due before the one of time t.
-func (r *rhythm) stalled(c *Counter, t int64, now instant) bool {
-	period, step := int64(c.Period), t-r.last
-	skipped := c.Tick(t) - c.Next
-	switch {
-	case skipped <= 0 || c.Next == 0:
-		return false
-	case distance(step, now.wall-r.seen.wall) > step/2:
-		return false // the times do not follow the clock: they come from a record, which knows its pauses
-	case r.hold != 0:
-		return skipped >= r.hold
-	case 2*r.pace > 3*period: // the period is finer than the interval, so slots are always skipped
-		return 2*step > 3*r.pace
-	}
-	return true
+// stalled tells whether the program may have missed a reading before the one of time t. A skipped slot is a pause
+// only while the last reading stands.
+func (r *rhythm) stalled(c *Counter, t int64) bool {
+	return c.Next != 0 && c.Tick(t) > max(c.Next, r.stands)
 }
 
 func distance(a, b int64) int64 { return max(a-b, b-a) }

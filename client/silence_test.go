@@ -39,7 +39,7 @@ func TestSlotsInWhichSampleHangsAreAGap(t *testing.T) {
 			return nil
 		})
 		slices.Sort(r.facts)
-		r.expect(t, "epoch 30: 1-1 at 30", "epoch 30: 2-2 at 60", "epoch 30: 5-5 at 150", "epoch 30: 6-6 at 180")
+		r.expect(t, "epoch 30: 1-1 at 30", "epoch 30: 2 through 90", "epoch 30: 5-5 at 150", "epoch 30: 6-6 at 180")
 	})
 }
 
@@ -76,7 +76,7 @@ func TestRecordTellsAStallFromAPause(t *testing.T) {
 		"two stalls":              {seconds: []int{30, 60, 150, 240}, last: "epoch 240: 1-1 at 240"},
 		"idleness":                {seconds: []int{30, 60, -150, 150}, last: "epoch 30: 3-3 at 150"},
 		"trusted skips":           {cfg: ProducerConfig{TrustSkips: true}, seconds: []int{30, 150}, last: "epoch 30: 2-2 at 150"},
-		"a finer period":          {seconds: []int{30, 120, 210, 330}, last: "epoch 120: 3-3 at 330"},
+		"a finer period":          {hold: 120_000, seconds: []int{30, 120, 210, 330}, last: "epoch 30: 4-4 at 330"},
 		"a stall at that pace":    {seconds: []int{30, 120, 210, 390}, last: "epoch 390: 1-1 at 390"},
 		"a step within the hold":  {hold: 90_000, seconds: []int{30, 60, 150}, last: "epoch 30: 3-3 at 150"},
 		"a stall beyond the hold": {hold: 90_000, seconds: []int{30, 150}, last: "epoch 150: 1-1 at 150"},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 var errDropped = errors.New("the buffer was full, so the oldest readings were dropped and will show as a gap: " +
@@ -35,12 +36,13 @@ type Source struct {
 }
 
 // Source begins a new epoch at the next slot. The present slot is left alone,
-// because an earlier run of the program may have used it.
+// because an earlier run of the program may have used it. It does not know the
+// stream's hold, so every slot that it skips stays unknown; see [Source.Record].
 func (p *Producer) Source(machine, metric string, period Duration) (*Source, error) {
 	s, err := p.Resume(Counter{Machine: machine, Metric: metric, Period: period})
 	if err == nil {
-		s.last, s.seen = p.now().wall, p.now()
-		s.counter.Restart(s.last + int64(period))
+		s.seen = p.now()
+		s.counter.Restart(s.seen.wall + int64(period))
 	}
 	return s, err
 }
@@ -56,8 +58,10 @@ func (p *Producer) Declare(ctx context.Context, m Machine) (map[string]*Source, 
 	for metric, stream := range m.Streams {
 		if _, old := known[metric]; !old {
 			stream.Hold = cmp.Or(stream.Hold, stream.Period)
-			m.Streams[metric] = stream
+		} else if listed := known[metric]; listed.Interval != 0 && m.Term == 0 { // an earlier feeder may have been slower
+			stream.Interval = cmp.Or(stream.Interval, listed.Period)
 		}
+		m.Streams[metric] = stream
 	}
 	if _, err := p.client.Declare(ctx, Declaration{Machines: []Machine{m}}); err != nil {
 		return nil, err
@@ -97,8 +101,7 @@ func (p *Producer) Resume(c Counter) (*Source, error) {
 	}
 	s := &Source{producer: p, machine: c.Machine, metric: c.Metric, counter: c}
 	// For all that is known, the last reading was recorded when it was taken, and the clock was set since.
-	s.last = c.Next - int64(c.Period)
-	s.seen = instant{s.last, p.now().run}
+	s.seen = instant{c.Next - int64(c.Period), p.now().run}
 	return s, nil
 }
 
@@ -112,33 +115,41 @@ func (s *Source) Counter() Counter {
 // Record takes a reading, stamped with the beginning of the slot that holds t. It
 // never waits for the archive. It returns [ErrSlotUsed] if that slot is not free.
 //
-// If the program has fallen silent since its last reading, that time stays unknown. To make it a
-// pause, call [Source.Idle] first.
+// Slots that it skips stay unknown, unless they lie within the hold of the last reading. To make
+// them a pause, call [Source.Idle] first.
 func (s *Source) Record(t time.Time, value float64) error {
-	return s.update(func(c *Counter) error { return s.take(c.Tick(t.UnixMilli()), value, s.producer.now()) })
+	return s.updateAt(t, func(c *Counter, t int64) error { return s.take(c.Tick(t), value, s.producer.now()) })
 }
 
 // RecordExact is like Record, but keeps t to the millisecond.
 func (s *Source) RecordExact(t time.Time, value float64) error {
-	return s.update(func(*Counter) error { return s.take(t.UnixMilli(), value, s.producer.now()) })
+	return s.updateAt(t, func(_ *Counter, t int64) error { return s.take(t, value, s.producer.now()) })
 }
 
 // Lose says that the reading due at t could not be measured. It shows as a gap.
 func (s *Source) Lose(t time.Time) error {
-	return s.update(func(*Counter) error { return s.lose(t.UnixMilli(), s.producer.now()) })
+	return s.updateAt(t, func(_ *Counter, t int64) error { return s.lose(t, s.producer.now()) })
 }
 
 // Idle says that the source is alive, and took nothing more before the slot that holds t.
 func (s *Source) Idle(t time.Time) error {
-	return s.update(func(c *Counter) error {
-		s.producer.addMark(s, c.Mark(t.UnixMilli()))
+	return s.updateAt(t, func(c *Counter, t int64) error {
+		s.producer.addMark(s, c.Mark(t))
 		return nil
 	})
 }
 
+// updateAt refuses a time that no archive takes, from which the counter would never come back.
+func (s *Source) updateAt(t time.Time, change func(*Counter, int64) error) error {
+	if !t.Before(time.UnixMilli(model.MaxTime - 366*model.Day)) {
+		return fmt.Errorf("%s of %s has a time in the year %d: check its unit", s.metric, s.machine, t.Year())
+	}
+	return s.update(func(c *Counter) error { return change(c, t.UnixMilli()) })
+}
+
 // Sample calls measure at the beginning of every slot and records its value, until
-// ctx ends or the producer closes. A measure that fails, or is not finite, leaves
-// a gap, and so do the slots that pass while it hangs or the program is frozen.
+// ctx ends or the producer closes. A measure that fails, is not finite, or takes over
+// a period leaves a gap, and so do the slots that pass while it hangs or the program is frozen.
 // After the clock steps back, Sample waits for it to pass the last slot.
 func (s *Source) Sample(ctx context.Context, measure func(context.Context) (float64, error)) error {
 	for ctx.Err() == nil {
@@ -151,6 +162,9 @@ func (s *Source) Sample(ctx context.Context, measure func(context.Context) (floa
 			return err
 		}
 		value, err := measure(ctx)
+		if took := Duration(s.producer.now().wall - now.wall); err == nil && took > s.Counter().Period {
+			err = fmt.Errorf("it took %v, so the value may be that of a later slot", took)
+		}
 		if err == nil {
 			err = s.update(func(c *Counter) error { return s.take(c.Tick(now.wall), value, now) })
 		}
@@ -191,10 +205,10 @@ func (s *Source) arrive(t int64, now instant) {
 	if t < s.counter.Next {
 		return
 	}
-	if !s.producer.trustSkips && s.stalled(&s.counter, t, now) {
+	if !s.producer.trustSkips && s.stalled(&s.counter, t) {
 		s.counter.Restart(t)
 	}
-	s.note(t, now)
+	s.note(&s.counter, t, now)
 }
 
 func (s *Source) take(t int64, value float64, now instant) error {
