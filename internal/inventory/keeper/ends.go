@@ -77,25 +77,42 @@ func (l *leader) liftFailedEnds() {
 
 // lift reports whether it has lifted all that was listed.
 func (l *leader) lift() bool {
-	l.planning.Lock() // so no attempt is under way
-	s, reigning := l.Current(), l.lasting.Err() == nil && l.reign.Lasts()
-	l.planning.Unlock()
-	if len(s.Ending) == 0 || !reigning {
-		return reigning
+	s, err := l.abandonedEnds()
+	if err != nil || len(s.Ending) == 0 {
+		return err == nil
 	}
 	var lifts []model.Fact
+	attempts := map[int64]bool{} // an attempt lists all its ends at once
 	for _, end := range s.Ending {
-		if s.MachineByID(end.Source.Machine()) != nil {
+		if attempts[end.Seq] = true; s.MachineByID(end.Source.Machine()) != nil {
 			lifts = append(lifts, end.Lift())
 		}
 	}
 	if len(judgeEnds(l.lasting, l.cfg.SaveEnds, s, lifts)) > 0 {
 		return false
 	}
-	_, err := l.edit(func(now *inventory.Snapshot) (*inventory.Change, error) {
+	_, err = l.edit(func(now *inventory.Snapshot) (*inventory.Change, error) {
 		change := now.Next()
-		change.Ending = now.Ending[len(s.Ending):] // others only append
+		change.Ending = slices.DeleteFunc(slices.Clone(now.Ending), func(end model.Fact) bool { return attempts[end.Seq] })
 		return change, nil
 	})
 	return err == nil
+}
+
+// abandonedEnds returns a snapshot whose listed ends can never take effect. Only one that this reign has
+// committed proves that: the ledger also takes a successor's changes from any peer, long before Raft
+// tells this node that it is deposed, and those list ends that are being saved.
+func (l *leader) abandonedEnds() (*inventory.Snapshot, error) {
+	l.planning.Lock() // so no attempt is under way
+	defer l.planning.Unlock()
+	s, err := l.Current(), l.lasting.Err()
+	if err != nil || len(s.Ending) == 0 {
+		return s, err
+	}
+	if s.Branch() != l.branch {
+		if s, err = l.commit(s.Next()); err == nil && s.Branch() != l.branch {
+			err = notLeader(l.cfg.Name + " no longer leads")
+		}
+	}
+	return s, err
 }
