@@ -78,7 +78,7 @@ func (c Calendar) Edges(from, to int64) ([]int64, error) {
 	}
 	edges := []int64{from}
 	for i := 1; len(edges) <= maxCalendarBuckets; i++ {
-		edge := dayStart(time.Date(year, month+time.Month(i*months), day+i*days, 0, 0, 0, 0, time.UTC), c.Zone)
+		edge := Reached(time.Date(year, month+time.Month(i*months), day+i*days, 0, 0, 0, 0, time.UTC), c.Zone)
 		if edge >= to {
 			return append(edges, to), nil
 		}
@@ -112,9 +112,9 @@ func instantsOf(wall time.Time, zone *time.Location) (instants []int64, reached 
 	return instants, reached
 }
 
-// dayStart returns the first instant of a date, which is not at midnight if the clocks skip that.
-func dayStart(date time.Time, zone *time.Location) int64 {
-	_, reached := instantsOf(date, zone)
+// Reached returns when a zone's clocks first show a time, which is given as if in UTC, or else skip past it.
+func Reached(wall time.Time, zone *time.Location) int64 {
+	_, reached := instantsOf(wall, zone)
 	return reached
 }
 
@@ -122,7 +122,7 @@ func dayStart(date time.Time, zone *time.Location) int64 {
 func parsePlainTime(text string, zone *time.Location) (ms int64, ok bool, _ error) {
 	for _, layout := range []string{time.DateOnly, "2006-01"} {
 		if date, err := time.Parse(layout, text); err == nil {
-			return dayStart(date, zone), true, nil
+			return Reached(date, zone), true, nil
 		}
 	}
 	for _, layout := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, "2006-01-02 15:04"} {

@@ -7,8 +7,11 @@ package web
 
 import (
 	"embed"
+	"encoding/json"
 	"net/http"
 	"strings"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 //go:embed static/*.html static/*.css static/*.js static/*.svg
@@ -37,5 +40,13 @@ func Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { serve(w, r, "index.html") })
 	mux.HandleFunc("GET /ui/{name}", func(w http.ResponseWriter, r *http.Request) { serve(w, r, r.PathValue("name")) })
+	mux.HandleFunc("GET /ui/zone", checkZone)
 	return mux
+}
+
+// checkZone tells the page whether nodes know a time zone. Browsers know more names, and take BST for Bangladesh.
+func checkZone(w http.ResponseWriter, r *http.Request) {
+	_, err := wire.LoadZone(r.FormValue("tz"))
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(err == nil) // fails only if the browser has gone
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/go-analyze/charts/chartdraw"
+
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // axis is a range with ticks at round values. The library's own ticks divide a range evenly,
@@ -40,9 +42,7 @@ func timeAxis(from, to int64, most int, zone *time.Location) *axis {
 	// Ticks step through what the zone's clocks show, written as if in UTC, so that they stay round when those change.
 	_, offset := time.UnixMilli(from).In(zone).Zone()
 	for wall := (from + 1000*int64(offset)) / step * step; ; wall += step {
-		w := time.UnixMilli(wall).UTC()
-		at := time.Date(w.Year(), w.Month(), w.Day(), w.Hour(), w.Minute(), w.Second(), 0, zone)
-		t := at.UnixMilli()
+		t := wire.Reached(time.UnixMilli(wall).UTC(), zone)
 		if t > to {
 			break
 		}
@@ -58,7 +58,7 @@ func timeAxis(from, to int64, most int, zone *time.Location) *axis {
 		case step < time.Minute.Milliseconds():
 			layout = time.TimeOnly
 		}
-		a.ticks = append(a.ticks, chartdraw.Tick{Value: float64(t), Label: at.Format(layout)})
+		a.ticks = append(a.ticks, chartdraw.Tick{Value: float64(t), Label: time.UnixMilli(t).In(zone).Format(layout)})
 	}
 	if len(a.ticks) == 0 {
 		a.ticks = []chartdraw.Tick{{Value: float64(from), Label: time.UnixMilli(from).In(zone).Format("15:04:05.000")}}

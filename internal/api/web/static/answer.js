@@ -1,6 +1,7 @@
 // The answer to the form's question: its verdict, its totals, and its charts or tables.
 
 import { currentView, go, metricsOf, questionOf, spellMetric } from "./address.js";
+import { checkClocks } from "./api.js";
 import { askAvailability } from "./availability.js";
 import { download } from "./csv.js";
 import { find, h, setPill, update } from "./dom.js";
@@ -57,6 +58,7 @@ function offerNearest(error, view) {
 async function ask(view, signal) {
   if (!Object.hasOwn(questions, view.ask)) throw new Error(`"${view.ask}" is no kind of question; choose one above`);
   try {
+    await checkClocks(view.tz, signal);
     return await questions[view.ask](view, signal);
   } catch (error) {
     if (hasCode(error, "future")) return { tone: "", verdict: "In the future", totals: error.message };
@@ -83,7 +85,9 @@ async function load(signal) {
   legend.classList.toggle("shared", view.charts === "together" && charts.shown > 1);
   const all = outcome.plot?.lines.length ?? 0;
   more.hidden = charts.shown === all;
-  more.textContent = `These are the ${charts.shown} least complete of ${format.count(all)} groups. Show more`;
+  more.textContent = charts.areLeastComplete
+    ? `These are the ${charts.shown} least complete of ${format.count(all)} groups. Show more`
+    : `These are ${charts.shown} of ${format.count(all)} groups. Others have become less complete. Show more`;
   more.onclick = () => go({ groups: String(charts.shown + moreCharts) }, "replaceState");
   csv.disabled = !outcome.csv;
   csv.onclick = () => outcome.csv && download(outcome.csv());

@@ -2,6 +2,7 @@
 
 import { Problem } from "./problem.js";
 import { askForToken, token } from "./token.js";
+import { noZone } from "./zone.js";
 
 /** @import { Answer, Availability, Chart, ChartRequest, Cluster, Evaluation } from "./types.js" */
 
@@ -28,7 +29,20 @@ async function request(path, init = {}) {
   if (response.status === 401) askForToken();
   const body = await response.json().catch(() => null);
   const message = body?.error?.message ?? body?.error ?? `the node answered ${response.status} ${response.statusText}`;
-  throw new Problem(message, body?.error?.code ?? "");
+  throw new Problem(message, body?.error?.code ?? body?.errorType ?? "");
+}
+
+/** @type {Set<string>} */
+const knownZones = new Set();
+
+/**
+ * Must come before any time is read or written. It fails if the node knows no such zone, and learns the node's clock.
+ * @param {string} tz
+ * @param {AbortSignal} signal
+ */
+export async function checkClocks(tz, signal) {
+  if (!knownZones.has(tz) && !(await request(`ui/zone?${new URLSearchParams({ tz })}`, { signal }))) throw noZone(tz);
+  knownZones.add(tz);
 }
 
 /** @typedef {Record<string, string | number>} Asked a question's parameters, of which the empty ones are left out */

@@ -53,8 +53,8 @@ async function load(signal) {
   const { nodes, horizon } = cluster;
   shards = cluster.shards;
   const ready = nodes.filter((node) => node.state === "ready");
-  /** @param {number} short how many copies a shard lacks @returns {Tone} */
-  const toneOf = (short) => (short === 0 ? "good" : short === 1 ? "warn" : "bad");
+  /** @param {Cluster["shards"][0]} shard @returns {Tone} */
+  const toneOf = (shard) => (shard.stopped ? "bad" : shard.short?.length ? "warn" : "good");
 
   update(
     find("#nodes", HTMLElement),
@@ -83,16 +83,15 @@ async function load(signal) {
   );
   update(
     squares,
-    shards.map((shard) => h("i", { className: `shard ${toneOf(shard.short?.length ?? 0)}` })),
+    shards.map((shard) => h("i", { className: `shard ${toneOf(shard)}` })),
   );
   reader.redrawn();
 
-  const lacking = shards.map((shard) => shard.short?.length ?? 0);
-  const [short, out] = [lacking.filter((n) => n === 1).length, lacking.filter((n) => n > 1).length];
+  const [short, out] = ["warn", "bad"].map((tone) => shards.filter((shard) => toneOf(shard) === tone).length);
   const moving = shards.filter((shard) => shard.move).length;
   setPill(
     health,
-    toneOf(Math.max(ready.length < nodes.length ? 1 : 0, ...lacking)),
+    out > 0 ? "bad" : short > 0 || ready.length < nodes.length ? "warn" : "good",
     `${ready.length} of ${counted(nodes.length, "node")} ready`,
   );
   summary.textContent = [

@@ -12,7 +12,7 @@ import { edgesOf, timelineOf } from "./time.js";
 const text = (value) => `"${value.replace(/^(?=\s*[=+\-@]|[\t\r\n])/, "'").replaceAll('"', '""')}"`;
 
 /**
- * Lays out groups' rows, each led by its group's labels.
+ * Lays out groups' rows, each led by its group's labels. A label that has a column's name gets label_ in front.
  * @param {string} name of the file
  * @param {string[]} columns
  * @param {{labels: Record<string, string>, rows: unknown[][]}[]} groups
@@ -24,7 +24,11 @@ function sheet(name, columns, groups) {
     const group = names.map((label) => text(labels[label] ?? ""));
     return rows.map((row) => `${[...group, ...row]}\r\n`).join("");
   });
-  return { name, parts: [`${[...names.map(text), ...columns]}\r\n`, ...parts] };
+  const header = [...names, ...columns];
+  names.forEach((_, i) => {
+    while (header.some((other, j) => j !== i && other === header[i])) header[i] = `label_${header[i]}`;
+  });
+  return { name, parts: [`${[...header.slice(0, names.length).map(text), ...columns]}\r\n`, ...parts] };
 }
 
 /**

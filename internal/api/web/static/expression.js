@@ -1,13 +1,14 @@
 // The questions that are answered as expressions are: PromQL, and the state now.
 
-import { metricsOf } from "./address.js";
+import { currentView, metricsOf } from "./address.js";
 import * as api from "./api.js";
 import { evaluationsCsv } from "./csv.js";
 import * as format from "./format.js";
 import { instantTable } from "./instant.js";
 import { keyOf } from "./order.js";
 import { buckets } from "./range.js";
-import { isCalendar, parseDuration } from "./time.js";
+import { edgesOf, hour, isCalendar, parseDuration } from "./time.js";
+import { wallTime } from "./zone.js";
 
 /** @import { View } from "./address.js" */
 /** @import { EvaluatedSeries, Evaluation, Line, Outcome } from "./types.js" */
@@ -19,20 +20,24 @@ import { isCalendar, parseDuration } from "./time.js";
  */
 function summarise(evaluations, name) {
   const series = evaluations.flatMap((e) => e.series);
-  const certain = series.filter((s) => s.presence.includes("certain")).length;
-  const possible = format.count(series.length - certain);
+  const possible = series.filter((s) => s.presence.includes("possible")).length;
   const exact = evaluations.every((e) => e.exact);
-  const totals =
-    series.length === 0
-      ? "No series is in the result"
-      : certain === series.length
-        ? `${format.count(certain)} series`
-        : `${format.count(certain)} series certainly in the result, and ${possible} possibly`;
+  const [all, doubtful] = [series.length, possible].map(format.count);
+  let totals = `${all} series`;
+  if (series.length === 0) {
+    totals = `No series is in the result${exact ? ": none passes, or no machine was on" : ""}`;
+  } else if (possible > 0) {
+    totals =
+      evaluations[0].times.length > 1
+        ? `${all} series, ${doubtful} of them only possibly in the result at some instants`
+        : `${format.count(series.length - possible)} series certainly in the result, and ${doubtful} possibly`;
+  }
+  const notes = evaluations.flatMap((e) => [...(e.warnings ?? []), ...(e.infos ?? []), ...format.confinement(e.sites)]);
   return {
-    tone: exact ? "good" : "warn",
-    verdict: exact ? "Exact" : "Bounded",
+    tone: !exact ? "warn" : series.length > 0 ? "good" : "",
+    verdict: !exact ? "Bounded" : series.length > 0 ? "Exact" : "Empty",
     totals,
-    notes: [...new Set(evaluations.flatMap((e) => [...(e.warnings ?? []), ...(e.infos ?? [])]))],
+    notes: [...new Set(notes)],
     csv: () => evaluationsCsv(name, evaluations),
   };
 }
@@ -43,8 +48,9 @@ function summarise(evaluations, name) {
  * @returns {Outcome}
  */
 function present(evaluations, titles) {
+  const ago = currentView().live ? "ago" : "before it was asked";
   const tables = evaluations.map((e, i) =>
-    instantTable(`${titles[i]} at ${format.time(e.times[0])}, ${format.age(e.age)} ago`, e),
+    instantTable(`${titles[i]} at ${format.time(e.times[0])}, ${format.age(e.age)} ${ago}`, e),
   );
   return { ...summarise(evaluations, "now"), tables };
 }
@@ -96,6 +102,13 @@ function lineOf(s) {
 }
 
 /**
+ * Tells whether the view's zone has several offsets at the steps of a range.
+ * @param {{from: number, to: number}} range
+ * @param {number} step
+ */
+const clocksChange = ({ from, to }, step) => new Set(edgesOf({ from, to, step }).map((t) => wallTime(t) - t)).size > 1;
+
+/**
  * @param {View} view
  * @param {AbortSignal} signal
  * @returns {Promise<Outcome>}
@@ -109,6 +122,14 @@ export async function askExpression(view, signal) {
   if (isCalendar(view.step, ""))
     throw new Error(`an expression's step is a fixed length, such as 1h or 1d, and "${view.step}" is not`);
   const { notes, ...range } = buckets({ ...view, tz: "" }, 0);
+  const step = parseDuration(range.step);
+  if (isCalendar(range.step, view.tz) && clocksChange(range, step)) {
+    // Days of this zone differ in length, and an expression's steps cannot.
+    const hours = `${step / hour}h`;
+    if (view.step)
+      throw new Error(`the clocks change in this range, and an expression's step is a fixed length; write ${hours}`);
+    range.step = hours;
+  }
   const evaluation = await api.evaluate({ expr, bound, ...range }, signal);
   const { times, series } = evaluation;
   const outcome = summarise([evaluation], "expression");
@@ -116,7 +137,6 @@ export async function askExpression(view, signal) {
   if (times.length === 0) return outcome;
 
   // Each point is drawn as wide as a step, with its instant in the middle.
-  const step = parseDuration(range.step);
   const from = Math.max(0, times[0] - Math.floor(step / 2));
   return {
     ...outcome,

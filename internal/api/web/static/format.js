@@ -13,7 +13,7 @@ const significant = new Intl.NumberFormat("en", digits);
 const downward = new Intl.NumberFormat("en", { ...digits, roundingMode: "floor" });
 const upward = new Intl.NumberFormat("en", { ...digits, roundingMode: "ceil" });
 const rough = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
-const nearestPercent = new Intl.NumberFormat("en", { style: "percent", minimumFractionDigits: 2 });
+const hundredths = new Intl.NumberFormat("en", { minimumFractionDigits: 2, maximumFractionDigits: 2, roundingMode: "halfEven" });
 const percent = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 2, roundingMode: "floor" });
 
 /** @param {Figure} v */
@@ -39,7 +39,9 @@ export const atLeast = (v) => (v === 0 ? "0" : v === "Infinity" ? "∞" : `at le
 export function share(v) {
   const n = Number(v);
   if (n === 0 || n === 1) return `${100 * n}%`;
-  return n < 0.0001 ? "<0.01%" : n > 0.9999 ? ">99.99%" : nearestPercent.format(n);
+  // As the commands do, this rounds the exact binary value, and not its shortest decimal.
+  const exactly = /** @type {`${number}`} */ ((100 * n).toFixed(80));
+  return n < 0.0001 ? "<0.01%" : n > 0.9999 ? ">99.99%" : `${hundredths.format(exactly)}%`;
 }
 
 /**

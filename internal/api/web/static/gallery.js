@@ -17,7 +17,7 @@ const order = new Order();
 let figures = new Map();
 
 /**
- * Has the first of a plot's lines drawn. Returns how many, and the function that shows them.
+ * Has the first of a plot's lines drawn. Returns how many, whether they still rank first, and the function that shows them.
  * @param {Plot | undefined} plot
  * @param {import("./address.js").View} view
  * @param {string} question
@@ -25,9 +25,10 @@ let figures = new Map();
  */
 export async function prepareCharts(plot, view, question, signal) {
   const together = view.charts === "together";
-  const lines = order
-    .arrange(plot?.lines ?? [], question)
-    .slice(0, Number(view.groups) || (together ? mostLines : firstCharts));
+  const all = order.arrange(plot?.lines ?? [], question);
+  const lines = all.slice(0, Number(view.groups) || (together ? mostLines : firstCharts));
+  const leastRank = lines.reduce((least, { rank }) => Math.min(least, rank), Infinity);
+  const areLeastComplete = all.slice(lines.length).every(({ rank }) => rank <= leastRank);
   const each = together ? mostLines : 1;
   const charts = Array.from({ length: Math.ceil(lines.length / each) }, (_, i) => {
     const own = lines.slice(i * each, (i + 1) * each);
@@ -52,5 +53,5 @@ export async function prepareCharts(plot, view, question, signal) {
   const drawn = await Promise.all(
     charts.map(({ own, figure }) => plot && figure.prepare(plot, own, scales.get(scaleKey(own[0])) ?? [0, 0], signal)),
   );
-  return { shown: lines.length, show: () => drawn.forEach((show) => show?.()) };
+  return { shown: lines.length, areLeastComplete, show: () => drawn.forEach((show) => show?.()) };
 }

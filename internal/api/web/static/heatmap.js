@@ -4,13 +4,14 @@ import { currentView, go, metricsOf } from "./address.js";
 import * as api from "./api.js";
 import { find, h, link, span, update } from "./dom.js";
 import * as format from "./format.js";
-import { missingShare, Order } from "./order.js";
+import { missingShares, Order } from "./order.js";
 import { Panel } from "./panel.js";
 import { hasCode } from "./problem.js";
 import { pastRange, respell } from "./range.js";
 import { Reader } from "./reader.js";
 import { followOnlySite } from "./sources.js";
 import { bucketAt, day, edgesOf, floor, hour, roundStep, timelineOf } from "./time.js";
+import { wallTime } from "./zone.js";
 
 /** @import { Series } from "./types.js" */
 
@@ -40,37 +41,39 @@ const subjectOf = (view) => JSON.stringify([view.metric, view.match, view.from, 
  * @param {AbortSignal} signal
  */
 async function ask(view, signal) {
+  await api.checkClocks(view.tz, signal);
   const range = pastRange(view);
   const { to } = range;
   // The last day is always kept, so a live map may reach back that far.
   const from = Math.min(range.from, view.to === "now" ? to - day + hour : Infinity);
   const step = roundStep(Math.max(hour, (to - from) / mostColumns));
   await api.checkLabels(view.match, "", signal);
-  return api.query(
-    {
-      metric: metricsOf(view)[0],
-      match: view.match,
-      by: "site",
-      over: "count",
-      from: floor(from, hour),
-      to,
-      step,
-      detail: "summary",
-      partial: view.partial && "true",
-    },
-    signal,
-  );
+  const question = {
+    metric: metricsOf(view)[0],
+    match: view.match,
+    by: "site",
+    over: "count",
+    from: from - (wallTime(from) - floor(wallTime(from), hour)),
+    to,
+    step,
+    tz: view.tz,
+    detail: "summary",
+    partial: view.partial && "true",
+  };
+  const answer = await api.query(question, signal);
+  return { answer, shareOf: await missingShares(answer, question, signal) };
 }
 
 /** @param {AbortSignal} signal */
 async function load(signal) {
   const view = currentView();
-  const answer = await ask(view, signal).catch((error) =>
+  const asked = await ask(view, signal).catch((error) =>
     hasCode(error, "future") ? undefined : Promise.reject(respell(error, view)),
   );
+  const answer = asked?.answer;
   const isEmpty = !answer || (answer.complete && answer.stored === 0);
   note.textContent = !answer ? "The range is in the future." : isEmpty ? "The range has no data." : "";
-  const ranked = isEmpty ? [] : answer.series.map((s) => ({ s, key: s.labels.site, rank: missingShare(s) }));
+  const ranked = isEmpty ? [] : answer.series.map((s) => ({ s, key: s.labels.site, rank: asked.shareOf(s.labels) }));
   const read = edges[reader.cell.column];
   rows = order.arrange(ranked, subjectOf(view)).map(({ s }) => s);
   edges = isEmpty ? [] : edgesOf(timelineOf(answer));
@@ -78,7 +81,7 @@ async function load(signal) {
   const left = answer?.unavailable?.length;
   title.textContent =
     `Completeness ${metricsOf(view).length > 1 ? `of ${metricsOf(view)[0]} ` : ""}` +
-    `by site and ${!answer || answer.step === "1h" ? "hour" : answer.step}` +
+    `by site and ${!answer || answer.step === "1h" ? "hour" : (answer.calendar ?? answer.step)}` +
     (left ? ` (${format.counted(left, "site")} unavailable)` : "");
   // The map is one stop for Tab, however many sites it has. Space on it does what a site's name does.
   update(

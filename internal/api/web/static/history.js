@@ -4,7 +4,8 @@ import { metricsOf, narrow } from "./address.js";
 import * as api from "./api.js";
 import { answersCsv } from "./csv.js";
 import * as format from "./format.js";
-import { keyOf, missingShare } from "./order.js";
+import { keyOf, missingShares } from "./order.js";
+import { hasCode } from "./problem.js";
 import { buckets, spell } from "./range.js";
 import { edgesOf, parseDuration, timelineOf } from "./time.js";
 
@@ -27,15 +28,16 @@ async function periodOf(metric, signal) {
  * @param {string} metric
  * @param {Series} s
  * @param {string} name
+ * @param {number} rank
  * @returns {Line}
  */
-function lineOf(metric, s, name) {
+function lineOf(metric, s, name, rank) {
   const { observed, lower, upper, stored, missing, in_tail } = s;
   // Counts of missing readings do not add up: a hole counts in every bucket in which it may lie.
   const incomplete = missing.filter((n) => n > 0).length;
   return {
     key: metric + keyOf(s.labels),
-    rank: missingShare(s),
+    rank,
     metric,
     name,
     note: incomplete
@@ -92,17 +94,14 @@ const isEmpty = (a) =>
 export async function askHistory(view, signal) {
   const { match, then, over, across, tz } = view;
   const [metrics, by] = [metricsOf(view), view.by.replaceAll(" ", "")];
-  const period = view.step ? 0 : Math.max(...(await Promise.all(metrics.map((metric) => periodOf(metric, signal)))));
-  const { notes, ...range } = buckets(view, period);
-  await api.checkLabels(match, by, signal);
-  const answers = await Promise.all(
-    metrics.map((metric) =>
-      api.query(
-        { metric, match, by, then, over, across, ...range, tz, detail: "summary", partial: view.partial && "true" },
-        signal,
-      ),
-    ),
-  );
+  // What only improves an answer must not keep a partial one from being shown.
+  const optional = (/** @type {unknown} */ error) =>
+    view.partial && hasCode(error, "unavailable") ? 0 : Promise.reject(error);
+  const periods = view.step ? [] : await Promise.all(metrics.map((metric) => periodOf(metric, signal).catch(optional)));
+  const { notes, ...range } = buckets(view, Math.max(0, ...periods));
+  await api.checkLabels(match, by, signal).catch(optional);
+  const question = { match, by, then, over, across, ...range, tz, detail: "summary", partial: view.partial && "true" };
+  const answers = await Promise.all(metrics.map((metric) => api.query({ ...question, metric }, signal)));
   if (answers.every(isEmpty)) {
     const totals =
       `There is no reading ${spell(view)}, and none is missing. ` +
@@ -110,8 +109,11 @@ export async function askHistory(view, signal) {
     return { tone: "", verdict: "No data", totals, notes };
   }
   const lacksHolds = await Promise.all(
-    answers.map((a) => !over && a.in_tail > 0 && api.lacksHolds(narrow(match, "__name__", a.metric), range, signal)),
+    answers.map(
+      (a) => !over && a.in_tail > 0 && api.lacksHolds(narrow(match, "__name__", a.metric), range, signal).catch(optional),
+    ),
   );
+  const shares = await Promise.all(answers.map((a) => missingShares(a, { ...question, metric: a.metric }, signal)));
 
   const nameOf = (/** @type {Answer} */ a, /** @type {Record<string, string>} */ labels) =>
     (answers.length > 1 ? `${a.metric} · ` : "") + format.group(labels);
@@ -128,7 +130,9 @@ export async function askHistory(view, signal) {
     plot: {
       timeline,
       when: (i) => format.range(edges[i], edges[i + 1]),
-      lines: answers.flatMap((a) => a.series.map((s) => lineOf(a.metric, s, nameOf(a, s.labels)))),
+      lines: answers.flatMap((a, i) =>
+        a.series.map((s) => lineOf(a.metric, s, nameOf(a, s.labels), shares[i](s.labels))),
+      ),
     },
     csv: () => answersCsv(answers),
   };

@@ -1,18 +1,24 @@
 // The order of charts, of the heat map's rows and of sources.
 
-/** @param {number[]} counts */
-const total = (counts) => counts.reduce((a, b) => a + b, 0);
+import { query } from "./api.js";
 
 /** @param {Record<string, string>} labels */
 export const keyOf = (labels) => JSON.stringify(Object.entries(labels).sort());
 
 /**
- * Gives the share of a series' readings that may be missing.
- * @param {import("./types.js").Series} s
+ * Gives, for a group of an answer, the share of its readings that may be missing. Buckets' counts do not add up, since
+ * a hole counts in every bucket in which it may lie, so this asks again with one bucket.
+ * @param {import("./types.js").Answer} answer
+ * @param {import("./api.js").Asked} question
+ * @param {AbortSignal} signal
  */
-export function missingShare(s) {
-  const missing = total(s.missing);
-  return missing && missing / (missing + total(s.stored));
+export async function missingShares(answer, question, signal) {
+  const whole =
+    answer.complete || answer.series.length < 2
+      ? []
+      : (await query({ ...question, step: "", then: "", over: question.over && "count" }, signal)).series;
+  const shares = new Map(whole.map(({ labels, missing: [n], stored }) => [keyOf(labels), n && n / (n + stored[0])]));
+  return (/** @type {Record<string, string>} */ labels) => shares.get(keyOf(labels)) ?? 0;
 }
 
 /**

@@ -25,6 +25,12 @@ let only = { site: "", selection: "" };
 
 const selectionOf = (/** @type {import("./address.js").View} */ view) => JSON.stringify([view.metric, view.match]);
 
+/** Gives the open cell's range, or else the question's. */
+const rangeOf = (/** @type {import("./address.js").View} */ view) => ({
+  from: view.since || view.from,
+  to: view.until || view.to,
+});
+
 /**
  * Has the panel show, unless another is chosen, the one site that the question is about.
  * @param {string} site empty if there are several
@@ -99,7 +105,7 @@ function holeList(report) {
   );
   const { machine } = report;
   const chart = link("Chart this machine", () =>
-    go({ ask: "history", match: narrow("", "machine", machine), by: "machine", machine }),
+    go({ ask: "history", match: narrow("", "machine", machine), by: "machine", machine, ...rangeOf(currentView()) }),
   );
   return h(
     "tr",
@@ -154,10 +160,10 @@ const say = (text) => update(list, [h("p", { className: "note" }, text)]);
 async function load(signal) {
   const view = currentView();
   const site = view.site || (only.selection === selectionOf(view) ? only.site : "");
-  const range = { from: view.since || view.from, to: view.until || view.to };
+  const range = rangeOf(view);
   const match = narrow(view.match, "site", site);
   chartSite.hidden = !view.site;
-  chartSite.onclick = () => go({ ask: "history", match, by: "site", site, machine: view.machine });
+  chartSite.onclick = () => go({ ask: "history", match, by: "site", site, machine: view.machine, ...range });
   title.textContent = site ? `Sources of ${site}` : "Sources";
   const cell = JSON.stringify([selectionOf(view), site, range]);
   if (cell !== shownCell) list.replaceChildren();
@@ -165,10 +171,12 @@ async function load(signal) {
   if (!site) return say("Choose a cell or a site in the heat map to see its sources and their holes.");
 
   try {
+    await api.checkClocks(view.tz, signal);
     const { from, to } = pastRange(range);
     await api.checkLabels(view.match, "", signal);
+    // A level, as in the charts, is also incomplete for a hole that lies within a hold before the range.
     const answer = await api.query(
-      { metric: metricsOf(view)[0], match, from, to, over: "count", detail: "holes" },
+      { metric: metricsOf(view)[0], match, from, to, over: view.over && "count", detail: "holes" },
       signal,
     );
     update(list, [sourceList(answer, view.machine)]);

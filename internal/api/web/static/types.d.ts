@@ -68,6 +68,7 @@ export interface Evaluation {
   age?: string;
   exact: boolean;
   series: EvaluatedSeries[];
+  sites?: string[];
   warnings?: string[];
   infos?: string[];
 }
@@ -96,6 +97,7 @@ export interface Cluster {
     sites: string[] | null;
     replicas: string[];
     short?: string[];
+    stopped?: boolean;
     move?: { from: string; to: string; progress: number };
   }[];
   horizon?: number;

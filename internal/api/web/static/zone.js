@@ -7,6 +7,13 @@ const day = 864e5;
 /** @type {Map<string, Intl.DateTimeFormat>} */
 const clocks = new Map();
 
+/**
+ * @param {string} name
+ * @param {unknown} [cause]
+ */
+export const noZone = (name, cause) =>
+  new Error(`"${name}" is no time zone; give a name such as Europe/London, or none for UTC`, { cause });
+
 /** @param {string} timeZone */
 function clockOf(timeZone) {
   try {
@@ -14,7 +21,7 @@ function clockOf(timeZone) {
     clocks.set(timeZone, clock);
     return clock;
   } catch (cause) {
-    throw new Error(`"${timeZone}" is no time zone; give a name such as Europe/London, or none for UTC`, { cause });
+    throw noZone(timeZone, cause);
   }
 }
 
