@@ -11,7 +11,7 @@ import (
 // CreateToken makes a token, and returns its secret.
 func (c *Client) CreateToken(ctx context.Context, t Token) (string, error) {
 	var out Token
-	err := c.Call(ctx, http.MethodPost, "/v1/tokens", nil, t, &out)
+	err := c.set(ctx, &request{method: http.MethodPost, target: "/v1/tokens", once: true}, nil, t, &out)
 	return out.Secret, err
 }
 
@@ -31,7 +31,7 @@ func (c *Client) Token(ctx context.Context) (Token, error) {
 
 // RevokeToken revokes the token of a name.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	return c.callJSON(ctx, &request{method: http.MethodDelete, target: withParams("/v1/tokens", url.Values{"name": {name}})}, nil, nil)
+	return c.set(ctx, &request{method: http.MethodDelete, target: "/v1/tokens"}, url.Values{"name": {name}}, nil, nil)
 }
 
 // Members lists the nodes of the cluster.
@@ -43,11 +43,11 @@ func (c *Client) Members(ctx context.Context) ([]Member, error) {
 
 // SetMemberState makes a node active, or begins to drain or remove it.
 func (c *Client) SetMemberState(ctx context.Context, name, state string) error {
-	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/nodes"}, MemberState{Name: name, State: state}, nil)
+	return c.set(ctx, &request{method: http.MethodPost, target: "/v1/nodes"}, nil, MemberState{Name: name, State: state}, nil)
 }
 
 // SpreadRegion begins to move the machines that share a value of the cell label to so many cells.
 func (c *Client) SpreadRegion(ctx context.Context, region string, cells int) error {
 	spread := wire.Spread{Region: region, Cells: cells}
-	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/cells"}, spread, nil)
+	return c.set(ctx, &request{method: http.MethodPost, target: "/v1/cells"}, nil, spread, nil)
 }

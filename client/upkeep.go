@@ -9,7 +9,7 @@ import (
 
 // SetRetention changes how long the cluster keeps readings, and returns once the horizon has followed.
 func (c *Client) SetRetention(ctx context.Context, change wire.RetentionChange) error {
-	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/retention"}, change, nil)
+	return c.set(ctx, &request{method: http.MethodPost, target: "/v1/retention"}, nil, change, nil)
 }
 
 // ConfirmClock has the cluster believe its clocks after a jump, and act on them at once.

@@ -18,6 +18,12 @@ type Tokens struct {
 	Tokens []Token `json:"tokens"`
 }
 
+// Ticket is the reply to GET /v1/ticket.
+type Ticket struct {
+	// Ticket is for one change by an administrator. There is none until all nodes are upgraded.
+	Ticket string `json:"ticket,omitempty"`
+}
+
 // Member is a node as the inventory has it.
 type Member struct {
 	Name    string `json:"name"`

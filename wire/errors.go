@@ -24,6 +24,9 @@ const (
 	CodeOverloaded    = "overloaded"
 	CodeUnavailable   = "unavailable"
 	CodeInternal      = "internal"
+
+	// CodeUnknownOutcome says that a change may have taken effect, or may do so yet.
+	CodeUnknownOutcome = "unknown_outcome"
 )
 
 // Error is a request that the archive turned down. Its message names the cause
@@ -65,6 +68,12 @@ func Overloadedf(format string, args ...any) *Error {
 // Unavailablef returns the [Error] for a request that another node may take, or this one later.
 func Unavailablef(format string, args ...any) *Error {
 	return Errorf(http.StatusServiceUnavailable, CodeUnavailable, format, args...).retryable()
+}
+
+// UnknownOutcomef returns the [Error] for a change that was neither acknowledged nor refused. The message gives the cause.
+func UnknownOutcomef(format string, args ...any) *Error {
+	return Errorf(http.StatusServiceUnavailable, CodeUnknownOutcome,
+		"the change may have taken effect, or may yet, so send it again or override it: "+format, args...).retryable()
 }
 
 func (e *Error) retryable() *Error {

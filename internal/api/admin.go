@@ -65,7 +65,12 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	token := inventory.Token{
 		Name: t.Name, Hash: auth.Hash(t.Secret), Role: inventory.Role(t.Role), Sites: t.Sites, Expires: t.Expires,
 	}
-	if err := s.Keeper.AddToken(r.Context(), token); err != nil {
+	if err := s.Keeper.AddToken(r.Context(), token); wire.HasCode(err, wire.CodeUnknownOutcome) {
+		// Clients send a request again after a 503, and that would be refused for the token that this one has made.
+		return wire.Errorf(http.StatusGatewayTimeout, wire.CodeUnknownOutcome, "the inventory's leader did not confirm the "+
+			"token %q, so it may have been made, or may yet be, with a secret that nobody has; create it again, and if "+
+			"the name is then taken, revoke it first", t.Name)
+	} else if err != nil {
 		return err
 	}
 	s.Logger.Info("created a token", "token", t.Name, "role", t.Role, "by", callerOf(r).Name())

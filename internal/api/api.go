@@ -110,11 +110,12 @@ func (s *server) routes() map[string]methods {
 		"/v1/openapi.yaml": {get: {anyone, openAPI}},
 		"/metrics":         {get: {overseer, s.confirmed(holding(stateBytes, metrics))}},
 
-		"/v1/nodes":  {get: {overseer, s.joined(s.confirmed(s.listNodes))}, post: {admin, s.joined(s.setNodeState)}},
-		"/v1/cells":  {post: {admin, s.joined(s.spreadRegion)}},
-		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(s.createToken)}, http.MethodDelete: {admin, s.joined(s.revokeToken)}},
+		"/v1/nodes":  {get: {overseer, s.joined(s.confirmed(s.listNodes))}, post: {admin, s.joined(ticketed(s.setNodeState))}},
+		"/v1/ticket": {get: {admin, s.joined(s.giveTicket)}},
+		"/v1/cells":  {post: {admin, s.joined(ticketed(s.spreadRegion))}},
+		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(ticketed(s.createToken))}, http.MethodDelete: {admin, s.joined(ticketed(s.revokeToken))}},
 
-		"/v1/retention":      {post: {admin, s.joined(s.setRetention)}},
+		"/v1/retention":      {post: {admin, s.joined(ticketed(s.setRetention))}},
 		"/v1/clock":          {post: {admin, s.joined(s.confirmClock)}},
 		"/v1/machines/reset": {post: {admin, s.joined(s.resetMachine)}},
 

@@ -41,6 +41,8 @@ type Change struct {
 	Ancestors     []string // added: the ids of archives whose history is restored
 	FirstDeclared int64    // 0: unchanged
 
+	Decisions []Decision // added
+
 	// Parent is the branch of the revision before, or 0 if that is not known.
 	Parent uint64
 }
@@ -63,7 +65,7 @@ func (s *Snapshot) Whole() *Change {
 	c := s.Next()
 	c.Revision, c.Whole = s.Revision, true
 	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
-	c.Branches, c.Spare = s.branches, s.spare
+	c.Branches, c.Spare, c.Decisions = s.branches, s.spare, s.decisions
 	c.Restored, c.Reborn = s.restored, s.reborn
 	c.Ancestors, c.FirstDeclared = s.ancestors, s.firstDeclared
 	for _, slice := range s.slices {
@@ -93,6 +95,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	next.putTokens(c.Tokens, c.DroppedTokens)
 	next.putMetrics(c.Metrics, c.DroppedMetrics)
 	next.addBranches(c.Branches)
+	next.addDecisions(c.Decisions)
 	next.spare = s.spare.with(c.Spare)
 	if len(c.Slices)+len(c.Machines)+len(c.Dropped) > 0 {
 		next.slices, next.regions = slices.Clone(s.slices), new(regionIndex)

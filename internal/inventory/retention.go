@@ -65,6 +65,19 @@ func (c *Cluster) NoteRetentionFlags(flags map[string]int64) *Cluster {
 	return next
 }
 
+// FollowRetentionFlags returns the change that NoteRetentionFlags calls for, or nil. A flag that lengthens
+// the retention is a decision like any other.
+func (s *Snapshot) FollowRetentionFlags(flags map[string]int64) *Change {
+	c := s.Next()
+	switch c.Cluster = s.NoteRetentionFlags(flags); {
+	case c.Cluster == nil:
+		return nil
+	case c.Cluster.Retention != s.KeptFor():
+		return s.Decide(c, RetentionSubject, 0)
+	}
+	return c
+}
+
 // SetRetention returns the change to another retention, or nil if it is set already. Without a
 // confirmation, it refuses a shorter one and says what that would delete, going by the members' clocks.
 func (s *Snapshot) SetRetention(retention int64, confirmed bool, clocks []int64) (*Change, error) {

@@ -33,6 +33,7 @@ type Snapshot struct {
 	*Cluster
 
 	branches    []Branch
+	decisions   []Decision
 	tokens      []Token
 	intent      *Intent
 	restored    []wire.Span // what restored backups covered, in order

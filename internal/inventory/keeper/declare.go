@@ -140,7 +140,7 @@ func (l *leader) declareQueued() {
 		s, err := l.commitBatch(slices.Clone(batch))
 		var out outcome
 		if err == nil {
-			out, err = outcomeOf(s), l.spread(s)
+			out, err = outcomeOf(s), unconfirmed(l.spread(s))
 		}
 		// A refusal waits too, since its cause may be another declaration of the batch. Whoever is refused
 		// must find that in the inventory, and must not be refused if it never gets there.

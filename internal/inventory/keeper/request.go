@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -24,7 +25,7 @@ const (
 	codeNotLeader = "not_leader"
 )
 
-// request asks the leader for one change. Each is idempotent, so it may be sent again at any time.
+// request asks the leader for one change. Copies of it may arrive at any time, so it is either idempotent or has a ticket.
 type request struct {
 	Declare      *wire.Declaration `json:",omitempty"`
 	Join         *joinRequest      `json:",omitempty"`
@@ -38,7 +39,8 @@ type request struct {
 	ResetMachine  *uint32        `json:",omitempty"`
 	Pardon        *pardonRequest `json:",omitempty"`
 
-	By *authority `json:",omitempty"`
+	By     *authority `json:",omitempty"`
+	Ticket *Ticket    `json:",omitempty"`
 	// Relay asks a node that does not lead to pass the request to the one that does.
 	Relay bool `json:",omitempty"`
 }
@@ -53,47 +55,69 @@ type outcome struct{ Revision, Version uint64 }
 
 func outcomeOf(s *inventory.Snapshot) outcome { return outcome{s.Revision, s.Version} }
 
+// notLeader ends an attempt that may have reached Raft's log.
 func notLeader(cause any) error {
 	return wire.Errorf(http.StatusServiceUnavailable, codeNotLeader, "%v", cause)
+}
+
+// untaken is notLeader for an attempt that has certainly come to nothing.
+func untaken(cause any) error {
+	return wire.Errorf(http.StatusMisdirectedRequest, codeNotLeader, "%v", cause)
+}
+
+// unconfirmed marks an error, if any, that came after a change may have been committed.
+func unconfirmed(err error) error {
+	e, known := errors.AsType[*wire.Error](err)
+	switch {
+	case err == nil, known && (e.Code == codeNotLeader || e.Code == wire.CodeUnknownOutcome):
+		return err
+	case known:
+		return wire.UnknownOutcomef("%s", e.Message)
+	}
+	return wire.UnknownOutcomef("%v", err)
 }
 
 // AddToken returns once a token is valid on every node.
 func (k *Keeper) AddToken(ctx context.Context, t inventory.Token) error {
 	t.Created = k.now()
-	_, err := k.request(ctx, request{AddToken: &t})
-	return err
+	return k.set(ctx, request{AddToken: &t})
 }
 
 // RevokeToken returns once no node makes a change on the token's authority.
 func (k *Keeper) RevokeToken(ctx context.Context, name string) error {
-	_, err := k.request(ctx, request{RevokeToken: &name})
-	return err
+	return k.set(ctx, request{RevokeToken: &name})
 }
 
 // SetState begins to drain or remove a node, or makes it active again.
 func (k *Keeper) SetState(ctx context.Context, node string, state inventory.NodeState) error {
-	_, err := k.request(ctx, request{SetState: &inventory.Node{Name: node, State: state}})
-	return err
+	return k.set(ctx, request{SetState: &inventory.Node{Name: node, State: state}})
 }
 
 // SpreadRegion begins to move a region to so many cells; see [inventory.Snapshot.SpreadRegion].
 func (k *Keeper) SpreadRegion(ctx context.Context, spread wire.Spread) error {
-	_, err := k.request(ctx, request{Spread: &spread})
-	return err
+	return k.set(ctx, request{Spread: &spread})
 }
 
-// request finds the leader, and returns once the change is spread and in this node's ledger.
+// request finds the leader, and returns once the change is spread and in this node's ledger. If the change
+// may take effect in spite of an error, that has wire.CodeUnknownOutcome.
 func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	r.By = authorityOf(ctx)
 	deadline := time.Now().Add(leaderPatience)
+	taken := false // by some leader, perhaps
+	failure := func(err error) error {
+		if taken {
+			return unconfirmed(err)
+		}
+		return err
+	}
 	for attempt := 0; ; attempt++ {
 		node := k.guessLeader(attempt)
 		// Once each voter was tried, the link to the leader may be cut. A node that joins may have none.
 		r.Relay = attempt >= 2*len(k.Current().Voters) || r.Join != nil
 		out, err := k.forward(ctx, node, r)
-		var refusal *wire.Error
+		refusal, replied := errors.AsType[*wire.Error](err)
 		switch {
 		case err == nil:
 			k.lastLeader.Store(&node)
@@ -104,17 +128,21 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 			if behind() {
 				_, err = k.Refresh(ctx)
 			}
+			return out, unconfirmed(err)
+		case replied && refusal.Code != codeNotLeader && refusal.Temporary():
+			return out, failure(err)
+		case replied && refusal.Code != codeNotLeader:
 			return out, err
-		case errors.As(err, &refusal) && refusal.Code != codeNotLeader:
-			return out, err
-		case time.Now().After(deadline) || sleep.For(ctx, retryEvery) != nil:
-			return out, k.noLeader()
+		}
+		taken = taken || !replied || refusal.Status != http.StatusMisdirectedRequest
+		if time.Now().After(deadline) || sleep.For(ctx, retryEvery) != nil {
+			return out, failure(k.noLeader())
 		}
 	}
 }
 
 func (k *Keeper) noLeader() error {
-	message := "the inventory has no leader that node %s can reach, so it cannot change; a majority of its voters %v must be up"
+	message := "the inventory has no leader that node %s can reach; a majority of its voters %v must be up"
 	if waiting := k.group.Waiting(); waiting != "" {
 		return wire.Unavailablef(message+", and this node has restarted: %s, unless it is started with --trust-disk", k.cfg.Name, k.Current().Voters, waiting)
 	}
@@ -146,7 +174,7 @@ func (k *Keeper) forward(ctx context.Context, node string, r request) (outcome, 
 		return k.takeRequest(ctx, r)
 	}
 	if !k.peers.Healthy(node) {
-		return outcome{}, notLeader(node + " does not answer")
+		return outcome{}, untaken(node + " does not answer")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -169,7 +197,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 			r.Relay = false
 			return k.forward(ctx, leader, r)
 		}
-		return outcome{}, notLeader(k.cfg.Name + " does not lead")
+		return outcome{}, untaken(k.cfg.Name + " does not lead")
 	}
 	var s *inventory.Snapshot
 	var err error
@@ -183,15 +211,13 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		}
 		return outcomeOf(s), nil
 	case r.SetState != nil:
-		s, err = l.editFor(r.By, clusterPlan(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+		s, err = l.decide(r, fmt.Sprintf("the state of node %.70q", r.SetState.Name), clusterPlan(func(c *inventory.Cluster) (*inventory.Cluster, error) {
 			return c.SetState(r.SetState.Name, r.SetState.State)
 		}))
 	case r.Spread != nil:
-		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
-			return s.SpreadRegion(r.Spread.Region, r.Spread.Cells)
-		})
+		s, err = l.decide(r, fmt.Sprintf("the cells of %.100q", r.Spread.Region), r.planSpread)
 	case r.SetRetention != nil:
-		s, err = l.setRetention(ctx, r.By, r.SetRetention)
+		s, err = l.setRetention(ctx, r)
 	case r.RecallHorizon != nil:
 		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
 			return s.RecallHorizon(*r.RecallHorizon), nil
@@ -201,9 +227,9 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	case r.Pardon != nil:
 		s, err = l.editCluster(r.Pardon.plan)
 	case r.AddToken != nil:
-		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.AddToken(*r.AddToken) })
+		s, err = l.decide(r, tokenSubject(r.AddToken.Name), r.planAddToken)
 	case r.RevokeToken != nil:
-		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.RevokeToken(*r.RevokeToken) })
+		s, err = l.decide(r, tokenSubject(*r.RevokeToken), r.planRevocation)
 	default:
 		err = wire.Invalidf("the leader %s does not know this kind of change; run the same version on every node", k.cfg.Name)
 	}
@@ -215,7 +241,21 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	if err = l.spread(s); err == nil && r.RevokeToken != nil {
 		err = l.outlastLeases(ctx, s)
 	}
-	return outcomeOf(s), err
+	return outcomeOf(s), unconfirmed(err)
+}
+
+func tokenSubject(name string) string { return fmt.Sprintf("the token %.255q", name) }
+
+func (r request) planSpread(s *inventory.Snapshot) (*inventory.Change, error) {
+	return s.SpreadRegion(r.Spread.Region, r.Spread.Cells)
+}
+
+func (r request) planAddToken(s *inventory.Snapshot) (*inventory.Change, error) {
+	return s.AddToken(*r.AddToken)
+}
+
+func (r request) planRevocation(s *inventory.Snapshot) (*inventory.Change, error) {
+	return s.RevokeToken(*r.RevokeToken)
 }
 
 // join adds a node or moves it, unless another process of that name answers at the known address.

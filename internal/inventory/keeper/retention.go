@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,19 +24,35 @@ type retentionRequest struct {
 // SetRetention records another retention, and returns once the horizon has followed. A shorter one
 // must be confirmed.
 func (k *Keeper) SetRetention(ctx context.Context, retention int64, confirmed bool) error {
-	_, err := k.request(ctx, request{SetRetention: &retentionRequest{retention, confirmed}})
-	return err
+	return k.set(ctx, request{SetRetention: &retentionRequest{retention, confirmed}})
 }
 
-func (l *leader) setRetention(ctx context.Context, by *authority, r *retentionRequest) (*inventory.Snapshot, error) {
+func (l *leader) setRetention(ctx context.Context, r request) (*inventory.Snapshot, error) {
+	asked := r.SetRetention
 	clocks := clocksIn(l.gatherReports(ctx, l.Current().Cluster))
-	_, err := l.editFor(by, func(s *inventory.Snapshot) (*inventory.Change, error) {
-		return s.SetRetention(r.Retention, r.Confirmed, clocks)
-	})
-	if err == nil {
-		_, err = l.rememberAndExpire(clocks)
+	if asked.Confirmed && asked.Retention < l.Current().KeptFor() {
+		if err := l.rehearse(ctx, r.By); err != nil {
+			return nil, err
+		}
 	}
-	return l.Current(), err
+	_, err := l.decide(r, inventory.RetentionSubject, func(s *inventory.Snapshot) (*inventory.Change, error) {
+		return s.SetRetention(asked.Retention, asked.Confirmed, clocks)
+	})
+	if err != nil {
+		return nil, err
+	}
+	_, err = l.rememberAndExpire(clocks)
+	return l.Current(), unconfirmed(err)
+}
+
+// rehearse commits an empty change ahead of one that deletes. A leader that has lost its majority, or whose
+// commits outlast its caller, thus leaves nothing in Raft's log that would delete later.
+func (l *leader) rehearse(ctx context.Context, by *authority) error {
+	_, err := l.editFor(by, func(s *inventory.Snapshot) (*inventory.Change, error) { return s.Next(), nil })
+	if wire.HasCode(err, codeNotLeader) {
+		return untaken(err)
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 func clocksIn(reports map[string]report) (clocks []int64) {
@@ -52,9 +69,7 @@ func (l *leader) expire(reports map[string]report) error {
 		flags[name] = r.Retention
 	}
 	if l.Current().NoteRetentionFlags(flags) != nil {
-		_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
-			return c.NoteRetentionFlags(flags), nil
-		})
+		_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) { return s.FollowRetentionFlags(flags), nil })
 		if err != nil {
 			return err
 		}
