@@ -24,12 +24,12 @@ func TestACopyOfARequestHasTheVerdictOfTheFirst(t *testing.T) {
 	c := formed(t, 3, nil)
 	n, bg := c.node("n1"), t.Context()
 	accepted := ticketed(t, n)
-	err := errors.Join(n.SetRetention(accepted, 200*model.Day, false), n.SetRetention(bg, 300*model.Day, false),
-		c.node("n2").SetRetention(accepted, 200*model.Day, false))
+	err := errors.Join(n.SetRetention(accepted, 200*model.Day, true), n.SetRetention(bg, 300*model.Day, true),
+		c.node("n2").SetRetention(accepted, 200*model.Day, true))
 	if got := c.node("n2").Current().KeptFor(); err != nil || got != 300*model.Day {
 		t.Errorf("after a copy of an accepted request, the retention is %d days; %v", got/model.Day, err)
 	}
-	if err := n.SetRetention(accepted, 400*model.Day, false); !wire.HasCode(err, wire.CodeConflict) {
+	if err := n.SetRetention(accepted, 400*model.Day, true); !wire.HasCode(err, wire.CodeConflict) {
 		t.Errorf("another request with the same ticket: %v", err)
 	}
 
@@ -59,7 +59,7 @@ func TestANodeWithoutAMajorityLeavesNoShorteningBehind(t *testing.T) {
 		c.start(name)
 	}
 	c.awaitReady(others...)
-	if got := c.node(c.leader()).Current().KeptFor(); got != 90*model.Day {
+	if got := c.node(c.leader()).Current().KeptFor(); got != inventory.KeepForever {
 		t.Errorf("the refused retention of %d days has taken effect", got/model.Day)
 	}
 }
