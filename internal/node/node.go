@@ -56,8 +56,10 @@ type Node struct {
 	http      *http.Server
 	// replica is set once the node has an inventory and has read its disk.
 	replica atomic.Pointer[replica.Set]
-	guard   expiryGuard
-	proof   proof
+	// unopened is why it could not read its disk at the last try.
+	unopened atomic.Pointer[error]
+	guard    expiryGuard
+	proof    proof
 
 	member, stopping atomic.Bool
 	load             atomic.Int64 // in percent of its cores
@@ -187,7 +189,7 @@ func (n *Node) run() error {
 	n.member.Store(true)
 	n.guard.settled.Store(n.keeper.Current())
 	n.spawn(n.settle)
-	r, err := replica.Open(replica.Config{
+	r, err := n.openReplicas(replica.Config{
 		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
 		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.mayForget,
 		FS: n.reserve, Cache: n.cache, Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},

@@ -54,7 +54,9 @@ func (n *Node) awaited() error {
 		return n.notMember()
 	}
 	r := n.replica.Load()
-	if r == nil {
+	if err := n.unopened.Load(); r == nil && err != nil {
+		return *err
+	} else if r == nil {
 		return errors.New(n.cfg.Name + " is reading its data folder")
 	}
 	if err := cmp.Or(r.Ready(), n.keeper.Ready()); err != nil {

@@ -11,6 +11,9 @@ import (
 // warnings returns what will stop this node unless an operator acts.
 func (n *Node) warnings() (found []string) {
 	troubles := []error{n.room.trouble()}
+	if r := n.replica.Load(); r != nil {
+		troubles = append(troubles, withRemedy(r.Unreadable()))
+	}
 	if n.cfg.Credentials != nil {
 		troubles = append(troubles, n.cfg.Credentials.Trouble(time.Now()))
 	}

@@ -259,6 +259,9 @@ func (set *Set) SetPlacement(placements []Placement) {
 // Expire has the days before a horizon dropped, in the background.
 func (set *Set) Expire(horizon int64) { set.enter(func() { set.engine.Expire(horizon) }) }
 
+// Unreadable returns the error of some file that cannot be read at present, or nil.
+func (set *Set) Unreadable() error { return set.engine.Unreadable() }
+
 // Store returns this node's copy of a shard, or nil. It has passed no barrier, so it may lack saved facts.
 func (set *Set) Store(shard int) *store.Shard { return set.engine.Store(shard) }
 

@@ -3,13 +3,10 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/invariant"
@@ -93,17 +90,9 @@ func (s *Shard) manifestPath() string { return filepath.Join(s.dir, manifestFile
 func (s *Shard) readManifest() (manifest, error) {
 	b, err := vfs.ReadFile(s.fs, s.manifestPath())
 	if err != nil {
-		return manifest{}, asDamage(s.manifestPath(), err)
+		return manifest{}, readError(s.manifestPath(), err)
 	}
 	return decodeManifest(s.manifestPath(), b)
-}
-
-// asDamage turns the failure to open a file that must exist into damage, if the file is at fault.
-func asDamage(path string, err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
-		return damaged(path, "%v", err)
-	}
-	return err
 }
 
 // draft is a file that is yet to be written.

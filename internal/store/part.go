@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -71,7 +70,7 @@ func (s *Shard) openPart(name partName) (*part, error) {
 	p := &part{partName: name, path: filepath.Join(s.dir, name.fileName()), cache: s.cache, id: lastPart.Add(1)}
 	var err error
 	if p.file, err = s.fs.Open(p.path); err != nil {
-		return nil, asDamage(p.path, err)
+		return nil, readError(p.path, err)
 	}
 	p.refs.Store(1)
 	if err := p.readIndex(); err != nil {
@@ -127,17 +126,14 @@ func (p *part) Read(buf []byte, offset, size int64) ([]byte, error) {
 		buf = make([]byte, size, size+size/4)
 	}
 	if n, err := p.file.ReadAt(buf[:size], offset); int64(n) < size {
-		if errors.Is(err, io.EOF) {
-			return nil, damaged(p.path, "the file is cut short")
-		}
-		return nil, p.damage(err)
+		return nil, readError(p.path, err)
 	}
 	return buf[:size], nil
 }
 
-// damage names the file in an error of reading it, unless the file is not the cause.
+// damage takes an error of decoding the file for damage. One of reading it has been judged already.
 func (p *part) damage(err error) error {
-	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, vfs.ErrNoDescriptor) {
+	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrUnreadable) {
 		return err
 	}
 	return damaged(p.path, "%v", err)

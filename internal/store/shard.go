@@ -22,6 +22,9 @@ var (
 	// ErrDamaged is wrapped by every error that says a file cannot be trusted. The shard then
 	// refuses all reads until Salvage.
 	ErrDamaged = errors.New("stored data is damaged")
+	// ErrUnreadable is wrapped by the error of a read that the disk refused. That says nothing of the
+	// file's bytes, so only that read fails.
+	ErrUnreadable = errors.New("the disk has failed a read")
 	// ErrExpired refuses a read that begins before the oldest kept day.
 	ErrExpired = errors.New("the range begins before the oldest kept day")
 	// ErrClosed refuses the use of a closed shard.
@@ -52,18 +55,23 @@ type Shard struct {
 	horizon   int64
 	stamps    stamps
 	failure   error // damage, or ErrClosed
+	// unreadable is a read that has failed, until Reread finds that it works. givenUp holds the files that
+	// count as damaged although no read of them has shown it.
+	unreadable *unreadableError
+	givenUp    map[string]bool
 }
 
 // Open opens the shard in a folder, or begins one. Damage is no error here: Damage reports it. Without a
 // cache, each scan reads its files.
 func Open(fs vfs.FS, dir string, c *cache.Cache) (*Shard, error) {
-	s := &Shard{fs: fs, dir: dir, cache: c, headDays: map[int64]bool{}}
+	s := &Shard{fs: fs, dir: dir, cache: c, headDays: map[int64]bool{}, givenUp: map[string]bool{}}
 	s.stamps.reset()
 	s.relist()
 	if err := s.load(); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
+	s.takeBack()
 	return s, nil
 }
 
@@ -91,14 +99,17 @@ func (s *Shard) usable() error {
 	return s.failure
 }
 
-// note remembers err if it reports damage, and returns it.
+// note remembers err if it reports damage or a failed read, and returns it.
 func (s *Shard) note(err error) error {
-	if errors.Is(err, ErrDamaged) {
-		s.mu.Lock()
-		if s.failure == nil {
-			s.failure = err
-		}
-		s.mu.Unlock()
+	if err == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if errors.Is(err, ErrDamaged) && s.failure == nil {
+		s.failure = err
+	} else if failed, ok := errors.AsType[*unreadableError](err); ok && s.unreadable == nil {
+		s.unreadable = failed
 	}
 	return err
 }

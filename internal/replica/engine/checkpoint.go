@@ -183,8 +183,12 @@ func (e *Engine) housekeep() {
 		}
 		err := r.store.Expire(e.horizon.Load(), e.cfg.MayForget)
 		if err == nil && serving && !r.tidy.Swap(true) {
-			if err = r.store.DropDamaged(); err != nil {
+			var kept []string
+			if kept, err = r.store.DropDamaged(); err != nil {
 				r.tidy.Store(false)
+			} else if len(kept) > 0 {
+				r.logger.Warn("keeping files that were set aside, since they may hold the last copy of some readings; "+
+					"a restart takes back whatever can be read", "files", kept)
 			}
 		}
 		more := false

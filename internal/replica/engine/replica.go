@@ -41,6 +41,7 @@ type replica struct {
 	pulls           []*pull
 	learner         learner
 	takingOverUntil int // tick
+	rereading       rereading
 }
 
 // openReplica opens a shard. Trusted says that the operator has vouched for this copy of it.
@@ -74,6 +75,7 @@ func (r *replica) tick() {
 		if err := r.store.Damage(); err != nil {
 			r.core.Damaged(err)
 		}
+		r.reread()
 	}
 	r.core.Tick()
 	if int(r.engine.now.Load())%r.engine.cfg.Status == 0 {

@@ -48,7 +48,7 @@ type Env interface {
 	Pull(node string, life uint64, done func(error))
 	// Flush makes the store durable.
 	Flush(done func(error))
-	// Salvage sets the store's damaged parts aside, and names their days if it can.
+	// Salvage sets the store's damaged parts aside, and names their days, which may be none. Nil means any.
 	Salvage(done func(days []int64, err error))
 	// Revision returns the revision of the node's inventory.
 	Revision() uint64

@@ -6,9 +6,9 @@ type loss uint64
 
 const lostAnywhere loss = 1
 
-// lossOfDays returns the loss of some days, or of anything if they are not known.
+// lossOfDays returns the loss of some days, or of anything if they are nil.
 func lossOfDays(days []int64) (l loss) {
-	if len(days) == 0 {
+	if days == nil {
 		return lostAnywhere
 	}
 	for _, day := range days {
@@ -25,3 +25,10 @@ func (l loss) canRebuild(asker loss) bool {
 }
 
 func (st *state) rebuilding() bool { return st.lost != 0 }
+
+// unsalvaged is a salvage that has failed in some life, with the loss that was known before it. The next try may yet
+// confine the damage to some days.
+type unsalvaged struct {
+	life   uint64
+	before loss
+}

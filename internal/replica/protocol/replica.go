@@ -69,6 +69,7 @@ type Replica struct {
 	leaving             *leaving
 	resignation         resignation
 	flushing, salvaging bool
+	unsalvaged          *unsalvaged
 	flushFailed         bool // so that a run of failures is logged once
 }
 

@@ -317,15 +317,21 @@ func (r *Replica) Damaged(why error) {
 	if r.salvaging {
 		return
 	}
-	r.cfg.Logger.Error("stored data is damaged; setting it aside and copying it from the peers", "error", why)
 	before := r.state.lost
+	if r.unsalvaged != nil && r.unsalvaged.life == r.life {
+		before = r.unsalvaged.before
+	} else {
+		r.cfg.Logger.Error("stored data is damaged; setting it aside and copying it from the peers", "error", why)
+	}
 	r.state.lost, r.state.excluded, r.salvaging = lostAnywhere, -1, true
 	r.logState()
 	r.stop()
 	life := r.life
 	r.afterSync(func() {
 		r.env.Salvage(func(days []int64, err error) {
-			if r.salvaging = false; r.seated() && err == nil {
+			if r.salvaging = false; err != nil {
+				r.unsalvaged = &unsalvaged{life, before}
+			} else if r.seated() {
 				if r.life == life { // else the seat has changed
 					r.state.lost = before | lossOfDays(days)
 					r.logState()

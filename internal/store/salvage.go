@@ -1,0 +1,174 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// Salvage makes a damaged shard usable, with the pages that are still sound. It then lacks facts,
+// and must not vote or answer until it has pulled them from its peers. Damaged files are set aside
+// until DropDamaged. It returns the days, counted from 1970, to which the loss is confined, which may
+// be none, or nil if it cannot tell. If a read fails, it changes nothing.
+func (s *Shard) Salvage() (days []int64, err error) {
+	s.work.Lock()
+	defer s.work.Unlock()
+	if err := s.usable(); errors.Is(err, ErrClosed) {
+		return nil, err
+	}
+	m, manifestErr := s.readManifest()
+	if errors.Is(manifestErr, ErrUnreadable) {
+		return nil, s.note(manifestErr)
+	}
+	c := change{reindex: &savedIndex{}, atomic: func() { s.failure = nil }}
+	sound := map[string]bool{}
+	for _, p := range s.parts {
+		err := s.verify(p.partName)
+		if sound[p.fileName()] = err == nil; s.isLost(p, err) {
+			var rescued []byte
+			rescued, err = s.rescue(p)
+			c.add, c.remove = append(c.add, draft{p.day, rescued}), append(c.remove, p)
+		}
+		if err != nil {
+			return nil, s.note(err)
+		}
+	}
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if path := filepath.Join(s.dir, name); strings.HasSuffix(name, ".part") && !sound[name] {
+			if err := s.fs.Rename(path, path+asideSuffix); err != nil {
+				return nil, err
+			}
+		}
+	}
+	days = []int64{}
+	for _, name := range append(m.parts, manifestOf(0, s.parts).parts...) {
+		if !sound[name.fileName()] {
+			days = append(days, name.day)
+		}
+	}
+	if manifestErr != nil || slices.Contains(days, floorDay) {
+		days = nil
+	}
+	return days, s.commit(c)
+}
+
+// rescue returns a part of the pages that are not lost.
+func (s *Shard) rescue(p *part) ([]byte, error) {
+	w := newPartWriter(p.day, p.size)
+	var c cursor
+	c.reset(p, false)
+	for i := range p.pages {
+		err := c.openPage(i)
+		if err == nil {
+			err = w.copyPage(&c)
+		}
+		if err != nil && !s.isLost(p, err) {
+			return nil, err
+		}
+	}
+	return w.finish(), nil
+}
+
+// setAside returns the names of the files that Salvage has set aside.
+func (s *Shard) setAside() ([]string, error) {
+	names, err := s.fs.List(s.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, asideSuffix) }), err
+}
+
+// eachLacking visits the facts that a file which was set aside still yields, and that the shard lacks.
+func (s *Shard) eachLacking(file string, visit func(model.Fact)) error {
+	p := &part{path: filepath.Join(s.dir, file)}
+	if _, err := fmt.Sscanf(file, "%d-%d", &p.day, &p.serial); err != nil {
+		return nil //nolint:nilerr // it is no part, and has no facts
+	}
+	s.mu.RLock()
+	horizon := s.horizon
+	s.mu.RUnlock()
+	if p.day--; p.day*model.Day < horizon {
+		return nil
+	}
+	f, err := s.fs.Open(p.path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if p.size, err = f.Size(); err != nil {
+		return err
+	}
+	p.file = f
+	failure := unlessDamage(p.readIndex())
+	var c cursor
+	c.reset(p, false)
+	for i := range p.pages {
+		failure = errors.Join(failure, unlessDamage(s.eachLackingIn(&c, i, visit)))
+	}
+	return errors.Join(failure, s.usable())
+}
+
+func (s *Shard) eachLackingIn(c *cursor, page int, visit func(model.Fact)) error {
+	if err := c.openPage(page); err != nil {
+		return err
+	}
+	if _, err := c.page.verify(); err != nil {
+		return c.damage(err)
+	}
+	for lane := range c.page.Len() {
+		c.moveTo(lane)
+		runs, marks, err := c.facts(nil, nil, model.Always)
+		if err != nil {
+			return err
+		}
+		for _, f := range append(runs, marks...) {
+			f.Source = c.id
+			news, err := s.Check(&f)
+			if _, conflict := errors.AsType[*model.Conflict](err); err != nil && !conflict {
+				return err
+			} else if news && !conflict {
+				visit(f)
+			}
+		}
+	}
+	return nil
+}
+
+func unlessDamage(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// takeBack restores what the files that were set aside still hold. It comes before every start, and so before an
+// operator can accept a loss. After a failure the files stay, and the next start tries again.
+func (s *Shard) takeBack() {
+	names, _ := s.setAside()
+	for _, name := range names {
+		_ = s.eachLacking(name, func(f model.Fact) { s.Apply([]model.Fact{f}) })
+		if s.usable() != nil || s.Flush() != nil {
+			return
+		}
+	}
+}
+
+// DropDamaged deletes the files that Salvage set aside. Call it once the shard is whole again. It keeps, and
+// returns, those that may be the last copy of a fact: they have one that the shard lacks, or cannot be read.
+func (s *Shard) DropDamaged() (kept []string, err error) {
+	names, err := s.setAside()
+	for _, name := range names {
+		path, lacks := filepath.Join(s.dir, name), false
+		if s.eachLacking(name, func(model.Fact) { lacks = true }) != nil || lacks {
+			kept = append(kept, path)
+		} else {
+			err = errors.Join(err, s.fs.RemoveAll(path))
+		}
+	}
+	return kept, err
+}

@@ -1,0 +1,74 @@
+package store_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/store"
+)
+
+func flushed(t *testing.T) (*replica, *memfs.FS, *rand.Rand) {
+	rng, fs := rand.New(rand.NewPCG(1, 1)), memfs.New()
+	r := openOn(t, fs)
+	r.facts = facttest.Scatter(rng, histories(rng, 5))
+	r.Apply(r.facts)
+	must(t, r.Flush())
+	return r, fs, rng
+}
+
+func failReads(fs *memfs.FS, text string) {
+	fs.SetFault(func(op memfs.Op, name string) error {
+		if op == memfs.OpRead && strings.Contains(name, text) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func scrub(r *replica) error { return r.Scrub(func(int) error { return nil }) }
+
+func TestAFailedReadIsNoDamage(t *testing.T) {
+	for _, failing := range []string{"", ".part", "manifest"} {
+		r, fs, rng := flushed(t)
+		failReads(fs, failing)
+		if err := scrub(r); !errors.Is(err, syscall.EIO) || r.Damage() != nil {
+			t.Fatalf("with %q failing, the scrub gave %v, and the damage is %v", failing, err, r.Damage())
+		}
+		if _, err := store.Open(fs, "shard", nil); !errors.Is(err, syscall.EIO) {
+			t.Errorf("with %q failing, opening gave %v", failing, err)
+		}
+		if _, err := r.Salvage(); err == nil || len(filesNamed(fs, ".damaged")) > 0 {
+			t.Errorf("with %q failing, a salvage gave %v, and left %v", failing, err, fs.Files("shard"))
+		}
+		fs.SetFault(nil)
+		r.verify(rng, origin)
+		if days, err := r.Salvage(); err != nil || days == nil || len(days) > 0 {
+			t.Errorf("a salvage of sound files gave %v, %v", days, err)
+		}
+	}
+}
+
+func TestAFileThatWasSetAsideOutlastsTheLastOtherCopy(t *testing.T) {
+	r, fs, rng := flushed(t)
+	must(t, fs.RemoveAll("shard/manifest"))
+	r.Close()
+	var err error
+	r.Shard, err = store.Open(fs, "shard", nil)
+	must(t, err)
+	_, err = r.Salvage()
+	must(t, err)
+	if kept, err := r.DropDamaged(); err != nil || len(kept) == 0 {
+		t.Fatalf("it kept %v: %v", kept, err)
+	}
+	r.Close()
+	r.Shard = openOn(t, fs).Shard
+	r.verify(rng, origin)
+	if kept, err := r.DropDamaged(); err != nil || len(kept)+len(filesNamed(fs, ".damaged")) > 0 {
+		t.Errorf("with all its facts back, it kept %v: %v", kept, err)
+	}
+}
