@@ -9,9 +9,9 @@ package raftgroup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,12 +23,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
-const (
-	// electionTimeout is the silence after which a follower stands, and a leader steps down.
-	electionTimeout = 400 * time.Millisecond
-	// enqueueTimeout bounds the wait for Raft to take a request in, not for its outcome.
-	enqueueTimeout = 5 * time.Second
-)
+// enqueueTimeout bounds the wait for Raft to take a request in, not for its outcome.
+const enqueueTimeout = 5 * time.Second
 
 // Config says where a Group keeps its state and how it reaches the others.
 type Config struct {
@@ -51,83 +47,70 @@ type Group struct {
 	logWrites writeTimer
 	waiting   atomic.Pointer[string]
 	running   atomic.Pointer[running]
-}
+	pace      pace
 
-type running struct {
-	*raft.Raft
-	transport *transport
+	stopTending context.CancelFunc
+	tending     sync.WaitGroup
 }
 
 // Open opens the stores. The node takes no part until Start.
 func Open(cfg Config) (*Group, error) {
-	g := &Group{cfg: cfg, name: cfg.Transport.Name(), machine: &machine{ledger: cfg.Ledger, log: cfg.Logger}}
-	var err error
-	if g.stores, err = openStores(cfg.Dir, cfg.Logger); err != nil {
+	stores, err := openStores(cfg.Dir, cfg.Logger)
+	if err != nil {
 		return nil, err
 	}
-	g.stores.bolt.reserve = cfg.Reserve
+	g := &Group{cfg: cfg, name: cfg.Transport.Name(), stores: stores, stopTending: func() {}}
+	g.machine = &machine{ledger: cfg.Ledger, log: cfg.Logger, stores: stores}
+	stores.log.reserve, stores.snapshots.ledger = cfg.Reserve, cfg.Ledger
+	stores.log.mayAppend = func() bool { return cfg.Ledger.Current().Features >= inventory.CheckedFeatures }
 	g.waiting.Store(new("the cluster has not formed"))
 	cfg.Transport.Handle(methodPosition, g.tellPosition)
 	return g, nil
 }
 
-func (g *Group) raftConfig() *raft.Config {
-	c := raft.DefaultConfig()
-	c.LocalID = raft.ServerID(g.name)
-	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
-	// These count entries, and one declaration of many machines may take megabytes. The log is in memory too, so it
-	// is kept short.
-	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 30*time.Second, 256, 128
-	c.ShutdownOnRemove = false // a node that is removed may be added again
-	c.Logger = newLogger(g.cfg.Logger)
-	return c
-}
-
 // Start recovers and then joins in. The ledger must hold a formed cluster.
 func (g *Group) Start(ctx context.Context) error {
-	floor, err := g.recover(ctx)
-	if err != nil {
+	if err := g.join(ctx); err != nil {
 		return err
 	}
-	transport := newTransport(g.cfg.Transport, floor, g.stalled, g.cfg.Logger)
-	r, err := raft.NewRaft(g.raftConfig(), g.machine, timedLog{g.stores.bolt, &g.logWrites}, g.stores.bolt, g.stores.snapshots, transport)
-	if err != nil {
-		return errors.Join(fmt.Errorf("starting Raft in %s (removing that folder is safe): %w", g.cfg.Dir, err), transport.Close())
-	}
-	transport.raft.Store(r)
-	g.running.Store(&running{r, transport})
+	ctx, g.stopTending = context.WithCancel(context.WithoutCancel(ctx))
+	g.tending.Go(func() { g.tend(ctx) })
 	return nil
 }
 
 // Close stops the node's part. Start must have returned.
-func (g *Group) Close() error {
-	var err error
+func (g *Group) Close() (err error) {
+	g.stopTending()
 	if r := g.running.Load(); r != nil {
-		// Raft waits for its calls before it closes the transport, and a call to a dead node is slow.
-		stopped := r.Shutdown()
-		err = r.transport.Close()
-		close(g.stores.bolt.stopping)
-		err = errors.Join(err, stopped.Error())
+		err = r.transport.Close() // first, since it may not speak of a term that it fails to save
 	}
-	return errors.Join(err, g.stores.bolt.Close())
+	close(g.stores.log.stopping)
+	g.tending.Wait()
+	if r := g.running.Load(); r != nil {
+		err = errors.Join(err, r.halt())
+	}
+	return errors.Join(err, g.stores.log.Close())
 }
 
 // await returns a future's outcome. Raft never resolves those that its queues hold at shutdown, or
 // while the disk hangs.
-func (g *Group) await(future raft.Future) error {
+func (r *Reign) await(future raft.Future) error {
 	outcome := make(chan error, 1)
 	go func() { outcome <- future.Error() }()
-	for check := time.Tick(askEvery); !g.stalled(); {
+	for check := time.Tick(askEvery); !r.group.stalled(); {
 		select {
 		case err := <-outcome:
 			return err
-		case <-g.stores.bolt.stopping:
+		case <-r.stopped:
 			return raft.ErrRaftShutdown
 		case <-check:
 		}
 	}
 	return errStalled
 }
+
+// DiskError returns why the last write to the log failed, or nil.
+func (g *Group) DiskError() error { return g.stores.log.trouble() }
 
 // Waiting returns what keeps the node from taking part, or "" once it does.
 func (g *Group) Waiting() string {
@@ -143,8 +126,7 @@ func (g *Group) Current() bool {
 	if r == nil {
 		return false
 	}
-	own, err := g.stores.position()
-	return err == nil && !own.Last.before(r.transport.floor.Last)
+	return !g.stores.position().Last.before(r.transport.floor.Last)
 }
 
 // Leader returns the name of the leader as this node knows it, or "".
@@ -160,7 +142,9 @@ func (g *Group) Leader() string {
 // Voters returns the sorted voters of the latest configuration in this node's log.
 func (g *Group) Voters() []string {
 	r := g.running.Load()
-	if r == nil {
+	if r == nil && g.stores.position().Last.Index == 0 {
+		return nil
+	} else if r == nil {
 		return g.stores.voters
 	}
 	latest := r.GetConfiguration()
@@ -180,9 +164,10 @@ func voterNames(c raft.Configuration) (names []string) {
 
 // Reign is one term in which this node leads. Its methods fail once the term is over.
 type Reign struct {
-	group *Group
-	raft  *raft.Raft
-	term  uint64
+	group   *Group
+	raft    *raft.Raft
+	term    uint64
+	stopped <-chan struct{}
 }
 
 // Lead returns once this node, as leader, has applied everything committed.
@@ -191,8 +176,8 @@ func (g *Group) Lead() (*Reign, error) {
 	if r == nil || g.stalled() {
 		return nil, raft.ErrNotLeader
 	}
-	reign := &Reign{group: g, raft: r.Raft, term: r.CurrentTerm()}
-	if err := g.await(r.Barrier(enqueueTimeout)); err != nil {
+	reign := &Reign{group: g, raft: r.Raft, term: r.CurrentTerm(), stopped: r.transport.stopped}
+	if err := reign.await(r.Barrier(enqueueTimeout)); err != nil {
 		return nil, err
 	}
 	if !reign.Lasts() {
@@ -211,14 +196,14 @@ func (r *Reign) Lasts() bool {
 }
 
 // Verify confirms with a quorum that the reign lasts.
-func (r *Reign) Verify() bool { return r.group.await(r.raft.VerifyLeader()) == nil && r.Lasts() }
+func (r *Reign) Verify() bool { return r.await(r.raft.VerifyLeader()) == nil && r.Lasts() }
 
 // Commit returns once a change is in this node's ledger. The caller plans one change at a time,
 // each on the ledger's current snapshot. After an error the change may yet be committed, so the
 // caller must plan no more in this Reign.
 func (r *Reign) Commit(change *inventory.Change) error {
 	future := r.raft.Apply(encodeEntry(r.term, change.Encode()), enqueueTimeout)
-	if err := r.group.await(future); err != nil {
+	if err := r.await(future); err != nil {
 		return err
 	}
 	err, _ := future.Response().(error)
@@ -227,7 +212,7 @@ func (r *Reign) Commit(change *inventory.Change) error {
 
 // AddVoter adds a node to the configuration.
 func (r *Reign) AddVoter(name string) error {
-	return r.group.await(r.raft.AddVoter(raft.ServerID(name), raft.ServerAddress(name), 0, enqueueTimeout))
+	return r.await(r.raft.AddVoter(raft.ServerID(name), raft.ServerAddress(name), 0, enqueueTimeout))
 }
 
 // RemoveVoter takes a node out of the configuration. The leader hands over first, and leaves its
@@ -236,13 +221,13 @@ func (r *Reign) RemoveVoter(name string) error {
 	if name == r.group.name {
 		return r.Abdicate()
 	}
-	return r.group.await(r.raft.RemoveServer(raft.ServerID(name), 0, enqueueTimeout))
+	return r.await(r.raft.RemoveServer(raft.ServerID(name), 0, enqueueTimeout))
 }
 
 // Abdicate hands the lead to another voter, which spares the group an election timeout.
-func (r *Reign) Abdicate() error { return r.group.await(r.raft.LeadershipTransfer()) }
+func (r *Reign) Abdicate() error { return r.await(r.raft.LeadershipTransfer()) }
 
 // HandOver gives the lead to one voter. Abdicate leaves the choice to Raft, which may pick one out of reach.
 func (r *Reign) HandOver(name string) error {
-	return r.group.await(r.raft.LeadershipTransferToServer(raft.ServerID(name), raft.ServerAddress(name)))
+	return r.await(r.raft.LeadershipTransferToServer(raft.ServerID(name), raft.ServerAddress(name)))
 }

@@ -37,7 +37,7 @@ func TestALeaderThatHeardOfItsSuccessorAppendsNothing(t *testing.T) {
 			t.Fatal("a deposed leader committed a change")
 		}
 		var entry raft.Log
-		if reign.group.stores.bolt.GetLog(next, &entry) == nil && entry.Type == raft.LogCommand {
+		if reign.group.stores.log.GetLog(next, &entry) == nil && entry.Type == raft.LogCommand {
 			t.Fatalf("the leader of term %d appended a change in term %d", reign.term, entry.Term)
 		}
 	}
@@ -51,7 +51,7 @@ func TestHeartbeatsDoNotWaitForAFollowersDisk(t *testing.T) {
 	follower := c.follower(reign).running.Load()
 	waittest.Within(t, 10*time.Second, "it follows", func() bool { return follower.CurrentTerm() == reign.term })
 	// Nobody reads this transport's messages, as while the main loop waits for the disk.
-	busy := &transport{incoming: make(chan raft.RPC), stopped: ctx.Done()}
+	busy := &transport{group: reign.group, incoming: make(chan raft.RPC), stopped: ctx.Done()}
 	busy.raft.Store(follower.Raft)
 	replies := make(chan raft.RPCResponse, 1)
 	busy.heartbeat(raft.RPC{Command: &raft.AppendEntriesRequest{Term: reign.term}, RespChan: replies})

@@ -1,134 +1,78 @@
 package raftgroup
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
-	raftbolt "github.com/hashicorp/raft-boltdb/v2"
-	"go.etcd.io/bbolt"
 
-	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
-// The keys of hashicorp/raft's stable store.
-var (
-	termKey    = []byte("CurrentTerm")
-	stableKeys = [][]byte{termKey, []byte("LastVoteTerm"), []byte("LastVoteCand")}
-)
+// logFile keeps a log on the disk.
+type logFile interface {
+	io.Closer
+	read(into *logMemory) error
+	write(logChange) error
+}
 
 // logStore is Raft's log store and stable store. It reads its file once, checks it, and from then on
 // answers from memory, since Raft panics if a read fails. A file that breaks later is written afresh.
 type logStore struct {
-	*raft.InmemStore
-	path     string
+	logMemory
+	dir      string
 	log      *slog.Logger
 	stopping chan struct{}
 	reserve  *vfs.Reserve
+	// mayAppend tells whether the cluster's features allow an appendFile.
+	mayAppend func() bool
+	failure   atomic.Pointer[error] // of the last write
 
 	writing sync.Mutex
 	closed  bool
-	file    *raftbolt.BoltStore // nil from a break until the file has been written afresh
-}
-
-func openBolt(path string) (*raftbolt.BoltStore, error) {
-	return raftbolt.New(raftbolt.Options{
-		Path: path, BoltOptions: &bbolt.Options{Timeout: time.Second}, MsgpackUseNewTimeFormat: true,
-	})
+	file    logFile // nil before the first write, and from a break until the file has been written afresh
 }
 
 // load reads the file. It must be guarded, and the store closed even if it fails.
 func (s *logStore) load() (err error) {
-	if err := checkPages(s.path); err != nil {
+	exists := func(path string) bool { _, err := os.Stat(path); return !errors.Is(err, fs.ErrNotExist) }
+	switch appended, bolt := filepath.Join(s.dir, appendName), filepath.Join(s.dir, boltName); {
+	case exists(appended):
+		if err = os.RemoveAll(bolt); err == nil {
+			s.file, err = openAppendFile(appended)
+		}
+	case exists(bolt):
+		if err = checkPages(bolt); err == nil {
+			s.file, err = openBolt(bolt)
+		}
+	}
+	if err != nil || s.file == nil {
 		return err
 	}
-	if s.file, err = openBolt(s.path); err != nil {
+	if err := s.file.read(&s.logMemory); err != nil {
 		return err
 	}
-	for _, key := range stableKeys {
-		if value, err := s.file.Get(key); err == nil {
-			_ = s.InmemStore.Set(key, value) // memory does not fail, here or below
-		} else if !errors.Is(err, raftbolt.ErrKeyNotFound) {
-			return err
-		}
-		if _, err := s.GetUint64(key); err != nil && !bytes.Equal(key, stableKeys[2]) {
-			return err
-		}
-	}
-	return s.loadEntries()
+	return s.check()
 }
 
-func (s *logStore) loadEntries() error {
-	first, err := s.file.FirstIndex()
-	if err != nil {
-		return err
-	}
-	last, err := s.file.LastIndex()
-	if err != nil {
-		return err
-	}
-	if first > last || first == 0 && last > 0 {
-		return fmt.Errorf("%w: its entries run from %d to %d", errDamaged, first, last)
-	}
-	term, _ := s.GetUint64(termKey)
-	for index := first; index <= last && last > 0; index++ {
-		entry := new(raft.Log)
-		if err := s.file.GetLog(index, entry); err != nil {
-			return err
-		}
-		// The first version wrote no checksums.
-		sound := len(entry.Extensions) == 0 || bytes.Equal(entry.Extensions, checksum(entry))
-		if !sound || entry.Index != index || entry.Term > term {
-			return fmt.Errorf("%w: entry %d is not as it was written", errDamaged, index)
-		}
-		entry.Extensions = nil
-		_ = s.InmemStore.StoreLog(entry)
-	}
-	return nil
-}
-
-func checksum(entry *raft.Log) []byte {
-	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, entry.Index), entry.Term)
-	b = binary.BigEndian.AppendUint32(append(b, byte(entry.Type)), codec.Checksum(entry.Data))
-	return binary.BigEndian.AppendUint32(nil, codec.Checksum(b))
-}
-
-// withChecksums returns entries as they are stored. Raft leaves their Extensions to us.
-func withChecksums(entries []*raft.Log) []*raft.Log {
-	stored := make([]*raft.Log, len(entries))
-	for i, entry := range entries {
-		stored[i] = new(*entry)
-		stored[i].Extensions = checksum(entry)
-	}
-	return stored
-}
-
-func (s *logStore) entries() (all []*raft.Log) {
-	first, _ := s.FirstIndex()
-	last, _ := s.LastIndex()
-	for index := first; index <= last; index++ {
-		if entry := new(raft.Log); s.GetLog(index, entry) == nil {
-			all = append(all, entry)
-		}
-	}
-	return all
-}
-
-// write changes the file, and then the memory. It draws on the reserve, since bbolt never overwrites
-// a page in use.
-func (s *logStore) write(inFile func(*raftbolt.BoltStore) error, inMemory func()) error {
+// write changes the file, and then the memory. On a full disk it draws on the reserve.
+func (s *logStore) write(c logChange) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if s.closed {
 		return os.ErrClosed
+	}
+	if s.isDueForRewrite() {
+		_ = guarded(s.rewrite) // the next write tries again
 	}
 	change := func() error {
 		if s.file == nil {
@@ -136,24 +80,39 @@ func (s *logStore) write(inFile func(*raftbolt.BoltStore) error, inMemory func()
 				return err
 			}
 		}
-		return inFile(s.file)
+		return s.file.write(c)
 	}
 	err := s.reserve.DoSparingly(func() error {
 		err := guarded(change)
 		if err != nil && !vfs.IsFull(err) && s.file != nil { // bbolt has many errors for a damaged page
-			s.log.Warn("the Raft log's file cannot be changed; writing it afresh", "file", s.path, "error", err)
+			s.log.Warn("the Raft log's file cannot be changed; writing it afresh", "folder", s.dir, "error", err)
 			s.abandon()
 			err = guarded(change)
 		}
 		return err
 	})
-	if err == nil {
-		inMemory()
+	if s.failure.Store(&err); err == nil {
+		s.apply(c)
 	}
 	return err
 }
 
-// abandon lets go of a damaged file. A panic may have left its locks held, so nobody waits for that.
+// trouble returns the error of the last write, or nil.
+func (s *logStore) trouble() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (s *logStore) isDueForRewrite() bool {
+	if f, ok := s.file.(*appendFile); ok {
+		return f.isWasteful(s.whole().entries)
+	}
+	return s.file != nil && s.mayAppend()
+}
+
+// abandon lets go of a file. A panic may have left its locks held, so nobody waits for that.
 func (s *logStore) abandon() {
 	if s.file != nil {
 		go guarded(s.file.Close) //nolint:errcheck // nothing in the file is needed
@@ -162,28 +121,29 @@ func (s *logStore) abandon() {
 }
 
 // rewrite replaces the file with what the memory holds.
-func (s *logStore) rewrite() (err error) {
-	temp := s.path + ".tmp"
+func (s *logStore) rewrite() error {
+	path, open := filepath.Join(s.dir, appendName), openAppendFile
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && !s.mayAppend() {
+		path, open = filepath.Join(s.dir, boltName), openBolt
+	}
+	temp := path + ".tmp"
 	if err := os.RemoveAll(temp); err != nil {
 		return err
 	}
-	file, err := openBolt(temp)
+	file, err := open(temp)
 	if err != nil {
-		return err
+		return errors.Join(err, os.RemoveAll(temp))
 	}
-	err = file.StoreLogs(withChecksums(s.entries()))
-	for _, key := range stableKeys {
-		if value, absent := s.Get(key); absent == nil && err == nil {
-			err = file.Set(key, value)
-		}
-	}
-	if err == nil {
-		err = errors.Join(os.Rename(temp, s.path), vfs.OS.SyncDir(filepath.Dir(s.path)))
+	if err = file.write(s.whole()); err == nil {
+		s.abandon()
+		err = errors.Join(os.Rename(temp, path), vfs.OS.SyncDir(s.dir))
 	}
 	if err != nil {
 		return errors.Join(err, file.Close(), os.RemoveAll(temp))
 	}
-	s.file = file
+	if s.file = file; filepath.Base(path) == appendName {
+		_ = os.RemoveAll(filepath.Join(s.dir, boltName)) // or else the next start does
+	}
 	return nil
 }
 
@@ -193,34 +153,34 @@ func (*logStore) IsMonotonic() bool { return true }
 
 func (s *logStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
+// StoreLogs keeps the log free of gaps. Entries that do not follow its last one replace those from their index on, or,
+// after a snapshot, all of them.
 func (s *logStore) StoreLogs(entries []*raft.Log) error {
-	return s.write(
-		func(file *raftbolt.BoltStore) error { return file.StoreLogs(withChecksums(entries)) },
-		func() { _ = s.InmemStore.StoreLogs(entries) })
+	var c logChange
+	for _, entry := range entries {
+		c.entries = append(c.entries, new(*entry))
+	}
+	if _, last := s.ends(); last.Index > 0 && len(entries) > 0 && entries[0].Index != last.Index+1 {
+		if c.deleteLast = last.Index; entries[0].Index <= last.Index {
+			c.deleteFirst = entries[0].Index
+		}
+	}
+	return s.write(c)
 }
 
-func (s *logStore) DeleteRange(first, last uint64) error {
-	return s.write(
-		func(file *raftbolt.BoltStore) error { return file.DeleteRange(first, last) },
-		func() { _ = s.InmemStore.DeleteRange(first, last) })
+// DeleteRange takes any range, since Raft's arithmetic overflows beside an empty log.
+func (s *logStore) DeleteRange(from, to uint64) error {
+	first, last := s.ends()
+	if from, to = max(from, first.Index), min(to, last.Index); from > to || to == 0 {
+		return nil
+	}
+	return s.write(logChange{deleteFirst: from, deleteLast: to})
 }
+
+func (s *logStore) clear() error { return s.DeleteRange(0, math.MaxUint64) }
 
 func (s *logStore) Set(key, value []byte) error {
-	return s.write(
-		func(file *raftbolt.BoltStore) error { return file.Set(key, value) },
-		func() { _ = s.InmemStore.Set(key, bytes.Clone(value)) })
-}
-
-// GetUint64 reads an absent key as 0.
-func (s *logStore) GetUint64(key []byte) (uint64, error) {
-	switch value, absent := s.Get(key); {
-	case absent != nil:
-		return 0, nil //nolint:nilerr // as Raft expects
-	case len(value) != 8:
-		return 0, fmt.Errorf("%w: %s is no number", errDamaged, key)
-	default:
-		return binary.BigEndian.Uint64(value), nil
-	}
+	return s.write(logChange{values: map[string][]byte{string(key): value}})
 }
 
 func (s *logStore) setNumber(key []byte, value uint64) error {

@@ -37,7 +37,7 @@ func fill(t *testing.T, s *stores) (entries []*raft.Log) {
 	for index := range uint64(30) {
 		entries = append(entries, entryAt(index+1))
 	}
-	check(t, errors.Join(s.bolt.SetUint64(termKey, 2), s.bolt.StoreLogs(entries)))
+	check(t, errors.Join(s.log.SetUint64(termKey, 2), s.log.StoreLogs(entries)))
 	return entries
 }
 
@@ -45,12 +45,12 @@ func fill(t *testing.T, s *stores) (entries []*raft.Log) {
 func mustGoOn(t *testing.T, s *stores, dir string, entries []*raft.Log) {
 	t.Helper()
 	want := append(slices.Clone(entries), entryAt(uint64(len(entries)+1)))
-	check(t, errors.Join(s.bolt.setNumber(termKey, 3), s.bolt.StoreLog(want[len(entries)]), s.bolt.Close()))
+	check(t, errors.Join(s.log.setNumber(termKey, 3), s.log.StoreLog(want[len(entries)]), s.log.Close()))
 	s = mustOpen(t, dir)
-	defer s.bolt.Close()
-	term, _ := s.bolt.GetUint64(termKey)
+	defer s.log.Close()
+	term, _ := s.log.GetUint64(termKey)
 	// Damage that does not show at one start may at the next, and then costs the whole store.
-	got := s.bolt.entries()
+	got := s.log.whole().entries
 	if _, err := os.Stat(dir + ".damaged"); err == nil && got == nil {
 		return
 	}
@@ -65,7 +65,7 @@ func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "raft")
 	path, s := filepath.Join(dir, "raft.db"), mustOpen(t, dir)
 	entries := fill(t, s)
-	check(t, s.bolt.Close())
+	check(t, s.log.Close())
 	sound, err := os.ReadFile(path)
 	check(t, err)
 	var bits []int
@@ -86,7 +86,7 @@ func TestFlippedBitCostsEntriesButNeverChangesOne(t *testing.T) {
 		damaged[bit/8] ^= 1 << (bit % 8)
 		check(t, errors.Join(os.RemoveAll(dir+".damaged"), os.Remove(path), os.WriteFile(path, damaged, 0o600)))
 		s := mustOpen(t, dir)
-		kept := s.bolt.entries()
+		kept := s.log.whole().entries
 		if len(kept) > 0 && !reflect.DeepEqual(kept, entries[:len(kept)]) {
 			t.Fatalf("bit %d changed an entry", bit)
 		}
@@ -98,15 +98,17 @@ func TestFileThatBreaksWhileOpenIsWrittenAfresh(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(*logStore) error{
 		"refusing":  func(s *logStore) error { return s.file.Close() },
-		"emptied":   func(s *logStore) error { return os.Truncate(s.path, 0) },
-		"cut short": func(s *logStore) error { return os.Truncate(s.path, 2*int64(os.Getpagesize())) },
-		"zeroed":    func(s *logStore) error { return os.WriteFile(s.path, make([]byte, 1<<16), 0o600) },
+		"emptied":   func(s *logStore) error { return os.Truncate(filepath.Join(s.dir, boltName), 0) },
+		"cut short": func(s *logStore) error { return os.Truncate(filepath.Join(s.dir, boltName), 2*int64(os.Getpagesize())) },
+		"zeroed": func(s *logStore) error {
+			return os.WriteFile(filepath.Join(s.dir, boltName), make([]byte, 1<<16), 0o600)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := filepath.Join(t.TempDir(), "raft")
 			s := mustOpen(t, dir)
 			entries := fill(t, s)
-			check(t, damage(s.bolt))
+			check(t, damage(s.log))
 			mustGoOn(t, s, dir, entries)
 			if _, err := os.Stat(dir + ".damaged"); err == nil {
 				t.Error("the store was lost")
@@ -117,12 +119,13 @@ func TestFileThatBreaksWhileOpenIsWrittenAfresh(t *testing.T) {
 
 func TestEntriesOfTheFirstVersionNeedNoChecksum(t *testing.T) {
 	dir := t.TempDir()
-	old, err := openBolt(filepath.Join(dir, "raft.db"))
+	file, err := openBolt(filepath.Join(dir, "raft.db"))
 	check(t, err)
+	old := file.(boltFile)
 	check(t, errors.Join(old.SetUint64(termKey, 2), old.StoreLog(entryAt(1)), old.Close()))
 	s := mustOpen(t, dir)
-	defer s.bolt.Close()
-	if got := s.bolt.entries(); !reflect.DeepEqual(got, []*raft.Log{entryAt(1)}) {
+	defer s.log.Close()
+	if got := s.log.whole().entries; !reflect.DeepEqual(got, []*raft.Log{entryAt(1)}) {
 		t.Errorf("it holds %v", got)
 	}
 }

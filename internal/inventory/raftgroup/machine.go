@@ -27,6 +27,7 @@ type machine struct {
 	log    *slog.Logger
 	latest atomic.Uint64
 	writes writeTimer
+	stores *stores
 }
 
 func (m *machine) Apply(entry *raft.Log) any {
@@ -46,6 +47,10 @@ func (m *machine) Apply(entry *raft.Log) any {
 }
 
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+	// Beside an empty log, Raft's count of the new entries overflows.
+	if m.stores.position().Last == m.stores.snapshots.last() {
+		return nil, raft.ErrNothingNewToSnapshot
+	}
 	if m.ledger.Current().Revision < m.latest.Load() {
 		return nil, ledger.ErrGap
 	}
@@ -84,8 +89,3 @@ func (s snapshot) Persist(sink raft.SnapshotSink) error {
 }
 
 func (snapshot) Release() {}
-
-// snapshotChecker is a raft.FSM that keeps nothing. Opening a snapshot for it verifies the checksum.
-type snapshotChecker struct{ raft.FSM }
-
-func (snapshotChecker) Restore(io.ReadCloser) error { return nil }

@@ -32,26 +32,19 @@ const (
 	askTimeout     = time.Second
 )
 
-func (g *Group) position() (position, error) {
-	p, err := g.stores.position()
+func (g *Group) position() position {
+	p := g.stores.position()
 	p.Voters = g.Voters()
-	return p, err
+	return p
 }
 
 func (g *Group) tellPosition(context.Context, string, []byte) ([]byte, error) {
-	p, err := g.position()
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(p)
+	return json.Marshal(g.position())
 }
 
 // recover waits for the floor, and prepares the stores for it.
 func (g *Group) recover(ctx context.Context) (position, error) {
-	own, err := g.position()
-	if err != nil {
-		return own, err
-	}
+	own := g.position()
 	heard := map[string]position{g.name: own}
 	for round := 0; ; round++ {
 		floor, silent := g.floor(heard)
@@ -121,12 +114,12 @@ func (g *Group) prepare(own, floor position) error {
 		}
 		// Bootstrapping writes the term and then the entry. A crash in between left only the term.
 		if own.Term == 1 {
-			if err := g.stores.bolt.setNumber(termKey, 0); err != nil {
+			if err := g.stores.log.setNumber(termKey, 0); err != nil {
 				return err
 			}
 		}
 		_, unused := raft.NewInmemTransport("")
-		if err := raft.BootstrapCluster(g.raftConfig(), g.stores.bolt, impatient{g.stores.bolt},
+		if err := raft.BootstrapCluster(g.raftConfig(leastTimeout), g.stores.log, impatient{g.stores.log},
 			g.stores.snapshots, unused, first); err != nil {
 			return err
 		}
@@ -135,5 +128,5 @@ func (g *Group) prepare(own, floor position) error {
 	if floor.Term <= own.Term {
 		return nil
 	}
-	return g.stores.bolt.setNumber(termKey, floor.Term)
+	return g.stores.log.setNumber(termKey, floor.Term)
 }

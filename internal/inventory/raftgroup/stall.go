@@ -57,10 +57,3 @@ func (l timedLog) StoreLogs(entries []*raft.Log) error {
 	}
 	return l.writes.time(bytes, func() error { return l.logStore.StoreLogs(entries) })
 }
-
-func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
-	if t.stalled() {
-		return errStalled
-	}
-	return t.NetworkTransport.AppendEntries(id, to, r, reply)
-}

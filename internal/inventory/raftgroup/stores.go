@@ -3,11 +3,10 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/hashicorp/go-hclog"
@@ -19,28 +18,43 @@ import (
 
 // stores is what Raft keeps on disk.
 type stores struct {
-	bolt      *logStore
-	snapshots *raft.FileSnapshotStore
+	log       *logStore
+	snapshots *snapshotStore
 	voters    []string // as found at opening
 }
 
 // openStores sets a damaged folder aside and begins an empty one, which recovery makes safe.
 func openStores(dir string, log *slog.Logger) (*stores, error) {
-	s := new(stores)
-	err := s.open(dir, log)
-	if err == nil {
-		return s, nil
-	}
-	if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, new(syscall.Errno)) {
-		return nil, fmt.Errorf("opening %s: %w", dir, err)
+	var err error
+	// The libraries hide why a read failed, so a folder counts as damaged only if it fails again after it was read whole.
+	for range 2 {
+		s := new(stores)
+		if err = s.open(dir, log); err == nil {
+			return s, nil
+		}
+		if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("opening %s: %w", dir, err)
+		}
+		if err := readAll(dir); err != nil {
+			return nil, err
+		}
 	}
 	aside := dir + ".damaged"
 	log.Warn("the Raft state is damaged; taking it from the other voters again", "error", err, "moved_to", aside)
 	if err := errors.Join(os.RemoveAll(aside), os.Rename(dir, aside)); err != nil {
 		return nil, err
 	}
-	s = new(stores)
+	s := new(stores)
 	return s, s.open(dir, log)
+}
+
+func readAll(dir string) error {
+	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			_, err = os.ReadFile(path)
+		}
+		return err
+	})
 }
 
 // open reads all that Raft will read at its start.
@@ -48,43 +62,49 @@ func (s *stores) open(dir string, log *slog.Logger) (err error) {
 	if err := vfs.OS.MkdirAll(dir); err != nil {
 		return err
 	}
-	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, newLogger(log)); err != nil {
+	if s.snapshots, err = openSnapshots(dir, log); err != nil {
 		return err
 	}
-	s.bolt = &logStore{
-		InmemStore: raft.NewInmemStore(), path: filepath.Join(dir, "raft.db"), log: log, stopping: make(chan struct{}),
-	}
-	if err := guarded(s.load); err != nil {
-		s.bolt.abandon()
+	s.log = &logStore{dir: dir, log: log, stopping: make(chan struct{}), mayAppend: func() bool { return false }}
+	if err := guarded(s.log.load); err != nil {
+		s.log.abandon()
 		return err
 	}
+	if err := guarded(s.findVoters); err != nil {
+		return errors.Join(err, s.log.Close())
+	}
+	_ = s.snapshots.sweep(s.snapshots.id()) // or else the next snapshot does
 	return vfs.OS.SyncDir(dir)
 }
 
-func (s *stores) load() error {
-	if err := errors.Join(s.bolt.load(), s.checkSnapshots()); err != nil {
-		return err
-	}
+func (s *stores) findVoters() error {
 	config := raft.DefaultConfig()
-	config.LocalID, config.Logger = "reader", hclog.NewNullLogger()
+	config.LocalID, config.Logger, config.NoSnapshotRestoreOnStart = "reader", hclog.NewNullLogger(), true
 	_, transport := raft.NewInmemTransport("")
-	found, err := raft.GetConfiguration(config, snapshotChecker{}, s.bolt, s.bolt, s.snapshots, transport)
+	var log raft.LogStore = s.log
+	if s.isLogStale() {
+		log = raft.NewInmemStore()
+	}
+	found, err := raft.GetConfiguration(config, nil, log, s.log, s.snapshots, transport)
 	s.voters = voterNames(found)
 	return err
 }
 
-// checkSnapshots compares the parts of a snapshot's description that repeat each other. Its checksum
-// covers only the content.
-func (s *stores) checkSnapshots() error {
-	snapshots, err := s.snapshots.List()
-	for _, meta := range snapshots {
-		odd := func(v raft.Server) bool { return string(v.ID) != string(v.Address) || v.Suffrage != raft.Voter }
-		if !strings.HasPrefix(meta.ID, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)) ||
-			len(meta.Configuration.Servers) == 0 || slices.ContainsFunc(meta.Configuration.Servers, odd) {
-			return fmt.Errorf("%w: snapshot %s is not as it was written", errDamaged, meta.ID)
-		}
+// isLogStale tells whether the log has entries that a snapshot from the leader has replaced. A crash or a full disk can
+// keep Raft from deleting them.
+func (s *stores) isLogStale() bool { return s.log.misses(s.snapshots.last()) }
+
+// holds tells whether the node has an entry that the leader has committed, and so all before it.
+func (s *stores) holds(committed entryID) bool {
+	return !s.snapshots.last().before(committed) || !s.isLogStale() && s.log.has(committed)
+}
+
+// clear makes the stores those of a node that has never voted, apart from the term.
+func (s *stores) clear() error {
+	if err := s.log.clear(); err != nil {
+		return err
 	}
-	return err
+	return s.snapshots.clear()
 }
 
 // entryID names an entry of the log.
@@ -102,26 +122,12 @@ type position struct {
 	Voters []string
 }
 
-// position returns the term and the last entry that are on the disk.
-func (s *stores) position() (p position, err error) {
-	snapshots, err := s.snapshots.List()
-	if err != nil {
-		return p, err
+// position returns the term and the last entry that are on the disk. It reads only memory.
+func (s *stores) position() (p position) {
+	_, last := s.log.ends()
+	if p.Last = s.snapshots.last(); last.Index > p.Last.Index && !s.isLogStale() {
+		p.Last = last
 	}
-	if len(snapshots) > 0 {
-		p.Last = entryID{snapshots[0].Term, snapshots[0].Index}
-	}
-	index, err := s.bolt.LastIndex()
-	if err != nil {
-		return p, err
-	}
-	if index > p.Last.Index {
-		var last raft.Log
-		if err := s.bolt.GetLog(index, &last); err != nil {
-			return p, err
-		}
-		p.Last = entryID{last.Term, last.Index}
-	}
-	p.Term, err = s.bolt.GetUint64(termKey)
-	return p, err
+	p.Term, _ = s.log.GetUint64(termKey) // it was checked at opening
+	return p
 }

@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
@@ -19,22 +18,26 @@ const ioTimeout = 10 * time.Second
 var errBelowFloor = errors.New("this node restarted, and may have known a later term or log than the candidate's")
 
 // transport is Raft's own network transport, less the votes that the floor forbids, and the
-// heartbeats of a leader whose disk hangs.
+// heartbeats of a leader whose disk hangs. What comes in passes screen.go.
 type transport struct {
 	*raft.NetworkTransport
+	group    *Group
 	floor    position
-	stalled  func() bool
 	incoming chan raft.RPC
 	stop     context.CancelFunc
 	stopped  <-chan struct{}
 	raft     atomic.Pointer[raft.Raft]
+	// confused says that the library remembers entries which the log has lost. It then neither hears nor stands.
+	confused atomic.Bool
+	heard    atomic.Pointer[contact]
 }
 
-func newTransport(peers *peer.Transport, floor position, stalled func() bool, log *slog.Logger) *transport {
+func newTransport(g *Group, floor position) *transport {
 	ctx, stop := context.WithCancel(context.Background())
-	t := &transport{floor: floor, stalled: stalled, incoming: make(chan raft.RPC, 1), stop: stop, stopped: ctx.Done()}
+	peers, log := g.cfg.Transport, g.cfg.Logger
+	t := &transport{group: g, floor: floor, incoming: make(chan raft.RPC, 1), stop: stop, stopped: ctx.Done()}
 	t.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream: streams{Listener: peers.Streams(), ctx: ctx, peers: peers},
+		Stream: streams{Listener: peers.Streams(), ctx: ctx, peers: peers, stretch: g.Stretch},
 		// No pipelining: a refused append ends the library's reader of replies, and its sender may
 		// then block for ever, leaving that follower without entries and the node unable to stop.
 		MaxRPCsInFlight:         1,
@@ -43,7 +46,7 @@ func newTransport(peers *peer.Transport, floor position, stalled func() bool, lo
 		Logger:                  newLogger(log),
 		MsgpackUseNewTimeFormat: true,
 	})
-	go t.screen(ctx)
+	go t.screen()
 	return t
 }
 
@@ -62,38 +65,35 @@ func (p position) refusal(command any) any {
 	return nil
 }
 
-func (t *transport) screen(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case rpc := <-t.NetworkTransport.Consumer():
-			if no := t.floor.refusal(rpc.Command); no != nil {
-				rpc.Respond(no, nil)
-				continue
-			}
-			select {
-			case <-ctx.Done():
-			case t.incoming <- rpc:
-			}
-		}
-	}
-}
-
 func (t *transport) Consumer() <-chan raft.RPC { return t.incoming }
 
-func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
-	if t.floor.refusal(r) != nil {
+// campaign sends a request for a vote, if this node may stand.
+func (t *transport) campaign(request any, send func() error) error {
+	if t.floor.refusal(request) != nil {
 		return errBelowFloor
+	} else if t.confused.Load() {
+		return errConfused
 	}
-	return t.NetworkTransport.RequestVote(id, to, r, reply)
+	return t.group.pace.timeCall(1, send)
+}
+
+func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestVoteRequest, reply *raft.RequestVoteResponse) error {
+	return t.campaign(r, func() error { return t.NetworkTransport.RequestVote(id, to, r, reply) })
 }
 
 func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, r *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
-	if t.floor.refusal(r) != nil {
-		return errBelowFloor
+	return t.campaign(r, func() error { return t.NetworkTransport.RequestPreVote(id, to, r, reply) })
+}
+
+func (t *transport) AppendEntries(id raft.ServerID, to raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	send := func() error { return t.NetworkTransport.AppendEntries(id, to, r, reply) }
+	switch {
+	case t.group.stalled():
+		return errStalled
+	case r.PrevLogEntry == 0 && len(r.Entries) == 0: // a heartbeat, on which the lease rests
+		return t.group.pace.timeCall(1, send)
 	}
-	return t.NetworkTransport.RequestPreVote(id, to, r, reply)
+	return send()
 }
 
 // Close may be called twice.
@@ -105,8 +105,9 @@ func (t *transport) Close() error {
 // streams is the raft.StreamLayer.
 type streams struct {
 	net.Listener
-	ctx   context.Context
-	peers *peer.Transport
+	ctx     context.Context
+	peers   *peer.Transport
+	stretch func(time.Duration) time.Duration
 }
 
 type nodeAddr string
@@ -119,7 +120,7 @@ func (s streams) Addr() net.Addr { return nodeAddr(s.peers.Name()) }
 // Dial waits a while for a node that is down. Raft doubles its pause after each failure, up to ten
 // seconds, so failing at once would leave a node that returns without entries for that long.
 func (s streams) Dial(node raft.ServerAddress, _ time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(s.ctx, s.stretch(2*time.Second))
 	defer cancel()
 	for {
 		conn, err := s.peers.DialStream(ctx, string(node))

@@ -1,0 +1,91 @@
+package raftgroup
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
+)
+
+func openAppending(t *testing.T, dir string) *stores {
+	t.Helper()
+	s := mustOpen(t, dir)
+	s.log.mayAppend = func() bool { return true }
+	return s
+}
+
+func TestTheLogKeepsItsFormat(t *testing.T) {
+	c := logChange{deleteFirst: 2, deleteLast: 3, values: map[string][]byte{string(termKey): {0, 0, 0, 0, 0, 0, 0, 4}}}
+	c.entries = []*raft.Log{{Index: 1, Term: 4, Type: raft.LogBarrier, Data: []byte("data")}}
+	dir := t.TempDir()
+	sample := goldentest.Compare(t, "raft.log", "1", appendRecord([]byte(appendMagic), c))
+	check(t, os.WriteFile(filepath.Join(dir, appendName), sample, 0o600))
+	s := mustOpen(t, dir)
+	defer s.log.Close()
+	if got := s.log.whole(); !reflect.DeepEqual(got.entries, c.entries) || !reflect.DeepEqual(got.values, c.values) {
+		t.Errorf("it holds %+v", got)
+	}
+}
+
+func TestTheLogLeavesBboltOnceTheFeaturesAllow(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "raft")
+	s := mustOpen(t, dir)
+	entries := fill(t, s)
+	check(t, s.log.Close())
+	if _, err := os.Stat(filepath.Join(dir, appendName)); err == nil {
+		t.Fatal("it has left already")
+	}
+	mustGoOn(t, openAppending(t, dir), dir, entries)
+	if names, _ := filepath.Glob(dir + "*/*"); len(names) != 2 || filepath.Base(names[0]) != appendName {
+		t.Errorf("beside the snapshots, there should be only the log: %v", names)
+	}
+}
+
+func TestASmallEntryNeedsLittleRoomAfterALargeOne(t *testing.T) {
+	dir := t.TempDir()
+	s := openAppending(t, dir)
+	defer s.log.Close()
+	size := func() int64 {
+		info, err := os.Stat(filepath.Join(dir, appendName))
+		check(t, err)
+		return info.Size()
+	}
+	check(t, s.log.StoreLog(&raft.Log{Index: 1, Data: make([]byte, 2<<20)}))
+	before := size()
+	if check(t, s.log.StoreLog(entryAt(2))); size() > before+400 {
+		t.Errorf("it took %d bytes", size()-before)
+	}
+	if check(t, errors.Join(s.log.DeleteRange(1, 1), s.log.StoreLog(entryAt(3)))); size() > 1000 {
+		t.Errorf("without the large one, the log takes %d bytes", size())
+	}
+}
+
+func TestOnlyTheLastRecordPassesForAnUnfinishedWrite(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "raft")
+	path, s := filepath.Join(dir, appendName), openAppending(t, dir)
+	entries := fill(t, s)
+	last := len(appendRecord(nil, logChange{entries: []*raft.Log{entryAt(31)}}))
+	check(t, errors.Join(s.log.StoreLog(entryAt(31)), s.log.Close()))
+	sound, err := os.ReadFile(path)
+	check(t, err)
+	for at := 0; at < len(sound); at += 1 + at/8 {
+		for _, at := range []int{at, len(sound) - 1 - at} {
+			damaged := bytes.Clone(sound)
+			damaged[at] ^= 4
+			check(t, errors.Join(os.RemoveAll(dir+".damaged"), os.WriteFile(path, damaged, 0o600)))
+			s := mustOpen(t, dir)
+			kept := s.log.whole().entries
+			check(t, s.log.Close())
+			if torn := at >= len(sound)-last; torn && !reflect.DeepEqual(kept, entries) || !torn && kept != nil {
+				t.Fatalf("with byte %d of %d flipped, it holds %d entries", at, len(sound), len(kept))
+			}
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package raftgroup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hashicorp/raft"
+	raftbolt "github.com/hashicorp/raft-boltdb/v2"
+	"go.etcd.io/bbolt"
+
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+)
+
+// boltFile is the log's file until inventory.CheckedFeatures is on. Its calls must be guarded.
+type boltFile struct{ *raftbolt.BoltStore }
+
+const boltName = "raft.db"
+
+func openBolt(path string) (logFile, error) {
+	store, err := raftbolt.New(raftbolt.Options{
+		Path: path, BoltOptions: &bbolt.Options{Timeout: time.Second}, MsgpackUseNewTimeFormat: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return boltFile{store}, nil
+}
+
+func (f boltFile) read(into *logMemory) error {
+	c := logChange{values: map[string][]byte{}}
+	for _, key := range stableKeys {
+		if value, err := f.Get(key); err == nil {
+			c.values[string(key)] = value
+		} else if !errors.Is(err, raftbolt.ErrKeyNotFound) {
+			return err
+		}
+	}
+	first, err := f.FirstIndex()
+	if err != nil {
+		return err
+	}
+	last, err := f.LastIndex()
+	if err != nil {
+		return err
+	}
+	if first > last || first == 0 && last > 0 {
+		return fmt.Errorf("%w: its entries run from %d to %d", errDamaged, first, last)
+	}
+	for index := first; index <= last && last > 0; index++ {
+		entry := new(raft.Log)
+		if err := f.GetLog(index, entry); err != nil {
+			return err
+		}
+		// The first version wrote no checksums.
+		if entry.Index != index || len(entry.Extensions) > 0 && !bytes.Equal(entry.Extensions, checksum(entry)) {
+			return fmt.Errorf("%w: entry %d is not as it was written", errDamaged, index)
+		}
+		entry.Extensions = nil
+		c.entries = append(c.entries, entry)
+	}
+	into.apply(c)
+	return nil
+}
+
+func (f boltFile) write(c logChange) (err error) {
+	if c.deleteLast > 0 {
+		err = f.DeleteRange(c.deleteFirst, c.deleteLast)
+	}
+	if len(c.entries) > 0 && err == nil {
+		err = f.StoreLogs(withChecksums(c.entries))
+	}
+	for key, value := range c.values {
+		if err == nil {
+			err = f.Set([]byte(key), value)
+		}
+	}
+	return err
+}
+
+func checksum(entry *raft.Log) []byte {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, entry.Index), entry.Term)
+	b = binary.BigEndian.AppendUint32(append(b, byte(entry.Type)), codec.Checksum(entry.Data))
+	return binary.BigEndian.AppendUint32(nil, codec.Checksum(b))
+}
+
+// withChecksums returns entries as they are stored. Raft leaves their Extensions to us.
+func withChecksums(entries []*raft.Log) []*raft.Log {
+	stored := make([]*raft.Log, len(entries))
+	for i, entry := range entries {
+		stored[i] = new(*entry)
+		stored[i].Extensions = checksum(entry)
+	}
+	return stored
+}
