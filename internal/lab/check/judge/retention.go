@@ -81,7 +81,7 @@ func (j *judge) checkExpiry(e *record.Event, s *source, first atom, code string)
 }
 
 // reach is where the earliest window of a question begins, among the sources that it is certainly
-// about or, with possibly, those that it may be about.
+// about or, with possibly, those that it may be about. Only the time in which a source lived counts.
 func (j *judge) reach(e *record.Event, possibly bool) int64 {
 	from := e.Query.From
 	if e.Query.Then == "" {
@@ -91,9 +91,9 @@ func (j *judge) reach(e *record.Event, possibly bool) int64 {
 		first, last := m.possible(e)
 		if s := m.sources[e.Query.Metric]; s != nil && possibly && last >= 0 {
 			// A reading anywhere in the first slot gives a level.
-			from = min(from, floor(s.reach(e.Query), s.period))
-		} else if s != nil && first >= 0 {
-			from = min(from, s.reach(e.Query))
+			from = min(from, max(floor(s.reach(e.Query), s.period), s.start))
+		} else if s != nil && first >= 0 && ceil(m.stages[last].end, s.period) > max(s.reach(e.Query), s.start) {
+			from = min(from, max(s.reach(e.Query), s.start))
 		}
 	}
 	return from
