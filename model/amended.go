@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 )
@@ -9,6 +10,10 @@ import (
 // Amendments are what is declared of a source, beside its facts, that changes what its holes hide. They
 // serve data that came without numbers, whose producer must guess where readings were due. Unlike a
 // period or a mark, they can follow what it learns later. See journal/unnumbered-data.md.
+//
+// Every figure takes their meaning from here. A retracted slot is a tail's, whatever is stored for it or arrives:
+// see [Amendments.Parts] and [Amendments.Standing]. An interval lowers counts, and changes no bound. So bounds only
+// narrow as facts arrive.
 type Amendments struct {
 	// Interval, unless zero, is a whole number of periods. It cuts time as the period does, and the holes
 	// together hide at most one reading in each piece.
@@ -53,6 +58,105 @@ func (a *Amendments) Retract(listed []Hole, period int64, window Span) []Hole {
 // RetractedIn returns the retracted spans that touch a window.
 func (a *Amendments) RetractedIn(window Span) []Span {
 	return overlapping(a.Retracted, window, func(s Span) Span { return s })
+}
+
+// Parts yields, in order, the parts of a hole that lie in a window, and whether each is a tail: all of a tail, and
+// what is retracted of a gap. The other parts of a gap share its readings with those.
+func (a *Amendments) Parts(h Hole, window Span) iter.Seq2[Span, bool] {
+	return func(yield func(part Span, tail bool) bool) {
+		if within := h.Span().Intersect(window); !h.IsTail() {
+			a.Cut(within)(yield)
+		} else if !within.Empty() {
+			yield(within, true)
+		}
+	}
+}
+
+// Cut yields, in order, the parts of a span that are retracted and those that are not.
+func (a *Amendments) Cut(whole Span) iter.Seq2[Span, bool] {
+	return func(yield func(part Span, retracted bool) bool) {
+		rest := whole
+		for _, span := range a.RetractedIn(whole) {
+			span = span.Intersect(whole)
+			if rest.From < span.From && !yield(Span{rest.From, span.From}, false) || !yield(span, true) {
+				return
+			}
+			rest.From = span.To
+		}
+		if !rest.Empty() {
+			yield(rest, false)
+		}
+	}
+}
+
+// SplitFull returns some holes with each full gap cut into its parts, which are full gaps or tails.
+func (a *Amendments) SplitFull(holes []Hole, period int64) []Hole {
+	if len(a.Retracted) == 0 {
+		return holes
+	}
+	split := make([]Hole, 0, len(holes))
+	for _, h := range holes {
+		if !h.Full(period) {
+			split = append(split, h)
+			continue
+		}
+		for part, tail := range a.Parts(h, Always) {
+			piece := Hole{Epoch: NoEpoch, From: part.From, To: part.To}
+			if !tail {
+				piece.Epoch, piece.Before, piece.Count = h.Epoch, h.Before+(part.From-h.From)/period, part.Length()/period
+			}
+			split = append(split, piece)
+		}
+	}
+	return split
+}
+
+// gapSlots returns the slots of a gap in a window that are not retracted.
+func (a *Amendments) gapSlots(h Hole, period int64, window Span) (total Slots) {
+	for part, tail := range a.Parts(h, window) {
+		if !tail {
+			slots := SlotsOf(part, period)
+			total.Touch, total.Inside = total.Touch+slots.Touch, total.Inside+slots.Inside
+		}
+	}
+	return total
+}
+
+// surelyHeld returns, in order, the spans in which one of a gap's readings that is not retracted surely stands. That is
+// where the hold that ends with a slot has more such slots of the gap than the gap has empty ones.
+func (a *Amendments) surelyHeld(h Hole, period, hold int64) (spans []Span) {
+	var parts []Span
+	for part, tail := range a.Parts(h, Always) {
+		if !tail {
+			parts = append(parts, part)
+		}
+	}
+	// The first and the last of that many slots pass through the parts together.
+	first, last := spanCursor{rest: parts}, spanCursor{rest: parts}
+	for last.pass(h.To - h.From - h.Count*period); len(last.rest) > 0; {
+		length := min(first.left(), last.left())
+		if last.at() < first.at()+hold {
+			spans = append(spans, Span{last.at(), first.at() + length - period + hold})
+		}
+		first.pass(length)
+		last.pass(length)
+	}
+	return spans
+}
+
+// spanCursor is a place in some spans.
+type spanCursor struct {
+	rest   []Span
+	passed int64 // of the first
+}
+
+func (c *spanCursor) at() int64   { return c.rest[0].From + c.passed }
+func (c *spanCursor) left() int64 { return c.rest[0].To - c.at() }
+
+func (c *spanCursor) pass(length int64) {
+	for c.passed += length; len(c.rest) > 0 && c.left() <= 0; c.rest = c.rest[1:] {
+		c.passed = -c.left()
+	}
 }
 
 func touching(holes []Hole, window Span) []Hole { return overlapping(holes, window, Hole.Span) }
@@ -102,7 +206,7 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 	}
 	var room [8]Span
 	unknown := a.unknownIntervals(room[:0], holes, interval, window)
-	total.InGaps, total.InTail = 0, 0
+	total.InGaps, total.InTail, total.AtLeast = 0, 0, 0
 	for _, span := range unknown {
 		total.InTail += (span.To - span.From) / interval
 	}
@@ -112,8 +216,10 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 		if h.IsTail() {
 			continue
 		}
+		fewest, most := h.Hide((h.To-h.From)/period, a.gapSlots(h, period, window))
+		total.AtLeast += fewest
 		if whole := h.Span().Whole(interval); h.Count > (whole.To-whole.From)/interval { // the interval was not kept
-			total.InGaps += h.Counts(period, window).InGaps
+			total.InGaps += most
 			continue
 		}
 		free := h.Span().Intersect(window).Whole(interval)
@@ -136,17 +242,21 @@ func (a *Amendments) Counts(holes []Hole, period int64, window Span) (total Coun
 	return total
 }
 
+// AddAbsent adds to a bucket what some holes, as Holes gives them, may hide in its window.
+func (a *Amendments) AddAbsent(b *Bucket, holes []Hole, period int64, window Span) {
+	counts := a.Counts(holes, period, window)
+	if b.AddCounts(counts); a.Interval > period {
+		bySlot := Amendments{Retracted: a.Retracted}
+		b.Uncounted += bySlot.Counts(holes, period, window).Missing() - counts.Missing()
+	}
+}
+
 // unknownIntervals appends the intervals that a tail or a retracted part of a gap touches in a window, as spans
 // in order and apart.
 func (a *Amendments) unknownIntervals(dst []Span, holes []Hole, interval int64, window Span) []Span {
 	for _, h := range holes {
-		within := h.Span().Intersect(window)
-		parts := []Span{within}
-		if !h.IsTail() {
-			parts = a.RetractedIn(within)
-		}
-		for _, part := range parts {
-			if part = part.Intersect(within); part.Empty() {
+		for part, tail := range a.Parts(h, window) {
+			if !tail {
 				continue
 			}
 			if part = part.Whole(interval); len(dst) > 0 && part.From <= dst[len(dst)-1].To {

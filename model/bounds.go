@@ -21,16 +21,18 @@ func (l Limits) Effective(least, greatest float64) (_ Limits, broken bool) {
 
 // Bucket is what is known of one source in one window of time.
 type Bucket struct {
-	// Stored is the number of stored readings, and Value is their sum (for
+	// Stored is the number of stored readings that stand, and Value is their sum (for
 	// OverAvg and OverSum), least, greatest or last, as the reduction needs.
 	Stored int64
 	Value  float64
 	// From AtLeast to Missing readings are absent, InTail of them in tails.
 	AtLeast, Missing, InTail int64
-	// OpenEnd tells that a hole touches the window after its last stored reading.
+	// OpenEnd tells that a hole touches the window after the last of those readings.
 	OpenEnd bool
-	// Retracted tells that one of the stored readings is, so that Value may be false.
-	Retracted bool
+	// Retracted counts the other stored readings, whose slots are among the missing.
+	Retracted int64
+	// Uncounted is how many more readings the holes have slots for than an interval lets them count.
+	Uncounted int64
 }
 
 // AddCounts adds what some holes may hide in the window.
@@ -58,13 +60,11 @@ func (o Over) Observed(n int64, value float64) float64 {
 // the window, given that it took a reading there. It needs Stored+Missing > 0.
 func (o Over) Bounds(b *Bucket, l Limits) (lower, upper float64) {
 	n, value := b.Stored, b.Value
-	fewest, most := float64(b.AtLeast), float64(b.Missing)
+	fewest, most := float64(b.AtLeast), float64(b.Missing+b.Uncounted)
 	switch {
 	case b.Missing == 0:
 		v := o.Observed(n, value)
 		return v, v
-	case b.Retracted:
-		n, value, fewest, most = 0, 0, fewest+float64(n), most+float64(n)
 	case n == 0:
 		value, fewest = 0, max(fewest, 1)
 	}

@@ -17,7 +17,7 @@ type Cell struct {
 	Complete int32
 
 	// The rest is about sources that a hole touches, and is zero if Missing is.
-	// Seen of them have a stored reading. Each is Certain or Optional.
+	// Seen of them have a stored reading that stands. Each is Certain or Optional.
 	Seen, Certain, Optional int32
 	Missing, InTail         int64
 	// Observed combines the figures of the Seen sources.
@@ -70,7 +70,7 @@ func (a Across) AddSeen(c *Cell, stored, missing int64, observed, lower, upper f
 // Add adds one source to a cell.
 func (r Reduction) Add(c *Cell, b *Bucket, l Limits) {
 	a := r.Across
-	c.Stored += b.Stored
+	c.Stored += b.Stored + b.Retracted
 	if b.Missing == 0 {
 		if b.Stored > 0 {
 			c.Exact = a.combine(c.Exact, c.Complete, r.Over.Observed(b.Stored, b.Value), 1)

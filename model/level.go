@@ -67,9 +67,9 @@ func (st *Stretch) Bounds(l Limits) (lower, upper float64) {
 
 // Stretches appends, in time order, the stretches of a source within a window of whole slots. Runs
 // and holes are in time order, and have all that touches the window. Of what lies within reach before
-// it, they have the last reading and the holes after that.
-func (s *LevelSource) Stretches(dst []Stretch, runs []Fact, holes []Hole, window Span) []Stretch {
-	w := sweep{LevelSource: s, out: dst, window: window.Intersect(Span{s.Life.From, s.Until})}
+// it, they have the last reading and the holes after that. Both are as the amendments give them.
+func (s *LevelSource) Stretches(dst []Stretch, runs []Fact, holes []Hole, a *Amendments, window Span) []Stretch {
+	w := sweep{LevelSource: s, amendments: a, out: dst, window: window.Intersect(Span{s.Life.From, s.Until})}
 	w.at = w.window.From
 	if s.Hold == 0 {
 		w.doubtful = s.Life.To
@@ -103,9 +103,10 @@ func (s *LevelSource) Stretches(dst []Stretch, runs []Fact, holes []Hole, window
 // that follow, up to some time.
 type sweep struct {
 	*LevelSource
-	window Span
-	out    []Stretch
-	at     int64 // all before is in out
+	amendments *Amendments
+	window     Span
+	out        []Stretch
+	at         int64 // all before is in out
 
 	value                   float64 // of the last stored reading
 	held, doubtful, certain int64   // the times until which those hold
@@ -129,18 +130,24 @@ func (w *sweep) readings(from int64, values []float64) {
 
 func (w *sweep) hole(h *Hole) {
 	w.advance(h.From)
-	if w.Hold == 0 { // every slot without a reading is doubtful anyway
-		if h.Full(w.Period) {
-			w.certain = h.To
-		}
-		return
+	if w.Hold != 0 { // else every slot without a reading is doubtful anyway
+		w.doubtful = min(h.To, w.window.To) + w.Reach()
 	}
-	w.doubtful = min(h.To, w.window.To) + w.Reach()
 	// A window surely has one of a gap's readings if it has more of the gap's slots than are empty.
-	if empty := h.To - h.From - h.Count*w.Period; h.Count > 0 && empty < w.Hold {
-		w.advance(h.From + empty)
-		w.certain = h.To + w.Reach() - empty
+	switch hold, empty := w.Period+w.Reach(), h.To-h.From-h.Count*w.Period; {
+	case h.IsTail() || empty >= hold:
+	case len(w.amendments.RetractedIn(h.Span())) == 0:
+		w.makeCertain(Span{h.From + empty, h.To + w.Reach() - empty})
+	default:
+		for _, span := range w.amendments.surelyHeld(*h, w.Period, hold) {
+			w.makeCertain(span)
+		}
 	}
+}
+
+func (w *sweep) makeCertain(s Span) {
+	w.advance(s.From)
+	w.certain = s.To
 }
 
 // advance passes slots without a stored reading.

@@ -97,11 +97,19 @@ func TestReducerBoundsEveryPossibleLevelAndOnlyNarrows(t *testing.T) {
 }
 
 // Every history of seven slots is tried, with every choice of its readings stored. What the stretches say
-// of a slot must be exactly what the histories with the same stored facts have in common.
+// of a slot must be exactly what the histories with the same stored facts have in common. In a retracted slot, a
+// history may have any reading or none.
 func TestStretchesSayWhatAllPossibleHistoriesShare(t *testing.T) {
 	const slots, period = 7, 10
 	type possible struct{ off, stored, absent bool }
-	for hold := int64(1); hold <= 3; hold++ {
+	for i := range 4 * 4 {
+		hold, retracted := int64(1+i%4), [...]int{0, 0b0000100, 0b0011000, 0b0101010}[i/4]
+		var a model.Amendments
+		for slot := range int64(slots) {
+			if retracted>>slot&1 == 1 {
+				a.Retracted = model.Union(append(a.Retracted, model.Span{From: slot * period, To: (slot + 1) * period}), slots)
+			}
+		}
 		source := model.LevelSource{Period: period, Hold: hold * period, Life: model.Span{To: slots * period}, Until: model.Forever}
 		said, seen := map[string][]model.Stretch{}, map[string]*[slots + 3]possible{}
 		for taken := range 1 << slots {
@@ -120,11 +128,13 @@ func TestStretchesSayWhatAllPossibleHistoriesShare(t *testing.T) {
 				key := fmt.Sprint(runs)
 				if seen[key] == nil {
 					window := model.Span{To: (slots + 3) * period}
-					said[key], seen[key] = source.Stretches(nil, runs, timeline.Holes(nil, source.Life, window), window), new([slots + 3]possible)
+					holes := a.Holes(nil, &timeline, period, source.Life, window)
+					said[key], seen[key] = source.Stretches(nil, a.Standing(runs), holes, &a, window), new([slots + 3]possible)
 				}
 				for slot := range seen[key] {
 					last := slot
-					for last > slot-int(hold) && (last < 0 || taken>>last&1 == 0) {
+					for last > slot-int(hold) && (last < 0 || (taken&^retracted)>>last&1 == 0) {
+						seen[key][slot].absent = seen[key][slot].absent || last >= 0 && retracted>>last&1 == 1
 						last--
 					}
 					p, off := &seen[key][slot], last == slot-int(hold)
@@ -140,7 +150,7 @@ func TestStretchesSayWhatAllPossibleHistoriesShare(t *testing.T) {
 					got = possible{off: st.Values == nil && !st.Certain, stored: st.Values != nil || st.Held, absent: st.Doubtful}
 				}
 				if got.off != want.off || got.absent != want.absent || want.stored && !got.stored {
-					t.Fatalf("hold %d, slot %d of %s: the stretches allow %+v, the histories %+v", hold, slot, key, got, want)
+					t.Fatalf("hold %d, %b retracted, slot %d of %s: the stretches allow %+v, the histories %+v", hold, retracted, slot, key, got, want)
 				}
 			}
 		}

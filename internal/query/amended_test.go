@@ -38,11 +38,13 @@ func (s *twinSource) standing(w model.Span) []facttest.Reading {
 }
 
 // correction returns by how much the counts of a window differ from those of its holes, each taken by itself.
-func (s *twinSource) correction(w model.Span) (c model.Counts) {
+func (s *twinSource) correction(w model.Span) model.Counts { return s.correctionBy(s.Interval, w) }
+
+func (s *twinSource) correctionBy(interval int64, w model.Span) (c model.Counts) {
 	if !s.Amended() || w.Empty() {
 		return c
 	}
-	interval := max(s.Interval, s.Period)
+	interval = max(interval, s.Period)
 	// eachSlot visits the slots of a hole that touch the window.
 	eachSlot := func(h model.Hole, visit func(slot int64)) {
 		for slot := max(h.From, model.Floor(w.From, s.Period)); slot < min(h.To, w.To); slot += s.Period {
@@ -61,9 +63,20 @@ func (s *twinSource) correction(w model.Span) (c model.Counts) {
 	}
 	c.InTail = int64(len(hiding))
 	for _, h := range s.holes {
-		left := h.Count
+		left, inside := h.Count, int64(0)
+		var touch int64
+		eachSlot(h, func(slot int64) {
+			if !s.isRetracted(slot) {
+				if touch++; slot >= w.From && slot+s.Period <= w.To {
+					inside++
+				}
+			}
+		})
+		if !h.IsTail() {
+			c.AtLeast += max(0, h.Count-((h.To-h.From)/s.Period-inside))
+		}
 		if left > (h.To-1)/interval-h.From/interval+1 {
-			c.InGaps, left = c.InGaps+h.Counts(s.Period, w).InGaps, 0
+			c.InGaps, left = c.InGaps+min(h.Count, touch), 0
 		}
 		eachSlot(h, func(slot int64) {
 			if left > 0 && !hiding[slot/interval] {
@@ -71,7 +84,10 @@ func (s *twinSource) correction(w model.Span) (c model.Counts) {
 			}
 		})
 	}
-	return model.Counts{InGaps: max(c.InGaps, plain.AtLeast-c.InTail) - plain.InGaps, InTail: c.InTail - plain.InTail}
+	return model.Counts{
+		InGaps: max(c.InGaps, c.AtLeast-c.InTail) - plain.InGaps, InTail: c.InTail - plain.InTail,
+		AtLeast: c.AtLeast - plain.AtLeast,
+	}
 }
 
 // amend shortens the interval of some terms, and retracts a little of some machines.
@@ -139,7 +155,7 @@ func TestBoundsHoldWhateverARetractedReadingShouldHaveBeen(t *testing.T) {
 	}}))
 	c.change(draft.Change())
 	for over, want := range map[string]string{"": "[9.833333333333334] [11.5]",
-		"sum": "[0] [6100]", "min": "[0] [100]"} {
+		"sum": "[590] [690]", "min": "[0] [10]"} {
 		a := c.expectTwin(Request{Query: wire.Query{Metric: "load", From: start, To: start + model.Hour, Over: over}})
 		if got := fmt.Sprint(a.Series[0].Lower, a.Series[0].Upper); got != want || a.Stored != 60 || a.Missing != 1 {
 			t.Errorf("over=%q: got %s with %+v, want %s", over, got, a.Counts, want)

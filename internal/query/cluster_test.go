@@ -70,7 +70,9 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.C
 		c.nodes, addresses[n.name] = append(c.nodes, n), listener.Addr().String()
 		founders = append(founders, inventory.Node{Name: n.name, Addr: addresses[n.name], State: inventory.Active})
 	}
-	for shard := range c.change(inventory.Found("test", founders, inventory.NoHorizon)).Shards {
+	founding := inventory.Found("test", founders, inventory.NoHorizon)
+	founding.Cluster.Features = inventory.NewestFeatures
+	for shard := range c.change(founding).Shards {
 		s, err := store.Open(fs, fmt.Sprint(dir, "/", shard), c.cache)
 		must(t, err)
 		t.Cleanup(s.Close)

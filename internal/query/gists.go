@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 	gistHoleBytes               = 48
 )
 
+// ErrNoGists says that a source has a retraction, and some replica may be too old to heed it. Its readings serve.
+var ErrNoGists = errors.New("the replicas cannot yet leave retracted readings out of gists")
+
 // SourceGists is one state of a source.
 type SourceGists struct {
 	Source *inventory.Source
@@ -36,7 +40,8 @@ type SourceGists struct {
 	Holes        []model.Hole
 	Counts       model.Counts
 	LimitsBroken bool
-	// Gists has that of each window, for [gist.Windows.Read]. It is empty if no window has a reading.
+	// Gists has that of each window, for [gist.Windows.Read]. It is empty if no window has a reading
+	// that stands.
 	Gists []byte
 }
 
@@ -101,7 +106,11 @@ func (g *gistGatherer) gather(ctx context.Context, p *plan) ([]SourceGists, erro
 		most := max(pageGists/like.Windows.Buckets, 1)
 		for cost := time.Duration(0); len(rest) > 0 && cost < gistPageCost && len(index) < most; rest = rest[1:] {
 			s := rest[0].Source
-			source, shard := gistSource{pageSource{s.ID, s.Start, s.End}, s.Period}, s.Machine.Shard
+			a, shard := s.Amendments(), s.Machine.Shard
+			source := gistSource{pageSource{s.ID, s.Start, s.End}, s.Period, a.RetractedIn(like.Span)}
+			if len(source.retracted) > 0 && p.snapshot.Require(inventory.CheckedFeatures, "gists") != nil {
+				return nil, ErrNoGists
+			}
 			own := like.cost(source)
 			wanted[shard], index[s.ID] = append(wanted[shard], source), &rest[0]
 			cost, call.costs[shard] = cost+own, call.costs[shard]+own
@@ -166,6 +175,8 @@ type gistsRequest struct {
 type gistSource struct {
 	pageSource
 	Period int64
+	// retracted has the spans that touch the request's.
+	retracted []model.Span
 }
 
 func (r *gistsRequest) code(c *coder) {
@@ -179,6 +190,17 @@ func (r *gistsRequest) code(c *coder) {
 			codeNumbers(c, &s.Start, &s.End, &s.Period)
 		})
 	})
+	retracts := func(ofShard []gistSource) bool {
+		return slices.ContainsFunc(ofShard, func(s gistSource) bool { return len(s.retracted) > 0 })
+	}
+	if len(c.in.B) == 0 && !slices.ContainsFunc(r.Sources, retracts) { // most requests end here
+		return
+	}
+	for _, ofShard := range r.Sources {
+		for i := range ofShard {
+			codeList(c, &ofShard[i].retracted, func(c *coder, s *model.Span) { codeNumbers(c, &s.From, &s.To) })
+		}
+	}
 }
 
 // cost estimates a replica's processor time for a source. One with a fine period mostly skips slots.
@@ -258,6 +280,10 @@ func (r *gistsRequest) read(
 	}
 	defer reader.Close()
 	w := &r.Windows
+	d.Standing = func(i int, runs []model.Fact) []model.Fact {
+		return (&model.Amendments{Retracted: sources[i].retracted}).Standing(runs)
+	}
+	defer func() { d.Standing = nil }()
 	d.out = d.out[:0]
 	for i := 0; i < len(sources); {
 		batch, err := d.Make(ctx, reader, w, i, len(sources), period)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
@@ -55,7 +57,7 @@ func (tw *twin) expectGists(t *testing.T, n *testNode, match string, w gist.Wind
 				if len(all[i].Gists) > 0 {
 					w.Read(&r, j, &got)
 				}
-				want := slowGist(source.within(w.Bucket(j)), &w)
+				want := slowGist(source.standing(w.Bucket(j)), &w)
 				if math.Abs(got.Steps-want.Steps) < 1e-6 { // they are summed in another order
 					got.Steps = want.Steps
 				}
@@ -82,7 +84,11 @@ func TestGistsMatchTheSlowTwin(t *testing.T) {
 	must(t, c.stores[1].Flush())
 	c.save(facts[len(facts)*3/4:]...) // these lie among the readings of the files
 	tw := c.twin()
-	for i := range 12 {
+	for i := range 24 {
+		if i == 12 {
+			c.amend(rng, model.Day, 3)
+			tw = c.twin()
+		}
 		step, width := 1+rng.Int64N(8*model.Hour), 1+rng.Int64N(12*model.Hour)
 		w := windowsFrom(start-model.Hour+rng.Int64N(model.Day), step, width, 1+rng.IntN(8), gist.Kind(1+i%5))
 		tw.expectGists(t, c.nodes[i%3], pick(rng, "", `{site!="big"}`), w)
@@ -111,4 +117,18 @@ func TestGistsOfAFinePeriod(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestNoGistsOfARetractionWhileAReplicaMayIgnoreIt(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 9))
+	c.retract("a", start, start+minute)
+	c.latest().Features = inventory.FirstFeatures
+	for from, want := range map[int64]error{start: ErrNoGists, start + minute: nil} {
+		w := windowsFrom(from, minute, minute, 1, gist.Ends)
+		s := wire.Selection{Metric: "load", From: w.From, To: w.To}
+		if err := c.nodes[0].Gists(t.Context(), "", s, w, func([]SourceGists) error { return nil }); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
 }

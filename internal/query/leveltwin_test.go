@@ -14,7 +14,7 @@ import (
 // hides returns what a source may hide in a window of a level question.
 func (s *twinSource) hides(w model.Span) (c model.Counts) {
 	for _, h := range s.holes {
-		if h.To > w.From && h.From < w.To && (s.Hold != 0 || h.Count*s.Period == h.To-h.From) {
+		if h.To > w.From && h.From < w.To && s.Hold != 0 {
 			c.Add(h.Counts(s.Period, w))
 		}
 	}
@@ -22,7 +22,11 @@ func (s *twinSource) hides(w model.Span) (c model.Counts) {
 		inFullGap := slices.ContainsFunc(s.holes, func(h model.Hole) bool {
 			return h.From <= slot && slot < h.To && h.Count*s.Period == h.To-h.From
 		})
-		if !inFullGap && len(s.standing(model.Span{From: slot, To: slot + s.Period})) == 0 {
+		if inFullGap && !s.isRetracted(slot) {
+			if c.InGaps++; slot >= w.From && slot+s.Period <= w.To {
+				c.AtLeast++
+			}
+		} else if len(s.standing(model.Span{From: slot, To: slot + s.Period})) == 0 {
 			c.InTail++
 		}
 	}

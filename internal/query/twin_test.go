@@ -89,7 +89,7 @@ func (s *twinSource) report(w model.Span) wire.Report {
 		}
 	}
 	c := s.correction(w)
-	addCounts(&r.Counts, wire.Counts{Missing: c.Missing(), InGaps: c.InGaps, InTail: c.InTail})
+	addCounts(&r.Counts, wire.Counts{Missing: c.Missing(), AtLeast: c.AtLeast, InGaps: c.InGaps, InTail: c.InTail})
 	r.GapCount, r.TailCount = int64(len(r.Gaps)), int64(len(r.Tails))
 	return r
 }
@@ -181,10 +181,10 @@ func joinTerms(terms []*twinSource, w model.Span) *twinSource {
 	if len(terms) == 1 {
 		return terms[0]
 	}
-	one := &twinSource{Source: terms[0].Source, periods: map[model.Hole]int64{}}
+	one := &twinSource{Source: inventory.Source{Stream: new(inventory.Stream)}, periods: map[model.Hole]int64{}}
 	one.limits = model.Limits{Min: math.Inf(1), Max: math.Inf(-1)}
 	for _, s := range terms {
-		one.readings, one.holes = append(one.readings, s.within(w)...), append(one.holes, s.holes...)
+		one.readings, one.holes = append(one.readings, s.standing(w)...), append(one.holes, s.holes...)
 		for _, h := range s.holes {
 			one.periods[h] = s.Period
 		}
@@ -204,10 +204,11 @@ func twinSeries(sources []*twinSource, windows []model.Span, r model.Reduction) 
 				n++
 			}
 			one := joinTerms(sources[i:i+n], w)
-			b := one.bucket(w, r.Over, one.within(w))
+			b := one.bucket(w, r.Over, one.standing(w))
 			for _, term := range sources[i : i+n] {
 				b.AddCounts(term.correction(w))
-				b.Retracted = b.Retracted || len(term.standing(w)) < len(term.within(w))
+				b.Uncounted += term.correctionBy(0, w).Missing() - term.correction(w).Missing()
+				b.Retracted += int64(len(term.within(w)) - len(term.standing(w)))
 			}
 			r.Add(&cell, b, one.limits)
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -90,7 +89,6 @@ type gistReader struct {
 	wanted *gist.Windows
 	caller *bounds.Caller
 
-	report  wire.Report
 	history history
 	terms   []codec.Reader
 	window  bounds.Window
@@ -98,12 +96,10 @@ type gistReader struct {
 
 // points returns the function of each window of a series, given its terms in order.
 func (d *gistReader) points(terms []query.SourceGists) ([]bounds.Point, error) {
-	d.history.holes, d.terms = d.history.holes[:0], d.terms[:0]
+	d.history.holes, d.history.terms, d.terms = d.history.holes[:0], d.history.terms[:0], d.terms[:0]
 	for i := range terms {
 		t := &terms[i]
-		d.report.Counts, d.report.LimitsBroken = render.Counts(0, t.Counts), t.LimitsBroken
-		render.ListHoles(&d.report, t.Holes)
-		if d.history.addHoles(&d.report, t.Source.Stream, d.wanted.To); len(t.Gists) > 0 {
+		if d.history.addHoles(t.Holes, t.Source.Stream, t.LimitsBroken, d.wanted.To); len(t.Gists) > 0 {
 			d.terms = append(d.terms, codec.Reader{B: t.Gists})
 		}
 	}

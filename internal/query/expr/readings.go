@@ -3,7 +3,6 @@ package expr
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,13 +10,13 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
 	// sampleBytes is for a reading in hand, in a slice that may have doubled. A hole takes as much as holeSamples.
-	sampleBytes, holeSamples = 32, 4
+	sampleBytes, holeSamples = 32, 5
 	// batchSamples is how many readings are gathered before the cores work on them.
 	batchSamples = 1 << 19
 )
@@ -32,6 +31,8 @@ type reader struct {
 	machineFrom int
 	machine     string
 	current     *history
+	// retracted has the spans of the latest source that its readings have not passed.
+	retracted []model.Span
 	// spare has histories whose memory can be used again.
 	spare []*history
 	// inBatch counts the batch's readings, paid those for which memory is held, and total all so far.
@@ -84,13 +85,19 @@ func (r *reader) add(source *wire.SourceReadings) error {
 			r.plan.labelsOf(&r.builder, machine, map[string]string{inventory.MachineLabel: source.Machine}),
 		)
 		r.current.missing += source.Missing
-		r.current.addHoles(&source.Report, r.streamOf(machine), r.span.To)
+		r.current.addHoles(holesOf(&source.Report), r.streamOf(machine), source.LimitsBroken, r.span.To)
+		r.retracted = retractedIn(&source.Report)
 		r.current.samples = slices.Grow(r.current.samples, int(source.Stored))
 	}
 	for _, run := range source.Runs {
 		samples := r.current.samples
 		for i, t := range run.Times {
-			samples = append(samples, promql.FPoint{T: t, F: run.Values[i]})
+			for len(r.retracted) > 0 && r.retracted[0].To <= t {
+				r.retracted = r.retracted[1:]
+			}
+			if len(r.retracted) == 0 || t < r.retracted[0].From {
+				samples = append(samples, promql.FPoint{T: t, F: run.Values[i]})
+			}
 		}
 		r.current.samples = samples
 	}
@@ -108,7 +115,7 @@ func (r *reader) seriesOf(set labels.Labels) *history {
 	if n := len(r.spare); n > 0 {
 		h, r.spare = r.spare[n-1], r.spare[:n-1]
 	}
-	*h = history{labels: set, samples: h.samples[:0], holes: h.holes[:0]}
+	*h = history{labels: set, samples: h.samples[:0], holes: h.holes[:0], terms: h.terms[:0]}
 	r.batch = append(r.batch, h)
 	return h
 }
@@ -121,33 +128,6 @@ func (r *reader) streamOf(machine *inventory.Machine) *inventory.Stream {
 		}
 	}
 	return nil
-}
-
-// addHoles adds those of a report on the time before end. Each absent reading may have any value within the
-// stream's limits, while those hold. The stream may be nil.
-func (h *history) addHoles(report *wire.Report, stream *inventory.Stream, end int64) {
-	if report.Missing == 0 {
-		return
-	}
-	reading := bounds.Point{Lower: math.Inf(-1), Upper: math.Inf(1), Missing: 1}
-	reading.Presence = bounds.Possible
-	period, tailPeriod := int64(1), int64(1)
-	if stream != nil {
-		if period, tailPeriod = stream.Period, spacing(stream); !report.LimitsBroken {
-			reading.Lower, reading.Upper = stream.Min, stream.Max
-		}
-	}
-	had := len(h.holes)
-	add := func(from, to int64, most int, period int64) {
-		h.holes = append(h.holes, hole{bounds.Doubt{Point: reading, First: from, Last: to - 1, Count: most}, period})
-	}
-	for _, gap := range report.Gaps {
-		add(gap.From, gap.To, int(gap.Last-gap.First+1), period)
-	}
-	for _, tail := range report.Tails {
-		add(tail.From, cmp.Or(tail.To, end), int(report.InTail), tailPeriod)
-	}
-	slices.SortFunc(h.holes[had:], func(a, b hole) int { return cmp.Compare(a.First, b.First) })
 }
 
 // ofReadings applies a function to the windows of each series of a range selector.

@@ -2,12 +2,14 @@ package expr
 
 import (
 	"context"
+	"errors"
 	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -49,7 +51,9 @@ func (c *compiler) windowed(name string, arguments []parser.Expr, s scope) node 
 			if w.function.Gist != 0 && w.ends.Count <= mostGists {
 				pruned := *p // a stream of readings needs all labels, to tell series apart
 				pruned.pruning = c.prunings[selector]
-				return c.ofGists(&pruned, w)
+				if v, err := c.ofGists(&pruned, w); !errors.Is(err, query.ErrNoGists) {
+					return v, err
+				}
 			}
 			return c.ofReadings(p, w)
 		}
@@ -99,6 +103,8 @@ type history struct {
 	samples []promql.FPoint
 	// holes are in time order, and apart.
 	holes []hole
+	// terms has the holes of each source, in time order too. They say what a window lacks, unless it is a subquery's.
+	terms []termHoles
 }
 
 // hole is a doubt that a window may take part of. It has at most one sample in each of its periods.
@@ -139,8 +145,16 @@ func (h *history) cutHoles(w *bounds.Window, from, to int64) {
 		hole.First, hole.Last = max(hole.First, from+1), min(hole.Last, to)
 		slots := int(model.Floor(hole.Last, hole.period)-model.Floor(hole.First, hole.period))/int(hole.period) + 1
 		hole.Count = min(hole.Count, slots)
-		if w.Missing += hole.Missing * int64(max(hole.Count, 1)); hole.Count > 0 {
+		if len(h.terms) == 0 {
+			w.Missing += hole.Missing
+		}
+		if hole.Count > 0 {
 			w.Doubts = append(w.Doubts, hole.Doubt)
 		}
+	}
+	window := model.Span{From: from + 1, To: to + 1}
+	terms := h.terms[sort.Search(len(h.terms), func(i int) bool { return h.terms[i].end() > window.From }):]
+	for i := 0; i < len(terms) && terms[i].holes[0].From < window.To; i++ {
+		w.Missing += terms[i].Counts(terms[i].holes, terms[i].period, window).Missing()
 	}
 }

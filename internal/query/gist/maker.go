@@ -17,8 +17,11 @@ const (
 	mostSlots, mostGists = 1 << 20, 1 << 14
 )
 
-// Maker makes gists from a snapshot of the store. It reuses its memory, and its zero value is ready.
+// Maker makes gists from a snapshot of the store. It reuses its memory.
 type Maker struct {
+	// Standing returns those of some runs of the reader's source i that are not retracted.
+	Standing func(i int, runs []model.Fact) []model.Fact
+
 	series tile.Series
 	gists  []Gist
 }
@@ -39,7 +42,7 @@ func (m *Maker) Make(
 		if n <= mostSlots {
 			m.gists = append(m.gists[:0], make([]Gist, w.Buckets)...)
 			runs, err := reader.Runs(first, reader.Span())
-			w.add(m.gists, runs)
+			w.add(m.gists, m.Standing(first, runs))
 			return m.gists, cmp.Or(err, ctx.Err())
 		}
 		length = mostSlots * period
@@ -83,7 +86,7 @@ func (m *Maker) add(reader *store.Reader, w *Windows, first, end int, span model
 				return err
 			}
 		}
-		w.add(gists, runs)
+		w.add(gists, m.Standing(source, runs))
 		source++
 	}
 	return nil

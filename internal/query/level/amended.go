@@ -20,9 +20,10 @@ func (w *Worker) CountAmended(shares []Share, shareOf func(source int) int) {
 		}
 		share := &shares[shareOf(i)]
 		holes := w.holesOf(i, s.Around(share.Span))
+		added := s.Amendments.SplitFull(holes, s.Period)
 		share.EachTouched(holes, s.Reach(), func(bucket int, _ *model.Hole) {
 			window, c := s.Window(share.Bucket(bucket)), &share.Cells[bucket]
-			bySlot := new(model.Amendments).Counts(holes, s.Period, window)
+			bySlot := new(model.Amendments).Counts(added, s.Period, window)
 			amended := s.Amendments.Counts(holes, s.Period, window)
 			c.Missing += amended.Missing() - bySlot.Missing()
 			c.InTail += amended.InTail - bySlot.InTail

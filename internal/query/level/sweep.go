@@ -106,7 +106,7 @@ func (w *Worker) setStretches(source int, runs []model.Fact, seen, window model.
 		}
 		w.even.add(run)
 	}
-	w.stretches = s.Stretches(w.stretches[:0], w.even.runs, holes, window)
+	w.stretches = s.Stretches(w.stretches[:0], w.even.runs, holes, &s.Amendments, window)
 	clear(w.even.runs)
 }
 

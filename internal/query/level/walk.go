@@ -24,7 +24,7 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 	}
 	for _, p := range w.picked {
 		s := &w.Sources[p.source]
-		for _, h := range w.holesOf(p.source, s.Around(span)) {
+		for _, h := range s.Amendments.SplitFull(w.holesOf(p.source, s.Around(span)), s.Period) {
 			w.addHole(shares, p, h)
 		}
 		if share := &shares[p.share]; share.reduced {

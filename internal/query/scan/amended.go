@@ -1,7 +1,10 @@
 package scan
 
 import (
+	"sort"
+
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -27,34 +30,105 @@ func mixAmendments(sum uint64, s *inventory.Source) uint64 {
 	return sum
 }
 
-// eachAmended visits the buckets that a source's holes touch, with their counts and where the last begins.
-func (s *source) eachAmended(g *model.Grid, visit func(bucket int, c model.Counts, lastFrom int64)) {
+// known is what is known of a source in one bucket, or of several terms of a machine.
+type known struct {
+	standing reading
+	absent   model.Bucket // has all but the standing readings
+	lastHole int64        // where it begins
+}
+
+func (k *known) bucket() model.Bucket {
+	b := k.absent
+	b.Stored, b.Value, b.OpenEnd = k.standing.count, k.standing.value, k.lastHole > k.standing.time
+	return b
+}
+
+// holeList is a source's holes, for windows that begin and end in order.
+type holeList []model.Hole
+
+// touching returns the holes that touch the next window.
+func (l *holeList) touching(window model.Span) []model.Hole {
+	for len(*l) > 0 && (*l)[0].To <= window.From {
+		*l = (*l)[1:]
+	}
+	if len(*l) == 0 || (*l)[0].From >= window.To {
+		return nil
+	}
+	return (*l)[:sort.Search(len(*l), func(i int) bool { return (*l)[i].From >= window.To })]
+}
+
+func (s *source) holesIn(window model.Span) holeList {
 	a := s.Amendments()
-	holes := a.Holes(nil, s.timeline, s.Period, s.life(), g.Span)
-	g.EachTouched(holes, 0, func(i int, last *model.Hole) {
-		visit(i, a.Counts(holes, s.Period, g.Bucket(i)), last.From)
-	})
+	return a.Holes(nil, s.timeline, s.Period, s.life(), window)
 }
 
-// spreadAmended is [folder.spread] for an amended source.
-func (f *folder) spreadAmended(s *source) {
-	t := &f.touched
-	s.eachAmended(&f.grid, func(i int, c model.Counts, lastFrom int64) {
-		t.Touched, f.shared[f.offset+i] = append(t.Touched, int32(i)), true
-		t.Hidden[i] = model.Hidden{AtLeast: c.AtLeast, Doubtful: c.Missing() - c.AtLeast,
-			InTail: c.InTail, LastFrom: lastFrom}
-	})
-}
-
-// storesRetracted tells whether open source i has a stored reading in a window that is retracted.
-func (f *snapshot) storesRetracted(i int, window model.Span) (bool, error) {
-	a := f.sources[i].Amendments()
-	for _, span := range a.RetractedIn(window) {
-		if n, err := f.reader.Count(i, span.Intersect(window)); n > 0 || err != nil {
-			return true, err
+// learn adds open source i to what is known of a window, given the holes that touch it and all its stored readings.
+func (f *snapshot) learn(
+	k *known, i int, window model.Span, holes []model.Hole, stored reading, stat tile.Stat,
+) (err error) {
+	standing := stored
+	if len(holes) > 0 {
+		s, a := &f.sources[i], f.sources[i].Amendments()
+		a.AddAbsent(&k.absent, holes, s.Period, window)
+		k.lastHole = max(k.lastHole, holes[len(holes)-1].From)
+		if stored.count > 0 && len(a.RetractedIn(window)) > 0 {
+			standing, err = f.foldStanding(i, window, stat)
+			k.absent.Retracted += stored.count - standing.count
 		}
 	}
-	return false, nil
+	if standing.time < k.standing.time {
+		k.standing = standing.then(k.standing, stat)
+	} else {
+		k.standing = k.standing.then(standing, stat)
+	}
+	return err
+}
+
+// foldStanding sums up those readings of open source i in a window that are not retracted.
+func (f *snapshot) foldStanding(i int, window model.Span, stat tile.Stat) (standing reading, _ error) {
+	a, edges := f.sources[i].Amendments(), []int64{window.From}
+	var stand []int // the panes between the edges that do
+	for part, retracted := range a.Cut(window) {
+		if edges = append(edges, part.To); !retracted {
+			stand = append(stand, len(edges)-2)
+		}
+	}
+	if len(stand) == 0 {
+		return standing, nil
+	}
+	if err := f.reader.Fold(&f.parts, i, i+1, edges, stat); err != nil {
+		return standing, err
+	}
+	for _, pane := range stand {
+		standing = standing.then(readingAt(&f.parts.Buckets, pane*f.parts.Stride), stat)
+	}
+	return standing, nil
+}
+
+// addAmended is [folder.addHoled] for all the buckets of an amended source.
+func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error {
+	s, g, lane := &f.sources[index], &f.grid, uint64(1)<<(column%tile.Lanes)
+	f.irregular[0] ^= lane
+	f.irregular[g.Buckets] ^= lane
+	list := s.holesIn(g.Span)
+	for i := 0; i < g.Buckets && (len(list) > 0 || s.huge); i++ {
+		window, at := g.Bucket(i), i*b.Stride+column
+		holes := list.touching(window)
+		if len(holes) == 0 && (!s.huge || b.Count[at] == 0) {
+			continue
+		}
+		var k known
+		if err := f.learn(&k, index, window, holes, readingAt(b, at), stats[f.over]); err != nil {
+			return err
+		}
+		bucket := k.bucket()
+		if err := f.addBucket(index, row, i, &bucket); err != nil {
+			return err
+		}
+		f.holed[i] |= lane
+		f.shared[f.offset+i] = true
+	}
+	return nil
 }
 
 // recountAmended corrects the counts of the worker's amended sources, for the whole range.

@@ -47,10 +47,11 @@ func (f *folder) addHuge(index int, row uint8, i int, bucket model.Bucket) error
 	return nil
 }
 
-// shrunkSum returns the sum of the readings of source i in a window, times [model.Shrink].
+// shrunkSum returns the sum of the standing readings of source i in a window, times [model.Shrink].
 func (f *snapshot) shrunkSum(i int, window model.Span) (sum float64, _ error) {
 	runs, err := f.reader.Runs(i, window)
-	for _, run := range runs {
+	a := f.sources[i].Amendments()
+	for _, run := range a.Standing(runs) {
 		for _, v := range run.Values {
 			sum += v * model.Shrink
 		}

@@ -11,7 +11,10 @@ import (
 // addIrregular does that for the source with some index, and notes the buckets in which it is not regular.
 func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) error {
 	s, g := &f.sources[index], &f.grid
-	if s.Period != f.table.Period || f.table.Unslotted.Has(column) || s.huge || s.Amended() {
+	if s.Amended() {
+		return f.addAmended(index, column, row, b)
+	}
+	if s.Period != f.table.Period || f.table.Unslotted.Has(column) || s.huge {
 		return f.addHoled(index, column, row, b, 0, g.Buckets)
 	}
 	f.spans = s.timeline.Irregular(f.spans[:0], s.life(), g.Span)
@@ -48,8 +51,6 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 	f.irregular[first] ^= lane
 	f.irregular[end] ^= lane
 	switch t.Reset(g.Buckets); {
-	case s.Amended():
-		f.spreadAmended(s)
 	case g.Bucket(0) == f.span || g.Width > wideBucket && f.count(s).Gaps > manyHoles*int64(g.Buckets):
 		f.spreadByTotals(s, column, b, first, end)
 	default:
@@ -58,7 +59,6 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 	if s.huge {
 		f.touchAll(column, b)
 	}
-	cells := f.cellOf(row, 0)
 	var bucket model.Bucket // filled field by field: copying a literal stalls on its fresh stores
 	for _, i := range t.Touched {
 		h, at := &t.Hidden[i], int(i)*b.Stride+column
@@ -68,21 +68,23 @@ func (f *folder) addHoled(index, column int, row uint8, b *tile.Buckets, first, 
 		if h.Doubtful > h.InTail || h.InTail > 0 && cutsSlots(g, s.Period) {
 			f.shared[f.offset+int(i)] = true
 		}
-		if s.Retraction != nil {
-			var err error
-			if bucket.Retracted, err = f.storesRetracted(index, g.Bucket(int(i))); err != nil {
-				return err
-			}
-		}
-		if !s.huge {
-			for j := range f.targets {
-				target := &f.targets[j]
-				target.Add(&target.cells[cells+int(i)], &bucket, s.limits)
-			}
-		} else if err := f.addHuge(index, row, int(i), bucket); err != nil {
+		if err := f.addBucket(index, row, int(i), &bucket); err != nil {
 			return err
 		}
 		f.holed[i] |= lane
+	}
+	return nil
+}
+
+// addBucket adds the source with some index to bucket i of a row.
+func (f *folder) addBucket(index int, row uint8, i int, bucket *model.Bucket) error {
+	s := &f.sources[index]
+	if s.huge {
+		return f.addHuge(index, row, i, *bucket)
+	}
+	for j := range f.targets {
+		target := &f.targets[j]
+		target.Add(&target.cells[f.cellOf(row, i)], bucket, s.limits)
 	}
 	return nil
 }

@@ -67,7 +67,8 @@ func (w *worker) distrustPauses(i int) error {
 	retracted, err := w.countRetracted(i, slots)
 	counts.InGaps, counts.AtLeast = 0, 0
 	w.holes = src.timeline.Holes(w.holes[:0], src.life(), window)
-	for _, h := range w.holes {
+	a := src.Amendments()
+	for _, h := range a.SplitFull(w.holes, src.Period) {
 		if h.Full(src.Period) {
 			c := h.Counts(src.Period, window)
 			counts.InGaps, counts.AtLeast = counts.InGaps+c.InGaps, counts.AtLeast+c.AtLeast

@@ -77,7 +77,9 @@ func (q *Question) Compare(a, b *inventory.Machine) int {
 }
 
 // cutsSlots tells whether edges lie inside the slots of a period.
-func cutsSlots(g *model.Grid, period int64) bool { return g.From%period != 0 || g.Step%period != 0 }
+func cutsSlots(g *model.Grid, period int64) bool {
+	return g.From%period != 0 || g.Step%period != 0 || g.To%period != 0
+}
 
 // Rough processor times, by which work is cut into tasks, ordered and spread over nodes.
 // BenchmarkQuestions prints them beside the real ones.

@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -41,6 +42,7 @@ type snapshot struct {
 	sources []source
 	ids     []model.SourceID
 	fetcher model.Prefetcher[vector.Memory]
+	parts   tile.Table // of a bucket that is partly retracted
 }
 
 func byID(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }

@@ -99,10 +99,7 @@ func (s *scan) joinedTask(machines [][]inventory.Source) (t task) {
 
 // joinedBucket is what is known of a machine's terms in one bucket.
 type joinedBucket struct {
-	reading
-	hidden    model.Counts
-	lastHole  int64 // where it begins
-	retracted bool  // see [model.Bucket]
+	known
 	// limits are the widest of the terms that overlap the bucket, if any does.
 	limits   model.Limits
 	overlaps bool
@@ -162,28 +159,20 @@ func (w *worker) joinTerms(g *model.Grid, stat tile.Stat, machines []uint8, buck
 		folded := p.join(&w.table.Buckets, to-first)
 		for lane := range to - first {
 			src, row := &w.sources[first+lane], buckets[int(machines[first+lane])*g.Buckets:]
+			holes := src.holesIn(g.Span)
 			for i, end := g.Overlapping(src.life()); i < end; i++ {
-				row[i].addTerm(readingAt(folded, i*folded.Stride+lane), stat, src.limits)
-				retracted, err := w.storesRetracted(first+lane, g.Bucket(i))
-				if row[i].retracted = row[i].retracted || retracted; err != nil {
+				window, stored := g.Bucket(i), readingAt(folded, i*folded.Stride+lane)
+				if err := w.learn(&row[i].known, first+lane, window, holes.touching(window), stored, stat); err != nil {
 					return err
 				}
+				row[i].widen(src.limits)
 			}
-			src.eachAmended(g, func(i int, c model.Counts, lastFrom int64) {
-				row[i].hidden.Add(c)
-				row[i].lastHole = max(row[i].lastHole, lastFrom)
-			})
 		}
 	}
 	return nil
 }
 
-func (b *joinedBucket) addTerm(stored reading, stat tile.Stat, limits model.Limits) {
-	if stored.time < b.time {
-		b.reading = stored.then(b.reading, stat)
-	} else {
-		b.reading = b.then(stored, stat)
-	}
+func (b *joinedBucket) widen(limits model.Limits) {
 	if b.overlaps {
 		limits = model.Limits{Min: min(limits.Min, b.limits.Min), Max: max(limits.Max, b.limits.Max)}
 	}
@@ -192,9 +181,8 @@ func (b *joinedBucket) addTerm(stored reading, stat tile.Stat, limits model.Limi
 
 // joinedCell returns the cell of one of a task's machines.
 func (s *scan) joinedCell(t *task, w *worker, machine uint8, window model.Span, b *joinedBucket) (model.Cell, error) {
-	bucket := model.Bucket{Stored: b.count, Value: b.value, OpenEnd: b.lastHole > b.time, Retracted: b.retracted}
-	bucket.AddCounts(b.hidden)
-	overflowed := stats[s.Over] == tile.Sum && !(math.Abs(b.value) <= math.MaxFloat64)
+	bucket := b.bucket()
+	overflowed := stats[s.Over] == tile.Sum && !(math.Abs(bucket.Value) <= math.MaxFloat64)
 	if overflowed {
 		bucket.Value = 0
 		for i, m := range t.machines {

@@ -1,0 +1,143 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/base/facttest"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
+	"github.com/lacuna-archive/lacuna/internal/query/gist"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// untidyFederation declares machines with many terms, of which some are empty or yet to begin, and with many
+// retractions. It returns their facts. Intervals are declared if asked for, and not kept to.
+func (c *testCluster) untidyFederation(rng *rand.Rand, length int64, intervals bool) (facts []model.Fact) {
+	stream := func() map[string]wire.Stream {
+		period := pick(rng, 10*minute, 10*minute, 10*minute, 20*minute)
+		streams := held("", "", period, pick[int64](rng, 1, 1, 1, 2, 5), pick(rng, -20.0, 0, 8), 70).Streams
+		s := streams["load"]
+		if s.Interval = s.Period; intervals {
+			s.Interval *= pick[wire.Duration](rng, 1, 2, 5)
+		}
+		streams["load"] = s
+		return streams
+	}
+	machines, terms := 6, 3
+	if rng.IntN(2) == 0 {
+		machines, terms = 30, 16
+	}
+	for i := range machines {
+		m := wire.Machine{Name: fmt.Sprint("m", i), Site: pick(rng, "a", "big", "big"), Start: new(start), Streams: stream()}
+		if i%6 == 0 {
+			m.Streams = machine("", "", 10*minute, 8, 70).Streams // it has no hold
+		}
+		c.declare(m)
+		for term, since := 2, start; term <= terms+i%2; term++ {
+			since = max(since, c.latest().Machine(m.Name).Since) + 1 + rng.Int64N(5*length/2/int64(terms))
+			next := wire.Machine{Name: m.Name, Term: term, Since: &since, Labels: map[string]string{"gpu": pick(rng, "", "a100")}}
+			if rng.IntN(3) == 0 && i%6 != 0 {
+				next.Streams = stream()
+			}
+			c.declare(next)
+		}
+		for range rng.IntN(3) * rng.IntN(12) {
+			from := start + rng.Int64N(length)
+			c.retract(m.Name, from, from+pick[int64](rng, 1, 1, 25*minute, 2*model.Hour))
+		}
+	}
+	for _, m := range c.latest().SelectMachines(nil) {
+		s, _ := m.Source(1)
+		slots := max(0, int((min(s.End, start+length)-s.Start)/s.Period))
+		history := facttest.History(rng, s.ID, s.Period, s.Start, slots, pick(rng, 2, 10, 100))
+		for i := range history {
+			for j := range history[i].Values {
+				history[i].Values[j] = float64(8 + rng.IntN(60))
+			}
+		}
+		facts = append(facts, facttest.Scatter(rng, history)...)
+	}
+	rng.Shuffle(len(facts), func(i, j int) { facts[i], facts[j] = facts[j], facts[i] })
+	return facts
+}
+
+// widening describes the first bound or, if asked, count that has moved the wrong way between two answers.
+func widening(before, after *wire.Answer, counts bool) string {
+	if counts && (after.Missing > before.Missing || after.InTail > before.InTail) {
+		return fmt.Sprintf("%+v became %+v", before.Counts, after.Counts)
+	}
+	for i := range before.Series {
+		b, a := &before.Series[i], &after.Series[i]
+		for j := range b.Lower {
+			if a.Lower[j] < b.Lower[j]-1e-9*math.Abs(b.Lower[j]) || a.Upper[j] > b.Upper[j]+1e-9*math.Abs(b.Upper[j]) ||
+				math.IsNaN(b.Lower[j]) && !math.IsNaN(a.Lower[j]) ||
+				counts && (a.Missing[j] > b.Missing[j] || a.InTail[j] > b.InTail[j]) {
+				return fmt.Sprintf("cell %d of %v: %v to %v with %d missing became %v to %v with %d",
+					j, b.Labels, b.Lower[j], b.Upper[j], b.Missing[j], a.Lower[j], a.Upper[j], a.Missing[j])
+			}
+		}
+	}
+	return ""
+}
+
+// Between the rounds facts arrive and go into files, and questions meet read errors.
+func TestUntidyAnswersMatchTheSlowTwinAndOnlyNarrow(t *testing.T) {
+	const length, rounds = model.Day, 4
+	for seed := range *levelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng, fs, intervals := rand.New(rand.NewPCG(seed, 28)), memfs.New(), seed%2 == 1
+			c := newClusterOn(t, 3, fs, "/data", nil)
+			facts := c.untidyFederation(rng, length, intervals)
+			requests := []Request{hours(24), levelHours(24, "")}
+			for range 12 {
+				requests = append(requests, randomRequest(rng, length), randomLevelRequest(rng, length))
+			}
+			before := make([]*wire.Answer, len(requests))
+			for round := range rounds {
+				c.save(facts[round*len(facts)/rounds : (round+1)*len(facts)/rounds]...)
+				c.flush()
+				tw := c.twin()
+				for i, r := range requests {
+					if len(tw.matching(r.Match)) == 0 {
+						continue
+					}
+					fs.SetFault(func(op memfs.Op, _ string) error {
+						if op == memfs.OpRead && rand.IntN(8) == 0 {
+							return vfs.ErrNoDescriptor
+						}
+						return nil
+					})
+					lucky, _ := c.nodes[0].Answer(t.Context(), r)
+					fs.SetFault(nil)
+					got, want := c.nodes[i%3].answer(t, r, pick(rng, JSON, Binary)), tw.answer(r)
+					if d := cmp.Or(difference(got, want), difference(cmp.Or(lucky, got), want)); d != "" {
+						t.Fatalf("round %d, %+v: %s", round, r, d)
+					}
+					if d := widening(cmp.Or(before[i], got), got, !intervals); d != "" {
+						t.Fatalf("round %d, %+v: %s", round, r, d)
+					}
+					before[i] = got
+				}
+				w := windowsFrom(start+rng.Int64N(length/2), 1+rng.Int64N(3*model.Hour), 1+rng.Int64N(6*model.Hour), 4, gist.Kind(1+rng.IntN(5)))
+				tw.expectGists(t, c.nodes[0], "", w)
+			}
+		})
+	}
+}
+
+func TestASummaryThatEndsInsideALostReadingsSlot(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(machine("a", "ayr", minute, 0, 9))
+	c.save(c.run("a", 1, 150, 1), c.run("a", 152, 200, 1))
+	r := hours(3)
+	r.To, r.Detail = start+150*minute+second, wire.DetailSummary
+	if a := c.expectTwin(r); a.Missing != 1 || a.AtLeast != 0 {
+		t.Errorf("got %+v", a.Counts)
+	}
+}
