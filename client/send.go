@@ -14,6 +14,11 @@ import (
 // write that is too large for one request is sent in several.
 func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 	result, err := c.writeWhole(ctx, w)
+	if HasCode(err, CodeInvalid) { // as a node says that cannot check beliefs
+		if plain, differs := w.WithoutBeliefs(); differs {
+			result, err = c.writeWhole(ctx, plain)
+		}
+	}
 	var e *Error
 	if !errors.As(err, &e) || e.Status != http.StatusRequestEntityTooLarge {
 		return result, err
@@ -31,10 +36,10 @@ func (c *Client) Write(ctx context.Context, w *Write) (WriteResult, error) {
 
 	runs := min(facts/2, len(w.Runs))
 	marks := facts/2 - runs
-	if result, err = c.Write(ctx, &Write{Runs: w.Runs[:runs], Marks: w.Marks[:marks]}); err != nil {
+	if result, err = c.Write(ctx, &Write{Archive: w.Archive, Runs: w.Runs[:runs], Marks: w.Marks[:marks]}); err != nil {
 		return WriteResult{}, err
 	}
-	rest, err := c.Write(ctx, &Write{Runs: w.Runs[runs:], Marks: w.Marks[marks:]})
+	rest, err := c.Write(ctx, &Write{Archive: w.Archive, Runs: w.Runs[runs:], Marks: w.Marks[marks:]})
 	if err != nil {
 		return WriteResult{}, err
 	}

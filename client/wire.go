@@ -49,6 +49,7 @@ type (
 	Write          = wire.Write
 	Run            = wire.Run
 	Mark           = wire.Mark
+	Belief         = wire.Belief
 	WriteResult    = wire.WriteResult
 	Refusal        = wire.Refusal
 )
@@ -69,6 +70,7 @@ const (
 	CodeBackdated     = wire.CodeBackdated
 	CodeFuture        = wire.CodeFuture
 	CodeExpired       = wire.CodeExpired
+	CodeOutdated      = wire.CodeOutdated
 	CodeTooLarge      = wire.CodeTooLarge
 	CodeOverloaded    = wire.CodeOverloaded
 	CodeUnavailable   = wire.CodeUnavailable

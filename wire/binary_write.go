@@ -14,8 +14,9 @@ const (
 	MaxWriteFacts    = 1 << 20
 )
 
-// writeMagic begins a binary write. Its last byte is the version. docs/client.md has the layout.
-const writeMagic = "LcW\x01"
+// One of these begins a binary write. Its last byte is the version: the second is for a write with
+// beliefs. docs/client.md has the layout.
+const writeMagic, beliefsMagic = "LcW\x01", "LcW\x02"
 
 // Flags of a fact. What is not flagged is as in the fact before.
 const (
@@ -25,6 +26,7 @@ const (
 	// hasTimes and manyValues are for runs alone.
 	hasTimes
 	manyValues
+	newBelief
 )
 
 // previous is the state that both directions carry from one fact to the next.
@@ -32,6 +34,7 @@ type previous struct {
 	machine          string
 	epoch, seq, time int64
 	step             Duration
+	belief           Belief
 	metrics          []string
 	names            arena.Text
 }
@@ -47,11 +50,16 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 		values += len(w.Runs[i].Values)
 		times += len(w.Runs[i].Times)
 	}
-	h := writeHeader{uint64(len(w.Runs)), uint64(len(w.Marks)), uint64(values), uint64(times)}
+	h := writeHeader{runs: uint64(len(w.Runs)), marks: uint64(len(w.Marks)), values: uint64(values), times: uint64(times)}
 	if err := h.check(); err != nil {
 		return b, err
 	}
-	b = appendNumbers(append(b, writeMagic...), int64(h.runs), int64(h.marks), int64(h.values), int64(h.times))
+	if w.hasBeliefs() {
+		b = appendString(append(b, beliefsMagic...), w.Archive)
+	} else {
+		b = append(b, writeMagic...)
+	}
+	b = appendNumbers(b, int64(h.runs), int64(h.marks), int64(h.values), int64(h.times))
 
 	var p previous
 	for i := range w.Runs {
@@ -70,7 +78,7 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 		if len(r.Values) != 1 {
 			flags |= manyValues
 		}
-		b = p.append(b, flags, r.Machine, r.Metric, r.Epoch, r.Seq, time, step)
+		b = p.append(b, flags, r.Machine, r.Metric, r.Epoch, r.Seq, time, step, r.Belief)
 		if flags&hasTimes != 0 {
 			b = codec.AppendTimes(binary.AppendUvarint(b, uint64(len(times))), times)
 		}
@@ -80,13 +88,16 @@ func (w *Write) AppendBinary(b []byte) ([]byte, error) {
 		b = codec.AppendValues(b, r.Values)
 	}
 	for _, m := range w.Marks {
-		b = p.append(b, 0, m.Machine, m.Metric, m.Epoch, m.Seq, m.Through, p.step)
+		b = p.append(b, 0, m.Machine, m.Metric, m.Epoch, m.Seq, m.Through, p.step, m.Belief)
 	}
 	return b, nil
 }
 
 // writeHeader holds the totals of a write. times is the most that its runs list.
-type writeHeader struct{ runs, marks, values, times uint64 }
+type writeHeader struct {
+	archive                    []byte
+	runs, marks, values, times uint64
+}
 
 func (h writeHeader) check() error {
 	if readings := max(h.values, h.times); h.runs > MaxWriteFacts || h.marks > MaxWriteFacts-h.runs || readings > MaxWriteReadings {
@@ -97,11 +108,15 @@ func (h writeHeader) check() error {
 	return nil
 }
 
-func readWriteHeader(r *codec.Reader) (writeHeader, error) {
-	if string(r.Bytes(len(writeMagic))) != writeMagic {
-		return writeHeader{}, Invalidf("the body is not a binary write of version 1: send JSON as application/json, or use a matching client")
+func readWriteHeader(r *codec.Reader) (h writeHeader, _ error) {
+	switch string(r.Bytes(len(writeMagic))) {
+	case writeMagic:
+	case beliefsMagic:
+		h.archive = r.Sized()
+	default:
+		return h, Invalidf("the body is not a binary write of version 1 or 2: send JSON as application/json, or use a matching client")
 	}
-	h := writeHeader{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()}
+	h.runs, h.marks, h.values, h.times = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	return h, h.check()
 }
 
@@ -147,7 +162,7 @@ func evenlySpaced(times []int64) bool {
 	return true
 }
 
-func (p *previous) append(b []byte, flags byte, machine, metric string, epoch, seq, time int64, step Duration) []byte {
+func (p *previous) append(b []byte, flags byte, machine, metric string, epoch, seq, time int64, step Duration, belief Belief) []byte {
 	at := len(b)
 	b = append(b, 0)
 	if machine != p.machine {
@@ -167,6 +182,10 @@ func (p *previous) append(b []byte, flags byte, machine, metric string, epoch, s
 	if step != p.step {
 		flags |= newStep
 		b = binary.AppendVarint(b, int64(step))
+	}
+	if belief != p.belief {
+		flags |= newBelief
+		b, p.belief = appendNumbers(b, int64(belief.Term), int64(belief.Hold)), belief
 	}
 	b[at] = flags
 	b = binary.AppendVarint(binary.AppendVarint(b, seq-p.seq), time-p.time)
@@ -191,6 +210,9 @@ func (p *previous) read(r *codec.Reader) (flags byte, metric string) {
 	}
 	if flags&newStep != 0 {
 		p.step = Duration(r.Varint())
+	}
+	if flags&newBelief != 0 {
+		p.belief = Belief{Term: int(r.Uvarint()), Hold: Duration(r.Uvarint())}
 	}
 	p.seq += r.Varint()
 	p.time += r.Varint()
@@ -230,13 +252,16 @@ func (d *WriteDecoder) Decode(b []byte) (*Write, error) {
 		return nil, errDamagedWrite()
 	}
 	w := &d.write
+	if w.Archive != string(h.archive) {
+		w.Archive = string(h.archive)
+	}
 	w.Runs, w.Marks = slices.Grow(w.Runs[:0], int(runs)), w.Marks[:0]
 	d.values, d.times = slices.Grow(d.values[:0], int(values)), d.times[:0]
 
 	var p previous
 	for ; runs > 0 && r.Err() == nil; runs-- {
 		flags, metric := p.read(r)
-		w.Runs = append(w.Runs, Run{Machine: p.machine, Metric: metric, Epoch: p.epoch, Seq: p.seq, Time: p.time, Step: p.step})
+		w.Runs = append(w.Runs, Run{Machine: p.machine, Metric: metric, Epoch: p.epoch, Seq: p.seq, Time: p.time, Step: p.step, Belief: p.belief})
 		run := &w.Runs[len(w.Runs)-1]
 		if flags&hasTimes != 0 {
 			at := len(d.times)
@@ -252,7 +277,7 @@ func (d *WriteDecoder) Decode(b []byte) (*Write, error) {
 	}
 	for ; marks > 0 && r.Err() == nil; marks-- {
 		_, metric := p.read(r)
-		w.Marks = append(w.Marks, Mark{Machine: p.machine, Metric: metric, Epoch: p.epoch, Seq: p.seq, Through: p.time})
+		w.Marks = append(w.Marks, Mark{Machine: p.machine, Metric: metric, Epoch: p.epoch, Seq: p.seq, Through: p.time, Belief: p.belief})
 	}
 	if r.Err() != nil || len(r.B) > 0 || uint64(len(d.values)) != values {
 		return nil, errDamagedWrite()

@@ -41,6 +41,18 @@ func TestGoldenWrite(t *testing.T) {
 	}
 }
 
+func TestGoldenWriteWithBeliefs(t *testing.T) {
+	want := sampleWrite()
+	want.Archive, want.Runs[0].Belief, want.Marks[0].Belief = "0123abcd", Belief{Term: 300, Hold: Minute}, Belief{Hold: Second}
+	golden := goldentest.Compare(t, "write", versionOf(beliefsMagic), must(want.AppendBinary(nil)))
+	if got, err := new(WriteDecoder).Decode(golden); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("it reads as %v, %v", got, err)
+	}
+	if head, ok := PeekWrite(golden); !ok || head.Machine != want.Runs[0].Machine {
+		t.Errorf("its head reads as %+v, %v", head, ok)
+	}
+}
+
 func TestGoldenAnswer(t *testing.T) {
 	want := sampleAnswer()
 	delete(want.Series[0].Labels, "gpu") // labels come in any order

@@ -6,4 +6,6 @@ type Times struct {
 	Now int64 `json:"now"`
 	// Horizon is the beginning of the oldest kept day; zero if nothing expires.
 	Horizon int64 `json:"horizon,omitempty"`
+	// Archive is the archive's id. One that was founded anew has another, also if it holds a backup of the first.
+	Archive string `json:"archive,omitempty"`
 }

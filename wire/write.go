@@ -1,12 +1,53 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Write is the body of POST /v1/write. Its facts may come in any order, overlap,
 // and be sent again.
 type Write struct {
-	Runs  []Run  `json:"runs,omitempty"`
-	Marks []Mark `json:"marks,omitempty"`
+	// Archive, if set, is the [Times.Archive] in which the producer has declared its sources.
+	Archive string `json:"archive,omitempty"`
+	Runs    []Run  `json:"runs,omitempty"`
+	Marks   []Mark `json:"marks,omitempty"`
+}
+
+// CodeOutdated is the code of a [Refusal] for a [Belief], or a [Write.Archive], that does not hold. The producer
+// should keep the fact, and list its machine again.
+const CodeOutdated = "outdated"
+
+// Belief is what a producer took for granted when it numbered a fact. A field that is zero is not checked.
+type Belief struct {
+	// Term is the latest term of the machine.
+	Term int `json:"term,omitzero"`
+	// Hold is how long a reading is meant to stand. Under a shorter hold, the machine would count as off
+	// between readings.
+	Hold Duration `json:"hold,omitzero"`
+}
+
+// AnyHold is the belief of a fact whose pauses are meant, whatever the hold.
+var AnyHold = Belief{Hold: Millisecond}
+
+// WithoutBeliefs returns a write as an archive with only the first set of features takes it, and whether that differs.
+func (w *Write) WithoutBeliefs() (_ *Write, differs bool) {
+	if !w.hasBeliefs() {
+		return w, false
+	}
+	plain := &Write{Runs: slices.Clone(w.Runs), Marks: slices.Clone(w.Marks)}
+	for i := range plain.Runs {
+		plain.Runs[i].Belief = Belief{}
+	}
+	for i := range plain.Marks {
+		plain.Marks[i].Belief = Belief{}
+	}
+	return plain, true
+}
+
+func (w *Write) hasBeliefs() bool {
+	return w.Archive != "" || slices.ContainsFunc(w.Runs, func(r Run) bool { return r.Belief != Belief{} }) ||
+		slices.ContainsFunc(w.Marks, func(m Mark) bool { return m.Belief != Belief{} })
 }
 
 // Run is consecutively numbered readings of one source. It has either Times, or
@@ -24,6 +65,7 @@ type Run struct {
 	Step   Duration  `json:"step,omitempty"`
 	Times  []int64   `json:"times,omitempty"`
 	Values []float64 `json:"values"`
+	Belief
 }
 
 // Mark says that, before the slot boundary Through, an epoch took exactly Seq readings.
@@ -34,6 +76,7 @@ type Mark struct {
 	Epoch   int64 `json:"epoch,omitempty"`
 	Seq     int64 `json:"seq"`
 	Through int64 `json:"through"`
+	Belief
 }
 
 // Readings counts the readings in w's runs.
@@ -67,6 +110,9 @@ type Refusal struct {
 	Mark    *int   `json:"mark,omitempty"`
 	Code    string `json:"code"`
 	Message string `json:"message"`
+	// Hold is the shorter hold for which a fact is [CodeOutdated], and Since the beginning of its term.
+	Hold  Duration `json:"hold,omitzero"`
+	Since int64    `json:"since,omitzero"`
 }
 
 func (r Refusal) subject() string {

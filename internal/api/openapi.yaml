@@ -292,6 +292,7 @@ paths:
                 properties:
                   now: {$ref: "#/components/schemas/Time"}
                   horizon: {$ref: "#/components/schemas/Time"}
+                  archive: {type: string, description: The id of the archive.}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
@@ -606,6 +607,7 @@ components:
       type: object
       additionalProperties: false
       properties:
+        archive: {type: string, description: "The id from `/v1/time`. Another archive refuses every fact as `outdated`."}
         runs:
           type: array
           items:
@@ -622,6 +624,8 @@ components:
               step: {$ref: "#/components/schemas/Duration"}
               times: {type: array, items: {$ref: "#/components/schemas/Time"}}
               values: {type: array, minItems: 1, items: {type: number, format: double}}
+              term: {type: integer, description: "The machine's latest term. With another, the fact is `outdated`."}
+              hold: {$ref: "#/components/schemas/Duration"}
         marks:
           type: array
           items:
@@ -635,6 +639,8 @@ components:
               epoch: {$ref: "#/components/schemas/Time"}
               seq: {$ref: "#/components/schemas/Count"}
               through: {$ref: "#/components/schemas/Time"}
+              term: {type: integer, description: "The machine's latest term. With another, the fact is `outdated`."}
+              hold: {$ref: "#/components/schemas/Duration"}
     WriteResult:
       type: object
       required: [saved]
@@ -649,7 +655,9 @@ components:
             properties:
               run: {type: integer}
               mark: {type: integer}
-              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden]}
+              code: {type: string, enum: [unknown_source, invalid, conflict, future, expired, forbidden, outdated]}
+              hold: {$ref: "#/components/schemas/Duration"}
+              since: {$ref: "#/components/schemas/Time"}
               message: {type: string}
     Totals:
       type: object

@@ -15,6 +15,6 @@ func (s *server) tellTime(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	times := wire.Times{Now: now, Horizon: max(s.Keeper.Current().Horizon, 0)}
+	times := wire.Times{Now: now, Horizon: max(s.Keeper.Current().Horizon, 0), Archive: s.Keeper.Current().ID}
 	return writeJSON(w, http.StatusOK, times)
 }

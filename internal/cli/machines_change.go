@@ -12,22 +12,24 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/holds"
 )
 
 type machinesChangeCmd struct {
-	Names    []string          `arg:"" optional:"" name:"machine" help:"Machines, by name."`
-	Match    string            `placeholder:"MATCHERS" help:"Machines, by label matchers on their latest terms."`
-	Site     string            `help:"Move them to this site."`
-	Label    map[string]string `mapsep:"none" placeholder:"NAME=VALUE" help:"Set a label, or with no value remove it. Repeatable."`
-	Metric   string            `help:"Change the period, hold or limits of this metric alone."`
-	Period   client.Duration   `placeholder:"DURATION" help:"The new period."`
-	Hold     client.Duration   `placeholder:"DURATION" help:"The new hold."`
-	Min      *float64          `help:"The new least value. Needs --metric."`
-	Max      *float64          `help:"The new greatest value. Needs --metric."`
-	Revive   bool              `help:"Bring back those that are retired."`
-	Since    string            `placeholder:"TIME" help:"When the term begins (default: in 5 seconds)."`
-	Backdate bool              `help:"Let it begin in the past. Answers already given about that time no longer hold."`
-	Yes      bool              `help:"Make the change. Without this, it is only shown."`
+	Names       []string          `arg:"" optional:"" name:"machine" help:"Machines, by name."`
+	Match       string            `placeholder:"MATCHERS" help:"Machines, by label matchers on their latest terms."`
+	Site        string            `help:"Move them to this site."`
+	Label       map[string]string `mapsep:"none" placeholder:"NAME=VALUE" help:"Set a label, or with no value remove it. Repeatable."`
+	Metric      string            `help:"Change the period, hold or limits of this metric alone."`
+	Period      client.Duration   `placeholder:"DURATION" help:"The new period."`
+	Hold        client.Duration   `placeholder:"DURATION" help:"The new hold."`
+	Min         *float64          `help:"The new least value. Needs --metric."`
+	Max         *float64          `help:"The new greatest value. Needs --metric."`
+	Revive      bool              `help:"Bring back those that are retired."`
+	Since       string            `placeholder:"TIME" help:"When the term begins (default: in 5 seconds)."`
+	Backdate    bool              `help:"Let it begin in the past. Answers already given about that time no longer hold."`
+	TrustPauses bool              `help:"Give a hold also to machines that the first version's agent feeds. They then count as off whenever it is stopped."`
+	Yes         bool              `help:"Make the change. Without this, it is only shown."`
 	Connection
 }
 
@@ -62,6 +64,10 @@ func (c *machinesChangeCmd) Run(ctx context.Context, console *Console) error {
 	s := newSheet(console.Out, "", "machine", "term", "site", "labels", "changed metrics")
 	for _, m := range machines {
 		if entry, changes := c.nextTerm(&m, stream); changes {
+			if c.Hold != 0 && !c.TrustPauses && holds.HasOldAgent(&m) {
+				return fmt.Errorf("the first version's agent seems to feed %s, and claims a pause whenever it is stopped: "+
+					"upgrade the agent first or, if no such agent feeds it, add --trust-pauses", printable(m.Name))
+			}
 			entry.Since = since
 			entries = append(entries, entry)
 			s.row(s.text(m.Name), strconv.Itoa(entry.Term), s.text(entry.Site), s.text(labelText(entry.Labels)),

@@ -144,6 +144,7 @@ func (c *machinesCloseCmd) closingsOf(m *client.Machine, metric string, tails []
 		end := min(cmp.Or(t.To, limit), limit)
 		if !t.Retracted() && end > t.From && min(cmp.Or(t.To, now), now)-t.From >= int64(c.SilentFor) {
 			mark := client.Mark{Machine: m.Name, Metric: metric, Epoch: min(t.Epoch, t.From), Seq: t.Seq, Through: end}
+			mark.Belief = wire.AnyHold
 			closings = append(closings, closing{mark, t.From})
 		}
 	}

@@ -133,6 +133,9 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 	for {
 		b, err := s.resolve(ctx, w, req.MayWrite)
 		if err == nil {
+			err = b.reserveApart(ctx)
+		}
+		if err == nil {
 			err = s.save(ctx, a.lane, b)
 		}
 		var misfiled bool

@@ -16,9 +16,9 @@ import (
 
 // The fields of the objects in a JSON write.
 var (
-	writeFields = []string{"runs", "marks"}
-	runFields   = []string{"machine", "metric", "seq", "values", "time", "times", "step", "epoch"}
-	markFields  = []string{"machine", "metric", "seq", "through", "epoch"}
+	writeFields = []string{"runs", "marks", "archive"}
+	runFields   = []string{"machine", "metric", "seq", "values", "time", "times", "step", "epoch", "term", "hold"}
+	markFields  = []string{"machine", "metric", "seq", "through", "epoch", "term", "hold"}
 )
 
 // requiredFields is how many of the first fields of a run or a mark must be given.
@@ -74,10 +74,18 @@ func peekJSON(head []byte) (machine string, time int64) {
 
 func (d *jsonDecoder) document() error {
 	_, err := d.object(writeFields, func(name string) error {
-		if name == "runs" {
+		switch name {
+		case "runs":
 			return d.list(d.run)
+		case "marks":
+			return d.list(d.mark)
 		}
-		return d.list(d.mark)
+		v, err := d.in.ReadValue()
+		if err == nil {
+			v, err = text(v)
+		}
+		d.write.Archive = string(v)
+		return err
 	})
 	if err != nil {
 		return err
@@ -113,6 +121,8 @@ func (d *jsonDecoder) run() error {
 			r.Step, err = d.duration(v)
 		case "epoch":
 			r.Epoch, err = parseInteger(v)
+		default:
+			err = d.belief(&r.Belief, name, v)
 		}
 		return err
 	})
@@ -143,6 +153,8 @@ func (d *jsonDecoder) mark() error {
 			m.Through, err = parseInteger(v)
 		case "epoch":
 			m.Epoch, err = parseInteger(v)
+		default:
+			err = d.belief(&m.Belief, name, v)
 		}
 		return err
 	})
@@ -151,6 +163,16 @@ func (d *jsonDecoder) mark() error {
 	}
 	d.write.Marks = append(d.write.Marks, m)
 	return require(markFields, given)
+}
+
+func (d *jsonDecoder) belief(b *wire.Belief, name string, v jsontext.Value) (err error) {
+	if name == "hold" {
+		b.Hold, err = d.duration(v)
+		return err
+	}
+	term, err := parseInteger(v)
+	b.Term = int(term)
+	return err
 }
 
 func require(fields []string, given uint) error {
@@ -249,7 +271,7 @@ func (d *jsonDecoder) duration(v jsontext.Value) (wire.Duration, error) {
 			return 0, err
 		}
 		if d.step == 0 {
-			return 0, errors.New("a step is at least 1ms: leave it out to use the period")
+			return 0, errors.New("a step or a hold is at least 1ms: leave it out to use the declared one")
 		}
 		d.stepText = string(v)
 	}

@@ -26,6 +26,8 @@ type resolvedWrite struct {
 	snapshot *inventory.Snapshot
 	writes   []shardWrite
 	refused  []refusal
+	// apart counts the readings that get an epoch each.
+	apart int
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.
@@ -35,6 +37,8 @@ type resolvedWrite struct {
 type refusal struct {
 	index         int
 	code, message string
+	// hold and since are as in [wire.Refusal].
+	hold, since int64
 }
 
 // resolve turns a write into facts. What it refuses for a declaration, it refuses only on an
@@ -74,6 +78,8 @@ type resolver struct {
 	now, latest int64
 
 	split splitter
+	// belief is that of the fact at hand.
+	belief wire.Belief
 
 	// Consecutive facts mostly repeat the site, and use few metrics.
 	site    string
@@ -108,12 +114,12 @@ func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrit
 		var machine, metric string
 		if i < len(w.Runs) {
 			run := &w.Runs[i]
-			if machine, metric = run.Machine, run.Metric; !r.run(i, run, &f) {
+			if machine, metric, r.belief = run.Machine, run.Metric, run.Belief; !r.run(i, run, &f) {
 				continue
 			}
 		} else {
 			mark := &w.Marks[i-len(w.Runs)]
-			machine, metric = mark.Machine, mark.Metric
+			machine, metric, r.belief = mark.Machine, mark.Metric, mark.Belief
 			f = model.Fact{Kind: model.Mark, Epoch: mark.Epoch, Seq: mark.Seq, Time: mark.Through}
 		}
 		r.route(i, machines[i], machine, metric, &f)
@@ -147,7 +153,7 @@ func (b *resolvedWrite) refuse(index int, code, format string, args ...any) bool
 	if len(b.refused) < maxExplained {
 		message = fmt.Sprintf(format, args...)
 	}
-	b.refused = append(b.refused, refusal{index, code, message})
+	b.refused = append(b.refused, refusal{index: index, code: code, message: message})
 	return false
 }
 
@@ -159,6 +165,9 @@ func (b *resolvedWrite) doubt(index int, code, format string, args ...any) bool 
 
 // route gives a fact to its source, or refuses it. The latest term of the machine of that name is m, or nil.
 func (r *resolver) route(i int, m *inventory.Machine, machine, metric string, f *model.Fact) {
+	if !r.isForThisArchive(i) {
+		return
+	}
 	if m == nil {
 		r.doubt(
 			i,
@@ -180,12 +189,15 @@ func (r *resolver) route(i int, m *inventory.Machine, machine, metric string, f 
 		)
 		return
 	}
+	if !r.knowsLatestTerm(i, m) {
+		return
+	}
 	id := r.metricID(metric)
 	source, found := m.Source(id)
 	if m.Term() > 1 && (!found || f.Time <= source.Start) {
 		found = r.routeByTerm(i, m, id, f)
 	} else if found && r.complete(i, source, f) {
-		r.split.add(m.Shard, i, f)
+		r.file(i, source, f)
 	}
 	if !found {
 		r.doubt(
@@ -298,7 +310,7 @@ func (b *resolvedWrite) result() wire.WriteResult {
 	b.refused = slices.CompactFunc(b.refused, func(x, y refusal) bool { return x.index == y.index })
 	result := wire.WriteResult{Saved: int64(b.write.Readings())}
 	for _, r := range b.refused {
-		named := wire.Refusal{Code: r.code, Message: r.message}
+		named := wire.Refusal{Code: r.code, Message: r.message, Hold: wire.Duration(r.hold), Since: r.since}
 		if runs := b.write.Runs; r.index < len(runs) {
 			named.Run = new(r.index)
 			result.Saved -= int64(len(runs[r.index].Values))

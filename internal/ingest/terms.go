@@ -30,7 +30,7 @@ func (r *resolver) routeByTerm(i int, latest *inventory.Machine, metric uint32, 
 			shardWrite = f.Slice(0, before)
 		}
 		if r.complete(i, source, &shardWrite) {
-			r.split.add(m.Shard, i, &shardWrite)
+			r.file(i, source, &shardWrite)
 		}
 		if before == f.Len() {
 			break

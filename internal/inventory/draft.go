@@ -15,6 +15,8 @@ type Draft struct {
 	// began is when the change was first drafted. Ends are saved for that draft, so a later one must
 	// give the same default since.
 	began int64
+	// restoring says that the declaration at hand comes from a backup.
+	restoring bool
 
 	changed    map[string][]*Machine // all the terms of each name
 	newMetrics []string
@@ -70,8 +72,9 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 // resolve returns the machines that a declaration changes, and the sites that it adds.
 func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Machine, sites map[string]bool, err error) {
 	changed, sites = map[string][]*Machine{}, map[string]bool{}
+	d.restoring = len(declaration.Restored) > 0
 	for _, in := range d.inOrder(declaration) {
-		if len(declaration.Restored) == 0 { // a backup's names come back as they were
+		if !d.restoring { // a backup's names come back as they were
 			if err := d.base.checkSpaces(in); err != nil {
 				return nil, nil, err
 			}

@@ -80,7 +80,7 @@ type packedMachine struct {
 	Shard                 int
 	Start, End            int64
 	TermsBefore           int
-	Since                 int64
+	Since, HoldsCut       int64
 	Site, Labels, Streams uint32 // indexes into packedMachines
 }
 
@@ -151,7 +151,7 @@ func pack(machines []*Machine) packedMachines {
 	var key []byte
 	for i, m := range machines {
 		out := packedMachine{Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End}
-		out.TermsBefore, out.Since = m.TermsBefore, m.Since
+		out.TermsBefore, out.Since, out.HoldsCut = m.TermsBefore, m.Since, m.HoldsCut
 		key = append(key[:0], m.Site...)
 		out.Site = intern(&p.Sites, sites, key, m.Site)
 		key = key[:0]
@@ -166,7 +166,7 @@ func pack(machines []*Machine) packedMachines {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
 			for _, n := range [...]int64{s.Age, s.Resumes, s.Stranded, s.GivenUp,
-				int64(one(s.Carried)), int64(one(s.Ended))} {
+				int64(one(s.Carried)), int64(one(s.Ended)), int64(one(s.HoldCut))} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
 			for _, v := range [...]float64{s.Min, s.Max, s.outliers().Lowest, s.outliers().Highest} {
@@ -195,7 +195,7 @@ func (p *packedMachines) unpack() ([]*Machine, error) {
 		machines = append(machines, &Machine{
 			ID: m.ID, Slice: m.Slice, Shard: m.Shard, Name: m.Name, Start: m.Start, End: m.End,
 			Site: p.Sites[m.Site], Labels: p.Labels[m.Labels], Streams: p.Streams[m.Streams],
-			TermsBefore: m.TermsBefore, Since: m.Since,
+			TermsBefore: m.TermsBefore, Since: m.Since, HoldsCut: m.HoldsCut,
 		})
 	}
 	return machines, nil

@@ -30,6 +30,7 @@ type Machine struct {
 
 	TermsBefore int   // its number less one
 	Since       int64 // when it begins; 0 in term 1
+	HoldsCut    int64 // when a hold last got shorter, under a producer that may not know; mostly 0
 }
 
 // Term returns the term's number, from 1.
@@ -46,10 +47,11 @@ type Label struct{ Name, Value string }
 
 // Stream is what is declared about one metric of a machine. Times are in milliseconds.
 type Stream struct {
-	// These three share a word, which keeps a stream within what [Machine.size] counts for it.
+	// These share a word, which keeps a stream within what [Machine.size] counts for it.
 	Metric  uint32
 	Carried bool // over from the term before
 	Ended   bool // by an end of its own, so it does not carry over
+	HoldCut bool // it has had a longer hold, before [Machine.HoldsCut]
 
 	Period     int64
 	Hold       int64     // a whole number of periods, or 0 if none was declared

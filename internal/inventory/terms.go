@@ -120,6 +120,7 @@ func (e *entry) beginTerm() error {
 		}
 	}
 	e.setSince(at, since)
+	e.noteHoldCuts(last, m)
 	return nil
 }
 

@@ -86,7 +86,7 @@ func (a *Agent) Announce(t int64) {
 				tx.Restart(source, t)
 			}
 		}
-		a.learnHold(tx)
+		a.learnHold(tx, t)
 	})
 }
 
@@ -104,6 +104,7 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 	var behind int64
 	var failed error
 	err := a.Spool.Update(func(tx *spool.Tx) {
+		a.learnHold(tx, t) // if it has shortened since the last tick, readings were due meanwhile
 		for i, collector := range a.Collectors {
 			source, err := a.source(tx, collector)
 			if err == nil && a.resume(tx, source, t, now) {
@@ -113,7 +114,7 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 			}
 			failed = errors.Join(failed, err)
 		}
-		a.learnHold(tx)
+		a.learnHold(tx, t)
 	})
 	if err = errors.Join(err, failed); err != nil {
 		a.Log.Error("readings were lost, and will show as unknown", "error", err)
@@ -124,11 +125,18 @@ func (a *Agent) Tick(ctx context.Context, t int64) {
 	a.waiting = behind > int64(a.Period)
 }
 
-func (a *Agent) learnHold(tx *spool.Tx) {
+// learnHold finds the shortest hold at time t, and at the tick after it.
+func (a *Agent) learnHold(tx *spool.Tx, t int64) {
 	a.hold = 0
 	for _, collector := range a.Collectors {
-		if source, err := a.source(tx, collector); err == nil && source.Hold != 0 {
-			a.hold = min(source.Hold, cmp.Or(a.hold, source.Hold))
+		source, err := a.source(tx, collector)
+		if err != nil {
+			continue
+		}
+		for _, hold := range [...]client.Duration{source.HoldAt(t), source.HoldAt(t + int64(a.Period))} {
+			if hold != 0 {
+				a.hold = min(hold, cmp.Or(a.hold, hold))
+			}
 		}
 	}
 }

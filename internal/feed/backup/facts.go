@@ -8,6 +8,7 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // runReadings is the most readings in a restored run.
@@ -76,7 +77,7 @@ func expiredOutliers(s *client.SourceReadings, l life, from int64) (outliers cli
 type anchor struct{ epoch, seq, at int64 }
 
 func (a anchor) mark(machine, metric string) client.Mark {
-	return client.Mark{Machine: machine, Metric: metric, Epoch: a.epoch, Seq: a.seq, Through: a.at}
+	return client.Mark{Machine: machine, Metric: metric, Epoch: a.epoch, Seq: a.seq, Through: a.at, Belief: wire.AnyHold}
 }
 
 // facts is what a restore is about to write.
@@ -201,6 +202,7 @@ func (w *facts) addRun(machine, metric string, run *client.StoredRun) {
 	for i := 0; i < len(run.Values); i += runReadings {
 		j := min(i+runReadings, len(run.Values))
 		w.runs = append(w.runs, client.Run{
+			Belief:  wire.AnyHold,
 			Machine: machine, Metric: metric, Epoch: run.Epoch, Seq: run.Seq + int64(i),
 			Times: slices.Clone(run.Times[i:j]), Values: slices.Clone(run.Values[i:j]),
 		})

@@ -49,7 +49,7 @@ func Lacking(machines []client.Machine, metrics []string, hold client.Duration) 
 			}
 			streams = append(streams, &Stream{
 				Machine: m.Name, Metric: metric, Term: max(m.Term, 1), Period: stream.Period, Hold: hold,
-				OldAgent: stream.End == nil && hasOldAgent(&m),
+				OldAgent: stream.End == nil && HasOldAgent(&m),
 				start:    max(*cmp.Or(stream.History, stream.Start, m.Start), *cmp.Or(m.Since, new(int64))),
 				end:      *cmp.Or(stream.End, m.End, new(client.MaxTime)),
 			})
@@ -63,9 +63,9 @@ func Lacking(machines []client.Machine, metrics []string, hold client.Duration) 
 	return streams, nil
 }
 
-// hasOldAgent tells whether a term is open, and has the streams that every agent has, without holds. An upgraded
+// HasOldAgent tells whether a term is open, and has the streams that every agent has, without holds. An upgraded
 // agent would have ended it.
-func hasOldAgent(m *client.Machine) bool {
+func HasOldAgent(m *client.Machine) bool {
 	return m.End == nil && !slices.ContainsFunc([]string{"free_cpus", "disk_free", "load"}, func(metric string) bool {
 		stream, has := m.Streams[metric]
 		return !has || stream.Hold != 0

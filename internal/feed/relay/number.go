@@ -141,15 +141,19 @@ func (f *feed) covers(t, margin int64) bool {
 // joins tells whether nothing was due between two samples. A pause must not outlast the hold, or it
 // would say that the machine was off.
 func (f *feed) joins(from, to int64) bool {
-	return !cadence.Silent(to-from, f.pace.Pace(f.interval)) && f.slot(to) <= f.standsUntil(from) &&
+	return !cadence.Silent(to-from, f.pace.Pace(f.interval)) && f.slot(to) <= f.standsIn(from, to) &&
 		!f.lostIn(from, to)
 }
 
-func (f *feed) standsUntil(t int64) int64 {
-	if f.source.Hold == 0 {
+func (f *feed) standsUntil(t int64) int64 { return f.standsIn(t, t) }
+
+// standsIn returns until when a sample of time t stands, by the hold of the term that has another time.
+func (f *feed) standsIn(t, other int64) int64 {
+	hold := f.source.HoldAt(other)
+	if hold == 0 {
 		return model.Forever
 	}
-	return f.slot(t) + int64(f.source.Hold)
+	return f.slot(t) + int64(hold)
 }
 
 // put numbers a sample, wherever in time it lies. crowded is set if another is known to share its slot.

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -45,6 +46,7 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.answering = cmp.Or(times.Archive, s.answering)
 	// As in [final], what is not a day old by this machine's clock has not expired.
 	if horizon := min(times.Horizon, model.Floor(time.Now().UnixMilli(), model.Day)-model.Day); horizon != s.horizon {
 		s.horizon = horizon

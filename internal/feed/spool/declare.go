@@ -42,6 +42,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		return err
 	}
 	s.mu.Lock()
+	s.enterArchive()
 	d := &declarer{Spool: s, archive: archive, limits: s.cfg.Limits, expired: s.horizon, taken: map[string]bool{}}
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
@@ -52,6 +53,9 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		return nil
 	}
 	if err := d.list(ctx); err != nil {
+		return err
+	}
+	if err := d.noteLostTerms(); err != nil {
 		return err
 	}
 	if err := d.noteGuesses(); err != nil {
@@ -157,6 +161,10 @@ func (d *declarer) adopt(source *Source) {
 	if source.undecided = source.double && stream.History == nil; source.undecided && machine.End != nil {
 		d.dropDouble(source)
 		return
+	}
+	source.adoptHolds(lives)
+	if source.listedLabels = 0; machine.Term > 1 {
+		source.listedLabels = labelSum(machine.Labels)
 	}
 	source.site, source.term, source.since = machine.Site, machine.Term, *cmp.Or(machine.Since, new(int64))
 	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)

@@ -87,7 +87,11 @@ func encodeSource(s *Source) []byte {
 	)
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
+	bits |= flag(s.listedLabels != 0) << 10
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
+	if s.listedLabels != 0 {
+		b = appendInts(b, int64(s.listedLabels))
+	}
 	if s.spare.name != "" {
 		b = appendInts(appendTexts(b, s.spare.name), flag(s.spare.double), s.spare.from, s.spare.until)
 	}
@@ -167,6 +171,9 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	s.double, s.startIsGuess, s.unheld = bits&1 != 0, bits&2 != 0, bits&4 != 0
 	s.term, s.since = int(r.Varint()), r.Varint()
 	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
+	if bits&(1<<10) != 0 {
+		s.listedLabels, bits = uint64(r.Varint()), bits&^(1<<10)
+	}
 	if bits&8 != 0 {
 		s.spare = spare{string(r.Sized()), r.Varint() != 0, span{r.Varint(), r.Varint()}}
 	}
@@ -193,6 +200,16 @@ func encodeBundle(entries []entry) []byte {
 			b = appendInts(b, e.ownEpoch)
 		}
 	}
+	// The holds follow, if there are any: for each stretch of entries that share one, the hold and their number.
+	if !slices.ContainsFunc(entries, func(e entry) bool { return e.hold != 0 }) {
+		return b
+	}
+	for i, n := 0, 0; i < len(entries); i += n {
+		for n = 1; i+n < len(entries) && entries[i+n].hold == entries[i].hold; {
+			n++
+		}
+		b = binary.AppendUvarint(appendInts(b, int64(entries[i].hold)), uint64(n))
+	}
 	return b
 }
 
@@ -209,6 +226,12 @@ func decodeBundle(value []byte) ([]entry, error) {
 		}
 		if entries[i].attempt == inOwnEpoch {
 			entries[i].ownEpoch = r.Varint()
+		}
+	}
+	for rest := entries; len(rest) > 0 && len(r.B) > 0 && r.Err() == nil; {
+		hold := client.Duration(r.Varint())
+		for range r.Int(len(rest)) {
+			rest[0].hold, rest = hold, rest[1:]
 		}
 	}
 	if r.Err() != nil || len(r.B) > 0 {

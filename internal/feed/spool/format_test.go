@@ -22,7 +22,10 @@ var (
 		unheld: true, spare: spare{"n1@ayr-x7k2qd", true, span{600_000, 630_000}},
 		Pace: 20_000, retracted: []model.Span{{From: 60_000, To: 90_000}},
 	}
-	sampleEntries = []entry{{0, 60_000, 7, 870_004, 0.1, inRun, 0}, {2, 30_000, 1, 30_000, -math.MaxFloat64, inOwnEpoch, 30_000}}
+	sampleEntries = []entry{
+		{epoch: 60_000, seq: 7, time: 870_004, value: 0.1},
+		{source: 2, epoch: 30_000, seq: 1, time: 30_000, value: -math.MaxFloat64, attempt: inOwnEpoch, ownEpoch: 30_000},
+	}
 )
 
 func TestRecordsComeBackAndTakeNothingMore(t *testing.T) {

@@ -83,7 +83,7 @@ type lentEntry struct {
 // lend takes the newest bundles for the live lane, and leaves the rest to the backlog lane, which
 // goes from old to new.
 func (s *Spool) lend(lane client.Lane) *loan {
-	l := &loan{}
+	l := &loan{write: client.Write{Archive: s.archive}}
 	var sent []lentEntry
 	read := 0
 	add := func(id uint64) {
@@ -136,6 +136,9 @@ func (s *Spool) route(bundle uint64, e *entry) *Source {
 	// A source is missing if damage took its record.
 	for source != nil && !source.isVoid(bundle, *e) && e.time >= s.horizon {
 		if !source.handsOver(*e) {
+			if source.outlastsHold(*e) {
+				return source.sendApart(e)
+			}
 			if e.attempt != inRun || !source.misnumbered.contains(e.last()) {
 				return source
 			}
@@ -167,8 +170,8 @@ func (l *loan) compose(sources map[uint64]*Source, sent []lentEntry) {
 		if sent[0].isMark() {
 			l.write.Marks, l.marks = append(l.write.Marks, source.mark(sent[0].entry)), append(l.marks, sent[:n])
 		} else {
-			run := client.Run{Machine: source.Machine, Metric: source.Metric}
-			for n = 0; n < len(sent) && (n == 0 || sent[n].joins(sent[0].entry)); n++ {
+			run := client.Run{Machine: source.Machine, Metric: source.Metric, Belief: source.belief(sent[0].entry)}
+			for n = 0; n < len(sent) && (n == 0 || sent[n].joins(sent[0].entry) && source.belief(sent[n].entry) == run.Belief); n++ {
 				if e := source.shifted(sent[n].entry); !run.Extend(e.epoch, e.seq, e.time, e.value) {
 					break
 				}

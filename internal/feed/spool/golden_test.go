@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,6 +51,17 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, sampleEntries) {
 		t.Errorf("the batch reads as %+v, %v", got, err)
 	}
+	held := slices.Concat(sampleEntries, sampleEntries)
+	held[1].hold, held[2].hold, held[3].hold = 45_000, 45_000, 1000
+	bundle = goldentest.Compare(t, "batch", "3", encodeBundle(held))
+	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, held) {
+		t.Errorf("the batch with holds reads as %+v, %v", got, err)
+	}
+	labelled.listedLabels = 1 << 63
+	source = goldentest.Compare(t, "listed-source", "3", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the source of a later term reads as %+v, %v", got, err)
+	}
 	asked := []entry{sampleSource.inquiryAbout(870_004)}
 	bundle = goldentest.Compare(t, "inquiry", "2", encodeBundle(asked))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, asked) {
@@ -72,7 +84,7 @@ func TestGoldenKeys(t *testing.T) {
 	})
 	must(t, err)
 	must(t, log.Close())
-	goldentest.Compare(t, "database", "2", listing)
+	goldentest.Compare(t, "database", "3", listing)
 }
 
 // stored is a value in a database of format 1.

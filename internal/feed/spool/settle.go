@@ -59,6 +59,7 @@ func (s *Spool) redeclare(source *Source) {
 func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.enterArchive()
 	for source := range s.unsettled {
 		var list *[]Source
 		switch {
@@ -99,7 +100,7 @@ func (s *Spool) notice(ctx context.Context, archive *client.Client, sources []So
 // prove offers the archive each source's oldest claim, as a mark. The mark conflicts with any
 // reading that was saved under a number that the spool has forgotten.
 func (s *Spool) prove(ctx context.Context, archive *client.Client, sources []Source) error {
-	var write client.Write
+	write := client.Write{Archive: s.archive}
 	offered := map[uint64]anchor{}
 	for i := range sources {
 		claim := sources[i].claims[0]

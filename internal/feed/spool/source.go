@@ -73,6 +73,8 @@ type Source struct {
 	// term and since are those of the machine's latest term; zero until the archive has been asked.
 	term  int
 	since int64
+	// listedLabels is the checksum of that term's labels, if it is not the first.
+	listedLabels uint64
 	// periodFrom is the seam at which the period last changed. The entries in misnumbered were taken at the
 	// old period after that.
 	periodFrom  int64
@@ -112,6 +114,10 @@ type Source struct {
 	// An entry from before doubted was refused as invalid. One from before checked was so before that
 	// listing was seen, which makes a second refusal final.
 	doubted, checked int64
+	// holds has the hold of each term, in order, once the archive has been asked.
+	holds []termHold
+	// lostReturn is when the machine came back from a retirement, in an archive that was lost since.
+	lostReturn int64
 	// coming is the pace from the Seam on, if the source has yet to turn to it.
 	coming *pace
 	// between is the time that lies in no term, and stranded is the slot of the first reading in its last stretch.
@@ -153,6 +159,8 @@ type entry struct {
 	attempt          attempt
 	// ownEpoch is where the reading's epoch begins if it gets one of its own.
 	ownEpoch int64
+	// hold is how long a reading was meant to stand when the entry was numbered; zero if that was not recorded.
+	hold client.Duration
 }
 
 // attempt is a way to send a reading. After a refusal, it is sent the next way.
@@ -230,5 +238,7 @@ func (s *Source) shifted(e entry) entry {
 func (s *Source) mark(e entry) client.Mark {
 	e = s.shifted(e)
 	// The entry may have been made before the archive told of a different period.
-	return client.Mark{Machine: s.Machine, Metric: s.Metric, Epoch: e.epoch, Seq: e.seq, Through: s.slotOf(e.time)}
+	return client.Mark{
+		Machine: s.Machine, Metric: s.Metric, Epoch: e.epoch, Seq: e.seq, Through: s.slotOf(e.time), Belief: s.belief(e),
+	}
 }

@@ -79,6 +79,9 @@ type Spool struct {
 	giveUpAt time.Time
 	// latest is no earlier than any source's Next.
 	latest int64
+	// archive is the id of the archive in which the sources are declared, and answering that of the one which last
+	// told its time. Only the goroutine that settles changes the first.
+	archive, answering string
 	// horizon is where the archive's oldest kept day begins, as far as is known.
 	horizon int64
 	// searchedAt is when a search for idle sources last found none.

@@ -150,7 +150,9 @@ func (tx *Tx) Put(s *Source, epoch, seq, t int64, value float64) {
 	if s.disputed != 0 && seq == 1 && !tx.spool.cfg.OwnMachine { // an agent yields with every epoch
 		tx.spool.yield(s, t)
 	}
-	tx.entries = append(tx.entries, entry{source: s.id, epoch: epoch, seq: seq, time: t, value: value})
+	e := entry{source: s.id, epoch: epoch, seq: seq, time: t, value: value}
+	e.hold = s.meantHold(e.last())
+	tx.entries = append(tx.entries, e)
 }
 
 // Widen raises the greatest value of a metric, if it has a lower one. The archive is told.

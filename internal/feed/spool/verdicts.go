@@ -79,10 +79,20 @@ func (s *Spool) postpone(source *Source, code string) {
 		source.Start = 0
 		s.redeclare(source)
 		return
+	case client.CodeOutdated: // the listing will tell what has changed
+		source.heldFrom, source.retry = 1, time.Now().Add(retryAfter/50)
+		s.redeclare(source)
+		return
 	case client.CodeForbidden: // the name may have gone to another site since
 		s.redeclare(source)
 	}
 	source.retry = time.Now().Add(retryAfter / 2)
+}
+
+func (l *loan) keep(entries []lentEntry) {
+	for _, e := range entries {
+		l.edits[e.bundle].kept = append(l.edits[e.bundle].kept, e.entry)
+	}
 }
 
 // handleRefusal keeps, renumbers or drops the entries of a refused fact. It returns the sources that
@@ -93,11 +103,14 @@ func (s *Spool) handleRefusal(
 	fate, warn := "they stay in the spool", &s.warnRefused
 	first := entries[0].entry
 	isFinal, epoch := final(refusal.Code, first.time), first.time
+	if refusal.Code == client.CodeOutdated {
+		l.keep(entries)
+		s.postpone(source, refusal.Code)
+		return nil
+	}
 	// The machine may have been retired, or given another period, since its listing was last seen.
 	if last := entries[len(entries)-1].last(); refusal.Code == client.CodeInvalid && last >= source.checked {
-		for _, e := range entries {
-			l.edits[e.bundle].kept = append(l.edits[e.bundle].kept, e.entry)
-		}
+		l.keep(entries)
 		source.heldFrom, source.doubted = earliest(source.heldFrom, max(first.last(), 1)), max(source.doubted, last+1)
 		s.redeclare(source)
 		return nil

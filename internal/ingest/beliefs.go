@@ -1,0 +1,68 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Consecutive numbers say that nothing was taken between two readings. Beyond the hold, that says that the machine
+// was off, and it cannot be taken back. So what a producer believed is compared with the inventory before anything is
+// saved. That is also how it learns of a new term, or of an archive that has lost its declarations.
+
+// mostApart limits the readings of one write that each become a fact. A spool's largest request has fewer.
+const mostApart = 1 << 18
+
+// reserveApart takes the memory for such readings.
+func (b *resolvedWrite) reserveApart(ctx context.Context) error {
+	if b.apart > mostApart {
+		return wire.TooLargef(`%d readings are in epochs that began under a longer hold, limit %d: send them in parts, or give their "hold"`,
+			b.apart, mostApart)
+	} else if b.apart == 0 {
+		return nil
+	}
+	return memory.TryGrow(ctx, int64(b.apart)*factBytes)
+}
+
+func (r *resolver) isForThisArchive(i int) bool {
+	if meant := r.write.Archive; meant != "" && meant != r.snapshot.ID {
+		return r.refuse(i, wire.CodeOutdated,
+			"this is archive %s, not %.64q: declare the machines again, and send the write for this one", r.snapshot.ID, meant)
+	}
+	return true
+}
+
+func (r *resolver) knowsLatestTerm(i int, latest *inventory.Machine) bool {
+	if term := r.belief.Term; term != 0 && term != latest.Term() {
+		return r.doubt(i, wire.CodeOutdated,
+			"the latest term of machine %q is %d, not %d: list the machine, and send the fact again", latest.Name, latest.Term(), term)
+	}
+	return true
+}
+
+// file gives a valid fact to its source, so that it claims no pause that its producer did not mean.
+func (r *resolver) file(i int, source inventory.Source, f *model.Fact) {
+	switch shard, meant := source.Machine.Shard, int64(r.belief.Hold); {
+	case source.Hold != 0 && meant > source.Hold:
+		r.doubt(i, wire.CodeOutdated, "the hold at time %s is %v, not %v: begin an epoch after each longer step, and give that hold",
+			stamp(f.Time), wire.Duration(source.Hold), r.belief.Hold)
+		refused := &r.refused[len(r.refused)-1]
+		refused.hold, refused.since = source.Hold, source.Start
+	case meant == 0 && source.HoldCut && f.Epoch < source.Machine.HoldsCut:
+		// The epoch began under a longer hold. A refusal would make some producers drop their readings. So each
+		// is saved in an epoch of its own, the same however often it is sent, and the slots between stay unknown.
+		if r.apart += f.Len(); r.apart > mostApart {
+			return
+		}
+		for j := range f.Len() {
+			reading := f.Slice(j, j+1)
+			reading.Epoch, reading.Seq = model.Floor(reading.Time, f.Period), 1
+			r.split.add(shard, i, &reading)
+		}
+	default:
+		r.split.add(shard, i, f)
+	}
+}
