@@ -24,7 +24,7 @@ WARNING: 1 of the sources of "jobs" declare no hold, so their level is unknown b
 	const csv = "\nsite,time,presence,exact,value,lower,upper,missing\n"
 	const ayr = "ayr,1767227400000,certain,true,8,8,8,0\n"
 	o.expect(exitIncomplete, "eval "+total+">=5 --certain --require-exact --format csv"+at, csv+ayr)
-	o.expect(0, "eval topk(1,"+total+">=5) --bound lower --require-exact --format csv"+at, csv+ayr)
+	o.expect(exitIncomplete, "eval topk(1,"+total+">=5) --bound lower --require-exact --format csv"+at, csv+ayr)
 	o.expect(
 		0,
 		`eval sum(jobs{site="ayr"})by(site) --format csv `+

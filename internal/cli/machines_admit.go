@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
 type machinesAdmitCmd struct {
@@ -30,9 +32,14 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	if c.Match == "" { // admitting a double counts its machine twice, so that takes a choice
-		listing.Machines = slices.DeleteFunc(listing.Machines, mayBeDouble)
+	matchers, err := inventory.ParseMatchers(c.Match)
+	if err != nil {
+		return usageError(err)
 	}
+	// Admitting a double counts its machine twice, so that takes a choice.
+	listing.Machines = slices.DeleteFunc(listing.Machines, func(m client.Machine) bool {
+		return mayBeDouble(m) && !choosesDouble(matchers, m.Name)
+	})
 	admitted := admissions(listing.Machines)
 	if len(admitted) == 0 {
 		_, err := fmt.Fprintln(console.Out, "Nothing to admit: no selected machine has readings that wait.")
@@ -53,13 +60,53 @@ func (c *machinesAdmitCmd) Run(ctx context.Context, console *Console) error {
 		return usageError(errors.New("nothing is changed yet. These machines would count from an earlier time, " +
 			"which is unknown until then: add --yes to go ahead"))
 	}
-	version, err := archive.Declare(ctx, client.Declaration{Backdate: true, Machines: admitted})
-	if err != nil {
+	var a admitting
+	if err := a.declare(ctx, archive, admitted); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(console.Out, "\nAdmitted %s in version %d of the inventory. The readings will follow.\n",
-		plural(len(latestTerms(admitted)), "machine"), version)
-	return err
+	a.omitted.write(console.Out)
+	if a.machines > 0 {
+		fmt.Fprintf(console.Out, "\nAdmitted %s in version %d of the inventory. The readings will follow.\n",
+			plural(a.machines, "machine"), a.version)
+	}
+	return a.omitted.err()
+}
+
+// choosesDouble reports whether matchers ask for doubles, or for a machine by its very name.
+func choosesDouble(matchers inventory.Matchers, name string) bool {
+	return slices.ContainsFunc(matchers, func(m *inventory.Matcher) bool {
+		names := strings.Split(m.Value, "|")
+		return m.Name == spool.MaybeDoubleLabel || m.Name == inventory.MachineLabel &&
+			(m.Value == name || slices.Contains(names, name) || slices.Contains(names, regexp.QuoteMeta(name)))
+	})
+}
+
+// admitting is the outcome of some admissions.
+type admitting struct {
+	machines int
+	version  uint64
+	omitted  omissions
+}
+
+// declare halves a request that conflicts, so that one machine does not keep the others out.
+func (a *admitting) declare(ctx context.Context, archive *client.Client, entries []client.Machine) error {
+	names := namesOf(entries)
+	version, err := archive.Declare(ctx, client.Declaration{Backdate: true, Machines: entries})
+	switch {
+	case err == nil:
+		a.machines, a.version = a.machines+len(names), version
+	case !client.HasCode(err, client.CodeConflict):
+		return err
+	case len(names) == 1:
+		a.omitted.add(names[0], "%v", err)
+	default:
+		half := slices.IndexFunc(entries, func(m client.Machine) bool { return m.Name == names[len(names)/2] })
+		if err := a.declare(ctx, archive, entries[:half]); err != nil {
+			return err
+		}
+		return a.declare(ctx, archive, entries[half:])
+	}
+	return nil
 }
 
 // admissions returns the entries that take in the readings which wait. A stream gets a history back to

@@ -28,7 +28,7 @@ type machinesChangeCmd struct {
 	Revive      bool              `help:"Bring back those that are retired."`
 	Since       string            `placeholder:"TIME" help:"When the term begins (default: in 5 seconds)."`
 	Backdate    bool              `help:"Let it begin in the past. Answers already given about that time no longer hold."`
-	TrustPauses bool              `help:"Give a hold also to machines that the first version's agent feeds. They then count as off whenever it is stopped."`
+	TrustPauses bool              `help:"Give a hold although the first version's agent may feed the machine, and claim false pauses."`
 	Yes         bool              `help:"Make the change. Without this, it is only shown."`
 	Connection
 }
@@ -56,23 +56,42 @@ func (c *machinesChangeCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	machines, err := c.latest(ctx, archive)
+	times, err := archiveTimes(ctx, archive)
+	if err != nil {
+		return err
+	}
+	now := times.Now
+	machines, err := c.latest(ctx, archive, now)
 	if err != nil {
 		return err
 	}
 	var entries []client.Machine
 	s := newSheet(console.Out, "", "machine", "term", "site", "labels", "changed metrics")
+	var omitted omissions
 	for _, m := range machines {
-		if entry, changes := c.nextTerm(&m, stream); changes {
-			if c.Hold != 0 && !c.TrustPauses && holds.HasOldAgent(&m) {
-				return fmt.Errorf("the first version's agent seems to feed %s, and claims a pause whenever it is stopped: "+
-					"upgrade the agent first or, if no such agent feeds it, add --trust-pauses", printable(m.Name))
+		entry, differs := c.nextTerm(&m, stream)
+		switch retired := m.End != nil && *m.End <= now; {
+		case retired && !c.Revive:
+			if len(c.Names) > 0 && differs {
+				omitted.add(m.Name, "it is retired; see --revive")
 			}
+		case !differs && (m.End == nil || !c.Revive):
+		case m.End != nil && !retired && (!c.Revive || since == nil):
+			omitted.add(m.Name, "its present term is to end at %s, and an end cannot move", clock(*m.End))
+		case m.Since != nil && *m.Since > now+int64(nextTermSoon) && since == nil:
+			omitted.add(m.Name, "its next term is planned for %s; give a later --since", clock(*m.Since))
+		case c.Hold != 0 && len(entry.Streams) > 0 && holds.LooksLikeOldAgents(&m) && !c.TrustPauses:
+			omitted.add(m.Name, "the first version's agent may feed it, which claims false pauses; "+
+				"upgrade the agent, or add --trust-pauses")
+		default:
 			entry.Since = since
 			entries = append(entries, entry)
 			s.row(s.text(m.Name), strconv.Itoa(entry.Term), s.text(entry.Site), s.text(labelText(entry.Labels)),
 				s.text(strings.Join(metricsOf(&entry), " ")))
 		}
+	}
+	if omitted.write(console.Out); len(entries) == 0 && len(omitted) > 0 {
+		return omitted.err()
 	}
 	if len(entries) == 0 {
 		_, err := fmt.Fprintln(
@@ -99,11 +118,14 @@ func (c *machinesChangeCmd) Run(ctx context.Context, console *Console) error {
 		plural(len(entries), "machine"),
 		version,
 	)
-	return err
+	return cmp.Or(err, omitted.err())
 }
 
-// latest returns the selected terms that are the latest of their machines.
-func (c *machinesChangeCmd) latest(ctx context.Context, archive *client.Client) ([]client.Machine, error) {
+// nextTermSoon is how far ahead a term begins by default.
+const nextTermSoon = 5 * client.Second
+
+// latest returns the last selected term of each machine, unless it is over and another has followed.
+func (c *machinesChangeCmd) latest(ctx context.Context, archive *client.Client, now int64) ([]client.Machine, error) {
 	selected, _, err := (&targetFlags{Names: c.Names, Match: c.Match}).choose(ctx, archive)
 	if err != nil {
 		return nil, err
@@ -117,19 +139,15 @@ func (c *machinesChangeCmd) latest(ctx context.Context, archive *client.Client) 
 		return selected, nil
 	}
 	// A term that has ended may be followed by one that does not match.
-	all, err := archive.Machines(ctx, "")
-	if err != nil {
-		return nil, err
-	}
-	last := map[string]int{}
-	for _, m := range all.Machines {
-		last[m.Name] = m.Term
-	}
-	return slices.DeleteFunc(selected, func(m client.Machine) bool { return m.Term != last[m.Name] }), nil
+	terms, err := allTerms(ctx, archive, selected)
+	return slices.DeleteFunc(selected, func(m client.Machine) bool {
+		return m.End != nil && *m.End <= now &&
+			slices.ContainsFunc(terms[m.Name], func(later client.Machine) bool { return later.Term > m.Term })
+	}), err
 }
 
-// nextTerm returns the term that follows one, and whether it is needed.
-func (c *machinesChangeCmd) nextTerm(m *client.Machine, wanted client.Stream) (entry client.Machine, changes bool) {
+// nextTerm returns the term that follows one, and whether it differs.
+func (c *machinesChangeCmd) nextTerm(m *client.Machine, wanted client.Stream) (entry client.Machine, differs bool) {
 	entry = client.Machine{
 		Name: m.Name, Term: m.Term + 1, Site: cmp.Or(c.Site, m.Site),
 		Labels: map[string]string{}, Streams: map[string]client.Stream{},
@@ -145,9 +163,6 @@ func (c *machinesChangeCmd) nextTerm(m *client.Machine, wanted client.Stream) (e
 		if listed.End == nil && !same && cmp.Or(c.Metric, metric) == metric {
 			entry.Streams[metric] = wanted
 		}
-	}
-	if m.End != nil {
-		return entry, c.Revive
 	}
 	return entry, entry.Site != m.Site || !maps.Equal(entry.Labels, m.Labels) || len(entry.Streams) > 0
 }

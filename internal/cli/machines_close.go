@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"net/http"
 	"slices"
 	"time"
 
@@ -17,12 +15,13 @@ import (
 type machinesCloseCmd struct {
 	targetFlags
 	Metric  string `help:"Close this metric alone."`
-	From    string `placeholder:"TIME" help:"Close every tail that reaches past this time, from its beginning (default: each source's last tail alone)."`
+	From    string `placeholder:"TIME" help:"Close every tail that reaches past this time, from its beginning (default: each source's last silence alone)."`
 	Through string `default:"now" placeholder:"TIME" help:"Close no further than this time (default: ${default})."`
 	Connection
 }
 
-// closing is a mark that turns a tail into a pause from the time from on.
+// closing is a mark that turns a tail into a pause from the time from on. One that only prepares for the next has
+// no such time before its end.
 type closing struct {
 	client.Mark
 	from int64
@@ -34,7 +33,7 @@ func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	closings, err := c.plan(ctx, archive, time.Now())
+	closings, err := c.plan(ctx, archive)
 	if err != nil {
 		return err
 	}
@@ -43,10 +42,14 @@ func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	var w client.Write
+	tails := 0
 	s := newSheet(console.Out, "", "machine", "metric", "from", "through")
 	for _, closing := range closings {
 		w.Marks = append(w.Marks, closing.Mark)
-		s.row(s.text(closing.Machine), s.text(closing.Metric), clock(closing.from), clock(closing.Through))
+		if closing.from < closing.Through {
+			tails++
+			s.row(s.text(closing.Machine), s.text(closing.Metric), clock(closing.from), clock(closing.Through))
+		}
 	}
 	if err := s.flush(); err != nil {
 		return err
@@ -58,7 +61,7 @@ func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(console.Out, "\nClosed %s.\n", plural(len(w.Marks)-len(result.Refused), "tail"))
+	fmt.Fprintf(console.Out, "\nClosed %s.\n", plural(max(tails-len(result.Refused), 0), "tail"))
 	if len(result.Refused) > 0 {
 		first := w.Marks[*result.Refused[0].Mark]
 		return fmt.Errorf("%d could not be closed, the first %s on %s: %s", len(result.Refused), first.Metric, first.Machine, result.Refused[0].Message)
@@ -66,87 +69,142 @@ func (c *machinesCloseCmd) Run(ctx context.Context, console *Console) error {
 	return nil
 }
 
-func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client, now time.Time) ([]closing, error) {
-	through, err := parseTime(c.Through, now)
+func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (closings []closing, _ error) {
+	times, err := archiveTimes(ctx, archive)
 	if err != nil {
+		return nil, err
+	}
+	job := closer{silentFor: int64(c.SilentFor), now: times.Now, selected: map[termName]bool{}}
+	if job.through, err = parseTime(c.Through, time.UnixMilli(times.Now)); err != nil {
 		return nil, usageError(fmt.Errorf("--through: %w", err))
 	}
-	var from int64
 	if c.From != "" {
-		if from, err = parseTime(c.From, now); err != nil {
+		job.from = new(int64)
+		if *job.from, err = parseTime(c.From, time.UnixMilli(times.Now)); err != nil {
 			return nil, usageError(fmt.Errorf("--from: %w", err))
 		}
 	}
-	machines, match, err := c.choose(ctx, archive)
+	selected, _, err := c.choose(ctx, archive)
 	if err != nil {
 		return nil, err
 	}
-	var times wire.Times
-	if err := archive.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times); err != nil {
+	terms, err := allTerms(ctx, archive, selected)
+	if err != nil {
 		return nil, err
 	}
-
-	// Each question is about a metric and a range. A source's last tail touches
-	// its last instant: the present one, or the one before its end.
-	type term struct {
-		machine string
-		number  int
-	}
-	terms, questions := map[term]*client.Machine{}, map[client.Selection]bool{}
-	for _, m := range machines {
-		terms[term{m.Name, m.Term}] = &m
-		for metric, stream := range m.Streams {
-			end := cmp.Or(stream.End, m.End)
-			s := client.Selection{Metric: metric, From: now.UnixMilli(), To: now.UnixMilli() + 1, Match: match}
-			if c.From != "" {
-				s.From = max(from, times.Horizon)
-			} else if end != nil && *end <= s.From {
-				s.From, s.To, s.Match = *end-1, *end, client.MatchMachines(m.Name)
-			}
-			if (c.Metric == "" || c.Metric == metric) && s.From >= times.Horizon {
-				questions[s] = true
+	machinesWith := map[string][]string{}
+	for _, m := range selected {
+		job.selected[termName{m.Name, m.Term}] = true
+		for metric := range m.Streams {
+			if cmp.Or(c.Metric, metric) == metric {
+				machinesWith[metric] = append(machinesWith[metric], m.Name)
 			}
 		}
 	}
-	if len(questions) == 0 && c.Metric != "" {
+	if len(machinesWith) == 0 && c.Metric != "" {
 		return nil, fmt.Errorf("no selected machine has the metric %s: see lacuna machines", c.Metric)
 	}
-
-	var closings []closing
-	for s := range maps.Keys(questions) {
-		answer, err := askHoles(ctx, archive, s)
-		if client.HasCode(err, client.CodeNoMatch) { // only a term at a site that the token cannot read has the metric
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, r := range answer.Sources {
-			if m := terms[term{r.Machine, max(r.Term, 1)}]; m != nil && m.Streams[s.Metric].Period > 0 {
-				closings = append(closings, c.closingsOf(m, s.Metric, r.Tails, through, now.UnixMilli())...)
+	for metric, names := range machinesWith {
+		for some := range slices.Chunk(slices.Compact(names), namesAtOnce) {
+			job.tailFinder = &tailFinder{archive, metric, client.MatchMachines(some...), terms, times.Horizon,
+				map[model.Span]map[string][]termTail{}}
+			for _, name := range some {
+				found, err := job.closingsOf(ctx, name)
+				if err != nil {
+					return nil, err
+				}
+				closings = append(closings, found...)
 			}
 		}
 	}
 	slices.SortFunc(closings, func(a, b closing) int {
-		return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.Metric, b.Metric), cmp.Compare(a.from, b.from))
+		return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.Metric, b.Metric), cmp.Compare(a.from, b.from),
+			cmp.Compare(a.Through, b.Through))
 	})
 	return slices.Compact(closings), nil
 }
 
-func (c *machinesCloseCmd) closingsOf(m *client.Machine, metric string, tails []client.Tail, through, now int64) []closing {
-	period := int64(m.Streams[metric].Period)
-	limit := model.Floor(through, period)
-	if end := cmp.Or(m.Streams[metric].End, m.End); end != nil && *end <= through {
-		limit = model.Ceil(*end, period)
+type termName struct {
+	machine string
+	number  int
+}
+
+// closer finds the marks for one metric.
+type closer struct {
+	*tailFinder
+	// from is nil for each source's last silence alone.
+	from                    *int64
+	through, silentFor, now int64
+	selected                map[termName]bool
+}
+
+// span returns the time that a machine's tails must touch. Its last silence touches its last instant: the present
+// one, or the one before its end.
+func (c *closer) span(machine string) model.Span {
+	if c.from != nil {
+		return model.Span{From: *c.from, To: c.now + 1}
 	}
-	var closings []closing
-	for _, t := range tails {
-		end := min(cmp.Or(t.To, limit), limit)
-		if !t.Retracted() && end > t.From && min(cmp.Or(t.To, now), now)-t.From >= int64(c.SilentFor) {
-			mark := client.Mark{Machine: m.Name, Metric: metric, Epoch: min(t.Epoch, t.From), Seq: t.Seq, Through: end}
-			mark.Belief = wire.AnyHold
-			closings = append(closings, closing{mark, t.From})
+	var last int64
+	for _, m := range c.terms[machine] {
+		if stream, has := m.Streams[c.metric]; has && *cmp.Or(m.Since, new(int64)) <= c.now {
+			last = min(c.now, endOf(&m, stream)-1)
 		}
 	}
-	return closings
+	return model.Span{From: last, To: last + 1}
+}
+
+func (c *closer) closingsOf(ctx context.Context, machine string) (closings []closing, _ error) {
+	found, err := c.in(ctx, machine, c.span(machine))
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range found {
+		tails, err := c.joined(ctx, t)
+		if err != nil {
+			return nil, err
+		}
+		if min(cmp.Or(tails[len(tails)-1].To, c.now), c.now)-tails[0].From < c.silentFor {
+			continue
+		}
+		sequel, err := c.sequelOf(ctx, tails)
+		if err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(tails) && sequel != laterNumber; i++ {
+			carriesOn := sequel != anotherEpoch && i == len(tails)-1
+			closings = append(closings, c.close(tails[i], tails[0], carriesOn)...)
+		}
+	}
+	return closings, nil
+}
+
+// close returns the marks for one of some joined tails, given the first. carriesOn tells that the first's epoch may
+// have readings after this tail, in its term.
+func (c *closer) close(t, first termTail, carriesOn bool) []closing {
+	period := c.period(t.term)
+	limit := model.Floor(c.through, period)
+	if end := endOf(t.term, t.term.Streams[c.metric]); end <= c.through {
+		limit = model.Ceil(end, period)
+	}
+	mark := client.Mark{
+		Machine: t.term.Name, Metric: c.metric, Epoch: min(t.Epoch, t.From), Seq: t.Seq, Through: min(cmp.Or(t.To, limit), limit),
+	}
+	mark.Belief = wire.AnyHold
+	switch {
+	case mark.Through <= t.From || !c.selected[termName{t.term.Name, t.term.Term}]:
+		return nil
+	case t == first:
+		return []closing{{mark, t.From}}
+	case !carriesOn && mark.Through == t.To:
+		mark.Epoch, mark.Seq = t.From, 0
+		return []closing{{mark, t.From}}
+	}
+	// An epoch that began at the seam would refuse the producer's next number. So the marks keep its own, and the
+	// term cannot tell that its first slot was empty.
+	mark.Epoch, mark.Seq = min(first.Epoch, first.From), first.Seq
+	opening := mark
+	if opening.Through = t.From + period; opening.Through == mark.Through {
+		return nil
+	}
+	return []closing{{opening, opening.Through}, {mark, opening.Through}}
 }

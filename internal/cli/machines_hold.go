@@ -77,6 +77,7 @@ const (
 	tooFewReadings = "too few readings"
 	hasPauses      = "has pauses"
 	oldAgent       = "old agent"
+	unread         = "forgotten days"
 )
 
 func (c *machinesHoldCmd) obstacle(s *holds.Stream) string {
@@ -87,6 +88,8 @@ func (c *machinesHoldCmd) obstacle(s *holds.Stream) string {
 		return hasPauses
 	case s.OldAgent && !c.TrustPauses:
 		return oldAgent
+	case s.Unread && !c.TrustPauses:
+		return unread
 	}
 	return ""
 }
@@ -129,10 +132,14 @@ func (c *machinesHoldCmd) writePlan(out io.Writer, streams []*holds.Stream) erro
 			"ran on. Without a hold, that time stays unknown. If the machines were off, add --trust-pauses.\n",
 			plural(n, "stream"))
 	}
+	if n := left[unread]; n > 0 {
+		fmt.Fprintf(out, "\nLeft out, as reaching into FORGOTTEN days, whose pauses cannot be read: %s. "+
+			"Restore those days or run lacuna machines vouch first, or add --trust-pauses.\n", plural(n, "stream"))
+	}
 	if n := left[oldAgent]; n > 0 {
 		fmt.Fprintf(out,
 			"\nLeft out, as still fed by the first version's AGENT, which may yet claim a false pause: %s. "+
-				"Upgrade the agent or retire the machine first. If no such agent feeds them, add --trust-pauses.\n",
+				"Upgrade the agent first. If no such agent feeds them, add --trust-pauses.\n",
 			plural(n, "stream"))
 	}
 	return nil

@@ -3,55 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
-
-// targetFlags choose the machines of a change that cannot be undone. Embed them.
-type targetFlags struct {
-	Names     []string        `arg:"" optional:"" name:"machine" help:"Machines, by name."`
-	Match     string          `placeholder:"MATCHERS" help:"Machines, by label matchers."`
-	SilentFor client.Duration `placeholder:"DURATION" help:"Only those that have been silent this long, such as 30d."`
-	Yes       bool            `help:"Make the change. Without this, it is only shown."`
-}
-
-// choose returns the terms that the names or matchers select, and matchers for them.
-func (f *targetFlags) choose(ctx context.Context, archive *client.Client) ([]client.Machine, string, error) {
-	match := f.Match
-	switch {
-	case len(f.Names) > 0 && match != "":
-		return nil, "", usageError(errors.New("give machines by name or by --match, not both"))
-	case len(f.Names) > 0:
-		match = client.MatchMachines(f.Names...)
-	case match == "" && f.SilentFor == 0:
-		return nil, "", usageError(errors.New("name the machines, or give --match or --silent-for"))
-	}
-	listing, err := listMachines(ctx, archive, match)
-	if err != nil {
-		return nil, "", err
-	}
-	for _, name := range f.Names {
-		if !slices.ContainsFunc(listing.Machines, func(m client.Machine) bool { return m.Name == name }) {
-			return nil, "", fmt.Errorf("no machine is named %q: see lacuna machines", name)
-		}
-	}
-	if len(listing.Machines) == 0 && match != "" {
-		return nil, "", fmt.Errorf("no machine matches %s: see lacuna machines", match)
-	}
-	return listing.Machines, match, nil
-}
-
-// confirmed returns an error unless --yes is given.
-func (f *targetFlags) confirmed(consequence string) error {
-	if f.Yes {
-		return nil
-	}
-	return usageError(errors.New("nothing is changed yet. " + consequence + " This cannot be undone: add --yes to go ahead"))
-}
 
 type machinesRetireCmd struct {
 	targetFlags
@@ -60,9 +18,18 @@ type machinesRetireCmd struct {
 	Connection
 }
 
+// retirement is what the command will do.
+type retirement struct {
+	ends []client.Machine
+	// marks say that machines were off from their deaths to ends that cannot lie so early.
+	marks []client.Mark
+	// unchanged are the named machines that need no end, or are not silent.
+	unchanged, omitted omissions
+	sheet              *sheet
+}
+
 func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
-	now := time.Now()
-	at, err := parseTime(c.At, now)
+	at, err := parseTime(c.At, time.Now())
 	if err != nil && c.At != "last" {
 		return usageError(fmt.Errorf("--at: %w, or last", err))
 	}
@@ -71,14 +38,66 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	machines, match, err := c.choose(ctx, archive)
+	r := &retirement{sheet: newSheet(console.Out, "", "machine", "site", "end")}
+	if err := c.plan(ctx, archive, at, r); err != nil {
+		return err
+	}
+	r.unchanged.write(console.Out)
+	r.omitted.write(console.Out)
+	if len(r.ends) == 0 {
+		if len(r.omitted) == 0 {
+			fmt.Fprintln(console.Out, "Nothing to retire: each selected machine is retired already, or has a source that is not silent.")
+		}
+		return r.omitted.err()
+	}
+	if err := r.sheet.flush(); err != nil {
+		return err
+	}
+	if err := c.confirmed("Readings after an end are refused, even if they were taken and come late. " +
+		"A machine whose agent or relay still runs begins a new term."); err != nil {
+		return err
+	}
+	version, err := archive.Declare(ctx, client.Declaration{Machines: r.ends})
+	if err != nil {
+		return err
+	}
+	what := plural(len(r.ends), "machine")
+	if c.Metric != "" {
+		what = printable(c.Metric) + " of " + what
+	}
+	fmt.Fprintf(console.Out, "\nRetired %s in version %d of the inventory.\n", what, version)
+	if c.At != "last" {
+		fmt.Fprintln(console.Out, "A silence before the end stays unknown. If nothing was taken in it, say so with lacuna machines close.")
+	}
+	if len(r.marks) > 0 {
+		result, err := archive.Write(ctx, &client.Write{Marks: r.marks})
+		if err == nil {
+			err = result.Err()
+		}
+		if err != nil {
+			return fmt.Errorf("the silence in earlier terms is still unknown; see lacuna machines close: %w", err)
+		}
+	}
+	return r.omitted.err()
+}
+
+func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at int64, r *retirement) error {
+	selected, match, err := c.choose(ctx, archive)
+	if err != nil {
+		return err
+	}
+	terms, err := allTerms(ctx, archive, selected)
+	if err != nil {
+		return err
+	}
+	times, err := archiveTimes(ctx, archive)
 	if err != nil {
 		return err
 	}
 	silentSources, lastHeard := map[string]int{}, map[string]int64{}
 	needSilence := c.SilentFor != 0 || c.At == "last"
 	if needSilence {
-		silent, err := findSilent(ctx, archive, machines, match, c.Metric, now.UnixMilli(), now.UnixMilli()-int64(c.SilentFor))
+		silent, err := findSilent(ctx, archive, selected, match, c.Metric, times.Now, c.SilentFor)
 		if err != nil {
 			return err
 		}
@@ -87,57 +106,78 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 			lastHeard[s.Machine] = max(lastHeard[s.Machine], s.Since)
 		}
 	}
-
-	var ends []client.Machine
-	s := newSheet(console.Out, "", "machine", "site", "end")
-	for _, m := range machines {
-		running := 0
+	for _, m := range latestTerms(selected) {
+		running, end := 0, at
 		for metric, stream := range m.Streams {
-			if m.End == nil && stream.End == nil && cmp.Or(c.Metric, metric) == metric {
+			if stream.End == nil && cmp.Or(c.Metric, metric) == metric {
 				running++
 			}
 		}
-		if m.End != nil || running == 0 && (needSilence || c.Metric != "") || needSilence && silentSources[m.Name] < running {
-			continue
-		}
-		end := at
 		if c.At == "last" {
 			end = lastHeard[m.Name]
 		}
-		began := *cmp.Or(m.Since, m.Start, &end)
-		for _, stream := range m.Streams {
-			began = min(began, *cmp.Or(stream.Waiting, &began))
+		unchanged := func(why string) {
+			if len(c.Names) > 0 {
+				r.unchanged.add(m.Name, "%s", why)
+			}
 		}
-		end = max(end, began)
-		entry := client.Machine{Name: m.Name, Term: m.Term, End: &end}
-		if c.Metric != "" {
-			entry.End, entry.Streams = nil, map[string]client.Stream{c.Metric: {End: &end}}
+		switch began := earliestEnd(&m); {
+		case m.End != nil && *m.End <= times.Now:
+			unchanged("it is retired already")
+		case running == 0 && (needSilence || c.Metric != ""):
+			unchanged("it has no such stream that runs")
+		case needSilence && silentSources[m.Name] < running:
+			unchanged("it has a source that is not silent")
+		case m.End != nil && *m.End == end:
+			unchanged("it has that end already")
+		case m.End != nil:
+			r.omitted.add(m.Name, "its present term is to end at %s, and an end cannot move", clock(*m.End))
+		case m.Since != nil && *m.Since > max(end, times.Now):
+			r.omitted.add(m.Name, "its next term is planned for %s, so it cannot end before that", clock(*m.Since))
+		case c.At != "last" && end < began && livedBefore(&m, began):
+			r.omitted.add(m.Name, "it cannot end before %s; retire it there, and use lacuna machines close for the time before", clock(began))
+		default:
+			r.add(terms[m.Name], c.Metric, end, max(end, began), times.Horizon)
 		}
-		ends = append(ends, entry)
-		s.row(s.text(m.Name), s.text(m.Site), clock(end))
-	}
-	if len(ends) == 0 {
-		_, err := fmt.Fprintln(console.Out, "Nothing to retire: each selected machine is retired already, or has a source that is not silent.")
-		return err
-	}
-	if err := s.flush(); err != nil {
-		return err
-	}
-	if err := c.confirmed("Readings after an end are refused, even if they were taken and come late. " +
-		"A machine whose agent or relay still runs begins a new term."); err != nil {
-		return err
-	}
-	version, err := archive.Declare(ctx, client.Declaration{Machines: ends})
-	if err != nil {
-		return err
-	}
-	what := plural(len(ends), "machine")
-	if c.Metric != "" {
-		what = printable(c.Metric) + " of " + what
-	}
-	fmt.Fprintf(console.Out, "\nRetired %s in version %d of the inventory.\n", what, version)
-	if c.At != "last" {
-		fmt.Fprintln(console.Out, "A silence before the end stays unknown. If nothing was taken in it, say so with lacuna machines close.")
 	}
 	return nil
+}
+
+// earliestEnd returns the first time at which a term may end.
+func earliestEnd(m *client.Machine) int64 {
+	began := *cmp.Or(m.Since, m.Start, new(int64))
+	for _, stream := range m.Streams {
+		began = min(began, *cmp.Or(stream.Waiting, &began))
+	}
+	return began
+}
+
+// livedBefore reports whether a machine counts at any time before its term's earliest end.
+func livedBefore(m *client.Machine, began int64) bool {
+	for _, stream := range m.Streams {
+		if *cmp.Or(stream.History, &began) < began {
+			return true
+		}
+	}
+	return m.Term > 1
+}
+
+// add ends a machine's last term, or one metric of it. Where it died before that end, it was off in between.
+func (r *retirement) add(terms []client.Machine, metric string, died, end, horizon int64) {
+	m := terms[len(terms)-1]
+	entry := client.Machine{Name: m.Name, Term: m.Term, End: &end}
+	if metric != "" {
+		entry.End, entry.Streams = nil, map[string]client.Stream{metric: {End: &end}}
+	}
+	r.ends = append(r.ends, entry)
+	r.sheet.row(r.sheet.text(m.Name), r.sheet.text(m.Site), clock(died))
+	for _, term := range terms {
+		for name, stream := range term.Streams {
+			period, began := int64(stream.Period), max(*cmp.Or(stream.History, stream.Start), *cmp.Or(term.Since, new(int64)))
+			from, through := model.Ceil(max(died, began, horizon), period), model.Ceil(min(end, endOf(&term, stream)), period)
+			if last, runs := m.Streams[name]; runs && last.End == nil && cmp.Or(metric, name) == name && from < through {
+				r.marks = append(r.marks, client.Mark{Machine: m.Name, Metric: name, Epoch: from, Through: through, Belief: wire.AnyHold})
+			}
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -31,15 +30,18 @@ func (c *machinesSilentCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	now := time.Now().UnixMilli()
-	silent, err := findSilent(ctx, archive, listing.Machines, c.Match, c.Metric, now, now-int64(c.For))
+	times, err := archiveTimes(ctx, archive)
+	if err != nil {
+		return err
+	}
+	silent, err := findSilent(ctx, archive, listing.Machines, c.Match, c.Metric, times.Now, c.For)
 	if err != nil {
 		return err
 	}
 	if c.Format == formatJSON {
 		return writeJSON(console.Out, map[string]any{"sources": silent})
 	}
-	if err := writeSilent(console.Out, c.Format, silent, now); err != nil || c.Format == formatCSV {
+	if err := writeSilent(console.Out, c.Format, silent, times.Now); err != nil || c.Format == formatCSV {
 		return err
 	}
 	_, err = fmt.Fprintf(console.Out, "\n%s silent for %s or longer.\n", plural(len(silent), "source"), c.For)
@@ -54,16 +56,18 @@ type silence struct {
 	Since   int64  `json:"since"`
 }
 
-// findSilent returns the sources that have been silent since cutoff or longer,
-// among the machines that match selects. An empty metric means all.
-func findSilent(ctx context.Context, archive *client.Client, machines []client.Machine, match, metric string, now, cutoff int64) ([]silence, error) {
-	sites, metrics := map[string]string{}, map[string]bool{}
+// nodesDiffer is how far one node's time may lie before another's. A report needs a range that is past at any.
+const nodesDiffer = int64(10 * client.Minute)
+
+// findSilent returns the sources that have been silent for some time or longer, among the machines that match
+// selects. An empty metric means all.
+func findSilent(
+	ctx context.Context, archive *client.Client, machines []client.Machine, match, metric string, now int64, length client.Duration,
+) ([]silence, error) {
+	metrics := map[string]bool{}
 	for _, m := range machines {
 		for name := range m.Streams {
 			metrics[name] = true
-		}
-		if m.End == nil {
-			sites[m.Name] = m.Site
 		}
 	}
 	if metric != "" && !metrics[metric] {
@@ -74,18 +78,17 @@ func findSilent(ctx context.Context, archive *client.Client, machines []client.M
 		if metric != "" && name != metric {
 			continue
 		}
-		// Holes are listed whole, so one instant shows how far back a tail reaches.
-		answer, err := askHoles(ctx, archive, client.Selection{Metric: name, From: now, To: now + 1, Match: match})
+		report, err := archive.Availability(ctx, client.AvailabilityQuery{
+			Metric: name, From: now - nodesDiffer, To: now, Match: match, SilentFor: max(length, 1),
+		})
 		if client.HasCode(err, client.CodeNoMatch) { // only a term at a site that the token cannot read has the metric
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
-		for _, r := range answer.Sources {
-			if site, listed := sites[r.Machine]; listed && len(r.Tails) == 1 && r.Tails[0].To == 0 && r.Tails[0].From <= cutoff {
-				silent = append(silent, silence{r.Machine, site, name, r.Tails[0].From})
-			}
+		for _, s := range report.Silent {
+			silent = append(silent, silence{s.Machine, s.Site, name, s.Since})
 		}
 	}
 	slices.SortFunc(silent, func(a, b silence) int {

@@ -38,7 +38,7 @@ n1       3     troon  2026-01-05T00:00:00Z  -                     rack="7"  jobs
 
 1 machine in version 7 of the inventory.
 `)
-	o.expect(0, "machines close n1 --through 2026-01-07 --yes", `
+	o.expect(0, "machines close n1 --from 2026-01-01 --through 2026-01-07 --yes", `
 MACHINE  METRIC  FROM                  THROUGH
 n1       jobs    2026-01-01T00:00:00Z  2026-01-02T00:00:00Z
 n1       jobs    2026-01-02T00:00:00Z  2026-01-04T00:00:00Z

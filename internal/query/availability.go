@@ -110,7 +110,7 @@ func (a *availability) report(ctx context.Context, now int64) (*wire.Availabilit
 		Metric: a.Metric, From: a.From, To: a.To, Inventory: answer.Inventory, Complete: answer.Complete,
 		Sites: answer.Sites, SilentFor: a.SilentFor, Groups: []wire.AvailabilityGroup{},
 	}
-	if report.Silent, err = a.findSilent(ctx, now-int64(a.SilentFor)); err != nil {
+	if report.Silent, err = a.findSilent(ctx, now); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(report.Silent, func(a, b wire.SilentSource) int {

@@ -4,12 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/internal/query/render"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// This file has the two parts of an availability report that need holes listed.
+// This file has the part of an availability report that is about holes which will stay.
 
 // listedAtOnce is how many machines' holes are held at a time. Their names fit in one match.
 const listedAtOnce = 1000
@@ -86,42 +85,4 @@ func (a *availability) retractedIn(s servedSource, from, to int64) (time float64
 		time += a.timeIn(max(span.From, from), min(span.To, to))
 	}
 	return time
-}
-
-// findSilent returns the sources of which nothing is known from a time on, and adds them to their groups.
-func (a *availability) findSilent(ctx context.Context, cutoff int64) ([]wire.SilentSource, error) {
-	// Holes are listed whole, so one instant shows where a tail begins, and whether it ends.
-	at := max(cutoff, a.plan.snapshot.Horizon, 0)
-	answer, err := a.answerOn(ctx, a.holesRequest(a.Match, model.Span{From: at, To: at + 1}), a.plan)
-	if err != nil {
-		return nil, err
-	}
-	silent := []wire.SilentSource{}
-	for _, r := range answer.Sources {
-		i := slices.IndexFunc(r.Tails, func(t wire.Tail) bool { return t.To == 0 && t.From <= cutoff })
-		if i < 0 {
-			continue
-		}
-		s := a.sources[termName{r.Machine, r.Term}]
-		narrowing := a.narrowing(s, r.Tails[i].From)
-		s.group.silent++
-		s.group.narrowing.LowerRises += narrowing.LowerRises
-		s.group.narrowing.UpperFalls += narrowing.UpperFalls
-		silent = append(silent, wire.SilentSource{
-			Machine: r.Machine, Site: s.Machine.Site, Labels: render.Labels(a.By, s.Machine),
-			Since: r.Tails[i].From, Narrowing: narrowing,
-		})
-	}
-	return silent, nil
-}
-
-// narrowing returns what ending a source where it fell silent would do. Once its last hold has run out, it may be
-// off or anywhere within its limits, and would then be off.
-func (a *availability) narrowing(s servedSource, since int64) wire.Narrowing {
-	silence := a.timeIn(since+s.Reach(), model.Forever)
-	if silence == 0 { // which must not meet an infinite limit
-		return wire.Narrowing{}
-	}
-	share := silence / a.timeIn(s.group.start, model.Forever)
-	return wire.Narrowing{LowerRises: wire.Float(share * max(0, -s.Min)), UpperFalls: wire.Float(share * max(0, s.Max))}
 }

@@ -116,10 +116,12 @@ func TestPageSaysNothingFalse(t *testing.T) {
 		b.shows("figure h3", "b")
 	})
 	run("the list names a source whose hole reaches into a level", func(b *tab) {
-		b.open(node + view + "&metric=load&site=a&from=" + at(50) + "&to=" + at(60))
-		b.shows("#source-list", "1 of 1 source incomplete")
 		sites(b.t, c, "queue", "a")
 		write(b.t, c, numbered("queue", "a", 1, 59, 0), numbered("queue", "a", 61, 238, 62))
+		pause := wire.Mark{Machine: "queue.a", Metric: "queue", Seq: 60, Through: begin.Add(30 * time.Minute).UnixMilli()}
+		if _, err := c.Write(b.t.Context(), &wire.Write{Marks: []wire.Mark{pause}}); err != nil {
+			b.t.Fatal(err)
+		}
 		b.open(node + view + "&metric=queue&site=a&from=" + at(30) + "&to=" + at(60))
 		b.shows("#verdict", "Incomplete")
 		b.shows("#source-list", "1 of 1 source incomplete")

@@ -26,8 +26,10 @@ type Stream struct {
 	Hold client.Duration
 	// Pauses counts the stretches in which that hold would have the machine off.
 	Pauses int64
-	// OldAgent says that the first version's agent still feeds it, and so may yet claim a false pause.
+	// OldAgent says that the first version's agent may yet send it facts, and so claim a false pause.
 	OldAgent bool
+	// Unread says that some of its life lies in days that a restore left forgotten, which may have pauses too.
+	Unread bool
 
 	start, end int64
 }
@@ -37,6 +39,10 @@ type Stream struct {
 func Lacking(machines []client.Machine, metrics []string, hold client.Duration) ([]*Stream, error) {
 	var streams []*Stream
 	declared := map[string]bool{}
+	oldAgents := map[string]bool{} // by each machine's last term, since an upgraded agent begins one
+	for _, m := range machines {
+		oldAgents[m.Name] = LooksLikeOldAgents(&m)
+	}
 	for _, m := range machines {
 		for _, metric := range slices.Sorted(maps.Keys(m.Streams)) {
 			stream := m.Streams[metric]
@@ -49,7 +55,7 @@ func Lacking(machines []client.Machine, metrics []string, hold client.Duration) 
 			}
 			streams = append(streams, &Stream{
 				Machine: m.Name, Metric: metric, Term: max(m.Term, 1), Period: stream.Period, Hold: hold,
-				OldAgent: stream.End == nil && HasOldAgent(&m),
+				OldAgent: oldAgents[m.Name] && LooksLikeOldAgents(&m),
 				start:    max(*cmp.Or(stream.History, stream.Start, m.Start), *cmp.Or(m.Since, new(int64))),
 				end:      *cmp.Or(stream.End, m.End, new(client.MaxTime)),
 			})
@@ -63,10 +69,9 @@ func Lacking(machines []client.Machine, metrics []string, hold client.Duration) 
 	return streams, nil
 }
 
-// HasOldAgent tells whether a term is open, and has the streams that every agent has, without holds. An upgraded
-// agent would have ended it.
-func HasOldAgent(m *client.Machine) bool {
-	return m.End == nil && !slices.ContainsFunc([]string{"free_cpus", "disk_free", "load"}, func(metric string) bool {
+// LooksLikeOldAgents tells whether a term has the streams that every agent has, without holds.
+func LooksLikeOldAgents(m *client.Machine) bool {
+	return !slices.ContainsFunc([]string{"free_cpus", "disk_free", "load"}, func(metric string) bool {
 		stream, has := m.Streams[metric]
 		return !has || stream.Hold != 0
 	})
@@ -93,7 +98,9 @@ func Survey(ctx context.Context, archive *client.Client, match string, streams [
 			byMetric[s.Metric] = map[term]*Stream{}
 		}
 		byMetric[s.Metric][term{s.Machine, s.Term}] = s
+		s.Unread = max(s.start, cluster.Horizon) < min(s.end, kept)
 	}
+	holed := map[*Stream]bool{}
 	for metric, streams := range byMetric {
 		selection := client.Selection{Metric: metric, Match: match, From: now - 1, To: now}
 		for _, s := range streams {
@@ -102,12 +109,16 @@ func Survey(ctx context.Context, archive *client.Client, match string, streams [
 		_, err := archive.StreamReadings(ctx, selection, func(source *client.SourceReadings) error {
 			if s := streams[term{source.Machine, max(source.Term, 1)}]; s != nil {
 				s.fit(source, max(s.start, kept), min(s.end, now))
+				holed[s] = source.Missing > 0
 			}
 			return nil
 		})
 		if err != nil {
 			return fmt.Errorf("reading %q: %w", metric, err)
 		}
+	}
+	for _, s := range streams {
+		s.OldAgent = s.OldAgent && (s.end > now || holed[s]) // a complete past takes no more facts
 	}
 	return nil
 }

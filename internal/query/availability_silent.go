@@ -1,0 +1,163 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// findSilent returns the sources of which nothing is known from a time on, and adds them to their groups.
+func (a *availability) findSilent(ctx context.Context, now int64) ([]wire.SilentSource, error) {
+	// Holes are listed whole, so one instant shows where a tail begins, and whether it ends.
+	answer, err := a.answerOn(ctx, a.holesRequest(a.Match, model.Span{From: now, To: now + 1}), a.plan)
+	if err != nil {
+		return nil, err
+	}
+	metric, _ := a.plan.snapshot.MetricID(a.Metric)
+	own := a.newSilences(metric)
+	own.note(answer.Sources, now)
+	if err := own.follow(ctx); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(own.since, func(_ string, since int64) bool { return since > now-int64(a.SilentFor) })
+	lastHeard, err := a.lastHeard(ctx, own, now)
+	if err != nil {
+		return nil, err
+	}
+	silent := []wire.SilentSource{}
+	for _, r := range answer.Sources {
+		if since, isSilent := own.since[r.Machine]; isSilent {
+			s := a.sources[termName{r.Machine, r.Term}]
+			s.group.silent++
+			silent = append(silent, wire.SilentSource{
+				Machine: r.Machine, Site: s.Machine.Site, Labels: render.Labels(a.By, s.Machine),
+				Since: since, Narrowing: a.addNarrowing(s, lastHeard[r.Machine]),
+			})
+		}
+	}
+	return silent, nil
+}
+
+// lastHeard returns, for each silent machine, when the last of all its streams fell silent. Retiring it "at last"
+// ends it there. It is [model.Forever] if that is not possible.
+func (a *availability) lastHeard(ctx context.Context, own *silences, now int64) (map[string]int64, error) {
+	last, others := maps.Clone(own.since), map[uint32][]string{}
+	for name := range own.since {
+		m := a.plan.snapshot.Machine(name)
+		if m.End != inventory.NoEnd || m.Since > now {
+			last[name] = model.Forever
+			continue
+		}
+		for _, stream := range m.Streams {
+			if stream.Metric != own.metric && stream.End == inventory.NoEnd {
+				others[stream.Metric] = append(others[stream.Metric], name)
+			}
+		}
+	}
+	for metric, names := range others {
+		other := a.newSilences(metric)
+		other.pending[now] = names
+		if err := other.follow(ctx); err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			since, isSilent := other.since[name]
+			if !isSilent {
+				since = model.Forever
+			}
+			last[name] = max(last[name], since)
+		}
+	}
+	return last, nil
+}
+
+// addNarrowing adds to the groups of a machine's terms what ending it at a time would do, and returns the part that
+// falls to the group of one source. Once a last hold has run out, the machine may be off or anywhere within its limits,
+// and would then be off.
+func (a *availability) addNarrowing(of servedSource, end int64) (own wire.Narrowing) {
+	for _, m := range a.plan.snapshot.Terms(of.Machine.Name) {
+		s, matched := a.sources[termName{m.Name, m.ReportedTerm()}]
+		if !matched || end >= s.End {
+			continue
+		}
+		silence := a.timeIn(max(model.Ceil(end, s.Period), s.Start)+s.Reach(), s.End)
+		if silence == 0 { // which must not meet an infinite limit
+			continue
+		}
+		share := silence / a.timeIn(s.group.start, model.Forever)
+		add := func(to *wire.Narrowing) {
+			to.LowerRises += wire.Float(share * max(0, -s.Min))
+			to.UpperFalls += wire.Float(share * max(0, s.Max))
+		}
+		if add(&s.group.narrowing); s.group == of.group {
+			add(&own)
+		}
+	}
+	return own
+}
+
+// silences follows the last tails of one metric back over seams, which cut a silence into a tail for each term.
+type silences struct {
+	*availability
+	metric uint32
+	// since has the earliest time found, by machine, and pending the machines to ask about at an instant.
+	since   map[string]int64
+	pending map[int64][]string
+}
+
+func (a *availability) newSilences(metric uint32) *silences {
+	return &silences{a, metric, map[string]int64{}, map[int64][]string{}}
+}
+
+// note takes the reports on an instant.
+func (s *silences) note(reports []wire.Report, at int64) {
+	for i := range reports {
+		r := &reports[i]
+		terms := s.plan.snapshot.Terms(r.Machine)
+		term := slices.IndexFunc(terms, func(m *inventory.Machine) bool { return m.ReportedTerm() == r.Term })
+		if term < 0 {
+			continue
+		}
+		source, has := terms[term].Source(s.metric)
+		last := slices.IndexFunc(r.Tails, func(t wire.Tail) bool {
+			return has && !t.Retracted() && t.From <= at && (t.To == 0 || t.To >= source.End)
+		})
+		if last < 0 {
+			continue
+		}
+		s.since[r.Machine] = r.Tails[last].From
+		if term > 0 && r.Tails[last].From <= source.Start && source.Start > s.plan.snapshot.Horizon {
+			if before, has := terms[term-1].Source(s.metric); has && before.End >= source.Start && source.Start <= at {
+				s.pending[source.Start-1] = append(s.pending[source.Start-1], r.Machine)
+			}
+		}
+	}
+}
+
+// follow asks about what is pending, the latest first, so that machines with the same seam share a question.
+func (s *silences) follow(ctx context.Context) error {
+	for len(s.pending) > 0 {
+		at := slices.Max(slices.Collect(maps.Keys(s.pending)))
+		names := s.pending[at]
+		delete(s.pending, at)
+		for some := range slices.Chunk(names, listedAtOnce) {
+			request := s.holesRequest(wire.MatchMachines(some...), model.Span{From: at, To: at + 1})
+			request.Metric = s.plan.snapshot.MetricName(s.metric)
+			answer, err := s.Answer(ctx, request)
+			if wire.HasCode(err, wire.CodeNoMatch) || wire.HasCode(err, wire.CodeExpired) {
+				continue // the token cannot read those terms, or their time is not kept
+			} else if err != nil {
+				return err
+			}
+			s.note(answer.Sources, at)
+			memory.Shrink(ctx, AnswerBytes(answer))
+		}
+	}
+	return nil
+}
