@@ -37,6 +37,7 @@ func TestACutOffNodeShowsARevokedTokenNothing(t *testing.T) {
 	paths := []string{
 		"/debug/pprof/goroutine", "/metrics", "/v1/cluster", "/v1/nodes", "/v1/labels",
 		"/v1/query?metric=jobs&from=now-1h&to=now&by=machine&partial=true",
+		"/v1/time", "/v1/eval?expr=1", "/api/v1/query?query=1", "/v1/token",
 	}
 	for _, path := range paths {
 		waittest.Eventually(t, "the token works", func() bool {
@@ -46,14 +47,15 @@ func TestACutOffNodeShowsARevokedTokenNothing(t *testing.T) {
 	cluster.Isolate(2)
 	must(t, admin.RevokeToken(t.Context(), "stolen"))
 	var asking sync.WaitGroup
-	for _, path := range paths {
+	// The refusal of a question that is too large would count the machines.
+	for _, path := range append(paths, "/v1/query?metric=jobs&from=now-1d&to=now&by=machine&step=1ms") {
 		asking.Go(func() {
 			if status := statusOf(t, web, cluster.URL(2)+path, secret); status != http.StatusServiceUnavailable {
 				t.Errorf("%s: got %d", path, status)
 			}
 		})
 	}
-	if status := statusOf(t, web, cluster.URL(2)+"/v1/cluster", first); status != http.StatusOK {
+	if status := statusOf(t, web, cluster.URL(2)+"/v1/cluster", first); status != http.StatusServiceUnavailable {
 		t.Errorf("the token that the node's credentials name got %d", status)
 	}
 	asking.Wait()

@@ -94,9 +94,6 @@ func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) listNodes(w http.ResponseWriter, r *http.Request) error {
-	if err := noParameters(r); err != nil {
-		return err
-	}
 	return writeJSON(w, http.StatusOK, s.Keeper.Members(r.Context()))
 }
 

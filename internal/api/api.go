@@ -92,7 +92,7 @@ func (s *server) routes() map[string]methods {
 	const get, post = http.MethodGet, http.MethodPost
 	prometheusAPI := route{reader, s.joined(plain(promapi.New(s.engine(), asker)))}
 	metrics := plain(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
-	labels := route{reader, s.joined(s.confirmed(s.listLabels))}
+	labels := route{reader, s.joined(s.listLabels)}
 	page := route{anyone, plain(web.Handler())}
 	return map[string]methods{
 		"/v1/machines":     {get: {anyToken, s.joined(s.listMachines)}, post: {writer, s.joined(s.declare)}},
@@ -104,13 +104,13 @@ func (s *server) routes() map[string]methods {
 		"/v1/eval":         {get: {reader, s.joined(s.eval)}, post: {reader, s.joined(s.eval)}},
 		"/v1/now":          {get: {reader, s.joined(s.present)}, post: {reader, s.joined(s.present)}},
 		"/v1/ready":        {get: {probe, s.ready}},
-		"/v1/cluster":      {get: {overseer, s.confirmed(holding(stateBytes, s.cluster))}},
+		"/v1/cluster":      {get: {overseer, s.currentOnRequest(holding(stateBytes, s.cluster))}},
 		"/v1/time":         {get: {anyToken, s.joined(s.tellTime)}},
-		"/v1/token":        {get: {anyToken, s.confirmed(s.showToken)}},
+		"/v1/token":        {get: {anyToken, s.showToken}},
 		"/v1/openapi.yaml": {get: {anyone, openAPI}},
-		"/metrics":         {get: {overseer, s.confirmed(holding(stateBytes, metrics))}},
+		"/metrics":         {get: {overseer, holding(stateBytes, metrics)}},
 
-		"/v1/nodes":  {get: {overseer, s.joined(s.confirmed(s.listNodes))}, post: {admin, s.joined(ticketed(s.setNodeState))}},
+		"/v1/nodes":  {get: {overseer, s.joined(s.currentOnRequest(s.listNodes))}, post: {admin, s.joined(ticketed(s.setNodeState))}},
 		"/v1/ticket": {get: {admin, s.joined(s.giveTicket)}},
 		"/v1/cells":  {post: {admin, s.joined(ticketed(s.spreadRegion))}},
 		"/v1/tokens": {get: {admin, s.joined(holding(stateBytes, s.listTokens))}, post: {admin, s.joined(ticketed(s.createToken))}, http.MethodDelete: {admin, s.joined(ticketed(s.revokeToken))}},
@@ -196,9 +196,6 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) cluster(w http.ResponseWriter, r *http.Request) error {
-	if err := noParameters(r); err != nil {
-		return err
-	}
 	return writeJSON(w, http.StatusOK, s.Node.Cluster(r.Context()))
 }
 

@@ -37,9 +37,6 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	q, err := wire.ParseQuery(v, time.Now())
-	if err == nil && q.Partial { // it may name groups without having passed any barrier
-		err = s.confirmToken(r)
-	}
 	if err != nil {
 		return err
 	}

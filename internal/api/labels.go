@@ -40,9 +40,9 @@ func (s *server) listLabels(w http.ResponseWriter, r *http.Request) error {
 
 // knownLabels returns the labels of the machines that a caller may see, if those include the ones that it uses.
 func (s *server) knownLabels(r *http.Request, used []string) ([]string, error) {
-	// Only a refusal needs the newest inventory, so that partial answers can be had without a quorum.
+	// A question's labels may pass on any inventory, so that the check costs no barrier.
 	known := s.Keeper.Current().LabelNames(callerOf(r).CanRead)
-	if inventory.CheckLabels(used, known) != nil {
+	if len(used) == 0 || inventory.CheckLabels(used, known) != nil {
 		snapshot, err := s.Keeper.Refresh(r.Context())
 		if err != nil {
 			return nil, err

@@ -33,32 +33,19 @@ func (s *server) onCurrentToken(serve endpoint, w http.ResponseWriter, r *http.R
 	return err
 }
 
-// confirmed guards a read that passes no barrier, and so would not learn of a revocation that this node has missed.
-func (s *server) confirmed(serve endpoint) endpoint {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.confirmToken(r); err != nil {
-			return err
-		}
-		return serve(w, r)
-	}
-}
-
-// confirmToken returns nil once this node knows of every revocation, which the reply's own check then applies. The
-// token that the node's own credentials name needs no quorum, so that an operator can look into a cluster that has
-// none.
-func (s *server) confirmToken(r *http.Request) error {
-	if !s.Tokens || s.Keeper.IsFirstAdmin(callerOf(r).Hash()) {
-		return nil
-	}
+// admitReader holds a read back until this node knows of every revocation, since an answer may pass no barrier,
+// and an error passes none. It checks the token again before each piece of the reply, which may be taken for days.
+func (s *server) admitReader(w *responseWriter, r *http.Request) error {
 	err := s.awaitMember(r)
 	if err == nil {
 		_, err = s.Keeper.Leased(r.Context())
 	}
-	if err != nil && r.Context().Err() == nil {
+	if err != nil {
 		return wire.Unavailablef("this node cannot tell whether the token has been revoked (%v). "+
-			"Without a quorum it answers only the admin.token that lacuna init wrote", err)
+			"Without a quorum it answers only /v1/ready", err)
 	}
-	return err
+	w.permit = func() error { _, err := auth.Identify(s.Keeper, r); return err }
+	return w.permit()
 }
 
 // leasedBody keeps a sender from opening a request, waiting for the revocation, and only then finishing it.

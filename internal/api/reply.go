@@ -38,11 +38,10 @@ func (s *server) handler(path string, m methods) http.Handler {
 		if err == nil {
 			r, err = s.authorize(r, found.need)
 		}
+		if err == nil && s.Tokens && (found.need == overseer || found.need == reader || found.need == anyToken) {
+			err = s.admitReader(w, r)
+		}
 		if err == nil {
-			// A node that was out of touch may learn of a revocation only from the read's own barrier.
-			if s.Tokens && (found.need == overseer || found.need == reader || found.need == anyToken) {
-				w.permit = func() error { _, err := s.authorize(r, found.need); return err }
-			}
 			if found.need == probe { // a node that is short of memory is not down
 				err = found.serve(w, r)
 			} else {
@@ -117,7 +116,7 @@ func writeJSON(w http.ResponseWriter, status int, document any) error {
 type responseWriter struct {
 	http.ResponseWriter
 	status int
-	// permit, if set, is asked just before the reply begins. After its refusal nothing is sent.
+	// permit, if set, is asked before each piece of the reply. After its refusal nothing more is sent.
 	permit  func() error
 	refusal error
 	client  clientWatch
@@ -126,10 +125,10 @@ type responseWriter struct {
 	sent       int
 }
 
-// begin notes the status of a reply that is about to begin, and returns why it must not.
+// begin notes the status of a reply that is about to begin or go on, and returns why it must not.
 func (w *responseWriter) begin(status int) error {
-	if w.permit != nil {
-		w.refusal, w.permit = w.permit(), nil
+	if w.permit != nil && w.refusal == nil {
+		w.refusal = w.permit()
 	}
 	if w.refusal == nil && w.status == 0 {
 		w.status = status

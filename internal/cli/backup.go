@@ -150,7 +150,7 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	}
 	fmt.Fprintln(console.Err, "A machine first declared after the backup is not in it. Agents and relays declare theirs "+
 		"again. Declare any other with lacuna machines apply, from its first start.")
-	cluster, err := archive.Cluster(ctx)
+	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func (c *machinesVouchCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	cluster, err := archive.Cluster(ctx)
+	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
 		return err
 	}

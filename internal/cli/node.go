@@ -85,7 +85,7 @@ func (c *nodeChange) run(ctx context.Context, console *Console, state inventory.
 	name := printable(c.Name)
 	fmt.Fprintf(console.Err, "%s is %s; lacuna status shows the moves.\n", name, state)
 	for said := time.Now(); !c.NoWait; {
-		members, err := archive.Members(ctx)
+		members, err := archive.CurrentMembers(ctx)
 		if err != nil {
 			return fmt.Errorf("%s is still %s, but its progress cannot be followed: %w", name, state, err)
 		}

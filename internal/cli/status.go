@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 )
@@ -24,6 +25,9 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 	defer archive.Close()
 	cluster, err := archive.Cluster(ctx)
 	switch {
+	case client.HasCode(err, client.CodeUnavailable):
+		writeReadiness(ctx, console.Err, archive)
+		return err
 	case err != nil:
 		return err
 	case c.Format == formatJSON:
@@ -71,6 +75,22 @@ func (c *statusCmd) Run(ctx context.Context, console *Console) error {
 	writeConversion(console.Out, cluster)
 	writeFeedNotes(ctx, console.Out, archive)
 	return nil
+}
+
+// readinessPatience is how long a node may take to say whether it is ready.
+const readinessPatience = 2 * time.Second
+
+// writeReadiness tells what can be known without a quorum, when no node can check a token.
+func writeReadiness(ctx context.Context, out io.Writer, archive *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, readinessPatience)
+	defer cancel()
+	for _, node := range archive.Readiness(ctx) {
+		state := "is ready"
+		if node.Trouble != nil {
+			state = "is not ready: " + node.Trouble.Error()
+		}
+		fmt.Fprintf(out, "%s %s\n", node.URL, printable(state))
+	}
 }
 
 func writeConversion(out io.Writer, cluster *client.Cluster) {

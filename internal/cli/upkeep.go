@@ -28,7 +28,7 @@ func (c *retentionShowCmd) Run(ctx context.Context, console *Console) error {
 }
 
 func showRetention(ctx context.Context, archive *client.Client, out io.Writer) error {
-	cluster, err := archive.Cluster(ctx)
+	cluster, err := archive.CurrentCluster(ctx)
 	if err == nil {
 		writeRetention(out, cluster)
 	}

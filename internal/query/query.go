@@ -185,11 +185,14 @@ func (e *Service) run(
 	if err := got.failure(r.Partial && s.sources > 0); err != nil { // with no group, none can be named
 		return nil, err
 	}
-	// If no shard answered, no barrier has vouched for the plan. If no quorum can either, the answer
-	// holds nothing, and names the groups that this node knows of.
-	if len(got.failed) == len(call.costs) && !p.final && e.refresh(ctx) == nil &&
-		e.Inventory.Current().Revision > p.snapshot.Revision {
-		return nil, &staleError{}
+	// If no shard answered, no barrier has vouched for the plan, which may lack groups.
+	if len(got.failed) == len(call.costs) && !p.final {
+		if err := e.refresh(ctx); err != nil {
+			return nil, err
+		}
+		if e.Inventory.Current().Revision > p.snapshot.Revision {
+			return nil, &staleError{}
+		}
 	}
 	m := &merger{Service: e, Question: q, snapshot: p.snapshot, turn: turn}
 	m.received.Groups = make([]subanswer.Group, 0, groups)

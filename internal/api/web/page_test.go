@@ -126,12 +126,11 @@ func TestPageFollowsAnOutage(t *testing.T) {
 	b.shows("#health", "2 of 3 nodes ready")
 	b.shows("#cluster-summary", "short of a copy")
 
-	// With two of three nodes out, a partial answer names what it lacks.
+	// With two of three nodes out, even a partial answer is refused.
 	cluster.Stop(0)
 	b.shows("#verdict", "No answer")
 	b.click("[name=partial]")
-	b.shows("#totals", "2 groups unavailable: ayr, bern")
-	b.counts(".plot", 0)
+	b.shows("#answer .error", "its inventory is current")
 
 	// A page that has lost its node says so.
 	cluster.Stop(1)

@@ -157,6 +157,13 @@ func TestPageSaysNothingFalse(t *testing.T) {
 			b.shows("#notes", "only these sites: ayr")
 		}
 	})
+	run("a partial answer names what it lacks", func(b *tab) {
+		b.open(standIn(b.t, node, map[string]string{"/v1/query": `{"metric": "jobs", "from": 0, "to": 60000, "step": "1m",
+			"across": "sum", "inventory": 1, "complete": false, "series": [], "source_count": 2, "sources": [],
+			"unavailable": [{"labels": {"site": "ayr"}}, {"labels": {"site": "bern"}}]}`}) + view + "&partial=on")
+		b.shows("#totals", "2 groups unavailable: ayr, bern")
+		b.counts(".plot", 0)
+	})
 	run("a partial answer needs no other", func(b *tab) {
 		const refusal = `{"status": "error", "errorType": "unavailable", "error": "no quorum"}`
 		b.open(standIn(b.t, node, map[string]string{

@@ -42,7 +42,7 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 		return Totals{}, err
 	}
 	// The horizon is read second, so that it is past the end of every machine that the listing has lost.
-	cluster, err := c.Cluster(ctx)
+	cluster, err := c.CurrentCluster(ctx)
 	if err != nil {
 		return Totals{}, err
 	}
@@ -178,7 +178,7 @@ func fetch(
 		case client.HasCode(err, client.CodeNoMatch):
 			return fetched{}, nil
 		case client.HasCode(err, client.CodeExpired):
-			cluster, err := c.Cluster(ctx)
+			cluster, err := c.CurrentCluster(ctx)
 			if err != nil {
 				return fetched{}, err
 			}

@@ -58,7 +58,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	if err != nil {
 		return err
 	}
-	cluster, err := r.client.Cluster(ctx)
+	cluster, err := r.client.CurrentCluster(ctx)
 	if err != nil {
 		return err
 	}

@@ -112,7 +112,7 @@ type job struct {
 
 // Import loads the files into the archive.
 func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, error) {
-	cluster, err := archive.Cluster(ctx)
+	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -71,15 +71,6 @@ func (a *authority) isAdmin(s *inventory.Snapshot) bool {
 	return token.Role == inventory.Admin
 }
 
-// IsFirstAdmin tells whether a token is the one that this node's credentials name at present.
-func (k *Keeper) IsFirstAdmin(hash [32]byte) bool {
-	if k.cfg.FirstAdmin == nil {
-		return false
-	}
-	admin := k.cfg.FirstAdmin()
-	return admin != nil && admin.Hash == hash
-}
-
 // editFor is edit on somebody's authority.
 func (l *leader) editFor(by *authority, plan changePlan) (*inventory.Snapshot, error) {
 	return l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -33,25 +34,16 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 	default:
 		return 0, errManyDeclarations
 	}
-	s, err := k.Refresh(ctx)
+	s, draft, err := k.vet(ctx, &d)
+	if s != nil && err != nil && (wire.HasCode(err, wire.CodeBackdated) || s.Intent() != nil) {
+		// An earlier copy may have been in time, and lie in Raft's log alone. Once the leader has answered a
+		// declaration that is behind it in the queue, it is in the inventory or never will be.
+		if _, err = k.request(ctx, request{Declare: new(wire.Declaration)}); err == nil {
+			s, draft, err = k.vet(ctx, &d)
+		}
+	}
 	if err != nil {
 		return 0, err
-	}
-	draft := s.Draft(k.now())
-	by := authorityOf(ctx)
-	if err = by.mayDeclare(s, draft, &d); err != nil {
-		return 0, err
-	}
-	err = draft.DeclareWithin(&d, by.quota(s))
-	if err == nil && !d.Backdate {
-		latest := k.latestStart(by.isAdmin(s))
-		err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(&d, latest))
-	}
-	if err != nil || !draft.Empty() {
-		// Which starts are past, and which are next, cannot be told while the time is in doubt.
-		if err = cmp.Or(k.doubt(), err); err != nil {
-			return 0, err
-		}
 	}
 	if draft.Empty() { // needs no leader
 		ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
@@ -66,6 +58,30 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 	}
 	out, err := k.request(ctx, request{Declare: &d})
 	return out.Version, err
+}
+
+// vet drafts a declaration behind a barrier. With a refusal that an undecided declaration could overturn,
+// it returns the snapshot too.
+func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snapshot, *inventory.Draft, error) {
+	s, err := k.Refresh(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	draft := s.Draft(k.now())
+	by := authorityOf(ctx)
+	if err = by.mayDeclare(s, draft, d); err != nil {
+		return nil, nil, err
+	}
+	err = draft.DeclareWithin(d, by.quota(s))
+	if err == nil && !d.Backdate {
+		latest := k.latestStart(by.isAdmin(s))
+		err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(d, latest))
+	}
+	// Which starts are past, and which are next, cannot be told while the time is in doubt.
+	if doubt := k.doubt(); doubt != nil && (err != nil || !draft.Empty()) {
+		return nil, nil, doubt
+	}
+	return s, draft, err
 }
 
 // mayDeclare checks a token's sites. A machine can change its site, so only the draft can tell.
@@ -96,6 +112,8 @@ type queued struct {
 	*wire.Declaration
 	by      *authority
 	refusal error
+	// drafted says that some draft of its batch has held it.
+	drafted bool
 	done    chan struct{}
 	out     outcome
 	err     error
@@ -125,13 +143,15 @@ func (l *leader) declare(ctx context.Context, by *authority, d *wire.Declaration
 
 // declareQueued commits all waiting declarations together, so that their rate is not the disk's.
 func (l *leader) declareQueued() {
-	for {
-		var batch []*queued
-		select {
-		case <-l.lasting.Done():
-			return
-		case q := <-l.queue:
-			batch = append(batch, q)
+	var batch []*queued
+	for l.lasting.Err() == nil {
+		if len(batch) == 0 {
+			select {
+			case <-l.lasting.Done():
+				return
+			case q := <-l.queue:
+				batch = append(batch, q)
+			}
 		}
 		for size := len(batch[0].Machines); size < batchMachines && len(l.queue) > 0; {
 			q := <-l.queue
@@ -144,10 +164,33 @@ func (l *leader) declareQueued() {
 		}
 		// A refusal waits too, since its cause may be another declaration of the batch. Whoever is refused
 		// must find that in the inventory, and must not be refused if it never gets there.
-		for _, q := range batch {
+		failed := map[string]bool{} // the machines of declarations that were drafted, and then refused
+		batch = slices.DeleteFunc(batch, func(q *queued) bool {
+			if err == nil && q.wronged(failed) {
+				q.refusal, q.drafted = nil, false
+				return false
+			}
 			q.finish(out, cmp.Or(err, q.refusal))
+			return true
+		})
+	}
+}
+
+// wronged tells whether a declaration may have been refused for the sake of one that failed, so that it
+// must be judged again. If it is such a one itself, it adds its machines to those of the others.
+func (q *queued) wronged(failed map[string]bool) bool {
+	if q.refusal == nil {
+		return false
+	}
+	refusal, _ := errors.AsType[*wire.Error](q.refusal)
+	wronged := refusal != nil && !refusal.Temporary() &&
+		slices.ContainsFunc(q.Machines, func(m wire.Machine) bool { return failed[m.Name] })
+	if q.drafted {
+		for i := range q.Machines {
+			failed[q.Machines[i].Name] = true
 		}
 	}
+	return wronged
 }
 
 // commitBatch commits the declarations that it does not refuse.
@@ -216,7 +259,7 @@ func plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed faile
 		if err == nil {
 			err = draft.DeclareWithin(q.Declaration, q.by.quota(s))
 		}
-		q.refusal = err
+		q.refusal, q.drafted = err, q.drafted || err == nil
 		return err != nil
 	})
 }

@@ -93,6 +93,13 @@ func (k *Keeper) SetState(ctx context.Context, node string, state inventory.Node
 	return k.set(ctx, request{SetState: &inventory.Node{Name: node, State: state}})
 }
 
+// Removed tells whether this node has been taken out of the cluster. That is final.
+func (k *Keeper) Removed() bool {
+	s := k.Current()
+	_, member := s.Node(k.cfg.Name)
+	return !member && k.identity.Load().removedBy(s)
+}
+
 // SpreadRegion begins to move a region to so many cells; see [inventory.Snapshot.SpreadRegion].
 func (k *Keeper) SpreadRegion(ctx context.Context, spread wire.Spread) error {
 	return k.set(ctx, request{Spread: &spread})

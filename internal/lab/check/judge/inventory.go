@@ -137,13 +137,6 @@ func version(e *record.Event) uint64 {
 	return e.Version
 }
 
-// blank reports whether e is a partial answer without any figure. A node that reaches no quorum
-// gives that, about the last inventory that it saw. It is held to the version that it names.
-func blank(e *record.Event) bool {
-	a := e.Answer
-	return a != nil && len(a.Unavailable) > 0 && len(a.Series)+len(a.Sources) == 0
-}
-
 // possible returns the first and last stage in which reply e may find the machine. Stage -1 is undeclared.
 func (m *machine) possible(e *record.Event) (first, last int) {
 	first, last = -1, -1
@@ -151,7 +144,7 @@ func (m *machine) possible(e *record.Event) (first, last int) {
 	for i, s := range m.stages {
 		known := s.accepted != nil && named != 0
 		switch {
-		case s.acked < e.Begin && !blank(e), known && named >= s.accepted.Version:
+		case s.acked < e.Begin, known && named >= s.accepted.Version:
 			first, last = i, i
 		case known && s.tries == 1 && named < s.earliest: // Only a first try tells which version made the change.
 		case s.sent < e.End:
@@ -210,9 +203,7 @@ func (j *judge) checkVersions() {
 			continue
 		}
 		j.count(Inventory, "versions in replies", 1)
-		if ack := newest[i-1]; version(e) < ack.Version && blank(e) {
-			j.count(Inventory, "blank partial answers about an old version", 1)
-		} else if version(e) < ack.Version {
+		if ack := newest[i-1]; version(e) < ack.Version {
 			j.fail(Inventory, e, "names version %d, after line %d was told %d", version(e), ack.Line, ack.Version)
 		}
 	}
