@@ -25,7 +25,7 @@ type agentCmd struct {
 	MaxRunningJobs *float64        `placeholder:"N" help:"The most jobs that can run. Without it, holes have no upper bound."`
 	QueueLength    string          `placeholder:"COMMAND" help:"A bash command that prints the number of waiting jobs."`
 	MaxQueueLength *float64        `placeholder:"N" help:"The most jobs that can wait."`
-	TrustShutdowns bool            `help:"Count the machine as off from a shutdown to the next boot. Only if its disk is never rolled back."`
+	TrustShutdowns bool            `help:"Count the machine as off while it is suspended, and from a shutdown to the next boot. Only if it is never rolled back."`
 }
 
 func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {

@@ -38,7 +38,7 @@ const shortestSecret = 16
 func (c *relayCmd) Run(ctx context.Context, console *Console) error {
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	cfg := relay.Config{MachineLabel: c.MachineLabel, ReplicaLabels: c.ReplicaLabel, Interval: c.Interval, Log: log}
-	cfg.Unnamed, cfg.PassLabels = "unnamed@"+c.Site, c.PassLabel
+	cfg.Unnamed, cfg.PassLabels = c.unnamed(), c.PassLabel
 	labels := map[string]string{}
 	for _, name := range c.PassLabel {
 		labels[name] = "any"

@@ -22,7 +22,7 @@ type Spooling struct {
 	Site      string            `required:"" help:"The site to which the machines belong."`
 	Label     map[string]string `placeholder:"NAME=VALUE" help:"A label for each machine that is declared. May be repeated."`
 	Spool     string            `type:"path" placeholder:"DIR" help:"Folder for unsent readings (default: under $STATE_DIRECTORY, or else ~/.local/state/lacuna)."`
-	SpoolSize string            `default:"1GiB" help:"The most to keep unsent. Beyond it, the oldest readings become a gap."`
+	SpoolSize string            `default:"1GiB" help:"The most to keep unsent. Beyond it, an agent's oldest readings become a gap, and a relay refuses samples."`
 
 	hasTwin func() bool
 }
@@ -57,9 +57,13 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 		return err
 	}
 	defer archive.Close()
+	var unnamed string
+	if role != agentRole {
+		unnamed = f.unnamed()
+	}
 	readings, err := spool.Open(spool.Config{
 		Dir: dir, Limit: int64(size), Site: f.Site, Labels: f.Label, Limits: limits, OwnMachine: role == agentRole, Log: log,
-		HasTwin: f.hasTwin,
+		HasTwin: f.hasTwin, Unnamed: unnamed,
 	})
 	if err != nil {
 		return err
@@ -72,6 +76,9 @@ func (f *Spooling) spoolWhile(ctx context.Context, role string, limits map[strin
 	group.Go(func() error { return produce(ctx, readings) })
 	return group.Wait()
 }
+
+// unnamed returns the machine that stands for a relay's samples whose own is not known.
+func (f *Spooling) unnamed() string { return "unnamed@" + f.Site }
 
 func (f *Spooling) folder(role string) (string, error) {
 	if f.Spool != "" {

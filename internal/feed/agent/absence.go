@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -74,6 +75,8 @@ type jump struct {
 	BootTime int64 `json:"boot_time"`
 	// Next is the first slot that was free.
 	Next int64 `json:"next"`
+	// To is the slot to which it stepped.
+	To int64 `json:"to,omitempty"`
 }
 
 func recall(source *spool.Source) (m memo) {
@@ -100,7 +103,7 @@ func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) 
 	if last.sameBoot(now) {
 		next.Jump = last.Jump
 		if now.bootTime()-last.bootTime() > period {
-			next.Jump = jump{last.bootTime(), source.Next}
+			next.Jump = jump{last.bootTime(), source.Next, source.Tick(t)}
 		}
 	}
 	if t < source.Next {
@@ -108,6 +111,11 @@ func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) 
 		// Any other step back may be the mistake itself: the spool asks the archive about those.
 		if next.Jump == (jump{}) || t < next.Jump.Next || distance(now.bootTime(), next.Jump.BootTime) > period {
 			return false
+		}
+		// The archive may have saved what was not too far ahead for it.
+		wrong := model.Span{From: next.Jump.To, To: min(source.Next, t+client.MaxAhead-2*int64(source.Period))}
+		if next.Jump.To != 0 && !wrong.Empty() {
+			tx.Retract(source, wrong)
 		}
 		tx.Rewind(source, next.Jump.Next, t)
 		next.Jump = jump{}
@@ -134,7 +142,7 @@ func (a *Agent) explain(tx *spool.Tx, source *spool.Source, t int64, last memo, 
 		case suspended <= period/4 && countable:
 			tx.Lose(source, t)
 			return true
-		case suspended > period/4 && awake <= period+2*a.glance().Milliseconds():
+		case a.TrustShutdowns && suspended > period/4 && awake <= period+2*a.glance().Milliseconds():
 			tx.Pause(source, t) // it was awake no longer than between any two readings
 			return true
 		}

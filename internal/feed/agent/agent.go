@@ -27,9 +27,9 @@ type Agent struct {
 	Host       Host
 	Spool      *spool.Spool
 	Log        *slog.Logger
-	// TrustShutdowns makes the time from a shutdown to the next boot a pause, so that answers about it are complete.
-	// It is off, because a disk that was rolled back to the shutdown looks just the same. Turn it on for machines that
-	// never are, nor run from another disk. See journal/true-pauses.md.
+	// TrustShutdowns makes a suspension, and the time from a shutdown to the next boot, a pause, so that answers about
+	// it are complete. It is off, because a machine that was rolled back to there looks just the same. Turn it on for
+	// machines that never are, nor run from another disk. See journal/true-pauses.md.
 	TrustShutdowns bool
 
 	// states holds what the agent remembers of each collector.

@@ -230,13 +230,21 @@ var stories = map[string]func(*machine){
 		m.take(5, "3")
 		m.expect("12###3?")
 	},
-	"a suspension is a pause": func(m *machine) {
+	"a suspension is unknown, since the machine may have been rolled back to it": func(m *machine) {
+		m.take(0, "12")
+		m.suspended += 3 * period
+		m.take(5, "34")
+		m.expect("12???34?")
+	},
+	"a trusted suspension is a pause": func(m *machine) {
+		m.trust()
 		m.take(0, "12")
 		m.suspended += 3 * period
 		m.take(5, "34")
 		m.expect("12...34?")
 	},
 	"a suspension while the agent was away is unknown": func(m *machine) {
+		m.trust()
 		m.take(0, "12")
 		m.suspended += 2 * period
 		m.take(6, "34")
@@ -290,6 +298,7 @@ var stories = map[string]func(*machine){
 		m.expect("123????67?")
 	},
 	"a spool rolled back": func(m *machine) {
+		m.trust()
 		m.take(0, "12")
 		rollBack := m.snapshot()
 		m.take(2, "345")
@@ -309,6 +318,7 @@ var stories = map[string]func(*machine){
 		m.expect("12345????1#3456.7?")
 	},
 	"a spool rolled back past nothing but a gap": func(m *machine) {
+		m.trust()
 		m.saveAndForget("12", "x")
 		m.suspended += 3 * period
 		m.take(5, "34")
@@ -375,6 +385,10 @@ var stories = map[string]func(*machine){
 		m.Drained()
 		m.take(7, "78")
 		m.expect("12?345978?")
+		waittest.Eventually(m.t, "the misdated reading to be retracted", func() bool {
+			at := m.origin + 6*period
+			return feedtest.Held(m.t, m.administrator(), m.t.Name(), "jobs", at, at+period).Missing > 0
+		})
 	},
 	"a first start that is a year ahead": func(m *machine) {
 		m.link.Down.Store(true)

@@ -3,6 +3,8 @@ package agent
 import (
 	"context"
 	"math"
+	"os"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -41,5 +43,24 @@ func TestCollectorsThatHangFail(t *testing.T) {
 	}
 	if len(calls) > 1 {
 		t.Error("a collector that was stuck was called again")
+	}
+}
+
+// The manual's own lines run against a scontrol that fails, or tells of PrivateData.
+func TestTheSlurmRecipesGiveNoZeroThatTheyCannotKnow(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/agent.md")
+	recipes := regexp.MustCompile(`--(?:running-jobs|queue-length) '([^']*squeue[^']*)'`).FindAllSubmatch(manual, -1)
+	if err != nil || len(recipes) != 2 {
+		t.Fatalf("found %d recipes, %v", len(recipes), err)
+	}
+	for scontrol, works := range map[string]bool{
+		"return 1": false, "echo 'PrivateData = jobs'": false, "echo 'PrivateData = none'": true,
+	} {
+		for _, recipe := range recipes {
+			stubs := "scontrol() { " + scontrol + "; }; squeue() { :; }; "
+			if value, err := Command("jobs", stubs+string(recipe[1]), nil).Read(t.Context()); works != (err == nil) {
+				t.Errorf("with %q, got %v, %v", scontrol, value, err)
+			}
+		}
 	}
 }

@@ -11,10 +11,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
@@ -26,7 +27,12 @@ type disk struct {
 	mountPoint, memory string
 	// mounts and fstab name the tables of what is mounted, and of what should be.
 	mounts, fstab string
+	// measuring keeps a reading from the first measurement, which may still hang.
+	measuring sync.Mutex
 }
+
+// firstPatience is how long the start waits for the size of the file system, whose server may be dead.
+const firstPatience = 2 * time.Second
 
 var errUnmounted = errors.New("mount it, or name the folder where the file system to watch is mounted")
 
@@ -43,9 +49,11 @@ func (d *disk) collector() (c Collector, err error) {
 	remembered, _ := os.ReadFile(d.memory) // there is none at the first start
 	d.mountPoint = string(remembered)
 	c = gauge(DiskFree, func(context.Context) (float64, float64, error) { return d.measure() })
-	if _, size, err := d.measure(); err == nil {
-		c.Limits = upTo(new(client.Float(size)))
-	} else if !errors.Is(err, errUnmounted) {
+	ctx, cancel := context.WithTimeout(context.Background(), firstPatience)
+	defer cancel()
+	if _, err := new(state).read(ctx, c); err == nil {
+		c.Limits.Max = c.Capacity()
+	} else if !errors.Is(err, errUnmounted) && !errors.Is(err, context.DeadlineExceeded) {
 		return c, fmt.Errorf("--disk %s: %w: name a folder on the file system to watch", d.path, err)
 	}
 	return c, nil
@@ -53,6 +61,8 @@ func (d *disk) collector() (c Collector, err error) {
 
 // measure returns the bytes that users can still write, and the size of the file system.
 func (d *disk) measure() (free, size float64, err error) {
+	d.measuring.Lock()
+	defer d.measuring.Unlock()
 	var space unix.Statfs_t
 	failure := unix.Statfs(d.path, &space) // first, since it may set off an automount
 	if err := errors.Join(d.checkMount(), failure); err != nil {
@@ -90,11 +100,23 @@ func (d *disk) checkMount() error {
 	return nil
 }
 
-// resolve follows the links in as much of a path as exists.
-func resolve(path string) string {
+// resolve follows the links in a path, also those whose target is gone.
+func resolve(path string) string { return resolveLinks(path, 40) }
+
+// resolveLinks follows up to a number of links that lead nowhere.
+func resolveLinks(path string, most int) string {
 	resolved, err := filepath.EvalSymlinks(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return filepath.Join(resolve(filepath.Dir(path)), filepath.Base(path))
+		folder := resolveLinks(filepath.Dir(path), most)
+		path = filepath.Join(folder, filepath.Base(path))
+		target, err := os.Readlink(path)
+		if err != nil || most == 0 {
+			return path
+		}
+		if !filepath.IsAbs(target) {
+			target = filepath.Join(folder, target)
+		}
+		return resolveLinks(target, most-1)
 	} else if err != nil {
 		return path
 	}

@@ -48,7 +48,9 @@ func gauge(metric string, measure func(context.Context) (free, capacity float64,
 		}
 		return free, err
 	}
-	return Collector{Metric: metric, Limits: upTo(nil), Read: read, Capacity: last.Load}
+	limits := upTo(nil)
+	limits.Measured = true
+	return Collector{Metric: metric, Limits: limits, Read: read, Capacity: last.Load}
 }
 
 // Processors returns the collectors of free CPUs and of load.
@@ -72,7 +74,7 @@ func Processors(ctx context.Context, period time.Duration) ([]Collector, error) 
 		idle, err := idleCPUs(before, after)
 		return idle, float64(len(after)), err
 	})
-	free.Limits = upTo(new(client.Float(len(online))))
+	free.Limits.Max = new(client.Float(len(online)))
 	return []Collector{free, {Metric: Load, Limits: upTo(nil), Read: func(ctx context.Context) (float64, error) {
 		average, err := load.AvgWithContext(ctx)
 		if err != nil {

@@ -67,6 +67,14 @@ func TestDiskIsAGapWhileItsFileSystemIsAway(t *testing.T) {
 	expect("mounted", running, false)
 	write("mounts", root)
 	expect("unmounted", running, true)
+	if err := os.Remove(point); err != nil {
+		t.Fatal(err)
+	}
+	expect("with the link's target gone", running, true)
+	if err := os.Mkdir(point, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	expect("with the target made again beneath", running, true)
 	restarted, _ := start(point + "/jobs")
 	expect("after a restart", restarted, true)
 	write("memory", "")
@@ -83,6 +91,24 @@ func TestDiskIsAGapWhileItsFileSystemIsAway(t *testing.T) {
 	if _, err := start(dir + "/mistyped"); err == nil {
 		t.Error("a folder that is nowhere was taken")
 	}
+}
+
+// A pipe that nobody writes to, as the table of mounts, stands for a file system whose server is dead.
+func TestADiskThatHangsDoesNotHoldUpTheStart(t *testing.T) {
+	dir := t.TempDir()
+	d := &disk{path: dir, memory: dir + "/memory", mounts: dir + "/mounts"}
+	if err := unix.Mkfifo(d.mounts, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c, err := d.collector()
+	if err != nil || c.Limits.Max != nil {
+		t.Errorf("got %+v, %v", c.Limits, err)
+	}
+	if err := os.WriteFile(d.mounts, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	d.measuring.Lock() // the first measurement ends before its folder is removed
+	defer d.measuring.Unlock()
 }
 
 func TestDiskHasTheSizeThatDfShows(t *testing.T) {
@@ -121,7 +147,7 @@ func TestOrphansAreReaped(t *testing.T) {
 }
 
 func TestGoldenMemo(t *testing.T) {
-	want := memo{Moment{1_800_000_000_000, "boot", 9000, 7000}, true, jump{1_700_000_000_000, 1_700_000_030_000}}
+	want := memo{Moment{1_800_000_000_000, "boot", 9000, 7000}, true, jump{1_700_000_000_000, 1_700_000_030_000, 0}}
 	var source spool.Source
 	want.keep(&source)
 	if source.Memo = goldentest.Compare(t, "memo", "1", source.Memo); !reflect.DeepEqual(recall(&source), want) {

@@ -166,6 +166,63 @@ var termStories = map[string]func(*machine){
 		m.link.Down.Store(false)
 		m.expectLevel(4, "4 stored, 4 missing, at least 0.667")
 	},
+	"a limit that is no longer given is lifted": func(m *machine) {
+		m.reconfigure(2, period, func(c *spool.Config) {
+			c.Limits = map[string]spool.Limits{"jobs": {Min: new(client.Float(0))}}
+		})
+		m.take(2, "1")
+		m.Drained()
+		if most := m.terms()[0].Streams["jobs"].Max; most != nil && *most < 1e300 {
+			m.t.Errorf("the limit is %v", *most)
+		}
+	},
+	"a wider limit reaches the present term, though another is planned": func(m *machine) {
+		m.Drained()
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + model.Day), Labels: map[string]string{"rack": "7"}})
+		m.reconfigure(2, period, func(c *spool.Config) { c.Limits = limits(64) })
+		m.take(2, "1")
+		m.Drained()
+		for _, term := range m.terms() {
+			if most := *term.Streams["jobs"].Max; most != 64 {
+				m.t.Errorf("the limit of term %d is %v", term.Term, most)
+			}
+		}
+	},
+	"a limit that an administrator has narrowed stands": func(m *machine) {
+		m.Drained()
+		narrower := map[string]client.Stream{"jobs": {Max: new(client.Float(4))}}
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 2*period), Streams: narrower})
+		for slot := int64(2); slot < 4; slot++ {
+			m.reconfigure(slot, period, noChange)
+			m.take(slot, "1")
+		}
+		if m.Drained(); *m.terms()[1].Streams["jobs"].Max != 4 {
+			m.t.Errorf("the terms are %+v", m.terms())
+		}
+	},
+	"an interval that an earlier feeder left is shortened": func(m *machine) {
+		m.Drained()
+		slower := map[string]client.Stream{"jobs": {Hold: 6 * period, Interval: 4 * period}}
+		m.amend(client.Machine{Term: 2, Since: new(m.origin + 2*period), Streams: slower})
+		m.reconfigure(2, period, noChange)
+		m.take(2, "1")
+		if m.Drained(); m.terms()[1].Streams["jobs"].Interval > period {
+			m.t.Errorf("the terms are %+v", m.terms())
+		}
+	},
+	"a retired machine returns from the first reading that a full spool has dropped": func(m *machine) {
+		m.Drained()
+		m.amend(client.Machine{End: new(m.origin + 2*period)})
+		m.link.Down.Store(true)
+		m.config.Limit = 100
+		m.restart()
+		m.take(4, "111111")
+		m.restart()
+		m.link.Down.Store(false)
+		if term := m.awaitTerm(2); *term.Since != m.origin+4*period {
+			m.t.Errorf("the term begins in slot %d", (*term.Since-m.origin)/period)
+		}
+	},
 	"a retired machine returns": func(m *machine) {
 		m.Drained()
 		m.amend(client.Machine{End: new(m.origin + 2*period)})

@@ -35,6 +35,9 @@ func Period(interval, limit int64) int64 {
 // leaves its source off.
 func Hold(interval int64) int64 { return interval + interval/2 }
 
+// IntervalOf undoes [Hold].
+func IntervalOf(hold int64) int64 { return (2*hold + 1) / 3 }
+
 // Usual returns the usual interval of a source, given some of its steps, which it sorts. That is
 // the most common step. An average or a median would be pulled about by silences and extra rows.
 func Usual(steps []int64) int64 {

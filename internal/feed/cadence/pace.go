@@ -256,6 +256,8 @@ type Follower struct {
 	Last, Repeats int64
 	// Steady is the last step that came often enough to be a pace, or zero.
 	Steady int64
+	// Tentative says that Steady rests on so few steps that they may have been alike by chance.
+	Tentative bool
 }
 
 // Pace returns the step at which readings are due. A source that is steadily faster than its stated
@@ -270,13 +272,19 @@ func (f *Follower) Pace(stated int64) int64 {
 // Hasten sets a faster pace on other evidence than steps. It lasts until a slower one has been steady.
 func (f *Follower) Hasten(pace int64) { *f = Follower{Steady: pace} }
 
-// Observe takes note of the next step.
-func (f *Follower) Observe(step int64) {
+// Observe takes note of the next step, of a source with a stated interval.
+func (f *Follower) Observe(step, stated int64) {
 	if !alike(f.Last, step, 0.05) {
 		f.Repeats = 0
 	}
 	f.Last, f.Repeats = step, min(f.Repeats+1, slowerSteps)
-	if f.Repeats == slowerSteps || f.Repeats >= fasterSteps && (f.Steady == 0 || step < f.Steady) {
-		f.Steady = step
+	switch {
+	case f.Repeats == slowerSteps:
+		f.Steady, f.Tentative = step, false
+	case f.Repeats >= fasterSteps && (f.Steady == 0 || step < f.Steady):
+		// Jitter around the stated interval gives no steps of about half of it.
+		f.Steady, f.Tentative = step, (f.Steady == 0 || f.Tentative) && 20*step > 11*stated && !Silent(step, stated)
+	case f.Tentative && abs(step-(step+f.Steady/2)/f.Steady*f.Steady) > f.Steady*15/100:
+		f.Steady, f.Tentative = 0, false // neither that pace nor a loss at it gives such a step
 	}
 }

@@ -134,7 +134,7 @@ func TestFollower(t *testing.T) {
 		{repeat(2, 100), 300}, {repeat(1, 100), 100}, {repeat(7, 200), 100}, {repeat(1, 200), 200}, {repeat(8, 900), 300},
 	} {
 		for _, step := range c.steps {
-			f.Observe(step)
+			f.Observe(step, 300)
 		}
 		if got := f.Pace(300); got != c.want {
 			t.Errorf("after %v the pace is %d, want %d", c.steps, got, c.want)

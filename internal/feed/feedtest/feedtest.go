@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os/exec"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,12 +32,20 @@ type Link struct {
 	Down atomic.Bool
 	// DropsDeclaration takes the link down once the archive has accepted a declaration, whose reply is lost.
 	DropsDeclaration atomic.Bool
+	host             atomic.Pointer[string]
 }
+
+// Redirect leads the link to another archive, as a restore into a new cluster does.
+func (l *Link) Redirect(url string) { l.host.Store(new(strings.TrimPrefix(url, "http://"))) }
 
 // RoundTrip implements [http.RoundTripper].
 func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
 	if l.Down.Load() {
 		return nil, errors.New("the link is down")
+	}
+	if host := l.host.Load(); host != nil {
+		r = r.Clone(r.Context())
+		r.URL.Host = *host
 	}
 	reply, err := http.DefaultTransport.RoundTrip(r)
 	declared := err == nil && reply.StatusCode == http.StatusOK &&

@@ -1,13 +1,16 @@
 package relay
 
 import (
+	"math"
 	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A sample that lies inside a stretch cannot be stored, since the archive has been told that nothing
 // was taken there. Mostly it is a retry. If it is not, that stretch is wrongly complete: the relay must
 // retract the slot, and stop joining steps that long. So it remembers which times it has taken, and
-// has the archive asked about those that it no longer knows to the millisecond.
+// has the archive asked about a sample that may be one of those: only the archive has the value.
 
 // beat is count samples of one sender, a step apart give or take slack. A punctual sender needs only one.
 type beat struct{ first, step, count, replica, slack int64 }
@@ -67,10 +70,28 @@ func (f *feed) noteTaken(s sample) {
 	f.recent = append(f.recent, beat{first: s.time, count: 1, replica: s.replica})
 }
 
-// wasTaken tells whether a sample, or a twin's of that scrape, is known to have been taken.
-func (f *feed) wasTaken(s sample) bool {
-	return f.twinGave(s) || s.time <= f.forgotten && f.twinWasAhead(s) ||
-		slices.ContainsFunc(f.recent, func(b beat) bool { return b.slack == 0 && b.distance(s.time) == 0 })
+// isTwinsCopy tells whether another sender has given the scrape of a sample.
+func (f *feed) isTwinsCopy(s sample) bool {
+	return !f.isAmongOwn(s) && (f.twinGave(s) || s.time <= f.forgotten && f.twinWasAhead(s))
+}
+
+// isAmongOwn tells whether the samples that were taken next to one, on both sides, are from its own sender. It is
+// then no twin's copy, however near a twin has been.
+func (f *feed) isAmongOwn(s sample) bool {
+	before, after := sample{time: f.forgotten}, sample{time: model.Forever}
+	for _, b := range f.recent {
+		if b.first <= s.time {
+			if t := min(b.last(), s.time-(s.time-b.first)%max(b.step, 1)); t > before.time {
+				before = sample{time: t, replica: b.replica}
+			}
+		}
+		if s.time <= b.last() {
+			if t := max(b.first, s.time+(b.last()-s.time)%max(b.step, 1)); t < after.time {
+				after = sample{time: t, replica: b.replica}
+			}
+		}
+	}
+	return before.replica == s.replica && after.replica == s.replica
 }
 
 func (f *feed) mayHaveBeenTaken(s sample) bool {
@@ -99,12 +120,14 @@ func (f *feed) isAmongBeats(t int64) bool {
 
 // meetInside deals with a sample that lies inside a stretch.
 func (f *feed) meetInside(s sample) {
-	if f.wasTaken(s) {
+	if f.isTwinsCopy(s) {
 		f.count(old)
 		return
 	}
 	if f.mayHaveBeenTaken(s) {
-		f.tx.Inquire(f.source, s.time)
+		if !math.IsNaN(s.value) { // which is no reading, and contradicts none
+			f.tx.Inquire(f.source, s.time, s.value)
+		}
 		f.count(old)
 		return
 	}

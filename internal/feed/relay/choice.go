@@ -12,6 +12,8 @@ import (
 type choice struct {
 	// owner is the series that feeds the source, from the time since on; or zero.
 	owner, since int64
+	// ownerTarget is what the sender scrapes for the owner.
+	ownerTarget int64
 	// until is the time of the last sample of the owner, or of any rival of the candidate.
 	until int64
 	// contested is set once series have overlapped. There is then no owner, until only one is left.
@@ -43,11 +45,20 @@ func (f *feed) choose() {
 	if f.now-f.strayArrived > f.patience(succession) {
 		f.drop(&f.strays)
 	}
-	// A marker is of no use once the stretches around it are forgotten.
-	f.markers = slices.DeleteFunc(f.markers,
-		func(m sample) bool { return f.now-int64(m.value) > stretchLife.Milliseconds() })
+	for _, r := range f.reports {
+		if r.target == f.ownerTarget && f.owner != 0 {
+			f.noteMarker(sample{time: r.time, series: f.owner, replica: r.replica})
+		}
+	}
+	for _, s := range f.unusable { // nothing tells when such a series has its samples
+		isOther := func(other sample) bool { return other.series != s.series && !other.isStale() }
+		if f.contested || f.owner != 0 && f.owner != s.series || slices.ContainsFunc(f.samples, isOther) {
+			f.contest()
+		}
+	}
 	for i, s := range f.samples {
 		if s.isStale() {
+			f.count(stale)
 			f.noteMarker(s)
 		} else {
 			later := f.samples[i+1:]
@@ -69,7 +80,18 @@ func (f *feed) choose() {
 	})
 }
 
-func (f *feed) patience(least time.Duration) int64 { return max(least.Milliseconds(), 4*f.interval) }
+func (f *feed) patience(least time.Duration) int64 { return patienceAt(f.interval, least) }
+
+func patienceAt(interval int64, least time.Duration) int64 {
+	return max(least.Milliseconds(), 4*interval)
+}
+
+// contest leaves the source without an owner, because it has several series.
+func (f *feed) contest() {
+	f.drop(&f.held)
+	f.drop(&f.strays)
+	f.owner, f.contested = 0, true
+}
 
 // offer deals with a sample, given those that follow it in the delivery.
 func (f *feed) offer(s sample, later []sample) {
@@ -81,9 +103,7 @@ func (f *feed) offer(s sample, later []sample) {
 	// One request comes from one sender, so a label that it varies within a scrape is no replica's.
 	case next.time == s.time && (next.series != s.series || next.replica != s.replica && next.value != s.value),
 		f.overlaps(s):
-		f.drop(&f.held)
-		f.drop(&f.strays)
-		f.owner, f.contested = 0, true
+		f.contest()
 	case f.owner == 0 && !f.contested:
 		f.owner, f.since = s.series, s.time
 	}
@@ -92,7 +112,7 @@ func (f *feed) offer(s sample, later []sample) {
 	}
 	switch {
 	case s.series == f.owner:
-		f.since, f.until, f.alone = min(f.since, s.time), max(f.until, s.time), 0
+		f.since, f.until, f.alone, f.ownerTarget = min(f.since, s.time), max(f.until, s.time), 0, s.target
 		if len(f.held) > 0 && f.held[0].time < s.time { // the labels have changed back
 			f.makeStrays(f.held)
 			f.held = nil
@@ -126,8 +146,10 @@ func (f *feed) overlaps(s sample) bool {
 // noteMarker takes a stale marker, by which the sender says that a series had no sample in a scrape.
 // Its value becomes the time of its arrival.
 func (f *feed) noteMarker(marker sample) {
-	f.count(stale)
-	marker.value = float64(f.now)
+	if marker.series == f.owner && f.since < marker.time {
+		f.missIfJoined(marker)
+	}
+	marker.value, marker.target = float64(f.now), 0
 	f.markers = append(f.markers[max(len(f.markers)+1-maxMarkers, 0):], marker)
 }
 
@@ -161,6 +183,7 @@ func (f *feed) hold(s sample) {
 	}
 	at, _ := slices.BinarySearchFunc(f.held, s.time+1, func(held sample, t int64) int { return cmp.Compare(held.time, t) })
 	f.held = slices.Insert(f.held, at, s)
+	f.tx.Ran(f.source, instant(s.time))
 	f.alone, f.candidateHeard = f.alone+f.listened(f.candidateHeard), f.now
 	if f.alone >= f.patience(succession) {
 		f.promote()
@@ -171,6 +194,7 @@ func (f *feed) makeStrays(samples []sample) {
 	for _, s := range samples {
 		if len(f.strays) < maxHeld {
 			f.strays, f.strayArrived = append(f.strays, s), f.now
+			f.tx.Ran(f.source, instant(s.time))
 		} else {
 			f.lose(s, severalSeries)
 		}

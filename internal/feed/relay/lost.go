@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
@@ -45,16 +44,34 @@ func (f *feed) isSettled(t int64) bool {
 // lose leaves a sample out, and sees to it that its time counts as unknown.
 func (f *feed) lose(s sample, format string, args ...any) {
 	f.refuse(format, append([]any{f.rule.Name, f.machine}, args...)...)
-	slot := model.Span{From: f.slot(s.time), To: f.slot(s.time) + f.period}
-	if f.isSettled(s.time) {
+	f.tx.Ran(f.source, instant(s.time))
+	f.miss(s.time)
+}
+
+// missFailedScrapes keeps two samples of a series from being joined over a scrape that their sender says has failed.
+func (f *feed) missFailedScrapes(s sample, from, to int64) {
+	for _, m := range f.markers {
+		if m.series == s.series && m.replica == s.replica && from < m.time && m.time < to && f.joins(from, to) {
+			f.miss(m.time)
+		}
+	}
+}
+
+// missIfJoined is missFailedScrapes for a marker that comes after both samples.
+func (f *feed) missIfJoined(marker sample) {
+	if f.covers(marker.time, 0) && f.isAmongOwn(marker) && !f.mayHaveBeenTaken(marker) {
+		f.miss(marker.time)
+	}
+}
+
+// miss sees to it that the slot of time t counts as unknown.
+func (f *feed) miss(t int64) {
+	slot := model.Span{From: f.slot(t), To: f.slot(t) + f.period}
+	if f.isSettled(t) {
 		f.tx.Retract(f.source, slot)
 		return
 	}
-	_, left, right := f.around(s.time)
-	if left == nil && right != nil && (f.source.Start == 0 || s.time < f.source.Start) {
-		// An epoch with no reading makes the source reach back that far.
-		f.tx.Put(f.source, slot.From, 0, slot.From, math.NaN())
-	}
+	_, left, _ := f.around(t)
 	// Scrapes that are lost in a row take one span.
 	if n := len(f.lost); n > 0 {
 		last := f.lost[n-1]

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -26,7 +27,7 @@ type memo struct {
 
 // A memo is varints, in the order of [memo.code]. The first is minus the version. In version 1 it was
 // a time, and so not negative.
-const memoVersion = 2
+const memoVersion = 3
 
 func (m *memo) code(c *coder) {
 	c.ints(&m.period, &m.newest, &m.newestReplica, &m.pace.Last, &m.pace.Repeats, &m.pace.Steady)
@@ -44,7 +45,14 @@ func (m *memo) code(c *coder) {
 	}
 	c.ints(&m.membersHeard, &m.membersChanged)
 	codeList(c, &m.members, func(s *member) {
-		c.ints(&s.series, &s.first, &s.last, &s.awayFrom, &s.awayTo, &s.unheard, &s.lateFrom, &s.lateTo)
+		if c.ints(&s.series, &s.first, &s.last); c.version > 2 {
+			c.ints(&s.target, &s.upUntil, &s.down.From, &s.down.To)
+			codeList(c, &s.absences, c.span)
+		} else {
+			s.absences = make([]model.Span, 1)
+			c.span(&s.absences[0])
+		}
+		c.ints(&s.unheard, &s.lateFrom, &s.lateTo)
 	})
 	codeList(c, &m.scrapes, func(s *scrape) {
 		c.ints(&s.time, &s.replica, &s.arrived)
@@ -53,12 +61,33 @@ func (m *memo) code(c *coder) {
 	})
 	c.ints(&m.clash, &m.forgotten, &m.forgottenReplica, &m.forgottenOfOthers)
 	c.flags(&m.keepsClashing)
-	codeList(c, &m.lost, func(s *model.Span) { c.ints(&s.From, &s.To) })
+	codeList(c, &m.lost, c.span)
 	codeList(c, &m.recent, func(b *beat) { c.ints(&b.first, &b.step, &b.count, &b.replica, &b.slack) })
+	if c.version > 2 {
+		c.ints(&m.ownerTarget, &m.founded, &m.founders)
+		c.span(&m.mixed)
+		c.flags(&m.pace.Tentative)
+	}
+}
+
+// wakeAt returns when the source next has something to do without a delivery, or zero.
+func (m *memo) wakeAt(now, interval int64) (wake int64) {
+	if len(m.strays) > 0 {
+		wake = m.strayArrived + patienceAt(interval, succession) + 1
+	}
+	soundFrom := m.soundFrom()
+	for _, s := range m.scrapes {
+		// Until the archive has answered, it is not known whether a sum from before soundFrom can be stored.
+		if settled := s.arrived + settling.Milliseconds(); settled > now || s.time < soundFrom {
+			settled = max(settled, now+1)
+			wake = min(cmp.Or(wake, settled), settled)
+		}
+	}
+	return wake
 }
 
 func (m *memo) bytes() []byte {
-	c := &coder{b: binary.AppendVarint(make([]byte, 0, 128), -memoVersion)}
+	c := &coder{b: binary.AppendVarint(make([]byte, 0, 128), -memoVersion), version: memoVersion}
 	m.code(c)
 	return c.b
 }
@@ -69,7 +98,8 @@ func loadMemo(source *spool.Source) (m memo) {
 	c := &coder{b: source.Memo, reading: true}
 	var first int64
 	switch c.ints(&first); {
-	case first == -memoVersion:
+	case first == -memoVersion, first == -2:
+		c.version = -first
 		m.code(c)
 	case first > 0:
 		var labels, unbroken, contested int64
@@ -91,6 +121,7 @@ func loadMemo(source *spool.Source) (m memo) {
 // coder writes fields, or reads them back.
 type coder struct {
 	b               []byte
+	version         int64
 	reading, failed bool
 }
 
@@ -105,6 +136,8 @@ func (c *coder) ints(fields ...*int64) {
 		c.b, c.failed = c.b[max(size, 0):], c.failed || size <= 0
 	}
 }
+
+func (c *coder) span(s *model.Span) { c.ints(&s.From, &s.To) }
 
 func (c *coder) flags(fields ...*bool) {
 	for _, field := range fields {

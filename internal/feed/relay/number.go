@@ -49,14 +49,15 @@ type feed struct {
 	source *spool.Source
 }
 
-// spoolDelivery takes a delivery into the spool, and tells whether sums are left waiting.
-func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (waiting bool) {
+// spoolDelivery takes a delivery into the spool. It returns when the source next has something to do, even without
+// a delivery, or zero.
+func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
 	period := client.Duration(periodFor(r.interval))
 	source, err := tx.Source(d.machine, d.rule.As, period)
 	if err != nil {
 		r.reject(len(d.samples), "%w: relay fewer metrics, or share the machines among several relays. "+
 			"Totals are incomplete until the machine %s is retired", err, r.Unnamed)
-		d = &delivery{key: key{r.Unnamed, d.rule}, due: d.begins(r.now)}
+		d = d.withoutSamples(r.Unnamed)
 		source = tx.SourceBeyondLimit(d.machine, d.rule.As, period)
 	}
 	r.passLabels(d.machine, source)
@@ -73,7 +74,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (waiting bool) {
 		f.choose()
 	}
 	f.close()
-	return f.waitsForTime()
+	return f.wakeAt(r.now, r.interval)
 }
 
 // open brings the memo into line with what the spool has learnt since it was written.
@@ -86,6 +87,9 @@ func (f *feed) open() {
 		}
 	}
 	f.period = period
+	// A marker is of no use once the stretches around it are forgotten.
+	f.markers = slices.DeleteFunc(f.markers,
+		func(m sample) bool { return f.now-int64(m.value) > stretchLife.Milliseconds() })
 	// These were stamped by a clock that has been put right since.
 	if !f.isPlausible(f.newest) {
 		f.newest, f.clash = 0, 0
@@ -107,12 +111,18 @@ func (f *feed) close() {
 		f.source.Epoch, f.source.Seq, f.source.Next, f.source.Broken = newest.epoch, newest.seq, newest.next, false
 	} else {
 		// An epoch with no reading has the source declared, as one tail.
-		if due := f.begins(0); due != 0 {
+		if due := f.begins(); due != 0 {
 			f.tx.Restart(f.source, due)
 		}
-		if f.due != 0 { // or the spool would take it for idle
+		if !f.ran.Empty() || f.downSince != 0 { // or the spool would take it for idle
 			f.tx.Restart(f.source, f.now)
 		}
+	}
+	if !f.ran.Empty() {
+		f.tx.Ran(f.source, f.ran)
+	}
+	if f.downSince != 0 {
+		f.tx.Due(f.source, f.downSince)
 	}
 	f.tx.Quicken(f.source, client.Duration(f.pace.Pace(f.interval)))
 	f.source.Memo = f.bytes()
@@ -162,6 +172,9 @@ func (f *feed) put(s sample, crowded bool) {
 	f.cross(left, s.time)
 	pace, slot := f.pace.Pace(f.interval), f.slot(s.time)
 	switch {
+	case f.covers(s.time, 0) && f.isAmongOwn(s):
+		f.meetInside(s)
+		return
 	case left != nil && left.replica != s.replica && (s.time-left.last <= pace/2 || s.time < left.next),
 		right != nil && right.replica != s.replica && right.first-s.time <= pace/2,
 		f.twinGave(s) && f.isSettled(s.time):
@@ -183,6 +196,12 @@ func (f *feed) put(s sample, crowded bool) {
 			f.source.Period,
 		)
 		return
+	}
+	if left != nil && left.replica == s.replica {
+		f.missFailedScrapes(s, left.last, s.time)
+	}
+	if right != nil && right.replica == s.replica {
+		f.missFailedScrapes(s, s.time, right.first)
 	}
 	this := left
 	if left == nil || !f.joins(left.last, s.time) {
@@ -223,7 +242,7 @@ func (f *feed) follow(s sample) (step int64) {
 	}
 	if f.newest != 0 && s.replica == f.newestReplica {
 		step = s.time - f.newest
-		f.pace.Observe(step)
+		f.pace.Observe(step, f.interval)
 	}
 	if f.newest, f.newestReplica = s.time, s.replica; cadence.Silent(f.pace.Steady, f.interval) {
 		f.slowPace = client.Duration(f.pace.Steady)
@@ -246,6 +265,7 @@ func (f *feed) extend(this *stretch, s sample) {
 		this.seq++
 		f.mark(this, slot+f.period)
 		f.tx.GiveUp(f.source, this.epoch, slot+f.period)
+		f.tx.Ran(f.source, instant(s.time))
 	} else {
 		this.seq, this.next = this.seq+1, slot+f.period
 		f.tx.Put(f.source, this.epoch, this.seq, s.time, s.value)

@@ -27,6 +27,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
@@ -73,9 +74,12 @@ type Relay struct {
 	labels      map[string]*machineLabels
 	// warnings holds a [rate.Sometimes] for each kind of warning.
 	warnings sync.Map
-	// settling holds the interval of each source with a sum that waits only for time to pass.
-	settling sync.Map
+	// alarms holds an [alarm] for each source that has something to do once some time has passed.
+	alarms sync.Map
 }
+
+// alarm is when to look at a source again, and the interval of its sender.
+type alarm struct{ at, interval int64 }
 
 // New returns a relay. Call [Relay.Run] while it serves.
 func New(cfg Config) *Relay {
@@ -111,11 +115,26 @@ func New(cfg Config) *Relay {
 			ConstLabels: prometheus.Labels{"metric": rule.As},
 		}, func() float64 { return float64(one(r.watch.isUnmatched(rule))) }))
 	}
+	if cfg.Spool != nil {
+		cfg.Spool.Each(r.resume)
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+WritePath, r.write)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	r.Handler = r.guard(mux)
 	return r
+}
+
+// resume takes up a source of the spool, with the sums and strays that it holds.
+func (r *Relay) resume(machine string, source *spool.Source) {
+	i := slices.IndexFunc(r.Rules, func(rule Rule) bool { return rule.As == source.Metric })
+	if i < 0 {
+		return
+	}
+	k, m := key{machine, &r.Rules[i]}, loadMemo(source)
+	if r.targets.noteFed(k); len(m.scrapes)+len(m.strays) > 0 {
+		r.alarms.Store(k, alarm{interval: cadence.IntervalOf(int64(source.Interval))})
+	}
 }
 
 // Run does what must be done even if no request comes, until ctx ends.
@@ -125,17 +144,20 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 }
 
-// tick numbers the sums that have settled, and warns of rules that match nothing.
+// tick looks at the sources whose time has come, and warns of rules that match nothing.
 func (r *Relay) tick() {
 	now := r.Now().UnixMilli()
 	byInterval := map[int64][]*delivery{}
-	for source, interval := range r.settling.Range {
-		byInterval[interval.(int64)] = append(byInterval[interval.(int64)], &delivery{key: source.(key)})
+	for source, set := range r.alarms.Range {
+		// No alarm is set further ahead than this, unless the clock has been put back since.
+		if a := set.(alarm); a.at <= now || a.at > now+2*patienceAt(a.interval, succession) {
+			byInterval[a.interval] = append(byInterval[a.interval], &delivery{key: source.(key)})
+		}
 	}
 	for interval, deliveries := range byInterval {
 		req := &request{Relay: r, now: now, interval: interval, deliveries: deliveries}
 		if err := req.store(); err != nil {
-			r.warn("spool", "sums wait, because the spool cannot be written", "error", err)
+			r.warn("spool", "sums wait, because the spool takes nothing", "error", err)
 		}
 	}
 	r.watch.warn(r.Log, now, int64(r.Interval))
@@ -220,17 +242,21 @@ func (r *Relay) receive(w http.ResponseWriter, req *http.Request) (status int, e
 
 // store makes the deliveries durable, and reports what became of their samples.
 func (r *request) store() error {
-	err := r.Spool.Update(func(tx *spool.Tx) {
+	var cleared []key
+	err := r.Spool.Offer(func(tx *spool.Tx) {
 		for _, d := range r.deliveries {
-			if r.spoolDelivery(tx, d) {
-				r.settling.Store(d.key, r.interval)
-			} else if d.rule.Sum {
-				r.settling.Delete(d.key)
+			if at := r.spoolDelivery(tx, d); at != 0 {
+				r.alarms.Store(d.key, alarm{at, r.interval})
+			} else if _, had := r.alarms.LoadAndDelete(d.key); had {
+				cleared = append(cleared, d.key)
 			}
 		}
 		r.applyOtherSightings()
 	})
-	if err != nil {
+	if err != nil && len(r.deliveries) > 0 {
+		for _, k := range cleared { // what they waited with is back
+			r.alarms.Store(k, alarm{interval: r.interval})
+		}
 		return err
 	}
 	if r.slowPace > 0 {

@@ -37,6 +37,7 @@ type site struct {
 	cluster *nodetest.Cluster
 	link    feedtest.Link
 	dir     string
+	spool   spool.Config
 	handler *Relay
 	origin  int64
 	// rule is the text of --metric, and ahead how far the relay's clock is.
@@ -45,7 +46,8 @@ type site struct {
 }
 
 func (s *site) start() {
-	s.Forwarder = feedtest.Forward(s.t, spool.Config{Dir: s.dir}, s.link.Client(s.t, s.cluster.URLs()))
+	s.spool.Dir = s.dir
+	s.Forwarder = feedtest.Forward(s.t, s.spool, s.link.Client(s.t, s.cluster.URLs()))
 	cfg := config(s.t, s.Spool)
 	cfg.Now = func() time.Time { return time.Now().Add(s.ahead) }
 	if s.rule != "" {
@@ -387,6 +389,9 @@ func TestStories(t *testing.T) {
 	maps.Copy(all, storiesOfSeveralSeries)
 	maps.Copy(all, storiesOfUnstoredSamples)
 	maps.Copy(all, randomStories)
+	maps.Copy(all, storiesOfDoubt)
+	maps.Copy(all, storiesOfSums)
+	maps.Copy(all, storiesOfLives)
 	for name, story := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/zeebo/xxh3"
 
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -27,7 +28,12 @@ type sample struct {
 	// series is a hash of the labels that came with it, and replica of what tells its sender from
 	// another that scrapes the same targets. series is never zero.
 	series, replica int64
+	// target is a hash of the labels that name what was scraped. It is not stored.
+	target int64
 }
+
+// instant returns the span of one millisecond.
+func instant(t int64) model.Span { return model.Span{From: t, To: t + 1} }
 
 func (s sample) isStale() bool { return value.IsStaleNaN(s.value) }
 
@@ -36,16 +42,44 @@ type delivery struct {
 	key
 	// samples are by time. Of one time, stale markers come first.
 	samples []sample
-	// due is a time from which the source must exist, though it may have no sample; or zero.
-	due int64
+	// unusable has one sample for each series that gave something other than a number with a usable time.
+	unusable []sample
+	// reports tell of the targets that may feed the source.
+	reports []report
+	// ran is time in which the machine ran, though it has no sample to show for that.
+	ran model.Span
+	// downSince is when a target that would feed the source was first found down, if it has never been up.
+	downSince int64
 }
 
-// begins returns the time from which the source must exist, or some other if the delivery says nothing of that.
-func (d *delivery) begins(otherwise int64) int64 {
-	if i := slices.IndexFunc(d.samples, func(s sample) bool { return !s.isStale() }); i >= 0 {
-		return min(cmp.Or(d.due, d.samples[i].time), d.samples[i].time)
+func (d *delivery) noteRan(ran model.Span) {
+	if !d.ran.Empty() {
+		ran = model.Span{From: min(ran.From, d.ran.From), To: max(ran.To, d.ran.To)}
 	}
-	return cmp.Or(d.due, otherwise)
+	d.ran = ran
+}
+
+// begins returns the time from which the source must exist, or zero if the delivery says nothing of that.
+func (d *delivery) begins() int64 {
+	times := []int64{d.ran.From, d.downSince}
+	if i := slices.IndexFunc(d.samples, func(s sample) bool { return !s.isStale() }); i >= 0 {
+		times = append(times, d.samples[i].time)
+	}
+	if times = slices.DeleteFunc(times, func(t int64) bool { return t == 0 }); len(times) == 0 {
+		return 0
+	}
+	return slices.Min(times)
+}
+
+// withoutSamples returns a delivery for another machine, which says only when this one ran.
+func (d *delivery) withoutSamples(machine string) *delivery {
+	other := &delivery{key: key{machine, d.rule}, ran: d.ran, downSince: d.downSince}
+	for _, s := range d.samples {
+		if !s.isStale() {
+			other.noteRan(instant(s.time))
+		}
+	}
+	return other
 }
 
 const (
@@ -103,21 +137,35 @@ func (r *request) read(message []byte, decode decoder) error {
 			reports = append(reports, r.reportsIn(s)...)
 		}
 	})
-	// Targets that are up go first, since they show what the others of their job would give.
-	slices.SortStableFunc(reports, func(a, b report) int { return cmp.Compare(one(b.up), one(a.up)) })
-	for _, report := range reports {
-		rules, since := r.targets.expected(report, r.interval)
-		for _, rule := range rules {
-			d := r.deliveryFor(key{report.machine, rule})
-			d.due = cmp.Or(d.due, since)
-		}
-	}
+	r.deliverReports(reports)
 	for _, d := range r.deliveries {
 		slices.SortStableFunc(d.samples, func(a, b sample) int {
 			return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(one(b.isStale()), one(a.isStale())))
 		})
 	}
 	return err
+}
+
+// deliverReports gives what the sender says of its targets to the sources on which that bears.
+func (r *request) deliverReports(reports []report) {
+	// Targets that are up go first, since they show what the others of their job would give.
+	slices.SortStableFunc(reports, func(a, b report) int { return cmp.Compare(one(b.up), one(a.up)) })
+	for _, report := range reports {
+		for _, rule := range report.rules {
+			if k := (key{report.machine, rule}); (rule.Sum || report.failed()) && r.targets.feeds(k) {
+				d := r.deliveryFor(k)
+				d.reports = append(d.reports, report)
+			}
+		}
+		if report.gone {
+			continue
+		}
+		rules, since := r.targets.expected(report, r.interval)
+		for _, rule := range rules {
+			d := r.deliveryFor(key{report.machine, rule})
+			d.downSince = min(cmp.Or(d.downSince, since), since)
+		}
+	}
 }
 
 func one(set bool) int64 {
@@ -137,29 +185,39 @@ func (r *request) take(s *sent, rule *Rule) {
 	}
 	r.targets.gives(machine, s.labels.get("job"), rule)
 	d := r.deliveryFor(key{machine, rule})
-	series, replica := uint64(0), xxh3.HashString(r.sender)
-	for _, label := range s.labels {
-		hash := xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name))
-		if r.isReplicaLabel(label.Name) {
-			replica += hash
-		} else {
-			series += hash
-		}
-	}
-	// A machine whose samples are all unusable must still show as a hole.
-	if s.histograms > 0 {
+	one, unusable := r.identify(s.labels), s.histograms > 0
+	if unusable {
 		r.reject(s.histograms, "%s is a histogram: relay a recording rule that makes one number of it", rule.Name)
-		d.due = r.now
 	}
 	for _, given := range s.samples {
 		if r.isPlausible(given.Timestamp) {
-			d.samples = append(d.samples, sample{given.Timestamp, given.Value, int64(series | 1), int64(replica)})
+			one.time, one.value = given.Timestamp, given.Value
+			d.samples = append(d.samples, one)
 			continue
 		}
 		r.reject(1, "%s of %s has the time %d: send Unix milliseconds, at most %v ahead of the relay's clock",
 			rule.Name, machine, given.Timestamp, futureSlack)
-		d.due = r.now
+		unusable = unusable || isReal(given)
 	}
+	if unusable { // its machine must still show as a hole
+		d.unusable = append(d.unusable, one)
+		d.noteRan(instant(r.now))
+	}
+}
+
+// identify returns a sample that has only the hashes of some labels.
+func (r *request) identify(labels labelSet) sample {
+	var series, target uint64
+	replica := xxh3.HashString(r.sender)
+	for _, label := range labels {
+		hash := xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name))
+		if r.isReplicaLabel(label.Name) {
+			replica += hash
+		} else if series += hash; label.Name == "job" || label.Name == "instance" {
+			target += hash
+		}
+	}
+	return sample{series: int64(series | 1), replica: int64(replica), target: int64(target | 1)}
 }
 
 // takeUnnamed leaves a hole for a series whose machine is not known.
@@ -167,15 +225,16 @@ func (r *request) takeUnnamed(s *sent, rule *Rule, why error) {
 	r.reject(len(s.samples)+s.histograms, "%s: its label %s must name the machine (see --machine-label): %w. "+
 		"Totals are incomplete until that is mended, or a selector leaves it out, and the machine %s is retired",
 		rule.Name, r.MachineLabel, why, r.Unnamed)
-	due := r.now
-	for _, given := range s.samples {
-		if r.isPlausible(given.Timestamp) {
-			due = min(due, given.Timestamp)
-		}
+	note := func(t int64) { r.deliveryFor(key{r.Unnamed, rule}).noteRan(instant(t)) }
+	if s.histograms > 0 {
+		note(r.now)
 	}
-	if s.histograms > 0 || slices.ContainsFunc(s.samples, isReal) {
-		d := r.deliveryFor(key{r.Unnamed, rule})
-		d.due = min(cmp.Or(d.due, due), due)
+	for _, given := range s.samples {
+		if isReal(given) && r.isPlausible(given.Timestamp) {
+			note(given.Timestamp)
+		} else if isReal(given) {
+			note(r.now)
+		}
 	}
 }
 
@@ -204,9 +263,13 @@ func (r *request) reportsIn(s *sent) (reports []report) {
 			rules = append(rules, rule)
 		}
 	}
+	id := r.identify(s.labels)
 	for _, given := range s.samples {
-		if (given.Value == 0 || given.Value == 1) && r.isPlausible(given.Timestamp) {
-			reports = append(reports, report{machine, s.labels.get("job"), given.Timestamp, given.Value == 1, rules})
+		if (given.Value == 0 || given.Value == 1 || !isReal(given)) && r.isPlausible(given.Timestamp) {
+			reports = append(reports, report{
+				machine: machine, job: s.labels.get("job"), time: given.Timestamp, target: id.target, replica: id.replica,
+				up: given.Value == 1, gone: !isReal(given), rules: rules,
+			})
 		}
 	}
 	return reports

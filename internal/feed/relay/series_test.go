@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -93,6 +94,7 @@ var storiesOfSeveralSeries = map[string]func(*site){
 		s.send(s.series(3, "11", a))
 		s.Drained()
 		s.send(s.series(0, "99999", b))
+		s.awaitHole(s.origin + 4000)
 		s.expect("???11?")
 		s.expectRetracted("   xx")
 	},
@@ -240,23 +242,27 @@ func TestMemoFormats(t *testing.T) {
 		stretches: []stretch{{1, 2, 3, 4, 5, 6, 7, true}}, period: 8, newest: 9, newestReplica: 10,
 		pace: cadence.Follower{Last: 11, Repeats: 12, Steady: 13},
 		choice: choice{
-			14,
-			15,
-			16,
-			true,
-			[]sample{{17, 18.5, 19, 20}},
-			21,
-			22,
-			[]sample{{1, 2, 3, 4}},
-			23,
-			[]sample{{5, 6, 7, 8}},
+			owner: 14, since: 15, until: 16, contested: true, held: []sample{{17, 18.5, 19, 20, 0}}, alone: 21, candidateHeard: 22,
+			strays: []sample{{1, 2, 3, 4, 0}}, strayArrived: 23, markers: []sample{{5, 6, 7, 8, 0}},
 		},
-		sums: sums{[]member{{25, 26, 27, 28, math.MaxInt64, 29, 42, 43}}, 30, 31,
-			[]scrape{{32, 33, -34.5, []int64{35}, 36}}},
+		sums: sums{
+			members: []member{{
+				series: 25, first: 26, last: 27, absences: []model.Span{{From: 28, To: math.MaxInt64}},
+				unheard: 29, lateFrom: 42, lateTo: 43,
+			}},
+			membersHeard: 30, membersChanged: 31, scrapes: []scrape{{32, 33, -34.5, []int64{35}, 36}},
+		},
 		beats:  beats{[]beat{{37, 38, 39, 40, 44}}, 41, 48, 49},
 		losses: losses{[]model.Span{{From: 46, To: 47}}, 45, true},
 	}
-	stored := goldentest.Compare(t, "memo", "2", full.bytes())
+	second, err := os.ReadFile("testdata/memo-2.golden")
+	if got := loadMemo(&spool.Source{Memo: second}); err != nil || !reflect.DeepEqual(got, full) {
+		t.Errorf("version 2 reads as %+v, %v", got, err)
+	}
+	full.ownerTarget, full.founded, full.founders, full.mixed = 50, 51, 52, model.Span{From: 53, To: 54}
+	full.pace.Tentative, full.members[0].down = true, model.Span{From: 55, To: 56}
+	full.members[0].target, full.members[0].upUntil = 57, 58
+	stored := goldentest.Compare(t, "memo", "3", full.bytes())
 	if got := loadMemo(&spool.Source{Memo: stored}); !reflect.DeepEqual(got, full) {
 		t.Errorf("got %+v", got)
 	}

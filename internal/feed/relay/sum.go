@@ -20,16 +20,10 @@ type sums struct {
 	membersHeard, membersChanged int64
 	// scrapes are the sums that wait, by time.
 	scrapes []scrape
-}
-
-type member struct {
-	series, first, last int64
-	// From a stale marker at awayFrom, the series had no sample before awayTo.
-	awayFrom, awayTo int64
-	// unheard is how long other members have been heard without it.
-	unheard int64
-	// Sums from lateFrom to lateTo may have been stored without the series, which turns out to have had a part.
-	lateFrom, lateTo int64
+	// founded is when the first member joined, by the relay's clock, and founders how many came soon after.
+	founded, founders int64
+	// In mixed, parts were told apart by a label that otherwise tells senders apart.
+	mixed model.Span
 }
 
 type scrape struct {
@@ -48,10 +42,21 @@ const (
 	// without it, as in PromQL.
 	departure              = 5 * time.Minute
 	maxMembers, maxScrapes = 4096, 4096
+	// founding is how long after its first member a sum expects the others that it has had all along.
+	founding = time.Minute
 )
 
-const sumIncomplete = "the sum of %s for %s lacks a series that it had before, and is unknown at that time: " +
-	"the series of a sum must come from one scrape"
+const sumIncomplete = "the sum of %s for %s may lack a series, and is unknown at that time: " +
+	"the series of a sum must come from one scrape, and differ in more than a --replica-label"
+
+// soundFrom returns where the last of the founders begins. Of any scrape before, a relay whose spool is lost may
+// have taken some parts.
+func (s *sums) soundFrom() (t int64) {
+	for i := range min(int(s.founders), len(s.members)) {
+		t = max(t, s.members[i].first)
+	}
+	return t
+}
 
 func (s *scrape) has(member int) bool {
 	return member/64 < len(s.added) && s.added[member/64]&(1<<(member%64)) != 0
@@ -71,11 +76,24 @@ func (f *feed) addUp() {
 	for i, m := range f.members {
 		places[m.series] = i
 	}
+	for _, s := range f.unusable { // it has a part in every sum, and never gives it
+		place, known := places[s.series]
+		if s.time = earliestTime; !known {
+			place = f.join(s)
+			places[s.series] = place
+			f.retractAround(f.newest)
+		}
+		if place >= 0 {
+			f.members[place].unheard = 0
+			f.members[place].comeBack(f.members[place].lastAbsence())
+		}
+	}
+	f.noteMixed()
 	for _, s := range f.samples {
 		place, known := places[s.series]
 		switch {
-		case s.isStale() && known:
-			f.members[place].leave(s.time)
+		case s.isStale() && known && place >= 0:
+			f.members[place].leave(s.time, f.oldestWaiting())
 			fallthrough
 		case s.isStale():
 			f.count(stale)
@@ -91,31 +109,69 @@ func (f *feed) addUp() {
 		}
 		f.add(s, place)
 	}
+	f.heedReports()
 	f.release()
+}
+
+func (f *feed) oldestWaiting() int64 {
+	if len(f.scrapes) == 0 {
+		return model.Forever
+	}
+	return f.scrapes[0].time
+}
+
+// heedReports tells the members what the delivery's reports say of their targets.
+func (f *feed) heedReports() {
+	for _, r := range f.reports {
+		feeds := false
+		for i := range f.members {
+			if m := &f.members[i]; m.series != 0 && m.target == r.target {
+				m.heed(&r)
+				feeds = true
+			}
+		}
+		if feeds && r.failed() {
+			f.noteMarker(sample{time: r.time, replica: r.replica})
+		}
+	}
+}
+
+// noteMixed looks for parts that differ only in a replica label. One request comes from one sender, so they are no
+// twins. In other requests they would pass for twins, so the sums around them are unknown too.
+func (f *feed) noteMixed() {
+	type part struct{ time, series int64 }
+	seen := map[part]sample{}
+	for _, s := range f.samples {
+		other, has := seen[part{s.time, s.series}]
+		if has && other.replica != s.replica && other.value != s.value && !other.isStale() && !s.isStale() {
+			margin := f.patience(departure)
+			around := model.Span{From: s.time - margin, To: s.time + margin}
+			if !f.mixed.Empty() {
+				around = model.Span{From: min(around.From, f.mixed.From), To: max(around.To, f.mixed.To)}
+			}
+			f.mixed = around
+			f.retractAround(s.time)
+		}
+		seen[part{s.time, s.series}] = s
+	}
 }
 
 // isLate tells whether a member's sample belongs to a sum that was stored without waiting for it: the
 // series was not known then, or was taken to be away.
 func (f *feed) isLate(m *member, s sample, known bool) bool {
 	var excused int64 // up to here
-	switch {
+	switch away := m.absenceAt(s.time); {
 	case !known:
 		excused = f.newest
 	case s.time < m.first:
 		excused = min(m.first-1, f.newest)
-	case m.awayFrom <= s.time && s.time < m.awayTo:
-		excused = min(m.awayTo-1, f.newest)
+	case away >= 0:
+		excused = min(m.absences[away].To-1, f.newest)
 	}
 	if s.time <= excused {
-		m.lateFrom, m.lateTo = min(cmp.Or(m.lateFrom, s.time), s.time), max(m.lateTo, excused)
+		m.noteLate(s.time, excused)
 	}
 	return m.lateFrom <= s.time && s.time <= m.lateTo && f.isSettled(s.time)
-}
-
-func (m *member) leave(t int64) {
-	if m.awayFrom, m.awayTo = t, model.Forever; t <= m.last { // the marker came late
-		m.awayTo = t + 1
-	}
 }
 
 // join gives a new member its place. Beyond maxMembers that is -1.
@@ -125,7 +181,16 @@ func (f *feed) join(s sample) int {
 		place, f.members = len(f.members), append(f.members, member{})
 	}
 	if place >= 0 {
-		f.members[place], f.membersChanged = member{series: s.series, first: s.time}, f.now
+		f.members[place], f.membersChanged = member{series: s.series, target: s.target, first: s.time}, f.now
+	}
+	if len(f.members) == 1 && len(f.stretches)+len(f.scrapes) == 0 {
+		f.founded = f.now
+	}
+	if f.now-f.founded < f.patience(founding) && int64(place) == f.founders {
+		f.founders++
+		if len(f.stretches) > 0 && f.stretches[0].first < s.time && !f.source.IsNew() {
+			f.tx.Retract(f.source, model.Span{From: f.stretches[0].first, To: min(f.slot(s.time), f.source.Next)})
+		}
 	}
 	return place
 }
@@ -145,9 +210,8 @@ func (f *feed) add(s sample, place int) {
 		return
 	}
 	m := &f.members[place]
-	if m.first, m.last, m.unheard = min(m.first, s.time), max(m.last, s.time), 0; m.awayFrom <= s.time {
-		m.awayTo = min(m.awayTo, s.time)
-	}
+	m.first, m.last, m.target, m.unheard = min(m.first, s.time), max(m.last, s.time), s.target, 0
+	m.comeBack(s.time)
 	if sum.has(place) {
 		f.count(old)
 		return
@@ -162,18 +226,47 @@ func (f *feed) add(s sample, place int) {
 
 // isWhole tells whether a sum has a part from every member that had one then.
 func (f *feed) isWhole(s *scrape) bool {
-	for i, m := range f.members {
+	if s.time < f.soundFrom() && !f.source.IsNew() || f.mixed.From <= s.time && s.time < f.mixed.To {
+		return false
+	}
+	var scraped, failed []int64
+	for i := range f.members {
+		m := &f.members[i]
 		if m.series == 0 || s.has(i) || s.time < m.first {
 			continue
 		}
-		// Markers for all the series only say that one scrape failed.
-		left := slices.ContainsFunc(f.members,
-			func(other member) bool { return other.series != 0 && other.awayFrom != m.awayFrom })
-		if !left || s.time < m.awayFrom || s.time >= m.awayTo {
+		away := m.absenceAt(s.time)
+		if away < 0 {
+			return false
+		}
+		if scraped == nil {
+			scraped, failed = f.survey(s)
+		}
+		if slices.Contains(failed, m.absences[away].From) {
+			return false
+		}
+		// A marker is also what a failed scrape leaves. An earlier release kept no targets.
+		if _, has := slices.BinarySearch(scraped, m.target); !has && m.target != 0 && !m.wasUp(s.time) {
 			return false
 		}
 	}
 	return true
+}
+
+// survey returns the targets that have a part in a sum, in order. It also returns when those members had left that
+// are back with it, and have given nothing since. Others that left with them are waited for until the next scrape.
+func (f *feed) survey(s *scrape) (targets, left []int64) {
+	targets = []int64{}
+	for i := range f.members {
+		if m := &f.members[i]; s.has(i) {
+			targets = append(targets, m.target)
+			if away := m.absenceAt(s.time - 1); away >= 0 && m.last == s.time {
+				left = append(left, m.absences[away].From)
+			}
+		}
+	}
+	slices.Sort(targets)
+	return slices.Compact(targets), slices.Compact(left)
 }
 
 // release numbers the sums that are whole and settled, and gives up on those that never will be.
@@ -189,6 +282,9 @@ func (f *feed) release() {
 		case whole && (settled(s.arrived) || excess > 0 && settled(f.membersChanged)):
 			f.put(s.sample(), false)
 		case excess <= 0 && (whole || !someDeparted && f.now-s.arrived < 2*patience):
+			if !whole && settled(s.arrived) {
+				f.tx.Ran(f.source, instant(s.time))
+			}
 			return false
 		case !f.covers(s.time, 0): // or else it is a part of a stored sum, sent again
 			f.lose(s.sample(), sumIncomplete)
@@ -199,12 +295,7 @@ func (f *feed) release() {
 	for i, m := range f.members {
 		// Its place is freed only when no sum has its bit.
 		if departed(m) && !slices.ContainsFunc(f.scrapes, func(s scrape) bool { return s.has(i) }) {
-			f.members[i] = member{}
+			f.members[i], f.founders = member{}, 0
 		}
 	}
-}
-
-// waitsForTime tells whether a sum needs only to settle.
-func (f *feed) waitsForTime() bool {
-	return slices.ContainsFunc(f.scrapes, func(s scrape) bool { return f.isWhole(&s) })
 }

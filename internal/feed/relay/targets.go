@@ -9,11 +9,15 @@ import (
 // report is a sample of the metric up, by which a sender tells whether it could scrape a target.
 type report struct {
 	machine, job string
-	time         int64
-	up           bool
+	// target and replica are as in a [sample].
+	time, target, replica int64
+	// gone says that it is a stale marker: the sender no longer has the target.
+	up, gone bool
 	// rules are those whose matchers the target's labels do not rule out.
 	rules []*Rule
 }
+
+func (r *report) failed() bool { return !r.up && !r.gone }
 
 // targets works out which sources a target would feed if it has been down from the start. Without
 // them, a total that lacks the machine would be called complete.
@@ -21,6 +25,8 @@ type targets struct {
 	mu       sync.Mutex
 	jobs     map[string]*job
 	machines map[string]map[string]*target // by machine and job
+	// fed holds the sources that have had a series.
+	fed map[key]bool
 }
 
 type job struct {
@@ -49,11 +55,25 @@ func (t *targets) gives(machine, job string, rule *Rule) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.job(job).gives[rule] = true
+	t.noteFed(key{machine, rule})
 	if job == "" { // a recording rule has dropped the label
 		for name := range t.machines[machine] {
 			t.job(name).gives[rule] = true
 		}
 	}
+}
+
+func (t *targets) noteFed(k key) {
+	if t.fed == nil || len(t.fed) > 2*spool.MaxSources {
+		t.fed = map[key]bool{}
+	}
+	t.fed[k] = true
+}
+
+func (t *targets) feeds(k key) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.fed[k]
 }
 
 // expected takes in a report. If the target has never been up, it returns the rules that others of

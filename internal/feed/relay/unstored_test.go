@@ -142,6 +142,7 @@ var storiesOfUnstoredSamples = map[string]func(*site){
 		s.restart("sum(node_load1)")
 		s.send(s.series(0, "1111", a))
 		s.wait(settling)
+		s.Drained() // so that the source is known to be new
 		s.send(s.series(0, "1111", a))
 		s.send(s.series(1, "5", b))
 		s.send(s.series(2, "5555", b), s.series(4, "11", a))

@@ -18,6 +18,7 @@ func (tx *Tx) Quicken(s *Source, pace client.Duration) {
 		return
 	}
 	if s.Pace = pace; s.Start != 0 {
+		s.quickened = true
 		tx.spool.redeclare(s)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Each write names the archive, and each fact the latest term and the hold under which it was numbered. The archive
@@ -82,17 +83,16 @@ func (s *Spool) enterArchive() {
 
 // noteLostTerms finds the sources that knew a later term of their machine than the archive lists, and has them ask
 // for what it changed. That is saved first, since the listing is about to replace what they knew.
-func (d *declarer) noteLostTerms() error {
+func (d *declarer) noteLostTerms() {
 	var changed []Source
 	for i := range d.copies {
 		if d.recallLostTerm(&d.copies[i]) {
 			changed = append(changed, d.copies[i])
 		}
 	}
-	if len(changed) == 0 {
-		return nil
+	if len(changed) > 0 {
+		d.change(changed, func(source *Source) { d.recallLostTerm(source) })
 	}
-	return d.change(changed, func(source *Source) { d.recallLostTerm(source) })
 }
 
 // recallLostTerm takes a flag for not yet applied if the listing differs from the term that the source knew. Where
@@ -116,7 +116,7 @@ func (d *declarer) recallLostTerm(source *Source) (lost bool) {
 		if source.lostReturn = max(*latest.End, d.expired); source.term == latest.Term+1 {
 			source.lostReturn = max(source.lostReturn, source.since)
 		}
-		source.stranded = earliest(source.stranded, source.lostReturn)
+		source.addRan(model.Span{From: source.lostReturn, To: model.Ceil(source.lostReturn, int64(source.Period)) + 1})
 	}
 	source.wantsTerm = source.wantsTerm || d.runsNow(source)
 	return true

@@ -53,14 +53,14 @@ func (s *Spool) count(entries []entry, sign int) {
 				source.resent += sign
 			}
 			if source.waiting += sign; source.waiting == 0 {
-				source.voids, source.early, source.stranded = nil, 0, 0
+				source.voids, source.early, source.stranded = nil, 0, nil
 				s.noteDrained(source)
 			}
 		}
 	}
 }
 
-// add stores new entries with their sources, and drops the oldest bundles that leave no room for them.
+// add stores new entries with their sources.
 func (s *Spool) add(sources []*Source, entries []entry) error {
 	var edits []edit
 	for part := range slices.Chunk(entries, bundleEntries) {
@@ -72,16 +72,43 @@ func (s *Spool) add(sources []*Source, entries []entry) error {
 	for _, e := range edits {
 		s.bundles, s.nextID = append(s.bundles, e.id), e.id+1
 	}
-	if s.size > s.cfg.Limit {
-		s.makeRoom(s.bundles[:len(s.bundles)-len(edits)])
-	}
 	return nil
 }
 
-// makeRoom drops the first of some bundles while the spool is over its limit. It spares those being sent.
-func (s *Spool) makeRoom(ids []uint64) {
+// dropUnadmitted cuts the entries that await an administrator down to half the spool. They may never leave it
+// otherwise, and would keep out all that could be sent.
+func (s *Spool) dropUnadmitted() {
+	ids, excess := slices.Sorted(maps.Keys(s.unadmitted)), -s.cfg.Limit/2
+	for _, id := range ids {
+		excess += int64(s.log.Size(bundleKey(id))) + bundleOverhead
+	}
+	var oldest []uint64
+	for left := excess; left > 0 && len(ids) > 0; ids = ids[1:] {
+		if stored, err := s.read(ids[0]); err == nil && !s.lent[stored.id] && s.awaitAdministrator(stored.entries) {
+			oldest, left = append(oldest, stored.id), left-stored.size
+		}
+	}
+	if len(oldest) == 0 {
+		return
+	}
+	s.drop(oldest, excess)
+	s.warnFull.Do(func() {
+		s.cfg.Log.Warn("readings that wait for an administrator fill over half the spool, so the oldest are dropped, "+
+			"and stay a hole: see lacuna status, or raise --spool-size", "dropped", s.dropped)
+	})
+}
+
+// awaitAdministrator tells whether all of some entries do.
+func (s *Spool) awaitAdministrator(entries []entry) bool {
+	return !slices.ContainsFunc(entries, func(e entry) bool {
+		source := s.sources[e.source]
+		return source == nil || !source.awaitsAdministrator(e)
+	})
+}
+
+// drop gives up the first of some bundles, until it has freed a number of bytes. It spares those being sent.
+func (s *Spool) drop(ids []uint64, excess int64) {
 	var edits []edit
-	excess := s.size - s.cfg.Limit
 	losers, unanswered := map[*Source]bool{}, map[*Source][]int64{}
 	for _, id := range ids {
 		if excess <= 0 {
@@ -94,7 +121,11 @@ func (s *Spool) makeRoom(ids []uint64) {
 			for _, e := range stored.entries {
 				source := s.sources[e.source]
 				if source == nil {
+					s.noteOrphan(e)
 					continue
+				}
+				if !e.isMark() && !source.isVoid(id, e) && !source.handsOver(e) {
+					s.noteRan(source, source.slotAt(e.time))
 				}
 				if losers[source] = true; e.isInquiry() {
 					unanswered[source] = append(unanswered[source], e.time)
@@ -106,10 +137,6 @@ func (s *Spool) makeRoom(ids []uint64) {
 	}
 	s.retractSlots(unanswered)
 	s.shrink(slices.Collect(maps.Keys(losers)), edits)
-	s.warnFull.Do(func() {
-		s.cfg.Log.Warn("the spool is full, so its oldest readings are dropped and will show as a gap: "+
-			"restore the link or raise --spool-size", "dropped", s.dropped)
-	})
 }
 
 // shrink commits edits that take entries away. If the disk is too full for that, it gives up the
@@ -132,7 +159,7 @@ func (s *Spool) shrink(sources []*Source, edits []edit) {
 // commit writes sources and edits of bundles, durably and at once.
 func (s *Spool) commit(sources []*Source, edits []edit) error {
 	changes := make([]recordlog.Change, 0, len(sources)+len(edits))
-	for _, source := range sources {
+	for _, source := range slices.AppendSeq(slices.Clip(sources), maps.Keys(s.unsaved)) {
 		changes, s.latest = append(changes, sourceChange(source)), max(s.latest, source.Next)
 	}
 	var added int64
@@ -144,10 +171,15 @@ func (s *Spool) commit(sources []*Source, edits []edit) error {
 		}
 		changes = append(changes, change)
 	}
-	if err := s.log.Commit(changes); err != nil {
+	err := s.log.Commit(changes)
+	if errors.Is(err, recordlog.ErrRemoved) {
+		err = s.recreate(changes)
+	}
+	if err != nil {
 		return fmt.Errorf("writing to the spool in %s: %w", s.cfg.Dir, err)
 	}
 	s.size += added
+	clear(s.unsaved)
 	s.account(edits)
 	s.wake()
 	return nil
@@ -165,6 +197,7 @@ func (s *Spool) account(edits []edit) {
 			removed[e.id], from = true, min(from, s.position(e.id))
 			delete(s.parked, e.id)
 			delete(s.inquiring, e.id)
+			delete(s.unadmitted, e.id)
 		}
 	}
 	rest := slices.DeleteFunc(s.bundles[from:], func(id uint64) bool { return removed[id] })

@@ -31,6 +31,7 @@ func (s *Spool) rewind(source *Source, wrongFrom, t int64) {
 	isWrong := func(a anchor) bool { return a.through > wrongFrom }
 	source.claims = slices.DeleteFunc(slices.Clone(source.claims), isWrong)
 	source.shifts = slices.DeleteFunc(slices.Clone(source.shifts), isWrong)
+	source.ran = slices.DeleteFunc(slices.Clone(source.ran), func(ran model.Span) bool { return ran.To > wrongFrom })
 	source.Next = source.Tick(t)
 	source.Epoch, source.Seq, source.Broken, source.Memo = source.Next, 0, true, nil
 	source.first, source.retry = min(source.first, source.Next), time.Time{}
@@ -72,12 +73,13 @@ func (s *Spool) mendClock(ctx context.Context, archive *client.Client) error {
 	if err != nil || max(theirs-now, now-theirs) > client.MaxAhead {
 		return err
 	}
-	return s.change(s.sourcesAhead(), func(source *Source) {
+	s.change(s.sourcesAhead(), func(source *Source) {
 		if source.isAhead(max(now, theirs)) {
 			// The present slot may have been used before the clock jumped.
 			s.rewind(source, max(now, theirs), now+int64(source.Period))
 		}
 	})
+	return nil
 }
 
 // sourcesAhead returns copies of the sources that are in the future by this machine's clock.

@@ -33,6 +33,10 @@ type declarer struct {
 	taken map[string]bool
 	// retracted holds the spans that the archive has accepted, by its names for the sources.
 	retracted map[name][]client.Span
+	// refused holds the machines of which the archive has turned an entry down.
+	refused map[string]bool
+	// ran holds the time without readings that the copies have, by id.
+	ran map[uint64][]model.Span
 }
 
 // declare makes the archive know some sources, and learns their start, period and hold from it.
@@ -47,20 +51,18 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
 	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}
+	d.refused, d.ran = map[string]bool{}, map[uint64][]model.Span{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
-	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.Next <= d.expired })
+	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.reach() <= d.expired })
 	if len(d.copies) == 0 {
 		return nil
 	}
 	if err := d.list(ctx); err != nil {
 		return err
 	}
-	if err := d.noteLostTerms(); err != nil {
-		return err
-	}
-	if err := d.noteGuesses(); err != nil {
-		return err
-	}
+	d.noteLostTerms()
+	d.learnSites()
+	d.noteGuesses()
 	before := d.known
 	// A term takes no reading from before its seam, so a stream that is new with it must be in the term before too.
 	if added := slices.DeleteFunc(d.lacking(), d.addsNoStream); len(added) > 0 {
@@ -86,7 +88,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	}
 	checked := map[uint64]int64{}
 	for i := range d.copies {
-		checked[d.copies[i].id] = d.copies[i].doubted
+		checked[d.copies[i].id], d.ran[d.copies[i].id] = d.copies[i].doubted, d.copies[i].ran
 	}
 	changed := d.copies
 	for _, id := range slices.Concat(slices.Collect(maps.Keys(d.holding)), slices.Collect(maps.Keys(d.applied))) {
@@ -94,7 +96,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 			changed, checked[id] = append(changed, Source{id: id}), 0
 		}
 	}
-	return s.change(changed, func(source *Source) {
+	s.change(changed, func(source *Source) {
 		if source.checked = max(source.checked, checked[source.id]); source.checked >= source.doubted {
 			source.heldFrom = 0
 		}
@@ -106,11 +108,12 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		}
 		d.adopt(source)
 	})
+	return nil
 }
 
 // noteGuesses saves which sources are about to be declared from a guess. After a restart or a lost reply, the
 // listing could not tell those from sources that an administrator has declared, whose start must stand.
-func (d *declarer) noteGuesses() error {
+func (d *declarer) noteGuesses() {
 	isGuess := func(source *Source) bool { return !d.cfg.OwnMachine && !source.double }
 	var changed []Source
 	for i := range d.copies {
@@ -119,10 +122,9 @@ func (d *declarer) noteGuesses() error {
 			changed = append(changed, *source)
 		}
 	}
-	if len(changed) == 0 {
-		return nil
+	if len(changed) > 0 {
+		d.change(changed, func(source *Source) { source.startIsGuess = isGuess(source) })
 	}
-	return d.change(changed, func(source *Source) { source.startIsGuess = isGuess(source) })
 }
 
 // latest returns the latest term of a machine.
@@ -153,8 +155,13 @@ func (d *declarer) adopt(source *Source) {
 	}
 	machine, _ := d.latest(source.Machine)
 	lives := livesOf(d.known[source.Machine], source.Metric)
-	if len(lives) == 0 {
-		source.retry = time.Now().Add(retryAfter)
+	again := source.refused
+	if source.refused = len(lives) == 0 && d.refused[source.Machine]; len(lives) == 0 {
+		if source.retry = time.Now().Add(retryAfter); source.refused && again {
+			d.standIn(source)
+		} else if source.refused { // somebody may just have changed the machine
+			source.retry = time.Now().Add(retryAfter / 10)
+		}
 		return
 	}
 	stream := lives[len(lives)-1].Stream
@@ -166,18 +173,33 @@ func (d *declarer) adopt(source *Source) {
 	if source.listedLabels = 0; machine.Term > 1 {
 		source.listedLabels = labelSum(machine.Labels)
 	}
+	if source.double && !source.undecided { // it has been admitted as a machine of its own
+		source.double, d.renamed[source.local] = false, source.Machine
+	}
+	source.siteUnknown = false
 	source.site, source.term, source.since = machine.Site, machine.Term, *cmp.Or(machine.Since, new(int64))
 	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
 	if between := betweenTerms(lives); !slices.Equal(between, source.between) {
-		source.between, source.stranded = between, 0
+		source.between, source.stranded = between, nil
 	}
 	if source.early >= source.Start || source.Start <= d.horizon {
 		source.early = 0
 	}
 	// The limits, or the early readings, may have changed since the copy was made.
-	if source.outdated = d.amendment(source, d.cfg.Limits) != (client.Stream{}); source.outdated {
+	amended := true
+	for i := range lives {
+		amended = amended && source.widening(lives, i) == client.Stream{}
+	}
+	if source.outdated = !amended || d.reachBack(source, lives) != (client.Stream{}); source.outdated {
+		source.retry = time.Now().Add(retryAfter / 10)
+	}
+	if d.refused[source.Machine] {
 		source.retry = time.Now().Add(retryAfter / 2)
 	}
+	if source.quickened = source.quickened && !amended && !d.refused[source.Machine]; amended {
+		source.settleLimits(lives[len(lives)-1].term)
+	}
+	d.confirmRan(source)
 	d.dropRetracted(source)
 	present, coming := source.presentLife(lives)
 	if source.Hold, source.Seam, source.coming = present.Hold, 0, nil; present.Period != source.Period {

@@ -4,46 +4,74 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // lacking returns the declarations that add the unknown sources, and amend the others.
 func (d *declarer) lacking() []client.Machine {
-	wanted := map[string]client.Machine{}
+	wanted := entries{}
 	for i := range d.copies {
 		source := &d.copies[i]
-		_, machineKnown := d.latest(source.Machine)
-		stream := d.newStream(source)
-		if len(livesOf(d.known[source.Machine], source.Metric)) > 0 {
-			stream = d.amendment(source, d.limits)
+		latest, known := d.latest(source.Machine)
+		if lives := livesOf(d.known[source.Machine], source.Metric); len(lives) > 0 {
+			for term, stream := range d.amendments(source, lives) {
+				wanted.of(source.Machine, term).Streams[source.Metric] = stream
+			}
+		} else {
+			machine, stream := wanted.of(source.Machine, latest.Term), d.newStream(source)
+			if machine.Streams[source.Metric] = stream; !known {
+				d.describe(machine, source, stream.Start)
+			}
 		}
-		if stream == (client.Stream{}) && len(source.retracted) == 0 {
-			continue
+		if len(source.retracted) > 0 {
+			addRetracted(wanted.of(source.Machine, latest.Term), source)
 		}
-		machine, ok := wanted[source.Machine]
-		if !ok {
-			machine = client.Machine{Name: source.Machine, Streams: map[string]client.Stream{}}
-		}
-		if !machineKnown {
-			machine.Site = d.cfg.Site
-		}
-		// An archive that has lost the machine gets its term back, so that a backup's terms fit before it.
-		if !machineKnown && source.term > 1 && source.site == d.cfg.Site && !d.foreign[source.Machine] {
-			machine.Term, machine.Since = source.term, new(max(source.since, d.expired))
-		}
-		if !machineKnown && (machine.Start == nil || stream.Start != nil && *stream.Start < *machine.Start) {
-			machine.Labels, machine.Start = d.declaredLabels(source, source.Machine), stream.Start
-		}
-		if !machineKnown && source.double {
-			machine.Labels[MaybeDoubleLabel] = "true"
-		}
-		if addRetracted(&machine, source); stream != (client.Stream{}) {
-			machine.Streams[source.Metric] = stream
-		}
-		wanted[source.Machine] = machine
 	}
-	return slices.SortedFunc(maps.Values(wanted), func(a, b client.Machine) int { return cmp.Compare(a.Name, b.Name) })
+	return wanted.inOrder()
+}
+
+// describe fills in the entry of a machine that the archive does not have, for a source that begins at start.
+func (d *declarer) describe(machine *client.Machine, source *Source, start *int64) {
+	machine.Site = d.cfg.Site
+	// An archive that has lost the machine gets its term back, so that a backup's terms fit before it.
+	if source.term > 1 && source.site == d.cfg.Site && !d.foreign[source.Machine] {
+		machine.Term, machine.Since = source.term, new(max(source.since, d.expired))
+	}
+	if machine.Start == nil || start != nil && *start < *machine.Start {
+		machine.Labels, machine.Start = d.declaredLabels(source, source.Machine), start
+	}
+	if source.double {
+		machine.Labels[MaybeDoubleLabel] = "true"
+	}
+}
+
+// entries are those of a declaration, which has at most one for each term of a machine.
+type entries map[termOf]*client.Machine
+
+type termOf struct {
+	machine string
+	term    int
+}
+
+func (e entries) of(machine string, term int) *client.Machine {
+	key := termOf{machine, term}
+	if e[key] == nil {
+		e[key] = &client.Machine{Name: machine, Term: term, Streams: map[string]client.Stream{}}
+	}
+	return e[key]
+}
+
+func (e entries) inOrder() (machines []client.Machine) {
+	for _, m := range e {
+		machines = append(machines, *m)
+	}
+	slices.SortFunc(machines, func(a, b client.Machine) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Term, b.Term))
+	})
+	return machines
 }
 
 // declaredLabels returns the labels of a source's machine, if the archive knows that by some name.
@@ -56,11 +84,20 @@ func (d *declarer) declaredLabels(source *Source, declared string) map[string]st
 	return labels
 }
 
-func (d *declarer) newStream(source *Source) client.Stream {
-	limits, start := d.limits[source.Metric], source.first
+// firstSlot returns the time from which to declare a source that the archive does not have.
+func (d *declarer) firstSlot(source *Source) int64 {
+	start := cmp.Or(source.first, source.Next)
 	if start < d.expired { // the machine may have been away, and retired, for most of the time since
 		start = max(source.Epoch, d.expired)
 	}
+	if source.Next <= d.expired { // it has had no reading since, but ran
+		start = source.reach()
+	}
+	return earliest(source.firstRan(model.Span{From: max(d.expired, 1), To: start}), start)
+}
+
+func (d *declarer) newStream(source *Source) client.Stream {
+	limits, start := d.limits[source.Metric], d.firstSlot(source)
 	hold := holdFor(source.Interval, source.Period)
 	stream := client.Stream{Period: source.Period, Hold: hold, Min: limits.Min, Max: limits.Max, Start: &start}
 	stream.Interval = intervalFor(source.Pace, source.Period)
@@ -73,32 +110,40 @@ func (d *declarer) newStream(source *Source) client.Stream {
 	return stream
 }
 
-// amendment returns what a source's stream lacks in the latest term: wider limits, and word of its early readings.
-func (d *declarer) amendment(source *Source, byMetric map[string]Limits) (stream client.Stream) {
-	latest, _ := d.latest(source.Machine)
-	old, limits := latest.Streams[source.Metric], byMetric[source.Metric]
-	if old.Interval != 0 && intervalFor(source.Pace, old.Period) < old.Interval {
-		stream.Interval = intervalFor(source.Pace, old.Period)
-	}
-	if old.Min != nil && limits.Min != nil && *limits.Min < *old.Min {
-		stream.Min = limits.Min
-	}
-	if old.Max != nil && limits.Max != nil && *limits.Max > *old.Max {
-		stream.Max = limits.Max
-	}
-	known := cmp.Or(old.Waiting, old.History, old.Start)
-	if source.early != 0 && known != nil && source.early < *known {
-		if source.startIsGuess {
-			stream.History = new(source.early)
-		} else {
-			stream.Waiting = new(source.early)
+// amendments returns what a source's stream lacks, by term.
+func (d *declarer) amendments(source *Source, lives []life) map[int]client.Stream {
+	byTerm, stranded := map[int]client.Stream{}, d.strandings(source, lives)
+	for i := range lives {
+		stream := source.widening(lives, i)
+		if stream.Waiting = stranded[lives[i].term]; i == 0 {
+			early := d.reachBack(source, lives)
+			stream.History, stream.Waiting = early.History, cmp.Or(early.Waiting, stream.Waiting)
 		}
-	} else if latest.Since != nil && old.Period != 0 && source.stranded != 0 &&
-		source.stranded < *cmp.Or(old.Waiting, latest.Since) &&
-		source.stranded >= d.expired {
-		stream.Waiting = new(source.stranded)
+		if stream != (client.Stream{}) {
+			byTerm[lives[i].term] = stream
+		}
+	}
+	return byTerm
+}
+
+// widening returns the wider limits and the shorter interval that one of the source's lives lacks.
+func (s *Source) widening(lives []life, i int) client.Stream {
+	l := &lives[i]
+	stream := client.Stream{Min: s.least.widened(s, l, l.Min, -1), Max: s.most.widened(s, l, l.Max, +1)}
+	// A term that ends within moments may be giving way to one for the new pace.
+	if i == len(lives)-1 || l.end > time.Now().Add(mostLead).UnixMilli() {
+		stream.Interval = s.shorterInterval(l)
 	}
 	return stream
+}
+
+// shorterInterval returns the interval that the source keeps, if one of its lives has a longer one, or else zero.
+func (s *Source) shorterInterval(l *life) client.Duration {
+	pace := cmp.Or(s.Pace, min(s.Interval, cmp.Or(l.Hold, s.Interval)), l.Period)
+	if interval := intervalFor(pace, l.Period); interval < l.Interval {
+		return interval
+	}
+	return 0
 }
 
 // addsNoStream tells whether an entry is other than one that adds a stream to an open term at this site.

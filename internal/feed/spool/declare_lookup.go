@@ -23,7 +23,7 @@ func (d *declarer) list(ctx context.Context) (err error) {
 		source := &d.copies[i]
 		latest, known := d.latest(source.Machine)
 		if latest.End != nil || known && latest.Term > len(d.known[source.Machine]) ||
-			!known && source.site != d.cfg.Site {
+			!known && (source.site != d.cfg.Site || source.siteUnknown) {
 			elsewhere[source.Machine] = true
 		}
 	}
@@ -41,7 +41,7 @@ func (d *declarer) list(ctx context.Context) (err error) {
 		for _, name := range names {
 			terms := found[name]
 			fed := slices.ContainsFunc(families[name], func(s Source) bool {
-				return s.term != 0 &&
+				return s.began(terms) || s.term != 0 &&
 					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
 			})
 			delete(d.known, name)
@@ -51,6 +51,39 @@ func (d *declarer) list(ctx context.Context) (err error) {
 		}
 	}
 	return nil
+}
+
+// began tells whether a source whose site is not known is that of some terms: it has their start.
+func (s *Source) began(terms []client.Machine) bool {
+	lives := livesOf(terms, s.Metric)
+	return s.siteUnknown && len(lives) > 0 && lives[0].Start != nil && s.Tick(*lives[0].Start) == s.first
+}
+
+// learnSites gives the sources of format 1 the site at which their machine was found, so that it can move from there.
+func (d *declarer) learnSites() {
+	found := map[string]string{}
+	for i := range d.copies {
+		source := &d.copies[i]
+		if terms := d.known[source.Machine]; source.siteUnknown && len(terms) > 0 && terms[0].Site != d.cfg.Site {
+			found[source.Machine] = terms[0].Site
+		}
+	}
+	if len(found) == 0 {
+		return
+	}
+	learn := func(source *Source) {
+		if site := found[source.Machine]; site != "" && source.siteUnknown {
+			source.site, source.applied.site, source.term, source.siteUnknown = site, site, 1, false
+			source.first, source.wantsTerm = 0, d.runsNow(source)
+		}
+	}
+	d.mu.Lock()
+	families := d.families(func(machine string) bool { return found[machine] != "" })
+	for i := range d.copies {
+		learn(&d.copies[i])
+	}
+	d.mu.Unlock()
+	d.change(slices.Concat(slices.Collect(maps.Values(families))...), learn)
 }
 
 // namesPerLookUp is in bytes of names, once escaped for a URL. Proxies commonly take a URL of 8 KiB.

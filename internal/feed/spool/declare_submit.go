@@ -37,6 +37,7 @@ func (d *declarer) submit(ctx context.Context, machines []client.Machine) error 
 			return err
 		}
 	}
+	d.refused[machines[0].Name] = true
 	d.warnRefused.Do(func() {
 		d.cfg.Log.Error("the archive refused to declare a machine, whose readings stay in the spool",
 			"machine", machines[0].Name, "error", err)

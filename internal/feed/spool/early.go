@@ -1,11 +1,14 @@
 package spool
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Readings from before a source's start, or from between its terms, wait until an administrator admits them, or they expire.
@@ -22,7 +25,7 @@ func (s *Spool) noteEarly(source *Source, e entry) {
 		return
 	}
 	// An epoch from before the first belongs to the machine's time at another site.
-	from := max(source.shifted(e).epoch, min(source.first, source.Tick(e.last())), s.horizon)
+	from := max(source.shifted(e).epoch, min(cmp.Or(source.first, source.Next), source.Tick(e.last())), s.horizon)
 	if from == 0 || earliest(source.early, from) == source.early {
 		return
 	}
@@ -36,12 +39,14 @@ func (s *Spool) noteEarly(source *Source, e entry) {
 
 // noteStranded is noteEarly for a reading that lies in no term. Those after an end bring the machine back.
 func (s *Spool) noteStranded(source *Source, e entry) {
-	if e.isMark() || len(source.between) == 0 || !source.between[len(source.between)-1].contains(e.time) {
+	at := slices.IndexFunc(source.between, func(between span) bool { return between.contains(e.time) })
+	if e.isMark() || at < 0 {
 		return
 	}
-	if from := earliest(source.stranded, source.Tick(e.time)); from != source.stranded {
-		source.stranded = from
-		s.redeclare(source)
+	slot, inStretch := source.slotAt(e.time), func(t model.Span) bool { return source.between[at].contains(t.To - 1) }
+	if i := slices.IndexFunc(source.stranded, inStretch); i < 0 || slot.From < source.stranded[i].From {
+		source.stranded = append(slices.DeleteFunc(slices.Clone(source.stranded), inStretch), slot)
+		s.noteRan(source, slot)
 	}
 }
 
@@ -52,7 +57,7 @@ func (s *Spool) watch(ctx context.Context, archive *client.Client) error {
 	for pause := time.Second; sleep.For(ctx, pause) == nil; pause = min(pause+pause/4, time.Minute) {
 		s.mu.Lock()
 		for _, source := range s.sources {
-			if source.early != 0 || source.undecided || source.stranded != 0 {
+			if source.early != 0 || source.undecided || len(source.stranded) > 0 {
 				s.redeclare(source)
 			}
 			if source.disputed != 0 && source.successor == 0 && !s.cfg.OwnMachine && !source.isLive() {

@@ -88,6 +88,7 @@ func encodeSource(s *Source) []byte {
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
 	bits |= flag(s.listedLabels != 0) << 10
+	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.listedLabels != 0 {
 		b = appendInts(b, int64(s.listedLabels))
@@ -101,6 +102,14 @@ func encodeSource(s *Source) []byte {
 	b = appendSpans(appendInts(b, int64(s.Pace)), s.retracted)
 	if bits&32 != 0 {
 		b = appendSpans(appendSpans(appendTexts(appendInts(b, s.TwinUntil), f.own), s.told), s.lost)
+	}
+	if bits&64 != 0 {
+		b = appendSpans(b, s.ran)
+	}
+	if bits&128 != 0 {
+		for _, l := range []limit{s.least, s.most} {
+			b = appendInts(b, int64(l.through), floatInt(l.value), l.from)
+		}
 	}
 	return b
 }
@@ -184,7 +193,15 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	if bits&32 != 0 {
 		s.TwinUntil, s.applied.own, s.told, s.lost = r.Varint(), string(r.Sized()), readSpans(r), readSpans(r)
 	}
-	if r.Err() != nil || len(r.B) > 0 || bits&^63 != 0 {
+	if s.siteUnknown = bits&256 != 0; bits&64 != 0 {
+		s.ran = readSpans(r)
+	}
+	if bits&128 != 0 {
+		for _, l := range []*limit{&s.least, &s.most} {
+			l.through, l.value, l.from = int(r.Varint()), intFloat(r.Varint()), r.Varint()
+		}
+	}
+	if r.Err() != nil || len(r.B) > 0 || bits&^511 != 0 {
 		return nil, errMalformed
 	}
 	return s, nil

@@ -133,7 +133,9 @@ func (s *Spool) lend(lane client.Lane) *loan {
 // that is a successor. It returns nil for an entry that is given up.
 func (s *Spool) route(bundle uint64, e *entry) *Source {
 	source := s.sources[e.source]
-	// A source is missing if damage took its record.
+	if source == nil { // damage took its record
+		s.noteOrphan(*e)
+	}
 	for source != nil && !source.isVoid(bundle, *e) && e.time >= s.horizon {
 		if !source.handsOver(*e) {
 			if source.outlastsHold(*e) {
@@ -151,7 +153,9 @@ func (s *Spool) route(bundle uint64, e *entry) *Source {
 		if e.isMark() {
 			return nil
 		}
-		e.source, e.attempt, e.ownEpoch = source.successor, inOwnEpoch, source.Tick(e.time)
+		if e.source = source.successor; !e.isInquiry() {
+			e.attempt, e.ownEpoch = inOwnEpoch, source.Tick(e.time)
+		}
 		source = s.sources[e.source]
 	}
 	if !e.isMark() && !e.isInquiry() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -15,18 +16,38 @@ import (
 // A relayed sample for which the archive has no room is mostly a retry. If it is new, its time is wrongly complete.
 // Where the relay cannot tell, the sample's time stays in the spool as an inquiry, and the archive is asked:
 //
-//	it has a reading of that time     a retry, which changes nothing
+//	it has that reading               a retry, which changes nothing
+//	it has another of that time       its slot is retracted
 //	the time is in a hole             the inquiry waits for the source's other entries, which may fill that
 //	the time is complete              its slot is retracted
 
 // machinesPerInquiry keeps the URL within what proxies take.
 const machinesPerInquiry = 16
 
-// Inquire has the slot of time t retracted, unless the archive turns out to have a reading of that time, or a hole.
-func (tx *Tx) Inquire(s *Source, t int64) { tx.entries = append(tx.entries, s.inquiryAbout(t)) }
+// Inquire has the slot of time t retracted, unless the archive turns out to have that very reading, or a hole.
+func (tx *Tx) Inquire(s *Source, t int64, value float64) {
+	tx.entries = append(tx.entries, s.inquiryAboutValue(t, value))
+}
+
+// An inquiry's number says what it asks about.
+const aboutTime, aboutValue = 1, 2
 
 func (s *Source) inquiryAbout(t int64) entry {
-	return entry{source: s.id, epoch: s.Tick(t), seq: 1, time: t, attempt: inquiry}
+	return entry{source: s.id, epoch: s.Tick(t), seq: aboutTime, time: t, attempt: inquiry}
+}
+
+func (s *Source) inquiryAboutValue(t int64, value float64) entry {
+	e := s.inquiryAbout(t)
+	if !math.IsNaN(value) && !math.IsInf(value, 0) {
+		e.seq, e.value = aboutValue, value
+	}
+	return e
+}
+
+// contradicts tells whether an inquiry has another value than a stored one. A sum's last digits depend on the order
+// of its parts.
+func (e entry) contradicts(stored float64) bool {
+	return e.seq == aboutValue && math.Abs(e.value-stored) > 1e-12*math.Abs(stored)
 }
 
 // finding is what the archive has at the time of an inquiry.
@@ -35,8 +56,8 @@ type finding int
 const (
 	notAsked finding = iota
 	inHole
-	// accountedFor is a reading of that very time, or a slot that is retracted already.
-	accountedFor
+	isStored
+	isRetracted
 	wronglyComplete
 )
 
@@ -46,6 +67,8 @@ type inquiries struct {
 	// final says that nothing else of the source waited before the archive was asked, so that its holes will stay.
 	final    bool
 	findings map[int64]finding
+	// values holds those of the readings that are stored.
+	values map[int64]float64
 }
 
 // inquire answers the inquiries, until ctx ends. It asks ever more rarely about those that have to wait.
@@ -106,7 +129,7 @@ func (s *Spool) lendInquiries() (edits []edit, bySource map[uint64]*inquiries) {
 			}
 			if bySource[e.source] == nil {
 				final := source.waiting == source.inquiring
-				bySource[e.source] = &inquiries{source.Machine, source.Metric, final, map[int64]finding{}}
+				bySource[e.source] = &inquiries{source.Machine, source.Metric, final, map[int64]finding{}, map[int64]float64{}}
 			}
 			bySource[e.source].findings[e.time] = notAsked
 		}
@@ -161,7 +184,7 @@ func (q *inquiries) find(terms []client.SourceReadings) {
 	times := slices.Sorted(maps.Keys(q.findings))
 	set := func(from, to int64, f finding) {
 		for i, _ := slices.BinarySearch(times, from); i < len(times) && times[i] < to; i++ {
-			if q.findings[times[i]] != accountedFor {
+			if q.findings[times[i]] != isRetracted && q.findings[times[i]] != isStored || f == isRetracted {
 				q.findings[times[i]] = f
 			}
 		}
@@ -173,14 +196,17 @@ func (q *inquiries) find(terms []client.SourceReadings) {
 		}
 		for _, tail := range terms[i].Tails {
 			if tail.Retracted() {
-				set(tail.From, tail.To, accountedFor)
+				set(tail.From, tail.To, isRetracted)
 			} else {
 				set(tail.From, cmp.Or(tail.To, model.Forever), inHole)
 			}
 		}
 		for _, run := range terms[i].Runs {
-			for _, t := range run.Times {
-				set(t, t+1, accountedFor)
+			for i, t := range run.Times {
+				if _, asked := q.findings[t]; asked {
+					set(t, t+1, isStored)
+					q.values[t] = run.Values[i]
+				}
 			}
 		}
 	}
@@ -199,9 +225,9 @@ func (s *Spool) settleInquiries(edits []edit, bySource map[uint64]*inquiries) bo
 			}
 			found := q.findings[e.time]
 			switch {
-			case found == accountedFor:
+			case found == isRetracted, found == isStored && !e.contradicts(q.values[e.time]):
 				return true
-			case found == wronglyComplete:
+			case found == wronglyComplete, found == isStored:
 				wrong[source] = append(wrong[source], e.time)
 			case found == inHole && q.final:
 				s.noteDropped(source, e)

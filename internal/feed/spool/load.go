@@ -1,8 +1,10 @@
 package spool
 
 import (
+	"bytes"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool/recordlog"
@@ -43,24 +45,34 @@ func (s *Spool) load() error {
 
 // distrust gives up the numbering of the sources for which it may be out of date.
 func (s *Spool) distrust(damaged bool, stamp []byte) error {
-	copied := !s.hasStamp(stamp)
+	present, err := s.readStamp()
+	copied := err != nil || !bytes.Equal(present, stamp)
+	isImage := copied && err == nil // a failed write leaves no stamp at all
 	switch {
 	case damaged:
 		s.cfg.Log.Error("the spool is damaged, or a write to it was cut short: what it lost will show as a hole")
 	case copied && len(s.sources) > 0:
 		s.cfg.Log.Warn("the spool is a copy, or missed a write: every source begins a new epoch")
 	}
+	if damaged {
+		s.noteDamage()
+	}
 	var changes []recordlog.Change
 	for _, source := range s.sources {
+		s.noteLimits(source)
 		moved := source.applied.site != s.cfg.Site
 		if moved { // should it be declared anew, that must not be from a time that it spent at the old site
 			source.first = 0
+		}
+		if moved && isImage && source.term != 0 { // what waits is the other machine's, which sends it itself
+			source.voids = append(source.voids, void{s.nextID, span{0, math.MaxInt64}})
+			source.retracted, source.told, source.ran = nil, nil, nil
 		}
 		if moved && copied { // it came with an image of another machine, which must stay where it is
 			source.site, source.applied.site, source.term = s.cfg.Site, s.cfg.Site, 0
 		}
 		if copied { // the original may still hold what this one has lost
-			source.lost = nil
+			source.lost, source.siteUnknown = nil, false
 		}
 		if source.waiting == 0 {
 			s.noteDrained(source)
@@ -70,23 +82,31 @@ func (s *Spool) distrust(damaged bool, stamp []byte) error {
 			changes = append(changes, sourceChange(source))
 		}
 		// A source with nothing to send is left undeclared: its machine may be long gone.
-		if source.waiting > 0 || len(source.claims) > 0 || len(source.retracted) > 0 || source.lostTo() > source.first {
+		if source.waiting > 0 || len(source.claims) > 0 || len(source.retracted)+len(source.ran) > 0 ||
+			source.lostTo() > source.first {
 			s.unsettled[source] = true
 		}
 	}
-	if copied {
+	if err := s.storeDistrust(changes, copied); err != nil {
+		// Only sending can free a full disk. Without the stamp, the next start distrusts every source too.
+		s.cfg.Log.Error("the spool cannot be written: it sends what it holds, and takes more when it can", "error", err)
+		return s.breakStamp()
+	}
+	if damaged {
+		_ = s.log.Rewrite() // on a full disk the damage stays, and the next start finds it again
+	}
+	return nil
+}
+
+func (s *Spool) storeDistrust(changes []recordlog.Change, renewStamp bool) error {
+	if renewStamp {
 		renewed, err := s.renewStamp()
 		if err != nil {
 			return err
 		}
 		changes = append(changes, recordlog.Change{Key: stampKey, Value: renewed})
 	}
-	if err := s.log.Commit(changes); err != nil || !damaged {
-		return err
-	}
-	// On a full disk the damage stays, and the next start finds it again.
-	_ = s.log.Rewrite()
-	return nil
+	return s.log.Commit(changes)
 }
 
 // contents is what the records of a spool add up to.

@@ -35,11 +35,12 @@ func (s *Spool) retell(ctx context.Context, archive *client.Client) error {
 	for i := range d.copies {
 		compared[d.copies[i].id] = d.copies[i].told
 	}
-	return s.change(d.copies, func(source *Source) {
+	s.change(d.copies, func(source *Source) {
 		if lost := unlisted(compared[source.id], d.known[source.Machine], source.Metric, s.horizon); len(lost) > 0 {
 			s.retract(source, lost...)
 		}
 	})
+	return nil
 }
 
 // unlisted returns the parts of some spans, from a time on, that lie in a term which does not list them as retracted.

@@ -111,13 +111,14 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		successor := &Source{
 			Counter: client.Counter{Machine: renamed, Metric: old.Metric, Period: old.Period, Next: old.Next},
 			Broken:  true, Interval: old.Interval, id: s.nextSource, local: old.local, site: old.site, first: old.Tick(from),
-			double: double, applied: old.applied, Pace: old.Pace,
+			double: double, applied: old.applied, Pace: old.Pace, Labels: old.Labels,
 		}
 		if old.spare.name == renamed { // the name may have been declared from a later reading than the first
 			old.spare, successor.startIsGuess = spare{}, !double
 		}
 		old.successor, old.disputed = successor.id, successor.first
 		s.register(successor)
+		s.noteLimits(successor)
 		s.unsettled[successor], changed = true, append(changed, successor)
 	}
 	s.resweep()
@@ -136,6 +137,7 @@ func (s *Spool) dropDouble(source *Source) {
 	source.voids = append(slices.Clip(source.voids), void{s.nextID, span{0, math.MaxInt64}})
 	source.Machine, source.Start, source.first, source.Broken = source.local, 0, 0, true
 	source.undecided, source.double, source.early, source.term = false, false, 0, 0
+	source.ran, s.suffix = nil, "" // another dispute must not come to the retired name
 }
 
 // siteName is the name of a machine whose own belongs to another site.

@@ -145,7 +145,7 @@ func TestNamesAndStarts(t *testing.T) {
 			if got := s.values(renamed); len(got) > 0 {
 				s.Errorf("%v were saved before anyone decided", got)
 			}
-			s.command("Admitted 1 machine", "machines", "admit", "--match", `{shared_name="other"}`, "--yes")
+			s.command("Admitted 1 machine", "machines", "admit", "--match", `{maybe_double="true",shared_name="other"}`, "--yes")
 			s.expectApart("other", renamed, second, stop())
 		},
 		"a relay's double is given up once it is retired": func(s site) {

@@ -18,6 +18,7 @@ type pace struct{ period, hold client.Duration }
 // life is a stream in one term, as the archive lists it.
 type life struct {
 	client.Stream
+	term      int
 	seam, end int64
 }
 
@@ -25,7 +26,7 @@ type life struct {
 func livesOf(terms []client.Machine, metric string) (lives []life) {
 	for _, m := range terms {
 		if stream, ok := m.Streams[metric]; ok {
-			l := life{Stream: stream, end: model.Forever}
+			l := life{Stream: stream, term: max(m.Term, 1), end: model.Forever}
 			if l.Start = cmp.Or(l.Start, m.Start); m.Since != nil {
 				l.seam = model.Ceil(*m.Since, int64(stream.Period))
 			}

@@ -63,11 +63,14 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 	for source := range s.unsettled {
 		var list *[]Source
 		switch {
-		case source.first == 0, source.Next <= s.horizon:
-			source.outdated, source.retracted = false, nil
+		case source.reach() <= s.horizon:
+			source.outdated, source.retracted, source.ran = false, nil, nil
+		case source.first == 0 && source.waiting+len(source.retracted)+len(source.ran) == 0:
+			source.outdated = false
 		case source.Start == 0,
 			source.outdated,
 			source.heldFrom != 0,
+			len(source.ran) > 0 && time.Now().After(source.confirmAt),
 			source.wantsTerm && time.Now().After(source.askAgain):
 			list = &due.undeclared
 		case source.disputed != 0 && source.noticed == 0 && source.successor == 0:
@@ -75,7 +78,7 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		case len(source.claims) > 0:
 			list = &due.unproved
 		}
-		if list == nil && !source.wantsTerm {
+		if list == nil && !source.wantsTerm && len(source.ran) == 0 {
 			delete(s.unsettled, source)
 		} else if list != nil && source.due() && len(*list) < settleAtOnce {
 			*list = append(*list, *source)
@@ -90,11 +93,12 @@ func (s *Spool) notice(ctx context.Context, archive *client.Client, sources []So
 	if err != nil {
 		return err
 	}
-	return s.change(sources, func(source *Source) {
+	s.change(sources, func(source *Source) {
 		if source.disputed != 0 {
 			source.noticed = now
 		}
 	})
+	return nil
 }
 
 // prove offers the archive each source's oldest claim, as a mark. The mark conflicts with any
@@ -116,7 +120,7 @@ func (s *Spool) prove(ctx context.Context, archive *client.Client, sources []Sou
 	for _, refusal := range result.Refused {
 		refused[sources[*refusal.Mark].id] = refusal
 	}
-	return s.change(sources, func(source *Source) {
+	s.change(sources, func(source *Source) {
 		claim := offered[source.id]
 		refusal, isRefused := refused[source.id]
 		switch {
@@ -133,14 +137,14 @@ func (s *Spool) prove(ctx context.Context, archive *client.Client, sources []Sou
 		}
 		source.claims = source.claims[1:]
 	})
+	return nil
 }
 
-// change alters the originals of some sources, durably or not at all.
-func (s *Spool) change(copies []Source, alter func(*Source)) error {
+// change alters the originals of some sources, by what the archive has said. If the disk is too full to store that,
+// it stands all the same, since only sending can free the disk. A later start would ask the archive again.
+func (s *Spool) change(copies []Source, alter func(*Source)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before := map[*Source]Source{}
-	var stored []*Source
 	freed := false
 	for i := range copies {
 		source := s.sources[copies[i].id]
@@ -148,20 +152,20 @@ func (s *Spool) change(copies []Source, alter func(*Source)) error {
 			continue
 		}
 		old := *source
-		before[source] = old
 		if alter(source); !slices.Equal(encodeSource(&old), encodeSource(source)) {
-			stored = append(stored, source)
+			s.unsaved[source] = true
+			old.ran = source.ran // which holds no entry back
+			freed = freed || !slices.Equal(encodeSource(&old), encodeSource(source))
 		}
 		freed = freed || source.Start != old.Start || source.undecided != old.undecided ||
-			source.heldFrom != old.heldFrom || !slices.Equal(source.between, old.between)
+			source.heldFrom != old.heldFrom || !slices.Equal(source.between, old.between) ||
+			source.quickened != old.quickened || source.refused != old.refused
 	}
-	err := s.commit(stored, nil)
-	if err != nil {
-		for source, old := range before {
-			*source = old
-		}
-	} else if freed || len(stored) > 0 {
+	if err := s.commit(nil, nil); err != nil {
+		s.linkTrouble(errors.Join(err, s.breakStamp()))
+		clear(s.unsaved) // or they might never fit again
+	}
+	if freed {
 		s.resweep()
 	}
-	return err
 }

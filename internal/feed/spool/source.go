@@ -84,6 +84,13 @@ type Source struct {
 	retracted, told []model.Span
 	// lost is the time whose holes will stay, until the archive has been told of it. It too is only replaced.
 	lost []model.Span
+	// ran is time in which the machine ran, and for which no entry speaks, until the archive is known to count the
+	// source then. It too is only replaced.
+	ran []model.Span
+	// least and most are the limits that the spool has declared, or is to.
+	least, most limit
+	// siteUnknown says that the source comes from format 1, which kept no site, and has not been seen in a listing.
+	siteUnknown bool
 
 	// The rest is not stored.
 
@@ -120,14 +127,24 @@ type Source struct {
 	lostReturn int64
 	// coming is the pace from the Seam on, if the source has yet to turn to it.
 	coming *pace
-	// between is the time that lies in no term, and stranded is the slot of the first reading in its last stretch.
+	// between is the time that lies in no term, and stranded has the slot of the first reading in each stretch of it.
 	between  []span
-	stranded int64
+	stranded []model.Span
+	// confirmAt is the earliest time at which to compare ran with the listing again.
+	confirmAt time.Time
+	// quickened holds all entries, until the archive has the shorter interval.
+	quickened bool
+	// refused says that the archive will not declare the source. Another machine stands for it up to stoodIn.
+	refused bool
+	stoodIn int64
 	// retry is the earliest time at which to try again what the archive turned down.
 	retry time.Time
 	// touched is when the caller last asked for the source.
 	touched time.Time
 }
+
+// IsNew tells whether the archive is known to have had no such source before this spool declared it.
+func (s *Source) IsNew() bool { return s.startIsGuess }
 
 // Moved tells whether the spool has been given another site, and the source has no epoch there yet.
 func (s *Source) Moved() bool { return s.first == 0 && s.Epoch != 0 }
@@ -204,16 +221,27 @@ func (s *Source) held(e entry) bool { return e.isInquiry() || s.waits(e) }
 // of a dispute. Whatever ends such a wait calls [Spool.resweep].
 func (s *Source) waits(e entry) bool {
 	switch {
-	case s.Start == 0, s.isEarly(e), s.undecided, s.isStranded(e):
+	case s.Start == 0, s.awaitsAdministrator(e), s.quickened, s.isBeingRetracted(e):
 		return true
 	case s.heldFrom != 0 && e.last() >= s.heldFrom:
 		return true
-	case s.disputed != 0 && e.attempt != inRun:
+	case s.disputed != 0 && s.successor == 0 && e.attempt != inRun:
 		return true
 	case e.epoch == s.Epoch && !s.yieldUntil.IsZero() && time.Now().Before(s.yieldUntil):
 		return true
 	}
 	return slices.ContainsFunc(s.claims, e.follows)
+}
+
+// awaitsAdministrator tells whether an entry would wait for ever, if nobody stepped in.
+func (s *Source) awaitsAdministrator(e entry) bool {
+	return s.refused || s.Start != 0 && (s.isEarly(e) || s.undecided || s.isStranded(e))
+}
+
+// isBeingRetracted tells whether an entry would make time complete that the archive has yet to be told is false.
+func (s *Source) isBeingRetracted(e entry) bool {
+	return slices.ContainsFunc(s.retracted,
+		func(wrong model.Span) bool { return e.last() >= wrong.From && e.epoch < wrong.To })
 }
 
 // due tells whether it is time to try again what the archive turned down.

@@ -96,7 +96,7 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 	} else if err != nil {
 		return err
 	}
-	return d.change(family, func(source *Source) {
+	d.change(family, func(source *Source) {
 		if !slices.ContainsFunc(family, func(s Source) bool { return s.id == source.id && s.spare == source.spare }) {
 			return // it has changed meanwhile, and is looked at again
 		}
@@ -104,6 +104,7 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 			source.spare = spare{}
 		}
 	})
+	return nil
 }
 
 // describeSpare returns the declaration of a spare name, and that of its end.

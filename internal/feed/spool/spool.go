@@ -25,7 +25,7 @@ import (
 // Config describes a spool and the sources that use it.
 type Config struct {
 	Dir string
-	// Limit is the most bytes of readings to keep. Beyond it the oldest are dropped.
+	// Limit is the most bytes of readings to keep. See [Spool.Update] and [Spool.Offer] for what happens beyond it.
 	Limit int64
 	Site  string
 	// Labels go to each machine that the spool declares. A change of them, of the site or of the limits
@@ -38,11 +38,17 @@ type Config struct {
 	// producer runs on this one.
 	OwnMachine bool
 	HasTwin    func() bool
-	Log        *slog.Logger
+	// Unnamed, if set, is the machine that is made a tail for readings whose own machine cannot be declared.
+	Unnamed string
+	Log     *slog.Logger
 }
 
 // Limits bounds the values of a metric. A nil side is infinite.
-type Limits struct{ Min, Max *client.Float }
+type Limits struct {
+	Min, Max *client.Float
+	// Measured says that Max is no setting, so that a nil one is only unknown as yet.
+	Measured bool
+}
 
 // MaxSources is the most sources that a spool numbers at a time.
 const MaxSources = 1_000_000
@@ -73,6 +79,8 @@ type Spool struct {
 	suffix string
 	// unsettled holds the sources that may need a word with the archive, apart from their readings.
 	unsettled map[*Source]bool
+	// unsaved holds sources that are stored with the next commit, whatever that is for.
+	unsaved map[*Source]bool
 	// losses holds, by the id of a source, the losses that are due. The archive is not told of them
 	// before giveUpAt.
 	losses   map[uint64][]model.Span
@@ -97,6 +105,8 @@ type Spool struct {
 	nextID, liveFrom, sweptTo uint64
 	sweptAt                   time.Time
 	lent, parked              map[uint64]bool
+	// unadmitted holds the bundles in which every entry awaited an administrator, when they were last lent.
+	unadmitted map[uint64]bool
 	// inquiring has the bundles with inquiries, and when those were last asked. newInquiry tells of another.
 	inquiring  map[uint64]time.Time
 	newInquiry chan struct{}
@@ -105,7 +115,7 @@ type Spool struct {
 
 	warnFull, warnRefused, warnDropped, warnLink, warnEarly, warnDamage, warnClock, warnRival, warnTerm rate.Sometimes
 
-	warnRetracted rate.Sometimes
+	warnRetracted, warnUnnamed rate.Sometimes
 }
 
 type name struct{ machine, metric string }
@@ -117,24 +127,22 @@ func Open(cfg Config) (*Spool, error) {
 		return nil, fmt.Errorf("making the spool: %w: name a folder that this user can write with --spool", err)
 	}
 	s := &Spool{
-		cfg: cfg, lock: flock.New(filepath.Join(cfg.Dir, "lock")), maxSources: MaxSources,
+		cfg: cfg, maxSources: MaxSources,
 		sources: map[uint64]*Source{}, byName: map[name]*Source{}, renamed: map[string]string{},
 		unsettled: map[*Source]bool{}, lent: map[uint64]bool{}, parked: map[uint64]bool{}, changed: make(chan struct{}),
 		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
 		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
-		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1),
+		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1), unadmitted: map[uint64]bool{},
+		unsaved: map[*Source]bool{},
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,
-		&s.warnRetracted,
+		&s.warnRetracted, &s.warnUnnamed,
 	} {
 		warn.Interval = time.Minute
 	}
 	s.warnEarly.Interval = 24 * time.Hour
-	locked, err := s.lock.TryLock()
-	if err == nil && !locked {
-		err = errInUse
-	}
+	err := s.takeLock()
 	if err == nil {
 		err = s.load()
 	}
@@ -142,6 +150,15 @@ func Open(cfg Config) (*Spool, error) {
 		return nil, fmt.Errorf("opening the spool in %s: %w", cfg.Dir, errors.Join(err, s.Close()))
 	}
 	return s, nil
+}
+
+func (s *Spool) takeLock() error {
+	s.lock = flock.New(filepath.Join(s.cfg.Dir, "lock"))
+	locked, err := s.lock.TryLock()
+	if err == nil && !locked {
+		return errInUse
+	}
+	return err
 }
 
 // register makes a source known by its id, and by its name unless another has taken over from it.
@@ -160,6 +177,7 @@ func (s *Spool) register(source *Source) {
 func (s *Spool) unregister(source *Source) {
 	delete(s.sources, source.id)
 	delete(s.unsettled, source)
+	delete(s.unsaved, source)
 	if s.byName[source.name()] == source {
 		delete(s.byName, source.name())
 	}

@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -21,11 +20,6 @@ func (s *Spool) readStamp() ([]byte, error) {
 	var info unix.Stat_t
 	err := unix.Stat(filepath.Join(s.cfg.Dir, stampName), &info)
 	return fmt.Append(nil, info.Ino, info.Ctim.Nano()), err
-}
-
-func (s *Spool) hasStamp(remembered []byte) bool {
-	stamp, err := s.readStamp()
-	return err == nil && bytes.Equal(stamp, remembered)
 }
 
 // renewStamp makes another stamp, and returns what to remember of it.

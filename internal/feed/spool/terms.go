@@ -82,7 +82,8 @@ func (d *declarer) planTerms() ([]*ask, error) {
 		lacksHold := has && stream.Hold == 0 && stream.End == nil && d.runsNow(source)
 		switch {
 		case !known || source.double || source.successor != 0 || time.Now().Before(source.askAgain):
-		case source.wantsTerm || lacksHold || latest.End != nil && source.Next > *latest.End || d.runsAgain(source):
+		case source.wantsTerm || lacksHold || latest.End != nil && source.Next > *latest.End || d.runsAgain(source),
+			d.ranAfterEnd(source) != 0:
 			inUse[source.Machine], d.tried[source.Machine] = source, true
 		}
 	}
@@ -128,12 +129,15 @@ func (s *Spool) families(wanted func(machine string) bool) map[string][]Source {
 	return families
 }
 
-// firstAfterEnd returns, for each retired machine, the slot of its first reading in the spool after its end.
+// firstAfterEnd returns, for each retired machine, the first slot after its end in which it is known to have run.
 func (d *declarer) firstAfterEnd(families map[string][]Source) (map[string]int64, error) {
 	first, ends := map[string]int64{}, map[uint64]int64{}
 	for name, family := range families {
 		latest, _ := d.latest(name)
 		for _, source := range family {
+			if ran := d.ranAfterEnd(&source); ran != 0 {
+				first[name] = earliest(first[name], ran)
+			}
 			if latest.End != nil && latest.Streams[source.Metric].End == nil && source.waiting > 0 {
 				ends[source.id] = max(model.Ceil(*latest.End, int64(source.Period)), d.horizon)
 			}

@@ -15,6 +15,9 @@ import (
 // ErrTooManySources is returned for a source beyond [MaxSources], if none of those is idle.
 var ErrTooManySources = fmt.Errorf("the spool numbers %d sources, which is its limit", MaxSources)
 
+// ErrFull is returned by [Spool.Offer] until some of the spool has been sent.
+var ErrFull = errors.New("the spool is full: restore the link to the archive, or raise --spool-size")
+
 // Tx numbers readings. It is valid only during [Spool.Update].
 type Tx struct {
 	spool   *Spool
@@ -24,30 +27,69 @@ type Tx struct {
 }
 
 // Update runs take, and makes all that it did durable at once. If that fails, nothing of it remains,
-// and the sources are Broken: what they lost must not pass for a pause.
+// and the sources are Broken: what they lost must not pass for a pause. A full spool drops its oldest readings.
 func (s *Spool) Update(take func(*Tx)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	known := s.nextSource
-	tx := &Tx{spool: s, began: time.Now(), before: map[*Source]Source{}}
-	take(tx)
-	if len(tx.before) == 0 {
-		return nil
+	older := len(s.bundles)
+	err := s.update(take)
+	if err == nil && s.size > s.cfg.Limit {
+		s.drop(s.bundles[:older], s.size-s.cfg.Limit)
+		s.warnFull.Do(func() {
+			s.cfg.Log.Warn("the spool is full, so its oldest readings are dropped and will show as a gap: "+
+				"restore the link or raise --spool-size", "dropped", s.dropped)
+		})
 	}
+	return err
+}
+
+// Offer is Update for readings that somebody else can keep. It drops none that could be sent, and returns [ErrFull]
+// instead. The readings that fill the spool are all taken.
+func (s *Spool) Offer(take func(*Tx)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.size >= s.cfg.Limit {
+		s.dropUnadmitted()
+	}
+	if s.size >= s.cfg.Limit {
+		return ErrFull
+	}
+	return s.update(take)
+}
+
+func (s *Spool) update(take func(*Tx)) (err error) {
+	known, stored := s.nextSource, false
+	tx := &Tx{spool: s, began: time.Now(), before: map[*Source]Source{}}
+	defer func() { // also if take panics
+		if stored {
+			return
+		}
+		for source, before := range tx.before {
+			*source = before
+			if source.Broken = true; source.id >= known {
+				s.unregister(source)
+			}
+		}
+		err = errors.Join(err, s.breakStamp())
+	}()
+	take(tx)
 	for source := range tx.before {
 		s.noteFlags(source)
 	}
-	err := s.add(slices.Collect(maps.Keys(tx.before)), tx.entries)
-	if err == nil {
-		return nil
+	if len(tx.before) > 0 {
+		err = s.add(slices.Collect(maps.Keys(tx.before)), tx.entries)
 	}
-	for source, before := range tx.before {
-		*source = before
-		if source.Broken = true; source.id >= known {
-			s.unregister(source)
-		}
+	stored = err == nil
+	return err
+}
+
+// Each visits the sources that are being numbered, with the caller's name for the machine. It must not change them.
+func (s *Spool) Each(visit func(machine string, source *Source)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, source := range s.byName {
+		visit(name.machine, source)
 	}
-	return errors.Join(err, s.breakStamp())
 }
 
 // Source returns a source, to be changed. One that the spool has not seen, or has forgotten, is
@@ -65,12 +107,7 @@ func (tx *Tx) SourceBeyondLimit(machine, metric string, period client.Duration) 
 	s := tx.spool
 	source := s.byName[name{machine, metric}]
 	if source == nil {
-		source = &Source{
-			Counter: client.Counter{Machine: cmp.Or(s.renamed[machine], machine), Metric: metric, Period: period},
-			Broken:  true, id: s.nextSource, local: machine, site: s.cfg.Site,
-			applied: flags{site: s.cfg.Site, labels: s.labels},
-		}
-		s.register(source)
+		source = s.newSource(machine, metric, period)
 	}
 	if _, ok := tx.before[source]; !ok {
 		tx.before[source] = *source
@@ -78,6 +115,17 @@ func (tx *Tx) SourceBeyondLimit(machine, metric string, period client.Duration) 
 	if source.touched, source.wantedPeriod = tx.began, period; source.Start == 0 {
 		s.unsettled[source] = true
 	}
+	return source
+}
+
+func (s *Spool) newSource(machine, metric string, period client.Duration) *Source {
+	source := &Source{
+		Counter: client.Counter{Machine: cmp.Or(s.renamed[machine], machine), Metric: metric, Period: period},
+		Broken:  true, id: s.nextSource, local: machine, site: s.cfg.Site,
+		applied: flags{site: s.cfg.Site, labels: s.labels},
+	}
+	s.register(source)
+	s.noteLimits(source)
 	return source
 }
 
@@ -153,24 +201,4 @@ func (tx *Tx) Put(s *Source, epoch, seq, t int64, value float64) {
 	e := entry{source: s.id, epoch: epoch, seq: seq, time: t, value: value}
 	e.hold = s.meantHold(e.last())
 	tx.entries = append(tx.entries, e)
-}
-
-// Widen raises the greatest value of a metric, if it has a lower one. The archive is told.
-func (tx *Tx) Widen(metric string, most client.Float) {
-	s := tx.spool
-	s.measured[metric] = true
-	limits := s.cfg.Limits[metric]
-	if limits.Max != nil && *limits.Max >= most {
-		return
-	}
-	limits.Max = &most
-	// A declaration under way reads the old map.
-	widened := map[string]Limits{}
-	maps.Copy(widened, s.cfg.Limits)
-	widened[metric], s.cfg.Limits = limits, widened
-	for _, source := range s.byName {
-		if source.Metric == metric {
-			s.redeclare(source)
-		}
-	}
 }

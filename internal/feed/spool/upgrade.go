@@ -7,13 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
-	"syscall"
-	"time"
-
-	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
@@ -22,104 +16,117 @@ import (
 
 // A spool of format 1 is a bbolt database in the file that is now the log's head. Its buckets "meta",
 // "sources" and "batches" hold the stamp, and values that end in their CRC-32C under 8-byte ids.
+// It stays in place until one rename puts a whole log there, so the earlier program can always go on with it.
 
-// setAsideName holds that database while it is copied. If it is there at a start, the copy begins again.
-const setAsideName = "format-1.db"
+const (
+	// convertingName is the folder in which the log is made.
+	convertingName = "converting"
+	// setAsideName is where the first release with a log kept the database while it copied it.
+	setAsideName = "format-1.db"
+	// earlierName is such a database, beside which the earlier program has begun another. Both are converted.
+	earlierName = "format-1-earlier.db"
+)
 
 // upgrade turns a spool of format 1 into a log.
 func (s *Spool) upgrade() error {
-	head, old := filepath.Join(s.cfg.Dir, recordlog.HeadName), filepath.Join(s.cfg.Dir, setAsideName)
-	if _, err := os.Stat(old); errors.Is(err, fs.ErrNotExist) {
-		if found, err := isDatabase(head); err != nil || !found {
-			return err
-		}
-		if err := errors.Join(os.Rename(head, old), vfs.OS.SyncDir(s.cfg.Dir)); err != nil {
-			return err
-		}
-	}
-	if err := recordlog.Remove(s.cfg.Dir); err != nil {
+	path := func(name string) string { return filepath.Join(s.cfg.Dir, name) }
+	if err := s.takeUpSetAside(); err != nil {
 		return err
 	}
-	log, _, err := recordlog.Open(s.cfg.Dir, func(recordlog.Change) {})
+	db, err := openDatabase(path(recordlog.HeadName))
 	if err != nil {
 		return err
 	}
-	defer log.Close()
-	c := converter{log: log, site: s.cfg.Site}
-	if err := c.convert(old); err != nil {
+	if db != nil {
+		defer db.file.Close()
+		err = s.convert(db, path(earlierName), path(convertingName))
+	}
+	if err = errors.Join(err, os.RemoveAll(path(convertingName))); err != nil {
 		return fmt.Errorf("converting it from format 1: %w", err)
+	}
+	return os.RemoveAll(path(earlierName))
+}
+
+// takeUpSetAside puts back a database whose conversion failed, in place of the half-made log.
+func (s *Spool) takeUpSetAside() error {
+	aside, head := filepath.Join(s.cfg.Dir, setAsideName), filepath.Join(s.cfg.Dir, recordlog.HeadName)
+	if _, err := os.Stat(aside); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	second, err := openDatabase(head)
+	if err == nil && second != nil {
+		head, err = filepath.Join(s.cfg.Dir, earlierName), second.file.Close()
+	}
+	if err := errors.Join(err, recordlog.RemoveSealed(s.cfg.Dir)); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(aside, head), vfs.OS.SyncDir(s.cfg.Dir))
+}
+
+// convert makes a log in a folder, of a database and any earlier one, and moves it into the spool.
+func (s *Spool) convert(db *database, earlierPath, dir string) error {
+	earlier, err := openDatabase(earlierPath)
+	if err != nil {
+		return err
+	}
+	databases := []*database{db}
+	if earlier != nil {
+		defer earlier.file.Close()
+		databases = []*database{earlier, db}
+	}
+	if err := errors.Join(os.RemoveAll(dir), vfs.OS.MkdirAll(dir)); err != nil {
+		return err
+	}
+	c := converter{site: s.cfg.Site}
+	if c.log, _, err = recordlog.Open(dir, func(recordlog.Change) {}); err != nil {
+		return err
+	}
+	defer c.log.Close()
+	for _, db := range databases {
+		if err := c.copy(db); err != nil {
+			return err
+		}
 	}
 	if c.damaged {
 		s.cfg.Log.Error("the spool of format 1 is damaged: what it lost will show as a hole")
 	}
-	return errors.Join(os.Remove(old), vfs.OS.SyncDir(s.cfg.Dir))
+	return recordlog.Move(dir, s.cfg.Dir)
 }
 
-// isDatabase tells whether bbolt can open a file.
-func isDatabase(path string) (bool, error) {
-	err := viewDatabase(path, func(*bolt.Tx) error { return nil })
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		return false, errInUse
-	}
-	if _, system := errors.AsType[syscall.Errno](err); system && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	return err == nil, nil
-}
-
-// viewDatabase returns [recordlog.ErrDamaged] where bbolt answers a damaged page with a panic or a fault.
-func viewDatabase(path string, view func(*bolt.Tx) error) (err error) {
-	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
-		return recordlog.ErrDamaged // bbolt would try to fill it
-	}
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if recover() != nil {
-			err = recordlog.ErrDamaged
-		}
-	}()
-	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	return db.View(view)
-}
-
-// converter copies the sound values of a database into a log.
+// converter copies the sound values of databases into a log.
 type converter struct {
 	log     *recordlog.Log
 	site    string
 	pending []recordlog.Change
 	size    int
 	damaged bool
+	// The ids of the present database's sources count from base, and those of the next from nextBase.
+	base, nextBase, bundles uint64
 }
 
-func (c *converter) convert(path string) error {
-	var sources, bundles uint64
+func (c *converter) copy(db *database) error {
+	var sources uint64
+	c.base = c.nextBase
 	steps := []struct {
 		bucket string
 		take   func(key, value []byte)
 	}{
 		{"sources", func(key, value []byte) { c.takeSource(sources, key, value); sources++ }},
-		{"batches", func(_, value []byte) { c.takeBundle(bundles, value); bundles++ }},
+		{"batches", func(_, value []byte) { c.takeBundle(value) }},
 		{"meta", c.takeStamp},
 	}
 	for _, step := range steps {
-		err := viewDatabase(path, func(tx *bolt.Tx) error {
-			return tx.Bucket([]byte(step.bucket)).ForEach(func(key, value []byte) error {
-				if step.take(key, value); c.size < 256<<10 {
-					return nil
-				}
-				return c.flush()
-			})
+		err := db.each(step.bucket, func(key, value []byte) error {
+			if step.take(key, value); c.size < 256<<10 {
+				return nil
+			}
+			return c.flush()
 		})
-		if errors.Is(err, recordlog.ErrDamaged) {
-			c.damaged = true
-		} else if err != nil {
+		if c.damaged = c.damaged || db.damaged; err != nil {
 			return err
 		}
 	}
+	c.nextBase = max(c.nextBase, c.base+sources)
 	return c.flush()
 }
 
@@ -154,17 +161,22 @@ func (c *converter) takeSource(position uint64, key, value []byte) {
 	// The agent of format 1 claimed a pause whenever it had not been running. What it has not sent of
 	// those claims becomes the beginning of an epoch, so that the time before stays unknown.
 	source.shifts, source.claims = append(source.shifts, source.claims...), nil
-	source.unheld = true
-	c.add(sourceKey(position), encodeSource(source))
+	source.unheld, source.siteUnknown = true, true
+	c.add(sourceKey(c.base+position), encodeSource(source))
 }
 
-func (c *converter) takeBundle(id uint64, value []byte) {
-	value = unseal(value)
-	if _, err := decodeBundle(value); err != nil {
+func (c *converter) takeBundle(value []byte) {
+	entries, err := decodeBundle(unseal(value))
+	if err != nil {
 		c.damaged = true
 		return
 	}
-	c.add(bundleKey(id), value)
+	for i := range entries {
+		entries[i].source += c.base
+		c.nextBase = max(c.nextBase, entries[i].source+1)
+	}
+	c.add(bundleKey(c.bundles), encodeBundle(entries))
+	c.bundles++
 }
 
 // takeStamp leaves the stamp behind after damage, so that every source begins a new epoch.

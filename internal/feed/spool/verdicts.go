@@ -48,6 +48,9 @@ func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
 func (s *Spool) takeBack(e edit) {
 	delete(s.lent, e.id)
 	s.noteInquiries(e.id, e.kept)
+	if delete(s.unadmitted, e.id); len(e.kept) > 0 && s.awaitAdministrator(e.kept) {
+		s.unadmitted[e.id] = true
+	}
 	held := 0
 	for _, kept := range e.kept {
 		switch source := s.sources[kept.source]; {
@@ -125,7 +128,7 @@ func (s *Spool) handleRefusal(
 		case e.attempt == alone && refusal.Code == client.CodeConflict && !s.cfg.OwnMachine &&
 			e.time > source.TwinUntil:
 			fate = "the archive is asked whether it has them already"
-			*kept = append(*kept, source.inquiryAbout(e.time))
+			*kept = append(*kept, source.inquiryAboutValue(e.time, e.value))
 		case e.attempt == alone || refusal.Code == client.CodeExpired:
 			fate, warn = "they are dropped", &s.warnDropped
 			s.dropped++

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // Key names a value. Kind 0 is the log's own.
@@ -27,6 +28,9 @@ type Change struct {
 // ErrDamaged means that a value is no longer as it was written.
 var ErrDamaged = errors.New("a record is damaged")
 
+// ErrRemoved means that the head is no longer the file of its name, so that no commit would outlast the process.
+var ErrRemoved = errors.New("its files have been removed or replaced")
+
 // Log is not safe for concurrent use, and only one may be open on a folder.
 type Log struct {
 	dir string
@@ -36,6 +40,10 @@ type Log struct {
 	index    map[Key]place
 	// spareIsClear is set while the spare file is known to hold only zeros.
 	spareIsClear bool
+	// headIsDamaged keeps the head from being written to, until it is sealed.
+	headIsDamaged bool
+	// crampedAt is when cleaning last failed to make room on a full disk.
+	crampedAt time.Time
 }
 
 type place struct {
@@ -74,7 +82,8 @@ func Open(dir string, replay func(Change)) (l *Log, damaged bool, err error) {
 		head.number, sound = next, false
 	}
 	if l.head, err = os.OpenFile(head.path, os.O_RDWR, 0); err == nil && !sound {
-		err = l.rotate() // so that nothing is written over the evidence
+		l.headIsDamaged = true // nothing is written over the evidence
+		_ = l.rotate()         // on a full disk, the next write tries again
 	}
 	return l, damaged || !sound, l.prepare(err)
 }
@@ -133,11 +142,14 @@ func (l *Log) Get(key Key) ([]byte, error) {
 	if !ok {
 		return nil, ErrDamaged
 	}
-	file, err := os.Open(p.segment.path)
-	if err != nil {
-		return nil, asDamage(err)
+	file := l.head
+	if file == nil || p.segment != l.last() {
+		var err error
+		if file, err = os.Open(p.segment.path); err != nil {
+			return nil, asDamage(err)
+		}
+		defer file.Close()
 	}
-	defer file.Close()
 	data := make([]byte, p.size)
 	if _, err := file.ReadAt(data, int64(p.offset)); err != nil {
 		return nil, asDamage(err)
@@ -156,12 +168,16 @@ func (l *Log) Commit(changes []Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	size, err := l.write(changes, segmentSize-cleaningRoom, true)
-	if err == nil {
-		// The changes are safe. If cleaning fails, the next commit tries again.
-		_ = l.clean(segmentSize + 2*size)
+	data := encode(changes, true)
+	if err := l.makeRoom(len(data)); err != nil {
+		return errors.Join(l.checkHead(), err)
 	}
-	return err
+	if err := l.write(changes, data); err != nil {
+		return err
+	}
+	// The changes are safe. If cleaning fails, the next commit tries again.
+	_ = l.clean(segmentSize + 2*len(data))
+	return nil
 }
 
 // Abandon deletes keys without recording that, so they may be back after the next Open. It frees
@@ -178,31 +194,40 @@ func (l *Log) Copy(changes []Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	_, err := l.write(changes, segmentSize, false)
-	return err
+	data := encode(changes, false)
+	if !l.fits(len(data), segmentSize) {
+		if err := l.rotate(); err != nil {
+			return err
+		}
+	}
+	return l.write(changes, data)
 }
 
-// write appends changes, to a new head if this one would grow beyond limit.
-func (l *Log) write(changes []Change, limit int, together bool) (size int, err error) {
-	var data []byte
+// encode returns the records of some changes, as one commit or as one for each.
+func encode(changes []Change, together bool) (data []byte) {
 	for i, c := range changes {
 		data = appendRecord(data, c, !together || i == len(changes)-1)
 	}
-	if l.head == nil || l.last().used > headerSize && l.last().used+len(data) > limit {
-		if err := l.rotate(); err != nil {
-			return 0, err
-		}
-	}
+	return data
+}
+
+// fits tells whether the head takes some bytes without growing beyond limit. An empty one takes any number.
+func (l *Log) fits(size, limit int) bool {
+	return l.head != nil && !l.headIsDamaged && (l.last().used <= headerSize || l.last().used+size <= limit)
+}
+
+// write appends the records of some changes to the head.
+func (l *Log) write(changes []Change, data []byte) error {
 	head := l.last()
-	if err := writeSynced(l.head, data, head.used); err != nil {
+	if err := errors.Join(writeSynced(l.head, data, head.used), l.checkHead()); err != nil {
 		// Whatever reached the file must not come back. If it does all the same, it is whole or damage.
 		_ = writeSynced(l.head, make([]byte, len(data)), head.used)
-		return 0, err
+		return err
 	}
 	for _, c := range changes {
 		l.apply(head, record{Change: c, offset: head.used, size: headerSize + len(c.Value)})
 	}
-	return len(data), nil
+	return nil
 }
 
 func (l *Log) last() *segment { return l.segments[len(l.segments)-1] }

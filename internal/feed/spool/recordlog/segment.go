@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
@@ -25,6 +26,8 @@ const (
 	segmentSize = 1 << 20
 	// cleaningRoom is left free in the head, so that on a full disk the oldest file can be emptied.
 	cleaningRoom = 64 << 10
+	// mostTurns is how many files one commit may have copied, in search of room.
+	mostTurns = 16
 )
 
 // segment is one file.
@@ -51,13 +54,32 @@ func sealedNumbers(dir string) (numbers []uint64, err error) {
 	return numbers, err
 }
 
-// Remove deletes the log in a folder.
-func Remove(dir string) error {
+// Move replaces the log in a folder by that in another. The head goes last, so that whatever has its name is
+// replaced only by a whole log.
+func Move(from, to string) error {
+	numbers, err := sealedNumbers(from)
+	if err := errors.Join(err, RemoveSealed(to)); err != nil {
+		return err
+	}
+	move := func(name string) error { return os.Rename(filepath.Join(from, name), filepath.Join(to, name)) }
+	for _, number := range numbers {
+		if err := move(fmt.Sprintf(sealedName, number)); err != nil {
+			return err
+		}
+	}
+	if err := vfs.OS.SyncDir(to); err != nil {
+		return err
+	}
+	return errors.Join(move(HeadName), vfs.OS.SyncDir(to))
+}
+
+// RemoveSealed deletes the files of the log in a folder, all but its head.
+func RemoveSealed(dir string) error {
 	numbers, err := sealedNumbers(dir)
 	for _, number := range numbers {
 		err = errors.Join(err, os.Remove(filepath.Join(dir, fmt.Sprintf(sealedName, number))))
 	}
-	return errors.Join(err, os.RemoveAll(filepath.Join(dir, HeadName)))
+	return err
 }
 
 // readSegment returns as much of a file as the disk can still read.
@@ -84,19 +106,54 @@ func writeSynced(file *os.File, data []byte, offset int) error {
 	return file.Sync()
 }
 
+// makeRoom gives a commit a head that takes it. The next head must have a file too. On a full disk that is the
+// oldest, whose values fit into a head that is still empty, so the log goes on for as long as any of it is dead.
+func (l *Log) makeRoom(size int) error {
+	if l.fits(size, segmentSize-cleaningRoom) {
+		return nil
+	}
+	if time.Since(l.crampedAt) < time.Second && !l.hasSlack() {
+		return syscall.ENOSPC
+	}
+	for range mostTurns {
+		if err := l.rotate(); err != nil {
+			return err
+		}
+		// If either fails to leave a spare, the next rotation says so.
+		_ = l.clean(segmentSize)
+		if l.ensureSpare() != nil && len(l.segments) > 1 {
+			_ = l.emptyOldest()
+		}
+		if l.fits(size, segmentSize-cleaningRoom) {
+			return nil
+		}
+	}
+	l.crampedAt = time.Now()
+	return syscall.ENOSPC
+}
+
+// hasSlack tells whether cleaning would free a good part of a file.
+func (l *Log) hasSlack() bool {
+	dead := 0
+	for _, s := range l.segments {
+		dead += s.used - s.live
+	}
+	return dead > segmentSize/2
+}
+
 // rotate seals the head, and begins another.
 func (l *Log) rotate() error {
 	old := l.last()
 	if l.head != nil {
 		// Fail before the head is gone, if there is no room for the next.
-		if err := l.ensureSpare(); err != nil {
+		if err := errors.Join(l.checkHead(), l.ensureSpare()); err != nil {
 			return err
 		}
 		if err := os.Rename(old.path, l.sealedPath(old.number)); err != nil {
 			return err
 		}
 		l.head.Close()
-		l.head, old.path = nil, l.sealedPath(old.number)
+		l.head, l.headIsDamaged, old.path = nil, false, l.sealedPath(old.number)
 	}
 	return l.beginHead(old.number + 1)
 }
@@ -125,12 +182,15 @@ func (l *Log) beginHead(number uint64) error {
 	return nil
 }
 
+// openSpare is the only call that makes a file. A test has it fail, as on a full disk.
+var openSpare = os.OpenFile
+
 // ensureSpare makes the spare a file of zeros. It writes over the old blocks, and does not free them.
 func (l *Log) ensureSpare() error {
 	if l.spareIsClear {
 		return nil
 	}
-	file, err := os.OpenFile(filepath.Join(l.dir, spareName), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := openSpare(filepath.Join(l.dir, spareName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

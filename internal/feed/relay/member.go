@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// member is one series of a sum.
+type member struct {
+	series, target, first, last int64
+	// absences are by time. From a stale marker at the beginning of each, the series had no sample before its end.
+	absences []model.Span
+	// unheard is how long other members have been heard without it.
+	unheard int64
+	// Sums from lateFrom to lateTo may have been stored without the series, which turns out to have had a part.
+	lateFrom, lateTo int64
+	// Its target has been scraped, or was no longer wanted, up to upUntil. All its failures lie in down.
+	upUntil int64
+	down    model.Span
+}
+
+// maxAbsences is how many a member keeps, apart from those that a waiting sum may need.
+const maxAbsences = 16
+
+// absenceAt returns the index of the absence at time t, or -1.
+func (m *member) absenceAt(t int64) int {
+	return slices.IndexFunc(m.absences, func(away model.Span) bool { return away.From <= t && t < away.To })
+}
+
+// lastAbsence returns when the latest absence began, or zero.
+func (m *member) lastAbsence() int64 {
+	if len(m.absences) == 0 {
+		return 0
+	}
+	return m.absences[len(m.absences)-1].From
+}
+
+// leave takes a stale marker. The sums that wait begin at the time needed.
+func (m *member) leave(t, needed int64) {
+	at, known := slices.BinarySearchFunc(m.absences, t, func(away model.Span, t int64) int { return cmp.Compare(away.From, t) })
+	if known {
+		return
+	}
+	away := model.Span{From: t, To: model.Forever}
+	if at > 0 { // it may be that absence going on, or its return is still to come
+		m.absences[at-1].To = min(m.absences[at-1].To, t)
+	}
+	if t <= m.last { // the marker came late
+		away.To = t + 1
+	} else if at < len(m.absences) {
+		away.To = m.absences[at].From
+	}
+	m.absences = slices.Insert(m.absences, at, away)
+	for len(m.absences) > maxAbsences && (m.absences[0].To <= needed || len(m.absences) > maxScrapes) {
+		m.noteLate(m.absences[0].From, m.absences[0].To-1) // a sample of that time is not known to be in its sum
+		m.absences = m.absences[1:]
+	}
+}
+
+// comeBack ends the absence in which time t lies, if there is one.
+func (m *member) comeBack(t int64) {
+	if at := m.absenceAt(t); at >= 0 {
+		m.absences[at].To = t
+	}
+}
+
+func (m *member) noteLate(from, to int64) {
+	m.lateFrom, m.lateTo = min(cmp.Or(m.lateFrom, from), from), max(m.lateTo, to)
+}
+
+// heed takes a report of the member's target. The member of one that is down does not depart.
+func (m *member) heed(r *report) {
+	if r.gone {
+		m.upUntil = model.Forever
+		return
+	}
+	if m.upUntil == model.Forever && r.time > m.lastAbsence() { // the target is back
+		m.upUntil = r.time
+	}
+	if r.up {
+		m.upUntil = max(m.upUntil, r.time)
+		return
+	}
+	m.unheard, m.down = 0, model.Span{From: min(cmp.Or(m.down.From, r.time), r.time), To: max(m.down.To, r.time+1)}
+}
+
+// wasUp tells whether the member's target is known not to have failed at time t.
+func (m *member) wasUp(t int64) bool { return t <= m.upUntil && (t < m.down.From || t >= m.down.To) }

@@ -1,0 +1,107 @@
+package relay
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+)
+
+const sumRule = "sum(node_load1)"
+
+// ofExporter moves a series to another port of its machine.
+func ofExporter(ts prompb.TimeSeries) prompb.TimeSeries {
+	ts.Labels[1].Value = strings.TrimSuffix(ts.Labels[1].Value, "0") + "1"
+	return ts
+}
+
+var storiesOfSums = map[string]func(*site){
+	"sums that wait outlast a restart": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "12", a), s.series(0, "33", b))
+		s.restart(sumRule)
+		s.wait(settling)
+		s.expect("45?")
+	},
+	"a series beyond the limit may leave": func(s *site) {
+		s.restart(sumRule)
+		var all []prompb.TimeSeries
+		for i := range maxMembers {
+			all = append(all, s.series(0, "0", label("id", fmt.Sprint(i))))
+		}
+		s.send(all...)
+		s.send(s.series(1, "1s", a))
+	},
+	"an exporter that fails is no zero, for however long": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55"), ofExporter(s.series(0, "3s")), ofExporter(s.up(0, "10")))
+		for slot := int64(2); slot < 15; slot++ {
+			s.wait(interval * time.Millisecond)
+			s.send(s.series(slot, "5"), s.up(slot, "1"), ofExporter(s.up(slot, "0")))
+		}
+		s.send(s.series(15, "55"), ofExporter(s.series(15, "33")), ofExporter(s.up(15, "11")))
+		s.wait(settling)
+		s.expect("8??????????????88?")
+	},
+	"one that is up without a series, or is no longer scraped, is": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "5555"), ofExporter(s.series(0, "3s")), ofExporter(s.up(0, "11s")))
+		s.wait(settling)
+		s.expect("8555?")
+	},
+	"a series that does not return from a failed scrape has left": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "5s555", a), s.series(0, "3s", b), s.up(0, "10111"))
+		s.wait(settling)
+		s.expect("8?555?")
+	},
+	"a series may be away many times before its sums settle": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, strings.Repeat("555", 20), a), s.series(0, strings.Repeat("3s ", 20), b))
+		s.wait(settling)
+		s.expect(strings.Repeat("855", 20) + "?")
+	},
+	"a marker may overtake the return before it": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "555555", a), s.series(0, "3s", b))
+		s.wait(settling)
+		s.send(s.series(4, "s", b))
+		s.send(s.series(2, "33", b))
+		s.expectRetracted("  xx  ")
+	},
+	"a series whose times are unusable is missed": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55", a), inSeconds(s.series(0, "33", b)))
+		s.wait(settling)
+		s.awaitDeclaration(s.t.Name())
+		s.expect("???")
+	},
+	"parts that differ in a replica label are no twins": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "5", label("replica", "x")), s.series(0, "3", label("replica", "y")))
+		s.send(s.series(1, "5", label("replica", "x")))
+		s.send(s.series(1, "3", label("replica", "y")))
+		s.wait(settling)
+		s.awaitDeclaration(s.t.Name())
+		s.expect("???")
+	},
+	"a lost spool leaves no half of a sum": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55", a), s.series(0, "3", b))
+		s.wait(settling)
+		s.Drained()
+		s.dir = s.t.TempDir()
+		s.restart(sumRule)
+		s.send(s.series(1, "333", b), s.series(2, "55", a))
+		s.wait(settling)
+		s.expect("8?88?")
+		s.dir = s.t.TempDir()
+		s.restart(sumRule)
+		s.send(s.series(4, "3", b))
+		s.wait(interval * time.Millisecond) // the half is stored before the other series is heard of
+		s.send(s.series(5, "3", b), s.series(5, "5", a))
+		s.wait(settling)
+		s.expectRetracted("    x ")
+	},
+}

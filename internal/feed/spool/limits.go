@@ -1,0 +1,94 @@
+package spool
+
+import (
+	"cmp"
+	"maps"
+	"math"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// A limit that has grown is widened in every term from then on, planned ones too. One that has not is left alone
+// in the terms that were begun since, where an administrator may have narrowed it.
+
+// limit is one side of a source's limits, as the caller last gave it. It is zero if the caller never has.
+type limit struct {
+	value float64
+	// It is owed to the terms that reach beyond the time from, up to the one numbered through.
+	from    int64
+	through int
+}
+
+const noTerm, everyTerm = -1, math.MaxInt32
+
+// follow takes note of the caller's present limit, for readings from a time on. sign is 1 for a maximum, or else -1.
+func (l *limit) follow(given *client.Float, sign int, from int64) {
+	switch value := figure(given, sign); {
+	case l.through == 0 && given == nil, l.through != 0 && value == l.value:
+	case l.through == everyTerm:
+		l.value = value
+	case l.through == 0 || float64(sign)*value > float64(sign)*l.value:
+		*l = limit{value, from, everyTerm}
+	default:
+		*l = limit{value, from, noTerm}
+	}
+}
+
+// noteLimits compares the caller's limits for a source with those that it gave before.
+func (s *Spool) noteLimits(source *Source) {
+	given, has := s.cfg.Limits[source.Metric]
+	if !has {
+		return
+	}
+	if f := &source.applied; f.period != 0 { // an earlier release kept only the flags
+		if source.least.through == 0 && !math.IsInf(f.min, 0) {
+			source.least = limit{f.min, source.Next, noTerm}
+		}
+		if source.most.through == 0 && !math.IsInf(f.max, 0) {
+			source.most = limit{f.max, source.Next, noTerm}
+		}
+	}
+	source.least.follow(given.Min, -1, source.Next)
+	if given.Max != nil || !given.Measured {
+		source.most.follow(given.Max, +1, source.Next)
+	}
+}
+
+// widened returns the limit to declare in one life of a source, or nil if the listed one will do.
+func (l limit) widened(source *Source, in *life, listed *client.Float, sign int) *client.Float {
+	if in.term > l.through || in.end <= cmp.Or(l.from, source.first, source.Next) ||
+		float64(sign)*l.value <= float64(sign)*figure(listed, sign) {
+		return nil
+	}
+	return new(client.Float(l.value))
+}
+
+// settleLimits takes note that the limits stand in all terms up to one.
+func (s *Source) settleLimits(term int) {
+	for _, l := range []*limit{&s.least, &s.most} {
+		if l.through == everyTerm {
+			l.through = term
+		}
+	}
+}
+
+// Widen raises the greatest value of a metric, if it has a lower one. The archive is told.
+func (tx *Tx) Widen(metric string, most client.Float) {
+	s := tx.spool
+	s.measured[metric] = true
+	limits := s.cfg.Limits[metric]
+	if limits.Max != nil && *limits.Max >= most {
+		return
+	}
+	limits.Max = &most
+	// A declaration under way reads the old map.
+	widened := map[string]Limits{}
+	maps.Copy(widened, s.cfg.Limits)
+	widened[metric], s.cfg.Limits = limits, widened
+	for _, source := range s.byName {
+		if source.Metric == metric {
+			s.noteLimits(source)
+			s.redeclare(source)
+		}
+	}
+}
