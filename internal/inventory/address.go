@@ -37,6 +37,22 @@ func (c *Cluster) Addresses(self Node, given map[string]string) map[string]strin
 	return addresses
 }
 
+// Alternatives returns where else a node may look for a member that does not answer at its address in Addresses.
+// Announced is where the member has said that it is, if it has called.
+//
+// No list of old addresses is whole, so a command line may be out of date for any member but a founder that has never
+// moved. And only a leader can record a new address, while electing one may take the member's vote.
+func (c *Cluster) Alternatives(self Node, member, announced string) (addresses []string) {
+	n, ok := c.Node(member)
+	if ok && n.Addr != "" && c.Records(self) && (n.FoundingDisk == "" || n.OldAddr != "" || len(n.LeftAddrs) > 0) {
+		addresses = append(addresses, n.Addr)
+	}
+	if ok && announced != "" && announced != n.Addr {
+		addresses = append(addresses, announced)
+	}
+	return addresses
+}
+
 // Records reports whether a node is a member at its address.
 func (c *Cluster) Records(self Node) bool {
 	n, member := c.Node(self.Name)

@@ -6,10 +6,21 @@ import (
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// AgreedHorizon returns the oldest day to keep, given the times that the members which answered are
-// sure have passed. A majority of all members must have passed the time.
+// Holders returns the sorted names of the members that hold a replica. The others may be stopped.
+func (c *Cluster) Holders() []string {
+	holds := map[string]bool{}
+	for i := range c.Shards {
+		for _, seat := range c.Shards[i].Seats {
+			holds[seat.Node] = true
+		}
+	}
+	return slices.DeleteFunc(c.Names(), func(name string) bool { return !holds[name] && len(c.Shards) > 0 })
+}
+
+// AgreedHorizon returns the oldest day to keep, given the times that the holders which answered are
+// sure have passed. A majority of all holders must have passed the time.
 func (c *Cluster) AgreedHorizon(clocks []int64) int64 {
-	majority, retention := len(c.Nodes)/2+1, c.KeptFor()
+	majority, retention := len(c.Holders())/2+1, c.KeptFor()
 	if len(clocks) < majority || retention == KeepForever {
 		return NoHorizon
 	}

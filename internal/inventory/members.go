@@ -64,7 +64,7 @@ func FoundInCells(id string, founders []Node, horizon int64, cellLabel string) *
 		c.addShards(group, cell, max(minShards, shardsPerFounder*len(group)))
 	}
 	for len(c.Voters) < c.WantedVoters() {
-		c.Voters = append(c.Voters, c.nextVoter(c.Voters, func(string) bool { return true }))
+		c.Voters = append(c.Voters, c.nextVoter(c.Voters, Active, func(string) bool { return true }))
 	}
 	slices.Sort(c.Voters)
 	c.Retention = c.KeptFor()

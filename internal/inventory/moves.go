@@ -25,6 +25,8 @@ type Survey struct {
 	Shards map[string]map[int]ShardReport
 	// Lost nodes have been silent for some seconds, and Dead ones long enough to be replaced.
 	Lost, Dead map[string]bool
+	// Unfit nodes answer, but cannot take in a replica.
+	Unfit map[string]bool
 }
 
 func (v *Survey) up(node string) bool {
@@ -134,7 +136,7 @@ func (m *mover) advance(s *Shard) {
 	seat := &s.Seats[s.LearnerSeat]
 	blocked := slices.ContainsFunc(s.Holders(), func(node string) bool { return node != seat.Node && m.Lost[node] })
 	switch {
-	case m.Lost[s.Learner] || m.evicts(s.Learner) || blocked:
+	case m.Lost[s.Learner] || m.evicts(s.Learner) || m.Unfit[s.Learner] || blocked:
 		s.Learner, s.LearnerSeat = "", 0
 	case s.Former != "":
 	case m.Survey.Shards[s.Learner][s.ID].Copied && m.othersServe(s, s.LearnerSeat) && m.calm(seat.Node):
@@ -152,7 +154,7 @@ func (m *mover) begin() bool {
 	var takers []Node
 	fewest := map[int]int{} // by cell
 	for _, n := range m.Nodes {
-		if m.up(n.Name) && !m.evicts(n.Name) {
+		if m.up(n.Name) && !m.evicts(n.Name) && !m.Unfit[n.Name] {
 			takers = append(takers, n)
 			if least, known := fewest[n.Cell]; !known || m.seats[n.Name] < least {
 				fewest[n.Cell] = m.seats[n.Name]

@@ -9,8 +9,11 @@ type Pardon struct {
 	Sponsor                        string
 }
 
-// CanWitness tells whether the inventory can go on without two of a shard's nodes.
-func (c *Cluster) CanWitness() bool { return len(c.Nodes) > Replicas }
+// CanWitness tells whether the inventory can go on without two of a shard's nodes. One that has been
+// drained does not count, since it may be stopped.
+func (c *Cluster) CanWitness() bool {
+	return c.activeCount() > Replicas || len(c.Holders()) > Replicas
+}
 
 // Pardon returns the cluster with a pardon recorded, or nil if it is already. The sponsor says how it sees
 // the seats, because a new holder may have been told that the outcast's copy is not needed.

@@ -2,19 +2,27 @@ package inventory
 
 import "slices"
 
-// WantedVoters returns the size that the Raft group should have.
+// WantedVoters returns the size that the Raft group should have. It is five only if that puts no more of the
+// group at the mercy of one zone than three would.
 func (c *Cluster) WantedVoters() int {
-	if c.activeCount() >= 5 {
+	active, minorities := map[string]int{}, 0
+	for _, n := range c.Nodes {
+		if n.State == Active {
+			active[n.domain()]++
+			minorities += one(active[n.domain()] <= 2)
+		}
+	}
+	if minorities >= 5 || len(active) < 3 && c.activeCount() >= 5 {
 		return 5
 	}
 	return 3
 }
 
-// nextVoter returns the fit, active node whose zone has the fewest voters, or "".
-func (c *Cluster) nextVoter(voters []string, fit func(node string) bool) (best string) {
+// nextVoter returns the fit node in some state whose zone has the fewest voters, or "".
+func (c *Cluster) nextVoter(voters []string, state NodeState, fit func(node string) bool) (best string) {
 	fewest := len(voters) + 1
 	for _, n := range c.Nodes {
-		if near := c.votersIn(n.domain(), voters); n.State == Active && !slices.Contains(voters, n.Name) && fit(n.Name) && near < fewest {
+		if near := c.votersIn(n.domain(), voters); n.State == state && !slices.Contains(voters, n.Name) && fit(n.Name) && near < fewest {
 			best, fewest = n.Name, near
 		}
 	}
@@ -51,12 +59,16 @@ func (c *Cluster) HealVoters(voters []string, fit, lost func(node string) bool) 
 			crowded, most = name, near
 		}
 	}
-	if next := c.nextVoter(staying, fit); next != "" {
+	if next := c.nextVoter(staying, Active, fit); next != "" {
 		n, _ := c.Node(next)
 		uneven := len(staying) == c.WantedVoters() && most > c.votersIn(n.domain(), staying)+1
 		if len(staying) < c.WantedVoters() || uneven {
 			return next, ""
 		}
+	}
+	// A drained node votes while no active one can make up three.
+	if next := c.nextVoter(voters, Draining, fit); next != "" && len(voters) < 3 {
+		return next, ""
 	}
 	// A working voter is given up only while all that stay work too.
 	if slices.ContainsFunc(staying, func(name string) bool { return !fit(name) }) || len(staying) < 3 {

@@ -73,6 +73,14 @@ func (n *Node) shardReports() map[int]inventory.ShardReport {
 	return reports
 }
 
+// standing tells the inventory which holders of a shard may vouch for a change.
+func (n *Node) standing(shard int) keeper.Standing {
+	if r := n.replica.Load(); r != nil {
+		return keeper.Standing{Serving: r.Serving(shard), Out: r.Outcasts(shard)}
+	}
+	return keeper.Standing{}
+}
+
 // barrier lets the query service read the replicas.
 func barrier(r *replica.Set) query.Barrier {
 	return func(ctx context.Context, shards []int) []query.View {

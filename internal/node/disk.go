@@ -48,6 +48,15 @@ func (n *Node) freeBytes() (int64, error) {
 	return int64(disk.Bavail * uint64(disk.Bsize)), err
 }
 
+// isFull tells whether the disk can take nothing in.
+func (n *Node) isFull() bool {
+	if r := n.replica.Load(); r != nil && r.DiskError() != nil {
+		return true
+	}
+	free, err := n.freeBytes()
+	return err == nil && free < leastReserve
+}
+
 func (n *Node) collectDisk(out chan<- prometheus.Metric) {
 	value := math.NaN()
 	if free, err := n.freeBytes(); err == nil {

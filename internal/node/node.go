@@ -141,8 +141,8 @@ func (n *Node) assemble() (err error) {
 	}
 	n.keeper, err = keeper.Open(keeper.Config{
 		Name: cfg.Name, Zone: cfg.Zone, Addr: cfg.PeerListen, Dir: filepath.Join(cfg.Dir, "inventory"),
-		CellLabel: cfg.CellLabel,
-		Peers:     cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
+		CellLabel: cfg.CellLabel, ReplicaDir: n.replicaDir(), Standing: n.standing, Full: n.isFull,
+		Peers: cfg.Peers, Retention: cfg.Retention, ReplaceAfter: cfg.ReplaceAfter, TrustDisk: cfg.TrustDisk,
 		FirstAdmin: firstAdmin, Transport: n.transport, Logger: n.log, Registerer: n.registry, Now: cfg.Now, FS: cfg.FS,
 		CheckEnds: n.ingest.CheckEnds, SaveEnds: n.ingest.SaveEnds, Shards: n.shardReports, Outliers: n.outliers,
 		Account: n.account, Reserve: n.reserve,
@@ -172,6 +172,8 @@ func (n *Node) assemble() (err error) {
 	return nil
 }
 
+func (n *Node) replicaDir() string { return filepath.Join(n.cfg.Dir, "replica") }
+
 // spawn runs a task whose failure stops the node.
 func (n *Node) spawn(task func() error) {
 	n.tasks.Go(func() {
@@ -190,8 +192,8 @@ func (n *Node) run() error {
 	n.guard.settled.Store(n.keeper.Current())
 	n.spawn(n.settle)
 	r, err := n.openReplicas(replica.Config{
-		Name: n.cfg.Name, Dir: filepath.Join(n.cfg.Dir, "replica"), Transport: n.transport, Inventory: n.keeper,
-		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.cfg.TrustDisk, MayForget: n.mayForget,
+		Name: n.cfg.Name, Dir: n.replicaDir(), Transport: n.transport, Inventory: n.keeper,
+		Cores: n.cfg.Cores, Founding: n.keeper.Founding(), TrustDisk: n.keeper.TrustsDisk(), MayForget: n.mayForget,
 		FS: n.reserve, Cache: n.cache, Logger: n.log, Registerer: n.registry, Witness: witness{n.keeper},
 		Backlog: n.queries.Backlog, Now: n.cfg.Now, CheckpointEvery: n.cfg.TidyEvery,
 	})

@@ -154,6 +154,9 @@ func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 
 // judge returns why a caller is refused, and notes it in the reply where the caller cannot tell.
 func (t *Transport) judge(theirs hello, ours *hello) error {
+	if s := t.screen.Load(); s != nil && theirs.To == t.cfg.Name && theirs.Purpose != purposeIdentify {
+		(*s).Called(theirs.From, theirs.Cluster, theirs.Introduction)
+	}
 	if err := mismatch(theirs, *ours); err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ type link struct {
 	ctx           context.Context
 	stop          context.CancelFunc
 
+	current   atomic.Pointer[string] // the address, or the alternative at which the peer last answered
 	down      atomic.Pointer[error]  // why the last dial or heartbeat failed
 	life      atomic.Pointer[string] // of the process that last answered at the address
 	suspectAt atomic.Int64           // the uptime from which the peer is suspected
@@ -63,6 +64,7 @@ func newLink(t *Transport, node, address string) *link {
 	l.wanted, l.dialed = make(chan struct{}, 1), make(chan struct{})
 	l.ctx, l.stop = context.WithCancel(t.ctx)
 	l.life.Store(new(string))
+	l.current.Store(&address)
 	return l
 }
 
@@ -97,7 +99,7 @@ func (l *link) conn(lane Lane) *conn {
 		purpose = purposeLive
 	}
 	l.t.spawn(func() {
-		socket, theirs, err := l.t.dial(c.ctx, l.node, l.address, purpose)
+		socket, theirs, err := l.t.dial(c.ctx, l.node, *l.current.Load(), purpose)
 		if err != nil {
 			c.close(err)
 			return
@@ -110,12 +112,12 @@ func (l *link) conn(lane Lane) *conn {
 
 // watch keeps a heartbeat going until the link is stopped.
 func (l *link) watch() {
-	log := l.t.cfg.Logger.With("peer", l.node, "address", l.address)
+	log := l.t.cfg.Logger.With("peer", l.node)
 	reported := ""
 	for {
-		socket, theirs, err := l.t.dial(l.ctx, l.node, l.address, purposeHeartbeat)
+		socket, theirs, err := l.find()
 		if err == nil {
-			log.Info("peer is reachable")
+			log.Info("peer is reachable", "address", *l.current.Load())
 			reported = ""
 			l.life.Store(&theirs.Life)
 			l.setDown(nil)
@@ -133,7 +135,7 @@ func (l *link) watch() {
 		// One line an outage, and one more if the peer turns out to be misconfigured.
 		if reported == "" || errors.As(err, new(refusal)) && reported != err.Error() {
 			reported = err.Error()
-			log.Warn("peer is unreachable", "error", err)
+			log.Warn("peer is unreachable", "address", l.address, "error", err)
 		}
 		select {
 		case <-l.ctx.Done():

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,10 @@ type Screen interface {
 	Introduce() json.RawMessage
 	// Admit returns why this node must not talk to one that introduced itself so.
 	Admit(node string, introduction json.RawMessage) error
+	// Called tells of a node, of any cluster, that has dialed this one by its name. It comes before Admit.
+	Called(node, cluster string, introduction json.RawMessage)
+	// Alternatives returns where else to look for a node that does not answer at its address.
+	Alternatives(node string) []string
 }
 
 // SetScreen must be called at most once.
@@ -43,9 +48,14 @@ func (t *Transport) runningTwin(caller hello) string {
 	if l == nil || l.down.Load() != nil || *l.life.Load() == caller.Life {
 		return ""
 	}
+	address := *l.current.Load()
+	if !slices.Contains(l.candidates(), address) {
+		t.relink(l) // whoever answered there has lost its claim
+		return ""
+	}
 	ctx, cancel := context.WithTimeout(t.ctx, twinTimeout)
 	defer cancel()
-	socket, resident, err := t.dial(ctx, l.node, l.address, purposeIdentify)
+	socket, resident, err := t.dial(ctx, l.node, address, purposeIdentify)
 	if err != nil {
 		return ""
 	}
@@ -53,7 +63,7 @@ func (t *Transport) runningTwin(caller hello) string {
 	if resident.Life == caller.Life {
 		return ""
 	}
-	return l.address
+	return address
 }
 
 // untilTwinReturns returns a test that fails once a new link has found another process at a caller's

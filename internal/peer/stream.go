@@ -13,7 +13,7 @@ func (t *Transport) DialStream(ctx context.Context, node string) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	socket, _, err := t.dial(ctx, node, l.address, purposeStream)
+	socket, _, err := t.dial(ctx, node, *l.current.Load(), purposeStream)
 	if err != nil {
 		return nil, unreachable(node, err)
 	}

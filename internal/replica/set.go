@@ -259,6 +259,12 @@ func (set *Set) SetPlacement(placements []Placement) {
 // Expire has the days before a horizon dropped, in the background.
 func (set *Set) Expire(horizon int64) { set.enter(func() { set.engine.Expire(horizon) }) }
 
+// Outcasts names the peers that the replica of a shard knows to be fenced out.
+func (set *Set) Outcasts(shard int) []string { return set.engine.Outcasts(shard) }
+
+// DiskError tells why the node can take no more facts, if so.
+func (set *Set) DiskError() error { return set.engine.DiskError() }
+
 // Unreadable returns the error of some file that cannot be read at present, or nil.
 func (set *Set) Unreadable() error { return set.engine.Unreadable() }
 

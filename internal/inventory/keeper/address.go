@@ -41,10 +41,10 @@ func (l *leader) relocate() error {
 	return err
 }
 
-// stayRegistered gives this node's address again if a relocation has dropped it.
+// stayRegistered gives this node's address and zone again whenever a later revision has others, or none.
 func (k *Keeper) stayRegistered() error {
 	for s := range k.Watch(k.ctx) {
-		if n, member := s.Node(k.cfg.Name); member && n.Addr == "" {
+		if n, member := s.Node(k.cfg.Name); member && (n.Addr != k.cfg.Addr || n.Zone != k.cfg.Zone) {
 			if err := k.register(); err != nil {
 				return err
 			}

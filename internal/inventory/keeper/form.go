@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -29,23 +30,27 @@ type hello struct {
 	Now       int64
 	Features  inventory.Features
 	CellLabel string
+	// Listening says that it has only just started, and CalledBy names a member of a cluster that has dialed it.
+	Listening bool   `json:",omitempty"`
+	CalledBy  string `json:",omitempty"`
 }
 
 func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peers)) }
 
 func (k *Keeper) tellHello(context.Context, struct{}) (hello, error) {
 	id := k.identity.Load()
-	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Cluster: id.Cluster, Founders: k.founders(), Now: k.cfg.Now().UnixMilli()}
+	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Founders: k.founders(), Now: k.cfg.Now().UnixMilli()}
 	h.Features, h.CellLabel = k.cfg.features.Newest, k.cfg.CellLabel
-	if s := k.Current(); s.ID != "" {
-		h.Cluster = s.ID
+	h.Cluster, h.Listening = cmp.Or(k.Current().ID, id.Cluster, k.replicasOf), k.callers.isListening()
+	if c, called := k.callers.find(func(c caller) bool { return c.cluster != "" }); called {
+		h.CalledBy = c.name
 	}
 	return h, nil
 }
 
 // findCluster returns once the ledger holds a cluster, founded here or taken from a peer.
 func (k *Keeper) findCluster() error {
-	for wait := 5 * time.Millisecond; k.Current().ID == ""; wait = min(2*wait, 200*time.Millisecond) {
+	for wait := 5 * time.Millisecond; k.Current().ID == ""; wait = min(2*wait, 100*time.Millisecond) {
 		if err := k.lookAround(); err != nil {
 			return err
 		}
@@ -61,8 +66,8 @@ func (k *Keeper) findCluster() error {
 		}
 	}
 	cluster := k.Current().ID
-	if known := k.identity.Load().Cluster; known != "" && known != cluster {
-		return fmt.Errorf("%s mixes files of the clusters %s and %s; start this node on an empty --data folder", k.cfg.Dir, known, cluster)
+	if err := k.checkOneCluster(); err != nil {
+		return err
 	}
 	if asked := k.cfg.CellLabel; asked != "" && asked != k.Current().CellLabel {
 		return fmt.Errorf("this cluster was not founded with --cell-label %s, and that cannot change: "+
@@ -70,6 +75,7 @@ func (k *Keeper) findCluster() error {
 	}
 	k.peers.SetCluster(cluster)
 	k.setPeers(k.Current().Cluster)
+	k.markReplicas(cluster)
 	return k.remember(func(id *identity) { id.Cluster = cluster })
 }
 
@@ -90,11 +96,17 @@ func (k *Keeper) lookAround() error {
 		switch h, answered := hellos[name]; {
 		case !answered:
 			obstacles = append(obstacles, fmt.Sprintf("%s does not answer (%v)", name, k.peers.Trouble(name)))
+		case h.Cluster != "" && name == k.cfg.Name:
+			obstacles = append(obstacles, fmt.Sprintf("its data folder has files of the cluster %s, so it can join no other "+
+				"unless it is started on an empty folder", h.Cluster))
 		case h.Cluster != "":
 			if _, err := k.sync(k.ctx, name); err == nil && k.Current().ID != "" {
 				return nil
 			}
 			obstacles = append(obstacles, name+" is a member of a cluster, but has not supplied its inventory")
+		case h.CalledBy != "":
+			obstacles = append(obstacles, fmt.Sprintf("%s counts %s as a member of its cluster, and has yet to supply the "+
+				"inventory; if that cluster is gone for good, restart %[2]s", h.CalledBy, name))
 		case founder && !slices.Equal(h.Founders, founders):
 			obstacles = append(obstacles, fmt.Sprintf("%s was given other --peers (%s)", name, strings.Join(h.Founders, ", ")))
 		case founder && h.CellLabel != k.cfg.CellLabel:
@@ -110,6 +122,8 @@ func (k *Keeper) lookAround() error {
 		return fmt.Errorf("a new cluster needs at least %d nodes, and --peers names %d", inventory.Replicas, len(founders))
 	case founders[0] != k.cfg.Name:
 		k.waitFor("it waits for " + founders[0] + " to hear from every founding node")
+	case slices.ContainsFunc(founders, func(name string) bool { return hellos[name].Listening }):
+		k.waitFor("it listens for members of an existing cluster before it founds one")
 	default:
 		return k.found(hellos)
 	}

@@ -140,7 +140,7 @@ func TestDamagedFilesAreTakenFromPeers(t *testing.T) {
 	c := formed(t, 3, nil)
 	c.declare("n1", "a")
 	c.kill("n2")
-	for _, name := range []string{"ledger", "raft/log"} {
+	for _, name := range []string{"ledger", "raft/raft.db"} {
 		if err := os.WriteFile(filepath.Join(c.path("n2"), name), []byte(strings.Repeat("junk", 8192)), 0o600); err != nil {
 			t.Fatal(err)
 		}

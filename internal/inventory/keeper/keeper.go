@@ -47,6 +47,8 @@ type Config struct {
 	Addr string
 	// Dir is the folder for the inventory.
 	Dir string
+	// ReplicaDir, if set, is the folder of the replicas, which must be of the same cluster.
+	ReplicaDir string
 	// Peers gives nodes' addresses by name, and overrides those in the inventory. If it names this
 	// node and all of them are empty, they found a cluster. Otherwise this node joins theirs.
 	Peers map[string]string
@@ -67,6 +69,10 @@ type Config struct {
 	CheckEnds, SaveEnds EndsFunc
 	// Shards reports on the shards that this node holds or is copying.
 	Shards func() map[int]inventory.ShardReport
+	// Full, if set, tells whether the disk has no room left, or fails writes.
+	Full func() bool
+	// Standing, if set, says how the replica of a shard stands with its peers at this very moment.
+	Standing func(shard int) Standing
 	// Outliers returns the extremes of this node's sources that break a limit which the snapshot
 	// takes to hold or, with all, that it does not cover.
 	Outliers func(s *inventory.Snapshot, all bool) []inventory.Extremes
@@ -94,6 +100,10 @@ type Keeper struct {
 	group    *raftgroup.Group
 	identity atomic.Pointer[identity]
 	life     string // tells this process from others of the same name
+
+	replicasOf string // the cluster that the replicas' folder named at the start, if any
+	wasBehind  bool   // the ledger was empty or damaged at some start, and had not caught up by this one
+	callers    callers
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -133,15 +143,19 @@ func Open(cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k.identity.Store(id)
-	k.peers.SetCluster(id.Cluster)
 	if k.ledger, err = ledger.Open(cfg.FS, cfg.Dir, k.log); err != nil {
 		return nil, err
 	}
 	if needed := k.Current().Features; needed > cfg.features.Newest {
 		return nil, errors.Join(errTooOld(cfg.Name, cfg.features.Newest, needed), k.ledger.Close())
 	}
+	if err := errors.Join(k.readReplicaMark(), k.checkOneCluster()); err != nil {
+		return nil, errors.Join(err, k.ledger.Close())
+	}
+	k.noteWhetherBehind()
+	k.peers.SetCluster(cmp.Or(id.Cluster, k.replicasOf))
 	k.group, err = raftgroup.Open(raftgroup.Config{
-		Dir: filepath.Join(cfg.Dir, "raft"), Transport: k.peers, Ledger: k.ledger, TrustDisk: cfg.TrustDisk, Logger: k.log,
+		Dir: filepath.Join(cfg.Dir, "raft"), Transport: k.peers, Ledger: k.ledger, TrustDisk: k.TrustsDisk(), Logger: k.log,
 		Reserve: cfg.Reserve,
 	})
 	if err != nil {
@@ -150,6 +164,7 @@ func Open(cfg Config) (*Keeper, error) {
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.waitFor("it is starting")
 	k.lastLeader.Store(new(""))
+	k.callers.since = time.Now()
 	k.peers.SetScreen(screen{k})
 	k.setPeers(k.Current().Cluster)
 	k.serve()

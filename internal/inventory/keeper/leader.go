@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
@@ -26,6 +27,7 @@ type leader struct {
 	queue    chan *queued
 	nudge    chan struct{} // tells the supervisor that the cluster has changed
 	expiries chan []int64  // the members' times, from the supervisor, when days are due to expire
+	cramped  atomic.Bool   // most voters' disks are full
 }
 
 func (k *Keeper) leadWhenElected() {
@@ -129,6 +131,9 @@ func (l *leader) commit(change *inventory.Change) (*inventory.Snapshot, error) {
 		}
 		return l.Current(), nil
 	}
+	if err := l.checkRoom(change); err != nil {
+		return nil, err
+	}
 	l.Current().Stamp(change, l.branch)
 	err := l.reign.Commit(change)
 	s := l.Current()
@@ -149,10 +154,12 @@ func (l *leader) commit(change *inventory.Change) (*inventory.Snapshot, error) {
 	return s, nil
 }
 
-func (l *leader) spread(s *inventory.Snapshot) error {
-	ctx, cancel := context.WithTimeout(l.lasting, spreadTimeout)
+func (l *leader) spread(s *inventory.Snapshot) error { return l.spreadBy(l.Keeper.spread, s) }
+
+func (l *leader) spreadBy(spread func(context.Context, *inventory.Snapshot) error, s *inventory.Snapshot) error {
+	ctx, cancel := context.WithTimeout(l.lasting, l.group.Stretch(spreadTimeout))
 	defer cancel()
-	err := l.Keeper.spread(ctx, s)
+	err := spread(ctx, s)
 	if err != nil && l.lasting.Err() != nil {
 		return notLeader(err)
 	}

@@ -111,7 +111,7 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	r.By = authorityOf(ctx)
-	deadline := time.Now().Add(leaderPatience)
+	began := time.Now()
 	taken := false // by some leader, perhaps
 	failure := func(err error) error {
 		if taken {
@@ -142,7 +142,7 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 			return out, err
 		}
 		taken = taken || !replied || refusal.Status != http.StatusMisdirectedRequest
-		if time.Now().After(deadline) || sleep.For(ctx, retryEvery) != nil {
+		if time.Since(began) > k.group.Stretch(leaderPatience) || sleep.For(ctx, retryEvery) != nil {
 			return out, failure(k.noLeader())
 		}
 	}
@@ -151,7 +151,10 @@ func (k *Keeper) request(ctx context.Context, r request) (outcome, error) {
 func (k *Keeper) noLeader() error {
 	message := "the inventory has no leader that node %s can reach; a majority of its voters %v must be up"
 	if waiting := k.group.Waiting(); waiting != "" {
-		return wire.Unavailablef(message+", and this node has restarted: %s, unless it is started with --trust-disk", k.cfg.Name, k.Current().Voters, waiting)
+		if k.MayTrustDisk() {
+			waiting += ", unless it is started with --trust-disk"
+		}
+		return wire.Unavailablef(message+", and this node has restarted: %s", k.cfg.Name, k.Current().Voters, waiting)
 	}
 	return wire.Unavailablef(message, k.cfg.Name, k.Current().Voters)
 }
@@ -187,7 +190,7 @@ func (k *Keeper) forward(ctx context.Context, node string, r request) (outcome, 
 	defer cancel()
 	go func() {
 		defer cancel()
-		for heard := time.Now(); time.Since(heard) < silentLeader && sleep.For(ctx, silentLeader/4) == nil; {
+		for heard := time.Now(); time.Since(heard) < k.group.Stretch(silentLeader) && sleep.For(ctx, silentLeader/4) == nil; {
 			if k.peers.Healthy(node) {
 				heard = time.Now()
 			}
@@ -245,7 +248,9 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 	}
 	// These changes should show on every node at once, not only after a barrier.
 	k.reachHealthy(ctx)
-	if err = l.spread(s); err == nil && r.RevokeToken != nil {
+	if r.Pardon != nil {
+		err = l.spreadBy(k.spreadPardon, s)
+	} else if err = l.spread(s); err == nil && r.RevokeToken != nil {
 		err = l.outlastLeases(ctx, s)
 	}
 	return outcomeOf(s), unconfirmed(err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -29,7 +30,7 @@ func (k *Keeper) SetRetention(ctx context.Context, retention int64, confirmed bo
 
 func (l *leader) setRetention(ctx context.Context, r request) (*inventory.Snapshot, error) {
 	asked := r.SetRetention
-	clocks := clocksIn(l.gatherReports(ctx, l.Current().Cluster))
+	clocks := clocksIn(l.Current().Cluster, l.gatherReports(ctx, l.Current().Cluster))
 	if asked.Confirmed && asked.Retention < l.Current().KeptFor() {
 		if err := l.rehearse(ctx, r.By); err != nil {
 			return nil, err
@@ -55,9 +56,11 @@ func (l *leader) rehearse(ctx context.Context, by *authority) error {
 	return cmp.Or(err, ctx.Err())
 }
 
-func clocksIn(reports map[string]report) (clocks []int64) {
-	for _, r := range reports {
-		clocks = append(clocks, r.ExpiryTime)
+func clocksIn(c *inventory.Cluster, reports map[string]report) (clocks []int64) {
+	for _, name := range c.Holders() {
+		if r, reported := reports[name]; reported {
+			clocks = append(clocks, r.ExpiryTime)
+		}
 	}
 	return clocks
 }
@@ -74,7 +77,7 @@ func (l *leader) expire(reports map[string]report) error {
 			return err
 		}
 	}
-	if s, clocks := l.Current(), clocksIn(reports); s.AgreedHorizon(clocks) > s.Horizon {
+	if s, clocks := l.Current(), clocksIn(l.Current().Cluster, reports); s.AgreedHorizon(clocks) > s.Horizon {
 		select {
 		case l.expiries <- clocks:
 		default: // the next survey offers it again
@@ -98,6 +101,11 @@ func (k *Keeper) Warnings() (warnings []string) {
 	if lag := k.clockReport().Lag; lag > steady.Of(shownLag) && s.KeptFor() != inventory.KeepForever {
 		warnings = append(warnings, fmt.Sprintf("expiry is held back by %d days for up to a week, since the clocks "+
 			"jumped or all nodes were off; %s", lag.Millis()/model.Day, confirmRemedy))
+	}
+	holders := s.Holders()
+	if silent := slices.DeleteFunc(slices.Clone(holders), k.peers.Healthy); 2*len(silent) >= len(holders) {
+		warnings = append(warnings, fmt.Sprintf("nothing expires until most nodes that hold replicas answer, and %d of %d do not",
+			len(silent), len(holders)))
 	}
 	for _, n := range s.Nodes {
 		if warning := shorterFlag(s.Cluster, n); warning != "" {

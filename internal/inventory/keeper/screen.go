@@ -16,6 +16,9 @@ type introduction struct {
 	// Features is the set that is switched on, as far as the node knows.
 	Features         inventory.Features
 	Revision, Branch uint64
+	// Addr is where the node is. Led says that it follows a leader or is one, so its cluster lives.
+	Addr string `json:",omitempty"`
+	Led  bool   `json:",omitempty"`
 }
 
 // screen keeps nodes apart whose programs or inventories do not go together. It is a peer.Screen.
@@ -23,7 +26,7 @@ type screen struct{ *Keeper }
 
 func (k screen) Introduce() json.RawMessage {
 	s := k.Current()
-	text, _ := json.Marshal(introduction{k.cfg.features, s.Features, s.Revision, s.Branch()}) // numbers cannot fail
+	text, _ := json.Marshal(introduction{k.cfg.features, s.Features, s.Revision, s.Branch(), k.cfg.Addr, k.group.Leader() != ""}) // it cannot fail
 	return text
 }
 

@@ -15,8 +15,9 @@ import (
 func TestSealedFilesKeepTheirFormat(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	for name, content := range map[string]any{
-		"identity": &identity{Format: identityFormat, Node: "n1", Disk: "disk", Cluster: "cluster", MemberAt: 7},
-		"clock":    &clockFile{clockFormat, steady.State{Basis: steady.Checked, Time: 1798761600000000, Lag: 5}},
+		"identity":     &identity{Format: identityFormat, Node: "n1", Disk: "disk", Cluster: "cluster", MemberAt: 7},
+		"replica-mark": &replicaMark{"cluster"},
+		"clock":        &clockFile{clockFormat, steady.State{Basis: steady.Checked, Time: 1798761600000000, Lag: 5}},
 	} {
 		err := writeSealed(vfs.OS, path, content)
 		data, _ := vfs.ReadFile(vfs.OS, path)

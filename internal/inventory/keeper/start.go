@@ -30,6 +30,11 @@ func (k *Keeper) run() {
 		return
 	}
 	k.tasks.Go(k.gossip)
+	k.tasks.Go(func() { k.failUnlessStopped(k.watchForStrangers()) })
+	k.waitFor("it is catching up with the inventory")
+	if k.awaitCallers() != nil {
+		return
+	}
 	k.tasks.Go(func() { k.failUnlessStopped(k.enter()) })
 	if err := k.group.Start(k.ctx); err != nil {
 		k.failUnlessStopped(err)
@@ -46,10 +51,7 @@ func (k *Keeper) failUnlessStopped(err error) {
 
 // enter makes the node a member that has caught up.
 func (k *Keeper) enter() error {
-	k.waitFor("it is catching up with the inventory")
-	if err := k.meetPeers(); err != nil {
-		return err
-	}
+	k.meetPeers()
 	if err := k.register(); err != nil {
 		return err
 	}
@@ -71,27 +73,34 @@ func (k *Keeper) enter() error {
 	return k.stayRegistered()
 }
 
-// meetPeers syncs with the members that answer promptly. It fails if they are another cluster's.
-func (k *Keeper) meetPeers() error {
+// meetPeers syncs with the members that answer promptly.
+func (k *Keeper) meetPeers() {
 	ctx, cancel := context.WithTimeout(k.ctx, helloTimeout)
 	defer cancel()
 	s := k.Current()
-	var strangers []error
 	k.canvass(ctx, s.Cluster, anyReply, func(replies map[string]probeReply) bool {
-		strangers = nil
-		open := 0
-		for _, n := range s.Nodes {
-			trouble := k.peers.Trouble(n.Name)
-			if _, replied := replies[n.Name]; !replied && trouble == nil {
-				open++
-			} else if errors.Is(trouble, peer.ErrOtherCluster) {
-				strangers = append(strangers, trouble)
+		return k.noteCaughtUp(replies) || !slices.ContainsFunc(s.Names(), func(name string) bool {
+			_, replied := replies[name]
+			return !replied && k.peers.Trouble(name) == nil
+		})
+	})
+}
+
+// watchForStrangers fails if most of the members, or of the nodes in --peers, turn out to be another cluster's before this
+// node has caught up.
+func (k *Keeper) watchForStrangers() error {
+	for !k.caughtUp.Load() && sleep.For(k.ctx, retryEvery) == nil {
+		for _, names := range [][]string{k.Current().Names(), k.founders()} {
+			var strangers []error
+			for _, name := range names {
+				if trouble := k.peers.Trouble(name); errors.Is(trouble, peer.ErrOtherCluster) {
+					strangers = append(strangers, trouble)
+				}
+			}
+			if len(strangers) > max(1, len(names)/2) {
+				return fmt.Errorf("%s is from another cluster; correct --data, or start on an empty folder: %w", k.cfg.Dir, strangers[0])
 			}
 		}
-		return k.noteCaughtUp(replies) || open == 0
-	})
-	if len(strangers) > len(s.Nodes)/2 {
-		return fmt.Errorf("%s is from another cluster; correct --data, or start on an empty folder: %w", k.cfg.Dir, strangers[0])
 	}
 	return nil
 }
@@ -134,6 +143,7 @@ func (k *Keeper) catchUp() {
 		k.canvass(ctx, k.Current().Cluster, anyReply, k.noteCaughtUp)
 		cancel()
 	}
+	k.noLongerBehind()
 }
 
 // noteCaughtUp decides whether syncing with some nodes has restored every revision that was spread.
@@ -145,7 +155,7 @@ func (k *Keeper) noteCaughtUp(replies map[string]probeReply) bool {
 		led = led || r.Leads
 	}
 	replied := func(node string) bool { _, ok := replies[node]; return ok || node == self }
-	if k.cfg.TrustDisk || led ||
+	if k.TrustsDisk() || led ||
 		s.Quorums(func(node string) bool { return node != self && replies[node].CaughtUp }) > 0 ||
 		slices.ContainsFunc(s.Shards, func(shard inventory.Shard) bool {
 			return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })

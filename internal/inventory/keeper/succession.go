@@ -14,10 +14,10 @@ import (
 
 // inherit tells whether the node has synced with enough others to have every acknowledged change.
 func (k *Keeper) inherit(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	ctx, cancel := context.WithTimeout(ctx, k.group.Stretch(helloTimeout))
 	defer cancel()
 	enough := func(replies map[string]probeReply) bool {
-		return k.cfg.TrustDisk || mayLead(k.Current().Cluster, replies)
+		return k.TrustsDisk() || mayLead(k.Current().Cluster, replies)
 	}
 	_, ok := k.canvass(ctx, k.Current().Cluster, anyReply, enough)
 	return ok
@@ -29,8 +29,20 @@ func mayLead(c *inventory.Cluster, replies map[string]probeReply) bool {
 	whole := func(shard inventory.Shard) bool {
 		return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })
 	}
-	// The last lets a cluster start with a node away. It errs only if every single shard has a holder that lost its
-	// disk.
+	// The last lets a cluster start with a node away. Those that reply may all be on old disks, so it rests on Raft.
 	return c.Quorums(func(node string) bool { return replies[node].CaughtUp }) > 0 ||
-		slices.ContainsFunc(c.Shards, whole) || c.Quorums(replied) == len(c.Shards)
+		slices.ContainsFunc(c.Shards, whole) || c.Quorums(replied) == len(c.Shards) && !mayAllBeLost(c, c.Voters, len(c.Voters)/2+1)
+}
+
+// mayAllBeLost tells whether so many of some nodes could lose their disks while no shard loses more than one replica.
+func mayAllBeLost(c *inventory.Cluster, nodes []string, count int) bool {
+	for i, lost := range nodes {
+		apart := slices.DeleteFunc(slices.Clone(nodes[i+1:]), func(other string) bool {
+			return slices.ContainsFunc(c.Shards, func(s inventory.Shard) bool { return s.SeatOf(lost) >= 0 && s.SeatOf(other) >= 0 })
+		})
+		if mayAllBeLost(c, apart, count-1) {
+			return true
+		}
+	}
+	return count <= 0
 }

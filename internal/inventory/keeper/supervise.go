@@ -32,6 +32,8 @@ type report struct {
 	CanSpread bool
 	// WaitsToStop says that it has been told to stop, and stays until a silent voter is dropped.
 	WaitsToStop bool `json:",omitempty"`
+	// Full says that its disk has no room, or fails writes. LogFails says that Raft's last write there did.
+	Full, LogFails bool `json:",omitempty"`
 	// Features is the newest set that its program has.
 	Features inventory.Features
 }
@@ -45,6 +47,8 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
 	r.CanSpread = k.Current().MeetsEveryBarrier(k.peers.Healthy)
 	r.WaitsToStop = k.leaving.Load() && k.isNeededToHeal()
+	r.LogFails = k.group.DiskError() != nil
+	r.Full = r.LogFails || k.cfg.Full != nil && k.cfg.Full()
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -52,7 +56,7 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 }
 
 func (k *Keeper) gatherReports(ctx context.Context, c *inventory.Cluster) map[string]report {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	ctx, cancel := context.WithTimeout(ctx, k.group.Stretch(helloTimeout))
 	defer cancel()
 	return callAll[report](ctx, k, k.healthy(c), peer.Live, methodReport, k.cfg.Name)
 }
@@ -71,6 +75,7 @@ func (l *leader) warnOfDelay(err error) {
 // lasts. Silence is timed from the start of the reign, so a change of leader only delays a replacement.
 func (l *leader) supervise() {
 	heard, inReach := map[string]time.Time{}, time.Now()
+	copies := copyWatch{}
 	for {
 		c := l.Current().Cluster
 		reports := l.gatherReports(l.lasting, c)
@@ -78,7 +83,7 @@ func (l *leader) supervise() {
 		better := betterLeader(c, reports, l.cfg.Name)
 		if !outOfReach(reports) && better == "" {
 			inReach = time.Now()
-		} else if time.Since(inReach) > cutOffPatience {
+		} else if time.Since(inReach) > l.group.Stretch(cutOffPatience) {
 			l.log.Warn("giving up the lead, since this node is cut off from others; " +
 				"check its address in --peers, and any firewall")
 			if better == "" {
@@ -92,6 +97,8 @@ func (l *leader) supervise() {
 		for name, r := range reports {
 			survey.Shards[name] = r.Shards
 		}
+		survey.Unfit = copies.unfit(c, reports, time.Now(), max(l.cfg.ReplaceAfter, leastCopyPatience))
+		l.cramped.Store(mostAreFull(c.Voters, reports))
 		lostAfter := l.cfg.lostAfter
 		if hurried(reports) {
 			lostAfter = min(lostAfter, lostBeforeAStop)
@@ -164,9 +171,15 @@ func (l *leader) updateStragglers(reports map[string]report) {
 }
 
 func (l *leader) healVoters(reports map[string]report, survey *inventory.Survey) error {
-	fit := func(node string) bool { r, ok := reports[node]; return ok && r.NoVote == "" }
+	fit := func(node string) bool { r, ok := reports[node]; return ok && r.NoVote == "" && !r.LogFails }
+	c, voters := l.Current().Cluster, l.group.Voters()
+	// A voter that takes no entries counts as lost, but only for the sake of a node that could.
+	hasRelief := slices.ContainsFunc(c.Nodes, func(n inventory.Node) bool {
+		return n.State == inventory.Active && fit(n.Name) && !reports[n.Name].Full && !slices.Contains(voters, n.Name)
+	})
+	lost := func(node string) bool { return survey.Lost[node] || hasRelief && reports[node].LogFails }
 	var err error
-	switch add, remove := l.Current().HealVoters(l.group.Voters(), fit, func(node string) bool { return survey.Lost[node] }); {
+	switch add, remove := c.HealVoters(voters, fit, lost); {
 	case add != "":
 		l.log.Info("adding a voter", "voter", add)
 		err = l.reign.AddVoter(add)

@@ -44,6 +44,9 @@ type probeReply struct {
 	Clock  steady.Report
 	// Records are those that the probe's sender lacks, if they are few.
 	Records []byte `json:",omitempty"`
+	// Doubts has the standing of each replica that is not plainly serving. It was read once the revision stood was durable.
+	Doubts map[int]Standing `json:",omitempty"`
+	stood  uint64
 }
 
 func (k *Keeper) tellProbe(ctx context.Context, p probe) (probeReply, error) {
@@ -55,6 +58,7 @@ func (k *Keeper) tellProbe(ctx context.Context, p probe) (probeReply, error) {
 		Leads: p.Starting && l != nil && l.reign.Verify(), CaughtUp: k.caughtUp.Load(), Leader: k.group.Leader(),
 		Cluster: k.Current().ID, Revision: k.Current().Revision, Durable: k.Durable(), Clock: k.clockReport(),
 	}
+	reply.Doubts, reply.stood = k.doubts(), reply.Durable
 	if p.Cluster != "" && p.Cluster == reply.Cluster {
 		reply.Records = k.carried(p.Revision)
 	}
@@ -135,6 +139,7 @@ func (k *Keeper) exchange(node string) (probeReply, error) {
 	if own := k.Current().ID; own != reply.Cluster && own != "" && reply.Cluster != "" {
 		return reply, peer.ErrOtherCluster
 	}
+	reply.stood = reply.Durable
 	k.hearClock(node, reply.Clock, sent)
 	if reply.Leader == node {
 		k.lastLeader.Store(&node)
@@ -212,18 +217,6 @@ func (k *Keeper) allHealthyIn(c *inventory.Cluster, replies map[string]probeRepl
 		_, replied := replies[n.Name]
 		return !replied && k.peers.Healthy(n.Name)
 	})
-}
-
-// spread returns once a snapshot is durable on two holders of every shard, as it is and as it was before a move.
-func (k *Keeper) spread(ctx context.Context, s *inventory.Snapshot) error {
-	holds := func(r probeReply) bool { return r.Durable >= s.Revision }
-	replies, ok := k.canvass(ctx, s.Cluster, holds, func(replies map[string]probeReply) bool {
-		return s.MeetsEveryBarrier(func(node string) bool { return holds(replies[node]) })
-	})
-	if !ok {
-		return wire.Unavailablef("a change to the inventory must reach two replicas of every shard, and %s did not save it; try again once they are back", absent(s.Cluster, replies, holds))
-	}
-	return nil
 }
 
 func absent(c *inventory.Cluster, replies map[string]probeReply, counts func(probeReply) bool) string {

@@ -35,6 +35,7 @@ var ErrUnsaved = errors.New("the inventory cannot be saved")
 
 // Ledger is safe for concurrent use. Reading it never waits for the disk.
 type Ledger struct {
+	damaged bool
 	log     *slog.Logger
 	state   atomic.Pointer[state]
 	durable atomic.Uint64
@@ -67,7 +68,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	if damage != nil {
+	if l.damaged = damage != nil; l.damaged {
 		log.Warn("the end of the inventory file is torn or damaged; taking it from peers again", "error", damage)
 	}
 	s := &state{snapshots: []*inventory.Snapshot{inventory.Empty()}, copies: []int{0}, replaced: make(chan struct{})}
@@ -81,6 +82,9 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 	}
 	return l, nil
 }
+
+// WasDamaged tells whether the file had lost its end when it was opened.
+func (l *Ledger) WasDamaged() bool { return l.damaged }
 
 // Close releases the file.
 func (l *Ledger) Close() error {

@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
 // appendFile is the log's file: a record for each change. So a change takes one sync, and no more room than its own
@@ -23,7 +24,6 @@ type appendFile struct {
 }
 
 const (
-	appendName   = "log"
 	appendMagic  = "lacuna raft log 1\n"
 	recordHeader = 12 // the body's length and checksum, and the checksum of those
 )
@@ -116,7 +116,7 @@ func (f *appendFile) write(c logChange) error {
 	data = appendRecord(data, c)
 	_, err := f.WriteAt(data, f.size)
 	if err == nil {
-		err = f.Sync()
+		err = vfs.SyncData(f.File)
 	}
 	if err != nil {
 		_ = f.Truncate(f.size) // or else the next write finds the wrong size

@@ -25,7 +25,7 @@ func TestTheLogKeepsItsFormat(t *testing.T) {
 	c.entries = []*raft.Log{{Index: 1, Term: 4, Type: raft.LogBarrier, Data: []byte("data")}}
 	dir := t.TempDir()
 	sample := goldentest.Compare(t, "raft.log", "1", appendRecord([]byte(appendMagic), c))
-	check(t, os.WriteFile(filepath.Join(dir, appendName), sample, 0o600))
+	check(t, os.WriteFile(filepath.Join(dir, logName), sample, 0o600))
 	s := mustOpen(t, dir)
 	defer s.log.Close()
 	if got := s.log.whole(); !reflect.DeepEqual(got.entries, c.entries) || !reflect.DeepEqual(got.values, c.values) {
@@ -38,12 +38,17 @@ func TestTheLogLeavesBboltOnceTheFeaturesAllow(t *testing.T) {
 	s := mustOpen(t, dir)
 	entries := fill(t, s)
 	check(t, s.log.Close())
-	if _, err := os.Stat(filepath.Join(dir, appendName)); err == nil {
+	hasLeft := func() bool {
+		data, err := os.ReadFile(filepath.Join(dir, logName))
+		check(t, err)
+		return bytes.HasPrefix(data, []byte(appendMagic))
+	}
+	if hasLeft() {
 		t.Fatal("it has left already")
 	}
 	mustGoOn(t, openAppending(t, dir), dir, entries)
-	if names, _ := filepath.Glob(dir + "*/*"); len(names) != 2 || filepath.Base(names[0]) != appendName {
-		t.Errorf("beside the snapshots, there should be only the log: %v", names)
+	if _, err := os.Stat(dir + ".damaged"); err == nil || !hasLeft() {
+		t.Error("it has not left whole")
 	}
 }
 
@@ -52,7 +57,7 @@ func TestASmallEntryNeedsLittleRoomAfterALargeOne(t *testing.T) {
 	s := openAppending(t, dir)
 	defer s.log.Close()
 	size := func() int64 {
-		info, err := os.Stat(filepath.Join(dir, appendName))
+		info, err := os.Stat(filepath.Join(dir, logName))
 		check(t, err)
 		return info.Size()
 	}
@@ -69,7 +74,7 @@ func TestASmallEntryNeedsLittleRoomAfterALargeOne(t *testing.T) {
 func TestOnlyTheLastRecordPassesForAnUnfinishedWrite(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "raft")
-	path, s := filepath.Join(dir, appendName), openAppending(t, dir)
+	path, s := filepath.Join(dir, logName), openAppending(t, dir)
 	entries := fill(t, s)
 	last := len(appendRecord(nil, logChange{entries: []*raft.Log{entryAt(31)}}))
 	check(t, errors.Join(s.log.StoreLog(entryAt(31)), s.log.Close()))

@@ -17,8 +17,6 @@ import (
 // boltFile is the log's file until inventory.CheckedFeatures is on. Its calls must be guarded.
 type boltFile struct{ *raftbolt.BoltStore }
 
-const boltName = "raft.db"
-
 func openBolt(path string) (logFile, error) {
 	store, err := raftbolt.New(raftbolt.Options{
 		Path: path, BoltOptions: &bbolt.Options{Timeout: time.Second}, MsgpackUseNewTimeFormat: true,

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -18,6 +19,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
 
+const logName = "raft.db"
+
 // logFile keeps a log on the disk.
 type logFile interface {
 	io.Closer
@@ -29,7 +32,7 @@ type logFile interface {
 // answers from memory, since Raft panics if a read fails. A file that breaks later is written afresh.
 type logStore struct {
 	logMemory
-	dir      string
+	path     string
 	log      *slog.Logger
 	stopping chan struct{}
 	reserve  *vfs.Reserve
@@ -43,19 +46,20 @@ type logStore struct {
 }
 
 // load reads the file. It must be guarded, and the store closed even if it fails.
-func (s *logStore) load() (err error) {
-	exists := func(path string) bool { _, err := os.Stat(path); return !errors.Is(err, fs.ErrNotExist) }
-	switch appended, bolt := filepath.Join(s.dir, appendName), filepath.Join(s.dir, boltName); {
-	case exists(appended):
-		if err = os.RemoveAll(bolt); err == nil {
-			s.file, err = openAppendFile(appended)
-		}
-	case exists(bolt):
-		if err = checkPages(bolt); err == nil {
-			s.file, err = openBolt(bolt)
+func (s *logStore) load() error {
+	data, err := os.ReadFile(s.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+	case bytes.HasPrefix(data, []byte(appendMagic)):
+		s.file, err = openAppendFile(s.path)
+	default:
+		if err = checkPages(s.path); err == nil {
+			s.file, err = openBolt(s.path)
 		}
 	}
-	if err != nil || s.file == nil {
+	if err != nil {
 		return err
 	}
 	if err := s.file.read(&s.logMemory); err != nil {
@@ -85,7 +89,7 @@ func (s *logStore) write(c logChange) error {
 	err := s.reserve.DoSparingly(func() error {
 		err := guarded(change)
 		if err != nil && !vfs.IsFull(err) && s.file != nil { // bbolt has many errors for a damaged page
-			s.log.Warn("the Raft log's file cannot be changed; writing it afresh", "folder", s.dir, "error", err)
+			s.log.Warn("the Raft log's file cannot be changed; writing it afresh", "file", s.path, "error", err)
 			s.abandon()
 			err = guarded(change)
 		}
@@ -122,11 +126,10 @@ func (s *logStore) abandon() {
 
 // rewrite replaces the file with what the memory holds.
 func (s *logStore) rewrite() error {
-	path, open := filepath.Join(s.dir, appendName), openAppendFile
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && !s.mayAppend() {
-		path, open = filepath.Join(s.dir, boltName), openBolt
+	temp, open := s.path+".tmp", openBolt
+	if s.mayAppend() {
+		open = openAppendFile
 	}
-	temp := path + ".tmp"
 	if err := os.RemoveAll(temp); err != nil {
 		return err
 	}
@@ -136,14 +139,12 @@ func (s *logStore) rewrite() error {
 	}
 	if err = file.write(s.whole()); err == nil {
 		s.abandon()
-		err = errors.Join(os.Rename(temp, path), vfs.OS.SyncDir(s.dir))
+		err = errors.Join(os.Rename(temp, s.path), vfs.OS.SyncDir(filepath.Dir(s.path)))
 	}
 	if err != nil {
 		return errors.Join(err, file.Close(), os.RemoveAll(temp))
 	}
-	if s.file = file; filepath.Base(path) == appendName {
-		_ = os.RemoveAll(filepath.Join(s.dir, boltName)) // or else the next start does
-	}
+	s.file = file
 	return nil
 }
 

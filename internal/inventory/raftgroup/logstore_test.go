@@ -98,10 +98,10 @@ func TestFileThatBreaksWhileOpenIsWrittenAfresh(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(*logStore) error{
 		"refusing":  func(s *logStore) error { return s.file.Close() },
-		"emptied":   func(s *logStore) error { return os.Truncate(filepath.Join(s.dir, boltName), 0) },
-		"cut short": func(s *logStore) error { return os.Truncate(filepath.Join(s.dir, boltName), 2*int64(os.Getpagesize())) },
+		"emptied":   func(s *logStore) error { return os.Truncate(s.path, 0) },
+		"cut short": func(s *logStore) error { return os.Truncate(s.path, 2*int64(os.Getpagesize())) },
 		"zeroed": func(s *logStore) error {
-			return os.WriteFile(filepath.Join(s.dir, boltName), make([]byte, 1<<16), 0o600)
+			return os.WriteFile(s.path, make([]byte, 1<<16), 0o600)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -60,8 +60,8 @@ func (e *Engine) noteLength() {
 
 func (e *Engine) headsFull() bool { return e.headBytes.Load() > 2*e.cfg.HeadBytes }
 
-// diskError tells why the node can take no more facts, if so.
-func (e *Engine) diskError() error {
+// DiskError tells why the node can take no more facts, if so.
+func (e *Engine) DiskError() error {
 	if err := e.logError.Load(); err != nil {
 		return *err
 	}
@@ -177,7 +177,7 @@ func (e *Engine) housekeep() {
 	for _, r := range e.all() {
 		r.store.Recall(e.horizon.Load(), e.clock.Load()) // also while it starts, or its peers would take it over
 		// A start must write, so on a full disk it ends only once days have been deleted.
-		serving, cramped := r.serving.Load(), r.cramped.Swap(false) || vfs.IsFull(e.diskError())
+		serving, cramped := r.serving.Load(), r.cramped.Swap(false) || vfs.IsFull(e.DiskError())
 		if !serving && !cramped || e.closed.Load() {
 			continue
 		}

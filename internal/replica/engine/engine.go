@@ -198,8 +198,9 @@ func (e *Engine) restore(records [][]byte) error {
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		group.Go(func() error {
 			r, err := e.openReplica(shard, e.cfg.TrustDisk)
-			if vfs.IsFull(err) && len(byShard[shard]) == 0 && !e.logDamaged.Load() {
-				// Only a store that was never begun needs room to open, and place begins it once there is some.
+			if vfs.IsFull(err) && protocol.HoldsNothing(byShard[shard]) && !e.logDamaged.Load() {
+				// Only a store that was never begun, or has been deleted, needs room to open. If the shard is
+				// wanted, place begins it once there is some.
 				return nil
 			}
 			if err != nil {

@@ -33,6 +33,7 @@ type replica struct {
 	headBytes                atomic.Int64
 	mailLoad                 [2]atomic.Int64 // bytes waiting: live, and bulk
 	status                   atomic.Pointer[Status]
+	outcasts                 atomic.Pointer[[protocol.Seats]string]
 
 	// The rest belongs to the mailbox's events.
 	core            *protocol.Replica
@@ -108,6 +109,7 @@ func (r *replica) Send(node string, m *protocol.Message) {
 }
 
 func (r *replica) Log(head, tail []byte, urgent bool) uint64 {
+	r.publishOutcasts() // a peer hears of a fence-out only once it is logged
 	position := uint64(r.engine.log.Append(r.prefix, head, tail))
 	if urgent {
 		r.awaited.Store(position)
@@ -117,7 +119,7 @@ func (r *replica) Log(head, tail []byte, urgent bool) uint64 {
 	return position
 }
 
-func (r *replica) DiskError() error { return r.engine.diskError() }
+func (r *replica) DiskError() error { return r.engine.DiskError() }
 func (r *replica) Revision() uint64 { return r.engine.cfg.Revision() }
 
 func (r *replica) Flush(done func(error)) { r.background(&r.engine.flushes, r.store.Flush, done) }
@@ -139,6 +141,7 @@ func (r *replica) Living(life uint64) {
 }
 
 func (r *replica) Serving() {
+	r.publishOutcasts()
 	r.serving.Store(true)
 	r.publish()
 	r.logger.Debug("serving")

@@ -39,6 +39,25 @@ func (r *replica) publish() {
 	}
 	r.status.Store(st)
 	r.mayStop.Store(r.core.MayStop())
+	r.publishOutcasts()
+}
+
+func (r *replica) publishOutcasts() {
+	if now, last := r.core.Outcasts(), r.outcasts.Load(); last == nil || now != *last {
+		r.outcasts.Store(new(now))
+	}
+}
+
+// Outcasts names the peers that the replica of a shard knows to be fenced out. Unlike Status, it does not lag.
+func (e *Engine) Outcasts(shard int) (nodes []string) {
+	if r := e.find(shard); r != nil {
+		for _, node := range r.outcasts.Load() {
+			if node != "" {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
 }
 
 // Status describes every shard of which the node has a copy, in order.
@@ -84,7 +103,7 @@ func (e *Engine) Lags() (quicker, slower int) {
 // Ready returns nil if the node votes and answers for all its seats, and otherwise the reason.
 // The moment that it takes to assume a seat which it has copied does not count.
 func (e *Engine) Ready() error {
-	if err := e.diskError(); err != nil {
+	if err := e.DiskError(); err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrDisk, err)
 	}
 	if began := e.syncBegan.Load(); began > 0 && e.now.Load()-began > int64(e.cfg.Silence) {

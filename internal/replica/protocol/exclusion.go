@@ -131,6 +131,8 @@ func (r *Replica) consult(c *suspicion, p *peer) {
 		if c.retracted {
 			r.suspect(-1)
 		}
+	case r.env.Revision() < a.revision:
+		// The peer may have acknowledged a change to the inventory with the suspect, and will start from this replica alone.
 	case a.third == c.copied:
 		r.exclude(p, a)
 	default:

@@ -124,6 +124,13 @@ func readHistory(records [][]byte, confirmed func([]model.Fact)) (h history, err
 	return h, nil
 }
 
+// HoldsNothing tells whether a shard's log records are none, or those of a replica that has no vote and vouches for
+// no fact, as after Leave.
+func HoldsNothing(records [][]byte) bool {
+	h, err := readHistory(records, func([]model.Fact) {})
+	return len(records) == 0 || err == nil && h.state != nil && h.state.lost == lostAnywhere && len(h.batches) == 0
+}
+
 // Restore reads the shard's log records. It comes before every other call. If intact is false,
 // records or stored facts are missing, so the replica forgets its votes and rebuilds.
 func (r *Replica) Restore(records [][]byte, intact bool) error {

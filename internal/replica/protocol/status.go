@@ -76,6 +76,16 @@ func (r *Replica) Status() Status {
 	return st
 }
 
+// Outcasts names, by seat, the peers that this replica knows to be fenced out.
+func (r *Replica) Outcasts() (nodes [Seats]string) {
+	for _, p := range r.peers {
+		if p != nil && r.seated() && (r.state.known[p.seat].isOut() && r.state.known[p.seat].generation == p.Generation || r.state.excluded == p.seat) {
+			nodes[p.seat] = p.Node
+		}
+	}
+	return nodes
+}
+
 func (st *state) isNewHolder() bool { return st.tenure == awaiting || st.tenure == inherited }
 
 func (r *Replica) isFencedOut() bool {

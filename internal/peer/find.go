@@ -1,0 +1,54 @@
+package peer
+
+import (
+	"errors"
+	"maps"
+	"net"
+	"slices"
+)
+
+// candidates returns where the peer may be, in the order in which to look.
+func (l *link) candidates() []string {
+	all := []string{l.address}
+	if s := l.t.screen.Load(); s != nil {
+		for _, address := range (*s).Alternatives(l.node) {
+			if !slices.Contains(all, address) {
+				all = append(all, address)
+			}
+		}
+	}
+	return all
+}
+
+// find opens the heartbeat's connection wherever the peer answers, and has the other connections go there too.
+func (l *link) find() (_ net.Conn, _ hello, failure error) {
+	for _, address := range l.candidates() {
+		socket, theirs, err := l.t.dial(l.ctx, l.node, address, purposeHeartbeat)
+		if err == nil {
+			if *l.current.Swap(&address) != address {
+				l.closeConns("", true, errMoved)
+			}
+			return socket, theirs, nil
+		} else if failure == nil {
+			failure = err
+		}
+	}
+	return nil, hello{}, failure
+}
+
+var errMoved = errors.New("it has moved to another address")
+
+// relink replaces a link by one that looks for its peer afresh.
+func (t *Transport) relink(old *link) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	links := maps.Clone(*t.links.Load())
+	if t.closed || links[old.node] != old {
+		return
+	}
+	l := newLink(t, old.node, old.address)
+	links[l.node] = l
+	t.links.Store(&links)
+	t.tasks.Go(l.watch)
+	old.stop()
+}
