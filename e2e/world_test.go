@@ -114,7 +114,7 @@ func spell(a *client.Answer) string {
 }
 
 func (w *world) token(args []string) error {
-	body, err := json.Marshal(client.Token{Name: args[0], Role: args[1], Sites: args[2:]})
+	body, err := json.Marshal(client.Token{Name: args[0], Role: args[1], Sites: append([]string(nil), args[2:]...)})
 	if err != nil {
 		return err
 	}

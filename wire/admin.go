@@ -5,7 +5,7 @@ type Token struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
 	// Sites are those that the token is limited to. A write token needs some, and a read token may have some.
-	Sites   []string `json:"sites,omitempty"`
+	Sites   []string `json:"sites,omitzero"`
 	Created int64    `json:"created,omitempty"`
 	// Expires is when the token stops working. Zero means never.
 	Expires int64 `json:"expires,omitempty"`

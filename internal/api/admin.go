@@ -58,6 +58,8 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case !s.Tokens:
 		return wire.Invalidf("this node has no credentials, so it would ignore a token: run lacuna init, and start the nodes with --credentials")
+	case t.Sites != nil && len(t.Sites) == 0:
+		return wire.Invalidf(`"sites" is empty: name the token's sites, or leave the field out for a token that covers all`)
 	case t.Secret != "" || t.Created != 0:
 		return wire.Invalidf("the archive chooses a token's secret and time: send only name, role, sites and expires")
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/reread"
 )
@@ -19,6 +21,30 @@ type Connection struct {
 	Token     string   `env:"LACUNA_TOKEN" group:"Connection" help:"Token to send. Other users of this machine can see a flag: prefer the variable or --token-file."`
 	TokenFile string   `env:"LACUNA_TOKEN_FILE" placeholder:"FILE" group:"Connection" help:"File that holds the token."`
 	CA        string   `name:"ca" env:"LACUNA_CA" placeholder:"FILE" group:"Connection" help:"The cluster's CA certificate, in PEM."`
+}
+
+// chooseToken leaves a command one of the token and its file. A flag beats a variable, and two of a kind are refused,
+// since the one that was not meant may be an administrator's.
+func chooseToken(command *kong.Context) error {
+	var given, inherited []*kong.Flag
+	for _, flag := range command.Flags() {
+		switch {
+		case flag.Name != "token" && flag.Name != "token-file", flag.Target.IsZero():
+		case givenFlag(command, "--"+flag.Name) != nil:
+			given = append(given, flag)
+		default:
+			inherited = append(inherited, flag)
+		}
+	}
+	switch {
+	case len(given) > 1:
+		return errors.New("--token and --token-file are both given: leave one out")
+	case len(inherited) > 1:
+		return errors.New("LACUNA_TOKEN and LACUNA_TOKEN_FILE are both set: unset one, or choose with --token-file")
+	case len(given) == 1 && len(inherited) == 1:
+		inherited[0].Target.SetZero()
+	}
+	return nil
 }
 
 // Config returns the client settings that the flags describe.

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"encoding/pem"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
@@ -44,4 +46,36 @@ func TestAClientFollowsItsRenewedTokenAndCA(t *testing.T) {
 		}
 	}
 	waittest.Eventually(t, "it is answered", answered)
+}
+
+func TestATokenOnTheCommandLineBeatsTheEnvironment(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = fmt.Fprintf(w, `{"name":%q}`, r.Header.Get("Authorization"))
+	}))
+	defer server.Close()
+	file := filepath.Join(t.TempDir(), "token")
+	if err := os.WriteFile(file, []byte("filed"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		token, file string
+		args        []string
+		want        string
+	}{
+		{"", file, []string{"--token", "given"}, "Bearer given"},
+		{"set", file, []string{"--token", "given"}, "Bearer given"},
+		{"set", "", []string{"--token-file", file}, "Bearer filed"},
+		{"", file, nil, "Bearer filed"},
+		{"set", "", nil, "Bearer set"},
+		{"set", file, nil, "are both set"},
+		{"", "", []string{"--token", "given", "--token-file", file}, "are both given"},
+	} {
+		t.Setenv("LACUNA_TOKEN", c.token)
+		t.Setenv("LACUNA_TOKEN_FILE", c.file)
+		var out strings.Builder
+		Main(t.Context(), append([]string{"token", "show", "--url", server.URL}, c.args...), &Console{nil, &out, &out})
+		if !strings.Contains(out.String(), c.want) {
+			t.Errorf("%+v: %s", c, &out)
+		}
+	}
 }

@@ -30,6 +30,31 @@ func checkRepeats(command *kong.Context) error {
 	return nil
 }
 
+// checkEmpty refuses a flag whose value is blank, as from a script's unset variable. It would pass for no flag, and
+// without --match, --site or --expires a command reaches further.
+func checkEmpty(command *kong.Context) error {
+	for i, arg := range command.Args {
+		name, value, joined := strings.Cut(arg, "=")
+		if !joined && i+1 < len(command.Args) {
+			value = command.Args[i+1]
+		}
+		if flag := givenFlag(command, name); flag != nil && !flag.IsBool() && strings.TrimSpace(value) == "" {
+			return fmt.Errorf("%s is empty: give it a value, or leave it out", name)
+		}
+	}
+	return nil
+}
+
+// givenFlag returns the flag that is spelled so, such as --site, if it is on the command line.
+func givenFlag(command *kong.Context, spelled string) *kong.Flag {
+	for _, step := range command.Path {
+		if step.Flag != nil && !step.Resolved && "--"+step.Flag.Name == spelled {
+			return step.Flag
+		}
+	}
+	return nil
+}
+
 // pairsMapper reads every flag of NAME=VALUE pairs.
 var pairsMapper = kong.TypeMapper(reflect.TypeFor[map[string]string](), kong.MapperFunc(decodePairs))
 

@@ -46,3 +46,23 @@ func TestPairs(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyFlagsAreRefused(t *testing.T) {
+	for command, flag := range map[string]string{
+		`token|create|guest|--role|read|--site|`:                "--site",
+		`token|create|guest|--site=|--role|read`:                "--site",
+		`token|create|guest|--role|read|--expires|`:             "--expires",
+		`machines|retire|--match||--silent-for|30d|--yes`:       "--match",
+		`machines|close|--match| |--yes`:                        "--match",
+		`machines|retire|n1|--metric||--yes`:                    "--metric",
+		`machines|retire|n1|--yes|--token|`:                     "--token",
+		`import|a.csv|--metric|m|--site|s|--machine|n|--where|`: "--where",
+	} {
+		var out strings.Builder
+		args := append(strings.Split(command, "|"), "--url", "://")
+		code := Main(t.Context(), args, &Console{strings.NewReader(""), &out, &out})
+		if code != exitUsage || !strings.Contains(out.String(), flag+" is empty") {
+			t.Errorf("%s: exit %d: %s", command, code, &out)
+		}
+	}
+}

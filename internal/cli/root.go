@@ -4,6 +4,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,7 +95,7 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		return 0
 	}
 	if err == nil {
-		err = checkRepeats(command)
+		err = cmp.Or(checkRepeats(command), checkEmpty(command), chooseToken(command))
 	}
 	if err != nil {
 		fmt.Fprintf(console.Err, "lacuna: %s (see --help)\n", printableLines(err.Error()))

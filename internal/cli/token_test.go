@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
@@ -72,5 +73,29 @@ func TestTokensFromInitToRevocation(t *testing.T) {
 	o.expectNote(exitFailed, "status"+reader, "revoked")
 	if list, _ := o.run(0, "", strings.Fields("token list"+admin)...); strings.Contains(list, "grafana") || !strings.Contains(list, "ayr") || strings.Contains(list, "lacuna_") {
 		t.Errorf("token list printed:\n%s", list)
+	}
+}
+
+func TestAnEmptyListOfSitesIsNotAll(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if _, err := auth.Init(dir, nil); err != nil {
+		t.Fatal(err)
+	}
+	credentials, err := auth.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Credentials = credentials })
+	flags := Connection{URL: []string{cluster.URL(0)}, CA: filepath.Join(dir, auth.CAFile)}
+	flags.TokenFile = filepath.Join(dir, auth.AdminTokenFile)
+	archive, err := flags.Client()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	_, err = archive.CreateToken(t.Context(), client.Token{Name: "guest", Role: "read", Sites: []string{}})
+	if err == nil || !strings.Contains(err.Error(), `"sites" is empty`) {
+		t.Errorf("got %v", err)
 	}
 }

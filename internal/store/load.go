@@ -105,7 +105,7 @@ func (s *Shard) adopt(index sourceIndex) {
 	s.stamps.reset()
 	for _, id := range head {
 		for f := range old.Find(id).head() {
-			s.apply([]model.Fact{f.whole(make([]float64, f.packed.Len()))}, s.stamps.all)
+			s.apply([]model.Fact{f.whole(make([]float64, f.packed.Len()))}, s.stamps.loaded)
 		}
 	}
 }

@@ -1,14 +1,22 @@
 package store
 
 import (
-	"cmp"
+	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// stampDays is the longest change, and the longest read, whose stamps are kept hour by hour.
-const stampDays = 400
+const (
+	// A shard keeps spareSteps steps, and stepsPerMetric more for each of its metrics. Beyond that, all but the
+	// last keptSteps of each metric become one, so what is cached of those hours is made again.
+	spareSteps     = 1 << 16
+	stepsPerMetric = 8
+	keptSteps      = 3
+	// viewSteps is the most steps that a read copies. One of more goes by the shard's last change.
+	viewSteps = 400 * 24
+)
 
 var lastStamp atomic.Uint64
 
@@ -19,91 +27,134 @@ func LastStamp() uint64 { return lastStamp.Load() }
 func newStamp() uint64 { return lastStamp.Add(1) }
 
 // stamps records when each hour of each metric last changed, so that summaries are invalidated
-// exactly where data landed.
+// exactly where data landed. A change takes at most two steps, however long its span is.
 type stamps struct {
-	loaded uint64 // when the shard was read from its files
-	all    uint64 // the last change that may have touched any hour
-	latest uint64 // the last change of all
-	days   map[uint64]*dayStamps
-	// recent holds the day that each metric last touched, which saves most look-ups.
+	loaded  uint64 // when the shard was read from its files
+	latest  uint64 // the last change of all
+	metrics map[uint32]*steps
+	total   int // of the steps
+	// recent holds the metrics that were last touched, which saves most look-ups.
 	recent [8]struct {
-		key   uint64
-		hours *dayStamps
+		metric uint32
+		steps  *steps
 	}
 }
 
-// dayStamps has the stamp of each hour, and then the latest of those.
-type dayStamps [wholeDay + 1]uint64
+// step gives the stamp of the hours from one on, until the next step. The last has none.
+type step struct {
+	hour  int64
+	stamp uint64
+}
 
-const wholeDay = 24
+// steps are in the order of their hours.
+type steps []step
 
-func stampKey(metric uint32, day int64) uint64 { return uint64(metric)<<32 | uint64(day) }
+// after returns the index of the first step that begins after an hour.
+func (s steps) after(hour int64) int {
+	if n := len(s); n >= 2 && s[n-2].hour <= hour && hour < s[n-1].hour { // as for most live readings
+		return n - 1
+	}
+	return sort.Search(len(s), func(i int) bool { return s[i].hour > hour })
+}
+
+// over returns the steps that give the stamps of the hours from first to last.
+func (s steps) over(first, last int64) steps { return s[max(s.after(first)-1, 0):s.after(last)] }
+
+// set gives a stamp to the hours from first to last.
+func (s *steps) set(first, last int64, stamp uint64) {
+	old, i := *s, s.after(first)
+	if i > 0 && old[i-1].hour == first {
+		if i--; i+1 < len(old) && old[i+1].hour == last+1 {
+			old[i].stamp = stamp
+			return
+		}
+	}
+	j, rest := old.after(last+1), step{hour: last + 1}
+	if j > 0 {
+		rest.stamp = old[j-1].stamp
+	}
+	*s = slices.Replace(old, i, j, step{first, stamp}, rest)
+}
+
+func (s steps) latest() (stamp uint64) {
+	for _, step := range s {
+		stamp = max(stamp, step.stamp)
+	}
+	return stamp
+}
+
+// hoursOf returns the first and the last hour that a span overlaps.
+func hoursOf(span model.Span) (first, last int64) {
+	return span.From / model.Hour, (span.To - 1) / model.Hour
+}
 
 func (s *stamps) reset() {
 	stamp := newStamp()
-	*s = stamps{loaded: stamp, all: stamp, latest: stamp, days: map[uint64]*dayStamps{}}
+	*s = stamps{loaded: stamp, latest: stamp, metrics: map[uint32]*steps{}}
 }
 
 func (s *stamps) touch(metric uint32, changed model.Span, stamp uint64) {
-	s.latest = max(s.latest, stamp)
-	if changed.To-changed.From > stampDays*model.Day {
-		s.all = s.latest
+	if s.latest = max(s.latest, stamp); changed.Empty() {
 		return
 	}
-	for hour, last := changed.From/model.Hour, (changed.To-1)/model.Hour; hour <= last && !changed.Empty(); {
-		hours := s.hoursOf(metric, hour/24)
-		hours[wholeDay] = stamp
-		for i := hour % 24; i < 24 && hour <= last; i, hour = i+1, hour+1 {
-			hours[i] = stamp
+	list := s.stepsOf(metric)
+	first, last := hoursOf(changed)
+	s.total -= len(*list)
+	list.set(first, last, stamp)
+	if s.total += len(*list); s.total > spareSteps+stepsPerMetric*len(s.metrics) {
+		s.coarsen()
+	}
+}
+
+func (s *stamps) stepsOf(metric uint32) *steps {
+	recent := &s.recent[int(metric)%len(s.recent)]
+	if recent.steps == nil || recent.metric != metric {
+		if recent.metric, recent.steps = metric, s.metrics[metric]; recent.steps == nil {
+			recent.steps = new(steps)
+			s.metrics[metric] = recent.steps
+		}
+	}
+	return recent.steps
+}
+
+func (s *stamps) coarsen() {
+	for _, list := range s.metrics {
+		if old, joined := *list, len(*list)-keptSteps; joined > 1 {
+			*list = append(steps{{old[0].hour, old[:joined].latest()}}, old[joined:]...)
+			s.total -= joined - 1
 		}
 	}
 }
 
-func (s *stamps) hoursOf(metric uint32, day int64) *dayStamps {
-	key, recent := stampKey(metric, day), &s.recent[int(metric)%len(s.recent)]
-	if recent.hours == nil || recent.key != key {
-		if recent.key, recent.hours = key, s.days[key]; recent.hours == nil {
-			recent.hours = new(dayStamps)
-			s.days[key] = recent.hours
-		}
-	}
-	return recent.hours
-}
-
-// stampView is a copy of one metric's stamps for some days.
+// stampView is a copy of one metric's stamps for the hours from first to last.
 type stampView struct {
-	loaded, all, latest uint64
-	firstDay            int64
-	days                []dayStamps
+	loaded, latest uint64
+	first, last    int64
+	steps          steps
 }
 
 func (v *stampView) copyFrom(s *stamps, metric uint32, span model.Span) {
-	first, last := day(max(span.From, 0)), day(span.To-1)
-	v.loaded, v.all, v.latest, v.firstDay, v.days = s.loaded, s.all, s.latest, first, v.days[:0]
-	if last-first > stampDays {
-		return
-	}
-	for d := first; d <= last; d++ {
-		v.days = append(v.days, *cmp.Or(s.days[stampKey(metric, d)], &neverChanged))
+	v.loaded, v.latest, v.steps = s.loaded, s.latest, v.steps[:0]
+	v.first, v.last = 24*day(max(span.From, 0)), 24*day(span.To-1)+23
+	if list := s.metrics[metric]; list != nil && v.first <= v.last {
+		if wanted := list.over(v.first, v.last); len(wanted) <= viewSteps {
+			v.steps = append(v.steps, wanted...)
+		} else {
+			v.last = v.first - 1
+		}
 	}
 }
 
-var neverChanged dayStamps
-
 // latestIn returns the latest stamp of the hours that overlap a span.
 func (v *stampView) latestIn(span model.Span) uint64 {
-	stamp := v.all
-	for hour, end := span.From/model.Hour, (span.To-1)/model.Hour+1; hour < end; {
-		switch d := hour/24 - v.firstDay; {
-		case d < 0 || d >= int64(len(v.days)):
-			return v.latest
-		case hour%24 == 0 && hour+24 <= end:
-			stamp, hour = max(stamp, v.days[d][wholeDay]), hour+24
-		default:
-			stamp, hour = max(stamp, v.days[d][hour%24]), hour+1
-		}
+	switch first, last := hoursOf(span); {
+	case first > last:
+		return v.loaded
+	case first < v.first || last > v.last:
+		return v.latest
+	default:
+		return max(v.loaded, v.steps.over(first, last).latest())
 	}
-	return stamp
 }
 
 // Changed returns the stamp of the last change to source i, at any time. If two snapshots of a shard give the

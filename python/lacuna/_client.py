@@ -64,6 +64,8 @@ class Client:
             url = os.environ.get("LACUNA_URL") or "http://127.0.0.1:7700"
         if token is None:
             file = os.environ.get("LACUNA_TOKEN_FILE")
+            if file and os.environ.get("LACUNA_TOKEN"):
+                raise ValueError("LACUNA_TOKEN and LACUNA_TOKEN_FILE are both set: unset one, or pass token")
             token = Path(file).read_text(encoding="utf-8-sig") if file else os.environ.get("LACUNA_TOKEN", "")
         urls = url.split(",") if isinstance(url, str) else url
         self._connection = Connection(urls, token.strip(), ca or os.environ.get("LACUNA_CA") or None, timeout, patience)

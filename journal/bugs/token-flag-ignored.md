@@ -1,0 +1,13 @@
+# `--token` lost to the file in the environment
+
+**Found by** an outside test of limits and tokens at f8b9c46.
+
+**Showed as.** With `LACUNA_TOKEN_FILE` naming the admin token, `machines retire --token AYR` retired another site's machine
+too.
+
+**Cause.** The file always won, wherever each of the two came from.
+
+**Fix.** A flag beats a variable. Both flags, or both variables and no flag, are refused. The Python client refuses both
+variables too.
+
+**Test.** `TestATokenOnTheCommandLineBeatsTheEnvironment`. It fails without the fix.
