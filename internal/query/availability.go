@@ -68,7 +68,7 @@ const servedBytes = 512
 // serviceTimes is how some sources spent a range. Times are milliseconds, summed over the sources.
 type serviceTimes struct {
 	sources int64
-	// life lies between their starts and ends, and held also has the holds that outlast those.
+	// life lies between their starts and ends, and held also has the holds that outlast those, unless they are cut.
 	life, held float64
 	// They were on for reporting by their stored readings, and for between least and most in truth.
 	reporting, least, most float64
@@ -91,10 +91,16 @@ func (a *availability) timeIn(from, to int64) float64 {
 	return float64(max(0, min(to, a.To)-max(from, a.From)))
 }
 
+// withinLives tells whether every replica can cut a hold at its source's end.
+func (a *availability) withinLives() bool {
+	return a.plan.snapshot.Features >= inventory.CheckedFeatures
+}
+
 func (a *availability) report(ctx context.Context, now int64) (*wire.Availability, error) {
-	answer, err := a.answerOn(ctx, Request{Asker: a.asker, OmitEnded: true, Query: wire.Query{
+	request := Request{Asker: a.asker, OmitEnded: true, WithinLives: a.withinLives(), Query: wire.Query{
 		Metric: a.Metric, From: a.From, To: a.To, Match: a.Match, By: a.By, Then: "integral", Across: "count",
-	}}, a.plan)
+	}}
+	answer, err := a.answerOn(ctx, request, a.plan)
 	if err == nil {
 		err = memory.Grow(ctx, int64(a.plan.sources)*servedBytes)
 	}
@@ -161,7 +167,9 @@ func (a *availability) addLives() {
 			if life := a.timeIn(s.Start, s.End); life > 0 {
 				g.sources, g.life = g.sources+1, g.life+life
 			}
-			g.held += a.timeIn(s.Start, s.HeldTo())
+			if g.held += a.timeIn(s.Start, s.End); !a.withinLives() {
+				g.held += a.timeIn(s.End, s.HeldTo())
+			}
 		}
 	}
 }

@@ -74,10 +74,11 @@ func (e *Service) joinPieces(
 		return nil, err
 	}
 	q.Buckets = buckets
-	all := scope{selected: p.selected, sources: p.sources}
-	if err := all.checkLimits(q, all.groups(q)); err != nil {
+	fixed := *p
+	if fixed.scope, _, err = p.scopeOf(q, r.OmitEnded); err != nil {
 		return nil, err
 	}
+	p = &fixed
 	r.Then, r.Across = "", "" // no reduction changes the counts, and these are the cheapest
 	answer, err := e.answerOn(ctx, r, p)
 	if err != nil {

@@ -38,6 +38,9 @@ func findThinning(list []thinning, slice uint32) (int, bool) {
 
 // scopeOf returns what to scan for a question, and its number of groups.
 func (p *plan) scopeOf(q *scan.Question, omitEnded bool) (_ *scope, groups int, _ error) {
+	if p.scope != nil {
+		return p.scope, p.scope.groups(q), nil
+	}
 	reports := !q.CellsOnly && q.Detail != wire.DetailSummary
 	s := &scope{selected: p.selected, sources: p.sources, ended: inventory.Ended{By: q.From, Broken: !reports}}
 	count := 0
@@ -172,18 +175,23 @@ func (g *groupSet) needed(sources []inventory.Source, ended inventory.Ended) (ma
 	return machines
 }
 
-// groups counts the groups. It may count a site's slices, or a machine's terms, apart, as long as that stays within the
-// limit on cells.
-func (s *scope) groups(q *scan.Question) int {
-	switch {
-	case len(q.By) == 0 || s.sources == 0:
+// groups counts the groups.
+func (s *scope) groups(q *scan.Question) (n int) {
+	if len(q.By) == 0 || s.sources == 0 {
 		return min(s.sources, 1)
-	case q.ByMachine() && s.sources*q.Buckets <= MaxCells:
-		return s.sources
-	case q.BySliceAlone() && len(s.selected)*q.Buckets <= MaxCells:
-		return len(s.selected)
 	}
-	return len(representatives(q, s.selected))
+	if !q.ByMachine() {
+		return len(representatives(q, s.selected))
+	}
+	var withTerms []inventory.Selected
+	for _, selected := range s.selected {
+		if selected.Terms {
+			withTerms = append(withTerms, selected)
+		} else {
+			n += len(selected.Sources)
+		}
+	}
+	return n + len(representatives(q, withTerms))
 }
 
 func (s *scope) checkLimits(q *scan.Question, groups int) error {

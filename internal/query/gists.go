@@ -193,7 +193,7 @@ func (r *gistsRequest) code(c *coder) {
 	retracts := func(ofShard []gistSource) bool {
 		return slices.ContainsFunc(ofShard, func(s gistSource) bool { return len(s.retracted) > 0 })
 	}
-	if len(c.in.B) == 0 && !slices.ContainsFunc(r.Sources, retracts) { // most requests end here
+	if !c.goesOn(slices.ContainsFunc(r.Sources, retracts)) {
 		return
 	}
 	for _, ofShard := range r.Sources {

@@ -14,8 +14,10 @@ import (
 func TestMessagesKeepTheirBytes(t *testing.T) {
 	head := &replyHead{stale: true, revision: 300, failed: []int{1, 2}, cause: "why"}
 	sample := fmt.Appendln(nil, methodScan, methodReadings)
-	for _, m := range []message{goldentest.Full[request](), goldentest.Full[scanRequest](),
-		goldentest.Full[readingsRequest](), head} {
+	scanning := goldentest.Full[scanRequest]()
+	goldentest.Compare(t, "scan-request", "2", encode(scanning))
+	scanning.Question.WithinLives = false
+	for _, m := range []message{goldentest.Full[request](), scanning, goldentest.Full[readingsRequest](), head} {
 		sample = fmt.Appendf(sample, "%x\n", encode(m))
 	}
 	sample = fmt.Appendf(sample, "%d %d %d\n",
@@ -29,6 +31,8 @@ func TestGistsKeepTheirBytes(t *testing.T) {
 	request, want := goldentest.Full[gistsRequest](), goldentest.Full[gist.Gist]()
 	request.Windows.Kind = gist.Counter
 	goldentest.Compare(t, "gists-request", "1", append([]byte(methodGists), encode(request)...))
+	request.Sources[0][0].retracted = []model.Span{{From: 10, To: 30}}
+	goldentest.Compare(t, "gists-request", "2", encode(request))
 	r := codec.Reader{B: goldentest.Compare(t, "gists", "1", request.Windows.Append(nil, 0, want))}
 	var got gist.Gist
 	if request.Windows.Read(&r, 0, &got); r.Err() != nil || got != *want {

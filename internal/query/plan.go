@@ -31,6 +31,8 @@ type Request struct {
 	CellsOnly bool
 	// OmitEnded waives the series of groups whose sources had all ended before the range.
 	OmitEnded bool
+	// WithinLives is that of [scan.Question]. It needs [inventory.CheckedFeatures].
+	WithinLives bool
 	// Plain asks for the first version of the binary encoding, which has no then, coverage or hold_unknown.
 	Plain bool
 }
@@ -53,6 +55,7 @@ func (r *Request) question() (*scan.Question, error) {
 	}
 	q := &scan.Question{
 		By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Level: r.Over == "", CellsOnly: r.CellsOnly,
+		WithinLives: r.WithinLives,
 	}
 	var errs [3]error
 	q.Then, errs[2] = model.ParseThen(r.Then)
@@ -94,6 +97,8 @@ type plan struct {
 	sources  int
 	// final tells replicas to answer even if they know a newer inventory.
 	final bool
+	// scope, if set, is what every question on the plan scans. They are then pieces of one, and have the same groups.
+	scope *scope
 }
 
 // staleError says that a plan's inventory may not be the newest.

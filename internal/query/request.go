@@ -67,7 +67,9 @@ func (r *scanRequest) code(c *coder) {
 		codeList(c, &t.Kept, codeNumber)
 	})
 	codeNumber(c, &r.Ended.By)
-	c.flags(&r.Ended.Broken)
+	if c.flags(&r.Ended.Broken); c.goesOn(q.WithinLives) {
+		c.flags(&q.WithinLives)
+	}
 }
 
 func (r *readingsRequest) code(c *coder) {
@@ -153,6 +155,9 @@ func codeList[T any](c *coder, items *[]T, each func(*coder, *T)) {
 		each(c, &(*items)[i])
 	}
 }
+
+// goesOn tells whether a message has the fields that it may end without, given whether the sender needs them.
+func (c *coder) goesOn(needed bool) bool { return needed || len(c.in.B) > 0 }
 
 func (c *coder) flags(flags ...*bool) {
 	for _, flag := range flags {

@@ -39,6 +39,10 @@ func TestEveryFieldOfARequestArrives(t *testing.T) {
 		if rest, err := decode(b, got); err != nil || len(rest) > 0 || !reflect.DeepEqual(got, sent) {
 			t.Errorf("%+v arrived as %+v (%v): name each field in its code method", sent, got, err)
 		}
+		if r, ok := sent.(*scanRequest); ok { // it may end without this
+			r.Question.WithinLives = false
+			b = encode(r)
+		}
 		for cut := range b {
 			if _, err := decode(b[:cut], got); err == nil {
 				t.Errorf("%d of the %d bytes of a %T passed", cut, len(b), sent)

@@ -94,6 +94,23 @@ func (c *curve) release() {
 	}
 }
 
+// fitted gives up the memory that the curve has from longer ones, and returns the bytes that it then holds.
+func (c *curve) fitted() int64 {
+	c.starts = fit(c.starts)
+	for k, values := range &c.columns {
+		c.columns[k] = fit(values)
+	}
+	return c.bytes()
+}
+
+func fit[T any](s []T) []T {
+	const slack = 64
+	if cap(s) <= 2*len(s)+slack {
+		return s
+	}
+	return append([]T(nil), s...)
+}
+
 func (c *curve) bytes() int64 {
 	n := cap(c.starts)
 	for _, values := range &c.columns {

@@ -39,14 +39,14 @@ func (t *Curves) add(c *curve) (grown int64) {
 			}
 			if free == c.Span {
 				t.insert(i, c)
-				return grown + c.bytes()
+				return grown + c.fitted()
 			}
 			t.insert(i, newCurve(c.across, free, 0))
 		} else {
 			grown -= t.pieces[i].bytes()
 		}
 		t.pieces[i].absorb(c)
-		grown += t.pieces[i].bytes()
+		grown += t.pieces[i].fitted()
 	}
 	c.release()
 	return grown
@@ -65,7 +65,7 @@ func (t *Curves) cut(at int64) (grown int64) {
 	after.absorb(whole)
 	t.pieces[i] = after
 	t.insert(i, before)
-	grown = before.bytes() + after.bytes() - whole.bytes()
+	grown = before.fitted() + after.fitted() - whole.bytes()
 	whole.release()
 	return grown
 }

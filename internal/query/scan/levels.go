@@ -93,6 +93,10 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	}
 	defer w.close()
 	work := &w.levels
+	for i := 0; s.WithinLives && i < len(work.Sources); i++ {
+		source := &work.Sources[i]
+		source.Until = min(source.Until, source.Life.To)
+	}
 	work.Grow = s.Memory.TryGrow
 	defer func() { work.Grow, work.Reader = nil, nil }()
 	var cohorts []*level.Cohort
