@@ -1,5 +1,12 @@
 package wire
 
+import (
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
 // Declaration is the body of POST /v1/machines. It is applied whole or not at all.
 type Declaration struct {
 	// Backdate lets a new source start in the past. It needs an administrator.
@@ -54,6 +61,8 @@ type Stream struct {
 	// Hold is how long a reading stands for the source's level, if no other follows: a whole number
 	// of periods. Without one, level questions do not trust the source's pauses.
 	Hold Duration `json:"hold,omitzero"`
+	// NoHold keeps the hold of the term before from carrying over into a new one. It takes no hold away.
+	NoHold bool `json:"no_hold,omitzero"`
 	// Interval is how often readings are due, if the period is finer: a whole number of periods. Tails
 	// then count one absent reading for each interval that they touch. Within a term it only shortens.
 	Interval Duration `json:"interval,omitzero"`
@@ -73,12 +82,38 @@ type Stream struct {
 	// of their own. The first epoch stays Start. It needs Backdate, and only moves earlier.
 	History *int64 `json:"history,omitempty"`
 	// Waiting says that the producer holds readings from this time on, which lie before the start, or
-	// between this term and the one before. That time is a tail, and takes no readings until History or
+	// between terms, up to the one that the entry names. That time is a tail, and takes no readings until History or
 	// Since covers it. Any token may declare it. It only moves earlier.
 	Waiting *int64 `json:"waiting,omitempty"`
 	// GivenUp says that the producer has nothing more to send from before this time, so the holes there will stay.
 	// Only an availability report heeds it, and a late reading is still saved. It only moves later, up to now.
 	GivenUp *int64 `json:"given_up,omitempty"`
+}
+
+// UnmarshalJSONFrom refuses a length of zero, which would pass for one that was left out.
+func (s *Stream) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	type fields Stream
+	given := struct {
+		*fields
+		Period   *Duration `json:"period"`
+		Hold     *Duration `json:"hold"`
+		Interval *Duration `json:"interval"`
+	}{fields: (*fields)(s)}
+	if err := json.UnmarshalDecode(d, &given); err != nil {
+		return err
+	}
+	for _, length := range [...]struct {
+		name      string
+		given, to *Duration
+	}{{"period", given.Period, &s.Period}, {"hold", given.Hold, &s.Hold}, {"interval", given.Interval, &s.Interval}} {
+		if length.given == nil {
+			continue
+		}
+		if *length.to = *length.given; *length.to == 0 {
+			return fmt.Errorf("%s is zero: give a length, or leave it out", length.name)
+		}
+	}
+	return nil
 }
 
 // Declared is the reply to a [Declaration].

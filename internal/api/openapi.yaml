@@ -593,6 +593,7 @@ components:
             properties:
               period: {$ref: "#/components/schemas/Duration"}
               hold: {$ref: "#/components/schemas/Duration"}
+              no_hold: {type: boolean, description: Keeps the hold of the term before out of a new term.}
               interval: {$ref: "#/components/schemas/Duration"}
               min: {$ref: "#/components/schemas/Figure"}
               max: {$ref: "#/components/schemas/Figure"}

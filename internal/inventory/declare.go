@@ -166,8 +166,10 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		s.GivenUp = max(s.GivenUp, min(*in.GivenUp, e.now))
 	}
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
-	if in.Waiting != nil && (at == 0 || *in.Waiting >= s.Origin()) {
-		e.declareStranded(at, s, *in.Waiting)
+	if in.Waiting != nil {
+		if err := e.declareWaiting(at, id, *in.Waiting); err != nil {
+			return err
+		}
 	}
 	if in.History != nil || in.Waiting != nil {
 		if err := e.declareHistory(id, in); err != nil {

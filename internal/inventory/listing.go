@@ -44,16 +44,13 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 			if before.hasInterval() { // and so would an interval
 				stream.Interval = stream.Period
 			}
+			stream.NoHold = before.Hold != 0 && in.Hold == 0 && s.Features >= CheckedFeatures
 		}
 		if stream.Hold = wire.Duration(in.Hold); in.hasInterval() {
 			stream.Interval = wire.Duration(in.Interval)
 		}
 		stream.Lowest, stream.Highest = finite(in.outliers().Lowest), finite(in.outliers().Highest)
-		if in.Waiting > 0 && in.Origin() > s.Horizon {
-			stream.Waiting = new(in.Origin() - in.Waiting)
-		} else if seam := m.Seam(in.Period); in.Stranded != 0 && in.Stranded < seam && seam > s.Horizon {
-			stream.Waiting = new(in.Stranded)
-		}
+		stream.Waiting = s.describeWaiting(m, &in)
 		if in.Origin() < in.FirstEpoch {
 			stream.History = new(in.Origin())
 		}
@@ -66,6 +63,20 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		out.Streams[s.MetricName(in.Metric)] = stream
 	}
 	return out
+}
+
+// describeWaiting returns when the readings begin that wait before a term's seam, or else before the stream's start.
+// The stream's first term has both in one time.
+func (s *Snapshot) describeWaiting(m *Machine, in *Stream) *int64 {
+	seam, early := m.Seam(in.Period), in.Origin()-in.Waiting
+	stranded := in.Stranded != 0 && in.Stranded < seam && seam > s.Horizon
+	switch {
+	case in.Waiting > 0 && in.Origin() > s.Horizon && (!stranded || in.Stranded <= early):
+		return &early
+	case stranded:
+		return new(in.Stranded)
+	}
+	return nil
 }
 
 // termBefore returns the kept term before one, or a machine without streams.

@@ -31,56 +31,80 @@ type spanList struct {
 }
 
 var (
-	retractions = spanList{
-		"retracted", "retract", (*Stream).retracted,
-		func(s *Stream, all []model.Span) { s.Retraction = &Retraction{all} },
-	}
-	losses = spanList{
-		"given_up", "give up", (*Stream).Lost, func(s *Stream, all []model.Span) { s.Losses = &Losses{all} },
-	}
+	retractions = spanList{"retracted", "retract", (*Stream).retracted, func(s *Stream, all []model.Span) {
+		if s.Retraction = nil; len(all) > 0 {
+			s.Retraction = &Retraction{all}
+		}
+	}}
+	losses = spanList{"given_up", "give up", (*Stream).Lost, func(s *Stream, all []model.Span) {
+		if s.Losses = nil; len(all) > 0 {
+			s.Losses = &Losses{all}
+		}
+	}}
 )
 
-// addSpans adds spans to a list of each metric, in the terms in which they lie.
+// addSpans adds spans to a list of each metric, and files those that a seam has passed in the terms of their time.
 func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
+	more := map[uint32][]model.Span{}
 	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
-		id, spans, known := e.metricID(metric), byMetric[metric], false
+		id, spans := e.metricID(metric), byMetric[metric]
 		if slices.ContainsFunc(spans, func(s wire.Span) bool { return s.To > e.now+model.Day }) {
 			return aboutStream(wire.Invalidf("cannot %s the future; end the span by now", list.verb),
 				e.in.Name, metric)
 		}
-		for at, m := range e.terms {
-			source, ok := m.Source(id)
-			if known = known || ok; !ok {
-				continue
-			}
-			kept := model.Span{From: max(m.Seam(source.Period), e.base.Horizon), To: source.End}
-			all := list.with(source.Stream, spans, kept)
-			if len(all) > 0 && !slices.Equal(all, list.get(source.Stream)) {
-				source, _ = e.edit(at).Source(id)
-				list.set(source.Stream, all)
-			}
-		}
-		if !known {
+		if _, known := e.sourceBefore(len(e.terms), id); !known {
 			return wire.Invalidf("machine %q has no stream %q to %s from; check the name", e.in.Name, metric, list.verb)
 		}
+		for _, span := range spans {
+			more[id] = append(more[id], model.Span(span))
+		}
+	}
+	for _, m := range e.terms {
+		for i := range m.Streams {
+			s := &m.Streams[i]
+			if spans := list.get(s); len(spans) > 0 && (spans[0].From < s.Start || spans[len(spans)-1].To > s.Until()) {
+				before, after := model.Span{To: s.Start}, model.Span{From: s.Until(), To: model.Forever}
+				more[s.Metric] = append(append(more[s.Metric], within(spans, before)...), within(spans, after)...)
+			}
+		}
+	}
+	for metric, spans := range more {
+		e.fileSpans(list, metric, spans)
 	}
 	return nil
 }
 
-// with returns a stream's spans with some more, as far as those lie in a kept span.
-// Earlier ones that have left that span go only if there is news.
-func (list spanList) with(s *Stream, more []wire.Span, kept model.Span) []model.Span {
-	var spans []model.Span
-	for _, in := range more {
-		if span := model.Span(in).Intersect(kept); !span.Empty() {
-			spans = append(spans, span.Whole(s.Period))
+// fileSpans adds some spans to the terms of a metric. Each term has the time until the next takes the metric up, and
+// the first all before it, so that no span is lost if a term begins there later. Expired ones go only if there is news.
+func (e *entry) fileSpans(list spanList, metric uint32, more []model.Span) {
+	var own model.Span
+	for at, m := range e.terms {
+		source, ok := m.Source(metric)
+		if !ok {
+			continue
+		}
+		own.From, own.To = own.To, max(own.To, source.Until())
+		spans := within(more, own.Intersect(model.Span{From: e.base.Horizon, To: model.Forever}))
+		for i := range spans {
+			spans[i] = spans[i].Whole(source.Period).Intersect(own)
+		}
+		had := list.get(source.Stream)
+		spans = model.Union(append(spans, within(had, own)...), wire.MaxRetracted)
+		if !slices.Equal(spans, had) {
+			source, _ = e.edit(at).Source(metric)
+			list.set(source.Stream, slices.DeleteFunc(spans, func(s model.Span) bool { return s.To <= e.base.Horizon }))
 		}
 	}
-	spans = model.Union(append(spans, list.get(s)...), wire.MaxRetracted)
-	if slices.Equal(spans, list.get(s)) {
-		return spans
+}
+
+// within returns the parts of some spans that lie in another.
+func within(spans []model.Span, whole model.Span) (parts []model.Span) {
+	for _, span := range spans {
+		if span = span.Intersect(whole); !span.Empty() {
+			parts = append(parts, span)
+		}
 	}
-	return slices.DeleteFunc(spans, func(span model.Span) bool { return span.To <= kept.From })
+	return parts
 }
 
 // describeSpans returns what a term has in a list.

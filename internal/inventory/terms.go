@@ -101,6 +101,11 @@ func (e *entry) beginTerm() error {
 			continue
 		}
 		metric := e.metricName(before.Metric)
+		if in.Streams[metric].NoHold {
+			if err := e.base.Require(CheckedFeatures, "no_hold"); err != nil {
+				return err
+			}
+		}
 		s, err := carryOver(&before, in.Streams[metric])
 		if err != nil {
 			return aboutStream(err, in.Name, metric)
@@ -170,6 +175,9 @@ func (e *entry) joinLater() error {
 	}
 	for i := range m.Streams {
 		s := &m.Streams[i]
+		if _, carried := e.terms[1].Source(s.Metric); !carried {
+			s.Ended = true
+		}
 		if later, ok := e.sourceAfter(0, s.Metric); ok {
 			if s.Resumes = later.Machine.Seam(later.Period); s.End > max(s.Resumes, s.Start) {
 				return conflictf("machine %q, stream %q: a slot would lie in terms %d and %d; give an earlier end",
@@ -195,7 +203,11 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}
 	s.Retraction, s.Losses = nil, nil
-	err := declareHold(&s, cmp.Or(int64(in.Hold), before.Hold), true)
+	hold := cmp.Or(int64(in.Hold), before.Hold)
+	if in.NoHold {
+		hold = 0
+	}
+	err := declareHold(&s, hold, true)
 	return s, cmp.Or(err, carryInterval(&s, before, int64(in.Interval)))
 }
 

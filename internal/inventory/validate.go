@@ -103,6 +103,8 @@ func validateStream(s wire.Stream) error {
 		return fmt.Errorf("period must be from 1ms to %v", maxPeriod)
 	case s.Hold < 0 || s.Hold > maxPeriod:
 		return fmt.Errorf("hold must be from one period to %v", maxPeriod)
+	case s.Hold != 0 && s.NoHold:
+		return errors.New(`it has both "hold" and "no_hold"; leave one out`)
 	case s.Interval < 0 || s.Interval > maxPeriod:
 		return fmt.Errorf("interval must be from one period to %v", maxPeriod)
 	case math.IsNaN(lo) || math.IsNaN(hi) || math.IsInf(lo, 1) || math.IsInf(hi, -1):

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A machine may run before it is declared, or come back before its next term, as when its link is down. Only an
@@ -20,16 +21,41 @@ func (s Source) TakesFrom(f *model.Fact) int64 {
 	return max(model.Floor(s.Origin(), s.Period), s.Machine.Seam(s.Period))
 }
 
+// declareWaiting notes that readings of a metric wait from a time on, in each stretch before a term. If they begin
+// before the term with some index, which the entry names, that is only up to there: a listing says so of each term.
+func (e *entry) declareWaiting(named int, metric uint32, waiting int64) *wire.Error {
+	s, _ := e.terms[named].Source(metric)
+	last, _ := e.sourceBefore(len(e.terms), metric)
+	if waiting >= last.End && last.End > last.Start {
+		return conflictf("it ended at %s, before the readings that wait; begin a new term, and declare them with it",
+			spell(last.End))
+	}
+	end, listed := named+1, e.in.Term != 0 && waiting < s.Origin() && waiting >= s.Origin()-s.Waiting
+	if e.in.Term == 0 || waiting >= max(s.Origin(), s.Machine.Seam(s.Period)) {
+		end = len(e.terms)
+	}
+	for at, m := range e.terms[:end] {
+		if s, ok := m.Source(metric); ok {
+			e.declareStranded(at, s.Stream, waiting)
+			if listed { // each term lists the readings that wait before the start, and means no more
+				break
+			}
+		}
+	}
+	return nil
+}
+
 // declareStranded notes that readings wait from a time on, as far as they lie before the seam of the term with some
 // index, and in no earlier term.
 func (e *entry) declareStranded(at int, s *Stream, waiting int64) {
-	from := model.Floor(waiting, s.Period)
+	from := max(model.Floor(waiting, s.Period), s.Period) // a Stranded of 0 is none
 	if before, ok := e.sourceBefore(at, s.Metric); ok {
 		from = max(from, model.Ceil(before.End, s.Period))
 	}
-	if m := e.terms[at]; from < m.Seam(s.Period) {
-		m.strand(s, min(from, cmp.Or(s.Stranded, from)))
-		e.handOver(at, s)
+	if seam := e.terms[at].Seam(s.Period); from < min(seam, cmp.Or(s.Stranded, seam)) {
+		source, _ := e.edit(at).Source(s.Metric)
+		source.Machine.strand(source.Stream, from)
+		e.handOver(at, source.Stream)
 	}
 }
 
