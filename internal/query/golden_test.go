@@ -16,7 +16,7 @@ func TestMessagesKeepTheirBytes(t *testing.T) {
 	sample := fmt.Appendln(nil, methodScan, methodReadings)
 	scanning := goldentest.Full[scanRequest]()
 	goldentest.Compare(t, "scan-request", "2", encode(scanning))
-	scanning.Question.WithinLives = false
+	scanning.WithinLives = false
 	for _, m := range []message{goldentest.Full[request](), scanning, goldentest.Full[readingsRequest](), head} {
 		sample = fmt.Appendf(sample, "%x\n", encode(m))
 	}

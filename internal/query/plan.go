@@ -31,7 +31,7 @@ type Request struct {
 	CellsOnly bool
 	// OmitEnded waives the series of groups whose sources had all ended before the range.
 	OmitEnded bool
-	// WithinLives is that of [scan.Question]. It needs [inventory.CheckedFeatures].
+	// WithinLives is that of [scan.Input]. It needs [inventory.CheckedFeatures].
 	WithinLives bool
 	// Plain asks for the first version of the binary encoding, which has no then, coverage or hold_unknown.
 	Plain bool
@@ -55,7 +55,6 @@ func (r *Request) question() (*scan.Question, error) {
 	}
 	q := &scan.Question{
 		By: r.By, Detail: cmp.Or(r.Detail, wire.DetailSources), Level: r.Over == "", CellsOnly: r.CellsOnly,
-		WithinLives: r.WithinLives,
 	}
 	var errs [3]error
 	q.Then, errs[2] = model.ParseThen(r.Then)

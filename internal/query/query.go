@@ -173,7 +173,7 @@ func (e *Service) run(
 	turn.Cost, turn.Since = 0, time.Now()
 	call.body = func(shards []int) message {
 		body := &scanRequest{Question: *q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
-		body.Thinned, body.Ended = s.thinned, s.ended
+		body.Thinned, body.Ended, body.WithinLives = s.thinned, s.ended, r.WithinLives
 		for _, selected := range s.selected {
 			if slices.Contains(shards, selected.Slice.Shard) {
 				body.Slices = append(body.Slices, selected.Slice.ID)

@@ -47,6 +47,8 @@ type scanRequest struct {
 	Ended   inventory.Ended
 	// Sole tells that the query needs no other shards.
 	Sole bool
+	// WithinLives is that of [scan.Input].
+	WithinLives bool
 }
 
 func (r *scanRequest) code(c *coder) {
@@ -67,8 +69,8 @@ func (r *scanRequest) code(c *coder) {
 		codeList(c, &t.Kept, codeNumber)
 	})
 	codeNumber(c, &r.Ended.By)
-	if c.flags(&r.Ended.Broken); c.goesOn(q.WithinLives) {
-		c.flags(&q.WithinLives)
+	if c.flags(&r.Ended.Broken); c.goesOn(r.WithinLives) {
+		c.flags(&r.WithinLives)
 	}
 }
 

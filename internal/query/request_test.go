@@ -40,7 +40,7 @@ func TestEveryFieldOfARequestArrives(t *testing.T) {
 			t.Errorf("%+v arrived as %+v (%v): name each field in its code method", sent, got, err)
 		}
 		if r, ok := sent.(*scanRequest); ok { // it may end without this
-			r.Question.WithinLives = false
+			r.WithinLives = false
 			b = encode(r)
 		}
 		for cut := range b {

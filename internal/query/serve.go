@@ -145,7 +145,7 @@ func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([
 		return encode(&v), err
 	}
 	in := &scan.Input{
-		Shards: shards, Sole: body.Sole && len(v.failed) == 0,
+		Shards: shards, Sole: body.Sole && len(v.failed) == 0, WithinLives: body.WithinLives,
 		Asker: r.Asker, Weight: r.Weight, Memory: e.Account.Open(ctx, r.Asker),
 		Prefix: encode(&v), MaxBytes: peer.MaxPayload - 1<<20,
 	}

@@ -82,7 +82,7 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 		shard, n := selected.Slice.Shard, time.Duration(len(selected.Sources))
 		cold := n * s.Cost(selected.Sources[0].Stream)
 		switch {
-		case s.usesTotals(selected):
+		case s.usesTotals(selected) && !s.WithinLives:
 			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
 			if total += s.totalsCost(selected); !s.hasTotals(selected) {
 				total += n * s.walkCost(selected.Sources[0].Stream)

@@ -22,7 +22,7 @@ const (
 
 // MayUseTotals tells whether the question is one that a slice's totals answer.
 func (q *Question) MayUseTotals() bool {
-	return q.Level && q.Across == model.AcrossSum && !q.WithinLives && q.Length() <= level.MaxTotalledRange
+	return q.Level && q.Across == model.AcrossSum && q.Length() <= level.MaxTotalledRange
 }
 
 func (q *Question) usesTotals(s inventory.Selected) bool {

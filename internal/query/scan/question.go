@@ -29,8 +29,6 @@ type Question struct {
 	Detail string
 	// CellsOnly leaves out the totals and the reports.
 	CellsOnly bool
-	// WithinLives lets no hold run past its source's end.
-	WithinLives bool
 	// Sources, if set, is the number of matched sources. It lets a replica guess that the answer
 	// will have too many holes to list, and so leave its own out.
 	Sources int64

@@ -35,6 +35,8 @@ type Input struct {
 	// Selected is all that matches on those shards. Sole tells that nothing matches elsewhere.
 	Selected []inventory.Selected
 	Sole     bool
+	// WithinLives lets no hold run past its source's end.
+	WithinLives bool
 
 	Asker string
 	// Weight multiplies the cost of the scan to give its rank in the scheduler.
