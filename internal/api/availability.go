@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -12,7 +11,7 @@ func (s *server) availability(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	q, err := wire.ParseAvailabilityQuery(v, time.Now())
+	q, err := wire.ParseAvailabilityQuery(v, s.Keeper.Now())
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/ingest"
 	"github.com/lacuna-archive/lacuna/internal/query"
@@ -36,7 +35,7 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	q, err := wire.ParseQuery(v, time.Now())
+	q, err := wire.ParseQuery(v, s.Keeper.Now())
 	if err != nil {
 		return err
 	}
@@ -65,7 +64,7 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	selection, err := wire.ParseSelection(v, time.Now())
+	selection, err := wire.ParseSelection(v, s.Keeper.Now())
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -19,14 +18,16 @@ import (
 // What the reply to an expression holds, as figures and as text, for a series and for a point.
 const evaluatedSeriesBytes, evaluatedPointBytes = 1 << 10, 200
 
-func (s *server) engine() *expr.Engine { return &expr.Engine{Archive: s.Queries, Inventory: s.Keeper} }
+func (s *server) engine() *expr.Engine {
+	return &expr.Engine{Archive: s.Queries, Inventory: s.Keeper, Now: s.Keeper.Now}
+}
 
 func (s *server) eval(w http.ResponseWriter, r *http.Request) error {
 	v, err := formParameters(w, r)
 	if err != nil {
 		return err
 	}
-	x, err := wire.ParseExpression(v, time.Now())
+	x, err := wire.ParseExpression(v, s.Keeper.Now())
 	if err != nil {
 		return err
 	}
@@ -61,7 +62,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 			return err
 		}
 	}
-	now := time.Now().UnixMilli()
+	now := s.Keeper.Now().UnixMilli()
 	request := expr.Request{
 		Expr: parsed, Asker: asker(r), Bound: expr.Variant(x.Bound), Estimate: x.Estimate,
 		MustMatch: !asksForAbsence(parsed),

@@ -153,7 +153,7 @@ func (n *Node) assemble() (err error) {
 	n.ingest.SetInventory(n.keeper)
 	n.queries = query.New(query.Config{
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
-		Cache: n.cache, Asked: n.ingest.NoteQuestion, Now: cfg.Now,
+		Cache: n.cache, Asked: n.ingest.NoteQuestion, Now: n.keeper.Now,
 	})
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.registerMetrics()

@@ -71,7 +71,7 @@ type Config struct {
 	Inventory Inventory
 	// Asked, if set, is called for each question, each share of one, and each job of [Service.Run].
 	Asked func()
-	// Now is the wall clock, by which recent days are kept warm. Default: time.Now.
+	// Now tells the present, up to which reports go and days are kept warm. Default: time.Now.
 	Now func() time.Time
 	// Cores is how many cores questions may keep busy. Default: 2.
 	Cores int

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -19,7 +18,7 @@ import (
 
 func (s *server) instant(r *http.Request) (reply, error) {
 	f := &form{Values: r.Form}
-	at := expr.Instant(f.time("time", time.Now().UnixMilli()))
+	at := expr.Instant(f.time("time", s.Now().UnixMilli()))
 	return s.evaluate(r, f, expr.Request{At: at, Settling: expr.MoveBack}, parser.ValueTypeVector)
 }
 

@@ -1,6 +1,17 @@
 package keeper
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // Time returns the cluster's time in Unix milliseconds, unless that is in doubt.
 func (k *Keeper) Time() (int64, error) { return k.now(), cmp.Or(k.doubt(), k.futureHorizon()) }
+
+// Now returns what "now" means in a question: the cluster's time or, while that is in doubt, this node's clock.
+func (k *Keeper) Now() time.Time {
+	if k.doubt() != nil {
+		return k.cfg.Now()
+	}
+	return time.UnixMilli(k.now())
+}

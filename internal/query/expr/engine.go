@@ -59,6 +59,8 @@ type Engine struct {
 	Inventory Inventory
 	// StretchPoints is how many points a part of an expression should have at once. Default: 4 million.
 	StretchPoints int
+	// Now tells the present.
+	Now func() time.Time
 }
 
 // Settling says what becomes of instants whose readings are not all due yet.
@@ -157,7 +159,7 @@ type evaluation struct {
 }
 
 func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
-	return &evaluation{Engine: g, Request: r, ctx: ctx, now: time.Now().UnixMilli(), shared: map[sharedKey]vector{}}
+	return &evaluation{Engine: g, Request: r, ctx: ctx, now: g.Now().UnixMilli(), shared: map[sharedKey]vector{}}
 }
 
 // Evaluate answers a request whose expression is a scalar or an instant vector. Errors are of type

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/query"
@@ -79,7 +80,7 @@ func FuzzEvaluate(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		e, err := Parse(t.Context(), text)
 		if err == nil {
-			engine := Engine{Archive: emptyArchive{t}, Inventory: emptyArchive{t}}
+			engine := Engine{Archive: emptyArchive{t}, Inventory: emptyArchive{t}, Now: time.Now}
 			_, err = engine.Evaluate(t.Context(), Request{Expr: e, At: Range(1e12, 1e12+9000, 1000)})
 		}
 		if refusal, ok := errors.AsType[*wire.Error](err); err != nil && (!ok || refusal.Status/100 != 4) {
