@@ -86,7 +86,17 @@ func checkCount(mark *Fact, next Hole, stored Readings) error {
 
 // checkSame checks that a run which lies outside every hole is stored already.
 func checkSame(f Fact, stored Readings) error {
-	runs, err := stored.Runs(Span{Floor(f.Time, f.Period), Floor(f.Last(), f.Period) + f.Period})
+	span := Span{Floor(f.Time, f.Period), Floor(f.Last(), f.Period) + f.Period}
+	if most := 64*int64(f.Len()) + 4096; span.Length()/f.Period > most { // what is stored there may be far more than the run
+		n, err := stored.Count(span)
+		if err != nil {
+			return err
+		}
+		if n > most {
+			return conflictf("the run has %d readings from time %d to %d, but %d are saved there", f.Len(), f.Time, f.Last(), n)
+		}
+	}
+	runs, err := stored.Runs(span)
 	if err != nil {
 		return err
 	}

@@ -197,12 +197,12 @@ func (p *previous) append(b []byte, flags byte, machine, metric string, epoch, s
 func (p *previous) read(r *codec.Reader) (flags byte, metric string) {
 	flags = r.Byte()
 	if flags&newMachine != 0 {
-		p.machine = p.names.Keep(r.Sized())
+		p.machine = p.names.Keep(readName(r))
 	}
 	if i := r.Int(len(p.metrics)); i > 0 {
 		metric = p.metrics[i-1]
 	} else {
-		metric = string(r.Sized())
+		metric = string(readName(r))
 		p.learn(metric)
 	}
 	if flags&newEpoch != 0 {
@@ -217,6 +217,12 @@ func (p *previous) read(r *codec.Reader) (flags byte, metric string) {
 	p.seq += r.Varint()
 	p.time += r.Varint()
 	return flags, metric
+}
+
+// readName cuts a name that is too long to be declared, and leaves it so. It is sent once and looked up for each fact.
+func readName(r *codec.Reader) []byte {
+	name := r.Sized()
+	return name[:min(len(name), MaxNameBytes+1)]
 }
 
 func (p *previous) learn(metric string) {

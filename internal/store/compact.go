@@ -76,9 +76,8 @@ func dueForMerge(parts []*part, now int64) []*part {
 // merge joins parts of one day. A page that no other overlaps is copied without decoding.
 func merge(parts []*part, goOn func() error) ([]byte, error) {
 	w := newPartWriter(parts[0].day, sizeOf(parts))
-	var runs, marks []model.Fact
 	var copied model.SourceID // every source below this
-	err := eachSource(parts, func(id model.SourceID, at []*cursor) (err error) {
+	err := eachSource(parts, func(id model.SourceID, at []*cursor) error {
 		if err := goOn(); err != nil || id < copied {
 			return err
 		}
@@ -89,15 +88,7 @@ func merge(parts []*part, goOn func() error) ([]byte, error) {
 			copied = c.part.pages[c.open].Last + 1
 			return w.copyPage(c)
 		}
-		runs, marks = runs[:0], marks[:0]
-		for _, c := range at {
-			if runs, marks, err = c.facts(runs, marks, model.Always); err != nil {
-				return err
-			}
-		}
-		sortByTime(runs)
-		w.add(id, runs, marksNeededBeside(runs, marks))
-		return nil
+		return w.addJoined(id, at, marksNeededBeside)
 	})
 	return w.finish(), err
 }

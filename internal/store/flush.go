@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/base/arena"
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/internal/base/invariant"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -54,21 +55,27 @@ func encodeHeads(heads []frozenHead) (drafts []draft) {
 	for _, d := range slices.Sorted(maps.Keys(days)) {
 		w := newPartWriter(d, 0)
 		for _, share := range days[d] {
-			packed := 0
-			for _, f := range share.facts {
-				packed += f.packed.Len()
-			}
-			values = buffers.Sized(values, packed)
-			room := values
+			packed, plain := 0, 0
 			runs, marks = runs[:0], marks[:0]
 			for _, f := range share.facts {
-				if f.fact.Kind == model.Run {
-					runs, room = append(runs, f.whole(room)), room[f.packed.Len():]
-				} else {
+				if packed, plain = packed+f.packed.Len(), plain+f.fact.Len(); f.fact.Kind != model.Run {
 					marks = append(marks, f.fact)
 				}
 			}
-			w.add(share.head.id, runs, neededMarks(marks, &share.head.timeline))
+			if marks = neededMarks(marks, &share.head.timeline); packed+plain > denseReadings {
+				read := inHead(share.facts)
+				outline, err := read.outline(d)
+				invariant.Check(err == nil && w.addDense(share.head.id, outline, marks, read) == nil, "the head can be read")
+				continue
+			}
+			values = buffers.Sized(values, packed)
+			room := values
+			for _, f := range share.facts {
+				if f.fact.Kind == model.Run {
+					runs, room = append(runs, f.whole(room)), room[f.packed.Len():]
+				}
+			}
+			w.add(share.head.id, runs, marks)
 		}
 		drafts = append(drafts, draft{d, w.finish()})
 	}

@@ -122,18 +122,34 @@ func (s *Shard) eachLackingIn(c *cursor, page int, visit func(model.Fact)) error
 	}
 	for lane := range c.page.Len() {
 		c.moveTo(lane)
-		runs, marks, err := c.facts(nil, nil, model.Always)
-		if err != nil {
+		if err := c.number(); err != nil {
 			return err
 		}
-		for _, f := range append(runs, marks...) {
-			f.Source = c.id
-			news, err := s.Check(&f)
-			if _, conflict := errors.AsType[*model.Conflict](err); err != nil && !conflict {
-				return err
-			} else if news && !conflict {
-				visit(f)
+		for window := range windowsOf(c.part.day, c.numbering.Len()) {
+			runs, err := atCursors([]*cursor{c})(window)
+			if err == nil {
+				err = s.eachNews(c.id, runs, visit)
 			}
+			if err != nil {
+				return err
+			}
+		}
+		if err := s.eachNews(c.id, c.numbering.Marks, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachNews visits those facts of a source that say something new, and conflict with nothing.
+func (s *Shard) eachNews(id model.SourceID, facts []model.Fact, visit func(model.Fact)) error {
+	for _, f := range facts {
+		f.Source = id
+		news, err := s.Check(&f)
+		if _, conflict := errors.AsType[*model.Conflict](err); err != nil && !conflict {
+			return err
+		} else if news && !conflict {
+			visit(f)
 		}
 	}
 	return nil

@@ -77,6 +77,15 @@ func (n *Numbering) Read(r *Reader, source model.SourceID, day, period, step, co
 	return r.Err()
 }
 
+// Len returns the number of the source's readings.
+func (n *Numbering) Len() int64 {
+	if len(n.segments) == 0 {
+		return 0
+	}
+	last := &n.segments[len(n.segments)-1]
+	return last.before + last.n
+}
+
 // AppendKnown appends the stretches that the source's runs cover.
 func (n *Numbering) AppendKnown(known []model.Known) []model.Known {
 	for _, s := range n.segments {

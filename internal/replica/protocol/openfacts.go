@@ -31,6 +31,7 @@ type openOfSource struct {
 type openByTime struct {
 	sorted []openFact
 	reach  int64 // none of them goes on for longer
+	ended  bool  // an End has been among them, so they may not all agree
 }
 
 // add adds a fact, unless it has a rival.
@@ -63,7 +64,7 @@ func (all *openFacts) addUnless(c openFact, rivals func(a, b *model.Fact) bool) 
 		of.many = &openByTime{}
 		of.many.insert(of.only)
 		all.bySource.Set(f.Source, openOfSource{many: of.many})
-	case slices.ContainsFunc(of.many.near(f), func(o openFact) bool { return rivals(f, o.fact()) }):
+	case of.many.hasRival(f, rivals):
 		return false
 	}
 	of.many.insert(c)
@@ -118,8 +119,31 @@ func (many *openByTime) insert(c openFact) {
 	many.sorted = slices.Insert(many.sorted, many.from(f.Time+1), c)
 	many.reach = max(many.reach, f.Last()-f.Time+f.Period)
 	if f.Kind == model.End { // it is no anchor, so it shields nothing behind it
-		many.reach = 2 * model.MaxTime
+		many.reach, many.ended = 2*model.MaxTime, true
 	}
+}
+
+// hasRival tells whether an open fact is a rival of f. Where f agrees with a run that begins no later, it agrees with
+// all that lie before that run's last reading too. So the copies of a fact are not compared with each other.
+func (many *openByTime) hasRival(f *model.Fact, rivals func(a, b *model.Fact) bool) bool {
+	near := many.near(f)
+	if f.Kind != model.Run || many.ended {
+		return slices.ContainsFunc(near, func(o openFact) bool { return rivals(f, o.fact()) })
+	}
+	later := sort.Search(len(near), func(i int) bool { return near[i].fact().Time > f.Time })
+	agreed := int64(-1)
+	for _, c := range slices.Backward(near[:later]) {
+		switch o := c.fact(); {
+		case o.Last() <= agreed:
+		case rivals(f, o):
+			return true
+		case o.Kind == model.Run:
+			if agreed = o.Last(); agreed >= f.Last() {
+				return false
+			}
+		}
+	}
+	return slices.ContainsFunc(near[later:], func(o openFact) bool { return rivals(f, o.fact()) })
 }
 
 // near returns the open facts that a fact must be compared with.

@@ -80,3 +80,23 @@ func TestSettledRunMayStandBesideAnEnd(t *testing.T) {
 		t.Fatal("only the settled run that is no other run's rival may join the End")
 	}
 }
+
+func TestCopiesOfAFactAreNotAllComparedWithEachOther(t *testing.T) {
+	const facts = 1000
+	for name, shift := range map[string]int64{"copies": 0, "runs that overlap": 1} {
+		all, compared := openFacts{}, 0
+		for i := range int64(facts) {
+			f := model.Fact{Period: 10, Step: 10, Seq: 1 + i*shift, Time: 10 * i * shift, Values: make([]float64, 200)}
+			added := all.addUnless(openFact{&batch{facts: []model.Fact{f}}, 0}, func(a, b *model.Fact) bool {
+				compared++
+				return model.Rivals(a, b)
+			})
+			if !added {
+				t.Fatalf("%s: fact %d has a rival", name, i)
+			}
+		}
+		if compared > 3*facts {
+			t.Errorf("%d %s took %d comparisons", facts, name, compared)
+		}
+	}
+}

@@ -33,8 +33,9 @@ type laneDraft struct {
 	period, step, numbered int64
 	beat                   beat
 	runs                   []model.Fact
-	next                   int       // the first of the runs that has readings in no block yet
-	all, rest              []float64 // the values of the runs, and those of them that are in no block yet
+	next                   int                   // the first of the runs that has readings in no block yet
+	all, rest              []float64             // the values of the runs, and those of them that are in no block yet
+	supply                 func(n int) []float64 // in their place; see [Writer.AddOutline]
 	// Its readings in the block that is being made: the pieces of its runs, and all their values.
 	pieces []model.Fact
 	values []float64
@@ -48,6 +49,12 @@ func (w *Writer) Len() int { return len(w.ids) }
 // order and lie in the day. It copies their values. Add returns
 // false if the source needs a new page: Finish this one first.
 func (w *Writer) Add(id model.SourceID, runs, marks []model.Fact) bool {
+	return w.AddOutline(id, runs, marks, nil)
+}
+
+// AddOutline is Add for runs whose values are too many to hold at once. Only their number counts: Finish calls
+// supply for the next n, and uses those until its next call.
+func (w *Writer) AddOutline(id model.SourceID, runs, marks []model.Fact, supply func(n int) []float64) bool {
 	n := w.Len()
 	if n == Lanes || n > 0 && (id.Metric() != w.ids[0].Metric() || w.readings >= pageReadings) {
 		return false
@@ -58,6 +65,7 @@ func (w *Writer) Add(id model.SourceID, runs, marks []model.Fact) bool {
 	} else {
 		l.period = marks[0].Period
 	}
+	l.supply = supply
 	count := l.keepValues()
 	if n == 0 {
 		like = beat{}
@@ -73,6 +81,9 @@ func (w *Writer) Add(id model.SourceID, runs, marks []model.Fact) bool {
 func (l *laneDraft) keepValues() (count int) {
 	for i := range l.runs {
 		count += l.runs[i].Len()
+	}
+	if l.supply != nil {
+		return count
 	}
 	l.all = slices.Grow(l.all[:0], count)
 	for i := range l.runs {
@@ -104,9 +115,10 @@ func (w *Writer) Finish(dst []byte) ([]byte, codec.Location) {
 		l := &w.lanes[i]
 		lists[0][i], lists[1][i], lists[2][i], lists[3][i] = int64(id-w.ids[0]), l.period, l.step, l.numbered
 		clear(l.runs)
+		l.supply, l.values = nil, nil
 		clear(l.pieces[:cap(l.pieces)])
 		if cap(l.all) > pageReadings/Lanes { // or each lane in turn could come to hold a whole page
-			l.all, l.rest, l.values = nil, nil, nil
+			l.all, l.rest = nil, nil
 		}
 	}
 	for i := range lists {
@@ -170,15 +182,21 @@ func (l *laneDraft) timeAfter(n int) int64 {
 
 // take makes the readings before a time those of the block, and tells whether there are any.
 func (l *laneDraft) take(end int64) bool {
-	l.pieces, l.values = l.pieces[:0], l.rest[:0]
+	count := 0
+	l.pieces = l.pieces[:0]
 	for ; l.next < len(l.runs) && l.runs[l.next].Time < end; l.next++ {
 		f := &l.runs[l.next]
 		n := f.Before(end)
-		l.pieces, l.values, l.rest = append(l.pieces, f.Slice(0, n)), l.values[:len(l.values)+n], l.rest[n:]
+		l.pieces, count = append(l.pieces, f.Slice(0, n)), count+n
 		if n < f.Len() {
 			*f = f.Slice(n, f.Len())
 			break
 		}
+	}
+	if l.supply != nil {
+		l.values = l.supply(count)
+	} else {
+		l.values, l.rest = l.rest[:count], l.rest[count:]
 	}
 	return len(l.pieces) > 0
 }
