@@ -20,6 +20,8 @@ const (
 type reading struct {
 	epoch, seq, time int64
 	value            float64
+	// hold is the one under which it was numbered.
+	hold Duration
 }
 
 // outbox decides what a producer sends next. Sources take turns in each lane: the
@@ -89,7 +91,7 @@ func (o *outbox) addReading(s *Source, r reading) (dropped bool) {
 }
 
 func (o *outbox) addMark(s *Source, m Mark) {
-	s.mark = &m
+	m.Hold, s.mark = s.meantHold(), &m
 	o.enqueue(s, Live)
 }
 
@@ -149,7 +151,7 @@ func (o *outbox) postpone(l *loan, r Refusal) int64 {
 	}
 	s, run := l.runSources[*r.Run], l.Runs[*r.Run]
 	for i, value := range run.Values {
-		s.postponed = append(s.postponed, reading{run.Epoch, run.Seq + int64(i), run.Times[i], value})
+		s.postponed = append(s.postponed, reading{run.Epoch, run.Seq + int64(i), run.Times[i], value, run.Hold})
 	}
 	return int64(len(run.Values))
 }
@@ -171,8 +173,8 @@ func (l *loan) addMark(s *Source) {
 // addRuns adds readings as runs, one for each stretch of consecutive numbers.
 func (l *loan) addRuns(s *Source, readings []reading) {
 	for i, r := range readings {
-		if i == 0 || !l.Runs[len(l.Runs)-1].Extend(r.epoch, r.seq, r.time, r.value) {
-			run := Run{Machine: s.machine, Metric: s.metric}
+		if i == 0 || r.hold != readings[i-1].hold || !l.Runs[len(l.Runs)-1].Extend(r.epoch, r.seq, r.time, r.value) {
+			run := Run{Machine: s.machine, Metric: s.metric, Belief: Belief{Hold: r.hold}}
 			run.Extend(r.epoch, r.seq, r.time, r.value)
 			l.Runs, l.runSources = append(l.Runs, run), append(l.runSources, s)
 		}

@@ -155,6 +155,10 @@ func (p *Producer) settle(l *loan, result WriteResult) {
 	var holdUp error
 	for _, r := range result.Refused {
 		source, epoch, t, what := l.subject(r)
+		if r.Code == CodeOutdated && r.Hold != 0 {
+			postponed += p.shortenHold(source, l, r)
+			continue
+		}
 		err := fmt.Errorf("%s of %s on %s: %w", what, source.metric, source.machine, Errorf(422, r.Code, "%s", r.Message))
 		p.mu.Lock()
 		if now := p.now(); r.Code == CodeFuture && !source.isMistimed(t, now) {

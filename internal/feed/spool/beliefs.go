@@ -81,6 +81,12 @@ func (s *Spool) enterArchive() {
 	}
 }
 
+// outlived tells whether some terms are the earlier ones of a source's machine, whose later term may be at another site.
+func (s *Source) outlived(terms []client.Machine) bool {
+	n := len(terms)
+	return n > 0 && terms[n-1].Term < s.term && terms[n-1].Start != nil && *terms[n-1].Start == s.born
+}
+
 // noteLostTerms finds the sources that knew a later term of their machine than the archive lists, and has them ask
 // for what it changed. That is saved first, since the listing is about to replace what they knew.
 func (d *declarer) noteLostTerms() {

@@ -170,8 +170,8 @@ func (d *declarer) adopt(source *Source) {
 		return
 	}
 	source.adoptHolds(lives)
-	if source.listedLabels = 0; machine.Term > 1 {
-		source.listedLabels = labelSum(machine.Labels)
+	if source.listedLabels, source.born = 0, 0; machine.Term > 1 {
+		source.listedLabels, source.born = labelSum(machine.Labels), *cmp.Or(machine.Start, new(int64))
 	}
 	if source.double && !source.undecided { // it has been admitted as a machine of its own
 		source.double, d.renamed[source.local] = false, source.Machine

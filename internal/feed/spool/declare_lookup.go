@@ -23,7 +23,7 @@ func (d *declarer) list(ctx context.Context) (err error) {
 		source := &d.copies[i]
 		latest, known := d.latest(source.Machine)
 		if latest.End != nil || known && latest.Term > len(d.known[source.Machine]) ||
-			!known && (source.site != d.cfg.Site || source.siteUnknown) {
+			!known && (source.site != d.cfg.Site || source.siteUnknown || source.term > 1) {
 			elsewhere[source.Machine] = true
 		}
 	}
@@ -41,7 +41,7 @@ func (d *declarer) list(ctx context.Context) (err error) {
 		for _, name := range names {
 			terms := found[name]
 			fed := slices.ContainsFunc(families[name], func(s Source) bool {
-				return s.began(terms) || s.term != 0 &&
+				return s.began(terms) || s.outlived(terms) || s.term != 0 &&
 					slices.ContainsFunc(terms, func(m client.Machine) bool { return m.Site == s.site })
 			})
 			delete(d.known, name)

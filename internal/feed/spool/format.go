@@ -87,11 +87,14 @@ func encodeSource(s *Source) []byte {
 	)
 	bits := flag(s.double) | flag(s.startIsGuess)<<1 | flag(s.unheld)<<2 | flag(s.spare.name != "")<<3
 	bits |= flag(len(s.Labels) > 0)<<4 | flag(s.TwinUntil != 0 || f.own != "" || len(s.told)+len(s.lost) > 0)<<5
-	bits |= flag(s.listedLabels != 0) << 10
+	bits |= flag(s.listedLabels != 0)<<10 | flag(s.born != 0)<<11
 	bits |= flag(len(s.ran) > 0)<<6 | flag(s.least != limit{} || s.most != limit{})<<7 | flag(s.siteUnknown)<<8
 	b = appendInts(b, bits, int64(s.term), s.since, s.periodFrom, s.misnumbered.from, s.misnumbered.until)
 	if s.listedLabels != 0 {
 		b = appendInts(b, int64(s.listedLabels))
+	}
+	if s.born != 0 {
+		b = appendInts(b, s.born)
 	}
 	if s.spare.name != "" {
 		b = appendInts(appendTexts(b, s.spare.name), flag(s.spare.double), s.spare.from, s.spare.until)
@@ -182,6 +185,9 @@ func decodeSource(id uint64, value []byte) (*Source, error) {
 	s.periodFrom, s.misnumbered = r.Varint(), span{r.Varint(), r.Varint()}
 	if bits&(1<<10) != 0 {
 		s.listedLabels, bits = uint64(r.Varint()), bits&^(1<<10)
+	}
+	if bits&(1<<11) != 0 {
+		s.born, bits = r.Varint(), bits&^(1<<11)
 	}
 	if bits&8 != 0 {
 		s.spare = spare{string(r.Sized()), r.Varint() != 0, span{r.Varint(), r.Varint()}}

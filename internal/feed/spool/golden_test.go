@@ -62,6 +62,11 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
 		t.Errorf("the source of a later term reads as %+v, %v", got, err)
 	}
+	labelled.born = 30_000
+	source = goldentest.Compare(t, "born-source", "3", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the source with its machine's start reads as %+v, %v", got, err)
+	}
 	asked := []entry{sampleSource.inquiryAbout(870_004)}
 	bundle = goldentest.Compare(t, "inquiry", "2", encodeBundle(asked))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, asked) {

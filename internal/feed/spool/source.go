@@ -75,6 +75,8 @@ type Source struct {
 	since int64
 	// listedLabels is the checksum of that term's labels, if it is not the first.
 	listedLabels uint64
+	// born is the machine's start, likewise. It tells the machine from a namesake in an archive that lacks that term.
+	born int64
 	// periodFrom is the seam at which the period last changed. The entries in misnumbered were taken at the
 	// old period after that.
 	periodFrom  int64

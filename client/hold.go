@@ -1,0 +1,37 @@
+package client
+
+import "github.com/lacuna-archive/lacuna/wire"
+
+// meantHold returns the hold on which the source's next fact rests. With TrustSkips every pause is meant, and
+// without a known hold no skipped slot is one.
+func (s *Source) meantHold() Duration {
+	if s.hold == 0 || s.producer.trustSkips {
+		return wire.AnyHold.Hold
+	}
+	return Duration(s.hold)
+}
+
+// shortenHold has a source go by the shorter hold for which a fact of a loan is refused. Each reading of that term is
+// sent again in an epoch of its own, so the slots between them stay unknown. It returns how many readings it takes back.
+func (p *Producer) shortenHold(s *Source, l *loan, r Refusal) (taken int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if int64(r.Hold) < s.hold {
+		s.hold, s.stands = int64(r.Hold), 0
+		s.counter.Restart(s.counter.Next)
+	}
+	if r.Run == nil {
+		return 0
+	}
+	taken = p.postpone(l, r)
+	for i := len(s.postponed) - int(taken); i < len(s.postponed); i++ {
+		if again := &s.postponed[i]; again.time >= r.Since {
+			again.epoch, again.seq, again.hold = again.time, 1, r.Hold
+		}
+	}
+	if !s.delayed {
+		p.delays++
+		p.offerAgain(s)
+	}
+	return taken
+}

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAProducerTakesUpAShorterHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, ProducerConfig{})
+		r.hold = int64(2 * Minute)
+		since := r.at(120).UnixMilli()
+		r.judge = func(w *Write) (refused []Refusal) {
+			for i, run := range w.Runs {
+				if run.Hold > 30*Second && run.Time >= since {
+					refused = append(refused, Refusal{Run: new(i), Code: CodeOutdated, Hold: 30 * Second, Since: since})
+				}
+			}
+			return refused
+		}
+		for _, second := range []int{30, 90, 150, 210, 240} {
+			time.Sleep(time.Until(r.at(second)))
+			if err := r.Record(r.at(second), 8); err != nil {
+				t.Fatal(err)
+			}
+			if err := r.producer.Flush(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r.expect(t, "epoch 30: 1-1 at 30", "epoch 30: 2-2 at 90", "epoch 150: 1-1 at 150", "epoch 210: 1-1 at 210", "epoch 210: 2-2 at 240")
+	})
+}
+
+func TestAWriteGoesWithoutBeliefsToANodeThatKnowsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := new(ledger)
+		c, _ := fakeCluster(t, Config{}, 1, func(w http.ResponseWriter, r *http.Request) {
+			head := make([]byte, 4)
+			if body, _ := r.GetBody(); must(body.Read(head)) == 4 && string(head) == "LcW\x01" {
+				saving(l.save)(w, r)
+			} else {
+				http.Error(w, `{"error": {"code": "invalid", "message": "the body is not a binary write of version 1"}}`, http.StatusBadRequest)
+			}
+		})
+		belief := Belief{Term: 1, Hold: Second}
+		result, err := c.Write(t.Context(), &Write{
+			Archive: "a", Runs: []Run{{Machine: "n1", Metric: "load", Seq: 1, Time: 1000, Values: []float64{8}, Belief: belief}},
+			Marks: []Mark{{Machine: "n1", Metric: "load", Seq: 1, Through: 3000, Belief: belief}},
+		})
+		if err != nil || result.Saved != 1 {
+			t.Errorf("got %+v, %v", result, err)
+		}
+		l.expect(t, "epoch 0: 1-1 at 1", "epoch 0: 1 through 3")
+	})
+}

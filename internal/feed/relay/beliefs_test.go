@@ -1,0 +1,72 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// termsOfTwoHolds returns a relay whose machine had a hold of 10 s for the first 20 of its slots, and then the usual one.
+func termsOfTwoHolds(t *testing.T) *site {
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir()}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 100*interval
+	load := func(hold client.Duration) map[string]client.Stream {
+		return map[string]client.Stream{"load": {Period: 5 * client.Second, Hold: hold, Min: new(client.Float(0)), Max: new(client.Float(9))}}
+	}
+	_, err := s.cluster.Client().Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+		{Name: t.Name(), Term: 1, Site: "ayr", Start: &s.origin, Streams: load(10 * client.Second)},
+		{Name: t.Name(), Term: 2, Since: new(s.origin + 20*interval), Streams: load(45 * client.Second)},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.start()
+	return s
+}
+
+func TestABacklogIsJoinedByTheHoldOfItsOwnTerm(t *testing.T) {
+	t.Parallel()
+	for name, linked := range map[string]bool{"with a link": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := termsOfTwoHolds(t)
+			s.link.Down.Store(!linked)
+			if s.send(s.series(90, "888")); linked {
+				s.Drained()
+			}
+			s.send(s.series(0, "8888888888"))
+			s.link.Down.Store(false)
+			s.Drained()
+			a, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", From: s.origin + interval, To: s.origin + 9*interval})
+			if err != nil || a.Stored != 8 || a.Series[0].Upper[0] < 8 {
+				t.Errorf("got %+v, %v", a, err)
+			}
+		})
+	}
+}
+
+func TestARelayDeclaresEverySourceAgainInANewArchive(t *testing.T) {
+	t.Parallel()
+	s := termsOfTwoHolds(t)
+	quiet := s.series(90, "8")
+	quiet.Labels[1].Value = "quiet"
+	s.send(s.series(90, "8"), quiet)
+	s.Drained()
+	for i := range 3 {
+		s.cluster.Wipe(i)
+	}
+	for i := range 3 {
+		s.cluster.Start(i)
+	}
+	s.cluster.WaitReady()
+	s.send(s.series(91, "8"))
+	archive := s.cluster.Client()
+	waittest.Eventually(t, "the machine that sends nothing more", func() bool {
+		listing, err := archive.Machines(t.Context(), client.MatchMachines("quiet"))
+		return err == nil && len(listing.Machines) == 1
+	})
+}
