@@ -33,8 +33,11 @@ const (
 	// sameClock is the difference below which two clocks count as equal.
 	sameClock = second / 10
 	// Believing a false jump blocks its sources for as long as the jump is large. So a jump must last
-	// for a share of its size: 2 seconds for each day. That is all that a cluster which was off waits.
+	// for a share of its size: 2 seconds for each day.
 	sizePerWait = 50_000
+	// bootWait lets clocks that are ahead at a boot be set right. A cluster that was off for under 1,000 times as
+	// long waits for less.
+	bootWait = 30 * second
 	// runningWait is the least wait if the node was running, and so saw that the time did not pass.
 	runningWait = 10 * minute
 	// Expiry waits for as long as a step is large, from runningWait up to longestLag.
@@ -231,7 +234,7 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 // Wait returns how much longer the jump must last, if nothing changes.
 func (c *Clock) Wait(uptime Micros) Micros {
 	size := abs(c.jump)
-	due := c.jumpSince + size/sizePerWait
+	due := c.jumpSince + max(size/sizePerWait, min(c.jump/1000, bootWait))
 	if c.state.Basis == Checked {
 		// While a clock speaks against it, only the long wait will do.
 		due = c.jumpSince + longWait(size)

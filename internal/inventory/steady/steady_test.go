@@ -141,6 +141,17 @@ func TestAClusterThatWasOffComesBack(t *testing.T) {
 	w.expect(t, "after a week", 0, 0)
 }
 
+func TestClocksThatAreAheadAtABootHaveTimeToBeSet(t *testing.T) {
+	w := newWorld()
+	w.setClocks(day, day, day)
+	w.restart(0, 0, 1, 2)
+	w.pass(25 * second)
+	w.expect(t, "before they are set", 0, 0)
+	w.setClocks(0, 0, 0)
+	w.pass(10 * minute)
+	w.expect(t, "afterwards", 0, 0)
+}
+
 func TestARestartDoesNotMakeAJumpCredible(t *testing.T) {
 	w := newWorld()
 	w.setClocks(day, day, day)
