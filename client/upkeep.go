@@ -17,7 +17,9 @@ func (c *Client) ConfirmClock(ctx context.Context, confirmation wire.ClockConfir
 	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/clock"}, confirmation, nil)
 }
 
-// ResetMachine drops all that is saved for a machine, and brings a start in the future to the present.
+// ResetMachine drops the facts of a machine that lie in the future, and brings a start there to the present. Its
+// readings up to now stay.
 func (c *Client) ResetMachine(ctx context.Context, name string) error {
-	return c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/machines/reset"}, wire.MachineReset{Name: name}, nil)
+	reset := wire.MachineReset{Name: name, KeepPast: new(true)}
+	return unlessRefused(c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/machines/reset"}, reset, nil))
 }

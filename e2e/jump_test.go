@@ -199,15 +199,53 @@ func TestAnArchiveWhoseHorizonIsInTheFutureCanBeFreed(t *testing.T) {
 	}
 }
 
-func TestAResetIsRefusedAndKeepsThePast(t *testing.T) {
-	c := startSkewed(t)
+func TestAMachineThatIsStuckInTheFutureCanBeFreed(t *testing.T) {
+	c, now := startSkewed(t), model.Floor(time.Now().UnixMilli(), 1000)
+	archive, late := c.Client(), now+3*year
+	_, err := archive.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{
+		Name: "m1", Streams: map[string]client.Stream{"load": {Period: client.Second, Start: &late}},
+	}}})
+	must(t, err)
+	c.expectWrite(0, 2, now+9*60_000, "") // a pause up to then
+	c.expectWrite(0, 2, now, client.CodeConflict)
+
+	c.reset()
+	c.expectStored(c.start, 1)
+	c.expectWrite(0, 2, now, "")
+	listing, err := archive.Machines(t.Context(), "")
+	if must(t, err); *listing.Machines[0].Streams["load"].Start > time.Now().UnixMilli()+1000 {
+		t.Error("a start is still in the future")
+	}
+}
+
+func TestAResetKeepsThePastOfEveryTerm(t *testing.T) {
+	c, now := startSkewed(t), time.Now().UnixMilli()
+	archive, since := c.Client(), c.start+model.Day
+	_, err := archive.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{{
+		Name: "m1", Term: 2, Since: &since, Site: "troon",
+		Streams: map[string]client.Stream{"load": {Period: client.Second, Start: &since}},
+	}}})
+	must(t, err)
+	_, err = archive.Write(t.Context(), &client.Write{Runs: []client.Run{
+		{Machine: "m1", Metric: "load", Seq: 1, Time: since, Values: []float64{1}},
+	}})
+	must(t, err)
+	c.expectWrite(0, 2, since, "")
+	c.expectWrite(0, 3, now+9*60_000, "")
+	c.reset()
+	c.expectStored(c.start, 2)
+	c.expectWrite(0, 3, now, "")
+	load, err := archive.Readings(t.Context(), client.Selection{Metric: "load", From: since, To: now})
+	if must(t, err); load.Stored != 1 {
+		t.Errorf("%d readings are left of a stream that only the latest term has", load.Stored)
+	}
+}
+
+func (c *skewed) reset() {
+	c.t.Helper()
 	var out strings.Builder
 	args := []string{"machines", "reset", "m1", "--yes", "--url", c.URL(1)}
-	if cli.Main(t.Context(), args, &cli.Console{Out: &out, Err: &out}) == 0 {
-		t.Errorf("the command succeeded: %s", &out)
+	if cli.Main(c.t.Context(), args, &cli.Console{Out: &out, Err: &out}) != 0 {
+		c.t.Fatal(&out)
 	}
-	if err := c.Client().ResetMachine(t.Context(), "m1"); !client.HasCode(err, client.CodeConflict) {
-		t.Errorf("the endpoint: %v", err)
-	}
-	c.expectStored(c.start, 1)
 }

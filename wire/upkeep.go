@@ -17,7 +17,7 @@ type ClockConfirmation struct {
 // MachineReset is the body of POST /v1/machines/reset.
 type MachineReset struct {
 	Name string `json:"name"`
+	// KeepPast changes nothing, since every reset does that. A node of an earlier version would delete all of the
+	// machine's readings, and refuses a request that has this field.
+	KeepPast *bool `json:"keep_past,omitempty"`
 }
-
-// ErrNoReset refuses a reset.
-var ErrNoReset = Errorf(409, CodeConflict, "a machine cannot be reset, since that could lose its saved readings")

@@ -388,7 +388,7 @@ paths:
   /v1/machines/reset:
     post:
       operationId: resetMachine
-      summary: Drop a machine's facts, and bring a future start to the present (administrators)
+      summary: Drop a machine's facts that lie in the future, and bring a future start to the present (administrators)
       requestBody:
         required: true
         content:
@@ -399,9 +399,13 @@ paths:
               additionalProperties: false
               properties:
                 name: {type: string}
+                keep_past:
+                  type: boolean
+                  enum: [true]
+                  description: Changes nothing here. A node of an earlier version, which would delete all readings, refuses it.
       responses:
         "200":
-          description: The machine has new, empty sources.
+          description: The machine has nothing in the future. Its readings up to now stay.
           content:
             application/json:
               schema: {type: object}

@@ -39,4 +39,17 @@ func (s *server) confirmClock(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, struct{}{})
 }
 
-func (s *server) resetMachine(http.ResponseWriter, *http.Request) error { return wire.ErrNoReset }
+func (s *server) resetMachine(w http.ResponseWriter, r *http.Request) error {
+	var reset wire.MachineReset
+	if err := readSmallJSON(w, r, &reset); err != nil {
+		return err
+	}
+	if reset.KeepPast != nil && !*reset.KeepPast {
+		return wire.Invalidf(`a reset always keeps the past; leave "keep_past" out, or make it true`)
+	}
+	if err := s.Keeper.ResetMachine(r.Context(), reset.Name); err != nil {
+		return err
+	}
+	s.Logger.Info("reset a machine", "machine", reset.Name, "by", callerOf(r).Name())
+	return writeJSON(w, http.StatusOK, struct{}{})
+}

@@ -15,10 +15,10 @@ func (unchangedInventory) Refresh(context.Context) (*inventory.Snapshot, error) 
 // If the leader dies in the middle of a retirement, it takes a few seconds to elect one that decides it.
 func TestAWriteOutlastsAnElectionThatHoldsUpARetirement(t *testing.T) {
 	s := &Service{inventory: unchangedInventory{}}
-	if err := s.awaitRetirement(t.Context(), time.Now().Add(-4*time.Second)); err != nil {
+	if err := s.awaitOutcome(t.Context(), time.Now().Add(-4*time.Second)); err != nil {
 		t.Errorf("after four seconds: %v", err)
 	}
-	if err := s.awaitRetirement(t.Context(), time.Now().Add(-time.Minute)); err == nil {
+	if err := s.awaitOutcome(t.Context(), time.Now().Add(-time.Minute)); err == nil {
 		t.Error("it still waits after a minute")
 	}
 }

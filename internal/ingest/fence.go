@@ -9,7 +9,7 @@ import (
 )
 
 // misfiled tells whether a fact of a judged write went to a source that no longer covers its time, or to which
-// the sender may no longer write. This node's inventory is then new enough to resolve the write again.
+// the sender may no longer write, or which is being reset. This node's inventory is then new enough to resolve the write again.
 //
 // A change is acknowledged once two replicas of every shard have it, and two replicas have judged each fact.
 // So a revision that they report is no older than any change that the write must respect.
@@ -22,7 +22,7 @@ func (s *Service) misfiled(ctx context.Context, b *resolvedWrite) (bool, error) 
 		return false, nil
 	}
 	current, err := s.catchUp(ctx, revision)
-	if err != nil || current.Version == b.snapshot.Version {
+	if err != nil || current.Version == b.snapshot.Version && current.Resetting() == "" {
 		return false, err
 	}
 	for _, p := range b.writes {
@@ -49,7 +49,7 @@ func (s *Service) catchUp(ctx context.Context, revision uint64) (*inventory.Snap
 func stillCovers(before, after *inventory.Snapshot, f *model.Fact) bool {
 	was, is := before.MachineByID(f.Source.Machine()), after.MachineByID(f.Source.Machine())
 	switch {
-	case is == nil:
+	case is == nil, is.Name == after.Resetting():
 		return false
 	case is == was && is.End == inventory.NoEnd:
 		return true

@@ -28,6 +28,8 @@ import (
 // Inventory is this node's copy of the inventory.
 type Inventory interface {
 	Current() *inventory.Snapshot
+	// Durable returns the revision that is on this node's disk.
+	Durable() uint64
 	// Refresh returns a snapshot that holds every declaration that has returned.
 	Refresh(ctx context.Context) (*inventory.Snapshot, error)
 	// Present returns the cluster's time, and the latest that it may be while clocks disagree.
@@ -94,13 +96,14 @@ func New(cfg Config) *Service {
 		l.joiner.usual = &l.usual
 		l.joiner.send = func(jobs []*job) { s.dispatchJobs(context.Background(), opSave, l, s.inventory.Current, jobs) }
 	}
+	cfg.Transport.Handle(methodExtents, s.tellExtents)
 	s.pacer = newPacer(cores, s.backlog.gate)
 	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)
 	return s
 }
 
 // SetInventory must be called before the first Write. It comes after New because
-// the inventory in turn needs CheckEnds and SaveEnds.
+// the inventory in turn needs CheckEnds, SaveEnds and Extents.
 func (s *Service) SetInventory(i Inventory) { s.inventory = i }
 
 // SetReplica lets this node be the origin for the shards that it serves.
@@ -132,29 +135,35 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 	}
 	for {
 		b, err := s.resolve(ctx, w, req.MayWrite)
-		if err == nil {
-			err = b.reserveApart(ctx)
-		}
-		if err == nil {
-			err = s.save(ctx, a.lane, b)
-		}
-		var misfiled bool
-		if err == nil {
-			misfiled, err = s.misfiled(ctx, b)
-		}
 		if err != nil {
 			return wire.WriteResult{}, err
 		}
-		if misfiled {
-			continue // on a later inventory, in which a source of this write has ended
+		misfiled := false
+		if !b.heldBack {
+			misfiled, err = s.saveFenced(ctx, a.lane, b)
 		}
-		if !b.metAnEnd() {
+		switch {
+		case err != nil, misfiled: // the inventory has moved on, so the next turn differs
+		case b.heldBack || b.metAnEnd():
+			err = s.awaitOutcome(ctx, began)
+		default:
 			result := b.result()
 			s.metrics.observe(a.lane, result, time.Since(began))
 			return result, nil
 		}
-		if err := s.awaitRetirement(ctx, began); err != nil {
+		if err != nil {
 			return wire.WriteResult{}, err
 		}
 	}
+}
+
+// saveFenced has a write judged by the replicas, and tells whether it must be resolved again.
+func (s *Service) saveFenced(ctx context.Context, l *lane, b *resolvedWrite) (misfiled bool, _ error) {
+	if err := b.reserveApart(ctx); err != nil {
+		return false, err
+	}
+	if err := s.save(ctx, l, b); err != nil {
+		return false, err
+	}
+	return s.misfiled(ctx, b)
 }

@@ -26,6 +26,8 @@ type resolvedWrite struct {
 	snapshot *inventory.Snapshot
 	writes   []shardWrite
 	refused  []refusal
+	// heldBack says that one of its machines is being reset.
+	heldBack bool
 	// apart counts the readings that get an epoch each.
 	apart int
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
@@ -77,7 +79,8 @@ type resolver struct {
 	// A fact may lie up to MaxAhead after now. It is surely too late only that far after latest.
 	now, latest int64
 
-	split splitter
+	split     splitter
+	resetting string
 	// belief is that of the fact at hand.
 	belief wire.Belief
 
@@ -93,7 +96,7 @@ type metricID struct {
 }
 
 func (s *Service) resolveOn(snapshot *inventory.Snapshot, w *wire.Write, mayWrite func(string) bool) *resolvedWrite {
-	r := resolver{resolvedWrite: &resolvedWrite{write: w, snapshot: snapshot}, mayWrite: mayWrite}
+	r := resolver{resolvedWrite: &resolvedWrite{write: w, snapshot: snapshot}, mayWrite: mayWrite, resetting: snapshot.Resetting()}
 	r.now, r.latest = s.inventory.Present()
 	machines := make([]*inventory.Machine, len(w.Runs)+len(w.Marks))
 	names := finder{successors: &s.successors, snapshot: snapshot}
@@ -189,7 +192,7 @@ func (r *resolver) route(i int, m *inventory.Machine, machine, metric string, f 
 		)
 		return
 	}
-	if !r.knowsLatestTerm(i, m) {
+	if r.heldBack = r.heldBack || m.Name == r.resetting; !r.knowsLatestTerm(i, m) {
 		return
 	}
 	id := r.metricID(metric)

@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/model"
@@ -49,33 +48,6 @@ func (s *Snapshot) CheckSince(d *wire.Declaration, latest int64) error {
 		}
 	}
 	return nil
-}
-
-// Reset returns the change that gives a machine new, empty sources under its name, or nil if no machine
-// has that id any more. Starts after now become the next slot. It frees a machine whose saved facts or
-// start lie in the future, since neither can be taken back.
-func (s *Snapshot) Reset(id uint32, now int64) *Change {
-	old := s.MachineByID(id)
-	if old == nil {
-		return nil
-	}
-	m := *old
-	m.ID, m.Streams = 0, slices.Clone(old.Streams)
-	for i := range m.Streams {
-		stream := &m.Streams[i]
-		stream.FirstEpoch = min(stream.FirstEpoch, model.Floor(now, stream.Period)+stream.Period)
-		origin := min(stream.Origin(), stream.FirstEpoch)
-		stream.Waiting = max(origin-(stream.Origin()-stream.Waiting), 0)
-		m.setOrigin(stream, origin)
-	}
-	if m.Start > now {
-		m.Start = firstEpoch(m.Streams)
-	}
-	c := s.Next()
-	c.Version++
-	c.Dropped, c.Machines = []uint32{id}, []*Machine{&m}
-	s.place(c)
-	return c
 }
 
 // RecallHorizon returns the change that brings a horizon in the future back to today, or nil if it is

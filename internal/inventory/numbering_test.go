@@ -71,7 +71,11 @@ func TestNoIDIsGivenTwice(t *testing.T) {
 	for round := range 12 {
 		s = arrive(t, s, 3, 45, 1+17*round)
 		reset := s.Machine("m0").ID
-		if s = s.Apply(s.Reset(reset, now)); owners[s.Machine("m0").ID] != "" || !s.hasGiven(reset) {
+		change, err := s.Reset("m0", now, map[model.SourceID]Extent{model.NewSourceID(1, reset): {Ahead: true}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s = s.Apply(change); owners[s.Machine("m0").ID] != "" || !s.hasGiven(reset) {
 			t.Fatalf("a reset has turned id %d into %d", reset, s.Machine("m0").ID)
 		}
 		switch whole := reread(t, s.Whole().Encode()); round % 3 {

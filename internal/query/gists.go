@@ -279,6 +279,11 @@ func (r *gistsRequest) read(
 		return nil, err
 	}
 	defer reader.Close()
+	for i := range sources {
+		if err := reader.EndAt(i, sources[i].End); err != nil {
+			return nil, err
+		}
+	}
 	w := &r.Windows
 	d.Standing = func(i int, runs []model.Fact) []model.Fact {
 		return (&model.Amendments{Retracted: sources[i].retracted}).Standing(runs)

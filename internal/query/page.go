@@ -139,6 +139,11 @@ func readPage(shard scan.Shard, sources []pageSource, span model.Span) (b []byte
 		return nil, err
 	}
 	defer reader.Close()
+	for i := range sources {
+		if err := reader.EndAt(i, sources[i].End); err != nil {
+			return nil, err
+		}
+	}
 	var p pageEntry
 	for i, s := range sources {
 		if p.stored, err = reader.Count(i, span); err != nil {

@@ -93,9 +93,16 @@ func (r *Reader) scan(i, j int, to scanner) error {
 	}
 	r.stops = r.stops[:0]
 	for _, p := range slices.Backward(r.parts[first:end]) {
-		if p.format != 1 {
-			r.addStops(p, ids, to.Cuts(model.Span{From: p.base(), To: p.base() + model.Day}))
-		} else if err := scanOld(p, ids, to); err != nil {
+		var err error
+		switch day := (model.Span{From: p.base(), To: p.base() + model.Day}); {
+		case len(r.overruns) > 0 && r.hides(i, j, day):
+			err = r.scanShown(p, i, j, to)
+		case p.format != 1:
+			r.addStops(p, ids, to.Cuts(day))
+		default:
+			err = scanOld(p, ids, to)
+		}
+		if err != nil {
 			return r.shard.note(p.damage(err))
 		}
 	}
@@ -107,7 +114,7 @@ func (r *Reader) scan(i, j int, to scanner) error {
 		return r.shard.note(err)
 	}
 	for column := range ids {
-		r.sources[i+column].eachRun(span, func(f *model.Fact) { to.AddRun(column, f) })
+		r.sources[i+column].eachRun(span, func(f *model.Fact) { r.addShown(i+column, column, f, to) })
 	}
 	r.unfinished--
 	return nil

@@ -26,8 +26,9 @@ type Reader struct {
 	scanned page2
 	stops   []stop
 	// columns are for the pages of a batch, which most days share. A sparse selection has many.
-	columns [32]tile.Columns
-	counted counts
+	columns  [32]tile.Columns
+	counted  counts
+	overruns []overrun
 	// unfinished counts the reads that have begun and not succeeded. They leave the reader's memory in any state.
 	unfinished int
 }
@@ -52,7 +53,7 @@ func (s *Shard) snapshot(ids []model.SourceID, span model.Span) (*Reader, error)
 		return nil, err
 	}
 	r.span, r.ids, r.cursors = span, append(r.ids[:0], ids...), r.cursors[:0]
-	r.counted.to = 0
+	r.counted.to, r.overruns = 0, r.overruns[:0]
 	return r, nil
 }
 
@@ -154,6 +155,9 @@ func (r *Reader) Runs(i int, span model.Span) ([]model.Fact, error) {
 // runs is Runs, given a cursor for each part by its index.
 func (r *Reader) runs(i int, span model.Span, cursorOf func(int) *cursor) (runs []model.Fact, _ error) {
 	r.unfinished++
+	if span = r.shown(i, span); span.Empty() {
+		return nil, nil
+	}
 	src := r.sources[i]
 	from, to := overlapping(r.parts, span)
 	for j := from; j < to; j++ {

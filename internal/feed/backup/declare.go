@@ -65,7 +65,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	if err := checkKin(r.header, entries, cluster.Lineage, known); err != nil && !r.Merge {
 		return err
 	}
-	r.horizon = cluster.Horizon
+	r.horizon, r.ended = cluster.Horizon, r.ownEnds(cluster.Lineage.ID, known)
 	machines := byMachine(slices.DeleteFunc(entries, func(m client.Machine) bool { return m.End != nil && *m.End <= r.horizon }))
 	if len(machines) == 0 {
 		return r.declareAll(ctx, []client.Machine{})

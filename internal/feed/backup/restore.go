@@ -64,6 +64,8 @@ type restorer struct {
 	lives   map[sourceName]life
 	names   map[string]string
 	renamed []Renamed
+	// ended has the sources that a later term follows in the archive, if that is the backup's own.
+	ended map[sourceName]life
 	// firstKept is each machine's first term that has not expired.
 	firstKept map[string]int
 	// joinedTerms has the number of terms of each machine whose readings come in one entry for several.
@@ -242,7 +244,13 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 			streams := map[string]client.Stream{metric: stream}
 			outliers = append(outliers, client.Machine{Name: s.Machine, Term: l.term, Streams: streams})
 		}
-		w.add(metric, &s, l, from)
+		if own, ok := r.ended[name]; ok && own.end < l.end && s.Machine == source.Machine {
+			var all facts
+			all.add(metric, &s, l, from)
+			w.addUpTo(&all, own.end)
+		} else {
+			w.add(metric, &s, l, from)
+		}
 		if readings += s.Stored; readings < writeReadings && len(w.runs)+len(w.pauses) < writeFacts {
 			return nil
 		}

@@ -67,6 +67,7 @@ type Config struct {
 	Account *memory.Account
 	// CheckEnds judges End facts and saves none. SaveEnds saves them.
 	CheckEnds, SaveEnds EndsFunc
+	Extents             ExtentsFunc
 	// Shards reports on the shards that this node holds or is copying.
 	Shards func() map[int]inventory.ShardReport
 	// Full, if set, tells whether the disk has no room left, or fails writes.

@@ -21,7 +21,7 @@ func TestMessagesOfTheFirstFeaturesStillDecode(t *testing.T) {
 			"Shards": {"0": {"serving": true, "generation": 1, "copied": true, "progress": 1}}}`,
 		new(request): `{"Declare": {"machines": []}, "Join": {"Node": ` + node + `, "Life": "l"}, "SetState": ` + node + `,
 			"AddToken": {"Name": "t", "Hash": [1], "Role": "write", "Sites": ["s"], "Created": 1}, "RevokeToken": "t",
-			"SetRetention": {"Retention": 1, "Confirmed": true}, "RecallHorizon": 1, "ResetMachine": 1, "By": [1], "Relay": true}`,
+			"SetRetention": {"Retention": 1, "Confirmed": true}, "RecallHorizon": 1, "By": [1], "Relay": true}`,
 		new(outcome):              `{"Revision": 2, "Version": 1}`,
 		new([]inventory.Extremes): `[{"Source": 1, "Least": 1, "Greatest": 2}]`,
 	} {

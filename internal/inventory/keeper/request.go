@@ -34,9 +34,10 @@ type request struct {
 	RevokeToken  *string           `json:",omitempty"`
 	SetRetention *retentionRequest `json:",omitempty"`
 	Spread       *wire.Spread      `json:",omitempty"`
-	// RecallHorizon is a confirmed time, and ResetMachine an id.
+	// RecallHorizon is a confirmed time, and FreeMachine the name of one to reset. The first set of features
+	// had a ResetMachine that deleted all readings, so that name must not be used again.
 	RecallHorizon *int64         `json:",omitempty"`
-	ResetMachine  *uint32        `json:",omitempty"`
+	FreeMachine   *string        `json:",omitempty"`
 	Pardon        *pardonRequest `json:",omitempty"`
 
 	By     *authority `json:",omitempty"`
@@ -232,8 +233,8 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 		s, err = l.editFor(r.By, func(s *inventory.Snapshot) (*inventory.Change, error) {
 			return s.RecallHorizon(*r.RecallHorizon), nil
 		})
-	case r.ResetMachine != nil:
-		err = wire.ErrNoReset
+	case r.FreeMachine != nil:
+		s, err = l.reset(r.By, *r.FreeMachine)
 	case r.Pardon != nil:
 		s, err = l.editCluster(r.Pardon.plan)
 	case r.AddToken != nil:

@@ -67,6 +67,10 @@ func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span
 		return err
 	}
 	for i := range sources {
+		if err := f.reader.EndAt(i, sources[i].End); err != nil {
+			f.close()
+			return err
+		}
 		s := &f.sources[i]
 		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
 		least, greatest := f.reader.Extremes(i)

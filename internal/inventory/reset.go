@@ -1,0 +1,157 @@
+package inventory
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// A saved fact cannot be taken back, and one in the future makes true readings conflict until then. A reset ends the
+// term after its last reading that is not ahead, and begins another that is like it. The past stays where it is, and
+// readers hide what lies beyond the end.
+//
+// End facts would conflict with those facts, so the leader holds the machine's writes back by an intent instead.
+
+// SoonAfter is how far ahead a fact may lie and still pass for one of the present, in milliseconds. Clocks differ.
+const SoonAfter = int64(5 * wire.Second)
+
+// Extent is how far the saved facts of a source reach.
+type Extent struct {
+	// Kept is the slot boundary at which the facts end that are not ahead.
+	Kept int64
+	// Ahead says that there are others, and Claims that those make more than a tail of the time from Kept on.
+	Ahead, Claims bool
+}
+
+// ResetIntent returns the intent that holds back the writes of a machine: it names the machine, and no stream.
+func ResetIntent(name string) *Intent { return &Intent{Machines: []*Machine{{Name: name}}} }
+
+// Resetting returns the name of the machine whose writes are held back, if there is one.
+func (s *Snapshot) Resetting() string {
+	if s.intent == nil || len(s.intent.Machines) != 1 || len(s.intent.Machines[0].Streams) > 0 {
+		return ""
+	}
+	return s.intent.Machines[0].Name
+}
+
+// Unended returns the sources of a machine, in all its terms, that have not ended by some time.
+func (s *Snapshot) Unended(name string, now int64) (sources []Source) {
+	for _, m := range s.Terms(name) {
+		for i := range m.Streams {
+			if source, _ := m.Source(m.Streams[i].Metric); source.End > now {
+				sources = append(sources, source)
+			}
+		}
+	}
+	return sources
+}
+
+// Reset returns the change that frees a machine whose facts or starts lie in the future, given the extents of its
+// unended sources. It returns nil if nothing does.
+func (s *Snapshot) Reset(name string, now int64, extents map[model.SourceID]Extent) (*Change, error) {
+	terms := s.Terms(name)
+	if len(terms) == 0 {
+		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "no machine is named %.100q; see lacuna machines", name)
+	}
+	c, starts, added := s.Next(), presentStarts(terms, now), 0
+	for _, old := range terms {
+		m := old.clone()
+		m.TermsBefore += added
+		changed := m.startAt(starts, now) || added > 0
+		var next *Machine
+		switch ahead := func(s Stream) bool { return extents[model.NewSourceID(s.Metric, m.ID)].Ahead }; {
+		case !slices.ContainsFunc(old.Streams, ahead):
+		case !slices.ContainsFunc(old.Streams, func(s Stream) bool { return s.Start <= now }): // it has no past
+			c.Dropped, m.ID, changed = append(c.Dropped, m.ID), 0, true
+		case len(terms) == maxTerms:
+			return nil, wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", name, maxTerms)
+		default:
+			next, changed = m.cut(now, extents), true
+		}
+		if changed {
+			c.Machines = append(c.Machines, m)
+		}
+		if next != nil {
+			c.Machines, added = append(c.Machines, next), added+1
+		}
+	}
+	if len(c.Machines) == 0 {
+		return nil, nil
+	}
+	c.Version++
+	s.place(c)
+	return c, nil
+}
+
+func (m *Machine) clone() *Machine {
+	other := *m
+	other.Streams = slices.Clone(m.Streams)
+	return &other
+}
+
+// presentStarts returns the next slot of each metric whose start is in the future, or else where its first term begins.
+func presentStarts(terms []*Machine, now int64) map[uint32]int64 {
+	starts := map[uint32]int64{}
+	for _, m := range slices.Backward(terms) {
+		for _, s := range m.Streams {
+			delete(starts, s.Metric)
+			if next := max(model.Floor(now, s.Period)+s.Period, m.Seam(s.Period)); s.FirstEpoch > max(next, now+SoonAfter) {
+				starts[s.Metric] = next
+			}
+		}
+	}
+	return starts
+}
+
+// startAt moves some streams' starts back, and tells whether the term has changed.
+func (m *Machine) startAt(starts map[uint32]int64, now int64) (changed bool) {
+	for i := range m.Streams {
+		s := &m.Streams[i]
+		start, moves := starts[s.Metric]
+		if !moves {
+			continue
+		}
+		origin := min(s.Origin(), start)
+		s.FirstEpoch, s.Waiting, changed = start, max(origin-(s.Origin()-s.Waiting), 0), true
+		m.setOrigin(s, origin)
+	}
+	if changed && m.Start > now {
+		m.Start = min(m.Start, firstEpoch(m.Streams))
+	}
+	return changed
+}
+
+// cut ends a term as early as leaves it all that is not ahead, and returns the term that takes over. Where the facts ahead
+// claimed a pause or a gap before that end, it is retracted.
+func (m *Machine) cut(now int64, extents map[model.SourceID]Extent) *Machine {
+	since := max(m.Since, min(m.Start, now)) + 1
+	for _, s := range m.Streams {
+		if since = max(since, extents[model.NewSourceID(s.Metric, m.ID)].Kept-s.Period+1); s.End <= now {
+			since = max(since, s.End)
+		}
+	}
+	next := m.clone()
+	next.ID, next.TermsBefore, next.Since, next.Streams, m.End = 0, m.Term(), since, nil, since
+	for i := range m.Streams {
+		s := &m.Streams[i]
+		if s.End <= now {
+			continue
+		}
+		carried, seam := *s, next.Seam(s.Period)
+		carried.Carried, carried.Stranded, carried.Outliers = true, 0, nil
+		next.setOrigin(&carried, s.Origin())
+		s.End, s.Ended, s.Resumes = max(seam, s.Start), false, seam
+		extent := extents[model.NewSourceID(s.Metric, m.ID)]
+		if claimed := (model.Span{From: max(extent.Kept, s.Start), To: s.End}); extent.Claims && !claimed.Empty() {
+			retractions.set(s, model.Union(append(slices.Clone(s.retracted()), claimed), wire.MaxRetracted))
+		}
+		for _, list := range [...]spanList{retractions, losses} {
+			list.set(s, within(list.get(s), model.Span{To: seam}))
+			list.set(&carried, within(list.get(&carried), model.Span{From: seam, To: model.Forever}))
+		}
+		next.Streams = append(next.Streams, carried)
+	}
+	return next
+}

@@ -1,0 +1,59 @@
+package inventory
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+func TestAResetKeepsWhatIsPlannedAndCanBeDeclaredAgain(t *testing.T) {
+	at := func(hours int64) *int64 { return new(model.Floor(now, model.Hour) + hours*model.Hour) }
+	minutely := wire.Stream{Period: wire.Minute, Hold: wire.Minute}
+	late, ended, ending := minutely, minutely, minutely
+	late.Start, ended.End, ending.End = at(20), at(-9), at(5)
+	s, err := declare(t, founded("a", "b", "c"), &wire.Declaration{Backdate: true, Machines: []wire.Machine{
+		{
+			Name: "m", Term: 1, Site: "ayr", Start: at(-10), Streams: map[string]wire.Stream{"a": minutely, "ended": ended, "ending": ending, "late": late},
+			Retracted: map[string][]wire.Span{"a": {{From: *at(-6), To: *at(-2)}}},
+		},
+		{Name: "m", Term: 2, Since: at(30), Site: "troon"},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, planned := s.Terms("m")[0], s.Terms("m")[1]
+	a, _ := s.MetricID("a")
+	ends, _ := s.MetricID("ending")
+	change, err := s.Reset("m", now, map[model.SourceID]Extent{
+		model.NewSourceID(a, first.ID):    {Kept: *at(-8), Ahead: true, Claims: true},
+		model.NewSourceID(ends, first.ID): {Kept: *at(-4)},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s = s.Apply(reread(t, change.Encode()))
+	terms := s.Listing(nil).Machines
+	if len(terms) != 3 || s.Terms("m")[0].ID != first.ID || s.Machine("m").ID != planned.ID || s.Machine("m").Term() != 3 {
+		t.Fatalf("the terms are %+v", terms)
+	}
+	if next := terms[1]; model.Ceil(*next.Since, 60_000) != *at(-4) || *next.End != *at(30) || len(next.Streams) != 3 ||
+		*next.Streams["ending"].End != *at(5) || *next.Streams["late"].Start > now+60_000 {
+		t.Errorf("the new term is %+v", next)
+	}
+	for i, want := range []wire.Span{{From: *at(-8), To: *at(-4)}, {From: *at(-4), To: *at(-2)}} {
+		if got := terms[i].Retracted["a"]; len(got) != 1 || got[0] != want || len(terms[i].Retracted) != 1 {
+			t.Errorf("term %d has retracted %v", i+1, terms[i].Retracted)
+		}
+	}
+	if again, err := s.Reset("m", now, nil); again != nil || err != nil {
+		t.Errorf("with nothing ahead, got %+v, %v", again, err)
+	}
+	for _, into := range []*Snapshot{s, founded("a", "b", "c")} {
+		restored, err := declare(t, into, &wire.Declaration{Backdate: true, Machines: terms})
+		if err != nil || !reflect.DeepEqual(restored.Listing(nil).Machines, terms) {
+			t.Errorf("declared again, the terms differ: %v", err)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A saved fact cannot be taken back, so a source may have some beyond its end: those of a wrong clock, before a
+// reset, or of a node that had missed the end. They stay in the files until they expire, and no reader shows them.
+
+// overrun is a source of a reader that has such facts, in a span that begins at its end.
+type overrun struct {
+	source int
+	model.Span
+}
+
+// EndAt hides all that source i has from a slot boundary on. It comes before any other use of the reader.
+func (r *Reader) EndAt(i int, end int64) error {
+	if r.sources[i].timeline.Tail().From <= end {
+		return nil
+	}
+	return r.hideFrom(i, end)
+}
+
+func (r *Reader) hideFrom(i int, end int64) error {
+	src := *r.sources[i]
+	var beyond int64
+	if known := (model.Span{From: end, To: src.timeline.After(end).From}); !known.Empty() {
+		// Between two holes nothing changes, so a later snapshot counts the same.
+		other, err := r.shard.snapshot([]model.SourceID{src.id}, known)
+		if err != nil {
+			return err
+		}
+		defer other.Close()
+		if beyond, err = other.Count(0, known); err != nil {
+			return err
+		}
+	}
+	r.overruns = append(r.overruns, overrun{i, model.Span{From: end, To: src.timeline.Tail().From}})
+	src.timeline = src.timeline.CutAt(end, beyond)
+	r.sources[i] = &src
+	return nil
+}
+
+// shown returns the part of a span in which the readings of source i are not hidden.
+func (r *Reader) shown(i int, span model.Span) model.Span {
+	for _, o := range r.overruns {
+		if o.source == i {
+			span.To = min(span.To, o.From)
+		}
+	}
+	return span
+}
+
+// hides tells whether any of the sources from i to j-1 may have hidden readings in a span.
+func (r *Reader) hides(i, j int, span model.Span) bool {
+	return slices.ContainsFunc(r.overruns, func(o overrun) bool { return i <= o.source && o.source < j && !o.Intersect(span).Empty() })
+}
+
+// scanShown adds what a part shows of the sources from i to j-1. It goes source by source, since a page is read whole.
+func (r *Reader) scanShown(p *part, i, j int, to scanner) error {
+	var c cursor
+	var runs []model.Fact
+	c.reset(p, true)
+	for column, id := range r.ids[i:j] {
+		err := c.seek(id)
+		if runs = runs[:0]; c.id == id {
+			runs, err = c.runs(runs, to.Span())
+		}
+		if err != nil {
+			return err
+		}
+		for k := range runs {
+			r.addShown(i+column, column, &runs[k], to)
+		}
+	}
+	return nil
+}
+
+// addShown adds what a run of source i shows.
+func (r *Reader) addShown(i, column int, run *model.Fact, to scanner) {
+	if len(r.overruns) == 0 {
+		to.AddRun(column, run)
+	} else if shown, ok := run.Within(r.shown(i, model.Always)); ok {
+		to.AddRun(column, &shown)
+	}
+}
