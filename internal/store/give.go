@@ -16,11 +16,15 @@ const (
 )
 
 // Give answers one request of another replica's Pull.
-func (s *Shard) Give(request []byte) ([]byte, error) {
+func (s *Shard) Give(request []byte) ([]byte, error) { return s.GiveGuarded(request, nil) }
+
+// GiveGuarded is Give for a shard whose expiry mayForget holds back. A pull passes over expired days, so
+// the values in them that are still needed go along unasked.
+func (s *Shard) GiveGuarded(request []byte, mayForget MayForget) ([]byte, error) {
 	in := codec.Reader{B: request}
 	kind := in.Byte()
 	if kind == askTails || kind == askHoles {
-		return s.giveFacts(kind, &in)
+		return s.giveFacts(kind, &in, mayForget)
 	}
 	r, err := s.snapshot(nil, model.Always)
 	if err != nil {
@@ -55,7 +59,7 @@ type wants struct {
 	holes  []byte
 }
 
-func (s *Shard) giveFacts(kind byte, in *codec.Reader) ([]byte, error) {
+func (s *Shard) giveFacts(kind byte, in *codec.Reader, mayForget MayForget) ([]byte, error) {
 	horizon, from, upTo := int64(in.Uvarint()), model.SourceID(in.Uvarint()), model.SourceID(in.Uvarint())
 	asked := map[model.SourceID]wants{}
 	for id := model.SourceID(0); len(in.B) > 0; {
@@ -90,6 +94,11 @@ func (s *Shard) giveFacts(kind byte, in *codec.Reader) ([]byte, error) {
 	for i, id := range ids {
 		w, listed := asked[id]
 		t := r.Timeline(i)
+		if kind == askTails && mayForget != nil {
+			if err := g.addNeeded(i, max(horizon, r.horizon), mayForget); err != nil {
+				return nil, err
+			}
+		}
 		switch {
 		case t.Period() == 0 || t.End() <= max(horizon, r.horizon):
 			continue
@@ -122,6 +131,48 @@ func (g *gift) add(f model.Fact) {
 	g.facts, g.room = append(g.facts, f), g.room-f.Len()-giveFactCost
 }
 
+// addNeeded adds the least and the greatest reading of a source before a horizon, if they may not be
+// forgotten. They take no room, or a reply might get no further than the one before.
+func (g *gift) addNeeded(i int, horizon int64, mayForget MayForget) error {
+	id := g.reader.sources[i].id
+	if least, greatest := g.reader.Extremes(i); least > greatest || mayForget(id, least, greatest) != ForgetNothing {
+		return nil
+	}
+	var least, greatest model.Fact
+	err := g.eachStretch(i, model.Span{To: horizon}, func(runs []model.Fact) bool {
+		for _, run := range runs {
+			for j, v := range run.Values {
+				if least.Len() == 0 || v < least.Values[0] {
+					least = run.Slice(j, j+1)
+				}
+				if greatest.Len() == 0 || v > greatest.Values[0] {
+					greatest = run.Slice(j, j+1)
+				}
+			}
+		}
+		return true
+	})
+	if err == nil && least.Len() > 0 && mayForget(id, least.Values[0], greatest.Values[0]) == ForgetNothing {
+		g.facts = append(g.facts, least, greatest)
+	}
+	return err
+}
+
+// eachStretch visits the readings of a source in a span, a week or less at a time, until visit returns false.
+func (g *gift) eachStretch(i int, span model.Span, visit func(runs []model.Fact) bool) error {
+	t := g.reader.Timeline(i)
+	for span = span.Intersect(model.Span{To: t.Tail().From}); !span.Empty(); {
+		span.From = max(span.From, skipHole(t, span.From))
+		week := span.Intersect(model.Span{To: span.From + min(7*model.Day, giveReadings*min(t.Period(), model.Day))})
+		runs, err := g.reader.Runs(i, week)
+		if err != nil || !visit(runs) {
+			return err
+		}
+		span.From = week.To
+	}
+	return nil
+}
+
 func (g *gift) addSource(i int, w wants) error {
 	t, id := g.reader.Timeline(i), g.reader.sources[i].id
 	if ending := t.Ending(); ending.Supersedes(w.ending) {
@@ -147,19 +198,14 @@ func (g *gift) addHole(i int, h model.Hole) error {
 		return nil
 	}
 	var sent model.Timeline
-	for span := h.Span().Intersect(model.Span{To: t.Tail().From}); !span.Empty(); {
-		span.From = max(span.From, skipHole(t, span.From))
-		week := span.Intersect(model.Span{To: span.From + min(7*model.Day, giveReadings*min(t.Period(), model.Day))})
-		runs, err := g.reader.Runs(i, week)
-		if err != nil {
-			return err
-		}
+	err := g.eachStretch(i, h.Span(), func(runs []model.Fact) bool {
 		for j := range runs {
 			sent.Add(&runs[j], func(f model.Fact, _ model.Span) { g.add(f) })
 		}
-		if span.From = week.To; g.room < 0 {
-			return nil
-		}
+		return g.room >= 0
+	})
+	if err != nil || g.room < 0 {
+		return err
 	}
 	anchor := func(epoch, at, count int64) {
 		if epoch != model.NoEpoch && h.From <= at && at <= h.To && (epoch != h.Epoch || at != h.From) {

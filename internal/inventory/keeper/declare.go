@@ -16,6 +16,8 @@ const (
 	maxDeclarations = 4096
 	// batchMachines is the size at which the leader adds no more declarations to a change.
 	batchMachines = 20_000
+	// batchEffort is the same for their [inventory.Snapshot.Effort], so that other changes get their turn.
+	batchEffort = inventory.MaxEffort / 16
 	// plannedAhead is how far ahead an administrator may put a start.
 	plannedAhead = 90 * 24 * time.Hour
 )
@@ -84,13 +86,16 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 	return s, draft, err
 }
 
-// mayDeclare checks a token's sites. A machine can change its site, so only the draft can tell.
+// mayDeclare checks a token's sites, and the work that it asks for. A machine can change its site, so only the draft can tell.
 func (a *authority) mayDeclare(s *inventory.Snapshot, draft *inventory.Draft, d *wire.Declaration) error {
 	if a.isAdmin(s) {
 		return nil
 	}
 	token, _ := s.Token(*a)
-	return draft.CheckSites(d, token.Sites)
+	if err := draft.CheckSites(d, token.Sites); err != nil {
+		return err
+	}
+	return s.CheckEffort(d)
 }
 
 func (a *authority) quota(s *inventory.Snapshot) inventory.Quota {
@@ -111,6 +116,7 @@ func (k *Keeper) latestStart(admin bool) int64 {
 type queued struct {
 	*wire.Declaration
 	by      *authority
+	effort  int64
 	refusal error
 	// drafted says that some draft of its batch has held it.
 	drafted bool
@@ -126,6 +132,7 @@ func (q *queued) finish(out outcome, err error) {
 
 func (l *leader) declare(ctx context.Context, by *authority, d *wire.Declaration) (outcome, error) {
 	q := &queued{Declaration: d, by: by, done: make(chan struct{})}
+	q.effort, _ = l.Current().Effort(d)
 	select {
 	case l.queue <- q:
 	default:
@@ -153,9 +160,10 @@ func (l *leader) declareQueued() {
 				batch = append(batch, q)
 			}
 		}
-		for size := len(batch[0].Machines); size < batchMachines && len(l.queue) > 0; {
+		size, effort := len(batch[0].Machines), batch[0].effort
+		for size < batchMachines && effort < batchEffort && len(l.queue) > 0 {
 			q := <-l.queue
-			batch, size = append(batch, q), size+len(q.Machines)
+			batch, size, effort = append(batch, q), size+len(q.Machines), effort+q.effort
 		}
 		s, err := l.commitBatch(slices.Clone(batch))
 		var out outcome

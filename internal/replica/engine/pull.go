@@ -184,7 +184,7 @@ func (r *replica) deliverPull(from string, kind int, item pullItem) {
 // give answers a request. A store loses facts only between lives, so the life is checked afterwards.
 func (r *replica) give(to string, request pullItem) {
 	kind := byte(itemPullReply)
-	reply, err := r.store.Give(request.data)
+	reply, err := r.store.GiveGuarded(request.data, r.engine.cfg.MayForget)
 	if err != nil || request.life != anyLife && request.life != r.life.Load() {
 		kind, reply = itemPullRefusal, nil
 	}
