@@ -26,6 +26,7 @@ type entry struct {
 // declareMachine returns a machine's terms as an entry of a declaration leaves them. Those that it
 // does not change are the old ones.
 func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) ([]*Machine, error) {
+	in = d.asFirstMeant(old, in)
 	e := &entry{Draft: d, in: in, backdate: backdate, terms: slices.Clone(old), copied: map[*Machine]bool{}}
 	at, isNew, err := e.findTerm()
 	if err != nil {

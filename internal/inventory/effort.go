@@ -82,7 +82,7 @@ func (s *Snapshot) searches(in *wire.Machine, term *Machine) (added, searches in
 	}
 	for metric, stream := range in.Streams {
 		added += int64(one(!has[s.metricIDs[metric]]))
-		searches += int64(one(stream.Waiting != nil || stream.History != nil))
+		searches += int64(one(stream.Waiting != nil || stream.History != nil || stream.End != nil))
 	}
 	return added, searches + added + int64(len(in.Retracted)+len(in.GivenUp))
 }
