@@ -69,6 +69,7 @@ func (w *world) episode() bool {
 			finish()
 		}
 		w.afterBurst = nil
+		w.meddle()
 	}
 	if time.Sleep(w.between(500*time.Millisecond, 4*time.Second)); w.random.IntN(12) == 0 {
 		time.Sleep(w.between(5*time.Second, time.Minute)) // for nodes to be fenced out and replaced

@@ -41,6 +41,7 @@ type world struct {
 	network        *memnet.Network
 	hosts          []*host
 	admin          *client.Client
+	operator       operator
 	log            logbook
 	record         bytes.Buffer
 
@@ -70,6 +71,7 @@ func newWorld(seed uint64, folder string) *world {
 	return &world{
 		random: rand.New(rand.NewPCG(seed, 1)), detail: rand.New(rand.NewPCG(seed, 2)), folder: folder,
 		retention: retention, out: map[string]bool{},
+		operator: operator{random: rand.New(rand.NewPCG(seed, 3)), void: map[string]string{}, seen: map[string]bool{}},
 	}
 }
 
@@ -110,6 +112,7 @@ func (w *world) run(episodes int) {
 			w.failf("the load: %v", err)
 		}
 	})
+	loading.Go(func() { w.watchRetention(load) })
 	time.Sleep(3 * time.Second)
 	for range episodes {
 		if !w.episode() {
@@ -128,7 +131,7 @@ func (w *world) found(founders int) drive.Config {
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return users.Dial(ctx, address) }
 	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}
 	cfg := drive.Config{
-		Client: client.Config{Transport: transport}, Sites: 48, Rate: oneOf(w, 15, 30, 60), Turnover: oneOf(w, 0, 10),
+		Client: client.Config{Transport: doubling(transport)}, Sites: 48, Rate: oneOf(w, 15, 30, 60), Turnover: oneOf(w, 0, 10),
 		Pending: 50, Settle: healWithin,
 	}
 	peers := map[string]string{}
@@ -144,6 +147,8 @@ func (w *world) found(founders int) drive.Config {
 		h.inUse = true
 		h.start()
 	}
+	// A request without a ticket counts as made when it arrives, so this one's are never doubled.
+	w.operator.config = client.Config{URLs: cfg.Client.URLs, Transport: transport}
 	var err error
 	w.admin, err = client.New(cfg.Client)
 	w.must(err)
