@@ -28,8 +28,10 @@ type Cell struct {
 	// AcrossSum they are the sums of their negative and their positive bounds.
 	Least, Greatest float64
 
-	// Shrunk tells that the figures are kept times [Shrink]. Only a merge for AcrossAvg sets it.
+	// Shrunk tells that the figures are kept times [Shrink]. Only AcrossSum and AcrossAvg have that.
 	Shrunk bool
+	// Slack is what their sums may have lost of terms that cancel.
+	Slack float64
 }
 
 // Reduction is the arithmetic of a query: over time, then across sources.
@@ -134,7 +136,7 @@ func (a Across) Merge(cells, from []Cell) {
 	cells = cells[:len(from)]
 	for i := range from {
 		c, d := &cells[i], &from[i]
-		if a == AcrossAvg && (c.nearOverflow() || d.nearOverflow()) {
+		if a.sums() && (c.nearOverflow() || d.nearOverflow()) {
 			*c, d = c.shrunk(), new(d.shrunk())
 		}
 		a.Join(c, d)
@@ -143,7 +145,7 @@ func (a Across) Merge(cells, from []Cell) {
 
 // Join adds the sources of one cell to another, whose figures are on the same scale.
 func (a Across) Join(c, d *Cell) {
-	c.Stored += d.Stored
+	c.Stored, c.Slack = c.Stored+d.Stored, c.Slack+d.Slack
 	c.Exact = a.combine(c.Exact, c.Complete, d.Exact, d.Complete)
 	c.Complete += d.Complete
 	if d.Missing == 0 {
@@ -180,10 +182,19 @@ func (a Across) Figures(c *Cell) (observed, lower, upper float64) {
 	default:
 		lower, upper = observed, observed
 	}
+	if slack := c.Slack; slack != 0 {
+		if a == AcrossAvg {
+			slack /= float64(c.Complete + c.Certain)
+		}
+		lower, upper = lower-slack, upper+slack
+	}
 	if c.Shrunk {
-		observed, lower, upper = growMean(observed), growMean(lower), growMean(upper)
+		observed, lower, upper = a.grow(observed), a.grow(lower), a.grow(upper)
 	}
 	f := Figures{observed, lower, upper}.Saturated()
+	if c.Slack != 0 && c.Missing == 0 && !math.IsInf(observed, 0) {
+		f = f.settled()
+	}
 	return f.Observed, f.Lower, f.Upper
 }
 

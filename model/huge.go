@@ -11,19 +11,50 @@ const (
 	huge = 0x1p900
 )
 
-// IsHuge tells whether sums of values from least to greatest may overflow. Such a source is added to
-// a cell by merging its [Reduction.CellOf], after all that are added directly.
-func IsHuge(least, greatest float64) bool { return least <= -huge || greatest >= huge }
+// IsHuge tells whether sums of values from least to greatest may overflow or cancel. Such a source is added
+// to a cell by merging its [Reduction.CellOf], after all that are added directly.
+func IsHuge(least, greatest float64) bool { return least <= -deep || greatest >= huge }
 
 // CellOf returns the cell of one source. Shrunk tells that the bucket's Value is a sum times [Shrink].
 func (r Reduction) CellOf(b Bucket, l Limits, shrunk bool) (c Cell) {
-	if !shrunk {
-		r.Add(&c, &b, l)
-		return c
+	if shrunk {
+		l = Limits{l.Min * Shrink, l.Max * Shrink}
 	}
-	r.Add(&c, &b, Limits{l.Min * Shrink, l.Max * Shrink})
-	for _, f := range c.sums() {
-		*f = r.Over.grow(*f)
+	r.Add(&c, &b, l)
+	if c.Shrunk = shrunk; shrunk && r.Across != AcrossSum {
+		for _, f := range c.sums() {
+			*f = r.Over.grow(*f)
+		}
+		c.Shrunk = false
+	}
+	switch figure := c.Exact + c.Observed; { // one of them is zero
+	case !r.Across.sums():
+	case c.Shrunk:
+		c.Slack = max(-figure*lostShare, 0)
+	default:
+		c.Slack = slackOf(figure)
+	}
+	return c
+}
+
+// sums tells whether the sources' figures are added up.
+func (a Across) sums() bool { return a == AcrossSum || a == AcrossAvg }
+
+// grow undoes [Shrink] for a figure across sources.
+func (a Across) grow(f float64) float64 {
+	if a == AcrossAvg {
+		return growMean(f)
+	}
+	return f / Shrink
+}
+
+// Plain returns a cell as the first set of features knows it: without slack, and shrunk only for an average.
+func (a Across) Plain(c Cell) Cell {
+	if c.Slack = 0; c.Shrunk && a == AcrossSum {
+		for _, f := range c.sums() {
+			*f /= Shrink
+		}
+		c.Shrunk = false
 	}
 	return c
 }
@@ -44,8 +75,8 @@ func growMean(f float64) float64 {
 	return max(-math.MaxFloat64, min(f/Shrink, math.MaxFloat64))
 }
 
-func (c *Cell) sums() [6]*float64 {
-	return [...]*float64{&c.Exact, &c.Observed, &c.Lower, &c.Upper, &c.Least, &c.Greatest}
+func (c *Cell) sums() [7]*float64 {
+	return [...]*float64{&c.Exact, &c.Observed, &c.Lower, &c.Upper, &c.Least, &c.Greatest, &c.Slack}
 }
 
 // nearOverflow tells whether adding to the cell's sums could leave the range of float64.

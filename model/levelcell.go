@@ -158,7 +158,7 @@ func (r *LevelRow) AddStretch(s *LevelSource, st *Stretch, n int64) {
 	for i, j := r.Overlapping(st.Span); i < j; i++ {
 		c, b := &r.Cells[i], r.Bucket(i)
 		in := b.Intersect(st.Span)
-		if c.Seen = c.Seen || st.Held || st.Values != nil; st.Values != nil && s.Hold == 0 {
+		if c.Seen = c.Seen || st.Held || st.Values != nil; (st.Values != nil || st.Rough) && s.Hold == 0 {
 			r.untrusted(i, -n*SlotsOf(in, s.Period).Touch)
 		}
 		weight := float64(n) * r.Weight(in.Length(), in.To == b.To)
@@ -209,7 +209,7 @@ func (r *LevelRow) Finish(start int64, reduce func(Span) Figures) {
 			c.Figures = r.Then.ofWeighted(c.Figures, span.Length(), r.Width).Saturated()
 		}
 		if c.Missing == 0 && !math.IsInf(c.Observed, 0) && !math.IsNaN(c.Observed) {
-			c.Lower, c.Upper = c.Observed, c.Observed
+			c.Figures = c.settled()
 		} else if c.Missing > 0 && !c.Seen {
 			c.Observed = math.NaN()
 		}

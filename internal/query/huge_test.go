@@ -38,3 +38,55 @@ func TestAveragesOfHugeValuesAreFinite(t *testing.T) {
 		}
 	}
 }
+
+// Each site's machines read its values at once, and its fourth reads them in turn.
+func TestBoundsContainASumThatCancelsOrOverflows(t *testing.T) {
+	c := newCluster(t, 5)
+	sites := map[string][3]float64{"a": {1e17, 1, -1e17}, "b": {-1e13, 1e-4, 1e13}, "c": {1e308, 1e308, -1e308}, "d": {-1e17, -1, 2}}
+	truths := map[string]float64{"a": 1, "b": 1e-4, "c": 1e308, "d": -1e17}
+	for kind, values := range sites {
+		for i, v := range values {
+			m := held(fmt.Sprint(kind, i), fmt.Sprint("site", i), minute, int64(1+i%2), math.Inf(-1), math.Inf(1))
+			m.Labels, m.End = map[string]string{"kind": kind}, new(start+minute)
+			c.declare(m)
+			c.save(c.run(m.Name, 1, 1, v))
+		}
+		c.declare(held(kind, "alone", minute, 1, math.Inf(-1), math.Inf(1)))
+		run := c.run(kind, 1, 3, 0)
+		copy(run.Values, values[:])
+		c.save(run)
+	}
+	expect := func(q wire.Query, kind string, share float64) {
+		t.Helper()
+		q.Metric, q.From = "load", start
+		a := c.nodes[0].answer(t, Request{Query: q}, Binary)
+		s, truth := a.Series[0], truths[kind]*share
+		rounding := 1e-9 * math.Abs(truth)
+		if !a.Complete || !(s.Lower[0] <= truth+rounding && truth-rounding <= s.Upper[0]) ||
+			kind == "d" && s.Lower[0] != s.Upper[0] || math.IsInf(s.Observed[0], 0) && q.Then != "last" && q.Then != "avg" {
+			t.Errorf("%+v: got %v within %v to %v, want %v", q, s.Observed, s.Lower, s.Upper, truth)
+		}
+	}
+	for range 2 {
+		for kind := range sites {
+			for across, share := range map[string]float64{"sum": 1, "avg": 1.0 / 3} {
+				match := fmt.Sprintf(`{kind=%q}`, kind)
+				for _, over := range []string{"last", "avg", "sum", "max"} {
+					expect(wire.Query{To: start + minute, Match: match, Over: over, Across: across}, kind, share)
+				}
+				for _, then := range []string{"avg", "last", "max", "min", "p50"} {
+					expect(wire.Query{To: start + minute, Match: match, Then: then, Across: across}, kind, share)
+				}
+			}
+			for _, across := range []string{"sum", "max"} {
+				for _, by := range [][]string{nil, {"machine"}} {
+					q := wire.Query{To: start + 3*minute, Match: wire.MatchMachines(kind), Across: across, By: by}
+					expect(q, kind, 1.0/3)
+					q.Over = "sum"
+					expect(q, kind, 1)
+				}
+			}
+		}
+		c.flush()
+	}
+}

@@ -173,7 +173,8 @@ func (e *evaluation) readSources(p *plan, request query.Request, f filler) (v ve
 // subquery, which is 0 while no source is on.
 func (p *plan) point(cells *wire.Series, i int) bounds.Point {
 	observed := cells.Observed[i]
-	if cells.Missing[i] == 0 || p.observed {
+	cancelled := cells.Lower[i] < cells.Upper[i] && !math.IsInf(observed, 0) // if nothing is missing
+	if cells.Missing[i] == 0 && !cancelled || p.observed {
 		if math.IsNaN(observed) {
 			return bounds.Point{}
 		}

@@ -29,6 +29,7 @@ func (a waves) Answer(ctx context.Context, r query.Request) (*wire.Answer, error
 				v = math.NaN()
 			}
 			s.Observed, s.Missing = append(s.Observed, v), append(s.Missing, 0)
+			s.Lower, s.Upper = s.Observed, s.Observed
 		}
 		answer.Series, *a.longest = append(answer.Series, s), max(*a.longest, len(s.Observed))
 	}

@@ -58,7 +58,7 @@ func figuresOf(across model.Across, s *Source, st *model.Stretch, value float64)
 	if f = (model.Figures{Observed: none, Lower: limits.Min, Upper: limits.Max}); st.Held {
 		f.Observed = value
 	}
-	if across.Adds() {
+	if across.Adds() || st.Rough {
 		f.Lower, f.Upper = st.Bounds(limits)
 	}
 	return f, !across.Adds() && !st.Certain

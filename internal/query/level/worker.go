@@ -14,7 +14,7 @@ import (
 type Source struct {
 	model.LevelSource
 	ID model.SourceID
-	// Huge tells that sums of its values or limits may overflow.
+	// Huge tells that sums of its values or limits may overflow or cancel.
 	Huge bool
 	// Amendments change what its holes hide. A source with a retraction is always walked.
 	Amendments model.Amendments

@@ -2,14 +2,15 @@ package scan
 
 import (
 	"math"
+	"math/big"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// Some exporters send the largest float64 for "no limit". The store's sums of such values overflow,
-// so a source that has one is summed from its readings, and joins its cells last.
+// Some exporters send the largest float64 for "no limit". The store's sums of such values overflow, and those of large
+// ones of both signs cancel. A source that has either is summed from its readings, and joins its cells last.
 
 // hugeCell is one huge source's share of a cell.
 type hugeCell struct {
@@ -33,12 +34,9 @@ func (f *folder) touchAll(column int, b *tile.Buckets) {
 
 // addHuge sets aside the share of the source with some index in bucket i of a row.
 func (f *folder) addHuge(index int, row uint8, i int, bucket model.Bucket) error {
-	shrunk := stats[f.over] == tile.Sum && !(math.Abs(bucket.Value) <= math.MaxFloat64)
-	if shrunk {
-		var err error
-		if bucket.Value, err = f.shrunkSum(index, f.grid.Bucket(i)); err != nil {
-			return err
-		}
+	shrunk, err := f.resum(&bucket, stats[f.over], f.grid.Bucket(i), index)
+	if err != nil {
+		return err
 	}
 	for j, t := range f.targets {
 		cell := t.CellOf(bucket, f.sources[index].limits, shrunk)
@@ -47,16 +45,37 @@ func (f *folder) addHuge(index int, row uint8, i int, bucket model.Bucket) error
 	return nil
 }
 
-// shrunkSum returns the sum of the standing readings of source i in a window, times [model.Shrink].
-func (f *snapshot) shrunkSum(i int, window model.Span) (sum float64, _ error) {
-	runs, err := f.reader.Runs(i, window)
-	a := f.sources[i].Amendments()
-	for _, run := range a.Standing(runs) {
-		for _, v := range run.Values {
-			sum += v * model.Shrink
+// exactBits hold any sum of up to 2^63 float64 exactly.
+const exactBits = 2200
+
+// resum sums the standing readings of some sources in a window exactly, if the store's sum in their bucket has
+// overflowed or may have cancelled. It tells whether the new sum is kept times [model.Shrink].
+func (f *snapshot) resum(b *model.Bucket, stat tile.Stat, window model.Span, sources ...int) (shrunk bool, _ error) {
+	var deep, mixed bool
+	for _, i := range sources {
+		deep, mixed = deep || f.sources[i].huge, mixed || f.sources[i].cancels || len(sources) > 1
+	}
+	if stat != tile.Sum || b.Stored < 2 || math.Abs(b.Value) <= math.MaxFloat64 && (!deep || !mixed) {
+		return false, nil
+	}
+	sum, term := new(big.Float).SetPrec(exactBits), new(big.Float)
+	for _, i := range sources {
+		runs, err := f.reader.Runs(i, window)
+		if err != nil {
+			return false, err
+		}
+		a := f.sources[i].Amendments()
+		for _, run := range a.Standing(runs) {
+			for _, v := range run.Values {
+				sum.Add(sum, term.SetFloat64(v))
+			}
 		}
 	}
-	return sum, err
+	if b.Value, _ = sum.Float64(); math.IsInf(b.Value, 0) {
+		b.Value, _ = sum.Mul(sum, big.NewFloat(model.Shrink)).Float64()
+		return true, nil
+	}
+	return false, nil
 }
 
 // mergeHuge adds what was set aside. Nothing may be added directly to those cells afterwards.

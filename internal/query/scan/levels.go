@@ -79,7 +79,7 @@ func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.
 	return nil
 }
 
-func isHuge(limit float64) bool { return !math.IsInf(limit, 0) && model.IsHuge(limit, limit) }
+func isHuge(limit float64) bool { return !math.IsInf(limit, 0) && model.IsHuge(0, math.Abs(limit)) }
 
 // runLevels is run for a level question.
 func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {

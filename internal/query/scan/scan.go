@@ -149,7 +149,7 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	if t.machines != nil {
 		return s.foldTerms(ctx, t, w)
 	}
-	if t.summarized != nil && s.Across == model.AcrossAvg && w.anyHuge() { // summaries hold the plain sum
+	if t.summarized != nil && w.anyHuge() { // summaries hold plain sums
 		t.summarized, t.rows = nil, make([]uint8, len(t.sources))
 	}
 	var err error

@@ -27,6 +27,7 @@ type source struct {
 	limits   model.Limits // those that still hold
 	broken   bool
 	huge     bool  // see [model.IsHuge]
+	cancels  bool  // see [model.MayCancel]
 	stored   int64 // in the buckets folded so far
 	// counts is what its holes may hide in the snapshot's whole span, once counted is set.
 	counts  model.Counts
@@ -75,7 +76,7 @@ func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span
 		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
 		least, greatest := f.reader.Extremes(i)
 		s.limits, s.broken = s.Limits(least, greatest)
-		s.huge = model.IsHuge(least, greatest)
+		s.huge, s.cancels = model.IsHuge(least, greatest), model.MayCancel(least, greatest)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -103,13 +102,17 @@ type joinedBucket struct {
 	// limits are the widest of the terms that overlap the bucket, if any does.
 	limits   model.Limits
 	overlaps bool
+	huge     bool // one of those is
 }
 
 // foldTerms is run for the open sources of a task that has machines.
 func (s *scan) foldTerms(ctx context.Context, t *task, w *worker) error {
 	machines := int(slices.Max(t.machines)) + 1
 	size := min(max(blockFigures/max(machines, min(len(t.sources), pageSources)), 1), s.Buckets)
-	buckets := make([]joinedBucket, machines*size)
+	buckets, terms := make([]joinedBucket, machines*size), make([][]int, machines)
+	for i, m := range t.machines {
+		terms[m] = append(terms[m], i)
+	}
 	for first := 0; first < s.Buckets; first += size {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -122,9 +125,9 @@ func (s *scan) foldTerms(ctx context.Context, t *task, w *worker) error {
 		w.cells = buffers.Sized(w.cells, len(t.groups)*g.Buckets)
 		clear(w.cells)
 		for m := range machines {
-			row := int(t.rows[slices.Index(t.machines, uint8(m))])
+			row := int(t.rows[terms[m][0]])
 			for i := range g.Buckets {
-				cell, err := s.joinedCell(t, w, uint8(m), g.Bucket(i), &buckets[m*g.Buckets+i])
+				cell, err := s.joinedCell(w, terms[m], g.Bucket(i), &buckets[m*g.Buckets+i])
 				if err != nil {
 					return err
 				}
@@ -166,6 +169,7 @@ func (w *worker) joinTerms(g *model.Grid, stat tile.Stat, machines []uint8, buck
 					return err
 				}
 				row[i].widen(src.limits)
+				row[i].huge = row[i].huge || src.huge
 			}
 		}
 	}
@@ -179,24 +183,16 @@ func (b *joinedBucket) widen(limits model.Limits) {
 	b.limits, b.overlaps = limits, true
 }
 
-// joinedCell returns the cell of one of a task's machines.
-func (s *scan) joinedCell(t *task, w *worker, machine uint8, window model.Span, b *joinedBucket) (model.Cell, error) {
+// joinedCell returns the cell of one of a task's machines, given the indexes of its sources.
+func (s *scan) joinedCell(w *worker, terms []int, window model.Span, b *joinedBucket) (model.Cell, error) {
 	bucket := b.bucket()
-	overflowed := stats[s.Over] == tile.Sum && !(math.Abs(bucket.Value) <= math.MaxFloat64)
-	if overflowed {
-		bucket.Value = 0
-		for i, m := range t.machines {
-			if m != machine {
-				continue
-			}
-			sum, err := w.shrunkSum(i, window)
-			if err != nil {
-				return model.Cell{}, err
-			}
-			bucket.Value += sum
-		}
+	if !b.huge {
+		var cell model.Cell
+		s.Add(&cell, &bucket, b.limits)
+		return cell, nil
 	}
-	return s.CellOf(bucket, b.limits, overflowed), nil
+	shrunk, err := w.resum(&bucket, stats[s.Over], window, terms...)
+	return s.CellOf(bucket, b.limits, shrunk), err
 }
 
 // until returns where a later term cuts a source's last hold short, or Forever.

@@ -9,7 +9,10 @@ import (
 )
 
 func TestASubanswerKeepsItsBytes(t *testing.T) {
-	b := AppendCells(somePart(), 4, 0, []model.Cell{*goldentest.Full[model.Cell]()})
+	cell := goldentest.Full[model.Cell]()
+	goldentest.Compare(t, "cells", "2", AppendCells(nil, 4, 0, []model.Cell{*cell}))
+	cell.Slack = 0
+	b := AppendCells(somePart(), 4, 0, []model.Cell{*cell})
 	b = AppendReport(b, 5, goldentest.Full[Tally](), goldentest.Full[wire.Report]())
 	b = AppendShare(b, 6, 0, func(b []byte) []byte { return append(b, "share"...) })
 	b = AppendSeries(b, 7, func(b []byte) []byte { return AppendColumns(b, goldentest.Full[wire.Series]()) })

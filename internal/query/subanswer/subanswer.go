@@ -127,6 +127,9 @@ func AppendCells(b []byte, machine uint32, first int, cells []model.Cell) []byte
 			}
 			b = binary.AppendUvarint(b, stored)
 			b = appendFigures(b, c.Complete, c.Exact)
+			if c.Slack != 0 {
+				b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, slackFollows), math.Float64bits(c.Slack))
+			}
 			if b = binary.AppendUvarint(b, uint64(c.Missing)); c.Missing > 0 {
 				b = binary.AppendUvarint(b, uint64(c.InTail))
 				b = appendFigures(b, c.Seen, c.Observed)
@@ -137,6 +140,9 @@ func AppendCells(b []byte, machine uint32, first int, cells []model.Cell) []byte
 		return b
 	})
 }
+
+// slackFollows stands where a cell's missing readings do, and is more than those can be.
+const slackFollows = 1 << 63
 
 func appendFigures(b []byte, sources int32, figures ...float64) []byte {
 	if b = binary.AppendUvarint(b, uint64(sources)); sources > 0 {
@@ -163,7 +169,11 @@ func MergeCells(cells []model.Cell, across model.Across, data []byte) error {
 		stored := r.Uvarint()
 		c.Stored, c.Shrunk = int64(stored>>1), stored&1 != 0
 		figures(&c.Complete, &c.Exact)
-		if c.Missing = int64(r.Uvarint()); c.Missing > 0 {
+		missing := r.Uvarint()
+		if missing == slackFollows {
+			c.Slack, missing = math.Float64frombits(r.Uint64()), r.Uvarint()
+		}
+		if c.Missing = int64(missing); c.Missing > 0 {
 			c.InTail = int64(r.Uvarint())
 			figures(&c.Seen, &c.Observed)
 			figures(&c.Certain, &c.Lower, &c.Upper)
