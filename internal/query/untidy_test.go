@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/query/gist"
+	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -92,7 +94,7 @@ func TestUntidyAnswersMatchTheSlowTwinAndOnlyNarrow(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng, fs, intervals := rand.New(rand.NewPCG(seed, 28)), memfs.New(), seed%2 == 1
-			c := newClusterOn(t, 3, fs, "/data", nil)
+			c := newClusterOn(t, 3, fs, "/data", pick(rng, nil, cache.New(1<<20, nil), cache.New(64<<20, nil)))
 			facts := c.untidyFederation(rng, length, intervals)
 			requests := []Request{hours(24), levelHours(24, "")}
 			for range 12 {
@@ -126,6 +128,59 @@ func TestUntidyAnswersMatchTheSlowTwinAndOnlyNarrow(t *testing.T) {
 				}
 				w := windowsFrom(start+rng.Int64N(length/2), 1+rng.Int64N(3*model.Hour), 1+rng.Int64N(6*model.Hour), 4, gist.Kind(1+rng.IntN(5)))
 				tw.expectGists(t, c.nodes[0], "", w)
+			}
+		})
+	}
+}
+
+// Expiry changes no level, unless a source that lived before the oldest day may still be held. That is refused.
+func TestLevelsNearTheOldestDayMatchTheSlowTwin(t *testing.T) {
+	const length, horizon = 3 * model.Day, start + model.Day
+	for seed := range *levelSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng, c := rand.New(rand.NewPCG(seed, 29)), newCluster(t, 3)
+			for i := range 12 {
+				m := held(fmt.Sprint("m", i), pick(rng, "a", "big"), pick(rng, 20*minute, model.Hour), pick[int64](rng, 1, 2, 9), 0, 70)
+				if i%2 == 0 {
+					m = held(m.Name, m.Site, 20*minute, pick[int64](rng, 9, 90, 900), 0, 70)
+					m.Start = new(horizon + rng.Int64N(2)*rng.Int64N(model.Day))
+				} else if i%3 == 0 {
+					m.End = new(horizon + 1 + rng.Int64N(3*model.Hour))
+				}
+				c.declare(m)
+				s := c.source(m.Name)
+				history := facttest.History(rng, s.ID, s.Period, s.Start, int((min(s.End, start+length)-s.Start)/s.Period), pick(rng, 2, 10))
+				for _, f := range history {
+					for j := range f.Values {
+						f.Values[j] = float64(rng.IntN(70))
+					}
+				}
+				c.save(history...)
+			}
+			c.flush()
+			c.change(c.latest().Expire(horizon))
+			for _, s := range c.stores {
+				must(t, s.Expire(horizon, nil))
+			}
+			tw := c.twin()
+			for range 16 {
+				r := randomLevelRequest(rng, model.Day)
+				shift := horizon - start + model.Hour
+				r.From, r.To, r.Detail, r.Match = r.From+shift, r.To+shift, wire.DetailSummary, ""
+				expired := r.From < horizon || slices.ContainsFunc(tw.sources, func(s *twinSource) bool {
+					return s.Start < horizon && r.From < min(horizon, s.End)+s.Reach()
+				})
+				got, err := c.nodes[0].Answer(t.Context(), r)
+				if expired != wire.HasCode(err, wire.CodeExpired) || !expired && err != nil {
+					t.Fatalf("%+v: got %v", r, err)
+				}
+				if expired {
+					continue
+				}
+				if d := difference(got, tw.answer(r)); d != "" {
+					t.Fatalf("%+v: %s", r, d)
+				}
 			}
 		})
 	}
