@@ -27,6 +27,8 @@ var newSample = flag.String("sample", "",
 
 var sampleSpan = model.Span{From: 20_000 * model.Day, To: 20_002 * model.Day}
 
+const sampleStep = 17_000_000
+
 // contents is all that a sample archive says of itself.
 type contents struct {
 	Machines *client.Listing
@@ -43,7 +45,7 @@ func contentsOf(t *testing.T, c *client.Client, metric string, span model.Span) 
 	got.Series = map[string][]client.Series{}
 	for _, over := range []string{"sum", "min", "max", "last"} {
 		a, err := c.Query(t.Context(), client.Query{Metric: metric, From: span.From, To: span.To,
-			Step: 17_000_000, By: []string{"machine"}, Over: over})
+			Step: sampleStep, By: []string{"machine"}, Over: over})
 		must(t, err)
 		got.Series[over] = a.Series
 	}
@@ -75,6 +77,7 @@ func TestEveryReleasedFormatOpensWhole(t *testing.T) {
 				m := &want.Machines.Machines[i]
 				m.Term = max(m.Term, 1) // the first version had no other, and did not name it
 			}
+			want.leaveOutRetracted()
 			c := cluster.Client()
 			want.checkThroughConversion(t, c, func() contents {
 				got := contentsOf(t, c, "m", sampleSpan)
@@ -82,6 +85,33 @@ func TestEveryReleasedFormatOpensWhole(t *testing.T) {
 				return got
 			})
 		})
+	}
+}
+
+// leaveOutRetracted corrects what the samples' versions said of retracted slots. They had those slots' readings in a
+// sum, and took a gap's readings there as certain.
+func (c contents) leaveOutRetracted() {
+	for i := range c.Readings.Sources {
+		s := &c.Readings.Sources[i]
+		m := c.Machines.Machines[slices.IndexFunc(c.Machines.Machines, func(m client.Machine) bool {
+			return m.Name == s.Machine && m.Term == max(s.Term, 1)
+		})]
+		sums := c.Series["sum"]
+		sum := sums[slices.IndexFunc(sums, func(sum client.Series) bool { return sum.Labels["machine"] == m.Name })]
+		for _, span := range m.Retracted["m"] {
+			for _, gap := range s.Gaps {
+				slots := max(min(gap.To, span.To)-max(gap.From, span.From), 0) / int64(m.Streams["m"].Period)
+				unsure := min(slots, gap.Last-gap.First+1)
+				s.AtLeast, c.Readings.AtLeast = s.AtLeast-unsure, c.Readings.AtLeast-unsure
+			}
+			for _, run := range s.Runs {
+				for j, t := range run.Times {
+					if span.From <= t && t < span.To {
+						sum.Observed[(t-sampleSpan.From)/sampleStep] -= run.Values[j]
+					}
+				}
+			}
+		}
 	}
 }
 

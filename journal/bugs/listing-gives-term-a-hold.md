@@ -1,8 +1,8 @@
 # A listing gave a hold to a term that had none
 
-Also `zero-hold-accepted`.
+Also `zero-hold-accepted` and `restored-stream-carries-on`.
 
-**Found by** an outside test of terms at f8b9c46.
+**Found by** an outside test of terms, and a tester of the operator's tools, at f8b9c46.
 
 **How it showed.** Term 1 had a hold and term 2 none. Declared in another cluster, the listing gave term 2 the hold too, so its pauses
 were trusted, and a wrong level was complete. And `"hold": "0s"` got 200, and made a stream without a hold.

@@ -18,5 +18,7 @@ A source that did live then, and whose hold reaches into the range, is still ref
 `missing` grow for a past range as the days expire.
 
 **Test.** `TestOnlyASourceThatRestsOnAnExpiredDayIsRefused` was told to begin three months ahead.
+`TestLevelsNearTheOldestDayMatchTheSlowTwin` tries random holds. The judge of `lacuna check` had a third copy of the old rule, and took
+the new answers for broken retention; it counts only the time in which a source lived.
 
 **Cost.** A few comparisons for each distinct stream of a task.

@@ -32,6 +32,8 @@ checks that bounds and counts only narrow. `TestRetractedSlotsAreATailInEveryFun
 `TestAWindowCountsAGapByTheIntervalAsItDoesATail` cover expressions. All three fail without the fix.
 `TestStretchesSayWhatAllPossibleHistoriesShare` tries every history of seven slots under four retractions.
 The twin took on the new meaning, and `TestBoundsHoldWhateverARetractedReadingShouldHaveBeen` expects the tighter bounds.
+`TestEveryReleasedFormatOpensWhole` failed on the samples' retracted hour, which I had not foreseen. It takes those readings out of the
+recorded sums, and those slots out of `at_least`, and compares all else as before.
 
 **Cost.** With an interval, the bounds of `over=sum`, `count` and `avg`, and of rates, allow for a reading in every slot of a tail, so
 they are wider by up to the interval over the period. The narrower ones were false for a source that jitters.
