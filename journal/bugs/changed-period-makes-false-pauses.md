@@ -1,9 +1,10 @@
 # A write did not say what its producer believed
 
 Shown by `changed-period-makes-false-pauses`, `change-of-period-halves-totals`, `new-spool-without-link-makes-false-pauses` and
-`relay-backlog-after-new-interval-makes-false-pauses`. [restore-under-agent-loses-its-term.md](restore-under-agent-loses-its-term.md) has the same cause.
+`relay-backlog-after-new-interval-makes-false-pauses`, and by `agent-refused-term-makes-false-pauses`, in which an agent took its own term for refused.
+That script waited for a sync that Raft's log no longer makes, so it was rerun, three times, as a copy that waits for one fewer. [restore-under-agent-loses-its-term.md](restore-under-agent-loses-its-term.md) has the same cause.
 
-**Found by** outside tests of the producers and of the operator's tools, at f8b9c46.
+**Found by** outside tests of the producers and of the operator's tools, and a tester of the core, at f8b9c46.
 
 **How it showed.** An agent read 8 jobs every 2 s, and an administrator gave its machine a period and hold of 1 s. The total was 4,
 complete, until the agent was restarted. A new spool without a link gave 2.667, and a relay's backlog from an earlier term 3.
@@ -33,10 +34,12 @@ before it saves (`ingest/beliefs.go`).
   time is the machine's, and the stream has a flag.
 - Working out the cut from the term before needs no field. But that term expires, and facts that f8b9c46 had saved would conflict with
   converted repeats. So only a term that is begun once the second set of features is on is marked.
+- Backdated terms were marked too at first. `lacuna check`, also that of f8b9c46, carries an epoch through such terms with ever other holds, and
+  found its readings restored under other numbers. It follows the manual, so a term that begins in the past is left alone.
 
 **Cost.** A write from a spool has about 20 more bytes, and a bundle 4. A new term costs each of its spools one refusal and one listing. At a node of
 f8b9c46 each write is sent twice. A producer that names no hold, and keeps an epoch over such a seam, gets tails for its gaps and pauses, and costs
 the replicas one hole in memory for each reading, until it begins an epoch.
 
 **What is left.** If such a producer begins a new epoch and still keeps its old pace, as an agent of f8b9c46 can after a step of its clock,
-nothing tells its skips from pauses. A restart of that agent ends it, since it then lists its machine.
+nothing tells its skips from pauses. The same goes for a backdated term. A restart of that agent ends it, since it then lists its machine.
