@@ -269,6 +269,7 @@ paths:
     get:
       operationId: cluster
       summary: The nodes and shards, as this node finds them now
+      parameters: [{$ref: "#/components/parameters/current"}]
       responses:
         "200":
           description: The cluster.
@@ -298,6 +299,7 @@ paths:
     get:
       operationId: listNodes
       summary: The members of the cluster, by this node's inventory
+      parameters: [{$ref: "#/components/parameters/current"}]
       responses:
         "200":
           description: The members.
@@ -308,6 +310,7 @@ paths:
     post:
       operationId: setNodeState
       summary: Begin to drain or remove a node, or make it active again (administrators)
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content:
@@ -324,6 +327,7 @@ paths:
     post:
       operationId: spreadRegion
       summary: Give a region a number of cells (administrators)
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content:
@@ -346,6 +350,7 @@ paths:
     post:
       operationId: setRetention
       summary: Change how long readings are kept (administrators)
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content:
@@ -410,6 +415,17 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/ticket:
+    get:
+      operationId: ticket
+      summary: A ticket for one change of the retention, a node's state, a region's cells or a token (administrators)
+      responses:
+        "200":
+          description: The ticket. There is none until every node is upgraded.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, properties: {ticket: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/token:
     get:
       operationId: showToken
@@ -435,6 +451,7 @@ paths:
     post:
       operationId: createToken
       summary: Make a token (administrators)
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content:
@@ -452,6 +469,7 @@ paths:
       summary: Revoke a token (administrators)
       parameters:
         - {name: name, in: query, required: true, schema: {type: string}}
+        - {$ref: "#/components/parameters/ticket"}
       responses:
         "200":
           description: It is revoked.
@@ -481,6 +499,18 @@ components:
       scheme: bearer
       description: Needed unless the node has no credentials and listens on loopback alone.
   parameters:
+    ticket:
+      name: ticket
+      in: query
+      description: >-
+        From GET /v1/ticket. The change is then made at most once, and gets 409 if another request
+        has decided on the same thing since the ticket was taken.
+      schema: {type: string}
+    current:
+      name: current
+      in: query
+      description: If true, the reply has every acknowledged change, or is 503.
+      schema: {type: boolean}
     metric: {name: metric, in: query, required: true, schema: {type: string}}
     from:
       name: from
@@ -533,7 +563,7 @@ components:
                 properties:
                   code:
                     type: string
-                    enum: [invalid, unauthorized, forbidden, not_found, no_match, conflict, backdated, unconfirmed, future, expired, too_large, overloaded, unavailable, internal]
+                    enum: [invalid, unauthorized, forbidden, not_found, no_match, conflict, backdated, unconfirmed, future, expired, too_large, overloaded, unavailable, unknown_outcome, internal]
                   message: {type: string, description: The cause and the remedy.}
   schemas:
     Time: {type: integer, format: int64, description: Unix milliseconds.}

@@ -20,7 +20,8 @@ type Forgettable int
 const (
 	// ForgetNothing holds the expired days back, since their values are still needed.
 	ForgetNothing Forgettable = iota
-	// ForgetValues leaves the source's last anchor, unless it has an End fact before the horizon.
+	// ForgetValues leaves the source's last anchor and its latest End fact. That may yet be lifted, or be a lift
+	// which another replica lacks.
 	ForgetValues
 	// ForgetSource leaves nothing. One that was declared together with its end, as by an import or a
 	// restore, has no End fact, so only the inventory can tell that it is gone.
@@ -161,14 +162,27 @@ func (r *remains) take(id model.SourceID, at []*cursor) error {
 		}
 	}
 	r.shrunk = r.shrunk || len(at) > 0 && at[len(at)-1].part.day != floorDay
-	if len(a.known) == 0 || a.ending.End() <= r.horizon {
+	if r.mayForget == nil && a.ending.End() <= r.horizon { // with nobody to ask, an end is final
 		return nil
 	}
-	last := slices.MaxFunc(a.known, func(x, y model.Known) int {
-		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.To, y.To))
-	})
-	r.add(floorDay, id, nil, []model.Fact{markAt(id, a.period, last.Epoch, last.To, last.Before+last.Count)})
+	var marks []model.Fact
+	if len(a.known) > 0 {
+		last := slices.MaxFunc(a.known, func(x, y model.Known) int {
+			return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.To, y.To))
+		})
+		marks = append(marks, markAt(id, a.period, last.Epoch, last.To, last.Before+last.Count))
+	}
+	if a.ending.Time() >= 0 {
+		marks = append(marks, endFact(id, a.period, a.ending))
+	}
+	if len(marks) > 0 {
+		r.add(floorDay, id, nil, marks)
+	}
 	return nil
+}
+
+func endFact(id model.SourceID, period int64, e model.Ending) model.Fact {
+	return model.Fact{Source: id, Kind: model.End, Period: period, Step: period, Seq: e.Seq, Time: e.Time()}
 }
 
 // keep adds all of a source's facts of one day.

@@ -176,7 +176,7 @@ func (g *gift) eachStretch(i int, span model.Span, visit func(runs []model.Fact)
 func (g *gift) addSource(i int, w wants) error {
 	t, id := g.reader.Timeline(i), g.reader.sources[i].id
 	if ending := t.Ending(); ending.Supersedes(w.ending) {
-		g.add(model.Fact{Source: id, Kind: model.End, Period: t.Period(), Step: t.Period(), Seq: ending.Seq, Time: ending.Time()})
+		g.add(endFact(id, t.Period(), ending))
 	}
 	for _, h := range append(model.UnpackHoles(nil, w.holes, t.Period(), -1, model.Forever), w.tail) {
 		if g.room < 0 {

@@ -49,3 +49,34 @@ func TestAPullBringsExpiredValuesThatAreStillNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestALiftOutlivesItsDay(t *testing.T) {
+	const horizon = origin + 2*model.Day
+	keep := func(model.SourceID, float64, float64) store.Forgettable { return store.ForgetValues }
+	first := model.Fact{Source: 1, Period: model.Hour, Step: model.Hour, Epoch: origin, Seq: 1, Time: origin, Values: []float64{8}}
+	end := model.Fact{Source: 1, Kind: model.End, Period: model.Hour, Step: model.Hour, Seq: 2, Time: origin + model.Hour}
+	back := first
+	back.Seq, back.Time = 2, horizon+model.Day
+	lifted, behind, early := newReplica(t), newReplica(t), newReplica(t)
+	expire := func(r *replica, facts ...model.Fact) {
+		r.Apply(facts)
+		must(t, r.Flush())
+		must(t, r.Expire(horizon, keep))
+		r.Close()
+		r.open()
+	}
+	expire(lifted, first, end, end.Lift())
+	behind.Apply([]model.Fact{first, end})
+	behind.pull(lifted)
+	expire(behind)
+	expire(early, first, end)
+	early.Apply([]model.Fact{end.Lift()})
+	for name, r := range map[string]*replica{"missed the lift": behind, "expired before the lift": early} {
+		_, err := r.Check(&back)
+		must(t, err)
+		r.Apply([]model.Fact{back})
+		if lifted.Apply([]model.Fact{back}); r.Digest() != lifted.Digest() {
+			t.Errorf("the replica that %s has forgotten the reading before the pause", name)
+		}
+	}
+}

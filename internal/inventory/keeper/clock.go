@@ -64,7 +64,9 @@ func (k *Keeper) saveClock() {
 	if s.Basis == steady.Unknown || moved < steady.Of(saveClockEvery) {
 		return
 	}
-	k.clock.saved = s
+	if k.clock.saved = s; k.Current().Features < inventory.CheckedFeatures {
+		s.Reached = 0 // an earlier program may yet have to read the file
+	}
 	if err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s}); err != nil {
 		k.log.Warn("cannot record the time", "error", err)
 	}
@@ -164,7 +166,21 @@ func (k *Keeper) disagreement() error {
 }
 
 // ClockTrouble returns what an operator should know about the time, or nil.
-func (k *Keeper) ClockTrouble() error { return cmp.Or(k.disagreement(), k.futureHorizon()) }
+func (k *Keeper) ClockTrouble() error {
+	return cmp.Or(k.disagreement(), k.futureHorizon(), k.repeating())
+}
+
+// repeating returns why no source may begin, while the clocks go through a time that answers may have called
+// complete. Nobody can tell whether they were wrong before or are now, so a later start might hide a running machine.
+func (k *Keeper) repeating() error {
+	k.clock.mu.Lock()
+	defer k.clock.mu.Unlock()
+	if wait := k.clock.Repeating(k.uptime()); wait > 0 {
+		return wire.Unavailablef("most nodes' clocks have been set back, so no machine, stream or term can begin for %v; %s",
+			wire.Duration(model.Ceil(wait.Millis(), 1000)), confirmRemedy)
+	}
+	return nil
+}
 
 func (k *Keeper) futureHorizon() error {
 	if horizon := k.Current().Horizon; horizon > k.now() {
@@ -182,11 +198,13 @@ func (k *Keeper) ConfirmClock(ctx context.Context, now int64) error {
 	k.reachHealthy(ctx)
 	k.stepClock()
 	k.clock.mu.Lock()
-	clocks, ok := k.clock.Confirm(k.uptime(), steady.Micros(1000*now))
+	members := len(k.Current().Nodes)
+	agreeing, clocks, ok := k.clock.Confirm(k.uptime(), steady.Micros(1000*now), members)
 	k.clock.mu.Unlock()
 	if !ok {
-		return wire.Errorf(http.StatusConflict, wire.CodeConflict,
-			"most nodes' clocks say %s, not %s; correct the clocks that are wrong first", spellTime(clocks.Millis()), spellTime(now))
+		return wire.Errorf(http.StatusConflict, wire.CodeConflict, "only %d of the %d nodes' clocks are known to say %s, "+
+			"and of those in reach half or more say %s; correct the clocks that are wrong, and start the nodes that are down",
+			agreeing, members, spellTime(now), spellTime(clocks.Millis()))
 	}
 	// Each member that syncs now finds that this node believes the clocks, and follows.
 	callAll[struct{}](ctx, k, k.healthy(k.Current().Cluster), peer.Live, methodCompareClocks, struct{}{})
@@ -199,5 +217,8 @@ func (k *Keeper) ConfirmClock(ctx context.Context, now int64) error {
 
 func (k *Keeper) compareClocks(ctx context.Context, _ struct{}) (struct{}, error) {
 	k.reachHealthy(ctx)
+	k.clock.mu.Lock()
+	defer k.clock.mu.Unlock()
+	k.clock.Disown()
 	return struct{}{}, nil
 }

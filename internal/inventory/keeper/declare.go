@@ -218,6 +218,9 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 	began := l.now()
 	now := began
 	draft, batch := plan(s, began, now, batch, nil)
+	if err := l.repeating(); err != nil && draft.Intent() != nil {
+		return nil, err
+	}
 	unsettled := s.Ending
 	for {
 		announcement, ends := s.Next(), draft.Ends()

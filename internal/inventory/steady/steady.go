@@ -63,6 +63,8 @@ type State struct {
 	Time  Micros `json:"time"`
 	// Lag is how far the time for expiry lies behind Time.
 	Lag Micros `json:"lag"`
+	// Reached is where the time stood before the clocks were set back, if they were. It does not run.
+	Reached Micros `json:"reached,omitempty"`
 }
 
 // Report is a node's wall clock and its State, read together.
@@ -77,7 +79,8 @@ type Report struct {
 type Clock struct {
 	state State
 	peers map[string]heard
-	// Most clocks have passed low, and most have not passed high.
+	// walls is the clocks in sight, in order. Most have passed low, and most have not passed high.
+	walls     []Micros
 	low, high Micros
 	// jump is how far the clocks are from the steady time, if that is over the Tolerance.
 	jump                Micros
@@ -112,6 +115,12 @@ func (c *Clock) Jump() Micros { return c.jump }
 // Sure reports whether the steady time can be acted on. During a jump it can, as long as one clock
 // has not jumped: had the nodes been suspended, or been slow together, all would have.
 func (c *Clock) Sure() bool { return c.backed }
+
+// Repeating returns for how much longer the steady time goes through a stretch that it has passed before.
+func (c *Clock) Repeating(uptime Micros) Micros { return max(0, c.state.Reached-c.state.Time-uptime) }
+
+// Disown forgets that stretch, on an administrator's word that the clocks are right.
+func (c *Clock) Disown() { c.state.Reached = 0 }
 
 // Latest returns the latest that the true time may be, should the steady time be wrong.
 func (c *Clock) Latest(uptime Micros) Micros {
@@ -170,7 +179,7 @@ func (c *Clock) Step(e Evidence) {
 	}
 	slices.Sort(walls)
 	majority := len(walls)/2 + 1
-	c.low, c.high = walls[len(walls)-majority], walls[majority-1]
+	c.walls, c.low, c.high = walls, walls[len(walls)-majority], walls[majority-1]
 	if len(peers) == 0 {
 		c.jumpSince = e.Uptime // one clock proves nothing, however long it lasts
 	} else if c.inherit(peers, e); c.state.Basis != Unknown {
@@ -195,8 +204,8 @@ func (c *Clock) inherit(peers []State, e Evidence) {
 		}
 	}
 	if c.state.Basis == Unknown && near(c.low, c.high) {
-		c.state, c.lagSince = State{Basis: Checked, Time: c.high}, e.Uptime
-		if behind := c.high + e.Uptime - e.Expired; e.Expired != 0 && behind > day {
+		c.state, c.lagSince = State{Basis: Checked, Time: c.low}, e.Uptime
+		if behind := c.low + e.Uptime - e.Expired; e.Expired != 0 && behind > day {
 			c.state.Lag = behind
 		}
 	}
@@ -207,7 +216,7 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 	s := &c.state
 	// Where the clocks are split in halves, the half nearer to the steady time counts.
 	clocks := c.high
-	if !near(c.high, s.Time) && abs(c.low-s.Time) < abs(c.high-s.Time) {
+	if abs(c.low-s.Time) < abs(c.high-s.Time) {
 		clocks = c.low
 	}
 	if jump := clocks - s.Time; !near(clocks, s.Time) {
@@ -224,6 +233,14 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 	step := clocks - s.Time
 	if step > second { // less is the noise of comparing clocks
 		c.lagSince = uptime
+	}
+	switch {
+	case step < -Tolerance: // a jump that is believed leaves nothing to wait for
+		s.Reached = 0
+	case step+s.Lag < -second: // more than the undoing of a recent step
+		s.Reached = max(s.Reached, s.Time-s.Lag+uptime)
+	case clocks+uptime > s.Reached+Tolerance:
+		s.Reached = 0
 	}
 	s.Time, s.Lag, c.jump = clocks, max(0, s.Lag+step), 0
 	if near(c.low, c.high) {
@@ -263,14 +280,15 @@ func (c *Clock) shedLag(peers []State, uptime Micros) {
 	}
 }
 
-// Confirm believes the clocks at once, for expiry too, if they agree with an administrator's time.
-// Otherwise it returns what they say.
-func (c *Clock) Confirm(uptime, now Micros) (clocks Micros, ok bool) {
-	for _, offset := range []Micros{c.high, c.low} {
-		if near(offset+uptime, now) {
-			c.state, c.jump, c.backed = State{Basis: Checked, Time: offset}, 0, true
-			return offset + uptime, true
-		}
+// Confirm believes an administrator's time at once, for expiry too, if the clocks of at least half of all
+// members show it. It returns how many do, and what the others in sight say.
+func (c *Clock) Confirm(uptime, now Micros, members int) (agreeing int, clocks Micros, ok bool) {
+	walls := slices.DeleteFunc(slices.Clone(c.walls), func(wall Micros) bool { return !near(wall+uptime, now) })
+	if ok = len(walls) > 0 && 2*len(walls) >= members; ok {
+		c.state, c.jump, c.backed = State{Basis: Checked, Time: walls[(len(walls)-1)/2]}, 0, true
 	}
-	return c.high + uptime, false
+	if clocks = c.high + uptime; near(clocks, now) {
+		clocks = c.low + uptime
+	}
+	return len(walls), clocks, ok
 }

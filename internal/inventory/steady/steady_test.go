@@ -99,7 +99,7 @@ func TestABriefJumpChangesNothing(t *testing.T) {
 }
 
 func TestOneWrongClockNeverCounts(t *testing.T) {
-	for _, jump := range []Micros{year, -15 * minute} {
+	for _, jump := range []Micros{year, 4 * minute, -4 * minute, -15 * minute} {
 		w := newWorld()
 		w.setClocks(jump)
 		w.nodes[2].down = true
@@ -172,10 +172,10 @@ func TestAConfirmationSpreads(t *testing.T) {
 	w := newWorld()
 	w.restart(year, 0, 1, 2)
 	w.pass(second)
-	if _, ok := w.nodes[0].Confirm(second, w.now-hour); ok {
+	if _, _, ok := w.nodes[0].Confirm(second, w.now-hour, 3); ok {
 		t.Fatal("a time that the clocks do not show was confirmed")
 	}
-	if _, ok := w.nodes[0].Confirm(second, w.now); !ok {
+	if _, _, ok := w.nodes[0].Confirm(second, w.now, 3); !ok {
 		t.Fatal("the right time was refused")
 	}
 	w.pass(second)
@@ -186,7 +186,7 @@ func TestWithoutARecordExpiryGoesOnFromTheHorizon(t *testing.T) {
 	c := New(State{})
 	c.Hear("peer", Report{Wall: 58 * year}, 0, 0, 58*year)
 	c.Step(Evidence{Wall: 58 * year, Expired: 57 * year})
-	if got, want := c.State(0), (State{Checked, 58 * year, year}); got != want {
+	if got, want := c.State(0), (State{Basis: Checked, Time: 58 * year, Lag: year}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -126,7 +126,7 @@ func (j *judge) checkNearExpiry(e *record.Event) {
 		j.count(Retention, "questions refused", 1)
 	case e.Status != 200:
 		j.fail(Retention, e, "a range from %d, with the horizon at %d, got %d: %s", q.From, most, e.Status, e.Error)
-	case j.reach(e, false) < least:
+	case j.reach(e, false) < least && !blank(e):
 		j.fail(Retention, e, "a range from %d is answered, but the horizon is %d", q.From, least)
 	default:
 		j.checkFigures(e)
@@ -145,4 +145,11 @@ func (j *judge) countEdge(e *record.Event) {
 	} else {
 		j.count(Retention, "answers at the first horizon", 1)
 	}
+}
+
+// blank reports whether e is a partial answer without any figure. Only a replica finds that a hold reaches
+// back past the horizon, and none has answered.
+func blank(e *record.Event) bool {
+	a := e.Answer
+	return a != nil && len(a.Unavailable) > 0 && len(a.Series)+len(a.Sources) == 0
 }
