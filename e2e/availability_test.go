@@ -13,14 +13,11 @@ func checkAvailability(t *testing.T, archive *client.Client, sources []knownSour
 		client.AvailabilityQuery{Metric: "jobs", From: span.From, To: span.To, By: by})
 	must(t, err)
 	for _, g := range append(report.Groups, client.AvailabilityGroup{Shares: report.Total}) {
-		var life, held, stored, on, inTails, inHoles, givenUp float64
+		var life, stored, on, inTails, inHoles, givenUp float64
 		for _, s := range inGroup(sources, g.Labels) {
-			life, held = life+overlap(s.life, span), held+overlap(s.life, span)
-			if s.life.To != model.Forever {
-				held += overlap(model.Span{From: s.life.To, To: s.life.To + s.hold - s.period}, span)
-			}
-			byStored, _ := s.integrate(s.sent, span)
-			byTaken, _ := s.integrate(s.taken, span)
+			life += overlap(s.life, span)
+			byStored, _ := s.integrate(s.sent, span.Intersect(s.life))
+			byTaken, _ := s.integrate(s.taken, span.Intersect(s.life))
 			stored, on = stored+byStored, on+byTaken
 			holes, _ := facttest.Holes(s.sent, s.period, s.life)
 			for _, h := range holes {
@@ -35,17 +32,17 @@ func checkAvailability(t *testing.T, archive *client.Client, sources []knownSour
 		least := float64(g.Reporting + g.Lost)
 		for what, holds := range map[string]bool{
 			"seconds":   near(g.Seconds, life/1000),
-			"reporting": near(float64(g.Reporting), stored/held),
-			"bounds":    atMost(least, on/held) && atMost(on/held, least+float64(g.Unknown)),
+			"reporting": near(float64(g.Reporting), stored/life),
+			"bounds":    atMost(least, on/life) && atMost(on/life, least+float64(g.Unknown)),
 			"sum":       near(float64(g.Reporting+g.Off+g.Lost+g.Unknown), 1) && min(g.Off, g.Lost, g.Unknown) >= 0,
 			"holes": near(float64(g.GivenUp), givenUp/life) && near(float64(g.MayFill), (inHoles-givenUp)/life) &&
 				near(float64(g.Coverage), 1-inHoles/life),
 			// With holds of one period, and no gap that the range cuts, only tails are unknown.
-			"tightness": g.Labels["site"] != "ayr" || span != knownSpan || near(float64(g.Unknown), inTails/held),
+			"tightness": g.Labels["site"] != "ayr" || span != knownSpan || near(float64(g.Unknown), inTails/life),
 		} {
 			if !holds {
 				t.Errorf("%v: wrong %s in %+v; in truth %v was on and %v is stored",
-					span, what, g, on/held, stored/held)
+					span, what, g, on/life, stored/life)
 			}
 		}
 	}

@@ -10,3 +10,4 @@
 That is a new flag at the end of the request, so the old divisor stays until the second set of features is on.
 
 **Test.** `TestAvailabilityIsAShareOfTheTimeInService` got 72% without the fix. It also has a machine that ended just before the range.
+The truth in `TestReportsAndCalendarsAgainstTheTruth` had the same divisor, which is why it passed. It counts only the time in service.
