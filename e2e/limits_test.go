@@ -86,6 +86,10 @@ func TestABrokenLimitOutlivesTheReadingThatBrokeIt(t *testing.T) {
 		archives[name] = nodetest.Start(t, 3, keepTwoDays).Client()
 		_, err := backup.Restore(ctx, archives[name], file, func(_, _ int64) {})
 		must(t, err)
+		_, err = archives[name].Declare(ctx, client.Declaration{
+			Backdate: true, Machines: []client.Machine{}, Confirmed: []client.Span{{To: client.MaxTime}},
+		})
+		must(t, err)
 	}
 	for name, c := range archives {
 		limit(c, 69)

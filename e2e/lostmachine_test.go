@@ -27,8 +27,9 @@ func TestMachinesThatABackupLacksCountFromTheirStart(t *testing.T) {
 	began := time.Now().UnixMilli()
 
 	declare(fresh, "quick", client.Stream{Waiting: &began})
-	expectOutput(t, "restore "+file+" --url "+fresh.URL(0), `Admitted the earlier readings of 1 machine`)
+	expectOutput(t, "restore --merge "+file+" --url "+fresh.URL(0), `Admitted the earlier readings of 1 machine`)
 	declare(fresh, "slow", client.Stream{Start: &began})
+	expectOutput(t, "machines vouch --yes --url "+fresh.URL(0), `Vouched for`)
 	a, err := fresh.Client().Query(t.Context(), client.Query{Metric: "jobs", Over: "avg", From: began, To: began + 1})
 	if err != nil || len(a.Sources) < 2 || a.Sources[len(a.Sources)-2].Machine != "quick" {
 		t.Errorf("got %+v, %v", a, err)

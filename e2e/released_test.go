@@ -93,5 +93,6 @@ func TestABackupOfAnEarlierProgramRestoresWhole(t *testing.T) {
 	old.run("backup", file)
 	restored := &upgrade{Cluster: startProcesses(t), t: t, program: os.Args[0], loaded: old.loaded}
 	restored.run("restore", file)
+	restored.run("machines", "vouch", "--yes")
 	old.before.check(t, "after the restore", restored.contents())
 }

@@ -12,8 +12,11 @@ type Cluster struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Forgotten is the kept time, in order, whose machines had expired before a restored backup was
 	// made. Questions about it are refused as expired, unless they name machines that are known.
-	Forgotten []Span  `json:"forgotten,omitempty"`
-	Lineage   Lineage `json:"lineage,omitzero"`
+	Forgotten []Span `json:"forgotten,omitempty"`
+	// Unconfirmed is the kept time, in order, of which a restored backup may lack machines and retractions that
+	// were declared after it. Questions about it are refused as expired too.
+	Unconfirmed []Span  `json:"unconfirmed,omitempty"`
+	Lineage     Lineage `json:"lineage,omitzero"`
 	// CellLabel names the label that chooses a machine's cell, if the cluster is divided into Cells.
 	CellLabel string     `json:"cell_label,omitempty"`
 	Cells     []NodeCell `json:"cells,omitempty"`
@@ -80,4 +83,6 @@ type Lineage struct {
 	RestoredFrom []string `json:"restored_from,omitempty"`
 	// FirstDeclared is when its first machine was declared: 0 if none has been, and 1 if that was not recorded.
 	FirstDeclared int64 `json:"first_declared,omitzero"`
+	// Histories says what restored backups have covered. One has no spans until all its machines are declared.
+	Histories []Coverage `json:"histories,omitempty"`
 }

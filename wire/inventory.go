@@ -12,11 +12,15 @@ type Declaration struct {
 	// Backdate lets a new source start in the past. It needs an administrator.
 	Backdate bool      `json:"backdate,omitempty"`
 	Machines []Machine `json:"machines"`
-	// Restored says that the machines come from a backup, which knew all of its archive's in these
-	// spans. Earlier time that no backup covered becomes [Cluster.Forgotten]. It needs Backdate.
+	// Restore says that the machines come from a backup. Like the next three, it needs Backdate.
+	Restore *Restore `json:"restore,omitempty"`
+	// Restored says that all the machines which ran in these spans are declared. Earlier time that no backup
+	// covered is [Cluster.Forgotten].
 	Restored []Span `json:"restored,omitempty"`
-	// RestoredFrom goes with Restored, and has the ids of the archives whose history the backup holds.
+	// RestoredFrom goes with Restore or Restored, and has the ids of the archives whose history the backup holds.
 	RestoredFrom []string `json:"restored_from,omitempty"`
+	// Confirmed takes spans out of [Cluster.Unconfirmed].
+	Confirmed []Span `json:"confirmed,omitempty"`
 }
 
 // Span is the time [From, To), in Unix milliseconds.
@@ -126,4 +130,6 @@ type Declared struct {
 type Listing struct {
 	Inventory uint64    `json:"inventory"`
 	Machines  []Machine `json:"machines"`
+	// Identities has, by name, what the backups from which a machine was restored know it as.
+	Identities map[string][]string `json:"identities,omitempty"`
 }

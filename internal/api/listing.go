@@ -30,18 +30,20 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	total := 0
+	total, listBytes := 0, 8*cap(machines)
 	for _, m := range machines {
-		total += entries(m)
+		if total += entries(m); m.Identities != "" { // those come last, in one piece
+			listBytes += 64 + 3*(len(m.Name)+len(m.Identities))
+		}
 	}
 	ctx := r.Context()
-	if err := memory.Grow(ctx, int64(cap(machines))*8+int64(min(total, pieceEntries))*entryBytes); err != nil {
+	if err := memory.Grow(ctx, int64(listBytes)+int64(min(total, pieceEntries))*entryBytes); err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/json")
 	var piece bytes.Buffer
 	fmt.Fprintf(&piece, `{"inventory":%d,"machines":[`, snapshot.Version)
-	next := 0
+	next, identities := 0, map[string][]string{}
 	job := sched.Single(asker(r), time.Duration(min(total, pieceEntries))*entryCost, func() error {
 		for size := 0; size < pieceEntries && next < len(machines); next++ {
 			if next > 0 {
@@ -49,6 +51,9 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 			}
 			if err := json.MarshalWrite(&piece, snapshot.Describe(machines[next]), replyOptions); err != nil {
 				return err
+			}
+			if m := machines[next]; m.Identities != "" && identities[m.Name] == nil {
+				identities[m.Name] = snapshot.Identities(m.Name)
 			}
 			size += entries(machines[next])
 		}
@@ -60,7 +65,14 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		if done = next == len(machines); done {
-			piece.WriteString("]}\n")
+			piece.WriteByte(']')
+			if len(identities) > 0 {
+				piece.WriteString(`,"identities":`)
+				if err := json.MarshalWrite(&piece, identities, replyOptions); err != nil {
+					return err
+				}
+			}
+			piece.WriteString("}\n")
 		}
 		if _, err := w.Write(piece.Bytes()); err != nil {
 			return err

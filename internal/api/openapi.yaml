@@ -47,6 +47,7 @@ paths:
                 properties:
                   inventory: {$ref: "#/components/schemas/Count"}
                   machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
+                  identities: {$ref: "#/components/schemas/Identities"}
         default: {$ref: "#/components/responses/Error"}
   /v1/write:
     post:
@@ -587,9 +588,41 @@ components:
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         restored:
           type: array
-          description: For a restore. The spans in which the backup knew all its archive's machines. Needs backdate.
+          description: The spans in which every machine that ran is declared. Needs backdate.
           items: {$ref: "#/components/schemas/Span"}
         restored_from: {$ref: "#/components/schemas/Names"}
+        confirmed:
+          type: array
+          description: Restored time whose later machines and retractions are all declared again. Needs backdate.
+          items: {$ref: "#/components/schemas/Span"}
+        restore:
+          type: object
+          description: Makes this a step of a restore, which merges the machines with the archive's. Needs backdate.
+          additionalProperties: false
+          properties:
+            coverage: {type: array, items: {$ref: "#/components/schemas/Coverage"}}
+            foreign: {type: boolean, description: The backup is not known to be of an archive that was restored here before.}
+            finished: {type: boolean, description: All the backup's machines are declared.}
+            identities: {$ref: "#/components/schemas/Identities"}
+            renamed: {type: object, description: New names of retired machines., additionalProperties: {type: string}}
+    Identities:
+      type: object
+      description: By name, what the backups from which a machine was restored know it as.
+      additionalProperties: {$ref: "#/components/schemas/Names"}
+    Coverage:
+      type: object
+      description: The time for which all the machines of some archives are known.
+      additionalProperties: false
+      properties:
+        archives: {$ref: "#/components/schemas/Names"}
+        spans: {type: array, items: {$ref: "#/components/schemas/Span"}}
+        newest:
+          type: object
+          description: The latest of their backups whose machines were all declared.
+          properties:
+            archive: {type: string}
+            horizon: {$ref: "#/components/schemas/Time"}
+            began: {$ref: "#/components/schemas/Time"}
     Span:
       type: object
       additionalProperties: false
@@ -927,6 +960,11 @@ components:
             id: {type: string}
             restored_from: {$ref: "#/components/schemas/Names"}
             first_declared: {$ref: "#/components/schemas/Time"}
+            histories: {type: array, items: {$ref: "#/components/schemas/Coverage"}}
+        unconfirmed:
+          type: array
+          description: Restored time for which nobody has vouched. Questions about it get 422.
+          items: {$ref: "#/components/schemas/Span"}
         forgotten:
           type: array
           description: Kept time whose machines had expired before a restored backup was made. Questions about it get 422.

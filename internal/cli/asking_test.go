@@ -216,6 +216,7 @@ func TestBackupCommands(t *testing.T) {
 	fresh.expect(0, "machines --format csv", "machine,site,labels,metric,period,min,max,start,history,end,lowest,highest,hold,term,since\n")
 
 	fresh.run(0, string(whole), "restore", "-")
+	fresh.run(0, "", "machines", "vouch", "--yes")
 	want, _ := o.run(0, "", strings.Fields("readings jobs"+fourHours)...)
 	fresh.expect(0, "readings jobs"+fourHours, want)
 

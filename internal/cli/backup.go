@@ -6,15 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/schollz/progressbar/v3"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/feed/backup"
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // copyingPatience lets a backup or restore outlast a restart of several nodes.
@@ -42,6 +49,9 @@ func (c *backupCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
+	if err := c.checkOneArchive(ctx); err != nil {
+		return err
+	}
 
 	var totals backup.Totals
 	write := func(out io.Writer) (err error) {
@@ -63,7 +73,57 @@ func (c *backupCmd) Run(ctx context.Context, console *Console) error {
 	return err
 }
 
-// writeWhole makes a file appear under its name only once it is whole and durable.
+// checkOneArchive refuses addresses at which different archives answer. One that is down has no say.
+func (c *Connection) checkOneArchive(ctx context.Context) error {
+	cfg, err := c.Config()
+	if err != nil || len(cfg.URLs) == 1 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	ids := make([]string, len(cfg.URLs))
+	var asking sync.WaitGroup
+	for i := range ids {
+		one := cfg
+		one.URLs = cfg.URLs[i : i+1]
+		node, err := client.New(one)
+		if err != nil {
+			return err
+		}
+		asking.Go(func() {
+			defer node.Close()
+			var times wire.Times
+			if node.Call(ctx, http.MethodGet, "/v1/time", nil, nil, &times) == nil {
+				ids[i] = times.Archive
+			}
+		})
+	}
+	asking.Wait()
+	if slices.Sort(ids); len(slices.Compact(slices.DeleteFunc(ids, func(id string) bool { return id == "" }))) > 1 {
+		return errors.New("the nodes of --url are of different archives: name those of one")
+	}
+	return nil
+}
+
+// checkReplaces refuses to put a backup in the place of one whose archive it knows nothing of. That may be all that is
+// left of a lost cluster, whose address a new one has taken.
+func checkReplaces(fresh io.ReaderAt, name string) error {
+	file, err := os.Open(name)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	header, err := backup.ReadHeader(io.NewSectionReader(fresh, 0, math.MaxInt64))
+	if old, unreadable := backup.ReadHeader(file); err == nil && unreadable == nil && !header.Continues(&old) {
+		return fmt.Errorf("%s is a backup of another archive, which was not restored into this one: "+
+			"check --url, choose another name, or remove it", name)
+	}
+	return err
+}
+
+// writeWhole makes a backup appear under its name only once it is whole and durable.
 func writeWhole(name string, write func(io.Writer) error) error {
 	file, err := renameio.NewPendingFile(name, renameio.WithTempDir(filepath.Dir(name)), renameio.WithPermissions(0o600))
 	if err != nil {
@@ -71,6 +131,9 @@ func writeWhole(name string, write func(io.Writer) error) error {
 	}
 	defer func() { _ = file.Cleanup() }()
 	if err := write(file); err != nil {
+		return err
+	}
+	if err := checkReplaces(file, name); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
@@ -81,9 +144,9 @@ func writeWhole(name string, write func(io.Writer) error) error {
 
 type restoreCmd struct {
 	File        string `arg:"" help:"The backup to read, or - for standard input."`
-	Check       bool   `help:"Only verify the backup's checksums. This needs no archive."`
-	Merge       bool   `help:"Restore even into an archive that has a history of its own. This cannot be undone."`
-	TrustPauses bool   `help:"Restore the pauses of streams that have a hold only in the archive. Their machines then count as off."`
+	Check       bool   `help:"Only verify that the backup is whole. This needs no archive."`
+	Merge       bool   `help:"Restore even into an archive that has machines already, such as those of its agents. This cannot be undone."`
+	TrustPauses bool   `help:"Restore the pauses of streams that have a hold on one side only. Their machines then count as off."`
 	Connection
 }
 
@@ -126,13 +189,18 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
+	if err := c.checkOneArchive(ctx); err != nil {
+		return err
+	}
 	options := backup.Options{Merge: c.Merge, TrustPauses: c.TrustPauses}
 	restored, err := options.Restore(ctx, archive, in, sourceProgress(console, "Restoring"))
 	if errors.Is(err, backup.ErrForeign) {
-		return fmt.Errorf("%w. Nothing was changed: check --url, or add --merge to join the two for good", err)
+		return fmt.Errorf("%w. Nothing was changed: check --url. If this archive replaces the backup's, "+
+			"or the two are to be joined for good, add --merge", err)
 	}
 	for _, m := range restored.Renamed {
-		fmt.Fprintf(console.Out, "RENAMED %s to %s: the archive has another machine of that name, or another declaration of it.\n",
+		fmt.Fprintf(console.Out, "RENAMED %s to %s: the archive has another machine of that name, or another declaration of it. "+
+			"If it runs no more under this one, retire it with lacuna machines retire --at last.\n",
 			printable(m.From), printable(m.To))
 	}
 	if restored.Held.Sources > 0 {
@@ -145,20 +213,42 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 		return fmt.Errorf("%w\nWhat is restored so far is correct, and it is safe to run the restore again", err)
 	}
 	fmt.Fprintf(console.Out, "Restored %s of %s.\n", plural(restored.Saved, "reading"), plural(restored.Held.Sources, "source"))
-	if restored.Expired > 0 {
-		fmt.Fprintf(console.Out, "LEFT OUT %s older than this archive's retention. To keep them, lengthen the retention, and restore again.\n", plural(restored.Expired, "reading"))
-	}
-	fmt.Fprintln(console.Err, "A machine first declared after the backup is not in it. Agents and relays declare theirs "+
-		"again. Declare any other with lacuna machines apply, from its first start.")
 	cluster, err := archive.CurrentCluster(ctx)
 	if err != nil {
 		return err
 	}
-	for _, span := range cluster.Forgotten {
-		fmt.Fprintf(console.Out, "Questions about %s are refused: those days had expired, with their retired machines. "+
-			"Restore an older backup too, or see lacuna machines vouch.\n", describeSpan(span))
+	if restored.Expired > 0 {
+		fmt.Fprintf(console.Out, "LEFT OUT %s from before this archive's oldest kept day. To keep them, restore into a new "+
+			"cluster that has a longer retention before its first machine is declared.\n", plural(restored.Expired, "reading"))
+	}
+	writeDoubts(console.Out, cluster)
+	if restored.Expired > 0 && keepsLessThanAsked(cluster, time.Now()) {
+		return fmt.Errorf("the retention is %s, but was shorter before, and the days that expired then stay expired: "+
+			"keep the backup", cluster.Retention)
 	}
 	return nil
+}
+
+// keepsLessThanAsked tells whether a cluster's oldest day is later than its retention would have it.
+func keepsLessThanAsked(cluster *client.Cluster, now time.Time) bool {
+	retention, err := inventory.ParseRetention(cluster.Retention)
+	return err == nil && cluster.Horizon > now.UnixMilli()-retention
+}
+
+// writeDoubts says what restores have left unknown, and what the operator must do about it.
+func writeDoubts(out io.Writer, cluster *client.Cluster) {
+	for _, span := range cluster.Forgotten {
+		fmt.Fprintf(out, "Questions about %s are refused: those days had expired, with their retired machines. "+
+			"Restore an older backup too, or see lacuna machines vouch --from.\n", describeSpan(span))
+	}
+	if n := len(cluster.Unconfirmed); n > 0 {
+		fmt.Fprintf(out, `Questions about restored time, up to %s, are REFUSED until you vouch for it. A backup lacks what was declared after it.
+  1. Restore any other backups.
+  2. Let agents and relays connect: they declare their machines and retractions again.
+  3. Repeat the imports, retractions and changes to machines that came after the backup.
+  4. Run: lacuna machines vouch --yes
+`, clock(cluster.Unconfirmed[n-1].To))
+	}
 }
 
 func describeTotals(t backup.Totals) string {

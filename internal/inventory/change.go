@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -26,6 +27,7 @@ type Change struct {
 	Cluster  *Cluster    // nil: unchanged
 	Restored []wire.Span // likewise
 	Reborn   int64       // with Restored; see Snapshot.reborn
+	Recovery *Recovery   // nil: unchanged
 	Tokens   []Token     // added, or replacing those with the same hash
 	Metrics  []string    // added; an empty name takes up the id of a dropped one
 	Slices   []SlicePlan // added
@@ -66,7 +68,7 @@ func (s *Snapshot) Whole() *Change {
 	c.Revision, c.Whole = s.Revision, true
 	c.Intent, c.Cluster, c.Tokens, c.Metrics = s.intent, s.Cluster, s.tokens, s.metrics
 	c.Branches, c.Spare, c.Decisions = s.branches, s.spare, s.decisions
-	c.Restored, c.Reborn = s.restored, s.reborn
+	c.Restored, c.Reborn, c.Recovery = s.restored, s.reborn, s.recovery
 	c.Ancestors, c.FirstDeclared = s.ancestors, s.firstDeclared
 	for _, slice := range s.slices {
 		c.Slices = append(c.Slices, SlicePlan{slice.Site, slice.Shard, slice.Region})
@@ -90,6 +92,7 @@ func (s *Snapshot) Apply(c *Change) *Snapshot {
 	if c.Restored != nil {
 		next.restored, next.reborn = c.Restored, c.Reborn
 	}
+	next.recovery = cmp.Or(c.Recovery, s.recovery)
 	next.ancestors = append(slices.Clip(s.ancestors), c.Ancestors...)
 	next.firstDeclared = max(s.firstDeclared, c.FirstDeclared)
 	next.putTokens(c.Tokens, c.DroppedTokens)
@@ -166,6 +169,9 @@ func (s *Snapshot) putMachines(parent *Snapshot, put []*Machine, dropped []uint3
 		}
 	}
 	for _, m := range put {
+		if old := parent.byID.get(m.ID); old != nil && old.Name != m.Name {
+			s.byName.put(parent.byName, old.Name, m.ID, nil)
+		}
 		s.byName.put(parent.byName, m.Name, m.ID, m)
 		s.byID.put(parent.byID, m.ID, m)
 		touched[m.Slice] = append(touched[m.Slice], m)

@@ -20,6 +20,8 @@ type Cluster struct {
 	Retention int64
 	// Features is the set that is switched on.
 	Features Features
+	// ExpiresLate says that no replica was told a horizon before the first machine was declared.
+	ExpiresLate bool
 	// CellLabel names the label that chooses a machine's cell. If it is empty, every Cell is 0.
 	CellLabel string
 }

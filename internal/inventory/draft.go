@@ -23,6 +23,7 @@ type Draft struct {
 	metricIDs  map[string]uint32 // of newMetrics
 	newSites   map[string]bool
 	restored   []wire.Span // nil: unchanged
+	recovery   *Recovery   // likewise
 	ancestors  []string    // added
 	grown      growth
 	sitesInUse *int // of base, once that is needed
@@ -61,16 +62,20 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 	}
 	maps.Copy(d.changed, changed)
 	maps.Copy(d.newSites, sites)
-	d.descendFrom(declaration.RestoredFrom)
-	all := joinSpans(d.base.restored, slices.Concat(d.restored, declaration.Restored))
-	if !slices.Equal(all, d.base.restored) {
-		d.restored = all
-	}
+	d.noteRestore(declaration)
 	return nil
 }
 
 // resolve returns the machines that a declaration changes, and the sites that it adds.
 func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Machine, sites map[string]bool, err error) {
+	if declaration.Restore != nil || declaration.Confirmed != nil {
+		if err := d.base.Require(CheckedFeatures, "a restore"); err != nil {
+			return nil, nil, err
+		}
+	}
+	if declaration.Restore != nil {
+		return d.merge(declaration)
+	}
 	changed, sites = map[string][]*Machine{}, map[string]bool{}
 	d.restoring = len(declaration.Restored) > 0
 	for _, in := range d.inOrder(declaration) {
@@ -142,7 +147,9 @@ func (d *Draft) metricName(id uint32) string {
 }
 
 // Empty reports whether the declarations change nothing.
-func (d *Draft) Empty() bool { return len(d.changed) == 0 && d.restored == nil && d.ancestors == nil }
+func (d *Draft) Empty() bool {
+	return len(d.changed) == 0 && d.restored == nil && d.recovery == nil && d.ancestors == nil
+}
 
 // sorted returns the terms that are new, and so have no id, or changed.
 func (d *Draft) sorted() (changed []*Machine) {
@@ -158,7 +165,7 @@ func (d *Draft) sorted() (changed []*Machine) {
 }
 
 // Ends returns the End facts that must be saved before the draft may be applied: one for each
-// existing source that it retires. Their attempt is numbered by the next revision.
+// existing source that it retires, or ends earlier. Their attempt is numbered by the next revision.
 func (d *Draft) Ends() []model.Fact {
 	var ends []model.Fact
 	for _, m := range d.sorted() {
@@ -167,7 +174,7 @@ func (d *Draft) Ends() []model.Fact {
 			continue
 		}
 		for i, s := range old.Streams {
-			if end := m.Streams[i].End; s.End == NoEnd && end != NoEnd {
+			if end := m.Streams[i].End; end < s.End && s.End > s.Start {
 				id := model.NewSourceID(s.Metric, m.ID)
 				ends = append(ends, model.Fact{Source: id, Kind: model.End, Period: s.Period, Seq: 2 * int64(d.base.Revision+1), Time: end})
 			}
@@ -222,7 +229,7 @@ func (d *Draft) Change() *Change {
 		return c
 	}
 	c.Version++
-	c.Metrics, c.Machines, c.Restored = d.newMetrics, d.sorted(), d.restored
+	c.Metrics, c.Machines, c.Restored, c.Recovery = d.newMetrics, d.sorted(), d.restored, d.recovery
 	if c.Ancestors = d.ancestors; d.base.Version == 0 {
 		c.FirstDeclared = d.now
 	}

@@ -75,7 +75,7 @@ type packedMachines struct {
 }
 
 type packedMachine struct {
-	Name                  string
+	Name, Identities      string
 	ID, Slice             uint32
 	Shard                 int
 	Start, End            int64
@@ -151,7 +151,7 @@ func pack(machines []*Machine) packedMachines {
 	var key []byte
 	for i, m := range machines {
 		out := packedMachine{Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End}
-		out.TermsBefore, out.Since, out.HoldsCut = m.TermsBefore, m.Since, m.HoldsCut
+		out.TermsBefore, out.Since, out.HoldsCut, out.Identities = m.TermsBefore, m.Since, m.HoldsCut, m.Identities
 		key = append(key[:0], m.Site...)
 		out.Site = intern(&p.Sites, sites, key, m.Site)
 		key = key[:0]
@@ -195,7 +195,7 @@ func (p *packedMachines) unpack() ([]*Machine, error) {
 		machines = append(machines, &Machine{
 			ID: m.ID, Slice: m.Slice, Shard: m.Shard, Name: m.Name, Start: m.Start, End: m.End,
 			Site: p.Sites[m.Site], Labels: p.Labels[m.Labels], Streams: p.Streams[m.Streams],
-			TermsBefore: m.TermsBefore, Since: m.Since, HoldsCut: m.HoldsCut,
+			TermsBefore: m.TermsBefore, Since: m.Since, HoldsCut: m.HoldsCut, Identities: m.Identities,
 		})
 	}
 	return machines, nil

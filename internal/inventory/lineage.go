@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -17,6 +18,7 @@ const (
 // Lineage returns whose history the archive holds, and since when.
 func (s *Snapshot) Lineage() wire.Lineage {
 	l := wire.Lineage{ID: s.ID, RestoredFrom: s.ancestors, FirstDeclared: s.firstDeclared}
+	l.Histories = s.recovered().Histories
 	if s.Version > 0 { // the first version did not record it
 		l.FirstDeclared = max(l.FirstDeclared, 1)
 	}
@@ -33,14 +35,26 @@ func (d *Draft) descendFrom(ids []string) {
 	}
 }
 
+// Identities returns what the backups that hold a machine's past know it as.
+func (s *Snapshot) Identities(name string) []string { return identitiesOf(s.Terms(name)) }
+
+func identitiesOf(terms []*Machine, more ...string) []string {
+	for _, m := range terms {
+		more = append(slices.Clip(more), strings.Fields(m.Identities)...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(more)))
+}
+
 func validateAncestors(d *wire.Declaration) error {
-	tooLong := func(id string) bool { return len(id) > maxIDBytes }
-	switch ids := d.RestoredFrom; {
-	case len(ids) > 0 && len(d.Restored) == 0:
-		return wire.Invalidf(`"restored_from" goes with "restored"; give both, or neither`)
-	case len(ids) > maxAncestors+1 || slices.ContainsFunc(ids, tooLong):
-		return wire.Invalidf(`"restored_from" may have %d ids of %d bytes; give those of GET /v1/cluster`,
-			maxAncestors+1, maxIDBytes)
+	if len(d.RestoredFrom) > 0 && len(d.Restored) == 0 && d.Restore == nil {
+		return wire.Invalidf(`"restored_from" goes with "restore" or "restored"; give both, or neither`)
+	}
+	return validateIDs("restored_from", d.RestoredFrom)
+}
+
+func validateIDs(field string, ids []string) error {
+	if len(ids) > maxAncestors+1 || slices.ContainsFunc(ids, func(id string) bool { return len(id) > maxIDBytes }) {
+		return wire.Invalidf(`%q may have %d ids of %d bytes; give those of the backup`, field, maxAncestors+1, maxIDBytes)
 	}
 	return nil
 }

@@ -82,8 +82,9 @@ func (s *Snapshot) describeWaiting(m *Machine, in *Stream) *int64 {
 // termBefore returns the kept term before one, or a machine without streams.
 func (s *Snapshot) termBefore(m *Machine) *Machine {
 	if m.Term() > 1 {
-		if terms := s.Terms(m.Name); terms[0].Term() < m.Term() {
-			return terms[m.Term()-terms[0].Term()-1]
+		terms := s.Terms(m.Name)
+		if at, _ := termIndex(terms, m.Term()); at > 0 {
+			return terms[at-1]
 		}
 	}
 	return &noMachine

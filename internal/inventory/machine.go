@@ -31,6 +31,8 @@ type Machine struct {
 	TermsBefore int   // its number less one
 	Since       int64 // when it begins; 0 in term 1
 	HoldsCut    int64 // when a hold last got shorter, under a producer that may not know; mostly 0
+
+	Identities string // see [Snapshot.Identities]; separated by spaces, and mostly empty
 }
 
 // Term returns the term's number, from 1.

@@ -73,9 +73,23 @@ func (s *Snapshot) FollowRetentionFlags(flags map[string]int64) *Change {
 	case c.Cluster == nil:
 		return nil
 	case c.Cluster.Retention != s.KeptFor():
+		c.Horizon = s.horizonFor(c.Cluster)
 		return s.Decide(c, RetentionSubject, 0)
 	}
 	return c
+}
+
+// horizonFor returns the horizon once a cluster has another retention. While no machine has ever been declared, nothing
+// has expired, so the days that a longer one adds are kept.
+func (s *Snapshot) horizonFor(next *Cluster) int64 {
+	gained := next.KeptFor() - s.KeptFor()
+	if s.Version > 0 || !s.ExpiresLate || s.Horizon == NoHorizon || gained <= 0 {
+		return s.Horizon
+	}
+	if s.Horizon-gained < model.Day {
+		return NoHorizon
+	}
+	return model.Floor(s.Horizon-gained, model.Day)
 }
 
 // SetRetention returns the change to another retention, or nil if it is set already. Without a
@@ -87,6 +101,7 @@ func (s *Snapshot) SetRetention(retention int64, confirmed bool, clocks []int64)
 	c := s.Next()
 	c.Cluster = s.Clone()
 	c.Cluster.Retention = retention
+	c.Horizon = s.horizonFor(c.Cluster)
 	if confirmed || retention >= s.KeptFor() {
 		return c, nil
 	}

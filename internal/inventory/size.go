@@ -23,7 +23,7 @@ var (
 // size estimates the memory that a term takes at a node, with its entries in the indexes.
 func (m *Machine) size() int64 {
 	const machineBytes, labelBytes, streamBytes, spanBytes = 256, 64, 160, 16
-	n := machineBytes + len(m.Name) + len(m.Site) + streamBytes*len(m.Streams)
+	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + streamBytes*len(m.Streams)
 	for i := range m.Streams {
 		n += spanBytes * (len(m.Streams[i].retracted()) + len(m.Streams[i].Lost()))
 	}

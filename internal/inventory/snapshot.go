@@ -26,7 +26,7 @@ type Snapshot struct {
 	// Version counts the changes to machines. Answers name it.
 	Version uint64
 	// Horizon is the start of the oldest kept UTC day, in Unix milliseconds. It only grows,
-	// but for RecallHorizon.
+	// but for RecallHorizon, and for a longer retention before the first machine is declared.
 	Horizon int64
 	// Ending holds the End facts that may have been saved for retirements that have not taken effect.
 	Ending []model.Fact
@@ -38,6 +38,7 @@ type Snapshot struct {
 	intent      *Intent
 	restored    []wire.Span // what restored backups covered, in order
 	reborn      int64       // if so, from when this archive has known machines by itself
+	recovery    *Recovery   // nil unless it was restored with CheckedFeatures
 	metrics     []string    // by id − 1; empty for those that have been dropped
 	keptMetrics []string    // the same without those
 	metricIDs   map[string]uint32

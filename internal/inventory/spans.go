@@ -48,7 +48,13 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 	more := map[uint32][]model.Span{}
 	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
 		id, spans := e.metricID(metric), byMetric[metric]
-		if slices.ContainsFunc(spans, func(s wire.Span) bool { return s.To > e.now+model.Day }) {
+		latest := e.now + model.Day
+		for _, m := range e.terms { // a listing has whole slots
+			if s, ok := m.Source(id); ok {
+				latest = max(latest, model.Ceil(e.now+model.Day, s.Period))
+			}
+		}
+		if slices.ContainsFunc(spans, func(s wire.Span) bool { return s.To > latest }) {
 			return aboutStream(wire.Invalidf("cannot %s the future; end the span by now", list.verb),
 				e.in.Name, metric)
 		}

@@ -29,10 +29,11 @@ func (e *entry) findTerm() (at int, isNew bool, err error) {
 		return 0, true, e.beginMachine()
 	}
 	first, latest := e.terms[0].Term(), e.terms[len(e.terms)-1].Term()
-	switch at = cmp.Or(in.Term, latest) - first; {
-	case at == len(e.terms):
+	at, found := termIndex(e.terms, cmp.Or(in.Term, latest))
+	switch {
+	case in.Term == latest+1:
 		return at, true, e.beginTerm()
-	case at > len(e.terms):
+	case in.Term > latest || !found && at > 0:
 		return 0, false, conflictf(
 			"machine %q is in term %d, so the next is %d, not %d",
 			in.Name,
@@ -40,9 +41,9 @@ func (e *entry) findTerm() (at int, isNew bool, err error) {
 			latest+1,
 			in.Term,
 		)
-	case at == -1 && e.backdate && in.Site != "" && len(in.Streams) > 0:
+	case !found && in.Term == first-1 && e.backdate && in.Site != "" && len(in.Streams) > 0:
 		return 0, true, e.prependTerm()
-	case at < 0:
+	case !found:
 		return 0, false, conflictf(
 			"machine %q has only terms %d to %d; leave term %d out, or backdate it and all between",
 			in.Name,
@@ -90,7 +91,7 @@ func (e *entry) beginTerm() error {
 	}
 	m := &Machine{
 		Name: in.Name, Site: cmp.Or(in.Site, last.Site), Labels: last.Labels,
-		Start: last.Start, End: NoEnd, TermsBefore: last.Term(),
+		Start: last.Start, End: NoEnd, TermsBefore: last.Term(), Identities: last.Identities,
 	}
 	if in.Labels != nil {
 		m.Labels = sortedLabels(in.Labels)
@@ -183,7 +184,8 @@ func (e *entry) joinLater() error {
 				return conflictf("machine %q, stream %q: a slot would lie in terms %d and %d; give an earlier end",
 					m.Name, e.metricName(s.Metric), m.Term(), later.Machine.Term())
 			}
-			later, _ = e.edit(later.Machine.Term() - m.Term()).Source(s.Metric)
+			at, _ := termIndex(e.terms, later.Machine.Term())
+			later, _ = e.edit(at).Source(s.Metric)
 			if later.Carried = !s.Ended; later.Stranded != 0 { // what waits in this term's time is no longer stranded
 				later.Machine.strand(later.Stream, max(later.Stranded, model.Ceil(s.End, later.Period)))
 				s.Resumes = min(s.Resumes, later.Start)
@@ -326,7 +328,8 @@ func (e *entry) setSince(at int, since int64) {
 // handOver stops the hold of the source before a stream at the seam, so that the machine never counts twice.
 func (e *entry) handOver(at int, s *Stream) {
 	if before, ok := e.sourceBefore(at, s.Metric); ok {
-		before, _ = e.edit(before.Machine.Term() - e.terms[0].Term()).Source(s.Metric)
+		index, _ := termIndex(e.terms, before.Machine.Term())
+		before, _ = e.edit(index).Source(s.Metric)
 		before.Resumes = min(e.terms[at].Seam(s.Period), s.Start)
 	}
 }

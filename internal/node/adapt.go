@@ -21,7 +21,7 @@ func (f *follower) update(s *inventory.Snapshot) {
 		f.cluster = s.Cluster
 		f.replica.SetPlacement(placements(s.Cluster))
 	}
-	if s.Horizon > 0 && s.Horizon != f.horizon {
+	if s.Horizon > 0 && s.Horizon != f.horizon && s.Version > 0 { // until then it may move back
 		f.horizon = s.Horizon
 		f.replica.Expire(s.Horizon)
 	}

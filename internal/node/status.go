@@ -143,7 +143,7 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 		members = n.expectedMembers()
 	}
 	c := &wire.Cluster{Nodes: make([]wire.Node, len(members)), Shards: []wire.Shard{}, Horizon: max(snapshot.Horizon, 0)}
-	c.Forgotten, c.Lineage = snapshot.Forgotten(), snapshot.Lineage()
+	c.Forgotten, c.Unconfirmed, c.Lineage = snapshot.Forgotten(), snapshot.Unconfirmed(), snapshot.Lineage()
 	if snapshot.ID != "" {
 		c.Retention = inventory.SpellRetention(snapshot.KeptFor())
 	}

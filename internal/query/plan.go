@@ -208,7 +208,7 @@ func (e *Service) plan(
 		for _, selected := range p.selected {
 			p.sources += len(selected.Sources)
 		}
-		switch forgotten := checkRemembered(s, matchers, snapshot); {
+		switch forgotten := checkRemembered(ctx, s, matchers, snapshot); {
 		case forgotten != nil && refreshed:
 			return nil, forgotten
 		case forgotten != nil: // an older backup may just have been restored

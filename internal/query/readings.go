@@ -42,10 +42,13 @@ func (e *Service) WritePlainReadings(ctx context.Context, asker string, s wire.S
 func (e *Service) writeReadings(
 	ctx context.Context, asker string, s wire.Selection, out *render.ReadingsWriter, plain bool,
 ) error {
+	var inDoubt bool
+	ctx = context.WithValue(ctx, copying{}, &inDoubt)
 	totals, err := e.readings(ctx, s, &readingsStream{asker: asker, plain: plain, each: out.Source})
 	if err != nil {
 		return err
 	}
+	totals.Complete = totals.Complete && !inDoubt
 	return out.End(totals)
 }
 
@@ -65,6 +68,11 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, like.asker, s, func(p *plan) error {
+		if like.plain {
+			if err := checkPlain(p, s); err != nil {
+				return err
+			}
+		}
 		stream := *like
 		stream.Service, stream.plan, stream.span = e, p, model.Span{From: s.From, To: s.To}
 		stream.spelledOut = spelledOuts.Get().(*spelledOut)
@@ -78,6 +86,22 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	}
 	totals.Complete = totals.Missing == 0
 	return totals, nil
+}
+
+// checkPlain refuses the first version of the encoding for time that is retracted, or in which readings wait. A backup
+// by that version would keep neither, and so restore the time as complete.
+func checkPlain(p *plan, s wire.Selection) error {
+	asked := func(span model.Span) bool { return !span.Intersect(model.Span{From: s.From, To: s.To}).Empty() }
+	for _, selected := range p.selected {
+		for _, source := range selected.Sources {
+			waiting := model.Span{From: source.Start, To: source.TakesFrom(&model.Fact{Kind: model.Run})}
+			if asked(waiting) || slices.ContainsFunc(source.Amendments().Retracted, asked) {
+				return wire.Invalidf("machine %q has time that is retracted, or readings that wait, which this client "+
+					"cannot tell from other time: use a newer lacuna", source.Machine.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // readingsStream fetches sources a page at a time, so that its memory does not grow with the answer.
@@ -241,9 +265,7 @@ func (r *readingsStream) report(sources []*inventory.Source, entries map[model.S
 		s, entry := sources[i], entries[sources[i].ID]
 		a, alive := s.Amendments(), r.span.Intersect(model.Span{From: s.Start, To: s.End})
 		own := a.Retract(entry.holes, s.Period, alive)
-		if counts.Add(a.Counts(own, s.Period, r.span)); r.plain { // the first version's backup takes tails for facts
-			counts.Tails, own = counts.Tails-int64(len(own)-len(entry.holes)), entry.holes
-		}
+		counts.Add(a.Counts(own, s.Period, r.span))
 		if stored += entry.stored; i == 0 {
 			holes = slices.Clip(own)
 		} else {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -33,55 +32,91 @@ const (
 // Progress is told how many of all the sources are done. Calls do not overlap.
 type Progress func(done, total int64)
 
+// ErrOtherArchive says that the nodes which answered a backup were not all of one archive.
+var ErrOtherArchive = errors.New("another archive answers at that address than when the backup began: check --url")
+
 // Write copies the archive to out. The copy holds the inventory and every fact
 // that was saved before it began, and shows one true state of each source.
 func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progress) (Totals, error) {
 	header := Header{Began: time.Now().UnixMilli()}
-	listing, err := c.Machines(ctx, "")
+	// The time that is known is read first, so that no restore can add to it what the listing lacks.
+	before, err := c.CurrentCluster(ctx)
 	if err != nil {
 		return Totals{}, err
 	}
-	// The horizon is read second, so that it is past the end of every machine that the listing has lost.
-	cluster, err := c.CurrentCluster(ctx)
+	w := &writer{client: c, archive: before.Lineage.ID, done: func(n int64) { progress(n, header.Sources) }}
+	listing, err := w.list(ctx)
 	if err != nil {
 		return Totals{}, err
 	}
-	header.Covered = covered(cluster.Horizon, header.Began, cluster.Forgotten)
-	header.Archives = append([]string{cluster.Lineage.ID}, cluster.Lineage.RestoredFrom...)
-	listed := livesOf(listing.Machines)
-	header.Machines, header.Sources = int64(len(byMachine(listing.Machines))), int64(len(listed))
-
-	w := &writer{client: c, horizon: cluster.Horizon, done: func(n int64) { progress(n, header.Sources) }}
+	if err := header.describe(before, w.horizon); err != nil {
+		return Totals{}, err
+	}
+	machines := listing.Machines
+	w.unread = livesOf(machines)
+	header.Machines, header.Sources = int64(len(byMachine(machines))), int64(len(w.unread))
+	header.Identities = listing.Identities
 	if w.file, err = newFileWriter(out); err != nil {
 		return Totals{}, err
 	}
 	if err := w.file.writeJSON(headerFrame, header); err != nil {
 		return Totals{}, err
 	}
-	putOff, err := w.copy(ctx, machinesFrame, listing.Machines, listed)
-	if err != nil {
-		return Totals{}, err
+	for kind, sources := byte(machinesFrame), maps.Clone(w.unread); len(machines) > 0; kind = endsFrame {
+		putOff, err := w.copy(ctx, kind, machines, sources)
+		if err != nil {
+			return Totals{}, err
+		}
+		if len(sources) == 0 {
+			break
+		}
+		later, err := w.list(ctx)
+		if err != nil {
+			return Totals{}, err
+		}
+		machines = amended(machines, later.Machines)
+		sources = livesOf(machines)
+		maps.DeleteFunc(sources, func(name sourceName, _ life) bool { return !putOff[name] })
 	}
-	if listing, err = c.Machines(ctx, ""); err != nil {
-		return Totals{}, err
-	}
-	ended := newlyEnded(listing.Machines, listed)
-	rest := livesOf(ended)
-	maps.DeleteFunc(rest, func(name sourceName, _ life) bool { return !putOff[name] })
-	if _, err := w.copy(ctx, endsFrame, ended, rest); err != nil {
-		return Totals{}, err
+	for name, l := range w.unread {
+		if l.end > w.horizon {
+			return Totals{}, fmt.Errorf("the archive lists %s of %s, but did not give its readings: back up again",
+				name.metric, name.machine)
+		}
 	}
 	return w.totals, w.file.writeJSON(endFrame, w.totals)
 }
 
 type writer struct {
 	client  *client.Client
+	archive string
+	// horizon is the archive's after the last listing, and so past the end of every machine which that has lost.
 	horizon int64
 
 	mu     sync.Mutex
 	file   *fileWriter
 	totals Totals
+	unread map[sourceName]life
 	done   func(sources int64)
+}
+
+// list returns the machines, with numbers for their terms even from nodes that know of none.
+func (w *writer) list(ctx context.Context) (*client.Listing, error) {
+	listing, err := w.client.Machines(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	for i := range listing.Machines {
+		listing.Machines[i].Term = max(listing.Machines[i].Term, 1)
+	}
+	cluster, err := w.client.CurrentCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if w.horizon = cluster.Horizon; cluster.Lineage.ID != w.archive {
+		return nil, ErrOtherArchive
+	}
+	return listing, nil
 }
 
 // copy writes machines in frames of some kind, and then the readings of some of their sources. It returns those
@@ -135,6 +170,9 @@ func (w *writer) add(got fetched) error {
 			return err
 		}
 	}
+	for _, name := range got.read {
+		delete(w.unread, name)
+	}
 	w.totals.add(got.totals)
 	w.done(w.totals.Sources)
 	return nil
@@ -142,20 +180,9 @@ func (w *writer) add(got fetched) error {
 
 // fetched is some sources as packed frames, less those that have ended since they were listed.
 type fetched struct {
-	frames [][]byte
-	totals Totals
-	ended  []sourceName
-}
-
-// covered returns the time from one instant to another, less some spans in it that are in order.
-func covered(from, to int64, forgotten []wire.Span) (spans []wire.Span) {
-	for _, f := range forgotten {
-		if from < f.From {
-			spans = append(spans, wire.Span{From: from, To: f.From})
-		}
-		from = f.To
-	}
-	return append(spans, wire.Span{From: from, To: max(to, from+1)})
+	frames      [][]byte
+	totals      Totals
+	read, ended []sourceName
 }
 
 func batchSize(names []string) int {
@@ -211,12 +238,13 @@ func fetchOnce(
 		if !ok {
 			return nil
 		}
-		source.Tails = slices.DeleteFunc(source.Tails, client.Tail.Retracted) // the listing has those
+		source.Tails = slices.DeleteFunc(source.Tails, client.Tail.Retracted) // a listing has those
 		if hasEnded(source, l) {
 			got.ended = append(got.ended, name)
 			return nil
 		}
 		clip(source, l)
+		got.read = append(got.read, name)
 		if len(contents) == 0 {
 			contents = appendSubject(contents, s.Metric, s.From)
 		}

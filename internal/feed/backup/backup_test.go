@@ -187,6 +187,7 @@ func TestRestoreIntoShorterRetention(t *testing.T) {
 		fresh := nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 24 * time.Hour }).Client()
 		restored, err := Restore(t.Context(), fresh, &file, quietly)
 		check(t, err)
+		vouch(t, fresh)
 		cluster, err := fresh.Cluster(t.Context())
 		check(t, err)
 		answer, err := fresh.Query(t.Context(), client.Query{Over: "avg", Metric: "load", From: cluster.Horizon, To: today})

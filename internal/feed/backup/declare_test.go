@@ -51,7 +51,17 @@ func restore(t *testing.T, c *client.Client, file []byte) Restored {
 	t.Helper()
 	restored, err := Restore(t.Context(), c, bytes.NewReader(file), quietly)
 	check(t, err)
+	vouch(t, c)
 	return restored
+}
+
+// vouch confirms restored time, and leaves forgotten days as they are.
+func vouch(t *testing.T, c *client.Client) {
+	t.Helper()
+	cluster, err := c.CurrentCluster(t.Context())
+	check(t, err)
+	_, err = c.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{}, Confirmed: cluster.Unconfirmed})
+	check(t, err)
 }
 
 func TestRestoreBesideLaterDeclarations(t *testing.T) {
@@ -100,6 +110,7 @@ func TestAMachineThatMayBeItsNamesakeIsAHole(t *testing.T) {
 	if !client.HasCode(err, client.CodeConflict) || !strings.Contains(err.Error(), "refused 1 machines") {
 		t.Errorf("got %v", err)
 	}
+	vouch(t, fresh)
 	a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", From: t0, To: t0 + model.Day, Over: "avg"})
 	if err != nil || a.Complete || a.Series[0].Lower[0] != 8 || a.Series[0].Upper[0] < 16 {
 		t.Errorf("got %+v, %v", a, err)
@@ -132,6 +143,7 @@ func TestPausesWithoutAHoldGainNoTrustInARestore(t *testing.T) {
 	if _, err := Restore(t.Context(), fresh, bytes.NewReader(file), quietly); !errors.Is(err, errUntrustedPauses) {
 		t.Errorf("got %v", err)
 	}
+	vouch(t, fresh)
 	expect(`machine!="backdated"`, 12, 12)
 	expect(`machine="backdated"`, 0, 24)
 	_, err := Options{TrustPauses: true}.Restore(t.Context(), fresh, bytes.NewReader(file), quietly)
@@ -183,7 +195,7 @@ func TestExpiredDaysAreRefusedUntilAnOlderBackupIsRestored(t *testing.T) {
 		fresh = nodetest.Start(t, 3).Client()
 		restore(t, fresh, after)
 		for match, refused := range map[string]bool{"": true, client.MatchMachines("retired", resting): true, client.MatchMachines(resting): false} {
-			_, err := fresh.Query(t.Context(), client.Query{Over: "avg", Metric: "jobs", From: *day(-9), To: *day(-8), Match: match})
+			_, err := fresh.Query(t.Context(), client.Query{Over: "avg", Metric: "jobs", From: *day(-6), To: *day(-5), Match: match})
 			if client.HasCode(err, client.CodeExpired) != refused || !refused && err != nil {
 				t.Errorf("an expired day of %q: %v", match, err)
 			}

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -12,23 +14,40 @@ import (
 // A source may end between a backup's listing and its read. Its holes then make sense only with that end. So it is put
 // off until the machines have been listed again, and follows a frame with those that have an end now. Their later terms
 // go there too, without readings: with the end alone, a machine that ran on would seem retired.
+//
+// Likewise readings may have been saved after a retraction or a shorter interval that the listing lacks. So a listing
+// follows every read, and the machines that it amends go in such a frame too.
 
 // hasEnded tells whether a source that is listed as endless no longer is.
 func hasEnded(s *client.SourceReadings, l life) bool {
 	return l.end == model.Forever && (len(s.Tails) == 0 || s.Tails[len(s.Tails)-1].To != 0)
 }
 
-// newlyEnded returns all the terms of the machines that have given an end to a listed source.
-func newlyEnded(machines []client.Machine, listed map[sourceName]life) (ended []client.Machine) {
-	for _, m := range byMachine(machines) {
-		for name, now := range livesOf(m) {
-			if before, ok := listed[name]; ok && before.end != now.end {
-				ended = append(ended, m...)
-				break
+// amended returns all the terms of the machines that a later listing ends, retracts from or gives another interval.
+func amended(listed, later []client.Machine) (machines []client.Machine) {
+	before := map[termName]client.Machine{}
+	for _, m := range listed {
+		before[termName{m.Name, m.Term}] = m
+	}
+	differs := func(m client.Machine) bool {
+		was, ok := before[termName{m.Name, m.Term}]
+		if !ok || *was.Start != *m.Start {
+			return false
+		}
+		for metric, s := range was.Streams {
+			then, _ := lifeOf(&was, s)
+			if now, _ := lifeOf(&m, m.Streams[metric]); then.end != now.end || s.Interval != m.Streams[metric].Interval {
+				return true
 			}
 		}
+		return !maps.EqualFunc(was.Retracted, m.Retracted, slices.Equal)
 	}
-	return ended
+	for _, m := range byMachine(later) {
+		if slices.ContainsFunc(m, differs) {
+			machines = append(machines, m...)
+		}
+	}
+	return machines
 }
 
 // declareEnds amends the restored machines with a frame of ends. No readings may be under way.
@@ -40,35 +59,40 @@ func (r *restorer) declareEnds(ctx context.Context, packed []byte) error {
 	if err := r.learnLives(entries); err != nil {
 		return err
 	}
-	known, err := r.list(ctx, "")
-	if err != nil {
-		return err
-	}
-	var amendments [][]client.Machine
+	var amendments []placed
 	for _, m := range byMachine(entries) {
-		name, restored := r.names[m.name()]
-		m = slices.DeleteFunc(m, func(term client.Machine) bool { return term.Term < r.firstKept[term.Name] })
-		for i := range m {
-			m[i].Name = name
-		}
-		if restored && len(m) > 0 {
-			amendments = append(amendments, fitTerms(m, known[name]))
+		last := ""
+		for _, term := range m {
+			switch name := cmp.Or(r.names[termName{term.Name, term.Term}], last); name {
+			case "":
+			case last:
+				amendments[len(amendments)-1].terms = append(amendments[len(amendments)-1].terms, term)
+			default:
+				amendments, last = append(amendments, placed{terms{term}, name}), name
+			}
 		}
 	}
 	return r.amend(ctx, amendments)
 }
 
-// amend halves a declaration that is refused, until it has found the machines that are at fault.
-func (r *restorer) amend(ctx context.Context, machines [][]client.Machine) error {
+// amend halves a declaration that is refused, until it has found the machines that are at fault. Those still get
+// their retractions.
+func (r *restorer) amend(ctx context.Context, machines []placed) error {
 	if len(machines) == 0 {
 		return nil
 	}
-	err := r.declareAll(ctx, slices.Concat(machines...))
+	err := r.place(ctx, machines...)
 	switch half := len(machines) / 2; {
 	case !disagrees(err):
 		return err
 	case half == 0:
-		r.refused.note(fmt.Errorf("the end of machine %s: %w", machines[0][0].Name, err))
+		r.refused.note(fmt.Errorf("the end of machine %s: %w", machines[0].as, err))
+		for _, term := range machines[0].terms {
+			entry := client.Machine{Name: machines[0].as, Retracted: term.Retracted}
+			if _, err := r.client.Declare(ctx, client.Declaration{Machines: []client.Machine{entry}}); err != nil && !disagrees(err) {
+				return err
+			}
+		}
 		return nil
 	default:
 		if err := r.amend(ctx, machines[:half]); err != nil {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/lacuna-archive/lacuna/wire"
+	"github.com/lacuna-archive/lacuna/client"
 )
 
 const (
@@ -44,19 +44,6 @@ var (
 	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(workers), zstd.WithWindowSize(1<<20))
 	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFrame))
 )
-
-// Header describes a backup.
-type Header struct {
-	// Began is when the backup began. It holds all that was saved by then.
-	Began    int64 `json:"began"`
-	Machines int64 `json:"machines"`
-	Sources  int64 `json:"sources"`
-	// Covered is the time for which the archive knew all its machines: from its horizon on, less
-	// what a restore had left forgotten.
-	Covered []wire.Span `json:"covered"`
-	// Archives has the id of the archive, and then those of the ones that were restored into it.
-	Archives []string `json:"archives"`
-}
 
 // Totals counts what a backup holds.
 type Totals struct {
@@ -123,6 +110,8 @@ type fileReader struct {
 	header Header
 	// totals is set by the last frame.
 	totals *Totals
+	// running counts the streams that had not ended when the backup began, which cannot have expired before their read.
+	running int64
 }
 
 // newFileReader reads as far as the header.
@@ -169,6 +158,9 @@ func (r *fileReader) next() (kind byte, packed []byte, err error) {
 		return 0, nil, r.damaged()
 	}
 	r.offset += int64(frameHead + body.Len())
+	if head[0] == machinesFrame {
+		return head[0], body.Bytes(), r.countRunning(body.Bytes())
+	}
 	if head[0] != endFrame {
 		return head[0], body.Bytes(), nil
 	}
@@ -179,7 +171,24 @@ func (r *fileReader) next() (kind byte, packed []byte, err error) {
 	if err := unpackJSON(body.Bytes(), r.totals); err != nil {
 		return 0, nil, err
 	}
+	if r.totals.Sources < r.running {
+		return 0, nil, fmt.Errorf("the backup is not whole: it has the readings of %d of its %d sources: use another",
+			r.totals.Sources, r.header.Sources)
+	}
 	return 0, nil, io.EOF
+}
+
+func (r *fileReader) countRunning(packed []byte) error {
+	var machines []client.Machine
+	err := unpackJSON(packed, &machines)
+	for _, m := range machines {
+		for _, s := range m.Streams {
+			if s.End == nil && m.End == nil {
+				r.running++
+			}
+		}
+	}
+	return err
 }
 
 func (r *fileReader) damaged() error {
@@ -209,7 +218,7 @@ func unpackJSON(packed []byte, v any) error {
 	return nil
 }
 
-// Check reads a whole backup and verifies its checksums.
+// Check reads a whole backup and verifies its checksums and counts.
 func Check(in io.Reader) (Header, Totals, error) {
 	r, err := newFileReader(in)
 	for err == nil {

@@ -3,68 +3,57 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-
-	"github.com/lacuna-archive/lacuna/client"
-	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// ErrForeign refuses a restore into what looks like another archive. Nothing has been changed.
+// ErrForeign refuses a restore into an archive that is not known to be the right one. Nothing has been changed.
 var ErrForeign = errors.New("this may be the wrong archive")
 
-// checkKin returns nil if an archive is one in which a backup belongs: its own, one that it was restored into before,
-// or a new one. A new one may have machines by now, since agents do not wait for the restore.
-func checkKin(header *Header, backup []client.Machine, archive wire.Lineage, known map[string]terms) error {
-	holds := func(id string) bool { return id == archive.ID || slices.Contains(archive.RestoredFrom, id) }
-	named, wasInUse := len(header.Archives) > 0, 0 < archive.FirstDeclared && archive.FirstDeclared < header.Began
+// checkKin finds out how the backup is related to the archive. Without Merge, that must be its own, one that it was
+// restored into before, or one without machines. Names and times prove nothing, since they may be alike anywhere.
+func (r *restorer) checkKin(backup []terms) error {
+	origin := r.header.archive()
+	r.own = origin == r.lineage.ID || origin == "" && r.sameMachines(backup)
+	r.foreign = !r.own && !slices.Contains(r.lineage.RestoredFrom, origin) && (origin != "" || !r.sharesMachine(backup))
 	switch {
-	case len(known) == 0 || len(backup) == 0 || named && holds(header.Archives[0]):
+	case !r.foreign || r.Merge:
 		return nil
-	case named && len(archive.RestoredFrom) > 0 && !slices.ContainsFunc(header.Archives, holds):
+	case len(r.lineage.RestoredFrom) > 0:
 		return fmt.Errorf("%w: it was restored from a backup of another", ErrForeign)
-	case wasInUse && (named || !sameMachines(backup, header, known)):
-		return fmt.Errorf("%w: it had machines of its own when the backup was made", ErrForeign)
-	case sharesNothing(backup, header.Began, known):
-		return fmt.Errorf("%w: it has history, but shares no machine and no site with the backup", ErrForeign)
+	case len(r.target.machines) > 0:
+		return fmt.Errorf("%w: it has machines already, such as %q", ErrForeign, slices.Min(slices.Collect(maps.Keys(r.target.machines))))
 	}
 	return nil
 }
 
-// sameMachines recognises the archive of a backup that names none, as format 1 does not: the backup has every machine
-// that the archive knows of in its time, at the same site and with the same start.
-func sameMachines(backup []client.Machine, header *Header, archive map[string]terms) bool {
+// sharesMachine tells whether an earlier restore has brought a machine of a backup that names no archive.
+func (r *restorer) sharesMachine(backup []terms) bool {
+	return slices.ContainsFunc(backup, func(m terms) bool {
+		return slices.ContainsFunc(append([]string{""}, r.lineage.RestoredFrom...), func(archive string) bool {
+			return len(r.target.holders[m.identityIn(archive)]) > 0
+		})
+	})
+}
+
+// sameMachines recognises the archive of a backup that names none: it was in use when that began, and the backup has
+// every machine that it knows of in that time, at the same site and with the same start.
+func (r *restorer) sameMachines(backup []terms) bool {
+	if first := r.lineage.FirstDeclared; first == 0 || first >= r.header.Began {
+		return false
+	}
 	same := map[string]bool{}
 	for _, m := range backup {
-		if known := archive[m.Name]; known != nil && known[0].Site == m.Site && *known[0].Start == *m.Start {
-			same[m.Name] = true
+		if known := r.target.machines[m.name()]; known != nil && known[0].Site == m[0].Site && *known[0].Start == *m[0].Start {
+			same[m.name()] = true
 		}
 	}
-	for name, m := range archive {
+	for name, m := range r.target.machines {
 		end := m.last().End
-		expired := end != nil && len(header.Covered) > 0 && *end <= header.Covered[0].From
-		if !same[name] && !expired && *m[0].Start < header.Began {
+		expired := end != nil && *end <= r.header.backup().Horizon
+		if !same[name] && !expired && *m[0].Start < r.header.Began {
 			return false
 		}
 	}
 	return len(same) > 0
-}
-
-// sharesNothing tells whether an archive has machines from before a backup began, and none of its names and sites.
-func sharesNothing(backup []client.Machine, began int64, archive map[string]terms) bool {
-	sites := map[string]bool{}
-	for _, m := range backup {
-		if sites[m.Site] = true; archive[m.Name] != nil {
-			return false
-		}
-	}
-	older := false
-	for _, machine := range archive {
-		for _, m := range machine {
-			if sites[m.Site] {
-				return false
-			}
-			older = older || *m.Start < began
-		}
-	}
-	return older
 }

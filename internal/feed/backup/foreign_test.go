@@ -51,10 +51,10 @@ func TestWhichArchivesAreForeign(t *testing.T) {
 		"one in use, with its names": {named, used, machines{n1}, true},
 		"the one that it copies":     {named, wire.Lineage{ID: "parent", FirstDeclared: 1}, machines{n1}, true},
 		"a copy of another":          {named, copied, machines{n1}, true},
-		"a new one, with its agent":  {named, fresh, machines{n1}, false},
-		"a new one, with its site":   {named, fresh, machines{machine("x", "ayr", 0)}, false},
-		"a new one, with its name":   {named, fresh, machines{machine("n1", "troon", 0)}, false},
-		"a new one, with a new site": {named, fresh, machines{machine("x", "troon", began)}, false},
+		"a new one, with its agent":  {named, fresh, machines{n1}, true},
+		"a new one, with its site":   {named, fresh, machines{machine("x", "ayr", 0)}, true},
+		"a new one, with its name":   {named, fresh, machines{machine("n1", "troon", 0)}, true},
+		"a new one, with a new site": {named, fresh, machines{machine("x", "troon", began)}, true},
 		"a new one, with other past": {named, fresh, machines{machine("x", "troon", 0)}, true},
 		"format 1 and its own":       {nil, used, machines{n1, machine("x", "ayr", began)}, false},
 		"format 1 and a namesake":    {nil, used, machines{machine("n1", "ayr", 5)}, true},
@@ -64,7 +64,8 @@ func TestWhichArchivesAreForeign(t *testing.T) {
 		for _, m := range c.has {
 			known[m.Name] = terms{m}
 		}
-		err := checkKin(&Header{Began: began, Archives: c.archives}, machines{n1}, c.lineage, known)
+		r := restorer{header: &Header{Began: began, Archives: c.archives}, lineage: c.lineage, target: target{machines: known}}
+		err := r.checkKin([]terms{{n1}})
 		if errors.Is(err, ErrForeign) != c.foreign {
 			t.Errorf("%s: got %v", name, err)
 		}

@@ -3,34 +3,38 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/holds"
 )
 
-// The pauses of a stream without a hold are not trusted, and those of the first version's agent may be false. If the
-// archive has given that stream a hold, writing them would make them count as time in which the machine was off.
+// The pauses of a stream without a hold are not trusted, and those of the first version's agent may be false. If one
+// side of a restore has them and the other a hold, they would count as time in which the machine was off.
 
-var errUntrustedPauses = errors.New("it has pauses and no hold in the backup, but a hold in the archive, so its " +
-	"readings are left out: add --trust-pauses if the machine was off in them, or restore into an empty archive")
+var (
+	errUntrustedPauses = errors.New("it has pauses and no hold in the backup, but a hold in the archive, so its " +
+		"readings are left out: add --trust-pauses if the machine was off in them, or restore into an empty archive")
+	errUntrustedPast = errors.New("the archive has pauses of that stream which the backup does not know, and no hold, " +
+		"so it gets none: add --trust-pauses if the machine was off in them")
+)
 
 // learnGainedHolds finds the holds that the archive has for the backup's streams that have none.
 func (r *restorer) learnGainedHolds(ctx context.Context) error {
-	var known map[string]terms
+	listed := false
 	for source, l := range r.lives {
 		if l.hold != 0 || r.TrustPauses {
 			continue
 		}
-		if known == nil {
-			var err error
-			if known, err = r.list(ctx, ""); err != nil {
+		if !listed {
+			if err := r.list(ctx); err != nil {
 				return err
 			}
+			listed = true
 		}
-		for _, m := range known[r.names[source.machine]] {
-			if hold := m.Streams[source.metric].Hold; m.Term == source.term && hold != 0 {
-				r.gainedHolds[source] = hold
-			}
+		if m := r.target.machines[r.names[termName{source.machine, source.term}]].term(source.term); m != nil {
+			r.gainedHolds[source] = m.Streams[source.metric].Hold
 		}
 	}
 	return nil
@@ -41,4 +45,54 @@ func (r *restorer) wouldGainTrust(name sourceName, s *client.SourceReadings, fro
 	l, hold := r.lives[name], r.gainedHolds[name]
 	from, to := max(from, l.begin), min(l.end, r.header.Began)
 	return hold != 0 && holds.Pauses(s, client.Duration(l.period), hold, from, to) > 0
+}
+
+// wouldGainHold tells whether a machine was declared anew since the backup, with a hold that the backup's
+// stream lacks. The archive would join the two, and so trust pauses that an earlier agent only claimed.
+func (r *restorer) wouldGainHold(m, namesake terms) bool {
+	return begins(namesake) >= r.header.Began && len(givesHolds(namesake, m)) > 0
+}
+
+// givesHolds returns the sources of one machine that have a hold, and none in the same term of another.
+func givesHolds(m, other terms) (sources []sourceName) {
+	for _, term := range m {
+		if has := other.term(term.Term); has != nil {
+			for metric, s := range term.Streams {
+				if lacks, ok := has.Streams[metric]; ok && lacks.Hold == 0 && s.Hold != 0 {
+					sources = append(sources, sourceName{term.Name, metric, term.Term})
+				}
+			}
+		}
+	}
+	return sources
+}
+
+// withholdHolds keeps a machine's holds from the streams of the archive that have pauses outside the backup's time.
+func (r *restorer) withholdHolds(ctx context.Context, m placed) (withheld []sourceName, _ error) {
+	if r.TrustPauses {
+		return nil, nil
+	}
+	known := r.target.machines[m.as]
+	for _, source := range givesHolds(m.terms, known) {
+		term := known.term(source.term)
+		has, _ := lifeOf(term, term.Streams[source.metric])
+		from, to := max(has.begin, r.horizon), min(has.end, time.Now().UnixMilli())
+		for _, span := range []client.Span{{From: from, To: min(to, r.header.backup().Horizon)}, {From: max(from, r.header.Began), To: to}} {
+			if span.From >= span.To || slices.Contains(withheld, source) {
+				continue
+			}
+			selection := client.Selection{Metric: source.metric, Match: client.MatchMachines(m.as), From: span.From, To: span.To}
+			_, err := r.client.StreamReadings(ctx, selection, func(s *client.SourceReadings) error {
+				hold := client.Duration(r.lives[source].hold)
+				if termOf(s) == source.term && holds.Pauses(s, client.Duration(has.period), hold, span.From, span.To) > 0 {
+					withheld, r.unheld[source] = append(withheld, source), true
+				}
+				return nil
+			})
+			if err != nil {
+				return withheld, err
+			}
+		}
+	}
+	return withheld, nil
 }

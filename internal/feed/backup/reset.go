@@ -3,23 +3,28 @@ package backup
 import (
 	"slices"
 
-	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
-// A reset ends a term before facts that a wrong clock had stamped. A backup from before it still has those, and
-// in its own archive they would go to the term that follows, and block the machine again. No other end can lie before
-// a fact that the same archive has saved.
+// A reset ends a term before facts that a wrong clock had stamped. A backup from before it still has those, and they
+// would go to the term that follows, and block the machine again.
 
-// ownEnds returns where each source of an archive ends, if the backup is of that very archive.
-func (r *restorer) ownEnds(archive string, known map[string]terms) map[sourceName]life {
-	if len(r.header.Archives) == 0 || r.header.Archives[0] != archive {
-		return nil
+// resetAt returns the time from which the archive has dropped a source's facts, if it has ended the term since. In
+// another archive that is no earlier than the backup, since the facts lay ahead then.
+func (r *restorer) resetAt(machine string, source sourceName) int64 {
+	known := r.target.machines[machine]
+	term := known.term(source.term)
+	if term == nil || term == known.last() {
+		return model.Forever
 	}
-	var ended []client.Machine
-	for _, m := range known {
-		ended = append(ended, m[:len(m)-1]...)
+	l, declared := lifeOf(term, term.Streams[source.metric])
+	switch {
+	case !declared:
+		return model.Forever
+	case r.own:
+		return l.end
 	}
-	return livesOf(ended)
+	return max(l.end, r.header.Began)
 }
 
 // addUpTo adds the facts of another write, as far as they lie before an end.

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // A write is sent once it has this many readings or facts.
@@ -56,18 +58,26 @@ type restorer struct {
 	Options
 	client *client.Client
 	header *Header
-	// horizon is the archive's.
-	horizon int64
+	// These are the archive's. Own says that the backup is of that very one, and foreign that it is new there.
+	horizon      int64
+	lineage      wire.Lineage
+	own, foreign bool
 
-	// These change only while no reading is being written. Names has the archive's name for each machine
-	// of the backup, unless it has expired or was refused.
-	lives   map[sourceName]life
-	names   map[string]string
-	renamed []Renamed
-	// ended has the sources that a later term follows in the archive, if that is the backup's own.
-	ended map[sourceName]life
-	// firstKept is each machine's first term that has not expired.
-	firstKept map[string]int
+	// The following change only while no reading is being written.
+	target target
+	lives  map[sourceName]life
+	// names has the archive's name for each term of the backup, unless it has expired or was refused.
+	names map[termName]string
+	// taken has the archive's names that belong to a machine of the backup.
+	taken    map[string]bool
+	renamed  []Renamed
+	reported map[Renamed]bool
+	// lacksMachines says that one could not be declared.
+	lacksMachines bool
+	// vanished has the ends that machines were given for being absent from a later state of their archive.
+	vanished map[string]int64
+	// unheld has the sources that are restored without their holds.
+	unheld map[sourceName]bool
 	// joinedTerms has the number of terms of each machine whose readings come in one entry for several.
 	joinedTerms map[string]int
 	// gainedHolds has the archive's hold for each source that has none in the backup.
@@ -81,9 +91,9 @@ type restorer struct {
 
 // Options override what a restore refuses for safety.
 type Options struct {
-	// Merge restores into an archive that seems to be the wrong one, which otherwise gives [ErrForeign].
+	// Merge restores into an archive that has machines from elsewhere, which otherwise gives [ErrForeign].
 	Merge bool
-	// TrustPauses restores the pauses of streams that have no hold in the backup, and one in the archive.
+	// TrustPauses restores the pauses of streams that have a hold in only one of the backup and the archive.
 	TrustPauses bool
 }
 
@@ -103,8 +113,8 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 	var sources int64
 	r := &restorer{
 		Options: o, client: c, header: &file.header, gainedHolds: map[sourceName]client.Duration{},
-		joinedTerms: map[string]int{},
-		lives:       map[sourceName]life{}, names: map[string]string{}, firstKept: map[string]int{},
+		joinedTerms: map[string]int{}, lives: map[sourceName]life{}, names: map[termName]string{}, taken: map[string]bool{},
+		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{},
 		done: func(n int64) {
 			sources += n
 			progress(sources, file.header.Sources)
@@ -144,13 +154,16 @@ func (r *restorer) restoreFile(ctx context.Context, file *fileReader) error {
 	if err != nil {
 		return err
 	}
-	if r.header.Covered == nil && next.kind == readingsFrame { // format 1 gives its horizon only with the readings
-		_, from, _, err := unpackReadings(next.packed)
-		if err != nil {
-			return err
+	if r.header.Covered == nil { // format 1 gives its horizon only with the readings
+		var from int64
+		if next.kind == readingsFrame {
+			if _, from, _, err = unpackReadings(next.packed); err != nil {
+				return err
+			}
 		}
 		r.header.Covered = covered(from, r.header.Began, nil)
 	}
+	r.header.Archives = slices.DeleteFunc(r.header.Archives, func(id string) bool { return id == "" })
 	if err = r.declare(ctx, machines); err == nil {
 		err = r.learnGainedHolds(ctx)
 	}
@@ -233,7 +246,11 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		}
 		s := *source
 		sources++
-		if s.Machine, ok = r.names[source.Machine]; !ok || l.term < r.firstKept[source.Machine] {
+		if r.outlives(source, from) {
+			r.refused.note(fmt.Errorf("%s of %s: %w", metric, source.Machine, errVanished))
+			return nil
+		}
+		if s.Machine, ok = r.names[termName{source.Machine, l.term}]; !ok {
 			return nil
 		}
 		if r.wouldGainTrust(name, source, from) {
@@ -244,10 +261,10 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 			streams := map[string]client.Stream{metric: stream}
 			outliers = append(outliers, client.Machine{Name: s.Machine, Term: l.term, Streams: streams})
 		}
-		if own, ok := r.ended[name]; ok && own.end < l.end && s.Machine == source.Machine {
+		if end := r.resetAt(s.Machine, name); end < l.end {
 			var all facts
 			all.add(metric, &s, l, from)
-			w.addUpTo(&all, own.end)
+			w.addUpTo(&all, end)
 		} else {
 			w.add(metric, &s, l, from)
 		}

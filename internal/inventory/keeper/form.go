@@ -141,7 +141,7 @@ func (k *Keeper) found(hellos map[string]hello) error {
 	}
 	first := inventory.FoundInCells(randomID(), nodes, inventory.NoHorizon, k.cfg.CellLabel)
 	first.Horizon = first.Cluster.AgreedHorizon(clocks)
-	first.Cluster.Features = features
+	first.Cluster.Features, first.Cluster.ExpiresLate = features, features >= inventory.CheckedFeatures
 	if admin := k.firstAdmin(); admin != nil {
 		first.Tokens = []inventory.Token{*admin}
 	}

@@ -14,11 +14,12 @@ import (
 
 // This file fits an evaluation to the two ends of the archive's time: the oldest day, and the present.
 
-// oldest returns the time before which a plan's sources have expired, or were left forgotten by a restore.
-func (e *evaluation) oldest(p *plan) int64 {
+// oldest returns from when a plan's sources are known up to some time: they have not expired, and no restore leaves
+// them in doubt.
+func (e *evaluation) oldest(p *plan, to int64) int64 {
 	snapshot := e.Inventory.Current()
-	if spans := snapshot.Forgotten(); len(spans) > 0 && !snapshot.NamesKnownMachines(p.Machines) {
-		return spans[len(spans)-1].To
+	if doubt, found := snapshot.LastDoubt(p.Metric(), p.Machines, wire.Span{To: to}); found {
+		return doubt.To
 	}
 	return max(snapshot.Horizon, 0)
 }
@@ -29,12 +30,16 @@ func (e *evaluation) skipExpired(p *program, at Instants) (Instants, error) {
 	var gone int
 	var day int64
 	if at.Count == 1 || !slices.ContainsFunc(p.leaves, func(l *leaf) bool {
-		return l.plan != nil && e.oldest(l.plan) > 0 && (l.plan.then != "" || l.span(at).From < e.oldest(l.plan))
+		if l.plan == nil {
+			return false
+		}
+		oldest := e.oldest(l.plan, l.span(at).To)
+		return oldest > 0 && (l.plan.then != "" || l.span(at).From < oldest)
 	}) {
 		return at, nil
 	}
 	err := e.eachSurvey(p, func(l *leaf) {
-		oldest := e.oldest(l.plan)
+		oldest := e.oldest(l.plan, l.span(at).To)
 		kept := func(i int) bool { return oldest <= 0 || l.span(at.after(i)).From >= l.survey.kept }
 		if n := sort.Search(at.Count, kept); n > gone {
 			gone, day = n, oldest
@@ -43,8 +48,12 @@ func (e *evaluation) skipExpired(p *program, at Instants) (Instants, error) {
 	if err != nil || gone == 0 || gone == at.Count {
 		return at, err
 	}
-	e.Warn("steps whose windows begin before %s, the oldest kept day, are left out",
-		time.UnixMilli(day).UTC().Format(time.DateOnly))
+	if when := time.UnixMilli(day).UTC(); day == e.Inventory.Current().Horizon {
+		e.Warn("steps whose windows begin before %s, the oldest kept day, are left out", when.Format(time.DateOnly))
+	} else {
+		e.Warn("steps whose windows begin before %s are left out, since a restore leaves that time in doubt: "+
+			"see lacuna machines vouch", when.Format(time.RFC3339))
+	}
 	return at.after(gone), nil
 }
 

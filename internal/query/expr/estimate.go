@@ -38,7 +38,7 @@ func (e *evaluation) guess(p *plan, at int64, levels vector) error {
 	}
 	last := *p
 	last.then, last.over, last.observed = "", "last", true
-	last.window = max(1, min(int64(estimateLookback), at+1-e.oldest(p)))
+	last.window = max(1, min(int64(estimateLookback), at+1-e.oldest(p, at+1)))
 	known, err := e.scan(&last, Instant(at))
 	if err != nil {
 		return err

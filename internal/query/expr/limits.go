@@ -110,7 +110,7 @@ func (e *evaluation) eachSurvey(p *program, visit func(*leaf)) error {
 }
 
 func (e *evaluation) takeSurvey(p *plan, selection []inventory.Selected, span model.Span) *survey {
-	oldest := e.oldest(p)
+	oldest := e.oldest(p, span.To)
 	s := &survey{due: e.now + 1, kept: oldest}
 	var seen inventory.Stream
 	for _, selected := range selection {

@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Header describes a backup.
+type Header struct {
+	// Began is when the backup began. It holds all that was saved by then.
+	Began    int64 `json:"began"`
+	Machines int64 `json:"machines"`
+	Sources  int64 `json:"sources"`
+	// Covered is the time for which the archive knew all its machines: from its horizon on, less
+	// what a restore had left forgotten.
+	Covered []wire.Span `json:"covered"`
+	// Archives has the id of the archive, and then those of the ones that were restored into it.
+	Archives []string `json:"archives"`
+	// Histories is Covered for each of the histories that were merged in the archive, if there are several.
+	Histories []wire.Coverage `json:"histories,omitempty"`
+	// Identities is [wire.Listing.Identities].
+	Identities map[string][]string `json:"identities,omitempty"`
+}
+
+// ReadHeader reads the beginning of a backup.
+func ReadHeader(in io.Reader) (Header, error) {
+	r, err := newFileReader(in)
+	if err != nil {
+		return Header{}, err
+	}
+	return r.header, nil
+}
+
+// Continues tells whether the backup is of the archive of another, or of one into which that was restored. It does
+// so too if the other has no machines, or names no archive.
+func (h *Header) Continues(other *Header) bool {
+	return other.Machines == 0 || other.archive() == "" && h.Machines > 0 || slices.Contains(h.Archives, other.archive())
+}
+
+// archive returns the id of the backup's archive. The first version's have none.
+func (h *Header) archive() string {
+	if len(h.Archives) == 0 {
+		return ""
+	}
+	return h.Archives[0]
+}
+
+func (h *Header) backup() wire.Backup {
+	b := wire.Backup{Archive: h.archive(), Began: h.Began}
+	if len(h.Covered) > 0 {
+		b.Horizon = h.Covered[0].From
+	}
+	return b
+}
+
+func (h *Header) coverage() []wire.Coverage {
+	if len(h.Histories) > 0 {
+		return slices.Clone(h.Histories)
+	}
+	return []wire.Coverage{{Archives: h.Archives, Spans: h.Covered}}
+}
+
+// describe fills in whose history a cluster holds, and for which time from a horizon on.
+func (h *Header) describe(cluster *client.Cluster, horizon int64) error {
+	lineage := cluster.Lineage
+	if lineage.ID != "" {
+		h.Archives = append([]string{lineage.ID}, lineage.RestoredFrom...)
+	}
+	h.Covered = covered(horizon, h.Began, cluster.Forgotten)
+	for _, history := range lineage.Histories {
+		if len(history.Spans) == 0 {
+			return errors.New("a restore into this archive has yet to declare some of its machines: finish that first")
+		}
+		var lacking []wire.Span
+		var from int64
+		for _, span := range history.Spans {
+			lacking, from = append(lacking, wire.Span{From: from, To: span.From}), span.To
+		}
+		if len(lineage.Histories) > 1 {
+			h.Histories = append(h.Histories, wire.Coverage{Archives: history.Archives, Spans: covered(horizon, h.Began, lacking)})
+		}
+	}
+	return nil
+}
+
+// covered returns the time from one instant to another, less some spans that are in order.
+func covered(from, to int64, forgotten []wire.Span) (spans []wire.Span) {
+	for _, f := range forgotten {
+		if from < f.From {
+			spans = append(spans, wire.Span{From: from, To: f.From})
+		}
+		from = max(from, f.To)
+	}
+	return append(spans, wire.Span{From: from, To: max(to, from+1)})
+}

@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+// A name may be given again, and a restored machine may get another name or start. So a machine is known by the name and
+// start that it had in an archive, which never change there. An archive keeps the identities under which it got a
+// machine's past, and its backups pass them on. Any later backup of that past then goes where the first went.
+
+// terms is the entries of one machine in a listing, in order.
+type terms []client.Machine
+
+func (t terms) name() string { return t[0].Name }
+
+func (t terms) last() *client.Machine { return &t[len(t)-1] }
+
+// term returns the entry with some number, or nil.
+func (t terms) term(number int) *client.Machine {
+	if at := slices.IndexFunc(t, func(m client.Machine) bool { return m.Term == number }); at >= 0 {
+		return &t[at]
+	}
+	return nil
+}
+
+// alias returns the name for a machine whose own is another's.
+func (t terms) alias() string {
+	return t.name() + "@" + time.UnixMilli(*t[0].Start).UTC().Format("20060102T150405Z")
+}
+
+func byMachine(entries []client.Machine) (machines []terms) {
+	for _, m := range entries {
+		if n := len(machines); n > 0 && machines[n-1].name() == m.Name {
+			machines[n-1] = append(machines[n-1], m)
+		} else {
+			machines = append(machines, terms{m})
+		}
+	}
+	return machines
+}
+
+// tag begins the identities of an archive's machines.
+func tag(archive string) string { return fmt.Sprintf("%.6x-", sha256.Sum256([]byte(archive))) }
+
+func (t terms) identityIn(archive string) string {
+	return fmt.Sprintf("%s%.10x", tag(archive), sha256.Sum256(fmt.Appendf(nil, "%d %s", *t[0].Start, t.name())))
+}
+
+// identities returns those of a machine of the backup.
+func (r *restorer) identities(m terms) []string {
+	return append(slices.Clip(r.header.Identities[m.name()]), m.identityIn(r.header.archive()))
+}
+
+// target is what the archive into which a backup goes has of machines.
+type target struct {
+	machines map[string]terms
+	// holders has the names of the machines that have each identity.
+	holders map[string][]string
+}
+
+// learn takes in a listing of an archive.
+func (t *target) learn(listing *client.Listing, archive string) {
+	for _, m := range byMachine(listing.Machines) {
+		t.machines[m.name()] = m
+		for _, id := range append(listing.Identities[m.name()], m.identityIn(archive)) {
+			if !slices.Contains(t.holders[id], m.name()) {
+				t.holders[id] = append(t.holders[id], m.name())
+			}
+		}
+	}
+}
+
+// homes returns the names under which the archive has a machine of the backup, its own first. A backup of the first
+// format names no archive, so it may be of any that this one has had to do with.
+func (r *restorer) homes(m terms) (names []string) {
+	ids := append(r.identities(m), m.identityIn(""))
+	if r.header.archive() == "" {
+		for _, archive := range append([]string{r.lineage.ID}, r.lineage.RestoredFrom...) {
+			ids = append(ids, m.identityIn(archive))
+		}
+	}
+	for _, id := range ids {
+		names = append(names, r.target.holders[id]...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// restoredFrom returns the archive's machines that backups of another have brought, by name.
+func (t *target) restoredFrom(archive string) map[string]terms {
+	found, prefix := map[string]terms{}, tag(archive)
+	for id, names := range t.holders {
+		for _, name := range names {
+			if strings.HasPrefix(id, prefix) {
+				found[name] = t.machines[name]
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,234 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Renamed is a machine whose name another has in the archive.
+type Renamed struct{ From, To string }
+
+// plainPlace returns the name under which a machine is to be tried, unless it takes more care.
+func (r *restorer) plainPlace(m terms) (name string, plain bool) {
+	if homes := r.homes(m); len(homes) > 0 {
+		return homes[0], len(homes) == 1 && len(givesHolds(m, r.target.machines[homes[0]])) == 0
+	}
+	namesake := r.target.machines[m.name()]
+	if namesake == nil {
+		return m.name(), r.target.machines[m.alias()] == nil
+	}
+	return m.name(), !r.isApart(m, namesake) && !endsBefore(namesake, m) && len(givesHolds(m, namesake)) == 0
+}
+
+// declareOne looks the machine up afresh, since its agent may have declared it meanwhile.
+func (r *restorer) declareOne(ctx context.Context, m terms) error {
+	err := r.list(ctx, append(r.homes(m), m.name(), m.alias())...)
+	if err != nil {
+		return err
+	}
+	if homes := r.homes(m); len(homes) > 0 {
+		err = r.placeKnown(ctx, m, homes)
+	} else {
+		err = r.placeNew(ctx, m)
+	}
+	if !disagrees(err) {
+		return err
+	}
+	r.lacksMachines = true
+	r.refused.note(fmt.Errorf("machine %s, with its readings: %w", m.name(), err))
+	return nil
+}
+
+// join is place for a machine that the archive may have under that name.
+func (r *restorer) join(ctx context.Context, m placed) error {
+	withheld, err := r.withholdHolds(ctx, m)
+	if err == nil {
+		err = r.place(ctx, m)
+	}
+	for _, source := range withheld {
+		if err == nil {
+			r.refused.note(fmt.Errorf("the hold of %s on %s: %w", source.metric, m.as, errUntrustedPast))
+		} else {
+			delete(r.unheld, source)
+		}
+	}
+	return err
+}
+
+// placeNew declares a machine that no backup has brought to the archive yet. A namesake there is the same machine if
+// their declarations agree, as after its producer has declared it again.
+func (r *restorer) placeNew(ctx context.Context, m terms) error {
+	namesake, apart := r.target.machines[m.name()], placed{m, m.alias()}
+	switch {
+	case namesake == nil && r.target.machines[apart.as] != nil:
+		return r.join(ctx, apart)
+	case namesake == nil:
+		return r.place(ctx, placed{m, m.name()})
+	case endsBefore(namesake, m):
+		if err := r.moveAside(ctx, namesake); disagrees(err) {
+			return r.join(ctx, apart)
+		} else if err != nil {
+			return err
+		}
+		return r.place(ctx, placed{m, m.name()})
+	case r.isApart(m, namesake):
+		return r.join(ctx, apart)
+	}
+	err := r.join(ctx, placed{m, m.name()})
+	switch ran := min(r.header.Began, *cmp.Or(m.last().End, &r.header.Began)); {
+	case !disagrees(err):
+		return err
+	case sharesSite(m, namesake) && begins(namesake) < ran:
+		return r.leaveHole(ctx, apart, err)
+	}
+	return r.join(ctx, apart)
+}
+
+// isApart tells whether a machine must not be joined with its namesake, even if their declarations agree.
+func (r *restorer) isApart(m, namesake terms) bool {
+	return r.taken[m.name()] || endsBefore(m, namesake) || r.wouldGainHold(m, namesake)
+}
+
+// moveAside frees the name of a retired machine of the archive for a later one, whose producer goes by it.
+func (r *restorer) moveAside(ctx context.Context, m terms) error {
+	from, to := m.name(), m.alias()
+	own := wire.Restore{Identities: map[string][]string{from: {m.identityIn(r.lineage.ID)}}}
+	err := r.step(ctx, own, client.Machine{Name: from, Term: m.last().Term})
+	if err == nil {
+		err = r.step(ctx, wire.Restore{Renamed: map[string]string{from: to}})
+	}
+	if err != nil {
+		return err
+	}
+	for term, name := range r.names {
+		if name == from {
+			r.names[term] = to
+		}
+	}
+	for id, names := range r.target.holders {
+		r.target.holders[id] = slices.DeleteFunc(names, func(name string) bool { return name == from })
+	}
+	delete(r.target.machines, from)
+	r.renamed, r.taken[to] = append(r.renamed, Renamed{from, to}), r.taken[from]
+	return r.list(ctx, to)
+}
+
+// leaveHole deals with a machine that ran at the same time and site as its namesake, but is declared
+// otherwise. They may be one machine, which must not count twice, or two, which must both count. So its
+// alias is declared and gets no readings, and totals are incomplete until somebody says which.
+func (r *restorer) leaveHole(ctx context.Context, alias placed, why error) error {
+	if err := r.step(ctx, wire.Restore{}, r.entries(alias)...); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w. It is declared as %s, without readings: if the archive has it already, "+
+		"close and retire that with lacuna machines", why, alias.as)
+}
+
+// placeKnown declares a machine that the archive has under some names. If its producer has come back with a declaration
+// that the backup's later terms or end do not fit, the terms go one by one. Those that fit nowhere get another name,
+// and the rest of the machine gives up their time, so that it cannot count twice.
+func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) error {
+	if len(homes) == 1 {
+		if err := r.join(ctx, placed{m, homes[0]}); !disagrees(err) {
+			return err
+		}
+	}
+	if r.own { // only a reset makes it differ, and the readings find their terms by their time
+		r.direct(placed{m, homes[0]})
+		return nil
+	}
+	for i := range m {
+		name, err := r.placeTerm(ctx, m[i:i+1], homes)
+		if err != nil {
+			return err
+		}
+		for _, other := range homes {
+			if other != name {
+				err = cmp.Or(err, r.yield(ctx, r.target.machines[other], &m[i]))
+			}
+		}
+		if !slices.Contains(homes, name) {
+			homes = append(homes, name)
+		}
+		if err = cmp.Or(err, r.list(ctx, homes...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// placeTerm declares one term under the first name that takes it, and returns that.
+func (r *restorer) placeTerm(ctx context.Context, m terms, homes []string) (string, error) {
+	for _, name := range homes {
+		if has := r.target.machines[name].term(m[0].Term); has != nil && has.Site == m[0].Site && maps.Equal(has.Labels, m[0].Labels) {
+			err := r.join(ctx, placed{m, name})
+			if disagrees(err) {
+				err = r.join(ctx, placed{terms{endless(m[0])}, name})
+			}
+			if !disagrees(err) {
+				return name, err
+			}
+		}
+	}
+	for _, name := range homes {
+		if err := r.join(ctx, placed{m, name}); !disagrees(err) {
+			return name, err
+		}
+	}
+	return m.alias(), r.join(ctx, placed{m, m.alias()})
+}
+
+func endless(m client.Machine) client.Machine {
+	m.End, m.Streams = nil, maps.Clone(m.Streams)
+	for metric, s := range m.Streams {
+		s.End = nil
+		m.Streams[metric] = s
+	}
+	return m
+}
+
+// yield retracts the time for which a machine of the archive overlaps a term of the backup that has gone to another name.
+func (r *restorer) yield(ctx context.Context, m terms, term *client.Machine) error {
+	entry := client.Machine{Name: m.name(), Retracted: map[string][]client.Span{}}
+	for source, has := range livesOf(m) {
+		if l, ok := r.lives[sourceName{term.Name, source.metric, term.Term}]; ok {
+			if both := (client.Span{From: max(l.begin, has.begin), To: min(l.end, has.end, r.header.Began)}); both.From < both.To {
+				entry.Retracted[source.metric] = append(entry.Retracted[source.metric], both)
+			}
+		}
+	}
+	if len(entry.Retracted) == 0 {
+		return nil
+	}
+	_, err := r.client.Declare(ctx, client.Declaration{Machines: []client.Machine{entry}})
+	return err
+}
+
+func sharesSite(a, b terms) bool {
+	return slices.ContainsFunc(a, func(x client.Machine) bool {
+		return slices.ContainsFunc(b, func(y client.Machine) bool { return x.Site == y.Site })
+	})
+}
+
+// begins returns the earliest time at which a machine may have a reading.
+func begins(m terms) int64 {
+	first := int64(model.Forever)
+	for _, s := range m[0].Streams {
+		l, _ := lifeOf(&m[0], s)
+		first = min(first, l.begin)
+	}
+	return first
+}
+
+// endsBefore tells whether one machine was retired before another began, and that does not carry its terms on.
+func endsBefore(a, b terms) bool {
+	end := a.last().End
+	return end != nil && *end <= begins(b) && *a[0].Start < *b[0].Start && b[0].Term <= a.last().Term
+}
