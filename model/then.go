@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // Then says how a group's level over the time in a bucket becomes one figure.
@@ -97,6 +98,22 @@ func (r *Reducer) Add(f Figures, open bool, length int64) {
 	r.upper.add(-f.Upper, open, length, weight)
 }
 
+// Grow tells whether n more levels may be added. Only a percentile keeps them, and asks allowed for their bytes.
+func (r *Reducer) Grow(n int, allowed func(bytes int64) bool) bool {
+	if r.then.Percent() == 0 {
+		return true
+	}
+	for _, s := range [...]*side{&r.observed, &r.lower, &r.upper} {
+		if size := len(s.levels) + len(s.opens) + n; size > s.room {
+			if size *= 2; !allowed(int64(size-s.room) * int64(unsafe.Sizeof(timed{}))) {
+				return false
+			}
+			s.room = size
+		}
+	}
+	return true
+}
+
 // Figures returns the result.
 func (r *Reducer) Figures() Figures {
 	if p := r.then.Percent(); p > 0 {
@@ -118,9 +135,12 @@ type side struct {
 	figure        float64 // of the former: their weighted sum, extreme or last level
 	least         float64 // of the latter; for an integral, the weighted sum of the negative ones
 	levels, opens []timed // for a percentile
+	room          int     // for so many of those together, as Grow has allowed
 }
 
-func (s *side) reset(then Then) { *s = side{then: then, levels: s.levels[:0], opens: s.opens[:0]} }
+func (s *side) reset(then Then) {
+	*s = side{then: then, levels: s.levels[:0], opens: s.opens[:0], room: s.room}
+}
 
 func (s *side) add(v float64, open bool, length int64, weight float64) {
 	switch {

@@ -147,6 +147,8 @@ type Readings struct {
 	Inventory uint64 `json:"inventory"`
 	Complete  bool   `json:"complete"`
 	Counts
+	// Sites are those that the asker's token is limited to, if it is. The reply is about no others.
+	Sites   []string         `json:"sites,omitempty"`
 	Sources []SourceReadings `json:"sources"`
 }
 

@@ -50,7 +50,11 @@ func AppendSourceReadings(b []byte, s *SourceReadings) []byte {
 func AppendReadingsEnd(b []byte, r *Readings) []byte {
 	at := len(b)
 	b = appendString(append(b, endRecord, 0, 0, 0, 0), r.Metric)
-	return endRecordAt(r.append(appendNumbers(b, r.From, r.To, int64(r.Inventory), bit(r.Complete))), at)
+	b = r.append(appendNumbers(b, r.From, r.To, int64(r.Inventory), bit(r.Complete)))
+	for _, site := range r.Sites {
+		b = appendString(b, site)
+	}
+	return endRecordAt(b, at)
 }
 
 func beginSource(b []byte, r *Report) []byte {
@@ -93,6 +97,9 @@ func DecodeReadings(stream io.Reader, each func(*SourceReadings) error) (*Readin
 			d.holes(&report)
 		case endRecord:
 			totals = &Readings{Metric: d.string(), From: d.number(), To: d.number(), Inventory: d.Uvarint(), Complete: d.number() != 0, Counts: d.counts()}
+			for len(d.B) > 0 && d.Err() == nil {
+				totals.Sites = append(totals.Sites, d.string())
+			}
 		default:
 			d.Fail()
 		}

@@ -15,8 +15,8 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// What the reply to an expression holds, as figures and as text, for a series and for a point.
-const evaluatedSeriesBytes, evaluatedPointBytes = 1 << 10, 200
+// What the reply to an expression holds, as figures and as text, for a series and for a point, and for a label in its map.
+const evaluatedSeriesBytes, evaluatedPointBytes, evaluatedLabelBytes = 1 << 10, 200, 80
 
 func (s *server) engine() *expr.Engine {
 	return &expr.Engine{Archive: s.Queries, Inventory: s.Keeper, Now: s.Keeper.Now}
@@ -80,7 +80,11 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 		return err
 	}
 	eachSeries := evaluatedSeriesBytes + evaluatedPointBytes*int64(result.At.Count)
-	if err := memory.Grow(r.Context(), int64(len(result.Series)+1)*eachSeries); err != nil {
+	reserved, labels := int64(len(result.Series)+1)*eachSeries, int64(0)
+	for i := range result.Series {
+		labels += int64(result.Series[i].Labels.Len())
+	}
+	if err := memory.Grow(r.Context(), reserved+labels*evaluatedLabelBytes); err != nil {
 		return err
 	}
 	reply := evaluation(x, result)
@@ -88,8 +92,11 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, x wire.Express
 	if request.Settling == expr.Present {
 		reply.Age = wire.Duration(now - result.At.First)
 	}
-	w.Header().Set("Cache-Control", "no-store")
-	return writeJSON(w, http.StatusOK, reply)
+	text, err := spellWithin(r.Context(), reply, reserved/2)
+	if err != nil {
+		return err
+	}
+	return text.send(w)
 }
 
 // labelsIn returns the machines' labels that an expression selects, groups or matches by. It returns none if the

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -33,6 +34,7 @@ func (s *server) handler(path string, m methods) http.Handler {
 	return http.HandlerFunc(func(plain http.ResponseWriter, r *http.Request) {
 		w := &responseWriter{ResponseWriter: plain}
 		defer func(began time.Time) { measure(w.status, time.Since(began)) }(time.Now())
+		defer s.reportPanic(w, r)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		found, err := m.pick(w, r)
 		if err == nil {
@@ -59,6 +61,18 @@ func (s *server) handler(path string, m methods) http.Handler {
 			s.fail(w, r, err)
 		}
 	})
+}
+
+// reportPanic, if deferred, turns an endpoint's panic into an error in the log and in the reply.
+func (s *server) reportPanic(w *responseWriter, r *http.Request) {
+	switch cause := recover(); cause {
+	case nil:
+	case http.ErrAbortHandler:
+		panic(cause)
+	default:
+		s.Logger.Error("a request panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+		s.fail(w, r, wire.Errorf(http.StatusInternalServerError, wire.CodeInternal, "the node met a bug: see its log"))
+	}
 }
 
 func (s *server) fail(w *responseWriter, r *http.Request, err error) {

@@ -128,3 +128,16 @@ func TestAReplyThatFailsHalfWayDoesNotEndCleanly(t *testing.T) {
 		t.Fatal("the client took a part for the whole")
 	}
 }
+
+func TestAPanicInAnEndpointGetsAReply(t *testing.T) {
+	server := httptest.NewServer(serving(func(http.ResponseWriter, *http.Request) error { panic("a bug") }))
+	defer server.Close()
+	resp, err := http.Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusInternalServerError {
+		t.Errorf("the status is %d", resp.StatusCode)
+	}
+}

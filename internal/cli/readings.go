@@ -53,6 +53,7 @@ func (c *readingsCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	writeSites(console.Err, totals.Sites)
 	return c.conclude(totals.Complete)
 }
 

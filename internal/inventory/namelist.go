@@ -17,6 +17,8 @@ type nameList struct {
 	caseless bool
 	// exact tells that the items are all the values that match.
 	exact bool
+	// branches is the most that matching one value may follow besides the first.
+	branches int
 }
 
 const (
@@ -59,7 +61,9 @@ func parseList(text string) *nameList {
 		l.exact = l.exact && utf8.ValidString(item)
 	}
 	slices.Sort(items)
-	l.items = slices.Compact(items)
+	if l.items = slices.Compact(items); !l.exact {
+		l.branches = mostBranches(l.items, 0) - 1
+	}
 	return l
 }
 
@@ -139,6 +143,28 @@ func matchFrom(items []string, depth int, value string) bool {
 		items = withByte(items, depth, int(value[0]))
 	}
 	return false
+}
+
+// mostBranches returns how many ways [matchFrom] may go at once: at each byte, that of a dot and one other.
+func mostBranches(items []string, depth int) int {
+	for len(items) > 1 && byteAt(items[0], depth) == byteAt(items[len(items)-1], depth) {
+		depth++
+	}
+	if len(items) == 1 {
+		return 1
+	}
+	dotted, other := 0, 0
+	for len(items) > 0 {
+		b := byteAt(items[0], depth)
+		alike := withByte(items, depth, b)
+		if n := mostBranches(alike, depth+1); b == anyCharacter {
+			dotted = n
+		} else {
+			other = max(other, n)
+		}
+		items = items[len(alike):]
+	}
+	return dotted + other
 }
 
 func byteAt(item string, depth int) int {

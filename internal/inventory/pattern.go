@@ -19,6 +19,8 @@ const (
 	stepBytes = 600
 	// classSteps is the price of a class such as \pL, which is short to write and slow to parse.
 	classSteps = 1000
+	// branchCost is the time for following one branch of a list.
+	branchCost = 100 * time.Nanosecond
 )
 
 // pattern is a regular expression that must match all of a value.
@@ -103,5 +105,5 @@ func (p *pattern) cost() time.Duration {
 	case len(p.list.items) == 1:
 		return 40 * time.Nanosecond
 	}
-	return 400 * time.Nanosecond
+	return 400*time.Nanosecond + time.Duration(p.list.branches)*branchCost
 }

@@ -15,8 +15,19 @@ import (
 // TakesFrom returns the earliest time at which the source takes a fact like f: its origin, or its seam if that is
 // later. A mark of no readings, which only says that nothing was taken after all, may also lie where readings wait.
 func (s Source) TakesFrom(f *model.Fact) int64 {
-	if s.Waiting == 0 && s.Stranded == 0 || f.Kind == model.Mark && f.Seq == 0 {
+	if !s.Waits() || f.Kind == model.Mark && f.Seq == 0 {
 		return s.Start
+	}
+	return s.Admitted()
+}
+
+// Waits tells whether readings wait for an administrator.
+func (s *Stream) Waits() bool { return s.Waiting != 0 || s.Stranded != 0 }
+
+// Admitted returns the time before which readings wait, or 0 if none do. No gap counts that begins before it.
+func (s Source) Admitted() int64 {
+	if !s.Waits() {
+		return 0
 	}
 	return max(model.Floor(s.Origin(), s.Period), s.Machine.Seam(s.Period))
 }

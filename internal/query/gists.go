@@ -156,6 +156,7 @@ func readGists(replies [][]byte, span model.Span, index map[model.SourceID]*Sour
 				return 0, internalError(r.Err())
 			}
 			s, a := d.Source, d.Source.Amendments()
+			model.DoubtBefore(entry.holes, s.Admitted())
 			d.Holes = a.Retract(entry.holes, s.Period, span.Intersect(model.Span{From: s.Start, To: s.End}))
 			d.Counts, d.Gists = a.Counts(d.Holes, s.Period, span), gists
 			_, d.LimitsBroken = s.Limits(entry.least, entry.greatest)

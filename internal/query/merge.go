@@ -123,9 +123,15 @@ func (m *merger) series(ctx context.Context, groups []subanswer.Group) ([]subans
 		}
 	}
 	job.Tasks = min(len(split), int(job.Cost/(time.Millisecond/2))+1)
+	held := m.Account.Open(ctx, job.Client)
+	defer held.Release()
 	job.Run = func(task int) error {
 		some := split[task*len(split)/job.Tasks : (task+1)*len(split)/job.Tasks]
-		return finishers.With(func(f *finisher) error { return m.finish(f, series, some) })
+		return finishers.With(func(f *finisher) error {
+			f.merger.Budget.Memory = held
+			defer func() { f.merger.Budget.Memory = nil }()
+			return m.finish(f, series, some)
+		})
 	}
 	return series, m.Run(ctx, job)
 }
@@ -160,8 +166,10 @@ func (m *merger) finish(f *finisher, series []subanswer.Group, groups []splitGro
 		merge = m.mergeLevels
 	}
 	for _, g := range groups {
-		if err := merge(f, g.shares); err != nil {
+		if err := merge(f, g.shares); isFailure(err) {
 			return internalError(err)
+		} else if err != nil {
+			return err
 		}
 		series[g.index].Whole, series[g.index].Data = true, bytes.Clone(f.columns)
 	}

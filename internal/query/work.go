@@ -74,6 +74,9 @@ func (e *Service) ParseMatchers(
 func (e *Service) Narrow(
 	ctx context.Context, asker string, snapshot *inventory.Snapshot, matchers inventory.Matchers, in []uint32,
 ) (inventory.Matchers, error) {
+	if err := checkSitesNamed(ctx, matchers); err != nil {
+		return nil, err
+	}
 	matchers, err := limitToSites(ctx, matchers)
 	if err != nil || !matchers.Costly() {
 		return matchers, err

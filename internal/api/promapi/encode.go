@@ -21,10 +21,16 @@ import (
 // pointsInPiece is about a millisecond of encoding.
 const pointsInPiece = 4096
 
-// inPieces cuts inputs into runs of a given length, each of which yields items by itself.
-func inPieces[In, Item any](inputs []In, length int, items func([]In) iter.Seq[Item]) (pieces []iter.Seq[Item]) {
-	for run := range slices.Chunk(inputs, max(1, length)) {
-		pieces = append(pieces, items(run))
+// labelPoints returns how many points take as long to encode as some labels, and as much memory.
+func labelPoints(set labels.Labels) int { return 1 + int(set.ByteSize()/32) }
+
+// inPieces cuts inputs into runs of about pointsInPiece, each of which yields items by itself.
+func inPieces[In, Item any](inputs []In, points func(In) int, items func([]In) iter.Seq[Item]) (pieces []iter.Seq[Item]) {
+	first, size := 0, 0
+	for i, in := range inputs {
+		if size += points(in); size >= pointsInPiece || i == len(inputs)-1 {
+			pieces, first, size = append(pieces, items(inputs[first:i+1])), i+1, 0
+		}
 	}
 	return pieces
 }
@@ -53,7 +59,7 @@ func encodeArray[Item any](w *bufio.Writer, pieces []iter.Seq[Item], appendItem 
 type labelSets []labels.Labels
 
 func (sets labelSets) encode(w *bufio.Writer) {
-	encodeArray(w, inPieces(sets, pointsInPiece/4, slices.Values), func(b []byte, set labels.Labels) []byte {
+	encodeArray(w, inPieces(sets, labelPoints, slices.Values), func(b []byte, set labels.Labels) []byte {
 		return appendLabels(b, set, expr.Plain)
 	})
 }

@@ -91,7 +91,8 @@ func (s *server) evaluate(r *http.Request, f *form, request expr.Request, kind p
 		kind, variants = parser.ValueTypeScalar, []expr.Variant{expr.Plain}
 	}
 	splitting := func(some []expr.Series) iter.Seq[*series] { return split(some, variants, value.At) }
-	pieces := inPieces(truncate(value.Series, limit, &answer), pointsInPiece/value.At.Count, splitting)
+	points := func(s expr.Series) int { return len(s.Points) + labelPoints(s.Labels) }
+	pieces := inPieces(truncate(value.Series, limit, &answer), points, splitting)
 	answer.data = &result{kind: kind, pieces: pieces}
 	return answer, nil
 }

@@ -17,9 +17,9 @@ func (s *server) readings(ctx context.Context, request expr.Request, limit int) 
 		return reply{}, err
 	}
 	answer := reply{Notes: notes}
-	var stored, incomplete int
+	incomplete := 0
 	for _, source := range sources {
-		if stored += len(source.Readings); source.Missing > 0 {
+		if source.Missing > 0 {
 			incomplete++
 		}
 	}
@@ -40,7 +40,7 @@ func (s *server) readings(ctx context.Context, request expr.Request, limit int) 
 			all = append(all, companion)
 		}
 	}
-	pieces := inPieces(all, pointsInPiece*len(all)/(stored+1), slices.Values)
+	pieces := inPieces(all, func(s *series) int { return len(s.points) + labelPoints(s.labels) }, slices.Values)
 	answer.data = &result{kind: parser.ValueTypeMatrix, pieces: pieces}
 	return answer, nil
 }

@@ -154,8 +154,8 @@ type evaluation struct {
 	// evaluated begins at the index stretch.
 	ruled   []atomic.Bool
 	stretch int
-	// overflowed tells that an attempt ended with errOverflow.
-	overflowed bool
+	// overflowed tells that an attempt ended with errOverflow, and manyNames that one did with errManyNames.
+	overflowed, manyNames bool
 }
 
 func (g *Engine) begin(ctx context.Context, r Request) *evaluation {
@@ -187,6 +187,8 @@ func (e *evaluation) evaluate() (*Result, error) {
 		switch {
 		case errors.Is(err, errOverflow):
 			e.overflowed = true
+		case errors.Is(err, errManyNames):
+			e.manyNames = true
 		case err != nil || e.Inventory.Current().Version == version:
 			return result, err
 		default:

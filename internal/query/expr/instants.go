@@ -42,10 +42,10 @@ func (t Instants) upTo(time int64) int {
 	switch {
 	case time < t.First:
 		return 0
-	case t.Step == 0:
+	case t.Step == 0 || time >= t.last():
 		return t.Count
 	}
-	return int(min((time-t.First)/t.Step+1, int64(t.Count)))
+	return int((time-t.First)/t.Step + 1)
 }
 
 // inside returns the instants of a subquery whose windows end at t: the multiples of its resolution.

@@ -57,7 +57,7 @@ func (c *compiler) pushDown(e parser.Expr) *plan {
 	if _, bare := e.(*parser.VectorSelector); c.guessing && !bare {
 		return nil // each source is estimated by itself
 	}
-	if p := c.planOf(e, c.Lookback); p != nil && (!p.scaledInside || !c.overflowed) {
+	if p := c.planOf(e, c.Lookback); p != nil && (!p.scaledInside || !c.overflowed) && (!p.without || !c.manyNames) {
 		return p
 	}
 	return nil

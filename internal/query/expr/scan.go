@@ -283,8 +283,17 @@ func (e *evaluation) by(p *plan) ([]string, error) {
 		}
 	})
 	maps.DeleteFunc(names, func(name string, _ bool) bool { return slices.Contains(p.grouping, name) })
+	if len(names) > maxGroupingNames {
+		return nil, errManyNames
+	}
 	return slices.Sorted(maps.Keys(names)), err
 }
+
+// maxGroupingNames is as many as one machine can have. A native question looks each up for every machine.
+const maxGroupingNames = 65
+
+// errManyNames has an expression evaluated again, with "without" applied to each source's own labels.
+var errManyNames = errors.New("the selected machines have too many names of labels to group by them all")
 
 // labels returns what Prometheus would label a native group with.
 func (p *plan) labels(b *labels.ScratchBuilder, snapshot *inventory.Snapshot, native map[string]string) labels.Labels {

@@ -1,9 +1,11 @@
 package level
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
@@ -34,9 +36,14 @@ func (w *Worker) AddAlone(ctx context.Context, shares []Share, shareOf func(sour
 	w.alone = buffers.Sized(w.alone, len(shares))
 	clear(w.alone[len(shares):cap(w.alone)]) // or each would keep the most memory that it ever needed
 	for i := range shares {
-		shares[i].reduced = true
+		shares[i].reduced, w.alone[i].stored.budget = true, &w.Budget
 	}
-	return w.Add(ctx, shares, shareOf)
+	err := w.Add(ctx, shares, shareOf)
+	large, refusal := w.Budget.end()
+	if large {
+		clear(w.alone)
+	}
+	return cmp.Or(err, refusal)
 }
 
 // figuresOf returns the level of a lone source in a stretch, or where it is off with nil, and whether it may
@@ -144,9 +151,12 @@ func (l *loner) takeLevel(st *model.Stretch, value float64, length int64) {
 		l.reducer.Add(f, open, length)
 		return
 	}
-	l.others[0] = addTimed(l.others[0], timed{f.Observed, length, false})
-	l.others[1] = addTimed(l.others[1], timed{f.Lower, length, open})
-	l.others[2] = addTimed(l.others[2], timed{f.Upper, length, open})
+	for k, t := range [...]timed{{f.Observed, length, false}, {f.Lower, length, open}, {f.Upper, length, open}} {
+		room := cap(l.others[k])
+		if l.others[k] = addTimed(l.others[k], t); cap(l.others[k]) > room {
+			l.stored.budget.take(int64(cap(l.others[k])-room) * int64(unsafe.Sizeof(t)))
+		}
+	}
 }
 
 // takeSlots adds the values of whole slots.

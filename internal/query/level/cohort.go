@@ -89,6 +89,9 @@ func (s *Source) addTo(sum uint64, before int64) uint64 {
 		end = model.Forever
 	}
 	own := mix(mix(uint64(s.ID), uint64(s.Life.From)), mix(uint64(end), math.Float64bits(s.Limits.Min)))
+	if s.Admitted != 0 {
+		own = mix(own, uint64(s.Admitted))
+	}
 	return mix(sum, mix(own, math.Float64bits(s.Limits.Max)))
 }
 

@@ -10,6 +10,9 @@ import (
 // for one piece at a time, so its memory does not grow with the range, except for a percentile, which
 // needs a whole bucket. Its zero value is ready.
 type Merger struct {
+	// Budget is for percentiles.
+	Budget Budget
+
 	share   *Share
 	tracks  []Track
 	builder builder
@@ -85,6 +88,9 @@ func (m *Merger) figures(span model.Span) model.Figures {
 		m.seek(rest.From)
 		c, in := m.curve, rest.Intersect(m.curve.Span)
 		i, j := c.stepsOf(in)
+		if !m.reducer.Grow(j-i, m.Budget.take) {
+			break
+		}
 		if m.hasPlainExtremes() {
 			m.reducer.Add(m.extremesOfSum(i, j), false, in.Length())
 			continue
@@ -138,6 +144,7 @@ func (m *Merger) percentileOfSum(span model.Span) (_ model.Figures, ok bool) {
 	var period int64
 	differs := [3]bool{true}
 	for k := range m.levels {
+		m.levels[k].budget = &m.Budget
 		m.levels[k].reset(m.share.Then.Percent(), span.Length())
 		m.cuts[k] = m.cuts[k][:0]
 	}

@@ -2,7 +2,6 @@ package level
 
 import (
 	"math"
-	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vector"
 	"github.com/lacuna-archive/lacuna/model"
@@ -18,6 +17,7 @@ type levels struct {
 	dropped     int64
 	bound, sign float64
 	limit       int // of the slots, before more are left out
+	budget      *Budget
 }
 
 // timed is a level that lasts for some milliseconds. Open tells that there may be none instead.
@@ -47,7 +47,7 @@ const leastPruned = 256
 
 // reset prepares for percentile p of a bucket of some length.
 func (l *levels) reset(p, length int64) {
-	*l = levels{p: p, length: length, slots: l.slots[:0], sign: math.Copysign(1, float64(p-50)), limit: leastPruned}
+	*l = levels{p: p, length: length, slots: l.slots[:0], budget: l.budget, sign: math.Copysign(1, float64(p-50)), limit: leastPruned}
 }
 
 // neededSlots returns how many slots, counted from the nearer end of a bucket's levels, surely reach to percentile p.
@@ -59,8 +59,22 @@ func mostSlots(p, length, period int64) int64 {
 }
 
 func (l *levels) copy(o *levels) {
-	slots := append(l.slots[:0], o.slots...)
-	*l, l.slots = *o, slots
+	if l.slots = l.slots[:0]; l.grow(len(o.slots)) {
+		slots := append(l.slots, o.slots...)
+		*l, l.slots = *o, slots
+	}
+}
+
+// grow makes room for so many slots in all, if the budget allows.
+func (l *levels) grow(size int) bool {
+	if size <= cap(l.slots) {
+		return true
+	}
+	if size += vector.Block; !l.budget.take(8 * int64(size-cap(l.slots))) {
+		return false
+	}
+	l.slots = append(make([]float64, 0, size), l.slots...)
+	return true
 }
 
 // add adds some levels that each last for a period, which is the same in every call.
@@ -68,7 +82,10 @@ func (l *levels) add(values []float64, period int64) {
 	l.period = period
 	if size := len(l.slots) + len(values); size > cap(l.slots) {
 		// In long strides, since append would copy five times as much.
-		l.slots = slices.Grow(l.slots, min(int(mostSlots(l.p, l.length, period)), 16*size)+len(values))
+		most := int(mostSlots(l.p, l.length, period)) + len(values)
+		if !l.grow(max(min(most, 16*size, 2*size+maxHeldSlots), size+len(values))) {
+			return
+		}
 	}
 	if l.dropped == 0 {
 		l.slots = append(l.slots, values...)

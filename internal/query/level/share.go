@@ -138,6 +138,13 @@ func (s *Share) Finish(m *Merger) error {
 	m.reset(s)
 	defer m.close()
 	s.LevelRow.Finish(s.Start, m.figures)
+	large, refusal := m.Budget.end()
+	if large {
+		m.levels, m.reducer = [3]levels{}, model.Reducer{}
+	}
+	if refusal != nil {
+		return refusal
+	}
 	for _, t := range s.tracks {
 		if r, ok := t.(*received); ok && r.damage != nil {
 			return r.damage

@@ -1,6 +1,7 @@
 package level
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -35,8 +36,8 @@ func (w *Worker) walk(ctx context.Context, shares []Share) error {
 	days := w.Reader.Days()
 	w.listed.Span = model.Span{}
 	for from := span.From; from < span.To; {
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if err := cmp.Or(ctx.Err(), w.Budget.refusal); err != nil {
+			return err
 		}
 		window, err := w.window(model.Span{From: from, To: span.To}, days, curved)
 		if err != nil {

@@ -18,6 +18,8 @@ type Source struct {
 	Huge bool
 	// Amendments change what its holes hide. A source with a retraction is always walked.
 	Amendments model.Amendments
+	// Admitted is the time before which the Reader shows no gap of it.
+	Admitted int64
 }
 
 // Worker adds the sources of one snapshot to shares. It reuses its memory.
@@ -27,6 +29,8 @@ type Worker struct {
 	Sources []Source
 	// Grow is told of the memory that walked curves take, and may refuse it.
 	Grow func(bytes int64) error
+	// Budget is for the percentiles of sources that are groups by themselves.
+	Budget Budget
 	// Counts has that of each source; see [Worker.BeginCounts].
 	Counts  []Count
 	counted model.Span

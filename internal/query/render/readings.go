@@ -76,6 +76,9 @@ func (w *ReadingsWriter) End(r *wire.Readings) error {
 		b = appendInt(b, `,"to":`, r.To)
 		b = appendInt(b, `,"inventory":`, int64(r.Inventory))
 		b = strconv.AppendBool(append(b, `,"complete":`...), r.Complete)
+		if r.Sites != nil {
+			b = appendMarshaled(append(b, `,"sites":`...), r.Sites)
+		}
 		b = append(appendCounts(b, &r.Counts), "}\n"...)
 	}
 	_, err := w.W.Write(b)

@@ -20,10 +20,10 @@ func levelAmendments(s *inventory.Source) model.Amendments {
 	return a
 }
 
-// mixAmendments adds a source's amendments to a checksum.
+// mixAmendments adds a source's amendments, and the time before which its readings wait, to a checksum.
 func mixAmendments(sum uint64, s *inventory.Source) uint64 {
 	a := s.Amendments()
-	sum = mix(sum, uint64(a.Interval))
+	sum = mix(mix(sum, uint64(a.Interval)), uint64(s.Admitted()))
 	for _, span := range a.Retracted {
 		sum = mix(mix(sum, uint64(span.From)), uint64(span.To))
 	}

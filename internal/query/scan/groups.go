@@ -80,11 +80,12 @@ func (s *scan) divide(idleCores int) (total time.Duration) {
 			continue
 		}
 		shard, n := selected.Slice.Shard, time.Duration(len(selected.Sources))
-		cold := n * s.Cost(selected.Sources[0].Stream)
+		dense := s.denseCost(selected)
+		cold := n*s.Cost(selected.Sources[0].Stream) + dense
 		switch {
 		case s.usesTotals(selected) && !s.WithinLives:
 			s.addTask(shard, inStoreOrder(selected.Sources), selected.Slice)
-			if total += s.totalsCost(selected); !s.hasTotals(selected) {
+			if total += s.totalsCost(selected) + dense; !s.hasTotals(selected) {
 				total += n * s.walkCost(selected.Sources[0].Stream)
 			}
 		case selected.Whole && s.Summarizable() && s.InOneGroup(selected):

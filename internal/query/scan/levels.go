@@ -48,7 +48,7 @@ func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.
 		s.ID, s.LevelSource = in.ID, model.LevelSource{
 			Period: in.Period, Hold: in.Hold, Life: model.Span{From: in.Start, To: in.End}, Until: until(in),
 		}
-		s.Amendments = levelAmendments(in)
+		s.Amendments, s.Admitted = levelAmendments(in), in.Admitted()
 		if i > 0 && in.Stream == sources[i-1].Stream {
 			continue
 		}
@@ -97,8 +97,8 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 		source := &work.Sources[i]
 		source.Until = min(source.Until, source.Life.To)
 	}
-	work.Grow = s.Memory.TryGrow
-	defer func() { work.Grow, work.Reader = nil, nil }()
+	work.Grow, work.Budget.Memory, work.merger.Budget.Memory = s.Memory.TryGrow, s.Memory, s.Memory
+	defer func() { work.Grow, work.Reader, work.Budget.Memory, work.merger.Budget.Memory = nil, nil, nil, nil }()
 	var cohorts []*level.Cohort
 	switch work.BeginCounts(s.Span); {
 	case totals:

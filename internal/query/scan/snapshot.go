@@ -72,6 +72,9 @@ func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span
 			f.close()
 			return err
 		}
+		if sources[i].Waits() {
+			f.reader.DoubtBefore(i, sources[i].Admitted())
+		}
 		s := &f.sources[i]
 		*s = source{Source: sources[i], timeline: f.reader.Timeline(i)}
 		least, greatest := f.reader.Extremes(i)

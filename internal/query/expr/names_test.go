@@ -1,0 +1,71 @@
+package expr
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query"
+	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// declared has an inventory, and ends an evaluation at its first native question.
+type declared struct {
+	emptyArchive
+	snapshot *inventory.Snapshot
+	by       *[]string
+}
+
+var errAsked = errors.New("asked")
+
+func (a declared) Current() *inventory.Snapshot { return a.snapshot }
+
+func (a declared) Answer(ctx context.Context, r query.Request) (*wire.Answer, error) {
+	return nil, a.Cells(ctx, r, nil)
+}
+
+func (a declared) Cells(_ context.Context, r query.Request, _ func(*render.Answer) error) error {
+	*a.by = r.By
+	return errAsked
+}
+
+// firstGrouping returns the labels by which an expression's first native question groups, for some machines.
+func firstGrouping(t *testing.T, text string, machines []wire.Machine, at int64) (by []string) {
+	t.Helper()
+	nodes := []inventory.Node{{Name: "a", State: inventory.Active}, {Name: "b", State: inventory.Active}, {Name: "c", State: inventory.Active}}
+	base := inventory.Empty().Apply(inventory.Found("test", nodes, inventory.NoHorizon))
+	draft := base.Draft(at)
+	if err := draft.Declare(&wire.Declaration{Backdate: true, Machines: machines}); err != nil {
+		t.Fatal(err)
+	}
+	archive := declared{emptyArchive{t}, base.Apply(draft.Change()), &by}
+	e, _ := Parse(t.Context(), text)
+	engine := Engine{Archive: archive, Inventory: archive, Now: time.Now}
+	if _, err := engine.Evaluate(t.Context(), Request{Expr: e, At: Instant(at)}); !errors.Is(err, errAsked) {
+		t.Fatal(err)
+	}
+	return by
+}
+
+const someDay = 20_000 * model.Day
+
+func withJobs(name, site string) wire.Machine {
+	streams := map[string]wire.Stream{"jobs": {Period: wire.Minute, Hold: wire.Minute}}
+	return wire.Machine{Name: name, Site: site, Start: new(int64(someDay)), Streams: streams}
+}
+
+func TestWithoutAsksForNoMoreNamesThanAMachineHas(t *testing.T) {
+	var machines []wire.Machine
+	for i := range 100 {
+		machines = append(machines, withJobs(fmt.Sprint("m", i), "ayr"))
+		machines[i].Labels = map[string]string{fmt.Sprint("job", i): "x"}
+	}
+	if by := firstGrouping(t, "sum without (machine) (jobs)", machines, someDay+model.Hour); len(by) > 65 {
+		t.Errorf("it groups by %d labels", len(by))
+	}
+}
