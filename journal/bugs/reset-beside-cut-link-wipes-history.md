@@ -29,6 +29,10 @@ facts beyond an end there. The leader's request has a new name, and the client s
 without `EndAt`, the second without the retraction, the third without the intent, and the last before the restore was changed. Most of the scripts reset a machine that has
 nothing ahead, so they pass at step 1, and say little about the rest.
 
+The seeded test of whole nodes had no resets, so it missed all this. It has them now, beside a backlog through any node. Of its first six seeds,
+three lose readings without the fence, five without the intent, and none with both. With real processes, 40 pairs of resets beside cut links, pauses and killed
+leaders lost none of 20,314 readings.
+
 **Choices.**
 
 - A cut at the present would need no look at the readings. But the old term refuses the true readings of a false pause, so they could never

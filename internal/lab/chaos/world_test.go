@@ -113,6 +113,9 @@ func (w *world) run(episodes int) {
 		}
 	})
 	loading.Go(func() { w.watchRetention(load) })
+	if chosen("reset") {
+		loading.Go(func() { w.keepResetting(load) })
+	}
 	time.Sleep(3 * time.Second)
 	for range episodes {
 		if !w.episode() {
