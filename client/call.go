@@ -140,7 +140,9 @@ func (k *call) advance(ctx context.Context, now time.Time) (time.Duration, error
 			a.overdue = n.watch(now, k.probePause(now.Sub(a.began)))
 		}
 		if limit := k.client.silenceLimit(); n.silence(now) > limit && now.Sub(a.began) > limit {
-			k.failure = fmt.Errorf("%s has not answered for %v: check the node, or name others too", n.base, limit)
+			if !HasCode(k.failure, CodeUnknownOutcome) {
+				k.failure = fmt.Errorf("%s has not answered for %v: check the node, or name others too", n.base, limit)
+			}
 			a.cancel()
 			a.final = true
 		}
@@ -244,7 +246,9 @@ func (k *call) note(i int, err error, now time.Time) bool {
 		var op *net.OpError
 		return !k.req.once || (errors.As(err, &op) && op.Op == "dial")
 	}
-	k.failure = err
+	if !HasCode(k.failure, CodeUnknownOutcome) { // which no later failure settles
+		k.failure = err
+	}
 	a.next, a.final = now.Add(jitter(max(backoff, refusal.RetryAfter))), !refusal.Temporary()
 	if refusal.Status == http.StatusTooManyRequests {
 		// One busy node may be alone in that. Two mean a busy archive, which asking all the rest would add to. The

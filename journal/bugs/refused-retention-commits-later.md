@@ -11,7 +11,7 @@ deleted when they returned. After a like 503, the client repeated `token create`
 
 **Fix.** The node notes whether any attempt may have reached Raft's log, and then says `unknown_outcome`. So does a failure after the commit.
 The status stays 503, which programs already answer by sending again, but is 504 for a token, where that is wrong. The Go client says the same of any
-change that ends without a verdict. Before a shorter retention, the leader commits an empty change, so one that has already lost its
+administrator's change that ends without a verdict, and keeps that code for any call, whatever later attempts fail with (`TestALaterFailureDoesNotHideAnUnknownOutcome`). Before a shorter retention, the leader commits an empty change, so one that has already lost its
 majority leaves nothing behind that deletes.
 
 **Limit.** Nodes can still die between those two commits. Any protocol has a last step, and the reply then says that the outcome is unknown.
