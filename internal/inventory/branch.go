@@ -66,3 +66,29 @@ func (s *Snapshot) addBranches(added []Branch) {
 		s.branches = all[max(0, len(all)-keptBranches):]
 	}
 }
+
+// LatestBranches returns up to so many of the last branches.
+func (s *Snapshot) LatestBranches(n int) []Branch { return s.branches[max(0, len(s.branches)-n):] }
+
+// Parting returns the last revision that this snapshot's history shares with another, of which the revision and the
+// latest branches are given. It returns false if the two do not differ, or parted before those branches.
+func (s *Snapshot) Parting(revision uint64, branches []Branch) (shared uint64, ok bool) {
+	end := min(revision, s.Revision)
+	for shared = end; len(branches) > 0; {
+		switch b := branches[len(branches)-1]; {
+		case shared < b.First:
+			branches = branches[:len(branches)-1]
+		case s.Contradicts(shared, b.ID):
+			shared--
+		default:
+			return shared, shared < end
+		}
+	}
+	return 0, false
+}
+
+// KeepsReadingsOf tells whether a later snapshot of the same history means the same to the replicas as an earlier one.
+func (s *Snapshot) KeepsReadingsOf(earlier *Snapshot) bool {
+	return s.Version == earlier.Version && s.Horizon == earlier.Horizon && slices.Equal(s.Shards, earlier.Shards) &&
+		len(s.Ending) == 0
+}

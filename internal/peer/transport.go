@@ -19,6 +19,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
@@ -232,6 +233,16 @@ func (t *Transport) Healthy(node string) bool {
 	}
 	l := (*t.links.Load())[node]
 	return l != nil && l.healthy()
+}
+
+// Gone reports whether the last dial found nothing listening at a node's address. It is a hint, like Healthy.
+func (t *Transport) Gone(node string) bool {
+	l := (*t.links.Load())[node]
+	if l == nil {
+		return false
+	}
+	down := l.down.Load()
+	return down != nil && errors.Is(*down, syscall.ECONNREFUSED)
 }
 
 // Quicker reports whether a node is known to answer sooner than another: it is sound, and the other is

@@ -161,6 +161,7 @@ func open(cfg Config, tuning engine.Tuning) (*Set, error) {
 		Send:      set.send,
 		Healthy:   cfg.Transport.Healthy,
 		Quicker:   cfg.Transport.Quicker,
+		Gone:      cfg.Transport.Gone,
 		Busy:      func() bool { return cfg.Backlog != nil && cfg.Backlog() >= tick },
 		Revision:  cfg.Inventory.Durable,
 		Witness:   witness{set},

@@ -84,6 +84,7 @@ func (k *Keeper) awaitCallers() error {
 }
 
 func (k *Keeper) hasHeardCallers(replies map[string]probeReply) bool {
+	k.leaveDeadBranch()
 	for _, r := range replies {
 		if r.CaughtUp {
 			return true

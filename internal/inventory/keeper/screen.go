@@ -19,6 +19,8 @@ type introduction struct {
 	// Addr is where the node is. Led says that it follows a leader or is one, so its cluster lives.
 	Addr string `json:",omitempty"`
 	Led  bool   `json:",omitempty"`
+	// Branches are the latest few, by which a node on another finds where it left them.
+	Branches []inventory.Branch `json:",omitempty"`
 }
 
 // screen keeps nodes apart whose programs or inventories do not go together. It is a peer.Screen.
@@ -26,7 +28,10 @@ type screen struct{ *Keeper }
 
 func (k screen) Introduce() json.RawMessage {
 	s := k.Current()
-	text, _ := json.Marshal(introduction{k.cfg.features, s.Features, s.Revision, s.Branch(), k.cfg.Addr, k.group.Leader() != ""}) // it cannot fail
+	text, _ := json.Marshal(introduction{ // it cannot fail
+		Program: k.cfg.features, Features: s.Features, Revision: s.Revision, Branch: s.Branch(),
+		Addr: k.cfg.Addr, Led: k.group.Leader() != "", Branches: s.LatestBranches(toldBranches),
+	})
 	return text
 }
 

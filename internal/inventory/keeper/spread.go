@@ -41,13 +41,15 @@ func (k *Keeper) doubts() (doubts map[int]Standing) {
 // outlastsALoss tells whether each shard would find a revision again after the loss of any one of its replicas.
 func outlastsALoss(c *inventory.Cluster, revision uint64, replies map[string]probeReply) bool {
 	holds := func(node string) bool { return replies[node].Durable >= revision }
+	witnessed := c.CanWitness()
 	return c.MeetsEveryBarrier(holds) && !slices.ContainsFunc(c.Shards, func(s inventory.Shard) bool {
 		holders := s.Holders()
 		third := slices.IndexFunc(holders, func(node string) bool { return !holds(node) })
 		if third < 0 {
 			return false
 		}
-		// One that is starting may have forgotten, unless it is the third that is out.
+		// One that is starting may have forgotten, unless it is the third that is out. That does no harm where a
+		// start from one peer first refreshes the inventory, as it does to read the pardons.
 		serving, thirdIsOut := true, false
 		for _, node := range holders {
 			if node == holders[third] {
@@ -59,7 +61,7 @@ func outlastsALoss(c *inventory.Cluster, revision uint64, replies map[string]pro
 			}
 			serving, thirdIsOut = serving && (st.Serving || !doubtful), thirdIsOut || st.Serving && len(st.Out) > 0
 		}
-		return !serving && !thirdIsOut && s.Former == ""
+		return !serving && !thirdIsOut && !witnessed
 	})
 }
 

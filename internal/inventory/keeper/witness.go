@@ -35,7 +35,7 @@ func (k *Keeper) Pardons(ctx context.Context, shard int) ([inventory.Replicas]in
 			return [inventory.Replicas]inventory.Pardon{}, err
 		}
 		if k.Current().Cluster == asked { // if seats have moved, those were not the ones to ask
-			return s.Shards[shard].Pardons, nil
+			return s.Shards[shard].Pardons, k.save(ctx) // barriers show only what is durable
 		}
 	}
 }

@@ -188,3 +188,13 @@ func TestAFormerVoterDropsItsLog(t *testing.T) {
 	c.commit(reign, "one")
 	c.awaitMetrics("one")
 }
+
+func TestUnfinishedSnapshotsAreRemoved(t *testing.T) {
+	dir := t.TempDir()
+	unfinished := filepath.Join(dir, "snapshots", "2-9-1.tmp")
+	check(t, os.MkdirAll(unfinished, 0o700))
+	check(t, mustOpen(t, dir).log.Close())
+	if _, err := os.Stat(unfinished); err == nil {
+		t.Error("it is still there")
+	}
+}

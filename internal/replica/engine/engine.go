@@ -44,6 +44,8 @@ type Config struct {
 	Healthy func(node string) bool
 	// Quicker, if set, hints that one node answers sooner than another.
 	Quicker func(node, other string) bool
+	// Gone, if set, hints that nothing listens at a node's address.
+	Gone func(node string) bool
 	// Busy, if set, hints that the cores have queries in hand for a whole tick, so that none idles if others wait.
 	Busy func() bool
 	// Revision returns the durable revision of the node's inventory.
@@ -109,6 +111,7 @@ type Engine struct {
 	headBytes            atomic.Int64
 	clock, horizon       atomic.Int64 // Unix milliseconds
 	copyBudget, copying  atomic.Int64
+	replies              sync.Map // node → lastReply
 
 	mu         sync.Mutex
 	placements []protocol.Placement

@@ -36,6 +36,7 @@ type pull struct {
 	request   pullItem
 	state     pullState
 	sent      int
+	asked     int64 // the engine's tick at which the request was first sent
 	tries     int
 	wantsSlot bool // it fetches whole files
 	hasSlot   bool
@@ -116,7 +117,9 @@ func (r *replica) ask(p *pull) {
 		}
 	}
 	p.state, p.sent = pullAsked, r.now
-	p.tries++
+	if p.tries++; p.tries == 1 {
+		p.asked = e.now.Load()
+	}
 	e.send(p.node, true, r.shard, itemPullRequest, p.request.append)
 }
 
@@ -150,7 +153,7 @@ func (r *replica) tickPulls() {
 			r.endPull(p, errPull)
 		case p.state == pullHeld:
 			r.ask(p)
-		case r.now-p.sent < r.engine.cfg.Silence:
+		case r.now-p.sent < r.engine.cfg.Silence || r.engine.isQueued(p):
 		case p.tries < pullTries:
 			r.ask(p)
 		default:
@@ -174,6 +177,7 @@ func (r *replica) deliverPull(from string, kind int, item pullItem) {
 		case kind == itemPullRefusal:
 			r.endPull(r.pulls[i], errPull)
 		default:
+			e.noteReply(r.pulls[i])
 			e.copyBudget.Add(-int64(len(item.data)))
 			e.Counters.PulledBytes.Add(int64(len(item.data)))
 			r.step(r.pulls[i], append([]byte{}, item.data...))

@@ -61,7 +61,7 @@ func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 	r.mail.engine = e
 	r.core = protocol.New(protocol.Config{
 		Node: e.cfg.Name, Founding: e.cfg.Founding, TrustDisk: trusted, Timing: e.cfg.Timing, Limits: e.cfg.Limits,
-		Store: st, Env: r, Quicker: e.cfg.Quicker, Random: e.cfg.Random, Logger: r.logger,
+		Store: st, Env: r, Quicker: e.cfg.Quicker, Gone: e.cfg.Gone, Random: e.cfg.Random, Logger: r.logger,
 	})
 	r.publish()
 	return r, nil

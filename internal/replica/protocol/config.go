@@ -94,6 +94,8 @@ type Config struct {
 	Env       Env
 	// Quicker, if set, hints that one node answers sooner than another. A barrier asks that one first.
 	Quicker func(node, other string) bool
-	Random  func() uint64
-	Logger  *slog.Logger
+	// Gone, if set, hints that nothing listens at a node's address.
+	Gone   func(node string) bool
+	Random func() uint64
+	Logger *slog.Logger
 }

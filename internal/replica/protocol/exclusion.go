@@ -26,8 +26,14 @@ func (r *Replica) holdsUp(p *peer) bool {
 // of them is about to stop.
 func (r *Replica) overdue(p *peer) bool {
 	o := r.other(p)
-	return r.unsoundFor(p) > r.cfg.Timing.FenceOut || r.isHastened(p) ||
+	return r.unsoundFor(p) > r.cfg.Timing.FenceOut || r.isHastened(p) || r.hasCrashed(p) ||
 		r.holdsUp(p) && (o.suspects || r.needsAnswer(o))
+}
+
+// hasCrashed tells whether a peer's process has ended without a word. Unlike a silent one, that is not about to carry
+// on, and it needs both survivors to start again whether or not it is fenced out.
+func (r *Replica) hasCrashed(p *peer) bool {
+	return r.cfg.Gone != nil && !p.leaving && r.unsoundFor(p) > r.cfg.Timing.Silence/2 && r.cfg.Gone(p.Node)
 }
 
 // needsAnswer tells whether something cannot go on until the third seat answers or is excluded: a
@@ -66,7 +72,7 @@ func (r *Replica) onStatus(p *peer, m *Message) {
 	if known := r.state.known[dead.seat]; r.out(m.third).less(known) && !known.isOut() {
 		return // the consent is about an earlier life, and the sender may have dropped it since
 	}
-	unsound := !r.hears(dead) || r.unsoundFor(dead) > r.cfg.Timing.FenceOut || r.isHastened(dead)
+	unsound := !r.hears(dead) || r.unsoundFor(dead) > r.cfg.Timing.FenceOut || r.isHastened(dead) || r.hasCrashed(dead)
 	if unsound || r.holdsUp(dead) && r.needsAnswer(p) || m.third.isOut() && own.less(m.third) {
 		r.record(dead, r.out(own).max(r.out(m.third)))
 	}
@@ -92,7 +98,9 @@ func (r *Replica) tickExclusion() {
 		r.tickSponsor(dead)
 		out := r.state.known[dead.seat].isOut()
 		if r.state.suspect < 0 && (out || r.overdue(dead) && r.canVote(p) && !r.stalled()) {
-			r.suspect(dead.seat)
+			if r.suspect(dead.seat); r.hasCrashed(dead) {
+				r.earlyUntil = r.now + r.cfg.Timing.FenceOut - r.unsoundFor(dead)
+			}
 		}
 		c := &r.suspicion
 		if r.state.suspect != dead.seat || !c.durable {

@@ -9,7 +9,7 @@ package protocol
 
 // leaving is the progress of a replica that has been told to stop.
 type leaving struct {
-	hastens bool // nobody was excluded when it was told
+	hastens bool // nobody was excluded when it was told, or only for a recent crash
 }
 
 // resignation belongs to one life.
@@ -17,7 +17,7 @@ type resignation struct{ begun, durable bool }
 
 // PrepareToStop has the replica leave its shard so that it can restart. MayStop says when it has.
 func (r *Replica) PrepareToStop() {
-	r.leaving = &leaving{hastens: r.state.excluded < 0}
+	r.leaving = &leaving{hastens: r.state.excluded < 0 || r.now < r.earlyUntil}
 	r.sendStatus()
 }
 

@@ -67,6 +67,7 @@ type Replica struct {
 	handover            *handover
 	pardoning           inquiry
 	leaving             *leaving
+	earlyUntil          int // the tick until which a crashed peer would not have been fenced out for its silence
 	resignation         resignation
 	flushing, salvaging bool
 	unsalvaged          *unsalvaged

@@ -77,6 +77,7 @@ func (n *node) start() {
 		Name:    n.name, FS: n.fs, Dir: "data", Founding: n.founding, TrustDisk: n.trust, Tuning: n.tuning,
 		Go: n.spawn, Witness: n, Random: n.Uint64, Logger: slog.New(listener{node: n}),
 		Revision: func() uint64 { return uint64(n.revision) },
+		Gone:     func(name string) bool { return n.seesCrashes && n.node(name).engine == nil },
 		Busy:     func() bool { return n.now/tick%8 < 4 },
 		Send: func(to string, _ bool, frame []byte) {
 			if !n.dark {

@@ -38,3 +38,27 @@ func TestAFullDiskStartsWithRecordsOfAShardThatHasMoved(t *testing.T) {
 		}
 	})
 }
+
+func TestCrashSoonAfterAPeersCrash(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.seesCrashes = true
+		a.save(10)
+		c.kill()
+		w.pass(3 * w.tuning.Silence)
+		a.restart(false)
+		w.mustServe()
+		b.mustAnswer()
+	})
+}
+
+func TestCrashedPeerReturnsBesideOneThatStoppedJustAfter(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.seesCrashes = true
+		c.kill()
+		w.awaitAlone(a, b)
+		a.save(10)
+		b.mustStop()
+		c.start()
+		w.mustServe()
+	})
+}

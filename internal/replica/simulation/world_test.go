@@ -17,6 +17,7 @@ const tick = 1000
 
 // world is a cluster, its network and its clock.
 type world struct {
+	seesCrashes bool // nodes can tell a process that has ended from one that is silent
 	*rand.Rand
 	now    int
 	events agenda
