@@ -33,11 +33,11 @@ func (f Figures) settled() Figures {
 	return f
 }
 
-// Roughen appends some stretches, with each stored level that has slack as a Rough one.
+// Roughen appends some stretches, with each stored level that may cancel or overflow as a Rough one.
 func Roughen(dst, stretches []Stretch, period int64) []Stretch {
 	for _, st := range stretches {
 		for i := 0; i < len(st.Values); i++ {
-			if slackOf(st.Values[i]) == 0 {
+			if v := st.Values[i]; !IsHuge(v, v) {
 				continue
 			}
 			at := st.From + int64(i)*period
@@ -47,7 +47,7 @@ func Roughen(dst, stretches []Stretch, period int64) []Stretch {
 			dst = append(dst, Stretch{Span: Span{at, at + period}, Value: st.Values[i]}.rough())
 			st.From, st.Values, i = at+period, st.Values[i+1:], -1
 		}
-		if st.Held && !st.Doubtful && slackOf(st.Value) != 0 {
+		if st.Held && !st.Doubtful && IsHuge(st.Value, st.Value) {
 			st = st.rough()
 		}
 		if !st.Empty() {

@@ -77,6 +77,8 @@ type LevelRow struct {
 	Grid
 	LevelReduction
 	Cells []LevelCell
+	// Large, unless it is nil, has the part of each cell's sums that may overflow, times [Shrink].
+	Large []Figures
 }
 
 // timeUnit returns the weight of a millisecond in a bucket of some width. It is a power of two, so it
@@ -166,6 +168,9 @@ func (r *LevelRow) AddStretch(s *LevelSource, st *Stretch, n int64) {
 		case !additive || weight == 0:
 		case st.Values != nil && r.Across == AcrossSum:
 			c.AddExact(float64(n) * r.weigh(st, s.Period, in))
+		case st.Rough && math.Abs(value) >= huge:
+			lower, upper := st.Bounds(limits)
+			r.AddLarge(i, Figures{value * Shrink * weight, lower * Shrink * weight, upper * Shrink * weight})
 		case !st.Doubtful:
 			c.AddExact(weight * value)
 		default:
@@ -175,6 +180,23 @@ func (r *LevelRow) AddStretch(s *LevelSource, st *Stretch, n int64) {
 			}
 		}
 	}
+}
+
+// AddLarge adds to the Large part of cell i.
+func (r *LevelRow) AddLarge(i int, f Figures) {
+	if r.Large == nil {
+		r.Large = make([]Figures, len(r.Cells))
+	}
+	sum := &r.Large[i]
+	sum.Observed, sum.Lower, sum.Upper = sum.Observed+f.Observed, sum.Lower+f.Lower, sum.Upper+f.Upper
+}
+
+// MergeLarge moves the Large parts into the cells.
+func (r *LevelRow) MergeLarge() {
+	for i, f := range r.Large {
+		r.Cells[i].Add(&LevelCell{Figures: Figures{f.Observed / Shrink, f.Lower / Shrink, f.Upper / Shrink}})
+	}
+	r.Large = nil
 }
 
 // weigh returns the share in a bucket of the stored readings that stand for some of its time.
@@ -198,6 +220,7 @@ func (r *LevelRow) weigh(st *Stretch, period int64, in Span) (sum float64) {
 // Finish turns the cells of a whole group into its result. Start is the earliest of its sources: time
 // before that has no level. If the question is not additive, reduce gives the figures for a span.
 func (r *LevelRow) Finish(start int64, reduce func(Span) Figures) {
+	r.MergeLarge()
 	for i := range r.Cells {
 		c, span := &r.Cells[i], r.Bucket(i).Intersect(Span{start, Forever})
 		switch {

@@ -30,6 +30,7 @@ type testCluster struct {
 	nodes  []*testNode
 	stores []*store.Shard
 	cache  *cache.Cache // of the stores
+	log    lockedBuffer // of the services
 
 	mu        sync.Mutex
 	revisions []*inventory.Snapshot
@@ -61,7 +62,8 @@ func newClusterOn(t testing.TB, nodes int, fs vfs.FS, dir string, files *cache.C
 		n := &testNode{cluster: c, name: fmt.Sprint("n", i)}
 		logger := slog.New(slog.DiscardHandler)
 		transport := peer.New(peer.Config{Name: n.name, Listener: listener, Logger: logger})
-		n.Service = New(Config{Transport: transport, Inventory: n, Cores: runtime.GOMAXPROCS(0), Logger: logger})
+		n.Service = New(Config{Transport: transport, Inventory: n, Cores: runtime.GOMAXPROCS(0),
+			Logger: slog.New(slog.NewTextHandler(&c.log, nil))})
 		n.stop() // tests warm the summaries themselves
 		t.Cleanup(func() {
 			transport.Close()

@@ -63,7 +63,7 @@ func TestBoundsContainASumThatCancelsOrOverflows(t *testing.T) {
 		s, truth := a.Series[0], truths[kind]*share
 		rounding := 1e-9 * math.Abs(truth)
 		if !a.Complete || !(s.Lower[0] <= truth+rounding && truth-rounding <= s.Upper[0]) ||
-			kind == "d" && s.Lower[0] != s.Upper[0] || math.IsInf(s.Observed[0], 0) && q.Then != "last" && q.Then != "avg" {
+			kind == "d" && s.Lower[0] != s.Upper[0] || math.IsInf(s.Observed[0], 0) {
 			t.Errorf("%+v: got %v within %v to %v, want %v", q, s.Observed, s.Lower, s.Upper, truth)
 		}
 	}

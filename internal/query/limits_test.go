@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -105,9 +104,7 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 func TestAPanicInATaskCostsOnlyItsQuestion(t *testing.T) {
 	c := newCluster(t, 3)
 	c.relabelled(200, 1, func(int) int64 { return 1 })
-	var log lockedBuffer
 	for _, n := range c.nodes {
-		*n.Logger = *slog.New(slog.NewTextHandler(&log, nil))
 		n.Serve(func(ctx context.Context, shards []int) []View {
 			views := n.runBarrier(ctx, shards)
 			for i := range views {
@@ -127,9 +124,9 @@ func TestAPanicInATaskCostsOnlyItsQuestion(t *testing.T) {
 		n.Serve(n.runBarrier)
 	}
 	c.expectTwin(small)
-	log.Lock()
-	defer log.Unlock()
-	if text := log.String(); !strings.Contains(text, "level=ERROR") || !strings.Contains(text, "panickingShard") {
+	c.log.Lock()
+	defer c.log.Unlock()
+	if text := c.log.String(); !strings.Contains(text, "level=ERROR") || !strings.Contains(text, "panickingShard") {
 		t.Errorf("the log lacks an error with the stack:\n%s", text)
 	}
 }

@@ -11,15 +11,14 @@
 - Each such term widens its sum's bounds by 2^-40 of itself. A complete cell's figures are made equal again if that is within 1e-9
   of the result, so only a sum that has cancelled shows it. An expression gets those bounds too.
 - One source's sum over time is taken exactly, from its readings, if it has overflowed or may cancel.
-- Sums across sources are scaled down near overflow, as averages were.
+- Sums across sources are scaled down near overflow, as averages were. A level that adds up keeps its huge terms apart, scaled down.
 
-A cell between nodes has its slack only once the second set of features is on. Levels need no new field.
+A cell between nodes has its slack, and a level those terms, only once the second set of features is on.
 
 I first thought of widening by each source's stored extremes, which needs no slow path. One sentinel of -1e308 would then have
 widened every cell of its group for good.
 
-**What is left.** Terms above -2^40 still cancel unseen, by up to about 1e-4 for each. `then=avg`, `integral` and `last` of a sum that
-overflows on the way have an infinite `observed`, between infinite bounds. Sums that an expression takes itself are plain.
+**What is left.** Terms above -2^40 still cancel unseen, by up to about 1e-4 for each. Sums that an expression takes itself are plain.
 
 **Test.** `TestBoundsContainASumThatCancelsOrOverflows` got 0 to 0 for 1 without the fix. The stand-in archive of
 `TestStretchesChangeNoResultAndKeepOnlyItsMemory` gained the bounds that a real answer has.

@@ -53,7 +53,7 @@ func (w *Walked) add(c *curve) (grown int64) {
 func (s *Share) Reset(grid model.Grid, r model.LevelReduction, walked *Walked) {
 	s.Forget()
 	s.Grid, s.LevelReduction, s.Cells = grid, r, zeroed(s.Cells, grid.Buckets)
-	s.Start, s.Walked, s.reduced = model.Forever, walked, false
+	s.Start, s.Walked, s.reduced, s.Large = model.Forever, walked, false, nil
 }
 
 // Forget lets go of the tracks, so that a share that waits to be used again holds only its own memory.
@@ -67,6 +67,9 @@ func (s *Share) Add(o *Share) {
 	for i := range s.Cells {
 		s.Cells[i].Add(&o.Cells[i])
 	}
+	for i, f := range o.Large {
+		s.AddLarge(i, f)
+	}
 	s.Start, s.tracks = min(s.Start, o.Start), append(s.tracks, o.tracks...)
 }
 
@@ -77,7 +80,7 @@ func (s *Share) allTracks() []Track {
 	return append(slices.Clip(s.tracks), &s.Walked.curves)
 }
 
-// Append appends the share for another node: its start, its cells, and, if the question is not
+// Append appends the share for another node: its start, its cells, any large parts of those, and, if the question is not
 // additive, its level. It stops early once b has over limit bytes.
 func (s *Share) Append(b []byte, m *Merger, limit int64) []byte {
 	b = binary.AppendUvarint(b, uint64(s.Start))
@@ -95,6 +98,11 @@ func (s *Share) Append(b []byte, m *Merger, limit int64) []byte {
 			if additive {
 				b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f))
 			}
+		}
+	}
+	for _, large := range s.Large {
+		for _, f := range [...]float64{large.Observed, large.Lower, large.Upper} {
+			b = binary.LittleEndian.AppendUint64(b, math.Float64bits(f))
 		}
 	}
 	m.reset(s)
@@ -118,6 +126,9 @@ func (s *Share) Receive(data []byte) error {
 			c.Observed, c.Lower, c.Upper = figure(), figure(), figure()
 		}
 		s.Cells[i].Add(&c)
+	}
+	for i, large := 0, additive && len(r.B) > 0; large && i < len(s.Cells); i++ {
+		s.AddLarge(i, model.Figures{Observed: figure(), Lower: figure(), Upper: figure()})
 	}
 	if !additive {
 		s.tracks = append(s.tracks, receive(&r, s.Span))

@@ -243,6 +243,9 @@ func (s *scan) deliverShare(w *worker, g *group, first int, share *level.Share) 
 	}
 	defer func() { s.Memory.Shrink(st.walked.Release()) }()
 	if !g.whole || share.Buckets < s.Buckets {
+		if s.Inventory.Features < inventory.CheckedFeatures {
+			share.MergeLarge()
+		}
 		room := s.MaxBytes - s.bytes.Load()
 		w.out = subanswer.AppendShare(w.out, g.member.ID, first, func(b []byte) []byte {
 			return share.Append(b, &w.levels.merger, room)
