@@ -23,3 +23,6 @@ a bad sector.
 **Notes:** Quick retries were not tried, since they only move the limit. The cost: a bad sector is mended after one to three
 minutes instead of at once, and its file stays until its day expires. One in the manifest or in a file's index, met at a start,
 keeps the node's replicas closed until the operator moves that file away; `/v1/ready` says so.
+
+The seeded test of whole nodes never failed a read. It has the fault `read` for that. With it, 24 seeds of four episodes passed,
+and one of four failed with the fix taken out.

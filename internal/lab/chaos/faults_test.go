@@ -70,6 +70,7 @@ func (w *world) episode() bool {
 		}
 		w.afterBurst = nil
 		w.meddle()
+		w.failReads()
 	}
 	if time.Sleep(w.between(500*time.Millisecond, 4*time.Second)); w.random.IntN(12) == 0 {
 		time.Sleep(w.between(5*time.Second, time.Minute)) // for nodes to be fenced out and replaced

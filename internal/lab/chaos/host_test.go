@@ -46,6 +46,8 @@ type life struct {
 	crashIn atomic.Int64
 	// syncsFail makes every sync fail.
 	syncsFail atomic.Bool
+	// readsFail makes every read of a day file fail.
+	readsFail atomic.Bool
 }
 
 // image is a copy of a data folder. Raft's libraries need real files, so it has two halves.
@@ -96,7 +98,10 @@ func (h *host) start() {
 	}()
 }
 
-func (l *life) beforeOperation(op memfs.Op, _ string) error {
+func (l *life) beforeOperation(op memfs.Op, name string) error {
+	if op == memfs.OpRead && l.readsFail.Load() && filepath.Ext(name) == ".part" {
+		return syscall.EIO
+	}
 	if op != memfs.OpRead && l.crashIn.Add(-1) == 0 {
 		l.crash()
 	}

@@ -42,6 +42,7 @@ type world struct {
 	hosts          []*host
 	admin          *client.Client
 	operator       operator
+	readRandom     *rand.Rand
 	log            logbook
 	record         bytes.Buffer
 
@@ -71,7 +72,8 @@ func newWorld(seed uint64, folder string) *world {
 	return &world{
 		random: rand.New(rand.NewPCG(seed, 1)), detail: rand.New(rand.NewPCG(seed, 2)), folder: folder,
 		retention: retention, out: map[string]bool{},
-		operator: operator{random: rand.New(rand.NewPCG(seed, 3)), void: map[string]string{}, seen: map[string]bool{}},
+		readRandom: rand.New(rand.NewPCG(seed, 4)),
+		operator:   operator{random: rand.New(rand.NewPCG(seed, 3)), void: map[string]string{}, seen: map[string]bool{}},
 	}
 }
 
