@@ -48,6 +48,9 @@ type Machine struct {
 	Start *int64 `json:"start,omitempty"`
 	// End retires the machine. It can be set once in each term.
 	End *int64 `json:"end,omitempty"`
+	// Feeder is what the machine's agent last said of itself, by which another agent tells whether it runs elsewhere.
+	// The archive only keeps it. It carries over into a new term.
+	Feeder string `json:"feeder,omitempty"`
 	// Streams holds the machine's sources by metric.
 	Streams map[string]Stream `json:"streams,omitempty"`
 	// Retracted holds, by metric, spans in which what was written turned out to be false. Their readings

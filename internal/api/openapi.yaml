@@ -647,6 +647,7 @@ components:
           type: object
           description: By metric, the spans whose facts turned out to be false. They count as tails.
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
+        feeder: {type: string, maxLength: 64, description: "What the machine's agent last said of itself. The archive only keeps it."}
         given_up:
           type: object
           description: By metric, the spans from which the producer has nothing more to send.

@@ -110,10 +110,13 @@ func (a *admitting) declare(ctx context.Context, archive *client.Client, entries
 }
 
 // admissions returns the entries that take in the readings which wait. A stream gets a history back to
-// those before its start, and a term moves back to those between it and the one before.
-func admissions(machines []client.Machine) (admitted []client.Machine) {
+// those before its start, an earlier term gets a stream that it lacks for those of its time, and a term moves back to
+// those between it and the one before.
+func admissions(machines []client.Machine) []client.Machine {
+	admitted := make([]client.Machine, len(machines))
 	for i, m := range machines {
-		entry := client.Machine{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{}}
+		entry := &admitted[i]
+		*entry = client.Machine{Name: m.Name, Term: m.Term, Streams: map[string]client.Stream{}}
 		first := i == 0 || machines[i-1].Name != m.Name
 		for metric, stream := range m.Streams {
 			if end := cmp.Or(stream.End, m.End); stream.Waiting == nil || end != nil && *end <= *stream.Waiting {
@@ -123,15 +126,22 @@ func admissions(machines []client.Machine) (admitted []client.Machine) {
 			if entry.Streams[metric] = (client.Stream{}); early {
 				entry.Streams[metric] = client.Stream{History: stream.Waiting}
 			}
-			if m.Since != nil && (first || !early) && *stream.Waiting < *cmp.Or(entry.Since, m.Since) {
-				entry.Since = stream.Waiting
+			from := *stream.Waiting
+			for k := i - 1; k >= 0 && machines[k].Name == m.Name && *cmp.Or(machines[k].End, &from) > *stream.Waiting; k-- {
+				if _, has := machines[k].Streams[metric]; has {
+					break
+				}
+				admitted[k].Streams[metric] = client.Stream{
+					Period: stream.Period, Hold: stream.Hold, Interval: stream.Interval, Min: stream.Min, Max: stream.Max,
+				}
+				from = max(from, *machines[k].End)
+			}
+			if m.Since != nil && (first || !early || from != *stream.Waiting) && from < *cmp.Or(entry.Since, m.Since) {
+				entry.Since = &from
 			}
 		}
-		if len(entry.Streams) > 0 {
-			admitted = append(admitted, entry)
-		}
 	}
-	return admitted
+	return slices.DeleteFunc(admitted, func(entry client.Machine) bool { return len(entry.Streams) == 0 })
 }
 
 // admitLost admits the machines that were declared again before a restore, and that its backup does not

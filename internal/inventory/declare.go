@@ -33,6 +33,9 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 		return nil, err
 	}
 	m := e.edit(at)
+	if in.Feeder != "" && d.base.Features >= CheckedFeatures { // until then, agents stay in doubt about their rivals
+		m.Feeder = in.Feeder
+	}
 	for _, metric := range slices.Sorted(maps.Keys(in.Streams)) {
 		if err := e.declareStream(at, metric, isNew); err != nil {
 			return nil, aboutStream(err, in.Name, metric)
@@ -63,7 +66,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	}
 	for i, before := range old {
 		i += prepended
-		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since &&
+		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since && m.Feeder == before.Feeder &&
 			slices.Equal(m.Streams, before.Streams) {
 			e.terms[i] = before
 		}
@@ -236,10 +239,13 @@ func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
 // start, so that its producer's numbers may carry on.
 func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *wire.Error {
 	m, period := e.edit(at), int64(in.Period)
+	// An ended term takes only a stream whose readings of that time wait in a later one.
+	later, waits := e.sourceAfter(at, metric)
+	admitted := e.backdate && m.End != NoEnd && waits && later.Waits() && later.Start < m.End
 	switch {
 	case period == 0:
 		return wire.Invalidf(`a new stream needs a period, such as "30s"`)
-	case m.End != NoEnd:
+	case m.End != NoEnd && !admitted:
 		return conflictf("term %d has ended and takes no new streams; add it to the latest term, or begin a new one", m.Term())
 	case len(m.Streams) == maxStreams:
 		return wire.Invalidf("a machine may have %d streams in a term; begin a new term, which leaves the ended "+
@@ -278,6 +284,12 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 		return backdatedf("it would return at the beginning of term %d, in the past; begin a new term, or %s", m.Term(), askToBackdate)
 	default:
 		return backdatedf(`its first slot begins at %s, in the past, which would falsify answers already given; leave start out, or have an administrator send "backdate": true`, spell(s.Start))
+	}
+	if admitted {
+		s.Carried = s.Carried || resumed && !before.Ended
+		if err := e.handOn(at, &s); err != nil {
+			return err
+		}
 	}
 	m.Streams = append(m.Streams, s)
 	e.handOver(at, &s)

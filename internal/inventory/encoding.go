@@ -82,6 +82,7 @@ type packedMachine struct {
 	TermsBefore           int
 	Since, HoldsCut       int64
 	Site, Labels, Streams uint32 // indexes into packedMachines
+	Feeder                string
 }
 
 // Encode returns the record of a change.
@@ -152,6 +153,7 @@ func pack(machines []*Machine) packedMachines {
 	for i, m := range machines {
 		out := packedMachine{Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End}
 		out.TermsBefore, out.Since, out.HoldsCut, out.Identities = m.TermsBefore, m.Since, m.HoldsCut, m.Identities
+		out.Feeder = m.Feeder
 		key = append(key[:0], m.Site...)
 		out.Site = intern(&p.Sites, sites, key, m.Site)
 		key = key[:0]
@@ -195,7 +197,7 @@ func (p *packedMachines) unpack() ([]*Machine, error) {
 		machines = append(machines, &Machine{
 			ID: m.ID, Slice: m.Slice, Shard: m.Shard, Name: m.Name, Start: m.Start, End: m.End,
 			Site: p.Sites[m.Site], Labels: p.Labels[m.Labels], Streams: p.Streams[m.Streams],
-			TermsBefore: m.TermsBefore, Since: m.Since, HoldsCut: m.HoldsCut, Identities: m.Identities,
+			TermsBefore: m.TermsBefore, Since: m.Since, HoldsCut: m.HoldsCut, Feeder: m.Feeder, Identities: m.Identities,
 		})
 	}
 	return machines, nil

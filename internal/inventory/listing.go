@@ -21,7 +21,7 @@ func (s *Snapshot) Listing(matchers Matchers) *wire.Listing {
 // Describe returns a machine in the shape in which it is declared.
 func (s *Snapshot) Describe(m *Machine) wire.Machine {
 	out := wire.Machine{
-		Name: m.Name, Term: m.Term(), Site: m.Site, Start: new(m.Start),
+		Name: m.Name, Term: m.Term(), Site: m.Site, Start: new(m.Start), Feeder: m.Feeder,
 		Labels:  make(map[string]string, len(m.Labels)),
 		Streams: make(map[string]wire.Stream, len(m.Streams)),
 	}

@@ -33,6 +33,8 @@ type Machine struct {
 	HoldsCut    int64 // when a hold last got shorter, under a producer that may not know; mostly 0
 
 	Identities string // see [Snapshot.Identities]; separated by spaces, and mostly empty
+
+	Feeder string // see [wire.Machine.Feeder]
 }
 
 // Term returns the term's number, from 1.

@@ -91,7 +91,7 @@ func (e *entry) beginTerm() error {
 	}
 	m := &Machine{
 		Name: in.Name, Site: cmp.Or(in.Site, last.Site), Labels: last.Labels,
-		Start: last.Start, End: NoEnd, TermsBefore: last.Term(), Identities: last.Identities,
+		Start: last.Start, End: NoEnd, TermsBefore: last.Term(), Feeder: last.Feeder, Identities: last.Identities,
 	}
 	if in.Labels != nil {
 		m.Labels = sortedLabels(in.Labels)
@@ -179,18 +179,28 @@ func (e *entry) joinLater() error {
 		if _, carried := e.terms[1].Source(s.Metric); !carried {
 			s.Ended = true
 		}
-		if later, ok := e.sourceAfter(0, s.Metric); ok {
-			if s.Resumes = later.Machine.Seam(later.Period); s.End > max(s.Resumes, s.Start) {
-				return conflictf("machine %q, stream %q: a slot would lie in terms %d and %d; give an earlier end",
-					m.Name, e.metricName(s.Metric), m.Term(), later.Machine.Term())
-			}
-			at, _ := termIndex(e.terms, later.Machine.Term())
-			later, _ = e.edit(at).Source(s.Metric)
-			if later.Carried = !s.Ended; later.Stranded != 0 { // what waits in this term's time is no longer stranded
-				later.Machine.strand(later.Stream, max(later.Stranded, model.Ceil(s.End, later.Period)))
-				s.Resumes = min(s.Resumes, later.Start)
-			}
+		if err := e.handOn(0, s); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// handOn gives a stream that has been added to an ended term, with some index, over to the next term that has it.
+func (e *entry) handOn(at int, s *Stream) *wire.Error {
+	later, ok := e.sourceAfter(at, s.Metric)
+	if !ok {
+		return nil
+	}
+	if s.Resumes = later.Machine.Seam(later.Period); s.End > max(s.Resumes, s.Start) {
+		return conflictf("machine %q, stream %q: a slot would lie in terms %d and %d; give an earlier end",
+			later.Machine.Name, e.metricName(s.Metric), e.terms[at].Term(), later.Machine.Term())
+	}
+	at, _ = termIndex(e.terms, later.Machine.Term())
+	later, _ = e.edit(at).Source(s.Metric)
+	if later.Carried = !s.Ended; later.Stranded != 0 { // what waits in this term's time is no longer stranded
+		later.Machine.strand(later.Stream, max(later.Stranded, model.Ceil(s.End, later.Period)))
+		s.Resumes = min(s.Resumes, later.Start)
 	}
 	return nil
 }

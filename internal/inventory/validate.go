@@ -47,12 +47,16 @@ func Validate(d *wire.Declaration) error {
 	return validateRestored(d)
 }
 
+// maxFeederBytes keeps a feeder within what [Machine.size] counts for a term.
+const maxFeederBytes = 64
+
 func validateMachine(m *wire.Machine) error {
 	if len(m.Labels) > maxLabels {
 		return fmt.Errorf("it has %d labels, limit %d; drop some", len(m.Labels), maxLabels)
 	}
 	if err := firstError(
 		wire.CheckText("site", m.Site, wire.MaxNameBytes),
+		wire.CheckText("feeder", m.Feeder, maxFeederBytes),
 		checkTime("start", m.Start),
 		checkTime("end", m.End),
 	); err != nil {

@@ -71,6 +71,8 @@ func (e *entry) declareStranded(at int, s *Stream, waiting int64) {
 }
 
 func (m *Machine) strand(s *Stream, from int64) {
-	s.Stranded = from
+	if s.Stranded = from; from >= m.Seam(s.Period) {
+		s.Stranded = 0
+	}
 	m.setOrigin(s, s.Origin())
 }

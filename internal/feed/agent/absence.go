@@ -68,6 +68,10 @@ type memo struct {
 	ShutDown bool `json:"shut_down,omitempty"`
 	// Jump describes the last forward step of the wall clock since the kernel started.
 	Jump jump `json:"jump,omitzero"`
+	// OffUntil is the start of this kernel, if a pause was claimed up to there.
+	OffUntil int64 `json:"off_until,omitempty"`
+	// Disowned says that the clock has stepped back since, and what it stamped ahead is retracted.
+	Disowned bool `json:"disowned,omitempty"`
 }
 
 // jump is how things stood before the wall clock stepped forward.
@@ -101,30 +105,59 @@ func (a *Agent) resume(tx *spool.Tx, source *spool.Source, t int64, now Moment) 
 	tx.Turn(source, t)
 	next := memo{Moment: now}
 	if last.sameBoot(now) {
-		next.Jump = last.Jump
+		next.Jump, next.OffUntil = last.Jump, last.OffUntil
 		if now.bootTime()-last.bootTime() > period {
 			next.Jump = jump{last.bootTime(), source.Next, source.Tick(t)}
 		}
 	}
+	archive, asked := tx.ArchiveTime()
+	isRight := asked && distance(archive, now.Wall) <= period/2
 	if t < source.Next {
 		// A clock that is set back to where it was before a jump shows that the jump was the mistake.
 		// Any other step back may be the mistake itself: the spool asks the archive about those.
 		if next.Jump == (jump{}) || t < next.Jump.Next || distance(now.bootTime(), next.Jump.BootTime) > period {
+			if last.sameBoot(now) && last.bootTime()-now.bootTime() > period {
+				disown(tx, source, t, last, now, isRight)
+			}
 			return false
 		}
-		// The archive may have saved what was not too far ahead for it.
-		wrong := model.Span{From: next.Jump.To, To: min(source.Next, t+client.MaxAhead-2*int64(source.Period))}
-		if next.Jump.To != 0 && !wrong.Empty() {
-			tx.Retract(source, wrong)
-		}
+		retractAhead(tx, source, model.Span{From: next.Jump.To, To: source.Next}, t)
 		tx.Rewind(source, next.Jump.Next, t)
+		next.Jump = jump{}
+	}
+	if isRight { // and so was any jump that it took, which no later step back may undo
 		next.Jump = jump{}
 	}
 	if source.Broken || t-source.Next >= period && !a.explain(tx, source, t, last, now) {
 		tx.Restart(source, t)
 	}
+	if !last.sameBoot(now) && a.TrustShutdowns && last.ShutDown {
+		next.OffUntil = now.bootTime()
+	}
 	next.keep(source)
 	return true
+}
+
+// disown retracts what a clock that has stepped back to time t may have put in the wrong place: the end of the pause
+// before this boot and, if the archive shows that it is right now, the readings of times that have yet to come.
+func disown(tx *spool.Tx, source *spool.Source, t int64, last memo, now Moment, isRight bool) {
+	if last.OffUntil > now.bootTime() {
+		retractAhead(tx, source, model.Span{From: now.bootTime(), To: last.OffUntil}, t)
+		last.OffUntil = 0
+	}
+	if isRight && !last.Disowned {
+		retractAhead(tx, source, model.Span{From: t, To: source.Next}, t)
+		last.Disowned = true
+	}
+	last.keep(source)
+}
+
+// retractAhead retracts a span, as far as the archive may have taken it by time t.
+func retractAhead(tx *spool.Tx, source *spool.Source, wrong model.Span, t int64) {
+	wrong.To = min(wrong.To, t+client.MaxAhead-2*int64(source.Period))
+	if wrong.From != 0 && !wrong.Empty() {
+		tx.Retract(source, wrong)
+	}
 }
 
 // explain numbers the slots before t in which a reading was due and none was taken: as a gap where the

@@ -390,6 +390,33 @@ var stories = map[string]func(*machine){
 			return feedtest.Held(m.t, m.administrator(), m.t.Name(), "jobs", at, at+period).Missing > 0
 		})
 	},
+	"a clock that falls back to a wrong time drops no reading": func(m *machine) {
+		m.origin = model.Floor(time.Now().UnixMilli(), period) - 2*period
+		m.take(-20, "1")
+		m.Drained()
+		m.link.Down.Store(true)
+		m.setClock(20)
+		m.take(1, "2")
+		m.wall = time.Now().UnixMilli() // which shows that the step was right
+		m.agent.Tick(m.t.Context(), m.wall)
+		m.setClock(-20)
+		m.take(-17, "9")
+		m.link.Down.Store(false)
+		m.origin += period
+		m.expect("22")
+	},
+	"a pause up to a boot with a fast clock is retracted": func(m *machine) {
+		m.trust()
+		m.take(0, "12")
+		m.reboot(true, 8)
+		m.take(9, "9")
+		m.Drained()
+		m.setClock(-4)
+		m.take(6, "3")
+		waittest.Eventually(m.t, "the time since the true boot to be unknown", func() bool {
+			return feedtest.Held(m.t, m.administrator(), m.t.Name(), "jobs", m.origin+5*period, m.origin+6*period).Missing > 0
+		})
+	},
 	"a first start that is a year ahead": func(m *machine) {
 		m.link.Down.Store(true)
 		m.take(year, "99")

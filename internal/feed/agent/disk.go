@@ -65,23 +65,39 @@ func (d *disk) measure() (free, size float64, err error) {
 	defer d.measuring.Unlock()
 	var space unix.Statfs_t
 	failure := unix.Statfs(d.path, &space) // first, since it may set off an automount
-	if err := errors.Join(d.checkMount(), failure); err != nil {
+	mounts, err := os.ReadFile(d.mounts)
+	if err != nil {
+		return 0, 0, err
+	}
+	if err := errors.Join(d.checkMount(mounts), failure); err != nil {
 		return 0, 0, err
 	}
 	if space.Blocks == 0 {
 		return 0, 0, errors.New("its file system has no size")
 	}
+	if d.isReadOnly(mounts) {
+		space.Bavail = 0
+	}
 	// Bsize is only the preferred size of a transfer.
 	return float64(space.Bavail) * float64(space.Frsize), float64(space.Blocks) * float64(space.Frsize), nil
 }
 
-// checkMount fails if the path belongs on a file system that is not mounted.
-func (d *disk) checkMount() error {
-	mounted, err := column(d.mounts, 4)
-	if err != nil {
-		return err
+// isReadOnly tells whether the file system itself is. The flags of the mount would not do: a service's sandbox makes
+// all its mounts read-only.
+func (d *disk) isReadOnly(mounts []byte) (readOnly bool) {
+	points, options := column(mounts, 4), column(mounts, -1)
+	for i := range min(len(points), len(options)) {
+		if points[i] == d.mountPoint { // the last one lies on top
+			readOnly = strings.HasPrefix(options[i]+",", "ro,")
+		}
 	}
-	listed, _ := column(d.fstab, 1) // many systems have none
+	return readOnly
+}
+
+// checkMount fails if the path belongs on a file system that is not mounted.
+func (d *disk) checkMount(mounts []byte) error {
+	fstab, _ := os.ReadFile(d.fstab) // many systems have none
+	mounted, listed := column(mounts, 4), column(fstab, 1)
 	for i := range listed {
 		if holds(listed[i], d.path) { // any other may be on a server that is dead
 			listed[i] = resolve(listed[i])
@@ -135,16 +151,16 @@ func deepest(folders []string, path string) string {
 
 var octalEscape = regexp.MustCompile(`\\[0-3][0-7][0-7]`)
 
-// column returns the paths in one column of a table of mounts.
-func column(file string, index int) (paths []string, err error) {
-	table, err := os.ReadFile(file)
+// column returns one column of a table of mounts, as paths. The index -1 is that of the last.
+func column(table []byte, index int) (paths []string) {
 	for line := range strings.Lines(string(table)) {
-		if fields := strings.Fields(line); len(fields) > index && !strings.HasPrefix(fields[0], "#") {
-			paths = append(paths, filepath.Clean(octalEscape.ReplaceAllStringFunc(fields[index], func(escape string) string {
+		if fields := strings.Fields(line); len(fields) > max(index, 0) && !strings.HasPrefix(fields[0], "#") {
+			field := fields[(index+len(fields))%len(fields)]
+			paths = append(paths, filepath.Clean(octalEscape.ReplaceAllStringFunc(field, func(escape string) string {
 				code, _ := strconv.ParseUint(escape[1:], 8, 8) // the pattern allows only bytes
 				return string([]byte{byte(code)})
 			})))
 		}
 	}
-	return paths, err
+	return paths
 }

@@ -111,6 +111,19 @@ func TestADiskThatHangsDoesNotHoldUpTheStart(t *testing.T) {
 	defer d.measuring.Unlock()
 }
 
+func TestNothingIsFreeOnAFileSystemThatIsReadOnly(t *testing.T) {
+	dir := t.TempDir()
+	d := &disk{path: dir, memory: dir + "/memory", mounts: dir + "/mounts"}
+	for options, writable := range map[string]bool{"ro - ext4 /dev/sda1 rw": true, "rw - ext4 /dev/sda1 ro,errors=remount-ro": false} {
+		if err := os.WriteFile(d.mounts, []byte("1 0 8:1 / / "+options+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if free, _, err := d.measure(); err != nil || writable != (free > 0) {
+			t.Errorf("with %q, got %v, %v", options, free, err)
+		}
+	}
+}
+
 func TestDiskHasTheSizeThatDfShows(t *testing.T) {
 	dir := t.TempDir()
 	c, err := Disk(dir, dir+"/memory")
@@ -147,7 +160,7 @@ func TestOrphansAreReaped(t *testing.T) {
 }
 
 func TestGoldenMemo(t *testing.T) {
-	want := memo{Moment{1_800_000_000_000, "boot", 9000, 7000}, true, jump{1_700_000_000_000, 1_700_000_030_000, 0}}
+	want := memo{Moment{1_800_000_000_000, "boot", 9000, 7000}, true, jump{1_700_000_000_000, 1_700_000_030_000, 0}, 0, false}
 	var source spool.Source
 	want.keep(&source)
 	if source.Memo = goldentest.Compare(t, "memo", "1", source.Memo); !reflect.DeepEqual(recall(&source), want) {

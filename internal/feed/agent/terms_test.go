@@ -216,10 +216,19 @@ var termStories = map[string]func(*machine){
 		m.link.Down.Store(true)
 		m.config.Limit = 100
 		m.restart()
+		m.setClock(2) // so that the agent says nothing of the time before
 		m.take(4, "111111")
 		m.restart()
 		m.link.Down.Store(false)
 		if term := m.awaitTerm(2); *term.Since != m.origin+4*period {
+			m.t.Errorf("the term begins in slot %d", (*term.Since-m.origin)/period)
+		}
+	},
+	"one that was retired while its agent was frozen returns from its end": func(m *machine) {
+		m.Drained()
+		m.amend(client.Machine{End: new(m.origin + 2*period)})
+		m.take(5, "1")
+		if term := m.awaitTerm(2); *term.Since != m.origin+2*period {
 			m.t.Errorf("the term begins in slot %d", (*term.Since-m.origin)/period)
 		}
 	},

@@ -8,8 +8,8 @@ import (
 	"syscall"
 )
 
-// To the archive, a second agent on one machine looks like a clone of it, and both would be counted. Only
-// the kernel knows better. So each agent holds one of a few abstract sockets that are named after its
+// A second agent on one machine has the same boot id, unless its container makes one up, and would then pass
+// for a clone. So each agent holds one of a few abstract sockets that are named after its
 // machine. Unlike a lock file, those are the same for every user, and need no folder that all can write.
 
 const maxTwins = 8

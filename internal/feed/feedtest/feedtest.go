@@ -152,3 +152,38 @@ func Expect(t testing.TB, archive *client.Client, machine, metric string, from, 
 		t.Errorf("%s of %s:\n got %s\nwant %s\n%+v", metric, machine, picture, want, held.Report)
 	}
 }
+
+// AwaitTruth waits until the bounds on a machine's level hold its true value in each step from a time on, and until
+// no less than a share of those steps is complete. NaN in truth stands for a step of which nothing is demanded.
+func AwaitTruth(t testing.TB, archive *client.Client, machine, metric string, from, step int64, truth []float64, share float64) {
+	t.Helper()
+	q := client.Query{
+		Metric: metric, Match: client.MatchMachines(machine), From: from, To: from + step*int64(len(truth)), Step: client.Duration(step),
+	}
+	var fault string
+	defer func() {
+		if fault != "" {
+			t.Error(fault)
+		}
+	}()
+	waittest.Eventually(t, "bounds around the truth", func() bool {
+		a, err := archive.Query(t.Context(), q)
+		if fault = fmt.Sprint(err); err != nil || len(a.Series) == 0 {
+			return false
+		}
+		cells, complete := a.Series[0], 0
+		for i, value := range truth {
+			if lower, upper := float64(cells.Lower[i]), float64(cells.Upper[i]); value < lower-1e-9 || value > upper+1e-9 {
+				fault = fmt.Sprintf("step %d was %v, and has the bounds %v to %v", i, value, lower, upper)
+				return false
+			}
+			if cells.Missing[i] == 0 {
+				complete++
+			}
+		}
+		if fault = ""; float64(complete) < share*float64(len(truth)) {
+			fault = fmt.Sprintf("only %d steps of %d are complete", complete, len(truth))
+		}
+		return fault == ""
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
@@ -60,7 +61,7 @@ func unpack(w http.ResponseWriter, req *http.Request) (body []byte, decode decod
 			errors.New("send remote write 1.0 or 2.0, with Content-Type: application/x-protobuf and Content-Encoding: snappy")
 	}
 	tooLarge := fmt.Errorf("the request is over %d MiB: lower max_samples_per_send", maxBody>>20)
-	packed, err := io.ReadAll(http.MaxBytesReader(w, req.Body, maxBody))
+	packed, err := io.ReadAll(steady{http.MaxBytesReader(w, req.Body, maxBody), w, time.Now().Add(uploadLimit)})
 	if limit := (*http.MaxBytesError)(nil); errors.As(err, &limit) {
 		return nil, nil, http.StatusRequestEntityTooLarge, tooLarge
 	} else if err != nil {
@@ -73,6 +74,25 @@ func unpack(w http.ResponseWriter, req *http.Request) (body []byte, decode decod
 		return nil, nil, http.StatusBadRequest, fmt.Errorf("the body is not in Snappy's block format: %w", err)
 	}
 	return body, decode, 0, nil
+}
+
+const (
+	// A request holds one of few turns while it is read. It gets uploadLimit, and no stall beyond stallLimit.
+	uploadLimit = time.Minute
+	stallLimit  = 5 * time.Second
+)
+
+// steady reads the body of a request within those limits.
+type steady struct {
+	io.Reader
+	w        http.ResponseWriter
+	deadline time.Time
+}
+
+func (s steady) Read(p []byte) (int, error) {
+	// Without a connection there is no deadline to set, and no stall.
+	_ = http.NewResponseController(s.w).SetReadDeadline(time.Now().Add(min(stallLimit, time.Until(s.deadline))))
+	return s.Reader.Read(p)
 }
 
 // eachField visits the contents of a repeated field of a message.
@@ -119,6 +139,11 @@ func decodeV1(message []byte, visit func(*sent)) error {
 }
 
 func decodeV2(message []byte, visit func(*sent)) error {
+	if err := eachField(message, seriesField, func([]byte) error {
+		return errors.New("it is of version 1.0, so its Content-Type must not name the proto of version 2.0")
+	}); err != nil {
+		return err
+	}
 	var symbols []string
 	err := eachField(message, symbolField, func(content []byte) error {
 		if symbols = append(symbols, string(content)); len(symbols) > maxSymbols {

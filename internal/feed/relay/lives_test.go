@@ -151,6 +151,18 @@ var storiesOfLives = map[string]func(*site){
 		s.send(s.up(3, "0", label("job", "batch")))
 		s.awaitTail(s.t.Name(), 0)
 	},
+	"a target that was down before it came up is a hole, also in a backlog": func(s *site) {
+		s.send(s.series(3, "11", label("job", "node")), s.up(0, "00011", label("job", "node")))
+		s.awaitTail(s.t.Name(), 0)
+	},
+	"one that is down and has not named its machine is a hole in its site": func(s *site) {
+		unnamed := s.withUnnamed()
+		s.handler.MachineLabel = "host"
+		down := s.up(0, "0", label("job", "gpu"))
+		down.Labels[1].Value = "10.0.0.2:9400"
+		s.send(s.series(0, "1", label("job", "gpu"), label("host", s.t.Name())), s.up(0, "1", label("job", "gpu")), down)
+		s.awaitTail(unnamed, 0)
+	},
 	"a change of site leaves no backlog and no retraction behind": func(s *site) {
 		s.send(s.series(0, "11"))
 		s.Drained()

@@ -148,6 +148,11 @@ func (r *request) read(message []byte, decode decoder) error {
 
 // deliverReports gives what the sender says of its targets to the sources on which that bears.
 func (r *request) deliverReports(reports []report) {
+	for i := range reports {
+		if reports[i].machine == "" {
+			reports[i].machine = r.targets.machineOf(reports[i].target)
+		}
+	}
 	// Targets that are up go first, since they show what the others of their job would give.
 	slices.SortStableFunc(reports, func(a, b report) int { return cmp.Compare(one(b.up), one(a.up)) })
 	for _, report := range reports {
@@ -162,6 +167,12 @@ func (r *request) deliverReports(reports []report) {
 		}
 		rules, since := r.targets.expected(report, r.interval)
 		for _, rule := range rules {
+			if report.machine == "" {
+				r.warn("unnamed target", "a target is down and has never named its machine, so totals are incomplete "+
+					"until it is up and the machine that stands for it is retired", "target", report.instance, "machine", r.Unnamed)
+				r.deliveryFor(key{r.Unnamed, rule}).noteRan(model.Span{From: max(since, report.time-2*r.interval), To: report.time + 1})
+				continue
+			}
 			d := r.deliveryFor(key{report.machine, rule})
 			d.downSince = min(cmp.Or(d.downSince, since), since)
 		}
@@ -183,9 +194,9 @@ func (r *request) take(s *sent, rule *Rule) {
 		r.takeUnnamed(s, rule, err)
 		return
 	}
-	r.targets.gives(machine, s.labels.get("job"), rule)
 	d := r.deliveryFor(key{machine, rule})
 	one, unusable := r.identify(s.labels), s.histograms > 0
+	r.targets.gives(machine, s.labels.get("job"), one.target, rule)
 	if unusable {
 		r.reject(s.histograms, "%s is a histogram: relay a recording rule that makes one number of it", rule.Name)
 	}
@@ -254,8 +265,8 @@ func (r *request) isPlausible(t int64) bool {
 // reportsIn returns what a series of the metric up says of its target.
 func (r *request) reportsIn(s *sent) (reports []report) {
 	machine := machineName(s.labels.get(r.MachineLabel))
-	if wire.CheckName("machine", machine) != nil {
-		return nil
+	if wire.CheckName("machine", machine) != nil { // exporters may name their machine themselves
+		machine = ""
 	}
 	var rules []*Rule
 	for i := range r.Rules {
@@ -267,7 +278,7 @@ func (r *request) reportsIn(s *sent) (reports []report) {
 	for _, given := range s.samples {
 		if (given.Value == 0 || given.Value == 1 || !isReal(given)) && r.isPlausible(given.Timestamp) {
 			reports = append(reports, report{
-				machine: machine, job: s.labels.get("job"), time: given.Timestamp, target: id.target, replica: id.replica,
+				machine: machine, instance: s.labels.get("instance"), job: s.labels.get("job"), time: given.Timestamp, target: id.target, replica: id.replica,
 				up: given.Value == 1, gone: !isReal(given), rules: rules,
 			})
 		}

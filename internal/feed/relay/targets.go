@@ -1,14 +1,17 @@
 package relay
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // report is a sample of the metric up, by which a sender tells whether it could scrape a target.
 type report struct {
-	machine, job string
+	// machine is empty if the report does not name it. instance then tells the target from others of its job.
+	machine, instance, job string
 	// target and replica are as in a [sample].
 	time, target, replica int64
 	// gone says that it is a stale marker: the sender no longer has the target.
@@ -27,6 +30,8 @@ type targets struct {
 	machines map[string]map[string]*target // by machine and job
 	// fed holds the sources that have had a series.
 	fed map[key]bool
+	// named holds the machine of each target that has given a series.
+	named map[int64]string
 }
 
 type job struct {
@@ -36,13 +41,13 @@ type job struct {
 }
 
 type target struct {
-	wasUp     bool
-	downSince int64
+	// upSince and downSince are the times of its earliest reports of each kind, or Forever.
+	upSince, downSince int64
 }
 
 func (t *targets) job(name string) *job {
-	if t.jobs == nil || len(t.jobs)+len(t.machines) > spool.MaxSources {
-		t.jobs, t.machines = map[string]*job{}, map[string]map[string]*target{}
+	if t.jobs == nil || len(t.jobs)+len(t.machines)+len(t.named)/2 > spool.MaxSources {
+		t.jobs, t.machines, t.named = map[string]*job{}, map[string]map[string]*target{}, map[int64]string{}
 	}
 	if t.jobs[name] == nil {
 		t.jobs[name] = &job{gives: map[*Rule]bool{}}
@@ -51,11 +56,12 @@ func (t *targets) job(name string) *job {
 }
 
 // gives notes that a machine has a series for a rule.
-func (t *targets) gives(machine, job string, rule *Rule) {
+func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.job(job).gives[rule] = true
 	t.noteFed(key{machine, rule})
+	t.named[target] = machine
 	if job == "" { // a recording rule has dropped the label
 		for name := range t.machines[machine] {
 			t.job(name).gives[rule] = true
@@ -70,30 +76,41 @@ func (t *targets) noteFed(k key) {
 	t.fed[k] = true
 }
 
+// machineOf returns the machine that a target's series have named, if it has given any.
+func (t *targets) machineOf(target int64) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.named[target]
+}
+
 func (t *targets) feeds(k key) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.fed[k]
 }
 
-// expected takes in a report. If the target has never been up, it returns the rules that others of
+// expected takes in a report. If the target had not been up before, it returns the rules that others of
 // its job feed. If the whole job is down, that could be any, once two more scrapes have shown it.
 func (t *targets) expected(r report, interval int64) (rules []*Rule, since int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	j := t.job(r.job)
-	if t.machines[r.machine] == nil {
-		t.machines[r.machine] = map[string]*target{}
+	name := cmp.Or(r.machine, "\n"+r.instance)
+	if t.machines[name] == nil {
+		t.machines[name] = map[string]*target{}
 	}
-	one := t.machines[r.machine][r.job]
+	one := t.machines[name][r.job]
 	if one == nil {
-		one = &target{downSince: r.time}
-		t.machines[r.machine][r.job] = one
+		one = &target{model.Forever, model.Forever}
+		t.machines[name][r.job] = one
 	}
-	one.wasUp, j.wasUp, one.downSince = one.wasUp || r.up, j.wasUp || r.up, min(one.downSince, r.time)
-	if one.wasUp {
+	if r.up {
+		one.upSince, j.wasUp = min(one.upSince, r.time), true
+	}
+	if r.time >= one.upSince {
 		return nil, 0
 	}
+	one.downSince = min(one.downSince, r.time)
 	for _, rule := range r.rules {
 		if j.gives[rule] || !j.wasUp && r.time-one.downSince > interval*3/2 {
 			rules = append(rules, rule)

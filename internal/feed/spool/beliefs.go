@@ -74,6 +74,7 @@ func (s *Spool) enterArchive() {
 		return
 	}
 	s.archive = s.answering
+	clear(s.feeders)
 	for _, source := range s.sources {
 		if source.Start != 0 {
 			source.Start, s.unsettled[source] = 0, true

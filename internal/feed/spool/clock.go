@@ -25,9 +25,12 @@ func (s *Spool) rewind(source *Source, wrongFrom, t int64) {
 	if source.waiting > 0 {
 		source.voids = append(slices.Clip(source.voids), void{s.nextID, span{wrongFrom, math.MaxInt64}})
 	}
-	if source.Epoch >= wrongFrom {
-		source.ahead = span{source.Epoch, source.Next}
+	// The archive may have saved what was not too far ahead for it, also when the clock was last ahead.
+	ahead := span{wrongFrom, min(source.Next, t+client.MaxAhead+2*int64(source.Period))}
+	if source.ahead.until > t {
+		ahead = span{min(ahead.from, source.ahead.from), max(ahead.until, source.ahead.until)}
 	}
+	source.ahead = ahead
 	isWrong := func(a anchor) bool { return a.through > wrongFrom }
 	source.claims = slices.DeleteFunc(slices.Clone(source.claims), isWrong)
 	source.shifts = slices.DeleteFunc(slices.Clone(source.shifts), isWrong)
@@ -48,12 +51,18 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.answering = cmp.Or(times.Archive, s.answering)
+	s.archiveTime, s.askedAt = times.Now, time.Now()
 	// As in [final], what is not a day old by this machine's clock has not expired.
 	if horizon := min(times.Horizon, model.Floor(time.Now().UnixMilli(), model.Day)-model.Day); horizon != s.horizon {
 		s.horizon = horizon
 		s.resweep()
 	}
 	return times.Now, nil
+}
+
+// ArchiveTime returns the archive's time, if it has been asked. Setting this machine's clock does not change that.
+func (tx *Tx) ArchiveTime() (t int64, known bool) {
+	return tx.spool.archiveTime + time.Since(tx.spool.askedAt).Milliseconds(), !tx.spool.askedAt.IsZero()
 }
 
 // isAhead tells whether a source has used a slot that no archive with the time now would take.

@@ -18,8 +18,8 @@ type declarer struct {
 	copies  []Source
 	limits  map[string]Limits
 	expired int64
-	// skew is how far the archive's clock is ahead of this machine's.
-	skew int64
+	// now is the archive's time, and skew how far that is ahead of this machine's clock.
+	now, skew int64
 	// known holds the terms of the site's machines, or at least of those of the copies.
 	known map[string][]client.Machine
 	// tried holds the machines for which a term was considered, and foreign those that the token can
@@ -51,7 +51,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
 	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}
-	d.refused, d.ran = map[string]bool{}, map[uint64][]model.Span{}
+	d.now, d.refused, d.ran = now, map[string]bool{}, map[uint64][]model.Span{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
 	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.reach() <= d.expired })
 	if len(d.copies) == 0 {
@@ -176,7 +176,9 @@ func (d *declarer) adopt(source *Source) {
 	if source.double && !source.undecided { // it has been admitted as a machine of its own
 		source.double, d.renamed[source.local] = false, source.Machine
 	}
-	source.siteUnknown = false
+	if source.siteUnknown = false; d.cfg.Kernel != "" && machine.Feeder != "" {
+		d.feeders[source.Machine] = machine.Feeder
+	}
 	source.site, source.term, source.since = machine.Site, machine.Term, *cmp.Or(machine.Since, new(int64))
 	source.Start = max(model.Floor(*cmp.Or(stream.History, stream.Start), int64(lives[0].Period)), 1)
 	if between := betweenTerms(lives); !slices.Equal(between, source.between) {

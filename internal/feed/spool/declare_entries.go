@@ -93,6 +93,12 @@ func (d *declarer) firstSlot(source *Source) int64 {
 	if source.Next <= d.expired { // it has had no reading since, but ran
 		start = source.reach()
 	}
+	if d.cfg.OwnMachine && d.now != 0 { // the machine runs, whatever its clock says
+		if period := int64(source.Period); d.skew < -period {
+			start = source.Tick(start + d.skew)
+		}
+		start = max(min(start, source.Tick(d.now)+2*int64(source.Period)), d.expired)
+	}
 	return earliest(source.firstRan(model.Span{From: max(d.expired, 1), To: start}), start)
 }
 

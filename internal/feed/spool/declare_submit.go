@@ -95,6 +95,9 @@ func startingNow(machines []client.Machine) []client.Machine {
 		streams := map[string]client.Stream{}
 		for metric, stream := range machines[i].Streams {
 			stream.Waiting = cmp.Or(stream.History, stream.Waiting, stream.Start)
+			if since := machines[i].Since; since != nil && stream.Waiting != nil && *stream.Waiting < *since {
+				stream.Waiting = since // admitting them must leave room for the terms before, which a backup has
+			}
 			stream.Start, stream.History = nil, nil
 			streams[metric] = stream
 		}

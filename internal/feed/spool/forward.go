@@ -27,6 +27,7 @@ func (s *Spool) Forward(ctx context.Context, archive *client.Client) error {
 	group.Go(func() error { return s.settle(running, archive) })
 	group.Go(func() error { return s.watch(running, archive) })
 	group.Go(func() error { return s.inquire(running, archive) })
+	group.Go(func() error { return s.lookForRival(running, archive) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -47,6 +47,7 @@ func (s *Spool) load() error {
 func (s *Spool) distrust(damaged bool, stamp []byte) error {
 	present, err := s.readStamp()
 	copied := err != nil || !bytes.Equal(present, stamp)
+	s.isCopy = copied
 	isImage := copied && err == nil // a failed write leaves no stamp at all
 	switch {
 	case damaged:

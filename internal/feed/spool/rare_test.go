@@ -167,3 +167,11 @@ func TestAnAdmittedDoubleIsAMachineLikeAnyOther(t *testing.T) {
 		t.Errorf("after its retirement, the asks are %v, %v", asks, err)
 	}
 }
+
+func TestALostMachinesReadingsWaitOnlyFromItsTerm(t *testing.T) {
+	start, since := int64(origin), int64(origin+model.Day)
+	machines := startingNow([]client.Machine{{Term: 2, Since: &since, Streams: map[string]client.Stream{"load": {Start: &start}}}})
+	if waiting := *machines[0].Streams["load"].Waiting; waiting != since {
+		t.Errorf("they wait from %d, and the term began at %d", waiting, since)
+	}
+}

@@ -19,9 +19,8 @@ import (
 //
 // Meanwhile an agent's held readings show as a tail; see spare.go.
 //
-// An agent's rival is another machine, unless it runs on the same kernel. That one, and a relay's, may
-// feed the same machine, which must not count twice. So there the new name gets no reading, and is a
-// tail, until an administrator either admits it or retires it.
+// A rival may feed the same machine, which must not count twice. So unless an agent has proof that it does not
+// (see feeder.go), the new name gets no reading, and is a tail, until an administrator admits it or retires it.
 
 const (
 	// SharedNameLabel holds a machine's own name, if it was declared under another.
@@ -64,11 +63,11 @@ func (s *Spool) dispute(source *Source, e entry) []*Source {
 	}
 	// An agent that has just started takes a reading soon, however old its last one is.
 	if s.cfg.OwnMachine || source.isLive() {
-		source.disputed = earliest(source.disputed, source.Tick(e.last()))
+		source.disputed, source.suspected = earliest(source.disputed, source.Tick(e.last())), false
 		s.unsettled[source] = true
 	}
 	if s.cfg.OwnMachine && !e.isMark() {
-		return append(s.reserveSpare(source), source)
+		return append(s.reserveSpare(source, source.disputed), source)
 	}
 	return []*Source{source}
 }
@@ -92,7 +91,7 @@ func (s *Spool) giveWay(loser *Source) (changed []*Source) {
 		s.suffix = newSuffix()
 	}
 	renamed := siteName(loser.local, s.cfg.Site) + "-" + s.suffix
-	double := !s.cfg.OwnMachine || s.hasTwin()
+	double := loser.spare.name == "" || loser.spare.double || s.hasTwin()
 	if loser.spare.name != "" && loser.spare.double == double {
 		renamed = loser.spare.name
 	}

@@ -58,7 +58,36 @@ func (s site) feed(f *feedtest.Forwarder, machine string, lead int64, value floa
 }
 
 func (s site) spool(ownMachine bool) *feedtest.Forwarder {
-	return feedtest.Forward(s, spool.Config{Dir: s.TempDir(), OwnMachine: ownMachine}, s.archive)
+	return feedtest.Forward(s, config(s.TempDir(), ownMachine), s.archive)
+}
+
+// config is that of an agent on a kernel of its own, or of a relay.
+func config(dir string, ownMachine bool) spool.Config {
+	if ownMachine {
+		return spool.Config{Dir: dir, OwnMachine: true, Kernel: dir}
+	}
+	return spool.Config{Dir: dir}
+}
+
+// expectDoubt starts an agent beside another feeder of its name, and checks that none of its readings counts.
+func (s site) expectDoubt(machine string, first, second spool.Config) {
+	s.feed(feedtest.Forward(s, first, s.archive), machine, 20*period, 8)
+	waittest.Eventually(s, "the first feeder's readings", func() bool { return len(s.values(machine)) > 20 })
+	f := feedtest.Forward(s, second, s.archive)
+	s.feed(f, machine, 0, 40)
+	var renamed string
+	waittest.Eventually(s, "the agent to give way", func() bool {
+		f.Each(func(_ string, source *spool.Source) {
+			if source.Machine != machine && source.Start != 0 {
+				renamed = source.Machine
+			}
+		})
+		return renamed != ""
+	})
+	listing, err := s.archive.Machines(s.Context(), client.MatchMachines(renamed))
+	if err != nil || listing.Machines[0].Labels[spool.MaybeDoubleLabel] == "" || len(s.values(renamed)) > 0 {
+		s.Errorf("got %+v, %v", listing, err)
+	}
 }
 
 func (s site) values(machine string) (values []float64) {
@@ -116,6 +145,50 @@ func TestNamesAndStarts(t *testing.T) {
 			s.awaitSpare("clone", false) // it has no third name
 			s.command("NAME IN USE", "status")
 		},
+		"an agent beside a relay is no other machine": func(s site) {
+			s.expectDoubt("relayed", config(s.TempDir(), false), config(s.TempDir(), true))
+		},
+		"nor is one beside an agent on its own kernel": func(s site) {
+			first := config(s.TempDir(), true)
+			second := first
+			second.Dir = s.TempDir()
+			s.expectDoubt("contained", first, second)
+		},
+		"nor beside a relay that has taken over from an agent": func(s site) {
+			earlier := s.spool(true)
+			s.take(earlier, "taken over", s.began-8*period)
+			waittest.Eventually(s, "the agent's word", func() bool {
+				listing, err := s.archive.Machines(s.Context(), `{machine="taken over"}`)
+				return err == nil && len(listing.Machines) > 0 && listing.Machines[0].Feeder != ""
+			})
+			earlier.Stop()
+			s.expectDoubt("taken over", config(s.TempDir(), false), config(s.TempDir(), true))
+		},
+		"a clone that has yet to send its first reading leaves a tail": func(s site) {
+			s.feed(s.spool(true), "quiet", 20*period, 8)
+			waittest.Eventually(s, "the first machine's readings", func() bool { return len(s.values("quiet")) > 20 })
+			f, t := s.spool(true), model.Floor(time.Now().UnixMilli(), period)
+			err := f.Update(func(tx *spool.Tx) {
+				source, _ := tx.Source("quiet", "jobs", period)
+				source.Interval = 30 * client.Second // so that it yields for long
+				tx.Restart(source, t+2*int64(client.Minute))
+				source.Epoch, source.Next = t, t
+				_ = tx.Take(source, t, 40)
+			})
+			if err != nil {
+				s.Fatal(err)
+			}
+			s.awaitSpare("quiet", false)
+			s.expectUnknown("quiet", t, 1)
+		},
+		"a second dispute does not come to the name that was retired": func(s site) {
+			_, renamed, _ := s.clash("twice", false)
+			s.command("Retired", "machines", "retire", renamed, "--yes")
+			waittest.Eventually(s, "another name", func() bool {
+				listing, err := s.archive.Machines(s.Context(), `{shared_name="twice"}`)
+				return err == nil && len(listing.Machines) == 2
+			})
+		},
 		"a clone that stops at its first conflict leaves a tail": func(s site) {
 			s.feed(s.spool(true), "brief", 20*period, 8)
 			waittest.Eventually(s, "the first machine's readings", func() bool { return len(s.values("brief")) > 20 })
@@ -128,8 +201,9 @@ func TestNamesAndStarts(t *testing.T) {
 			s.feed(s.spool(true), "twin", 20*period, 8)
 			waittest.Eventually(s, "the first agent's readings", func() bool { return len(s.values("twin")) > 20 })
 			t := model.Floor(time.Now().UnixMilli(), period)
-			config := spool.Config{Dir: s.TempDir(), OwnMachine: true, HasTwin: func() bool { return true }}
-			s.take(feedtest.Forward(s, config, s.archive), "twin", t)
+			twin := config(s.TempDir(), true)
+			twin.HasTwin = func() bool { return true }
+			s.take(feedtest.Forward(s, twin, s.archive), "twin", t)
 			s.awaitSpare("twin", false)
 			s.expectUnknown("twin", t, 1)
 			s.command("Retired", "machines", "retire", "--match", `{maybe_double="true",shared_name="twin"}`,
@@ -156,6 +230,26 @@ func TestNamesAndStarts(t *testing.T) {
 			if got := s.values(renamed); len(got) > 0 {
 				s.Errorf("the double has %v", got)
 			}
+		},
+		"a new metric's readings from earlier terms are admitted": func(s site) {
+			from := s.began - 20*period
+			load := map[string]client.Stream{"load": {Period: period}}
+			_, err := s.archive.Declare(s.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{
+				{Name: "termed", Term: 1, Site: "ayr", Start: &from, Streams: load},
+				{Name: "termed", Term: 2, Since: new(from + 2*period)}, {Name: "termed", Term: 3, Since: new(from + 4*period)},
+			}})
+			if err != nil {
+				s.Fatal(err)
+			}
+			f := s.spool(false)
+			for slot := range int64(4) {
+				s.take(f, "termed", from+(1+slot)*period)
+			}
+			s.expectSoon("termed", from+period, 4, 3)
+			s.command("Admitted 1 machine", "machines", "admit", "--match", `{machine="termed"}`, "--yes")
+			f.Drained()
+			s.expectSoon("termed", from+period, 4, 0)
+			s.command("Nothing to admit", "machines", "admit", "--match", `{machine="termed"}`)
 		},
 		"a machine that meets its own past keeps its name": func(s site) {
 			// Its last life left a mark that the first epoch of this one runs into.
@@ -289,4 +383,14 @@ func (s site) declare(machine string, start int64) {
 	if err != nil {
 		s.Fatal(err)
 	}
+}
+
+// expectSoon waits until some slots of a machine, from time t on, have a reading each but for some that are missing.
+func (s site) expectSoon(machine string, t, slots, missing int64) {
+	s.Helper()
+	q := client.Query{Metric: "jobs", Over: "sum", Match: client.MatchMachines(machine), From: t, To: t + slots*period}
+	waittest.Eventually(s, "the readings and the holes", func() bool {
+		a, err := s.archive.Query(s.Context(), q)
+		return err == nil && a.Stored == slots-missing && a.Missing == missing
+	})
 }

@@ -32,7 +32,9 @@ func (s *Spool) settle(ctx context.Context, archive *client.Client) error {
 		if len(due.undeclared) > 0 {
 			err = errors.Join(err, s.declare(ctx, archive, due.undeclared))
 		}
-		if len(due.unproved) > 0 {
+		if untold := s.tellFeeder(ctx, archive); untold != nil {
+			err = errors.Join(err, untold)
+		} else if len(due.unproved) > 0 {
 			err = errors.Join(err, s.prove(ctx, archive, due.unproved))
 		}
 		if err != nil && ctx.Err() == nil {

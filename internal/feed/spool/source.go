@@ -51,7 +51,7 @@ type Source struct {
 	shifts []anchor
 	// voids name the entries that must never be sent.
 	voids []void
-	// ahead is the epoch that the source last gave up because its clock was ahead.
+	// ahead is the time in which the source may meet what it saved while its clock was ahead.
 	ahead span
 	// disputed is the time of the first fact that met another's, until it is known whose that was.
 	disputed int64
@@ -99,6 +99,10 @@ type Source struct {
 	// waiting counts the source's entries in the spool. Of those, resent have been refused, and inquiring are
 	// inquiries.
 	waiting, resent, inquiring int
+	// savedEpoch is that of the latest fact which this process has had saved.
+	savedEpoch int64
+	// suspected says that somebody else feeds the source, though no fact of this one has met a conflict yet.
+	suspected bool
 	// spareDeclared says that the archive is known to have the spare name.
 	spareDeclared bool
 	// early is when the entries from before Start begin, if any have been seen.

@@ -21,7 +21,7 @@ import (
 // spare is a name that a source has reserved, and the time in which its readings may be another machine's.
 type spare struct {
 	name string
-	// double says that a twin ran, so that the name must take no reading until an administrator decides.
+	// double says that the rival may feed the same machine, so that the name must take no reading until an administrator decides.
 	double bool
 	span
 }
@@ -30,13 +30,13 @@ func newSuffix() string { return strings.ToLower(rand.Text()[:6]) }
 
 // reserveSpare gives all the sources of a disputed one's machine a spare name from the time of the dispute, which moves
 // back if an earlier reading is refused later. It returns the sources that it has changed.
-func (s *Spool) reserveSpare(disputed *Source) (changed []*Source) {
+func (s *Spool) reserveSpare(disputed *Source, t int64) (changed []*Source) {
 	name, double := disputed.spare.name, disputed.spare.double
 	if name == "" {
-		name, double = siteName(disputed.local, s.cfg.Site)+"-"+newSuffix(), s.hasTwin()
+		name, double = siteName(disputed.local, s.cfg.Site)+"-"+newSuffix(), true
 	}
 	for _, source := range s.byName {
-		from, old := source.Tick(disputed.disputed), source.spare
+		from, old := source.Tick(t), source.spare
 		if source.local != disputed.local || old.name == name && old.from <= from {
 			continue
 		}
@@ -71,7 +71,7 @@ func (s *Spool) settleSpares(ctx context.Context, archive *client.Client) (err e
 
 func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 	open := slices.ContainsFunc(family, func(s Source) bool {
-		return s.successor == 0 && (s.disputed != 0 || s.resent > 0)
+		return s.successor == 0 && (s.disputed != 0 || s.resent > 0 || s.suspected)
 	})
 	if open && !slices.ContainsFunc(family, func(s Source) bool { return !s.spareDeclared }) {
 		return nil
@@ -80,6 +80,11 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 	known, err := d.lookUp(ctx, name)
 	if err != nil {
 		return err
+	}
+	if len(known) == 0 && open && family[0].spare.double {
+		if err := d.clearOfDoubt(ctx, family); err != nil {
+			return err
+		}
 	}
 	machine, ends := d.describeSpare(family, known[name])
 	dropped := slices.ContainsFunc(family, func(s Source) bool { return s.spare.until > s.spare.from })
@@ -104,6 +109,19 @@ func (d *declarer) settleSpare(ctx context.Context, family []Source) error {
 			source.spare = spare{}
 		}
 	})
+	return nil
+}
+
+// clearOfDoubt makes a spare name that is yet to be declared one that takes readings, if there is proof.
+func (d *declarer) clearOfDoubt(ctx context.Context, family []Source) error {
+	proved, err := d.rivalIsAnotherMachine(ctx, family)
+	if !proved {
+		return err
+	}
+	d.change(family, func(source *Source) { source.spare.double = false })
+	for i := range family {
+		family[i].spare.double = false
+	}
 	return nil
 }
 

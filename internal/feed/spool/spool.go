@@ -33,10 +33,10 @@ type Config struct {
 	Labels map[string]string
 	// Limits holds the least and greatest value of each metric, where they are known.
 	Limits map[string]Limits
-	// OwnMachine says that the readings are those of the machine that holds the spool. Anyone else who
-	// feeds its sources is then another machine of the same name, unless HasTwin says that a second
-	// producer runs on this one.
+	// OwnMachine says that the readings are those of the machine that holds the spool. Kernel is then another at each
+	// of its boots, or empty if it is not known. HasTwin tells whether a second agent of its name runs there.
 	OwnMachine bool
+	Kernel     string
 	HasTwin    func() bool
 	// Unnamed, if set, is the machine that is made a tail for readings whose own machine cannot be declared.
 	Unnamed string
@@ -75,6 +75,14 @@ type Spool struct {
 	measured map[string]bool
 	// lead is how far ahead a term is asked for. Only the goroutine that settles uses it.
 	lead time.Duration
+	// feeders holds the feeder of each machine, as it was last listed or declared.
+	feeders map[string]string
+	// opened is when the spool was. isCopy says that it was new then, or not the one that was last written.
+	opened int64
+	isCopy bool
+	// archiveTime is what the archive said when it was last asked, at askedAt.
+	archiveTime int64
+	askedAt     time.Time
 	// suffix ends the name that was last made up because of a rival.
 	suffix string
 	// unsettled holds the sources that may need a word with the archive, apart from their readings.
@@ -133,7 +141,7 @@ func Open(cfg Config) (*Spool, error) {
 		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
 		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1), unadmitted: map[uint64]bool{},
-		unsaved: map[*Source]bool{},
+		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now().UnixMilli(),
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,

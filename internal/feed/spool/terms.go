@@ -47,6 +47,8 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 	var due, returning []*ask
 	for _, a := range asks {
 		switch {
+		case slices.ContainsFunc(a.family, func(s Source) bool { return s.isAhead(d.now) }):
+			// The term would begin after all that a wrong clock has numbered, and stay there when that is put right.
 		case a.returned != 0:
 			returning = append(returning, a)
 		case a.changes():

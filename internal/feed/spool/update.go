@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // ErrTooManySources is returned for a source beyond [MaxSources], if none of those is idle.
@@ -161,6 +162,7 @@ func (tx *Tx) Pause(s *Source, t int64) {
 // Lose says that a reading was due in every free slot before that of t, and was lost. They are one gap.
 func (tx *Tx) Lose(s *Source, t int64) {
 	if slots := (s.Tick(t) - s.Next) / int64(s.Period); slots > 0 {
+		tx.Ran(s, model.Span{From: s.Next, To: s.Tick(t)})
 		s.Seq, s.Next = s.Seq+slots, s.Tick(t)
 		tx.Put(s, s.Epoch, s.Seq, s.Next, math.NaN())
 		tx.GiveUp(s, s.Epoch, s.Next)

@@ -28,7 +28,14 @@ func (s *Spool) settleLoan(l *loan, result client.WriteResult) {
 		if saved == nil {
 			continue
 		}
-		if source := s.sources[saved[0].source]; source != nil && source.wins(saved[0].entry) {
+		source := s.sources[saved[0].source]
+		if source == nil {
+			continue
+		}
+		if source.shifted(saved[0].entry).epoch == source.Epoch {
+			source.savedEpoch, source.suspected = source.Epoch, false
+		}
+		if source.wins(saved[0].entry) {
 			s.endDispute(source)
 			changed = append(changed, source)
 		}

@@ -1,0 +1,55 @@
+package spool
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+func TestASourceKnowsAllThatItsClockHasPutAhead(t *testing.T) {
+	s := open(t, t.TempDir())
+	for slot := range int64(6) { // the clock stepped by little more than a slot, so the epoch went on
+		_, err := take(s, 1, slot)
+		must(t, err)
+	}
+	source := s.sources[0]
+	s.rewind(source, origin+60_000, origin+90_000)
+	if !source.ahead.contains(origin + 150_000) {
+		t.Errorf("after a small step, %v is ahead", source.ahead)
+	}
+	source.Epoch, source.Next = origin+model.Day, origin+model.Day+30_000
+	s.rewind(source, origin+120_000, origin+120_000)
+	if !source.ahead.contains(origin+150_000) || source.ahead.contains(origin+model.Hour) {
+		t.Errorf("after a second step, %v is ahead", source.ahead)
+	}
+}
+
+func TestAFastClockPutsOffNoStartAndNoTerm(t *testing.T) {
+	s := open(t, t.TempDir())
+	s.cfg.OwnMachine = true
+	now := time.Now().UnixMilli()
+	_, err := take(s, 1, (now+5*int64(client.Minute)-origin)/30_000)
+	must(t, err)
+	d := &declarer{Spool: s, now: now, skew: -5 * int64(client.Minute), tried: map[string]bool{}}
+	if start := *d.newStream(s.sources[0]).Start; start > now {
+		t.Errorf("the machine would start in %d ms", start-now)
+	}
+	s.cfg.Site = "troon"
+	_, err = take(s, 1, (now+model.Hour-origin)/30_000)
+	must(t, err)
+	d.copies, d.holding = []Source{*s.sources[0]}, map[uint64]bool{}
+	d.known = map[string][]client.Machine{"n0": {{Name: "n0", Term: 1, Start: &now}}}
+	d.archive, err = client.New(client.Config{URLs: []string{"http://archive.test"}, Transport: noArchive{}, Patience: -1})
+	must(t, err)
+	if asked, err := d.beginTerms(t.Context()); asked || err != nil {
+		t.Errorf("a term is asked for, from an hour ahead: %v", err)
+	}
+}
+
+type noArchive struct{}
+
+func (noArchive) RoundTrip(*http.Request) (*http.Response, error) { return nil, errors.ErrUnsupported }
