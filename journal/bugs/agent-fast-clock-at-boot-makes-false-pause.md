@@ -9,7 +9,8 @@ a moved one counted at its old site for an hour.
 **Cause.** Each time came from the agent's clock, and nothing took it back when that was set right.
 
 **Fix.** A step back retracts the end of the pause before this boot. An agent's start is no later than two periods after the
-archive's time, and is corrected by the skew. No term is asked for while a source is further ahead than the archive takes.
+archive's time, and is corrected by the skew. A term, or a return from retirement, does not wait for a source that is further
+ahead than the archive takes. I first put the term off until the clock was right, which left a retired machine without a hole.
 
 **Test.** `a pause up to a boot with a fast clock is retracted`, in the agent's `TestStories`, and
 `TestAFastClockPutsOffNoStartAndNoTerm`. They failed before.

@@ -176,6 +176,10 @@ func (f *feed) isLate(m *member, s sample, known bool) bool {
 
 // join gives a new member its place. Beyond maxMembers that is -1.
 func (f *feed) join(s sample) int {
+	if before := f.scrapeJustBefore(s); before != 0 { // its target has that scrape at another time
+		f.retractAround(before)
+		s.time = before
+	}
 	place := slices.IndexFunc(f.members, func(m member) bool { return m.series == 0 })
 	if place < 0 && len(f.members) < maxMembers {
 		place, f.members = len(f.members), append(f.members, member{})
@@ -193,6 +197,23 @@ func (f *feed) join(s sample) int {
 		}
 	}
 	return place
+}
+
+// scrapeJustBefore returns the time of the sender's sum in the interval before the sample of a new target, or zero.
+func (f *feed) scrapeJustBefore(s sample) (before int64) {
+	if slices.ContainsFunc(f.members, func(m member) bool { return m.target == s.target }) {
+		return 0
+	}
+	consider := func(t, replica int64) {
+		if replica == s.replica && t < s.time && s.time-t < f.pace.Pace(f.interval)*9/10 {
+			before = t
+		}
+	}
+	consider(f.newest, f.newestReplica)
+	for i := range f.scrapes {
+		consider(f.scrapes[i].time, f.scrapes[i].replica)
+	}
+	return before
 }
 
 func (f *feed) add(s sample, place int) {

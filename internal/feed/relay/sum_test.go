@@ -56,6 +56,14 @@ var storiesOfSums = map[string]func(*site){
 		s.wait(settling)
 		s.expect("8?555?")
 	},
+	"exporters that are scraped at different times give no sum": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "5"))
+		s.wait(settling)
+		s.Drained()
+		s.send(later(interval/3, ofExporter(s.series(0, "3"))))
+		s.expectRetracted("x")
+	},
 	"a series may be away many times before its sums settle": func(s *site) {
 		s.restart(sumRule)
 		s.send(s.series(0, strings.Repeat("555", 20), a), s.series(0, strings.Repeat("3s ", 20), b))

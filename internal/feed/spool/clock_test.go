@@ -1,8 +1,6 @@
 package spool
 
 import (
-	"errors"
-	"net/http"
 	"testing"
 	"time"
 
@@ -41,15 +39,16 @@ func TestAFastClockPutsOffNoStartAndNoTerm(t *testing.T) {
 	s.cfg.Site = "troon"
 	_, err = take(s, 1, (now+model.Hour-origin)/30_000)
 	must(t, err)
-	d.copies, d.holding = []Source{*s.sources[0]}, map[uint64]bool{}
+	d.holding, d.skew = map[uint64]bool{}, 0
 	d.known = map[string][]client.Machine{"n0": {{Name: "n0", Term: 1, Start: &now}}}
-	d.archive, err = client.New(client.Config{URLs: []string{"http://archive.test"}, Transport: noArchive{}, Patience: -1})
-	must(t, err)
-	if asked, err := d.beginTerms(t.Context()); asked || err != nil {
-		t.Errorf("a term is asked for, from an hour ahead: %v", err)
+	move := &ask{entry: client.Machine{Name: "n0"}, family: []Source{*s.sources[0]}}
+	if d.holdBack([]*ask{move}); *move.entry.Since > now+client.MaxAhead {
+		t.Errorf("the term would begin in %d ms", *move.entry.Since-now)
+	}
+	s.sources[0].wantsTerm, d.known["n0"][0].End = true, new(now-model.Hour)
+	d.copies = []Source{*s.sources[0]}
+	s.sources[0].voids = []void{{s.nextID, span{0, now + client.MaxAhead}}} // which leaves the reading of an hour ahead
+	if asks, err := d.planTerms(); err != nil || len(asks) != 1 || asks[0].returned > now {
+		t.Errorf("a retired machine would not return by now: %v, %v", asks, err)
 	}
 }
-
-type noArchive struct{}
-
-func (noArchive) RoundTrip(*http.Request) (*http.Response, error) { return nil, errors.ErrUnsupported }

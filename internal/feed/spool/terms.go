@@ -47,8 +47,6 @@ func (d *declarer) beginTerms(ctx context.Context) (asked bool, _ error) {
 	var due, returning []*ask
 	for _, a := range asks {
 		switch {
-		case slices.ContainsFunc(a.family, func(s Source) bool { return s.isAhead(d.now) }):
-			// The term would begin after all that a wrong clock has numbered, and stay there when that is put right.
 		case a.returned != 0:
 			returning = append(returning, a)
 		case a.changes():
@@ -105,6 +103,9 @@ func (d *declarer) planTerms() ([]*ask, error) {
 		}
 		if returned == 0 && d.runsAgain(source) { // its first reading is due in the next slot
 			returned = max(source.Tick(source.touched.UnixMilli())+int64(source.Period), *latest.End)
+		}
+		if returned != 0 && source.isAhead(d.now) { // it runs now, whatever its clock says
+			returned = min(returned, max(source.Tick(d.now), *latest.End))
 		}
 		if latest.End == nil || returned != 0 {
 			asks = append(asks, d.planTerm(&latest, source, families[name], returned))
@@ -222,7 +223,10 @@ func (d *declarer) holdBack(asks []*ask) {
 		var sources []*Source
 		for i := range a.family {
 			if source := d.sources[a.family[i].id]; source != nil {
-				sources, since = append(sources, source), max(since, source.Next)
+				// What a clock has numbered too far ahead is not saved, and the term would stay there when that is put right.
+				if sources = append(sources, source); !source.isAhead(d.now) {
+					since = max(since, source.Next)
+				}
 			}
 		}
 		// The archive would round it like this. The sources must know their seams before they reach them.
