@@ -5,15 +5,18 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // guarded is a cluster with tokens, in which n1.ayr and n1.troon each reported 8 jobs in every hour of yesterday.
@@ -84,7 +87,7 @@ func (g *guarded) ask(token, path string, form ...any) (int, string) {
 	}
 	r, err := http.NewRequestWithContext(g.t.Context(), http.MethodPost, g.settings.URLs[0]+path, strings.NewReader(v.Encode()))
 	must(g.t, err)
-	if path == "/v1/machines" {
+	if path == "/v1/machines" || path == "/metrics" {
 		r.Method, r.URL.RawQuery, r.Body, r.ContentLength = http.MethodGet, v.Encode(), nil, 0
 	}
 	r.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/x-www-form-urlencoded"}}
@@ -110,6 +113,10 @@ func (g *guarded) expectYesterday(lower, upper client.Float, absent int64) {
 		if s := a.Series[0]; client.Float(s.Lower[0]) != lower || client.Float(s.Upper[0]) != upper || a.AtLeast != absent {
 			g.t.Errorf("over %q: got %+v, want %v to %v with %d absent", over, a, lower, upper, absent)
 		}
+	}
+	readings, err := g.admin.StreamReadings(g.t.Context(), day.Selection(), func(*client.SourceReadings) error { return nil })
+	if must(g.t, err); readings.AtLeast != absent {
+		g.t.Errorf("the readings have %d absent, not %d", readings.AtLeast, absent)
 	}
 }
 
@@ -137,6 +144,26 @@ func TestAWriteTokenPutsNoFiguresIntoThePast(t *testing.T) {
 			g.declare(g.admin, true, client.Machine{Name: "ghost", Term: 2, Since: &g.yesterday})
 			g.expectYesterday(1016, 1016, 24*60)
 		})
+	}
+}
+
+func TestATokenForSomeSitesIsToldSoInEveryWayOfReading(t *testing.T) {
+	g := newGuarded(t)
+	guest := g.token("read", "ayr")
+	day := client.Selection{Metric: "jobs", From: g.yesterday, To: g.yesterday + model.Day}
+	totals, err := g.with(guest).StreamReadings(t.Context(), day, func(*client.SourceReadings) error { return nil })
+	if must(t, err); fmt.Sprintf("%+v", totals) == strings.ReplaceAll(fmt.Sprintf("%+v", totals), "[ayr]", "") {
+		t.Errorf("the binary readings name no site: %+v", totals)
+	}
+	if _, text := g.ask(guest, "/v1/readings", "metric", "jobs", "from", day.From, "to", day.To); !strings.Contains(text, `"sites":["ayr"]`) {
+		t.Errorf("the readings name no site: %s", text)
+	}
+	for path, parameter := range map[string]string{"/v1/machines": "match", "/api/v1/series": "match[]", "/api/v1/labels": "match[]"} {
+		for match, want := range map[string]int{`{site="ayr"}`: 200, `{site="troon"}`: 403, `{site=~"ayr|troon"}`: 403} {
+			if status, text := g.ask(guest, path, parameter, match); status != want {
+				t.Errorf("%s %s: %d %s", path, match, status, text)
+			}
+		}
 	}
 }
 
@@ -186,4 +213,102 @@ func TestWithoutGroupsMachinesByTheirOwnLabels(t *testing.T) {
 	if status != http.StatusOK || strings.Count(text, `"upper":[18]`) != 100 || strings.Count(text, `"value":[8]`) != 2 {
 		t.Errorf("%d %.500s", status, text)
 	}
+}
+
+func TestARefusalTellsNothingOfATermAtAnotherSite(t *testing.T) {
+	g := newGuarded(t)
+	g.declare(g.admin, true, client.Machine{Name: "n1.troon", Term: 2, Since: new(g.yesterday + model.Day), Site: "ayr"})
+	writer := g.with(g.token("write", "ayr"))
+	for machine, told := range map[string]bool{"n1.ayr": true, "n1.troon": false} {
+		err := g.write(writer, client.Run{Machine: machine, Metric: "jobs", Seq: 1, Time: g.yesterday, Values: []float64{1}})
+		if err == nil || strings.Contains(err.Error(), "value 8") != told {
+			t.Errorf("%s: got %v", machine, err)
+		}
+	}
+}
+
+func TestAnAdministratorTakesBackAWriteTokensRetraction(t *testing.T) {
+	g := newGuarded(t)
+	writer := g.with(g.token("write", "ayr"))
+	retracted := func(spans ...client.Span) client.Machine {
+		return client.Machine{Name: "n1.ayr", Retracted: map[string][]client.Span{"jobs": append([]client.Span{}, spans...)}}
+	}
+	g.expectYesterday(16, 16, 0)
+	g.declare(writer, false, retracted(client.Span{From: g.yesterday, To: g.yesterday + model.Day}))
+	g.declare(writer, false, retracted())
+	g.expectYesterday(8, 72, 0)
+	g.declare(g.admin, true, retracted())
+	g.expectYesterday(16, 16, 0)
+}
+
+func TestAFarEndIsRefusedOrCanBeDropped(t *testing.T) {
+	g := newGuarded(t)
+	far, stream := new(g.yesterday+180*365*model.Day), hourly(0, 64)
+	stream.End = far
+	for _, m := range []client.Machine{{Name: "n1.ayr", End: far}, jobsAt("n1.ayr", "ayr", stream)} {
+		if _, err := g.admin.Declare(t.Context(), client.Declaration{Machines: []client.Machine{m}}); !wire.HasCode(err, wire.CodeFuture) {
+			t.Errorf("%+v: got %v", m, err)
+		}
+	}
+	g.declare(g.admin, false, client.Machine{Name: "n1.troon", End: new(g.yesterday + 60*model.Day)})
+	g.declare(g.admin, true, client.Machine{Name: "n1.ayr", End: far})
+	must(t, g.admin.Call(t.Context(), http.MethodPost, "/v1/machines/reset", nil, map[string]string{"name": "n1.ayr"}, new(map[string]any)))
+	today := g.yesterday + model.Day
+	g.declare(g.admin, false, client.Machine{Name: "n1.ayr", Term: 2, End: &today})
+	g.expectYesterday(16, 16, 0)
+	a, err := g.admin.Query(t.Context(), client.Query{Metric: "jobs", Match: `{site="ayr"}`, From: g.yesterday, To: today + model.Day})
+	if must(t, err); !a.Complete {
+		t.Errorf("after its true end: %+v", a)
+	}
+}
+
+// inventing declares a machine with 1,000 streams, whose metrics are numbered from one on.
+func inventing(name, site string, first int) client.Declaration {
+	m := client.Machine{Name: name, Site: site, Streams: map[string]client.Stream{}}
+	for i := range 1000 {
+		m.Streams[fmt.Sprint("job_", first+i)] = client.Stream{Period: client.Hour}
+	}
+	return client.Declaration{Machines: []client.Machine{m}}
+}
+
+func TestASitesStreamsAreLimitedByTheNodesMemory(t *testing.T) {
+	g := newGuarded(t, littleMemory)
+	writer := g.with(g.token("write", "ayr"))
+	var err error
+	for i := 0; i < 30 && err == nil; i++ {
+		_, err = writer.Declare(t.Context(), inventing(fmt.Sprint("m", i), "ayr", 0))
+	}
+	if !wire.HasCode(err, wire.CodeTooLarge) {
+		t.Errorf("30,000 streams for nodes of 96 MiB: got %v", err)
+	}
+	_, err = g.with(g.token("write", "troon")).Declare(t.Context(), inventing("other", "troon", 0))
+	must(t, err)
+	_, err = g.admin.Declare(t.Context(), inventing("granted", "ayr", 0))
+	must(t, err)
+}
+
+func TestStalledUploadsLeaveRoomForLiveWrites(t *testing.T) {
+	g := newGuarded(t, func(cfg *node.Config) { cfg.Memory = 768 << 20 })
+	transport := client.NewTransport(g.settings.TLS)
+	defer transport.CloseIdleConnections()
+	now, one := time.Now().UnixMilli(), g.settings
+	one.URLs, one.Patience = one.URLs[:1], time.Nanosecond
+	body, sender := io.Pipe()
+	defer sender.Close()
+	r, err := http.NewRequestWithContext(t.Context(), http.MethodPost, one.URLs[0]+"/v1/write", body)
+	must(t, err)
+	r.ContentLength, r.Header = 64<<20, http.Header{"Authorization": {"Bearer " + g.token("write", "ayr")}}
+	go func() {
+		if reply, err := transport.RoundTrip(r); err == nil {
+			reply.Body.Close()
+		}
+	}()
+	_, err = fmt.Fprintf(sender, `{"runs":[{"machine":"n1.ayr","metric":"jobs","seq":1,"time":%d,"values":[1]}%65536s`, now, "")
+	must(t, err)
+	held := regexp.MustCompile(`(?m)^lacuna_\w*(queue|held)\w*bytes\{lane="live"\} [1-9]`)
+	waittest.Eventually(t, "the upload has room", func() bool { _, text := g.ask(one.Token, "/metrics"); return held.MatchString(text) })
+	other, err := client.New(one)
+	must(t, err)
+	defer other.Close()
+	must(t, g.write(other, client.Run{Machine: "n1.troon", Metric: "jobs", Seq: 25, Time: now, Values: []float64{8}}))
 }

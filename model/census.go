@@ -112,7 +112,7 @@ type Census struct {
 	// Stored is the number of stored readings, apart from those in Uncounted.
 	Stored int64
 	// Uncounted is empty, unless an end of the window lies inside a slot, or between two holes that
-	// have both readings and pauses between them. Only the readings themselves can then tell.
+	// have both readings and pauses between them, or before a gap that is doubted. Only the readings themselves can then tell.
 	Uncounted [2]Span
 }
 
@@ -130,7 +130,7 @@ func (t *Timeline) Census(c *Census, period int64, life, window Span) {
 	c.Counts = between(&from, &to, period, life, w)
 	first, firstKnown := from.storedBefore(w.From, period)
 	end, endKnown := to.storedBefore(w.To, period)
-	if w.From%period != 0 || w.To%period != 0 || (!firstKnown || !endKnown) && from.next.From > w.To {
+	if w.From%period != 0 || w.To%period != 0 || w.From < t.doubtedTo || (!firstKnown || !endKnown) && from.next.From > w.To {
 		c.Uncounted[0] = window
 		return
 	}

@@ -13,8 +13,10 @@ func (t *Timeline) DoubtedBefore(admitted int64) (_ Timeline, differs bool) {
 		return Timeline{}, false
 	}
 	doubted, holes := *t, t.beside(nil, gap)
-	holes[slices.Index(holes, gap)].Count = 0
+	// The readings that follow keep their numbers.
+	holes[slices.Index(holes, gap)] = Hole{Epoch: gap.Epoch, From: gap.From, To: gap.To, Before: gap.Before + gap.Count}
 	doubted.replace(gap, holes)
+	doubted.doubtedTo = gap.To
 	return doubted, true
 }
 

@@ -17,6 +17,8 @@ type Timeline struct {
 	// The last hole, an endless tail. The epoch is held plus one, so that zero means none.
 	epoch1, from, before int64
 	ending               Ending
+	// doubtedTo is the end of a gap that is shown as a tail; see [Timeline.DoubtedBefore].
+	doubtedTo int64
 }
 
 // NewTimeline returns the timeline of stretches that do not conflict or overlap, which it sorts.

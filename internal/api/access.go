@@ -40,7 +40,9 @@ func (s *server) authorize(r *http.Request, need access) (*http.Request, error) 
 	case !s.Tokens && need == anyone:
 		return r, checkHost(r)
 	case !s.Tokens:
-		err = cmp.Or(checkHost(r), checkOrigin(r))
+		if err = cmp.Or(checkHost(r), checkOrigin(r)); err == nil && need == admin {
+			err = checkOwner(r)
+		}
 	case need >= probe:
 		return r, nil
 	default:

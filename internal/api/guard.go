@@ -1,10 +1,13 @@
 package api
 
 import (
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
+
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 )
 
 // A node without tokens trusts every program on its machine, and a browser is
@@ -35,4 +38,15 @@ func isLoopback(hostPort string) bool {
 	host := (&url.URL{Host: hostPort}).Hostname()
 	address, err := netip.ParseAddr(host)
 	return err == nil && address.IsLoopback() || strings.EqualFold(host, "localhost")
+}
+
+// checkOwner refuses the other users of the machine what only an administrator may do.
+func checkOwner(r *http.Request) error {
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	remote, err := netip.ParseAddrPort(r.RemoteAddr)
+	if err != nil || !localuser.IsOther(local, net.TCPAddrFromAddrPort(remote)) {
+		return nil
+	}
+	return forbidden("a node without credentials takes this only from its own user and root: " +
+		"run the command as one of those, or set up credentials with lacuna init")
 }

@@ -9,8 +9,10 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lacuna-archive/lacuna/internal/api/auth"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/sched"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -49,7 +51,7 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 			if next > 0 {
 				piece.WriteByte(',')
 			}
-			if err := json.MarshalWrite(&piece, snapshot.Describe(machines[next]), replyOptions); err != nil {
+			if err := json.MarshalWrite(&piece, describe(snapshot, machines[next], callerOf(r)), replyOptions); err != nil {
 				return err
 			}
 			if m := machines[next]; m.Identities != "" && identities[m.Name] == nil {
@@ -81,6 +83,18 @@ func (s *server) listMachines(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// describe leaves out the values that a term took, if the caller sees it only as the machine's producer.
+func describe(snapshot *inventory.Snapshot, m *inventory.Machine, caller auth.Principal) wire.Machine {
+	out := snapshot.Describe(m)
+	if !caller.CanRead(m.Site) {
+		for metric, stream := range out.Streams {
+			stream.Lowest, stream.Highest = nil, nil
+			out.Streams[metric] = stream
+		}
+	}
+	return out
+}
+
 // selectMachines returns the machines that a listing asks for and its caller may see, by name.
 func (s *server) selectMachines(
 	w http.ResponseWriter, r *http.Request,
@@ -104,6 +118,7 @@ func (s *server) selectMachines(
 		return nil, nil, err
 	}
 	tested := snapshot.MostMatched(matchers)
+	named := matchers.NamedSites()
 	if matchers, err = s.Queries.Narrow(ctx, asker, snapshot, matchers, nil); err != nil {
 		return nil, nil, err
 	}
@@ -116,7 +131,20 @@ func (s *server) selectMachines(
 	hidden := func(m *inventory.Machine) bool {
 		return !caller.CanRead(m.Site) && !caller.CanWrite(snapshot.Machine(m.Name).Site)
 	}
-	return snapshot, slices.DeleteFunc(machines, hidden), err
+	if err != nil {
+		return nil, nil, err
+	}
+	machines = slices.DeleteFunc(machines, hidden)
+	if !caller.ReadsAll() {
+		shown := map[string]bool{}
+		for _, m := range machines {
+			shown[m.Site] = true
+		}
+		if i := slices.IndexFunc(named, func(site string) bool { return !shown[site] && !caller.CanRead(site) }); i >= 0 {
+			return nil, nil, query.ErrOtherSite(named[i])
+		}
+	}
+	return snapshot, machines, nil
 }
 
 // sortCost is the rough processor time for selecting a machine and putting it in order.

@@ -106,8 +106,12 @@ func decodeJSON(text []byte, into any) error {
 
 // mayDeclare checks the right to backdate. The keeper checks sites, in one step with the change.
 func (s *server) mayDeclare(r *http.Request, d *wire.Declaration) error {
-	if d.Backdate && !callerOf(r).IsAdmin() {
+	switch {
+	case !d.Backdate:
+	case !callerOf(r).IsAdmin():
 		return forbidden("backdating changes answers already given: it needs an administrator's token")
+	case !s.Tokens:
+		return checkOwner(r)
 	}
 	return nil
 }

@@ -23,8 +23,8 @@ type Connection struct {
 	CA        string   `name:"ca" env:"LACUNA_CA" placeholder:"FILE" group:"Connection" help:"The cluster's CA certificate, in PEM."`
 }
 
-// chooseToken leaves a command one of the token and its file. A flag beats a variable, and two of a kind are refused,
-// since the one that was not meant may be an administrator's.
+// chooseToken leaves a command one of the token and its file. A flag beats a variable, and the two variables are refused,
+// since the one that was forgotten may be an administrator's.
 func chooseToken(command *kong.Context) error {
 	var given, inherited []*kong.Flag
 	for _, flag := range command.Flags() {
@@ -37,8 +37,6 @@ func chooseToken(command *kong.Context) error {
 		}
 	}
 	switch {
-	case len(given) > 1:
-		return errors.New("--token and --token-file are both given: leave one out")
 	case len(inherited) > 1:
 		return errors.New("LACUNA_TOKEN and LACUNA_TOKEN_FILE are both set: unset one, or choose with --token-file")
 	case len(given) == 1 && len(inherited) == 1:

@@ -68,7 +68,7 @@ func TestATokenOnTheCommandLineBeatsTheEnvironment(t *testing.T) {
 		{"", file, nil, "Bearer filed"},
 		{"set", "", nil, "Bearer set"},
 		{"set", file, nil, "are both set"},
-		{"", "", []string{"--token", "given", "--token-file", file}, "are both given"},
+		{"", "", []string{"--token", "given", "--token-file", file}, "Bearer filed"},
 	} {
 		t.Setenv("LACUNA_TOKEN", c.token)
 		t.Setenv("LACUNA_TOKEN_FILE", c.file)

@@ -37,6 +37,8 @@ const (
 	crowdedQueue = 256
 	// headSize is how much of a body is read before it is admitted.
 	headSize = 4 << 10
+	// A body gets room for firstRoom bytes on its word, and for roomStep times as many as have arrived.
+	firstRoom, roomStep = 1 << 20, 8
 )
 
 // lane is a class of writes that does not wait for the other.
@@ -95,13 +97,13 @@ func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error)
 	if first.Time >= liveSince {
 		lane = a.service.live
 	}
-	if err := a.enter(lane, max(size, headSize)); err != nil {
+	if err := a.enter(lane, min(max(size, headSize), firstRoom)); err != nil {
 		return nil, err
 	}
 
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
-	if int64(cap(*body)) > 4*size+bodyOverhead {
+	if int64(cap(*body)) > 4*min(size, firstRoom)+bodyOverhead {
 		*body = nil // it would hold far more than the room that was taken
 	}
 	if *body, err = a.readBody(ctx, req.Body, append((*body)[:0], head...), size); err != nil {
@@ -192,9 +194,9 @@ func firstTime(r *wire.Run) int64 {
 	return r.Time
 }
 
-// readBody appends the rest of a body. If the size is unknown, it takes more room as it goes.
+// readBody appends the rest of a body. It takes more room as it goes, so that a stalled one holds little.
 func (a *admission) readBody(ctx context.Context, r io.Reader, body []byte, size int64) ([]byte, error) {
-	for room := int(max(size, headSize)) + 1; ; room *= 2 {
+	for room := int(min(max(size, headSize), firstRoom)) + 1; ; {
 		if err := memory.Grow(ctx, int64(room)); err != nil {
 			return body, err
 		}
@@ -204,7 +206,12 @@ func (a *admission) readBody(ctx context.Context, r io.Reader, body []byte, size
 		if err != nil || len(body) < room {
 			return body, err
 		}
-		if err := a.enter(a.lane, 2*int64(room)); err != nil {
+		if int64(room) <= size {
+			room = int(min(roomStep*int64(room), size+1))
+		} else {
+			room *= 2
+		}
+		if err := a.enter(a.lane, int64(room)); err != nil {
 			return body, err
 		}
 	}

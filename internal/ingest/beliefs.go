@@ -45,6 +45,12 @@ func (r *resolver) knowsLatestTerm(i int, latest *inventory.Machine) bool {
 
 // file gives a valid fact to its source, so that it claims no pause that its producer did not mean.
 func (r *resolver) file(i int, source inventory.Source, f *model.Fact) {
+	if site := source.Machine.Site; site != r.site && !r.mayWrite(site) {
+		if r.foreign == nil {
+			r.foreign = map[model.SourceID]bool{}
+		}
+		r.foreign[source.ID] = true
+	}
 	switch shard, meant := source.Machine.Shard, int64(r.belief.Hold); {
 	case source.Hold != 0 && meant > source.Hold:
 		r.doubt(i, wire.CodeOutdated, "the hold at time %s is %v, not %v: begin an epoch after each longer step, and give that hold",

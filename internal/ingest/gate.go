@@ -72,7 +72,8 @@ func (g *gate) queued() int {
 
 // enter takes room for a body, or returns nil. The second half of the room is
 // only for sites below their share of the first, so that a large site cannot
-// keep a small one out. A request that is alone always fits.
+// keep a small one out, and the last eighth is only for small requests. One that
+// is alone always fits.
 func (g *gate) enter(site string, size int64) *permit {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -81,7 +82,7 @@ func (g *gate) enter(site string, size int64) *permit {
 		s = &siteShare{}
 	}
 	if after := g.occupied + size; g.occupied > 0 && after > g.room/2 {
-		if after > g.room || s.occupied >= g.room/2/int64(len(g.sites)+1) {
+		if after > g.room || size > g.room/64 && after > g.room/8*7 || s.occupied >= g.room/2/int64(len(g.sites)+1) {
 			return nil
 		}
 	}

@@ -81,3 +81,13 @@ func TestOnlySoManyRequestsRunHoweverSmallTheyAre(t *testing.T) {
 		t.Error("the freed slot went to nobody")
 	}
 }
+
+func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
+	g := newGate(1000, 1, 1)
+	for site := range 8 {
+		g.enter(string(rune(site)), 250)
+	}
+	if g.enter("live", 1) == nil {
+		t.Errorf("a small request is kept out with %d taken", g.occupied)
+	}
+}

@@ -26,6 +26,8 @@ type resolvedWrite struct {
 	snapshot *inventory.Snapshot
 	writes   []shardWrite
 	refused  []refusal
+	// foreign has the sources of earlier terms at sites outside the token's.
+	foreign map[model.SourceID]bool
 	// heldBack says that one of its machines is being reset.
 	heldBack bool
 	// apart counts the readings that get an epoch each.
@@ -299,13 +301,20 @@ func stamp(ms int64) string {
 	return fmt.Sprintf("%d (%s)", ms, time.UnixMilli(ms).UTC().Format(time.RFC3339))
 }
 
+// errForeignConflict stands for a verdict that would tell what a token may not read.
+var errForeignConflict = &model.Conflict{Reason: "it contradicts what is saved of a term at another site"}
+
 // result puts the reply together, once every shard write has its verdicts.
 func (b *resolvedWrite) result() wire.WriteResult {
 	for _, p := range b.writes {
 		for i, verdict := range p.verdicts {
-			if verdict != nil {
-				b.refuse(int(p.index[i]), wire.CodeConflict, "%v", verdict)
+			if verdict == nil {
+				continue
 			}
+			if b.foreign[p.facts[i].Source] {
+				verdict = errForeignConflict
+			}
+			b.refuse(int(p.index[i]), wire.CodeConflict, "%v", verdict)
 		}
 	}
 	slices.SortStableFunc(b.refused, func(x, y refusal) int { return x.index - y.index })

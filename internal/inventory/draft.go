@@ -49,7 +49,10 @@ func (d *Draft) Declare(declaration *wire.Declaration) error {
 // DeclareWithin is Declare with a smaller quota.
 func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error {
 	metrics := len(d.newMetrics)
-	changed, sites, err := d.resolve(declaration)
+	changed, sites, err := d.resolve(declaration, quota)
+	if err == nil && len(d.newMetrics) > metrics {
+		err = d.checkMetricShares(changed, quota.Metrics)
+	}
 	if err == nil {
 		err = d.grow(changed, quota)
 	}
@@ -67,7 +70,9 @@ func (d *Draft) DeclareWithin(declaration *wire.Declaration, quota Quota) error 
 }
 
 // resolve returns the machines that a declaration changes, and the sites that it adds.
-func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Machine, sites map[string]bool, err error) {
+func (d *Draft) resolve(
+	declaration *wire.Declaration, quota Quota,
+) (changed map[string][]*Machine, sites map[string]bool, err error) {
 	if declaration.Restore != nil || declaration.Confirmed != nil {
 		if err := d.base.Require(CheckedFeatures, "a restore"); err != nil {
 			return nil, nil, err
@@ -78,6 +83,7 @@ func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Ma
 	}
 	changed, sites = map[string][]*Machine{}, map[string]bool{}
 	d.restoring = len(declaration.Restored) > 0
+	meter := termMeter{quota: quota}
 	for _, in := range d.inOrder(declaration) {
 		if !d.restoring { // a backup's names come back as they were
 			if err := d.base.checkSpaces(in); err != nil {
@@ -94,6 +100,11 @@ func (d *Draft) resolve(declaration *wire.Declaration) (changed map[string][]*Ma
 		}
 		if !slices.Equal(old, terms) {
 			changed[in.Name] = terms
+		}
+		if len(old) > 0 && len(terms) > len(old) {
+			if err := meter.add(d, changed, terms[len(terms)-1]); err != nil {
+				return nil, nil, err
+			}
 		}
 		if in.Site != "" && d.base.sites[in.Site] == nil && !d.newSites[in.Site] {
 			sites[in.Site] = true

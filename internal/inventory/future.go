@@ -32,6 +32,30 @@ func (d *Draft) CheckStarts(latest int64) error {
 	return nil
 }
 
+// PlannedAhead is how far ahead an end may lie, and a start or a since that an administrator gives.
+const PlannedAhead = 90 * 24 * time.Hour
+
+// CheckEnds refuses a draft with a new end beyond [PlannedAhead], as from a mistyped year. An end never moves, so the
+// source would be a tail in every answer until then.
+func (d *Draft) CheckEnds() error {
+	for _, m := range d.sorted() {
+		old, terms := d.base.MachineByID(m.ID), d.terms(m.Name)
+		for i, s := range m.Streams {
+			known := old != nil && i < len(old.Streams) && old.Streams[i].End != NoEnd
+			if !known && s.endsFarAfter(d.now) && (s.Ended || m == terms[len(terms)-1]) {
+				return wire.Errorf(http.StatusUnprocessableEntity, wire.CodeFuture,
+					`machine %q: end %s is over %v ahead; correct it, or have an administrator send "backdate": true`,
+					m.Name, spell(s.End), wire.Duration(PlannedAhead.Milliseconds()))
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Stream) endsFarAfter(now int64) bool {
+	return s.End != NoEnd && s.End > model.Ceil(max(now+PlannedAhead.Milliseconds(), s.Start), s.Period)
+}
+
 // CheckSince refuses a declaration that begins a term after latest. No other term can begin before
 // that one, so a since from a clock that is ahead would freeze a machine, or hide one that returns.
 func (s *Snapshot) CheckSince(d *wire.Declaration, latest int64) error {

@@ -48,7 +48,7 @@ func (s *Snapshot) Unended(name string, now int64) (sources []Source) {
 	return sources
 }
 
-// Reset returns the change that frees a machine whose facts or starts lie in the future, given the extents of its
+// Reset returns the change that frees a machine whose facts, starts or far ends lie ahead, given the extents of its
 // unended sources. It returns nil if nothing does.
 func (s *Snapshot) Reset(name string, now int64, extents map[model.SourceID]Extent) (*Change, error) {
 	terms := s.Terms(name)
@@ -61,7 +61,11 @@ func (s *Snapshot) Reset(name string, now int64, extents map[model.SourceID]Exte
 		m.TermsBefore += added
 		changed := m.startAt(starts, now) || added > 0
 		var next *Machine
-		switch ahead := func(s Stream) bool { return extents[model.NewSourceID(s.Metric, m.ID)].Ahead }; {
+		latest := old == terms[len(terms)-1]
+		ahead := func(s Stream) bool {
+			return extents[model.NewSourceID(s.Metric, m.ID)].Ahead || latest && s.endsFarAfter(now)
+		}
+		switch {
 		case !slices.ContainsFunc(old.Streams, ahead):
 		case !slices.ContainsFunc(old.Streams, func(s Stream) bool { return s.Start <= now }): // it has no past
 			c.Dropped, m.ID, changed = append(c.Dropped, m.ID), 0, true
@@ -69,6 +73,11 @@ func (s *Snapshot) Reset(name string, now int64, extents map[model.SourceID]Exte
 			return nil, wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", name, maxTerms)
 		default:
 			next, changed = m.cut(now, extents), true
+		}
+		if latest && next != nil {
+			next.dropFarEnds(now)
+		} else if latest && m.ID == 0 {
+			m.dropFarEnds(now)
 		}
 		if changed {
 			c.Machines = append(c.Machines, m)
@@ -89,6 +98,20 @@ func (m *Machine) clone() *Machine {
 	other := *m
 	other.Streams = slices.Clone(m.Streams)
 	return &other
+}
+
+// dropFarEnds takes the ends beyond [PlannedAhead] from a term that has no id yet, and so no End facts.
+func (m *Machine) dropFarEnds(now int64) {
+	for i := range m.Streams {
+		if s := &m.Streams[i]; s.endsFarAfter(now) {
+			s.End, s.Ended, m.End = NoEnd, false, NoEnd
+		}
+	}
+	for i := range m.Streams { // those that would have ended with the machine
+		if s := &m.Streams[i]; m.End == NoEnd && !s.Ended {
+			s.End = NoEnd
+		}
+	}
 }
 
 // presentStarts returns the next slot of each metric whose start is in the future, or else where its first term begins.

@@ -22,6 +22,8 @@ type Slice struct {
 	Machines []*Machine // sorted by name
 
 	size        int64 // of the machines
+	streamsOnce sync.Once
+	streams     int64 // of the machines
 	indexOnce   sync.Once
 	index       map[string][]posting
 	metricsOnce sync.Once

@@ -22,7 +22,7 @@ func (s *Stream) Lost() []model.Span {
 	return s.Losses.Spans
 }
 
-// spanList is one of a stream's lists of spans, to which a declaration can only add.
+// spanList is one of a stream's lists of spans, to which a declaration can only add, unless an administrator empties it.
 type spanList struct {
 	// field and verb name it in errors.
 	field, verb string
@@ -61,6 +61,11 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 		if _, known := e.sourceBefore(len(e.terms), id); !known {
 			return wire.Invalidf("machine %q has no stream %q to %s from; check the name", e.in.Name, metric, list.verb)
 		}
+		if len(spans) == 0 && e.backdate {
+			if err := e.clearSpans(list, id); err != nil {
+				return err
+			}
+		}
 		for _, span := range spans {
 			more[id] = append(more[id], model.Span(span))
 		}
@@ -76,6 +81,21 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 	}
 	for metric, spans := range more {
 		e.fileSpans(list, metric, spans)
+	}
+	return nil
+}
+
+// clearSpans empties a metric's list in the term that the entry names, or else in all. What a write token has said of
+// the past can so be taken back, since the facts are all still there.
+func (e *entry) clearSpans(list spanList, metric uint32) error {
+	for at, m := range e.terms {
+		if source, ok := m.Source(metric); ok && len(list.get(source.Stream)) > 0 && (e.in.Term == 0 || e.in.Term == m.Term()) {
+			if err := e.base.Require(CheckedFeatures, "emptying "+list.field); err != nil {
+				return err
+			}
+			source, _ = e.edit(at).Source(metric)
+			list.set(source.Stream, nil)
+		}
 	}
 	return nil
 }

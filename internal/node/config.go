@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/internal/base/localuser"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
@@ -77,6 +78,9 @@ func (cfg *Config) listen() (clients, peers net.Listener, err error) {
 	}
 	if peers, err = cfg.bind("--peer-listen", cfg.PeerListen); err != nil {
 		return nil, nil, errors.Join(err, clients.Close())
+	}
+	if cfg.Credentials == nil && cfg.Bind == nil { // a peer can change everything
+		peers = localuser.Listener{Listener: peers}
 	}
 	return clients, peers, nil
 }

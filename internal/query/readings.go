@@ -85,6 +85,7 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 		return nil, err
 	}
 	totals.Complete = totals.Missing == 0
+	totals.Sites, _ = SitesOf(ctx)
 	return totals, nil
 }
 
@@ -264,6 +265,9 @@ func (r *readingsStream) report(sources []*inventory.Source, entries map[model.S
 	for i := 0; i == 0 || i < len(sources) && r.sharesEntry(sources[0], sources[i]); i++ {
 		s, entry := sources[i], entries[sources[i].ID]
 		a, alive := s.Amendments(), r.span.Intersect(model.Span{From: s.Start, To: s.End})
+		if !r.plain {
+			model.DoubtBefore(entry.holes, s.Admitted())
+		}
 		own := a.Retract(entry.holes, s.Period, alive)
 		counts.Add(a.Counts(own, s.Period, r.span))
 		if stored += entry.stored; i == 0 {

@@ -44,9 +44,13 @@ func checkSitesNamed(ctx context.Context, matchers inventory.Matchers) error {
 	}
 	for _, site := range matchers.NamedSites() {
 		if !slices.Contains(sites, site) {
-			return wire.Errorf(http.StatusForbidden, wire.CodeForbidden,
-				"the token is not for the site %.100q: see lacuna token show", site)
+			return ErrOtherSite(site)
 		}
 	}
 	return nil
+}
+
+// ErrOtherSite refuses a selection that names a site outside the asker's.
+func ErrOtherSite(site string) error {
+	return wire.Errorf(http.StatusForbidden, wire.CodeForbidden, "the token is not for the site %.100q: see lacuna token show", site)
 }

@@ -7,7 +7,10 @@ too.
 
 **Cause.** The file always won, wherever each of the two came from.
 
-**Fix.** A flag beats a variable. Both flags, or both variables and no flag, are refused. The Python client refuses both
+**Fix.** A flag beats a variable. Both variables and no flag are refused. The Python client refuses both
 variables too.
 
 **Test.** `TestATokenOnTheCommandLineBeatsTheEnvironment`. It fails without the fix.
+
+**Tried.** Both flags together were refused too at first. That broke callers who rely on the manual's word that the file wins,
+and nothing is hidden there, so it was undone.

@@ -18,3 +18,7 @@ the fix.
 
 **Tried, and cost.** Refusing the epoch at ingest misses the second order, and would refuse a producer whose epoch began just
 before its term. Treating the waiting time as retracted would stop `machines close` from closing it.
+
+**A bug in the first fix.** It only set the gap's count to 0, so the census took the gap's numbers for stored readings, and a
+pause after it could pass for regular. A test of the spool met the first. The tail keeps the numbering at its end, and a window
+that begins before that end is counted from the store. `TestTheNumbersOfADoubtedGapAreNotTakenForReadings` fails without that.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -18,8 +18,6 @@ const (
 	batchMachines = 20_000
 	// batchEffort is the same for their [inventory.Snapshot.Effort], so that other changes get their turn.
 	batchEffort = inventory.MaxEffort / 16
-	// plannedAhead is how far ahead an administrator may put a start.
-	plannedAhead = 90 * 24 * time.Hour
 )
 
 var errManyDeclarations = wire.Overloadedf("too many declarations are waiting; try again, or declare many machines in one request")
@@ -74,10 +72,12 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 	if err = by.mayDeclare(s, draft, d); err != nil {
 		return nil, nil, err
 	}
-	err = draft.DeclareWithin(d, by.quota(s))
+	quota := k.quota(s, by)
+	quota.Reserve = func(bytes int64) error { return memory.TryGrow(ctx, bytes) }
+	err = draft.DeclareWithin(d, quota)
 	if err == nil && !d.Backdate {
 		latest := k.latestStart(by.isAdmin(s))
-		err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(d, latest))
+		err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(d, latest), draft.CheckEnds())
 	}
 	// Which starts are past, and which are next, cannot be told while the time is in doubt.
 	if doubt := k.doubt(); doubt != nil && (err != nil || !draft.Empty()) {
@@ -98,16 +98,21 @@ func (a *authority) mayDeclare(s *inventory.Snapshot, draft *inventory.Draft, d 
 	return s.CheckEffort(d)
 }
 
-func (a *authority) quota(s *inventory.Snapshot) inventory.Quota {
-	if a.isAdmin(s) {
+// quota gives the streams of write tokens half of the node's memory, of which its account is a third.
+func (k *Keeper) quota(s *inventory.Snapshot, by *authority) inventory.Quota {
+	if by.isAdmin(s) {
 		return inventory.AdminQuota
 	}
-	return inventory.WriteQuota
+	quota := inventory.WriteQuota
+	if k.cfg.Account != nil {
+		quota.Streams = s.StreamsWithin(k.cfg.Account.Limit() / 2 * 3)
+	}
+	return quota
 }
 
 func (k *Keeper) latestStart(admin bool) int64 {
 	if admin {
-		return k.now() + plannedAhead.Milliseconds()
+		return k.now() + inventory.PlannedAhead.Milliseconds()
 	}
 	return k.now() + inventory.MaxAhead.Milliseconds()
 }
@@ -217,7 +222,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 	}
 	began := l.now()
 	now := began
-	draft, batch := plan(s, began, now, batch, nil)
+	draft, batch := l.plan(s, began, now, batch, nil)
 	if err := l.repeating(); err != nil && draft.Intent() != nil {
 		return nil, err
 	}
@@ -235,7 +240,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 		// Every query from now on knows of the intent, so starts from now on falsify nothing.
 		now = max(now, l.now())
 		announced := len(batch)
-		if draft, batch = plan(s, began, now, batch, judgeEnds(l.lasting, l.cfg.SaveEnds, s, ends)); len(batch) == announced {
+		if draft, batch = l.plan(s, began, now, batch, judgeEnds(l.lasting, l.cfg.SaveEnds, s, ends)); len(batch) == announced {
 			break
 		}
 		// Without the refused ones, the others may mean something that was not announced.
@@ -262,13 +267,13 @@ func (l *leader) announce(change *inventory.Change) (*inventory.Snapshot, error)
 }
 
 // plan drafts a batch. It notes why it refuses a declaration, and returns the others.
-func plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed failedEnds) (*inventory.Draft, []*queued) {
+func (l *leader) plan(s *inventory.Snapshot, began, now int64, batch []*queued, failed failedEnds) (*inventory.Draft, []*queued) {
 	draft := s.Redraft(began, now)
 	return draft, slices.DeleteFunc(batch, func(q *queued) bool {
 		err := cmp.Or(q.by.check(s, now), q.by.mayDeclare(s, draft, q.Declaration),
 			failed.against(q.Declaration))
 		if err == nil {
-			err = draft.DeclareWithin(q.Declaration, q.by.quota(s))
+			err = draft.DeclareWithin(q.Declaration, l.quota(s, q.by))
 		}
 		q.refusal, q.drafted = err, q.drafted || err == nil
 		return err != nil

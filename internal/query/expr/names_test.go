@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,5 +68,20 @@ func TestWithoutAsksForNoMoreNamesThanAMachineHas(t *testing.T) {
 	}
 	if by := firstGrouping(t, "sum without (machine) (jobs)", machines, someDay+model.Hour); len(by) > 65 {
 		t.Errorf("it groups by %d labels", len(by))
+	}
+}
+
+// Comparing every term with every other, for each source, would not end.
+func TestTheLabelsThatChangeAreFoundAmongVeryManyTerms(t *testing.T) {
+	var machines []wire.Machine
+	for i := range 50 {
+		m := withJobs(fmt.Sprint("m", i), "ayr")
+		for m.Term = 1; m.Term <= 1000; m.Term++ {
+			m.Labels = map[string]string{"rack": "1", "room": "2", "image": fmt.Sprint(m.Term)}
+			machines, m.Since = append(machines, m), new(someDay+int64(m.Term)*model.Hour)
+		}
+	}
+	if by := firstGrouping(t, "sum without (site) (jobs)", machines, someDay+model.Hour); !slices.Equal(by, []string{"machine", "image"}) {
+		t.Errorf("it groups by %v", by)
 	}
 }

@@ -1,0 +1,17 @@
+# A write token's retraction could not be taken back
+
+**Found by** an outside test of limits and tokens at f8b9c46.
+
+**Showed as.** One machine's token retracted nine days of a neighbour. After the revocation, no declaration, restore or reset
+made them complete again.
+
+**Cause.** A declaration could only add to the list of retracted spans.
+
+**Fix.** With `backdate`, an empty list for a metric empties `retracted` or `given_up`, in the named term or in all. It needs
+every node upgraded.
+
+**Test.** `TestAnAdministratorTakesBackAWriteTokensRetraction`. It fails without the fix.
+
+**Tried, and cost.** Letting any backdated list replace the old one would have made a restore of an older backup undo true
+retractions. For the same reason a widened limit and a shortened interval still cannot be taken back; both only loosen
+bounds. Unlike other declarations, this one is not harmless if a delayed copy arrives after a later retraction.
