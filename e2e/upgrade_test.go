@@ -3,7 +3,9 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"flag"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -193,9 +195,31 @@ func (u *upgrade) finish(unjudged string) {
 	lines := slices.DeleteFunc(slices.Collect(bytes.Lines(record)), func(line []byte) bool {
 		return bytes.HasPrefix(line, []byte(`{"kind":"`+unjudged+`"`))
 	})
+	if u.program == *earlierProgram {
+		lines = withoutLevelsAtTheHorizon(u.t, lines)
+	}
 	must(u.t, os.WriteFile(u.record, slices.Concat(lines...), 0o600))
 	u.run("check", "verify", u.record)
 	u.before.check(u.t, "after the upgrade", u.contents())
+}
+
+// withoutLevelsAtTheHorizon leaves out the answers about a level that begin just after the oldest day does. An earlier
+// check expects a refusal there even for sources that had not begun, so only this program's judges them.
+func withoutLevelsAtTheHorizon(t *testing.T, lines [][]byte) [][]byte {
+	const longestReach = 6 * model.Hour
+	var horizons []int64
+	return slices.DeleteFunc(lines, func(line []byte) bool {
+		var e struct {
+			Status  int
+			Cluster *client.Cluster
+			Query   *client.Query
+		}
+		if must(t, json.Unmarshal(line, &e)); e.Cluster != nil {
+			horizons = append(horizons, e.Cluster.Horizon)
+		}
+		return e.Status == http.StatusOK && e.Query != nil && e.Query.Then != "" &&
+			slices.ContainsFunc(horizons, func(h int64) bool { return h <= e.Query.From && e.Query.From < h+longestReach })
+	})
 }
 
 func logHas(t *testing.T, n *localcluster.Node, text string) bool {

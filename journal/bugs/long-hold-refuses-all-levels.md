@@ -19,6 +19,7 @@ A source that did live then, and whose hold reaches into the range, is still ref
 
 **Test.** `TestOnlyASourceThatRestsOnAnExpiredDayIsRefused` was told to begin three months ahead.
 `TestLevelsNearTheOldestDayMatchTheSlowTwin` tries random holds. The judge of `lacuna check` had a third copy of the old rule, and took
-the new answers for broken retention; it counts only the time in which a source lived.
+the new answers for broken retention; it counts only the time in which a source lived. A released judge still has that rule, so
+the test of upgrades keeps those answers from it, and has the present one judge them.
 
 **Cost.** A few comparisons for each distinct stream of a task.
