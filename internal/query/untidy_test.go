@@ -196,3 +196,31 @@ func TestASummaryThatEndsInsideALostReadingsSlot(t *testing.T) {
 		t.Errorf("got %+v", a.Counts)
 	}
 }
+
+// Readings 1 to 3 wait before the seam, so their gap is a tail. Three slots of pause follow reading 4.
+func TestTheNumbersOfADoubtedGapCountAsNeitherStoredNorMissing(t *testing.T) {
+	const seam = start + model.Hour
+	c := newCluster(t, 3)
+	m := held("a", "ayr", minute, 1, 0, 9)
+	m.End = new(start + 10*minute)
+	c.declare(m)
+	c.declare(wire.Machine{Name: "a", Term: 2, Since: new(seam), Site: "troon",
+		Streams: map[string]wire.Stream{"load": {Waiting: new(seam - 10*minute)}}})
+	fourth, later := c.run("a", 4, 4, 8), c.run("a", 5, 20, 8)
+	fourth.Epoch, fourth.Time, later.Epoch, later.Time = seam-10*minute, seam, seam-10*minute, seam+4*minute
+	c.save(fourth, later)
+	for _, step := range []wire.Duration{0, 2 * wire.Minute} {
+		for _, q := range []wire.Query{{Over: "sum"}, {}, {Across: "max"}} {
+			for _, by := range [][]string{nil, {"machine", "site"}} {
+				q.Metric, q.From, q.To, q.Step, q.By, q.Match = "load", seam-20*minute, seam+20*minute, step, by, `{site="troon"}`
+				for _, window := range []wire.Duration{0, step / 2} {
+					a := c.nodes[0].answer(t, Request{Query: q, Window: window}, JSON)
+					late := a.Series[0].Missing[len(a.Series[0].Missing)/2:]
+					if a.Stored != 17-int64(window/wire.Minute) || a.InTail != 10 || a.InGaps != 0 || step != 0 && slices.Max(late) > 0 {
+						t.Errorf("%+v, window %v: got %+v, and %v missing after the seam", q, window, a.Counts, late)
+					}
+				}
+			}
+		}
+	}
+}
