@@ -7,7 +7,6 @@ import "slices"
 // Only marks of no readings can lie there, so there is at most one such gap, and it reaches that time.
 
 // DoubtedBefore returns the timeline of a source that takes readings only from some time on, if that differs.
-// Its numbers skip the gap's readings, so it serves for neither [Census.Stored] nor [Timeline.Irregular].
 func (t *Timeline) DoubtedBefore(admitted int64) (_ Timeline, differs bool) {
 	gap := t.After(admitted - 1)
 	if gap.IsTail() || gap.From >= admitted {

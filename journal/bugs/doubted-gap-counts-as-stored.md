@@ -7,6 +7,8 @@
 **Cause.** A gap in waiting time is shown as a tail, but the numbers after it stay. The totals count stored readings by their
 numbers, and the scan tells regular stretches by them too.
 
-**Fix.** For a source with readings that wait, the scan counts the stored readings themselves, and visits every hole.
+**Fix.** The tail keeps the gap's numbering, and a census of a window that begins before its end counts the readings themselves.
+A second fix, in the scan, came at the same time and was taken out again.
 
-**Test.** `TestTheNumbersOfADoubtedGapCountAsNeitherStoredNorMissing`.
+**Tests.** `TestTheNumbersOfADoubtedGapAreNotTakenForReadings`, and `TestTheNumbersOfADoubtedGapCountAsNeitherStoredNorMissing` for
+whole questions. Without either fix, that had `stored` 20 for 17, and a pause as missing.

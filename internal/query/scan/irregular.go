@@ -14,7 +14,7 @@ func (f *folder) addIrregular(index, column int, row uint8, b *tile.Buckets) err
 	if s.Amended() {
 		return f.addAmended(index, column, row, b)
 	}
-	if s.Period != f.table.Period || f.table.Unslotted.Has(column) || s.huge || s.Waits() {
+	if s.Period != f.table.Period || f.table.Unslotted.Has(column) || s.huge {
 		return f.addHoled(index, column, row, b, 0, g.Buckets)
 	}
 	f.spans = s.timeline.Irregular(f.spans[:0], s.life(), g.Span)

@@ -108,9 +108,6 @@ func (f *folder) countWhole(i int, slots model.Span) (stored int64, _ model.Coun
 	var census model.Census
 	s := &f.sources[i]
 	s.timeline.Census(&census, s.Period, s.life(), slots)
-	if s.Waits() { // the numbers of a doubted gap would pass for stored readings
-		census.Stored, census.Uncounted = 0, [...]model.Span{slots, {}}
-	}
 	for _, span := range census.Uncounted {
 		n, err := f.reader.Count(i, span)
 		if err != nil {
