@@ -10,6 +10,10 @@ back to there.
 
 **Fix.** It says so from its term's beginning. Older readings that it really holds are announced as any others.
 
-**Test.** `TestALostMachinesReadingsWaitOnlyFromItsTerm`. It failed before.
+**Test.** `TestALostMachinesReadingsWaitOnlyFromItsTerm` and `TestAnEpochFromAnEarlierTermIsNotAnnouncedAsWaiting`. They failed before.
 
 **Cost and limits.** Until the restore, the new cluster knows nothing of the earlier terms, as with an administrator's token.
+
+My first fix mended only the declaration. The script still failed, since a waiting reading announced the beginning of its epoch,
+which lay in the first term. The script's set-up needs `restore --merge`, and must not give `--token` beside `--token-file`; I ran a
+copy with those two changes.

@@ -22,3 +22,5 @@ retired machine returns from the first reading that a full spool has dropped`, i
 **Cost and limits.** A source whose samples keep being refused is looked up every 5 s, or twice an interval if that is longer. The
 spool's source record has a new field, so f8b9c46 cannot open a spool that has used it. My first version made several entries for
 one term, which the archive refuses.
+
+A tester of the operator's tools reached the same fault with an agent (`agent-backlog-behind-later-term`). That script holds too.

@@ -448,7 +448,7 @@ func TestSamplesFromBeforeTheStartWaitForAnAdministrator(t *testing.T) {
 }
 
 func openSpool(t testing.TB) *spool.Spool {
-	s, err := spool.Open(spool.Config{Dir: t.TempDir(), Limit: 1 << 20, Log: feedtest.Log(t)})
+	s, err := spool.Open(spool.Config{Dir: t.TempDir(), Limit: 1 << 30, Log: feedtest.Log(t)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -26,6 +26,9 @@ func (s *Spool) noteEarly(source *Source, e entry) {
 	}
 	// An epoch from before the first belongs to the machine's time at another site.
 	from := max(source.shifted(e).epoch, min(cmp.Or(source.first, source.Next), source.Tick(e.last())), s.horizon)
+	if source.term > 1 { // the epoch may be of an earlier term, which a restore has yet to bring back
+		from = max(from, source.Tick(e.last()))
+	}
 	if from == 0 || earliest(source.early, from) == source.early {
 		return
 	}

@@ -175,3 +175,14 @@ func TestALostMachinesReadingsWaitOnlyFromItsTerm(t *testing.T) {
 		t.Errorf("they wait from %d, and the term began at %d", waiting, since)
 	}
 }
+
+func TestAnEpochFromAnEarlierTermIsNotAnnouncedAsWaiting(t *testing.T) {
+	s := open(t, t.TempDir())
+	_, err := take(s, 1, 0)
+	must(t, err)
+	source := s.sources[0]
+	source.term, source.Start = 2, origin+300_000
+	if s.noteEarly(source, entry{epoch: origin, seq: 9, time: origin + 240_000}); source.early != origin+240_000 {
+		t.Errorf("readings wait from %d ms after the first start", source.early-origin)
+	}
+}
