@@ -192,6 +192,9 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 	if err := c.checkOneArchive(ctx); err != nil {
 		return err
 	}
+	if cluster, err := archive.Cluster(ctx); err == nil && slices.ContainsFunc(cluster.Shards, func(s wire.Shard) bool { return s.Stopped }) {
+		fmt.Fprintln(console.Err, "Some shards are stopped, and take no readings until they serve. A restore does not start them: see lacuna status.")
+	}
 	options := backup.Options{Merge: c.Merge, TrustPauses: c.TrustPauses}
 	restored, err := options.Restore(ctx, archive, in, sourceProgress(console, "Restoring"))
 	if errors.Is(err, backup.ErrForeign) {

@@ -161,7 +161,7 @@ func (e *entry) insertTerm(at int, all []wire.Machine) error {
 		return wire.Invalidf("machine %q has no term %d; give its site and streams", in.Name, in.Term)
 	}
 	m := &Machine{
-		Name: in.Name, Site: in.Site, Labels: sortedLabels(in.Labels), End: NoEnd, TermsBefore: in.Term - 1,
+		Name: in.Name, Site: in.Site, Labels: sortedLabels(in.Labels), End: NoEnd, TermsBefore: in.Term - 1, Feeder: in.Feeder,
 		Start: *cmp.Or(in.Start, &e.now), Since: *cmp.Or(in.Since, new(int64)),
 	}
 	if len(e.terms) > 0 {

@@ -104,7 +104,7 @@ func (r *restorer) kept(m terms, homes []string) terms {
 func (r *restorer) list(ctx context.Context, names ...string) error {
 	match := client.MatchMachines(names...)
 	if len(names) == 0 {
-		match, r.target = "", target{map[string]terms{}, map[string][]string{}}
+		match, r.target = "", target{map[string]terms{}, map[string][]string{}, map[string][]string{}}
 	}
 	listing, err := r.client.Machines(ctx, match)
 	if err == nil {

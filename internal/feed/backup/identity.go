@@ -62,12 +62,14 @@ type target struct {
 	machines map[string]terms
 	// holders has the names of the machines that have each identity.
 	holders map[string][]string
+	// identities has those that restores have given to each machine.
+	identities map[string][]string
 }
 
 // learn takes in a listing of an archive.
 func (t *target) learn(listing *client.Listing, archive string) {
 	for _, m := range byMachine(listing.Machines) {
-		t.machines[m.name()] = m
+		t.machines[m.name()], t.identities[m.name()] = m, listing.Identities[m.name()]
 		for _, id := range append(listing.Identities[m.name()], m.identityIn(archive)) {
 			if !slices.Contains(t.holders[id], m.name()) {
 				t.holders[id] = append(t.holders[id], m.name())
@@ -92,14 +94,22 @@ func (r *restorer) homes(m terms) (names []string) {
 	return slices.Compact(names)
 }
 
+// isAnother tells whether a namesake has the past of another machine that had the name in one of the same archives.
+func (r *restorer) isAnother(m, namesake terms) bool {
+	return namesake != nil && slices.ContainsFunc(r.identities(m), func(id string) bool {
+		archive, _, _ := strings.Cut(id, "-")
+		return slices.ContainsFunc(r.target.identities[namesake.name()], func(other string) bool {
+			return strings.HasPrefix(other, archive)
+		})
+	})
+}
+
 // restoredFrom returns the archive's machines that backups of another have brought, by name.
 func (t *target) restoredFrom(archive string) map[string]terms {
 	found, prefix := map[string]terms{}, tag(archive)
-	for id, names := range t.holders {
-		for _, name := range names {
-			if strings.HasPrefix(id, prefix) {
-				found[name] = t.machines[name]
-			}
+	for name, m := range t.machines {
+		if slices.ContainsFunc(t.identities[name], func(id string) bool { return strings.HasPrefix(id, prefix) }) {
+			found[name] = m
 		}
 	}
 	return found

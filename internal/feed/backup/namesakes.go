@@ -24,7 +24,8 @@ func (r *restorer) plainPlace(m terms) (name string, plain bool) {
 	if namesake == nil {
 		return m.name(), r.target.machines[m.alias()] == nil
 	}
-	return m.name(), !r.isApart(m, namesake) && !endsBefore(namesake, m) && len(givesHolds(m, namesake)) == 0
+	return m.name(), !r.isApart(m, namesake) && !r.isAnother(m, namesake) && !endsBefore(namesake, m) &&
+		len(givesHolds(m, namesake)) == 0
 }
 
 // declareOne looks the machine up afresh, since its agent may have declared it meanwhile.
@@ -71,13 +72,12 @@ func (r *restorer) placeNew(ctx context.Context, m terms) error {
 		return r.join(ctx, apart)
 	case namesake == nil:
 		return r.place(ctx, placed{m, m.name()})
+	case r.isAnother(m, namesake) && begins(namesake) < begins(m):
+		return r.succeed(ctx, m, namesake)
+	case r.isAnother(m, namesake):
+		return r.join(ctx, apart)
 	case endsBefore(namesake, m):
-		if err := r.moveAside(ctx, namesake); disagrees(err) {
-			return r.join(ctx, apart)
-		} else if err != nil {
-			return err
-		}
-		return r.place(ctx, placed{m, m.name()})
+		return r.takeName(ctx, m, namesake)
 	case r.isApart(m, namesake):
 		return r.join(ctx, apart)
 	}
@@ -91,12 +91,38 @@ func (r *restorer) placeNew(ctx context.Context, m terms) error {
 	return r.join(ctx, apart)
 }
 
+// succeed declares a machine beside the one that had its name before, which had ended by then. That one refuses the
+// end if it was taken for the machine of a producer that has come back, and then gives up the later one's time.
+func (r *restorer) succeed(ctx context.Context, m, earlier terms) error {
+	err := r.step(ctx, wire.Restore{}, client.Machine{Name: m.name(), Term: earlier.last().Term, End: new(begins(m))})
+	if err == nil {
+		return r.takeName(ctx, m, earlier)
+	}
+	if disagrees(err) {
+		err = r.join(ctx, placed{m, m.alias()})
+	}
+	for i := 0; i < len(m) && err == nil; i++ {
+		err = r.yield(ctx, earlier, &m[i])
+	}
+	return err
+}
+
+// takeName gives a machine the name of a retired one, since its producer goes by that.
+func (r *restorer) takeName(ctx context.Context, m, retired terms) error {
+	if err := r.moveAside(ctx, retired); disagrees(err) {
+		return r.join(ctx, placed{m, m.alias()})
+	} else if err != nil {
+		return err
+	}
+	return r.place(ctx, placed{m, m.name()})
+}
+
 // isApart tells whether a machine must not be joined with its namesake, even if their declarations agree.
 func (r *restorer) isApart(m, namesake terms) bool {
 	return r.taken[m.name()] || endsBefore(m, namesake) || r.wouldGainHold(m, namesake)
 }
 
-// moveAside frees the name of a retired machine of the archive for a later one, whose producer goes by it.
+// moveAside gives a retired machine of the archive its alias.
 func (r *restorer) moveAside(ctx context.Context, m terms) error {
 	from, to := m.name(), m.alias()
 	own := wire.Restore{Identities: map[string][]string{from: {m.identityIn(r.lineage.ID)}}}
@@ -150,8 +176,10 @@ func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) erro
 			return err
 		}
 		for _, other := range homes {
-			if other != name {
-				err = cmp.Or(err, r.yield(ctx, r.target.machines[other], &m[i]))
+			// An end may lie too late, but a since never lies too early. So the later term is right.
+			earlier := slices.DeleteFunc(slices.Clone(r.target.machines[other]), func(t client.Machine) bool { return t.Term > m[i].Term })
+			if other != name && len(earlier) > 0 {
+				err = cmp.Or(err, r.yield(ctx, earlier, &m[i]))
 			}
 		}
 		if !slices.Contains(homes, name) {

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// These follow the procedures of docs/backup.md, docs/cells.md and docs/operations.md.
+
+const firstHour = `query jobs --over avg --match {site="ayr"} --from 2026-01-01T00:00:00Z --to 2026-01-01T01:00:00Z --format csv`
+
+// backedUp returns an archive, its backup, and its answer about the first hour.
+func backedUp(t *testing.T) (o operator, file, answer string) {
+	o, file = newOperator(t), filepath.Join(t.TempDir(), "monday.backup")
+	o.run(0, "", "backup", file)
+	answer, _ = o.run(0, "", strings.Fields(firstHour)...)
+	return o, file, answer
+}
+
+func (o operator) says(code int, command, want string) {
+	o.Helper()
+	if out, notes := o.run(code, "", strings.Fields(command)...); !strings.Contains(out+notes, want) {
+		o.Errorf("%s said %q, want %q", command, out+notes, want)
+	}
+}
+
+func TestRecoveringFromALostCluster(t *testing.T) {
+	t.Parallel()
+	_, file, answer := backedUp(t)
+	fresh := operator{t, nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 90 * 24 * time.Hour })}
+	fresh.says(0, "retention set forever", "")
+	fresh.run(0, strings.ReplaceAll(twoMachines, `"start": 1767225600000,`, ""), "machines", "apply", "-")
+	fresh.says(exitFailed, "restore "+file, "add --merge")
+	fresh.says(0, "restore --merge "+file, "lacuna machines vouch --yes")
+	fresh.says(exitFailed, firstHour, "lacuna machines vouch")
+	fresh.says(exitUsage, "machines vouch", "add --yes")
+	fresh.says(0, "machines vouch --yes", "Vouched for")
+	fresh.expect(0, firstHour, answer)
+	fresh.says(0, "restore "+file, "Restored 5 readings")
+	fresh.expect(0, firstHour, answer)
+	fresh.says(0, "backup --overwrite "+file, "Backed up 5 readings")
+}
+
+func TestARetentionThatWasLengthenedTooLateFailsTheRestore(t *testing.T) {
+	t.Parallel()
+	_, file, _ := backedUp(t)
+	fresh := operator{t, nodetest.Start(t, 3, func(cfg *node.Config) { cfg.Retention = 48 * time.Hour })}
+	fresh.says(0, "restore "+file, "LEFT OUT 5 readings")
+	fresh.says(0, "retention set forever", "")
+	fresh.says(exitFailed, "restore "+file, "keep the backup")
+}
+
+func TestCopyingAnArchiveThatGoesOn(t *testing.T) {
+	t.Parallel()
+	old, fresh := newOperator(t), operator{t, nodetest.Start(t, 3)}
+	for range 2 {
+		file, _ := old.run(0, "", "backup", "-")
+		fresh.run(0, file, "restore", "-")
+		_, err := old.cluster.Client().Write(t.Context(), &client.Write{
+			Runs: []client.Run{{Machine: "n2", Metric: "jobs", Seq: 1, Time: newYear, Values: []float64{3}}},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fresh.says(0, "machines vouch --yes", "Vouched for")
+	want, _ := old.run(0, "", strings.Fields("readings jobs"+fourHours)...)
+	fresh.expect(0, "readings jobs"+fourHours, want)
+}
+
+func TestRestoringAfterTwoLostDisks(t *testing.T) {
+	t.Parallel()
+	o, file, answer := backedUp(t)
+	for i := 1; i < 3; i++ {
+		o.cluster.Wipe(i)
+	}
+	for i := 1; i < 3; i++ {
+		o.cluster.Start(i)
+	}
+	waittest.Eventually(t, "the shards stop", func() bool {
+		err := o.cluster.Client(1).Ready(t.Context())
+		return err != nil && strings.Contains(err.Error(), "--trust-disk")
+	})
+	for i := range 3 {
+		o.cluster.Stop(i)
+		o.cluster.Config(i).TrustDisk = true
+		o.cluster.Start(i)
+	}
+	o.cluster.WaitReady()
+	o.says(0, "restore "+file, "Restored 5 readings")
+	o.expect(0, firstHour, answer)
+}
+
+func TestABackupReplacesNoneOfAnotherArchive(t *testing.T) {
+	t.Parallel()
+	old, file, _ := backedUp(t)
+	before, _ := os.ReadFile(file)
+	empty := operator{t, nodetest.Start(t, 3)}
+	empty.says(exitFailed, "backup --overwrite "+file, "another archive")
+	empty.says(exitFailed, fmt.Sprintf("backup --overwrite %s --url %s", file, old.cluster.URL(0)), "archive")
+	if after, err := os.ReadFile(file); err != nil || !bytes.Equal(before, after) {
+		t.Errorf("the file has changed: %v", err)
+	}
+}
+
+func TestTheFirstVersionGetsNoReadingsThatItWouldBackUpAsTrue(t *testing.T) {
+	t.Parallel()
+	o := newOperator(t)
+	o.run(0, fmt.Sprintf(`{"machines": [{"name": "n1", "retracted": {"jobs": [{"from": %d, "to": %d}]}}]}`, newYear, newYear+1),
+		"machines", "apply", "-")
+	for from, want := range map[int64]int{newYear: http.StatusBadRequest, newYear + int64(client.Hour): http.StatusOK} {
+		target := fmt.Sprintf("%s/v1/readings?metric=jobs&from=%d&to=%d", o.cluster.URL(0), from, newYear+int64(client.Day))
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, target, nil)
+		req.Header.Set("Accept", wire.MediaType)
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = resp.Body.Close(); resp.StatusCode != want {
+			t.Errorf("from %d: got %d, want %d", from, resp.StatusCode, want)
+		}
+	}
+}
