@@ -17,7 +17,7 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 	times, inFiles := merge(withoutBlanks(c.rows), p.times)
 	series := &cadence.Series{Times: times, Usual: s.interval, Stated: p.Interval != 0, History: s.paces}
 	own := model.Span{To: model.Forever}
-	if c.from > 0 {
+	if c.from > 0 && !c.isFirst {
 		own.From = s.slot(c.rows[c.from].time).From
 	}
 	if c.to < len(c.rows) {
@@ -38,13 +38,17 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 	for i, t := range times {
 		slot := s.slot(t)
 		if i+1 == len(times) {
-			if inFiles[i] {
-				add(slot.From, min(series.Closes(i, pace, s.period), s.standsUntil(t)))
+			if inFiles[i] && t < own.To {
+				// A log whose next row is not yet due may still be written, or a producer may be taking over.
+				if end := series.Closes(i, pace, s.period); end <= p.began {
+					slot.To = min(end, s.standsUntil(t))
+				}
+				add(slot.From, slot.To)
 				s.fastest = min(s.fastest, series.LastPace())
 			}
 			break
 		}
-		if !inFiles[i] && !inFiles[i+1] || t < own.From || t >= own.To {
+		if !inFiles[i] && !inFiles[i+1] || t < own.From || t >= own.To || times[i+1] < s.own.From {
 			continue
 		}
 		between := model.Span{From: slot.To, To: s.slot(times[i+1]).From}
@@ -56,7 +60,10 @@ func (p *placer) accountedFor(c *chunk, gaps, tails []model.Span) []model.Span {
 		silences := s.silences
 		pace, unknown = p.unknownAfter(series, i, within(blanks, model.Span{From: t + 1, To: times[i+1]}))
 		if complete && s.stream != nil && s.silences > silences && inFiles[i] && inFiles[i+1] {
-			p.reveal(unknown)
+			p.reveal(unknown.Intersect(s.own), series.MayBeSlower(i) || cadence.Silent(int64(s.stream.Interval), series.Due(i, pace)))
+		}
+		if t < s.own.From { // the term before counts it
+			s.silences = silences
 		}
 		from := slot.From
 		if !unknown.Empty() {
@@ -98,11 +105,12 @@ func (p *placer) unknownAfter(series *cadence.Series, i int, blanks []row) (pace
 }
 
 // reveal deals with a silence that the archive has as complete. These rows know better than an earlier
-// import if --period states their pace, or if that import did not follow paces, and so declared no hold.
-func (p *placer) reveal(silence model.Span) {
+// import if --period states their pace, if they show a faster one than it went by, or if it did not
+// follow paces, and so declared no hold.
+func (p *placer) reveal(silence model.Span, showsFaster bool) {
 	s := p.source
 	listed := func(r model.Span) bool { return r.From <= silence.From && silence.To <= r.To }
-	knowsBetter := s.stream.Hold == 0 || p.Interval != 0 && s.stream.Interval != 0
+	knowsBetter := s.stream.Hold == 0 || (p.Interval != 0 || showsFaster) && s.stream.Interval != 0
 	if silence.Empty() || !knowsBetter || slices.ContainsFunc(s.retractedBefore, listed) {
 		return
 	}

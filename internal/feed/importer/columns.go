@@ -20,6 +20,8 @@ type columns struct {
 	// metric is a column that names each row's metric, and host one that names its machine, though
 	// no option says so. Each is -1 if there is none.
 	metric, host int
+	// rivals were empty when the column of values was chosen.
+	rivals []int
 }
 
 // filter passes the rows that have a text in a column.
@@ -275,23 +277,51 @@ func (l *layout) possibleZone(rows []line) int {
 	return -1
 }
 
+// findValue returns the column of values if no other could be meant. Columns that are empty so far
+// are noted as rivals, since they may yet get numbers.
 func (l *layout) findValue(rows []line, metric string) (int, error) {
-	for _, name := range []string{metric, "value"} {
-		if found := named(l.header, name); len(found) == 1 {
-			return found[0], nil
+	filled := l.columnsWhere(rows, func(field string) bool { return !noValue[strings.ToLower(field)] })
+	numeric := l.columnsWhere(rows, isQuantity)
+	var found, empty, byName []int
+	for i := range l.width {
+		name := field(l.header, i)
+		switch {
+		case !l.isFree(i):
+		case slices.Contains(named(l.header, "value"), i):
+			byName = append(byName, i)
+		case slices.Contains(filled, i) && !slices.Contains(numeric, i):
+		case name == metric && (name != "CPU" || !slices.Contains(l.header, "%idle")): // sysstat numbers its processors there
+			byName = append(byName, i)
+		case !slices.Contains(filled, i):
+			empty = append(empty, i)
+		case !hostHeading.MatchString(name):
+			found = append(found, i)
 		}
 	}
-	found := l.columnsWhere(rows, func(string) bool { return true })
-	if len(found) > 1 {
-		found = l.columnsWhere(rows, func(field string) bool { return field != "" })
+	if byName != nil {
+		found, empty = byName, nil
+	} else if found == nil && len(empty) > 0 {
+		found, empty = slices.DeleteFunc(slices.Clone(empty), func(i int) bool { return l.header != nil && l.header[i] == "" }), nil
+	} else if found == nil {
+		found = filled // so that the error shows the field that is no number
 	}
-	if len(found) > 1 {
-		found = l.columnsWhere(rows, isNumber)
+	// A column without a name, among others that have one, numbers the rows.
+	if len(found) != 1 || l.header != nil && l.header[found[0]] == "" && len(filled) > 1 {
+		return 0, l.unclearValue()
 	}
-	if len(found) != 1 {
-		return 0, fmt.Errorf("cannot tell which column holds the value: name it with --value-column; %s", l.describe())
-	}
+	l.rivals = empty
 	return found[0], nil
+}
+
+func (l *layout) unclearValue() error {
+	return fmt.Errorf("cannot tell which column holds the value: name it with --value-column; %s", l.describe())
+}
+
+var quantity = regexp.MustCompile(`^[-+−(<>~\p{Sc} ]*[.,]?\d`)
+
+// isQuantity tells whether a field is a number, with or without a unit.
+func isQuantity(field string) bool {
+	return quantity.MatchString(field) && (isNumber(field) || !couldBeTime(field))
 }
 
 // under returns the layout of the rows under a later header, in which the same names may be
@@ -319,7 +349,7 @@ func (l *layout) under(header []string, row line) (*layout, error) {
 		return i
 	}
 	next.value, next.metric, next.host = move(l.value), move(l.metric), move(l.host)
-	next.times, next.machines, next.filters = nil, nil, nil
+	next.times, next.machines, next.filters, next.rivals = nil, nil, nil, nil
 	for k, i := range l.times {
 		if l.header[i] != "" {
 			i = move(i)

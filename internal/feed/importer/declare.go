@@ -36,7 +36,7 @@ func (j *job) lookUp(ctx context.Context) error {
 	for _, s := range slices.Clone(j.sources) {
 		s.period = cmp.Or(int64(j.Resolution), s.finestPeriod())
 		s.start, s.end, s.own = model.Forever, model.Forever, model.Always
-		undeclared := *s
+		undeclared, terms := *s, []*source{s}
 		for i, term := range declared[s.machine] {
 			if i == 0 {
 				s.adopt(term, j.Metric)
@@ -45,7 +45,12 @@ func (j *job) lookUp(ctx context.Context) error {
 			next := undeclared
 			next.adopt(term, j.Metric)
 			s.own.To, next.own.From, next.isLaterTerm = next.seam, next.seam, true
-			s, j.sources = &next, append(j.sources, &next)
+			s, j.sources, terms = &next, append(j.sources, &next), append(terms, &next)
+		}
+		// A term that lacks a stream which another has may have been meant to.
+		isNew := !slices.ContainsFunc(terms, func(s *source) bool { return s.stream != nil })
+		for _, s := range terms {
+			s.isImplied = max(s.begins(), j.horizon) < min(s.end, s.own.To) && (isNew || s.stream != nil && max(s.begins(), s.seam) < s.start)
 		}
 	}
 	return nil
@@ -76,7 +81,7 @@ func (s *source) adopt(machine client.Machine, metric string) {
 // all that it stores, since a pause elsewhere that outlasted the hold would pass for a machine that
 // was off.
 func (j *job) chooseHold(ctx context.Context, s *source) error {
-	if s.hold != 0 || !s.hasRows {
+	if s.hold != 0 || !s.hasRows && s.stream != nil {
 		return nil
 	}
 	if s.stream != nil {
@@ -114,7 +119,7 @@ func (j *job) declare(ctx context.Context) error {
 	var machines []client.Machine
 	backdate := false
 	for _, s := range j.sources {
-		if !s.hasRows {
+		if !s.hasRows && !s.isImplied {
 			continue
 		}
 		machine := client.Machine{Name: s.machine, Term: s.term, Site: j.Site}
@@ -123,7 +128,7 @@ func (j *job) declare(ctx context.Context) error {
 			stream.Hold, backdate = client.Duration(s.hold), true
 		}
 		// Only rows that show all of a source may give it an interval, as with a hold. Any may shorten it.
-		if stream.Hold != 0 || s.stream != nil && s.stream.Interval != 0 {
+		if stream.Hold != 0 || s.hasRows && s.stream != nil && s.stream.Interval != 0 {
 			stream.Interval = client.Duration(max(model.Floor(s.fastest, s.period), s.period))
 		}
 		s.retracted = model.Union(s.retracted, wire.MaxRetracted)

@@ -108,6 +108,8 @@ type job struct {
 	rows    *sorter
 	sources []*source
 	horizon int64
+	// began is a time before the files were read.
+	began int64
 }
 
 // Import loads the files into the archive.
@@ -116,7 +118,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	if err != nil {
 		return nil, err
 	}
-	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon}
+	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon, began: time.Now().UnixMilli()}
 	defer j.rows.close()
 	skipped, err := readFiles(ctx, &j.Options, j.rows)
 	if err != nil {

@@ -56,7 +56,10 @@ func (j *job) placeChunk(s *source, c *chunk, view *client.SourceReadings) *clie
 	for _, stretch := range intersect(p.accountedFor(c, gaps, tails), tails) {
 		readings := withoutBlanks(within(rows, stretch))
 		p.number(stretch.From, 1, readings)
-		p.mark(stretch.From, int64(len(readings)), stretch.To)
+		// A reading closes its own slot, which may end too far ahead for a mark.
+		if n := len(readings); n == 0 || stretch.To <= j.began || stretch.To > s.slot(readings[n-1].time).To {
+			p.mark(stretch.From, int64(n), stretch.To)
+		}
 	}
 	return &p.facts
 }
@@ -87,7 +90,8 @@ func (p *placer) compare(r row) {
 	case i == len(p.times) || p.times[i] >= slot+s.period:
 		p.misfit(s, r, func() string { return "the archive has it that no reading was taken then" })
 		s.retract(s.slot(r.time))
-	case r.empty():
+	case r.empty(): // the files dispute it
+		s.retract(s.slot(r.time))
 	case p.times[i] == r.time && p.values[i] == r.value:
 		s.known++
 	default:

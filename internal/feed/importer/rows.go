@@ -100,6 +100,9 @@ func (t *table) pick(record []string, number int) (fields, error) {
 			"give the place with --timezone, such as Europe/Berlin",
 			t.zoneInHeader)
 	}
+	if slices.ContainsFunc(t.rivals, func(i int) bool { return isQuantity(field(record, i)) }) {
+		return c, fmt.Errorf("line %d: %w", number, t.unclearValue())
+	}
 	c.machine = t.Machine
 	for k, i := range t.machines {
 		part := field(record, i)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
@@ -20,6 +21,7 @@ type source struct {
 	// interval is the usual step between readings, and shortest the least.
 	interval, shortest int64
 	// first and last are the times of rows, blank or not. firstReading is zero if all are blank.
+	// If rows have expired, first is the horizon and firstReading is zero.
 	first, last, firstReading int64
 	// steps is a random sample of the steps, kept only if there are too few to tell the interval.
 	steps []int64
@@ -41,6 +43,8 @@ type source struct {
 	// These are filled in as rows are placed.
 	saved, known, silences int64
 	misfits                complaints
+	// afterEnd are the rows that lie after the source's end, and before any return.
+	afterEnd complaints
 	// hidden are the silences that the archive has as complete.
 	hidden complaints
 	// crowdedOut counts the rows that are left out because a later one shares their slot.
@@ -58,6 +62,8 @@ type source struct {
 	outlasted int64
 	// hasRows is set if any row lies in the term.
 	hasRows bool
+	// isImplied is set if earlier rows show that the source existed in the term.
+	isImplied bool
 	// nothingNew is set if the archive already holds all that the rows say.
 	nothingNew bool
 }
@@ -66,6 +72,8 @@ type source struct {
 type findings struct {
 	count, empty, repeats, expired, beyondLimits int64
 	conflicts                                    complaints
+	// lastExpired are the times of the latest readings that the archive would not keep.
+	lastExpired []int64
 }
 
 // distinct visits one row for each of a source's times that the archive would keep.
@@ -106,7 +114,9 @@ func (j *job) distinct(ctx context.Context, s *source, advance func(int64), visi
 		}
 		switch {
 		case r.time < j.horizon:
-			f.expired++
+			if f.expired++; !r.blank() && !slices.Contains(f.lastExpired, r.time) {
+				f.lastExpired = append(f.lastExpired[max(len(f.lastExpired)-2*stepsNeeded, 0):], r.time)
+			}
 		case !open || r.time != kept.time:
 			err := settle()
 			kept, open, contested = r, true, false
@@ -205,6 +215,14 @@ func (j *job) surveySource(ctx context.Context, s *source, advance func(int64)) 
 		}
 		return nil
 	})
+	if s.expired > 0 { // the machine existed before, so it is unknown until its first row that is kept
+		s.first, s.last, s.firstReading = j.horizon, max(s.last, j.horizon), 0
+	}
+	if len(s.steps) < stepsNeeded {
+		for i := 1; i < len(s.lastExpired); i++ {
+			s.steps = append(s.steps, s.lastExpired[i]-s.lastExpired[i-1])
+		}
+	}
 	if len(s.steps) >= stepsNeeded && s.interval == 0 {
 		s.interval = cadence.Usual(s.steps)
 	}

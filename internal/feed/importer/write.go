@@ -37,7 +37,9 @@ func (j *job) check(ctx context.Context) error {
 				}
 			}
 			// The declaration will turn all that lies before the start into a tail.
-			view.Tails = append([]client.Tail{{From: s.seam, To: min(s.start, s.end)}}, view.Tails...)
+			if to := min(s.start, s.end); s.seam < to {
+				view.Tails = append([]client.Tail{{From: s.seam, To: to}}, view.Tails...)
+			}
 			if facts := j.placeChunk(s, c, view); len(facts.Runs)+len(facts.Marks) > 0 {
 				s.nothingNew = false
 			}
@@ -48,6 +50,11 @@ func (j *job) check(ctx context.Context) error {
 		}
 		return j.chooseHold(ctx, s)
 	})
+	if err == nil {
+		// No source lives then that could be made unknown, so totals would be complete without these rows.
+		err = j.complain(func(s *source) *complaints { return &s.afterEnd }, "rows lie after the end of their machine or stream",
+			"if it still ran, bring it back with lacuna machines change --revive; if not, take these rows out of the files")
+	}
 	if err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
 		return err
 	}
@@ -98,24 +105,38 @@ func (j *job) write(ctx context.Context) error {
 
 // chunk is consecutive rows of a source. Each that is not blank has a slot of its own.
 type chunk struct {
-	// rows[from:to] are to be placed. The others belong to the chunks before and after, and only
-	// show the pace.
+	// rows[from:to] are to be placed. The others belong to the chunks or terms before and after, and
+	// only show the pace.
 	rows     []row
 	from, to int
+	// isFirst is set in the first chunk of a term, which also accounts for the time since the seam.
+	isFirst bool
 }
 
 func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit func(*chunk) error) error {
-	c := chunk{rows: make([]row, 0, min(s.count, chunkRows+cadence.Context))}
+	c := chunk{rows: make([]row, 0, min(s.count, chunkRows+cadence.Context)), isFirst: true}
 	var last row
+	var later []row
 	_, err := j.distinct(ctx, s, advance, func(r row) error {
 		switch {
-		case r.time < s.own.From, r.time >= s.own.To, r.blank() && (r.time < s.seam || r.time >= s.end):
+		case r.time < s.own.From:
+			c.rows = append(c.rows[max(len(c.rows)-cadence.Context, 0):], r)
+			c.from = len(c.rows)
+			return nil
+		case r.time >= s.own.To:
+			if len(later) < cadence.Context {
+				later = append(later, r)
+			}
+			return nil
+		case r.blank() && (r.time < s.seam || r.time >= s.end):
 			return nil
 		case r.time < s.seam:
 			j.misfit(s, r, func() string { return "the machine came to this site at " + formatTime(s.seam) })
 			return nil
 		case r.time >= s.end:
-			j.misfit(s, r, func() string { return "the machine or its stream was retired at " + formatTime(s.end) })
+			s.afterEnd.add(func() string {
+				return fmt.Sprintf("%s, %s at %s: retired at %s", j.place(r), s.machine, formatTime(r.time), formatTime(s.end))
+			})
 			return nil
 		case !r.blank() && last.time != 0 && r.time/s.period == last.time/s.period:
 			j.misfit(s, r, func() string {
@@ -133,12 +154,13 @@ func (j *job) chunks(ctx context.Context, s *source, advance func(int64), visit 
 			return nil
 		}
 		err := visit(&c)
-		c.rows, c.from = c.rows[:copy(c.rows, c.rows[c.to-cadence.Context:])], cadence.Context
+		c.rows, c.from, c.isFirst = c.rows[:copy(c.rows, c.rows[c.to-cadence.Context:])], cadence.Context, false
 		return err
 	})
-	if c.to = len(c.rows); err != nil || c.to == 0 {
+	if c.to = len(c.rows); err != nil || c.to == c.from {
 		return err
 	}
+	c.rows = append(c.rows, later...)
 	return visit(&c)
 }
 
