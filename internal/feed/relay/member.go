@@ -37,8 +37,9 @@ func (m *member) lastAbsence() int64 {
 	return m.absences[len(m.absences)-1].From
 }
 
-// leave takes a stale marker. The sums that wait begin at the time needed.
-func (m *member) leave(t, needed int64) {
+// leave takes a stale marker, which may be dated up to slack after its scrape. The sums that wait begin at the time needed.
+func (m *member) leave(marker, slack, needed int64) {
+	t := marker - slack
 	at, known := slices.BinarySearchFunc(m.absences, t, func(away model.Span, t int64) int { return cmp.Compare(away.From, t) })
 	if known {
 		return
@@ -47,8 +48,8 @@ func (m *member) leave(t, needed int64) {
 	if at > 0 { // it may be that absence going on, or its return is still to come
 		m.absences[at-1].To = min(m.absences[at-1].To, t)
 	}
-	if t <= m.last { // the marker came late
-		away.To = t + 1
+	if marker <= m.last { // it came late
+		away.To = marker + 1
 	} else if at < len(m.absences) {
 		away.To = m.absences[at].From
 	}

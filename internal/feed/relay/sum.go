@@ -93,7 +93,7 @@ func (f *feed) addUp() {
 		place, known := places[s.series]
 		switch {
 		case s.isStale() && known && place >= 0:
-			f.members[place].leave(s.time, f.oldestWaiting())
+			f.members[place].leave(s.time, f.interval/8, f.oldestWaiting()) // vmagent stamps markers by its clock
 			fallthrough
 		case s.isStale():
 			f.count(stale)

@@ -64,6 +64,12 @@ var storiesOfSums = map[string]func(*site){
 		s.send(later(interval/3, ofExporter(s.series(0, "3"))))
 		s.expectRetracted("x")
 	},
+	"a marker may be dated a little after its scrape": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "555", a), s.series(0, "3", b), later(2, s.series(1, "s", b)))
+		s.wait(settling)
+		s.expect("855?")
+	},
 	"a series may be away many times before its sums settle": func(s *site) {
 		s.restart(sumRule)
 		s.send(s.series(0, strings.Repeat("555", 20), a), s.series(0, strings.Repeat("3s ", 20), b))
