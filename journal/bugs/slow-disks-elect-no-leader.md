@@ -14,6 +14,7 @@ lead starts it again on the same stores.
 **Tests:** `TestElectionsEndOnSlowDisks` failed with the doubling taken out. `TestOnlySlownessThatLastsLengthensTheTimeout` covers
 the rule.
 
-**Notes:** With Raft's time-outs alone, four of seven declarations succeeded on starved nodes; the keeper's waits had to follow.
+**Notes:** Four copies of `TestGrowAndShrinkUnderLoadWithCrashes` on one core all passed afterwards.
+ With Raft's time-outs alone, four of seven declarations succeeded on starved nodes; the keeper's waits had to follow.
 Doubling after every failed election was rejected, because a cluster whose majority was down would be slow when it returned. So
 was setting the time-out from the worst round trip, which one freeze would inflate.
