@@ -9,4 +9,5 @@
 **Fix:** Nodes report a disk that is full or fails writes, and are passed over. So is one that has copied nothing for
 `--replace-after`, and at least 30 s. A voter whose log cannot be written gives its vote to a node that has room.
 
-**Tests:** `TestAnUnfitNodeHoldsUpNoMove` and `TestANodeThatCopiesNothingIsPassedOver` failed with the fix taken out.
+**Tests:** `TestAnUnfitNodeHoldsUpNoMove`, `TestAVoterWhoseLogFailsGivesUpItsVote` and
+`TestANodeThatCopiesNothingIsPassedOver` failed with the fix taken out.

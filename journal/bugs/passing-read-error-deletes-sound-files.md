@@ -26,3 +26,4 @@ keeps the node's replicas closed until the operator moves that file away; `/v1/r
 
 The seeded test of whole nodes never failed a read. It has the fault `read` for that. With it, 24 seeds of four episodes passed,
 and one of four failed with the fix taken out.
+`TestANodeWaitsForADiskThatFailsReadsAtItsStart` covers the wait at a start.

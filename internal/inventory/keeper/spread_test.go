@@ -1,6 +1,10 @@
 package keeper
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -114,4 +118,24 @@ func TestStoppedMembersWithoutReplicasDoNotHaltExpiry(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.await("the horizon follows", func() bool { return c.node("n4").Current().Horizon > time.Now().Add(-13*24*time.Hour).UnixMilli() })
+}
+
+func TestAVoterWhoseLogFailsGivesUpItsVote(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 4, nil)
+	c.declare("n1", "a")
+	leader := c.leader()
+	failing := slices.DeleteFunc(slices.Clone(c.node(leader).Current().Voters), func(name string) bool { return name == leader })[0]
+	dir := filepath.Join(c.path(failing), "raft")
+	// The open file has the wrong size, and no other can be made.
+	c.await("it has a log", func() bool { _, err := os.Stat(filepath.Join(dir, "raft.db")); return err == nil })
+	moved := dir + ".moved"
+	if err := errors.Join(os.Rename(dir, moved), os.WriteFile(dir, nil, 0o600), os.Truncate(filepath.Join(moved, "raft.db"), 0)); err != nil {
+		t.Fatal(err)
+	}
+	c.await("another node votes", func() bool {
+		_, _ = c.node(leader).Declare(t.Context(), declaration(randomID())) // so that it has something to write
+		voters := c.node(leader).Current().Voters
+		return len(voters) == 3 && !slices.Contains(voters, failing)
+	})
 }
