@@ -645,7 +645,7 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         retracted:
           type: object
-          description: By metric, the spans whose facts turned out to be false. They count as tails.
+          description: By metric, the spans whose facts turned out to be false. They count as tails. With `backdate`, an empty list takes all of them back.
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
         feeder: {type: string, maxLength: 64, description: "What the machine's agent last said of itself. The archive only keeps it."}
         given_up:
@@ -858,6 +858,7 @@ components:
         - type: object
           required: [sources]
           properties:
+            sites: {type: array, description: Those that the token is limited to., items: {type: string}}
             sources:
               type: array
               items:

@@ -15,3 +15,8 @@ numbers and times, and a second supplies the values block by block. The format i
 
 **Tried, and cost.** Cutting such a day into several files was considered, but merges would then have to know not to join
 them. A dense day is decoded twice when it is merged. Uneven times are still held for the whole day, at 8 bytes a reading.
+
+**A second cause.** The outside test then passed, but nodes that f8b9c46 had killed this way still died at their start with the
+new program. A replay of the log kept the decoded readings of every batch until its end, 2 GB for 3 MB of log. Each batch's
+buffer is given back once it is applied. `TestAReplayHoldsTheReadingsOfOneBatchAtATime` fails without that. The three nodes then
+started within 760 MiB each, with all 258 million readings.

@@ -16,3 +16,5 @@ compares the steps with a plain array.
 
 **Tried, and cost.** A budget of days was considered and dropped: each mark would still cost 400 look-ups under the shard's
 lock, and one site could use the budget up for all. The stamp of an hour is now a binary search in the read's own steps.
+
+Three nodes that f8b9c46 had killed this way started with the new program within 260 MiB each, and had the earlier readings.

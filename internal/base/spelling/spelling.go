@@ -3,14 +3,22 @@ package spelling
 
 import "strings"
 
-// longest is how much of a typed name is compared.
-const longest = 255
+const (
+	// longest is how much of a typed name is compared.
+	longest = 255
+	// mostPairs bounds the pairs of bytes that are compared, to some milliseconds' worth.
+	mostPairs = 1 << 23
+)
 
 // Nearest returns the first of the known names that takes the fewest edits to reach, apart from case.
+// Of very many, it tries only the first.
 func Nearest(typed string, known []string) (nearest string) {
 	typed = strings.ToLower(typed[:min(len(typed), longest)])
-	least := -1
+	least, pairs := -1, 0
 	for _, other := range known {
+		if pairs += len(typed) * len(other); pairs > mostPairs {
+			break
+		}
 		if edits := editDistance(typed, strings.ToLower(other)); least < 0 || edits < least {
 			nearest, least = other, edits
 		}

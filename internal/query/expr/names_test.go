@@ -71,17 +71,20 @@ func TestWithoutAsksForNoMoreNamesThanAMachineHas(t *testing.T) {
 	}
 }
 
-// Comparing every term with every other, for each source, would not end.
+// Comparing every term with every other, for each source, would take minutes.
 func TestTheLabelsThatChangeAreFoundAmongVeryManyTerms(t *testing.T) {
 	var machines []wire.Machine
-	for i := range 50 {
+	for i := range 10 {
 		m := withJobs(fmt.Sprint("m", i), "ayr")
 		for m.Term = 1; m.Term <= 1000; m.Term++ {
-			m.Labels = map[string]string{"rack": "1", "room": "2", "image": fmt.Sprint(m.Term)}
+			m.Labels = map[string]string{"version": fmt.Sprint(m.Term)}
+			for j := range 63 {
+				m.Labels[fmt.Sprint("label", j)] = "x"
+			}
 			machines, m.Since = append(machines, m), new(someDay+int64(m.Term)*model.Hour)
 		}
 	}
-	if by := firstGrouping(t, "sum without (site) (jobs)", machines, someDay+model.Hour); !slices.Equal(by, []string{"machine", "image"}) {
+	if by := firstGrouping(t, "sum without (site) (jobs)", machines, someDay+model.Hour); !slices.Equal(by, []string{"machine", "version"}) {
 		t.Errorf("it groups by %v", by)
 	}
 }

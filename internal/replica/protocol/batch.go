@@ -121,10 +121,15 @@ func (r *Replica) weigh(b *batch, facts []model.Fact) {
 // unload frees the facts, to which no pointer may remain.
 func (r *Replica) unload(b *batch) {
 	r.weight[boolByte(b.bulk)] -= b.weight
+	b.weight = 0
+	b.dropFacts()
+}
+
+func (b *batch) dropFacts() {
 	if b.buffer != nil {
 		buffers.Put(b.buffer)
 	}
-	b.facts, b.buffer, b.weight = nil, nil, 0
+	b.facts, b.buffer = nil, nil
 }
 
 // batch finds or makes a batch.

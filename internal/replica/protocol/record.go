@@ -106,7 +106,7 @@ func readHistory(records [][]byte, confirmed func([]model.Fact)) (h history, err
 					return h, err
 				}
 				confirmed(b.pick(fresh))
-				b.facts = nil
+				b.dropFacts()
 			}
 		default:
 			r.Fail()
