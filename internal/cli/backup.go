@@ -235,7 +235,7 @@ func (c *restoreCmd) Run(ctx context.Context, console *Console) error {
 // keepsLessThanAsked tells whether a cluster's oldest day is later than its retention would have it.
 func keepsLessThanAsked(cluster *client.Cluster, now time.Time) bool {
 	retention, err := inventory.ParseRetention(cluster.Retention)
-	return err == nil && cluster.Horizon > now.UnixMilli()-retention
+	return err == nil && cluster.Horizon > 0 && cluster.Horizon > now.UnixMilli()-retention
 }
 
 // writeDoubts says what restores have left unknown, and what the operator must do about it.

@@ -174,8 +174,9 @@ func (c *machinesApplyCmd) Run(ctx context.Context, console *Console) error {
 func readDeclaration(in io.Reader) (client.Declaration, error) {
 	var file struct {
 		client.Declaration
-		// Inventory is in a listing, and means nothing here.
-		Inventory uint64 `json:"inventory"`
+		// These are in a listing, and mean nothing here.
+		Inventory  uint64              `json:"inventory"`
+		Identities map[string][]string `json:"identities"`
 	}
 	text, err := io.ReadAll(io.LimitReader(in, maxInventoryBytes+1))
 	if err != nil {

@@ -45,12 +45,20 @@ func TestRecoveringFromALostCluster(t *testing.T) {
 	fresh.says(exitFailed, "restore "+file, "add --merge")
 	fresh.says(0, "restore --merge "+file, "lacuna machines vouch --yes")
 	fresh.says(exitFailed, firstHour, "lacuna machines vouch")
+	fresh.says(0, "status", "lacuna machines vouch")
+	listing, _ := fresh.run(0, "", "machines", "--format", "json")
+	fresh.run(0, listing, "machines", "apply", "-")
+	rows := filepath.Join(t.TempDir(), "later.csv")
+	if err := os.WriteFile(rows, []byte("time,value\n2026-01-01T00:00:00Z,3\n2026-01-01T01:00:00Z,3\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	fresh.says(0, "import --metric jobs --machine n2 --site bude --period 1h "+rows, "")
 	fresh.says(exitUsage, "machines vouch", "add --yes")
 	fresh.says(0, "machines vouch --yes", "Vouched for")
 	fresh.expect(0, firstHour, answer)
 	fresh.says(0, "restore "+file, "Restored 5 readings")
 	fresh.expect(0, firstHour, answer)
-	fresh.says(0, "backup --overwrite "+file, "Backed up 5 readings")
+	fresh.says(0, "backup --overwrite "+file, "Backed up 7 readings")
 }
 
 func TestARetentionThatWasLengthenedTooLateFailsTheRestore(t *testing.T) {

@@ -147,7 +147,10 @@ func (n *Node) Cluster(ctx context.Context) *wire.Cluster {
 	if snapshot.ID != "" {
 		c.Retention = inventory.SpellRetention(snapshot.KeptFor())
 	}
-	c.Warnings = n.keeper.Warnings()
+	if c.Warnings = n.keeper.Warnings(); len(c.Unconfirmed) > 0 {
+		c.Warnings = append(c.Warnings, "questions about restored time are refused; finish the restore, declare again "+
+			"what came after the backup, and run lacuna machines vouch")
+	}
 	reports := make([]report, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {

@@ -15,7 +15,8 @@ less. Covered time is kept for each history, and is recorded with the last decla
 still given, as incomplete, since a backup and the operator need them. A cluster that has machines and no relation to the backup needs `--merge`.
 A range of the Prometheus API is cut only by a doubt that begins before its end.
 
-**Wrong guess.** A backup that names no archive began a new history with each declaration, so the first never finished. The samples of format 1 showed that.
+**Wrong guess.** A backup that names no archive began a new history with each declaration, so the first never finished. The samples of format 1 showed that. And the
+manual's steps, run as a test, showed that an import failed before the vouch, since it asked a question. It gives no hold then.
 
 **Cost.** One more command after each restore, and `--merge` behind running agents. While a first restore declares its machines, every question is refused.
 

@@ -54,6 +54,11 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	if err := r.checkKin(machines); err != nil {
 		return err
 	}
+	if err := r.step(ctx, wire.Restore{}); client.HasCode(err, client.CodeInvalid) {
+		return fmt.Errorf("%w. If the archive's nodes run an earlier lacuna, upgrade them first", err)
+	} else if err != nil {
+		return err
+	}
 	if err := r.endVanished(ctx, machines); err != nil {
 		return err
 	}

@@ -128,7 +128,7 @@ func TestNothingIsKnownUntilAllMachinesAreDeclared(t *testing.T) {
 	fresh := story{t, cluster.Client()}
 	ctx, interrupt := context.WithCancel(t.Context())
 	c := through(t, func(*http.Request) string { return cluster.URL(0) }, func(reply []byte) []byte {
-		if bytes.HasPrefix(reply, []byte(`{"inventory":1}`)) {
+		if bytes.HasPrefix(reply, []byte(`{"inventory":`)) && len(fresh.names()) > 0 {
 			interrupt()
 		}
 		return reply

@@ -89,7 +89,9 @@ func (j *job) chooseHold(ctx context.Context, s *source) error {
 			Metric: j.Metric, Match: client.MatchMachines(s.machine), Over: "count", Detail: client.DetailSummary,
 			From: max(j.horizon, s.seam), To: min(time.Now().Add(futureSlack).UnixMilli(), s.end),
 		})
-		if err != nil {
+		if client.HasCode(err, client.CodeExpired) { // a restore leaves it in doubt
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("counting what the archive holds of %s: %w", s.machine, err)
 		}
 		if answer.Stored == 0 || answer.Stored != s.known {
