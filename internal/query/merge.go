@@ -74,11 +74,12 @@ func (m *merger) leftOut(machine uint32) bool {
 
 // sortTerms puts groups that are in the order of machines and terms into that of their labels.
 func (m *merger) sortTerms(groups []subanswer.Group) {
-	member := func(i int) *inventory.Machine { return m.snapshot.MachineByID(groups[i].Machine) }
-	for i := 1; i < len(groups); i++ {
-		for j := i; j > 0 && member(j).Term() > 1 && m.Compare(member(j-1), member(j)) > 0; j-- { // only within a name
-			groups[j-1], groups[j] = groups[j], groups[j-1]
+	member := func(g subanswer.Group) *inventory.Machine { return m.snapshot.MachineByID(g.Machine) }
+	for n := 0; len(groups) > 0; groups = groups[n:] {
+		for n = 1; n < len(groups) && member(groups[n]).Term() > 1 && member(groups[n]).Name == member(groups[0]).Name; {
+			n++
 		}
+		slices.SortFunc(groups[:n], func(a, b subanswer.Group) int { return m.Compare(member(a), member(b)) })
 	}
 }
 

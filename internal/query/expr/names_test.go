@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,24 +20,31 @@ import (
 type declared struct {
 	emptyArchive
 	snapshot *inventory.Snapshot
-	by       *[]string
+	*asked
+}
+
+// asked is the grouping of a question, and whether each source is a series.
+type asked struct {
+	by        []string
+	ofSources bool
 }
 
 var errAsked = errors.New("asked")
 
 func (a declared) Current() *inventory.Snapshot { return a.snapshot }
 
-func (a declared) Answer(ctx context.Context, r query.Request) (*wire.Answer, error) {
-	return nil, a.Cells(ctx, r, nil)
+func (a declared) Answer(_ context.Context, r query.Request) (*wire.Answer, error) {
+	a.by = r.By
+	return nil, errAsked
 }
 
 func (a declared) Cells(_ context.Context, r query.Request, _ func(*render.Answer) error) error {
-	*a.by = r.By
+	a.by, a.ofSources = r.By, true
 	return errAsked
 }
 
-// firstGrouping returns the labels by which an expression's first native question groups, for some machines.
-func firstGrouping(t *testing.T, text string, machines []wire.Machine, at int64) (by []string) {
+// firstQuestion returns an expression's first native question about some machines.
+func firstQuestion(t *testing.T, text string, machines []wire.Machine, at int64) *asked {
 	t.Helper()
 	nodes := []inventory.Node{{Name: "a", State: inventory.Active}, {Name: "b", State: inventory.Active}, {Name: "c", State: inventory.Active}}
 	base := inventory.Empty().Apply(inventory.Found("test", nodes, inventory.NoHorizon))
@@ -44,13 +52,13 @@ func firstGrouping(t *testing.T, text string, machines []wire.Machine, at int64)
 	if err := draft.Declare(&wire.Declaration{Backdate: true, Machines: machines}); err != nil {
 		t.Fatal(err)
 	}
-	archive := declared{emptyArchive{t}, base.Apply(draft.Change()), &by}
+	archive := declared{emptyArchive{t}, base.Apply(draft.Change()), new(asked)}
 	e, _ := Parse(t.Context(), text)
 	engine := Engine{Archive: archive, Inventory: archive, Now: time.Now}
 	if _, err := engine.Evaluate(t.Context(), Request{Expr: e, At: Instant(at)}); !errors.Is(err, errAsked) {
 		t.Fatal(err)
 	}
-	return by
+	return archive.asked
 }
 
 const someDay = 20_000 * model.Day
@@ -66,7 +74,7 @@ func TestWithoutAsksForNoMoreNamesThanAMachineHas(t *testing.T) {
 		machines = append(machines, withJobs(fmt.Sprint("m", i), "ayr"))
 		machines[i].Labels = map[string]string{fmt.Sprint("job", i): "x"}
 	}
-	if by := firstGrouping(t, "sum without (machine) (jobs)", machines, someDay+model.Hour); len(by) > 65 {
+	if by := firstQuestion(t, "sum without (machine) (jobs)", machines, someDay+model.Hour).by; len(by) > 65 {
 		t.Errorf("it groups by %d labels", len(by))
 	}
 }
@@ -84,7 +92,25 @@ func TestTheLabelsThatChangeAreFoundAmongVeryManyTerms(t *testing.T) {
 			machines, m.Since = append(machines, m), new(someDay+int64(m.Term)*model.Hour)
 		}
 	}
-	if by := firstGrouping(t, "sum without (site) (jobs)", machines, someDay+model.Hour); !slices.Equal(by, []string{"machine", "version"}) {
+	if by := firstQuestion(t, "sum without (site) (jobs)", machines, someDay+model.Hour).by; !slices.Equal(by, []string{"machine", "version"}) {
 		t.Errorf("it groups by %v", by)
+	}
+}
+
+func TestNoAggregationIsAskedForByVeryManyNames(t *testing.T) {
+	m, names := withJobs("m", "ayr"), []string{}
+	var machines []wire.Machine
+	for m.Term = 1; m.Term <= 100; m.Term++ {
+		names = append(names, fmt.Sprint("job", m.Term))
+		m.Labels = map[string]string{names[m.Term-1]: "x"}
+		machines, m.Since = append(machines, m), new(someDay+int64(m.Term)*model.Hour)
+	}
+	for _, text := range []string{
+		"sum(max_over_time(jobs[9d]))", "sum without (site) (jobs)", "sum by (" + strings.Join(names, ",") + ") (jobs)",
+	} {
+		archive := firstQuestion(t, text, machines, someDay+9*model.Day)
+		if !archive.ofSources {
+			t.Errorf("%.40s: the groups have %d labels", text, len(archive.by))
+		}
 	}
 }

@@ -77,7 +77,8 @@ func (c *compiler) planOf(e parser.Expr, lookback int64) *plan {
 	case *parser.Call:
 		return c.planCall(e)
 	case *parser.AggregateExpr:
-		if !slices.Contains(acrosses, e.Op.String()) || slices.Contains(e.Grouping, VariantLabel) && e.Without {
+		if !slices.Contains(acrosses, e.Op.String()) || len(e.Grouping) > maxGroupingNames ||
+			slices.Contains(e.Grouping, VariantLabel) && e.Without {
 			return nil
 		}
 		return c.planOf(e.Expr, lookback).aggregated(e.Op.String(), e.Grouping, e.Without)

@@ -270,7 +270,10 @@ func (e *evaluation) dropEmpty(r query.Request, answer *wire.Answer) error {
 func (e *evaluation) by(p *plan) ([]string, error) {
 	switch {
 	case p.perMachine():
-		return p.byMachine(e.Inventory.Current()), nil
+		if by := e.byMachine(p); p.across == "" || len(by) <= maxGroupingNames {
+			return by, nil
+		}
+		return nil, errManyNames
 	case !p.without:
 		return slices.DeleteFunc(slices.Clone(p.grouping), func(name string) bool {
 			return name == NameLabel || name == VariantLabel

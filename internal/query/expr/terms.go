@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -15,22 +16,26 @@ import (
 
 // byMachine returns the labels that tell the series of single machines apart: the name, and those
 // that change from one term to another.
-func (p *plan) byMachine(snapshot *inventory.Snapshot) []string {
-	changing := slices.DeleteFunc(p.changingLabels(snapshot, anyTime), func(name string) bool {
+func (e *evaluation) byMachine(p *plan) []string {
+	changing := slices.DeleteFunc(e.changingLabels(p, anyTime), func(name string) bool {
 		return p.without && slices.Contains(p.grouping, name)
 	})
 	return append([]string{inventory.MachineLabel}, changing...)
 }
 
 // changingLabels returns, in order, the labels that differ between two terms of a selected machine in a span.
-func (p *plan) changingLabels(snapshot *inventory.Snapshot, span model.Span) []string {
-	matchers := p.Machines
+func (e *evaluation) changingLabels(p *plan, span model.Span) []string {
+	snapshot, matchers := e.Inventory.Current(), p.Machines
+	sites, limited := query.SitesOf(e.ctx)
 	if matchers.Costly() {
 		matchers = nil // more labels than are needed do no harm
 	}
 	changing, seen := map[string]bool{}, map[string]bool{}
 	for _, selected := range snapshot.Select(p.Metric(), matchers) {
-		for i := 0; selected.Terms && i < len(selected.Sources); i++ {
+		if !selected.Terms || limited && !slices.Contains(sites, selected.Slice.Site) {
+			continue
+		}
+		for i := range selected.Sources {
 			source := &selected.Sources[i]
 			if terms := snapshot.Terms(source.Machine.Name); len(terms) > 1 && !seen[source.Machine.Name] {
 				seen[source.Machine.Name] = true
@@ -72,7 +77,7 @@ func (c *compiler) hiddenSeams(p *plan, s scope) []string {
 	if c.Settling != AsAsked {
 		span.From -= longestAwaited + mostDelivery + clockSlack
 	}
-	hidden := slices.DeleteFunc(p.changingLabels(c.Inventory.Current(), span), func(name string) bool {
+	hidden := slices.DeleteFunc(c.changingLabels(p, span), func(name string) bool {
 		return slices.Contains(p.grouping, name) != p.without
 	})
 	c.assumed = append(c.assumed, hidden...)
@@ -81,7 +86,8 @@ func (c *compiler) hiddenSeams(p *plan, s scope) []string {
 
 // keepingApart returns an aggregation in two steps, of which the first has groups for some more labels.
 func keepingApart(e *parser.AggregateExpr, names []string) *parser.AggregateExpr {
-	if len(names) == 0 || e.Op == parser.AVG { // a mean of means is none, so that takes each machine's series
+	// A mean of means is none, so that takes each machine's series, as do too many names.
+	if len(names) == 0 || e.Op == parser.AVG || len(names) > maxGroupingNames {
 		return e
 	}
 	inner, outer := *e, *e

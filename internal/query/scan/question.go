@@ -60,6 +60,12 @@ func (q *Question) BySliceAlone() bool {
 
 // AppendKey appends bytes that are equal for two machines exactly if they are in one group.
 func (q *Question) AppendKey(key []byte, m *inventory.Machine) []byte {
+	if len(q.By) > manyNames {
+		for _, name := range q.namesOf(nil, m) {
+			key = append(append(append(append(key, name...), 0xff), m.Label(name)...), 0xff)
+		}
+		return key
+	}
 	for _, name := range q.By {
 		key = append(append(key, m.Label(name)...), 0xff) // a byte that UTF-8 never has
 	}
@@ -68,12 +74,37 @@ func (q *Question) AppendKey(key []byte, m *inventory.Machine) []byte {
 
 // Compare orders the groups of two machines.
 func (q *Question) Compare(a, b *inventory.Machine) int {
-	for _, name := range q.By {
+	names := q.By
+	if len(names) > manyNames {
+		names = q.namesOf(q.namesOf(nil, a), b)
+		slices.Sort(names)
+		names = slices.Insert(names, 0, q.By[0])
+	}
+	for _, name := range names {
 		if c := strings.Compare(a.Label(name), b.Label(name)); c != 0 {
 			return c
 		}
 	}
 	return 0
+}
+
+// manyNames is more than a machine has. Only an expression groups by more, to tell the terms of each machine apart by
+// every label that changes in any. All but the first of its names are in order.
+const manyNames = 128
+
+// namesOf appends those of very many names that a machine has, at a cost that does not grow with their number.
+func (q *Question) namesOf(names []string, m *inventory.Machine) []string {
+	add := func(name string) {
+		if _, found := slices.BinarySearch(q.By[1:], name); found || name == q.By[0] {
+			names = append(names, name)
+		}
+	}
+	add(inventory.MachineLabel)
+	add(inventory.SiteLabel)
+	for _, l := range m.Labels {
+		add(l.Name)
+	}
+	return names
 }
 
 // cutsSlots tells whether edges lie inside the slots of a period.
