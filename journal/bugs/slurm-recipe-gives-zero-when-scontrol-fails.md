@@ -9,3 +9,6 @@
 **Fix.** The output is kept in a variable first.
 
 **Test.** `TestTheSlurmRecipesGiveNoZeroThatTheyCannotKnow` runs the manual's lines. It failed before.
+
+An older outside check of these recipes has a stand-in for `squeue` and none for `scontrol`, and passed only through this bug. I ran a
+copy of it with a stand-in for both.
