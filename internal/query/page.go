@@ -146,15 +146,17 @@ func readPage(shard scan.Shard, sources []pageSource, span model.Span) (b []byte
 	}
 	var p pageEntry
 	for i, s := range sources {
-		if p.stored, err = reader.Count(i, span); err != nil {
+		// A history that has moved back since the plan may have readings, whose holes would not be listed.
+		lived := model.Span{From: min(max(span.From, s.Start), span.To), To: span.To}
+		if p.stored, err = reader.Count(i, lived); err != nil {
 			return nil, err
 		}
 		if p.until = span.To; p.stored > pageReadings {
-			if p.until, err = pageEnd(reader, i, span); err != nil {
+			if p.until, err = pageEnd(reader, i, lived); err != nil {
 				return nil, err
 			}
 		}
-		if p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until}); err != nil {
+		if p.runs, err = reader.Runs(i, model.Span{From: lived.From, To: p.until}); err != nil {
 			return nil, err
 		}
 		p.describe(reader, i, s, span)
