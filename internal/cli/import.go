@@ -28,13 +28,15 @@ type importCmd struct {
 	MachineColumn []string        `xor:"machine" required:"" sep:"none" placeholder:"COLUMN" help:"The column that names each row's machine: its name, or its position from 1. Several are joined with slashes."`
 	TimeColumn    []string        `sep:"none" placeholder:"COLUMN" help:"The column of times, if there is doubt. Repeat it for a time that takes several."`
 	ValueColumn   string          `placeholder:"COLUMN" help:"The column of values, if there is doubt."`
+	IgnoreColumn  []string        `sep:"none" placeholder:"COLUMN" help:"A column that has no bearing on a row's time, value or series, though it may look so. May be repeated."`
 	Where         []string        `sep:"none" placeholder:"COLUMN=TEXT" help:"Take only the rows that have this text in this column. May be repeated."`
 	Min           *float64        `placeholder:"X" help:"The least possible value. Without it, holes have no lower bound."`
 	Max           *float64        `placeholder:"X" help:"The greatest possible value. Without it, holes have no upper bound."`
-	Period        client.Duration `placeholder:"DURATION" help:"The usual time between readings; a longer silence is unknown (default: the most common step)."`
+	Period        client.Duration `placeholder:"DURATION" help:"The usual time between readings; a longer silence is unknown. A source's first import needs this or --accept-pace."`
+	AcceptPace    bool            `help:"Go by the pace that the rows show, also for a new source. Rows that were lost evenly then pass for complete."`
 	Resolution    client.Duration `placeholder:"DURATION" help:"The least time between two readings, also in files still to come (default: a second, or less if the rows need it)."`
 	Date          string          `placeholder:"YYYY-MM-DD" help:"The day of the first row, if the rows have only times of day."`
-	Timezone      string          `default:"UTC" placeholder:"ZONE" help:"The zone of times that name none, such as Europe/London (default: ${default})."`
+	Timezone      string          `placeholder:"ZONE" help:"The zone of times that name none, such as Europe/London (default: UTC)."`
 	DateOrder     string          `enum:",dmy,mdy,ymd" default:"" placeholder:"dmy|mdy|ymd" help:"How to read 01/02/24, if the file does not tell."`
 	Decimal       string          `enum:",point,comma" default:"" placeholder:"point|comma" help:"The decimal sign, if the file does not tell."`
 	ShortRows     string          `enum:"stop,keep,skip" default:"stop" help:"Given a row that may be cut off: stop before writing, keep it as it is, or skip it."`
@@ -45,6 +47,9 @@ func (c *importCmd) Run(ctx context.Context, console *Console) error {
 	zone, err := time.LoadLocation(c.Timezone)
 	if err != nil {
 		return fmt.Errorf("--timezone: %w: give a name such as UTC, Local or America/New_York", err)
+	}
+	if c.Timezone == "UTC" { // it is stated, and so settles a header that may name a zone
+		zone = time.FixedZone("UTC", 0)
 	}
 	if _, err := time.Parse(time.DateOnly, c.Date); err != nil && c.Date != "" {
 		return fmt.Errorf("--date %q: write it like 2024-01-31", c.Date)
@@ -71,7 +76,7 @@ func (c *importCmd) Run(ctx context.Context, console *Console) error {
 		Files: c.Files, Metric: c.Metric, Site: c.Site, Machine: c.Machine,
 		MachineColumns: c.MachineColumn, TimeColumns: c.TimeColumn, ValueColumn: c.ValueColumn, Where: where,
 		Min: limits.Min, Max: limits.Max, Interval: c.Period, Resolution: c.Resolution,
-		Date: c.Date, ShortRows: c.ShortRows,
+		IgnoredColumns: c.IgnoreColumn, AcceptPace: c.AcceptPace, Date: c.Date, ShortRows: c.ShortRows,
 		Zone: zone, DateOrder: c.DateOrder, Decimal: c.Decimal, OnConflict: c.OnConflict, Progress: bar.begin,
 	})
 	bar.end()
@@ -84,6 +89,9 @@ func (c *importCmd) Run(ctx context.Context, console *Console) error {
 func (c *importCmd) report(out io.Writer, s *importer.Summary) {
 	utc := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
 	fmt.Fprintf(out, "%s at %s, from %s to %s\n", printable(c.Metric), printable(c.Site), utc(s.From), utc(s.To))
+	for _, choice := range s.Choices {
+		fmt.Fprintln(out, choice)
+	}
 	line := func(n int64, what string) { fmt.Fprintf(out, "%14s  %s\n", humanize.Comma(n), what) }
 	intervals := slices.SortedFunc(maps.Keys(s.Intervals), func(a, b client.Duration) int {
 		return cmp.Or(s.Intervals[b]-s.Intervals[a], cmp.Compare(a, b))
@@ -112,7 +120,6 @@ func (c *importCmd) report(out io.Writer, s *importer.Summary) {
 		{s.Expired, "rows left out, because they are older than the archive keeps"},
 		{s.BeyondLimits, "values beyond --min or --max, which no longer bound their sources"},
 		{s.Short, "rows left out, because they may be cut off"},
-		{s.Unended, "last rows without a line end, taken as they are"},
 		{s.Others, "rows of other series, passed over"},
 		{s.Notes, "lines of words or totals, passed over"},
 	} {

@@ -45,16 +45,19 @@ func (h *History) find(step int64) *kept {
 // Changes tells whether the source has kept more than one pace.
 func (h *History) Changes() bool { return len(h.paces) > 1 }
 
-// thinnedFrom returns the pace of which a step at time t is two or three, if the source keeps that pace
+// thinnedFrom returns the pace at which a step at time t is a silence, if the source keeps that pace
 // both before and after; or else zero. It may have slowed down and sped up again, but it may as well have
-// lost every other reading meanwhile.
-func (h *History) thinnedFrom(t, step int64) int64 {
+// lost most readings meanwhile. A pace far faster than the usual one counts only for steps of two or three,
+// since two short bursts say little of the time between them.
+func (h *History) thinnedFrom(t, step, usual int64) (pace int64) {
 	for _, k := range h.paces {
-		if n := multiple(step, k.pace); k.from <= t && t < k.to && (n == 2 || n == 3) {
-			return k.pace
+		n := multiple(step, k.pace)
+		thinned := n == 2 || n == 3 || Silent(step, k.pace) && Silent(step, usual) && !isShort(k.pace, usual)
+		if k.from <= t && t < k.to && thinned && (pace == 0 || k.pace < pace) {
+			pace = k.pace
 		}
 	}
-	return 0
+	return pace
 }
 
 // multiple returns how many of a pace make a step, or zero if that is no whole number.

@@ -39,7 +39,7 @@ func (s *Series) step(i int) int64 { return s.Times[i+1] - s.Times[i] }
 
 // Judge returns the pace at step i, and whether the step is a silence at that pace.
 func (s *Series) Judge(i int) (pace int64, silent bool) {
-	if faster := s.History.thinnedFrom(s.Times[i], s.step(i)); faster != 0 && !s.Stated {
+	if faster := s.History.thinnedFrom(s.Times[i], s.step(i), s.Usual); faster != 0 && !s.Stated {
 		return faster, true
 	}
 	return s.judgeNearby(i)
@@ -183,7 +183,7 @@ func slowerPace(step int64, before, after []int64, usual int64) int64 {
 	}
 	run := silences(before)
 	slices.Reverse(run)
-	return steadyStep(slices.Concat(run, []int64{step}, silences(after)), slowerSteps, 0.3,
+	return steadyStep(slices.Concat(run, []int64{step}, silences(after)), slowerSteps, 0.1,
 		func(int64) bool { return true })
 }
 
@@ -207,7 +207,8 @@ func (s *Series) takingTurns(side []int64) []int64 {
 			turns := steps[:n]
 			slack := slices.Min(turns) / 4
 			same := func(a, b int64) bool { return abs(a-b) <= slack }
-			if slices.EqualFunc(steps[:(repeats-1)*n], steps[n:repeats*n], same) && !s.looksLikeOnePace(turns) {
+			if slices.EqualFunc(steps[:(repeats-1)*n], steps[n:repeats*n], same) && !s.looksLikeOnePace(turns) &&
+				!Silent(slices.Min(turns), s.Usual) { // a further collector makes no step longer
 				return turns
 			}
 		}

@@ -106,7 +106,7 @@ func TestReadingsAreDueAtTheMeanStepOfCollectorsThatTakeTurns(t *testing.T) {
 }
 
 func TestRegularLossesAreNoSlowerPaceIfTheFasterComesBack(t *testing.T) {
-	for _, c := range []struct{ fast, slow, step, holes int }{{50, 40, 120, 40}, {9, 300, 180, 300}, {50, 40, 300, 0}} {
+	for _, c := range []struct{ fast, slow, step, holes int }{{50, 40, 120, 40}, {9, 300, 180, 300}, {50, 40, 300, 40}} {
 		steps := slices.Concat(repeat(c.fast, 60), repeat(c.slow, int64(c.step)), repeat(c.fast, 60))
 		if holes := unknown(series(steps, 500, rand.New(rand.NewPCG(1, 2)))); len(holes) != c.holes {
 			t.Errorf("%+v: got %d holes", c, len(holes))
@@ -138,6 +138,17 @@ func TestFollower(t *testing.T) {
 		}
 		if got := f.Pace(300); got != c.want {
 			t.Errorf("after %v the pace is %d, want %d", c.steps, got, c.want)
+		}
+	}
+}
+
+func TestSingleReadingsThatGetThroughAreNoPace(t *testing.T) {
+	for _, flapping := range [][]int64{repeat(4, 2400, 10_200), repeat(2, 3600, 3000, 3300, 3900, 4200, 3120, 3480, 3660)} {
+		for _, after := range []int{0, 100} {
+			steps := slices.Concat(repeat(100, 60), flapping, repeat(after, 60))
+			if holes := unknown(series(steps, 0, rand.New(rand.NewPCG(1, 2)))); len(holes) != len(flapping) {
+				t.Errorf("%v: got %d holes", flapping, len(holes))
+			}
 		}
 	}
 }

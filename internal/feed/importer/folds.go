@@ -14,7 +14,9 @@ type foldedSeries struct {
 	last foldedRow
 	// rises and falls tell how the times have gone from row to row, where that is certain.
 	rises, falls bool
-	rows         []foldedRow
+	// shortest is the least of those steps.
+	shortest int64
+	rows     []foldedRow
 }
 
 type foldedRow struct {
@@ -31,6 +33,9 @@ func (f folds) hold(of *series, r row, again int64) bool {
 	}
 	if s.last.time != 0 && (again == 0 || s.last.again == 0) {
 		s.rises, s.falls = s.rises || r.time > s.last.time, s.falls || r.time < s.last.time
+		if step := max(r.time-s.last.time, s.last.time-r.time); step > 0 && (s.shortest == 0 || step < s.shortest) {
+			s.shortest = step
+		}
 	}
 	if s.last = (foldedRow{r, again}); again != 0 {
 		s.rows = append(s.rows, s.last)
@@ -51,7 +56,8 @@ func (f folds) resolve(to *sorter, zone *time.Location) error {
 			shift := first.again - first.time
 			end, turns, turn := 1, 0, 0
 			for ; end < len(s.rows) && max(s.rows[end].time-first.time, first.time-s.rows[end].time) < shift; end++ {
-				if s.rows[end].time <= s.rows[end-1].time {
+				// The same time again is the turn only if rows come about that far apart. Otherwise it is a repeat.
+				if step := s.rows[end].time - s.rows[end-1].time; step < 0 || step == 0 && 4*s.shortest > 3*shift {
 					turns, turn = turns+1, end
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,18 +37,22 @@ type Options struct {
 	// joined with slashes, and those of several TimeColumns with spaces.
 	MachineColumns, TimeColumns []string
 	ValueColumn                 string
+	// IgnoredColumns have no bearing on a row's time, value or series, whatever they look like.
+	IgnoredColumns []string
 	// Where maps columns to the text that they must have in a row that is imported.
 	Where    map[string]string
 	Min, Max *client.Float
 	// Interval is the usual time between readings. Zero means that the rows tell.
 	Interval client.Duration
+	// AcceptPace lets the rows tell the pace of a new source, or a slower one than the archive knows.
+	AcceptPace bool
 	// Resolution is the period declared for a new source. Zero means that the rows tell.
 	Resolution client.Duration
 	// Date is the day of the first row, if the rows have only times of day.
 	Date string
 	// ShortRows says what becomes of a row that may be cut off: Stop, Keep or Skip.
 	ShortRows string
-	// Zone applies to times that name none.
+	// Zone applies to times that name none. [time.UTC] itself means that none was given.
 	Zone *time.Location
 	// DateOrder is "dmy", "mdy" or "ymd", and Decimal is "point" or "comma". If empty, each file tells.
 	DateOrder, Decimal string
@@ -83,6 +88,8 @@ type Summary struct {
 	Outlasted int64
 	// WithoutHold counts the sources that were declared without a hold, and still have none.
 	WithoutHold int64
+	// Choices say from which columns, and in which zone, the rows were read.
+	Choices []string
 	Skipped
 }
 
@@ -94,8 +101,6 @@ type Skipped struct {
 	Others int64
 	// Short rows are cut off, or may be.
 	Short int64
-	// Unended rows are not skipped. They end a file without a line end, and show no other sign of a cut.
-	Unended int64
 }
 
 // workers is how many machines are worked on at once.
@@ -106,6 +111,7 @@ type job struct {
 	Options
 	archive *client.Client
 	rows    *sorter
+	input   *input
 	sources []*source
 	horizon int64
 	// began is a time before the files were read.
@@ -120,8 +126,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	}
 	j := &job{Options: o, archive: archive, rows: newSorter(rowsInMemory), horizon: cluster.Horizon, began: time.Now().UnixMilli()}
 	defer j.rows.close()
-	skipped, err := readFiles(ctx, &j.Options, j.rows)
-	if err != nil {
+	if j.input, err = readFiles(ctx, &j.Options, j.rows); err != nil {
 		return nil, err
 	}
 	for _, stage := range []func(context.Context) error{j.survey, j.lookUp, j.check} {
@@ -135,7 +140,7 @@ func Import(ctx context.Context, archive *client.Client, o Options) (*Summary, e
 	if err := j.write(ctx); err != nil {
 		return nil, fmt.Errorf("%w\nsome rows may be saved: run the same import again to finish it", err)
 	}
-	return j.summary(skipped), nil
+	return j.summary(), nil
 }
 
 // inParallel shares the sources out to the workers.
@@ -165,8 +170,8 @@ func (j *job) stage(ctx context.Context, name string, visit func(context.Context
 	})
 }
 
-func (j *job) summary(skipped Skipped) *Summary {
-	sum := &Summary{From: client.MaxTime, Skipped: skipped, Intervals: map[client.Duration]int{}}
+func (j *job) summary() *Summary {
+	sum := &Summary{From: client.MaxTime, Skipped: j.input.Skipped, Choices: j.input.choices, Intervals: map[client.Duration]int{}}
 	for _, s := range j.sources {
 		sum.Saved += s.saved
 		sum.Known += s.known
@@ -213,25 +218,23 @@ func (c *complaints) add(describe func() string) {
 
 // complain joins the complaints of all sources into one error, if there are any.
 func (j *job) complain(of func(*source) *complaints, what, remedy string) error {
-	var count int64
-	var lines string
-	shown := int64(0)
+	var all complaints
 	for _, s := range j.sources {
-		count += of(s).count
-		for _, line := range of(s).first {
-			if shown < complaintsShown {
-				lines += "\n  " + line
-				shown++
-			}
-		}
+		all.count += of(s).count
+		all.first = append(all.first, of(s).first[:min(len(of(s).first), complaintsShown-len(all.first))]...)
 	}
-	if count == 0 {
+	return all.asError(what, remedy)
+}
+
+func (c *complaints) asError(what, remedy string) error {
+	if c.count == 0 {
 		return nil
 	}
-	if count > shown {
-		lines += fmt.Sprintf("\n  and %d more", count-shown)
+	lines := strings.Join(c.first, "\n  ")
+	if more := c.count - int64(len(c.first)); more > 0 {
+		lines += fmt.Sprintf("\n  and %d more", more)
 	}
-	return errors.New(what + ":" + lines + "\n" + remedy)
+	return errors.New(what + ":\n  " + lines + "\n" + remedy)
 }
 
 // place names the file and line of a row.

@@ -31,6 +31,8 @@ type history struct {
 	t       *testing.T
 	archive *client.Client
 	options Options
+	// asksPace leaves out AcceptPace.
+	asksPace bool
 }
 
 // rows has a line for each character, from a slot on: a digit is its value, e is an empty value,
@@ -47,9 +49,12 @@ func rows(slot int64, values string) (lines string) {
 func (h *history) try(files ...string) (*Summary, error) {
 	o := h.options
 	o.Metric, o.Site, o.Machine, o.Zone, o.Progress = "load", "ayr", h.t.Name(), time.UTC, noProgress
-	o.OnConflict = cmp.Or(o.OnConflict, Stop)
+	o.OnConflict, o.AcceptPace = cmp.Or(o.OnConflict, Stop), !h.asksPace
 	for _, lines := range files {
-		o.Files = append(o.Files, tempFile(h.t, "time,value\n"+lines))
+		if !strings.HasPrefix(lines, "time,") {
+			lines = "time,value\n" + lines
+		}
+		o.Files = append(o.Files, tempFile(h.t, lines))
 	}
 	return Import(h.t.Context(), h.archive, o)
 }
@@ -444,7 +449,7 @@ func TestBehindAProxyThatLimitsRequests(t *testing.T) {
 	}
 	s, err := Import(t.Context(), archive, Options{
 		Files: []string{tempFile(t, string(lines))}, Metric: "load", Site: "ayr", MachineColumns: []string{"host"},
-		Zone: time.UTC, Progress: noProgress,
+		Zone: time.UTC, Progress: noProgress, AcceptPace: true,
 	})
 	if err != nil || s.Saved != machines+noisyRows {
 		t.Errorf("got %+v, %v", s, err)

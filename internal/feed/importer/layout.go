@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -23,9 +24,17 @@ type layout struct {
 	// firstHeading is the header as the file has it.
 	firstHeading []string
 	width        int
+	// headerFields counts the header's fields, with any empty ones at its end.
+	headerFields int
+	// headerIsComment is set if the first header began with #.
+	headerIsComment bool
 	columns
 	// date is the day of the first row, if the rows have only times of day.
 	date string
+	// isSysstat is set under sysstat's title. The date is that of the time of day since, if its header has one.
+	isSysstat bool
+	since     string
+	zone      headedZone
 }
 
 // linesSniffed is how many of a file's lines are looked at to find its layout.
@@ -37,9 +46,8 @@ var (
 	freeText = regexp.MustCompile(`(?im)(^| )(command|cmd|args|message|comment)\s*$`)
 	// annotation begins a line above a header of InfluxDB's.
 	annotation = regexp.MustCompile(`^#(group|datatype|default)$`)
-	sadfHeader = regexp.MustCompile(`(?m)^# hostname;interval;timestamp;.*`)
-	// event is in a line of sysstat's that has a time, and is no row.
-	event = regexp.MustCompile(`^(LINUX-RESTART|RESTART$|COM( |$))`)
+	// hashedCell begins with # and is no comment: a number, or a spreadsheet's error.
+	hashedCell = regexp.MustCompile(`^#(\d{1,6}|N/A|[A-Z/0]+[!?])$`)
 )
 
 func newCSV(in io.Reader, separator rune, hasFreeText bool) *csv.Reader {
@@ -117,24 +125,27 @@ func (l line) isEvent() bool {
 	return l.timeAt >= 0 && slices.ContainsFunc(l.fields, event.MatchString)
 }
 
-// isBanner tells whether the line is sysstat's first, which has the date.
-func (l line) isBanner() bool {
-	return strings.HasPrefix(l.fields[0], "Linux") && strings.HasSuffix(l.fields[len(l.fields)-1], "CPU)")
+func (l line) isComment() bool {
+	return strings.HasPrefix(l.fields[0], "#") && !hashedCell.MatchString(l.fields[0])
 }
 
-func (l line) isRow() bool { return l.timeAt >= 0 && l.numbers > 0 && !l.isEvent() && !l.isBanner() }
+func (l line) isRow() bool {
+	return l.timeAt >= 0 && l.numbers > 0 && !l.isEvent() && !l.isBanner() && !l.isComment()
+}
 
 // names returns the line as a header, or nil if it can be none.
 func (l line) names(separator rune) []string {
 	// In sar's header, a time of day stands above the times.
 	timed := l.timeAt == 0 && timeOfDay.MatchString(l.fields[0]) && l.filled >= 3 && l.numbers == 0
 	if l.timeAt >= 0 && !timed || l.filled == 0 || l.numbers >= max(l.filled-1, 1) ||
-		l.isEvent() || annotation.MatchString(l.fields[0]) {
+		l.isEvent() || annotation.MatchString(l.fields[0]) || strings.Trim(strings.Join(l.fields, ""), "+-=| ") == "" {
 		return nil
 	}
 	names := slices.Clone(l.fields)
 	if names[0] = strings.TrimLeft(names[0], "# "); timed {
-		names[0] = "time"
+		if names[0] = "time"; meridiem.MatchString(names[1]) {
+			names[1] = ""
+		}
 	}
 	if separator == ' ' && names[0] == "" { // a # on its own is no column
 		names = names[1:]
@@ -151,7 +162,8 @@ func (l line) names(separator rune) []string {
 func splitLines(top string, separator rune) []line {
 	var lines []line
 	r := newCSV(strings.NewReader(top), separator, separator == ' ' && freeText.MatchString(top[:min(len(top), 4096)]))
-	for len(lines) < linesSniffed {
+	const commentsSniffed = 20 * linesSniffed
+	for comments := 0; len(lines)-comments < linesSniffed && comments < commentsSniffed; {
 		record, err := r.Read()
 		if errors.Is(err, io.EOF) {
 			break
@@ -161,7 +173,9 @@ func splitLines(top string, separator rune) []line {
 		l := newLine(record, separator)
 		l.last, _ = r.FieldPos(len(record) - 1)
 		l.last += strings.Count(record[len(record)-1], "\n")
-		lines = append(lines, l)
+		if lines = append(lines, l); l.isComment() {
+			comments++
+		}
 	}
 	return lines
 }
@@ -178,6 +192,9 @@ func couldBeTime(field string) bool {
 
 // findSeparator returns the separator that makes the most rows of the top of a file, and its lines.
 func findSeparator(top string) (separator rune, lines []line) {
+	if at := sysstatTitle.FindStringIndex(top[:min(len(top), 4096)]); at != nil && !sadfHeader.MatchString(top) {
+		return ' ', splitLines(top, ' ')
+	}
 	best := 0
 	// A comma may also be a decimal sign, and a space part of a time, so they lose a tie.
 	for _, candidate := range ";\t|, " {
@@ -185,7 +202,7 @@ func findSeparator(top string) (separator rune, lines []line) {
 		for _, one := range split {
 			if one.isRow() {
 				rows++
-			} else if len(one.fields) > 1 {
+			} else if len(one.fields) > 1 && !one.isComment() {
 				parted++
 			}
 		}
@@ -201,57 +218,71 @@ func findSeparator(top string) (separator rune, lines []line) {
 	return separator, lines
 }
 
-// sniff finds the layout of a file from its first lines. sadf prints a table for each kind of activity,
-// so there it begins at the one that has the column of values.
+// sniff finds the layout of a file from its first lines.
 func sniff(top string, o *Options) (*layout, error) {
-	skipped := 0
-	for _, at := range sadfHeader.FindAllStringIndex(top, -1) {
-		names := newLine(strings.Split(top[at[0]:at[1]], ";"), ';').names(';')
-		if o.ValueColumn != "" && len(named(names, o.ValueColumn)) > 0 {
-			skipped, top = strings.Count(top[:at[0]], "\n"), top[at[0]:]
-			break
-		}
-	}
-	l, err := sniffTable(top, o)
-	if err == nil {
-		l.skip += skipped
-	}
-	return l, err
-}
-
-func sniffTable(top string, o *Options) (*layout, error) {
 	separator, lines := findSeparator(top)
 	if lines == nil {
 		return nil, errors.New("found no rows with a time and a value: " +
 			"columns must be separated by commas, semicolons, tabs, bars or spaces")
 	}
 	l := &layout{separator: separator, date: o.Date}
-	first := slices.IndexFunc(lines, line.isRow)
-	if first < 0 {
-		first = len(lines)
-	}
+	first := firstRow(lines, separator)
 	titles, rows := lines[:first], lines[first:]
 	at := findHeader(titles, rows, separator, o)
 	if at < 0 {
 		// Without a header, only lines without a time or a number can be a title.
-		for at+1 < len(lines) && (lines[at+1].timeAt < 0 && lines[at+1].numbers == 0 || lines[at+1].isBanner()) {
+		for at+1 < len(lines) && (lines[at+1].timeAt < 0 && lines[at+1].numbers == 0 || lines[at+1].isBanner() ||
+			lines[at+1].isComment() && lines[at+1].timeAt < 0) {
 			at++
 		}
 	} else {
 		l.header, l.firstHeading = lines[at].names(separator), lines[at].names(separator)
+		l.headerFields, l.headerIsComment = len(lines[at].fields), lines[at].isComment()
 	}
 	if at >= 0 {
 		l.skip = lines[at].last
 	}
-	for _, title := range lines[:at+1] {
-		l.noteDate(title, o)
+	for i, title := range lines[:max(at+1, first)] {
+		if i <= at {
+			l.noteDate(title, o)
+		}
+		if (i < at || i == at && l.header == nil || i > at && title.isComment()) && !title.isBanner() {
+			l.zone = cmp.Or(zoneInTitle(title), l.zone)
+		}
+	}
+	if l.header != nil {
+		l.noteStart(lines[at], o)
 	}
 	rows = rowsUnderOneHeader(lines[at+1:], separator)
 	if len(rows) == 0 {
 		return nil, errors.New("found no rows with a time and a value")
 	}
 	l.align(rows)
-	return l, l.chooseColumns(rows, o)
+	if err := l.chooseColumns(rows, o); err != nil {
+		return nil, err
+	}
+	if l.noteZone(l.header); l.misaligned != "" {
+		l.zone = cmp.Or(zoneInTitle(lines[at]), l.zone)
+	}
+	return l, nil
+}
+
+// firstRow returns which line is the first row. A title may have a time and a number too, but it
+// begins with words, stands above a header, and has another shape than the rows under that.
+func firstRow(lines []line, separator rune) int {
+	first := slices.IndexFunc(lines, line.isRow)
+	if first < 0 {
+		return len(lines)
+	}
+	title, rest := lines[first], lines[first+1:]
+	next := slices.IndexFunc(rest, line.isRow)
+	isHeader := func(l line) bool { return slices.ContainsFunc(l.names(separator), isTimeHeading) }
+	if next > 0 && title.timeAt > 0 && !isNumber(title.fields[0]) && slices.ContainsFunc(rest[:next], isHeader) &&
+		!slices.ContainsFunc(lines[:first], func(l line) bool { return isHeader(l) && len(l.fields) == len(title.fields) }) &&
+		(rest[next].timeAt != title.timeAt || len(rest[next].fields) != len(title.fields)) {
+		return first + 1 + next
+	}
+	return first
 }
 
 // rowsUnderOneHeader returns the lines that show what the columns hold: the rows up to another
@@ -260,7 +291,7 @@ func rowsUnderOneHeader(lines []line, separator rune) (rows []line) {
 	for _, l := range lines {
 		if l.isRow() {
 			rows = append(rows, l)
-		} else if len(rows) > 0 && len(l.names(separator)) > 1 {
+		} else if len(rows) > 0 && len(l.names(separator)) > 1 && (!l.isComment() || len(l.fields) >= len(rows[0].fields)) {
 			break
 		}
 	}
@@ -268,13 +299,6 @@ func rowsUnderOneHeader(lines []line, separator rune) (rows []line) {
 		return lines
 	}
 	return rows
-}
-
-// noteDate takes the date from a title, for rows that have only a time of day.
-func (l *layout) noteDate(title line, o *Options) {
-	if o.Date == "" && title.isBanner() && title.timeAt >= 0 {
-		l.date = title.fields[title.timeAt]
-	}
 }
 
 // findHeader returns which of the lines above the first row is the header, or -1.
@@ -298,6 +322,11 @@ func findHeader(titles, rows []line, separator rune, o *Options) int {
 			if name != "" && len(named(names, name)) > 0 {
 				score += 1 << 24
 			}
+		}
+		// A comment is the header only if no other line can be.
+		if !title.isComment() && (score >= 1<<24 || len(rows) > 0 && len(title.fields) == len(rows[0].fields) &&
+			(separator != ' ' || score >= 1<<20)) {
+			score += 1 << 22
 		}
 		if score >= best {
 			at, best = i, score
@@ -327,8 +356,28 @@ func (l *layout) align(rows []line) {
 	tooFew := len(widest.fields) > l.width && l.separator == ' ' && !l.endsInFreeText()
 	if tooMany || tooFew {
 		l.misaligned = fmt.Sprintf("the header has %d names for rows of %d fields", l.width, len(widest.fields))
+	} else if l.separator == ' ' && !standsOver(l.header, widest) {
+		l.misaligned = "the header's names do not stand one over each field"
+	}
+	if l.misaligned != "" {
 		l.header, l.width = nil, len(widest.fields)
 	}
+}
+
+// standsOver tells whether, in a header between spaces, the time's heading stands over the time and no
+// other does.
+func standsOver(header []string, row line) bool {
+	if row.timeAt < 0 || isNumber(row.fields[row.timeAt]) && field(header, row.timeAt) != "" {
+		return true // a large value may only look like a time
+	}
+	name := field(header, row.timeAt)
+	if name == "" && row.timeAt > 0 || name != "" && !isTimeHeading(name) && slices.ContainsFunc(header, plainlyTime.MatchString) &&
+		!clockHeading.MatchString(field(header, row.timeAt+1)) {
+		return false
+	}
+	name = field(header, row.timeAt+1)
+	return !timeOfDay.MatchString(field(row.fields, row.timeAt+1)) || timeOfDay.MatchString(row.fields[row.timeAt]) ||
+		name == "" || isTimeHeading(name) || clockHeading.MatchString(name) || zoneInHeading(name).text != ""
 }
 
 func (l *layout) endsInFreeText() bool {

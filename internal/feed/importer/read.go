@@ -8,51 +8,86 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 // futureSlack is how far ahead of its clock the archive takes a reading.
 const futureSlack = 10 * time.Minute
 
-// readFiles hands every row of the files to the sorter. It counts the lines that give none.
-func readFiles(ctx context.Context, o *Options, rows *sorter) (skipped Skipped, err error) {
+// input is what reading all the files has shown.
+type input struct {
+	Skipped
+	// metric is the name to take from tables that name one in each row, in metricColumn. others are some of the rest.
+	metric, metricColumn string
+	others               []string
+	// hosts has the one name that each column of hosts has had so far.
+	hosts map[string]string
+	// labels are the columns that may name a series, and choices the ways in which tables were read.
+	labels, choices []string
+}
+
+// readFiles hands every row of the files to the sorter.
+func readFiles(ctx context.Context, o *Options, rows *sorter) (*input, error) {
 	var size int64
+	canRepeat := true
 	for _, name := range o.Files {
 		info, err := os.Stat(name)
 		if err != nil {
-			return skipped, err
+			return nil, err
 		}
-		size += info.Size()
+		size, canRepeat = size+info.Size(), canRepeat && info.Mode().IsRegular()
 	}
-	advance := o.Progress("reading", size)
+	in := &input{metric: o.Metric, hosts: map[string]string{}}
+	err := in.read(ctx, o, rows, o.Progress("reading", size))
+	if err == nil && rows.total == 0 && len(in.others) == 1 && canRepeat { // all the files have one metric, by another name
+		in = &input{metric: in.others[0], hosts: map[string]string{}}
+		err = in.read(ctx, o, rows, o.Progress("reading", size))
+	}
+	switch {
+	case err != nil || rows.total > 0:
+		return in, err
+	case in.others != nil:
+		return nil, fmt.Errorf("the column %q names the metrics %q, and not %q: choose one with --where %s=NAME",
+			in.metricColumn, in.others, o.Metric, in.metricColumn)
+	case in.Others > 0:
+		return nil, errors.New("every row belongs to another series: check --where and --metric")
+	}
+	return nil, errors.New("the files have no rows")
+}
+
+func (in *input) read(ctx context.Context, o *Options, rows *sorter, advance func(int64)) error {
 	for i, name := range o.Files {
 		f := &fileReader{
-			Options: o, index: i, rows: rows, latest: time.Now().Add(futureSlack).UnixMilli(),
+			Options: o, index: i, input: in, rows: rows, latest: time.Now().Add(futureSlack).UnixMilli(),
 			times:   timeReader{zone: o.Zone, excluded: ordersOtherThan(o.DateOrder)},
 			numbers: numberReader{decimal: map[string]byte{"point": '.', "comma": ','}[o.Decimal]},
 			folds:   folds{},
 		}
 		if err := f.read(ctx, advance); err != nil {
-			return skipped, fmt.Errorf("%s: %w", name, err)
+			return fmt.Errorf("%s: %w", name, err)
 		}
-		skipped.Notes += f.table.skipped.Notes
-		skipped.Others += f.table.skipped.Others + f.otherMetrics
-		skipped.Unended += f.table.skipped.Unended
-		skipped.Short += f.table.skipped.Short
+		in.Notes += f.table.skipped.Notes
+		in.Others += f.table.skipped.Others
+		in.Short += f.table.skipped.Short
 	}
-	if rows.total == 0 && skipped.Others > 0 {
-		return skipped, errors.New("every row belongs to another series: check --where and --metric")
-	} else if rows.total == 0 {
-		return skipped, errors.New("the files have no rows")
+	return nil
+}
+
+// appendNew adds what a short list lacks.
+func appendNew(list []string, texts ...string) []string {
+	const shown = 20
+	for _, text := range texts {
+		if len(list) < shown && !slices.Contains(list, text) {
+			list = append(list, strings.Clone(text))
+		}
 	}
-	return skipped, nil
+	return list
 }
 
 // fileReader turns the text of one file into rows.
 type fileReader struct {
 	*Options
 	index int
+	input *input
 	// table belongs to the goroutine that splits it, while that runs.
 	table     *table
 	separator rune
@@ -61,27 +96,23 @@ type fileReader struct {
 	times     timeReader
 	numbers   numberReader
 	folds     folds
-	// wanted is the metric to take from a table that names one in each row.
-	wanted       string
-	otherMetrics int64
+	days      days
+	// clockSpellings are those of the times of day so far.
+	clockSpellings []spelling
 	// These are of the last row.
 	current                *series
+	under                  *layout
 	lastDate, lastTimeText string
 	lastTime               instant
 }
 
 func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) {
-	if f.table, err = openTable(ctx, f.Files[f.index], f.Options, advance); err != nil {
+	if f.table, err = openTable(ctx, f.Files[f.index], f.Options, f.input, advance); err != nil {
 		return err
 	}
 	defer f.table.close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if f.table.metric >= 0 {
-		if f.wanted, err = f.chooseMetric(ctx); err != nil {
-			return err
-		}
-	}
 	f.separator = f.table.separator
 	// One goroutine cuts the text into fields while this one reads them.
 	ahead := make(chan []fields, 4)
@@ -108,19 +139,25 @@ func (f *fileReader) read(ctx context.Context, advance func(int64)) (err error) 
 }
 
 func (f *fileReader) add(c fields) (err error) {
-	if c.metric != f.wanted {
-		f.otherMetrics++
+	if c.under != f.under {
+		f.follow(c.under)
+	}
+	if c.under.metric >= 0 && c.metric != f.input.metric {
+		f.input.Others, f.input.others = f.input.Others+1, appendNew(f.input.others, c.metric)
 		return nil
 	}
 	when, err := f.when(c)
 	if err != nil {
 		return err
 	}
+	if when.at > f.latest && noValue[strings.ToLower(c.value)] {
+		return nil // its reading is yet to be taken
+	}
 	if when.at <= 0 || when.at > f.latest {
 		return fmt.Errorf("time %.40q is %s, which is not between 1970 and now: check --time-column and --timezone", c.time,
 			formatTime(when.at))
 	}
-	r := row{time: when.at, origin: newOrigin(f.index, c.line)}
+	r := row{time: when.at, origin: newOrigin(f.index, c.line) | origin(c.tag)}
 	if r.value, err = f.numbers.read(c.value); err != nil {
 		return err
 	}
@@ -135,28 +172,67 @@ func (f *fileReader) add(c fields) (err error) {
 	return f.rows.add(f.current, r)
 }
 
+// follow goes on to the rows under another header or title.
+func (f *fileReader) follow(l *layout) {
+	f.under, f.lastTimeText = l, ""
+	f.times.headed, f.times.checkedHour = l.zone, 0
+	f.input.labels = appendNew(f.input.labels, l.called(l.labels...)...)
+	if l.metric >= 0 {
+		f.input.metricColumn = l.header[l.metric]
+	}
+	zone, date := f.Zone.String(), ""
+	if l.zone.isFixed {
+		zone = fmt.Sprintf("%.60q", l.zone.text)
+	}
+	if l.date != "" {
+		date = fmt.Sprintf(", beginning on %.20q", l.date)
+	}
+	f.input.choices = appendNew(f.input.choices, fmt.Sprintf("values from column %s, times from %s (in %s unless they tell%s)",
+		l.called(l.value)[0], strings.Join(l.called(l.times...), " and "), zone, date))
+}
+
 // when returns the time of a row.
 func (f *fileReader) when(c fields) (when instant, err error) {
+	if c.date != "" {
+		return f.onItsDay(c)
+	}
 	// Where many machines share a file, a time usually repeats.
-	if c.time == f.lastTimeText && c.date == f.lastDate && c.time != "" {
+	if c.time == f.lastTimeText && c.time != "" {
 		return f.lastTime, nil
 	}
-	if c.date != f.lastDate {
-		f.times.days, f.lastTime = 0, instant{}
-		if f.DateOrder == "" && strings.Contains(c.date, "/") {
-			f.times.excluded |= yearFirst // sysstat's title has all four digits of a year that comes first
-		}
-	}
-	when, err = f.times.read(c.dated())
-	// A time of day that goes back further than clocks are ever put back is on the next day.
-	if err == nil && c.date != "" && when.at < f.lastTime.at-model.Hour {
-		f.times.days++
-		when, err = f.times.read(c.dated())
-	}
-	if err == nil {
-		f.lastDate, f.lastTimeText, f.lastTime = c.date, c.time, when
+	if when, err = f.times.read(c.time); err == nil {
+		f.lastTimeText, f.lastTime = c.time, when
 	}
 	return when, err
+}
+
+// onItsDay returns the time of a row that has only a time of day.
+func (f *fileReader) onItsDay(c fields) (instant, error) {
+	if f.DateOrder == "" && strings.Contains(c.date, "/") {
+		f.times.excluded |= yearFirst // sysstat's title has all four digits of a year that comes first
+	}
+	// The order of the rows is judged by the clock alone, whatever its zone.
+	clockOf := func(text string) (int64, error) {
+		plain := timeReader{zone: time.UTC, used: f.clockSpellings}
+		text, _ = tidy("2000-01-01 " + text)
+		t, err := plain.read(text)
+		f.clockSpellings = plain.used
+		return t.at, err
+	}
+	if start := c.date + " " + c.under.since; start != f.lastDate {
+		f.lastDate, f.days = start, days{inOrder: c.under.isSysstat}
+		if since, err := clockOf(c.under.since); err == nil && c.under.since != "" {
+			_, _ = f.days.of("", since) // the first time is never in doubt
+		}
+	}
+	at, err := clockOf(c.time)
+	if err == nil {
+		f.times.days, err = f.days.of(c.machine, at)
+	}
+	if err != nil {
+		return instant{}, err
+	}
+	return f.times.read(c.dated())
 }
 
 func (c fields) dated() string {
@@ -171,7 +247,7 @@ func (f *fileReader) again(ctx context.Context, visit func(fields) (more bool)) 
 	if info, err := os.Stat(f.Files[f.index]); err != nil || !info.Mode().IsRegular() {
 		return
 	}
-	table, err := openTable(ctx, f.Files[f.index], f.Options, func(int64) {})
+	table, err := openTable(ctx, f.Files[f.index], f.Options, &input{hosts: map[string]string{}}, func(int64) {})
 	if err != nil {
 		return
 	}
@@ -181,30 +257,6 @@ func (f *fileReader) again(ctx context.Context, visit func(fields) (more bool)) 
 			return
 		}
 	}
-}
-
-// chooseMetric returns which rows to take from a table that names a metric in each: those of the
-// metric that is imported, or of the only one there is.
-func (f *fileReader) chooseMetric(ctx context.Context) (string, error) {
-	const shown = 20
-	var names []string
-	f.again(ctx, func(c fields) bool {
-		if c.metric == f.Metric {
-			names = nil
-		} else if len(names) < shown && !slices.Contains(names, c.metric) {
-			names = append(names, c.metric)
-		}
-		return c.metric != f.Metric
-	})
-	switch len(names) {
-	case 0:
-		return f.Metric, nil
-	case 1:
-		return names[0], nil
-	}
-	column := f.table.header[f.table.metric]
-	return "", fmt.Errorf("the column %q names the metrics %q, and not %q: choose one with --where %s=NAME", column, names,
-		f.Metric, column)
 }
 
 // lookAhead reads the file a second time, for dates and numbers that settle what a row leaves

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 )
 
 // fields is the text of one row.
@@ -17,6 +16,9 @@ type fields struct {
 	machine, time, value string
 	// date is set if time is only a time of day. It is the day of the first row under the last title.
 	date string
+	// under is the layout of the rows under its header, which no longer changes.
+	under *layout
+	tag   uint8
 	// metric is the metric that the row names, if the table has a column for that.
 	metric string
 }
@@ -26,6 +28,7 @@ type heading struct {
 	names     []string
 	line      int
 	isComment bool
+	whole     line
 }
 
 // next returns the next row, or io.EOF.
@@ -41,7 +44,9 @@ func (t *table) next() (fields, error) {
 		record = trimRecord(record, t.separator)
 		number, _ := t.records.FieldPos(0)
 		number += t.skip
-		if !t.isPlainRow(record) && t.isNote(record, number) {
+		if isRow, err := t.isHashedRow(record, number); err != nil {
+			return fields{}, err
+		} else if !isRow && !t.isPlainRow(record) && t.isNote(record, number) {
 			continue
 		}
 		if len(t.headings) > 0 {
@@ -49,7 +54,9 @@ func (t *table) next() (fields, error) {
 				return fields{}, err
 			}
 		}
-		t.hadRow = true
+		if !t.hadRow {
+			t.hadRow, t.firstFields = true, len(record)
+		}
 		if t.inOtherTable {
 			t.skipped.Others++
 			continue
@@ -64,6 +71,12 @@ func (t *table) next() (fields, error) {
 			t.skipped.Others++
 			continue
 		}
+		if total, err := t.isTotalRow(record, number); err != nil {
+			return fields{}, err
+		} else if total {
+			t.skipped.Notes++
+			continue
+		}
 		return t.pick(record, number)
 	}
 }
@@ -75,9 +88,9 @@ func field(record []string, i int) string {
 	return strings.TrimSpace(record[i])
 }
 
-func (t *table) timeIn(record []string) string {
-	text := field(record, t.times[0])
-	for _, i := range t.times[1:] {
+func (l *layout) timeIn(record []string) string {
+	text := field(record, l.times[0])
+	for _, i := range l.times[1:] {
 		text += " " + field(record, i)
 	}
 	return text
@@ -91,14 +104,13 @@ func (t *table) pick(record []string, number int) (fields, error) {
 		date:   t.date,
 		value:  field(record, t.value),
 		metric: field(record, t.metric),
+		under:  t.layout,
+		tag:    t.tagOf(record),
 	}
-	if heading := field(t.header, t.times[0]); heading != t.checkedHeading {
-		t.checkedHeading, t.zoneInHeader = heading, zoneIn(heading)
-	}
-	if t.zoneInHeader != "" && t.Zone == time.UTC && endsInClock.MatchString(c.time) && !offsetEnd.MatchString(c.time) {
-		return c, fmt.Errorf("the header names the zone of the times as %s: "+
-			"give the place with --timezone, such as Europe/Berlin",
-			t.zoneInHeader)
+	for _, i := range t.times[1:] {
+		if field(record, i) == "" {
+			return c, fmt.Errorf("line %d: a part of the time is empty, in column %d: fill it in, or take the row out", number, i+1)
+		}
 	}
 	if slices.ContainsFunc(t.rivals, func(i int) bool { return isQuantity(field(record, i)) }) {
 		return c, fmt.Errorf("line %d: %w", number, t.unclearValue())
@@ -116,26 +128,50 @@ func (t *table) pick(record []string, number int) (fields, error) {
 			c.machine += "/" + part
 		}
 	}
-	if host := field(record, t.host); host != t.onlyHost && host != "" {
-		if t.onlyHost != "" {
-			return c, fmt.Errorf("line %d: the column %q has both %q and %q, whose rows --machine would mix: "+
-				"give it as --machine-column, or choose one with --where", number, t.header[t.host], t.onlyHost, host)
+	for _, i := range t.hosts {
+		if host, only := field(record, i), t.input.hosts[t.header[i]]; host != only && host != "" {
+			if only != "" {
+				return c, fmt.Errorf("line %d: the column %q has both %q and %q, whose rows --machine would mix: "+
+					"give it as --machine-column, choose one with --where, or give --ignore-column if they are one machine",
+					number, t.header[i], only, host)
+			}
+			t.input.hosts[t.header[i]] = strings.Clone(host)
 		}
-		t.onlyHost = strings.Clone(host)
 	}
 	return c, nil
 }
 
-var endsInClock = regexp.MustCompile(`(?i):\d\d([.,]\d+)?( ?[AP]M)?$`)
-
-// zoneIn returns the zone that a heading names, as vmstat's does, unless that is UTC.
-func zoneIn(heading string) string {
-	for word := range strings.FieldsFuncSeq(heading, func(r rune) bool { return strings.ContainsRune(" ()[]", r) }) {
-		if zoneField.MatchString(word) && !slices.Contains([]string{"UTC", "GMT", "Z", "Etc/UTC"}, word) {
-			return word
-		}
+// isHashedRow tells whether a line that begins with # is a row all the same.
+func (t *table) isHashedRow(record []string, number int) (bool, error) {
+	first := field(record, 0)
+	if !strings.HasPrefix(first, "#") || first == "#" || first[1] == ' ' || len(record) < t.width || t.inOtherTable ||
+		!isNumber(field(record, t.value)) {
+		return false, nil
 	}
-	return ""
+	if when := t.timeIn(record); !couldBeTime(when) && !timeOfDay.MatchString(when) {
+		return false, nil
+	}
+	if hashedCell.MatchString(first) || slices.Contains(t.ignored, 0) {
+		return true, nil
+	}
+	return false, fmt.Errorf("line %d begins with %.40q, and may be a row or a comment: "+
+		"give --ignore-column 1 if such lines are rows, or put a space after the # of a comment", number, first)
+}
+
+// isTotalRow tells whether a line with a time and a value is marked as a total.
+func (t *table) isTotalRow(record []string, number int) (bool, error) {
+	for _, i := range slices.Concat(t.machines, t.hosts) {
+		name := field(record, i)
+		if !isTotal(name) || slices.ContainsFunc(t.filters, func(f filter) bool { return f.column == i }) {
+			continue
+		}
+		if name == strings.ToLower(name) && !strings.Contains(name, "total") {
+			return false, fmt.Errorf("line %d: %q may be a machine or a total: "+
+				"take such rows out, and if it is a machine import them with --where", number, name)
+		}
+		return true, nil
+	}
+	return slices.ContainsFunc(t.remarks, func(i int) bool { return isTotal(field(record, i)) }), nil
 }
 
 // isPlainRow tells cheaply that a record is a row, as nearly all are.
@@ -145,7 +181,14 @@ func (t *table) isPlainRow(record []string) bool {
 		(isDigit(value[0]) || value[0] == '-') && !strings.HasPrefix(record[0], "#")
 }
 
-var totalLabel = regexp.MustCompile(`(?i)^(grand |sub)?(totals?|sum|average|mean)\b:?$`)
+var (
+	totalLabel = regexp.MustCompile(`(?i)^_?(grand |sub)?(totals?|sum|average|mean):?$`)
+	twoWords   = regexp.MustCompile(`\pL{2} \pL{2}`)
+)
+
+func isTotal(field string) bool {
+	return len(field) >= len("sum") && strings.IndexByte("_gstamGSTAM", field[0]) >= 0 && totalLabel.MatchString(field)
+}
 
 // isNote tells whether a line among the rows is plainly none: it is blank, a comment, a title, a
 // header, units, a total, or a remark.
@@ -164,11 +207,15 @@ func (t *table) isNote(record []string, number int) bool {
 	switch {
 	case l.isBanner():
 		if t.date != "" {
-			t.noteDate(l, t.Options)
+			next := *t.layout
+			next.noteDate(l, t.Options)
+			t.layout = &next
 		}
-	case l.isEvent(), !timed && totalLabel.MatchString(first) && !couldBeTime(when):
+	case l.isEvent(), !timed && isTotal(first) && !couldBeTime(when):
+	case t.isSysstat && t.date != "" && !isComment && !isDigit(first[0]): // a total, in any language
+	case len(record) == 1 && isDigit(first[0]) && twoWords.MatchString(first) && !couldBeTime(first): // "24 rows in set"
 	case len(names) > 0 && (isComment || !timed && !isDigit(first[0]) && !isNumber(value) || l.timeAt == 0):
-		t.headings = append(t.headings[max(len(t.headings)-7, 0):], heading{names, number, isComment})
+		t.headings = append(t.headings[max(len(t.headings)-7, 0):], heading{names, number, isComment, l})
 	case isComment:
 	case timed || l.isRow() || couldBeTime(when) || isNumber(value) || isDigit(first[0]):
 		return false
@@ -182,10 +229,15 @@ func (t *table) followHeadings(record []string) error {
 	headings, row := t.headings, newLine(record, t.separator)
 	t.headings = nil
 	if !t.hadRow {
-		return nil // these are units, under the first header
+		for _, h := range headings { // these are units, under the first header
+			if !h.isComment {
+				t.noteZone(h.names)
+			}
+		}
+		return nil
 	}
 	var refusal error
-	for _, h := range slices.Backward(headings) {
+	for k, h := range slices.Backward(headings) {
 		familiar := slices.ContainsFunc(h.names, func(name string) bool {
 			return isTimeHeading(name) || name != "" && len(named(t.header, name)) > 0
 		})
@@ -194,37 +246,64 @@ func (t *table) followHeadings(record []string) error {
 		err := errors.New("the rows above it have no usable one")
 		if t.header != nil {
 			var next *layout
-			next, err = t.under(h.names, row)
-			fits = fits || next.width == len(row.fields)
+			next, err = t.under(h.names, row, t.Options)
+			fits = fits || next.width == len(row.fields) && (familiar || len(h.names) >= len(t.firstHeading))
+			if err == nil && h.isComment && !t.headerIsComment && next.value != t.value {
+				err = errors.New("it may be only a comment")
+			}
 			if err == nil && (fits || !h.isComment || next.endsInFreeText()) {
+				next.noteStart(h.whole, t.Options)
+				for _, units := range headings[k+1:] {
+					if !units.isComment {
+						next.noteZone(units.names)
+					}
+				}
 				t.layout, t.inOtherTable = next, false
 				return nil
 			}
-		} else if t.width == 2 || slices.Equal(h.names, t.firstHeading) {
+		} else if slices.Equal(h.names, t.firstHeading) ||
+			t.width == 2 && slices.Contains([]string{"value", t.Metric}, field(h.names, t.value)) && zoneInHeading(field(h.names, t.times[0])).text == "" {
 			return nil
 		}
 		switch {
-		case !familiar && (!fits || h.isComment || t.width == 2 || t.separator == ' '):
-		case !fits && (h.isComment || len(h.names) < 2 || len(row.fields) == t.width && t.separator == ' '):
-		case h.isComment && t.separator == ';' && t.header != nil && h.names[0] == t.header[0]:
-			t.inOtherTable = true // sadf prints a table for each kind of activity
+		case t.header != nil && (t.isSysstat && h.whole.timeAt == 0 || h.isComment && t.separator == ';' && h.names[0] == t.header[0] && fits):
+			t.inOtherTable = true // sysstat prints a table for each kind of activity
 			return nil
+		case !familiar && (!fits || h.isComment):
+		case !fits && (h.isComment || len(h.names) < 2 || len(row.fields) == t.width && t.separator == ' '):
 		default:
 			refusal = cmp.Or(refusal, fmt.Errorf("line %d is another header, and %w: "+
-				"cut the file there, and import each part with its own --value-column and --time-column", h.line, err))
+				"cut the file there, and import each part with its own --value-column and --time-column; "+
+				"if it is a remark, put # before it", h.line, err))
 		}
 	}
 	return refusal
 }
 
+// hasStrayFields tells whether a row has more fields than the header, and one may have been parted by a separator in it.
+func (t *table) hasStrayFields(record []string) bool {
+	switch {
+	case len(record) <= t.width || t.endsInFreeText():
+		return false
+	case strings.TrimSpace(strings.Join(record[t.width:], "")) != "":
+		return true
+	case len(record) <= t.headerFields || t.width == len(t.times)+len(t.machines)+1:
+		return false
+	}
+	// The empty field at the end may be a remark that was pushed there.
+	last := field(record, t.width-1)
+	return len(record) != t.firstFields ||
+		t.separator == ',' && t.Decimal != "point" && t.isOpen(t.width-1) && last != "" && allDigits(last) &&
+			isNumber(field(record, t.width-2)+","+last)
+}
+
 // isWhole tells whether a row has all its fields, or is to be taken as if it had.
 func (t *table) isWhole(record []string, number int) (bool, error) {
-	if len(record) > t.width && !t.endsInFreeText() && strings.TrimSpace(strings.Join(record[t.width:], "")) != "" {
-		return false, fmt.Errorf("line %d has %d fields where %d are expected: a value with a %q in it must be quoted",
-			number, len(record), t.width, t.separator)
+	if t.hasStrayFields(record) {
+		return false, fmt.Errorf("line %d has %d fields where %d are expected: a value with a %q in it must be quoted; "+
+			"if every row ends with a separator, end the header with one too", number, len(record), t.width, t.separator)
 	}
 	last, unended := len(record)-1, t.isUnended()
-	text := field(record, last)
 	var doubt string
 	switch {
 	case len(record) < t.width && unended && t.ShortRows != Keep:
@@ -233,13 +312,8 @@ func (t *table) isWhole(record []string, number int) (bool, error) {
 		doubt = fmt.Sprintf("has %d fields where %d are expected, so it may be cut off, or its fields out of place",
 			len(record), t.width)
 	case unended && !t.isFree(last):
-		if why := t.endings.doubt(text, t.size); why != "" {
-			doubt = "has no line end, and " + why + ", so it may be cut off"
-		} else {
-			t.skipped.Unended++
-		}
+		doubt = fmt.Sprintf("has no line end, so %.40q may be cut off", field(record, last))
 	}
-	t.endings.note(text)
 	if doubt == "" || t.ShortRows == Keep || t.ShortRows == Skip {
 		return doubt == "" || t.ShortRows == Keep, nil
 	}

@@ -3,11 +3,15 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
@@ -21,9 +25,7 @@ const maxLine = 1 << 20
 type table struct {
 	*Options
 	*layout
-	file *os.File
-	// size is that of the file, or -1 for a pipe or a packed file, whose checksum shows a cut.
-	size    int64
+	file    *os.File
 	records *csv.Reader
 	// text counts the bytes that records has been given, and knows the last.
 	text    *lineGuard
@@ -33,11 +35,9 @@ type table struct {
 	headings []heading
 	// inOtherTable is set under a header that lacks the wanted columns.
 	hadRow, inOtherTable bool
-	endings              endings
-	// onlyHost is what the host column has said so far.
-	onlyHost string
-	// zoneInHeader is the zone that checkedHeading, which heads the times, names.
-	checkedHeading, zoneInHeader string
+	// firstFields counts the fields of the first row.
+	firstFields int
+	input       *input
 }
 
 // lineGuard passes text on, and stops at a line that is too long.
@@ -60,9 +60,9 @@ func (g *lineGuard) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// isUnended tells whether the last record ended with the file, not with a line end.
+// isUnended tells whether the last record ended with the file, not with a line end or a closing quote.
 func (t *table) isUnended() bool {
-	return t.text.last != '\n' && t.text.last != '\r' && t.text.read == t.records.InputOffset()
+	return !strings.ContainsRune("\n\r\"", rune(t.text.last)) && t.text.read == t.records.InputOffset()
 }
 
 // meter tells a function of the bytes that pass through it. An error from that stops them.
@@ -79,8 +79,8 @@ func (m *meter) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func openTable(ctx context.Context, name string, o *Options, advance func(int64)) (_ *table, err error) {
-	t := &table{Options: o}
+func openTable(ctx context.Context, name string, o *Options, all *input, advance func(int64)) (_ *table, err error) {
+	t := &table{Options: o, input: all}
 	if t.file, err = os.Open(name); err != nil {
 		return nil, err
 	}
@@ -91,34 +91,77 @@ func openTable(ctx context.Context, name string, o *Options, advance func(int64)
 	}()
 	raw := bufio.NewReaderSize(&meter{t.file, func(n int) error { advance(int64(n)); return ctx.Err() }}, maxLine)
 	var in io.Reader = raw
-	t.size = -1
 	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
 		if in, err = gzip.NewReader(raw); err != nil {
 			return nil, err
 		}
-	} else if info, err := t.file.Stat(); err == nil && info.Mode().IsRegular() {
-		t.size = info.Size()
 	}
 	text := bufio.NewReaderSize(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), maxLine)
-	top, err := text.Peek(maxLine)
-	if !bytes.ContainsRune(top, '\n') && bytes.ContainsRune(top, '\r') { // the line ends of old Macs
-		text = bufio.NewReaderSize(replacing{text, '\r', '\n'}, maxLine)
-		top, err = text.Peek(maxLine)
-	}
-	if err == nil {
-		top = top[:bytes.LastIndexByte(top, '\n')+1]
-	} else if !errors.Is(err, io.EOF) {
+	top, err := topOf(text)
+	if err != nil {
 		return nil, err
 	}
-	if t.layout, err = sniff(string(top), o); err != nil {
+	if !strings.Contains(top, "\n") && strings.Contains(top, "\r") { // the line ends of old Macs
+		text = bufio.NewReaderSize(replacing{text, '\r', '\n'}, maxLine)
+	}
+	text = bufio.NewReaderSize(&unmarked{text: text}, maxLine)
+	// sysstat prints a table for each kind of activity.
+	skipped := 0
+	if _, err := strconv.Atoi(o.ValueColumn); err != nil && o.ValueColumn != "" &&
+		(sysstatTitle.MatchString(top) || sadfHeader.MatchString(top)) {
+		var rest io.Reader
+		if rest, skipped = seekTable(text, o.ValueColumn); rest == nil {
+			_, err := sniff(top, o)
+			return nil, cmp.Or(err, fmt.Errorf("--value-column: no table has a column %q", o.ValueColumn))
+		}
+		text = bufio.NewReaderSize(rest, maxLine)
+	}
+	if top, err = topOf(text); err != nil {
+		return nil, err
+	}
+	if t.layout, err = sniff(top, o); err != nil {
 		return nil, err
 	}
 	for range t.skip {
 		_, _ = text.ReadSlice('\n') // these lines are in the buffer
 	}
+	t.skip += skipped
 	t.text = &lineGuard{Reader: text, taken: func() int64 { return t.records.InputOffset() }}
 	t.records = newCSV(t.text, t.separator, t.endsInFreeText())
 	return t, nil
+}
+
+// topOf returns the first lines of a text, without reading them.
+func topOf(text *bufio.Reader) (string, error) {
+	top, err := text.Peek(maxLine)
+	if errors.Is(err, io.EOF) {
+		return string(top), nil
+	}
+	return string(top[:bytes.LastIndexAny(top, "\r\n")+1]), err
+}
+
+// unmarked takes a byte-order mark off the beginning of each line, where joined files have them.
+type unmarked struct {
+	text *bufio.Reader
+	line []byte
+	err  error
+}
+
+func (u *unmarked) Read(b []byte) (n int, err error) {
+	for n < len(b) && (len(u.line) > 0 || u.err == nil) {
+		if len(u.line) == 0 {
+			if u.line, u.err = u.text.ReadSlice('\n'); errors.Is(u.err, bufio.ErrBufferFull) {
+				u.err = nil
+			}
+			u.line = bytes.TrimPrefix(u.line, []byte("\ufeff"))
+		}
+		copied := copy(b[n:], u.line)
+		n, u.line = n+copied, u.line[copied:]
+	}
+	if n > 0 {
+		return n, nil
+	}
+	return 0, u.err
 }
 
 func (t *table) close() { t.file.Close() }

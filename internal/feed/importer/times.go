@@ -47,6 +47,10 @@ type spelling struct {
 	// order is set if the same text could be read in another.
 	order order
 	zoned bool
+	// isUsual is set if it is taken without question, unless its order is ruled out.
+	isUsual bool
+	// needsOption is set if it is so rare that it is taken only once its order is known.
+	needsOption bool
 }
 
 // dateSpellings and clockSpellings combine to all that is understood.
@@ -54,29 +58,32 @@ var dateSpellings, clockSpellings = spellings()
 
 func spellings() (dates, clocks []spelling) {
 	for _, layout := range []string{
-		"2006-01-02", "2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2.1.2006", "2. 1. 2006",
+		"2006-01-02", "2006-1-2", "2006/1/2", "2006.1.2", "20060102",
 		"2 Jan 2006", "2 January 2006", "2. Jan 2006", "2. January 2006", "2-Jan-2006", "2-Jan-06", "2/Jan/2006",
 		"Jan 2 2006", "January 2 2006", "Jan. 2 2006", "2006-Jan-2",
 	} {
 		dates = append(dates, spelling{layout: layout})
 	}
+	dates = append(dates, spelling{layout: "2.1.2006", order: dayFirst, isUsual: true}, spelling{layout: "1.2.2006", order: monthFirst},
+		spelling{layout: "2. 1. 2006", order: dayFirst, isUsual: true}, spelling{layout: "1. 2. 2006", order: monthFirst})
 	for _, layout := range []string{"2/1/2006", "2-1-2006", "2/1/06", "2-1-06"} {
 		dates = append(dates, spelling{layout: layout, order: dayFirst},
 			spelling{layout: "1" + layout[1:2] + "2" + layout[3:], order: monthFirst})
 	}
-	dates = append(dates, spelling{layout: "2.1.06", order: dayFirst})
+	dates = append(dates, spelling{layout: "2.1.06", order: dayFirst}, spelling{layout: "1.2.06", order: monthFirst, needsOption: true})
 	for _, layout := range []string{"06/1/2", "06-1-2", "06.1.2"} {
 		dates = append(dates, spelling{layout: layout, order: yearFirst})
 	}
 	for _, clock := range []string{
-		" 15:04:05", "T15:04:05", " 15:04", "T15:04", " 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", "T150405", ":15:04:05", " 15.04.05", "",
+		" 15:04:05", "T15:04:05", " 15:04", "T15:04", " 3:04:05 PM", " 3:04 PM", " 3:04:05PM", " 3:04PM", "T150405", ":15:04:05", " 15.04.05",
+		"-15:04:05", "-15:04", "-150405", "-1504", "_15:04:05", "_15:04", "_150405", "_1504",
 	} {
 		clocks = append(clocks, spelling{layout: clock})
 		for _, zone := range []string{"Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " Z07"} {
 			clocks = append(clocks, spelling{layout: clock + zone, zoned: true})
 		}
 	}
-	return dates, clocks
+	return dates, append(clocks, spelling{})
 }
 
 var (
@@ -85,7 +92,7 @@ var (
 	unixDate  = regexp.MustCompile(`^([A-Z]{3} \d\d?) (\d\d:\S+(?: \S+)?) (\d{4})$`)
 	zoneName  = regexp.MustCompile(` \(?([A-Z]{3,5})\)?$`)
 	offsetEnd = regexp.MustCompile(`:\d\d(\.\d+)? ?[-+]\d\d:?\d\d$`)
-	filler    = strings.NewReplacer(", ", " ", " AT ", " ", "A.M.", "AM", "P.M.", "PM",
+	filler    = strings.NewReplacer(", ", " ", " AT ", " ", "A. M.", "AM", "P. M.", "PM", "A.M.", "AM", "P.M.", "PM",
 		"UTC+", "+", "UTC-", "-", "GMT+", "+", "GMT-", "-")
 )
 
@@ -94,6 +101,9 @@ type timeReader struct {
 	zone *time.Location
 	// excluded holds the orders that an option or a date has ruled out.
 	excluded order
+	// headed is the zone that the header names. It has been checked for the hour checkedHour.
+	headed      headedZone
+	checkedHour int64
 	// days is added to each date.
 	days int
 	// used holds the spellings met so far.
@@ -180,9 +190,12 @@ func (r *timeReader) recognise(field, text string) (found spelling, t time.Time,
 	for _, date := range dateSpellings {
 		s, parsed, ok := parseAs(date, text)
 		switch {
-		case !ok:
+		case !ok, date.needsOption && r.excluded != anyOrder&^s.order:
 			continue
 		case s.order == 0:
+			return s, parsed, nil
+		case date.isUsual && r.excluded&s.order == 0:
+			r.excluded = anyOrder &^ s.order
 			return s, parsed, nil
 		}
 		readable |= s.order
@@ -223,7 +236,7 @@ func parseAs(date spelling, text string) (s spelling, t time.Time, ok bool) {
 		return s, t, false
 	}
 	for _, clock := range clockSpellings {
-		s = spelling{date.layout + clock.layout, date.order, clock.zoned}
+		s = spelling{layout: date.layout + clock.layout, order: date.order, zoned: clock.zoned}
 		if t, err := time.Parse(s.layout, text); err == nil {
 			return s, t, true
 		}
@@ -274,6 +287,17 @@ func (r *timeReader) fromNumber(digits string, n int64, fraction string) (instan
 func (r *timeReader) locate(field string, t time.Time, zoned bool, name string) (instant, error) {
 	t = t.Add(time.Duration(r.days) * 24 * time.Hour)
 	clock := t.UnixMilli()
+	if !zoned && name == "" && r.headed.text != "" {
+		if hour := 1 + clock/3_600_000; hour != r.checkedHour {
+			if err := r.headed.check(t, r.zone); err != nil {
+				return instant{}, err
+			}
+			r.checkedHour = hour
+		}
+		if r.headed.isFixed {
+			return instant{at: clock - r.headed.offset}, nil
+		}
+	}
 	switch {
 	case zoned || name == "UTC" || name == "GMT" || r.zone == time.UTC && name == "":
 		return instant{at: clock}, nil

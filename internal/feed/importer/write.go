@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ func (j *job) check(ctx context.Context) error {
 				if view, err = j.fetch(ctx, s, c); err != nil {
 					return err
 				}
+				s.knownPace = cmp.Or(s.knownPace, storedPace(view))
 			}
 			// The declaration will turn all that lies before the start into a tail.
 			if to := min(s.start, s.end); s.seam < to {
@@ -55,7 +57,7 @@ func (j *job) check(ctx context.Context) error {
 		err = j.complain(func(s *source) *complaints { return &s.afterEnd }, "rows lie after the end of their machine or stream",
 			"if it still ran, bring it back with lacuna machines change --revive; if not, take these rows out of the files")
 	}
-	if err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
+	if err = cmp.Or(err, j.confirmMetric(), j.confirmPace()); err != nil || j.OnConflict == KeepFirst || j.OnConflict == Skip {
 		return err
 	}
 	hidden := func(s *source) *complaints { return &s.hidden }

@@ -1,0 +1,101 @@
+package importer
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A table may hold several series, and tell them apart in any column. So each row carries a tag, a hash of
+// the columns that could name a series, and rows whose tags take turns stop the import.
+
+// numberedSeries heads a column whose numbers may name series.
+var numberedSeries = regexp.MustCompile(`(?i)^(table|index|cpu|gpu|core|port|(.*[ _.])?id)$`)
+
+// noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
+func (l *layout) noteLabels(rows []line) {
+	l.metric, l.hosts, l.labels, l.remarks = -1, nil, nil, nil
+	numeric := l.columnsWhere(rows, isNumber)
+	for i := range l.width {
+		name := field(l.header, i)
+		if !l.isOpen(i) {
+			continue
+		}
+		texts, totals := map[string]bool{}, 0
+		for _, r := range rows {
+			if texts[field(r.fields, i)] = true; isTotal(field(r.fields, i)) {
+				totals++
+			}
+		}
+		isText := !slices.Contains(numeric, i)
+		if isText && 2*totals <= len(rows) { // in most rows, such a word says how the values were made
+			l.remarks = append(l.remarks, i)
+		}
+		switch {
+		case isText && l.metric < 0 && metricHeading.MatchString(name):
+			l.metric = i
+		case l.machines == nil && hostHeading.MatchString(name):
+			l.hosts = append(l.hosts, i)
+		case len(texts) == len(rows) && len(rows) >= stepsNeeded: // it differs in every row
+		case isText || numberedSeries.MatchString(name) && !slices.ContainsFunc(rows, func(r line) bool {
+			return strings.ContainsAny(field(r.fields, i), ".,")
+		}):
+			l.labels = append(l.labels, i)
+		}
+	}
+}
+
+// tagOf hashes the labels of a row.
+func (l *layout) tagOf(record []string) uint8 {
+	var hash uint32
+	for _, i := range l.labels {
+		for _, c := range []byte(field(record, i)) {
+			hash = hash*31 + uint32(c)
+		}
+		hash *= 37
+	}
+	return uint8(hash % 251)
+}
+
+// turns follows the tags of a machine's rows, in order of time.
+type turns struct {
+	recent []uint8
+	last   row
+	step   int64
+	// taken counts the rows that return to a recent tag, and uneven those that also break the pace.
+	rows, taken, uneven int64
+	example             [2]row
+}
+
+func (t *turns) observe(r row) {
+	const remembered = 16
+	step, tag := r.time-t.last.time, r.origin.tag()
+	if t.rows++; t.rows == 1 || tag != t.last.origin.tag() {
+		if !slices.Contains(t.recent, tag) {
+			t.recent = append(t.recent[max(len(t.recent)-remembered, 0):], tag)
+		} else if t.taken, t.example = t.taken+1, [2]row{t.last, r}; 4*max(step, t.step) > 5*min(step, t.step) {
+			t.uneven++
+		}
+	}
+	t.last, t.step = r, step
+}
+
+// showSeveralSeries is false for a state that changes now and then while the rows keep their pace.
+func (t *turns) showSeveralSeries() bool {
+	const fewest = 4
+	return t.taken >= fewest && (3*t.taken > 2*(t.rows-int64(len(t.recent))) || 2*t.uneven > t.taken)
+}
+
+// refuseMixedSeries stops at a machine whose rows belong to several series.
+func (j *job) refuseMixedSeries() error {
+	for _, s := range j.sources {
+		if s.turns.showSeveralSeries() {
+			return fmt.Errorf("the rows of %s take turns like several series, as at %s and %s, and differ in one of the columns %s: "+
+				"choose one series with --where, tell them apart with --machine-column, "+
+				"or give --ignore-column if they are one", s.machine, j.place(s.turns.example[0]), j.place(s.turns.example[1]),
+				strings.Join(j.input.labels, ", "))
+		}
+	}
+	return nil
+}

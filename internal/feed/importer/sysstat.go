@@ -1,0 +1,64 @@
+package importer
+
+import (
+	"bufio"
+	"io"
+	"regexp"
+	"strings"
+)
+
+var (
+	// sysstatTitle is the first line of sar and its kin. The date follows the machine's name.
+	sysstatTitle = regexp.MustCompile(`(?m)^Linux\s+\S+\s+\(.*?\)\s+(\S+).*CPU\)\s*$`)
+	sadfHeader   = regexp.MustCompile(`(?m)^# hostname;interval;timestamp;`)
+	// event is in a line of sysstat's that has a time, and is no row.
+	event = regexp.MustCompile(`^(LINUX-RESTART|RESTART$|COM( |$))`)
+)
+
+// isBanner tells whether the line is sysstat's first, which has the date.
+func (l line) isBanner() bool {
+	return strings.HasPrefix(l.fields[0], "Linux") && strings.HasSuffix(l.fields[len(l.fields)-1], "CPU)")
+}
+
+// noteDate takes the date from sysstat's title, for rows that have only a time of day.
+func (l *layout) noteDate(title line, o *Options) {
+	if !title.isBanner() {
+		return
+	}
+	l.isSysstat, l.since = true, ""
+	if m := sysstatTitle.FindStringSubmatch(strings.Join(title.fields, " ")); m != nil && o.Date == "" {
+		l.date = m[1]
+	}
+}
+
+// noteStart takes the time at which sar began from its first header. The title has the date of that time.
+func (l *layout) noteStart(header line, o *Options) {
+	if l.isSysstat && l.since == "" && o.Date == "" && timeOfDay.MatchString(header.fields[0]) {
+		if l.since = header.fields[0]; meridiem.MatchString(field(header.fields, 1)) {
+			l.since += " " + header.fields[1]
+		}
+	}
+}
+
+// seekTable reads on to the first of sysstat's tables that has a column. It returns the text from
+// there, under the last title, and how many lines that leaves out. The text is nil if there is no such table.
+func seekTable(text *bufio.Reader, column string) (_ io.Reader, skipped int) {
+	var title string
+	for ; ; skipped++ {
+		raw, err := text.ReadSlice('\n')
+		if err != nil {
+			return nil, 0
+		}
+		one := string(raw)
+		names := strings.Fields(one)
+		if strings.HasPrefix(one, "Linux") {
+			title = one
+			continue
+		} else if sadfHeader.MatchString(one) {
+			names = strings.Split(strings.TrimSpace(strings.ReplaceAll(one, "[...]", "")), ";")
+		}
+		if len(named(names, column)) > 0 {
+			return io.MultiReader(strings.NewReader(title+one), text), skipped - strings.Count(title, "\n")
+		}
+	}
+}
