@@ -16,6 +16,9 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/lacuna-archive/lacuna/client"
 )
 
@@ -161,6 +164,9 @@ func (c *machinesApplyCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
+	if err := nameTermsOfEmptyLabels(ctx, archive, declaration.Machines); err != nil {
+		return err
+	}
 	version, err := archive.Declare(ctx, declaration)
 	if client.HasCode(err, client.CodeBackdated) {
 		return fmt.Errorf("%w; with this command, that is --backdate", err)
@@ -171,6 +177,30 @@ func (c *machinesApplyCmd) Run(ctx context.Context, console *Console) error {
 	return err
 }
 
+// nameTermsOfEmptyLabels names the latest term in each entry that gives a known machine no labels. Without
+// a term, the archive takes that for an omitted field, as producers mean it.
+func nameTermsOfEmptyLabels(ctx context.Context, archive *client.Client, machines []client.Machine) error {
+	const namesPerListing = 200
+	entries := map[string]*client.Machine{}
+	for i, m := range machines {
+		if m.Labels != nil && len(m.Labels) == 0 && m.Term == 0 && m.Since == nil {
+			entries[m.Name] = &machines[i]
+		}
+	}
+	for names := range slices.Chunk(slices.Collect(maps.Keys(entries)), namesPerListing) {
+		listing, err := archive.Machines(ctx, client.MatchMachines(names...))
+		if client.HasCode(err, client.CodeNoMatch) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, m := range listing.Machines {
+			entries[m.Name].Term = max(entries[m.Name].Term, m.Term, 1)
+		}
+	}
+	return nil
+}
+
 func readDeclaration(in io.Reader) (client.Declaration, error) {
 	var file struct {
 		client.Declaration
@@ -178,14 +208,13 @@ func readDeclaration(in io.Reader) (client.Declaration, error) {
 		Inventory  uint64              `json:"inventory"`
 		Identities map[string][]string `json:"identities"`
 	}
-	text, err := io.ReadAll(io.LimitReader(in, maxInventoryBytes+1))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), maxInventoryBytes+1))
 	if err != nil {
 		return file.Declaration, err
 	}
 	if len(text) > maxInventoryBytes {
 		return file.Declaration, fmt.Errorf("it is larger than %d MiB: split it", maxInventoryBytes>>20)
 	}
-	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
 	err = json.Unmarshal(text, &file, json.RejectUnknownMembers(true))
 	if err == nil && len(file.Machines) == 0 {
 		err = errors.New("it declares no machine")

@@ -239,14 +239,18 @@ func declareHold(s *Stream, hold int64, mayChangePast bool) *wire.Error {
 // start, so that its producer's numbers may carry on.
 func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *wire.Error {
 	m, period := e.edit(at), int64(in.Period)
-	// An ended term takes only a stream whose readings of that time wait in a later one.
-	later, waits := e.sourceAfter(at, metric)
-	admitted := e.backdate && m.End != NoEnd && waits && later.Waits() && later.Start < m.End
+	// An ended term takes a stream only for readings of that time: its history, or those that wait in a later term.
+	later, isLater := e.sourceAfter(at, metric)
+	isHistory := m.End != NoEnd && (in.History != nil || in.Start != nil && !isLater)
+	admitted := e.backdate && m.End != NoEnd && (isHistory || isLater && later.Waits() && later.Start < m.End)
 	switch {
 	case period == 0:
 		return wire.Invalidf(`a new stream needs a period, such as "30s"`)
 	case m.End != NoEnd && !admitted:
-		return conflictf("term %d has ended and takes no new streams; add it to the latest term, or begin a new one", m.Term())
+		return conflictf("term %d has ended and takes no new streams, unless with a start or a history, and backdated; "+
+			"add it to the latest term, or begin a new one", m.Term())
+	case isHistory && isLater && model.Ceil(m.End, period) > later.Machine.Seam(later.Period):
+		return conflictf("a slot would lie in terms %d and %d; give a finer period", m.Term(), later.Machine.Term())
 	case len(m.Streams) == maxStreams:
 		return wire.Invalidf("a machine may have %d streams in a term; begin a new term, which leaves the ended "+
 			"ones behind, or spread them over several machines", maxStreams)
@@ -285,8 +289,7 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 	default:
 		return backdatedf(`its first slot begins at %s, in the past, which would falsify answers already given; leave start out, or have an administrator send "backdate": true`, spell(s.Start))
 	}
-	if admitted {
-		s.Carried = s.Carried || resumed && !before.Ended
+	if s.Carried = s.Carried || resumed && !before.Ended; admitted {
 		if err := e.handOn(at, &s); err != nil {
 			return err
 		}

@@ -47,10 +47,11 @@ func (j *job) lookUp(ctx context.Context) error {
 			s.own.To, next.own.From, next.isLaterTerm = next.seam, next.seam, true
 			s, j.sources, terms = &next, append(j.sources, &next), append(terms, &next)
 		}
-		// A term that lacks a stream which another has may have been meant to.
-		isNew := !slices.ContainsFunc(terms, func(s *source) bool { return s.stream != nil })
+		isNew := true // a term that lacks the stream of an earlier one was meant to
 		for _, s := range terms {
-			s.isImplied = max(s.begins(), j.horizon) < min(s.end, s.own.To) && (isNew || s.stream != nil && max(s.begins(), s.seam) < s.start)
+			isNew = isNew && s.stream == nil
+			reachesBack := s.stream != nil && max(s.begins(), s.seam) < s.start
+			s.isImplied = max(s.begins(), j.horizon) < min(s.end, s.own.To) && (isNew || reachesBack)
 		}
 	}
 	return nil
@@ -120,6 +121,11 @@ func (j *job) submit(ctx context.Context, machines []client.Machine, backdate bo
 func (j *job) declare(ctx context.Context) error {
 	var machines []client.Machine
 	backdate := false
+	// A stream has one start for all its machine's terms.
+	hasStart := map[string]bool{}
+	for _, s := range j.sources {
+		hasStart[s.machine] = hasStart[s.machine] || s.stream != nil
+	}
 	for _, s := range j.sources {
 		if !s.hasRows && !s.isImplied {
 			continue
@@ -140,10 +146,10 @@ func (j *job) declare(ctx context.Context) error {
 		}
 		if begins := max(s.begins(), s.seam); begins < s.start {
 			s.start, backdate = model.Floor(begins, s.period), true
-			if s.stream != nil {
+			if hasStart[s.machine] {
 				stream.History = &s.start
 			} else {
-				stream.Start = &s.start
+				stream.Start, hasStart[s.machine] = &s.start, true
 			}
 		}
 		if !s.machineKnown {

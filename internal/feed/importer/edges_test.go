@@ -66,6 +66,36 @@ var storiesOfEdges = map[string]func(*history){
 		h.options.OnConflict = KeepFirst
 		h.refuse(rows(3, "456"), "retired", "--revive")
 	},
+	"a new metric reaches into terms that have ended": func(h *history) {
+		h.declare(client.Machine{Site: "ayr", Start: new(int64(begin)), Streams: map[string]client.Stream{"cpu": {Period: 1000}}})
+		h.declare(client.Machine{Term: 2, Since: new(int64(begin + 4*interval + 1000)), Labels: map[string]string{"gpu": "a"}})
+		h.declare(client.Machine{Term: 3, Since: new(int64(begin + 10*interval)), Labels: map[string]string{"gpu": "b"}})
+		h.declare(client.Machine{End: new(int64(begin + 20*interval))})
+		for _, want := range []int64{8, 0} {
+			if s := h.load(rows(0, "22222222")); s.Saved != want || !h.count(begin, begin+8*interval).Complete ||
+				h.count(begin+12*interval, begin+13*interval).Complete {
+				h.t.Errorf("got %+v", s)
+			}
+		}
+		level, err := h.archive.Query(h.t.Context(), client.Query{
+			Metric: "load", Match: client.MatchMachines(h.t.Name()), From: begin + 4*interval, To: begin + 5*interval,
+		})
+		if err != nil || level.Series[0].Upper[0] < 2 {
+			h.t.Errorf("the level after the seam is %+v, %v", level, err)
+		}
+	},
+	"history reaches into a term from before its stream": func(h *history) {
+		h.declare(client.Machine{Site: "ayr", Start: new(int64(begin)), Streams: map[string]client.Stream{"cpu": {Period: 1000}}})
+		h.declare(client.Machine{
+			Term: 2, Since: new(int64(begin + 10*interval)), Streams: map[string]client.Stream{"load": {Period: 30_000}},
+		})
+		for _, want := range []int64{8, 0} {
+			if s := h.load(rows(0, "22222222")); s.Saved != want || !h.count(begin, begin+8*interval).Complete ||
+				h.count(begin+8*interval, begin+9*interval).Complete {
+				h.t.Errorf("got %+v", s)
+			}
+		}
+	},
 	"a step across a seam is judged like any other": func(h *history) {
 		lines := steady(begin+20_000, interval, 10) + steady(begin+20_000+13*interval, interval, 10)
 		h.load(steady(begin+20_000, interval, 3))
