@@ -12,7 +12,8 @@ The right cluster was guessed from names and times.
 
 **Fix.** After a restore into another archive, all time up to then is unconfirmed, and is refused until `machines vouch`. Any stream can be retracted, so it cannot be
 less. Covered time is kept for each history, and is recorded with the last declaration. A name gets past forgotten days only within its known terms. Readings as they are stored are
-still given, as incomplete, since a backup and the operator need them. A cluster that has machines and no relation to the backup needs `--merge`.
+still given, as incomplete, since a backup and the operator need them. A cluster that has machines and no relation to the backup needs `--merge`,
+unless it has no readings and only the backup's own declarations.
 A range of the Prometheus API is cut only by a doubt that begins before its end.
 
 **Wrong guess.** A backup that names no archive began a new history with each declaration, so the first never finished. The samples of format 1 showed that. And the

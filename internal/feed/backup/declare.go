@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -51,8 +52,10 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 		return err
 	}
 	machines := byMachine(entries)
-	if err := r.checkKin(machines); err != nil {
-		return err
+	if foreign := r.checkKin(machines); foreign != nil {
+		if blank, err := r.isBlankCopy(ctx, machines); !blank {
+			return cmp.Or(err, foreign)
+		}
 	}
 	if err := r.step(ctx, wire.Restore{}); client.HasCode(err, client.CodeInvalid) {
 		return fmt.Errorf("%w. If the archive's nodes run an earlier lacuna, upgrade them first", err)

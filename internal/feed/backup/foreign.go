@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
 )
 
 // ErrForeign refuses a restore into an archive that is not known to be the right one. Nothing has been changed.
@@ -27,6 +31,34 @@ func (r *restorer) checkKin(backup []terms) error {
 	return nil
 }
 
+// isBlankCopy tells whether the archive has only declarations that the backup has too, and no reading, as after
+// lacuna machines apply. It has no more to lose than an empty one.
+func (r *restorer) isBlankCopy(ctx context.Context, backup []terms) (bool, error) {
+	same, metrics := 0, map[string]bool{}
+	for _, m := range backup {
+		if known := r.target.machines[m.name()]; sameBeginning(m, known) {
+			same++
+			for source := range livesOf(known) {
+				metrics[source.metric] = true
+			}
+		}
+	}
+	if same < len(r.target.machines) || len(r.lineage.Histories) > 0 {
+		return false, nil
+	}
+	for metric := range metrics {
+		all := client.Query{Metric: metric, Over: "count", Detail: client.DetailSummary, From: r.horizon, To: time.Now().UnixMilli()}
+		if answer, err := r.client.Query(ctx, all); err != nil || answer.Stored > 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func sameBeginning(m, known terms) bool {
+	return known != nil && known[0].Site == m[0].Site && *known[0].Start == *m[0].Start
+}
+
 // sharesMachine tells whether an earlier restore has brought a machine of a backup that names no archive.
 func (r *restorer) sharesMachine(backup []terms) bool {
 	return slices.ContainsFunc(backup, func(m terms) bool {
@@ -44,7 +76,7 @@ func (r *restorer) sameMachines(backup []terms) bool {
 	}
 	same := map[string]bool{}
 	for _, m := range backup {
-		if known := r.target.machines[m.name()]; known != nil && known[0].Site == m[0].Site && *known[0].Start == *m[0].Start {
+		if sameBeginning(m, r.target.machines[m.name()]) {
 			same[m.name()] = true
 		}
 	}

@@ -71,3 +71,18 @@ func TestWhichArchivesAreForeign(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveWithOnlyTheBackupsDeclarationsCountsAsEmpty(t *testing.T) {
+	t.Parallel()
+	old, blank, used := newStory(t), newStory(t), newStory(t)
+	old.run("n1", 0, 1)
+	file := backUp(t, old.Client)
+	blank.declare(hourly("n1", "ayr", new(day(0)), 128))
+	used.declare(hourly("n1", "ayr", new(day(0)), 128))
+	used.write("n1", 0, 1, 2)
+	for s, want := range map[story]error{blank: nil, used: ErrForeign} {
+		if _, err := (Options{}).Restore(t.Context(), s.Client, bytes.NewReader(file), quietly); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
