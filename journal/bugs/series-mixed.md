@@ -6,8 +6,8 @@ Scripts: `series-mixed`, `hosts-mixed`, `other-metric-taken`. Found by an outsid
 
 **Cause.** Only one column was checked, under a few headings, and for each file by itself.
 
-**Fix.** Each row carries a hash of its free columns of text and ids through the sort, and hashes that take turns stop the import. Hosts go by the heading alone, across all files. The only metric of another name is decided for all files, and needs `--where` to be added to a stream.
+**Fix.** Each row carries a hash of its free columns of text and ids through the sort, and hashes that take turns stop the import. Hosts go by the heading alone, across all files, and so do units, measurements and Graphite's paths. The only metric of another name is decided for all files, and needs `--where` to be added to a stream.
 
 **Test.** `TestDoubts`.
 
-**Choices and cost.** A state that changes now and then at an even pace is no series, and `--ignore-column` settles other false alarms. Two series that never overlap in time are not noticed, nor, one time in 251, two whose hashes agree. The hash takes 8 bits of the line number, so rows stay 24 bytes.
+**Choices and cost.** My first version compared the units of other metrics too, and took the averages in a table of averages and maxima for totals; both have tests. A state that changes now and then at an even pace is no series, and `--ignore-column` settles other false alarms. Two series under another heading that never overlap in time are not noticed, nor, one time in 251, two whose hashes agree. The hash takes 8 bits of the line number, so rows stay 24 bytes.

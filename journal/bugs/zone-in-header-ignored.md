@@ -6,7 +6,7 @@ Scripts: `zone-in-header-ignored`, `perfmon-zone-ignored`, `timezone-overrides-h
 
 **Cause.** Only a few spellings were known, in one heading or right after the time. A zone in the header was used only to ask for `--timezone`.
 
-**Fix.** All headings and units of the time are read. UTC and offsets are applied. Any other word that stands out, or stands in brackets and is no format, asks for `--timezone`; so does a zone in a title. A name or an offset must agree with the place. A free column that looks like zones asks for `--time-column`.
+**Fix.** All headings and units of the time are read. UTC and offsets are applied. Any other word that stands out, or stands in brackets and is no format, asks for `--timezone`; so does a city in the heading, or a zone in a title or a comment. A column that is empty at the top is watched for zones to the end. A name or an offset must agree with the place. A free column that looks like zones asks for `--time-column`.
 
 **Test.** `TestEveryColumnHeadingAndLineIsAccountedFor` and `TestWhatCouldChangeARowStopsTheImport`.
 

@@ -16,12 +16,14 @@ type columns struct {
 	value           int
 	// filters choose the rows of one series.
 	filters []filter
-	// metric is a column that names each row's metric, or -1, and hosts name its machine, though
+	// metric is a column that names each row's metric, or -1, and hosts name its machine or series, though
 	// no option says so.
 	metric int
 	hosts  []int
 	// labels may name a row's series, and remarks may mark it as a total.
 	labels, remarks []int
+	// blanks were empty when the columns of the time were chosen.
+	blanks []int
 	// ignored have no bearing on the rows, as an option says.
 	ignored []int
 	// rivals were empty when the column of values was chosen.

@@ -42,6 +42,8 @@ func TestEveryColumnHeadingAndLineIsAccountedFor(t *testing.T) {
 		"a total among the machines":   {"h,time,v\nm,1706711400,1\nTotal,1706711400,1\nm,1706711700,2\n", Options{MachineColumns: []string{"h"}}},
 		"how the values were made":     {"time,v,statistic\n1706711400,1,Average\n1706711700,2,Average\n", Options{}},
 		"an empty row to come":         {"time,v\n" + plain + time.Now().AddDate(0, 0, 2).Format(time.DateTime) + ",\n", Options{}},
+		"a separator after each row":   {"time,v,a,b\n1706711400,1.0,7,9,\n1706711700,2.0,7,9,\n", value("v")},
+		"units of other metrics":       {"time,metric,unit,v\n1706711400,load,%,1\n1706711400,mem,MB,9\n1706711700,load,%,2\n", Options{}},
 		"a quoted last field":          {"time,v\n1706711400,1\n1706711700,\"2\"", Options{}},
 		"a kernel like a date":         {strings.Replace(banner, "6.1.0", "6.6.21", 1) + cpu, value("%user")},
 		"sar's first table":            {banner + cpu + queue, value("%user")},
@@ -74,13 +76,20 @@ func TestWhatCouldChangeARowStopsTheImport(t *testing.T) {
 		{"Time (CET),v\n2024-01-31 14:30,1\n", york, "--timezone"},
 		{"2024-01-31 14:30,1,+01:00\n", Options{}, "--time-column"},
 		{"time,offset,cpu\n2024-01-31 14:30,-5,1\n", cpu, "--time-column"},
+		{"time,cpu,note\n2024-01-31 14:30,1,UTC+1\n", cpu, "--time-column"},
+		{"time_berlin,v\n2024-01-31 14:30,1\n", Options{}, "--timezone"},
+		{"time,v\n2024-01-31 14:30,1\n# from here in CET\n2024-01-31 15:35,2\n", Options{}, "--timezone"},
+		{"time,cpu,tz\n" + strings.Repeat("2024-01-31 14:30,1,\n", 2*linesSniffed) + "2024-01-31 15:35,2,CET\n", cpu, "--ignore-column"},
+		{"time,cpu,unit\n1706711400,900,MB\n1706711700,1,GB\n", cpu, "--where"},
+		{"n1.load 1 1706711400\nn1.mem 9 1706711700\n", Options{}, "--where"},
+		{"[2024-01-31] 14:30 1\n", day, "no whole date"},
 		{"2024-01-31 14:30 MEZ 1\n", Options{}, "--time-column"},
 		{"2024-01-31 02:30 p. m. 1\n", Options{}, "--time-column"},
 		{"date,hour,cpu\n2024-01-31,14,1\n", cpu, "--time-column"},
 		{"date,wait,cpu\n2024-01-30,02:10,1\n2024-01-31,03:10,1\n", cpu, "--time-column"},
 		{"sampled,last_update,v\n2024-01-31 14:30,2024-01-31 14:00,1\n", Options{}, "--time-column"},
 		{"date,time,v\n2024-01-31,14:30,1\n2024-01-31,,2\n", Options{}, "a part of the time is empty"},
-		{"Jan 31 14:30:00 1\n", Options{Date: "2024-01-31", ValueColumn: "4"}, "names a month"},
+		{"Jan 31 14:30:00 1\n", Options{Date: "2024-01-31", ValueColumn: "4"}, "no whole date"},
 		{"time,v\n14:30,1\n12:30,2\n", day, "on which day"},
 		{"time,v\n00:10,1\n00:00,1\n23:50,2\n", day, "on which day"},
 		{"cpu mem time\n1 55 900 2024-01-31 14:30\n", cpu, "give a position"},
@@ -133,6 +142,10 @@ var storiesOfDoubts = map[string]func(*history){
 			lines += fmt.Sprintf("%d,1,%v\n", begin+i*interval, i%6 < 2)
 		}
 		h.load(lines)
+	},
+	"averages beside maxima are no totals": func(h *history) {
+		lines := strings.TrimPrefix(with("statistic", "Maximum", rows(0, "999")), "time,value,statistic\n")
+		h.failsWith("two values for one time", with("statistic", "Average", rows(0, "111"))+lines)
 	},
 	"a host in each file": func(h *history) {
 		h.failsWith("--machine-column", with("host", "a", rows(0, "123")), with("host", "b", rows(3, "456")))

@@ -247,7 +247,7 @@ func (f *fileReader) again(ctx context.Context, visit func(fields) (more bool)) 
 	if info, err := os.Stat(f.Files[f.index]); err != nil || !info.Mode().IsRegular() {
 		return
 	}
-	table, err := openTable(ctx, f.Files[f.index], f.Options, &input{hosts: map[string]string{}}, func(int64) {})
+	table, err := openTable(ctx, f.Files[f.index], f.Options, &input{metric: f.input.metric, hosts: map[string]string{}}, func(int64) {})
 	if err != nil {
 		return
 	}

@@ -107,13 +107,22 @@ func (t *table) pick(record []string, number int) (fields, error) {
 		under:  t.layout,
 		tag:    t.tagOf(record),
 	}
+	if t.metric >= 0 && c.metric != t.input.metric {
+		return c, nil // it is only counted
+	}
 	for _, i := range t.times[1:] {
-		if field(record, i) == "" {
+		if field(record, i) == "" && !noValue[strings.ToLower(c.value)] {
 			return c, fmt.Errorf("line %d: a part of the time is empty, in column %d: fill it in, or take the row out", number, i+1)
 		}
 	}
 	if slices.ContainsFunc(t.rivals, func(i int) bool { return isQuantity(field(record, i)) }) {
 		return c, fmt.Errorf("line %d: %w", number, t.unclearValue())
+	}
+	for _, i := range t.blanks {
+		if text := field(record, i); text != "" && text != "UTC" && (zoneField.MatchString(text) || meridiem.MatchString(text)) {
+			return c, fmt.Errorf("line %d: column %d has %q, which may be part of the time: "+
+				"fill that column in all rows, or give --ignore-column %[2]d", number, i+1, text)
+		}
 	}
 	c.machine = t.Machine
 	for k, i := range t.machines {
@@ -129,13 +138,13 @@ func (t *table) pick(record []string, number int) (fields, error) {
 		}
 	}
 	for _, i := range t.hosts {
-		if host, only := field(record, i), t.input.hosts[t.header[i]]; host != only && host != "" {
+		if host, only := field(record, i), t.input.hosts[field(t.header, i)]; host != only && host != "" {
 			if only != "" {
-				return c, fmt.Errorf("line %d: the column %q has both %q and %q, whose rows --machine would mix: "+
-					"give it as --machine-column, choose one with --where, or give --ignore-column if they are one machine",
-					number, t.header[i], only, host)
+				return c, fmt.Errorf("line %d: the column %s has both %q and %q, whose rows --machine would mix: "+
+					"give it as --machine-column, choose one with --where, or give --ignore-column if they are one series",
+					number, t.called(i)[0], only, host)
 			}
-			t.input.hosts[t.header[i]] = strings.Clone(host)
+			t.input.hosts[field(t.header, i)] = strings.Clone(host)
 		}
 	}
 	return c, nil
@@ -204,6 +213,12 @@ func (t *table) isNote(record []string, number int) bool {
 	}
 	l := newLine(record, t.separator)
 	names := l.names(t.separator)
+	if isComment && t.zone.text == "" {
+		if z := zoneInTitle(l); z.text != "" {
+			next := *t.layout
+			next.zone, t.layout = z, &next
+		}
+	}
 	switch {
 	case l.isBanner():
 		if t.date != "" {
@@ -294,14 +309,14 @@ func (t *table) hasStrayFields(record []string) bool {
 	last := field(record, t.width-1)
 	return len(record) != t.firstFields ||
 		t.separator == ',' && t.Decimal != "point" && t.isOpen(t.width-1) && last != "" && allDigits(last) &&
-			isNumber(field(record, t.width-2)+","+last)
+			isNumber(field(record, t.width-2)+","+last) && !strings.Contains(field(record, t.value), ".")
 }
 
 // isWhole tells whether a row has all its fields, or is to be taken as if it had.
 func (t *table) isWhole(record []string, number int) (bool, error) {
 	if t.hasStrayFields(record) {
 		return false, fmt.Errorf("line %d has %d fields where %d are expected: a value with a %q in it must be quoted; "+
-			"if every row ends with a separator, end the header with one too", number, len(record), t.width, t.separator)
+			"if every row ends with a separator, give --decimal point, or end the header with one too", number, len(record), t.width, t.separator)
 	}
 	last, unended := len(record)-1, t.isUnended()
 	var doubt string

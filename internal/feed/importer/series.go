@@ -13,9 +13,12 @@ import (
 // numberedSeries heads a column whose numbers may name series.
 var numberedSeries = regexp.MustCompile(`(?i)^(table|index|cpu|gpu|core|port|(.*[ _.])?id)$`)
 
+// oneSeries heads a column whose text is the same in all rows of a series, as is Graphite's path.
+var oneSeries = regexp.MustCompile(`(?i)^(units?|_measurement|tags|series)$`)
+
 // noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
 func (l *layout) noteLabels(rows []line) {
-	l.metric, l.hosts, l.labels, l.remarks = -1, nil, nil, nil
+	l.metric, l.hosts, l.labels, l.remarks, l.blanks = -1, nil, nil, nil, nil
 	numeric := l.columnsWhere(rows, isNumber)
 	for i := range l.width {
 		name := field(l.header, i)
@@ -29,13 +32,17 @@ func (l *layout) noteLabels(rows []line) {
 			}
 		}
 		isText := !slices.Contains(numeric, i)
-		if isText && 2*totals <= len(rows) { // in most rows, such a word says how the values were made
+		isPath := l.header == nil && l.width == 3 && i == 0 && strings.Contains(rows[0].fields[0], ".")
+		if len(texts) == 1 && texts[""] {
+			l.blanks = append(l.blanks, i)
+		}
+		if isText && totals < len(rows) && totals <= max(len(rows)/4, 1) { // in many rows, such a word says how the values were made
 			l.remarks = append(l.remarks, i)
 		}
 		switch {
 		case isText && l.metric < 0 && metricHeading.MatchString(name):
 			l.metric = i
-		case l.machines == nil && hostHeading.MatchString(name):
+		case l.machines == nil && (hostHeading.MatchString(name) || isText && (oneSeries.MatchString(name) || isPath)):
 			l.hosts = append(l.hosts, i)
 		case len(texts) == len(rows) && len(rows) >= stepsNeeded: // it differs in every row
 		case isText || numberedSeries.MatchString(name) && !slices.ContainsFunc(rows, func(r line) bool {

@@ -23,7 +23,7 @@ var (
 	// likeHalfDay could be AM or PM in some language.
 	likeHalfDay = regexp.MustCompile(`^([\pL.]{1,2}|[\pL.]{1,6}\.)$`)
 	twelveHours = regexp.MustCompile(`(^|[ T])(0?[1-9]|1[0-2]):\d\d(:\d\d([.,]\d+)?)?$`)
-	monthName   = regexp.MustCompile(`^(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)$`)
+	partOfDate  = regexp.MustCompile(`^\W?(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec|\d{1,4}[-/]\w{1,3}[-/]\d{1,4})\W?$`)
 	// plainlyTime heads the time of a row, and no other time or count of seconds.
 	plainlyTime  = regexp.MustCompile(`(?i)^_*(time|date|unix|epoch|stamp|ts|t)([ _/]?(time|stamp|utc|[mun]?s|sec))*_*( ?[(\[,].*)?$`)
 	clockHeading = regexp.MustCompile(`(?i)^(time([ _]of[ _]day)?|clock|hours?|hh.*|uhrzeit|zeit|heure|hora)( ?[(\[,].*)?$`)
@@ -104,9 +104,9 @@ func (l *layout) completeTime(rows []line, wereNamed bool) error {
 	}
 	if !l.timeHas(rows, timeOfDay.MatchString) || l.timeHas(rows, couldBeTime) || len(l.times) > 3 || l.addDateInWords(rows[0]) {
 		l.date = ""
-	} else if months := l.columnsOf(rows, monthName.MatchString); len(months) > 0 {
-		return fmt.Errorf("column %d names a month, but no whole date is understood: "+
-			"put the year in each row, and name each column of the time with --time-column", months[0]+1)
+	} else if dated := l.columnsOf(rows, partOfDate.MatchString); len(dated) > 0 {
+		return fmt.Errorf("column %d has a part of a date, but no whole date is understood: "+
+			"write it like 2024-01-31, or name each column of the time with --time-column", dated[0]+1)
 	} else if l.date == "" {
 		return errors.New("the rows have times of day, and no date: give the day of the first row with --date")
 	}
@@ -178,11 +178,12 @@ func (l *layout) addZone(rows []line, _ bool) (doubtful int) {
 	if l.mustBeValue(rows) {
 		return -1
 	}
+	numeric := l.columnsWhere(rows, isNumber)
 	alike, offsets := l.columnsOf(rows, likeZone.MatchString), l.columnsOf(rows, likeOffset.MatchString)
 	for _, i := range l.columnsWhere(rows, func(field string) bool { return field != "" }) {
 		name := field(l.header, i)
 		if slices.Contains(zones, i) || zoneHeading.MatchString(name) || slices.Contains(offsets, i) && mayHeadZone.MatchString(name) ||
-			slices.Contains(alike, i) && (l.followsTime(i) || name == "" || mayHeadZone.MatchString(name)) {
+			slices.Contains(alike, i) && (l.followsTime(i) || name == "" || mayHeadZone.MatchString(name) || !slices.Contains(numeric, i)) {
 			return i
 		}
 	}

@@ -48,7 +48,8 @@ func zoneInHeading(heading string) headedZone {
 	}
 	for _, word := range headingWord.FindAllString(heading, -1) {
 		standsOut := likeZone.MatchString(word) && (word == heading || heading != strings.ToUpper(heading))
-		if zoneField.MatchString(word) || zoneField.MatchString(strings.ToUpper(word)) || standsOut {
+		if zoneField.MatchString(word) || zoneField.MatchString(strings.ToUpper(word)) || standsOut ||
+			!format.MatchString(word) && isCity(word) {
 			return headedZone{text: word}
 		}
 	}
@@ -59,11 +60,22 @@ func zoneInHeading(heading string) headedZone {
 	return headedZone{}
 }
 
+// isCity tells whether a zone is named after a word.
+func isCity(word string) bool {
+	city := strings.ToUpper(word[:1]) + strings.ToLower(word[1:])
+	return slices.ContainsFunc([]string{"Africa", "America", "Asia", "Australia", "Europe", "Pacific", "US"}, func(region string) bool {
+		_, err := time.LoadLocation(region + "/" + city)
+		return err == nil
+	})
+}
+
 // zoneInTitle returns a zone other than UTC that a title or a comment names. It may be that of the rows or not.
 func zoneInTitle(title line) headedZone {
 	for word := range strings.FieldsFuncSeq(strings.Join(title.fields, " "), func(r rune) bool { return strings.ContainsRune(" \t()[],;=#", r) }) {
-		z := zoneInHeading(word)
-		if (zoneField.MatchString(word) || strings.HasPrefix(word, "UTC") || strings.HasPrefix(word, "GMT")) && (!z.isFixed || z.offset != 0) {
+		if !zoneField.MatchString(word) && !strings.HasPrefix(word, "UTC") && !strings.HasPrefix(word, "GMT") {
+			continue
+		}
+		if z := zoneInHeading(word); !z.isFixed || z.offset != 0 {
 			return headedZone{text: word}
 		}
 	}
