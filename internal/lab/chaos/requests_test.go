@@ -93,16 +93,46 @@ func (w *world) overtakeRequest() {
 
 var leading = regexp.MustCompile(`msg="leading the inventory" node=(n\d+)`)
 
-// deposeLeader has the inventory's leader hear its peers late or never, while they still hear it. It is asked
-// for a change just then.
+// deposeLeader takes the lead of the inventory from a node that does not know it yet.
 func (w *world) deposeLeader() {
-	o, change := &w.operator, w.nextRetention()
-	inward := []memnet.Link{{Cut: true}, {Delay: 300 * time.Millisecond}, {Delay: time.Second}}[o.random.IntN(3)]
-	after := time.Duration(o.random.Int64N(int64(100 * time.Millisecond)))
+	handOver, luck := w.operator.random.IntN(2) == 0, w.operator.random.Float64()
 	w.log.mu.Lock()
 	reigns := leading.FindAllSubmatch(w.log.text.Bytes(), -1)
 	w.log.mu.Unlock()
 	h := w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return h.name == string(reigns[len(reigns)-1][1]) })]
+	if handOver && h.life != nil && len(w.members()) > 3 && w.draining == nil {
+		w.handOverUnawares(h)
+	} else {
+		w.deafenDuringChange(h, time.Duration(luck*float64(12*w.delay)))
+	}
+}
+
+// handOverUnawares drains the leader, which hears the other voters late. The nodes without a vote bring it its
+// successor's changes sooner.
+func (w *world) handOverUnawares(h *host) {
+	w.note(fmt.Sprintf("depose %s, which hears the voters late", h.name), h)
+	set := func(state string) {
+		w.administer(fmt.Sprintf("make %s %s", h.name, state), func(ctx context.Context) error {
+			return w.admin.SetMemberState(ctx, h.name, state)
+		})
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	members, _ := w.admin.Members(ctx) // without them, it hands over as usual
+	for _, m := range members {
+		if m.Voter && m.Name != h.name {
+			w.network.SetLink(m.Name, h.name, memnet.Link{Delay: 300 * time.Millisecond})
+		}
+	}
+	set("draining")
+	w.undo = append(w.undo, func() { set("active") })
+	time.Sleep(5 * time.Second)
+}
+
+// deafenDuringChange asks the leader for a change. A few messages later it hears no more from its peers, while they
+// still hear it, and that lasts until it has given up.
+func (w *world) deafenDuringChange(h *host, after time.Duration) {
+	o, change := &w.operator, w.nextRetention()
 	alone := o.config
 	alone.URLs, alone.Patience = []string{"http://" + h.cfg.Listen}, -1
 	o.busy.Go(func() {
@@ -116,12 +146,13 @@ func (w *world) deposeLeader() {
 		}
 	})
 	time.Sleep(after)
-	w.note(fmt.Sprintf("depose %s, which hears its peers as %+v", h.name, inward), h)
+	w.note(fmt.Sprintf("depose %s, which hears no peer", h.name), h)
 	for _, other := range w.hosts {
 		if other != h {
-			w.network.SetLink(other.name, h.name, inward)
+			w.network.SetLink(other.name, h.name, memnet.Link{Cut: true})
 		}
 	}
+	time.Sleep(6 * time.Second)
 }
 
 // watchRetention notes each retention that some node shows until ctx ends, and then checks them.

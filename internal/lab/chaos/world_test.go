@@ -39,6 +39,7 @@ type world struct {
 	random, detail *rand.Rand
 	folder         string
 	network        *memnet.Network
+	delay          time.Duration // of a sound link
 	hosts          []*host
 	admin          *client.Client
 	operator       operator
@@ -100,7 +101,8 @@ func (w *world) newFolder() string {
 // run founds a cluster, and takes it through some episodes of faults under load.
 func (w *world) run(episodes int) {
 	time.Sleep(time.Until(midnight.Add(-w.between(5*time.Second, time.Duration(episodes)*15*time.Second))))
-	w.network = memnet.New(w.between(200*time.Microsecond, 20*time.Millisecond))
+	w.delay = w.between(200*time.Microsecond, 20*time.Millisecond)
+	w.network = memnet.New(w.delay)
 	w.log.written = make(chan struct{})
 	cfg := w.found(3 + w.random.IntN(2))
 	defer w.close()
