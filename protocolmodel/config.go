@@ -31,6 +31,7 @@ const (
 	offerDoomed
 	joinerEndsWithdrawal
 	keepOldDisk
+	oldByTicket
 	noRounds
 	ownPlusOne
 	copyFromOne
@@ -94,8 +95,10 @@ type config struct {
 	staysDead       bool // a replica that both peers have excluded never comes back
 	// promptCopies has the copies of rule 19 arrive at once, which leaves room for a second fault.
 	promptCopies bool
-	safetyOnly   bool // do not require progress
-	fails        bool // a counterexample is expected
+	// oneFrail lets only the replica whose disk was copied restart or resign, which leaves room for more of that.
+	oneFrail   bool
+	safetyOnly bool // do not require progress
+	fails      bool // a counterexample is expected
 }
 
 // voids tells whether votes can become void. If not, the tickets that say so would only multiply states.

@@ -38,7 +38,7 @@ func (x *stepper) fail() {
 	backedUp := s.replicas[0].hasBackup || s.replicas[1].hasBackup || s.replicas[2].hasBackup || s.former.hasBackup
 	if s.used.rollbacks < x.rollbacks && !backedUp && (o.mode == serving || x.backupsMidStart) {
 		x.try()
-		x.r.hasBackup, x.r.backup = true, o.disk
+		x.r.hasBackup, x.r.backup, x.r.frail = true, o.disk, x.oneFrail
 		for k, l := range o.links {
 			x.r.links[k].backup = l.linkDisk
 		}
@@ -47,7 +47,7 @@ func (x *stepper) fail() {
 	if x.moves && x.fenceOuts > 0 && s.stage == notMoved {
 		return
 	}
-	if s.used.restarts < x.restarts && (o.mode != started || o.wasServing) {
+	if s.used.restarts < x.restarts && o.frail == x.oneFrail && (o.mode != started || o.wasServing) {
 		x.try()
 		x.after.used.restarts++
 		x.r.crash()

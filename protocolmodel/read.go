@@ -37,6 +37,7 @@ func (x *stepper) barrier(k int) {
 	l := &x.old.links[k]
 	if p.query == inBarrier && x.before.talks(x.i, k) && x.voting() && p.ticket >= l.known {
 		x.try()
+		x.hearServe(k, p.ticket)
 		if x.variant != barrierNoPush {
 			x.confirm(p.own &^ p.links[1-k].lateHaves)
 		}
@@ -46,6 +47,7 @@ func (x *stepper) barrier(k int) {
 	}
 	if x.old.query == inBarrier && x.valid(l.barrier, l) {
 		x.try()
+		x.hearServe(k, l.barrier.ticket)
 		x.r.endQuery()
 		x.r.query, x.r.owesAcked, x.r.owesShown = pastBarrier, x.old.owesAcked, x.old.owesShown
 		if x.variant == barrierNoPull {

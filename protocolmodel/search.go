@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"compress/flate"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -30,7 +33,8 @@ type search struct {
 // explore searches with room for 2^bits states, until it finds a violation or runs out of room.
 // One level of the search may take twice the table's memory.
 func (c *config) explore(bits int) *search {
-	s := &search{config: c, table: make(table, 1<<bits), next: [][]byte{new(state).pack(nil)}}
+	s := &search{config: c, table: make(table, 1<<bits)}
+	s.queue(new(state).pack(nil))
 	s.table.add(s.fingerprint(&state{}), 0)
 	s.states.Store(1)
 	for ; len(s.next) > 0 && !s.stopped.Load(); s.depth++ {
@@ -42,7 +46,7 @@ func (c *config) explore(bits int) *search {
 			workers.Go(func() {
 				var found []byte
 				for i := taken.Add(1) - 1; int(i) < len(level) && !s.stopped.Load(); i = taken.Add(1) - 1 {
-					found, level[i] = s.expand(level[i], found), nil
+					found, level[i] = s.expand(inflate(level[i]), found), nil
 				}
 				s.queue(found)
 			})
@@ -82,14 +86,40 @@ func (s *search) expand(chunk, found []byte) []byte {
 }
 
 func (s *search) queue(chunk []byte) {
+	if len(chunk) == 0 {
+		return
+	}
+	chunk = deflate(chunk)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(chunk) > 0 {
-		s.next = append(s.next, slices.Clone(chunk))
-	}
+	s.next = append(s.next, chunk)
 	if s.queued += len(chunk); s.queued > 32*len(s.table) {
 		s.stopped.Store(true)
 	}
+}
+
+var deflaters = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.BestSpeed) // fails only for a wrong level
+	return w
+}}
+
+// deflate shrinks a chunk several times over, since states that are found together differ little.
+func deflate(chunk []byte) []byte {
+	var out bytes.Buffer
+	w := deflaters.Get().(*flate.Writer)
+	defer deflaters.Put(w)
+	w.Reset(&out)
+	_, _ = w.Write(chunk) // a buffer takes everything
+	_ = w.Close()
+	return slices.Clone(out.Bytes())
+}
+
+func inflate(chunk []byte) []byte {
+	plain, err := io.ReadAll(flate.NewReader(bytes.NewReader(chunk)))
+	if err != nil {
+		panic(err)
+	}
+	return plain
 }
 
 func (s *search) report(v violation, key uint64) {

@@ -75,7 +75,7 @@ func (x *stepper) returnThroughOne(k int) {
 		x.r.sendFence()
 		x.may("fences out afresh", j, 0)
 	}
-	if x.before.resignationsUsed < x.resignations && l.isFirm() && !isLastOut(l.known) &&
+	if x.before.resignationsUsed < x.resignations && l.isFirm() && !isLastOut(l.known) && x.old.frail == x.oneFrail &&
 		(!x.survivorDies || x.before.excluded(j)) {
 		x.resign(k)
 	}

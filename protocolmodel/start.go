@@ -64,12 +64,17 @@ func (x *stepper) hearOfFenceOut(k int) {
 	}
 }
 
-// outdates tells whether a recorded ticket shows that the seat has had a later life than a disk's.
-func outdates(known, disk ticket) bool {
-	if isOut(known) {
-		return known/rounds > disk/rounds+1
+// outdates tells whether a peer's records show that the seat has had a later life than a disk's. It takes a
+// life that renewed its votes. A mere ticket may be from a start that came to nothing, on a disk that was lost
+// before this one started from the other peer alone.
+func (c *config) outdates(l *link, d *disk) bool {
+	if c.voidsEarlierVotes() && c.variant != oldByTicket && (!d.rebuilding || d.ticket != 0) {
+		return !isOut(l.void) && l.void > d.ticket
 	}
-	return known > disk
+	if isOut(l.known) {
+		return l.known/rounds > d.ticket/rounds+1
+	}
+	return l.known > d.ticket
 }
 
 // examine compares the disk with the tickets that both peers know, or one alone.
@@ -84,7 +89,7 @@ func (x *stepper) examine(alone int, answers ...*link) {
 		if !r.newHolder && x.i == 0 && x.moves && l.known >= newGeneration {
 			return // an answer that names a later holder is not for this one
 		}
-		known, void, old = max(known, l.known), max(void, l.void), old || outdates(l.known, r.ticket)
+		known, void, old = max(known, l.known), max(void, l.void), old || x.outdates(l, &r.disk)
 	}
 	if old && x.variant != keepOldDisk {
 		if !r.damaged {

@@ -113,7 +113,8 @@ type core struct {
 	highest       ticket
 	damaged, dead bool
 	newHolder     bool
-	_             [5]uint8
+	frail         bool // its disk has been copied, in a case with oneFrail
+	_             [4]uint8
 }
 
 // The phases of a query.

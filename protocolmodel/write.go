@@ -48,13 +48,19 @@ func (x *stepper) takeOffersAndHaves(k int) {
 	}
 }
 
-// take handles what the kth peer said under one ticket. It served then, so it had renewed its votes.
+// hearServe is the end of rule 21. The kth peer served under a ticket, so it had renewed its votes.
+func (x *stepper) hearServe(k int, t ticket) {
+	if x.voidsEarlierVotes() {
+		x.r.links[k].void = max(x.r.links[k].void, t/rounds*rounds)
+	}
+}
+
+// take handles what the kth peer said under one ticket.
 func (x *stepper) take(k int, t ticket, offers, haves facts) {
 	j, _ := x.peer(k)
 	try := func() {
-		if x.try(); x.voidsEarlierVotes() {
-			x.r.links[k].void = max(x.r.links[k].void, t/rounds*rounds)
-		}
+		x.try()
+		x.hearServe(k, t)
 	}
 	barred := x.old.settled | x.rivalsOf(x.old.settled)
 	if x.variant != ignorePending {

@@ -154,7 +154,7 @@ func (r *Replica) takeTicket() {
 			r.passOverFormer(m.since[r.state.seat])
 			answers, enough = answers+1, enough || r.suffices(p, m)
 			highest, void = highest.max(m.known), void.max(m.since[r.state.seat])
-			old = old || m.known.outdates(own)
+			old = old || r.isOutdatedBy(m)
 		}
 	}
 	if answers < len(r.peers) && !enough {
@@ -195,6 +195,17 @@ func (r *Replica) takeTicket() {
 		r.mode, r.speaks, r.start.copies = fencing, r.state.ticket, &e
 		r.askAround()
 	})
+}
+
+// isOutdatedBy tells whether a peer knows that the seat has had a later life than this disk's. That must have
+// renewed its votes. A mere ticket may be from a start that came to nothing, on a disk that was lost before this
+// one started from the other peer alone. Nor does an exclusion show it, whose ticket may rest on such a one.
+func (r *Replica) isOutdatedBy(m *Message) bool {
+	if r.state.blank() {
+		return m.known.outdates(r.state.ticket)
+	}
+	renewed := m.since[r.state.seat]
+	return !renewed.isOut() && r.state.ticket.less(renewed)
 }
 
 // outrunsASponsor tells whether the ticket is above the one with which a peer would fence this replica out
