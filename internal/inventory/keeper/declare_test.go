@@ -266,6 +266,10 @@ func TestOneWrongClockMovesNeitherStartNorHorizon(t *testing.T) {
 	}
 	second := c.node(c.others(leader)[0])
 	ahead[second.cfg.Name[1]-'1'].Store(int64(9 * day))
+	if err := second.ConfirmClock(t.Context(), now+9*model.Day); !wire.HasCode(err, wire.CodeConflict) {
+		t.Fatalf("confirming a time that one clock of three has: %v", err)
+	}
+	ahead[c.others(leader)[1][1]-'1'].Store(int64(9 * day))
 	if err := second.ConfirmClock(t.Context(), now+9*model.Day); err != nil {
 		t.Fatal(err)
 	}
