@@ -196,6 +196,10 @@ func (u *upgrade) finish(unjudged string) {
 		return bytes.HasPrefix(line, []byte(`{"kind":"`+unjudged+`"`))
 	})
 	if u.program == *earlierProgram {
+		must(u.t, os.WriteFile(u.record, slices.Concat(lines...), 0o600))
+		present := *u
+		present.program = os.Args[0]
+		present.run("check", "verify", u.record)
 		lines = withoutLevelsAtTheHorizon(u.t, lines)
 	}
 	must(u.t, os.WriteFile(u.record, slices.Concat(lines...), 0o600))

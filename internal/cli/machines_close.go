@@ -106,8 +106,7 @@ func (c *machinesCloseCmd) plan(ctx context.Context, archive *client.Client) (cl
 	}
 	for metric, names := range machinesWith {
 		for some := range slices.Chunk(slices.Compact(names), namesAtOnce) {
-			job.tailFinder = &tailFinder{archive, metric, client.MatchMachines(some...), terms, times.Horizon,
-				map[model.Span]map[string][]termTail{}}
+			job.tailFinder = newTailFinder(archive, metric, some, terms, times.Horizon)
 			for _, name := range some {
 				found, err := job.closingsOf(ctx, name)
 				if err != nil {

@@ -82,7 +82,7 @@ func (c *machinesRetireCmd) Run(ctx context.Context, console *Console) error {
 }
 
 func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at int64, r *retirement) error {
-	selected, match, err := c.choose(ctx, archive)
+	selected, _, err := c.choose(ctx, archive)
 	if err != nil {
 		return err
 	}
@@ -94,23 +94,23 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 	if err != nil {
 		return err
 	}
-	silentSources, lastHeard := map[string]int{}, map[string]int64{}
+	isSilent, lastHeard := map[[2]string]bool{}, map[string]int64{}
 	needSilence := c.SilentFor != 0 || c.At == "last"
 	if needSilence {
-		silent, err := findSilent(ctx, archive, selected, match, c.Metric, times.Now, c.SilentFor)
+		silent, err := findSilent(ctx, archive, selected, terms, c.Metric, times, c.SilentFor)
 		if err != nil {
 			return err
 		}
 		for _, s := range silent {
-			silentSources[s.Machine]++
+			isSilent[[2]string{s.Machine, s.Metric}] = true
 			lastHeard[s.Machine] = max(lastHeard[s.Machine], s.Since)
 		}
 	}
 	for _, m := range latestTerms(selected) {
-		running, end := 0, at
+		running, heard, end := 0, false, at
 		for metric, stream := range m.Streams {
 			if stream.End == nil && cmp.Or(c.Metric, metric) == metric {
-				running++
+				running, heard = running+1, heard || !isSilent[[2]string{m.Name, metric}]
 			}
 		}
 		if c.At == "last" {
@@ -126,7 +126,7 @@ func (c *machinesRetireCmd) plan(ctx context.Context, archive *client.Client, at
 			unchanged("it is retired already")
 		case running == 0 && (needSilence || c.Metric != ""):
 			unchanged("it has no such stream that runs")
-		case needSilence && silentSources[m.Name] < running:
+		case needSilence && heard:
 			unchanged("it has a source that is not silent")
 		case m.End != nil && *m.End == end:
 			unchanged("it has that end already")

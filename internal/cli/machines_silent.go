@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 type machinesSilentCmd struct {
@@ -34,7 +34,11 @@ func (c *machinesSilentCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	silent, err := findSilent(ctx, archive, listing.Machines, c.Match, c.Metric, times.Now, c.For)
+	terms, err := allTerms(ctx, archive, listing.Machines)
+	if err != nil {
+		return err
+	}
+	silent, err := findSilent(ctx, archive, listing.Machines, terms, c.Metric, times, c.For)
 	if err != nil {
 		return err
 	}
@@ -56,39 +60,37 @@ type silence struct {
 	Since   int64  `json:"since"`
 }
 
-// nodesDiffer is how far one node's time may lie before another's. A report needs a range that is past at any.
-const nodesDiffer = int64(10 * client.Minute)
-
-// findSilent returns the sources that have been silent for some time or longer, among the machines that match
-// selects. An empty metric means all.
+// findSilent returns the running sources of some terms that have been silent for some time or longer. terms has all
+// of their machines'. An empty metric means all.
 func findSilent(
-	ctx context.Context, archive *client.Client, machines []client.Machine, match, metric string, now int64, length client.Duration,
+	ctx context.Context, archive *client.Client, selected []client.Machine, terms map[string][]client.Machine,
+	metric string, times wire.Times, length client.Duration,
 ) ([]silence, error) {
-	metrics := map[string]bool{}
-	for _, m := range machines {
-		for name := range m.Streams {
-			metrics[name] = true
+	running, declared := map[string][]client.Machine{}, metric == ""
+	for _, m := range selected {
+		for name, stream := range m.Streams {
+			present := *cmp.Or(m.Since, &times.Now) <= times.Now && endOf(&m, stream) > times.Now
+			if declared = declared || name == metric; cmp.Or(metric, name) == name && present && stream.End == nil {
+				running[name] = append(running[name], m)
+			}
 		}
 	}
-	if metric != "" && !metrics[metric] {
+	if !declared {
 		return nil, errors.New("no selected machine has the metric " + metric + ": see lacuna machines")
 	}
 	silent := []silence{}
-	for name := range maps.Keys(metrics) {
-		if metric != "" && name != metric {
-			continue
-		}
-		report, err := archive.Availability(ctx, client.AvailabilityQuery{
-			Metric: name, From: now - nodesDiffer, To: now, Match: match, SilentFor: max(length, 1),
-		})
-		if client.HasCode(err, client.CodeNoMatch) { // only a term at a site that the token cannot read has the metric
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range report.Silent {
-			silent = append(silent, silence{s.Machine, s.Site, name, s.Since})
+	for name, machines := range running {
+		for some := range slices.Chunk(machines, namesAtOnce) {
+			finder := newTailFinder(archive, name, namesOf(some), terms, times.Horizon)
+			for _, m := range some {
+				since, err := finder.silentSince(ctx, m.Name, times.Now)
+				if err != nil {
+					return nil, err
+				}
+				if since <= times.Now-int64(length) {
+					silent = append(silent, silence{m.Name, m.Site, name, since})
+				}
+			}
 		}
 	}
 	slices.SortFunc(silent, func(a, b silence) int {

@@ -28,6 +28,27 @@ type tailFinder struct {
 	asked   map[model.Span]map[string][]termTail
 }
 
+func newTailFinder(archive *client.Client, metric string, names []string, terms map[string][]client.Machine, horizon int64) *tailFinder {
+	return &tailFinder{archive, metric, client.MatchMachines(names...), terms, horizon, map[model.Span]map[string][]termTail{}}
+}
+
+// silentSince returns from when nothing is known of a machine's source, or [model.Forever] if something is of the present
+// or later. It looks no further back than a seam in days that a restore left forgotten.
+func (f *tailFinder) silentSince(ctx context.Context, machine string, now int64) (int64, error) {
+	found, err := f.in(ctx, machine, model.Span{From: now, To: now + 1})
+	i := slices.IndexFunc(found, func(t termTail) bool { return t.To == 0 || t.To >= endOf(t.term, t.term.Streams[f.metric]) })
+	if err != nil || i < 0 {
+		return model.Forever, err
+	}
+	tails, err := f.joined(ctx, found[i])
+	if client.HasCode(err, client.CodeExpired) {
+		return found[i].From, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return tails[0].From, nil
+}
+
 // in returns a machine's tails that touch a span, in order. Retracted time is none.
 func (f *tailFinder) in(ctx context.Context, machine string, span model.Span) ([]termTail, error) {
 	if span.From = max(span.From, f.horizon); span.Empty() || f.asked[span] != nil {

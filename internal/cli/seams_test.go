@@ -200,3 +200,32 @@ func TestMachinesCommandsKnowOfOtherTerms(t *testing.T) {
 		f.says(exitFailed, "forgotten days", "machines hold --metric queue --yes")
 	})
 }
+
+func TestOnlyAMachineWhoseEveryRunningStreamIsSilentIsRetired(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	f := farm{operator{t, cluster}, cluster.Client()}
+	thisHour := (time.Now().UnixMilli() - newYear) / int64(client.Hour)
+	f.declare(hourly("broken", client.Hour, "jobs", "load"), hourly("trimmed", client.Hour, "jobs", "load"))
+	beyondLimit := client.Run{Machine: "broken", Metric: "jobs", Seq: 1, Time: hourOf(0), Values: []float64{100}}
+	if _, err := f.archive.Write(t.Context(), &client.Write{Runs: []client.Run{beyondLimit}}); err != nil {
+		t.Fatal(err)
+	}
+	f.do(0, "machines change broken --label rack=1 --since %d --backdate --yes", hourOf(4))
+	f.do(0, "machines retire trimmed --metric jobs --at %d --yes", hourOf(thisHour+3))
+	for _, name := range []string{"broken", "trimmed"} {
+		f.write(name, "load", thisHour-1, 1, thisHour-1, 1)
+	}
+	report, err := f.archive.Availability(t.Context(), client.AvailabilityQuery{Metric: "jobs", From: hourOf(0), To: hourOf(8)})
+	if err != nil || len(report.Silent) != 1 || report.Silent[0].Machine != "broken" {
+		t.Errorf("the report is %+v, %v", report, err)
+	}
+	f.says(0, "Nothing to retire", "machines retire --silent-for 1d --yes")
+
+	// A restore leaves the time before it unknown, but not the present.
+	restored := client.Declaration{Backdate: true, Machines: []client.Machine{}, Restored: []client.Span{{From: time.Now().UnixMilli() - 1, To: time.Now().UnixMilli()}}}
+	if _, err := f.archive.Declare(t.Context(), restored); err != nil {
+		t.Fatal(err)
+	}
+	f.says(0, "1 source silent", "machines silent --for 1d")
+}

@@ -32,8 +32,8 @@ func (a *availability) findSilent(ctx context.Context, now int64) ([]wire.Silent
 	}
 	silent := []wire.SilentSource{}
 	for _, r := range answer.Sources {
-		if since, isSilent := own.since[r.Machine]; isSilent {
-			s := a.sources[termName{r.Machine, r.Term}]
+		s := a.sources[termName{r.Machine, r.Term}]
+		if since, isSilent := own.since[r.Machine]; isSilent && runs(s.Source, now) {
 			s.group.silent++
 			silent = append(silent, wire.SilentSource{
 				Machine: r.Machine, Site: s.Machine.Site, Labels: render.Labels(a.By, s.Machine),
@@ -42,6 +42,12 @@ func (a *availability) findSilent(ctx context.Context, now int64) ([]wire.Silent
 		}
 	}
 	return silent, nil
+}
+
+// runs reports whether a source is that of the present, and neither it nor its machine is retired.
+func runs(s *inventory.Source, now int64) bool {
+	return s != nil && s.Start <= now && s.Machine.End > now &&
+		(s.End == inventory.NoEnd || s.Machine.End != inventory.NoEnd && s.End >= s.Machine.End)
 }
 
 // lastHeard returns, for each silent machine, when the last of all its streams fell silent. Retiring it "at last"

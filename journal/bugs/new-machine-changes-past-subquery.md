@@ -11,3 +11,6 @@
 **Test.** `TestADefaultResolutionRestsOnTheSourcesOfEachWindow` and `TestASubqueryIsSampledAtThePeriodOfAStreamWithAnInterval`. It fails at f8b9c46.
 
 Cost: a relayed stream with a period of 1 s and an interval of 30 s is sampled 30 times as often, so a long subquery over many such sources may now be refused until it names a resolution.
+
+A tester of the fixes found `subquery-refused-for-nightly-machines`: each stretch without sources counted as two changes, so a graph of machines that run only at
+night was refused. Those no longer count. `TestTimeWithoutSourcesIsNoChangeOfResolution` failed before.

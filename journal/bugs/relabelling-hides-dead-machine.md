@@ -16,3 +16,14 @@ A given `--at` that cannot be kept is refused; it used to be raised without a wo
 
 **Rejected.** Ending each stream at its own silence: a stream with an end of its own does not return with its machine, and an agent drops its readings. Closing each
 stream's tail: a collector that died a week before its machine would become a week of complete zeros.
+
+## What the first fix broke
+
+A tester of the fixes found four regressions, all from having the command ask the report.
+
+- `silent-lists-machine-twice` and `retire-silent-takes-live-machine`: the report listed a term with a broken limit again, and a stream that was being ended. `retire
+  --silent-for` compared counts, and so **retired a live machine**. The report now lists only the running source, and the command checks each stream by name.
+- `silent-refused-by-long-hold` and `retire-at-last-refused-before-vouch`: a report is a question about a level, and is refused where a list of holes is not.
+
+So the command follows seams with the code that `close` has, and the rule stands twice after all: once on the node, and once in the commands.
+`TestOnlyAMachineWhoseEveryRunningStreamIsSilentIsRetired` failed before this.

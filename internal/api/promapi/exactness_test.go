@@ -136,3 +136,33 @@ func TestHugeValuesHaveAFiniteMeanAndScaledSum(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeWithoutSourcesIsNoChangeOfResolution(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	d := wire.Declaration{Backdate: true}
+	for i := range 40 {
+		d.Machines = append(d.Machines, wire.Machine{
+			Name: fmt.Sprint("m", i), Site: "ayr", Start: minuteAt(10 * i), End: minuteAt(10*i + 2), Streams: map[string]wire.Stream{"jobs": {Period: 30 * wire.Second}}})
+	}
+	if _, err := a.native.Declare(t.Context(), d); err != nil {
+		t.Fatal(err)
+	}
+	x := wire.Expression{Expr: "count_over_time(sum(jobs)[2m:])", From: *minuteAt(0), To: *minuteAt(400), Step: wire.Minute}
+	if answer, err := a.native.Evaluate(t.Context(), x); err != nil || len(answer.Series) != 1 {
+		t.Errorf("got %+v, %v", answer, err)
+	}
+}
+
+func TestACompleteSumOfLargeTermsHasAValue(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	for name, value := range map[string]float64{"m1": 2e12, "m2": 1e9 - 2e12} {
+		a.declare(t, wire.Machine{Name: name, Site: "ayr", Start: minuteAt(0),
+			Streams: map[string]wire.Stream{"net": {Period: wire.Minute, Hold: wire.Minute}}})
+		a.send(t, name, "net", 0, wire.Minute, value)
+	}
+	if got := a.values(t, wire.Expression{Expr: "sum(net)", Time: *minuteAt(0)}); got[0] != 1e9 {
+		t.Errorf("got %v", got)
+	}
+}

@@ -173,7 +173,8 @@ func (e *evaluation) readSources(p *plan, request query.Request, f filler) (v ve
 // subquery, which is 0 while no source is on.
 func (p *plan) point(cells *wire.Series, i int) bounds.Point {
 	observed := cells.Observed[i]
-	cancelled := cells.Lower[i] < cells.Upper[i] && !math.IsInf(observed, 0) // if nothing is missing
+	// The bounds of a complete cell allow for rounding many thousand times over, so only wide ones make it uncertain.
+	cancelled := cells.Upper[i]-cells.Lower[i] > 1e-5*math.Abs(observed)
 	if cells.Missing[i] == 0 && !cancelled || p.observed {
 		if math.IsNaN(observed) {
 			return bounds.Point{}

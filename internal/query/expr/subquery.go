@@ -15,8 +15,9 @@ import (
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
-// maxSamplings is how often a subquery's default resolution may change in a range. Each evaluates a window again.
-const maxSamplings = 32
+// maxChanges is how often a subquery's default resolution may change in a range. Each evaluates a window again.
+// Time without sources is no change, since the windows on its two sides share nothing.
+const maxChanges = 32
 
 // subquery evaluates its expression at each multiple of its resolution that any window holds.
 func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s scope) func(*windows) (vector, error) {
@@ -33,10 +34,10 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 	c.leaves = append(c.leaves, &leaf{scope: s})
 	operand, pruned := c.node(e.Expr, s), c.prunings[e].pruned
 	return func(w *windows) (all vector, _ error) {
-		samplings := paces.samplings(w.ends)
-		if len(samplings) > maxSamplings {
+		samplings, changes := paces.samplings(w.ends)
+		if changes > maxChanges {
 			return nil, wire.TooLargef("the shortest period of a subquery's sources changes over %d times in the range: "+
-				"name its resolution, as in [1h:30s]", maxSamplings)
+				"name its resolution, as in [1h:30s]", maxChanges)
 		}
 		first := 0
 		for _, sampling := range samplings {
@@ -196,28 +197,29 @@ type sampling struct {
 	steps      int
 }
 
-// samplings divides some windows by their resolution. It stops once there are more than maxSamplings.
-func (all paces) samplings(ends Instants) (found []sampling) {
-	for ends.Count > 0 && len(found) <= maxSamplings {
-		resolution, until := all.at(ends.First)
-		steps := ends.upTo(min(until-1, ends.last()))
-		if n := len(found); n > 0 && found[n-1].resolution == resolution {
+// samplings divides some windows by their resolution, and counts how often that changes between windows with sources.
+// It stops once that is over maxChanges.
+func (all paces) samplings(ends Instants) (found []sampling, changes int) {
+	for wasIdle := true; ends.Count > 0 && changes <= maxChanges; {
+		i, until := all.at(ends.First)
+		steps, idle := ends.upTo(min(until-1, ends.last())), i == len(all)-1
+		if n := len(found); n > 0 && found[n-1].resolution == all[i].resolution {
 			found[n-1].steps += steps
-		} else {
-			found = append(found, sampling{resolution, steps})
+		} else if found = append(found, sampling{all[i].resolution, steps}); !idle && !wasIdle {
+			changes++
 		}
-		ends = ends.after(steps)
+		ends, wasIdle = ends.after(steps), idle
 	}
-	return found
+	return found, changes
 }
 
-// at returns the resolution of the window that ends at a time, and until when later windows have it too.
-func (all paces) at(t int64) (resolution, until int64) {
+// at returns the index of the pace of the window that ends at a time, and until when later windows have it too.
+func (all paces) at(t int64) (index int, until int64) {
 	until = anyTime.To
-	for _, p := range all {
+	for i, p := range all {
 		span, found := p.from(t)
 		if found && span.From <= t {
-			return p.resolution, min(until, span.To)
+			return i, min(until, span.To)
 		}
 		if found {
 			until = min(until, span.From)

@@ -126,7 +126,7 @@ func (j *judge) checkNearExpiry(e *record.Event) {
 		j.count(Retention, "questions refused", 1)
 	case e.Status != 200:
 		j.fail(Retention, e, "a range from %d, with the horizon at %d, got %d: %s", q.From, most, e.Status, e.Error)
-	case j.reach(e, false) < least && !blank(e):
+	case j.reach(e, false) < least && (q.From < least || !blank(e)):
 		j.fail(Retention, e, "a range from %d is answered, but the horizon is %d", q.From, least)
 	default:
 		j.checkFigures(e)
