@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"encoding/json"
 	"errors"
 	"maps"
 	"net"
@@ -11,7 +12,11 @@ import (
 func (l *link) candidates() []string {
 	all := []string{l.address}
 	if s := l.t.screen.Load(); s != nil {
-		for _, address := range (*s).Alternatives(l.node) {
+		var introduction json.RawMessage
+		if caller, ok := l.t.guests.Load(l.node); ok {
+			introduction = caller.(*hello).Introduction
+		}
+		for _, address := range (*s).Alternatives(l.node, introduction) {
 			if !slices.Contains(all, address) {
 				all = append(all, address)
 			}
@@ -22,7 +27,8 @@ func (l *link) candidates() []string {
 
 // find opens the heartbeat's connection wherever the peer answers, and has the other connections go there too.
 func (l *link) find() (_ net.Conn, _ hello, failure error) {
-	for _, address := range l.candidates() {
+	candidates := l.candidates()
+	for _, address := range candidates {
 		socket, theirs, err := l.t.dial(l.ctx, l.node, address, purposeHeartbeat)
 		if err == nil {
 			if *l.current.Swap(&address) != address {
@@ -33,7 +39,21 @@ func (l *link) find() (_ net.Conn, _ hello, failure error) {
 			failure = err
 		}
 	}
+	if !slices.Contains(candidates, *l.current.Load()) {
+		l.current.Store(&l.address)
+	}
 	return nil, hello{}, failure
+}
+
+// host echoes an admitted caller's heartbeats. Only while they last does its word on where it is count: whatever runs
+// at that address afterwards may be a copy.
+func (t *Transport) host(socket net.Conn, caller *hello) {
+	t.guests.Store(caller.From, caller)
+	defer t.guests.CompareAndDelete(caller.From, caller)
+	if l := (*t.links.Load())[caller.From]; l != nil && !l.healthy() {
+		signal(l.wanted)
+	}
+	echo(socket, t.untilTwinReturns(*caller))
 }
 
 var errMoved = errors.New("it has moved to another address")

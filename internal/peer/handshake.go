@@ -218,7 +218,7 @@ func (t *Transport) serve(raw net.Conn) {
 	defer raw.Close()
 	switch theirs.Purpose {
 	case purposeHeartbeat:
-		echo(socket, t.untilTwinReturns(theirs))
+		t.host(socket, &theirs)
 	case purposeFrames, purposeLive:
 		c := newConn(t.ctx, t, theirs.From)
 		if theirs.Purpose == purposeLive && theirs.From < t.cfg.Name {

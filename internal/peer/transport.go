@@ -91,6 +91,7 @@ type Transport struct {
 	twin      chan error
 	screen    atomic.Pointer[Screen]
 	screenSet chan struct{}
+	guests    sync.Map // node → *hello of the heartbeat that it keeps going here
 
 	unscreenedUntil atomic.Int64 // the uptime until which a node of an older version counts as present
 

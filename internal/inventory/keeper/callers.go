@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -53,7 +52,7 @@ func (k screen) Called(node, cluster string, text json.RawMessage) {
 	s := k.Current()
 	if s.ID == "" || cluster == "" || cluster == s.ID {
 		k.callers.latest.Store(node, c)
-	} else if _, member := s.Node(node); !member && c.Led && k.Founding() {
+	} else if _, member := s.Node(node); !member && c.Led && k.isWhereItFounded(s) {
 		k.fail(fmt.Errorf("%w: node %s, of the running cluster %s, takes this node for a member, but this folder founded "+
 			"the cluster %s. If that happened because the founders lost their disks, back up what has been saved here "+
 			"while %[2]s is stopped or cut off, start them on empty folders, and restore that; otherwise correct the --peers of %[2]s",
@@ -61,13 +60,17 @@ func (k screen) Called(node, cluster string, text json.RawMessage) {
 	}
 }
 
-func (k screen) Alternatives(node string) []string {
-	s := k.Current()
-	announced := ""
-	if c, ok := k.callers.latest.Load(node); ok && cmp.Or(c.(caller).cluster, s.ID) == s.ID {
-		announced = c.(caller).Addr
-	}
-	return s.Alternatives(k.cfg.self(), node, announced)
+// isWhereItFounded tells whether this node may be a founder that lost its disk and began a second archive. One that has
+// moved is called by another cluster because it has taken over an address.
+func (k *Keeper) isWhereItFounded(s *inventory.Snapshot) bool {
+	n, _ := s.Node(k.cfg.Name)
+	return k.Founding() && n.Addr == k.cfg.Addr && n.OldAddr == "" && len(n.LeftAddrs) == 0
+}
+
+func (k screen) Alternatives(node string, text json.RawMessage) []string {
+	var theirs introduction
+	_ = json.Unmarshal(text, &theirs) // without one, no address is announced
+	return k.Current().Alternatives(k.cfg.self(), node, theirs.Addr)
 }
 
 // awaitCallers returns once the members that this node's ledger may not know have had time to call, and the node has

@@ -1,0 +1,84 @@
+package keeper
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/peer"
+)
+
+// impostor is a screen that introduces itself with a fixed text.
+type impostor struct {
+	screen
+	text json.RawMessage
+}
+
+func (i impostor) Introduce() json.RawMessage { return i.text }
+
+// caller returns a second process of a running node, which dials one other node.
+func (c *cluster) caller(name, to string, text json.RawMessage) *peer.Transport {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	t := peer.New(peer.Config{Name: name, Listener: listener, Logger: slog.New(slog.DiscardHandler),
+		Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}})
+	t.SetScreen(impostor{screen{c.node(name).Keeper}, text})
+	t.SetPeers(map[string]string{to: c.node(to).addr})
+	return t
+}
+
+func TestARefusedCopyIsNeverDialed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var toOriginal, toCopy atomic.Int64
+	c.dialed = func(address string) {
+		switch address {
+		case "n3:1":
+			toOriginal.Add(1)
+		case "n3:2":
+			toCopy.Add(1)
+		}
+	}
+	for _, name := range founders {
+		c.start(name)
+	}
+	c.awaitReady(founders...)
+	original := c.node("n3")
+	c.await("n1 has identified n3", func() bool { return c.node("n1").peers.Healthy("n3") })
+
+	announced, _ := json.Marshal(introduction{Program: original.cfg.features, Addr: "n3:2"})
+	twin := c.caller("n3", "n1", announced)
+	c.await("the copy is refused", func() bool { return len(twin.Twin()) > 0 })
+	if err := twin.Close(); err != nil {
+		t.Fatal(err)
+	}
+	c.kill("n3")
+	before := toOriginal.Load()
+	c.await("the others have looked for n3 many times", func() bool { return toOriginal.Load() > before+20 })
+	if n := toCopy.Load(); n > 0 {
+		t.Errorf("the copy was dialed %d times", n)
+	}
+}
+
+func TestAFounderThatHasMovedOutlastsAnotherClustersCalls(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 3, nil)
+	c.restartAt("n1", 2, at(1, founders...))
+	n := c.node("n1")
+	for range 2 { // the second time, the inventory has the address
+		screen{n.Keeper}.Called("n5", "another", json.RawMessage(`{"Led":true}`))
+		select {
+		case err := <-n.Failed():
+			t.Fatal(err)
+		default:
+		}
+		c.await("it is recorded", func() bool { return n.Current().Records(n.cfg.self()) })
+	}
+}
