@@ -82,3 +82,11 @@ func TestAFounderThatHasMovedOutlastsAnotherClustersCalls(t *testing.T) {
 		c.await("it is recorded", func() bool { return n.Current().Records(n.cfg.self()) })
 	}
 }
+
+func TestVotersThatHaveCaughtUpAreNotTakenForLost(t *testing.T) {
+	c := shardsOn("abc", "ebc")
+	c.Voters = []string{"a", "b", "e"}
+	if !mayLead(c, map[string]probeReply{"a": {CaughtUp: true}, "e": {CaughtUp: true}, "b": {}}) {
+		t.Error("nobody may lead after the restart of b")
+	}
+}

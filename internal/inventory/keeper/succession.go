@@ -29,9 +29,11 @@ func mayLead(c *inventory.Cluster, replies map[string]probeReply) bool {
 	whole := func(shard inventory.Shard) bool {
 		return !slices.ContainsFunc(shard.Holders(), func(node string) bool { return !replied(node) })
 	}
+	// A voter that has caught up has made good whatever it lost.
+	doubtful := slices.DeleteFunc(slices.Clone(c.Voters), func(node string) bool { return replies[node].CaughtUp })
 	// The last lets a cluster start with a node away. Those that reply may all be on old disks, so it rests on Raft.
 	return c.Quorums(func(node string) bool { return replies[node].CaughtUp }) > 0 ||
-		slices.ContainsFunc(c.Shards, whole) || c.Quorums(replied) == len(c.Shards) && !mayAllBeLost(c, c.Voters, len(c.Voters)/2+1)
+		slices.ContainsFunc(c.Shards, whole) || c.Quorums(replied) == len(c.Shards) && !mayAllBeLost(c, doubtful, len(c.Voters)/2+1)
 }
 
 // mayAllBeLost tells whether so many of some nodes could lose their disks while no shard loses more than one replica.

@@ -64,8 +64,12 @@ func (r *running) halt() error {
 func (g *Group) tend(ctx context.Context) {
 	for asked := time.Now(); sleep.For(ctx, askEvery) == nil; {
 		r := g.running.Load()
+		if g.cfg.Transport.Gone(g.Leader()) {
+			g.pace.hurry(time.Now())
+		}
 		retimed := r.timeout != g.pace.timeout(time.Now()) && r.State() != raft.Leader
 		if time.Since(asked) > askTimeout && r.State() != raft.Leader && time.Since(r.LastContact()) > askTimeout {
+			g.stores.log.retry()
 			if asked = time.Now(); g.isLeftOut(ctx) {
 				g.waiting.Store(new("it is dropping the Raft log that it had as a voter"))
 				g.running.Store(nil)

@@ -109,6 +109,18 @@ func (s *logStore) trouble() error {
 	return nil
 }
 
+// retry finds out whether a disk that failed works again. A node that does not vote has no other write to show it.
+func (s *logStore) retry() {
+	if s.trouble() == nil {
+		return
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !s.closed && guarded(s.rewrite) == nil {
+		s.failure.Store(nil)
+	}
+}
+
 func (s *logStore) isDueForRewrite() bool {
 	if f, ok := s.file.(*appendFile); ok {
 		return f.isWasteful(s.whole().entries)

@@ -11,6 +11,8 @@ const (
 	mostTimeout  = 32 * leastTimeout
 	// calmAfter is how long all must be quick before the time-out is halved.
 	calmAfter = 20 * time.Second
+	// hurryAfter is how long all must be quick before a leader's death brings back the least time-out.
+	hurryAfter = 2 * time.Second
 )
 
 // pace sets the time-out by how long things take that do succeed, so that elections end on slow disks and starved
@@ -20,6 +22,7 @@ type pace struct {
 	doublings int
 	late      time.Time // when the last thing ended that took over half the time-out
 	uneasy    time.Time // likewise over a quarter, or when the time-out last changed
+	slow      time.Time // likewise over half the least time-out
 }
 
 // observe takes something that has lasted from began to now, and that an election needs so many times over.
@@ -27,6 +30,9 @@ func (p *pace) observe(began, now time.Time, times int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	took, timeout := now.Sub(began)*time.Duration(times), leastTimeout<<p.doublings
+	if took > leastTimeout/2 {
+		p.slow = now
+	}
 	if took > timeout/4 {
 		p.uneasy = now
 	}
@@ -47,6 +53,15 @@ func (p *pace) timeout(now time.Time) time.Duration {
 		p.doublings, p.uneasy = p.doublings-1, now
 	}
 	return leastTimeout << p.doublings
+}
+
+// hurry forgets slowness that is over. Until its time-out a follower believes in a dead leader, and votes for no other.
+func (p *pace) hurry(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now.Sub(p.slow) > hurryAfter {
+		p.doublings = 0
+	}
 }
 
 // timeCall runs a call that an election needs so many times over.

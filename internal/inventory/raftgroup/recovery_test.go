@@ -1,0 +1,38 @@
+package raftgroup
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestOldStallsDoNotDelayTheSuccessorOfADeadLeader(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	leader := c.lead().group
+	for _, g := range c.groups {
+		if g != leader {
+			g.pace.mu.Lock()
+			g.pace.doublings, g.pace.uneasy = 5, time.Now().Add(time.Hour) // so calm does not shorten it
+			g.pace.mu.Unlock()
+			c.await("it follows slowly", func() bool { return g.running.Load().timeout == mostTimeout && g.Leader() != "" })
+		}
+	}
+	address, _ := c.addresses.Load(leader.name)
+	c.stop(leader.name)
+	c.addresses.Store(leader.name, address) // which refuses connections
+	if c.lead().group.running.Load().timeout == mostTimeout {
+		t.Error("the successor waited for the longest time-out")
+	}
+}
+
+func TestANodeWithoutALeaderFindsThatItsDiskWorksAgain(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.commit(c.lead(), "one")
+	c.awaitMetrics("one")
+	c.stop("a", "b")
+	g := c.groups["c"]
+	g.stores.log.failure.Store(new(error(syscall.EIO)))
+	c.await("the error is gone", func() bool { return g.DiskError() == nil })
+}
