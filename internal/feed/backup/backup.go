@@ -56,6 +56,7 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 	w.unread = livesOf(machines)
 	header.Machines, header.Sources = int64(len(byMachine(machines))), int64(len(w.unread))
 	header.Identities = listing.Identities
+	header.Waiting = !maps.Equal(w.unread, sourceLives(machines, false))
 	if w.file, err = newFileWriter(out); err != nil {
 		return Totals{}, err
 	}
@@ -75,7 +76,7 @@ func Write(ctx context.Context, c *client.Client, out io.Writer, progress Progre
 			return Totals{}, err
 		}
 		machines = amended(machines, later.Machines)
-		sources = livesOf(machines)
+		sources = sourceLives(machines, header.Waiting)
 		maps.DeleteFunc(sources, func(name sourceName, _ life) bool { return !putOff[name] })
 	}
 	for name, l := range w.unread {

@@ -33,7 +33,7 @@ func (r *restorer) learnLives(entries []client.Machine) error {
 			}
 		}
 	}
-	maps.Copy(r.lives, livesOf(entries))
+	maps.Copy(r.lives, sourceLives(entries, r.header.Waiting))
 	return nil
 }
 

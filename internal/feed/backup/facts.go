@@ -46,7 +46,10 @@ func lifeOf(m *client.Machine, s client.Stream) (life, bool) {
 }
 
 // livesOf returns the sources of a listing, which has every period and start.
-func livesOf(machines []client.Machine) map[sourceName]life {
+func livesOf(machines []client.Machine) map[sourceName]life { return sourceLives(machines, true) }
+
+// sourceLives is livesOf, with or without the time in which readings wait.
+func sourceLives(machines []client.Machine, withWaiting bool) map[sourceName]life {
 	lives, seen := map[sourceName]life{}, map[sourceName]bool{}
 	for _, m := range machines {
 		for metric, stream := range m.Streams {
@@ -54,10 +57,10 @@ func livesOf(machines []client.Machine) map[sourceName]life {
 			anyTerm := sourceName{machine: m.Name, metric: metric}
 			// Readings that wait make a tail of more time, which may have been closed. Every term lists those that
 			// wait before the start, and they belong to the first.
-			if stream.Waiting != nil && l.period > 0 {
-				if from := model.Floor(*stream.Waiting, l.period); from >= l.origin || !seen[anyTerm] {
-					l.begin, l.origin, l.seam = min(l.begin, from), min(l.origin, from), min(l.seam, from)
-				}
+			if withWaiting && stream.Waiting != nil && l.period > 0 &&
+				(!seen[anyTerm] || *stream.Waiting >= *cmp.Or(stream.History, stream.Start, m.Start)) {
+				from := model.Floor(*stream.Waiting, l.period)
+				l.begin, l.origin, l.seam = min(l.begin, from), min(l.origin, from), min(l.seam, from)
 			}
 			lives[sourceName{m.Name, metric, m.Term}] = l
 			seen[anyTerm] = true

@@ -24,6 +24,9 @@ type Header struct {
 	Histories []wire.Coverage `json:"histories,omitempty"`
 	// Identities is [wire.Listing.Identities].
 	Identities map[string][]string `json:"identities,omitempty"`
+	// Waiting says that the sources have their tails of the time in which readings wait. Only then is the rest of
+	// that time known to be closed.
+	Waiting bool `json:"waiting,omitempty"`
 }
 
 // ReadHeader reads the beginning of a backup.

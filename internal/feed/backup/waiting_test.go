@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"os"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// waitsFrom returns a machine whose readings wait from some time to its start.
+func waitsFrom(waiting, start int64) client.Machine {
+	m := hourly("n1", "ayr", &start, 64)
+	jobs := m.Streams["jobs"]
+	jobs.Waiting = &waiting
+	m.Streams["jobs"] = jobs
+	return m
+}
+
+// The sample is by f8b9c46, which left the tails of waiting time out. Its n1 waits for the day before its start.
+func TestWaitingTimeThatABackupLeftOutStaysOpen(t *testing.T) {
+	t.Parallel()
+	file, err := os.ReadFile("testdata/format2-waiting.backup")
+	check(t, err)
+	const waiting = 1_700_006_400_000
+	fresh := newStory(t).restore(file)
+	a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", Over: "avg", From: waiting, To: waiting + model.Day})
+	if check(t, err); a.Complete {
+		t.Errorf("the time that waits is complete: %+v", a.Series)
+	}
+	fresh.declare(client.Machine{Name: "n1", Streams: map[string]client.Stream{"jobs": {History: new(int64(waiting))}}})
+	run := eights("n1", waiting, 24)
+	run.Epoch = waiting
+	write(t, fresh.Client, client.Write{Runs: []client.Run{run}})
+}
+
+func TestAWaitWithinOneSlotOfALaterTermClosesNoHole(t *testing.T) {
+	t.Parallel()
+	old := newStory(t)
+	old.declare(waitsFrom(day(0), day(0)+int64(client.Hour)))
+	old.declare(client.Machine{Name: "n1", Term: 2, Since: new(day(1)), Streams: map[string]client.Stream{"jobs": {Period: 2 * client.Hour}}})
+	old.relabel("n1", 3, 2)
+	run := eights("n1", day(3), 1)
+	run.Epoch = day(3)
+	write(t, old.Client, client.Write{Runs: []client.Run{run}})
+	fresh := newStory(t).restore(backUp(t, old.Client))
+	for n := range 4 {
+		fresh.expect("", n, old.total("", n))
+	}
+}
