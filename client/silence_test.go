@@ -77,7 +77,7 @@ func TestRecordTellsAStallFromAPause(t *testing.T) {
 		"idleness":                {seconds: []int{30, 60, -150, 150}, last: "epoch 30: 3-3 at 150"},
 		"trusted skips":           {cfg: ProducerConfig{TrustSkips: true}, seconds: []int{30, 150}, last: "epoch 30: 2-2 at 150"},
 		"a finer period":          {hold: 120_000, seconds: []int{30, 120, 210, 330}, last: "epoch 30: 4-4 at 330"},
-		"a stall at that pace":    {seconds: []int{30, 120, 210, 390}, last: "epoch 390: 1-1 at 390"},
+		"a stall at that pace":    {hold: 120_000, seconds: []int{30, 120, 210, 390}, last: "epoch 390: 1-1 at 390"},
 		"a step within the hold":  {hold: 90_000, seconds: []int{30, 60, 150}, last: "epoch 30: 3-3 at 150"},
 		"a stall beyond the hold": {hold: 90_000, seconds: []int{30, 150}, last: "epoch 150: 1-1 at 150"},
 	} {

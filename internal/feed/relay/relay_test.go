@@ -392,6 +392,7 @@ func TestStories(t *testing.T) {
 	maps.Copy(all, storiesOfDoubt)
 	maps.Copy(all, storiesOfSums)
 	maps.Copy(all, storiesOfLives)
+	maps.Copy(all, storiesOfTargets)
 	for name, story := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

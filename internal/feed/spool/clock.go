@@ -35,6 +35,9 @@ func (s *Spool) rewind(source *Source, wrongFrom, t int64) {
 	source.claims = slices.DeleteFunc(slices.Clone(source.claims), isWrong)
 	source.shifts = slices.DeleteFunc(slices.Clone(source.shifts), isWrong)
 	source.ran = slices.DeleteFunc(slices.Clone(source.ran), func(ran model.Span) bool { return ran.To > wrongFrom })
+	if source.dueSince >= wrongFrom {
+		source.dueSince = 0
+	}
 	source.Next = source.Tick(t)
 	source.Epoch, source.Seq, source.Broken, source.Memo = source.Next, 0, true, nil
 	source.first, source.retry = min(source.first, source.Next), time.Time{}

@@ -37,6 +37,8 @@ type declarer struct {
 	refused map[string]bool
 	// ran holds the time without readings that the copies have, by id.
 	ran map[uint64][]model.Span
+	// dueSince holds that of the copies, by id.
+	dueSince map[uint64]int64
 }
 
 // declare makes the archive know some sources, and learns their start, period and hold from it.
@@ -51,7 +53,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	s.mu.Unlock()
 	d.skew, d.tried, d.foreign = now-time.Now().UnixMilli(), map[string]bool{}, map[string]bool{}
 	d.holding, d.applied, d.retracted = map[uint64]bool{}, map[uint64]flags{}, map[name][]client.Span{}
-	d.now, d.refused, d.ran = now, map[string]bool{}, map[uint64][]model.Span{}
+	d.now, d.refused, d.ran, d.dueSince = now, map[string]bool{}, map[uint64][]model.Span{}, map[uint64]int64{}
 	// To declare a machine whose readings have all expired would bring it back from retirement.
 	d.copies = slices.DeleteFunc(sources, func(source Source) bool { return source.reach() <= d.expired })
 	if len(d.copies) == 0 {
@@ -89,6 +91,7 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	checked := map[uint64]int64{}
 	for i := range d.copies {
 		checked[d.copies[i].id], d.ran[d.copies[i].id] = d.copies[i].doubted, d.copies[i].ran
+		d.dueSince[d.copies[i].id] = d.copies[i].dueSince
 	}
 	changed := d.copies
 	for _, id := range slices.Concat(slices.Collect(maps.Keys(d.holding)), slices.Collect(maps.Keys(d.applied))) {

@@ -99,7 +99,7 @@ func (d *declarer) firstSlot(source *Source) int64 {
 		}
 		start = max(min(start, source.Tick(d.now)+2*int64(source.Period)), d.expired)
 	}
-	return earliest(source.firstRan(model.Span{From: max(d.expired, 1), To: start}), start)
+	return earliest(source.firstOwed(model.Span{From: max(d.expired, 1), To: start}), start)
 }
 
 func (d *declarer) newStream(source *Source) client.Stream {

@@ -46,7 +46,7 @@ func (s *Spool) forget(idle func(*Source) bool) {
 	}
 	var changes []recordlog.Change
 	for _, source := range s.sources {
-		if source.waiting == 0 && len(source.retracted)+len(source.ran) == 0 && !needed[source.id] && idle(source) {
+		if source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed() && !needed[source.id] && idle(source) {
 			changes = append(changes, recordlog.Change{Key: sourceKey(source.id)})
 		}
 	}

@@ -27,14 +27,22 @@ func (tx *Tx) Ran(s *Source, ran model.Span) {
 
 // Due says that a source should have had readings since time t. It is declared from then on, and again if the
 // archive loses it. Unlike Ran, it brings no retired machine back.
-func (tx *Tx) Due(s *Source, t int64) { tx.spool.noteRan(s, s.slotAt(earliest(s.Start, t))) }
+func (tx *Tx) Due(s *Source, t int64) {
+	s.dueSince, tx.spool.unsettled[s] = earliest(s.dueSince, earliest(s.Start, t)), true
+	if t < s.Start {
+		tx.spool.redeclare(s)
+	}
+}
+
+// isUnconfirmed tells whether the source has time without readings that the archive is not known to count.
+func (s *Source) isUnconfirmed() bool { return len(s.ran) > 0 || s.dueSince != 0 }
 
 // reach returns the end of the time of which the source has anything to say.
 func (s *Source) reach() int64 {
 	if len(s.ran) == 0 {
-		return s.Next
+		return max(s.Next, s.dueSince)
 	}
-	return max(s.Next, s.ran[len(s.ran)-1].To)
+	return max(s.Next, s.dueSince, s.ran[len(s.ran)-1].To)
 }
 
 // slotAt returns the slot of time t, up to t: it says nothing of an end or a seam later in the slot.
@@ -104,6 +112,15 @@ func (s *Source) firstRan(within model.Span) (first int64) {
 	return first
 }
 
+// firstOwed is firstRan for a source's start, which must also cover the time from which readings were due.
+func (s *Source) firstOwed(within model.Span) int64 {
+	first := s.firstRan(within)
+	if due := s.slotAt(s.dueSince).Intersect(within); s.dueSince != 0 && !due.Empty() {
+		return earliest(first, due.From)
+	}
+	return first
+}
+
 // reachBack returns what a source's stream must say of the time before its start.
 func (d *declarer) reachBack(source *Source, lives []life) (stream client.Stream) {
 	old := &lives[len(lives)-1]
@@ -111,7 +128,7 @@ func (d *declarer) reachBack(source *Source, lives []life) (stream client.Stream
 	if old.Waiting != nil {
 		known = min(known, *old.Waiting)
 	}
-	from := source.firstRan(model.Span{From: max(d.expired, 1), To: model.Floor(known, int64(lives[0].Period))})
+	from := source.firstOwed(model.Span{From: max(d.expired, 1), To: model.Floor(known, int64(lives[0].Period))})
 	if from != 0 && source.startIsGuess {
 		stream.History = &from
 	} else if from != 0 {
@@ -150,6 +167,9 @@ func (d *declarer) ranAfterEnd(source *Source) int64 {
 // confirmRan forgets the spans that the archive has accepted, of those that a copy of the source had.
 func (d *declarer) confirmRan(source *Source) {
 	source.confirmAt = time.Now().Add(max(retryAfter/2, source.step()/2))
+	if source.dueSince == d.dueSince[source.id] && !d.refused[source.Machine] {
+		source.dueSince = 0
+	}
 	awaitsTerm := d.ranAfterEnd(source) != 0 && !source.double && source.successor == 0
 	if !awaitsTerm && !d.refused[source.Machine] {
 		source.ran = slices.DeleteFunc(slices.Clone(source.ran),

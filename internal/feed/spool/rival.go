@@ -136,7 +136,7 @@ func (s *Spool) dropDouble(source *Source) {
 	source.voids = append(slices.Clip(source.voids), void{s.nextID, span{0, math.MaxInt64}})
 	source.Machine, source.Start, source.first, source.Broken = source.local, 0, 0, true
 	source.undecided, source.double, source.early, source.term = false, false, 0, 0
-	source.ran, s.suffix = nil, "" // another dispute must not come to the retired name
+	source.ran, source.dueSince, s.suffix = nil, 0, "" // another dispute must not come to the retired name
 }
 
 // siteName is the name of a machine whose own belongs to another site.

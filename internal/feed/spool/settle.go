@@ -66,13 +66,13 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		var list *[]Source
 		switch {
 		case source.reach() <= s.horizon:
-			source.outdated, source.retracted, source.ran = false, nil, nil
-		case source.first == 0 && source.waiting+len(source.retracted)+len(source.ran) == 0:
+			source.outdated, source.retracted, source.ran, source.dueSince = false, nil, nil, 0
+		case source.first == 0 && source.waiting+len(source.retracted) == 0 && !source.isUnconfirmed():
 			source.outdated = false
 		case source.Start == 0,
 			source.outdated,
 			source.heldFrom != 0,
-			len(source.ran) > 0 && time.Now().After(source.confirmAt),
+			source.isUnconfirmed() && time.Now().After(source.confirmAt),
 			source.wantsTerm && time.Now().After(source.askAgain):
 			list = &due.undeclared
 		case source.disputed != 0 && source.noticed == 0 && source.successor == 0:
@@ -80,7 +80,7 @@ func (s *Spool) chores() (due chores, changed <-chan struct{}) {
 		case len(source.claims) > 0:
 			list = &due.unproved
 		}
-		if list == nil && !source.wantsTerm && len(source.ran) == 0 {
+		if list == nil && !source.wantsTerm && !source.isUnconfirmed() {
 			delete(s.unsettled, source)
 		} else if list != nil && source.due() && len(*list) < settleAtOnce {
 			*list = append(*list, *source)
@@ -156,7 +156,7 @@ func (s *Spool) change(copies []Source, alter func(*Source)) {
 		old := *source
 		if alter(source); !slices.Equal(encodeSource(&old), encodeSource(source)) {
 			s.unsaved[source] = true
-			old.ran = source.ran // which holds no entry back
+			old.ran, old.dueSince = source.ran, source.dueSince // which hold no entry back
 			freed = freed || !slices.Equal(encodeSource(&old), encodeSource(source))
 		}
 		freed = freed || source.Start != old.Start || source.undecided != old.undecided ||

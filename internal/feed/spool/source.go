@@ -89,6 +89,8 @@ type Source struct {
 	// ran is time in which the machine ran, and for which no entry speaks, until the archive is known to count the
 	// source then. It too is only replaced.
 	ran []model.Span
+	// dueSince is when readings were first due, likewise, or zero. It does not say that the machine ran.
+	dueSince int64
 	// least and most are the limits that the spool has declared, or is to.
 	least, most limit
 	// siteUnknown says that the source comes from format 1, which kept no site, and has not been seen in a listing.
