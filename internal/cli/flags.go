@@ -31,10 +31,14 @@ func checkRepeats(command *kong.Context) error {
 }
 
 // checkEmpty refuses a flag whose value is blank, as from a script's unset variable. It would pass for no flag, and
-// without --match, --site or --expires a command reaches further.
+// without --match, --site or --expires a command reaches further. An empty --zone is no zone, as the node's unit passes
+// it, and an empty --by is one group.
 func checkEmpty(command *kong.Context) error {
 	for i, arg := range command.Args {
 		name, value, joined := strings.Cut(arg, "=")
+		if name == "--zone" || name == "--by" {
+			continue
+		}
 		if !joined && i+1 < len(command.Args) {
 			value = command.Args[i+1]
 		}

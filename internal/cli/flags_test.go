@@ -66,3 +66,18 @@ func TestEmptyFlagsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// The node's unit passes --zone=${ZONE}, and zones are optional.
+func TestEmptyFlagsThatMeanNoneAreTaken(t *testing.T) {
+	for _, command := range []string{
+		`serve|--name|a|--zone=|--listen|no port|--peer-listen|no port|--peers|a=no port|--data|` + t.TempDir(),
+		`availability|jobs|--by||--url|://`,
+		`query|jobs|--by=|--url|://`,
+	} {
+		var out strings.Builder
+		Main(t.Context(), strings.Split(command, "|"), &Console{strings.NewReader(""), &out, &out})
+		if !strings.Contains(out.String(), "no port") && !strings.Contains(out.String(), "://") {
+			t.Errorf("%s did not get as far as its bad address: %s", command, &out)
+		}
+	}
+}
