@@ -22,6 +22,8 @@ type columns struct {
 	hosts  []int
 	// labels may name a row's series, and remarks may mark it as a total.
 	labels, remarks []int
+	// hasClocks is set if the first rows have times of day.
+	hasClocks bool
 	// blanks were empty when the columns of the time were chosen.
 	blanks []int
 	// ignored have no bearing on the rows, as an option says.

@@ -180,7 +180,18 @@ func (t *table) isTotalRow(record []string, number int) (bool, error) {
 		}
 		return true, nil
 	}
-	return slices.ContainsFunc(t.remarks, func(i int) bool { return isTotal(field(record, i)) }), nil
+	for _, i := range t.remarks {
+		remark := field(record, i)
+		if !isTotal(remark) {
+			continue
+		}
+		if t.hasClocks && !hasClock(t.timeIn(record)) && sumLabel.MatchString(remark) {
+			return true, nil // a day's sum
+		}
+		return false, fmt.Errorf("line %d says %q in column %d, and may be a reading or a total: "+
+			"give --ignore-column %[3]d if such rows are readings, or take them out", number, remark, i+1)
+	}
+	return false, nil
 }
 
 // isPlainRow tells cheaply that a record is a row, as nearly all are.
@@ -192,6 +203,7 @@ func (t *table) isPlainRow(record []string) bool {
 
 var (
 	totalLabel = regexp.MustCompile(`(?i)^_?(grand |sub)?(totals?|sum|average|mean):?$`)
+	sumLabel   = regexp.MustCompile(`(?i)total|sum`)
 	twoWords   = regexp.MustCompile(`\pL{2} \pL{2}`)
 )
 

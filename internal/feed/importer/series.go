@@ -19,6 +19,7 @@ var oneSeries = regexp.MustCompile(`(?i)^(units?|_measurement|tags|series)$`)
 // noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
 func (l *layout) noteLabels(rows []line) {
 	l.metric, l.hosts, l.labels, l.remarks, l.blanks = -1, nil, nil, nil, nil
+	l.hasClocks = l.timeHas(rows, hasClock)
 	numeric := l.columnsWhere(rows, isNumber)
 	for i := range l.width {
 		name := field(l.header, i)
@@ -67,31 +68,52 @@ func (l *layout) tagOf(record []string) uint8 {
 
 // turns follows the tags of a machine's rows, in order of time.
 type turns struct {
-	recent []uint8
+	recent []turn
 	last   row
 	step   int64
 	// taken counts the rows that return to a recent tag, and uneven those that also break the pace.
 	rows, taken, uneven int64
-	example             [2]row
+	// Of the rows that return for a second time or more, cyclic ones took as long as the time before.
+	cyclic, acyclic int64
+	example         [2]row
+}
+
+// turn is the row at which a tag last came up, and how many rows that was after the time before.
+type turn struct {
+	tag     uint8
+	at, gap int64
 }
 
 func (t *turns) observe(r row) {
 	const remembered = 16
 	step, tag := r.time-t.last.time, r.origin.tag()
 	if t.rows++; t.rows == 1 || tag != t.last.origin.tag() {
-		if !slices.Contains(t.recent, tag) {
-			t.recent = append(t.recent[max(len(t.recent)-remembered, 0):], tag)
-		} else if t.taken, t.example = t.taken+1, [2]row{t.last, r}; 4*max(step, t.step) > 5*min(step, t.step) {
-			t.uneven++
+		if i := slices.IndexFunc(t.recent, func(u turn) bool { return u.tag == tag }); i < 0 {
+			t.recent = append(t.recent[max(len(t.recent)-remembered, 0):], turn{tag: tag, at: t.rows})
+		} else {
+			t.noteReturn(&t.recent[i])
+			if t.taken, t.example = t.taken+1, [2]row{t.last, r}; 4*max(step, t.step) > 5*min(step, t.step) {
+				t.uneven++
+			}
 		}
 	}
 	t.last, t.step = r, step
 }
 
-// showSeveralSeries is false for a state that changes now and then while the rows keep their pace.
+func (t *turns) noteReturn(u *turn) {
+	gap := t.rows - u.at
+	if gap == u.gap {
+		t.cyclic++
+	} else if u.gap != 0 {
+		t.acyclic++
+	}
+	u.at, u.gap = t.rows, gap
+}
+
+// showSeveralSeries is false for a state that changes now and then, or in no cycle, while the rows keep their pace.
 func (t *turns) showSeveralSeries() bool {
 	const fewest = 4
-	return t.taken >= fewest && (3*t.taken > 2*(t.rows-int64(len(t.recent))) || 2*t.uneven > t.taken)
+	return t.taken >= fewest && (3*t.taken > 2*(t.rows-int64(len(t.recent))) && t.cyclic >= t.acyclic || 2*t.uneven > t.taken)
 }
 
 // refuseMixedSeries stops at a machine whose rows belong to several series.

@@ -28,8 +28,13 @@ var (
 	plainlyTime  = regexp.MustCompile(`(?i)^_*(time|date|unix|epoch|stamp|ts|t)([ _/]?(time|stamp|utc|[mun]?s|sec))*_*( ?[(\[,].*)?$`)
 	clockHeading = regexp.MustCompile(`(?i)^(time([ _]of[ _]day)?|clock|hours?|hh.*|uhrzeit|zeit|heure|hora)( ?[(\[,].*)?$`)
 	zoneHeading  = regexp.MustCompile(`(?i)^(tz.*|time[ _]?zone.*|(utc|gmt)[ _]?off(set)?.*|am[ _/]?pm)$`)
-	// mayHeadZone has other meanings too.
-	mayHeadZone = regexp.MustCompile(`(?i)zone|offset|tz`)
+	// mayHeadZone has other meanings too. It takes whole words, also in camel case.
+	mayHeadZone = regexp.MustCompile(`(?i:offset|(^|\PL|time|zeit|local|utc|gmt)(zone|tz)s?($|[^\pL\d]|name|id))|` +
+		`\p{Ll}(Zone|T[Zz])($|\D)|^([Zz]one|[Tt]z)\p{Lu}`)
+	// plainWord is like a zone only by its capitals, unless it is a rareZone.
+	plainWord = regexp.MustCompile(`^[A-Z]+$`)
+	rareZone  = regexp.MustCompile(`^([MOW]ES?Z|(AZ|BR|CHA|CL|FJ|IR|LH|PY|UY|I|S)[SD]T|(AF|ALM|AM|AZ|BN|BO|BT|CL|CO|CV|EC|FJ|KG|` +
+		`MM|MU|MV|MY|NP|PE|PG|PY|RE|SC|SR|TJ|TM|TR|UY|UZ|VE|YEK)T)$`)
 )
 
 // continuesTime tells whether a field could be a later part of the time before it.
@@ -113,8 +118,13 @@ func (l *layout) completeTime(rows []line, wereNamed bool) error {
 	return nil
 }
 
+// hasClock tells whether a time is more than a date.
+func hasClock(field string) bool {
+	return strings.Contains(field, ":") || len(field) > 8 && isNumber(field)
+}
+
 func (l *layout) addClock(rows []line, wereNamed bool) (doubtful int) {
-	if l.timeHas(rows, func(field string) bool { return strings.Contains(field, ":") || len(field) > 8 && isNumber(field) }) {
+	if l.timeHas(rows, hasClock) {
 		return -1
 	}
 	clocks := l.columnsWhere(rows, timeOfDay.MatchString)
@@ -180,10 +190,14 @@ func (l *layout) addZone(rows []line, _ bool) (doubtful int) {
 	}
 	numeric := l.columnsWhere(rows, isNumber)
 	alike, offsets := l.columnsOf(rows, likeZone.MatchString), l.columnsOf(rows, likeOffset.MatchString)
+	words := l.columnsOf(rows, func(field string) bool {
+		return plainWord.MatchString(field) && !rareZone.MatchString(field) && !zoneField.MatchString(field)
+	})
 	for _, i := range l.columnsWhere(rows, func(field string) bool { return field != "" }) {
 		name := field(l.header, i)
 		if slices.Contains(zones, i) || zoneHeading.MatchString(name) || slices.Contains(offsets, i) && mayHeadZone.MatchString(name) ||
-			slices.Contains(alike, i) && (l.followsTime(i) || name == "" || mayHeadZone.MatchString(name) || !slices.Contains(numeric, i)) {
+			slices.Contains(alike, i) && (l.followsTime(i) || name == "" || mayHeadZone.MatchString(name) ||
+				!slices.Contains(numeric, i) && !slices.Contains(words, i)) {
 			return i
 		}
 	}
