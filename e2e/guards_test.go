@@ -238,6 +238,16 @@ func TestAnAdministratorTakesBackAWriteTokensRetraction(t *testing.T) {
 	g.declare(writer, false, retracted())
 	g.expectYesterday(8, 72, 0)
 	g.declare(g.admin, true, retracted())
+	g.declare(g.admin, true, client.Machine{Name: "n1.ayr", Retracted: map[string][]client.Span{"jobs": nil}})
+	g.expectYesterday(8, 72, 0)
+	takeBack := client.Machine{Name: "n1.ayr", TakeBack: []string{"jobs"}}
+	for _, backdate := range []bool{false, true} {
+		if _, err := writer.Declare(t.Context(), client.Declaration{Backdate: backdate, Machines: []client.Machine{takeBack}}); err == nil {
+			t.Errorf("a write token took it back; backdate: %v", backdate)
+		}
+	}
+	g.expectYesterday(8, 72, 0)
+	g.declare(g.admin, true, takeBack)
 	g.expectYesterday(16, 16, 0)
 }
 

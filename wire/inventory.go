@@ -59,6 +59,9 @@ type Machine struct {
 	// GivenUp is [Stream.GivenUp] for a producer that may still fill earlier holes. It holds, by metric, spans from
 	// which nothing more will come. They are kept as retracted ones are.
 	GivenUp map[string][]Span `json:"given_up,omitempty"`
+	// TakeBack names metrics whose retracted and given-up spans are dropped, in the named term or else in all,
+	// before this entry's own are added. It needs [Declaration.Backdate].
+	TakeBack []string `json:"take_back,omitempty"`
 }
 
 // Stream declares one metric of a machine.

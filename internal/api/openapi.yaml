@@ -645,8 +645,12 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         retracted:
           type: object
-          description: By metric, the spans whose facts turned out to be false. They count as tails. With `backdate`, an empty list takes all of them back.
+          description: By metric, the spans whose facts turned out to be false. They count as tails.
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
+        take_back:
+          type: array
+          description: Metrics whose retracted and given-up spans are dropped, in the named term or else in all. It needs `backdate`.
+          items: {type: string}
         feeder: {type: string, maxLength: 64, description: "What the machine's agent last said of itself. The archive only keeps it."}
         given_up:
           type: object

@@ -61,7 +61,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 			return nil, err
 		}
 	}
-	if err := firstError(e.addSpans(retractions, e.in.Retracted), e.addSpans(losses, e.in.GivenUp)); err != nil {
+	if err := e.declareSpans(); err != nil {
 		return nil, err
 	}
 	for i, before := range old {

@@ -98,7 +98,7 @@ func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error 
 	}
 	for i := range entries {
 		e.in = &entries[i]
-		if err := firstError(e.addSpans(retractions, e.in.Retracted), e.addSpans(losses, e.in.GivenUp)); err != nil {
+		if err := e.declareSpans(); err != nil {
 			return err
 		}
 	}

@@ -43,6 +43,11 @@ var (
 	}}
 )
 
+// declareSpans applies all that an entry says of spans.
+func (e *entry) declareSpans() error {
+	return firstError(e.takeBack(), e.addSpans(retractions, e.in.Retracted), e.addSpans(losses, e.in.GivenUp))
+}
+
 // addSpans adds spans to a list of each metric, and files those that a seam has passed in the terms of their time.
 func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 	more := map[uint32][]model.Span{}
@@ -60,11 +65,6 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 		}
 		if _, known := e.sourceBefore(len(e.terms), id); !known {
 			return wire.Invalidf("machine %q has no stream %q to %s from; check the name", e.in.Name, metric, list.verb)
-		}
-		if len(spans) == 0 && e.backdate {
-			if err := e.clearSpans(list, id); err != nil {
-				return err
-			}
 		}
 		for _, span := range spans {
 			more[id] = append(more[id], model.Span(span))
@@ -85,16 +85,25 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 	return nil
 }
 
-// clearSpans empties a metric's list in the term that the entry names, or else in all. What a write token has said of
-// the past can so be taken back, since the facts are all still there.
-func (e *entry) clearSpans(list spanList, metric uint32) error {
-	for at, m := range e.terms {
-		if source, ok := m.Source(metric); ok && len(list.get(source.Stream)) > 0 && (e.in.Term == 0 || e.in.Term == m.Term()) {
-			if err := e.base.Require(CheckedFeatures, "emptying "+list.field); err != nil {
-				return err
+// takeBack empties both lists of some metrics, in the term that the entry names, or else in all. What a write token has
+// said of the past can so be undone, since the facts are all still there.
+func (e *entry) takeBack() error {
+	for _, metric := range e.in.TakeBack {
+		if !e.backdate {
+			return wire.Invalidf(`machine %q: "take_back" changes the past; give "backdate" too`, e.in.Name)
+		}
+		if err := e.base.Require(CheckedFeatures, "take_back"); err != nil {
+			return err
+		}
+		id := e.metricID(metric)
+		if _, known := e.sourceBefore(len(e.terms), id); !known {
+			return wire.Invalidf("machine %q has no stream %.60q to take back from; check the name", e.in.Name, metric)
+		}
+		for at, m := range e.terms {
+			if _, ok := m.Source(id); ok && (e.in.Term == 0 || e.in.Term == m.Term()) {
+				source, _ := e.edit(at).Source(id)
+				source.Retraction, source.Losses = nil, nil
 			}
-			source, _ = e.edit(at).Source(metric)
-			list.set(source.Stream, nil)
 		}
 	}
 	return nil

@@ -8,7 +8,7 @@ made them complete again.
 **Cause.** A declaration could only add to the list of retracted spans.
 
 **Fix.** With `backdate`, an empty list for a metric empties `retracted` or `given_up`, in the named term or in all. It needs
-every node upgraded.
+every node upgraded. The field `take_back` has since replaced the empty list: see `empty-list-erases-retractions`.
 
 **Test.** `TestAnAdministratorTakesBackAWriteTokensRetraction`. It fails without the fix.
 
