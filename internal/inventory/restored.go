@@ -162,7 +162,7 @@ func (r *Recovery) add(c wire.Coverage, step *wire.Restore, now int64) {
 	}
 	h := &r.Histories[at]
 	h.Archives = slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.Archives, c.Archives))))
-	if len(h.Spans) == 0 {
+	if len(h.Spans) == 0 || len(cutSpans(c.Spans, []wire.Span{{To: h.Spans[len(h.Spans)-1].To}})) > 0 { // the newest backup so far
 		r.Unconfirmed = joinSpans(r.Unconfirmed, []wire.Span{{To: now}})
 	}
 	r.Unconfirmed = joinSpans(r.Unconfirmed, cutSpans(cutSpans(c.Spans, h.Spans), []wire.Span{{From: now, To: wire.MaxTime}}))

@@ -187,3 +187,16 @@ func TestALongerRetentionOfANewClusterKeepsMore(t *testing.T) {
 		}
 	}
 }
+
+func TestANewerBackupLeavesAllTimeUpToItsRestoreInDoubt(t *testing.T) {
+	t.Parallel()
+	old := newStory(t)
+	old.run("n1", 0, 3)
+	fresh := newStory(t).restore(old.backUpOn(1))
+	check(t, fresh.restoreUnmerged(old.backUpOn(2)))
+	for n := range 3 {
+		fresh.expect("", n, client.CodeExpired)
+	}
+	vouch(t, fresh.Client)
+	fresh.expect("", 2, once)
+}

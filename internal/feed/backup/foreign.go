@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // ErrForeign refuses a restore into an archive that is not known to be the right one. Nothing has been changed.
@@ -19,7 +20,7 @@ var ErrForeign = errors.New("this may be the wrong archive")
 func (r *restorer) checkKin(backup []terms) error {
 	origin := r.header.archive()
 	r.own = origin == r.lineage.ID || origin == "" && r.sameMachines(backup)
-	r.foreign = !r.own && !slices.Contains(r.lineage.RestoredFrom, origin) && (origin != "" || !r.sharesMachine(backup))
+	r.foreign = !r.own && !slices.Contains(r.lineage.RestoredFrom, origin) && !r.sharesMachine(backup)
 	switch {
 	case !r.foreign || r.Merge:
 		return nil
@@ -59,11 +60,17 @@ func sameBeginning(m, known terms) bool {
 	return known != nil && known[0].Site == m[0].Site && *known[0].Start == *m[0].Start
 }
 
-// sharesMachine tells whether an earlier restore has brought a machine of a backup that names no archive.
+// sharesMachine tells whether an earlier restore has brought a machine of the backup, where one of the two backups names no archive.
 func (r *restorer) sharesMachine(backup []terms) bool {
+	archives := []string{""}
+	if r.header.archive() == "" {
+		archives = append(archives, r.lineage.RestoredFrom...)
+	} else if !slices.ContainsFunc(r.lineage.Histories, func(h wire.Coverage) bool { return len(h.Archives) == 0 }) {
+		return false // every history here has its name, and the backup's is another
+	}
 	return slices.ContainsFunc(backup, func(m terms) bool {
-		return slices.ContainsFunc(append([]string{""}, r.lineage.RestoredFrom...), func(archive string) bool {
-			return len(r.target.holders[m.identityIn(archive)]) > 0
+		return slices.ContainsFunc(archives, func(archive string) bool {
+			return len(r.holders(m, m.identityIn(archive))) > 0
 		})
 	})
 }

@@ -88,15 +88,33 @@ func (r *restorer) homes(m terms) (names []string) {
 		}
 	}
 	for _, id := range ids {
-		names = append(names, r.target.holders[id]...)
+		names = append(names, r.holders(m, id)...)
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
+// holders returns the names of the archive's machines that have an identity of m. Where either side names no archive, that
+// is only a name and a start, which other archives may have too. So a machine with another site in its first term is not m.
+func (r *restorer) holders(m terms, id string) []string {
+	if r.own || r.header.archive() != "" && !isUnnamed(id) {
+		return r.target.holders[id]
+	}
+	return slices.DeleteFunc(slices.Clone(r.target.holders[id]), func(name string) bool {
+		first := r.target.machines[name].term(m[0].Term)
+		return m[0].Term == 1 && first != nil && first.Site != m[0].Site
+	})
+}
+
+// isUnnamed tells whether an identity comes from a backup that names no archive.
+func isUnnamed(id string) bool { return strings.HasPrefix(id, tag("")) }
+
 // isAnother tells whether a namesake has the past of another machine that had the name in one of the same archives.
 func (r *restorer) isAnother(m, namesake terms) bool {
 	return namesake != nil && slices.ContainsFunc(r.identities(m), func(id string) bool {
+		if isUnnamed(id) && !sharesSite(m, namesake) { // their archives may differ
+			return false
+		}
 		archive, _, _ := strings.Cut(id, "-")
 		return slices.ContainsFunc(r.target.identities[namesake.name()], func(other string) bool {
 			return strings.HasPrefix(other, archive)
