@@ -64,7 +64,7 @@ func (c *backupCmd) Run(ctx context.Context, console *Console) error {
 	if c.File == "-" {
 		err = write(console.Out)
 	} else {
-		err = writeWhole(c.File, write)
+		err = writeWhole(ctx, archive, c.File, write)
 	}
 	if err != nil {
 		return err
@@ -106,8 +106,8 @@ func (c *Connection) checkOneArchive(ctx context.Context) error {
 }
 
 // checkReplaces refuses to put a backup in the place of one whose archive it knows nothing of. That may be all that is
-// left of a lost cluster, whose address a new one has taken.
-func checkReplaces(fresh io.ReaderAt, name string) error {
+// left of a lost cluster, whose address a new one has taken. A restore of it may have stopped half way, until somebody vouches.
+func checkReplaces(fresh io.ReaderAt, name string, vouched bool) error {
 	file, err := os.Open(name)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -116,15 +116,25 @@ func checkReplaces(fresh io.ReaderAt, name string) error {
 	}
 	defer file.Close()
 	header, err := backup.ReadHeader(io.NewSectionReader(fresh, 0, math.MaxInt64))
-	if old, unreadable := backup.ReadHeader(file); err == nil && unreadable == nil && !header.Continues(&old) {
+	switch old, unreadable := backup.ReadHeader(file); {
+	case err != nil || unreadable != nil:
+		return err
+	case !header.Continues(&old):
 		return fmt.Errorf("%s is a backup of another archive, which was not restored into this one: "+
 			"check --url, choose another name, or remove it", name)
+	case !vouched && old.Machines > 0 && !header.SameArchive(&old):
+		return fmt.Errorf("%s is a backup of another archive, and nobody has vouched for the restore into this one: "+
+			"finish that and run lacuna machines vouch, or choose another name", name)
 	}
-	return err
+	return nil
 }
 
 // writeWhole makes a backup appear under its name only once it is whole and durable.
-func writeWhole(name string, write func(io.Writer) error) error {
+func writeWhole(ctx context.Context, archive *client.Client, name string, write func(io.Writer) error) error {
+	before, err := archive.CurrentCluster(ctx)
+	if err != nil {
+		return err
+	}
 	file, err := renameio.NewPendingFile(name, renameio.WithTempDir(filepath.Dir(name)), renameio.WithPermissions(0o600))
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", name, err)
@@ -133,7 +143,7 @@ func writeWhole(name string, write func(io.Writer) error) error {
 	if err := write(file); err != nil {
 		return err
 	}
-	if err := checkReplaces(file, name); err != nil {
+	if err := checkReplaces(file, name, len(before.Unconfirmed) == 0); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

@@ -33,7 +33,7 @@ type machinesCmd struct {
 	Reset  machinesResetCmd  `cmd:"" help:"Free machines that a wrong clock has stuck in the future."`
 	Close  machinesCloseCmd  `cmd:"" help:"State that sources took no readings in an unknown stretch."`
 	GiveUp machinesGiveUpCmd `cmd:"" help:"State that the holes before some time will never be filled."`
-	Vouch  machinesVouchCmd  `cmd:"" help:"State that no machine is lacking in days that a restored backup did not reach."`
+	Vouch  machinesVouchCmd  `cmd:"" help:"State that no machine or retraction is lacking after a restore, so that restored time is answered."`
 }
 
 type machinesListCmd struct {

@@ -123,6 +123,20 @@ func TestABackupReplacesNoneOfAnotherArchive(t *testing.T) {
 	}
 }
 
+func TestABackupReplacesNoneWhoseRestoreIsNotVouchedFor(t *testing.T) {
+	t.Parallel()
+	_, file, _ := backedUp(t)
+	before, _ := os.ReadFile(file)
+	fresh := operator{t, nodetest.Start(t, 3)}
+	fresh.run(exitFailed, string(before[:len(before)-1]), "restore", "-")
+	fresh.says(exitFailed, "backup --overwrite "+file, "lacuna machines vouch")
+	if after, err := os.ReadFile(file); err != nil || !bytes.Equal(before, after) {
+		t.Errorf("the file has changed: %v", err)
+	}
+	fresh.says(0, "backup "+file+".own", "Backed up")
+	fresh.says(0, "backup --overwrite "+file+".own", "Backed up")
+}
+
 func TestTheFirstVersionGetsNoReadingsThatItWouldBackUpAsTrue(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t)

@@ -44,6 +44,9 @@ func (h *Header) Continues(other *Header) bool {
 	return other.Machines == 0 || other.archive() == "" && h.Machines > 0 || slices.Contains(h.Archives, other.archive())
 }
 
+// SameArchive tells whether both backups name one archive.
+func (h *Header) SameArchive(other *Header) bool { return h.archive() == other.archive() }
+
 // archive returns the id of the backup's archive. The first version's have none.
 func (h *Header) archive() string {
 	if len(h.Archives) == 0 {
