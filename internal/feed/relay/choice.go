@@ -46,7 +46,7 @@ func (f *feed) choose() {
 		f.drop(&f.strays)
 	}
 	for _, r := range f.reports {
-		if r.target == f.ownerTarget && f.owner != 0 {
+		if mayBeOne(r.target, f.ownerTarget) && f.owner != 0 {
 			f.noteMarker(sample{time: r.time, series: f.owner, replica: r.replica})
 		}
 	}
@@ -105,14 +105,15 @@ func (f *feed) offer(s sample, later []sample) {
 		f.overlaps(s):
 		f.contest()
 	case f.owner == 0 && !f.contested:
-		f.owner, f.since = s.series, s.time
+		f.owner, f.since, f.ownerTarget = s.series, s.time, 0
 	}
 	if f.contested { // what was stored for this scrape is one series of several
 		f.retractAround(s.time)
 	}
 	switch {
 	case s.series == f.owner:
-		f.since, f.until, f.alone, f.ownerTarget = min(f.since, s.time), max(f.until, s.time), 0, s.target
+		f.since, f.until, f.alone = min(f.since, s.time), max(f.until, s.time), 0
+		f.ownerTarget = updateTarget(f.ownerTarget, s.target)
 		if len(f.held) > 0 && f.held[0].time < s.time { // the labels have changed back
 			f.makeStrays(f.held)
 			f.held = nil
@@ -217,6 +218,7 @@ func (f *feed) drop(samples *[]sample) {
 func (f *feed) promote() {
 	held, others := f.held, f.until
 	f.owner, f.since, f.contested, f.held = held[0].series, max(held[0].time, others+1), false, nil
+	f.ownerTarget = anySibling(f.ownerTarget)
 	for _, s := range held {
 		if f.until = max(f.until, s.time); s.time > others {
 			f.put(s, false)

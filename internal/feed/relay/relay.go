@@ -70,6 +70,7 @@ type Relay struct {
 	turns       chan struct{}
 	outcomes    *prometheus.CounterVec
 	targets     targets
+	siblings    siblings
 	watch       watch
 	labels      map[string]*machineLabels
 	// warnings holds a [rate.Sometimes] for each kind of warning.
@@ -132,7 +133,7 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 		return
 	}
 	k, m := key{machine, &r.Rules[i]}, loadMemo(source)
-	if r.targets.noteFed(k); len(m.scrapes)+len(m.strays) > 0 {
+	if r.targets.resume(k, &m); len(m.scrapes)+len(m.strays) > 0 {
 		r.alarms.Store(k, alarm{interval: cadence.IntervalOf(int64(source.Interval))})
 	}
 }

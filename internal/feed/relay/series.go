@@ -100,6 +100,16 @@ type request struct {
 	bySource   map[key]*delivery
 	// sightings holds what series say of the labels that are passed on, by machine.
 	sightings map[string][]sighting
+	taken     []takenSeries
+}
+
+// takenSeries is a series whose target is settled once the whole request is read.
+type takenSeries struct {
+	instance int64
+	labels   []uint64
+	// Its samples are those in [from, to) of the delivery.
+	delivery *delivery
+	from, to int
 }
 
 func (r *request) deliveryFor(k key) *delivery {
@@ -138,6 +148,12 @@ func (r *request) read(message []byte, decode decoder) error {
 		}
 	})
 	r.deliverReports(reports)
+	for _, taken := range r.taken { // a target's up comes after its series
+		target := r.siblings.targetOf(taken.instance, taken.labels)
+		for i := taken.from; i < taken.to; i++ {
+			taken.delivery.samples[i].target = target
+		}
+	}
 	for _, d := range r.deliveries {
 		slices.SortStableFunc(d.samples, func(a, b sample) int {
 			return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(one(b.isStale()), one(a.isStale())))
@@ -195,7 +211,8 @@ func (r *request) take(s *sent, rule *Rule) {
 		return
 	}
 	d := r.deliveryFor(key{machine, rule})
-	one, unusable := r.identify(s.labels), s.histograms > 0
+	one, others := r.identify(s.labels)
+	from, unusable := len(d.samples), s.histograms > 0
 	r.targets.gives(machine, s.labels.get("job"), one.target, rule)
 	if unusable {
 		r.reject(s.histograms, "%s is a histogram: relay a recording rule that makes one number of it", rule.Name)
@@ -210,14 +227,17 @@ func (r *request) take(s *sent, rule *Rule) {
 			rule.Name, machine, given.Timestamp, futureSlack)
 		unusable = unusable || isReal(given)
 	}
+	r.taken = append(r.taken, takenSeries{one.target, others, d, from, len(d.samples)})
 	if unusable { // its machine must still show as a hole
 		d.unusable = append(d.unusable, one)
 		d.noteRan(instant(r.now))
 	}
 }
 
-// identify returns a sample that has only the hashes of some labels.
-func (r *request) identify(labels labelSet) sample {
+// identify returns a sample that has only the hashes of some labels, and [anySibling] for a target. It also returns
+// the hash of each label that may tell siblings apart.
+func (r *request) identify(labels labelSet) (_ sample, others []uint64) {
+	others = make([]uint64, 0, len(labels))
 	var series, target uint64
 	replica := xxh3.HashString(r.sender)
 	for _, label := range labels {
@@ -226,9 +246,11 @@ func (r *request) identify(labels labelSet) sample {
 			replica += hash
 		} else if series += hash; label.Name == "job" || label.Name == "instance" {
 			target += hash
+		} else if label.Name != nameLabel {
+			others = append(others, hash)
 		}
 	}
-	return sample{series: int64(series | 1), replica: int64(replica), target: int64(target | 1)}
+	return sample{series: int64(series | 1), replica: int64(replica), target: anySibling(int64(target)) | (siblingBits + 1)}, others
 }
 
 // takeUnnamed leaves a hole for a series whose machine is not known.
@@ -274,11 +296,12 @@ func (r *request) reportsIn(s *sent) (reports []report) {
 			rules = append(rules, rule)
 		}
 	}
-	id := r.identify(s.labels)
+	id, others := r.identify(s.labels)
 	for _, given := range s.samples {
 		if (given.Value == 0 || given.Value == 1 || !isReal(given)) && r.isPlausible(given.Timestamp) {
+			target := r.siblings.report(id.target, others, !isReal(given))
 			reports = append(reports, report{
-				machine: machine, instance: s.labels.get("instance"), job: s.labels.get("job"), time: given.Timestamp, target: id.target, replica: id.replica,
+				machine: machine, instance: s.labels.get("instance"), job: s.labels.get("job"), time: given.Timestamp, target: target, replica: id.replica,
 				up: given.Value == 1, gone: !isReal(given), rules: rules,
 			})
 		}

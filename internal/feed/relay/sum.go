@@ -125,7 +125,7 @@ func (f *feed) heedReports() {
 	for _, r := range f.reports {
 		feeds := false
 		for i := range f.members {
-			if m := &f.members[i]; m.series != 0 && m.target == r.target {
+			if m := &f.members[i]; m.series != 0 && mayBeOne(m.target, r.target) {
 				m.heed(&r)
 				feeds = true
 			}
@@ -201,7 +201,7 @@ func (f *feed) join(s sample) int {
 
 // scrapeJustBefore returns the time of the sender's sum in the interval before the sample of a new target, or zero.
 func (f *feed) scrapeJustBefore(s sample) (before int64) {
-	if slices.ContainsFunc(f.members, func(m member) bool { return m.target == s.target }) {
+	if slices.ContainsFunc(f.members, func(m member) bool { return mayBeOne(m.target, s.target) }) {
 		return 0
 	}
 	consider := func(t, replica int64) {
@@ -231,7 +231,7 @@ func (f *feed) add(s sample, place int) {
 		return
 	}
 	m := &f.members[place]
-	m.first, m.last, m.target, m.unheard = min(m.first, s.time), max(m.last, s.time), s.target, 0
+	m.first, m.last, m.target, m.unheard = min(m.first, s.time), max(m.last, s.time), updateTarget(m.target, s.target), 0
 	m.comeBack(s.time)
 	if sum.has(place) {
 		f.count(old)

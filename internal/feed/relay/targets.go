@@ -30,7 +30,7 @@ type targets struct {
 	machines map[string]map[string]*target // by machine and job
 	// fed holds the sources that have had a series.
 	fed map[key]bool
-	// named holds the machine of each target that has given a series.
+	// named holds the machine of each target that has given a series, by [anySibling].
 	named map[int64]string
 }
 
@@ -45,11 +45,14 @@ type target struct {
 	upSince, downSince int64
 }
 
-func (t *targets) job(name string) *job {
+func (t *targets) makeRoom() {
 	if t.jobs == nil || len(t.jobs)+len(t.machines)+len(t.named)/2 > spool.MaxSources {
 		t.jobs, t.machines, t.named = map[string]*job{}, map[string]map[string]*target{}, map[int64]string{}
 	}
-	if t.jobs[name] == nil {
+}
+
+func (t *targets) job(name string) *job {
+	if t.makeRoom(); t.jobs[name] == nil {
 		t.jobs[name] = &job{gives: map[*Rule]bool{}}
 	}
 	return t.jobs[name]
@@ -61,7 +64,7 @@ func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 	defer t.mu.Unlock()
 	t.job(job).gives[rule] = true
 	t.noteFed(key{machine, rule})
-	t.named[target] = machine
+	t.named[anySibling(target)] = machine
 	if job == "" { // a recording rule has dropped the label
 		for name := range t.machines[machine] {
 			t.job(name).gives[rule] = true
@@ -76,11 +79,25 @@ func (t *targets) noteFed(k key) {
 	t.fed[k] = true
 }
 
+// resume takes up a source of the spool, and the targets that have fed it.
+func (t *targets) resume(k key, m *memo) {
+	t.noteFed(k)
+	t.makeRoom()
+	if m.ownerTarget != 0 {
+		t.named[anySibling(m.ownerTarget)] = k.machine
+	}
+	for i := range m.members {
+		if target := m.members[i].target; target != 0 {
+			t.named[anySibling(target)] = k.machine
+		}
+	}
+}
+
 // machineOf returns the machine that a target's series have named, if it has given any.
 func (t *targets) machineOf(target int64) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.named[target]
+	return t.named[anySibling(target)]
 }
 
 func (t *targets) feeds(k key) bool {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 )
 
 // expectRetired checks that a machine's only term has ended, once the spool has dealt with all that it was given.
@@ -19,7 +20,53 @@ func (s *site) expectRetired(machine string) {
 	}
 }
 
+// Two targets of one job and instance differ in these.
+var moduleA, moduleB = label("module", "a"), label("module", "b")
+
 var storiesOfTargets = map[string]func(*site){
+	"a target that fails spoils no series of another at its instance": func(s *site) {
+		for slot := range int64(5) {
+			if slot == 2 {
+				s.restart("")
+			}
+			s.send(s.series(slot, "4", moduleA), s.up(slot, "1", moduleA), later(interval/2, s.up(slot, "0", moduleB)))
+		}
+		s.expectComplete(0, 4)
+	},
+	"nor any sum of it": func(s *site) {
+		s.restart(sumRule)
+		for slot := range int64(5) {
+			s.send(s.series(slot, "4", moduleA), s.up(slot, "1", moduleA), later(interval/2, s.up(slot, "0", moduleB)))
+			s.wait(settling)
+		}
+		s.expectComplete(0, 4)
+	},
+	"a target that fails is no zero beside another at its instance": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "44444", moduleA), s.series(0, "44s 4", moduleB), s.up(0, "11111", moduleA), s.up(0, "11001", moduleB))
+		s.send(s.series(5, "4", moduleA), s.series(5, "4", moduleB))
+		s.wait(settling)
+		s.expect("88??88?")
+	},
+	"a series that lacks a label of its target still has its failed scrapes": func(s *site) {
+		s.send(s.series(0, "1"), s.up(0, "1", moduleA))
+		s.send(later(interval/2, s.up(0, "0", moduleA)))
+		s.send(s.series(1, "11"))
+		s.awaitHole(s.origin + 4000 + interval/2)
+	},
+	"a target's machine is known after a restart": func(s *site) {
+		unnamed := s.withUnnamed()
+		s.handler.MachineLabel = "host"
+		s.send(s.series(0, "11", label("host", s.t.Name())), s.up(0, "110"))
+		s.Drained()
+		s.change(client.Machine{Name: s.t.Name(), End: s.at(2)})
+		s.withUnnamed()
+		s.handler.MachineLabel = "host"
+		s.send(s.up(3, "000"))
+		if s.expectRetired(s.t.Name()); feedtest.Held(s.t, s.cluster.Client(), unnamed, "load", s.origin, *s.at(9)) != nil {
+			s.t.Error("the target passed for unnamed")
+		}
+	},
 	"a retired target that is down stays retired after a restart": func(s *site) {
 		s.send(s.series(0, "11"), s.up(0, "110"))
 		s.Drained()
