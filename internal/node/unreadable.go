@@ -15,6 +15,7 @@ func (n *Node) openReplicas(cfg replica.Config) (*replica.Set, error) {
 	for {
 		r, err := replica.Open(cfg)
 		if !errors.Is(err, syscall.EIO) {
+			n.unopened.Store(nil)
 			return r, err
 		}
 		n.unopened.Store(new(withRemedy(err)))

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"maps"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -39,9 +40,16 @@ func (w copyWatch) unfit(c *inventory.Cluster, reports map[string]report, now ti
 		} else if now.Sub(state.since) > patience {
 			state.passedOver = now.Add(patience)
 		}
-		w[name], unfit[name] = state, r.Full || now.Before(state.passedOver)
+		w[name], unfit[name] = state, r.Full || r.Unopened || now.Before(state.passedOver)
 	}
 	return unfit
+}
+
+// opened leaves out the nodes that cannot open their replicas. To their shards they are as good as silent.
+func opened(reports map[string]report) map[string]report {
+	reports = maps.Clone(reports)
+	maps.DeleteFunc(reports, func(_ string, r report) bool { return r.Unopened })
+	return reports
 }
 
 func mostAreFull(voters []string, reports map[string]report) bool {

@@ -72,6 +72,8 @@ type Config struct {
 	Shards func() map[int]inventory.ShardReport
 	// Full, if set, tells whether the disk has no room left, or fails writes.
 	Full func() bool
+	// Unopened, if set, tells whether failing reads keep the node from opening its replicas.
+	Unopened func() bool
 	// Standing, if set, says how the replica of a shard stands with its peers at this very moment.
 	Standing func(shard int) Standing
 	// Outliers returns the extremes of this node's sources that break a limit which the snapshot

@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
@@ -89,4 +92,20 @@ func TestVotersThatHaveCaughtUpAreNotTakenForLost(t *testing.T) {
 	if !mayLead(c, map[string]probeReply{"a": {CaughtUp: true}, "e": {CaughtUp: true}, "b": {}}) {
 		t.Error("nobody may lead after the restart of b")
 	}
+}
+
+func TestANodeThatCannotReadItsReplicasIsReplaced(t *testing.T) {
+	t.Parallel()
+	var unreadable atomic.Bool
+	c := formed(t, 4, func(cfg *Config) {
+		if cfg.ReplaceAfter = time.Second; cfg.Name == "n1" {
+			cfg.Unopened = unreadable.Load
+		}
+	})
+	unreadable.Store(true)
+	c.await("n1 has no seat", func() bool {
+		return !slices.ContainsFunc(c.node("n2").Current().Shards, func(s inventory.Shard) bool { return s.SeatOf("n1") >= 0 })
+	})
+	unreadable.Store(false)
+	c.awaitSeats(c.running()...)
 }

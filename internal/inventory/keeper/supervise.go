@@ -34,6 +34,8 @@ type report struct {
 	WaitsToStop bool `json:",omitempty"`
 	// Full says that its disk has no room, or fails writes. LogFails says that Raft's last write there did.
 	Full, LogFails bool `json:",omitempty"`
+	// Unopened says that failing reads keep it from opening its replicas.
+	Unopened bool `json:",omitempty"`
 	// Features is the newest set that its program has.
 	Features inventory.Features
 }
@@ -49,6 +51,7 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	r.WaitsToStop = k.leaving.Load() && k.isNeededToHeal()
 	r.LogFails = k.group.DiskError() != nil
 	r.Full = r.LogFails || k.cfg.Full != nil && k.cfg.Full()
+	r.Unopened = k.cfg.Unopened != nil && k.cfg.Unopened()
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -75,7 +78,7 @@ func (l *leader) warnOfDelay(err error) {
 // lasts. Silence is timed from the start of the reign, so a change of leader only delays a replacement.
 func (l *leader) supervise() {
 	heard, inReach := map[string]time.Time{}, time.Now()
-	copies := copyWatch{}
+	copies, idle := copyWatch{}, map[string]time.Time{}
 	for {
 		c := l.Current().Cluster
 		reports := l.gatherReports(l.lasting, c)
@@ -104,7 +107,11 @@ func (l *leader) supervise() {
 			lostAfter = min(lostAfter, lostBeforeAStop)
 		}
 		for name, since := range heard {
-			survey.Lost[name], survey.Dead[name] = time.Since(since) > lostAfter, time.Since(since) > l.cfg.ReplaceAfter
+			survey.Lost[name] = time.Since(since) > lostAfter
+		}
+		idle = stillSilent(c, opened(reports), idle)
+		for name, since := range idle {
+			survey.Dead[name] = time.Since(since) > l.cfg.ReplaceAfter
 		}
 		for _, err := range []error{l.healVoters(reports, survey), l.rebalance(survey), l.expire(reports), l.seedAdmin()} {
 			l.warnOfDelay(err)
