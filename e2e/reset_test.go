@@ -180,3 +180,16 @@ func TestResetsLoseNothingOfAProducerThatRunsOn(t *testing.T) {
 		t.Errorf("%d of %d readings are left, in %d terms", len(got), len(saved), len(c.terms("m1")))
 	}
 }
+
+func TestARepeatedResetChangesNothingWhileTheLastSlotOfTheCutTermRuns(t *testing.T) {
+	c := startStuck(t)
+	c.declare("m1", 2*client.Minute, "jobs")
+	c.take("m1", "jobs", 0, 1, c.now, c.now+1000)
+	c.take("m1", "jobs", 0, 2, c.now+ahead, c.now+ahead+1000)
+	for range 3 {
+		must(t, c.archive.ResetMachine(t.Context(), "m1"))
+	}
+	if terms, times := c.terms("m1"), c.times("m1", "jobs"); len(terms) != 2 || !slices.Equal(times, []int64{c.now}) {
+		t.Errorf("three resets leave %d terms, and readings at %v", len(terms), times)
+	}
+}

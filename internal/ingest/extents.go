@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,8 @@ type extentsRequest struct {
 	Now      int64
 	Horizon  int64
 	Sources  []model.SourceID
+	// Ends has the end of each source. What lies beyond it is hidden already, and so is not ahead.
+	Ends map[model.SourceID]int64
 }
 
 // Extents returns how far the facts of some sources of one machine reach, as seen from a time. It sees every
@@ -40,8 +43,9 @@ func (s *Service) Extents(
 		return nil, nil
 	}
 	request := extentsRequest{Shard: sources[0].Machine.Shard, Revision: snapshot.Revision, Now: now, Horizon: snapshot.Horizon}
+	request.Ends = map[model.SourceID]int64{}
 	for _, source := range sources {
-		request.Sources = append(request.Sources, source.ID)
+		request.Sources, request.Ends[source.ID] = append(request.Sources, source.ID), source.End
 	}
 	payload, err := json.Marshal(request)
 	if err != nil {
@@ -98,6 +102,9 @@ func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent
 		return extent, err
 	}
 	defer reader.Close()
+	if err := reader.EndAt(0, cmp.Or(r.Ends[id], inventory.NoEnd)); err != nil {
+		return extent, err
+	}
 	timeline := reader.Timeline(0)
 	period := timeline.Period()
 	if period == 0 {

@@ -55,7 +55,7 @@ func (s *Snapshot) Reset(name string, now int64, extents map[model.SourceID]Exte
 	if len(terms) == 0 {
 		return nil, wire.Errorf(http.StatusNotFound, wire.CodeNotFound, "no machine is named %.100q; see lacuna machines", name)
 	}
-	c, starts, added := s.Next(), presentStarts(terms, now), 0
+	c, starts, start, added := s.Next(), presentStarts(terms, now), terms[0].Start, 0
 	for _, old := range terms {
 		m := old.clone()
 		m.TermsBefore += added
@@ -72,8 +72,12 @@ func (s *Snapshot) Reset(name string, now int64, extents map[model.SourceID]Exte
 		case len(terms) == maxTerms:
 			return nil, wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", name, maxTerms)
 		default:
-			next, changed = m.cut(now, extents), true
+			next = m.cut(now, extents)
 		}
+		if old == terms[0] { // all terms share the start
+			start = m.Start
+		}
+		m.Start, changed = start, changed || next != nil || start != old.Start
 		if latest && next != nil {
 			next.dropFarEnds(now)
 		} else if latest && m.ID == 0 {
@@ -83,6 +87,7 @@ func (s *Snapshot) Reset(name string, now int64, extents map[model.SourceID]Exte
 			c.Machines = append(c.Machines, m)
 		}
 		if next != nil {
+			next.Start = start
 			c.Machines, added = append(c.Machines, next), added+1
 		}
 	}
@@ -125,6 +130,13 @@ func presentStarts(terms []*Machine, now int64) map[uint32]int64 {
 			}
 		}
 	}
+	for _, m := range terms {
+		for _, s := range m.Streams {
+			if s.Ended && m.End != NoEnd && s.End > model.Ceil(m.End, s.Period) { // it would gain slots beyond its term
+				delete(starts, s.Metric)
+			}
+		}
+	}
 	return starts
 }
 
@@ -147,19 +159,27 @@ func (m *Machine) startAt(starts map[uint32]int64, now int64) (changed bool) {
 }
 
 // cut ends a term as early as leaves it all that is not ahead, and returns the term that takes over. Where the facts ahead
-// claimed a pause or a gap before that end, it is retracted.
+// claimed a pause or a gap before that end, it is retracted. It returns nil if the term ends by then anyway.
 func (m *Machine) cut(now int64, extents map[model.SourceID]Extent) *Machine {
-	since := max(m.Since, min(m.Start, now)) + 1
+	since, first := max(m.Since, min(m.Start, now))+1, int64(NoEnd)
 	for _, s := range m.Streams {
+		first = min(first, s.Start)
 		if since = max(since, extents[model.NewSourceID(s.Metric, m.ID)].Kept-s.Period+1); s.End <= now {
 			since = max(since, s.End)
 		}
+	}
+	// No declaration could give a term that ends before all its streams start, or one that begins at its end.
+	if since = max(since, first); since >= m.End {
+		return nil
+	}
+	if m.Term() == 1 {
+		m.Start = min(m.Start, since-1)
 	}
 	next := m.clone()
 	next.ID, next.TermsBefore, next.Since, next.Streams, m.End = 0, m.Term(), since, nil, since
 	for i := range m.Streams {
 		s := &m.Streams[i]
-		if s.End <= now {
+		if s.End <= max(now, since) {
 			continue
 		}
 		carried, seam := *s, next.Seam(s.Period)

@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"encoding/json"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
@@ -55,5 +57,59 @@ func TestAResetKeepsWhatIsPlannedAndCanBeDeclaredAgain(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(restored.Listing(nil).Machines, terms) {
 			t.Errorf("declared again, the terms differ: %v", err)
 		}
+	}
+}
+
+func TestTheListingAfterAnyResetCanBeDeclared(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	offsets := []int64{-model.Hour, -600_000, -61_000, -2000, 0, 1, 2000, 4000, 20_000, 120_000, model.Hour}
+	periods := []wire.Duration{wire.Second, wire.Minute, 5 * wire.Minute}
+	sometimes := func() *int64 {
+		if random.IntN(2) == 0 {
+			return nil
+		}
+		return new(now + offsets[random.IntN(len(offsets))])
+	}
+	empty, cuts := founded("a", "b", "c"), 0
+	for range 600 {
+		machines := []wire.Machine{{Name: "m", Term: 1, Site: "ayr", Start: sometimes(), End: sometimes(), Streams: map[string]wire.Stream{}}}
+		for _, metric := range []string{"a", "b", "c"}[random.IntN(3):] {
+			machines[0].Streams[metric] = wire.Stream{Period: periods[random.IntN(len(periods))], Start: sometimes(), End: sometimes()}
+		}
+		if since := sometimes(); since != nil {
+			machines = append(machines, wire.Machine{Name: "m", Term: 2, Since: since})
+		}
+		s, err := declare(t, empty, &wire.Declaration{Backdate: true, Machines: machines})
+		if err != nil {
+			continue
+		}
+		for range 2 {
+			extents := map[model.SourceID]Extent{}
+			for _, source := range s.Unended("m", now) {
+				soon, ahead := model.Ceil(now+SoonAfter, source.Period), random.IntN(2) == 0
+				kept := min(model.Floor(now+offsets[random.IntN(len(offsets))], source.Period), soon, source.End)
+				if kept <= source.Start {
+					kept = 0
+				}
+				extents[source.ID] = Extent{Kept: kept, Ahead: ahead && source.End > max(soon, source.Start), Claims: ahead}
+			}
+			change, err := s.Reset("m", now, extents)
+			if err != nil {
+				t.Fatal(err)
+			} else if change == nil {
+				continue
+			}
+			before := s.Listing(nil).Machines
+			s = s.Apply(reread(t, change.Encode()))
+			terms := s.Listing(nil).Machines
+			cuts += len(terms) - len(before)
+			if _, err := declare(t, empty, &wire.Declaration{Backdate: true, Machines: terms}); err != nil {
+				shown, _ := json.Marshal([][]wire.Machine{before, terms})
+				t.Fatalf("%v\nat %d, before and after: %s", err, now, shown)
+			}
+		}
+	}
+	if cuts < 30 {
+		t.Errorf("only %d terms were cut", cuts)
 	}
 }
