@@ -275,13 +275,14 @@ func (f *feed) isWhole(s *scrape) bool {
 }
 
 // survey returns the targets that have a part in a sum, in order. It also returns when those members had left that
-// are back with it, and have given nothing since. Others that left with them are waited for until the next scrape.
+// are back with it, and have given no sample or marker since. Others that left with them are waited for until the
+// next scrape.
 func (f *feed) survey(s *scrape) (targets, left []int64) {
 	targets = []int64{}
 	for i := range f.members {
 		if m := &f.members[i]; s.has(i) {
 			targets = append(targets, m.target)
-			if away := m.absenceAt(s.time - 1); away >= 0 && m.last == s.time {
+			if away := m.absenceAt(s.time - 1); away >= 0 && m.last == s.time && m.lastAbsence() < s.time {
 				left = append(left, m.absences[away].From)
 			}
 		}

@@ -56,6 +56,12 @@ var storiesOfSums = map[string]func(*site){
 		s.wait(settling)
 		s.expect("8?555?")
 	},
+	"one of two that left together may be back for a single scrape": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "555555"), s.series(0, "1s 1s", a), s.series(0, "2s", b), s.up(0, "111111"))
+		s.wait(settling)
+		s.expect("855655?")
+	},
 	"exporters that are scraped at different times give no sum": func(s *site) {
 		s.restart(sumRule)
 		s.send(s.series(0, "5"))
