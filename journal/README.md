@@ -3,6 +3,8 @@
 One file for each key decision: the problem, the options with their numbers, and why one won. Figures here
 are those of their time; [docs/performance.md](../docs/performance.md) has the current ones.
 
+[bugs/](bugs) has a file for each bug of the second version. [Mending them](mending-the-second-version.md) has the account as a whole, and what the fixes cost.
+
 | area | decisions |
 |---|---|
 | goals | [the main job](main-job.md); [the baseline](baseline.md); [the first version, as measured](first-version.md); [the second](second-version.md); [six machines, old beside new](six-machines.md); [full size, and 980 hosts](full-size.md); [how it is measured](measuring.md); [an asker that keeps up](asking-fast.md); [how the promises are checked](fault-tests.md); [the promises on separate machines](promises-checked.md); [whole nodes under seeded faults](whole-nodes.md); [all checks on two cores](ci.md) |
