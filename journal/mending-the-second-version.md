@@ -9,7 +9,8 @@ The work was divided by cause, with one owner for each: the write path, requests
 The first commit refused `machines reset`, so that its losses were gone whatever else landed. One set of features serves all new fields.
 
 All scripts were then run on 70716c4, some as copies with a step that a fix had added, such as `--merge`, the vouch or `--period`. Those that still fail are in
-`e2e/known`. The storms were not attempted, and neither were the tests that were loosened before f8b9c46, nor most contradictions between the documents.
+`e2e/known`. Two have lost their footing: the set-up of `hold-skips-forgotten-days` is refused until a vouch, and that of `passing-read-error-deletes-sound-files`
+makes a read fail in only some runs. It held whenever it did. Both bugs have Go tests. The storms were not attempted, and neither were the tests that were loosened before f8b9c46, nor most contradictions between the documents.
 
 Then six new testers read the fixes and tried to break them. **They found 35 bugs, and most had come with the fixes.** The lessons:
 
@@ -20,7 +21,8 @@ Then six new testers read the fixes and tried to break them. **They found 35 bug
 - A fix that remembers who called, or what was down, must also forget. A refused copy was dialled later; a retired target came back after a restart.
 - A reader that gives a new meaning to something absent misreads old files. A restore took the waiting time that f8b9c46 left out of its backups for a pause.
 
-None of these showed in the scripts, which all held, or in the seeded tests.
+None of these showed in the scripts, which all held, or in the seeded tests. Thirty-one were repaired, and four are open, two of them regressions: the
+shorter hold, and the new relay's sums. Four of the repairs to the cluster are partial, and so leave a regression too. No new tester has tried the repairs.
 
 ## Second readings
 
@@ -34,7 +36,7 @@ Each changed test, and each copy of a script, was read by a tester who had not c
 | the seeded simulation | it never uses the early fence-out of a crashed peer | open |
 
 Two changes have had no second reading. `TestOneWrongClockMovesNeitherStartNorHorizon` confirmed a time that one clock of three had, which was a bug; it now expects that
-refusal, and then moves a second clock. The tests that came with the last repairs are the other.
+refusal, and then moves a second clock. The other is `TestAnAdministratorTakesBackAWriteTokensRetraction`, which now sends `take_back`.
 
 Three things were seen once, and are not explained: an imported sample that was absent with no hole, in a build with two fixes taken out; a crash inside the race
 detector's runtime in `./client`; and a refusal in the recorded check with resets.

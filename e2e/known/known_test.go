@@ -21,7 +21,6 @@ import (
 
 var (
 	firstPort     = flag.Int("port", 10_000, "the first of the ports that the scripts take, 100 for each that runs")
-	firstRelease  = flag.String("first-release", "", "the program of commit ff3dba6, which some scripts upgrade from")
 	repositoryDir = filepath.Join("..", "..")
 )
 
@@ -137,7 +136,6 @@ func (b bug) run(t *testing.T, program string, port int) (status int, printed st
 	script := filepath.Join("e2e", "known", "scripts", b.script+".py")
 	cmd := exec.CommandContext(ctx, "python3", "-B", script, program, strconv.Itoa(port))
 	cmd.Dir, cmd.Stdout, cmd.Stderr = repositoryDir, out, out
-	cmd.Env = append(os.Environ(), "RELEASED="+*firstRelease)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
