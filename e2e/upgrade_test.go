@@ -195,24 +195,27 @@ func (u *upgrade) finish(unjudged string) {
 	lines := slices.DeleteFunc(slices.Collect(bytes.Lines(record)), func(line []byte) bool {
 		return bytes.HasPrefix(line, []byte(`{"kind":"`+unjudged+`"`))
 	})
-	if u.program == *earlierProgram {
+	verify := func(program string, lines [][]byte) {
 		must(u.t, os.WriteFile(u.record, slices.Concat(lines...), 0o600))
-		present := *u
-		present.program = os.Args[0]
-		present.run("check", "verify", u.record)
-		lines = withoutLevelsAtTheHorizon(u.t, lines)
+		checker := *u
+		checker.program = program
+		checker.run("check", "verify", u.record)
 	}
-	must(u.t, os.WriteFile(u.record, slices.Concat(lines...), 0o600))
-	u.run("check", "verify", u.record)
+	if u.program == *earlierProgram {
+		// Earlier nodes refuse a level just after the horizon even for sources that had not begun, and later ones answer it.
+		// Each check expects its own program's reply. So the earlier judges those refusals, this one those answers, and both the rest.
+		verify(os.Args[0], withoutLevelsAtTheHorizon(u.t, lines, http.StatusUnprocessableEntity))
+		lines = withoutLevelsAtTheHorizon(u.t, lines, http.StatusOK)
+	}
+	verify(u.program, lines)
 	u.before.check(u.t, "after the upgrade", u.contents())
 }
 
-// withoutLevelsAtTheHorizon leaves out the answers about a level that begin just after the oldest day does. An earlier
-// check expects a refusal there even for sources that had not begun, so only this program's judges them.
-func withoutLevelsAtTheHorizon(t *testing.T, lines [][]byte) [][]byte {
+// withoutLevelsAtTheHorizon leaves out the replies of a status to questions about a level that begin just after the oldest day does.
+func withoutLevelsAtTheHorizon(t *testing.T, lines [][]byte, status int) [][]byte {
 	const longestReach = 6 * model.Hour
 	var horizons []int64
-	return slices.DeleteFunc(lines, func(line []byte) bool {
+	return slices.DeleteFunc(slices.Clone(lines), func(line []byte) bool {
 		var e struct {
 			Status  int
 			Cluster *client.Cluster
@@ -221,7 +224,7 @@ func withoutLevelsAtTheHorizon(t *testing.T, lines [][]byte) [][]byte {
 		if must(t, json.Unmarshal(line, &e)); e.Cluster != nil {
 			horizons = append(horizons, e.Cluster.Horizon)
 		}
-		return e.Status == http.StatusOK && e.Query != nil && e.Query.Then != "" &&
+		return e.Status == status && e.Query != nil && e.Query.Then != "" &&
 			slices.ContainsFunc(horizons, func(h int64) bool { return h <= e.Query.From && e.Query.From < h+longestReach })
 	})
 }
