@@ -10,4 +10,4 @@ Scripts: `series-mixed`, `hosts-mixed`, `other-metric-taken`. Found by an outsid
 
 **Test.** `TestDoubts`.
 
-**Choices and cost.** My first version compared the units of other metrics too, and took the averages in a table of averages and maxima for totals; both have tests. A state that changes now and then at an even pace is no series, and `--ignore-column` settles other false alarms. Two series under another heading that never overlap in time are not noticed, nor, one time in 251, two whose hashes agree. The hash takes 8 bits of the line number, so rows stay 24 bytes.
+**Choices and cost.** My first version compared the units of other metrics too, and took the averages in a table of averages and maxima for totals; both have tests. A state that changes now and then at an even pace is no series, and `--ignore-column` settles other false alarms. That left two series that never overlap in time, and one pair in 251 whose hashes agreed: see [series-in-turn-mixed](series-in-turn-mixed.md). The tag takes 8 bits of the line number, so rows stay 24 bytes.

@@ -10,4 +10,4 @@ Scripts: `times-of-day-wrong-day`, `first-row-after-midnight`. Found by an outsi
 
 **Test.** `TestEachMachineHasItsOwnMidnight`, `TestEveryColumnHeadingAndLineIsAccountedFor` and `TestWhatCouldChangeARowStopsTheImport`.
 
-**Choices and cost.** A log of office hours over several days, without dates, is refused. A silence of a whole day still cannot be seen in such a file.
+**Choices and cost.** A log of office hours over several days, without dates, is refused. A silence of a whole day [cannot be seen](silent-day-in-times-of-day.md) in such a file.

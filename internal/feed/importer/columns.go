@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,6 +23,9 @@ type columns struct {
 	hosts  []int
 	// labels may name a row's series, and remarks may mark it as a total.
 	labels, remarks []int
+	// identities are the labels that are not plainly a state.
+	identities       []int
+	identitiesCalled []string
 	// hasClocks is set if the first rows have times of day.
 	hasClocks bool
 	// blanks were empty when the columns of the time were chosen.
@@ -141,7 +145,7 @@ func (l *layout) chooseColumns(rows []line, o *Options) (err error) {
 		return fmt.Errorf("the time, the value and the machine need a column each; %s", l.describe())
 	}
 	l.noteLabels(rows)
-	return nil
+	return l.refuseFinerTime(rows, o)
 }
 
 // isOpen tells whether no option or choice has said what a column is.
@@ -204,11 +208,15 @@ func (l *layout) unclearValue() error {
 	return fmt.Errorf("cannot tell which column holds the value: name it with --value-column; %s", l.describe())
 }
 
-var quantity = regexp.MustCompile(`^[-+−(<>~\p{Sc} ]*[.,]?\d`)
+var (
+	quantity = regexp.MustCompile(`^[-+−(<>~\p{Sc} ]*[.,]?\d`)
+	// noQuantity begins with a digit all the same: it is an address, a version or a sentence.
+	noQuantity = regexp.MustCompile(`^\d+\.\d{1,2}\.\d|^\d+\.\d+\.\d{1,2}(\.|$)|^\d+ \pL{2,} \pL{2}`)
+)
 
 // isQuantity tells whether a field is a number, with or without a unit.
 func isQuantity(field string) bool {
-	return quantity.MatchString(field) && (isNumber(field) || !couldBeTime(field))
+	return quantity.MatchString(field) && (isNumber(field) || !couldBeTime(field) && !noQuantity.MatchString(field))
 }
 
 // under returns the layout of the rows under a later header, in which the same names may be
@@ -258,7 +266,7 @@ func (l *layout) under(header []string, row line, o *Options) (*layout, error) {
 		err = errors.New("its names do not stand one over each field")
 	}
 	if err == nil {
-		err = next.completeTime([]line{row}, o.TimeColumns != nil)
+		err = cmp.Or(next.completeTime([]line{row}, o.TimeColumns != nil), next.refuseFinerTime([]line{row}, o))
 		next.noteLabels([]line{row})
 		next.noteZone(next.header)
 	}

@@ -21,6 +21,8 @@ type input struct {
 	others               []string
 	// hosts has the one name that each column of hosts has had so far.
 	hosts map[string]string
+	// labelling follows each machine's labels.
+	labelling map[string]*labelling
 	// labels are the columns that may name a series, and choices the ways in which tables were read.
 	labels, choices []string
 }

@@ -105,7 +105,6 @@ func (t *table) pick(record []string, number int) (fields, error) {
 		value:  field(record, t.value),
 		metric: field(record, t.metric),
 		under:  t.layout,
-		tag:    t.tagOf(record),
 	}
 	if t.metric >= 0 && c.metric != t.input.metric {
 		return c, nil // it is only counted
@@ -147,6 +146,7 @@ func (t *table) pick(record []string, number int) (fields, error) {
 			t.input.hosts[field(t.header, i)] = strings.Clone(host)
 		}
 	}
+	c.tag = t.input.tag(c.machine, t.layout, record)
 	return c, nil
 }
 

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// A table may hold several series, and tell them apart in any column. So each row carries a tag, a hash of
-// the columns that could name a series, and rows whose tags take turns stop the import.
+// A table may hold several series, and tell them apart in any column. So each row carries a tag for
+// the text of the columns that could name a series, and rows whose tags take turns stop the import.
 
 // numberedSeries heads a column whose numbers may name series.
 var numberedSeries = regexp.MustCompile(`(?i)^(table|index|cpu|gpu|core|port|(.*[ _.])?id)$`)
@@ -18,7 +18,7 @@ var oneSeries = regexp.MustCompile(`(?i)^(units?|_measurement|tags|series)$`)
 
 // noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
 func (l *layout) noteLabels(rows []line) {
-	l.metric, l.hosts, l.labels, l.remarks, l.blanks = -1, nil, nil, nil, nil
+	l.metric, l.hosts, l.labels, l.identities, l.remarks, l.blanks = -1, nil, nil, nil, nil, nil
 	l.hasClocks = l.timeHas(rows, hasClock)
 	numeric := l.columnsWhere(rows, isNumber)
 	for i := range l.width {
@@ -50,20 +50,12 @@ func (l *layout) noteLabels(rows []line) {
 			return strings.ContainsAny(field(r.fields, i), ".,")
 		}):
 			l.labels = append(l.labels, i)
+			if isText && !stateHeading.MatchString(name) || idHeading.MatchString(name) {
+				l.identities = append(l.identities, i)
+			}
 		}
 	}
-}
-
-// tagOf hashes the labels of a row.
-func (l *layout) tagOf(record []string) uint8 {
-	var hash uint32
-	for _, i := range l.labels {
-		for _, c := range []byte(field(record, i)) {
-			hash = hash*31 + uint32(c)
-		}
-		hash *= 37
-	}
-	return uint8(hash % 251)
+	l.identitiesCalled = l.called(l.identities...)
 }
 
 // turns follows the tags of a machine's rows, in order of time.
@@ -118,12 +110,15 @@ func (t *turns) showSeveralSeries() bool {
 
 // refuseMixedSeries stops at a machine whose rows belong to several series.
 func (j *job) refuseMixedSeries() error {
+	const remedy = "choose one series with --where, tell them apart with --machine-column, or give --ignore-column if they are one"
 	for _, s := range j.sources {
 		if s.turns.showSeveralSeries() {
-			return fmt.Errorf("the rows of %s take turns like several series, as at %s and %s, and differ in one of the columns %s: "+
-				"choose one series with --where, tell them apart with --machine-column, "+
-				"or give --ignore-column if they are one", s.machine, j.place(s.turns.example[0]), j.place(s.turns.example[1]),
-				strings.Join(j.input.labels, ", "))
+			return fmt.Errorf("the rows of %s take turns like several series, as at %s and %s, and differ in one of the columns %s: %s",
+				s.machine, j.place(s.turns.example[0]), j.place(s.turns.example[1]), strings.Join(j.input.labels, ", "), remedy)
+		}
+		if c := j.input.labelling[s.machine].successive(); c != nil {
+			return fmt.Errorf("the rows of %s may be of several series, since the column %s has %.60q for a while, and %.60q for another: %s",
+				s.machine, c.called, c.lasting[0], c.lasting[1], remedy)
 		}
 	}
 	return nil

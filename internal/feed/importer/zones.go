@@ -26,7 +26,7 @@ var (
 	// remark is what a heading adds to its name, and format a word that such a remark may have without being a zone.
 	remark = regexp.MustCompile(`[(\[,].*`)
 	format = regexp.MustCompile(`(?i)^([ymdhsfjt/]+|[nu]s|(milli)?sec(onds?)?|min|iso|rfc|unix|epoch|date|time(stamp)?|datetime|am|pm|am/pm|` +
-		`string|text|pdh|[ct]sv)$`)
+		`string|text|pdh|[ct]sv|start|begin|end|stop)$`)
 )
 
 // zoneInHeading returns the zone that the heading of a time names, or may name.
@@ -48,8 +48,8 @@ func zoneInHeading(heading string) headedZone {
 	}
 	for _, word := range headingWord.FindAllString(heading, -1) {
 		standsOut := likeZone.MatchString(word) && (word == heading || heading != strings.ToUpper(heading))
-		if zoneField.MatchString(word) || zoneField.MatchString(strings.ToUpper(word)) || standsOut ||
-			!format.MatchString(word) && isCity(word) {
+		if zoneField.MatchString(word) || zoneField.MatchString(strings.ToUpper(word)) ||
+			!format.MatchString(word) && (standsOut || isCity(word)) {
 			return headedZone{text: word}
 		}
 	}

@@ -1,0 +1,101 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+)
+
+// stretches returns a file in which a column has each of some texts for a number of rows.
+func stretches(column string, each int, texts ...string) string {
+	lines := "time,value," + column + "\n"
+	for i := range each * len(texts) {
+		lines += fmt.Sprintf("%d,1,%s\n", begin+i*interval, texts[i/each])
+	}
+	return lines
+}
+
+func TestSeriesThatFollowEachOtherStopTheImport(t *testing.T) {
+	archive := nodetest.Start(t, 3).Client()
+	for name, files := range map[string][]string{
+		"two queues":          {stretches("queue", 24, "batch", "debug")},
+		"one that returns":    {stretches("mount", 12, "/", "/home", "/")},
+		"numbered devices":    {stretches("device_id", 12, "0", "1")},
+		"one in each file":    {with("queue", "batch", steady(begin, interval, 12)), with("queue", "debug", steady(begin+12*interval, interval, 12))},
+		"a word like a state": {stretches("queue", 12, "normal", "express")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &history{t: t, archive: archive}
+			h.failsWith("--ignore-column", files...)
+			h.options.IgnoredColumns = []string{"3"}
+			h.load(files...)
+		})
+	}
+	for name, file := range map[string]string{
+		"a status":            stretches("Job Status", 12, "running", "draining"),
+		"a switch":            stretches("turbo", 12, "on", "OFF"),
+		"weekdays":            stretches("wd", 12, "Monday", "Tue"),
+		"a slow figure":       stretches("used", 12, "45G", "46G"),
+		"idle time":           stretches("id", 12, "100", "99"),
+		"a remark":            stretches("why", 12, "", "maintenance", ""),
+		"a text that wanders": stretches("wind", 2, strings.Fields("N NE E SE S SW W NW")...),
+	} {
+		t.Run(name, func(t *testing.T) { (&history{t: t, archive: archive}).load(file) })
+	}
+}
+
+func TestAColumnThatMayHoldPartOfTheTimeStopsTheImport(t *testing.T) {
+	for content, stops := range map[string]bool{
+		"time,ms,value\n2024-01-31 14:30:00,750,1\n":                true,
+		"tv_sec,value,tv_usec\n1706711400,1,750000\n":               true,
+		"time,value,Nanoseconds\n1706711400,1,7\n":                  true,
+		"time,sec,value\n2024-01-31 14:30,45,1\n":                   true,
+		"time,value\n1706711400,1\ntime,ms,value\n1706711700,7,1\n": true,
+		"date,klo,value\n2024-01-31,08.00.00,1\n":                   true,
+		"date,value,klo\n2024-01-31,1,08.30\n":                      true,
+		"date,godz,value\n2024-01-31,0830,1\n":                      true,
+		"date,h,value\n2024-01-31,8h30,1\n":                         true,
+		"date,at,value\n2024-01-31,8 PM,1\n":                        true,
+		"time,host,ms\n1706711400,n1,750\n":                         false,
+		"time,latency_ms,value\n1706711400,750,1\n":                 false,
+		"time,ms,value\n1706711400,7.5,1\n":                         false,
+		"time,ms,value\n1706711400750,750,1\n":                      false,
+		"time,sec,value\n2024-01-31 14:30:10,45,1\n":                false,
+		"time,min,max,value\n2024-01-31 14:30,4,5,1\n":              false,
+		"date,price,jobs,value\n2024-01-31,12.30,1430,1\n":          false,
+		"date,share,value\n2024-01-31,0.25,1\n":                     false,
+	} {
+		got, err := readText(t, content, Options{})
+		if (err != nil) != stops || stops && !strings.Contains(err.Error(), "--time-column") && !strings.Contains(err.Error(), "--ignore-column") {
+			t.Errorf("%q: got %q, %v", content, got, err)
+		}
+	}
+	got, err := readText(t, "date,klo,value\n2024-01-31,08.15.00,1\n", Options{TimeColumns: []string{"date", "klo"}})
+	if err != nil || got != "m 2024-01-31T08:15:00Z 1" {
+		t.Errorf("a named clock: got %q, %v", got, err)
+	}
+}
+
+func TestAddressesRemarksAndPlainHeadingsNeedNoFlag(t *testing.T) {
+	for _, content := range []string{
+		"time,cpu,ip\n2024-01-31 14:30,1,10.0.0.1\n", "time,cpu,version\n2024-01-31 14:30,1,1.2.3\n",
+		"time,cpu,remark\n2024-01-31 14:30,1,2 jobs died\n", "START,cpu\n2024-01-31 14:30,1\n", "time (start),cpu\n2024-01-31 14:30,1\n",
+	} {
+		if got, err := readText(t, content, Options{}); err != nil || got != "m 2024-01-31T14:30:00Z 1" {
+			t.Errorf("%q: got %q, %v", content, got, err)
+		}
+	}
+}
+
+func TestNoTwoLabelsShareATag(t *testing.T) {
+	l := &layout{columns: columns{labels: []int{0}}}
+	for i := range 1000 {
+		var in input
+		a, b := []string{"node"}, []string{fmt.Sprint("job", i)}
+		if first := in.tag("m", l, a); first == in.tag("m", l, b) || first != in.tag("m", l, a) {
+			t.Fatalf("%s and %s", a, b)
+		}
+	}
+}
