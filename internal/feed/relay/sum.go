@@ -192,7 +192,7 @@ func (f *feed) join(s sample) int {
 	}
 	if f.now-f.founded < f.patience(founding) && int64(place) == f.founders {
 		f.founders++
-		if len(f.stretches) > 0 && f.stretches[0].first < s.time && !f.source.IsNew() {
+		if len(f.stretches) > 0 && f.stretches[0].first < s.time && !f.source.IsFirst() {
 			f.tx.Retract(f.source, model.Span{From: f.stretches[0].first, To: min(f.slot(s.time), f.source.Next)})
 		}
 	}
@@ -245,9 +245,12 @@ func (f *feed) add(s sample, place int) {
 	f.count(summed)
 }
 
+// awaitsArchive tells whether a sum can be stored only if the archive, which has yet to answer, knows of no lost spool.
+func (f *feed) awaitsArchive(s *scrape) bool { return f.source.Start == 0 && s.time < f.soundFrom() }
+
 // isWhole tells whether a sum has a part from every member that had one then.
 func (f *feed) isWhole(s *scrape) bool {
-	if s.time < f.soundFrom() && !f.source.IsNew() || f.mixed.From <= s.time && s.time < f.mixed.To {
+	if s.time < f.soundFrom() && !f.source.IsFirst() || f.mixed.From <= s.time && s.time < f.mixed.To {
 		return false
 	}
 	var scraped, failed []int64
@@ -303,7 +306,7 @@ func (f *feed) release() {
 		switch {
 		case whole && (settled(s.arrived) || excess > 0 && settled(f.membersChanged)):
 			f.put(s.sample(), false)
-		case excess <= 0 && (whole || !someDeparted && f.now-s.arrived < 2*patience):
+		case excess <= 0 && (whole || !someDeparted && (f.now-s.arrived < 2*patience || f.awaitsArchive(&s))):
 			if !whole && settled(s.arrived) {
 				f.tx.Ran(f.source, instant(s.time))
 			}

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 )
 
 const sumRule = "sum(node_load1)"
@@ -14,6 +18,25 @@ const sumRule = "sum(node_load1)"
 func ofExporter(ts prompb.TimeSeries) prompb.TimeSeries {
 	ts.Labels[1].Value = strings.TrimSuffix(ts.Labels[1].Value, "0") + "1"
 	return ts
+}
+
+// awaitAnswer waits until the spool has learnt from the archive what that has of its sources.
+func (s *site) awaitAnswer() {
+	waittest.Eventually(s.t, "the archive's answer", func() bool {
+		answered := true
+		s.Each(func(_ string, source *spool.Source) { answered = answered && source.Start != 0 })
+		return answered
+	})
+}
+
+// loseSpoolAndExpectHole has a new spool get the rest of eight scrapes, of which the old one took six parts.
+func (s *site) loseSpoolAndExpectHole() {
+	s.dir = s.t.TempDir()
+	s.restart(sumRule)
+	s.send(s.series(0, "55555555", a), s.series(6, "33", b))
+	s.awaitAnswer()
+	s.wait(settling)
+	s.expect("??????88?")
 }
 
 var storiesOfSums = map[string]func(*site){
@@ -105,6 +128,40 @@ var storiesOfSums = map[string]func(*site){
 		s.wait(settling)
 		s.awaitDeclaration(s.t.Name())
 		s.expect("???")
+	},
+	"a first relay stores the backlog of a sum that was declared beforehand": func(s *site) {
+		s.declare(client.Stream{Period: 5000, Hold: 45_000})
+		s.link.Down.Store(true)
+		s.restart(sumRule)
+		s.send(s.series(0, "55555555", a))
+		s.send(s.series(6, "33", b))
+		s.wait(3 * departure)
+		s.link.Down.Store(false)
+		s.awaitAnswer()
+		s.restart(sumRule)
+		s.wait(settling)
+		s.expect("55555588?")
+	},
+	"a spool that is lost before its first sum leaves no half of one": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "333333", b))
+		s.awaitAnswer()
+		s.loseSpoolAndExpectHole()
+	},
+	"nor if the sum was declared beforehand": func(s *site) {
+		s.declare(client.Stream{Period: 5000, Hold: 45_000})
+		s.restart(sumRule)
+		s.send(s.series(0, "333333", b))
+		s.awaitAnswer()
+		s.loseSpoolAndExpectHole()
+	},
+	"nor does the spool of a relay that named no feeder": func(s *site) {
+		s.origin -= interval
+		s.declare(client.Stream{Period: 5000, Hold: 45_000})
+		s.send(s.series(0, "8"))
+		s.expect("8")
+		s.origin += interval
+		s.loseSpoolAndExpectHole()
 	},
 	"a lost spool leaves no half of a sum": func(s *site) {
 		s.restart(sumRule)

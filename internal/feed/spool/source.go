@@ -37,6 +37,8 @@ type Source struct {
 	// TwinUntil is the latest time of which a second sender may have given a sample. The caller sets it. A reading up
 	// to then that the archive has no room for is that scrape over again, and retracts nothing.
 	TwinUntil int64
+	// Summed says that a reading is made of parts, so that the caller needs [Source.IsFirst]. The caller sets it.
+	Summed bool
 
 	id uint64
 	// local is the caller's name for the machine, and site is the site at which the spool knows it.
@@ -68,6 +70,8 @@ type Source struct {
 	// spare name from the first conflict, which need not be the earliest. It may then move the start back,
 	// if its token allows.
 	startIsGuess bool
+	// unfed says that somebody else has declared the source, and that the archive knew of no feeder before this spool.
+	unfed bool
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
 	// term and since are those of the machine's latest term; zero until the archive has been asked.
@@ -150,9 +154,6 @@ type Source struct {
 	// touched is when the caller last asked for the source.
 	touched time.Time
 }
-
-// IsNew tells whether the archive is known to have had no such source before this spool declared it.
-func (s *Source) IsNew() bool { return s.startIsGuess }
 
 // Moved tells whether the spool has been given another site, and the source has no epoch there yet.
 func (s *Source) Moved() bool { return s.first == 0 && s.Epoch != 0 }
