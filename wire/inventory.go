@@ -73,6 +73,12 @@ type Stream struct {
 	Hold Duration `json:"hold,omitzero"`
 	// NoHold keeps the hold of the term before from carrying over into a new one. It takes no hold away.
 	NoHold bool `json:"no_hold,omitzero"`
+	// FormerHold is a longer hold of an earlier term, by which a producer may still go. A new term gets it by itself,
+	// unless it is backdated and its entry gives the site and the period. It only grows.
+	FormerHold Duration `json:"former_hold,omitzero"`
+	// Unaware is the time from which the stream has facts that state no hold. Levels then count as tails those pauses
+	// that FormerHold would bridge. The archive sets it. It only moves earlier.
+	Unaware *int64 `json:"unaware,omitempty"`
 	// Interval is how often readings are due, if the period is finer: a whole number of periods. Tails
 	// then count one absent reading for each interval that they touch. Within a term it only shortens.
 	Interval Duration `json:"interval,omitzero"`

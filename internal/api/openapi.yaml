@@ -666,6 +666,8 @@ components:
               period: {$ref: "#/components/schemas/Duration"}
               hold: {$ref: "#/components/schemas/Duration"}
               no_hold: {type: boolean, description: Keeps the hold of the term before out of a new term.}
+              former_hold: {$ref: "#/components/schemas/Duration"}
+              unaware: {$ref: "#/components/schemas/Time"}
               interval: {$ref: "#/components/schemas/Duration"}
               min: {$ref: "#/components/schemas/Figure"}
               max: {$ref: "#/components/schemas/Figure"}

@@ -161,7 +161,12 @@ func (c *machinesChangeCmd) nextTerm(m *client.Machine, wanted client.Stream) (e
 			keeps(wanted.Min, listed.Min) &&
 			keeps(wanted.Max, listed.Max)
 		if listed.End == nil && !same && cmp.Or(c.Metric, metric) == metric {
-			entry.Streams[metric] = wanted
+			stream := wanted
+			// A whole entry for the past gets no former hold by itself.
+			if former := max(listed.FormerHold, listed.Hold, listed.Period); c.Backdate && c.Period != 0 && former > cmp.Or(c.Hold, former) {
+				stream.FormerHold = former
+			}
+			entry.Streams[metric] = stream
 		}
 	}
 	return entry, entry.Site != m.Site || !maps.Equal(entry.Labels, m.Labels) || len(entry.Streams) > 0

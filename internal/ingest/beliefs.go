@@ -2,9 +2,9 @@ package ingest
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -13,18 +13,35 @@ import (
 // was off, and it cannot be taken back. So what a producer believed is compared with the inventory before anything is
 // saved. That is also how it learns of a new term, or of an archive that has lost its declarations.
 
-// mostApart limits the readings of one write that each become a fact. A spool's largest request has fewer.
-const mostApart = 1 << 18
+// unawareAtOnce is the most terms in one declaration.
+const unawareAtOnce = 1000
 
-// reserveApart takes the memory for such readings.
-func (b *resolvedWrite) reserveApart(ctx context.Context) error {
-	if b.apart > mostApart {
-		return wire.TooLargef(`%d readings are in epochs that began under a longer hold, limit %d: send them in parts, or give their "hold"`,
-			b.apart, mostApart)
-	} else if b.apart == 0 {
-		return nil
+// unawareSource is a source with the [wire.Stream.Unaware] that it needs.
+type unawareSource struct {
+	inventory.Source
+	from int64
+}
+
+// declareUnaware records that some sources have a producer that may still go by a longer hold. A refusal would make
+// some producers drop their readings, so their facts are saved as they come, and levels doubt their pauses.
+func (s *Service) declareUnaware(ctx context.Context, b *resolvedWrite) error {
+	entries, at := []wire.Machine{}, map[uint32]int{}
+	for _, source := range b.unaware {
+		m := source.Machine
+		i, listed := at[m.ID]
+		if !listed {
+			i, at[m.ID] = len(entries), len(entries)
+			entries = append(entries, wire.Machine{Name: m.Name, Term: m.Term(), Streams: map[string]wire.Stream{}})
+		}
+		entries[i].Streams[b.snapshot.MetricName(source.Metric)] = wire.Stream{Unaware: &source.from}
 	}
-	return memory.TryGrow(ctx, int64(b.apart)*factBytes)
+	for some := range slices.Chunk(entries, unawareAtOnce) {
+		if err := s.inventory.Amend(ctx, some); err != nil {
+			return wire.Unavailablef(`a hold has been shortened, and the inventory cannot note that this write states none (%v): `+
+				`send the request again, or give its "hold"`, err)
+		}
+	}
+	return nil
 }
 
 func (r *resolver) isForThisArchive(i int) bool {
@@ -51,24 +68,27 @@ func (r *resolver) file(i int, source inventory.Source, f *model.Fact) {
 		}
 		r.foreign[source.ID] = true
 	}
-	switch shard, meant := source.Machine.Shard, int64(r.belief.Hold); {
-	case source.Hold != 0 && meant > source.Hold:
+	meant := int64(r.belief.Hold)
+	if source.Hold != 0 && meant > source.Hold {
 		r.doubt(i, wire.CodeOutdated, "the hold at time %s is %v, not %v: begin an epoch after each longer step, and give that hold",
 			stamp(f.Time), wire.Duration(source.Hold), r.belief.Hold)
 		refused := &r.refused[len(r.refused)-1]
 		refused.hold, refused.since = source.Hold, source.Start
-	case meant == 0 && source.HoldCut && f.Epoch < source.Machine.HoldsCut:
-		// The epoch began under a longer hold. A refusal would make some producers drop their readings. So each
-		// is saved in an epoch of its own, the same however often it is sent, and the slots between stay unknown.
-		if r.apart += f.Len(); r.apart > mostApart {
-			return
-		}
-		for j := range f.Len() {
-			reading := f.Slice(j, j+1)
-			reading.Epoch, reading.Seq = model.Floor(reading.Time, f.Period), 1
-			r.split.add(shard, i, &reading)
-		}
-	default:
-		r.split.add(shard, i, f)
+		return
 	}
+	if meant == 0 && source.FormerHold != 0 {
+		r.noteUnaware(source, f)
+	}
+	r.split.add(source.Machine.Shard, i, f)
+}
+
+func (r *resolver) noteUnaware(source inventory.Source, f *model.Fact) {
+	from, needed := source.Unaware(f.Epoch)
+	if noted, has := r.unaware[source.ID]; !needed || has && noted.from <= from {
+		return
+	}
+	if r.unaware == nil {
+		r.unaware = map[model.SourceID]unawareSource{}
+	}
+	r.unaware[source.ID] = unawareSource{source, from}
 }

@@ -31,6 +31,14 @@ func (m *missingInventory) Refresh(context.Context) (*inventory.Snapshot, error)
 	return m.fresh, nil
 }
 
+func (m *missingInventory) Amend(_ context.Context, entries []wire.Machine) error {
+	draft := m.fresh.Draft(0)
+	err := draft.Declare(&wire.Declaration{Backdate: true, Machines: entries})
+	m.fresh = m.fresh.Apply(draft.Change())
+	m.refreshed.Store(true)
+	return err
+}
+
 func minute(n int64) *int64 { return new(midnight + n*60_000) }
 
 func declared(t *testing.T, s *inventory.Snapshot, entries ...wire.Machine) *inventory.Snapshot {
@@ -55,7 +63,8 @@ func founded(t *testing.T) *inventory.Snapshot {
 // written is what became of a write through a node that has missed a change.
 type written struct {
 	wire.WriteResult
-	facts []model.Fact // that reached a replica, which took them all
+	inventory *inventory.Snapshot
+	facts     []model.Fact // that reached a replica, which took them all
 }
 
 // writeThrough sends a write to a node with an old inventory, whose replicas know the fresh one. Unless the node is
@@ -74,7 +83,8 @@ func writeThrough(t *testing.T, old, fresh *inventory.Snapshot, local bool, w *w
 		replicas = []*fakeReplica{r, nil, nil}
 	}
 	s, _ := services(t, replicas...)
-	s.SetInventory(&missingInventory{laggingInventory: laggingInventory{old: old, fresh: fresh}})
+	missing := &missingInventory{laggingInventory: laggingInventory{old: old, fresh: fresh}}
+	s.SetInventory(missing)
 	body, err := w.AppendBinary(nil)
 	if err == nil {
 		got.WriteResult, err = s.Write(t.Context(), Request{
@@ -84,6 +94,7 @@ func writeThrough(t *testing.T, old, fresh *inventory.Snapshot, local bool, w *w
 	if err != nil {
 		t.Fatal(err)
 	}
+	got.inventory = missing.fresh
 	return got
 }
 

@@ -32,6 +32,8 @@ type Inventory interface {
 	Durable() uint64
 	// Refresh returns a snapshot that holds every declaration that has returned.
 	Refresh(ctx context.Context) (*inventory.Snapshot, error)
+	// Amend declares something of listed terms, on the node's own authority. Current then has it.
+	Amend(ctx context.Context, entries []wire.Machine) error
 	// Present returns the cluster's time, and the latest that it may be while clocks disagree.
 	Present() (now, latest int64)
 	// ClockTrouble returns why the time is in doubt, if most clocks make it so.
@@ -159,8 +161,8 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 
 // saveFenced has a write judged by the replicas, and tells whether it must be resolved again.
 func (s *Service) saveFenced(ctx context.Context, l *lane, b *resolvedWrite) (misfiled bool, _ error) {
-	if err := b.reserveApart(ctx); err != nil {
-		return false, err
+	if len(b.unaware) > 0 {
+		return true, s.declareUnaware(ctx, b)
 	}
 	if err := s.save(ctx, l, b); err != nil {
 		return false, err

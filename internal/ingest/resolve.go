@@ -30,8 +30,8 @@ type resolvedWrite struct {
 	foreign map[model.SourceID]bool
 	// heldBack says that one of its machines is being reset.
 	heldBack bool
-	// apart counts the readings that get an epoch each.
-	apart int
+	// unaware has what must be declared before the write is saved.
+	unaware map[model.SourceID]unawareSource
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.

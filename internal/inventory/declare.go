@@ -67,7 +67,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	for i, before := range old {
 		i += prepended
 		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since && m.Feeder == before.Feeder &&
-			slices.Equal(m.Streams, before.Streams) {
+			m.HoldsCut == before.HoldsCut && slices.Equal(m.Streams, before.Streams) {
 			e.terms[i] = before
 		}
 	}
@@ -163,6 +163,9 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 		return err
 	}
 	if err := declareInterval(s, int64(in.Interval), e.backdate || !exists); err != nil {
+		return err
+	}
+	if err := e.declareHoldCut(source, in); err != nil {
 		return err
 	}
 	s.Min, s.Max = lo, hi

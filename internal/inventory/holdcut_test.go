@@ -15,6 +15,8 @@ func TestOnlyAHoldThatShortensUnderAProducerIsMarked(t *testing.T) {
 	term := func(since int64, length wire.Duration) []wire.Machine {
 		return []wire.Machine{{Name: "m", Term: 2, Since: &since, Streams: hold(length)}}
 	}
+	whole := term(now-model.Hour, wire.Second)
+	whole[0].Site = "ayr"
 	for name, c := range map[string]struct {
 		features Features
 		next     wire.Declaration
@@ -22,7 +24,8 @@ func TestOnlyAHoldThatShortensUnderAProducerIsMarked(t *testing.T) {
 	}{
 		"a shorter hold":    {CheckedFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Second)}, true},
 		"a longer one":      {CheckedFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Hour)}, false},
-		"a backdated term":  {CheckedFeatures, wire.Declaration{Machines: term(now-model.Hour, wire.Second), Backdate: true}, false},
+		"a backdated term":  {CheckedFeatures, wire.Declaration{Machines: term(now-model.Hour, wire.Second), Backdate: true}, true},
+		"a listed one":      {CheckedFeatures, wire.Declaration{Machines: whole, Backdate: true}, false},
 		"before an upgrade": {FirstFeatures, wire.Declaration{Machines: term(now+model.Hour, wire.Second)}, false},
 	} {
 		s := founded("a", "b", "c")
@@ -34,7 +37,7 @@ func TestOnlyAHoldThatShortensUnderAProducerIsMarked(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if m := s.Machine("m"); m.Streams[0].HoldCut != c.marked || (m.HoldsCut == m.Since) != c.marked {
+		if m := s.Machine("m"); (m.Streams[0].FormerHold == int64(wire.Minute)) != c.marked {
 			t.Errorf("%s: got %+v", name, m)
 		}
 	}

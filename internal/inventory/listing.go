@@ -54,6 +54,9 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		if in.Origin() < in.FirstEpoch {
 			stream.History = new(in.Origin())
 		}
+		if stream.FormerHold = wire.Duration(in.FormerHold); in.HoldCut {
+			stream.Unaware = new(m.HoldsCut)
+		}
 		if in.GivenUp != 0 {
 			stream.GivenUp = new(in.GivenUp)
 		}

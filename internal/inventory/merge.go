@@ -175,7 +175,6 @@ func (e *entry) insertTerm(at int, all []wire.Machine) error {
 				return err
 			}
 		}
-		m.HoldsCut = before.HoldsCut
 	}
 	err := e.checkRoom()
 	e.terms, e.copied[m] = slices.Insert(e.terms, at, m), true
@@ -293,7 +292,7 @@ func (e *entry) keepUnchanged(old []*Machine) {
 	for _, before := range old {
 		at, _ := termIndex(e.terms, before.Term())
 		if m := e.terms[at]; m.End == before.End && m.Since == before.Since && m.Identities == before.Identities &&
-			slices.Equal(m.Labels, before.Labels) && slices.Equal(m.Streams, before.Streams) {
+			m.HoldsCut == before.HoldsCut && slices.Equal(m.Labels, before.Labels) && slices.Equal(m.Streams, before.Streams) {
 			e.terms[at] = before
 		}
 	}

@@ -28,7 +28,7 @@ var (
 	WriteQuota = Quota{All: 1 << 30, Site: 256 << 20, Metrics: maxMetrics / 10 * 9}
 )
 
-const streamBytes = 160
+const streamBytes = 168
 
 // StreamsWithin returns for how many streams each node has room in so many bytes. A replica keeps about a kilobyte for a
 // source that is written to, beside the inventory's share.

@@ -107,6 +107,8 @@ func validateStream(s wire.Stream) error {
 		return fmt.Errorf("period must be from 1ms to %v", maxPeriod)
 	case s.Hold < 0 || s.Hold > maxPeriod:
 		return fmt.Errorf("hold must be from one period to %v", maxPeriod)
+	case s.FormerHold < 0 || s.FormerHold > maxPeriod:
+		return fmt.Errorf("former_hold must be from one period to %v", maxPeriod)
 	case s.Hold != 0 && s.NoHold:
 		return errors.New(`it has both "hold" and "no_hold"; leave one out`)
 	case s.Interval < 0 || s.Interval > maxPeriod:
@@ -127,6 +129,7 @@ func validateStream(s wire.Stream) error {
 		checkTime("history", s.History),
 		checkTime("waiting", s.Waiting),
 		checkTime("given_up", s.GivenUp),
+		checkTime("unaware", s.Unaware),
 	)
 }
 

@@ -41,5 +41,4 @@ before it saves (`ingest/beliefs.go`).
 f8b9c46 each write is sent twice. A producer that names no hold, and keeps an epoch over such a seam, gets tails for its gaps and pauses, and costs
 the replicas one hole in memory for each reading, until it begins an epoch.
 
-**What is left.** If such a producer begins a new epoch and still keeps its old pace, as an agent of f8b9c46 can after a step of its clock,
-nothing tells its skips from pauses. The same goes for a backdated term. A restart of that agent ends it, since it then lists its machine.
+The epochs of their own have since been replaced: see [shorter-hold-saves-refused-and-repeated](shorter-hold-saves-refused-and-repeated.md).

@@ -60,6 +60,12 @@ func (k *Keeper) Declare(ctx context.Context, d wire.Declaration) (uint64, error
 	return out.Version, err
 }
 
+// Amend declares something of listed terms on the node's own authority, whoever's request it serves.
+func (k *Keeper) Amend(ctx context.Context, entries []wire.Machine) error {
+	_, err := k.Declare(context.WithValue(ctx, authorityKey{}, nil), wire.Declaration{Backdate: true, Machines: entries})
+	return err
+}
+
 // vet drafts a declaration behind a barrier. With a refusal that an undecided declaration could overturn,
 // it returns the snapshot too.
 func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snapshot, *inventory.Draft, error) {

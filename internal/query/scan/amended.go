@@ -135,10 +135,10 @@ func (f *folder) addAmended(index, column int, row uint8, b *tile.Buckets) error
 func (s *scan) recountAmended(w *worker) {
 	for i := range w.sources {
 		src := &w.sources[i]
-		if !src.Amended() {
+		if !src.Amended() && !src.HoldCut {
 			continue
 		}
-		a, window := src.Amendments(), s.Span
+		a, window := s.amendments(w, i), s.Span
 		var unseen int64
 		if s.Level {
 			level := &w.levels.Sources[i]

@@ -60,7 +60,7 @@ func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.
 				around = s.TotalsSpan(span)
 			}
 		}
-		from := max(around.From, snapshot.Horizon, model.Floor(in.Start, model.Day))
+		from := max(pausesFrom(in, around.From), snapshot.Horizon, model.Floor(in.Start, model.Day))
 		needed = model.Span{From: min(needed.From, from), To: max(needed.To, around.To)}
 	}
 	if err := w.open(shard, sources, needed); err != nil {
@@ -92,6 +92,11 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 		return err
 	}
 	defer w.close()
+	doubted, err := s.doubtPauses(ctx, w)
+	defer s.Memory.Shrink(doubted)
+	if err != nil {
+		return err
+	}
 	work := &w.levels
 	for i := 0; s.WithinLives && i < len(work.Sources); i++ {
 		source := &work.Sources[i]

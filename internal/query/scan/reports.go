@@ -140,7 +140,7 @@ func (s *scan) writeReport(w *worker, i int, list bool) {
 		if s.Level {
 			window = w.levels.Sources[i].Window(window)
 		}
-		a := src.Amendments()
+		a := s.amendments(w, i)
 		w.holes, listing = a.Holes(w.holes[:0], src.timeline, src.Period, src.life(), window), &w.report
 		render.ListHoles(listing, w.holes)
 	}

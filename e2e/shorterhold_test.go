@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// cutHold is a machine whose hold of six minutes was shortened at a seam, an hour before a midnight.
+type cutHold struct {
+	*testing.T
+	archive *client.Client
+	name    string
+	seam    int64
+}
+
+const slotLength = int64(client.Minute)
+
+func newCutHold(t *testing.T, archive *client.Client, name string, hold client.Duration) cutHold {
+	c := cutHold{t, archive, name, model.Floor(time.Now().UnixMilli(), model.Day) - model.Day - model.Hour}
+	jobs := client.Stream{Period: client.Minute, Hold: 6 * client.Minute, Min: new(client.Float(0)), Max: new(client.Float(8))}
+	for _, m := range []client.Machine{
+		{Name: name, Site: "ayr", Start: new(c.seam - model.Hour), Streams: map[string]client.Stream{"jobs": jobs}},
+		{Name: name, Term: 2, Since: &c.seam, Streams: map[string]client.Stream{"jobs": {Hold: hold}}},
+	} {
+		_, err := archive.Declare(t.Context(), client.Declaration{Backdate: true, Machines: []client.Machine{m}})
+		must(t, err)
+	}
+	return c
+}
+
+// write sends readings of 8 in some slots after the seam, and returns the refusal.
+func (c cutHold) write(epoch, seq int64, hold client.Duration, slots ...int64) error {
+	run := client.Run{Machine: c.name, Metric: "jobs", Epoch: c.seam + epoch*slotLength, Seq: seq}
+	for _, slot := range slots {
+		run.Hold, run.Times, run.Values = hold, append(run.Times, c.seam+slot*slotLength), append(run.Values, 8)
+	}
+	result, err := c.archive.Write(c.Context(), &client.Write{Runs: []client.Run{run}})
+	must(c.T, err)
+	return result.Err()
+}
+
+func (c cutHold) ask(from, to, step int64) *client.Answer {
+	a, err := c.archive.Query(c.Context(), client.Query{
+		Metric: "jobs", Match: client.MatchMachines(c.name),
+		From: c.seam + from*slotLength, To: c.seam + to*slotLength, Step: client.Duration(step * slotLength),
+	})
+	must(c.T, err)
+	return a
+}
+
+func TestAShorterHoldKeepsNumbersAndDoubtsOnlyThePausesThatTheFormerBridged(t *testing.T) {
+	t.Parallel()
+	archive := nodetest.Start(t, 3).Client()
+	c := newCutHold(t, archive, "unaware", 2*client.Minute)
+	must(t, c.write(-60, 61, 0, 0, 1, 2))
+	if c.write(-60, 63, 0, 3) == nil || c.write(-60, 63, 0, 3, 4, 5) == nil {
+		t.Error("a number was saved with a second time")
+	}
+	must(t, c.write(-60, 64, 0, 4, 6, 12, 30))
+	if a := c.ask(0, 7, 7); !a.Complete || a.Stored != 5 {
+		t.Errorf("at the new pace: got %+v", a)
+	}
+	if a := c.ask(8, 12, 4); a.Complete || a.Series[0].Upper[0] != 8 {
+		t.Errorf("at the old pace: got %+v", a)
+	}
+	if a := c.ask(19, 30, 11); !a.Complete || a.Series[0].Upper[0] != 0 {
+		t.Errorf("beyond the former hold: got %+v", a)
+	}
+	c = newCutHold(t, archive, "aware", 2*client.Minute)
+	must(t, c.write(0, 1, 2*client.Minute, 0, 6))
+	if a := c.ask(2, 6, 4); !a.Complete || a.Series[0].Upper[0] != 0 {
+		t.Errorf("a pause that is meant: got %+v", a)
+	}
+}
+
+// The readings of a new epoch come in any order. The bounds hold the level under either hold, and only narrow.
+func TestDoubtedPausesHoldTheTruthAndOnlyNarrow(t *testing.T) {
+	t.Parallel()
+	archive, random := nodetest.Start(t, 3).Client(), rand.New(rand.NewPCG(1, 2))
+	for _, hold := range []int64{1, 3} {
+		c := newCutHold(t, archive, client.Duration(hold*slotLength).String(), client.Duration(hold*slotLength))
+		var slots []int64
+		for slot := int64(0); slot < 130; slot += 1 + random.Int64N(9) {
+			slots = append(slots, slot)
+		}
+		level := func(slot, hold int64) float64 {
+			for _, taken := range slots {
+				if taken <= slot && slot < taken+hold {
+					return 8
+				}
+			}
+			return 0
+		}
+		before := c.ask(0, 120, 1)
+		for _, i := range random.Perm(len(slots)) {
+			must(t, c.write(0, int64(i+1), 0, slots[i]))
+			a := c.ask(0, 120, 1)
+			if a.Missing > before.Missing {
+				t.Fatalf("hold %d: missing grew from %d to %d", hold, before.Missing, a.Missing)
+			}
+			now, was := a.Series[0], before.Series[0]
+			for slot := range int64(120) {
+				lower, upper := now.Lower[slot], now.Upper[slot]
+				if lower > level(slot, hold) || upper < level(slot, 6) || lower < was.Lower[slot] || upper > was.Upper[slot] {
+					t.Fatalf("hold %d, slot %d of %v: got %v to %v, after %v to %v", hold, slot, slots, lower, upper, was.Lower[slot], was.Upper[slot])
+				}
+			}
+			before = a
+		}
+		for slot := range int64(120) {
+			if alone, all := c.ask(slot, slot+1, 1).Series[0], before.Series[0]; alone.Upper[0] != all.Upper[slot] || alone.Missing[0] != all.Missing[slot] {
+				t.Fatalf("hold %d, slot %d: alone it is %+v, and among the others %+v", hold, slot, alone, all)
+			}
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A level takes the pauses that are in doubt for retracted time: see [model.PauseDoubter]. No timeline lists pauses,
+// so they are found from the readings.
+
+const (
+	// doubtedSlots is how many slots of a source are decoded at a time.
+	doubtedSlots = 1 << 16
+	// doubtedBytes is the memory for a span that is in doubt, with the hole that it becomes and their copies.
+	doubtedBytes = 192
+)
+
+// pausesFrom returns the time from which facts decide which pauses of a source are in doubt from another time on.
+func pausesFrom(s *inventory.Source, from int64) int64 {
+	if !s.HoldCut {
+		return from
+	}
+	return max(from-model.Ceil(s.FormerHold, s.Period), 0)
+}
+
+// doubtPauses amends the worker's level sources. It returns the memory that it has taken, also with an error.
+func (s *scan) doubtPauses(ctx context.Context, w *worker) (bytes int64, _ error) {
+	grow := func(spans int) error {
+		err := s.Memory.TryGrow(int64(spans) * doubtedBytes)
+		if err == nil {
+			bytes += int64(spans) * doubtedBytes
+		}
+		return err
+	}
+	for i := range w.sources {
+		if !w.sources[i].HoldCut {
+			continue
+		}
+		level := &w.levels.Sources[i]
+		spans, err := w.doubtedPauses(ctx, i, level.Around(s.Span).Intersect(w.sources[i].Doubted()), grow)
+		if err != nil {
+			return bytes, err
+		}
+		if len(spans) > 0 {
+			level.Amendments.Retracted = model.Union(append(spans, level.Amendments.Retracted...), math.MaxInt)
+		}
+	}
+	return bytes, nil
+}
+
+// doubtedPauses returns the spans in doubt that touch a window of whole slots of open source i.
+func (f *snapshot) doubtedPauses(ctx context.Context, i int, window model.Span, grow func(spans int) error) ([]model.Span, error) {
+	if window.Empty() {
+		return nil, nil
+	}
+	s := &f.sources[i]
+	seen := model.Span{From: max(pausesFrom(&s.Source, window.From), s.Start, model.Ceil(f.reader.Span().From, s.Period)), To: window.To}
+	d := model.PauseDoubter{Period: s.Period, Hold: s.Hold, Former: model.Ceil(s.FormerHold, s.Period)}
+	d.Begin(seen.From)
+	holes := s.timeline.Holes(nil, s.life(), seen)
+	for _, midnight := range f.reader.Days() {
+		day := seen.Intersect(model.Span{From: midnight, To: midnight + model.Day}.Whole(s.Period))
+		for part := (model.Span{To: day.From}); part.To < day.To; seen.From = part.To {
+			part = model.Span{From: part.To, To: min(part.To+doubtedSlots*s.Period, day.To)}
+			found := len(d.Spans)
+			var err error
+			if holes, err = f.passReadings(&d, i, holes, part); err != nil {
+				return nil, err
+			}
+			if err := grow(len(d.Spans) - found); err != nil || ctx.Err() != nil {
+				return nil, cmp.Or(err, ctx.Err())
+			}
+		}
+	}
+	d.Add(nil, holes, seen.To)
+	d.End(seen.To)
+	doubted := s.Doubted()
+	for j := range d.Spans {
+		d.Spans[j] = d.Spans[j].Intersect(doubted)
+	}
+	return slices.DeleteFunc(d.Spans, func(span model.Span) bool { return span.Intersect(window).Empty() }), nil
+}
+
+// passReadings gives a doubter what lies in some whole slots, and returns the later holes.
+func (f *snapshot) passReadings(d *model.PauseDoubter, i int, holes []model.Hole, slots model.Span) ([]model.Hole, error) {
+	n, err := f.reader.Count(i, slots)
+	if err == nil && n == slots.Length()/d.Period {
+		holes = d.Add(nil, holes, slots.From)
+		d.Readings(slots)
+	} else if err == nil && n > 0 {
+		var runs []model.Fact
+		runs, err = f.reader.Runs(i, slots)
+		holes = d.Add(runs, holes, slots.To)
+	}
+	return holes, err
+}
+
+// amendments returns those of the worker's source i for the question.
+func (s *scan) amendments(w *worker, i int) model.Amendments {
+	a := w.sources[i].Amendments()
+	if s.Level {
+		a.Retracted = w.levels.Sources[i].Amendments.Retracted
+	}
+	return a
+}
