@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/wire"
@@ -14,6 +15,13 @@ import (
 
 // Declare applies a declaration, and returns the inventory's version.
 func (c *Client) Declare(ctx context.Context, d Declaration) (uint64, error) {
+	if i := slices.IndexFunc(d.Machines, func(m Machine) bool { return len(m.TakeBack) > 0 }); i >= 0 && d.Seen == 0 {
+		listing, err := c.Machines(ctx, MatchMachines(d.Machines[i].Name))
+		if err != nil {
+			return 0, err
+		}
+		d.Seen = listing.Inventory
+	}
 	var out Declared
 	req := &request{method: http.MethodPost, target: "/v1/machines", producing: c.producer}
 	err := c.callJSON(ctx, req, d, &out)

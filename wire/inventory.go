@@ -12,6 +12,8 @@ type Declaration struct {
 	// Backdate lets a new source start in the past. It needs an administrator.
 	Backdate bool      `json:"backdate,omitempty"`
 	Machines []Machine `json:"machines"`
+	// Seen is the [Listing.Inventory] by which its sender decided on a [Machine.TakeBack]. The client fills it in.
+	Seen uint64 `json:"seen,omitzero"`
 	// Restore says that the machines come from a backup. Like the next three, it needs Backdate.
 	Restore *Restore `json:"restore,omitempty"`
 	// Restored says that all the machines which ran in these spans are declared. Earlier time that no backup
@@ -60,7 +62,8 @@ type Machine struct {
 	// which nothing more will come. They are kept as retracted ones are.
 	GivenUp map[string][]Span `json:"given_up,omitempty"`
 	// TakeBack names metrics whose retracted and given-up spans are dropped, in the named term or else in all,
-	// before this entry's own are added. It needs [Declaration.Backdate].
+	// before this entry's own are added. The limits, outliers, interval, former hold and given-up time that the
+	// entry gives for them replace those of its term. It needs [Declaration.Backdate] and [Declaration.Seen].
 	TakeBack []string `json:"take_back,omitempty"`
 }
 

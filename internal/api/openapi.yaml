@@ -586,6 +586,7 @@ components:
       properties:
         backdate: {type: boolean, description: Lets a new source start in the past. For administrators.}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
+        seen: {type: integer, description: The version of the inventory by which a `take_back` was decided on.}
         restored:
           type: array
           description: The spans in which every machine that ran is declared. Needs backdate.
@@ -649,7 +650,7 @@ components:
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
         take_back:
           type: array
-          description: Metrics whose retracted and given-up spans are dropped, in the named term or else in all. It needs `backdate`.
+          description: Metrics whose retracted and given-up spans are dropped, in the named term or else in all. What the entry gives for their streams replaces what is declared. It needs `backdate` and `seen`.
           items: {type: string}
         feeder: {type: string, maxLength: 64, description: "What the machine's agent or relay last said of itself. The archive only keeps it."}
         given_up:

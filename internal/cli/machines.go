@@ -164,9 +164,6 @@ func (c *machinesApplyCmd) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer archive.Close()
-	if err := nameTermsOfEmptyLabels(ctx, archive, declaration.Machines); err != nil {
-		return err
-	}
 	version, err := archive.Declare(ctx, declaration)
 	if client.HasCode(err, client.CodeBackdated) {
 		return fmt.Errorf("%w; with this command, that is --backdate", err)
@@ -175,30 +172,6 @@ func (c *machinesApplyCmd) Run(ctx context.Context, console *Console) error {
 	}
 	_, err = fmt.Fprintf(console.Out, "Version %d of the inventory holds the file's %s.\n", version, plural(len(latestTerms(declaration.Machines)), "machine"))
 	return err
-}
-
-// nameTermsOfEmptyLabels names the latest term in each entry that gives a known machine no labels. Without
-// a term, the archive takes that for an omitted field, as producers mean it.
-func nameTermsOfEmptyLabels(ctx context.Context, archive *client.Client, machines []client.Machine) error {
-	const namesPerListing = 200
-	entries := map[string]*client.Machine{}
-	for i, m := range machines {
-		if m.Labels != nil && len(m.Labels) == 0 && m.Term == 0 && m.Since == nil {
-			entries[m.Name] = &machines[i]
-		}
-	}
-	for names := range slices.Chunk(slices.Collect(maps.Keys(entries)), namesPerListing) {
-		listing, err := archive.Machines(ctx, client.MatchMachines(names...))
-		if client.HasCode(err, client.CodeNoMatch) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		for _, m := range listing.Machines {
-			entries[m.Name].Term = max(entries[m.Name].Term, m.Term, 1)
-		}
-	}
-	return nil
 }
 
 func readDeclaration(in io.Reader) (client.Declaration, error) {

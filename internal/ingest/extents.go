@@ -97,7 +97,8 @@ func (s *Service) tellExtents(ctx context.Context, _ string, payload []byte) ([]
 
 func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent inventory.Extent, _ error) {
 	past := model.Span{From: max(r.Horizon, 0), To: r.Now + 1}
-	reader, err := view.Read([]model.SourceID{id}, past)
+	present := r.Now + inventory.SoonAfter
+	reader, err := view.Read([]model.SourceID{id}, model.Span{From: past.From, To: present})
 	if err != nil {
 		return extent, err
 	}
@@ -110,7 +111,13 @@ func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent
 	if period == 0 {
 		return extent, nil
 	}
-	soon := model.Ceil(r.Now+inventory.SoonAfter, period)
+	// The present slot is over only by a reading that has come to pass. A mark or a later reading would keep the true one out.
+	soon := model.Floor(present, period)
+	if taken, err := reader.Count(0, model.Span{From: max(soon, past.From), To: present}); err != nil {
+		return extent, err
+	} else if taken > 0 {
+		soon += period
+	}
 	extent.Ahead = timeline.Tail().From > soon
 	if next := timeline.After(soon); next.From <= soon {
 		extent.Kept, extent.Claims = next.From, !next.IsTail()

@@ -10,7 +10,11 @@ import (
 // both only make answers less sure, so they need no term and no administrator.
 
 // Retraction is a stream's retracted slots, in order and apart. It is replaced, never changed.
-type Retraction struct{ Spans []model.Span }
+type Retraction struct {
+	Spans []model.Span
+	// Dropped is what a reset has retracted. A fact beyond the end claims it, so nobody can take that back.
+	Dropped model.Span
+}
 
 // Amended tells whether the stream's holes count otherwise than its facts alone say.
 func (s *Stream) Amended() bool { return s.hasInterval() || s.Retraction != nil }

@@ -32,6 +32,9 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	if err != nil {
 		return nil, err
 	}
+	if err := e.takeBack(at); err != nil {
+		return nil, err
+	}
 	m := e.edit(at)
 	if in.Feeder != "" && d.base.Features >= CheckedFeatures { // until then, agents stay in doubt about their rivals
 		m.Feeder = in.Feeder
@@ -67,11 +70,11 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	for i, before := range old {
 		i += prepended
 		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since && m.Feeder == before.Feeder &&
-			m.HoldsCut == before.HoldsCut && slices.Equal(m.Streams, before.Streams) {
+			m.HoldsCut == before.HoldsCut && slices.EqualFunc(m.Streams, before.Streams, sameStream) {
 			e.terms[i] = before
 		}
 	}
-	return e.terms, nil
+	return e.terms, e.stamp(old)
 }
 
 func aboutStream(err *wire.Error, machine, metric string) error {
@@ -114,7 +117,7 @@ func checkUnchanged(old *Machine, in *wire.Machine) error {
 	switch {
 	case in.Site != "" && in.Site != old.Site:
 		known = fmt.Sprintf("site %q", old.Site)
-	case (len(in.Labels) > 0 || in.Labels != nil && in.Term != 0) && !slices.Equal(sortedLabels(in.Labels), old.Labels):
+	case in.Labels != nil && !slices.Equal(sortedLabels(in.Labels), old.Labels):
 		known = "labels " + spellLabels(old.Labels)
 	case old.End != NoEnd && old.differs(in.End, old.End, model.Ceil):
 		known = "end " + spell(old.End)

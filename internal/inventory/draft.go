@@ -17,6 +17,8 @@ type Draft struct {
 	began int64
 	// restoring says that the declaration at hand comes from a backup.
 	restoring bool
+	// seen is its [wire.Declaration.Seen].
+	seen uint64
 
 	changed    map[string][]*Machine // all the terms of each name
 	newMetrics []string
@@ -82,7 +84,7 @@ func (d *Draft) resolve(
 		return d.merge(declaration)
 	}
 	changed, sites = map[string][]*Machine{}, map[string]bool{}
-	d.restoring = len(declaration.Restored) > 0
+	d.restoring, d.seen = len(declaration.Restored) > 0, declaration.Seen
 	meter := termMeter{quota: quota}
 	for _, in := range d.inOrder(declaration) {
 		if !d.restoring { // a backup's names come back as they were

@@ -83,6 +83,7 @@ type packedMachine struct {
 	Since, HoldsCut       int64
 	Site, Labels, Streams uint32 // indexes into packedMachines
 	Feeder                string
+	Amended               uint64
 }
 
 // Encode returns the record of a change.
@@ -153,7 +154,7 @@ func pack(machines []*Machine) packedMachines {
 	for i, m := range machines {
 		out := packedMachine{Name: m.Name, ID: m.ID, Slice: m.Slice, Shard: m.Shard, Start: m.Start, End: m.End}
 		out.TermsBefore, out.Since, out.HoldsCut, out.Identities = m.TermsBefore, m.Since, m.HoldsCut, m.Identities
-		out.Feeder = m.Feeder
+		out.Feeder, out.Amended = m.Feeder, m.Amended
 		key = append(key[:0], m.Site...)
 		out.Site = intern(&p.Sites, sites, key, m.Site)
 		key = key[:0]
@@ -175,7 +176,7 @@ func pack(machines []*Machine) packedMachines {
 				key = binary.BigEndian.AppendUint64(key, math.Float64bits(v))
 			}
 			key = binary.AppendVarint(key, s.Interval)
-			for _, spans := range [...][]model.Span{s.retracted(), s.Lost()} {
+			for _, spans := range [...][]model.Span{s.retracted(), s.dropped(), s.Lost()} {
 				key = binary.AppendVarint(key, int64(len(spans)))
 				for _, span := range spans {
 					key = binary.AppendVarint(binary.AppendVarint(key, span.From), span.To)
@@ -198,6 +199,7 @@ func (p *packedMachines) unpack() ([]*Machine, error) {
 			ID: m.ID, Slice: m.Slice, Shard: m.Shard, Name: m.Name, Start: m.Start, End: m.End,
 			Site: p.Sites[m.Site], Labels: p.Labels[m.Labels], Streams: p.Streams[m.Streams],
 			TermsBefore: m.TermsBefore, Since: m.Since, HoldsCut: m.HoldsCut, Feeder: m.Feeder, Identities: m.Identities,
+			Amended: m.Amended,
 		})
 	}
 	return machines, nil

@@ -32,6 +32,8 @@ type Machine struct {
 	Since       int64 // when it begins; 0 in term 1
 	HoldsCut    int64 // from when its streams with HoldCut have an unaware producer; mostly 0
 
+	Amended uint64 // the version in which a declaration last changed it; mostly 0
+
 	Identities string // see [Snapshot.Identities]; separated by spaces, and mostly empty
 
 	Feeder string // see [wire.Machine.Feeder]

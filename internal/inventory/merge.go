@@ -38,7 +38,9 @@ func (d *Draft) merge(declaration *wire.Declaration) (changed map[string][]*Mach
 			return nil, nil, err
 		}
 		if e.keepUnchanged(old); !slices.Equal(old, e.terms) {
-			changed[name] = e.terms
+			if changed[name] = e.terms; e.stamp(old) != nil {
+				return nil, nil, wire.Invalidf(`machine %q: a restore takes nothing back; leave "take_back" out`, name)
+			}
 		}
 		if err := d.checkNames(name, len(d.newSites)+len(sites)); err != nil {
 			return nil, nil, err

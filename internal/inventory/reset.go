@@ -189,10 +189,15 @@ func (m *Machine) cut(now int64, extents map[model.SourceID]Extent) *Machine {
 		extent := extents[model.NewSourceID(s.Metric, m.ID)]
 		if claimed := (model.Span{From: max(extent.Kept, s.Start), To: s.End}); extent.Claims && !claimed.Empty() {
 			retractions.set(s, model.Union(append(slices.Clone(s.retracted()), claimed), wire.MaxRetracted))
+			for _, earlier := range s.dropped() {
+				claimed.From = min(claimed.From, earlier.From)
+			}
+			s.Retraction.Dropped = claimed
 		}
+		carried.Retraction = nil
 		for _, list := range [...]spanList{retractions, losses} {
+			list.set(&carried, within(list.get(s), model.Span{From: seam, To: model.Forever}))
 			list.set(s, within(list.get(s), model.Span{To: seam}))
-			list.set(&carried, within(list.get(&carried), model.Span{From: seam, To: model.Forever}))
 		}
 		next.Streams = append(next.Streams, carried)
 	}

@@ -32,8 +32,12 @@ type spanList struct {
 
 var (
 	retractions = spanList{"retracted", "retract", (*Stream).retracted, func(s *Stream, all []model.Span) {
+		var dropped model.Span
+		if s.Retraction != nil {
+			dropped = s.Retraction.Dropped
+		}
 		if s.Retraction = nil; len(all) > 0 {
-			s.Retraction = &Retraction{all}
+			s.Retraction = &Retraction{all, dropped}
 		}
 	}}
 	losses = spanList{"given_up", "give up", (*Stream).Lost, func(s *Stream, all []model.Span) {
@@ -45,7 +49,7 @@ var (
 
 // declareSpans applies all that an entry says of spans.
 func (e *entry) declareSpans() error {
-	return firstError(e.takeBack(), e.addSpans(retractions, e.in.Retracted), e.addSpans(losses, e.in.GivenUp))
+	return firstError(e.addSpans(retractions, e.in.Retracted), e.addSpans(losses, e.in.GivenUp))
 }
 
 // addSpans adds spans to a list of each metric, and files those that a seam has passed in the terms of their time.
@@ -81,30 +85,6 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 	}
 	for metric, spans := range more {
 		e.fileSpans(list, metric, spans)
-	}
-	return nil
-}
-
-// takeBack empties both lists of some metrics, in the term that the entry names, or else in all. What a write token has
-// said of the past can so be undone, since the facts are all still there.
-func (e *entry) takeBack() error {
-	for _, metric := range e.in.TakeBack {
-		if !e.backdate {
-			return wire.Invalidf(`machine %q: "take_back" changes the past; give "backdate" too`, e.in.Name)
-		}
-		if err := e.base.Require(CheckedFeatures, "take_back"); err != nil {
-			return err
-		}
-		id := e.metricID(metric)
-		if _, known := e.sourceBefore(len(e.terms), id); !known {
-			return wire.Invalidf("machine %q has no stream %.60q to take back from; check the name", e.in.Name, metric)
-		}
-		for at, m := range e.terms {
-			if _, ok := m.Source(id); ok && (e.in.Term == 0 || e.in.Term == m.Term()) {
-				source, _ := e.edit(at).Source(id)
-				source.Retraction, source.Losses = nil, nil
-			}
-		}
 	}
 	return nil
 }

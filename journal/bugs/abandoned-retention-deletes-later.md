@@ -16,7 +16,7 @@ it. For a caller without a ticket, the node takes one. Spreading a region and cr
 
 **Left out.** The client does not take a new ticket after such a refusal: a command that still hangs in another terminal would then win after all.
 Tickets do not run out by the clock, since a revocation must work while the time is in doubt. A caller that sends no ticket, such as an
-earlier release, is covered only from the node on: its late request cannot be told from a new one.
+earlier release, is covered only from the node on: see [late-plain-request-undoes-retention](late-plain-request-undoes-retention.md).
 
 **Cost.** One more round trip and a barrier for each such request, and a revision for each refusal. Records have a new field, which is used
 once the second set of features is on.

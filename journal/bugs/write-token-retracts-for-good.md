@@ -13,5 +13,4 @@ every node upgraded. The field `take_back` has since replaced the empty list: se
 **Test.** `TestAnAdministratorTakesBackAWriteTokensRetraction`. It fails without the fix.
 
 **Tried, and cost.** Letting any backdated list replace the old one would have made a restore of an older backup undo true
-retractions. For the same reason a widened limit and a shortened interval still cannot be taken back; both only loosen
-bounds. Unlike other declarations, this one is not harmless if a delayed copy arrives after a later retraction.
+retractions. [Limits and intervals](write-token-widens-limit-for-good.md) and [late copies](late-take-back-erases-later-retraction.md) came later.

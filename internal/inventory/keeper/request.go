@@ -42,6 +42,8 @@ type request struct {
 
 	By     *authority `json:",omitempty"`
 	Ticket *Ticket    `json:",omitempty"`
+	// Undated says that the ticket is the node's own, so the request may have been made at any time before.
+	Undated bool `json:",omitempty"`
 	// Relay asks a node that does not lead to pass the request to the one that does.
 	Relay bool `json:",omitempty"`
 }

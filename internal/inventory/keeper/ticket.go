@@ -55,6 +55,7 @@ func (k *Keeper) set(ctx context.Context, r request) (err error) {
 		if r.Ticket, err = k.NewTicket(ctx); err != nil {
 			return err
 		}
+		r.Undated = r.Ticket != nil
 	}
 	_, err = k.request(ctx, r)
 	return err
@@ -89,6 +90,10 @@ func (l *leader) decide(r request, subject string, plan changePlan) (*inventory.
 		if refusal = r.Ticket.check(s, subject); refusal == nil {
 			change, refusal = plan(s)
 		}
+		if refusal == nil && r.Undated && r.isFinal(s) && s.CheckUndecidedSince(0, subject) != nil {
+			refusal = wire.Errorf(http.StatusConflict, wire.CodeConflict, "this request cannot be undone, and without a ticket it may be older "+
+				"than the last decision on %s; upgrade the program, or take a ticket from GET /v1/ticket and send it as ?ticket=", subject)
+		}
 		switch {
 		case repeated && refusal == nil:
 			refusal = wire.Errorf(http.StatusConflict, wire.CodeConflict,
@@ -105,6 +110,15 @@ func (l *leader) decide(r request, subject string, plan changePlan) (*inventory.
 		return nil, err
 	}
 	return s, refusal
+}
+
+// isFinal tells whether a request would delete days, or remove an active node.
+func (r request) isFinal(s *inventory.Snapshot) bool {
+	if r.SetState != nil {
+		node, _ := s.Node(r.SetState.Name)
+		return node.State == inventory.Active && r.SetState.State == inventory.Leaving
+	}
+	return r.SetRetention != nil && r.SetRetention.Retention < s.KeptFor()
 }
 
 func (t *Ticket) check(s *inventory.Snapshot, subject string) error {

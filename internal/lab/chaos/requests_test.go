@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"sync"
@@ -139,8 +140,11 @@ func (w *world) deafenDuringChange(h *host, after time.Duration) {
 		c, err := client.New(alone)
 		w.must(err)
 		defer c.Close()
-		// This sends one request, and returns the node's own word on it.
-		err = c.Call(context.Background(), http.MethodPost, "/v1/retention", nil, change, nil)
+		// This sends one change, and returns the node's own word on it.
+		var given wire.Ticket
+		if err = c.Call(context.Background(), http.MethodGet, "/v1/ticket", nil, nil, &given); err == nil {
+			err = c.Call(context.Background(), http.MethodPost, "/v1/retention", url.Values{"ticket": {given.Ticket}}, change, nil)
+		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code != "unknown_outcome" {
 			o.forbid(change, fmt.Sprintf("was refused: %v", err))
 		}
