@@ -218,12 +218,13 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 		s.Carried = at == 0 && s.FirstEpoch < m.Seam(s.Period)
 		m.Streams = append(m.Streams, s)
 	}
-	if origin := cmp.Or(in.History, start); origin != nil {
+	origin := cmp.Or(in.History, start)
+	if origin != nil {
 		e.reachBack(id, *origin)
 	}
 	source, _ := m.Source(id)
 	rest := in
-	rest.Start, rest.History, rest.End = nil, nil, nil
+	rest.Start, rest.History, rest.End, rest.Waiting = nil, nil, nil, nil
 	rest.Min, rest.Max = new(wire.Float(min(lo, source.Min))), new(wire.Float(max(hi, source.Max)))
 	if in.Interval <= in.Period { // a listing says so of a term that has lost its interval
 		rest.Interval = min(in.Interval, wire.Duration(source.Interval))
@@ -233,6 +234,15 @@ func (e *entry) mergeStream(at int, metric string) *wire.Error {
 	e.in = &wire.Machine{Name: whole.Name, Term: whole.Term, Streams: map[string]wire.Stream{metric: rest}}
 	if err := e.declareStream(at, metric, false); err != nil {
 		return err
+	}
+	if in.Waiting != nil {
+		// It speaks of the time before the backup's origin, or else before this term, whatever the archive has admitted since.
+		if _, later := e.sourceBefore(at, id); !later || origin == nil || *in.Waiting >= *origin {
+			e.declareStranded(at, source.Stream, *in.Waiting)
+		}
+		if err := e.declareHistory(id, wire.Stream{Waiting: in.Waiting}); err != nil {
+			return err
+		}
 	}
 	if in.End != nil && model.Ceil(*in.End, source.Period) <= source.End {
 		source.End, source.Ended = max(model.Ceil(*in.End, source.Period), source.Start), true

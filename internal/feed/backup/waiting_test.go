@@ -48,3 +48,15 @@ func TestAWaitWithinOneSlotOfALaterTermClosesNoHole(t *testing.T) {
 		fresh.expect("", n, old.total("", n))
 	}
 }
+
+func TestReadingsThatWaitedInAnOlderBackupWaitInNoOtherTime(t *testing.T) {
+	t.Parallel()
+	old := newStory(t)
+	old.declare(waitsFrom(day(0), day(1)))
+	older := old.backUpOn(2)
+	old.declare(client.Machine{Name: "n1", End: new(day(2)), Streams: map[string]client.Stream{"jobs": {History: new(day(0))}}})
+	old.relabel("n1", 2, 4)
+	old.expect("", 3, off)
+	inBothOrders(t, older, old.backUpOn(5), func(s story) { s.expect("", 3, off) })
+	old.restore(older).expect("", 3, off)
+}
