@@ -21,8 +21,15 @@ func (c *compiler) prune(operand parser.Expr, by grouping) {
 	if by.without || c.guessing || slices.Contains(by.names, NameLabel) {
 		return
 	}
-	for ; operand != nil; operand = soleOperand(operand) {
+	for sampled := false; operand != nil; operand = soleOperand(operand) {
 		operand = Unwrap(operand)
+		if sub, is := operand.(*parser.SubqueryExpr); is {
+			// Where its resolution changes, only labels tell which pieces are one series in the windows above.
+			if sampled && sub.Step == 0 && sub.StepExpr == nil {
+				return
+			}
+			sampled = true
+		}
 		c.prunings[operand] = pruning{true, by.names}
 	}
 }

@@ -39,19 +39,15 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 			return nil, wire.TooLargef("the shortest period of a subquery's sources changes over %d times in the range: "+
 				"name its resolution, as in [1h:30s]", maxChanges)
 		}
-		first := 0
+		first, rows := 0, map[string][]int{}
 		for _, sampling := range samplings {
 			some := &windows{w.function, w.length, w.ends.after(first).head(sampling.steps), w.parameter[first:]}
 			v, err := c.sample(operand, some, sampling.resolution)
 			if err != nil || len(samplings) == 1 {
 				return v, err
 			}
-			if err := c.reserve(len(all), len(v), w.ends.Count); err != nil {
+			if all, err = c.extend(all, rows, v, first, w.ends.Count); err != nil {
 				return nil, err
-			}
-			for _, series := range v {
-				all = append(all, Series{series.Labels, make([]bounds.Point, w.ends.Count)})
-				copy(all[len(all)-1].Points[first:], series.Points)
 			}
 			first += sampling.steps
 		}
@@ -60,6 +56,31 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, moved shift, length int64, s
 		}
 		return all.merged()
 	}
+}
+
+// extend puts the points of some series, from one step on, into as many of a vector that have the same labels. Rows
+// has the indexes of those.
+func (e *evaluation) extend(all vector, rows map[string][]int, pieces vector, first, steps int) (vector, error) {
+	used, had := map[string]int{}, len(all)
+	at := make([]int, len(pieces))
+	for i, piece := range pieces {
+		key := string(piece.Labels.Bytes(nil))
+		if used[key] == len(rows[key]) {
+			rows[key], all = append(rows[key], len(all)), append(all, Series{Labels: piece.Labels})
+		}
+		at[i] = rows[key][used[key]]
+		used[key]++
+	}
+	if err := e.reserve(had, len(all)-had, steps); err != nil {
+		return nil, err
+	}
+	for i, piece := range pieces {
+		if at[i] >= had {
+			all[at[i]].Points = make([]bounds.Point, steps)
+		}
+		copy(all[at[i]].Points[first:], piece.Points)
+	}
+	return all, nil
 }
 
 // sample applies a function to windows of an operand's points, at one resolution.
