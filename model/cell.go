@@ -136,7 +136,7 @@ func (a Across) Merge(cells, from []Cell) {
 	cells = cells[:len(from)]
 	for i := range from {
 		c, d := &cells[i], &from[i]
-		if a.sums() && (c.nearOverflow() || d.nearOverflow()) {
+		if a.Sums() && (c.nearOverflow() || d.nearOverflow()) {
 			*c, d = c.shrunk(), new(d.shrunk())
 		}
 		a.Join(c, d)
@@ -145,7 +145,7 @@ func (a Across) Merge(cells, from []Cell) {
 
 // Join adds the sources of one cell to another, whose figures are on the same scale.
 func (a Across) Join(c, d *Cell) {
-	c.Stored, c.Slack = c.Stored+d.Stored, c.Slack+d.Slack
+	c.Stored, c.Slack = c.Stored+d.Stored, a.joinSlack(c.Slack, d.Slack)
 	c.Exact = a.combine(c.Exact, c.Complete, d.Exact, d.Complete)
 	c.Complete += d.Complete
 	if d.Missing == 0 {
@@ -165,7 +165,7 @@ func (a Across) Join(c, d *Cell) {
 // its true value. Observed is NaN if nothing is stored; the bounds are NaN if
 // nothing is missing either.
 func (a Across) Figures(c *Cell) (observed, lower, upper float64) {
-	observed = a.combine(c.Exact, c.Complete, c.Observed, c.Seen)
+	observed = a.Combined(c)
 	switch seen := c.Complete + c.Seen; {
 	case seen == 0:
 		observed = math.NaN()
@@ -182,18 +182,16 @@ func (a Across) Figures(c *Cell) (observed, lower, upper float64) {
 	default:
 		lower, upper = observed, observed
 	}
-	if slack := c.Slack; slack != 0 {
-		if a == AcrossAvg {
-			slack /= float64(c.Complete + c.Certain)
-		}
-		lower, upper = lower-slack, upper+slack
+	slack := c.Slack
+	if slack != 0 && a == AcrossAvg {
+		slack /= float64(c.Complete + c.Certain)
 	}
 	if c.Shrunk {
-		observed, lower, upper = a.grow(observed), a.grow(lower), a.grow(upper)
+		observed, lower, upper, slack = a.grow(observed), a.grow(lower), a.grow(upper), a.grow(slack)
 	}
 	f := Figures{observed, lower, upper}.Saturated()
-	if c.Slack != 0 && c.Missing == 0 && !math.IsInf(observed, 0) {
-		f = f.settled()
+	if slack != 0 {
+		f = f.allowing(slack)
 	}
 	return f.Observed, f.Lower, f.Upper
 }

@@ -28,7 +28,7 @@ func (r Reduction) CellOf(b Bucket, l Limits, shrunk bool) (c Cell) {
 		c.Shrunk = false
 	}
 	switch figure := c.Exact + c.Observed; { // one of them is zero
-	case !r.Across.sums():
+	case !r.Across.Sums():
 	case c.Shrunk:
 		c.Slack = max(-figure*lostShare, 0)
 	default:
@@ -37,8 +37,11 @@ func (r Reduction) CellOf(b Bucket, l Limits, shrunk bool) (c Cell) {
 	return c
 }
 
-// sums tells whether the sources' figures are added up.
-func (a Across) sums() bool { return a == AcrossSum || a == AcrossAvg }
+// Sums tells whether readings are added up.
+func (o Over) Sums() bool { return o == OverSum || o == OverAvg }
+
+// Sums tells whether the sources' figures are added up.
+func (a Across) Sums() bool { return a == AcrossSum || a == AcrossAvg }
 
 // grow undoes [Shrink] for a figure across sources.
 func (a Across) grow(f float64) float64 {

@@ -79,6 +79,8 @@ type LevelRow struct {
 	Cells []LevelCell
 	// Large, unless it is nil, has the part of each cell's sums that may overflow, times [Shrink].
 	Large []Figures
+	// Slack, unless it is nil, has what each cell's level may have lost of terms that cancel.
+	Slack []float64
 }
 
 // timeUnit returns the weight of a millisecond in a bucket of some width. It is a power of two, so it
@@ -235,6 +237,13 @@ func (r *LevelRow) Finish(start int64, reduce func(Span) Figures) {
 			c.Figures = c.settled()
 		} else if c.Missing > 0 && !c.Seen {
 			c.Observed = math.NaN()
+		}
+		switch {
+		case r.Slack == nil || !c.Seen:
+		case r.Then == ThenIntegral:
+			c.Figures = c.allowing(r.Slack[i] * float64(span.Length()) / 1000)
+		default:
+			c.Figures = c.allowing(r.Slack[i])
 		}
 	}
 }

@@ -137,7 +137,7 @@ func (p *Tallies) Cells(cells []Cell, first int, a Across) {
 		c.Stored, c.Missing, c.InTail = int64(n[0][i]), int64(n[1][i]), int64(n[2][i])
 		c.Complete, c.Seen, c.Certain, c.Optional = int32(n[3][i]), int32(n[4][i]), int32(n[5][i]), int32(n[6][i])
 		c.Exact, c.Observed, c.Lower, c.Upper = v[0][i], v[1][i], v[2][i], v[3][i]
-		c.Least, c.Greatest, c.Shrunk = optional[0][i], optional[1][i], false
+		c.Least, c.Greatest, c.Shrunk, c.Slack = optional[0][i], optional[1][i], false, 0
 	}
 }
 

@@ -89,3 +89,22 @@ func (e Ended) Without(s Selected, kept []uint32) Selected {
 	s.Sources, s.Whole = left, s.Whole && len(left) == len(s.Sources)
 	return s
 }
+
+// HeldInto returns the time in which a reading of an earlier term would still stand at the start of a source, and the
+// earlier terms' sources that lived in it. Known tells that those are all, and that this time is kept.
+func (s *Snapshot) HeldInto(source *Source) (span model.Span, earlier []Source, known bool) {
+	terms := s.Terms(source.Machine.Name)
+	span = model.Span{From: source.Start - source.Reach(), To: source.Start}
+	for _, m := range terms {
+		before, has := m.Source(source.Metric)
+		if !has || m.Term() >= source.Machine.Term() || before.Start >= before.End {
+			continue
+		}
+		if from := source.Start - max(before.Reach(), source.Reach()); before.End > from {
+			span.From, earlier = min(span.From, from), append(earlier, before)
+		}
+	}
+	// Terms before the first that is kept have ended by the horizon, unless they are yet to be restored.
+	absent := terms[0].Term() > 1 && span.From < terms[0].Since && source.Origin() >= s.Horizon
+	return span, earlier, span.From >= s.Horizon && !absent
+}

@@ -33,7 +33,7 @@ func (s *twinSource) hides(w model.Span) (c model.Counts) {
 	if s.Hold != 0 {
 		c.Add(s.correction(w))
 	}
-	blind := s.Carried && len(s.within(model.Span{From: s.Start, To: s.Start + s.Period})) == 0
+	blind := s.Carried && s.heldInto && len(s.within(model.Span{From: s.Start, To: s.Start + s.Period})) == 0
 	for slot := s.Start - s.Reach(); blind && slot < s.Start; slot += s.Period {
 		if slot < w.To && slot+s.Period > w.From {
 			c.InTail++

@@ -171,7 +171,7 @@ func (e *Service) run(
 		return nil, overloaded()
 	}
 	turn.Cost, turn.Since = 0, time.Now()
-	call.body = func(shards []int) message {
+	scanOf := func(shards []int) *scanRequest {
 		body := &scanRequest{Question: *q, Metric: r.Metric, Match: r.Match, Sole: len(shards) == len(call.costs)}
 		body.Thinned, body.Ended, body.WithinLives = s.thinned, s.ended, r.WithinLives
 		for _, selected := range s.selected {
@@ -181,6 +181,7 @@ func (e *Service) run(
 		}
 		return body
 	}
+	call.body = func(shards []int) message { return scanOf(shards) }
 	got := call.run(ctx)
 	if err := got.failure(r.Partial && s.sources > 0); err != nil { // with no group, none can be named
 		return nil, err
@@ -229,6 +230,9 @@ func (e *Service) run(
 		head.Then = q.Then.String()
 	}
 	answer, err := m.merge(ctx, head, r.Plain)
+	if err == nil && p.snapshot.Features >= inventory.CheckedFeatures {
+		err = m.recount(ctx, p, s, scanOf, held)
+	}
 	if err == nil {
 		turn.Cost = render.PieceCost
 		answer.Lent, answer.Start = got.lent, func(work func()) { e.scheduler.Go(turn, work) }

@@ -15,6 +15,8 @@ const (
 	methodScan     = "query.scan/6"
 	methodReadings = "query.readings"
 	methodGists    = "query.gists"
+	// methodRecount needs [inventory.CheckedFeatures].
+	methodRecount = "query.recount"
 )
 
 // request asks a node to answer for some shards. A body follows it.

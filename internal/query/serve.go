@@ -140,7 +140,15 @@ func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([
 	if _, err := decode(payload, &r, &body); err != nil {
 		return nil, err
 	}
-	shards, v, err := admit(ctx, e, from, &r)
+	return e.scanWith(ctx, from, &r, &body, e.scanner.Scan)
+}
+
+// scanWith selects the sources of a request, and has them scanned in some way.
+func (e *Service) scanWith(
+	ctx context.Context, from string, r *request, body *scanRequest,
+	run func(context.Context, *scan.Question, *scan.Input) ([]byte, error),
+) ([]byte, error) {
+	shards, v, err := admit(ctx, e, from, r)
 	if err != nil || v.stale || len(shards) == 0 {
 		return encode(&v), err
 	}
@@ -169,7 +177,7 @@ func (e *Service) serveScan(ctx context.Context, from string, payload []byte) ([
 			in.Selected = append(in.Selected, s)
 		}
 	}
-	reply, err := e.scanner.Scan(ctx, &body.Question, in)
+	reply, err := run(ctx, &body.Question, in)
 	if from == e.Transport.Name() && wire.HasCode(err, wire.CodeTooLarge) {
 		return nil, overloaded() // here the scan counts on top of the answer, and on another replica it may fit
 	}

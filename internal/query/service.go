@@ -130,6 +130,7 @@ func New(cfg Config) *Service {
 	e.scanner = scan.New(e.scheduler, cfg.Cache, min(cfg.Account.Limit()/4, maxSummaryBytes))
 	cfg.Transport.HandleLent(methodScan, e.guarded(e.serveScan))
 	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))
+	cfg.Transport.HandleLent(methodRecount, e.guarded(e.serveRecount))
 	cfg.Transport.HandleLent(methodGists, e.guarded(e.serveGists))
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())

@@ -22,7 +22,9 @@ type twinSource struct {
 	limits   model.Limits
 	broken   bool
 	instants map[int64]model.Bucket // by slot, for level questions
-	periods  map[model.Hole]int64   // if it joins terms
+	// heldInto tells that an earlier term may have a reading that stands at the start, by its own hold or this one.
+	heldInto bool
+	periods  map[model.Hole]int64 // if it joins terms
 }
 
 // twin answers the slow way: one source and one bucket at a time, straight from the saved facts.
@@ -48,6 +50,12 @@ func (c *testCluster) twin() *twin {
 		s.limits = model.Limits{Min: s.Min, Max: s.Max}
 		if values := facttest.ValuesOf(s.readings, model.Always); len(values) > 0 {
 			s.limits, s.broken = s.limits.Effective(slices.Min(values), slices.Max(values))
+		}
+		for _, before := range tw.sources {
+			w := model.Span{From: max(s.Start-max(before.Reach(), s.Reach()), before.Start), To: before.End}
+			if before.Machine.Name == m.Name && !w.Empty() {
+				s.heldInto = s.heldInto || before.Hold == 0 || len(before.within(w)) > 0 || before.report(w).Missing > 0
+			}
 		}
 		tw.sources = append(tw.sources, s)
 	}

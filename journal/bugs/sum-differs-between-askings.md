@@ -26,5 +26,11 @@ an exact form too. I did not keep it.
 
 Rounding the result to fewer digits would make a move rarer, but not end it, and would change figures that are exact today.
 
+**A second attempt.** The [recount of cells that cancel](moderate-terms-cancel.md) has exact cells, curves and messages. I had it take every
+complete cell, and the script then held twice in two runs. But `level/site/83s` took 42 ms of processor time for 2.3, and
+`level/site/83s-max` 54 ms for 1.1, with a second round trip for each question. An answer with a hole in every cell gained nothing, since only a
+complete cell is sure to be the same at the second asking, and its bounds would still move. So every ordinary question would cost twenty to fifty
+times as much, and the bug would remain. I did not keep it. Recounting only small questions would hide the script's case and no more.
+
 **A way that is left.** Sums in two or three fixed bands of magnitude are exact in any order, and could run in vectors. Every kernel, the
 totals and the messages would have to carry them.

@@ -18,7 +18,7 @@ A cell between nodes has its slack, and a level those terms, only once the secon
 I first thought of widening by each source's stored extremes, which needs no slow path. One sentinel of -1e308 would then have
 widened every cell of its group for good.
 
-**What is left.** Terms above -2^40 still cancel unseen, by up to about 1e-4 for each. Sums that an expression takes itself are plain.
+**What was left,** smaller terms and the sums that an expression takes itself, has [its own fix](moderate-terms-cancel.md). That also makes a complete cell exact.
 
 **Test.** `TestBoundsContainASumThatCancelsOrOverflows` got 0 to 0 for 1 without the fix. The stand-in archive of
 `TestStretchesChangeNoResultAndKeepOnlyItsMemory` gained the bounds that a real answer has.

@@ -15,6 +15,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/query/expr/bounds"
 	"github.com/lacuna-archive/lacuna/internal/query/render"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -173,8 +174,7 @@ func (e *evaluation) readSources(p *plan, request query.Request, f filler) (v ve
 // subquery, which is 0 while no source is on.
 func (p *plan) point(cells *wire.Series, i int) bounds.Point {
 	observed := cells.Observed[i]
-	// The bounds of a complete cell allow for rounding many thousand times over, so only wide ones make it uncertain.
-	cancelled := cells.Upper[i]-cells.Lower[i] > 1e-5*math.Abs(observed)
+	cancelled := model.Figures{Observed: observed, Lower: cells.Lower[i], Upper: cells.Upper[i]}.Cancelled()
 	if cells.Missing[i] == 0 && !cancelled || p.observed {
 		if math.IsNaN(observed) {
 			return bounds.Point{}

@@ -16,6 +16,8 @@ func TestAShareKeepsItsBytes(t *testing.T) {
 	goldentest.Compare(t, "share", "1", share.Append(nil, new(Merger), math.MaxInt64))
 	share.AddLarge(0, *goldentest.Full[model.Figures]())
 	goldentest.Compare(t, "share", "2", share.Append(nil, new(Merger), math.MaxInt64))
+	share.Slacken(0, 0.25)
+	goldentest.Compare(t, "share", "3", share.Append(nil, new(Merger), math.MaxInt64))
 
 	c := &curve{Span: model.Span{From: 100, To: 200}, steps: 3, starts: []int64{100, 110, 150}, shrunk: true}
 	for k := range c.columns {

@@ -53,7 +53,7 @@ func (w *Walked) add(c *curve) (grown int64) {
 func (s *Share) Reset(grid model.Grid, r model.LevelReduction, walked *Walked) {
 	s.Forget()
 	s.Grid, s.LevelReduction, s.Cells = grid, r, zeroed(s.Cells, grid.Buckets)
-	s.Start, s.Walked, s.reduced, s.Large = model.Forever, walked, false, nil
+	s.Start, s.Walked, s.reduced, s.Large, s.Slack = model.Forever, walked, false, nil, nil
 }
 
 // Forget lets go of the tracks, so that a share that waits to be used again holds only its own memory.
@@ -70,6 +70,9 @@ func (s *Share) Add(o *Share) {
 	for i, f := range o.Large {
 		s.AddLarge(i, f)
 	}
+	for i, slack := range o.Slack {
+		s.Slacken(i, slack)
+	}
 	s.Start, s.tracks = min(s.Start, o.Start), append(s.tracks, o.tracks...)
 }
 
@@ -80,9 +83,18 @@ func (s *Share) allTracks() []Track {
 	return append(slices.Clip(s.tracks), &s.Walked.curves)
 }
 
-// Append appends the share for another node: its start, its cells, any large parts of those, and, if the question is not
-// additive, its level. It stops early once b has over limit bytes.
+// slackFollows stands where a share's start does, and is more than that can be.
+const slackFollows = 1 << 63
+
+// Append appends the share for another node: any slack, its start, its cells, any large parts of those, and, if the
+// question is not additive, its level. It stops early once b has over limit bytes.
 func (s *Share) Append(b []byte, m *Merger, limit int64) []byte {
+	if s.Slack != nil {
+		b = binary.AppendUvarint(b, slackFollows)
+	}
+	for _, slack := range s.Slack {
+		b = binary.LittleEndian.AppendUint64(b, math.Float64bits(slack))
+	}
 	b = binary.AppendUvarint(b, uint64(s.Start))
 	additive := s.Additive()
 	for i := range s.Cells {
@@ -117,9 +129,16 @@ func (s *Share) Append(b []byte, m *Merger, limit int64) []byte {
 // Receive adds a share that another node appended for the same buckets. It keeps the bytes.
 func (s *Share) Receive(data []byte) error {
 	r, additive := codec.Reader{B: data}, s.Additive()
-	s.Start = min(s.Start, int64(r.Uvarint()))
 	number := func() int64 { return int64(r.Uvarint()) }
 	figure := func() float64 { return math.Float64frombits(r.Uint64()) }
+	start := r.Uvarint()
+	if start == slackFollows {
+		for i := range s.Cells {
+			s.Slacken(i, figure())
+		}
+		start = r.Uvarint()
+	}
+	s.Start = min(s.Start, int64(start))
 	for i := range s.Cells {
 		c := model.LevelCell{Stored: number(), Missing: number(), InTail: number(), Alive: number(), Holed: number()}
 		if c.Stored, c.Seen = c.Stored>>1, c.Stored&1 != 0; additive {

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"math"
-	"math/big"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
@@ -45,9 +44,6 @@ func (f *folder) addHuge(index int, row uint8, i int, bucket model.Bucket) error
 	return nil
 }
 
-// exactBits hold any sum of up to 2^63 float64 exactly.
-const exactBits = 2200
-
 // resum sums the standing readings of some sources in a window exactly, if the store's sum in their bucket has
 // overflowed or may have cancelled. It tells whether the new sum is kept times [model.Shrink].
 func (f *snapshot) resum(b *model.Bucket, stat tile.Stat, window model.Span, sources ...int) (shrunk bool, _ error) {
@@ -58,7 +54,7 @@ func (f *snapshot) resum(b *model.Bucket, stat tile.Stat, window model.Span, sou
 	if stat != tile.Sum || b.Stored < 2 || math.Abs(b.Value) <= math.MaxFloat64 && (!deep || !mixed) {
 		return false, nil
 	}
-	sum, term := new(big.Float).SetPrec(exactBits), new(big.Float)
+	var sum model.Sum
 	for _, i := range sources {
 		runs, err := f.reader.Runs(i, window)
 		if err != nil {
@@ -67,12 +63,12 @@ func (f *snapshot) resum(b *model.Bucket, stat tile.Stat, window model.Span, sou
 		a := f.sources[i].Amendments()
 		for _, run := range a.Standing(runs) {
 			for _, v := range run.Values {
-				sum.Add(sum, term.SetFloat64(v))
+				sum.Add(v)
 			}
 		}
 	}
-	if b.Value, _ = sum.Float64(); math.IsInf(b.Value, 0) {
-		b.Value, _ = sum.Mul(sum, big.NewFloat(model.Shrink)).Float64()
+	if b.Value = sum.Over(1); math.IsInf(b.Value, 0) {
+		b.Value = sum.Shrunk()
 		return true, nil
 	}
 	return false, nil

@@ -69,7 +69,7 @@ func (w *worker) openLevels(shard Shard, sources []inventory.Source, span model.
 	for i := range list {
 		s, limits := &list[i], w.sources[i].limits
 		var err error
-		if s.Blind, err = w.blind(i, s.Around(span)); err != nil {
+		if s.Blind, err = w.blind(i, s.Around(span), shard, snapshot); err != nil {
 			w.close()
 			return err
 		}
@@ -98,10 +98,7 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 		return err
 	}
 	work := &w.levels
-	for i := 0; s.WithinLives && i < len(work.Sources); i++ {
-		source := &work.Sources[i]
-		source.Until = min(source.Until, source.Life.To)
-	}
+	s.cutHolds(work.Sources)
 	work.Grow, work.Budget.Memory, work.merger.Budget.Memory = s.Memory.TryGrow, s.Memory, s.Memory
 	defer func() { work.Grow, work.Reader, work.Budget.Memory, work.merger.Budget.Memory = nil, nil, nil, nil }()
 	var cohorts []*level.Cohort
@@ -123,6 +120,13 @@ func (s *scan) runLevels(ctx context.Context, t *task, w *worker) error {
 	}
 	s.writeReports(w)
 	return nil
+}
+
+// cutHolds ends each hold with its source, if the question asks for that.
+func (s *scan) cutHolds(sources []level.Source) {
+	for i := 0; s.WithinLives && i < len(sources); i++ {
+		sources[i].Until = min(sources[i].Until, sources[i].Life.To)
+	}
 }
 
 func untotalled(s level.Source) bool { return !s.Totalled() }
@@ -148,12 +152,16 @@ func (s *scan) addTotals(ctx context.Context, w *worker, t *task, cohorts []*lev
 			}
 		}
 		work.CountAmended(shares, func(int) int { return 0 })
-		return work.Add(ctx, shares, func(i int) int {
+		err := work.Add(ctx, shares, func(i int) int {
 			if work.Sources[i].Totalled() {
 				return -1
 			}
 			return 0
 		})
+		if err != nil {
+			return err
+		}
+		return s.slackenShares(w, shares, func(int) int { return 0 })
 	})
 }
 
@@ -195,7 +203,10 @@ func (s *scan) addLevels(ctx context.Context, w *worker, add adder, groups []*gr
 				return -1
 			}
 			w.levels.CountAmended(shares, shareOf)
-			return add(ctx, shares, shareOf)
+			if err := add(ctx, shares, shareOf); err != nil {
+				return err
+			}
+			return s.slackenShares(w, shares, shareOf)
 		})
 		if err != nil {
 			return err

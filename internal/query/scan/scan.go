@@ -103,15 +103,22 @@ func (sc *Scanner) Scan(ctx context.Context, q *Question, in *Input) ([]byte, er
 	cost := s.divideTerms()
 	cost += s.divide(sc.scheduler.IdleCores())
 	defer sourceLists.Put(s.sorted)
-	if err := in.Memory.TryGrow(int64(len(s.tasks)) * taskBytes); err != nil {
+	out := reply{prefix: in.Prefix, expected: s.expectedBytes()}
+	return sc.runTasks(ctx, s, &out, len(s.tasks), cost, func(i int, w *worker) error { return s.run(ctx, &s.tasks[i], w) })
+}
+
+// runTasks runs so many tasks, and joins what they write.
+func (sc *Scanner) runTasks(
+	ctx context.Context, s *scan, out *reply, tasks int, cost time.Duration, run func(int, *worker) error,
+) ([]byte, error) {
+	if err := s.Memory.TryGrow(int64(tasks) * taskBytes); err != nil {
 		return nil, err
 	}
-	out := reply{prefix: in.Prefix, expected: s.expectedBytes()}
-	job := sched.Job{Client: in.Asker, Cost: cost, Rank: time.Duration(in.Weight * float64(cost)), Tasks: len(s.tasks)}
+	job := sched.Job{Client: s.Asker, Cost: cost, Rank: time.Duration(s.Weight * float64(cost)), Tasks: tasks}
 	job.Run = func(i int) error {
 		return workers.With(func(w *worker) error {
 			w.out = w.out[:0]
-			if err := s.run(ctx, &s.tasks[i], w); err != nil {
+			if err := run(i, w); err != nil {
 				return err
 			}
 			if err := s.account(len(w.out)); err != nil {
@@ -156,6 +163,9 @@ func (s *scan) run(ctx context.Context, t *task, w *worker) error {
 	switch {
 	case t.summarized != nil:
 		if err = s.summaries.fill(s.Question, t.summarized, w); err == nil {
+			err = s.slackenCells(w, s.Grid, 0, len(w.sources), func(int) int { return 0 })
+		}
+		if err == nil {
 			err = s.deliver(w, t.groups[0], 0, w.cells)
 		}
 	case len(t.groups) > 0:
@@ -206,7 +216,11 @@ func (s *scan) foldGroups(ctx context.Context, w *worker, groups []*group, sourc
 		n := min(stretch, s.Buckets-first)
 		w.cells = buffers.Sized(w.cells, n*len(groups))
 		clear(w.cells)
-		if err := w.fold(s.Cut(first, first+n), source, rows, target{s.Reduction, w.cells}); err != nil {
+		grid := s.Cut(first, first+n)
+		if err := w.fold(grid, source, rows, target{s.Reduction, w.cells}); err != nil {
+			return err
+		}
+		if err := s.slackenCells(w, grid, source, source+len(rows), func(i int) int { return int(rows[i-source]) }); err != nil {
 			return err
 		}
 		for r, g := range groups {

@@ -25,6 +25,7 @@ type source struct {
 	inventory.Source
 	timeline *model.Timeline
 	limits   model.Limits // those that still hold
+	least    float64      // of its values, at any time
 	broken   bool
 	huge     bool  // see [model.IsHuge]
 	cancels  bool  // see [model.MayCancel]
@@ -44,6 +45,8 @@ type snapshot struct {
 	ids     []model.SourceID
 	fetcher model.Prefetcher[vector.Memory]
 	parts   tile.Table // of a bucket that is partly retracted
+	// anySigned tells that some source has had a negative value.
+	anySigned bool
 }
 
 func byID(a, b inventory.Source) int { return cmp.Compare(a.ID, b.ID) }
@@ -67,6 +70,7 @@ func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span
 	if f.reader, err = shard.Read(f.ids, span); err != nil {
 		return err
 	}
+	f.anySigned = false
 	for i := range sources {
 		if err := f.reader.EndAt(i, sources[i].End); err != nil {
 			f.close()
@@ -80,6 +84,7 @@ func (f *snapshot) open(shard Shard, sources []inventory.Source, span model.Span
 		least, greatest := f.reader.Extremes(i)
 		s.limits, s.broken = s.Limits(least, greatest)
 		s.huge, s.cancels = model.IsHuge(least, greatest), model.MayCancel(least, greatest)
+		s.least, f.anySigned = least, f.anySigned || least < 0
 	}
 	return nil
 }

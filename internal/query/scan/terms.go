@@ -2,12 +2,14 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
 )
@@ -134,6 +136,9 @@ func (s *scan) foldTerms(ctx context.Context, t *task, w *worker) error {
 				s.Across.Merge(w.cells[row*g.Buckets+i:], []model.Cell{cell})
 			}
 		}
+		if err := s.slackenCells(w, g, 0, len(w.sources), func(i int) int { return int(t.rows[i]) }); err != nil {
+			return err
+		}
 		for row, group := range t.groups {
 			if err := s.deliver(w, group, first, w.cells[row*g.Buckets:][:g.Buckets]); err != nil {
 				return err
@@ -205,11 +210,40 @@ func until(s *inventory.Source) int64 {
 
 // blind tells whether the level of open source i, which rests on some slots, may be that of a reading
 // of the term before.
-func (f *snapshot) blind(i int, slots model.Span) (bool, error) {
+func (f *snapshot) blind(i int, slots model.Span, shard Shard, declared *inventory.Snapshot) (bool, error) {
 	s := &f.sources[i]
 	if !s.Carried || s.Age <= 0 || s.Start <= slots.From || s.Start >= slots.To || s.Reach() == 0 {
 		return false, nil
 	}
-	n, err := f.reader.Count(i, model.Span{From: s.Start, To: s.Start + s.Period})
-	return n == 0, err
+	if n, err := f.reader.Count(i, model.Span{From: s.Start, To: s.Start + s.Period}); n > 0 || err != nil {
+		return false, err
+	}
+	span, earlier, known := declared.HeldInto(&s.Source)
+	if !known || declared.Features < inventory.CheckedFeatures { // every replica must give the same answer
+		return true, nil
+	}
+	off, err := wereOff(shard, earlier, span)
+	if errors.Is(err, store.ErrExpired) {
+		return true, nil
+	}
+	return !off, err
+}
+
+// wereOff tells whether some sources of a shard certainly took no reading in a span.
+func wereOff(shard Shard, sources []inventory.Source, span model.Span) (bool, error) {
+	if len(sources) == 0 {
+		return true, nil
+	}
+	var f snapshot
+	if err := f.open(shard, inStoreOrder(sources), span); err != nil {
+		return false, err
+	}
+	defer f.close()
+	for i := range f.sources {
+		s := &f.sources[i]
+		if n, err := f.reader.Count(i, span); n > 0 || err != nil || s.Hold == 0 || len(s.holesIn(span)) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }

@@ -19,7 +19,12 @@ const (
 	// formWide gives each count eight bytes instead of four.
 	formWide
 	formCoverage
+	// formRounded tells that some complete cell has bounds that differ.
+	formRounded
 )
+
+// Rounded tells whether finished columns have a complete cell whose bounds differ.
+func Rounded(data []byte) bool { return len(data) > 0 && data[0]&formRounded != 0 }
 
 // ColumnWriter turns cells into finished columns. It reuses its memory, and its zero value is ready.
 type ColumnWriter struct{ series wire.Series }
@@ -62,6 +67,9 @@ func formOf(s *wire.Series) (form byte) {
 		observed, absent := math.Float64bits(s.Observed[i]), uint64(s.Missing[i]|s.InTail[i])
 		counts |= uint64(stored) | absent
 		inexact |= absent | (math.Float64bits(s.Lower[i]) ^ observed) | (math.Float64bits(s.Upper[i]) ^ observed)
+		if absent == 0 && s.Lower[i] < s.Upper[i] {
+			form |= formRounded
+		}
 	}
 	if inexact == 0 && !slices.ContainsFunc(s.Coverage, func(share float64) bool { return share != 1 }) {
 		form |= formExact

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Aggregation reduces some points, of which none is absent. The result is there if any of them is.
@@ -45,9 +47,38 @@ func sum(points []Point) Point {
 		}
 		total = Add(total, p)
 	}
-	total.Presence = Any(points).Presence
+	if total.Presence = Any(points).Presence; mayCancel(points) {
+		total.Lower = exactSum(points, total.Lower, func(p Point) float64 { return p.Lower })
+		total.Upper = exactSum(points, total.Upper, func(p Point) float64 { return p.Upper })
+	}
 	return total
 }
+
+// mayCancel tells whether some points have bounds of both signs, whose plain sum may be far off.
+func mayCancel(points []Point) bool {
+	return slices.ContainsFunc(points, func(p Point) bool { return p.Lower < 0 }) &&
+		slices.ContainsFunc(points, func(p Point) bool { return p.Upper > 0 })
+}
+
+// exactSum returns the sum of one bound of some points, rounded once. If a term is not finite, the plain sum stands.
+func exactSum(points []Point, plain float64, bound func(Point) float64) float64 {
+	var total model.Sum
+	for _, p := range points {
+		if p.Presence == Possible {
+			p = Either(p, Exactly(0))
+		}
+		if !finite(bound(p)) {
+			return plain
+		}
+		total.Add(bound(p))
+	}
+	if exact := total.Over(1); exact != plain { // which keeps −0
+		return exact
+	}
+	return plain
+}
+
+func finite(v float64) bool { return math.Abs(v) <= math.MaxFloat64 }
 
 // hugeScale keeps the sum of any number of finite values finite.
 const hugeScale = 0x1p64
@@ -81,16 +112,26 @@ func mean(points []Point) Point {
 // leastMean takes in the possible points, least first, for as long as they lower the mean.
 func leastMean(points []Point, value func(Point) float64) float64 {
 	certain, possible := splitValues(points, value)
-	total, n := 0.0, float64(len(certain))
-	for _, v := range certain {
-		total += v
-	}
-	for _, v := range possible {
-		if n == 0 || v < total/n {
-			total, n = total+v, n+1
+	var total model.Sum
+	var infinite float64 // the sum of those terms
+	var n int64
+	add := func(v float64) {
+		if n++; finite(v) {
+			total.Add(v)
+		} else {
+			infinite += v
 		}
 	}
-	return total / n
+	for _, v := range certain {
+		add(v)
+	}
+	for _, v := range possible {
+		if n > 0 && !(v < total.Near()/float64(n)+infinite) {
+			break
+		}
+		add(v)
+	}
+	return total.Over(1)/float64(n) + infinite
 }
 
 // splitValues returns one value of each point, for the certain ones and, sorted, for the others. NaN counts as −∞.

@@ -40,6 +40,13 @@ type WindowFunction struct {
 	bound func(w *doubtful) Point
 	// Gist, unless 0, is the kind that can stand for the samples.
 	Gist gist.Kind
+	// adds tells that bound also serves exact samples of both signs, which Prometheus may not add up right.
+	adds bool
+}
+
+func (w *Window) mayCancel() bool {
+	return slices.ContainsFunc(w.Samples, func(s promql.FPoint) bool { return s.F < 0 }) &&
+		slices.ContainsFunc(w.Samples, func(s promql.FPoint) bool { return s.F > 0 })
 }
 
 // doubtful is a window with doubts, while a function of it is bounded.
@@ -117,7 +124,7 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 // seconds after the window predict_linear looks. For other functions it is exactly 0.
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
-	if len(w.Doubts) == 0 && parameter.Known() {
+	if len(w.Doubts) == 0 && parameter.Known() && (!f.adds || !w.mayCancel()) {
 		if w.gist.Count >= 2 && f.Gist != gist.LastTwo {
 			return Point{Missing: missing, Flags: Flags{Presence: Certain}}.At(w.ofGist(f))
 		}
@@ -149,7 +156,10 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 }
 
 func unordered(aggregation string) WindowFunction {
-	return WindowFunction{fewest: 1, bound: func(w *doubtful) Point { return Aggregations[aggregation](w.points()) }}
+	return WindowFunction{
+		fewest: 1, adds: aggregation == "sum" || aggregation == "avg",
+		bound: func(w *doubtful) Point { return Aggregations[aggregation](w.points()) },
+	}
 }
 
 // mostSpelled bounds the memory for a hole's slots, which are very many if its source's period is fine.

@@ -1,0 +1,248 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/query/recount"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// RecountCost is the rough processor time for recounting a reading.
+const RecountCost = 15 * time.Nanosecond
+
+// recountedTogether is the most buckets of a group that are recounted in one pass over its sources.
+const recountedTogether = 1024
+
+// batch is all the terms that some machines of one shard have in a group whose cells are in doubt.
+type batch struct {
+	recount.Doubt
+	shard   Shard
+	sources []inventory.Source
+}
+
+// Recount is [Scanner.Scan] for some complete cells. Its subanswer has [recount.Cell]s in place of stretches.
+func (sc *Scanner) Recount(ctx context.Context, q *Question, in *Input, doubts []recount.Doubt) ([]byte, error) {
+	s := &scan{Question: q, Input: in}
+	tasks, cost := s.divideDoubts(doubts)
+	return sc.runTasks(ctx, s, &reply{prefix: in.Prefix}, len(tasks), cost, func(i int, w *worker) error {
+		for _, b := range tasks[i] {
+			for buckets := range slices.Chunk(b.Buckets, recountedTogether) {
+				if err := s.recount(ctx, w, &b, buckets); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// divideDoubts returns the batches of each task, and their expected cost.
+func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time.Duration) {
+	type place struct{ doubt, shard int }
+	byKey, machines := map[string]int{}, map[place]map[string][]inventory.Source{}
+	for i, d := range doubts {
+		byKey[string(s.AppendKey(nil, s.Inventory.MachineByID(d.Machine)))] = i
+	}
+	for _, selected := range s.Selected {
+		for _, source := range selected.Sources {
+			s.key = s.AppendKey(s.key[:0], source.Machine)
+			if i, doubted := byKey[string(s.key)]; doubted {
+				at, name := place{i, selected.Slice.Shard}, source.Machine.Name
+				if machines[at] == nil {
+					machines[at] = map[string][]inventory.Source{}
+				}
+				machines[at][name] = append(machines[at][name], source)
+			}
+		}
+	}
+	spent := maxTaskCost
+	for at, byName := range machines {
+		d := doubts[at.doubt]
+		all := slices.SortedFunc(maps.Values(byName), func(a, b []inventory.Source) int { return byID(a[0], b[0]) })
+		slots := float64(len(d.Buckets)) * float64(min(s.Width, s.To-s.From)) / float64(max(all[0][0].Period, finestPace))
+		each := 100*sourceCost + time.Duration(min(slots, 1e9))*RecountCost
+		for some := range slices.Chunk(all, min(int(maxTaskCost/each)+1, pageSources)) {
+			if spent >= maxTaskCost {
+				tasks, spent = append(tasks, nil), 0
+			}
+			last, cost := &tasks[len(tasks)-1], time.Duration(len(some))*each
+			*last = append(*last, batch{d, s.Shards[at.shard], inStoreOrder(slices.Concat(some...))})
+			spent, total = spent+cost, total+cost
+		}
+	}
+	return tasks, total
+}
+
+// RecountCell returns a bucket's cell, with no source.
+func (q *Question) RecountCell(bucket int) recount.Cell {
+	return recount.Cell{Reduction: q.Reduction, Level: q.Level, Then: q.Then, Span: q.Bucket(bucket), Start: model.Forever}
+}
+
+// cellList is cells of one question, in order.
+type cellList []recount.Cell
+
+// overlapping returns the cells from i to j-1 that overlap a span.
+func (l cellList) overlapping(s model.Span) (i, j int) {
+	i, _ = slices.BinarySearchFunc(l, s.From+1, func(c recount.Cell, t int64) int { return cmp.Compare(c.Span.To, t) })
+	j, _ = slices.BinarySearchFunc(l, s.To, func(c recount.Cell, t int64) int { return cmp.Compare(c.Span.From, t) })
+	return i, j
+}
+
+// spans returns the time of the cells. Those that are near each other are quicker to read together.
+func (l cellList) spans() (spans []model.Span) {
+	for i := range l {
+		if n := len(spans); n > 0 && l[i].Span.From <= spans[n-1].To+model.Hour {
+			spans[n-1].To = l[i].Span.To
+		} else {
+			spans = append(spans, l[i].Span)
+		}
+	}
+	return spans
+}
+
+// recount writes a batch's cells for some of its buckets.
+func (s *scan) recount(ctx context.Context, w *worker, b *batch, buckets []int) error {
+	cells := make(cellList, len(buckets))
+	start := slices.MinFunc(b.sources, func(a, b inventory.Source) int { return cmp.Compare(a.Start, b.Start) }).Start
+	for i, bucket := range buckets {
+		cells[i] = s.RecountCell(bucket)
+		cells[i].Start = start
+	}
+	add := s.recountOver
+	if s.Level {
+		add = s.recountLevels
+	}
+	if err := add(ctx, w, b, cells); err != nil {
+		return err
+	}
+	for i, bucket := range buckets {
+		w.out = subanswer.AppendShare(w.out, b.Machine, bucket, cells[i].Append)
+	}
+	if int64(len(w.out)) > s.MaxBytes {
+		return ErrTooLarge
+	}
+	return nil
+}
+
+func (s *scan) recountLevels(ctx context.Context, w *worker, b *batch, cells cellList) error {
+	if err := w.openLevels(b.shard, b.sources, s.Span, false, s.Inventory); err != nil {
+		return err
+	}
+	defer w.close()
+	s.cutHolds(w.levels.Sources)
+	var held int64
+	defer func() {
+		w.levels.Reader = nil
+		s.Memory.Shrink(held)
+	}()
+	add := func(st *model.Stretch, period int64, window model.Span) {
+		for i, j := cells.overlapping(st.Intersect(window)); i < j; i++ {
+			cells[i].AddStretch(st, period, window)
+		}
+	}
+	account := func() error {
+		more := -held
+		for i := range cells {
+			more += int64(cells[i].Terms()) * recount.TermBytes
+		}
+		err := s.Memory.TryGrow(more)
+		if err == nil {
+			held += more
+		}
+		return err
+	}
+	for _, span := range cells.spans() {
+		if err := w.levels.EachStretch(ctx, span, add, account); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scan) recountOver(ctx context.Context, w *worker, b *batch, cells cellList) error {
+	if err := w.open(b.shard, b.sources, s.Span); err != nil {
+		return err
+	}
+	defer w.close()
+	rows := map[string][]recount.Machine{}
+	add := func(source int, run *model.Fact) {
+		name := w.sources[source].Machine.Name
+		if rows[name] == nil {
+			rows[name] = make([]recount.Machine, len(cells))
+		}
+		row := rows[name]
+		for i, j := cells.overlapping(model.Span{From: run.Time, To: run.Last() + 1}); i < j; i++ {
+			if within, ok := run.Within(cells[i].Span); ok {
+				row[i].Add(s.Over, &within)
+			}
+		}
+	}
+	var series tile.Series
+	days := w.reader.Days()
+	for _, span := range cells.spans() {
+		for _, day := range days {
+			if err := w.eachRun(ctx, &series, span.Intersect(model.Span{From: day, To: day + model.Day}), add); err != nil {
+				return err
+			}
+		}
+	}
+	for _, row := range rows {
+		for i := range row {
+			cells[i].AddMachine(&row[i])
+		}
+	}
+	return nil
+}
+
+// mostDecoded bounds the slots of the sources that are decoded together.
+const mostDecoded = 1 << 18
+
+// eachRun visits the runs that the open sources have in a span, in no order.
+func (w *worker) eachRun(ctx context.Context, series *tile.Series, span model.Span, visit func(int, *model.Fact)) error {
+	if span.Empty() {
+		return nil
+	}
+	var readings int64
+	for i := range w.sources {
+		n := span.Length()/w.sources[i].Period + 2
+		if n > mostDecoded/pageSources { // most slots of a fine period are skipped
+			var err error
+			if n, err = w.reader.Count(i, span); err != nil {
+				return err
+			}
+		}
+		readings += n
+	}
+	if middle := span.From + span.Length()/2; readings > mostDecoded && middle > span.From {
+		if err := w.eachRun(ctx, series, model.Span{From: span.From, To: middle}, visit); err != nil {
+			return err
+		}
+		return w.eachRun(ctx, series, model.Span{From: middle, To: span.To}, visit)
+	}
+	for first, end := 0, 0; first < len(w.sources); first = end {
+		end = w.reader.Batch(first, len(w.sources), pageSources)
+		var wanted tile.Set
+		for i := range end - first {
+			wanted.Flip(i)
+		}
+		series.Reset(span, wanted)
+		if err := cmp.Or(w.reader.AddSeries(series, first, end), ctx.Err()); err != nil {
+			return err
+		}
+		for i := first; i < end; i++ {
+			for _, run := range series.Runs(i - first) {
+				if within, ok := run.Within(span); ok {
+					visit(i, &within)
+				}
+			}
+		}
+	}
+	return nil
+}
