@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http/httptrace"
 	"net/textproto"
-	"slices"
 	"sync"
 	"time"
 
@@ -73,11 +72,8 @@ func (h *home) quiet(now time.Time) bool {
 // fewAndLive reports whether a write is one that a node saves at once, and cheaply.
 func fewAndLive(w *Write, now time.Time) bool {
 	const few = 256
-	since := now.Add(-2 * time.Minute).UnixMilli() // a node may hold back anything older
-	oldRun := func(r Run) bool { return r.Time < since && (len(r.Times) == 0 || r.Times[0] < since) }
-	oldMark := func(m Mark) bool { return m.Through < since }
-	return len(w.Runs)+len(w.Marks) <= few && w.Readings() <= few &&
-		!slices.ContainsFunc(w.Runs, oldRun) && !slices.ContainsFunc(w.Marks, oldMark)
+	// A node may hold back anything older.
+	return len(w.Runs)+len(w.Marks) <= few && w.Readings() <= few && !hasOlder(w, now.Add(-2*time.Minute))
 }
 
 // link tells how far an attempt has got with its connection. The home's mutex guards it.

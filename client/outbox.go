@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 )
 
 const (
@@ -100,7 +102,11 @@ func (o *outbox) lend(lane Lane) *loan {
 	if len(o.turns[lane]) == 0 {
 		return nil
 	}
-	l := &loan{}
+	// An old fact in front would make a node queue the fresh ones as backlog.
+	l, since := &loan{}, time.Now().Add(-LiveFor).UnixMilli()
+	if lane != Live || !slices.ContainsFunc(o.turns[Live], func(s *Source) bool { return s.readSince(since) || s.markedSince(since) }) {
+		since = math.MinInt64
+	}
 	for readings := 0; len(o.turns[lane]) > 0 && readings < batchReadings && len(l.Runs)+len(l.Marks) < batchFacts; {
 		s := o.turns[lane][0]
 		o.turns[lane], s.queued[lane] = o.turns[lane][1:], false
@@ -108,13 +114,20 @@ func (o *outbox) lend(lane Lane) *loan {
 		var taken []reading
 		if n := len(s.waiting); lane == Live {
 			first := max(0, n-liveDepth)
-			for first < n && s.waiting[n-1].time-s.waiting[first].time > liveAge {
+			for first < n && (s.waiting[n-1].time-s.waiting[first].time > liveAge || s.waiting[first].time < since) {
 				first++
 			}
 			s.waiting, taken = s.waiting[:first], s.waiting[first:]
-			l.addMark(s)
+			if len(taken) > 0 || s.markedSince(since) {
+				l.addMark(s)
+			} else if s.mark != nil {
+				o.enqueue(s, Backlog)
+			}
 		} else {
 			taken, s.waiting = s.waiting[:min(n, backlogDepth)], s.waiting[min(n, backlogDepth):]
+			if !s.queued[Live] && !s.delayed {
+				l.addMark(s)
+			}
 		}
 		l.addRuns(s, taken)
 		readings += len(taken)
@@ -131,6 +144,12 @@ func (o *outbox) lend(lane Lane) *loan {
 	o.loans++
 	return l
 }
+
+func (s *Source) readSince(t int64) bool {
+	return len(s.waiting) > 0 && s.waiting[len(s.waiting)-1].time >= t
+}
+
+func (s *Source) markedSince(t int64) bool { return s.mark != nil && s.mark.Through >= t }
 
 // repay closes a loan, of whose readings some were saved, some postponed, and the others refused.
 func (o *outbox) repay(l *loan, saved, postponed int64) {
@@ -150,10 +169,36 @@ func (o *outbox) postpone(l *loan, r Refusal) int64 {
 		return 0
 	}
 	s, run := l.runSources[*r.Run], l.Runs[*r.Run]
-	for i, value := range run.Values {
-		s.postponed = append(s.postponed, reading{run.Epoch, run.Seq + int64(i), run.Times[i], value, run.Hold})
-	}
+	s.postponed = appendRun(s.postponed, run)
 	return int64(len(run.Values))
+}
+
+func appendRun(readings []reading, run Run) []reading {
+	for i, value := range run.Values {
+		readings = append(readings, reading{run.Epoch, run.Seq + int64(i), run.Times[i], value, run.Hold})
+	}
+	return readings
+}
+
+// takeBack closes a loan that was not delivered, and leaves its facts to the backlog lane, if others
+// wait for the live one.
+func (o *outbox) takeBack(l *loan) bool {
+	if len(o.turns[Live]) == 0 {
+		return false
+	}
+	for i, s := range l.runSources {
+		run := l.Runs[i]
+		at, _ := slices.BinarySearchFunc(s.waiting, run.Times[0], func(r reading, t int64) int { return cmp.Compare(r.time, t) })
+		s.waiting = slices.Insert(s.waiting, at, appendRun(nil, run)...)
+		o.enqueue(s, Backlog)
+	}
+	for i, s := range l.markSources {
+		s.mark = cmp.Or(s.mark, &l.Marks[i])
+		o.enqueue(s, Backlog)
+	}
+	o.loans--
+	o.notify()
+	return true
 }
 
 // offerAgain ends a source's delay.

@@ -146,6 +146,10 @@ func (p producerQueue) Take(ctx context.Context, lane Lane) (Batch, error) {
 	return Batch{Write: l.Write, Done: func(result WriteResult) error {
 		p.settle(l, result)
 		return nil
+	}, Return: func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.takeBack(l)
 	}}, nil
 }
 

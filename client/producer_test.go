@@ -102,7 +102,31 @@ func TestProducerNumbersAndStamps(t *testing.T) {
 	})
 }
 
-// outage records n readings while the node is dead. The first is on its way all the time.
+// numbers takes the saved readings' numbers, in order. Each must have the time that [rig.outage] gave it.
+func (l *ledger) numbers(t *testing.T) (numbers []int) {
+	t.Helper()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, fact := range l.facts {
+		var first, last, at int
+		if _, err := fmt.Sscanf(fact, "epoch 30: %d-%d at %d", &first, &last, &at); err != nil || at != 30*first {
+			t.Fatalf("%s: %v", fact, err)
+		}
+		numbers = append(numbers, between(first, last)...)
+	}
+	l.facts = nil
+	slices.Sort(numbers)
+	return numbers
+}
+
+func between(first, last int) (numbers []int) {
+	for n := first; n <= last; n++ {
+		numbers = append(numbers, n)
+	}
+	return numbers
+}
+
+// outage records n readings while the node is dead. Each lane has a few of them on their way: the backlog lane the first.
 func (r rig) outage(t *testing.T, n int) {
 	r.node.set(func() { r.node.dead = true })
 	for i := 1; i <= n; i++ {
@@ -126,7 +150,10 @@ func TestLiveReadingsOvertakeTheBacklog(t *testing.T) {
 		})
 		r.outage(t, 240)
 		pass(t.Context(), 30*time.Second)
-		r.expect(t, "epoch 30: 1-1 at 30", "epoch 30: 239-240 at 7170")
+		early := r.numbers(t)
+		if len(early) > liveDepth || !slices.Contains(early, 239) || !slices.Contains(early, 240) {
+			t.Errorf("saved ahead of the backlog: %v", early)
+		}
 		if err := r.Record(time.Now(), 1); err != nil {
 			t.Fatal(err)
 		}
@@ -136,7 +163,9 @@ func TestLiveReadingsOvertakeTheBacklog(t *testing.T) {
 		if err := r.producer.Flush(t.Context()); err != nil || r.producer.Stats() != (ProducerStats{Saved: 241}) {
 			t.Errorf("%+v, %v", r.producer.Stats(), err)
 		}
-		r.expect(t, "epoch 30: 2-238 at 60")
+		if all := slices.Sorted(slices.Values(append(early, r.numbers(t)...))); !slices.Equal(all, between(1, 240)) {
+			t.Errorf("saved %v", all)
+		}
 	})
 }
 
@@ -147,8 +176,11 @@ func TestFullBufferLeavesAGap(t *testing.T) {
 		if err := r.producer.Flush(t.Context()); !errors.Is(err, errDropped) || r.producer.Stats() != (ProducerStats{Saved: 10, Dropped: 90}) {
 			t.Errorf("%+v, %v", r.producer.Stats(), err)
 		}
-		slices.Sort(r.facts)
-		r.expect(t, "epoch 30: 1-1 at 30", "epoch 30: 92-98 at 2760", "epoch 30: 99-100 at 2970")
+		saved := r.numbers(t)
+		first := slices.IndexFunc(saved, func(n int) bool { return n > 10 })
+		if first < 1 || first > 4 || !slices.Equal(saved, append(between(1, first), between(91+first, 100)...)) {
+			t.Errorf("saved %v, want those that were on their way and the newest", saved)
+		}
 	})
 }
 

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// liveAge is the age up to which a reading is live.
-	liveAge = 2 * time.Minute
 	// laneRoom bounds the bytes of the bodies that wait or run in one lane.
 	laneRoom = 256 << 20
 	// bodyOverhead is charged for each request, for its connection and goroutine.
@@ -26,6 +24,8 @@ const (
 	// A request's cost is its readings, plus factCost for each run or mark, plus requestCost.
 	factCost    = 24
 	requestCost = 500
+	// JSON is costed by its size: four bytes a reading, or a hundred a run.
+	bytesPerCost = 4
 	// liveWindow bounds the cost of the live writes in progress, for each core. The pacer sets the backlog's.
 	liveWindow = 2 << 20
 	// laneSlots bounds the requests in progress, for each core. Small ones share their timers and
@@ -68,7 +68,6 @@ func (l *lane) observe(took time.Duration) {
 type admission struct {
 	service *Service
 	lane    *lane
-	site    string
 	permit  *permit
 	decoder *wire.WriteDecoder
 }
@@ -89,18 +88,23 @@ func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error)
 	if len(head) < cap(head) {
 		size = int64(len(head))
 	}
-	first := peek(head, req.Binary)
-	if m := a.service.inventory.Current().Machine(first.Machine); m != nil && req.MayWrite(m.Site) {
-		a.site = m.Site
-	}
-	lane, liveSince := a.service.backlog, a.service.now().Add(-liveAge).UnixMilli()
-	if first.Time >= liveSince {
-		lane = a.service.live
-	}
-	if err := a.enter(lane, min(max(size, headSize), firstRoom)); err != nil {
-		return nil, err
+	s, liveSince := a.service, a.service.now().Add(-liveAge).UnixMilli()
+	var counts wire.WriteHead
+	seen, form := census{}, shape{bytes: size}
+	if req.Binary {
+		counts, _ = wire.PeekWrite(head) // decode says what is wrong with it
+		seen, form = census{machine: counts.Machine, time: counts.Time}, shape{facts: int64(counts.Facts), readings: int64(counts.Readings)}
+	} else {
+		seen = skimJSON(head, liveSince)
 	}
 
+	// The head decides in which lane the body is held. Unless it begins old, that is only a guess.
+	site := s.siteOf(seen.machine, req)
+	settled, suspected := seen.beginsOld(liveSince), s.disguises.suspects(site, form)
+	lane := s.laneFor(settled || suspected || seen.mostlyOld())
+	if err := a.enter(lane, site, min(max(size, headSize), firstRoom)); err != nil {
+		return nil, err
+	}
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
 	if int64(cap(*body)) > 4*min(size, firstRoom)+bodyOverhead {
@@ -109,25 +113,60 @@ func (a *admission) admit(ctx context.Context, req Request) (*wire.Write, error)
 	if *body, err = a.readBody(ctx, req.Body, append((*body)[:0], head...), size); err != nil {
 		return nil, err
 	}
-	cost := int64(first.Readings + factCost*first.Facts)
+	// correct moves the request to the lane that a closer look has shown, and learns from that.
+	correct := func(backlog bool, owner string, size int64) error {
+		if backlog && !settled {
+			s.disguises.note(site, form)
+		} else if !backlog && suspected {
+			s.disguises.clear(site)
+		}
+		if lane := s.laneFor(backlog); lane != a.lane || owner != a.permit.site {
+			return a.enter(lane, owner, size)
+		}
+		return nil
+	}
+
+	cost := int64(counts.Readings + factCost*counts.Facts)
 	if !req.Binary {
-		cost = int64(len(*body) / 4) // four bytes a reading, or a hundred a run
+		cost = int64(len(*body) / bytesPerCost)
+		if len(*body) > len(head) && (seen.machine == "" || seen.time == 0 || !settled && lane == s.backlog) {
+			seen = skimJSON(*body, liveSince)
+			if err := correct(seen.beginsOld(liveSince) || seen.mostlyOld(), s.siteOf(seen.machine, req), int64(len(*body))); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if err := a.wait(ctx, cost); err != nil {
 		return nil, err
 	}
-	if err := memory.TryGrow(ctx, decodedBytes(*body, first, req.Binary)); err != nil {
+	if err := memory.TryGrow(ctx, decodedBytes(*body, counts, req.Binary)); err != nil {
 		return nil, err
 	}
 	w, err := a.decode(*body, req.Binary)
-	if err != nil || lane != a.service.live || !mostlyBacklog(w, liveSince) {
+	if err != nil || seen.beginsOld(liveSince) {
 		return w, err
 	}
 	// A live reading in front does not buy a backlog its way past the queue.
-	if err := a.enter(a.service.backlog, int64(len(*body))+16*cost); err != nil {
-		return nil, err
+	seen, lane = censusOf(w, liveSince), a.lane
+	if err := correct(seen.mostlyOld(), a.permit.site, int64(len(*body))+16*cost); err != nil || a.lane == lane {
+		return w, err
 	}
 	return w, a.wait(ctx, cost)
+}
+
+// siteOf returns the site in whose share a request waits, or "" if it cannot be told.
+func (s *Service) siteOf(machine string, req Request) string {
+	if m := s.inventory.Current().Machine(machine); m != nil && req.MayWrite(m.Site) {
+		return m.Site
+	}
+	return ""
+}
+
+func (s *Service) laneFor(backlog bool) *lane {
+	if backlog {
+		return s.backlog
+	}
+	return s.live
 }
 
 // What a reading and a fact take from being decoded until they are saved, with their copies for peers.
@@ -140,15 +179,6 @@ func decodedBytes(body []byte, head wire.WriteHead, binary bool) int64 {
 		head.Facts = min(bytes.Count(body, []byte("{")), len(body)/minFactBytes)
 	}
 	return int64(head.Readings)*readingBytes + int64(head.Facts)*factBytes
-}
-
-func peek(head []byte, binary bool) (first wire.WriteHead) {
-	if binary {
-		first, _ = wire.PeekWrite(head) // decode says what is wrong with it
-	} else {
-		first.Machine, first.Time = peekJSON(head)
-	}
-	return first
 }
 
 var decoders = sync.Pool{New: func() any { return new(wire.WriteDecoder) }}
@@ -177,23 +207,6 @@ func (a *admission) finish() {
 	}
 }
 
-func mostlyBacklog(w *wire.Write, liveSince int64) bool {
-	old := 0
-	for i := range w.Runs {
-		if r := &w.Runs[i]; firstTime(r) < liveSince {
-			old += len(r.Values)
-		}
-	}
-	return old > 10_000 && old > w.Readings()/2
-}
-
-func firstTime(r *wire.Run) int64 {
-	if len(r.Times) > 0 {
-		return r.Times[0]
-	}
-	return r.Time
-}
-
 // readBody appends the rest of a body. It takes more room as it goes, so that a stalled one holds little.
 func (a *admission) readBody(ctx context.Context, r io.Reader, body []byte, size int64) ([]byte, error) {
 	for room := int(min(max(size, headSize), firstRoom)) + 1; ; {
@@ -211,7 +224,7 @@ func (a *admission) readBody(ctx context.Context, r io.Reader, body []byte, size
 		} else {
 			room *= 2
 		}
-		if err := a.enter(a.lane, int64(room)); err != nil {
+		if err := a.enter(a.lane, a.permit.site, int64(room)); err != nil {
 			return body, err
 		}
 	}
@@ -233,10 +246,10 @@ func readUpTo(r io.Reader, b []byte) ([]byte, error) {
 }
 
 // enter takes room in a lane, in place of any that the request has.
-func (a *admission) enter(l *lane, size int64) error {
+func (a *admission) enter(l *lane, site string, size int64) error {
 	a.leave()
 	a.lane = l
-	if a.permit = l.gate.enter(a.site, size+bodyOverhead); a.permit == nil {
+	if a.permit = l.gate.enter(site, size+bodyOverhead); a.permit == nil {
 		return a.busy()
 	}
 	return nil

@@ -68,6 +68,7 @@ type Service struct {
 	origin        *origin
 	live, backlog *lane
 	pacer         *pacer
+	disguises     disguises
 	metrics       *metrics
 	successors    successors
 	now           func() time.Time
@@ -82,6 +83,7 @@ func New(cfg Config) *Service {
 	}
 	s := &Service{
 		now:       cfg.Now,
+		disguises: newDisguises(),
 		transport: cfg.Transport,
 		gauge:     cfg.Transport.Gauge(),
 		origin:    newOrigin(cfg.Transport, cfg.Account),

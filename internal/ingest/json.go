@@ -56,22 +56,6 @@ func decodeJSON(body []byte) (*wire.Write, error) {
 // minFactBytes is the size of the shortest run or mark in JSON, rounded down.
 const minFactBytes = 48
 
-// peekJSON describes the first fact of a write, as far as the head of its body shows it.
-func peekJSON(head []byte) (machine string, time int64) {
-	if end := bytes.IndexByte(head, '}'); end >= 0 {
-		head = head[:end+1]
-	}
-	d := newJSONDecoder(head)
-	_ = d.document() // it is cut short, and decodeJSON reports any other fault
-	if len(d.write.Marks) > 0 {
-		return d.write.Marks[0].Machine, d.write.Marks[0].Through
-	}
-	if len(d.write.Runs) > 0 {
-		return d.write.Runs[0].Machine, firstTime(&d.write.Runs[0])
-	}
-	return "", 0
-}
-
 func (d *jsonDecoder) document() error {
 	_, err := d.object(writeFields, func(name string) error {
 		switch name {

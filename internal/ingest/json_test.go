@@ -24,7 +24,7 @@ func FuzzJSON(f *testing.F) {
 	f.Add([]byte(`{"runs":null,"marks":[]}`))
 	f.Add([]byte(`{"runs":[{"values":[[1,2],"a,,b",{}]}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		peekJSON(body)
+		skimJSON(body, 0)
 		got, err := decodeJSON(body)
 		if err != nil {
 			if !wire.HasCode(err, wire.CodeInvalid) {
@@ -92,8 +92,8 @@ func TestTheHeadOfABodyShowsItsFirstFact(t *testing.T) {
 		`{"marks":[{"machine":"m","metric":"load","seq":1,"through":9},{"mach`: 9,
 		"nonsense": 0,
 	} {
-		if machine, got := peekJSON([]byte(head)); got != want || (machine == "") != (want == 0) {
-			t.Errorf("%s: machine %q, time %d", head, machine, got)
+		if got := skimJSON([]byte(head), 0); got.time != want || (got.machine == "") != (want == 0) {
+			t.Errorf("%s: machine %q, time %d", head, got.machine, got.time)
 		}
 	}
 }

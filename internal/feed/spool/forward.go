@@ -3,6 +3,7 @@ package spool
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -52,7 +53,7 @@ func (q queue) Take(ctx context.Context, lane client.Lane) (client.Batch, error)
 		case len(l.edits) == 0:
 		case len(l.write.Runs)+len(l.write.Marks) > 0:
 			done := func(result client.WriteResult) error { q.settleLoan(l, result); return nil }
-			return client.Batch{Write: l.write, Done: done}, nil
+			return client.Batch{Write: l.write, Done: done, Return: func() bool { return q.cancelLoan(l) }}, nil
 		default:
 			q.settleLoan(l, client.WriteResult{})
 			continue
@@ -81,11 +82,42 @@ type lentEntry struct {
 	bundle int
 }
 
-// lend takes the newest bundles for the live lane, and leaves the rest to the backlog lane, which
-// goes from old to new.
+// lend takes the fresh entries of the newest bundles for the live lane, and leaves the rest to the
+// backlog lane, which goes from old to new.
 func (s *Spool) lend(lane client.Lane) *loan {
+	bundles := s.choose(lane)
+	since := int64(math.MinInt64)
+	if lane == client.Live {
+		since = liveSince(bundles, time.Now().UnixMilli())
+	}
 	l := &loan{write: client.Write{Archive: s.archive}}
 	var sent []lentEntry
+	for _, stored := range bundles {
+		var kept []entry
+		old := 0
+		for _, asStored := range stored.entries {
+			e := asStored
+			switch source := s.route(stored.id, &e); {
+			case source == nil:
+			case source.held(e):
+				s.noteEarly(source, e)
+				kept = append(kept, e)
+			case e.time < since:
+				kept, old = append(kept, asStored), old+1
+			default:
+				sent = append(sent, lentEntry{e, len(l.edits)})
+			}
+		}
+		if old == 0 || old < len(stored.entries) {
+			l.edits, s.lent[stored.id] = append(l.edits, edit{stored, kept}), true
+		}
+	}
+	l.compose(s.sources, sent)
+	return l
+}
+
+// choose reads the bundles of a lane's next loan, and moves the lane on.
+func (s *Spool) choose(lane client.Lane) (chosen []bundle) {
 	read := 0
 	add := func(id uint64) {
 		stored, err := s.read(id)
@@ -93,18 +125,7 @@ func (s *Spool) lend(lane client.Lane) *loan {
 			s.linkTrouble(err) // a later sweep tries again
 			return
 		}
-		var kept []entry
-		for _, e := range stored.entries {
-			switch source := s.route(id, &e); {
-			case source == nil:
-			case source.held(e):
-				s.noteEarly(source, e)
-				kept = append(kept, e)
-			default:
-				sent = append(sent, lentEntry{e, len(l.edits)})
-			}
-		}
-		l.edits, s.lent[id], read = append(l.edits, edit{stored, kept}), true, read+len(stored.entries)+1
+		chosen, read = append(chosen, stored), read+len(stored.entries)+1
 	}
 	live := s.position(s.liveFrom)
 	if lane == client.Live {
@@ -115,19 +136,46 @@ func (s *Spool) lend(lane client.Lane) *loan {
 			s.liveFrom = s.nextID
 			s.wake()
 		}
-	} else {
-		if s.position(s.sweptTo) >= live && time.Since(s.sweptAt) >= retryAfter/2 {
-			s.sweptTo, s.sweptAt = 0, time.Now()
-		}
-		for i := s.position(s.sweptTo); i < live && read < backlogEntries; i++ {
-			id := s.bundles[i]
-			if s.sweptTo = id + 1; !s.lent[id] && !s.parked[id] {
-				add(id)
-			}
+		return chosen
+	}
+	if s.position(s.sweptTo) >= live && time.Since(s.sweptAt) >= retryAfter/2 {
+		s.sweptTo, s.sweptAt = 0, time.Now()
+	}
+	for i := s.position(s.sweptTo); i < live && read < backlogEntries; i++ {
+		id := s.bundles[i]
+		if s.sweptTo = id + 1; !s.lent[id] && !s.parked[id] {
+			add(id)
 		}
 	}
-	l.compose(s.sources, sent)
-	return l
+	return chosen
+}
+
+// liveSince returns the time from which entries go in the live lane. One older entry in front would make a node
+// queue them all as backlog. If all are older, the newest still go ahead of the spool's own backlog.
+func liveSince(bundles []bundle, now int64) int64 {
+	newest := int64(0)
+	for _, b := range bundles {
+		for _, e := range b.entries {
+			newest = max(newest, e.time)
+		}
+	}
+	if age := client.LiveFor.Milliseconds(); newest < now-age {
+		return newest - age
+	}
+	return now - client.LiveFor.Milliseconds()
+}
+
+// cancelLoan leaves all that was lent to the backlog lane, if newer bundles wait for the live one.
+func (s *Spool) cancelLoan(l *loan) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.liveFrom == s.nextID {
+		return false
+	}
+	for _, e := range l.edits {
+		s.takeBack(edit{e.bundle, e.entries})
+	}
+	return true
 }
 
 // route returns the source under which an entry of a bundle is to be sent, and renumbers the entry if

@@ -1,0 +1,68 @@
+package spool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+func taken(t *testing.T, s *Spool, lane client.Lane) client.Batch {
+	t.Helper()
+	batch, err := queue{s}.Take(t.Context(), lane)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return batch
+}
+
+func TestTheLiveLaneTakesOnlyWhatANodeTakesAsLive(t *testing.T) {
+	const slots = 20
+	for _, oneBundle := range []bool{false, true} {
+		s, began := open(t, t.TempDir()), time.Now()
+		first := (began.UnixMilli()-origin)/30_000 - slots + 1
+		for slot := first; slot < first+slots; slot++ {
+			if _, err := take(s, 1, slot); err != nil {
+				t.Fatal(err)
+			}
+			if oneBundle {
+				if err := s.Update(func(tx *Tx) {
+					source, _ := tx.Source("n0", "load", 30_000)
+					for slot++; slot < first+slots; slot++ {
+						_ = tx.Take(source, origin+slot*30_000, 1)
+					}
+				}); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		live := taken(t, s, client.Live)
+		if run := live.Runs[0]; run.Times[0] < began.Add(-2*time.Minute).UnixMilli() || run.Seq+int64(len(run.Values))-1 != slots {
+			t.Fatalf("the live lane took %+v", run)
+		}
+		if err := live.Done(client.WriteResult{}); err != nil {
+			t.Fatal(err)
+		}
+		if backlog := taken(t, s, client.Backlog); backlog.Runs[0].Seq != 1 || backlog.Readings()+live.Readings() != slots {
+			t.Errorf("the backlog lane took %+v", backlog.Runs)
+		}
+	}
+}
+
+func TestALiveBatchThatIsReturnedGoesAsBacklog(t *testing.T) {
+	s := open(t, t.TempDir())
+	if _, err := take(s, 3, 0); err != nil {
+		t.Fatal(err)
+	}
+	old := taken(t, s, client.Live)
+	if old.Return() {
+		t.Fatal("it was taken back, although nothing waits for the live lane")
+	}
+	if _, err := take(s, 3, 1); err != nil || !old.Return() {
+		t.Fatalf("it was not taken back: %v", err)
+	}
+	live, backlog := taken(t, s, client.Live), taken(t, s, client.Backlog)
+	if live.Readings() != 3 || live.Runs[0].Seq != 2 || backlog.Readings() != 3 || backlog.Runs[0].Seq != 1 {
+		t.Errorf("live has %+v, and backlog %+v", live.Runs, backlog.Runs)
+	}
+}
