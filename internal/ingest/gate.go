@@ -10,7 +10,8 @@ import (
 // gate admits the requests of one lane. A request first takes room, which
 // bounds the memory of all that wait or run, and then waits for its turn.
 // Turns go by self-clocked fair queueing: sites that have work waiting get
-// equal shares, and a small request overtakes large ones.
+// equal shares, and a small request overtakes large ones. A site that is refused
+// keeps its place, so that a large request gets its turn at a later try.
 type gate struct {
 	room   int64        // bytes of bodies
 	window atomic.Int64 // cost of the requests that run at once
@@ -23,6 +24,9 @@ type gate struct {
 	clock    int64 // the finish tag of the latest request to get its turn
 	sites    map[string]*siteShare
 	waiting  permitHeap
+	places   places
+	// overdrawn is the room that requests hold beyond the gate's, because their turn was overdue.
+	overdrawn int64
 }
 
 type siteShare struct {
@@ -40,10 +44,11 @@ type permit struct {
 	index      int // in the heap, while it waits
 	turn       chan struct{}
 	running    bool
+	overdrawn  bool
 }
 
 func newGate(room, window int64, slots int) *gate {
-	g := &gate{room: room, slots: slots, sites: map[string]*siteShare{}}
+	g := &gate{room: room, slots: slots, sites: map[string]*siteShare{}, places: newPlaces()}
 	g.window.Store(window)
 	return g
 }
@@ -73,7 +78,8 @@ func (g *gate) queued() int {
 // enter takes room for a body, or returns nil. The second half of the room is
 // only for sites below their share of the first, so that a large site cannot
 // keep a small one out, and the last eighth is only for small requests. One that
-// is alone always fits.
+// is alone always fits. Smaller requests take each bit of room as it comes free, so
+// a site whose turn is overdue may overdraw, until that adds an eighth.
 func (g *gate) enter(site string, size int64) *permit {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -81,16 +87,33 @@ func (g *gate) enter(site string, size int64) *permit {
 	if s == nil {
 		s = &siteShare{}
 	}
-	if after := g.occupied + size; g.occupied > 0 && after > g.room/2 {
-		if after > g.room || size > g.room/64 && after > g.room/8*7 || s.occupied >= g.room/2/int64(len(g.sites)+1) {
+	t := &permit{gate: g, site: site, size: size, index: -1, turn: make(chan struct{})}
+	if !g.fits(s, size) {
+		kept, found := g.places.find(site)
+		if t.overdrawn = found && kept.start+kept.cost < g.clock && s.permits == 0 && g.overdrawn < g.room/8; !t.overdrawn {
+			g.places.keep(site, max(s.finish, g.clock), max(size-bodyOverhead, 0)/bytesPerCost)
 			return nil
 		}
 	}
 	g.sites[site] = s
-	g.occupied += size
+	*t.account() += size
 	s.occupied += size
 	s.permits++
-	return &permit{gate: g, site: site, size: size, index: -1, turn: make(chan struct{})}
+	return t
+}
+
+func (g *gate) fits(s *siteShare, size int64) bool {
+	after := g.occupied + size
+	return g.occupied == 0 || after <= g.room/2 ||
+		after <= g.room && (size <= g.room/64 || after <= g.room/8*7) && s.occupied < g.room/2/int64(len(g.sites)+1)
+}
+
+// account returns the count of bytes that has the permit's.
+func (t *permit) account() *int64 {
+	if t.overdrawn {
+		return &t.gate.overdrawn
+	}
+	return &t.gate.occupied
 }
 
 // wait waits for the permit's turn, at most for maxWait.
@@ -98,8 +121,12 @@ func (t *permit) wait(ctx context.Context, cost int64) error {
 	g := t.gate
 	g.mu.Lock()
 	s := g.sites[t.site]
-	s.finish = max(s.finish, g.clock) + cost
-	t.cost, t.finish = cost, s.finish
+	start := g.places.take(t.site, max(s.finish, g.clock), cost)
+	if t.cost, t.finish = cost, start+cost; s.finish > g.clock {
+		s.finish += cost // a kept place changes the order of a site's requests, and not its share
+	} else {
+		s.finish = t.finish
+	}
 	heap.Push(&g.waiting, t)
 	g.admit()
 	running := t.running
@@ -126,12 +153,13 @@ func (t *permit) leave() {
 	if t.index >= 0 {
 		heap.Remove(&g.waiting, t.index)
 		s.finish -= t.cost // a site does not pay for a turn that it never had
+		g.places.keep(t.site, t.finish-t.cost, t.cost)
 	}
 	if t.running {
 		g.running -= t.cost
 		g.runners--
 	}
-	g.occupied -= t.size
+	*t.account() -= t.size
 	s.occupied -= t.size
 	if s.permits--; s.permits == 0 {
 		delete(g.sites, t.site)
@@ -156,7 +184,7 @@ func (g *gate) admit() {
 func (g *gate) heldBytes() float64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return float64(g.occupied)
+	return float64(g.occupied + g.overdrawn)
 }
 
 type permitHeap []*permit
