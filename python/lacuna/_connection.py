@@ -66,6 +66,8 @@ class Connection:
         self._nodes = [_parse_address(url, bool(token)) for url in urls]
         random.shuffle(self._nodes)
         self._tls = ssl.create_default_context(cafile=ca)
+        # A node takes a client that names no protocol for a producer, whose handshake waits behind any crowd.
+        self._tls.set_alpn_protocols(["http/1.1"])
         self._timeout, self._patience = timeout, patience
         self._headers = {"Accept-Encoding": "gzip", "Content-Type": "application/x-www-form-urlencoded"}
         if token:

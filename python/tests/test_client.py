@@ -2,9 +2,11 @@
 
 import math
 import os
+import ssl
 import unittest
 from collections.abc import Sequence
 from datetime import date, datetime, timedelta, timezone
+from unittest import mock
 
 import pandas as pd
 
@@ -21,6 +23,11 @@ class ClientTest(unittest.TestCase):
 
     def assert_column(self, frame: pd.DataFrame, name: str, want: Sequence[object]) -> None:
         self.assertEqual([None if pd.isna(value) else value for value in frame[name]], want, name)
+
+    def test_a_handshake_passes_the_producers(self) -> None:
+        with mock.patch.object(ssl.SSLContext, "set_alpn_protocols") as named:
+            Client()
+        named.assert_called_once_with(["http/1.1"])
 
     def test_only_a_complete_cell_has_a_value(self) -> None:
         frame = self.archive.query("jobs", START, END, step=timedelta(hours=1), by="site")
