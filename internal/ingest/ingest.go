@@ -69,6 +69,7 @@ type Service struct {
 	live, backlog *lane
 	pacer         *pacer
 	disguises     disguises
+	starvation    starvation
 	metrics       *metrics
 	successors    successors
 	now           func() time.Time
@@ -101,6 +102,7 @@ func New(cfg Config) *Service {
 		l.joiner.send = func(jobs []*job) { s.dispatchJobs(context.Background(), opSave, l, s.inventory.Current, jobs) }
 	}
 	cfg.Transport.Handle(methodExtents, s.tellExtents)
+	cfg.Transport.Receive(methodStarved, s.hearStarved)
 	s.pacer = newPacer(cores, s.backlog.gate)
 	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)
 	return s

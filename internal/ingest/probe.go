@@ -26,7 +26,9 @@ func (s *Service) steer() {
 			if s.backlog.gate.full() {
 				full = time.Now()
 			}
-			s.probe()
+			if !s.starvation.yielding() {
+				s.probe()
+			}
 		}
 	}()
 }

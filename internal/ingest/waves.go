@@ -25,6 +25,9 @@ func (s *Service) save(ctx context.Context, l *lane, b *resolvedWrite) error {
 		for room := l.gate.window.Load(); n < len(rest) && cost < room; n++ {
 			cost += rest[n].cost
 		}
+		if l == s.backlog {
+			s.giveWay(ctx, rest[:n])
+		}
 		var err error
 		if cost <= smallWrite {
 			began, err = l.joiner.save(ctx, rest[:n])

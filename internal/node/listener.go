@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/priority"
 	"github.com/lacuna-archive/lacuna/wire"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -42,8 +43,9 @@ var errHandshakeShed = errors.New("too many TLS handshakes are waiting")
 // first release. Browsers, curl, Grafana and the Go client's questions name others. Each kind has its
 // own queue. Nothing rests on the honesty of that sign but the order of handshakes.
 //
-// The handshake is the cheapest place for a producer to wait, so they come in slowly while crowded is true.
-func listenTLS(l net.Listener, config *tls.Config, cores int, crowded func() bool,
+// The handshake is the cheapest place for a producer to wait, so they come in slowly while crowded is true,
+// and yield while starved is.
+func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved func() bool,
 	registerer prometheus.Registerer) net.Listener {
 	outcomes := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "lacuna_tls_handshakes_total",
@@ -67,8 +69,10 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded func() boo
 		if !hello.Conn.(*queuedConn).awaitTurn(queue, patient) {
 			return nil, errHandshakeShed
 		}
-		if queue == producers && crowded() {
-			time.Sleep(crowdedPause)
+		if queue == producers {
+			if priority.Yield(hello.Context(), starved); crowded() {
+				time.Sleep(crowdedPause)
+			}
 		}
 		if config.GetConfigForClient == nil {
 			return nil, nil
@@ -207,3 +211,6 @@ func (q *handshakeQueue) decide(place *list.Element, granted bool) {
 
 // crowded reports whether the node has more writes waiting than it can soon take.
 func (n *Node) crowded() bool { return n.ingest.Crowded() }
+
+// starved reports whether the node's wide questions get less than their share of the cores.
+func (n *Node) starved() bool { return n.queries.Starved() }

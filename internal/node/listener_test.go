@@ -18,6 +18,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/api/auth"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 var twoNodes = []string{"https://a.test", "https://b.test"}
@@ -39,6 +40,10 @@ func (p pipes) Accept() (net.Conn, error) {
 
 // slowListener has handshakes that take cost each, on four cores. It also returns a way to connect.
 func slowListener(t *testing.T, cost time.Duration) (_ net.Listener, dial func() net.Conn) {
+	return starvedListener(t, cost, func() bool { return false })
+}
+
+func starvedListener(t *testing.T, cost time.Duration, starved func() bool) (_ net.Listener, dial func() net.Conn) {
 	dir := t.TempDir()
 	if _, err := auth.Init(dir, nil); err != nil {
 		t.Fatal(err)
@@ -53,7 +58,7 @@ func slowListener(t *testing.T, cost time.Duration) (_ net.Listener, dial func()
 	}}
 	raw := pipes{conns: make(chan net.Conn)}
 	t.Cleanup(func() { close(raw.conns) })
-	return listenTLS(raw, slow, 4, func() bool { return false }, prometheus.NewRegistry()), func() net.Conn {
+	return listenTLS(raw, slow, 4, func() bool { return false }, starved, prometheus.NewRegistry()), func() net.Conn {
 		near, far := net.Pipe()
 		raw.conns <- far
 		return near
@@ -62,7 +67,10 @@ func slowListener(t *testing.T, cost time.Duration) (_ net.Listener, dial func()
 
 // slowTLS serves a slowListener.
 func slowTLS(t *testing.T, cost time.Duration) func() net.Conn {
-	l, dial := slowListener(t, cost)
+	return serveTLS(slowListener(t, cost))
+}
+
+func serveTLS(l net.Listener, dial func() net.Conn) func() net.Conn {
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 			go func() {
@@ -117,6 +125,26 @@ func TestACrowdOfProducersIsServedOrShedAndHoldsUpNobody(t *testing.T) {
 		crowd.Wait()
 		if n, want := served.Load(), int64(staleAfter/cost); n != want {
 			t.Errorf("served %d of the crowd, want %d: one at a time, without a pause", n, want)
+		}
+	})
+}
+
+func TestProducersHandshakesYieldToStarvedQuestions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, producers = 10 * time.Millisecond, 40
+		dial, began := serveTLS(starvedListener(t, cost, func() bool { return true })), time.Now()
+		for range producers {
+			if _, err := handshake(dial(), wire.ProducerProtocol); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if share := float64(producers*cost) / float64(time.Since(began)); share < 0.2 || share > 1.0/3 {
+			t.Errorf("handshakes had %.2f of the time", share)
+		}
+		for range producers {
+			if took, err := handshake(dial(), "http/1.1"); err != nil || took != cost {
+				t.Fatalf("an asker waited %v: %v", took, err)
+			}
 		}
 	})
 }

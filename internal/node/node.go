@@ -88,7 +88,7 @@ func Start(cfg Config) (_ *Node, err error) {
 	links := peer.Config{Name: cfg.Name, Listener: peers, Dial: cfg.Dial, Logger: n.log, AwaitScreen: true}
 	if cfg.Credentials != nil {
 		links.TLS, links.DroppedCAs = cfg.Credentials.PeerTLS(), cfg.Credentials.DroppedCAs
-		clients = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.registry)
+		clients = listenTLS(clients, cfg.Credentials.ServerTLS(), cfg.Cores, n.crowded, n.starved, n.registry)
 	}
 	n.transport = peer.New(links)
 	if err := n.assemble(); err != nil {
@@ -157,6 +157,7 @@ func (n *Node) assemble() (err error) {
 		Transport: n.transport, Inventory: n.keeper, Cores: cfg.Cores, Account: n.account, Logger: n.log, Registerer: n.registry,
 		Cache: n.cache, Asked: n.ingest.NoteQuestion, Now: n.keeper.Now,
 	})
+	n.queries.OnStarved(n.ingest.NoteStarved)
 	n.transport.Handle(methodStatus, n.serveStatus)
 	n.registerMetrics()
 	n.http = &http.Server{

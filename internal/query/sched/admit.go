@@ -16,7 +16,10 @@ const shedAfter, starvedAfter = 2 * time.Second, 3 * time.Second
 // Admits tells whether a request whose jobs will be like this one should begin. It says no well before
 // [Scheduler.Run] would, so that an overload is shed before any work is spent on it, here or on other nodes.
 // journal/overload.md has the reasons.
-func (s *Scheduler) Admits(like Job) bool { return s.classify(&like).admits(like) }
+func (s *Scheduler) Admits(like Job) bool {
+	p := s.classify(&like)
+	return (p == s.heavy || s.share.admits(like.Client)) && p.admits(like)
+}
 
 func (p *pool) admits(like Job) bool {
 	p.mu.Lock()

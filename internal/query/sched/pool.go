@@ -45,13 +45,14 @@ type job struct {
 	rescuer       *time.Timer
 }
 
-func newPool(owner *Scheduler, maxWait time.Duration, prepare func()) *pool {
+// newPool starts the workers. Each calls prepare first, and takes every step through account.
+func newPool(owner *Scheduler, maxWait time.Duration, prepare func(), account func(j *job, step func() time.Duration)) *pool {
 	p := &pool{owner: owner, size: time.Duration(owner.cores), maxWait: maxWait}
 	p.work.L = &p.mu
 	for range owner.cores {
 		p.workers.Go(func() {
 			prepare()
-			p.serve()
+			p.serve(account)
 		})
 	}
 	return p
@@ -198,7 +199,7 @@ func (p *pool) dequeue(j *job) {
 	}
 }
 
-func (p *pool) serve() {
+func (p *pool) serve(account func(*job, func() time.Duration)) {
 	p.mu.Lock()
 	for !p.closed || len(p.queues) > 0 {
 		q := p.leastServed()
@@ -207,13 +208,14 @@ func (p *pool) serve() {
 			continue
 		}
 		p.turns++
-		p.step(q.jobs[0])
+		j := q.jobs[0]
+		account(j, func() time.Duration { return p.step(j) })
 	}
 	p.mu.Unlock()
 }
 
-// step runs a job's next task. The caller holds the lock, which is free meanwhile.
-func (p *pool) step(j *job) {
+// step runs a job's next task, and returns how long that took. The caller holds the lock, which is free meanwhile.
+func (p *pool) step(j *job) time.Duration {
 	q, task, sharing := j.queue, j.next, time.Duration(len(p.queues))
 	j.running++
 	if j.next++; j.next == j.Tasks {
@@ -235,6 +237,7 @@ func (p *pool) step(j *job) {
 	if j.running--; j.running == 0 && j.next == j.Tasks {
 		close(j.done)
 	}
+	return took
 }
 
 // stuckAfter is longer than nearly every task that only computes.

@@ -1,9 +1,9 @@
 // Package sched shares a node's cores between queries, and other requests that compute.
 //
 // Work comes as jobs of short tasks. Light jobs have workers of their own, and the workers for
-// heavy jobs run at a lower priority of the operating system, so that a heavy job gets only the
-// time that light jobs and the rest of the node leave. Within each class, clients get equal shares,
-// and each client's cheap jobs pass its costly ones for a while.
+// heavy jobs run at a lower priority of the operating system, so that they hold up
+// nothing else. When that leaves them less than their share, work that can wait yields to them.
+// Within each class, clients get equal shares, and each client's cheap jobs pass its costly ones for a while.
 package sched
 
 import (
@@ -74,12 +74,25 @@ type Scheduler struct {
 	Logger       *slog.Logger
 	cores        int
 	light, heavy *pool
+	share        *share
 }
 
 // New starts a scheduler that keeps up to the given number of cores busy.
-func New(cores int) *Scheduler {
-	s := &Scheduler{Logger: slog.Default(), cores: cores}
-	s.light, s.heavy = newPool(s, maxLightWait, func() {}), newPool(s, maxHeavyWait, priority.Lower)
+func New(cores int) *Scheduler { return newScheduler(cores, priority.ThreadClock) }
+
+func newScheduler(cores int, threadClock func() func() (time.Duration, bool)) *Scheduler {
+	s := &Scheduler{Logger: slog.Default(), cores: cores, share: newShare(cores)}
+	s.light = newPool(s, maxLightWait, func() {}, func(j *job, step func() time.Duration) {
+		s.share.charge(j.Client, step())
+	})
+	s.heavy = newPool(s, maxHeavyWait, func() {
+		priority.Lower()
+		s.share.addWorker(threadClock())
+	}, func(_ *job, step func() time.Duration) {
+		s.share.working(1)
+		defer s.share.working(-1)
+		step()
+	})
 	return s
 }
 
@@ -87,6 +100,7 @@ func New(cores int) *Scheduler {
 func (s *Scheduler) Close() {
 	s.light.close()
 	s.heavy.close()
+	s.share.close()
 }
 
 // Backlog estimates for how long the light tasks that have not begun will keep all cores busy. Heavy ones do
@@ -109,20 +123,35 @@ func (s *Scheduler) IdleCores() int {
 // Run does a job. After a task fails or ctx ends, no further task begins. No task is running when
 // Run returns.
 func (s *Scheduler) Run(ctx context.Context, j Job) error {
-	switch p := s.classify(&j); {
+	p := s.classify(&j)
+	switch {
 	case j.Tasks == 0:
 		return nil
-	case p == s.light && j.Tasks == 1 && !j.queued:
-		return s.runTask(&j, 0)
-	default:
-		return p.run(ctx, j)
+	case p == s.heavy && !j.Background:
+		s.share.awaited(j.Client, 1)
+		defer s.share.awaited(j.Client, -1)
+	case p == s.light && j.Since.IsZero():
+		if err := s.share.yield(ctx, j.Client); err != nil {
+			return err
+		}
 	}
+	if p == s.light && j.Tasks == 1 && !j.queued {
+		began := time.Now()
+		defer func() { s.share.charge(j.Client, time.Since(began)) }()
+		return s.runTask(&j, 0)
+	}
+	return p.run(ctx, j)
 }
 
 // Go is the go statement for work that should wait its turn. Like describes it, and must have Since set.
 func (s *Scheduler) Go(like Job, work func()) {
+	p := s.classify(&like)
 	like.Tasks, like.certain, like.Run = 1, true, func(int) error { work(); return nil }
-	if p := s.classify(&like); p.add(newJob(like)) != nil {
+	if p == s.heavy && !like.Background {
+		s.share.awaited(like.Client, 1)
+		like.Run = func(int) error { defer s.share.awaited(like.Client, -1); work(); return nil }
+	}
+	if p.add(newJob(like)) != nil {
 		go func() { _ = s.runTask(&like, 0) }()
 	}
 }
