@@ -21,5 +21,5 @@ func (c *Client) ConfirmClock(ctx context.Context, confirmation wire.ClockConfir
 // readings up to now stay.
 func (c *Client) ResetMachine(ctx context.Context, name string) error {
 	reset := wire.MachineReset{Name: name, KeepPast: new(true)}
-	return unlessRefused(c.callJSON(ctx, &request{method: http.MethodPost, target: "/v1/machines/reset"}, reset, nil))
+	return c.set(ctx, &request{method: http.MethodPost, target: "/v1/machines/reset"}, nil, reset, nil)
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"net/url"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -130,5 +131,26 @@ func TestEmptyLabelsAreAChangeOfLabels(t *testing.T) {
 	m.Labels = map[string]string{}
 	if _, err := g.admin.Declare(t.Context(), client.Declaration{Machines: []client.Machine{m}}); !client.HasCode(err, client.CodeConflict) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestALateCopyOfAResetDropsNothing(t *testing.T) {
+	c := startStuck(t)
+	c.declare("m1", client.Second, "jobs")
+	c.take("m1", "jobs", c.now+ahead, 1, c.now+ahead, c.now+ahead+1000)
+	var given wire.Ticket
+	must(t, c.archive.Call(t.Context(), http.MethodGet, "/v1/ticket", nil, nil, &given))
+	reset := func(params url.Values) error {
+		return c.archive.Call(t.Context(), http.MethodPost, "/v1/machines/reset", params, wire.MachineReset{Name: "m1"}, nil)
+	}
+	must(t, reset(url.Values{"ticket": {given.Ticket}}))
+	must(t, reset(nil)) // nothing is ahead
+	c.take("m1", "jobs", c.now+ahead, 1, c.now+ahead, c.now+ahead+10_000)
+	must(t, reset(url.Values{"ticket": {given.Ticket}}))
+	if err := reset(nil); !client.HasCode(err, client.CodeConflict) {
+		t.Errorf("without a ticket: %v", err)
+	}
+	if got := len(c.times("m1", "jobs")); got != 10 {
+		t.Errorf("%d of 10 readings are left", got)
 	}
 }

@@ -117,7 +117,7 @@ func (s *server) routes() map[string]methods {
 
 		"/v1/retention":      {post: {admin, s.joined(ticketed(s.setRetention))}},
 		"/v1/clock":          {post: {admin, s.joined(s.confirmClock)}},
-		"/v1/machines/reset": {post: {admin, s.joined(s.resetMachine)}},
+		"/v1/machines/reset": {post: {admin, s.joined(ticketed(s.resetMachine))}},
 
 		prometheusPath: {get: prometheusAPI, post: prometheusAPI},
 

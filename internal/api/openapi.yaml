@@ -395,6 +395,7 @@ paths:
     post:
       operationId: resetMachine
       summary: Drop a machine's facts that lie in the future, and bring a future start to the present (administrators)
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content:

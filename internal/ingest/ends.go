@@ -92,10 +92,10 @@ func (b *resolvedWrite) metAnEnd() bool {
 	return false
 }
 
-// awaitOutcome returns when a write that met an end, or a reset, should be tried again.
+// awaitOutcome returns when a write that met an end, or is held back, should be tried again.
 func (s *Service) awaitOutcome(ctx context.Context, began time.Time) error {
 	if time.Since(began) > retirementPatience {
-		return wire.Unavailablef("a machine in the request is being retired or reset, and the outcome is not yet known: send the request again")
+		return wire.Unavailablef("a machine in the request is being declared, retired or reset, and the outcome is not yet known: send the request again")
 	}
 	if sleep.For(ctx, retirementPoll) != nil {
 		return ctx.Err()

@@ -3,7 +3,9 @@ package ingest
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -132,6 +134,38 @@ func TestAWriteIsAcknowledgedOnlyForTheCurrentSource(t *testing.T) {
 			case len(got.facts) != c.sent:
 				t.Errorf("%s: the reading was sent %d times, not %d", name, len(got.facts), c.sent)
 			}
+		}
+	}
+}
+
+// decidingInventory has an open announcement until it is refreshed for the second time.
+type decidingInventory struct {
+	laggingInventory
+	refreshes int
+}
+
+func (d *decidingInventory) Refresh(context.Context) (*inventory.Snapshot, error) {
+	if d.refreshes++; d.refreshes > 1 {
+		d.old = d.fresh
+	}
+	return d.old, nil
+}
+
+func TestAWriteWaitsForADeclarationThatMayTakeIt(t *testing.T) {
+	retired := declared(t, founded(t), wire.Machine{Name: "a", End: minute(-2000)})
+	for _, m := range []wire.Machine{
+		{Name: "a", Term: 2, Since: minute(5)},
+		{Name: "b", Site: "ayr", Start: minute(5), Streams: map[string]wire.Stream{"load": {Period: wire.Minute}}},
+	} {
+		announcement := retired.Next()
+		announcement.Intent = &inventory.Intent{Machines: []*inventory.Machine{{Name: m.Name, Streams: make([]inventory.Stream, 1)}}}
+		announced := retired.Apply(announcement)
+		s, _ := services(t, &fakeReplica{verdict: func(context.Context, model.Fact) error { return nil }}, nil, nil)
+		s.SetInventory(&decidingInventory{laggingInventory: laggingInventory{old: announced, fresh: declared(t, announced, m)}})
+		body := fmt.Sprintf(`{"runs": [{"machine": %q, "metric": "load", "epoch": %d, "seq": 1, "time": %[2]d, "values": [1]}]}`, m.Name, *minute(5))
+		result, err := s.Write(t.Context(), Request{Body: strings.NewReader(body), Size: -1, MayWrite: func(string) bool { return true }})
+		if err != nil || result.Saved != 1 {
+			t.Errorf("%s: got %+v, %v", m.Name, result, err)
 		}
 	}
 }

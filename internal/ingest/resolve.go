@@ -28,7 +28,7 @@ type resolvedWrite struct {
 	refused  []refusal
 	// foreign has the sources of earlier terms at sites outside the token's.
 	foreign map[model.SourceID]bool
-	// heldBack says that one of its machines is being reset.
+	// heldBack says that one of its machines is being reset, or may be about to take a refused fact.
 	heldBack bool
 	// unaware has what must be declared before the write is saved.
 	unaware map[model.SourceID]unawareSource
@@ -63,11 +63,28 @@ func (s *Service) resolve(ctx context.Context, w *wire.Write, mayWrite func(stri
 	if fresh.Revision != snapshot.Revision || b.ahead {
 		b = s.resolveOn(fresh, w, mayWrite)
 	}
-	if b.untimely {
+	if b.heldBack = b.heldBack || b.refusesAnnounced(); b.untimely {
 		// A refusal is final, and producers drop what it names. So it needs certainty.
 		return nil, cmp.Or(s.inventory.ClockTrouble(), errClocksDisagree)
 	}
 	return b, nil
+}
+
+// refusesAnnounced tells whether a fact is refused for a machine that a half-done declaration is about to change.
+func (b *resolvedWrite) refusesAnnounced() bool {
+	intent := b.snapshot.Intent()
+	if intent == nil {
+		return false
+	}
+	refused := map[string]bool{}
+	for _, r := range b.refused {
+		if runs := b.write.Runs; r.index < len(runs) {
+			refused[runs[r.index].Machine] = true
+		} else {
+			refused[b.write.Marks[r.index-len(runs)].Machine] = true
+		}
+	}
+	return slices.ContainsFunc(intent.Machines, func(m *inventory.Machine) bool { return refused[m.Name] })
 }
 
 var errClocksDisagree error = wire.Unavailablef(

@@ -10,7 +10,7 @@
 has ever been decided on. That covers a shorter retention and the removal of an active node.
 
 **The other plain requests.** A late revocation must get through, and only takes a right away. A late token has a secret that nobody got. Draining, activating,
-spreading and a longer retention delete nothing, and can be set again. A reset drops only what is ahead, and a confirmation of the clock names the time.
+spreading and a longer retention delete nothing, and can be set again. A confirmation of the clock names the time. [Resets](late-reset-drops-later-readings.md) were first overlooked.
 
 **Test.** `TestARequestWithoutATicketDoesNothingFinalAfterADecision` failed before. The seeded test's deposed leader is now asked with a ticket, so that its
 shortenings are still real ones.

@@ -236,7 +236,7 @@ func (k *Keeper) takeRequest(ctx context.Context, r request) (outcome, error) {
 			return s.RecallHorizon(*r.RecallHorizon), nil
 		})
 	case r.FreeMachine != nil:
-		s, err = l.reset(r.By, *r.FreeMachine)
+		s, err = l.reset(r)
 	case r.Pardon != nil:
 		s, err = l.editCluster(r.Pardon.plan)
 	case r.AddToken != nil:

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
@@ -12,8 +13,7 @@ import (
 // fact that was acknowledged on an inventory before the snapshot.
 type ExtentsFunc func(context.Context, *inventory.Snapshot, []inventory.Source, int64) (map[model.SourceID]inventory.Extent, error)
 
-// ResetMachine frees a machine whose facts or starts lie in the future; see [inventory.Snapshot.Reset]. It drops nothing
-// that has come to pass, so it needs no ticket.
+// ResetMachine frees a machine whose facts or starts lie in the future; see [inventory.Snapshot.Reset].
 func (k *Keeper) ResetMachine(ctx context.Context, name string) error {
 	s, err := k.Refresh(ctx)
 	if err != nil {
@@ -23,41 +23,47 @@ func (k *Keeper) ResetMachine(ctx context.Context, name string) error {
 	if err := s.Require(inventory.CheckedFeatures, "resetting a machine"); err != nil {
 		return err
 	}
-	_, err = k.request(ctx, request{FreeMachine: &name})
-	return err
+	return k.set(ctx, request{FreeMachine: &name})
 }
 
-func (l *leader) reset(by *authority, name string) (*inventory.Snapshot, error) {
+func (l *leader) reset(r request) (*inventory.Snapshot, error) {
 	l.planning.Lock()
 	defer l.planning.Unlock()
-	change, err := l.planReset(by, l.Current(), name)
-	if err != nil {
-		return nil, err
-	} else if change == nil {
-		return l.commit(nil)
+	s := l.Current()
+	change, refusal := l.judgeReset(s, r)
+	if change != nil && len(change.Machines) > 0 {
+		announcement := s.Next()
+		announcement.Intent = inventory.ResetIntent(*r.FreeMachine)
+		var err error
+		if s, err = l.announce(announcement); err != nil {
+			return nil, err
+		}
+		// No write of the machine is acknowledged from now on, so this plan misses none.
+		change, refusal = l.judgeReset(s, r)
+		change = cmp.Or(change, s.Next())
 	}
-	announcement := l.Current().Next()
-	announcement.Intent = inventory.ResetIntent(name)
-	s, err := l.announce(announcement)
-	if err != nil {
-		return nil, err
-	}
-	// No write of the machine is acknowledged from now on, so this plan misses none.
-	change, refusal := l.planReset(by, s, name)
-	s, err = l.commit(cmp.Or(change, s.Next()))
+	s, err := l.commit(change)
 	return s, cmp.Or(err, refusal)
 }
 
-func (l *leader) planReset(by *authority, s *inventory.Snapshot, name string) (*inventory.Change, error) {
-	now := l.now()
-	if err := cmp.Or(by.check(s, now), l.doubt()); err != nil {
-		return nil, err
+// judgeReset is judge for a reset. Replicas or clocks that fail give no verdict, so that a copy may succeed.
+func (l *leader) judgeReset(s *inventory.Snapshot, r request) (*inventory.Change, error) {
+	name, now := *r.FreeMachine, l.now()
+	var failure error
+	change, refusal := l.judge(s, r, fmt.Sprintf("the reset of %.255q", name), func(s *inventory.Snapshot) (*inventory.Change, error) {
+		if failure = l.doubt(); failure != nil {
+			return nil, failure
+		}
+		ctx, cancel := context.WithTimeout(l.lasting, endsTimeout)
+		defer cancel()
+		var extents map[model.SourceID]inventory.Extent
+		if extents, failure = l.cfg.Extents(ctx, s, s.Unended(name, now), now); failure != nil {
+			return nil, failure
+		}
+		return s.Reset(name, now, extents)
+	})
+	if failure != nil {
+		return nil, failure
 	}
-	ctx, cancel := context.WithTimeout(l.lasting, endsTimeout)
-	defer cancel()
-	extents, err := l.cfg.Extents(ctx, s, s.Unended(name, now), now)
-	if err != nil {
-		return nil, err
-	}
-	return s.Reset(name, now, extents)
+	return change, refusal
 }

@@ -77,34 +77,9 @@ func (r request) id() uint64 {
 // or a copy that is still on its way could succeed after its sender has heard no.
 func (l *leader) decide(r request, subject string, plan changePlan) (*inventory.Snapshot, error) {
 	var refusal error
-	id := r.id()
-	s, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
-		earlier, repeated := s.Decided(id)
-		if repeated && earlier.Subject != "" {
-			return nil, nil
-		}
-		var change *inventory.Change
-		if refusal = r.By.check(s, l.now()); refusal != nil {
-			return nil, nil
-		}
-		if refusal = r.Ticket.check(s, subject); refusal == nil {
-			change, refusal = plan(s)
-		}
-		if refusal == nil && r.Undated && r.isFinal(s) && s.CheckUndecidedSince(0, subject) != nil {
-			refusal = wire.Errorf(http.StatusConflict, wire.CodeConflict, "this request cannot be undone, and without a ticket it may be older "+
-				"than the last decision on %s; upgrade the program, or take a ticket from GET /v1/ticket and send it as ?ticket=", subject)
-		}
-		switch {
-		case repeated && refusal == nil:
-			refusal = wire.Errorf(http.StatusConflict, wire.CodeConflict,
-				"a copy of this request has been refused, so it changes nothing; make a new one")
-			return nil, nil
-		case repeated, refusal != nil && id == 0:
-			return nil, nil
-		case refusal != nil:
-			return s.Decide(nil, "", id), nil
-		}
-		return s.Decide(change, subject, id), nil
+	s, err := l.edit(func(s *inventory.Snapshot) (change *inventory.Change, _ error) {
+		change, refusal = l.judge(s, r, subject, plan)
+		return change, nil
 	})
 	if err != nil {
 		return nil, err
@@ -112,13 +87,42 @@ func (l *leader) decide(r request, subject string, plan changePlan) (*inventory.
 	return s, refusal
 }
 
-// isFinal tells whether a request would delete days, or remove an active node.
+// judge returns the verdict on a request, and the change that records it, if one is needed.
+func (l *leader) judge(s *inventory.Snapshot, r request, subject string, plan changePlan) (change *inventory.Change, refusal error) {
+	id := r.id()
+	earlier, repeated := s.Decided(id)
+	if repeated && earlier.Subject != "" {
+		return nil, nil
+	}
+	if refusal = r.By.check(s, l.now()); refusal != nil {
+		return nil, refusal
+	}
+	if refusal = r.Ticket.check(s, subject); refusal == nil {
+		change, refusal = plan(s)
+	}
+	if change != nil && r.Undated && r.isFinal(s) && s.CheckUndecidedSince(0, subject) != nil {
+		refusal = wire.Errorf(http.StatusConflict, wire.CodeConflict, "this request cannot be undone, and without a ticket it may be older "+
+			"than the last decision on %s; upgrade the program, or take a ticket from GET /v1/ticket and send it as ?ticket=", subject)
+	}
+	switch {
+	case repeated && refusal == nil:
+		return nil, wire.Errorf(http.StatusConflict, wire.CodeConflict,
+			"a copy of this request has been refused, so it changes nothing; make a new one")
+	case repeated, refusal != nil && id == 0:
+		return nil, refusal
+	case refusal != nil:
+		return s.Decide(nil, "", id), refusal
+	}
+	return s.Decide(change, subject, id), nil
+}
+
+// isFinal tells whether a request would delete days, drop facts, or remove an active node.
 func (r request) isFinal(s *inventory.Snapshot) bool {
 	if r.SetState != nil {
 		node, _ := s.Node(r.SetState.Name)
 		return node.State == inventory.Active && r.SetState.State == inventory.Leaving
 	}
-	return r.SetRetention != nil && r.SetRetention.Retention < s.KeptFor()
+	return r.FreeMachine != nil || r.SetRetention != nil && r.SetRetention.Retention < s.KeptFor()
 }
 
 func (t *Ticket) check(s *inventory.Snapshot, subject string) error {
