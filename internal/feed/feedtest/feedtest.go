@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"os/exec"
@@ -32,7 +33,9 @@ type Link struct {
 	Down atomic.Bool
 	// DropsDeclaration takes the link down once the archive has accepted a declaration, whose reply is lost.
 	DropsDeclaration atomic.Bool
-	host             atomic.Pointer[string]
+	// Conflicts counts the declarations that the archive has refused as such.
+	Conflicts atomic.Int64
+	host      atomic.Pointer[string]
 }
 
 // Redirect leads the link to another archive, as a restore into a new cluster does.
@@ -48,6 +51,13 @@ func (l *Link) RoundTrip(r *http.Request) (*http.Response, error) {
 		r.URL.Host = *host
 	}
 	reply, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil && reply.StatusCode == http.StatusConflict && r.URL.Path == "/v1/machines" {
+		body, _ := io.ReadAll(reply.Body)
+		if bytes.Contains(body, []byte(`"`+client.CodeConflict+`"`)) {
+			l.Conflicts.Add(1)
+		}
+		err, reply.Body = reply.Body.Close(), io.NopCloser(bytes.NewReader(body))
+	}
 	declared := err == nil && reply.StatusCode == http.StatusOK &&
 		r.Method == http.MethodPost && r.URL.Path == "/v1/machines" && r.Header.Get("Content-Type") == "application/json"
 	if declared && l.DropsDeclaration.Swap(false) {

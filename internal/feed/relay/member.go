@@ -16,7 +16,8 @@ type member struct {
 	unheard int64
 	// Sums from lateFrom to lateTo may have been stored without the series, which turns out to have had a part.
 	lateFrom, lateTo int64
-	// Its target has been scraped, or was no longer wanted, up to upUntil. All its failures lie in down.
+	// Its target has been scraped, or was no longer wanted, up to upUntil. All its failures lie in down, which
+	// reaches from the good scrape before the first to that after the last.
 	upUntil int64
 	down    model.Span
 }
@@ -72,7 +73,10 @@ func (m *member) noteLate(from, to int64) {
 }
 
 // heed takes a report of the member's target. The member of one that is down does not depart.
-func (m *member) heed(r *report) {
+func (m *member) heed(r *report, interval int64) {
+	if !r.failed() && !m.down.Empty() && m.upUntil < m.down.To {
+		m.down.To = max(m.down.To, r.time)
+	}
 	if r.gone {
 		m.upUntil = model.Forever
 		return
@@ -84,7 +88,13 @@ func (m *member) heed(r *report) {
 		m.upUntil = max(m.upUntil, r.time)
 		return
 	}
-	m.unheard, m.down = 0, model.Span{From: min(cmp.Or(m.down.From, r.time), r.time), To: max(m.down.To, r.time+1)}
+	from, to := r.time-interval+1, r.time+1
+	if m.upUntil > r.time { // the report is late
+		to = r.time + interval
+	} else if m.upUntil != 0 {
+		from = min(m.upUntil+1, r.time)
+	}
+	m.unheard, m.down = 0, model.Span{From: min(cmp.Or(m.down.From, from), from), To: max(m.down.To, to)}
 }
 
 // wasUp tells whether the member's target is known not to have failed at time t.

@@ -173,6 +173,9 @@ func (r *request) deliverReports(reports []report) {
 	slices.SortStableFunc(reports, func(a, b report) int { return cmp.Compare(one(b.up), one(a.up)) })
 	for _, report := range reports {
 		for _, rule := range report.rules {
+			if report.owedSince = 0; rule.Sum && !report.gone {
+				report.owedSince = r.targets.owes(&report, rule)
+			}
 			if k := (key{report.machine, rule}); (rule.Sum || report.failed()) && r.targets.feeds(k) {
 				d := r.deliveryFor(k)
 				d.reports = append(d.reports, report)

@@ -28,7 +28,8 @@ type sums struct {
 
 type scrape struct {
 	time, replica int64
-	sum           float64
+	// sum is a stale marker if the scrape has failed.
+	sum float64
 	// added has a bit for each member that is in the sum, so that a retry adds nothing.
 	added []int64
 	// arrived is when the last part came, by the relay's clock.
@@ -120,22 +121,6 @@ func (f *feed) oldestWaiting() int64 {
 	return f.scrapes[0].time
 }
 
-// heedReports tells the members what the delivery's reports say of their targets.
-func (f *feed) heedReports() {
-	for _, r := range f.reports {
-		feeds := false
-		for i := range f.members {
-			if m := &f.members[i]; m.series != 0 && mayBeOne(m.target, r.target) {
-				m.heed(&r)
-				feeds = true
-			}
-		}
-		if feeds && r.failed() {
-			f.noteMarker(sample{time: r.time, replica: r.replica})
-		}
-	}
-}
-
 // noteMixed looks for parts that differ only in a replica label. One request comes from one sender, so they are no
 // twins. In other requests they would pass for twins, so the sums around them are unknown too.
 func (f *feed) noteMixed() {
@@ -176,36 +161,49 @@ func (f *feed) isLate(m *member, s sample, known bool) bool {
 
 // join gives a new member its place. Beyond maxMembers that is -1.
 func (f *feed) join(s sample) int {
-	if before := f.scrapeJustBefore(s); before != 0 { // its target has that scrape at another time
+	if before := f.scrapeJustBefore(s); before != 0 { // it has that scrape at another time
 		f.retractAround(before)
 		s.time = before
 	}
+	place := f.seat(member{series: s.series, target: s.target, first: s.time})
+	if int64(place) < f.founders && place >= 0 && len(f.stretches) > 0 && f.stretches[0].first < s.time && !f.source.IsFirst() {
+		f.tx.Retract(f.source, model.Span{From: f.stretches[0].first, To: min(f.slot(s.time), f.source.Next)})
+	}
+	return place
+}
+
+// seat puts a member in a free place, and returns that, or -1.
+func (f *feed) seat(m member) int {
 	place := slices.IndexFunc(f.members, func(m member) bool { return m.series == 0 })
 	if place < 0 && len(f.members) < maxMembers {
 		place, f.members = len(f.members), append(f.members, member{})
 	}
 	if place >= 0 {
-		f.members[place], f.membersChanged = member{series: s.series, target: s.target, first: s.time}, f.now
+		f.members[place], f.membersChanged = m, f.now
 	}
 	if len(f.members) == 1 && len(f.stretches)+len(f.scrapes) == 0 {
 		f.founded = f.now
 	}
-	if f.now-f.founded < f.patience(founding) && int64(place) == f.founders {
+	if f.isFounding() && int64(place) == f.founders {
 		f.founders++
-		if len(f.stretches) > 0 && f.stretches[0].first < s.time && !f.source.IsFirst() {
-			f.tx.Retract(f.source, model.Span{From: f.stretches[0].first, To: min(f.slot(s.time), f.source.Next)})
-		}
 	}
 	return place
 }
 
-// scrapeJustBefore returns the time of the sender's sum in the interval before the sample of a new target, or zero.
+func (f *feed) isFounding() bool { return f.now-f.founded < f.patience(founding) }
+
+// scrapeJustBefore returns the time of the sender's sum in the interval before a new member's first sample, or zero. Each
+// target is scraped at a time of its own, and an exporter may give each series one.
 func (f *feed) scrapeJustBefore(s sample) (before int64) {
-	if slices.ContainsFunc(f.members, func(m member) bool { return mayBeOne(m.target, s.target) }) {
+	reach := f.pace.Pace(f.interval) * 9 / 10
+	switch known := slices.ContainsFunc(f.members, func(m member) bool { return mayBeOne(m.target, s.target) }); {
+	case known && !f.isFounding():
 		return 0
+	case !known && f.isFounding():
+		reach = f.pace.Pace(f.interval)
 	}
 	consider := func(t, replica int64) {
-		if replica == s.replica && t < s.time && s.time-t < f.pace.Pace(f.interval)*9/10 {
+		if replica == s.replica && t < s.time && s.time-t < reach {
 			before = t
 		}
 	}
@@ -216,15 +214,21 @@ func (f *feed) scrapeJustBefore(s sample) (before int64) {
 	return before
 }
 
-func (f *feed) add(s sample, place int) {
+// scrapeOf returns the sum to which a sample belongs, and notes that something of it has come.
+func (f *feed) scrapeOf(s sample) *scrape {
 	at, found := slices.BinarySearchFunc(f.scrapes, s, func(a scrape, s sample) int {
 		return cmp.Or(cmp.Compare(a.time, s.time), cmp.Compare(a.replica, s.replica))
 	})
 	if !found {
 		f.scrapes = slices.Insert(f.scrapes, at, scrape{time: s.time, replica: s.replica})
 	}
-	sum := &f.scrapes[at]
-	if sum.arrived = f.now; place < 0 {
+	f.scrapes[at].arrived = f.now
+	return &f.scrapes[at]
+}
+
+func (f *feed) add(s sample, place int) {
+	sum := f.scrapeOf(s)
+	if place < 0 {
 		sum.sum = math.NaN()
 		f.refuse("the sum of %s for %s has over %d series, and is a gap: make it a recording rule", f.rule.Name, f.machine,
 			maxMembers)
@@ -241,7 +245,9 @@ func (f *feed) add(s sample, place int) {
 		sum.added = append(sum.added, 0)
 	}
 	sum.added[place/64] |= 1 << (place % 64)
-	sum.sum += s.value
+	if !sum.isSpoilt() {
+		sum.sum += s.value
+	}
 	f.count(summed)
 }
 
@@ -250,13 +256,14 @@ func (f *feed) awaitsArchive(s *scrape) bool { return f.source.Start == 0 && s.t
 
 // isWhole tells whether a sum has a part from every member that had one then.
 func (f *feed) isWhole(s *scrape) bool {
-	if s.time < f.soundFrom() && !f.source.IsFirst() || f.mixed.From <= s.time && s.time < f.mixed.To {
+	if s.isSpoilt() || s.time < f.soundFrom() && !f.source.IsFirst() || f.mixed.From <= s.time && s.time < f.mixed.To {
 		return false
 	}
 	var scraped, failed []int64
 	for i := range f.members {
 		m := &f.members[i]
-		if m.series == 0 || s.has(i) || s.time < m.first {
+		// A founder that begins within an interval has this scrape at another time.
+		if m.series == 0 || s.has(i) || s.time < m.first && (int64(i) >= f.founders || m.first-s.time >= f.pace.Pace(f.interval)*9/10) {
 			continue
 		}
 		away := m.absenceAt(s.time)
@@ -307,11 +314,11 @@ func (f *feed) release() {
 		case whole && (settled(s.arrived) || excess > 0 && settled(f.membersChanged)):
 			f.put(s.sample(), false)
 		case excess <= 0 && (whole || !someDeparted && (f.now-s.arrived < 2*patience || f.awaitsArchive(&s))):
-			if !whole && settled(s.arrived) {
+			if !whole && settled(s.arrived) && len(s.added) > 0 {
 				f.tx.Ran(f.source, instant(s.time))
 			}
 			return false
-		case !f.covers(s.time, 0): // or else it is a part of a stored sum, sent again
+		case len(s.added) > 0 && !f.covers(s.time, 0): // or else it is a part of a stored sum, sent again
 			f.lose(s.sample(), sumIncomplete)
 		}
 		excess--

@@ -93,6 +93,67 @@ var storiesOfSums = map[string]func(*site){
 		s.send(later(interval/3, ofExporter(s.series(0, "3"))))
 		s.expectRetracted("x")
 	},
+	"a scrape that breaks off is no sum": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55555", a), s.series(0, "33s 3", b), s.up(0, "11001"))
+		s.send(s.series(5, "55", a), s.series(5, "3s", b))
+		s.wait(settling)
+		s.expect("88??885?")
+		s.send(s.up(5, "10"))
+		s.expectRetracted("      x ")
+	},
+	"an exporter that has never been up is no zero": func(s *site) {
+		s.restart(sumRule)
+		s.send(ofExporter(s.up(0, "0")))
+		s.send(s.series(0, "5"), s.up(0, "1"))
+		s.wait(settling)
+		s.expect("5?")
+		s.send(s.series(1, "5555"), s.up(1, "1111"), ofExporter(s.series(3, "33")), ofExporter(s.up(1, "0011")))
+		s.wait(settling)
+		s.expectRetracted("x    ")
+		s.expect("5??88?")
+	},
+	"nor is it missed once it is up without a series": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "5555"), s.up(0, "1111"), ofExporter(s.up(0, "0010")))
+		s.wait(settling)
+		s.awaitDeclaration(s.t.Name())
+		s.expect("?????")
+		s.send(s.series(4, "55"), s.up(4, "11"), ofExporter(s.up(4, "11")))
+		s.wait(settling)
+		s.expect("????55?")
+	},
+	"an exporter is down until its next good scrape": func(s *site) {
+		s.restart(sumRule)
+		other := func(ts prompb.TimeSeries) prompb.TimeSeries { return later(interval/2, ofExporter(ts)) }
+		s.send(s.series(0, "55555"), other(s.series(0, "3s 33")), other(s.up(0, "10011")))
+		s.wait(settling)
+		s.awaitDeclaration(s.t.Name())
+		s.expect("??????")
+	},
+	"series with times of their own give no sum": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "55", a), later(300, s.series(0, "33", b)))
+		s.awaitAnswer()
+		s.wait(settling)
+		s.expect("???")
+	},
+	"nor if the later one comes first": func(s *site) {
+		s.restart(sumRule)
+		s.send(later(300, s.series(0, "33", b)))
+		s.send(s.series(0, "55", a))
+		s.awaitAnswer()
+		s.wait(settling)
+		s.expect("???")
+	},
+	"nor do exporters that are scraped nearly an interval apart": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "5"))
+		s.wait(settling)
+		s.Drained()
+		s.send(later(interval*19/20, ofExporter(s.series(0, "3"))))
+		s.expectRetracted("x")
+	},
 	"a marker may be dated a little after its scrape": func(s *site) {
 		s.restart(sumRule)
 		s.send(s.series(0, "555", a), s.series(0, "3", b), later(2, s.series(1, "s", b)))

@@ -18,6 +18,9 @@ type report struct {
 	up, gone bool
 	// rules are those whose matchers the target's labels do not rule out.
 	rules []*Rule
+	// owedSince is set in the delivery for a sum: since when the target has been down, if it has never been up and
+	// others of its job have parts in such sums.
+	owedSince int64
 }
 
 func (r *report) failed() bool { return !r.up && !r.gone }
@@ -111,8 +114,32 @@ func (t *targets) feeds(k key) bool {
 func (t *targets) expected(r report, interval int64) (rules []*Rule, since int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	j := t.job(r.job)
-	name := cmp.Or(r.machine, "\n"+r.instance)
+	j, since := t.job(r.job), t.neverUpSince(cmp.Or(r.machine, "\n"+r.instance), &r)
+	if j.wasUp = j.wasUp || r.up; since == 0 {
+		return nil, 0
+	}
+	for _, rule := range r.rules {
+		if j.gives[rule] || !j.wasUp && r.time-since > interval*3/2 {
+			rules = append(rules, rule)
+		}
+	}
+	return rules, since
+}
+
+// owes takes in a report, and returns its owedSince for a sum. A machine may have several targets in one job.
+func (t *targets) owes(r *report, rule *Rule) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	gives := t.job(r.job).gives[rule]
+	if since := t.neverUpSince("\n"+r.instance, r); gives {
+		return since
+	}
+	return 0
+}
+
+// neverUpSince takes in a report about what has some name in its job. It returns since when that has been down, or
+// zero if it has been up before.
+func (t *targets) neverUpSince(name string, r *report) int64 {
 	if t.machines[name] == nil {
 		t.machines[name] = map[string]*target{}
 	}
@@ -122,16 +149,11 @@ func (t *targets) expected(r report, interval int64) (rules []*Rule, since int64
 		t.machines[name][r.job] = one
 	}
 	if r.up {
-		one.upSince, j.wasUp = min(one.upSince, r.time), true
+		one.upSince = min(one.upSince, r.time)
 	}
 	if r.time >= one.upSince {
-		return nil, 0
+		return 0
 	}
 	one.downSince = min(one.downSince, r.time)
-	for _, rule := range r.rules {
-		if j.gives[rule] || !j.wasUp && r.time-one.downSince > interval*3/2 {
-			rules = append(rules, rule)
-		}
-	}
-	return rules, one.downSince
+	return one.downSince
 }

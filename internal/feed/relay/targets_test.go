@@ -75,6 +75,14 @@ var storiesOfTargets = map[string]func(*site){
 		s.send(s.up(3, "000"))
 		s.expectRetired(s.t.Name())
 	},
+	"a retired target that is down is not missed in a metric that it never had": func(s *site) {
+		streams := map[string]client.Stream{"other": {Period: 5000}}
+		s.change(client.Machine{Name: s.t.Name(), Site: "ayr", Start: s.at(0), End: s.at(2), Streams: streams})
+		s.send(s.up(3, "000"))
+		if s.expectRetired(s.t.Name()); s.link.Conflicts.Load() > 0 {
+			s.t.Error("the ended term was asked to take the stream, so the unnamed machine will stand for it")
+		}
+	},
 	"a target that was never up can be retired at its start": func(s *site) {
 		s.send(s.up(0, "000"))
 		s.awaitTail(s.t.Name(), 0)

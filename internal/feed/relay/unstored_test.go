@@ -16,8 +16,9 @@ import (
 func (s *site) expectRetracted(want string) {
 	s.t.Helper()
 	s.Drained()
+	archive := s.cluster.Client()
 	waittest.Eventually(s.t, "the retraction "+want, func() bool {
-		listing, err := s.cluster.Client().Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
+		listing, err := archive.Machines(s.t.Context(), client.MatchMachines(s.t.Name()))
 		if err != nil {
 			s.t.Fatal(err)
 		}

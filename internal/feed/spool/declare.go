@@ -164,6 +164,10 @@ func (d *declarer) adopt(source *Source) {
 	}
 	machine, _ := d.latest(source.Machine)
 	lives := livesOf(d.known[source.Machine], source.Metric)
+	if len(lives) == 0 && d.isDueAfterEnd(source) {
+		source.refused, source.first, source.dueSince, source.retry = false, 0, 0, time.Now().Add(retryAfter)
+		return
+	}
 	again := source.refused
 	if source.refused = len(lives) == 0 && d.refused[source.Machine]; len(lives) == 0 {
 		if source.retry = time.Now().Add(retryAfter); source.refused && again {

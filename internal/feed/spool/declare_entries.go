@@ -20,7 +20,7 @@ func (d *declarer) lacking() []client.Machine {
 			for term, stream := range d.amendments(source, lives) {
 				wanted.of(source.Machine, term).Streams[source.Metric] = stream
 			}
-		} else {
+		} else if !d.isDueAfterEnd(source) {
 			machine, stream := wanted.of(source.Machine, latest.Term), d.newStream(source)
 			if machine.Streams[source.Metric] = stream; !known {
 				d.describe(machine, source, stream.Start)
