@@ -1,22 +1,24 @@
 package client
 
-import "github.com/lacuna-archive/lacuna/wire"
-
-// meantHold returns the hold on which the source's next fact rests. With TrustSkips every pause is meant, and
-// without a known hold no skipped slot is one.
+// meantHold returns the hold on which the source's next fact rests. With TrustSkips every skipped slot is a pause, and
+// without a known hold none is. A reading is still meant to stand for its own slot.
 func (s *Source) meantHold() Duration {
-	if s.hold == 0 || s.producer.trustSkips {
-		return wire.AnyHold.Hold
+	if s.hold == 0 || s.producer.trustSkips && !s.outlastsHold() {
+		return s.counter.Period
 	}
 	return Duration(s.hold)
 }
+
+// outlastsHold tells whether the archive's hold is shorter than the source's period. Any two facts of one epoch would
+// then have the machine off between them.
+func (s *Source) outlastsHold() bool { return s.hold != 0 && Duration(s.hold) < s.counter.Period }
 
 // shortenHold has a source go by the shorter hold for which a fact of a loan is refused. Each reading of that term is
 // sent again in an epoch of its own, so the slots between them stay unknown. It returns how many readings it takes back.
 func (p *Producer) shortenHold(s *Source, l *loan, r Refusal) (taken int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if int64(r.Hold) < s.hold {
+	if r.Hold < s.meantHold() {
 		s.hold, s.stands = int64(r.Hold), 0
 		s.counter.Restart(s.counter.Next)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -31,6 +32,38 @@ func TestAProducerTakesUpAShorterHold(t *testing.T) {
 		}
 		r.expect(t, "epoch 30: 1-1 at 30", "epoch 30: 2-2 at 90", "epoch 150: 1-1 at 150", "epoch 210: 1-1 at 210", "epoch 210: 2-2 at 240")
 	})
+}
+
+func TestUnderAHoldShorterThanItsPeriodAProducerClaimsNoPause(t *testing.T) {
+	for _, hold := range []Duration{0, 30 * Second} {
+		for _, trust := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, ProducerConfig{TrustSkips: trust})
+				r.hold = int64(hold)
+				r.judge = func(w *Write) (refused []Refusal) {
+					for i, run := range w.Runs {
+						if run.Hold > 10*Second {
+							refused = append(refused, Refusal{Run: new(i), Code: CodeOutdated, Hold: 10 * Second})
+						}
+					}
+					return refused
+				}
+				for i, step := range []func(time.Time) error{
+					func(at time.Time) error { return r.Record(at, 8) },
+					func(at time.Time) error { return r.Record(at, 8) },
+					func(at time.Time) error { return r.RecordExact(at.Add(25*time.Second), 8) },
+					r.Lose,
+					func(at time.Time) error { return r.Idle(at.Add(time.Minute)) },
+				} {
+					time.Sleep(time.Until(r.at(30 + 30*i)))
+					if err := errors.Join(step(r.at(30+30*i)), r.producer.Flush(t.Context())); err != nil {
+						t.Fatal(err)
+					}
+				}
+				r.expect(t, "epoch 30: 1-1 at 30", "epoch 60: 1-1 at 60", "epoch 115: 1-1 at 115", "epoch 150: 0 through 210")
+			})
+		}
+	}
 }
 
 func TestAWriteGoesWithoutBeliefsToANodeThatKnowsNone(t *testing.T) {

@@ -134,6 +134,9 @@ func (s *Source) Lose(t time.Time) error {
 // Idle says that the source is alive, and took nothing more before the slot that holds t.
 func (s *Source) Idle(t time.Time) error {
 	return s.updateAt(t, func(c *Counter, t int64) error {
+		if s.outlastsHold() && c.Seq > 0 {
+			c.Restart(c.Next)
+		}
 		s.producer.addMark(s, c.Mark(t))
 		return nil
 	})
@@ -205,7 +208,9 @@ func (s *Source) arrive(t int64, now instant) {
 	if t < s.counter.Next {
 		return
 	}
-	if !s.producer.trustSkips && s.stalled(&s.counter, t) {
+	if s.outlastsHold() {
+		s.counter.Epoch, s.counter.Seq = t, 0
+	} else if !s.producer.trustSkips && s.stalled(&s.counter, t) {
 		s.counter.Restart(t)
 	}
 	s.note(&s.counter, t, now)
@@ -228,7 +233,7 @@ func (s *Source) take(t int64, value float64, now instant) error {
 func (s *Source) lose(t int64, now instant) error {
 	s.arrive(t, now)
 	mark, err := s.counter.Lose(t)
-	if err == nil {
+	if err == nil && !s.outlastsHold() { // a gap of one reading would not cover its slot
 		s.producer.addMark(s, mark)
 	}
 	return err
