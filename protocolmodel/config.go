@@ -97,6 +97,7 @@ type config struct {
 	promptCopies bool
 	// oneFrail lets only the replica whose disk was copied restart or resign, which leaves room for more of that.
 	oneFrail   bool
+	mostSteps  int  // if not 0, longer runs are left out
 	safetyOnly bool // do not require progress
 	fails      bool // a counterexample is expected
 }

@@ -37,7 +37,7 @@ func (c *config) explore(bits int) *search {
 	s.queue(new(state).pack(nil))
 	s.table.add(s.fingerprint(&state{}), 0)
 	s.states.Store(1)
-	for ; len(s.next) > 0 && !s.stopped.Load(); s.depth++ {
+	for ; len(s.next) > 0 && !s.stopped.Load() && (c.mostSteps == 0 || s.depth < c.mostSteps); s.depth++ {
 		level := s.next
 		s.next, s.queued = nil, 0
 		var taken atomic.Int64

@@ -66,10 +66,11 @@ func (x *stepper) hearOfFenceOut(k int) {
 
 // outdates tells whether a peer's records show that the seat has had a later life than a disk's. It takes a
 // life that renewed its votes. A mere ticket may be from a start that came to nothing, on a disk that was lost
-// before this one started from the other peer alone.
+// before this one started from the other peer alone. But only a life that serves takes a new round.
 func (c *config) outdates(l *link, d *disk) bool {
 	if c.voidsEarlierVotes() && c.variant != oldByTicket && (!d.rebuilding || d.ticket != 0) {
-		return !isOut(l.void) && l.void > d.ticket
+		withdrew := l.known%rounds != 0 && !isOut(l.known)
+		return !isOut(l.void) && l.void > d.ticket || withdrew && l.known > d.ticket
 	}
 	if isOut(l.known) {
 		return l.known/rounds > d.ticket/rounds+1

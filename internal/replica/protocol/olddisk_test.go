@@ -33,3 +33,13 @@ func TestALifeThatServedOutdatesAnEarlierDisk(t *testing.T) {
 		t.Error("A takes an old disk for a sound one")
 	}
 }
+
+// Were the disk taken for sound, a peer that has been wiped meanwhile would rebuild from it.
+func TestAWithdrawalOutdatesAnEarlierDiskOfTheSameLife(t *testing.T) {
+	_, a, b, c := newStage(t)
+	c.state.known[a.state.seat] = a.state.ticket.next()
+	a.begin()
+	if a.probes(b, c); !a.state.rebuilding() {
+		t.Error("A takes an old disk for a sound one")
+	}
+}

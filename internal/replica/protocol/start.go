@@ -199,13 +199,14 @@ func (r *Replica) takeTicket() {
 
 // isOutdatedBy tells whether a peer knows that the seat has had a later life than this disk's. That must have
 // renewed its votes. A mere ticket may be from a start that came to nothing, on a disk that was lost before this
-// one started from the other peer alone. Nor does an exclusion show it, whose ticket may rest on such a one.
+// one started from the other peer alone. Nor does an exclusion show it, whose ticket may rest on such a one. A
+// withdrawal's ticket does, since only a life that serves takes one.
 func (r *Replica) isOutdatedBy(m *Message) bool {
 	if r.state.blank() {
 		return m.known.outdates(r.state.ticket)
 	}
-	renewed := m.since[r.state.seat]
-	return !renewed.isOut() && r.state.ticket.less(renewed)
+	renewed, withdrew := m.since[r.state.seat], m.known.round > 0 && !m.known.isOut()
+	return !renewed.isOut() && r.state.ticket.less(renewed) || withdrew && r.state.ticket.less(m.known)
 }
 
 // outrunsASponsor tells whether the ticket is above the one with which a peer would fence this replica out

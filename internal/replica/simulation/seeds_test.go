@@ -37,7 +37,7 @@ func try(run func()) (err error) {
 func runSeed(seed uint64, story io.Writer) (*world, error) {
 	w := newWorld(seed, 3+int(seed%3), 1+int(seed/3%2), story)
 	return w, try(func() {
-		w.retires = seed%5 == 0
+		w.retires, w.seesCrashes = seed%5 == 0, seed%7 < 3
 		w.setWitnessed(len(w.nodes) > protocol.Seats)
 		w.storm(400)
 		w.heal()
