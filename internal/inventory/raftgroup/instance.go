@@ -66,6 +66,8 @@ func (g *Group) tend(ctx context.Context) {
 		r := g.running.Load()
 		if g.cfg.Transport.Gone(g.Leader()) {
 			g.pace.hurry(time.Now())
+		} else if last, silent := r.leaderFellSilent(); silent {
+			g.pace.hurry(last)
 		}
 		retimed := r.timeout != g.pace.timeout(time.Now()) && r.State() != raft.Leader
 		if time.Since(asked) > askTimeout && r.State() != raft.Leader && time.Since(r.LastContact()) > askTimeout {
@@ -78,12 +80,26 @@ func (g *Group) tend(ctx context.Context) {
 				continue
 			}
 		}
-		if retimed || r.transport.confused.Load() {
+		if retimed || r.transport.confused.Load() || r.holdsUpElection() {
 			g.cfg.Logger.Debug("starting Raft again", "timeout", g.pace.timeout(time.Now()))
 			_ = r.halt() // nothing of it is needed
 			g.persist(ctx, func() error { return g.launch(r.transport.floor, true) })
 		}
 	}
+}
+
+// leaderFellSilent returns when a follower last heard its leader, if the least time-out has surely passed since.
+func (r *running) leaderFellSilent() (last time.Time, silent bool) {
+	_, leader := r.LeaderWithID()
+	last = r.LastContact()
+	return last, leader != "" && r.State() == raft.Follower && time.Since(last) > 2*leastTimeout
+}
+
+// holdsUpElection tells whether another voter asks for votes, and this one refuses for the sake of a leader that has
+// long been silent. A new instance knows no leader.
+func (r *running) holdsUpElection() bool {
+	last, silent := r.leaderFellSilent()
+	return r.transport.canvassed.Swap(false) && silent && time.Since(last) > hurryAfter
 }
 
 // persist repeats a step until it succeeds or ctx ends.

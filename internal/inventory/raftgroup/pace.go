@@ -11,7 +11,7 @@ const (
 	mostTimeout  = 32 * leastTimeout
 	// calmAfter is how long all must be quick before the time-out is halved.
 	calmAfter = 20 * time.Second
-	// hurryAfter is how long all must be quick before a leader's death brings back the least time-out.
+	// hurryAfter is how long all must be quick before a leader's death or silence brings back the least time-out.
 	hurryAfter = 2 * time.Second
 )
 
@@ -55,11 +55,12 @@ func (p *pace) timeout(now time.Time) time.Duration {
 	return leastTimeout << p.doublings
 }
 
-// hurry forgets slowness that is over. Until its time-out a follower believes in a dead leader, and votes for no other.
-func (p *pace) hurry(now time.Time) {
+// hurry forgets slowness that was over when the leader was lost. Until its time-out a follower believes in that
+// leader, and votes for no other.
+func (p *pace) hurry(lost time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now.Sub(p.slow) > hurryAfter {
+	if lost.Sub(p.slow) > hurryAfter {
 		p.doublings = 0
 	}
 }

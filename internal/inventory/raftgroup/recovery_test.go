@@ -36,3 +36,49 @@ func TestANodeWithoutALeaderFindsThatItsDiskWorksAgain(t *testing.T) {
 	g.stores.log.failure.Store(new(error(syscall.EIO)))
 	c.await("the error is gone", func() bool { return g.DiskError() == nil })
 }
+
+func TestOldStallsDoNotDelayTheSuccessorOfASilentLeader(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	leader := c.lead().group
+	for _, g := range c.groups {
+		if g != leader {
+			c.slowDown(g, time.Time{})
+		}
+	}
+	c.stop(leader.name)
+	if c.lead().group.running.Load().timeout == mostTimeout {
+		t.Error("the successor waited for the longest time-out")
+	}
+}
+
+func TestAVoterThatIsStillSlowHoldsUpNoElection(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	reign := c.lead()
+	c.commit(reign, "one")
+	c.awaitMetrics("one")
+	var slow *Group
+	for _, g := range c.groups {
+		if g != reign.group {
+			slow = g
+		}
+	}
+	c.slowDown(slow, time.Now().Add(time.Hour))
+	before := slow.running.Load()
+	c.stop(reign.group.name)
+	if c.lead(); slow.running.Load() == before {
+		t.Error("it believed in the silent leader until its own time-out")
+	}
+}
+
+// slowDown gives a follower the longest time-out, as if things had last been slow at some time.
+func (c *trio) slowDown(g *Group, slow time.Time) {
+	g.pace.mu.Lock()
+	g.pace.doublings, g.pace.uneasy = 5, time.Now().Add(time.Hour) // so calm does not shorten it
+	g.pace.mu.Unlock()
+	c.await("it follows slowly", func() bool { return g.running.Load().timeout == mostTimeout && g.Leader() != "" })
+	g.pace.mu.Lock()
+	defer g.pace.mu.Unlock()
+	g.pace.slow = slow
+}

@@ -54,6 +54,8 @@ func (t *transport) serve(rpc raft.RPC) {
 	case *raft.AppendEntriesRequest:
 		t.hear(r.Term)
 		trim(r, stores.snapshots.last())
+	case *raft.RequestPreVoteRequest:
+		t.canvassed.Store(true)
 	case *raft.InstallSnapshotRequest:
 		// Installing it would delete later entries, for which the leader may have counted this node.
 		if stores.holds(entryID{r.LastLogTerm, r.LastLogIndex}) && r.Term == stores.position().Term {

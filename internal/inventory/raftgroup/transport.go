@@ -29,7 +29,9 @@ type transport struct {
 	raft     atomic.Pointer[raft.Raft]
 	// confused says that the library remembers entries which the log has lost. It then neither hears nor stands.
 	confused atomic.Bool
-	heard    atomic.Pointer[contact]
+	// canvassed says that another voter has asked whether it would get this one's vote.
+	canvassed atomic.Bool
+	heard     atomic.Pointer[contact]
 }
 
 func newTransport(g *Group, floor position) *transport {
