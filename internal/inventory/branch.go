@@ -3,6 +3,8 @@ package inventory
 import (
 	"errors"
 	"slices"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Raft gives each revision one content only while a majority of its voters keep their disks. If
@@ -87,8 +89,21 @@ func (s *Snapshot) Parting(revision uint64, branches []Branch) (shared uint64, o
 	return 0, false
 }
 
-// KeepsReadingsOf tells whether a later snapshot of the same history means the same to the replicas as an earlier one.
-func (s *Snapshot) KeepsReadingsOf(earlier *Snapshot) bool {
-	return s.Version == earlier.Version && s.Horizon == earlier.Horizon && slices.Equal(s.Shards, earlier.Shards) &&
-		len(s.Ending) == 0
+// KeepsSeatsOf tells whether a later snapshot of the same history has a node's shards placed as an earlier one does.
+func (s *Snapshot) KeepsSeatsOf(earlier *Snapshot, node string) bool {
+	holds := func(shard Shard) bool { return shard.SeatOf(node) >= 0 || shard.Former == node }
+	return slices.EqualFunc(s.Shards, earlier.Shards, func(now, was Shard) bool {
+		return !holds(now) && !holds(was) || now.Seats == was.Seats && now.Former == was.Former && now.Pardons == was.Pardons
+	})
+}
+
+// AddsSource tells whether a later snapshot of the same history has a source that an earlier one lacks.
+func (s *Snapshot) AddsSource(earlier *Snapshot, id model.SourceID) bool {
+	has := func(s *Snapshot) (ok bool) {
+		if m := s.MachineByID(id.Machine()); m != nil {
+			_, ok = m.Source(id.Metric())
+		}
+		return ok
+	}
+	return has(s) && !has(earlier)
 }

@@ -22,6 +22,8 @@ type Cluster struct {
 	Features Features
 	// ExpiresLate says that no replica was told a horizon before the first machine was declared.
 	ExpiresLate bool
+	// Witnessed says that no fence-out remains from a time when the cluster could be no witness to one.
+	Witnessed bool
 	// CellLabel names the label that chooses a machine's cell. If it is empty, every Cell is 0.
 	CellLabel string
 }

@@ -43,3 +43,22 @@ func TestAnUnfitNodeHoldsUpNoMove(t *testing.T) {
 		t.Errorf("the replicas are on %v", holders)
 	}
 }
+
+func TestALostZonesVoteGivesNoOtherZoneAMajority(t *testing.T) {
+	c := founded("a", "a", "a", "b", "b", "c", "c").Cluster
+	lost := func(name string) bool { n, _ := c.Node(name); return n.Zone == "c" }
+	healed := func() []string {
+		voters := slices.DeleteFunc(slices.Clone(c.Voters), lost)
+		if add, _ := c.HealVoters(voters, func(name string) bool { return !lost(name) }, lost); add != "" {
+			return append(voters, add)
+		}
+		return voters
+	}
+	if voters := healed(); len(voters) != 4 {
+		t.Errorf("the voters are %v", voters)
+	}
+	c.Shards[0].Seats = [Replicas]Seat{{Node: c.Nodes[0].Name}, {Node: c.Nodes[1].Name}, {Node: c.Nodes[3].Name}}
+	if voters := healed(); len(voters) != 5 {
+		t.Errorf("once the lost replicas are being replaced, the voters are %v", voters)
+	}
+}

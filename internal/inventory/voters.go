@@ -37,6 +37,18 @@ func (c *Cluster) votersIn(domain string, voters []string) (count int) {
 	return count
 }
 
+// tipsTheBalance tells whether a fifth voter would give a majority to nodes of one zone that share no shard. They may
+// all lose their disks at once, so after a full restart nobody could lead until a missing zone was back.
+func (c *Cluster) tipsTheBalance(node string, voters []string) bool {
+	n, _ := c.Node(node)
+	if len(voters) != 4 || c.votersIn(n.domain(), voters) != 2 {
+		return false
+	}
+	inZone := append(slices.Clone(voters), node)
+	inZone = slices.DeleteFunc(inZone, func(name string) bool { m, _ := c.Node(name); return m.domain() != n.domain() })
+	return c.Quorums(func(name string) bool { return slices.Contains(inZone, name) }) == 0
+}
+
 // HealVoters returns the one node to add to the Raft group or to remove from it next, if any. A
 // fit node could vote now; a lost one has been silent for long.
 //
@@ -59,7 +71,8 @@ func (c *Cluster) HealVoters(voters []string, fit, lost func(node string) bool) 
 			crowded, most = name, near
 		}
 	}
-	if next := c.nextVoter(staying, Active, fit); next != "" {
+	eligible := func(node string) bool { return fit(node) && !c.tipsTheBalance(node, staying) }
+	if next := c.nextVoter(staying, Active, eligible); next != "" {
 		n, _ := c.Node(next)
 		uneven := len(staying) == c.WantedVoters() && most > c.votersIn(n.domain(), staying)+1
 		if len(staying) < c.WantedVoters() || uneven {

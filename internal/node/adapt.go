@@ -7,6 +7,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/inventory/keeper"
 	"github.com/lacuna-archive/lacuna/internal/query"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // follower tells the replicas what the inventory has decided about them.
@@ -76,7 +77,7 @@ func (n *Node) shardReports() map[int]inventory.ShardReport {
 // standing tells the inventory which holders of a shard may vouch for a change.
 func (n *Node) standing(shard int) keeper.Standing {
 	if r := n.replica.Load(); r != nil {
-		return keeper.Standing{Serving: r.Serving(shard), Out: r.Outcasts(shard)}
+		return keeper.Standing{Unwitnessed: !r.Witnessed(shard), Serving: r.Serving(shard), Out: r.Outcasts(shard)}
 	}
 	return keeper.Standing{}
 }
@@ -91,4 +92,9 @@ func barrier(r *replica.Set) query.Barrier {
 		}
 		return views
 	}
+}
+
+// heldSources tells the inventory what the replicas have, before they are opened.
+func (n *Node) heldSources() ([]model.SourceID, error) {
+	return replica.HeldSources(n.reserve, n.replicaDir(), n.cfg.Cores, n.log)
 }

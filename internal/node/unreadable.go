@@ -3,18 +3,36 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"syscall"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 	"github.com/lacuna-archive/lacuna/internal/replica"
 )
 
-// openReplicas waits for a disk that fails reads. Meanwhile the node passes requests on.
+func (n *Node) hasUnopened() bool {
+	r := n.replica.Load()
+	return n.unopened.Load() != nil || r != nil && r.Unopened()
+}
+
+// isIdle tells whether the replicas are of no use to their shards. A full disk does not count, since those of the
+// nodes that would take them over are likely to be full soon.
+func (n *Node) isIdle() bool {
+	r := n.replica.Load()
+	if r == nil {
+		return true
+	}
+	err := r.DiskError()
+	return err != nil && !vfs.IsFull(err)
+}
+
+// openReplicas waits for a disk that fails to read the log or a folder. Meanwhile the node passes requests on.
 func (n *Node) openReplicas(cfg replica.Config) (*replica.Set, error) {
 	for {
 		r, err := replica.Open(cfg)
-		if !errors.Is(err, syscall.EIO) {
+		if failed, ok := errors.AsType[*fs.PathError](err); !errors.Is(err, syscall.EIO) && (!ok || failed.Op != "read") {
 			n.unopened.Store(nil)
 			return r, err
 		}

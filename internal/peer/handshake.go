@@ -141,6 +141,9 @@ func (t *Transport) greet(socket net.Conn, ours hello) (hello, error) {
 	if err == nil {
 		err = mismatch(ours, theirs)
 	}
+	if s := t.screen.Load(); s != nil && err == nil && theirs.Cluster == ours.Cluster {
+		(*s).Answered(theirs.From, theirs.Introduction)
+	}
 	switch {
 	case err != nil:
 		return theirs, err

@@ -16,6 +16,8 @@ type Screen interface {
 	Admit(node string, introduction json.RawMessage) error
 	// Called tells of a node, of any cluster, that has dialed this one by its name. It comes before Admit.
 	Called(node, cluster string, introduction json.RawMessage)
+	// Answered tells of a node of this cluster that this one has dialed by its name, whether or not it refuses.
+	Answered(node string, introduction json.RawMessage)
 	// Alternatives returns where else to look for a node that does not answer at its address. The introduction
 	// is that of a process that was admitted under its name and is still connected, or nil.
 	Alternatives(node string, introduction json.RawMessage) []string

@@ -263,11 +263,17 @@ func (set *Set) Expire(horizon int64) { set.enter(func() { set.engine.Expire(hor
 // Outcasts names the peers that the replica of a shard knows to be fenced out.
 func (set *Set) Outcasts(shard int) []string { return set.engine.Outcasts(shard) }
 
+// Witnessed tells whether the replica of a shard has been told that fence-outs have a witness.
+func (set *Set) Witnessed(shard int) bool { return set.engine.Witnessed(shard) }
+
 // DiskError tells why the node can take no more facts, if so.
 func (set *Set) DiskError() error { return set.engine.DiskError() }
 
 // Unreadable returns the error of some file that cannot be read at present, or nil.
 func (set *Set) Unreadable() error { return set.engine.Unreadable() }
+
+// Unopened tells whether failing reads keep the store of some shard from being opened.
+func (set *Set) Unopened() bool { return set.engine.Unopened() }
 
 // Store returns this node's copy of a shard, or nil. It has passed no barrier, so it may lack saved facts.
 func (set *Set) Store(shard int) *store.Shard { return set.engine.Store(shard) }

@@ -23,6 +23,9 @@ type frozenHead struct {
 func (s *Shard) Flush() error {
 	s.work.Lock()
 	defer s.work.Unlock()
+	if s.Unopened() && s.HeadBytes() == 0 {
+		return nil
+	}
 	if err := s.usable(); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (s *Shard) load() error {
 	if err == nil {
 		index, err = buildIndex(s.readIndex(), s.parts, always)
 	}
-	if errors.Is(s.note(err), ErrDamaged) {
+	if err = s.judge(err); errors.Is(s.note(err), ErrDamaged) {
 		return nil
 	}
 	if err == nil {
@@ -55,7 +55,7 @@ func (s *Shard) openParts() error {
 	for _, name := range m.parts {
 		s.serial = max(s.serial, name.serial)
 		p, failure := s.openPart(name)
-		switch {
+		switch failure = s.judge(failure); {
 		case failure == nil:
 			s.parts = append(s.parts, p)
 		case errors.Is(failure, ErrDamaged):

@@ -54,25 +54,30 @@ type Shard struct {
 	parts     []*part // by day, then age; replaced, never changed
 	horizon   int64
 	stamps    stamps
-	failure   error // damage, or ErrClosed
+	failure   error // damage, the failed read that keeps it unopened, or ErrClosed
 	// unreadable is a read that has failed, until Reread finds that it works. givenUp holds the files that
 	// count as damaged although no read of them has shown it.
 	unreadable *unreadableError
 	givenUp    map[string]bool
 }
 
-// Open opens the shard in a folder, or begins one. Damage is no error here: Damage reports it. Without a
-// cache, each scan reads its files.
+// Open opens the shard in a folder, or begins one. Damage is no error here, nor is a file that the disk fails to read:
+// Damage and Unopened report those. Without a cache, each scan reads its files.
 func Open(fs vfs.FS, dir string, c *cache.Cache) (*Shard, error) {
-	s := &Shard{fs: fs, dir: dir, cache: c, headDays: map[int64]bool{}, givenUp: map[string]bool{}}
-	s.stamps.reset()
-	s.relist()
-	if err := s.load(); err != nil {
+	s := newShard(fs, dir, c)
+	if err := s.loadOrWait(); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
 	s.takeBack()
 	return s, nil
+}
+
+func newShard(fs vfs.FS, dir string, c *cache.Cache) *Shard {
+	s := &Shard{fs: fs, dir: dir, cache: c, headDays: map[int64]bool{}, givenUp: map[string]bool{}}
+	s.stamps.reset()
+	s.relist()
+	return s
 }
 
 // Close releases the files once their readers are done. It does not flush.

@@ -46,6 +46,9 @@ func (s *Shard) Unreadable() error {
 // Reread tries again the file that could not be read. With giveUp, one that still fails counts as damaged, unless
 // the whole disk or the process is at fault. The caller must know that both peers can supply its facts.
 func (s *Shard) Reread(giveUp bool) error {
+	if s.Unopened() {
+		return s.reopen(giveUp)
+	}
 	s.mu.RLock()
 	failed, parts := s.unreadable, s.parts
 	s.mu.RUnlock()

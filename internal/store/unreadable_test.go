@@ -39,9 +39,12 @@ func TestAFailedReadIsNoDamage(t *testing.T) {
 		if err := scrub(r); !errors.Is(err, syscall.EIO) || r.Damage() != nil {
 			t.Fatalf("with %q failing, the scrub gave %v, and the damage is %v", failing, err, r.Damage())
 		}
-		if _, err := store.Open(fs, "shard", nil); !errors.Is(err, syscall.EIO) {
-			t.Errorf("with %q failing, opening gave %v", failing, err)
+		again, err := store.Open(fs, "shard", nil)
+		must(t, err)
+		if _, err := again.Check(&r.facts[0]); !errors.Is(err, syscall.EIO) || !again.Unopened() || again.Damage() != nil {
+			t.Errorf("with %q failing, a shard that was opened meanwhile gave %v, and the damage is %v", failing, err, again.Damage())
 		}
+		again.Close()
 		if _, err := r.Salvage(); err == nil || len(filesNamed(fs, ".damaged")) > 0 {
 			t.Errorf("with %q failing, a salvage gave %v, and left %v", failing, err, fs.Files("shard"))
 		}
@@ -70,5 +73,38 @@ func TestAFileThatWasSetAsideOutlastsTheLastOtherCopy(t *testing.T) {
 	r.verify(rng, origin)
 	if kept, err := r.DropDamaged(); err != nil || len(kept)+len(filesNamed(fs, ".damaged")) > 0 {
 		t.Errorf("with all its facts back, it kept %v: %v", kept, err)
+	}
+}
+
+func TestAShardThatCouldNotBeOpenedKeepsWhatItWasGivenMeanwhile(t *testing.T) {
+	r, fs, rng := flushed(t)
+	r.Close()
+	failReads(fs, ".part")
+	var err error
+	r.Shard, err = store.Open(fs, "shard", nil)
+	must(t, err)
+	r.Apply(r.facts[:len(r.facts)/2]) // as its owner's log repeats them
+	if r.Reread(true) == nil || r.Flush() == nil {
+		t.Fatal("it works without its files")
+	}
+	fs.SetFault(nil)
+	must(t, r.Reread(false))
+	must(t, r.Flush())
+	r.verify(rng, origin)
+}
+
+func TestEveryFaultOfTheDiskLeavesAShardUnopened(t *testing.T) {
+	r, fs, _ := flushed(t)
+	r.Close()
+	for failure, opens := range map[syscall.Errno]bool{syscall.EBADMSG: true, syscall.ESTALE: true, syscall.EACCES: false} {
+		fs.SetFault(func(op memfs.Op, name string) error {
+			if op == memfs.OpRead && strings.HasSuffix(name, ".part") {
+				return failure
+			}
+			return nil
+		})
+		if s, err := store.Open(fs, "shard", nil); opens != (err == nil && s.Unopened()) {
+			t.Errorf("with reads that give %q, opening gave %v", failure, err)
+		}
 	}
 }

@@ -7,10 +7,15 @@ replaced either: 36 of 48 shards stayed on two replicas.
 
 **Cause:** A start waits for files that it cannot read. The node still reported to the leader, which never took it for dead.
 
-**Fix:** The node reports that it cannot open its replicas. It is then given no shard, and after `--replace-after` it loses those
-that it has. It takes its share back once it has opened them.
+**Fix:** A store whose files cannot be read opens as *unopened*: it takes what the log repeats, and refuses all else. Its replica takes no seat,
+so its peers find it absent, and the node's other shards serve. It tries again, and gives up one file for each ten seconds in which it hears
+both peers serve. Nothing is set aside until all files that were not given up can be read, so errors that pass cost nothing. A node that
+stays unable to open a shard reports that, and loses its shards after `--replace-after`.
 
-**Tests:** `TestANodeThatCannotReadItsReplicasIsReplaced` failed before the fix.
+**Tests:** `TestFilesThatAreUnreadableAtAStartAreCopiedFromPeers`, `TestNoFileIsGivenUpAtAStartWhileAPeerIsAway` and
+`TestAShardThatCouldNotBeOpenedKeepsWhatItWasGivenMeanwhile` failed while opening failed. `TestANodeThatCannotReadItsReplicasIsReplaced`
+covers the report. With three processes, no shard was short 12 s after the start.
 
-**Notes:** The node itself still waits until the file can be read or is moved away, so a cluster of three stays on two replicas.
-Opening the other shards, and giving the file up as a running node does, was not attempted.
+**Notes:** The first repair had only the report, which left three nodes on two replicas. Keeping unopened shards outside the engine was
+considered, but checkpoints would have had to copy their records. If the log holds facts for such a shard, it cannot be dropped until the shard
+opens. `TestAFailedReadIsNoDamage` expected the opening to fail; it now expects the same error from the shard that is opened.

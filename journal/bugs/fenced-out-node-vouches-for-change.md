@@ -21,6 +21,6 @@ through a refresh.
 still excludes it. Hence the demand that both serve. The cost is that a change waits while a shard has one holder down and another
 starting. 
 The first version demanded that of every cluster, and so refused all declarations of 18 nodes for one stopped shard. With
-four nodes or more, a start from one peer refreshes the inventory anyway, so the demand is left out there. That does not cover
-a fence-out that dates from when the cluster had three nodes, if the survivor that knew of it has also lost its disk.
+four nodes or more, a start from one peer refreshes the inventory anyway, so the demand is left out there, apart from
+[fence-outs that date from before the growth](fence-out-from-before-growth.md).
 Nodes of the release before report nothing, and count as they did.

@@ -7,10 +7,14 @@ disks. That node was kept out, and 25 sites had no answer.
 
 **Cause:** The voters gave the revision to another change, and nodes whose branches differ refuse each other.
 
-**Fix:** A greeting lists the last 16 branches. A starting node without a vote goes back to the last revision that it shares with
-a caller that has a leader, if nothing since changed a machine, a seat or the horizon.
+**Fix:** A greeting lists the last 16 branches. A starting node without a vote goes back to the last revision that it shares with the
+cluster, if its replicas cannot have acted on what it drops. For lost declarations, it reads its stores and log, and finds no fact of a source that
+they added. Seats may have moved in shards that are not its own, and the horizon as far as the cluster's has.
 
-**Tests:** `TestANodeDropsALostChangeThatTouchedNoMachine` failed with the fix taken out.
+**Tests:** `TestANodeDropsALostChangeThatTouchedNoMachine` failed with the fix taken out, and `TestANodeDropsALostDeclarationUnlessItHasItsReadings`
+with the first version, which dropped no change to a machine. With processes, the node joins again if the lost machines had no readings.
 
-**Notes:** A branch that declared machines still keeps its node out, since its ids may name other machines by now. The test first
-shortened the retention, and rightly failed: that had moved the horizon.
+**What stays open** is `lost-declaration-keeps-node-out`: the node holds readings of a lost machine, whose id may name another by now. It also stays out
+after a lost retirement, a lost move in its own shards, or a lost horizon beyond the cluster's. Two ways were examined. Setting all its replicas aside
+is a second loss in each shard that it shares with a wiped voter. Deleting only the lost sources needs a store that can rewrite its files without them, and
+it would not help where a peer has those facts too.

@@ -6,8 +6,12 @@
 
 **Cause:** The exit that is meant for the founders of a second archive applied to any disk that had founded a cluster.
 
-**Fix:** It applies only to a founder that has never left the address at which it founded.
+**Fix:** It applies only to a founder that has never left the address at which it founded, and only if most members are called so.
+The first repair had just the former, so a cluster that was founded at such an address still lost that node.
 
-**Tests:** `TestAFounderThatHasMovedOutlastsAnotherClustersCalls` failed before the fix.
+**Tests:** `TestAFounderThatHasMovedOutlastsAnotherClustersCalls` failed before the first repair.
+`TestAClusterFoundedAtAnAddressThatAnotherDialsGoesOn` failed when one called node was enough. With processes, a cluster that was founded
+while the other was frozen kept its node after the thaw.
 
-**Notes:** A cluster that is founded at such an address cannot be told from a second archive, and that founder still exits.
+**Notes:** The exit of one node of three never stopped a second archive anyway. If most founders have the names and addresses of a running
+cluster's members, they are that second archive for all that anyone can tell, and they exit.

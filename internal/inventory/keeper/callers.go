@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
-	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
 // A node's disk and --peers name only the members that there once were. Nodes on empty or old disks could therefore
@@ -52,19 +51,8 @@ func (k screen) Called(node, cluster string, text json.RawMessage) {
 	s := k.Current()
 	if s.ID == "" || cluster == "" || cluster == s.ID {
 		k.callers.latest.Store(node, c)
-	} else if _, member := s.Node(node); !member && c.Led && k.isWhereItFounded(s) {
-		k.fail(fmt.Errorf("%w: node %s, of the running cluster %s, takes this node for a member, but this folder founded "+
-			"the cluster %s. If that happened because the founders lost their disks, back up what has been saved here "+
-			"while %[2]s is stopped or cut off, start them on empty folders, and restore that; otherwise correct the --peers of %[2]s",
-			peer.ErrOtherCluster, node, cluster, s.ID))
 	}
-}
-
-// isWhereItFounded tells whether this node may be a founder that lost its disk and began a second archive. One that has
-// moved is called by another cluster because it has taken over an address.
-func (k *Keeper) isWhereItFounded(s *inventory.Snapshot) bool {
-	n, _ := s.Node(k.cfg.Name)
-	return k.Founding() && n.Addr == k.cfg.Addr && n.OldAddr == "" && len(n.LeftAddrs) == 0
+	k.noteClaim(s, c)
 }
 
 func (k screen) Alternatives(node string, text json.RawMessage) []string {

@@ -140,3 +140,32 @@ func TestTheOperatorsWordDoesNotCoverALedgerThatWasLost(t *testing.T) {
 		c.kill("n1")
 	}
 }
+
+func TestOldFoundersThatHaveGoneOnStopOnceTheClusterCalls(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 3, nil)
+	c.declare("n1", "early")
+	for _, name := range founders {
+		c.kill(name)
+		c.copyDisk(c.path(name), c.path(name+".old"))
+		c.start(name)
+		c.awaitReady(name)
+	}
+	c.outgrow()
+	for _, name := range founders {
+		c.copyDisk(c.path(name+".old"), c.path(name))
+		for _, caller := range successors {
+			c.cuts.Store([2]string{caller, name}, true)
+		}
+		c.start(name)
+	}
+	c.awaitReady(founders...)
+	c.declare("n1", "in the past")
+	c.cuts.Clear()
+	for _, name := range founders {
+		if err := c.failure(name); !errors.Is(err, inventory.ErrForked) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	c.declare("n4", "later")
+}

@@ -45,10 +45,10 @@ func (w copyWatch) unfit(c *inventory.Cluster, reports map[string]report, now ti
 	return unfit
 }
 
-// opened leaves out the nodes that cannot open their replicas. To their shards they are as good as silent.
+// opened leaves out the nodes whose replicas are not open, or cannot be written. To their shards they are as good as silent.
 func opened(reports map[string]report) map[string]report {
 	reports = maps.Clone(reports)
-	maps.DeleteFunc(reports, func(_ string, r report) bool { return r.Unopened })
+	maps.DeleteFunc(reports, func(_ string, r report) bool { return r.Unopened || r.Idle })
 	return reports
 }
 

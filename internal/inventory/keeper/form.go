@@ -33,6 +33,8 @@ type hello struct {
 	// Listening says that it has only just started, and CalledBy names a member of a cluster that has dialed it.
 	Listening bool   `json:",omitempty"`
 	CalledBy  string `json:",omitempty"`
+	// Claimed says that a running node which it does not know takes it for a member.
+	Claimed bool `json:",omitempty"`
 }
 
 func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peers)) }
@@ -40,7 +42,7 @@ func (k *Keeper) founders() []string { return slices.Sorted(maps.Keys(k.cfg.Peer
 func (k *Keeper) tellHello(context.Context, struct{}) (hello, error) {
 	id := k.identity.Load()
 	h := hello{Node: k.cfg.self(), Life: k.life, Disk: id.Disk, Founders: k.founders(), Now: k.cfg.Now().UnixMilli()}
-	h.Features, h.CellLabel = k.cfg.features.Newest, k.cfg.CellLabel
+	h.Features, h.CellLabel, h.Claimed = k.cfg.features.Newest, k.cfg.CellLabel, k.isClaimed()
 	h.Cluster, h.Listening = cmp.Or(k.Current().ID, id.Cluster, k.replicasOf), k.callers.isListening()
 	if c, called := k.callers.find(func(c caller) bool { return c.cluster != "" }); called {
 		h.CalledBy = c.name
@@ -142,6 +144,7 @@ func (k *Keeper) found(hellos map[string]hello) error {
 	first := inventory.FoundInCells(randomID(), nodes, inventory.NoHorizon, k.cfg.CellLabel)
 	first.Horizon = first.Cluster.AgreedHorizon(clocks)
 	first.Cluster.Features, first.Cluster.ExpiresLate = features, features >= inventory.CheckedFeatures
+	first.Cluster.Witnessed = features >= inventory.CheckedFeatures && first.Cluster.CanWitness()
 	if admin := k.firstAdmin(); admin != nil {
 		first.Tokens = []inventory.Token{*admin}
 	}

@@ -74,6 +74,11 @@ type Config struct {
 	Full func() bool
 	// Unopened, if set, tells whether failing reads keep the node from opening its replicas.
 	Unopened func() bool
+	// Idle, if set, tells whether the replicas are not open yet, or their disk fails writes though it has room.
+	Idle func() bool
+	// HeldSources, if set, returns the sources of which the replicas have any fact. It is called at most once, and
+	// before Await has returned.
+	HeldSources func() ([]model.SourceID, error)
 	// Standing, if set, says how the replica of a shard stands with its peers at this very moment.
 	Standing func(shard int) Standing
 	// Outliers returns the extremes of this node's sources that break a limit which the snapshot
@@ -107,6 +112,8 @@ type Keeper struct {
 	replicasOf string // the cluster that the replicas' folder named at the start, if any
 	wasBehind  bool   // the ledger was empty or damaged at some start, and had not caught up by this one
 	callers    callers
+	claim      atomic.Pointer[claim]
+	answers    sync.Map // node → the introduction with which it answered the last dial
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -193,6 +200,9 @@ func (cfg *Config) complete() error {
 	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.HeldSources != nil {
+		cfg.HeldSources = sync.OnceValues(cfg.HeldSources)
 	}
 	cfg.FS = cmp.Or(cfg.FS, vfs.OS)
 	cfg.features = cmp.Or(cfg.features, featureRange{inventory.OldestFeatures, inventory.NewestFeatures})

@@ -134,6 +134,9 @@ func (l *leader) commit(change *inventory.Change) (*inventory.Snapshot, error) {
 	if err := l.checkRoom(change); err != nil {
 		return nil, err
 	}
+	if c := change.Cluster; c != nil && c.Witnessed && !c.CanWitness() {
+		c.Witnessed = false
+	}
 	l.Current().Stamp(change, l.branch)
 	err := l.reign.Commit(change)
 	s := l.Current()

@@ -19,6 +19,8 @@ type introduction struct {
 	// Addr is where the node is. Led says that it follows a leader or is one, so its cluster lives.
 	Addr string `json:",omitempty"`
 	Led  bool   `json:",omitempty"`
+	// Horizon is that of its inventory.
+	Horizon *int64 `json:",omitempty"`
 	// Branches are the latest few, by which a node on another finds where it left them.
 	Branches []inventory.Branch `json:",omitempty"`
 }
@@ -30,7 +32,7 @@ func (k screen) Introduce() json.RawMessage {
 	s := k.Current()
 	text, _ := json.Marshal(introduction{ // it cannot fail
 		Program: k.cfg.features, Features: s.Features, Revision: s.Revision, Branch: s.Branch(),
-		Addr: k.cfg.Addr, Led: k.group.Leader() != "", Branches: s.LatestBranches(toldBranches),
+		Addr: k.cfg.Addr, Led: k.group.Leader() != "", Branches: s.LatestBranches(toldBranches), Horizon: &s.Horizon,
 	})
 	return text
 }

@@ -17,18 +17,22 @@ type Standing struct {
 	Serving bool
 	// Out names the peers that it knows to be fenced out.
 	Out []string `json:",omitempty"`
+	// Unwitnessed says that it would fence a peer out without the inventory as a witness. It is read before Out.
+	Unwitnessed bool `json:"-"`
 }
 
 func (k *Keeper) doubts() (doubts map[int]Standing) {
 	if k.cfg.Standing == nil {
 		return nil
 	}
-	shards := k.Current().Shards
+	c := k.Current().Cluster
+	shards, canWitness := c.Shards, c.CanWitness()
 	for i := range shards {
 		if shards[i].SeatOf(k.cfg.Name) < 0 {
 			continue
 		}
-		if st := k.cfg.Standing(shards[i].ID); !st.Serving || len(st.Out) > 0 {
+		st := k.cfg.Standing(shards[i].ID)
+		if st.Serving = st.Serving && (!st.Unwitnessed || !canWitness); !st.Serving || len(st.Out) > 0 {
 			if doubts == nil {
 				doubts = map[int]Standing{}
 			}
@@ -41,14 +45,13 @@ func (k *Keeper) doubts() (doubts map[int]Standing) {
 // outlastsALoss tells whether each shard would find a revision again after the loss of any one of its replicas.
 func outlastsALoss(c *inventory.Cluster, revision uint64, replies map[string]probeReply) bool {
 	holds := func(node string) bool { return replies[node].Durable >= revision }
-	witnessed := c.CanWitness()
 	return c.MeetsEveryBarrier(holds) && !slices.ContainsFunc(c.Shards, func(s inventory.Shard) bool {
 		holders := s.Holders()
 		third := slices.IndexFunc(holders, func(node string) bool { return !holds(node) })
 		if third < 0 {
 			return false
 		}
-		// One that is starting may have forgotten, unless it is the third that is out. That does no harm where a
+		// One that is starting may have forgotten, unless it is the third that is out. That does no harm where every
 		// start from one peer first refreshes the inventory, as it does to read the pardons.
 		serving, thirdIsOut := true, false
 		for _, node := range holders {
@@ -61,7 +64,7 @@ func outlastsALoss(c *inventory.Cluster, revision uint64, replies map[string]pro
 			}
 			serving, thirdIsOut = serving && (st.Serving || !doubtful), thirdIsOut || st.Serving && len(st.Out) > 0
 		}
-		return !serving && !thirdIsOut && !witnessed
+		return !serving && !thirdIsOut && !c.Witnessed
 	})
 }
 

@@ -139,3 +139,40 @@ func TestAVoterWhoseLogFailsGivesUpItsVote(t *testing.T) {
 		return len(voters) == 3 && !slices.Contains(voters, failing)
 	})
 }
+
+// The absent holder may exclude one of the others without a witness. A start from it would then read no inventory but its own.
+func TestAGrownClusterAllowsForFenceOutsFromBefore(t *testing.T) {
+	t.Parallel()
+	var starting atomic.Bool
+	c := formed(t, 3, func(cfg *Config) {
+		cfg.Standing = func(int) Standing { return Standing{Serving: !starting.Load()} }
+	})
+	twoStartersVouch := func() bool {
+		s := c.node("n1").Current()
+		replies := map[string]probeReply{}
+		for _, name := range s.Names() {
+			doubts := map[int]Standing{}
+			for id := range s.Shards {
+				doubts[id] = Standing{}
+			}
+			replies[name] = probeReply{Durable: s.Revision, stood: s.Revision, Doubts: doubts}
+		}
+		delete(replies, "n3")
+		return outlastsALoss(s.Cluster, s.Revision, replies)
+	}
+	starting.Store(true)
+	c.start("n4")
+	c.awaitReady("n4")
+	c.awaitSeats(c.running()...)
+	c.await("n1 knows of the growth", func() bool { return c.node("n1").Current().CanWitness() })
+	if twoStartersVouch() {
+		t.Error("two starting holders vouch for a change, though the replicas have not all served since the growth")
+	}
+	starting.Store(false)
+	c.await("two starting holders may vouch", twoStartersVouch)
+	c.await("n4 drains", func() bool { return c.node("n1").SetState(t.Context(), "n4", inventory.Draining) == nil })
+	c.await("three nodes are left", func() bool { return !c.node("n1").Current().CanWitness() })
+	if c.node("n1").Current().Witnessed {
+		t.Error("a cluster that has shrunk takes its fence-outs for witnessed")
+	}
+}

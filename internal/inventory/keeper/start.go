@@ -31,6 +31,7 @@ func (k *Keeper) run() {
 	}
 	k.tasks.Go(k.gossip)
 	k.tasks.Go(func() { k.failUnlessStopped(k.watchForStrangers()) })
+	k.tasks.Go(func() { k.failUnlessStopped(k.watchForClaims()) })
 	k.waitFor("it is catching up with the inventory")
 	if k.awaitCallers() != nil {
 		return

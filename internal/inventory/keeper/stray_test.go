@@ -109,3 +109,53 @@ func TestANodeThatCannotReadItsReplicasIsReplaced(t *testing.T) {
 	unreadable.Store(false)
 	c.awaitSeats(c.running()...)
 }
+
+func TestAClusterFoundedAtAnAddressThatAnotherDialsGoesOn(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 3, nil)
+	n := c.node("n1")
+	screen{n.Keeper}.Called("n5", "another", json.RawMessage(`{"Led":true}`))
+	if !n.isClaimed() || n.areMostClaimed() || len(n.Failed()) > 0 {
+		t.Errorf("claimed: %v; most are: %v; failed: %v", n.isClaimed(), n.areMostClaimed(), len(n.Failed()) > 0)
+	}
+}
+
+func TestACopyThatCallsUndoesNoChange(t *testing.T) {
+	t.Parallel()
+	c := formed(t, 4, nil)
+	s := c.node("n1").Current()
+	bystander := slices.DeleteFunc(s.Names(), func(name string) bool { return slices.Contains(s.Voters, name) })[0]
+	n := c.node(bystander)
+	addToken := func(hash byte) *inventory.Snapshot {
+		c.await("a token is added", func() bool {
+			token := inventory.Token{Name: randomID(), Hash: [32]byte{hash}, Role: inventory.Admin}
+			return n.AddToken(t.Context(), token) == nil
+		})
+		c.await("it has the token", func() bool { _, known := n.Current().Token([32]byte{hash}); return known })
+		return n.Current()
+	}
+	copied, latest := addToken(1), addToken(2)
+	text, _ := json.Marshal(introduction{Revision: latest.Revision, Branch: 7, Led: true,
+		Branches: append(slices.Clone(copied.LatestBranches(toldBranches)), inventory.Branch{First: copied.Revision + 1, ID: 7})})
+	for _, name := range s.Voters {
+		c.kill(name)
+		screen{n.Keeper}.Called(name, s.ID, text)
+	}
+	if n.leaveDeadBranch(); n.Current().Revision < latest.Revision {
+		t.Error("it dropped a change on the word of callers that it refuses")
+	}
+}
+
+func TestANodeWhoseReplicasStayIdleIsReplaced(t *testing.T) {
+	t.Parallel()
+	var idle atomic.Bool
+	c := formed(t, 4, func(cfg *Config) {
+		if cfg.ReplaceAfter = time.Second; cfg.Name == "n1" {
+			cfg.Idle = idle.Load
+		}
+	})
+	idle.Store(true)
+	c.await("n1 has no seat", func() bool { return !slices.Contains(c.node("n2").Current().Holders(), "n1") })
+	idle.Store(false)
+	c.awaitSeats(c.running()...)
+}

@@ -36,6 +36,8 @@ type report struct {
 	Full, LogFails bool `json:",omitempty"`
 	// Unopened says that failing reads keep it from opening its replicas.
 	Unopened bool `json:",omitempty"`
+	// Idle says that its replicas are not open yet, or that their disk fails writes though it has room.
+	Idle bool `json:",omitempty"`
 	// Features is the newest set that its program has.
 	Features inventory.Features
 }
@@ -52,6 +54,7 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	r.LogFails = k.group.DiskError() != nil
 	r.Full = r.LogFails || k.cfg.Full != nil && k.cfg.Full()
 	r.Unopened = k.cfg.Unopened != nil && k.cfg.Unopened()
+	r.Idle = k.cfg.Idle != nil && k.cfg.Idle()
 	if k.cfg.Shards != nil {
 		r.Shards = k.cfg.Shards()
 	}
@@ -117,6 +120,7 @@ func (l *leader) supervise() {
 			l.warnOfDelay(err)
 		}
 		l.warnOfDelay(l.switchFeaturesOn(reports))
+		l.warnOfDelay(l.noteWitnessed(reports))
 		l.updateStragglers(reports)
 		wait := surveyIdle
 		if len(c.Voters) < c.WantedVoters() || c.Moves() > 0 {

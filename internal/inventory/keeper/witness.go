@@ -2,8 +2,10 @@ package keeper
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
 type pardonRequest struct {
@@ -38,4 +40,34 @@ func (k *Keeper) Pardons(ctx context.Context, shard int) ([inventory.Replicas]in
 			return s.Shards[shard].Pardons, k.save(ctx) // barriers show only what is durable
 		}
 	}
+}
+
+// noteWitnessed records that a cluster has outlived the fence-outs from when it had three nodes. That is so once
+// every replica serves, knows of the growth, and knows of no fence-out.
+func (l *leader) noteWitnessed(reports map[string]report) error {
+	s := l.Current()
+	if s.Witnessed || s.Features < inventory.CheckedFeatures || !s.CanWitness() || s.Moves() > 0 {
+		return nil
+	}
+	holders := s.Holders()
+	if slices.ContainsFunc(holders, func(name string) bool { return reports[name].Revision < s.Revision }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(l.lasting, helloTimeout)
+	defer cancel()
+	replies := callAll[probeReply](ctx, l.Keeper, holders, peer.Live, methodProbe, probe{})
+	if slices.ContainsFunc(holders, func(name string) bool {
+		return replies[name].Durable < s.Revision || len(replies[name].Doubts) > 0
+	}) {
+		return nil
+	}
+	_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
+		if c != s.Cluster {
+			return nil, nil // ask again after the next survey
+		}
+		next := c.Clone()
+		next.Witnessed = true
+		return next, nil
+	})
+	return err
 }

@@ -111,7 +111,11 @@ func (r *replica) deliver(from string, m *protocol.Message, size int) {
 	load.Add(cost)
 	event := func() {
 		load.Add(-cost)
-		r.core.Receive(from, m)
+		if r.waiting != nil {
+			r.waiting.hear(from, m, r.now)
+		} else {
+			r.core.Receive(from, m)
+		}
 	}
 	if m.Heavy() || m.Bulk() {
 		r.mail.share(m.Bulk(), size, event)

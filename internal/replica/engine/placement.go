@@ -101,6 +101,8 @@ func (r *replica) place(p protocol.Placement) {
 		r.core.Leave()
 		r.close()
 		r.endPulls()
+	case r.waiting != nil:
+		r.waiting.placement = p
 	default:
 		if err := r.store.Damage(); err != nil {
 			r.core.Damaged(err)
@@ -112,6 +114,7 @@ func (r *replica) place(p protocol.Placement) {
 			r.learner = learner{}
 		}
 		r.core.Place(p)
+		r.witnessed.Store(p.Witnessed)
 		r.publish()
 	}
 }

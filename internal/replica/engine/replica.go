@@ -27,7 +27,7 @@ type replica struct {
 	logged                   atomic.Int64  // the bytes of facts in urgent records since it was last told of a sync
 	told                     uint64        // the last position passed to Synced; belongs to Engine.sync
 	tidy                     atomic.Bool   // no damaged file has been set aside since DropDamaged
-	mayStop                  atomic.Bool
+	mayStop, witnessed       atomic.Bool
 	inChore                  atomic.Bool
 	cramped                  atomic.Bool // a background job has found the disk full since the last housekeeping
 	headBytes                atomic.Int64
@@ -43,6 +43,7 @@ type replica struct {
 	learner         learner
 	takingOverUntil int // tick
 	rereading       rereading
+	waiting         *waiting // while its store is unopened
 }
 
 // openReplica opens a shard. Trusted says that the operator has vouched for this copy of it.
@@ -58,7 +59,9 @@ func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 		store:  st,
 		logger: e.cfg.Logger.With("shard", shard),
 	}
-	r.mail.engine = e
+	if r.mail.engine = e; st.Unopened() {
+		r.waiting = &waiting{served: map[string]int{}}
+	}
 	r.core = protocol.New(protocol.Config{
 		Node: e.cfg.Name, Founding: e.cfg.Founding, TrustDisk: trusted, Timing: e.cfg.Timing, Limits: e.cfg.Limits,
 		Store: st, Env: r, Quicker: e.cfg.Quicker, Gone: e.cfg.Gone, Random: e.cfg.Random, Logger: r.logger,
@@ -72,7 +75,13 @@ func (r *replica) tick() {
 	if r.closed.Load() {
 		return
 	}
-	if r.now++; r.now%r.engine.cfg.Resend == 1%r.engine.cfg.Resend {
+	if r.now++; r.waiting != nil {
+		r.reopen()
+		r.headBytes.Store(r.store.HeadBytes())
+		r.publish()
+		return
+	}
+	if r.now%r.engine.cfg.Resend == 1%r.engine.cfg.Resend {
 		if err := r.store.Damage(); err != nil {
 			r.core.Damaged(err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/internal/replica/protocol"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // Status describes this node's copy of one shard, as of the last tick.
@@ -31,6 +32,10 @@ func (r *replica) publish() {
 	st.choice = r.core.Choice()
 	for _, p := range r.pulls {
 		st.Progress = max(st.Progress, p.progress)
+	}
+	if r.waiting != nil {
+		st.Waiting = fmt.Sprintf("not open, since %v; it is tried again, and a day file is copied from the other two "+
+			"replicas while both serve. If a manifest is lost for good, move it out of the data folder", r.store.Unreadable())
 	}
 	if st.Serving || st.Copied {
 		st.Progress = 1
@@ -58,6 +63,12 @@ func (e *Engine) Outcasts(shard int) (nodes []string) {
 		}
 	}
 	return nodes
+}
+
+// Witnessed tells whether the replica of a shard has been given a placement that is.
+func (e *Engine) Witnessed(shard int) bool {
+	r := e.find(shard)
+	return r != nil && r.witnessed.Load()
 }
 
 // Status describes every shard of which the node has a copy, in order.
@@ -141,4 +152,15 @@ func (e *Engine) Ready() error {
 		return fmt.Errorf("%d of this node's %d shards are not serving: %s", waiting, seats, reason)
 	}
 	return nil
+}
+
+// HeldSources returns the sources of which a stopped engine has any fact. It comes before Close.
+func (e *Engine) HeldSources() (held []model.SourceID, _ error) {
+	for _, r := range e.all() {
+		if err := cmp.Or(r.store.Damage(), r.store.Unreadable()); err != nil {
+			return nil, err
+		}
+		held = append(append(held, r.store.Sources()...), r.core.OpenSources()...)
+	}
+	return held, nil
 }

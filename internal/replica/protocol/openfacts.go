@@ -160,3 +160,13 @@ func (many *openByTime) near(f *model.Fact) []openFact {
 	}
 	return many.sorted[from:to]
 }
+
+// OpenSources returns the source of each fact that is pending, or settled and not confirmed.
+func (r *Replica) OpenSources() (ids []model.SourceID) {
+	for b := range r.batches() {
+		for i := range b.open().all() {
+			ids = append(ids, b.facts[i].Source)
+		}
+	}
+	return ids
+}

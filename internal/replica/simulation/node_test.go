@@ -43,12 +43,16 @@ type node struct {
 	failUntil       int
 	fuse            int // operations that change the disk before the power fails; 0 means no limit
 	dark            bool
+	unreadable      []string // it fails to read the files whose names end so
 }
 
 var errPower = errors.New("the power is off")
 
-func (n *node) fault(op memfs.Op, _ string) error {
+func (n *node) fault(op memfs.Op, name string) error {
 	if op == memfs.OpRead {
+		if slices.ContainsFunc(n.unreadable, func(ending string) bool { return strings.HasSuffix(name, ending) }) {
+			return syscall.EIO
+		}
 		return nil
 	}
 	if n.fuse > 0 {

@@ -60,3 +60,46 @@ func TestFileThatStaysUnreadableIsCopiedFromPeers(t *testing.T) {
 		}
 	})
 }
+
+// startUnreadable restarts a node that fails to read the files whose names end in some texts.
+func (n *node) startUnreadable(endings ...string) {
+	n.kill()
+	n.unreadable = endings
+	n.start()
+}
+
+func (n *node) dayFiles() []string {
+	return slices.DeleteFunc(n.fs.Files("data/shards"), func(name string) bool { return !strings.HasSuffix(name, ".part") })
+}
+
+func TestFilesThatAreUnreadableAtAStartAreCopiedFromPeers(t *testing.T) {
+	story(t, 80, func(w *world, a, b, c *node) {
+		w.saveInFiles(a, b, c)
+		w.saveInFiles(a, b, c)
+		a.save(10) // which is only in the log
+		w.mayHurt(a)
+		a.startUnreadable(a.dayFiles()...)
+		b.save(10)
+		w.pass((5 + 3*len(a.unreadable)) * w.tuning.Patience) // they are given up one at a time
+		if w.mustServe(); a.engine.Counters.Salvages.Load() != 1 {
+			w.failf("%d salvages", a.engine.Counters.Salvages.Load())
+		}
+		a.mustAnswer()
+	})
+}
+
+func TestNoFileIsGivenUpAtAStartWhileAPeerIsAway(t *testing.T) {
+	story(t, 80, func(w *world, a, b, c *node) {
+		w.saveInFiles(a, b, c)
+		c.kill()
+		a.save(10)
+		a.startUnreadable(".part")
+		if w.pass(20 * w.tuning.Patience); !a.engine.Unopened() || a.engine.Counters.Salvages.Load() > 0 {
+			w.failf("A has given up a file that may be one of the last two copies")
+		}
+		a.unreadable = nil
+		if w.heal(); a.engine.Counters.Salvages.Load() > 0 {
+			w.failf("A has given up a file that it can read")
+		}
+	})
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+)
+
+// A shard whose files could not be read when it was opened knows nothing of its sources. It refuses all use, apart
+// from Apply, until Reread has opened it. Its owner can meanwhile serve its other shards.
+
+// Unopened tells whether that is so.
+func (s *Shard) Unopened() bool { return errors.Is(s.usable(), ErrUnreadable) }
+
+// loadOrWait is load, but keeps the failure of a read in s.failure.
+func (s *Shard) loadOrWait() error {
+	err := s.load()
+	if errors.Is(s.failure, ErrDamaged) && len(s.givenUp) > 0 {
+		err = s.otherUnreadable()
+	}
+	failed, ok := errors.AsType[*unreadableError](err)
+	if !ok || errors.Is(err, fs.ErrPermission) || errors.Is(err, vfs.ErrNoDescriptor) { // those are no fault of the disk
+		return err
+	}
+	release(s.parts)
+	s.parts, s.failure, s.unreadable = nil, failed, failed
+	return nil
+}
+
+// otherUnreadable finds a file that would make Salvage fail.
+func (s *Shard) otherUnreadable() error {
+	for _, p := range s.parts {
+		if err := s.judge(p.verify()); errors.Is(err, ErrUnreadable) {
+			return err
+		}
+	}
+	return nil
+}
+
+// judge takes the failed read of a file that has been given up for damage. Nothing else may be using the shard.
+func (s *Shard) judge(err error) error {
+	if failed, ok := errors.AsType[*unreadableError](err); ok && s.givenUp[failed.path] {
+		return damaged(failed.path, "it stays unreadable: %v", failed.cause)
+	}
+	return err
+}
+
+// reopen tries again, after giving up one file if asked to. That has no effect until all the others can be read.
+func (s *Shard) reopen(giveUp bool) error {
+	if err := s.reload(giveUp); err != nil {
+		return err
+	}
+	s.takeBack()
+	return s.usable()
+}
+
+func (s *Shard) reload(giveUp bool) error {
+	s.work.Lock()
+	defer s.work.Unlock()
+	if !s.Unopened() {
+		return s.usable()
+	}
+	next := newShard(s.fs, s.dir, s.cache)
+	s.mu.RLock()
+	maps.Copy(next.givenUp, s.givenUp)
+	if giveUp && s.unreadable.path != s.manifestPath() {
+		next.givenUp[s.unreadable.path] = true
+	}
+	s.mu.RUnlock()
+	if err := next.loadOrWait(); err != nil {
+		next.Close()
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failure, s.unreadable, s.givenUp = next.failure, next.unreadable, next.givenUp
+	if next.Unopened() {
+		return s.failure
+	}
+	if s.failure == nil {
+		clear(s.givenUp)
+	}
+	s.parts, s.serial, s.index = next.parts, next.serial, next.index
+	s.horizon, s.savedHorizon = next.horizon, next.savedHorizon
+	s.adopt(next.sources)
+	return nil
+}
