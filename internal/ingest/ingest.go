@@ -168,6 +168,12 @@ func (s *Service) saveFenced(ctx context.Context, l *lane, b *resolvedWrite) (mi
 	if len(b.unaware) > 0 {
 		return true, s.declareUnaware(ctx, b)
 	}
+	if bytes := b.dayBytes(); bytes > 0 {
+		if err := memory.TryGrow(ctx, bytes); err != nil {
+			return false, err
+		}
+		defer memory.Shrink(ctx, bytes)
+	}
 	if err := s.save(ctx, l, b); err != nil {
 		return false, err
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // shardWritesAtOnce is the least number of shard writes in a full wave, so that it keeps several shards busy.
@@ -45,6 +47,24 @@ func (s *Service) save(ctx context.Context, l *lane, b *resolvedWrite) error {
 	return nil
 }
 
+// moreDays returns how many days a fact may touch beyond its first. A replica keeps each day of a run as a fact of its own.
+func moreDays(f *model.Fact) int64 {
+	if f.Len() < 2 {
+		return 0
+	}
+	return min(f.Last()/model.Day-f.Time/model.Day, int64(f.Len()-1))
+}
+
+// dayBytes returns the memory that a write takes for such days.
+func (b *resolvedWrite) dayBytes() (bytes int64) {
+	for _, p := range b.writes {
+		for i := range p.facts {
+			bytes += factBytes * moreDays(&p.facts[i])
+		}
+	}
+	return bytes
+}
+
 // cut divides shard writes into pieces of about the given cost, and has the shards take turns.
 func cut(writes []shardWrite, limit int64) []shardWrite {
 	pieces := make([]shardWrite, 0, len(writes))
@@ -52,7 +72,7 @@ func cut(writes []shardWrite, limit int64) []shardWrite {
 		for i := range writes {
 			p, n, cost := &writes[i], 0, int64(0)
 			for ; n < len(p.facts) && cost < limit; n++ {
-				cost += factCost + int64(p.facts[n].Len())
+				cost += factCost*(1+moreDays(&p.facts[n])) + int64(p.facts[n].Len())
 			}
 			pieces = append(pieces, shardWrite{shard: p.shard, facts: p.facts[:n], index: p.index[:n], cost: cost})
 			p.facts, p.index = p.facts[n:], p.index[n:]

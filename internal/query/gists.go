@@ -281,7 +281,7 @@ func (r *gistsRequest) read(
 	}
 	defer reader.Close()
 	for i := range sources {
-		if err := reader.EndAt(i, sources[i].End); err != nil {
+		if err := reader.Confine(i, model.Span{From: sources[i].Start, To: sources[i].End}); err != nil {
 			return nil, err
 		}
 	}

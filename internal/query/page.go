@@ -140,23 +140,21 @@ func readPage(shard scan.Shard, sources []pageSource, span model.Span) (b []byte
 	}
 	defer reader.Close()
 	for i := range sources {
-		if err := reader.EndAt(i, sources[i].End); err != nil {
+		if err := reader.Confine(i, model.Span{From: sources[i].Start, To: sources[i].End}); err != nil {
 			return nil, err
 		}
 	}
 	var p pageEntry
 	for i, s := range sources {
-		// A history that has moved back since the plan may have readings, whose holes would not be listed.
-		lived := model.Span{From: min(max(span.From, s.Start), span.To), To: span.To}
-		if p.stored, err = reader.Count(i, lived); err != nil {
+		if p.stored, err = reader.Count(i, span); err != nil {
 			return nil, err
 		}
 		if p.until = span.To; p.stored > pageReadings {
-			if p.until, err = pageEnd(reader, i, lived); err != nil {
+			if p.until, err = pageEnd(reader, i, span); err != nil {
 				return nil, err
 			}
 		}
-		if p.runs, err = reader.Runs(i, model.Span{From: lived.From, To: p.until}); err != nil {
+		if p.runs, err = reader.Runs(i, model.Span{From: span.From, To: p.until}); err != nil {
 			return nil, err
 		}
 		p.describe(reader, i, s, span)

@@ -9,10 +9,32 @@ import (
 // A saved fact cannot be taken back, so a source may have some beyond its end: those of a wrong clock, before a
 // reset, or of a node that had missed the end. They stay in the files until they expire, and no reader shows them.
 
-// overrun is a source of a reader that has such facts, in a span that begins at its end.
+// overrun is a source of a reader that has hidden facts in a span, on one side of those that are shown.
 type overrun struct {
 	source int
 	model.Span
+	shown model.Span
+}
+
+// Confine is EndAt for a source's whole life. It has readings before its start if its history has moved back since the
+// question was planned, and their holes would not be counted.
+func (r *Reader) Confine(i int, life model.Span) error {
+	if err := r.EndAt(i, life.To); err != nil || life.From <= r.span.From {
+		return err
+	}
+	early, timeline := r.span.Intersect(model.Span{To: life.From}), r.Timeline(i)
+	for !early.Empty() {
+		h := timeline.After(early.From)
+		if h.From > early.From {
+			break
+		}
+		early.From = h.To
+	}
+	n, err := r.Count(i, early)
+	if r.counted.to = 0; n > 0 {
+		r.overruns = append(r.overruns, overrun{i, early, model.Span{From: life.From, To: model.Forever}})
+	}
+	return err
 }
 
 // EndAt hides all that source i has from a slot boundary on. It comes before any other use of the reader.
@@ -37,7 +59,7 @@ func (r *Reader) hideFrom(i int, end int64) error {
 			return err
 		}
 	}
-	r.overruns = append(r.overruns, overrun{i, model.Span{From: end, To: src.timeline.Tail().From}})
+	r.overruns = append(r.overruns, overrun{i, model.Span{From: end, To: src.timeline.Tail().From}, model.Span{To: end}})
 	src.timeline = src.timeline.CutAt(end, beyond)
 	r.sources[i] = &src
 	return nil
@@ -47,7 +69,7 @@ func (r *Reader) hideFrom(i int, end int64) error {
 func (r *Reader) shown(i int, span model.Span) model.Span {
 	for _, o := range r.overruns {
 		if o.source == i {
-			span.To = min(span.To, o.From)
+			span = span.Intersect(o.shown)
 		}
 	}
 	return span
