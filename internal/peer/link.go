@@ -50,9 +50,11 @@ type link struct {
 	life      atomic.Pointer[string] // of the process that last answered at the address
 	suspectAt atomic.Int64           // the uptime from which the peer is suspected
 	replied   atomic.Int64           // the uptime of its last reply to a call
-	seen      chan struct{}          // the peer has dialed us
-	overdue   chan struct{}          // a call has waited for it
-	wanted    chan struct{}          // a call has found it down
+	echoed    atomic.Int64           // the uptime of its last echo
+	losses    losses
+	seen      chan struct{} // the peer has dialed us
+	overdue   chan struct{} // a call has waited for it
+	wanted    chan struct{} // a call has found it down
 
 	mu     sync.Mutex
 	conns  [laneCount]*conn
@@ -69,6 +71,16 @@ func newLink(t *Transport, node, address string) *link {
 }
 
 func (l *link) healthy() bool { return l.t.uptime() < l.suspectAt.Load() }
+
+// HeardSince reports whether a node has answered a heartbeat or a call since some time, and may still run. Unlike
+// Healthy, it stays true through the silences of a link that loses packets.
+func (t *Transport) HeardSince(node string, since time.Time) bool {
+	l := (*t.links.Load())[node]
+	if l == nil {
+		return node == t.cfg.Name
+	}
+	return max(l.echoed.Load(), l.replied.Load()) > max(int64(since.Sub(t.began)), 0) && !t.Gone(node)
+}
 
 // revive notes that the peer has just dialed us, so that the answer to its
 // first message is not refused on the strength of an older failure.
@@ -155,6 +167,7 @@ func (l *link) beat(socket net.Conn) error {
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
 	var beat [1]byte
 	var usual time.Duration
+	countLoss := l.losses.counter(socket)
 	for {
 		sent := time.Now()
 		l.suspectAt.Store(min(l.suspectAt.Load(), l.t.uptime()+int64(usual+suspectAfter)))
@@ -167,6 +180,8 @@ func (l *link) beat(socket net.Conn) error {
 		if _, err := io.ReadFull(socket, beat[:]); err != nil {
 			return err
 		}
+		countLoss()
+		l.echoed.Store(l.t.uptime())
 		l.t.gauge.Pinged(l.node, time.Since(sent))
 		usual += (time.Since(sent) - usual) / 16
 		if err := l.rest(int64(sent.Sub(l.t.began)), usual); err != nil {

@@ -25,3 +25,22 @@ func limitRetransmission(c net.Conn) error {
 	}
 	return err
 }
+
+// retransmissions returns how many segments the kernel has sent again on a connection, or zero if it does not tell.
+func retransmissions(c net.Conn) (n uint32) {
+	switch c := c.(type) {
+	case *trusted:
+		return retransmissions(c.Conn)
+	case interface{ NetConn() net.Conn }:
+		return retransmissions(c.NetConn())
+	case *net.TCPConn:
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { // this fails only once the connection is closed
+				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					n = info.Total_retrans
+				}
+			})
+		}
+	}
+	return n
+}

@@ -6,3 +6,6 @@ import "net"
 
 // limitRetransmission does nothing: only Linux can bound TCP's back-off for one connection.
 func limitRetransmission(net.Conn) error { return nil }
+
+// retransmissions is known only on Linux.
+func retransmissions(net.Conn) uint32 { return 0 }

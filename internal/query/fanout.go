@@ -21,6 +21,10 @@ const (
 	patience = 3 * time.Second
 	// movePatience is how long shards that failed are asked for again while seats move.
 	movePatience = time.Second
+	// lossPatience is the same while links lose packets. That is assumed of a node that was heard up to
+	// heardBefore before the question began, or since.
+	// The last such try ends at lossLimit.
+	lossPatience, lossLimit, heardBefore = 7 * time.Second, 9 * time.Second, 3 * time.Second
 	// longestPause is the most time between those tries. Each asks every replica, and a move can take hours.
 	longestPause = movePatience / 5
 	// slowAfter is how much longer than its expected cost a request may take before it is hedged.
@@ -62,11 +66,13 @@ type outcome struct {
 	failed  []int
 	cause   error // why one of those failed
 	fatal   error // ends the call, since no other replica would do better
+	// unheard has the nodes that failed for want of a message: theirs, or one for their barrier.
+	unheard []string
 }
 
 func (o *outcome) add(more outcome) {
 	o.replies, o.lent = append(o.replies, more.replies...), append(o.lent, more.lent...)
-	o.failed = append(o.failed, more.failed...)
+	o.failed, o.unheard = append(o.failed, more.failed...), append(o.unheard, more.unheard...)
 	o.fatal = cmp.Or(o.fatal, more.fatal)
 	if len(more.failed) > 0 && !wire.HasCode(o.cause, wire.CodeOverloaded) {
 		o.cause = cmp.Or(more.cause, o.cause)
@@ -92,25 +98,50 @@ func (o *outcome) failure(partial bool) error {
 		"or query with partial=true for the other groups", len(o.failed), slices.Min(o.failed), o.cause)
 }
 
-// run asks each replica once, unless seats are moving. A node that loses a seat then fails the
+// run asks each replica once, unless seats are moving or messages are lost. A node that loses a seat then fails the
 // whole request in hand, and one that gains a seat is about to serve, so they are asked again.
 func (c *call) run(ctx context.Context) outcome {
-	cluster := c.plan.snapshot.Cluster
+	cluster, began := c.plan.snapshot.Cluster, time.Now()
 	got := c.ask(ctx, cluster, slices.Collect(maps.Keys(c.costs)), nil)
 	pause := checkEvery
 	until := time.Now().Add(movePatience)
-	for len(got.failed) > 0 && got.fatal == nil && !got.overloaded() && time.Now().Before(until) {
-		if cluster == c.service.Inventory.Current().Cluster && cluster.Moves() == 0 {
+	for len(got.failed) > 0 && got.fatal == nil && !got.overloaded() {
+		moving := time.Now().Before(until) && (cluster != c.service.Inventory.Current().Cluster || cluster.Moves() > 0)
+		if !moving && !c.worthAnotherTry(&got, cluster, began) {
 			break
 		}
 		if sleep.For(ctx, pause) != nil {
 			return outcome{fatal: ctx.Err()}
 		}
 		pause = min(2*pause, longestPause)
-		cluster = c.service.Inventory.Current().Cluster
-		got = got.retried(c.ask(ctx, cluster, got.failed, nil))
+		cluster, got.unheard = c.service.Inventory.Current().Cluster, nil
+		if moving {
+			got = got.retried(c.ask(ctx, cluster, got.failed, nil))
+		} else {
+			got = c.retryUntil(ctx, cluster, got, began.Add(lossLimit))
+		}
 	}
 	return got
+}
+
+// retryUntil asks for the failed shards again. At the deadline they stay failed, so that the asker can turn elsewhere.
+func (c *call) retryUntil(ctx context.Context, cluster *inventory.Cluster, got outcome, deadline time.Time) outcome {
+	limited, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	again := c.ask(limited, cluster, got.failed, nil)
+	if again.fatal != nil && limited.Err() != nil && ctx.Err() == nil {
+		return got
+	}
+	return got.retried(again)
+}
+
+// worthAnotherTry tells whether shards failed for lost messages, although each has two replicas that seem to run.
+func (c *call) worthAnotherTry(got *outcome, cluster *inventory.Cluster, began time.Time) bool {
+	heard := func(node string) bool { return c.service.Transport.HeardSince(node, began.Add(-heardBefore)) }
+	lacksQuorum := func(shard int) bool {
+		return len(slices.DeleteFunc(slices.Clone(cluster.Shards[shard].Holders()), func(node string) bool { return !heard(node) })) < 2
+	}
+	return time.Since(began) < lossPatience && slices.ContainsFunc(got.unheard, heard) && !slices.ContainsFunc(got.failed, lacksQuorum)
 }
 
 // nodeRequest is an assignment in progress.
@@ -287,7 +318,8 @@ func (c *call) askNode(ctx context.Context, cluster *inventory.Cluster, l *nodeR
 			}
 			second, abandon = &o, l.abandon
 		case <-abandon:
-			return outcome{failed: l.shards, cause: fmt.Errorf("%s does not answer", l.node)}.retried(*second)
+			cause := fmt.Errorf("%s does not answer", l.node)
+			return outcome{failed: l.shards, cause: cause, unheard: []string{l.node}}.retried(*second)
 		}
 	}
 }
@@ -313,11 +345,14 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	if c.background {
 		lane = peer.Bulk
 	}
+	began := time.Now()
 	reply, err := ask(ctx, a.node, lane, c.method, payload)
 	var refusal *wire.Error
 	switch {
 	case errors.As(err, &refusal) && !refusal.Temporary():
 		return outcome{fatal: refusal}
+	case errors.Is(err, peer.ErrUnreachable):
+		return outcome{failed: a.shards, cause: fmt.Errorf("%s: %w", a.node, err), unheard: []string{a.node}}
 	case err != nil:
 		return outcome{failed: a.shards, cause: fmt.Errorf("%s: %w", a.node, err)}
 	}
@@ -334,6 +369,9 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 	got := outcome{replies: [][]byte{body}, lent: [][]byte{reply}, failed: v.failed}
 	if len(v.failed) > 0 {
 		got.cause = fmt.Errorf("%s: %s", a.node, v.cause)
+		if time.Since(began) >= patience {
+			got.unheard = []string{a.node}
+		}
 	}
 	return got
 }
