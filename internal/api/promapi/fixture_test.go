@@ -31,6 +31,9 @@ type source struct {
 	machine wire.Machine
 	times   []int64
 	values  []float64
+	// If the machine's labels change, whole is all its history, and has tells whether it has these labels at a time.
+	whole *source
+	has   func(t int64) bool
 }
 
 func (s *source) labels() labels.Labels {
@@ -41,6 +44,15 @@ func (s *source) labels() labels.Labels {
 // levels returns the history as Prometheus must have it for a bare selector to give the source's level:
 // a sample at the beginning of each slot, which is a stale marker if the source is off.
 func (s *source) levels() (samples []promql.FPoint) {
+	if s.whole != nil {
+		samples = s.whole.levels()
+		for i := range samples {
+			if !s.has(samples[i].T) {
+				samples[i].F = math.Float64frombits(value.StaleNaN)
+			}
+		}
+		return samples
+	}
 	hold := int64(s.machine.Streams["load"].Hold)
 	for slot := begin.UnixMilli(); slot < begin.Add(4*time.Hour).UnixMilli(); slot += period {
 		level := math.Float64frombits(value.StaleNaN)

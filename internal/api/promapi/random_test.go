@@ -193,6 +193,10 @@ func (a *archive) evaluate(t *testing.T, x wire.Expression) (map[point]evaluated
 	if err != nil {
 		return nil, err
 	}
+	return pointsOfAnswer(answer), nil
+}
+
+func pointsOfAnswer(answer *wire.Evaluation) map[point]evaluated {
 	all := map[point]evaluated{}
 	for _, s := range answer.Series {
 		for i, at := range answer.Times {
@@ -202,7 +206,7 @@ func (a *archive) evaluate(t *testing.T, x wire.Expression) (map[point]evaluated
 			}
 		}
 	}
-	return all, nil
+	return all
 }
 
 // allow checks an answer against what Prometheus gives on one history.

@@ -20,6 +20,8 @@ type program struct {
 	ordered bool
 	// direct tells that the whole expression is one native question.
 	direct bool
+	// atEdge tells that some part is pinned to start() or end().
+	atEdge bool
 	// assumed is what the inventory had a say in. Two programs of one expression that agree in it are the same.
 	assumed []string
 }
@@ -104,6 +106,18 @@ func (e *evaluation) compile(guessing bool) (*program, error) {
 	}
 	c.direct = c.pushDown(Unwrap(e.Expr)) != nil && len(c.assumed) == 0
 	return &c.program, c.err
+}
+
+// runAt is run for one instant, which may be another than was asked about. That is then start() and end() too.
+func (e *evaluation) runAt(p *program, at Instants, guessing bool) (_ vector, err error) {
+	if asked := e.Request; p.atEdge && at.First != asked.At.First {
+		e.At, e.End = at, 0
+		p, err = e.compile(guessing)
+		if e.Request = asked; err != nil {
+			return nil, err
+		}
+	}
+	return e.run(p, at)
 }
 
 // fail keeps an error, unless it is nil or comes after another.

@@ -186,8 +186,10 @@ func (c *compiler) shiftOf(offset int64, arithmetic *parser.DurationExpr, pin *i
 	case arithmetic != nil:
 		c.fail(unsupported("arithmetic in an offset", "write a plain duration, such as offset 90m"))
 	case edge == parser.START:
+		c.atEdge = true
 		return shift{offset, true, c.At.First}
 	case edge == parser.END:
+		c.atEdge = true
 		return shift{offset, true, max(c.End, c.At.last())}
 	case pin != nil && (*pin < -wire.MaxTime || *pin > wire.MaxTime):
 		c.fail(wire.Invalidf("the time after @ is out of range: give Unix seconds"))
