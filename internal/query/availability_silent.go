@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -97,9 +98,10 @@ func (a *availability) addNarrowing(of servedSource, end int64) (own wire.Narrow
 			continue
 		}
 		share := silence / a.timeIn(s.group.start, model.Forever)
+		limits, _ := s.Limits(math.Inf(1), math.Inf(-1))
 		add := func(to *wire.Narrowing) {
-			to.LowerRises += wire.Float(share * max(0, -s.Min))
-			to.UpperFalls += wire.Float(share * max(0, s.Max))
+			to.LowerRises += wire.Float(share * max(0, -limits.Min))
+			to.UpperFalls += wire.Float(share * max(0, limits.Max))
 		}
 		if add(&s.group.narrowing); s.group == of.group {
 			add(&own)
