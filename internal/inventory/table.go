@@ -60,6 +60,11 @@ func (t nameTable) put(parent nameTable, name string, id uint32, m *Machine) {
 	switch {
 	case t[i] == nil:
 		t[i] = &map[string]named{}
+	case len(parent) > 0 && t[i] == parent[i] && m == nil:
+		// A clone would keep the places of the names that have left, until the map had doubled.
+		block := make(map[string]named, len(*t[i]))
+		maps.Copy(block, *t[i])
+		t[i] = &block
 	case len(parent) > 0 && t[i] == parent[i]:
 		block := maps.Clone(*t[i])
 		t[i] = &block

@@ -90,6 +90,9 @@ func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
 	if warmer.Expire(start); !cached() {
 		t.Error("the totals of a kept day are not there")
 	}
+	if warmer.Expire(start + model.Day); cached() {
+		t.Error("the totals of an expired day are still there, beside those of the next")
+	}
 	if warmer.Expire(start + 100*model.Day); cached() {
 		t.Error("the totals of an expired day are still there")
 	}

@@ -48,8 +48,24 @@ func key(slice, metric uint32, period, hold, t int64) cache.Key {
 	}
 }
 
-// EndOf returns the end of the last day that the totals under a key in the cache can have.
-func EndOf(key cache.Key) int64 { return (int64(key.B>>32) + 1) * volumeDays * model.Day }
+// DropBefore frees the totals of the days before a midnight.
+func DropBefore(c *cache.Cache, horizon int64) {
+	c.DropIf(cache.Totals, func(key cache.Key) bool {
+		first := int64(key.B>>32) * volumeDays * model.Day
+		if first+volumeDays*model.Day <= horizon {
+			return true
+		}
+		if v, _ := c.Peek(key).(*volume); v != nil && first < horizon {
+			for midnight := first; midnight < horizon; midnight += model.Day {
+				if old := v.dayAt(midnight).Swap(nil); old != nil {
+					v.bytes.Add(-int64(old.bytes))
+				}
+			}
+			c.Put(key, v)
+		}
+		return false
+	})
+}
 
 // Cached tells whether a cache has any of a cohort's totals for the day of a time.
 func Cached(c *cache.Cache, slice, metric uint32, period, hold, t int64) bool {

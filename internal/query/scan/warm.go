@@ -66,7 +66,7 @@ func (wr *Warmer) Expire(horizon int64) {
 		return
 	}
 	wr.horizon = horizon
-	wr.scanner.cache.DropIf(cache.Totals, func(key cache.Key) bool { return level.EndOf(key) <= horizon })
+	level.DropBefore(wr.scanner.cache, horizon)
 	wr.scanner.summaries.pages.dropBefore(horizon)
 }
 
