@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"math"
 	"net/http"
 	"net/url"
 	"testing"
@@ -152,5 +153,25 @@ func TestALateCopyOfAResetDropsNothing(t *testing.T) {
 	}
 	if got := len(c.times("m1", "jobs")); got != 10 {
 		t.Errorf("%d of 10 readings are left", got)
+	}
+}
+
+func TestAResetCarriesOverOnlyTheLimitsThatStayingReadingsBroke(t *testing.T) {
+	c := startStuck(t)
+	c.declare("m1", client.Second, "before", "ahead")
+	for metric, values := range map[string][2]float64{"before": {200, 8}, "ahead": {8, 200}} {
+		for i, at := range []int64{c.start, c.now + ahead} {
+			run := client.Run{Machine: "m1", Metric: metric, Epoch: at, Seq: 1, Time: at, Values: values[i : i+1]}
+			result, err := c.archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}})
+			must(t, err)
+			must(t, result.Err())
+		}
+	}
+	must(t, c.archive.ResetMachine(t.Context(), "m1"))
+	for metric, want := range map[string]float64{"before": math.Inf(1), "ahead": 64} {
+		a, err := c.archive.Query(t.Context(), client.Query{Metric: metric, From: c.start + model.Hour, To: c.start + 2*model.Hour})
+		if must(t, err); a.Series[0].Upper[0] != want {
+			t.Errorf("%s: got %+v", metric, a.Series[0])
+		}
 	}
 }

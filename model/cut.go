@@ -14,3 +14,14 @@ func (t *Timeline) CutAt(end, beyond int64) Timeline {
 	cut.replace(cut.Tail(), holes)
 	return cut
 }
+
+// KnownAround returns the stretch without a hole that begins no later than a time. It ends by then if a hole has the time.
+func (t *Timeline) KnownAround(at int64) Span {
+	known := Span{To: t.After(at).From}
+	for _, h := range t.closed.stretch(nil, -1, at, t.period) {
+		if h.To <= at {
+			known.From = h.To
+		}
+	}
+	return known
+}

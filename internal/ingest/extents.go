@@ -5,14 +5,17 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/internal/store/tile"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
@@ -32,6 +35,8 @@ type extentsRequest struct {
 	Sources  []model.SourceID
 	// Ends has the end of each source. What lies beyond it is hidden already, and so is not ahead.
 	Ends map[model.SourceID]int64
+	// Limits has the declared min and max of each.
+	Limits map[model.SourceID][2]wire.Float
 }
 
 // Extents returns how far the facts of some sources of one machine reach, as seen from a time. It sees every
@@ -43,9 +48,10 @@ func (s *Service) Extents(
 		return nil, nil
 	}
 	request := extentsRequest{Shard: sources[0].Machine.Shard, Revision: snapshot.Revision, Now: now, Horizon: snapshot.Horizon}
-	request.Ends = map[model.SourceID]int64{}
+	request.Ends, request.Limits = map[model.SourceID]int64{}, map[model.SourceID][2]wire.Float{}
 	for _, source := range sources {
 		request.Sources, request.Ends[source.ID] = append(request.Sources, source.ID), source.End
+		request.Limits[source.ID] = [2]wire.Float{wire.Float(source.Min), wire.Float(source.Max)}
 	}
 	payload, err := json.Marshal(request)
 	if err != nil {
@@ -113,7 +119,8 @@ func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent
 	}
 	// The present slot is over only by a reading that has come to pass. A mark or a later reading would keep the true one out.
 	soon := model.Floor(present, period)
-	if taken, err := reader.Count(0, model.Span{From: max(soon, past.From), To: present}); err != nil {
+	taken, err := reader.Count(0, model.Span{From: max(soon, past.From), To: present})
+	if err != nil {
 		return extent, err
 	} else if taken > 0 {
 		soon += period
@@ -121,18 +128,35 @@ func (r *extentsRequest) extentOf(view *replica.View, id model.SourceID) (extent
 	extent.Ahead = timeline.Tail().From > soon
 	if next := timeline.After(soon); next.From <= soon {
 		extent.Kept, extent.Claims = next.From, !next.IsTail()
-		return extent, nil
-	}
-	// Readings or a pause run from the past into the future, so the pause after the last reading so far is in doubt.
-	extent.Kept, extent.Claims = model.Floor(past.From, period), true
-	for _, day := range slices.Backward(reader.Days()) {
-		runs, err := reader.Runs(0, past.Intersect(model.Span{From: day, To: day + model.Day}))
-		if err != nil || len(runs) > 0 {
-			for i := range runs {
-				extent.Kept = runs[i].Known().To
-			}
+	} else { // Readings or a pause run from the past into the future, so the pause after the last reading so far is in doubt.
+		extent.Claims = true
+		if extent.Kept, err = reader.ReadTo(0, past); err != nil {
 			return extent, err
 		}
 	}
-	return extent, nil
+	least, greatest := reader.Extremes(0)
+	extent.Stored = [2]wire.Float{wire.Float(least), wire.Float(greatest)}
+	extent.Staying = extent.Stored
+	if limits := r.Limits[id]; extent.Ahead && (extent.Stored[0] < limits[0] || extent.Stored[1] > limits[1]) {
+		extent.Staying, err = extremesIn(reader, model.Span{From: past.From, To: min(extent.Kept, present)})
+	}
+	return extent, err
+}
+
+// extremesIn returns the least and the greatest value of a reader's only source in a span.
+func extremesIn(reader *store.Reader, span model.Span) ([2]wire.Float, error) {
+	extremes := [2]wire.Float{wire.Float(math.Inf(1)), wire.Float(math.Inf(-1))}
+	if span.Empty() {
+		return extremes, nil
+	}
+	var table tile.Table
+	for side, stat := range [...]tile.Stat{tile.Min, tile.Max} {
+		if err := reader.Fold(&table, 0, 1, []int64{span.From, span.To}, stat); err != nil {
+			return extremes, err
+		}
+		if table.Count[0] > 0 {
+			extremes[side] = wire.Float(table.Value[0])
+		}
+	}
+	return extremes, nil
 }

@@ -23,6 +23,25 @@ type Extent struct {
 	Kept int64
 	// Ahead says that there are others, and Claims that those make more than a tail of the time from Kept on.
 	Ahead, Claims bool
+	// Stored has the least and the greatest of its values. Staying breaks a limit only if one that is not ahead does.
+	Stored, Staying [2]wire.Float
+}
+
+// outliersAfter returns what a stream is known to have taken beyond its limits, apart from the readings that are ahead.
+func (s *Stream) outliersAfter(extent Extent) *Outliers {
+	if extent.Kept == 0 && !extent.Ahead { // it has no facts
+		return s.Outliers
+	}
+	known, left := s.outliers(), Stream{Min: s.Min, Max: s.Max}
+	left.remember(float64(extent.Staying[0]), float64(extent.Staying[1]))
+	// What is remembered beyond the stored values is from those that have expired.
+	if known.Lowest < float64(extent.Stored[0]) {
+		left.remember(known.Lowest, noOutliers.Highest)
+	}
+	if known.Highest > float64(extent.Stored[1]) {
+		left.remember(noOutliers.Lowest, known.Highest)
+	}
+	return left.Outliers
 }
 
 // ResetIntent returns the intent that holds back the writes of a machine: it names the machine, and no stream.
@@ -183,10 +202,10 @@ func (m *Machine) cut(now int64, extents map[model.SourceID]Extent) *Machine {
 			continue
 		}
 		carried, seam := *s, next.Seam(s.Period)
-		carried.Carried, carried.Stranded, carried.Outliers = true, 0, nil
+		extent := extents[model.NewSourceID(s.Metric, m.ID)]
+		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent)
 		next.setOrigin(&carried, s.Origin())
 		s.End, s.Ended, s.Resumes = max(seam, s.Start), false, seam
-		extent := extents[model.NewSourceID(s.Metric, m.ID)]
 		if claimed := (model.Span{From: max(extent.Kept, s.Start), To: s.End}); extent.Claims && !claimed.Empty() {
 			retractions.set(s, model.Union(append(slices.Clone(s.retracted()), claimed), wire.MaxRetracted))
 			for _, earlier := range s.dropped() {

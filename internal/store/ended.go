@@ -47,22 +47,44 @@ func (r *Reader) EndAt(i int, end int64) error {
 
 func (r *Reader) hideFrom(i int, end int64) error {
 	src := *r.sources[i]
-	var beyond int64
-	if known := (model.Span{From: end, To: src.timeline.After(end).From}); !known.Empty() {
+	cut, beyond := end, int64(0)
+	if known := src.timeline.KnownAround(end); known.To > end {
 		// Between two holes nothing changes, so a later snapshot counts the same.
 		other, err := r.shard.snapshot([]model.SourceID{src.id}, known)
 		if err != nil {
 			return err
 		}
 		defer other.Close()
-		if beyond, err = other.Count(0, known); err != nil {
+		if beyond, err = other.Count(0, model.Span{From: end, To: known.To}); err != nil {
+			return err
+		}
+		// A pause that runs over the end may rest on a hidden fact alone.
+		if cut, err = other.ReadTo(0, model.Span{From: min(max(known.From, r.horizon), end), To: end}); err != nil {
 			return err
 		}
 	}
 	r.overruns = append(r.overruns, overrun{i, model.Span{From: end, To: src.timeline.Tail().From}, model.Span{To: end}})
-	src.timeline = src.timeline.CutAt(end, beyond)
+	src.timeline = src.timeline.CutAt(cut, beyond)
 	r.sources[i] = &src
 	return nil
+}
+
+// ReadTo returns the end of the slot of source i's last reading in a span, or else where the span's first slot begins.
+func (r *Reader) ReadTo(i int, span model.Span) (int64, error) {
+	period := r.Timeline(i).Period()
+	last := model.Span{From: model.Floor(max(span.To-1, 0), period), To: span.To}.Intersect(span)
+	if n, err := r.Count(i, last); n > 0 || err != nil {
+		return model.Ceil(span.To, period), err
+	}
+	for _, day := range slices.Backward(r.Days()) {
+		runs, err := r.Runs(i, span.Intersect(model.Span{From: day, To: day + model.Day}))
+		if err != nil {
+			return 0, err
+		} else if len(runs) > 0 {
+			return model.Floor(runs[len(runs)-1].Last(), period) + period, nil
+		}
+	}
+	return model.Floor(span.From, period), nil
 }
 
 // shown returns the part of a span in which the readings of source i are not hidden.

@@ -23,6 +23,30 @@ func readingsOf(t *testing.T, reader *store.Reader, i int) (all [][3]float64) {
 	return all
 }
 
+// withTailAfterLastReading adds the tail from a source's last reading or hole to its end.
+func withTailAfterLastReading(holes []model.Hole, cut *model.Timeline, readings [][3]float64, end int64) []model.Hole {
+	tail := cut.Tail()
+	if tail.From, tail.To = model.Floor(int64(readings[len(readings)-1][1]), cut.Period())+cut.Period(), end; len(holes) > 0 {
+		tail.From = max(tail.From, holes[len(holes)-1].To)
+	}
+	if tail.From == end {
+		return holes
+	}
+	return append(holes, tail)
+}
+
+func TestAPauseThatOnlyAHiddenReadingClaimsIsATail(t *testing.T) {
+	r := newReplica(t)
+	r.Apply([]model.Fact{{Source: 1, Period: 1000, Epoch: 10_000, Seq: 1, Time: 10_000, Times: []int64{10_000, 90_000}, Values: []float64{1, 2}}})
+	reader, err := r.Read([]model.SourceID{1}, model.Always)
+	must(t, err)
+	defer reader.Close()
+	must(t, reader.EndAt(0, 60_000))
+	if tail := reader.Timeline(0).Tail(); tail.From != 11_000 || tail.Before != 1 {
+		t.Errorf("got %+v", tail)
+	}
+}
+
 func TestAReaderShowsNothingBeyondASourcesEnd(t *testing.T) {
 	eachSeed(t, 20, func(t *testing.T, rng *rand.Rand) {
 		r := newReplica(t)
@@ -53,6 +77,8 @@ func TestAReaderShowsNothingBeyondASourcesEnd(t *testing.T) {
 			holes := whole.Timeline(i).Holes(nil, life, life)
 			if next := whole.Timeline(i).After(life.To); next.From < end {
 				holes[len(holes)-1].Count = 0
+			} else if end != model.Forever && next.From > end { // the pause up to the end is a tail
+				holes = withTailAfterLastReading(holes, cut.Timeline(i), want[i], end)
 			}
 			if got := cut.Timeline(i).Holes(nil, life, life); fmt.Sprint(got) != fmt.Sprint(holes) {
 				t.Errorf("source %d has the holes %v, want %v", i, got, holes)

@@ -12,4 +12,6 @@ does not fix the load.
 
 **Cost.** A source that starts within the range is counted by itself, and not with its batch. That was not measured.
 
-**What is left.** By reading, an aggregated answer can count such readings in the same race. That was not tried.
+**Aggregated answers** had the same race, which was found by reading. In `TestAnAnswerCountsNoReadingFromBeforeThePlannedStart` they counted six such readings, and a
+level had a `stored` of -4,294,967,290. So `Reader.Confine` now hides them for every kind of question, in place of the page's own rule. It looks at readings only if a source
+starts within the range and its holes do not cover the time before.

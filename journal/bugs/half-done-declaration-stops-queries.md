@@ -1,0 +1,16 @@
+# Questions get 503 while a declaration is half done
+
+**Open.** **Found by** an outside test of requests that change the inventory, at f8b9c46.
+
+**How it shows.** The voters lose their majority between a declaration's two commits. Questions that reach its sources get 503 until a majority is back. Earlier ranges and
+other sources are answered, and nothing is lost.
+
+**Cause.** Only a leader can end an announcement, and a node cannot tell whether the second commit exists elsewhere.
+
+**What was weighed, by reading. No fix was built.**
+
+- Ignoring the announcement gives a complete answer that the new source later falsifies.
+- Answering with the announced sources as tails is unsound as it stands. A node that has the second commit may take a write for such a source, and replicas save facts
+  without having that revision. An answer from the other side would then leave out an acknowledged reading.
+- It would be sound if a write were acknowledged only once both of its replicas hold the revision that declared its source. Announcements would also need periods, holds and
+  limits, and every replica a made-up inventory to scan. That puts a wait on the path of writes, and a second kind of source into every question, to shorten a rare stop.
