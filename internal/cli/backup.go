@@ -107,7 +107,7 @@ func (c *Connection) checkOneArchive(ctx context.Context) error {
 
 // checkReplaces refuses to put a backup in the place of one whose archive it knows nothing of. That may be all that is
 // left of a lost cluster, whose address a new one has taken. A restore of it may have stopped half way, until somebody vouches.
-func checkReplaces(fresh io.ReaderAt, name string, vouched bool) error {
+func checkReplaces(fresh io.ReaderAt, name string, cluster *client.Cluster) error {
 	file, err := os.Open(name)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -119,10 +119,10 @@ func checkReplaces(fresh io.ReaderAt, name string, vouched bool) error {
 	switch old, unreadable := backup.ReadHeader(file); {
 	case err != nil || unreadable != nil:
 		return err
-	case !header.Continues(&old):
+	case !header.Continues(&old, cluster.Lineage):
 		return fmt.Errorf("%s is a backup of another archive, which was not restored into this one: "+
 			"check --url, choose another name, or remove it", name)
-	case !vouched && old.Machines > 0 && !header.SameArchive(&old):
+	case len(cluster.Unconfirmed) > 0 && old.Machines > 0 && !header.SameArchive(&old):
 		return fmt.Errorf("%s is a backup of another archive, and nobody has vouched for the restore into this one: "+
 			"finish that and run lacuna machines vouch, or choose another name", name)
 	}
@@ -143,7 +143,7 @@ func writeWhole(ctx context.Context, archive *client.Client, name string, write 
 	if err := write(file); err != nil {
 		return err
 	}
-	if err := checkReplaces(file, name, len(before.Unconfirmed) == 0); err != nil {
+	if err := checkReplaces(file, name, before); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

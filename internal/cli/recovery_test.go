@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -121,6 +122,21 @@ func TestABackupReplacesNoneOfAnotherArchive(t *testing.T) {
 	if after, err := os.ReadFile(file); err != nil || !bytes.Equal(before, after) {
 		t.Errorf("the file has changed: %v", err)
 	}
+}
+
+func TestABackupReplacesNoneOfTheFirstFormatThatWasNotRestored(t *testing.T) {
+	t.Parallel()
+	before, err := os.ReadFile("../feed/backup/testdata/format1.backup")
+	file := filepath.Join(t.TempDir(), "nightly")
+	if err := errors.Join(err, os.WriteFile(file, before, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	o := newOperator(t)
+	o.says(exitFailed, "backup --overwrite "+file, "another archive")
+	fresh := operator{t, nodetest.Start(t, 3)}
+	fresh.says(0, "restore "+file, "Restored")
+	fresh.says(0, "machines vouch --yes", "Vouched")
+	fresh.says(0, "backup --overwrite "+file, "Backed up")
 }
 
 func TestABackupReplacesNoneWhoseRestoreIsNotVouchedFor(t *testing.T) {

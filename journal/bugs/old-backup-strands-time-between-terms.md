@@ -1,5 +1,7 @@
 # An older backup made readings wait between later terms
 
+Also `older-backup-reopens-time-between-terms`.
+
 **Found by** a tester's random histories and restores, as a given-up span that had moved from one term to the next.
 
 **Showed as.** After an older backup was restored behind a newer one, or into its own cluster, the time between two terms was a tail of the

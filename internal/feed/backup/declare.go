@@ -68,7 +68,13 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	// Those that the archive has go first, since they may end a namesake of the others.
 	var known, others []terms
 	for _, m := range machines {
-		homes := r.homes(m)
+		homes, namesake := r.homes(m), r.target.machines[m.name()]
+		if len(homes) == 0 && namesake.isRestartOf(m, r.header.Began) && (r.own || r.isAnother(m, namesake)) {
+			r.restarted[m.name()] = true
+			r.direct(placed{m, m.name()})
+			continue
+		}
+		r.doubtHiddenWaits(m, homes)
 		for _, name := range homes {
 			r.taken[name] = true
 		}

@@ -38,10 +38,14 @@ func ReadHeader(in io.Reader) (Header, error) {
 	return r.header, nil
 }
 
-// Continues tells whether the backup is of the archive of another, or of one into which that was restored. It does
-// so too if the other has no machines, or names no archive.
-func (h *Header) Continues(other *Header) bool {
-	return other.Machines == 0 || other.archive() == "" && h.Machines > 0 || slices.Contains(h.Archives, other.archive())
+// Continues tells whether the backup, of an archive with some lineage, is of the archive of another, or of one into which
+// that was restored. It does so too if the other has no machines. If that names no archive, this one must have been in
+// use at its time, or have been restored.
+func (h *Header) Continues(other *Header, lineage wire.Lineage) bool {
+	if other.Machines == 0 || other.archive() != "" {
+		return other.Machines == 0 || slices.Contains(h.Archives, other.archive())
+	}
+	return h.Machines > 0 && (lineage.FirstDeclared < other.Began || len(lineage.Histories) > 0)
 }
 
 // SameArchive tells whether both backups name one archive.

@@ -72,6 +72,8 @@ func (r *restorer) placeNew(ctx context.Context, m terms) error {
 		return r.join(ctx, apart)
 	case namesake == nil:
 		return r.place(ctx, placed{m, m.name()})
+	case r.isAnother(m, namesake) && r.previousBackup() != 0 && m.isRestartOf(namesake, r.previousBackup()):
+		return r.displace(ctx, m, namesake, true)
 	case r.isAnother(m, namesake) && begins(namesake) < begins(m):
 		return r.succeed(ctx, m, namesake)
 	case r.isAnother(m, namesake):
@@ -98,11 +100,17 @@ func (r *restorer) succeed(ctx context.Context, m, earlier terms) error {
 	if err == nil {
 		return r.takeName(ctx, m, earlier)
 	}
-	if disagrees(err) {
-		err = r.join(ctx, placed{m, m.alias()})
+	if !disagrees(err) {
+		return err
 	}
+	return r.displace(ctx, m, earlier, false)
+}
+
+// displace declares a machine under its alias, and has its namesake give up its time.
+func (r *restorer) displace(ctx context.Context, m, namesake terms, afterReset bool) error {
+	err := r.join(ctx, placed{m, m.alias()})
 	for i := 0; i < len(m) && err == nil; i++ {
-		err = r.yield(ctx, earlier, &m[i])
+		err = r.yield(ctx, namesake, &m[i], afterReset)
 	}
 	return err
 }
@@ -179,7 +187,7 @@ func (r *restorer) placeKnown(ctx context.Context, m terms, homes []string) erro
 			// An end may lie too late, but a since never lies too early. So the later term is right.
 			earlier := slices.DeleteFunc(slices.Clone(r.target.machines[other]), func(t client.Machine) bool { return t.Term > m[i].Term })
 			if other != name && len(earlier) > 0 {
-				err = cmp.Or(err, r.yield(ctx, earlier, &m[i]))
+				err = cmp.Or(err, r.yield(ctx, earlier, &m[i], m[:i+1].hasReset()))
 			}
 		}
 		if !slices.Contains(homes, name) {
@@ -223,11 +231,16 @@ func endless(m client.Machine) client.Machine {
 }
 
 // yield retracts the time for which a machine of the archive overlaps a term of the backup that has gone to another name.
-func (r *restorer) yield(ctx context.Context, m terms, term *client.Machine) error {
+// After a reset, that includes the time of which an earlier backup can have brought facts that lay ahead.
+func (r *restorer) yield(ctx context.Context, m terms, term *client.Machine, afterReset bool) error {
 	entry := client.Machine{Name: m.name(), Retracted: map[string][]client.Span{}}
+	until := r.header.Began
+	if afterReset {
+		until = max(until, r.previousBackup()+client.MaxAhead)
+	}
 	for source, has := range livesOf(m) {
 		if l, ok := r.lives[sourceName{term.Name, source.metric, term.Term}]; ok {
-			if both := (client.Span{From: max(l.begin, has.begin), To: min(l.end, has.end, r.header.Began)}); both.From < both.To {
+			if both := (client.Span{From: max(l.begin, has.begin), To: min(l.end, has.end, until)}); both.From < both.To {
 				entry.Retracted[source.metric] = append(entry.Retracted[source.metric], both)
 			}
 		}

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
@@ -12,6 +14,9 @@ import (
 // resetAt returns the time from which the archive has dropped a source's facts, if it has ended the term since. In
 // another archive that is no earlier than the backup, since the facts lay ahead then.
 func (r *restorer) resetAt(machine string, source sourceName) int64 {
+	if r.restarted[source.machine] {
+		return r.header.Began
+	}
 	known := r.target.machines[machine]
 	term := known.term(source.term)
 	if term == nil || term == known.last() {
@@ -27,13 +32,44 @@ func (r *restorer) resetAt(machine string, source sourceName) int64 {
 	return max(l.end, r.header.Began)
 }
 
-// addUpTo adds the facts of another write, as far as they lie before an end.
-func (w *facts) addUpTo(other *facts, end int64) {
+// isRestartOf tells whether one machine is another after a reset has moved its start, which lay ahead at some time, back
+// to the present. Both must be of one archive.
+func (t terms) isRestartOf(before terms, then int64) bool {
+	return t != nil && then <= *t[0].Start && *t[0].Start < *before[0].Start
+}
+
+// hasReset tells whether one of the terms follows another at once and changes nothing, as that of a reset does.
+func (t terms) hasReset() bool {
+	alike := func(a, b client.Stream) bool { return a.Period == b.Period && a.Hold == b.Hold }
+	for i := 1; i < len(t); i++ {
+		before, m := &t[i-1], &t[i]
+		if before.End != nil && *before.End == *m.Since && before.Site == m.Site && maps.Equal(before.Labels, m.Labels) &&
+			maps.EqualFunc(before.Streams, m.Streams, alike) {
+			return true
+		}
+	}
+	return false
+}
+
+// previousBackup returns when the latest earlier backup of the same archive began that has been restored, or zero.
+func (r *restorer) previousBackup() (began int64) {
+	for _, h := range r.lineage.Histories {
+		if h.Newest.Archive == r.header.archive() && h.Newest.Began < r.header.Began {
+			began = max(began, h.Newest.Began)
+		}
+	}
+	return began
+}
+
+// addUpTo adds the facts of another write, as far as they lie before an end. It returns how many readings do not.
+func (w *facts) addUpTo(other *facts, end int64) (dropped int64) {
 	for _, run := range other.runs {
-		if n, _ := slices.BinarySearch(run.Times, end); n > 0 {
+		n, _ := slices.BinarySearch(run.Times, end)
+		if dropped += int64(len(run.Times) - n); n > 0 {
 			run.Times, run.Values = run.Times[:n], run.Values[:n]
 			w.runs = append(w.runs, run)
 		}
 	}
 	w.pauses = append(w.pauses, slices.DeleteFunc(other.pauses, func(p pause) bool { return p.Through > end })...)
+	return dropped
 }

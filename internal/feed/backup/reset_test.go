@@ -33,3 +33,42 @@ func TestARestoreBringsNothingBackThatAResetHasDropped(t *testing.T) {
 	result, err = c.Write(t.Context(), &client.Write{Runs: hour(1)})
 	check(t, errors.Join(err, result.Err()))
 }
+
+// resetStory returns an archive in which n1 has a reading five minutes ahead, and its backups from before and after a reset.
+func resetStory(t *testing.T, start, ahead int64) (old story, older, newer []byte) {
+	old = newStory(t)
+	stream := client.Stream{Period: client.Second, Hold: client.Second, Min: new(client.Float(0)), Max: new(client.Float(64))}
+	old.declare(client.Machine{Name: "n1", Site: "ayr", Start: &start, Streams: map[string]client.Stream{"jobs": stream}})
+	write(t, old.Client, client.Write{Runs: []client.Run{{Machine: "n1", Metric: "jobs", Seq: 1, Time: ahead, Values: []float64{50}}}})
+	older = backUp(t, old.Client)
+	check(t, old.ResetMachine(t.Context(), "n1"))
+	return old, older, backUp(t, old.Client)
+}
+
+func (s story) expectUnknownAt(at int64) {
+	s.Helper()
+	a, err := s.Query(s.Context(), client.Query{Metric: "jobs", From: at, To: at + 1000})
+	if check(s, err); a.Series[0].Lower[0] > 0 {
+		s.Errorf("the dropped reading counts: %+v; the archive has %q", a.Series, s.names())
+	}
+}
+
+func TestAnOlderBackupUndoesNoResetOfAStart(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	old, older, newer := resetStory(t, ahead, ahead)
+	for _, s := range []story{newStory(t).restore(newer), old} {
+		if restored := restore(t, s.Client, older); restored.Expired != 0 || len(s.names()) != 1 {
+			t.Errorf("got %+v and %q", restored, s.names())
+		}
+		s.expectUnknownAt(ahead)
+	}
+	newStory(t).restore(older, newer).expectUnknownAt(ahead)
+}
+
+func TestANewerBackupRetractsWhatItsResetHasDropped(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	_, older, newer := resetStory(t, ahead-model.Hour, ahead)
+	inBothOrders(t, older, newer, func(s story) { s.expectUnknownAt(ahead) })
+}

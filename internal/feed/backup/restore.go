@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -76,6 +77,8 @@ type restorer struct {
 	lacksMachines bool
 	// vanished has the ends that machines were given for being absent from a later state of their archive.
 	vanished map[string]int64
+	// restarted has the machines whose start a reset has moved since the backup.
+	restarted map[string]bool
 	// unheld has the sources that are restored without their holds.
 	unheld map[sourceName]bool
 	// joinedTerms has the number of terms of each machine whose readings come in one entry for several.
@@ -87,6 +90,8 @@ type restorer struct {
 	mu      sync.Mutex
 	done    func(sources int64)
 	saved   int64
+	// dropped counts the readings that a reset has dropped since the backup.
+	dropped atomic.Int64
 }
 
 // Options override what a restore refuses for safety.
@@ -114,7 +119,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 	r := &restorer{
 		Options: o, client: c, header: &file.header, gainedHolds: map[sourceName]client.Duration{},
 		joinedTerms: map[string]int{}, lives: map[sourceName]life{}, names: map[termName]string{}, taken: map[string]bool{},
-		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{},
+		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{}, restarted: map[string]bool{},
 		done: func(n int64) {
 			sources += n
 			progress(sources, file.header.Sources)
@@ -131,7 +136,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 			"%d readings are restored, but the archive refused %d machines, runs or marks; the first is %w",
 			r.saved, r.refused.count, r.refused.first)
 	}
-	restored.Expired = restored.Held.Readings - r.saved
+	restored.Expired = restored.Held.Readings - r.saved - r.dropped.Load()
 	return restored, nil
 }
 
@@ -264,7 +269,7 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 		if end := r.resetAt(s.Machine, name); end < l.end {
 			var all facts
 			all.add(metric, &s, l, from)
-			w.addUpTo(&all, end)
+			r.dropped.Add(w.addUpTo(&all, end))
 		} else {
 			w.add(metric, &s, l, from)
 		}

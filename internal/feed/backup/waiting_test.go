@@ -60,3 +60,16 @@ func TestReadingsThatWaitedInAnOlderBackupWaitInNoOtherTime(t *testing.T) {
 	inBothOrders(t, older, old.backUpOn(5), func(s story) { s.expect("", 3, off) })
 	old.restore(older).expect("", 3, off)
 }
+
+// The sample is by f8b9c46. Its n1 waits for the day before its start, and for the day before its second term, which
+// that version did not list then.
+func TestTimeBetweenTermsThatABackupSaysNothingOfStaysOpen(t *testing.T) {
+	t.Parallel()
+	file, err := os.ReadFile("testdata/format2-two-waits.backup")
+	check(t, err)
+	const between = 1_700_006_400_000 + 3*model.Day
+	a, err := newStory(t).restore(file).Query(t.Context(), client.Query{Metric: "jobs", From: between, To: between + model.Day})
+	if check(t, err); a.Complete {
+		t.Errorf("the time that waits is complete: %+v", a.Series)
+	}
+}

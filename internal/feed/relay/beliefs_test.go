@@ -70,3 +70,18 @@ func TestARelayDeclaresEverySourceAgainInANewArchive(t *testing.T) {
 		return err == nil && len(listing.Machines) == 1
 	})
 }
+
+func TestNoPauseIsClaimedAfterASeamBeyondItsShorterHold(t *testing.T) {
+	t.Parallel()
+	s := termsOfTwoHolds(t)
+	seam := s.origin + 50*interval + 15_000
+	s.change(client.Machine{Name: t.Name(), Term: 3, Since: &seam, Streams: map[string]client.Stream{"load": {Hold: 5 * client.Second}}})
+	s.send(s.series(46, "88888"))
+	s.Drained()
+	s.send(s.series(51, "88"))
+	s.Drained()
+	a, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", From: seam, To: seam + 5000})
+	if err != nil || a.Series[0].Upper[0] < 8 {
+		t.Errorf("got %+v, %v", a, err)
+	}
+}

@@ -296,5 +296,5 @@ func (f *feed) vouch(s *stretch, slot int64) {
 	if f.pace.Steady != 0 {
 		quiet = f.pace.Pace(f.interval) * 9 / 10
 	}
-	f.mark(s, min(f.slot(s.last+quiet), slot-f.period, f.standsUntil(s.last), f.firstLost(s.next, slot)))
+	f.mark(s, min(f.slot(s.last+quiet), slot-f.period, f.standsUntil(s.last), f.standsIn(s.last, slot), f.firstLost(s.next, slot)))
 }
