@@ -41,12 +41,17 @@ func TestOldStallsDoNotDelayTheSuccessorOfASilentLeader(t *testing.T) {
 	t.Parallel()
 	c := newTrio(t)
 	leader := c.lead().group
+	var followers []*Group
 	for _, g := range c.groups {
 		if g != leader {
-			c.slowDown(g, time.Time{})
+			c.slowDown(g)
+			followers = append(followers, g)
 		}
 	}
 	c.stop(leader.name)
+	for _, g := range followers {
+		g.wasSlowAt(time.Time{})
+	}
 	if c.lead().group.running.Load().timeout == mostTimeout {
 		t.Error("the successor waited for the longest time-out")
 	}
@@ -64,20 +69,24 @@ func TestAVoterThatIsStillSlowHoldsUpNoElection(t *testing.T) {
 			slow = g
 		}
 	}
-	c.slowDown(slow, time.Now().Add(time.Hour))
+	c.slowDown(slow)
 	before := slow.running.Load()
-	c.stop(reign.group.name)
+	c.stop(c.lead().group.name)
+	slow.wasSlowAt(time.Now().Add(time.Hour))
 	if c.lead(); slow.running.Load() == before {
 		t.Error("it believed in the silent leader until its own time-out")
 	}
 }
 
-// slowDown gives a follower the longest time-out, as if things had last been slow at some time.
-func (c *trio) slowDown(g *Group, slow time.Time) {
+// slowDown gives a follower the longest time-out.
+func (c *trio) slowDown(g *Group) {
 	g.pace.mu.Lock()
 	g.pace.doublings, g.pace.uneasy = 5, time.Now().Add(time.Hour) // so calm does not shorten it
 	g.pace.mu.Unlock()
 	c.await("it follows slowly", func() bool { return g.running.Load().timeout == mostTimeout && g.Leader() != "" })
+}
+
+func (g *Group) wasSlowAt(slow time.Time) {
 	g.pace.mu.Lock()
 	defer g.pace.mu.Unlock()
 	g.pace.slow = slow
