@@ -16,6 +16,7 @@ type gate struct {
 	room   int64        // bytes of bodies
 	window atomic.Int64 // cost of the requests that run at once
 	slots  int          // their number
+	least  int64        // room that any request takes, which bounds the number of all
 
 	mu       sync.Mutex
 	occupied int64
@@ -87,11 +88,13 @@ func (g *gate) enter(site string, size int64) *permit {
 	if s == nil {
 		s = &siteShare{}
 	}
+	cost := max(size-bodyOverhead, 0) / bytesPerCost
+	size = max(size, g.least)
 	t := &permit{gate: g, site: site, size: size, index: -1, turn: make(chan struct{})}
 	if !g.fits(s, size) {
 		kept, found := g.places.find(site)
 		if t.overdrawn = found && kept.start+kept.cost < g.clock && s.permits == 0 && g.overdrawn < g.room/8; !t.overdrawn {
-			g.places.keep(site, max(s.finish, g.clock), max(size-bodyOverhead, 0)/bytesPerCost)
+			g.places.keep(site, max(s.finish, g.clock), cost)
 			return nil
 		}
 	}

@@ -56,6 +56,8 @@ type Config struct {
 	// Account is the node's memory for requests, of which the queues take at most a quarter. Default: 2 GiB.
 	Account    *memory.Account
 	Registerer prometheus.Registerer
+	// Connections, if set, is how many the node keeps open. Backlog may wait on about half of them.
+	Connections int
 	// Now replaces the wall clock.
 	Now func() time.Time
 }
@@ -96,6 +98,9 @@ func New(cfg Config) *Service {
 			name: "backlog", peer: peer.Bulk, kind: gauge.Backlog, hedgeAfter: 400 * time.Millisecond,
 			gate: newGate(room, cores*usualWindow, int(cores)*laneSlots),
 		},
+	}
+	if cfg.Connections > 0 {
+		s.backlog.gate.least = 2 * room / int64(cfg.Connections)
 	}
 	for _, l := range []*lane{s.live, s.backlog} {
 		l.joiner.usual = &l.usual

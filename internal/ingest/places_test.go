@@ -79,3 +79,17 @@ func TestALargeRequestGetsRoomThatSmallOnesKeepFull(t *testing.T) {
 		t.Error("the overdraft was not given back")
 	}
 }
+
+func TestWaitingBacklogLeavesConnectionsForOthers(t *testing.T) {
+	const connections = 512
+	other, _ := services(t, nil)
+	s, waiting := New(Config{Transport: other.transport, Cores: 1, Connections: connections}), 0
+	for site := range connections {
+		if s.backlog.gate.enter(fmt.Sprint(site), bodyOverhead) != nil {
+			waiting++
+		}
+	}
+	if waiting != connections/2 {
+		t.Errorf("backlog waits on %d of %d connections", waiting, connections)
+	}
+}

@@ -52,6 +52,8 @@ type clientConn struct {
 	// head counts the bytes that have arrived ahead of the next request. It is -1 while one is served.
 	head       atomic.Int64
 	headMemory *memory.Reservation
+	// asker says that its ClientHello was not a producer's.
+	asker atomic.Bool
 
 	// Guarded by all.mu. state is nil once the connection is closed.
 	state *list.List
@@ -91,7 +93,13 @@ func (cs *connections) leastNeeded(now time.Time) *clientConn {
 	case cs.fresh.Len() > 0 && now.Sub(oldest(&cs.fresh).accepted) > firstRequestAfter:
 		return oldest(&cs.fresh)
 	case cs.fresh.Len() > max(cs.limit/8, crowdOfFresh):
-		return oldest(&cs.fresh) // a crowd that waits for handshakes must not push out those that are in use
+		// A crowd that waits for handshakes must push out neither those that are in use, nor the askers who pass it.
+		for e, n := cs.fresh.Front(), 0; n < crowdOfFresh/2; e, n = e.Next(), n+1 {
+			if c := e.Value.(*clientConn); !c.asker.Load() {
+				return c
+			}
+		}
+		return oldest(&cs.fresh)
 	case cs.idle.Len() > 0:
 		return oldest(&cs.idle)
 	case cs.fresh.Len() > cs.limit/8:

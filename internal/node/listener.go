@@ -65,6 +65,8 @@ func listenTLS(l net.Listener, config *tls.Config, cores int, crowded, starved f
 		queue, patient := askers, slices.Contains(hello.SupportedProtos, wire.ProducerProtocol)
 		if patient || len(hello.SupportedProtos) == 0 {
 			queue = producers
+		} else if c, counted := hello.Conn.(*queuedConn).Conn.(*clientConn); counted {
+			c.asker.Store(true)
 		}
 		if !hello.Conn.(*queuedConn).awaitTurn(queue, patient) {
 			return nil, errHandshakeShed

@@ -134,7 +134,9 @@ func lockFolder(dir string) (*flock.Flock, error) {
 func (n *Node) assemble() (err error) {
 	cfg := n.cfg
 	n.reserve = vfs.NewReserve(cmp.Or(cfg.FS, vfs.OS), filepath.Join(cfg.Dir, "reserve"))
-	n.ingest = ingest.New(ingest.Config{Transport: n.transport, Cores: cfg.Cores, Account: n.account, Now: cfg.Now, Registerer: n.registry})
+	n.ingest = ingest.New(ingest.Config{
+		Transport: n.transport, Cores: cfg.Cores, Account: n.account, Connections: cfg.maxConnections(), Now: cfg.Now, Registerer: n.registry,
+	})
 	var firstAdmin func() *inventory.Token
 	if cfg.Credentials != nil {
 		firstAdmin = cfg.Credentials.FirstAdmin
