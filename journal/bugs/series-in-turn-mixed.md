@@ -1,20 +1,21 @@
-# Two series, one after the other, were stored as one
+# Several series were stored as one, unless they kept a short cycle
 
-**Found by** a review of what the importer's fixes had left, which wrote a script for it.
+Scripts: `series-in-turn-mixed`, `import-mixes-series-without-cycle`, `import-mixes-many-series`. **Found by** a review of what the importer's fixes had left,
+and an outside test of the importer at 2bba2f6.
 
-**Showed as.** A file had two hours of the queue `batch`, and then two of `debug`. Both went into one source, with exit 0.
+**Showed as.** Two queues one after the other, eight disks in the order in which they answered, two disks beside a column that said busy or idle, and 24 ports
+in a cycle each went into one source, with exit 0.
 
-**Cause.** Only labels that took turns stopped an import. A label that changed once passed for a state.
+**Cause.** The importer looked for proof of several series: a cycle of at most 17 tags, each a hash of all labels together. Anything else passed for a state.
 
-**Fix.** The doubt is turned round. A column of text or ids that has one name for a stretch of a machine's rows, and another for another
-stretch, stops the import, also across files. It passes only if its heading or its words are plainly those of a state, a remark or a date.
-The tag of a row was a hash of 8 bits, so one pair of labels in 251 passed for one. Tags are now numbered as labels come up.
+**Fix.** The doubt is turned round. A column in which two names recur among a machine's rows stops the import, in any order and across files. It passes
+only if it is mostly empty, or is plainly a state, a figure or a date. Each column is also watched by itself for a cycle of any length. Tags are numbered as
+labels come up, since one pair of labels in 251 had the same hash.
 
-**Tests.** `TestSeriesThatFollowEachOtherStopTheImport` failed in all five of its cases that must stop. `TestNoTwoLabelsShareATag` calls the new
-function, so it could not be run on the old code; with a thousand pairs, a hash of 251 values would almost surely fail it.
+**Tests.** `TestAColumnThatMayNameSeriesStopsTheImport`; each of its nine cases that must stop failed before its fix. It also showed that a column of weekdays
+or a second clock passed for series that take turns, which is mended. `TestNoTwoLabelsShareATag` calls the new function, so it could not be run on the old code.
 
-**Tried, and cost.** I thought of stopping only where the two stretches' values do not overlap, and dropped it: two queues can be equally
-long, and a machine that is `down` has other values than one that is `up`. Stopping at any two steady texts would have refused `df`'s `45G` and `vmstat`'s
-`id`, so figures are exempt, and so is a text that changes oftener than every eight rows, such as the wind's direction. A state under an unknown
-heading and in unknown words now needs `--ignore-column`. Two series in a column headed `state`, or told apart by a plain figure, still pass for one; the
-file then says the same as one of a single series. The import scripts and cases gave the same results before and after.
+**Tried, and cost.** I thought of stopping only where the names' values do not overlap, and dropped it: two queues can be equally long. My first fix stopped only at
+long stretches, so as to let a wind's direction or the busiest process pass. The outside test's disks in random order look just like those, so these now need
+`--ignore-column`: a flag costs less than an archive that cannot be mended. Series without a cycle that are told apart by a plain figure, or in a column headed
+`state`, still pass for one; the file then says the same as one of a single series.

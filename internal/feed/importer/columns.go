@@ -23,9 +23,9 @@ type columns struct {
 	hosts  []int
 	// labels may name a row's series, and remarks may mark it as a total.
 	labels, remarks []int
-	// identities are the labels that are not plainly a state.
-	identities       []int
-	identitiesCalled []string
+	labelsCalled    []string
+	// tagged tells which labels go into a row's tag. One that differs in every row would hide the others.
+	tagged []bool
 	// hasClocks is set if the first rows have times of day.
 	hasClocks bool
 	// blanks were empty when the columns of the time were chosen.

@@ -11,7 +11,9 @@ var (
 	// stateHeading heads a column that describes a row, and stateText is a field that does.
 	stateHeading = regexp.MustCompile(`(?i)(state|status|severity|health|quality|flags?|remarks?|comments?|notes?|message|reason|version|` +
 		`date|day|week|month|quarter|time|zone|tz)$|^_(start|stop)$`)
-	stateText = regexp.MustCompile(`(?i)^(true|false|yes|no|y|n|on|off|up|down|ok|warn(ing)?|crit(ical)?|error|fail(ed)?|unknown|[ap]m|` +
+	stateText = regexp.MustCompile(`(?i)^(true|false|yes|no|y|n|on|off|up|down|ok|warn(ing)?|crit(ical)?|error|fail(ed)?|unknown)$`)
+	// calendarText repeats a part of a row's time.
+	calendarText = regexp.MustCompile(`(?i)^([ap]m|\d\d?:\d\d.*|` +
 		`(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?|jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
 		`(sept?|nov|dec)(ember)?|oct(ober)?)$`)
 	// idHeading heads numbers that name something, and are no figures.
@@ -23,19 +25,24 @@ var (
 // labelling follows the labels of one machine's rows, in the order of the files.
 type labelling struct {
 	// recent holds the hashes of the latest labels. The nth that came up is at n modulo its length, and has the tag n.
-	recent [32]uint64
-	count  int
-	// stretches has an entry for each column that could name what a row is of.
-	stretches []*stretch
+	recent  [32]uint64
+	count   int
+	columns []*labelColumn
 }
 
-// stretch follows the text of one column.
-type stretch struct {
-	called, text string
-	// length is how many rows have had the text. There are changes of it in all the rows.
-	length, changes, rows int
-	// lasting are the first two names that stayed for a while.
-	lasting []string
+// labelColumn follows the first few texts of one column by itself, so that other columns cannot hide its pattern.
+type labelColumn struct {
+	called       string
+	rows, blanks int64
+	texts        []labelText
+	// Of the rows that have one of those texts for a third time or more, cyclic ones came as many rows later as the time before.
+	cyclic, acyclic int64
+}
+
+type labelText struct {
+	text           string
+	isName         bool
+	count, at, gap int64
 }
 
 // tag notes a row's labels, and returns a number that it shares only with rows that have the same.
@@ -51,12 +58,12 @@ func (in *input) tag(machine string, l *layout, record []string) uint8 {
 		m = &labelling{}
 		in.labelling[strings.Clone(machine)] = m
 	}
-	for k, i := range l.identities {
-		m.stretchOf(l.identitiesCalled[k]).observe(field(record, i), field(l.header, i))
-	}
 	var hash uint64
-	for _, i := range l.labels {
-		hash = 31*hash + maphash.String(labelSeed, field(record, i))
+	for k, i := range l.labels {
+		m.column(l.labelsCalled[k]).observe(field(record, i), field(l.header, i))
+		if l.tagged[k] {
+			hash = 31*hash + maphash.String(labelSeed, field(record, i))
+		}
 	}
 	for n := m.count; n > max(m.count-len(m.recent), 0); n-- {
 		if m.recent[n%len(m.recent)] == hash {
@@ -68,37 +75,50 @@ func (in *input) tag(machine string, l *layout, record []string) uint8 {
 	return uint8(m.count)
 }
 
-func (m *labelling) stretchOf(called string) *stretch {
-	i := slices.IndexFunc(m.stretches, func(s *stretch) bool { return s.called == called })
+func (m *labelling) column(called string) *labelColumn {
+	i := slices.IndexFunc(m.columns, func(c *labelColumn) bool { return c.called == called })
 	if i < 0 {
-		i, m.stretches = len(m.stretches), append(m.stretches, &stretch{called: called})
+		i, m.columns = len(m.columns), append(m.columns, &labelColumn{called: called})
 	}
-	return m.stretches[i]
+	return m.columns[i]
 }
 
-func (s *stretch) observe(text, heading string) {
-	if text != s.text {
-		s.text, s.length, s.changes = strings.Clone(text), 0, s.changes+1
-	}
-	s.rows++
-	if s.length++; s.length != stepsNeeded/2 || len(s.lasting) == 2 || slices.Contains(s.lasting, text) {
+func (c *labelColumn) observe(text, heading string) {
+	const followed = 4
+	if c.rows++; noValue[strings.ToLower(text)] {
+		c.blanks++
 		return
 	}
-	isFigure := quantity.MatchString(text) && !idHeading.MatchString(heading)
-	if !isFigure && !noValue[strings.ToLower(text)] && !stateText.MatchString(text) {
-		s.lasting = append(s.lasting, s.text)
+	i := slices.IndexFunc(c.texts, func(t labelText) bool { return t.text == text })
+	if i < 0 {
+		if len(c.texts) < followed {
+			isName := idHeading.MatchString(heading) ||
+				!stateHeading.MatchString(heading) && !stateText.MatchString(text) && !quantity.MatchString(text)
+			c.texts = append(c.texts, labelText{text: strings.Clone(text), isName: isName, count: 1, at: c.rows})
+		}
+		return
 	}
+	t := &c.texts[i]
+	gap := c.rows - t.at
+	if gap == t.gap && gap > 1 {
+		c.cyclic++
+	} else if t.gap != 0 {
+		c.acyclic++
+	}
+	t.count, t.at, t.gap = t.count+1, c.rows, gap
 }
 
-// successive returns a column whose names follow each other in long stretches, as those of several series would.
-func (m *labelling) successive() *stretch {
+// severalSeries returns a column in which two names recur, or any two texts come in a cycle, and those two.
+func (m *labelling) severalSeries() (column, one, another string) {
 	if m == nil {
-		return nil
+		return "", "", ""
 	}
-	for _, s := range m.stretches {
-		if len(s.lasting) == 2 && (s.changes == 2 || s.rows >= stepsNeeded*s.changes) {
-			return s
+	for _, c := range m.columns {
+		cycles := c.cyclic >= 4 && c.cyclic > 2*c.acyclic
+		texts := slices.DeleteFunc(slices.Clone(c.texts), func(t labelText) bool { return t.count < 2 || !t.isName && !cycles })
+		if len(texts) > 1 && 2*c.blanks < c.rows {
+			return c.called, texts[0].text, texts[1].text
 		}
 	}
-	return nil
+	return "", "", ""
 }

@@ -178,7 +178,7 @@ func (f *fileReader) add(c fields) (err error) {
 func (f *fileReader) follow(l *layout) {
 	f.under, f.lastTimeText = l, ""
 	f.times.headed, f.times.checkedHour = l.zone, 0
-	f.input.labels = appendNew(f.input.labels, l.called(l.labels...)...)
+	f.input.labels = appendNew(f.input.labels, l.labelsCalled...)
 	if l.metric >= 0 {
 		f.input.metricColumn = l.header[l.metric]
 	}

@@ -182,11 +182,15 @@ func (t *table) isTotalRow(record []string, number int) (bool, error) {
 	}
 	for _, i := range t.remarks {
 		remark := field(record, i)
-		if !isTotal(remark) {
-			continue
-		}
-		if t.hasClocks && !hasClock(t.timeIn(record)) && sumLabel.MatchString(remark) {
+		isOfDay := remark != "" && t.hasClocks && !hasClock(t.timeIn(record))
+		switch {
+		case isOfDay && isTotal(remark) && sumLabel.MatchString(remark):
 			return true, nil // a day's sum
+		case isOfDay && !isTotal(remark) && summaryWord.MatchString(remark):
+			return false, fmt.Errorf("line %d has only a date and says %.40q in column %d, so it may be a reading at midnight or a figure for the day: "+
+				"give --ignore-column %[3]d if such rows are readings, or take them out", number, remark, i+1)
+		case !isTotal(remark):
+			continue
 		}
 		return false, fmt.Errorf("line %d says %q in column %d, and may be a reading or a total: "+
 			"give --ignore-column %[3]d if such rows are readings, or take them out", number, remark, i+1)
@@ -202,9 +206,10 @@ func (t *table) isPlainRow(record []string) bool {
 }
 
 var (
-	totalLabel = regexp.MustCompile(`(?i)^_?(grand |sub)?(totals?|sum|average|mean):?$`)
-	sumLabel   = regexp.MustCompile(`(?i)total|sum`)
-	twoWords   = regexp.MustCompile(`\pL{2} \pL{2}`)
+	totalLabel  = regexp.MustCompile(`(?i)^_?(grand |sub)?(totals?|sum|average|mean):?$`)
+	sumLabel    = regexp.MustCompile(`(?i)total|sum`)
+	summaryWord = regexp.MustCompile(`(?i)\b((sub)?totals?|sum(mary)?|average|avg|mean|median|max(imum)?|min(imum)?|peak|daily)\b`)
+	twoWords    = regexp.MustCompile(`\pL{2} \pL{2}`)
 )
 
 func isTotal(field string) bool {

@@ -18,9 +18,11 @@ var oneSeries = regexp.MustCompile(`(?i)^(units?|_measurement|tags|series)$`)
 
 // noteLabels finds the free columns that may name a row's metric, machine or series, or mark it as a total.
 func (l *layout) noteLabels(rows []line) {
-	l.metric, l.hosts, l.labels, l.identities, l.remarks, l.blanks = -1, nil, nil, nil, nil, nil
+	l.metric, l.hosts, l.labels, l.tagged, l.remarks, l.blanks = -1, nil, nil, nil, nil, nil
 	l.hasClocks = l.timeHas(rows, hasClock)
-	numeric := l.columnsWhere(rows, isNumber)
+	numeric, calendar := l.columnsWhere(rows, isNumber), l.columnsOf(rows, func(field string) bool {
+		return calendarText.MatchString(field) || !isNumber(field) && couldBeTime(field)
+	})
 	for i := range l.width {
 		name := field(l.header, i)
 		if !l.isOpen(i) {
@@ -45,17 +47,15 @@ func (l *layout) noteLabels(rows []line) {
 			l.metric = i
 		case l.machines == nil && (hostHeading.MatchString(name) || isText && (oneSeries.MatchString(name) || isPath)):
 			l.hosts = append(l.hosts, i)
-		case len(texts) == len(rows) && len(rows) >= stepsNeeded: // it differs in every row
+		case slices.Contains(calendar, i):
 		case isText || numberedSeries.MatchString(name) && !slices.ContainsFunc(rows, func(r line) bool {
 			return strings.ContainsAny(field(r.fields, i), ".,")
 		}):
 			l.labels = append(l.labels, i)
-			if isText && !stateHeading.MatchString(name) || idHeading.MatchString(name) {
-				l.identities = append(l.identities, i)
-			}
+			l.tagged = append(l.tagged, len(texts) < len(rows) || len(rows) < stepsNeeded)
 		}
 	}
-	l.identitiesCalled = l.called(l.identities...)
+	l.labelsCalled = l.called(l.labels...)
 }
 
 // turns follows the tags of a machine's rows, in order of time.
@@ -116,9 +116,9 @@ func (j *job) refuseMixedSeries() error {
 			return fmt.Errorf("the rows of %s take turns like several series, as at %s and %s, and differ in one of the columns %s: %s",
 				s.machine, j.place(s.turns.example[0]), j.place(s.turns.example[1]), strings.Join(j.input.labels, ", "), remedy)
 		}
-		if c := j.input.labelling[s.machine].successive(); c != nil {
-			return fmt.Errorf("the rows of %s may be of several series, since the column %s has %.60q for a while, and %.60q for another: %s",
-				s.machine, c.called, c.lasting[0], c.lasting[1], remedy)
+		if column, one, another := j.input.labelling[s.machine].severalSeries(); column != "" {
+			return fmt.Errorf("the rows of %s take turns or follow each other like several series, with %.60q and %.60q in the column %s: %s",
+				s.machine, one, another, column, remedy)
 		}
 	}
 	return nil

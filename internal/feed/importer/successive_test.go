@@ -2,6 +2,8 @@ package importer
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,14 +19,33 @@ func stretches(column string, each int, texts ...string) string {
 	return lines
 }
 
-func TestSeriesThatFollowEachOtherStopTheImport(t *testing.T) {
+// rounds returns some rounds of a numbered text, each in the order that a function gives.
+func rounds(format string, order func() []int) (texts []string) {
+	for range 8 {
+		for _, i := range order() {
+			texts = append(texts, fmt.Sprintf(format, i))
+		}
+	}
+	return texts
+}
+
+func TestAColumnThatMayNameSeriesStopsTheImport(t *testing.T) {
 	archive := nodetest.Start(t, 3).Client()
+	random := rand.New(rand.NewPCG(1, 1))
+	many := random.Perm(150)
+	busy := regexp.MustCompile(`(?m)$`).ReplaceAllStringFunc(strings.TrimSpace(stretches("cpu", 1, rounds("%d", func() []int { return []int{0, 1, 2} })...)),
+		func(string) string { return []string{",busy", ",idle"}[random.IntN(2)] })
+	busy = regexp.MustCompile(`cpu,\w+`).ReplaceAllString(busy, "cpu,state") + "\n"
 	for name, files := range map[string][]string{
-		"two queues":          {stretches("queue", 24, "batch", "debug")},
-		"one that returns":    {stretches("mount", 12, "/", "/home", "/")},
-		"numbered devices":    {stretches("device_id", 12, "0", "1")},
-		"one in each file":    {with("queue", "batch", steady(begin, interval, 12)), with("queue", "debug", steady(begin+12*interval, interval, 12))},
-		"a word like a state": {stretches("queue", 12, "normal", "express")},
+		"in any order":           {stretches("disk", 1, rounds("sd%d", func() []int { return random.Perm(8) })...)},
+		"many names":             {stretches("link", 1, rounds("Gi0/%d", func() []int { return many })...)},
+		"many numbers":           {stretches("cpu", 1, rounds("%d", func() []int { return many })...)},
+		"a cycle beside a state": {busy},
+		"two queues":             {stretches("queue", 24, "batch", "debug")},
+		"one that returns":       {stretches("mount", 12, "/", "/home", "/")},
+		"numbered devices":       {stretches("device_id", 12, "0", "1")},
+		"one in each file":       {with("queue", "batch", steady(begin, interval, 12)), with("queue", "debug", steady(begin+12*interval, interval, 12))},
+		"a word like a state":    {stretches("queue", 12, "normal", "express")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := &history{t: t, archive: archive}
@@ -34,13 +55,16 @@ func TestSeriesThatFollowEachOtherStopTheImport(t *testing.T) {
 		})
 	}
 	for name, file := range map[string]string{
-		"a status":            stretches("Job Status", 12, "running", "draining"),
-		"a switch":            stretches("turbo", 12, "on", "OFF"),
-		"weekdays":            stretches("wd", 12, "Monday", "Tue"),
-		"a slow figure":       stretches("used", 12, "45G", "46G"),
-		"idle time":           stretches("id", 12, "100", "99"),
-		"a remark":            stretches("why", 12, "", "maintenance", ""),
-		"a text that wanders": stretches("wind", 2, strings.Fields("N NE E SE S SW W NW")...),
+		"a status":              stretches("Job Status", 12, "running", "draining"),
+		"a switch":              stretches("turbo", 12, "on", "OFF"),
+		"weekdays":              stretches("wd", 12, "Monday", "Tue"),
+		"a slow figure":         stretches("used", 12, "45G", "46G"),
+		"idle time":             stretches("id", 12, "100", "99"),
+		"a remark":              stretches("why", 12, "", "maintenance", ""),
+		"a week of days":        stretches("wd", 1, strings.Fields(strings.Repeat("Mon Tue Wed Thu Fri Sat Sun ", 6))...),
+		"a second clock":        stretches("shown", 1, rounds("%d:00", func() []int { return []int{0, 6, 12, 18} })...),
+		"rare remarks":          stretches("why", 4, "", "", "reboot", "", "", "upgrade", "", ""),
+		"a figure that wanders": stretches("power", 1, rounds("%d W", func() []int { return random.Perm(20)[:9] })...),
 	} {
 		t.Run(name, func(t *testing.T) { (&history{t: t, archive: archive}).load(file) })
 	}
@@ -90,7 +114,7 @@ func TestAddressesRemarksAndPlainHeadingsNeedNoFlag(t *testing.T) {
 }
 
 func TestNoTwoLabelsShareATag(t *testing.T) {
-	l := &layout{columns: columns{labels: []int{0}}}
+	l := &layout{columns: columns{labels: []int{0}, labelsCalled: []string{"1"}, tagged: []bool{true}}}
 	for i := range 1000 {
 		var in input
 		a, b := []string{"node"}, []string{fmt.Sprint("job", i)}

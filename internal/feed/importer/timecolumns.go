@@ -17,7 +17,7 @@ var (
 		`(Africa|America|Antarctica|Asia|Atlantic|Australia|Etc|Europe|Indian|Pacific|US)/[\w/+-]+|` +
 		`Z|UTC|GMT|[CEWM]ES?T|(A[CEWK]|NZ|[ACEHIMNP])[SD]T|[BJKG]ST|MSK|SAST|[CEW]AT|HKT|SGT|PKT|WIB|BRT|ART|ICT|PHT)$`)
 	// likeZone is a field that could be a zone as well as a word or a value.
-	likeZone = regexp.MustCompile(`^([A-Z]{2,4}[TZ]|(UTC|GMT)[-+]\d.*|(\+\d\d|-0\d)(00|30|45)?|-1[0-2]00)$`)
+	likeZone = regexp.MustCompile(`^([A-Z]{2,4}[TZ]|WITA|(UTC|GMT)[-+]\d.*|(\+\d\d|-0\d)(00|30|45)?|-1[0-2]00)$`)
 	// likeOffset is a number of hours, minutes or seconds by which a zone could differ from UTC.
 	likeOffset = regexp.MustCompile(`^[-+]?(1?\d([.,](0+|50*|75))?|\d{1,4}0|\d\d?:\d\d(:00)?)$`)
 	// likeHalfDay could be AM or PM in some language.
@@ -34,7 +34,7 @@ var (
 	// plainWord is like a zone only by its capitals, unless it is a rareZone.
 	plainWord = regexp.MustCompile(`^[A-Z]+$`)
 	rareZone  = regexp.MustCompile(`^([MOW]ES?Z|(AZ|BR|CHA|CL|FJ|IR|LH|PY|UY|I|S)[SD]T|(AF|ALM|AM|AZ|BN|BO|BT|CL|CO|CV|EC|FJ|KG|` +
-		`MM|MU|MV|MY|NP|PE|PG|PY|RE|SC|SR|TJ|TM|TR|UY|UZ|VE|YEK)T)$`)
+		`MM|MU|MV|MY|NP|PE|PG|PY|RE|SC|SR|TJ|TM|TR|UY|UZ|VE|YEK|HAS|HAD|WAS|WI|NOV|OMS|KRA|IRK|YAK|VLA|MAG|SAM|ULA)T|WITA)$`)
 )
 
 // continuesTime tells whether a field could be a later part of the time before it.
