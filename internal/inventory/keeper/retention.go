@@ -86,9 +86,6 @@ func (l *leader) expire(reports map[string]report) error {
 	return nil
 }
 
-// shownLag is the lag of expiry from which an operator is told of it.
-const shownLag = 48 * time.Hour
-
 // Warnings returns what an operator should know about the time and the retention.
 func (k *Keeper) Warnings() (warnings []string) {
 	s := k.Current()
@@ -98,9 +95,9 @@ func (k *Keeper) Warnings() (warnings []string) {
 	if trouble, ok := errors.AsType[*wire.Error](k.ClockTrouble()); ok {
 		warnings = append(warnings, trouble.Message)
 	}
-	if lag := k.clockReport().Lag; lag > steady.Of(shownLag) && s.KeptFor() != inventory.KeepForever {
-		warnings = append(warnings, fmt.Sprintf("expiry is held back by %d days for up to a week, since the clocks "+
-			"jumped or all nodes were off; %s", lag.Millis()/model.Day, confirmRemedy))
+	if lag := k.clockReport().Lag; lag >= steady.LastingLag && s.KeptFor() != inventory.KeepForever {
+		warnings = append(warnings, fmt.Sprintf("expiry is held back by %v, since the clocks jumped or all nodes were off; %s",
+			wire.Duration(model.Floor(lag.Millis(), model.Day)), confirmRemedy))
 	}
 	holders := s.Holders()
 	if silent := slices.DeleteFunc(slices.Clone(holders), k.peers.Healthy); 2*len(silent) >= len(holders) {

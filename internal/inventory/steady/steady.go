@@ -3,7 +3,8 @@
 // The steady time runs on the node's uptime, which nobody can set, and follows small steps of the
 // clocks that most members agree on. A larger step is a jump. The steady time ignores it until it has
 // lasted, an administrator confirms it, or a peer has come to believe it. Deleting cannot be undone,
-// so expiry goes by a time that lags behind by every step, however small, for much longer.
+// so expiry goes by a time that lags behind by every step, however small, for much longer. It never
+// makes up a day or more by itself.
 //
 // The package is pure: the caller passes in uptimes and clock readings.
 package steady
@@ -40,8 +41,11 @@ const (
 	bootWait = 30 * second
 	// runningWait is the least wait if the node was running, and so saw that the time did not pass.
 	runningWait = 10 * minute
-	// Expiry waits for as long as a step is large, from runningWait up to longestLag.
-	longestLag = 7 * day
+	// longestWait is the most that writes wait for a jump against which a clock speaks.
+	longestWait = 7 * day
+	// LastingLag is the least lag that only an administrator ends. The archive keeps that much beyond its
+	// retention, so a smaller error deletes nothing that it should have. Running time still brings expiry on.
+	LastingLag = day
 )
 
 // Basis says what a steady time rests on.
@@ -262,15 +266,15 @@ func (c *Clock) Wait(uptime Micros) Micros {
 	return max(0, due-uptime)
 }
 
-func longWait(size Micros) Micros { return min(max(size, runningWait), longestLag) }
+func longWait(size Micros) Micros { return min(max(size, runningWait), longestWait) }
 
-// shedLag lets expiry catch up once the jumps have lasted, here or on a peer.
+// shedLag lets expiry catch up once small jumps have lasted, or as far as a peer has.
 func (c *Clock) shedLag(peers []State, uptime Micros) {
 	s := &c.state
 	if c.jump != 0 {
 		return
 	}
-	if uptime-c.lagSince >= longWait(s.Lag) {
+	if s.Lag < LastingLag && uptime-c.lagSince >= longWait(s.Lag) {
 		s.Lag = 0
 	}
 	for _, p := range peers {

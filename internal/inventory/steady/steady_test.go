@@ -108,7 +108,7 @@ func TestOneWrongClockNeverCounts(t *testing.T) {
 	}
 }
 
-func TestAJumpThatLastsCountsForWritesLongBeforeItDeletes(t *testing.T) {
+func TestAJumpThatLastsCountsForWritesAndDeletesNothing(t *testing.T) {
 	w := newWorld()
 	w.setClocks(year, year)
 	w.pass(6 * day)
@@ -123,7 +123,28 @@ func TestAJumpThatLastsCountsForWritesLongBeforeItDeletes(t *testing.T) {
 	w.expect(t, "once the clocks are right again", 0, 0)
 	w.setClocks(year, year, year)
 	w.pass(8 * day)
-	w.expect(t, "after eight days", year, year)
+	w.expect(t, "after eight days", year, 0)
+}
+
+// The archive keeps a day more than its retention, so only a smaller error deletes nothing that it should have.
+func TestClocksThatAreADayAheadNeverCountForExpiryUnconfirmed(t *testing.T) {
+	for _, jump := range []Micros{day, 3 * day, year} {
+		w := newWorld()
+		w.setClocks(jump, jump, jump)
+		for range 10 {
+			w.pass(40 * day)
+			w.expect(t, "however long the jump lasts", jump, 0)
+			w.restart(0, 0, 1, 2)
+		}
+		w.pass(second)
+		w.nodes[0].Confirm(second, w.now+jump, 3)
+		w.pass(second)
+		w.expect(t, "once it is confirmed", jump, jump)
+	}
+	w := newWorld()
+	w.setClocks(23*hour, 23*hour, 23*hour)
+	w.pass(2 * day)
+	w.expect(t, "after a smaller jump has lasted", 23*hour, 23*hour)
 }
 
 func TestAClusterThatWasOffComesBack(t *testing.T) {
@@ -138,7 +159,7 @@ func TestAClusterThatWasOffComesBack(t *testing.T) {
 	w.pass(6 * day)
 	w.expect(t, "after another start", 0, -off)
 	w.pass(2 * day)
-	w.expect(t, "after a week", 0, 0)
+	w.expect(t, "after a week, since that looks just like wrong clocks", 0, -off)
 }
 
 func TestClocksThatAreAheadAtABootHaveTimeToBeSet(t *testing.T) {

@@ -1,0 +1,20 @@
+# Wrong clocks that lasted deleted days within the retention
+
+**Found by** an audit of the manual's caveats against the promises. The manual stated it as a rule.
+
+**How it showed.** In the test of the steady time, all clocks went a year ahead and stayed there. After a week the jump counted for expiry, which
+deletes every reading for good, with no word from anybody. A jump of three days took three days. It was not run on real nodes, since it needs days of uptime.
+
+**Cause.** That a jump had lasted was taken for proof that it was right. A wrong time server lasts as long as nobody looks.
+
+**Fix.** Expiry never makes up a lag of a day or more by itself; only `lacuna clock confirm` does. The archive keeps a day more than its retention, so
+a smaller error deletes nothing that it should have. `lacuna status` warns from that lag on, where it had waited for two days.
+
+**Tests.** `TestClocksThatAreADayAheadNeverCountForExpiryUnconfirmed` fails without the fix. Two older tests of `inventory/steady` pinned the week,
+and now expect that the lag stays.
+
+**Weighed.** Waiting for the whole retention needs no operator, but then deletes true readings just the same, if only the nodes' clocks are wrong.
+
+**Cost and limits.** A cluster that was off for a day or more keeps that much longer until it is confirmed. The horizon still moves with the running
+time, so its disks hold no more days of running than before. If the clocks had been behind and were set right, the disks grow by that much unless somebody heeds the warning.
+Jumps of under a day that each last still add up. A node of an earlier release makes up the lag after a week, and the others follow it.
