@@ -24,12 +24,22 @@ type life struct {
 	random   *rand.Rand
 	truth    []float64
 	rollBack func()
+	// finer says that a step may have several slots. The machine stops in the first, just after its reading.
+	finer bool
 }
 
 func (l *life) slot() int64 { return int64(len(l.truth)) }
 
+func (l *life) nextTerm() int {
+	terms := l.terms()
+	return terms[len(terms)-1].Term + 1
+}
+
 // pass lets some slots go by without a reading.
 func (l *life) pass(value float64) {
+	if l.finer && value == 0 {
+		l.truth[len(l.truth)-1] = math.NaN()
+	}
 	for range 1 + l.random.IntN(3) {
 		l.truth = append(l.truth, value)
 	}
@@ -90,7 +100,7 @@ func (l *life) disturb() {
 		l.settle(0)
 	case 11:
 		l.settle(0)
-		term := len(l.terms()) + 1
+		term := l.nextTerm()
 		l.amend(client.Machine{Term: term, Since: next, Labels: map[string]string{"term": fmt.Sprint(term)}})
 	default:
 		return

@@ -68,6 +68,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
 	}
 	source.Interval, source.Summed = hold, d.rule.Sum
 	f.open()
+	f.standForTargets()
 	if d.rule.Sum {
 		f.addUp()
 	} else {

@@ -133,6 +133,9 @@ func (r *Relay) resume(machine string, source *spool.Source) {
 		return
 	}
 	k, m := key{machine, &r.Rules[i]}, loadMemo(source)
+	if machine == r.Unnamed { // its members are no series
+		return
+	}
 	if r.targets.resume(k, &m); len(m.scrapes)+len(m.strays) > 0 {
 		r.alarms.Store(k, alarm{interval: cadence.IntervalOf(int64(source.Interval))})
 	}

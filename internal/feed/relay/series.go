@@ -50,6 +50,8 @@ type delivery struct {
 	ran model.Span
 	// downSince is when a target that would feed the source was first found down, if it has never been up.
 	downSince int64
+	// unnamed are the targets that are down and have not named their machines, if the source stands for those.
+	unnamed []downTarget
 }
 
 func (d *delivery) noteRan(ran model.Span) {
@@ -189,7 +191,8 @@ func (r *request) deliverReports(reports []report) {
 			if report.machine == "" {
 				r.warn("unnamed target", "a target is down and has never named its machine, so totals are incomplete "+
 					"until it is up and the machine that stands for it is retired", "target", report.instance, "machine", r.Unnamed)
-				r.deliveryFor(key{r.Unnamed, rule}).noteRan(model.Span{From: max(since, report.time-2*r.interval), To: report.time + 1})
+				d := r.deliveryFor(key{r.Unnamed, rule})
+				d.unnamed = append(d.unnamed, downTarget{report.target, model.Span{From: max(since, report.time-2*r.interval), To: report.time + 1}})
 				continue
 			}
 			d := r.deliveryFor(key{report.machine, rule})

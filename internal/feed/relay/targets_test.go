@@ -67,6 +67,22 @@ var storiesOfTargets = map[string]func(*site){
 			s.t.Error("the target passed for unnamed")
 		}
 	},
+	"the machine that stands for a dead target can be retired, until another is down": func(s *site) {
+		down := func(slot int64, instance string) {
+			unnamed := s.up(slot, "000")
+			s.handler.MachineLabel, unnamed.Labels[1].Value = "host", instance
+			s.send(unnamed)
+		}
+		unnamed := s.withUnnamed()
+		down(0, "10.0.0.2:9400")
+		s.awaitTail(unnamed, 2)
+		s.change(client.Machine{Name: unnamed, End: s.at(3)})
+		s.withUnnamed()
+		down(4, "10.0.0.2:9400")
+		s.expectRetired(unnamed)
+		down(10, "10.0.0.3:9400")
+		s.awaitTail(unnamed, 12)
+	},
 	"a retired target that is down stays retired after a restart": func(s *site) {
 		s.send(s.series(0, "11"), s.up(0, "110"))
 		s.Drained()
