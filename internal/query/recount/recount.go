@@ -148,7 +148,10 @@ func (c *Cell) AddStretch(st *model.Stretch, period int64, window model.Span) {
 	var t *term
 	for i := (in.From - st.From) / period; st.From+i*period < in.To; i++ {
 		from := st.From + i*period
-		if next := c.keyOf(in.Intersect(model.Span{From: from, To: from + period})); next != key {
+		for st.Values[i] == 0 && st.From+(i+1)*period < in.To && st.Values[i+1] == 0 { // most cells in doubt are idle
+			i++
+		}
+		if next := c.keyOf(in.Intersect(model.Span{From: from, To: st.From + (i+1)*period})); next != key {
 			key, t = next, c.term(next)
 		}
 		c.add(t, st.Values[i])
