@@ -11,6 +11,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/internal/store/cache"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // watchedShard notes how far the snapshots of more than one source reach.
@@ -95,5 +96,34 @@ func TestOnlyKeptDaysWithReadingsStayInTheCache(t *testing.T) {
 	}
 	if warmer.Expire(start + 100*model.Day); cached() {
 		t.Error("the totals of an expired day are still there")
+	}
+}
+
+// A slice takes in new machines as old ones expire, so in time most of its days lie between the lives of its machines.
+func TestDaysInWhichNoMachineLivedTakeLittleOfTheCache(t *testing.T) {
+	const days = 64
+	c := newCluster(t, 3)
+	c.churn("cloud", "old", 64, start+model.Hour, rand.New(rand.NewPCG(1, 2)))
+	c.save(c.run("old0", 1, 6, 8))
+	kept := cache.New(64<<20, nil)
+	for _, n := range c.nodes {
+		n.scanner = scan.New(n.scheduler, kept, 64<<20)
+	}
+	r := levelHours(24*days, "")
+	r.Step = wire.Day
+	c.nodes[0].answer(t, r, Binary)
+	var bytes int
+	kept.DropIf(cache.Totals, func(key cache.Key) bool {
+		bytes += kept.Peek(key).Bytes()
+		return false
+	})
+	if bytes == 0 || bytes > days<<10 {
+		t.Errorf("the totals of %d days take %d bytes", days, bytes)
+	}
+	late := held("late", "cloud", c.source("old0").Period, 1, 0, 64)
+	late.Start = new(start + 9*model.Day)
+	c.declare(late)
+	if a := c.nodes[0].answer(t, r, Binary); a.Series[0].Missing[8] != 0 || a.Series[0].Missing[9] == 0 {
+		t.Errorf("with a machine from day 9 on, %v are missing", a.Series[0].Missing)
 	}
 }

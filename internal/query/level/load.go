@@ -124,6 +124,18 @@ func (w *Worker) stamp(c *Cohort, span model.Span) uint64 {
 	return w.Reader.LatestStamp(model.Span{From: from, To: span.To})
 }
 
+// vacantDay returns a day in which none of a cohort's sources lived: the one given, if it is such. It shares all
+// its memory with noDay, since most days are so where machines come and go.
+func vacantDay(d *day, c *Cohort) *day {
+	if !d.vacant() {
+		d = &day{hours: noDay.hours, stamps: noDay.stamps, bytes: int(unsafe.Sizeof(*d))}
+	}
+	d.cohort.Store(c.checksum)
+	return d
+}
+
+func (d *day) vacant() bool { return d != noDay && d.stamps == noDay.stamps }
+
 // refresh returns a day in which some whole hours are up to date: the same one, if they are there.
 func (w *Worker) refresh(c *Cohort, d *day, hours model.Span) (*day, error) {
 	midnight := model.Floor(hours.From, model.Day)
@@ -131,9 +143,14 @@ func (w *Worker) refresh(c *Cohort, d *day, hours model.Span) (*day, error) {
 	checksum := d.members
 	if d == noDay || d.cohort.Load() != c.checksum {
 		members = w.members(w.draft.members[:0], c, midnight)
-		if checksum, w.draft.members = w.checksum(members, midnight), members; checksum != d.members {
+		if w.draft.members = members; len(members) == 0 {
+			return vacantDay(d, c), nil
+		}
+		if checksum = w.checksum(members, midnight); checksum != d.members {
 			d = noDay
 		}
+	} else if d.vacant() {
+		return d, nil
 	}
 	// An hour stands if nothing in the shard has changed it, or if none of the cohort's own sources has
 	// changed. Every live reading stamps the current hour of its whole shard, and most are other slices'.
