@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -82,6 +83,25 @@ func TestNoPauseIsClaimedAfterASeamBeyondItsShorterHold(t *testing.T) {
 	s.Drained()
 	a, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", From: seam, To: seam + 5000})
 	if err != nil || a.Series[0].Upper[0] < 8 {
+		t.Errorf("got %+v, %v", a, err)
+	}
+}
+
+func TestABacklogClaimsNoPauseInATermWhoseHoldIsShorterThanThePresentPeriod(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, cluster: nodetest.Start(t, 3), dir: t.TempDir()}
+	s.origin = model.Floor(time.Now().UnixMilli(), interval) - 100*interval
+	s.declare(client.Stream{Period: client.Second, Hold: client.Second, Min: new(client.Float(0)), Max: new(client.Float(9))})
+	s.change(client.Machine{
+		Name: t.Name(), Term: 2, Since: s.at(20), Streams: map[string]client.Stream{"load": {Period: 5 * client.Second, Hold: 45 * client.Second}},
+	})
+	s.start()
+	s.send(s.series(90, "888"))
+	s.Drained()
+	s.send(later(-2000, s.series(0, "88888")))
+	s.Drained()
+	a, err := s.cluster.Client().Query(t.Context(), client.Query{Metric: "load", From: s.origin, To: *s.at(5), Step: client.Second})
+	if err != nil || a.Stored != 5 || slices.Min(a.Series[0].Upper) < 8 {
 		t.Errorf("got %+v, %v", a, err)
 	}
 }

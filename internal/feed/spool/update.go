@@ -201,6 +201,6 @@ func (tx *Tx) Put(s *Source, epoch, seq, t int64, value float64) {
 		tx.spool.yield(s, t)
 	}
 	e := entry{source: s.id, epoch: epoch, seq: seq, time: t, value: value}
-	e.hold = s.meantHold(e.last())
+	e.hold = max(s.meantHold(e.last()), s.Period) // an earlier term may have finer slots than those it is numbered in
 	tx.entries = append(tx.entries, e)
 }
