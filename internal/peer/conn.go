@@ -11,11 +11,12 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/buffers"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 const (
 	// maxQueued bounds the bytes that wait for one connection. Beyond it,
-	// messages are dropped and calls fail.
+	// messages are dropped, calls fail, and large lent replies become refusals.
 	maxQueued = 128 << 20
 	// frameCost is charged for every queued frame, so that empty ones count too.
 	frameCost = 128
@@ -194,15 +195,23 @@ func (c *conn) answer(call frame, handlers *sync.WaitGroup) {
 
 func (c *conn) reply(call frame, payload []byte, err error) {
 	c.finish(call.id)
+	_, lent := c.t.lenders.Load(call.method)
 	if len(payload) > MaxPayload {
 		err = errTooLarge(call.method, len(payload))
+	} else if lent && len(payload) > pieceSize && c.congested() { // it is on no account while it waits
+		err = wire.Overloadedf("node %s takes answers more slowly than %s gives them", c.node, c.t.cfg.Name)
 	}
 	if err != nil {
 		c.enqueue(frame{kind: kindFailure, id: call.id, payload: EncodeFailure(err)})
 		return
 	}
-	_, lent := c.t.lenders.Load(call.method)
 	c.enqueueOutgoing(outgoing{frame{kind: kindReply, id: call.id, payload: payload}, lent})
+}
+
+func (c *conn) congested() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.queued > maxQueued
 }
 
 // finish ends the context of one of their calls.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lacuna-archive/lacuna/internal/base/buffers"
 	"github.com/lacuna-archive/lacuna/internal/base/gauge"
 	"github.com/lacuna-archive/lacuna/internal/base/sleep"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -53,6 +54,8 @@ type call struct {
 	homeBonus time.Duration
 	// body returns the request for some of the shards.
 	body func(shards []int) message
+	// intake is for replies whose size cannot be foreseen.
+	intake *intake
 }
 
 func (e *Service) newCall(p *plan, asker, method string) *call {
@@ -365,6 +368,10 @@ func (c *call) send(ctx context.Context, a *assignment) outcome {
 		return outcome{fatal: &staleError{}}
 	case v.stale:
 		return outcome{fatal: &staleError{a.node, v.revision}}
+	}
+	if err := c.intake.take(a.shards, v.failed, len(reply)); err != nil {
+		buffers.Put(reply)
+		return outcome{fatal: err}
 	}
 	got := outcome{replies: [][]byte{body}, lent: [][]byte{reply}, failed: v.failed}
 	if len(v.failed) > 0 {

@@ -182,7 +182,9 @@ func (e *Service) run(
 		return body
 	}
 	call.body = func(shards []int) message { return scanOf(shards) }
+	call.intake = &intake{account: e.Account, held: held, reserved: expected}
 	got := call.run(ctx)
+	reserved := call.intake.close()
 	if err := got.failure(r.Partial && s.sources > 0); err != nil { // with no group, none can be named
 		return nil, err
 	}
@@ -210,7 +212,7 @@ func (e *Service) run(
 	if !q.ByMachine() {
 		received += cells * cellBytes // the merged series lie beside the replicas' cells
 	}
-	if err := held.Grow(ctx, received-expected); err != nil {
+	if err := held.Grow(ctx, received-reserved); err != nil {
 		return nil, err
 	}
 	if len(got.failed) > 0 {
