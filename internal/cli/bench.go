@@ -180,7 +180,7 @@ func (b *benchHeadlineCmd) runOnce(
 	h := bench.Headline{
 		Archive: a.config, Federation: a.federation, Begin: b.Begin, Warmup: b.Warmup, Duration: b.Duration, Rate: b.Rate,
 		Seed: questionSeed(b.Questions) + uint64(age), BacklogAge: age, Unpaced: s == bench.Unpaced, Log: benchLog(console),
-		Mix: mix, RealSite: b.RealSite,
+		Mix: mix, RealSite: b.RealSite, Part: b.part(),
 	}
 	if b.Agents {
 		h.Agents = &bench.Agents{Ordinary: b.Ordinary, RoundTrip: b.RoundTrip}

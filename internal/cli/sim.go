@@ -60,6 +60,8 @@ func (s *ShareFlags) share(f *sim.Federation) ([]*sim.Site, error) {
 	return f.Share(s.Host, s.Hosts), nil
 }
 
+func (s *ShareFlags) part() sim.Part { return sim.Part{Host: s.Host, Hosts: s.Hosts} }
+
 // progressOf returns where to draw a progress bar: nowhere, unless a person is watching.
 func progressOf(console *Console) io.Writer {
 	if isTerminal(console.Err) {
@@ -114,10 +116,14 @@ func (l *simLoadCmd) Run(ctx context.Context, console *Console) error {
 	if err := f.Declare(ctx, c, sites); err != nil {
 		return err
 	}
+	from, to = max(from, f.Start), min(to, time.Now().UnixMilli())
 	sent, err := f.Load(ctx, sim.History{
-		From: max(from, f.Start), To: min(to, time.Now().UnixMilli()), Sites: sites, Order: l.Order,
+		From: from, To: to, Sites: sites, Order: l.Order,
 		Unruly: !l.Lost, Lost: l.Lost, Writers: int(l.Writers), Progress: progressOf(console),
 	}, sim.ClientSink(c).Patiently)
+	if err == nil && !l.Lost {
+		err = f.LeaveReceipt(ctx, c, l.part(), from, to)
+	}
 	if err != nil {
 		return err
 	}
@@ -195,7 +201,7 @@ func (v *simVerifyCmd) Run(ctx context.Context, console *Console) (err error) {
 	if q.Over == "" && f.NoHolds {
 		return sim.ErrNoHolds
 	}
-	settled, err := f.Frontier(ctx, c, f.AllSites, time.Now().UnixMilli())
+	settled, err := f.Settled(ctx, c)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (g Growth) Run(ctx context.Context, out io.Writer) (*Record, error) {
 	r := &growing{Growth: g, client: c, web: &http.Client{Transport: client.NewTransport(g.Archive.TLS)}}
 	defer r.web.CloseIdleConnections()
 	r.record.Federation = describe(g.Federation)
-	settled, err := g.Federation.Frontier(ctx, c, g.Federation.AllSites, time.Now().UnixMilli())
+	settled, err := g.Federation.Settled(ctx, c)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,8 @@ type Headline struct {
 	RealSite string
 	// Sites are those that this process feeds. There may be none.
 	Sites []*sim.Site
+	// Part is the share of the federation that they are.
+	Part sim.Part
 	// BacklogAge is how long before the reconnection the withheld two hours end.
 	BacklogAge time.Duration
 	// Unpaced sends the backlog as fast as it is taken.
@@ -104,6 +106,9 @@ func (h Headline) Run(ctx context.Context) (*Record, error) {
 	if err := r.load(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.record.countSaved(ctx, h); err != nil {
+		return nil, err
+	}
 	fmt.Fprintf(h.Log.Notes, "checking %d answers\n", len(r.samples))
 	settled, _, _ := r.backlog()
 	return &r.record, r.record.verify(ctx, r.Federation, settled, r.samples)
@@ -129,7 +134,7 @@ func (r *run) prepare(ctx context.Context) error {
 	f := r.Federation
 	r.record = Record{
 		Federation: describe(f), Mix: r.Mix, Duration: r.Duration, Rate: r.Rate,
-		JSON: r.Archive.JSON, Unpaced: r.Unpaced,
+		JSON: r.Archive.JSON, Unpaced: r.Unpaced, saved: new(savedReadings),
 	}
 	scheduled := !r.Begin.IsZero()
 	for {
@@ -140,7 +145,7 @@ func (r *run) prepare(ctx context.Context) error {
 			break
 		}
 		from, to, _ := r.backlog()
-		if err := catchUp(ctx, r.sources, f, r.Sites, from, r.Log); err != nil {
+		if err := catchUp(ctx, r.sources, f, r.Part, from, r.Log); err != nil {
 			return err
 		}
 		q := client.Query{Metric: string(f.Streams[0].Metric), Over: "avg", From: from, To: to, Detail: client.DetailSummary}
@@ -164,10 +169,11 @@ func (r *run) prepare(ctx context.Context) error {
 	return nil
 }
 
-// catchUp sends what the sites took before until and the archive lacks.
-func catchUp(ctx context.Context, c *client.Client, f *sim.Federation, sites []*sim.Site, until int64, log Log) error {
+// catchUp sends what a part took before until and has not sent yet.
+func catchUp(ctx context.Context, c *client.Client, f *sim.Federation, part sim.Part, until int64, log Log) error {
+	sites := f.SitesOf(part)
 	from, err := f.Unsent(ctx, c, sites, until)
-	if err != nil || from >= until {
+	if err != nil || from >= until/sim.Period*sim.Period {
 		return err
 	}
 	history := sim.History{From: from, To: until, Sites: sites, Unruly: true, Progress: log.Bar}
@@ -176,7 +182,7 @@ func catchUp(ctx context.Context, c *client.Client, f *sim.Federation, sites []*
 		return fmt.Errorf("loading history: %w", err)
 	}
 	fmt.Fprintf(log.Notes, "loaded %s, from %s on\n", sent, time.UnixMilli(from).UTC().Format(time.RFC3339))
-	return nil
+	return f.LeaveReceipt(ctx, c, part, f.Start, until) // what came before has a receipt, or was counted
 }
 
 // direct watches the archive and causes the fault.

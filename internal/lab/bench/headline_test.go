@@ -25,12 +25,13 @@ func TestCatchingUpSendsWhatOneSourceStillOwes(t *testing.T) {
 	for name, c := range map[string]struct {
 		metric       sim.Metric
 		from, loaded int64 // the source lacks a minute at from, and all others are loaded up to loaded
-		sent         bool
+		sent         bool  // or else the load has finished, and the archive has lost that minute
 	}{
 		"the end of a backlog":           {sim.RunningJobs, until - sim.Minute, until, true},
 		"another metric":                 {sim.LoadAverage, until - 2*sim.Hour, until, true},
 		"a run of some days ago":         {sim.RunningJobs, start + sim.Hour, start + 4*sim.Hour, true},
 		"a late run of a cut-short load": {sim.RunningJobs, until - 40*sim.Hour, until, true},
+		"a cut-short load, backwards":    {sim.RunningJobs, start + sim.Hour, until, true},
 		"an old loss is left to be seen": {sim.RunningJobs, start + sim.Hour, until, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -51,8 +52,13 @@ func TestCatchingUpSendsWhatOneSourceStillOwes(t *testing.T) {
 				})})
 			})
 			load(to, c.loaded, all)
+			if !c.sent {
+				if err := f.LeaveReceipt(ctx, archive, sim.Part{}, start, c.loaded); err != nil {
+					t.Fatal(err)
+				}
+			}
 
-			if err := catchUp(ctx, archive, f, f.AllSites, until, Log{Notes: io.Discard}); err != nil {
+			if err := catchUp(ctx, archive, f, sim.Part{}, until, Log{Notes: io.Discard}); err != nil {
 				t.Fatal(err)
 			}
 			match := fmt.Sprintf("{machine=%q}", machine)

@@ -57,7 +57,7 @@ func (l *Local) Populate(ctx context.Context, cfg sim.Config, until int64, log L
 	if err := f.Declare(ctx, c, f.AllSites); err != nil {
 		return nil, err
 	}
-	if err := catchUp(ctx, c, f, f.AllSites, until, log); err != nil {
+	if err := catchUp(ctx, c, f, sim.Part{}, until, log); err != nil {
 		return nil, err
 	}
 	began := time.Now()
@@ -118,8 +118,10 @@ func (l *Local) Run(ctx context.Context, h Headline, s Scenario) (*Record, error
 		return r, err
 	}
 	r.Fault = fmt.Sprintf("%s of one node in %d at %.0f s", s, len(l.Nodes), r.FaultAt.Seconds())
-	r.Ready, err = l.Restart(ctx, l.victim())
-	return r, err
+	if r.Ready, err = l.Restart(ctx, l.victim()); err != nil {
+		return nil, err
+	}
+	return r, r.countSaved(ctx, h)
 }
 
 // usage is what some processes have used. One that is gone keeps its last figure.

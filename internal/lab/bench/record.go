@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,10 @@ type Record struct {
 	BacklogTook     time.Duration
 	// BacklogHeld is the share of the backlog that an earlier run had already sent.
 	BacklogHeld float64
+
+	// Lost, if set, says which readings were acknowledged during the run and not found after it.
+	Lost  string `json:",omitempty"`
+	saved *savedReadings
 
 	// Agents opened Dials connections in all. BacklogStored is how much of their backlog a query then found.
 	Agents               int
@@ -87,8 +92,8 @@ func (r *Record) add(class Class, at, took time.Duration, what string, err error
 
 // Wrong counts the answers that contradict themselves or the truth.
 func (r *Record) Wrong() (n int) {
-	if r.Agents > 0 && r.BacklogStored < r.BacklogReadings {
-		n++ // the count of the backlog lacks readings that were acknowledged
+	if r.Lost != "" || r.Agents > 0 && r.BacklogStored < r.BacklogReadings {
+		n++ // a count after the run lacks readings that were acknowledged
 	}
 	for _, w := range r.Waits {
 		if strings.HasPrefix(w.Failure, wrongPrefix) {
@@ -112,6 +117,7 @@ func (r *Record) Merge(o *Record) error {
 	r.Unpaced = r.Unpaced || o.Unpaced
 	r.Waits = append(r.Waits, o.Waits...)
 	r.Failures = append(r.Failures, o.Failures...)
+	r.Lost = cmp.Or(r.Lost, o.Lost)
 	r.OwnCores += o.OwnCores
 	r.Repeats += o.Repeats
 	r.Checked.Add(o.Checked)

@@ -37,7 +37,7 @@ func (s Single) Run(ctx context.Context, out io.Writer) (*Record, error) {
 	}
 	defer c.Close()
 	f := s.Federation
-	settled, err := f.Frontier(ctx, c, f.AllSites, time.Now().UnixMilli())
+	settled, err := f.Settled(ctx, c)
 	if err != nil {
 		return nil, err
 	}

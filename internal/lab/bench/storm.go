@@ -49,7 +49,11 @@ func (r *run) flush(ctx context.Context) error {
 		encoded := sync.OnceFunc(func() { <-encoding })
 		defer encoded()
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { encoded() }})
-		return sim.ClientSink(r.sources)(ctx, w)
+		err := sim.ClientSink(r.sources)(ctx, w)
+		if err == nil {
+			r.record.saved.add(w, to)
+		}
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("flushing the backlog: %w", err)
@@ -60,7 +64,13 @@ func (r *run) flush(ctx context.Context) error {
 
 // deliver sends one write of the feed. What goes wrong is recorded, and ends nothing.
 func (r *run) deliver(ctx context.Context, d sim.Delivery) error {
-	write := func(ctx context.Context) error { return sim.ClientSink(r.sources)(ctx, d.Write) }
+	write := func(ctx context.Context) error {
+		err := sim.ClientSink(r.sources)(ctx, d.Write)
+		if _, backlogEnd, _ := r.backlog(); err == nil && !d.Double {
+			r.record.saved.add(d.Write, backlogEnd)
+		}
+		return err
+	}
 	at := d.Due.Sub(r.Begin)
 	if d.Backlog { // which the archive is free to slow down with 429
 		err := write(ctx)

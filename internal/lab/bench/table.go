@@ -146,6 +146,9 @@ func (r *Record) printChecks(b *strings.Builder) int {
 		fmt.Fprintf(b, "note: %d questions were repeats; load more history to leave room for new ones\n", r.Repeats)
 	}
 	var wrongs, others []string
+	if r.Lost != "" {
+		wrongs = append(wrongs, wrongPrefix+r.Lost)
+	}
 	for _, w := range r.Waits {
 		line := fmt.Sprintf("%s at %.1f s: %.700s (%s)", w.Class, w.At.Seconds(), w.Failure, w.What)
 		if strings.HasPrefix(w.Failure, wrongPrefix) {

@@ -27,6 +27,8 @@ type Delivery struct {
 	Due time.Time
 	// Backlog is set if the readings were held back by a broken link.
 	Backlog bool
+	// Double is set on the spare copy of a write that is sent twice.
+	Double bool
 }
 
 // Feed is sites sending their readings as they take them.
@@ -99,7 +101,7 @@ func (feed Feed) run(ctx context.Context, group *errgroup.Group, r *relay) error
 		d := Delivery{Write: fresh, Site: r.site, Due: due}
 		switch hash(r.site.key, saltDelivery, now/tickEvery) % 100 {
 		case 0:
-			send(live, d)
+			send(live, Delivery{Write: fresh, Site: r.site, Due: due, Double: true})
 		case 1:
 			d.Due = due.Add(2500 * time.Millisecond)
 		}

@@ -9,17 +9,15 @@ import (
 	"github.com/lacuna-archive/lacuna/client"
 )
 
-// Frontier estimates a time, no later than limit, before which some sites have sent every reading
-// that is not lost. It goes by the first machines of each in the last week and, if one of them is behind,
-// allows an hour for the others. A judge needs no more: were all machines asked, a reading that the
-// archive had lost would pass for one that was never sent. A sender needs [Federation.Unsent].
-func (f *Federation) Frontier(ctx context.Context, c *client.Client, sites []*Site, limit int64) (int64, error) {
+// frontier estimates a time, no later than limit, up to which the federation has been fed. It goes by the first
+// machines of each site in the last week and, if one of them is behind, allows an hour for the others.
+func (f *Federation) frontier(ctx context.Context, c *client.Client, limit int64) (int64, error) {
 	const step = 10 * Minute
 	const witnesses = 32 // so that some are not silent
 	stream := f.Streams[0]
 	var names []string
-	for _, site := range sites {
-		for _, m := range site.Machines[:min(len(site.Machines), 1+witnesses/len(sites))] {
+	for _, site := range f.AllSites {
+		for _, m := range site.Machines[:min(len(site.Machines), 1+witnesses/len(f.AllSites))] {
 			names = append(names, regexp.QuoteMeta(m.Name))
 		}
 	}

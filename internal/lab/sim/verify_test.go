@@ -71,7 +71,7 @@ func TestTheArchiveAgreesWithTheTruth(t *testing.T) {
 	if _, err := Establish(t.Context(), c, Config{Machines: 151, Streams: f.Streams}); err == nil {
 		t.Error("a second federation was let in")
 	}
-	if frontier, err := f.Frontier(t.Context(), c, f.AllSites, settled+Day); err != nil || frontier > settled || frontier < settled-2*Hour {
+	if frontier, err := f.frontier(t.Context(), c, settled+Day); err != nil || frontier > settled || frontier < settled-2*Hour {
 		t.Errorf("the frontier is %d ms from where loading stopped: %v", frontier-settled, err)
 	}
 	for _, sites := range [][]*Site{f.AllSites, f.AllSites[1:2]} {
@@ -81,7 +81,7 @@ func TestTheArchiveAgreesWithTheTruth(t *testing.T) {
 	}
 }
 
-func TestTheFrontierOfOneSiteIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
+func TestWhatOneSiteOwesIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
 	cfg := Config{Seed: 4, Machines: 60, GapsPerWeek: 100, Streams: []Stream{{RunningJobs, past}}}
 	f, oracle, settled := newFederation(t, cfg), Oracle{}, past+2*Hour
 	first := slices.Collect(f.sourcesOf(f.AllSites[0].Machines[0]))
@@ -89,8 +89,8 @@ func TestTheFrontierOfOneSiteIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
 		settled += Period
 	}
 	f, c := loaded(t, cfg, settled)
-	if frontier, err := f.Frontier(t.Context(), c, f.AllSites[:1], settled+2*Minute); err != nil || frontier > settled {
-		t.Errorf("the frontier is %d ms after loading stopped: %v", frontier-settled, err)
+	if unsent, err := f.Unsent(t.Context(), c, f.AllSites[:1], settled+2*Minute); err != nil || unsent > settled {
+		t.Errorf("sending resumes %d ms after loading stopped: %v", unsent-settled, err)
 	}
 }
 
