@@ -115,7 +115,7 @@ func (c contents) leaveOutRetracted() {
 	}
 }
 
-// forgetTrueLowest drops a stream's lowest, if that is its least reading. Nodes note a broken limit after some
+// forgetTrueLowest drops a stream's lowest, if that is its least reading and below its limit. Nodes note a broken limit after some
 // seconds, and the samples were taken before.
 func (c contents) forgetTrueLowest() {
 	for _, s := range c.Readings.Sources {
@@ -125,7 +125,8 @@ func (c contents) forgetTrueLowest() {
 		}
 		for _, m := range c.Machines.Machines {
 			stream := m.Streams["m"]
-			if m.Name == s.Machine && m.Term == max(s.Term, 1) && stream.Lowest != nil && float64(*stream.Lowest) == least {
+			broken := stream.Lowest != nil && stream.Min != nil && *stream.Lowest < *stream.Min
+			if m.Name == s.Machine && m.Term == max(s.Term, 1) && broken && float64(*stream.Lowest) == least {
 				stream.Lowest = nil
 				m.Streams["m"] = stream
 			}

@@ -241,9 +241,9 @@ func TestAnAdministratorTakesBackAWriteTokensRetraction(t *testing.T) {
 	g.declare(g.admin, true, client.Machine{Name: "n1.ayr", Retracted: map[string][]client.Span{"jobs": nil}})
 	g.expectYesterday(8, 72, 0)
 	takeBack := client.Machine{Name: "n1.ayr", TakeBack: []string{"jobs"}}
-	for _, backdate := range []bool{false, true} {
-		if _, err := writer.Declare(t.Context(), client.Declaration{Backdate: backdate, Machines: []client.Machine{takeBack}}); err == nil {
-			t.Errorf("a write token took it back; backdate: %v", backdate)
+	for backdate, code := range map[bool]string{false: wire.CodeInvalid, true: wire.CodeForbidden} {
+		if _, err := writer.Declare(t.Context(), client.Declaration{Backdate: backdate, Machines: []client.Machine{takeBack}}); !wire.HasCode(err, code) {
+			t.Errorf("a write token that takes it back gets %v; backdate: %v", err, backdate)
 		}
 	}
 	g.expectYesterday(8, 72, 0)

@@ -43,6 +43,7 @@ func TestAnUpgradeFromAnEarlierProgram(t *testing.T) {
 		})
 		u.carryOn()
 		must(t, u.Stop())
+		u.stoppedAt = u.recorded()
 		for _, n := range u.Nodes {
 			u.restart(n, os.Args[0])
 		}
@@ -97,6 +98,8 @@ type upgrade struct {
 	before  contents
 	record  string
 	check   *exec.Cmd
+	// stoppedAt is the size of the record when all nodes had stopped. Only later replies can have changed.
+	stoppedAt int64
 }
 
 func beginUpgrade(t *testing.T, earlier string) *upgrade {
@@ -157,16 +160,17 @@ func (u *upgrade) contents() contents {
 	return c
 }
 
+func (u *upgrade) recorded() int64 {
+	if info, err := os.Stat(u.record); err == nil {
+		return info.Size()
+	}
+	return 0
+}
+
 // carryOn waits until the check has recorded more, and compares what was loaded.
 func (u *upgrade) carryOn() {
-	size := func() int64 {
-		if info, err := os.Stat(u.record); err == nil {
-			return info.Size()
-		}
-		return 0
-	}
-	before := size()
-	waittest.Eventually(u.t, "the record grows", func() bool { return size() > before })
+	before := u.recorded()
+	waittest.Eventually(u.t, "the record grows", func() bool { return u.recorded() > before })
 	u.before.check(u.t, "during the upgrade", u.contents())
 }
 
@@ -182,7 +186,7 @@ func (u *upgrade) roll(n *localcluster.Node, program string) {
 	u.carryOn()
 }
 
-// finish ends the check, and has it judge all but one kind of request.
+// finish ends the check, and has it judge all but the upgraded nodes' answers to one kind of request.
 func (u *upgrade) finish(unjudged string) {
 	u.before.checkThroughConversion(u.t, u.client(), u.contents)
 	u.carryOn()
@@ -192,9 +196,18 @@ func (u *upgrade) finish(unjudged string) {
 	}
 	record, err := os.ReadFile(u.record)
 	must(u.t, err)
-	lines := slices.DeleteFunc(slices.Collect(bytes.Lines(record)), func(line []byte) bool {
-		return bytes.HasPrefix(line, []byte(`{"kind":"`+unjudged+`"`))
-	})
+	var lines [][]byte
+	var read int64
+	for line := range bytes.Lines(record) {
+		var e struct {
+			Kind   string
+			Status int
+		}
+		must(u.t, json.Unmarshal(line, &e))
+		if read += int64(len(line)); read <= u.stoppedAt || e.Kind != unjudged || e.Status != http.StatusOK {
+			lines = append(lines, line)
+		}
+	}
 	verify := func(program string, lines [][]byte) {
 		must(u.t, os.WriteFile(u.record, slices.Concat(lines...), 0o600))
 		checker := *u
