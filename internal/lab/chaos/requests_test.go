@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -40,6 +41,7 @@ func (w *world) meddle() {
 	late, depose := w.operator.random.IntN(2) == 0, w.operator.random.IntN(4) == 0
 	if late && chosen("late") {
 		w.overtakeRequest()
+		w.repeatRequest()
 	}
 	if depose && chosen("depose") {
 		w.deposeLeader()
@@ -88,6 +90,35 @@ func (w *world) overtakeRequest() {
 			time.Sleep(lateBy)
 			w.log.note("deliver the request for %s, after that for %s", first.Retention, second.Retention)
 			held()
+		}
+	})
+}
+
+// repeatRequest makes two requests at one node, and then delivers a copy of the first. That must not undo the second.
+func (w *world) repeatRequest() {
+	o, first, second := &w.operator, w.nextRetention(), w.nextRetention()
+	o.busy.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+		defer cancel()
+		var again atomic.Pointer[func()]
+		copying := o.config
+		copying.URLs = copying.URLs[len(copying.URLs)-1:]
+		copying.Transport = link(func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPost {
+				again.CompareAndSwap(nil, new(copyOf(o.config.Transport, r)))
+			}
+			return o.config.Transport.RoundTrip(r)
+		})
+		c, err := client.New(copying)
+		w.must(err)
+		defer c.Close()
+		if c.SetRetention(ctx, first) != nil || c.SetRetention(ctx, second) != nil {
+			return
+		}
+		w.log.note("repeat the request for %s, after that for %s", first.Retention, second.Retention)
+		(*again.Load())()
+		if cluster, err := c.Cluster(ctx); err == nil && cluster.Retention == first.Retention {
+			w.failf("a copy of the request for %s has undone that for %s", first.Retention, second.Retention)
 		}
 	})
 }

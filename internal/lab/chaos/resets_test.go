@@ -52,7 +52,21 @@ func (w *world) keepResetting(ctx context.Context) {
 		}
 	}
 	resetting.Wait()
+	w.resetOnceMore()
 	w.expectBacklog(start, saved)
+}
+
+// resetOnceMore must succeed, since the faults have ended. Resets that always failed would lose nothing either.
+func (w *world) resetOnceMore() {
+	ctx, cancel := context.WithTimeout(context.Background(), healWithin)
+	defer cancel()
+	err := w.admin.ResetMachine(ctx, stuckMachine)
+	if client.HasCode(err, client.CodeConflict) { // the one that was just given up has come first
+		err = w.admin.ResetMachine(ctx, stuckMachine)
+	}
+	if err != nil {
+		w.failf("the last reset: %v", err)
+	}
 }
 
 // writeAnywhere sends one reading to one node, and tells whether it is acknowledged.
@@ -76,11 +90,18 @@ func (w *world) expectBacklog(start int64, saved []int64) {
 	for _, source := range found.Sources {
 		for _, run := range source.Runs {
 			for _, at := range run.Times {
+				if stored[at] {
+					w.failf("resets have left the reading at %d in two terms", at)
+					return
+				}
 				stored[at] = true
 			}
 		}
 	}
 	w.log.note("%d readings were saved beside resets, in %d terms", len(saved), len(found.Sources))
+	if len(saved) == 0 {
+		w.failf("no reading was saved beside resets")
+	}
 	if lost := slices.DeleteFunc(saved, func(at int64) bool { return stored[at] }); len(lost) > 0 {
 		w.failf("resets have lost %d readings, the first at %d", len(lost), lost[0])
 	}
