@@ -48,7 +48,7 @@ small run, a restart took the heap from 99 to 130 MB for over a minute. Without 
 a stopped node was not found, and the rise of a fifth is not explained.
 
 One more full run, at 6aa01ac on an idle machine, passed in 308 s, with a heap of 320 to 374 MB. Nothing had been mended since the runs that failed, so it does not
-explain them. Before the present caches a run had 289 to 339 MB.
+explain them. Before the present caches a run had 289 to 339 MB. Heap profiles [later found what rose](bugs/heap-rises-over-years.md).
 
 ## A relay's declarations
 

@@ -37,5 +37,9 @@ with 1,000 machines and random values in tenths, ten askings each on a busy mach
 
 At first peaks always folded each bucket's least value, and took 19 to 28 ms in both columns. They do so only from -1,000 down.
 
+The worst plain case is a metric that was once negative and is otherwise 0, since each of its cells is recounted. On three real nodes, a week of 60 such machines took up to
+3.5 s for the earlier version's 0.1. With a run of zeros as one term, it takes 0.35 to 0.74 s at worst. Over 60 shapes of question, whole numbers gave the earlier version's
+figures, also with one new node beside two old ones.
+
 **What is left.** With over 100 million readings to recount, cells whose bounds are within 1e-5 of their value keep those bounds.
 Slack is 2^-42 of the negative terms. That is a thousand additions that all round the worst way, and no proof for any number.

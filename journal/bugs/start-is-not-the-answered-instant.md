@@ -14,3 +14,6 @@
 those and never reached the present, and the availability report had no terms. The new test gives one cluster all of them. It draws histories that the
 archive cannot tell apart, and checks expressions with Prometheus's engine, and reports and levels by counting slots. With this fix 40 seeds pass.
 Its read errors strike only pages that are not yet cached.
+
+I also had vmalert run `deploy/site-alerts.yml`, with shorter waits, against three nodes and a live writer for 90 s. Of five sites that were healthy, low,
+silent, half dead, or low and half dead, each rule fired for just the right ones, and never flapped. Grafana was not tried.
