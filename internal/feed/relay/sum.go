@@ -166,8 +166,8 @@ func (f *feed) join(s sample) int {
 		s.time = before
 	}
 	place := f.seat(member{series: s.series, target: s.target, first: s.time})
-	if int64(place) < f.founders && place >= 0 && len(f.stretches) > 0 && f.stretches[0].first < s.time && !f.source.IsFirst() {
-		f.tx.Retract(f.source, model.Span{From: f.stretches[0].first, To: min(f.slot(s.time), f.source.Next)})
+	if int64(place) < f.founders && place >= 0 && len(f.stretches) > 0 && f.stretches[0].first < s.time {
+		f.tx.RetractUnlessFirst(f.source, model.Span{From: f.stretches[0].first, To: min(f.slot(s.time), f.source.Next)})
 	}
 	return place
 }

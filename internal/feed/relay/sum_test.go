@@ -39,6 +39,19 @@ func (s *site) loseSpoolAndExpectHole() {
 	s.expect("??????88?")
 }
 
+// beginSeriesWithoutLink has six sums numbered before their second series is heard of, and only then reaches the archive.
+func (s *site) beginSeriesWithoutLink() {
+	s.link.Down.Store(true)
+	s.restart(sumRule)
+	s.send(s.series(0, "555555", a))
+	s.wait(settling)
+	s.send(s.series(6, "55", a), s.series(6, "33", b))
+	s.restart(sumRule)
+	s.link.Down.Store(false)
+	s.awaitAnswer()
+	s.wait(settling)
+}
+
 var storiesOfSums = map[string]func(*site){
 	"sums that wait outlast a restart": func(s *site) {
 		s.restart(sumRule)
@@ -202,6 +215,19 @@ var storiesOfSums = map[string]func(*site){
 		s.restart(sumRule)
 		s.wait(settling)
 		s.expect("55555588?")
+	},
+	"a first relay without a link keeps its sums when a series begins": func(s *site) {
+		s.beginSeriesWithoutLink()
+		s.expect("55555588?")
+		s.expectRetracted("        ")
+	},
+	"one that follows a lost spool retracts them": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "333333", b))
+		s.awaitAnswer()
+		s.dir = s.t.TempDir()
+		s.beginSeriesWithoutLink()
+		s.expectRetracted("xxxxxx  ")
 	},
 	"a spool that is lost before its first sum leaves no half of one": func(s *site) {
 		s.restart(sumRule)

@@ -215,6 +215,7 @@ func (d *declarer) adopt(source *Source) {
 		source.settleLimits(lives[len(lives)-1].term)
 	}
 	d.confirmRan(source)
+	d.settleParts(source)
 	d.dropRetracted(source)
 	present, coming := source.presentLife(lives)
 	if source.Hold, source.Seam, source.coming = present.Hold, 0, nil; present.Period != source.Period {

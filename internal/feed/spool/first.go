@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // The parts of a sum come apart, and a spool that was lost may have taken some. So a relay must know whether it is the
@@ -18,6 +19,21 @@ const relayFeeder = "relay"
 
 // IsFirst tells whether the archive is known to have heard of no other spool that fed a source which is Summed.
 func (s *Source) IsFirst() bool { return s.startIsGuess || s.unfed }
+
+// RetractUnlessFirst is [Tx.Retract] for what is false only if the source is not [Source.IsFirst]. Until the archive has
+// answered, that is not known, and nothing of the source is sent.
+func (tx *Tx) RetractUnlessFirst(s *Source, wrong model.Span) {
+	if s.mayLackParts = model.Union(append(slices.Clone(s.mayLackParts), wrong), 1); s.Start != 0 {
+		tx.spool.settleParts(s)
+	}
+}
+
+func (s *Spool) settleParts(source *Source) {
+	if len(source.mayLackParts) > 0 && !source.IsFirst() {
+		s.retract(source, source.mayLackParts...)
+	}
+	source.mayLackParts = nil
+}
 
 // newSums returns the copies that are Summed and meet the archive for the first time, if no other has named a feeder.
 func (d *declarer) newSums() (sums []Source) {

@@ -72,6 +72,8 @@ type Source struct {
 	startIsGuess bool
 	// unfed says that somebody else has declared the source, and that the archive knew of no feeder before this spool.
 	unfed bool
+	// mayLackParts is to be retracted, should the archive know of one. It is only replaced.
+	mayLackParts []model.Span
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
 	// term and since are those of the machine's latest term; zero until the archive has been asked.
