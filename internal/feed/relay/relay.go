@@ -71,6 +71,7 @@ type Relay struct {
 	outcomes    *prometheus.CounterVec
 	targets     targets
 	siblings    siblings
+	ownLabels   ownLabels
 	watch       watch
 	labels      map[string]*machineLabels
 	// warnings holds a [rate.Sometimes] for each kind of warning.

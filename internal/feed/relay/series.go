@@ -30,6 +30,8 @@ type sample struct {
 	series, replica int64
 	// target is a hash of the labels that name what was scraped. It is not stored.
 	target int64
+	// rivalled tells that its sender has another series at that time, which differs only in a replica label. It is not stored.
+	rivalled bool
 }
 
 // instant returns the span of one millisecond.
@@ -109,6 +111,7 @@ type request struct {
 type takenSeries struct {
 	instance int64
 	labels   []uint64
+	replicas []hashedLabel
 	// Its samples are those in [from, to) of the delivery.
 	delivery *delivery
 	from, to int
@@ -155,6 +158,8 @@ func (r *request) read(message []byte, decode decoder) error {
 		for i := taken.from; i < taken.to; i++ {
 			taken.delivery.samples[i].target = target
 		}
+		r.ownLabels.markRivalled(origin{r.sender, taken.instance}, taken.delivery.key, taken.replicas,
+			taken.delivery.samples[taken.from:taken.to])
 	}
 	for _, d := range r.deliveries {
 		slices.SortStableFunc(d.samples, func(a, b sample) int {
@@ -233,7 +238,7 @@ func (r *request) take(s *sent, rule *Rule) {
 			rule.Name, machine, given.Timestamp, futureSlack)
 		unusable = unusable || isReal(given)
 	}
-	r.taken = append(r.taken, takenSeries{one.target, others, d, from, len(d.samples)})
+	r.taken = append(r.taken, takenSeries{one.target, others, r.replicaLabelsOf(s.labels), d, from, len(d.samples)})
 	if unusable { // its machine must still show as a hole
 		d.unusable = append(d.unusable, one)
 		d.noteRan(instant(r.now))
@@ -303,6 +308,7 @@ func (r *request) reportsIn(s *sent) (reports []report) {
 		}
 	}
 	id, others := r.identify(s.labels)
+	r.ownLabels.report(origin{r.sender, id.target}, r.replicaLabelsOf(s.labels))
 	for _, given := range s.samples {
 		if (given.Value == 0 || given.Value == 1 || !isReal(given)) && r.isPlausible(given.Timestamp) {
 			target := r.siblings.report(id.target, others, !isReal(given))

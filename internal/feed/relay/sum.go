@@ -128,7 +128,7 @@ func (f *feed) noteMixed() {
 	seen := map[part]sample{}
 	for _, s := range f.samples {
 		other, has := seen[part{s.time, s.series}]
-		if has && other.replica != s.replica && other.value != s.value && !other.isStale() && !s.isStale() {
+		if s.rivalled || has && other.replica != s.replica && other.value != s.value && !other.isStale() && !s.isStale() {
 			margin := f.patience(departure)
 			around := model.Span{From: s.time - margin, To: s.time + margin}
 			if !f.mixed.Empty() {

@@ -1,0 +1,111 @@
+package relay
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// maxVariants is how many values of its own replica labels are remembered for a series.
+const maxVariants = 8
+
+// ownLabels finds the replica labels that an exporter gives. A sender puts its own on everything, so on the metric
+// up too. Series of one sender that differ in any other are no twins, in whichever requests they come.
+type ownLabels struct {
+	mu sync.Mutex
+	// ofSenders has the names of the replica labels that have come with up.
+	ofSenders map[origin][]uint64
+	variants  map[sentSeries][]variant
+}
+
+// origin is a target, as the senders at one address have it.
+type origin struct {
+	address string
+	target  int64
+}
+
+// sentSeries is a series without its replica labels, from one of the senders at an address.
+type sentSeries struct {
+	key
+	address string
+	series  int64
+	sender  uint64
+}
+
+// variant is the time for which a series has come with some values of its replica labels.
+type variant struct {
+	replica int64
+	span    model.Span
+}
+
+// hashedLabel is the hash of a label's name, and of the whole.
+type hashedLabel struct{ name, whole uint64 }
+
+func (r *request) replicaLabelsOf(labels labelSet) (found []hashedLabel) {
+	for _, label := range labels {
+		if r.isReplicaLabel(label.Name) {
+			name := xxh3.HashString(label.Name)
+			found = append(found, hashedLabel{name, xxh3.HashStringSeed(label.Value, name)})
+		}
+	}
+	return found
+}
+
+// report takes in the replica labels of a metric up.
+func (o *ownLabels) report(from origin, labels []hashedLabel) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.ofSenders == nil || len(o.ofSenders) > spool.MaxSources {
+		o.ofSenders = map[origin][]uint64{}
+	}
+	names := o.ofSenders[from]
+	for _, label := range labels {
+		if !slices.Contains(names, label.name) {
+			names = append(names[max(len(names)+1-maxVariants, 0):], label.name)
+		}
+	}
+	o.ofSenders[from] = names
+}
+
+// markRivalled marks the samples of a series for whose times its sender has also given it with other replica labels.
+func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, samples []sample) {
+	if len(labels) == 0 || len(samples) == 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	names, known := o.ofSenders[from]
+	id, hasOwn := sentSeries{key: k, address: from.address, series: samples[0].series}, false
+	for _, label := range labels {
+		if slices.Contains(names, label.name) {
+			id.sender += label.whole
+		} else {
+			hasOwn = true
+		}
+	}
+	if !known || !hasOwn {
+		return
+	}
+	if o.variants == nil || len(o.variants) > spool.MaxSources {
+		o.variants = map[sentSeries][]variant{}
+	}
+	variants := o.variants[id]
+	for i, s := range samples {
+		if s.isStale() {
+			continue
+		}
+		samples[i].rivalled = slices.ContainsFunc(variants, func(v variant) bool {
+			return v.replica != s.replica && v.span.From <= s.time && s.time < v.span.To
+		})
+		if at := slices.IndexFunc(variants, func(v variant) bool { return v.replica == s.replica }); at >= 0 {
+			variants[at].span = model.Span{From: min(variants[at].span.From, s.time), To: max(variants[at].span.To, s.time+1)}
+		} else {
+			variants = append(variants[max(len(variants)+1-maxVariants, 0):], variant{s.replica, instant(s.time)})
+		}
+	}
+	o.variants[id] = variants
+}

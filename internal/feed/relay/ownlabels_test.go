@@ -1,0 +1,39 @@
+package relay
+
+import "github.com/prometheus/prometheus/prompb"
+
+func replicaOf(value string) prompb.Label { return label("replica", value) }
+
+var storiesOfOwnLabels = map[string]func(*site){
+	"a replica label that up lacks makes no twins, in whichever requests": func(s *site) {
+		for slot := range int64(3) {
+			s.send(s.series(slot, "5", replicaOf("x")), s.up(slot, "1"))
+			s.send(s.series(slot, "3", replicaOf("y")))
+		}
+		s.awaitUnknown(0)
+		s.awaitUnknown(2)
+	},
+	"nor twins of a sum's equal parts, beside the sender's own label": func(s *site) {
+		s.restart(sumRule)
+		sender := label("prometheus_replica", "p0")
+		s.send(s.series(0, "555", sender, replicaOf("x")), s.up(0, "111", sender))
+		s.send(s.series(0, "555", sender, replicaOf("y")))
+		s.wait(settling)
+		s.awaitDeclaration(s.t.Name())
+		s.expect("????")
+	},
+	"twins at one address may scrape at one time, and see such a label": func(s *site) {
+		for slot := range int64(3) {
+			for i, value := range []string{"5", "3"} {
+				sender := label("prometheus_replica", []string{"p0", "p1"}[i])
+				s.send(s.series(slot, value, sender, replicaOf("x")), s.up(slot, "1", sender))
+			}
+		}
+		s.expect("555?")
+	},
+	"such a label may change": func(s *site) {
+		s.send(s.series(0, "55", replicaOf("x")), s.up(0, "1111"))
+		s.send(s.series(2, "33", replicaOf("y")))
+		s.expect("5533?")
+	},
+}

@@ -1,0 +1,20 @@
+# An exporter's `replica` label made twins of two series
+
+**Found by** an audit of the manual's caveats against the promises. An earlier fix had left this part.
+
+**How it showed.** A sender gave one machine's series `replica="0"` at 5 and `replica="1"` at 30, in separate requests, as one with several shards does.
+The plain metric came out as 5, complete, and the sum as 9.167, complete, for 35.
+
+**Cause.** The relay saw that such series were no twins only if they shared a request, and differed in value.
+
+**Fix.** A sender puts its own labels on `up` too. So a replica label that a target's `up` has never had from that address is the exporter's.
+Series of one sender that differ in such a label and overlap in time are rivals: the source is unknown, and the log names the remedy (`relay/ownlabels.go`).
+
+**Tests.** `storiesOfOwnLabels`, in the relay's `TestStories`. The first two failed before. The others guard twins behind one address, and a label that changes.
+
+**Weighed.** Making such a label part of the series' identity would add the parts up, but the identity would then change with the first `up` after
+each start, and cost every such sum five minutes.
+
+**What has no fix.** If `up` is not passed on, the requests are byte for byte those of two twins behind one proxy that scrape at the same instants,
+as two that round their times do. Calling both unknown would leave such twins with no readings at all.
+`producers/replica-label-without-up-passes-for-twins` shows it. The same goes for scrapes that are stored before their target's first `up`.
