@@ -119,3 +119,27 @@ func TestOneLongJobTurnsNobodyAwayFromAShortQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestSharesThatOtherNodesAdmittedAreRefusedByThePace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		defer s.Close()
+		var askers sync.WaitGroup
+		var answered atomic.Int64
+		for range 1000 { // five times what a core can do, and each takes five times its estimate
+			askers.Go(func() {
+				began := time.Now()
+				if s.Run(t.Context(), taking("a", 20*time.Millisecond, 5)) != nil {
+					return
+				}
+				if answered.Add(1); time.Since(began) > 2*maxHeavyWait {
+					t.Errorf("a job took %v", time.Since(began))
+				}
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+		if askers.Wait(); answered.Load() < 200 {
+			t.Errorf("only %d were answered", answered.Load())
+		}
+	})
+}

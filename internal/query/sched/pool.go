@@ -116,7 +116,9 @@ func (p *pool) add(j *job) error {
 	}
 	j.queue.adapt(p.wait(workLeft(j.queue.jobs)), p.maxWait)
 	at, _ := slices.BinarySearchFunc(j.queue.jobs, j, byUrgency)
-	if j.Since.IsZero() && workLeft(j.queue.jobs[:at]) > p.maxWait*p.size {
+	// The node that admitted the request saw only its own queue. Behind a crowd, the pace counts here too.
+	ahead := workLeft(j.queue.jobs[:at])
+	if j.Since.IsZero() && (ahead > p.maxWait*p.size || at >= crowd && p.wait(ahead) > p.maxWait) {
 		return ErrBusy
 	}
 	if j.queue.jobs = slices.Insert(j.queue.jobs, at, j); !j.Since.IsZero() {
