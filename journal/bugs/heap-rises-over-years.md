@@ -21,6 +21,8 @@ went from 101 MB to 148. Their number, and not their size, had grown.
 
 **Not explained.** Earlier runs had single weights of about 500 MB, which were put down to the stopped node staying reachable in the test's process. None of my three
 runs had that. In 60 more stops I watched a weak pointer into the stopped node, and it was freed within a second each time.
+A separate run before these fixes did have it: 372 MB on day 993, and 484 on day 1,093, which failed the test. In its profile the sources, holes, totals and names had each
+grown by a third or more at once, as by a fourth node, and no goroutine was left over. In 325 restarts of small clusters the stopped node, or its cache, was always freed.
 
 **Tests.** `TestDaysInWhichNoMachineLivedTakeLittleOfTheCache`, `TestNamesThatComeAndGoLeaveNoRoomBehind` and a new step of `TestOnlyKeptDaysWithReadingsStayInTheCache` failed before.
 
