@@ -11,7 +11,7 @@ deletes every reading for good, with no word from anybody. A jump of three days 
 a smaller error deletes nothing that it should have. `lacuna status` warns from that lag on, where it had waited for two days.
 
 **Tests.** `TestClocksThatAreADayAheadNeverCountForExpiryUnconfirmed` fails without the fix. Two older tests of `inventory/steady` pinned the week,
-and now expect that the lag stays.
+and now expect that the lag stays. Real nodes that were restarted two days ahead gave the warning, and the horizon moved by two days at the confirmation.
 
 **Weighed.** Waiting for the whole retention needs no operator, but then deletes true readings just the same, if only the nodes' clocks are wrong.
 

@@ -12,7 +12,9 @@ up to two seconds for room, while it held them. A replica's reply was on no acco
 refuses a large answer while 128 MiB wait for that connection, so the question goes to another replica.
 
 **Tests.** `TestListedHolesCountWhileOtherRepliesAreAwaited` and `TestLargeAnswersForANodeThatTakesNoneDoNotPileUp` fail without the fixes. The second half was shown only there.
-In the run above, with the first half of the fix, the node then peaked at 425 MiB, answered 8 questions in 15 s, and refused 489.
+In the run above, with the first half of the fix, the node then peaked at 425 MiB, answered 8 questions in 15 s, and refused 489. With both, on a busier machine, it
+peaked at 409 MiB, answered 3 and refused 283: replicas still do the work of a question that is then dropped. Two askers of half as many gaps, on three nodes,
+got 152 answers and no refusal, and 143 from f8b9c46.
 
 **Cost and limits.** A lock for each reply. On a node whose memory for requests is full, a question whose replies pass the estimate gets 429 at once, where it
 had waited. One reply for each peer can be on its way in uncounted. A forwarded write is still counted once it is decoded, but it never waits for room.
