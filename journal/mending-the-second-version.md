@@ -32,8 +32,8 @@ Each changed test, and each copy of a script, was read by a tester who had not c
 |---|---|---|
 | the upgrade test | levels near the horizon were kept from the released checker, and then judged by nobody | this program's checker judges the record too. The first try gave it all of it, and failed in CI on the old nodes' refusals there. Now each checker is spared only the other program's kind of reply at the horizon. That last change has had no second reading |
 | the checker's rule on expiry | it excused more partial answers than its reason covers | narrowed |
-| the model of rule 13 | the case that had failed reached 429 million states without a violation, never finished, and moved to `vast/`. The small cases that stand in for it have no facts | open |
-| the seeded simulation | it never uses the early fence-out of a crashed peer | open |
+| the model of rule 13 | the case that had failed reached 429 million states without a violation, never finished, and moved to `vast/`. The small cases that stand in for it have no facts | a case with facts covers its first 20 steps; [many larger cases are unfinished](bugs/sound-disk-discarded.md) |
+| the seeded simulation | it never uses the early fence-out of a crashed peer | three seeds in seven use it |
 
 Two more changes have had no second reading. `TestOneWrongClockMovesNeitherStartNorHorizon` confirmed a time that one clock of three had, which was a bug; it now expects that
 refusal, and then moves a second clock. The other is `TestAnAdministratorTakesBackAWriteTokensRetraction`, which now sends `take_back`.
