@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // cutHold is a machine whose hold of six minutes was shortened at a seam, an hour before a midnight.
@@ -115,6 +117,68 @@ func TestDoubtedPausesHoldTheTruthAndOnlyNarrow(t *testing.T) {
 		for slot := range int64(120) {
 			if alone, all := c.ask(slot, slot+1, 1).Series[0], before.Series[0]; alone.Upper[0] != all.Upper[slot] || alone.Missing[0] != all.Missing[slot] {
 				t.Fatalf("hold %d, slot %d: alone it is %+v, and among the others %+v", hold, slot, alone, all)
+			}
+		}
+	}
+}
+
+func TestAFactWithoutAHoldCastsNoDoubtOnThePausesOfOthers(t *testing.T) {
+	t.Parallel()
+	archive := nodetest.Start(t, 3).Client()
+	for name, plain := range map[string]struct{ epoch, seq, slot int64 }{
+		"later": {20, 4, 90}, "new-epoch": {33, 1, 33}, "earlier": {15, 1, 19}, "repeat": {20, 2, 26},
+	} {
+		c := newCutHold(t, archive, name, client.Minute)
+		must(t, c.write(20, 1, client.Minute, 20, 26, 32))
+		must(t, c.write(plain.epoch, plain.seq, 0, plain.slot))
+		must(t, c.write(100, 1, client.Minute, 100, 106, 112))
+		for _, from := range []int64{20, 100} {
+			if a := c.ask(from, from+12, 12); !a.Complete {
+				t.Errorf("%s, from slot %d: got %+v", name, from, a)
+			}
+		}
+	}
+}
+
+func TestAProducerWithoutAHoldStaysDoubtedAndSeldomDeclares(t *testing.T) {
+	t.Parallel()
+	c := newCutHold(t, nodetest.Start(t, 3).Client(), "m", client.Minute)
+	before := c.ask(0, 1, 1).Inventory
+	for i := range int64(100) {
+		must(t, c.write(0, i+1, 0, 4*i))
+	}
+	if a := c.ask(0, 396, 396); a.Series[0].Upper[0] != 8 || a.Inventory > before+6 {
+		t.Errorf("after version %d: got %+v", before, a)
+	}
+}
+
+func TestABackupThatWouldDropAHoldsPastIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3)
+	c := newCutHold(t, cluster.Client(), "shorter", client.Minute)
+	newCutHold(t, c.archive, "longer", client.Hour)
+	newCutHold(t, c.archive, "dropped", client.Hour)
+	_, err := c.archive.Declare(t.Context(), client.Declaration{
+		Machines: []client.Machine{{Name: "dropped", Term: 3, Streams: map[string]client.Stream{"jobs": {NoHold: true}}}},
+	})
+	must(t, err)
+	for name, refused := range map[string]bool{"shorter": true, "dropped": true, "longer": false} {
+		for _, accept := range []string{wire.MediaType, wire.AcceptLatest, wire.AcceptLatest + wire.WholeListings, "application/json"} {
+			for _, to := range []int64{c.seam + model.Hour, client.MaxTime} {
+				s := client.Selection{Metric: "jobs", Match: client.MatchMachines(name), From: c.seam, To: to}
+				request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.URLs()[0]+"/v1/readings?"+s.Values().Encode(), nil)
+				must(t, err)
+				request.Header.Set("Accept", accept)
+				reply, err := http.DefaultClient.Do(request)
+				must(t, err)
+				must(t, reply.Body.Close())
+				want := http.StatusOK
+				if refused && to == client.MaxTime && (accept == wire.MediaType || accept == wire.AcceptLatest) {
+					want = http.StatusBadRequest
+				}
+				if reply.StatusCode != want {
+					t.Errorf("%s to %d, as %s: got %s", name, to, accept, reply.Status)
+				}
 			}
 		}
 	}

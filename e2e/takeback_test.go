@@ -167,11 +167,17 @@ func TestAResetCarriesOverOnlyTheLimitsThatStayingReadingsBroke(t *testing.T) {
 			must(t, result.Err())
 		}
 	}
-	must(t, c.archive.ResetMachine(t.Context(), "m1"))
-	for metric, want := range map[string]float64{"before": math.Inf(1), "ahead": 64} {
-		a, err := c.archive.Query(t.Context(), client.Query{Metric: metric, From: c.start + model.Hour, To: c.start + 2*model.Hour})
-		if must(t, err); a.Series[0].Upper[0] != want {
-			t.Errorf("%s: got %+v", metric, a.Series[0])
+	for round := range 2 {
+		must(t, c.archive.ResetMachine(t.Context(), "m1"))
+		for metric, want := range map[string]float64{"before": math.Inf(1), "ahead": 64} {
+			a, err := c.archive.Query(t.Context(), client.Query{Metric: metric, From: c.start + model.Hour, To: c.start + 2*model.Hour})
+			if must(t, err); a.Series[0].Upper[0] != want {
+				t.Errorf("%s, reset %d: got %+v", metric, round+1, a.Series[0])
+			}
+			run := client.Run{Machine: "m1", Metric: metric, Epoch: c.now + ahead, Seq: 1, Time: c.now + ahead, Values: []float64{200}}
+			result, err := c.archive.Write(t.Context(), &client.Write{Runs: []client.Run{run}})
+			must(t, err)
+			must(t, result.Err())
 		}
 	}
 }

@@ -9,3 +9,6 @@ const MediaType = "application/x-lacuna"
 // AcceptLatest, in Accept, asks for all that the binary encoding can say. [MediaType] alone asks for its
 // first version, in which an answer about a level has no then, coverage or hold_unknown.
 const AcceptLatest = MediaType + "; version=2"
+
+// WholeListings, after [AcceptLatest], says that the client knows [Stream.FormerHold], [Stream.NoHold] and [Machine.Unaware].
+const WholeListings = "; listing=2"

@@ -61,9 +61,13 @@ type Machine struct {
 	// GivenUp is [Stream.GivenUp] for a producer that may still fill earlier holes. It holds, by metric, spans from
 	// which nothing more will come. They are kept as retracted ones are.
 	GivenUp map[string][]Span `json:"given_up,omitempty"`
+	// Unaware holds, by metric, the spans that facts without a hold may have claimed. Levels count as tails the pauses
+	// there that [Stream.FormerHold] would bridge. The archive sets them. They are kept as retracted ones are.
+	Unaware map[string][]Span `json:"unaware,omitempty"`
 	// TakeBack names metrics whose retracted and given-up spans are dropped, in the named term or else in all,
-	// before this entry's own are added. The limits, outliers, interval, former hold and given-up time that the
-	// entry gives for them replace those of its term. It needs [Declaration.Backdate] and [Declaration.Seen].
+	// before this entry's own are added. The limits, outliers, interval, former hold, unaware spans and
+	// given-up time that the entry gives for them replace those of its term. It needs [Declaration.Backdate]
+	// and [Declaration.Seen].
 	TakeBack []string `json:"take_back,omitempty"`
 }
 
@@ -79,9 +83,6 @@ type Stream struct {
 	// FormerHold is a longer hold of an earlier term, by which a producer may still go. A new term gets it by itself,
 	// unless it is backdated and its entry gives the site and the period. It only grows.
 	FormerHold Duration `json:"former_hold,omitzero"`
-	// Unaware is the time from which the stream has facts that state no hold. Levels then count as tails those pauses
-	// that FormerHold would bridge. The archive sets it. It only moves earlier.
-	Unaware *int64 `json:"unaware,omitempty"`
 	// Interval is how often readings are due, if the period is finer: a whole number of periods. Tails
 	// then count one absent reading for each interval that they touch. Within a term it only shortens.
 	Interval Duration `json:"interval,omitzero"`

@@ -68,11 +68,15 @@ func (s *server) readings(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	format := negotiate(w, r)
-	if format == query.Binary && firstVersion(r) {
-		return s.Queries.WritePlainReadings(r.Context(), asker(r), selection, w)
+	ctx, format := r.Context(), negotiate(w, r)
+	// Of the commands, only a backup and a restore ask for readings to the end of time.
+	if format == query.Binary && selection.To == wire.MaxTime && !strings.Contains(r.Header.Get("Accept"), wire.WholeListings) {
+		ctx = query.ForOldBackup(ctx)
 	}
-	return s.Queries.WriteReadings(r.Context(), asker(r), selection, format, w)
+	if format == query.Binary && firstVersion(r) {
+		return s.Queries.WritePlainReadings(ctx, asker(r), selection, w)
+	}
+	return s.Queries.WriteReadings(ctx, asker(r), selection, format, w)
 }
 
 // negotiate picks the encoding of an answer, and announces it.

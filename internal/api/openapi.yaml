@@ -658,6 +658,10 @@ components:
           type: object
           description: By metric, the spans from which the producer has nothing more to send.
           additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
+        unaware:
+          type: object
+          description: By metric, the spans that facts without a hold may have claimed. The archive sets them.
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Span"}}
         streams:
           type: object
           description: The machine's sources, by metric.
@@ -669,7 +673,6 @@ components:
               hold: {$ref: "#/components/schemas/Duration"}
               no_hold: {type: boolean, description: Keeps the hold of the term before out of a new term.}
               former_hold: {$ref: "#/components/schemas/Duration"}
-              unaware: {$ref: "#/components/schemas/Time"}
               interval: {$ref: "#/components/schemas/Duration"}
               min: {$ref: "#/components/schemas/Figure"}
               max: {$ref: "#/components/schemas/Figure"}

@@ -177,7 +177,7 @@ func (c *machinesApplyCmd) Run(ctx context.Context, console *Console) error {
 func readDeclaration(in io.Reader) (client.Declaration, error) {
 	var file struct {
 		client.Declaration
-		// These are in a listing, and mean nothing here.
+		// These are in a listing.
 		Inventory  uint64              `json:"inventory"`
 		Identities map[string][]string `json:"identities"`
 	}
@@ -194,6 +194,9 @@ func readDeclaration(in io.Reader) (client.Declaration, error) {
 	}
 	if err != nil {
 		return file.Declaration, fmt.Errorf(`%s%w; write {"machines": [{"name": "n1", "site": "ayr", "streams": {"load": {"period": "30s"}}}]}`, lineOf(text, err), err)
+	}
+	if slices.ContainsFunc(file.Machines, func(m client.Machine) bool { return len(m.TakeBack) > 0 }) {
+		file.Seen = cmp.Or(file.Seen, file.Inventory)
 	}
 	return file.Declaration, nil
 }

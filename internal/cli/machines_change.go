@@ -163,7 +163,8 @@ func (c *machinesChangeCmd) nextTerm(m *client.Machine, wanted client.Stream) (e
 		if listed.End == nil && !same && cmp.Or(c.Metric, metric) == metric {
 			stream := wanted
 			// A whole entry for the past gets no former hold by itself.
-			if former := max(listed.FormerHold, listed.Hold, listed.Period); c.Backdate && c.Period != 0 && former > cmp.Or(c.Hold, former) {
+			former, hold := max(listed.FormerHold, listed.Hold, listed.Period), cmp.Or(c.Hold, listed.Hold)
+			if c.Backdate && c.Period != 0 && former > hold && (hold != 0 || listed.FormerHold != 0) {
 				stream.FormerHold = former
 			}
 			entry.Streams[metric] = stream

@@ -1,9 +1,6 @@
 package ingest
 
 import (
-	"context"
-	"slices"
-
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
@@ -12,37 +9,6 @@ import (
 // Consecutive numbers say that nothing was taken between two readings. Beyond the hold, that says that the machine
 // was off, and it cannot be taken back. So what a producer believed is compared with the inventory before anything is
 // saved. That is also how it learns of a new term, or of an archive that has lost its declarations.
-
-// unawareAtOnce is the most terms in one declaration.
-const unawareAtOnce = 1000
-
-// unawareSource is a source with the [wire.Stream.Unaware] that it needs.
-type unawareSource struct {
-	inventory.Source
-	from int64
-}
-
-// declareUnaware records that some sources have a producer that may still go by a longer hold. A refusal would make
-// some producers drop their readings, so their facts are saved as they come, and levels doubt their pauses.
-func (s *Service) declareUnaware(ctx context.Context, b *resolvedWrite) error {
-	entries, at := []wire.Machine{}, map[uint32]int{}
-	for _, source := range b.unaware {
-		m := source.Machine
-		i, listed := at[m.ID]
-		if !listed {
-			i, at[m.ID] = len(entries), len(entries)
-			entries = append(entries, wire.Machine{Name: m.Name, Term: m.Term(), Streams: map[string]wire.Stream{}})
-		}
-		entries[i].Streams[b.snapshot.MetricName(source.Metric)] = wire.Stream{Unaware: &source.from}
-	}
-	for some := range slices.Chunk(entries, unawareAtOnce) {
-		if err := s.inventory.Amend(ctx, some); err != nil {
-			return wire.Unavailablef(`a hold has been shortened, and the inventory cannot note that this write states none (%v): `+
-				`send the request again, or give its "hold"`, err)
-		}
-	}
-	return nil
-}
 
 func (r *resolver) isForThisArchive(i int) bool {
 	if meant := r.write.Archive; meant != "" && meant != r.snapshot.ID {
@@ -76,19 +42,8 @@ func (r *resolver) file(i int, source inventory.Source, f *model.Fact) {
 		refused.hold, refused.since = source.Hold, source.Start
 		return
 	}
-	if meant == 0 && source.FormerHold != 0 {
+	if meant == 0 && source.HoldShortened() {
 		r.noteUnaware(source, f)
 	}
 	r.split.add(source.Machine.Shard, i, f)
-}
-
-func (r *resolver) noteUnaware(source inventory.Source, f *model.Fact) {
-	from, needed := source.Unaware(f.Epoch)
-	if noted, has := r.unaware[source.ID]; !needed || has && noted.from <= from {
-		return
-	}
-	if r.unaware == nil {
-		r.unaware = map[model.SourceID]unawareSource{}
-	}
-	r.unaware[source.ID] = unawareSource{source, from}
 }

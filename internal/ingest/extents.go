@@ -53,30 +53,36 @@ func (s *Service) Extents(
 		request.Sources, request.Ends[source.ID] = append(request.Sources, source.ID), source.End
 		request.Limits[source.ID] = [2]wire.Float{wire.Float(source.Min), wire.Float(source.Max)}
 	}
+	err = s.askShard(ctx, snapshot, request.Shard, methodExtents, request, &extents)
+	return extents, err
+}
+
+// askShard asks the replicas of a shard in turn, until one answers.
+func (s *Service) askShard(ctx context.Context, snapshot *inventory.Snapshot, shard int, method string, request, answer any) error {
 	payload, err := json.Marshal(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	err = errors.New("none answers")
 	for round := 0; round < extentsRounds && ctx.Err() == nil; round++ {
-		for _, node := range snapshot.Shards[request.Shard].Holders() {
+		for _, node := range snapshot.Shards[shard].Holders() {
 			if !s.transport.Healthy(node) {
 				continue
 			}
 			var reply []byte
-			if reply, err = s.askExtents(ctx, node, payload); err == nil {
-				return extents, json.Unmarshal(reply, &extents)
+			if reply, err = s.askReplica(ctx, node, method, payload); err == nil {
+				return json.Unmarshal(reply, answer)
 			}
 		}
 		_ = sleep.For(ctx, retryPause) // the loop tests ctx
 	}
-	return nil, shardUnavailable(request.Shard, err.Error())
+	return shardUnavailable(shard, err.Error())
 }
 
-func (s *Service) askExtents(ctx context.Context, node string, payload []byte) ([]byte, error) {
+func (s *Service) askReplica(ctx context.Context, node, method string, payload []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, extentsPatience)
 	defer cancel()
-	return s.transport.Call(ctx, node, peer.Query, methodExtents, payload)
+	return s.transport.Call(ctx, node, peer.Query, method, payload)
 }
 
 func (s *Service) tellExtents(ctx context.Context, _ string, payload []byte) ([]byte, error) {

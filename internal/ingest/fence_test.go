@@ -19,6 +19,7 @@ import (
 type missingInventory struct {
 	laggingInventory
 	refreshed atomic.Bool
+	amending  func()
 }
 
 func (m *missingInventory) Current() *inventory.Snapshot {
@@ -34,6 +35,7 @@ func (m *missingInventory) Refresh(context.Context) (*inventory.Snapshot, error)
 }
 
 func (m *missingInventory) Amend(_ context.Context, entries []wire.Machine) error {
+	m.amending()
 	draft := m.fresh.Draft(0)
 	err := draft.Declare(&wire.Declaration{Backdate: true, Machines: entries})
 	m.fresh = m.fresh.Apply(draft.Change())
@@ -87,6 +89,19 @@ func writeThrough(t *testing.T, old, fresh *inventory.Snapshot, local bool, w *w
 	s, _ := services(t, replicas...)
 	missing := &missingInventory{laggingInventory: laggingInventory{old: old, fresh: fresh}}
 	s.SetInventory(missing)
+	s.holes = func(_ context.Context, _ *inventory.Snapshot, request *holesRequest) (holes [][]model.Hole, _ error) {
+		for _, source := range request.Sources { // none has facts yet
+			holes = append(holes, []model.Hole{{From: source.Life.From, To: source.Life.To}})
+		}
+		return holes, nil
+	}
+	missing.amending = func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if len(got.facts) > 0 {
+			t.Error("a fact was saved before its declaration")
+		}
+	}
 	body, err := w.AppendBinary(nil)
 	if err == nil {
 		got.WriteResult, err = s.Write(t.Context(), Request{

@@ -22,6 +22,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -75,6 +76,7 @@ type Service struct {
 	metrics       *metrics
 	successors    successors
 	now           func() time.Time
+	holes         func(context.Context, *inventory.Snapshot, *holesRequest) ([][]model.Hole, error)
 }
 
 // New returns a service, which also answers the writes that other nodes forward.
@@ -107,6 +109,8 @@ func New(cfg Config) *Service {
 		l.joiner.send = func(jobs []*job) { s.dispatchJobs(context.Background(), opSave, l, s.inventory.Current, jobs) }
 	}
 	cfg.Transport.Handle(methodExtents, s.tellExtents)
+	s.holes = s.askHoles
+	cfg.Transport.Handle(methodHoles, s.tellHoles)
 	cfg.Transport.Receive(methodStarved, s.hearStarved)
 	s.pacer = newPacer(cores, s.backlog.gate)
 	s.metrics = newMetrics(cfg.Registerer, s.live, s.backlog)
@@ -170,8 +174,8 @@ func (s *Service) Write(ctx context.Context, req Request) (wire.WriteResult, err
 
 // saveFenced has a write judged by the replicas, and tells whether it must be resolved again.
 func (s *Service) saveFenced(ctx context.Context, l *lane, b *resolvedWrite) (misfiled bool, _ error) {
-	if len(b.unaware) > 0 {
-		return true, s.declareUnaware(ctx, b)
+	if declared, err := s.declareUnaware(ctx, b); declared || err != nil {
+		return declared, err
 	}
 	if bytes := b.dayBytes(); bytes > 0 {
 		if err := memory.TryGrow(ctx, bytes); err != nil {

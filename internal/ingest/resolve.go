@@ -30,8 +30,8 @@ type resolvedWrite struct {
 	foreign map[model.SourceID]bool
 	// heldBack says that one of its machines is being reset, or may be about to take a refused fact.
 	heldBack bool
-	// unaware has what must be declared before the write is saved.
-	unaware map[model.SourceID]unawareSource
+	// unaware has the sources of which something may have to be declared before the write is saved.
+	unaware map[model.SourceID]*unawareSource
 	// doubtful says that a newer inventory, or a fresh look at the clocks, might take a refused fact.
 	doubtful bool
 	// ahead says that a fact was refused for its time, and untimely that wrong clocks may be to blame.

@@ -70,7 +70,7 @@ func (d *Draft) declareMachine(old []*Machine, in *wire.Machine, backdate bool) 
 	for i, before := range old {
 		i += prepended
 		if m := e.terms[i]; m != before && m.End == before.End && m.Since == before.Since && m.Feeder == before.Feeder &&
-			m.HoldsCut == before.HoldsCut && slices.EqualFunc(m.Streams, before.Streams, sameStream) {
+			slices.EqualFunc(m.Streams, before.Streams, sameStream) {
 			e.terms[i] = before
 		}
 	}
@@ -168,14 +168,18 @@ func (e *entry) declareStream(at int, metric string, newTerm bool) *wire.Error {
 	if err := declareInterval(s, int64(in.Interval), e.backdate || !exists); err != nil {
 		return err
 	}
-	if err := e.declareHoldCut(source, in); err != nil {
+	if err := e.declareFormerHold(s, int64(in.FormerHold)); err != nil {
 		return err
 	}
 	s.Min, s.Max = lo, hi
 	if in.GivenUp != nil {
 		s.GivenUp = max(s.GivenUp, min(*in.GivenUp, e.now))
 	}
+	known := s.outliers()
 	s.remember(figure(in.Lowest, noOutliers.Lowest), figure(in.Highest, noOutliers.Highest))
+	if now := s.outliers(); e.base.Features >= CheckedFeatures {
+		s.Told = s.Outliers != nil && (s.Told || now.Lowest < known.Lowest || now.Highest > known.Highest)
+	}
 	if in.Waiting != nil {
 		if err := e.declareWaiting(at, id, *in.Waiting); err != nil {
 			return err
@@ -294,6 +298,9 @@ func (e *entry) addStream(at int, metric uint32, in wire.Stream, newTerm bool) *
 		return backdatedf("it would return at the beginning of term %d, in the past; begin a new term, or %s", m.Term(), askToBackdate)
 	default:
 		return backdatedf(`its first slot begins at %s, in the past, which would falsify answers already given; leave start out, or have an administrator send "backdate": true`, spell(s.Start))
+	}
+	if resumed {
+		e.noteFormerHold(m, &s, before, int64(in.Hold))
 	}
 	if s.Carried = s.Carried || resumed && !before.Ended; admitted {
 		if err := e.handOn(at, &s); err != nil {

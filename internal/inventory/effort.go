@@ -45,7 +45,7 @@ func (s *Snapshot) Effort(d *wire.Declaration) (effort, allowed int64) {
 		if searches > 0 {
 			effort += (x.terms - 1) * x.streams * (searches + copyEffort)
 		}
-		for _, byMetric := range [...]map[string][]wire.Span{in.Retracted, in.GivenUp} {
+		for _, byMetric := range [...]map[string][]wire.Span{in.Retracted, in.GivenUp, in.Unaware} {
 			for _, spans := range byMetric {
 				effort += (x.terms - 1) * int64(len(spans)+one(seen)*wire.MaxRetracted) * copyEffort
 			}
@@ -84,5 +84,5 @@ func (s *Snapshot) searches(in *wire.Machine, term *Machine) (added, searches in
 		added += int64(one(!has[s.metricIDs[metric]]))
 		searches += int64(one(stream.Waiting != nil || stream.History != nil || stream.End != nil))
 	}
-	return added, searches + added + int64(len(in.Retracted)+len(in.GivenUp))
+	return added, searches + added + int64(len(in.Retracted)+len(in.GivenUp)+len(in.Unaware))
 }

@@ -169,14 +169,14 @@ func pack(machines []*Machine) packedMachines {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
 			for _, n := range [...]int64{s.Age, s.Resumes, s.Stranded, s.GivenUp, s.FormerHold,
-				int64(one(s.Carried)), int64(one(s.Ended)), int64(one(s.HoldCut))} {
+				int64(one(s.Carried)), int64(one(s.Ended)), int64(one(s.HoldCut)), int64(one(s.Told))} {
 				key = binary.BigEndian.AppendUint64(key, uint64(n))
 			}
 			for _, v := range [...]float64{s.Min, s.Max, s.outliers().Lowest, s.outliers().Highest} {
 				key = binary.BigEndian.AppendUint64(key, math.Float64bits(v))
 			}
 			key = binary.AppendVarint(key, s.Interval)
-			for _, spans := range [...][]model.Span{s.retracted(), s.dropped(), s.Lost()} {
+			for _, spans := range [...][]model.Span{s.retracted(), s.dropped(), s.Lost(), s.unaware()} {
 				key = binary.AppendVarint(key, int64(len(spans)))
 				for _, span := range spans {
 					key = binary.AppendVarint(binary.AppendVarint(key, span.From), span.To)

@@ -178,7 +178,7 @@ func TestAWholeChangeHoldsAllOfASnapshot(t *testing.T) {
 	c := fullChange()
 	c.Dropped, c.DroppedTokens, c.DroppedMetrics, c.Parent, c.LastMachine = nil, nil, nil, 0, 1000
 	for i, m := range c.Machines {
-		m.Slice = uint32(i)
+		m.Slice, c.Spare[i].Slice = uint32(i), uint32(i) // a snapshot keeps both in order
 	}
 	if lost := missingLines(spellChange(Empty().Apply(c).Whole()), spellChange(c)); len(lost) > 0 {
 		t.Errorf("Apply or Whole loses %q", lost)

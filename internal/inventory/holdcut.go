@@ -1,67 +1,122 @@
 package inventory
 
 import (
+	"slices"
+
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
 // Where a term shortens a hold, a producer that was not told goes on at its old pace, and the machine would count as
 // off between its readings. So the stream remembers its former hold. Before a fact that states no hold is saved, the
-// stream is declared to have an unaware producer. Levels then doubt the pauses that the former hold would have bridged.
+// holes that it falls in are declared unaware. Levels doubt the pauses there that the former hold would have bridged.
+// Time that was no hole rests on other facts, and stays as it is.
 
-// noteHoldCuts gives the streams of a new term their former holds. No producer can have gone by a term that is declared
-// in the same change. A whole entry for a term in the past, such as a listing's, says itself what former holds it has.
-func (e *entry) noteHoldCuts(before, m *Machine) {
-	for i := range m.Streams {
-		s := &m.Streams[i]
-		old, _ := before.Source(s.Metric)
-		former := old.FormerHold
-		if before.ID != 0 {
-			former = max(former, old.Hold, old.Period)
-		}
-		listed := m.Since < e.now && e.in.Site != "" && e.in.Streams[e.metricName(s.Metric)].Period != 0
-		s.FormerHold, s.HoldCut = 0, false
-		if former > max(s.Hold, s.Period) && !listed && !e.restoring && e.base.Features >= CheckedFeatures {
-			s.FormerHold = former
-		}
+// Unaware has the spans of [wire.Machine.Unaware], in order and apart. They are replaced, never changed.
+type Unaware struct{ Spans []model.Span }
+
+func (s *Stream) unaware() []model.Span {
+	if s.Unaware == nil {
+		return nil
+	}
+	return s.Unaware.Spans
+}
+
+var unawareness = spanList{field: "unaware", verb: "doubt", ahead: true, get: (*Stream).unaware, set: func(s *Stream, all []model.Span) {
+	if s.Unaware = nil; len(all) > 0 {
+		s.Unaware = &Unaware{all}
+	}
+}}
+
+// noteFormerHold gives a stream of some term the former hold that it has from the source before it. No producer can
+// have gone by a term that is declared in the same change. A whole entry for a term in the past, such as a listing's,
+// says itself what former holds it has.
+func (e *entry) noteFormerHold(m *Machine, s *Stream, before Source, hold int64) {
+	former := before.FormerHold
+	if before.Machine.ID != 0 {
+		former = max(former, before.Hold, before.Period)
+	}
+	listed := m.Since < e.now && e.in.Site != "" && e.in.Streams[e.metricName(s.Metric)].Period != 0
+	if s.FormerHold = 0; former > max(hold, s.Period) && !listed && !e.restoring && e.base.Features >= CheckedFeatures {
+		s.FormerHold = former
 	}
 }
 
-// declareHoldCut applies what an entry says of a stream's former hold and its producer. Both only make levels less sure.
-func (e *entry) declareHoldCut(s Source, in wire.Stream) *wire.Error {
-	if in.FormerHold == 0 && in.Unaware == nil {
-		return nil
+// declareFormerHold applies what an entry says of a stream's former hold. That only makes levels less sure.
+func (e *entry) declareFormerHold(s *Stream, former int64) *wire.Error {
+	if former != 0 && e.base.Features < CheckedFeatures {
+		return wire.Unavailablef(`"former_hold" needs a newer lacuna on every node: finish the upgrade`)
 	}
-	if e.base.Features < CheckedFeatures {
-		return wire.Unavailablef(`"former_hold" and "unaware" need a newer lacuna on every node: finish the upgrade`)
-	}
-	if former := int64(in.FormerHold); former > max(s.Hold, s.Period) {
+	if former > max(s.Hold, s.Period) {
 		s.FormerHold = max(s.FormerHold, former)
-	}
-	if m := s.Machine; in.Unaware != nil && s.FormerHold != 0 {
-		if s.HoldCut = true; m.HoldsCut == 0 || *in.Unaware < m.HoldsCut {
-			m.HoldsCut = max(*in.Unaware, 1)
-		}
 	}
 	return nil
 }
 
-// Unaware returns the [wire.Stream.Unaware] that must be declared before a fact of some epoch is saved that states no
-// hold, if any. The second time it is the source's start, so that a backlog costs no more declarations.
-func (s Source) Unaware(epoch int64) (from int64, needed bool) {
-	if s.Hold == 0 || s.FormerHold <= s.Hold {
-		return 0, false
+// HoldShortened tells whether a producer may go by a longer hold than the stream's.
+func (s *Stream) HoldShortened() bool { return s.Hold != 0 && s.FormerHold > s.Hold }
+
+// Doubted returns the spans in which the stream's pauses are doubted. There are mostly none.
+func (s *Stream) Doubted() []model.Span {
+	if s.Unaware == nil || !s.HoldShortened() {
+		return nil
 	}
-	if from = max(epoch-s.FormerHold, s.Start, 1); !s.HoldCut {
-		return from, true
-	}
-	return s.Start, from < s.Machine.HoldsCut
+	return s.Unaware.Spans
 }
 
-// Doubted returns the time in which the source's pauses are doubted. It is mostly empty.
-func (s Source) Doubted() model.Span {
-	if !s.HoldCut || s.Hold == 0 || s.FormerHold <= s.Hold {
-		return model.Span{}
+// Claimable returns the time in which a fact may claim a pause that the former hold would bridge, and whether some of
+// that is not doubted yet.
+func (s *Stream) Claimable(f *model.Fact, horizon int64) (_ model.Span, undoubted bool) {
+	reach := model.Span{From: max(f.Epoch, horizon), To: model.Floor(f.Last(), s.Period) + model.Ceil(s.FormerHold, s.Period)}
+	reach = reach.Intersect(model.Span{From: s.Start, To: s.End})
+	return reach, !s.doubts(reach)
+}
+
+func (s *Stream) doubts(span model.Span) bool {
+	return span.Empty() || slices.ContainsFunc(s.unaware(), func(own model.Span) bool { return own.From <= span.From && span.To <= own.To })
+}
+
+// A producer that goes on without a hold gets so many times the time ahead that it has behind it, up to a day. So its
+// writes seldom wait for a declaration, and the doubt ends soon after they do.
+const unawareGrowth = 3
+
+// NewlyUnaware returns what must be declared unaware before facts are saved that state no hold, given the holes that
+// they touch and their [Stream.Claimable] time. A gap goes in whole, so that its count only falls from then on.
+func (s *Stream) NewlyUnaware(holes []model.Hole, claimable model.Span, horizon int64) (spans []model.Span) {
+	for _, hole := range holes {
+		whole := hole.Span().Intersect(model.Span{From: horizon, To: s.End})
+		span := whole
+		if hole.IsTail() {
+			span = span.Intersect(claimable)
+		}
+		if s.doubts(span) {
+			continue
+		}
+		for _, own := range s.unaware() {
+			if own.From < whole.From && whole.From <= own.To {
+				span = whole.Intersect(model.Span{From: whole.From, To: span.To + min(unawareGrowth*(whole.From-own.From), model.Day)})
+			}
+		}
+		spans = append(spans, span)
 	}
-	return model.Span{From: max(model.Floor(s.Machine.HoldsCut, s.Period), s.Start), To: s.End}
+	return model.Union(spans, wire.MaxRetracted)
+}
+
+// NeedsWholeListing tells whether a source has something that the listings of the first set of features cannot say, and
+// without which a copy of it would trust false pauses.
+func (s *Snapshot) NeedsWholeListing(source Source) bool {
+	return source.HoldShortened() || s.losesHold(source.Machine, source.Stream)
+}
+
+// losesHold tells whether a stream is listed with [wire.Stream.NoHold].
+func (s *Snapshot) losesHold(m *Machine, in *Stream) bool {
+	before, ok := s.termBefore(m).Source(in.Metric)
+	return ok && before.Hold != 0 && in.Hold == 0 && s.Features >= CheckedFeatures
+}
+
+// endUnaware drops what was declared ahead beyond the stream's end, since the facts of a later term speak for themselves.
+func (s *Stream) endUnaware() {
+	if spans := s.unaware(); len(spans) > 0 && spans[len(spans)-1].To > s.End {
+		unawareness.set(s, within(spans, model.Span{To: s.End}))
+	}
 }

@@ -26,6 +26,7 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		Streams: make(map[string]wire.Stream, len(m.Streams)),
 	}
 	out.Retracted, out.GivenUp = s.describeSpans(retractions, m), s.describeSpans(losses, m)
+	out.Unaware = s.describeSpans(unawareness, m)
 	if m.Term() > 1 {
 		out.Since = new(m.Since)
 	}
@@ -44,7 +45,7 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 			if before.hasInterval() { // and so would an interval
 				stream.Interval = stream.Period
 			}
-			stream.NoHold = before.Hold != 0 && in.Hold == 0 && s.Features >= CheckedFeatures
+			stream.NoHold = s.losesHold(m, &in)
 		}
 		if stream.Hold = wire.Duration(in.Hold); in.hasInterval() {
 			stream.Interval = wire.Duration(in.Interval)
@@ -54,9 +55,7 @@ func (s *Snapshot) Describe(m *Machine) wire.Machine {
 		if in.Origin() < in.FirstEpoch {
 			stream.History = new(in.Origin())
 		}
-		if stream.FormerHold = wire.Duration(in.FormerHold); in.HoldCut {
-			stream.Unaware = new(m.HoldsCut)
-		}
+		stream.FormerHold = wire.Duration(in.FormerHold)
 		if in.GivenUp != 0 {
 			stream.GivenUp = new(in.GivenUp)
 		}

@@ -30,7 +30,7 @@ type Machine struct {
 
 	TermsBefore int   // its number less one
 	Since       int64 // when it begins; 0 in term 1
-	HoldsCut    int64 // from when its streams with HoldCut have an unaware producer; mostly 0
+	HoldsCut    int64 // unused, but part of the format
 
 	Amended uint64 // the version in which a declaration last changed it; mostly 0
 
@@ -57,11 +57,13 @@ type Stream struct {
 	Metric  uint32
 	Carried bool // over from the term before
 	Ended   bool // by an end of its own, so it does not carry over
-	HoldCut bool // its producer may still go by FormerHold; see holdcut.go
+	HoldCut bool // unused, but part of the format
+	Told    bool // of its Outliers by a declaration or a reset, so they need not be among its readings
 
 	Period     int64
 	Hold       int64     // a whole number of periods, or 0 if none was declared
 	FormerHold int64     // a longer one, of an earlier term; mostly 0
+	Unaware    *Unaware  // where a producer may have gone by that; mostly nil
 	Start      int64     // the first slot in which it can have taken a reading; see waiting.go
 	FirstEpoch int64     // the declared start, rounded down to the period that it had then
 	Waiting    int64     // how long before Origin the producer's unsaved readings begin; mostly 0

@@ -304,7 +304,7 @@ func (e *entry) keepUnchanged(old []*Machine) {
 	for _, before := range old {
 		at, _ := termIndex(e.terms, before.Term())
 		if m := e.terms[at]; m.End == before.End && m.Since == before.Since && m.Identities == before.Identities &&
-			m.HoldsCut == before.HoldsCut && slices.Equal(m.Labels, before.Labels) && slices.Equal(m.Streams, before.Streams) {
+			slices.Equal(m.Labels, before.Labels) && slices.Equal(m.Streams, before.Streams) {
 			e.terms[at] = before
 		}
 	}

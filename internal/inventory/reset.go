@@ -28,17 +28,18 @@ type Extent struct {
 }
 
 // outliersAfter returns what a stream is known to have taken beyond its limits, apart from the readings that are ahead.
-func (s *Stream) outliersAfter(extent Extent) *Outliers {
+// Those may hide an outlier that was told, or that has expired, so all stay if there may be one.
+func (s *Stream) outliersAfter(extent Extent, horizon int64) *Outliers {
 	if extent.Kept == 0 && !extent.Ahead { // it has no facts
 		return s.Outliers
 	}
 	known, left := s.outliers(), Stream{Min: s.Min, Max: s.Max}
 	left.remember(float64(extent.Staying[0]), float64(extent.Staying[1]))
-	// What is remembered beyond the stored values is from those that have expired.
-	if known.Lowest < float64(extent.Stored[0]) {
+	hidden := s.Told || s.Start < horizon
+	if hidden || known.Lowest < float64(extent.Stored[0]) {
 		left.remember(known.Lowest, noOutliers.Highest)
 	}
-	if known.Highest > float64(extent.Stored[1]) {
+	if hidden || known.Highest > float64(extent.Stored[1]) {
 		left.remember(noOutliers.Lowest, known.Highest)
 	}
 	return left.Outliers
@@ -91,7 +92,7 @@ func (s *Snapshot) Reset(name string, now int64, extents map[model.SourceID]Exte
 		case len(terms) == maxTerms:
 			return nil, wire.Invalidf("machine %q has %d terms, which is the limit; wait until the oldest expires", name, maxTerms)
 		default:
-			next = m.cut(now, extents)
+			next = m.cut(now, s.Horizon, extents)
 		}
 		if old == terms[0] { // all terms share the start
 			start = m.Start
@@ -179,7 +180,7 @@ func (m *Machine) startAt(starts map[uint32]int64, now int64) (changed bool) {
 
 // cut ends a term as early as leaves it all that is not ahead, and returns the term that takes over. Where the facts ahead
 // claimed a pause or a gap before that end, it is retracted. It returns nil if the term ends by then anyway.
-func (m *Machine) cut(now int64, extents map[model.SourceID]Extent) *Machine {
+func (m *Machine) cut(now, horizon int64, extents map[model.SourceID]Extent) *Machine {
 	since, first := max(m.Since, min(m.Start, now))+1, int64(NoEnd)
 	for _, s := range m.Streams {
 		first = min(first, s.Start)
@@ -203,9 +204,11 @@ func (m *Machine) cut(now int64, extents map[model.SourceID]Extent) *Machine {
 		}
 		carried, seam := *s, next.Seam(s.Period)
 		extent := extents[model.NewSourceID(s.Metric, m.ID)]
-		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent)
+		carried.Carried, carried.Stranded, carried.Outliers = true, 0, s.outliersAfter(extent, horizon)
+		carried.Told, carried.Unaware = carried.Outliers != nil, nil
 		next.setOrigin(&carried, s.Origin())
 		s.End, s.Ended, s.Resumes = max(seam, s.Start), false, seam
+		s.endUnaware()
 		if claimed := (model.Span{From: max(extent.Kept, s.Start), To: s.End}); extent.Claims && !claimed.Empty() {
 			retractions.set(s, model.Union(append(slices.Clone(s.retracted()), claimed), wire.MaxRetracted))
 			for _, earlier := range s.dropped() {

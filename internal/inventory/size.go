@@ -28,7 +28,7 @@ var (
 	WriteQuota = Quota{All: 1 << 30, Site: 256 << 20, Metrics: maxMetrics / 10 * 9}
 )
 
-const streamBytes = 168
+const streamBytes = 176
 
 // StreamsWithin returns for how many streams each node has room in so many bytes. A replica keeps about a kilobyte for a
 // source that is written to, beside the inventory's share.
@@ -42,7 +42,7 @@ func (m *Machine) size() int64 {
 	const machineBytes, labelBytes, spanBytes = 256, 64, 16
 	n := machineBytes + len(m.Name) + len(m.Site) + len(m.Identities) + streamBytes*len(m.Streams)
 	for i := range m.Streams {
-		n += spanBytes * (len(m.Streams[i].retracted()) + len(m.Streams[i].Lost()))
+		n += spanBytes * (len(m.Streams[i].retracted()) + len(m.Streams[i].Lost()) + len(m.Streams[i].unaware()))
 	}
 	for _, l := range m.Labels {
 		n += labelBytes + len(l.Name) + len(l.Value)

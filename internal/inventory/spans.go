@@ -26,12 +26,14 @@ func (s *Stream) Lost() []model.Span {
 type spanList struct {
 	// field and verb name it in errors.
 	field, verb string
-	get         func(*Stream) []model.Span
-	set         func(*Stream, []model.Span)
+	// ahead says that its spans may lie in the future.
+	ahead bool
+	get   func(*Stream) []model.Span
+	set   func(*Stream, []model.Span)
 }
 
 var (
-	retractions = spanList{"retracted", "retract", (*Stream).retracted, func(s *Stream, all []model.Span) {
+	retractions = spanList{"retracted", "retract", false, (*Stream).retracted, func(s *Stream, all []model.Span) {
 		var dropped model.Span
 		if s.Retraction != nil {
 			dropped = s.Retraction.Dropped
@@ -40,7 +42,7 @@ var (
 			s.Retraction = &Retraction{all, dropped}
 		}
 	}}
-	losses = spanList{"given_up", "give up", (*Stream).Lost, func(s *Stream, all []model.Span) {
+	losses = spanList{"given_up", "give up", false, (*Stream).Lost, func(s *Stream, all []model.Span) {
 		if s.Losses = nil; len(all) > 0 {
 			s.Losses = &Losses{all}
 		}
@@ -49,7 +51,12 @@ var (
 
 // declareSpans applies all that an entry says of spans.
 func (e *entry) declareSpans() error {
-	return firstError(e.addSpans(retractions, e.in.Retracted), e.addSpans(losses, e.in.GivenUp))
+	if len(e.in.Unaware) > 0 {
+		if err := e.base.Require(CheckedFeatures, "unaware"); err != nil {
+			return err
+		}
+	}
+	return firstError(e.addSpans(retractions, e.in.Retracted), e.addSpans(losses, e.in.GivenUp), e.addSpans(unawareness, e.in.Unaware))
 }
 
 // addSpans adds spans to a list of each metric, and files those that a seam has passed in the terms of their time.
@@ -63,7 +70,7 @@ func (e *entry) addSpans(list spanList, byMetric map[string][]wire.Span) error {
 				latest = max(latest, model.Ceil(e.now+model.Day, s.Period))
 			}
 		}
-		if slices.ContainsFunc(spans, func(s wire.Span) bool { return s.To > latest }) {
+		if !list.ahead && slices.ContainsFunc(spans, func(s wire.Span) bool { return s.To > latest }) {
 			return aboutStream(wire.Invalidf("cannot %s the future; end the span by now", list.verb),
 				e.in.Name, metric)
 		}

@@ -21,6 +21,10 @@ func (e *entry) takeBack(named int) error {
 		if err := e.base.Require(CheckedFeatures, "take_back"); err != nil {
 			return err
 		}
+		if e.seen > e.base.Version {
+			return conflictf("version %d of the inventory is yet to come, so nothing is taken back; list machine %q, and make a new request",
+				e.seen, e.in.Name)
+		}
 		id := e.metricID(metric)
 		if _, known := e.sourceBefore(len(e.terms), id); !known {
 			return wire.Invalidf("machine %q has no stream %.60q to take back from; check the name", e.in.Name, metric)
@@ -30,6 +34,9 @@ func (e *entry) takeBack(named int) error {
 				source, _ := e.edit(at).Source(id)
 				retractions.set(source.Stream, source.dropped())
 				source.Losses = nil
+				if _, given := e.in.Unaware[metric]; given {
+					source.Unaware = nil
+				}
 			}
 		}
 		if source, ok := e.edit(named).Source(id); ok {
@@ -57,6 +64,7 @@ func (s *Stream) replace(in wire.Stream) *wire.Error {
 	}
 	s.Outliers = nil
 	s.remember(figure(in.Lowest, known.Lowest), figure(in.Highest, known.Highest))
+	s.Told = s.Outliers != nil && (s.Told || s.outliers() != known)
 	if in.Interval != 0 {
 		s.Interval = 0
 	}
@@ -64,7 +72,9 @@ func (s *Stream) replace(in wire.Stream) *wire.Error {
 		s.GivenUp = 0
 	}
 	if in.FormerHold != 0 {
-		s.FormerHold, s.HoldCut = 0, s.HoldCut && int64(in.FormerHold) > max(s.Hold, s.Period)
+		if s.FormerHold = 0; int64(in.FormerHold) <= max(s.Hold, s.Period) {
+			s.Unaware = nil
+		}
 	}
 	return nil
 }
@@ -91,7 +101,8 @@ func (e *entry) stamp(old []*Machine) error {
 
 // sameStream tells whether two streams say the same.
 func sameStream(a, b Stream) bool {
-	same := a.outliers() == b.outliers() && slices.Equal(a.retracted(), b.retracted()) && slices.Equal(a.Lost(), b.Lost())
-	a.Outliers, a.Retraction, a.Losses = b.Outliers, b.Retraction, b.Losses
+	same := a.outliers() == b.outliers() && slices.Equal(a.retracted(), b.retracted()) && slices.Equal(a.Lost(), b.Lost()) &&
+		slices.Equal(a.unaware(), b.unaware())
+	a.Outliers, a.Retraction, a.Losses, a.Unaware = b.Outliers, b.Retraction, b.Losses, b.Unaware
 	return same && a == b
 }

@@ -126,7 +126,11 @@ func (e *entry) beginTerm() error {
 		}
 	}
 	e.setSince(at, since)
-	e.noteHoldCuts(last, m)
+	for i := range m.Streams {
+		s := &m.Streams[i]
+		before, _ := last.Source(s.Metric)
+		e.noteFormerHold(m, s, before, s.Hold)
+	}
 	return nil
 }
 
@@ -214,7 +218,7 @@ func carryOver(before *Stream, in wire.Stream) (Stream, *wire.Error) {
 	if s.Min > s.Max {
 		return s, wire.Invalidf("min %v is above max %v; give both", wire.Float(s.Min), wire.Float(s.Max))
 	}
-	s.Retraction, s.Losses = nil, nil
+	s.Retraction, s.Losses, s.Unaware, s.Told, s.HoldCut = nil, nil, nil, false, false
 	hold := cmp.Or(int64(in.Hold), before.Hold)
 	if in.NoHold {
 		hold = 0
@@ -341,6 +345,7 @@ func (e *entry) handOver(at int, s *Stream) {
 		index, _ := termIndex(e.terms, before.Machine.Term())
 		before, _ = e.edit(index).Source(s.Metric)
 		before.Resumes = min(e.terms[at].Seam(s.Period), s.Start)
+		before.endUnaware()
 	}
 }
 

@@ -62,7 +62,7 @@ func validateMachine(m *wire.Machine) error {
 	); err != nil {
 		return err
 	}
-	if err := firstError(validateTerm(m), retractions.validate(m.Retracted), losses.validate(m.GivenUp)); err != nil {
+	if err := firstError(validateTerm(m), retractions.validate(m.Retracted), losses.validate(m.GivenUp), unawareness.validate(m.Unaware)); err != nil {
 		return err
 	}
 	for name, value := range m.Labels {
@@ -129,7 +129,6 @@ func validateStream(s wire.Stream) error {
 		checkTime("history", s.History),
 		checkTime("waiting", s.Waiting),
 		checkTime("given_up", s.GivenUp),
-		checkTime("unaware", s.Unaware),
 	)
 }
 

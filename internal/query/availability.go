@@ -180,7 +180,7 @@ func (a *availability) addSlots(reports []wire.Report) {
 	for i := range reports {
 		r := &reports[i]
 		s := a.sources[termName{r.Machine, r.Term}]
-		if s.Reach() > 0 || s.Amended() || s.HoldCut {
+		if s.Reach() > 0 || s.Amended() || s.Doubted() != nil {
 			s.group.mixed = true
 			continue
 		}

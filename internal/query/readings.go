@@ -68,6 +68,9 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	}
 	totals := &wire.Readings{Metric: s.Metric, From: s.From, To: s.To}
 	err := e.withPlan(ctx, like.asker, s, func(p *plan) error {
+		if err := checkOldBackup(ctx, p); err != nil {
+			return err
+		}
 		if like.plain {
 			if err := checkPlain(p, s); err != nil {
 				return err
@@ -87,6 +90,27 @@ func (e *Service) readings(ctx context.Context, s wire.Selection, like *readings
 	totals.Complete = totals.Missing == 0
 	totals.Sites, _ = SitesOf(ctx)
 	return totals, nil
+}
+
+type oldBackup struct{}
+
+// ForOldBackup marks a request for readings as that of a backup which knows only the listings of the first set of features.
+func ForOldBackup(ctx context.Context) context.Context {
+	return context.WithValue(ctx, oldBackup{}, true)
+}
+
+// checkOldBackup refuses such a backup the sources of which it would drop a part, and so restore false pauses as complete.
+func checkOldBackup(ctx context.Context, p *plan) error {
+	if ctx.Value(oldBackup{}) == nil {
+		return nil
+	}
+	for _, selected := range p.selected {
+		if i := slices.IndexFunc(selected.Sources, p.snapshot.NeedsWholeListing); i >= 0 {
+			return wire.Invalidf("machine %q has a hold that was shortened or dropped, which this client's backup "+
+				"would not keep: use a newer lacuna", selected.Sources[i].Machine.Name)
+		}
+	}
+	return nil
 }
 
 // checkPlain refuses the first version of the encoding for time that is retracted, or in which readings wait. A backup

@@ -23,10 +23,19 @@ func readingsOf(t *testing.T, reader *store.Reader, i int) (all [][3]float64) {
 	return all
 }
 
-// withTailAfterLastReading adds the tail from a source's last reading or hole to its end.
-func withTailAfterLastReading(holes []model.Hole, cut *model.Timeline, readings [][3]float64, end int64) []model.Hole {
-	tail := cut.Tail()
-	if tail.From, tail.To = model.Floor(int64(readings[len(readings)-1][1]), cut.Period())+cut.Period(), end; len(holes) > 0 {
+// withTailAfterLastReading adds the tail from a source's last reading or hole to its end. It has the epoch of the next
+// hole of the whole source, and that hole's number less the readings that are hidden before it.
+func withTailAfterLastReading(t *testing.T, holes []model.Hole, whole *store.Reader, i int, end int64) []model.Hole {
+	next, period := whole.Timeline(i).After(end), whole.Timeline(i).Period()
+	tail := model.Hole{Epoch: next.Epoch, To: end, Before: next.Before}
+	for _, reading := range readingsOf(t, whole, i) {
+		if at := int64(reading[1]); at < end {
+			tail.From = model.Floor(at, period) + period
+		} else if at < next.From {
+			tail.Before--
+		}
+	}
+	if len(holes) > 0 {
 		tail.From = max(tail.From, holes[len(holes)-1].To)
 	}
 	if tail.From == end {
@@ -78,7 +87,7 @@ func TestAReaderShowsNothingBeyondASourcesEnd(t *testing.T) {
 			if next := whole.Timeline(i).After(life.To); next.From < end {
 				holes[len(holes)-1].Count = 0
 			} else if end != model.Forever && next.From > end { // the pause up to the end is a tail
-				holes = withTailAfterLastReading(holes, cut.Timeline(i), want[i], end)
+				holes = withTailAfterLastReading(t, holes, whole, i, end)
 			}
 			if got := cut.Timeline(i).Holes(nil, life, life); fmt.Sprint(got) != fmt.Sprint(holes) {
 				t.Errorf("source %d has the holes %v, want %v", i, got, holes)

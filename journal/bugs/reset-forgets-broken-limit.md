@@ -13,3 +13,5 @@
 **A limit that only a dropped reading broke** stays broken in the term that has ended. That was listed as a bug, and is none. The source did report the value, and only its time
 was wrong, so the limit is known to be false, as it is after such a reading expires. Bounds stay true, and widening the limit makes them finite. Forgetting it would be unsound:
 the inventory remembers only the furthest value, which may hide a true one that has expired. For the same reason the new term can miss an expired value that a dropped one exceeds.
+
+That last miss was [mended later](second-reset-forgets-broken-limit.md).

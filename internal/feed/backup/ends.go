@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/client"
@@ -15,7 +16,7 @@ import (
 // off until the machines have been listed again, and follows a frame with those that have an end now. Their later terms
 // go there too, without readings: with the end alone, a machine that ran on would seem retired.
 //
-// Likewise readings may have been saved after a retraction or a shorter interval that the listing lacks. So a listing
+// Likewise readings may have been saved after a declaration that the listing lacks, such as a retraction. So a listing
 // follows every read, and the machines that it amends go in such a frame too.
 
 // hasEnded tells whether a source that is listed as endless no longer is.
@@ -23,7 +24,8 @@ func hasEnded(s *client.SourceReadings, l life) bool {
 	return l.end == model.Forever && (len(s.Tails) == 0 || s.Tails[len(s.Tails)-1].To != 0)
 }
 
-// amended returns all the terms of the machines that a later listing ends, retracts from or gives another interval.
+// amended returns all the terms of the machines of which a later listing says anything else, apart from new streams
+// and the feeder.
 func amended(listed, later []client.Machine) (machines []client.Machine) {
 	before := map[termName]client.Machine{}
 	for _, m := range listed {
@@ -34,13 +36,9 @@ func amended(listed, later []client.Machine) (machines []client.Machine) {
 		if !ok || *was.Start != *m.Start {
 			return false
 		}
-		for metric, s := range was.Streams {
-			then, _ := lifeOf(&was, s)
-			if now, _ := lifeOf(&m, m.Streams[metric]); then.end != now.end || s.Interval != m.Streams[metric].Interval {
-				return true
-			}
-		}
-		return !maps.EqualFunc(was.Retracted, m.Retracted, slices.Equal)
+		m.Feeder, m.Streams = was.Feeder, maps.Clone(m.Streams)
+		maps.DeleteFunc(m.Streams, func(metric string, _ client.Stream) bool { return was.Streams[metric].Period == 0 })
+		return !reflect.DeepEqual(was, m)
 	}
 	for _, m := range byMachine(later) {
 		if slices.ContainsFunc(m, differs) {
@@ -76,7 +74,7 @@ func (r *restorer) declareEnds(ctx context.Context, packed []byte) error {
 }
 
 // amend halves a declaration that is refused, until it has found the machines that are at fault. Those still get
-// their retractions.
+// their retractions and doubts.
 func (r *restorer) amend(ctx context.Context, machines []placed) error {
 	if len(machines) == 0 {
 		return nil
@@ -88,7 +86,7 @@ func (r *restorer) amend(ctx context.Context, machines []placed) error {
 	case half == 0:
 		r.refused.note(fmt.Errorf("the end of machine %s: %w", machines[0].as, err))
 		for _, term := range machines[0].terms {
-			entry := client.Machine{Name: machines[0].as, Retracted: term.Retracted}
+			entry := client.Machine{Name: machines[0].as, Retracted: term.Retracted, Unaware: term.Unaware}
 			if _, err := r.client.Declare(ctx, client.Declaration{Machines: []client.Machine{entry}}); err != nil && !disagrees(err) {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
@@ -86,10 +87,18 @@ func (k *Keeper) vet(ctx context.Context, d *wire.Declaration) (*inventory.Snaps
 		err = cmp.Or(draft.CheckStarts(latest), s.CheckSince(d, latest), draft.CheckEnds())
 	}
 	// Which starts are past, and which are next, cannot be told while the time is in doubt.
-	if doubt := k.doubt(); doubt != nil && (err != nil || !draft.Empty()) {
+	if doubt := k.doubt(); doubt != nil && (err != nil || !draft.Empty()) && needsTime(d) {
 		return nil, nil, doubt
 	}
 	return s, draft, err
+}
+
+// needsTime tells whether a declaration has more than the unaware spans for which a write waits.
+func needsTime(d *wire.Declaration) bool {
+	return len(d.Machines) == 0 || !reflect.DeepEqual(*d, wire.Declaration{Backdate: true, Machines: d.Machines}) ||
+		slices.ContainsFunc(d.Machines, func(m wire.Machine) bool {
+			return m.Unaware == nil || !reflect.DeepEqual(m, wire.Machine{Name: m.Name, Unaware: m.Unaware})
+		})
 }
 
 // mayDeclare checks a token's sites, and the work that it asks for. A machine can change its site, so only the draft can tell.
@@ -223,7 +232,7 @@ func (l *leader) commitBatch(batch []*queued) (*inventory.Snapshot, error) {
 			return nil, err
 		}
 	}
-	if err := l.doubt(); err != nil {
+	if err := l.doubt(); err != nil && slices.ContainsFunc(batch, func(q *queued) bool { return needsTime(q.Declaration) }) {
 		return nil, err
 	}
 	began := l.now()

@@ -164,22 +164,33 @@ func (w *world) handOverUnawares(h *host) {
 // deafenDuringChange asks the leader for a change. A few messages later it hears no more from its peers, while they
 // still hear it, and that lasts until it has given up.
 func (w *world) deafenDuringChange(h *host, after time.Duration) {
-	o, change := &w.operator, w.nextRetention()
+	o := &w.operator
 	alone := o.config
 	alone.URLs, alone.Patience = []string{"http://" + h.cfg.Listen}, -1
-	o.busy.Go(func() {
+	// call sends one request, and returns the node's own word on it.
+	call := func(ctx context.Context, method, path string, params url.Values, in, out any) error {
 		c, err := client.New(alone)
 		w.must(err)
 		defer c.Close()
-		// This sends one change, and returns the node's own word on it.
-		var given wire.Ticket
-		if err = c.Call(context.Background(), http.MethodGet, "/v1/ticket", nil, nil, &given); err == nil {
-			err = c.Call(context.Background(), http.MethodPost, "/v1/retention", url.Values{"ticket": {given.Ticket}}, change, nil)
-		}
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code != "unknown_outcome" {
-			o.forbid(change, fmt.Sprintf("was refused: %v", err))
-		}
-	})
+		return c.Call(ctx, method, path, params, in, out)
+	}
+	// The ticket is taken first, so that the cut meets the changes. One of those goes without it.
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	var given wire.Ticket
+	requests := []url.Values{nil}
+	if call(ctx, http.MethodGet, "/v1/ticket", nil, nil, &given) == nil {
+		requests = []url.Values{{"ticket": {given.Ticket}}, nil}
+	}
+	for _, params := range requests {
+		change := w.nextRetention()
+		o.busy.Go(func() {
+			err := call(context.Background(), http.MethodPost, "/v1/retention", params, change, nil)
+			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code != "unknown_outcome" {
+				o.forbid(change, fmt.Sprintf("was refused: %v", err))
+			}
+		})
+	}
 	time.Sleep(after)
 	w.note(fmt.Sprintf("depose %s, which hears no peer", h.name), h)
 	for _, other := range w.hosts {

@@ -22,7 +22,7 @@ const (
 
 // pausesFrom returns the time from which facts decide which pauses of a source are in doubt from another time on.
 func pausesFrom(s *inventory.Source, from int64) int64 {
-	if !s.HoldCut {
+	if s.Doubted() == nil {
 		return from
 	}
 	return max(from-model.Ceil(s.FormerHold, s.Period), 0)
@@ -38,11 +38,17 @@ func (s *scan) doubtPauses(ctx context.Context, w *worker) (bytes int64, _ error
 		return err
 	}
 	for i := range w.sources {
-		if !w.sources[i].HoldCut {
+		doubted := w.sources[i].Doubted()
+		if doubted == nil {
 			continue
 		}
 		level := &w.levels.Sources[i]
-		spans, err := w.doubtedPauses(ctx, i, level.Around(s.Span).Intersect(w.sources[i].Doubted()), grow)
+		var window model.Span
+		around := level.Around(s.Span).Intersect(w.sources[i].life())
+		if parts := common(doubted, []model.Span{around}); len(parts) > 0 {
+			window = model.Span{From: parts[0].From, To: parts[len(parts)-1].To}
+		}
+		spans, err := w.doubtedPauses(ctx, i, window, grow)
 		if err != nil {
 			return bytes, err
 		}
@@ -79,11 +85,22 @@ func (f *snapshot) doubtedPauses(ctx context.Context, i int, window model.Span, 
 	}
 	d.Add(nil, holes, seen.To)
 	d.End(seen.To)
-	doubted := s.Doubted()
-	for j := range d.Spans {
-		d.Spans[j] = d.Spans[j].Intersect(doubted)
+	return slices.DeleteFunc(common(d.Spans, s.Doubted()), func(span model.Span) bool { return span.Intersect(window).Empty() }), nil
+}
+
+// common returns the time that lies in both of two lists, which are in order and apart.
+func common(a, b []model.Span) (both []model.Span) {
+	for len(a) > 0 && len(b) > 0 {
+		if span := a[0].Intersect(b[0]); !span.Empty() {
+			both = append(both, span)
+		}
+		if a[0].To < b[0].To {
+			a = a[1:]
+		} else {
+			b = b[1:]
+		}
 	}
-	return slices.DeleteFunc(d.Spans, func(span model.Span) bool { return span.Intersect(window).Empty() }), nil
+	return both
 }
 
 // passReadings gives a doubter what lies in some whole slots, and returns the later holes.

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lacuna-archive/lacuna/client"
+)
+
+func TestABackdatedPeriodPassesTheFormerHoldOn(t *testing.T) {
+	listed := client.Machine{Name: "m", Site: "ayr", Term: 2, Streams: map[string]client.Stream{
+		"cut":    {Period: client.Minute, Hold: client.Minute, FormerHold: 6 * client.Minute},
+		"kept":   {Period: client.Minute, Hold: client.Minute},
+		"unheld": {Period: client.Minute},
+	}}
+	c := &machinesChangeCmd{}
+	c.Backdate, c.Period = true, 30*client.Second
+	entry, _ := c.nextTerm(&listed, client.Stream{Period: c.Period})
+	for metric, s := range listed.Streams {
+		if got := entry.Streams[metric].FormerHold; got != s.FormerHold {
+			t.Errorf("%s: got %v", metric, got)
+		}
+	}
+}
+
+func TestATakeBackGoesByTheListingThatItWasMadeFrom(t *testing.T) {
+	for _, c := range []struct {
+		takeBack   []string
+		seen, want uint64
+	}{{[]string{"jobs"}, 0, 7}, {[]string{"jobs"}, 9, 9}, {nil, 0, 0}} {
+		text, err := json.Marshal(map[string]any{"inventory": 7, "seen": c.seen, "machines": []client.Machine{{Name: "m", TakeBack: c.takeBack}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if d, err := readDeclaration(strings.NewReader(string(text))); err != nil || d.Seen != c.want {
+			t.Errorf("%s: got %d, %v", text, d.Seen, err)
+		}
+	}
+}

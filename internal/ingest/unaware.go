@@ -1,0 +1,162 @@
+package ingest
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Under a shortened hold, a refusal would make some producers that state no hold drop their readings. So their facts
+// are saved as they come, once the holes that they fall in are declared [wire.Machine.Unaware].
+
+const (
+	methodHoles = "ingest.holes"
+	// unawareAtOnce is the most sources in one declaration, and shardsAtOnce how many shards are asked for holes at a time.
+	unawareAtOnce = 4000
+	shardsAtOnce  = 16
+)
+
+// unawareSource is a source that gets facts without a hold outside the time that is doubted.
+type unawareSource struct {
+	inventory.Source
+	// touched has their slots, and claimable spans their [inventory.Stream.Claimable] time.
+	touched   []model.Span
+	claimable model.Span
+}
+
+func (r *resolver) noteUnaware(source inventory.Source, f *model.Fact) {
+	claimable, undoubted := source.Claimable(f, r.snapshot.Horizon)
+	if !undoubted {
+		return
+	}
+	if r.unaware == nil {
+		r.unaware = map[model.SourceID]*unawareSource{}
+	}
+	noted := r.unaware[source.ID]
+	if noted == nil {
+		noted = &unawareSource{Source: source, claimable: claimable}
+		r.unaware[source.ID] = noted
+	}
+	slots := model.Span{From: f.Time, To: f.Last() + 1}
+	if f.Kind == model.Mark { // it lies between two slots
+		slots.From--
+	}
+	noted.touched = append(noted.touched, slots.Whole(source.Period))
+	noted.claimable = model.Span{From: min(noted.claimable.From, claimable.From), To: max(noted.claimable.To, claimable.To)}
+}
+
+// declareUnaware declares the holes that a write's facts without a hold fall in, and tells whether any needed that.
+func (s *Service) declareUnaware(ctx context.Context, b *resolvedWrite) (declared bool, _ error) {
+	if len(b.unaware) == 0 {
+		return false, nil
+	}
+	entries, err := s.unawareEntries(ctx, b)
+	if err != nil {
+		return false, err
+	}
+	for some := range slices.Chunk(entries, unawareAtOnce) {
+		if err := s.inventory.Amend(ctx, some); err != nil {
+			return false, wire.Unavailablef(`a hold has been shortened, and the inventory cannot note that this write states none (%v): `+
+				`send the request again, or give its "hold"`, err)
+		}
+	}
+	return len(entries) > 0, nil
+}
+
+func (s *Service) unawareEntries(ctx context.Context, b *resolvedWrite) (entries []wire.Machine, _ error) {
+	byShard := map[int][]*unawareSource{}
+	for _, source := range b.unaware {
+		byShard[source.Machine.Shard] = append(byShard[source.Machine.Shard], source)
+	}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsAtOnce)
+	for shard, sources := range byShard {
+		group.Go(func() error {
+			request := &holesRequest{Shard: shard}
+			for _, source := range sources {
+				life := model.Span{From: source.Start, To: source.End}
+				request.Sources = append(request.Sources, holesOf{source.ID, life, model.Union(source.touched, math.MaxInt)})
+			}
+			holes, err := s.holes(ctx, b.snapshot, request)
+			mu.Lock()
+			defer mu.Unlock()
+			for i := range holes {
+				var spans []wire.Span
+				for _, span := range sources[i].NewlyUnaware(holes[i], sources[i].claimable, b.snapshot.Horizon) {
+					spans = append(spans, wire.Span(span))
+				}
+				if m := sources[i].Machine; len(spans) > 0 {
+					byMetric := map[string][]wire.Span{b.snapshot.MetricName(sources[i].Metric): spans}
+					entries = append(entries, wire.Machine{Name: m.Name, Unaware: byMetric})
+				}
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return entries, err
+}
+
+type holesRequest struct {
+	Shard   int
+	Sources []holesOf
+}
+
+// holesOf asks for the holes of a source that touch some spans.
+type holesOf struct {
+	Source  model.SourceID
+	Life    model.Span
+	Touched []model.Span
+}
+
+// askHoles returns, for each source, the holes that no acknowledged fact has filled.
+func (s *Service) askHoles(ctx context.Context, snapshot *inventory.Snapshot, request *holesRequest) (holes [][]model.Hole, err error) {
+	err = s.askShard(ctx, snapshot, request.Shard, methodHoles, request, &holes)
+	return holes, err
+}
+
+func (s *Service) tellHoles(ctx context.Context, _ string, payload []byte) ([]byte, error) {
+	var request holesRequest
+	if err := json.Unmarshal(payload, &request); err != nil {
+		return nil, err
+	}
+	if !s.origin.serving(request.Shard) {
+		return nil, errors.New("node " + s.transport.Name() + " is behind")
+	}
+	view := (*s.origin.replica.Load()).Barrier(ctx, []int{request.Shard})[0]
+	holes := make([][]model.Hole, len(request.Sources))
+	for i := range request.Sources {
+		var err error
+		if holes[i], err = request.Sources[i].find(&view); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(holes)
+}
+
+func (h *holesOf) find(view *replica.View) (holes []model.Hole, _ error) {
+	reader, err := view.Read([]model.SourceID{h.Source}, model.Span{From: model.MaxTime - 1, To: model.MaxTime}) // no readings are needed
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	if err := reader.EndAt(0, h.Life.To); err != nil {
+		return nil, err
+	}
+	timeline := reader.Timeline(0)
+	for _, span := range h.Touched {
+		holes = append(holes, timeline.Holes(nil, h.Life, span)...)
+	}
+	return slices.Compact(holes), nil
+}
