@@ -72,6 +72,7 @@ const (
 	vouchForAResignedDisk
 	excludeALaterLife
 
+	sponsorAfterResigning
 	countDestroyedDisks
 	keepDeadMessages
 )

@@ -23,6 +23,7 @@ var quick = []string{
 	"holds/resignation-survivor-dies-W0-O0-R0-X0-F2",
 	"holds/move+one-W0-O0-R0-X0-F0",
 	"without/22-waiting-for-the-former",
+	"limit/sponsor-after-resigning",
 	"holds/resignation-twice+no-facts-W0-O1-R1-X0-F2",
 	"without/13-only-a-renewal-outdates",
 	"without/13-only-a-renewal-outdates+no-sponsor",

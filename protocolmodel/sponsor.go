@@ -19,7 +19,22 @@ func (x *stepper) beginExcluded() {
 	for k := range 2 {
 		x.after.linkBack(2, k).linkDisk = linkDisk{known: x.out(0), void: x.out(0), excluded: true}
 	}
-	x.must("and B exclude", 2, 0)
+	if x.variant != sponsorAfterResigning {
+		x.must("and B exclude", 2, 0)
+		return
+	}
+	x.after.resignationsUsed = x.resignations
+	for k := range 2 {
+		l := x.after.linkBack(2, k)
+		l.resignedFrom, l.known = l.known, l.known+1
+		x.after.replicas[k].mode = started
+	}
+	a := &x.after.replicas[0]
+	a.hasBackup, a.backup = true, a.disk
+	for k, l := range a.links {
+		a.links[k].backup = l.linkDisk
+	}
+	x.must("and B have resigned and stopped, A has its disk copied, and both exclude", 2, 0)
 }
 
 // readPardons gives each life that has just begun the inventory's pardons.
@@ -42,6 +57,9 @@ func (x *stepper) returnThroughOne(k int) {
 	l := x.old.links[k]
 	j, outcast := x.peer(k)
 	_, other := x.peer(1 - k)
+	if x.variant == sponsorAfterResigning {
+		x.sponsorOnTheOperatorsWord(k)
+	}
 	if x.old.mode != serving || x.old.resigned || !x.hasSponsors() || !isOut(l.known) {
 		return
 	}
@@ -99,6 +117,22 @@ func (x *stepper) sponsor(k int, end func(string, int, facts)) {
 		x.r.links[1-k].void = t
 	}
 	end("as a sponsor, excludes", j, 0)
+}
+
+// sponsorOnTheOperatorsWord goes beyond the rules. Both survivors have resigned and stopped, and one is started on a
+// disk that really is current.
+func (x *stepper) sponsorOnTheOperatorsWord(k int) {
+	j, _ := x.peer(k)
+	_, other := x.peer(1 - k)
+	l, theirs := x.old.links[k], x.before.linkBack(j, k)
+	if x.old.mode != started || x.old.damaged || other.mode != started || !l.excluded ||
+		l.resignedFrom == 0 || theirs.resignedFrom != l.resignedFrom || theirs.resignedUnder != other.ticket {
+		return
+	}
+	x.sponsor(k, func(what string, peer int, m facts) {
+		x.r.mode = serving
+		x.may("is vouched for, and "+what, peer, m)
+	})
 }
 
 // resign raises the outcast's ticket, so that this disk agrees with no copy of the other survivor's

@@ -25,6 +25,8 @@ type Survey struct {
 	Shards map[string]map[int]ShardReport
 	// Lost nodes have been silent for some seconds, and Dead ones long enough to be replaced.
 	Lost, Dead map[string]bool
+	// Fresh nodes are silent, but perhaps not for long enough to have been fenced out.
+	Fresh map[string]bool
 	// Unfit nodes answer, but cannot take in a replica.
 	Unfit map[string]bool
 }
@@ -44,12 +46,17 @@ func (v *Survey) othersServe(s *Shard, seat int) bool {
 	return v.serves(s, (seat+1)%Replicas) && v.serves(s, (seat+2)%Replicas)
 }
 
+// excluded reports whether the other two replicas have every fact without a seat.
+func (v *Survey) excluded(s *Shard, seat int) bool {
+	excludes := func(by int) bool { return v.Shards[s.Seats[by%Replicas].Node][s.ID].Excludes == s.Seats[seat].Node }
+	return excludes(seat+1) && excludes(seat+2)
+}
+
 // needsFormer reports whether a shard's former holder may still have the only copy of a fact, after
 // the loss of one other disk. It has not once every seat serves, or is excluded by the other two.
 func (v *Survey) needsFormer(s *Shard) bool {
-	for seat, holder := range s.Seats {
-		excludes := func(by int) bool { return v.Shards[s.Seats[by%Replicas].Node][s.ID].Excludes == holder.Node }
-		if v.othersServe(s, seat) && (v.serves(s, seat) || excludes(seat+1) && excludes(seat+2)) {
+	for seat := range s.Seats {
+		if v.othersServe(s, seat) && (v.serves(s, seat) || v.excluded(s, seat)) {
 			return false
 		}
 	}
@@ -139,15 +146,19 @@ func (m *mover) advance(s *Shard) {
 	case m.Lost[s.Learner] || m.evicts(s.Learner) || m.Unfit[s.Learner] || blocked:
 		s.Learner, s.LearnerSeat = "", 0
 	case s.Former != "":
-	case m.Survey.Shards[s.Learner][s.ID].Copied && m.othersServe(s, s.LearnerSeat) && m.calm(seat.Node):
+	case m.Survey.Shards[s.Learner][s.ID].Copied && m.othersServe(s, s.LearnerSeat) && m.calm(s, s.LearnerSeat):
 		s.Former = seat.Node
 		*seat = Seat{Node: s.Learner, Generation: seat.Generation + 1}
 		s.Learner, s.LearnerSeat = "", 0
 	}
 }
 
-// calm reports whether a holder either answers or is known to be gone.
-func (m *mover) calm(node string) bool { return m.up(node) || m.Lost[node] }
+// calm reports whether a holder either answers or is known to be gone. A silent one should be excluded first, or a peer
+// that restarts in the move would wait for its copy.
+func (m *mover) calm(s *Shard, seat int) bool {
+	node := s.Seats[seat].Node
+	return m.up(node) || m.Lost[node] && (!m.Fresh[node] || m.excluded(s, seat))
+}
 
 // begin starts the most useful move, and reports whether there was one.
 func (m *mover) begin() bool {

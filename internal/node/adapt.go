@@ -34,7 +34,9 @@ func placements(c *inventory.Cluster) []replica.Placement {
 		all[i] = replica.Placement{Shard: shard.ID, Learner: shard.Learner, Former: shard.Former}
 		all[i].Witnessed, all[i].Pardons = c.CanWitness(), pardons(shard.Pardons)
 		for j, seat := range shard.Seats {
+			holder, _ := c.Node(seat.Node)
 			all[i].Seats[j] = replica.Seat(seat)
+			all[i].Outgoing[j] = holder.State != inventory.Active || shard.Learner != "" && shard.LearnerSeat == j
 		}
 	}
 	return all

@@ -30,4 +30,7 @@ func (n *Node) prepareToStop() {
 			return
 		}
 	}
+	if outcast := r.ResignedFor(); outcast != "" {
+		n.keeper.Resign(outcast)
+	}
 }

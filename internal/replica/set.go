@@ -295,6 +295,12 @@ func (set *Set) PrepareToStop() (done func() bool) {
 	return done
 }
 
+// ResignedFor names an absent peer that may return without this node, as PrepareToStop has arranged, or is "".
+func (set *Set) ResignedFor() (outcast string) {
+	set.enter(func() { outcast = set.engine.ResignedFor() })
+	return outcast
+}
+
 // Close stops the replicas. Writes and barriers that are waiting fail.
 func (set *Set) Close() error {
 	set.open.Lock()

@@ -1,8 +1,11 @@
 package keeper
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 )
 
 // A voter that restarts must hear from every other voter. Beside a dead one, each restart therefore
@@ -21,6 +24,19 @@ func (k *Keeper) PrepareToStop() (done func() bool) {
 			led = time.Now()
 		}
 		return !k.isNeededToHeal() || time.Since(led) > raftPatience
+	}
+}
+
+// Resign lets the other of two voters take a dropped node back while this one is away. It is for a node whose replicas
+// have resigned in favour of that node: a crash of the other voter then waits for it, as their shards do in any case.
+func (k *Keeper) Resign(outcast string) {
+	if k.Current().Features < inventory.CheckedFeatures {
+		return
+	}
+	ctx, cancel := context.WithTimeout(k.ctx, k.group.Stretch(raftPatience))
+	defer cancel()
+	if err := k.group.Resign(ctx, outcast); err != nil {
+		k.log.Warn("the inventory cannot change until this node is back", "error", err)
 	}
 }
 

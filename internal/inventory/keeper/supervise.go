@@ -12,8 +12,10 @@ import (
 const (
 	// defaultLostAfter is the silence after which a node loses its vote and its unfinished moves.
 	defaultLostAfter = 10 * time.Second
-	surveyIdle       = 500 * time.Millisecond
-	surveyBusy       = 100 * time.Millisecond
+	// freshFor, times that, outlasts the 30 s after which a shard's other replicas fence a silent one out.
+	freshFor   = 4
+	surveyIdle = 500 * time.Millisecond
+	surveyBusy = 100 * time.Millisecond
 	// cutOffPatience is how long a leader stays while no request can get to it.
 	cutOffPatience = 1200 * time.Millisecond
 )
@@ -109,8 +111,10 @@ func (l *leader) supervise() {
 		if hurried(reports) {
 			lostAfter = min(lostAfter, lostBeforeAStop)
 		}
+		survey.Fresh = map[string]bool{}
 		for name, since := range heard {
 			survey.Lost[name] = time.Since(since) > lostAfter
+			survey.Fresh[name] = time.Since(since) < freshFor*l.cfg.lostAfter
 		}
 		idle = stillSilent(c, opened(reports), idle)
 		for name, since := range idle {

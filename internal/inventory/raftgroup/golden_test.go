@@ -6,4 +6,8 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/goldentest"
 )
 
-func TestAPositionKeepsItsFields(t *testing.T) { goldentest.Message[position](t, methodPosition, 1) }
+func TestAPositionKeepsItsFields(t *testing.T) { goldentest.Message[position](t, methodPosition, 2) }
+
+func TestAResignationKeepsItsFields(t *testing.T) {
+	goldentest.Message[resignation](t, methodResign, 2)
+}

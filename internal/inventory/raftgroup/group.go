@@ -49,6 +49,8 @@ type Group struct {
 	running   atomic.Pointer[running]
 	pace      pace
 
+	resignations resignations
+
 	stopTending context.CancelFunc
 	tending     sync.WaitGroup
 }
@@ -64,7 +66,10 @@ func Open(cfg Config) (*Group, error) {
 	stores.log.reserve, stores.snapshots.ledger = cfg.Reserve, cfg.Ledger
 	stores.log.mayAppend = func() bool { return cfg.Ledger.Current().Features >= inventory.CheckedFeatures }
 	g.waiting.Store(new("the cluster has not formed"))
+	g.resignations.offers = map[string]uint64{}
+	g.resignations.returned, _ = stores.log.GetUint64(returnedKey)
 	cfg.Transport.Handle(methodPosition, g.tellPosition)
+	cfg.Transport.Handle(methodResign, g.takeResignation)
 	return g, nil
 }
 
@@ -89,7 +94,7 @@ func (g *Group) Close() (err error) {
 	if r := g.running.Load(); r != nil {
 		err = errors.Join(err, r.halt())
 	}
-	return errors.Join(err, g.stores.log.Close())
+	return errors.Join(err, g.giveBack(), g.stores.log.Close())
 }
 
 // await returns a future's outcome. Raft never resolves those that its queues hold at shutdown, or
@@ -162,6 +167,13 @@ func voterNames(c raft.Configuration) (names []string) {
 	return names
 }
 
+func configurationOf(voters []string) (c raft.Configuration) {
+	for _, name := range voters {
+		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
+	}
+	return c
+}
+
 // Reign is one term in which this node leads. Its methods fail once the term is over.
 type Reign struct {
 	group   *Group
@@ -212,6 +224,7 @@ func (r *Reign) Commit(change *inventory.Change) error {
 
 // AddVoter adds a node to the configuration.
 func (r *Reign) AddVoter(name string) error {
+	r.group.resignations.forget()
 	return r.await(r.raft.AddVoter(raft.ServerID(name), raft.ServerAddress(name), 0, enqueueTimeout))
 }
 
@@ -221,6 +234,7 @@ func (r *Reign) RemoveVoter(name string) error {
 	if name == r.group.name {
 		return r.Abdicate()
 	}
+	r.group.resignations.forget()
 	return r.await(r.raft.RemoveServer(raft.ServerID(name), 0, enqueueTimeout))
 }
 

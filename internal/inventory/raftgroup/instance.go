@@ -64,6 +64,9 @@ func (r *running) halt() error {
 func (g *Group) tend(ctx context.Context) {
 	for asked := time.Now(); sleep.For(ctx, askEvery) == nil; {
 		r := g.running.Load()
+		if g.sweepMark(); g.useResignation(ctx, r) {
+			continue
+		}
 		if g.cfg.Transport.Gone(g.Leader()) {
 			g.pace.hurry(time.Now())
 		} else if last, silent := r.leaderFellSilent(); silent {

@@ -12,10 +12,10 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// The keys of hashicorp/raft's stable store.
+// The keys of hashicorp/raft's stable store, and those of resign.go.
 var (
 	termKey    = []byte("CurrentTerm")
-	stableKeys = [][]byte{termKey, []byte("LastVoteTerm"), []byte("LastVoteCand")}
+	stableKeys = [][]byte{termKey, []byte("LastVoteTerm"), []byte("LastVoteCand"), resignedKey, returnedKey}
 )
 
 // errNoKey has the text that Raft looks for.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/peer"
 )
 
@@ -38,17 +39,24 @@ func (g *Group) position() position {
 	return p
 }
 
-func (g *Group) tellPosition(context.Context, string, []byte) ([]byte, error) {
-	return json.Marshal(g.position())
+func (g *Group) tellPosition(_ context.Context, asker string, _ []byte) ([]byte, error) {
+	mayResign := g.cfg.Ledger.Current().Features >= inventory.CheckedFeatures
+	p := g.resignations.answer(asker, g.position, mayResign && g.Leader() == g.name)
+	p.Fit, p.Resigned = mayResign && g.Waiting() == "" && g.DiskError() == nil, g.stores.mark()
+	return json.Marshal(p)
 }
 
 // recover waits for the floor, and prepares the stores for it.
 func (g *Group) recover(ctx context.Context) (position, error) {
 	own := g.position()
+	own.Returned, _ = g.stores.log.GetUint64(returnedKey)
 	heard := map[string]position{g.name: own}
 	for round := 0; ; round++ {
 		floor, silent := g.floor(heard)
 		if len(silent) == 0 || g.cfg.TrustDisk && round > 0 && own.Term > 0 {
+			if mark := g.stores.mark(); mark != nil && mark.isReturned(heard) {
+				_ = g.stores.log.Set(resignedKey, nil) // or else it lapses later
+			}
 			return floor, g.prepare(own, floor)
 		}
 		g.waiting.Store(new(fmt.Sprintf("it must hear from %s before it may vote on changes to the inventory", strings.Join(silent, " and "))))
@@ -68,15 +76,20 @@ func (g *Group) recover(ctx context.Context) (position, error) {
 // floor returns the best of what was heard, and the voters that have yet to be heard. The latest
 // configuration may be uncommitted, so the inventory's list of voters counts too.
 func (g *Group) floor(heard map[string]position) (floor position, silent []string) {
+	var thirds, spokenFor []string
 	for _, p := range heard {
+		if p.Resigned != nil && !p.Resigned.isReturned(heard) {
+			thirds = append(thirds, p.Resigned.Third)
+		}
+		spokenFor = append(spokenFor, p.SpeaksFor)
 		floor.Term = max(floor.Term, p.Term)
 		if floor.Last.before(p.Last) {
 			floor.Last, floor.Voters = p.Last, p.Voters
 		}
 	}
-	floor.Voters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(floor.Voters, g.cfg.Ledger.Current().Voters))))
+	floor.Voters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(floor.Voters, thirds, g.cfg.Ledger.Current().Voters))))
 	for _, name := range floor.Voters {
-		if _, ok := heard[name]; !ok {
+		if _, ok := heard[name]; !ok && !slices.Contains(spokenFor, name) {
 			silent = append(silent, name)
 		}
 	}
@@ -108,10 +121,6 @@ func (g *Group) ask(ctx context.Context, nodes []string, heard map[string]positi
 func (g *Group) prepare(own, floor position) error {
 	voters := g.cfg.Ledger.Current().Voters
 	if own.Term <= 1 && own.Last.Index == 0 && floor.Last.Index <= 1 && slices.Contains(voters, g.name) {
-		var first raft.Configuration
-		for _, name := range voters {
-			first.Servers = append(first.Servers, raft.Server{ID: raft.ServerID(name), Address: raft.ServerAddress(name)})
-		}
 		// Bootstrapping writes the term and then the entry. A crash in between left only the term.
 		if own.Term == 1 {
 			if err := g.stores.log.setNumber(termKey, 0); err != nil {
@@ -120,7 +129,7 @@ func (g *Group) prepare(own, floor position) error {
 		}
 		_, unused := raft.NewInmemTransport("")
 		if err := raft.BootstrapCluster(g.raftConfig(leastTimeout), g.stores.log, impatient{g.stores.log},
-			g.stores.snapshots, unused, first); err != nil {
+			g.stores.snapshots, unused, configurationOf(voters)); err != nil {
 			return err
 		}
 		own.Term = 1

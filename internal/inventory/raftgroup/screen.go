@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -56,6 +57,9 @@ func (t *transport) serve(rpc raft.RPC) {
 		trim(r, stores.snapshots.last())
 	case *raft.RequestPreVoteRequest:
 		t.canvassed.Store(true)
+		t.admit(&r.RPCHeader, entryID{r.LastLogTerm, r.LastLogIndex})
+	case *raft.RequestVoteRequest:
+		t.admit(&r.RPCHeader, entryID{r.LastLogTerm, r.LastLogIndex})
 	case *raft.InstallSnapshotRequest:
 		// Installing it would delete later entries, for which the leader may have counted this node.
 		if stores.holds(entryID{r.LastLogTerm, r.LastLogIndex}) && r.Term == stores.position().Term {
@@ -71,6 +75,15 @@ func (t *transport) serve(rpc raft.RPC) {
 		}
 	}
 	rpc.Respond(reply.Response, reply.Error)
+}
+
+// admit lets a voter stand that this node heard of at its start, and whose addition its log lacks. The floor may leave
+// no other candidate. The library refuses an id that its configuration lacks, but records a vote by the address.
+func (t *transport) admit(candidate *raft.RPCHeader, last entryID) {
+	voters := t.group.Voters()
+	if len(voters) > 0 && slices.Contains(t.floor.Voters, string(candidate.ID)) && t.group.stores.position().Last.before(last) {
+		candidate.ID = []byte(voters[0])
+	}
 }
 
 // pass returns the library's reply.

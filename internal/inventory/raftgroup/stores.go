@@ -122,6 +122,16 @@ type position struct {
 	Term   uint64
 	Last   entryID
 	Voters []string
+
+	// Fit says that it takes part, and that its disk works.
+	Fit bool `json:",omitempty"`
+	// Resigned is its own mark, and Returned the id of the last resignation that it gave back.
+	Resigned *resignation `json:",omitempty"`
+	Returned uint64       `json:",omitempty"`
+	// Offer is the id under which the asker may resign.
+	Offer uint64 `json:",omitempty"`
+	// SpeaksFor names a voter that has resigned, and that the asker need not hear.
+	SpeaksFor string `json:",omitempty"`
 }
 
 // position returns the term and the last entry that are on the disk. It reads only memory.

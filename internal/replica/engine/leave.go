@@ -13,3 +13,13 @@ func (e *Engine) PrepareToStop() (done func() bool) {
 		return !slices.ContainsFunc(all, func(r *replica) bool { return !r.closed.Load() && !r.mayStop.Load() })
 	}
 }
+
+// ResignedFor names an outcast in whose favour a replica has resigned, or is "".
+func (e *Engine) ResignedFor() string {
+	for _, r := range e.all() {
+		if outcast := r.resignedFor.Load(); outcast != nil {
+			return *outcast
+		}
+	}
+	return ""
+}

@@ -28,6 +28,7 @@ type replica struct {
 	told                     uint64        // the last position passed to Synced; belongs to Engine.sync
 	tidy                     atomic.Bool   // no damaged file has been set aside since DropDamaged
 	mayStop, witnessed       atomic.Bool
+	resignedFor              atomic.Pointer[string]
 	inChore                  atomic.Bool
 	cramped                  atomic.Bool // a background job has found the disk full since the last housekeeping
 	headBytes                atomic.Int64

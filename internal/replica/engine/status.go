@@ -43,6 +43,9 @@ func (r *replica) publish() {
 		st.Waiting += fmt.Sprintf(" (%.0f%% copied)", 100*st.Progress)
 	}
 	r.status.Store(st)
+	if outcast := r.core.ResignedFor(); outcast != "" {
+		r.resignedFor.Store(new(outcast))
+	}
 	r.mayStop.Store(r.core.MayStop())
 	r.publishOutcasts()
 }

@@ -37,9 +37,11 @@ func (r *Replica) hasCrashed(p *peer) bool {
 }
 
 // needsAnswer tells whether something cannot go on until the third seat answers or is excluded: a
-// rival at the peer o, or a move that waits for the one before it to end.
+// rival at the peer o, a move that waits for the one before it to end, or the move of that seat itself.
+// The last is hurried only where the outcast could return through one survivor.
 func (r *Replica) needsAnswer(o *peer) bool {
-	return r.isRefusedBy(o) || r.placement.Learner != "" && r.placement.Former != ""
+	p := &r.placement
+	return r.isRefusedBy(o) || p.Learner != "" && p.Former != "" || p.Witnessed && p.Outgoing[r.other(o).seat]
 }
 
 // isRefusedBy tells whether a peer has long held a rival of a fact that is pending here.

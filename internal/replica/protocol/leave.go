@@ -66,6 +66,14 @@ func (r *Replica) resign(p *peer) {
 	})
 }
 
+// ResignedFor names the outcast that the other peer may let back in since this replica has resigned, or is "".
+func (r *Replica) ResignedFor() string {
+	if !r.resignation.begun || r.state.excluded < 0 {
+		return ""
+	}
+	return r.placement.Seats[r.state.excluded].Node
+}
+
 // MayStop tells whether the replica has been told to prepare for a stop, and has nothing left to wait for.
 func (r *Replica) MayStop() bool {
 	if r.leaving == nil || r.mode != serving || r.stalled() {

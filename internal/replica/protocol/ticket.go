@@ -23,6 +23,8 @@ type Placement struct {
 	Seats [Seats]Seat
 	// Learner, if set, copies the shard ahead of taking a seat.
 	Learner string
+	// Outgoing marks the seats that are to change hands.
+	Outgoing [Seats]bool
 	// Former, if set, has given up a seat whose new holder does not serve yet.
 	Former string
 	// Witnessed says that the inventory can do without two of the seats' nodes, so exclusions may rest on it.

@@ -448,7 +448,7 @@ func (w *world) change(p protocol.Placement) {
 
 func (w *world) beginMove(shard int, to *node) {
 	if p := w.placements()[shard]; p.SeatOf(to.name) < 0 {
-		p.Learner = to.name
+		p.Learner, p.Outgoing[len(w.history)%protocol.Seats] = to.name, true
 		w.change(p)
 	}
 }
@@ -489,6 +489,7 @@ func (w *world) swap(p protocol.Placement, seat int) {
 	w.note("takes a seat", w.node(p.Learner))
 	old := p.Seats[seat]
 	p.Seats[seat], p.Former, p.Learner = protocol.Seat{Node: p.Learner, Generation: old.Generation + 1}, old.Node, ""
+	p.Outgoing = [protocol.Seats]bool{}
 	w.change(p)
 	if then := w.onSwap; then != nil {
 		w.onSwap = nil

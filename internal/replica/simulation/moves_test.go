@@ -206,3 +206,21 @@ func TestMoveAfterAReturnThroughOneSurvivor(t *testing.T) {
 		w.pass(20)
 	})
 }
+
+func TestASilentHolderIsExcludedForItsMove(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.setWitnessed(true)
+		a.save(10)
+		w.seatsStay = true
+		w.isolate(a, never, false)
+		p := w.placements()[0]
+		p.Learner, p.Outgoing[0] = "D", true
+		w.change(p)
+		w.awaitAlone(b, c)
+		w.awaitCopy(w.nodes[3])
+		w.swap(w.placements()[0], 0)
+		w.pass(w.IntN(30))
+		b.restart(false)
+		w.mustServe()
+	})
+}
