@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -18,9 +20,21 @@ import (
 type boltFile struct{ *raftbolt.BoltStore }
 
 func openBolt(path string) (logFile, error) {
-	store, err := raftbolt.New(raftbolt.Options{
-		Path: path, BoltOptions: &bbolt.Options{Timeout: time.Second}, MsgpackUseNewTimeFormat: true,
-	})
+	var file *os.File
+	options := &bbolt.Options{Timeout: time.Second, OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = os.OpenFile(name, flag, mode)
+		return file, err
+	}}
+	// A panic at a damaged page leaves the file locked, and the next try would take that for another process.
+	// Closing it is not enough, since it is still mapped.
+	defer func() {
+		if file != nil {
+			_ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN) // or else that try fails, and says so
+			_ = file.Close()
+		}
+	}()
+	store, err := raftbolt.New(raftbolt.Options{Path: path, BoltOptions: options, MsgpackUseNewTimeFormat: true})
+	file = nil // bbolt has closed it, or keeps it
 	if err != nil {
 		return nil, err
 	}

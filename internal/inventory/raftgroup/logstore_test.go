@@ -129,3 +129,22 @@ func TestEntriesOfTheFirstVersionNeedNoChecksum(t *testing.T) {
 		t.Errorf("it holds %v", got)
 	}
 }
+
+// bbolt panics at these bits while it opens the file, with its lock held.
+func TestDamageThatStopsTheOpeningLeavesNoLock(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "raft")
+	path, s := filepath.Join(dir, "raft.db"), mustOpen(t, dir)
+	fill(t, s)
+	check(t, s.log.Close())
+	sound, err := os.ReadFile(path)
+	check(t, err)
+	for page := 2 * os.Getpagesize(); page < len(sound) && sound[page] != 0; page += os.Getpagesize() {
+		for _, at := range []int{8, pageHeader + 10} { // the page's kind, and the length of its first key
+			damaged := bytes.Clone(sound)
+			damaged[page+at] ^= 1
+			check(t, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), os.WriteFile(path, damaged, 0o600)))
+			check(t, mustOpen(t, dir).log.Close())
+		}
+	}
+}
