@@ -12,7 +12,7 @@
 - The transport counts the heartbeats that the kernel had to send again (`peer/loss.go`). A node whose links to all its peers lose packets, and that has failed a barrier in the last 30 s, is not ready.
 
 Asking again was not enough alone: 46 of 601 and 23 of 301 questions still failed, some after 8 s at a node that had been ready. With both, 2 of 1,806 failed, and the node never said that it was ready.
-Over TLS, 196 of 1,806 failed there, and 76 of those had no reply in 12 s. So the last try ends after 9 s.
+Over TLS, 196 of 1,806 failed there, and 76 of those had no reply in 12 s. So the last try ends after 9 s. The first has no such limit: in a later run 390 of 1,806 failed at the unready node, 31 of them without a reply.
 
 **Tests.** `TestReplicasAreAskedAgainAfterLostMessages` failed before, and `TestANodeThatLosesPacketsIsNotReadyByLuck` without its rule. `TestANodeIsLossyOnlyIfAllItsLinksAre` guards the sound nodes.
 
