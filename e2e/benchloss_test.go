@@ -87,7 +87,7 @@ func TestABenchmarkCountsWhatItsOwnRunHasSaved(t *testing.T) {
 			t.Parallel()
 			archive := nodetest.Start(t, 3).URLs()[0]
 			expectOutput(t, "sim load --to now-3h --url "+archive+smallFederation, `^saved`)
-			expectFailure(t, "bench --json --rate 0 --mix over --duration 3s --warmup 0s --runs "+c.flags+
+			expectFailure(t, "bench --json --rate 0 --mix over --duration 5s --warmup 0s --runs "+c.flags+
 				" --url "+forgetful(t, archive, c.forgets), `sources lack readings that were acknowledged in this run`)
 		})
 	}

@@ -10,3 +10,4 @@ and in the first key of a leaf. The 40 random bits of the short test include non
 **Fix.** After such a panic, `openBolt` unlocks and closes the file. Its mapping stays until the process ends.
 
 **Test.** `TestDamageThatStopsTheOpeningLeavesNoLock`, which failed with that error before.
+With the fix, every bit of the long test passes. It was run in eight parts, on a file system in memory.
