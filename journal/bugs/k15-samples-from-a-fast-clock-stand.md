@@ -12,6 +12,4 @@ that is set right.
 **Test.** `another value at the same time is no retry`, and the agent's story `a clock that is a little ahead`, which now demands
 the retraction. They failed before.
 
-**Cost and limits.** A clock that is steadily wrong by under 10 minutes is not noticed, nor is a `Producer`'s. The first is **open** (`steadily-fast-clock-shifts-readings`).
-A sender whose clock is behind sends just what one with a right clock and a slow queue does, so a relay cannot notice it. One that is ahead could be noticed, but its samples
-could then only be dropped or given times that nobody took, and no fix was tried.
+**Limits.** For a clock that stays wrong, see [steadily-fast-clock-shifts-readings](steadily-fast-clock-shifts-readings.md).

@@ -74,6 +74,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
 	} else {
 		f.choose()
 	}
+	f.doubtSamplesAhead()
 	f.close()
 	return f.wakeAt(r.now, r.interval)
 }

@@ -34,6 +34,12 @@ func intervalFor(pace, period client.Duration) client.Duration {
 // Retract says that what the source has numbered in some time is false. The archive counts it as a tail.
 func (tx *Tx) Retract(s *Source, wrong model.Span) { tx.spool.retract(s, wrong) }
 
+// HasRetracted tells whether all of a span lies in one that the source has retracted.
+func (s *Source) HasRetracted(span model.Span) bool {
+	covers := func(wrong model.Span) bool { return wrong.From <= span.From && span.To <= wrong.To }
+	return slices.ContainsFunc(s.told, covers) || slices.ContainsFunc(s.retracted, covers)
+}
+
 func (s *Spool) retract(source *Source, wrong ...model.Span) {
 	spans := slices.Clone(source.retracted)
 	for _, span := range wrong {

@@ -1,0 +1,30 @@
+# A clock that stays wrong shifts its readings (partly open)
+
+**Found by** an outside test of the agent, the relay and the Go client at f8b9c46, as the rest of `k15-samples-from-a-fast-clock-stand`.
+
+**Showed as.** A sender's clock was ahead, and its machine went from 8 jobs to 40. For as long as the clock was ahead by, totals were a complete 8.
+
+**Cause.** Times up to 10 minutes ahead are taken, and were doubted only once the clock was set right.
+
+**Fix** (`relay/ahead.go`). No sample arrives before it is taken. The relay retracts the time of one that is over 30 s ahead of both its own clock and the
+archive's, and notes that its machine runs now. The sample is stored all the same, so no reading is lost.
+
+**Test.** `TestSamplesFromAFastClockAreKeptAndDoNotCount` failed without it. It also has three cases that must cost nothing: 20 s of skew, a relay that is 4 minutes
+behind, and nodes that all are. With real processes and a sender 35 s ahead, all 43 samples were stored, and each second that I asked about was unknown, from 2 s after the true start on.
+
+**Cost.** While a sender is ahead, the inventory changes about once a minute for it. True samples up to a minute beyond the last false one are retracted too.
+
+**Still open.** In each of these, two histories give the same messages, and the readings are true in one of them.
+
+| the clock is | it looks just like |
+|---|---|
+| behind, at a sender | a right clock and a slow queue |
+| ahead by up to 30 s, as in the script | ordinary skew, which must cost nothing |
+| ahead, but the samples come later than that, as in a backlog | a right clock and a shorter wait |
+| wrong at an agent, a `Producer`, or a relay and its sender together | a right clock, and nodes that are wrong the other way |
+
+The relay also lacks its second witness until it has once reached the archive.
+
+**Tried, and failed.** Taking the archive's time alone for the truth would cover a fast clock in the last row. I tried it at the relay, and the test with nodes that are 4 minutes behind failed:
+a true sample was retracted, as those of all producers would be.
+Giving the readings the archive's time instead would shift the true readings of every producer in that case, so I did not build it.
