@@ -60,7 +60,7 @@ func (c *agentCmd) Run(ctx context.Context, console *Console) (err error) {
 		return err
 	}
 	defer presence.Close()
-	c.kernel, c.hasTwin = agent.Linux{}.Now().Boot, presence.HasTwin
+	c.kernel, c.hasTwin = agent.Kernel(), presence.HasTwin
 	log := slog.New(slog.NewTextHandler(console.Err, nil))
 	return c.spoolWhile(ctx, agentRole, limits, log, func(ctx context.Context, readings *spool.Spool) error {
 		log.Info("taking readings", "machine", c.Machine, "site", c.Site, "period", c.Period, "metrics", metrics)

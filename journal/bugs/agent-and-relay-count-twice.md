@@ -18,7 +18,6 @@ that has taken over.
 that has taken over from an agent`, in `TestNamesAndStarts`. They failed before.
 
 **Cost and limits.** One more change of the inventory for each boot or new epoch of an agent, and a new field in it, kept once the
-second set of features is on. A clone of a machine whose agent is of an earlier release waits for `machines admit`. A container
-with both a network and a boot id of its own still passes for another machine: it shows an agent
-nothing that a virtual machine on that host would not, and that is one. I considered deriving the readings' phase from the
+second set of features is on. A clone of a machine whose agent is of an earlier release waits for `machines admit`. For a container
+with a boot id of its own, see [its entry](container-with-own-boot-id-counts-twice.md). I considered deriving the readings' phase from the
 boot id, which needs no new field, but a relay's samples can look the same.

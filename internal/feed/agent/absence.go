@@ -46,7 +46,7 @@ type Linux struct{}
 func (Linux) Now() Moment {
 	var up, awake unix.Timespec
 	// Without these, no absence can be explained, and each is left unknown.
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	boot, _ := os.ReadFile(bootIDFile)
 	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake) != nil {
 		boot = nil
 	}
