@@ -9,13 +9,16 @@ import (
 
 var (
 	// stateHeading heads a column that describes a row, and stateText is a field that does.
-	stateHeading = regexp.MustCompile(`(?i)(state|status|severity|health|quality|flags?|remarks?|comments?|notes?|message|reason|version|` +
-		`date|day|week|month|quarter|time|zone|tz)$|^_(start|stop)$`)
-	stateText = regexp.MustCompile(`(?i)^(true|false|yes|no|y|n|on|off|up|down|ok|warn(ing)?|crit(ical)?|error|fail(ed)?|unknown)$`)
-	// calendarText repeats a part of a row's time.
-	calendarText = regexp.MustCompile(`(?i)^([ap]m|\d\d?:\d\d.*|` +
-		`(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?|jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
-		`(sept?|nov|dec)(ember)?|oct(ober)?)$`)
+	stateHeading = regexp.MustCompile(`(?i)(state|status|severity|health|quality|flags?|remarks?|comments?|notes?|message|reason|result|version|` +
+		`(^|\PL)(date|(week)?day|week|month|quarter|time([ _]?zone)?|tz))$|^_(start|stop)$`)
+	stateText = regexp.MustCompile(`(?i)^(true|false|wahr|falsch|vrai|faux|verdadero|falso|yes|no|ja|nein|y|n|on|off|up|down|day|night|` +
+		`ok|success|warn(ing)?|crit(ical)?|error|fail(ed|ure)?|timeout|unknown)$`)
+	// calendarText may repeat a part of a row's time.
+	calendarText = regexp.MustCompile(`(?i)^([ap]m|\d\d?:\d\d(:\d\d)?( ?[ap]m)?|mo|di|mi|do|fr|sa|so|tu|we|th|su|` +
+		`(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?|(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
+		`(sept?|nov|dec)(ember)?|oct(ober)?)([ -]\d+)?)$`)
+	// address begins with a digit, and is no figure.
+	address = regexp.MustCompile(`(?i)^(\d+(\.\d+){3}(:\d+)?|([\da-f]{1,4}::?){2,}[\da-f]*[a-f][\da-f:.]*|\d[\da-f-]{7,})$`)
 	// idHeading heads numbers that name something, and are no figures.
 	idHeading = regexp.MustCompile(`(?i)^(core|port|.+[ _.]id)$`)
 
@@ -30,11 +33,14 @@ type labelling struct {
 	columns []*labelColumn
 }
 
-// labelColumn follows the first few texts of one column by itself, so that other columns cannot hide its pattern.
+// labelColumn follows a few texts of one column by itself, so that other columns cannot hide its pattern.
 type labelColumn struct {
 	called       string
 	rows, blanks int64
 	texts        []labelText
+	// mayBePivot is set if an empty field may stand for the last text.
+	mayBePivot bool
+	last       string
 	// Of the rows that have one of those texts for a third time or more, cyclic ones came as many rows later as the time before.
 	cyclic, acyclic int64
 }
@@ -60,7 +66,9 @@ func (in *input) tag(machine string, l *layout, record []string) uint8 {
 	}
 	var hash uint64
 	for k, i := range l.labels {
-		m.column(l.labelsCalled[k]).observe(field(record, i), field(l.header, i))
+		if !slices.Contains(l.calendar, i) {
+			m.column(l.labelsCalled[k]).observe(field(record, i), field(l.header, i), i < l.times[0])
+		}
 		if l.tagged[k] {
 			hash = 31*hash + maphash.String(labelSeed, field(record, i))
 		}
@@ -83,17 +91,33 @@ func (m *labelling) column(called string) *labelColumn {
 	return m.columns[i]
 }
 
-func (c *labelColumn) observe(text, heading string) {
-	const followed = 4
+// observe notes a row's text. In a column before the time, a pivot table writes a name only in its first row.
+func (c *labelColumn) observe(text, heading string, leads bool) {
+	const followed, kept = 6, 3
+	if c.rows == 0 && leads && text != "" {
+		c.mayBePivot = true
+	}
+	if c.mayBePivot && text == "" {
+		text = c.last
+	} else if c.mayBePivot && text != c.last {
+		c.last = strings.Clone(text)
+	}
 	if c.rows++; noValue[strings.ToLower(text)] {
 		c.blanks++
 		return
 	}
 	i := slices.IndexFunc(c.texts, func(t labelText) bool { return t.text == text })
 	if i < 0 {
+		// Beyond the first few, a text makes room if it has not come back by twice its row's number.
+		if len(c.texts) == followed {
+			if stale := slices.IndexFunc(c.texts[kept:], func(t labelText) bool { return t.count == 1 && c.rows > 2*t.at }); stale >= 0 {
+				c.texts = slices.Delete(c.texts, kept+stale, kept+stale+1)
+			}
+		}
 		if len(c.texts) < followed {
+			isFigure := quantity.MatchString(text) && !address.MatchString(text)
 			isName := idHeading.MatchString(heading) ||
-				!stateHeading.MatchString(heading) && !stateText.MatchString(text) && !quantity.MatchString(text)
+				!stateHeading.MatchString(heading) && !stateText.MatchString(text) && !zoneField.MatchString(text) && !isFigure
 			c.texts = append(c.texts, labelText{text: strings.Clone(text), isName: isName, count: 1, at: c.rows})
 		}
 		return

@@ -6,8 +6,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 // stretches returns a file in which a column has each of some texts for a number of rows.
@@ -29,6 +31,26 @@ func rounds(format string, order func() []int) (texts []string) {
 	return texts
 }
 
+// calendar returns a file in which a column repeats a part of the time.
+func calendar(step int64, layout string) string {
+	lines := "time,value,shown\n"
+	for i := range int64(60) {
+		lines += fmt.Sprintf("%d,1,%s\n", begin+i*step, time.UnixMilli(begin+i*step).UTC().Format(layout))
+	}
+	return lines
+}
+
+func TestAPivotTableWithSeveralNamesStopsTheImport(t *testing.T) {
+	lines := "queue,time,value\n"
+	for i := range int64(40) {
+		lines += fmt.Sprintf("%s,%d,1\n", map[int64]string{0: "batch", 20: "debug"}[i], begin+i*interval)
+	}
+	o := Options{Metric: "load", Site: "ayr", Machine: "m", Zone: time.UTC, Progress: noProgress, AcceptPace: true, Files: []string{tempFile(t, lines)}}
+	if _, err := Import(t.Context(), nodetest.Start(t, 3).Client(), o); err == nil || !strings.Contains(err.Error(), "--ignore-column") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAColumnThatMayNameSeriesStopsTheImport(t *testing.T) {
 	archive := nodetest.Start(t, 3).Client()
 	random := rand.New(rand.NewPCG(1, 1))
@@ -37,15 +59,22 @@ func TestAColumnThatMayNameSeriesStopsTheImport(t *testing.T) {
 		func(string) string { return []string{",busy", ",idle"}[random.IntN(2)] })
 	busy = regexp.MustCompile(`cpu,\w+`).ReplaceAllString(busy, "cpu,state") + "\n"
 	for name, files := range map[string][]string{
-		"in any order":           {stretches("disk", 1, rounds("sd%d", func() []int { return random.Perm(8) })...)},
-		"many names":             {stretches("link", 1, rounds("Gi0/%d", func() []int { return many })...)},
-		"many numbers":           {stretches("cpu", 1, rounds("%d", func() []int { return many })...)},
-		"a cycle beside a state": {busy},
-		"two queues":             {stretches("queue", 24, "batch", "debug")},
-		"one that returns":       {stretches("mount", 12, "/", "/home", "/")},
-		"numbered devices":       {stretches("device_id", 12, "0", "1")},
-		"one in each file":       {with("queue", "batch", steady(begin, interval, 12)), with("queue", "debug", steady(begin+12*interval, interval, 12))},
-		"a word like a state":    {stretches("queue", 12, "normal", "express")},
+		"in any order":                     {stretches("disk", 1, rounds("sd%d", func() []int { return random.Perm(8) })...)},
+		"many names":                       {stretches("link", 1, rounds("Gi0/%d", func() []int { return many })...)},
+		"many numbers":                     {stretches("cpu", 1, rounds("%d", func() []int { return many })...)},
+		"a cycle beside a state":           {busy},
+		"ports like dates":                 {stretches("link", 1, rounds("1/1/%d", func() []int { return []int{10, 11} })...)},
+		"addresses like clocks":            {stretches("mac", 1, rounds("00:50:56:3c:4d:%d", func() []int { return []int{10, 11} })...)},
+		"users like months":                {stretches("user", 1, strings.Fields(strings.Repeat("jan april ", 8))...)},
+		"addresses":                        {stretches("target", 12, "10.1.10.11", "10.1.10.12")},
+		"hashes":                           {stretches("container", 12, "3fa85f64", "9bc12aa0")},
+		"a heading that ends like a state": {stretches("availability_zone", 12, "west", "east")},
+		"names after other texts":          {stretches("queue", 1, strings.Fields("a b c d e f g "+strings.Repeat("p p q ", 6))...)},
+		"two queues":                       {stretches("queue", 24, "batch", "debug")},
+		"one that returns":                 {stretches("mount", 12, "/", "/home", "/")},
+		"numbered devices":                 {stretches("device_id", 12, "0", "1")},
+		"one in each file":                 {with("queue", "batch", steady(begin, interval, 12)), with("queue", "debug", steady(begin+12*interval, interval, 12))},
+		"a word like a state":              {stretches("queue", 12, "normal", "express")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := &history{t: t, archive: archive}
@@ -55,16 +84,19 @@ func TestAColumnThatMayNameSeriesStopsTheImport(t *testing.T) {
 		})
 	}
 	for name, file := range map[string]string{
-		"a status":              stretches("Job Status", 12, "running", "draining"),
-		"a switch":              stretches("turbo", 12, "on", "OFF"),
-		"weekdays":              stretches("wd", 12, "Monday", "Tue"),
-		"a slow figure":         stretches("used", 12, "45G", "46G"),
-		"idle time":             stretches("id", 12, "100", "99"),
-		"a remark":              stretches("why", 12, "", "maintenance", ""),
-		"a week of days":        stretches("wd", 1, strings.Fields(strings.Repeat("Mon Tue Wed Thu Fri Sat Sun ", 6))...),
-		"a second clock":        stretches("shown", 1, rounds("%d:00", func() []int { return []int{0, 6, 12, 18} })...),
-		"rare remarks":          stretches("why", 4, "", "", "reboot", "", "", "upgrade", "", ""),
-		"a figure that wanders": stretches("power", 1, rounds("%d W", func() []int { return random.Perm(20)[:9] })...),
+		"a status":               stretches("Job Status", 12, "running", "draining"),
+		"a switch":               stretches("turbo", 12, "on", "OFF"),
+		"weekdays":               stretches("wd", 12, "Monday", "Tue"),
+		"a slow figure":          stretches("used", 12, "45G", "46G"),
+		"idle time":              stretches("id", 12, "100", "99"),
+		"a remark":               stretches("why", 12, "", "maintenance", ""),
+		"a week of days":         calendar(model.Day, "Mon"),
+		"a second clock":         calendar(6*model.Hour, "15:04"),
+		"months":                 calendar(model.Day, "Jan-06"),
+		"a spreadsheet's switch": stretches("aktiv", 12, "WAHR", "FALSCH"),
+		"a result":               stretches("result", 12, "success", "timeout"),
+		"rare remarks":           stretches("why", 4, "", "", "reboot", "", "", "upgrade", "", ""),
+		"a figure that wanders":  stretches("power", 1, rounds("%d W", func() []int { return random.Perm(20)[:9] })...),
 	} {
 		t.Run(name, func(t *testing.T) { (&history{t: t, archive: archive}).load(file) })
 	}
@@ -114,7 +146,7 @@ func TestAddressesRemarksAndPlainHeadingsNeedNoFlag(t *testing.T) {
 }
 
 func TestNoTwoLabelsShareATag(t *testing.T) {
-	l := &layout{columns: columns{labels: []int{0}, labelsCalled: []string{"1"}, tagged: []bool{true}}}
+	l := &layout{columns: columns{times: []int{0}, labels: []int{0}, labelsCalled: []string{"1"}, tagged: []bool{true}}}
 	for i := range 1000 {
 		var in input
 		a, b := []string{"node"}, []string{fmt.Sprint("job", i)}
