@@ -18,4 +18,5 @@ or a second clock passed for series that take turns, which is mended. `TestNoTwo
 **Tried, and cost.** I thought of stopping only where the names' values do not overlap, and dropped it: two queues can be equally long. My first fix stopped only at
 long stretches, so as to let a wind's direction or the busiest process pass. The outside test's disks in random order look just like those, so these now need
 `--ignore-column`: a flag costs less than an archive that cannot be mended. Series without a cycle that are told apart by a plain figure, or in a column headed
-`state`, still pass for one; the file then says the same as one of a single series.
+`state`, still pass for one; the file then says the same as one of a single series: `time,gpu,busy` with `gpu` 0 and then 1 may be two devices, or one machine that got a GPU. To stop there would
+refuse every table with a second column of numbers. The script `import/series-named-by-figures` is expected to fail.
