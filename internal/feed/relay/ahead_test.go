@@ -32,7 +32,7 @@ func TestSamplesFromAFastClockAreKeptAndDoNotCount(t *testing.T) {
 			s := &site{t: t, cluster: cluster, dir: t.TempDir(), spool: spool.Config{Site: "ayr"}, ahead: c.relay}
 			s.start()
 			waittest.Eventually(t, "the archive's time", func() (known bool) {
-				return s.Spool.Update(func(tx *spool.Tx) { _, known = tx.ArchiveTime() }) == nil && known
+				return s.Update(func(tx *spool.Tx) { _, known = tx.ArchiveTime() }) == nil && known
 			})
 			scrape, at := s.series(0, ""), time.Now().Add(c.sender).UnixMilli()
 			scrape.Samples = []prompb.Sample{{Timestamp: at, Value: 8}}
