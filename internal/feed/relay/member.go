@@ -61,6 +61,13 @@ func (m *member) leave(marker, slack, needed int64) {
 	}
 }
 
+// markerSlack returns how long after its scrape a marker may be dated. vmagent stamps them by its clock.
+func markerSlack(interval int64) int64 { return interval / 8 }
+
+// isAfterMarker tells whether time t is no earlier than the marker that began an absence. What is earlier shows no
+// return, in whichever order the two have come.
+func isAfterMarker(absentFrom, t, interval int64) bool { return t >= absentFrom+markerSlack(interval) }
+
 // comeBack ends the absence in which time t lies, if there is one.
 func (m *member) comeBack(t int64) {
 	if at := m.absenceAt(t); at >= 0 {
@@ -81,7 +88,7 @@ func (m *member) heed(r *report, interval int64) {
 		m.upUntil = model.Forever
 		return
 	}
-	if m.upUntil == model.Forever && r.time > m.lastAbsence() { // the target is back
+	if m.upUntil == model.Forever && isAfterMarker(m.lastAbsence(), r.time, interval) { // the target is back
 		m.upUntil = r.time
 	}
 	if r.up {

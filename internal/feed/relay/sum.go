@@ -94,7 +94,7 @@ func (f *feed) addUp() {
 		place, known := places[s.series]
 		switch {
 		case s.isStale() && known && place >= 0:
-			f.members[place].leave(s.time, f.interval/8, f.oldestWaiting()) // vmagent stamps markers by its clock
+			f.members[place].leave(s.time, markerSlack(f.interval), f.oldestWaiting())
 			fallthrough
 		case s.isStale():
 			f.count(stale)
@@ -236,7 +236,9 @@ func (f *feed) add(s sample, place int) {
 	}
 	m := &f.members[place]
 	m.first, m.last, m.target, m.unheard = min(m.first, s.time), max(m.last, s.time), updateTarget(m.target, s.target), 0
-	m.comeBack(s.time)
+	if away := m.absenceAt(s.time); away >= 0 && isAfterMarker(m.absences[away].From, s.time, f.interval) {
+		m.comeBack(s.time)
+	}
 	if sum.has(place) {
 		f.count(old)
 		return

@@ -41,6 +41,8 @@ type job struct {
 	// wasUp is set once any of its targets has been scraped, and gives holds what those had.
 	wasUp bool
 	gives map[*Rule]bool
+	// signs holds those whose series name the job. The others are a guess, since a recording rule has dropped the label.
+	signs map[*Rule]bool
 }
 
 type target struct {
@@ -56,7 +58,7 @@ func (t *targets) makeRoom() {
 
 func (t *targets) job(name string) *job {
 	if t.makeRoom(); t.jobs[name] == nil {
-		t.jobs[name] = &job{gives: map[*Rule]bool{}}
+		t.jobs[name] = &job{gives: map[*Rule]bool{}, signs: map[*Rule]bool{}}
 	}
 	return t.jobs[name]
 }
@@ -65,7 +67,8 @@ func (t *targets) job(name string) *job {
 func (t *targets) gives(machine, job string, target int64, rule *Rule) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.job(job).gives[rule] = true
+	own := t.job(job)
+	own.gives[rule], own.signs[rule] = true, true
 	t.noteFed(key{machine, rule})
 	t.named[anySibling(target)] = machine
 	if job == "" { // a recording rule has dropped the label
@@ -130,7 +133,9 @@ func (t *targets) expected(r report, interval int64) (rules []*Rule, since int64
 func (t *targets) owes(r *report, rule *Rule) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	gives := t.job(r.job).gives[rule]
+	j, here := t.job(r.job), t.machines[r.machine][r.job]
+	// A machine's series that name no job come from one that has been up there.
+	gives := j.signs[rule] || j.gives[rule] && here != nil && here.upSince != model.Forever
 	if since := t.neverUpSince("\n"+r.instance, r); gives {
 		return since
 	}

@@ -99,6 +99,45 @@ var storiesOfTargets = map[string]func(*site){
 			s.t.Error("the ended term was asked to take the stream, so the unnamed machine will stand for it")
 		}
 	},
+	"a target that is down is missed in a new metric until its planned end": func(s *site) {
+		streams := map[string]client.Stream{"other": {Period: 5000}}
+		s.change(client.Machine{Name: s.t.Name(), Site: "ayr", Start: s.at(0), End: s.at(10_000), Streams: streams})
+		unnamed := s.withUnnamed() // a term that has an end takes no new stream
+		s.send(s.up(3, "000"))
+		s.awaitTail(unnamed, 3)
+	},
+	"a dead target of another job has no part in the sum of a recording rule": func(s *site) {
+		s.restart(sumRule)
+		for slot := range int64(5) {
+			dead, elsewhere := s.up(slot, "0", label("job", "ipmi")), s.up(slot, "1", label("job", "ipmi"))
+			dead.Labels[1].Value, elsewhere.Labels[1].Value = s.t.Name()+":9290", s.t.Name()+"-x:9290"
+			other := s.series(slot, "4")
+			other.Labels[1].Value = s.t.Name() + "-x:9100"
+			s.send(s.series(slot, "4"), other, s.up(slot, "1", label("job", "slurm")), dead, elsewhere)
+			s.wait(settling)
+		}
+		s.expect("44444?")
+	},
+	"but one of a job that is up on its machine may have": func(s *site) {
+		s.restart(sumRule)
+		for slot := range int64(5) {
+			dead := s.up(slot, "0", label("job", "slurm"))
+			dead.Labels[1].Value = s.t.Name() + ":9101"
+			s.send(s.series(slot, "4"), s.up(slot, "1", label("job", "slurm")), dead)
+			s.wait(settling)
+		}
+		s.awaitUnknown(3)
+	},
+	"the markers of a relabelled target may overtake its last scrape": func(s *site) {
+		s.restart(sumRule)
+		s.send(s.series(0, "44", moduleA), s.up(0, "11", moduleA))
+		s.send(later(200, s.series(2, "s", moduleA)), later(200, s.up(2, "s", moduleA)))
+		s.send(s.series(2, "4", moduleA), s.up(2, "1", moduleA))
+		s.wait(2 * founding)
+		s.send(s.series(3, "555", moduleB), s.up(3, "111", moduleB))
+		s.wait(settling)
+		s.expect("444555?")
+	},
 	"a target that was never up can be retired at its start": func(s *site) {
 		s.send(s.up(0, "000"))
 		s.awaitTail(s.t.Name(), 0)

@@ -37,7 +37,8 @@ func (tx *Tx) Due(s *Source, t int64) {
 // isDueAfterEnd tells whether a source's machine is retired, and nothing says that it has run with that metric.
 func (d *declarer) isDueAfterEnd(source *Source) bool {
 	latest, _ := d.latest(source.Machine)
-	return latest.End != nil && !d.cfg.OwnMachine && source.Seq == 0 && source.waiting+len(source.ran)+len(source.retracted) == 0
+	retired := latest.End != nil && *latest.End <= d.now
+	return retired && !d.cfg.OwnMachine && source.Seq == 0 && source.waiting+len(source.ran)+len(source.retracted) == 0
 }
 
 // isUnconfirmed tells whether the source has time without readings that the archive is not known to count.
