@@ -69,7 +69,7 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	var known, others []terms
 	for _, m := range machines {
 		homes, namesake := r.homes(m), r.target.machines[m.name()]
-		if len(homes) == 0 && namesake.isRestartOf(m, r.header.Began) && (r.own || r.isAnother(m, namesake)) {
+		if len(homes) == 0 && r.hasRestarted(m, namesake) {
 			r.restarted[m.name()] = true
 			r.direct(placed{m, m.name()})
 			continue

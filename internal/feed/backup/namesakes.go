@@ -231,16 +231,18 @@ func endless(m client.Machine) client.Machine {
 }
 
 // yield retracts the time for which a machine of the archive overlaps a term of the backup that has gone to another name.
-// After a reset, that includes the time of which an earlier backup can have brought facts that lay ahead.
+// After a reset, that includes the time of which an earlier backup can have brought facts that lay ahead, even if the term
+// has ended by then.
 func (r *restorer) yield(ctx context.Context, m terms, term *client.Machine, afterReset bool) error {
 	entry := client.Machine{Name: m.name(), Retracted: map[string][]client.Span{}}
-	until := r.header.Began
-	if afterReset {
-		until = max(until, r.previousBackup()+client.MaxAhead)
+	var ahead int64
+	if previous := r.previousBackup(); afterReset && previous != 0 {
+		ahead = previous + client.MaxAhead
 	}
 	for source, has := range livesOf(m) {
 		if l, ok := r.lives[sourceName{term.Name, source.metric, term.Term}]; ok {
-			if both := (client.Span{From: max(l.begin, has.begin), To: min(l.end, has.end, until)}); both.From < both.To {
+			until := max(min(l.end, r.header.Began), ahead)
+			if both := (client.Span{From: max(l.begin, has.begin), To: min(has.end, until)}); both.From < both.To {
 				entry.Retracted[source.metric] = append(entry.Retracted[source.metric], both)
 			}
 		}

@@ -19,8 +19,12 @@ func (r *restorer) resetAt(machine string, source sourceName) int64 {
 	}
 	known := r.target.machines[machine]
 	term := known.term(source.term)
-	if term == nil || term == known.last() {
+	later := slices.IndexFunc(known, func(m client.Machine) bool { return m.Term > source.term })
+	if later < 0 {
 		return model.Forever
+	}
+	if term == nil { // a producer has brought back only the term that it was in
+		return max(model.Ceil(*known[later].Since, r.lives[source].period), r.header.Began)
 	}
 	l, declared := lifeOf(term, term.Streams[source.metric])
 	switch {
@@ -36,6 +40,16 @@ func (r *restorer) resetAt(machine string, source sourceName) int64 {
 // to the present. Both must be of one archive.
 func (t terms) isRestartOf(before terms, then int64) bool {
 	return t != nil && then <= *t[0].Start && *t[0].Start < *before[0].Start
+}
+
+// hasRestarted tells whether the archive has a machine of the backup as a reset of its start has left it: in its own
+// inventory, from a later backup, or as the machine's producer has declared it again.
+func (r *restorer) hasRestarted(m, namesake terms) bool {
+	if !namesake.isRestartOf(m, r.header.Began) {
+		return false
+	}
+	// A start further ahead was planned, and can have no facts.
+	return r.own || r.isAnother(m, namesake) || sharesSite(m, namesake) && *m[0].Start <= r.header.Began+client.MaxAhead
 }
 
 // hasReset tells whether one of the terms follows another at once and changes nothing, as that of a reset does.

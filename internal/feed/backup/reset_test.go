@@ -72,3 +72,26 @@ func TestANewerBackupRetractsWhatItsResetHasDropped(t *testing.T) {
 	_, older, newer := resetStory(t, ahead-model.Hour, ahead)
 	inBothOrders(t, older, newer, func(s story) { s.expectUnknownAt(ahead) })
 }
+
+func TestANewerBackupRetractsWhatItsResetHasDroppedBeyondARetirement(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	old, older, _ := resetStory(t, ahead-model.Hour, ahead)
+	old.declare(client.Machine{Name: "n1", Term: 2, End: new(ahead - model.Hour/2)})
+	newStory(t).restore(older, backUp(t, old.Client)).expectUnknownAt(ahead)
+}
+
+func TestAProducerThatIsBackGetsNothingThatAResetHasDropped(t *testing.T) {
+	t.Parallel()
+	ahead := model.Floor(time.Now().UnixMilli(), 1000) + 300_000
+	for _, start := range []int64{ahead - model.Hour, ahead} {
+		old, older, newer := resetStory(t, start, ahead)
+		listing, err := old.Machines(t.Context(), "")
+		check(t, err)
+		fresh := newStory(t)
+		fresh.declare(listing.Machines[len(listing.Machines)-1])
+		if fresh.restore(older, newer).expectUnknownAt(ahead); len(fresh.names()) != 1 {
+			t.Errorf("got the machines %q", fresh.names())
+		}
+	}
+}
