@@ -21,4 +21,7 @@ the sign of a reset: a moved start, or a term that changes nothing.
 
 **Still open.** With the oldest first, the machine is split into `NAME` and `NAME@START`, and the slots of the dropped readings stay unknown and take no
 true ones. To end the term as a reset does would hide all its later facts, and a restore cannot tell those of a producer that has come back from the false ones. I did
-not try it. The newest backup first gives one machine.
+not build that. The newest backup first gives one machine.
+
+**Tried, and failed.** I had every restore leave out the facts that lie over 5 s after its backup began, so that the older backup brings nothing false. The script then held. But of
+a producer whose clock was 20 s ahead and that was never reset, 7 of 20 saved readings were restored. A slow clock at the backup's host would do the same to all. That trades a wide answer for lost readings.

@@ -7,4 +7,7 @@
 **Cause.** A restore only adds spans, so that backups give the same in any order.
 
 **Why it is open.** An archive that lacks a backup's retraction may have had it taken back, or may have gone back to an earlier state. In the second case, leaving it out would make false
-readings complete. Telling the two apart takes the time of each take-back in the listing, and so in the backup's format. That was not tried.
+readings complete. Telling the two apart takes a record of each take-back in the inventory, the listing and the backup's format. That was not built.
+
+**Tried, and failed.** I had a restore into the backup's own cluster leave retractions out. The script then held. But in a cluster whose nodes were all put back on copies from before a
+retraction, the restored day was a complete 8 where it must be unknown. That trades a wide answer for a wrong one.

@@ -7,4 +7,7 @@ they are saved, but a tail stays until `machines close`. The answer is wider, an
 
 **Cause.** A replica holds that hole as a gap, and lists it as a tail, since it cannot tell how many of the readings the earlier term took. A tail has no field for the epoch and count at its end, so no backup has them.
 
-**What it takes.** Two more fields in a tail: in the pages between nodes, in the binary encoding of readings, and so in the backup's format. That was not tried.
+**What it takes.** Two more fields in a tail: in the pages between nodes, in the binary encoding of readings, and so in the backup's format. That was not built.
+
+**No restore can mend it alone.** I ran the script's history with the counts 90 and 95 in the marks. `/v1/readings`, from which a backup is made, listed the very same sources for both. After the same 30 late
+readings, one archive was complete and the other was not. So a restore that closed the hole would be wrong for the second.
