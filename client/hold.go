@@ -13,13 +13,24 @@ func (s *Source) meantHold() Duration {
 // then have the machine off between them.
 func (s *Source) outlastsHold() bool { return s.hold != 0 && Duration(s.hold) < s.counter.Period }
 
+// holdRetry is how long after a refusal a source that outlasts the hold tries its period again.
+const holdRetry = 5 * Second
+
+// retryHold lets the reading that begins an epoch rest on a hold of one period. Nothing else tells a source that the hold
+// is longer again. If it is not, the archive refuses the reading, which is then sent again.
+func (s *Source) retryHold(now instant) {
+	if s.outlastsHold() && Duration(now.run-s.shortened) >= holdRetry {
+		s.hold = int64(s.counter.Period)
+	}
+}
+
 // shortenHold has a source go by the shorter hold for which a fact of a loan is refused. Each reading of that term is
 // sent again in an epoch of its own, so the slots between them stay unknown. It returns how many readings it takes back.
 func (p *Producer) shortenHold(s *Source, l *loan, r Refusal) (taken int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if r.Hold < s.meantHold() {
-		s.hold, s.stands = int64(r.Hold), 0
+		s.hold, s.stands, s.shortened = int64(r.Hold), 0, p.now().run
 		s.counter.Restart(s.counter.Next)
 	}
 	if r.Run == nil {

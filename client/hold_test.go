@@ -66,6 +66,32 @@ func TestUnderAHoldShorterThanItsPeriodAProducerClaimsNoPause(t *testing.T) {
 	}
 }
 
+func TestAProducerNoticesThatTheHoldReachesItsPeriodAgain(t *testing.T) {
+	for _, trust := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, ProducerConfig{TrustSkips: trust})
+			r.hold = int64(30 * Second)
+			restored := r.at(140).UnixMilli()
+			r.judge = func(w *Write) (refused []Refusal) {
+				for i, run := range w.Runs {
+					if run.Hold > 10*Second && run.Time < restored {
+						refused = append(refused, Refusal{Run: new(i), Code: CodeOutdated, Hold: 10 * Second})
+					}
+				}
+				return refused
+			}
+			for second := 30; second <= 210; second += 30 {
+				time.Sleep(time.Until(r.at(second)))
+				if err := errors.Join(r.Record(r.at(second), 8), r.producer.Flush(t.Context())); err != nil {
+					t.Fatal(err)
+				}
+			}
+			r.expect(t, "epoch 30: 1-1 at 30", "epoch 60: 1-1 at 60", "epoch 90: 1-1 at 90", "epoch 120: 1-1 at 120",
+				"epoch 150: 1-1 at 150", "epoch 150: 2-2 at 180", "epoch 150: 3-3 at 210")
+		})
+	}
+}
+
 func TestAWriteGoesWithoutBeliefsToANodeThatKnowsNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(ledger)

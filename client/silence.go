@@ -22,6 +22,8 @@ func systemClock() func() instant {
 type rhythm struct {
 	// hold is the declared one, or zero if it is not known.
 	hold int64
+	// shortened is when a refusal last shortened it, by the time for which the program has run.
+	shortened int64
 	// seen is when the last reading was recorded, or else when the source was made.
 	seen instant
 	// stands is the slot up to which the next reading may follow the last, which is held until then.

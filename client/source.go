@@ -224,6 +224,7 @@ func (s *Source) take(t int64, value float64, now instant) error {
 	if err != nil {
 		return err
 	}
+	s.retryHold(now)
 	if dropped := s.producer.addReading(s, reading{run.Epoch, run.Seq, t, value, s.meantHold()}); dropped && s.producer.lost == nil {
 		s.producer.lost = errDropped
 	}

@@ -50,7 +50,7 @@ type Machine struct {
 	Start *int64 `json:"start,omitempty"`
 	// End retires the machine. It can be set once in each term.
 	End *int64 `json:"end,omitempty"`
-	// Feeder is what the machine's agent or relay last said of itself, by which another tells whether it is alone.
+	// Feeder is what the machine's agent last said of itself, by which another agent tells whether it runs elsewhere.
 	// The archive only keeps it. It carries over into a new term.
 	Feeder string `json:"feeder,omitempty"`
 	// Streams holds the machine's sources by metric.

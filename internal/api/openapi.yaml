@@ -653,7 +653,7 @@ components:
           type: array
           description: Metrics whose retracted and given-up spans are dropped, in the named term or else in all. What the entry gives for their streams replaces what is declared. It needs `backdate` and `seen`.
           items: {type: string}
-        feeder: {type: string, maxLength: 64, description: "What the machine's agent or relay last said of itself. The archive only keeps it."}
+        feeder: {type: string, maxLength: 64, description: "What the machine's agent last said of itself. The archive only keeps it."}
         given_up:
           type: object
           description: By metric, the spans from which the producer has nothing more to send.

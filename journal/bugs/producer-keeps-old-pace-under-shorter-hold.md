@@ -12,4 +12,4 @@ leaves a tail, and `Idle` claims nothing of the last reading's slot (`client/hol
 
 **Test.** `TestUnderAHoldShorterThanItsPeriodAProducerClaimsNoPause` failed before.
 
-**Cost.** An epoch and a tail for each reading, until the program is started again with the new period.
+**Cost.** An epoch and a tail for each reading, until the program is started again with the new period, or [the hold is longer again](producer-stays-tails-after-hold-is-restored.md).

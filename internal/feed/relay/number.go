@@ -66,7 +66,7 @@ func (r *request) spoolDelivery(tx *spool.Tx, d *delivery) (wake int64) {
 	if source.Interval != 0 && source.Interval != hold { // --interval has changed, and so has the pace
 		f.pace, source.Pace = cadence.Follower{}, 0
 	}
-	source.Interval, source.Summed = hold, d.rule.Sum
+	source.Interval = hold
 	f.open()
 	f.standForTargets()
 	if d.rule.Sum {

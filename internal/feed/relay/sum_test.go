@@ -203,8 +203,7 @@ var storiesOfSums = map[string]func(*site){
 		s.awaitDeclaration(s.t.Name())
 		s.expect("???")
 	},
-	"a first relay stores the backlog of a sum that was declared beforehand": func(s *site) {
-		s.declare(client.Stream{Period: 5000, Hold: 45_000})
+	"a first relay stores the backlog of a sum once it has declared it": func(s *site) {
 		s.link.Down.Store(true)
 		s.restart(sumRule)
 		s.send(s.series(0, "55555555", a))
@@ -215,6 +214,16 @@ var storiesOfSums = map[string]func(*site){
 		s.restart(sumRule)
 		s.wait(settling)
 		s.expect("55555588?")
+	},
+	"a spool that is lost without a link leaves no half of a declared sum": func(s *site) {
+		s.declare(client.Stream{Period: 5000, Hold: 45_000})
+		s.link.Down.Store(true)
+		s.restart(sumRule)
+		s.send(s.series(0, "333333", b))
+		s.dir = s.t.TempDir()
+		s.restart(sumRule)
+		s.link.Down.Store(false)
+		s.loseSpoolAndExpectHole()
 	},
 	"a first relay without a link keeps its sums when a series begins": func(s *site) {
 		s.beginSeriesWithoutLink()
@@ -242,7 +251,7 @@ var storiesOfSums = map[string]func(*site){
 		s.awaitAnswer()
 		s.loseSpoolAndExpectHole()
 	},
-	"nor does the spool of a relay that named no feeder": func(s *site) {
+	"nor if it has readings": func(s *site) {
 		s.origin -= interval
 		s.declare(client.Stream{Period: 5000, Hold: 45_000})
 		s.send(s.series(0, "8"))

@@ -65,9 +65,6 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 	d.noteLostTerms()
 	d.learnSites()
 	d.noteGuesses()
-	if err := d.noteUnfed(ctx); err != nil {
-		return err
-	}
 	before := d.known
 	// A term takes no reading from before its seam, so a stream that is new with it must be in the term before too.
 	if added := slices.DeleteFunc(d.lacking(), d.addsNoStream); len(added) > 0 {
@@ -86,9 +83,6 @@ func (s *Spool) declare(ctx context.Context, archive *client.Client, sources []S
 		if err := d.submitAndList(ctx, wanted); err != nil {
 			return err
 		}
-	}
-	if err := d.nameRelay(ctx); err != nil {
-		return err
 	}
 	shared, err := d.sharedSlots()
 	if err != nil {

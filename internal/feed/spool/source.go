@@ -37,8 +37,6 @@ type Source struct {
 	// TwinUntil is the latest time of which a second sender may have given a sample. The caller sets it. A reading up
 	// to then that the archive has no room for is that scrape over again, and retracts nothing.
 	TwinUntil int64
-	// Summed says that a reading is made of parts, so that the caller needs [Source.IsFirst]. The caller sets it.
-	Summed bool
 
 	id uint64
 	// local is the caller's name for the machine, and site is the site at which the spool knows it.
@@ -70,8 +68,6 @@ type Source struct {
 	// spare name from the first conflict, which need not be the earliest. It may then move the start back,
 	// if its token allows.
 	startIsGuess bool
-	// unfed says that somebody else has declared the source, and that the archive knew of no feeder before this spool.
-	unfed bool
 	// mayLackParts is to be retracted, should the archive know of one. It is only replaced.
 	mayLackParts []model.Span
 	// applied is the flags for which no term is to be asked any more.

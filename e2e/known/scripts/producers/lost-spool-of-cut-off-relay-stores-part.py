@@ -1,10 +1,8 @@
-"""A relay without a link takes one of a sum's two series, and loses its spool. The next gets the other series of those scrapes.
-Right: no total excludes 8. CONTROL=1: the first relay has a link."""
+"""Nobody has declared the machine. A relay without a link takes one of a sum's two series, and loses its spool.
+The next gets the other series of those scrapes. Right: no total excludes 8. CONTROL=1: the first relay has a link."""
 from lib import *
 
 c, t, rule = Cluster(), floor(now()) - 30000, "sum(jobs),min=0,max=64"
-jobs = {"period": "500ms", "hold": "1500ms", "min": 0, "max": 64}
-c.must("/v1/machines", {"backdate": True, "machines": [{"name": "n1", "site": SITE, "start": t, "streams": {"jobs": jobs}}]})
 def part(queue, begin, end): return series("n1", steady(t + begin, t + end, 1000, 4), queue=queue)
 first = Relay(c.flags(Link(c.ports[0], up=CONTROL)), metric=rule, spool="lost")
 first.take(part("a", 0, 10000))
