@@ -9,6 +9,7 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/feed/backup"
+	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/model"
@@ -53,6 +54,20 @@ func (l *life) loseArchive(files [][]byte) {
 	l.must(err)
 }
 
+// expectCompleteAgain gives the machine the agent's own pace, under which undisturbed steps must be complete.
+func (l *life) expectCompleteAgain() {
+	streams := map[string]client.Stream{"jobs": {Period: period, Hold: period}}
+	l.amend(client.Machine{Term: l.nextTerm(), Since: new(l.origin + l.slot()*period), Streams: streams})
+	l.finer = false
+	from := l.slot()
+	for range 10 {
+		l.take(l.slot(), "4")
+		l.truth = append(l.truth, 4)
+		l.Drained()
+	}
+	feedtest.AwaitTruth(l.t, l.administrator(), l.t.Name(), "jobs", l.origin+from*period, period, l.truth[from:], 0.7)
+}
+
 func TestBoundsHoldWhatAMachineReallyDidThroughRestoresAndChangesOfPace(t *testing.T) {
 	t.Parallel()
 	for n := range *lives / 3 {
@@ -80,6 +95,8 @@ func TestBoundsHoldWhatAMachineReallyDidThroughRestoresAndChangesOfPace(t *testi
 				l.loseArchive(files)
 				l.settle(0)
 			}
+			l.settle(0.05)
+			l.expectCompleteAgain()
 		})
 	}
 }
