@@ -233,7 +233,7 @@ func (e *Service) run(
 	}
 	answer, err := m.merge(ctx, head, r.Plain)
 	if err == nil && p.snapshot.Features >= inventory.CheckedFeatures {
-		err = m.recount(ctx, p, s, scanOf, held)
+		err = m.recount(ctx, p, s, scanOf)
 	}
 	if err == nil {
 		turn.Cost = render.PieceCost

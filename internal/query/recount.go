@@ -3,9 +3,11 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/lacuna-archive/lacuna/internal/memory"
 	"github.com/lacuna-archive/lacuna/internal/query/recount"
@@ -19,8 +21,14 @@ import (
 // then asked once more, for just such cells, and add their readings up exactly. A complete cell never changes, so
 // both answers are about the same readings.
 
-// manyRecounted is the number of readings from which only cells with wide bounds are recounted.
-const manyRecounted = 100_000_000
+const (
+	// mostRecounted is the most work that a question's recount may be, in readings.
+	mostRecounted = 100_000_000
+	// shareWork is the work for each share of a cell that a replica sends, in readings.
+	shareWork = 100
+	// zerosInOne is how many readings count as one in a cell of 0. Most such cells are idle, and a run of zeros is one term.
+	zerosInOne = 10
+)
 
 // recountRequest names some cells of a scan.
 type recountRequest struct {
@@ -47,51 +55,86 @@ func (e *Service) serveRecount(ctx context.Context, from string, payload []byte)
 	})
 }
 
-// recount makes the complete cells of the merged series exact. Those that are too large for that keep their bounds.
-func (m *merger) recount(
-	ctx context.Context, p *plan, s *scope, scanOf func(shards []int) *scanRequest, held *memory.Reservation,
-) error {
-	doubts, readings, err := m.doubts(false)
-	if readings > manyRecounted {
-		doubts, readings, err = m.doubts(true)
+// recount makes the complete cells of the merged series exact. A cell's bounds are true as they are, so it keeps them
+// if that is too much work, if there is no room for it, or if one of its shards can no longer be read.
+func (m *merger) recount(ctx context.Context, p *plan, s *scope, scanOf func(shards []int) *scanRequest) error {
+	if !slices.ContainsFunc(m.received.Groups, func(g subanswer.Group) bool { return subanswer.Rounded(g.Data) }) {
+		return nil
+	}
+	spread := m.spreadOf(s)
+	doubts, work, all, err := m.doubts(spread, false)
+	if err == nil && !all {
+		doubts, work, _, err = m.doubts(spread, true)
 	}
 	if len(doubts) == 0 || err != nil {
 		return err
 	}
-	call, keys := m.newCall(p, m.turn.Client, methodRecount), map[string]bool{}
+	call := m.newCall(p, m.turn.Client, methodRecount)
 	for _, d := range doubts {
-		keys[string(m.AppendKey(nil, m.snapshot.MachineByID(d.Machine)))] = true
-	}
-	var key []byte
-	for _, selected := range s.selected {
-		for member := range selected.Variety(m.By) {
-			if key = m.AppendKey(key[:0], member); keys[string(key)] {
-				call.costs[selected.Slice.Shard] = 0
-				break
-			}
+		for shard := range spread(d.Machine) {
+			call.costs[shard] = 0
 		}
 	}
 	for shard := range call.costs {
-		call.costs[shard] = time.Duration(readings/int64(len(call.costs))+1) * scan.RecountCost
+		call.costs[shard] = time.Duration(work/int64(len(call.costs))+1) * scan.RecountCost
 	}
 	call.final, call.homeBonus = true, pageBonus
 	call.body = func(shards []int) message { return &recountRequest{doubts, *scanOf(shards)} }
-	got := call.run(ctx)
-	var parts subanswer.Set
-	err = got.failure(false)
-	for i := 0; i < len(got.replies) && err == nil; i++ {
-		if err = parts.Decode(got.replies[i]); err != nil {
-			return internalError(err)
-		}
-		err = held.Grow(ctx, int64(len(got.replies[i])))
-	}
+	held := m.Account.Open(ctx, m.turn.Client)
+	defer held.Release()
+	parts, err := m.gatherParts(ctx, call, spread, held)
 	if err == nil {
-		err = m.mend(ctx, parts.Groups, held)
+		err = m.mend(ctx, parts, held)
 	}
-	if wire.HasCode(err, wire.CodeTooLarge) {
-		return nil
+	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) && refusal.Code != wire.CodeInternal {
+		return ctx.Err()
 	}
 	return err
+}
+
+// spread returns, for the group that has some machine, its number of sources on each shard.
+type spread func(machine uint32) map[int]int
+
+func (m *merger) spreadOf(s *scope) spread {
+	byKey := map[string]map[int]int{}
+	var key []byte
+	for _, selected := range s.selected {
+		for _, source := range selected.Sources {
+			if key = m.AppendKey(key[:0], source.Machine); byKey[string(key)] == nil {
+				byKey[string(key)] = map[int]int{}
+			}
+			byKey[string(key)][selected.Slice.Shard]++
+		}
+	}
+	return func(machine uint32) map[int]int {
+		key = m.AppendKey(key[:0], m.snapshot.MachineByID(machine))
+		return byKey[string(key)]
+	}
+}
+
+// gatherParts runs a recount's call. It returns the shares of the groups for which every shard answered.
+func (m *merger) gatherParts(ctx context.Context, call *call, spread spread, held *memory.Reservation) ([]subanswer.Group, error) {
+	call.intake = &intake{account: m.Account, held: held}
+	got := call.run(ctx)
+	lacking, shares := -call.intake.close(), 0
+	if err := got.failure(true); err != nil {
+		return nil, err
+	}
+	for _, reply := range got.replies {
+		lacking, shares = lacking+int64(len(reply)), shares+subanswer.CountShares(reply)
+	}
+	if err := held.TryGrow(max(lacking, 0) + int64(shares)*int64(unsafe.Sizeof(subanswer.Group{}))); err != nil {
+		return nil, err
+	}
+	parts := subanswer.Set{Groups: make([]subanswer.Group, 0, shares)}
+	for _, reply := range got.replies {
+		if err := parts.Decode(reply); err != nil {
+			return nil, internalError(err)
+		}
+	}
+	return slices.DeleteFunc(parts.Groups, func(g subanswer.Group) bool {
+		return slices.ContainsFunc(got.failed, func(shard int) bool { return spread(g.Machine)[shard] > 0 })
+	}), nil
 }
 
 func (m *merger) readColumns(cells *wire.Series, g *subanswer.Group) error {
@@ -101,8 +144,10 @@ func (m *merger) readColumns(cells *wire.Series, g *subanswer.Group) error {
 	return nil
 }
 
-// doubts returns the complete cells whose bounds differ, or just those where they are wide, and their readings.
-func (m *merger) doubts(wide bool) (doubts []recount.Doubt, readings int64, _ error) {
+// doubts returns the complete cells whose bounds differ, or just those where they are wide, and the work of
+// recounting them. It leaves out those that would take that past [mostRecounted], and tells whether it has all.
+func (m *merger) doubts(spread spread, wide bool) (doubts []recount.Doubt, work int64, all bool, _ error) {
+	all = true
 	var cells wire.Series
 	var first uint32 // the machine that names the series in its first stretch
 	for k := range m.received.Groups {
@@ -114,21 +159,33 @@ func (m *merger) doubts(wide bool) (doubts []recount.Doubt, readings int64, _ er
 			continue
 		}
 		if err := m.readColumns(&cells, g); err != nil {
-			return nil, 0, err
+			return nil, 0, false, err
+		}
+		var least int64 // a level may be held from readings outside its cell
+		for _, sources := range spread(first) {
+			least += int64(sources + scan.RecountShares(sources)*shareWork)
 		}
 		for i, missing := range cells.Missing {
 			f := model.Figures{Observed: cells.Observed[i], Lower: cells.Lower[i], Upper: cells.Upper[i]}
 			if missing > 0 || !(f.Lower < f.Upper) || wide && !f.Cancelled() {
 				continue
 			}
+			more := least + cells.Stored[i]
+			if f.Observed == 0 {
+				more = least + cells.Stored[i]/zerosInOne
+			}
+			if work+more > mostRecounted {
+				all = false
+				continue
+			}
 			if len(doubts) == 0 || doubts[len(doubts)-1].Machine != first {
 				doubts = append(doubts, recount.Doubt{Machine: first})
 			}
 			d := &doubts[len(doubts)-1]
-			d.Buckets, readings = append(d.Buckets, int(g.First)+i), readings+cells.Stored[i]
+			d.Buckets, work = append(d.Buckets, int(g.First)+i), work+more
 		}
 	}
-	return doubts, readings, nil
+	return doubts, work, all, nil
 }
 
 // mend puts recounted cells into the series, given all their parts.

@@ -41,5 +41,7 @@ The worst plain case is a metric that was once negative and is otherwise 0, sinc
 3.5 s for the earlier version's 0.1. With a run of zeros as one term, it takes 0.35 to 0.74 s at worst. Over 60 shapes of question, whole numbers gave the earlier version's
 figures, also with one new node beside two old ones.
 
-**What is left.** With over 100 million readings to recount, cells whose bounds are within 1e-5 of their value keep those bounds.
+That grew with the group, and has [a fix of its own](recount-costs-too-much.md).
+
+**What is left.** With over 100 million readings to recount, some cells keep their bounds.
 Slack is 2^-42 of the negative terms. That is a thousand additions that all round the worst way, and no proof for any number.

@@ -214,7 +214,7 @@ func (c *Cell) Receive(data []byte) error {
 func (c *Cell) Figure() float64 {
 	span := c.Span.Intersect(model.Span{From: c.Start, To: model.Forever})
 	switch {
-	case len(c.terms) == 0:
+	case len(c.terms) == 0 && (!c.Level || c.Across != model.AcrossSum || span.Empty()): // a level that adds up is 0 with none
 		return math.NaN()
 	case c.Level && c.additive():
 		return c.overTime(span.Length())

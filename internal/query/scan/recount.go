@@ -20,7 +20,10 @@ const RecountCost = 15 * time.Nanosecond
 // recountedTogether is the most buckets of a group that are recounted in one pass over its sources.
 const recountedTogether = 1024
 
-// batch is all the terms that some machines of one shard have in a group whose cells are in doubt.
+// RecountShares returns about how many shares of a cell a replica writes, for so many sources of one shard.
+func RecountShares(sources int) int { return (sources-1)/pageSources + 1 }
+
+// batch is all the terms that some machines of one shard have in a group, and some of its cells that are in doubt.
 type batch struct {
 	recount.Doubt
 	shard   Shard
@@ -33,10 +36,8 @@ func (sc *Scanner) Recount(ctx context.Context, q *Question, in *Input, doubts [
 	tasks, cost := s.divideDoubts(doubts)
 	return sc.runTasks(ctx, s, &reply{prefix: in.Prefix}, len(tasks), cost, func(i int, w *worker) error {
 		for _, b := range tasks[i] {
-			for buckets := range slices.Chunk(b.Buckets, recountedTogether) {
-				if err := s.recount(ctx, w, &b, buckets); err != nil {
-					return err
-				}
+			if err := s.recount(ctx, w, &b); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -66,15 +67,17 @@ func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time
 	for at, byName := range machines {
 		d := doubts[at.doubt]
 		all := slices.SortedFunc(maps.Values(byName), func(a, b []inventory.Source) int { return byID(a[0], b[0]) })
-		slots := float64(len(d.Buckets)) * float64(min(s.Width, s.To-s.From)) / float64(max(all[0][0].Period, finestPace))
-		each := 100*sourceCost + time.Duration(min(slots, 1e9))*RecountCost
-		for some := range slices.Chunk(all, min(int(maxTaskCost/each)+1, pageSources)) {
-			if spent >= maxTaskCost {
-				tasks, spent = append(tasks, nil), 0
+		for d.Buckets = range slices.Chunk(doubts[at.doubt].Buckets, recountedTogether) {
+			slots := float64(len(d.Buckets)) * float64(min(s.Width, s.To-s.From)) / float64(max(all[0][0].Period, finestPace))
+			each := 100*sourceCost + time.Duration(min(slots, 1e9))*RecountCost
+			for some := range slices.Chunk(all, min(int(maxTaskCost/each)+1, pageSources)) {
+				if spent >= maxTaskCost {
+					tasks, spent = append(tasks, nil), 0
+				}
+				last, cost := &tasks[len(tasks)-1], time.Duration(len(some))*each
+				*last = append(*last, batch{d, s.Shards[at.shard], inStoreOrder(slices.Concat(some...))})
+				spent, total = spent+cost, total+cost
 			}
-			last, cost := &tasks[len(tasks)-1], time.Duration(len(some))*each
-			*last = append(*last, batch{d, s.Shards[at.shard], inStoreOrder(slices.Concat(some...))})
-			spent, total = spent+cost, total+cost
 		}
 	}
 	return tasks, total
@@ -107,11 +110,11 @@ func (l cellList) spans() (spans []model.Span) {
 	return spans
 }
 
-// recount writes a batch's cells for some of its buckets.
-func (s *scan) recount(ctx context.Context, w *worker, b *batch, buckets []int) error {
-	cells := make(cellList, len(buckets))
+// recount writes a batch's cells.
+func (s *scan) recount(ctx context.Context, w *worker, b *batch) error {
+	cells := make(cellList, len(b.Buckets))
 	start := slices.MinFunc(b.sources, func(a, b inventory.Source) int { return cmp.Compare(a.Start, b.Start) }).Start
-	for i, bucket := range buckets {
+	for i, bucket := range b.Buckets {
 		cells[i] = s.RecountCell(bucket)
 		cells[i].Start = start
 	}
@@ -122,7 +125,7 @@ func (s *scan) recount(ctx context.Context, w *worker, b *batch, buckets []int) 
 	if err := add(ctx, w, b, cells); err != nil {
 		return err
 	}
-	for i, bucket := range buckets {
+	for i, bucket := range b.Buckets {
 		w.out = subanswer.AppendShare(w.out, b.Machine, bucket, cells[i].Append)
 	}
 	if int64(len(w.out)) > s.MaxBytes {

@@ -110,6 +110,15 @@ func (s *Set) Decode(b []byte) error {
 	return r.Err()
 }
 
+// CountShares returns how many records a subanswer has that consists of those of [AppendShare].
+func CountShares(b []byte) (n int) {
+	for r := (codec.Reader{B: b}); len(r.B) > 0 && r.Err() == nil; n++ {
+		r.Bytes(1 + 4 + 4) // the tag, the machine and the first bucket
+		r.Bytes(int(r.Uint32()))
+	}
+	return n
+}
+
 // AppendShare appends a stretch of a group's share, from some bucket on, which write appends.
 func AppendShare(b []byte, machine uint32, first int, write func([]byte) []byte) []byte {
 	return appendSized(binary.LittleEndian.AppendUint32(appendTag(b, tagCells, machine), uint32(first)), write)

@@ -1,0 +1,163 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lacuna-archive/lacuna/internal/memory"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// aroundRecounts puts a function between every node and the requests for a recount that it gets.
+func (c *testCluster) aroundRecounts(around func(r *recountRequest, serve func() ([]byte, error)) ([]byte, error)) {
+	for _, n := range c.nodes {
+		n.Transport.HandleLent(methodRecount, func(ctx context.Context, from string, payload []byte) ([]byte, error) {
+			var body recountRequest
+			if _, err := decode(payload, new(request), &body); err != nil {
+				return nil, err
+			}
+			return around(&body, func() ([]byte, error) { return n.serveRecount(ctx, from, payload) })
+		})
+	}
+}
+
+func isExactly(s *wire.Series, i int, v float64) bool {
+	return s.Observed[i] == v && s.Lower[i] == v && s.Upper[i] == v
+}
+
+// The busy machine works until noon. Each has one -1: the idle one in hour 5, and the busy one on the next day.
+func TestOnlyCellsWithANegativeReadingAreRecountedForAnIdleMetric(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(held("idle", "a", minute, 1, -1, 9), held("busy", "b", minute, 1, -1, 9))
+	c.save(c.run("idle", 1, 330, 0), c.run("idle", 331, 331, -1), c.run("idle", 332, 1440, 0))
+	c.save(c.run("busy", 1, 720, 3), c.run("busy", 721, 1500, 0), c.run("busy", 1501, 1501, -1))
+	var asked atomic.Int64
+	c.aroundRecounts(func(r *recountRequest, serve func() ([]byte, error)) ([]byte, error) {
+		if asked.Add(1); len(r.Doubts) != 1 || !slices.Equal(r.Doubts[0].Buckets, []int{5}) {
+			t.Errorf("recounted %v", r.Doubts)
+		}
+		return serve()
+	})
+	for _, then := range []string{"max", "p50"} {
+		r := levelHours(24, then)
+		r.By = []string{"site"}
+		a := c.nodes[0].answer(t, r, Binary)
+		for i := range 24 {
+			if !isExactly(&a.Series[0], i, 0) || !isExactly(&a.Series[1], i, float64(3*(1-i/12))) {
+				t.Fatalf("%s, hour %d: got %+v", then, i, a.Series)
+			}
+		}
+		c.flush()
+	}
+	if asked.Load() == 0 {
+		t.Error("the hour with -1 was not recounted")
+	}
+}
+
+func TestTheLastTotalOfAGroupThatIsOffIsExactlyZero(t *testing.T) {
+	c := newCluster(t, 3)
+	c.declare(held("m", "a", minute, 1, -9999, 9))
+	c.save(c.run("m", 1, 10, 8), c.run("m", 11, 11, -9999), c.run("m", 12, 30, 8))
+	c.save(model.Fact{Source: c.source("m").ID, Kind: model.Mark, Period: minute, Epoch: start, Seq: 30, Time: start + model.Day})
+	if a := c.nodes[0].answer(t, levelHours(1, "last"), Binary); !a.Complete || !isExactly(&a.Series[0], 0, 0) {
+		t.Errorf("got %+v", a.Series)
+	}
+}
+
+// cancellingPairs has two groups whose sum is 1, each with two machines on shards of their own.
+func cancellingPairs(t *testing.T) (c *testCluster, r Request, names []string) {
+	c = newCluster(t, 3)
+	var shards []int
+	for i := 0; len(names) < 4; i++ {
+		name := fmt.Sprint("m", i)
+		m := held(name, name, minute, 1, math.Inf(-1), math.Inf(1))
+		m.Labels = map[string]string{"kind": fmt.Sprint(len(names) / 2)}
+		c.declare(m)
+		if shard := c.source(name).Machine.Shard; slices.Contains(shards, shard) {
+			c.save(c.run(name, 1, 60, 0))
+		} else {
+			c.save(c.run(name, 1, 60, []float64{1e12 + 1, -1e12}[len(names)%2]))
+			names, shards = append(names, name), append(shards, shard)
+		}
+	}
+	r = levelHours(1, "max")
+	r.By = []string{"kind"}
+	return c, r, names
+}
+
+func isAround(s *wire.Series, v float64) bool { return s.Lower[0] < v && v < s.Upper[0] }
+
+func TestAGroupThatLosesAShardBeforeItsRecountKeepsItsBounds(t *testing.T) {
+	for _, partial := range []bool{true, false} {
+		c, r, names := cancellingPairs(t)
+		lost := c.source(names[0]).Machine.Shard
+		c.aroundRecounts(func(_ *recountRequest, serve func() ([]byte, error)) ([]byte, error) {
+			for _, n := range c.nodes {
+				n.setFault(func(_ context.Context, shard int) error {
+					if shard == lost {
+						return errors.New("no second replica")
+					}
+					return nil
+				})
+			}
+			return serve()
+		})
+		r.Partial = partial
+		if a := c.nodes[0].answer(t, r, Binary); !isAround(&a.Series[0], 1) || !isExactly(&a.Series[1], 0, 1) {
+			t.Errorf("partial %v: got %+v", partial, a.Series)
+		}
+	}
+}
+
+func TestARecountWithoutRoomLeavesTheBounds(t *testing.T) {
+	for name, around := range map[string]func(*recountRequest, func() ([]byte, error)) ([]byte, error){
+		"on the replicas": func(*recountRequest, func() ([]byte, error)) ([]byte, error) { return nil, overloaded() },
+		// Three such replies fit, but one does not once it is decoded.
+		"on the asked node": func(_ *recountRequest, serve func() ([]byte, error)) ([]byte, error) {
+			reply, err := serve()
+			for range 200_000 {
+				reply = subanswer.AppendShare(reply, math.MaxUint32, 0, func(b []byte) []byte { return b })
+			}
+			return reply, err
+		},
+	} {
+		c, r, _ := cancellingPairs(t)
+		c.aroundRecounts(around)
+		asked := c.nodes[0]
+		asked.Account = memory.NewAccount(12 << 20)
+		if a := asked.answer(t, r, Binary); !isAround(&a.Series[0], 1) || !isAround(&a.Series[1], 1) {
+			t.Errorf("%s: got %+v", name, a.Series)
+		}
+	}
+}
+
+// Each window has a day of readings, which cancel. All the windows have 1,244 million.
+func TestARecountIsLimitedHoweverWideTheBounds(t *testing.T) {
+	for rest, limit := range map[float64]int64{1: 100_000_000, 0: 1_000_000_000} {
+		c := newCluster(t, 3)
+		c.declare(held("m", "a", second, 1, math.Inf(-1), math.Inf(1)))
+		run := c.run("m", 1, 11*86400, 1e11+rest)
+		for i := 0; i < run.Len(); i += 2 {
+			run.Values[i] = -1e11
+		}
+		c.save(run)
+		var asked atomic.Int64
+		c.aroundRecounts(func(r *recountRequest, _ func() ([]byte, error)) ([]byte, error) {
+			asked.Store(int64(len(r.Doubts[0].Buckets)) * 86400)
+			return nil, wire.TooLargef("not in this test")
+		})
+		r := hours(11 * 24)
+		r.Over, r.Step, r.Window = "sum", wire.Minute, 24*wire.Hour
+		s := &c.nodes[0].answer(t, r, Binary).Series[0]
+		if !isAround(s, 43200*rest) || asked.Load() < limit/2 || asked.Load() > limit {
+			t.Errorf("%d readings were to be recounted, and the first cell is from %v to %v", asked.Load(), s.Lower[0], s.Upper[0])
+		}
+	}
+}
