@@ -34,13 +34,16 @@ var unawareness = spanList{field: "unaware", verb: "doubt", ahead: true, get: (*
 func (e *entry) noteFormerHold(m *Machine, s *Stream, before Source, hold int64) {
 	former := before.FormerHold
 	if before.Machine.ID != 0 {
-		former = max(former, before.Hold, before.Period)
+		former = before.longestHold()
 	}
 	listed := m.Since < e.now && e.in.Site != "" && e.in.Streams[e.metricName(s.Metric)].Period != 0
 	if s.FormerHold = 0; former > max(hold, s.Period) && !listed && !e.restoring && e.base.Features >= CheckedFeatures {
 		s.FormerHold = former
 	}
 }
+
+// longestHold returns the longest pace that a producer of the stream may go by.
+func (s *Stream) longestHold() int64 { return max(s.FormerHold, s.Hold, s.Period) }
 
 // declareFormerHold applies what an entry says of a stream's former hold. That only makes levels less sure.
 func (e *entry) declareFormerHold(s *Stream, former int64) *wire.Error {

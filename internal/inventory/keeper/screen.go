@@ -73,11 +73,10 @@ func (l *leader) switchFeaturesOn(reports map[string]report) error {
 	if c := l.Current().Cluster; common(c) <= c.Features {
 		return nil
 	}
-	_, err := l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {
-		next := c.Clone()
-		next.Features = max(c.Features, common(c))
-		l.log.Info("switching features on", "set", next.Features)
-		return next, nil
+	_, err := l.edit(func(s *inventory.Snapshot) (*inventory.Change, error) {
+		features := max(s.Features, common(s.Cluster))
+		l.log.Info("switching features on", "set", features)
+		return s.SwitchOn(features), nil
 	})
 	return err
 }
