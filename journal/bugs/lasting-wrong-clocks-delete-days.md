@@ -17,4 +17,9 @@ and now expect that the lag stays. Real nodes that were restarted two days ahead
 
 **Cost and limits.** A cluster that was off for a day or more keeps that much longer until it is confirmed. The horizon still moves with the running
 time, so its disks hold no more days of running than before. If the clocks had been behind and were set right, the disks grow by that much unless somebody heeds the warning.
-Jumps of under a day that each last still add up. A node of an earlier release makes up the lag after a week, and the others follow it.
+A node of an earlier release makes up the lag after a week, and the others follow it.
+
+**Smaller jumps added up.** Six jumps of ten hours, two days apart, brought expiry on by all 60 hours. Nodes keep the sum of what they have made up
+since the last confirmation, and stop short of a day. Steps back are taken off it. `TestSmallerJumpsDoNotAddUpToADayForExpiry` failed before.
+This too needs days of uptime, and was not run on real nodes. The sum is a new field, `made_up`, in the clock's file and reports; it is saved only once
+feature set 2 is on. A cluster that is off every night keeps more days than it must, until it is confirmed.

@@ -65,7 +65,7 @@ func (k *Keeper) saveClock() {
 		return
 	}
 	if k.clock.saved = s; k.Current().Features < inventory.CheckedFeatures {
-		s.Reached = 0 // an earlier program may yet have to read the file
+		s.Reached, s.MadeUp = 0, 0 // an earlier program may yet have to read the file
 	}
 	if err := writeSealed(k.cfg.FS, k.clockPath(), clockFile{clockFormat, s}); err != nil {
 		k.log.Warn("cannot record the time", "error", err)

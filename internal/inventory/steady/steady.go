@@ -4,7 +4,7 @@
 // clocks that most members agree on. A larger step is a jump. The steady time ignores it until it has
 // lasted, an administrator confirms it, or a peer has come to believe it. Deleting cannot be undone,
 // so expiry goes by a time that lags behind by every step, however small, for much longer. It never
-// makes up a day or more by itself.
+// makes up a day or more by itself, at once or in parts.
 //
 // The package is pure: the caller passes in uptimes and clock readings.
 package steady
@@ -67,6 +67,8 @@ type State struct {
 	Time  Micros `json:"time"`
 	// Lag is how far the time for expiry lies behind Time.
 	Lag Micros `json:"lag"`
+	// MadeUp is how much lag has ended by itself since the clocks were last confirmed.
+	MadeUp Micros `json:"made_up,omitempty"`
 	// Reached is where the time stood before the clocks were set back, if they were. It does not run.
 	Reached Micros `json:"reached,omitempty"`
 }
@@ -246,6 +248,9 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 	case clocks+uptime > s.Reached+Tolerance:
 		s.Reached = 0
 	}
+	if back := step + s.Lag; back < -second {
+		s.MadeUp = max(0, s.MadeUp+back)
+	}
 	s.Time, s.Lag, c.jump = clocks, max(0, s.Lag+step), 0
 	if near(c.low, c.high) {
 		s.Basis = Checked
@@ -274,12 +279,18 @@ func (c *Clock) shedLag(peers []State, uptime Micros) {
 	if c.jump != 0 {
 		return
 	}
-	if s.Lag < LastingLag && uptime-c.lagSince >= longWait(s.Lag) {
+	if s.MadeUp+s.Lag < LastingLag && uptime-c.lagSince >= longWait(s.Lag) {
+		if s.Lag > second { // less is the noise of comparing clocks
+			s.MadeUp += s.Lag
+		}
 		s.Lag = 0
 	}
 	for _, p := range peers {
-		if p.Basis == Checked && near(p.Time, s.Time) {
-			s.Lag = min(s.Lag, max(0, s.Time-(p.Time-p.Lag)))
+		if lag := max(0, s.Time-(p.Time-p.Lag)); p.Basis == Checked && near(p.Time, s.Time) && lag < s.Lag {
+			if s.Lag-lag > second {
+				s.MadeUp = p.MadeUp
+			}
+			s.Lag = lag
 		}
 	}
 }

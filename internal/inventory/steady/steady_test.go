@@ -147,6 +147,32 @@ func TestClocksThatAreADayAheadNeverCountForExpiryUnconfirmed(t *testing.T) {
 	w.expect(t, "after a smaller jump has lasted", 23*hour, 23*hour)
 }
 
+func TestSmallerJumpsDoNotAddUpToADayForExpiry(t *testing.T) {
+	w := newWorld()
+	wrong := Micros(0)
+	jump := func(by Micros) {
+		wrong += by
+		w.setClocks(wrong, wrong, wrong)
+		w.pass(2 * day)
+	}
+	for i := range 6 {
+		jump(10 * hour)
+		w.restart(0, i%3)
+		w.pass(minute)
+	}
+	w.expect(t, "after six jumps", wrong, 20*hour)
+	w.nodes[0].Confirm(w.now-w.nodes[0].began, w.now+wrong, 3)
+	w.pass(second)
+	w.nodes[0].down = true
+	jump(10 * hour)
+	w.expect(t, "after a confirmation and another jump", wrong, wrong)
+	for range 3 {
+		jump(-10 * hour)
+		jump(10 * hour)
+	}
+	w.expect(t, "after jumps that cancel", wrong, wrong)
+}
+
 func TestAClusterThatWasOffComesBack(t *testing.T) {
 	const off = 21 * day
 	w := newWorld()
