@@ -17,4 +17,9 @@ each start, and cost every such sum five minutes.
 
 **What has no fix.** If `up` is not passed on, the requests are byte for byte those of two twins behind one proxy that scrape at the same instants,
 as two that round their times do. Calling both unknown would leave such twins with no readings at all.
-`producers/replica-label-without-up-passes-for-twins` shows it. The same goes for scrapes that are stored before their target's first `up`.
+`producers/replica-label-without-up-passes-for-twins` shows it.
+
+**Scrapes before the first `up`.** With `up` 14 s late, the sum of 5 and 30 stayed 5, complete, for those seconds. The relay remembers for which time a series
+came before its target's `up`, and retracts that once the series proves to have a rival. The same run then gives 0 to 64. The story `what was stored before
+the first up is retracted once that shows it to be one series of two` failed before, and the next guards twins. Until `up` and another scrape have come,
+this is the case above. That memory does not outlast a restart of the relay.

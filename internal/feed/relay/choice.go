@@ -103,6 +103,7 @@ func (f *feed) offer(s sample, later []sample) {
 	// One request comes from one sender, so a label that it varies within a scrape is no replica's.
 	case next.time == s.time && (next.series != s.series || next.replica != s.replica && next.value != s.value),
 		s.rivalled, f.overlaps(s):
+		f.retractUnjudged(s)
 		f.contest()
 	case f.owner == 0 && !f.contested:
 		f.owner, f.since, f.ownerTarget = s.series, s.time, 0

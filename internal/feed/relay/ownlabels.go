@@ -20,6 +20,8 @@ type ownLabels struct {
 	// ofSenders has the names of the replica labels that have come with up.
 	ofSenders map[origin][]uint64
 	variants  map[sentSeries][]variant
+	// unjudged has the time for which a series came before its target's first up, when no label could be told apart.
+	unjudged map[sentSeries]model.Span
 }
 
 // origin is a target, as the senders at one address have it.
@@ -80,6 +82,14 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 	defer o.mu.Unlock()
 	names, known := o.ofSenders[from]
 	id, hasOwn := sentSeries{key: k, address: from.address, series: samples[0].series}, false
+	if !known {
+		o.noteUnjudged(id, samples)
+		return
+	}
+	var unjudged *model.Span
+	if span, ok := o.unjudged[id]; ok {
+		unjudged = &span
+	}
 	for _, label := range labels {
 		if slices.Contains(names, label.name) {
 			id.sender += label.whole
@@ -87,7 +97,7 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 			hasOwn = true
 		}
 	}
-	if !known || !hasOwn {
+	if !hasOwn {
 		return
 	}
 	if o.variants == nil || len(o.variants) > spool.MaxSources {
@@ -101,6 +111,9 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 		samples[i].rivalled = slices.ContainsFunc(variants, func(v variant) bool {
 			return v.replica != s.replica && v.span.From <= s.time && s.time < v.span.To
 		})
+		if samples[i].rivalled {
+			samples[i].unjudged = unjudged
+		}
 		if at := slices.IndexFunc(variants, func(v variant) bool { return v.replica == s.replica }); at >= 0 {
 			variants[at].span = model.Span{From: min(variants[at].span.From, s.time), To: max(variants[at].span.To, s.time+1)}
 		} else {
@@ -108,4 +121,30 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 		}
 	}
 	o.variants[id] = variants
+}
+
+func (o *ownLabels) noteUnjudged(id sentSeries, samples []sample) {
+	if o.unjudged == nil || len(o.unjudged) > spool.MaxSources {
+		o.unjudged = map[sentSeries]model.Span{}
+	}
+	span, ok := o.unjudged[id]
+	if !ok {
+		span = instant(samples[0].time)
+	}
+	for _, s := range samples {
+		span = model.Span{From: min(span.From, s.time), To: max(span.To, s.time+1)}
+	}
+	o.unjudged[id] = span
+}
+
+// retractUnjudged retracts what was stored of a rivalled sample's series while its rivals passed for twins.
+func (f *feed) retractUnjudged(s sample) {
+	if s.unjudged == nil {
+		return
+	}
+	stored := func(t int64) bool { return f.covers(t, f.interval/2) || f.isSettled(t) }
+	span := model.Span{From: s.unjudged.From - f.interval/2, To: s.unjudged.To + f.interval/2}
+	if (stored(s.unjudged.From) || stored(s.unjudged.To-1)) && !f.source.HasRetracted(span) {
+		f.tx.Retract(f.source, span)
+	}
 }

@@ -22,6 +22,22 @@ var storiesOfOwnLabels = map[string]func(*site){
 		s.awaitDeclaration(s.t.Name())
 		s.expect("????")
 	},
+	"what was stored before the first up is retracted once that shows it to be one series of two": func(s *site) {
+		s.send(s.series(0, "555", replicaOf("x")))
+		s.send(s.series(0, "333", replicaOf("y")))
+		s.expect("555?")
+		s.send(s.series(3, "5", replicaOf("x")), s.up(3, "1"))
+		s.send(s.series(3, "3", replicaOf("y")))
+		s.awaitUnknown(0)
+		s.awaitUnknown(2)
+	},
+	"and stays if it was a twin's": func(s *site) {
+		s.send(s.series(0, "555", replicaOf("x")))
+		s.send(s.series(0, "333", replicaOf("y")))
+		s.send(s.series(3, "5", replicaOf("x")), s.up(3, "1", replicaOf("x")))
+		s.send(s.series(3, "3", replicaOf("y")), s.up(3, "1", replicaOf("y")))
+		s.expect("5555?")
+	},
 	"twins at one address may scrape at one time, and see such a label": func(s *site) {
 		for slot := range int64(3) {
 			for i, value := range []string{"5", "3"} {

@@ -32,6 +32,8 @@ type sample struct {
 	target int64
 	// rivalled tells that its sender has another series at that time, which differs only in a replica label. It is not stored.
 	rivalled bool
+	// unjudged is set with that, to the time for which the series came before its target's first up, if it did.
+	unjudged *model.Span
 }
 
 // instant returns the span of one millisecond.

@@ -135,6 +135,7 @@ func (f *feed) noteMixed() {
 				around = model.Span{From: min(around.From, f.mixed.From), To: max(around.To, f.mixed.To)}
 			}
 			f.mixed = around
+			f.retractUnjudged(s)
 			f.retractAround(s.time)
 		}
 		seen[part{s.time, s.series}] = s
