@@ -269,6 +269,9 @@ func (set *Set) Witnessed(shard int) bool { return set.engine.Witnessed(shard) }
 // DiskError tells why the node can take no more facts, if so.
 func (set *Set) DiskError() error { return set.engine.DiskError() }
 
+// SyncHangs tells whether the log has waited for its disk for over a second.
+func (set *Set) SyncHangs() bool { return set.engine.SyncHangs() }
+
 // Unreadable returns the error of some file that cannot be read at present, or nil.
 func (set *Set) Unreadable() error { return set.engine.Unreadable() }
 

@@ -12,3 +12,7 @@
 
 **Limits.** With twice as many clients as connections, the node must close some: an idle one just as its client sends, or a new one before its ClientHello is read. Hardly any of that crowd got through, before or after.
 The manual asks for one connection for each agent. With the usual limits on open files, the lane's room is the tighter bound, and nothing changes.
+
+**Open: `crowd-at-the-limit-breaks-requests`.** With 256 clients on 128 connections, 28 of 2,211 requests lost their connection, and none of 2,640 with 100 clients.
+No further fix was built. A server cannot close an idle HTTP/1.1 connection without the risk that a request is on its way, and closing none would let idle clients keep all others out.
+Nothing is lost, since a write that has no reply is sent again.

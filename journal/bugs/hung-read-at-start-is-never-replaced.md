@@ -14,4 +14,11 @@ replicas are not open, or whose disk fails writes although it has room, counts a
 **Tests:** `TestEveryFaultOfTheDiskLeavesAShardUnopened` and `TestANodeWhoseReplicasStayIdleIsReplaced` failed without their parts.
 
 **Notes:** A node that is merely starting is not reported as unfit, which would cost it the copies that it has begun. A hung read at a start still
-keeps the node's other shards closed, and a running node whose reads or syncs hang is not replaced.
+keeps the node's other shards closed.
+
+**Syncs that hang.** With every sync of a running node held up by strace, it kept its 36 replicas. It counts as silent too while a sync of its log
+has lasted for over 1.5 s, which already made it unready. One finished sync starts `--replace-after` again, so a slow disk is not replaced.
+`TestANodeWhoseSyncsHangIsReplaced` fails without that, and the script below with `CONTROL=1` is the run on processes.
+
+**Open: `hung-reads-are-never-replaced`.** A running node whose reads of day files hang, while its syncs work, stays ready and keeps its replicas. It still
+saves every write. Nothing times reads, and no fix was built: it needs a watch on each read, on the path of every question, and a rule for one bad file among thousands.

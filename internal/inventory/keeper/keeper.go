@@ -74,7 +74,7 @@ type Config struct {
 	Full func() bool
 	// Unopened, if set, tells whether failing reads keep the node from opening its replicas.
 	Unopened func() bool
-	// Idle, if set, tells whether the replicas are not open yet, or their disk fails writes though it has room.
+	// Idle, if set, tells whether the replicas are not open yet, or their disk hangs, or fails writes though it has room.
 	Idle func() bool
 	// HeldSources, if set, returns the sources of which the replicas have any fact. It is called at most once, and
 	// before Await has returned.

@@ -38,7 +38,7 @@ type report struct {
 	Full, LogFails bool `json:",omitempty"`
 	// Unopened says that failing reads keep it from opening its replicas.
 	Unopened bool `json:",omitempty"`
-	// Idle says that its replicas are not open yet, or that their disk fails writes though it has room.
+	// Idle says that its replicas are not open yet, or that their disk hangs, or fails writes though it has room.
 	Idle bool `json:",omitempty"`
 	// Features is the newest set that its program has.
 	Features inventory.Features

@@ -114,13 +114,19 @@ func (e *Engine) Lags() (quicker, slower int) {
 	return quicker, slower
 }
 
+// SyncHangs tells whether a sync of the log has lasted as long as it takes a peer to count as silent.
+func (e *Engine) SyncHangs() bool {
+	began := e.syncBegan.Load()
+	return began > 0 && e.now.Load()-began > int64(e.cfg.Silence)
+}
+
 // Ready returns nil if the node votes and answers for all its seats, and otherwise the reason.
 // The moment that it takes to assume a seat which it has copied does not count.
 func (e *Engine) Ready() error {
 	if err := e.DiskError(); err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrDisk, err)
 	}
-	if began := e.syncBegan.Load(); began > 0 && e.now.Load()-began > int64(e.cfg.Silence) {
+	if e.SyncHangs() {
 		return errors.New("the disk has not finished a sync for over a second; check it, or replace it")
 	}
 	if e.logDamaged.Load() {

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/node"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// hangingLog holds up the syncs of the replicas' log while its lock is held.
+type hangingLog struct {
+	vfs.FS
+	hang *sync.RWMutex
+}
+
+type hangingFile struct {
+	vfs.File
+	hang *sync.RWMutex
+}
+
+func (h hangingLog) Create(name string) (vfs.File, error) {
+	f, err := h.FS.Create(name)
+	if err != nil || !strings.HasSuffix(name, ".log") {
+		return f, err
+	}
+	return hangingFile{f, h.hang}, nil
+}
+
+func (h hangingFile) Sync() error {
+	h.hang.RLock()
+	defer h.hang.RUnlock()
+	return h.File.Sync()
+}
+
+func TestANodeWhoseSyncsHangIsReplaced(t *testing.T) {
+	t.Parallel()
+	var hang sync.RWMutex
+	var hung string
+	c := nodetest.Start(t, 4, func(cfg *node.Config) {
+		if cfg.ReplaceAfter = 5 * time.Second; hung == "" {
+			hung, cfg.FS = cfg.Name, hangingLog{vfs.OS, &hang}
+		}
+	})
+	archive, start := c.Client(1), model.Floor(time.Now().UnixMilli(), model.Day)-model.Day
+	declaration, write := client.Declaration{Backdate: true}, &client.Write{}
+	for _, name := range strings.Fields("a b c d e f g h i j k l") { // enough sites to reach every node
+		declaration.Machines = append(declaration.Machines, client.Machine{
+			Name: name, Site: name, Start: &start, Streams: map[string]client.Stream{"jobs": {Period: client.Second}},
+		})
+		write.Runs = append(write.Runs, client.Run{Machine: name, Metric: "jobs", Seq: 1, Time: start, Values: []float64{8}})
+	}
+	_, err := archive.Declare(t.Context(), declaration)
+	must(t, err)
+	hang.Lock()
+	defer hang.Unlock()
+	_, err = archive.Write(t.Context(), write)
+	must(t, err)
+	waittest.Eventually(t, "the hung node to hold no replica", func() bool {
+		cluster, err := archive.Cluster(t.Context())
+		return err == nil && !slices.ContainsFunc(cluster.Shards, func(s client.Shard) bool { return slices.Contains(s.Replicas, hung) })
+	})
+}
