@@ -78,10 +78,10 @@ Three were still bugs, and are fixed: wrong clocks that lasted deleted days, que
 |---|---|---|
 | X52 | a crash just after a peer's death waits | mended for a crashed peer: `crash-beside-fresh-death`. Known for a silent one |
 | X53 | of three nodes, a fenced-out one cannot return beside a dead one | `fenced-out-node-cannot-return`. Known |
-| X54 | three nodes that are stopped in turn, or beside a frozen one | known |
-| X55 | a restart in a move waits for the former holder | known |
-| X56 | questions fail in a storm beside a dead node | mended in part: `backlog-starves-wide-questions`, `crowd-at-the-limit-breaks-writes`. Open at full size. Known |
-| X57 | questions fail during a rebuild, after a restart and at 1,000 a second | open at full size. Known |
+| X54 | three nodes that are stopped in turn, or beside a frozen one | mended beside a frozen one: `stop-beside-frozen-node-blocks-declarations`. Known in turn: `first-and-last-stopped-do-not-serve` |
+| X55 | a restart in a move waits for the former holder | mended for one that was silent before its seat moved: `restart-in-move-waits-for-former-holder`. Known if it dies afterwards, beside a crash |
+| X56 | questions fail in a storm beside a dead node | mended as far as one machine shows, and not run again at full size: `backlog-starves-wide-questions`, `storms-at-full-size`. Known beyond the limit on connections: `crowd-at-the-limit-breaks-writes` |
+| X57 | questions fail during a rebuild, after a restart and at 1,000 a second | not reproduced on one machine, and open at full size: `storms-at-full-size`. Known, as is `overload-keeps-some-questions-waiting` |
 | X58 | a lossy node gives 503, and a cut-off one says that it is ready | mended: `lossy-node-gives-503`. See D9 |
 | X59 | new readings get 503 after all clocks jump, or a long stop | no bug: they wait, for seconds after a stop, where a guess would block sources or drop readings |
 | X60 | a write waits for a retirement, and a question for a declaration | no bug for the write, which is sent again. Known for the question: `half-done-declaration-stops-queries` |
@@ -111,7 +111,7 @@ Three were still bugs, and are fixed: wrong clocks that lasted deleted days, que
 | D8 | only an administrator changes the past, yet any token can | **Departure:** a token may only make past time unknown, or name a start that a restore lost. Otherwise a producer could not tell the truth unattended |
 | D9 | "ready" means all shards, or some | it means caught up on all, and a second replica in reach for one. The pages say so. **Departure** in that last part: otherwise one stopped shard would take sound nodes out of a load balancer |
 | D10 | a declaration replies with the new version, or a later one | every later answer sees it: X36. **Departure:** it need not be the first that holds it, since a node may declare again after losing the leader |
-| D11 | queries succeed with one replica down, yet fail in a storm | the promise stands, and the failures are open: X56 |
+| D11 | queries succeed with one replica down, yet fail in a storm | the promise stands. The cause that one machine shows is mended: X56 |
 | D12 | a failure in a move costs nothing more, yet the former holder matters | the page on membership says that it counts as a replica |
 | D13 | memory stays level, or does not | mended: X64 |
 | D14 | a jump of the clocks blocks nothing, yet gives 503 | the changelog is corrected |
