@@ -36,8 +36,11 @@ func (m *missingInventory) Refresh(context.Context) (*inventory.Snapshot, error)
 
 func (m *missingInventory) Amend(_ context.Context, entries []wire.Machine) error {
 	m.amending()
-	draft := m.fresh.Draft(0)
-	err := draft.Declare(&wire.Declaration{Backdate: true, Machines: entries})
+	draft, d := m.fresh.Draft(0), &wire.Declaration{Backdate: true, Machines: entries}
+	if err := inventory.Validate(d); err != nil {
+		return err
+	}
+	err := draft.Declare(d)
 	m.fresh = m.fresh.Apply(draft.Change())
 	m.refreshed.Store(true)
 	return err

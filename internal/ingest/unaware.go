@@ -21,7 +21,7 @@ import (
 
 const (
 	methodHoles = "ingest.holes"
-	// unawareAtOnce is the most sources in one declaration, and shardsAtOnce how many shards are asked for holes at a time.
+	// unawareAtOnce is the most machines in one declaration, and shardsAtOnce how many shards are asked for holes at a time.
 	unawareAtOnce = 4000
 	shardsAtOnce  = 16
 )
@@ -79,6 +79,7 @@ func (s *Service) unawareEntries(ctx context.Context, b *resolvedWrite) (entries
 		byShard[source.Machine.Shard] = append(byShard[source.Machine.Shard], source)
 	}
 	var mu sync.Mutex
+	byName := map[string]map[string][]wire.Span{} // a declaration takes one entry for all of a machine's streams and terms
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for shard, sources := range byShard {
@@ -92,13 +93,13 @@ func (s *Service) unawareEntries(ctx context.Context, b *resolvedWrite) (entries
 			mu.Lock()
 			defer mu.Unlock()
 			for i := range holes {
-				var spans []wire.Span
+				name, metric := sources[i].Machine.Name, b.snapshot.MetricName(sources[i].Metric)
 				for _, span := range sources[i].NewlyUnaware(holes[i], sources[i].claimable, b.snapshot.Horizon) {
-					spans = append(spans, wire.Span(span))
-				}
-				if m := sources[i].Machine; len(spans) > 0 {
-					byMetric := map[string][]wire.Span{b.snapshot.MetricName(sources[i].Metric): spans}
-					entries = append(entries, wire.Machine{Name: m.Name, Unaware: byMetric})
+					if byName[name] == nil {
+						byName[name] = map[string][]wire.Span{}
+						entries = append(entries, wire.Machine{Name: name, Unaware: byName[name]})
+					}
+					byName[name][metric] = append(byName[name][metric], wire.Span(span))
 				}
 			}
 			return err
