@@ -141,7 +141,10 @@ func (m *mover) advance(s *Shard) {
 		return
 	}
 	seat := &s.Seats[s.LearnerSeat]
-	blocked := slices.ContainsFunc(s.Holders(), func(node string) bool { return node != seat.Node && m.Lost[node] })
+	// A node that is to be replaced may still report, and would then hold the move up for good.
+	blocked := slices.ContainsFunc(s.Holders(), func(node string) bool {
+		return node != seat.Node && (m.Lost[node] || m.Dead[node] && !m.serves(s, s.SeatOf(node)))
+	})
 	switch {
 	case m.Lost[s.Learner] || m.evicts(s.Learner) || m.Unfit[s.Learner] || blocked:
 		s.Learner, s.LearnerSeat = "", 0

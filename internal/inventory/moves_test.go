@@ -303,3 +303,26 @@ func TestGrowthSpreadsFirstSeats(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveGivesWayToReplacingAHolderThatReportsAndDoesNotServe(t *testing.T) {
+	cluster := founded("", "", "").Cluster
+	cluster.Nodes = append(cluster.Nodes, Node{Name: "new", State: Active})
+	cluster.Shards = cluster.Shards[:1]
+	shard := &cluster.Shards[0]
+	shard.Learner, shard.LearnerSeat = "new", 0
+	a, b, failed := shard.Seats[0].Node, shard.Seats[1].Node, shard.Seats[2].Node
+	step := func(dead, serving bool) *Cluster {
+		return cluster.Rebalance(&Survey{Dead: map[string]bool{failed: dead}, Shards: map[string]map[int]ShardReport{
+			a: {0: {Serving: true}}, b: {0: {Serving: true}}, failed: {0: {Serving: serving}}, "new": {0: {Copied: true}},
+		}})
+	}
+	if next := step(false, false); next != nil {
+		t.Errorf("beside a holder that is only starting, the shard became %+v", next.Shards[0])
+	}
+	if next := step(true, true); next == nil || next.Shards[0].Seats[0].Node != "new" {
+		t.Errorf("beside a holder that still serves this shard, the move did not go on: %+v", next)
+	}
+	if next := step(true, false); next == nil || next.Shards[0].Learner != "new" || next.Shards[0].LearnerSeat != 2 {
+		t.Errorf("the failed holder is not being replaced: %+v", next)
+	}
+}
