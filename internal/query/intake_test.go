@@ -64,7 +64,8 @@ func TestListedHolesCountWhileOtherRepliesAreAwaited(t *testing.T) {
 func TestAReplyIsRefusedAtOnceIfItHasNoRoomAndCountsOnlyOnce(t *testing.T) {
 	account := memory.NewAccount(64 << 20)
 	must(t, account.Open(t.Context(), "other").TryGrow(40<<20))
-	in := &intake{account: account, held: account.Open(t.Context(), "asker")}
+	in := &intake{account: account, held: account.Open(t.Context(), "asker"), lobby: new(lobby)}
+	in.lobby.bytes.Store(20 << 20)
 	must(t, in.take([]int{1, 2}, nil, 10<<20))
 	must(t, in.take([]int{2}, nil, 10<<20)) // a hedge
 	if err := in.take([]int{3}, nil, 10<<20); !wire.HasCode(err, wire.CodeOverloaded) {
@@ -76,5 +77,26 @@ func TestAReplyIsRefusedAtOnceIfItHasNoRoomAndCountsOnlyOnce(t *testing.T) {
 	reserved := in.close()
 	if must(t, in.take([]int{5}, nil, 1<<20)); reserved != 10<<20 || account.Held() != 50<<20 {
 		t.Errorf("%d bytes are reserved, and %d held in all", reserved, account.Held())
+	}
+}
+
+func TestRepliesWithoutRoomWaitInTheLobby(t *testing.T) {
+	account, shared := memory.NewAccount(64<<20), new(lobby)
+	other := account.Open(t.Context(), "other")
+	must(t, other.TryGrow(40<<20))
+	in := &intake{account: account, held: account.Open(t.Context(), "asker"), lobby: shared}
+	for shard := range 3 {
+		must(t, in.take([]int{shard}, nil, 10<<20))
+	}
+	if reserved := in.close(); reserved != 0 || account.Held() != 40<<20 || shared.bytes.Load() != 30<<20 {
+		t.Errorf("%d bytes are reserved, %d held in all, and %d in the lobby", reserved, account.Held(), shared.bytes.Load())
+	}
+	late := &intake{account: account, held: account.Open(t.Context(), "asker"), lobby: shared}
+	if err := late.take([]int{1}, nil, 20<<20); !wire.HasCode(err, wire.CodeOverloaded) {
+		t.Errorf("with a full lobby: %v", err)
+	}
+	in.leaveLobby()
+	if in.leaveLobby(); shared.bytes.Load() != 0 {
+		t.Errorf("%d bytes stay in the lobby", shared.bytes.Load())
 	}
 }

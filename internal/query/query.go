@@ -182,7 +182,8 @@ func (e *Service) run(
 		return body
 	}
 	call.body = func(shards []int) message { return scanOf(shards) }
-	call.intake = &intake{account: e.Account, held: held, reserved: expected}
+	call.intake = &intake{account: e.Account, held: held, lobby: &e.lobby, expected: expected}
+	defer call.intake.leaveLobby()
 	got := call.run(ctx)
 	reserved := call.intake.close()
 	if err := got.failure(r.Partial && s.sources > 0); err != nil { // with no group, none can be named
@@ -215,6 +216,7 @@ func (e *Service) run(
 	if err := held.Grow(ctx, received-reserved); err != nil {
 		return nil, err
 	}
+	call.intake.leaveLobby()
 	if len(got.failed) > 0 {
 		m.unavailable = representatives(q, slices.DeleteFunc(slices.Clone(s.selected), func(s inventory.Selected) bool {
 			return !slices.Contains(got.failed, s.Slice.Shard)

@@ -94,6 +94,7 @@ type Service struct {
 	router    *router
 	bulkPace  *bulkPace
 	order     machineOrder
+	lobby     lobby
 	hedges    prometheus.Counter
 	failures  rate.Sometimes // are logged
 

@@ -16,5 +16,5 @@ In the run above, with the first half of the fix, the node then peaked at 425 Mi
 peaked at 409 MiB, answered 3 and refused 283: replicas still do the work of a question that is then dropped. Two askers of half as many gaps, on three nodes,
 got 152 answers and no refusal, and 143 from f8b9c46.
 
-**Cost and limits.** A lock for each reply. On a node whose memory for requests is full, a question whose replies pass the estimate gets 429 at once, where it
-had waited. One reply for each peer can be on its way in uncounted. A forwarded write is still counted once it is decoded, but it never waits for room.
+**Cost and limits.** A lock for each reply. On a node whose memory for requests is full, a question whose replies pass the estimate got 429 at once, where it
+had waited; [a bounded number wait again](few-large-questions-get-429.md). One reply for each peer can be on its way in uncounted. A forwarded write is still counted once it is decoded, but it never waits for room.
