@@ -30,7 +30,7 @@ What each part gains by itself:
 | A logs that its seat is gone | the same, after A restarts on an inventory that it could not save | `TestFormerHolderThatExcludesAPeerLetsNoOldDiskStart` |
 | D leaves A's votes if a peer has voided them | a withdrawn fact comes back | `without/22-leaving-void-votes` |
 | peers that excluded A tell D not to wait | a restart during the replacement of a dead node waits for the dead node | `without/24-passing-over-an-excluded-former` |
-| the leap of the incarnation | a late fence from an earlier disk of D has it discard its votes | `without/23-leaping` |
+| the leap of the incarnation | a late fence from an earlier disk of D has it discard its votes | `without/23-leaping`, until [rule 13 changed](bugs/sound-disk-discarded.md); none since |
 | no second change of seats while a former holder is named | the inventory named only the first former holder, so the second deleted its copy at once. Found by reading | `TestSeatMovesAgainOnlyOnceItsFormerHolderIsNotNeeded` |
 
 ## What it costs

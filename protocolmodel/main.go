@@ -3,7 +3,9 @@
 // loss, duplication and reordering of messages, and compares states by 64-bit fingerprints.
 //
 //	go run . -run '^without/' -bits 28 # each broken rule, with its counterexample
-//	go run . -run '^holds/[^v]' -bits 29 # the rules as documented; takes up to 18 GB
+//	go run . -run '^holds/out-stays-dead-' -bits 29 # some cases of the rules as documented; takes up to 18 GB
+//
+// All the holds cases together take hours, and some do not fit into that table.
 package main
 
 import (

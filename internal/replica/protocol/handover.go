@@ -16,7 +16,8 @@ const (
 )
 
 // leap is added to the incarnation of a new holder that has heard only its guarantor. An earlier disk
-// of its own may have sent the other peer a ticket, which would then make this disk look old.
+// of its own may have sent the other peer a higher ticket, for which that would ignore this life and have it start
+// again. The leap is meant to spare that start; the model shows no loss without it.
 const leap = 1 << 16
 
 // handover is what a replica remembers if it served until it lost its seat, and so has a current disk.
