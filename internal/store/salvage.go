@@ -21,10 +21,16 @@ func (s *Shard) Salvage() (days []int64, err error) {
 		return nil, err
 	}
 	m, manifestErr := s.readManifest()
-	if errors.Is(manifestErr, ErrUnreadable) {
+	s.mu.RLock()
+	givenUp := s.givenUp[s.manifestPath()]
+	s.mu.RUnlock()
+	if errors.Is(manifestErr, ErrUnreadable) && !givenUp {
 		return nil, s.note(manifestErr)
 	}
-	c := change{reindex: &savedIndex{}, atomic: func() { s.failure = nil }}
+	c := change{reindex: &savedIndex{}, atomic: func() {
+		s.failure = nil
+		delete(s.givenUp, s.manifestPath())
+	}}
 	sound := map[string]bool{}
 	for _, p := range s.parts {
 		err := s.verify(p.partName)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"path/filepath"
+	"strings"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
 )
@@ -56,6 +58,18 @@ func (s *Shard) reopen(giveUp bool) error {
 	return s.usable()
 }
 
+// readsDayFiles tells whether all day files in the folder can be read. If not, a failing manifest may mean a failing
+// disk, on which nothing should be rebuilt.
+func (s *Shard) readsDayFiles() bool {
+	names, err := s.fs.List(s.dir)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".part") {
+			_, err = vfs.ReadFile(s.fs, filepath.Join(s.dir, name))
+		}
+	}
+	return err == nil
+}
+
 func (s *Shard) reload(giveUp bool) error {
 	s.work.Lock()
 	defer s.work.Unlock()
@@ -65,10 +79,11 @@ func (s *Shard) reload(giveUp bool) error {
 	next := newShard(s.fs, s.dir, s.cache)
 	s.mu.RLock()
 	maps.Copy(next.givenUp, s.givenUp)
-	if giveUp && s.unreadable.path != s.manifestPath() {
-		next.givenUp[s.unreadable.path] = true
-	}
+	path := s.unreadable.path
 	s.mu.RUnlock()
+	if giveUp && (path != s.manifestPath() || s.readsDayFiles()) {
+		next.givenUp[path] = true
+	}
 	if err := next.loadOrWait(); err != nil {
 		next.Close()
 		return err

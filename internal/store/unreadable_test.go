@@ -10,6 +10,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/base/facttest"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs/memfs"
 	"github.com/lacuna-archive/lacuna/internal/store"
+	"github.com/lacuna-archive/lacuna/model"
 )
 
 func flushed(t *testing.T) (*replica, *memfs.FS, *rand.Rand) {
@@ -43,6 +44,9 @@ func TestAFailedReadIsNoDamage(t *testing.T) {
 		must(t, err)
 		if _, err := again.Check(&r.facts[0]); !errors.Is(err, syscall.EIO) || !again.Unopened() || again.Damage() != nil {
 			t.Errorf("with %q failing, a shard that was opened meanwhile gave %v, and the damage is %v", failing, err, again.Damage())
+		}
+		if _, err := again.Read([]model.SourceID{r.facts[0].Source}, model.Always); !errors.Is(err, syscall.EIO) {
+			t.Errorf("with %q failing, a read of that shard gave %v", failing, err)
 		}
 		again.Close()
 		if _, err := r.Salvage(); err == nil || len(filesNamed(fs, ".damaged")) > 0 {

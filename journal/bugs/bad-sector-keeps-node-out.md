@@ -17,5 +17,5 @@ stays unable to open a shard reports that, and loses its shards after `--replace
 covers the report. With three processes, no shard was short 12 s after the start.
 
 **Notes:** The first repair had only the report, which left three nodes on two replicas. Keeping unopened shards outside the engine was
-considered, but checkpoints would have had to copy their records. If the log holds facts for such a shard, it cannot be dropped until the shard
-opens. `TestAFailedReadIsNoDamage` expected the opening to fail; it now expects the same error from the shard that is opened.
+considered, but checkpoints would have had to copy their records. That first left [the log undropped](crash-with-bad-sector-floods-files.md), and
+[a start of all nodes stuck](full-restart-with-bad-sector-stops-shard.md). `TestAFailedReadIsNoDamage` expected the opening to fail; it now expects the same error from the shard that is opened.

@@ -72,7 +72,7 @@ func (e *Engine) DiskError() error {
 }
 
 func (e *Engine) checkpointDue() bool {
-	if size := e.log.Size(); size != e.logSize {
+	if size := e.log.Size() - e.carried.Load(); size != e.logSize {
 		e.logSize, e.logGrew = size, e.now.Load()
 	}
 	if e.flushError.Load() != nil {
@@ -86,15 +86,18 @@ func (e *Engine) checkpointDue() bool {
 
 // checkpoint frees the log's segments and the stores' heads. It starts a segment; each replica
 // restates its votes there and then flushes its store; after which no older record is needed.
+// The head of an unopened store goes to the new segment instead.
 func (e *Engine) checkpoint() {
 	segment, err := e.log.Rotate()
 	if err != nil {
 		e.endCheckpoint(err)
 		return
 	}
+	e.carried.Store(0)
 	replicas := e.all()
 	var mu sync.Mutex
 	var failure error
+	heads := make([][][]byte, len(replicas))
 	left := len(replicas) + 1
 	done := func(err error) {
 		mu.Lock()
@@ -105,12 +108,16 @@ func (e *Engine) checkpoint() {
 		left--
 		invariant.Check(left >= 0, "the log is dropped only after every replica has been flushed")
 		if left == 0 {
-			e.flushes.add(func() { e.endCheckpoint(e.dropLog(segment, failure)) })
+			e.flushes.add(func() { e.endCheckpoint(e.dropLog(segment, failure, replicas, heads)) })
 		}
 	}
-	for _, r := range replicas {
+	for i, r := range replicas {
 		r.mail.queue(false, func() {
-			r.core.Restate()
+			if r.core.Restate(); r.waiting != nil {
+				heads[i] = r.waiting.confirmed
+				done(nil)
+				return
+			}
 			r.Flush(func(err error) {
 				r.headBytes.Store(r.store.HeadBytes())
 				done(err)
@@ -128,16 +135,28 @@ func (e *Engine) lastCheckpoint() error {
 	}
 	var flushes errgroup.Group
 	flushes.SetLimit(e.cfg.AtOnce)
-	for _, r := range e.all() {
-		r.core.Restate()
-		flushes.Go(r.store.Flush)
+	replicas := e.all()
+	heads := make([][][]byte, len(replicas))
+	for i, r := range replicas {
+		if r.core.Restate(); r.waiting != nil {
+			heads[i] = r.waiting.confirmed
+		} else {
+			flushes.Go(r.store.Flush)
+		}
 	}
-	return e.dropLog(segment, flushes.Wait())
+	return e.dropLog(segment, flushes.Wait(), replicas, heads)
 }
 
-func (e *Engine) dropLog(segment uint64, failure error) error {
+// dropLog deletes the segments before one, after it has logged the records of each replica's head, if it has any.
+func (e *Engine) dropLog(segment uint64, failure error, replicas []*replica, heads [][][]byte) error {
 	if failure != nil {
 		return failure
+	}
+	for i, r := range replicas {
+		for _, record := range heads[i] {
+			e.carried.Add(int64(len(r.prefix) + len(record)))
+			e.log.Append(r.prefix, record)
+		}
 	}
 	if _, err := e.log.Sync(); err != nil {
 		return err

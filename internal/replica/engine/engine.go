@@ -107,7 +107,8 @@ type Engine struct {
 	noteFailed           bool        // so that a run of failures is logged once; belongs to noteLength
 	inCheckpoint         atomic.Bool
 	nextCheckpoint       atomic.Int64
-	logSize, logGrew     int64 // the log's size at the last tick, and the tick at which it last changed
+	logSize, logGrew     int64        // the log's size at the last tick, and the tick at which it last changed
+	carried              atomic.Int64 // how much of that size the last checkpoint has logged for unopened stores
 	headBytes            atomic.Int64
 	clock, horizon       atomic.Int64 // Unix milliseconds
 	copyBudget, copying  atomic.Int64
@@ -211,7 +212,10 @@ func (e *Engine) restore(records [][]byte) error {
 			}
 			e.changeRoster(func(byShard map[int]*replica) { byShard[shard] = r })
 			intact := !e.logDamaged.Load() && slices.Contains(folders, strconv.Itoa(shard))
-			if err := r.core.Restore(byShard[shard], intact); err != nil {
+			if err = r.core.Restore(byShard[shard], intact); err == nil && r.waiting != nil {
+				r.waiting.confirmed, err = protocol.ConfirmedRecords(byShard[shard], e.cfg.Random())
+			}
+			if err != nil {
 				return fmt.Errorf("shard %d: %w", shard, err)
 			}
 			return nil

@@ -61,7 +61,7 @@ func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 		logger: e.cfg.Logger.With("shard", shard),
 	}
 	if r.mail.engine = e; st.Unopened() {
-		r.waiting = &waiting{served: map[string]int{}}
+		r.waiting = &waiting{whole: map[string]int{}}
 	}
 	r.core = protocol.New(protocol.Config{
 		Node: e.cfg.Name, Founding: e.cfg.Founding, TrustDisk: trusted, Timing: e.cfg.Timing, Limits: e.cfg.Limits,
@@ -78,7 +78,6 @@ func (r *replica) tick() {
 	}
 	if r.now++; r.waiting != nil {
 		r.reopen()
-		r.headBytes.Store(r.store.HeadBytes())
 		r.publish()
 		return
 	}

@@ -34,8 +34,8 @@ func (r *replica) publish() {
 		st.Progress = max(st.Progress, p.progress)
 	}
 	if r.waiting != nil {
-		st.Waiting = fmt.Sprintf("not open, since %v; it is tried again, and a day file is copied from the other two "+
-			"replicas while both serve. If a manifest is lost for good, move it out of the data folder", r.store.Unreadable())
+		st.Waiting = fmt.Sprintf("not open, since %v; it is tried again, and copied from the other two replicas "+
+			"while both are up and whole. If the file is lost for good, move it out of the data folder", r.store.Unreadable())
 	}
 	if st.Serving || st.Copied {
 		st.Progress = 1

@@ -107,6 +107,3 @@ func ReadMessage(r *codec.Reader) *Message {
 	m.payload = r.Sized()
 	return m
 }
-
-// SenderServes tells whether the sender votes and answers.
-func (m *Message) SenderServes() bool { return m.mode == serving && m.flags&flagStalled == 0 }

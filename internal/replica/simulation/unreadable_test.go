@@ -88,6 +88,73 @@ func TestFilesThatAreUnreadableAtAStartAreCopiedFromPeers(t *testing.T) {
 	})
 }
 
+func TestAFileThatIsUnreadableAtAStartOfAllIsCopiedFromPeers(t *testing.T) {
+	for name, file := range map[string]func(*node) string{
+		"day":      func(n *node) string { return n.dayFiles()[0] },
+		"manifest": func(*node) string { return "manifest" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, never, func(w *world, a, b, c *node) {
+				w.saveInFiles(a, b, c)
+				a.save(10)
+				w.mayHurt(a)
+				a.startUnreadable(file(a))
+				b.restart(false)
+				c.restart(false)
+				w.pass(8 * w.tuning.Patience)
+				w.mustServe()
+				a.unreadable = nil
+				b.mustAnswer()
+			})
+		})
+	}
+}
+
+func TestNoFileIsGivenUpAtAStartBesideAPeerThatHasLostItsDisk(t *testing.T) {
+	for name, lose := range map[string]func(*node){"wiped": (*node).wipe, "old": (*node).rollBack} {
+		t.Run(name, func(t *testing.T) {
+			story(t, never, func(w *world, a, b, c *node) {
+				b.backUp()
+				w.saveInFiles(a, b, c)
+				a.startUnreadable(".part")
+				w.mayHurt(b)
+				lose(b)
+				b.start()
+				c.restart(false)
+				if w.pass(20 * w.tuning.Patience); !a.engine.Unopened() {
+					w.failf("A has given up a file that may be the last copy")
+				}
+				a.unreadable = nil
+			})
+		})
+	}
+}
+
+func TestTheLogIsDroppedBesideAnUnopenedStoreAndKeepsItsHead(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.saveInFiles(a, b, c)
+		w.tuning.LogBytes, w.tuning.HeadBytes, w.tuning.CheckpointEvery = 1<<30, 1<<30, 1<<30
+		a.restart(false)
+		w.heal()
+		a.save(10) // which is only in the log
+		w.pass(w.tuning.Silence)
+		w.tuning.LogBytes = 100 // which the head exceeds
+		a.startUnreadable("manifest", ".part")
+		head := a.engine.Stores()[0].HeadBytes()
+		for range 3 {
+			w.pass(10 * w.tuning.Patience)
+			if files, n := a.fs.Files("data/log"), a.engine.Counters.Checkpoints.Load(); len(files) > 3 || n == 0 || n > 3 {
+				w.failf("after %d checkpoints, the log has %v", n, files)
+			}
+			a.startUnreadable("manifest", ".part")
+			if now := a.engine.Stores()[0].HeadBytes(); now != head || head == 0 {
+				w.failf("the head had %d bytes, and has %d", head, now)
+			}
+		}
+		a.unreadable = nil
+	})
+}
+
 func TestNoFileIsGivenUpAtAStartWhileAPeerIsAway(t *testing.T) {
 	story(t, 80, func(w *world, a, b, c *node) {
 		w.saveInFiles(a, b, c)

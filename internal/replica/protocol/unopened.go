@@ -1,0 +1,30 @@
+package protocol
+
+import (
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A replica whose store cannot be opened has only its log, and takes no seat.
+
+// SeemsWhole tells whether a message is from a peer that serves, or from a starting one of which neither it nor this
+// replica's log knows that it has lost anything.
+func (r *Replica) SeemsWhole(m *Message) bool {
+	if m.flags&flagStalled != 0 {
+		return false
+	}
+	renewed := r.state.since[m.seat]
+	old := m.ticket.incarnation == 0 || !renewed.isOut() && m.ticket.less(renewed)
+	return m.mode == serving || m.lost == 0 && m.flags&flagAwaits == 0 && !old
+}
+
+// ConfirmedRecords returns log records that give the store the same facts as some others do. They name batches of
+// a life of their own, and no votes, so they may stand anywhere in a log.
+func ConfirmedRecords(records [][]byte, life uint64) (confirmed [][]byte, _ error) {
+	_, err := readHistory(records, func(facts []model.Fact) {
+		all := firstFacts(len(facts))
+		b := batch{id: id{life, uint64(len(confirmed))}, settled: all, confirmed: all}
+		confirmed = append(confirmed, codec.AppendFacts(b.appendRecord(nil), facts))
+	})
+	return confirmed, err
+}
