@@ -78,7 +78,7 @@ Three were still bugs, and are fixed: wrong clocks that lasted deleted days, que
 |---|---|---|
 | X52 | a crash just after a peer's death waits | mended for a crashed peer: `crash-beside-fresh-death`. Known for a silent one |
 | X53 | of three nodes, a fenced-out one cannot return beside a dead one | `fenced-out-node-cannot-return`. Known |
-| X54 | three nodes that are stopped in turn, or beside a frozen one | mended beside a frozen one: `stop-beside-frozen-node-blocks-declarations`. Known in turn: `first-and-last-stopped-do-not-serve` |
+| X54 | three nodes that are stopped in turn, or beside a frozen one | mended beside a frozen one: `stop-beside-frozen-node-blocks-declarations`. Known in turn: `fenced-out-node-cannot-return` |
 | X55 | a restart in a move waits for the former holder | mended for one that was silent before its seat moved: `restart-in-move-waits-for-former-holder`. Known if it dies afterwards, beside a crash |
 | X56 | questions fail in a storm beside a dead node | mended as far as one machine shows, and not run again at full size: `backlog-starves-wide-questions`, `storms-at-full-size`. Known beyond the limit on connections: `crowd-at-the-limit-breaks-writes` |
 | X57 | questions fail during a rebuild, after a restart and at 1,000 a second | not reproduced on one machine, and open at full size: `storms-at-full-size`. Known, as is `overload-keeps-some-questions-waiting` |
