@@ -26,16 +26,22 @@ type intake struct {
 	closed                   bool
 }
 
-// lobby counts a node's replies that wait for room on the account.
+// lobby counts a node's replies that wait for room on the account. A nil lobby takes none.
 type lobby struct{ bytes atomic.Int64 }
 
 // enter adds bytes, unless all would come to more than half of the account.
 func (l *lobby) enter(bytes int64, account *memory.Account) bool {
-	if l.bytes.Add(bytes) <= account.Limit()/2 {
+	if l != nil && l.bytes.Add(bytes) <= account.Limit()/2 {
 		return true
 	}
-	l.bytes.Add(-bytes)
+	l.leave(bytes)
 	return false
+}
+
+func (l *lobby) leave(bytes int64) {
+	if l != nil {
+		l.bytes.Add(-bytes)
+	}
 }
 
 // take counts a reply about some shards, of which it lacks the failed. After an error, the reply must be dropped.
@@ -59,7 +65,7 @@ func (in *intake) take(shards, failed []int, bytes int) error {
 	err := in.held.TryGrow(excess - in.added)
 	switch {
 	case err == nil:
-		in.lobby.bytes.Add(-in.waiting)
+		in.lobby.leave(in.waiting)
 		in.added, in.waiting = excess, 0
 	case wire.HasCode(err, wire.CodeTooLarge): // that is for the end to say: this node's own scan still counts
 	case in.lobby.enter(excess-in.waiting, in.account):
@@ -81,6 +87,6 @@ func (in *intake) close() int64 {
 
 // leaveLobby follows close, once the replies are on the account or have been dropped.
 func (in *intake) leaveLobby() {
-	in.lobby.bytes.Add(-in.waiting)
+	in.lobby.leave(in.waiting)
 	in.waiting = 0
 }

@@ -64,8 +64,7 @@ func TestListedHolesCountWhileOtherRepliesAreAwaited(t *testing.T) {
 func TestAReplyIsRefusedAtOnceIfItHasNoRoomAndCountsOnlyOnce(t *testing.T) {
 	account := memory.NewAccount(64 << 20)
 	must(t, account.Open(t.Context(), "other").TryGrow(40<<20))
-	in := &intake{account: account, held: account.Open(t.Context(), "asker"), lobby: new(lobby)}
-	in.lobby.bytes.Store(20 << 20)
+	in := &intake{account: account, held: account.Open(t.Context(), "asker")}
 	must(t, in.take([]int{1, 2}, nil, 10<<20))
 	must(t, in.take([]int{2}, nil, 10<<20)) // a hedge
 	if err := in.take([]int{3}, nil, 10<<20); !wire.HasCode(err, wire.CodeOverloaded) {

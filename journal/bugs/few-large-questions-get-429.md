@@ -10,7 +10,8 @@
 back what its earlier replies hold, because the account lets only one request wait that holds much. A full lobby means 429 at once.
 
 **Test.** `TestRepliesWithoutRoomWaitInTheLobby`. It names the lobby, so it does not compile without the fix; the runs below show the difference.
-`TestAReplyIsRefusedAtOnceIfItHasNoRoomAndCountsOnlyOnce` now begins with a lobby that lacks room too.
+My first version took a lobby for granted, and panicked in a recount, which had gained an intake meanwhile and never waits.
+`TestAReplyIsRefusedAtOnceIfItHasNoRoomAndCountsOnlyOnce` covers an intake without one.
 
 | three rounds, one run each | refused of 4, 6 and 8 clients | 100 clients for 15 s: answered, refused | peak of the asked node, filling included |
 |---|---|---|---|
