@@ -393,6 +393,7 @@ func TestStories(t *testing.T) {
 	maps.Copy(all, storiesOfSums)
 	maps.Copy(all, storiesOfLives)
 	maps.Copy(all, storiesOfTargets)
+	maps.Copy(all, storiesOfAlignedScrapes)
 	maps.Copy(all, storiesOfOwnLabels)
 	for name, story := range all {
 		t.Run(name, func(t *testing.T) {

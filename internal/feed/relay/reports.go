@@ -16,6 +16,9 @@ import (
 func (f *feed) heedReports() {
 	slices.SortStableFunc(f.reports, func(a, b report) int { return cmp.Compare(a.time, b.time) })
 	for _, r := range f.reports {
+		if !r.gone {
+			r.time = f.scrapeNear(sample{time: r.time, replica: r.replica})
+		}
 		if r.owedSince != 0 {
 			f.expectPart(&r)
 		}
@@ -56,11 +59,20 @@ func (f *feed) expectPart(r *report) {
 
 // spoil keeps the sum of a failed scrape from being stored. A sender may pass on the part of a reply that it has read.
 func (f *feed) spoil(failed sample) {
-	if !f.covers(failed.time, 0) {
-		f.scrapeOf(failed).sum = math.Float64frombits(value.StaleNaN)
-	} else if f.isAmongOwn(failed) && f.mayHaveBeenTaken(failed) {
+	isNear := func(b beat) bool {
+		return b.replica == failed.replica && b.distance(failed.time) <= b.slack+f.together()
+	}
+	switch {
+	case !f.covers(failed.time, 0):
+		f.scrapeOf(failed).spoil()
+	case f.isAmongOwn(failed) && f.mayHaveBeenTaken(failed):
 		f.miss(failed.time)
+	case slices.ContainsFunc(f.recent, isNear): // the sum has the time of another part
+		f.miss(failed.time - f.together())
+		f.miss(failed.time + f.together())
 	}
 }
+
+func (s *scrape) spoil() { s.sum = math.Float64frombits(value.StaleNaN) }
 
 func (s *scrape) isSpoilt() bool { return value.IsStaleNaN(s.sum) }

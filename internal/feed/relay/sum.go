@@ -89,6 +89,7 @@ func (f *feed) addUp() {
 			f.members[place].comeBack(f.members[place].lastAbsence())
 		}
 	}
+	moved := f.gather()
 	f.noteMixed()
 	for _, s := range f.samples {
 		place, known := places[s.series]
@@ -110,6 +111,7 @@ func (f *feed) addUp() {
 		}
 		f.add(s, place)
 	}
+	f.doubtNewcomers(moved)
 	f.heedReports()
 	f.release()
 }
