@@ -23,3 +23,8 @@ as two that round their times do. Calling both unknown would leave such twins wi
 came before its target's `up`, and retracts that once the series proves to have a rival. The same run then gives 0 to 64. The story `what was stored before
 the first up is retracted once that shows it to be one series of two` failed before, and the next guards twins. Until `up` and another scrape have come,
 this is the case above. That memory does not outlast a restart of the relay.
+
+**Three more ways, with `up` passed on** (`own-replica-label-still-makes-twins`, by a tester of this fix, with a real Prometheus). The sender's own label had the same name; the
+exporter's two times were 4 ms apart; or only one series had the label. Each gave one part as a complete sum. Labels are compared with those of `up` by value too, times within half an
+interval are one scrape's, and a series without the label is a rival of one that has it. All three runs then gave 0 to 64. The three stories that begin with `nor does one` and `nor one` failed before.
+It costs a look-up under a lock for each series. By reading, an exporter's label that has the sender's own value too still passes for a twin's, since such a series is just like that sender's.

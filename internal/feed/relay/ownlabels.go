@@ -17,8 +17,8 @@ const maxVariants = 8
 // up too. Series of one sender that differ in any other are no twins, in whichever requests they come.
 type ownLabels struct {
 	mu sync.Mutex
-	// ofSenders has the names of the replica labels that have come with up.
-	ofSenders map[origin][]uint64
+	// ofSenders has the hashes of the replica labels that have come with up.
+	ofSenders map[origin][]hashedLabel
 	variants  map[sentSeries][]variant
 	// unjudged has the time for which a series came before its target's first up, when no label could be told apart.
 	unjudged map[sentSeries]model.Span
@@ -44,14 +44,13 @@ type variant struct {
 	span    model.Span
 }
 
-// hashedLabel is the hash of a label's name, and of the whole.
-type hashedLabel struct{ name, whole uint64 }
+// hashedLabel is the hash of a label's name and value. An exporter's label may have the name of a sender's.
+type hashedLabel uint64
 
 func (r *request) replicaLabelsOf(labels labelSet) (found []hashedLabel) {
 	for _, label := range labels {
 		if r.isReplicaLabel(label.Name) {
-			name := xxh3.HashString(label.Name)
-			found = append(found, hashedLabel{name, xxh3.HashStringSeed(label.Value, name)})
+			found = append(found, hashedLabel(xxh3.HashStringSeed(label.Value, xxh3.HashString(label.Name))))
 		}
 	}
 	return found
@@ -62,28 +61,31 @@ func (o *ownLabels) report(from origin, labels []hashedLabel) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ofSenders == nil || len(o.ofSenders) > spool.MaxSources {
-		o.ofSenders = map[origin][]uint64{}
+		o.ofSenders = map[origin][]hashedLabel{}
 	}
-	names := o.ofSenders[from]
+	seen := o.ofSenders[from]
 	for _, label := range labels {
-		if !slices.Contains(names, label.name) {
-			names = append(names[max(len(names)+1-maxVariants, 0):], label.name)
+		if !slices.Contains(seen, label) {
+			seen = append(seen[max(len(seen)+1-maxVariants, 0):], label)
 		}
 	}
-	o.ofSenders[from] = names
+	o.ofSenders[from] = seen
 }
 
-// markRivalled marks the samples of a series for whose times its sender has also given it with other replica labels.
-func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, samples []sample) {
-	if len(labels) == 0 || len(samples) == 0 {
+// markRivalled marks the samples of a series for whose times its sender has also given it with other replica labels,
+// or with none. Times that are under half an interval apart are one scrape's.
+func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, samples []sample, interval int64) {
+	if len(samples) == 0 {
 		return
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	names, known := o.ofSenders[from]
+	ofSenders, known := o.ofSenders[from]
 	id, hasOwn := sentSeries{key: k, address: from.address, series: samples[0].series}, false
 	if !known {
-		o.noteUnjudged(id, samples)
+		if len(labels) > 0 {
+			o.noteUnjudged(id, samples)
+		}
 		return
 	}
 	var unjudged *model.Span
@@ -91,13 +93,13 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 		unjudged = &span
 	}
 	for _, label := range labels {
-		if slices.Contains(names, label.name) {
-			id.sender += label.whole
+		if slices.Contains(ofSenders, label) {
+			id.sender += uint64(label)
 		} else {
 			hasOwn = true
 		}
 	}
-	if !hasOwn {
+	if !hasOwn && o.variants[id] == nil {
 		return
 	}
 	if o.variants == nil || len(o.variants) > spool.MaxSources {
@@ -109,7 +111,7 @@ func (o *ownLabels) markRivalled(from origin, k key, labels []hashedLabel, sampl
 			continue
 		}
 		samples[i].rivalled = slices.ContainsFunc(variants, func(v variant) bool {
-			return v.replica != s.replica && v.span.From <= s.time && s.time < v.span.To
+			return v.replica != s.replica && v.span.From-interval/2 < s.time && s.time < v.span.To+interval/2-1
 		})
 		if samples[i].rivalled {
 			samples[i].unjudged = unjudged

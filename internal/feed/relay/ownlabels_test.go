@@ -38,6 +38,29 @@ var storiesOfOwnLabels = map[string]func(*site){
 		s.send(s.series(3, "3", replicaOf("y")), s.up(3, "1", replicaOf("y")))
 		s.expect("5555?")
 	},
+	"nor does one that has the name of the sender's, with another value": func(s *site) {
+		for slot := range int64(3) {
+			s.send(s.series(slot, "5", replicaOf("x")), s.up(slot, "1", replicaOf("a")))
+			s.send(s.series(slot, "3", replicaOf("y")))
+		}
+		s.awaitUnknown(2)
+	},
+	"nor one that only one of two series has": func(s *site) {
+		for slot := range int64(3) {
+			s.send(s.series(slot, "5"), s.up(slot, "1"))
+			s.send(s.series(slot, "3", replicaOf("y")))
+		}
+		s.awaitUnknown(2)
+	},
+	"nor one on series whose times are a little apart": func(s *site) {
+		for slot := range int64(3) {
+			later := s.series(slot, "3", replicaOf("y"))
+			later.Samples[0].Timestamp += 4
+			s.send(s.series(slot, "5", replicaOf("x")), s.up(slot, "1"))
+			s.send(later)
+		}
+		s.awaitUnknown(2)
+	},
 	"twins at one address may scrape at one time, and see such a label": func(s *site) {
 		for slot := range int64(3) {
 			for i, value := range []string{"5", "3"} {
