@@ -10,5 +10,6 @@ all 48 shards were short, and the two moves stood still.
 **Fix.** A move is also abandoned if another holder is due to be replaced, and does not serve that shard.
 
 **Test.** `TestAMoveGivesWayToReplacingAHolderThatReportsAndDoesNotServe` failed before. In the tester's run, with `--replace-after 20s`, no shard is short after 29 s.
+Its shards have no day files, so they are now [rebuilt in place](full-restart-with-bad-sector-stops-shard.md). A copy that first writes day files fails without the fix, and passed twice with it.
 
 **Cost.** The abandoned copy may be made again.
