@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"testing"
@@ -180,6 +181,41 @@ func TestABackupThatWouldDropAHoldsPastIsRefused(t *testing.T) {
 					t.Errorf("%s to %d, as %s: got %s", name, to, accept, reply.Status)
 				}
 			}
+		}
+	}
+}
+
+func TestAFactWithoutAHoldWidensNoGapThatItLeavesAsItIs(t *testing.T) {
+	t.Parallel()
+	archive := nodetest.Start(t, 3).Client()
+	type fact struct {
+		epoch, seq, slot int64
+		values           []float64 // none in a mark
+		refused          bool
+	}
+	for name, f := range map[string]fact{
+		"mark-before-the-gap": {epoch: 0, seq: 0, slot: 20},
+		"mark-after-the-gap":  {epoch: 80, seq: 0, slot: 80},
+		"repeated-mark":       {epoch: 20, seq: 5, slot: 80},
+		"other-epoch":         {epoch: 30, seq: 1, slot: 30, values: []float64{8}, refused: true},
+		"other-number":        {epoch: 20, seq: 9, slot: 60, values: []float64{8}, refused: true},
+		"other-value":         {epoch: 20, seq: 3, slot: 50, values: []float64{7, 7}, refused: true},
+	} {
+		c := newCutHold(t, archive, name, client.Minute)
+		at := func(slot int64) int64 { return c.seam + slot*slotLength }
+		must(t, c.write(20, 3, client.Minute, 50))
+		mark := client.Mark{Machine: name, Metric: "jobs", Epoch: at(20), Seq: 5, Through: at(80), Belief: wire.Belief{Hold: client.Minute}}
+		result, err := archive.Write(t.Context(), &client.Write{Marks: []client.Mark{mark}})
+		must(t, errors.Join(err, result.Err()))
+		before := c.ask(20, 80, 60)
+		w := client.Write{Runs: []client.Run{{Machine: name, Metric: "jobs", Epoch: at(f.epoch), Seq: f.seq, Time: at(f.slot), Values: f.values}}}
+		if f.values == nil {
+			w = client.Write{Marks: []client.Mark{{Machine: name, Metric: "jobs", Epoch: at(f.epoch), Seq: f.seq, Through: at(f.slot)}}}
+		}
+		result, err = archive.Write(t.Context(), &w)
+		must(t, err)
+		if after := c.ask(20, 80, 60); after.Missing != before.Missing || (result.Err() != nil) != f.refused {
+			t.Errorf("%s: got %v, and %d missing after %d", name, result.Err(), after.Missing, before.Missing)
 		}
 	}
 }

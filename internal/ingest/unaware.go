@@ -10,8 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lacuna-archive/lacuna/internal/base/codec"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/replica"
+	"github.com/lacuna-archive/lacuna/internal/store"
 	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
@@ -29,8 +31,8 @@ const (
 // unawareSource is a source that gets facts without a hold outside the time that is doubted.
 type unawareSource struct {
 	inventory.Source
-	// touched has their slots, and claimable spans their [inventory.Stream.Claimable] time.
-	touched   []model.Span
+	facts []model.Fact
+	// claimable spans their [inventory.Stream.Claimable] time.
 	claimable model.Span
 }
 
@@ -47,11 +49,7 @@ func (r *resolver) noteUnaware(source inventory.Source, f *model.Fact) {
 		noted = &unawareSource{Source: source, claimable: claimable}
 		r.unaware[source.ID] = noted
 	}
-	slots := model.Span{From: f.Time, To: f.Last() + 1}
-	if f.Kind == model.Mark { // it lies between two slots
-		slots.From--
-	}
-	noted.touched = append(noted.touched, slots.Whole(source.Period))
+	noted.facts = append(noted.facts, *f)
 	noted.claimable = model.Span{From: min(noted.claimable.From, claimable.From), To: max(noted.claimable.To, claimable.To)}
 }
 
@@ -87,7 +85,7 @@ func (s *Service) unawareEntries(ctx context.Context, b *resolvedWrite) (entries
 			request := &holesRequest{Shard: shard}
 			for _, source := range sources {
 				life := model.Span{From: source.Start, To: source.End}
-				request.Sources = append(request.Sources, holesOf{source.ID, life, model.Union(source.touched, math.MaxInt)})
+				request.Sources = append(request.Sources, holesOf{source.ID, life, codec.AppendFacts(nil, source.facts)})
 			}
 			holes, err := s.holes(ctx, b.snapshot, request)
 			mu.Lock()
@@ -114,11 +112,11 @@ type holesRequest struct {
 	Sources []holesOf
 }
 
-// holesOf asks for the holes of a source that touch some spans.
+// holesOf asks for the holes of a source that some facts would change.
 type holesOf struct {
-	Source  model.SourceID
-	Life    model.Span
-	Touched []model.Span
+	Source model.SourceID
+	Life   model.Span
+	Facts  []byte // as [codec.AppendFacts] writes them
 }
 
 // askHoles returns, for each source, the holes that no acknowledged fact has filled.
@@ -147,6 +145,10 @@ func (s *Service) tellHoles(ctx context.Context, _ string, payload []byte) ([]by
 }
 
 func (h *holesOf) find(view *replica.View) (holes []model.Hole, _ error) {
+	touched, err := h.touched(view)
+	if err != nil {
+		return nil, err
+	}
 	reader, err := view.Read([]model.SourceID{h.Source}, model.Span{From: model.MaxTime - 1, To: model.MaxTime}) // no readings are needed
 	if err != nil {
 		return nil, err
@@ -156,8 +158,49 @@ func (h *holesOf) find(view *replica.View) (holes []model.Hole, _ error) {
 		return nil, err
 	}
 	timeline := reader.Timeline(0)
-	for _, span := range h.Touched {
+	for _, span := range touched {
 		holes = append(holes, timeline.Holes(nil, h.Life, span)...)
 	}
 	return slices.Compact(holes), nil
 }
+
+// touched returns the slots of those facts that may be saved as news. A repeat or a conflict stays one, unless the
+// conflict is with an end, which may yet be removed.
+func (h *holesOf) touched(view *replica.View) (slots []model.Span, _ error) {
+	facts, err := new(codec.FactBuffer).Decode(h.Facts)
+	if err != nil {
+		return nil, err
+	}
+	from := int64(model.MaxTime)
+	for i := range facts {
+		from = min(from, facts[i].Time) // its slot may begin before the horizon
+	}
+	reader, err := view.Read([]model.SourceID{h.Source}, model.Span{From: from, To: model.Forever})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	for i := range facts {
+		f := &facts[i]
+		news, err := reader.Timeline(0).Check(f, firstSource{reader})
+		if conflict, ok := errors.AsType[*model.Conflict](err); ok {
+			news = conflict.Reason == model.ReasonEnded
+		} else if err != nil {
+			return nil, err
+		}
+		known := f.Known()
+		if f.Kind == model.Mark { // it closes the slot before it, unless its epoch begins with it
+			known.From = max(f.Time-f.Period, f.Epoch)
+		}
+		if news && known.From < known.To {
+			slots = append(slots, model.Span{From: known.From, To: known.To})
+		}
+	}
+	return model.Union(slots, math.MaxInt), nil
+}
+
+// firstSource is the [model.Readings] of a reader's first source.
+type firstSource struct{ reader *store.Reader }
+
+func (s firstSource) Count(span model.Span) (int64, error)       { return s.reader.Count(0, span) }
+func (s firstSource) Runs(span model.Span) ([]model.Fact, error) { return s.reader.Runs(0, span) }

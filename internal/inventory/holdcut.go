@@ -123,3 +123,21 @@ func (s *Stream) endUnaware() {
 		unawareness.set(s, within(spans, model.Span{To: s.End}))
 	}
 }
+
+// unawareInTerm is [Stream.endUnaware] for the spans of a backup's entry, which may not know that its term has ended.
+func (e *entry) unawareInTerm() map[string][]wire.Span {
+	at, _ := termIndex(e.terms, e.in.Term)
+	byMetric := map[string][]wire.Span{}
+	for metric, spans := range e.in.Unaware {
+		source, ok := e.terms[at].Source(e.metricID(metric))
+		for _, span := range spans {
+			if ok && source.Resumes != 0 {
+				span.To = min(span.To, source.End)
+			}
+			if span.From < span.To {
+				byMetric[metric] = append(byMetric[metric], span)
+			}
+		}
+	}
+	return byMetric
+}

@@ -100,6 +100,7 @@ func (e *entry) mergeMachine(entries []wire.Machine, identities []string) error 
 	}
 	for i := range entries {
 		e.in = &entries[i]
+		e.in.Unaware = e.unawareInTerm()
 		if err := e.declareSpans(); err != nil {
 			return err
 		}
@@ -295,6 +296,7 @@ func (e *entry) link(at int) error {
 			later.Machine.strand(later.Stream, max(later.Stranded, model.Ceil(s.End, later.Period)))
 		}
 		s.Resumes = min(seam, later.Start)
+		s.endUnaware()
 	}
 	return nil
 }
