@@ -12,3 +12,5 @@ the tests' inventory skipped the validation that the real one makes.
 **Fix.** One entry for each machine (`ingest/unaware.go`). The inventory files its spans in the terms of their time.
 
 **Test.** `TestAWriteWithoutAHoldIsSavedForSeveralStreamsAndTerms` failed before. The tests' inventory now validates.
+On processes, f8b9c46's agent with four metrics and its relay with three went through a shortened hold, a further term and a paused node. Both went on
+delivering, the relay lost no sample, and the bounds held the truth.

@@ -21,3 +21,7 @@ which hold a producer went by. So a producer at the old pace has left the same f
 
 Declaring all the past of such terms `unaware` at the upgrade would end the wrong answer. It was weighed, and not built: it would also turn every
 true short pause there from complete to unknown, with nobody's word. An administrator who knows the producer can declare that span.
+
+A later tester followed the changelog, which said to declare `former_hold`, and the saved pauses stayed a complete 2 for a true 8 (`declared-former-hold-leaves-false-pauses`).
+That is this bug, and the advice was wrong. The changelog and `docs/terms.md` say to declare `unaware`, and a copy of the script that does so gets 2 to 50. Letting a declared
+`former_hold` doubt the past was rejected, by reading: the upgrade has set it already, and a listing that is applied again must change nothing.

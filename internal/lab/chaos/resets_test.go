@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,7 +62,8 @@ func (w *world) resetOnceMore() {
 	ctx, cancel := context.WithTimeout(context.Background(), healWithin)
 	defer cancel()
 	err := w.admin.ResetMachine(ctx, stuckMachine)
-	if client.HasCode(err, client.CodeConflict) { // the one that was just given up has come first
+	// The one that was just given up may have come first.
+	if client.HasCode(err, client.CodeConflict) && strings.Contains(err.Error(), "another request has decided on the reset") {
 		err = w.admin.ResetMachine(ctx, stuckMachine)
 	}
 	if err != nil {

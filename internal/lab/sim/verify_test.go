@@ -94,6 +94,19 @@ func TestWhatOneSiteOwesIsFoundWhileItsFirstMachineIsSilent(t *testing.T) {
 	}
 }
 
+func TestTheFrontierIsFoundWhileTheFirstMachineIsSilent(t *testing.T) {
+	cfg := Config{Seed: 4, Machines: 60, Sites: 1, GapsPerWeek: 100, Streams: []Stream{{RunningJobs, past}}}
+	f, oracle, settled := newFederation(t, cfg), Oracle{}, past+2*Hour
+	first := slices.Collect(f.sourcesOf(f.AllSites[0].Machines[0]))
+	for oracle.Cell(first, settled, settled+2*Minute, "", "").Delivered > 0 {
+		settled += Period
+	}
+	f, c := loaded(t, cfg, settled)
+	if frontier, err := f.frontier(t.Context(), c, settled+2*Minute); err != nil || frontier > settled {
+		t.Errorf("the frontier is %d ms after loading stopped: %v", frontier-settled, err)
+	}
+}
+
 func TestWrongAnswersAreCaught(t *testing.T) {
 	f, c := loaded(t, Config{Seed: 5, Machines: 30, Streams: []Stream{{RunningJobs, past}}}, past+3*Day)
 	level := client.Query{Metric: "running_jobs", From: past, To: past + 2*Day, Step: client.Hour, By: []string{"site"}}
