@@ -53,7 +53,7 @@ func (t *Transport) host(socket net.Conn, caller *hello) {
 	if l := (*t.links.Load())[caller.From]; l != nil && !l.healthy() {
 		signal(l.wanted)
 	}
-	echo(socket, t.untilTwinReturns(*caller))
+	t.echo(socket, t.untilTwinReturns(*caller))
 }
 
 var errMoved = errors.New("it has moved to another address")

@@ -51,6 +51,7 @@ type link struct {
 	suspectAt atomic.Int64           // the uptime from which the peer is suspected
 	replied   atomic.Int64           // the uptime of its last reply to a call
 	echoed    atomic.Int64           // the uptime of its last echo
+	sound     atomic.Bool            // what that echo said
 	losses    losses
 	seen      chan struct{} // the peer has dialed us
 	overdue   chan struct{} // a call has waited for it
@@ -165,7 +166,7 @@ func (l *link) watch() {
 func (l *link) beat(socket net.Conn) error {
 	defer socket.Close()
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
-	var beat [1]byte
+	var beat, reply [1]byte
 	var usual time.Duration
 	countLoss := l.losses.counter(socket)
 	for {
@@ -177,10 +178,11 @@ func (l *link) beat(socket net.Conn) error {
 		if _, err := socket.Write(beat[:]); err != nil {
 			return err
 		}
-		if _, err := io.ReadFull(socket, beat[:]); err != nil {
+		if _, err := io.ReadFull(socket, reply[:]); err != nil {
 			return err
 		}
 		countLoss()
+		l.sound.Store(reply[0] == echoSound)
 		l.echoed.Store(l.t.uptime())
 		l.t.gauge.Pinged(l.node, time.Since(sent))
 		usual += (time.Since(sent) - usual) / 16
@@ -216,12 +218,13 @@ func (l *link) rest(sent int64, usual time.Duration) error {
 }
 
 // echo is the other end of beat. It goes on for as long as the caller is welcome.
-func echo(socket net.Conn, welcome func() bool) {
+func (t *Transport) echo(socket net.Conn, welcome func() bool) {
 	var beat [1]byte
 	for socket.SetDeadline(time.Now().Add(2*giveUpAfter)) == nil && welcome() {
 		if _, err := io.ReadFull(socket, beat[:]); err != nil {
 			return
 		}
+		beat[0] = t.echoByte()
 		if _, err := socket.Write(beat[:]); err != nil {
 			return
 		}

@@ -4,14 +4,21 @@ import (
 	"math/bits"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
-// A link is lossy if so many of its last 32 heartbeats had to be sent again. A cut costs one, and a slow peer none,
-// since its kernel acknowledges for it.
-const lossyBeats = 4
+const (
+	// A link is lossy if at least lossyBeats of its last 32 heartbeats had to be sent again, and clean if at most
+	// cleanBeats of its last 64 had. A cut costs one, and a slow peer none, since its kernel acknowledges for it.
+	lossyBeats, cleanBeats = 4, 1
+	// echoSound is the echo of a node that is ready, and has a clean link. Any other node's is zero.
+	echoSound = 1
+	// soundFor is how long a silent peer's last echo is believed. It outlasts the redialing of a lossy link.
+	soundFor = 3 * giveUpAfter
+)
 
 // losses has a bit for each of a link's last heartbeats, which is set if that was sent again.
-type losses struct{ beats atomic.Uint32 }
+type losses struct{ beats atomic.Uint64 }
 
 // counter returns a function to call after each heartbeat on a socket.
 func (l *losses) counter(socket net.Conn) func() {
@@ -31,17 +38,37 @@ func (l *losses) note(resent bool) {
 	l.beats.Store(beats)
 }
 
-func (l *losses) many() bool { return bits.OnesCount32(l.beats.Load()) >= lossyBeats }
+func (l *losses) many() bool { return bits.OnesCount32(uint32(l.beats.Load())) >= lossyBeats }
 
-// Lossy reports whether it is this node that loses packets: several of its links do, and none works without loss.
+func (l *losses) few() bool { return bits.OnesCount64(l.beats.Load()) <= cleanBeats }
+
+// SayReady sets whether this node tells its peers that it is ready, which it does only while one of its links is clean.
+func (t *Transport) SayReady(ready bool) {
+	clean := false
+	for _, l := range *t.links.Load() {
+		clean = clean || l.healthy() && l.losses.few()
+	}
+	t.sound.Store(ready && clean)
+}
+
+// echoByte is what this node answers to a heartbeat.
+func (t *Transport) echoByte() byte {
+	if t.sound.Load() {
+		return echoSound
+	}
+	return 0
+}
+
+// Lossy reports whether it is this node that loses packets: none of its links works without loss, and a lossy one
+// leads to a peer that is sound. If the whole network loses packets there is no such peer, and no better node to ask.
 func (t *Transport) Lossy() bool {
-	lossy := 0
+	lossy := false
 	for _, l := range *t.links.Load() {
 		if l.losses.many() {
-			lossy++
+			lossy = lossy || l.sound.Load() && t.HeardSince(l.node, time.Now().Add(-soundFor))
 		} else if l.healthy() {
 			return false
 		}
 	}
-	return lossy > 1
+	return lossy
 }

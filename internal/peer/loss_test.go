@@ -6,24 +6,66 @@ import (
 	"time"
 )
 
-func TestANodeIsLossyOnlyIfAllItsLinksAre(t *testing.T) {
-	// Each peer is a number of heartbeats of its last 32 that were sent again, or -1 if it is dead.
-	for _, c := range []struct {
-		peers []int
-		want  bool
-	}{{[]int{15, 12}, true}, {[]int{15, 12, -1}, true}, {[]int{15, 12, 0}, false}, {[]int{15, -1}, false}, {[]int{1, 2}, false}} {
-		transport, links := &Transport{began: time.Now()}, map[string]*link{}
-		for i, resent := range c.peers {
-			l := &link{t: transport}
-			for beat := range 64 {
-				l.losses.note(beat < 32 && resent >= 0 || beat >= 32 && beat-32 < resent)
-			}
-			if links[string(rune('a'+i))] = l; resent >= 0 {
-				l.suspectAt.Store(math.MaxInt64)
-			}
+// lossyPeer is the far end of a link.
+type lossyPeer struct {
+	resent int // of the last 32 heartbeats
+	sound  bool
+	silent time.Duration
+}
+
+func withLosses(peers []lossyPeer) *Transport {
+	transport, links := &Transport{began: time.Now().Add(-time.Hour)}, map[string]*link{}
+	for i, p := range peers {
+		l := &link{t: transport, node: string(rune('a' + i))}
+		for beat := range 64 {
+			l.losses.note(beat >= 32 && beat-32 < p.resent)
 		}
-		if transport.links.Store(&links); transport.Lossy() != c.want {
+		l.sound.Store(p.sound)
+		l.echoed.Store(transport.uptime() - int64(p.silent))
+		if links[l.node] = l; p.silent == 0 {
+			l.suspectAt.Store(math.MaxInt64)
+		}
+	}
+	transport.links.Store(&links)
+	return transport
+}
+
+func TestANodeIsLossyOnlyIfAllItsLinksAre(t *testing.T) {
+	dead := lossyPeer{0, true, time.Minute}
+	for _, c := range []struct {
+		peers []lossyPeer
+		want  bool
+	}{
+		{[]lossyPeer{{15, true, 0}, {12, true, 0}}, true},
+		{[]lossyPeer{{15, true, 5 * time.Second}, {12, false, 0}, dead}, true},
+		{[]lossyPeer{{15, true, 0}, {12, true, 0}, {0, true, 0}}, false},
+		{[]lossyPeer{{15, false, 0}, dead}, false},
+		{[]lossyPeer{{1, true, 0}, {2, true, 0}}, false},
+	} {
+		if withLosses(c.peers).Lossy() != c.want {
 			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestNoNodeIsBlamedWhenAllLinksLosePackets(t *testing.T) {
+	for _, peers := range [][]lossyPeer{{{15, false, 0}, {12, false, 0}}, {{15, false, 0}, {12, true, time.Minute}}, {{15, false, 0}, {0, true, time.Minute}}} {
+		transport := withLosses(peers)
+		if transport.SayReady(true); transport.Lossy() || transport.echoByte() == echoSound {
+			t.Errorf("%+v: lossy %v, echo %d", peers, transport.Lossy(), transport.echoByte())
+		}
+	}
+}
+
+func TestAnEchoTellsWhetherThePeerIsSound(t *testing.T) {
+	a, b := pair(t)
+	b.SetPeers(map[string]string{a.cfg.Name: addressOf(a)})
+	l := (*a.links.Load())[b.cfg.Name]
+	for _, ready := range []bool{true, false} {
+		for began := time.Now(); l.sound.Load() != ready; time.Sleep(time.Millisecond) {
+			if b.SayReady(ready); time.Since(began) > time.Minute {
+				t.Fatalf("no echo says %v", ready)
+			}
 		}
 	}
 }

@@ -95,6 +95,7 @@ type Transport struct {
 
 	unscreenedUntil atomic.Int64 // the uptime until which a node of an older version counts as present
 
+	sound   atomic.Bool // what its echoes say
 	cluster atomic.Pointer[string]
 	links   atomic.Pointer[map[string]*link]
 

@@ -20,3 +20,5 @@ Over TLS, 196 of 1,806 failed there, and 76 of those had no reply in 12 s. So th
 
 **Cost and limits.** In the 3 s after a node is cut off, or two replicas freeze, a question may wait up to 9 s for its 503 instead of 3. If the whole network loses that many packets, no node is ready, though they answer.
 A node with one living peer cannot tell whose link is at fault, and only asks again. Losses are counted on Linux alone.
+
+The first two of these costs were mended later: see [the late refusal](silent-peers-delay-the-refusal.md) and [losses on all links](loss-on-all-links-unreadies-all-nodes.md).
