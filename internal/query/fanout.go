@@ -22,10 +22,9 @@ const (
 	patience = 3 * time.Second
 	// movePatience is how long shards that failed are asked for again while seats move.
 	movePatience = time.Second
-	// lossPatience is the same while links lose packets. That is assumed of a node that was heard up to
-	// heardBefore before the question began, or since.
-	// The last such try ends at lossLimit.
-	lossPatience, lossLimit, heardBefore = 7 * time.Second, 9 * time.Second, 3 * time.Second
+	// lossPatience is the same while links lose packets. That is assumed of a node that was heard within
+	// the last patience. The last such try ends at lossLimit.
+	lossPatience, lossLimit = 7 * time.Second, 9 * time.Second
 	// longestPause is the most time between those tries. Each asks every replica, and a move can take hours.
 	longestPause = movePatience / 5
 	// slowAfter is how much longer than its expected cost a request may take before it is hedged.
@@ -140,7 +139,7 @@ func (c *call) retryUntil(ctx context.Context, cluster *inventory.Cluster, got o
 
 // worthAnotherTry tells whether shards failed for lost messages, although each has two replicas that seem to run.
 func (c *call) worthAnotherTry(got *outcome, cluster *inventory.Cluster, began time.Time) bool {
-	heard := func(node string) bool { return c.service.Transport.HeardSince(node, began.Add(-heardBefore)) }
+	heard := func(node string) bool { return c.service.Transport.HeardSince(node, time.Now().Add(-patience)) }
 	lacksQuorum := func(shard int) bool {
 		return len(slices.DeleteFunc(slices.Clone(cluster.Shards[shard].Holders()), func(node string) bool { return !heard(node) })) < 2
 	}
