@@ -38,3 +38,5 @@ among all that can run, and small questions would wait behind it again. Holding 
 **Cost.** Backlog and handshakes get the time that wide questions leave, and at least a quarter of it. A wait for the disk counts as
 starvation, and so does another program on the node's cores: backlog then slows down for no gain, while wide questions are asked. Warming
 the cache has no share, since nobody waits for it. Only Linux has the clocks, and only Linux lowers the priority.
+
+Yielding to another program was [mended later](busy-neighbour-throttles-small-questions.md).

@@ -8,3 +8,6 @@ import "time"
 func ThreadClock() func() (time.Duration, bool) {
 	return func() (time.Duration, bool) { return 0, false }
 }
+
+// ProcessClock knows no time either.
+func ProcessClock() (time.Duration, bool) { return 0, false }

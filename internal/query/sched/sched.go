@@ -78,10 +78,12 @@ type Scheduler struct {
 }
 
 // New starts a scheduler that keeps up to the given number of cores busy.
-func New(cores int) *Scheduler { return newScheduler(cores, priority.ThreadClock) }
+func New(cores int) *Scheduler {
+	return newScheduler(cores, priority.ThreadClock, priority.ProcessClock)
+}
 
-func newScheduler(cores int, threadClock func() func() (time.Duration, bool)) *Scheduler {
-	s := &Scheduler{Logger: slog.Default(), cores: cores, share: newShare(cores)}
+func newScheduler(cores int, threadClock func() func() (time.Duration, bool), processClock func() (time.Duration, bool)) *Scheduler {
+	s := &Scheduler{Logger: slog.Default(), cores: cores, share: newShare(cores, processClock)}
 	s.light = newPool(s, maxLightWait, func() {}, func(j *job, step func() time.Duration) {
 		s.share.charge(j.Client, step())
 	})

@@ -18,6 +18,9 @@ const (
 	bulkSlack, lightSlack = 30 * time.Millisecond, 150 * time.Millisecond
 	// forgetAfter is the pause in heavy work after which its past counts no more.
 	forgetAfter = time.Second
+	// Nothing yields if, while heavy work is starved, more than mostForeign of the cores' time is not this process's.
+	// Another program then takes what is yielded, or the workers wait for the disk. foreignMemory smooths that.
+	mostForeign, foreignMemory = 0.25, 500 * time.Millisecond
 
 	// jobOverhead stands for what a light job costs outside its tasks, in requests, plans and barriers.
 	jobOverhead = 100 * time.Microsecond
@@ -31,6 +34,8 @@ const (
 // workers get with the time for which they are busy. While that falls short, work that can wait yields.
 type share struct {
 	cores int
+	// process is the processor clock of all threads.
+	process func() (time.Duration, bool)
 	// inHand counts the heavy jobs that somebody waits for. Nothing is weighed while there is none.
 	inHand             atomic.Int32
 	starved, crowdedBy atomic.Bool // heavy work has less than heavyShare; less than its share beside light work
@@ -49,11 +54,13 @@ type share struct {
 	held      map[string]int  // their jobs that do so
 	// bulkDebt and lightDebt are what heavy work is owed, by each measure.
 	bulkDebt, lightDebt time.Duration
+	// foreign is the part of the cores that this process did not have, of late, while heavy work was starved.
+	foreign float64
 }
 
-func newShare(cores int) *share {
+func newShare(cores int, process func() (time.Duration, bool)) *share {
 	s := &share{
-		cores: cores, wake: make(chan struct{}, 1), stop: make(chan struct{}), onStarved: func() {},
+		cores: cores, process: process, wake: make(chan struct{}, 1), stop: make(chan struct{}), onStarved: func() {},
 		heavy: map[string]int{}, light: map[string]time.Duration{}, greedy: map[string]bool{}, held: map[string]int{},
 	}
 	s.stopped.Go(s.watch)
@@ -168,6 +175,7 @@ func (s *share) admits(client string) bool {
 type reading struct {
 	at           time.Time
 	busyFor, ran time.Duration
+	process      time.Duration // what all threads have had
 	known        bool
 }
 
@@ -176,6 +184,8 @@ func (s *share) read() reading {
 	s.settle(time.Now())
 	r, clocks := reading{at: s.changed, busyFor: s.busyFor, known: len(s.clocks) == s.cores}, s.clocks
 	s.mu.Unlock()
+	process, known := s.process()
+	r.process, r.known = process, r.known && known
 	for _, clock := range clocks {
 		ran, known := clock()
 		r.ran, r.known = r.ran+ran, r.known && known
@@ -225,12 +235,20 @@ func (s *share) weigh(from, to reading) {
 	if wanted <= 0 || !from.known || !to.known {
 		return
 	}
+	had := float64(to.ran-from.ran) / float64(wanted)
+	s.mu.Lock()
+	if had < heavyShare && wanted >= passed { // else the cores may just have been idle
+		foreign := 1 - float64(to.process-from.process)/float64(passed)/float64(s.cores)
+		s.foreign += (foreign - s.foreign) * min(float64(passed)/float64(foreignMemory), 1)
+	}
 	owe := func(debt *time.Duration, due float64, slack time.Duration) bool {
-		short := due - float64(to.ran-from.ran)/float64(wanted)
+		short := due - had
+		if s.foreign > mostForeign {
+			short = -1
+		}
 		*debt = min(max(*debt+time.Duration(short*float64(min(passed, wanted))), -slack), slack)
 		return *debt > 0
 	}
-	s.mu.Lock()
 	s.findGreedy(passed)
 	// Clients have equal shares, but heavy ones never take over half from light ones.
 	due := 0.0

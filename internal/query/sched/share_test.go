@@ -17,6 +17,8 @@ type oneCore struct {
 	*Scheduler
 	others, heavyTime atomic.Int64
 	askers            sync.WaitGroup
+	// foreignTime is what another program has had.
+	foreignTime atomic.Int64
 }
 
 const modelLength = 6 * time.Second
@@ -24,10 +26,10 @@ const modelLength = 6 * time.Second
 // onOneCore runs some loops for modelLength, beside one client's endless heavy jobs. It returns their part of the core.
 func onOneCore(t *testing.T, loops int, loop func(ctx context.Context, c *oneCore, i int)) (heavy float64) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &oneCore{}
+		c, began := &oneCore{}, time.Now()
 		c.Scheduler = newScheduler(1, func() func() (time.Duration, bool) {
 			return func() (time.Duration, bool) { return time.Duration(c.heavyTime.Load()), true }
-		})
+		}, func() (time.Duration, bool) { return time.Since(began) - time.Duration(c.foreignTime.Load()), true })
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), modelLength)
 		defer cancel()
@@ -143,7 +145,7 @@ func TestNothingYieldsToHeavyJobsThatHaveTheirCores(t *testing.T) {
 	})
 }
 
-// Live writes or another program may be what takes the cores. Then yielding does not help, and must not stop anything.
+// Live writes may be what takes the cores. Then yielding does not help, and must not stop anything.
 func TestWorkGoesOnWhenHeavyJobsStarveAnyway(t *testing.T) {
 	var bulk time.Duration
 	onOneCore(t, 3, func(ctx context.Context, c *oneCore, i int) {
@@ -160,5 +162,29 @@ func TestWorkGoesOnWhenHeavyJobsStarveAnyway(t *testing.T) {
 	})
 	if bulk < modelLength/5 {
 		t.Errorf("work that yields had %v of %v", bulk, modelLength)
+	}
+}
+
+func TestNothingYieldsToAnotherProgram(t *testing.T) {
+	var held atomic.Int64
+	onOneCore(t, 3, func(ctx context.Context, c *oneCore, i int) {
+		settled := c.foreignTime.Load() > int64(time.Second)
+		switch i {
+		case 0:
+			c.compute(time.Millisecond)
+			c.foreignTime.Add(int64(time.Millisecond / 2))
+		case 1:
+			if waited, err := c.ask(ctx, "greedy"); settled && ctx.Err() == nil && (waited > 0 || err != nil) {
+				held.Add(1)
+			}
+		default:
+			if priority.Yield(ctx, c.Starved) && settled {
+				held.Add(1)
+			}
+			time.Sleep(7 * time.Millisecond)
+		}
+	})
+	if held.Load() > 0 {
+		t.Errorf("work was held back %d times", held.Load())
 	}
 }
