@@ -103,7 +103,8 @@ func (o *outbox) lend(lane Lane) *loan {
 		return nil
 	}
 	// An old fact in front would make a node queue the fresh ones as backlog.
-	l, since := &loan{}, time.Now().Add(-LiveFor).UnixMilli()
+	l, fresh := &loan{}, time.Now().Add(-LiveFor).UnixMilli()
+	since := fresh
 	if lane != Live || !slices.ContainsFunc(o.turns[Live], func(s *Source) bool { return s.readSince(since) || s.markedSince(since) }) {
 		since = math.MinInt64
 	}
@@ -112,11 +113,9 @@ func (o *outbox) lend(lane Lane) *loan {
 		o.turns[lane], s.queued[lane] = o.turns[lane][1:], false
 
 		var taken []reading
-		if n := len(s.waiting); lane == Live {
-			first := max(0, n-liveDepth)
-			for first < n && (s.waiting[n-1].time-s.waiting[first].time > liveAge || s.waiting[first].time < since) {
-				first++
-			}
+		left := 0 // to the live lane
+		if lane == Live {
+			first := s.firstLive(since)
 			s.waiting, taken = s.waiting[:first], s.waiting[first:]
 			if len(taken) > 0 || s.markedSince(since) {
 				l.addMark(s)
@@ -124,16 +123,20 @@ func (o *outbox) lend(lane Lane) *loan {
 				o.enqueue(s, Backlog)
 			}
 		} else {
-			taken, s.waiting = s.waiting[:min(n, backlogDepth)], s.waiting[min(n, backlogDepth):]
+			if s.queued[Live] {
+				left = len(s.waiting) - s.firstLive(fresh)
+			}
+			n := min(len(s.waiting)-left, backlogDepth)
+			taken, s.waiting = s.waiting[:n], s.waiting[n:]
 			if !s.queued[Live] && !s.delayed {
 				l.addMark(s)
 			}
 		}
 		l.addRuns(s, taken)
 		readings += len(taken)
-		if len(s.waiting) > 0 {
+		if len(s.waiting) > left {
 			o.enqueue(s, Backlog)
-		} else if lane == Backlog || cap(s.waiting) > liveDepth {
+		} else if left == 0 && (lane == Backlog || cap(s.waiting) > liveDepth) {
 			s.waiting = nil // a drained backlog gives its memory back
 		}
 	}
@@ -143,6 +146,16 @@ func (o *outbox) lend(lane Lane) *loan {
 	}
 	o.loans++
 	return l
+}
+
+// firstLive returns where the waiting readings that are live begin. None is from before since.
+func (s *Source) firstLive(since int64) int {
+	n := len(s.waiting)
+	first := max(0, n-liveDepth)
+	for first < n && (s.waiting[n-1].time-s.waiting[first].time > liveAge || s.waiting[first].time < since) {
+		first++
+	}
+	return first
 }
 
 func (s *Source) readSince(t int64) bool {
