@@ -8,11 +8,12 @@ only in a pivot table's first row.
 
 **Cause.** To let a column of weekdays pass, I had exempted every column that looked like a part of a time. And a figure was whatever began with a digit.
 
-**Fix.** Such a column is a label again, and passes only if each text takes about a day or more to come back, as a part of the time does. Addresses and hashes are
+**Fix.** Such a column passes only if it agrees with each row's time, in some zone. Addresses and hashes are
 names. A heading must end in a whole word of time. An empty field before the time stands for the name above it. A text that never comes back makes room for another.
 
 **Tests.** Seven cases of `TestAColumnThatMayNameSeriesStopsTheImport`, and `TestAPivotTableWithSeveralNamesStopsTheImport`, failed without it. So did three ordinary
 files that the earlier fix had begun to refuse: months as a spreadsheet writes them, `WAHR` and `FALSCH`, and `success` and `timeout`.
 
-**Tried, and cost.** If every followed text could make room, a file with only two rounds of many names would pass, so the first three stay. Words for the weather, and a
+**Tried, and cost.** My first fix let such a column pass if each text took a day to come back. The next tester read two ports twice a day (`import-still-takes-names-for-dates`);
+four more cases of that test failed, and asking the row's time replaced that rule. If every followed text could make room, a file with only two rounds of many names would pass, so the first three stay. Words for the weather, and a
 process's id or core, still need `--ignore-column`.

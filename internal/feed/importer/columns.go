@@ -26,8 +26,6 @@ type columns struct {
 	labelsCalled    []string
 	// tagged tells which labels go into a row's tag. One that differs in every row would hide the others.
 	tagged []bool
-	// calendar are the columns that may only repeat a part of the time.
-	calendar []int
 	// hasClocks is set if the first rows have times of day.
 	hasClocks bool
 	// blanks were empty when the columns of the time were chosen.

@@ -13,12 +13,8 @@ var (
 		`(^|\PL)(date|(week)?day|week|month|quarter|time([ _]?zone)?|tz))$|^_(start|stop)$`)
 	stateText = regexp.MustCompile(`(?i)^(true|false|wahr|falsch|vrai|faux|verdadero|falso|yes|no|ja|nein|y|n|on|off|up|down|day|night|` +
 		`ok|success|warn(ing)?|crit(ical)?|error|fail(ed|ure)?|timeout|unknown)$`)
-	// calendarText may repeat a part of a row's time.
-	calendarText = regexp.MustCompile(`(?i)^([ap]m|\d\d?:\d\d(:\d\d)?( ?[ap]m)?|mo|di|mi|do|fr|sa|so|tu|we|th|su|` +
-		`(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?|(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
-		`(sept?|nov|dec)(ember)?|oct(ober)?)([ -]\d+)?)$`)
 	// address begins with a digit, and is no figure.
-	address = regexp.MustCompile(`(?i)^(\d+(\.\d+){3}(:\d+)?|([\da-f]{1,4}::?){2,}[\da-f]*[a-f][\da-f:.]*|\d[\da-f-]{7,})$`)
+	address = regexp.MustCompile(`(?i)^(\d+(/\d+){2}|\d+(\.\d+){3}(:\d+)?|([\da-f]{1,4}::?){2,}[\da-f]*[a-f][\da-f:.]*|\d[\da-f-]{7,})$`)
 	// idHeading heads numbers that name something, and are no figures.
 	idHeading = regexp.MustCompile(`(?i)^(core|port|.+[ _.]id)$`)
 
@@ -66,9 +62,7 @@ func (in *input) tag(machine string, l *layout, record []string) uint8 {
 	}
 	var hash uint64
 	for k, i := range l.labels {
-		if !slices.Contains(l.calendar, i) {
-			m.column(l.labelsCalled[k]).observe(field(record, i), field(l.header, i), i < l.times[0])
-		}
+		m.column(l.labelsCalled[k]).observe(field(record, i), field(l.header, i), i < l.times[0])
 		if l.tagged[k] {
 			hash = 31*hash + maphash.String(labelSeed, field(record, i))
 		}

@@ -25,8 +25,6 @@ type input struct {
 	labelling map[string]*labelling
 	// labels are the columns that may name a series, and choices the ways in which tables were read.
 	labels, choices []string
-	// hasCalendar is set if a label may only repeat a part of the time.
-	hasCalendar bool
 }
 
 // readFiles hands every row of the files to the sorter.
@@ -181,7 +179,6 @@ func (f *fileReader) follow(l *layout) {
 	f.under, f.lastTimeText = l, ""
 	f.times.headed, f.times.checkedHour = l.zone, 0
 	f.input.labels = appendNew(f.input.labels, l.labelsCalled...)
-	f.input.hasCalendar = f.input.hasCalendar || l.calendar != nil
 	if l.metric >= 0 {
 		f.input.metricColumn = l.header[l.metric]
 	}

@@ -5,8 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/lacuna-archive/lacuna/model"
 )
 
 // A table may hold several series, and tell them apart in any column. So each row carries a tag for
@@ -23,9 +21,6 @@ func (l *layout) noteLabels(rows []line) {
 	l.metric, l.hosts, l.labels, l.tagged, l.remarks, l.blanks = -1, nil, nil, nil, nil, nil
 	l.hasClocks = l.timeHas(rows, hasClock)
 	numeric := l.columnsWhere(rows, isNumber)
-	l.calendar = l.columnsOf(rows, func(field string) bool {
-		return calendarText.MatchString(field) || !isNumber(field) && couldBeTime(field)
-	})
 	for i := range l.width {
 		name := field(l.header, i)
 		if !l.isOpen(i) {
@@ -50,6 +45,7 @@ func (l *layout) noteLabels(rows []line) {
 			l.metric = i
 		case l.machines == nil && (hostHeading.MatchString(name) || isText && (oneSeries.MatchString(name) || isPath)):
 			l.hosts = append(l.hosts, i)
+		case isText && l.repeatsTime(rows, i):
 		case isText || numberedSeries.MatchString(name) && !slices.ContainsFunc(rows, func(r line) bool {
 			return strings.ContainsAny(field(r.fields, i), ".,")
 		}):
@@ -69,15 +65,13 @@ type turns struct {
 	rows, taken, uneven int64
 	// Of the rows that return for a second time or more, cyclic ones took as long as the time before.
 	cyclic, acyclic int64
-	// slow counts the returns that took about a day or more, as those of a part of the time do.
-	slow    int64
-	example [2]row
+	example         [2]row
 }
 
 // turn is the row at which a tag last came up, and how many rows that was after the time before.
 type turn struct {
-	tag           uint8
-	at, gap, time int64
+	tag     uint8
+	at, gap int64
 }
 
 func (t *turns) observe(r row) {
@@ -85,9 +79,9 @@ func (t *turns) observe(r row) {
 	step, tag := r.time-t.last.time, r.origin.tag()
 	if t.rows++; t.rows == 1 || tag != t.last.origin.tag() {
 		if i := slices.IndexFunc(t.recent, func(u turn) bool { return u.tag == tag }); i < 0 {
-			t.recent = append(t.recent[max(len(t.recent)-remembered, 0):], turn{tag: tag, at: t.rows, time: r.time})
+			t.recent = append(t.recent[max(len(t.recent)-remembered, 0):], turn{tag: tag, at: t.rows})
 		} else {
-			t.noteReturn(&t.recent[i], r.time)
+			t.noteReturn(&t.recent[i])
 			if t.taken, t.example = t.taken+1, [2]row{t.last, r}; 4*max(step, t.step) > 5*min(step, t.step) {
 				t.uneven++
 			}
@@ -96,17 +90,14 @@ func (t *turns) observe(r row) {
 	t.last, t.step = r, step
 }
 
-func (t *turns) noteReturn(u *turn, time int64) {
-	if time-u.time >= 20*model.Hour {
-		t.slow++
-	}
+func (t *turns) noteReturn(u *turn) {
 	gap := t.rows - u.at
 	if gap == u.gap {
 		t.cyclic++
 	} else if u.gap != 0 {
 		t.acyclic++
 	}
-	u.at, u.gap, u.time = t.rows, gap, time
+	u.at, u.gap = t.rows, gap
 }
 
 // showSeveralSeries is false for a state that changes now and then, or in no cycle, while the rows keep their pace.
@@ -119,7 +110,7 @@ func (t *turns) showSeveralSeries() bool {
 func (j *job) refuseMixedSeries() error {
 	const remedy = "choose one series with --where, tell them apart with --machine-column, or give --ignore-column if they are one"
 	for _, s := range j.sources {
-		if s.turns.showSeveralSeries() && (!j.input.hasCalendar || s.turns.slow < s.turns.taken) {
+		if s.turns.showSeveralSeries() {
 			return fmt.Errorf("the rows of %s take turns like several series, as at %s and %s, and differ in one of the columns %s: %s",
 				s.machine, j.place(s.turns.example[0]), j.place(s.turns.example[1]), strings.Join(j.input.labels, ", "), remedy)
 		}

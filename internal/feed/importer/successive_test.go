@@ -40,6 +40,15 @@ func calendar(step int64, layout string) string {
 	return lines
 }
 
+// slowly returns a file in which two texts take turns, half a day apart.
+func slowly(texts ...string) string {
+	lines := "time,value,name\n"
+	for i := range int64(48) {
+		lines += fmt.Sprintf("%d,1,%s\n", begin+i*12*model.Hour, texts[i%2])
+	}
+	return lines
+}
+
 func TestAPivotTableWithSeveralNamesStopsTheImport(t *testing.T) {
 	lines := "queue,time,value\n"
 	for i := range int64(40) {
@@ -70,6 +79,10 @@ func TestAColumnThatMayNameSeriesStopsTheImport(t *testing.T) {
 		"hashes":                           {stretches("container", 12, "3fa85f64", "9bc12aa0")},
 		"a heading that ends like a state": {stretches("availability_zone", 12, "west", "east")},
 		"names after other texts":          {stretches("queue", 1, strings.Fields("a b c d e f g "+strings.Repeat("p p q ", 6))...)},
+		"ports twice a day":                {slowly("1/1/10", "1/1/11")},
+		"countries twice a day":            {slowly("FR", "SA")},
+		"one port after another":           {stretches("link", 12, "1/1/10", "1/1/11")},
+		"one country after another":        {stretches("country", 12, "FR", "TH")},
 		"two queues":                       {stretches("queue", 24, "batch", "debug")},
 		"one that returns":                 {stretches("mount", 12, "/", "/home", "/")},
 		"numbered devices":                 {stretches("device_id", 12, "0", "1")},
@@ -86,7 +99,9 @@ func TestAColumnThatMayNameSeriesStopsTheImport(t *testing.T) {
 	for name, file := range map[string]string{
 		"a status":               stretches("Job Status", 12, "running", "draining"),
 		"a switch":               stretches("turbo", 12, "on", "OFF"),
-		"weekdays":               stretches("wd", 12, "Monday", "Tue"),
+		"weekdays":               calendar(model.Hour, "Monday"),
+		"dates":                  calendar(model.Hour, "1/2/06"),
+		"half days":              calendar(model.Hour, "PM"),
 		"a slow figure":          stretches("used", 12, "45G", "46G"),
 		"idle time":              stretches("id", 12, "100", "99"),
 		"a remark":               stretches("why", 12, "", "maintenance", ""),
