@@ -11,5 +11,9 @@ restored, a complete 4 was 4 to 36, with 30 missing.
 
 **Test.** `TestARestoreLeavesUnawareSpansInTheirOwnTerm` failed before in both orders.
 
-**What is left, by reading.** A backup can have readings beyond a later seam if a reset has dropped them, or if a rebuilt cluster was given a backdated term that the
-first never had. A restore states that its pauses are meant, so those between such readings are not doubted.
+**That fix alone gave a wrong answer.** A rebuilt cluster got an old backup, then a backdated term, and then a newer backup, whose readings reached into that term. Their
+false pauses were a complete 0.8 for a true 8, where the program before the fix gave 0.8 to 58.4. So a restore also declares, by time, the part of each span
+that the source's facts reach, before it writes them (`backup/unaware.go`). Where the terms agree, that changes nothing.
+`TestDoubtFollowsRestoredFactsIntoALaterTermAndNoFurther` failed without it. The same step after a frame of ends has no test of its own.
+
+**Cost.** One more request for each batch of a restore that has such spans.

@@ -32,6 +32,9 @@ func (r *restorer) learnLives(entries []client.Machine) error {
 				return fmt.Errorf("the backup is damaged: %s of %s has no period or start", metric, m.Name)
 			}
 		}
+		for metric, spans := range m.Unaware {
+			r.unaware[sourceName{m.Name, metric, m.Term}] = spans
+		}
 	}
 	maps.Copy(r.lives, sourceLives(entries, r.header.Waiting))
 	return nil

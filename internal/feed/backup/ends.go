@@ -70,7 +70,16 @@ func (r *restorer) declareEnds(ctx context.Context, packed []byte) error {
 			}
 		}
 	}
-	return r.amend(ctx, amendments)
+	doubted := doubts{}
+	for _, term := range entries {
+		for metric := range term.Unaware {
+			r.noteDoubts(doubted, sourceName{term.Name, metric, term.Term})
+		}
+	}
+	if err := r.amend(ctx, amendments); err != nil {
+		return err
+	}
+	return r.declareDoubts(ctx, doubted)
 }
 
 // amend halves a declaration that is refused, until it has found the machines that are at fault. Those still get

@@ -85,11 +85,15 @@ type restorer struct {
 	joinedTerms map[string]int
 	// gainedHolds has the archive's hold for each source that has none in the backup.
 	gainedHolds map[sourceName]client.Duration
+	// unaware has the spans of that name, for the sources that have any.
+	unaware map[sourceName][]client.Span
 
 	refused refusals
 	mu      sync.Mutex
 	done    func(sources int64)
 	saved   int64
+	// reach has the time up to which each source's facts are restored.
+	reach map[sourceName]int64
 	// dropped counts the readings that a reset has dropped since the backup.
 	dropped atomic.Int64
 }
@@ -120,6 +124,7 @@ func (o Options) Restore(ctx context.Context, c *client.Client, in io.Reader, pr
 		Options: o, client: c, header: &file.header, gainedHolds: map[sourceName]client.Duration{},
 		joinedTerms: map[string]int{}, lives: map[sourceName]life{}, names: map[termName]string{}, taken: map[string]bool{},
 		reported: map[Renamed]bool{}, vanished: map[string]int64{}, unheld: map[sourceName]bool{}, restarted: map[string]bool{},
+		unaware: map[sourceName][]client.Span{}, reach: map[sourceName]int64{},
 		done: func(n int64) {
 			sources += n
 			progress(sources, file.header.Sources)
@@ -228,7 +233,11 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 	var w facts
 	var sources, readings int64
 	var outliers []client.Machine
+	doubted := doubts{}
 	flush := func() error {
+		if err := r.declareDoubts(ctx, doubted); err != nil {
+			return err
+		}
 		if len(outliers) > 0 {
 			if _, err := r.client.Declare(ctx, client.Declaration{Machines: outliers}); err != nil {
 				return fmt.Errorf("declaring the limits that expired readings broke: %w", err)
@@ -266,7 +275,11 @@ func (r *restorer) restoreFrame(ctx context.Context, packed []byte) error {
 			streams := map[string]client.Stream{metric: stream}
 			outliers = append(outliers, client.Machine{Name: s.Machine, Term: l.term, Streams: streams})
 		}
-		if end := r.resetAt(s.Machine, name); end < l.end {
+		end := r.resetAt(s.Machine, name)
+		r.mu.Lock()
+		r.reach[name] = max(r.reach[name], min(reachOf(&s, l), end))
+		r.mu.Unlock()
+		if r.noteDoubts(doubted, name); end < l.end {
 			var all facts
 			all.add(metric, &s, l, from)
 			r.dropped.Add(w.addUpTo(&all, end))

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/lacuna-archive/lacuna/client"
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A merge cuts a term's unaware spans at the end that the archive has for it. The backup's facts go to the term of their
+// time, though, and may lie beyond that end. So the part of the spans that the facts reach is declared by time too.
+
+// reachOf returns the time from which a source's facts say nothing.
+func reachOf(s *client.SourceReadings, l life) int64 {
+	if n := len(s.Tails); n > 0 && cmp.Or(s.Tails[n-1].To, model.Forever) >= l.end {
+		return s.Tails[n-1].From
+	}
+	return l.end
+}
+
+// doubts has unaware spans by the archive's name of a machine, and by metric.
+type doubts map[string]map[string][]client.Span
+
+// noteDoubts adds the unaware spans of one of the backup's sources, as far as its restored facts reach.
+func (r *restorer) noteDoubts(d doubts, source sourceName) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	name := r.names[termName{source.machine, source.term}]
+	for _, span := range r.unaware[source] {
+		if span.To = min(span.To, r.reach[source]); span.From < span.To {
+			if d[name] == nil {
+				d[name] = map[string][]client.Span{}
+			}
+			d[name][source.metric] = append(d[name][source.metric], span)
+		}
+	}
+}
+
+func (r *restorer) declareDoubts(ctx context.Context, d doubts) error {
+	var entries []client.Machine
+	for name, byMetric := range d {
+		entries = append(entries, client.Machine{Name: name, Unaware: byMetric})
+	}
+	clear(d)
+	return r.declareEach(ctx, entries)
+}
+
+// declareEach halves a declaration that is refused, so that one machine does not stop the others.
+func (r *restorer) declareEach(ctx context.Context, entries []client.Machine) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	_, err := r.client.Declare(ctx, client.Declaration{Backdate: true, Machines: entries})
+	switch half := len(entries) / 2; {
+	case !disagrees(err):
+		return err
+	case half == 0:
+		r.refused.note(fmt.Errorf("the doubted pauses of machine %s: %w", entries[0].Name, err))
+		return nil
+	default:
+		return cmp.Or(r.declareEach(ctx, entries[:half]), r.declareEach(ctx, entries[half:]))
+	}
+}
