@@ -15,6 +15,8 @@ const (
 	echoSound = 1
 	// soundFor is how long a silent peer's last echo is believed. It outlasts the redialing of a lossy link.
 	soundFor = 3 * giveUpAfter
+	// resendsTake is about how long TCP needs to send a heartbeat three more times.
+	resendsTake = 1500 * time.Millisecond
 )
 
 // losses has a bit for each of a link's last heartbeats, which is set if that was sent again.
@@ -41,6 +43,15 @@ func (l *losses) note(resent bool) {
 func (l *losses) many() bool { return bits.OnesCount32(uint32(l.beats.Load())) >= lossyBeats }
 
 func (l *losses) few() bool { return bits.OnesCount64(l.beats.Load()) <= cleanBeats }
+
+// aloneAfter is for how long a suspected peer still counts as company. A lossy link often is late, and that is borne
+// unless the peer would serve clients better.
+func (l *link) aloneAfter() time.Duration {
+	if l.losses.many() && !l.sound.Load() {
+		return resendsTake
+	}
+	return suspectAfter
+}
 
 // SayReady sets whether this node tells its peers that it is ready, which it does only while one of its links is clean.
 func (t *Transport) SayReady(ready bool) {

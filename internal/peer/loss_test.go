@@ -3,6 +3,7 @@ package peer
 import (
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -23,7 +24,7 @@ func withLosses(peers []lossyPeer) *Transport {
 		l.sound.Store(p.sound)
 		l.echoed.Store(transport.uptime() - int64(p.silent))
 		if links[l.node] = l; p.silent == 0 {
-			l.suspectAt.Store(math.MaxInt64)
+			l.suspectAt.Store(math.MaxInt64 / 2)
 		}
 	}
 	transport.links.Store(&links)
@@ -67,5 +68,25 @@ func TestAnEchoTellsWhetherThePeerIsSound(t *testing.T) {
 				t.Fatalf("no echo says %v", ready)
 			}
 		}
+	}
+}
+
+func TestAResentHeartbeatLeavesNoNodeAloneOnALossyNetwork(t *testing.T) {
+	for _, c := range []struct {
+		peer lossyPeer
+		want bool
+	}{
+		{lossyPeer{12, false, time.Second / 2}, false},
+		{lossyPeer{12, false, 3 * time.Second}, true},
+		{lossyPeer{12, true, time.Second / 2}, true},
+		{lossyPeer{0, false, time.Second / 2}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			transport := withLosses([]lossyPeer{c.peer})
+			l := (*transport.links.Load())["a"]
+			if l.suspectAt.Store(l.echoed.Load()); transport.Alone() != c.want {
+				t.Errorf("%+v", c)
+			}
+		})
 	}
 }

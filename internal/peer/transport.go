@@ -259,7 +259,7 @@ func (t *Transport) Quicker(node, other string) bool {
 func (t *Transport) Alone() bool {
 	links := *t.links.Load()
 	for _, l := range links {
-		if t.uptime() < l.suspectAt.Load()+int64(suspectAfter) {
+		if t.uptime() < l.suspectAt.Load()+int64(l.aloneAfter()) {
 			return false
 		}
 	}

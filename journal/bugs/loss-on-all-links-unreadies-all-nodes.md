@@ -16,5 +16,6 @@ The cases of `TestANodeIsLossyOnlyIfAllItsLinksAre` gained the peer's word. The 
 
 **Cost.** A lossy node stays ready if no peer has a clean link, as with two lossy nodes of three. After losses end, a link takes about 6 s to be clean.
 
-**Not this bug.** With a node dead and 15% lost, neither of the others was ready at 5 to 12 of 401 probes, and once at 15 of 241, which fails the script. f8b9c46 gave 2 to 17 of 401.
-There a late heartbeat makes a node think that it is alone.
+**An older cause.** With a node dead and 15% lost, neither of the others was ready at 5 to 12 of 401 probes, and once at 15 of 241, which fails the script. f8b9c46 gave 2 to 17 of 401.
+One resent heartbeat made a node think that it was alone. Over a lossy link to a peer that is no better off, it waits 1.5 s for that, so such a node
+leaves a load balancer later if it is then cut off. `TestAResentHeartbeatLeavesNoNodeAloneOnALossyNetwork` failed before. Three runs then gave 6, 0 and 0 of 401; in the first, barriers did fail.
