@@ -31,6 +31,5 @@ and the voter had to hear from it at its start. `TestALeaderThatMayHaveUsedAResi
 needed the same already, which is why a voter resigns only when they do. A stop after over 30 s of the other's absence resigns
 nothing, and is [the case that has no fix](fenced-out-node-cannot-return.md).
 
-**Left:** The model's variant without a resignation is also what an ordinary addition to a group of two does, if the other voter
-is cut off at that very moment. A rollback of the leader, with the added node silent, could then lose a change. That was not tried on
-processes.
+The model's variant without a resignation was also what an ordinary addition to a group of two did. That is
+[a bug of its own](added-voter-is-forgotten.md).

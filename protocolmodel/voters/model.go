@@ -1,6 +1,7 @@
-// Package voters checks a voter's resignation, as docs/inventory.md describes it. It visits every state of Raft on three
-// nodes, from the moment when A leads a group of A and B that has dropped C. There is one resignation, and one disk at
-// a time is wiped or rolled back. Each call is one step, except that a resignation may arrive at any later time.
+// Package voters checks how a group of two takes a third voter, with or without a resignation, as docs/inventory.md
+// describes it. It visits every state of Raft on three nodes, from the moment when A leads a group of A and B that has
+// dropped C. There is one resignation, and one disk at a time is wiped or rolled back. Each call is one step, except
+// that a resignation may arrive at any later time.
 package voters
 
 import (
@@ -13,11 +14,13 @@ type variant int
 
 const (
 	asDocumented variant = iota
-	unasked              // the leader adds the third voter without a resignation
+	unasked              // the leader adds the third voter with neither a resignation nor an announcement
 	unmarked             // a resigned disk does not send a restarted leader to the third node
 	keptAfterAsk         // the leader keeps a resignation when its giver starts again
 	acceptedLate         // or takes one from before that start
 	usedLater            // it uses one after its term
+	addedEarly           // it adds the third voter before the announcement is committed
+	unheeded             // an announcement does not send a restarted node to the third
 )
 
 const (
@@ -25,10 +28,20 @@ const (
 	mostTerms, mostEntries = 3, 4
 )
 
+// standing is what an entry makes of C.
+type standing uint8
+
+const (
+	unchanged standing = iota
+	announced
+	withdrawn
+	added
+)
+
 // entry is one of the log. Those that change nothing differ by their authors.
 type entry struct {
 	term, author uint8
-	addsC        bool
+	makesC       standing
 }
 
 // raftLog begins with the entry that dropped C.
@@ -43,17 +56,23 @@ func (l raftLog) begins(o raftLog) bool {
 	return l.size <= o.size && slices.Equal(l.entries[:l.size], o.entries[:l.size])
 }
 
-// position is the rank of a log's last entry, and whether C votes by it.
+// position is the rank of a log's last entry, and whether C votes by it or is announced.
 type position struct {
-	rank uint8
-	hasC bool
+	rank           uint8
+	hasC, expectsC bool
 }
 
 func (l raftLog) position() position {
 	if l.size == 0 {
 		return position{hasC: true}
 	}
-	return position{l.entries[l.size-1].term*8 + l.size, slices.ContainsFunc(l.entries[:], func(e entry) bool { return e.addsC })}
+	p := position{rank: l.entries[l.size-1].term*8 + l.size}
+	for _, e := range l.entries[:l.size] {
+		if e.makesC != unchanged {
+			p.hasC, p.expectsC = e.makesC == added, e.makesC == announced
+		}
+	}
+	return p
 }
 
 type disk struct {
@@ -78,7 +97,11 @@ type node struct {
 	old bool // its disk has lost something, and has not caught up
 }
 
+// scope says which ways of adding C a run may take.
+type scope struct{ resigns, grows bool }
+
 type state struct {
+	scope     scope
 	nodes     [3]node
 	backup    disk
 	copied    uint8 // 1 + the node whose backup it is
@@ -98,6 +121,7 @@ func (v variant) steps(s state, emit emit) {
 		faults(s, i, emit)
 		if n.running {
 			raftSteps(s, i, emit)
+			v.grow(s, i, emit)
 		} else {
 			v.recover(s, i, emit)
 		}
@@ -109,11 +133,12 @@ func raftSteps(s state, i int, emit emit) {
 	n := s.nodes[i]
 	own := n.log.position()
 	for j, p := range s.nodes {
-		if j == i || !p.running || !own.hasC && (i == c || j == c) {
+		counts := own.hasC || i != c && j != c
+		if j == i || !p.running || !counts && !own.expectsC {
 			continue
 		}
 		term := max(n.term, p.term) + 1
-		if term <= mostTerms && n.log.size < mostEntries && own.rank >= max(p.log.position().rank, p.floor.rank, n.floor.rank) {
+		if counts && term <= mostTerms && n.log.size < mostEntries && own.rank >= max(p.log.position().rank, p.floor.rank, n.floor.rank) {
 			t := s
 			t.nodes[j].term, t.nodes[j].leads = term, false
 			t.nodes[i].term, t.nodes[i].leads = term, true
@@ -126,11 +151,36 @@ func raftSteps(s state, i int, emit emit) {
 			if t.nodes[j].term, t.nodes[j].leads = n.term, false; !sent.begins(p.log) {
 				t.nodes[j].log = sent
 			}
-			if sent.entries[size-1].term == n.term && !sent.begins(s.committed) {
+			if counts && sent.entries[size-1].term == n.term && !sent.begins(s.committed) {
 				t.committed, t.forked = sent, !s.committed.begins(sent)
 			}
 			emit(t, "%s sends %d entries to %s", name(i), size, name(j))
 		}
+	}
+}
+
+// grow has the steps by which a leader adds C without a resignation.
+func (v variant) grow(s state, i int, emit emit) {
+	n := s.nodes[i]
+	own := n.log.position()
+	if !s.scope.grows || !n.leads || own.hasC || n.log.size == mostEntries {
+		return
+	}
+	write := func(what standing, format string) {
+		t := s
+		t.nodes[i].log.add(entry{n.term, uint8(i), what})
+		if what == added {
+			t.nodes[i].offered, t.nodes[i].held = false, false
+		}
+		emit(t, format, name(i))
+	}
+	if own.expectsC {
+		write(withdrawn, "%s withdraws the announcement")
+	} else {
+		write(announced, "%s announces C")
+	}
+	if v == unasked || own.expectsC && (n.log.begins(s.committed) || v == addedEarly) {
+		write(added, "%s adds C")
 	}
 }
 
@@ -157,7 +207,7 @@ func (v variant) recover(s state, i int, emit emit) {
 		asker.sawReturn = n.sawReturn || p.returned || asked.gaveOut
 		emit(t, "%s asks %s", name(i), name(j))
 	}
-	needsC := n.floor.hasC || n.sawMark && !n.sawReturn
+	needsC := n.floor.hasC || n.floor.expectsC && v != unheeded || n.sawMark && !n.sawReturn
 	t := s
 	t.nodes[i].term, t.nodes[i].marked = max(n.term, n.floorTerm), n.marked && !n.sawReturn
 	t.nodes[i].memory = memory{running: true, floor: position{rank: n.floor.rank}}
@@ -168,22 +218,23 @@ func (v variant) recover(s state, i int, emit emit) {
 
 func (v variant) resign(s state, emit emit) {
 	leader, giver := s.nodes[a], s.nodes[b]
-	if !s.sent && leader.leads && leader.term == 1 && giver.running && giver.term == 1 {
+	leadsTwo := leader.leads && leader.term == 1 && !leader.log.position().hasC
+	if s.scope.resigns && !s.sent && leadsTwo && giver.running && giver.term == 1 {
 		t := s
 		t.sent, t.nodes[a].offered, t.nodes[b].marked = true, true, true
 		emit(t, "B marks its disk, and sends its resignation")
 	}
-	if leader.offered && leader.leads && leader.term == 1 {
+	if leader.offered && leadsTwo {
 		t := s
 		t.nodes[a].offered, t.nodes[a].held = false, true
 		emit(t, "A takes the resignation")
 	}
-	may := leader.held && (leader.term == 1 || v == usedLater) || v == unasked && leader.leads
+	may := leader.held && (leader.term == 1 || v == usedLater)
 	if may && !leader.log.position().hasC && leader.log.size < mostEntries {
 		t := s
 		t.used, t.nodes[a].held, t.nodes[a].leads = true, false, false
-		t.nodes[a].log.add(entry{term: leader.term, addsC: true})
-		emit(t, "A adds C")
+		t.nodes[a].log.add(entry{term: leader.term, makesC: added})
+		emit(t, "A uses the resignation to add C")
 	}
 }
 
@@ -236,9 +287,10 @@ func faults(s state, i int, emit emit) {
 }
 
 // explore returns the shortest run that commits two entries at one index, if any. It also counts the states in
-// which A and C have committed an entry without B.
-func (v variant) explore(restarts int) (fork []string, withoutB int) {
-	first := state{restarts: uint8(restarts)}
+// which A and C have committed an entry without B, by whether a resignation was used.
+func (v variant) explore(in scope, restarts int) (fork []string, withoutB map[bool]int) {
+	withoutB = map[bool]int{}
+	first := state{scope: in, restarts: uint8(restarts)}
 	first.committed.add(entry{term: 1})
 	for i := range first.nodes {
 		first.nodes[i].term, first.nodes[i].running = 1, true
@@ -254,8 +306,8 @@ func (v variant) explore(restarts int) (fork []string, withoutB int) {
 			slices.Reverse(fork)
 			return fork, withoutB
 		}
-		if s.used && !s.nodes[b].old && !s.committed.begins(s.nodes[b].log) {
-			withoutB++
+		if !s.nodes[b].old && !s.committed.begins(s.nodes[b].log) {
+			withoutB[s.used]++
 		}
 		v.steps(s, func(next state, _ string, _ ...any) {
 			if _, seen := from[next]; !seen {

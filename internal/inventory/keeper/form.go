@@ -100,7 +100,7 @@ func (k *Keeper) lookAround() error {
 			obstacles = append(obstacles, fmt.Sprintf("%s does not answer (%v)", name, k.peers.Trouble(name)))
 		case h.Cluster != "" && name == k.cfg.Name:
 			obstacles = append(obstacles, fmt.Sprintf("its data folder has files of the cluster %s, so it can join no other "+
-				"unless it is started on an empty folder", h.Cluster))
+				"unless it is started on an empty folder; move this one aside and keep it, since it may hold the only copy of saved readings", h.Cluster))
 		case h.Cluster != "":
 			if _, err := k.sync(k.ctx, name); err == nil && k.Current().ID != "" {
 				return nil

@@ -3,9 +3,11 @@ package keeper
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/inventory"
+	"github.com/lacuna-archive/lacuna/model"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -45,11 +47,18 @@ func TestFeaturesAreSwitchedOnOnceEveryMemberHasThem(t *testing.T) {
 	c.awaitRefusal("n1", "n2", "upgrade it")
 }
 
-// The one node without a vote holds a revision that no voter has any more. The voters then give its
-// number to another change.
+// The one node without a vote holds a revision that no voter has any more, and readings of the machine that it
+// declared. The voters then give its number to another change.
 func TestANodeWithARevisionThatTheVotersLostIsKeptOut(t *testing.T) {
 	t.Parallel()
-	c := formed(t, 4, nil)
+	var source atomic.Uint64
+	var asked atomic.Bool
+	c := formed(t, 4, func(cfg *Config) {
+		cfg.HeldSources = func() ([]model.SourceID, error) {
+			asked.Store(true)
+			return []model.SourceID{model.SourceID(source.Load())}, nil
+		}
+	})
 	c.declare("n1", "a")
 	s := c.node("n1").Current()
 	voters := s.Voters
@@ -57,6 +66,8 @@ func TestANodeWithARevisionThatTheVotersLostIsKeptOut(t *testing.T) {
 	c.knows(voters[2], "a")
 	c.kill(voters[2])
 	c.declare(bystander, "lost")
+	held, _ := c.node(bystander).Current().Source("lost", "load")
+	source.Store(uint64(held.ID))
 	for _, name := range c.running() {
 		c.kill(name)
 	}
@@ -71,8 +82,11 @@ func TestANodeWithARevisionThatTheVotersLostIsKeptOut(t *testing.T) {
 	if lost, other := n.Current().Machine("lost"), c.node(voters[0]).Current().Machine("other"); lost.ID != other.ID {
 		t.Fatalf("the story should give two machines one id, not %d and %d", lost.ID, other.ID)
 	}
+	c.await("it has looked at its replicas", asked.Load)
+	n.leaveDeadBranch()
 	for _, name := range voters {
 		c.knows(name, "other")
 		c.awaitRefusal(bystander, name, "has forked")
+		c.awaitRefusal(bystander, name, "may hold the only copy")
 	}
 }

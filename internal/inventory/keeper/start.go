@@ -99,7 +99,8 @@ func (k *Keeper) watchForStrangers() error {
 				}
 			}
 			if len(strangers) > max(1, len(names)/2) {
-				return fmt.Errorf("%s is from another cluster; correct --data, or start on an empty folder: %w", k.cfg.Dir, strangers[0])
+				return fmt.Errorf("%s is from another cluster; correct --data, or move the folder aside and start on an empty one "+
+					"(keep it, since it may hold the only copy of that cluster's readings): %w", k.cfg.Dir, strangers[0])
 			}
 		}
 	}

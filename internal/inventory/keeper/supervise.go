@@ -201,6 +201,8 @@ func (l *leader) healVoters(reports map[string]report, survey *inventory.Survey)
 	case remove != "":
 		l.log.Info("removing a voter", "voter", remove)
 		err = l.reign.RemoveVoter(remove)
+	default:
+		err = l.reign.WithdrawAnnouncements()
 	}
 	if voters := l.group.Voters(); err == nil && l.reign.Lasts() && !slices.Equal(voters, l.Current().Voters) {
 		_, err = l.editCluster(func(c *inventory.Cluster) (*inventory.Cluster, error) {

@@ -145,23 +145,27 @@ func (g *Group) Leader() string {
 }
 
 // Voters returns the sorted voters of the latest configuration in this node's log.
-func (g *Group) Voters() []string {
+func (g *Group) Voters() []string { return namesWith(g.configuration(), raft.Voter) }
+
+func (g *Group) configuration() raft.Configuration {
 	r := g.running.Load()
 	if r == nil && g.stores.position().Last.Index == 0 {
-		return nil
+		return raft.Configuration{}
 	} else if r == nil {
-		return g.stores.voters
+		return g.stores.configuration
 	}
 	latest := r.GetConfiguration()
 	if latest.Error() != nil {
-		return g.stores.voters
+		return g.stores.configuration
 	}
-	return voterNames(latest.Configuration())
+	return latest.Configuration()
 }
 
-func voterNames(c raft.Configuration) (names []string) {
+func namesWith(c raft.Configuration, suffrage raft.ServerSuffrage) (names []string) {
 	for _, server := range c.Servers {
-		names = append(names, string(server.ID))
+		if server.Suffrage == suffrage {
+			names = append(names, string(server.ID))
+		}
 	}
 	slices.Sort(names)
 	return names
@@ -220,12 +224,6 @@ func (r *Reign) Commit(change *inventory.Change) error {
 	}
 	err, _ := future.Response().(error)
 	return err
-}
-
-// AddVoter adds a node to the configuration.
-func (r *Reign) AddVoter(name string) error {
-	r.group.resignations.forget()
-	return r.await(r.raft.AddVoter(raft.ServerID(name), raft.ServerAddress(name), 0, enqueueTimeout))
 }
 
 // RemoveVoter takes a node out of the configuration. The leader hands over first, and leaves its

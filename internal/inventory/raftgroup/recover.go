@@ -35,7 +35,8 @@ const (
 
 func (g *Group) position() position {
 	p := g.stores.position()
-	p.Voters = g.Voters()
+	c := g.configuration()
+	p.Voters = append(namesWith(c, raft.Voter), namesWith(c, raft.Nonvoter)...)
 	return p
 }
 

@@ -77,11 +77,12 @@ func (t *transport) serve(rpc raft.RPC) {
 	rpc.Respond(reply.Response, reply.Error)
 }
 
-// admit lets a voter stand that this node heard of at its start, and whose addition its log lacks. The floor may leave
-// no other candidate. The library refuses an id that its configuration lacks, but records a vote by the address.
+// admit lets a voter stand that was announced, or that this node heard of at its start, and whose addition its log lacks.
+// The floor may leave no other candidate. The library refuses an id that has no vote in its configuration, but records a
+// vote by the address.
 func (t *transport) admit(candidate *raft.RPCHeader, last entryID) {
-	voters := t.group.Voters()
-	if len(voters) > 0 && slices.Contains(t.floor.Voters, string(candidate.ID)) && t.group.stores.position().Last.before(last) {
+	own, voters := t.group.position(), t.group.Voters()
+	if len(voters) > 0 && slices.Contains(slices.Concat(t.floor.Voters, own.Voters), string(candidate.ID)) && own.Last.before(last) {
 		candidate.ID = []byte(voters[0])
 	}
 }

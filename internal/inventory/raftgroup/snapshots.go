@@ -176,6 +176,9 @@ func (s *snapshotStore) clear() error {
 func (s *snapshotStore) Create(
 	version raft.SnapshotVersion, index, term uint64, voters raft.Configuration, votersIndex uint64, _ raft.Transport,
 ) (raft.SnapshotSink, error) {
+	if len(namesWith(voters, raft.Nonvoter)) > 0 {
+		return nil, errGrowing // its description has no checksum, so a node without a vote counts as damage there
+	}
 	meta := raft.SnapshotMeta{Version: version, Index: index, Term: term, Configuration: voters, ConfigurationIndex: votersIndex}
 	return &snapshotSink{store: s, meta: meta}, nil
 }

@@ -18,9 +18,9 @@ import (
 
 // stores is what Raft keeps on disk.
 type stores struct {
-	log       *logStore
-	snapshots *snapshotStore
-	voters    []string // as found at opening
+	log           *logStore
+	snapshots     *snapshotStore
+	configuration raft.Configuration // as found at opening
 }
 
 // openStores sets a damaged folder aside and begins an empty one, which recovery makes safe.
@@ -79,7 +79,7 @@ func (s *stores) open(dir string, log *slog.Logger) (err error) {
 	return vfs.OS.SyncDir(dir)
 }
 
-func (s *stores) findVoters() error {
+func (s *stores) findVoters() (err error) {
 	config := raft.DefaultConfig()
 	config.LocalID, config.Logger, config.NoSnapshotRestoreOnStart = "reader", hclog.NewNullLogger(), true
 	_, transport := raft.NewInmemTransport("")
@@ -87,8 +87,7 @@ func (s *stores) findVoters() error {
 	if s.isLogStale() {
 		log = raft.NewInmemStore()
 	}
-	found, err := raft.GetConfiguration(config, nil, log, s.log, s.snapshots, transport)
-	s.voters = voterNames(found)
+	s.configuration, err = raft.GetConfiguration(config, nil, log, s.log, s.snapshots, transport)
 	return err
 }
 
@@ -121,7 +120,7 @@ func (a entryID) before(b entryID) bool {
 type position struct {
 	Term   uint64
 	Last   entryID
-	Voters []string
+	Voters []string // with those that are announced, which a leader may have added since
 
 	// Fit says that it takes part, and that its disk works.
 	Fit bool `json:",omitempty"`

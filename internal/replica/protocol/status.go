@@ -142,7 +142,8 @@ func (r *Replica) waiting() string {
 			strings.Join(absent, " and "))
 	case len(stalled) > 0:
 		return fmt.Sprintf("waiting for %s, whose disk is full, fails or hangs; "+
-			"make room there, or start it on an empty disk",
+			"make room there, or copy its data folder to a sound disk, since it may hold the only copy of saved readings; "+
+			"start it on an empty disk only if its own is gone for good",
 			strings.Join(stalled, " and "))
 	case len(rebuilding) > 0 && r.state.rebuilding():
 		return fmt.Sprintf("stopped: this replica and the one on %s have both lost data, so saved readings may be gone; "+
