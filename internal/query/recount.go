@@ -56,7 +56,8 @@ func (e *Service) serveRecount(ctx context.Context, from string, payload []byte)
 }
 
 // recount makes the complete cells of the merged series exact. A cell's bounds are true as they are, so it keeps them
-// if that is too much work, if there is no room for it, or if one of its shards can no longer be read.
+// if that is too much work, if there can never be room for it, or if one of its shards can no longer be read.
+// An overload passes, so it refuses the question: the same cell must not be exact at one asking and wide at the next.
 func (m *merger) recount(ctx context.Context, p *plan, s *scope, scanOf func(shards []int) *scanRequest) error {
 	if !slices.ContainsFunc(m.received.Groups, func(g subanswer.Group) bool { return subanswer.Rounded(g.Data) }) {
 		return nil
@@ -86,7 +87,7 @@ func (m *merger) recount(ctx context.Context, p *plan, s *scope, scanOf func(sha
 	if err == nil {
 		err = m.mend(ctx, parts, held)
 	}
-	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) && refusal.Code != wire.CodeInternal {
+	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) && refusal.Code != wire.CodeInternal && refusal.Code != wire.CodeOverloaded {
 		return ctx.Err()
 	}
 	return err

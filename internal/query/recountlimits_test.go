@@ -116,9 +116,9 @@ func TestAGroupThatLosesAShardBeforeItsRecountKeepsItsBounds(t *testing.T) {
 	}
 }
 
-func TestARecountWithoutRoomLeavesTheBounds(t *testing.T) {
+func TestARecountThatCanNeverFitLeavesTheBounds(t *testing.T) {
 	for name, around := range map[string]func(*recountRequest, func() ([]byte, error)) ([]byte, error){
-		"on the replicas": func(*recountRequest, func() ([]byte, error)) ([]byte, error) { return nil, overloaded() },
+		"on the replicas": func(*recountRequest, func() ([]byte, error)) ([]byte, error) { return nil, wire.TooLargef("never") },
 		// Three such replies fit, but one does not once it is decoded.
 		"on the asked node": func(_ *recountRequest, serve func() ([]byte, error)) ([]byte, error) {
 			reply, err := serve()
@@ -134,6 +134,16 @@ func TestARecountWithoutRoomLeavesTheBounds(t *testing.T) {
 		asked.Account = memory.NewAccount(12 << 20)
 		if a := asked.answer(t, r, Binary); !isAround(&a.Series[0], 1) || !isAround(&a.Series[1], 1) {
 			t.Errorf("%s: got %+v", name, a.Series)
+		}
+	}
+}
+
+func TestAnOverloadedRecountRefusesTheQuestion(t *testing.T) {
+	c, r, _ := cancellingPairs(t)
+	c.aroundRecounts(func(*recountRequest, func() ([]byte, error)) ([]byte, error) { return nil, overloaded() })
+	for _, r.Partial = range []bool{false, true} {
+		if _, err := c.nodes[0].Query(t.Context(), r, Binary); !wire.HasCode(err, wire.CodeOverloaded) {
+			t.Errorf("partial %v: got %v", r.Partial, err)
 		}
 	}
 }
