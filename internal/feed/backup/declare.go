@@ -72,8 +72,8 @@ func (r *restorer) declare(ctx context.Context, entries []client.Machine) error 
 	var known, others []terms
 	for _, m := range machines {
 		homes, namesake := r.homes(m), r.target.machines[m.name()]
-		if len(homes) == 0 && r.hasRestarted(m, namesake) {
-			r.restarted[m.name()] = true
+		r.restarted[m.name()] = len(homes) == 0 && r.hasRestarted(m, namesake)
+		if r.restarted[m.name()] && !r.mayLackPast(m, namesake) {
 			r.direct(placed{m, m.name()})
 			continue
 		}
@@ -151,7 +151,9 @@ func (r *restorer) place(ctx context.Context, machines ...placed) error {
 	step := wire.Restore{Identities: map[string][]string{}}
 	var entries []client.Machine
 	for _, m := range machines {
-		if entries = append(entries, r.entries(m)...); !r.own {
+		// With the identity of its former start, a machine would pass for another than the one in later backups.
+		moved := r.restarted[m.name()] && m.as == m.name()
+		if entries = append(entries, r.entries(m)...); !r.own && !moved {
 			step.Identities[m.as] = r.identities(m.terms)
 		}
 	}

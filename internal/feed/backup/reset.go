@@ -52,6 +52,19 @@ func (r *restorer) hasRestarted(m, namesake terms) bool {
 	return r.own || r.isAnother(m, namesake) || sharesSite(m, namesake) && *m[0].Start <= r.header.Began+client.MaxAhead
 }
 
+// mayLackPast tells whether a machine whose start lay ahead has a history from before the backup, which its namesake
+// need not have because only a producer has declared that.
+func (r *restorer) mayLackPast(m, namesake terms) bool {
+	return !r.own && !r.isAnother(m, namesake) && slices.ContainsFunc(m, func(term client.Machine) bool {
+		for metric := range term.Streams {
+			if r.lives[sourceName{term.Name, metric, term.Term}].begin < r.header.Began {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // hasReset tells whether one of the terms follows another at once and changes nothing, as that of a reset does.
 func (t terms) hasReset() bool {
 	alike := func(a, b client.Stream) bool { return a.Period == b.Period && a.Hold == b.Hold }

@@ -95,3 +95,37 @@ func TestAProducerThatIsBackGetsNothingThatAResetHasDropped(t *testing.T) {
 		}
 	}
 }
+
+// A start that was planned a few minutes ahead looks like one that a reset has moved, once the producer is back.
+func TestAStartThatLayAheadCostsNoHistory(t *testing.T) {
+	t.Parallel()
+	ahead := model.Ceil(time.Now().UnixMilli(), 1000) + 300_000
+	past := model.Floor(ahead, 60_000) - 2*model.Hour
+	for _, reset := range []bool{false, true} {
+		stream := client.Stream{Period: client.Second, Hold: client.Second, Min: new(client.Float(0)), Max: new(client.Float(64))}
+		returned := client.Machine{Name: "n1", Site: "ayr", Streams: map[string]client.Stream{"jobs": stream}}
+		old, fresh := newStory(t), newStory(t)
+		stream.History = &past
+		old.declare(client.Machine{Name: "n1", Site: "ayr", Start: &ahead, Streams: map[string]client.Stream{"jobs": stream}})
+		runs := []client.Run{{Machine: "n1", Metric: "jobs", Epoch: past, Seq: 1, Time: past, Values: []float64{8}}}
+		if reset {
+			runs = append(runs, client.Run{Machine: "n1", Metric: "jobs", Seq: 1, Time: ahead, Values: []float64{50}})
+		}
+		write(t, old.Client, client.Write{Runs: runs})
+		files := [][]byte{backUp(t, old.Client)}
+		if reset {
+			check(t, old.ResetMachine(t.Context(), "n1"))
+			listing, err := old.Machines(t.Context(), "")
+			check(t, err)
+			returned.Start, files = listing.Machines[0].Start, append(files, backUp(t, old.Client))
+		}
+		fresh.declare(returned)
+		for _, file := range append(files[:1:1], files...) {
+			fresh.restore(file).expectUnknownAt(ahead)
+			a, err := fresh.Query(t.Context(), client.Query{Metric: "jobs", From: past, To: past + 1000})
+			if check(t, err); a.Stored != 1 || a.Series[0].Lower[0] != 8 || a.Series[0].Upper[0] != 8 {
+				t.Errorf("reset: %v; the history is %+v, and the archive has %q", reset, a.Series, fresh.names())
+			}
+		}
+	}
+}
