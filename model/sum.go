@@ -51,6 +51,16 @@ func (s *Sum) AddParts(small, large []float64) {
 	}
 }
 
+// Subtract takes another sum away.
+func (s *Sum) Subtract(other *Sum) {
+	for _, v := range other.small {
+		s.small = addPart(s.small, -v)
+	}
+	for _, v := range other.large {
+		s.large = addPart(s.large, -v)
+	}
+}
+
 // Rat returns the sum.
 func (s *Sum) Rat() *big.Rat {
 	sum, part := new(big.Rat), new(big.Rat)

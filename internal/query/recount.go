@@ -45,13 +45,23 @@ func (r *recountRequest) code(c *coder) {
 }
 
 func (e *Service) serveRecount(ctx context.Context, from string, payload []byte) ([]byte, error) {
+	return e.serveDoubts(ctx, from, payload, e.scanner.Recount)
+}
+
+func (e *Service) serveWhole(ctx context.Context, from string, payload []byte) ([]byte, error) {
+	return e.serveDoubts(ctx, from, payload, e.scanner.CheckWhole)
+}
+
+func (e *Service) serveDoubts(
+	ctx context.Context, from string, payload []byte, run func(context.Context, *scan.Question, *scan.Input, []recount.Doubt) ([]byte, error),
+) ([]byte, error) {
 	var r request
 	var body recountRequest
 	if _, err := decode(payload, &r, &body); err != nil {
 		return nil, err
 	}
 	return e.scanWith(ctx, from, &r, &body.Scan, func(ctx context.Context, q *scan.Question, in *scan.Input) ([]byte, error) {
-		return e.scanner.Recount(ctx, q, in, body.Doubts)
+		return run(ctx, q, in, body.Doubts)
 	})
 }
 
@@ -62,17 +72,35 @@ func (m *merger) recount(ctx context.Context, p *plan, s *scope, scanOf func(sha
 	if !slices.ContainsFunc(m.received.Groups, func(g subanswer.Group) bool { return subanswer.Rounded(g.Data) }) {
 		return nil
 	}
-	spread := m.spreadOf(s)
-	doubts, work, all, err := m.doubts(spread, false)
+	r := &recounter{plan: p, spread: m.spreadOf(s), scanOf: scanOf, held: m.Account.Open(ctx, m.turn.Client)}
+	if err := m.settleWhole(ctx, r); err != nil {
+		return err
+	}
+	doubts, work, all, err := m.doubts(r.spread, func(c *doubted) (int64, bool) { return c.work(), true })
 	if err == nil && !all {
-		doubts, work, _, err = m.doubts(spread, true)
+		doubts, work, _, err = m.doubts(r.spread, func(c *doubted) (int64, bool) { return c.work(), c.Cancelled() })
 	}
 	if len(doubts) == 0 || err != nil {
 		return err
 	}
-	call := m.newCall(p, m.turn.Client, methodRecount)
+	return m.askAgain(ctx, r, methodRecount, doubts, work, func(parts []subanswer.Group) error { return m.mend(ctx, parts, r.held) })
+}
+
+// recounter is what it takes to ask the replicas about a question's cells.
+type recounter struct {
+	plan   *plan
+	spread spread
+	scanOf func(shards []int) *scanRequest
+	held   *memory.Reservation
+}
+
+// askAgain asks the replicas about some cells, and hands on the shares of the groups for which every shard answered.
+func (m *merger) askAgain(
+	ctx context.Context, r *recounter, method string, doubts []recount.Doubt, work int64, use func([]subanswer.Group) error,
+) error {
+	call := m.newCall(r.plan, m.turn.Client, method)
 	for _, d := range doubts {
-		for shard := range spread(d.Machine) {
+		for shard := range r.spread(d.Machine) {
 			call.costs[shard] = 0
 		}
 	}
@@ -80,12 +108,11 @@ func (m *merger) recount(ctx context.Context, p *plan, s *scope, scanOf func(sha
 		call.costs[shard] = time.Duration(work/int64(len(call.costs))+1) * scan.RecountCost
 	}
 	call.final, call.homeBonus = true, pageBonus
-	call.body = func(shards []int) message { return &recountRequest{doubts, *scanOf(shards)} }
-	held := m.Account.Open(ctx, m.turn.Client)
-	defer held.Release()
-	parts, err := m.gatherParts(ctx, call, spread, held)
+	call.body = func(shards []int) message { return &recountRequest{doubts, *r.scanOf(shards)} }
+	defer r.held.Release()
+	parts, err := m.gatherParts(ctx, call, r.spread, r.held)
 	if err == nil {
-		err = m.mend(ctx, parts, held)
+		err = use(parts)
 	}
 	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) && refusal.Code != wire.CodeInternal && refusal.Code != wire.CodeOverloaded {
 		return ctx.Err()
@@ -145,9 +172,27 @@ func (m *merger) readColumns(cells *wire.Series, g *subanswer.Group) error {
 	return nil
 }
 
-// doubts returns the complete cells whose bounds differ, or just those where they are wide, and the work of
-// recounting them. It leaves out those that would take that past [mostRecounted], and tells whether it has all.
-func (m *merger) doubts(spread spread, wide bool) (doubts []recount.Doubt, work int64, all bool, _ error) {
+// doubted is a complete cell whose bounds differ.
+type doubted struct {
+	model.Figures
+	group  uint32 // the machine that names it
+	bucket int
+	// It has so many readings and sources, and the replicas send about so many shares of it.
+	stored, sources, shares int64
+}
+
+// work returns the work of recounting the cell. A level may be held from readings outside it, so each source counts.
+func (c *doubted) work() int64 {
+	least := c.sources + c.shares*shareWork
+	if c.Observed == 0 {
+		return least + c.stored/zerosInOne
+	}
+	return least + c.stored
+}
+
+// doubts returns those of the complete cells whose bounds differ that weigh wants, and the work that it gives for
+// them. It leaves out those that would take that past [mostRecounted], and tells whether it has all.
+func (m *merger) doubts(spread spread, weigh func(*doubted) (work int64, wanted bool)) (doubts []recount.Doubt, work int64, all bool, _ error) {
 	all = true
 	var cells wire.Series
 	var first uint32 // the machine that names the series in its first stretch
@@ -162,18 +207,19 @@ func (m *merger) doubts(spread spread, wide bool) (doubts []recount.Doubt, work 
 		if err := m.readColumns(&cells, g); err != nil {
 			return nil, 0, false, err
 		}
-		var least int64 // a level may be held from readings outside its cell
+		c := doubted{group: first}
 		for _, sources := range spread(first) {
-			least += int64(sources + scan.RecountShares(sources)*shareWork)
+			c.sources, c.shares = c.sources+int64(sources), c.shares+int64(scan.RecountShares(sources))
 		}
 		for i, missing := range cells.Missing {
-			f := model.Figures{Observed: cells.Observed[i], Lower: cells.Lower[i], Upper: cells.Upper[i]}
-			if missing > 0 || !(f.Lower < f.Upper) || wide && !f.Cancelled() {
+			c.Figures = model.Figures{Observed: cells.Observed[i], Lower: cells.Lower[i], Upper: cells.Upper[i]}
+			if missing > 0 || !(c.Lower < c.Upper) {
 				continue
 			}
-			more := least + cells.Stored[i]
-			if f.Observed == 0 {
-				more = least + cells.Stored[i]/zerosInOne
+			c.bucket, c.stored = int(g.First)+i, cells.Stored[i]
+			more, wanted := weigh(&c)
+			if !wanted {
+				continue
 			}
 			if work+more > mostRecounted {
 				all = false
@@ -183,7 +229,7 @@ func (m *merger) doubts(spread spread, wide bool) (doubts []recount.Doubt, work 
 				doubts = append(doubts, recount.Doubt{Machine: first})
 			}
 			d := &doubts[len(doubts)-1]
-			d.Buckets, work = append(d.Buckets, int(g.First)+i), work+more
+			d.Buckets, work = append(d.Buckets, c.bucket), work+more
 		}
 	}
 	return doubts, work, all, nil

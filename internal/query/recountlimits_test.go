@@ -17,13 +17,20 @@ import (
 
 // aroundRecounts puts a function between every node and the requests for a recount that it gets.
 func (c *testCluster) aroundRecounts(around func(r *recountRequest, serve func() ([]byte, error)) ([]byte, error)) {
+	c.aroundDoubts(methodRecount, (*Service).serveRecount, around)
+}
+
+func (c *testCluster) aroundDoubts(
+	method string, serve func(*Service, context.Context, string, []byte) ([]byte, error),
+	around func(r *recountRequest, serve func() ([]byte, error)) ([]byte, error),
+) {
 	for _, n := range c.nodes {
-		n.Transport.HandleLent(methodRecount, func(ctx context.Context, from string, payload []byte) ([]byte, error) {
+		n.Transport.HandleLent(method, func(ctx context.Context, from string, payload []byte) ([]byte, error) {
 			var body recountRequest
 			if _, err := decode(payload, new(request), &body); err != nil {
 				return nil, err
 			}
-			return around(&body, func() ([]byte, error) { return n.serveRecount(ctx, from, payload) })
+			return around(&body, func() ([]byte, error) { return serve(n.Service, ctx, from, payload) })
 		})
 	}
 }
@@ -32,11 +39,11 @@ func isExactly(s *wire.Series, i int, v float64) bool {
 	return s.Observed[i] == v && s.Lower[i] == v && s.Upper[i] == v
 }
 
-// The busy machine works until noon. Each has one -1: the idle one in hour 5, and the busy one on the next day.
+// The busy machine works until noon. Each has one negative reading: the idle one in hour 5, and the busy one on the next day.
 func TestOnlyCellsWithANegativeReadingAreRecountedForAnIdleMetric(t *testing.T) {
 	c := newCluster(t, 3)
 	c.declare(held("idle", "a", minute, 1, -1, 9), held("busy", "b", minute, 1, -1, 9))
-	c.save(c.run("idle", 1, 330, 0), c.run("idle", 331, 331, -1), c.run("idle", 332, 1440, 0))
+	c.save(c.run("idle", 1, 330, 0), c.run("idle", 331, 331, -0.5), c.run("idle", 332, 1440, 0))
 	c.save(c.run("busy", 1, 720, 3), c.run("busy", 721, 1500, 0), c.run("busy", 1501, 1501, -1))
 	var asked atomic.Int64
 	c.aroundRecounts(func(r *recountRequest, serve func() ([]byte, error)) ([]byte, error) {
@@ -57,7 +64,7 @@ func TestOnlyCellsWithANegativeReadingAreRecountedForAnIdleMetric(t *testing.T) 
 		c.flush()
 	}
 	if asked.Load() == 0 {
-		t.Error("the hour with -1 was not recounted")
+		t.Error("the hour with -0.5 was not recounted")
 	}
 }
 

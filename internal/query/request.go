@@ -15,8 +15,9 @@ const (
 	methodScan     = "query.scan/6"
 	methodReadings = "query.readings"
 	methodGists    = "query.gists"
-	// methodRecount needs [inventory.CheckedFeatures].
+	// methodRecount and methodWhole need [inventory.CheckedFeatures].
 	methodRecount = "query.recount"
+	methodWhole   = "query.whole"
 )
 
 // request asks a node to answer for some shards. A body follows it.

@@ -132,6 +132,7 @@ func New(cfg Config) *Service {
 	cfg.Transport.HandleLent(methodScan, e.guarded(e.serveScan))
 	cfg.Transport.Handle(methodReadings, e.guarded(e.servePage))
 	cfg.Transport.HandleLent(methodRecount, e.guarded(e.serveRecount))
+	cfg.Transport.HandleLent(methodWhole, e.guarded(e.serveWhole))
 	cfg.Transport.HandleLent(methodGists, e.guarded(e.serveGists))
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())

@@ -34,4 +34,4 @@ The tester also showed that two conditions of [the rule for seams](retired-machi
 A complete cell past the limit has bounds that differ, and so no value in PromQL, where it was exact and slow.
 
 **Not built.** Sums of small whole numbers are exact, and need no recount even where they cancel. But every term of the group must be whole,
-also on replicas that have no negative value, and the replicas' cells do not tell that. So a cell near 0 that has a negative reading is still recounted.
+also on replicas that have no negative value, and the replicas' cells do not tell that. So a cell near 0 that has a negative reading was still recounted, until [a later fix](idle-peak-loses-its-values.md).

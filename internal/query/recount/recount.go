@@ -285,29 +285,6 @@ func (c *Cell) reduce(span model.Span) float64 {
 	return reducer.Figures().Observed
 }
 
-// eachStep visits, in order, the parts of a span in which no level changes.
-func (c *Cell) eachStep(span model.Span, visit func(all *term, length int64)) {
-	coming := slices.SortedFunc(maps.Keys(c.terms), compare)
-	var present []model.Span
-	for at := span.From; at < span.To; {
-		for ; len(coming) > 0 && coming[0].From <= at; coming = coming[1:] {
-			present = append(present, coming[0])
-		}
-		present = slices.DeleteFunc(present, func(s model.Span) bool { return s.To <= at })
-		var all term
-		end := span.To
-		if len(coming) > 0 {
-			end = min(end, coming[0].From)
-		}
-		for _, s := range present {
-			c.join(&all, c.terms[s])
-			end = min(end, s.To)
-		}
-		visit(&all, end-at)
-		at = end
-	}
-}
-
 func compare(a, b model.Span) int {
 	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 }

@@ -33,10 +33,15 @@ type batch struct {
 // Recount is [Scanner.Scan] for some complete cells. Its subanswer has [recount.Cell]s in place of stretches.
 func (sc *Scanner) Recount(ctx context.Context, q *Question, in *Input, doubts []recount.Doubt) ([]byte, error) {
 	s := &scan{Question: q, Input: in}
-	tasks, cost := s.divideDoubts(doubts)
-	return sc.runTasks(ctx, s, &reply{prefix: in.Prefix}, len(tasks), cost, func(i int, w *worker) error {
+	return sc.runBatches(ctx, s, doubts, q.Width, func(w *worker, b *batch) error { return s.recount(ctx, w, b) })
+}
+
+// runBatches divides some doubts into batches and runs those. Each bucket is expected to take so many milliseconds of readings.
+func (sc *Scanner) runBatches(ctx context.Context, s *scan, doubts []recount.Doubt, width int64, run func(*worker, *batch) error) ([]byte, error) {
+	tasks, cost := s.divideDoubts(doubts, width)
+	return sc.runTasks(ctx, s, &reply{prefix: s.Prefix}, len(tasks), cost, func(i int, w *worker) error {
 		for _, b := range tasks[i] {
-			if err := s.recount(ctx, w, &b); err != nil {
+			if err := run(w, &b); err != nil {
 				return err
 			}
 		}
@@ -45,7 +50,7 @@ func (sc *Scanner) Recount(ctx context.Context, q *Question, in *Input, doubts [
 }
 
 // divideDoubts returns the batches of each task, and their expected cost.
-func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time.Duration) {
+func (s *scan) divideDoubts(doubts []recount.Doubt, width int64) (tasks [][]batch, total time.Duration) {
 	type place struct{ doubt, shard int }
 	byKey, machines := map[string]int{}, map[place]map[string][]inventory.Source{}
 	for i, d := range doubts {
@@ -68,7 +73,7 @@ func (s *scan) divideDoubts(doubts []recount.Doubt) (tasks [][]batch, total time
 		d := doubts[at.doubt]
 		all := slices.SortedFunc(maps.Values(byName), func(a, b []inventory.Source) int { return byID(a[0], b[0]) })
 		for d.Buckets = range slices.Chunk(doubts[at.doubt].Buckets, recountedTogether) {
-			slots := float64(len(d.Buckets)) * float64(min(s.Width, s.To-s.From)) / float64(max(all[0][0].Period, finestPace))
+			slots := float64(len(d.Buckets)) * float64(min(width, s.To-s.From)) / float64(max(all[0][0].Period, finestPace))
 			each := 100*sourceCost + time.Duration(min(slots, 1e9))*RecountCost
 			for some := range slices.Chunk(all, min(int(maxTaskCost/each)+1, pageSources)) {
 				if spent >= maxTaskCost {
@@ -110,15 +115,20 @@ func (l cellList) spans() (spans []model.Span) {
 	return spans
 }
 
-// recount writes a batch's cells.
-func (s *scan) recount(ctx context.Context, w *worker, b *batch) error {
+// cellsOf returns a batch's cells, still empty.
+func (s *scan) cellsOf(b *batch) cellList {
 	cells := make(cellList, len(b.Buckets))
 	start := slices.MinFunc(b.sources, func(a, b inventory.Source) int { return cmp.Compare(a.Start, b.Start) }).Start
 	for i, bucket := range b.Buckets {
 		cells[i] = s.RecountCell(bucket)
 		cells[i].Start = start
 	}
-	add := s.recountOver
+	return cells
+}
+
+// recount writes a batch's cells.
+func (s *scan) recount(ctx context.Context, w *worker, b *batch) error {
+	cells, add := s.cellsOf(b), s.recountOver
 	if s.Level {
 		add = s.recountLevels
 	}

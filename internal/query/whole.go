@@ -1,0 +1,108 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/lacuna-archive/lacuna/internal/query/recount"
+	"github.com/lacuna-archive/lacuna/internal/query/subanswer"
+	"github.com/lacuna-archive/lacuna/model"
+	"github.com/lacuna-archive/lacuna/wire"
+)
+
+// Whole readings give a cell a value that is a fraction with a limited denominator. If its bounds are too close for two
+// such fractions and have a whole number between them, that is its value. So before any recount, the replicas are
+// asked whether such cells have only whole readings. That looks at a reading once, however many windows it lies in.
+
+// checkedInOne is how many readings can be checked with the work of recounting one.
+const checkedInOne = 10
+
+// settleWhole makes those complete cells exact whose bounds leave whole readings only one value.
+func (m *merger) settleWhole(ctx context.Context, r *recounter) error {
+	var group uint32
+	var covered, spent int64 // the end of the group's last cell to check, and the work so far
+	doubts, work, _, err := m.doubts(r.spread, func(c *doubted) (int64, bool) {
+		if !m.pinned(c) {
+			return 0, false
+		}
+		span := m.Bucket(c.bucket)
+		if c.group != group {
+			group, covered = c.group, 0
+		}
+		fresh := float64(span.To-max(span.From, covered)) / float64(span.Length())
+		more := int64(fresh*float64(c.stored+c.sources))/checkedInOne + shareWork
+		if spent+more > mostRecounted {
+			return 0, false
+		}
+		covered, spent = span.To, spent+more
+		return more, true
+	})
+	if len(doubts) == 0 || err != nil {
+		return err
+	}
+	return m.askAgain(ctx, r, methodWhole, doubts, work, func(parts []subanswer.Group) error {
+		whole := map[uint32]bool{}
+		for _, part := range parts {
+			all, seen := whole[part.Machine]
+			whole[part.Machine] = (all || !seen) && recount.SaysWhole(part.Data)
+		}
+		buckets := map[uint32][]int{}
+		for _, d := range doubts {
+			if whole[d.Machine] {
+				buckets[d.Machine] = d.Buckets
+			}
+		}
+		return m.round(buckets)
+	})
+}
+
+// pinned tells whether a cell's value is the whole number nearest to its figure, if its readings are whole.
+func (m *merger) pinned(c *doubted) bool {
+	denominator := int64(1) // at most
+	switch {
+	case m.Level && m.Then == model.ThenAvg:
+		denominator = m.Width
+	case m.Level && m.Then == model.ThenIntegral:
+		denominator = 1000
+	case !m.Level && m.Over == model.OverAvg:
+		denominator = c.stored
+		if m.Across.Sums() && !m.ByMachine() { // each machine's mean has a denominator of its own
+			return false
+		}
+	}
+	if m.Across == model.AcrossAvg && !m.ByMachine() {
+		if denominator > 1 { // likewise each instant's
+			return false
+		}
+		denominator = c.sources
+	}
+	n := math.Round(c.Observed)
+	return c.Lower <= n && n <= c.Upper && (c.Upper-c.Lower)*float64(denominator) < 0.25
+}
+
+// round gives some buckets of some groups the whole number that is nearest to their figure.
+func (m *merger) round(buckets map[uint32][]int) error {
+	var cells wire.Series
+	var left []int
+	for k := range m.received.Groups {
+		g := &m.received.Groups[k]
+		if g.First == 0 {
+			left = buckets[g.Machine]
+		}
+		n, _ := slices.BinarySearch(left, int(g.First)+subanswer.Stretch)
+		if n == 0 {
+			continue
+		}
+		if err := m.readColumns(&cells, g); err != nil {
+			return err
+		}
+		for _, bucket := range left[:n] {
+			i := bucket - int(g.First)
+			v := math.Round(cells.Observed[i]) + 0 // not -0
+			cells.Observed[i], cells.Lower[i], cells.Upper[i] = v, v, v
+		}
+		g.Data, left = subanswer.AppendColumns(nil, &cells), left[n:]
+	}
+	return nil
+}
