@@ -100,7 +100,7 @@ func (r *Replica) tickExclusion() {
 		r.tickSponsor(dead)
 		out := r.state.known[dead.seat].isOut()
 		if r.state.suspect < 0 && (out || r.overdue(dead) && r.canVote(p) && !r.stalled()) {
-			if r.suspect(dead.seat); r.hasCrashed(dead) {
+			if r.suspect(dead.seat); r.hasCrashed(dead) || r.holdsUp(dead) && !dead.leaving {
 				r.earlyUntil = r.now + r.cfg.Timing.FenceOut - r.unsoundFor(dead)
 			}
 		}

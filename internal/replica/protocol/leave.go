@@ -9,7 +9,7 @@ package protocol
 
 // leaving is the progress of a replica that has been told to stop.
 type leaving struct {
-	hastens bool // nobody was excluded when it was told, or only for a recent crash
+	hastens bool // nobody was excluded when it was told, or only sooner than silence alone would have it
 }
 
 // resignation belongs to one life.

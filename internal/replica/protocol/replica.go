@@ -67,7 +67,7 @@ type Replica struct {
 	handover            *handover
 	pardoning           inquiry
 	leaving             *leaving
-	earlyUntil          int // the tick until which a crashed peer would not have been fenced out for its silence
+	earlyUntil          int // the tick until which a peer that crashed, or held others up, would not have been fenced out for its silence
 	resignation         resignation
 	flushing, salvaging bool
 	unsalvaged          *unsalvaged

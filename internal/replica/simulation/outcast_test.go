@@ -62,3 +62,16 @@ func TestCrashedPeerReturnsBesideOneThatStoppedJustAfter(t *testing.T) {
 		w.mustServe()
 	})
 }
+
+// Rivals have a silent peer fenced out early, and that must not leave a later stop worse off.
+func TestPausedPeerReturnsBesideOneThatStoppedAfterRivals(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.isolate(c, never, false)
+		w.mustDecideRivals(c)
+		w.awaitAlone(a, b)
+		a.save(10)
+		b.mustStop()
+		w.reconnect(c)
+		w.mustServe()
+	})
+}
