@@ -6,7 +6,6 @@ import (
 	"compress/gzip"
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -28,6 +27,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/inventory"
 	"github.com/lacuna-archive/lacuna/internal/lab/localcluster"
+	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 )
 
 // TestMain lets the test binary stand in for the lacuna program.
@@ -198,19 +198,8 @@ func TestUpOutlivesANodeAndLeavesNoOrphans(t *testing.T) {
 
 // freePorts returns the first of n consecutive free ports.
 func freePorts(t *testing.T, n int) int {
-	for {
-		first, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		first.Close()
-		base, free := first.Addr().(*net.TCPAddr).Port, true
-		for port := base; port < base+n && free; port++ {
-			l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-			if free = err == nil; free {
-				l.Close()
-			}
-		}
-		if free {
-			return base
-		}
-	}
+	reserved, err := ports.Reserve(n)
+	must(t, err)
+	t.Cleanup(func() { reserved.Close() })
+	return reserved.First
 }

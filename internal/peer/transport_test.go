@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
+	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 	"github.com/lacuna-archive/lacuna/wire"
 )
 
@@ -135,7 +136,13 @@ func TestMisconfiguredNodesRefuseEachOther(t *testing.T) {
 }
 
 func TestARestartedPeerIsFoundAgain(t *testing.T) {
-	a, b := pair(t)
+	reserved, err := ports.Reserve(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { reserved.Close() })
+	a, b := start(t, Config{Name: "a"}, "127.0.0.1:0"), start(t, Config{Name: "b"}, reserved.Address(0))
+	a.SetPeers(map[string]string{"b": addressOf(b)})
 	waittest.Within(t, 10*time.Second, "healthy", func() bool { return a.Healthy("b") })
 	b.Close()
 	waittest.Within(t, 10*time.Second, "known down", func() bool { return !a.Healthy("b") && a.Trouble("b") != nil })

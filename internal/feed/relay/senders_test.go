@@ -7,7 +7,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -24,6 +23,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/cli"
 	"github.com/lacuna-archive/lacuna/internal/feed/feedtest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 )
 
 const (
@@ -93,18 +93,18 @@ func testSender(t *testing.T, config, command string) {
 	}))
 	defer target.Close()
 
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	reserved, err := ports.Reserve(1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	free.Close()
+	t.Cleanup(func() { reserved.Close() })
 	writeCredentials(t, dir)
 	startRelay := func() (stop func()) {
 		ctx, cancel := context.WithCancel(t.Context())
 		done := make(chan int)
 		go func() {
 			done <- cli.Main(ctx, []string{
-				"relay", "--url", cluster.URL(0), "--site", "ayr", "--spool", filepath.Join(dir, "spool"), "--listen", free.Addr().String(),
+				"relay", "--url", cluster.URL(0), "--site", "ayr", "--spool", filepath.Join(dir, "spool"), "--listen", reserved.Address(0),
 				"--interval", "500ms", "--metric", "scrapes,as=jobs,min=0,max=1000", "--secret-file", filepath.Join(dir, "secret"),
 				"--tls-cert", filepath.Join(dir, "relay.crt"), "--tls-key", filepath.Join(dir, "relay.key"),
 			}, &cli.Console{Out: t.Output(), Err: t.Output()})
@@ -119,7 +119,7 @@ func testSender(t *testing.T, config, command string) {
 	defer func() { stopRelay() }()
 
 	fill := strings.NewReplacer("TARGET", strconv.Quote(target.Listener.Addr().String()), "RELAY",
-		free.Addr().String()).Replace
+		reserved.Address(0)).Replace
 	if err := os.WriteFile(filepath.Join(dir, "config.yml"), []byte(fill(config)), 0o600); err != nil {
 		t.Fatal(err)
 	}

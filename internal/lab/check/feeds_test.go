@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"github.com/lacuna-archive/lacuna/internal/lab/check/judge"
 	"github.com/lacuna-archive/lacuna/internal/lab/check/record"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
+	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 	"github.com/lacuna-archive/lacuna/internal/node"
 )
 
@@ -34,12 +34,12 @@ func command(t *testing.T, log io.Writer, args ...string) (stop func()) {
 }
 
 func freeAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	reserved, err := ports.Reserve(1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
-	return l.Addr().String()
+	t.Cleanup(func() { reserved.Close() })
+	return reserved.Address(0)
 }
 
 // The agent and the relay are stopped for a while, though their machines go on.

@@ -8,15 +8,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/lab/ports"
 )
 
 // Config describes a local cluster.
@@ -52,7 +53,17 @@ func Start(cfg Config) (*Cluster, error) {
 	if err := vfs.OS.MkdirAll(cfg.Dir); err != nil {
 		return nil, err
 	}
-	addresses, err := freeAddresses(cfg.BasePort, 2*cfg.Nodes)
+	c := &Cluster{}
+	if cfg.BasePort == 0 {
+		reserved, err := ports.Reserve(2 * cfg.Nodes)
+		if err != nil {
+			return nil, err
+		}
+		// The ports are kept beyond Stop, since the nodes may be started again.
+		runtime.AddCleanup(c, func(b *ports.Block) { _ = b.Close() }, reserved)
+		cfg.BasePort = reserved.First
+	}
+	addresses, err := addressesFrom(cfg.BasePort, 2*cfg.Nodes)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +71,6 @@ func Start(cfg Config) (*Cluster, error) {
 	for i := range peers {
 		peers[i] = Name(i) + "=" + addresses[cfg.Nodes+i]
 	}
-	c := &Cluster{}
 	for i := range cfg.Nodes {
 		n := &Node{Name: Name(i), URL: "http://" + addresses[i], Dir: filepath.Join(cfg.Dir, Name(i))}
 		n.Log = n.Dir + ".log"
@@ -81,23 +91,7 @@ func Start(cfg Config) (*Cluster, error) {
 // Name returns the name of the node with index i.
 func Name(i int) string { return "n" + strconv.Itoa(i+1) }
 
-// Free ports are sought below those that systems give to outgoing connections, which could
-// otherwise take one while its node starts or is down.
-const lowestPort, highestPort, portTries = 12_000, 32_000, 50
-
-// freeAddresses finds out now, rather than from a node's log, whether ports are taken.
-func freeAddresses(base, n int) (addresses []string, err error) {
-	if base != 0 {
-		return addressesFrom(base, n)
-	}
-	for range portTries {
-		if addresses, err = addressesFrom(lowestPort+rand.IntN(highestPort-lowestPort), n); err == nil {
-			break
-		}
-	}
-	return addresses, err
-}
-
+// addressesFrom finds out now, rather than from a node's log, whether ports are taken.
 func addressesFrom(base, n int) ([]string, error) {
 	addresses := make([]string, n)
 	for i := range addresses {
