@@ -14,22 +14,22 @@ forgotten, and an acknowledged declaration lost with one disk. The model had sho
 
 What the regressions teach:
 
-- A repair is as likely to break something as a fix. The doubt under a shortened hold went through four rounds. The third stopped every released agent with two metrics,
+- A repair is as likely to break something as a fix. The doubt under a shortened hold went through four rounds. The third stopped every released agent with two metrics under such a hold,
   because no test had two sources on one machine, and the test's inventory did not validate what it was given.
 - Exactness costs most where nothing cancels. One reading of -1 among idle machines sent a whole question on a second trip. Limiting that trip then took values from complete points.
 - "All my links lose packets" is true of every node when the network loses them, so all left the load balancer together.
 - An exemption needs evidence, not a shape. The importer let whatever looked like a date pass, and switch ports look like dates. It now asks whether the column agrees with the row's time.
 - Two fixes can exclude each other. A new relay cannot tell a first backlog from one whose start was lost with a spool. We stored it, got a wrong complete sum, and went back to the hole.
 
-The repairs that followed the last testers have had no tester of their own: all commits from 2b65584 on, and those to the relay's sums and labels, the voters and the unreadable files just before it.
+The repairs that followed the last testers have had no tester of their own: a3c693c and all later commits but 471c9e4.
 
 ## Changed tests
 
-Testers who had not made them read the changes up to 471c9e4. They found six weaker than before, which were tightened, and one flaky, whose cause was in the client. Two remain weaker: no case of the model
+Testers who had not made them read the changes up to 471c9e4. They found several weaker than before, which were tightened, and one flaky, whose cause was in the client. Two remain weaker: no case of the model
 shows that a handover's leap is needed, and `TestFullBufferLeavesAGap` allows up to four readings on their way where it allowed one.
 
 These have had no second reading: the agent's seeded recoveries and two stories of the relay (stricter, by their author), `TestANodeWithARevisionThatTheVotersLostIsKeptOut`, which raced the dropping of a branch,
-`TestANodeIsLossyOnlyIfAllItsLinksAre`, the tests in `protocolmodel/voters`, and the importer's case of a text that wanders, which was taken out when such a text began to stop an import.
+`TestANodeIsLossyOnlyIfAllItsLinksAre`, the tests in `protocolmodel/voters`, two tests of the recount's limits, and the importer's case of a text that wanders, which was taken out when such a text began to stop an import.
 The outside recorder's rule at a seam was changed to the manual's new one.
 
 With the machine's load above 100, thirteen scripts under the race detector did not get their clusters ready within a minute. Four tests of `e2e` timed out likewise at a load of 200.
