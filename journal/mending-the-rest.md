@@ -65,3 +65,10 @@ Every pair of ranges overlaps. Questions with labels may be a fifth slower. The 
 
 The last four rows are noisy: the same program varied by 70%. Still, the relay and the cost of backlog were slower in most runs, and may really be. These data have no negative values, so they do not show the cost
 of exact sums, which is in that bug's file. Not measured: the fixes one by one, a cluster with tokens, and the headline run with all 90 days.
+
+## The outside scripts
+
+At 2e6309d, 269 of the 279 scripts outside the storms held, some as the copies with an added step. Two more held as such copies in a run of their own. Six are listed open bugs. The set-ups of
+`hold-skips-forgotten-days` and `passing-read-error-deletes-sound-files` failed as before. The storms' scripts and the cases of gray failures were run with their fixes. The older cases were not run as a whole.
+
+Two more scripts pass only as copies that nobody else has read. That of the forgotten voter restarts the crashed node if the declaration waits for it. That of a stop after rivals gives its question the 40 s that its write has.
