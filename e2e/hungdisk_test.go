@@ -9,36 +9,12 @@ import (
 
 	"github.com/lacuna-archive/lacuna/client"
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/vfstest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/internal/lab/nodetest"
 	"github.com/lacuna-archive/lacuna/internal/node"
 	"github.com/lacuna-archive/lacuna/model"
 )
-
-// hangingLog holds up the syncs of the replicas' log while its lock is held.
-type hangingLog struct {
-	vfs.FS
-	hang *sync.RWMutex
-}
-
-type hangingFile struct {
-	vfs.File
-	hang *sync.RWMutex
-}
-
-func (h hangingLog) Create(name string) (vfs.File, error) {
-	f, err := h.FS.Create(name)
-	if err != nil || !strings.HasSuffix(name, ".log") {
-		return f, err
-	}
-	return hangingFile{f, h.hang}, nil
-}
-
-func (h hangingFile) Sync() error {
-	h.hang.RLock()
-	defer h.hang.RUnlock()
-	return h.File.Sync()
-}
 
 func TestANodeWhoseSyncsHangIsReplaced(t *testing.T) {
 	t.Parallel()
@@ -46,7 +22,7 @@ func TestANodeWhoseSyncsHangIsReplaced(t *testing.T) {
 	var hung string
 	c := nodetest.Start(t, 4, func(cfg *node.Config) {
 		if cfg.ReplaceAfter = 5 * time.Second; hung == "" {
-			hung, cfg.FS = cfg.Name, hangingLog{vfs.OS, &hang}
+			hung, cfg.FS = cfg.Name, vfstest.HangingLog{FS: vfs.OS, Hang: &hang}
 		}
 	})
 	archive, start := c.Client(1), model.Floor(time.Now().UnixMilli(), model.Day)-model.Day

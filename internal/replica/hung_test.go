@@ -8,48 +8,24 @@ import (
 	"testing"
 
 	"github.com/lacuna-archive/lacuna/internal/base/vfs"
+	"github.com/lacuna-archive/lacuna/internal/base/vfs/vfstest"
 	"github.com/lacuna-archive/lacuna/internal/base/waittest"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
-// hangingFS holds up the syncs of its new files while its lock is held.
-type hangingFS struct {
-	vfs.FS
-	hang *sync.RWMutex
-}
-
-type hangingFile struct {
-	vfs.File
-	hang *sync.RWMutex
-}
-
-func (h hangingFS) Create(name string) (vfs.File, error) {
-	f, err := h.FS.Create(name)
-	if err != nil || !strings.HasSuffix(name, ".log") {
-		return f, err
-	}
-	return hangingFile{f, h.hang}, nil
-}
-
-func (h hangingFile) Sync() error {
-	h.hang.RLock()
-	defer h.hang.RUnlock()
-	return h.File.Sync()
-}
-
 // hangDisks restarts nodes on disks that then hang, each until its release is called or the test ends.
 func (c *trio) hangDisks(nodes ...int) (release []func()) {
-	var disks []hangingFS
+	var disks []vfstest.HangingLog
 	for _, i := range nodes {
-		disks = append(disks, hangingFS{vfs.OS, new(sync.RWMutex)})
+		disks = append(disks, vfstest.HangingLog{FS: vfs.OS, Hang: new(sync.RWMutex)})
 		c.nodes[i].Close()
 		c.configs[i].FS = disks[len(disks)-1]
 		c.start(i)
 		c.awaitReady(i)
 	}
 	for _, disk := range disks {
-		disk.hang.Lock()
-		release = append(release, sync.OnceFunc(disk.hang.Unlock))
+		disk.Hang.Lock()
+		release = append(release, sync.OnceFunc(disk.Hang.Unlock))
 		c.t.Cleanup(release[len(release)-1])
 	}
 	return release
