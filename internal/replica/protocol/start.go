@@ -338,13 +338,13 @@ func (r *Replica) Damaged(why error) {
 	r.state.lost, r.state.excluded, r.salvaging = lostAnywhere, -1, true
 	r.logState()
 	r.stop()
-	life := r.life
+	life, seat, generation := r.life, r.state.seat, r.state.ticket.generation
 	r.afterSync(func() {
 		r.env.Salvage(func(days []int64, err error) {
 			if r.salvaging = false; err != nil {
 				r.unsalvaged = &unsalvaged{life, before}
 			} else if r.seated() {
-				if r.life == life { // else the seat has changed
+				if r.state.seat == seat && r.state.ticket.generation == generation {
 					r.state.lost = before | lossOfDays(days)
 					r.logState()
 				}
