@@ -88,6 +88,10 @@ func (s *Shard) reload(giveUp bool) error {
 		next.Close()
 		return err
 	}
+	if !giveUp && len(next.givenUp) > 0 && next.Damage() != nil { // the caller's earlier word may no longer hold
+		next.Close()
+		return s.usable()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.failure, s.unreadable, s.givenUp = next.failure, next.unreadable, next.givenUp

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -110,5 +111,32 @@ func TestEveryFaultOfTheDiskLeavesAShardUnopened(t *testing.T) {
 		if s, err := store.Open(fs, "shard", nil); opens != (err == nil && s.Unopened()) {
 			t.Errorf("with reads that give %q, opening gave %v", failure, err)
 		}
+	}
+}
+
+func TestAFileIsNotSetAsideOnAnEarlierWord(t *testing.T) {
+	r, fs, _ := flushed(t)
+	r.Close()
+	failReads(fs, ".part")
+	s, err := store.Open(fs, "shard", nil)
+	must(t, err)
+	defer s.Close()
+	var first string
+	fs.SetFault(func(op memfs.Op, name string) error {
+		if op != memfs.OpRead || !strings.HasSuffix(name, ".part") {
+			return nil
+		}
+		first = cmp.Or(first, name)
+		return syscall.EIO
+	})
+	if s.Reread(true) == nil || !s.Unopened() {
+		t.Fatal("it has given up several files at once")
+	}
+	failReads(fs, first) // the others are back, and the peers may be gone by then
+	if err := s.Reread(false); !s.Unopened() {
+		t.Fatalf("it has given the file up: %v", err)
+	}
+	if err := s.Reread(true); s.Damage() == nil {
+		t.Errorf("it keeps the file: %v", err)
 	}
 }

@@ -61,7 +61,7 @@ func (e *Engine) openReplica(shard int, trusted bool) (*replica, error) {
 		logger: e.cfg.Logger.With("shard", shard),
 	}
 	if r.mail.engine = e; st.Unopened() {
-		r.waiting = &waiting{whole: map[string]int{}}
+		r.waiting = &waiting{served: map[string]int{}}
 	}
 	r.core = protocol.New(protocol.Config{
 		Node: e.cfg.Name, Founding: e.cfg.Founding, TrustDisk: trusted, Timing: e.cfg.Timing, Limits: e.cfg.Limits,

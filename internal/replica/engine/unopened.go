@@ -7,8 +7,8 @@ import (
 )
 
 // A replica whose store could not be opened takes no seat, so its peers find it absent and go on. It tries again,
-// and gives a file up only while both of them seem whole, since they then hold all that was saved between them. They
-// need not serve: peers that are starting cannot, until this replica answers.
+// and gives a file up only while it hears both of them serve, since they then hold all that was saved. A starting peer
+// may be on an old disk that nobody can tell, and the file is then the last copy of some facts.
 
 // unopenedPatiences is how many times the Patience they must have been heard. No two replicas can both give up.
 const unopenedPatiences = 2
@@ -16,17 +16,17 @@ const unopenedPatiences = 2
 // waiting is the state of such a replica.
 type waiting struct {
 	placement  protocol.Placement
-	whole      map[string]int // the tick at which each node last seemed whole
+	served     map[string]int // the tick at which each node was last heard to serve
 	spareSince int            // the tick since which both peers have, and no file was given up
 	// confirmed are log records of the store's head, which cannot be flushed. Each checkpoint logs them again.
 	confirmed [][]byte
 }
 
-func (w *waiting) hear(from string, whole bool, now int) {
-	if whole {
-		w.whole[from] = now
+func (w *waiting) hear(from string, m *protocol.Message, now int) {
+	if m.SenderServes() {
+		w.served[from] = now
 	} else {
-		delete(w.whole, from)
+		delete(w.served, from)
 	}
 }
 
@@ -34,7 +34,7 @@ func (w *waiting) hear(from string, whole bool, now int) {
 func (r *replica) reopen() {
 	w, state, cfg := r.waiting, &r.rereading, &r.engine.cfg
 	if slices.ContainsFunc(w.placement.Seats[:], func(s protocol.Seat) bool {
-		heard, ever := w.whole[s.Node]
+		heard, ever := w.served[s.Node]
 		return s.Node != cfg.Name && (!ever || r.now-heard > cfg.Silence)
 	}) {
 		w.spareSince = r.now

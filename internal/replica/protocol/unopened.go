@@ -7,16 +7,8 @@ import (
 
 // A replica whose store cannot be opened has only its log, and takes no seat.
 
-// SeemsWhole tells whether a message is from a peer that serves, or from a starting one of which neither it nor this
-// replica's log knows that it has lost anything.
-func (r *Replica) SeemsWhole(m *Message) bool {
-	if m.flags&flagStalled != 0 {
-		return false
-	}
-	renewed := r.state.since[m.seat]
-	old := m.ticket.incarnation == 0 || !renewed.isOut() && m.ticket.less(renewed)
-	return m.mode == serving || m.lost == 0 && m.flags&flagAwaits == 0 && !old
-}
+// SenderServes tells whether the sender votes and answers.
+func (m *Message) SenderServes() bool { return m.mode == serving && m.flags&flagStalled == 0 }
 
 // ConfirmedRecords returns log records that give the store the same facts as some others do. They name batches of
 // a life of their own, and no votes, so they may stand anywhere in a log.

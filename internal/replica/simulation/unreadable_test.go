@@ -88,23 +88,55 @@ func TestFilesThatAreUnreadableAtAStartAreCopiedFromPeers(t *testing.T) {
 	})
 }
 
-func TestAFileThatIsUnreadableAtAStartOfAllIsCopiedFromPeers(t *testing.T) {
-	for name, file := range map[string]func(*node) string{
-		"day":      func(n *node) string { return n.dayFiles()[0] },
-		"manifest": func(*node) string { return "manifest" },
-	} {
+var unreadableFiles = map[string]func(*node) []string{
+	"days":     (*node).dayFiles,
+	"manifest": func(*node) []string { return []string{"manifest"} },
+}
+
+func TestAFileThatIsUnreadableAtAStartOfAllIsCopiedFromTrustedPeers(t *testing.T) {
+	for name, files := range unreadableFiles {
 		t.Run(name, func(t *testing.T) {
 			story(t, never, func(w *world, a, b, c *node) {
 				w.saveInFiles(a, b, c)
 				a.save(10)
 				w.mayHurt(a)
-				a.startUnreadable(file(a))
+				a.startUnreadable(files(a)[0])
 				b.restart(false)
 				c.restart(false)
+				a.mustWait("--trust-disk")
+				b.restart(true)
+				c.restart(true)
 				w.pass(8 * w.tuning.Patience)
 				w.mustServe()
 				a.unreadable = nil
 				b.mustAnswer()
+			})
+		})
+	}
+}
+
+func TestAnOldDiskThatNobodyCanTellHidesNoFactOfAnUnreadableFile(t *testing.T) {
+	for name, files := range unreadableFiles {
+		t.Run(name, func(t *testing.T) {
+			story(t, never, func(w *world, a, b, c *node) {
+				b.backUp()
+				c.kill()
+				a.save(100)
+				b.kill()
+				if err := a.engine.Stores()[0].Flush(); err != nil {
+					w.failf("%v", err)
+				}
+				w.mayHurt(b)
+				b.rollBack()
+				a.startUnreadable(files(a)...)
+				b.start()
+				c.start()
+				if w.pass(20 * w.tuning.Patience); !a.engine.Unopened() {
+					w.failf("A has given up the last copy")
+				}
+				a.unreadable = nil
+				w.heal()
+				c.mustAnswer()
 			})
 		})
 	}
@@ -168,5 +200,22 @@ func TestNoFileIsGivenUpAtAStartWhileAPeerIsAway(t *testing.T) {
 		if w.heal(); a.engine.Counters.Salvages.Load() > 0 {
 			w.failf("A has given up a file that it can read")
 		}
+	})
+}
+
+func TestReplicasThatStartWithoutFilesOfDifferentDaysRepairEachOther(t *testing.T) {
+	story(t, never, func(w *world, a, b, c *node) {
+		w.saveInFiles(a, b, c)
+		w.anyMayBeHurt = true
+		for n, day := range []string{"/101-", "/102-"} {
+			node := w.nodes[n]
+			node.kill()
+			files := node.dayFiles()
+			if err := node.fs.RemoveAll(files[slices.IndexFunc(files, func(name string) bool { return strings.Contains(name, day) })]); err != nil {
+				w.failf("%v", err)
+			}
+		}
+		a.start()
+		b.start()
 	})
 }
