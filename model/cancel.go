@@ -24,6 +24,16 @@ func slackOf(term float64) float64 {
 	return -term * lostShare
 }
 
+// LostOfSum returns what rounding may have taken from a sum whose terms do not cancel. One that is small and comes to a
+// multiple of 1/1024 counts as exact: it has almost always lost nothing, and otherwise about 10⁻⁹ at most.
+func LostOfSum(sum float64) float64 {
+	size := math.Abs(sum)
+	if size < 0x1p23 && size*1024 == math.Trunc(size*1024) || !(size <= math.MaxFloat64) {
+		return 0
+	}
+	return size * lostShare
+}
+
 // SlackBelow returns the most slack of a term that is not deep, and no less than a negative value.
 func SlackBelow(least float64) float64 { return min(-least, deep) * lostShare }
 
@@ -41,17 +51,22 @@ func (f Figures) settled() Figures {
 	return f
 }
 
-// allowing moves each bound outwards by a slack, unless that is nothing beside the bound, or beside both 1 and the
-// distance between the bounds.
+// Matters tells whether a slack matters to one of the bounds. It does not if it is nothing beside that bound, or
+// beside both 1 and the distance between the bounds.
+func (f Figures) Matters(slack, bound float64) bool {
+	return slack > tolerance*max(math.Abs(bound), min(f.Upper-f.Lower, 1))
+}
+
+// allowing moves each bound outwards by a slack, if that matters.
 func (f Figures) allowing(slack float64) Figures {
-	width := min(f.Upper-f.Lower, 1)
-	if slack > tolerance*max(math.Abs(f.Lower), width) {
-		f.Lower -= slack
+	wider := f
+	if f.Matters(slack, f.Lower) {
+		wider.Lower -= slack
 	}
-	if slack > tolerance*max(math.Abs(f.Upper), width) {
-		f.Upper += slack
+	if f.Matters(slack, f.Upper) {
+		wider.Upper += slack
 	}
-	return f
+	return wider
 }
 
 // joinSlack returns the slack of two sets of sources together.

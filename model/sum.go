@@ -21,13 +21,19 @@ func (s *Sum) Add(v float64) {
 	}
 }
 
+// TwoSum returns a + b, and what rounding took from it.
+func TwoSum(a, b float64) (sum, lost float64) {
+	sum = a + b
+	ofB := sum - a
+	return sum, (a - (sum - ofB)) + (b - ofB)
+}
+
 // addPart keeps what each addition rounds away as a part of its own.
 func addPart(parts []float64, v float64) []float64 {
 	kept := parts[:0]
 	for _, part := range parts {
-		sum := v + part
-		ofPart := sum - v
-		if lost := (v - (sum - ofPart)) + (part - ofPart); lost != 0 {
+		sum, lost := TwoSum(v, part)
+		if lost != 0 {
 			kept = append(kept, lost)
 		}
 		v = sum

@@ -184,7 +184,8 @@ func evaluatedSeries(series expr.Series, least bounds.Presence) wire.EvaluatedSe
 			continue
 		}
 		if s.Missing[i] = p.Missing; p.Presence >= least {
-			s.Lower[i], s.Upper[i] = p.Lower+0, p.Upper+0 // which makes 0 of −0
+			outer := p.Outer()
+			s.Lower[i], s.Upper[i] = outer.Lower+0, outer.Upper+0 // which makes 0 of −0
 		}
 		if p.Settled() {
 			s.Value[i] = p.Upper

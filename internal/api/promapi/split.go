@@ -43,9 +43,9 @@ func figure(p *bounds.Point, variant expr.Variant) (float64, bool) {
 	there := p.Presence != bounds.Absent
 	switch variant {
 	case expr.Lower:
-		return p.Lower + 0, there // which makes 0 of −0
+		return p.Outer().Lower + 0, there // which makes 0 of −0
 	case expr.Upper:
-		return p.Upper + 0, there
+		return p.Outer().Upper + 0, there
 	case expr.Missing:
 		return float64(p.Missing), there
 	case expr.Certain:

@@ -10,16 +10,21 @@ import (
 )
 
 // withScalars holds the functions of a point and of some scalars.
-var withScalars = map[string]pointFunction{
-	"clamp":     func(p bounds.Point, s []bounds.Point) bounds.Point { return bounds.Clamp(p, s[0], s[1]) },
-	"clamp_min": func(p bounds.Point, s []bounds.Point) bounds.Point { return bounds.ClampMin(p, s[0]) },
-	"clamp_max": func(p bounds.Point, s []bounds.Point) bounds.Point { return bounds.ClampMax(p, s[0]) },
-	"round": func(p bounds.Point, s []bounds.Point) bounds.Point {
-		if len(s) == 0 {
-			return bounds.Round(p, bounds.Exactly(1))
-		}
-		return bounds.Round(p, s[0])
-	},
+var withScalars = map[string]func(p, a, b bounds.Point) bounds.Point{
+	"clamp":     bounds.Clamp,
+	"clamp_min": func(p, least, _ bounds.Point) bounds.Point { return bounds.ClampMin(p, least) },
+	"clamp_max": func(p, most, _ bounds.Point) bounds.Point { return bounds.ClampMax(p, most) },
+	"round":     func(p, multiple, _ bounds.Point) bounds.Point { return bounds.Round(p, multiple) },
+}
+
+// withUpToTwo gives a function its scalars. One that is left out is 1.
+func withUpToTwo(name string, f func(p, a, b bounds.Point) bounds.Point) pointFunction {
+	f = bounds.Carrying(name, f)
+	return func(p bounds.Point, scalars []bounds.Point) bounds.Point {
+		given := [2]bounds.Point{bounds.Exactly(1), bounds.Exactly(1)}
+		copy(given[:], scalars)
+		return f(p, given[0], given[1])
+	}
 }
 
 func (c *compiler) call(e *parser.Call, s scope) node {
@@ -29,10 +34,10 @@ func (c *compiler) call(e *parser.Call, s scope) node {
 		if len(e.Args) > 0 {
 			operand = c.node(e.Args[0], s)
 		}
-		return c.pointwise(operand, nil, func(p bounds.Point, _ []bounds.Point) bounds.Point { return f(p) })
+		return c.pointwise(operand, nil, withUpToTwo(name, func(p, _, _ bounds.Point) bounds.Point { return f(p) }))
 	}
 	if f, ok := withScalars[name]; ok {
-		return c.pointwise(c.node(e.Args[0], s), c.scalars(e.Args[1:], s), f)
+		return c.pointwise(c.node(e.Args[0], s), c.scalars(e.Args[1:], s), withUpToTwo(name, f))
 	}
 	if _, ok := bounds.WindowFunctionNamed(name); ok {
 		return c.windowed(name, e.Args, s)

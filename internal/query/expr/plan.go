@@ -208,6 +208,12 @@ func (p *plan) span(ends Instants) (from, to int64) {
 // isBare reports whether the plan asks for the level at each instant.
 func (p *plan) isBare() bool { return p.then == "last" }
 
+// addsUp reports whether the plan's figures are sums or means, which may be rounded.
+func (p *plan) addsUp() bool {
+	adds := p.across == "sum" && p.over != "count" || p.across != "count" && (p.over == "sum" || p.over == "avg")
+	return adds || p.across == "avg" || p.then == "avg"
+}
+
 func (p *plan) isRangeSelector() bool { return p.over == "" && p.then == "" }
 
 // perMachine reports whether each source makes a series of its own with all its labels, less any

@@ -97,7 +97,7 @@ func (e *evaluation) scan(p *plan, ends Instants) (vector, error) {
 		read = e.readSources
 	}
 	err = e.ask(p, asked, func(request query.Request) (err error) {
-		v, err = read(p, request, filler{p, ends, ends.Count - asked.Count})
+		v, err = read(p, request, filler{p, ends, ends.Count - asked.Count, p.addsUp()})
 		return err
 	})
 	return v, e.excuseNoMatch(p, err)
@@ -108,6 +108,7 @@ type filler struct {
 	*plan
 	ends    Instants
 	skipped int
+	rounds  bool
 }
 
 // fill sets the points of some cells, of which the first has a given index.
@@ -170,9 +171,17 @@ func (e *evaluation) readSources(p *plan, request query.Request, f filler) (v ve
 	return v, err
 }
 
-// point returns what a cell says. A stored reading shows that the group has a value, and so does the total of a
+// point returns what a cell says.
+func (f filler) point(cells *wire.Series, i int) bounds.Point {
+	if f.rounds {
+		return f.figuresOf(cells, i).Rounded()
+	}
+	return f.figuresOf(cells, i)
+}
+
+// figuresOf takes a cell's figures as they are. A stored reading shows that the group has a value, and so does the total of a
 // subquery, which is 0 while no source is on.
-func (p *plan) point(cells *wire.Series, i int) bounds.Point {
+func (p *plan) figuresOf(cells *wire.Series, i int) bounds.Point {
 	observed := cells.Observed[i]
 	cancelled := model.Figures{Observed: observed, Lower: cells.Lower[i], Upper: cells.Upper[i]}.Cancelled()
 	if cells.Missing[i] == 0 && !cancelled || p.observed {

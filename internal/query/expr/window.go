@@ -105,6 +105,9 @@ type history struct {
 	holes []hole
 	// terms has the holes of each source, in time order too. They say what a window lacks, unless it is a subquery's.
 	terms []termHoles
+	// points are a subquery's, at some instants, if any has lost something to rounding.
+	points []bounds.Point
+	at     Instants
 }
 
 // hole is a doubt that a window may take part of. It has at most one sample in each of its periods.
@@ -114,8 +117,11 @@ type hole struct {
 }
 
 func (h *history) fromPoints(points []bounds.Point, at Instants) {
-	h.samples, h.holes = h.samples[:0], h.holes[:0]
+	h.samples, h.holes, h.points, h.at = h.samples[:0], h.holes[:0], nil, at
 	for i, p := range points {
+		if p.HasLost() {
+			h.points = points
+		}
 		switch t := at.At(i); {
 		case p.Presence == bounds.Certain && p.Known():
 			h.samples = append(h.samples, promql.FPoint{T: t, F: p.Lower})
@@ -132,6 +138,9 @@ func (h *history) fromPoints(points []bounds.Point, at Instants) {
 func (h *history) cut(w *bounds.Window, from, to int64) {
 	samples := h.samples[sort.Search(len(h.samples), func(i int) bool { return h.samples[i].T > from }):]
 	w.Samples = samples[:sort.Search(len(samples), func(i int) bool { return samples[i].T > to })]
+	if h.points != nil {
+		w.Points, w.Step = h.points[h.at.upTo(from):h.at.upTo(to)], h.at.Step
+	}
 	h.cutHoles(w, from, to)
 }
 

@@ -13,11 +13,14 @@ type Aggregation func(points []Point) Point
 
 // Aggregations holds those of PromQL that take no parameter, by name.
 var Aggregations = map[string]Aggregation{
-	"sum": sum, "avg": avg, "count": count, "min": least, "max": greatest,
-	"group":  func(points []Point) Point { return Any(points).At(1) },
-	"stdvar": variance,
-	"stddev": func(points []Point) Point { return Functions["sqrt"](variance(points)) },
+	"sum": carrier(carrySum).around(sum), "avg": carrier(carryMean).around(avg), "count": count,
+	"min": carrier(carryPick).around(least), "max": carrier(carryPick).around(greatest), "group": group,
+	"stdvar": carrier(carryVariance).around(variance), "stddev": carrier(carryDeviation).around(deviation),
 }
+
+func group(points []Point) Point { return Any(points).At(1) }
+
+func deviation(points []Point) Point { return Functions["sqrt"](variance(points)) }
 
 // Any returns a point without a value, which is there if any of some is.
 func Any(points []Point) (r Point) {
@@ -43,7 +46,7 @@ func sum(points []Point) Point {
 	total := Exactly(minusZero)
 	for _, p := range points {
 		if p.Presence == Possible {
-			p = Either(p, Exactly(0))
+			p = either(p, Exactly(0))
 		}
 		total = Add(total, p)
 	}
@@ -65,7 +68,7 @@ func exactSum(points []Point, plain float64, bound func(Point) float64) float64 
 	var total model.Sum
 	for _, p := range points {
 		if p.Presence == Possible {
-			p = Either(p, Exactly(0))
+			p = either(p, Exactly(0))
 		}
 		if !finite(bound(p)) {
 			return plain
@@ -202,6 +205,10 @@ func variance(points []Point) Point {
 
 // Quantile is PromQL's, which interpolates between neighbours and sorts NaN first.
 func Quantile(share Point, points []Point) Point {
+	return carryQuantile(quantile(share, points), points)
+}
+
+func quantile(share Point, points []Point) Point {
 	all := hull(points).Needing(share)
 	if share.Known() && !slices.ContainsFunc(points, func(p Point) bool { return !p.exact() }) {
 		values := make([]float64, len(points))
@@ -273,5 +280,5 @@ func Scalar(points []Point) Point {
 		r.MayBeNaN = true
 	}
 	r.Presence = Certain
-	return r
+	return carryPick(r, points)
 }

@@ -22,7 +22,7 @@ var awkward = []float64{-inf, -7, -2, -1, -0.5, minusZero, 0, 0, 0.25, 1, 1, 2, 
 
 func (d dice) point() Point {
 	a, b := awkward[d.IntN(len(awkward))], awkward[d.IntN(len(awkward))]
-	p := Point{Lower: min(a, b), Upper: max(a, b), Flags: Flags{Certain, d.IntN(12) == 0}}
+	p := Point{Lower: min(a, b), Upper: max(a, b), Flags: Flags{Presence: Certain, MayBeNaN: d.IntN(12) == 0}}
 	switch d.IntN(20) {
 	case 0:
 		p = Exactly(nan)

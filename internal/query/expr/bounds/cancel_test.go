@@ -18,7 +18,7 @@ func TestSumsOfTermsThatCancel(t *testing.T) {
 		for name, want := range map[string]float64{"sum": truth, "avg": truth / n} {
 			f, _ := WindowFunctionNamed(name + "_over_time")
 			for _, got := range []Point{Aggregations[name](points), NewCaller().Call(f, &w, Exactly(0))} {
-				if got != Exactly(want) {
+				if got.Outer() != Exactly(want) {
 					t.Errorf("%s of %v is %+v, want %v", name, terms, got, want)
 				}
 			}

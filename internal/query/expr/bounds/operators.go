@@ -7,7 +7,8 @@ type Operator func(a, b Point) Point
 
 // Operators holds PromQL's arithmetic, by its spelling.
 var Operators = map[string]Operator{
-	"+": Add, "-": Sub, "*": Mul, "/": Div, "%": mod, "^": pow, "atan2": atan2,
+	"+": plus, "-": minus, "*": carrying("*", Mul), "/": carrying("/", Div),
+	"%": carrying("%", mod), "^": carrying("^", pow), "atan2": carrying("atan2", atan2),
 }
 
 // Add is a + b.
@@ -22,7 +23,7 @@ func Add(a, b Point) Point {
 
 // Neg is −p.
 func Neg(p Point) Point {
-	p.Lower, p.Upper = -p.Upper, -p.Lower
+	p.Lower, p.Upper, p.lost = -p.Upper, -p.Lower, p.lost<<16|p.lost>>16
 	return p
 }
 
@@ -72,7 +73,9 @@ func (p Point) corners(a, b Point, f func(x, y float64) float64) Point {
 
 // Share is part / (part + rest). Div would let the part be least above the line and greatest below it, and so
 // allow a share of over 1.
-func Share(part, rest Point) Point {
+var Share = carrying("/", share)
+
+func share(part, rest Point) Point {
 	r := Div(part, Add(part, rest))
 	if r.Known() || math.Signbit(part.Lower) || !(rest.Lower >= 0) || math.IsInf(part.Lower+rest.Lower, 0) {
 		return r

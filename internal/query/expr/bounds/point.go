@@ -45,6 +45,7 @@ type Flags struct {
 	Presence Presence
 	// MayBeNaN allows the value to be NaN too, as in 0/0.
 	MayBeNaN bool
+	lost     loss
 }
 
 var (
@@ -54,7 +55,7 @@ var (
 )
 
 // Exactly returns a point that is certainly there, and has a known value.
-func Exactly(v float64) Point { return Point{Lower: v, Upper: v, Flags: Flags{Certain, v != v}} }
+func Exactly(v float64) Point { return Point{Lower: v, Upper: v, Flags: Flags{Certain, v != v, 0}} }
 
 // Settled reports whether the point has one known value, or is known to be absent.
 func (p Point) Settled() bool {
@@ -76,7 +77,7 @@ func (p Point) magnitude() float64 {
 
 // At returns the point with a known value in place of its bounds.
 func (p Point) At(v float64) Point {
-	p.Lower, p.Upper, p.MayBeNaN = v, v, v != v
+	p.Lower, p.Upper, p.MayBeNaN, p.lost = v, v, v != v, 0
 	return p
 }
 
@@ -88,7 +89,7 @@ func (p Point) within(lower, upper float64, mayBeNaN bool) Point {
 	if upper != upper {
 		upper = inf
 	}
-	p.Lower, p.Upper, p.MayBeNaN = lower, upper, mayBeNaN
+	p.Lower, p.Upper, p.MayBeNaN, p.lost = lower, upper, mayBeNaN, 0
 	return p
 }
 
@@ -107,7 +108,9 @@ func (p Point) Unless(q Point) Point {
 }
 
 // Either returns a point that is p or q, and is there if one of them is.
-func Either(p, q Point) Point {
+func Either(p, q Point) Point { return carryPick(either(p, q), []Point{p, q}) }
+
+func either(p, q Point) Point {
 	switch {
 	case q.Presence == Absent:
 		return p
@@ -125,7 +128,7 @@ func Either(p, q Point) Point {
 // hull returns a point that may be any of some.
 func hull(points []Point) (all Point) {
 	for _, p := range points {
-		all = Either(all, p)
+		all = either(all, p)
 	}
 	return all
 }

@@ -19,6 +19,9 @@ type Window struct {
 	Doubts  []Doubt
 	// Missing is the most readings that the window can lack.
 	Missing int64
+	// Points, if any has lost something, are all those of a subquery in the window. They are Step apart.
+	Points []Point
+	Step   int64
 	// gist, if it has any samples, stands for all the exact ones. Samples then has only its two.
 	gist gist.Gist
 }
@@ -42,6 +45,8 @@ type WindowFunction struct {
 	Gist gist.Kind
 	// adds tells that bound also serves exact samples of both signs, which Prometheus may not add up right.
 	adds bool
+	// carry passes on what the points have lost. Counts have none, and nor do the functions of two points or more.
+	carry carrier
 }
 
 func (w *Window) mayCancel() bool {
@@ -68,14 +73,18 @@ func WindowFunctionNamed(name string) (WindowFunction, bool) {
 }
 
 var windowFunctions = map[string]WindowFunction{
-	"sum_over_time": unordered("sum"), "avg_over_time": unordered("avg"), "count_over_time": unordered("count"),
-	"min_over_time": unordered("min"), "max_over_time": unordered("max"), "present_over_time": unordered("group"),
-	"stddev_over_time": unordered("stddev"), "stdvar_over_time": unordered("stdvar"),
-	"quantile_over_time": {fewest: 1, bound: func(w *doubtful) Point { return Quantile(w.parameter, w.points()) }},
+	"sum_over_time": unordered(sum, carrySum).adding(), "avg_over_time": unordered(avg, carryMean).adding(),
+	"count_over_time": unordered(count, nil), "present_over_time": unordered(group, nil),
+	"min_over_time": unordered(least, carryPick), "max_over_time": unordered(greatest, carryPick),
+	"stddev_over_time": unordered(deviation, carryDeviation), "stdvar_over_time": unordered(variance, carryVariance),
+	"quantile_over_time": {
+		fewest: 1, bound: func(w *doubtful) Point { return quantile(w.parameter, w.points()) }, carry: carryQuantile,
+	},
 
-	"first_over_time": {fewest: 1, bound: (*doubtful).first}, "last_over_time": {fewest: 1, bound: (*doubtful).last},
-	"changes": {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }, Gist: gist.Changes},
-	"resets":  {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }, Gist: gist.Resets},
+	"first_over_time": {fewest: 1, bound: (*doubtful).first, carry: carryPick},
+	"last_over_time":  {fewest: 1, bound: (*doubtful).last, carry: carryPick},
+	"changes":         {fewest: 1, bound: func(w *doubtful) Point { return w.steps("changes", 2) }, Gist: gist.Changes},
+	"resets":          {fewest: 1, bound: func(w *doubtful) Point { return w.steps("resets", 1) }, Gist: gist.Resets},
 
 	"delta":    {fewest: 2, bound: (*doubtful).delta, Gist: gist.Ends},
 	"increase": {fewest: 2, bound: (*doubtful).increase, Gist: gist.Counter},
@@ -123,6 +132,17 @@ func (c *Caller) prometheus(name string, w *Window, parameter float64) (float64,
 // Call returns a function of a window. The parameter is the share of quantile_over_time, or how many
 // seconds after the window predict_linear looks. For other functions it is exactly 0.
 func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
+	switch r := c.call(f, w, parameter); {
+	case f.carry != nil:
+		return f.carry(r, w.Points)
+	case f.fewest > 1:
+		return w.carryChange(f.name, r, parameter)
+	default:
+		return r
+	}
+}
+
+func (c *Caller) call(f WindowFunction, w *Window, parameter Point) Point {
 	missing := w.Missing + parameter.Missing
 	if len(w.Doubts) == 0 && parameter.Known() && (!f.adds || !w.mayCancel()) {
 		if w.gist.Count >= 2 && f.Gist != gist.LastTwo {
@@ -134,14 +154,14 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	d := doubtful{Window: w, parameter: parameter}
 	d.known = func(name string) (float64, bool) { return c.prometheus(name, w, 0) }
 	for _, s := range w.Samples {
-		d.all = Either(d.all, Exactly(s.F))
+		d.all = either(d.all, Exactly(s.F))
 	}
 	if f.Gist != gist.Ends && w.gist.Count > 0 {
-		d.all = Either(d.all, Either(Exactly(w.gist.Least), Exactly(w.gist.Greatest)))
+		d.all = either(d.all, either(Exactly(w.gist.Least), Exactly(w.gist.Greatest)))
 	}
 	certain := w.count()
 	for _, doubt := range w.Doubts {
-		d.all, d.doubted = Either(d.all, doubt.Point), d.doubted+float64(doubt.Count)
+		d.all, d.doubted = either(d.all, doubt.Point), d.doubted+float64(doubt.Count)
 		if doubt.Presence == Certain {
 			certain++
 		}
@@ -155,11 +175,13 @@ func (c *Caller) Call(f WindowFunction, w *Window, parameter Point) Point {
 	return r
 }
 
-func unordered(aggregation string) WindowFunction {
-	return WindowFunction{
-		fewest: 1, adds: aggregation == "sum" || aggregation == "avg",
-		bound: func(w *doubtful) Point { return Aggregations[aggregation](w.points()) },
-	}
+func unordered(reduce Aggregation, carry carrier) WindowFunction {
+	return WindowFunction{fewest: 1, bound: func(w *doubtful) Point { return reduce(w.points()) }, carry: carry}
+}
+
+func (f WindowFunction) adding() WindowFunction {
+	f.adds = true
+	return f
 }
 
 // mostSpelled bounds the memory for a hole's slots, which are very many if its source's period is fine.
@@ -196,7 +218,7 @@ func (w *doubtful) first() (r Point) {
 	}
 	for _, d := range w.Doubts {
 		if d.First <= until {
-			r = Either(r, d.Point)
+			r = either(r, d.Point)
 		}
 	}
 	return r
@@ -214,7 +236,7 @@ func (w *doubtful) last() (r Point) {
 	}
 	for _, d := range w.Doubts {
 		if d.Last >= since {
-			r = Either(r, d.Point)
+			r = either(r, d.Point)
 		}
 	}
 	return r
@@ -274,7 +296,7 @@ func (w *doubtful) instantDelta() Point { return w.latest("idelta", Sub(w.last()
 
 // instantRate allows two samples a millisecond apart.
 func (w *doubtful) instantRate() Point {
-	change := Either(w.last(), ClampMin(Sub(w.last(), w.all), Exactly(0)))
+	change := either(w.last(), ClampMin(Sub(w.last(), w.all), Exactly(0)))
 	return w.latest("irate", Mul(change, Exactly(0).within(0, 1000, false)))
 }
 

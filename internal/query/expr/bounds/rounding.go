@@ -1,0 +1,267 @@
+package bounds
+
+import (
+	"math"
+
+	"github.com/lacuna-archive/lacuna/model"
+)
+
+// A sum is rounded, and what that took from it is all that is left if it then cancels with another. So a point carries
+// what each of its bounds may have lost. The operators work on the bounds as they are, as Prometheus does, and
+// [Point.Outer] moves them outwards for an answer.
+
+const (
+	// margin is how many times its loss a bound moves. The figure of a native question may have lost more than its own
+	// size shows, if its terms partly cancelled.
+	margin = 16
+	// wholeExact is the size from which a float64 cannot hold every whole number.
+	wholeExact = 0x1p53
+)
+
+// loss is how far the true bounds may lie below and above a point's. Each half is the leading bits of a float64.
+type loss uint32
+
+const droppedBits = 47
+
+func pack(v float64) loss {
+	if !(v > 0) {
+		return 0
+	}
+	return loss((math.Float64bits(v)-1)>>droppedBits + 1)
+}
+
+func (l loss) below() float64 { return math.Float64frombits(uint64(l>>16) << droppedBits) }
+func (l loss) above() float64 { return math.Float64frombits(uint64(l&0xffff) << droppedBits) }
+
+func (p Point) losing(below, above float64) Point {
+	p.lost = pack(below)<<16 | pack(above)
+	return p
+}
+
+// HasLost reports whether rounding may have moved the point's bounds.
+func (p Point) HasLost() bool { return p.lost != 0 }
+
+// Rounded returns the point as a sum of any number of terms that do not cancel.
+func (p Point) Rounded() Point {
+	return p.losing(p.lost.below()+model.LostOfSum(p.Lower), p.lost.above()+model.LostOfSum(p.Upper))
+}
+
+// Outer returns the point with bounds that allow for what was lost, where that is more than their tolerance.
+func (p Point) Outer() Point {
+	if p.lost == 0 {
+		return p
+	}
+	f, below, above := model.Figures{Lower: p.Lower, Upper: p.Upper}, p.lost.below(), p.lost.above()
+	if below < inf && !f.Matters(below, p.Lower) {
+		below = 0
+	}
+	if above < inf && !f.Matters(above, p.Upper) {
+		above = 0
+	}
+	return p.moved(margin*below, margin*above)
+}
+
+// widest returns the point with bounds that allow for all that was lost.
+func (p Point) widest() Point { return p.moved(p.lost.below(), p.lost.above()) }
+
+func (p Point) moved(below, above float64) Point {
+	if p.lost = 0; p.onlyNaN() {
+		return p
+	}
+	lower, upper := p.Lower, p.Upper
+	if below > 0 {
+		lower = math.Nextafter(lower-below, -inf)
+	}
+	if above > 0 {
+		upper = math.Nextafter(upper+above, inf)
+	}
+	return p.within(lower, upper, p.MayBeNaN)
+}
+
+// ofTerms returns a sum, given the size of its greatest term. If even whole terms were rounded, and too little is
+// left of them, it has only bounds.
+func (p Point) ofTerms(greatest float64) Point {
+	if greatest >= wholeExact && p.Known() {
+		if w := p.widest(); (model.Figures{Observed: p.Lower, Lower: w.Lower, Upper: w.Upper}).Cancelled() {
+			return p.Outer()
+		}
+	}
+	return p
+}
+
+// plus is [Add] for points that may have lost something, or lose something by it.
+func plus(a, b Point) Point {
+	return Add(a, b).losing(
+		a.lost.below()+b.lost.below()+lostOfAdding(a.Lower, b.Lower),
+		a.lost.above()+b.lost.above()+lostOfAdding(a.Upper, b.Upper),
+	).ofTerms(a.magnitude())
+}
+
+func minus(a, b Point) Point { return plus(a, Neg(b)) }
+
+func lostOfAdding(a, b float64) float64 {
+	if sum, lost := model.TwoSum(a, b); finite(sum) {
+		return math.Abs(lost)
+	}
+	return 0
+}
+
+// abrupt has the operators and functions that jump, or whose bounds are far apart for any operand that is not known.
+// They take an operand that is within its tolerance as it is.
+var abrupt = map[string]bool{
+	"%": true, "^": true, "atan2": true, "ceil": true, "floor": true, "round": true, "sgn": true,
+	"sin": true, "cos": true, "tan": true, "minute": true, "hour": true, "day_of_week": true, "day_of_month": true,
+	"day_of_year": true, "month": true, "year": true, "days_in_month": true,
+}
+
+// Carrying makes the operator or function of some name pass on what its operands have lost. It ignores those that it does not take.
+func Carrying(name string, f func(a, b, c Point) Point) func(a, b, c Point) Point {
+	widen, jumps := Point.widest, abrupt[name]
+	if jumps {
+		widen = Point.Outer
+	}
+	return func(a, b, c Point) Point {
+		r := f(a, b, c)
+		if a.lost|b.lost|c.lost == 0 {
+			return r
+		}
+		wide := f(widen(a), widen(b), widen(c))
+		if r = r.losing(r.Lower-wide.Lower, wide.Upper-r.Upper); jumps {
+			return r.Rounded()
+		}
+		return r
+	}
+}
+
+func carrying(name string, op Operator) Operator {
+	f := Carrying(name, func(a, b, _ Point) Point { return op(a, b) })
+	return func(a, b Point) Point {
+		if a.lost|b.lost == 0 {
+			return op(a, b)
+		}
+		return f(a, b, Point{})
+	}
+}
+
+// carrier gives the result of a reduction what it has lost, given its points. Some of those may be absent.
+type carrier func(r Point, points []Point) Point
+
+func (carry carrier) around(reduce Aggregation) Aggregation {
+	return func(points []Point) Point { return carry(reduce(points), points) }
+}
+
+// losses sums up what some points have lost, and their greatest size.
+type losses struct{ below, above, most, size, certain float64 }
+
+func lossesOf(points []Point) (all losses) {
+	for i := range points {
+		p := &points[i]
+		if p.Presence == Certain {
+			all.certain++
+		}
+		if p.Presence == Absent || p.lost == 0 {
+			continue
+		}
+		below, above := p.lost.below(), p.lost.above()
+		all.below, all.above = all.below+below, all.above+above
+		all.most, all.size = max(all.most, below, above), max(all.size, p.magnitude())
+	}
+	return all
+}
+
+func carrySum(r Point, points []Point) Point {
+	all := lossesOf(points)
+	for i := 0; i < len(points) && all.most > 0 && all.most < inf; i++ {
+		if p := &points[i]; p.Presence == Possible { // then 0 may stand in for a bound
+			all.below -= min(max(p.Lower, 0), p.lost.below())
+			all.above -= min(max(-p.Upper, 0), p.lost.above())
+		}
+	}
+	return r.losing(all.below, all.above).Rounded().ofTerms(all.size)
+}
+
+func carryMean(r Point, points []Point) Point {
+	all := lossesOf(points)
+	if all.certain == 0 {
+		return carryPick(r, points).Rounded()
+	}
+	return r.losing(all.below/all.certain, all.above/all.certain).Rounded().ofTerms(all.size)
+}
+
+func carryDeviation(r Point, points []Point) Point {
+	return r.losingAboveZero(lossesOf(points).most)
+}
+
+func carryVariance(r Point, points []Point) Point {
+	most := lossesOf(points).most
+	return r.losingAboveZero(most * (most + 2*math.Sqrt(r.Upper)))
+}
+
+// losingAboveZero is for a result that is never negative.
+func (p Point) losingAboveZero(lost float64) Point { return p.losing(min(lost, p.Lower), lost) }
+
+// carryPick is for a result whose bounds are those of some of the points. Only a point that reaches there can move one.
+func carryPick(r Point, points []Point) Point {
+	var below, above float64
+	for i := range points {
+		p := &points[i]
+		if p.Presence == Absent || p.lost == 0 {
+			continue
+		}
+		if reach := p.lost.below() - distance(p.Lower, r.Lower); reach > below {
+			below = reach
+		}
+		if reach := p.lost.above() - distance(p.Upper, r.Upper); reach > above {
+			above = reach
+		}
+	}
+	return r.losing(below, above)
+}
+
+func distance(a, b float64) float64 {
+	if a == b {
+		return 0
+	}
+	return math.Abs(a - b)
+}
+
+// carryQuantile is carryPick for a result that may lie between two points.
+func carryQuantile(r Point, points []Point) Point {
+	before, after := Exactly(-inf), Exactly(inf)
+	for _, p := range points {
+		if p.Presence != Absent && p.Lower <= r.Lower && p.Lower > before.Lower {
+			before = p
+		}
+		if p.Presence != Absent && p.Upper >= r.Upper && p.Upper < after.Upper {
+			after = p
+		}
+	}
+	r = carryPick(r, points)
+	between := 0.0
+	if before.Lower < r.Lower && r.Upper < after.Upper {
+		between = lossesOf([]Point{before, after}).most
+	}
+	return r.losing(max(r.lost.below(), between), max(r.lost.above(), between))
+}
+
+// carryChange is for the change between points of a window, which Prometheus may extrapolate about three times.
+// A slope is that for each second between two points, and a prediction goes on along it.
+func (w *Window) carryChange(name string, r, ahead Point) Point {
+	all := lossesOf(w.Points)
+	if all.most == 0 {
+		return r.losing(0, 0)
+	}
+	lost := 8 * all.most
+	switch name {
+	case "rate":
+		lost /= seconds(w.To - w.From)
+	case "irate", "deriv":
+		lost /= seconds(w.Step)
+	case "predict_linear":
+		lost *= 1 + ahead.magnitude()/seconds(w.Step)
+	}
+	if counts := name == "rate" || name == "irate" || name == "increase"; counts && r.Lower >= 0 {
+		return r.losingAboveZero(lost).ofTerms(all.size)
+	}
+	return r.losing(lost, lost).ofTerms(all.size)
+}
