@@ -126,7 +126,7 @@ func between(first, last int) (numbers []int) {
 	return numbers
 }
 
-// outage records n readings while the node is dead. Each lane has a few of them on their way: the backlog lane the first.
+// outage records n readings while the node is dead. The live lane has one or two of the last on their way.
 func (r rig) outage(t *testing.T, n int) {
 	r.node.set(func() { r.node.dead = true })
 	for i := 1; i <= n; i++ {
@@ -176,10 +176,8 @@ func TestFullBufferLeavesAGap(t *testing.T) {
 		if err := r.producer.Flush(t.Context()); !errors.Is(err, errDropped) || r.producer.Stats() != (ProducerStats{Saved: 10, Dropped: 90}) {
 			t.Errorf("%+v, %v", r.producer.Stats(), err)
 		}
-		saved := r.numbers(t)
-		first := slices.IndexFunc(saved, func(n int) bool { return n > 10 })
-		if first < 1 || first > 4 || !slices.Equal(saved, append(between(1, first), between(91+first, 100)...)) {
-			t.Errorf("saved %v, want those that were on their way and the newest", saved)
+		if saved := r.numbers(t); !slices.Equal(saved, between(91, 100)) {
+			t.Errorf("saved %v, want the newest", saved)
 		}
 	})
 }
