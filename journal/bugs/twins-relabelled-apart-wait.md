@@ -6,8 +6,8 @@
 until the new one has been alone for 2 minutes, and then stores what came meanwhile.
 
 **Seen.** Two Prometheus scraped 24 targets every 2 s. Reloaded together, 3 targets stopped. Reloaded 5 s apart, all did. After 140 s all were
-back and filled in, but for the one to four scrapes of the overlap. The run that gave the lead relabels a machine several times. By reading, a second overlap
-within those 2 minutes drops what was held, which shows as a hole, and begins the wait again.
+back and filled in, but for the one to four scrapes of the overlap. The run that gave the lead relabels a machine several times. A second overlap
+within those 2 minutes begins the wait again, and [dropped what was held](second-relabelling-under-twins-drops-samples.md).
 
 **Not changed.** The old series' marker could end the wait. But it does not show that no third series is left, whose samples may be delayed, and
 storing one of several is a wrong answer. That was not tried. docs/relay.md states the wait.

@@ -22,7 +22,8 @@ type choice struct {
 	// the relay's clock, no other series has been heard.
 	held                  []sample
 	alone, candidateHeard int64
-	// strays are earlier samples of other series, which wait for the stale marker that ends each.
+	// strays are earlier samples of other series, which wait for the stale marker that ends each. In a contest they
+	// are former candidates', and wait for its end too.
 	strays       []sample
 	strayArrived int64
 	// markers are the stale markers that came last.
@@ -33,8 +34,10 @@ const (
 	// A candidate takes over without a stale marker once it has been alone for succession, and for
 	// four intervals. Strays wait as long.
 	succession = 2 * time.Minute
-	maxHeld    = 512
-	maxMarkers = 32
+	// longContest is how long strays wait for a contest to end.
+	longContest = time.Hour
+	maxHeld     = 512
+	maxMarkers  = 32
 )
 
 const severalSeries = "several series give %s of %s, which is unknown meanwhile: " +
@@ -42,7 +45,7 @@ const severalSeries = "several series give %s of %s, which is unknown meanwhile:
 
 // choose takes the samples of the one series that feeds the source.
 func (f *feed) choose() {
-	if f.now-f.strayArrived > f.patience(succession) {
+	if waited := f.now - f.strayArrived; waited > f.patience(succession) && !f.contested || waited > f.patience(longContest) {
 		f.drop(&f.strays)
 	}
 	for _, r := range f.reports {
@@ -72,7 +75,7 @@ func (f *feed) choose() {
 		}
 	}
 	f.strays = slices.DeleteFunc(f.strays, func(s sample) bool {
-		fits := f.hasEnded(s.series, s.time, f.until) || s.series == f.owner && s.time <= f.until
+		fits := !f.contested && (f.hasEnded(s.series, s.time, f.until) || s.series == f.owner && s.time <= f.until)
 		if fits {
 			f.put(s, false)
 		}
@@ -102,7 +105,7 @@ func (f *feed) offer(s sample, later []sample) {
 	switch {
 	// One request comes from one sender, so a label that it varies within a scrape is no replica's.
 	case next.time == s.time && (next.series != s.series || next.replica != s.replica && next.value != s.value),
-		s.rivalled, f.overlaps(s):
+		s.rivalled, !f.contested && f.overlaps(s):
 		f.retractUnjudged(s)
 		f.contest()
 	case f.owner == 0 && !f.contested:
@@ -171,10 +174,13 @@ func (f *feed) ownerHasEnded(by int64) bool {
 func (f *feed) hold(s sample) {
 	if len(f.held) > 0 && f.held[0].series != s.series {
 		if f.contested {
-			f.drop(&f.held)
+			f.unseat()
 		}
 		f.makeStrays(f.held)
 		f.held = nil
+	}
+	if f.contested {
+		f.dropWhere(&f.strays, func(stray sample) bool { return stray.series != s.series && f.isBeside(stray.time, s.time) })
 	}
 	if len(f.held) == 0 {
 		f.alone, f.candidateHeard = 0, f.now
@@ -192,6 +198,20 @@ func (f *feed) hold(s sample) {
 	}
 }
 
+// unseat drops the samples of a candidate that has met a rival, unless it followed a series that has ended. It was then
+// alone for a time, as between two changes of labels that twins make apart, and keeps the samples of that time.
+func (f *feed) unseat() {
+	candidate, others := f.held[0].series, f.until
+	// A batch that waited at one twin may have come after the other's marker.
+	from, to := others-f.interval-settling.Milliseconds(), others+4*f.interval
+	followed := slices.ContainsFunc(f.markers, func(m sample) bool { return m.series != candidate && from < m.time && m.time <= to })
+	f.until = max(others, f.held[len(f.held)-1].time)
+	f.dropWhere(&f.held, func(s sample) bool { return !followed || s.time <= others || f.isBeside(s.time, others) })
+}
+
+// isBeside tells whether two times are too near to be one scrape and the next.
+func (f *feed) isBeside(a, b int64) bool { return max(a-b, b-a) < f.interval*9/10 }
+
 func (f *feed) makeStrays(samples []sample) {
 	for _, s := range samples {
 		if len(f.strays) < maxHeld {
@@ -207,12 +227,17 @@ func (f *feed) makeStrays(samples []sample) {
 // is silent. While the sender is away, all are.
 func (f *feed) listened(heard int64) int64 { return min(max(f.now-heard, 0), 2*f.interval) }
 
-func (f *feed) drop(samples *[]sample) {
-	for _, s := range *samples {
+func (f *feed) drop(samples *[]sample) { f.dropWhere(samples, func(sample) bool { return true }) }
+
+func (f *feed) dropWhere(samples *[]sample, unwanted func(sample) bool) {
+	*samples = slices.DeleteFunc(*samples, func(s sample) bool {
+		if !unwanted(s) {
+			return false
+		}
 		f.until = max(f.until, s.time)
 		f.lose(s, severalSeries)
-	}
-	*samples = nil
+		return true
+	})
 }
 
 // promote makes the candidate the owner, from the last sample of any rival on.

@@ -72,7 +72,7 @@ func (m *memo) code(c *coder) {
 
 // wakeAt returns when the source next has something to do without a delivery, or zero.
 func (m *memo) wakeAt(now, interval int64) (wake int64) {
-	if len(m.strays) > 0 {
+	if len(m.strays) > 0 && !m.contested { // only a delivery ends a contest
 		wake = m.strayArrived + patienceAt(interval, succession) + 1
 	}
 	soundFrom := m.soundFrom()

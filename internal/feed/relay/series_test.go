@@ -25,6 +25,35 @@ import (
 
 var a, b, c = label("disk", "a"), label("disk", "b"), label("disk", "c")
 
+// relabelTwins has two senders go from the series a to b and on to a last, one of them a scrape after the other.
+func (s *site) relabelTwins(last prompb.Label) {
+	labels := []prompb.Label{a, a, a, b, b, b, b, last, last, last, last, last, last, last, last, last}
+	for slot := int64(0); slot+1 < int64(len(labels)); slot++ {
+		for lag, twin := range []prompb.Label{label("replica", "x"), label("replica", "y")} {
+			at := slot + 1 - int64(lag)
+			scrape := []prompb.TimeSeries{later(int64(lag)*1000, s.series(slot, "1", labels[at], twin))}
+			if at > 0 && labels[at].Value != labels[at-1].Value {
+				scrape = append(scrape, later(int64(lag)*1000, s.series(slot, "s", labels[at-1], twin)))
+			}
+			s.send(scrape...)
+		}
+		if slot == 8 {
+			s.restart("")
+		}
+		s.wait(interval * time.Millisecond)
+	}
+	s.expect("111111?11111111?")
+	s.expectComplete(3, 5)
+}
+
+// outlastContest has one series go on alone for seven scrapes.
+func (s *site) outlastContest(from int64, l prompb.Label) {
+	for slot := from; slot < from+7; slot++ {
+		s.send(s.series(slot, "3", l))
+		s.wait(interval * time.Millisecond)
+	}
+}
+
 var storiesOfSeveralSeries = map[string]func(*site){
 	"two series of one scrape are both unknown": func(s *site) {
 		s.send(s.series(0, "11", a), s.series(0, "99", b))
@@ -131,6 +160,28 @@ var storiesOfSeveralSeries = map[string]func(*site){
 		}
 		s.expect("1111?")
 		s.expectComplete(0, 3)
+	},
+	"twins that are relabelled apart, and soon again, lose only the overlaps": func(s *site) {
+		s.relabelTwins(c)
+	},
+	"so it is if the labels change back": func(s *site) {
+		s.relabelTwins(a)
+	},
+	"a rival that comes late voids its part of what lay between two relabellings": func(s *site) {
+		s.send(s.series(0, "11s", a), s.series(1, "2", b))
+		s.send(s.series(2, "22222s", b))
+		s.send(s.series(7, "3", c))
+		s.send(s.series(3, "99", label("disk", "d")))
+		s.outlastContest(8, c)
+		s.expect("1?2??2233333333?")
+	},
+	"a slow rival that has not ended leaves no time to the other": func(s *site) {
+		s.send(s.series(0, "1", a), s.series(0, "9", b))
+		s.send(s.series(1, "111", a))
+		s.send(s.series(4, "9", b))
+		s.send(s.series(4, "1", a))
+		s.outlastContest(5, a)
+		s.expect("?????3333333?")
 	},
 	"a selector chooses": func(s *site) {
 		s.restart(`node_load1{disk=~"b|x,y"}`)
