@@ -23,7 +23,7 @@ behind, and nodes that all are. With real processes and a sender 35 s ahead, all
 | ahead, but the samples come later than that, as in a backlog | a right clock and a shorter wait |
 | wrong at an agent, a `Producer`, or a relay and its sender together | a right clock, and nodes that are wrong the other way |
 
-The relay also lacks its second witness until it has once reached the archive.
+A relay that has yet to reach the archive [keeps its doubt until then](cut-off-relay-misses-fast-clock.md).
 
 **Tried, and failed.** Taking the archive's time alone for the truth would cover a fast clock in the last row. I tried it at the relay, and the test with nodes that are 4 minutes behind failed:
 a true sample was retracted, as those of all producers would be.

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/lacuna-archive/lacuna/internal/feed/cadence"
+	"github.com/lacuna-archive/lacuna/internal/feed/spool"
 	"github.com/lacuna-archive/lacuna/model"
 )
 
 // No sample arrives before it is taken. One that seems to was stamped by a fast clock, and says nothing of the time that
 // it names. It is stored, and that time retracted. This takes two witnesses, the relay's clock and the archive's, since
-// either may be the one that is wrong.
+// either may be the one that is wrong. Until the spool has heard the second, it keeps the doubt.
 
 const (
 	// ordinarySkew is how far clocks may differ before their samples are doubted.
@@ -22,20 +23,28 @@ const (
 // doubtSamplesAhead retracts the time of the samples that have come too early to be true.
 func (f *feed) doubtSamplesAhead() {
 	archive, known := f.tx.ArchiveTime()
-	now, hold := max(f.now, archive), cadence.Hold(f.interval)
+	now, hold := f.now, cadence.Hold(f.interval)
+	if known {
+		now = max(now, archive)
+	}
 	for _, s := range slices.Backward(f.samples) {
-		if !known || s.time <= now+ordinarySkew.Milliseconds() {
+		if s.time <= now+ordinarySkew.Milliseconds() {
 			return
 		}
 		if s.isStale() {
 			continue
 		}
-		f.warn("ahead", "a sender's clock is ahead, so the time of its samples is retracted: set that clock right",
-			"machine", f.machine, "by", time.Duration(s.time-now)*time.Millisecond)
+		// The scrape before it may have been just within the ordinary skew.
+		wrong := model.Span{From: max(now, s.time-hold), To: s.time + hold}
+		rounded := model.Span{From: wrong.From, To: model.Ceil(wrong.To, retractionStep.Milliseconds())}
+		if !known {
+			f.tx.RetractIfBefore(f.source, rounded, s.time-ordinarySkew.Milliseconds())
+			continue
+		}
+		f.warn("ahead", spool.SenderIsAhead, "machine", f.machine, "by", time.Duration(s.time-now)*time.Millisecond)
 		f.noteRan(instant(now))
-		// The scrape before it may have come when the archive's time was not known yet.
-		if wrong := (model.Span{From: max(now, s.time-hold), To: s.time + hold}); !f.source.HasRetracted(wrong) {
-			f.tx.Retract(f.source, model.Span{From: wrong.From, To: model.Ceil(wrong.To, retractionStep.Milliseconds())})
+		if !f.source.HasRetracted(wrong) {
+			f.tx.Retract(f.source, rounded)
 		}
 	}
 }

@@ -65,8 +65,10 @@ func (s *Spool) askTime(ctx context.Context, archive *client.Client) (int64, err
 
 // ArchiveTime returns the archive's time, if it has been asked. Setting this machine's clock does not change that.
 func (tx *Tx) ArchiveTime() (t int64, known bool) {
-	return tx.spool.archiveTime + time.Since(tx.spool.askedAt).Milliseconds(), !tx.spool.askedAt.IsZero()
+	return tx.spool.presentOfArchive(), !tx.spool.askedAt.IsZero()
 }
+
+func (s *Spool) presentOfArchive() int64 { return s.archiveTime + time.Since(s.askedAt).Milliseconds() }
 
 // isAhead tells whether a source has used a slot that no archive with the time now would take.
 func (s *Source) isAhead(now int64) bool {

@@ -210,6 +210,7 @@ func (d *declarer) adopt(source *Source) {
 	}
 	d.confirmRan(source)
 	d.settleParts(source)
+	d.settlePremature(source)
 	d.dropRetracted(source)
 	present, coming := source.presentLife(lives)
 	if source.Hold, source.Seam, source.coming = present.Hold, 0, nil; present.Period != source.Period {

@@ -67,6 +67,11 @@ func TestGoldenRecords(t *testing.T) {
 	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
 		t.Errorf("the source with its machine's start reads as %+v, %v", got, err)
 	}
+	labelled.premature = premature{[]model.Span{{From: 840_000, To: 960_000}}, 780_000, 35_000}
+	source = goldentest.Compare(t, "premature-source", "3", encodeSource(&labelled))
+	if got, err := decodeSource(3, source); err != nil || !reflect.DeepEqual(got, &labelled) {
+		t.Errorf("the source with samples from ahead reads as %+v, %v", got, err)
+	}
 	asked := []entry{sampleSource.inquiryAbout(870_004)}
 	bundle = goldentest.Compare(t, "inquiry", "2", encodeBundle(asked))
 	if got, err := decodeBundle(bundle); err != nil || !reflect.DeepEqual(got, asked) {

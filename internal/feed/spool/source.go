@@ -70,6 +70,8 @@ type Source struct {
 	startIsGuess bool
 	// mayLackParts is to be retracted, should the archive know of one. It is only replaced.
 	mayLackParts []model.Span
+	// premature is to be retracted, should the archive's clock agree with this machine's.
+	premature premature
 	// applied is the flags for which no term is to be asked any more.
 	applied flags
 	// term and since are those of the machine's latest term; zero until the archive has been asked.

@@ -78,7 +78,7 @@ type Spool struct {
 	// feeders holds the feeder of each machine, as it was last listed or declared.
 	feeders map[string]string
 	// opened is when the spool was. isCopy says that it was new then, or not the one that was last written.
-	opened int64
+	opened time.Time
 	isCopy bool
 	// archiveTime is what the archive said when it was last asked, at askedAt.
 	archiveTime int64
@@ -141,7 +141,7 @@ func Open(cfg Config) (*Spool, error) {
 		labels: labelSum(cfg.Labels), measured: map[string]bool{}, lead: leastLead,
 		losses: map[uint64][]model.Span{}, giveUpAt: time.Now().Add(lookForLosses),
 		inquiring: map[uint64]time.Time{}, newInquiry: make(chan struct{}, 1), unadmitted: map[uint64]bool{},
-		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now().UnixMilli(),
+		unsaved: map[*Source]bool{}, feeders: map[string]string{}, opened: time.Now(),
 	}
 	for _, warn := range []*rate.Sometimes{
 		&s.warnFull, &s.warnRefused, &s.warnDropped, &s.warnLink, &s.warnDamage, &s.warnClock, &s.warnRival, &s.warnTerm,
