@@ -26,7 +26,7 @@ The repairs that followed the last testers have had no tester of their own: a3c6
 ## Changed tests
 
 Testers who had not made them read the changes up to 471c9e4. They found several weaker than before, which were tightened, and one flaky, whose cause was in the client. Two remain weaker: no case of the model
-shows that a handover's leap is needed, and `TestFullBufferLeavesAGap` allows up to four readings on their way where it allowed one.
+shows that a handover's leap is needed, and `TestFullBufferLeavesAGap` allowed up to four readings on their way where it had allowed one, which [hid a bug](bugs/full-buffer-keeps-oldest-readings.md).
 
 These have had no second reading: the agent's seeded recoveries and two stories of the relay (stricter, by their author), `TestANodeWithARevisionThatTheVotersLostIsKeptOut`, which raced the dropping of a branch,
 `TestANodeIsLossyOnlyIfAllItsLinksAre`, the tests in `protocolmodel/voters`, two tests of the recount's limits, and the importer's case of a text that wanders, which was taken out when such a text began to stop an import.
