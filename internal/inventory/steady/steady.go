@@ -91,6 +91,8 @@ type Clock struct {
 	// jump is how far the clocks are from the steady time, if that is over the Tolerance.
 	jump                Micros
 	jumpSince, lagSince Micros
+	// gained is what small steps have added to a Checked time since gainedSince. An outage is no such step.
+	gained, gainedSince Micros
 	// backed says that some clock agrees with a Checked time, and backedAt is when one last did.
 	backed   bool
 	backedAt Micros
@@ -126,7 +128,7 @@ func (c *Clock) Sure() bool { return c.backed }
 func (c *Clock) Repeating(uptime Micros) Micros { return max(0, c.state.Reached-c.state.Time-uptime) }
 
 // Disown forgets that stretch, on an administrator's word that the clocks are right.
-func (c *Clock) Disown() { c.state.Reached = 0 }
+func (c *Clock) Disown() { c.state.Reached, c.gained = 0, 0 }
 
 // Latest returns the latest that the true time may be, should the steady time be wrong.
 func (c *Clock) Latest(uptime Micros) Micros {
@@ -240,13 +242,19 @@ func (c *Clock) follow(peers []State, uptime Micros) {
 	if step > second { // less is the noise of comparing clocks
 		c.lagSince = uptime
 	}
+	if uptime-c.gainedSince >= runningWait || c.gained <= second {
+		c.gained, c.gainedSince = 0, uptime
+	}
 	switch {
 	case step < -Tolerance: // a jump that is believed leaves nothing to wait for
 		s.Reached = 0
-	case step+s.Lag < -second: // more than the undoing of a recent step
-		s.Reached = max(s.Reached, s.Time-s.Lag+uptime)
+	case step+c.gained < -second: // more than the undoing of a recent step
+		s.Reached = max(s.Reached, s.Time-c.gained+uptime)
 	case clocks+uptime > s.Reached+Tolerance:
 		s.Reached = 0
+	}
+	if s.Basis == Checked && step <= Tolerance {
+		c.gained = max(0, c.gained+step)
 	}
 	if back := step + s.Lag; back < -second {
 		s.MadeUp = max(0, s.MadeUp+back)
@@ -301,6 +309,7 @@ func (c *Clock) Confirm(uptime, now Micros, members int) (agreeing int, clocks M
 	walls := slices.DeleteFunc(slices.Clone(c.walls), func(wall Micros) bool { return !near(wall+uptime, now) })
 	if ok = len(walls) > 0 && 2*len(walls) >= members; ok {
 		c.state, c.jump, c.backed = State{Basis: Checked, Time: walls[(len(walls)-1)/2]}, 0, true
+		c.gained = 0
 	}
 	if clocks = c.high + uptime; near(clocks, now) {
 		clocks = c.low + uptime

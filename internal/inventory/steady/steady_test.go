@@ -270,3 +270,50 @@ func TestDelaysAreNoJump(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheUndoingOfARecentStepRepeatsNoTime(t *testing.T) {
+	const ahead = 3 * minute
+	outage := func(off Micros) func(*world) {
+		return func(w *world) {
+			w.setClocks(ahead, ahead, ahead)
+			w.pass(hour)
+			w.restart(off, 0, 1, 2)
+			w.pass(minute)
+		}
+	}
+	step := func(ago Micros) func(*world) {
+		return func(w *world) {
+			w.setClocks(ahead, ahead, ahead)
+			w.pass(ago)
+		}
+	}
+	afterAWeekend := func(then func(*world)) func(*world) {
+		return func(w *world) {
+			w.restart(2*day, 0, 1, 2)
+			w.pass(hour)
+			then(w)
+		}
+	}
+	for name, c := range map[string]struct {
+		before  func(*world)
+		repeats bool
+	}{
+		"a short outage":                {outage(4 * minute), true},
+		"an outage of hours":            {outage(5 * hour), true},
+		"an outage of days":             {outage(2 * day), true},
+		"a recent step":                 {step(9 * minute), false},
+		"an old step":                   {step(11 * minute), true},
+		"a recent step after a weekend": {afterAWeekend(step(9 * minute)), false},
+		"an old step after a weekend":   {afterAWeekend(step(11 * minute)), true},
+	} {
+		w := newWorld()
+		c.before(w)
+		w.setClocks(0, 0, 0)
+		w.pass(second)
+		for i, n := range w.nodes {
+			if wait := n.Repeating(w.now - n.began); c.repeats && wait < ahead-second || !c.repeats && wait > 0 {
+				t.Errorf("after %s, node %d repeats %d s", name, i, wait/second)
+			}
+		}
+	}
+}
