@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -101,4 +102,21 @@ func TestASyncFailsIfEitherDiskDoes(t *testing.T) {
 	}
 	disks[full].SetFault(nil)
 	c.awaitReady(full)
+}
+
+func TestAVoterWhoseDiskHangsGivesItsVoteAway(t *testing.T) {
+	t.Parallel()
+	disks := map[string]*stallingFS{}
+	c := formed(t, 4, func(cfg *Config) {
+		disks[cfg.Name] = &stallingFS{FS: vfs.OS}
+		cfg.FS, cfg.lostAfter = disks[cfg.Name], 500*time.Millisecond
+	})
+	leader := c.leader()
+	voters := func() []string { return c.node(leader).Current().Voters }
+	c.await("there are three voters", func() bool { return len(voters()) == 3 })
+	hung := slices.DeleteFunc(slices.Clone(voters()), func(name string) bool { return name == leader })[0]
+	disks[hung].Lock()
+	defer disks[hung].Unlock()
+	c.declare(leader, "a")
+	c.await("the vote has passed on", func() bool { return len(voters()) == 3 && !slices.Contains(voters(), hung) })
 }

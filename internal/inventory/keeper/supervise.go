@@ -34,7 +34,7 @@ type report struct {
 	CanSpread bool
 	// WaitsToStop says that it has been told to stop, and stays until a silent voter is dropped.
 	WaitsToStop bool `json:",omitempty"`
-	// Full says that its disk has no room, or fails writes. LogFails says that Raft's last write there did.
+	// Full says that its disk has no room, or fails writes. LogFails says that Raft's last write there did, or hangs.
 	Full, LogFails bool `json:",omitempty"`
 	// Unopened says that failing reads keep it from opening its replicas.
 	Unopened bool `json:",omitempty"`
@@ -53,7 +53,7 @@ func (k *Keeper) tellReport(_ context.Context, leader string) (report, error) {
 	r.CutOff, r.Features = !k.peers.Healthy(leader), k.cfg.features.Newest
 	r.CanSpread = k.Current().MeetsEveryBarrier(k.peers.Healthy)
 	r.WaitsToStop = k.leaving.Load() && k.isNeededToHeal()
-	r.LogFails = k.group.DiskError() != nil
+	r.LogFails = k.group.DiskError() != nil || k.group.Hangs(k.cfg.lostAfter)
 	r.Full = r.LogFails || k.cfg.Full != nil && k.cfg.Full()
 	r.Unopened = k.cfg.Unopened != nil && k.cfg.Unopened()
 	r.Idle = k.cfg.Idle != nil && k.cfg.Idle()

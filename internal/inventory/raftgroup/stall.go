@@ -36,13 +36,20 @@ func (w *writeTimer) time(bytes int, write func() error) error {
 	return err
 }
 
-func (w *writeTimer) overdue() bool {
+func (w *writeTimer) overdue() bool { return w.overdueBy(0) }
+
+func (w *writeTimer) overdueBy(d time.Duration) bool {
 	deadline := w.deadline.Load()
-	return deadline != nil && time.Now().After(*deadline)
+	return deadline != nil && time.Since(*deadline) > d
 }
 
 // stalled tells whether a write to Raft's log, or of a committed change to the ledger, is overdue.
 func (g *Group) stalled() bool { return g.logWrites.overdue() || g.machine.writes.overdue() }
+
+// Hangs tells whether such a write has been overdue for some time.
+func (g *Group) Hangs(d time.Duration) bool {
+	return g.logWrites.overdueBy(d) || g.machine.writes.overdueBy(d)
+}
 
 // timedLog is a log store whose appends are timed.
 type timedLog struct {
