@@ -25,7 +25,7 @@ func (n *Node) isIdle() bool {
 		return true
 	}
 	err := r.DiskError()
-	return err != nil && !vfs.IsFull(err) || r.SyncHangs()
+	return err != nil && !vfs.IsFull(err) || r.SyncHangs() || r.ReadsHang()
 }
 
 // openReplicas waits for a disk that fails to read the log or a folder. Meanwhile the node passes requests on.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ func (n *Node) warnings() (found []string) {
 	troubles := []error{n.room.trouble()}
 	if r := n.replica.Load(); r != nil {
 		troubles = append(troubles, withRemedy(r.Unreadable()))
+		if r.ReadsHang() {
+			troubles = append(troubles, errors.New("the disk has not finished a read for over five seconds; check it, or replace it"))
+		}
 	}
 	if n.cfg.Credentials != nil {
 		troubles = append(troubles, n.cfg.Credentials.Trouble(time.Now()))

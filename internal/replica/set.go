@@ -272,6 +272,9 @@ func (set *Set) DiskError() error { return set.engine.DiskError() }
 // SyncHangs tells whether the log has waited for its disk for over a second.
 func (set *Set) SyncHangs() bool { return set.engine.SyncHangs() }
 
+// ReadsHang tells whether a read of a stored file has lasted for some seconds.
+func (set *Set) ReadsHang() bool { return set.engine.ReadsHang() }
+
 // Unreadable returns the error of some file that cannot be read at present, or nil.
 func (set *Set) Unreadable() error { return set.engine.Unreadable() }
 

@@ -18,7 +18,6 @@ keeps the node's other shards closed.
 
 **Syncs that hang.** With every sync of a running node held up by strace, it kept its 36 replicas. It counts as silent too while a sync of its log
 has lasted for over 1.5 s, which already made it unready. One finished sync starts `--replace-after` again, so a slow disk is not replaced.
-`TestANodeWhoseSyncsHangIsReplaced` fails without that, and the script below with `CONTROL=1` is the run on processes.
+`TestANodeWhoseSyncsHangIsReplaced` fails without that.
 
-**Open: `hung-reads-are-never-replaced`.** A running node whose reads of day files hang, while its syncs work, stays ready and keeps its replicas. It still
-saves every write. Nothing times reads, and no fix was built: it needs a watch on each read, on the path of every question, and a rule for one bad file among thousands.
+[Reads that hang](hung-reads-are-never-replaced.md) in a running node count too.

@@ -88,6 +88,7 @@ type Engine struct {
 
 	cfg      Config
 	log      *wal.Log
+	reads    vfs.Watched // for the stores
 	replicas atomic.Pointer[roster]
 	outboxes outboxes
 	crew     crew
@@ -101,6 +102,7 @@ type Engine struct {
 
 	synced               atomic.Uint64
 	syncBegan            atomic.Int64 // one more than the tick at which the running sync began, or 0
+	readsEnded           atomic.Int64 // the last tick at which no read was long under way
 	nextSync             int64        // the tick at which a failed sync is tried again
 	logError, flushError atomic.Pointer[error]
 	logDamaged           atomic.Bool // until a checkpoint has replaced the damaged segments
@@ -147,7 +149,7 @@ const maxShard = 1 << 30
 
 // Open restores the replicas in a folder. They stay idle until SetPlacement.
 func Open(cfg Config) (*Engine, error) {
-	e := &Engine{cfg: cfg}
+	e := &Engine{cfg: cfg, reads: vfs.Watched{FS: cfg.FS}}
 	e.replicas.Store(&roster{byShard: map[int]*replica{}})
 	e.syncing.init(e, e.sync)
 	e.noting.init(e, e.noteLength)
@@ -262,6 +264,7 @@ func (e *Engine) Expire(horizon int64) {
 func (e *Engine) Tick(clock int64) {
 	e.clock.Store(clock)
 	now := int(e.now.Add(1))
+	e.watchReads(int64(now))
 	if e.copyBudget.Add(e.cfg.CopyBytesPerTick) > e.cfg.CopyBytesPerTick {
 		e.copyBudget.Store(e.cfg.CopyBytesPerTick)
 	}

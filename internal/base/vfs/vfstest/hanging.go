@@ -33,3 +33,26 @@ func (h hangingFile) Sync() error {
 	defer h.hang.RUnlock()
 	return h.File.Sync()
 }
+
+// HangingReads holds up the reads of day files while Hang is locked.
+type HangingReads struct {
+	vfs.FS
+	Hang *sync.RWMutex
+}
+
+type hangingDay hangingFile
+
+// Open opens a file, which can hang if it is a day's.
+func (h HangingReads) Open(name string) (vfs.File, error) {
+	f, err := h.FS.Open(name)
+	if err != nil || !strings.HasSuffix(name, ".part") {
+		return f, err
+	}
+	return hangingDay{f, h.Hang}, nil
+}
+
+func (h hangingDay) ReadAt(p []byte, offset int64) (int, error) {
+	h.hang.RLock()
+	defer h.hang.RUnlock()
+	return h.File.ReadAt(p, offset)
+}
