@@ -49,7 +49,7 @@ func (c *tokenCreateCmd) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	archive, err := c.asker()
+	archive, err := c.changer(ctx, changingPatience)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ type tokenRevokeCmd struct {
 }
 
 func (c *tokenRevokeCmd) Run(ctx context.Context, console *Console) error {
-	archive, err := c.asker()
+	archive, err := c.changer(ctx, changingPatience)
 	if err != nil {
 		return err
 	}

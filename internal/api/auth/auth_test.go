@@ -144,6 +144,9 @@ func TestIdentify(t *testing.T) {
 	if _, err := identify(tokens{stale: stale}, "Bearer lacuna_new"); !wire.HasCode(err, wire.CodeUnavailable) {
 		t.Errorf("a node that is cut off judged a token that it does not know: %v", err)
 	}
+	if p, err := identify(tokens{stale, fresh}, "Bearer lacuna_first"); p.IsAdmin() || !wire.HasCode(err, wire.CodeUnavailable) {
+		t.Errorf("the admin token of the node's credentials, which the leader has yet to record: %v", err)
+	}
 }
 
 func TestARenewedFileIsUsedWithoutARestart(t *testing.T) {
@@ -165,3 +168,7 @@ func TestARenewedFileIsUsedWithoutARestart(t *testing.T) {
 }
 
 func (tokens) CheckToken(t *inventory.Token) error { return t.Check(0) }
+
+func (tokens) IsFirstAdmin(hash [32]byte) bool {
+	return hash == Hash("lacuna_first") || hash == Hash("lacuna_revoked")
+}

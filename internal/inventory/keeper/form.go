@@ -152,6 +152,11 @@ func (k *Keeper) found(hellos map[string]hello) error {
 	return k.ledger.Take(first.Encode())
 }
 
+// IsFirstAdmin reports whether a hash is that of the token which this node would add as the leader.
+func (k *Keeper) IsFirstAdmin(hash [32]byte) bool {
+	return k.cfg.FirstAdmin != nil && k.cfg.FirstAdmin().Hash == hash
+}
+
 func (k *Keeper) firstAdmin() *inventory.Token {
 	if k.cfg.FirstAdmin == nil {
 		return nil
